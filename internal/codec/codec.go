@@ -1,0 +1,211 @@
+// Package codec is the one encoding of everything that is hashed, signed, stored or sent between nodes.
+//
+// A type describes itself once, in a Code method that serves for both directions. Integers are minimal
+// unsigned varints; byte strings and lists carry their length first. Each value has exactly one encoding, and
+// Decode refuses any other, so equal bytes and equal values are the same thing. Decoded byte strings alias the
+// input, and no length field causes an allocation that the input does not back.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+)
+
+// ErrMalformed is wrapped by every decoding error.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Value is a type with a canonical encoding. Code must not write to the value while encoding.
+type Value interface{ Code(c *Coder) }
+
+// Coder walks a value's fields, appending them to a buffer or reading them from one.
+type Coder struct {
+	buf      []byte
+	decoding bool
+	err      error
+}
+
+var coders = sync.Pool{New: func() any { return new(Coder) }}
+
+func run(state Coder, v Value) Coder {
+	c := coders.Get().(*Coder)
+	*c = state
+	v.Code(c)
+	state, *c = *c, Coder{}
+	coders.Put(c)
+	return state
+}
+
+// Append adds v's encoding to buf.
+func Append(buf []byte, v Value) []byte { return run(Coder{buf: buf}, v).buf }
+
+// Encode returns v's encoding.
+func Encode(v Value) []byte { return Append(nil, v) }
+
+// DecodePrefix fills the zero value v from the start of data, and returns the rest.
+func DecodePrefix(data []byte, v Value) ([]byte, error) {
+	c := run(Coder{buf: data, decoding: true}, v)
+	return c.buf, c.err
+}
+
+// Decode fills the zero value v from all of data.
+func Decode(data []byte, v Value) error {
+	rest, err := DecodePrefix(data, v)
+	if len(rest) > 0 {
+		return fmt.Errorf("%w: %d bytes after the end", ErrMalformed, len(rest))
+	}
+	return err
+}
+
+// Func makes a Value of a function, for an ad hoc tuple of fields.
+type Func func(c *Coder)
+
+// Code calls f.
+func (f Func) Code(c *Coder) { f(c) }
+
+// Decoding reports the direction.
+func (c *Coder) Decoding() bool { return c.decoding }
+
+// Fail refuses the input. The first failure counts, and later fields read as zero.
+func (c *Coder) Fail(format string, args ...any) {
+	if c.decoding && c.err == nil {
+		c.err, c.buf = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...)), nil
+	}
+}
+
+func (c *Coder) take(n int) []byte {
+	if n > len(c.buf) {
+		c.Fail("cut short")
+		return nil
+	}
+	taken := c.buf[:n:n]
+	c.buf = c.buf[n:]
+	return taken
+}
+
+// Unsigned is any integer type that Uint takes.
+type Unsigned interface {
+	~uint8 | ~uint16 | ~uint32 | ~uint64
+}
+
+// Uint codes an integer.
+func Uint[T Unsigned](c *Coder, v *T) {
+	if !c.decoding {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	x, n := binary.Uvarint(c.buf)
+	if n <= 0 || (n > 1 && c.buf[n-1] == 0) || uint64(T(x)) != x {
+		c.Fail("integer cut short, padded or out of range")
+		return
+	}
+	*v, c.buf = T(x), c.buf[n:]
+}
+
+// Bool codes a flag as 0 or 1.
+func (c *Coder) Bool(v *bool) {
+	var x uint8
+	if *v {
+		x = 1
+	}
+	if Uint(c, &x); x > 1 {
+		c.Fail("flag is %d", x)
+	}
+	if c.decoding {
+		*v = x == 1
+	}
+}
+
+// Version codes a format's version, and refuses any other.
+func (c *Coder) Version(current uint8) {
+	found := current
+	if Uint(c, &found); found != current {
+		c.Fail("format version %d, but this program reads version %d", found, current)
+	}
+}
+
+// Fixed codes bytes whose length both sides know.
+func (c *Coder) Fixed(b []byte) {
+	if c.decoding {
+		copy(b, c.take(len(b)))
+		return
+	}
+	c.buf = append(c.buf, b...)
+}
+
+func (c *Coder) length(n, limit int) int {
+	x := uint64(n)
+	if Uint(c, &x); c.decoding && x > uint64(limit) {
+		c.Fail("length %d is over the limit of %d", x, limit)
+		return 0
+	}
+	return int(x)
+}
+
+// Bytes codes a byte string. Like every limit here, limit binds the decoder only. Empty decodes as nil.
+func (c *Coder) Bytes(b *[]byte, limit int) {
+	switch n := c.length(len(*b), limit); {
+	case !c.decoding:
+		c.buf = append(c.buf, *b...)
+	case n > 0:
+		*b = c.take(n)
+	}
+}
+
+// String codes a string of at most limit bytes.
+func (c *Coder) String(s *string, limit int) {
+	if n := c.length(len(*s), limit); c.decoding {
+		*s = string(c.take(n))
+	} else {
+		c.buf = append(c.buf, *s...)
+	}
+}
+
+// Each codes a list of at most limit items, each of which must take at least one byte.
+func Each[T any](c *Coder, list *[]T, limit int, code func(*Coder, *T)) {
+	n := c.length(len(*list), limit)
+	if !c.decoding {
+		for i := range *list {
+			code(c, &(*list)[i])
+		}
+		return
+	}
+	if n == 0 {
+		return
+	}
+	const upFront = 256 // further room has to be earned by items that decode
+	items := make([]T, 0, min(n, upFront, len(c.buf)))
+	for i := 0; i < n && c.err == nil; i++ {
+		var zero T
+		items = append(items, zero)
+		code(c, &items[i])
+	}
+	*list = items
+}
+
+// Pointer is a pointer to a T that is a Value.
+type Pointer[T any] interface {
+	*T
+	Value
+}
+
+// List codes a list of at most limit values.
+func List[T any, P Pointer[T]](c *Coder, list *[]T, limit int) {
+	Each(c, list, limit, func(c *Coder, item *T) { P(item).Code(c) })
+}
+
+// Uints codes a list of at most limit integers.
+func Uints[T Unsigned](c *Coder, list *[]T, limit int) { Each(c, list, limit, Uint[T]) }
+
+// Optional codes a value that may be nil.
+func Optional[T any, P Pointer[T]](c *Coder, v **T) {
+	present := *v != nil
+	if c.Bool(&present); !present {
+		return
+	}
+	if c.decoding {
+		*v = new(T)
+	}
+	P(*v).Code(c)
+}

@@ -1,0 +1,229 @@
+// Package follower reads one topic of the log from the sequencers, for gateways, storage nodes and executors.
+//
+// It delivers every non-empty slice exactly once and in order, and each only after checking its proof. The Prev
+// links prove that none was missed. It listens to one sequencer at a time, and moves to the next when that one
+// lies, or stays silent while something is due.
+package follower
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// minPatience is the shortest silence that costs a sequencer its follower. The patience grows with each
+	// move, and shrinks again while slices arrive, so it settles above the link's round trip.
+	minPatience = 40 * time.Millisecond
+	maxPatience = 500 * time.Millisecond
+	// probeEvery is how long a follower stays without news before it asks for the newest slot.
+	probeEvery = time.Second
+	// idlePatience covers the pause between the slots of an idle network.
+	idlePatience = 600 * time.Millisecond
+	// staleAfter is how far a sequencer's slots may fall further behind the clock before another is tried.
+	staleAfter = 250 * time.Millisecond
+)
+
+// Options say what to follow.
+type Options struct {
+	Topic wire.ChainID
+	After wire.Slot // the caller has everything up to this slot
+	// EverySlot asks for news of each slot, also if its slice is empty.
+	EverySlot bool
+	// Deliver takes slices by ascending slot. Every slot that it skips had an empty slice.
+	Deliver func(*wire.ProvenSlice)
+}
+
+// Follower is a part of a core.
+type Follower struct {
+	cfg    node.Config
+	opts   Options
+	source int
+	head   wire.Slot
+	time   wire.Time
+
+	wake      wire.Slot // wanted by the caller
+	expecting bool
+	paused    bool
+	dropped   bool // a slice arrived while paused
+	gapAt     wire.Slot
+
+	unacked  int
+	renewed  time.Time
+	heard    time.Time // the last progress or move, or the start of a wait
+	probed   bool
+	patience time.Duration
+	leastAge time.Duration // of the slots that this source has delivered
+	timer    node.Timer
+	timerAt  time.Time
+}
+
+// New starts following. The replicas of a chain begin with different sequencers.
+func New(cfg node.Config, opts Options) *Follower {
+	f := &Follower{cfg: cfg, opts: opts, head: opts.After, patience: minPatience}
+	f.source = (3*int(cfg.Self.Chain) + int(cfg.Self.Index)) % cfg.Network.Sequencers().Size()
+	f.subscribe()
+	return f
+}
+
+// Head is the last slot delivered.
+func (f *Follower) Head() wire.Slot { return f.head }
+
+// Time is the time of Head, or zero before the first delivery.
+func (f *Follower) Time() wire.Time { return f.time }
+
+// Source is the sequencer being listened to, and so the one most likely to be alive.
+func (f *Follower) Source() wire.NodeID { return f.cfg.Network.Sequencers().Nodes[f.source] }
+
+// Wake asks for the delivery of some slot at or past this one. Only the earliest wish is kept, so a caller with
+// several repeats the next after each delivery.
+func (f *Follower) Wake(slot wire.Slot) {
+	if slot <= f.head || (f.wake > f.head && f.wake <= slot) {
+		return
+	}
+	f.wake = slot
+	f.renew(false)
+}
+
+// Expect says whether a delivery is due within a few slots, so that a longer silence is the sequencer's fault.
+func (f *Follower) Expect(due bool) {
+	if due && !f.expecting {
+		f.heard = f.cfg.Now()
+	}
+	f.expecting = due
+	f.arm()
+}
+
+// Pause stops or resumes deliveries, for a caller that has enough work queued. Up to wire.FollowWindow slices
+// that are on their way still arrive.
+func (f *Follower) Pause(paused bool) {
+	if paused == f.paused {
+		return
+	}
+	if f.paused = paused; !paused {
+		f.heard = f.cfg.Now()
+		f.renew(f.dropped)
+		f.dropped = false
+	}
+}
+
+// Skip continues after a later slot, for a caller that got its state from elsewhere.
+func (f *Follower) Skip(after wire.Slot) {
+	f.head, f.time = after, 0
+	f.subscribe()
+}
+
+// Receive takes a ProvenSlice message from any node.
+func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
+	if from.Role != wire.RoleSequencer || p.Topic != f.opts.Topic || p.Header.Slot <= f.head {
+		return
+	}
+	switch {
+	case f.paused && f.unacked >= wire.FollowWindow:
+		f.dropped = true
+	case p.Slice.Prev > f.head:
+		if from == f.Source() && f.gapAt != f.head+1 {
+			f.gapAt = f.head + 1
+			f.renew(true)
+		}
+	case p.Verify(f.cfg.Network) == nil:
+		f.accept(p)
+	case from == f.Source():
+		f.move()
+	}
+}
+
+func (f *Follower) accept(p *wire.ProvenSlice) {
+	now, wasProbed := f.cfg.Now(), f.probed
+	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
+	f.patience = max(f.patience-f.patience/16, minPatience)
+	f.unacked++
+	age := now.Sub(f.time.Std())
+	f.leastAge = min(f.leastAge, age)
+	f.opts.Deliver(p)
+	switch {
+	case f.paused:
+		f.leastAge = unknownAge // the delay is the caller's own
+	case age-f.leastAge > staleAfter:
+		f.move()
+	case f.unacked >= wire.FollowWindow/4 || now.Sub(f.renewed) >= probeEvery:
+		f.renew(false)
+	case wasProbed && f.wake > f.head: // the probe took the place of the caller's wish
+		f.renew(false)
+	}
+}
+
+const unknownAge = time.Duration(1 << 62)
+
+func (f *Follower) move() {
+	f.cfg.Send(&wire.Unfollow{}, f.Source())
+	// A random step keeps the replicas of a chain from gathering on the one sequencer after a dead one.
+	if n := f.cfg.Network.Sequencers().Size(); n > 1 {
+		f.source = (f.source + 1 + f.cfg.Rand().IntN(n-1)) % n
+	}
+	f.patience = min(f.patience+f.patience/2, maxPatience)
+	f.subscribe()
+}
+
+func (f *Follower) subscribe() {
+	f.heard, f.probed, f.leastAge, f.gapAt = f.cfg.Now(), true, unknownAge, 0
+	f.renew(true)
+	f.arm()
+}
+
+func (f *Follower) renew(restart bool) {
+	if f.paused {
+		f.dropped = f.dropped || restart
+		return
+	}
+	wake := f.wake
+	if f.probed {
+		wake = f.head + 1
+	}
+	f.unacked, f.renewed = 0, f.cfg.Now()
+	f.cfg.Send(&wire.Follow{
+		Topic: f.opts.Topic, After: f.head, Restart: restart, Wake: wake, EverySlot: f.opts.EverySlot,
+	}, f.Source())
+}
+
+// due is when the present silence calls for a probe or, after one, for a move.
+func (f *Follower) due() time.Time {
+	switch {
+	case f.expecting && f.probed:
+		return f.heard.Add(f.patience)
+	case f.expecting:
+		return f.heard.Add(f.patience / 2)
+	case f.probed:
+		return f.heard.Add(idlePatience)
+	default:
+		return f.heard.Add(probeEvery)
+	}
+}
+
+// arm keeps one timer that fires no later than due.
+func (f *Follower) arm() {
+	due := f.due()
+	if f.timer != nil {
+		if !due.Before(f.timerAt) {
+			return
+		}
+		f.timer.Cancel()
+	}
+	f.timerAt, f.timer = due, f.cfg.After(due.Sub(f.cfg.Now()), f.check)
+}
+
+func (f *Follower) check() {
+	f.timer = nil
+	switch now := f.cfg.Now(); {
+	case f.paused:
+		f.heard = now
+	case now.Before(f.due()):
+	case f.probed:
+		f.move()
+	default:
+		f.heard, f.probed = now, true
+		f.renew(false)
+	}
+	f.arm()
+}

@@ -1,0 +1,79 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	memTableBytes = 16 << 20
+	cacheBytes    = 8 << 20
+)
+
+// OpenPebble opens a store in dir. It keeps no write-ahead log: Pebble flushes whole memtables in order, and a
+// batch is never split between two, which gives just the guarantee that Store states.
+func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (Store, error) {
+	options := &pebble.Options{
+		FS: fs, DisableWAL: true, Logger: pebbleLog{log},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		MemTableSize:       memTableBytes, MemTableStopWritesThreshold: 4, CacheSize: cacheBytes,
+		L0StopWritesThreshold: 64,
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, fmt.Errorf("opening the store %s: %w", dir, err)
+	}
+	return pebbleStore{db}, nil
+}
+
+type pebbleStore struct{ db *pebble.DB }
+
+func (s pebbleStore) Get(key []byte) ([]byte, error) {
+	value, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+func (s pebbleStore) Scan(low, high []byte, visit func(key, value []byte) bool) error {
+	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high})
+	if err != nil {
+		return err
+	}
+	for ok := iter.First(); ok; ok = iter.Next() {
+		value, err := iter.ValueAndErr()
+		if err != nil || !visit(iter.Key(), value) {
+			return errors.Join(err, iter.Close())
+		}
+	}
+	return iter.Close()
+}
+
+func (s pebbleStore) NewBatch() Batch { return pebbleBatch{s.db.NewBatch()} }
+func (s pebbleStore) Flush() error    { return s.db.Flush() }
+func (s pebbleStore) Close() error    { return errors.Join(s.db.Flush(), s.db.Close()) }
+
+// pebbleBatch ignores the errors of writes, which only an indexed batch can return.
+type pebbleBatch struct{ batch *pebble.Batch }
+
+func (b pebbleBatch) Set(key, value []byte)        { _ = b.batch.Set(key, value, nil) }
+func (b pebbleBatch) Delete(key []byte)            { _ = b.batch.Delete(key, nil) }
+func (b pebbleBatch) DeleteRange(low, high []byte) { _ = b.batch.DeleteRange(low, high, nil) }
+func (b pebbleBatch) Commit() error {
+	return errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close())
+}
+
+type pebbleLog struct{ log *slog.Logger }
+
+func (l pebbleLog) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

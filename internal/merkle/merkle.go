@@ -1,0 +1,91 @@
+// Package merkle commits to a list of digests: a section's shards, a slot's slices, a slot's outcomes.
+//
+// Neighbours are hashed in pairs, and an odd last node moves up unchanged. Leaves must be digests under a tag of
+// their own, and whoever verifies a proof must know the list's length from an authenticated source.
+package merkle
+
+import (
+	"crypto/sha256"
+
+	"harborline.example/harborline/internal/sig"
+)
+
+// MaxProof is the length of the longest proof that decoders accept.
+const MaxProof = 32
+
+// Tree holds every level of the tree, leaves first.
+type Tree [][]sig.Hash
+
+// Join hashes two children. The first byte sets it apart from every tagged digest.
+func Join(left, right *sig.Hash) sig.Hash {
+	var buf [1 + 2*sha256.Size]byte
+	buf[0] = 1
+	copy(buf[1:], left[:])
+	copy(buf[1+sha256.Size:], right[:])
+	return sha256.Sum256(buf[:])
+}
+
+// New builds the tree over leaves, which it keeps.
+func New(leaves []sig.Hash) Tree {
+	tree := append(make(Tree, 0, 8), leaves)
+	inner := make([]sig.Hash, 0, len(leaves)+4)
+	for level := leaves; len(level) > 1; {
+		start := len(inner)
+		for i := 0; i+1 < len(level); i += 2 {
+			inner = append(inner, Join(&level[i], &level[i+1]))
+		}
+		if len(level)%2 == 1 {
+			inner = append(inner, level[len(level)-1])
+		}
+		level = inner[start:]
+		tree = append(tree, level)
+	}
+	return tree
+}
+
+// Root is the commitment. That of an empty list is zero.
+func (t Tree) Root() sig.Hash {
+	if top := t[len(t)-1]; len(top) > 0 {
+		return top[0]
+	}
+	return sig.Hash{}
+}
+
+// Proof lists the siblings on the way up from a leaf.
+func (t Tree) Proof(index int) []sig.Hash {
+	proof := make([]sig.Hash, 0, len(t)-1)
+	for _, level := range t {
+		if sibling := index ^ 1; sibling < len(level) {
+			proof = append(proof, level[sibling])
+		}
+		index /= 2
+	}
+	return proof
+}
+
+// Climb returns the root that proof gives for leaf at index among count leaves, or false if its shape is wrong.
+func Climb(leaf sig.Hash, index, count int, proof []sig.Hash) (sig.Hash, bool) {
+	if index < 0 || index >= count {
+		return sig.Hash{}, false
+	}
+	for ; count > 1; index, count = index/2, (count+1)/2 {
+		switch {
+		case index^1 >= count:
+			continue
+		case len(proof) == 0:
+			return sig.Hash{}, false
+		case index%2 == 0:
+			leaf = Join(&leaf, &proof[0])
+		default:
+			leaf = Join(&proof[0], &leaf)
+		}
+		proof = proof[1:]
+	}
+	return leaf, len(proof) == 0
+}
+
+// Verify reports whether leaf stands at index among the count leaves under root.
+func Verify(root, leaf sig.Hash, index, count int, proof []sig.Hash) bool {
+	found, ok := Climb(leaf, index, count, proof)
+	return ok && found == root
+}

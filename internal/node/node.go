@@ -1,0 +1,86 @@
+// Package node is the seam between a role's logic and the world.
+//
+// A role is a Core: a state machine with no clock, socket, goroutine or lock of its own. Its host calls it for
+// one event at a time, and it acts through an Env. There are two hosts: package host for real processes, and
+// package sim, which runs whole networks from one seed. For a seed to replay, a core must not let map order
+// reach anything that it sends, stores or schedules.
+package node
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Core is a running node.
+type Core interface {
+	// Receive handles a message, which the core may keep. The sender's seat is authentic; the rest is not
+	// checked, not even whether its role may send such a message.
+	Receive(from wire.NodeID, m wire.Message)
+	// Ready reports whether the node has caught up and is doing its job.
+	Ready() bool
+	// Close is the last call of a clean stop, made when no Work is running. A crash skips it.
+	Close() error
+}
+
+// Start builds a core from its disk. It counts as the core's first event.
+type Start func(Config) (Core, error)
+
+// Env is all that a core can do. Its methods may be called only during an event, never from Work's work.
+type Env interface {
+	// Now reads the node's clock, which may differ from other nodes' clocks.
+	Now() time.Time
+	// Send encodes m at once and never blocks. It may be lost, delayed, repeated or overtaken, though a healthy
+	// link keeps order. A node does not send to itself: its own seat among to is passed over.
+	Send(m wire.Message, to ...wire.NodeID)
+	// After schedules an event.
+	After(d time.Duration, event func()) Timer
+	// Work runs work beside the events, for disk access and heavy computing, and then done as an event. Works
+	// run in any order and in parallel, so work may touch only what no event touches meanwhile.
+	Work(work, done func())
+	// Rand is the node's source of randomness, which differs on each start.
+	Rand() *rand.Rand
+	// Stop ends the node with an error that says why it cannot go on. Nothing is sent after it.
+	Stop(err error)
+}
+
+// Timer is a scheduled event.
+type Timer interface {
+	// Cancel makes sure that the event does not run, if it has not yet.
+	Cancel()
+}
+
+// NewDiskMark is the file that creating a network leaves in each node's Dir, so that a new disk differs from a
+// wiped one. A core that relies on it removes it before it signs anything.
+const NewDiskMark = "new-disk"
+
+// Config is what a host gives a core.
+type Config struct {
+	Env
+	Self    wire.NodeID
+	Key     *sig.Key
+	Network *wire.Network
+
+	FS  vfs.FS
+	Dir string // the core's own folder on FS, which exists
+	// OpenStore opens or creates a store in Dir.
+	OpenStore func(name string) (kv.Store, error)
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Every runs an event again and again, with a pause of d before each run.
+func Every(env Env, d time.Duration, event func()) {
+	env.After(d, func() {
+		Every(env, d, event)
+		event()
+	})
+}

@@ -1,0 +1,81 @@
+package sig
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// KnownKey is a public key that signs often, such as a node's. It keeps tables that make checks cheaper.
+type KnownKey struct {
+	expanded func() *ed25519.ExpandedPublicKey // nil, which fails every check, if the key is no curve point
+}
+
+// Know wraps a key. The tables are built on first use.
+func Know(key PublicKey) KnownKey {
+	return KnownKey{sync.OnceValue(func() *ed25519.ExpandedPublicKey {
+		expanded, _ := ed25519.NewExpandedPublicKey(key[:])
+		return expanded
+	})}
+}
+
+// Verify checks one signature.
+func (k KnownKey) Verify(digest Hash, signature Signature) bool {
+	key := k.expanded()
+	return key != nil && ed25519.VerifyExpandedWithOptions(key, digest[:], signature[:], zip215)
+}
+
+// Batch checks many signatures at about half the cost of checking each. The zero value is empty.
+type Batch struct{ claims []claim }
+
+type claim struct {
+	key       PublicKey
+	known     KnownKey // if set, stands for key
+	digest    Hash
+	signature Signature
+}
+
+// Add queues a user's signature.
+func (b *Batch) Add(key PublicKey, digest Hash, signature Signature) {
+	b.claims = append(b.claims, claim{key: key, digest: digest, signature: signature})
+}
+
+// AddKnown queues a node's signature.
+func (b *Batch) AddKnown(key KnownKey, digest Hash, signature Signature) {
+	b.claims = append(b.claims, claim{known: key, digest: digest, signature: signature})
+}
+
+// Len is the number of signatures queued.
+func (b *Batch) Len() int { return len(b.claims) }
+
+var verifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
+
+// Verify says which signatures hold, in the order that they were added.
+func (b *Batch) Verify() []bool {
+	if len(b.claims) == 1 {
+		return []bool{b.claims[0].verify()}
+	}
+	v := verifiers.Get().(*ed25519.BatchVerifier)
+	defer verifiers.Put(v)
+	v.Reset()
+	for i := range b.claims {
+		if c := &b.claims[i]; c.known.expanded != nil {
+			v.AddExpandedWithOptions(c.known.expanded(), c.digest[:], c.signature[:], zip215)
+		} else {
+			v.ForceNoPublicKeyExpansion().AddWithOptions(c.key[:], c.digest[:], c.signature[:], zip215)
+		}
+	}
+	_, valid := v.Verify(nil)
+	return valid
+}
+
+// AllValid reports whether every signature holds.
+func (b *Batch) AllValid() bool { return !slices.Contains(b.Verify(), false) }
+
+func (c *claim) verify() bool {
+	if c.known.expanded != nil {
+		return c.known.Verify(c.digest, c.signature)
+	}
+	return c.key.Verify(c.digest, c.signature)
+}

@@ -1,0 +1,57 @@
+// Package sig holds the network's cryptography: SHA-256 with domain tags, and Ed25519 under ZIP-215 rules, under
+// which batch and single checks always agree. Only digests are ever signed.
+package sig
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"sync"
+
+	"harborline.example/harborline/internal/codec"
+)
+
+// Hash is a SHA-256 digest.
+type Hash [sha256.Size]byte
+
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// Digest hashes tag, a zero byte and the values' encodings. A tag names one format and its version.
+func Digest(tag string, values ...codec.Value) Hash {
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	*buf = append(append((*buf)[:0], tag...), 0)
+	for _, v := range values {
+		*buf = codec.Append(*buf, v)
+	}
+	return sha256.Sum256(*buf)
+}
+
+// DigestBytes is Digest for data that is already encoded. It does not copy the data.
+func DigestBytes(tag string, data []byte) (sum Hash) {
+	var prefix [64]byte
+	h := sha256.New()
+	h.Write(append(append(prefix[:0], tag...), 0))
+	h.Write(data)
+	h.Sum(sum[:0])
+	return sum
+}
+
+// Code implements codec.Value.
+func (h *Hash) Code(c *codec.Coder) { c.Fixed(h[:]) }
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText writes hex.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText reads hex.
+func (h *Hash) UnmarshalText(text []byte) error { return decodeHex(h[:], text) }
+
+func decodeHex(dst, text []byte) error {
+	if len(text) != 2*len(dst) {
+		return fmt.Errorf("want %d hex digits, got %d characters", 2*len(dst), len(text))
+	}
+	_, err := hex.Decode(dst, text)
+	return err
+}

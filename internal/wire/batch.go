@@ -1,0 +1,101 @@
+package wire
+
+import (
+	"errors"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// Lane is a run of consecutively numbered batches from one gateway.
+type Lane struct {
+	Gateway uint8
+	Nonce   uint64
+}
+
+// Coding says that a section has Shards shards, any Needed of which rebuild it.
+type Coding struct{ Needed, Shards uint8 }
+
+// SectionRef commits to one chain's part of a batch.
+type SectionRef struct {
+	Chain  ChainID
+	Length uint32   // of the section before coding
+	Root   sig.Hash // over its shards
+}
+
+// BatchHeader describes a batch. Its digest is the batch's root.
+type BatchHeader struct {
+	Lane     Lane
+	Sequence uint64 // from 0 in each lane
+	LastSlot Slot   // no later slot may order it
+	Coding   Coding
+	Sections []SectionRef // by ascending chain
+}
+
+// Certificate proves that a quorum of storage nodes have their shards of a batch on disk. Gateways send it to
+// sequencers.
+type Certificate struct {
+	Header   BatchHeader
+	Receipts []Endorsement // of ReceiptDigest
+}
+
+// Root names the batch.
+func (h *BatchHeader) Root() sig.Hash { return sig.Digest("harborline/batch/1", h) }
+
+// Length is the sum of the sections' lengths.
+func (h *BatchHeader) Length() (total uint64) {
+	for _, s := range h.Sections {
+		total += uint64(s.Length)
+	}
+	return total
+}
+
+// Check holds the header to the registry and the limits.
+func (h *BatchHeader) Check(n *Network) error {
+	if int(h.Lane.Gateway) >= n.Gateways().Size() || h.Coding != n.Coding() {
+		return errors.New("the batch names an unknown gateway or another coding than the network's")
+	}
+	if len(h.Sections) == 0 || h.Length() > MaxBatchBytes {
+		return errors.New("the batch is empty or too large")
+	}
+	for i, s := range h.Sections {
+		if !n.HasChain(s.Chain) || s.Length == 0 || (i > 0 && s.Chain <= h.Sections[i-1].Chain) {
+			return errors.New("the batch's sections must be non-empty, of known chains and in their order")
+		}
+	}
+	return nil
+}
+
+// ReceiptDigest is what a storage node signs once its shards of a batch are on disk.
+func ReceiptDigest(n *Network, root sig.Hash) sig.Hash {
+	return n.Digest("harborline/receipt/1", &root)
+}
+
+// Code implements codec.Value.
+func (l *Lane) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Gateway)
+	codec.Uint(c, &l.Nonce)
+}
+
+// Code implements codec.Value.
+func (s *SectionRef) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Chain)
+	codec.Uint(c, &s.Length)
+	s.Root.Code(c)
+}
+
+// Code implements codec.Value.
+func (h *BatchHeader) Code(c *codec.Coder) {
+	h.Lane.Code(c)
+	codec.Uint(c, &h.Sequence)
+	codec.Uint(c, &h.LastSlot)
+	codec.Uint(c, &h.Coding.Needed)
+	codec.Uint(c, &h.Coding.Shards)
+	codec.List(c, &h.Sections, MaxChains)
+}
+
+// Code implements codec.Value.
+func (cert *Certificate) Code(c *codec.Coder) {
+	cert.Header.Code(c)
+	codec.List(c, &cert.Receipts, MaxMembers)
+}

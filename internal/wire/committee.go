@@ -1,0 +1,135 @@
+package wire
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// Role is a kind of node.
+type Role uint8
+
+// The roles.
+const (
+	RoleSequencer Role = iota + 1
+	RoleStorage
+	RoleGateway
+	RoleExecutor
+)
+
+func (r Role) String() string {
+	return [...]string{"", "sequencer", "storage", "gateway", "executor"}[r]
+}
+
+// NodeID is a node's seat in the registry. Chain is zero unless the node is an executor.
+type NodeID struct {
+	Role  Role
+	Index uint8
+	Chain ChainID
+}
+
+// Endorsement is the signature of a committee's member.
+type Endorsement struct {
+	Index     uint8
+	Signature sig.Signature
+}
+
+// Code implements codec.Value.
+func (e *Endorsement) Code(c *codec.Coder) {
+	codec.Uint(c, &e.Index)
+	e.Signature.Code(c)
+}
+
+// Committee is the nodes of one role, or the executors of one chain.
+type Committee struct {
+	Nodes   []NodeID
+	Members []Member
+	// Quorum is how many signatures speak for the committee: n-f of sequencers or storage nodes, with
+	// f = (n-1)/3, and a majority of executors.
+	Quorum int
+	keys   []sig.KnownKey
+}
+
+// ErrNoQuorum says that signatures do not speak for their committee.
+var ErrNoQuorum = errors.New("the signatures are not a valid quorum")
+
+func newCommittee(role Role, chain ChainID, members []Member) *Committee {
+	n := len(members)
+	c := &Committee{Members: members, Quorum: n - (n-1)/3}
+	if role == RoleExecutor {
+		c.Quorum = n/2 + 1
+	}
+	for i, m := range members {
+		c.Nodes = append(c.Nodes, NodeID{Role: role, Index: uint8(i), Chain: chain})
+		c.keys = append(c.keys, sig.Know(m.Key))
+	}
+	return c
+}
+
+// Size is the number of members.
+func (c *Committee) Size() int { return len(c.Nodes) }
+
+// Faults is how many members may lie.
+func (c *Committee) Faults() int { return c.Size() - c.Quorum }
+
+// Key returns a member's key.
+func (c *Committee) Key(index uint8) sig.KnownKey { return c.keys[index] }
+
+// Queue adds a quorum's signatures of digest to batch. It fails unless they are exactly Quorum members, in
+// ascending order.
+func (c *Committee) Queue(batch *sig.Batch, digest sig.Hash, quorum []Endorsement) error {
+	if len(quorum) != c.Quorum {
+		return ErrNoQuorum
+	}
+	for i, e := range quorum {
+		if int(e.Index) >= c.Size() || (i > 0 && e.Index <= quorum[i-1].Index) {
+			return ErrNoQuorum
+		}
+	}
+	for _, e := range quorum {
+		batch.AddKnown(c.keys[e.Index], digest, e.Signature)
+	}
+	return nil
+}
+
+// Verify checks that a quorum signed digest.
+func (c *Committee) Verify(digest sig.Hash, quorum []Endorsement) error {
+	var batch sig.Batch
+	if c.Queue(&batch, digest, quorum) != nil || !batch.AllValid() {
+		return ErrNoQuorum
+	}
+	return nil
+}
+
+// Tally gathers the signatures of one digest, one for each member, in the order that Verify wants.
+type Tally []Endorsement
+
+// Add takes a signature, and reports whether its member is new.
+func (t *Tally) Add(e Endorsement) bool {
+	at, found := t.find(e.Index)
+	if !found {
+		*t = slices.Insert(*t, at, e)
+	}
+	return !found
+}
+
+// Has reports whether a member has signed.
+func (t Tally) Has(index uint8) bool {
+	_, found := t.find(index)
+	return found
+}
+
+func (t Tally) find(index uint8) (int, bool) {
+	return slices.BinarySearchFunc(t, index, func(e Endorsement, i uint8) int { return cmp.Compare(e.Index, i) })
+}
+
+// Quorum returns a copy of just enough signatures to speak for c, or nil if there are too few.
+func (t Tally) Quorum(c *Committee) []Endorsement {
+	if len(t) < c.Quorum {
+		return nil
+	}
+	return slices.Clone(t[:c.Quorum])
+}

@@ -1,0 +1,219 @@
+package wire
+
+import (
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// The messages between gateways and executors.
+var executionMessages = kinds{
+	40: of[Push], 41: of[Results], 42: of[AskOutcomes], 43: of[Unresolved],
+	44: of[AskReads], 45: of[Answers], 46: of[AskRoots], 47: of[Roots],
+}
+
+// Push hands an executor a section before it is ordered, so that it is checked by the time its slot is final.
+// It is only a hint: the executor codes the bytes again, and uses them if a slice names the root that results.
+type Push struct{ Section []byte }
+
+// Results tells a gateway what a slot brought for submissions that came through it, or that it asked about.
+type Results struct {
+	Attestation Attestation
+	Signature   sig.Signature // zero if there are no outcomes
+	Outcomes    []byte        // all of the slot's Outcomes, encoded; empty if none concerns this gateway
+	Provisional []Provisional
+}
+
+// Provisional says that a call has run, but is not final yet.
+type Provisional struct {
+	ID     ID
+	Reason Reason
+	Result []byte
+}
+
+// AskOutcomes asks about ids. Those with an outcome are answered by the Results of their slots, the rest by
+// Unresolved. For an open id, Results follow when it resolves.
+type AskOutcomes struct{ IDs []Wanted }
+
+// Wanted is an id and, if the asker has its header, its expiry.
+type Wanted struct {
+	ID     ID
+	Expiry Time
+}
+
+// Unresolved answers AskOutcomes for the ids that have no outcome up to a slot.
+type Unresolved struct {
+	Slot Slot
+	IDs  []Standing
+}
+
+// Standing is what an executor knows of an id without an outcome.
+type Standing struct {
+	ID        ID
+	State     IDState
+	Place     Place         // if IDOpen
+	Signature sig.Signature // if IDExpired: of AbsenceOf
+}
+
+// IDState classifies a Standing.
+type IDState uint8
+
+// The states of an id without an outcome.
+const (
+	IDUnseen    IDState = iota // it has taken no place in the slots whose outcomes the executor keeps
+	IDOpen                     // it has a place
+	IDExpired                  // it never took a place, and no longer can
+	IDForgotten                // it has expired, and the executor does not keep all of its period of validity
+)
+
+// AskReads asks for readings.
+type AskReads struct{ Reads []Read }
+
+// Read asks for one reading. The executor answers once it has reached Slot: a final read from the state after
+// exactly that slot, a provisional one from its newest state.
+type Read struct {
+	Request     uint64
+	Slot        Slot
+	Provisional bool
+	Sign        bool
+	Question    Question
+}
+
+// Answers answers AskReads, perhaps in several parts.
+type Answers struct{ Answers []Answer }
+
+// Answer answers one Read.
+type Answer struct {
+	Request   uint64
+	Status    ReadStatus
+	Reading   Reading       // if ReadServed
+	Signature sig.Signature // if it was asked for
+}
+
+// ReadStatus says whether an executor served a read.
+type ReadStatus uint8
+
+// The statuses of a read.
+const (
+	ReadServed ReadStatus = iota
+	ReadTooOld            // the executor no longer keeps that slot's state
+	ReadBusy              // it is catching up, or has too many reads waiting
+)
+
+// MaxRoots is the most roots in one Roots.
+const MaxRoots = 4096
+
+// AskRoots asks for an executor's progress, and for up to Limit of its roots from a slot on.
+type AskRoots struct {
+	Request uint64
+	From    Slot
+	Limit   uint32
+}
+
+// Roots answers AskRoots. It lists the slots in which the root changed; any other slot has the root of the
+// last one before it.
+type Roots struct {
+	Request      uint64
+	Since, Head  Slot // the executor keeps the roots of the slots from Since to Head
+	OpenLegs     uint32
+	MostOpenLegs uint32 // since the executor started
+	Roots        []SlotRoot
+}
+
+// SlotRoot is a chain's state root after a slot.
+type SlotRoot struct {
+	Slot Slot
+	Root sig.Hash
+}
+
+// Code implements codec.Value.
+func (p *Push) Code(c *codec.Coder) { c.Bytes(&p.Section, MaxBatchBytes) }
+
+// Code implements codec.Value.
+func (r *Results) Code(c *codec.Coder) {
+	r.Attestation.Code(c)
+	r.Signature.Code(c)
+	c.Bytes(&r.Outcomes, MaxFrameBytes)
+	codec.List(c, &r.Provisional, MaxList)
+}
+
+// Code implements codec.Value.
+func (p *Provisional) Code(c *codec.Coder) {
+	p.ID.Code(c)
+	p.Reason.Code(c)
+	c.Bytes(&p.Result, MaxResultBytes)
+}
+
+// Code implements codec.Value.
+func (a *AskOutcomes) Code(c *codec.Coder) { codec.List(c, &a.IDs, MaxList) }
+
+// Code implements codec.Value.
+func (w *Wanted) Code(c *codec.Coder) {
+	w.ID.Code(c)
+	codec.Uint(c, &w.Expiry)
+}
+
+// Code implements codec.Value.
+func (u *Unresolved) Code(c *codec.Coder) {
+	codec.Uint(c, &u.Slot)
+	codec.List(c, &u.IDs, MaxList)
+}
+
+// Code implements codec.Value.
+func (s *Standing) Code(c *codec.Coder) {
+	s.ID.Code(c)
+	codec.Uint(c, &s.State)
+	switch s.State {
+	case IDOpen:
+		s.Place.Code(c)
+	case IDExpired:
+		s.Signature.Code(c)
+	case IDUnseen, IDForgotten:
+	}
+}
+
+// Code implements codec.Value.
+func (a *AskReads) Code(c *codec.Coder) { codec.List(c, &a.Reads, MaxList) }
+
+// Code implements codec.Value.
+func (r *Read) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Request)
+	codec.Uint(c, &r.Slot)
+	c.Bool(&r.Provisional)
+	c.Bool(&r.Sign)
+	r.Question.Code(c)
+}
+
+// Code implements codec.Value.
+func (a *Answers) Code(c *codec.Coder) { codec.List(c, &a.Answers, MaxList) }
+
+// Code implements codec.Value.
+func (a *Answer) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Request)
+	if codec.Uint(c, &a.Status); a.Status == ReadServed {
+		a.Reading.Code(c)
+		a.Signature.Code(c)
+	}
+}
+
+// Code implements codec.Value.
+func (a *AskRoots) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Request)
+	codec.Uint(c, &a.From)
+	codec.Uint(c, &a.Limit)
+}
+
+// Code implements codec.Value.
+func (r *Roots) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Request)
+	codec.Uint(c, &r.Since)
+	codec.Uint(c, &r.Head)
+	codec.Uint(c, &r.OpenLegs)
+	codec.Uint(c, &r.MostOpenLegs)
+	codec.List(c, &r.Roots, MaxRoots)
+}
+
+// Code implements codec.Value.
+func (r *SlotRoot) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Slot)
+	r.Root.Code(c)
+}

@@ -1,0 +1,74 @@
+package wire
+
+import "harborline.example/harborline/internal/codec"
+
+// The messages between a sequencer and the nodes that follow the log or add to it.
+var feedMessages = kinds{
+	1: of[Follow], 2: of[Unfollow], 3: of[ProvenSlice], 4: of[AskSlice], 5: of[FoundSlice],
+	6: of[AskTip], 7: of[Tip], 8: of[Certificate], 9: of[ReportShare],
+}
+
+// FollowWindow is how many slices past Follow.After a sequencer sends before it waits for the next Follow.
+const FollowWindow = 256
+
+// Follow starts or renews the sender's one subscription. The sequencer sends, in order, a ProvenSlice for each
+// slot in which the topic's slice is not empty. A subscription may lapse after five seconds without a Follow.
+type Follow struct {
+	Topic ChainID
+	After Slot // the sender has everything up to this slot
+	// Restart says that what was sent past After has been lost.
+	Restart bool
+	// Wake, if past After, asks to hear of some slot at or past it even if the slice is empty: the newest one,
+	// as soon as there is one.
+	Wake Slot
+	// EverySlot asks to hear of each new slot, as if Wake were always the next.
+	EverySlot bool
+}
+
+// Unfollow ends the sender's subscription.
+type Unfollow struct{}
+
+// AskSlice asks for one slice of a final slot. A sequencer that lacks the slot stays silent.
+type AskSlice struct {
+	Topic ChainID
+	Slot  Slot
+}
+
+// FoundSlice answers AskSlice.
+type FoundSlice struct{ ProvenSlice }
+
+// AskTip asks how far finality may have come. A sequencer that is not yet voting stays silent.
+type AskTip struct{ Request uint64 }
+
+// Tip answers AskTip with the highest view that the sequencer voted to finalize or knows to be final.
+type Tip struct {
+	Request uint64
+	View    View
+}
+
+// Code implements codec.Value.
+func (f *Follow) Code(c *codec.Coder) {
+	codec.Uint(c, &f.Topic)
+	codec.Uint(c, &f.After)
+	c.Bool(&f.Restart)
+	codec.Uint(c, &f.Wake)
+	c.Bool(&f.EverySlot)
+}
+
+// Code implements codec.Value.
+func (*Unfollow) Code(*codec.Coder) {}
+
+// Code implements codec.Value.
+func (a *AskSlice) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Topic)
+	codec.Uint(c, &a.Slot)
+}
+
+// Code implements codec.Value.
+func (a *AskTip) Code(c *codec.Coder) { codec.Uint(c, &a.Request) }
+
+// Code implements codec.Value.
+func (t *Tip) Code(c *codec.Coder) {
+	codec.Uint(c, &t.Request)
+	codec.Uint(c, &t.View)
+}

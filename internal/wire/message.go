@@ -1,0 +1,49 @@
+package wire
+
+import (
+	"fmt"
+	"reflect"
+
+	"harborline.example/harborline/internal/codec"
+)
+
+// Message is a pointer to one of the types that nodes send each other. On a link it is one byte for its kind,
+// then its encoding.
+type Message = codec.Value
+
+type kinds map[uint8]func() Message
+
+func of[T any, P codec.Pointer[T]]() Message { return P(new(T)) }
+
+var constructors, kindOf = index(feedMessages, storageMessages, executionMessages, consensusMessages, replicaMessages)
+
+func index(groups ...kinds) (all [256]func() Message, byType map[reflect.Type]uint8) {
+	byType = map[reflect.Type]uint8{}
+	for _, group := range groups {
+		for kind, construct := range group {
+			if all[kind] != nil {
+				panic(fmt.Sprintf("two messages have kind %d", kind))
+			}
+			all[kind], byType[reflect.TypeOf(construct())] = construct, kind
+		}
+	}
+	return all, byType
+}
+
+// AppendMessage adds a message's kind and encoding to buf.
+func AppendMessage(buf []byte, m Message) []byte {
+	kind, ok := kindOf[reflect.TypeOf(m)]
+	if !ok {
+		panic(fmt.Sprintf("%T is not a message", m))
+	}
+	return codec.Append(append(buf, kind), m)
+}
+
+// DecodeMessage reads a message, which aliases data.
+func DecodeMessage(data []byte) (Message, error) {
+	if len(data) == 0 || constructors[data[0]] == nil {
+		return nil, fmt.Errorf("%w: unknown kind of message", codec.ErrMalformed)
+	}
+	m := constructors[data[0]]()
+	return m, codec.Decode(data[1:], m)
+}

@@ -1,0 +1,217 @@
+package wire
+
+import (
+	"errors"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
+)
+
+// Outcome is how a submission ended on one chain.
+type Outcome struct {
+	ID     ID
+	Place  Place
+	Reason Reason
+	// Culprit is the chain that an abort is due to: the one that said no, lagged, or gave no verdict.
+	Culprit ChainID
+	Result  []byte // JSON, of this chain's leg, if it committed
+	Events  []Event
+}
+
+// Event is something that a committed call announced.
+type Event struct {
+	Name string
+	Data []byte // JSON
+}
+
+// Outcomes are those that became final on one chain in one slot, in the order of the chain's serial history.
+type Outcomes []Outcome
+
+// Digest is the outcome's leaf under Attestation.Outcomes.
+func (o *Outcome) Digest() sig.Hash { return sig.Digest("harborline/outcome/1", o) }
+
+// Tree commits to the outcomes.
+func (list Outcomes) Tree() merkle.Tree {
+	leaves := make([]sig.Hash, len(list))
+	for i := range list {
+		leaves[i] = list[i].Digest()
+	}
+	return merkle.New(leaves)
+}
+
+// Attestation is what an executor says of its chain after a slot.
+type Attestation struct {
+	Chain    ChainID
+	Slot     Slot
+	Root     sig.Hash // the chain's state root
+	Outcomes sig.Hash // Merkle root over the slot's outcomes
+	Count    uint32   // of those outcomes
+}
+
+// Digest is what the executor signs.
+func (a *Attestation) Digest(n *Network) sig.Hash { return n.Digest("harborline/attestation/1", a) }
+
+// Absence states that no entry of an id took a place on a chain in any slot with a time from From to Until.
+type Absence struct {
+	Chain       ChainID
+	ID          ID
+	From, Until Time
+}
+
+// AbsenceOf is the statement that proves a submission expired: it covers all its period of validity.
+func AbsenceOf(n *Network, chain ChainID, id ID, expiry Time) Absence {
+	return Absence{Chain: chain, ID: id, From: expiry.Add(-n.Params.Lifetime()), Until: expiry}
+}
+
+// Digest is what an executor signs.
+func (a *Absence) Digest(n *Network) sig.Hash { return n.Digest("harborline/absence/1", a) }
+
+// Question is a query of one chain.
+type Question struct {
+	Query string
+	Args  []byte // JSON
+}
+
+// Digest commits a Reading to its question.
+func (q *Question) Digest() sig.Hash { return sig.Digest("harborline/question/1", q) }
+
+// Reading is a query's answer in the state after a slot.
+type Reading struct {
+	Chain       ChainID
+	Slot        Slot
+	Provisional bool
+	Root        sig.Hash // the chain's state root for Slot
+	Question    sig.Hash
+	Reason      Reason // why the application refused the query, if it did
+	Result      []byte // JSON
+}
+
+// Digest is what an executor signs.
+func (r *Reading) Digest(n *Network) sig.Hash { return n.Digest("harborline/reading/1", r) }
+
+// Statement is something that a chain's executors sign for clients.
+type Statement interface {
+	codec.Value
+	Digest(n *Network) sig.Hash
+	chain() ChainID
+}
+
+func (a *Attestation) chain() ChainID { return a.Chain }
+func (a *Absence) chain() ChainID     { return a.Chain }
+func (r *Reading) chain() ChainID     { return r.Chain }
+
+// Signed is a statement with the signatures of a quorum of its chain's executors.
+type Signed[T any, P interface {
+	*T
+	Statement
+}] struct {
+	Statement  T
+	Signatures []Endorsement
+}
+
+// The signed statements.
+type (
+	SignedAttestation = Signed[Attestation, *Attestation]
+	SignedAbsence     = Signed[Absence, *Absence]
+	SignedReading     = Signed[Reading, *Reading]
+)
+
+// Queue adds the signatures to a batch, or fails if they cannot be a quorum.
+func (s *Signed[T, P]) Queue(n *Network, batch *sig.Batch) error {
+	statement := P(&s.Statement)
+	if !n.HasChain(statement.chain()) {
+		return ErrUnknownChain
+	}
+	return n.Executors(statement.chain()).Queue(batch, statement.Digest(n), s.Signatures)
+}
+
+// Verify checks the signatures.
+func (s *Signed[T, P]) Verify(n *Network) error {
+	var batch sig.Batch
+	if s.Queue(n, &batch) != nil || !batch.AllValid() {
+		return ErrNoQuorum
+	}
+	return nil
+}
+
+// Code implements codec.Value.
+func (s *Signed[T, P]) Code(c *codec.Coder) {
+	P(&s.Statement).Code(c)
+	codec.List(c, &s.Signatures, MaxMembers)
+}
+
+// ProvenOutcome is an outcome with its way up to an attestation, which many outcomes share.
+type ProvenOutcome struct {
+	Outcome Outcome
+	Index   uint32
+	Proof   []sig.Hash
+}
+
+// Verify checks that the attestation covers the outcome.
+func (p *ProvenOutcome) Verify(a *Attestation) error {
+	if !merkle.Verify(a.Outcomes, p.Outcome.Digest(), int(p.Index), int(a.Count), p.Proof) {
+		return errors.New("the outcome is not one that its attestation covers")
+	}
+	return nil
+}
+
+// Code implements codec.Value.
+func (o *Outcome) Code(c *codec.Coder) {
+	o.ID.Code(c)
+	o.Place.Code(c)
+	o.Reason.Code(c)
+	codec.Uint(c, &o.Culprit)
+	c.Bytes(&o.Result, MaxResultBytes)
+	codec.List(c, &o.Events, MaxEvents)
+}
+
+// Code implements codec.Value.
+func (e *Event) Code(c *codec.Coder) {
+	c.String(&e.Name, MaxNameBytes)
+	c.Bytes(&e.Data, MaxEventBytes)
+}
+
+// Code implements codec.Value.
+func (list *Outcomes) Code(c *codec.Coder) { codec.List(c, (*[]Outcome)(list), MaxList) }
+
+// Code implements codec.Value.
+func (a *Attestation) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Chain)
+	codec.Uint(c, &a.Slot)
+	a.Root.Code(c)
+	a.Outcomes.Code(c)
+	codec.Uint(c, &a.Count)
+}
+
+// Code implements codec.Value.
+func (a *Absence) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Chain)
+	a.ID.Code(c)
+	codec.Uint(c, &a.From)
+	codec.Uint(c, &a.Until)
+}
+
+// Code implements codec.Value.
+func (q *Question) Code(c *codec.Coder) {
+	c.String(&q.Query, MaxNameBytes)
+	c.Bytes(&q.Args, MaxQueryBytes)
+}
+
+// Code implements codec.Value.
+func (r *Reading) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Chain)
+	codec.Uint(c, &r.Slot)
+	c.Bool(&r.Provisional)
+	r.Root.Code(c)
+	r.Question.Code(c)
+	r.Reason.Code(c)
+	c.Bytes(&r.Result, MaxAnswerBytes)
+}
+
+// Code implements codec.Value.
+func (p *ProvenOutcome) Code(c *codec.Coder) {
+	p.Outcome.Code(c)
+	codec.Uint(c, &p.Index)
+	CodeProof(c, &p.Proof)
+}

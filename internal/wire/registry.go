@@ -1,0 +1,152 @@
+package wire
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// GenesisVersion is the version of the genesis format.
+const GenesisVersion = 1
+
+// Genesis founds a network. Its digest is the network's id, and it is all that a client has to trust.
+type Genesis struct {
+	Version uint8  `json:"version"`
+	Name    string `json:"name"`
+	Params  Params `json:"params"`
+	Registry
+}
+
+// Params are the rules that every node must share.
+type Params struct {
+	// Deadline (K): a bundle ordered in slot s is resolved by slot s + Deadline.
+	Deadline Slot `json:"deadline_slots"`
+	// ReportAge (R): the log admits a report for slot s until slot s + ReportAge.
+	ReportAge Slot `json:"report_age_slots"`
+	// Patience (P) is how long a call may wait for younger holders.
+	Patience Slot `json:"patience_slots"`
+	// Heartbeat (C): a chain with unreported work reports in every slot that is a multiple of this.
+	Heartbeat Slot `json:"heartbeat_slots"`
+	// BatchLife is how far ahead of the newest slot a gateway sets a batch's last slot.
+	BatchLife Slot `json:"batch_life_slots"`
+	// SlotMicros is the least time between slots.
+	SlotMicros uint32 `json:"slot_micros"`
+	// LifetimeSeconds is how far a submission's expiry may lie past the time of the slot that orders it.
+	LifetimeSeconds uint32 `json:"lifetime_seconds"`
+}
+
+// DefaultParams are those of a new network.
+func DefaultParams() Params {
+	return Params{
+		Deadline: 200, ReportAge: 80, Patience: 20, Heartbeat: 10,
+		BatchLife: 500, SlotMicros: 10_000, LifetimeSeconds: 600,
+	}
+}
+
+// SlotInterval is SlotMicros as a duration.
+func (p Params) SlotInterval() time.Duration { return time.Duration(p.SlotMicros) * time.Microsecond }
+
+// Lifetime is LifetimeSeconds as a duration.
+func (p Params) Lifetime() time.Duration { return time.Duration(p.LifetimeSeconds) * time.Second }
+
+// Registry lists the network's nodes and chains.
+type Registry struct {
+	Sequencers []Member  `json:"sequencers"`
+	Storage    []Member  `json:"storage"`
+	Gateways   []Gateway `json:"gateways"`
+	Chains     []Chain   `json:"chains"`
+}
+
+// Member is one node.
+type Member struct {
+	Key     sig.PublicKey `json:"key"`
+	Address string        `json:"address"` // host:port, for other nodes
+}
+
+// Gateway is a node that clients talk to.
+type Gateway struct {
+	Member
+	URL   string `json:"url"`
+	Quota uint64 `json:"quota_bytes_per_second"`
+}
+
+// Chain is one application chain.
+type Chain struct {
+	Name       string   `json:"name"`
+	App        string   `json:"app"`
+	AppVersion uint32   `json:"app_version"`
+	Genesis    sig.Hash `json:"genesis"` // ChainGenesisDigest of the application's genesis data
+	Executors  []Member `json:"executors"`
+	Quota      uint64   `json:"quota_bytes_per_second"`
+	// Contended marks a chain with hot keys. Clients make its leg the deciding one.
+	Contended bool `json:"contended,omitempty"`
+	// HoldsFor lists the chains for whose bundles a contended chain holds keys exclusively.
+	HoldsFor []ChainID `json:"holds_for,omitempty"`
+}
+
+// Default quotas, in bytes a second.
+const (
+	DefaultChainQuota   = 192 << 20
+	DefaultGatewayQuota = 256 << 20
+)
+
+// ChainGenesisDigest commits to the data from which an application builds its first state.
+func ChainGenesisDigest(data []byte) sig.Hash {
+	return sig.DigestBytes("harborline/chain-genesis/1", data)
+}
+
+const maxAddressBytes = 512
+
+// Code implements codec.Value.
+func (g *Genesis) Code(c *codec.Coder) {
+	c.Version(GenesisVersion)
+	c.String(&g.Name, MaxNameBytes)
+	g.Params.Code(c)
+	g.Registry.Code(c)
+	if c.Decoding() {
+		g.Version = GenesisVersion
+	}
+}
+
+// Code implements codec.Value.
+func (p *Params) Code(c *codec.Coder) {
+	for _, slots := range []*Slot{&p.Deadline, &p.ReportAge, &p.Patience, &p.Heartbeat, &p.BatchLife} {
+		codec.Uint(c, slots)
+	}
+	codec.Uint(c, &p.SlotMicros)
+	codec.Uint(c, &p.LifetimeSeconds)
+}
+
+// Code implements codec.Value.
+func (r *Registry) Code(c *codec.Coder) {
+	codec.List(c, &r.Sequencers, MaxMembers)
+	codec.List(c, &r.Storage, MaxMembers)
+	codec.List(c, &r.Gateways, MaxMembers)
+	codec.List(c, &r.Chains, MaxChains)
+}
+
+// Code implements codec.Value.
+func (m *Member) Code(c *codec.Coder) {
+	m.Key.Code(c)
+	c.String(&m.Address, maxAddressBytes)
+}
+
+// Code implements codec.Value.
+func (g *Gateway) Code(c *codec.Coder) {
+	g.Member.Code(c)
+	c.String(&g.URL, maxAddressBytes)
+	codec.Uint(c, &g.Quota)
+}
+
+// Code implements codec.Value.
+func (ch *Chain) Code(c *codec.Coder) {
+	c.String(&ch.Name, MaxNameBytes)
+	c.String(&ch.App, MaxNameBytes)
+	codec.Uint(c, &ch.AppVersion)
+	ch.Genesis.Code(c)
+	codec.List(c, &ch.Executors, MaxMembers)
+	codec.Uint(c, &ch.Quota)
+	c.Bool(&ch.Contended)
+	codec.Uints(c, &ch.HoldsFor, MaxChains)
+}

@@ -1,0 +1,96 @@
+package wire
+
+import (
+	"fmt"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// Cause says how a submission ended, or why a leg said no.
+type Cause uint8
+
+// The causes. All but Committed mean that the submission had no effect on any chain.
+const (
+	Committed Cause = iota
+	Failed          // the application refused a call
+	TimedOut        // a verdict was still missing at the deadline
+	Lagging         // one of its chains was flagged as lagging in the slot that ordered it
+	Conflict        // a call waited too long for a held key
+	Busy            // a limit on open or waiting work was reached
+	NoHold          // the leg needs a hold that its chain does not grant to this bundle's chains
+)
+
+var causeNames = [...]string{"committed", "failed", "timeout", "lagging", "conflict", "busy", "no_hold"}
+
+func (c Cause) String() string {
+	if int(c) >= len(causeNames) {
+		return fmt.Sprintf("cause_%d", uint8(c))
+	}
+	return causeNames[c]
+}
+
+// Retryable reports whether the same calls may succeed in a new submission, with nothing else changed.
+func (c Cause) Retryable() bool { return c == TimedOut || c == Lagging || c == Conflict || c == Busy }
+
+// Reason explains a no. The zero value is a yes.
+type Reason struct {
+	Cause  Cause
+	Name   string // the application's stable error code, if Cause is Failed
+	Detail string // for people
+}
+
+// Verdict is one chain's answer to one bundle.
+type Verdict struct {
+	ID     ID
+	Place  Place
+	Chains []ChainID // all of the bundle's, in its header's order
+	Reason Reason
+}
+
+// Report carries the verdicts that a chain reached in one slot, and covers all its work up to that slot.
+type Report struct {
+	Chain    ChainID
+	Slot     Slot
+	Prev     Slot // of the chain's report that this one builds on, or 0
+	Verdicts []Verdict
+}
+
+// Digest is what the chain's executors sign.
+func (r *Report) Digest(n *Network) sig.Hash { return n.Digest("harborline/report/1", r) }
+
+// ReportShare is one executor's signature of a report, on its way to the sequencers.
+type ReportShare struct {
+	Report      Report
+	Endorsement Endorsement
+}
+
+// Code implements codec.Value.
+func (r *Reason) Code(c *codec.Coder) {
+	if codec.Uint(c, &r.Cause); r.Cause != Committed {
+		c.String(&r.Name, MaxNameBytes)
+		c.String(&r.Detail, MaxDetailBytes)
+	}
+}
+
+// Code implements codec.Value.
+func (v *Verdict) Code(c *codec.Coder) {
+	v.ID.Code(c)
+	v.Place.Code(c)
+	codec.Uints(c, &v.Chains, MaxLegs)
+	v.Reason.Code(c)
+}
+
+// Code implements codec.Value.
+func (r *Report) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Chain)
+	codec.Uint(c, &r.Slot)
+	codec.Uint(c, &r.Prev)
+	codec.List(c, &r.Verdicts, MaxVerdicts)
+}
+
+// Code implements codec.Value.
+func (s *ReportShare) Code(c *codec.Coder) {
+	s.Report.Code(c)
+	s.Endorsement.Code(c)
+}

@@ -1,0 +1,161 @@
+package wire
+
+import (
+	"errors"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
+)
+
+// BlockHeader heads a block. Once the block is final it is a slot.
+type BlockHeader struct {
+	Slot    Slot
+	View    View
+	Parent  sig.Hash  // the network's id, in slot 1
+	Time    Time      // never before the parent's
+	Lagging []ChainID // ascending: those with work older than ReportAge that no admitted report covers
+	Topics  uint32    // the number of slices: one for each chain, and the overview
+	Slices  sig.Hash  // Merkle root over the slices, by topic
+	Body    sig.Hash
+}
+
+// Hash names the block.
+func (h *BlockHeader) Hash() sig.Hash { return sig.Digest("harborline/block/1", h) }
+
+// VoteKind is one of the three things that a sequencer can say in a view.
+type VoteKind uint8
+
+// The kinds of vote.
+const (
+	Notarize VoteKind = iota + 1
+	Nullify
+	Finalize
+)
+
+// Ballot is the content of a vote. Block is zero for Nullify.
+type Ballot struct {
+	Kind  VoteKind
+	View  View
+	Block sig.Hash
+}
+
+// Digest is what a sequencer signs.
+func (b Ballot) Digest(n *Network) sig.Hash { return n.Digest("harborline/vote/1", &b) }
+
+// Finality proves that a block is final: a quorum voted to finalize it, or the last of these descendants.
+type Finality struct {
+	Descendants []BlockHeader
+	Votes       []Endorsement
+}
+
+// Verify checks the proof for a header.
+func (f *Finality) Verify(n *Network, header *BlockHeader) error {
+	hash, view := header.Hash(), header.View
+	for i := range f.Descendants {
+		child := &f.Descendants[i]
+		if child.Parent != hash {
+			return errors.New("the headers do not form a chain")
+		}
+		hash, view = child.Hash(), child.View
+	}
+	return n.Sequencers().Verify(Ballot{Kind: Finalize, View: view, Block: hash}.Digest(n), f.Votes)
+}
+
+// Overview is the topic that gateways and storage nodes follow. Every other topic is a chain.
+const Overview ChainID = 0
+
+// Slice is what one topic is shown of a slot.
+//
+// A chain's slice has the batches with a section for it, cut down to that section; its own admitted reports;
+// and the other reports that name it. Each report is cut down to the verdicts that name the chain. The overview
+// has every batch whole, and every report without its verdicts.
+type Slice struct {
+	Prev    Slot // the last earlier slot in which this topic's slice was not empty, or 0
+	Batches []OrderedBatch
+	Reports []Report // in the block's order
+}
+
+// OrderedBatch is a batch in a slice.
+type OrderedBatch struct {
+	Index  uint16   // its position in the block
+	Root   sig.Hash // of the whole header
+	Header BatchHeader
+}
+
+// Empty reports whether the slot had nothing for the topic.
+func (s *Slice) Empty() bool { return len(s.Batches) == 0 && len(s.Reports) == 0 }
+
+// Digest is the slice's leaf under BlockHeader.Slices.
+func (s *Slice) Digest() sig.Hash { return sig.Digest("harborline/slice/1", s) }
+
+// ProvenSlice is a slice with all that is needed to trust it.
+type ProvenSlice struct {
+	Header   BlockHeader
+	Finality Finality
+	Topic    ChainID
+	Slice    Slice
+	Proof    []sig.Hash
+}
+
+// Verify checks that the slice is its topic's in a final block.
+func (p *ProvenSlice) Verify(n *Network) error {
+	if !merkle.Verify(p.Header.Slices, p.Slice.Digest(), int(p.Topic), int(p.Header.Topics), p.Proof) {
+		return errors.New("the slice is not the one that its header commits to")
+	}
+	return p.Finality.Verify(n, &p.Header)
+}
+
+// Code implements codec.Value.
+func (h *BlockHeader) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Slot)
+	codec.Uint(c, &h.View)
+	h.Parent.Code(c)
+	codec.Uint(c, &h.Time)
+	codec.Uints(c, &h.Lagging, MaxChains)
+	codec.Uint(c, &h.Topics)
+	h.Slices.Code(c)
+	h.Body.Code(c)
+}
+
+// Code implements codec.Value.
+func (b *Ballot) Code(c *codec.Coder) {
+	codec.Uint(c, &b.Kind)
+	codec.Uint(c, &b.View)
+	switch b.Kind {
+	case Notarize, Finalize:
+		b.Block.Code(c)
+	case Nullify:
+	default:
+		c.Fail("unknown kind of vote")
+	}
+}
+
+// Code implements codec.Value.
+func (f *Finality) Code(c *codec.Coder) {
+	codec.List(c, &f.Descendants, MaxList)
+	codec.List(c, &f.Votes, MaxMembers)
+}
+
+// Code implements codec.Value.
+func (s *Slice) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Prev)
+	codec.List(c, &s.Batches, MaxBlockBatches)
+	codec.List(c, &s.Reports, MaxBlockReports)
+}
+
+// Code implements codec.Value.
+func (b *OrderedBatch) Code(c *codec.Coder) {
+	codec.Uint(c, &b.Index)
+	b.Root.Code(c)
+	b.Header.Code(c)
+}
+
+// Code implements codec.Value.
+func (p *ProvenSlice) Code(c *codec.Coder) {
+	p.Header.Code(c)
+	p.Finality.Code(c)
+	codec.Uint(c, &p.Topic)
+	p.Slice.Code(c)
+	CodeProof(c, &p.Proof)
+}

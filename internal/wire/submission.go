@@ -1,0 +1,211 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// Header is the part of a submission that every one of its chains receives.
+type Header struct {
+	Network sig.Hash
+	Expiry  Time // the last slot time at which it may take a place
+	Salt    [8]byte
+	Legs    []LegRef
+	// Decider is the chain whose leg runs last and holds nothing, or zero. A transaction has none.
+	Decider  ChainID
+	Messages []LegMessage
+}
+
+// LegRef commits a header to one leg.
+type LegRef struct {
+	Chain  ChainID
+	Digest sig.Hash
+}
+
+// LegMessage is what one leg must send and another must receive.
+type LegMessage struct {
+	From, To ChainID
+	Data     []byte
+}
+
+// Leg is one signed call on one chain.
+type Leg struct {
+	Signer    sig.PublicKey
+	Method    string
+	Args      []byte        // JSON
+	Memo      []byte        // signed and stored, but not shown to the application
+	Signature sig.Signature // of the submission's id
+}
+
+// Submission is a transaction (one leg) or a bundle (several). Legs are in the header's order.
+type Submission struct {
+	Header Header
+	Legs   []Leg
+}
+
+// Entry is what one chain receives of a submission.
+type Entry struct {
+	Header Header
+	Leg    Leg
+}
+
+// Why a submission or an entry is not well formed.
+var (
+	ErrWrongNetwork   = errors.New("the submission was signed for another network")
+	ErrUnknownChain   = errors.New("unknown chain")
+	ErrDuplicateChain = errors.New("two legs on one chain")
+	ErrShape          = errors.New("malformed submission")
+)
+
+// ID names the submission. Each leg's signer signs it.
+func (h *Header) ID() ID { return sig.Digest("harborline/submission/1", h) }
+
+// Chains lists the legs' chains in the header's order.
+func (h *Header) Chains() []ChainID {
+	chains := make([]ChainID, len(h.Legs))
+	for i, leg := range h.Legs {
+		chains[i] = leg.Chain
+	}
+	return chains
+}
+
+// LegOn returns the position of the leg on a chain, or -1.
+func (h *Header) LegOn(chain ChainID) int {
+	return slices.IndexFunc(h.Legs, func(leg LegRef) bool { return leg.Chain == chain })
+}
+
+// Live reports whether a slot with this time may order the submission.
+func (h *Header) Live(now Time, p Params) bool {
+	return now <= h.Expiry && h.Expiry <= now.Add(p.Lifetime())
+}
+
+// Check holds the header to the rules that need no leg.
+func (h *Header) Check(n *Network) error {
+	if h.Network != n.ID {
+		return ErrWrongNetwork
+	}
+	if len(h.Legs) == 0 {
+		return fmt.Errorf("%w: it has no leg", ErrShape)
+	}
+	for i, leg := range h.Legs {
+		if !n.HasChain(leg.Chain) {
+			return fmt.Errorf("%w: %d", ErrUnknownChain, leg.Chain)
+		}
+		if h.LegOn(leg.Chain) != i {
+			return fmt.Errorf("%w: %s", ErrDuplicateChain, n.Chain(leg.Chain).Name)
+		}
+	}
+	if h.Decider != 0 && (len(h.Legs) == 1 || h.LegOn(h.Decider) < 0) {
+		return fmt.Errorf("%w: the deciding leg must be one of several legs", ErrShape)
+	}
+	for _, m := range h.Messages {
+		if m.From == m.To || h.LegOn(m.From) < 0 || h.LegOn(m.To) < 0 {
+			return fmt.Errorf("%w: a message must go from one of its legs to another", ErrShape)
+		}
+	}
+	return nil
+}
+
+// Digest commits to all of a leg but its signature.
+func (l *Leg) Digest() sig.Hash { return sig.Digest("harborline/leg/1", (*unsignedLeg)(l)) }
+
+// Check holds a submission to every rule but its signatures and its expiry.
+func (s *Submission) Check(n *Network) error {
+	if err := s.Header.Check(n); err != nil {
+		return err
+	}
+	if len(s.Legs) != len(s.Header.Legs) {
+		return fmt.Errorf("%w: the header lists %d legs, but %d follow", ErrShape, len(s.Header.Legs), len(s.Legs))
+	}
+	for i := range s.Legs {
+		if s.Legs[i].Digest() != s.Header.Legs[i].Digest {
+			return fmt.Errorf("%w: leg %d differs from its digest in the header", ErrShape, i)
+		}
+	}
+	return nil
+}
+
+// Check holds an entry in a chain's section to every rule but its signature and its expiry.
+func (e *Entry) Check(n *Network, chain ChainID) error {
+	if err := e.Header.Check(n); err != nil {
+		return err
+	}
+	if i := e.Header.LegOn(chain); i < 0 || e.Leg.Digest() != e.Header.Legs[i].Digest {
+		return fmt.Errorf("%w: the header does not list this leg for this chain", ErrShape)
+	}
+	return nil
+}
+
+// AppendEntry adds the entry for one of s's legs to a section, which is its entries one after another.
+func (s *Submission) AppendEntry(section []byte, leg int) []byte {
+	return codec.Append(codec.Append(section, &s.Header), &s.Legs[leg])
+}
+
+// Entries splits a section. Nothing counts from the first entry on that does not decode.
+func Entries(section []byte) []Entry {
+	var entries []Entry
+	for len(section) > 0 {
+		var entry Entry
+		rest, err := codec.DecodePrefix(section, &entry)
+		if err != nil {
+			break
+		}
+		entries, section = append(entries, entry), rest
+	}
+	return entries
+}
+
+// Code implements codec.Value.
+func (h *Header) Code(c *codec.Coder) {
+	c.Version(1)
+	h.Network.Code(c)
+	codec.Uint(c, &h.Expiry)
+	c.Fixed(h.Salt[:])
+	codec.List(c, &h.Legs, MaxLegs)
+	codec.Uint(c, &h.Decider)
+	codec.List(c, &h.Messages, MaxMessages)
+}
+
+// Code implements codec.Value.
+func (r *LegRef) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Chain)
+	r.Digest.Code(c)
+}
+
+// Code implements codec.Value.
+func (m *LegMessage) Code(c *codec.Coder) {
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.To)
+	c.Bytes(&m.Data, MaxMessageBytes)
+}
+
+type unsignedLeg Leg
+
+func (l *unsignedLeg) Code(c *codec.Coder) {
+	l.Signer.Code(c)
+	c.String(&l.Method, MaxNameBytes)
+	c.Bytes(&l.Args, MaxSubmissionBytes)
+	c.Bytes(&l.Memo, MaxSubmissionBytes)
+}
+
+// Code implements codec.Value.
+func (l *Leg) Code(c *codec.Coder) {
+	(*unsignedLeg)(l).Code(c)
+	l.Signature.Code(c)
+}
+
+// Code implements codec.Value.
+func (s *Submission) Code(c *codec.Coder) {
+	s.Header.Code(c)
+	codec.List(c, &s.Legs, MaxLegs)
+}
+
+// Code implements codec.Value.
+func (e *Entry) Code(c *codec.Coder) {
+	e.Header.Code(c)
+	e.Leg.Code(c)
+}

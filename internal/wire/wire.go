@@ -1,0 +1,74 @@
+// Package wire defines what is hashed, signed and sent: the network's vocabulary, with the checks that need
+// nothing but the bytes and the registry. It has no clock, socket or disk.
+//
+// Every digest has its own tag, which ends in the format's version. Digests that nodes sign also cover the
+// network's id.
+package wire
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
+)
+
+type (
+	// Slot numbers the final blocks from 1, without gaps. Slot 0 is genesis.
+	Slot uint64
+	// View numbers the rounds of consensus from 1. Each has one leader and yields at most one slot.
+	View uint64
+	// ChainID is a chain's position in the registry, from 1.
+	ChainID uint32
+	// Time is microseconds since 1970.
+	Time uint64
+	// ID names a submission. It is the digest of its header.
+	ID = sig.Hash
+)
+
+// TimeOf converts a clock reading.
+func TimeOf(t time.Time) Time { return Time(t.UnixMicro()) }
+
+// Std converts back.
+func (t Time) Std() time.Time { return time.UnixMicro(int64(t)) }
+
+// Add returns t moved by d, but not below zero.
+func (t Time) Add(d time.Duration) Time { return Time(max(int64(t)+d.Microseconds(), 0)) }
+
+// Place is where a submission was ordered: its slot, and its batch's position in that slot.
+type Place struct {
+	Slot  Slot
+	Batch uint16
+}
+
+// Code implements codec.Value.
+func (p *Place) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Slot)
+	codec.Uint(c, &p.Batch)
+}
+
+// Limits of the formats. Decoders refuse what is past them.
+const (
+	MaxSubmissionBytes = 256 << 10 // a whole submission, encoded
+	MaxLegs            = 8
+	MaxMessages        = 32      // between the legs of one bundle
+	MaxMessageBytes    = 1 << 10 // one message between legs
+	MaxNameBytes       = 64      // a chain, method, query or error code
+	MaxDetailBytes     = 256     // an error's text for people
+	MaxResultBytes     = 1 << 10 // what one call returns
+	MaxEvents          = 16      // of one call
+	MaxEventBytes      = 1 << 10
+	MaxQueryBytes      = 4 << 10   // a query's arguments
+	MaxAnswerBytes     = 256 << 10 // what one query returns
+	MaxBatchBytes      = 4 << 20   // all sections of a batch together
+	MaxBlockBatches    = 1024
+	MaxBlockReports    = 8192
+	MaxVerdicts        = 4096 // of one report
+	MaxChains          = 4096
+	MaxMembers         = 255      // of one committee
+	MaxFrameBytes      = 32 << 20 // one message between nodes
+	MaxList            = 1 << 20  // any list that only MaxFrameBytes bounds
+)
+
+// CodeProof codes a Merkle proof.
+func CodeProof(c *codec.Coder, proof *[]sig.Hash) { codec.List(c, proof, merkle.MaxProof) }
