@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"fmt"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Shape is the size of a network. Executors is for each chain.
+type Shape struct{ Sequencers, Storage, Gateways, Chains, Executors int }
+
+// FullShape has committees of the usual sizes.
+var FullShape = Shape{Sequencers: 7, Storage: 12, Gateways: 2, Chains: 3, Executors: 3}
+
+// SmallShape has the smallest committees that bear a liar each.
+var SmallShape = Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 2, Executors: 3}
+
+// Key is the key of a seat in every made-up network.
+func Key(id wire.NodeID) *sig.Key {
+	return sig.NewKey(sig.Seed(sig.DigestBytes("harborline/sim-key/1", fmt.Append(nil, id))))
+}
+
+// NewNetwork makes up a network with default parameters, whose chains are named "chain-1" and so on, and have
+// empty genesis data. The edits are applied to its genesis first.
+func NewNetwork(shape Shape, edits ...func(*wire.Genesis)) *wire.Network {
+	members := func(role wire.Role, chain wire.ChainID, n int) (list []wire.Member) {
+		for i := range n {
+			list = append(list, wire.Member{Key: Key(wire.NodeID{Role: role, Index: uint8(i), Chain: chain}).Public()})
+		}
+		return list
+	}
+	g := &wire.Genesis{Version: wire.GenesisVersion, Name: "sim", Params: wire.DefaultParams()}
+	g.Sequencers = members(wire.RoleSequencer, 0, shape.Sequencers)
+	g.Storage = members(wire.RoleStorage, 0, shape.Storage)
+	for _, member := range members(wire.RoleGateway, 0, shape.Gateways) {
+		g.Gateways = append(g.Gateways, wire.Gateway{Member: member, Quota: wire.DefaultGatewayQuota})
+	}
+	for id := wire.ChainID(1); int(id) <= shape.Chains; id++ {
+		g.Chains = append(g.Chains, wire.Chain{
+			Name: fmt.Sprintf("chain-%d", id), Genesis: wire.ChainGenesisDigest(nil), Quota: wire.DefaultChainQuota,
+			Executors: members(wire.RoleExecutor, id, shape.Executors),
+		})
+	}
+	for _, edit := range edits {
+		edit(g)
+	}
+	return must(wire.NewNetwork(g))
+}

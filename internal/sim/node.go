@@ -1,0 +1,212 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Node is one machine. Its exported fields may be changed at any time.
+type Node struct {
+	ID   wire.NodeID
+	Core node.Core // nil while the node is down
+	Disk *Disk
+	// Err is why the node last failed to start, or stopped itself.
+	Err error
+	// Metrics are those of the latest start.
+	Metrics *prometheus.Registry
+
+	Skew     time.Duration // added to its clock
+	WorkTime time.Duration // if set, takes the place of the world's
+	Isolated bool          // no message leaves or reaches it
+	// DiskFault can fail any file operation.
+	DiskFault func(errorfs.Op) error
+
+	world *World
+	start node.Start
+	life  *life
+}
+
+// Add puts a node with a new disk on a seat, and does not start it. Several on one seat are twins: they share a
+// key, and each gets what is sent to the seat.
+func (w *World) Add(id wire.NodeID, start node.Start) *Node {
+	n := &Node{ID: id, Disk: NewDisk(), world: w, start: start}
+	w.nodes, w.seats[id] = append(w.nodes, n), append(w.seats[id], n)
+	return n
+}
+
+func (n *Node) String() string { return n.world.Network.Name(n.ID) }
+
+// Up reports whether the node is running, if perhaps paused.
+func (n *Node) Up() bool { return n.life != nil }
+
+// Start starts the node from its disk, unless it is up. A failure is also kept in Err.
+func (n *Node) Start() error {
+	if n.Up() {
+		return nil
+	}
+	l := &life{node: n, rand: rand.New(rand.NewPCG(n.world.Rand.Uint64(), 0))}
+	n.life, n.Err, n.Metrics = l, nil, prometheus.NewRegistry()
+	core, err := n.start(node.Config{
+		Env: l, Self: n.ID, Key: Key(n.ID), Network: n.world.Network,
+		FS: errorfs.Wrap(n.Disk.FS, errorfs.InjectorFunc(l.beforeDiskOp)), Dir: Dir, OpenStore: n.Disk.openStore,
+		Log: n.logger(), Metrics: n.Metrics,
+	})
+	if l.over() {
+		return n.Err
+	}
+	if n.Core = core; err != nil {
+		l.Stop(err)
+	}
+	return err
+}
+
+// Kill ends the process. What it wrote to files stays, synced or not, and a later Crash can still drop it.
+func (n *Node) Kill() { n.end(n.Disk.afterKill) }
+
+// Crash cuts the power: unsynced writes are dropped or torn.
+func (n *Node) Crash() { n.end(n.Disk.afterCrash) }
+
+func (n *Node) end(survivor func(*rand.Rand) *Disk) {
+	n.life, n.Core, n.Disk = nil, nil, survivor(n.world.Rand)
+}
+
+// CrashAtSync cuts the power when the node next syncs a file, just before the sync takes effect.
+func (n *Node) CrashAtSync() {
+	if n.Up() {
+		n.life.crashAtSync = true
+	}
+}
+
+// Wipe ends the node and empties its disk.
+func (n *Node) Wipe() { n.life, n.Core, n.Disk = nil, nil, emptyDisk() }
+
+// Backup copies the disk as a crash at this moment could leave it.
+func (n *Node) Backup() *Disk { return n.Disk.afterCrash(n.world.Rand) }
+
+// Rewind ends the node and gives it a copy of an earlier Backup.
+func (n *Node) Rewind(backup *Disk) { n.end(backup.afterCrash) }
+
+// Pause freezes the node. Its events wait.
+func (n *Node) Pause() {
+	if n.Up() {
+		n.life.paused = true
+	}
+}
+
+// Resume runs the events that waited.
+func (n *Node) Resume() {
+	if l := n.life; l != nil {
+		waiting := l.waiting
+		l.paused, l.waiting = false, nil
+		for _, event := range waiting {
+			l.run(event)
+		}
+	}
+}
+
+// Do runs an event on the node, unless it is down.
+func (n *Node) Do(event func()) {
+	if n.Up() {
+		n.life.run(event)
+	}
+}
+
+// Send sends a message in the node's name, whether or not it is up.
+func (n *Node) Send(m wire.Message, to ...wire.NodeID) { n.world.send(n, m, to) }
+
+func (n *Node) logger() *slog.Logger {
+	if n.world.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	worldTime := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			a.Value = slog.DurationValue(n.world.elapsed)
+		}
+		return a
+	}
+	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: worldTime}
+	return slog.New(slog.NewTextHandler(n.world.Log, options)).With("node", n.String())
+}
+
+// life is one run of a node, from a start to its end. It is the core's Env.
+type life struct {
+	node        *Node
+	rand        *rand.Rand
+	paused      bool
+	waiting     []func()
+	crashAtSync bool
+}
+
+func (l *life) over() bool { return l.node.life != l }
+
+func (l *life) run(event func()) {
+	switch {
+	case l.over():
+	case l.paused:
+		l.waiting = append(l.waiting, event)
+	default:
+		event()
+	}
+}
+
+func (l *life) beforeDiskOp(op errorfs.Op) error {
+	if l.over() {
+		return nil
+	}
+	if l.crashAtSync && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+		l.node.Crash()
+	} else if l.node.DiskFault != nil {
+		return l.node.DiskFault(op)
+	}
+	return nil
+}
+
+func (l *life) Now() time.Time   { return l.node.world.Now().Add(l.node.Skew) }
+func (l *life) Rand() *rand.Rand { return l.rand }
+
+func (l *life) Send(m wire.Message, to ...wire.NodeID) {
+	if !l.over() {
+		l.node.Send(m, to...)
+	}
+}
+
+type timer struct{ event func() }
+
+func (t *timer) Cancel() { t.event = nil }
+
+func (l *life) After(d time.Duration, event func()) node.Timer {
+	t := &timer{event}
+	l.node.world.After(d, func() {
+		l.run(func() {
+			if t.event != nil {
+				t.event()
+			}
+		})
+	})
+	return t
+}
+
+func (l *life) Work(work, done func()) {
+	w := l.node.world
+	half := cmp.Or(l.node.WorkTime, w.WorkTime) / 2
+	l.After(w.Upto(half), func() {
+		work()
+		l.After(w.Upto(half), done)
+	})
+}
+
+func (l *life) Stop(err error) {
+	if !l.over() {
+		l.node.Kill()
+		l.node.Err = fmt.Errorf("%s stopped: %w", l.node, err)
+	}
+}
