@@ -1,0 +1,74 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Action is what a fault does.
+type Action string
+
+// The actions.
+const (
+	Kill    Action = "kill"
+	Pause   Action = "pause"
+	Isolate Action = "isolate"
+	Slow    Action = "slow"
+	Wipe    Action = "wipe"
+	Rewind  Action = "rewind"
+)
+
+var actions = []Action{Kill, Pause, Isolate, Slow, Wipe, Rewind}
+
+// Leader names whichever live sequencer leads when a fault begins.
+const Leader = "sequencer:leader"
+
+// Fault is something done to nodes during the load.
+type Fault struct {
+	At    Seconds  `toml:"at"`
+	Do    Action   `toml:"do"`
+	Nodes []string `toml:"nodes"`
+	Lasts *Seconds `toml:"lasts"` // nil if it is never undone
+}
+
+// Nodes names every node of the workload's network.
+func (w *Workload) Nodes() []string {
+	var nodes []string
+	add := func(group string, count int) {
+		for i := range count {
+			nodes = append(nodes, fmt.Sprintf("%s:%d", group, i))
+		}
+	}
+	add("sequencer", Sequencers)
+	add("storage", StorageNodes)
+	add("gateway", Gateways)
+	for _, chain := range w.Chains.Ranked() {
+		add("executor:"+chain.Name, ExecutorsPerChain)
+	}
+	return nodes
+}
+
+// Select returns the node with a name, or the members of a group. It does not resolve Leader.
+func (w *Workload) Select(name string) []string {
+	return slices.DeleteFunc(w.Nodes(), func(node string) bool {
+		return node != name && !strings.HasPrefix(node, name+":")
+	})
+}
+
+func (w *Workload) checkFault(f Fault) error {
+	var p problems
+	p.need(f.At >= 0 && f.At.Duration() < w.Duration(), "at", f.At,
+		fmt.Sprintf("a time within the %g seconds of load", w.Duration().Seconds()))
+	p.need(slices.Contains(actions, f.Do), "do", f.Do, fmt.Sprint("one of ", actions))
+	if f.Lasts != nil {
+		p.need(*f.Lasts >= 0 && *f.Lasts <= maxSeconds, "lasts", *f.Lasts, "0 seconds or more, or leave it out")
+	}
+	p.need(len(f.Nodes) > 0, "nodes", f.Nodes, "at least one node")
+	for _, name := range f.Nodes {
+		p.need(name == Leader || len(w.Select(name)) > 0, "nodes", name,
+			"a node or group of this network, such as sequencer:leader, storage:0, gateway or executor:exchange-0:2")
+	}
+	return errors.Join(p...)
+}
