@@ -1,0 +1,107 @@
+package client
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// Outcome is how a submission ended. An abort is an Outcome too, not an error.
+type Outcome struct {
+	ID    ID
+	Place Place // where it was ordered
+	Slot  Slot  // in which it became final
+	// Reason is zero if the submission committed.
+	Reason Reason
+	// Culprit is the chain that an abort is due to.
+	Culprit string
+	// Legs has one entry for each chain of a commit, in the submission's order, and at least one for an abort.
+	Legs []LegOutcome
+}
+
+// Committed reports whether the submission took effect, on all its chains.
+func (o *Outcome) Committed() bool { return o.Reason.Cause == Committed }
+
+// LegOutcome is what one chain's executors signed of an outcome.
+type LegOutcome struct {
+	Chain  string
+	Slot   Slot
+	Index  uint32 // its position in the chain's serial history within Slot
+	Root   Hash   // the chain's state root after Slot
+	Reason Reason
+	Result json.RawMessage
+	Events []Event
+}
+
+// Provisional says that a leg has run. Nobody vouches for it, and it may yet be rolled back.
+type Provisional struct {
+	Chain  string
+	Reason Reason
+	Result json.RawMessage
+}
+
+// Query is a question to one chain.
+type Query struct {
+	Chain string
+	Name  string
+	Args  any // as Leg.Args
+}
+
+// ReadOptions choose the state that a read sees. The zero value is final, and not older than any outcome that any
+// client was told before the read began.
+type ReadOptions struct {
+	// Provisional reads each chain's newest state, with unresolved work.
+	Provisional bool
+	// AtLeast or Exactly, if not zero, names the slot.
+	AtLeast, Exactly Slot
+	// Verify checks a final read against the signatures of a quorum of each chain's executors.
+	Verify bool
+}
+
+// Snapshot answers a read. If it is final, all its readings are of one slot.
+type Snapshot struct {
+	Slot        Slot // if provisional, the lowest of the readings'
+	Provisional bool
+	Readings    []Reading // in the order of the queries
+}
+
+// Reading answers one Query.
+type Reading struct {
+	Chain  string
+	Slot   Slot
+	Root   Hash
+	Reason Reason // not zero if the application refused the query
+	Result json.RawMessage
+}
+
+// Decode unmarshals the result, or returns the application's refusal as an *Error with the application's code.
+func (r *Reading) Decode(into any) error {
+	if r.Reason.Cause != Committed {
+		return &Error{Code: Code(r.Reason.Name), Message: r.Reason.Detail, Chain: r.Chain}
+	}
+	return json.Unmarshal(r.Result, into)
+}
+
+// Roots is what one executor says of its chain. A slot that is not listed has the root of the last one before it.
+type Roots struct {
+	Since, Head  Slot // the executor keeps the roots of the slots from Since to Head
+	OpenLegs     uint32
+	MostOpenLegs uint32 // since the executor started
+	Roots        []SlotRoot
+}
+
+// Status is one gateway's view of the network. Nothing in it is verified.
+type Status struct {
+	Gateway int
+	Ready   bool
+	Slot    Slot
+	View    uint64
+	Time    time.Time // of Slot
+	Chains  []ChainStatus
+}
+
+// ChainStatus is how well a chain keeps up.
+type ChainStatus struct {
+	Name     string
+	LagSlots Slot // the age of its oldest work that no admitted report covers
+	Lagging  bool // flagged by the log: its new bundles abort
+}

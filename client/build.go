@@ -1,0 +1,273 @@
+package client
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+)
+
+// DefaultLifetime is how long a submission may be ordered after it is built, unless its Draft says otherwise.
+const DefaultLifetime = time.Minute
+
+// NoDecider, as Draft.Decider, makes a bundle without a deciding leg.
+const NoDecider = "-"
+
+// Leg is one call on one chain.
+type Leg struct {
+	Chain  string
+	Method string
+	// Args is marshalled to JSON. A []byte or a json.RawMessage is taken to be JSON already.
+	Args any
+	// Memo is signed and stored, but not shown to the application.
+	Memo []byte
+	// Signer makes the call. If zero, it is the first key given to Build.
+	Signer PublicKey
+}
+
+// Message is what the leg on one chain must send and the leg on another must receive.
+type Message struct {
+	From, To string
+	Data     []byte
+}
+
+// Draft describes a transaction (one leg) or a bundle (several, on distinct chains).
+type Draft struct {
+	Legs     []Leg
+	Messages []Message
+	// Decider names the chain whose leg runs last and holds no key. If empty, it is the bundle's first chain
+	// that the registry marks as contended.
+	Decider string
+	// Expiry is the last time at which it may be ordered. If zero, it is DefaultLifetime from now.
+	Expiry time.Time
+	// Salt sets it apart from other submissions of the same calls. If zero, it is random.
+	Salt [8]byte
+}
+
+// Submission is a Draft in its canonical form. Once fully signed it never changes, and may be sent any number of
+// times, through any gateways: it takes effect at most once.
+type Submission struct {
+	network *Network
+	body    wire.Submission
+	id      ID
+	encoded []byte
+}
+
+// Build makes a submission, and signs the legs whose signers are among keys. Other signers add theirs with Sign.
+func Build(n *Network, d Draft, keys ...*Key) (*Submission, error) {
+	s := &Submission{network: n}
+	if err := s.fill(d, keys); err != nil {
+		return nil, err
+	}
+	if err := s.body.Header.Check(n); err != nil {
+		return nil, badSubmission(err)
+	}
+	s.id = s.body.Header.ID()
+	s.signLegs(keys)
+	return s, s.encode()
+}
+
+func (s *Submission) fill(d Draft, keys []*Key) (err error) {
+	if len(d.Legs) > wire.MaxLegs || len(d.Messages) > wire.MaxMessages {
+		return refused(CodeMalformed, "a bundle has at most %d legs and %d messages", wire.MaxLegs, wire.MaxMessages)
+	}
+	h := &s.body.Header
+	*h = wire.Header{Network: s.network.ID, Salt: d.Salt, Legs: make([]wire.LegRef, len(d.Legs))}
+	if d.Salt == [8]byte{} {
+		rand.Read(h.Salt[:])
+	}
+	if d.Expiry.IsZero() {
+		d.Expiry = time.Now().Add(min(DefaultLifetime, s.network.Params.Lifetime()/2))
+	}
+	h.Expiry = wire.TimeOf(d.Expiry)
+	s.body.Legs = make([]wire.Leg, len(d.Legs))
+	for i, leg := range d.Legs {
+		if h.Legs[i].Chain, err = chainNamed(s.network, leg.Chain); err != nil {
+			return err
+		}
+		if s.body.Legs[i], err = leg.unsigned(keys); err != nil {
+			return err
+		}
+		h.Legs[i].Digest = s.body.Legs[i].Digest()
+	}
+	for _, m := range d.Messages {
+		if len(m.Data) > wire.MaxMessageBytes {
+			return refused(CodeTooLarge, "a message between legs has at most %d bytes", wire.MaxMessageBytes)
+		}
+		from, _ := s.network.ChainNamed(m.From) // Header.Check refuses an end that is not a leg
+		to, _ := s.network.ChainNamed(m.To)
+		h.Messages = append(h.Messages, wire.LegMessage{From: from, To: to, Data: m.Data})
+	}
+	h.Decider, err = pickDecider(s.network, d.Decider, h.Legs)
+	return err
+}
+
+func (l Leg) unsigned(keys []*Key) (wire.Leg, error) {
+	if l.Signer == (PublicKey{}) {
+		if len(keys) == 0 {
+			return wire.Leg{}, refused(CodeMalformed, "the leg on %s has no signer", l.Chain)
+		}
+		l.Signer = keys[0].Public()
+	}
+	if len(l.Method) > wire.MaxNameBytes {
+		return wire.Leg{}, refused(CodeMalformed, "a method's name has at most %d bytes", wire.MaxNameBytes)
+	}
+	args, err := marshalArgs(l.Args)
+	return wire.Leg{Signer: l.Signer, Method: l.Method, Args: args, Memo: l.Memo}, err
+}
+
+func marshalArgs(args any) ([]byte, error) {
+	switch args := args.(type) {
+	case nil:
+		return []byte("{}"), nil
+	case []byte:
+		return args, nil
+	case json.RawMessage:
+		return args, nil
+	}
+	data, err := json.Marshal(args)
+	if err != nil {
+		return nil, refused(CodeMalformed, "arguments: %v", err)
+	}
+	return data, nil
+}
+
+func chainNamed(n *Network, name string) (ChainID, error) {
+	id, ok := n.ChainNamed(name)
+	if !ok {
+		return 0, refused(CodeUnknownChain, "the network has no chain named %q", name)
+	}
+	return id, nil
+}
+
+func pickDecider(n *Network, name string, legs []wire.LegRef) (ChainID, error) {
+	switch {
+	case name == NoDecider:
+		return 0, nil
+	case name != "":
+		return chainNamed(n, name)
+	}
+	for _, leg := range legs {
+		if len(legs) > 1 && n.Chain(leg.Chain).Contended {
+			return leg.Chain, nil
+		}
+	}
+	return 0, nil
+}
+
+// ParseSubmission reads what Submission.Bytes returned, for instance to co-sign it. It keeps data.
+func ParseSubmission(n *Network, data []byte) (*Submission, error) {
+	if err := checkSize(data); err != nil {
+		return nil, err
+	}
+	s := &Submission{network: n, encoded: data}
+	if err := codec.Decode(data, &s.body); err != nil {
+		return nil, badSubmission(err)
+	}
+	if err := s.body.Check(n); err != nil {
+		return nil, badSubmission(err)
+	}
+	s.id = s.body.Header.ID()
+	return s, nil
+}
+
+func checkSize(encoded []byte) error {
+	if len(encoded) > MaxSubmissionBytes {
+		return refused(CodeTooLarge, "the submission has %d bytes, and the limit is %d", len(encoded), MaxSubmissionBytes)
+	}
+	return nil
+}
+
+func (s *Submission) encode() error {
+	const headerRoom, legRoom, messageRoom = 64, 144, 8
+	size := headerRoom
+	for _, leg := range s.body.Legs {
+		size += legRoom + len(leg.Method) + len(leg.Args) + len(leg.Memo)
+	}
+	for _, m := range s.body.Header.Messages {
+		size += messageRoom + len(m.Data)
+	}
+	s.encoded = codec.Append(make([]byte, 0, size), &s.body)
+	if err := checkSize(s.encoded); err != nil {
+		return err
+	}
+	// Decoding again makes the body alias the encoding, so that the caller may reuse the Draft's buffers.
+	s.body = wire.Submission{}
+	return codec.Decode(s.encoded, &s.body)
+}
+
+func (s *Submission) signLegs(keys []*Key) (signed int) {
+	for _, key := range keys {
+		var signature Signature
+		for i := range s.body.Legs {
+			if leg := &s.body.Legs[i]; leg.Signer == key.Public() {
+				if signature == (Signature{}) {
+					signature = key.Sign(s.id)
+				}
+				leg.Signature = signature
+				signed++
+			}
+		}
+	}
+	return signed
+}
+
+// Sign signs the legs whose signers are among keys. The signature covers the whole bundle, so read Draft first.
+func (s *Submission) Sign(keys ...*Key) error {
+	if s.signLegs(keys) == 0 {
+		return refused(CodeBadSignature, "no leg has one of these keys as its signer")
+	}
+	return s.encode()
+}
+
+// AddSignature takes a signature of the ID that was made elsewhere.
+func (s *Submission) AddSignature(signer PublicKey, signature Signature) error {
+	if !slices.Contains(s.Unsigned(), signer) || !signer.Verify(s.id, signature) {
+		return refused(CodeBadSignature, "this is not a signature that the submission lacks")
+	}
+	for i := range s.body.Legs {
+		if leg := &s.body.Legs[i]; leg.Signer == signer {
+			leg.Signature = signature
+		}
+	}
+	return s.encode()
+}
+
+// Unsigned lists the signers who have yet to sign.
+func (s *Submission) Unsigned() (signers []PublicKey) {
+	for i := range s.body.Legs {
+		if leg := &s.body.Legs[i]; leg.Signature == (Signature{}) && !slices.Contains(signers, leg.Signer) {
+			signers = append(signers, leg.Signer)
+		}
+	}
+	return signers
+}
+
+// ID names the submission. Signing does not change it.
+func (s *Submission) ID() ID { return s.id }
+
+// Bytes is the canonical encoding, which the caller must not change.
+func (s *Submission) Bytes() []byte { return s.encoded }
+
+// Draft shows all that a signature agrees to. Each leg's Args is a json.RawMessage.
+func (s *Submission) Draft() Draft {
+	h := &s.body.Header
+	name := func(id ChainID) string { return s.network.Chain(id).Name }
+	d := Draft{Decider: NoDecider, Expiry: h.Expiry.Std(), Salt: h.Salt}
+	if h.Decider != 0 {
+		d.Decider = name(h.Decider)
+	}
+	for i, leg := range s.body.Legs {
+		d.Legs = append(d.Legs, Leg{
+			Chain: name(h.Legs[i].Chain), Method: leg.Method, Args: json.RawMessage(leg.Args),
+			Memo: leg.Memo, Signer: leg.Signer,
+		})
+	}
+	for _, m := range h.Messages {
+		d.Messages = append(d.Messages, Message{From: name(m.From), To: name(m.To), Data: m.Data})
+	}
+	return d
+}
