@@ -1,0 +1,161 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"harborline.example/harborline/internal/sig"
+)
+
+type twin map[string][]byte
+
+// root computes the tree's root from its definition.
+func (m twin) root() sig.Hash {
+	var leaves []Leaf
+	for key, value := range m {
+		leaves = append(leaves, leafOf([]byte(key), value))
+	}
+	if len(leaves) == 0 {
+		return sig.Hash{}
+	}
+	return naiveRoot(leaves, 0)
+}
+
+func naiveRoot(leaves []Leaf, bit uint8) sig.Hash {
+	if len(leaves) == 1 {
+		return leaves[0].hash()
+	}
+	var sides [2][]Leaf
+	for _, leaf := range leaves {
+		sides[leaf.Path.bit(bit)] = append(sides[leaf.Path.bit(bit)], leaf)
+	}
+	if len(sides[0]) == 0 || len(sides[1]) == 0 {
+		return naiveRoot(leaves, bit+1)
+	}
+	return hashFork(bit, &[2]sig.Hash{naiveRoot(sides[0], bit+1), naiveRoot(sides[1], bit+1)})
+}
+
+func TestAgreesWithNaiveTwin(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		keys := rapid.SampledFrom([]int{2, 20, 1500}).Draw(t, "keys")
+		anyKey := func() []byte { return []byte(strconv.Itoa(random.IntN(keys))) }
+		s, tree, past := New(NewTable(), 0), new(Tree), []twin{{}}
+		var slots []Changes
+		var cursor Cursor
+		walked, walkedAll := NewTable(), false // fed by a walk that begins in slot 3, and by later changes
+		for slot := 1; slot <= 10 || !walkedAll; slot++ {
+			now := maps.Clone(past[slot-1])
+			for range random.IntN(min(keys, 300) + 1) {
+				key, size := anyKey(), []int{0, 0, 1, 8, 9, 60, 300}[random.IntN(7)]
+				if random.IntN(2000) == 0 {
+					size = pageBytes + 1
+				}
+				value := bytes.Repeat([]byte{byte(random.Uint32())}, size)
+				s.Set(key, value)
+				if now[string(key)] = value; size == 0 {
+					delete(now, string(key))
+				}
+				require.Equal(t, now[string(key)], s.Get(key))
+			}
+			changes := s.Seal(uint64(slot))
+			past, slots = append(past, now), append(slots, changes)
+			tree.Apply(changes)
+			root := tree.Root()
+			require.Equal(t, now.root(), root)
+			if walked.Apply(changes); slot < 3 {
+				walked = NewTable()
+			} else if !walkedAll {
+				var part Changes
+				part, walkedAll = s.Table().Walk(&cursor, 20*keys)
+				walked.Apply(part)
+			}
+			for range 10 {
+				key, then := anyKey(), random.IntN(slot+1)
+				view, ok := s.At(uint64(then))
+				require.True(t, ok)
+				require.Equal(t, past[then][string(key)], view.Get(key))
+				proof, value := tree.Prove(key), now[string(key)]
+				require.True(t, proof.Verify(root, key, value))
+				require.False(t, proof.Verify(root, key, []byte("another")))
+				require.Equal(t, value == nil, proof.Verify(root, key, nil))
+				require.Equal(t, value == nil, proof.Verify(root, key, nil) || tree.Prove(anyKey()).Verify(root, key, nil))
+			}
+		}
+		merged := NewTable()
+		for key, value := range Merge(slots) {
+			merged.Set(key, value)
+		}
+		for _, table := range []*Table{s.Table(), walked, merged} {
+			require.Equal(t, tree.Root(), Build(table).Root())
+			require.Len(t, past[len(past)-1], table.Len())
+		}
+	})
+}
+
+func TestSpaceIsReusedAndOldViewsAreRefused(t *testing.T) {
+	s, tree := New(NewTable(), 0), new(Tree)
+	const last = 5 * ViewSlots
+	for slot := uint64(1); slot <= last; slot++ {
+		s.Set(numbered(slot), make([]byte, 100))
+		s.Set(numbered(slot-10), nil)
+		tree.Apply(s.Seal(slot))
+	}
+	require.Len(t, s.table.records.pages, 1)
+	require.Less(t, tree.leaves.last+tree.forks.last, link(30))
+	_, ok := s.At(last - ViewSlots - 1)
+	require.False(t, ok)
+	view, ok := s.At(last - ViewSlots)
+	require.True(t, ok)
+	require.NotNil(t, view.Get(numbered(last-ViewSlots)))
+	require.Nil(t, view.Get(numbered(last-ViewSlots+1)))
+}
+
+func FuzzChanges(f *testing.F) {
+	f.Add([]byte(Changes{}.Add([]byte("key"), []byte("value")).Add([]byte("key"), nil)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		table, tree := NewTable(), new(Tree)
+		table.Apply(data)
+		tree.Apply(data)
+		require.Equal(t, Build(table).Root(), tree.Root())
+	})
+}
+
+func numbered(i uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 26, 34), i) }
+
+const million = 1_000_000
+
+func millionKeys() *Table {
+	table := NewTable()
+	for i := range uint64(million) {
+		table.Set(numbered(i), []byte("8 bytes."))
+	}
+	return table
+}
+
+func BenchmarkLoadMillionKeys(b *testing.B) {
+	b.ReportAllocs()
+	for b.Loop() {
+		Build(millionKeys())
+	}
+}
+
+func BenchmarkSlotOf100Writes(b *testing.B) {
+	table := millionKeys()
+	s, tree, slot := New(table, 0), Build(table), uint64(0)
+	for b.Loop() {
+		slot++
+		for range 100 {
+			s.Set(numbered(rand.Uint64N(million)), numbered(slot)[26:])
+		}
+		tree.Apply(s.Seal(slot))
+		tree.Root()
+	}
+}

@@ -1,0 +1,171 @@
+package state
+
+import (
+	"bytes"
+	"hash/maphash"
+	"iter"
+)
+
+// shardBits splits the index, so that growing it never stops the chain for more than a millisecond or so.
+const shardBits = 6
+
+// Table maps keys to values. Its hash is seeded at random, so users cannot aim keys at one spot; the order of a
+// walk depends only on the writes made.
+type Table struct {
+	seed    maphash.Seed
+	shards  [1 << shardBits]shard
+	records arena
+	count   int
+	bytes   int
+}
+
+// shard is an open-addressed index with linear probing. Its length is a power of two.
+type shard struct {
+	cells []cell
+	used  int
+}
+
+type cell struct {
+	hash uint32
+	ref  ref
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table {
+	t := &Table{seed: maphash.MakeSeed()}
+	for i := range t.shards {
+		t.shards[i].cells = make([]cell, 8)
+	}
+	return t
+}
+
+// Len is the number of keys.
+func (t *Table) Len() int { return t.count }
+
+// Bytes is the length of all keys and values.
+func (t *Table) Bytes() int { return t.bytes }
+
+// Get returns a key's value, or nil. The bytes are valid until the next Set.
+func (t *Table) Get(key []byte) []byte {
+	_, r := t.find(t.hash(key), key)
+	return r.value()
+}
+
+// Set stores a copy of value. An empty one deletes the key.
+func (t *Table) Set(key, value []byte) {
+	hash := t.hash(key)
+	at, old := t.find(hash, key)
+	t.put(hash, at, old, key, value)
+}
+
+// Apply makes changes.
+func (t *Table) Apply(changes Changes) {
+	for key, value := range changes.All() {
+		t.Set(key, value)
+	}
+}
+
+// All yields every key with its value.
+func (t *Table) All() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		var cursor Cursor
+		for r := t.records.next(&cursor); r != nil && yield(r.key(), r.value()); {
+			r = t.records.next(&cursor)
+		}
+	}
+}
+
+// Walk copies about limit bytes of the table from the cursor on, and reports whether it reached the end. The table
+// may change between calls: a whole walk still meets every key that was not written meanwhile.
+func (t *Table) Walk(cursor *Cursor, limit int) (part Changes, done bool) {
+	for len(part) < limit {
+		r := t.records.next(cursor)
+		if r == nil {
+			return part, true
+		}
+		part = part.Add(r.key(), r.value())
+	}
+	return part, false
+}
+
+func (t *Table) hash(key []byte) uint64 { return maphash.Bytes(t.seed, key) }
+
+func (t *Table) shardOf(hash uint64) *shard { return &t.shards[hash>>(64-shardBits)] }
+
+// find returns the key's cell and record, or the cell that it would take and nil.
+func (t *Table) find(hash uint64, key []byte) (int, record) {
+	cells := t.shardOf(hash).cells
+	mask := len(cells) - 1
+	for at := int(uint32(hash)) & mask; ; at = (at + 1) & mask {
+		if cells[at].ref == 0 {
+			return at, nil
+		}
+		if cells[at].hash == uint32(hash) {
+			if r := t.records.at(cells[at].ref); bytes.Equal(r.key(), key) {
+				return at, r
+			}
+		}
+	}
+}
+
+// put writes where find pointed, and returns the key's record.
+func (t *Table) put(hash uint64, at int, old record, key, value []byte) record {
+	if len(key) > MaxKeyBytes || len(value) > MaxValueBytes {
+		panic("state: a key or value is over the limit")
+	}
+	s := t.shardOf(hash)
+	oldRef := s.cells[at].ref
+	if old != nil {
+		t.count, t.bytes = t.count-1, t.bytes-len(key)-old.valueLen()
+	}
+	if len(value) == 0 {
+		if old != nil {
+			t.records.release(oldRef)
+			s.remove(at)
+		}
+		return nil
+	}
+	t.count, t.bytes = t.count+1, t.bytes+len(key)+len(value)
+	class := classFor(key, value)
+	if old != nil && old.class() == class {
+		old.fill(class, key, value)
+		return old
+	}
+	s.cells[at] = cell{uint32(hash), t.records.allocate(class)}
+	r := t.records.at(s.cells[at].ref)
+	r.fill(class, key, value)
+	if old != nil {
+		t.records.release(oldRef)
+	} else if s.used++; 4*s.used > 3*len(s.cells) {
+		s.grow()
+	}
+	return r
+}
+
+func (s *shard) grow() {
+	cells := make([]cell, 2*len(s.cells))
+	mask := len(cells) - 1
+	for _, c := range s.cells {
+		if c.ref == 0 {
+			continue
+		}
+		at := int(c.hash) & mask
+		for cells[at].ref != 0 {
+			at = (at + 1) & mask
+		}
+		cells[at] = c
+	}
+	s.cells = cells
+}
+
+// remove empties a cell, and moves back each later one whose probe would otherwise stop at the hole.
+func (s *shard) remove(hole int) {
+	mask := len(s.cells) - 1
+	for at := (hole + 1) & mask; s.cells[at].ref != 0; at = (at + 1) & mask {
+		if home := int(s.cells[at].hash) & mask; (at-home)&mask >= (at-hole)&mask {
+			s.cells[hole], hole = s.cells[at], at
+		}
+	}
+	s.cells[hole] = cell{}
+	s.used--
+}
