@@ -1,0 +1,191 @@
+package disklog
+
+import (
+	"errors"
+	"fmt"
+	"math"
+)
+
+// Read returns the record at a position. The error wraps ErrCorrupt or ErrGone if the record is lost.
+func (l *Log) Read(at Position) ([]byte, error) {
+	r, err := l.segments.acquire(at.Segment())
+	if err != nil {
+		return nil, err
+	}
+	defer l.segments.release(r)
+	raw := make([]byte, headerBytes)
+	if err := r.readFull(raw, at.offset()); err != nil {
+		return nil, err
+	}
+	h, ok := parseHeader(raw, r.salt, at)
+	if !ok || h.length == endMark {
+		return nil, l.corrupt(at)
+	}
+	payload := make([]byte, h.length)
+	if err := r.readFull(payload, at.offset()+headerBytes); err != nil {
+		return nil, err
+	}
+	if !h.matches(payload) {
+		return nil, l.corrupt(at)
+	}
+	return payload, nil
+}
+
+// ReadPart fills buf from an offset within the record at a position. No checksum covers a part, so the caller
+// needs a check of its own.
+func (l *Log) ReadPart(at Position, offset int, buf []byte) error {
+	r, err := l.segments.acquire(at.Segment())
+	if err != nil {
+		return err
+	}
+	defer l.segments.release(r)
+	return r.readFull(buf, at.Next(offset).offset())
+}
+
+func (l *Log) corrupt(at Position) error {
+	return fmt.Errorf("%w: at %s in %s", ErrCorrupt, at, l.segments.dir)
+}
+
+// Entry is a record, or a stretch of damage.
+type Entry struct {
+	At, Next Position
+	Data     []byte // valid only during the visit
+	Damage   error  // if not nil, it wraps ErrCorrupt, and the records from At up to Next are lost
+}
+
+// Replay visits the entries from a position on, in order, until visit returns false or it reaches what was the
+// end when it began. from is zero, a segment's start, or the At or Next of an entry. Dropped segments are passed
+// over. The error is that of a failed read.
+func (l *Log) Replay(from Position, visit func(Entry) bool) error {
+	end, more := l.End(), true
+	for _, segment := range l.Segments() {
+		if segment < from.Segment() || segment > end.Segment() {
+			continue
+		}
+		limit := int64(math.MaxUint32)
+		if segment == end.Segment() {
+			limit = end.offset()
+		}
+		err := l.scan(max(from, segment.Start()), limit, func(e Entry, h header) bool {
+			more = h.length == endMark || visit(e)
+			return more
+		})
+		if !more || (err != nil && !errors.Is(err, ErrGone)) {
+			return err
+		}
+	}
+	return nil
+}
+
+// findEnd cuts the torn tail: the first damage that no later record shows to have been durable, and all after it.
+func (l *Log) findEnd(last Segment) error {
+	var suspects []Position
+	l.sealed = false
+	err := l.scan(last.Start(), math.MaxUint32, func(e Entry, h header) bool {
+		for len(suspects) > 0 && suspects[0].offset() < int64(h.synced) {
+			suspects = suspects[1:]
+		}
+		if e.Damage != nil {
+			suspects = append(suspects, e.At)
+		} else if h.length == endMark {
+			l.sealed, suspects = true, []Position{e.At}
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	l.end.Store(uint64(suspects[0])) // a scan ends with the end mark or with damage
+	l.salt = l.segments.salts[last]
+	// A process that was killed leaves records that can be read but are not yet durable.
+	file, err := l.segments.openForWriting(last)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.SyncData(), file.Close())
+}
+
+// scan visits one segment's entries, its end mark too, from a position up to an offset.
+func (l *Log) scan(at Position, limit int64, visit func(Entry, header) bool) error {
+	r, err := l.segments.acquire(at.Segment())
+	if err != nil {
+		return err
+	}
+	defer l.segments.release(r)
+	info, err := r.Stat()
+	if err != nil {
+		return err
+	}
+	w := window{reader: r, size: min(info.Size(), limit)}
+	for at.offset() < limit {
+		e, h := w.entry(at)
+		if w.err != nil {
+			return w.err
+		}
+		if e.Next.offset() >= w.size && e.Damage != nil {
+			e.Next = at.Segment().Start() + Position(limit)
+		}
+		if e.Damage != nil {
+			e.Damage = l.corrupt(at)
+		}
+		if !visit(e, h) || h.length == endMark {
+			break
+		}
+		at = e.Next
+	}
+	return nil
+}
+
+// window reads a segment in large steps.
+type window struct {
+	*reader
+	size  int64
+	start int64
+	buf   []byte
+	err   error
+}
+
+const windowBytes = 256 << 10
+
+// bytes returns n bytes from an offset, or nil if the file is shorter or a read has failed.
+func (w *window) bytes(offset, n int64) []byte {
+	if offset+n > w.size || w.err != nil {
+		return nil
+	}
+	if offset < w.start || offset+n > w.start+int64(len(w.buf)) {
+		length := min(max(n, windowBytes), w.size-offset)
+		if int64(cap(w.buf)) < length {
+			w.buf = make([]byte, length)
+		}
+		w.start, w.buf = offset, w.buf[:length]
+		if w.err = w.readFull(w.buf, offset); w.err != nil {
+			return nil
+		}
+	}
+	return w.buf[offset-w.start:][:n:n]
+}
+
+func (w *window) header(at Position) (header, bool) {
+	return parseHeader(w.bytes(at.offset(), headerBytes), w.salt, at)
+}
+
+func (w *window) entry(at Position) (Entry, header) {
+	h, ok := w.header(at)
+	if !ok {
+		next := at + 1
+		for ; next.offset() < w.size && w.err == nil; next++ {
+			if _, ok := w.header(next); ok {
+				break
+			}
+		}
+		return Entry{At: at, Next: next, Damage: ErrCorrupt}, header{}
+	}
+	if h.length == endMark {
+		return Entry{At: at, Next: at}, h
+	}
+	e := Entry{At: at, Next: at.Next(int(h.length)), Data: w.bytes(at.offset()+headerBytes, int64(h.length))}
+	if len(e.Data) != int(h.length) || !h.matches(e.Data) {
+		e.Data, e.Damage = nil, ErrCorrupt
+	}
+	return e, h
+}

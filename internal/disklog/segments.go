@@ -1,0 +1,175 @@
+package disklog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A segment's name holds its number, its salt and the format's version, so that rot in a file's first
+	// bytes costs no more than rot elsewhere.
+	nameFormat    = "%010d-%08x.v%d" + nameSuffix
+	nameSuffix    = ".log"
+	formatVersion = 1
+	// maxOpenSegments bounds the files kept open for reading. Past it, the one opened first is closed.
+	maxOpenSegments = 64
+)
+
+// segments is the files of a log.
+type segments struct {
+	fs  vfs.FS
+	dir string
+
+	mu      sync.Mutex
+	salts   map[Segment]uint32
+	readers []*reader // in the order that they were opened
+}
+
+// reader is an open segment. It is closed once it is neither listed nor in use.
+type reader struct {
+	vfs.File
+	segment Segment
+	salt    uint32
+	users   int
+}
+
+func openSegments(fs vfs.FS, dir string) (*segments, error) {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(dir)
+	if err = errors.Join(err, SyncDir(fs, dir), SyncDir(fs, fs.PathDir(dir))); err != nil {
+		return nil, err
+	}
+	s := &segments{fs: fs, dir: dir, salts: map[Segment]uint32{}}
+	for _, name := range names {
+		if !strings.HasSuffix(name, nameSuffix) {
+			continue
+		}
+		var segment, salt, version uint32
+		if _, err := fmt.Sscanf(name, nameFormat, &segment, &salt, &version); err != nil || version != formatVersion {
+			return nil, fmt.Errorf("%s is not a segment of version %d, which this program reads", name, formatVersion)
+		}
+		s.salts[Segment(segment)] = salt
+	}
+	return s, nil
+}
+
+func (s *segments) path(segment Segment, salt uint32) string {
+	return s.fs.PathJoin(s.dir, fmt.Sprintf(nameFormat, uint32(segment), salt, formatVersion))
+}
+
+func (s *segments) list() []Segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.salts))
+}
+
+func (s *segments) create(segment Segment) (vfs.File, uint32, error) {
+	salt := rand.Uint32() // nothing but checksums and names depend on it, so a seeded run still replays
+	file, err := s.fs.Create(s.path(segment, salt), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := SyncDir(s.fs, s.dir); err != nil {
+		return nil, 0, errors.Join(err, file.Close(), s.fs.Remove(s.path(segment, salt)))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.salts[segment] = salt
+	return file, salt, nil
+}
+
+func (s *segments) openForWriting(segment Segment) (vfs.File, error) {
+	s.mu.Lock()
+	salt := s.salts[segment]
+	s.mu.Unlock()
+	return s.fs.OpenReadWrite(s.path(segment, salt), vfs.WriteCategoryUnspecified)
+}
+
+// acquire opens a segment for reading. The caller must release it.
+func (s *segments) acquire(segment Segment) (*reader, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range slices.Backward(s.readers) {
+		if r.segment == segment {
+			r.users++
+			return r, nil
+		}
+	}
+	salt, exists := s.salts[segment]
+	if !exists {
+		return nil, fmt.Errorf("%w: %d in %s", ErrGone, segment, s.dir)
+	}
+	file, err := s.fs.Open(s.path(segment, salt))
+	if err != nil {
+		return nil, err
+	}
+	if len(s.readers) == maxOpenSegments {
+		s.unlist(0)
+	}
+	r := &reader{File: file, segment: segment, salt: salt, users: 2} // the list, and the caller
+	s.readers = append(s.readers, r)
+	return r, nil
+}
+
+func (s *segments) release(r *reader) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.leave()
+}
+
+func (r *reader) leave() {
+	if r.users--; r.users == 0 {
+		_ = r.Close() // nothing was written through it
+	}
+}
+
+func (s *segments) unlist(i int) {
+	s.readers[i].leave()
+	s.readers = slices.Delete(s.readers, i, i+1)
+}
+
+// readFull fills buf. A file that ends too soon is damaged.
+func (r *reader) readFull(buf []byte, offset int64) error {
+	n, err := r.ReadAt(buf, offset)
+	switch {
+	case n == len(buf):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: segment %d ends before byte %d", ErrCorrupt, r.segment, offset+int64(len(buf)))
+	default:
+		return err
+	}
+}
+
+func (s *segments) remove(segment Segment) error {
+	s.mu.Lock()
+	salt, exists := s.salts[segment]
+	delete(s.salts, segment)
+	if i := slices.IndexFunc(s.readers, func(r *reader) bool { return r.segment == segment }); i >= 0 {
+		s.unlist(i)
+	}
+	s.mu.Unlock()
+	if !exists {
+		return nil
+	}
+	return errors.Join(s.fs.Remove(s.path(segment, salt)), SyncDir(s.fs, s.dir))
+}
+
+func (s *segments) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.readers) > 0 {
+		s.unlist(0)
+	}
+	clear(s.salts)
+}

@@ -1,0 +1,114 @@
+package disklog
+
+import (
+	"errors"
+	"time"
+
+	"harborline.example/harborline/internal/node"
+)
+
+const (
+	// retryFullEvery is how often a Writer tries a full disk again.
+	retryFullEvery = 250 * time.Millisecond
+	// maxGroupBytes ends a group, and so bounds how long one sync keeps the next waiting.
+	maxGroupBytes = 8 << 20
+)
+
+// Writer is the part of a core that appends to a log. While one group of records is being written and synced on
+// Env.Work, the next gathers. Callbacks are events, run in the order of the calls, and each is released by the
+// sync that backs it.
+//
+// On a full disk the records wait, and go on when there is room. Any other failure stops the node. The caller
+// bounds what waits, by way of PendingBytes.
+type Writer struct {
+	env     node.Env
+	log     *Log
+	records [][]byte // not yet durable
+	waiters []waiter
+	bytes   int
+	busy    bool
+	full    bool
+}
+
+type waiter struct {
+	durable func(Position)
+	barrier func() // if set, there is no record
+}
+
+// NewWriter returns a writer, which must be the log's only one.
+func NewWriter(env node.Env, log *Log) *Writer { return &Writer{env: env, log: log} }
+
+// Append queues a record, which the caller must not change any more. durable may be nil.
+func (w *Writer) Append(record []byte, durable func(at Position)) {
+	w.records, w.waiters = append(w.records, record), append(w.waiters, waiter{durable: durable})
+	w.bytes += len(record)
+	w.start()
+}
+
+// Barrier calls durable once every earlier record is durable: at once, if none is pending.
+func (w *Writer) Barrier(durable func()) {
+	if len(w.waiters) == 0 {
+		durable()
+		return
+	}
+	w.waiters = append(w.waiters, waiter{barrier: durable})
+}
+
+// PendingBytes is the length of the records that are not yet durable.
+func (w *Writer) PendingBytes() int { return w.bytes }
+
+// Full reports whether the last write found the disk full.
+func (w *Writer) Full() bool { return w.full }
+
+func (w *Writer) start() {
+	if w.busy || len(w.records) == 0 {
+		return
+	}
+	w.busy = true
+	count := 0
+	for size := 0; count < len(w.records) && size < maxGroupBytes; count++ {
+		size += len(w.records[count])
+	}
+	group := w.records[:count:count]
+	var first Position
+	var err error
+	w.env.Work(func() {
+		if first, err = w.log.Append(group...); err == nil {
+			err = w.log.Sync()
+		}
+	}, func() {
+		switch w.full = errors.Is(err, ErrFull); {
+		case w.full:
+			w.env.After(retryFullEvery, w.resume)
+		case err != nil:
+			w.env.Stop(err)
+		default:
+			w.release(first, count)
+			w.resume()
+		}
+	})
+}
+
+func (w *Writer) resume() {
+	w.busy = false
+	w.start()
+}
+
+// release runs the callbacks of a group, and the barriers behind it. They may append.
+func (w *Writer) release(at Position, count int) {
+	for len(w.waiters) > 0 && (count > 0 || w.waiters[0].barrier != nil) {
+		next := w.waiters[0]
+		w.waiters[0], w.waiters = waiter{}, w.waiters[1:]
+		if next.barrier != nil {
+			next.barrier()
+			continue
+		}
+		length := len(w.records[0])
+		w.records[0], w.records = nil, w.records[1:]
+		w.bytes -= length
+		if next.durable != nil {
+			next.durable(at)
+		}
+		at, count = at.Next(length), count-1
+	}
+}
