@@ -73,9 +73,10 @@ const leafLink link = 1 << 31
 // Tree is a binary Merkle trie over the hashes of keys, without single-child nodes. It takes 96 bytes a key. The
 // zero value is empty, and has the zero root.
 type Tree struct {
-	root   link
-	forks  pool[fork]
-	leaves pool[Leaf]
+	root    link
+	forks   pool[fork]
+	leaves  pool[Leaf]
+	touched byte // keeps the compiler from dropping prefetch's reads
 }
 
 // Build returns the tree of a table.
@@ -96,12 +97,66 @@ func Build(table *Table) *Tree {
 
 // Apply makes changes. Root then hashes each fork above them once.
 func (t *Tree) Apply(changes Changes) {
+	group := make([]Leaf, 0, groupSize)
 	for key, value := range changes.All() {
-		if len(value) == 0 {
-			t.remove(pathOf(key))
-		} else {
-			t.insert(t.leaves.add(leafOf(key, value)))
+		if group = append(group, leafOf(key, value)); len(group) == groupSize {
+			t.applyGroup(group)
+			group = group[:0]
 		}
+	}
+	t.applyGroup(group)
+}
+
+const groupSize = 32
+
+var noValue sig.Hash = sha256.Sum256(nil)
+
+func (t *Tree) applyGroup(group []Leaf) {
+	t.prefetch(group)
+	for _, leaf := range group {
+		if leaf.Value == noValue {
+			t.remove(leaf.Path)
+		} else {
+			t.insert(t.leaves.add(leaf))
+		}
+	}
+}
+
+// prefetch reads the nodes on and beside the paths of a group, a level at a time. Most of a large tree is out of
+// the cache, and this way the processor waits for many of its nodes at once.
+func (t *Tree) prefetch(group []Leaf) {
+	var at, beside [groupSize]link
+	for i := range group {
+		at[i] = t.root
+	}
+	var sum byte
+	for moved := true; moved; {
+		moved = false
+		for i := range group {
+			sum += t.touch(at[i]) + t.touch(beside[i])
+		}
+		for i := range group {
+			if at[i] != 0 && at[i]&leafLink == 0 {
+				f := t.forks.at(at[i])
+				side := group[i].Path.bit(f.bit)
+				at[i], beside[i], moved = f.children[side], f.children[1-side], true
+			}
+		}
+	}
+	t.touched = sum
+}
+
+// touch reads both ends of a node.
+func (t *Tree) touch(l link) byte {
+	switch {
+	case l == 0:
+		return 0
+	case l&leafLink != 0:
+		leaf := t.leaves.at(l &^ leafLink)
+		return leaf.Path[0] + leaf.Value[sha256.Size-1]
+	default:
+		f := t.forks.at(l)
+		return byte(f.children[0]) + f.hash[sha256.Size-1]
 	}
 }
 
