@@ -1,4 +1,176 @@
 package wire
 
+import (
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
 // The messages between sequencers. Their kinds are 60 to 79.
-var consensusMessages = kinds{}
+var consensusMessages = kinds{
+	60: of[Proposal], 61: of[Vote], 62: of[AskViews], 63: of[Views], 64: of[AskHistory], 65: of[History],
+	66: of[RelayedShares],
+}
+
+// Limits of the messages between sequencers.
+const (
+	MaxViewsAtOnce   = 1024 // entries of each list in AskViews and Views
+	MaxHistoryAtOnce = 256  // slots in History
+)
+
+// Nonce is what a sequencer draws at its start. A final block that holds it was made after that start.
+type Nonce struct {
+	Sequencer uint8
+	Value     uint64
+}
+
+// Body is what a block orders. It leaves out the signatures that let it in, since the quorum that notarized the
+// block vouches for them.
+type Body struct {
+	Batches []BatchHeader
+	Reports []Report
+	Nonces  []Nonce // by ascending sequencer
+}
+
+// Digest is the value of BlockHeader.Body.
+func (b *Body) Digest() sig.Hash { return sig.Digest("harborline/body/1", b) }
+
+// Block is a header with its body.
+type Block struct {
+	Header BlockHeader
+	Body   Body
+}
+
+// Proposal is a leader's block for its view. It is not signed: only the link says who sent it.
+type Proposal struct {
+	Block        Block
+	Receipts     [][]Endorsement // a quorum for each batch
+	Endorsements [][]Endorsement // a quorum for each report
+}
+
+// Vote is a signed ballot.
+type Vote struct {
+	Ballot      Ballot
+	Endorsement Endorsement
+}
+
+// Decision is a quorum of votes for one ballot: a notarization, a nullification or a finalization.
+type Decision struct {
+	Ballot Ballot
+	Votes  []Endorsement
+}
+
+// AskViews asks a peer what it knows of the views past the sender's last slot.
+type AskViews struct {
+	Nonce   uint64 // of the sender's start
+	Joining bool   // the sender does not sign yet, and wants its nonce in a block
+	View    View   // the one that the sender is in
+	From    View   // the first of interest
+	Have    []sig.Hash
+}
+
+// Views answers AskViews.
+type Views struct {
+	Nonce     uint64 // the asker's
+	Signing   bool
+	Slot      Slot // the sender's last
+	Next      View // if not zero, the answer stopped short of this view
+	Decisions []Decision
+	Blocks    []Block // by ascending view
+	Votes     []Vote  // the asker's own, if it is joining
+}
+
+// FinalBlock is a slot with its proof.
+type FinalBlock struct {
+	Block    Block
+	Finality Finality
+}
+
+// AskHistory asks for the slots from this one on. A sequencer that lacks it stays silent.
+type AskHistory struct{ From Slot }
+
+// History answers AskHistory with consecutive slots.
+type History struct {
+	Slots []FinalBlock
+	Last  Slot // the sender's
+}
+
+// RelayedShares carries report shares from the sequencer that executors gave them to, to the coming leader.
+type RelayedShares struct{ Shares []ReportShare }
+
+func codeQuorum(c *codec.Coder, quorum *[]Endorsement) { codec.List(c, quorum, MaxMembers) }
+
+// Code implements codec.Value.
+func (n *Nonce) Code(c *codec.Coder) {
+	codec.Uint(c, &n.Sequencer)
+	codec.Uint(c, &n.Value)
+}
+
+// Code implements codec.Value.
+func (b *Body) Code(c *codec.Coder) {
+	codec.List(c, &b.Batches, MaxBlockBatches)
+	codec.List(c, &b.Reports, MaxBlockReports)
+	codec.List(c, &b.Nonces, MaxMembers)
+}
+
+// Code implements codec.Value.
+func (b *Block) Code(c *codec.Coder) {
+	b.Header.Code(c)
+	b.Body.Code(c)
+}
+
+// Code implements codec.Value.
+func (p *Proposal) Code(c *codec.Coder) {
+	p.Block.Code(c)
+	codec.Each(c, &p.Receipts, MaxBlockBatches, codeQuorum)
+	codec.Each(c, &p.Endorsements, MaxBlockReports, codeQuorum)
+}
+
+// Code implements codec.Value.
+func (v *Vote) Code(c *codec.Coder) {
+	v.Ballot.Code(c)
+	v.Endorsement.Code(c)
+}
+
+// Code implements codec.Value.
+func (d *Decision) Code(c *codec.Coder) {
+	d.Ballot.Code(c)
+	codeQuorum(c, &d.Votes)
+}
+
+// Code implements codec.Value.
+func (a *AskViews) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Nonce)
+	c.Bool(&a.Joining)
+	codec.Uint(c, &a.View)
+	codec.Uint(c, &a.From)
+	codec.List(c, &a.Have, MaxViewsAtOnce)
+}
+
+// Code implements codec.Value.
+func (v *Views) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Nonce)
+	c.Bool(&v.Signing)
+	codec.Uint(c, &v.Slot)
+	codec.Uint(c, &v.Next)
+	codec.List(c, &v.Decisions, MaxViewsAtOnce)
+	codec.List(c, &v.Blocks, MaxViewsAtOnce)
+	codec.List(c, &v.Votes, MaxViewsAtOnce)
+}
+
+// Code implements codec.Value.
+func (f *FinalBlock) Code(c *codec.Coder) {
+	f.Block.Code(c)
+	f.Finality.Code(c)
+}
+
+// Code implements codec.Value.
+func (a *AskHistory) Code(c *codec.Coder) { codec.Uint(c, &a.From) }
+
+// Code implements codec.Value.
+func (h *History) Code(c *codec.Coder) {
+	codec.List(c, &h.Slots, MaxHistoryAtOnce)
+	codec.Uint(c, &h.Last)
+}
+
+// Code implements codec.Value.
+func (r *RelayedShares) Code(c *codec.Coder) { codec.List(c, &r.Shares, MaxList) }

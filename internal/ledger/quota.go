@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+)
+
+// QuotaBurst is how much unused quota a bucket saves up: enough for one block to clear the backlog of an outage.
+const QuotaBurst = 2 * time.Second
+
+// Bucket is a token bucket on slot time, held as the moment, in nanoseconds, at which it is full again. The zero
+// value is full. A batch passes while any tokens are left and may overdraw them, so no size is shut out.
+type Bucket uint64
+
+// Debt is how long the bucket needs to fill up. Nothing passes while that is QuotaBurst or more.
+func (b Bucket) Debt(now wire.Time) time.Duration {
+	return max(time.Duration(b)-time.Duration(now)*time.Microsecond, 0)
+}
+
+// Charge returns the bucket after bytes have passed. A rate of zero sets no limit.
+func (b Bucket) Charge(now wire.Time, bytes, bytesPerSecond uint64) Bucket {
+	if bytesPerSecond == 0 {
+		return b
+	}
+	return max(b, Bucket(now)*Bucket(time.Microsecond)) + Bucket(bytes*uint64(time.Second)/bytesPerSecond)
+}
+
+// Quotas holds the bucket of every chain and gateway. A node that charges the overview's batches at their slots'
+// times has the sequencers' buckets, apart from what was owed when it began.
+type Quotas struct{ chains, gateways []Bucket }
+
+// NewQuotas returns full buckets.
+func NewQuotas(n *wire.Network) Quotas {
+	return Quotas{make([]Bucket, n.ChainCount()), make([]Bucket, n.Gateways().Size())}
+}
+
+// Chain returns a chain's bucket, which pays for its sections.
+func (q Quotas) Chain(id wire.ChainID) Bucket { return q.chains[id-1] }
+
+// Gateway returns a gateway's bucket, which pays for its batches.
+func (q Quotas) Gateway(index uint8) Bucket { return q.gateways[index] }
+
+// Allow reports whether a slot at this time may order the batch.
+func (q Quotas) Allow(now wire.Time, h *wire.BatchHeader) bool {
+	spent := func(s wire.SectionRef) bool { return q.Chain(s.Chain).Debt(now) >= QuotaBurst }
+	return q.Gateway(h.Lane.Gateway).Debt(now) < QuotaBurst && !slices.ContainsFunc(h.Sections, spent)
+}
+
+// Charge pays for an ordered batch.
+func (q Quotas) Charge(n *wire.Network, now wire.Time, h *wire.BatchHeader) {
+	gateway := h.Lane.Gateway
+	q.gateways[gateway] = q.Gateway(gateway).Charge(now, h.Length(), n.Gateway(gateway).Quota)
+	for _, s := range h.Sections {
+		q.chains[s.Chain-1] = q.Chain(s.Chain).Charge(now, uint64(s.Length), n.Chain(s.Chain).Quota)
+	}
+}
+
+// Clone returns buckets that can be charged apart from these.
+func (q Quotas) Clone() Quotas { return Quotas{slices.Clone(q.chains), slices.Clone(q.gateways)} }
+
+// Code implements codec.Value.
+func (q *Quotas) Code(c *codec.Coder) {
+	codec.Uints(c, &q.chains, wire.MaxChains)
+	codec.Uints(c, &q.gateways, wire.MaxMembers)
+}

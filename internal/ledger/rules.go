@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// MaxLanes is how many lanes the log remembers for one gateway. A further one waits until one is forgotten.
+	MaxLanes = 256
+	// A body's two parts have separate budgets, so that batches never keep reports out. Either holds its largest
+	// item, and a proposal with its signatures stays far below wire.MaxFrameBytes.
+	maxBatchesBytes = 2 << 20
+	maxReportsBytes = 4 << 20
+)
+
+// The ways in which a block can break the rules.
+var (
+	ErrOrder    = errors.New("the view or the time does not follow the parent's")
+	ErrSequence = errors.New("the batch does not extend its lane")
+	ErrLastSlot = errors.New("the batch has expired, or its last slot is too far ahead")
+	ErrLanes    = errors.New("the gateway has too many lanes")
+	ErrQuota    = errors.New("the batch is over a quota")
+	ErrReport   = errors.New("the report is too old, or does not build on its chain's last")
+	ErrFull     = errors.New("the block is full")
+	ErrNonces   = errors.New("the nonces are not of known sequencers in their order")
+	ErrHeader   = errors.New("the header does not follow from the parent and the body")
+)
+
+// draft is a block being built or checked. An add that fails changes nothing.
+type draft struct {
+	n                        *wire.Network
+	parent                   *State
+	next                     *State
+	body                     wire.Body
+	batchBytes, reportsBytes int
+}
+
+func newDraft(n *wire.Network, parent *State, view wire.View, at wire.Time) *draft {
+	next := &State{
+		Slot: parent.Slot + 1, View: view, Time: at, bundlesUntil: parent.bundlesUntil,
+		topics: slices.Clone(parent.topics), quotas: parent.quotas.Clone(),
+	}
+	next.lanes = slices.DeleteFunc(slices.Clone(parent.lanes), func(l lane) bool { return l.until < next.Slot })
+	return &draft{n: n, parent: parent, next: next}
+}
+
+// Apply checks a block against its parent.
+func Apply(n *wire.Network, parent *State, block *wire.Block) (*Entry, *State, error) {
+	h := &block.Header
+	if h.View <= parent.View || h.Time < parent.Time.Add(n.Params.SlotInterval()) {
+		return nil, nil, ErrOrder
+	}
+	d := newDraft(n, parent, h.View, h.Time)
+	for i := range block.Body.Reports {
+		if err := d.addReport(&block.Body.Reports[i]); err != nil {
+			return nil, nil, fmt.Errorf("report %d: %w", i, err)
+		}
+	}
+	for i := range block.Body.Batches {
+		if err := d.addBatch(&block.Body.Batches[i]); err != nil {
+			return nil, nil, fmt.Errorf("batch %d: %w", i, err)
+		}
+	}
+	for i, nonce := range block.Body.Nonces {
+		if int(nonce.Sequencer) >= n.Sequencers().Size() || (i > 0 && nonce.Sequencer <= d.body.Nonces[i-1].Sequencer) {
+			return nil, nil, ErrNonces
+		}
+		d.body.Nonces = append(d.body.Nonces, nonce)
+	}
+	entry := d.seal()
+	if d.next.Hash != h.Hash() {
+		return nil, nil, ErrHeader
+	}
+	return entry, d.next, nil
+}
+
+func (d *draft) addReport(r *wire.Report) error {
+	if !d.n.HasChain(r.Chain) {
+		return ErrReport
+	}
+	t, size := &d.next.topics[r.Chain], reportBytes(r)
+	if r.Prev != t.lastReport || r.Slot <= r.Prev || r.Slot >= d.next.Slot || d.next.Slot-r.Slot > d.n.Params.ReportAge {
+		return ErrReport
+	}
+	if len(d.body.Reports) == wire.MaxBlockReports || d.reportsBytes+size > maxReportsBytes {
+		return ErrFull
+	}
+	covered, _ := slices.BinarySearch(t.unreported, r.Slot+1)
+	t.lastReport, t.unreported = r.Slot, t.unreported[covered:]
+	d.body.Reports, d.reportsBytes = append(d.body.Reports, *r), d.reportsBytes+size
+	return nil
+}
+
+func (d *draft) addBatch(h *wire.BatchHeader) error {
+	if err := h.Check(d.n); err != nil {
+		return err
+	}
+	s, params, size := d.next, d.n.Params, batchBytes(h)
+	at, known := s.findLane(h.Lane)
+	switch {
+	case h.Sequence != s.nextSequence(h.Lane):
+		return ErrSequence
+	case h.LastSlot < s.Slot || h.LastSlot > s.Slot+params.BatchLife:
+		return ErrLastSlot
+	case !known && s.laneCount(h.Lane.Gateway) >= MaxLanes:
+		return ErrLanes
+	case !s.quotas.Allow(s.Time, h):
+		return ErrQuota
+	case len(d.body.Batches) == wire.MaxBlockBatches || d.batchBytes+size > maxBatchesBytes:
+		return ErrFull
+	}
+	if !known {
+		s.lanes = slices.Insert(s.lanes, at, lane{id: h.Lane})
+	}
+	s.lanes[at].next, s.lanes[at].until = h.Sequence+1, max(s.lanes[at].until, h.LastSlot)
+	s.quotas.Charge(d.n, s.Time, h)
+	if len(h.Sections) > 1 {
+		s.bundlesUntil = s.Slot + params.Deadline + params.ReportAge
+	}
+	for _, section := range h.Sections {
+		s.topics[section.Chain].noteWork(s.Slot, params.ReportAge)
+	}
+	d.body.Batches, d.batchBytes = append(d.body.Batches, *h), d.batchBytes+size
+	return nil
+}
+
+func (t *topic) noteWork(slot, reportAge wire.Slot) {
+	work := t.unreported
+	if len(work) > 0 && work[len(work)-1] == slot {
+		return
+	}
+	for len(work) > 1 && slot-work[1] > reportAge {
+		work = work[1:]
+	}
+	t.unreported = append(slices.Clip(work), slot) // the parent shares the array
+}
+
+// batchBytes and reportBytes are upper bounds on the encoded sizes, cheaper than encoding.
+func batchBytes(h *wire.BatchHeader) int { return 40 + 42*len(h.Sections) }
+
+func reportBytes(r *wire.Report) int {
+	size := 32
+	for i := range r.Verdicts {
+		v := &r.Verdicts[i]
+		size += 52 + 5*len(v.Chains) + len(v.Reason.Name) + len(v.Reason.Detail)
+	}
+	return size
+}

@@ -1,0 +1,106 @@
+// Package ledger holds the rules for what a block may contain, and the pool from which leaders fill blocks.
+//
+// The rules are a pure function from a parent's State and a body to the next State, header and slices. They
+// guarantee that each lane is extended only from where the parent left it, that each chain's reports form one chain
+// and are at most ReportAge old, that quotas hold, and that slot times lie at least one interval apart. A leader
+// builds with the very code that voters check with. The rules assume that the signatures of the batches and reports
+// were checked, which is the Pool's job.
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const stateVersion = 1
+
+// State is all that the rules remember after a block. It never changes once made, and its size does not depend on
+// the length of the log.
+type State struct {
+	Slot wire.Slot
+	View wire.View
+	Time wire.Time
+	Hash sig.Hash
+
+	lanes        []lane  // in the order of compareLanes
+	topics       []topic // the overview, then the chains
+	quotas       Quotas
+	bundlesUntil wire.Slot // by which every bundle so far, and whatever waited for it, is final
+}
+
+type lane struct {
+	id    wire.Lane
+	next  uint64
+	until wire.Slot // the latest LastSlot of its batches; past it none can be replayed, so the lane is forgotten
+}
+
+type topic struct {
+	lastSlice  wire.Slot
+	lastReport wire.Slot
+	// unreported lists the slots with work that no admitted report covers, ascending. Of those older than
+	// ReportAge it keeps one, since any report that can still be admitted covers them all.
+	unreported []wire.Slot
+}
+
+// Genesis is the state before slot 1.
+func Genesis(n *wire.Network) *State {
+	return &State{Hash: n.ID, topics: make([]topic, n.ChainCount()+1), quotas: NewQuotas(n)}
+}
+
+// LastSlice is the last slot in which a topic's slice was not empty.
+func (s *State) LastSlice(id wire.ChainID) wire.Slot { return s.topics[id].lastSlice }
+
+// Busy reports whether a bundle or a report may be open, so that deadlines need slots at full pace.
+func (s *State) Busy(n *wire.Network) bool {
+	return s.Slot < s.bundlesUntil || slices.ContainsFunc(s.topics, func(t topic) bool {
+		return len(t.unreported) > 0 && t.unreported[len(t.unreported)-1]+n.Params.ReportAge >= s.Slot
+	})
+}
+
+func compareLanes(a, b wire.Lane) int {
+	return cmp.Or(cmp.Compare(a.Gateway, b.Gateway), cmp.Compare(a.Nonce, b.Nonce))
+}
+
+func (s *State) findLane(id wire.Lane) (int, bool) {
+	return slices.BinarySearchFunc(s.lanes, id, func(l lane, id wire.Lane) int { return compareLanes(l.id, id) })
+}
+
+func (s *State) nextSequence(id wire.Lane) uint64 {
+	if at, found := s.findLane(id); found {
+		return s.lanes[at].next
+	}
+	return 0
+}
+
+func (s *State) laneCount(gateway uint8) (count int) {
+	first, _ := s.findLane(wire.Lane{Gateway: gateway})
+	for first+count < len(s.lanes) && s.lanes[first+count].id.Gateway == gateway {
+		count++
+	}
+	return count
+}
+
+// Code implements codec.Value.
+func (s *State) Code(c *codec.Coder) {
+	c.Version(stateVersion)
+	codec.Uint(c, &s.Slot)
+	codec.Uint(c, &s.View)
+	codec.Uint(c, &s.Time)
+	s.Hash.Code(c)
+	codec.Each(c, &s.lanes, wire.MaxList, func(c *codec.Coder, l *lane) {
+		l.id.Code(c)
+		codec.Uint(c, &l.next)
+		codec.Uint(c, &l.until)
+	})
+	codec.Each(c, &s.topics, wire.MaxChains+1, func(c *codec.Coder, t *topic) {
+		codec.Uint(c, &t.lastSlice)
+		codec.Uint(c, &t.lastReport)
+		codec.Uints(c, &t.unreported, wire.MaxList)
+	})
+	s.quotas.Code(c)
+	codec.Uint(c, &s.bundlesUntil)
+}
