@@ -1,0 +1,163 @@
+// Package app is all that a chain's author needs: an Application is a set of named calls and queries over a
+// key-value state.
+//
+//	var balances = app.NewCounters[app.Account]("balance")
+//
+//	a := app.New("coins", 1)
+//	app.Call(a, "pay", "Pays another account.", func(ctx *app.Context, p Payment) (app.None, error) {
+//		if err := balances.Take(ctx, ctx.Signer(), p.Amount); err != nil {
+//			return app.None{}, err
+//		}
+//		return app.None{}, balances.Add(ctx, p.To, p.Amount)
+//	})
+//
+// A call that returns an error, panics or runs out of fuel has no effect, and neither has a leg whose bundle
+// aborts, so an application contains no undo logic. A call may be run several times before it is final. It must
+// be a function of its Context and its arguments alone: no clock, randomness, goroutine, map order, or variable
+// that outlives the call.
+//
+// A leg of a bundle holds the keys that it touched until the bundle resolves, unless it is the deciding leg, and
+// calls that conflict with a hold wait. Reads share a key, and so do Add and Take on a counter; anything else is
+// exclusive. So write legs with counters and with keys of the signer's own.
+package app
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"strings"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+type (
+	// Account is a signer's public key. In JSON it is 64 hex digits.
+	Account = sig.PublicKey
+	// ChainID is a chain's number in the registry, from 1.
+	ChainID = wire.ChainID
+	// Message is what one leg of a bundle sends to another.
+	Message = wire.LegMessage
+	// Event is something that a committed call announced.
+	Event = wire.Event
+)
+
+// None stands for no arguments, or no result.
+type None struct{}
+
+// Application is a chain's program. Once its calls and queries are declared it is safe for concurrent use.
+type Application struct {
+	description Description
+	genesis     func(*Context, []byte) error
+	calls       map[string]func(args []byte) (body, error)
+	queries     map[string]func(args []byte) (body, error)
+}
+
+// body is a call or a query with its arguments bound.
+type body func(*Context) ([]byte, error)
+
+// New starts an application. Its version must change whenever its behaviour does.
+func New(name string, version uint32) *Application {
+	a := &Application{
+		description: Description{Name: checkName(name), Version: version},
+		calls:       map[string]func([]byte) (body, error){},
+		queries:     map[string]func([]byte) (body, error){},
+	}
+	Query(a, DescribeQuery, "Lists the chain's calls and queries.", func(*View, None) (Description, error) {
+		return a.Describe(), nil
+	})
+	return a
+}
+
+// Name is the application's name in the registry.
+func (a *Application) Name() string { return a.description.Name }
+
+// Version is the application's version in the registry.
+func (a *Application) Version() uint32 { return a.description.Version }
+
+// Genesis declares how the first state is built from a chain's genesis data. It is not metered, and its Context
+// has no signer, time or messages.
+func (a *Application) Genesis(build func(ctx *Context, data []byte) error) { a.genesis = build }
+
+// Call declares a call with arguments A and result R, both JSON. Unknown fields in the arguments are refused.
+// It panics if the name is taken.
+func Call[A, R any](a *Application, name, doc string, run func(*Context, A) (R, error)) {
+	declare(a.calls, &a.description.Calls, name, doc, run)
+}
+
+// Query declares a question that can be asked of the state, in the manner of Call.
+func Query[A, R any](a *Application, name, doc string, run func(*View, A) (R, error)) {
+	declare(a.queries, &a.description.Queries, name, doc, func(ctx *Context, args A) (R, error) {
+		return run(&ctx.View, args)
+	})
+}
+
+func declare[A, R any](
+	table map[string]func([]byte) (body, error), list *[]Method, name, doc string, run func(*Context, A) (R, error),
+) {
+	if table[checkName(name)] != nil {
+		panic(fmt.Sprintf("app: %q is declared twice", name))
+	}
+	*list = append(*list, Method{
+		Name: name, Doc: doc, Args: schemaOf(reflect.TypeFor[A](), nil), Result: schemaOf(reflect.TypeFor[R](), nil),
+	})
+	silent := reflect.TypeFor[R]() == reflect.TypeFor[None]()
+	table[name] = func(data []byte) (body, error) {
+		var args A
+		if err := decodeJSON(data, &args); err != nil {
+			return nil, ErrBadArguments.Withf("%v", err)
+		}
+		return func(ctx *Context) ([]byte, error) {
+			result, err := run(ctx, args)
+			if err != nil || silent {
+				return nil, err
+			}
+			return encodeJSON(result)
+		}, nil
+	}
+}
+
+func checkName(name string) string {
+	if name == "" || len(name) > wire.MaxNameBytes {
+		panic(fmt.Sprintf("app: the name %q must have 1 to %d bytes", name, wire.MaxNameBytes))
+	}
+	return name
+}
+
+func encodeJSON(v any) ([]byte, error) {
+	data, err := json.Marshal(v)
+	if err != nil {
+		return nil, ErrFailed.Withf("a %T cannot be written as JSON", v)
+	}
+	return data, nil
+}
+
+// decodeJSON is strict, and takes no bytes as the zero value. Its errors end up in outcomes, so they are worded
+// here and not by the library, whose words may change with the Go version.
+func decodeJSON(data []byte, v any) error {
+	if len(data) == 0 {
+		return nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(v)
+	if err == nil {
+		if len(bytes.TrimLeft(data[decoder.InputOffset():], " \t\r\n")) > 0 {
+			return errors.New("there is more after the JSON value")
+		}
+		return nil
+	}
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return fmt.Errorf("field %q has the wrong type or is out of range", wrong.Field)
+	}
+	if field, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
+		return fmt.Errorf("unknown field %s", field)
+	}
+	if _, ok := errors.AsType[*json.SyntaxError](err); ok || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("not valid JSON")
+	}
+	return errors.New("a value is not in the form that its field takes")
+}

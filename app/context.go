@@ -1,0 +1,228 @@
+package app
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Limits of one call or query. Passing one fails it.
+const (
+	MaxKeyBytes   = 256
+	MaxValueBytes = 1 << 20
+	MaxCounter    = math.MaxInt64
+
+	// MaxFuel bounds the use of state: about 16,000 small accesses, 4 MiB read, or 2 MiB written.
+	MaxFuel          = 4 << 20
+	FuelPerAccess    = 256 // and one for each byte of the key and of a value read
+	FuelPerByteSaved = 2
+)
+
+// View reads a chain's state. It is valid only until the call or query returns.
+type View struct {
+	host  Host
+	chain ChainID
+	time  wire.Time
+	fuel  int64  // what is left
+	doom  *Error // once set, the call has failed whatever it goes on to do
+}
+
+// Reader is a *View or a *Context.
+type Reader interface{ view() *View }
+
+func (v *View) view() *View { return v }
+
+// Chain is the chain's own id.
+func (v *View) Chain() ChainID { return v.chain }
+
+// Time is that of the latest slot that had anything for this chain. It never goes back.
+func (v *View) Time() time.Time { return v.time.Std().UTC() }
+
+// Get returns a copy of a key's value, or nil if it has none.
+func (v *View) Get(key string) []byte { return bytes.Clone(v.get(key)) }
+
+// Count reads a counter. Unlike Add and Take, it has to wait for all legs that are changing the counter.
+func (v *View) Count(key string) uint64 {
+	count, ok := DecodeCounter(v.get(key))
+	if !ok {
+		v.stop(ErrWrongType)
+	}
+	return count
+}
+
+func (v *View) get(key string) []byte {
+	v.access(key)
+	value := v.host.Get(key)
+	v.burn(len(value))
+	return value
+}
+
+func (v *View) access(key string) {
+	if len(key) == 0 || len(key) > MaxKeyBytes {
+		v.stop(ErrTooLarge.Withf("a key must have 1 to %d bytes", MaxKeyBytes))
+	}
+	v.burn(FuelPerAccess + len(key))
+}
+
+func (v *View) burn(fuel int) {
+	if v.fuel -= int64(fuel); v.fuel < 0 {
+		v.stop(ErrOutOfFuel)
+	}
+}
+
+// fail dooms the call, and leaves it to the application to return.
+func (v *View) fail(err *Error) error {
+	if v.doom == nil {
+		v.doom = err
+	}
+	return err
+}
+
+// stop dooms the call and unwinds it.
+func (v *View) stop(err *Error) {
+	_ = v.fail(err)
+	panic(Halt{})
+}
+
+// Context is what a call can see and do. It is valid only until the call returns.
+//
+// Once one of its methods has returned an error the call has failed, even if it ignores the error. It may still
+// choose the refusal that it returns.
+type Context struct {
+	View
+	signer   Account
+	messages []Message
+	handled  uint64 // a bit for each message that was sent or received
+	events   []Event
+}
+
+// Signer is the account that signed this leg.
+func (c *Context) Signer() Account { return c.signer }
+
+// Set stores a copy of a value. An empty one deletes the key.
+func (c *Context) Set(key string, value []byte) { c.set(key, bytes.Clone(value)) }
+
+// Delete removes a key.
+func (c *Context) Delete(key string) { c.set(key, nil) }
+
+func (c *Context) set(key string, value []byte) {
+	if len(value) > MaxValueBytes {
+		c.stop(ErrTooLarge.Withf("a value may have %d bytes", MaxValueBytes))
+	}
+	c.access(key)
+	c.burn(FuelPerByteSaved * len(value))
+	if len(value) == 0 {
+		value = nil
+	}
+	c.host.Set(key, value)
+}
+
+// Add raises a counter, which starts at zero. It fails with ErrOverflow past MaxCounter.
+func (c *Context) Add(key string, amount uint64) error { return c.change(key, amount, 1, ErrOverflow) }
+
+// Take lowers a counter. It fails with ErrInsufficient below zero.
+func (c *Context) Take(key string, amount uint64) error {
+	return c.change(key, amount, -1, ErrInsufficient)
+}
+
+func (c *Context) change(key string, amount uint64, sign int64, outOfRange *Error) error {
+	c.access(key)
+	if amount > MaxCounter {
+		return c.fail(outOfRange)
+	}
+	if err := c.host.Change(key, sign*int64(amount)); err != nil {
+		return c.fail(err)
+	}
+	return nil
+}
+
+// Send emits the next message that the bundle's header lists from this chain to another. It fails with
+// ErrMessages unless the bytes are the same. A leg must send and receive all that the header lists for it.
+func (c *Context) Send(to ChainID, data []byte) error {
+	if listed, ok := c.next(c.chain, to); !ok || !bytes.Equal(listed, data) {
+		return c.fail(ErrMessages.Withf("the header does not list this message to chain %d", to))
+	}
+	return nil
+}
+
+// Receive consumes the next message from another chain's leg. The bundle commits only if that leg sends it, but
+// whether that chain is to be believed is for the application to say.
+func (c *Context) Receive(from ChainID) ([]byte, error) {
+	data, ok := c.next(from, c.chain)
+	if !ok {
+		return nil, c.fail(ErrMessages.Withf("the header lists no further message from chain %d", from))
+	}
+	return bytes.Clone(data), nil
+}
+
+// SendJSON is Send for the value as encoding/json writes it.
+func (c *Context) SendJSON(to ChainID, value any) error {
+	data, err := encodeJSON(value)
+	if err != nil {
+		return c.fail(refusal(err))
+	}
+	return c.Send(to, data)
+}
+
+// ReceiveJSON is Receive into the value that into points at. Unknown fields are refused.
+func (c *Context) ReceiveJSON(from ChainID, into any) error {
+	data, err := c.Receive(from)
+	if err != nil {
+		return err
+	}
+	if err := decodeJSON(data, into); err != nil {
+		return c.fail(ErrMessages.Withf("the message from chain %d: %v", from, err))
+	}
+	return nil
+}
+
+func (c *Context) next(from, to ChainID) ([]byte, bool) {
+	for i, m := range c.messages {
+		if m.From == from && m.To == to && c.handled&(1<<i) == 0 {
+			c.handled |= 1 << i
+			return m.Data, true
+		}
+	}
+	return nil, false
+}
+
+func (c *Context) checkMessages() error {
+	for i, m := range c.messages {
+		if (m.From == c.chain || m.To == c.chain) && c.handled&(1<<i) == 0 {
+			return ErrMessages.Withf("the leg left out the message from chain %d to chain %d", m.From, m.To)
+		}
+	}
+	return nil
+}
+
+// Emit announces an event, as JSON, if the call commits. A call may emit 16 events of 1 KiB each.
+func (c *Context) Emit(name string, value any) {
+	data, err := encodeJSON(value)
+	if err != nil {
+		c.stop(refusal(err))
+	}
+	if len(c.events) == wire.MaxEvents || len(name) > wire.MaxNameBytes || len(data) > wire.MaxEventBytes {
+		c.stop(ErrTooLarge.Withf("a call may emit %d events of %d bytes", wire.MaxEvents, wire.MaxEventBytes))
+	}
+	c.events = append(c.events, Event{Name: name, Data: data})
+}
+
+// EncodeCounter is how a counter is stored: eight bytes, big-endian, or nothing for zero.
+func EncodeCounter(count uint64) []byte {
+	if count == 0 {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(make([]byte, 0, 8), count)
+}
+
+// DecodeCounter reads a stored value, and reports whether it is a counter.
+func DecodeCounter(value []byte) (uint64, bool) {
+	if len(value) != 8 {
+		return 0, len(value) == 0
+	}
+	count := binary.BigEndian.Uint64(value)
+	return count, count > 0 && count <= MaxCounter
+}

@@ -1,0 +1,100 @@
+package app
+
+import (
+	"cmp"
+	"encoding"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// DescribeQuery is the query, which every chain has, that returns its Description.
+const DescribeQuery = "_describe"
+
+// Description lets one tool serve every chain.
+type Description struct {
+	Name    string   `json:"name"`
+	Version uint32   `json:"version"`
+	Calls   []Method `json:"calls"`
+	Queries []Method `json:"queries"`
+}
+
+// Method is a call or a query.
+type Method struct {
+	Name   string  `json:"name"`
+	Doc    string  `json:"doc"`
+	Args   *Schema `json:"args"`
+	Result *Schema `json:"result"`
+}
+
+// Schema is the part of JSON Schema that describes a Go type. A field's description is its `doc` tag.
+type Schema struct {
+	Type        string             `json:"type,omitempty"`   // empty if it may be anything
+	Format      string             `json:"format,omitempty"` // "account", "base64", or an integer's Go type
+	Description string             `json:"description,omitempty"`
+	Properties  map[string]*Schema `json:"properties,omitempty"`
+	Values      *Schema            `json:"additionalProperties,omitempty"`
+	Items       *Schema            `json:"items,omitempty"`
+}
+
+// Describe lists the calls and queries in the order that they were declared. The caller must not change them.
+func (a *Application) Describe() Description { return a.description }
+
+// schemaOf follows the rules of encoding/json. within lists the types that enclose t.
+func schemaOf(t reflect.Type, within []reflect.Type) *Schema {
+	switch pointer := reflect.PointerTo(t); {
+	case t == reflect.TypeFor[Account]():
+		return &Schema{Type: "string", Format: "account"}
+	case pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
+		return &Schema{Type: "string"}
+	case pointer.Implements(reflect.TypeFor[json.Marshaler]()), slices.Contains(within, t):
+		return &Schema{}
+	}
+	within = append(within, t)
+	switch zero, kind := reflect.Zero(t), t.Kind(); {
+	case zero.CanInt(), zero.CanUint():
+		return &Schema{Type: "integer", Format: kind.String()}
+	case zero.CanFloat():
+		return &Schema{Type: "number"}
+	case kind == reflect.Bool:
+		return &Schema{Type: "boolean"}
+	case kind == reflect.String:
+		return &Schema{Type: "string"}
+	case kind == reflect.Pointer:
+		return schemaOf(t.Elem(), within)
+	case kind == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
+		return &Schema{Type: "string", Format: "base64"}
+	case kind == reflect.Slice, kind == reflect.Array:
+		return &Schema{Type: "array", Items: schemaOf(t.Elem(), within)}
+	case kind == reflect.Map:
+		return &Schema{Type: "object", Values: schemaOf(t.Elem(), within)}
+	case kind == reflect.Struct:
+		return &Schema{Type: "object", Properties: propertiesOf(t, within)}
+	}
+	return &Schema{}
+}
+
+func propertiesOf(t reflect.Type, within []reflect.Type) map[string]*Schema {
+	properties := map[string]*Schema{}
+	for field := range t.Fields() {
+		tag := field.Tag.Get("json")
+		if tag == "-" || (!field.IsExported() && !field.Anonymous) {
+			continue
+		}
+		options := strings.Split(tag, ",")
+		schema := schemaOf(field.Type, within)
+		if field.Anonymous && options[0] == "" && schema.Properties != nil {
+			for name, promoted := range schema.Properties {
+				properties[name] = cmp.Or(properties[name], promoted)
+			}
+			continue
+		}
+		if slices.Contains(options[1:], "string") {
+			schema.Type = "string"
+		}
+		schema.Description = field.Tag.Get("doc")
+		properties[cmp.Or(options[0], field.Name)] = schema
+	}
+	return properties
+}

@@ -1,0 +1,127 @@
+package app
+
+import (
+	"fmt"
+	"math"
+	"runtime/debug"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Host is the state under a call. Executors and the test kit provide it; an application never sees it.
+// Values are never changed in place by either side, and nil means none.
+type Host interface {
+	Get(key string) []byte
+	Set(key string, value []byte)
+	// Change adds to a counter, or takes from it.
+	Change(key string, delta int64) *Error
+}
+
+// Halt is the panic with which a Host or the meter unwinds a call. Whoever raises it remembers why, so an
+// application gains nothing by recovering it.
+type Halt struct{}
+
+// Invocation is the setting in which a host runs a call. A query has no signer or messages.
+type Invocation struct {
+	Chain    ChainID
+	Time     wire.Time
+	Signer   Account
+	Messages []Message // all of the header's
+}
+
+// Decoded is a call or a query with its arguments decoded. It may be run once, since it can change them.
+type Decoded struct {
+	body      body
+	err       *Error
+	maxResult int
+}
+
+// Result is what a run came to, apart from what it did to its Host.
+type Result struct {
+	Err    *Error
+	Value  []byte // JSON; empty for None
+	Events []Event
+	Fuel   int64
+	Panic  string // the value and stack of a panic. It differs between replicas, so it is only for logs.
+}
+
+// DecodeCall does the part of a call that needs no state. If that fails, so does the run.
+func (a *Application) DecodeCall(name string, args []byte) *Decoded {
+	return decode(a.calls[name], args, wire.MaxResultBytes)
+}
+
+// DecodeQuery is DecodeCall for a query.
+func (a *Application) DecodeQuery(name string, args []byte) *Decoded {
+	return decode(a.queries[name], args, wire.MaxAnswerBytes)
+}
+
+func decode(bind func([]byte) (body, error), args []byte, maxResult int) (d *Decoded) {
+	d = &Decoded{maxResult: maxResult}
+	if bind == nil {
+		d.err = ErrUnknownMethod
+		return d
+	}
+	defer func() {
+		if recover() != nil { // in an UnmarshalJSON of the application's
+			d.err = ErrPanic
+		}
+	}()
+	var err error
+	if d.body, err = bind(args); err != nil {
+		d.err = refusal(err)
+	}
+	return d
+}
+
+// Run runs the call or query. If the result has an error, the host must discard the writes.
+func (d *Decoded) Run(host Host, in Invocation) Result { return d.run(host, in, MaxFuel) }
+
+// RunGenesis builds a chain's first state.
+func (a *Application) RunGenesis(host Host, chain ChainID, data []byte) error {
+	if a.genesis == nil {
+		return nil
+	}
+	build := Decoded{body: func(ctx *Context) ([]byte, error) { return nil, a.genesis(ctx, data) }}
+	result := build.run(host, Invocation{Chain: chain}, math.MaxInt64)
+	switch {
+	case result.Panic != "":
+		return fmt.Errorf("genesis of %s: %w: %s", a.Name(), result.Err, result.Panic)
+	case result.Err != nil:
+		return fmt.Errorf("genesis of %s: %w", a.Name(), result.Err)
+	}
+	return nil
+}
+
+func (d *Decoded) run(host Host, in Invocation, fuel int64) (result Result) {
+	if d.err != nil {
+		return Result{Err: d.err}
+	}
+	ctx := &Context{
+		View: View{host: host, chain: in.Chain, time: in.Time, fuel: fuel}, signer: in.Signer, messages: in.Messages,
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			result = Result{Err: ErrPanic}
+			if _, halted := cause.(Halt); !halted {
+				result.Panic = fmt.Sprintf("%v\n%s", cause, debug.Stack())
+			} else if ctx.doom != nil {
+				result.Err = ctx.doom
+			}
+		}
+		result.Fuel, ctx.host = fuel-ctx.fuel, nil
+	}()
+	value, err := d.body(ctx)
+	switch {
+	case err != nil:
+	case ctx.doom != nil:
+		err = ctx.doom
+	case len(value) > d.maxResult:
+		err = ErrTooLarge.Withf("a result may have %d bytes", d.maxResult)
+	default:
+		err = ctx.checkMessages()
+	}
+	if err != nil {
+		return Result{Err: refusal(err)}
+	}
+	return Result{Value: value, Events: ctx.events}
+}

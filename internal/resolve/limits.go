@@ -1,0 +1,47 @@
+package resolve
+
+import "harborline.example/harborline/internal/wire"
+
+// Limit names one bound on unresolved work.
+type Limit uint8
+
+// The limits. Reaching one refuses the call with wire.Busy, except where it says otherwise.
+const (
+	OpenLegs           Limit = iota // on the chain
+	LegsPerCounterpart              // open legs that wait for one other chain's verdict
+	OverdueLegs                     // those among them that have waited for half of ReportAge
+	WaitingCalls                    // on the chain
+	CallsPerSender                  // waiting
+	CallsPerKey                     // waiting
+	LegsPerKey                      // waiting to hold one key, each in a round of its own
+	ProvisionalCalls                // deciding legs not yet confirmed, and the transactions after them
+	BacklogBytes                    // arguments and effects of all unresolved work
+	VerdictsPerReport               // further legs run in the next slot
+	LimitCount
+)
+
+var limitNames = [LimitCount]string{
+	"open_legs", "legs_per_counterpart", "overdue_legs", "waiting_calls", "calls_per_sender", "calls_per_key",
+	"legs_per_key", "provisional_calls", "backlog_bytes", "verdicts_per_report",
+}
+
+func (l Limit) String() string { return limitNames[l] }
+
+// Limits gives each Limit its value. They change outcomes, so all replicas of a chain must have the same.
+type Limits [LimitCount]int
+
+// DefaultLimits are sized for a chain with 100,000 calls and 16,000 legs a second, resolved within 250 ms.
+func DefaultLimits() Limits {
+	return Limits{
+		OpenLegs:           16384, // four times the 4,000 of that load
+		LegsPerCounterpart: 8192,
+		OverdueLegs:        256, // a healthy counterpart has none, so a silent one is noticed at any load
+		WaitingCalls:       32768,
+		CallsPerSender:     2048, // a sender with 5,000 calls a second can wait 400 ms
+		CallsPerKey:        8192,
+		LegsPerKey:         4,     // a transaction waits for the holder and these: five rounds of about 35 ms
+		ProvisionalCalls:   65536, // 650 ms without a report
+		BacklogBytes:       256 << 20,
+		VerdictsPerReport:  wire.MaxVerdicts,
+	}
+}

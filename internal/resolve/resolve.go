@@ -1,0 +1,151 @@
+// Package resolve computes one chain as a pure function of its slices: it runs calls, holds keys for prepared
+// legs, counts verdicts and says what became final.
+//
+// It guarantees that final state equals a serial run of the committed outcomes in their order; that all honest
+// chains give a bundle at one place the same outcome in the same slot, whatever other chains report; and that a
+// bundle is final within Deadline slots and a transaction within Deadline + ReportAge. It assumes that the log
+// admits a report only while it is at most ReportAge slots old and names its chain's last admitted report.
+//
+// A call that has to wait is tried again only when something that it waits for has changed, so a slot costs
+// what changed in it. Stepping a slot with an empty slice and no timer changes nothing, and can be left out.
+package resolve
+
+import (
+	"errors"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Config is what a chain's results depend on, apart from its slices.
+type Config struct {
+	Chain     wire.ChainID
+	App       *app.Application
+	Params    wire.Params
+	Contended bool           // as in wire.Chain
+	HoldsFor  []wire.ChainID // as in wire.Chain
+	Limits    Limits
+}
+
+// ConfigFor reads a chain's configuration from the registry.
+func ConfigFor(n *wire.Network, chain wire.ChainID, application *app.Application) Config {
+	entry := n.Chain(chain)
+	return Config{
+		Chain: chain, App: application, Params: n.Params,
+		Contended: entry.Contended, HoldsFor: entry.HoldsFor, Limits: DefaultLimits(),
+	}
+}
+
+// State is a chain's final state.
+type State interface {
+	// Get returns a key's value, or nil. The bytes must never change afterwards.
+	Get(key string) []byte
+}
+
+// Write is a change to final state. A nil Value deletes the key. Nobody may change the bytes.
+type Write struct {
+	Key   string
+	Value []byte
+}
+
+// Entry is a well-formed entry, whose signature the caller has checked. Step judges its expiry.
+type Entry struct {
+	ID wire.ID
+	*wire.Entry
+	// Call is App.DecodeCall of the leg, if that was done ahead of time. It serves for one Step only.
+	Call *app.Decoded
+}
+
+// Batch is the chain's section of one ordered batch. An invalid section is a batch without entries.
+type Batch struct {
+	Index   uint16 // its position in the block
+	Gateway uint8  // of its lane
+	Entries []Entry
+}
+
+// Input is a chain's slice of one slot. For a slot with an empty slice only Slot matters. Step keeps no
+// reference to its bytes.
+type Input struct {
+	Slot    wire.Slot
+	Time    wire.Time
+	Lagging []wire.ChainID
+	Reports []wire.Report
+	Batches []Batch
+}
+
+// Output is what one slot brought. It belongs to the caller, who may read it on any goroutine.
+type Output struct {
+	Slot   wire.Slot
+	Time   wire.Time // the chain's time after the slot
+	Writes []Write   // each key once; to be applied before the next Step
+
+	Outcomes    wire.Outcomes // in serial order
+	Gateways    []uint8       // for each outcome, the gateway that brought its entry
+	Tree        merkle.Tree   // Outcomes.Tree()
+	Provisional []Provisional // calls that ran in this slot and are not final
+	Copies      []Copy
+	Report      *wire.Report // to be signed and sent, or nil
+
+	// NewIDs are to be stored along with those of earlier slots, and the chunks with a Second below ForgetIDs
+	// dropped. What remains is what Restore needs.
+	NewIDs    []IDChunk
+	ForgetIDs uint64
+
+	// Digest commits to all but final state: unresolved work, remembered ids, the chain's time and every outcome
+	// so far. It stays the same through a slot in which nothing happens.
+	Digest sig.Hash
+
+	Panic string // the slot's first panic in the application, for the log; not the same on every replica
+}
+
+// Provisional is a provisional result, and the gateway that brought its entry.
+type Provisional struct {
+	wire.Provisional
+	Gateway uint8
+}
+
+// Copy is an entry that was skipped because its id was used up. Its gateway is owed the first entry's outcome.
+type Copy struct {
+	ID      wire.ID
+	Expiry  wire.Time
+	Gateway uint8
+}
+
+// IDChunk is a run of the remembered ids that expire in one second. Second and Offset identify it, and Restore
+// takes chunks in their order.
+type IDChunk struct {
+	Second uint64
+	Offset uint32 // how many ids of that second come before
+	IDs    []byte
+}
+
+// Code implements codec.Value.
+func (chunk *IDChunk) Code(c *codec.Coder) {
+	codec.Uint(c, &chunk.Second)
+	codec.Uint(c, &chunk.Offset)
+	c.Bytes(&chunk.IDs, maxStored)
+}
+
+// maxStored is the decoders' limit where only the input's size bounds a length.
+const maxStored = 1<<31 - 1
+
+// Stats are a chain's gauges and, since New or Restore, its counts.
+type Stats struct {
+	OpenLegs     int // unresolved legs, without those refused at a limit
+	RefusedLegs  int // refused at a limit, and waiting for that verdict to reach the log
+	Waiting      int // calls waiting for a key, their sender or room in a report
+	Provisional  int // deciding legs not yet confirmed, and the transactions that ran after them
+	BacklogBytes int // arguments and effects of all unresolved work
+	HeldKeys     int
+	IDs          int
+
+	Runs      uint64 // of calls, repeats included
+	Rollbacks uint64
+	Refusals  [LimitCount]uint64 // by Limit
+}
+
+// ErrDiverged says that the log holds a report of this chain that this replica did not make.
+var ErrDiverged = errors.New("the chain's admitted report differs from this replica's")
