@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -23,6 +25,17 @@ type Network struct {
 }
 
 var chainName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,62}$`)
+
+// ParseGenesis reads and checks the JSON of a genesis file.
+func ParseGenesis(data []byte) (*Network, error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	var g Genesis
+	if err := decoder.Decode(&g); err != nil {
+		return nil, fmt.Errorf("not a genesis file: %w", err)
+	}
+	return NewNetwork(&g)
+}
 
 // NewNetwork checks a genesis.
 func NewNetwork(g *Genesis) (*Network, error) {

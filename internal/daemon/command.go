@@ -1,0 +1,55 @@
+package daemon
+
+import (
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Command is the "node" command, which package localnet expects of every program that uses it.
+func Command() *cobra.Command {
+	var supervised, verbose bool
+	cmd := &cobra.Command{
+		Use:     "node FOLDER",
+		Short:   "Run one node from its folder",
+		Example: "  harborline node net/nodes/storage-4",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			cmd.SilenceUsage = true
+			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+			defer stop()
+			if supervised {
+				go func() {
+					_, _ = io.Copy(io.Discard, os.Stdin)
+					os.Exit(1)
+				}()
+			}
+			options := &slog.HandlerOptions{Level: slog.LevelInfo}
+			if verbose {
+				options.Level = slog.LevelDebug
+			}
+			return Run(ctx, args[0], slog.New(slog.NewTextHandler(os.Stderr, options)))
+		},
+	}
+	cmd.Flags().BoolVar(&supervised, "supervised", false, "exit when standard input closes")
+	cmd.Flags().BoolVarP(&verbose, "verbose", "v", false, "log details")
+	return cmd
+}
+
+// RunIfChild runs a node and exits, if package localnet started this process. A program without Command, such as
+// a test, calls it first of all.
+func RunIfChild() {
+	if len(os.Args) < 2 || os.Args[1] != "node" {
+		return
+	}
+	cmd := Command()
+	cmd.SetArgs(os.Args[2:])
+	if cmd.Execute() != nil {
+		os.Exit(1)
+	}
+	os.Exit(0)
+}

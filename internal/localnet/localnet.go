@@ -1,0 +1,118 @@
+// Package localnet runs a network's nodes as child processes of this one. None outlives it, even if it is killed.
+//
+// A child is the same program, started as "PROGRAM node --supervised FOLDER". See daemon.Command.
+package localnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Net is the nodes of one network that this process looks after.
+type Net struct {
+	Network *wire.Network
+	// GenesisPath is the file from which clients are made.
+	GenesisPath string
+	Nodes       []*Node
+}
+
+// Open prepares the nodes in a network's folder that its topology put on host, or all if host is empty. It starts
+// none.
+func Open(dir, host string) (*Net, error) {
+	n := &Net{GenesisPath: filepath.Join(dir, layout.GenesisFile)}
+	var err error
+	if n.Network, err = layout.ReadNetwork(n.GenesisPath); err != nil {
+		return nil, err
+	}
+	for _, id := range n.Network.Nodes() {
+		own, _, _ := net.SplitHostPort(n.Network.Member(id).Address)
+		if host != "" && own != host {
+			continue
+		}
+		node := &Node{ID: id, Name: n.Network.Name(id), Host: own, Dir: layout.NodeDir(dir, n.Network, id)}
+		if node.Settings, err = layout.ReadSettings(node.Dir); err != nil {
+			return nil, err
+		}
+		n.Nodes = append(n.Nodes, node)
+	}
+	if len(n.Nodes) == 0 {
+		return nil, fmt.Errorf("%s puts no node on the host %q", n.GenesisPath, host)
+	}
+	return n, nil
+}
+
+// Create makes a network's folder and opens it.
+func Create(dir string, t *layout.Topology) (*Net, error) {
+	if _, err := layout.Create(dir, t); err != nil {
+		return nil, err
+	}
+	return Open(dir, "")
+}
+
+// Node finds a node by a name such as "storage:4", or returns nil.
+func (n *Net) Node(name string) *Node {
+	for _, node := range n.Nodes {
+		if node.Name == name {
+			return node
+		}
+	}
+	return nil
+}
+
+// Start starts every node. Whatever it returns, call Stop or Kill in the end.
+func (n *Net) Start() error { return n.each((*Node).Start) }
+
+// WaitReady waits until every node is ready. It fails if one exits.
+func (n *Net) WaitReady(ctx context.Context) error {
+	for _, node := range n.Nodes {
+		for !node.Ready(ctx) {
+			if err := n.firstExit(); err != nil {
+				return err
+			}
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("waiting for %s, whose log is %s: %w", node.Name, node.LogPath(), context.Cause(ctx))
+			case <-time.After(20 * time.Millisecond):
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Net) firstExit() error {
+	for _, node := range n.Nodes {
+		if err := node.Failure(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Stop stops every node cleanly.
+func (n *Net) Stop() error { return n.each((*Node).Stop) }
+
+// Kill ends every node at once.
+func (n *Net) Kill() {
+	_ = n.each(func(node *Node) error {
+		node.Kill()
+		return nil
+	})
+}
+
+func (n *Net) each(do func(*Node) error) error {
+	var group sync.WaitGroup
+	errs := make([]error, len(n.Nodes))
+	for i, node := range n.Nodes {
+		group.Go(func() { errs[i] = do(node) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,67 @@
+package localnet
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"strconv"
+
+	"harborline.example/harborline/internal/layout"
+)
+
+// Shape is the size of a network. Executors is for each chain.
+type Shape struct{ Sequencers, Storage, Gateways, Executors int }
+
+// Place returns a topology with every node on the host that next gives it.
+func (s Shape) Place(name string, chains []layout.Chain, next func() string) *layout.Topology {
+	hosts := func(n int) (list []string) {
+		for range n {
+			list = append(list, next())
+		}
+		return list
+	}
+	t := &layout.Topology{
+		Name: name, FirstPort: layout.DefaultFirstPort,
+		Gateways: hosts(s.Gateways), Sequencers: hosts(s.Sequencers), Storage: hosts(s.Storage),
+	}
+	for _, chain := range chains {
+		chain.Executors = hosts(s.Executors)
+		t.Chains = append(t.Chains, chain)
+	}
+	return t
+}
+
+// Scratch returns a topology on loopback that is unlikely to meet any other. On Linux, where all of 127/8 is
+// loopback, each node has an address of its own, none of them 127.0.0.1.
+func (s Shape) Scratch(name string, chains []layout.Chain) (*layout.Topology, error) {
+	const localhost = "127.0.0.1"
+	next, ports := func() string { return localhost }, 3*(s.Sequencers+s.Storage+s.Gateways+s.Executors*len(chains))
+	if runtime.GOOS == "linux" {
+		block, n := 1+rand.IntN(254), 0
+		next, ports = func() string {
+			n++
+			return fmt.Sprintf("127.%d.%d.%d", block, n/250, 1+n%250)
+		}, 3
+	}
+	t := s.Place(name, chains, next)
+	for range 20 {
+		// These lie below the ports that systems hand to outgoing connections.
+		if t.FirstPort = 10_000 + rand.IntN(20_000); portsFree(t.Gateways[0], t.FirstPort, ports) {
+			return t, nil
+		}
+	}
+	return nil, errors.New("found no run of free ports on loopback")
+}
+
+func portsFree(host string, first, count int) bool {
+	for port := first; port < first+count; port++ {
+		listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port)))
+		if err != nil {
+			return false
+		}
+		listener.Close()
+	}
+	return true
+}

@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	readBufferBytes = 64 << 10
+	// trustedLength is as much as a frame's length alone can make a node allocate.
+	trustedLength = 1 << 20
+)
+
+// Serve takes connections until Close, and calls deliver for each message, in order for each peer.
+func (t *Transport) Serve(deliver func(from wire.NodeID, m wire.Message)) {
+	for t.ctx.Err() == nil {
+		socket, err := t.Listener.Accept()
+		if err == nil {
+			go t.serve(socket, deliver)
+		} else if t.ctx.Err() == nil {
+			t.Log.Warn("cannot accept a connection", "error", err)
+			time.Sleep(redialPause)
+		}
+	}
+}
+
+func (t *Transport) serve(socket net.Conn, deliver func(wire.NodeID, wire.Message)) {
+	defer socket.Close()
+	defer context.AfterFunc(t.ctx, func() { socket.Close() })()
+	var peer wire.NodeID
+	buffered := &bufferedConn{Conn: socket, reader: socket}
+	conn := tls.Server(buffered, t.tlsConfig(func(seat wire.NodeID) error {
+		peer = seat
+		return nil
+	}))
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		t.Log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
+		return
+	}
+	buffered.reader = bufio.NewReaderSize(socket, readBufferBytes)
+	t.replaceInbound(peer, socket)
+	for {
+		m, err := readMessage(conn)
+		if errors.Is(err, codec.ErrMalformed) {
+			t.Log.Warn("a peer sent a malformed message", "peer", t.Network.Name(peer), "error", err)
+		}
+		if err != nil {
+			return
+		}
+		deliver(peer, m)
+	}
+}
+
+// replaceInbound keeps one connection from each peer.
+func (t *Transport) replaceInbound(peer wire.NodeID, socket net.Conn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if old := t.inbound[peer]; old != nil {
+		old.Close()
+	}
+	t.inbound[peer] = socket
+}
+
+// readMessage answers pings until a message comes.
+func readMessage(conn io.ReadWriter) (wire.Message, error) {
+	var length [lengthBytes]byte
+	for {
+		if _, err := io.ReadFull(conn, length[:]); err != nil {
+			return nil, err
+		}
+		if size := binary.BigEndian.Uint32(length[:]); size > wire.MaxFrameBytes {
+			return nil, fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
+		} else if size > 0 {
+			return readFrame(conn, int(size))
+		}
+		if _, err := conn.Write([]byte{0}); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func readFrame(r io.Reader, size int) (wire.Message, error) {
+	var frame []byte
+	for have := 0; have < size; have = len(frame) {
+		more := min(size-have, max(have, trustedLength))
+		frame = slices.Grow(frame, more)[:have+more]
+		if _, err := io.ReadFull(r, frame[have:]); err != nil {
+			return nil, err
+		}
+	}
+	return wire.DecodeMessage(frame)
+}
+
+// bufferedConn lets TLS read many records with one system call, once the peer is known.
+type bufferedConn struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c *bufferedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }

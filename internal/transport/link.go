@@ -1,0 +1,231 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxQueuedBytes bounds what waits for one peer. Later messages are dropped. It is four seconds of a gateway's
+	// shards at four times the peak load, and more than the largest frame.
+	maxQueuedBytes = 48 << 20
+
+	connectTimeout   = time.Second
+	handshakeTimeout = 5 * time.Second
+	redialPause      = 100 * time.Millisecond
+	// A link in use is pinged every pingEvery, and dialled anew after pongTimeout without an answer. Left to
+	// itself, TCP would back off for as long as an outage has lasted.
+	pingEvery   = time.Second
+	pongTimeout = 2 * time.Second
+)
+
+// link is the way to one peer. Whoever sets owned is the only one to write or dial, until it clears the flag.
+type link struct {
+	transport *Transport
+	peer      wire.NodeID
+
+	mu    sync.Mutex
+	queue []byte
+	owned bool
+
+	// The owner's:
+	conn  *outbound // nil while there is none
+	spare []byte
+}
+
+// enqueue reports whether the caller has become the owner.
+func (l *link) enqueue(frame []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue)+len(frame) > maxQueuedBytes {
+		l.transport.droppedBytes.Add(float64(len(frame)))
+		return false
+	}
+	l.queue = append(l.queue, frame...)
+	wasOwned := l.owned
+	l.owned = true
+	return !wasOwned
+}
+
+// take returns what is queued. If that is nothing, the caller is no longer the owner.
+func (l *link) take() []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue) == 0 {
+		l.owned = false
+		return nil
+	}
+	frames := l.queue
+	l.queue, l.spare = l.spare, nil
+	return frames
+}
+
+// flush is called by the owner. Whatever would have to wait, it leaves to a new goroutine, with the ownership.
+func (l *link) flush() {
+	for {
+		if l.conn == nil || l.conn.ctx.Err() != nil {
+			go l.redial()
+			return
+		}
+		frames := l.take()
+		if frames == nil {
+			return
+		}
+		done := l.conn.tryWrite(frames)
+		if l.spare = reusable(frames); !done {
+			go func() {
+				l.conn.finishWrite()
+				l.flush()
+			}()
+			return
+		}
+	}
+}
+
+// redial connects and flushes. Each failure drops the queue, and it gives up once nothing more has been queued.
+func (l *link) redial() {
+	for t := l.transport; t.ctx.Err() == nil; {
+		conn, err := t.dial(l.peer)
+		if l.conn = conn; err == nil {
+			l.flush()
+			return
+		}
+		t.Log.Debug("cannot reach a peer", "peer", t.Network.Name(l.peer), "error", err)
+		l.mu.Lock()
+		t.droppedBytes.Add(float64(len(l.queue)))
+		l.queue = nil
+		l.mu.Unlock()
+		time.Sleep(redialPause)
+		l.mu.Lock()
+		wanted := len(l.queue) > 0
+		l.owned = wanted
+		l.mu.Unlock()
+		if !wanted {
+			return
+		}
+	}
+}
+
+func (t *Transport) dial(peer wire.NodeID) (*outbound, error) {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	if own, ok := t.Listener.Addr().(*net.TCPAddr); ok && !own.IP.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: own.IP}
+	}
+	socket, err := dialer.DialContext(t.ctx, "tcp", t.Network.Member(peer).Address)
+	if err != nil {
+		return nil, err
+	}
+	o := &outbound{Conn: socket}
+	o.ctx, o.fail = context.WithCancel(t.ctx)
+	context.AfterFunc(o.ctx, func() { socket.Close() })
+	o.tls = tls.Client(o, t.tlsConfig(func(seat wire.NodeID) error {
+		if seat != peer {
+			return errors.New("another node answers at its address")
+		}
+		return nil
+	}))
+	ctx, cancel := context.WithTimeout(o.ctx, handshakeTimeout)
+	defer cancel()
+	if err = o.tls.HandshakeContext(ctx); err == nil {
+		o.raw, err = socket.(*net.TCPConn).SyscallConn()
+	}
+	if err != nil {
+		o.fail()
+		return nil, err
+	}
+	o.pingDue = time.Now().Add(pingEvery)
+	go o.readPongs()
+	return o, nil
+}
+
+// outbound is a dialled connection. It is also the net.Conn under its own TLS, where after the handshake it
+// gathers the records, so that one system call sends them all.
+type outbound struct {
+	net.Conn
+	tls  *tls.Conn
+	raw  syscall.RawConn // nil during the handshake
+	ctx  context.Context // ends when the connection does
+	fail context.CancelFunc
+
+	mu      sync.Mutex // TLS may write an alert while it reads
+	records []byte
+	written int
+	pingDue time.Time // zero while a ping is unanswered
+}
+
+func (o *outbound) Write(p []byte) (int, error) {
+	if o.raw == nil {
+		return o.Conn.Write(p)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.records = append(o.records, p...)
+	return len(p), nil
+}
+
+// tryWrite sends frames as far as the socket takes them at once, and reports whether that was all.
+func (o *outbound) tryWrite(frames []byte) bool {
+	if o.startPing() {
+		frames = append(frames, make([]byte, lengthBytes)...)
+	}
+	if _, err := o.tls.Write(frames); err != nil {
+		o.fail()
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	// An error comes up again in finishWrite.
+	_ = o.raw.Write(func(fd uintptr) bool {
+		o.written, _ = syscall.Write(int(fd), o.records)
+		return true
+	})
+	if o.written < len(o.records) {
+		return false
+	}
+	o.records, o.written = reusable(o.records), 0
+	return true
+}
+
+func (o *outbound) finishWrite() {
+	o.mu.Lock()
+	rest := o.records[max(o.written, 0):]
+	o.records, o.written = nil, 0
+	o.mu.Unlock()
+	// A peer that has stopped reading gets no further ping, so the write needs a deadline of its own.
+	err := o.SetWriteDeadline(time.Now().Add(pingEvery + pongTimeout))
+	if err == nil {
+		_, err = o.Conn.Write(rest)
+	}
+	if errors.Join(err, o.SetWriteDeadline(time.Time{})) != nil {
+		o.fail()
+	}
+}
+
+func (o *outbound) startPing() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := time.Now()
+	if o.pingDue.IsZero() || now.Before(o.pingDue) {
+		return false
+	}
+	o.pingDue = time.Time{}
+	return o.SetReadDeadline(now.Add(pongTimeout)) == nil
+}
+
+func (o *outbound) readPongs() {
+	defer o.fail()
+	for pong := make([]byte, 1); ; {
+		if _, err := o.tls.Read(pong); err != nil || o.SetReadDeadline(time.Time{}) != nil {
+			return
+		}
+		o.mu.Lock()
+		o.pingDue = time.Now().Add(pingEvery)
+		o.mu.Unlock()
+	}
+}

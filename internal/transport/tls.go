@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"math/big"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// newIdentity wraps a node's key in a certificate, of which peers read nothing but the key.
+func newIdentity(key *sig.Key) (tls.Certificate, error) {
+	private := ed25519.PrivateKey(key[:])
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}, err
+}
+
+// protocol names the version of the links and the network, so that a mismatch fails the handshake.
+func (t *Transport) protocol() string { return "harborline/1/" + t.Network.ID.String() }
+
+// tlsConfig serves for both ends of a connection. accept is told the seat of the key that the peer shows; the
+// handshake then proves that the peer holds it.
+func (t *Transport) tlsConfig(accept func(wire.NodeID) error) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{t.identity},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // the registry takes the place of certificate authorities
+		NextProtos:                  []string{t.protocol()},
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.NegotiatedProtocol != t.protocol() {
+				return errors.New("the peer speaks another version, or for another network")
+			}
+			if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
+				if seat, ok := t.Network.Seat(sig.PublicKey(key)); ok {
+					return accept(seat)
+				}
+			}
+			return errors.New("the peer's key is not in the registry")
+		},
+	}
+}

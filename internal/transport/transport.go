@@ -1,0 +1,131 @@
+// Package transport carries messages between nodes over TLS 1.3, each end proving its key from the registry.
+//
+// A node dials each peer that it has something to say to, and reads what peers say on the connections that they
+// dialled. Sending never blocks: a message that cannot be delivered soon is dropped, and cores send again.
+//
+// On a connection each message is a frame: its length in four big-endian bytes, then its bytes. An empty frame
+// is a ping, which the receiver answers with one byte.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"log/slog"
+	"net"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const lengthBytes = 4
+
+// Config describes one node's end of the links.
+type Config struct {
+	Network  *wire.Network
+	Self     wire.NodeID
+	Key      *sig.Key
+	Listener net.Listener
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Transport is one node's links.
+type Transport struct {
+	Config
+	identity tls.Certificate
+	ctx      context.Context // ends with Close
+	cancel   context.CancelFunc
+
+	links   map[wire.NodeID]*link // used only by Send
+	pending Pending
+	frame   []byte
+
+	mu      sync.Mutex
+	inbound map[wire.NodeID]net.Conn
+
+	sentMessages, sentBytes, droppedBytes prometheus.Counter
+}
+
+// New prepares the links. Nothing is received before Serve.
+func New(cfg Config) (*Transport, error) {
+	identity, err := newIdentity(cfg.Key)
+	if err != nil {
+		return nil, err
+	}
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "harborline_link_" + name, Help: help})
+	}
+	t := &Transport{
+		Config: cfg, identity: identity, links: map[wire.NodeID]*link{}, inbound: map[wire.NodeID]net.Conn{},
+		sentMessages: counter("sent_messages_total", "Messages queued for other nodes."),
+		sentBytes:    counter("sent_bytes_total", "Bytes queued for other nodes."),
+		droppedBytes: counter("dropped_bytes_total", "Bytes dropped because a link was full or down."),
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t, nil
+}
+
+// Send queues m for other nodes. It goes out when the result of the next TakePending is flushed. Calls of Send and
+// TakePending must not overlap.
+func (t *Transport) Send(m wire.Message, to ...wire.NodeID) {
+	t.frame = wire.AppendMessage(append(t.frame[:0], make([]byte, lengthBytes)...), m)
+	size := len(t.frame) - lengthBytes
+	if size > wire.MaxFrameBytes {
+		t.Log.Error("dropped a message over the size limit", "bytes", size)
+		return
+	}
+	binary.BigEndian.PutUint32(t.frame, uint32(size))
+	for _, peer := range to {
+		if peer == t.Self {
+			continue
+		}
+		l := t.links[peer]
+		if l == nil {
+			l = &link{transport: t, peer: peer}
+			t.links[peer] = l
+		}
+		t.sentMessages.Inc()
+		t.sentBytes.Add(float64(len(t.frame)))
+		if l.enqueue(t.frame) {
+			t.pending = append(t.pending, l)
+		}
+	}
+	t.frame = reusable(t.frame)
+}
+
+// Pending is links with messages that nobody is writing yet.
+type Pending []*link
+
+// TakePending hands the caller the duty to flush what Send has queued.
+func (t *Transport) TakePending() Pending {
+	pending := t.pending
+	t.pending = nil
+	return pending
+}
+
+// Flush writes to the sockets without waiting for any. Writing on the caller's goroutine saves waking another.
+func (p Pending) Flush() {
+	for _, l := range p {
+		l.flush()
+	}
+}
+
+// Close ends every connection.
+func (t *Transport) Close() error {
+	t.cancel()
+	return t.Listener.Close()
+}
+
+// reusable empties a buffer, or lets it go if it has grown too large to keep.
+func reusable(buf []byte) []byte {
+	const keepBytes = 2 << 20
+	if cap(buf) > keepBytes {
+		return nil
+	}
+	return buf[:0]
+}
