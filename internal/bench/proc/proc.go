@@ -1,0 +1,63 @@
+// Package proc observes the benchmark's own processes from outside: their CPU time, memory, files and metrics.
+// It needs Linux for all but the last two, and returns errors.ErrUnsupported elsewhere.
+package proc
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// DiskBytes is the space allocated to everything under a folder. Files that vanish meanwhile count as empty.
+func DiskBytes(dir string) (total int64) {
+	const blockBytes = 512
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil {
+				total += info.Sys().(*syscall.Stat_t).Blocks * blockBytes
+			}
+		}
+		return nil
+	})
+	return total
+}
+
+// adminClient keeps no connection, since the node at the other end may be cut off or replaced at any time.
+var adminClient = http.Client{Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
+
+// Get fetches a path from a node's admin address.
+func Get(ctx context.Context, admin, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+admin+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := adminClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", request.URL, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
+
+// Gauge reads a node's metric that has no labels.
+func Gauge(ctx context.Context, admin, name string) (float64, error) {
+	page, err := Get(ctx, admin, "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	for line := range strings.Lines(string(page)) {
+		if value, ok := strings.CutPrefix(line, name+" "); ok {
+			return strconv.ParseFloat(strings.TrimSpace(value), 64)
+		}
+	}
+	return 0, fmt.Errorf("the node at %s has no metric %s", admin, name)
+}

@@ -1,0 +1,274 @@
+// Package record holds what a run's clients sent and got. Checks and figures are computed from it alone.
+//
+// A run has millions of submissions, and a pause of the generator would count as the network's latency. So the
+// rows hold no pointers, which the garbage collector would have to follow: texts are numbered, results are
+// fingerprints, and calls are made again from a submission's number when they are needed. During a run each row
+// has one writer at a time; readers wait until the run is over.
+package record
+
+import (
+	"hash/maphash"
+	"math"
+	"sync"
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Time is the time since the load began.
+type Time = time.Duration
+
+// Never is the time of what did not happen.
+const Never Time = math.MaxInt64
+
+// Record is one run.
+type Record struct {
+	Network     *wire.Network
+	Submissions []Submission // in the order in which they were due
+	Attempts    Table[Attempt]
+	Outcomes    Table[Outcome]
+	Reads       []Read
+	Answers     Table[Answer]
+
+	// Partial says that others sent submissions too, so that the chains' histories cannot be replayed.
+	Partial bool
+	// NewSlots are the times at which clients first heard of a slot newer than any before.
+	NewSlots Table[Time]
+	Roots    []Roots
+	Audit    *Audit // nil if none was made
+
+	codes struct {
+		sync.RWMutex
+		numbers map[string]Code
+		texts   []string
+	}
+}
+
+// Purpose is why an attempt was made.
+type Purpose uint8
+
+// The purposes.
+const (
+	First  Purpose = iota
+	Copy           // the same bytes, through another gateway
+	Lookup         // a question about the id, after the load has drained
+	purposes
+)
+
+// Submission is one distinct submission, with what must become of it.
+type Submission struct {
+	Number   uint64 // in the traffic
+	ID       wire.ID
+	Expiry   wire.Time
+	Due      Time
+	Size     uint32
+	Attempts [purposes]Span
+	Chains   Chains
+	Culprit  uint16 // the chain whose leg must fail with Failure, or zero if it is valid
+	Failure  Code
+	Hot      bool
+	Stored   Stored
+}
+
+// Chains is a short list of chains, ended by a zero.
+type Chains [wire.MaxLegs]uint16
+
+// List returns the chains.
+func (c *Chains) List() []uint16 {
+	n := 0
+	for n < len(c) && c[n] != 0 {
+		n++
+	}
+	return c[:n]
+}
+
+// Bundle reports whether the submission has several legs.
+func (s *Submission) Bundle() bool { return s.Chains[1] != 0 }
+
+// Expects reports whether an outcome is the right one.
+func (s *Submission) Expects(o *Outcome) bool {
+	if s.Culprit == 0 {
+		return o.Cause == wire.Committed
+	}
+	return o.Cause == wire.Failed && o.Culprit == s.Culprit && o.Failure == s.Failure
+}
+
+// Stored is what came of reading a submission back from storage.
+type Stored uint8
+
+// The results of reading back.
+const (
+	NotRead Stored = iota
+	Intact
+	Altered
+	Lost
+)
+
+// Fate is how an attempt ended.
+type Fate uint8
+
+// The fates.
+const (
+	Unknown Fate = iota // the client gave up, or was still waiting
+	Final
+	Refused
+	Expired // the id took no place, and no longer can
+	Absent  // a lookup found that the id has taken no place so far
+)
+
+// Attempt is one call of the client library, its own retries included.
+type Attempt struct {
+	Sent, Saved, Provisional, Ended Time
+	Place                           wire.Place // where it was saved
+	Outcomes                        Span       // if Final
+	Error                           Code       // otherwise
+	Fate                            Fate
+}
+
+// Outcome is what one chain said of a submission.
+type Outcome struct {
+	Slot    wire.Slot // in which it became final
+	Place   wire.Place
+	Effect  Fingerprint // of the result and the events
+	Index   uint32      // in the chain's history of that slot
+	Chain   uint16
+	Culprit uint16
+	Failure Code
+	Cause   wire.Cause
+}
+
+// Read is one read, of one chain or of several at one slot.
+type Read struct {
+	Number           uint64
+	Due, Sent, Ended Time
+	Answers          Span // one for each question, or none if the read failed
+	Chains           Chains
+	Error            Code
+	Provisional      bool // what was asked for
+}
+
+// Answer is one chain's part of a read.
+type Answer struct {
+	Slot        wire.Slot
+	Result      Fingerprint // zero if the application refused the query
+	Chain       uint16
+	Provisional bool // the label
+}
+
+// Roots is a stretch of one replica's roots without gaps. A root stands until the next one, or until Head.
+type Roots struct {
+	Chain   wire.ChainID
+	Replica int
+	Head    wire.Slot
+	Roots   []wire.SlotRoot
+}
+
+// Audit is the count of all value on all chains, made once the network was at rest.
+type Audit struct {
+	Accounts int
+	Flaw     error
+	Probes   []Probe
+}
+
+// Probe is one of an audit's queries.
+type Probe struct {
+	Question wire.Question
+	Answer
+}
+
+// Attempt returns a submission's attempt of one purpose, or nil.
+func (r *Record) Attempt(s *Submission, purpose Purpose) *Attempt {
+	if s.Attempts[purpose].Count == 0 {
+		return nil
+	}
+	return r.Attempts.At(s.Attempts[purpose].First)
+}
+
+// Begin notes a new attempt.
+func (r *Record) Begin(s *Submission, purpose Purpose, now Time) *Attempt {
+	s.Attempts[purpose] = r.Attempts.Add(Attempt{Sent: now, Saved: Never, Provisional: Never, Ended: Never})
+	return r.Attempt(s, purpose)
+}
+
+// AttemptsOf iterates over a submission's attempts, in the order of their purposes.
+func (r *Record) AttemptsOf(s *Submission) func(yield func(*Attempt) bool) {
+	return func(yield func(*Attempt) bool) {
+		for purpose := range purposes {
+			if a := r.Attempt(s, purpose); a != nil && !yield(a) {
+				return
+			}
+		}
+	}
+}
+
+// Resolved returns the first of a submission's attempts that got its outcome, or nil.
+func (r *Record) Resolved(s *Submission) *Attempt {
+	for a := range r.AttemptsOf(s) {
+		if a.Fate == Final {
+			return a
+		}
+	}
+	return nil
+}
+
+// AllRefused reports whether a submission was sent, and refused each time.
+func (r *Record) AllRefused(s *Submission) bool {
+	first, again := r.Attempt(s, First), r.Attempt(s, Copy)
+	return first != nil && first.Fate == Refused && (again == nil || again.Fate == Refused)
+}
+
+// Verdict is the first outcome of an attempt that is Final.
+func (r *Record) Verdict(a *Attempt) *Outcome { return r.Outcomes.At(a.Outcomes.First) }
+
+// Code numbers an error code. Zero is none.
+type Code uint16
+
+// Code returns a text's number.
+func (r *Record) Code(text string) Code {
+	if text == "" {
+		return 0
+	}
+	c := &r.codes
+	c.RLock()
+	code := c.numbers[text]
+	c.RUnlock()
+	if code != 0 {
+		return code
+	}
+	c.Lock()
+	defer c.Unlock()
+	if c.numbers == nil {
+		c.numbers = map[string]Code{}
+	}
+	if c.numbers[text] == 0 {
+		c.texts = append(c.texts, text)
+		c.numbers[text] = Code(len(c.texts))
+	}
+	return c.numbers[text]
+}
+
+// Text undoes Code.
+func (r *Record) Text(code Code) string {
+	if code == 0 {
+		return ""
+	}
+	r.codes.RLock()
+	defer r.codes.RUnlock()
+	return r.codes.texts[code-1]
+}
+
+// Fingerprint stands for some bytes within one process. It is never zero.
+type Fingerprint uint64
+
+var fingerprintSeed = maphash.MakeSeed()
+
+// FingerprintOf stands for a result and its events.
+func FingerprintOf(result []byte, events ...wire.Event) Fingerprint {
+	sum := maphash.Bytes(fingerprintSeed, result)
+	for _, event := range events {
+		sum = maphash.Comparable(fingerprintSeed, [...]uint64{
+			sum, maphash.String(fingerprintSeed, event.Name), maphash.Bytes(fingerprintSeed, event.Data),
+		})
+	}
+	return Fingerprint(sum | 1)
+}
