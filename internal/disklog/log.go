@@ -59,7 +59,8 @@ type Options struct {
 	// SegmentBytes is the size past which the next append starts a new segment. Zero means the default.
 	SegmentBytes int
 	// ZeroAhead is how many zeros to write past the end whenever the file grows. Syncs that stay within them
-	// change no metadata, which makes them quicker, but every byte is written twice: it suits small records.
+	// change no metadata, which makes them quicker, but those bytes are written twice. So an append of
+	// over a quarter of this size, which would gain little, writes none.
 	ZeroAhead int
 }
 
@@ -131,7 +132,11 @@ func (l *Log) Append(records ...[]byte) (Position, error) {
 		end = end.Next(len(record))
 	}
 	if end.offset() > l.filled {
-		buf = append(buf, make([]byte, max(int64(l.opts.ZeroAhead), l.stale-end.offset()))...)
+		zeros := max(l.stale-end.offset(), 0)
+		if len(buf) <= l.opts.ZeroAhead/4 {
+			zeros = max(zeros, int64(l.opts.ZeroAhead))
+		}
+		buf = append(buf, make([]byte, zeros)...)
 	}
 	if cap(buf) <= keptBufferBytes {
 		l.buf = buf

@@ -6,12 +6,20 @@ import (
 )
 
 // The messages to and from storage nodes.
-var storageMessages = kinds{20: of[Store], 21: of[Receipt]}
+var storageMessages = kinds{
+	20: of[Store], 21: of[Receipt], 22: of[StoreRefused], 23: of[AskShards], 24: of[Shards], 25: of[Holdings],
+}
 
 // Shard is one storage node's part of a section, with its proof under the section's root.
 type Shard struct {
 	Data  []byte
 	Proof []sig.Hash
+}
+
+// IndexedShard is a shard and the storage node that it was made for.
+type IndexedShard struct {
+	Index uint8
+	Shard
 }
 
 // Store hands a storage node its shards of a batch, one for each section. It may be sent again.
@@ -26,10 +34,74 @@ type Receipt struct {
 	Signature sig.Signature // of ReceiptDigest
 }
 
+// StorageCause says why a storage node gives no receipt, or no shard.
+type StorageCause uint8
+
+// The causes. Zero is none.
+const (
+	StorageBusy        StorageCause = iota + 1 // a queue is at its limit
+	StorageCatchingUp                          // the node has to rebuild shards first, or may have to
+	StorageDiskFull                            // the node goes on by itself when there is room
+	StorageOutOfWindow                         // the batch's last slot has passed, or is too far ahead
+	StorageMalformed                           // the shards do not match the header, or the header the registry
+	StorageNotFound                            // the node never signed for such a section, or it was never ordered
+)
+
+func (c StorageCause) String() string {
+	names := [...]string{"none", "busy", "catching up", "disk full", "out of window", "malformed", "not found"}
+	if int(c) >= len(names) {
+		return "unknown"
+	}
+	return names[c]
+}
+
+// StoreRefused answers a Store that gets no receipt for now. One may still follow, with or without a resend.
+type StoreRefused struct {
+	Root  sig.Hash
+	Cause StorageCause
+}
+
+// MaxAskedSections is the most sections in one AskShards.
+const MaxAskedSections = 256
+
+// SectionName names a section.
+type SectionName struct {
+	Batch sig.Hash
+	Chain ChainID
+}
+
+// AskShards asks a storage node for its shards of some sections.
+type AskShards struct {
+	Request  uint64
+	Sections []SectionName
+}
+
+// Shards answers AskShards, section by section.
+type Shards struct {
+	Request uint64
+	Answers []ShardAnswer
+}
+
+// ShardAnswer holds a cause, or else the node's own shard. A node cannot rebuild its own shard of an invalid
+// section, so it holds and sends enough of the others' to show that the section is invalid.
+type ShardAnswer struct {
+	Cause  StorageCause
+	Shards []IndexedShard
+}
+
+// Holdings tells the other storage nodes that the sender has its shards of every batch up to a slot.
+type Holdings struct{ Complete Slot }
+
 // Code implements codec.Value.
 func (s *Shard) Code(c *codec.Coder) {
 	c.Bytes(&s.Data, MaxBatchBytes)
 	CodeProof(c, &s.Proof)
+}
+
+// Code implements codec.Value.
+func (s *IndexedShard) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Index)
+	s.Shard.Code(c)
 }
 
 // Code implements codec.Value.
@@ -43,3 +115,36 @@ func (r *Receipt) Code(c *codec.Coder) {
 	r.Root.Code(c)
 	r.Signature.Code(c)
 }
+
+// Code implements codec.Value.
+func (r *StoreRefused) Code(c *codec.Coder) {
+	r.Root.Code(c)
+	codec.Uint(c, &r.Cause)
+}
+
+// Code implements codec.Value.
+func (s *SectionName) Code(c *codec.Coder) {
+	s.Batch.Code(c)
+	codec.Uint(c, &s.Chain)
+}
+
+// Code implements codec.Value.
+func (a *AskShards) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Request)
+	codec.List(c, &a.Sections, MaxAskedSections)
+}
+
+// Code implements codec.Value.
+func (s *Shards) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Request)
+	codec.List(c, &s.Answers, MaxAskedSections)
+}
+
+// Code implements codec.Value.
+func (a *ShardAnswer) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Cause)
+	codec.List(c, &a.Shards, MaxMembers)
+}
+
+// Code implements codec.Value.
+func (h *Holdings) Code(c *codec.Coder) { codec.Uint(c, &h.Complete) }

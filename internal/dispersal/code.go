@@ -1,0 +1,168 @@
+// Package dispersal turns sections into shards, and shards back into sections.
+//
+// A section is padded with zeros, cut into Needed equal data shards, and extended to Shards shards by a
+// systematic Reed-Solomon code over GF(2^8). Its root is the Merkle root over the shards' digests, each of which
+// also covers the section's length.
+//
+// A gateway may commit to shards that are no codeword, or hide bytes in the padding, and no storage node can tell
+// from its own shard. So a section is valid only if coding its bytes again gives its root. If any bytes pass that
+// check, every Needed committed shards decode to them; if none do, every choice fails it. All readers therefore
+// get the same bytes or the same "invalid", whichever shards they saw, and also if they got the bytes whole.
+//
+// The functions are pure and safe for concurrent use. They take a coding that a Network gave.
+package dispersal
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	shardTag = "harborline/shard/1\x00"
+	// maxCachedShards is the largest coding whose inverted matrices are cached: there is one for each choice of
+	// shards, which makes 495 for 4 of 12, and 8,008 for 6 of 16.
+	maxCachedShards = 16
+)
+
+var (
+	encoders sync.Map // wire.Coding to reedsolomon.Encoder
+	scratch  = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+func encoder(coding wire.Coding) reedsolomon.Encoder {
+	cached, ok := encoders.Load(coding)
+	if !ok {
+		created, err := reedsolomon.New(int(coding.Needed), int(coding.Shards-coding.Needed),
+			reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(coding.Shards <= maxCachedShards))
+		must(err)
+		cached, _ = encoders.LoadOrStore(coding, created)
+	}
+	return cached.(reedsolomon.Encoder)
+}
+
+// must takes errors that only a wrong coding or wrong shard sizes can cause, which callers have ruled out.
+func must(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("erasure coding: %v", err))
+	}
+}
+
+// ShardBytes is the size of each shard of a section.
+func ShardBytes(coding wire.Coding, length uint32) int {
+	return (int(length) + int(coding.Needed) - 1) / int(coding.Needed)
+}
+
+func leaf(length uint32, shard []byte) (sum sig.Hash) {
+	var prefix [len(shardTag) + 4]byte
+	binary.BigEndian.PutUint32(prefix[copy(prefix[:], shardTag):], length)
+	h := sha256.New()
+	h.Write(prefix[:])
+	h.Write(shard)
+	h.Sum(sum[:0])
+	return sum
+}
+
+// codeword is all the shards of a section.
+type codeword struct {
+	shards [][]byte
+	tree   merkle.Tree
+}
+
+// encode codes a non-empty section. The shards alias it and *spare, which is grown to fit.
+func encode(coding wire.Coding, section []byte, spare *[]byte) codeword {
+	length := uint32(len(section))
+	size := ShardBytes(coding, length)
+	whole := len(section) / size
+	need := (int(coding.Shards) - whole) * size
+	*spare = slices.Grow((*spare)[:0], need)[:need]
+	clear((*spare)[copy(*spare, section[whole*size:]) : (int(coding.Needed)-whole)*size])
+	shards, leaves := make([][]byte, coding.Shards), make([]sig.Hash, coding.Shards)
+	for i := range shards {
+		if i < whole {
+			shards[i] = section[i*size:][:size:size]
+		} else {
+			shards[i] = (*spare)[(i-whole)*size:][:size:size]
+		}
+	}
+	must(encoder(coding).Encode(shards))
+	for i, shard := range shards {
+		leaves[i] = leaf(length, shard)
+	}
+	return codeword{shards, merkle.New(leaves)}
+}
+
+func (c codeword) shard(index int) wire.Shard {
+	return wire.Shard{Data: c.shards[index], Proof: c.tree.Proof(index)}
+}
+
+// SectionRoot codes a section and returns its root, which covers its length too. Bytes whose root is that of a
+// certified SectionRef are that section, and it is valid. No section is empty: empty bytes give the zero hash,
+// which no certified section has.
+func SectionRoot(coding wire.Coding, section []byte) sig.Hash {
+	if len(section) == 0 {
+		return sig.Hash{}
+	}
+	spare := scratch.Get().(*[]byte)
+	defer scratch.Put(spare)
+	return encode(coding, section, spare).tree.Root()
+}
+
+// Section is one chain's part of a batch.
+type Section struct {
+	Chain wire.ChainID
+	Data  []byte
+}
+
+// Seal codes a batch. It fills in header.Sections, and returns a Store for each storage node, by index. The
+// header must have its other fields set. The sections must be non-empty and by ascending chain, and the stores
+// alias their bytes.
+func Seal(header *wire.BatchHeader, sections []Section) []wire.Store {
+	header.Sections = make([]wire.SectionRef, len(sections))
+	stores := make([]wire.Store, header.Coding.Shards)
+	shards := make([]wire.Shard, len(stores)*len(sections))
+	for node := range stores {
+		stores[node] = wire.Store{Header: *header, Shards: shards[node*len(sections):][:len(sections):len(sections)]}
+	}
+	for i, section := range sections {
+		word := encode(header.Coding, section.Data, new([]byte))
+		header.Sections[i] = wire.SectionRef{
+			Chain: section.Chain, Length: uint32(len(section.Data)), Root: word.tree.Root(),
+		}
+		for node := range stores {
+			stores[node].Shards[i] = word.shard(node)
+		}
+	}
+	return stores
+}
+
+// CheckShard reports whether a shard is the one that a section's root commits to at an index.
+func CheckShard(coding wire.Coding, ref wire.SectionRef, index uint8, shard wire.Shard) bool {
+	return len(shard.Data) == ShardBytes(coding, ref.Length) &&
+		merkle.Verify(ref.Root, leaf(ref.Length, shard.Data), int(index), int(coding.Shards), shard.Proof)
+}
+
+// CheckStore holds a Store for the storage node at an index to its header, and the header to the registry.
+func CheckStore(n *wire.Network, index uint8, store *wire.Store) error {
+	if err := store.Header.Check(n); err != nil {
+		return err
+	}
+	if len(store.Shards) != len(store.Header.Sections) {
+		return errors.New("the batch needs one shard for each section")
+	}
+	for i, ref := range store.Header.Sections {
+		if !CheckShard(store.Header.Coding, ref, index, store.Shards[i]) {
+			return fmt.Errorf("the shard for chain %d is not the one that the header commits to", ref.Chain)
+		}
+	}
+	return nil
+}

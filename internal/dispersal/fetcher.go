@@ -1,0 +1,246 @@
+package dispersal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxFlightBytes bounds the sections being fetched at once; later wants wait their turn. It allows 200 MB/s
+	// over a round trip of 80 ms. Each want counts for wantOverhead more, which bounds their number.
+	maxFlightBytes = 16 << 20
+	wantOverhead   = 1 << 10
+	// groupBytes ends a group: the wants that go to the same nodes in one message each, or to one Work.
+	groupBytes = 512 << 10
+	// A want that no node could serve gives up its room and rests, for twice as long each time.
+	firstRest = 10 * time.Millisecond
+	maxRest   = 500 * time.Millisecond
+)
+
+// Fetcher is the part of a core that gets sections from the storage nodes. It never gives up on a want, and a want
+// that cannot be served does not hold up others. The caller bounds how many wants it has open.
+type Fetcher struct {
+	cfg      node.Config
+	coding   wire.Coding
+	sources  sources
+	requests map[uint64]*request
+	next     uint64 // numbers the requests
+	turn     int
+
+	waiting []*Want // for room, oldest first
+	touched []*Want // in flight, and changed since the last step
+	flight  int
+	stepDue bool
+
+	flightBytes, waitingWants prometheus.Gauge
+	fetchedBytes              prometheus.Counter
+	setbacks                  *prometheus.CounterVec
+}
+
+// Want is a section being fetched.
+type Want struct {
+	fetcher *Fetcher
+	batch   sig.Hash
+	ref     wire.SectionRef
+	done    func(data []byte, hold []wire.IndexedShard) // nil once the want has ended
+	rest    time.Duration
+	attempt *attempt // nil unless in flight
+}
+
+// attempt is one pass of a want over the storage nodes.
+type attempt struct {
+	asked      [4]uint64 // a bit for each node
+	awaited    int       // answers that are relied on
+	spare      int       // how many more than needed to ask, after a silence
+	shards     []wire.IndexedShard
+	from       []*source // who sent each shard; nil once it is known to be sound
+	touched    bool
+	rebuilding bool
+}
+
+// NewFetcher returns a fetcher. A core has at most one, and passes it every wire.Shards.
+func NewFetcher(cfg node.Config) *Fetcher {
+	metrics, prefix := promauto.With(cfg.Metrics), "harborline_"+cfg.Self.Role.String()+"_fetch_"
+	f := &Fetcher{
+		cfg: cfg, coding: cfg.Network.Coding(), requests: map[uint64]*request{},
+		next: cfg.Rand().Uint64() >> 32, turn: cfg.Rand().IntN(wire.MaxMembers),
+		flightBytes: metrics.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "flight_bytes", Help: "Bytes of the sections being fetched."}),
+		waitingWants: metrics.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "waiting", Help: "Sections that wait for their turn to be fetched."}),
+		fetchedBytes: metrics.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "bytes_total", Help: "Bytes of the sections fetched from storage nodes."}),
+		setbacks: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "setbacks_total", Help: "Times that another storage node had to be asked."}, []string{"cause"}),
+	}
+	for _, id := range cfg.Network.Storage().Nodes {
+		if id != cfg.Self {
+			f.sources = append(f.sources, &source{id: id})
+		}
+	}
+	return f
+}
+
+// Fetch gets a section of a certified batch. done runs as a later event, with the section's bytes, or with nil if
+// the section is invalid. Wants start in the order given, but may end in any.
+func (f *Fetcher) Fetch(batch sig.Hash, ref wire.SectionRef, done func(section []byte)) *Want {
+	return f.want(batch, ref, func(data []byte, _ []wire.IndexedShard) { done(data) })
+}
+
+// FetchShard is Fetch for a storage node. done gets what RebuildShard says that the node should hold.
+func (f *Fetcher) FetchShard(batch sig.Hash, ref wire.SectionRef, done func(hold []wire.IndexedShard)) *Want {
+	return f.want(batch, ref, func(_ []byte, hold []wire.IndexedShard) { done(hold) })
+}
+
+func (f *Fetcher) want(batch sig.Hash, ref wire.SectionRef, done func([]byte, []wire.IndexedShard)) *Want {
+	w := &Want{fetcher: f, batch: batch, ref: ref, done: done}
+	f.enqueue(w)
+	return w
+}
+
+// Cancel makes sure that the want's done does not run, if it has not yet.
+func (w *Want) Cancel() {
+	w.done = nil
+	w.fetcher.ground(w)
+}
+
+func (w *Want) cost() int { return int(w.ref.Length) + wantOverhead }
+
+func (f *Fetcher) enqueue(w *Want) {
+	f.waiting = append(f.waiting, w)
+	f.stepSoon()
+}
+
+// ground ends a want's attempt, and frees its room.
+func (f *Fetcher) ground(w *Want) {
+	if w.attempt != nil {
+		*w.attempt, w.attempt = attempt{}, nil
+		f.flight -= w.cost()
+		f.stepSoon()
+	}
+}
+
+func (f *Fetcher) touch(w *Want) {
+	if !w.attempt.touched {
+		w.attempt.touched = true
+		f.touched = append(f.touched, w)
+		f.stepSoon()
+	}
+}
+
+// stepSoon puts the step in an event of its own, so that all that is wanted meanwhile shares its messages.
+func (f *Fetcher) stepSoon() {
+	if !f.stepDue {
+		f.stepDue = true
+		f.cfg.After(0, f.step)
+	}
+}
+
+func (f *Fetcher) step() {
+	for len(f.waiting) > 0 && f.flight < maxFlightBytes {
+		w := f.waiting[0]
+		if f.waiting[0], f.waiting = nil, f.waiting[1:]; w.done != nil {
+			w.attempt = new(attempt)
+			f.flight += w.cost()
+			f.touch(w)
+		}
+	}
+	var short, enough []*Want
+	for _, w := range f.touched {
+		a := w.attempt
+		if a == nil {
+			continue
+		}
+		switch a.touched = false; {
+		case a.rebuilding:
+		case len(a.shards) >= int(f.coding.Needed):
+			enough = append(enough, w)
+		case len(a.shards)+a.awaited < int(f.coding.Needed):
+			short = append(short, w)
+		}
+	}
+	f.touched, f.stepDue = nil, false
+	inGroups(enough, f.rebuild)
+	inGroups(short, f.ask)
+	f.flightBytes.Set(float64(f.flight))
+	f.waitingWants.Set(float64(len(f.waiting)))
+}
+
+func inGroups(wants []*Want, handle func([]*Want)) {
+	for len(wants) > 0 {
+		n := 0
+		for size := 0; n < min(len(wants), wire.MaxAskedSections) && size < groupBytes; n++ {
+			size += int(wants[n].ref.Length)
+		}
+		handle(wants[:n])
+		wants = wants[n:]
+	}
+}
+
+func (f *Fetcher) restAndRetry(w *Want) {
+	f.ground(w)
+	w.rest = min(max(2*w.rest, firstRest), maxRest)
+	f.cfg.After(w.rest, func() { f.enqueue(w) })
+}
+
+type rebuildJob struct {
+	want    *Want
+	shards  []wire.IndexedShard
+	rebuilt Rebuilt
+	hold    []wire.IndexedShard
+}
+
+func (f *Fetcher) rebuild(wants []*Want) {
+	jobs := make([]rebuildJob, len(wants))
+	for i, w := range wants {
+		w.attempt.rebuilding = true
+		jobs[i] = rebuildJob{want: w, shards: slices.Clip(w.attempt.shards)}
+	}
+	f.cfg.Work(func() {
+		for i := range jobs {
+			if job := &jobs[i]; f.cfg.Self.Role == wire.RoleStorage {
+				job.rebuilt, job.hold = RebuildShard(f.coding, job.want.ref, job.shards, f.cfg.Self.Index)
+			} else {
+				job.rebuilt = Rebuild(f.coding, job.want.ref, job.shards)
+			}
+		}
+	}, func() {
+		for i := range jobs {
+			f.conclude(&jobs[i])
+		}
+	})
+}
+
+func (f *Fetcher) conclude(job *rebuildJob) {
+	w, a := job.want, job.want.attempt
+	if a == nil {
+		return
+	}
+	for _, i := range job.rebuilt.Forged {
+		f.caughtLying(a.from[i])
+	}
+	if job.rebuilt.Settled {
+		done := w.done
+		w.Cancel()
+		f.fetchedBytes.Add(float64(w.ref.Length))
+		done(job.rebuilt.Data, job.hold)
+		return
+	}
+	sound, tried := job.rebuilt.Sound, len(job.shards)
+	a.shards = append(sound, a.shards[tried:]...)
+	a.from = append(make([]*source, len(sound)), a.from[tried:]...)
+	a.rebuilding = false
+	f.touch(w)
+}
+
+func (f *Fetcher) caughtLying(s *source) {
+	s.strike(f.cfg.Now(), maxStrikes)
+	f.setbacks.WithLabelValues("forged").Inc()
+}

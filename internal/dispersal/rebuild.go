@@ -1,0 +1,95 @@
+package dispersal
+
+import (
+	"bytes"
+	"slices"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Rebuilt is what some shards show of a section.
+type Rebuilt struct {
+	// Settled says that the shards were enough to decide.
+	Settled bool
+	// Data is the section. It is nil in a settled section that is invalid, which counts as empty.
+	Data []byte
+	// Sound lists, unless there is Data, the distinct shards that match the root. Those of an invalid section
+	// prove it so to anyone.
+	Sound []wire.IndexedShard
+	// Forged lists the positions, among the shards given, of those that were found not to match the root.
+	Forged []int
+}
+
+// Rebuild decodes a section from shards that may be forged or repeated, and makes the recoding check.
+func Rebuild(coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard) Rebuilt {
+	return rebuild(coding, ref, shards, func(codeword) {})
+}
+
+// RebuildShard is Rebuild for a storage node. It also returns what the node at an index should hold of a settled
+// section: its shard, or the proof that the section is invalid.
+func RebuildShard(
+	coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard, index uint8,
+) (r Rebuilt, hold []wire.IndexedShard) {
+	r = rebuild(coding, ref, shards, func(word codeword) {
+		own := word.shard(int(index))
+		own.Data = bytes.Clone(own.Data)
+		hold = []wire.IndexedShard{{Index: index, Shard: own}}
+	})
+	if r.Settled && r.Data == nil {
+		hold = r.Sound
+	}
+	return r, hold
+}
+
+// rebuild first tries the shards unchecked: if the recoding check passes, their proofs have nothing to add.
+func rebuild(coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard, valid func(codeword)) (r Rebuilt) {
+	if r.Data = decode(coding, ref, shards, valid); r.Data != nil {
+		r.Settled = true
+		return r
+	}
+	for i, s := range shards {
+		if !CheckShard(coding, ref, s.Index, s.Shard) {
+			r.Forged = append(r.Forged, i)
+		} else if !slices.ContainsFunc(r.Sound, func(other wire.IndexedShard) bool { return other.Index == s.Index }) {
+			r.Sound = append(r.Sound, s)
+		}
+	}
+	if r.Settled = len(r.Sound) >= int(coding.Needed); r.Settled {
+		r.Sound = r.Sound[:coding.Needed]
+		if r.Data = decode(coding, ref, r.Sound, valid); r.Data != nil {
+			r.Sound = nil
+		}
+	}
+	return r
+}
+
+// decode returns the bytes that the first Needed distinct shards give, if they pass the recoding check. It then
+// lends valid their codeword.
+func decode(coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard, valid func(codeword)) []byte {
+	size, needed := ShardBytes(coding, ref.Length), int(coding.Needed)
+	known, count := make([][]byte, coding.Shards), 0
+	for _, s := range shards {
+		if count < needed && s.Index < coding.Shards && len(s.Data) == size && known[s.Index] == nil {
+			known[s.Index] = s.Data
+			count++
+		}
+	}
+	if count < needed || size == 0 {
+		return nil
+	}
+	padded := make([]byte, needed*size)
+	for i := range needed {
+		room := padded[i*size:][:size:size]
+		known[i] = room[:copy(room, known[i])] // an empty one is missing, and is decoded in place
+	}
+	must(encoder(coding).ReconstructData(known))
+	section := padded[:ref.Length:ref.Length]
+	spare := scratch.Get().(*[]byte)
+	defer scratch.Put(spare)
+	word := encode(coding, section, spare)
+	if word.tree.Root() != ref.Root {
+		return nil
+	}
+	valid(word)
+	return section
+}
