@@ -1,0 +1,196 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"harborline.example/harborline/internal/api/sections"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// follow submits, and passes each stage to tell until that returns false or the last stage has come.
+func (s *service) follow(ctx context.Context, raw []byte, tell func(*pb.Progress) (more bool)) error {
+	checked := s.check(time.Now(), [][]byte{raw})
+	updates := make(chan gateway.Update, gateway.Final) // room for every stage, since the core must not block
+	defer s.start(func() gateway.Cancel {
+		return s.core.Submit(&checked[0], func(u gateway.Update) { updates <- u })
+	})()
+	for {
+		select {
+		case u := <-updates:
+			if u.Stage == gateway.Refused {
+				return connectError(u.Refusal)
+			}
+			if !tell(s.showProgress(&u)) || u.Stage.Last() {
+				return nil
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *service) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	reply := new(pb.SubmitResponse)
+	return reply, s.follow(ctx, req.GetSubmission(), func(p *pb.Progress) bool {
+		reply.Progress = p
+		return req.GetWaitFor() == pb.Stage_STAGE_UNSPECIFIED || p.GetStage() < req.GetWaitFor()
+	})
+}
+
+func (s *service) Follow(ctx context.Context, req *pb.FollowRequest, out *connect.ServerStream[pb.FollowResponse]) error {
+	var sendErr error
+	err := s.follow(ctx, req.GetSubmission(), func(p *pb.Progress) bool {
+		sendErr = out.Send(&pb.FollowResponse{Progress: p})
+		return sendErr == nil
+	})
+	if sendErr != nil {
+		return sendErr
+	}
+	return err
+}
+
+func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.LookupResponse, error) {
+	id, r := parseID(req.GetId())
+	if r != nil {
+		return nil, connectError(r)
+	}
+	chain, r := s.parseChain(req.GetChain())
+	if r != nil {
+		return nil, connectError(r)
+	}
+	reply, err := await(ctx, s, func(done func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel {
+		return s.core.Lookup(id, chain, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	u := gateway.Update{ID: id, Stage: gateway.Saved, Place: reply.Place}
+	if o := reply.Outcome; o != nil {
+		u.Stage, u.Place, u.Outcomes = gateway.Final, o.Outcome.Place, []gateway.ChainOutcome{*o}
+	} else if !reply.Open {
+		return nil, connectError(refusal.New(refusal.NotFound, "the id has no place up to slot %d", reply.Slot))
+	}
+	return &pb.LookupResponse{Progress: s.showProgress(&u)}, nil
+}
+
+// read is the core's Read, held to maxAnswerBytes.
+func (s *service) read(req gateway.ReadRequest, done func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel {
+	return s.core.Read(req, func(reply *gateway.ReadReply, r *refusal.Error) {
+		if r == nil && answerBytes(reply) > maxAnswerBytes {
+			reply, r = nil, refusal.New(refusal.TooLarge, "the answers exceed %d bytes; ask for fewer", maxAnswerBytes)
+		}
+		done(reply, r)
+	})
+}
+
+func (s *service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {
+	read, r := s.parseRead(req)
+	if r != nil {
+		return nil, connectError(r)
+	}
+	reply, err := await(ctx, s, func(done func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel {
+		return s.read(read, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	shown := &pb.ReadResponse{Label: pb.Label_LABEL_FINAL, Slot: uint64(reply.Slot)}
+	if reply.Provisional {
+		shown.Label = pb.Label_LABEL_PROVISIONAL
+	}
+	for i := range reply.Readings {
+		shown.Readings = append(shown.Readings, s.showReading(&reply.Readings[i]))
+	}
+	return shown, nil
+}
+
+func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchResponse, error) {
+	place, r := parsePlace(req.GetPlace())
+	var id wire.ID
+	if r == nil && req.GetId() != "" {
+		id, r = parseID(req.GetId())
+	}
+	chains := make([]wire.ChainID, len(req.GetChains()))
+	for i := 0; r == nil && i < len(chains); i++ {
+		chains[i], r = s.parseChain(req.GetChains()[i])
+	}
+	if r != nil {
+		return nil, connectError(r)
+	}
+	reply, err := await(ctx, s, func(done func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel {
+		return s.core.Fetch(place, chains, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	shown, byChain := &pb.FetchResponse{ProvenSlice: codec.Encode(reply.Slice)}, map[wire.ChainID][]byte{}
+	for _, section := range reply.Sections {
+		byChain[section.Chain] = section.Data
+		shown.Sections = append(shown.Sections, &pb.Section{Chain: s.chainName(section.Chain), Data: section.Data})
+	}
+	if req.GetId() != "" {
+		submission, ok := sections.Assemble(s.network, id, byChain)
+		if !ok {
+			return nil, connectError(refusal.New(refusal.NotFound, "these sections do not hold all legs of that id"))
+		}
+		shown.Submission = codec.Encode(submission)
+	}
+	return shown, nil
+}
+
+func (s *service) Roots(ctx context.Context, req *pb.RootsRequest) (*pb.RootsResponse, error) {
+	chain, r := s.parseChain(req.GetChain())
+	if r != nil {
+		return nil, connectError(r)
+	}
+	all, err := await(ctx, s, func(done func([]*wire.Roots, *refusal.Error)) gateway.Cancel {
+		return s.core.Roots(chain, wire.Slot(req.GetFromSlot()), min(req.GetLimit(), wire.MaxRoots), done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply := new(pb.RootsResponse)
+	for _, roots := range all {
+		shown := new(pb.ExecutorRoots)
+		if roots != nil {
+			shown = &pb.ExecutorRoots{
+				Answered: true, SinceSlot: uint64(roots.Since), HeadSlot: uint64(roots.Head),
+				OpenLegs: roots.OpenLegs, MostOpenLegs: roots.MostOpenLegs,
+			}
+			for _, root := range roots.Roots {
+				shown.Roots = append(shown.Roots, &pb.SlotRoot{Slot: uint64(root.Slot), Root: root.Root.String()})
+			}
+		}
+		reply.Executors = append(reply.Executors, shown)
+	}
+	return reply, nil
+}
+
+func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	status, err := await(ctx, s, func(done func(*gateway.Status, *refusal.Error)) gateway.Cancel {
+		return s.core.Status(func(status *gateway.Status) { done(status, nil) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply := &pb.StatusResponse{
+		NetworkId: s.network.ID.String(), Ready: status.Ready, Slot: uint64(status.Slot),
+		Time: timestamppb.New(status.Time.Std()), InFlight: uint64(status.InFlight),
+	}
+	for _, c := range status.Chains {
+		reply.Chains = append(reply.Chains,
+			&pb.ChainStatus{Name: s.chainName(c.Chain), LagSlots: uint64(c.Lag), Lagging: c.Flagged, Shed: c.Shed})
+	}
+	for _, node := range status.Nodes {
+		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{Name: s.network.Name(node.Node), Answering: node.Answering})
+	}
+	return reply, nil
+}

@@ -1,0 +1,79 @@
+package api
+
+import (
+	"encoding/json"
+	"math"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+func (s *service) parseChain(name string) (wire.ChainID, *refusal.Error) {
+	chain, ok := s.network.ChainNamed(name)
+	if !ok {
+		return 0, refusal.New(refusal.UnknownChain, "the network has no chain named %.64q", name)
+	}
+	return chain, nil
+}
+
+func parseID(hex string) (id wire.ID, _ *refusal.Error) {
+	if err := id.UnmarshalText([]byte(hex)); err != nil {
+		return id, refusal.New(refusal.Malformed, "id: %v", err)
+	}
+	return id, nil
+}
+
+func parsePlace(p *pb.Place) (wire.Place, *refusal.Error) {
+	if p.GetSlot() == 0 || p.GetBatch() > math.MaxUint16 {
+		return wire.Place{}, refusal.New(refusal.Malformed, "a place needs a slot, and a batch within it")
+	}
+	return wire.Place{Slot: wire.Slot(p.GetSlot()), Batch: uint16(p.GetBatch())}, nil
+}
+
+func (s *service) parseRead(req *pb.ReadRequest) (gateway.ReadRequest, *refusal.Error) {
+	read := gateway.ReadRequest{Sign: req.GetSign()}
+	switch state := req.GetState().(type) {
+	case *pb.ReadRequest_AtLeastSlot:
+		read.Mode, read.Slot = gateway.ReadAtLeast, wire.Slot(state.AtLeastSlot)
+	case *pb.ReadRequest_ExactlySlot:
+		read.Mode, read.Slot = gateway.ReadExactly, wire.Slot(state.ExactlySlot)
+	case *pb.ReadRequest_Provisional:
+		if state.Provisional {
+			read.Mode = gateway.ReadProvisional
+		}
+	}
+	if count := len(req.GetQueries()); count == 0 || count > gateway.MaxQuestions {
+		return read, refusal.New(refusal.Malformed, "a read has 1 to %d queries, not %d", gateway.MaxQuestions, count)
+	}
+	for _, query := range req.GetQueries() {
+		question, r := s.parseQuery(query)
+		if r != nil {
+			return read, r
+		}
+		read.Questions = append(read.Questions, question)
+	}
+	return read, nil
+}
+
+func (s *service) parseQuery(query *pb.Query) (q gateway.Question, r *refusal.Error) {
+	if q.Chain, r = s.parseChain(query.GetChain()); r != nil {
+		return q, r
+	}
+	q.Query, q.Args = query.GetName(), []byte("{}")
+	switch args := query.GetArguments().(type) {
+	case *pb.Query_RawArgs:
+		q.Args = args.RawArgs
+	case *pb.Query_Args:
+		var err error
+		if q.Args, err = json.Marshal(args.Args.AsInterface()); err != nil {
+			return q, refusal.New(refusal.Malformed, "arguments: %v", err)
+		}
+	}
+	if len(q.Query) > wire.MaxNameBytes || len(q.Args) > wire.MaxQueryBytes {
+		return q, refusal.New(refusal.TooLarge,
+			"a query's name has at most %d bytes, and its arguments %d", wire.MaxNameBytes, wire.MaxQueryBytes)
+	}
+	return q, nil
+}

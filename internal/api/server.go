@@ -1,0 +1,143 @@
+// Package api serves a gateway's core to clients over Connect, gRPC and gRPC-Web, on HTTP/1.1 and cleartext HTTP/2.
+//
+// It decides nothing: it decodes requests, has signatures checked beside the core's events, and encodes the core's
+// answers. The core's callbacks only queue, so no client can hold it up. What one client can occupy is bounded by
+// the limits below.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
+)
+
+const (
+	// maxRequestBytes is the largest message. A larger one ends its call.
+	maxRequestBytes = 2 << 20
+	// maxAnswerBytes bounds the results of one read. Past it, the read is refused.
+	maxAnswerBytes = 16 << 20
+	// maxCalls and maxStreams bound the calls in progress, and those of them that are Streams. More are refused.
+	maxCalls   = 16_384
+	maxStreams = 1024
+	// transferTimeout is how long a client may take to send a single request, or to take one reply.
+	transferTimeout = 10 * time.Second
+	// windowBytes lets one connection send 100 MB/s over a round trip of 80 ms.
+	windowBytes = 8 << 20
+	frameBytes  = 1 << 20
+)
+
+// core is the part of a gateway.Gateway that is served.
+type core interface {
+	Check(arrived time.Time, raw [][]byte) []gateway.Checked
+	Submit(*gateway.Checked, func(gateway.Update)) gateway.Cancel
+	Lookup(wire.ID, wire.ChainID, func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel
+	Read(gateway.ReadRequest, func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel
+	Fetch(wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
+	Roots(wire.ChainID, wire.Slot, uint32, func([]*wire.Roots, *refusal.Error)) gateway.Cancel
+	Status(func(*gateway.Status)) gateway.Cancel
+}
+
+type service struct {
+	network *wire.Network
+	core    core
+	do      func(event func())
+	log     *slog.Logger
+	metrics *metrics
+
+	checkers chan struct{} // one token for each batch of signatures being checked
+	streams  chan struct{} // one token for each Stream
+}
+
+// NewServer returns a server that is ready to Serve. Do runs an event of the core, and returns when it has run.
+// Shutdown ends the calls that are waiting, streams included.
+func NewServer(
+	network *wire.Network, core *gateway.Gateway, do func(event func()), log *slog.Logger, metrics prometheus.Registerer,
+) *http.Server {
+	return newServer(network, core, do, log, metrics)
+}
+
+func newServer(n *wire.Network, c core, do func(func()), log *slog.Logger, registry prometheus.Registerer) *http.Server {
+	s := &service{
+		network: n, core: c, do: do, log: log, metrics: newMetrics(registry),
+		checkers: make(chan struct{}, runtime.GOMAXPROCS(0)), streams: make(chan struct{}, maxStreams),
+	}
+	options := connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
+	reflector := grpcreflect.NewStaticReflector(harborlinev1connect.GatewayServiceName)
+	mux := http.NewServeMux()
+	mux.Handle(harborlinev1connect.NewGatewayServiceHandler(s, options))
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+
+	ctx, stop := context.WithCancel(context.Background())
+	server := &http.Server{
+		Handler:           allowBrowsers(s.limitCalls(limitTransfers(mux))),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: transferTimeout,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		Protocols:         new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 1024, MaxReadFrameSize: frameBytes,
+			MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes,
+			SendPingTimeout: 15 * time.Second, WriteByteTimeout: transferTimeout,
+		},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	server.RegisterOnShutdown(stop)
+	return server
+}
+
+// check judges submissions on the caller's goroutine, once a processor is free for it.
+func (s *service) check(arrived time.Time, raw [][]byte) []gateway.Checked {
+	s.checkers <- struct{}{}
+	defer func() { <-s.checkers }()
+	return s.core.Check(arrived, raw)
+}
+
+// start runs an event that starts something in the core. It returns the function that ends the caller's interest.
+func (s *service) start(event func() gateway.Cancel) (cancel func()) {
+	var cancelEvent gateway.Cancel
+	s.do(func() { cancelEvent = event() })
+	return func() {
+		if cancelEvent != nil { // a stopped host runs no event
+			s.do(cancelEvent)
+		}
+	}
+}
+
+// await starts a request in the core and waits for its one answer.
+func await[T any](ctx context.Context, s *service, event func(done func(T, *refusal.Error)) gateway.Cancel) (T, error) {
+	type answer struct {
+		value   T
+		refusal *refusal.Error
+	}
+	answers := make(chan answer, 1)
+	cancel := s.start(func() gateway.Cancel {
+		return event(func(value T, r *refusal.Error) { answers <- answer{value, r} })
+	})
+	select {
+	case a := <-answers:
+		if a.refusal != nil {
+			return a.value, connectError(a.refusal)
+		}
+		return a.value, nil
+	case <-ctx.Done():
+		cancel()
+		return *new(T), ctx.Err()
+	}
+}

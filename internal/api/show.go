@@ -1,0 +1,117 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+var stages = map[gateway.Stage]pb.Stage{
+	gateway.Saved: pb.Stage_STAGE_SAVED, gateway.Provisional: pb.Stage_STAGE_PROVISIONAL,
+	gateway.Final: pb.Stage_STAGE_FINAL, gateway.Expired: pb.Stage_STAGE_EXPIRED,
+}
+
+func (s *service) showProgress(u *gateway.Update) *pb.Progress {
+	p := &pb.Progress{Id: u.ID.String(), Stage: stages[u.Stage]}
+	if u.Timing != (gateway.Timing{}) {
+		p.Timing = showTiming(u.Timing)
+	}
+	if u.Stage == gateway.Expired {
+		p.SignedAbsence = codec.Encode(u.Absence)
+		return p
+	}
+	p.Place = &pb.Place{Slot: uint64(u.Place.Slot), Batch: uint32(u.Place.Batch)}
+	for _, leg := range u.Legs {
+		p.Provisional = append(p.Provisional,
+			&pb.ProvisionalLeg{Chain: s.chainName(leg.Chain), Reason: showReason(leg.Reason), Result: showJSON(leg.Result)})
+	}
+	for i := range u.Outcomes {
+		p.Outcomes = append(p.Outcomes, s.showOutcome(&u.Outcomes[i]))
+	}
+	return p
+}
+
+func (s *service) showOutcome(o *gateway.ChainOutcome) *pb.Outcome {
+	shown := &pb.Outcome{
+		Chain: s.chainName(o.Attestation.Statement.Chain), Slot: uint64(o.Attestation.Statement.Slot),
+		Reason: showReason(o.Outcome.Reason), Culprit: s.chainName(o.Outcome.Culprit), Result: showJSON(o.Outcome.Result),
+		ProvenOutcome: codec.Encode(&o.ProvenOutcome), SignedAttestation: codec.Encode(o.Attestation),
+	}
+	for _, event := range o.Outcome.Events {
+		shown.Events = append(shown.Events, &pb.Event{Name: text(event.Name), Data: showJSON(event.Data)})
+	}
+	return shown
+}
+
+func (s *service) showReading(signed *wire.SignedReading) *pb.Reading {
+	r := &signed.Statement
+	shown := &pb.Reading{
+		Chain: s.chainName(r.Chain), Slot: uint64(r.Slot), Root: r.Root.String(), Result: showJSON(r.Result),
+	}
+	if r.Reason.Cause != wire.Committed {
+		shown.Reason = showReason(r.Reason)
+	}
+	if len(signed.Signatures) > 0 {
+		shown.SignedReading = codec.Encode(signed)
+	}
+	return shown
+}
+
+func (s *service) chainName(id wire.ChainID) string {
+	if !s.network.HasChain(id) {
+		return ""
+	}
+	return s.network.Chain(id).Name
+}
+
+func showReason(r wire.Reason) *pb.Reason {
+	return &pb.Reason{Cause: r.Cause.String(), Code: text(r.Name), Detail: text(r.Detail)}
+}
+
+func showTiming(t gateway.Timing) *pb.Timing {
+	micros := func(d time.Duration) uint32 { return uint32(d.Microseconds()) }
+	return &pb.Timing{
+		AcceptedUs: micros(t.Accepted), SealedUs: micros(t.Sealed), CertifiedUs: micros(t.Certified),
+		SavedUs: micros(t.Saved), ProvisionalUs: micros(t.Provisional), FinalUs: micros(t.Final),
+	}
+}
+
+// showJSON returns an application's JSON as a value, or nil if it is empty or not JSON.
+func showJSON(data []byte) *structpb.Value {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	var decoded any
+	if decoder.Decode(&decoded) != nil {
+		return nil
+	}
+	value, _ := structpb.NewValue(quoteLargeIntegers(decoded)) // nil for a number that no float can hold
+	return value
+}
+
+// quoteLargeIntegers turns the integers that a float would round into strings, so that no balance is shown wrong.
+func quoteLargeIntegers(v any) any {
+	switch v := v.(type) {
+	case map[string]any:
+		for key, item := range v {
+			v[key] = quoteLargeIntegers(item)
+		}
+	case []any:
+		for i, item := range v {
+			v[i] = quoteLargeIntegers(item)
+		}
+	case json.Number:
+		const exact = 1 << 53
+		if i, err := v.Int64(); !strings.ContainsAny(string(v), ".eE") && (err != nil || i > exact || i < -exact) {
+			return string(v)
+		}
+	}
+	return v
+}
