@@ -1,0 +1,154 @@
+package transport_test
+
+import (
+	"bytes"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/transport"
+	"harborline.example/harborline/internal/wire"
+)
+
+const patience = 30 * time.Second
+
+var (
+	sender   = wire.NodeID{Role: wire.RoleSequencer, Index: 0}
+	receiver = wire.NodeID{Role: wire.RoleSequencer, Index: 1}
+)
+
+type delivery struct {
+	from    wire.NodeID
+	message wire.Message
+}
+
+type end struct {
+	*transport.Transport
+	inbox   chan delivery
+	metrics *prometheus.Registry
+}
+
+func listen(t *testing.T, address string) net.Listener {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	return listener
+}
+
+func networkWithReceiverOn(listener net.Listener) *wire.Network {
+	return sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) { g.Sequencers[1].Address = listener.Addr().String() })
+}
+
+func open(t *testing.T, network *wire.Network, key *sig.Key, listener net.Listener) end {
+	e := end{inbox: make(chan delivery), metrics: prometheus.NewRegistry()}
+	self, _ := network.Seat(key.Public())
+	var err error
+	e.Transport, err = transport.New(transport.Config{
+		Network: network, Self: self, Key: key, Listener: listener, Log: slog.New(slog.DiscardHandler), Metrics: e.metrics,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { e.Close() })
+	go e.Serve(func(from wire.NodeID, m wire.Message) {
+		select {
+		case e.inbox <- delivery{from, m}:
+		case <-t.Context().Done():
+		}
+	})
+	return e
+}
+
+func (e end) send(m wire.Message) {
+	e.Send(m, receiver)
+	e.TakePending().Flush()
+}
+
+func (e end) hasDropped(t *testing.T) bool {
+	families, err := e.metrics.Gather()
+	require.NoError(t, err)
+	require.Equal(t, "harborline_link_dropped_bytes_total", families[0].GetName())
+	return families[0].Metric[0].Counter.GetValue() > 0
+}
+
+func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
+	listener := listen(t, "127.0.0.1:0")
+	network := networkWithReceiverOn(listener)
+	from, to := open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0")), open(t, network, sim.Key(receiver), listener)
+	for range 2 { // while dialling, and on the open connection
+		var sent []wire.Message
+		for i, size := range []int{1, 100, wire.MaxBatchBytes, 5, 70_000, wire.MaxBatchBytes, 1} {
+			sent = append(sent, &wire.Push{Section: bytes.Repeat([]byte{byte(i)}, size)})
+			from.send(sent[i])
+		}
+		for _, m := range sent {
+			require.Equal(t, delivery{sender, m}, <-to.inbox)
+		}
+	}
+}
+
+func TestALinkReturnsWithItsPeer(t *testing.T) {
+	listener := listen(t, "127.0.0.1:0")
+	network := networkWithReceiverOn(listener)
+	from := open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0"))
+	for range 2 {
+		to := open(t, network, sim.Key(receiver), listener)
+		require.Eventually(t, func() bool {
+			from.send(&wire.Unfollow{})
+			select {
+			case <-to.inbox:
+				return true
+			default:
+				return false
+			}
+		}, patience, 10*time.Millisecond)
+		require.NoError(t, to.Close())
+		listener = listen(t, listener.Addr().String())
+	}
+	listener.Close()
+}
+
+func TestAPeerThatDoesNotReadCostsMessagesButBlocksNobody(t *testing.T) {
+	listener := listen(t, "127.0.0.1:0")
+	network := networkWithReceiverOn(listener)
+	from := open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0"))
+	open(t, network, sim.Key(receiver), listener)
+	big := &wire.Push{Section: make([]byte, wire.MaxBatchBytes)}
+	for range 40 {
+		from.send(big)
+	}
+	require.True(t, from.hasDropped(t))
+}
+
+func TestNothingIsSaidToTheWrongPeer(t *testing.T) {
+	other := sim.NewNetwork(sim.FullShape)
+	for name, peer := range map[string]func(*wire.Network) (*wire.Network, *sig.Key){
+		"an unlisted key": func(n *wire.Network) (*wire.Network, *sig.Key) { return n, sig.GenerateKey() },
+		"another seat":    func(n *wire.Network) (*wire.Network, *sig.Key) { return n, sim.Key(n.Storage().Nodes[0]) },
+		"another network": func(*wire.Network) (*wire.Network, *sig.Key) { return other, sim.Key(receiver) },
+	} {
+		listener := listen(t, "127.0.0.1:0")
+		network := networkWithReceiverOn(listener)
+		peerNetwork, peerKey := peer(network)
+		open(t, peerNetwork, peerKey, listener)
+		from := open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0"))
+		from.send(&wire.Unfollow{})
+		require.Eventually(t, func() bool { return from.hasDropped(t) }, patience, time.Millisecond, name)
+	}
+}
+
+func TestNothingIsHeardFromAnUnlistedKey(t *testing.T) {
+	listener := listen(t, "127.0.0.1:0")
+	network := networkWithReceiverOn(listener)
+	to := open(t, network, sim.Key(receiver), listener)
+	stranger := open(t, network, sig.GenerateKey(), listen(t, "127.0.0.1:0"))
+	member := open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0"))
+	for i := range uint64(100) {
+		stranger.send(&wire.Unfollow{})
+		member.send(&wire.AskTip{Request: i})
+		require.Equal(t, delivery{sender, &wire.AskTip{Request: i}}, <-to.inbox)
+	}
+}
