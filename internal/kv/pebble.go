@@ -23,6 +23,10 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (Store, error) {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize:       memTableBytes, MemTableStopWritesThreshold: 4, CacheSize: cacheBytes,
 		L0StopWritesThreshold: 64,
+		// By default corruption is fatal. Here the read's error lets the caller rebuild the store.
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			log.Error("a store is corrupt", "file", info.Path, "error", info.Details)
+		}},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(dir, options)

@@ -110,11 +110,13 @@ type Signed[T any, P interface {
 	Signatures []Endorsement
 }
 
-// The signed statements.
 type (
+	// SignedAttestation vouches for a slot's root and outcomes.
 	SignedAttestation = Signed[Attestation, *Attestation]
-	SignedAbsence     = Signed[Absence, *Absence]
-	SignedReading     = Signed[Reading, *Reading]
+	// SignedAbsence proves that a submission expired.
+	SignedAbsence = Signed[Absence, *Absence]
+	// SignedReading vouches for a query's answer.
+	SignedReading = Signed[Reading, *Reading]
 )
 
 // Queue adds the signatures to a batch, or fails if they cannot be a quorum.

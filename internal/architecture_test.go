@@ -1,0 +1,119 @@
+// Package internal_test holds the house rules that no compiler does.
+package internal_test
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const module = "harborline.example/harborline/"
+
+// layers go from the bottom up. A package may import only its own layer and those below.
+var layers = [][]string{
+	{"internal/codec", "internal/sig", "internal/merkle", "internal/kv", "internal/tomlfile"},
+	{"internal/wire", "internal/refusal"},
+	{"internal/node", "app"},
+	{
+		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/resolve", "internal/state",
+		"internal/disklog", "internal/follower",
+	},
+	{"app/apptest", "apps"},
+	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},
+	{"proto", "internal/api", "client", "internal/transport", "internal/host", "internal/sim"},
+	{"internal/layout", "internal/daemon", "internal/localnet"},
+	{"internal/bench", "internal/simulate", "cmd"},
+}
+
+// cores are the packages that a seeded simulation runs.
+var cores = slices.Concat(layers[3], layers[5])
+
+func within(dir string, roots []string) (longest int) {
+	for _, root := range roots {
+		if dir == root || strings.HasPrefix(dir, root+"/") {
+			longest = max(longest, len(root))
+		}
+	}
+	return longest
+}
+
+func layerOf(t *testing.T, dir string) int {
+	layer, longest := -1, 0
+	for i, roots := range layers {
+		if n := within(dir, roots); n > longest {
+			layer, longest = i, n
+		}
+	}
+	require.NotEqual(t, -1, layer, "%s is in no layer", dir)
+	return layer
+}
+
+// eachSource visits every Go file of the module but the tests.
+func eachSource(t *testing.T, visit func(path, dir string, file *ast.File)) {
+	require.NoError(t, filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && slices.Contains([]string{"testdata", "node_modules", "tools", ".harborline"}, entry.Name()) {
+			return filepath.SkipDir
+		}
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+		if err == nil {
+			visit(path, strings.TrimPrefix(filepath.ToSlash(filepath.Dir(path)), "../"), file)
+		}
+		return err
+	}))
+}
+
+func imports(file *ast.File) (paths []string) {
+	for _, spec := range file.Imports {
+		path, _ := strconv.Unquote(spec.Path.Value)
+		paths = append(paths, path)
+	}
+	return paths
+}
+
+func TestImportsPointOneWay(t *testing.T) {
+	eachSource(t, func(path, dir string, file *ast.File) {
+		for _, imported := range imports(file) {
+			target, ours := strings.CutPrefix(imported, module)
+			if !ours {
+				continue
+			}
+			require.LessOrEqual(t, layerOf(t, target), layerOf(t, dir), "%s imports %s", path, target)
+			if within(dir, []string{"apps"}) > 0 {
+				require.Positive(t, within(target, []string{"app", "apps"}), "%s imports %s", path, target)
+			}
+		}
+	})
+}
+
+func TestCoresHaveNoClockSocketOrGoroutine(t *testing.T) {
+	clock := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker", "Tick"}
+	eachSource(t, func(path, dir string, file *ast.File) {
+		if within(dir, cores) == 0 {
+			return
+		}
+		for _, banned := range []string{"net", "net/http", "crypto/rand"} {
+			require.NotContains(t, imports(file), banned, path)
+		}
+		for n := range ast.Preorder(file) {
+			switch n := n.(type) {
+			case *ast.GoStmt, *ast.SelectStmt:
+				t.Errorf("%s uses goroutines", path)
+			case *ast.SelectorExpr:
+				if x, ok := n.X.(*ast.Ident); ok && x.Name == "time" {
+					require.NotContains(t, clock, n.Sel.Name, "%s reads the clock", path)
+				}
+			}
+		}
+	})
+}

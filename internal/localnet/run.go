@@ -1,0 +1,39 @@
+package localnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// restartEvery paces the restarts of a node that keeps ending.
+const restartEvery = 2 * time.Second
+
+// Run starts the nodes, calls ready once they all are, and stops them when ctx ends. A node that ends before
+// then fails the run. One that ends later is reported to warnings, and started again.
+func (n *Net) Run(ctx context.Context, warnings io.Writer, ready func()) error {
+	err := n.Start()
+	if err == nil {
+		err = n.WaitReady(ctx)
+	}
+	if ctx.Err() != nil {
+		return n.Stop()
+	} else if err != nil {
+		return errors.Join(err, n.Stop())
+	}
+	ready()
+	for tick := time.Tick(restartEvery); ; {
+		select {
+		case <-ctx.Done():
+			return n.Stop()
+		case <-tick:
+		}
+		for _, node := range n.Nodes {
+			if failure := node.Failure(); failure != nil {
+				fmt.Fprintf(warnings, "%v\nStarting it again.\n", errors.Join(failure, node.Start()))
+			}
+		}
+	}
+}
