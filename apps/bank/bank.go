@@ -1,0 +1,204 @@
+// Package bank is the money that the example applications share: balances, and value that moves between chains.
+//
+// Value is never made or destroyed after genesis. A chain locks what it sends, and issues only what a chain that it
+// trusts has locked in the same bundle. So chains that trust one another must all be honest, and their trust must
+// be mutual. Every call here only adds to and takes from counters. It therefore conflicts with nothing, and may be
+// a prepared leg even on a contended chain.
+package bank
+
+import (
+	"bytes"
+	"fmt"
+
+	"harborline.example/harborline/app"
+)
+
+// Refusals. A balance that is too low gives app.ErrInsufficient.
+var (
+	ErrUntrusted    = app.NewError("untrusted_chain", "this chain exchanges no value with that one")
+	ErrWrongPayment = app.NewError("wrong_payment", "the payment that arrived is not the one expected")
+)
+
+// Balances holds what each account is free to spend.
+var Balances = app.NewCounters[app.Account]("balance")
+
+var (
+	// reserve is reserveBase, plus all that the chain has locked, less all that it has issued.
+	reserve = app.NewCounters[app.None]("reserve")
+	// trust is trustTokens for a trusted chain, and zero for any other.
+	trust = app.NewCounters[app.ChainID]("trust")
+)
+
+const (
+	reserveBase = 1 << 62
+	trustTokens = 1 << 32 // more than can ever be borrowed by open legs
+)
+
+// Payment is an amount for an account on the same chain.
+type Payment struct {
+	To     app.Account `json:"to"`
+	Amount uint64      `json:"amount"`
+}
+
+// Remittance is one end of a payment between chains.
+type Remittance struct {
+	Chain  app.ChainID `json:"chain" doc:"the chain at the other end"`
+	To     app.Account `json:"to,omitzero" doc:"who is credited on the receiving chain; the signer if missing"`
+	Amount uint64      `json:"amount"`
+}
+
+// Flow is the value that a call takes in from other legs of its bundle, and hands on to them.
+type Flow struct {
+	Receive []Remittance `json:"receive,omitempty" doc:"credited before the call"`
+	Send    []Remittance `json:"send,omitempty" doc:"taken from the signer's balance after the call"`
+}
+
+// Message is what a bundle's header must list for a payment between chains.
+func Message(from, to app.ChainID, payment Payment) app.Message {
+	return app.Message{From: from, To: to, Data: payment.encode()}
+}
+
+func (p Payment) encode() []byte {
+	return fmt.Appendf(make([]byte, 0, 104), `{"to":"%x","amount":%d}`, p.To[:], p.Amount)
+}
+
+func (r Remittance) payment(signer app.Account) Payment {
+	if r.To == (app.Account{}) {
+		return Payment{To: signer, Amount: r.Amount}
+	}
+	return Payment{To: r.To, Amount: r.Amount}
+}
+
+// Flowing is the arguments of a call that embed a Flow.
+type Flowing interface{ flow() Flow }
+
+func (f Flow) flow() Flow { return f }
+
+// Call declares a call that may also receive and send value.
+func Call[A Flowing, R any](a *app.Application, name, doc string, run func(*app.Context, A) (R, error)) {
+	app.Call(a, name, doc, func(ctx *app.Context, args A) (result R, err error) {
+		if err = each(ctx, args.flow().Receive, issue); err != nil {
+			return result, err
+		}
+		if result, err = run(ctx, args); err != nil {
+			return result, err
+		}
+		return result, each(ctx, args.flow().Send, lock)
+	})
+}
+
+func each(ctx *app.Context, list []Remittance, do func(*app.Context, app.ChainID, Payment) error) error {
+	for _, r := range list {
+		// Borrowing a token and giving it back tests the trust without a read, which a contended chain would refuse.
+		if trust.Take(ctx, r.Chain, 1) != nil {
+			return ErrUntrusted.Withf("this chain exchanges no value with chain %d", r.Chain)
+		}
+		if err := trust.Add(ctx, r.Chain, 1); err != nil {
+			return err
+		}
+		if err := do(ctx, r.Chain, r.payment(ctx.Signer())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func lock(ctx *app.Context, to app.ChainID, p Payment) error {
+	if err := Spend(ctx, p.Amount); err != nil {
+		return err
+	}
+	if err := reserve.Add(ctx, app.None{}, p.Amount); err != nil {
+		return err
+	}
+	return ctx.Send(to, p.encode())
+}
+
+func issue(ctx *app.Context, from app.ChainID, p Payment) error {
+	data, err := ctx.Receive(from)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(data, p.encode()) {
+		return ErrWrongPayment
+	}
+	if err := reserve.Take(ctx, app.None{}, p.Amount); err != nil {
+		return err
+	}
+	return Balances.Add(ctx, p.To, p.Amount)
+}
+
+var errBalance = app.ErrInsufficient.Withf("the signer's balance is too low")
+
+// Spend takes from the signer's balance.
+func Spend(ctx *app.Context, amount uint64) error {
+	if Balances.Take(ctx, ctx.Signer(), amount) != nil {
+		return errBalance
+	}
+	return nil
+}
+
+// CheckRecipient refuses the zero account. It is what a forgotten field leaves, and anyone can sign for it.
+func CheckRecipient(to app.Account) error {
+	if to == (app.Account{}) {
+		return app.ErrBadArguments.Withf("the recipient is missing")
+	}
+	return nil
+}
+
+// Pay moves value from the signer's balance to another.
+func Pay(ctx *app.Context, p Payment) error {
+	if err := CheckRecipient(p.To); err != nil {
+		return err
+	}
+	if err := Spend(ctx, p.Amount); err != nil {
+		return err
+	}
+	return Balances.Add(ctx, p.To, p.Amount)
+}
+
+// Names of what every application with a bank has.
+const (
+	CallTransfer = "transfer"
+	CallSend     = "send"
+	CallReceive  = "receive"
+	QueryBalance = "balance"
+	QueryAudit   = "audit"
+)
+
+// Holder asks about one account.
+type Holder struct {
+	Account app.Account `json:"account"`
+}
+
+// Balance answers QueryBalance.
+type Balance struct {
+	Balance uint64 `json:"balance"`
+}
+
+// Extension is what an application adds to its bank. Every part is optional.
+type Extension struct {
+	// Genesis runs after the accounts are funded.
+	Genesis func(*app.Context, *Genesis) error
+	// Places is the number of places that hold value and belong to no account. AuditPlace counts one of them.
+	Places     uint64
+	AuditPlace func(view *app.View, place uint64, into *Tally)
+	// AuditAccount counts what an account holds besides its balance.
+	AuditAccount func(view *app.View, account app.Account, into *Tally)
+}
+
+// New starts an application that has a bank.
+func New(name string, version uint32, extension Extension) *app.Application {
+	a := app.New(name, version)
+	a.Genesis(extension.load)
+	app.Call(a, CallTransfer, "Pays another account on this chain.", func(ctx *app.Context, p Payment) (app.None, error) {
+		return app.None{}, Pay(ctx, p)
+	})
+	nothing := func(*app.Context, Flow) (app.None, error) { return app.None{}, nil }
+	Call(a, CallSend, "Locks value here, for other legs of the bundle to receive.", nothing)
+	Call(a, CallReceive, "Issues value that other legs of the bundle have locked.", nothing)
+	app.Query(a, QueryBalance, "Returns what an account can spend.", func(view *app.View, h Holder) (Balance, error) {
+		return Balance{Balances.Get(view, h.Account)}, nil
+	})
+	app.Query(a, QueryAudit, "Adds up one page of the value on this chain.", extension.audit)
+	return a
+}

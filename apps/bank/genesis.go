@@ -1,0 +1,97 @@
+package bank
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline.example/harborline/app"
+)
+
+const (
+	genesisVersion = 1
+	accountBytes   = len(app.Account{})
+	rosterPage     = 512 // accounts
+)
+
+// The state cannot be scanned, so the accounts of genesis are also listed, for the audit.
+var (
+	roster     = app.NewTable[uint64, []byte]("roster")
+	rosterSize = app.NewCounters[app.None]("roster-size")
+)
+
+// Genesis is a chain's first state.
+type Genesis struct {
+	Trusted  []app.ChainID `json:"trusted"` // the chains that it exchanges value with
+	Balance  uint64        `json:"balance"` // of each account
+	Accounts []app.Account `json:"-"`
+}
+
+type genesisHeader struct {
+	Version int `json:"version"`
+	*Genesis
+}
+
+// Encode writes a line of JSON and then the accounts' bytes, which for millions are far quicker to read.
+func (g *Genesis) Encode() ([]byte, error) {
+	if g.Balance == 0 || g.Balance > app.MaxCounter {
+		return nil, fmt.Errorf("the accounts' balance must be from 1 to %d", app.MaxCounter)
+	}
+	data, err := json.Marshal(genesisHeader{genesisVersion, g})
+	if err != nil {
+		return nil, err
+	}
+	data = slices.Grow(append(data, '\n'), len(g.Accounts)*accountBytes)
+	for i := range g.Accounts {
+		data = append(data, g.Accounts[i][:]...)
+	}
+	return data, nil
+}
+
+func (e Extension) load(ctx *app.Context, data []byte) error {
+	line, accounts, _ := bytes.Cut(data, []byte{'\n'})
+	g := new(Genesis)
+	header := genesisHeader{Genesis: g}
+	if json.Unmarshal(line, &header) != nil || len(accounts)%accountBytes != 0 {
+		return errors.New("the data must be a line of JSON, and then 32 bytes for each account")
+	}
+	if header.Version != genesisVersion {
+		return fmt.Errorf("the data has version %d, but this program reads version %d", header.Version, genesisVersion)
+	}
+	g.Accounts = make([]app.Account, 0, len(accounts)/accountBytes)
+	for account := range slices.Chunk(accounts, accountBytes) {
+		g.Accounts = append(g.Accounts, app.Account(account))
+	}
+	if err := g.fund(ctx); err != nil {
+		return err
+	}
+	page := uint64(0)
+	for listed := range slices.Chunk(accounts, rosterPage*accountBytes) {
+		roster.Set(ctx, page, listed)
+		page++
+	}
+	if e.Genesis == nil {
+		return nil
+	}
+	return e.Genesis(ctx, g)
+}
+
+func (g *Genesis) fund(ctx *app.Context) error {
+	for _, account := range g.Accounts {
+		key := Balances.Key(account)
+		if ctx.Count(key) != 0 {
+			return fmt.Errorf("account %s is listed twice", account)
+		}
+		if err := ctx.Add(key, g.Balance); err != nil {
+			return err
+		}
+	}
+	for _, chain := range g.Trusted {
+		if err := trust.Add(ctx, chain, trustTokens); err != nil {
+			return err
+		}
+	}
+	return errors.Join(rosterSize.Add(ctx, app.None{}, uint64(len(g.Accounts))), reserve.Add(ctx, app.None{}, reserveBase))
+}

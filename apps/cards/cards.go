@@ -1,0 +1,123 @@
+// Package cards is a card game: unique cards that are owned and sold, and tables with buy-ins, turns and a payout.
+//
+// A table's record is a hot key, so no call that is meant for bundles touches it. A buy-in changes only counters:
+// the buyer's balance, the table's pot and the buyer's seat. A sale touches only the card and counters.
+package cards
+
+import (
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
+)
+
+// Name is the application's name in the registry.
+const Name = "cards"
+
+// The calls and queries, besides those of package bank.
+const (
+	CallSell    = "sell"
+	CallOffer   = "offer"
+	CallBuy     = "buy"
+	CallBuyIn   = "buy_in"
+	CallCashOut = "cash_out"
+	CallMove    = "move"
+	QueryCard   = "card"
+	QueryTable  = "table"
+	QuerySeat   = "seat"
+)
+
+// Refusals.
+var (
+	ErrNotOwner   = app.NewError("not_owner", "the signer does not own the card")
+	ErrNotOffered = app.NewError("not_offered", "the card is not on offer at this price")
+	ErrNoTable    = app.NewError("no_such_table", "the chain has no such table")
+	ErrWrongTurn  = app.NewError("wrong_turn", "the table is at another turn")
+	ErrNoChips    = app.NewError("no_chips", "the signer has too few chips at this table")
+)
+
+// New returns the application.
+func New() *app.Application {
+	a := bank.New(Name, 1, bank.Extension{Places: Tables, AuditPlace: auditTable})
+	bank.Call(a, CallSell, "Hands a card to a buyer, for the payment that the leg receives.", sell)
+	app.Call(a, CallOffer, "Offers a card to anyone on this chain, or withdraws the offer.", offer)
+	bank.Call(a, CallBuy, "Buys a card that is on offer.", buy)
+	bank.Call(a, CallBuyIn, "Pays into a table's pot, for chips at the signer's seat.", buyIn)
+	bank.Call(a, CallCashOut, "Turns chips back into balance.", cashOut)
+	app.Call(a, CallMove, "Takes a table's next turn: stakes chips and draws.", move)
+	app.Query(a, QueryCard, "Returns a card's owner and asking price.", func(view *app.View, card Card) (Title, error) {
+		return titleOf(view, card), nil
+	})
+	app.Query(a, QueryTable, "Returns the state of a table's game.", showTable)
+	app.Query(a, QuerySeat, "Returns a player's chips at a table.", func(view *app.View, seat Seat) (Chips, error) {
+		return Chips{seats.Get(view, seat)}, nil
+	})
+	return a
+}
+
+// Card names a card. Every account has an edition of its own, and owns each card of it until it first sells it.
+type Card struct {
+	Edition app.Account `json:"edition"`
+	Number  uint64      `json:"number"`
+}
+
+// Title says whose a card is.
+type Title struct {
+	Owner app.Account `json:"owner"`
+	Price uint64      `json:"price" doc:"zero unless the card is on offer"`
+}
+
+var titles = app.NewTable[Card, Title]("card")
+
+func titleOf(r app.Reader, card Card) Title {
+	if title, ok := titles.Get(r, card); ok {
+		return title
+	}
+	return Title{Owner: card.Edition}
+}
+
+// Sale is the arguments of CallSell. The buyer pays in another leg of the bundle; without one the card is a gift.
+type Sale struct {
+	Card  Card        `json:"card"`
+	Buyer app.Account `json:"buyer"`
+	bank.Flow
+}
+
+// Offer is the arguments of CallOffer.
+type Offer struct {
+	Card  Card   `json:"card"`
+	Price uint64 `json:"price" doc:"zero withdraws the offer"`
+}
+
+// Purchase is the arguments of CallBuy.
+type Purchase struct {
+	Card  Card   `json:"card"`
+	Price uint64 `json:"price" doc:"must be the asking price"`
+	bank.Flow
+}
+
+func sell(ctx *app.Context, s Sale) (app.None, error) {
+	if err := bank.CheckRecipient(s.Buyer); err != nil {
+		return app.None{}, err
+	}
+	return app.None{}, retitle(ctx, s.Card, Title{Owner: s.Buyer})
+}
+
+func offer(ctx *app.Context, o Offer) (app.None, error) {
+	return app.None{}, retitle(ctx, o.Card, Title{Owner: ctx.Signer(), Price: o.Price})
+}
+
+func retitle(ctx *app.Context, card Card, title Title) error {
+	if titleOf(ctx, card).Owner != ctx.Signer() {
+		return ErrNotOwner
+	}
+	titles.Set(ctx, card, title)
+	return nil
+}
+
+func buy(ctx *app.Context, p Purchase) (app.None, error) {
+	title := titleOf(ctx, p.Card)
+	if title.Price == 0 || title.Price != p.Price {
+		return app.None{}, ErrNotOffered
+	}
+	titles.Set(ctx, p.Card, Title{Owner: ctx.Signer()})
+	return app.None{}, bank.Pay(ctx, bank.Payment{To: title.Owner, Amount: p.Price})
+}

@@ -1,0 +1,148 @@
+// Package exchange trades perpetual futures on price-time order books.
+//
+// Margin is isolated. An account's free margin is its balance in package bank, so deposits and withdrawals touch
+// only counters. Margin moves from there into a resting order, from the order into a position, and back when the
+// position shrinks. A trade only moves cash from one position to another, so value is conserved exactly, and each
+// market's positions add up to zero.
+//
+// A market's book is a hot key. Its chain should be marked contended, so that a trade is its bundle's deciding leg.
+// There are no fees, funding payments or insurance fund.
+package exchange
+
+import (
+	"errors"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
+)
+
+// Name is the application's name in the registry.
+const Name = "exchange"
+
+// The calls and queries, besides those of package bank.
+const (
+	CallOrder      = "order"
+	CallCancel     = "cancel"
+	CallLiquidate  = "liquidate"
+	CallSetMark    = "set_mark"
+	QueryBook      = "book"
+	QueryPositions = "positions"
+)
+
+// These limits are what keeps the arithmetic from overflowing. No order or position is worth more than
+// MaxPrice*MaxSize = 2e17. A position's cash and equity stay below ten times that, and an int64 holds 46 times.
+const (
+	Markets  = 20
+	MaxPrice = 10_000_000
+	MaxSize  = 20_000_000_000 // lots, of an order or a position
+)
+
+// At genesis the operator is given OperatorFunds, and quotes MaxSize lots on both sides of every market, at
+// OperatorSpread from the mark price. So each market can be traded from the first slot.
+const (
+	OperatorFunds  = 1_000_000_000_000_000
+	OperatorSpread = 20
+)
+
+// FirstMark is a market's mark price at genesis.
+func FirstMark(market uint8) int64 { return 1000 + 50*int64(market) }
+
+// Refusals.
+var (
+	ErrNoMarket      = app.NewError("no_such_market", "the exchange has no such market")
+	ErrNotFilled     = app.NewError("not_filled", "the book cannot fill the whole order at its price")
+	ErrPositionLimit = app.NewError("position_limit", "the position would be too large")
+	ErrNotOracle     = app.NewError("not_oracle", "only the operator may set the mark price")
+	ErrHealthy       = app.NewError("healthy", "the position has its maintenance margin")
+)
+
+// ErrNoOperator refuses genesis data without accounts.
+var ErrNoOperator = errors.New("an exchange needs at least one account, as its operator")
+
+// New returns the application.
+func New() *app.Application {
+	a := bank.New(Name, 1, bank.Extension{
+		Genesis: openMarkets, Places: 2 * Markets, AuditPlace: auditSide, AuditAccount: auditPositions,
+	})
+	bank.Call(a, CallOrder, "Places a limit order, or a fill-or-kill order.", order)
+	app.Call(a, CallCancel, "Cancels what is left of an order. It succeeds even if the order is gone.", cancel)
+	app.Call(a, CallLiquidate, "Takes over a position that lacks its maintenance margin.", liquidate)
+	app.Call(a, CallSetMark, "Sets a market's mark price. Only the operator may.", setMark)
+	app.Query(a, QueryBook, "Returns a market's mark price and its best price levels.", showBook)
+	app.Query(a, QueryPositions, "Returns an account's free margin and positions.", showPositions)
+	return a
+}
+
+// market is all that every order reads. It is written only when the mark moves or a page comes or goes.
+type market struct {
+	ID       uint8
+	Mark     int64
+	Operator app.Account
+	NextPage uint64
+	Pages    [Sell + 1][]pageRef // by Side
+}
+
+var markets = app.NewTable[uint8, market]("market")
+
+func loadMarket(r app.Reader, id uint8) (*market, error) {
+	m, ok := markets.Get(r, id)
+	if !ok {
+		return nil, ErrNoMarket
+	}
+	return &m, nil
+}
+
+func (m *market) save(ctx *app.Context) { markets.Set(ctx, m.ID, *m) }
+
+// initialMargin and maintenanceMargin are for one lot: a tenth and a twentieth of the mark price, rounded up.
+func (m *market) initialMargin() int64     { return (m.Mark + 9) / 10 }
+func (m *market) maintenanceMargin() int64 { return (m.Mark + 19) / 20 }
+
+func openMarkets(ctx *app.Context, g *bank.Genesis) error {
+	if len(g.Accounts) == 0 {
+		return ErrNoOperator
+	}
+	operator := g.Accounts[0]
+	if err := bank.Balances.Add(ctx, operator, OperatorFunds); err != nil {
+		return err
+	}
+	for id := range uint8(Markets) {
+		m := &market{ID: id, Mark: FirstMark(id), Operator: operator}
+		for _, side := range []Side{Buy, Sell} {
+			quote := resting{owner: operator, price: m.Mark - side.sign()*OperatorSpread, size: MaxSize}
+			if _, err := m.rest(ctx, side, quote); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Mark is the arguments of CallSetMark.
+type Mark struct {
+	Market uint8 `json:"market"`
+	Price  int64 `json:"price"`
+}
+
+func checkPrice(price int64) error {
+	if price < 1 || price > MaxPrice {
+		return app.ErrBadArguments.Withf("the price must be from 1 to %d", MaxPrice)
+	}
+	return nil
+}
+
+func setMark(ctx *app.Context, mark Mark) (app.None, error) {
+	m, err := loadMarket(ctx, mark.Market)
+	if err != nil {
+		return app.None{}, err
+	}
+	if ctx.Signer() != m.Operator {
+		return app.None{}, ErrNotOracle
+	}
+	if err := checkPrice(mark.Price); err != nil {
+		return app.None{}, err
+	}
+	m.Mark = mark.Price
+	m.save(ctx)
+	return app.None{}, nil
+}

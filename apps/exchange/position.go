@@ -1,0 +1,146 @@
+package exchange
+
+import (
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
+)
+
+// position is an account's stake in one market. Cash is its margin, less what it paid for lots, plus what it got for
+// them. Keeping no entry price means that nothing is ever divided, so nothing is lost to rounding.
+type position struct {
+	Size int64 // lots; negative if short
+	Cash int64
+}
+
+type positionKey struct {
+	Account app.Account
+	Market  uint8
+}
+
+var (
+	positions = app.NewTable[positionKey, position]("position")
+	// held has a bit for each market in which the account has a position, so that queries need not try them all.
+	// As a counter, it does not make an account's trades in different markets conflict.
+	held = app.NewCounters[app.Account]("held")
+)
+
+func (p position) lots() int64 { return max(p.Size, -p.Size) }
+
+func (p position) plus(q position) position { return position{p.Size + q.Size, p.Cash + q.Cash} }
+
+func (m *market) equity(p position) int64 { return p.Cash + p.Size*m.Mark }
+
+func (m *market) healthy(p position) bool { return m.equity(p) >= p.lots()*m.maintenanceMargin() }
+
+func (m *market) position(r app.Reader, account app.Account) position {
+	p, _ := positions.Get(r, positionKey{account, m.ID})
+	return p
+}
+
+func (m *market) replace(ctx *app.Context, account app.Account, before, after position) error {
+	key := positionKey{account, m.ID}
+	if after == (position{}) {
+		if before == after {
+			return nil
+		}
+		positions.Delete(ctx, key)
+		return held.Take(ctx, account, 1<<m.ID)
+	}
+	positions.Set(ctx, key, after)
+	if before == (position{}) {
+		return held.Add(ctx, account, 1<<m.ID)
+	}
+	return nil
+}
+
+var errMargin = app.ErrInsufficient.Withf("the signer has too little free margin")
+
+func takeMargin(ctx *app.Context, account app.Account, amount int64) error {
+	if bank.Balances.Take(ctx, account, uint64(amount)) != nil {
+		return errMargin
+	}
+	return nil
+}
+
+// release frees the equity that a position has beyond its initial margin.
+func (m *market) release(ctx *app.Context, account app.Account, p *position) error {
+	excess := m.equity(*p) - p.lots()*m.initialMargin()
+	if excess <= 0 {
+		return nil
+	}
+	p.Cash -= excess
+	return bank.Balances.Add(ctx, account, uint64(excess))
+}
+
+// fill trades lots of a resting order and returns their number. If its owner could not carry them, as after the mark
+// has moved, it refunds the whole order instead and returns zero.
+func (m *market) fill(ctx *app.Context, side Side, o resting, lots int64) (int64, error) {
+	before := m.position(ctx, o.owner)
+	after := before.plus(position{Size: side.sign() * lots, Cash: lots * (o.margin - side.sign()*o.price)})
+	if after.lots() > MaxSize || !m.healthy(after) {
+		return 0, o.refund(ctx)
+	}
+	if side.sign()*before.Size < 0 {
+		if err := m.release(ctx, o.owner, &after); err != nil {
+			return 0, err
+		}
+	}
+	return lots, m.replace(ctx, o.owner, before, after)
+}
+
+// take adds a trade to the signer's position and settles its margin with the signer's balance. A position that
+// grows or turns over needs its initial margin, and one that shrinks only its maintenance margin.
+func (m *market) take(ctx *app.Context, trade position) error {
+	signer := ctx.Signer()
+	before := m.position(ctx, signer)
+	after := before.plus(trade)
+	if after.lots() > MaxSize {
+		return ErrPositionLimit
+	}
+	margin := m.initialMargin()
+	if after.lots()+trade.lots() == before.lots() {
+		margin = m.maintenanceMargin()
+	}
+	if lacking := after.lots()*margin - m.equity(after); lacking > 0 {
+		if err := takeMargin(ctx, signer, lacking); err != nil {
+			return err
+		}
+		after.Cash += lacking
+	}
+	if err := m.release(ctx, signer, &after); err != nil {
+		return err
+	}
+	return m.replace(ctx, signer, before, after)
+}
+
+// Liquidation is the arguments of CallLiquidate.
+type Liquidation struct {
+	Market  uint8       `json:"market"`
+	Account app.Account `json:"account"`
+}
+
+// Liquidated is the result of a liquidation.
+type Liquidated struct {
+	Size   int64 `json:"size" doc:"the lots taken over, at the mark price; negative if short"`
+	Reward int64 `json:"reward" doc:"half of the position's equity, or all of its deficit"`
+}
+
+func liquidate(ctx *app.Context, l Liquidation) (Liquidated, error) {
+	m, err := loadMarket(ctx, l.Market)
+	if err != nil {
+		return Liquidated{}, err
+	}
+	p := m.position(ctx, l.Account)
+	if m.healthy(p) {
+		return Liquidated{}, ErrHealthy
+	}
+	if err := m.replace(ctx, l.Account, p, position{}); err != nil {
+		return Liquidated{}, err
+	}
+	returned := max(m.equity(p), 0) / 2
+	if err := bank.Balances.Add(ctx, l.Account, uint64(returned)); err != nil {
+		return Liquidated{}, err
+	}
+	p.Cash -= returned
+	return Liquidated{Size: p.Size, Reward: m.equity(p)}, m.take(ctx, p)
+}
