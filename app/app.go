@@ -18,7 +18,7 @@
 //
 // A leg of a bundle holds the keys that it touched until the bundle resolves, unless it is the deciding leg, and
 // calls that conflict with a hold wait. Reads share a key, and so do Add and Take on a counter; anything else is
-// exclusive. So write legs with counters and with keys of the signer's own.
+// exclusive. So write legs with counters, constants and keys of the signer's own.
 package app
 
 import (

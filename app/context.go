@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"strings"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -20,6 +21,12 @@ const (
 	FuelPerAccess    = 256 // and one for each byte of the key and of a value read
 	FuelPerByteSaved = 2
 )
+
+// ConstantPrefix starts the keys that only genesis may write. Reading one takes no hold.
+const ConstantPrefix = "="
+
+// IsConstant reports whether a key starts with ConstantPrefix.
+func IsConstant(key string) bool { return strings.HasPrefix(key, ConstantPrefix) }
 
 // View reads a chain's state. It is valid only until the call or query returns.
 type View struct {
@@ -97,6 +104,7 @@ type Context struct {
 	messages []Message
 	handled  uint64 // a bit for each message that was sent or received
 	events   []Event
+	genesis  bool
 }
 
 // Signer is the account that signed this leg.
@@ -112,12 +120,18 @@ func (c *Context) set(key string, value []byte) {
 	if len(value) > MaxValueBytes {
 		c.stop(ErrTooLarge.Withf("a value may have %d bytes", MaxValueBytes))
 	}
-	c.access(key)
+	c.accessToWrite(key)
 	c.burn(FuelPerByteSaved * len(value))
 	if len(value) == 0 {
 		value = nil
 	}
 	c.host.Set(key, value)
+}
+
+func (c *Context) accessToWrite(key string) {
+	if c.access(key); IsConstant(key) && !c.genesis {
+		c.stop(ErrConstant)
+	}
 }
 
 // Add raises a counter, which starts at zero. It fails with ErrOverflow past MaxCounter.
@@ -129,7 +143,7 @@ func (c *Context) Take(key string, amount uint64) error {
 }
 
 func (c *Context) change(key string, amount uint64, sign int64, outOfRange *Error) error {
-	c.access(key)
+	c.accessToWrite(key)
 	if amount > MaxCounter {
 		return c.fail(outOfRange)
 	}

@@ -23,6 +23,7 @@ var (
 	ErrInsufficient  = NewError("insufficient", "the counter holds less than was to be taken")
 	ErrOverflow      = NewError("overflow", "the counter would pass its maximum")
 	ErrWrongType     = NewError("wrong_type", "the key holds a value of another type")
+	ErrConstant      = NewError("constant", "only genesis may write a constant")
 	ErrMessages      = NewError("message_mismatch", "the leg's messages differ from those in the bundle's header")
 	ErrOutOfFuel     = NewError("out_of_fuel", "the call used too much state")
 	ErrTooLarge      = NewError("too_large", "a key, value, event or result is over its limit")

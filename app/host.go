@@ -9,7 +9,7 @@ import (
 )
 
 // Host is the state under a call. Executors and the test kit provide it; an application never sees it.
-// Values are never changed in place by either side, and nil means none.
+// Neither side changes a value in place during a run, and nil means none.
 type Host interface {
 	Get(key string) []byte
 	Set(key string, value []byte)
@@ -81,7 +81,10 @@ func (a *Application) RunGenesis(host Host, chain ChainID, data []byte) error {
 	if a.genesis == nil {
 		return nil
 	}
-	build := Decoded{body: func(ctx *Context) ([]byte, error) { return nil, a.genesis(ctx, data) }}
+	build := Decoded{body: func(ctx *Context) ([]byte, error) {
+		ctx.genesis = true
+		return nil, a.genesis(ctx, data)
+	}}
 	result := build.run(host, Invocation{Chain: chain}, math.MaxInt64)
 	switch {
 	case result.Panic != "":

@@ -69,6 +69,10 @@ func NewTable[K, V any](name string) Table[K, V] {
 	}}
 }
 
+// NewConstants declares a table that only genesis may write. Legs read it without holding anything, which a
+// contended chain allows even for bundles whose chains it holds no keys for.
+func NewConstants[K, V any](name string) Table[K, V] { return NewTable[K, V](ConstantPrefix + name) }
+
 // Get returns a copy of an entry, or the zero value and false.
 func (t Table[K, V]) Get(r Reader, key K) (V, bool) {
 	data, value := r.view().get(t.Key(key)), new(V)

@@ -1,63 +1,195 @@
 package resolve
 
 import (
+	"fmt"
+
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
 // Chain is all of a chain but its final state. It is not safe for concurrent use.
-type Chain struct{}
+type Chain struct {
+	cfg  Config
+	slot wire.Slot
+
+	// The state proper, which snapshots hold and the digest covers.
+	progress
+	items       map[wire.ID]*item // all without an outcome
+	unconfirmed []ownReport
+	ids         idSet
+
+	// Indexes, which follow from the items.
+	legs         line
+	refusedLegs  int
+	counterparts lines[wire.ChainID] // the legs that wait for each
+	senders      lines[app.Account]  // the waiting calls of each
+	waiting      int
+	holds        map[string]*hold
+	timers       line
+	stack        []*item // in the order that they ran; the first is a deciding leg
+	tentative    tentative
+	backlogBytes int
+	itemHashes   hashTrie
+	digest       sig.Hash
+
+	// For the slot being stepped.
+	final    Overlay
+	out      *Output
+	ready    line
+	verdicts []wire.Verdict
+	dirty    []*item
+	call     call
+
+	counts Stats
+}
+
+// progress is the chain's scalar state.
+type progress struct {
+	time      wire.Time
+	position  uint64    // of the latest entry
+	pushes    uint64    // onto the stack, ever
+	confirmed wire.Slot // of the last own report in the log
+	lastWork  wire.Slot // the last slot with a batch
+	outcomes  sig.Hash  // chains every slot's outcomes
+}
 
 // New returns a chain at slot 0.
-func New(Config) *Chain { panic("pending") }
-
-// Genesis builds a chain's first state.
-func Genesis(application *app.Application, chain wire.ChainID, data []byte) ([]Write, error) {
-	panic("pending")
+func New(cfg Config) *Chain {
+	c := &Chain{
+		cfg: cfg, items: map[wire.ID]*item{}, ids: newIDSet(), holds: map[string]*hold{},
+		counterparts: lines[wire.ChainID]{}, senders: lines[app.Account]{},
+	}
+	c.updateDigest()
+	return c
 }
 
 // Step runs one slot on the final state as the last Step left it. It must be called for each slot with a non-empty
 // slice and each that NextTimer names, in order. After an error the chain is of no further use.
-func (c *Chain) Step(final State, in Input) (*Output, error) { panic("pending") }
-
-// NextTimer is the next slot that must be stepped even if its slice is empty, or 0 if there is none.
-func (c *Chain) NextTimer() wire.Slot { panic("pending") }
-
-// Digest is the last Output.Digest, or that of a new or restored chain.
-func (c *Chain) Digest() sig.Hash { panic("pending") }
-
-// Time is that of the latest non-empty slice.
-func (c *Chain) Time() wire.Time { panic("pending") }
-
-// Open returns the place of an id that has one but no outcome yet.
-func (c *Chain) Open(id wire.ID) (wire.Place, bool) { panic("pending") }
-
-// Remembers reports whether an id that has not expired is used up.
-func (c *Chain) Remembers(id wire.ID, expiry wire.Time) bool { panic("pending") }
-
-// Unconfirmed lists the chain's reports that the log may still admit, oldest first. They must not be changed.
-func (c *Chain) Unconfirmed() []*wire.Report { panic("pending") }
-
-// Stats returns the gauges and counts.
-func (c *Chain) Stats() Stats { panic("pending") }
-
-// Provisional is final state as it would be if all that has run were to commit. It is valid until the next Step.
-func (c *Chain) Provisional(final State) State { panic("pending") }
-
-// Query answers a question from a final or provisional state, whose chain's time is now. It touches no Chain.
-func Query(cfg Config, state State, now wire.Time, q wire.Question) ([]byte, wire.Reason) {
-	panic("pending")
+func (c *Chain) Step(final State, in Input) (*Output, error) {
+	timer := c.NextTimer()
+	if in.Slot <= c.slot || (timer != 0 && timer < in.Slot) {
+		return nil, fmt.Errorf("cannot step slot %d after slot %d with the next timer in slot %d", in.Slot, c.slot, timer)
+	}
+	c.begin(final, &in)
+	for i := range in.Reports {
+		if err := c.count(&in.Reports[i]); err != nil {
+			return nil, err
+		}
+	}
+	c.fireTimers()
+	for len(c.ready) > 0 { // trying an item wakes only younger ones, so this is one pass in log order
+		it := c.ready[0].item
+		c.ready.remove(it)
+		c.try(it)
+	}
+	for i := range in.Batches {
+		c.lastWork = c.slot
+		batch := &in.Batches[i]
+		for j := range batch.Entries {
+			c.admit(&batch.Entries[j], batch, in.Lagging)
+		}
+	}
+	return c.finish(), nil
 }
 
-// Snapshot encodes the chain, but for its remembered ids. Its cost follows the unresolved work.
-func (c *Chain) Snapshot() []byte { panic("pending") }
+func (c *Chain) begin(final State, in *Input) {
+	c.restoreTentative(final)
+	c.slot = in.Slot
+	if len(in.Reports) > 0 || len(in.Batches) > 0 {
+		c.time = max(c.time, in.Time)
+		c.ids.forget(c.time)
+	}
+	entries := 0
+	for i := range in.Batches {
+		entries += len(in.Batches[i].Entries)
+	}
+	c.final = Overlay{base: final}
+	c.out = &Output{Slot: c.slot, Time: c.time, ForgetIDs: secondOf(c.time)}
+	if entries > 0 {
+		c.final.index, c.final.writes = make(map[string]int, entries), make([]Write, 0, entries)
+		c.out.Outcomes = make(wire.Outcomes, 0, entries)
+	}
+}
 
-// IDs returns all remembered ids without copying them. Later steps do not change the chunks.
-func (c *Chain) IDs() []IDChunk { panic("pending") }
+func (c *Chain) finish() *Output {
+	out := c.out
+	out.Report, out.Writes, out.NewIDs = c.report(), c.final.writes, c.ids.flush()
+	if out.Tree = out.Outcomes.Tree(); len(out.Outcomes) > 0 {
+		c.chainOutcomes(out.Tree.Root(), len(out.Outcomes))
+	}
+	c.updateDigest()
+	out.Digest = c.digest
+	c.final, c.out = Overlay{}, nil
+	return out
+}
 
-// Restore rebuilds the chain as it was after a slot. Its Digest is computed from the content alone, so a snapshot
-// from a peer can be checked against a signed root, and must be before the chain is stepped.
-func Restore(cfg Config, slot wire.Slot, snapshot []byte, ids []IDChunk) (*Chain, error) {
-	panic("pending")
+// keep moves an item to a stage in which it may outlive the slot.
+func (c *Chain) keep(it *item, s stage) {
+	if !it.kept {
+		it.kept = true
+		it.detach()
+		c.items[it.id] = it
+	}
+	size := it.measure()
+	c.backlogBytes += size - it.size
+	it.stage, it.size = s, size
+	c.markDirty(it)
+}
+
+// NextTimer is the next slot that must be stepped even if its slice is empty, or 0 if there is none.
+func (c *Chain) NextTimer() (next wire.Slot) {
+	consider := func(slot wire.Slot) {
+		if next == 0 || slot < next {
+			next = slot
+		}
+	}
+	p := c.cfg.Params
+	if len(c.unconfirmed) > 0 {
+		consider(c.unconfirmed[0].Slot + p.ReportAge)
+	}
+	if len(c.legs) > 0 {
+		consider(c.deadline(c.legs[0].item))
+	}
+	if len(c.timers) > 0 {
+		consider(c.timers[0].due)
+	}
+	if c.lastWork > c.lastReport() {
+		consider((c.slot/p.Heartbeat + 1) * p.Heartbeat)
+	}
+	return next
+}
+
+// Digest is the last Output.Digest, or that of a new or restored chain.
+func (c *Chain) Digest() sig.Hash { return c.digest }
+
+// Time is that of the latest non-empty slice.
+func (c *Chain) Time() wire.Time { return c.time }
+
+// Open returns the place of an id that has one but no outcome yet.
+func (c *Chain) Open(id wire.ID) (wire.Place, bool) {
+	if it := c.items[id]; it != nil {
+		return it.place, true
+	}
+	return wire.Place{}, false
+}
+
+// Remembers reports whether an id that has not expired is used up.
+func (c *Chain) Remembers(id wire.ID, expiry wire.Time) bool { return c.ids.has(id, expiry) }
+
+// Unconfirmed lists the chain's reports that the log may still admit, oldest first. They must not be changed.
+func (c *Chain) Unconfirmed() []*wire.Report {
+	reports := make([]*wire.Report, len(c.unconfirmed))
+	for i, r := range c.unconfirmed {
+		reports[i] = r.Report
+	}
+	return reports
+}
+
+// Stats returns the gauges and counts.
+func (c *Chain) Stats() Stats {
+	s := c.counts
+	s.OpenLegs, s.RefusedLegs, s.Waiting = len(c.legs)-c.refusedLegs, c.refusedLegs, c.waiting
+	s.Provisional, s.BacklogBytes, s.HeldKeys, s.IDs = len(c.stack), c.backlogBytes, len(c.holds), c.ids.count
+	return s
 }

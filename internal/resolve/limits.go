@@ -27,7 +27,7 @@ var limitNames = [LimitCount]string{
 
 func (l Limit) String() string { return limitNames[l] }
 
-// Limits gives each Limit its value. They change outcomes, so all replicas of a chain must have the same.
+// Limits gives each Limit a positive value. They change outcomes, so all replicas of a chain must have the same.
 type Limits [LimitCount]int
 
 // DefaultLimits are sized for a chain with 100,000 calls and 16,000 legs a second, resolved within 250 ms.
@@ -44,4 +44,32 @@ func DefaultLimits() Limits {
 		BacklogBytes:       256 << 20,
 		VerdictsPerReport:  wire.MaxVerdicts,
 	}
+}
+
+func (c *Chain) reached(limit Limit, used int) bool { return used >= c.cfg.Limits[limit] }
+
+// busy counts a refusal, and words it.
+func (c *Chain) busy(limit Limit) wire.Reason {
+	c.counts.Refusals[limit]++
+	return wire.Reason{Cause: wire.Busy, Detail: "the chain is at its limit of " + limit.String()}
+}
+
+// admissionRefusal says why a new leg may not stay, or is zero.
+func (c *Chain) admissionRefusal(it *item) wire.Reason {
+	switch {
+	case c.reached(OpenLegs, len(c.legs)-c.refusedLegs):
+		return c.busy(OpenLegs)
+	case c.reached(BacklogBytes, c.backlogBytes):
+		return c.busy(BacklogBytes)
+	}
+	overdue := c.cfg.Limits[OverdueLegs]
+	for _, chain := range it.chains {
+		switch legs := c.counterparts[chain]; {
+		case c.reached(LegsPerCounterpart, len(legs)):
+			return c.busy(LegsPerCounterpart)
+		case len(legs) >= overdue && legs[overdue-1].item.place.Slot+c.cfg.Params.ReportAge/2 <= c.slot:
+			return c.busy(OverdueLegs)
+		}
+	}
+	return wire.Reason{}
 }

@@ -41,7 +41,7 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, application *app.Application
 
 // State is a chain's final state.
 type State interface {
-	// Get returns a key's value, or nil. The bytes must never change afterwards.
+	// Get returns a key's value, or nil. The bytes must not change until the Step or Query returns.
 	Get(key string) []byte
 }
 

@@ -1,0 +1,190 @@
+package resolve
+
+import (
+	"fmt"
+	"slices"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// ownReport is a report that this chain made and has not seen in the log.
+type ownReport struct {
+	*wire.Report
+	hash sig.Hash
+}
+
+func hashReport(r *wire.Report) sig.Hash { return sig.Digest("harborline/own-report/1", r) }
+
+func (c *Chain) deadline(it *item) wire.Slot { return it.place.Slot + c.cfg.Params.Deadline }
+
+func (c *Chain) open(it *item) {
+	if c.legs.add(it); it.refused() {
+		c.refusedLegs++
+	}
+	c.charge(it, lines[wire.ChainID].add)
+}
+
+// charge adds a leg to the lines of the counterparts that it waits for, or removes it.
+func (c *Chain) charge(it *item, change func(lines[wire.ChainID], wire.ChainID, *item)) {
+	for chain := range it.awaited() {
+		if chain != c.cfg.Chain && !it.refused() {
+			change(c.counterparts, chain, it)
+		}
+	}
+}
+
+// openLeg finds the leg that a verdict speaks of. Every chain of a bundle judges this alike, and a verdict that
+// passes is shown to all of them, so a chain that lies cannot set them apart.
+func (c *Chain) openLeg(v *wire.Verdict) *item {
+	if it := c.items[v.ID]; it != nil && it.isLeg() && it.place == v.Place && slices.Equal(it.chains, v.Chains) {
+		return it
+	}
+	return nil
+}
+
+// count takes an admitted report.
+func (c *Chain) count(r *wire.Report) error {
+	if r.Chain == c.cfg.Chain {
+		if len(c.unconfirmed) == 0 || c.unconfirmed[0].hash != hashReport(r) {
+			return fmt.Errorf("%w: the one for slot %d, admitted in slot %d", ErrDiverged, r.Slot, c.slot)
+		}
+		c.confirmed, c.unconfirmed = r.Slot, slices.Delete(c.unconfirmed, 0, 1)
+	}
+	for i := range r.Verdicts {
+		if it := c.openLeg(&r.Verdicts[i]); it != nil {
+			c.vote(it, r.Chain, r.Verdicts[i].Reason)
+		}
+	}
+	return nil
+}
+
+func (c *Chain) vote(it *item, chain wire.ChainID, reason wire.Reason) {
+	leg := slices.Index(it.chains, chain)
+	switch {
+	case leg < 0 || it.votes&(1<<leg) != 0:
+	case reason.Cause != wire.Committed || it.missingVotes() == 1:
+		c.resolve(it, reason, chain)
+	default:
+		c.charge(it, lines[wire.ChainID].remove)
+		it.votes |= 1 << leg
+		c.charge(it, lines[wire.ChainID].add)
+		c.markDirty(it)
+		if it.stage == parked && c.mayDecide(it) {
+			c.wake(it)
+		}
+	}
+}
+
+// resolve ends a bundle on this chain.
+func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
+	if c.legs.remove(it); it.refused() {
+		c.refusedLegs--
+	}
+	c.charge(it, lines[wire.ChainID].remove)
+	switch it.stage {
+	case stacked:
+		if c.stack[0] != it || reason.Cause != wire.Committed {
+			panic("resolve: deciding legs that said yes must commit, in the order that they ran")
+		}
+		c.promote()
+		for len(c.stack) > 0 && !c.stack[0].isLeg() {
+			c.promote()
+		}
+		return
+	case voted:
+		if c.releaseHolds(it); reason.Cause == wire.Committed {
+			c.tentative.slideUnder(&it.effect)
+		}
+	default:
+		c.ready.remove(it)
+		c.wakeYielders(c.stopWaiting(it))
+		c.leaveLine(it)
+	}
+	c.record(it, reason, culprit)
+}
+
+// promote makes the bottom of the stack final.
+func (c *Chain) promote() {
+	it := c.stack[0]
+	c.stack[0], c.stack = nil, c.stack[1:]
+	c.tentative.pop(&it.effect)
+	c.record(it, it.effect.reason, c.cfg.Chain)
+}
+
+// record gives an item its outcome, and applies its effect if it committed.
+func (c *Chain) record(it *item, reason wire.Reason, culprit wire.ChainID) {
+	outcome := wire.Outcome{ID: it.id, Place: it.place, Reason: reason, Culprit: culprit}
+	if reason.Cause == wire.Committed {
+		outcome.Culprit, outcome.Result, outcome.Events = 0, it.effect.result, it.effect.events
+		for i := range it.effect.touches {
+			if t := &it.effect.touches[i]; t.written {
+				c.final.Set(t.key, t.value)
+			} else if t.changes() {
+				c.final.Set(t.key, t.apply(c.final.Get(t.key)))
+			}
+		}
+	}
+	c.out.Outcomes = append(c.out.Outcomes, outcome)
+	c.out.Gateways = append(c.out.Gateways, it.gateway)
+	if it.stage = done; it.kept {
+		delete(c.items, it.id)
+		c.backlogBytes -= it.size
+		c.markDirty(it)
+	}
+}
+
+// rollBack runs all that is unconfirmed again, because a report missed the log. The reports that were built on
+// it can never be admitted, so none of their verdicts will ever count.
+func (c *Chain) rollBack() {
+	c.counts.Rollbacks++
+	again := c.stack
+	for _, r := range c.unconfirmed {
+		for i := range r.Verdicts {
+			if it := c.openLeg(&r.Verdicts[i]); it != nil && it.stage == voted {
+				c.releaseHolds(it)
+				again = append(again, it)
+			}
+		}
+	}
+	c.stack, c.tentative, c.unconfirmed = nil, tentative{}, nil
+	slices.SortFunc(again, byPosition)
+	for _, it := range again {
+		it.effect, it.stackedAt = effect{}, 0
+		c.wake(it)
+	}
+}
+
+func (c *Chain) fireTimers() {
+	if len(c.unconfirmed) > 0 && c.unconfirmed[0].Slot+c.cfg.Params.ReportAge <= c.slot {
+		c.rollBack()
+	}
+	for len(c.legs) > 0 && c.deadline(c.legs[0].item) <= c.slot {
+		it := c.legs[0].item
+		for culprit := range it.awaited() {
+			c.resolve(it, wire.Reason{Cause: wire.TimedOut}, culprit)
+			break
+		}
+	}
+	for len(c.timers) > 0 && c.timers[0].due <= c.slot {
+		c.wake(c.timers[0].item)
+	}
+}
+
+// lastReport is the slot of the report that the next one builds on.
+func (c *Chain) lastReport() wire.Slot {
+	if n := len(c.unconfirmed); n > 0 {
+		return c.unconfirmed[n-1].Slot
+	}
+	return c.confirmed
+}
+
+func (c *Chain) report() *wire.Report {
+	heartbeat := c.slot%c.cfg.Params.Heartbeat == 0 && c.lastWork > c.lastReport()
+	if len(c.verdicts) == 0 && !heartbeat {
+		return nil
+	}
+	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: c.verdicts}
+	c.unconfirmed, c.verdicts = append(c.unconfirmed, ownReport{r, hashReport(r)}), nil
+	return r
+}

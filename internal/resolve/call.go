@@ -1,0 +1,192 @@
+package resolve
+
+import (
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Mode is how a call used a key. Legs share a key if all Read it or all Count on it.
+type Mode uint8
+
+// The modes.
+const (
+	Read      Mode = iota + 1
+	Count          // only Add and Take
+	Exclusive      // a write, or a mix of the others
+)
+
+// effect is what a call did, recorded and not applied.
+type effect struct {
+	reason  wire.Reason
+	result  []byte
+	events  []wire.Event
+	touches []touch // none if it failed
+}
+
+// touch is a call's use of one key.
+type touch struct {
+	key     string
+	mode    Mode
+	written bool // value replaces what was there; otherwise delta is added to it
+	value   []byte
+	delta   int64
+	// dip and peak are the lowest and highest that delta has been. A call may take before it adds, so these, and
+	// not delta, are what a holder reserves.
+	dip, peak int64
+}
+
+func (t *touch) changes() bool { return t.written || t.delta != 0 }
+
+// apply gives the key's value after the call. The checks in Change keep a counter in range.
+func (t *touch) apply(before []byte) []byte {
+	switch {
+	case t.written:
+		return t.value
+	case t.delta == 0:
+		return before
+	}
+	count, _ := app.DecodeCounter(before)
+	return app.EncodeCounter(count + uint64(t.delta))
+}
+
+// call is the app.Host of one try of one item. It sees final state with the stacked effects on top.
+type call struct {
+	chain        *Chain
+	onlyCounters bool // the chain grants this leg no other hold
+	touches      []touch
+	index        map[string]int // of touches, once there are too many to search
+
+	// Either of these ends the try, whatever the application does afterwards.
+	blockedOn *hold
+	denied    bool
+	wanted    Mode // of the use that was blocked
+}
+
+const searchedTouches = 16
+
+func (c *call) halt() { panic(app.Halt{}) }
+
+func (c *call) block(h *hold, wanted Mode) {
+	c.blockedOn, c.wanted = h, wanted
+	c.halt()
+}
+
+// touch records a use, and returns the key's holds, if it has any. The touch is valid until the next one.
+func (c *call) touch(key string, mode Mode) (*touch, *hold) {
+	if c.blockedOn != nil || c.denied {
+		c.halt()
+	}
+	if c.onlyCounters && mode != Count {
+		c.denied = true
+		c.halt()
+	}
+	h := c.chain.holds[key]
+	if h != nil && len(h.holders) > 0 && (mode == Exclusive || mode != h.mode) {
+		c.block(h, mode)
+	}
+	t := c.find(key)
+	if t == nil {
+		t = c.append(touch{key: key, mode: mode})
+	}
+	if t.mode != mode {
+		t.mode = Exclusive
+	}
+	return t, h
+}
+
+func (c *call) find(key string) *touch {
+	if c.index != nil {
+		if i, ok := c.index[key]; ok {
+			return &c.touches[i]
+		}
+		return nil
+	}
+	for i := range c.touches {
+		if c.touches[i].key == key {
+			return &c.touches[i]
+		}
+	}
+	return nil
+}
+
+func (c *call) append(t touch) *touch {
+	if c.touches = append(c.touches, t); len(c.touches) > searchedTouches {
+		if c.index == nil {
+			c.index = map[string]int{}
+		}
+		for i := len(c.index); i < len(c.touches); i++ {
+			c.index[c.touches[i].key] = i
+		}
+	}
+	return &c.touches[len(c.touches)-1]
+}
+
+// Get implements app.Host.
+func (c *call) Get(key string) []byte {
+	if app.IsConstant(key) {
+		return c.chain.final.base.Get(key)
+	}
+	t, _ := c.touch(key, Read)
+	if t.written {
+		return t.value
+	}
+	return t.apply(c.chain.tentativeValue(key))
+}
+
+// Set implements app.Host.
+func (c *call) Set(key string, value []byte) {
+	t, _ := c.touch(key, Exclusive)
+	*t = touch{key: key, mode: Exclusive, written: true, value: value}
+}
+
+// Change implements app.Host. It succeeds or fails only if it would do so however the holders resolve, and
+// otherwise waits.
+func (c *call) Change(key string, delta int64) *app.Error {
+	t, h := c.touch(key, Count)
+	if t.written {
+		var err *app.Error
+		t.value, err = changeCounter(t.value, delta)
+		return err
+	}
+	stored, ok := app.DecodeCounter(c.chain.tentativeValue(key))
+	if !ok {
+		return app.ErrWrongType
+	}
+	var others reserve
+	if h != nil {
+		others = h.reserve
+	}
+	count := int64(stored) + t.delta
+	switch {
+	case -delta > count+others.gains:
+		return app.ErrInsufficient
+	case delta > app.MaxCounter-(count+others.losses):
+		return app.ErrOverflow
+	case -delta > count+others.dips, delta > app.MaxCounter-(count+others.peaks):
+		c.block(h, Count)
+	}
+	t.delta += delta
+	t.dip, t.peak = min(t.dip, t.delta), max(t.peak, t.delta)
+	return nil
+}
+
+// changeCounter changes a value that nobody else has a claim on. With an error it returns the value as it was.
+func changeCounter(value []byte, delta int64) ([]byte, *app.Error) {
+	count, ok := app.DecodeCounter(value)
+	switch {
+	case !ok:
+		return value, app.ErrWrongType
+	case -delta > int64(count):
+		return value, app.ErrInsufficient
+	case delta > app.MaxCounter-int64(count):
+		return value, app.ErrOverflow
+	}
+	return app.EncodeCounter(count + uint64(delta)), nil
+}
+
+func reasonOf(err *app.Error) wire.Reason {
+	if err == nil {
+		return wire.Reason{}
+	}
+	return wire.Reason{Cause: wire.Failed, Name: err.Code, Detail: err.Detail}
+}

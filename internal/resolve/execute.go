@@ -1,0 +1,180 @@
+package resolve
+
+import (
+	"slices"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/wire"
+)
+
+var holdDenied = wire.Reason{
+	Cause: wire.NoHold, Detail: "for this bundle's chains only counters are held here; let this leg decide",
+}
+
+// admit gives an entry its place, unless it has expired or is a copy, and tries it.
+func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
+	h := &e.Header
+	if !h.Live(c.time, c.cfg.Params) {
+		return
+	}
+	if !c.ids.add(e.ID, h.Expiry) {
+		c.out.Copies = append(c.out.Copies, Copy{ID: e.ID, Expiry: h.Expiry, Gateway: batch.Gateway})
+		return
+	}
+	c.position++
+	it := &item{
+		position: c.position, id: e.ID, place: wire.Place{Slot: c.slot, Batch: batch.Index}, gateway: batch.Gateway,
+		signer: e.Leg.Signer, method: e.Leg.Method, args: e.Leg.Args, call: e.Call,
+	}
+	if len(h.Legs) > 1 {
+		it.chains, it.decider, it.messages = h.Chains(), h.Decider, h.Messages
+		for _, chain := range it.chains {
+			if slices.Contains(lagging, chain) {
+				c.record(it, wire.Reason{Cause: wire.Lagging}, chain)
+				return
+			}
+		}
+		// A refused leg stays open too: its outcome and slot have to be those that the other chains see.
+		if it.refusal = c.admissionRefusal(it); it.refused() {
+			it.args, it.messages, it.call = nil, nil, nil
+		}
+		c.keep(it, ready)
+		c.open(it)
+	}
+	c.try(it)
+}
+
+// try takes a ready item as far as it can go in this slot.
+func (c *Chain) try(it *item) {
+	switch {
+	case it.refused():
+		c.refuse(it, it.refusal)
+	case it.decider == c.cfg.Chain && !c.mayDecide(it):
+		c.leaveLine(it) // so that a silent counterpart delays nothing else of this sender's
+		c.keep(it, parked)
+	case c.senders[it.signer].hasOlder(it):
+		c.wait(it, behind)
+	case it.isLeg() && c.reportFull():
+		if c.wait(it, deferred) {
+			c.deferLeg(it)
+		}
+	default:
+		c.run(it)
+	}
+}
+
+// mayDecide holds once all other legs said yes, while any report that the log still admits lands by the deadline.
+func (c *Chain) mayDecide(it *item) bool { return it.missingVotes() == 1 && c.slot < c.endOfWait(it) }
+
+func (c *Chain) takesHolds(it *item) bool { return it.isLeg() && it.decider != c.cfg.Chain }
+
+func (c *Chain) holdsAnyKeyFor(it *item) bool {
+	return !c.cfg.Contended || !slices.ContainsFunc(it.chains, func(chain wire.ChainID) bool {
+		return chain != c.cfg.Chain && !slices.Contains(c.cfg.HoldsFor, chain)
+	})
+}
+
+func (c *Chain) reportFull() bool { return c.reached(VerdictsPerReport, len(c.verdicts)) }
+
+func (c *Chain) deferLeg(it *item) {
+	c.counts.Refusals[VerdictsPerReport]++
+	c.keep(it, deferred)
+	c.setTimer(it, c.slot+1)
+}
+
+func (c *Chain) run(it *item) {
+	decoded := it.call
+	if it.call = nil; decoded == nil { // the last run may have changed its arguments
+		decoded = c.cfg.App.DecodeCall(it.method, it.args)
+	}
+	host := &c.call
+	*host = call{chain: c, touches: host.touches[:0], onlyCounters: c.takesHolds(it) && !c.holdsAnyKeyFor(it)}
+	result := decoded.Run(host, app.Invocation{Chain: c.cfg.Chain, Time: c.time, Signer: it.signer, Messages: it.messages})
+	c.counts.Runs++
+	if c.out.Panic == "" {
+		c.out.Panic = result.Panic
+	}
+	switch {
+	case host.denied:
+		c.refuse(it, holdDenied)
+	case host.blockedOn != nil:
+		c.waitForKey(it, blocked, host.blockedOn, host.wanted)
+	case result.Err != nil && it.isLeg():
+		c.refuse(it, reasonOf(result.Err))
+	case result.Err != nil:
+		c.accept(it, effect{reason: reasonOf(result.Err)})
+	default:
+		c.accept(it, effect{result: result.Value, events: result.Events, touches: host.touches})
+	}
+}
+
+// refuse fails a call in a way that needs no place in the serial order.
+func (c *Chain) refuse(it *item, reason wire.Reason) {
+	c.leaveLine(it)
+	switch {
+	case !it.isLeg():
+		c.record(it, reason, c.cfg.Chain)
+	case c.reportFull():
+		c.deferLeg(it)
+	default:
+		it.effect = effect{reason: reason}
+		c.keep(it, voted)
+		c.announce(it)
+	}
+}
+
+// accept takes the effect of a run. Its touches are borrowed from the call.
+func (c *Chain) accept(it *item, e effect) {
+	switch {
+	case !it.isLeg() && len(c.stack) == 0:
+		c.leaveLine(it)
+		it.effect = e
+		c.record(it, e.reason, c.cfg.Chain)
+	case c.reached(BacklogBytes, c.backlogBytes-it.size):
+		c.refuse(it, c.busy(BacklogBytes))
+	case c.takesHolds(it):
+		c.prepare(it, e)
+	case c.reached(ProvisionalCalls, len(c.stack)):
+		c.refuse(it, c.busy(ProvisionalCalls))
+	default:
+		c.push(it, e)
+	}
+}
+
+func (c *Chain) prepare(it *item, e effect) {
+	for i := range e.touches {
+		if h := c.holds[e.touches[i].key]; h != nil && h.waiters.hasOlder(it) {
+			c.waitForKey(it, yielding, h, e.touches[i].mode)
+			return
+		}
+	}
+	e.touches = slices.Clone(e.touches)
+	it.effect = e
+	c.leaveLine(it)
+	c.keep(it, voted)
+	c.takeHolds(it)
+	c.announce(it)
+}
+
+// push stacks an effect, which becomes final when the report of the deciding leg at or under it lands.
+func (c *Chain) push(it *item, e effect) {
+	e.touches = slices.Clone(slices.DeleteFunc(e.touches, func(t touch) bool { return !t.changes() }))
+	c.pushes++
+	it.effect, it.stackedAt = e, c.pushes
+	c.leaveLine(it)
+	c.keep(it, stacked)
+	c.stack = append(c.stack, it)
+	c.tentative.push(&c.final, &it.effect)
+	c.announce(it)
+}
+
+// announce gives out the provisional result, and a leg's verdict.
+func (c *Chain) announce(it *item) {
+	e := &it.effect
+	c.out.Provisional = append(c.out.Provisional, Provisional{
+		Provisional: wire.Provisional{ID: it.id, Reason: e.reason, Result: e.result}, Gateway: it.gateway,
+	})
+	if it.isLeg() {
+		c.verdicts = append(c.verdicts, wire.Verdict{ID: it.id, Place: it.place, Chains: it.chains, Reason: e.reason})
+	}
+}

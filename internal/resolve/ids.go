@@ -1,0 +1,147 @@
+package resolve
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"hash/maphash"
+	"slices"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// idBytes is how much of an id is remembered. Matching another sender's id in that much takes 2^128 tries.
+const idBytes = 16
+
+// idSet remembers used ids until they expire. An id's header fixes its expiry, so each second of expiry has a
+// bucket of its own, which is hashed as it grows and dropped whole. It costs about 25 bytes an id, with no pointers.
+type idSet struct {
+	buckets []*idBucket // by ascending second
+	grown   []*idBucket // since the last flush
+	hashes  hashTrie    // by second
+	count   int
+	seed    maphash.Seed // of the tables, against chosen collisions; no result depends on it
+}
+
+type idBucket struct {
+	second  uint64
+	ids     []byte   // in log order; only ever appended to
+	table   []uint32 // open addressing: an id's index plus one, or 0
+	running hash.Hash
+	flushed int // bytes of ids
+}
+
+func newIDSet() idSet { return idSet{seed: maphash.MakeSeed()} }
+
+func secondOf(t wire.Time) uint64 { return uint64(t) / 1e6 }
+
+func (s *idSet) search(second uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.buckets, second, func(b *idBucket, second uint64) int {
+		return cmp.Compare(b.second, second)
+	})
+}
+
+func (s *idSet) has(id wire.ID, expiry wire.Time) bool {
+	at, found := s.search(secondOf(expiry))
+	return found && *s.buckets[at].cell(s.seed, id[:idBytes]) != 0
+}
+
+// add reports whether the id is new.
+func (s *idSet) add(id wire.ID, expiry wire.Time) bool {
+	return s.insert(s.bucket(secondOf(expiry)), id[:idBytes])
+}
+
+func (s *idSet) bucket(second uint64) *idBucket {
+	at, found := s.search(second)
+	if !found {
+		b := &idBucket{second: second, table: make([]uint32, 16), running: sha256.New()}
+		b.running.Write([]byte("harborline/ids/1\x00"))
+		s.buckets = slices.Insert(s.buckets, at, b)
+	}
+	return s.buckets[at]
+}
+
+func (s *idSet) insert(b *idBucket, id []byte) bool {
+	cell := b.cell(s.seed, id)
+	if *cell != 0 {
+		return false
+	}
+	if b.flushed == len(b.ids) {
+		s.grown = append(s.grown, b)
+	}
+	b.ids = append(b.ids, id...)
+	s.count++
+	if *cell = uint32(b.len()); b.len() > len(b.table)/4*3 {
+		b.table = make([]uint32, 2*len(b.table))
+		for i := range b.len() {
+			*b.cell(s.seed, b.at(i)) = uint32(i + 1)
+		}
+	}
+	return true
+}
+
+func (b *idBucket) len() int        { return len(b.ids) / idBytes }
+func (b *idBucket) at(i int) []byte { return b.ids[i*idBytes:][:idBytes] }
+
+// cell is where the table has an id, or the empty one where it would go.
+func (b *idBucket) cell(seed maphash.Seed, id []byte) *uint32 {
+	for i := maphash.Bytes(seed, id); ; i++ {
+		if cell := &b.table[i&uint64(len(b.table)-1)]; *cell == 0 || bytes.Equal(b.at(int(*cell-1)), id) {
+			return cell
+		}
+	}
+}
+
+func (b *idBucket) chunkFrom(offset int) IDChunk {
+	return IDChunk{Second: b.second, Offset: uint32(offset / idBytes), IDs: slices.Clip(b.ids[offset:])}
+}
+
+// flush hashes the ids that were added since the last time, and returns them.
+func (s *idSet) flush() (added []IDChunk) {
+	for _, b := range s.grown {
+		added = append(added, b.chunkFrom(b.flushed))
+		b.running.Write(b.ids[b.flushed:])
+		b.flushed = len(b.ids)
+		s.hashes.set(b.second, sig.Hash(b.running.Sum(nil)))
+	}
+	clear(s.grown)
+	s.grown = s.grown[:0]
+	return added
+}
+
+func (s *idSet) forget(now wire.Time) {
+	expired, _ := s.search(secondOf(now))
+	for _, b := range s.buckets[:expired] {
+		s.count -= b.len()
+		s.hashes.set(b.second, sig.Hash{})
+	}
+	s.buckets = slices.Delete(s.buckets, 0, expired)
+}
+
+func (s *idSet) restore(chunks []IDChunk) error {
+	for _, chunk := range chunks {
+		b := s.bucket(chunk.Second)
+		if len(chunk.IDs) == 0 || len(chunk.IDs)%idBytes != 0 || int(chunk.Offset) != b.len() {
+			return errors.New("a chunk of remembered ids is missing, cut short or out of order")
+		}
+		for id := range slices.Chunk(chunk.IDs, idBytes) {
+			if !s.insert(b, id) {
+				return errors.New("an id is remembered twice")
+			}
+		}
+	}
+	s.flush()
+	return nil
+}
+
+// IDs returns all remembered ids without copying them. Later steps do not change the chunks.
+func (c *Chain) IDs() []IDChunk {
+	chunks := make([]IDChunk, len(c.ids.buckets))
+	for i, b := range c.ids.buckets {
+		chunks[i] = b.chunkFrom(0)
+	}
+	return chunks
+}

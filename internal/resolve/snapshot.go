@@ -1,0 +1,151 @@
+package resolve
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+)
+
+const snapshotVersion = 1
+
+type snapshot struct {
+	progress
+	unconfirmed []*wire.Report
+	items       []*item // by position
+}
+
+func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
+
+// Snapshot encodes the chain, but for its remembered ids. Its cost follows the unresolved work.
+func (c *Chain) Snapshot() []byte {
+	return codec.Encode(&snapshot{c.progress, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition)})
+}
+
+// Restore rebuilds the chain as it was after a slot. Its Digest is computed from the content alone, so a snapshot
+// from a peer can be checked against a signed root, and must be before the chain is used.
+func Restore(cfg Config, slot wire.Slot, encoded []byte, ids []IDChunk) (*Chain, error) {
+	var s snapshot
+	c := New(cfg)
+	if err := errors.Join(codec.Decode(bytes.Clone(encoded), &s), c.ids.restore(ids)); err != nil {
+		return nil, fmt.Errorf("snapshot of unresolved work: %w", err)
+	}
+	c.slot, c.progress = slot, s.progress
+	for _, r := range s.unconfirmed {
+		c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
+	}
+	for i, it := range s.items {
+		// The digest would not show an item that shares its position with another, or one that is done.
+		if (i > 0 && it.position <= s.items[i-1].position) || it.stage == ready || it.stage >= done {
+			return nil, errors.New("snapshot of unresolved work: an item is out of order or in no valid stage")
+		}
+		c.index(it)
+	}
+	slices.SortFunc(c.stack, func(a, b *item) int { return cmp.Compare(a.stackedAt, b.stackedAt) })
+	c.updateDigest()
+	return c, nil
+}
+
+// index enters a restored item wherever its stage has it.
+func (c *Chain) index(it *item) {
+	c.keep(it, it.stage)
+	if it.isLeg() {
+		c.open(it)
+	}
+	if it.inLine {
+		c.joinLine(it)
+	}
+	if it.due != 0 {
+		c.setTimer(it, it.due)
+	}
+	switch it.stage {
+	case blocked, yielding:
+		c.joinWaiters(it)
+	case voted:
+		c.takeHolds(it)
+	case stacked:
+		c.stack = append(c.stack, it)
+	}
+}
+
+func (s *snapshot) Code(c *codec.Coder) {
+	c.Version(snapshotVersion)
+	s.progress.Code(c)
+	codePointers(c, &s.unconfirmed)
+	codePointers(c, &s.items)
+}
+
+func codePointers[T any, P codec.Pointer[T]](c *codec.Coder, list *[]*T) {
+	codec.Each(c, list, maxStored, func(c *codec.Coder, v **T) {
+		if c.Decoding() {
+			*v = new(T)
+		}
+		P(*v).Code(c)
+	})
+}
+
+func (p *progress) Code(c *codec.Coder) {
+	codec.Uint(c, &p.time)
+	codec.Uint(c, &p.position)
+	codec.Uint(c, &p.pushes)
+	codec.Uint(c, &p.confirmed)
+	codec.Uint(c, &p.lastWork)
+	p.outcomes.Code(c)
+}
+
+func (it *item) Code(c *codec.Coder) {
+	(*itemEntry)(it).Code(c)
+	it.codeProgress(c)
+}
+
+// itemEntry is the part of an item that never changes.
+type itemEntry item
+
+func (it *itemEntry) Code(c *codec.Coder) {
+	codec.Uint(c, &it.position)
+	it.id.Code(c)
+	it.place.Code(c)
+	codec.Uint(c, &it.gateway)
+	it.signer.Code(c)
+	c.String(&it.method, wire.MaxNameBytes)
+	c.Bytes(&it.args, wire.MaxSubmissionBytes)
+	codec.Uints(c, &it.chains, wire.MaxLegs)
+	codec.Uint(c, &it.decider)
+	codec.List(c, &it.messages, wire.MaxMessages)
+	it.refusal.Code(c)
+}
+
+func (it *item) codeProgress(c *codec.Coder) {
+	codec.Uint(c, &it.stage)
+	codec.Uint(c, &it.votes)
+	c.Bool(&it.inLine)
+	c.String(&it.key, app.MaxKeyBytes)
+	c.Bool(&it.rival)
+	codec.Uint(c, &it.due)
+	codec.Uint(c, &it.waited)
+	codec.Uint(c, &it.since)
+	codec.Uint(c, &it.stackedAt)
+	it.effect.reason.Code(c)
+	c.Bytes(&it.effect.result, wire.MaxResultBytes)
+	codec.List(c, &it.effect.events, wire.MaxEvents)
+	codec.List(c, &it.effect.touches, maxStored)
+}
+
+func (t *touch) Code(c *codec.Coder) {
+	c.String(&t.key, app.MaxKeyBytes)
+	codec.Uint(c, &t.mode)
+	c.Bool(&t.written)
+	c.Bytes(&t.value, app.MaxValueBytes)
+	for _, v := range [...]*int64{&t.delta, &t.dip, &t.peak} {
+		bits := uint64(*v)
+		if codec.Uint(c, &bits); c.Decoding() {
+			*v = int64(bits)
+		}
+	}
+}

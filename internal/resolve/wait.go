@@ -1,0 +1,132 @@
+package resolve
+
+import "harborline.example/harborline/internal/wire"
+
+var (
+	outOfPatience = wire.Reason{Cause: wire.Conflict, Detail: "it waited too long for a key that a later bundle holds"}
+	outOfTime     = wire.Reason{Cause: wire.Conflict, Detail: "a key that it needs was held until its deadline"}
+)
+
+// wait sets an item aside, in its sender's line, unless a limit or its deadline makes it fail instead.
+func (c *Chain) wait(it *item, s stage) bool {
+	switch {
+	case !it.isLeg() && c.slot >= c.deadline(it):
+		c.refuse(it, outOfTime)
+		return false
+	case it.inLine:
+	case c.reached(CallsPerSender, len(c.senders[it.signer])):
+		c.refuse(it, c.busy(CallsPerSender))
+		return false
+	case c.reached(WaitingCalls, c.waiting):
+		c.refuse(it, c.busy(WaitingCalls))
+		return false
+	case !it.kept && c.reached(BacklogBytes, c.backlogBytes):
+		c.refuse(it, c.busy(BacklogBytes))
+		return false
+	default:
+		c.joinLine(it)
+	}
+	c.keep(it, s)
+	return true
+}
+
+// waitForKey sets aside an item that is blocked by a key's holders, or yields to its waiters.
+func (c *Chain) waitForKey(it *item, s stage, h *hold, wanted Mode) {
+	// Every other wait is for something older, so only one for a younger holder can be part of a deadlock.
+	impatient := s == blocked && h.holders.hasYounger(it)
+	rival := c.takesHolds(it) && (wanted == Exclusive || (len(h.holders) > 0 && h.mode == Exclusive))
+	switch {
+	case impatient && it.waited >= c.cfg.Params.Patience:
+		c.refuse(it, outOfPatience)
+	case rival && c.reached(LegsPerKey, h.rivals):
+		c.refuse(it, c.busy(LegsPerKey))
+	case c.reached(CallsPerKey, len(h.waiters)):
+		c.refuse(it, c.busy(CallsPerKey))
+	case c.wait(it, s):
+		it.key, it.rival = h.key, rival
+		c.joinWaiters(it)
+		due := c.endOfWait(it)
+		if impatient {
+			it.since = c.slot
+			due = min(due, c.slot+c.cfg.Params.Patience-it.waited)
+		}
+		c.setTimer(it, due)
+	}
+}
+
+// endOfWait is the first slot in which an item can wait no longer.
+func (c *Chain) endOfWait(it *item) wire.Slot {
+	if it.decider == c.cfg.Chain {
+		return c.deadline(it) - c.cfg.Params.ReportAge + 1
+	}
+	return c.deadline(it)
+}
+
+func (c *Chain) setTimer(it *item, due wire.Slot) {
+	it.due = due
+	c.timers.addAt(due, it)
+}
+
+func (c *Chain) joinWaiters(it *item) {
+	h := c.holdOn(it.key)
+	if h.waiters.add(it); it.rival {
+		h.rivals++
+	}
+}
+
+// wake has an item tried again in this slot. It keeps its place in its sender's line.
+func (c *Chain) wake(it *item) {
+	h := c.stopWaiting(it)
+	c.keep(it, ready)
+	c.ready.add(it)
+	c.wakeYielders(h)
+}
+
+// stopWaiting ends an item's timer and its wait for a key, and returns that key's hold, if any.
+func (c *Chain) stopWaiting(it *item) *hold {
+	if it.due != 0 {
+		c.timers.removeAt(it.due, it)
+	}
+	if it.since != 0 {
+		it.waited += c.slot - it.since
+	}
+	var h *hold
+	if it.stage == blocked || it.stage == yielding {
+		h = c.holds[it.key]
+		if h.waiters.remove(it); it.rival {
+			h.rivals--
+		}
+	}
+	it.key, it.rival, it.due, it.since = "", false, 0, 0
+	return h
+}
+
+// wakeYielders wakes the legs that no longer have anyone to yield to.
+func (c *Chain) wakeYielders(h *hold) {
+	if h == nil {
+		return
+	}
+	if len(h.waiters) > 0 && h.waiters[0].item.stage == yielding {
+		c.wake(h.waiters[0].item)
+	}
+	c.tidy(h)
+}
+
+func (c *Chain) joinLine(it *item) {
+	it.inLine = true
+	c.waiting++
+	c.senders.add(it.signer, it)
+}
+
+// leaveLine lets the sender's next call have its turn.
+func (c *Chain) leaveLine(it *item) {
+	if !it.inLine {
+		return
+	}
+	it.inLine = false
+	c.waiting--
+	c.senders.remove(it.signer, it)
+	if rest := c.senders[it.signer]; len(rest) > 0 && rest[0].item.stage == behind {
+		c.wake(rest[0].item)
+	}
+}
