@@ -14,8 +14,8 @@ type Cancel func()
 // Stage is how far a submission has come.
 type Stage uint8
 
-// The stages. A watcher hears Saved, then Provisional unless the outcome overtakes it, then Final. Expired or
-// Refused may come in place of all three.
+// The stages. A watcher hears Saved, then Provisional unless the outcome overtakes it, then Final. Refused may
+// come in place of all three. Expired, or the refusal OutcomeUnknown, may come in place of any.
 const (
 	Saved Stage = iota + 1
 	Provisional

@@ -1,80 +1,169 @@
 // Package gateway takes submissions from clients to their outcomes, and serves reads.
 //
+// A gateway keeps nothing on disk and trusts no single node. It says Saved only of a proven slot, and Final or
+// Expired only with the signatures of a quorum of a chain's executors. It refuses a submission only before putting
+// it in a batch; after that it keeps trying, in fresh lanes if need be, for as long as anyone is watching. An id
+// takes effect once however often it is ordered, so trying again is always safe.
+//
 // Check and Overloaded may be called from any goroutine. Every other method is an event, and answers through a
 // callback, which may run before the method returns, must not block, and must not call the gateway.
 package gateway
 
 import (
+	"fmt"
 	"time"
 
+	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
 
-// Gateway is a node.Core.
-type Gateway struct{}
+// readyWithin is how old the newest slot may be for the gateway to count as caught up.
+const readyWithin = 3 * time.Second
 
-var errStarting = refusal.New(refusal.Unavailable, "the gateway is starting").After(time.Second)
+// Gateway is a node.Core.
+type Gateway struct {
+	cfg     node.Config
+	net     *wire.Network
+	metrics *metrics
+	gate    gate
+
+	follower *follower.Follower // nil until the gateway has found the end of the log
+	newest   wire.BlockHeader
+	joiners  map[uint8]bool // the sequencers that have told us their newest slot
+
+	verifier *verifier
+	admitter *admitter
+	batcher  *batcher
+	flights  *flights
+	outcomes *outcomes
+	lookups  *lookups
+	barrier  *barrier
+	reads    *reads
+	fetches  *fetches
+	probes   *probes
+}
 
 // New starts a gateway.
-func New(node.Config) (*Gateway, error) { return &Gateway{}, nil }
+func New(cfg node.Config) (*Gateway, error) {
+	if cfg.Self.Role != wire.RoleGateway {
+		return nil, fmt.Errorf("%s is not a gateway's seat", cfg.Network.Name(cfg.Self))
+	}
+	g := &Gateway{cfg: cfg, net: cfg.Network, metrics: newMetrics(cfg), joiners: map[uint8]bool{}}
+	g.gate.senders = admission.NewSenders(g.net.ChainCount(), cfg.Rand().Uint64())
+	g.verifier = &verifier{env: cfg.Env}
+	g.admitter, g.batcher, g.flights, g.outcomes = newAdmitter(g), newBatcher(g), newFlights(g), newOutcomes(g)
+	g.lookups, g.barrier, g.reads = newLookups(g), newBarrier(g), newReads(g)
+	g.fetches, g.probes = newFetches(g), newProbes(g)
+	g.admitter.publish()
+	g.seek()
+	return g, nil
+}
 
 // Receive implements node.Core.
-func (g *Gateway) Receive(wire.NodeID, wire.Message) {}
+func (g *Gateway) Receive(from wire.NodeID, m wire.Message) {
+	g.probes.hear(from)
+	switch from.Role {
+	case wire.RoleSequencer:
+		g.fromSequencer(from, m)
+	case wire.RoleStorage:
+		g.fromStorage(from, m)
+	case wire.RoleExecutor:
+		g.fromExecutor(from, m)
+	case wire.RoleGateway:
+	}
+}
+
+func (g *Gateway) fromSequencer(from wire.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.ProvenSlice:
+		if g.follower != nil {
+			g.follower.Receive(from, m)
+		}
+	case *wire.FoundSlice:
+		if g.follower == nil {
+			g.join(from.Index, &m.ProvenSlice)
+		} else {
+			g.fetches.found(&m.ProvenSlice)
+		}
+	case *wire.Tip:
+		g.barrier.receive(from.Index, m)
+	}
+}
+
+// fromStorage passes over wire.StoreRefused: a node that refuses is treated like a silent one, and probed.
+func (g *Gateway) fromStorage(from wire.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Receipt:
+		g.batcher.receive(from.Index, m)
+	case *wire.Shards:
+		g.fetches.fetcher.Receive(from, m)
+	}
+}
+
+func (g *Gateway) fromExecutor(from wire.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Results:
+		g.flights.provisional(from.Chain, m.Provisional)
+		g.outcomes.receive(from, m)
+	case *wire.Unresolved:
+		for i := range m.IDs {
+			g.flights.unresolved(from, &m.IDs[i])
+			g.lookups.unresolved(from, m.Slot, &m.IDs[i])
+		}
+	case *wire.Answers:
+		g.reads.receive(from, m)
+	case *wire.Roots:
+		g.probes.receive(from, m)
+	}
+}
 
 // Ready implements node.Core.
-func (g *Gateway) Ready() bool { return false }
+func (g *Gateway) Ready() bool {
+	return g.follower != nil && g.cfg.Now().Sub(g.newest.Time.Std()) < readyWithin
+}
 
 // Close implements node.Core.
 func (g *Gateway) Close() error { return nil }
 
-// Checked is a submission that has been through Check.
-type Checked struct {
-	ID      wire.ID        // zero if the submission did not decode
-	Refusal *refusal.Error // nil if it may go to Submit
+// seek asks for the newest slot until the gateway has joined. It needs no history, and reads none.
+func (g *Gateway) seek() {
+	if g.follower == nil {
+		g.cfg.Send(&wire.AskSlice{Topic: wire.Overview}, g.net.Sequencers().Nodes...)
+		g.cfg.After(retrySoon/2, g.seek)
+	}
 }
 
-// Overloaded returns a refusal if Check would now refuse every submission, so that a server need not even queue one.
-func (g *Gateway) Overloaded() *refusal.Error { return errStarting }
-
-// Check judges encoded submissions, each by itself, and keeps their bytes. Load is shed here, before signatures are
-// paid for. Arrived is when the oldest of them reached the server. It is cheapest with 64 or more at once.
-func (g *Gateway) Check(arrived time.Time, raw [][]byte) []Checked { return make([]Checked, len(raw)) }
-
-// Submit sends a checked submission on its way, and tells watch of each stage until the last. One that Check refused
-// gets that refusal.
-func (g *Gateway) Submit(c *Checked, watch func(Update)) Cancel {
-	watch(Update{ID: c.ID, Stage: Refused, Refusal: errStarting})
-	return func() {}
+// join starts from the newest of enough answers that one of them is honest.
+func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
+	if p.Topic != wire.Overview || p.Verify(g.net) != nil {
+		return
+	}
+	if p.Header.Slot > g.newest.Slot {
+		g.newest = p.Header
+	}
+	if g.joiners[sequencer] = true; len(g.joiners) <= g.net.Sequencers().Faults() {
+		return
+	}
+	g.follower = follower.New(g.cfg, follower.Options{
+		Topic: wire.Overview, After: g.newest.Slot, EverySlot: true, Deliver: g.deliver,
+	})
+	g.admitter.observe(&wire.ProvenSlice{Header: g.newest})
+	g.admitter.publish()
 }
 
-// Lookup asks a chain about an id. It does not wait for an outcome. An id that the chain has not seen is NotFound.
-func (g *Gateway) Lookup(id wire.ID, chain wire.ChainID, done func(*LookupReply, *refusal.Error)) Cancel {
-	done(nil, errStarting)
-	return func() {}
+func (g *Gateway) deliver(p *wire.ProvenSlice) {
+	g.newest = p.Header
+	g.admitter.observe(p)
+	g.batcher.ordered(p)
+	g.barrier.release()
+	g.reads.advance()
+	g.admitter.publish()
+	g.expectSlot()
 }
 
-// Read answers questions.
-func (g *Gateway) Read(req ReadRequest, done func(*ReadReply, *refusal.Error)) Cancel {
-	done(nil, errStarting)
-	return func() {}
-}
+// expectSlot tells the follower whether we know that a slot is due.
+func (g *Gateway) expectSlot() { g.follower.Expect(g.batcher.awaitsSlot() || g.barrier.awaitsSlot()) }
 
-// Fetch rebuilds the batch at a place from storage alone: the sections of these chains, or all if there are none.
-func (g *Gateway) Fetch(place wire.Place, chains []wire.ChainID, done func(*FetchReply, *refusal.Error)) Cancel {
-	done(nil, errStarting)
-	return func() {}
-}
-
-// Roots asks each of a chain's executors for up to limit roots from a slot on. A silent one's entry is nil.
-func (g *Gateway) Roots(chain wire.ChainID, from wire.Slot, limit uint32, done func([]*wire.Roots, *refusal.Error)) Cancel {
-	done(nil, errStarting)
-	return func() {}
-}
-
-// Status answers at once if every node was heard lately, and otherwise after probing them, within half a second.
-func (g *Gateway) Status(done func(*Status)) Cancel {
-	done(&Status{})
-	return func() {}
-}
+func nothingToCancel() {}

@@ -1,0 +1,113 @@
+// Package admission decides how much traffic a gateway takes on. It has no clock and sends nothing.
+//
+// Both controllers hold work in progress to what drains within a target time. That signal answers to a refusal
+// at once, whereas a measured wait does so only after the wait, which makes a controller swing. Neither acts
+// before trouble has lasted longer than a leader change does.
+package admission
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// leastDrain, in bytes a slot, lets a chain that has been idle or dead show what it can do.
+const leastDrain = 256
+
+// Chain sets the share of one chain's traffic to shed. It sees only the log, so all gateways shed alike, and it
+// counts in slots, so a pause of the sequencers is no lag.
+type Chain struct {
+	params wire.Params
+
+	work    []ordered // that no admitted report covers, oldest first
+	backlog float64   // its bytes
+	drain   float64   // the bytes a slot that reports cover while there is work
+	moved   wire.Slot // when a report last covered work, or work appeared
+
+	slot    wire.Slot
+	flagged bool
+	behind  bool
+	lastLag wire.Slot // the last slot in which it lagged more than a healthy chain does
+	shed    float64
+}
+
+type ordered struct {
+	slot  wire.Slot
+	bytes float64
+}
+
+// NewChain returns the controller of a chain that is up to date.
+func NewChain(params wire.Params) *Chain { return &Chain{params: params} }
+
+// Ordered notes that a slot gave the chain a section.
+func (c *Chain) Ordered(slot wire.Slot, bytes uint32) {
+	n := len(c.work)
+	if n == 0 {
+		c.moved = slot
+	}
+	c.backlog += float64(bytes)
+	// A list longer than ReportAge belongs to a flagged chain, whose exact lag no longer matters.
+	if n > 0 && (c.work[n-1].slot == slot || n > int(c.params.ReportAge)) {
+		c.work[n-1] = ordered{slot, c.work[n-1].bytes + float64(bytes)}
+		return
+	}
+	c.work = append(c.work, ordered{slot, float64(bytes)})
+}
+
+// Reported notes that a slot admitted the chain's report on all its work up to covered.
+func (c *Chain) Reported(slot, covered wire.Slot) {
+	done, bytes := 0, 0.0
+	for ; done < len(c.work) && c.work[done].slot <= covered; done++ {
+		bytes += c.work[done].bytes
+	}
+	if done == 0 {
+		return
+	}
+	c.work, c.backlog = slices.Delete(c.work, 0, done), c.backlog-bytes
+	took, memory := float64(max(slot-c.moved, 1)), float64(c.params.ReportAge)/2
+	c.drain += (bytes/took - c.drain) * min(took/memory, 0.5)
+	c.moved = slot
+}
+
+// Advance ends a slot, after its calls of Ordered and Reported. Flagged is the header's lag flag.
+func (c *Chain) Advance(slot wire.Slot, flagged bool) {
+	c.slot, c.flagged = slot, flagged
+	healthy := 2 * c.params.Heartbeat
+	onset := max(c.params.ReportAge*9/20, healthy)
+	if flagged || c.Lag() > healthy {
+		c.lastLag = slot
+	}
+	c.behind = flagged || c.Lag() > onset || (c.behind && slot-c.lastLag < c.params.ReportAge)
+	switch {
+	case flagged || (len(c.work) > 0 && slot-c.moved > onset):
+		c.shed = 1
+	case c.behind:
+		free, full := float64(onset)/3, float64(onset)*7/6
+		c.shed = min(max((c.wait()-free)/(full-free), 0), 1)
+	default:
+		c.shed = 0
+	}
+}
+
+// wait estimates how many slots the backlog will take. A chain works on between its reports, and leaving that out
+// would put their rhythm into the share.
+func (c *Chain) wait() float64 {
+	return c.backlog/max(c.drain, leastDrain) - float64(min(c.slot-c.moved, c.params.Heartbeat))
+}
+
+// Lag is the age of the oldest work that no admitted report covers.
+func (c *Chain) Lag() wire.Slot {
+	if len(c.work) == 0 {
+		return 0
+	}
+	return c.slot - c.work[0].slot
+}
+
+// Flagged repeats the newest header's flag.
+func (c *Chain) Flagged() bool { return c.flagged }
+
+// Behind reports whether the chain has fallen behind, and has not kept up for long since.
+func (c *Chain) Behind() bool { return c.behind }
+
+// Shed is the share of the chain's submissions to refuse.
+func (c *Chain) Shed() float64 { return c.shed }

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxFlights bounds the submissions being followed, and maxWatchers the callers waiting for them: two seconds
+	// at 160,000 a second, in about 200 MB.
+	maxFlights  = 320_000
+	maxWatchers = 2 * maxFlights
+	// strainLasts is how long senders are held to their shares after trouble. Holding a flood back ends the
+	// trouble, so without this the flood would return at once.
+	strainLasts = 5 * time.Second
+	// quotaReserve is the part of a bucket left for what other gateways have accepted and we cannot see yet.
+	quotaReserve = ledger.QuotaBurst / 2
+)
+
+// maxUnsavedBytes is 600 ms at 200 MB/s for small submissions. A batch takes five times its size until it is certified.
+var maxUnsavedBytes = [classes]int{small: 128 << 20, large: 48 << 20}
+
+// admitter feeds the controllers, and publishes their decisions at the gate.
+type admitter struct {
+	*Gateway
+	window admission.Window
+	quotas ledger.Quotas
+	chains []chainLoad // by ChainID
+
+	unsaved      int
+	unsavedBytes [classes]int
+}
+
+type chainLoad struct {
+	*admission.Chain
+	unsavedBytes  int
+	strainedUntil time.Time
+}
+
+func newAdmitter(g *Gateway) *admitter {
+	a := &admitter{Gateway: g, quotas: ledger.NewQuotas(g.net), chains: make([]chainLoad, g.net.ChainCount()+1)}
+	for id := range a.chains {
+		a.chains[id].Chain = admission.NewChain(g.net.Params)
+	}
+	return a
+}
+
+func (a *admitter) observe(p *wire.ProvenSlice) {
+	slot := p.Header.Slot
+	for i := range p.Slice.Batches {
+		header := &p.Slice.Batches[i].Header
+		a.quotas.Charge(a.net, p.Header.Time, header)
+		for _, section := range header.Sections {
+			a.chains[section.Chain].Ordered(slot, section.Length)
+		}
+	}
+	for _, report := range p.Slice.Reports {
+		a.chains[report.Chain].Reported(slot, report.Slot)
+	}
+	for id := range a.chains {
+		_, flagged := slices.BinarySearch(p.Header.Lagging, wire.ChainID(id))
+		a.chains[id].Advance(slot, flagged)
+	}
+}
+
+// admit makes the checks that need exact counts. The gate has made the others.
+func (a *admitter) admit(f *flight) *refusal.Error {
+	if a.unsaved >= admission.MaxUnsaved || a.unsavedBytes[f.class()]+f.size > maxUnsavedBytes[f.class()] {
+		return errOverloaded
+	}
+	self := a.cfg.Self.Index
+	if a.spent(a.quotas.Gateway(self), a.unsavedBytes[small]+a.unsavedBytes[large], a.net.Gateway(self).Quota) {
+		return errQuota
+	}
+	for i := range f.legs {
+		id := f.legs[i].chain
+		if chain := a.net.Chain(id); a.spent(a.quotas.Chain(id), a.chains[id].unsavedBytes, chain.Quota) {
+			return errQuota.On(chain.Name)
+		}
+	}
+	return nil
+}
+
+// spent reports whether a bucket might hold up a lane once our unsaved bytes are charged to it.
+func (a *admitter) spent(bucket ledger.Bucket, unsaved int, quota uint64) bool {
+	now := a.newest.Time
+	return bucket.Charge(now, uint64(unsaved), quota).Debt(now) >= ledger.QuotaBurst-quotaReserve
+}
+
+// count adds a submission to the unsaved ones, or with a sign of -1 takes it away.
+func (a *admitter) count(f *flight, sign int) {
+	a.unsaved += sign
+	a.unsavedBytes[f.class()] += sign * f.size
+	for i := range f.legs {
+		a.chains[f.legs[i].chain].unsavedBytes += sign * f.legs[i].size
+	}
+}
+
+func (a *admitter) publish() {
+	now := a.cfg.Now()
+	a.window.Advance(now, a.unsaved, a.gate.pinched.Swap(false))
+	p := &policy{earliest: now.Add(-a.window.MaxWait()), salt: a.cfg.Rand().Uint64() | 1}
+	switch {
+	case a.follower == nil:
+		p.closed = errStarting
+	case a.window.Stalled():
+		p.closed = errStalled
+	}
+	for id := 1; id < len(a.chains); id++ {
+		chain := &a.chains[id]
+		if chain.Behind() || a.window.Congested() {
+			chain.strainedUntil = now.Add(strainLasts)
+		}
+		if now.Before(chain.strainedUntil) {
+			if p.chains == nil {
+				p.chains = make([]chainPolicy, len(a.chains))
+			}
+			p.chains[id] = a.strainedPolicy(wire.ChainID(id))
+		}
+	}
+	a.gate.policy.Store(p)
+	a.gate.room.Store(int64(min(a.window.Limit()-a.unsaved, maxFlights-len(a.flights.byID))))
+	for class, limit := range maxUnsavedBytes {
+		a.gate.bytes[class].Store(int64(limit - a.unsavedBytes[class]))
+	}
+	a.metrics.observe(a.Gateway)
+}
+
+func (a *admitter) strainedPolicy(id wire.ChainID) chainPolicy {
+	p := chainPolicy{strained: true, shed: a.chains[id].Shed()}
+	if p.shed > 0 {
+		p.refusal = errLagging.After(retrySoon + time.Duration(p.shed*float64(retrySoon))).On(a.net.Chain(id).Name)
+	}
+	return p
+}

@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// retryTick is how often a gateway with unsaved work looks for losses.
+	retryTick = 25 * time.Millisecond
+	// The pause before a resend. The longest sets how soon the end of an outage is noticed.
+	leastResendPause = 50 * time.Millisecond
+	mostResendPause  = 400 * time.Millisecond
+	// resendBytes bounds what one storage node is sent again in a tick, to 40 MB/s.
+	resendBytes = 1 << 20
+	// resendCertificates bounds those of one lane in a tick.
+	resendCertificates = 32
+)
+
+// batcher takes batches through storage and into the log.
+type batcher struct {
+	*Gateway
+	lanes   [classes]*lane
+	storing map[sig.Hash]*batch // by root: those without a certificate
+	links   []storageLink
+	slotAt  time.Time // when the newest slot arrived
+	tick    alarm
+
+	toCertify, toOrder delay
+}
+
+// storageLink is what we know of the way to one storage node.
+type storageLink struct {
+	reached time.Time // the latest sending of a batch that the node has answered
+	active  time.Time // its last receipt, or our last probe
+	probes  int       // since its last receipt
+}
+
+func newBatcher(g *Gateway) *batcher {
+	b := &batcher{Gateway: g, storing: map[sig.Hash]*batch{}, links: make([]storageLink, g.net.Storage().Size())}
+	b.tick = alarm{env: g.cfg.Env, event: b.retry}
+	for class := range b.lanes {
+		b.lanes[class] = newLane(b)
+	}
+	return b
+}
+
+func (s *batcher) add(f *flight) {
+	s.lanes[f.class()].add(f)
+	s.tick.set(retryTick)
+}
+
+func (s *batcher) disperse(b *batch, sections []dispersal.Section) {
+	storage, now := s.net.Storage(), s.cfg.Now()
+	s.storing[b.root] = b
+	b.receipts = petition{
+		committee: storage, digest: wire.ReceiptDigest(s.net, b.root),
+		granted: func(quorum []wire.Endorsement) { s.certify(b, quorum) },
+	}
+	b.storedAt = make([]time.Time, storage.Size())
+	for i, to := range storage.Nodes {
+		s.cfg.Send(&b.stores[i], to)
+		b.storedAt[i] = now
+	}
+	for _, section := range sections {
+		// A chain that is not moving would only pile the hints up.
+		if s.admitter.chains[section.Chain].Shed() < 1 {
+			s.cfg.Send(&wire.Push{Section: section.Data}, s.net.Executors(section.Chain).Nodes...)
+		}
+	}
+}
+
+func (s *batcher) receive(from uint8, r *wire.Receipt) {
+	link := &s.links[from]
+	link.active, link.probes = s.cfg.Now(), 0
+	if b := s.storing[r.Root]; b != nil {
+		if b.storedAt[from].After(link.reached) {
+			link.reached = b.storedAt[from]
+		}
+		s.verifier.offer(&b.receipts, wire.Endorsement{Index: from, Signature: r.Signature})
+	}
+}
+
+func (s *batcher) certify(b *batch, quorum []wire.Endorsement) {
+	if b.gone {
+		return
+	}
+	delete(s.storing, b.root) // the nodes that missed it repair themselves
+	b.stores, b.certified, b.certificate = nil, s.cfg.Now(), &wire.Certificate{Header: b.header, Receipts: quorum}
+	s.toCertify.observe(b.certified.Sub(b.sealed))
+	s.offer(b)
+	s.expectSlot()
+}
+
+func (s *batcher) offer(b *batch) {
+	s.cfg.Send(b.certificate, s.net.Sequencers().Nodes...)
+	b.offeredAt, b.offers = s.cfg.Now(), b.offers+1
+}
+
+func (s *batcher) retire(b *batch) {
+	b.gone, b.stores = true, nil
+	delete(s.storing, b.root)
+}
+
+func (s *batcher) ordered(p *wire.ProvenSlice) {
+	s.slotAt = s.cfg.Now()
+	for _, l := range s.lanes {
+		for i := range p.Slice.Batches {
+			if b := &p.Slice.Batches[i]; b.Header.Lane == l.id {
+				l.ordered(b)
+			}
+		}
+		l.advance()
+	}
+}
+
+func (s *batcher) awaitsSlot() bool {
+	for _, l := range s.lanes {
+		if len(l.pending) > 0 && l.pending[0].certificate != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *batcher) retry() {
+	for i := range s.links {
+		s.resendStores(uint8(i))
+	}
+	for _, l := range s.lanes {
+		s.resendCertificates(l)
+	}
+	s.admitter.publish()
+	if s.admitter.unsaved > 0 {
+		s.tick.set(retryTick)
+	}
+}
+
+// resendStores sends a node again what it has passed over, since a link keeps order. A node that has gone silent
+// gets only the oldest batch, as a probe: its receipt then shows that the others were lost.
+func (s *batcher) resendStores(node uint8) {
+	link, now, budget := &s.links[node], s.cfg.Now(), resendBytes
+	pause := s.toCertify.patience(0, leastResendPause, mostResendPause)
+	for _, l := range s.lanes {
+		for _, b := range l.pending {
+			if b.stores == nil || b.receipts.has(node) || now.Sub(b.storedAt[node]) < pause {
+				continue
+			}
+			silent := now.Sub(link.active) >= s.toCertify.patience(link.probes, leastResendPause, mostResendPause)
+			if passed := b.storedAt[node].Before(link.reached); budget <= 0 || (!passed && !silent) {
+				continue
+			}
+			if silent {
+				link.active, link.probes = now, link.probes+1
+			}
+			s.cfg.Send(&b.stores[node], s.net.Storage().Nodes[node])
+			b.storedAt[node] = now
+			budget -= int(b.header.Length()) / int(b.header.Coding.Needed)
+			s.metrics.resentStores.Inc()
+		}
+	}
+}
+
+// resendCertificates repeats those that could have been ordered by now. While no slots come, only the first is.
+func (s *batcher) resendCertificates(l *lane) {
+	now, budget := s.cfg.Now(), resendCertificates
+	for i, b := range l.pending {
+		if b.certificate == nil || budget == 0 {
+			return
+		}
+		due := now.Sub(b.offeredAt) >= s.toOrder.patience(b.offers-1, leastResendPause, mostResendPause)
+		if due && (i == 0 || s.slotAt.Sub(b.offeredAt) >= s.toOrder.patience(0, leastResendPause, mostResendPause)) {
+			s.offer(b)
+			budget--
+			s.metrics.resentCertificates.Inc()
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+const retrySoon = 200 * time.Millisecond
+
+var (
+	errStarting   = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(retrySoon)
+	errStalled    = refusal.New(refusal.Unavailable, "storage or the sequencers are not answering").After(2 * retrySoon)
+	errOverloaded = refusal.New(refusal.Overloaded, "the gateway has all the work that it can take").After(retrySoon)
+	errLagging    = refusal.New(refusal.ChainLagging, "the chain is behind, so its traffic is being shed")
+	errGreedy     = refusal.New(refusal.SenderOverload, "the sender has too much in flight").After(retrySoon)
+	errQuota      = refusal.New(refusal.OverQuota, "the byte quota is used up").After(retrySoon)
+)
+
+// gate is the one part of a gateway that other goroutines touch. Events publish their decisions here, and Check
+// applies them. Nothing flows back but the hint that the window was full.
+type gate struct {
+	policy  atomic.Pointer[policy]
+	senders *admission.Senders
+	// The room left in the window. Check takes from it and events set it afresh, so a submission that is checked
+	// and then dropped leaks nothing.
+	room    atomic.Int64
+	bytes   [classes]atomic.Int64
+	pinched atomic.Bool
+}
+
+// policy never changes once it is published.
+type policy struct {
+	closed   *refusal.Error
+	earliest time.Time     // what arrived before this has queued too long
+	salt     uint64        // gives a retry a new draw
+	chains   []chainPolicy // by ChainID; nil if all is well
+}
+
+type chainPolicy struct {
+	shed     float64
+	refusal  *refusal.Error
+	strained bool // senders are held to their shares
+}
+
+// Overloaded returns a refusal if Check would now refuse every submission, so that a server need not even queue one.
+func (g *Gateway) Overloaded() *refusal.Error {
+	no := g.gate.policy.Load().closed
+	if no == nil && g.gate.room.Load() <= 0 {
+		no = g.gate.pinch()
+	}
+	if no != nil {
+		g.metrics.refused(no)
+	}
+	return no
+}
+
+func (t *gate) pinch() *refusal.Error {
+	if !t.pinched.Load() {
+		t.pinched.Store(true)
+	}
+	return errOverloaded
+}
+
+// shed applies what can be decided from the header alone.
+func (t *gate) shed(id wire.ID, h *wire.Header, arrived time.Time) *refusal.Error {
+	p := t.policy.Load()
+	switch {
+	case p.closed != nil:
+		return p.closed
+	case t.room.Load() <= 0 || arrived.Before(p.earliest):
+		return t.pinch()
+	case p.chains == nil:
+		return nil
+	}
+	// One draw for all legs: a bundle is as likely to pass as a transaction on its worst chain.
+	draw := float64((binary.LittleEndian.Uint64(id[:])*p.salt)>>11) / (1 << 53)
+	for _, leg := range h.Legs {
+		if chain := &p.chains[leg.Chain]; draw < chain.shed {
+			return chain.refusal
+		}
+	}
+	return nil
+}
+
+// enter takes room for a submission.
+func (t *gate) enter(f *flight) *refusal.Error {
+	if p := t.policy.Load(); p.chains != nil {
+		for i := range f.legs {
+			if leg := &f.legs[i]; p.chains[leg.chain].strained && t.senders.Greedy(leg.claim) {
+				return errGreedy
+			}
+		}
+	}
+	if room, bytes := t.room.Add(-1), t.bytes[f.class()].Add(-int64(f.size)); room < 0 || bytes < 0 {
+		t.refund(f)
+		return t.pinch()
+	}
+	return nil
+}
+
+func (t *gate) refund(f *flight) {
+	t.room.Add(1)
+	t.bytes[f.class()].Add(int64(f.size))
+}

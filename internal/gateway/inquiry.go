@@ -1,0 +1,229 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// The pause before the executors that were not needed are asked too, and then before each repeat.
+	leastAskPause, mostAskPause = 15 * time.Millisecond, 500 * time.Millisecond
+	// maxAskedReads keeps one AskReads far below wire.MaxFrameBytes.
+	maxAskedReads = 1024
+)
+
+// inquiry is one question of a read, put to a chain's executors.
+type inquiry struct {
+	read    *read
+	index   int
+	request uint64
+	sent    time.Time
+	closed  bool
+
+	first, asked     members // who was asked at the start, and by now
+	answered, tooOld members
+	versions         []*version
+}
+
+// version is one of the readings that executors gave. Honest ones all give the same.
+type version struct {
+	reading  *wire.Reading
+	from     members
+	petition *petition // if the read wants signatures
+}
+
+func (q *inquiry) chain() wire.ChainID { return q.read.Questions[q.index].Chain }
+
+// needed is how many executors must agree. Provisional state differs between honest ones, so one speaks for it.
+func (s *reads) needed(q *inquiry) int {
+	if q.read.Mode == ReadProvisional {
+		return 1
+	}
+	return s.net.Executors(q.chain()).Quorum
+}
+
+func (s *reads) open(r *read, index int) {
+	s.request++
+	q := &r.inquiries[index]
+	*q = inquiry{read: r, index: index, request: s.request, sent: s.cfg.Now()}
+	s.byRequest[q.request], s.fresh = q, append(s.fresh, q)
+	for _, executor := range s.preferred[q.chain()][:s.needed(q)] {
+		s.post(q, executor)
+	}
+	q.first = q.asked
+}
+
+func (s *reads) close(q *inquiry) {
+	if !q.closed {
+		q.closed, q.versions = true, nil
+		delete(s.byRequest, q.request)
+	}
+}
+
+func (s *reads) post(q *inquiry, executor uint8) {
+	q.asked.add(executor)
+	r, to := q.read, s.net.Executors(q.chain()).Nodes[executor]
+	box := s.outbox[to]
+	if len(box) == 0 {
+		s.receivers = append(s.receivers, to)
+	}
+	provisional := r.Mode == ReadProvisional
+	s.outbox[to] = append(box, wire.Read{
+		Request: q.request, Slot: r.Slot, Provisional: provisional, Sign: r.Sign && !provisional,
+		Question: r.Questions[q.index].Question,
+	})
+	s.flush.set(gatherFor)
+}
+
+func (s *reads) send() {
+	for _, to := range s.receivers {
+		box := s.outbox[to]
+		for part := range slices.Chunk(box, maxAskedReads) {
+			s.cfg.Send(&wire.AskReads{Reads: part}, to)
+		}
+		clear(box)
+		s.outbox[to] = box[:0]
+	}
+	s.receivers = s.receivers[:0]
+	if len(s.fresh) > 0 {
+		s.repeatLater(s.fresh, 0)
+		s.fresh = nil
+	}
+}
+
+// repeatLater asks every executor that has not answered, for those of a group that are still open after a pause.
+func (s *reads) repeatLater(group []*inquiry, tries int) {
+	s.cfg.After(s.toAnswer.patience(tries, leastAskPause, mostAskPause), func() {
+		now := s.cfg.Now()
+		group = slices.DeleteFunc(group, func(q *inquiry) bool {
+			if !q.closed && (q.read.done == nil || now.Sub(q.read.began) >= requestLife) {
+				s.finish(q.read, errNoExecutors.On(s.net.Chain(q.chain()).Name))
+			}
+			return q.closed
+		})
+		if len(group) == 0 {
+			return
+		}
+		for _, q := range group {
+			// The first executors may just be slow, and would only be slowed further by a prompt repeat.
+			if tries == 0 {
+				s.widen(q, &q.asked)
+			} else if tries >= repeatFrom {
+				s.widen(q, &q.answered)
+			}
+		}
+		s.flush.ring()
+		s.repeatLater(group, tries+1)
+	})
+}
+
+// repeatFrom is the number of pauses after which a question counts as lost.
+const repeatFrom = 2
+
+// widen asks all of the chain's executors but these.
+func (s *reads) widen(q *inquiry, except *members) {
+	for _, executor := range s.preferred[q.chain()] {
+		if !except.has(executor) {
+			s.post(q, executor)
+		}
+	}
+}
+
+func (s *reads) receive(from wire.NodeID, m *wire.Answers) {
+	for i := range m.Answers {
+		a := &m.Answers[i]
+		q := s.byRequest[a.Request]
+		if q == nil || q.chain() != from.Chain || q.answered.has(from.Index) {
+			continue
+		}
+		switch {
+		case a.Status == wire.ReadServed && q.fits(&a.Reading):
+			q.answered.add(from.Index)
+			s.count(q, from.Index, a)
+		case a.Status == wire.ReadTooOld:
+			q.answered.add(from.Index)
+			s.tooOld(q, from.Index)
+		default:
+			s.widen(q, &q.asked)
+		}
+	}
+}
+
+func (q *inquiry) fits(r *wire.Reading) bool {
+	provisional := q.read.Mode == ReadProvisional
+	return r.Chain == q.chain() && r.Provisional == provisional &&
+		(r.Slot == q.read.Slot || (provisional && r.Slot > q.read.Slot))
+}
+
+func (s *reads) tooOld(q *inquiry, executor uint8) {
+	q.tooOld.add(executor)
+	name := s.net.Chain(q.chain()).Name
+	switch {
+	case s.net.Executors(q.chain()).Size()-q.tooOld.count() >= s.needed(q):
+		s.widen(q, &q.asked)
+	case q.read.Mode == ReadExactly:
+		s.finish(q.read, refusal.New(refusal.SlotTooOld, "the state of slot %d is no longer kept", q.read.Slot).On(name))
+	default:
+		s.finish(q.read, errStarting) // it is our newest slot that is old
+	}
+}
+
+func (s *reads) count(q *inquiry, executor uint8, a *wire.Answer) {
+	at := slices.IndexFunc(q.versions, func(v *version) bool { return sameReading(v.reading, &a.Reading) })
+	if at < 0 {
+		if a.Reading.Question != q.read.Questions[q.index].Digest() {
+			s.widen(q, &q.asked)
+			return
+		}
+		at, q.versions = len(q.versions), append(q.versions, &version{reading: &a.Reading})
+	}
+	v := q.versions[at]
+	v.from.add(executor)
+	switch {
+	case q.read.Sign && q.read.Mode != ReadProvisional:
+		if v.petition == nil {
+			v.petition = &petition{
+				committee: s.net.Executors(q.chain()), digest: v.reading.Digest(s.net),
+				granted: func(quorum []wire.Endorsement) { s.settle(q, v, quorum) },
+			}
+		}
+		s.verifier.offer(v.petition, wire.Endorsement{Index: executor, Signature: a.Signature})
+	case v.from.count() >= s.needed(q):
+		s.settle(q, v, nil)
+	}
+	if len(q.versions) > 1 {
+		s.widen(q, &q.asked)
+	}
+}
+
+func sameReading(a, b *wire.Reading) bool {
+	return a.Slot == b.Slot && a.Root == b.Root && a.Question == b.Question && a.Reason == b.Reason &&
+		bytes.Equal(a.Result, b.Result)
+}
+
+func (s *reads) settle(q *inquiry, v *version, signatures []wire.Endorsement) {
+	if q.closed {
+		return
+	}
+	s.close(q)
+	s.toAnswer.observe(s.cfg.Now().Sub(q.sent))
+	if q.asked != q.first { // those that were outrun or outvoted go to the back
+		order := s.preferred[q.chain()]
+		helped := func(executor uint8) int {
+			if v.from.has(executor) {
+				return 0
+			}
+			return 1
+		}
+		slices.SortStableFunc(order, func(a, b uint8) int { return helped(a) - helped(b) })
+	}
+	r := q.read
+	r.readings[q.index] = wire.SignedReading{Statement: *v.reading, Signatures: signatures}
+	if r.missing--; r.missing == 0 {
+		s.finish(r, nil)
+	}
+}

@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Executors send outcomes unasked, so polls only mend losses.
+const (
+	leastPollPause = 150 * time.Millisecond
+	mostPollPause  = time.Second
+)
+
+var errForgotten = refusal.New(refusal.OutcomeUnknown, "the submission expired too long ago to say whether it ran")
+
+// absence is what a chain's executors have said of an id that is past its expiry.
+type absence struct {
+	petition
+	forgot members
+}
+
+// outcomeQuestions gathers ids, to ask each chain's executors once.
+type outcomeQuestions map[wire.ChainID][]wire.Wanted
+
+func (q outcomeQuestions) send(g *Gateway) {
+	for _, chain := range slices.Sorted(maps.Keys(q)) {
+		g.cfg.Send(&wire.AskOutcomes{IDs: q[chain]}, g.net.Executors(chain).Nodes...)
+	}
+}
+
+// askAbout follows a submission that is too late to be ordered. An earlier copy of it may have been.
+func (s *flights) askAbout(f *flight) {
+	s.late = append(s.late, f)
+	s.askLate.set(gatherFor)
+}
+
+// pollLater asks about those of a group that are still waiting after a pause, and goes on until none is.
+func (s *flights) pollLater(group []*flight, tries int) {
+	s.cfg.After(s.toFinal.patience(tries, leastPollPause, mostPollPause), func() { s.poll(group, tries+1) })
+}
+
+func (s *flights) poll(group []*flight, tries int) {
+	if group = slices.DeleteFunc(group, func(f *flight) bool { return f.over }); len(group) == 0 {
+		return
+	}
+	wanted := outcomeQuestions{}
+	for _, f := range group {
+		for i := range f.legs {
+			if l := &f.legs[i]; l.outcome.Attestation == nil {
+				wanted[l.chain] = append(wanted[l.chain], wire.Wanted{ID: f.id, Expiry: f.expiry})
+			}
+		}
+	}
+	wanted.send(s.Gateway)
+	s.metrics.polls.Add(float64(len(group)))
+	s.pollLater(group, tries)
+}
+
+func (s *flights) unresolved(from wire.NodeID, standing *wire.Standing) {
+	if standing.State != wire.IDExpired && standing.State != wire.IDForgotten {
+		return
+	}
+	f := s.byID[standing.ID]
+	if f == nil {
+		return
+	}
+	l := f.legOn(from.Chain)
+	if l == nil {
+		return
+	}
+	if l.absence == nil {
+		l.absence = s.newAbsence(f, l.chain)
+	}
+	if standing.State == wire.IDExpired {
+		s.verifier.offer(&l.absence.petition, wire.Endorsement{Index: from.Index, Signature: standing.Signature})
+		return
+	}
+	l.absence.forgot.add(from.Index)
+	if !slices.ContainsFunc(f.legs, mayYetAnswer) {
+		s.tell(f, Update{Stage: Refused, Refusal: errForgotten})
+	}
+}
+
+func mayYetAnswer(l leg) bool {
+	return l.outcome.Attestation == nil && (l.absence == nil || l.absence.forgot.count() < l.absence.committee.Quorum)
+}
+
+// newAbsence ends the flight once one chain proves that it never saw the id: no copy committed, and none can.
+func (s *flights) newAbsence(f *flight, chain wire.ChainID) *absence {
+	statement := wire.AbsenceOf(s.net, chain, f.id, f.expiry)
+	granted := func(quorum []wire.Endorsement) {
+		if !f.over {
+			s.tell(f, Update{Stage: Expired, Absence: &wire.SignedAbsence{Statement: statement, Signatures: quorum}})
+		}
+	}
+	return &absence{petition: petition{
+		committee: s.net.Executors(chain), digest: statement.Digest(s.net), granted: granted,
+	}}
+}

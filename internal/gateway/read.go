@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+// maxQuestions bounds the questions of all unfinished reads: a second at 100,000 a second. Their arguments may
+// take maxQuestionBytes.
+const (
+	maxQuestions     = 100_000
+	maxQuestionBytes = 64 << 20
+)
+
+// read is a ReadRequest being served.
+type read struct {
+	ReadRequest
+	done      func(*ReadReply, *refusal.Error) // nil once the caller has cancelled
+	began     time.Time
+	bytes     int
+	inquiries []inquiry
+	readings  []wire.SignedReading
+	missing   int
+	over      bool
+}
+
+// reads picks the slot for each read, and gathers its readings.
+type reads struct {
+	*Gateway
+	questions, bytes int
+	early            []*read // for a slot that we have not reached
+	expire           alarm
+
+	request   uint64
+	byRequest map[uint64]*inquiry
+	// preferred lists each chain's executors in the order in which they are asked. Keeping to the same ones spares
+	// the others from following every slot.
+	preferred [][]uint8
+	outbox    map[wire.NodeID][]wire.Read
+	receivers []wire.NodeID // the keys of outbox, in a fixed order
+	fresh     []*inquiry    // in the outbox for the first time
+	flush     alarm
+	toAnswer  delay
+}
+
+func newReads(g *Gateway) *reads {
+	s := &reads{
+		Gateway: g, request: g.cfg.Rand().Uint64() >> 16, byRequest: map[uint64]*inquiry{},
+		preferred: make([][]uint8, g.net.ChainCount()+1), outbox: map[wire.NodeID][]wire.Read{},
+	}
+	s.flush, s.expire = alarm{env: g.cfg.Env, event: s.send}, alarm{env: g.cfg.Env, event: s.advance}
+	for chain := 1; chain < len(s.preferred); chain++ {
+		size := g.net.Executors(wire.ChainID(chain)).Size()
+		for i := range size {
+			s.preferred[chain] = append(s.preferred[chain], uint8((chain+i)%size))
+		}
+	}
+	return s
+}
+
+// Read answers questions.
+func (g *Gateway) Read(req ReadRequest, done func(*ReadReply, *refusal.Error)) Cancel {
+	s, r := g.reads, &read{ReadRequest: req, done: done, began: g.cfg.Now()}
+	if no := s.check(r); no != nil {
+		g.metrics.refused(no)
+		done(nil, no)
+		return nothingToCancel
+	}
+	s.questions, s.bytes = s.questions+len(req.Questions), s.bytes+r.bytes
+	if req.Mode == ReadFinal {
+		g.barrier.hold(r)
+	} else if !s.askIfReached(r) {
+		s.early = append(s.early, r)
+		s.expire.set(requestLife)
+	}
+	return func() { r.done = nil }
+}
+
+func (s *reads) check(r *read) *refusal.Error {
+	if len(r.Questions) == 0 || len(r.Questions) > MaxQuestions || r.Mode > ReadProvisional {
+		return refusal.New(refusal.Malformed, "a read needs a known mode and from 1 to %d questions", MaxQuestions)
+	}
+	for i, q := range r.Questions {
+		if no := s.checkChain(q.Chain); no != nil {
+			return no
+		}
+		if len(q.Query) > wire.MaxNameBytes || len(q.Args) > wire.MaxQueryBytes {
+			return refusal.New(refusal.TooLarge, "question %d: a query's name may have %d bytes, and its arguments %d",
+				i, wire.MaxNameBytes, wire.MaxQueryBytes)
+		}
+		r.bytes += len(q.Args)
+	}
+	switch {
+	case s.follower == nil:
+		return errStarting
+	case s.questions+len(r.Questions) > maxQuestions || s.bytes+r.bytes > maxQuestionBytes:
+		return errOverloaded
+	}
+	return nil
+}
+
+func (s *reads) askIfReached(r *read) bool {
+	switch {
+	case r.Mode != ReadProvisional && r.Slot > s.newest.Slot:
+		return false
+	case r.Mode == ReadExactly:
+		s.ask(r, r.Slot)
+	default:
+		s.ask(r, s.newest.Slot)
+	}
+	return true
+}
+
+func (s *reads) advance() {
+	if len(s.early) == 0 {
+		return
+	}
+	now := s.cfg.Now()
+	s.early = slices.DeleteFunc(s.early, func(r *read) bool {
+		if now.Sub(r.began) >= requestLife {
+			s.finish(r, s.notReached(r.Slot))
+		}
+		return r.over || s.askIfReached(r)
+	})
+	s.expire.set(requestLife / 8)
+}
+
+func (g *Gateway) notReached(slot wire.Slot) *refusal.Error {
+	return refusal.New(refusal.SlotNotReached, "slot %d is past the newest, %d", slot, g.newest.Slot).After(retrySoon)
+}
+
+// ask puts a read's questions to the executors, for the state after a slot.
+func (s *reads) ask(r *read, slot wire.Slot) {
+	if r.done == nil {
+		s.finish(r, nil)
+		return
+	}
+	r.Slot, r.missing = slot, len(r.Questions)
+	r.inquiries, r.readings = make([]inquiry, len(r.Questions)), make([]wire.SignedReading, len(r.Questions))
+	for i := range r.inquiries {
+		s.open(r, i)
+	}
+}
+
+// finish ends a read, with its readings unless there is a refusal.
+func (s *reads) finish(r *read, no *refusal.Error) {
+	if r.over {
+		return
+	}
+	r.over, s.questions, s.bytes = true, s.questions-len(r.Questions), s.bytes-r.bytes
+	for i := range r.inquiries {
+		s.close(&r.inquiries[i])
+	}
+	switch {
+	case r.done == nil:
+	case no != nil:
+		s.metrics.refused(no)
+		r.done(nil, no)
+	default:
+		reply := &ReadReply{Slot: r.readings[0].Statement.Slot, Provisional: r.Mode == ReadProvisional, Readings: r.readings}
+		for i := range r.readings {
+			reply.Slot = min(reply.Slot, r.readings[i].Statement.Slot)
+		}
+		s.metrics.reads.Inc()
+		r.done(reply, nil)
+	}
+}

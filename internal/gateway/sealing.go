@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/wire"
+)
+
+// This file is the policy of batching: what shares a batch, and when the batch is sealed.
+
+// class picks a submission's lane. A lane is ordered in sequence, so large submissions get one of their own.
+type class int
+
+const (
+	small class = iota
+	large
+	classes
+)
+
+const (
+	largeBytes = 32 << 10
+	// fullBatchBytes takes about 3 ms to code and hash. A batch may pass it by one submission.
+	fullBatchBytes = 1 << 20
+	// maxTimedBatches is how many unordered batches a lane may have before it seals only full ones, so that an
+	// outage leaves a few large batches to resend and not many small ones.
+	maxTimedBatches = 64
+)
+
+func (f *flight) class() class {
+	if f.size > largeBytes {
+		return large
+	}
+	return small
+}
+
+// sealPause is how long a batch that has just got its first submission stays open. An idle lane seals at once, and
+// a busy one once a slot, since more batches would cost signatures and be ordered no sooner.
+func sealPause(p wire.Params, sinceLastSeal time.Duration) time.Duration {
+	return max(p.SlotInterval()-sinceLastSeal, 0)
+}
+
+// cutSections sorts the legs of a batch's submissions into sections, keeping their order.
+func cutSections(n *wire.Network, bodies []*wire.Submission, sizes []int) []dispersal.Section {
+	data := make([][]byte, n.ChainCount()+1)
+	for _, s := range bodies {
+		for i, leg := range s.Header.Legs {
+			if data[leg.Chain] == nil {
+				data[leg.Chain] = make([]byte, 0, sizes[leg.Chain])
+			}
+			data[leg.Chain] = s.AppendEntry(data[leg.Chain], i)
+		}
+	}
+	var sections []dispersal.Section
+	for chain, section := range data {
+		if section != nil {
+			sections = append(sections, dispersal.Section{Chain: wire.ChainID(chain), Data: section})
+		}
+	}
+	return sections
+}

@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/node"
+)
+
+// delay is a moving average of how long something takes.
+type delay struct{ mean time.Duration }
+
+func (d *delay) observe(took time.Duration) {
+	if d.mean == 0 {
+		d.mean = took
+	}
+	// An outage is no measure of the link, so one sample can raise the mean only so far.
+	d.mean += (min(took, 4*d.mean+time.Millisecond) - d.mean) / 8
+}
+
+// patience is how long to wait before trying again, after so many tries: twice the mean and at least least,
+// doubling up to most. It never falls below twice the mean, however slow the links are.
+func (d *delay) patience(tries int, least, most time.Duration) time.Duration {
+	first := max(2*d.mean, least)
+	return max(min(first<<min(tries, 8), most), first)
+}
+
+// alarm is a timer that is set at most once at a time.
+type alarm struct {
+	env   node.Env
+	event func()
+	timer node.Timer
+}
+
+// set schedules the event, unless it is scheduled already.
+func (a *alarm) set(d time.Duration) {
+	if a.timer == nil {
+		a.timer = a.env.After(d, a.ring)
+	}
+}
+
+// ring runs the event now, in place of any scheduled run.
+func (a *alarm) ring() {
+	if a.timer != nil {
+		a.timer.Cancel()
+		a.timer = nil
+	}
+	a.event()
+}
