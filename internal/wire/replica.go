@@ -1,4 +1,87 @@
 package wire
 
+import (
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
 // The messages between the executors of one chain. Their kinds are 80 to 99.
-var replicaMessages = kinds{}
+var replicaMessages = kinds{
+	80: of[SignedRoot], 81: of[AskSignedRoot], 82: of[AskSnapshot], 83: of[Snapshot],
+	84: of[AskSnapshotPart], 85: of[SnapshotPart],
+}
+
+// SignedRoot is the sender's word for its chain's root after a slot.
+type SignedRoot struct {
+	SlotRoot
+	Signature sig.Signature // of RootDigest
+}
+
+// RootDigest is what an executor signs for its peers.
+func RootDigest(n *Network, chain ChainID, root SlotRoot) sig.Hash {
+	return n.Digest("harborline/root/1", codec.Func(func(c *codec.Coder) {
+		codec.Uint(c, &chain)
+		root.Code(c)
+	}))
+}
+
+// AskSignedRoot asks for the SignedRoot of a slot. An executor that does not have that root stays silent.
+type AskSignedRoot struct{ Slot Slot }
+
+// AskSnapshot asks for an offer of the newest state that the executor has on disk.
+type AskSnapshot struct{}
+
+// Snapshot answers AskSnapshot. None of it is to be believed: the parts count only if they give a root that a
+// quorum signed for the slot.
+type Snapshot struct {
+	Slot  Slot
+	Parts uint32
+	Bytes uint64 // of all parts
+	// Effort estimates what it takes to run the chain from genesis to Slot, and LoadEffort to load the snapshot.
+	Effort, LoadEffort uint64
+}
+
+// AskSnapshotPart asks for one part of an offered snapshot, which stays on offer while it is being asked for.
+type AskSnapshotPart struct {
+	Slot  Slot
+	Index uint32
+}
+
+// SnapshotPart answers AskSnapshotPart.
+type SnapshotPart struct {
+	AskSnapshotPart
+	Data []byte
+}
+
+// Code implements codec.Value.
+func (r *SignedRoot) Code(c *codec.Coder) {
+	r.SlotRoot.Code(c)
+	r.Signature.Code(c)
+}
+
+// Code implements codec.Value.
+func (a *AskSignedRoot) Code(c *codec.Coder) { codec.Uint(c, &a.Slot) }
+
+// Code implements codec.Value.
+func (*AskSnapshot) Code(*codec.Coder) {}
+
+// Code implements codec.Value.
+func (s *Snapshot) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Slot)
+	codec.Uint(c, &s.Parts)
+	codec.Uint(c, &s.Bytes)
+	codec.Uint(c, &s.Effort)
+	codec.Uint(c, &s.LoadEffort)
+}
+
+// Code implements codec.Value.
+func (a *AskSnapshotPart) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Slot)
+	codec.Uint(c, &a.Index)
+}
+
+// Code implements codec.Value.
+func (p *SnapshotPart) Code(c *codec.Coder) {
+	p.AskSnapshotPart.Code(c)
+	c.Bytes(&p.Data, MaxFrameBytes)
+}

@@ -1,0 +1,132 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/state"
+)
+
+// Head is what a checkpoint holds whole.
+type Head struct {
+	Chain     []byte // resolve's snapshot
+	ForgetIDs uint64 // as in resolve.Output
+	Effort    uint64 // as in wire.Snapshot
+}
+
+func (h *Head) with(onGenesis *bool) codec.Value {
+	return codec.Func(func(c *codec.Coder) {
+		c.Version(formatVersion)
+		c.Bool(onGenesis)
+		codec.Uint(c, &h.ForgetIDs)
+		codec.Uint(c, &h.Effort)
+		c.Bytes(&h.Chain, math.MaxInt32)
+	})
+}
+
+// Part locates a part of a snapshot.
+type Part struct {
+	segment uint64
+	kind    kind
+	index   uint32
+}
+
+// Parts lists the snapshot of the newest checkpoint in the order that Load wants, with its size. It does not block.
+func (a *Archive) Parts() (parts []Part, bytes uint64) {
+	add := func(s *segment, k kind) {
+		for index := range s.counts[k] {
+			parts = append(parts, Part{s.number, k, index})
+		}
+		bytes += s.bytes[k]
+	}
+	if len(a.segments) > 0 {
+		add(&a.segments[len(a.segments)-1], kindHead)
+	}
+	for i := range a.segments {
+		s := &a.segments[i]
+		if s.number >= a.stateFrom {
+			add(s, kindState)
+		}
+		if s.number >= a.historyFrom && s.idsUntil >= a.forgetIDs {
+			add(s, kindIDs)
+		}
+	}
+	return parts, bytes
+}
+
+// Read returns a part's bytes.
+func (a *Archive) Read(p Part) ([]byte, error) {
+	data, err := a.get(p.segment, p.kind, p.index)
+	return append([]byte{byte(p.kind)}, data...), err
+}
+
+// Image is a loaded snapshot.
+type Image struct {
+	Head  Head
+	Table *state.Table
+	IDs   []resolve.IDChunk
+}
+
+var errPart = errors.New("the snapshot has a part that is empty, of an unknown kind or out of order")
+
+// Load builds an image from a snapshot's parts, which may be a liar's. It calls genesis if they are changes to that.
+func Load(count int, read func(index int) ([]byte, error), genesis func() (*state.Table, error)) (*Image, error) {
+	im := new(Image)
+	var head []byte
+	for i := range count {
+		part, err := read(i)
+		switch {
+		case err != nil:
+		case len(part) == 0:
+			err = errPart
+		case kind(part[0]) == kindHead && im.Table == nil:
+			head = append(head, part[1:]...)
+		default:
+			if err = im.begin(head, genesis); err == nil {
+				err = im.add(kind(part[0]), part[1:])
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(im.IDs, func(a, b resolve.IDChunk) int {
+		return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Offset, b.Offset))
+	})
+	return im, im.begin(head, genesis)
+}
+
+func (im *Image) begin(head []byte, genesis func() (*state.Table, error)) (err error) {
+	if im.Table != nil {
+		return nil
+	}
+	var onGenesis bool
+	if err := codec.Decode(head, im.Head.with(&onGenesis)); err != nil {
+		return err
+	}
+	if im.Table = state.NewTable(); onGenesis {
+		im.Table, err = genesis()
+	}
+	return err
+}
+
+func (im *Image) add(k kind, data []byte) (err error) {
+	switch k {
+	case kindState:
+		im.Table.Apply(data)
+	case kindIDs:
+		for len(data) > 0 && err == nil {
+			var chunk resolve.IDChunk
+			if data, err = codec.DecodePrefix(data, &chunk); chunk.Second >= im.Head.ForgetIDs {
+				im.IDs = append(im.IDs, chunk)
+			}
+		}
+	default:
+		err = errPart
+	}
+	return err
+}

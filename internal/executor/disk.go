@@ -1,0 +1,210 @@
+package executor
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/state"
+)
+
+const (
+	storeName = "chain"
+	// A checkpoint is taken at the next chores once a crash would cost saveEffort, or after saveLatest.
+	saveEffort = 50_000
+	saveLatest = 12 * time.Second
+	// saveEarlyBytes in memory start a checkpoint at once, and maxUnsavedBytes stop slots from running until the
+	// disk has caught up. With recordOverhead that also keeps a checkpoint below archive.MaxRecords.
+	saveEarlyBytes  = 48 << 20
+	maxUnsavedBytes = 256 << 20
+	recordOverhead  = 512
+	// walkBytes of the state are copied into each checkpoint of a walk, which takes about a millisecond.
+	walkBytes = 2 << 20
+)
+
+// disk is what has yet to be saved, and how.
+type disk struct {
+	store   kv.Store
+	archive *archive.Archive
+
+	changes      []state.Changes
+	ids          []resolve.IDChunk
+	records      []*archive.Record // sealed and not in archive; Works read them, so they are only appended to
+	unsavedBytes int
+	savedAt      time.Time
+
+	saving bool
+	walk   *state.Cursor
+	// broken says that the archive is damaged or does not lead to the replica, until a checkpoint replaces it.
+	broken bool
+}
+
+func (d *disk) note(changes state.Changes, ids []resolve.IDChunk) {
+	if len(changes) > 0 {
+		d.changes = append(d.changes, changes)
+	}
+	d.ids, d.unsavedBytes = append(d.ids, ids...), d.unsavedBytes+len(changes)
+}
+
+func (d *disk) full() bool { return d.unsavedBytes > maxUnsavedBytes }
+
+// retention is how long outcomes are kept. The absence of an id can be shown for half a lifetime after its expiry.
+func (e *executor) retention() time.Duration { return e.Network.Params.Lifetime()*3/2 + 10*time.Second }
+
+// load reads the disk, in the first Work. A store that does not give its own root is thrown away.
+func (e *executor) load() (*replica, *archive.Archive, error) {
+	owner := sig.Digest("harborline/executor-store/1", &e.Network.ID, codec.Func(func(c *codec.Coder) {
+		codec.Uint(c, &e.Self.Chain)
+	}))
+	r, saved, err := e.restore(owner)
+	if r != nil || errors.As(err, new(genesisError)) {
+		return r, saved, err
+	}
+	if err != nil {
+		e.Log.Warn("the chain's store is damaged, so its state is being rebuilt", "error", err)
+		e.metrics.rebuilds.Inc()
+		if err := e.recreateStore(); err != nil {
+			return nil, nil, fmt.Errorf("replacing the damaged store: %w", err)
+		}
+	}
+	if r, err = e.origin.fromGenesis(); err != nil {
+		return nil, nil, err
+	}
+	saved, err = archive.New(e.disk.store, owner, r.last)
+	return r, saved, err
+}
+
+// restore returns nothing at all if the store is empty.
+func (e *executor) restore(owner sig.Hash) (r *replica, saved *archive.Archive, err error) {
+	if e.disk.store, err = e.OpenStore(storeName); err != nil {
+		return nil, nil, err
+	}
+	if saved, err = archive.Open(e.disk.store, owner); saved == nil {
+		return nil, nil, err
+	}
+	parts, _ := saved.Parts()
+	r, err = e.origin.fromParts(saved.End().SlotRoot, len(parts), func(i int) ([]byte, error) { return saved.Read(parts[i]) })
+	return r, saved, err
+}
+
+func (e *executor) recreateStore() (err error) {
+	if e.disk.store != nil {
+		_ = e.disk.store.Close() // it is known to be damaged
+		e.disk.store = nil
+	}
+	if err := e.FS.RemoveAll(e.FS.PathJoin(e.Dir, storeName)); err != nil {
+		return err
+	}
+	e.disk.store, err = e.OpenStore(storeName)
+	return err
+}
+
+// afterRead judges the error of a read from an archive, which may have been pruned meanwhile.
+func (e *executor) afterRead(from *archive.Archive, err error) {
+	d := &e.disk
+	if err == nil || d.broken || from != d.archive || d.saving {
+		return
+	}
+	e.Log.Warn("the chain's store is damaged, so it is being written anew, without its history", "error", err)
+	e.metrics.rebuilds.Inc()
+	d.broken = true
+	e.checkpoint()
+}
+
+func (e *executor) checkpointIfDue() {
+	d := &e.disk
+	if d.broken || (e.last.Slot > d.archive.End().Slot &&
+		(e.effort-d.archive.Effort() >= saveEffort || e.Now().Sub(d.savedAt) >= saveLatest)) {
+		e.checkpoint()
+	}
+}
+
+// checkpoint captures the replica now, and saves it once its root is known.
+func (e *executor) checkpoint() {
+	d := &e.disk
+	if d.saving || e.stopped || e.transfer.loaded != nil {
+		return
+	}
+	d.saving, d.savedAt = true, e.Now()
+	c := e.capture()
+	e.sealer.whenSealed(func() {
+		saved, inUse, count, bytes := d.archive, e.snapshotInUse(), len(d.records), e.complete(c)
+		var written int
+		var err error
+		e.Work(func() { saved, written, err = saved.Save(c, e.retention(), inUse) }, func() {
+			if err != nil {
+				e.fail(fmt.Errorf("saving the state of slot %d: %w", c.End.Slot, err))
+				return
+			}
+			d.archive, d.saving, d.broken = saved, false, d.broken && !c.Replaces
+			d.records, d.unsavedBytes = slices.Clone(d.records[count:]), d.unsavedBytes-bytes
+			e.metrics.savedBytes.Add(float64(written))
+			e.metrics.savedSlot.Set(float64(c.End.Slot))
+			if d.unsavedBytes > saveEarlyBytes {
+				e.checkpoint()
+			}
+			e.startLookups()
+			e.advance()
+		})
+	})
+}
+
+func (e *executor) capture() *archive.Checkpoint {
+	d, table := &e.disk, e.state.Table()
+	c := &archive.Checkpoint{
+		Head:    archive.Head{Chain: e.chain.Snapshot(), ForgetIDs: e.forgetIDs, Effort: e.effort},
+		Changes: d.changes, IDs: d.ids, Replaces: d.broken,
+	}
+	c.End.Slot, d.changes, d.ids = e.last.Slot, nil, nil
+	if c.Replaces {
+		c.Walk, _ = table.Walk(new(state.Cursor), math.MaxInt)
+		c.IDs, d.walk = e.chain.IDs(), nil
+		return c
+	}
+	if c.WalkBegins = d.walk == nil && d.archive.WalkDue(table.Bytes()); c.WalkBegins {
+		d.walk = new(state.Cursor)
+	}
+	if d.walk != nil {
+		if c.Walk, c.WalkEnds = table.Walk(d.walk, walkBytes); c.WalkEnds {
+			d.walk = nil
+		}
+	}
+	return c
+}
+
+// complete gives a checkpoint its root and records, just as its slot is sealed. It returns its share of unsavedBytes.
+func (e *executor) complete(c *archive.Checkpoint) (bytes int) {
+	mark := e.sealer.marks[len(e.sealer.marks)-1]
+	c.End.Root, c.End.Time = mark.Root, mark.Time
+	if !c.Replaces {
+		c.Records = slices.Clip(e.disk.records)
+	}
+	for _, r := range e.disk.records {
+		bytes += recordOverhead + len(r.Outcomes)
+	}
+	for _, changes := range c.Changes {
+		bytes += len(changes)
+	}
+	return bytes
+}
+
+// Close implements node.Core. It saves what has run, unless the stop fell into the middle of a stage.
+func (e *executor) Close() (err error) {
+	d := &e.disk
+	if d.store == nil {
+		return nil
+	}
+	if e.replica != nil && !e.stopped && !d.saving && e.sealer.idle() && e.last.Slot > d.archive.End().Slot {
+		c := e.capture()
+		e.complete(c)
+		_, _, err = d.archive.Save(c, e.retention(), false)
+	}
+	return errors.Join(err, d.store.Close())
+}

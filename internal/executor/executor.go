@@ -1,0 +1,183 @@
+// Package executor is the node that computes one chain from the log. It is a pipeline:
+//
+//	follower -> inbox -> resolve -> seal -> archive
+//	slices      sections, calls,    root,   checkpoints,
+//	            checked   report    results history
+//
+// Only resolve runs among the events; signatures, the state tree and the disk go through Env.Work. Each stage's
+// queue is bounded, and a full one holds up the stage before it, down to pausing the follower.
+//
+// What an executor signs is a function of the log alone. Pushes, timing, restarts and snapshots decide only when it
+// signs, and which slots with empty slices it hears of. So it signs without waiting for its disk, and after a crash
+// at worst signs the same bytes again. It trusts the sequencers' and the storage nodes' quorums, and for a snapshot
+// a quorum of its own chain's executors. It trusts no gateway and no single peer, and checks its own disk.
+package executor
+
+import (
+	"fmt"
+	"time"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// staleAfter is the age past which a slot is history: nobody is still waiting to hear of it unasked.
+	staleAfter = 5 * time.Second
+	// choresEvery is the pace of checkpoints, and of whatever else is retried slowly.
+	choresEvery = 3 * time.Second
+)
+
+type executor struct {
+	node.Config
+	origin  origin
+	metrics *metrics
+
+	*replica // nil until the disk has been read
+	follower *follower.Follower
+	inbox    *inbox
+
+	progress
+	sealer   sealer
+	reporter reporter
+	reads    waitingReads
+	lookups  lookups
+	disk     disk
+	peers    peers
+	transfer transfer
+	stopped  bool
+}
+
+// Start builds the executor of the seat cfg.Self. genesis returns the chain's genesis data, and is
+// called from a Work whenever the state has to be built from it. The core is not Ready until it has caught up.
+func Start(cfg node.Config, application *app.Application, genesis func() ([]byte, error)) (node.Core, error) {
+	if cfg.Self.Role != wire.RoleExecutor || !cfg.Network.HasChain(cfg.Self.Chain) {
+		return nil, fmt.Errorf("the seat %+v is not an executor's", cfg.Self)
+	}
+	chain := cfg.Network.Chain(cfg.Self.Chain)
+	if application.Name() != chain.App || application.Version() != chain.AppVersion {
+		return nil, fmt.Errorf("chain %s runs %s version %d, but this program has %s version %d",
+			chain.Name, chain.App, chain.AppVersion, application.Name(), application.Version())
+	}
+	e := &executor{
+		Config: cfg, metrics: newMetrics(cfg.Metrics),
+		origin: origin{resolve.ConfigFor(cfg.Network, cfg.Self.Chain, application), chain, genesis},
+	}
+	e.peers.byIndex = make([]peer, e.committee().Size())
+	e.lookups.watchers = map[wire.ID]gatewaySet{}
+	e.inbox = newInbox(cfg, application, dispersal.NewFetcher(cfg), e.metrics, e.advance)
+	var loaded *replica
+	var saved *archive.Archive
+	var err error
+	e.Work(func() { loaded, saved, err = e.load() }, func() {
+		if err != nil {
+			e.fail(err)
+			return
+		}
+		e.disk.archive = saved
+		e.install(loaded)
+		e.follower = follower.New(cfg, follower.Options{Topic: cfg.Self.Chain, After: e.slot, Deliver: e.deliver})
+		// The offset keeps the executors of one machine from writing at the same moment.
+		e.After(time.Duration(e.Rand().Int64N(int64(choresEvery))), func() { node.Every(e, choresEvery, e.chores) })
+		e.advance()
+	})
+	return e, nil
+}
+
+// install goes on from a loaded state. Nothing of an earlier one may be waiting for its root.
+func (e *executor) install(r *replica) {
+	e.replica, e.slot = r, r.last.Slot
+	e.sealer.marks = []archive.Mark{r.last}
+	clear(e.lookups.watchers)
+	e.metrics.counted = resolve.Stats{}
+	e.observe()
+	e.armResend(minResend) // it may have unconfirmed reports
+}
+
+func (e *executor) chores() {
+	e.checkpointIfDue()
+	e.tellRoot()
+	e.lookForSnapshot()
+}
+
+// Receive implements node.Core.
+func (e *executor) Receive(from wire.NodeID, m wire.Message) {
+	if e.replica == nil || e.stopped {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.ProvenSlice:
+		e.follower.Receive(from, m)
+	case *wire.Shards:
+		e.inbox.fetcher.Receive(from, m)
+	default:
+		if from.Role == wire.RoleGateway {
+			e.fromGateway(from, m)
+		} else if from.Role == wire.RoleExecutor && from.Chain == e.Self.Chain {
+			e.fromPeer(from, m)
+		}
+	}
+}
+
+func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Push:
+		e.inbox.push(from.Index, m.Section)
+	case *wire.AskOutcomes:
+		e.askOutcomes(from.Index, m.IDs, true)
+	case *wire.AskReads:
+		e.askReads(from.Index, m.Reads)
+	case *wire.AskRoots:
+		e.askRoots(from, m)
+	}
+	e.advance()
+}
+
+func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.SignedRoot:
+		e.vouch(from.Index, m)
+		e.hearRoot(from.Index, m)
+	case *wire.AskSignedRoot:
+		if mark, ok := e.markAt(m.Slot); ok {
+			e.Send(e.signRoot(wire.SlotRoot{Slot: m.Slot, Root: mark.Root}), from)
+		}
+	case *wire.AskSnapshot:
+		e.offerSnapshot(from)
+	case *wire.AskSnapshotPart:
+		e.servePart(from, m)
+	case *wire.Snapshot:
+		e.considerSnapshot(from, m)
+	case *wire.SnapshotPart:
+		e.takePart(from, m)
+	}
+}
+
+// Ready implements node.Core.
+func (e *executor) Ready() bool { return e.replica != nil && !e.stopped && !e.behind() }
+
+// behind reports whether the newest slot that has run, or the next to run, is stale.
+func (e *executor) behind() bool {
+	if len(e.queue) > 0 {
+		return e.stale(e.queue[0].Time)
+	}
+	return e.stale(e.time)
+}
+
+func (e *executor) stale(t wire.Time) bool { return e.Now().Sub(t.Std()) > staleAfter }
+
+func (e *executor) committee() *wire.Committee { return e.Network.Executors(e.Self.Chain) }
+
+func (e *executor) gateway(index uint8) wire.NodeID { return e.Network.Gateways().Nodes[index] }
+
+func (e *executor) fail(err error) {
+	if !e.stopped {
+		e.stopped = true
+		e.Stop(err)
+	}
+}

@@ -1,0 +1,177 @@
+package executor
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+// What passes these limits gets no answer, and is asked again.
+const (
+	maxWaitingIDs   = 1 << 16
+	maxLookupIDs    = 4096     // of one message
+	maxLookupBytes  = 16 << 20 // of the results for one message
+	maxRootsLookups = 4        // at once
+)
+
+// lookups answer questions about the past, in one Work at a time.
+type lookups struct {
+	// watchers are owed the outcome of an open id. Resolve bounds how many ids are open.
+	watchers map[wire.ID]gatewaySet
+	waiting  []*lookup
+	ids      int // in lookups that have not ended
+	working  bool
+	roots    int // running lookups of roots
+}
+
+// lookup is about ids that were not open after a slot.
+type lookup struct {
+	gateway uint8
+	asked   bool // or else they are copies, whose gateway wants outcomes only
+	slot    wire.Slot
+	time    wire.Time
+	wanted  []wire.Wanted
+	used    []bool // the chain remembers the id
+
+	results   []wire.Results
+	standings []wire.Standing
+}
+
+func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
+	l := &lookup{gateway: gateway, asked: asked, slot: e.slot, time: max(e.time, e.chain.Time())}
+	var open []wire.Standing
+	for _, w := range ids {
+		if place, ok := e.chain.Open(w.ID); ok {
+			watchers := e.lookups.watchers[w.ID]
+			watchers.add(gateway)
+			e.lookups.watchers[w.ID] = watchers
+			open = append(open, wire.Standing{ID: w.ID, State: wire.IDOpen, Place: place})
+		} else if len(l.wanted) < maxLookupIDs && e.lookups.ids < maxWaitingIDs {
+			l.wanted, l.used = append(l.wanted, w), append(l.used, w.Expiry != 0 && e.chain.Remembers(w.ID, w.Expiry))
+			e.lookups.ids++
+		} else {
+			e.metrics.lookupsDropped.Inc()
+		}
+	}
+	if asked && len(open) > 0 {
+		e.Send(&wire.Unresolved{Slot: e.slot, IDs: open}, e.gateway(gateway))
+	}
+	if len(l.wanted) > 0 {
+		e.sealer.whenSealed(func() {
+			e.lookups.waiting = append(e.lookups.waiting, l)
+			e.startLookups()
+		})
+	}
+}
+
+func (e *executor) answerCopies(copies []resolve.Copy) {
+	var gateways gatewaySet
+	for _, c := range copies {
+		gateways.add(c.Gateway)
+	}
+	for gateway := range gateways.all() {
+		var ids []wire.Wanted
+		for _, c := range copies {
+			if c.Gateway == gateway {
+				ids = append(ids, wire.Wanted{ID: c.ID})
+			}
+		}
+		e.askOutcomes(gateway, ids, false)
+	}
+}
+
+// takeWatchers returns the gateways that are owed one of a slot's outcomes.
+func (e *executor) takeWatchers(out *resolve.Output) (owed gatewaySet) {
+	for i := 0; i < len(out.Outcomes) && len(e.lookups.watchers) > 0; i++ {
+		for gateway := range e.lookups.watchers[out.Outcomes[i].ID].all() {
+			owed.add(gateway)
+		}
+		delete(e.lookups.watchers, out.Outcomes[i].ID)
+	}
+	return owed
+}
+
+func (e *executor) startLookups() {
+	ls := &e.lookups
+	if ls.working || len(ls.waiting) == 0 || e.disk.broken {
+		return
+	}
+	batch, saved, unsaved := ls.waiting, e.disk.archive, slices.Clip(e.disk.records)
+	ls.waiting, ls.working = nil, true
+	var err error
+	e.Work(func() {
+		for i := 0; i < len(batch) && err == nil; i++ {
+			err = e.look(batch[i], saved, unsaved)
+		}
+	}, func() {
+		for _, l := range batch {
+			for i := range l.results {
+				e.Send(&l.results[i], e.gateway(l.gateway))
+			}
+			if len(l.standings) > 0 {
+				e.Send(&wire.Unresolved{Slot: l.slot, IDs: l.standings}, e.gateway(l.gateway))
+			}
+			ls.ids -= len(l.wanted)
+		}
+		ls.working = false
+		e.afterRead(saved, err)
+		e.startLookups()
+	})
+}
+
+// look runs in a Work. The archive and the records together hold every outcome from saved.Since to l.slot.
+func (e *executor) look(l *lookup, saved *archive.Archive, unsaved []*archive.Record) error {
+	ids := make([]wire.ID, len(l.wanted))
+	for i, w := range l.wanted {
+		ids[i] = w.ID
+	}
+	found, missing, err := saved.Find(ids, unsaved)
+	if err != nil {
+		return err
+	}
+	for i, bytes := 0, 0; i < len(found) && bytes < maxLookupBytes; i++ {
+		l.results, bytes = append(l.results, e.attest(found[i])), bytes+len(found[i].Outcomes)
+	}
+	for i, w := range l.wanted {
+		// An id that is used up, with its outcome from before this replica's history, is left to the others.
+		if _, ok := missing[w.ID]; ok && l.asked && (!l.used[i] || l.time > w.Expiry) {
+			l.standings = append(l.standings, e.standing(w, l.time, saved.Since))
+		}
+	}
+	return nil
+}
+
+// standing judges an id with no place or outcome after since, when a slot with the time now has run.
+func (e *executor) standing(w wire.Wanted, now wire.Time, since archive.Mark) wire.Standing {
+	absence := wire.AbsenceOf(e.Network, e.Self.Chain, w.ID, w.Expiry)
+	switch {
+	case w.Expiry == 0 || now <= w.Expiry:
+		return wire.Standing{ID: w.ID, State: wire.IDUnseen}
+	case since.Time != 0 && absence.From <= since.Time: // it may have taken a place before history begins
+		return wire.Standing{ID: w.ID, State: wire.IDForgotten}
+	default:
+		return wire.Standing{ID: w.ID, State: wire.IDExpired, Signature: e.Key.Sign(absence.Digest(e.Network))}
+	}
+}
+
+func (e *executor) askRoots(from wire.NodeID, m *wire.AskRoots) {
+	if e.disk.broken || e.lookups.roots >= maxRootsLookups {
+		e.metrics.lookupsDropped.Inc()
+		return
+	}
+	saved, unsaved := e.disk.archive, slices.Clip(e.disk.records)
+	answer := &wire.Roots{
+		Request: m.Request, Since: saved.Since.Slot, Head: e.sealed(),
+		OpenLegs: uint32(e.chain.Stats().OpenLegs), MostOpenLegs: uint32(e.mostOpenLegs),
+	}
+	var err error
+	e.lookups.roots++
+	e.Work(func() { answer.Roots, err = saved.Roots(m.From, int(min(m.Limit, wire.MaxRoots)), unsaved) }, func() {
+		if e.lookups.roots--; err == nil {
+			e.Send(answer, from)
+		}
+		e.afterRead(saved, err)
+	})
+}

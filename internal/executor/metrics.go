@@ -1,0 +1,96 @@
+package executor
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/harborline/internal/resolve"
+)
+
+type metrics struct {
+	slot, savedSlot, queuedSlots, hintBytes, waitingReads, unsavedBytes prometheus.Gauge
+	openLegs, waitingCalls, provisionalCalls, backlogBytes, keys, ids   prometheus.Gauge
+
+	pushed, fetched, invalid, pushesDropped, malformed, outcomes, runs, rollbacks, panics prometheus.Counter
+	resends, readsRefused, lookupsDropped, savedBytes, rebuilds                           prometheus.Counter
+	dissents, snapshots, snapshotsFailed                                                  prometheus.Counter
+	refusals                                                                              *prometheus.CounterVec
+
+	counted     resolve.Stats // what the counters have been told
+	panicLogged time.Time
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	const prefix = "harborline_executor_"
+	factory := promauto.With(registerer)
+	gauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	options := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: prefix + name + "_total", Help: help}
+	}
+	counter := func(name, help string) prometheus.Counter { return factory.NewCounter(options(name, help)) }
+	return &metrics{
+		slot:             gauge("slot", "The newest slot that has run."),
+		savedSlot:        gauge("saved_slot", "The slot of the newest checkpoint written since the start."),
+		queuedSlots:      gauge("queued_slots", "Delivered slots that wait to run."),
+		hintBytes:        gauge("hint_bytes", "Pushed sections that wait for their slot."),
+		waitingReads:     gauge("waiting_reads", "Reads that wait for their slot."),
+		unsavedBytes:     gauge("unsaved_bytes", "Changes and outcomes that wait for a checkpoint."),
+		openLegs:         gauge("open_legs", "Legs of unresolved bundles."),
+		waitingCalls:     gauge("waiting_calls", "Calls that wait for a key or their sender."),
+		provisionalCalls: gauge("provisional_calls", "Unconfirmed deciding legs and the calls after them."),
+		backlogBytes:     gauge("backlog_bytes", "Arguments and effects of unresolved work."),
+		keys:             gauge("keys", "Keys in the final state."),
+		ids:              gauge("remembered_ids", "Ids that are used up and not yet forgotten."),
+		pushed:           counter("sections_pushed", "Ordered sections that a push supplied."),
+		fetched:          counter("sections_fetched", "Ordered sections that came from storage."),
+		invalid:          counter("sections_invalid", "Ordered sections that failed the recoding check."),
+		pushesDropped:    counter("pushes_dropped", "Pushes that did not fit, were repeated or were never ordered."),
+		malformed:        counter("malformed_entries", "Entries that were not well formed."),
+		outcomes:         counter("outcomes", "Submissions that became final."),
+		runs:             counter("runs", "Runs of calls, repeats included."),
+		rollbacks:        counter("rollbacks", "Missed reports, after which unconfirmed work ran again."),
+		panics:           counter("panics", "Slots in which the application panicked."),
+		resends:          counter("report_resends", "Report shares sent to all sequencers."),
+		readsRefused:     counter("reads_refused", "Reads answered as too old or busy."),
+		lookupsDropped:   counter("lookups_dropped", "Questions about ids or roots that were over a limit."),
+		savedBytes:       counter("saved_bytes", "Bytes of checkpoints, before compression."),
+		rebuilds:         counter("rebuilds", "Times that the store was found damaged."),
+		dissents:         counter("dissents", "Roots signed by a peer that differ from this replica's."),
+		snapshots:        counter("snapshots", "Snapshots adopted from a peer."),
+		snapshotsFailed:  counter("snapshots_failed", "Snapshots that did not arrive or had a wrong root."),
+		refusals:         factory.NewCounterVec(options("refusals", "Calls that met a limit."), []string{"limit"}),
+	}
+}
+
+// observe records the chain's figures after a step.
+func (e *executor) observe() {
+	m, s := e.metrics, e.chain.Stats()
+	e.mostOpenLegs = max(e.mostOpenLegs, s.OpenLegs)
+	m.openLegs.Set(float64(s.OpenLegs))
+	m.waitingCalls.Set(float64(s.Waiting))
+	m.provisionalCalls.Set(float64(s.Provisional))
+	m.backlogBytes.Set(float64(s.BacklogBytes))
+	m.ids.Set(float64(s.IDs))
+	m.keys.Set(float64(e.state.Table().Len()))
+	m.unsavedBytes.Set(float64(e.disk.unsavedBytes))
+	m.runs.Add(float64(s.Runs - m.counted.Runs))
+	m.rollbacks.Add(float64(s.Rollbacks - m.counted.Rollbacks))
+	for limit, count := range s.Refusals {
+		if more := count - m.counted.Refusals[limit]; more > 0 {
+			m.refusals.WithLabelValues(resolve.Limit(limit).String()).Add(float64(more))
+		}
+	}
+	m.counted = s
+}
+
+// notePanic logs at most one panic a second, since any user may be able to cause them.
+func (e *executor) notePanic(out *resolve.Output) {
+	if e.metrics.panics.Inc(); e.Now().Sub(e.metrics.panicLogged) >= time.Second {
+		e.metrics.panicLogged = e.Now()
+		e.Log.Warn("the application panicked, which failed its call", "slot", out.Slot, "panic", out.Panic)
+	}
+}

@@ -1,0 +1,110 @@
+package executor
+
+import (
+	"bytes"
+	"fmt"
+
+	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/wire"
+)
+
+// replica is everything that the log determines.
+type replica struct {
+	state *state.State
+	chain *resolve.Chain
+	tree  *state.Tree // belongs to the sealer's Work
+	// last is the newest slot that was stepped. Its root is set only in a replica that was just built.
+	last      archive.Mark
+	forgetIDs uint64
+	effort    uint64 // of all slots so far
+}
+
+// Effort is an estimate of CPU time in microseconds. It decides when to save and whether to fetch a snapshot.
+const (
+	effortPerSlot  = 150
+	effortPerEntry = 50
+	effortPerKey   = 2   // loaded
+	bytesPerEffort = 200 // fetched and hashed
+)
+
+// rootOf is a chain's root: its final state, and all else that resolve keeps.
+func rootOf(tree, chain sig.Hash) sig.Hash {
+	return sig.Digest("harborline/chain-root/1", &tree, &chain)
+}
+
+// finalState shows a state or a view to resolve, which keeps the values that it reads.
+type finalState struct {
+	source interface{ Get(key []byte) []byte }
+	key    []byte
+}
+
+func (f *finalState) Get(key string) []byte {
+	f.key = append(f.key[:0], key...)
+	return bytes.Clone(f.source.Get(f.key))
+}
+
+// origin builds replicas. Its methods take long, and are safe in a Work.
+type origin struct {
+	rules resolve.Config
+	entry *wire.Chain
+	data  func() ([]byte, error)
+}
+
+// genesisError is a failure that no other source of state can mend.
+type genesisError struct{ error }
+
+func (o origin) genesisTable() (*state.Table, error) {
+	data, err := o.data()
+	if err == nil && wire.ChainGenesisDigest(data) != o.entry.Genesis {
+		err = fmt.Errorf("its digest is %s, but the registry has %s", wire.ChainGenesisDigest(data), o.entry.Genesis)
+	}
+	var writes []resolve.Write
+	if err == nil {
+		writes, err = resolve.Genesis(o.rules.App, o.rules.Chain, data)
+	}
+	if err != nil {
+		return nil, genesisError{fmt.Errorf("the genesis data of chain %s: %w", o.entry.Name, err)}
+	}
+	table := state.NewTable()
+	for _, w := range writes {
+		table.Set([]byte(w.Key), w.Value)
+	}
+	return table, nil
+}
+
+func (o origin) fromGenesis() (*replica, error) {
+	table, err := o.genesisTable()
+	if err != nil {
+		return nil, err
+	}
+	return newReplica(table, resolve.New(o.rules), 0), nil
+}
+
+// fromParts loads a snapshot, and refuses it unless it has the given root.
+func (o origin) fromParts(root wire.SlotRoot, count int, read func(index int) ([]byte, error)) (*replica, error) {
+	image, err := archive.Load(count, read, o.genesisTable)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := resolve.Restore(o.rules, root.Slot, image.Head.Chain, image.IDs)
+	if err != nil {
+		return nil, err
+	}
+	r := newReplica(image.Table, chain, root.Slot)
+	if r.last.Root != root.Root {
+		return nil, fmt.Errorf("the state of slot %d has the root %s, and not %s", root.Slot, r.last.Root, root.Root)
+	}
+	r.effort = image.Head.Effort
+	// The root does not cover ForgetIDs, so a liar's is cut down to what cannot drop an id that is still live.
+	r.forgetIDs = min(image.Head.ForgetIDs, uint64(chain.Time().Std().Unix()))
+	return r, nil
+}
+
+func newReplica(table *state.Table, chain *resolve.Chain, slot wire.Slot) *replica {
+	r := &replica{state: state.New(table, uint64(slot)), chain: chain, tree: state.Build(table)}
+	r.last.Slot, r.last.Root, r.last.Time = slot, rootOf(r.tree.Root(), chain.Digest()), chain.Time()
+	return r
+}

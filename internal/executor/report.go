@@ -1,0 +1,108 @@
+package executor
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A share goes to every sequencer once it has waited twice as long as admission has lately taken, within these
+// bounds. The wait then doubles with each resend, and stays well below ReportAge at full pace.
+const (
+	minResend = 40 * time.Millisecond
+	maxResend = 320 * time.Millisecond
+)
+
+// reporter gets the chain's reports into the log.
+type reporter struct {
+	admitted wire.Slot // of the chain's newest report in a delivered slice, which may not have run yet
+	sent     []sentShare
+	usual    time.Duration // from sending to admission, smoothed
+	backoff  time.Duration
+	timer    node.Timer
+}
+
+type sentShare struct {
+	*wire.ReportShare
+	at     time.Time
+	resent bool
+}
+
+// admissible reports whether the log may still take a report, as far as it has been delivered.
+func (e *executor) admissible(r *wire.Report) bool {
+	return r.Slot > e.reporter.admitted && r.Slot+e.Network.Params.ReportAge > e.follower.Head()
+}
+
+// report sends a new report's share. One from a stale slot is left to the resends, by when the log has most likely
+// overtaken it; but after an outage a stale slot can be the newest.
+func (e *executor) report(r *wire.Report, fresh bool) {
+	if fresh && e.admissible(r) {
+		e.Send(e.shareOf(r).ReportShare, e.follower.Source())
+	}
+	e.armResend(e.reporter.patience())
+}
+
+func (r *reporter) patience() time.Duration {
+	return min(max(2*r.usual, r.backoff, minResend), maxResend)
+}
+
+func (e *executor) shareOf(r *wire.Report) *sentShare {
+	sent := &e.reporter.sent
+	if at := slices.IndexFunc(*sent, func(s sentShare) bool { return s.Report.Slot == r.Slot }); at >= 0 {
+		return &(*sent)[at]
+	}
+	signature := wire.Endorsement{Index: e.Self.Index, Signature: e.Key.Sign(r.Digest(e.Network))}
+	*sent = append(*sent, sentShare{ReportShare: &wire.ReportShare{Report: *r, Endorsement: signature}, at: e.Now()})
+	return &(*sent)[len(*sent)-1]
+}
+
+func (e *executor) noteAdmitted(reports []wire.Report) {
+	r := &e.reporter
+	for i := range reports {
+		if reports[i].Chain == e.Self.Chain {
+			r.admitted, r.backoff = reports[i].Slot, 0
+		}
+	}
+	r.sent = slices.DeleteFunc(r.sent, func(s sentShare) bool {
+		if s.Report.Slot <= r.admitted {
+			r.usual += (min(e.Now().Sub(s.at), maxResend) - r.usual) / 8
+		}
+		return !e.admissible(&s.Report)
+	})
+}
+
+func (e *executor) armResend(after time.Duration) {
+	if e.reporter.timer == nil {
+		e.reporter.timer = e.After(after, e.resend)
+	}
+}
+
+// resend sends all admissible reports once the oldest is overdue, since each needs the one before it.
+func (e *executor) resend() {
+	r := &e.reporter
+	r.timer = nil
+	waiting := slices.DeleteFunc(slices.Clone(e.chain.Unconfirmed()), func(r *wire.Report) bool { return !e.admissible(r) })
+	if len(waiting) == 0 {
+		return
+	}
+	if len(e.queue) > 0 && e.behind() {
+		e.armResend(r.patience())
+		return
+	}
+	if len(r.sent) > 0 && r.sent[0].Report.Slot == waiting[0].Slot && !r.sent[0].resent {
+		if wait := r.patience() - e.Now().Sub(r.sent[0].at); wait > 0 {
+			e.armResend(wait)
+			return
+		}
+	}
+	for _, report := range waiting {
+		share := e.shareOf(report)
+		share.resent = true
+		e.Send(share.ReportShare, e.Network.Sequencers().Nodes...)
+		e.metrics.resends.Inc()
+	}
+	r.backoff = 2 * r.patience()
+	e.armResend(r.patience())
+}
