@@ -16,6 +16,13 @@ type Outcome struct {
 	Culprit string
 	// Legs has one entry for each chain of a commit, in the submission's order, and at least one for an abort.
 	Legs []LegOutcome
+	// Timing is the gateway's word, and zero in the answer to a Lookup.
+	Timing Timing
+}
+
+// Timing is how long after its arrival at the gateway a submission reached each stage. A skipped stage is zero.
+type Timing struct {
+	Accepted, Sealed, Certified, Saved, Provisional, Final time.Duration
 }
 
 // Committed reports whether the submission took effect, on all its chains.
@@ -91,17 +98,25 @@ type Roots struct {
 
 // Status is one gateway's view of the network. Nothing in it is verified.
 type Status struct {
-	Gateway int
-	Ready   bool
-	Slot    Slot
-	View    uint64
-	Time    time.Time // of Slot
-	Chains  []ChainStatus
+	Gateway  int
+	Ready    bool
+	Slot     Slot
+	Time     time.Time // of Slot
+	InFlight int       // submissions that the gateway has accepted, and that are not final yet
+	Chains   []ChainStatus
+	Nodes    []NodeStatus
+}
+
+// NodeStatus says whether a node, such as "storage:4", answers the gateway.
+type NodeStatus struct {
+	Name      string
+	Answering bool
 }
 
 // ChainStatus is how well a chain keeps up.
 type ChainStatus struct {
 	Name     string
-	LagSlots Slot // the age of its oldest work that no admitted report covers
-	Lagging  bool // flagged by the log: its new bundles abort
+	LagSlots Slot    // the age of its oldest work that no admitted report covers
+	Lagging  bool    // flagged by the log: its new bundles abort
+	Shed     float64 // the share of its submissions that the gateway refuses
 }

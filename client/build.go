@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
@@ -67,7 +68,10 @@ func Build(n *Network, d Draft, keys ...*Key) (*Submission, error) {
 	}
 	s.id = s.body.Header.ID()
 	s.signLegs(keys)
-	return s, s.encode()
+	if err := s.encode(); err != nil {
+		return nil, err
+	}
+	return s, nil
 }
 
 func (s *Submission) fill(d Draft, keys []*Key) (err error) {
@@ -112,12 +116,14 @@ func (l Leg) unsigned(keys []*Key) (wire.Leg, error) {
 		}
 		l.Signer = keys[0].Public()
 	}
-	if len(l.Method) > wire.MaxNameBytes {
-		return wire.Leg{}, refused(CodeMalformed, "a method's name has at most %d bytes", wire.MaxNameBytes)
+	if !validName(l.Method) {
+		return wire.Leg{}, refused(CodeMalformed, "a method's name is text of at most %d bytes", wire.MaxNameBytes)
 	}
 	args, err := marshalArgs(l.Args)
 	return wire.Leg{Signer: l.Signer, Method: l.Method, Args: args, Memo: l.Memo}, err
 }
+
+func validName(name string) bool { return len(name) <= wire.MaxNameBytes && utf8.ValidString(name) }
 
 func marshalArgs(args any) ([]byte, error) {
 	switch args := args.(type) {

@@ -1,9 +1,19 @@
 // Package client takes submissions to their final outcomes and reads chains, trusting only the genesis file.
+//
+// An outcome, an expiry and fetched data are handed over only once verified; so is a final read, on request. A
+// gateway is believed about refusals, saved and provisional news, roots and status. One that is dead, silent, makes
+// no progress or fails verification is left, and the same bytes go to another, which is always safe.
+//
+// Submissions and reads share one stream to each gateway. A pending one costs an entry in a map and in a heap, and
+// no goroutine or timer.
 package client
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"slices"
+	"sync"
 	"time"
 )
 
@@ -11,19 +21,42 @@ import (
 type Options struct {
 	// Gateways lists the gateways to use, by their position in the registry. Empty means all.
 	Gateways []int
-	// RetryFor bounds how long retryable refusals are retried. The default is 3 s; negative means never.
+	// URLs replaces the registry's URLs of some gateways, for instance with those of a proxy.
+	URLs map[int]string
+	// RetryFor bounds how long retryable refusals are retried. The default is 3 s; negative means never. A
+	// submission that may already be ordered is pursued until Timeout.
 	RetryFor time.Duration
-	// Timeout bounds the wait for a final outcome or a reading. The default is 90 s.
+	// Timeout bounds the wait for a final outcome or any other answer. The default is 90 s.
 	Timeout time.Duration
 	// MaxPending and MaxPendingBytes bound the unanswered submissions and reads. Past them, new ones are refused
 	// with CodeBufferFull. The defaults are 1<<19 and 1 GiB.
 	MaxPending, MaxPendingBytes int
 }
 
-// Client is safe for concurrent use. It keeps one stream to each gateway that it needs.
-type Client struct{ network *Network }
+// Client is safe for concurrent use.
+type Client struct {
+	network  *Network
+	options  Options
+	links    []*link
+	homes    []*link // by ChainID: the chain's usual gateway
+	attested attested
+	born     time.Time
 
-var errUnconnected = errors.New("no connection")
+	ctx     context.Context // ends with Close
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	woken   chan struct{} // tells supervise that there is work
+
+	// mu guards what follows, and the changing fields of links and requests. No callback runs under it.
+	mu           sync.Mutex
+	pending      schedule
+	pendingBytes int
+	lastTag      uint64
+	ended        []*request    // whose last callback is due when mu is released
+	newestSlot   Slot          // of any verified outcome
+	latency      time.Duration // smoothed, from sending an attempt to its commit
+	resends      float64       // the budget for resending what is overdue
+}
 
 // Open makes a client from a genesis file.
 func Open(genesisPath string, options Options) (*Client, error) {
@@ -35,67 +68,67 @@ func Open(genesisPath string, options Options) (*Client, error) {
 }
 
 // New makes a client. It connects in the background.
-func New(n *Network, _ Options) (*Client, error) { return &Client{network: n}, nil }
+func New(n *Network, options Options) (*Client, error) {
+	options.RetryFor = cmp.Or(options.RetryFor, 3*time.Second)
+	options.Timeout = cmp.Or(options.Timeout, 90*time.Second)
+	options.MaxPending = cmp.Or(options.MaxPending, 1<<19)
+	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 1<<30)
+	c := &Client{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1), resends: maxResends}
+	for _, index := range options.Gateways {
+		if index < 0 || index >= n.Gateways().Size() {
+			return nil, fmt.Errorf("the network has no gateway %d", index)
+		}
+	}
+	for index := range n.Gateways().Size() {
+		if len(options.Gateways) == 0 || slices.Contains(options.Gateways, index) {
+			c.links = append(c.links, newLink(c, index, cmp.Or(options.URLs[index], n.Gateway(uint8(index)).URL)))
+		}
+	}
+	c.homes = spread(n.ChainCount(), c.links)
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	for _, l := range c.links {
+		c.running.Go(l.run)
+	}
+	c.running.Go(c.supervise)
+	return c, nil
+}
 
 // Network returns the network that the client was made for.
 func (c *Client) Network() *Network { return c.network }
 
-// Close ends all that is pending with CodeClosed.
-func (c *Client) Close() error { return nil }
-
-// Watch receives a submission's progress. Any field may be nil. The callbacks run on the client's goroutines, for
-// one submission in order and one at a time. They must not block, but may call Send and StartRead.
-type Watch struct {
-	// Saved is called at most once.
-	Saved func(Place)
-	// Provisional is called at most once for each leg.
-	Provisional func(Provisional)
-	// Final is called exactly once and last, with a verified outcome or an *Error.
-	Final func(*Outcome, error)
+// Close ends all that is pending with CodeClosed. A callback must not call it.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	c.stop()
+	for len(c.pending) > 0 {
+		c.fail(c.pending[len(c.pending)-1], errClosed())
+	}
+	c.unlock()
+	c.running.Wait()
+	for _, l := range c.links {
+		l.transport.CloseIdleConnections()
+	}
+	return nil
 }
 
-// SendOption adjusts one Send or Submit.
-type SendOption struct{ gateway int }
+func errClosed() *Error { return refused(CodeClosed, "the client is closed") }
 
-// Via sends through the gateway at this position in the registry, for as long as that gateway works.
-func Via(gateway int) SendOption { return SendOption{gateway: gateway} }
+// now reads a clock that never steps, and is never zero.
+func (c *Client) now() time.Duration { return time.Since(c.born) + 1 }
 
-// UsualGateway is the gateway that s goes to while all are well.
-func (c *Client) UsualGateway(*Submission) int { return 0 }
-
-// Send starts a submission and returns at once. If it returns an error, nothing was sent and w is not called.
-// The same submission may be sent several times, even at once.
-func (c *Client) Send(*Submission, Watch, ...SendOption) error { return errUnconnected }
-
-// Submit sends a submission and waits for its verified final outcome.
-func (c *Client) Submit(context.Context, *Submission, ...SendOption) (*Outcome, error) {
-	return nil, errUnconnected
+// unlock releases mu, and makes the last callbacks of the requests that ended under it.
+func (c *Client) unlock() {
+	ended := c.ended
+	c.ended = nil
+	c.mu.Unlock()
+	for _, r := range ended {
+		r.tellEnd()
+	}
 }
 
-// Lookup returns the verified outcome of an id on the chains named, which for a commit must all be the
-// submission's. If it has none yet, the error has CodeNotFound.
-func (c *Client) Lookup(context.Context, ID, ...string) (*Outcome, error) { return nil, errUnconnected }
-
-// Read asks one or several chains at one slot.
-func (c *Client) Read(context.Context, ReadOptions, ...Query) (*Snapshot, error) {
-	return nil, errUnconnected
+func wake(ch chan<- struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
+	}
 }
-
-// StartRead is Read without waiting. Unless it returns an error, done is called once, like a Watch's callbacks.
-func (c *Client) StartRead(_ ReadOptions, _ []Query, _ func(*Snapshot, error)) error {
-	return errUnconnected
-}
-
-// Fetch rebuilds a saved submission from storage, byte for byte. It needs the place and any one of the
-// submission's chains, and verifies that the place's slot is final and that its sections hold the submission.
-func (c *Client) Fetch(_ context.Context, _ ID, _ Place, _ string) (*Submission, error) {
-	return nil, errUnconnected
-}
-
-// Roots asks a chain's executor, by its position, for its progress and for up to limit roots from a slot on.
-func (c *Client) Roots(_ context.Context, _ string, _ int, _ Slot, _ int) (*Roots, error) {
-	return nil, errUnconnected
-}
-
-// Status asks a working gateway, or exactly the one named by Via.
-func (c *Client) Status(context.Context, ...SendOption) (*Status, error) { return nil, errUnconnected }

@@ -4,31 +4,57 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"connectrpc.com/connect"
+
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 // Code is a stable name for an error.
 type Code string
 
-// The codes.
+// Faults of the request.
 const (
-	CodeMalformed    Code = "malformed"
-	CodeTooLarge     Code = "too_large"
-	CodeUnknownChain Code = "unknown_chain"
-	CodeBadSignature Code = "bad_signature"
-	CodeExpired      Code = "expired"
-	CodeNotFound     Code = "not_found"
-	CodeBufferFull   Code = "buffer_full"
-	CodeTimeout      Code = "timeout"
-	CodeClosed       Code = "closed"
-	CodeUnverified   Code = "unverified"
+	CodeMalformed      = Code(refusal.Malformed)
+	CodeTooLarge       = Code(refusal.TooLarge)
+	CodeWrongNetwork   = Code(refusal.WrongNetwork)
+	CodeUnknownChain   = Code(refusal.UnknownChain)
+	CodeDuplicateChain = Code(refusal.DuplicateChain)
+	CodeBadSignature   = Code(refusal.BadSignature)
+	CodeExpiryTooFar   = Code(refusal.ExpiryTooFar)
+	CodeNotFound       = Code(refusal.NotFound)
+	CodeSlotTooOld     = Code(refusal.SlotTooOld)
+	CodeOutcomeUnknown = Code(refusal.OutcomeUnknown)
+)
+
+// States of the network, which outlasted the client's retries.
+const (
+	CodeChainLagging   = Code(refusal.ChainLagging)
+	CodeOverQuota      = Code(refusal.OverQuota)
+	CodeSenderOverload = Code(refusal.SenderOverload)
+	CodeOverloaded     = Code(refusal.Overloaded)
+	CodeUnavailable    = Code(refusal.Unavailable)
+	CodeSlotNotReached = Code(refusal.SlotNotReached)
+)
+
+// The client's own findings.
+const (
+	CodeExpired    Code = "expired"     // executors have signed that it never took a place, and no longer can
+	CodePending    Code = "pending"     // the id has a place, but no outcome yet
+	CodeBufferFull Code = "buffer_full" // too much is pending in this client
+	CodeTimeout    Code = "timeout"
+	CodeClosed     Code = "closed"
+	CodeUnverified Code = "unverified" // every gateway that was asked gave an answer that does not hold
 )
 
 // Error is the type of every error that a Client returns, but for those of a context.
 type Error struct {
 	Code    Code
 	Message string
-	// Refused says that no attempt to send the submission can be ordered. Otherwise its fate is unknown: send
-	// the same bytes again, or look it up. It means nothing for a read.
+	// Refused says that none of this call's attempts to send the submission can be ordered. Otherwise its fate
+	// is unknown: send the same bytes again, or look it up. It means nothing for a read.
 	Refused bool
 	// Retryable says that the same request may succeed later, best after RetryAfter.
 	Retryable  bool
@@ -37,7 +63,12 @@ type Error struct {
 	Chain string
 }
 
-func (e *Error) Error() string { return fmt.Sprintf("%s: %s", e.Code, e.Message) }
+func (e *Error) Error() string {
+	if e.Chain != "" {
+		return fmt.Sprintf("%s (%s): %s", e.Code, e.Chain, e.Message)
+	}
+	return fmt.Sprintf("%s: %s", e.Code, e.Message)
+}
 
 // CodeOf returns an error's code, or "" if it has none.
 func CodeOf(err error) Code {
@@ -53,8 +84,60 @@ func IsRefused(err error) bool {
 	return ok && e.Refused
 }
 
-func refused(code Code, format string, args ...any) *Error {
-	return &Error{Code: code, Message: fmt.Sprintf(format, args...), Refused: true}
+func newError(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
-func badSubmission(err error) *Error { return refused(CodeMalformed, "%v", err) }
+func refused(code Code, format string, args ...any) *Error {
+	e := newError(code, format, args...)
+	e.Refused = true
+	return e
+}
+
+// after marks e as retryable.
+func (e *Error) after(d time.Duration) *Error {
+	e.Retryable, e.RetryAfter = d > 0, d
+	return e
+}
+
+// ofGateway reports whether e speaks of one gateway, so that another may well do better.
+func (e *Error) ofGateway() bool { return e.Code == CodeUnavailable && e.Chain == "" }
+
+func badSubmission(err error) *Error {
+	code := CodeMalformed
+	switch {
+	case errors.Is(err, wire.ErrWrongNetwork):
+		code = CodeWrongNetwork
+	case errors.Is(err, wire.ErrUnknownChain):
+		code = CodeUnknownChain
+	case errors.Is(err, wire.ErrDuplicateChain):
+		code = CodeDuplicateChain
+	}
+	return refused(code, "%v", err)
+}
+
+func unreachable(cause error) *Error {
+	return newError(CodeUnavailable, "no gateway answers: %v", cause).after(firstBackoff)
+}
+
+func unverified(l *link, cause error) *Error {
+	return newError(CodeUnverified, "the answer of gateway %d does not hold: %v", l.index, cause)
+}
+
+func fromRefusal(r *pb.Refusal) *Error {
+	e := &Error{Code: Code(r.GetCode()), Message: r.GetMessage(), Chain: r.GetChain()}
+	return e.after(time.Duration(r.GetRetryAfterMs()) * time.Millisecond)
+}
+
+// fromCall converts the error of a unary call.
+func fromCall(err error) *Error {
+	if failure, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range failure.Details() {
+			value, _ := detail.Value()
+			if r, ok := value.(*pb.Refusal); ok {
+				return fromRefusal(r)
+			}
+		}
+	}
+	return unreachable(err)
+}

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"encoding/json"
-	"fmt"
 	"os"
 
 	"harborline.example/harborline/internal/sig"
@@ -68,13 +66,7 @@ func GenerateKey() *Key { return sig.GenerateKey() }
 func NewKey(seed Seed) *Key { return sig.NewKey(seed) }
 
 // ParseNetwork reads the contents of a genesis file.
-func ParseNetwork(genesisJSON []byte) (*Network, error) {
-	var genesis Genesis
-	if err := json.Unmarshal(genesisJSON, &genesis); err != nil {
-		return nil, fmt.Errorf("genesis: %w", err)
-	}
-	return wire.NewNetwork(&genesis)
-}
+func ParseNetwork(genesisJSON []byte) (*Network, error) { return wire.ParseGenesis(genesisJSON) }
 
 // LoadNetwork reads a genesis file.
 func LoadNetwork(path string) (*Network, error) {

@@ -1,0 +1,226 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// callTimeout bounds one attempt of a unary call at a gateway that keeps its heartbeat.
+const callTimeout = 15 * time.Second
+
+// unaryCall is one attempt. It returns an *Error, or the error of the call itself.
+type unaryCall[T any] func(ctx context.Context, l *link) (T, error)
+
+// call makes a unary call, with the failover and the retries of any other request.
+func call[T any](ctx context.Context, c *Client, r route, try unaryCall[T]) (T, error) {
+	began, rank := time.Now(), 0
+	for failures := 0; ; failures++ {
+		value, l, e := callOnce(ctx, c, r, &rank, try)
+		switch {
+		case e == nil:
+			return value, nil
+		case ctx.Err() != nil:
+			return value, ctx.Err()
+		case c.ctx.Err() != nil:
+			return value, errClosed()
+		}
+		if l != nil && (e.ofGateway() || e.Code == CodeUnverified) {
+			if rank++; failures < len(c.links)-1 {
+				continue
+			}
+		}
+		if !e.Retryable || time.Since(began)+e.RetryAfter > min(c.options.RetryFor, c.options.Timeout) {
+			return value, e
+		}
+		select {
+		case <-time.After(backoff(failures, e.RetryAfter)):
+		case <-ctx.Done():
+			return value, ctx.Err()
+		}
+	}
+}
+
+// callOnce tries the best gateway from a rank on. The attempt is cut short if the client leaves that gateway.
+func callOnce[T any](ctx context.Context, c *Client, r route, rank *int, try unaryCall[T]) (value T, l *link, e *Error) {
+	ctx, cancel := context.WithTimeout(ctx, min(callTimeout, c.options.Timeout))
+	defer cancel()
+	c.mu.Lock()
+	if l, *rank = c.choose(r, *rank, c.now()); l == nil {
+		defer c.mu.Unlock()
+		return value, nil, unreachable(r.home.failure)
+	}
+	c.lastTag++
+	tag := c.lastTag
+	l.calls[tag] = cancel
+	c.mu.Unlock()
+	wake(c.woken)
+
+	value, err := try(ctx, l)
+	if own, ok := errors.AsType[*Error](err); ok {
+		e = own
+	} else if err != nil {
+		e = fromCall(err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(l.calls, tag)
+	if e != nil && e.Code == CodeUnverified {
+		l.forgedUntil = c.now() + forgeryPenalty
+	}
+	return value, l, e
+}
+
+// Lookup returns the verified outcome of an id on the chains named, which must be among the submission's. Without
+// an outcome, the error has CodePending if the id has a place, and otherwise CodeNotFound.
+func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome, error) {
+	ids, err := c.chainsNamed(chains)
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) == 0 {
+		return nil, refused(CodeMalformed, "a lookup needs one of the submission's chains")
+	}
+	outcome, err := call(ctx, c, c.routeTo(ids[0]), func(ctx context.Context, l *link) (*Outcome, error) {
+		return l.lookup(ctx, id, ids)
+	})
+	if err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.newestSlot = max(c.newestSlot, outcome.Slot)
+	}
+	return outcome, err
+}
+
+// lookup asks each chain in turn. One abort speaks for all.
+func (l *link) lookup(ctx context.Context, id ID, chains []ChainID) (*Outcome, error) {
+	c := l.c
+	var all outcomeClaim
+	for i := 0; ; i++ {
+		reply, err := l.unary.Lookup(ctx, &pb.LookupRequest{Id: id.String(), Chain: c.network.Chain(chains[i]).Name})
+		if err != nil {
+			return nil, err
+		}
+		shown := reply.GetProgress().GetOutcomes()
+		if len(shown) == 0 && i > 0 {
+			return nil, newError(CodePending, "a chain has yet to reach the slot of the commit").after(firstBackoff)
+		} else if len(shown) == 0 {
+			return nil, newError(CodePending, "the id has a place, but no outcome yet")
+		}
+		all.outcomes, all.positions = append(all.outcomes, shown[0].GetProvenOutcome()), append(all.positions, uint32(i))
+		all.attestations = append(all.attestations,
+			c.attested.verify(c.network, [][]byte{shown[0].GetSignedAttestation()})...)
+		outcome, err := all.verify(c.network, id, chains[:i+1])
+		if err != nil {
+			return nil, unverified(l, err)
+		}
+		if !outcome.Committed() || i == len(chains)-1 {
+			return outcome, nil
+		}
+	}
+}
+
+func (c *Client) chainsNamed(names []string) (ids []ChainID, err error) {
+	ids = make([]ChainID, len(names))
+	for i := 0; i < len(names) && err == nil; i++ {
+		ids[i], err = chainNamed(c.network, names[i])
+	}
+	return ids, err
+}
+
+// Roots asks a chain's executor, by its position, for its progress and for up to limit roots from a slot on.
+func (c *Client) Roots(ctx context.Context, chain string, executor int, from Slot, limit int) (*Roots, error) {
+	all, err := c.AllRoots(ctx, chain, from, limit)
+	if err != nil {
+		return nil, err
+	}
+	if executor < 0 || executor >= len(all) {
+		return nil, refused(CodeMalformed, "%s has no executor %d", chain, executor)
+	}
+	if all[executor] == nil {
+		e := newError(CodeUnavailable, "executor %d does not answer", executor).after(maxBackoff)
+		e.Chain = chain
+		return nil, e
+	}
+	return all[executor], nil
+}
+
+// AllRoots is Roots for each of a chain's executors. The entry of one that does not answer is nil.
+func (c *Client) AllRoots(ctx context.Context, chain string, from Slot, limit int) ([]*Roots, error) {
+	id, err := chainNamed(c.network, chain)
+	if err != nil {
+		return nil, err
+	}
+	req := &pb.RootsRequest{Chain: chain, FromSlot: uint64(from), Limit: uint32(min(max(limit, 0), wire.MaxRoots))}
+	return call(ctx, c, c.routeTo(id), func(ctx context.Context, l *link) ([]*Roots, error) {
+		reply, err := l.unary.Roots(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		all := make([]*Roots, len(reply.GetExecutors()))
+		for i, shown := range reply.GetExecutors() {
+			if all[i], err = rootsOf(shown); err != nil {
+				return nil, unverified(l, err)
+			}
+		}
+		return all, nil
+	})
+}
+
+func rootsOf(shown *pb.ExecutorRoots) (*Roots, error) {
+	if !shown.GetAnswered() {
+		return nil, nil
+	}
+	roots := &Roots{
+		Since: Slot(shown.GetSinceSlot()), Head: Slot(shown.GetHeadSlot()), OpenLegs: shown.GetOpenLegs(),
+		MostOpenLegs: shown.GetMostOpenLegs(), Roots: make([]SlotRoot, len(shown.GetRoots())),
+	}
+	for i, root := range shown.GetRoots() {
+		roots.Roots[i].Slot = Slot(root.GetSlot())
+		if err := roots.Roots[i].Root.UnmarshalText([]byte(root.GetRoot())); err != nil {
+			return nil, err
+		}
+	}
+	return roots, nil
+}
+
+// Status asks a working gateway, or exactly the one named by Via.
+func (c *Client) Status(ctx context.Context, options ...SendOption) (*Status, error) {
+	chosen, err := c.via(options)
+	if err != nil {
+		return nil, err
+	}
+	if chosen == nil {
+		return call(ctx, c, c.routeTo(0), status)
+	}
+	limited, cancel := context.WithTimeout(ctx, min(callTimeout, c.options.Timeout))
+	defer cancel()
+	s, err := status(limited, chosen)
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), error(fromCall(err)))
+	}
+	return s, nil
+}
+
+func status(ctx context.Context, l *link) (*Status, error) {
+	reply, err := l.unary.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	s := &Status{
+		Gateway: l.index, Ready: reply.GetReady(), Slot: Slot(reply.GetSlot()), Time: reply.GetTime().AsTime(),
+		InFlight: int(reply.GetInFlight()),
+	}
+	for _, c := range reply.GetChains() {
+		s.Chains = append(s.Chains,
+			ChainStatus{Name: c.GetName(), LagSlots: Slot(c.GetLagSlots()), Lagging: c.GetLagging(), Shed: c.GetShed()})
+	}
+	for _, node := range reply.GetNodes() {
+		s.Nodes = append(s.Nodes, NodeStatus{Name: node.GetName(), Answering: node.GetAnswering()})
+	}
+	return s, nil
+}

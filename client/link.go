@@ -1,0 +1,244 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
+)
+
+const (
+	// pace is the least time between messages that are not full, so that a busy stream shares each one's cost and
+	// the gateway checks signatures in batches. A lone request does not wait.
+	pace = time.Millisecond
+	// messageBytes is the size at which a message is full, counting itemBytes for each item's framing.
+	messageBytes = 512 << 10
+	itemBytes    = 32
+	// maxCancels bounds the tags that wait to be cancelled. Past it, the gateway is left to answer them in vain.
+	maxCancels    = 1 << 15
+	maxReplyBytes = 32 << 20
+	// greetingTimeout bounds the wait for a new connection's first message.
+	greetingTimeout = 2 * time.Second
+)
+
+type gatewayStream = connect.BidiStreamForClientSimple[pb.StreamRequest, pb.StreamResponse]
+
+// link is the client's connection to one gateway. One goroutine connects and receives, and another sends.
+type link struct {
+	c               *Client
+	index, position int // in the registry, and in Client.links
+	url             string
+	transport       *http.Transport // for unary calls, so that a large one does not hold up the stream
+	unary           harborlinev1connect.GatewayServiceClient
+	woken           chan struct{} // tells the sender that there is work
+	handling        atomic.Bool   // the receiver is busy with a message, so it cannot hear the next
+
+	health
+	hangUp      context.CancelCauseFunc
+	attempts    map[uint64]*request // by tag
+	submissions int                 // among attempts
+	unsent      []uint64            // tags, some of which may have ended
+	cancels     []uint64
+	calls       map[uint64]context.CancelFunc // unary calls that could go elsewhere
+}
+
+func newLink(c *Client, index int, url string) *link {
+	l := &link{
+		c: c, index: index, position: len(c.links), url: url, woken: make(chan struct{}, 1),
+		transport: newTransport(), hangUp: func(error) {},
+		attempts: map[uint64]*request{}, calls: map[uint64]context.CancelFunc{},
+	}
+	l.connected = true // until the first connection fails, so that the first requests go to their usual gateways
+	l.unary = newService(l.transport, url)
+	return l
+}
+
+func newTransport() *http.Transport {
+	t := &http.Transport{
+		DisableCompression: true, IdleConnTimeout: time.Minute, Protocols: new(http.Protocols),
+		DialContext: (&net.Dialer{Timeout: greetingTimeout}).DialContext,
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: 1 << 20, MaxReceiveBufferPerStream: 8 << 20,
+			SendPingTimeout: reconnectAfter, PingTimeout: reconnectAfter,
+		},
+	}
+	t.Protocols.SetHTTP2(true)
+	t.Protocols.SetUnencryptedHTTP2(true)
+	return t
+}
+
+func newService(t *http.Transport, url string) harborlinev1connect.GatewayServiceClient {
+	return harborlinev1connect.NewGatewayServiceClient(&http.Client{Transport: t}, url,
+		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// add, remove and cancel are called with mu held.
+
+func (l *link) add(r *request) {
+	if len(l.attempts) == 0 {
+		l.unsent = l.unsent[:0]
+	}
+	l.attempts[r.tag], l.unsent = r, append(l.unsent, r.tag)
+	if r.submission != nil {
+		l.submissions++
+		if l.starvedSince == 0 {
+			l.starvedSince = r.began
+		}
+	}
+	wake(l.woken)
+}
+
+func (l *link) remove(r *request) {
+	delete(l.attempts, r.tag)
+	if r.submission != nil {
+		l.submissions--
+	}
+}
+
+func (l *link) cancel(tag uint64) {
+	if len(l.cancels) < maxCancels {
+		l.cancels = append(l.cancels, tag)
+		wake(l.woken)
+	}
+}
+
+// run keeps the link connected until the client closes.
+func (l *link) run() {
+	c := l.c
+	for failures := 0; ; failures++ {
+		began := time.Now()
+		err := l.serve()
+		if time.Since(began) > reconnectAfter {
+			failures = 0
+		}
+		c.mu.Lock()
+		l.connected, l.failure = false, err
+		c.leave(l, c.now())
+		l.unsent, l.cancels = nil, nil
+		c.unlock()
+		l.transport.CloseIdleConnections()
+		select {
+		case <-time.After(backoff(failures, 0) / 2):
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+// serve runs one stream on a connection of its own, and returns why it ended.
+func (l *link) serve() error {
+	ctx, hangUp := context.WithCancelCause(l.c.ctx)
+	defer hangUp(nil)
+	greeting := time.AfterFunc(greetingTimeout, func() { hangUp(errSilent) })
+	defer greeting.Stop()
+	l.c.mu.Lock()
+	l.hangUp = hangUp
+	l.c.mu.Unlock()
+
+	stream, err := newService(closingTransport(ctx), l.url).Stream(ctx)
+	if err != nil {
+		return err
+	}
+	greeted, senderDone := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(senderDone)
+		// After an EOF, Receive returns the reason.
+		if err := errors.Join(l.send(ctx, stream, greeted), stream.CloseRequest()); err != nil && !errors.Is(err, io.EOF) {
+			hangUp(err)
+		}
+	}()
+	for first := true; ctx.Err() == nil; first = false {
+		reply, err := stream.Receive()
+		if err != nil {
+			hangUp(err)
+			break
+		}
+		if first {
+			greeting.Stop()
+			close(greeted)
+		}
+		l.handling.Store(true)
+		l.handle(reply)
+		l.handling.Store(false)
+	}
+	<-senderDone
+	_ = stream.CloseResponse() // its connection is closed already
+	return context.Cause(ctx)
+}
+
+// closingTransport closes its connections when ctx ends. Nothing less frees a write that a frozen peer holds up.
+func closingTransport(ctx context.Context) *http.Transport {
+	t := newTransport()
+	t.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil {
+			context.AfterFunc(ctx, func() { conn.Close() })
+		}
+		return conn, err
+	}
+	return t
+}
+
+// send writes until the stream fails. It holds requests back until the gateway has answered a ping, so that those
+// meant for a dead gateway are known not to have been sent.
+func (l *link) send(ctx context.Context, stream *gatewayStream, greeted <-chan struct{}) error {
+	if err := stream.Send(&pb.StreamRequest{Ping: uint64(l.c.now())}); err != nil {
+		return err
+	}
+	for ready := greeted; ; ready = l.woken {
+		select {
+		case <-ready:
+		case <-ctx.Done():
+			return nil
+		}
+		message, full := l.nextMessage()
+		if message == nil {
+			continue
+		}
+		began := time.Now()
+		if err := stream.Send(message); err != nil {
+			return err
+		}
+		if full {
+			wake(l.woken)
+		} else {
+			time.Sleep(pace - time.Since(began))
+		}
+	}
+}
+
+// nextMessage takes what is waiting, or returns nil.
+func (l *link) nextMessage() (_ *pb.StreamRequest, full bool) {
+	l.c.mu.Lock()
+	defer l.c.mu.Unlock()
+	message := &pb.StreamRequest{Cancels: l.cancels}
+	if now := l.c.now(); now-l.pinged > pingEvery {
+		message.Ping, l.pinged = uint64(now), now
+	}
+	size := 0
+	for l.cancels = nil; len(l.unsent) > 0 && size < messageBytes; l.unsent = l.unsent[1:] {
+		r := l.attempts[l.unsent[0]]
+		if r == nil {
+			continue
+		}
+		r.sent, size = true, size+r.size+itemBytes
+		if r.read != nil {
+			message.Reads = append(message.Reads, &pb.StreamRequest_Read{Tag: r.tag, Request: r.read.message})
+			continue
+		}
+		message.Submits = append(message.Submits,
+			&pb.StreamRequest_Submit{Tag: r.tag, Submission: r.submission.encoded, Provisional: r.watch.Provisional != nil})
+	}
+	if size == 0 && message.Ping == 0 && len(message.Cancels) == 0 {
+		return nil, false
+	}
+	return message, len(l.unsent) > 0
+}

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// maxReadBytes bounds one read's queries, so that they fit a message.
+const maxReadBytes = 1 << 20
+
+// read is what a request for a Snapshot asks, and what the answer is held to.
+type read struct {
+	options   ReadOptions
+	message   *pb.ReadRequest
+	questions []question
+	floor     Slot // no final answer may be older
+	done      func(*Snapshot, error)
+}
+
+type question struct {
+	chain  ChainID
+	digest Hash
+}
+
+// Read asks one or several chains at one slot.
+func (c *Client) Read(ctx context.Context, options ReadOptions, queries ...Query) (*Snapshot, error) {
+	return wait(ctx, c, func(done func(*Snapshot, error)) (*request, error) { return c.startRead(options, queries, done) })
+}
+
+// StartRead is Read without waiting. Unless it returns an error, done is called once, like a Watch's callbacks.
+func (c *Client) StartRead(options ReadOptions, queries []Query, done func(*Snapshot, error)) error {
+	_, err := c.startRead(options, queries, done)
+	return err
+}
+
+func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snapshot, error)) (*request, error) {
+	message, err := options.message()
+	if err != nil {
+		return nil, err
+	}
+	r := &request{read: &read{options: options, message: message, floor: options.AtLeast, done: done}}
+	for _, query := range queries {
+		chain, err := chainNamed(c.network, query.Chain)
+		if err != nil {
+			return nil, err
+		}
+		args, err := marshalArgs(query.Args)
+		if err != nil {
+			return nil, err
+		}
+		if !validName(query.Name) {
+			return nil, refused(CodeMalformed, "a query's name is text of at most %d bytes", wire.MaxNameBytes)
+		}
+		asked := wire.Question{Query: query.Name, Args: slices.Clone(args)}
+		r.read.questions = append(r.read.questions, question{chain, asked.Digest()})
+		message.Queries = append(message.Queries,
+			&pb.Query{Chain: query.Chain, Name: query.Name, Arguments: &pb.Query_RawArgs{RawArgs: asked.Args}})
+		r.size += len(query.Chain) + len(query.Name) + len(args) + itemBytes
+	}
+	if len(queries) == 0 {
+		return nil, refused(CodeMalformed, "a read needs a query")
+	}
+	if r.size > maxReadBytes {
+		return nil, refused(CodeTooLarge, "a read's queries have at most %d bytes in all", maxReadBytes)
+	}
+	r.route = c.routeTo(r.read.questions[0].chain)
+	return r, c.admit(r)
+}
+
+func (o ReadOptions) message() (*pb.ReadRequest, error) {
+	message := &pb.ReadRequest{Sign: o.Verify}
+	switch {
+	case o.Provisional && o != ReadOptions{Provisional: true}:
+		return nil, refused(CodeMalformed, "a provisional read has no chosen slot, and cannot be verified")
+	case o.AtLeast != 0 && o.Exactly != 0:
+		return nil, refused(CodeMalformed, "a read is of at least a slot or of exactly one, not both")
+	case o.Provisional:
+		message.State = &pb.ReadRequest_Provisional{Provisional: true}
+	case o.AtLeast != 0:
+		message.State = &pb.ReadRequest_AtLeastSlot{AtLeastSlot: uint64(o.AtLeast)}
+	case o.Exactly != 0:
+		message.State = &pb.ReadRequest_ExactlySlot{ExactlySlot: uint64(o.Exactly)}
+	}
+	return message, nil
+}

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// handle takes one message of the stream. Signatures are checked, and callbacks made, without mu.
+func (l *link) handle(m *pb.StreamResponse) {
+	c := l.c
+	c.mu.Lock()
+	l.hear(time.Duration(m.GetPong()), c.now())
+	saved, provisional := requestsOf(l, m.GetSaved(), false), requestsOf(l, m.GetProvisional(), false)
+	final, expired := requestsOf(l, m.GetFinal(), false), requestsOf(l, m.GetExpired(), false)
+	answered := requestsOf(l, m.GetAnswered(), true)
+	for _, r := range saved {
+		if r != nil {
+			r.saved, r.exposed = true, true
+		}
+	}
+	c.mu.Unlock()
+
+	for i, news := range m.GetSaved() {
+		if r := saved[i]; r != nil {
+			r.tellSaved(Place{Slot: Slot(news.GetSlot()), Batch: uint16(news.GetBatch())})
+		}
+	}
+	for i, news := range m.GetProvisional() {
+		if r := provisional[i]; r != nil {
+			c.tellProvisional(r, news)
+		}
+	}
+	endings := c.verifyFinals(m, final)
+	endings = append(endings, c.verifyExpiries(m.GetExpired(), expired)...)
+	endings = append(endings, c.verifyAnswers(m.GetAnswered(), answered)...)
+
+	c.mu.Lock()
+	defer c.unlock()
+	now := c.now()
+	for i := range endings {
+		l.conclude(&endings[i], now)
+	}
+	for _, news := range m.GetRefused() {
+		if r := l.attempts[news.GetTag()]; r != nil {
+			c.refuse(r, fromRefusal(news.GetRefusal()), now)
+		}
+	}
+}
+
+// requestsOf finds the request of each item, or nil if its attempt has ended or is of the other kind.
+func requestsOf[T interface{ GetTag() uint64 }](l *link, items []T, reads bool) []*request {
+	requests := make([]*request, len(items))
+	for i, item := range items {
+		if r := l.attempts[item.GetTag()]; r != nil && (r.read != nil) == reads {
+			requests[i] = r
+		}
+	}
+	return requests
+}
+
+func (c *Client) tellProvisional(r *request, news *pb.StreamResponse_Provisional) {
+	var p wire.Provisional
+	chain := ChainID(news.GetChainId())
+	if leg := r.submission.body.Header.LegOn(chain); leg >= 0 && codec.Decode(news.GetProvisional(), &p) == nil {
+		r.tellProvisional(leg, Provisional{Chain: c.network.Chain(chain).Name, Reason: p.Reason, Result: p.Result})
+	}
+}
+
+// ending is a gateway's last word on a request, once verified. With no outcome or snapshot, it is an expiry.
+type ending struct {
+	request  *request
+	outcome  *Outcome
+	snapshot *Snapshot
+	forgery  error // why it does not hold
+}
+
+// conclude acts on an ending. One that holds counts even if its request has moved on meanwhile.
+func (l *link) conclude(e *ending, now time.Duration) {
+	c, r := l.c, e.request
+	if e.forgery != nil {
+		l.forgedUntil = now + forgeryPenalty
+		if r.link != l {
+			return
+		}
+		if r.forgeries++; r.forgeries < len(c.links) {
+			c.move(r, now)
+		} else {
+			c.fail(r, unverified(l, e.forgery))
+		}
+		return
+	}
+	if r.finished {
+		return
+	}
+	if r.link == l {
+		if e.outcome != nil && e.outcome.Committed() {
+			c.latency += (now - r.began - c.latency) / 64
+		}
+		r.release()
+	}
+	c.resends = min(c.resends+resendsPerAnswer, maxResends)
+	r.outcome, r.snapshot = e.outcome, e.snapshot
+	switch {
+	case e.snapshot != nil:
+		c.finish(r, nil)
+	case e.outcome != nil:
+		l.progress(now)
+		c.newestSlot = max(c.newestSlot, e.outcome.Slot)
+		c.finish(r, nil)
+	default:
+		l.progress(now)
+		c.finish(r, refused(CodeExpired, "the submission was not ordered before its expiry"))
+	}
+}
+
+func (c *Client) verifyFinals(m *pb.StreamResponse, requests []*request) []ending {
+	if len(requests) == 0 {
+		return nil
+	}
+	attestations := c.attested.verify(c.network, m.GetSignedAttestations())
+	endings := make([]ending, 0, len(requests))
+	for i, final := range m.GetFinal() {
+		r := requests[i]
+		if r == nil {
+			continue
+		}
+		e := ending{request: r}
+		claim := outcomeClaim{final.GetProvenOutcomes(), final.GetAttestations(), attestations}
+		if e.outcome, e.forgery = claim.verify(c.network, r.submission.id, r.submission.body.Header.Chains()); e.forgery == nil {
+			e.outcome.Timing = timingOf(final.GetTiming())
+		}
+		endings = append(endings, e)
+	}
+	return endings
+}
+
+func timingOf(t *pb.Timing) Timing {
+	micros := func(us uint32) time.Duration { return time.Duration(us) * time.Microsecond }
+	return Timing{
+		Accepted: micros(t.GetAcceptedUs()), Sealed: micros(t.GetSealedUs()), Certified: micros(t.GetCertifiedUs()),
+		Saved: micros(t.GetSavedUs()), Provisional: micros(t.GetProvisionalUs()), Final: micros(t.GetFinalUs()),
+	}
+}
+
+func (c *Client) verifyExpiries(items []*pb.StreamResponse_Expired, requests []*request) (endings []ending) {
+	for i, r := range requests {
+		if r != nil {
+			endings = append(endings, ending{request: r, forgery: verifyAbsence(r.submission, items[i].GetSignedAbsence())})
+		}
+	}
+	return endings
+}
+
+func (c *Client) verifyAnswers(items []*pb.StreamResponse_Answered, requests []*request) (endings []ending) {
+	var batch quorums
+	for i, r := range requests {
+		if r == nil {
+			continue
+		}
+		e := ending{request: r}
+		e.snapshot, e.forgery = r.read.verify(c.network, items[i].GetSignedReadings(), &batch, len(endings))
+		endings = append(endings, e)
+	}
+	for _, owner := range batch.failed() {
+		endings[owner].forgery = wire.ErrNoQuorum
+	}
+	return endings
+}

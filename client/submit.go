@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"slices"
+)
+
+// Watch receives a submission's progress. Any field may be nil. The callbacks run on the client's goroutines, for
+// one submission in order and one at a time. They must not block, but may call Send and StartRead.
+type Watch struct {
+	// Saved is called at most once. Unless it is verified by Fetch, it is the gateway's word.
+	Saved func(Place)
+	// Provisional is called at most once for each leg.
+	Provisional func(Provisional)
+	// Final is called exactly once and last, with a verified outcome or an *Error.
+	Final func(*Outcome, error)
+}
+
+// SendOption adjusts one call.
+type SendOption struct{ gateway int }
+
+// Via sends through the gateway at this position in the registry, for as long as that gateway works.
+func Via(gateway int) SendOption { return SendOption{gateway: gateway} }
+
+// UsualGateway is the gateway that s goes to while all are well.
+func (c *Client) UsualGateway(s *Submission) int { return c.routeOf(s).home.index }
+
+// routeOf follows a bundle's quietest chain. Its legs on busier chains are the likelier to share the sections that
+// they add to that gateway's batch.
+func (c *Client) routeOf(s *Submission) route {
+	var chain ChainID
+	for _, leg := range s.body.Header.Legs {
+		chain = max(chain, leg.Chain)
+	}
+	return c.routeTo(chain)
+}
+
+// via returns the link that options name, or nil.
+func (c *Client) via(options []SendOption) (*link, error) {
+	if len(options) == 0 {
+		return nil, nil
+	}
+	index := options[len(options)-1].gateway
+	at := slices.IndexFunc(c.links, func(l *link) bool { return l.index == index })
+	if at < 0 {
+		return nil, refused(CodeMalformed, "gateway %d is not one of this client's", index)
+	}
+	return c.links[at], nil
+}
+
+// Send starts a submission and returns at once. If it returns an error, nothing was sent and w is not called.
+// The same submission may be sent several times, even at once.
+func (c *Client) Send(s *Submission, w Watch, options ...SendOption) error {
+	_, err := c.send(s, w, options)
+	return err
+}
+
+func (c *Client) send(s *Submission, w Watch, options []SendOption) (*request, error) {
+	if s.network.ID != c.network.ID {
+		return nil, refused(CodeWrongNetwork, "the submission was built for another network")
+	}
+	if missing := s.Unsigned(); len(missing) > 0 {
+		return nil, refused(CodeBadSignature, "%s has not signed", missing[0])
+	}
+	r := &request{submission: s, watch: w, size: len(s.encoded), route: c.routeOf(s)}
+	chosen, err := c.via(options)
+	if err != nil {
+		return nil, err
+	} else if chosen != nil {
+		r.home = chosen
+	}
+	return r, c.admit(r)
+}
+
+// Submit sends a submission and waits for its verified final outcome. If ctx ends first, its fate is unknown.
+func (c *Client) Submit(ctx context.Context, s *Submission, options ...SendOption) (*Outcome, error) {
+	return wait(ctx, c, func(done func(*Outcome, error)) (*request, error) {
+		return c.send(s, Watch{Final: done}, options)
+	})
+}
+
+// wait starts a request and blocks until it ends.
+func wait[T any](ctx context.Context, c *Client, start func(done func(*T, error)) (*request, error)) (*T, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	var value *T
+	ended := make(chan error, 1)
+	r, err := start(func(v *T, err error) { value = v; ended <- err })
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case err = <-ended:
+	case <-ctx.Done():
+		c.mu.Lock()
+		if !r.finished {
+			c.finish(r, ctx.Err())
+		}
+		c.unlock()
+		err = <-ended
+	}
+	return value, err
+}
