@@ -1,0 +1,64 @@
+package traffic
+
+import (
+	"encoding/binary"
+	"math"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// normalP99 is the 99th percentile of the standard normal distribution.
+const normalP99 = 2.3263478740408408
+
+func (g *Generator) drawSize(r *random) int {
+	return int(min(float64(g.config.SizeMedian)*math.Exp(g.sizeSigma*r.normal())+0.5, wire.MaxSubmissionBytes))
+}
+
+// Sign pads and signs a plan. The same arguments always give the same bytes.
+func (g *Generator) Sign(plan *Plan, network sig.Hash, expiry wire.Time) *wire.Submission {
+	s := &wire.Submission{
+		Header: wire.Header{
+			Network: network, Expiry: expiry, Legs: make([]wire.LegRef, len(plan.Legs)),
+			Decider: plan.Decider, Messages: plan.Messages,
+		},
+		Legs: make([]wire.Leg, len(plan.Legs)),
+	}
+	binary.BigEndian.PutUint64(s.Header.Salt[:], plan.Number)
+	for i, leg := range plan.Legs {
+		s.Header.Legs[i].Chain = leg.Chain
+		s.Legs[i] = wire.Leg{Signer: leg.Signer, Method: leg.Method, Args: leg.Args}
+	}
+	g.pad(s, plan)
+	for i := range s.Legs {
+		s.Header.Legs[i].Digest = s.Legs[i].Digest()
+	}
+	id := s.Header.ID()
+	for i, leg := range plan.Legs {
+		if i > 0 && leg.User == plan.Legs[i-1].User {
+			s.Legs[i].Signature = s.Legs[i-1].Signature
+			continue
+		}
+		key := g.keys.key(leg.User)
+		s.Legs[i].Signature = key.Sign(id)
+	}
+	return s
+}
+
+// pad shares what the submission lacks of its size among the legs' memos. It may fall a byte short for each leg.
+func (g *Generator) pad(s *wire.Submission, plan *Plan) {
+	missing := plan.Size - len(codec.Append(make([]byte, 0, 384*len(s.Legs)), s))
+	if missing <= 0 {
+		return
+	}
+	padding := make([]byte, missing)
+	r := newRandom(g.config.Seed, streamPadding, plan.Number)
+	r.fill(padding)
+	for i := range s.Legs {
+		share := len(padding) / (len(s.Legs) - i)
+		var prefix [binary.MaxVarintLen64]byte
+		length := share - (binary.PutUvarint(prefix[:], uint64(share)) - 1) // a longer memo has a longer prefix
+		s.Legs[i].Memo, padding = padding[:length:length], padding[share:]
+	}
+}
