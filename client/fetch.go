@@ -21,43 +21,48 @@ func (c *Client) Fetch(ctx context.Context, id ID, place Place, chain string) (*
 	if err != nil {
 		return nil, err
 	}
-	found, err := c.fetch(ctx, place, []ChainID{first})
+	fetched, err := c.fetch(ctx, place, []ChainID{first})
 	if err != nil {
 		return nil, err
 	}
-	if entry, ok := sections.Find(c.network, id, first, found[first]); ok && len(entry.Header.Legs) > 1 {
-		rest, err := c.fetch(ctx, place, slices.DeleteFunc(entry.Header.Chains(), func(id ChainID) bool { return id == first }))
+	found := fetched.Find(c.network, id)
+	if found != nil && len(found.Missing) > 0 {
+		rest, err := c.fetch(ctx, place, found.Missing)
 		if err != nil {
 			return nil, err
 		}
-		maps.Copy(found, rest)
+		maps.Copy(fetched, rest)
+		found = fetched.Find(c.network, id)
 	}
-	body, ok := sections.Assemble(c.network, id, found)
-	if !ok {
+	if found == nil || len(found.Missing) > 0 {
 		return nil, newError(CodeNotFound, "batch %d of slot %d does not hold that submission", place.Batch, place.Slot)
 	}
-	return ParseSubmission(c.network, codec.Encode(body))
+	return c.submissionOf(found), nil
 }
 
-// FetchSection rebuilds one chain's part of a saved batch from storage, verified as by Fetch.
-func (c *Client) FetchSection(ctx context.Context, place Place, chain string) ([]byte, error) {
-	id, err := chainNamed(c.network, chain)
-	if err != nil {
-		return nil, err
+// FetchBatch returns every whole, well-formed submission of a saved batch, verified as by Fetch.
+func (c *Client) FetchBatch(ctx context.Context, place Place) (all []*Submission, _ error) {
+	fetched, err := c.fetch(ctx, place, nil)
+	for _, found := range fetched.All(c.network) {
+		if len(found.Missing) == 0 {
+			all = append(all, c.submissionOf(found))
+		}
 	}
-	found, err := c.fetch(ctx, place, []ChainID{id})
-	if err == nil && found[id] == nil {
-		err = newError(CodeNotFound, "batch %d of slot %d has no valid section for %s", place.Batch, place.Slot, chain)
-	}
-	return found[id], err
+	return all, err
 }
 
-func (c *Client) fetch(ctx context.Context, place Place, chains []ChainID) (map[ChainID][]byte, error) {
+func (c *Client) submissionOf(found *sections.Found) *Submission {
+	return &Submission{network: c.network, body: found.Submission, id: found.ID, encoded: codec.Encode(&found.Submission)}
+}
+
+// fetch returns the sections of these chains, or of all if there are none. Places are spread over the gateways.
+func (c *Client) fetch(ctx context.Context, place Place, chains []ChainID) (sections.Sections, error) {
 	req := &pb.FetchRequest{Place: &pb.Place{Slot: uint64(place.Slot), Batch: uint32(place.Batch)}}
 	for _, chain := range chains {
 		req.Chains = append(req.Chains, c.network.Chain(chain).Name)
 	}
-	return call(ctx, c, c.routeTo(chains[0]), func(ctx context.Context, l *link) (map[ChainID][]byte, error) {
+	home := c.links[(uint64(place.Slot)+uint64(place.Batch))%uint64(len(c.links))]
+	return call(ctx, c, route{home: home}, func(ctx context.Context, l *link) (sections.Sections, error) {
 		reply, err := l.unary.Fetch(ctx, req)
 		if err != nil {
 			return nil, err
@@ -71,7 +76,7 @@ func (c *Client) fetch(ctx context.Context, place Place, chains []ChainID) (map[
 }
 
 // verifySections returns the reply's sections, if a final slot lists each one's root at the place.
-func verifySections(n *Network, place Place, reply *pb.FetchResponse) (map[ChainID][]byte, error) {
+func verifySections(n *Network, place Place, reply *pb.FetchResponse) (sections.Sections, error) {
 	var slice wire.ProvenSlice
 	if err := codec.Decode(reply.GetProvenSlice(), &slice); err != nil {
 		return nil, err
@@ -83,7 +88,7 @@ func verifySections(n *Network, place Place, reply *pb.FetchResponse) (map[Chain
 	if slice.Header.Slot != place.Slot || at < 0 {
 		return nil, errors.New("the slice does not have the place")
 	}
-	header, found := &slice.Slice.Batches[at].Header, map[ChainID][]byte{}
+	header, found := &slice.Slice.Batches[at].Header, sections.Sections{}
 	for _, section := range reply.GetSections() {
 		data := section.GetData()
 		if len(data) == 0 {

@@ -131,17 +131,17 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	if err != nil {
 		return nil, err
 	}
-	shown, byChain := &pb.FetchResponse{ProvenSlice: codec.Encode(reply.Slice)}, map[wire.ChainID][]byte{}
+	shown, byChain := &pb.FetchResponse{ProvenSlice: codec.Encode(reply.Slice)}, sections.Sections{}
 	for _, section := range reply.Sections {
 		byChain[section.Chain] = section.Data
 		shown.Sections = append(shown.Sections, &pb.Section{Chain: s.chainName(section.Chain), Data: section.Data})
 	}
 	if req.GetId() != "" {
-		submission, ok := sections.Assemble(s.network, id, byChain)
-		if !ok {
+		found := byChain.Find(s.network, id)
+		if found == nil || len(found.Missing) > 0 {
 			return nil, connectError(refusal.New(refusal.NotFound, "these sections do not hold all legs of that id"))
 		}
-		shown.Submission = codec.Encode(submission)
+		shown.Submission = codec.Encode(&found.Submission)
 	}
 	return shown, nil
 }

@@ -1,32 +1,73 @@
-// Package sections finds a submission in the sections of a batch. It counts only well-formed entries, as executors
-// do, so a garbled copy cannot stand in for the real one.
+// Package sections puts submissions together from the sections of a batch. It counts only well-formed entries, as
+// executors do, so a garbled copy cannot stand in for the real one.
 package sections
 
 import (
+	"maps"
+	"slices"
+
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
-// Find returns the first well-formed entry of an id in a chain's section.
-func Find(n *wire.Network, id wire.ID, chain wire.ChainID, section []byte) (wire.Entry, bool) {
-	for _, entry := range wire.Entries(section) {
-		if entry.Header.ID() == id && entry.Check(n, chain) == nil && entry.Leg.Signer.Verify(id, entry.Leg.Signature) {
-			return entry, true
-		}
-	}
-	return wire.Entry{}, false
+// Sections are those of one batch, by chain.
+type Sections map[wire.ChainID][]byte
+
+// Found is a submission of which at least one leg was found.
+type Found struct {
+	wire.Submission
+	ID      wire.ID
+	Missing []wire.ChainID // the chains whose legs were not
 }
 
-// Assemble puts a submission together. It fails unless each of its chains' sections has its leg.
-func Assemble(n *wire.Network, id wire.ID, sections map[wire.ChainID][]byte) (*wire.Submission, bool) {
-	var s wire.Submission
-	legs := map[wire.ChainID]wire.Leg{}
-	for chain, section := range sections {
-		if entry, ok := Find(n, id, chain, section); ok {
-			s.Header, legs[chain] = entry.Header, entry.Leg
+// Find looks for one id, and returns nil if it has no leg here.
+func (s Sections) Find(n *wire.Network, id wire.ID) *Found {
+	if found := s.assemble(n, func(other wire.ID) bool { return other == id }); len(found) > 0 {
+		return found[0]
+	}
+	return nil
+}
+
+// All returns each id once, in the order of the chains and their entries.
+func (s Sections) All(n *wire.Network) []*Found {
+	return s.assemble(n, func(wire.ID) bool { return true })
+}
+
+type candidate struct {
+	wire.Entry
+	id    wire.ID
+	chain wire.ChainID
+}
+
+func (s Sections) assemble(n *wire.Network, wanted func(wire.ID) bool) (all []*Found) {
+	var candidates []candidate
+	var signatures sig.Batch
+	for _, chain := range slices.Sorted(maps.Keys(s)) {
+		for _, entry := range wire.Entries(s[chain]) {
+			if id := entry.Header.ID(); wanted(id) && entry.Check(n, chain) == nil {
+				candidates = append(candidates, candidate{entry, id, chain})
+				signatures.Add(entry.Leg.Signer, id, entry.Leg.Signature)
+			}
 		}
 	}
-	for _, ref := range s.Header.Legs {
-		s.Legs = append(s.Legs, legs[ref.Chain])
+	if len(candidates) == 0 {
+		return nil
 	}
-	return &s, len(legs) > 0 && len(legs) == len(s.Legs)
+	byID := map[wire.ID]*Found{}
+	for i, valid := range signatures.Verify() {
+		c := &candidates[i]
+		if !valid {
+			continue
+		}
+		found := byID[c.id]
+		if found == nil {
+			found = &Found{ID: c.id, Missing: c.Header.Chains()}
+			found.Header, found.Legs = c.Header, make([]wire.Leg, len(c.Header.Legs))
+			byID[c.id], all = found, append(all, found)
+		}
+		if at := slices.Index(found.Missing, c.chain); at >= 0 {
+			found.Missing, found.Legs[c.Header.LegOn(c.chain)] = slices.Delete(found.Missing, at, at+1), c.Leg
+		}
+	}
+	return all
 }
