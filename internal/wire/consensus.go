@@ -85,10 +85,10 @@ type FinalBlock struct {
 	Finality Finality
 }
 
-// AskHistory asks for the slots from this one on. A sequencer that lacks it stays silent.
+// AskHistory asks for the slots from this one on.
 type AskHistory struct{ From Slot }
 
-// History answers AskHistory with consecutive slots.
+// History answers AskHistory with consecutive slots, or with none if the sender lacks the first.
 type History struct {
 	Slots []FinalBlock
 	Last  Slot // the sender's

@@ -28,7 +28,8 @@ type Follow struct {
 // Unfollow ends the sender's subscription.
 type Unfollow struct{}
 
-// AskSlice asks for one slice of a final slot. A sequencer that lacks the slot stays silent.
+// AskSlice asks for one slice of a final slot, or of the newest if Slot is zero. A sequencer that lacks the slot
+// stays silent.
 type AskSlice struct {
 	Topic ChainID
 	Slot  Slot

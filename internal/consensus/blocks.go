@@ -1,0 +1,196 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxRounds bounds what a node that is far behind keeps of the present. Past it, the views below the floor are
+	// dropped, and come back as history.
+	maxRounds = 4096
+	// maxUnwritten is how many blocks and decisions may wait for a vote to take them to the journal.
+	maxUnwritten = 8
+)
+
+// candidate is a block that may become final.
+type candidate struct {
+	block     *wire.Block
+	hash      sig.Hash
+	seen      time.Time
+	entry     *ledger.Entry // with state, set once the block is known to follow from its parent
+	state     *ledger.State
+	invalid   bool
+	journaled bool
+}
+
+// hold keeps a block, unless its body is not its header's.
+func (e *Engine) hold(block *wire.Block) *candidate {
+	hash := block.Header.Hash()
+	if e.blocks[hash] == nil && block.Body.Digest() == block.Header.Body {
+		e.blocks[hash] = &candidate{block: block, hash: hash, seen: e.cfg.Now()}
+	}
+	return e.blocks[hash]
+}
+
+// resolve returns a block with its state, or nil if it or an ancestor is missing or invalid. A block goes to the
+// journal here, and so ahead of any vote for it or for a child.
+func (e *Engine) resolve(hash sig.Hash) *candidate {
+	if hash == e.Final().Hash {
+		return e.final
+	}
+	c := e.blocks[hash]
+	if c == nil || c.invalid {
+		return nil
+	}
+	if c.state == nil {
+		parent := e.resolve(c.block.Header.Parent)
+		if parent == nil {
+			return nil
+		}
+		var err error
+		if c.entry, c.state, err = ledger.Apply(e.cfg.Network, parent.state, c.block); err != nil {
+			e.cfg.Log.Warn("a leader proposed an invalid block", "view", c.block.Header.View, "error", err)
+			c.invalid = true
+			return nil
+		}
+		e.host.Turned()
+	}
+	if !c.journaled {
+		if len(e.record.Blocks) >= maxUnwritten {
+			e.persist(func() {})
+		}
+		c.journaled, e.record.Blocks = true, append(e.record.Blocks, *c.block)
+	}
+	return c
+}
+
+// notarized returns the block that a quorum notarized in a view. A finalization implies that.
+func (e *Engine) notarized(view wire.View) (sig.Hash, bool) {
+	if view == e.Final().View {
+		return e.Final().Hash, true
+	}
+	for _, kind := range []wire.VoteKind{wire.Notarize, wire.Finalize} {
+		if d := e.decided(view, kind); d != nil {
+			return d.Ballot.Block, true
+		}
+	}
+	return sig.Hash{}, false
+}
+
+// parent returns the newest block that a proposal in this view may build on, or nil if something is missing.
+func (e *Engine) parent() *candidate {
+	for view := e.view - 1; ; view-- {
+		if hash, ok := e.notarized(view); ok {
+			if c := e.resolve(hash); c != nil {
+				return c
+			}
+		}
+		if e.decided(view, wire.Nullify) == nil {
+			return nil
+		}
+	}
+}
+
+// extendsLog reports whether a parent is notarized, and every view since is nullified.
+func (e *Engine) extendsLog(parent sig.Hash) bool {
+	for view := e.view - 1; ; view-- {
+		if hash, ok := e.notarized(view); ok && hash == parent {
+			return true
+		}
+		if e.decided(view, wire.Nullify) == nil {
+			return false
+		}
+	}
+}
+
+func (e *Engine) commitFinalized() {
+	for len(e.waiting) > 0 && e.resolve(e.waiting[0].Ballot.Block) != nil {
+		d := e.waiting[0]
+		var chain []*candidate
+		var headers []wire.BlockHeader
+		for hash := d.Ballot.Block; hash != e.Final().Hash; {
+			c := e.blocks[hash]
+			if c == nil {
+				e.cfg.Stop(fmt.Errorf("view %d finalized a fork of slot %d: too many sequencers lie", d.Ballot.View, e.Final().Slot))
+				return
+			}
+			chain, headers, hash = append(chain, c), append(headers, c.block.Header), c.block.Header.Parent
+		}
+		slices.Reverse(chain)
+		slices.Reverse(headers)
+		for i, c := range chain {
+			c.entry.Finality = wire.Finality{Descendants: headers[i+1:], Votes: d.Votes}
+			e.commit(c, d)
+		}
+		e.prune(d.Ballot.View)
+	}
+	if e.floor > e.Final().View {
+		e.fetch.lacking = true
+		if len(e.rounds) > maxRounds {
+			e.prune(e.floor - 1)
+		}
+	}
+	if len(e.record.Decisions) > maxUnwritten {
+		e.persist(func() {})
+	}
+}
+
+func (e *Engine) commit(c *candidate, by *wire.Decision) {
+	e.final, e.finalized = c, by
+	e.raiseFloor(by.Ballot.View)
+	e.host.Commit(c.entry, c.state)
+	for _, nonce := range c.block.Body.Nonces {
+		if e.nonces[nonce.Sequencer] == nonce.Value {
+			e.nonces[nonce.Sequencer] = 0
+		}
+		if !e.join.signing && nonce == (wire.Nonce{Sequencer: e.cfg.Self.Index, Value: e.join.nonce}) {
+			e.startSigning()
+		}
+	}
+}
+
+// prune forgets the views up to one that is finalized.
+func (e *Engine) prune(through wire.View) {
+	maps.DeleteFunc(e.rounds, func(view wire.View, _ *round) bool { return view <= through })
+	maps.DeleteFunc(e.blocks, func(_ sig.Hash, c *candidate) bool { return c.block.Header.View <= through })
+	e.waiting = slices.DeleteFunc(e.waiting, func(d *wire.Decision) bool { return d.Ballot.View <= through })
+}
+
+// Adopt takes consecutive slots whose proofs the caller has verified. It passes over those that it has.
+func (e *Engine) Adopt(slots []wire.FinalBlock) {
+	for i := range slots {
+		f := &slots[i]
+		if f.Block.Header.Slot != e.Final().Slot+1 {
+			continue
+		}
+		entry, state, err := ledger.Apply(e.cfg.Network, e.Final(), &f.Block)
+		if err != nil {
+			e.cfg.Stop(fmt.Errorf("the final slot %d does not follow from this node's log: %w", f.Block.Header.Slot, err))
+			return
+		}
+		entry.Finality = f.Finality
+		e.commit(&candidate{block: &entry.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state},
+			finalizationOf(entry))
+	}
+	e.prune(e.Final().View)
+	// The last proof may reach past the last slot, and is then what makes the blocks in between final.
+	if d := e.finalized; d != nil && e.isNews(d) {
+		e.decide(d)
+	}
+	e.Step()
+}
+
+func finalizationOf(entry *ledger.Entry) *wire.Decision {
+	h := &entry.Block.Header
+	if later := entry.Finality.Descendants; len(later) > 0 {
+		h = &later[len(later)-1]
+	}
+	return &wire.Decision{Ballot: wire.Ballot{Kind: wire.Finalize, View: h.View, Block: h.Hash()}, Votes: entry.Finality.Votes}
+}

@@ -1,0 +1,192 @@
+// Package consensus is Simplex as a state machine: it acts only through a node.Env and a Host.
+//
+// Each view has a leader, by rotation, who proposes a block. A sequencer votes to notarize the first valid proposal
+// whose parent is notarized and whose views in between are nullified; to nullify, if the view takes too long; and to
+// finalize a notarized block, unless it voted to nullify. A quorum of one kind is a decision, and any decision ends
+// its view. Two quorums share an honest node, so a view has at most one notarized block, and a finalized view is
+// never nullified. Every later block therefore descends from a final one, whatever the timing, while at most f of
+// 3f+1 sequencers lie.
+//
+// It departs from the paper in these ways. Decisions and blocks are fetched when they are missed, instead of being
+// broadcast. Proposals are not signed, since links are authenticated, so they need not wait for a disk. Leaders
+// that are silent or slow are skipped (leaders.go), blocks are paced (view.go), and every start begins without
+// signing (join.go).
+package consensus
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// viewsAhead is how far past the current view proposals and votes are kept. A later one only prompts a fetch.
+const viewsAhead = 16
+
+// Host is the rest of the sequencer.
+type Host interface {
+	// Persist appends to the journal, and calls durable, in a later event, once that and all before it are on disk.
+	Persist(r *Record, durable func())
+	// Check verifies the signatures in a proposal whose block obeys the ledger's rules.
+	Check(p *wire.Proposal, done func(valid bool))
+	// Commit takes each slot once, in order, with the state after it.
+	Commit(entry *ledger.Entry, after *ledger.State)
+	// Fetch says that a peer may have further slots, which are to be given to Adopt.
+	Fetch(peer wire.NodeID)
+	// Turned says that Coming may have changed.
+	Turned()
+}
+
+// Engine is one sequencer's part in consensus.
+type Engine struct {
+	cfg       node.Config
+	host      Host
+	pool      *ledger.Pool
+	committee *wire.Committee
+	metrics   *metrics
+
+	final     *candidate     // the last slot
+	finalized *wire.Decision // which made it final
+	// floor is the highest view known to be finalized. Nothing is signed at or below it.
+	floor   wire.View
+	waiting []*wire.Decision // finalizations past final, by view, whose blocks are missing
+	tip     wire.View        // the highest in which this key voted to finalize
+
+	rounds map[wire.View]*round // all past final
+	blocks map[sig.Hash]*candidate
+	record Record // for the journal, with the next vote
+
+	view        wire.View // one past the highest decided
+	entered     time.Time
+	urgentSince time.Time // zero while nothing calls for a block
+
+	leaders leaders
+	join    joining
+	nonces  []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
+	fetch   fetching
+
+	stepping, again bool
+	alarm           node.Timer
+	alarmAt         time.Time
+}
+
+// New returns an engine that continues after a slot; last is nil at genesis. The caller gives the journal to
+// Restore, and then calls Start.
+func New(cfg node.Config, host Host, pool *ledger.Pool, last *ledger.Entry, after *ledger.State) *Engine {
+	committee := cfg.Network.Sequencers()
+	e := &Engine{
+		cfg: cfg, host: host, pool: pool, committee: committee, metrics: newMetrics(cfg.Metrics),
+		final: &candidate{state: after}, floor: after.View, view: after.View + 1,
+		rounds: map[wire.View]*round{}, blocks: map[sig.Hash]*candidate{},
+		leaders: newLeaders(committee), nonces: make([]uint64, committee.Size()),
+	}
+	if last != nil {
+		e.finalized = finalizationOf(last)
+		e.raiseFloor(e.finalized.Ballot.View)
+	}
+	return e
+}
+
+// Receive handles a message from a sequencer, if it is one of consensus.
+func (e *Engine) Receive(from wire.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Proposal:
+		e.onProposal(from, m)
+	case *wire.Vote:
+		e.onVote(from, m)
+	case *wire.AskViews:
+		e.onAskViews(from, m)
+	case *wire.Views:
+		e.onViews(from, m)
+	}
+	e.Step()
+}
+
+// Step does whatever has become possible. The host calls it when the pool has gained something.
+func (e *Engine) Step() {
+	if e.again = true; e.stepping {
+		return
+	}
+	for e.stepping = true; e.again; {
+		e.again = false
+		now := e.cfg.Now()
+		e.fetch.lacking = false
+		e.commitFinalized()
+		e.tryFallback(now)
+		e.runView(now)
+		e.fetchMissing(now)
+	}
+	e.stepping = false
+}
+
+// reached reports whether a moment has come, and otherwise sees to it that Step runs then.
+func (e *Engine) reached(now, moment time.Time) bool {
+	if !now.Before(moment) {
+		return true
+	}
+	if e.alarm != nil {
+		if !moment.Before(e.alarmAt) {
+			return false
+		}
+		e.alarm.Cancel()
+	}
+	e.alarmAt, e.alarm = moment, e.cfg.After(moment.Sub(now), func() {
+		e.alarm = nil
+		e.Step()
+	})
+	return false
+}
+
+// Final is the state after the last slot.
+func (e *Engine) Final() *ledger.State { return e.final.state }
+
+// CaughtUp reports whether the node signs, and has all but the very newest slots.
+func (e *Engine) CaughtUp() bool { return e.join.signing && e.floor <= e.Final().View+viewsAhead }
+
+// Tip returns a view at or past every one that this key voted to finalize, also on a disk since lost. It is not
+// known before the node signs.
+func (e *Engine) Tip() (wire.View, bool) { return max(e.tip, e.floor), e.join.signing }
+
+// Timeout is how long a peer may take to answer.
+func (e *Engine) Timeout() time.Duration { return e.leaders.timeout() }
+
+// Coming returns the next view whose block is yet to be built, its leader, and the state that it is likely to follow.
+func (e *Engine) Coming() (wire.View, wire.NodeID, *ledger.State) {
+	view, tip, now := e.view, e.Final(), e.cfg.Now()
+	if parent := e.parent(); parent != nil {
+		tip = parent.state
+	}
+	if r := e.round(view); r.proposed != nil && r.proposed.state != nil {
+		view, tip = view+1, r.proposed.state
+	}
+	for e.skips(view, now) {
+		view++
+	}
+	return view, e.committee.Nodes[e.leaders.of(view)], tip
+}
+
+func (e *Engine) skips(view wire.View, now time.Time) bool {
+	return e.leaders.of(view) != e.cfg.Self.Index && e.leaders.skips(e.leaders.of(view), e.view, now)
+}
+
+func (e *Engine) enter(view wire.View) {
+	if view <= e.view {
+		return
+	}
+	e.view, e.entered = view, e.cfg.Now()
+	e.leaders.heardFrom(e.cfg.Self.Index, view, e.entered)
+	e.metrics.view.Set(float64(view))
+	e.metrics.leader.Set(float64(e.leaders.of(view)))
+	e.metrics.timeout.Set(e.Timeout().Seconds())
+	e.host.Turned()
+}
+
+func (e *Engine) raiseFloor(view wire.View) {
+	if view > e.floor {
+		e.floor, e.join.progressed = view, e.cfg.Now()
+		e.leaders.finalized()
+		e.enter(view + 1)
+	}
+}

@@ -1,0 +1,210 @@
+package consensus
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// An answer stops after this many views, or once its blocks pass this size.
+	viewsPerAnswer = wire.MaxViewsAtOnce/3 - 1
+	bytesPerAnswer = 4 << 20
+	// maxResendPause keeps recovery from an outage quick, however long the timeout has grown.
+	maxResendPause = 500 * time.Millisecond
+)
+
+// fetching makes up for lost messages.
+type fetching struct {
+	lacking  bool      // the last step missed a block or a decision
+	since    time.Time // when that began, or zero
+	askedAt  time.Time
+	resentAt time.Time
+	peer     uint8 // asked last
+}
+
+// tooFar reports whether a view is too far ahead to keep anything of, and then turns to the peer who spoke of it.
+func (e *Engine) tooFar(from wire.NodeID, view wire.View) bool {
+	if view <= e.view+viewsAhead {
+		return false
+	}
+	e.askSoon(from)
+	return true
+}
+
+func (e *Engine) askSoon(peer wire.NodeID) {
+	if now := e.cfg.Now(); now.Sub(e.fetch.askedAt) >= e.Timeout()/4 {
+		e.fetch.askedAt = now
+		e.askViews(0, peer)
+	}
+}
+
+// Peer names a sequencer to fetch from: each in turn, apart from the silent.
+func (e *Engine) Peer() wire.NodeID {
+	size, now := e.committee.Size(), e.cfg.Now()
+	for try := range 2 * size {
+		e.fetch.peer = uint8((int(e.fetch.peer) + 1) % size)
+		if e.fetch.peer != e.cfg.Self.Index && (try >= size || !e.leaders.silent(e.fetch.peer, e.view, now)) {
+			break
+		}
+	}
+	return e.committee.Nodes[e.fetch.peer]
+}
+
+func (e *Engine) fetchMissing(now time.Time) {
+	f, pause := &e.fetch, min(e.Timeout(), maxResendPause)
+	if !f.lacking {
+		f.since = time.Time{}
+	} else if f.since.IsZero() {
+		f.since = now // it is most likely on its way
+	}
+	if f.lacking && e.reached(now, latest(f.since.Add(pause/8), f.askedAt.Add(pause/2))) {
+		peer := e.Peer()
+		f.askedAt, e.again = now, true
+		e.askViews(0, peer)
+		e.host.Fetch(peer)
+	}
+	r := e.round(e.view)
+	if stuck := !e.join.signing || r.polls[wire.Nullify].own != nil; stuck && e.reached(now, f.resentAt.Add(pause)) {
+		f.resentAt, e.again = now, true
+		for i := range r.polls {
+			if p := &r.polls[i]; !p.released.IsZero() {
+				e.cfg.Send(p.own, e.committee.Nodes...)
+			}
+		}
+		e.askViews(0, e.committee.Nodes...)
+	}
+}
+
+func (e *Engine) askViews(from wire.View, peers ...wire.NodeID) {
+	have := slices.SortedFunc(maps.Keys(e.blocks), func(a, b sig.Hash) int { return bytes.Compare(a[:], b[:]) })
+	e.metrics.fetches.Inc()
+	e.cfg.Send(&wire.AskViews{
+		Nonce: e.join.nonce, Joining: !e.join.signing, View: e.view, From: max(from, e.Final().View+1),
+		Have: have[:min(len(have), wire.MaxViewsAtOnce)],
+	}, peers...)
+}
+
+func (e *Engine) onAskViews(from wire.NodeID, ask *wire.AskViews) {
+	if ask.Joining {
+		e.nonces[from.Index] = ask.Nonce
+	}
+	if ask.View > e.view {
+		e.askSoon(from)
+	}
+	reply := &wire.Views{Nonce: ask.Nonce, Signing: e.join.signing, Slot: e.Final().Slot}
+	if e.finalized != nil && e.finalized.Ballot.View >= ask.From {
+		reply.Decisions = append(reply.Decisions, *e.finalized)
+	}
+	offered := e.certified()
+	for _, hash := range ask.Have {
+		if c := e.blocks[hash]; c != nil && offered[c.block.Header.View] == c {
+			delete(offered, c.block.Header.View)
+		}
+	}
+	views := slices.Sorted(maps.Keys(e.rounds))
+	first, _ := slices.BinarySearch(views, ask.From)
+	size := 0
+	for i, view := range views[first:] {
+		if i == viewsPerAnswer || size > bytesPerAnswer {
+			reply.Next = view
+			break
+		}
+		e.rounds[view].describe(reply, from.Index, ask.Joining)
+		if c := offered[view]; c != nil {
+			reply.Blocks, size = append(reply.Blocks, *c.block), size+len(codec.Encode(c.block))
+		}
+	}
+	e.cfg.Send(reply, from)
+}
+
+func (r *round) describe(reply *wire.Views, asker uint8, joining bool) {
+	for i := range r.polls {
+		p := &r.polls[i]
+		if p.decision != nil {
+			reply.Decisions = append(reply.Decisions, *p.decision)
+		}
+		for _, v := range p.votes {
+			if joining && v.Endorsement.Index == asker {
+				reply.Votes = append(reply.Votes, *v.Vote)
+			}
+		}
+	}
+}
+
+// certified returns, by view, the blocks held that are notarized, or ancestors of one that is.
+func (e *Engine) certified() map[wire.View]*candidate {
+	found := map[wire.View]*candidate{}
+	for _, view := range slices.Sorted(maps.Keys(e.rounds)) {
+		hash, _ := e.notarized(view)
+		for c := e.blocks[hash]; c != nil && found[c.block.Header.View] == nil; c = e.blocks[c.block.Header.Parent] {
+			found[c.block.Header.View] = c
+			e.round(c.block.Header.View)
+		}
+	}
+	return found
+}
+
+func (e *Engine) isNews(d *wire.Decision) bool {
+	return d.Ballot.View > e.Final().View && e.decided(d.Ballot.View, d.Ballot.Kind) == nil
+}
+
+func (e *Engine) onViews(from wire.NodeID, m *wire.Views) {
+	if m.Nonce != e.join.nonce || !e.merge(m) {
+		return
+	}
+	e.commitFinalized()
+	if m.Slot > e.Final().Slot {
+		e.host.Fetch(from)
+	}
+	switch {
+	case m.Next != 0:
+		e.askViews(m.Next, from)
+	case m.Signing:
+		e.join.answers[from.Index] = answeredSigning
+	default:
+		e.join.answers[from.Index] = answeredJoining
+	}
+}
+
+// merge takes what is new in an answer, and stops at the first forgery.
+func (e *Engine) merge(m *wire.Views) bool {
+	n, self := e.cfg.Network, e.cfg.Self.Index
+	for i := range m.Votes {
+		if v := &m.Votes[i]; !e.join.signing && e.forgot(v.Ballot) {
+			if v.Endorsement.Index != self || !e.committee.Key(self).Verify(v.Ballot.Digest(n), v.Endorsement.Signature) {
+				return false
+			}
+			e.recall(v)
+		}
+	}
+	for _, d := range m.Decisions {
+		if e.isNews(&d) {
+			if e.committee.Verify(d.Ballot.Digest(n), d.Votes) != nil {
+				return false
+			}
+			e.decide(&d)
+		}
+	}
+	if len(m.Blocks) == 0 {
+		return true
+	}
+	// A block is taken only if a decision vouches for it, or for a descendant.
+	parents := map[sig.Hash]bool{}
+	for _, c := range e.certified() {
+		parents[c.block.Header.Parent] = true
+	}
+	for _, block := range slices.Backward(m.Blocks) {
+		hash := block.Header.Hash()
+		notarized, _ := e.notarized(block.Header.View)
+		if block.Header.View > e.Final().View && (hash == notarized || parents[hash]) && e.hold(&block) != nil {
+			parents[block.Header.Parent] = true
+		}
+	}
+	return true
+}

@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// minStall is the shortest time without a finalization from which a joining node concludes that too few sign.
+const minStall = 2 * IdleInterval
+
+// joining is the rule for every start. A node cannot tell an old disk from a current one, so it signs nothing until
+// a block with its fresh nonce is final. The view that finalized that block was decided after the start, so every
+// vote of an earlier life lies at or below the floor.
+//
+// If too few sign for that to happen, it falls back on what its disk and its peers know of its votes: all but f of
+// the committee must have answered, or all if the disk is not trusted. An old disk that goes unnoticed then counts
+// as one of the f faults.
+type joining struct {
+	signing bool
+	nonce   uint64
+	trusted bool // the journal is neither empty, damaged nor shown to be old
+	damaged bool
+	answers []answer
+
+	started, progressed time.Time
+}
+
+type answer uint8
+
+const (
+	unanswered answer = iota
+	answeredSigning
+	answeredJoining
+)
+
+// Restore takes the journal's records in order, and nil for a stretch of damage.
+func (e *Engine) Restore(r *Record) {
+	if r == nil {
+		e.join.trusted, e.join.damaged = false, true
+		return
+	}
+	e.join.damaged = e.join.damaged && !r.Joined
+	e.join.trusted = r.Trusted && !e.join.damaged
+	e.raiseFloor(r.Floor)
+	for i := range r.Blocks {
+		if block := &r.Blocks[i]; block.Header.View > e.Final().View {
+			if c := e.hold(block); c != nil {
+				c.journaled = true
+			}
+		}
+	}
+	for i := range r.Decisions {
+		if d := &r.Decisions[i]; e.isNews(d) {
+			e.note(d)
+		}
+	}
+	for i := range r.Votes {
+		if v := &r.Votes[i]; v.Ballot.View > e.Final().View {
+			e.release(e.own(v))
+		}
+	}
+}
+
+// Start begins to follow the log. newDisk says that the journal is empty because the network is new.
+func (e *Engine) Start(newDisk bool) {
+	now := e.cfg.Now()
+	e.join.trusted = e.join.trusted || newDisk
+	e.join.nonce, e.join.answers = max(e.cfg.Rand().Uint64(), 1), make([]answer, e.committee.Size())
+	e.join.answers[e.cfg.Self.Index] = answeredJoining
+	e.join.started, e.join.progressed, e.entered = now, now, now
+	e.nonces[e.cfg.Self.Index] = e.join.nonce
+	e.persist(func() {})
+	e.Step()
+}
+
+// recall takes a vote of this key that came back from a peer, with a signature that holds. If the journal lacks
+// it, the disk is old.
+func (e *Engine) recall(v *wire.Vote) {
+	if e.join.signing || !e.forgot(v.Ballot) {
+		return
+	}
+	if e.join.trusted {
+		e.cfg.Log.Warn("a peer holds a vote that this disk lacks, so the disk is old", "view", v.Ballot.View)
+	}
+	e.join.trusted = false
+	e.gate(v)
+}
+
+func (e *Engine) forgot(b wire.Ballot) bool {
+	r := e.rounds[b.View]
+	return b.View > e.Final().View && (r == nil || r.polls[b.Kind].own == nil)
+}
+
+func (e *Engine) tryFallback(now time.Time) {
+	if e.join.signing {
+		return
+	}
+	var counts [answeredJoining + 1]int
+	for _, a := range e.join.answers {
+		counts[a]++
+	}
+	if missing := counts[unanswered]; missing > 0 {
+		// Even if the answers so far would do, the others get a moment: any of them may show the disk to be old.
+		if !e.join.trusted || missing > e.committee.Faults() || !e.reached(now, e.join.started.Add(e.Timeout())) {
+			return
+		}
+	}
+	if counts[answeredJoining] > e.committee.Faults() || e.reached(now, e.join.progressed.Add(max(minStall, 4*e.Timeout()))) {
+		e.metrics.fallbacks.Inc()
+		e.startSigning()
+	}
+}
+
+func (e *Engine) startSigning() {
+	e.join.signing, e.join.trusted, e.record.Joined = true, true, true
+	e.nonces[e.cfg.Self.Index], e.entered, e.again = 0, e.cfg.Now(), true
+	for _, peer := range e.committee.Nodes {
+		e.leaders.heardFrom(peer.Index, e.view-1, e.entered)
+	}
+	e.metrics.signing.Set(1)
+	e.persist(func() {})
+}

@@ -1,0 +1,119 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// A leader has minTimeout and twice the median length of recent views. The constant covers the hiccups of a
+	// loaded machine. The median, unlike a mean, cannot be pushed up by a minority of slow leaders.
+	minTimeout   = 50 * time.Millisecond
+	maxTimeout   = 4 * time.Second
+	firstGuess   = 50 * time.Millisecond
+	measuredOver = 15 // views
+
+	// silentViews is how many views a member may go without a vote, once a timeout has passed too.
+	silentViews = 3
+	// A leader that votes, yet proposes late or not at all, is skipped for a time that doubles with each relapse.
+	minPenalty = 500 * time.Millisecond
+	maxPenalty = 16 * time.Second
+)
+
+// leaders judges how long to wait for a leader, and whom not to wait for. Only speed depends on it.
+type leaders struct {
+	members  []standing
+	faults   int
+	lengths  []time.Duration // of recent views, oldest first
+	median   time.Duration
+	timeouts int // since the last finalization
+	backoff  int // doublings of the timeout
+}
+
+type standing struct {
+	heard   wire.View // the highest that it voted in
+	heardAt time.Time
+	wasLate bool
+	penalty time.Duration
+	until   time.Time
+}
+
+func newLeaders(c *wire.Committee) leaders {
+	return leaders{
+		members: make([]standing, c.Size()), faults: c.Faults(),
+		lengths: slices.Repeat([]time.Duration{firstGuess}, measuredOver), median: firstGuess,
+	}
+}
+
+func (l *leaders) of(view wire.View) uint8 { return uint8(view % wire.View(len(l.members))) }
+
+func (l *leaders) timeout() time.Duration { return min((minTimeout+2*l.median)<<l.backoff, maxTimeout) }
+
+func (l *leaders) measured(length time.Duration) {
+	l.lengths = append(l.lengths[1:], length)
+	l.median = slices.Sorted(slices.Values(l.lengths))[measuredOver/2]
+}
+
+func (l *leaders) heardFrom(member uint8, view wire.View, now time.Time) {
+	if m := &l.members[member]; view > m.heard {
+		m.heard, m.heardAt = view, now
+	}
+}
+
+func (l *leaders) finalized() { l.timeouts, l.backoff = 0, max(l.backoff-1, 0) }
+
+// timedOut penalizes a leader. More timeouts in a row than there can be faulty leaders show the timeout to be short.
+func (l *leaders) timedOut(member uint8, now time.Time) {
+	l.members[member].penalize(now)
+	if l.timeouts++; l.timeouts > l.faults && l.timeout() < maxTimeout {
+		l.backoff++
+	}
+}
+
+// led notes that a leader's block was notarized.
+func (l *leaders) led(member uint8, late time.Duration, now time.Time) {
+	m, isLate := &l.members[member], late > l.timeout()/3
+	switch {
+	case isLate && m.wasLate:
+		m.penalize(now)
+	case !isLate:
+		m.penalty, m.until = m.penalty-m.penalty/8, time.Time{}
+	}
+	m.wasLate = isLate
+}
+
+func (m *standing) penalize(now time.Time) {
+	m.penalty = min(max(2*m.penalty, minPenalty), maxPenalty)
+	m.until = now.Add(m.penalty)
+}
+
+func (l *leaders) silent(member uint8, view wire.View, now time.Time) bool {
+	m := &l.members[member]
+	return m.heard+silentViews < view && now.Sub(m.heardAt) > l.timeout()
+}
+
+// skips reports whether a member's views are nullified at once. That befalls at most f, the silent ones first, so
+// that bad timing cannot leave the committee without a leader.
+func (l *leaders) skips(member uint8, view wire.View, now time.Time) bool {
+	blame := func(i uint8) time.Duration {
+		switch m := &l.members[i]; {
+		case l.silent(i, view, now):
+			return maxPenalty + 1
+		case now.Before(m.until):
+			return m.penalty
+		}
+		return 0
+	}
+	own, worse := blame(member), 0
+	if own == 0 {
+		return false
+	}
+	for i := range uint8(len(l.members)) {
+		if other := blame(i); other > own || (other == own && i < member) {
+			worse++
+		}
+	}
+	return worse < l.faults
+}

@@ -1,0 +1,169 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// IdleInterval is the time between slots while nothing is open or pending.
+	IdleInterval = 250 * time.Millisecond
+	// ClockMargin is how far ahead of its own clock a sequencer lets a block's time be. It holds back its vote for
+	// a later one.
+	ClockMargin = 100 * time.Millisecond
+)
+
+// verdict is how far the check of a proposal's signatures has come.
+type verdict uint8
+
+const (
+	unchecked verdict = iota
+	checking
+	accepted
+	rejected
+)
+
+func (e *Engine) onProposal(from wire.NodeID, p *wire.Proposal) {
+	view := p.Block.Header.View
+	if from.Index != e.leaders.of(view) || view <= e.Final().View || e.tooFar(from, view) {
+		return
+	}
+	if r := e.round(view); r.proposal == nil {
+		r.proposal, r.proposed, r.proposedAt = p, e.hold(&p.Block), e.cfg.Now()
+	}
+}
+
+func (e *Engine) runView(now time.Time) {
+	r, parent := e.round(e.view), e.parent()
+	if parent == nil {
+		e.fetch.lacking = true
+	}
+	if r.proposal == nil || r.due.IsZero() {
+		r.due = e.entered
+		if parent != nil {
+			e.pace(r, parent, now)
+		}
+	}
+	if r.proposal != nil && e.join.signing && r.polls[wire.Notarize].own == nil {
+		e.consider(r, now)
+	}
+	if e.join.signing && r.polls[wire.Nullify].own == nil {
+		e.watch(r, now)
+	}
+}
+
+// pace works out when the view's block is due, and proposes it if that falls to this node.
+func (e *Engine) pace(r *round, parent *candidate, now time.Time) {
+	interval := e.cfg.Network.Params.SlotInterval()
+	at, pause := parent.state.Time.Add(interval), interval
+	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
+	if wire.TimeOf(now) > at.Add(interval/2) {
+		at = wire.TimeOf(now)
+	}
+	if !e.urgent(parent.state, at) {
+		e.urgentSince, pause = time.Time{}, max(IdleInterval, interval)
+	} else if e.urgentSince.IsZero() {
+		e.urgentSince = now
+	}
+	// Counting from when the parent was seen makes the pace independent of how far the clocks disagree.
+	r.due = latest(parent.seen.Add(pause), e.entered, e.urgentSince)
+	if e.leaders.of(e.view) != e.cfg.Self.Index || r.proposal != nil || r.polls[wire.Notarize].own != nil {
+		return
+	}
+	if e.reached(now, parent.state.Time.Add(pause).Std()) || e.reached(now, r.due) {
+		e.propose(r, parent.state, at)
+	}
+}
+
+func latest(moments ...time.Time) time.Time { return slices.MaxFunc(moments, time.Time.Compare) }
+
+func (e *Engine) urgent(parent *ledger.State, at wire.Time) bool {
+	return parent.Busy(e.cfg.Network) || slices.Max(e.nonces) != 0 || e.pool.HasWork(parent, at)
+}
+
+func (e *Engine) propose(r *round, parent *ledger.State, at wire.Time) {
+	var nonces []wire.Nonce
+	for i, value := range e.nonces {
+		if value != 0 {
+			nonces = append(nonces, wire.Nonce{Sequencer: uint8(i), Value: value})
+		}
+	}
+	proposal, entry, state := e.pool.Build(parent, e.view, at, nonces)
+	e.cfg.Send(proposal, e.committee.Nodes...)
+	c := &candidate{block: &entry.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}
+	e.blocks[c.hash] = c
+	r.proposal, r.proposed, r.proposedAt, r.verdict = proposal, c, c.seen, accepted
+	e.host.Turned()
+}
+
+// consider takes the current view's proposal as far towards a vote as it can go.
+func (e *Engine) consider(r *round, now time.Time) {
+	c := r.proposed
+	switch {
+	case c == nil || c.invalid:
+		r.verdict = rejected
+	case !e.extendsLog(c.block.Header.Parent) || e.resolve(c.hash) == nil:
+		e.fetch.lacking, e.again = true, e.again || c.invalid
+	case r.verdict == unchecked:
+		r.verdict = checking
+		e.host.Check(r.proposal, func(valid bool) {
+			if r.verdict = rejected; valid {
+				r.verdict = accepted
+			}
+			e.Step()
+		})
+	case r.verdict != accepted:
+	case c.state.Time > wire.TimeOf(now.Add(ClockMargin+maxTimeout)):
+		r.verdict = rejected
+	case e.reached(now, c.state.Time.Std().Add(-ClockMargin)):
+		e.cast(wire.Ballot{Kind: wire.Notarize, View: e.view, Block: c.hash})
+	}
+}
+
+// watch votes to nullify the current view once it is not worth waiting for.
+func (e *Engine) watch(r *round, now time.Time) {
+	timeout, notarize := e.Timeout(), &r.polls[wire.Notarize]
+	reason := ""
+	switch {
+	case r.verdict == rejected:
+		reason, r.blamed = "invalid", true
+	case r.proposal == nil && e.skips(e.view, now):
+		reason = "skipped"
+	case len(r.polls[wire.Nullify].votes) > e.committee.Faults():
+		// Too few are left to finalize the view.
+		reason, r.blamed = "followed", now.Sub(r.due) > timeout/2
+	case r.proposal == nil:
+		if e.reached(now, r.due.Add(timeout)) {
+			reason, r.blamed = "timeout", true
+		}
+	case notarize.own != nil && notarize.released.IsZero():
+		// A busy disk is no fault of the leader's, and would hold up the vote to nullify just as long.
+	case e.reached(now, latest(r.proposedAt, notarize.released, e.entered).Add(2*timeout)):
+		reason, r.blamed = "timeout", true
+	}
+	if reason == "" {
+		return
+	}
+	if r.blamed {
+		e.leaders.timedOut(e.leaders.of(e.view), now)
+	}
+	e.metrics.nullified.WithLabelValues(reason).Inc()
+	e.fetch.resentAt = now
+	e.cast(wire.Ballot{Kind: wire.Nullify, View: e.view})
+}
+
+// judgeNotarized learns from a view that was notarized how long views take, and how its leader did.
+func (e *Engine) judgeNotarized(view wire.View) {
+	r, now := e.round(view), e.cfg.Now()
+	if r.proposal == nil || r.due.IsZero() {
+		return
+	}
+	late := max(r.proposedAt.Sub(r.due), 0)
+	e.leaders.measured(now.Sub(latest(r.proposedAt, e.entered)) + late)
+	if r.polls[wire.Nullify].decision == nil {
+		e.leaders.led(e.leaders.of(view), late, now)
+	}
+}

@@ -1,0 +1,219 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const recordVersion = 1
+
+// Record is one entry of the journal. It holds a vote together with the blocks and decisions that justify it.
+type Record struct {
+	// Trusted is false from when the disk is found empty or old until the node signs again. Joined marks that moment.
+	Trusted, Joined bool
+	Floor           wire.View
+	// View is at or past every view that the record speaks of. Once that is final and stored, the record may go.
+	View      wire.View
+	Blocks    []wire.Block
+	Decisions []wire.Decision
+	Votes     []wire.Vote
+}
+
+// Code implements codec.Value.
+func (r *Record) Code(c *codec.Coder) {
+	c.Version(recordVersion)
+	c.Bool(&r.Trusted)
+	c.Bool(&r.Joined)
+	codec.Uint(c, &r.Floor)
+	codec.Uint(c, &r.View)
+	codec.List(c, &r.Blocks, wire.MaxList)
+	codec.List(c, &r.Decisions, wire.MaxList)
+	codec.List(c, &r.Votes, wire.MaxList)
+}
+
+// round is what is known of one view.
+type round struct {
+	proposal   *wire.Proposal // the leader's first
+	proposed   *candidate     // its block
+	proposedAt time.Time
+	verdict    verdict
+	due        time.Time // when the proposal was expected
+	blamed     bool      // the leader was penalized for this view
+	polls      [wire.Finalize + 1]poll
+}
+
+// poll is the votes of one kind in one view.
+type poll struct {
+	own      *wire.Vote
+	released time.Time // when own was on disk; zero until then
+	votes    []heardVote
+	decision *wire.Decision
+}
+
+// heardVote is a member's first vote in a poll. Its signature is checked only if it would complete a quorum.
+type heardVote struct {
+	*wire.Vote
+	checked, forged bool
+}
+
+func (e *Engine) round(view wire.View) *round {
+	r := e.rounds[view]
+	if r == nil {
+		r = new(round)
+		e.rounds[view] = r
+	}
+	return r
+}
+
+func (e *Engine) decided(view wire.View, kind wire.VoteKind) *wire.Decision {
+	if r := e.rounds[view]; r != nil {
+		return r.polls[kind].decision
+	}
+	return nil
+}
+
+func (p *poll) has(member uint8) bool {
+	return slices.ContainsFunc(p.votes, func(v heardVote) bool { return v.Endorsement.Index == member })
+}
+
+// cast is the only place that signs. It refuses a second vote of a kind, and nullify together with finalize.
+func (e *Engine) cast(b wire.Ballot) {
+	if !e.join.signing || b.View <= e.floor {
+		return
+	}
+	polls := &e.round(b.View).polls
+	if polls[b.Kind].own != nil ||
+		(b.Kind == wire.Nullify && polls[wire.Finalize].own != nil) ||
+		(b.Kind == wire.Finalize && polls[wire.Nullify].own != nil) {
+		return
+	}
+	signature := e.cfg.Key.Sign(b.Digest(e.cfg.Network))
+	e.gate(&wire.Vote{Ballot: b, Endorsement: wire.Endorsement{Index: e.cfg.Self.Index, Signature: signature}})
+}
+
+// gate writes a vote of this key to disk. Only then is it sent, or counted towards a decision that might be sent.
+func (e *Engine) gate(v *wire.Vote) {
+	p := e.own(v)
+	e.record.Votes = append(e.record.Votes, *v)
+	e.persist(func() {
+		e.cfg.Send(v, e.committee.Nodes...)
+		e.release(p)
+		e.Step()
+	})
+}
+
+func (e *Engine) own(v *wire.Vote) *poll {
+	p := &e.round(v.Ballot.View).polls[v.Ballot.Kind]
+	if p.own = v; v.Ballot.Kind == wire.Finalize {
+		e.tip = max(e.tip, v.Ballot.View)
+	}
+	return p
+}
+
+func (e *Engine) release(p *poll) {
+	p.released = e.cfg.Now()
+	if p.own.Ballot.View > e.Final().View {
+		e.count(p, heardVote{Vote: p.own, checked: true})
+	}
+}
+
+func (e *Engine) persist(durable func()) {
+	r := e.record
+	e.record = Record{}
+	r.Trusted, r.Floor, r.View = e.join.trusted, e.floor, e.view
+	for i := range r.Votes {
+		r.View = max(r.View, r.Votes[i].Ballot.View)
+	}
+	e.host.Persist(&r, durable)
+}
+
+func (e *Engine) onVote(from wire.NodeID, v *wire.Vote) {
+	view := v.Ballot.View
+	if v.Endorsement.Index != from.Index || e.tooFar(from, view) {
+		return
+	}
+	e.leaders.heardFrom(from.Index, view, e.cfg.Now())
+	if view > e.Final().View {
+		e.count(&e.round(view).polls[v.Ballot.Kind], heardVote{Vote: v})
+	}
+}
+
+func (e *Engine) count(p *poll, v heardVote) {
+	if p.has(v.Endorsement.Index) {
+		return
+	}
+	if p.votes = append(p.votes, v); p.decision != nil || len(p.votes) < e.committee.Quorum {
+		return
+	}
+	var matching []*heardVote
+	for i := range p.votes {
+		if other := &p.votes[i]; other.Ballot == v.Ballot && !other.forged {
+			matching = append(matching, other)
+		}
+	}
+	if len(matching) < e.committee.Quorum {
+		return
+	}
+	if quorum := e.verify(v.Ballot, matching).Quorum(e.committee); quorum != nil {
+		e.decide(&wire.Decision{Ballot: v.Ballot, Votes: quorum})
+	}
+}
+
+// verify checks the votes that have not been checked, and returns all that hold.
+func (e *Engine) verify(b wire.Ballot, votes []*heardVote) (valid wire.Tally) {
+	var batch sig.Batch
+	var fresh []*heardVote
+	digest := b.Digest(e.cfg.Network)
+	for _, v := range votes {
+		if !v.checked {
+			batch.AddKnown(e.committee.Key(v.Endorsement.Index), digest, v.Endorsement.Signature)
+			fresh = append(fresh, v)
+		}
+	}
+	if len(fresh) > 0 {
+		for i, holds := range batch.Verify() {
+			fresh[i].checked, fresh[i].forged = true, !holds
+		}
+	}
+	for _, v := range votes {
+		if !v.forged {
+			valid.Add(v.Endorsement)
+		}
+	}
+	return valid
+}
+
+// decide acts on a new decision whose signatures hold.
+func (e *Engine) decide(d *wire.Decision) {
+	b := d.Ballot
+	e.record.Decisions = append(e.record.Decisions, *d)
+	if at := slices.IndexFunc(d.Votes, func(v wire.Endorsement) bool { return v.Index == e.cfg.Self.Index }); at >= 0 {
+		e.recall(&wire.Vote{Ballot: b, Endorsement: d.Votes[at]})
+	}
+	if b.Kind == wire.Notarize {
+		e.judgeNotarized(b.View)
+	}
+	e.note(d)
+	if b.Kind == wire.Notarize {
+		e.cast(wire.Ballot{Kind: wire.Finalize, View: b.View, Block: b.Block})
+	}
+}
+
+// note stores a decision, and ends its view.
+func (e *Engine) note(d *wire.Decision) {
+	b := d.Ballot
+	e.round(b.View).polls[b.Kind].decision = d
+	if b.Kind == wire.Finalize {
+		at, _ := slices.BinarySearchFunc(e.waiting, b.View, func(d *wire.Decision, view wire.View) int {
+			return cmp.Compare(d.Ballot.View, view)
+		})
+		e.waiting = slices.Insert(e.waiting, at, d)
+		e.raiseFloor(b.View)
+	}
+	e.enter(b.View + 1)
+}

@@ -1,0 +1,99 @@
+package ledger
+
+import "harborline.example/harborline/internal/wire"
+
+// Build makes the block that follows parent. The time must lie at least one interval past the parent's, and the
+// nonces must be in order.
+func (p *Pool) Build(parent *State, view wire.View, at wire.Time, nonces []wire.Nonce) (*wire.Proposal, *Entry, *State) {
+	d, proposal := p.fill(parent, view, at)
+	d.body.Nonces = nonces
+	entry := d.seal()
+	proposal.Block = entry.Block
+	return proposal, entry, d.next
+}
+
+// HasWork reports whether a block that follows parent at this time would order anything.
+func (p *Pool) HasWork(parent *State, at wire.Time) bool {
+	if p.bytes == 0 {
+		return false
+	}
+	d, _ := p.fill(parent, parent.View+1, at)
+	return len(d.body.Batches)+len(d.body.Reports) > 0
+}
+
+func (p *Pool) fill(parent *State, view wire.View, at wire.Time) (*draft, *wire.Proposal) {
+	d, proposal := newDraft(p.n, parent, view, at), new(wire.Proposal)
+	var chains, gateways []source
+	for _, reports := range p.chains {
+		if len(reports) > 0 {
+			chains = append(chains, p.reportSource(d, proposal, reports))
+		}
+	}
+	for _, batches := range p.gateways {
+		if len(batches) > 0 {
+			gateways = append(gateways, inTurns(laneSources(d, proposal, batches), d.next.Slot))
+		}
+	}
+	for _, next := range []source{inTurns(chains, d.next.Slot), inTurns(gateways, d.next.Slot)} {
+		for more := true; more; {
+			more = next()
+		}
+	}
+	return d, proposal
+}
+
+// source adds its next item to a draft, or reports that it has no more to give.
+type source func() bool
+
+// inTurns lets sources add one item each in turn, so that they share a block's room and a chain's quota. The slot
+// picks who goes first.
+func inTurns(sources []source, slot wire.Slot) source {
+	if len(sources) > 0 {
+		first := int(slot % wire.Slot(len(sources)))
+		sources = append(sources[first:], sources[:first]...)
+	}
+	return func() bool {
+		for len(sources) > 0 {
+			if next := pop(&sources); next() {
+				sources = append(sources, next)
+				return true
+			}
+		}
+		return false
+	}
+}
+
+func (p *Pool) reportSource(d *draft, proposal *wire.Proposal, reports []*pendingReport) source {
+	return func() bool {
+		for len(reports) > 0 {
+			r := reports[0]
+			reports = reports[1:]
+			if quorum := p.quorumOf(r); quorum != nil && d.addReport(r.report) == nil {
+				proposal.Endorsements = append(proposal.Endorsements, quorum)
+				return true
+			}
+		}
+		return false
+	}
+}
+
+// laneSources returns a source for each lane whose next batch is among these.
+func laneSources(d *draft, proposal *wire.Proposal, batches []*pendingBatch) (lanes []source) {
+	for i, head := range batches {
+		if head.Header.Sequence != d.next.nextSequence(head.Header.Lane) {
+			continue
+		}
+		rest := batches[i:]
+		lanes = append(lanes, func() bool {
+			if len(rest) == 0 || rest[0].Header.Lane != head.Header.Lane || !rest[0].valid {
+				return false
+			}
+			if d.addBatch(&rest[0].Header) != nil {
+				return false
+			}
+			proposal.Receipts, rest = append(proposal.Receipts, rest[0].Receipts), rest[1:]
+			return true
+		})
+	}
+	return lanes
+}

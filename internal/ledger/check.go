@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// maxCheckSignatures is how many signatures of each kind one Check takes on: about 4 ms of work.
+const maxCheckSignatures = 256
+
+// Check is a batch of the pool's signatures. Run may go on beside the pool's other methods.
+type Check struct {
+	batch  sig.Batch
+	valid  []bool
+	settle []func()
+}
+
+// Run verifies the signatures.
+func (c *Check) Run() {
+	if c.batch.Len() > 0 {
+		c.valid = c.batch.Verify()
+	}
+}
+
+// Settle gives the results of Run to the pool.
+func (c *Check) Settle() {
+	for _, settle := range c.settle {
+		settle()
+	}
+}
+
+// NextCheck returns signatures that stand between pending input and a block, or nil if there are none.
+func (p *Pool) NextCheck() *Check {
+	if len(p.uncheckedReports)+len(p.uncheckedBatches) == 0 {
+		return nil
+	}
+	c := new(Check)
+	for len(p.uncheckedReports) > 0 && c.batch.Len() < maxCheckSignatures {
+		p.checkReport(c, pop(&p.uncheckedReports))
+	}
+	for limit := c.batch.Len() + maxCheckSignatures; len(p.uncheckedBatches) > 0 && c.batch.Len() < limit; {
+		p.checkBatch(c, pop(&p.uncheckedBatches))
+	}
+	return c
+}
+
+func pop[T any](queue *[]T) (first T) {
+	first, (*queue)[0] = (*queue)[0], first
+	*queue = (*queue)[1:]
+	return first
+}
+
+func (p *Pool) checkBatch(c *Check, b *pendingBatch) {
+	if b.dropped {
+		return
+	}
+	gateway, first := p.gatewayOf(&b.Header), c.batch.Len()
+	queued := p.forged[gateway] <= maxForgeries &&
+		p.n.Storage().Queue(&c.batch, wire.ReceiptDigest(p.n, b.root), b.Receipts) == nil
+	c.settle = append(c.settle, func() {
+		if b.valid = queued && !slices.Contains(c.valid[first:][:len(b.Receipts)], false); b.valid {
+			return
+		}
+		p.forged[gateway] = min(p.forged[gateway]+len(b.Receipts), 2*maxForgeries)
+		p.dropBatches(int(gateway.Index), func(other *pendingBatch) bool { return other == b })
+	})
+}
+
+func (p *Pool) checkReport(c *Check, r *pendingReport) {
+	picked, first := p.worthChecking(r), c.batch.Len()
+	for _, e := range picked {
+		c.batch.AddKnown(p.n.Executors(r.report.Chain).Key(e.Index), r.digest, e.Signature)
+	}
+	c.settle = append(c.settle, func() {
+		for i, e := range picked {
+			if c.valid[first+i] {
+				r.valid.Add(e)
+				continue
+			}
+			for _, s := range r.shares {
+				if s.Endorsement == e {
+					s.forged, p.forged[s.account.sender] = true, min(p.forged[s.account.sender]+1, 2*maxForgeries)
+				}
+			}
+		}
+		r.queued = false
+		p.queueReport(r)
+	})
+}
+
+// Unchecked returns the signatures that a proposal needs beyond those that the pool has checked. Its block must
+// have passed Apply.
+func (p *Pool) Unchecked(proposal *wire.Proposal) (*sig.Batch, error) {
+	body, batch := &proposal.Block.Body, new(sig.Batch)
+	if len(proposal.Receipts) != len(body.Batches) || len(proposal.Endorsements) != len(body.Reports) {
+		return nil, wire.ErrNoQuorum
+	}
+	for i := range body.Batches {
+		h := &body.Batches[i]
+		root, pending := h.Root(), p.gateways[h.Lane.Gateway]
+		if at, found := p.findBatch(h.Lane, h.Sequence); found && pending[at].valid && pending[at].root == root {
+			continue
+		}
+		if err := p.n.Storage().Queue(batch, wire.ReceiptDigest(p.n, root), proposal.Receipts[i]); err != nil {
+			return nil, err
+		}
+	}
+	for i := range body.Reports {
+		r := &body.Reports[i]
+		digest := r.Digest(p.n)
+		if pending := p.findReport(r, digest); pending != nil && p.quorumOf(pending) != nil {
+			continue
+		}
+		if err := p.n.Executors(r.Chain).Queue(batch, digest, proposal.Endorsements[i]); err != nil {
+			return nil, err
+		}
+	}
+	return batch, nil
+}

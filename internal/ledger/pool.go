@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Every sender has room of its own in the pool, so none can crowd out another. What does not fit is refused, and
+// its sender tries again.
+const (
+	// maxGatewayBytes holds about 6,000 certificates of the usual size: half a minute of one gateway's batches.
+	// The batch that a lane waits for may use as much again, so that its successors cannot keep it out.
+	maxGatewayBytes = 8 << 20
+	// maxExecutorBytes holds two of the largest reports. It applies to each way by which an executor's shares come.
+	maxExecutorBytes = 4 << 20
+	// maxRelayBytes bounds all the shares that came through one sequencer.
+	maxRelayBytes = 64 << 20
+	// A sender that has passed on more than maxForgeries bad signatures is refused, and one slot forgives a few.
+	maxForgeries, forgivenPerSlot = 256, 4
+	endorsementBytes              = 66
+)
+
+// The reasons for which the pool refuses something that it does not have already.
+var (
+	ErrInvalid = errors.New("invalid")
+	ErrTooFar  = errors.New("too far ahead")
+	ErrNoRoom  = errors.New("no room")
+	ErrForger  = errors.New("too many bad signatures")
+)
+
+// Pool holds the certificates and report shares that no final block has yet. It checks each signature once, and
+// only if a block could use it.
+type Pool struct {
+	n        *wire.Network
+	final    *State
+	gateways [][]*pendingBatch  // each by lane and sequence
+	chains   [][]*pendingReport // by ChainID, each by slot
+	used     map[account]int    // bytes
+	bytes    int
+	forged   map[wire.NodeID]int
+
+	uncheckedBatches []*pendingBatch
+	uncheckedReports []*pendingReport
+}
+
+// account is a sender's room, or the part of it for the shares of one executor.
+type account struct{ sender, signer wire.NodeID }
+
+type pendingBatch struct {
+	*wire.Certificate
+	root           sig.Hash
+	valid, dropped bool
+}
+
+// NewPool returns an empty pool for the blocks after final.
+func NewPool(n *wire.Network, final *State) *Pool {
+	return &Pool{
+		n: n, final: final, used: map[account]int{}, forged: map[wire.NodeID]int{},
+		gateways: make([][]*pendingBatch, n.Gateways().Size()), chains: make([][]*pendingReport, n.ChainCount()+1),
+	}
+}
+
+// Bytes is the size of all that is pending.
+func (p *Pool) Bytes() int { return p.bytes }
+
+func (p *Pool) charge(a account, bytes int) {
+	if p.used[a] += bytes; p.used[a] == 0 {
+		delete(p.used, a)
+	}
+	if a.signer == (wire.NodeID{}) {
+		p.bytes += bytes
+	} else {
+		p.charge(account{sender: a.sender}, bytes)
+	}
+}
+
+func (p *Pool) gatewayOf(h *wire.BatchHeader) wire.NodeID {
+	return p.n.Gateways().Nodes[h.Lane.Gateway]
+}
+
+func (b *pendingBatch) bytes() int { return batchBytes(&b.Header) + endorsementBytes*len(b.Receipts) }
+
+func (p *Pool) findBatch(lane wire.Lane, sequence uint64) (int, bool) {
+	return slices.BinarySearchFunc(p.gateways[lane.Gateway], lane, func(b *pendingBatch, lane wire.Lane) int {
+		return cmp.Or(compareLanes(b.Header.Lane, lane), cmp.Compare(b.Header.Sequence, sequence))
+	})
+}
+
+func (p *Pool) obsolete(h *wire.BatchHeader) bool {
+	return h.LastSlot <= p.final.Slot || h.Sequence < p.final.nextSequence(h.Lane)
+}
+
+// AddCertificate takes a certificate from the gateway of its lane, in any order.
+func (p *Pool) AddCertificate(from wire.NodeID, cert *wire.Certificate) error {
+	h := &cert.Header
+	if h.Check(p.n) != nil || from != p.gatewayOf(h) || len(cert.Receipts) != p.n.Storage().Quorum {
+		return ErrInvalid
+	}
+	at, found := p.findBatch(h.Lane, h.Sequence)
+	b, room := &pendingBatch{Certificate: cert}, maxGatewayBytes
+	if h.Sequence == p.final.nextSequence(h.Lane) {
+		room *= 2
+	}
+	switch {
+	case found || p.obsolete(h):
+		return nil
+	case p.forged[from] > maxForgeries:
+		return ErrForger
+	case h.LastSlot > p.final.Slot+2*p.n.Params.BatchLife:
+		return ErrTooFar
+	case p.used[account{sender: from}]+b.bytes() > room:
+		return ErrNoRoom
+	}
+	b.root = h.Root()
+	p.charge(account{sender: from}, b.bytes())
+	p.gateways[from.Index] = slices.Insert(p.gateways[from.Index], at, b)
+	p.uncheckedBatches = append(p.uncheckedBatches, b)
+	return nil
+}
+
+func (p *Pool) dropBatches(gateway int, drop func(*pendingBatch) bool) {
+	p.gateways[gateway] = slices.DeleteFunc(p.gateways[gateway], func(b *pendingBatch) bool {
+		if b.dropped = drop(b); b.dropped {
+			p.charge(account{sender: p.gatewayOf(&b.Header)}, -b.bytes())
+		}
+		return b.dropped
+	})
+}
+
+// Advance drops what can no longer be ordered after a new final state.
+func (p *Pool) Advance(final *State) {
+	p.final = final
+	for gateway := range p.gateways {
+		p.dropBatches(gateway, func(b *pendingBatch) bool { return p.obsolete(&b.Header) })
+	}
+	for chain := range p.chains {
+		p.dropReports(chain)
+	}
+	for sender := range p.forged {
+		if p.forged[sender] -= forgivenPerSlot; p.forged[sender] <= 0 {
+			delete(p.forged, sender)
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxRelays is to how many leaders a share is passed. After that its executor's resending has to do.
+	maxRelays = 4
+	// shareOverhead stands for the memory that even an empty report takes.
+	shareOverhead = 256
+)
+
+// pendingReport is one version of a chain's report for a slot. A liar's version sits beside the honest one.
+type pendingReport struct {
+	report          *wire.Report
+	digest          sig.Hash
+	bytes           int // charged for each share
+	shares          []*share
+	valid           wire.Tally
+	queued, dropped bool
+}
+
+// share is a signature as one sender gave it. A sender has one try for each executor and slot, so a forgery takes
+// no place from the true signature, which comes another way.
+type share struct {
+	wire.Endorsement
+	account    account
+	forged     bool
+	relays     int
+	relayedFor wire.View
+}
+
+func (s *share) direct() bool { return s.account.sender == s.account.signer }
+
+func (p *Pool) reportsAt(chain wire.ChainID, slot wire.Slot) (first, end int) {
+	all := p.chains[chain]
+	first, _ = slices.BinarySearchFunc(all, slot, func(r *pendingReport, slot wire.Slot) int {
+		return cmp.Compare(r.report.Slot, slot)
+	})
+	for end = first; end < len(all) && all[end].report.Slot == slot; {
+		end++
+	}
+	return first, end
+}
+
+func (p *Pool) findReport(r *wire.Report, digest sig.Hash) *pendingReport {
+	first, end := p.reportsAt(r.Chain, r.Slot)
+	for _, version := range p.chains[r.Chain][first:end] {
+		if version.digest == digest {
+			return version
+		}
+	}
+	return nil
+}
+
+// outdated reports whether no block after s can admit r.
+func (p *Pool) outdated(s *State, r *wire.Report) bool {
+	return r.Prev < s.topics[r.Chain].lastReport || r.Slot+p.n.Params.ReportAge <= s.Slot
+}
+
+// AddShare takes a share from the executor that signed it, or from a sequencer that relays it.
+func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
+	r := &in.Report
+	if !p.n.HasChain(r.Chain) || int(in.Endorsement.Index) >= p.n.Executors(r.Chain).Size() || r.Prev >= r.Slot {
+		return ErrInvalid
+	}
+	a := account{sender: from, signer: p.n.Executors(r.Chain).Nodes[in.Endorsement.Index]}
+	first, end := p.reportsAt(r.Chain, r.Slot)
+	tried := slices.ContainsFunc(p.chains[r.Chain][first:end], func(version *pendingReport) bool {
+		return slices.ContainsFunc(version.shares, func(s *share) bool { return s.account == a })
+	})
+	bytes := reportBytes(r) + shareOverhead
+	switch {
+	case from != a.signer && from.Role != wire.RoleSequencer:
+		return ErrInvalid
+	case r.Slot > p.final.Slot+p.n.Params.ReportAge:
+		return ErrTooFar
+	case tried || p.outdated(p.final, r):
+		return nil
+	case p.forged[from] > maxForgeries:
+		return ErrForger
+	case p.used[a]+bytes > maxExecutorBytes || p.used[account{sender: from}]+bytes > maxRelayBytes:
+		return ErrNoRoom
+	}
+	digest := r.Digest(p.n)
+	version := p.findReport(r, digest)
+	if version == nil {
+		own := *r // r may lie in a long list, which a pointer into it would keep alive
+		version = &pendingReport{report: &own, digest: digest, bytes: bytes}
+		p.chains[r.Chain] = slices.Insert(p.chains[r.Chain], end, version)
+	}
+	version.shares = append(version.shares, &share{Endorsement: in.Endorsement, account: a})
+	p.charge(a, bytes)
+	p.queueReport(version)
+	return nil
+}
+
+func (p *Pool) queueReport(r *pendingReport) {
+	if !r.queued && len(p.worthChecking(r)) > 0 {
+		r.queued, p.uncheckedReports = true, append(p.uncheckedReports, r)
+	}
+}
+
+// worthChecking returns just enough unchecked signatures to complete a quorum, or none.
+func (p *Pool) worthChecking(r *pendingReport) (picked wire.Tally) {
+	missing := p.n.Executors(r.report.Chain).Quorum - len(r.valid)
+	for _, s := range r.shares {
+		if len(picked) < missing && !s.forged && !r.valid.Has(s.Index) {
+			picked.Add(s.Endorsement)
+		}
+	}
+	if len(picked) < missing || r.dropped {
+		return nil
+	}
+	return picked
+}
+
+func (p *Pool) quorumOf(r *pendingReport) []wire.Endorsement {
+	return r.valid.Quorum(p.n.Executors(r.report.Chain))
+}
+
+func (p *Pool) dropReports(chain int) {
+	p.chains[chain] = slices.DeleteFunc(p.chains[chain], func(r *pendingReport) bool {
+		if r.dropped = p.outdated(p.final, r.report); r.dropped {
+			for _, s := range r.shares {
+				p.charge(s.account, -r.bytes)
+			}
+		}
+		return r.dropped
+	})
+}
+
+// Relay returns the shares that came straight from executors, that a block after tip could use, and that it has
+// not returned for this view before.
+func (p *Pool) Relay(tip *State, view wire.View) (shares []wire.ReportShare) {
+	bytes := 0
+	for _, reports := range p.chains {
+		for _, r := range reports {
+			if p.outdated(tip, r.report) {
+				continue
+			}
+			for _, s := range r.shares {
+				if s.direct() && !s.forged && s.relayedFor != view && s.relays < maxRelays && bytes < maxReportsBytes {
+					s.relayedFor, s.relays, bytes = view, s.relays+1, bytes+r.bytes
+					shares = append(shares, wire.ReportShare{Report: *r.report, Endorsement: s.Endorsement})
+				}
+			}
+		}
+	}
+	return shares
+}

@@ -1,0 +1,165 @@
+package sequencer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// subscriptionLife is how long a subscription lasts without a Follow.
+const subscriptionLife = 5 * time.Second
+
+// feed serves slices to followers. Each seat has at most one subscription, which holds no data: a slow reader is
+// served from the store when it comes to it.
+type feed struct {
+	cfg     node.Config
+	metrics *metrics
+	store   *store
+	subs    []*subscription // by topic, so that one encoding serves a topic's followers
+
+	// The slice that is about to be sent, and to whom.
+	entry *ledger.Entry
+	topic wire.ChainID
+	to    []wire.NodeID
+}
+
+type subscription struct {
+	wire.Follow
+	node    wire.NodeID
+	renewed time.Time
+	scanned wire.Slot   // every slice up to here that is not empty has been sent
+	told    wire.Slot   // the last slot sent
+	unacked []wire.Slot // sent past Follow.After
+	reading bool        // waits for a page
+	ended   bool
+}
+
+func (f *feed) hasTopic(topic wire.ChainID) bool {
+	return topic == wire.Overview || f.cfg.Network.HasChain(topic)
+}
+
+func (f *feed) follow(from wire.NodeID, m *wire.Follow) {
+	if !f.hasTopic(m.Topic) {
+		return
+	}
+	at := slices.IndexFunc(f.subs, func(s *subscription) bool { return s.node == from })
+	if at < 0 || f.subs[at].Topic != m.Topic || m.Restart {
+		f.unfollow(from)
+		at, _ = slices.BinarySearchFunc(f.subs, m.Topic, func(s *subscription, topic wire.ChainID) int {
+			return cmp.Compare(s.Topic, topic)
+		})
+		f.subs = slices.Insert(f.subs, at, &subscription{node: from})
+	}
+	s := f.subs[at]
+	s.Follow, s.renewed = *m, f.cfg.Now()
+	s.scanned, s.told = max(s.scanned, m.After), max(s.told, m.After)
+	s.unacked = slices.DeleteFunc(s.unacked, func(slot wire.Slot) bool { return slot <= m.After })
+	if m.Wake > m.After && m.Wake <= s.told {
+		s.told = m.Wake - 1 // what would have woken it may be lost
+	}
+	f.serve(s)
+	f.flush()
+}
+
+func (f *feed) unfollow(from wire.NodeID) {
+	f.end(func(s *subscription) bool { return s.node == from })
+}
+
+func (f *feed) end(over func(*subscription) bool) {
+	f.subs = slices.DeleteFunc(f.subs, func(s *subscription) bool {
+		s.ended = over(s)
+		return s.ended
+	})
+}
+
+// publish tells the followers of a new slot.
+func (f *feed) publish() {
+	lapsed := f.cfg.Now().Add(-subscriptionLife)
+	f.end(func(s *subscription) bool { return s.renewed.Before(lapsed) })
+	for _, s := range f.subs {
+		f.serve(s)
+	}
+	f.flush()
+	f.metrics.followers.Set(float64(len(f.subs)))
+}
+
+func (s *subscription) hasRoom() bool { return len(s.unacked) < wire.FollowWindow }
+
+func (f *feed) serve(s *subscription) {
+	head := f.store.state
+	for s.scanned < head.LastSlice(s.Topic) {
+		if s.reading || !s.hasRoom() {
+			return
+		}
+		p := f.store.held(s.scanned + 1)
+		if p == nil {
+			f.read(s)
+			return
+		}
+		f.scan(s, p)
+	}
+	s.scanned = max(s.scanned, head.Slot)
+	if head.Slot > s.told && s.hasRoom() && (s.EverySlot || (s.Wake > s.told && s.Wake <= head.Slot)) {
+		f.send(s, f.store.last)
+	}
+}
+
+func (f *feed) read(s *subscription) {
+	s.reading = true
+	f.store.with(s.node, s.scanned+1, func(p *page) {
+		if s.reading = false; p == nil || s.ended {
+			return
+		}
+		// Going through an old page without a word would look like silence, so its last slot is always sent.
+		if last := p.entries[len(p.entries)-1]; s.scanned < last.Slot() {
+			if f.scan(s, p); s.told < last.Slot() && s.hasRoom() {
+				f.send(s, last)
+			}
+		}
+		f.serve(s)
+		f.flush()
+	})
+}
+
+func (f *feed) scan(s *subscription, p *page) {
+	for _, entry := range p.from(s.scanned + 1) {
+		if !s.hasRoom() {
+			return
+		}
+		if s.scanned = entry.Slot(); entry.Touches(s.Topic) {
+			f.send(s, entry)
+		}
+	}
+}
+
+func (f *feed) send(s *subscription, entry *ledger.Entry) {
+	if entry != f.entry || s.Topic != f.topic {
+		f.flush()
+	}
+	f.entry, f.topic, f.to = entry, s.Topic, append(f.to, s.node)
+	s.told, s.unacked = entry.Slot(), append(s.unacked, entry.Slot())
+}
+
+func (f *feed) flush() {
+	if len(f.to) > 0 {
+		f.cfg.Send(f.entry.Prove(f.topic), f.to...)
+		f.metrics.slices.Add(float64(len(f.to)))
+	}
+	f.entry, f.to = nil, f.to[:0]
+}
+
+func (f *feed) findSlice(from wire.NodeID, ask *wire.AskSlice) {
+	slot := cmp.Or(ask.Slot, f.store.state.Slot)
+	if !f.hasTopic(ask.Topic) || slot == 0 || slot > f.store.state.Slot {
+		return
+	}
+	f.store.with(from, slot, func(p *page) {
+		if p != nil {
+			f.cfg.Send(&wire.FoundSlice{ProvenSlice: *p.from(slot)[0].Prove(ask.Topic)}, from)
+		}
+	})
+}

@@ -1,0 +1,170 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/consensus"
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxHistoryBytes ends an answer.
+	maxHistoryBytes = 4 << 20
+	// catchUpPages is how many pages may wait for the disk before catching up pauses.
+	catchUpPages = 16
+	// repairRetry is how long a repair waits for one peer.
+	repairRetry = 250 * time.Millisecond
+)
+
+// history passes slots between sequencers: to one that is behind, or has a damaged page.
+type history struct {
+	cfg     node.Config
+	metrics *metrics
+	store   *store
+	engine  *consensus.Engine
+
+	askedAt   time.Time // zero unless a request for new slots is out
+	verifying [wire.MaxMembers]bool
+
+	// One page is repaired at a time. Others are noticed again when they are next read.
+	repairing bool
+	mended    *page // what has come of it so far
+}
+
+func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
+	reply := &wire.History{Last: h.store.state.Slot}
+	if ask.From == 0 || ask.From > reply.Last {
+		h.cfg.Send(reply, to)
+		return
+	}
+	h.store.with(to, ask.From, func(p *page) {
+		for slot, bytes := ask.From, 0; p != nil && slot <= reply.Last; p = h.store.held(slot) {
+			for _, entry := range p.from(slot) {
+				if bytes > maxHistoryBytes || len(reply.Slots) == wire.MaxHistoryAtOnce {
+					h.cfg.Send(reply, to)
+					return
+				}
+				reply.Slots, bytes, slot = append(reply.Slots, entry.FinalBlock), bytes+entry.Bytes(), slot+1
+			}
+		}
+		h.cfg.Send(reply, to)
+	})
+}
+
+// catchUp asks a peer for the next slots. Consensus calls again for as long as some are missing.
+func (h *history) catchUp(peer wire.NodeID) {
+	if now := h.cfg.Now(); now.Sub(h.askedAt) >= h.engine.Timeout() && len(h.store.unwritten) < catchUpPages {
+		h.askedAt = now
+		h.cfg.Send(&wire.AskHistory{From: h.store.state.Slot + 1}, peer)
+	}
+}
+
+func (h *history) receive(from wire.NodeID, m *wire.History) {
+	if len(m.Slots) == 0 {
+		h.askedAt = time.Time{}
+		return
+	}
+	if h.verifying[from.Index] {
+		return
+	}
+	if slots := slotsAfter(h.store.state, m.Slots); len(slots) > 0 {
+		h.askedAt = h.cfg.Now()
+		h.verify(from, slots, func() {
+			h.metrics.fetchedSlots.Add(float64(len(slots)))
+			h.engine.Adopt(slots)
+			if h.askedAt = (time.Time{}); m.Last > h.store.state.Slot {
+				h.catchUp(h.engine.Peer())
+			}
+		})
+	} else if p := h.mended; p != nil {
+		slots = slotsAfter(p.state, m.Slots)
+		slots = slots[:min(len(slots), pageSlots-len(p.entries))]
+		h.verify(from, slots, func() { h.mend(slots) })
+	}
+}
+
+// slotsAfter returns the slots from the one that follows a state on.
+func slotsAfter(state *ledger.State, slots []wire.FinalBlock) []wire.FinalBlock {
+	at := slices.IndexFunc(slots, func(f wire.FinalBlock) bool { return f.Block.Header.Slot == state.Slot+1 })
+	if at < 0 {
+		return nil
+	}
+	return slots[at:]
+}
+
+// verify calls proven if every slot is final. Each proof is checked, since each will be served to followers.
+func (h *history) verify(from wire.NodeID, slots []wire.FinalBlock, proven func()) {
+	var forged bool
+	h.verifying[from.Index] = true
+	h.cfg.Work(func() {
+		forged = slices.ContainsFunc(slots, func(f wire.FinalBlock) bool {
+			return f.Block.Body.Digest() != f.Block.Header.Body || f.Finality.Verify(h.cfg.Network, &f.Block.Header) != nil
+		})
+	}, func() {
+		if h.verifying[from.Index] = false; forged {
+			h.metrics.refused.WithLabelValues("forged history").Inc()
+		} else {
+			proven()
+		}
+	})
+}
+
+// repair fetches a damaged page again. Its base state comes from the page before, which may need repair first.
+func (h *history) repair(number pageNumber) {
+	if h.repairing {
+		return
+	}
+	begin := func(base *ledger.State) {
+		h.cfg.Log.Warn("stored slots are damaged, and will be fetched from peers", "from", base.Slot+1)
+		h.repairing, h.mended = true, newPage(base)
+		h.askForRepair(h.mended)
+	}
+	if number == 0 {
+		begin(ledger.Genesis(h.cfg.Network))
+		return
+	}
+	h.repairing = true
+	h.store.with(h.cfg.Self, number.before(), func(previous *page) {
+		if h.repairing = false; previous == nil {
+			h.repair(number - 1)
+		} else {
+			begin(previous.state)
+		}
+	})
+}
+
+func (h *history) askForRepair(p *page) {
+	if h.mended == p {
+		h.cfg.Send(&wire.AskHistory{From: p.state.Slot + 1}, h.engine.Peer())
+		h.cfg.After(repairRetry, func() { h.askForRepair(p) })
+	}
+}
+
+func (h *history) mend(slots []wire.FinalBlock) {
+	p := h.mended
+	for i := 0; p != nil && i < len(slots); i++ {
+		if slots[i].Block.Header.Slot != p.state.Slot+1 {
+			continue
+		}
+		if err := p.replay(h.cfg.Network, &slots[i]); err != nil {
+			h.cfg.Stop(fmt.Errorf("the final slot %d does not follow from this node's log: %w", p.state.Slot+1, err))
+			return
+		}
+		if p.full() {
+			h.metrics.repairedPages.Inc()
+			h.store.put(p)
+			h.repairing, h.mended = false, nil
+			h.checkNext(p)
+			return
+		}
+	}
+}
+
+// checkNext reads the page after a repaired one, since damage often spans several.
+func (h *history) checkNext(p *page) {
+	h.store.with(h.cfg.Self, p.state.Slot+1, func(*page) {})
+}

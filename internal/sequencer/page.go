@@ -1,0 +1,160 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	slotsDir  = "slots"
+	indexName = "index.v1"
+	// pageSlots is how many slots share a checkpoint. It is part of the stored format.
+	pageSlots       = 64
+	slotVersion     = 1
+	indexEntryBytes = 8
+)
+
+var errPageDamaged = errors.New("a page of slots is damaged")
+
+type pageNumber uint64
+
+func pageOf(slot wire.Slot) pageNumber { return pageNumber((slot - 1) / pageSlots) }
+
+// before is the last slot ahead of the page.
+func (n pageNumber) before() wire.Slot { return wire.Slot(n) * pageSlots }
+
+// page is a run of slots with the ledger's state before and after it. Once full, it never changes.
+type page struct {
+	base, state *ledger.State
+	entries     []*ledger.Entry
+}
+
+func newPage(base *ledger.State) *page { return &page{base: base, state: base} }
+
+func (p *page) number() pageNumber { return pageOf(p.base.Slot + 1) }
+
+func (p *page) full() bool { return len(p.entries) == pageSlots }
+
+// from returns the entries from a slot of this page on.
+func (p *page) from(slot wire.Slot) []*ledger.Entry { return p.entries[slot-p.base.Slot-1:] }
+
+// replay adds the next slot.
+func (p *page) replay(n *wire.Network, f *wire.FinalBlock) error {
+	entry, state, err := ledger.Apply(n, p.state, &f.Block)
+	if err == nil {
+		entry.Finality = f.Finality
+		p.entries, p.state = append(p.entries, entry), state
+	}
+	return err
+}
+
+// pageFile is the pages on disk, and is safe for one writer beside many readers.
+//
+// A page is a record with its base state, then one for each slot. Slices and proofs are derived again on reading.
+// The index file holds each page's position. It needs no checksum, since a wrong position finds no such page.
+type pageFile struct {
+	n     *wire.Network
+	log   *disklog.Log
+	index vfs.File
+}
+
+func storedSlot(f *wire.FinalBlock) codec.Func {
+	return func(c *codec.Coder) {
+		c.Version(slotVersion)
+		f.Code(c)
+	}
+}
+
+// openPageFile also returns how many pages the index lists.
+func openPageFile(cfg node.Config) (*pageFile, pageNumber, error) {
+	dir := cfg.FS.PathJoin(cfg.Dir, slotsDir)
+	log, err := disklog.Open(cfg.FS, dir, disklog.Options{})
+	if err != nil {
+		return nil, 0, err
+	}
+	index, err := cfg.FS.OpenReadWrite(cfg.FS.PathJoin(dir, indexName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, 0, errors.Join(err, log.Close())
+	}
+	f := &pageFile{n: cfg.Network, log: log, index: index}
+	info, err := index.Stat()
+	if err = errors.Join(err, index.Sync(), disklog.SyncDir(cfg.FS, dir)); err != nil {
+		return nil, 0, errors.Join(err, f.close())
+	}
+	return f, pageNumber(info.Size() / indexEntryBytes), nil
+}
+
+func (f *pageFile) close() error { return errors.Join(f.log.Close(), f.index.Close()) }
+
+// write stores full pages durably. A page that is written again replaces its earlier copy.
+func (f *pageFile) write(pages []*page) (err error) {
+	positions := make([]disklog.Position, len(pages))
+	for i, p := range pages {
+		records := [][]byte{codec.Encode(p.base)}
+		for _, entry := range p.entries {
+			records = append(records, codec.Encode(storedSlot(&entry.FinalBlock)))
+		}
+		if positions[i], err = f.log.Append(records...); err != nil {
+			return err
+		}
+	}
+	if err := f.log.Sync(); err != nil {
+		return err
+	}
+	for i, p := range pages {
+		entry := binary.LittleEndian.AppendUint64(nil, uint64(positions[i]))
+		if _, err := f.index.WriteAt(entry, int64(p.number())*indexEntryBytes); err != nil {
+			return err
+		}
+	}
+	return f.index.SyncData()
+}
+
+// read returns a page. The error wraps errPageDamaged if a peer's copy would mend it.
+func (f *pageFile) read(number pageNumber) (*page, error) {
+	p, err := f.decode(number)
+	if errors.Is(err, io.EOF) || errors.Is(err, disklog.ErrCorrupt) || errors.Is(err, disklog.ErrGone) {
+		return nil, fmt.Errorf("%w: %w", errPageDamaged, err)
+	}
+	return p, err
+}
+
+func (f *pageFile) decode(number pageNumber) (*page, error) {
+	entry := make([]byte, indexEntryBytes)
+	if n, err := f.index.ReadAt(entry, int64(number)*indexEntryBytes); n < len(entry) {
+		return nil, errors.Join(err, io.EOF)
+	}
+	at := disklog.Position(binary.LittleEndian.Uint64(entry))
+	data, err := f.log.Read(at)
+	if err != nil {
+		return nil, err
+	}
+	p := newPage(new(ledger.State))
+	if codec.Decode(data, p.base) != nil || p.base.Slot != number.before() {
+		return nil, fmt.Errorf("%w: the index misplaces page %d", errPageDamaged, number)
+	}
+	for !p.full() {
+		at = at.Next(len(data))
+		if data, err = f.log.Read(at); err != nil {
+			return nil, err
+		}
+		var slot wire.FinalBlock
+		if err := codec.Decode(data, storedSlot(&slot)); err != nil {
+			return nil, err
+		}
+		if err := p.replay(f.n, &slot); err != nil {
+			return nil, fmt.Errorf("the stored slot %d breaks the rules: %w", slot.Block.Header.Slot, err)
+		}
+	}
+	return p, nil
+}

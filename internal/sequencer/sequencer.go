@@ -1,0 +1,171 @@
+// Package sequencer is the node that orders. It joins consensus and the ledger to a disk and to the other roles.
+//
+// It keeps two logs. The journal holds votes, with the blocks and decisions behind them, and is synced before each
+// vote leaves. The store holds slots, is written a page at a time off the path of consensus, and is the only one
+// that grows: the journal is cut behind it. Start-up reads the store's last page and the journal. What is missing or
+// damaged comes from peers, and a disk that fails or fills up stops the node.
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+
+	"harborline.example/harborline/internal/consensus"
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// relaysPerSlot is how often in one slot interval gathered shares may go to the coming leader.
+const relaysPerSlot = 10
+
+type sequencer struct {
+	cfg     node.Config
+	metrics *metrics
+	journal *journal
+	store   *store
+	pool    *ledger.Pool
+	engine  *consensus.Engine
+	feed    *feed
+	history *history
+
+	checking, relaying bool
+}
+
+// Start is the sequencer's node.Start.
+func Start(cfg node.Config) (node.Core, error) {
+	s := &sequencer{cfg: cfg, metrics: newMetrics(cfg.Metrics)}
+	var err error
+	if s.store, err = openStore(cfg, s.metrics); err != nil {
+		return nil, fmt.Errorf("opening the slots: %w", err)
+	}
+	s.pool = ledger.NewPool(cfg.Network, s.store.state)
+	s.engine = consensus.New(cfg, s, s.pool, s.store.last, s.store.state)
+	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store}
+	s.history = &history{cfg: cfg, metrics: s.metrics, store: s.store, engine: s.engine}
+	var newDisk bool
+	if s.journal, newDisk, err = openJournal(cfg, s.metrics, s.engine.Restore); err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the journal: %w", err), s.store.close())
+	}
+	s.store.onWritten, s.store.onDamage = s.journal.trim, s.history.repair
+	s.metrics.slot.Set(float64(s.store.state.Slot))
+	s.engine.Start(newDisk)
+	return s, nil
+}
+
+func (s *sequencer) Ready() bool { return s.engine.CaughtUp() && s.store.last != nil }
+
+func (s *sequencer) Close() error { return errors.Join(s.journal.log.Close(), s.store.close()) }
+
+func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
+	if from.Role == wire.RoleSequencer {
+		s.receiveFromPeer(from, m)
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Certificate:
+		s.admitted(s.pool.AddCertificate(from, m))
+		s.checkPool()
+	case *wire.ReportShare:
+		s.admitted(s.pool.AddShare(from, m))
+		s.checkPool()
+		s.Turned()
+	case *wire.Follow:
+		s.feed.follow(from, m)
+	case *wire.Unfollow:
+		s.feed.unfollow(from)
+	case *wire.AskSlice:
+		if m.Slot != 0 || s.Ready() {
+			s.feed.findSlice(from, m)
+		}
+	case *wire.AskTip:
+		if view, known := s.engine.Tip(); known {
+			s.cfg.Send(&wire.Tip{Request: m.Request, View: view}, from)
+		}
+	}
+}
+
+func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.RelayedShares:
+		for i := range m.Shares {
+			s.admitted(s.pool.AddShare(from, &m.Shares[i]))
+		}
+		s.checkPool()
+	case *wire.AskHistory:
+		s.history.serve(from, m)
+	case *wire.History:
+		s.history.receive(from, m)
+	default:
+		s.engine.Receive(from, m)
+	}
+}
+
+func (s *sequencer) admitted(refusal error) {
+	if refusal != nil {
+		s.metrics.refused.WithLabelValues(refusal.Error()).Inc()
+	}
+}
+
+// checkPool verifies pending signatures. What arrives meanwhile makes the next batch.
+func (s *sequencer) checkPool() {
+	if s.checking {
+		return
+	}
+	check := s.pool.NextCheck()
+	if s.checking = check != nil; s.checking {
+		s.cfg.Work(check.Run, func() {
+			check.Settle()
+			s.checking = false
+			s.checkPool()
+			s.engine.Step()
+		})
+	}
+}
+
+// Persist implements consensus.Host.
+func (s *sequencer) Persist(r *consensus.Record, durable func()) { s.journal.append(r, durable) }
+
+// Check implements consensus.Host.
+func (s *sequencer) Check(p *wire.Proposal, done func(valid bool)) {
+	batch, err := s.pool.Unchecked(p)
+	if err != nil || batch.Len() == 0 {
+		done(err == nil)
+		return
+	}
+	var valid bool
+	s.cfg.Work(func() { valid = batch.AllValid() }, func() { done(valid) })
+}
+
+// Commit implements consensus.Host.
+func (s *sequencer) Commit(entry *ledger.Entry, after *ledger.State) {
+	s.store.append(entry, after)
+	s.feed.publish()
+	s.pool.Advance(after)
+	s.metrics.slot.Set(float64(after.Slot))
+	s.metrics.poolBytes.Set(float64(s.pool.Bytes()))
+	s.metrics.lagging.Set(float64(len(entry.Block.Header.Lagging)))
+	s.metrics.batches.Add(float64(len(entry.Block.Body.Batches)))
+	s.metrics.reports.Add(float64(len(entry.Block.Body.Reports)))
+}
+
+// Fetch implements consensus.Host.
+func (s *sequencer) Fetch(peer wire.NodeID) { s.history.catchUp(peer) }
+
+// Turned implements consensus.Host. It sends the coming leader the shares that it lacks, after a moment in which
+// more can gather.
+func (s *sequencer) Turned() {
+	if s.relaying || s.pool.Bytes() == 0 {
+		return
+	}
+	s.relaying = true
+	s.cfg.After(s.cfg.Network.Params.SlotInterval()/relaysPerSlot, func() {
+		view, leader, tip := s.engine.Coming()
+		if s.relaying = false; leader == s.cfg.Self {
+			return
+		}
+		if shares := s.pool.Relay(tip, view); len(shares) > 0 {
+			s.cfg.Send(&wire.RelayedShares{Shares: shares}, leader)
+		}
+	})
+}
