@@ -1,0 +1,166 @@
+package apptest
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Leg is a call that is ready to be submitted.
+type Leg struct {
+	chain *Chain
+	leg   wire.Leg
+}
+
+// Call makes a leg. args is written as JSON, unless it is a []byte already or nil.
+func (c *Chain) Call(signer app.Account, method string, args any) Leg {
+	c.net.t.Helper()
+	return Leg{c, wire.Leg{Signer: signer, Method: method, Args: c.net.encode(args)}}
+}
+
+// Message makes a message from this chain's leg to another's. value is as the args of Call.
+func (c *Chain) Message(to *Chain, value any) app.Message {
+	c.net.t.Helper()
+	return app.Message{From: c.ID, To: to.ID, Data: c.net.encode(value)}
+}
+
+// Bundle is legs on different chains that take effect together or not at all.
+type Bundle struct {
+	Legs     []Leg
+	Decider  *Chain // the chain whose leg runs last and holds nothing, or nil
+	Messages []app.Message
+}
+
+// Outcome is how a submission ended.
+type Outcome struct {
+	// Err is nil if it committed, and otherwise an *app.Error. Where the application did not refuse, its code is
+	// the network's cause, such as "no_hold".
+	Err     error
+	Culprit *Chain       // the chain that refused, or nil
+	Legs    []LegOutcome // in the order that they were given
+	Panic   string       // with its stack, if a call panicked
+
+	t T
+}
+
+// LegOutcome is one leg's part of an Outcome.
+type LegOutcome struct {
+	Result []byte // JSON, if the submission committed
+	Events []app.Event
+	Holds  []Hold // what it held until the bundle resolved; a transaction or a deciding leg holds nothing
+}
+
+// MustCommit fails the test unless the submission committed.
+func (o *Outcome) MustCommit() *Outcome {
+	o.t.Helper()
+	if o.Err != nil {
+		o.t.Fatalf("%s refused: %v\n%s", o.Culprit.Name, o.Err, o.Panic)
+	}
+	return o
+}
+
+// MustFail fails the test unless the submission was refused with want's code.
+func (o *Outcome) MustFail(want *app.Error) *Outcome {
+	o.t.Helper()
+	if !errors.Is(o.Err, want) {
+		o.t.Fatalf("want the refusal %q, but got %v\n%s", want.Code, o.Err, o.Panic)
+	}
+	return o
+}
+
+// Result decodes the result of one leg of a submission that must have committed.
+func Result[R any](o *Outcome, leg int) R {
+	o.t.Helper()
+	return decode[R](o.t, o.MustCommit().Legs[leg].Result)
+}
+
+// Submit takes a transaction, or a bundle without a deciding leg or messages, to its outcome.
+func (n *Network) Submit(legs ...Leg) *Outcome {
+	n.t.Helper()
+	return n.Run(Bundle{Legs: legs})
+}
+
+// Run takes a bundle to its outcome.
+func (n *Network) Run(b Bundle) *Outcome {
+	n.t.Helper()
+	header := n.header(b)
+	id, outcome := header.ID(), &Outcome{Legs: make([]LegOutcome, len(b.Legs)), t: n.t}
+	for first, open := true, len(b.Legs); open > 0; first = false {
+		n.slot++
+		in := resolve.Input{Slot: n.slot, Time: n.now, Reports: n.reports}
+		n.reports = nil
+		for _, c := range n.chains {
+			leg := header.LegOn(c.ID)
+			if in.Batches = nil; first && leg >= 0 {
+				entry := resolve.Entry{ID: id, Entry: &wire.Entry{Header: header, Leg: b.Legs[leg].leg}}
+				in.Batches = []resolve.Batch{{Entries: []resolve.Entry{entry}}}
+			}
+			out := c.step(in)
+			if first && leg >= 0 {
+				outcome.Legs[leg].Holds = c.holds(id, &b.Legs[leg].leg)
+			}
+			outcome.Panic += out.Panic
+			for _, final := range out.Outcomes {
+				open--
+				outcome.Legs[leg].Result, outcome.Legs[leg].Events = final.Result, final.Events
+				if outcome.Err = errorOf(final.Reason); outcome.Err != nil {
+					outcome.Culprit = n.chains[final.Culprit-1]
+				}
+			}
+		}
+	}
+	return outcome
+}
+
+func (n *Network) header(b Bundle) wire.Header {
+	n.t.Helper()
+	h := wire.Header{Expiry: n.now, Messages: b.Messages}
+	binary.BigEndian.PutUint64(h.Salt[:], uint64(n.slot))
+	for _, leg := range b.Legs {
+		if leg.chain.net != n || h.LegOn(leg.chain.ID) >= 0 {
+			n.t.Fatalf("each leg must be on a chain of its own, and of this network")
+		}
+		h.Legs = append(h.Legs, wire.LegRef{Chain: leg.chain.ID, Digest: leg.leg.Digest()})
+	}
+	if len(h.Legs) == 0 || len(h.Legs) > wire.MaxLegs || len(h.Messages) > wire.MaxMessages {
+		n.t.Fatalf("a submission has 1 to %d legs, and at most %d messages", wire.MaxLegs, wire.MaxMessages)
+	}
+	if b.Decider != nil {
+		if h.Decider = b.Decider.ID; len(h.Legs) == 1 || h.LegOn(h.Decider) < 0 {
+			n.t.Fatalf("the deciding leg must be one of several legs")
+		}
+	}
+	if slices.ContainsFunc(h.Messages, func(m app.Message) bool {
+		return m.From == m.To || h.LegOn(m.From) < 0 || h.LegOn(m.To) < 0 || len(m.Data) > wire.MaxMessageBytes
+	}) {
+		n.t.Fatalf("a message goes from one of the bundle's legs to another, in at most %d bytes", wire.MaxMessageBytes)
+	}
+	return h
+}
+
+// step runs a slot on both replicas. The input has all chains' reports, of which it picks this chain's slice.
+func (c *Chain) step(in resolve.Input) *resolve.Output {
+	c.net.t.Helper()
+	in.Reports = slices.DeleteFunc(slices.Clone(in.Reports), func(r wire.Report) bool {
+		return r.Chain != c.ID && !slices.ContainsFunc(r.Verdicts, func(v wire.Verdict) bool {
+			return slices.Contains(v.Chains, c.ID)
+		})
+	})
+	var outs [len(c.replicas)]*resolve.Output
+	for i, r := range c.replicas {
+		var err error
+		if outs[i], err = r.core.Step(r.state, in); err != nil {
+			c.net.t.Fatalf("%s: %v", c.Name, err)
+		}
+		r.state.Apply(outs[i].Writes)
+	}
+	c.requireSame("a call", []any{outs[0].Digest, outs[0].Writes}, []any{outs[1].Digest, outs[1].Writes})
+	if outs[0].Report != nil {
+		c.net.reports = append(c.net.reports, *outs[0].Report)
+	}
+	return outs[0]
+}
