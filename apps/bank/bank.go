@@ -2,7 +2,7 @@
 //
 // Value is never made or destroyed after genesis. A chain locks what it sends, and issues only what a chain that it
 // trusts has locked in the same bundle. So chains that trust one another must all be honest, and their trust must
-// be mutual. Every call here only adds to and takes from counters. It therefore conflicts with nothing, and may be
+// be mutual. Every call here touches only counters and constants. It therefore conflicts with nothing, and may be
 // a prepared leg even on a contended chain.
 package bank
 
@@ -25,14 +25,11 @@ var Balances = app.NewCounters[app.Account]("balance")
 var (
 	// reserve is reserveBase, plus all that the chain has locked, less all that it has issued.
 	reserve = app.NewCounters[app.None]("reserve")
-	// trust is trustTokens for a trusted chain, and zero for any other.
-	trust = app.NewCounters[app.ChainID]("trust")
+	trusted = app.NewConstants[app.ChainID, app.None]("trusted")
 )
 
-const (
-	reserveBase = 1 << 62
-	trustTokens = 1 << 32 // more than can ever be borrowed by open legs
-)
+// reserveBase lets a counter, which cannot be negative, show a chain that has received more than it sent.
+const reserveBase = 1 << 62
 
 // Payment is an amount for an account on the same chain.
 type Payment struct {
@@ -89,12 +86,8 @@ func Call[A Flowing, R any](a *app.Application, name, doc string, run func(*app.
 
 func each(ctx *app.Context, list []Remittance, do func(*app.Context, app.ChainID, Payment) error) error {
 	for _, r := range list {
-		// Borrowing a token and giving it back tests the trust without a read, which a contended chain would refuse.
-		if trust.Take(ctx, r.Chain, 1) != nil {
+		if _, ok := trusted.Get(ctx, r.Chain); !ok {
 			return ErrUntrusted.Withf("this chain exchanges no value with chain %d", r.Chain)
-		}
-		if err := trust.Add(ctx, r.Chain, 1); err != nil {
-			return err
 		}
 		if err := do(ctx, r.Chain, r.payment(ctx.Signer())); err != nil {
 			return err

@@ -18,7 +18,7 @@ const (
 
 // The state cannot be scanned, so the accounts of genesis are also listed, for the audit.
 var (
-	roster     = app.NewTable[uint64, []byte]("roster")
+	roster     = app.NewConstants[uint64, []byte]("roster")
 	rosterSize = app.NewCounters[app.None]("roster-size")
 )
 
@@ -89,9 +89,7 @@ func (g *Genesis) fund(ctx *app.Context) error {
 		}
 	}
 	for _, chain := range g.Trusted {
-		if err := trust.Add(ctx, chain, trustTokens); err != nil {
-			return err
-		}
+		trusted.Set(ctx, chain, app.None{})
 	}
 	return errors.Join(rosterSize.Add(ctx, app.None{}, uint64(len(g.Accounts))), reserve.Add(ctx, app.None{}, reserveBase))
 }
