@@ -6,13 +6,19 @@
 package admission
 
 import (
+	"math"
 	"slices"
 
 	"harborline.example/harborline/internal/wire"
 )
 
-// leastDrain, in bytes a slot, lets a chain that has been idle or dead show what it can do.
-const leastDrain = 256
+const (
+	// leastDrain, in bytes a slot, lets a chain that has been idle or dead show what it can do.
+	leastDrain = 256
+	// The share let in grows by at most this factor and step in a slot, from none to all in about 30, since what
+	// was just let in is not in the log yet.
+	reopenFactor, reopenStep = 1.1, 0.005
+)
 
 // Chain sets the share of one chain's traffic to shed. It sees only the log, so all gateways shed alike, and it
 // counts in slots, so a pause of the sequencers is no lag.
@@ -65,7 +71,7 @@ func (c *Chain) Reported(slot, covered wire.Slot) {
 	}
 	c.work, c.backlog = slices.Delete(c.work, 0, done), c.backlog-bytes
 	took, memory := float64(max(slot-c.moved, 1)), float64(c.params.ReportAge)/2
-	c.drain += (bytes/took - c.drain) * min(took/memory, 0.5)
+	c.drain += (bytes/took - c.drain) * min(took/memory, 1)
 	c.moved = slot
 }
 
@@ -82,8 +88,10 @@ func (c *Chain) Advance(slot wire.Slot, flagged bool) {
 	case flagged || (len(c.work) > 0 && slot-c.moved > onset):
 		c.shed = 1
 	case c.behind:
-		free, full := float64(onset)/3, float64(onset)*7/6
-		c.shed = min(max((c.wait()-free)/(full-free), 0), 1)
+		// The share let in falls by a factor of e for each further unit of wait. A straight line would make the
+		// loop's gain grow with the overload, until it swings.
+		unit := float64(onset) / 3
+		c.shed = 1 - min(math.Exp(1-c.wait()/unit), (1-c.shed)*reopenFactor+reopenStep, 1)
 	default:
 		c.shed = 0
 	}

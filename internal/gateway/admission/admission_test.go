@@ -1,0 +1,201 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// plant is a chain that works through its slots at a fixed rate, and the log between it and the controller.
+type plant struct {
+	*Chain
+	slot     wire.Slot
+	offered  float64 // bytes a slot
+	capacity float64
+
+	left    map[wire.Slot]float64 // work not done yet
+	reached wire.Slot
+	reports map[wire.Slot]wire.Slot // by the slot that holds them
+}
+
+const orderSlots, reportSlots = 3, 2
+
+func newPlant(capacity float64) *plant {
+	return &plant{
+		Chain: NewChain(wire.DefaultParams()), offered: 100_000, capacity: capacity,
+		left: map[wire.Slot]float64{}, reports: map[wire.Slot]wire.Slot{},
+	}
+}
+
+type summary struct {
+	done, leastShed, mostShed float64
+	mostLag                   wire.Slot
+}
+
+func (p *plant) run(slots int) summary {
+	s := summary{leastShed: 1}
+	for range slots {
+		p.slot++
+		if bytes := uint32(p.left[p.slot]); bytes > 0 {
+			p.Ordered(p.slot, bytes)
+		}
+		if covered, ok := p.reports[p.slot]; ok && p.slot-covered <= p.params.ReportAge {
+			p.Reported(p.slot, covered)
+		}
+		p.Advance(p.slot, len(p.work) > 0 && p.slot-p.work[0].slot > p.params.ReportAge)
+		p.left[p.slot+orderSlots] = p.offered * (1 - p.Shed())
+		s.done += p.execute() / float64(slots)
+		s.leastShed, s.mostShed, s.mostLag = min(s.leastShed, p.Shed()), max(s.mostShed, p.Shed()), max(s.mostLag, p.Lag())
+	}
+	return s
+}
+
+func (p *plant) execute() float64 {
+	budget := p.capacity
+	for budget > 0 && p.reached < p.slot {
+		next := p.reached + 1
+		spent := min(budget, p.left[next])
+		if budget, p.left[next] = budget-spent, p.left[next]-spent; p.left[next] > 0 {
+			break
+		}
+		if p.reached = next; next%p.params.Heartbeat == 0 {
+			p.reports[p.slot+reportSlots] = next
+		}
+	}
+	return p.capacity - budget
+}
+
+func TestSlowChainCarriesWhatItCanWithoutFlapping(t *testing.T) {
+	for _, share := range []float64{0.9, 0.6, 0.4, 0.2, 0.1, 0.05} {
+		t.Run(fmt.Sprint(share), func(t *testing.T) {
+			p := newPlant(300_000)
+			require.Zero(t, p.run(300).mostShed)
+			p.capacity = share * p.offered
+			p.run(int(40/share) + 200) // what came in before shedding began has to drain first
+			s := p.run(2000)
+			t.Logf("%+v", s)
+			require.Greater(t, s.done, 0.97*p.capacity)
+			require.Less(t, s.mostLag, p.params.ReportAge*3/4)
+			require.InDelta(t, 1-share, s.leastShed, 0.15)
+			require.InDelta(t, 1-share, s.mostShed, 0.15)
+
+			p.capacity = 300_000
+			p.run(120)
+			require.Zero(t, p.run(100).mostShed)
+		})
+	}
+}
+
+func TestCutOffChainIsRefusedSoonAndServedAgainSoon(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p := newPlant(300_000)
+		p.run(rapid.IntRange(100, 120).Draw(t, "before"))
+		p.capacity = 0
+		p.run(40)
+		require.Equal(t, 1.0, p.run(rapid.IntRange(1, 1500).Draw(t, "outage")).leastShed)
+		require.LessOrEqual(t, len(p.work), int(p.params.ReportAge)+1)
+		p.capacity = 300_000
+		p.run(100)
+		require.Zero(t, p.run(100).mostShed)
+	})
+}
+
+func TestBriefPauseOfAChainShedsNothing(t *testing.T) {
+	for phase := range 10 {
+		p := newPlant(300_000)
+		p.run(100 + phase)
+		p.capacity = 0
+		require.Zero(t, p.run(20).mostShed)
+		p.capacity = 300_000
+		require.Zero(t, p.run(200).mostShed)
+	}
+}
+
+// pipe is a first-come first-served path to the log with a fixed rate, behind a Window.
+type pipe struct {
+	Window
+	now   time.Time
+	queue []time.Time
+}
+
+// run offers and serves so many submissions every 10 ms.
+func (p *pipe) run(d time.Duration, offered, capacity int) (saved, refused int, longest time.Duration) {
+	const step, latency = 10 * time.Millisecond, 20 * time.Millisecond
+	for range d / step {
+		p.now = p.now.Add(step)
+		taken := min(offered, max(p.Limit()-len(p.queue), 0))
+		if p.Stalled() {
+			taken = 0
+		}
+		for range taken {
+			p.queue = append(p.queue, p.now)
+		}
+		n := 0
+		for n < min(capacity, len(p.queue)) && p.now.Sub(p.queue[n]) >= latency {
+			n++
+		}
+		if n > 0 {
+			longest = max(longest, p.now.Sub(p.queue[0]))
+			p.Saved(p.now, n, p.now.Sub(p.queue[0]))
+			p.queue = p.queue[n:]
+		}
+		saved, refused = saved+n, refused+offered-taken
+		p.Advance(p.now, len(p.queue), taken < offered)
+	}
+	return saved, refused, longest
+}
+
+func warmPipe() *pipe {
+	p := &pipe{now: time.Unix(1e9, 0)}
+	p.run(time.Second, 100, 400)
+	return p
+}
+
+func TestOverloadKeepsGoodputAndShortWaits(t *testing.T) {
+	p := warmPipe()
+	p.run(4*time.Second, 1000, 400)
+	saved, _, longest := p.run(70*time.Second, 1000, 400)
+	require.Equal(t, 400*7000, saved)
+	require.Less(t, longest, 150*time.Millisecond)
+
+	p.run(2*time.Second, 100, 400)
+	require.Equal(t, MaxUnsaved, p.Limit())
+}
+
+func TestHiccupRefusesNothingButAnOutageDoes(t *testing.T) {
+	p := warmPipe()
+	_, during, _ := p.run(250*time.Millisecond, 100, 0)
+	_, after, _ := p.run(time.Second, 100, 400)
+	require.Zero(t, during+after)
+
+	p.run(1200*time.Millisecond, 100, 0)
+	require.True(t, p.Stalled())
+	p.run(10*time.Second, 100, 0)
+	p.run(time.Second, 100, 400)
+	_, refused, _ := p.run(time.Second, 100, 400)
+	require.Zero(t, refused)
+}
+
+func TestOnlyAFloodingSenderIsGreedy(t *testing.T) {
+	s := NewSenders(2, 0x9e3779b97f4a7c15)
+	claim := func(sender byte, chain wire.ChainID) Claim { return s.Claim(&sig.PublicKey{sender, 7}, chain, 200) }
+	for range 1000 {
+		s.Hold(claim(0, 1))
+	}
+	for sender := range byte(200) {
+		s.Hold(claim(sender+1, 1))
+		require.False(t, s.Greedy(claim(sender+1, 1)))
+	}
+	require.True(t, s.Greedy(claim(0, 1)))
+	require.False(t, s.Greedy(claim(0, 2)))
+	for range 900 {
+		s.Release(claim(0, 1))
+	}
+	require.False(t, s.Greedy(claim(0, 1)))
+}
