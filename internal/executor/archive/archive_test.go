@@ -1,0 +1,111 @@
+package archive
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/wire"
+)
+
+func genesis() (*state.Table, error) {
+	table := state.NewTable()
+	for i := range 400 {
+		table.Set([]byte(strconv.Itoa(i)), []byte("genesis"))
+	}
+	return table, nil
+}
+
+func idOf(slot int) wire.ID { return sig.DigestBytes("id", []byte(strconv.Itoa(slot))) }
+
+// Each checkpoint is one slot and one second. After any, a power cut must leave the same state and history.
+func TestLongHistoryStaysBoundedAndSurvivesCrashes(t *testing.T) {
+	const slots, retention = 150, 20 * time.Second
+	random, fs, owner := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem(), sig.Hash{1}
+	open := func(fs vfs.FS) kv.Store {
+		store, err := kv.OpenPebble(fs, "store", slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, store.Close()) })
+		return store
+	}
+	store := open(fs)
+	a, err := New(store, owner, Mark{})
+	require.NoError(t, err)
+	table, _ := genesis()
+	live, walks := state.New(table, 0), 0
+	var walk *state.Cursor
+	for slot := 1; slot <= slots; slot++ {
+		for range 50 {
+			live.Set([]byte(strconv.Itoa(random.IntN(300))), make([]byte, 1000*random.IntN(4)))
+		}
+		end := Mark{wire.SlotRoot{Slot: wire.Slot(slot), Root: idOf(-slot)}, wire.Time(slot) * 1e6}
+		c := &Checkpoint{
+			End: end, Head: Head{Chain: []byte{byte(slot)}}, Changes: []state.Changes{live.Seal(uint64(slot))},
+			Records: []*Record{NewRecord(end.SlotRoot, wire.Outcomes{{ID: idOf(slot)}})},
+		}
+		if c.WalkBegins = walk == nil && a.WalkDue(table.Bytes()); c.WalkBegins {
+			walk = new(state.Cursor)
+		}
+		if walk != nil {
+			if c.Walk, c.WalkEnds = table.Walk(walk, 100_000); c.WalkEnds {
+				walk, walks = nil, walks+1
+			}
+		}
+		a, _, err = a.Save(c, retention, false)
+		require.NoError(t, err)
+		if slot%7 == 0 {
+			after, err := Open(open(fs.CrashClone(vfs.CrashCloneCfg{})), owner)
+			require.NoError(t, err)
+			requireHolds(t, after, table, slot)
+		}
+	}
+	require.Greater(t, walks, 2)
+	require.Greater(t, a.Since.Slot, wire.Slot(slots-20-pruneEvery-2))
+	stored := 0
+	require.NoError(t, store.Scan(nil, nil, func(_, value []byte) bool {
+		stored += len(value)
+		return true
+	}))
+	require.Less(t, stored, 12*table.Bytes())
+	_, err = Open(store, sig.Hash{2})
+	require.ErrorContains(t, err, "another chain")
+}
+
+func requireHolds(t *testing.T, a *Archive, want *state.Table, slot int) {
+	parts, _ := a.Parts()
+	image, err := Load(len(parts), func(i int) ([]byte, error) { return a.Read(parts[i]) }, genesis)
+	require.NoError(t, err)
+	require.Equal(t, []byte{byte(slot)}, image.Head.Chain)
+	require.Equal(t, state.Build(want).Root(), state.Build(image.Table).Root())
+
+	since := int(a.Since.Slot)
+	require.LessOrEqual(t, since, max(slot-20, 0))
+	twin := idOf(slot) // shares its print
+	twin[31]++
+	found, missing, err := a.Find([]wire.ID{idOf(since), idOf(since + 1), idOf(slot), twin}, nil)
+	require.NoError(t, err)
+	require.Len(t, found, 2)
+	require.Equal(t, map[wire.ID]struct{}{idOf(since): {}, twin: {}}, missing)
+	roots, err := a.Roots(wire.Slot(slot-4), 2, nil)
+	require.NoError(t, err)
+	require.Equal(t, []wire.SlotRoot{
+		{Slot: wire.Slot(slot - 4), Root: idOf(4 - slot)}, {Slot: wire.Slot(slot - 3), Root: idOf(3 - slot)},
+	}, roots)
+}
+
+func FuzzLoad(f *testing.F) {
+	f.Add([]byte{byte(kindHead), formatVersion, 1, 0, 0, 0}, []byte{byte(kindState), 1, 'k', 1, 'v'})
+	f.Add([]byte{byte(kindHead), formatVersion, 0, 0, 0, 0}, []byte{byte(kindIDs), 1, 0, 200})
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		image, err := Load(2, func(i int) ([]byte, error) { return [][]byte{first, second}[i], nil }, genesis)
+		require.True(t, err != nil || image.Table != nil)
+	})
+}

@@ -1,0 +1,257 @@
+package executor_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestPushesAreOnlyHints(t *testing.T) {
+	t.Parallel()
+	for _, push := range []bool{true, false} {
+		w := newWorld(t, 1, 2)
+		w.push = push
+		all := w.load(400*time.Millisecond, 4)
+		var large []*wire.Submission // checked in pieces, and ahead of time
+		for range 300 {
+			large = append(large, w.pay(1))
+		}
+		w.submit(0, large...)
+		for _, s := range append(all, large...) {
+			require.Contains(t, []wire.Cause{wire.Committed, wire.Failed}, w.outcome(0, s).Reason.Cause)
+		}
+		w.requireSameRoots(1)
+		n := w.executor(1, 0)
+		require.Equal(t, push, w.metric(n, "sections_fetched_total") == 0)
+		require.Equal(t, push, w.metric(n, "sections_pushed_total") > 0)
+		require.Zero(t, w.metric(n, "hint_bytes"))
+		require.Zero(t, w.metric(n, "report_resends_total"))
+	}
+}
+
+func TestSameSeedSameRunOnLossyLinks(t *testing.T) {
+	t.Parallel()
+	run := func() uint64 {
+		w := newWorld(t, 2, 2)
+		healthy := w.Conditions
+		w.Conditions = sim.Conditions{Delay: time.Millisecond, Jitter: 5 * time.Millisecond, Loss: .1, Duplicate: .1, Reorder: .1}
+		all := w.load(time.Second, 4)
+		w.Run(time.Second)
+		w.Conditions = healthy
+		w.requireSameRoots(1)
+		w.requireSameRoots(2)
+		for _, s := range all {
+			for _, chain := range s.Header.Chains() {
+				w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: s.Header.ID()}}}, w.Network.Executors(chain).Nodes...)
+			}
+			require.NotEqual(t, wire.TimedOut, w.outcome(1, s).Reason.Cause)
+		}
+		require.Positive(t, w.metric(w.executor(1, 0), "report_resends_total"))
+		return w.Trace()
+	}
+	require.Equal(t, run(), run())
+}
+
+func TestBadEntriesAndPanicsHarmNoOthers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 1)
+	good, forged, altered, panics := w.pay(1), w.pay(1), w.pay(1), w.sign("panic", payment{}, 1)
+	forged.Legs[0].Signature[3]++
+	altered.Legs[0].Memo = []byte("not what was signed")
+	w.submit(0, forged, panics, altered, good)
+	require.Equal(t, wire.Committed, w.outcome(0, good).Reason.Cause)
+	require.Equal(t, "panic", w.outcome(0, panics).Reason.Name)
+	require.EqualValues(t, 2, w.outcome(0, good).attestation.Count)
+	w.requireSameRoots(1)
+	require.EqualValues(t, 2, w.metric(w.executor(1, 0), "malformed_entries_total"))
+}
+
+func TestMiscodedSectionIsEmptyEvenIfPushed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 1)
+	hidden := w.pay(1)
+	section := hidden.AppendEntry(nil, 0)
+	w.gateway(0).Send(&wire.Push{Section: section}, w.Network.Executors(1).Nodes[:2]...)
+	w.orderMiscoded(section)
+	next := w.pay(1)
+	w.submit(0, next)
+	w.outcome(0, next)
+	w.requireSameRoots(1)
+	require.Nil(t, w.outcomes[outcomeKey{0, 1, hidden.Header.ID()}])
+	require.EqualValues(t, 1, w.metric(w.executor(1, 0), "sections_invalid_total"))
+}
+
+func TestMissingSectionIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if from.ID.Role == wire.RoleStorage {
+			return nil
+		}
+		return m
+	}
+	first, second := w.pay(1), w.pay(1)
+	w.push = false
+	w.submit(0, first)
+	w.push = true
+	w.Run(50 * time.Millisecond)
+	w.submit(0, second)
+	w.Run(2 * time.Second)
+	require.Empty(t, w.outcomes)
+	w.Filter = nil
+	require.Less(t, w.outcome(0, first).attestation.Slot, w.outcome(0, second).attestation.Slot)
+}
+
+func TestBundleWithDeadChainAbortsOnTime(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 2)
+	for index := range uint8(3) {
+		w.executor(2, index).Kill()
+	}
+	bundle, other := w.sign("pay", payment{0, 1, 5}, 1, 2), w.sign("pay", payment{2, 3, 5}, 1)
+	w.submit(0, bundle, other)
+	require.Equal(t, wire.Committed, w.outcome(0, other).Reason.Cause)
+
+	standing := ask[*wire.Unresolved](w, w.executor(1, 0), &wire.AskOutcomes{IDs: []wire.Wanted{{ID: bundle.Header.ID()}}})
+	require.Equal(t, wire.IDOpen, standing.IDs[0].State)
+	key, deadline := outcomeKey{1, 1, bundle.Header.ID()}, standing.IDs[0].Place.Slot+w.Network.Params.Deadline
+	require.True(t, w.RunUntil(3*time.Second, func() bool { return w.outcomes[key] != nil }), "the asker hears of it")
+	require.Equal(t, wire.TimedOut, w.outcomes[key].Reason.Cause)
+	require.Equal(t, deadline, w.outcomes[key].attestation.Slot)
+	require.LessOrEqual(t, w.log.head(), deadline+1)
+
+	for index := range uint8(3) {
+		require.NoError(t, w.executor(2, index).Start())
+	}
+	require.Equal(t, wire.TimedOut, w.outcome(0, bundle).Reason.Cause)
+}
+
+func TestCopyGetsTheFirstOutcome(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 2)
+	early, late := w.pay(1, 2), w.pay(1, 2)
+	w.submit(0, early, late)
+	w.submit(1, early)
+	require.Equal(t, w.outcome(0, early).Outcome, w.outcome(1, early).Outcome)
+	w.Run(7 * time.Second) // by now only the disk has it
+	require.Positive(t, w.metric(w.executor(1, 0), "saved_slot"))
+	w.submit(1, late)
+	require.Equal(t, w.outcome(0, late).Outcome, w.outcome(1, late).Outcome)
+}
+
+func TestReportsSurviveADeadSequencerAndAnOutage(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 2)
+	w.Node(w.Network.Sequencers().Nodes[3]).Kill()
+	w.Node(w.Network.Sequencers().Nodes[0]).Kill()
+	first := w.sign("pay", payment{0, 1, 5}, 1, 2)
+	w.submit(0, first)
+	require.Equal(t, wire.Committed, w.outcome(0, first).Reason.Cause)
+
+	second, head := w.sign("pay", payment{0, 1, 5}, 1, 2), w.log.head()
+	for index := range uint8(3) {
+		w.executor(1, index).Crash()
+	}
+	w.submit(0, second)
+	w.RunUntil(time.Second, func() bool { return w.log.head() > head+3 })
+	w.log.halted = true
+	w.Run(10 * time.Second)
+	for index := range uint8(3) {
+		require.NoError(t, w.executor(1, index).Start())
+	}
+	w.Run(5 * time.Second)
+	w.log.halted = false
+	require.Equal(t, wire.Committed, w.outcome(0, second).Reason.Cause)
+	require.Zero(t, w.metric(w.executor(1, 0), "rollbacks_total"))
+}
+
+func TestReads(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 9, 2)
+	n := w.executor(1, 1)
+	read := func(slot wire.Slot, provisional bool) wire.Answer {
+		question := wire.Question{Query: "balance", Args: []byte(`{"To":1}`)}
+		m := &wire.AskReads{Reads: []wire.Read{{Slot: slot, Provisional: provisional, Sign: true, Question: question}}}
+		return ask[*wire.Answers](w, n, m).Answers[0]
+	}
+	tx := w.sign("pay", payment{0, 1, 5}, 1)
+	w.submit(0, tx)
+	final := w.outcome(0, tx).attestation
+	w.log.censored = 2
+	w.submit(0, w.sign("pay", payment{0, 1, 20}, 1, 2))
+	w.Run(100 * time.Millisecond)
+
+	require.Equal(t, "1000", string(read(final.Slot-1, false).Reading.Result))
+	exact := read(final.Slot, false)
+	require.Equal(t, "1005", string(exact.Reading.Result))
+	require.Equal(t, final.Root, exact.Reading.Root)
+	require.True(t, w.signed(n.ID, exact.Reading.Digest(w.Network), exact.Signature))
+	future := w.log.head() + 5
+	require.Equal(t, "1005", string(read(future, false).Reading.Result), "a held write is not final")
+	require.GreaterOrEqual(t, w.log.head(), future)
+	provisional := read(future, true).Reading
+	require.Equal(t, "1025", string(provisional.Result))
+	require.True(t, provisional.Provisional)
+	require.Equal(t, read(provisional.Slot, false).Reading.Root, provisional.Root)
+	require.Equal(t, wire.ReadBusy, read(future+1e6, false).Status)
+
+	w.Run(20 * time.Second)
+	n.Kill()
+	require.NoError(t, n.Start())
+	w.Run(time.Second)
+	require.Equal(t, wire.ReadTooOld, read(final.Slot, false).Status)
+}
+
+func TestAbsenceIsSignedOnlyForWhatHistoryCovers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10, 1)
+	n := w.executor(1, 0)
+	standing := func(s *wire.Submission) wire.Standing {
+		return ask[*wire.Unresolved](w, n, &wire.AskOutcomes{IDs: []wire.Wanted{{ID: s.Header.ID(), Expiry: s.Header.Expiry}}}).IDs[0]
+	}
+	ordered, lost := w.pay(1), w.pay(1)
+	w.submit(0, ordered)
+	require.Equal(t, wire.IDUnseen, standing(lost).State)
+	w.Run(17 * time.Second)
+	w.submit(0, lost) // too late to run
+	w.Run(time.Second)
+	expired, absence := standing(lost), wire.AbsenceOf(w.Network, 1, lost.Header.ID(), lost.Header.Expiry)
+	require.Equal(t, wire.IDExpired, expired.State)
+	require.True(t, w.signed(n.ID, absence.Digest(w.Network), expired.Signature))
+	for range 17 { // enough checkpoints to prune
+		w.submit(0, w.pay(1))
+		w.Run(15 * time.Second)
+	}
+	require.Equal(t, wire.IDForgotten, standing(ordered).State)
+	require.Positive(t, w.roots(n).Since)
+	n.Crash()
+	require.NoError(t, n.Start())
+	w.requireSameRoots(1)
+	require.Equal(t, wire.IDForgotten, standing(ordered).State)
+}
+
+func TestFloodOfPushesIsBoundedForEachGateway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 11, 1)
+	n := w.executor(1, 0)
+	n.WorkTime = time.Hour // so that none is looked at
+	junk := bytes.Repeat([]byte{0xff}, wire.MaxBatchBytes)
+	for range 12 {
+		w.gateway(1).Send(&wire.Push{Section: junk}, n.ID)
+	}
+	w.Run(10 * time.Millisecond)
+	require.LessOrEqual(t, w.metric(n, "hint_bytes"), float64(32<<20))
+	require.Positive(t, w.metric(n, "pushes_dropped_total"))
+	n.WorkTime = 0
+	s := w.pay(1)
+	w.submit(0, s)
+	w.Run(100 * time.Millisecond)
+	require.True(t, slices.ContainsFunc(w.outcome(0, s).by, func(e wire.Endorsement) bool { return e.Index == 0 }))
+	require.Zero(t, w.metric(n, "sections_fetched_total"))
+}

@@ -1,0 +1,156 @@
+package executor_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestRestartsChangeNoRoot(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 2)
+	crashing, wiped := w.executor(1, 1), w.executor(1, 2)
+	for round := range 4 {
+		w.log.censored = wire.ChainID(round % 2) // missed reports, with rollbacks and aborts
+		w.load(2*time.Second, 2)
+		crashing.Crash()
+		require.NoError(t, crashing.Start())
+	}
+	w.log.censored = 0
+	w.Run(6 * time.Second)
+	wiped.Wipe()
+	require.NoError(t, wiped.Start())
+	shares := w.log.sharesSeen
+	w.requireSameRoots(1)
+	require.Equal(t, shares, w.log.sharesSeen, "old reports are not sent again")
+	require.Positive(t, w.metric(wiped, "rollbacks_total"))
+	require.Zero(t, w.metric(wiped, "snapshots_total"))
+	require.Zero(t, w.metric(crashing, "rebuilds_total"))
+	require.Less(t, w.metric(crashing, "outcomes_total"), w.metric(wiped, "outcomes_total"), "it began from its disk")
+	require.Zero(t, w.roots(crashing).Since)
+}
+
+func TestSnapshotIsCheckedAgainstSignedRoots(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 2)
+	late := w.executor(1, 2)
+	late.Wipe()
+	w.log.censored = 2
+	var first *wire.Submission
+	for range 25 {
+		batch := []*wire.Submission{w.pay(1, 2)}
+		for range 900 {
+			batch = append(batch, w.sign("pay", payment{To: w.Rand.Uint32N(5000)}, 1))
+		}
+		if w.submit(0, batch...); first == nil {
+			first = batch[1]
+		}
+		w.Run(200 * time.Millisecond)
+	}
+	w.Run(7 * time.Second)
+
+	var liar *sim.Node
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if to == late && from.ID.Role == wire.RoleStorage {
+			return nil
+		}
+		if part, ok := m.(*wire.SnapshotPart); ok && (liar == nil || liar == from) {
+			liar = from
+			data := bytes.ReplaceAll(part.Data, []byte{0, 0, 0, 0, 0, 0, 3}, []byte{0, 0, 0, 0, 0, 9, 3})
+			return &wire.SnapshotPart{AskSnapshotPart: part.AskSnapshotPart, Data: data}
+		}
+		return m
+	}
+	require.NoError(t, late.Start())
+	require.True(t, w.RunUntil(20*time.Second, late.Core.Ready))
+	require.EqualValues(t, 1, w.metric(late, "snapshots_failed_total"))
+	require.EqualValues(t, 1, w.metric(late, "snapshots_total"))
+	w.Filter, w.log.censored = nil, 0
+	w.submit(0, first) // a copy, which it must know from the snapshot
+	w.load(200*time.Millisecond, 4)
+	w.requireSameRoots(1)
+
+	late.Crash()
+	require.NoError(t, late.Start())
+	w.requireSameRoots(1)
+	require.Zero(t, w.metric(late, "rebuilds_total"))
+	require.Positive(t, w.roots(late).Since)
+	wanted := []wire.Wanted{{ID: first.Header.ID(), Expiry: first.Header.Expiry}}
+	require.Equal(t, wire.IDForgotten, ask[*wire.Unresolved](w, late, &wire.AskOutcomes{IDs: wanted}).IDs[0].State)
+}
+
+func TestDamagedStoreIsRebuilt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 1)
+	all := w.load(200*time.Millisecond, 5)
+	w.Run(7 * time.Second)
+	damage := func(n *sim.Node, change func(value []byte) []byte) {
+		store := w.stores[n.ID]
+		batch := store.NewBatch()
+		require.NoError(t, store.Scan(nil, nil, func(key, value []byte) bool {
+			batch.Set(key, change(bytes.Clone(value)))
+			return true
+		}))
+		require.NoError(t, batch.Commit())
+	}
+	atStart, running := w.executor(1, 1), w.executor(1, 2)
+	atStart.Kill()
+	damage(atStart, func(value []byte) []byte { // well formed, but with other balances
+		return bytes.ReplaceAll(value, []byte{0, 0, 0, 0, 0, 0, 3}, []byte{0, 0, 0, 0, 0, 9, 3})
+	})
+	require.NoError(t, atStart.Start())
+	damage(running, func(value []byte) []byte { return value[:len(value)/2] })
+	w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: all[0].Header.ID()}}}, running.ID)
+	w.requireSameRoots(1)
+	require.EqualValues(t, 1, w.metric(atStart, "rebuilds_total"))
+	require.EqualValues(t, 1, w.metric(running, "rebuilds_total"))
+
+	running.Crash()
+	require.NoError(t, running.Start())
+	w.requireSameRoots(1)
+	require.Zero(t, w.metric(running, "rebuilds_total"))
+}
+
+func TestWrongReplicaStops(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		bonus  uint64
+		chains []wire.ChainID
+		want   error
+	}{{1, []wire.ChainID{1}, executor.ErrOutvoted}, {app.MaxCounter - 5, []wire.ChainID{1, 2}, resolve.ErrDiverged}} {
+		w := newWorld(t, 4, 2)
+		wrong := w.executor(1, 2)
+		wrong.Kill()
+		w.apps[wrong.ID] = coins(c.bonus)
+		require.NoError(t, wrong.Start())
+		w.Run(100 * time.Millisecond)
+		w.submit(0, w.sign("pay", payment{0, 1, 5}, c.chains...))
+		w.Run(time.Second)
+		require.ErrorIs(t, wrong.Err, c.want)
+		require.True(t, w.executor(1, 0).Up() && w.executor(1, 1).Up(), "one dissenter stops nobody")
+	}
+}
+
+func TestApplicationAndGenesisMustMatchTheRegistry(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	start := func(a *app.Application, genesis string) error {
+		n := w.Add(w.executor(1, 0).ID, func(cfg node.Config) (node.Core, error) {
+			return executor.Start(cfg, a, func() ([]byte, error) { return []byte(genesis), nil })
+		})
+		_ = n.Start()
+		w.Run(time.Second)
+		return n.Err
+	}
+	require.ErrorContains(t, start(app.New("coins", 2), ""), "runs coins version 1")
+	require.ErrorContains(t, start(coins(0), "other"), "but the registry has")
+}

@@ -1,0 +1,337 @@
+package executor_test
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+const accounts = 50
+
+var balances = app.NewCounters[uint32]("balance")
+
+type payment struct {
+	From, To uint32
+	Amount   uint64
+}
+
+// coins moves balances. A correct replica has no bonus.
+func coins(bonus uint64) *app.Application {
+	a := app.New("coins", 1)
+	a.Genesis(func(ctx *app.Context, _ []byte) error {
+		for account := range uint32(accounts) {
+			if err := balances.Add(ctx, account, 1000); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	app.Call(a, "pay", "", func(ctx *app.Context, p payment) (app.None, error) {
+		if err := balances.Take(ctx, p.From, p.Amount); err != nil {
+			return app.None{}, err
+		}
+		return app.None{}, balances.Add(ctx, p.To, p.Amount+bonus)
+	})
+	app.Call(a, "panic", "", func(*app.Context, payment) (app.None, error) { panic("on purpose") })
+	app.Query(a, "balance", "", func(v *app.View, p payment) (uint64, error) { return balances.Get(v, p.To), nil })
+	return a
+}
+
+func noGenesis() ([]byte, error) { return nil, nil }
+
+// scripted is a node that only answers.
+type scripted func(from wire.NodeID, m wire.Message)
+
+func (s scripted) Receive(from wire.NodeID, m wire.Message) { s(from, m) }
+func (scripted) Ready() bool                                { return true }
+func (scripted) Close() error                               { return nil }
+
+type heard struct {
+	from    wire.NodeID
+	gateway uint8
+	m       wire.Message
+}
+
+// world is real executors among stand-ins for the other roles.
+type world struct {
+	*sim.World
+	t      *testing.T
+	log    *fakeLog
+	push   bool
+	shards map[wire.SectionName][]wire.Shard
+	stores map[wire.NodeID]kv.Store
+	apps   map[wire.NodeID]*app.Application
+
+	salt     uint64
+	heard    []heard
+	outcomes map[outcomeKey]*told
+}
+
+type outcomeKey struct {
+	gateway uint8
+	chain   wire.ChainID
+	id      wire.ID
+}
+
+type told struct {
+	wire.Outcome
+	attestation wire.Attestation
+	by          wire.Tally
+}
+
+func newWorld(t *testing.T, seed uint64, chains int) *world {
+	shape := sim.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Chains: chains, Executors: 3}
+	network := sim.NewNetwork(shape, func(g *wire.Genesis) {
+		g.Params.LifetimeSeconds = 20
+		for i := range g.Chains {
+			g.Chains[i].App, g.Chains[i].AppVersion, g.Chains[i].Genesis = "coins", 1, wire.ChainGenesisDigest(nil)
+		}
+	})
+	w := &world{
+		World: sim.NewWorld(seed, network), t: t, push: true, outcomes: map[outcomeKey]*told{},
+		shards: map[wire.SectionName][]wire.Shard{}, stores: map[wire.NodeID]kv.Store{},
+		apps: map[wire.NodeID]*app.Application{},
+	}
+	w.log = newFakeLog(w.World)
+	for _, id := range network.Nodes() {
+		require.NoError(t, w.Add(id, w.start).Start())
+	}
+	w.Run(300 * time.Millisecond)
+	return w
+}
+
+func (w *world) start(cfg node.Config) (node.Core, error) {
+	switch cfg.Self.Role {
+	case wire.RoleSequencer:
+		return scripted(func(from wire.NodeID, m wire.Message) { w.log.receive(cfg.Self, from, m) }), nil
+	case wire.RoleStorage:
+		return scripted(func(from wire.NodeID, m wire.Message) { w.serveShards(cfg, from, m.(*wire.AskShards)) }), nil
+	case wire.RoleGateway:
+		return scripted(func(from wire.NodeID, m wire.Message) { w.hear(cfg.Self.Index, from, m) }), nil
+	}
+	open := cfg.OpenStore
+	cfg.OpenStore = func(name string) (store kv.Store, err error) {
+		w.stores[cfg.Self], err = open(name)
+		return w.stores[cfg.Self], err
+	}
+	if w.apps[cfg.Self] == nil {
+		w.apps[cfg.Self] = coins(0)
+	}
+	return executor.Start(cfg, w.apps[cfg.Self], noGenesis)
+}
+
+func (w *world) serveShards(cfg node.Config, to wire.NodeID, ask *wire.AskShards) {
+	answer := &wire.Shards{Request: ask.Request}
+	for _, name := range ask.Sections {
+		shard := wire.IndexedShard{Index: cfg.Self.Index, Shard: w.shards[name][cfg.Self.Index]}
+		answer.Answers = append(answer.Answers, wire.ShardAnswer{Shards: []wire.IndexedShard{shard}})
+	}
+	cfg.Send(answer, to)
+}
+
+// hear checks that every result is signed, covers its outcomes and agrees with all others.
+func (w *world) hear(gateway uint8, from wire.NodeID, m wire.Message) {
+	w.heard = append(w.heard, heard{from, gateway, m})
+	r, ok := m.(*wire.Results)
+	if !ok || len(r.Outcomes) == 0 {
+		return
+	}
+	var outcomes wire.Outcomes
+	require.NoError(w.t, codec.Decode(r.Outcomes, &outcomes))
+	require.Equal(w.t, outcomes.Tree().Root(), r.Attestation.Outcomes)
+	require.Len(w.t, outcomes, int(r.Attestation.Count))
+	require.True(w.t, w.signed(from, r.Attestation.Digest(w.Network), r.Signature))
+	for _, o := range outcomes {
+		key := outcomeKey{gateway, from.Chain, o.ID}
+		if w.outcomes[key] == nil {
+			w.outcomes[key] = &told{Outcome: o, attestation: r.Attestation}
+		}
+		if w.outcomes[key].attestation == r.Attestation {
+			w.outcomes[key].by.Add(wire.Endorsement{Index: from.Index})
+		}
+	}
+}
+
+func (w *world) signed(by wire.NodeID, digest sig.Hash, signature sig.Signature) bool {
+	return w.Network.Executors(by.Chain).Key(by.Index).Verify(digest, signature)
+}
+
+func (w *world) executor(chain wire.ChainID, index uint8) *sim.Node {
+	return w.Node(w.Network.Executors(chain).Nodes[index])
+}
+
+func (w *world) gateway(index uint8) *sim.Node { return w.Node(w.Network.Gateways().Nodes[index]) }
+
+var user = sig.NewKey(sig.Seed{1})
+
+// sign makes a submission with the same call on each chain.
+func (w *world) sign(method string, p payment, chains ...wire.ChainID) *wire.Submission {
+	args, err := json.Marshal(p)
+	require.NoError(w.t, err)
+	s := &wire.Submission{Header: wire.Header{Network: w.Network.ID, Expiry: wire.TimeOf(w.Now().Add(15 * time.Second))}}
+	w.salt++
+	binary.BigEndian.PutUint64(s.Header.Salt[:], w.salt)
+	for _, chain := range chains {
+		leg := wire.Leg{Signer: user.Public(), Method: method, Args: args}
+		s.Legs, s.Header.Legs = append(s.Legs, leg), append(s.Header.Legs, wire.LegRef{Chain: chain, Digest: leg.Digest()})
+	}
+	signature := user.Sign(s.Header.ID())
+	for i := range s.Legs {
+		s.Legs[i].Signature = signature
+	}
+	return s
+}
+
+func (w *world) pay(chains ...wire.ChainID) *wire.Submission {
+	return w.sign("pay", payment{w.Rand.Uint32N(accounts), w.Rand.Uint32N(2 * accounts), w.Rand.Uint64N(100)}, chains...)
+}
+
+// submit does a gateway's work for one batch, and returns its header.
+func (w *world) submit(gateway uint8, submissions ...*wire.Submission) *wire.BatchHeader {
+	var sections []dispersal.Section
+	for chain := wire.ChainID(1); w.Network.HasChain(chain); chain++ {
+		var data []byte
+		for _, s := range submissions {
+			if leg := s.Header.LegOn(chain); leg >= 0 {
+				data = s.AppendEntry(data, leg)
+			}
+		}
+		if data != nil {
+			sections = append(sections, dispersal.Section{Chain: chain, Data: data})
+		}
+	}
+	w.salt++
+	header := &wire.BatchHeader{Lane: wire.Lane{Gateway: gateway, Nonce: w.salt}, Coding: w.Network.Coding()}
+	stores := dispersal.Seal(header, sections)
+	for i, section := range sections {
+		name := wire.SectionName{Batch: header.Root(), Chain: section.Chain}
+		for _, store := range stores {
+			w.shards[name] = append(w.shards[name], store.Shards[i])
+		}
+		if w.push {
+			w.gateway(gateway).Send(&wire.Push{Section: section.Data}, w.Network.Executors(section.Chain).Nodes...)
+		}
+	}
+	w.After(5*time.Millisecond, func() { w.log.order(header) })
+	return header
+}
+
+// load sends a batch through gateway 0 every 20 ms, with a bundle in each if there are two chains.
+func (w *world) load(d time.Duration, perBatch int) (all []*wire.Submission) {
+	for range d / (20 * time.Millisecond) {
+		var batch []*wire.Submission
+		for range perBatch {
+			batch = append(batch, w.pay(wire.ChainID(1+w.Rand.IntN(w.Network.ChainCount()))))
+		}
+		if w.Network.ChainCount() > 1 {
+			batch = append(batch, w.pay(1, 2))
+		}
+		w.submit(0, batch...)
+		all = append(all, batch...)
+		w.Run(20 * time.Millisecond)
+	}
+	return all
+}
+
+// outcome waits until a quorum of each of a submission's chains has told a gateway the same.
+func (w *world) outcome(gateway uint8, s *wire.Submission) *told {
+	w.t.Helper()
+	var all []*told
+	id := s.Header.ID()
+	for _, chain := range s.Header.Chains() {
+		key := outcomeKey{gateway, chain, id}
+		require.True(w.t, w.RunUntil(5*time.Second, func() bool { return w.outcomes[key] != nil && len(w.outcomes[key].by) >= 2 }))
+		all = append(all, w.outcomes[key])
+		require.Equal(w.t, all[0].Reason.Cause, w.outcomes[key].Reason.Cause)
+		require.Equal(w.t, all[0].attestation.Slot, w.outcomes[key].attestation.Slot)
+	}
+	return all[0]
+}
+
+// ask sends a message from gateway 1, and returns the first answer of type T.
+func ask[T wire.Message](w *world, n *sim.Node, m wire.Message) (answer T) {
+	w.t.Helper()
+	w.heard = nil
+	w.gateway(1).Send(m, n.ID)
+	require.True(w.t, w.RunUntil(5*time.Second, func() bool {
+		return slices.ContainsFunc(w.heard, func(h heard) (ok bool) {
+			answer, ok = h.m.(T)
+			return ok && h.from == n.ID && h.gateway == 1
+		})
+	}), "no %T from %s: %v", answer, n, n.Err)
+	return answer
+}
+
+func (w *world) roots(n *sim.Node) *wire.Roots {
+	return ask[*wire.Roots](w, n, &wire.AskRoots{Limit: wire.MaxRoots})
+}
+
+// requireSameRoots waits for quiet, and compares every slot that two replicas both keep.
+func (w *world) requireSameRoots(chain wire.ChainID) {
+	w.t.Helper()
+	w.Run(3 * time.Second)
+	first := w.roots(w.executor(chain, 0))
+	for index := range uint8(2) {
+		other := w.roots(w.executor(chain, index+1))
+		since := max(first.Since, other.Since)
+		from := func(r *wire.Roots) []wire.SlotRoot {
+			at := len(r.Roots) - 1
+			for r.Roots[at].Slot > since {
+				at--
+			}
+			return append([]wire.SlotRoot{{Root: r.Roots[at].Root}}, r.Roots[at+1:]...)
+		}
+		require.Equal(w.t, from(first), from(other))
+		require.True(w.t, w.executor(chain, index+1).Core.Ready())
+	}
+}
+
+func (w *world) metric(n *sim.Node, name string) float64 {
+	families, err := n.Metrics.Gather()
+	require.NoError(w.t, err)
+	for _, f := range families {
+		if f.GetName() == "harborline_executor_"+name {
+			return f.GetMetric()[0].GetCounter().GetValue() + f.GetMetric()[0].GetGauge().GetValue()
+		}
+	}
+	panic(fmt.Sprintf("no metric %s", name))
+}
+
+// orderMiscoded orders a section of chain 1 whose data shards are right, but whose last shard is not.
+func (w *world) orderMiscoded(section []byte) {
+	header := &wire.BatchHeader{Coding: w.Network.Coding()}
+	var shards []wire.Shard
+	var leaves []sig.Hash
+	for i, store := range dispersal.Seal(header, []dispersal.Section{{Chain: 1, Data: section}}) {
+		data := slices.Clone(store.Shards[0].Data)
+		if i == int(header.Coding.Shards)-1 {
+			data[0]++
+		}
+		leaf := append(binary.BigEndian.AppendUint32(nil, uint32(len(section))), data...)
+		shards, leaves = append(shards, wire.Shard{Data: data}), append(leaves, sig.DigestBytes("harborline/shard/1", leaf))
+	}
+	tree := merkle.New(leaves)
+	header.Sections[0].Root = tree.Root()
+	for i := range shards {
+		shards[i].Proof = tree.Proof(i)
+		require.True(w.t, dispersal.CheckShard(header.Coding, header.Sections[0], uint8(i), shards[i]))
+	}
+	w.shards[wire.SectionName{Batch: header.Root(), Chain: 1}] = shards
+	w.log.order(header)
+}
