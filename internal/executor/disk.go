@@ -90,7 +90,8 @@ func (e *executor) restore(owner sig.Hash) (r *replica, saved *archive.Archive, 
 		return nil, nil, err
 	}
 	parts, _ := saved.Parts()
-	r, err = e.origin.fromParts(saved.End().SlotRoot, len(parts), func(i int) ([]byte, error) { return saved.Read(parts[i]) })
+	read := func(i int) ([]byte, error) { return saved.Read(parts[i]) }
+	r, err = e.origin.fromParts(saved.End().SlotRoot, len(parts), read)
 	return r, saved, err
 }
 

@@ -83,7 +83,10 @@ func Start(cfg node.Config, application *app.Application, genesis func() ([]byte
 		e.install(loaded)
 		e.follower = follower.New(cfg, follower.Options{Topic: cfg.Self.Chain, After: e.slot, Deliver: e.deliver})
 		// The offset keeps the executors of one machine from writing at the same moment.
-		e.After(time.Duration(e.Rand().Int64N(int64(choresEvery))), func() { node.Every(e, choresEvery, e.chores) })
+		e.After(time.Duration(e.Rand().Int64N(int64(choresEvery))), func() {
+			node.Every(e, choresEvery, e.chores)
+			e.chores()
+		})
 		e.advance()
 	})
 	return e, nil

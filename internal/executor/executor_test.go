@@ -40,7 +40,9 @@ func TestSameSeedSameRunOnLossyLinks(t *testing.T) {
 	run := func() uint64 {
 		w := newWorld(t, 2, 2)
 		healthy := w.Conditions
-		w.Conditions = sim.Conditions{Delay: time.Millisecond, Jitter: 5 * time.Millisecond, Loss: .1, Duplicate: .1, Reorder: .1}
+		w.Conditions = sim.Conditions{
+			Delay: time.Millisecond, Jitter: 5 * time.Millisecond, Loss: .1, Duplicate: .1, Reorder: .1,
+		}
 		all := w.load(time.Second, 4)
 		w.Run(time.Second)
 		w.Conditions = healthy
@@ -213,7 +215,8 @@ func TestAbsenceIsSignedOnlyForWhatHistoryCovers(t *testing.T) {
 	w := newWorld(t, 10, 1)
 	n := w.executor(1, 0)
 	standing := func(s *wire.Submission) wire.Standing {
-		return ask[*wire.Unresolved](w, n, &wire.AskOutcomes{IDs: []wire.Wanted{{ID: s.Header.ID(), Expiry: s.Header.Expiry}}}).IDs[0]
+		wanted := []wire.Wanted{{ID: s.Header.ID(), Expiry: s.Header.Expiry}}
+		return ask[*wire.Unresolved](w, n, &wire.AskOutcomes{IDs: wanted}).IDs[0]
 	}
 	ordered, lost := w.pay(1), w.pay(1)
 	w.submit(0, ordered)

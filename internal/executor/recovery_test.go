@@ -49,7 +49,7 @@ func TestSnapshotIsCheckedAgainstSignedRoots(t *testing.T) {
 	for range 25 {
 		batch := []*wire.Submission{w.pay(1, 2)}
 		for range 900 {
-			batch = append(batch, w.sign("pay", payment{To: w.Rand.Uint32N(5000)}, 1))
+			batch = append(batch, w.sign("pay", payment{w.Rand.Uint32N(accounts), w.Rand.Uint32N(5000), 1}, 1))
 		}
 		if w.submit(0, batch...); first == nil {
 			first = batch[1]
@@ -63,9 +63,10 @@ func TestSnapshotIsCheckedAgainstSignedRoots(t *testing.T) {
 		if to == late && from.ID.Role == wire.RoleStorage {
 			return nil
 		}
-		if part, ok := m.(*wire.SnapshotPart); ok && (liar == nil || liar == from) {
+		if part, ok := m.(*wire.SnapshotPart); ok && part.Index > 0 && (liar == nil || liar == from) {
 			liar = from
-			data := bytes.ReplaceAll(part.Data, []byte{0, 0, 0, 0, 0, 0, 3}, []byte{0, 0, 0, 0, 0, 9, 3})
+			data := bytes.Clone(part.Data)
+			data[len(data)-1]++
 			return &wire.SnapshotPart{AskSnapshotPart: part.AskSnapshotPart, Data: data}
 		}
 		return m
@@ -101,12 +102,13 @@ func TestDamagedStoreIsRebuilt(t *testing.T) {
 			return true
 		}))
 		require.NoError(t, batch.Commit())
+		require.NoError(t, store.Flush())
 	}
 	atStart, running := w.executor(1, 1), w.executor(1, 2)
-	atStart.Kill()
 	damage(atStart, func(value []byte) []byte { // well formed, but with other balances
 		return bytes.ReplaceAll(value, []byte{0, 0, 0, 0, 0, 0, 3}, []byte{0, 0, 0, 0, 0, 9, 3})
 	})
+	atStart.Kill()
 	require.NoError(t, atStart.Start())
 	damage(running, func(value []byte) []byte { return value[:len(value)/2] })
 	w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: all[0].Header.ID()}}}, running.ID)

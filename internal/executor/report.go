@@ -83,7 +83,7 @@ func (e *executor) armResend(after time.Duration) {
 func (e *executor) resend() {
 	r := &e.reporter
 	r.timer = nil
-	waiting := slices.DeleteFunc(slices.Clone(e.chain.Unconfirmed()), func(r *wire.Report) bool { return !e.admissible(r) })
+	waiting := slices.DeleteFunc(e.chain.Unconfirmed(), func(r *wire.Report) bool { return !e.admissible(r) })
 	if len(waiting) == 0 {
 		return
 	}

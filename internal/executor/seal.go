@@ -180,7 +180,8 @@ func (e *executor) keep(r *ranSlot) {
 	if r.record.Root == s.marks[len(s.marks)-1].Root {
 		return
 	}
-	s.marks = append(s.marks[max(len(s.marks)+1-maxMarks, 0):], archive.Mark{SlotRoot: r.record.SlotRoot, Time: r.out.Time})
+	mark := archive.Mark{SlotRoot: r.record.SlotRoot, Time: r.out.Time}
+	s.marks = append(s.marks[max(len(s.marks)+1-maxMarks, 0):], mark)
 	e.disk.records = append(e.disk.records, r.record)
 	e.disk.unsavedBytes += recordOverhead + len(r.record.Outcomes)
 }

@@ -202,8 +202,8 @@ func (w *world) pay(chains ...wire.ChainID) *wire.Submission {
 	return w.sign("pay", payment{w.Rand.Uint32N(accounts), w.Rand.Uint32N(2 * accounts), w.Rand.Uint64N(100)}, chains...)
 }
 
-// submit does a gateway's work for one batch, and returns its header.
-func (w *world) submit(gateway uint8, submissions ...*wire.Submission) *wire.BatchHeader {
+// submit does a gateway's work for one batch.
+func (w *world) submit(gateway uint8, submissions ...*wire.Submission) {
 	var sections []dispersal.Section
 	for chain := wire.ChainID(1); w.Network.HasChain(chain); chain++ {
 		var data []byte
@@ -229,7 +229,6 @@ func (w *world) submit(gateway uint8, submissions ...*wire.Submission) *wire.Bat
 		}
 	}
 	w.After(5*time.Millisecond, func() { w.log.order(header) })
-	return header
 }
 
 // load sends a batch through gateway 0 every 20 ms, with a bundle in each if there are two chains.
@@ -256,7 +255,8 @@ func (w *world) outcome(gateway uint8, s *wire.Submission) *told {
 	id := s.Header.ID()
 	for _, chain := range s.Header.Chains() {
 		key := outcomeKey{gateway, chain, id}
-		require.True(w.t, w.RunUntil(5*time.Second, func() bool { return w.outcomes[key] != nil && len(w.outcomes[key].by) >= 2 }))
+		agreed := func() bool { return w.outcomes[key] != nil && len(w.outcomes[key].by) >= 2 }
+		require.True(w.t, w.RunUntil(5*time.Second, agreed))
 		all = append(all, w.outcomes[key])
 		require.Equal(w.t, all[0].Reason.Cause, w.outcomes[key].Reason.Cause)
 		require.Equal(w.t, all[0].attestation.Slot, w.outcomes[key].attestation.Slot)

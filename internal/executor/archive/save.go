@@ -79,7 +79,7 @@ func (a *Archive) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Arc
 	if next.unpruned++; next.unpruned >= pruneLatest || (next.unpruned >= pruneEvery && !inUse) {
 		next.prune(w.batch, c.End, retention)
 	}
-	w.put(kindManifest, codec.Encode(next.manifest.with(&w.segment)))
+	w.put(kindManifest, codec.Encode(next.with(&w.segment)))
 	next.segments = append(next.segments, w.segment)
 	if err := w.batch.Commit(); err != nil {
 		return nil, 0, err
