@@ -77,7 +77,7 @@ func TestSlowChainCarriesWhatItCanWithoutFlapping(t *testing.T) {
 			p := newPlant(300_000)
 			require.Zero(t, p.run(300).mostShed)
 			p.capacity = share * p.offered
-			p.run(int(40/share) + 200) // what came in before shedding began has to drain first
+			p.run(int(40/(1-share)+40/share) + 150) // a lag of 40 slots has to build up, and then to drain
 			s := p.run(2000)
 			t.Logf("%+v", s)
 			require.Greater(t, s.done, 0.97*p.capacity)
