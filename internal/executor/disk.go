@@ -64,7 +64,7 @@ func (e *executor) load() (*replica, *archive.Archive, error) {
 		codec.Uint(c, &e.Self.Chain)
 	}))
 	r, saved, err := e.restore(owner)
-	if r != nil || errors.As(err, new(genesisError)) {
+	if r != nil || errors.As(err, new(genesisError)) || errors.Is(err, archive.ErrForeign) {
 		return r, saved, err
 	}
 	if err != nil {

@@ -41,22 +41,25 @@ type lookup struct {
 
 func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
 	l := &lookup{gateway: gateway, asked: asked, slot: e.slot, time: max(e.time, e.chain.Time())}
-	var open []wire.Standing
+	var known []wire.Standing
 	for _, w := range ids {
+		used := w.Expiry != 0 && e.chain.Remembers(w.ID, w.Expiry)
 		if place, ok := e.chain.Open(w.ID); ok {
 			watchers := e.lookups.watchers[w.ID]
 			watchers.add(gateway)
 			e.lookups.watchers[w.ID] = watchers
-			open = append(open, wire.Standing{ID: w.ID, State: wire.IDOpen, Place: place})
+			known = append(known, wire.Standing{ID: w.ID, State: wire.IDOpen, Place: place})
+		} else if !used && w.Expiry != 0 && l.time <= w.Expiry { // most questions to a replica that lags
+			known = append(known, wire.Standing{ID: w.ID, State: wire.IDUnseen})
 		} else if len(l.wanted) < maxLookupIDs && e.lookups.ids < maxWaitingIDs {
-			l.wanted, l.used = append(l.wanted, w), append(l.used, w.Expiry != 0 && e.chain.Remembers(w.ID, w.Expiry))
+			l.wanted, l.used = append(l.wanted, w), append(l.used, used)
 			e.lookups.ids++
 		} else {
 			e.metrics.lookupsDropped.Inc()
 		}
 	}
-	if asked && len(open) > 0 {
-		e.Send(&wire.Unresolved{Slot: e.slot, IDs: open}, e.gateway(gateway))
+	if asked && len(known) > 0 {
+		e.Send(&wire.Unresolved{Slot: e.slot, IDs: known}, e.gateway(gateway))
 	}
 	if len(l.wanted) > 0 {
 		e.sealer.whenSealed(func() {
@@ -157,14 +160,18 @@ func (e *executor) standing(w wire.Wanted, now wire.Time, since archive.Mark) wi
 }
 
 func (e *executor) askRoots(from wire.NodeID, m *wire.AskRoots) {
-	if e.disk.broken || e.lookups.roots >= maxRootsLookups {
-		e.metrics.lookupsDropped.Inc()
-		return
-	}
 	saved, unsaved := e.disk.archive, slices.Clip(e.disk.records)
 	answer := &wire.Roots{
 		Request: m.Request, Since: saved.Since.Slot, Head: e.sealed(),
 		OpenLegs: uint32(e.chain.Stats().OpenLegs), MostOpenLegs: uint32(e.mostOpenLegs),
+	}
+	if m.Limit == 0 {
+		e.Send(answer, from)
+		return
+	}
+	if e.disk.broken || e.lookups.roots >= maxRootsLookups {
+		e.metrics.lookupsDropped.Inc()
+		return
 	}
 	var err error
 	e.lookups.roots++

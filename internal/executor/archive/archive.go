@@ -25,6 +25,9 @@ const formatVersion = 1
 // ErrMissing says that the store lacks a value. A reader with an older Archive sees that after a Save has pruned.
 var ErrMissing = errors.New("the store lacks a part of its checkpoint")
 
+// ErrForeign says that a store is sound, but not this chain's.
+var ErrForeign = errors.New("the store belongs to another chain or network; give this executor a folder of its own")
+
 // kind is a part of a segment. Those that are deleted together are neighbours.
 type kind uint8
 
@@ -131,7 +134,7 @@ func Open(store kv.Store, owner sig.Hash) (*Archive, error) {
 		return nil, err
 	}
 	if a.owner != owner {
-		return nil, errors.New("the store belongs to another chain or network")
+		return nil, ErrForeign
 	}
 	for number := min(a.stateKept, a.historyFrom, newest); number <= newest; number++ {
 		s, err := a.readSegment(number, new(manifest))
