@@ -15,9 +15,8 @@ func (c *checker) submission(s *record.Submission) {
 		c.blame(SavedData, s, "was saved, but storage returned %s",
 			map[record.Stored]string{record.Altered: "other bytes", record.Lost: "nothing"}[s.Stored])
 	}
-	resolved, saved := c.Resolved(s), false
+	resolved := c.Resolved(s)
 	for a := range c.AttemptsOf(s) {
-		saved = saved || a.Saved != record.Never
 		c.stages(s, a, resolved)
 		if a.Fate == record.Final {
 			c.atomicity(s, a)
@@ -27,7 +26,7 @@ func (c *checker) submission(s *record.Submission) {
 		}
 	}
 	c.refusal(s, resolved)
-	switch {
+	switch _, saved := c.SavedAt(s); {
 	case resolved != nil:
 		c.expected(s, c.Verdict(resolved))
 		c.deadline(s, resolved)

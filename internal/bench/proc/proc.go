@@ -12,7 +12,30 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
+
+// CPUMeter measures the CPU time of a process and of those that replace it.
+type CPUMeter struct {
+	PID func() int // zero while there is none
+
+	pid  int
+	used time.Duration
+	at   time.Time
+}
+
+// Lap returns the CPU time and the time since the last call.
+func (m *CPUMeter) Lap() (used, elapsed time.Duration) {
+	if pid := m.PID(); pid != m.pid {
+		m.pid, m.used = pid, 0
+	}
+	if total, err := CPU(m.pid); err == nil && m.pid != 0 {
+		used, m.used = total-m.used, total
+	}
+	now := time.Now()
+	elapsed, m.at = now.Sub(m.at), now
+	return used, elapsed
+}
 
 // DiskBytes is the space allocated to everything under a folder. Files that vanish meanwhile count as empty.
 func DiskBytes(dir string) (total int64) {
@@ -31,9 +54,9 @@ func DiskBytes(dir string) (total int64) {
 // adminClient keeps no connection, since the node at the other end may be cut off or replaced at any time.
 var adminClient = http.Client{Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
 
-// Get fetches a path from a node's admin address.
+// Get fetches a path from a node's admin URL.
 func Get(ctx context.Context, admin, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+admin+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, admin+path, nil)
 	if err != nil {
 		return nil, err
 	}

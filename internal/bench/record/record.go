@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/harborline/internal/bench/traffic"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -34,6 +35,8 @@ type Record struct {
 	Partial bool
 	// NewSlots are the times at which clients first heard of a slot newer than any before.
 	NewSlots Table[Time]
+	Outages  []Outage
+	OpenLegs []OpenLegs
 	Roots    []Roots
 	Audit    *Audit // nil if none was made
 
@@ -68,6 +71,17 @@ type Submission struct {
 	Failure  Code
 	Hot      bool
 	Stored   Stored
+}
+
+// Planned makes the row of a submission that has not been signed yet.
+func (r *Record) Planned(plan *traffic.Plan, due Time) Submission {
+	s := Submission{
+		Number: plan.Number, Due: due, Hot: plan.Hot, Culprit: uint16(plan.Culprit), Failure: r.Code(plan.FailureCode),
+	}
+	for i, leg := range plan.Legs {
+		s.Chains[i] = uint16(leg.Chain)
+	}
+	return s
 }
 
 // Chains is a short list of chains, ended by a zero.
@@ -163,6 +177,13 @@ type Roots struct {
 	Roots   []wire.SlotRoot
 }
 
+// OpenLegs is what one replica said of its chain's open legs.
+type OpenLegs struct {
+	At        Time
+	Chain     wire.ChainID
+	Now, Most uint32 // the most is since the replica started
+}
+
 // Audit is the count of all value on all chains, made once the network was at rest.
 type Audit struct {
 	Accounts int
@@ -209,6 +230,19 @@ func (r *Record) Resolved(s *Submission) *Attempt {
 		}
 	}
 	return nil
+}
+
+// SavedAt returns a place at which a client was told that a submission is saved. An outcome says so too.
+func (r *Record) SavedAt(s *Submission) (wire.Place, bool) {
+	for a := range r.AttemptsOf(s) {
+		if a.Saved != Never {
+			return a.Place, true
+		}
+		if a.Fate == Final {
+			return r.Verdict(a).Place, true
+		}
+	}
+	return wire.Place{}, false
 }
 
 // AllRefused reports whether a submission was sent, and refused each time.

@@ -1,0 +1,137 @@
+//go:debug multipathtcp=0
+
+// Command harborline-bench runs a workload on a network, does its faults, and checks every promise.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/internal/bench"
+	"harborline.example/harborline/internal/bench/load"
+	"harborline.example/harborline/internal/bench/workload"
+	"harborline.example/harborline/internal/daemon"
+)
+
+var errFailed = errors.New("the run failed: see its violations and failures")
+
+func main() {
+	daemon.RunIfChild()
+	// A closed pipe, as after "| head", must not end the program before it has removed its data either.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	root := &cobra.Command{
+		Use:          "harborline-bench",
+		Short:        "Load a Harborline network, do faults to it, and check its promises",
+		SilenceUsage: true, CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
+	}
+	root.AddCommand(runCommand(), prepareCommand())
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func runCommand() *cobra.Command {
+	var options bench.Options
+	var asJSON bool
+	var part, startAt string
+	cmd := &cobra.Command{
+		Use:   "run WORKLOAD.toml",
+		Short: "Run a workload on a fresh local network, or on a running one; exit 1 if a promise is broken",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			w, err := workload.Load(args[0])
+			if err != nil {
+				return err
+			}
+			if err := parseShare(&options, part, startAt); err != nil {
+				return err
+			}
+			if !asJSON {
+				options.Progress = cmd.OutOrStdout()
+			}
+			debug.SetGCPercent(200) // Each collection delays submissions, which would count against the network.
+			r, err := bench.Run(cmd.Context(), w, options)
+			switch {
+			case r == nil:
+				return err
+			case asJSON:
+				err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(r))
+			default:
+				err = errors.Join(err, r.WriteTable(cmd.OutOrStdout()))
+			}
+			if !r.Passed() {
+				return errors.Join(errFailed, err)
+			}
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&asJSON, "json", false, "print only the result, as one line of JSON")
+	flags.DurationVar(&options.ReadBack, "read-back", 10*time.Second, "most time for reading saved data back; 0 reads all")
+	flags.StringVar(&options.Dir, "dir", "", "`folder` in which the nodes' data goes (default: the temporary one)")
+	flags.StringVar(&options.Out, "out", "", "`folder` for logs and profiles (default: a new one beside the data)")
+	flags.BoolVar(&options.KeepLogs, "keep-logs", false, "keep each node's log and last metrics, also if the run passes")
+	flags.StringSliceVar(&options.Profiles, "profile", nil, "save CPU profiles of these `nodes`, groups or \"generator\"")
+	flags.StringVar(&options.Genesis, "genesis", "", "use the running network with this genesis `file`")
+	flags.StringVar(&part, "part", "", "with --genesis, send only share `i/n` of the workload, from 1/n to n/n")
+	flags.StringVar(&startAt, "start-at", "", "with --genesis, begin the load at this `time`, such as 2030-01-02T15:04:05Z")
+	for _, local := range []string{"dir", "out", "keep-logs", "profile"} {
+		cmd.MarkFlagsMutuallyExclusive("genesis", local)
+	}
+	return cmd
+}
+
+// parseShare reads the flags by which several generators share a workload.
+func parseShare(options *bench.Options, part, startAt string) (err error) {
+	if options.Genesis == "" && part+startAt != "" {
+		return errors.New("--part and --start-at need --genesis")
+	}
+	if part != "" {
+		var i, n int
+		if _, err := fmt.Sscanf(part+"\n", "%d/%d\n", &i, &n); err != nil || i < 1 || i > n {
+			return fmt.Errorf("--part is %q: give i/n with i from 1 to n, such as 2/4", part)
+		}
+		options.Part = load.Part{Index: i - 1, Of: n}
+	}
+	if startAt != "" {
+		if options.StartAt, err = time.Parse(time.RFC3339, startAt); err != nil {
+			return fmt.Errorf("--start-at is %q: give a time such as 2030-01-02T15:04:05Z", startAt)
+		}
+	}
+	return nil
+}
+
+func prepareCommand() *cobra.Command {
+	var hosts []string
+	cmd := &cobra.Command{
+		Use:   "prepare WORKLOAD.toml FOLDER",
+		Short: "Write a workload's chain genesis files, and a topology for harborline init",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			w, err := workload.Load(args[0])
+			if err != nil {
+				return err
+			}
+			if err := bench.Prepare(w, args[1], hosts); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. Edit where the nodes go, if you like, and give it to harborline init.\n",
+				filepath.Join(args[1], bench.TopologyFile))
+			return nil
+		},
+	}
+	cmd.Flags().StringSliceVar(&hosts, "hosts", []string{"127.0.0.1"}, "machines to which the nodes are dealt in turn")
+	return cmd
+}

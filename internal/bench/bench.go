@@ -1,0 +1,217 @@
+// Package bench runs a workload from start to end: a network, the load and its faults, the checks and the figures.
+// It reaches the nodes only as a client or an operator could.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/bench/check"
+	"harborline.example/harborline/internal/bench/load"
+	"harborline.example/harborline/internal/bench/record"
+	"harborline.example/harborline/internal/bench/result"
+	"harborline.example/harborline/internal/bench/traffic"
+	"harborline.example/harborline/internal/bench/workload"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// headStart is the time for the client to connect, and for the first submissions to be signed.
+	headStart = 200 * time.Millisecond
+	// drainPatience is how long answers are waited for once the load and the faults are over.
+	drainPatience    = 30 * time.Second
+	progressInterval = 2 * time.Second
+)
+
+// Options are a run's settings. None of them reaches the nodes.
+type Options struct {
+	Progress io.Writer // or nil
+	// ReadBack bounds the time spent on reading saved data back. Zero reads all of it.
+	ReadBack time.Duration
+
+	// Genesis is the genesis file of a running network. If it is empty, the run starts its own.
+	Genesis string
+	Part    load.Part // if zero, the whole workload
+	StartAt time.Time // if zero, at once
+
+	// These are for a network that the run starts.
+	Dir      string   // in which to make its folder; if empty, the system's temporary one
+	Out      string   // takes the logs and profiles
+	KeepLogs bool     // also of a run that passes
+	Profiles []string // nodes or groups, or result.Generator, whose CPU is profiled during the load
+}
+
+// run is one run's state.
+type run struct {
+	Options
+	workload *workload.Workload
+	source   *traffic.Generator
+	network  *wire.Network
+	local    *localRun // nil if the network is not the run's own
+	began    time.Time
+	logging  sync.Mutex
+
+	failures []error
+	notes    []string
+}
+
+// Run runs a workload. An error means that there is no result; a result may still be of a run that failed.
+func Run(ctx context.Context, w *workload.Workload, options Options) (r *result.Result, err error) {
+	b := &run{Options: options, workload: w, began: time.Now()}
+	b.Part.Of = max(b.Part.Of, 1)
+	if b.source, err = newSource(w); err != nil {
+		return nil, err
+	}
+	if b.Genesis != "" {
+		err = b.join()
+	} else {
+		b.local = &localRun{run: b}
+		defer func() { err = errors.Join(err, b.local.close(ctx, r)) }()
+		err = b.local.open(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return b.measure(ctx)
+}
+
+func (b *run) log(format string, args ...any) {
+	if b.Progress != nil {
+		b.logging.Lock()
+		defer b.logging.Unlock()
+		fmt.Fprintf(b.Progress, "%6.1fs  %s\n", time.Since(b.began).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// fail notes a reason for the run to fail, and lets it go on.
+func (b *run) fail(err error) {
+	if err != nil {
+		b.failures = append(b.failures, err)
+	}
+}
+
+func (b *run) measure(ctx context.Context) (*result.Result, error) {
+	c, err := client.New(b.network, client.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	inspector := load.Inspector{Client: c, Source: b.source}
+	if err := inspector.Reach(ctx); err != nil {
+		return nil, fmt.Errorf("reaching the network: %w", err)
+	}
+	fresh, err := b.fresh(ctx, inspector)
+	if err != nil {
+		return nil, err
+	}
+	l, err := load.New(b.workload, b.source, b.network, b.Part)
+	if err != nil {
+		return nil, err
+	}
+	rec := l.Record
+	rec.Partial = !fresh
+
+	healthy := func(wire.NodeID) bool { return true }
+	start := time.Now().Add(max(headStart, time.Until(b.StartAt)))
+	if b.local != nil {
+		healthy = b.local.faults.Healthy
+		b.local.beginLoad(ctx, start)
+	}
+	roots := inspector.WatchRoots(ctx, start, healthy)
+	defer roots.Stop()
+	b.load(ctx, l, start)
+	if ctx.Err() == nil {
+		b.inspect(ctx, inspector, rec, roots, start)
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return b.judge(rec), nil
+}
+
+func (b *run) load(ctx context.Context, l *load.Load, start time.Time) {
+	b.log("sending %d submissions and %d reads in %v", len(l.Record.Submissions), len(l.Record.Reads), b.workload.Duration())
+	reporting, stop := context.WithCancel(ctx)
+	var reporter sync.WaitGroup
+	reporter.Go(func() { b.report(reporting, l) })
+	l.Run(ctx, start)
+	if b.local != nil {
+		b.local.endLoad()
+	}
+	b.fail(l.Drain(ctx, drainPatience))
+	stop()
+	reporter.Wait()
+}
+
+func (b *run) report(ctx context.Context, l *load.Load) {
+	var last load.Progress
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(progressInterval):
+		}
+		now := l.Progress()
+		rate := func(now, last int64) float64 { return float64(now-last) / progressInterval.Seconds() }
+		b.log("sent %6.0f/s  final %6.0f/s  unserved %6.0f/s  waiting %d",
+			rate(now.Sent, last.Sent), rate(now.Final, last.Final), rate(now.Unserved, last.Unserved), now.Waiting)
+		last = now
+	}
+}
+
+// inspect completes the record, once the load has drained.
+func (b *run) inspect(ctx context.Context, in load.Inspector, rec *record.Record, roots *load.RootWatch, start time.Time) {
+	b.log("looking up unknown outcomes, and collecting roots")
+	if err := in.LookUp(ctx, rec, start); err != nil {
+		b.fail(fmt.Errorf("the chains' histories are incomplete, and were not replayed: %w", err))
+		rec.Partial = true
+	}
+	err := roots.Finish(ctx, rec)
+	if b.local != nil {
+		b.fail(err)
+		b.local.measureDisks()
+	} else if err != nil { // Nodes of somebody else's network may be down on purpose.
+		b.notes = append(b.notes, err.Error())
+	}
+	if b.Part.Of == 1 {
+		b.log("auditing every chain")
+		rec.Audit, err = in.Audit(ctx)
+		b.fail(err)
+	}
+	b.log("reading saved data back")
+	in.ReadBack(ctx, rec, b.ReadBack)
+}
+
+func (b *run) judge(rec *record.Record) *result.Result {
+	if b.local != nil {
+		rec.Outages = b.local.finish()
+	}
+	b.log("checking")
+	var r *result.Result
+	var summing sync.WaitGroup
+	summing.Go(func() { r = result.Summarize(b.workload, rec) })
+	report := check.Run(rec, b.source)
+	summing.Wait()
+	r.AddChecks(report)
+	if b.local != nil {
+		b.local.addCost(r)
+	}
+	if r.FinalTPS == 0 && len(rec.Submissions) > 0 && r.Checked[check.ExpectedOutcome.String()] == 0 {
+		b.fail(errors.New("no submission got an outcome, so nothing was tested"))
+	}
+	if read := r.Checked[check.SavedData.String()]; read < r.SavedCount {
+		b.notes = append(b.notes, fmt.Sprintf(
+			"a random %d of %d saved submissions were read back in %v; --read-back 0 reads all", read, r.SavedCount, b.ReadBack))
+	}
+	r.Notes = append(r.Notes, b.notes...)
+	for _, err := range b.failures {
+		r.Failures = append(r.Failures, err.Error())
+	}
+	b.log("done")
+	return r
+}

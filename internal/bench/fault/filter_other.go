@@ -1,0 +1,10 @@
+//go:build !linux
+
+package fault
+
+import "errors"
+
+// CanIsolate says why this system cannot cut nodes off.
+func CanIsolate() error { return errors.New("the isolate fault needs Linux") }
+
+func filterSockets(int, rule) error { return CanIsolate() }

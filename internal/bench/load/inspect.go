@@ -1,0 +1,186 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/bench/record"
+	"harborline.example/harborline/internal/bench/traffic"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// patience is how long the network gets to answer a question once the load and the faults are over.
+	patience   = time.Minute
+	askTimeout = 10 * time.Second
+	retryPause = 200 * time.Millisecond
+
+	parallelLookups = 512
+	parallelFetches = 48
+	// maxRefusedLookups bounds the sample of refused submissions that are looked up. Any other that took effect
+	// makes the audit's balances differ from the replay's.
+	maxRefusedLookups = 20_000
+)
+
+// Inspector asks a network, as any client can, for what the checks need besides the load's own answers.
+type Inspector struct {
+	Client *client.Client
+	Source *traffic.Generator
+}
+
+// insist calls ask until it succeeds or the deadline has passed, and at least once.
+func insist(ctx context.Context, deadline time.Time, ask func(context.Context) error) error {
+	for {
+		attempt, cancel := context.WithTimeout(ctx, askTimeout)
+		err := ask(attempt)
+		cancel()
+		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+// Reach waits until a gateway is ready.
+func (in Inspector) Reach(ctx context.Context) error {
+	return insist(ctx, time.Now().Add(askTimeout), func(ctx context.Context) error {
+		status, err := in.Client.Status(ctx)
+		if err == nil && !status.Ready {
+			return errors.New("no gateway is ready")
+		}
+		return err
+	})
+}
+
+// LookUp asks for the outcomes that the load did not get, so that each chain's history is complete.
+func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.Time) error {
+	var wanted, refused []*record.Submission
+	for i := range rec.Submissions {
+		switch s := &rec.Submissions[i]; {
+		case rec.AllRefused(s):
+			refused = append(refused, s)
+		case rec.Attempt(s, record.First) != nil && rec.Resolved(s) == nil:
+			wanted = append(wanted, s)
+		}
+	}
+	if len(wanted) > 0 { // What was given up a moment ago may still be on its way.
+		time.Sleep(time.Duration(rec.Network.Params.Deadline) * rec.Network.Params.SlotInterval())
+	}
+	for i := 0; i < len(refused); i += 1 + len(refused)/maxRefusedLookups {
+		wanted = append(wanted, refused[i])
+	}
+	deadline := time.Now().Add(patience)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelLookups)
+	for _, s := range wanted {
+		group.Go(func() error { return in.lookUp(ctx, rec, s, start, deadline) })
+	}
+	return group.Wait()
+}
+
+func (in Inspector) lookUp(ctx context.Context, rec *record.Record, s *record.Submission, start, deadline time.Time) error {
+	var chains []string
+	for _, chain := range s.Chains.List() {
+		chains = append(chains, rec.Network.Chain(wire.ChainID(chain)).Name)
+	}
+	_, mustResolve := rec.SavedAt(s)
+	for a := range rec.AttemptsOf(s) {
+		mustResolve = mustResolve && a.Fate != record.Expired
+	}
+	a := rec.Begin(s, record.Lookup, time.Since(start))
+	err := insist(ctx, deadline, func(ctx context.Context) error {
+		outcome, err := in.Client.Lookup(ctx, s.ID, chains...)
+		a.Fate = record.Unknown
+		if conclude(rec, a, time.Since(start), outcome, err); a.Fate == record.Absent && !mustResolve {
+			return nil
+		}
+		return err
+	})
+	if a.Fate == record.Unknown || a.Fate == record.Refused {
+		return fmt.Errorf("looking up %s: %w", s.ID, err)
+	}
+	return nil
+}
+
+// Audit counts all value on all chains. The network must be at rest.
+func (in Inspector) Audit(ctx context.Context) (*record.Audit, error) {
+	var mu sync.Mutex
+	var audit record.Audit
+	var unanswered error
+	audit.Accounts, audit.Flaw = in.Source.Audit(func(chain wire.ChainID, q wire.Question) ([]byte, error) {
+		var snapshot *client.Snapshot
+		err := insist(ctx, time.Now().Add(patience), func(ctx context.Context) (err error) {
+			snapshot, err = in.Client.Read(ctx, client.ReadOptions{}, query(in.Client.Network(), chain, q))
+			return err
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			unanswered = fmt.Errorf("auditing %s: %w", in.Client.Network().Chain(chain).Name, err)
+			return nil, err
+		}
+		audit.Probes = append(audit.Probes, record.Probe{Question: q, Answer: answer(chain, snapshot, 0)})
+		reading := snapshot.Readings[0]
+		if reading.Reason.Cause != client.Committed {
+			return nil, fmt.Errorf("%s refused the query %s: %v", reading.Chain, q.Query, reading.Reason)
+		}
+		return reading.Result, nil
+	})
+	if unanswered != nil {
+		return nil, unanswered
+	}
+	return &audit, nil
+}
+
+// ReadBack fetches the batches of saved submissions from storage, and compares each submission with its bytes made
+// anew. It takes the batches in random order, and begins none once a positive budget is spent.
+func (in Inspector) ReadBack(ctx context.Context, rec *record.Record, budget time.Duration) {
+	batches := map[wire.Place][]uint32{}
+	for i := range rec.Submissions {
+		if place, saved := rec.SavedAt(&rec.Submissions[i]); saved {
+			batches[place] = append(batches[place], uint32(i))
+		}
+	}
+	began := time.Now()
+	var group errgroup.Group
+	group.SetLimit(parallelFetches)
+	for place, rows := range batches {
+		if ctx.Err() != nil || budget > 0 && time.Since(began) > budget {
+			break
+		}
+		group.Go(func() error {
+			in.readBack(ctx, rec, place, rows, began.Add(patience))
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+func (in Inspector) readBack(ctx context.Context, rec *record.Record, place wire.Place, rows []uint32, deadline time.Time) {
+	stored := map[wire.ID][]byte{}
+	_ = insist(ctx, deadline, func(ctx context.Context) error { // What cannot be fetched is lost.
+		submissions, err := in.Client.FetchBatch(ctx, place)
+		for _, s := range submissions {
+			stored[s.ID()] = s.Bytes()
+		}
+		return err
+	})
+	for _, row := range rows {
+		s := &rec.Submissions[row]
+		switch data, found := stored[s.ID]; {
+		case !found:
+			s.Stored = record.Lost
+		case bytes.Equal(data, encode(in.Source, rec.Network, in.Source.Plan(s.Number), s.Expiry)):
+			s.Stored = record.Intact
+		default:
+			s.Stored = record.Altered
+		}
+	}
+}

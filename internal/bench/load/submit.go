@@ -1,0 +1,164 @@
+package load
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/bench/record"
+	"harborline.example/harborline/internal/bench/traffic"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+)
+
+// resendDelays put copies in the first one's slot, among its open legs, and after its outcome.
+var resendDelays = [...]time.Duration{0, 5 * time.Millisecond, 25 * time.Millisecond, 500 * time.Millisecond}
+
+// encode makes a submission's bytes, which are the same each time.
+func encode(source *traffic.Generator, network *client.Network, plan *traffic.Plan, expiry wire.Time) []byte {
+	const slack = 16
+	return codec.Append(make([]byte, 0, plan.Size+slack), source.Sign(plan, network.ID, expiry))
+}
+
+func (l *Load) prepareSubmission(row int) operation {
+	rec := l.Record
+	plan := l.source.Plan(l.part.number(row))
+	s := &rec.Submissions[row]
+	*s = rec.Planned(plan, l.schedule.Due(float64(plan.Number)))
+	if l.now()-s.Due > maxLate {
+		l.unsent.Add(1)
+		return operation{due: s.Due}
+	}
+	s.Expiry = wire.TimeOf(l.start.Add(s.Due + min(client.DefaultLifetime, rec.Network.Params.Lifetime()/2)))
+	submission, err := client.ParseSubmission(rec.Network, encode(l.source, rec.Network, plan, s.Expiry))
+	if err != nil {
+		panic(fmt.Sprintf("the generator made submission %d, which the client refuses: %v", plan.Number, err))
+	}
+	s.ID, s.Size = submission.ID(), uint32(len(submission.Bytes()))
+	resend := plan.Resend
+	return operation{due: s.Due, send: func() {
+		l.sent.Add(1)
+		l.send(s, record.First, submission)
+		if resend {
+			l.resend(s, submission)
+		}
+	}}
+}
+
+func (l *Load) resend(s *record.Submission, submission *client.Submission) {
+	gateways := l.Record.Network.Gateways().Size()
+	other := (l.client.UsualGateway(submission) + 1 + int(s.ID[0])%max(gateways-1, 1)) % gateways
+	l.pending.Add(1)
+	time.AfterFunc(resendDelays[int(s.ID[1])%len(resendDelays)], func() {
+		defer l.pending.Done()
+		l.send(s, record.Copy, submission, client.Via(other))
+	})
+}
+
+func (l *Load) send(s *record.Submission, purpose record.Purpose, submission *client.Submission, via ...client.SendOption) {
+	a := l.Record.Begin(s, purpose, l.now())
+	end := func(outcome *client.Outcome, err error) {
+		defer l.pending.Done()
+		conclude(l.Record, a, l.now(), outcome, err)
+		if err == nil {
+			l.sawSlot(outcome.Slot)
+		}
+		if purpose == record.First && err == nil {
+			l.final.Add(1)
+		} else if purpose == record.First {
+			l.unserved.Add(1)
+		}
+	}
+	l.pending.Add(1)
+	if err := l.client.Send(submission, client.Watch{
+		Saved: func(place client.Place) {
+			a.Saved, a.Place = l.now(), place
+			l.sawSlot(place.Slot)
+		},
+		Provisional: func(client.Provisional) { a.Provisional = min(a.Provisional, l.now()) },
+		Final:       end,
+	}, via...); err != nil {
+		end(nil, &client.Error{Code: client.CodeOf(err), Refused: true}) // Nothing was sent.
+	}
+}
+
+// conclude records how an attempt ended.
+func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *client.Outcome, err error) {
+	a.Ended = now
+	if err != nil {
+		a.Error = errorCode(rec, err)
+		switch {
+		case client.CodeOf(err) == client.CodeExpired:
+			a.Fate = record.Expired
+		case client.CodeOf(err) == client.CodeNotFound:
+			a.Fate = record.Absent
+		case client.IsRefused(err):
+			a.Fate = record.Refused
+		}
+		return
+	}
+	culprit, _ := rec.Network.ChainNamed(outcome.Culprit)
+	rows := make([]record.Outcome, 0, wire.MaxLegs)
+	for _, leg := range outcome.Legs {
+		chain, _ := rec.Network.ChainNamed(leg.Chain)
+		rows = append(rows, record.Outcome{
+			Chain: uint16(chain), Slot: leg.Slot, Index: leg.Index, Place: outcome.Place,
+			Cause: leg.Reason.Cause, Failure: rec.Code(leg.Reason.Name), Culprit: uint16(culprit),
+			Effect: record.FingerprintOf(leg.Result, leg.Events...),
+		})
+	}
+	a.Fate, a.Outcomes = record.Final, rec.Outcomes.Add(rows...)
+}
+
+func errorCode(rec *record.Record, err error) record.Code {
+	return rec.Code(cmp.Or(string(client.CodeOf(err)), string(client.CodeTimeout)))
+}
+
+func (l *Load) prepareRead(row int) operation {
+	rec := l.Record
+	r := &rec.Reads[row]
+	r.Number = l.part.number(row)
+	r.Due = l.schedule.Due((float64(r.Number) + 0.5) / l.reads)
+	read := l.source.Read(r.Number)
+	r.Provisional, r.Sent, r.Ended = read.Provisional, record.Never, r.Due+maxLate
+	queries := make([]client.Query, len(read.Questions))
+	for i, q := range read.Questions {
+		r.Chains[i], queries[i] = uint16(q.Chain), query(rec.Network, q.Chain, q.Question)
+	}
+	if l.now()-r.Due > maxLate {
+		return operation{due: r.Due}
+	}
+	end := func(snapshot *client.Snapshot, err error) {
+		defer l.pending.Done()
+		if r.Ended = l.now(); err != nil {
+			r.Error = errorCode(rec, err)
+			return
+		}
+		rows := make([]record.Answer, 0, wire.MaxLegs)
+		for i, chain := range r.Chains.List() {
+			rows = append(rows, answer(wire.ChainID(chain), snapshot, i))
+		}
+		r.Answers = rec.Answers.Add(rows...)
+	}
+	return operation{due: r.Due, send: func() {
+		r.Sent = l.now()
+		l.pending.Add(1)
+		if err := l.client.StartRead(client.ReadOptions{Provisional: r.Provisional}, queries, end); err != nil {
+			end(nil, err)
+		}
+	}}
+}
+
+func query(network *client.Network, chain wire.ChainID, q wire.Question) client.Query {
+	return client.Query{Chain: network.Chain(chain).Name, Name: q.Query, Args: q.Args}
+}
+
+func answer(chain wire.ChainID, snapshot *client.Snapshot, i int) record.Answer {
+	reading := &snapshot.Readings[i]
+	a := record.Answer{Chain: uint16(chain), Slot: reading.Slot, Provisional: snapshot.Provisional}
+	if reading.Reason.Cause == client.Committed {
+		a.Result = record.FingerprintOf(reading.Result)
+	}
+	return a
+}

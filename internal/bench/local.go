@@ -1,0 +1,206 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"harborline.example/harborline/internal/bench/fault"
+	"harborline.example/harborline/internal/bench/proc"
+	"harborline.example/harborline/internal/bench/record"
+	"harborline.example/harborline/internal/bench/result"
+	"harborline.example/harborline/internal/localnet"
+)
+
+const readyPatience = 5 * time.Minute
+
+// localRun is the part of a run that needs the network to be its own: faults, costs, logs and profiles.
+type localRun struct {
+	*run
+	dir      string
+	net      *localnet.Net
+	faults   *fault.Injector
+	meter    *meter
+	grown    map[string]int64 // bytes on disk by role, less those at the start
+	profiled []string
+	profiles sync.WaitGroup
+}
+
+// open starts the network. Call close whatever it returns.
+func (l *localRun) open(ctx context.Context) (err error) {
+	for _, name := range l.Profiles {
+		nodes := l.workload.Select(name)
+		if len(nodes) == 0 && name != result.Generator {
+			return fmt.Errorf("cannot profile %q: name a node or group such as gateway:0, or %s", name, result.Generator)
+		}
+		l.profiled = append(l.profiled, nodes...)
+	}
+	chains, err := chainsOf(l.source)
+	if err != nil {
+		return err
+	}
+	topology, err := shape.Scratch("bench", chains)
+	if err != nil {
+		return err
+	}
+	if l.dir, err = os.MkdirTemp(l.Dir, "harborline-bench-"); err != nil {
+		return err
+	}
+	if l.net, err = localnet.Create(filepath.Join(l.dir, "network"), topology); err != nil {
+		return err
+	}
+	l.network = l.net.Network
+	if l.faults, err = fault.New(l.workload, l.net, l.dir, l.log); err != nil {
+		return err
+	}
+	l.log("starting %d nodes in %s", len(l.net.Nodes), l.dir)
+	if err := l.net.Start(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readyPatience)
+	defer cancel()
+	if err := l.net.WaitReady(ctx); err != nil {
+		return err
+	}
+	l.grown = map[string]int64{}
+	l.addDisks(-1)
+	return nil
+}
+
+func (l *localRun) addDisks(sign int64) {
+	for _, node := range l.net.Nodes {
+		l.grown[node.ID.Role.String()] += sign * proc.DiskBytes(node.DataDir())
+	}
+}
+
+func (l *localRun) measureDisks() { l.addDisks(+1) }
+
+func (l *localRun) beginLoad(ctx context.Context, start time.Time) {
+	l.faults.Start(ctx, start)
+	l.meter = startMeter(l.net.Nodes, start)
+	for _, name := range l.profiled {
+		l.profile(name, func(file *os.File) error {
+			seconds := math.Ceil(l.workload.Duration().Seconds())
+			ctx, cancel := context.WithTimeout(ctx, l.workload.Duration()+drainPatience)
+			defer cancel()
+			data, err := proc.Get(ctx, l.net.Node(name).AdminURL(), fmt.Sprint("/debug/pprof/profile?seconds=", seconds))
+			if err == nil {
+				_, err = file.Write(data)
+			}
+			return err
+		})
+	}
+	if slices.Contains(l.Profiles, result.Generator) {
+		l.profile(result.Generator, func(file *os.File) error {
+			if err := pprof.StartCPUProfile(file); err != nil {
+				return err
+			}
+			defer pprof.StopCPUProfile()
+			select {
+			case <-ctx.Done():
+			case <-time.After(l.workload.Duration()):
+			}
+			return nil
+		})
+	}
+}
+
+func (l *localRun) profile(name string, take func(*os.File) error) {
+	l.profiles.Go(func() {
+		file, err := l.createOutput(name, ".pprof")
+		if err == nil {
+			err = errors.Join(take(file), file.Close())
+		}
+		if err != nil {
+			l.log("no profile of %s: %v", name, err)
+		}
+	})
+}
+
+func (l *localRun) outDir() string { return cmp.Or(l.Out, l.dir+"-out") }
+
+func (l *localRun) createOutput(node, extension string) (*os.File, error) {
+	if err := os.MkdirAll(l.outDir(), 0o755); err != nil {
+		return nil, err
+	}
+	return os.Create(filepath.Join(l.outDir(), strings.ReplaceAll(node, ":", "-")+extension))
+}
+
+func (l *localRun) endLoad() {
+	l.meter.stop()
+	l.faults.Settle()
+}
+
+// finish ends the network, so that the checks have the machine to themselves, and returns what was done to it.
+func (l *localRun) finish() []record.Outage {
+	l.profiles.Wait()
+	l.fail(l.faults.Stop())
+	for _, node := range l.net.Nodes {
+		l.fail(node.Failure())
+	}
+	if l.KeepLogs {
+		l.fail(l.saveMetrics())
+	}
+	l.net.Kill()
+	return l.faults.Outages()
+}
+
+func (l *localRun) addCost(r *result.Result) {
+	if l.meter.err != nil {
+		l.notes = append(l.notes, fmt.Sprintf("CPU and memory were not measured: %v", l.meter.err))
+	}
+	r.AddCost(l.workload.Duration(), l.meter.all, l.meter.roles, l.grown)
+}
+
+func (l *localRun) save(node *localnet.Node, extension string, data []byte) error {
+	file, err := l.createOutput(node.Name, extension)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Close())
+}
+
+func (l *localRun) saveMetrics() (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), drainPatience)
+	defer cancel()
+	for _, node := range l.net.Nodes {
+		if page, unreachable := proc.Get(ctx, node.AdminURL(), "/metrics"); unreachable == nil {
+			err = errors.Join(err, l.save(node, ".metrics", page))
+		}
+	}
+	return err
+}
+
+// close stops whatever open started, and removes its data. It keeps the logs of a run that failed by itself.
+func (l *localRun) close(ctx context.Context, r *result.Result) (err error) {
+	if l.faults != nil {
+		_ = l.faults.Stop() // finish reports these, unless the run was cut short
+	}
+	if l.net != nil {
+		l.net.Kill()
+		l.profiles.Wait()
+		keep := l.KeepLogs || ctx.Err() == nil && (r == nil || !r.Passed())
+		for _, node := range l.net.Nodes {
+			if log, _ := os.ReadFile(node.LogPath()); keep && len(log) > 0 {
+				err = errors.Join(err, l.save(node, ".log", log))
+			}
+		}
+		if _, missing := os.Stat(l.outDir()); missing == nil && (keep || len(l.Profiles) > 0) {
+			l.log("logs and profiles are in %s", l.outDir())
+			if r != nil {
+				r.Notes = append(r.Notes, "logs and profiles are in "+l.outDir())
+			}
+		}
+	}
+	return errors.Join(err, os.RemoveAll(l.dir))
+}

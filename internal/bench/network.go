@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/bench/check"
+	"harborline.example/harborline/internal/bench/load"
+	"harborline.example/harborline/internal/bench/record"
+	"harborline.example/harborline/internal/bench/traffic"
+	"harborline.example/harborline/internal/bench/workload"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/wire"
+)
+
+var shape = localnet.Shape{
+	Sequencers: workload.Sequencers, Storage: workload.StorageNodes,
+	Gateways: workload.Gateways, Executors: workload.ExecutorsPerChain,
+}
+
+func newSource(w *workload.Workload) (*traffic.Generator, error) {
+	t := w.Traffic
+	return traffic.New(traffic.Config{
+		Seed: uint64(w.Seed), Users: w.Users, UserSkew: w.UserSkew, KeySkew: w.KeySkew, ChainSkew: t.ChainSkew,
+		Exchange: w.Chains.Exchange, Cards: w.Chains.Cards, Payments: w.Chains.Payments, Points: w.Chains.Points,
+		BundleShare: t.BundleShare, Legs: t.Legs, HotShare: t.HotShare, CrossTradeShare: t.CrossTradeShare,
+		FailingShare: t.FailingShare, ResendShare: t.ResendShare, SizeMedian: t.SizeMedian, SizeP99: t.SizeP99,
+	})
+}
+
+// chainsOf lists the traffic's chains with their genesis data.
+func chainsOf(source *traffic.Generator) ([]layout.Chain, error) {
+	specs := source.Chains()
+	chains := make([]layout.Chain, len(specs))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, spec := range specs {
+		chain := &chains[i]
+		*chain = layout.Chain{Name: spec.Name, App: spec.App, AppVersion: spec.AppVersion, Contended: spec.Contended}
+		for _, id := range spec.HoldsFor {
+			chain.HoldsFor = append(chain.HoldsFor, specs[id-1].Name)
+		}
+		group.Go(func() (err error) {
+			chain.Genesis, err = source.Genesis(spec.ID)
+			return err
+		})
+	}
+	return chains, group.Wait()
+}
+
+// TopologyFile is the file in Prepare's folder from which a network is made.
+const TopologyFile = "topology.toml"
+
+// Prepare writes a workload's chain genesis files and a topology that deals its nodes to the hosts in turn.
+func Prepare(w *workload.Workload, dir string, hosts []string) error {
+	if len(hosts) == 0 {
+		return errors.New("name at least one host")
+	}
+	source, err := newSource(w)
+	if err != nil {
+		return err
+	}
+	chains, err := chainsOf(source)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	for i := range chains {
+		chain := &chains[i]
+		chain.GenesisFile = chain.Name + ".genesis"
+		if err := os.WriteFile(filepath.Join(dir, chain.GenesisFile), chain.Genesis, 0o644); err != nil {
+			return err
+		}
+	}
+	turn := -1
+	topology, err := toml.Marshal(shape.Place(w.Name, chains, func() string {
+		turn++
+		return hosts[turn%len(hosts)]
+	}))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, TopologyFile), topology, 0o644)
+}
+
+// join points the run at a running network, which must have been made for its workload.
+func (b *run) join() (err error) {
+	if len(b.workload.Faults) > 0 {
+		return errors.New("faults can be done only to a network that the run starts: remove the [[fault]] tables, or --genesis")
+	}
+	if b.network, err = client.LoadNetwork(b.Genesis); err != nil {
+		return err
+	}
+	chains, err := chainsOf(b.source)
+	if err != nil {
+		return err
+	}
+	for i, chain := range chains {
+		id, _ := b.network.ChainNamed(chain.Name)
+		if int(id) != i+1 || b.network.Chain(id).Genesis != wire.ChainGenesisDigest(chain.Genesis) {
+			return fmt.Errorf("%s does not have this workload's %s as chain %d: "+
+				"make the network from what harborline-bench prepare writes for the workload", b.Genesis, chain.Name, i+1)
+		}
+	}
+	return nil
+}
+
+// fresh reports whether this run will be all that the chains have ever done, which replaying them needs.
+func (b *run) fresh(ctx context.Context, in load.Inspector) (bool, error) {
+	if b.local != nil {
+		return true, nil
+	}
+	if b.Part.Of > 1 {
+		b.notes = append(b.notes, fmt.Sprintf("one part cannot check %s, %s or %s, and checks %s against its own outcomes only",
+			check.SerialReplay, check.FinalReads, check.ValueConserved, check.FreshReads))
+		return false, nil
+	}
+	b.log("comparing the chains with their genesis")
+	audit, err := in.Audit(ctx)
+	if err != nil {
+		return false, err
+	}
+	if check.Run(&record.Record{Network: b.network, Audit: audit}, b.source).Broken[check.FinalReads] == 0 {
+		return true, nil
+	}
+	b.notes = append(b.notes, fmt.Sprintf("the chains had been used before, so %s and %s were not checked, "+
+		"and a call that is valid on a fresh network may have failed", check.SerialReplay, check.FinalReads))
+	return false, nil
+}

@@ -1,0 +1,97 @@
+package result
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+)
+
+// WriteTable writes the result for people.
+func (r *Result) WriteTable(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "\n%s: %.0f offered and %.0f final a second, %.1f MB/s saved\n", r.Name, r.OfferedTPS, r.FinalTPS, r.SavedMBs)
+	r.write(w, "wait (ms)")
+	if len(r.Phases) > 1 {
+		for i, phase := range r.Phases {
+			phase.write(w, fmt.Sprintf("phase %d: %.0f of %.0f a second", i+1, phase.FinalTPS, phase.OfferedTPS))
+		}
+	}
+	stages := r.BundleStages
+	writeTimes(w, "a bundle's wait (ms)", []timesRow{
+		{"due to sent", stages.Generator}, {"sent to saved", stages.Saving}, {"saved to provisional", stages.Running},
+		{"provisional to final", stages.Resolving}, {"order to final, in slots", stages.Slots},
+	})
+	fmt.Fprintf(w, "\nvalid bundles committed\t%.3f%%\nworst 5 s of bundles, p99 (ms)\t%v\n", 100*r.ValidBundlesCommitted, r.WorstWindow)
+	fmt.Fprintf(w, "longest slot gap (ms)\t%v\nrecovery (ms)\t%v\n", r.LongestSlotGap, r.Recovery)
+	fmt.Fprintf(w, "most open legs\t%d\nmost slots to resolve\t%d\n", r.MostOpenLegs, r.MostSlotsToResolve)
+	if r.Cost != nil {
+		fmt.Fprint(w, "\ncost\tcores\tµs a submission\tMB\tstored per byte\n")
+		for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
+			if role != Generator {
+				r.Roles[role].writeRow(w, role)
+			}
+		}
+		r.writeRow(w, "all nodes")
+		r.Roles[Generator].writeRow(w, Generator)
+	}
+	writeCounts(w, "outcome\tsubmissions", r.Outcomes)
+	writeCounts(w, "failed read\tcount", r.ReadErrors)
+	writeCounts(w, "check\tcases", r.Checked)
+	writeCounts(w, "BROKEN\tcases", r.Broken)
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	return r.writeVerdict(out)
+}
+
+func (r *Result) writeVerdict(w io.Writer) error {
+	fmt.Fprintln(w)
+	for _, note := range r.Notes {
+		fmt.Fprintln(w, "note:", note)
+	}
+	for _, v := range r.Violations {
+		fmt.Fprintf(w, "violation of %s: %s\n", v.Check, v.Detail)
+	}
+	for _, failure := range r.Failures {
+		fmt.Fprintln(w, "failure:", failure)
+	}
+	_, err := fmt.Fprintln(w, map[bool]string{true: "PASSED", false: "FAILED"}[r.Passed()])
+	return err
+}
+
+func (f Footprint) writeRow(w io.Writer, name string) {
+	fmt.Fprintf(w, "  %s\t%.2f\t%.1f\t%.0f\t%.2f\n", name, f.CPUCores, f.CPUMicros, f.RSSMB, f.StoredBytesPerByte)
+}
+
+func (s *Service) write(w io.Writer, title string) {
+	writeTimes(w, title, []timesRow{
+		{"saved", s.Saved}, {"transaction final", s.TxFinal}, {"bundle final", s.BundleFinal},
+		{"hot bundle final", s.HotBundleFinal}, {"four-leg bundle final", s.FourLegFinal}, {"read", s.Read},
+	})
+}
+
+type timesRow struct {
+	name string
+	Times
+}
+
+func writeTimes(w io.Writer, title string, rows []timesRow) {
+	rows = slices.DeleteFunc(rows, func(row timesRow) bool { return row.Count == 0 })
+	if len(rows) > 0 {
+		fmt.Fprintf(w, "\n%s\tp50\tp99\tp99.9\tmax\tcount\n", title)
+	}
+	for _, row := range rows {
+		fmt.Fprintf(w, "  %s\t%v\t%v\t%v\t%v\t%d\n", row.name, row.P50, row.P99, row.P999, row.Max, row.Count)
+	}
+}
+
+func writeCounts(w io.Writer, title string, counts map[string]int) {
+	if len(counts) > 0 {
+		fmt.Fprintf(w, "\n%s\n", title)
+	}
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(w, "  %s\t%d\n", name, counts[name])
+	}
+}

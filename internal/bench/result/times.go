@@ -1,0 +1,89 @@
+package result
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"harborline.example/harborline/internal/bench/record"
+)
+
+// Millis is a time in milliseconds. What never happened took infinitely long, which JSON writes as null.
+type Millis float32
+
+var forever = Millis(math.Inf(1))
+
+func millis(d time.Duration) Millis { return Millis(d.Seconds() * 1000) }
+
+// between is the time from one moment to another, which may be Never.
+func between(from, until record.Time) Millis {
+	if until == record.Never {
+		return forever
+	}
+	return millis(until - from)
+}
+
+func (m Millis) String() string {
+	if m == forever {
+		return "never"
+	}
+	return strconv.FormatFloat(float64(m), 'f', 1, 32)
+}
+
+// MarshalJSON writes a number or null.
+func (m Millis) MarshalJSON() ([]byte, error) {
+	if m == forever {
+		return []byte("null"), nil
+	}
+	return strconv.AppendFloat(nil, float64(m), 'f', 2, 32), nil
+}
+
+// Times sums up a set of waits. All are zero if Count is.
+type Times struct {
+	P50   Millis `json:"p50"`
+	P99   Millis `json:"p99"`
+	P999  Millis `json:"p999"`
+	Max   Millis `json:"max"`
+	Count int    `json:"count"`
+}
+
+// summarize sorts waits. A percentile is the least wait that at least that share of all are within.
+func summarize(waits []Millis) Times {
+	if len(waits) == 0 {
+		return Times{}
+	}
+	slices.Sort(waits)
+	at := func(perMille int) Millis { return waits[(len(waits)*perMille+999)/1000-1] }
+	return Times{P50: at(500), P99: at(990), P999: at(999), Max: at(1000), Count: len(waits)}
+}
+
+// series is waits in the order in which they began.
+type series struct {
+	due   []record.Time
+	waits []Millis
+}
+
+func (s *series) add(due record.Time, wait Millis) {
+	s.due, s.waits = append(s.due, due), append(s.waits, wait)
+}
+
+// window returns the waits that began in a stretch of time.
+func (s *series) window(from, until record.Time) []Millis {
+	first, _ := slices.BinarySearch(s.due, from)
+	end, _ := slices.BinarySearch(s.due, until)
+	return s.waits[first:end]
+}
+
+func (s *series) times(from, until record.Time) Times {
+	return summarize(slices.Clone(s.window(from, until)))
+}
+
+// worstWindow is the highest p99 of any five seconds, which are tried every 100 ms.
+func (s *series) worstWindow(length time.Duration) (worst Millis) {
+	const width, step = 5 * time.Second, 100 * time.Millisecond
+	for from := time.Duration(0); from == 0 || from+width <= length; from += step {
+		worst = max(worst, s.times(from, from+width).P99)
+	}
+	return worst
+}
