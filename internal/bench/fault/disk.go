@@ -113,9 +113,9 @@ func (c *diskCopy) verify() error {
 
 // detach replaces the links by copies, since a node that starts may reopen any of its files.
 func (c *diskCopy) detach() error {
-	for path := range c.linked {
-		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			continue // The copy has become the node's disk.
+	for path, then := range c.linked {
+		if now, err := os.Stat(path); err != nil || !unchanged(then, now) {
+			continue // The copy has become the node's disk, or verify will refuse it.
 		}
 		if err := errors.Join(copyFile(path, path+"~"), os.Rename(path+"~", path)); err != nil {
 			return err

@@ -17,8 +17,7 @@ import (
 func CanIsolate() error {
 	if err := tryFilter(); err != nil {
 		return fmt.Errorf("the isolate fault needs pidfd_getfd (Linux 5.6) and SO_ATTACH_FILTER on TCP sockets, "+
-			"which this system refuses (%w): run with the capabilities CAP_SYS_PTRACE and CAP_NET_ADMIN, "+
-			"or in a user and network namespace of your own with loopback up", err)
+			"which this system refuses (%w): some kernels allow such filters only with CAP_NET_ADMIN", err)
 	}
 	return nil
 }

@@ -1,17 +1,14 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"os"
-	"reflect"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
+	"harborline.example/harborline/internal/tomlfile"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -34,8 +31,8 @@ func Load(path string) (*Workload, error) {
 func Parse(file string, data []byte) (*Workload, error) {
 	w := Defaults()
 	w.Traffic.Legs, w.Traffic.SizeP99 = nil, 0
-	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(w); err != nil {
-		return nil, describe(file, err)
+	if err := tomlfile.Decode(file, data, w); err != nil {
+		return nil, err
 	}
 	if w.Traffic.Legs == nil {
 		w.Traffic.Legs = Defaults().Traffic.Legs
@@ -49,40 +46,6 @@ func Parse(file string, data []byte) (*Workload, error) {
 		return nil, prefixed(file+": ", err)
 	}
 	return w, nil
-}
-
-func describe(file string, err error) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		var all []error
-		for _, e := range unknown.Errors {
-			line, _ := e.Position()
-			all = append(all, fmt.Errorf("%s:%d: unknown key %s: use one of %s",
-				file, line, strings.Join(e.Key(), "."), strings.Join(keysBeside(e.Key()), ", ")))
-		}
-		return errors.Join(all...)
-	}
-	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := syntax.Position()
-		return fmt.Errorf("%s:%d: %w\n%s", file, line, err, syntax.String())
-	}
-	return fmt.Errorf("%s: %w", file, err)
-}
-
-// keysBeside lists the keys of the table in which an unknown key stands.
-func keysBeside(key toml.Key) []string {
-	table := reflect.TypeFor[Workload]()
-	if len(key) > 1 {
-		if inner, ok := map[string]any{
-			"chains": Chains{}, "traffic": Traffic{}, "phase": Phase{}, "fault": Fault{},
-		}[key[0]]; ok {
-			table = reflect.TypeOf(inner)
-		}
-	}
-	var keys []string
-	for field := range table.Fields() {
-		keys = append(keys, field.Tag.Get("toml"))
-	}
-	return keys
 }
 
 type problems []error
