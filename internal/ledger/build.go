@@ -88,7 +88,7 @@ func laneSources(d *draft, proposal *wire.Proposal, batches []*pendingBatch) (la
 			if len(rest) == 0 || rest[0].Header.Lane != head.Header.Lane || !rest[0].valid {
 				return false
 			}
-			if d.addBatch(&rest[0].Header) != nil {
+			if d.addBatch(wire.CertifiedBatch{Header: rest[0].Header, Signers: rest[0].signers}) != nil {
 				return false
 			}
 			proposal.Receipts, rest = append(proposal.Receipts, rest[0].Receipts), rest[1:]

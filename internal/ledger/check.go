@@ -98,10 +98,15 @@ func (p *Pool) Unchecked(proposal *wire.Proposal) (*sig.Batch, error) {
 		return nil, wire.ErrNoQuorum
 	}
 	for i := range body.Batches {
-		h := &body.Batches[i]
-		root, pending := h.Root(), p.gateways[h.Lane.Gateway]
-		if at, found := p.findBatch(h.Lane, h.Sequence); found && pending[at].valid && pending[at].root == root {
-			continue
+		h, signers := &body.Batches[i].Header, body.Batches[i].Signers
+		root := h.Root()
+		if at, found := p.findBatch(h.Lane, h.Sequence); found {
+			if b := p.gateways[h.Lane.Gateway][at]; b.valid && b.root == root && slices.Equal(b.signers, signers) {
+				continue
+			}
+		}
+		if !slices.Equal(signers, signersOf(proposal.Receipts[i])) {
+			return nil, wire.ErrNoQuorum
 		}
 		if err := p.n.Storage().Queue(batch, wire.ReceiptDigest(p.n, root), proposal.Receipts[i]); err != nil {
 			return nil, err

@@ -23,7 +23,7 @@ func (e *Entry) Bytes() int {
 	const headerBytes, voteBytes = 160, 66
 	size := headerBytes*(1+len(e.Finality.Descendants)) + voteBytes*len(e.Finality.Votes)
 	for i := range e.Block.Body.Batches {
-		size += batchBytes(&e.Block.Body.Batches[i])
+		size += batchBytes(&e.Block.Body.Batches[i].Header)
 	}
 	for i := range e.Block.Body.Reports {
 		size += reportBytes(&e.Block.Body.Reports[i])
@@ -71,9 +71,10 @@ func (d *draft) cut() []wire.Slice {
 	all := make([]wire.Slice, len(d.next.topics))
 	overview := &all[wire.Overview]
 	for i := range d.body.Batches {
-		h := &d.body.Batches[i]
+		h := &d.body.Batches[i].Header
 		batch := wire.OrderedBatch{Index: uint16(i), Root: h.Root(), Header: *h}
 		overview.Batches = append(overview.Batches, batch)
+		overview.Batches[i].Signers = d.body.Batches[i].Signers
 		for j, section := range h.Sections {
 			batch.Header.Sections = h.Sections[j : j+1 : j+1]
 			all[section.Chain].Batches = append(all[section.Chain].Batches, batch)

@@ -53,6 +53,7 @@ type account struct{ sender, signer wire.NodeID }
 type pendingBatch struct {
 	*wire.Certificate
 	root           sig.Hash
+	signers        []uint8
 	valid, dropped bool
 }
 
@@ -115,11 +116,19 @@ func (p *Pool) AddCertificate(from wire.NodeID, cert *wire.Certificate) error {
 	case p.used[account{sender: from}]+b.bytes() > room:
 		return ErrNoRoom
 	}
-	b.root = h.Root()
+	b.root, b.signers = h.Root(), signersOf(cert.Receipts)
 	p.charge(account{sender: from}, b.bytes())
 	p.gateways[from.Index] = slices.Insert(p.gateways[from.Index], at, b)
 	p.uncheckedBatches = append(p.uncheckedBatches, b)
 	return nil
+}
+
+func signersOf(receipts []wire.Endorsement) []uint8 {
+	signers := make([]uint8, len(receipts))
+	for i, receipt := range receipts {
+		signers[i] = receipt.Index
+	}
+	return signers
 }
 
 func (p *Pool) dropBatches(gateway int, drop func(*pendingBatch) bool) {

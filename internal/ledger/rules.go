@@ -61,7 +61,7 @@ func Apply(n *wire.Network, parent *State, block *wire.Block) (*Entry, *State, e
 		}
 	}
 	for i := range block.Body.Batches {
-		if err := d.addBatch(&block.Body.Batches[i]); err != nil {
+		if err := d.addBatch(block.Body.Batches[i]); err != nil {
 			return nil, nil, fmt.Errorf("batch %d: %w", i, err)
 		}
 	}
@@ -95,7 +95,8 @@ func (d *draft) addReport(r *wire.Report) error {
 	return nil
 }
 
-func (d *draft) addBatch(h *wire.BatchHeader) error {
+func (d *draft) addBatch(batch wire.CertifiedBatch) error {
+	h := &batch.Header
 	if err := h.Check(d.n); err != nil {
 		return err
 	}
@@ -124,7 +125,7 @@ func (d *draft) addBatch(h *wire.BatchHeader) error {
 	for _, section := range h.Sections {
 		s.topics[section.Chain].noteWork(s.Slot, params.ReportAge)
 	}
-	d.body.Batches, d.batchBytes = append(d.body.Batches, *h), d.batchBytes+size
+	d.body.Batches, d.batchBytes = append(d.body.Batches, batch), d.batchBytes+size
 	return nil
 }
 
@@ -140,7 +141,7 @@ func (t *topic) noteWork(slot, reportAge wire.Slot) {
 }
 
 // batchBytes and reportBytes are upper bounds on the encoded sizes, cheaper than encoding.
-func batchBytes(h *wire.BatchHeader) int { return 40 + 42*len(h.Sections) }
+func batchBytes(h *wire.BatchHeader) int { return 42 + int(h.Coding.Shards) + 42*len(h.Sections) }
 
 func reportBytes(r *wire.Report) int {
 	size := 32

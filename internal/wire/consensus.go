@@ -23,10 +23,16 @@ type Nonce struct {
 	Value     uint64
 }
 
+// CertifiedBatch is a batch in a block.
+type CertifiedBatch struct {
+	Header  BatchHeader
+	Signers []uint8 // the storage nodes in its certificate
+}
+
 // Body is what a block orders. It leaves out the signatures that let it in, since the quorum that notarized the
 // block vouches for them.
 type Body struct {
-	Batches []BatchHeader
+	Batches []CertifiedBatch
 	Reports []Report
 	Nonces  []Nonce // by ascending sequencer
 }
@@ -103,6 +109,12 @@ func codeQuorum(c *codec.Coder, quorum *[]Endorsement) { codec.List(c, quorum, M
 func (n *Nonce) Code(c *codec.Coder) {
 	codec.Uint(c, &n.Sequencer)
 	codec.Uint(c, &n.Value)
+}
+
+// Code implements codec.Value.
+func (b *CertifiedBatch) Code(c *codec.Coder) {
+	b.Header.Code(c)
+	codec.Uints(c, &b.Signers, MaxMembers)
 }
 
 // Code implements codec.Value.

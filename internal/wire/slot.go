@@ -81,6 +81,8 @@ type OrderedBatch struct {
 	Index  uint16   // its position in the block
 	Root   sig.Hash // of the whole header
 	Header BatchHeader
+	// Signers are the storage nodes in its certificate, ascending. Only the overview has them.
+	Signers []uint8
 }
 
 // Empty reports whether the slot had nothing for the topic.
@@ -149,6 +151,7 @@ func (b *OrderedBatch) Code(c *codec.Coder) {
 	codec.Uint(c, &b.Index)
 	b.Root.Code(c)
 	b.Header.Code(c)
+	codec.Uints(c, &b.Signers, MaxMembers)
 }
 
 // Code implements codec.Value.
