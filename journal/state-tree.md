@@ -1,0 +1,22 @@
+# The state and its tree
+
+**Problem.** A chain has up to millions of keys, needs a root after every slot, and shares ten cores with 142 other
+processes. Go maps and pointer trees of that size would make every garbage collection scan gigabytes.
+
+**Choice.** Two structures, both in pointer-free pages. Calls use a hash table. A path-compressed binary trie holds
+only hashes, takes each slot's changes in one pass, and runs beside the next slot's calls. Paths are 160 bits, so that a
+leaf is one block of SHA-256. Exact-slot reads search the undo lists of later slots, so no tree is ever versioned.
+
+**Figures** (`go test -bench . ./internal/state`, AMD EPYC, other work running; 1 million keys of 34 + 8 bytes):
+
+| | |
+|---|---|
+| load and first root | 1.6 s; 194 bytes allocated a key, garbage included |
+| a write with its root, in slots of 100, one key after another | 8.0 µs |
+| the same, walking 32 keys down the tree together first | 5.2 µs |
+
+**Wrong guess.** The estimate was 3 µs a write, nearly all hashing. Waiting for memory cost as much as hashing, hence the
+walk in groups. About half of what remains is SHA-256.
+
+**Not tried.** Keeping both children's hashes in their parent saves a cache miss a level, for 32 more bytes a key. A wider
+fan-out has fewer levels but hashes more for each lone write.
