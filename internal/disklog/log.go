@@ -58,7 +58,7 @@ func (p Position) String() string { return fmt.Sprintf("%d:%d", p.Segment(), p.o
 type Options struct {
 	// SegmentBytes is the size past which the next append starts a new segment. Zero means the default.
 	SegmentBytes int
-	// ZeroAhead is how many zeros to write past the end whenever the file grows. Syncs that stay within them
+	// ZeroAhead is the most zeros to write past the end whenever the file grows. Syncs that stay within them
 	// change no metadata, which makes them quicker, but those bytes are written twice. So an append of
 	// over a quarter of this size, which would gain little, writes none.
 	ZeroAhead int
@@ -134,7 +134,7 @@ func (l *Log) Append(records ...[]byte) (Position, error) {
 	if end.offset() > l.filled {
 		zeros := max(l.stale-end.offset(), 0)
 		if len(buf) <= l.opts.ZeroAhead/4 {
-			zeros = max(zeros, int64(l.opts.ZeroAhead))
+			zeros = max(zeros, min(int64(l.opts.ZeroAhead), end.offset())) // a short log stays small
 		}
 		buf = append(buf, make([]byte, zeros)...)
 	}

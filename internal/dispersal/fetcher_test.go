@@ -1,0 +1,169 @@
+package dispersal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+type receiver func(wire.NodeID, wire.Message)
+
+func (r receiver) Receive(from wire.NodeID, m wire.Message) { r(from, m) }
+func (receiver) Ready() bool                                { return true }
+func (receiver) Close() error                               { return nil }
+
+// rig is a fetcher, and storage nodes that answer from memory.
+type rig struct {
+	*sim.World
+	t       *testing.T
+	fetcher *Fetcher
+	shards  map[sig.Hash][]wire.IndexedShard
+	conduct map[uint8]func(*wire.Shards) *wire.Shards
+	asked   []int // messages, by node
+	open    int
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{
+		World: sim.NewWorld(1, network), t: t, asked: make([]int, coding.Shards),
+		shards: map[sig.Hash][]wire.IndexedShard{}, conduct: map[uint8]func(*wire.Shards) *wire.Shards{},
+	}
+	for _, id := range network.Storage().Nodes {
+		require.NoError(t, r.Add(id, func(cfg node.Config) (node.Core, error) {
+			return receiver(func(from wire.NodeID, m wire.Message) { r.answer(cfg, from, m.(*wire.AskShards)) }), nil
+		}).Start())
+	}
+	require.NoError(t, r.Add(network.Executors(1).Nodes[0], func(cfg node.Config) (node.Core, error) {
+		r.fetcher = NewFetcher(cfg)
+		return receiver(func(from wire.NodeID, m wire.Message) { r.fetcher.Receive(from, m.(*wire.Shards)) }), nil
+	}).Start())
+	return r
+}
+
+func (r *rig) answer(cfg node.Config, to wire.NodeID, m *wire.AskShards) {
+	index, reply := cfg.Self.Index, &wire.Shards{Request: m.Request}
+	r.asked[index]++
+	for _, name := range m.Sections {
+		answer := wire.ShardAnswer{Cause: wire.StorageNotFound}
+		if all := r.shards[name.Batch]; all != nil {
+			answer = wire.ShardAnswer{Shards: []wire.IndexedShard{all[index]}}
+		}
+		reply.Answers = append(reply.Answers, answer)
+	}
+	if conduct := r.conduct[index]; conduct != nil {
+		reply = conduct(reply)
+	}
+	if reply != nil {
+		cfg.Send(reply, to)
+	}
+}
+
+func silent(*wire.Shards) *wire.Shards { return nil }
+
+func forging(m *wire.Shards) *wire.Shards {
+	for _, a := range m.Answers {
+		for i := range a.Shards {
+			a.Shards[i].Data = randomBytes(9, len(a.Shards[i].Data))
+		}
+	}
+	return m
+}
+
+func catchingUp(m *wire.Shards) *wire.Shards {
+	for i := range m.Answers {
+		m.Answers[i] = wire.ShardAnswer{Cause: wire.StorageCatchingUp}
+	}
+	return m
+}
+
+// want fetches a new section count times over.
+func (r *rig) want(count, size int) (ref wire.SectionRef, last *Want) {
+	data := randomBytes(byte(len(r.shards)), size)
+	ref, r.shards[SectionRoot(coding, data)] = commit(size, encode(coding, data, new([]byte)).shards)
+	for range count {
+		r.open++
+		last = r.fetcher.Fetch(ref.Root, ref, func(got []byte) {
+			require.Equal(r.t, data, got)
+			r.open--
+		})
+	}
+	return ref, last
+}
+
+// drain returns how long the open wants take.
+func (r *rig) drain() time.Duration {
+	start := r.Elapsed()
+	require.True(r.t, r.RunUntil(time.Minute, func() bool {
+		require.Less(r.t, r.fetcher.flight, maxFlightBytes+wire.MaxBatchBytes)
+		return r.open == 0
+	}))
+	return r.Elapsed() - start
+}
+
+func TestWantsShareMessagesAndLoadIsSpread(t *testing.T) {
+	r := newRig(t)
+	for range 3 {
+		r.want(50, 1000)
+		r.drain()
+	}
+	require.Equal(t, []int{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}, r.asked)
+}
+
+func TestBadNodesCostOneWaitAndAreTrustedAgainLater(t *testing.T) {
+	r := newRig(t)
+	for i, conduct := range []func(*wire.Shards) *wire.Shards{silent, silent, forging, forging, forging, catchingUp} {
+		r.conduct[uint8(2*i)] = conduct
+	}
+	slow := 0
+	for range 200 {
+		r.want(1, 500)
+		if r.drain() > 5*time.Millisecond {
+			slow++
+		}
+		r.Run(10 * time.Millisecond)
+	}
+	require.Positive(t, slow)
+	require.LessOrEqual(t, slow, 4)
+
+	clear(r.conduct)
+	r.Run(10 * time.Second)
+	r.want(1, 500)
+	r.Run(time.Second)
+	for _, s := range r.fetcher.sources {
+		require.Zero(t, s.strikes)
+	}
+}
+
+func TestUnservedWantsBlockNothingAndNeverGiveUp(t *testing.T) {
+	r := newRig(t)
+	ref, last := r.want(40, 1<<20) // more than may be in flight
+	hidden := r.shards[ref.Root]
+	r.shards[ref.Root] = nil
+	r.want(1, 100)
+	require.True(t, r.RunUntil(time.Second, func() bool { return r.open == 40 }))
+	r.Run(20 * time.Second)
+	last.Cancel()
+	r.shards[ref.Root] = hidden
+	r.Run(2 * time.Second)
+	require.Equal(t, 1, r.open)
+	require.Zero(t, r.fetcher.flight)
+}
+
+func TestCatchingUpOverSlowAndLossyLinks(t *testing.T) {
+	r := newRig(t)
+	r.Conditions = sim.Conditions{Delay: 40 * time.Millisecond, Jitter: 2 * time.Millisecond}
+	r.want(1, 100)
+	r.drain()
+	r.want(2000, 25_000)
+	require.Less(t, r.drain(), 400*time.Millisecond, "a second of the whole network's peak")
+
+	r.Conditions = sim.Conditions{Delay: 400 * time.Millisecond, Loss: 0.3, Duplicate: 0.2, Reorder: 0.2}
+	r.want(300, 10_000)
+	r.drain()
+}
