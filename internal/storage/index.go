@@ -1,0 +1,167 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const indexVersion = 1
+
+// The first byte of each key. Lost debts sort before missed ones, and so are repaired first.
+const (
+	batchKeys     = 'b' // root: location
+	checkpointKey = 'c'
+	lostKeys      = 'l' // slot, root: the header, if it is known
+	missedKeys    = 'm' // the same
+	segmentKeys   = 's' // segment: usage
+)
+
+// index says where each ordered batch is, or that it is owed. Any Work may call locate. The rest belongs to
+// Start, and then to the one Work of settle.
+type index struct {
+	store      kv.Store
+	checkpoint checkpoint
+}
+
+type checkpoint struct {
+	Head         wire.Slot        // each batch ordered up to here has a location or a debt
+	From         disklog.Position // each record before this is settled
+	End          disklog.Position // each location is before this
+	ScrubAt      disklog.Position
+	Lost, Missed uint64 // the number of debts
+}
+
+type location struct {
+	At disklog.Position
+	contents
+}
+
+// debt is an ordered batch that the node lacks.
+type debt struct {
+	slot   wire.Slot
+	root   sig.Hash
+	lost   bool
+	header *wire.BatchHeader // nil if the debt comes from damage
+}
+
+// usage decides when a segment is compacted. A crash can make it count a record twice.
+type usage struct {
+	Live, Dead uint64
+	Damaged    bool
+}
+
+func (p *checkpoint) Code(c *codec.Coder) {
+	c.Version(indexVersion)
+	codec.Uint(c, &p.Head)
+	for _, position := range []*disklog.Position{&p.From, &p.End, &p.ScrubAt} {
+		codec.Uint(c, position)
+	}
+	codec.Uint(c, &p.Lost)
+	codec.Uint(c, &p.Missed)
+}
+
+func (l *location) Code(c *codec.Coder) {
+	codec.Uint(c, &l.At)
+	l.contents.Code(c)
+}
+
+// Code covers what the key does not.
+func (d *debt) Code(c *codec.Coder) { codec.Optional(c, &d.header) }
+
+func (u *usage) Code(c *codec.Coder) {
+	codec.Uint(c, &u.Live)
+	codec.Uint(c, &u.Dead)
+	c.Bool(&u.Damaged)
+}
+
+func batchKey(root sig.Hash) []byte { return append([]byte{batchKeys}, root[:]...) }
+
+func segmentKey(s disklog.Segment) []byte {
+	return binary.BigEndian.AppendUint32([]byte{segmentKeys}, uint32(s))
+}
+
+func (d *debt) key() []byte {
+	key := []byte{missedKeys}
+	if d.lost {
+		key[0] = lostKeys
+	}
+	return append(binary.BigEndian.AppendUint64(key, uint64(d.slot)), d.root[:]...)
+}
+
+func (p *checkpoint) debts(lost bool) *uint64 {
+	if lost {
+		return &p.Lost
+	}
+	return &p.Missed
+}
+
+func openIndex(cfg node.Config) (*index, error) {
+	store, err := cfg.OpenStore("index")
+	if err != nil {
+		return nil, err
+	}
+	x := &index{store: store}
+	if _, err := x.get([]byte{checkpointKey}, &x.checkpoint); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return x, nil
+}
+
+func (x *index) get(key []byte, v codec.Value) (found bool, err error) {
+	value, err := x.store.Get(key)
+	if value == nil || err != nil {
+		return false, err
+	}
+	return true, codec.Decode(value, v)
+}
+
+// locate returns a zero location if the batch has none.
+func (x *index) locate(root sig.Hash) (l location, err error) {
+	_, err = x.get(batchKey(root), &l)
+	return l, err
+}
+
+// scan decodes the values from low up to the end of the keys that start with last.
+func scan[T any, P codec.Pointer[T]](x *index, low []byte, last byte, visit func(key []byte, v T) bool) (err error) {
+	scanErr := x.store.Scan(low, []byte{last + 1}, func(key, value []byte) bool {
+		var v T
+		err = codec.Decode(value, P(&v))
+		return err == nil && visit(key, v)
+	})
+	return errors.Join(scanErr, err)
+}
+
+// scanDebts visits the debts from a key on: the lost by slot, then the missed.
+func (x *index) scanDebts(from []byte, visit func(debt) bool) error {
+	return scan(x, from, missedKeys, func(key []byte, d debt) bool {
+		d.lost, d.slot, d.root = key[0] == lostKeys, wire.Slot(binary.BigEndian.Uint64(key[1:])), sig.Hash(key[9:])
+		return visit(d)
+	})
+}
+
+func (x *index) scanSegments(visit func(disklog.Segment, usage) bool) error {
+	return scan(x, []byte{segmentKeys}, segmentKeys, func(key []byte, u usage) bool {
+		return visit(disklog.Segment(binary.BigEndian.Uint32(key[1:])), u)
+	})
+}
+
+// complete is the slot up to which nothing is owed.
+func (x *index) complete() (slot wire.Slot, err error) {
+	slot = x.checkpoint.Head
+	for _, kind := range []byte{lostKeys, missedKeys} {
+		if *x.checkpoint.debts(kind == lostKeys) > 0 {
+			err = errors.Join(err, x.scanDebts([]byte{kind}, func(d debt) bool {
+				slot = min(slot, d.slot-1)
+				return false
+			}))
+		}
+	}
+	return slot, err
+}

@@ -1,0 +1,201 @@
+package storage
+
+import (
+	"cmp"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// windowLives is how far ahead a batch's last slot may be, in units of BatchLife: one for the gateway's
+	// choice, and one for this node being behind it.
+	windowLives = 2
+	// Past any of these limits a gateway's Store is refused as busy. The first two bound its batches that are not
+	// settled, which at 200 a second is over a minute without slots. The third bounds those not yet on disk.
+	maxUnsettledBatches = 16384
+	maxUnsettledBytes   = 1 << 30
+	maxUnwrittenBytes   = 32 << 20
+	// inlineCheckBytes is the largest batch that is checked within its event: some 100 us of hashing.
+	inlineCheckBytes = 512 << 10
+)
+
+// intake is the batches that are not settled.
+type intake struct {
+	recent map[sig.Hash]*batch
+	inLog  []*batch // in the log's order; a superset of recent
+	shares []share  // by gateway
+}
+
+// share is what one gateway has in the intake.
+type share struct{ batches, bytes, unwritten int }
+
+type batch struct {
+	label
+	at    disklog.Position // zero until the record is durable
+	asked bool             // its gateway waits for a receipt
+}
+
+func (b *batch) location() location { return location{b.at, b.contents} }
+
+func (in *intake) add(b *batch) {
+	in.recent[b.Root], in.inLog = b, append(in.inLog, b)
+	in.charge(b, 1)
+}
+
+// remove leaves inLog to the caller.
+func (in *intake) remove(b *batch) {
+	if in.recent[b.Root] == b {
+		delete(in.recent, b.Root)
+	}
+	in.charge(b, -1)
+}
+
+func (in *intake) charge(b *batch, sign int) {
+	if b.LastSlot != 0 {
+		in.shares[b.Gateway].batches += sign
+		in.shares[b.Gateway].bytes += sign * b.bytes()
+	}
+}
+
+func (n *Node) store(from wire.NodeID, m *wire.Store) {
+	if from != gatewayID(m.Header.Lane.Gateway) {
+		return
+	}
+	root := m.Header.Root()
+	if n.answerAgain(root) {
+		return
+	}
+	if cause := n.admit(&m.Header); cause != 0 {
+		n.refuse(from, root, cause)
+		return
+	}
+	share, size := &n.intake.shares[from.Index], 0
+	for _, shard := range m.Shards {
+		size += len(shard.Data)
+	}
+	share.unwritten += size
+	b := &batch{label: label{Root: root, LastSlot: m.Header.LastSlot, Gateway: from.Index}, asked: true}
+	var record []byte
+	check := func() { record = n.recordOf(m, &b.label) }
+	write := func() {
+		if record == nil {
+			n.refuse(from, root, wire.StorageMalformed)
+		} else if !n.answerAgain(root) {
+			n.keep(b, record, func() { share.unwritten -= size })
+			return
+		}
+		share.unwritten -= size
+	}
+	if m.Header.Length() > inlineCheckBytes {
+		n.cfg.Work(check, write)
+		return
+	}
+	check()
+	write()
+}
+
+func gatewayID(index uint8) wire.NodeID { return wire.NodeID{Role: wire.RoleGateway, Index: index} }
+
+func (n *Node) admit(h *wire.BatchHeader) wire.StorageCause {
+	share, newest := n.intake.shares[h.Lane.Gateway], max(n.follower.Head(), n.standing.newest)
+	ahead := h.LastSlot > newest+windowLives*n.cfg.Network.Params.BatchLife
+	switch {
+	case ahead && !n.standing.signing:
+		return wire.StorageCatchingUp
+	case ahead || h.LastSlot <= newest:
+		return wire.StorageOutOfWindow
+	case n.diskFull():
+		return wire.StorageDiskFull
+	case share.batches >= maxUnsettledBatches || share.bytes >= maxUnsettledBytes || share.unwritten >= maxUnwrittenBytes:
+		return wire.StorageBusy
+	}
+	return 0
+}
+
+// recordOf returns nil if the Store fails its check.
+func (n *Node) recordOf(m *wire.Store, l *label) []byte {
+	if dispersal.CheckStore(n.cfg.Network, n.cfg.Self.Index, m) != nil {
+		return nil
+	}
+	shards, pieces := make([]wire.IndexedShard, len(m.Shards)), make([]piece, len(m.Shards))
+	for i, shard := range m.Shards {
+		shards[i] = wire.IndexedShard{Index: n.cfg.Self.Index, Shard: shard}
+		pieces[i] = shards[i : i+1]
+	}
+	return encodeRecord(l, m.Header.Sections, pieces)
+}
+
+// keep writes a batch's record.
+func (n *Node) keep(b *batch, record []byte, durable func()) {
+	n.intake.add(b)
+	n.writer.Append(record, func(at disklog.Position) {
+		b.at, n.books.written = at, at.Next(len(record))
+		n.metrics.storedBytes.Add(float64(len(record)))
+		n.answer(b)
+		durable()
+	})
+}
+
+// answerAgain handles a Store for a batch that the node already has.
+func (n *Node) answerAgain(root sig.Hash) bool {
+	b := n.intake.recent[root]
+	if b != nil {
+		b.asked = b.LastSlot != 0
+		n.answer(b)
+	}
+	return b != nil
+}
+
+// answer is the only place where a receipt is signed.
+func (n *Node) answer(b *batch) {
+	switch gateway := gatewayID(b.Gateway); {
+	case !b.asked:
+	case b.at == 0:
+		if n.writer.Full() {
+			n.refuse(gateway, b.Root, wire.StorageDiskFull)
+		}
+	case !n.standing.signing:
+		n.refuse(gateway, b.Root, wire.StorageCatchingUp)
+	default:
+		b.asked = false
+		signature := n.cfg.Key.Sign(wire.ReceiptDigest(n.cfg.Network, b.Root))
+		n.cfg.Send(&wire.Receipt{Root: b.Root, Signature: signature}, gateway)
+		n.metrics.receipts.Inc()
+	}
+}
+
+func (n *Node) refuse(gateway wire.NodeID, root sig.Hash, cause wire.StorageCause) {
+	n.cfg.Send(&wire.StoreRefused{Root: root, Cause: cause}, gateway)
+	n.metrics.refusals.WithLabelValues(cause.String()).Inc()
+}
+
+func (n *Node) diskFull() bool { return n.writer.Full() || n.books.diskLow }
+
+// restore takes back into the intake the records that the index has not settled.
+func (n *Node) restore() error {
+	lost, err := n.index.reconcile(n.log)
+	if err != nil {
+		return indexError(err)
+	}
+	n.noteDamaged(lost)
+	n.books.written = n.log.End()
+	replayErr := n.log.Replay(n.index.checkpoint.From, func(e disklog.Entry) bool {
+		if e.Damage != nil {
+			n.books.damages = append(n.books.damages, damage{from: e.At, to: e.Next})
+			return true
+		}
+		b := &batch{at: e.At}
+		if b.label, err = decodeLabel(e.Data); err != nil {
+			return false
+		}
+		var held location
+		if held, err = n.index.locate(b.Root); held.At < e.At {
+			n.intake.add(b)
+		}
+		return err == nil
+	})
+	return cmp.Or(replayErr, err)
+}

@@ -1,0 +1,218 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// repairBytesPerSecond is the budget, in bytes of sections fetched. It makes up 15 s of 50 MB/s in 6 s.
+	repairBytesPerSecond = 128 << 20
+	repairBurst          = 10 * time.Millisecond
+	// Further repairs wait while these limits are reached. The last keeps live batches from queueing behind them.
+	maxRepairs              = 1024
+	maxRepairBytes          = 32 << 20
+	maxRepairUnwrittenBytes = 4 << 20
+	// loadDebts are read from the index at a time, whenever fewer than that are queued.
+	loadDebts = 512
+	// A missed batch is left alone for graceTicks, as its Store may merely be late.
+	graceTicks = 3
+	// A repair that is stuck for stuckAfter makes way for queued ones. Its debt comes round again.
+	stuckAfter = 3 * time.Second
+)
+
+// repairs pays debts. It goes round and round the index, and holds only a window of them in memory.
+type repairs struct {
+	cursor []byte // where the next load starts; nil to start a new pass
+	byRoot map[sig.Hash]*repair
+	queue  []*repair
+	active []*repair // oldest first
+	bytes  uint64
+
+	paidUntil time.Time // the budget is spent up to here
+	waking    bool
+	// When a repair last finished, and the latest start among those that have.
+	finished, finishedStart time.Time
+}
+
+type repair struct {
+	debt
+	started time.Time
+	wants   []*dispersal.Want
+	pieces  []piece
+	missing int
+}
+
+// debtLoad is a round's read of the next debts.
+type debtLoad struct {
+	from  []byte
+	ripe  wire.Slot // missed debts of later slots are still in their grace
+	debts []debt
+	next  []byte
+}
+
+func (r *repairs) nextLoad(p checkpoint, ripe wire.Slot) *debtLoad {
+	if p.Lost+p.Missed == 0 || len(r.queue) >= loadDebts {
+		return nil
+	}
+	if r.cursor == nil {
+		return &debtLoad{from: []byte{lostKeys}, ripe: ripe}
+	}
+	return &debtLoad{from: r.cursor, ripe: ripe}
+}
+
+func (l *debtLoad) run(x *index) error {
+	if l == nil {
+		return nil
+	}
+	return x.scanDebts(l.from, func(d debt) bool {
+		if !d.lost && d.slot > l.ripe {
+			return false
+		}
+		if len(l.debts) == loadDebts {
+			l.next = d.key()
+			return false
+		}
+		l.debts = append(l.debts, d)
+		return true
+	})
+}
+
+func (n *Node) queueRepairs(load *debtLoad, moreLost bool) {
+	r := &n.repairs
+	if load != nil {
+		r.cursor = load.next
+		for _, d := range load.debts {
+			if r.byRoot[d.root] == nil && n.adopt(d) == nil {
+				r.byRoot[d.root] = &repair{debt: d}
+				r.queue = append(r.queue, r.byRoot[d.root])
+			}
+		}
+	}
+	if moreLost && r.cursor != nil && r.cursor[0] == missedKeys {
+		r.cursor = nil
+	}
+	n.startRepairs()
+}
+
+func (r *repairs) crowded() bool { return len(r.active) >= maxRepairs || r.bytes >= maxRepairBytes }
+
+func (n *Node) startRepairs() {
+	r, now := &n.repairs, n.cfg.Now()
+	for len(r.queue) > 0 && !r.crowded() && !r.waking && n.roomToCopy() {
+		if wait := r.paidUntil.Sub(now); wait > repairBurst {
+			r.waking = true
+			n.cfg.After(wait, func() {
+				r.waking = false
+				n.startRepairs()
+			})
+			break
+		}
+		job := r.queue[0]
+		if r.queue[0], r.queue = nil, r.queue[1:]; n.adopt(job.debt) != nil {
+			delete(r.byRoot, job.root)
+			continue
+		}
+		job.started, r.active = now, append(r.active, job)
+		if job.header != nil {
+			n.fetch(job)
+		}
+	}
+	if r.cursor != nil && len(r.queue) < loadDebts && n.books.running == nil {
+		n.settle()
+	}
+}
+
+func (n *Node) roomToCopy() bool {
+	return !n.diskFull() && n.writer.PendingBytes() < maxRepairUnwrittenBytes
+}
+
+func (n *Node) fetch(job *repair) {
+	r, length := &n.repairs, job.header.Length()
+	r.bytes += length
+	r.paidUntil = later(r.paidUntil, n.cfg.Now()).Add(time.Duration(length) * time.Second / repairBytesPerSecond)
+	job.pieces, job.missing = make([]piece, len(job.header.Sections)), len(job.header.Sections)
+	for i, ref := range job.header.Sections {
+		job.wants = append(job.wants, n.fetcher.FetchShard(job.root, ref, func(hold []wire.IndexedShard) {
+			job.pieces[i] = hold
+			if job.missing--; job.missing == 0 {
+				n.finishRepair(job)
+			}
+		}))
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func (n *Node) finishRepair(job *repair) {
+	r := &n.repairs
+	r.end(job)
+	r.finished, r.finishedStart = n.cfg.Now(), later(r.finishedStart, job.started)
+	if n.adopt(job.debt) == nil {
+		b := &batch{label: label{Root: job.root, contents: contents{Slot: job.slot, Signed: job.lost}}}
+		n.keep(b, encodeRecord(&b.label, job.header.Sections, job.pieces), func() {
+			n.metrics.repaired.Inc()
+			n.startRepairs()
+			if b.Signed && len(r.byRoot) == 0 && n.intake.inLog[len(n.intake.inLog)-1] == b {
+				n.settle() // this may have been all that kept the node from signing
+			}
+		})
+	}
+	n.startRepairs()
+}
+
+func (r *repairs) end(job *repair) {
+	for _, want := range job.wants {
+		want.Cancel()
+	}
+	if job.header != nil {
+		r.bytes -= job.header.Length()
+	}
+	at := slices.Index(r.active, job)
+	r.active = slices.Delete(r.active, at, at+1)
+	delete(r.byRoot, job.root)
+}
+
+// reviewRepairs ends the repairs that are needless or in the way, and asks for the headers that others lack. An
+// old repair is stuck, and not just on a slow link, if a later one has finished or none does.
+func (n *Node) reviewRepairs() {
+	r, now := &n.repairs, n.cfg.Now()
+	blocked := r.crowded() && len(r.queue) > 0
+	var slots []wire.Slot
+	for _, job := range slices.Clone(r.active) {
+		stuck := now.Sub(job.started) > stuckAfter &&
+			(job.started.Before(r.finishedStart) || now.Sub(r.finished) > stuckAfter)
+		if n.adopt(job.debt) != nil || (blocked && stuck) {
+			r.end(job)
+		} else if job.header == nil && n.standing.placed {
+			slots = append(slots, job.slot)
+		}
+	}
+	slices.Sort(slots)
+	sequencers := n.cfg.Network.Sequencers().Nodes
+	for _, slot := range slices.Compact(slots) {
+		n.cfg.Send(&wire.AskSlice{Topic: wire.Overview, Slot: slot}, sequencers[n.cfg.Rand().IntN(len(sequencers))])
+	}
+	n.startRepairs()
+}
+
+// learnHeaders takes a verified overview.
+func (n *Node) learnHeaders(p *wire.ProvenSlice) {
+	for i := range p.Slice.Batches {
+		ordered := &p.Slice.Batches[i]
+		if job := n.repairs.byRoot[ordered.Root]; job != nil && job.header == nil {
+			if job.header = &ordered.Header; !job.started.IsZero() {
+				n.fetch(job)
+			}
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxReads requests are read from disk at once. Others queue, and past these limits are answered as busy.
+	maxReads           = 4
+	maxQueued          = 2048
+	maxQueuedPerSender = 128
+	// Once an answer has maxAnswerBytes, its further sections are answered as busy.
+	maxAnswerBytes = 4 << 20
+	// maxDamages bounds what reads report between two rounds. The rest is found again.
+	maxDamages = 1024
+)
+
+// server answers AskShards.
+type server struct {
+	reading int
+	queue   []*read
+	queued  map[wire.NodeID]int
+}
+
+type read struct {
+	from    wire.NodeID
+	ask     *wire.AskShards
+	known   []location // by section: from the intake, or zero
+	answers []wire.ShardAnswer
+	bytes   int
+	damages []damage
+}
+
+func (n *Node) serve(from wire.NodeID, m *wire.AskShards) {
+	s := &n.server
+	if len(s.queue) >= maxQueued || s.queued[from] >= maxQueuedPerSender {
+		busy := slices.Repeat([]wire.ShardAnswer{{Cause: wire.StorageBusy}}, len(m.Sections))
+		n.cfg.Send(&wire.Shards{Request: m.Request, Answers: busy}, from)
+		n.metrics.shedReads.Inc()
+		return
+	}
+	s.queue = append(s.queue, &read{from: from, ask: m})
+	s.queued[from]++
+	n.startReads()
+}
+
+func (n *Node) startReads() {
+	for s := &n.server; s.reading < maxReads && len(s.queue) > 0; s.reading++ {
+		r := s.queue[0]
+		s.queue[0], s.queue = nil, s.queue[1:]
+		s.queued[r.from]--
+		r.known = make([]location, len(r.ask.Sections))
+		for i, name := range r.ask.Sections {
+			if b := n.intake.recent[name.Batch]; b != nil {
+				r.known[i] = b.location()
+			}
+		}
+		lacking := n.lacking()
+		var err error
+		n.cfg.Work(func() { err = r.run(n.index, n.log, lacking) }, func() { n.finishRead(r, err) })
+	}
+}
+
+// run is a read's Work.
+func (r *read) run(x *index, log *disklog.Log, lacking wire.StorageCause) (err error) {
+	r.answers = make([]wire.ShardAnswer, len(r.ask.Sections))
+	for i, name := range r.ask.Sections {
+		if r.bytes >= maxAnswerBytes {
+			r.answers[i].Cause = wire.StorageBusy
+			continue
+		}
+		if i > 0 && name.Batch == r.ask.Sections[i-1].Batch {
+			r.known[i] = r.known[i-1]
+		} else if r.known[i].At == 0 {
+			if r.known[i], err = x.locate(name.Batch); err != nil {
+				return err
+			}
+		}
+		if offset, size := r.known[i].find(name.Chain); size > 0 {
+			r.answers[i] = r.piece(log, name.Batch, r.known[i].At, offset, size)
+		} else {
+			r.answers[i].Cause = lacking
+		}
+	}
+	return nil
+}
+
+func (r *read) piece(log *disklog.Log, root sig.Hash, at disklog.Position, offset, size int) wire.ShardAnswer {
+	data := make([]byte, size)
+	r.bytes += size
+	var shards piece
+	err := log.ReadPart(at, offset, data)
+	if err == nil {
+		shards, err = decodePiece(root, data)
+	}
+	if err == nil {
+		return wire.ShardAnswer{Shards: shards}
+	}
+	if unreadable(err) {
+		r.damages = append(r.damages, damage{from: at, to: at + 1, root: new(root)})
+		return wire.ShardAnswer{Cause: wire.StorageCatchingUp}
+	}
+	return wire.ShardAnswer{Cause: wire.StorageBusy}
+}
+
+// unreadable tells lost bytes from a passing failure, such as too many open files.
+func unreadable(err error) bool {
+	return errors.Is(err, disklog.ErrCorrupt) || errors.Is(err, disklog.ErrGone) || errors.Is(err, syscall.EIO) ||
+		errors.Is(err, fs.ErrNotExist)
+}
+
+func (n *Node) finishRead(r *read, err error) {
+	if err != nil {
+		n.cfg.Stop(indexError(err))
+		return
+	}
+	n.report(r.damages)
+	for i := range r.answers {
+		if a := &r.answers[i]; a.Cause == wire.StorageNotFound {
+			a.Cause = n.lacking() // the batch may have turned into a debt meanwhile
+		}
+	}
+	n.cfg.Send(&wire.Shards{Request: r.ask.Request, Answers: r.answers}, r.from)
+	n.metrics.servedBytes.Add(float64(r.bytes))
+	n.server.reading--
+	n.startReads()
+}
+
+// report stops the node from signing until it knows what the damage has cost.
+func (n *Node) report(damages []damage) {
+	k := &n.books
+	for _, d := range damages {
+		if d.root == nil || len(k.damages) < maxDamages {
+			k.damages = append(k.damages, d)
+		}
+	}
+	if len(damages) > 0 {
+		n.judge()
+		n.settle()
+	}
+}

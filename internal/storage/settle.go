@@ -1,0 +1,221 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// settleAtOrdered batches are settled without waiting for the tick. At maxOrdered the follower pauses.
+	settleAtOrdered = 2048
+	maxOrdered      = 4 * settleAtOrdered
+	// flushEvery bounds how much a restart reads again. An idle node has only slots to read again.
+	flushEvery     = 5 * time.Second
+	flushIdleEvery = 5 * time.Minute
+	// reserveBytes of the disk are left for the index, which cannot refuse a write.
+	reserveBytes = 256 << 20
+)
+
+// books is what waits to be entered in the index, and what the index last said.
+type books struct {
+	ordered []debt // since the last round, whether or not the node has them
+	doubts  int    // of those and of the running round's: the signed ones that were not in the intake
+	damages []damage
+	written disklog.Position // past the last durable record
+
+	running   *round
+	again     bool
+	flushed   time.Time
+	unflushed bool // batches or debts
+
+	checkpoint checkpoint
+	complete   wire.Slot
+	diskLow    bool
+}
+
+// round is one change of the index, and the reads that must see it.
+type round struct {
+	held, dropped []batch
+	debts         []debt
+	doubts        int
+	damages       []damage
+	head          wire.Slot
+	from, scrubAt disklog.Position
+	emptied       disklog.Segment // to be deleted, if not zero
+	flush         bool
+	load          *debtLoad
+
+	damaged   int
+	complete  wire.Slot
+	wasteful  disklog.Segment
+	diskLow   bool
+	settlings []*batch // the originals of held
+}
+
+func (n *Node) deliver(p *wire.ProvenSlice) {
+	k := &n.books
+	for i := range p.Slice.Batches {
+		ordered := &p.Slice.Batches[i]
+		signed := slices.Contains(ordered.Signers, n.cfg.Self.Index)
+		k.ordered = append(k.ordered, debt{slot: p.Header.Slot, root: ordered.Root, lost: signed, header: &ordered.Header})
+		if b := n.intake.recent[ordered.Root]; signed && (b == nil || b.at == 0) {
+			k.doubts++
+		}
+	}
+	n.judge()
+	if len(k.ordered) >= settleAtOrdered || (k.doubts > 0 && k.checkpoint.Lost == 0) {
+		n.settle()
+	}
+	n.follower.Pause(len(k.ordered) >= maxOrdered)
+}
+
+// adopt tells a batch in the intake, if there is one, that it was ordered.
+func (n *Node) adopt(d debt) *batch {
+	b := n.intake.recent[d.root]
+	if b != nil {
+		b.Slot, b.Signed = d.slot, d.lost
+	}
+	return b
+}
+
+// settle starts a round, or has one follow the one that is running.
+func (n *Node) settle() {
+	k := &n.books
+	if k.again = k.running != nil; k.again {
+		return
+	}
+	r := n.plan()
+	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+r.doubts > 0 || r.emptied != 0
+	k.unflushed = k.unflushed || changes
+	since := n.cfg.Now().Sub(k.flushed)
+	r.flush = r.emptied != 0 || (!n.writer.Full() && (since >= flushIdleEvery || (k.unflushed && since >= flushEvery)))
+	if !changes && !r.flush && r.load == nil && r.head == k.checkpoint.Head && !k.diskLow {
+		return
+	}
+	k.running = r
+	var err error
+	n.cfg.Work(func() { err = n.run(r) }, func() {
+		if err != nil {
+			n.cfg.Stop(indexError(err))
+			return
+		}
+		n.conclude(r)
+	})
+}
+
+func (n *Node) plan() *round {
+	k := &n.books
+	r := &round{
+		doubts: k.doubts, damages: k.damages, head: n.follower.Head(), from: k.written, scrubAt: n.upkeep.scrubAt,
+		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, n.heads[graceTicks]),
+	}
+	for _, d := range k.ordered {
+		if b := n.adopt(d); b == nil || b.at == 0 {
+			r.debts = append(r.debts, d)
+		}
+	}
+	k.ordered, k.damages = nil, nil
+	n.intake.inLog = slices.DeleteFunc(n.intake.inLog, func(b *batch) bool {
+		switch {
+		case b.at == 0:
+			return false
+		case b.Slot != 0: // served from the intake until the index has it
+			r.held, r.settlings = append(r.held, *b), append(r.settlings, b)
+		case b.LastSlot <= r.head:
+			r.dropped = append(r.dropped, *b)
+			n.intake.remove(b)
+		default:
+			r.from = min(r.from, b.at)
+			return false
+		}
+		return true
+	})
+	return r
+}
+
+// run is a round's Work.
+func (n *Node) run(r *round) (err error) {
+	x := n.index
+	if len(r.damages) > 0 {
+		u := x.begin()
+		r.damaged = u.lose(r.damages)
+		if err := u.commit(); err != nil {
+			return err
+		}
+	}
+	if err := r.enter(x.begin()); err != nil {
+		return err
+	}
+	// A file system that cannot say still refuses the log's writes when it is full.
+	disk, unknown := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
+	r.diskLow = unknown == nil && disk.AvailBytes < reserveBytes
+	if r.flush {
+		if err := x.store.Flush(); err != nil {
+			return err
+		}
+		if r.wasteful, err = x.wasteful(n.log); err != nil {
+			return err
+		}
+	}
+	if r.emptied != 0 {
+		err = n.log.Drop(r.emptied)
+	}
+	var completeErr error
+	r.complete, completeErr = x.complete()
+	return errors.Join(err, completeErr, r.load.run(x))
+}
+
+func (r *round) enter(u *update) error {
+	for _, d := range r.debts {
+		if !u.read(batchKey(d.root), new(location)) {
+			u.owe(d)
+		}
+	}
+	for i := range r.held {
+		u.hold(r.held[i].Root, r.held[i].location())
+	}
+	for i := range r.dropped {
+		u.usage(r.dropped[i].at).Dead += uint64(r.dropped[i].bytes())
+	}
+	if r.emptied != 0 {
+		u.forget(r.emptied)
+	}
+	u.checkpoint.Head, u.checkpoint.From, u.checkpoint.ScrubAt = r.head, r.from, r.scrubAt
+	return u.commit()
+}
+
+func (n *Node) conclude(r *round) {
+	k := &n.books
+	for _, b := range r.settlings {
+		n.intake.remove(b)
+	}
+	if r.diskLow && !k.diskLow {
+		n.cfg.Log.Warn("the disk is nearly full; refusing batches until there is room")
+	}
+	if r.flush {
+		k.flushed, k.unflushed = n.cfg.Now(), false
+		n.upkeep.flushed(r)
+	}
+	moreLost := n.index.checkpoint.Lost > k.checkpoint.Lost
+	k.running, k.checkpoint, k.complete, k.diskLow = nil, n.index.checkpoint, r.complete, r.diskLow
+	k.doubts -= r.doubts
+	n.metrics.dropped.Add(float64(len(r.dropped)))
+	n.noteDamaged(r.damaged)
+	n.queueRepairs(r.load, moreLost)
+	n.judge()
+	n.follower.Pause(len(k.ordered) >= maxOrdered)
+	if k.again || (moreLost && r.load == nil) {
+		n.settle()
+	}
+}
+
+func (n *Node) noteDamaged(batches int) {
+	if batches > 0 {
+		n.cfg.Log.Warn("the disk has lost shards; rebuilding them from the other nodes", "batches", batches)
+		n.metrics.damaged.Add(float64(batches))
+	}
+}

@@ -1,0 +1,104 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// peerSilence is how long a silent node's shards still count toward the redundancy.
+const peerSilence = 3 * time.Second
+
+// standing is whether the node may sign, and how the others stand.
+type standing struct {
+	// placed says that target is known: the newest slot that a quorum of sequencers named after the start.
+	placed   bool
+	answered []uint8
+	target   wire.Slot
+	newest   wire.Slot // that any sequencer has proven when asked
+	// sure is the last slot that could order a batch signed before the start.
+	sure    wire.Slot
+	signing bool
+	peers   []peer
+}
+
+type peer struct {
+	complete wire.Slot
+	heard    time.Time
+}
+
+// askNewest goes on until the follower has caught up, so that live batches are stored meanwhile.
+func (n *Node) askNewest() {
+	if s := &n.standing; !s.placed || n.follower.Head() < s.target {
+		n.cfg.Send(&wire.AskSlice{Topic: wire.Overview}, n.cfg.Network.Sequencers().Nodes...)
+	}
+}
+
+func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
+	if from.Role != wire.RoleSequencer || p.Topic != wire.Overview || p.Verify(n.cfg.Network) != nil {
+		return
+	}
+	s := &n.standing
+	s.newest = max(s.newest, p.Header.Slot)
+	if s.placed {
+		n.learnHeaders(p)
+		return
+	}
+	if !slices.Contains(s.answered, from.Index) {
+		s.answered = append(s.answered, from.Index)
+	}
+	if len(s.answered) >= n.cfg.Network.Sequencers().Quorum {
+		s.placed, s.target, s.sure = true, s.newest, s.newest+windowLives*n.cfg.Network.Params.BatchLife
+		n.follower.Wake(s.target)
+		n.judge()
+	}
+}
+
+// judge decides whether the node signs. When it begins to, it gives the receipts that it held back.
+func (n *Node) judge() {
+	s, k := &n.standing, &n.books
+	behind := n.follower.Head() < s.target
+	n.follower.Expect(behind)
+	damaged := len(k.damages) > 0 || (k.running != nil && len(k.running.damages) > 0)
+	was := s.signing
+	s.signing = s.placed && !behind && !damaged && k.doubts == 0 && k.checkpoint.Lost == 0
+	if s.signing && !was {
+		for _, b := range n.intake.inLog {
+			if b.Slot == 0 {
+				n.answer(b)
+			}
+		}
+	}
+}
+
+// lacking is the answer for a section that the node does not have.
+func (n *Node) lacking() wire.StorageCause {
+	if n.standing.signing && n.follower.Head() >= n.standing.sure {
+		return wire.StorageNotFound
+	}
+	return wire.StorageCatchingUp
+}
+
+func (n *Node) tellHoldings() {
+	n.standing.peers[n.cfg.Self.Index] = peer{n.books.complete, n.cfg.Now()}
+	n.cfg.Send(&wire.Holdings{Complete: n.books.complete}, n.cfg.Network.Storage().Nodes...)
+}
+
+func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
+	if from.Role == wire.RoleStorage {
+		n.standing.peers[from.Index] = peer{m.Complete, n.cfg.Now()}
+	}
+}
+
+// redundancy counts the live nodes that say they hold every batch saved up to a few seconds ago. Each such batch
+// has at least that many shards. Younger batches have their certificates.
+func (n *Node) redundancy() (shards int) {
+	due := max(n.heads[len(n.heads)-1], n.standing.target)
+	for _, p := range n.standing.peers {
+		if p.complete >= due && n.cfg.Now().Sub(p.heard) < peerSilence {
+			shards++
+		}
+	}
+	return shards
+}

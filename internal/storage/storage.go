@@ -1,0 +1,139 @@
+// Package storage is the storage node: it keeps one shard of every section, and signs for it.
+//
+// A receipt is released only by the sync that covers the batch's record. An ordered batch is kept for good; one
+// that was never ordered is dropped once its last slot has passed.
+//
+// Records live in a disklog. A batch is known in memory until its fate is, and is then settled: entered in the
+// index, or dropped. An ordered batch that the node lacks is a debt, also kept in the index, and repaired from the
+// other nodes. Each write to the index carries a checkpoint that says from where the log and the overview must be
+// read again after a crash, so neither memory nor the time to start follows the length of history.
+//
+// A debt is lost if the batch's certificate has this node's receipt, and otherwise missed. The node does not sign
+// while it has a lost debt. No node can tell an old disk from a current one, so after each start it first reads
+// the overview up to the newest slot. A node that was merely down finds nothing lost, and signs while it repairs
+// what it missed. Serving never waits for any of this, so all nodes can restart at once.
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	tickEvery      = 250 * time.Millisecond
+	ticksPerSecond = int(time.Second / tickEvery)
+	zeroAhead      = 512 << 10
+)
+
+// Node is a storage node's core.
+type Node struct {
+	cfg      node.Config
+	log      *disklog.Log
+	writer   *disklog.Writer
+	index    *index
+	follower *follower.Follower
+	fetcher  *dispersal.Fetcher
+	metrics  *metrics
+
+	intake   intake
+	books    books
+	standing standing
+	server   server
+	repairs  repairs
+	upkeep   upkeep
+
+	ticks int
+	heads [4 * ticksPerSecond]wire.Slot // at the latest ticks, newest first
+}
+
+// Start builds a storage node from its disk.
+func Start(cfg node.Config) (node.Core, error) {
+	n := &Node{cfg: cfg, metrics: newMetrics(cfg.Metrics), fetcher: dispersal.NewFetcher(cfg)}
+	n.intake = intake{recent: map[sig.Hash]*batch{}, shares: make([]share, cfg.Network.Gateways().Size())}
+	n.server.queued = map[wire.NodeID]int{}
+	n.repairs.byRoot = map[sig.Hash]*repair{}
+	n.standing.peers = make([]peer, cfg.Network.Storage().Size())
+
+	var err error
+	n.log, err = disklog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "shards"), disklog.Options{ZeroAhead: zeroAhead})
+	if err != nil {
+		return nil, err
+	}
+	if n.index, err = openIndex(cfg); err != nil {
+		return nil, errors.Join(indexError(err), n.log.Close())
+	}
+	if err := errors.Join(n.restore(), n.claimNewDisk()); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.writer = disklog.NewWriter(cfg.Env, n.log)
+	n.books.checkpoint, n.upkeep.scrubAt = n.index.checkpoint, n.index.checkpoint.ScrubAt
+	n.follower = follower.New(cfg, follower.Options{
+		Topic: wire.Overview, After: n.books.checkpoint.Head, Deliver: n.deliver,
+	})
+	n.askNewest()
+	node.Every(cfg.Env, tickEvery, n.tick)
+	return n, nil
+}
+
+// claimNewDisk lets a node that has never signed begin at once.
+func (n *Node) claimNewDisk() error {
+	mark := n.cfg.FS.PathJoin(n.cfg.Dir, node.NewDiskMark)
+	if _, err := n.cfg.FS.Stat(mark); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	n.standing.placed, n.standing.signing = true, true
+	return errors.Join(n.cfg.FS.Remove(mark), disklog.SyncDir(n.cfg.FS, n.cfg.Dir))
+}
+
+// Receive implements node.Core.
+func (n *Node) Receive(from wire.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Store:
+		n.store(from, m)
+	case *wire.AskShards:
+		n.serve(from, m)
+	case *wire.Shards:
+		n.fetcher.Receive(from, m)
+	case *wire.ProvenSlice:
+		n.follower.Receive(from, m)
+	case *wire.FoundSlice:
+		n.foundSlice(from, &m.ProvenSlice)
+	case *wire.Holdings:
+		n.hearHoldings(from, m)
+	}
+}
+
+// Ready reports whether the node gives receipts.
+func (n *Node) Ready() bool { return n.standing.signing && !n.diskFull() }
+
+// Close implements node.Core.
+func (n *Node) Close() error { return errors.Join(n.log.Close(), n.index.store.Close()) }
+
+func (n *Node) tick() {
+	n.ticks++
+	copy(n.heads[1:], n.heads[:])
+	n.heads[0] = n.follower.Head()
+	n.askNewest()
+	n.reviewRepairs()
+	n.settle()
+	if n.ticks%ticksPerSecond == 0 {
+		n.tellHoldings()
+		n.maintain()
+	}
+	n.observe()
+}
+
+func indexError(err error) error {
+	return fmt.Errorf("the storage index failed; check the disk, or empty it and let the node rebuild: %w", err)
+}

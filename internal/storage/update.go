@@ -1,0 +1,148 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/sig"
+)
+
+// update is one atomic change of the index. It keeps its first error for commit.
+type update struct {
+	*index
+	writes kv.Batch
+	usages map[disklog.Segment]*usage
+	owed   map[string]bool // by key: the debts that this update has made or paid
+	err    error
+}
+
+// damage is a stretch of the log that cannot be read.
+type damage struct {
+	from, to disklog.Position
+	root     *sig.Hash // the one batch there, if that is known
+}
+
+func (d damage) covers(at disklog.Position) bool { return d.from <= at && at < d.to }
+
+func (x *index) begin() *update {
+	return &update{index: x, writes: x.store.NewBatch(), usages: map[disklog.Segment]*usage{}, owed: map[string]bool{}}
+}
+
+func (u *update) read(key []byte, v codec.Value) bool {
+	found, err := u.get(key, v)
+	u.err = cmp.Or(u.err, err)
+	return found
+}
+
+func (u *update) usage(at disklog.Position) *usage {
+	segment := at.Segment()
+	if u.usages[segment] == nil {
+		u.usages[segment] = new(usage)
+		u.read(segmentKey(segment), u.usages[segment])
+	}
+	return u.usages[segment]
+}
+
+func (u *update) owes(d debt) bool {
+	if owed, changed := u.owed[string(d.key())]; changed {
+		return owed
+	}
+	return *u.checkpoint.debts(d.lost) > 0 && u.read(d.key(), new(debt))
+}
+
+func (u *update) owe(d debt) {
+	if !u.owes(d) {
+		u.owed[string(d.key())] = true
+		*u.checkpoint.debts(d.lost)++
+		u.writes.Set(d.key(), codec.Encode(&d))
+	}
+}
+
+// hold enters an ordered batch, which pays its debt if it has one.
+func (u *update) hold(root sig.Hash, l location) {
+	u.writes.Set(batchKey(root), codec.Encode(&l))
+	u.usage(l.At).Live += uint64(l.bytes())
+	u.checkpoint.End = max(u.checkpoint.End, l.At+1)
+	if d := (debt{slot: l.Slot, root: root, lost: l.Signed}); u.owes(d) {
+		u.owed[string(d.key())] = false
+		*u.checkpoint.debts(d.lost)--
+		u.writes.Delete(d.key())
+	}
+}
+
+// lose turns the batches in damaged stretches into debts, and returns their number. Damage of unknown content
+// costs a pass over the whole index, which spares every batch a second entry by position.
+func (u *update) lose(damages []damage) (count int) {
+	check := func(root sig.Hash, l location) {
+		if slices.ContainsFunc(damages, func(d damage) bool { return d.covers(l.At) }) {
+			u.writes.Delete(batchKey(root))
+			u.usage(l.At).Damaged = true
+			u.owe(debt{slot: l.Slot, root: root, lost: l.Signed})
+			count++
+		}
+	}
+	if slices.ContainsFunc(damages, func(d damage) bool { return d.root == nil }) {
+		err := scan(u.index, []byte{batchKeys}, batchKeys, func(key []byte, l location) bool {
+			check(sig.Hash(key[1:]), l)
+			return true
+		})
+		u.err = cmp.Or(u.err, err)
+		return count
+	}
+	for _, d := range damages {
+		if l := new(location); u.read(batchKey(*d.root), l) {
+			check(*d.root, *l)
+		}
+	}
+	return count
+}
+
+// forget removes the entry of a segment in which nothing is held any more.
+func (u *update) forget(segment disklog.Segment) {
+	delete(u.usages, segment)
+	u.writes.Delete(segmentKey(segment))
+}
+
+func (u *update) commit() error {
+	if u.err != nil {
+		return u.err
+	}
+	for _, segment := range slices.Sorted(maps.Keys(u.usages)) {
+		u.writes.Set(segmentKey(segment), codec.Encode(u.usages[segment]))
+	}
+	u.writes.Set([]byte{checkpointKey}, codec.Encode(&u.checkpoint))
+	return u.writes.Commit()
+}
+
+// reconcile turns what the index places in missing parts of the log into debts. It must be durable before the
+// log grows, since new records could take those positions.
+func (x *index) reconcile(log *disklog.Log) (lost int, err error) {
+	var missing []damage
+	var gone []disklog.Segment
+	if end := log.End(); end < x.checkpoint.End {
+		missing = append(missing, damage{from: end, to: x.checkpoint.End})
+	}
+	present := log.Segments()
+	err = x.scanSegments(func(segment disklog.Segment, _ usage) bool {
+		if _, found := slices.BinarySearch(present, segment); !found {
+			gone, missing = append(gone, segment), append(missing, damage{from: segment.Start(), to: (segment + 1).Start()})
+		}
+		return true
+	})
+	if err != nil || (len(missing) == 0 && x.checkpoint.From <= log.End()) {
+		return 0, err
+	}
+	u := x.begin()
+	lost = u.lose(missing)
+	for _, segment := range gone {
+		u.forget(segment)
+	}
+	p := &x.checkpoint
+	p.From, p.End, p.ScrubAt = min(p.From, log.End()), min(p.End, log.End()), 0
+	return lost, errors.Join(u.commit(), x.store.Flush())
+}
