@@ -9,13 +9,10 @@ import (
 // delay is a moving average of how long something takes.
 type delay struct{ mean time.Duration }
 
-func (d *delay) observe(took time.Duration) {
-	if d.mean == 0 {
-		d.mean = took
-	}
-	// An outage is no measure of the link, so one sample can raise the mean only so far.
-	d.mean += (min(took, 4*d.mean+time.Millisecond) - d.mean) / 8
-}
+// longestDelay caps each sample: an outage is no measure of a link, and must not slow the recovery from it.
+const longestDelay = 400 * time.Millisecond
+
+func (d *delay) observe(took time.Duration) { d.mean += (min(took, longestDelay) - d.mean) / 8 }
 
 // patience is how long to wait before trying again, after so many tries: twice the mean and at least least,
 // doubling up to most. It never falls below twice the mean, however slow the links are.
