@@ -32,6 +32,6 @@ func rootCommand() *cobra.Command {
 		PersistentPreRun: func(cmd *cobra.Command, _ []string) { cmd.SilenceUsage = true },
 	}
 	root.SetOut(os.Stdout)
-	root.AddCommand(initCommand(), startCommand(), daemon.Command())
+	root.AddCommand(upCommand(), demoCommand(), initCommand(), startCommand(), daemon.Command())
 	return root
 }

@@ -1,14 +1,20 @@
 package daemon
 
 import (
-	"fmt"
 	"log/slog"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/apps"
+	"harborline.example/harborline/internal/api"
+	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/storage"
+	"harborline.example/harborline/internal/wire"
 )
 
 // role is what sets one kind of node apart.
@@ -19,5 +25,30 @@ type role struct {
 }
 
 func roleOf(folder *layout.Folder) (role, error) {
-	return role{}, fmt.Errorf("this program cannot run a %s", folder.Self.Role)
+	switch folder.Self.Role {
+	case wire.RoleSequencer:
+		return role{start: sequencer.Start}, nil
+	case wire.RoleStorage:
+		return role{start: storage.Start}, nil
+	case wire.RoleGateway:
+		return gatewayRole(folder.Network), nil
+	default:
+		application, err := apps.Named(folder.Network.Chain(folder.Self.Chain).App)
+		return role{start: func(cfg node.Config) (node.Core, error) {
+			return executor.Start(cfg, application, folder.ChainGenesis)
+		}}, err
+	}
+}
+
+func gatewayRole(network *wire.Network) role {
+	var core *gateway.Gateway
+	return role{
+		start: func(cfg node.Config) (_ node.Core, err error) {
+			core, err = gateway.New(cfg)
+			return core, err
+		},
+		api: func(do func(func()), log *slog.Logger, metrics prometheus.Registerer) *http.Server {
+			return api.NewServer(network, core, do, log, metrics)
+		},
+	}
 }

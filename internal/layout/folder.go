@@ -65,6 +65,9 @@ func ReadNetwork(path string) (*wire.Network, error) {
 
 // WriteKey stores a key where only its owner can read it.
 func WriteKey(path string, key *sig.Key) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
 	text, _ := key.Seed().MarshalText()
 	return writeFile(path, append(text, '\n'), 0o600)
 }

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/apps/exchange"
+	"harborline.example/harborline/apps/payments"
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/layout"
+)
+
+const (
+	demoDeposit = 500
+	demoTimeout = 20 * time.Second
+)
+
+func demoCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:     "demo",
+		Short:   "Show one bundle committing and one rolling back, on the network that up runs",
+		Example: "  harborline demo",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx, cancel := context.WithTimeout(cmd.Context(), demoTimeout)
+			defer cancel()
+			const hint = "%w\nStart the network first, with: harborline up"
+			c, err := client.Open(filepath.Join(dir, layout.GenesisFile), client.Options{})
+			if err != nil {
+				return fmt.Errorf(hint, err)
+			}
+			defer c.Close()
+			if _, err := c.Status(ctx, client.Via(0)); err != nil {
+				return fmt.Errorf(hint, err)
+			}
+			alice, err := layout.ReadKey(keyPath(dir, "alice"))
+			if err != nil {
+				return err
+			}
+			return demo{c, alice, cmd.OutOrStdout()}.run(ctx)
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", localDir, "the network's folder")
+	return cmd
+}
+
+type demo struct {
+	client *client.Client
+	alice  *client.Key
+	out    io.Writer
+}
+
+func (d demo) run(ctx context.Context) error {
+	fmt.Fprintf(d.out, "Alice moves %d from payments to the exchange and buys one lot there, in one bundle.\n\n", demoDeposit)
+	if err := d.trade(ctx, exchange.FirstMark(0)+exchange.OperatorSpread, true); err != nil {
+		return err
+	}
+	fmt.Fprint(d.out, "\nShe does it again, at a price that nobody sells at. The payment runs, and is rolled back.\n\n")
+	return d.trade(ctx, 1, false)
+}
+
+func (d demo) trade(ctx context.Context, price int64, shouldCommit bool) error {
+	bundle, err := d.bundle(price)
+	if err != nil {
+		return err
+	}
+	if err := d.showBalances(ctx, "before"); err != nil {
+		return err
+	}
+	sent := time.Now()
+	outcome, err := d.client.Submit(ctx, bundle)
+	if err != nil {
+		return err
+	}
+	verdict := "committed on both chains"
+	if !outcome.Committed() {
+		verdict = fmt.Sprintf("aborted on both chains (%s: %s)", outcome.Culprit, outcome.Reason.Detail)
+	}
+	fmt.Fprintf(d.out, "  bundle  %.8s saved in slot %d, %s in slot %d, after %d ms\n",
+		outcome.ID, outcome.Place.Slot, verdict, outcome.Slot, time.Since(sent).Milliseconds())
+	if outcome.Committed() != shouldCommit {
+		return errors.New("the bundle did not end as the demo expects; has someone else traded on this network?")
+	}
+	return d.showBalances(ctx, "after")
+}
+
+// bundle joins two legs by a message: the exchange credits only what the payments chain has locked.
+func (d demo) bundle(price int64) (*client.Submission, error) {
+	network := d.client.Network()
+	from, _ := network.ChainNamed(payments.Name)
+	to, _ := network.ChainNamed(exchange.Name)
+	deposit := bank.Message(from, to, bank.Payment{To: d.alice.Public(), Amount: demoDeposit})
+	return client.Build(network, client.Draft{
+		Legs: []client.Leg{
+			{Chain: payments.Name, Method: bank.CallSend, Args: bank.Flow{
+				Send: []bank.Remittance{{Chain: to, Amount: demoDeposit}},
+			}},
+			{Chain: exchange.Name, Method: exchange.CallOrder, Args: exchange.Order{
+				Ticket: exchange.Ticket{Side: exchange.Buy, Price: price}, Size: 1, FillOrKill: true,
+				Flow: bank.Flow{Receive: []bank.Remittance{{Chain: from, Amount: demoDeposit}}},
+			}},
+		},
+		Messages: []client.Message{{From: payments.Name, To: exchange.Name, Data: deposit.Data}},
+	}, d.alice)
+}
+
+func (d demo) showBalances(ctx context.Context, label string) error {
+	alice := bank.Holder{Account: d.alice.Public()}
+	snapshot, err := d.client.Read(ctx, client.ReadOptions{Verify: true},
+		client.Query{Chain: payments.Name, Name: bank.QueryBalance, Args: alice},
+		client.Query{Chain: exchange.Name, Name: exchange.QueryPositions, Args: alice})
+	if err != nil {
+		return err
+	}
+	var cash bank.Balance
+	var portfolio exchange.Portfolio
+	if err := errors.Join(snapshot.Readings[0].Decode(&cash), snapshot.Readings[1].Decode(&portfolio)); err != nil {
+		return err
+	}
+	var lots int64
+	for _, position := range portfolio.Positions {
+		lots += position.Size
+	}
+	fmt.Fprintf(d.out, "  %-7s payments %d   exchange margin %d, lots %d   (final, slot %d)\n",
+		label, cash.Balance, portfolio.Balance, lots, snapshot.Slot)
+	return nil
+}
