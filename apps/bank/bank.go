@@ -183,7 +183,7 @@ type Extension struct {
 func New(name string, version uint32, extension Extension) *app.Application {
 	a := app.New(name, version)
 	a.Genesis(extension.load)
-	app.Call(a, CallTransfer, "Pays another account on this chain.", func(ctx *app.Context, p Payment) (app.None, error) {
+	app.Call(a, CallTransfer, "Pays an account on this chain.", func(ctx *app.Context, p Payment) (app.None, error) {
 		return app.None{}, Pay(ctx, p)
 	})
 	nothing := func(*app.Context, Flow) (app.None, error) { return app.None{}, nil }

@@ -91,5 +91,7 @@ func (g *Genesis) fund(ctx *app.Context) error {
 	for _, chain := range g.Trusted {
 		trusted.Set(ctx, chain, app.None{})
 	}
-	return errors.Join(rosterSize.Add(ctx, app.None{}, uint64(len(g.Accounts))), reserve.Add(ctx, app.None{}, reserveBase))
+	return errors.Join(
+		rosterSize.Add(ctx, app.None{}, uint64(len(g.Accounts))), reserve.Add(ctx, app.None{}, reserveBase),
+	)
 }

@@ -49,7 +49,7 @@ func (g *Generator) Audit(ask Ask) (int, error) {
 		faults = append(faults, g.checkTally(g.chains[i], t))
 	}
 	if locked != 0 {
-		faults = append(faults, fmt.Errorf("%w: the chains have locked %d more than they issued", ErrNotConserved, locked))
+		faults = append(faults, fmt.Errorf("%w: %d more was locked than was issued", ErrNotConserved, locked))
 	}
 	return accounts, errors.Join(faults...)
 }

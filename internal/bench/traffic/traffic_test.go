@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/app/apptest"
+	"harborline.example/harborline/apps"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/exchange"
 	"harborline.example/harborline/internal/codec"
@@ -20,7 +22,8 @@ import (
 // generator has the peak workload's shape, with fewer users.
 func generator(t testing.TB, change func(*Config)) *Generator {
 	c := Config{
-		Seed: 1, Users: 4000, UserSkew: 0.9, KeySkew: 1.1, ChainSkew: 1, Exchange: 1, Cards: 9, Payments: 20, Points: 10,
+		Seed: 1, Users: 4000, UserSkew: 0.9, KeySkew: 1.1, ChainSkew: 1,
+		Exchange: 1, Cards: 9, Payments: 20, Points: 10,
 		BundleShare: 0.06, Legs: []float64{0.6, 0.3, 0.1}, HotShare: 0.3, FailingShare: 0.02, ResendShare: 0.01,
 		SizeMedian: 1550, SizeP99: 8200,
 	}
@@ -78,8 +81,11 @@ func TestAnyOrderAndAnyLossGiveThePlannedOutcomes(t *testing.T) {
 			c.BundleShare, c.CrossTradeShare, c.FailingShare = 0.5, 0.5, 0.3
 		},
 		"one user": func(c *Config) { c.chains(2, 1, 1, 0); c.Users, c.BundleShare, c.KeySkew = 1, 0.3, 40 },
-		"uniform":  func(c *Config) { c.chains(1, 2, 2, 2); c.UserSkew, c.KeySkew, c.ChainSkew, c.Users = 0, 0, 0, 1100 },
-		"steep":    func(c *Config) { c.UserSkew, c.ChainSkew, c.BundleShare, c.Users = 30, 300, 1, 50 },
+		"uniform": func(c *Config) {
+			c.chains(1, 2, 2, 2)
+			c.UserSkew, c.KeySkew, c.ChainSkew, c.Users = 0, 0, 0, 1100
+		},
+		"steep": func(c *Config) { c.UserSkew, c.ChainSkew, c.BundleShare, c.Users = 30, 300, 1, 50 },
 		"400 chains, 8 legs": func(c *Config) {
 			c.chains(10, 10, 280, 100)
 			c.Users, c.BundleShare, c.FailingShare, c.Legs = 20, 0.2, 0.3, []float64{0, 0, 0, 0, 0, 0, 1}
@@ -106,7 +112,45 @@ func TestAnyOrderAndAnyLossGiveThePlannedOutcomes(t *testing.T) {
 	}
 }
 
-func TestAuditNoticesMintingAndHalfABundle(t *testing.T) {
+// Under the executors' own rules no leg is refused a hold, and only a cross trade holds a key that others want.
+func TestBundlesHoldNoHotKeyButInCrossTrades(t *testing.T) {
+	for _, share := range []float64{0, 1} {
+		g := generator(t, func(c *Config) {
+			c.chains(2, 2, 1, 1)
+			c.Users, c.BundleShare, c.FailingShare, c.CrossTradeShare = 100, 1, 0.2, share
+		})
+		net, chains := apptest.New(t), map[wire.ChainID]*apptest.Chain{}
+		for _, chain := range g.Chains() {
+			application, err := apps.Named(chain.App)
+			require.NoError(t, err)
+			genesis, err := g.Genesis(chain.ID)
+			require.NoError(t, err)
+			var options []apptest.Option
+			if chain.Contended {
+				options = append(options, apptest.Contended(chain.HoldsFor...))
+			}
+			chains[chain.ID] = net.Add(chain.Name, application, genesis, options...)
+		}
+		for i := range uint64(400) {
+			plan := g.Plan(i)
+			bundle := apptest.Bundle{Decider: chains[plan.Decider], Messages: plan.Messages}
+			for _, leg := range plan.Legs {
+				bundle.Legs = append(bundle.Legs, chains[leg.Chain].Call(leg.Signer, leg.Method, leg.Args))
+			}
+			if outcome := net.Run(bundle); plan.Valid() {
+				outcome.MustCommit()
+			} else {
+				require.Equal(t, plan.Culprit, outcome.MustFail(&app.Error{Code: plan.FailureCode}).Culprit.ID)
+			}
+		}
+		require.Equal(t, share > 0, len(net.HotKeys()) > 0)
+		for _, hot := range net.HotKeys() {
+			require.Equal(t, "exchange-1", hot.Chain.Name, hot)
+		}
+	}
+}
+
+func TestAuditNoticesHalfABundleAndOneMissingUnit(t *testing.T) {
 	g := generator(t, func(c *Config) { c.chains(0, 0, 2, 0); c.Users, c.BundleShare, c.FailingShare = 12_000, 1, 0 })
 	all := newModels(t, g)
 	all[0].Apply(g.Plan(0))
@@ -118,7 +162,8 @@ func TestAuditNoticesMintingAndHalfABundle(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 24_000, accounts)
 
-	all[1].state[bank.Balances.Key(g.keys.public[11_999])] = app.EncodeCounter(funds + 1)
+	lost := g.leg(1, 11_999, bank.CallTransfer, bank.Payment{To: app.Account{1}, Amount: 1})
+	require.Empty(t, all[1].Apply(&Plan{Legs: []Leg{lost}}).Code)
 	_, err = g.Audit(all.ask)
 	require.ErrorIs(t, err, ErrNotConserved)
 }
@@ -177,8 +222,8 @@ func TestSharesMatchTheConfig(t *testing.T) {
 			}
 		}
 		for key, is := range map[any]bool{
-			len(plan.Legs): true, "bundle": plan.Bundle(), "hot": plan.Hot, "failing": !plan.Valid(), "resend": plan.Resend,
-			"two exchanges": exchanges == 2, "cross": trades == 2, plan.Legs[0].Chain: !plan.Bundle(),
+			len(plan.Legs): true, "bundle": plan.Bundle(), "hot": plan.Hot, "failing": !plan.Valid(),
+			"resend": plan.Resend, "two exchanges": exchanges == 2, "cross": trades == 2, plan.Legs[0].Chain: !plan.Bundle(),
 			"signers": plan.Legs[0].User != plan.Legs[len(plan.Legs)-1].User, "user 0": plan.Legs[0].User == 0,
 			"last fails": plan.Culprit == plan.Legs[len(plan.Legs)-1].Chain && len(plan.Legs) == 2,
 		} {
