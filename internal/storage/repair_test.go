@@ -1,0 +1,217 @@
+package storage
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// cutRepair keeps a node from hearing the other storage nodes.
+func (r *rig) cutRepair(i int) {
+	r.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if to == r.nodes[i] && from.ID.Role == wire.RoleStorage {
+			return nil
+		}
+		return m
+	}
+}
+
+func TestALostDiskIsRebuiltBeforeSigning(t *testing.T) {
+	for name, lose := range map[string]func(*sim.Node, *sim.Disk){
+		"wiped":   func(n *sim.Node, _ *sim.Disk) { n.Wipe() },
+		"rewound": func(n *sim.Node, old *sim.Disk) { n.Rewind(old) },
+		"only the log is old": func(n *sim.Node, old *sim.Disk) {
+			require.NoError(t, n.Core.Close())
+			n.Kill()
+			n.Disk.FS = old.FS
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.load(500 * time.Millisecond)
+			old := r.nodes[0].Backup()
+			r.load(time.Second)
+			signed := r.sent[15]
+			lose(r.nodes[0], old)
+			r.cutRepair(0)
+			require.NoError(t, r.nodes[0].Start())
+			require.Equal(t, wire.StorageCatchingUp, r.ask(0, signed).Cause)
+			r.load(5 * time.Second)
+			require.Zero(t, r.metric(0, "receipts_total"))
+			require.Equal(t, wire.StorageCatchingUp, r.ask(0, signed).Cause)
+			require.Equal(t, 11, r.metric(5, "least_redundancy"))
+
+			r.Filter = nil
+			r.awaitReady(1500*time.Millisecond, 0)
+			r.load(2 * time.Second)
+			require.Len(t, r.sent[len(r.sent)-1].receipts, 12)
+			require.LessOrEqual(t, r.metric(0, "repaired_batches_total"), 30, "live batches need no repair")
+			require.Equal(t, 12, r.metric(5, "least_redundancy"))
+			r.readBack(0, 1, 2, 3)
+		})
+	}
+}
+
+func TestANodeThatWasOnlyDownSignsWhileItRepairs(t *testing.T) {
+	r := newRig(t, 1)
+	r.load(500 * time.Millisecond)
+	r.nodes[0].Crash()
+	r.load(5 * time.Second)
+	r.cutRepair(0)
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitReady(100*time.Millisecond, 0)
+	r.load(time.Second)
+	require.Equal(t, 100, r.metric(0, "missed_batches"))
+	r.Filter = nil
+	r.Run(2 * time.Second)
+	r.readBack(0, 1, 2, 3)
+}
+
+func TestAStoreThatIsALittleLateIsNotFetched(t *testing.T) {
+	r := newRig(t, 1)
+	for range 10 {
+		b := r.send(r.seal(1000), span(1, 12)...)
+		r.Run(410 * time.Millisecond)
+		require.NotZero(t, b.slot)
+		r.send(b, 0)
+	}
+	r.Run(3 * time.Second)
+	require.Zero(t, r.metric(0, "fetch_bytes_total"))
+	require.Zero(t, r.metric(0, "missed_batches"))
+	r.readBack(0, 1, 2, 3)
+}
+
+func TestRepairKeepsToItsBudget(t *testing.T) {
+	r := newRig(t, 1)
+	const batches, size = 24, 1 << 20
+	for range batches {
+		r.send(r.seal(size), span(0, 9)...)
+	}
+	r.Run(200 * time.Millisecond)
+	r.nodes[0].Wipe()
+	for _, n := range r.nodes[9:] {
+		n.Kill()
+	}
+	start := r.Elapsed()
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitReady(time.Second, 0)
+	require.InEpsilon(t, repairBytesPerSecond, batches*size/(r.Elapsed()-start).Seconds(), 0.2)
+}
+
+func TestStuckBatchesBlockNeitherOtherRepairsNorARestart(t *testing.T) {
+	r := newRig(t, 1)
+	r.nodes[0].Kill()
+	stuck := map[sig.Hash]bool{}
+	for range maxRepairs + 10 {
+		stuck[r.send(r.seal(8)).root] = true
+		r.Run(100 * time.Microsecond)
+	}
+	r.Run(100 * time.Millisecond)
+	r.load(time.Second)
+	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if ask, ok := m.(*wire.AskShards); ok {
+			for i := range ask.Sections {
+				if stuck[ask.Sections[i].Batch] {
+					ask.Sections[i].Chain = 9
+				}
+			}
+		}
+		return m
+	}
+	require.NoError(t, r.nodes[0].Start())
+	r.Run(stuckAfter + 2*time.Second)
+	require.Equal(t, len(stuck), r.metric(0, "missed_batches"))
+	r.nodes[0].Crash()
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitReady(100*time.Millisecond, 0)
+	r.Filter = nil
+	r.Run(2 * time.Second)
+	require.Zero(t, r.metric(0, "missed_batches"))
+	r.readBack(0, 1, 2, 3)
+}
+
+// miscode commits a batch of one section to shards that are no codeword.
+func miscode(b *sent) {
+	ref := &b.stores[0].Header.Sections[0]
+	b.stores[7].Shards[0].Data[0]++
+	var leaves []sig.Hash
+	for _, store := range b.stores {
+		prefix := binary.BigEndian.AppendUint32([]byte("harborline/shard/1\x00"), ref.Length)
+		leaves = append(leaves, sha256.Sum256(slices.Concat(prefix, store.Shards[0].Data)))
+	}
+	tree := merkle.New(leaves)
+	ref.Root, b.sections[0].Data = tree.Root(), nil
+	for i := range b.stores {
+		b.stores[i].Shards[0].Proof = tree.Proof(i)
+	}
+}
+
+func TestAnInvalidSectionStaysInvalidWhenEveryDiskIsReplaced(t *testing.T) {
+	r := newRig(t, 1)
+	b := r.seal(1000)
+	miscode(b)
+	r.send(b)
+	r.Run(100 * time.Millisecond)
+	r.readBack(0, 1, 2, 3)
+	for i, n := range r.nodes {
+		n.Wipe()
+		require.NoError(t, n.Start())
+		r.awaitReady(time.Second, i)
+	}
+	r.Run(5 * time.Second)
+	for i := range r.nodes {
+		require.Equal(t, 1, r.metric(i, "repaired_batches_total"))
+	}
+	r.readBack(4)
+}
+
+func TestRotIsMended(t *testing.T) {
+	for name, notice := range map[string]func(*rig){
+		"by the scrub": func(r *rig) { r.Run(scrubPause) },
+		"by a read":    func(r *rig) { require.Equal(t, wire.StorageCatchingUp, r.ask(0, r.sent[0]).Cause) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.load(2 * time.Second)
+			disk := r.nodes[0].Disk
+			data := disk.ReadFile(disk.Files()[0])
+			data[100] ^= 1
+			disk.WriteFile(disk.Files()[0], data[:101])
+			notice(r)
+			r.Run(time.Second)
+			require.Equal(t, 1, r.metric(0, "damaged_batches_total"))
+			require.Equal(t, 1, r.metric(0, "repaired_batches_total"))
+			require.True(t, r.core(0).Ready())
+			r.readBack(0, 1, 2, 3)
+		})
+	}
+}
+
+func TestWorkResumesAfterALongTimeBelowQuorumAndARestartOfAll(t *testing.T) {
+	r := newRig(t, 1)
+	r.load(500 * time.Millisecond)
+	for _, n := range r.nodes[:4] {
+		n.Crash()
+	}
+	r.load(3 * batchLife * slotEvery)
+	require.Zero(t, r.sent[len(r.sent)-2].slot)
+	for _, n := range r.nodes {
+		n.Crash()
+		require.NoError(t, n.Start())
+	}
+	b := r.send(r.seal(100))
+	r.Run(100 * time.Millisecond)
+	r.send(b)
+	r.Run(100 * time.Millisecond)
+	require.NotZero(t, b.slot)
+	r.readBack(0, 1, 2, 3)
+}

@@ -1,0 +1,204 @@
+package storage
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestStoresAreCheckedSignedAndServed(t *testing.T) {
+	r := newRig(t, 1)
+	good, large := r.send(r.seal(1000, 1)), r.send(r.seal(2*inlineCheckBytes))
+	garbled, early, expired := r.seal(100), r.seal(100), r.seal(100)
+	garbled.stores[0].Shards[0].Data[0]++
+	early.stores[0].Header.LastSlot = windowLives*batchLife + 1
+	expired.stores[0].Header.LastSlot = 0
+	for _, b := range []*sent{garbled, early, expired} {
+		r.send(b, 0)
+	}
+	foreign := r.seal(100)
+	foreign.stores[0].Header.Lane.Gateway = 1
+	r.send(foreign, 0)
+	r.reader.Send(&r.send(r.seal(100), 1).stores[0], r.nodes[0].ID)
+	r.Run(time.Second)
+
+	committee := network.Storage()
+	require.NoError(t, committee.Verify(wire.ReceiptDigest(network, good.root), good.receipts.Quorum(committee)))
+	require.Len(t, large.receipts, 12)
+	require.Equal(t, wire.StorageMalformed, garbled.refusals[0])
+	require.Equal(t, wire.StorageOutOfWindow, early.refusals[0])
+	require.Equal(t, wire.StorageOutOfWindow, expired.refusals[0])
+	require.Equal(t, 2, r.metric(0, "receipts_total"))
+	require.Zero(t, r.metric(0, "unsettled_batches"))
+	require.Equal(t, wire.StorageNotFound, r.ask(0, garbled).Cause)
+	r.readBack(0, 5, 6, 11)
+}
+
+func TestAResentStoreIsSignedAgainButStoredOnce(t *testing.T) {
+	r := newRig(t, 1)
+	b := r.send(r.seal(1000), 0, 0)
+	r.Run(100 * time.Millisecond)
+	b.receipts = nil
+	r.send(b, 0)
+	r.Run(100 * time.Millisecond)
+	require.True(t, b.receipts.Has(0))
+	require.Less(t, r.metric(0, "stored_bytes_total"), 500)
+}
+
+func TestWhatWasSignedSurvivesAPowerCutOfAllNodes(t *testing.T) {
+	r := newRig(t, 1)
+	for round := range 5 {
+		r.load(time.Second)
+		last := r.send(r.seal(5000))
+		r.RunUntil(time.Second, func() bool { return len(last.receipts) >= 1+2*round })
+		for _, n := range r.nodes {
+			n.Crash()
+		}
+		r.Run(100 * time.Millisecond)
+		for _, n := range r.nodes {
+			require.NoError(t, n.Start())
+		}
+		r.awaitReady(100*time.Millisecond, span(0, 12)...)
+		for _, e := range last.receipts {
+			require.Len(t, r.ask(int(e.Index), last).Shards, 1)
+		}
+	}
+	r.Run(2 * time.Second)
+	r.readBack(span(8, 12)...)
+}
+
+func TestNoReceiptWithoutASync(t *testing.T) {
+	r := newRig(t, 1)
+	r.load(200 * time.Millisecond)
+	r.nodes[0].CrashAtSync()
+	r.nodes[1].DiskFault = failing(errorfs.OpFileSyncData, syscall.EIO)
+	b := r.send(r.seal(100))
+	r.Run(time.Second)
+	require.Len(t, b.receipts, 10)
+	require.False(t, r.nodes[0].Up())
+	require.ErrorContains(t, r.nodes[1].Err, "check the disk")
+}
+
+func failing(kind errorfs.OpKind, err error) func(errorfs.Op) error {
+	return func(op errorfs.Op) error {
+		if op.Kind == kind {
+			return err
+		}
+		return nil
+	}
+}
+
+func TestAFullDiskRefusesAndResumes(t *testing.T) {
+	r := newRig(t, 1)
+	r.load(200 * time.Millisecond)
+	r.nodes[0].DiskFault = failing(errorfs.OpFileWriteAt, syscall.ENOSPC)
+	r.nodes[1].Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1})
+	r.load(3 * time.Second)
+	last := r.sent[len(r.sent)-1]
+	require.Equal(t, map[uint8]wire.StorageCause{0: wire.StorageDiskFull, 1: wire.StorageDiskFull}, last.refusals)
+	require.Len(t, r.ask(0, r.sent[0]).Shards, 1)
+
+	r.nodes[0].DiskFault = nil
+	r.nodes[1].Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40})
+	r.load(2 * time.Second)
+	require.Len(t, r.sent[len(r.sent)-1].receipts, 12)
+	r.readBack(0, 1, 2, 3)
+}
+
+func TestBatchesThatWereNeverOrderedAreRemoved(t *testing.T) {
+	r := newRig(t, 1)
+	r.load(500 * time.Millisecond)
+	orphan := r.send(r.seal(1<<20), 0, 1)
+	r.Run(100 * time.Millisecond)
+	r.nodes[0].Crash() // which also seals the segment
+	require.NoError(t, r.nodes[0].Start())
+	r.load(500 * time.Millisecond)
+	require.Len(t, r.ask(0, orphan).Shards, 1, "it can still be ordered")
+	require.Greater(t, r.diskBytes(0), 1<<18)
+
+	r.load(10 * time.Second)
+	require.Equal(t, wire.StorageNotFound, r.ask(0, orphan).Cause)
+	require.Equal(t, wire.StorageNotFound, r.ask(1, orphan).Cause)
+	require.Len(t, r.nodes[0].Disk.Files(), 1)
+	r.nodes[0].Crash()
+	require.NoError(t, r.nodes[0].Start())
+	r.readBack(0, 1, 2, 3)
+	require.Zero(t, r.metric(0, "repaired_batches_total"))
+}
+
+func TestOverheadAtThePeakShape(t *testing.T) {
+	r := newRig(t, 1)
+	const sectionBytes = 7001
+	r.send(r.seal(sectionBytes, sectionBytes, sectionBytes, sectionBytes, sectionBytes, sectionBytes, sectionBytes))
+	r.Run(time.Second)
+	stored := 0
+	for i := range r.nodes {
+		stored += int(uint32(r.core(i).log.End()))
+	}
+	require.InDelta(t, 3.23, float64(stored)/(7*sectionBytes), 0.02)
+}
+
+func TestStartReadsOnlyTheRecentPast(t *testing.T) {
+	r := newRig(t, 1)
+	r.load(flushEvery + time.Second)
+	r.nodes[0].Crash()
+	require.NoError(t, r.nodes[0].Start())
+	require.Less(t, len(r.core(0).intake.inLog), len(r.sent)/4)
+}
+
+// randomFaults hurts up to three nodes at a time, over bad links, and returns the trace.
+func randomFaults(t *testing.T, seed uint64) uint64 {
+	r := newRig(t, seed)
+	r.Conditions = sim.Conditions{Delay: time.Millisecond, Jitter: 9 * time.Millisecond, Loss: .02, Duplicate: .02, Reorder: .1}
+	victims := r.Rand.Perm(12)[:4]
+	backups := map[int]*sim.Disk{}
+	for range 16 {
+		i := victims[r.Rand.IntN(3)]
+		switch n := r.nodes[i]; r.Rand.IntN(6) {
+		case 0:
+			n.Wipe()
+		case 1:
+			n.CrashAtSync()
+		case 2:
+			n.Disk.Rot(r.Rand)
+		case 3:
+			n.Kill()
+		default:
+			if backups[i] != nil {
+				n.Rewind(backups[i])
+			}
+			backups[i] = n.Backup()
+		}
+		r.load(250 * time.Millisecond)
+		require.NoError(t, r.nodes[i].Err)
+		require.NoError(t, r.nodes[i].Start())
+	}
+	r.load(250 * time.Millisecond)
+	for _, i := range victims {
+		require.NoError(t, r.nodes[i].Start())
+	}
+	r.Run(scrubPause + 10*time.Second)
+	r.Conditions.Loss = 0
+	for _, i := range victims {
+		require.NoError(t, r.nodes[i].Start())
+	}
+	r.Run(5 * time.Second)
+	require.Equal(t, 12, r.metric(victims[3], "least_redundancy"))
+	r.readBack(victims...)
+	return r.Trace()
+}
+
+func TestRandomFaultsHealAndReplay(t *testing.T) {
+	for seed := range uint64(3) {
+		if trace := randomFaults(t, seed); seed == 0 {
+			require.Equal(t, trace, randomFaults(t, seed))
+		}
+	}
+}
