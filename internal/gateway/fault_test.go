@@ -1,0 +1,264 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func split(attempts []*attempt) (accepted []*attempt, refused []*refusal.Error) {
+	for _, a := range attempts {
+		if no := a.last().Refusal; no != nil {
+			refused = append(refused, no)
+		} else {
+			accepted = append(accepted, a)
+		}
+	}
+	return accepted, refused
+}
+
+func TestLossyLinks(t *testing.T) {
+	w := newWorld(t)
+	w.Conditions.Loss, w.Conditions.Duplicate, w.Conditions.Reorder = 0.05, 0.05, 0.05
+	attempts := w.stream(2*time.Second, 10*time.Millisecond, add(1))
+	w.commits(3*time.Second, attempts...)
+	w.requireTotal(1, 1, len(attempts))
+	require.Positive(t, w.metric("resent_stores_total"))
+}
+
+func TestLongLinksCauseFewResends(t *testing.T) {
+	w := newWorld(t)
+	w.Conditions.Delay = 40 * time.Millisecond
+	w.commits(5*time.Second, w.stream(4*time.Second, 50*time.Millisecond, add(1))...)
+	before := w.metric("resent_stores_total") + w.metric("resent_certificates_total")
+	attempts := w.stream(2*time.Second, 20*time.Millisecond, add(1))
+	w.commits(2*time.Second, attempts...)
+	require.Less(t, w.metric("resent_stores_total")+w.metric("resent_certificates_total")-before, 10.0)
+	w.requireTotal(1, 1, 80+len(attempts))
+}
+
+func TestBlackoutEndsWithoutAStorm(t *testing.T) {
+	for name, layer := range map[string]func(*wire.Network) *wire.Committee{
+		"storage": (*wire.Network).Storage, "sequencers": (*wire.Network).Sequencers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.commits(time.Second, w.send(add(1)))
+			w.isolate(layer(w.Network), true)
+			accepted, refused := split(w.stream(10*time.Second, 20*time.Millisecond, add(1)))
+			require.Less(t, len(accepted), 60)
+			require.Equal(t, refusal.Unavailable, refused[0].Code)
+			require.True(t, refused[0].Retryable())
+			require.Less(t, w.metric("resent_stores_total")+w.metric("resent_certificates_total"), 150.0)
+
+			w.isolate(layer(w.Network), false)
+			w.commits(2*time.Second, accepted...)
+			w.commits(time.Second, w.send(add(1)))
+			w.requireTotal(0, 1, len(accepted)+2)
+		})
+	}
+}
+
+func TestHiccupRefusesNothing(t *testing.T) {
+	w := newWorld(t)
+	var attempts []*attempt
+	for _, layer := range []*wire.Committee{w.Network.Sequencers(), w.Network.Storage(), w.Network.Executors(1)} {
+		attempts = append(attempts, w.stream(300*time.Millisecond, 10*time.Millisecond, add(1), add(2))...)
+		for _, id := range layer.Nodes {
+			w.Node(id).Pause()
+			w.After(200*time.Millisecond, w.Node(id).Resume)
+		}
+		attempts = append(attempts, w.stream(500*time.Millisecond, 10*time.Millisecond, add(1), add(2))...)
+	}
+	w.commits(time.Second, attempts...)
+}
+
+func shortBatchLife(g *wire.Genesis) { g.Params.BatchLife = 20 }
+
+func TestStuckLaneIsBatchedAgain(t *testing.T) {
+	w := newWorld(t, shortBatchLife)
+	var lost *wire.Lane
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if c, ok := m.(*wire.Certificate); ok {
+			if lost == nil {
+				lost = &c.Header.Lane
+			}
+			if c.Header.Lane == *lost && c.Header.Sequence == 0 {
+				return nil
+			}
+		}
+		return m
+	}
+	attempts := w.stream(100*time.Millisecond, 20*time.Millisecond, add(1))
+	w.commits(10*time.Second, attempts...)
+	require.Equal(t, 1.0, w.metric("stuck_lanes_total"))
+	w.requireTotal(0, 1, len(attempts))
+}
+
+func TestIdleLaneIsNotUsedOnceItMayBeForgotten(t *testing.T) {
+	w := newWorld(t, shortBatchLife)
+	for _, idle := range []time.Duration{time.Second, 3 * time.Second, 6 * time.Second, 0} {
+		w.commits(100*time.Millisecond, w.send(add(1)))
+		w.Run(idle)
+	}
+	require.Zero(t, w.metric("stuck_lanes_total"))
+}
+
+func TestLostResultsArePolled(t *testing.T) {
+	w := newWorld(t)
+	until := w.Elapsed() + 500*time.Millisecond
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Results); ok && w.Elapsed() < until {
+			return nil
+		}
+		return m
+	}
+	w.commits(2*time.Second, w.send(add(1), add(2)))
+	require.InDelta(t, 3, w.metric("polls_total"), 1)
+}
+
+func TestLiarsAreOutvoted(t *testing.T) {
+	garble := func(b []byte) []byte { return append(slices.Clone(b), '0') }
+	for name, lie := range map[string]func(wire.Message) wire.Message{
+		"signatures": func(m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.Receipt:
+				m.Signature[0]++
+			case *wire.Results:
+				m.Signature[0]++
+			case *wire.Answers:
+				for i := range m.Answers {
+					m.Answers[i].Signature[0]++
+				}
+			}
+			return m
+		},
+		"contents": func(m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.Results:
+				m.Outcomes = garble(m.Outcomes)
+			case *wire.Answers:
+				for i := range m.Answers {
+					m.Answers[i].Reading.Result = garble(m.Answers[i].Reading.Result)
+				}
+			case *wire.Tip:
+				m.View += 1000
+			}
+			return m
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.Distance = func(from, _ *sim.Node) time.Duration { // the liars always speak first
+				if from.ID.Index == 1 {
+					return 0
+				}
+				return time.Millisecond
+			}
+			lies := 0
+			w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+				if from.ID.Index != 1 || to.ID.Role != wire.RoleGateway {
+					return m
+				}
+				own, err := wire.DecodeMessage(wire.AppendMessage(nil, m))
+				require.NoError(t, err)
+				lies++
+				return lie(own)
+			}
+			attempts := w.stream(200*time.Millisecond, 10*time.Millisecond, add(1), add(2))
+			w.commits(time.Second, attempts...)
+			w.requireTotal(0, 1, len(attempts))
+			reply, no := w.read(1, gateway.ReadRequest{Sign: true}, 1)
+			require.Nil(t, no)
+			require.NoError(t, reply.Readings[0].Verify(w.Network))
+			require.Positive(t, lies)
+			require.Zero(t, w.metric("polls_total"))
+		})
+	}
+}
+
+func TestCutOffChainIsShedAloneAndComesBack(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Executors(1), true)
+	bundles, refused := split(w.stream(time.Second, 10*time.Millisecond, add(2), add(1)))
+	require.Less(t, len(bundles), 45)
+	require.Equal(t, refusal.ChainLagging, refused[0].Code)
+	require.Equal(t, "chain-1", refused[0].Chain)
+	require.True(t, refused[0].Retryable())
+	w.commits(100*time.Millisecond, w.send(add(2)))
+	for _, a := range bundles {
+		require.Equal(t, wire.TimedOut, w.await(3*time.Second, a).Outcomes[0].Outcome.Reason.Cause)
+	}
+	status := w.status()
+	require.True(t, status.Chains[0].Flagged)
+	require.Equal(t, []float64{1, 0}, []float64{status.Chains[0].Shed, status.Chains[1].Shed})
+	for _, n := range status.Nodes {
+		require.Equal(t, n.Node.Chain != 1, n.Answering, w.Network.Name(n.Node))
+	}
+
+	w.isolate(w.Network.Executors(1), false)
+	w.stream(2*time.Second, 10*time.Millisecond, add(2), add(1))
+	w.commits(time.Second, w.stream(200*time.Millisecond, 10*time.Millisecond, add(2), add(1))...)
+}
+
+func TestQuotaIsRefusedBeforeItBlocksTheLane(t *testing.T) {
+	w := newWorld(t, func(g *wire.Genesis) { g.Chains[0].Quota = 100_000 })
+	var flood, others []*attempt
+	for range 300 {
+		flood, others = append(flood, w.send(call{1, "add", 5000})), append(others, w.send(add(2)))
+		w.Run(10 * time.Millisecond)
+	}
+	accepted, refused := split(flood)
+	w.commits(time.Second, slices.Concat(accepted, others)...)
+	require.InDelta(t, 4*100_000/5200, len(accepted), 5, "three seconds of quota, and half the burst")
+	require.Equal(t, refusal.OverQuota, refused[0].Code)
+	require.Equal(t, "chain-1", refused[0].Chain)
+	for _, a := range others {
+		require.Less(t, a.last().Timing.Saved, 60*time.Millisecond)
+	}
+}
+
+func TestFloodingSenderIsHeldToItsShareAfterTrouble(t *testing.T) {
+	w := newWorld(t)
+	flood := func() (refused []*refusal.Error) {
+		w.sender = sig.NewKey(sig.Seed{1, 1})
+		var attempts []*attempt
+		for range 200 {
+			attempts = append(attempts, w.send(add(1)))
+		}
+		w.sender = nil
+		accepted, refused := split(attempts)
+		w.commits(time.Second, append(accepted, w.send(add(1)))...)
+		return refused
+	}
+	require.Empty(t, flood())
+
+	w.isolate(w.Network.Executors(1), true)
+	w.stream(500*time.Millisecond, 10*time.Millisecond, add(1))
+	w.isolate(w.Network.Executors(1), false)
+	w.Run(3 * time.Second)
+	refused := flood()
+	require.NotEmpty(t, refused)
+	require.Equal(t, refusal.SenderOverload, refused[0].Code)
+}
+
+func TestOneSeedGivesOneRun(t *testing.T) {
+	run := func() uint64 {
+		w := startWorld(t)
+		w.Conditions.Loss = 0.1
+		w.stream(500*time.Millisecond, 10*time.Millisecond, add(1), add(2))
+		_, no := w.read(0, gateway.ReadRequest{Sign: true}, 1, 2)
+		require.Nil(t, no)
+		w.status()
+		return w.Trace()
+	}
+	require.Equal(t, run(), run())
+}

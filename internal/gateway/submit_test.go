@@ -1,0 +1,139 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestBundleIsSavedThenProvisionalThenFinal(t *testing.T) {
+	w := newWorld(t)
+	a := w.send(add(2), add(1))
+	w.commits(time.Second, a)
+	require.Equal(t, []gateway.Stage{gateway.Saved, gateway.Provisional, gateway.Final}, a.stages())
+	require.Len(t, a.updates[1].Legs, 2)
+	u := a.last()
+	require.Equal(t, a.updates[0].Place, u.Place)
+	require.Equal(t, wire.ChainID(2), u.Outcomes[0].Attestation.Statement.Chain)
+	require.Equal(t, wire.ChainID(1), u.Outcomes[1].Attestation.Statement.Chain)
+	require.Zero(t, u.Timing.Sealed, "an idle gateway seals at once")
+	require.IsIncreasing(t, []time.Duration{u.Timing.Sealed, u.Timing.Certified, u.Timing.Saved, u.Timing.Final})
+
+	u = w.await(time.Second, w.send(add(1), call{chain: 2, method: "fail"}))
+	require.Len(t, u.Outcomes, 1)
+	require.Equal(t, wire.Failed, u.Outcomes[0].Outcome.Reason.Cause)
+	require.Equal(t, wire.ChainID(2), u.Outcomes[0].Outcome.Culprit)
+	w.requireTotal(1, 1, 1)
+	require.Zero(t, w.metric("polls_total")+w.metric("resent_stores_total")+w.metric("resent_certificates_total"))
+}
+
+func TestBadSubmissionsHarmNoOther(t *testing.T) {
+	w := newWorld(t)
+	edited := func(edit func(*wire.Submission)) []byte {
+		s := w.sign(time.Minute, add(1), add(2))
+		edit(s)
+		return codec.Encode(s)
+	}
+	cases := []struct {
+		raw  []byte
+		want refusal.Code
+	}{
+		{edited(func(s *wire.Submission) { s.Legs[1].Signature[3]++ }), refusal.BadSignature},
+		{edited(func(s *wire.Submission) { s.Legs[0].Method = "fail" }), refusal.Malformed},
+		{edited(func(s *wire.Submission) { s.Header.Network[0]++ }), refusal.WrongNetwork},
+		{codec.Encode(w.sign(time.Minute, add(3))), refusal.UnknownChain},
+		{codec.Encode(w.sign(time.Minute, add(1), add(1))), refusal.DuplicateChain},
+		{codec.Encode(w.sign(time.Hour, add(1))), refusal.ExpiryTooFar},
+		{codec.Encode(w.sign(time.Minute, call{1, "add", wire.MaxSubmissionBytes})), refusal.TooLarge},
+		{[]byte("hello"), refusal.Malformed},
+		{nil, refusal.Malformed},
+	}
+	var raw [][]byte
+	for _, c := range cases {
+		raw = append(raw, c.raw, edited(func(*wire.Submission) {}))
+	}
+	w.on(0, func(g *gateway.Gateway) {
+		checked := g.Check(w.Now(), raw)
+		for i, c := range cases {
+			require.Equal(t, c.want, checked[2*i].Refusal.Code, "case %d", i)
+			require.False(t, checked[2*i].Refusal.Retryable())
+			require.Nil(t, checked[2*i+1].Refusal)
+		}
+	})
+}
+
+func TestLargeSubmissionsHaveTheirOwnLane(t *testing.T) {
+	w := newWorld(t)
+	lanes := map[bool]wire.Lane{}
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if c, ok := m.(*wire.Certificate); ok {
+			lanes[c.Header.Length() > 100_000] = c.Header.Lane
+		}
+		return m
+	}
+	var attempts []*attempt
+	for range 20 {
+		attempts = append(attempts, w.send(call{1, "add", wire.MaxSubmissionBytes - 300}), w.send(add(1)))
+	}
+	w.commits(time.Second, attempts...)
+	require.Len(t, lanes, 2)
+	require.NotEqual(t, lanes[true], lanes[false])
+}
+
+func TestCopiesGetTheFirstOutcome(t *testing.T) {
+	w := newWorld(t)
+	s := w.sign(time.Second, add(1), add(2))
+	attempts := []*attempt{w.submit(0, s), w.submit(0, s), w.submit(1, s)}
+	w.commits(time.Second, attempts...)
+	require.Equal(t, 1.0, w.metric("saved_total"), "a resend joins the flight")
+	attempts = append(attempts, w.submit(0, s))
+	w.commits(100*time.Millisecond, attempts...)
+
+	w.Run(2 * time.Second) // past its expiry
+	restarted := w.Node(w.Network.Gateways().Nodes[0])
+	restarted.Crash()
+	require.NoError(t, restarted.Start())
+	w.awaitReady()
+	attempts = append(attempts, w.submit(0, s))
+	w.commits(time.Second, attempts...)
+	for _, a := range attempts {
+		require.Equal(t, attempts[0].last().Place, a.last().Place)
+	}
+	w.requireTotal(0, 1, 1)
+}
+
+func TestExpiredComesWithAProofOfAbsence(t *testing.T) {
+	w := newWorld(t)
+	// The first is late on arrival, and the second by the time that it is ordered.
+	for _, life := range []time.Duration{-time.Second, 0} {
+		s := w.sign(life, add(1), add(2))
+		u := w.await(time.Second, w.submit(0, s))
+		require.Equal(t, gateway.Expired, u.Stage)
+		require.NoError(t, u.Absence.Verify(w.Network))
+		require.Equal(t, wire.AbsenceOf(w.Network, u.Absence.Statement.Chain, u.ID, s.Header.Expiry), u.Absence.Statement)
+	}
+}
+
+func TestSenderWhoseClockIsAheadIsServed(t *testing.T) {
+	w := newWorld(t)
+	w.commits(time.Second, w.submit(0, w.sign(w.Network.Params.Lifetime()+200*time.Millisecond, add(1))))
+}
+
+func TestCancelledSubmissionGoesOnAndLeavesNothing(t *testing.T) {
+	w := newWorld(t)
+	a := w.send(add(1))
+	w.on(0, func(*gateway.Gateway) { a.cancel(); a.cancel() })
+	w.Run(3 * time.Second)
+	require.Empty(t, a.updates)
+	w.requireTotal(0, 1, 1)
+	for _, name := range []string{"in_flight", "watchers", "unsaved", "unsaved_bytes", "attestations"} {
+		require.Zero(t, w.metric(name), name)
+	}
+}
