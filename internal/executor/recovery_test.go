@@ -2,6 +2,8 @@ package executor_test
 
 import (
 	"bytes"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sim"
@@ -155,4 +158,71 @@ func TestApplicationAndGenesisMustMatchTheRegistry(t *testing.T) {
 	}
 	require.ErrorContains(t, start(app.New("coins", 2), ""), "runs coins version 1")
 	require.ErrorContains(t, start(coins(0), "other"), "but the registry has")
+}
+
+func TestRandomFaultsChangeNoRoot(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed, 2)
+			healthy := w.Conditions
+			for range 8 {
+				n := w.executor(wire.ChainID(1+w.Rand.IntN(2)), uint8(w.Rand.IntN(3)))
+				backup, workTime := n.Backup(), w.Upto(200*time.Millisecond)
+				w.push, w.Conditions.Loss, w.Conditions.Reorder = w.Chance(.7), w.Rand.Float64()/10, w.Rand.Float64()/10
+				w.load(w.Upto(500*time.Millisecond), 3)
+				faults := []func(){n.Crash, n.Wipe, n.Pause, func() { n.Rewind(backup) }, func() { n.WorkTime = workTime }}
+				faults[w.Rand.IntN(len(faults))]()
+				w.load(w.Upto(500*time.Millisecond), 3)
+				w.Run(w.Upto(2 * time.Second))
+				n.Resume()
+				require.NoError(t, n.Start())
+			}
+			w.Conditions = healthy
+			w.Run(10 * time.Second)
+			w.requireSameRoots(1)
+			w.requireSameRoots(2)
+			last := w.sign("pay", payment{}, 1)
+			w.submit(0, last)
+			require.Equal(t, wire.Committed, w.outcome(0, last).Reason.Cause)
+			for _, id := range w.Network.Executors(1).Nodes {
+				require.Zero(t, w.metric(w.Node(id), "rebuilds_total"))
+			}
+		})
+	}
+}
+
+func TestRottenPebbleFilesLeadToARebuild(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	disk := sim.NewDisk() // apart from the world, since Pebble has goroutines of its own
+	w.executor(1, 2).Kill()
+	n := w.Add(w.executor(1, 2).ID, func(cfg node.Config) (node.Core, error) {
+		cfg.FS = disk.FS
+		cfg.OpenStore = func(name string) (kv.Store, error) {
+			return kv.OpenPebble(disk.FS, disk.FS.PathJoin(cfg.Dir, name), cfg.Log)
+		}
+		return executor.Start(cfg, coins(0), noGenesis)
+	})
+	run := func(rebuilds int) {
+		require.NoError(t, n.Start())
+		w.load(200*time.Millisecond, 5)
+		w.Run(time.Second)
+		require.Equal(t, w.roots(w.executor(1, 0)).Roots, w.roots(n).Roots)
+		require.EqualValues(t, rebuilds, w.metric(n, "rebuilds_total"))
+		require.NoError(t, n.Core.Close())
+		n.Kill()
+	}
+	run(0)
+	run(0)
+	require.EqualValues(t, 50, w.metric(n, "outcomes_total"), "a clean stop leaves nothing to run again")
+	for _, damaged := range []string{".sst", "MANIFEST"} {
+		for _, path := range disk.Files() {
+			if strings.Contains(path, damaged) {
+				disk.WriteFile(path, []byte("rotten bytes at the start"))
+			}
+		}
+		run(1)
+	}
 }
