@@ -26,6 +26,8 @@ type fetching struct {
 	askedAt  time.Time
 	resentAt time.Time
 	peer     uint8 // asked last
+	// promptedAt is when each peer was last asked because it seemed ahead. A liar can use up only its own turn.
+	promptedAt [wire.MaxMembers]time.Time
 }
 
 // tooFar reports whether a view is too far ahead to keep anything of, and then turns to the peer who spoke of it.
@@ -38,8 +40,8 @@ func (e *Engine) tooFar(from wire.NodeID, view wire.View) bool {
 }
 
 func (e *Engine) askSoon(peer wire.NodeID) {
-	if now := e.cfg.Now(); now.Sub(e.fetch.askedAt) >= e.Timeout()/4 {
-		e.fetch.askedAt = now
+	if now := e.cfg.Now(); now.Sub(e.fetch.promptedAt[peer.Index]) >= e.Timeout() {
+		e.fetch.promptedAt[peer.Index] = now
 		e.askViews(0, peer)
 	}
 }

@@ -52,6 +52,7 @@ type poll struct {
 	own      *wire.Vote
 	released time.Time // when own was on disk; zero until then
 	votes    []heardVote
+	grew     time.Time // when the last of them came
 	decision *wire.Decision
 }
 
@@ -147,7 +148,8 @@ func (e *Engine) count(p *poll, v heardVote) {
 	if p.has(v.Endorsement.Index) {
 		return
 	}
-	if p.votes = append(p.votes, v); p.decision != nil || len(p.votes) < e.committee.Quorum {
+	p.votes, p.grew = append(p.votes, v), e.cfg.Now()
+	if p.decision != nil || len(p.votes) < e.committee.Quorum {
 		return
 	}
 	var matching []*heardVote

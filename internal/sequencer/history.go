@@ -27,7 +27,8 @@ type history struct {
 	store   *store
 	engine  *consensus.Engine
 
-	askedAt   time.Time // zero unless a request for new slots is out
+	asked     wire.NodeID // for new slots, unless it has answered
+	askedAt   time.Time   // zero unless such a request is out, or its answer is being verified
 	verifying [wire.MaxMembers]bool
 
 	// One page is repaired at a time. Others are noticed again when they are next read.
@@ -58,21 +59,22 @@ func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
 // catchUp asks a peer for the next slots. Consensus calls again for as long as some are missing.
 func (h *history) catchUp(peer wire.NodeID) {
 	if now := h.cfg.Now(); now.Sub(h.askedAt) >= h.engine.Timeout() && len(h.store.unwritten) < catchUpPages {
-		h.askedAt = now
+		h.asked, h.askedAt = peer, now
 		h.cfg.Send(&wire.AskHistory{From: h.store.state.Slot + 1}, peer)
 	}
 }
 
 func (h *history) receive(from wire.NodeID, m *wire.History) {
-	if len(m.Slots) == 0 {
-		h.askedAt = time.Time{}
-		return
-	}
 	if h.verifying[from.Index] {
 		return
 	}
-	if slots := slotsAfter(h.store.state, m.Slots); len(slots) > 0 {
-		h.askedAt = h.cfg.Now()
+	slots := slotsAfter(h.store.state, m.Slots)
+	if from == h.asked {
+		if h.asked, h.askedAt = (wire.NodeID{}), (time.Time{}); len(slots) > 0 {
+			h.askedAt = h.cfg.Now()
+		}
+	}
+	if len(slots) > 0 {
 		h.verify(from, slots, func() {
 			h.metrics.fetchedSlots.Add(float64(len(slots)))
 			h.engine.Adopt(slots)
@@ -80,7 +82,7 @@ func (h *history) receive(from wire.NodeID, m *wire.History) {
 				h.catchUp(h.engine.Peer())
 			}
 		})
-	} else if p := h.mended; p != nil {
+	} else if p := h.mended; p != nil && len(m.Slots) > 0 {
 		slots = slotsAfter(p.state, m.Slots)
 		slots = slots[:min(len(slots), pageSlots-len(p.entries))]
 		h.verify(from, slots, func() { h.mend(slots) })

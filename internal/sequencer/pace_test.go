@@ -1,0 +1,145 @@
+package sequencer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/consensus"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func (c *cluster) slotsIn(d time.Duration) int {
+	before := c.gateway.follower.Head()
+	c.Run(d)
+	return int(c.gateway.follower.Head() - before)
+}
+
+func (c *cluster) timeouts() (sum float64) {
+	for _, n := range c.sequencers {
+		sum += c.metric(n, "nullify_votes_total", "timeout")
+	}
+	return sum
+}
+
+// proposers runs for a while, and counts the slots of each leader.
+func (c *cluster) proposers(d time.Duration) []int {
+	first, counts := len(c.gateway.headers), make([]int, len(c.sequencers))
+	c.Run(d)
+	for _, h := range c.gateway.headers[first:] {
+		counts[int(h.View)%len(counts)]++
+	}
+	return counts
+}
+
+func TestPaceFollowsTheWork(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 7)
+	c.Run(time.Second)
+	require.InDelta(t, 8, c.slotsIn(2*time.Second), 1, "idle")
+
+	c.Run(30 * ms)
+	c.gateway.send()
+	c.await(10*ms, "a lone batch on an idle network", func() bool { return c.gateway.ordered == 1 })
+	require.InDelta(t, 200, c.slotsIn(2*time.Second), 1, "while a bundle may be open")
+	require.Equal(t, []wire.Slot{1}, c.gateway.reportAges, "relayed shares make the very next slot")
+	require.Equal(t, []wire.ChainID{2}, c.gateway.headers[len(c.gateway.headers)-1].Lagging)
+
+	c.Run(time.Second)
+	require.InDelta(t, 8, c.slotsIn(2*time.Second), 1, "idle again, though a chain never reported")
+	require.Zero(t, c.timeouts())
+}
+
+func TestCommitteeOfOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.gateway.sending = true
+	c.awaitProgress(time.Second)
+	c.sequencers[0].Crash()
+	c.start(c.sequencers[0])
+	c.awaitProgress(2 * time.Second)
+}
+
+func TestDeadLeadersCostOneTimeoutAndAreTakenBack(t *testing.T) {
+	c := loaded(t)
+	next := int(c.metric(c.sequencers[0], "leader")) + 1
+	dead := []*sim.Node{c.sequencers[next%7], c.sequencers[(next+1)%7]}
+	dead[0].Kill()
+	dead[1].Kill()
+	require.Less(t, c.longestGap(500*ms), 150*ms)
+	require.Less(t, c.longestGap(time.Second), 20*ms)
+
+	c.start(dead...)
+	c.awaitReady()
+	c.Run(200 * ms)
+	require.NotContains(t, c.proposers(200*ms), 0)
+	require.Zero(t, c.metric(dead[0], "fallback_joins_total"))
+}
+
+func TestSlowLeaderIsRoutedAround(t *testing.T) {
+	c := loaded(t)
+	c.Distance = func(from, _ *sim.Node) time.Duration {
+		if from == c.sequencers[4] {
+			return 40 * ms
+		}
+		return 0
+	}
+	c.Run(time.Second)
+	counts := c.proposers(time.Second)
+	require.LessOrEqual(t, counts[4], 1)
+	require.GreaterOrEqual(t, counts[0], 14)
+
+	c.Distance = nil
+	c.await(5*time.Second, "it to lead again", func() bool { return c.gateway.headers[len(c.gateway.headers)-1].View%7 == 4 })
+}
+
+func TestBusyDisksCauseNoStormOfTimeouts(t *testing.T) {
+	c := loaded(t)
+	c.WorkTime = 120 * ms
+	c.Run(5 * time.Second)
+	require.Zero(t, c.timeouts())
+	c.awaitProgress(2 * time.Second)
+}
+
+func TestTimeoutsFollowTheDelay(t *testing.T) {
+	c := loaded(t)
+	c.Conditions.Delay = 150 * ms
+	c.Run(15 * time.Second)
+	before := c.timeouts()
+	c.Run(5 * time.Second)
+	require.Equal(t, before, c.timeouts())
+	c.awaitProgress(5 * time.Second)
+}
+
+func TestNoSlotIsFarAheadOfHonestClocks(t *testing.T) {
+	c := loaded(t)
+	c.sequencers[1].Skew, c.sequencers[2].Skew, c.sequencers[3].Skew = time.Hour, 90*ms, -30*ms
+	for range 100 {
+		c.Run(10 * ms)
+		require.LessOrEqual(t, c.gateway.follower.Time().Std().Sub(c.Now()), consensus.ClockMargin)
+	}
+	require.Greater(t, c.slotsIn(time.Second), 85)
+}
+
+func TestLeaderWithForgedReceiptsGetsNoVote(t *testing.T) {
+	c := loaded(t)
+	liar, forged := c.sequencers[2], map[wire.View]bool{}
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Certificate); ok && to != liar {
+			return nil
+		}
+		if p, ok := m.(*wire.Proposal); ok && from == liar && len(p.Receipts) > 0 {
+			p.Receipts[0][0].Signature[0]++
+			forged[p.Block.Header.View] = true
+		}
+		return m
+	}
+	c.Run(time.Second)
+	require.NotEmpty(t, forged)
+	require.False(t, slices.ContainsFunc(c.gateway.headers, func(h wire.BlockHeader) bool { return forged[h.View] }))
+	c.tamper = nil
+	c.awaitProgress(time.Second)
+}

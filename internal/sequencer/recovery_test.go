@@ -1,0 +1,291 @@
+package sequencer_test
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func (c *cluster) voted(n *sim.Node, view wire.View, kind wire.VoteKind) bool {
+	_, ok := c.votes[voteKey{n.ID.Index, view, kind}]
+	return ok
+}
+
+func (c *cluster) restart(nodes ...*sim.Node) {
+	for _, n := range nodes {
+		n.Crash()
+	}
+	c.start(nodes...)
+}
+
+// comingView is a view that has not begun, and that a given sequencer leads.
+func (c *cluster) comingView(leader int) wire.View {
+	return (wire.View(c.metric(c.sequencers[leader], "view"))/7+1)*7 + wire.View(leader)
+}
+
+func TestPowerCutOfAllResumesAtOnce(t *testing.T) {
+	c := loaded(t)
+	for range 5 {
+		c.Run(c.Upto(400 * ms))
+		c.restart(c.sequencers...)
+		c.awaitProgress(time.Second)
+	}
+}
+
+func TestLateNotarizationNeverDrawsFinalizeAfterNullify(t *testing.T) {
+	c := loaded(t)
+	view, victim := c.comingView(0), c.sequencers[1]
+	var late []func()
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if v, ok := m.(*wire.Vote); ok && v.Ballot.View == view && v.Ballot.Kind != wire.Nullify {
+			late = append(late, func() { from.Send(m, to.ID) })
+			return nil
+		}
+		if v, ok := m.(*wire.Vote); ok && v.Ballot.View == view && from != victim {
+			return nil
+		}
+		if views, ok := m.(*wire.Views); ok {
+			views.Votes = nil
+		}
+		return m
+	}
+	c.await(time.Second, "the vote to nullify", func() bool { return c.voted(victim, view, wire.Nullify) })
+	c.Run(300 * ms)
+	c.restart(c.sequencers...)
+	c.await(time.Second, "it to sign again", victim.Core.Ready)
+	c.tamper = nil
+	for _, deliver := range late {
+		deliver()
+	}
+	c.awaitProgress(2 * time.Second)
+	require.False(t, c.voted(victim, view, wire.Finalize))
+}
+
+func TestFiveResumeAfterLoggingNullify(t *testing.T) {
+	c := loaded(t)
+	view, live := c.comingView(5), c.sequencers[:5]
+	c.sequencers[5].Kill()
+	c.sequencers[6].Kill()
+	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if v, ok := m.(*wire.Vote); ok && v.Ballot.View == view {
+			return nil
+		}
+		return m
+	}
+	for _, n := range live {
+		c.await(time.Second, "the vote to nullify", func() bool { return c.voted(n, view, wire.Nullify) })
+	}
+	c.tamper = nil
+	c.restart(live...)
+	c.awaitProgress(2 * time.Second)
+}
+
+func TestSplitBetweenNotarizationAndNullificationHeals(t *testing.T) {
+	c := loaded(t)
+	view := c.comingView(0)
+	var held []func()
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Vote:
+			if m.Ballot.View == view {
+				if (m.Ballot.Kind == wire.Notarize) == (to.ID.Index < 3) {
+					held = append(held, func() { to.Do(func() { to.Core.Receive(from.ID, m) }) })
+				}
+				return nil
+			}
+		case *wire.Views:
+			return nil
+		}
+		return m
+	}
+	for _, n := range c.sequencers {
+		c.await(time.Second, "the vote to nullify", func() bool { return c.voted(n, view, wire.Nullify) })
+	}
+	for _, deliver := range held {
+		deliver()
+	}
+	for _, n := range c.sequencers {
+		require.EqualValues(t, view+1, c.metric(n, "view"))
+	}
+	c.sequencers[5].Kill()
+	c.sequencers[6].Kill()
+	c.Run(300 * ms)
+	c.tamper = nil
+	c.awaitProgress(2 * time.Second)
+}
+
+func TestRollingBackOneLogAlone(t *testing.T) {
+	for _, dir := range []string{"journal", "slots"} {
+		t.Run(dir, func(t *testing.T) {
+			c := loaded(t)
+			victim := c.sequencers[3]
+			c.Run(500 * ms)
+			old := victim.Backup()
+			c.Run(800 * ms)
+			victim.Kill()
+			require.NoError(t, victim.Disk.FS.RemoveAll(sim.Dir+"/"+dir))
+			require.NoError(t, victim.Disk.FS.MkdirAll(sim.Dir+"/"+dir, 0o700))
+			for _, path := range old.Files() {
+				if strings.Contains(path, dir) {
+					victim.Disk.WriteFile(path, old.ReadFile(path))
+				}
+			}
+			c.start(victim)
+			c.awaitReady()
+			c.sequencers[0].Kill()
+			c.sequencers[1].Kill()
+			c.awaitProgress(time.Second)
+		})
+	}
+}
+
+func TestWipedNodeWaitsForEveryPeerEvenAcrossRestarts(t *testing.T) {
+	c := loaded(t)
+	wiped := c.sequencers[0]
+	wiped.Wipe()
+	c.sequencers[1].Kill()
+	c.sequencers[2].Kill()
+	for range 2 {
+		c.restart(wiped)
+		c.Run(2 * time.Second)
+		c.gateway.cfg.Send(&wire.AskTip{}, wiped.ID)
+		c.Run(10 * ms)
+		require.Zero(t, c.metric(wiped, "signing"))
+		require.Empty(t, c.gateway.answers)
+	}
+	c.start(c.sequencers[1])
+	c.awaitReady()
+	c.awaitProgress(time.Second)
+}
+
+func TestDiskShownToBeOldWaitsForEveryPeer(t *testing.T) {
+	c := loaded(t)
+	victim := c.sequencers[0]
+	old := victim.Backup()
+	c.sequencers[1].Kill()
+	c.sequencers[2].Kill()
+	c.Run(300 * ms)
+	victim.Rewind(old)
+	c.start(victim)
+	c.Run(2 * time.Second)
+	require.Zero(t, c.metric(victim, "signing"))
+	c.start(c.sequencers[1:3]...)
+	c.awaitReady()
+	c.awaitProgress(time.Second)
+}
+
+func TestTipCoversWhatWasFinalOnAnOldDisk(t *testing.T) {
+	c := loaded(t)
+	victim := c.sequencers[0]
+	old := victim.Backup()
+	c.Run(300 * ms)
+	told := c.gateway.headers[len(c.gateway.headers)-1].View
+	victim.Rewind(old)
+	c.start(victim)
+	for len(c.gateway.answers) == 0 && c.Elapsed() < 5*time.Second {
+		c.gateway.cfg.Send(&wire.AskTip{}, victim.ID)
+		c.Run(ms)
+	}
+	require.GreaterOrEqual(t, c.gateway.answers[0].(*wire.Tip).View, told)
+}
+
+// readAll follows a topic from genesis, served by one sequencer alone, and returns the number of batches in it.
+func (c *cluster) readAll(from *sim.Node, topic wire.ChainID, through wire.Slot) (batches int) {
+	reader := new(standIn)
+	n := c.Add(c.Network.Gateways().Nodes[1], func(cfg node.Config) (node.Core, error) {
+		reader.follower = follower.New(cfg, follower.Options{Topic: topic, Deliver: func(p *wire.ProvenSlice) {
+			batches += len(p.Slice.Batches)
+		}})
+		reader.follower.Expect(true)
+		reader.follower.Wake(through)
+		return reader, nil
+	})
+	c.tamper = func(sender, to *sim.Node, m wire.Message) wire.Message {
+		if to == n && sender != from {
+			return nil
+		}
+		return m
+	}
+	c.start(n)
+	c.await(30*time.Second, "the whole topic", func() bool { return reader.follower.Head() >= through })
+	n.Kill()
+	return batches
+}
+
+func TestCatchUpThroughLeaderChangesThenServeAndRepair(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.gateway.sending = true
+	victim := c.sequencers[0]
+	victim.Wipe()
+	c.Run(12 * time.Second)
+	c.start(victim)
+	c.Run(5 * ms)
+	c.sequencers[1].Pause()
+	c.Run(200 * ms)
+	c.sequencers[1].Resume()
+	c.await(500*ms, "it to catch up", victim.Core.Ready)
+	c.gateway.sending = false
+	c.Run(500 * ms)
+
+	victim.Kill()
+	for _, path := range victim.Disk.Files() {
+		if data := victim.Disk.ReadFile(path); strings.Contains(path, "slots") {
+			clear(data[len(data)/4 : len(data)/3])
+			victim.Disk.WriteFile(path, data)
+		}
+	}
+	c.start(victim)
+	require.Zero(t, c.metric(victim, "page_reads_total"))
+	require.Equal(t, c.gateway.sent, c.readAll(victim, 2, c.gateway.follower.Head()))
+	require.Positive(t, c.metric(victim, "repaired_pages_total"))
+
+	c.gateway.cfg.Send(&wire.AskSlice{Topic: 1, Slot: 5}, victim.ID)
+	c.gateway.cfg.Send(&wire.AskSlice{Topic: 3, Slot: 5}, victim.ID)
+	c.gateway.cfg.Send(&wire.AskSlice{Topic: 1, Slot: 1 << 40}, victim.ID)
+	c.Run(20 * ms)
+	require.Len(t, c.gateway.answers, 1)
+	found := c.gateway.answers[0].(*wire.FoundSlice)
+	require.NoError(t, found.Verify(c.Network))
+	require.EqualValues(t, 5, found.Header.Slot)
+}
+
+func TestFailingDiskStopsTheNodeBeforeItVotes(t *testing.T) {
+	for name, fault := range map[string]func(errorfs.Op) error{
+		"sync": func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData {
+				return errors.New("injected")
+			}
+			return nil
+		},
+		"full": func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt {
+				return syscall.ENOSPC
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := loaded(t)
+			victim, view := c.sequencers[0], wire.View(c.metric(c.sequencers[0], "view"))
+			victim.DiskFault = fault
+			c.await(time.Second, "it to stop", func() bool { return victim.Err != nil })
+			for key := range c.votes {
+				require.False(t, key.member == 0 && key.view > view)
+			}
+			victim.DiskFault = nil
+			c.start(victim)
+			c.awaitReady()
+		})
+	}
+}

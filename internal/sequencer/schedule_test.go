@@ -1,0 +1,104 @@
+package sequencer_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+var seeds = flag.Uint64("seeds", 12, "how many random schedules to run")
+
+// Replay one with -run 'TestRandomSchedules/^17$' -seeds 18.
+func TestRandomSchedules(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runSchedule(t, seed)
+		})
+	}
+}
+
+func TestSeedReplays(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, runSchedule(t, 1), runSchedule(t, 1))
+}
+
+// runSchedule strikes at random. Odd seeds have as many twins as may lie; even ones have old and empty disks.
+func runSchedule(t *testing.T, seed uint64) uint64 {
+	c := newCluster(t, seed, []int{7, 4}[seed/2%2])
+	c.gateway.sending = true
+	c.Conditions.Loss, c.Conditions.Duplicate, c.Conditions.Reorder = c.Rand.Float64()/8, 0.02, 0.05
+	if seed%2 == 1 {
+		for _, n := range c.sequencers[:c.Network.Sequencers().Faults()] {
+			twin := c.Add(n.ID, sequencer.Start)
+			c.liars[n.ID], c.sequencers = true, append(c.sequencers, twin)
+			c.start(twin)
+		}
+	}
+	for range 12 {
+		n := c.sequencers[c.Rand.IntN(len(c.sequencers))]
+		switch kind := c.Rand.IntN(8); {
+		case kind < 2:
+			c.partition()
+		case kind == 2:
+			n.CrashAtSync()
+		case kind == 3:
+			c.restart(c.sequencers...)
+		case kind == 4:
+			n.Pause()
+			c.After(c.Upto(500*ms), n.Resume)
+		case kind == 5:
+			n.Skew, n.WorkTime = c.Upto(80*ms)-40*ms, c.Upto(20*ms)
+		case seed%2 == 0:
+			c.loseDisk(n)
+		}
+		c.Run(c.Upto(300 * ms))
+		c.start(c.sequencers...)
+	}
+	c.tamper, c.Conditions.Loss = nil, 0
+	c.Run(500 * ms)
+	for _, n := range c.sequencers {
+		require.NoError(t, n.Err)
+	}
+	c.start(c.sequencers...)
+	c.awaitReady()
+	c.awaitProgress(5 * time.Second)
+	return c.Trace()
+}
+
+// partition splits the sequencers at random, and half of the time cuts only one direction.
+func (c *cluster) partition() {
+	side, oneWay := map[*sim.Node]int{}, c.Chance(0.5)
+	for _, n := range c.sequencers {
+		side[n] = 1 + c.Rand.IntN(2)
+	}
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if a, b := side[from], side[to]; (a == 1 && b == 2) || (a == 2 && b == 1 && !oneWay) {
+			return nil
+		}
+		return m
+	}
+}
+
+// loseDisk wipes or rewinds a node, and lets it join again before the next fault.
+func (c *cluster) loseDisk(n *sim.Node) {
+	old := n.Backup()
+	c.Run(c.Upto(300 * ms))
+	if c.tamper = nil; c.Chance(0.5) {
+		n.Wipe()
+	} else {
+		n.Rewind(old)
+	}
+	c.await(10*time.Second, "it to join", func() bool {
+		c.start(c.sequencers...)
+		return n.Up() && n.Core.Ready()
+	})
+}
