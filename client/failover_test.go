@@ -1,0 +1,181 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// sendAll starts transactions on a chain, and returns a function that waits for their errors.
+func sendAll(t *testing.T, c *client.Client, count int, chain string) (wait func() error) {
+	var all sync.WaitGroup
+	errs := make([]error, count)
+	all.Add(count)
+	for i := range count {
+		watch := client.Watch{Final: func(_ *client.Outcome, err error) { errs[i] = err; all.Done() }}
+		require.NoError(t, c.Send(build(t, chain), watch))
+	}
+	return func() error { all.Wait(); return errors.Join(errs...) }
+}
+
+func TestStagesComeInTurn(t *testing.T) {
+	t.Parallel()
+	c := dial(t, newFakes(t, commits), client.Options{})
+	stages := make(chan string, 8)
+	require.NoError(t, c.Send(build(t, "chain-3", "chain-1"), client.Watch{
+		Saved:       func(client.Place) { stages <- "saved" },
+		Provisional: func(p client.Provisional) { stages <- p.Chain },
+		Final:       func(*client.Outcome, error) { stages <- "final" },
+	}))
+	for _, want := range []string{"saved", "chain-3", "chain-1", "final"} {
+		require.Equal(t, want, <-stages)
+	}
+}
+
+func TestUsualGatewaysShareZipfTraffic(t *testing.T) {
+	t.Parallel()
+	c := dial(t, newFakes(t, commits, commits), client.Options{})
+	var load [2]float64
+	for rank, chain := range network.Genesis.Chains {
+		load[c.UsualGateway(build(t, chain.Name))] += 1 / float64(rank+1)
+	}
+	require.InEpsilon(t, load[0], load[1], 0.1)
+}
+
+func TestVia(t *testing.T) {
+	t.Parallel()
+	gateways := newFakes(t, commits, commits)
+	c := dial(t, gateways, client.Options{})
+	mustCommit(t, c, build(t, "chain-1"), client.Via(1))
+	require.Positive(t, gateways[1].received.Load())
+	_, err := c.Submit(t.Context(), build(t, "chain-1"), client.Via(2))
+	requireError(t, err, client.CodeMalformed, true)
+}
+
+func TestLeavesADeadGateway(t *testing.T) {
+	t.Parallel()
+	gateways := newFakes(t, swallows, commits)
+	c := dial(t, gateways, client.Options{})
+	wait := sendAll(t, c, 20, "chain-1")
+	eventually(t, func() bool { return gateways[0].received.Load() > 0 })
+	gateways[0].kill()
+	require.NoError(t, wait())
+}
+
+func TestLeavesAFrozenGatewayAndReturns(t *testing.T) {
+	t.Parallel()
+	gateways := newFakes(t, commits, commits)
+	s := build(t, "chain-1")
+	gateways[0].lookup, gateways[1].lookup = commitOf(bodyOf(t, s))[0], commitOf(bodyOf(t, s))[0]
+	c := dial(t, gateways, client.Options{Timeout: 10 * time.Second})
+	returns := func() {
+		gateways[0].frozen.Store(false)
+		before := gateways[0].received.Load()
+		for gateways[0].received.Load() < before+30 {
+			mustCommit(t, c, build(t, "chain-1"))
+		}
+		gateways[0].frozen.Store(true)
+	}
+	returns()
+	require.NoError(t, sendAll(t, c, 20, "chain-1")())
+	returns()
+	_, err := c.Lookup(t.Context(), s.ID(), "chain-1")
+	require.NoError(t, err)
+}
+
+func TestLeavesAGatewayThatSwallows(t *testing.T) {
+	t.Parallel()
+	gateways := newFakes(t, swallows, commits)
+	c := dial(t, gateways, client.Options{})
+	require.NoError(t, sendAll(t, c, 600, "chain-1")())
+	require.Positive(t, gateways[0].received.Load())
+}
+
+func TestOutlastsAFalseSaved(t *testing.T) {
+	t.Parallel()
+	onlySaves := func(m *pb.StreamResponse, tag uint64, _ *wire.Submission) {
+		m.Saved = append(m.Saved, &pb.StreamResponse_Saved{Tag: tag, Slot: 1})
+	}
+	outcome := mustCommit(t, dial(t, newFakes(t, onlySaves, commits), client.Options{}), build(t, "chain-1"))
+	require.Equal(t, place, outcome.Place)
+}
+
+func TestNoStormWhenAllAreSlow(t *testing.T) {
+	t.Parallel()
+	const each, timeout = 1000, 2 * time.Second
+	gateways := newFakes(t, swallows, swallows)
+	c := dial(t, gateways, client.Options{Timeout: timeout})
+	began := time.Now()
+	first, second := sendAll(t, c, each, "chain-1"), sendAll(t, c, each, "chain-2")
+	requireError(t, first(), client.CodeTimeout, false)
+	requireError(t, second(), client.CodeTimeout, false)
+	budget := 256 + int64(time.Since(began)/(10*time.Millisecond))
+	require.LessOrEqual(t, gateways[0].received.Load()+gateways[1].received.Load(), 2*each+budget)
+}
+
+func TestHonoursRetryAfter(t *testing.T) {
+	t.Parallel()
+	const retryAfter = 100 * time.Millisecond
+	var attempts atomic.Int64
+	c := dial(t, newFakes(t, func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
+		if attempts.Add(1) <= 2 {
+			refuses(client.CodeChainLagging, retryAfter)(m, tag, s)
+		} else {
+			commits(m, tag, s)
+		}
+	}), client.Options{RetryFor: time.Minute})
+	began := time.Now()
+	mustCommit(t, c, build(t, "chain-1"))
+	require.GreaterOrEqual(t, time.Since(began), 2*retryAfter)
+}
+
+func TestPassesOverAnUnavailableGateway(t *testing.T) {
+	t.Parallel()
+	c := dial(t, newFakes(t, refuses(client.CodeUnavailable, time.Hour), commits), client.Options{})
+	mustCommit(t, c, build(t, "chain-1"))
+}
+
+func TestRefusedOrUnknown(t *testing.T) {
+	t.Parallel()
+	overloaded := refuses(client.CodeOverloaded, 10*time.Millisecond)
+	submit := func(gateways []*fakeGateway) error {
+		options := client.Options{RetryFor: 100 * time.Millisecond, Timeout: 2 * time.Second}
+		_, err := dial(t, gateways, options).Submit(t.Context(), build(t, "chain-1"))
+		return err
+	}
+	requireError(t, submit(newFakes(t, overloaded)), client.CodeOverloaded, true)
+	requireError(t, submit(newFakes(t, refuses(client.CodeExpiryTooFar, 0))), client.CodeExpiryTooFar, true)
+	requireError(t, submit(newFakes(t, refuses(client.CodeOutcomeUnknown, 0))), client.CodeOutcomeUnknown, false)
+	// The first gateway may yet have its copy ordered, whatever the second says.
+	requireError(t, submit(newFakes(t, swallows, refuses(client.CodeMalformed, 0))), client.CodeMalformed, false)
+
+	dead := newFakes(t, commits)
+	dead[0].kill()
+	requireError(t, submit(dead), client.CodeUnavailable, true)
+}
+
+func TestPendingIsBounded(t *testing.T) {
+	t.Parallel()
+	gateways := newFakes(t, swallows)
+	c := dial(t, gateways, client.Options{MaxPending: 3})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	_, err := c.Submit(ctx, build(t, "chain-1"))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	wait := sendAll(t, c, 3, "chain-1")
+	requireError(t, c.Send(build(t, "chain-1"), client.Watch{}), client.CodeBufferFull, true)
+	eventually(t, func() bool { return gateways[0].received.Load() >= 4 })
+	require.NoError(t, c.Close())
+	requireError(t, wait(), client.CodeClosed, false)
+	requireError(t, c.Send(build(t, "chain-1"), client.Watch{}), client.CodeClosed, true)
+}

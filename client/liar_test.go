@@ -1,0 +1,172 @@
+package client_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// requireCaught checks that a lie is never believed, and that its teller is left for an honest gateway.
+func requireCaught(t *testing.T, lie behaviour) {
+	_, err := dial(t, newFakes(t, lie), client.Options{}).Submit(t.Context(), build(t, "chain-1", "chain-2"))
+	requireError(t, err, client.CodeUnverified, false)
+
+	gateways := newFakes(t, lie, commits)
+	c := dial(t, gateways, client.Options{})
+	for range 3 {
+		outcome := mustCommit(t, c, build(t, "chain-1", "chain-2"), client.Via(0))
+		require.JSONEq(t, "1", string(outcome.Legs[0].Result))
+	}
+	require.EqualValues(t, 1, gateways[0].received.Load())
+}
+
+func TestForgedOutcome(t *testing.T) {
+	t.Parallel()
+	aborted := func(p *proof) wire.Outcome {
+		return wire.Outcome{ID: p.Outcome.ID, Place: place, Reason: wire.Reason{Cause: wire.Failed}}
+	}
+	for name, forge := range map[string]func(p []*proof) []*proof{
+		"no outcome":     func([]*proof) []*proof { return nil },
+		"one chain only": func(p []*proof) []*proof { return p[:1] },
+		"a chain twice":  func(p []*proof) []*proof { return []*proof{p[0], p[0]} },
+		"another result": func(p []*proof) []*proof { p[0].Outcome.Result = []byte("2"); return p },
+		"made-up abort":  func(p []*proof) []*proof { p[0].Outcome = aborted(p[0]); return p[:1] },
+		"another id":     func(p []*proof) []*proof { p[1] = prove(2, finalSlot, wire.Outcome{Place: place}); return p },
+		"two slots":      func(p []*proof) []*proof { p[1] = prove(2, finalSlot+1, p[1].Outcome); return p },
+		"half aborted":   func(p []*proof) []*proof { p[1] = prove(2, finalSlot, aborted(p[1])); return p },
+		"outsider abort": func(p []*proof) []*proof { return []*proof{prove(3, finalSlot, aborted(p[0]))} },
+		"unknown chain":  func(p []*proof) []*proof { p[0].attestation.Statement.Chain = 99; return p },
+		"bad signature":  func(p []*proof) []*proof { p[1].attestation.Signatures[1].Signature[0] ^= 1; return p },
+		"one signer": func(p []*proof) []*proof {
+			p[0].attestation.Signatures[1] = p[0].attestation.Signatures[0]
+			return p
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireCaught(t, func(m *pb.StreamResponse, tag uint64, s *wire.Submission) { addFinal(m, tag, forge(commitOf(s))) })
+		})
+	}
+}
+
+func TestForgedExpiry(t *testing.T) {
+	t.Parallel()
+	expires := func(edit func(*wire.Absence), signers int) behaviour {
+		return func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
+			a := wire.AbsenceOf(network, 1, s.Header.ID(), s.Header.Expiry)
+			edit(&a)
+			signed := wire.SignedAbsence{Statement: a, Signatures: endorse(network.Executors(a.Chain), a.Digest(network))[:signers]}
+			m.Expired = append(m.Expired, &pb.StreamResponse_Expired{Tag: tag, SignedAbsence: codec.Encode(&signed)})
+		}
+	}
+	_, err := dial(t, newFakes(t, expires(func(*wire.Absence) {}, 2)), client.Options{}).Submit(t.Context(), build(t, "chain-1"))
+	requireError(t, err, client.CodeExpired, true)
+
+	for name, lie := range map[string]behaviour{
+		"one signer":     expires(func(*wire.Absence) {}, 1),
+		"another id":     expires(func(a *wire.Absence) { a.ID[0] ^= 1 }, 2),
+		"another chain":  expires(func(a *wire.Absence) { a.Chain = 3 }, 2),
+		"a part of time": expires(func(a *wire.Absence) { a.From = a.From.Add(time.Second) }, 2),
+	} {
+		t.Run(name, func(t *testing.T) { requireCaught(t, lie) })
+	}
+}
+
+func TestForgedBalance(t *testing.T) {
+	t.Parallel()
+	resigned := func(edit func(i int, r *wire.Reading)) func(int, *wire.SignedReading) {
+		return func(i int, r *wire.SignedReading) { edit(i, &r.Statement); *r = *signReading(r.Statement) }
+	}
+	for name, forge := range map[string]func(int, *wire.SignedReading){
+		"another result":   func(_ int, r *wire.SignedReading) { r.Statement.Result = []byte("999") },
+		"unsigned":         func(_ int, r *wire.SignedReading) { r.Signatures = nil },
+		"another question": resigned(func(_ int, r *wire.Reading) { r.Question[0] ^= 1 }),
+		"another chain":    resigned(func(_ int, r *wire.Reading) { r.Chain = 5 }),
+		"provisional":      resigned(func(_ int, r *wire.Reading) { r.Provisional = true }),
+		"two slots":        resigned(func(i int, r *wire.Reading) { r.Slot += wire.Slot(i) }),
+		"stale":            resigned(func(_ int, r *wire.Reading) { r.Slot = finalSlot - 1 }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			gateways := newFakes(t, commits, commits)
+			gateways[0].editReading = forge
+			read := func(c *client.Client) (*client.Snapshot, error) {
+				mustCommit(t, c, build(t, "chain-1"))
+				return c.Read(t.Context(), client.ReadOptions{Verify: true},
+					client.Query{Chain: "chain-1", Name: "balance"}, client.Query{Chain: "chain-2", Name: "balance"})
+			}
+			_, err := read(dial(t, gateways[:1], client.Options{}))
+			requireError(t, err, client.CodeUnverified, false)
+
+			snapshot, err := read(dial(t, gateways, client.Options{}))
+			require.NoError(t, err)
+			var balance int
+			require.NoError(t, snapshot.Readings[1].Decode(&balance))
+			require.Equal(t, 100, balance)
+		})
+	}
+}
+
+func TestForgedLookup(t *testing.T) {
+	t.Parallel()
+	s, gateways := build(t, "chain-1"), newFakes(t, commits, commits)
+	gateways[0].lookup, gateways[1].lookup = commitOf(bodyOf(t, build(t, "chain-1")))[0], commitOf(bodyOf(t, s))[0]
+	_, err := dial(t, gateways[:1], client.Options{}).Lookup(t.Context(), s.ID(), "chain-1")
+	requireError(t, err, client.CodeUnverified, false)
+	outcome, err := dial(t, gateways, client.Options{}).Lookup(t.Context(), s.ID(), "chain-1")
+	require.NoError(t, err)
+	require.Equal(t, s.ID(), outcome.ID)
+}
+
+// orderedAt makes up a final slot whose batch has one section, for the first chain.
+func orderedAt(at client.Place, section []byte) *wire.ProvenSlice {
+	ref := wire.SectionRef{Chain: 1, Length: uint32(len(section)), Root: dispersal.SectionRoot(network.Coding(), section)}
+	p := &wire.ProvenSlice{Slice: wire.Slice{Batches: []wire.OrderedBatch{
+		{Index: at.Batch, Header: wire.BatchHeader{Coding: network.Coding(), Sections: []wire.SectionRef{ref}}},
+	}}}
+	p.Header = wire.BlockHeader{Slot: at.Slot, View: 8, Topics: 1, Slices: merkle.New([]sig.Hash{p.Slice.Digest()}).Root()}
+	ballot := wire.Ballot{Kind: wire.Finalize, View: 8, Block: p.Header.Hash()}
+	p.Finality.Votes = endorse(network.Sequencers(), ballot.Digest(network))
+	return p
+}
+
+func TestForgedReceipt(t *testing.T) {
+	t.Parallel()
+	s := build(t, "chain-1")
+	section, other := bodyOf(t, s).AppendEntry(nil, 0), bodyOf(t, build(t, "chain-1")).AppendEntry(nil, 0)
+	fetch := func(slice *wire.ProvenSlice, data []byte) (*client.Submission, error) {
+		gateways := newFakes(t, commits)
+		gateways[0].fetched = &pb.FetchResponse{
+			ProvenSlice: codec.Encode(slice), Sections: []*pb.Section{{Chain: "chain-1", Data: data}},
+		}
+		return dial(t, gateways, client.Options{}).Fetch(t.Context(), s.ID(), place, "chain-1")
+	}
+	garbled := bytes.Clone(section)
+	garbled[len(garbled)-1] ^= 1
+	garbled = append(garbled, section...)
+	fetched, err := fetch(orderedAt(place, garbled), garbled)
+	require.NoError(t, err)
+	require.Equal(t, s.Bytes(), fetched.Bytes(), "a copy with a bad signature is passed over")
+
+	notFinal, swapped := orderedAt(place, section), orderedAt(place, other)
+	notFinal.Finality.Votes[0].Signature[0] ^= 1
+	swapped.Slice = orderedAt(place, section).Slice
+	for name, slice := range map[string]*wire.ProvenSlice{
+		"not final": notFinal, "another slice": swapped, "another section": orderedAt(place, other),
+		"another slot":  orderedAt(client.Place{Slot: place.Slot + 1, Batch: place.Batch}, section),
+		"another batch": orderedAt(client.Place{Slot: place.Slot}, section),
+	} {
+		_, err := fetch(slice, section)
+		require.Equal(t, client.CodeUnverified, client.CodeOf(err), name)
+	}
+	_, err = fetch(orderedAt(place, other), other)
+	requireError(t, err, client.CodeNotFound, false)
+}
