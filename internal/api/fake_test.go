@@ -1,0 +1,134 @@
+package api
+
+import (
+	"bytes"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+var network = sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 2, Executors: 3})
+
+// fakeCore saves each submission at once, and commits all that are open when finish is called. A read of the query
+// "large" gives the largest answer, and any other gives its arguments back.
+type fakeCore struct {
+	core // Lookup, Fetch and Roots are tested on a real network
+
+	mu   sync.Mutex
+	open map[*gateway.Checked]func(gateway.Update)
+	slot wire.Slot
+
+	url    string
+	server *http.Server
+}
+
+func serve(t testing.TB) *fakeCore {
+	f := &fakeCore{open: map[*gateway.Checked]func(gateway.Update){}}
+	f.server = newServer(network, f, f.do, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	f.url = "http://" + listener.Addr().String()
+	served := make(chan error)
+	go func() { served <- f.server.Serve(listener) }()
+	t.Cleanup(func() {
+		require.NoError(t, f.server.Close())
+		require.ErrorIs(t, <-served, http.ErrServerClosed)
+	})
+	return f
+}
+
+func (f *fakeCore) do(event func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	event()
+}
+
+func (f *fakeCore) awaitOpen(t testing.TB, want int) {
+	t.Helper()
+	require.Eventually(t, func() (equal bool) {
+		f.do(func() { equal = len(f.open) == want })
+		return equal
+	}, 30*time.Second, time.Millisecond)
+}
+
+func (f *fakeCore) Check(_ time.Time, raw [][]byte) []gateway.Checked {
+	checked := make([]gateway.Checked, len(raw))
+	for i := range raw {
+		var s wire.Submission
+		if err := codec.Decode(raw[i], &s); err != nil {
+			checked[i].Refusal = refusal.New(refusal.Malformed, "%v \xff", err)
+		} else if checked[i].ID = s.Header.ID(); s.Header.Legs[0].Chain != 1 {
+			checked[i].Refusal = refusal.New(refusal.ChainLagging, "behind").On("chain-2").After(1500 * time.Millisecond)
+		}
+	}
+	return checked
+}
+
+func (f *fakeCore) Submit(c *gateway.Checked, watch func(gateway.Update)) gateway.Cancel {
+	if c.Refusal != nil {
+		watch(gateway.Update{ID: c.ID, Stage: gateway.Refused, Refusal: c.Refusal})
+	} else {
+		f.open[c] = watch
+		watch(gateway.Update{ID: c.ID, Stage: gateway.Saved, Place: wire.Place{Slot: 1}})
+	}
+	return func() { delete(f.open, c) }
+}
+
+func (f *fakeCore) finish() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var outcomes wire.Outcomes
+	var watchers []func(gateway.Update)
+	for c, watch := range f.open {
+		outcomes, watchers = append(outcomes, wire.Outcome{ID: c.ID, Result: []byte(`{"paid":5}`)}), append(watchers, watch)
+	}
+	clear(f.open)
+	f.slot++
+	tree, executors := outcomes.Tree(), network.Executors(1)
+	signed := &wire.SignedAttestation{
+		Statement: wire.Attestation{Chain: 1, Slot: f.slot, Outcomes: tree.Root(), Count: uint32(len(outcomes))},
+	}
+	for _, node := range executors.Nodes[:executors.Quorum] {
+		signature := sim.Key(node).Sign(signed.Statement.Digest(network))
+		signed.Signatures = append(signed.Signatures, wire.Endorsement{Index: node.Index, Signature: signature})
+	}
+	for i, watch := range watchers {
+		proven := wire.ProvenOutcome{Outcome: outcomes[i], Index: uint32(i), Proof: tree.Proof(i)}
+		watch(gateway.Update{ID: outcomes[i].ID, Stage: gateway.Provisional, Legs: []gateway.ProvisionalLeg{{Chain: 1}}})
+		watch(gateway.Update{
+			ID: outcomes[i].ID, Stage: gateway.Final, Outcomes: []gateway.ChainOutcome{{ProvenOutcome: proven, Attestation: signed}},
+		})
+	}
+}
+
+var largeAnswer = bytes.Repeat([]byte{'1'}, wire.MaxAnswerBytes)
+
+func (f *fakeCore) Read(req gateway.ReadRequest, done func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel {
+	reply := &gateway.ReadReply{Slot: max(req.Slot, f.slot), Provisional: req.Mode == gateway.ReadProvisional}
+	for _, q := range req.Questions {
+		reading := wire.Reading{Chain: q.Chain, Slot: reply.Slot, Question: q.Digest(), Result: q.Args}
+		if q.Query == "large" {
+			reading.Result = largeAnswer
+		}
+		reply.Readings = append(reply.Readings, wire.SignedReading{Statement: reading})
+	}
+	done(reply, nil)
+	return func() {}
+}
+
+func (f *fakeCore) Status(done func(*gateway.Status)) gateway.Cancel {
+	done(&gateway.Status{Ready: true, Slot: f.slot})
+	return func() {}
+}
