@@ -29,3 +29,6 @@ load at once is flagged for about a second before it settles.
 **The gateway's own overload** is met the same way: once every save for 400 ms has been 100 ms slower than the best
 seen, unsaved submissions are limited to the rate of saving times that delay. In the model, 2.5 times the capacity
 leaves goodput at 100% and waits under 150 ms. This has been tried in the model only.
+
+**A wrong guess,** found in the simulator: reopening was paced in slots. With all traffic refused the network idles at
+four slots a second, so a recovered chain still shed 89% three seconds later. It is now paced by the slots' times.

@@ -64,7 +64,7 @@ func (a *admitter) observe(p *wire.ProvenSlice) {
 	}
 	for id := range a.chains {
 		_, flagged := slices.BinarySearch(p.Header.Lagging, wire.ChainID(id))
-		a.chains[id].Advance(slot, flagged)
+		a.chains[id].Advance(slot, p.Header.Time, flagged)
 	}
 }
 

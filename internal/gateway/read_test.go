@@ -88,7 +88,7 @@ func TestReadsShareMessagesAndAvoidADeadExecutor(t *testing.T) {
 	w.Node(dead).Crash()
 	w.requireTotal(0, 1, 0)
 	tips, asks, served := 0, 0, 0
-	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
 		switch m.(type) {
 		case *wire.AskTip:
 			tips++

@@ -31,6 +31,7 @@ func TestBundleIsSavedThenProvisionalThenFinal(t *testing.T) {
 	require.Equal(t, wire.Failed, u.Outcomes[0].Outcome.Reason.Cause)
 	require.Equal(t, wire.ChainID(2), u.Outcomes[0].Outcome.Culprit)
 	w.requireTotal(1, 1, 1)
+	w.requireTotal(1, 2, 1)
 	require.Zero(t, w.metric("polls_total")+w.metric("resent_stores_total")+w.metric("resent_certificates_total"))
 }
 

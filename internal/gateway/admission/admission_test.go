@@ -48,7 +48,8 @@ func (p *plant) run(slots int) summary {
 		if covered, ok := p.reports[p.slot]; ok && p.slot-covered <= p.params.ReportAge {
 			p.Reported(p.slot, covered)
 		}
-		p.Advance(p.slot, len(p.work) > 0 && p.slot-p.work[0].slot > p.params.ReportAge)
+		flagged := len(p.work) > 0 && p.slot-p.work[0].slot > p.params.ReportAge
+		p.Advance(p.slot, wire.Time(p.slot)*wire.Time(p.params.SlotMicros), flagged)
 		p.left[p.slot+orderSlots] = p.offered * (1 - p.Shed())
 		s.done += p.execute() / float64(slots)
 		s.leastShed, s.mostShed, s.mostLag = min(s.leastShed, p.Shed()), max(s.mostShed, p.Shed()), max(s.mostLag, p.Lag())

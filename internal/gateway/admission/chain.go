@@ -15,13 +15,13 @@ import (
 const (
 	// leastDrain, in bytes a slot, lets a chain that has been idle or dead show what it can do.
 	leastDrain = 256
-	// The share let in grows by at most this factor and step in a slot, from none to all in about 30, since what
-	// was just let in is not in the log yet.
+	// The share let in grows by at most this factor and step in a slot interval, from none to all in about 30,
+	// since what was just let in is not in the log yet.
 	reopenFactor, reopenStep = 1.1, 0.005
 )
 
 // Chain sets the share of one chain's traffic to shed. It sees only the log, so all gateways shed alike, and it
-// counts in slots, so a pause of the sequencers is no lag.
+// counts lag in slots, so a pause of the sequencers is no lag.
 type Chain struct {
 	params wire.Params
 
@@ -33,7 +33,8 @@ type Chain struct {
 	slot    wire.Slot
 	flagged bool
 	behind  bool
-	lastLag wire.Slot // the last slot in which it lagged more than a healthy chain does
+	time    wire.Time
+	calm    wire.Slot // slot intervals since it last lagged more than a healthy chain does
 	shed    float64
 }
 
@@ -76,14 +77,16 @@ func (c *Chain) Reported(slot, covered wire.Slot) {
 }
 
 // Advance ends a slot, after its calls of Ordered and Reported. Flagged is the header's lag flag.
-func (c *Chain) Advance(slot wire.Slot, flagged bool) {
-	c.slot, c.flagged = slot, flagged
+func (c *Chain) Advance(slot wire.Slot, now wire.Time, flagged bool) {
+	// Recovery goes by time, since slots are rare while all traffic is being refused.
+	intervals := min(max(wire.Slot(now-c.time)/wire.Slot(c.params.SlotMicros), 1), c.params.ReportAge)
+	c.slot, c.time, c.flagged = slot, now, flagged
 	healthy := 2 * c.params.Heartbeat
 	onset := max(c.params.ReportAge*9/20, healthy)
-	if flagged || c.Lag() > healthy {
-		c.lastLag = slot
+	if c.calm += intervals; flagged || c.Lag() > healthy {
+		c.calm = 0
 	}
-	c.behind = flagged || c.Lag() > onset || (c.behind && slot-c.lastLag < c.params.ReportAge)
+	c.behind = flagged || c.Lag() > onset || (c.behind && c.calm < c.params.ReportAge)
 	switch {
 	case flagged || (len(c.work) > 0 && slot-c.moved > onset):
 		c.shed = 1
@@ -91,7 +94,11 @@ func (c *Chain) Advance(slot wire.Slot, flagged bool) {
 		// The share let in falls by a factor of e for each further unit of wait. A straight line would make the
 		// loop's gain grow with the overload, until it swings.
 		unit := float64(onset) / 3
-		c.shed = 1 - min(math.Exp(1-c.wait()/unit), (1-c.shed)*reopenFactor+reopenStep, 1)
+		most := 1 - c.shed
+		for range intervals {
+			most = most*reopenFactor + reopenStep
+		}
+		c.shed = 1 - min(math.Exp(1-c.wait()/unit), most, 1)
 	default:
 		c.shed = 0
 	}
