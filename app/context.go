@@ -221,7 +221,7 @@ func (c *Context) Emit(name string, value any) {
 	if len(c.events) == wire.MaxEvents || len(name) > wire.MaxNameBytes || len(data) > wire.MaxEventBytes {
 		c.stop(ErrTooLarge.Withf("a call may emit %d events of %d bytes", wire.MaxEvents, wire.MaxEventBytes))
 	}
-	c.events = append(c.events, Event{Name: name, Data: data})
+	c.events = append(c.events, Event{Name: clip(name, wire.MaxNameBytes), Data: data})
 }
 
 // EncodeCounter is how a counter is stored: eight bytes, big-endian, or nothing for zero.

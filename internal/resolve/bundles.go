@@ -3,6 +3,7 @@ package resolve
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -64,6 +65,8 @@ func (c *Chain) vote(it *item, chain wire.ChainID, reason wire.Reason) {
 	switch {
 	case leg < 0 || it.votes&(1<<leg) != 0:
 	case reason.Cause != wire.Committed || it.missingVotes() == 1:
+		// The words are another chain's, and end up in answers that must be text.
+		reason.Name, reason.Detail = strings.ToValidUTF8(reason.Name, ""), strings.ToValidUTF8(reason.Detail, "")
 		c.resolve(it, reason, chain)
 	default:
 		c.charge(it, lines[wire.ChainID].remove)

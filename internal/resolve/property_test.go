@@ -1,0 +1,343 @@
+package resolve_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+var errNotAtomic = errors.New("a bundle committed on some of its chains only")
+
+// schedule is a random run with late and lost reports, outages, a lying gateway and perhaps a lying chain.
+type schedule struct {
+	*world
+	rng      *rand.Rand
+	mix      []string // of operations; with mostly counters, more bundles get as far as their deciding leg
+	all      map[wire.ID]*submission
+	recent   []*submission
+	expected [chainCount + 1]map[wire.ID]final // each id's first live entry, with its place and gateway
+	copies   [chainCount + 1][]resolve.Copy
+}
+
+func pick[T any](rng *rand.Rand, options ...T) T { return options[rng.IntN(len(options))] }
+
+func newSchedule(seed uint64) *schedule {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	params := wire.Params{
+		Deadline: 20, ReportAge: wire.Slot(3 + rng.IntN(6)), Patience: 3, Heartbeat: 2, LifetimeSeconds: 3,
+	}
+	tight := rng.IntN(3) == 0
+	s := &schedule{rng: rng, all: map[wire.ID]*submission{}}
+	s.world = newWorld(params, func(c *resolve.Config) {
+		c.Contended, c.HoldsFor = rng.IntN(8) == 0, []wire.ChainID{1, 2}
+		for limit := range c.Limits {
+			if tight && rng.IntN(3) == 0 {
+				c.Limits[limit] = 1 + rng.IntN(4)
+			}
+		}
+		if c.Limits[resolve.BacklogBytes] < 100 {
+			c.Limits[resolve.BacklogBytes] *= 300
+		}
+	})
+	s.lagFlag, s.liar = rng.IntN(2) == 0, pick[wire.ChainID](rng, 0, 0, chainCount)
+	s.mix = []string{"get", "set", "hop", "add", "add", "take", "take"}
+	s.mix = append(s.mix, slices.Repeat([]string{"add", "add", "take"}, pick(rng, 0, 3, 20))...)
+	for id := range s.expected {
+		s.expected[id] = map[wire.ID]final{}
+	}
+	return s
+}
+
+func (s *schedule) script() script {
+	call := script{Careless: s.rng.IntN(10) == 0}
+	for range 1 + s.rng.IntN(3) {
+		o := op{pick(s.rng, s.mix...), s.rng.IntN(keyCount), 1 + s.rng.Uint64N(8)}
+		if (o.Do == "add" || o.Do == "take") && s.rng.IntN(len(s.mix)) == 0 {
+			o.N += app.MaxCounter/2 - 8
+		}
+		call.Ops = append(call.Ops, o)
+	}
+	return call
+}
+
+func (s *schedule) submission() *submission {
+	header := wire.Header{Expiry: timeOf(s.slot + wire.Slot(s.rng.IntN(33)))} // a few are past, or too far ahead
+	scripts := map[wire.ChainID]script{}
+	for _, i := range s.rng.Perm(chainCount)[:pick(s.rng, 1, 1, 2, 2, 3, 4)] {
+		header.Legs = append(header.Legs, wire.LegRef{Chain: wire.ChainID(i + 1)})
+		scripts[wire.ChainID(i+1)] = s.script()
+	}
+	if chains := header.Chains(); len(chains) > 1 {
+		header.Decider = pick(s.rng, 0, slices.Min(chains), pick(s.rng, chains...))
+		for range pick(s.rng, 0, 0, 1, 2) {
+			m := wire.LegMessage{From: chains[0], To: chains[1], Data: []byte{byte(s.rng.IntN(9))}}
+			header.Messages = append(header.Messages, m)
+			for _, end := range []struct {
+				chain wire.ChainID
+				op    op
+			}{
+				{m.From, op{"send", int(m.To), uint64(m.Data[0]) + uint64(s.rng.IntN(20)/19)}},
+				{m.To, op{"receive", int(m.From), 0}},
+			} {
+				if call := scripts[end.chain]; s.rng.IntN(20) > 0 {
+					call.Ops = append(call.Ops, end.op)
+					scripts[end.chain] = call
+				}
+			}
+		}
+	}
+	sub := s.make(header, byte(s.rng.IntN(12)), scripts)
+	s.all[sub.id], s.recent = sub, append(s.recent, sub)
+	return sub
+}
+
+func (s *schedule) deliveries() (list []delivery) {
+	for range s.rng.IntN(4) {
+		d := delivery{gateway: uint8(s.rng.IntN(4))}
+		if len(s.recent) > 0 && s.rng.IntN(8) == 0 {
+			d.submission = pick(s.rng, s.recent[max(0, len(s.recent)-pick(s.rng, 1, 5, 50)):]...)
+		} else {
+			d.submission = s.submission()
+		}
+		switch s.rng.IntN(40) {
+		case 0:
+			d.leftOut = pick(s.rng, d.header.Chains()...)
+		case 1:
+			d.garbled = pick(s.rng, d.header.Chains()...)
+		}
+		s.expect(d, wire.Place{Slot: s.slot + 1, Batch: uint16(len(list))})
+		list = append(list, d)
+	}
+	return list
+}
+
+func (s *schedule) expect(d delivery, place wire.Place) {
+	for _, id := range d.header.Chains() {
+		switch _, used := s.expected[id][d.id]; {
+		case id == d.leftOut || id == d.garbled || !d.header.Live(timeOf(place.Slot), s.params):
+		case used:
+			s.copies[id] = append(s.copies[id], resolve.Copy{ID: d.id, Expiry: d.header.Expiry, Gateway: d.gateway})
+		default:
+			s.expected[id][d.id] = final{Outcome: wire.Outcome{Place: place}, gateway: d.gateway}
+		}
+	}
+}
+
+// lie repeats a report's verdicts, with wrong answers, places and lists of chains.
+func (s *schedule) lie(r wire.Report) wire.Report {
+	r.Prev, r.Verdicts = s.lastReport[r.Chain], slices.Concat(r.Verdicts, r.Verdicts)
+	for i := range r.Verdicts {
+		v := &r.Verdicts[i]
+		v.Reason = wire.Reason{Cause: pick(s.rng, wire.Committed, wire.Committed, wire.Failed)}
+		switch drop := s.rng.IntN(len(v.Chains)); s.rng.IntN(8) {
+		case 0, 1:
+			v.Chains = slices.Delete(slices.Clone(v.Chains), drop, drop+1)
+		case 2:
+			v.Place.Batch++
+		case 3: // a verdict on a bundle that may not be its own
+			other := pick(s.rng, s.recent[max(0, len(s.recent)-5):]...)
+			v.ID, v.Chains = other.id, other.header.Chains()
+			v.Place = s.expected[v.Chains[0]][v.ID].Place
+		}
+	}
+	return r
+}
+
+func (s *schedule) run() error {
+	const busySlots = 120
+	late, loss := pick(s.rng, 0, 0.1, 0.4), pick(s.rng, 0, 0.05)
+	mail, outUntil := map[wire.Slot][]wire.Report{}, map[wire.ChainID]wire.Slot{}
+	for s.slot < busySlots+s.params.Deadline+s.params.ReportAge {
+		var deliveries []delivery
+		if s.slot < busySlots {
+			deliveries = s.deliveries()
+		}
+		made, err := s.step(mail[s.slot+1], deliveries)
+		if err != nil {
+			return err
+		}
+		for _, c := range s.chains[1:] {
+			if s.rng.IntN(200) == 0 {
+				outUntil[c.config.Chain] = s.slot + 5 + wire.Slot(s.rng.IntN(35))
+			}
+			if s.rng.IntN(10) == 0 && c.stopped == nil {
+				if err := c.restore(s.slot); err != nil {
+					return err
+				}
+			}
+		}
+		for _, r := range made {
+			due := s.slot + 1
+			if s.rng.Float64() < late {
+				due += wire.Slot(s.rng.IntN(10))
+			}
+			if r.Chain == s.liar {
+				r = s.lie(r)
+			}
+			if due = max(due, outUntil[r.Chain]); s.rng.Float64() >= loss {
+				mail[due] = append(mail[due], r)
+			}
+		}
+	}
+	return s.check()
+}
+
+func (s *schedule) honest() []*chain {
+	return slices.DeleteFunc(slices.Clone(s.chains[1:]), func(c *chain) bool { return c.config.Chain == s.liar })
+}
+
+func (s *schedule) check() error {
+	errs := []error{s.checkAgreement()}
+	for _, c := range s.honest() {
+		if err := errors.Join(c.stopped, s.checkOutcomes(c), s.checkSerial(c)); err != nil {
+			errs = append(errs, fmt.Errorf("chain %d: %w", c.config.Chain, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// checkAgreement compares the chains that saw a bundle at one place. A split bundle may have several places.
+func (s *schedule) checkAgreement() error {
+	type placed struct {
+		id    wire.ID
+		place wire.Place
+	}
+	seen := map[placed][]final{}
+	for _, c := range s.honest() {
+		for _, f := range c.history {
+			seen[placed{f.ID, f.Place}] = append(seen[placed{f.ID, f.Place}], f)
+		}
+	}
+	for at, finals := range seen {
+		honest := slices.DeleteFunc(s.all[at.id].header.Chains(), func(id wire.ChainID) bool { return id == s.liar })
+		for _, f := range finals {
+			if f.Reason.Cause == wire.Committed && len(finals) != len(honest) {
+				return errNotAtomic
+			}
+			if f.slot != finals[0].slot || f.Reason != finals[0].Reason || f.Culprit != finals[0].Culprit {
+				return fmt.Errorf("chains disagree on an outcome or its slot: %+v", finals)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *schedule) checkOutcomes(c *chain) error {
+	owed := maps.Clone(s.expected[c.config.Chain])
+	for _, f := range c.history {
+		want, ok := owed[f.ID]
+		if delete(owed, f.ID); !ok || want.Place != f.Place || want.gateway != f.gateway {
+			return fmt.Errorf("an outcome is not the one of its id's first live entry: %+v", f)
+		}
+		limit := s.params.Deadline
+		if len(s.all[f.ID].scripts) == 1 {
+			limit += s.params.ReportAge
+		}
+		if f.slot-f.Place.Slot > limit {
+			return fmt.Errorf("final too late: %+v", f)
+		}
+	}
+	stats := c.dense.Stats()
+	left := stats.OpenLegs | stats.RefusedLegs | stats.Waiting | stats.Provisional | stats.BacklogBytes | stats.HeldKeys
+	if len(owed) > 0 || left != 0 {
+		return fmt.Errorf("something hangs: %d outcomes are missing, %+v", len(owed), stats)
+	}
+	if !slices.Equal(c.copies, s.copies[c.config.Chain]) {
+		return errors.New("the skipped copies differ from those that were sent")
+	}
+	return nil
+}
+
+// checkSerial replays the committed calls and the refused transactions, one at a time.
+func (s *schedule) checkSerial(c *chain) error {
+	counts := map[string]uint64{}
+	for key := range keyCount {
+		counts[keyName(key)] = firstCount
+	}
+	for _, f := range c.history {
+		sub := s.all[f.ID]
+		refused := f.Reason.Cause == wire.Failed && len(sub.scripts) == 1
+		if f.Reason.Cause != wire.Committed && !refused {
+			continue
+		}
+		call := sub.scripts[c.config.Chain]
+		serial := oracle{counts: maps.Clone(counts), chain: c.config.Chain, messages: sub.header.Messages}
+		seen, err := serial.run(call)
+		switch {
+		case refused != (err != nil), refused && !errors.Is(err, &app.Error{Code: f.Reason.Name}):
+			return fmt.Errorf("%+v ended as %+v, but serially as %w", call, f, err)
+		case refused && !call.Careless && f.Reason.Detail != fmt.Sprint(seen),
+			!refused && string(f.Result) != fmt.Sprintf(`"%v"`, seen):
+			return fmt.Errorf("%+v saw values that no serial run shows: %+v, not %v", call, f, seen)
+		case !refused:
+			counts = serial.counts
+		}
+	}
+	for key, want := range counts {
+		if got, _ := app.DecodeCounter(c.dense.state[key]); got != want {
+			return fmt.Errorf("final %s is %d, but %d after the serial run", key, got, want)
+		}
+	}
+	return nil
+}
+
+func TestRandomSchedulesKeepThePromises(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) { require.NoError(t, newSchedule(rapid.Uint64().Draw(t, "seed")).run()) })
+}
+
+func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
+	t.Parallel()
+	seen := map[string]uint64{}
+	for seed := range uint64(40) {
+		s := newSchedule(seed)
+		require.NoError(t, s.run(), "seed %d", seed)
+		for _, c := range s.honest() {
+			for _, f := range c.history {
+				seen[f.Reason.Cause.String()]++
+				seen[f.Reason.Name]++
+			}
+			stats := c.dense.Stats()
+			seen["rollback"] += stats.Rollbacks
+			seen["copy"] += uint64(len(c.copies))
+			for limit, n := range stats.Refusals {
+				seen[resolve.Limit(limit).String()] += n
+			}
+		}
+	}
+	want := []string{"rollback", "copy", app.ErrOverflow.Code, app.ErrInsufficient.Code, app.ErrMessages.Code}
+	for cause := range wire.NoHold + 1 {
+		want = append(want, cause.String())
+	}
+	for limit := range resolve.LimitCount {
+		want = append(want, limit.String())
+	}
+	for _, name := range want {
+		require.NotZero(t, seen[name], name)
+	}
+}
+
+func TestAtomicityNeedsChainedReports(t *testing.T) {
+	t.Parallel()
+	const seeds = 30
+	broken := 0
+	for seed := range uint64(seeds) {
+		s := newSchedule(seed)
+		s.unchained = true
+		if errors.Is(s.run(), errNotAtomic) {
+			broken++
+		}
+	}
+	require.NotZero(t, broken)
+	t.Logf("%d of %d schedules break all or none", broken, seeds)
+}

@@ -1,0 +1,231 @@
+package resolve_test
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	chainCount = 4
+	slotMicros = 100_000
+	firstCount = 9 // of every key
+)
+
+func timeOf(slot wire.Slot) wire.Time { return wire.Time(1e15 + slot*slotMicros) }
+
+// submission is a test's bundle or transaction.
+type submission struct {
+	id      wire.ID
+	header  wire.Header
+	sender  byte
+	scripts map[wire.ChainID]script
+}
+
+func (s *submission) entry(chain wire.ChainID) resolve.Entry {
+	args, _ := json.Marshal(s.scripts[chain])
+	leg := wire.Leg{Signer: app.Account{s.sender}, Method: "run", Args: args, Memo: []byte("a memo")}
+	return resolve.Entry{ID: s.id, Entry: &wire.Entry{Header: s.header, Leg: leg}}
+}
+
+// delivery is a submission in a batch of its own. A lying gateway may leave a leg out or garble it, which
+// leaves that chain a section without entries.
+type delivery struct {
+	*submission
+	gateway          uint8
+	leftOut, garbled wire.ChainID
+}
+
+// final is an outcome and its slot.
+type final struct {
+	wire.Outcome
+	slot    wire.Slot
+	gateway uint8
+}
+
+// replica is a chain and what an executor would store for it.
+type replica struct {
+	*resolve.Chain
+	state resolve.Map
+	ids   []resolve.IDChunk
+}
+
+func (r *replica) step(in resolve.Input) (*resolve.Output, error) {
+	out, err := r.Step(r.state, in)
+	if err == nil {
+		r.state.Apply(out.Writes)
+		r.ids = slices.DeleteFunc(append(r.ids, out.NewIDs...), func(c resolve.IDChunk) bool {
+			return c.Second < out.ForgetIDs
+		})
+	}
+	return out, err
+}
+
+// chain runs twice: dense is stepped in every slot, and sparse only when it must be, and may be restored.
+type chain struct {
+	config        resolve.Config
+	dense, sparse replica
+	history       []final
+	copies        []resolve.Copy
+	stopped       error
+}
+
+func (c *chain) restore(slot wire.Slot) error {
+	slices.SortStableFunc(c.sparse.ids, func(a, b resolve.IDChunk) int { return cmp.Compare(a.Second, b.Second) })
+	ids := c.sparse.ids
+	if slot%2 == 0 {
+		ids = c.sparse.IDs()
+	}
+	snapshot := c.sparse.Snapshot()
+	restored, err := resolve.Restore(c.config, slot, snapshot, ids)
+	if err != nil {
+		return err
+	}
+	if restored.Digest() != c.dense.Digest() || !bytes.Equal(restored.Snapshot(), c.dense.Snapshot()) {
+		return errors.New("a restored chain differs")
+	}
+	c.sparse.Chain = restored
+	return nil
+}
+
+func (c *chain) step(in resolve.Input) (*wire.Report, error) {
+	out, err := c.dense.step(in)
+	if err != nil {
+		c.stopped = err
+		return nil, nil
+	}
+	want := &resolve.Output{Digest: c.sparse.Digest()}
+	if len(in.Reports)+len(in.Batches) > 0 || c.sparse.NextTimer() == in.Slot {
+		if want, err = c.sparse.step(in); err != nil {
+			return nil, err
+		}
+	}
+	view := func(o *resolve.Output) []any {
+		return []any{o.Digest, o.Writes, o.Outcomes, o.Gateways, o.Provisional, o.Copies, o.Report, o.NewIDs}
+	}
+	if !reflect.DeepEqual(view(out), view(want)) {
+		return nil, fmt.Errorf("slot %d: sparse stepping differs from dense:\n%+v\n%+v", in.Slot, want, out)
+	}
+	for i, outcome := range out.Outcomes {
+		c.history = append(c.history, final{outcome, in.Slot, out.Gateways[i]})
+	}
+	c.copies = append(c.copies, out.Copies...)
+	return out.Report, nil
+}
+
+// world is some chains and the sequencers' part: it orders, admits reports and flags lagging chains.
+type world struct {
+	params    wire.Params
+	unchained bool // the log admits a report whatever its predecessor
+	lagFlag   bool
+	liar      wire.ChainID // it is shown no report
+
+	slot       wire.Slot
+	chains     [chainCount + 1]*chain
+	pool       []wire.Report
+	lastReport [chainCount + 1]wire.Slot
+	unreported [chainCount + 1][]wire.Slot
+	made       int
+}
+
+func newWorld(params wire.Params, edit func(*resolve.Config)) *world {
+	w := &world{params: params}
+	genesis := resolve.Map{}
+	for key := range keyCount {
+		genesis[keyName(key)] = app.EncodeCounter(firstCount)
+	}
+	for id := wire.ChainID(1); id <= chainCount; id++ {
+		config := resolve.Config{Chain: id, App: scripted, Params: params, Limits: resolve.DefaultLimits()}
+		edit(&config)
+		w.chains[id] = &chain{
+			config: config,
+			dense:  replica{Chain: resolve.New(config), state: maps.Clone(genesis)},
+			sparse: replica{Chain: resolve.New(config), state: maps.Clone(genesis)},
+		}
+	}
+	return w
+}
+
+func (w *world) make(header wire.Header, sender byte, scripts map[wire.ChainID]script) *submission {
+	w.made++
+	binary.BigEndian.PutUint64(header.Salt[:], uint64(w.made))
+	return &submission{header.ID(), header, sender, scripts}
+}
+
+func (w *world) admit(arrived []wire.Report) (taken []wire.Report) {
+	candidates := slices.Concat(w.pool, arrived)
+	slices.SortStableFunc(candidates, func(a, b wire.Report) int { return cmp.Compare(a.Slot, b.Slot) })
+	w.pool = nil
+	for _, r := range candidates {
+		switch last := w.lastReport[r.Chain]; {
+		case w.slot-r.Slot > w.params.ReportAge:
+		case r.Slot > last && (r.Prev == last || w.unchained):
+			w.lastReport[r.Chain] = r.Slot
+			w.unreported[r.Chain] = slices.DeleteFunc(w.unreported[r.Chain], func(s wire.Slot) bool { return s <= r.Slot })
+			taken = append(taken, r)
+		default:
+			w.pool = append(w.pool, r)
+		}
+	}
+	return taken
+}
+
+func (w *world) slice(id wire.ChainID, reports []wire.Report, deliveries []delivery) resolve.Input {
+	in := resolve.Input{Slot: w.slot, Time: timeOf(w.slot)}
+	for _, r := range reports {
+		r.Verdicts = slices.DeleteFunc(slices.Clone(r.Verdicts), func(v wire.Verdict) bool {
+			return !slices.Contains(v.Chains, id)
+		})
+		if (r.Chain == id || len(r.Verdicts) > 0) && id != w.liar {
+			in.Reports = append(in.Reports, r)
+		}
+	}
+	for i, d := range deliveries {
+		if d.header.LegOn(id) < 0 || d.leftOut == id {
+			continue
+		}
+		batch := resolve.Batch{Index: uint16(i), Gateway: d.gateway}
+		if d.garbled != id {
+			batch.Entries = []resolve.Entry{d.entry(id)}
+		}
+		in.Batches = append(in.Batches, batch)
+		w.unreported[id] = append(w.unreported[id], w.slot)
+	}
+	return in
+}
+
+// step makes one slot, and returns the reports that the chains made in it.
+func (w *world) step(arrived []wire.Report, deliveries []delivery) (made []wire.Report, err error) {
+	w.slot++
+	reports := w.admit(arrived)
+	var lagging []wire.ChainID
+	for id, slots := range w.unreported {
+		if w.lagFlag && len(slots) > 0 && w.slot-slots[0] > w.params.ReportAge {
+			lagging = append(lagging, wire.ChainID(id))
+		}
+	}
+	for _, c := range w.chains[1:] {
+		in := w.slice(c.config.Chain, reports, deliveries)
+		if in.Lagging = lagging; c.stopped != nil {
+			continue
+		}
+		report, err := c.step(in)
+		if err != nil {
+			return nil, err
+		}
+		if report != nil {
+			made = append(made, *report)
+		}
+	}
+	return made, nil
+}
