@@ -26,20 +26,20 @@ func (c *checker) submission(s *record.Submission) {
 		}
 	}
 	c.refusal(s, resolved)
+	// What is ordered after its expiry is saved, and then skipped.
 	switch _, saved := c.SavedAt(s); {
 	case resolved != nil:
 		c.expected(s, c.Verdict(resolved))
 		c.deadline(s, resolved)
-	case saved && !c.expired(s) && c.breaks(NoHang, false):
+	case (saved && !c.ended(s, record.Expired) || c.ended(s, record.Pending)) && c.breaks(NoHang, false):
 		c.blame(NoHang, s, "was saved, but has no outcome")
 	}
 }
 
-// expired reports whether a submission is proven to have taken no place. One that is ordered after its expiry
-// is saved, and then skipped.
-func (c *checker) expired(s *record.Submission) bool {
+// ended reports whether any attempt had this fate.
+func (c *checker) ended(s *record.Submission, fate record.Fate) bool {
 	for a := range c.AttemptsOf(s) {
-		if a.Fate == record.Expired {
+		if a.Fate == fate {
 			return true
 		}
 	}
@@ -66,11 +66,12 @@ func (c *checker) stages(s *record.Submission, a, resolved *record.Attempt) {
 }
 
 func (c *checker) refusal(s *record.Submission, resolved *record.Attempt) {
-	if c.expired(s) && c.breaks(RefusedNoEffect, resolved == nil) {
+	if c.ended(s, record.Expired) && c.breaks(RefusedNoEffect, resolved == nil) {
 		c.blame(RefusedNoEffect, s, "was called expired, yet has an outcome")
 	}
-	if c.AllRefused(s) && c.Attempt(s, record.Lookup) != nil && c.breaks(RefusedNoEffect, resolved == nil) {
-		c.blame(RefusedNoEffect, s, "was refused, yet has an outcome")
+	if lookup := c.Attempt(s, record.Lookup); lookup != nil && c.AllRefused(s) &&
+		c.breaks(RefusedNoEffect, lookup.Fate != record.Final && lookup.Fate != record.Pending) {
+		c.blame(RefusedNoEffect, s, "was refused, yet has taken a place")
 	}
 }
 

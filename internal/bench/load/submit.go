@@ -93,10 +93,16 @@ func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *c
 			a.Fate = record.Expired
 		case client.CodeOf(err) == client.CodeNotFound:
 			a.Fate = record.Absent
+		case client.CodeOf(err) == client.CodePending:
+			a.Fate = record.Pending
 		case client.IsRefused(err):
 			a.Fate = record.Refused
 		}
 		return
+	}
+	t := outcome.Timing
+	for i, d := range [...]time.Duration{t.Accepted, t.Sealed, t.Certified, t.Saved, t.Provisional, t.Final} {
+		a.Milestones[i] = uint32(d.Microseconds())
 	}
 	culprit, _ := rec.Network.ChainNamed(outcome.Culprit)
 	rows := make([]record.Outcome, 0, wire.MaxLegs)

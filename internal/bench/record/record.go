@@ -128,6 +128,7 @@ const (
 	Refused
 	Expired // the id took no place, and no longer can
 	Absent  // a lookup found that the id has taken no place so far
+	Pending // a lookup found that it has a place, but no outcome
 )
 
 // Attempt is one call of the client library, its own retries included.
@@ -137,6 +138,9 @@ type Attempt struct {
 	Outcomes                        Span       // if Final
 	Error                           Code       // otherwise
 	Fate                            Fate
+	// Milestones are the gateway's word of how many microseconds after their arrival the bytes were accepted,
+	// sealed, certified, saved, provisional and final. One that was skipped is zero.
+	Milestones [6]uint32
 }
 
 // Outcome is what one chain said of a submission.

@@ -30,7 +30,7 @@ type Result struct {
 	MostOpenLegs          uint32         `json:"most_open_legs"`
 	MostSlotsToResolve    wire.Slot      `json:"most_slots_to_resolve"`
 	MostSlotsForBundle    wire.Slot      `json:"most_slots_to_resolve_bundle"`
-	BundleStages          Stages         `json:"bundle_stages_ms"`
+	BundleStages          []Stage        `json:"bundle_stages_ms"`
 	*Cost
 	Phases []Phase `json:"phases"`
 	Faults []Fault `json:"faults"`
@@ -65,13 +65,16 @@ type Phase struct {
 	Service
 }
 
-// Stages splits the wait of the valid bundles that committed.
-type Stages struct {
-	Generator Times `json:"due_to_sent"`
-	Saving    Times `json:"sent_to_saved"`
-	Running   Times `json:"saved_to_provisional"`
-	Resolving Times `json:"provisional_to_final"`
-	Slots     Times `json:"slots_from_order_to_final"` // in slots, not milliseconds
+// Stage is one part of the wait of the valid bundles that committed.
+type Stage struct {
+	Name string `json:"name"`
+	Times
+}
+
+// stageNames are the stretches between a bundle being due, being sent, each of record.Attempt's milestones, and
+// its client holding the outcome. The last also has the way to the gateway, and any attempts that it gave up.
+var stageNames = [...]string{
+	"generator", "admission", "batching", "storing", "ordering", "running", "resolving", "client_and_transit",
 }
 
 // Fault is what was done to one node.
@@ -110,8 +113,8 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 		phase.FinalTPS = round(float64(t.arrived[i]) / phase.Seconds)
 		t.fill(&sorting, &phase.Service, stretch.From, stretch.Until)
 	}
-	r.BundleStages = Stages{
-		summarize(t.stages[0]), summarize(t.stages[1]), summarize(t.stages[2]), summarize(t.stages[3]), summarize(t.stages[4]),
+	for i, name := range stageNames {
+		r.BundleStages = append(r.BundleStages, Stage{name, summarize(t.stages[i])})
 	}
 	r.WorstWindow = t.bundles.worstWindow(length)
 	sorting.Wait()
@@ -150,8 +153,8 @@ type tally struct {
 	schedule workload.Schedule
 
 	all, saved, transactions, reads, bundles, hot, fourLegs series
-	stages                                                  [5][]Millis // as in Stages
-	arrived                                                 []int       // right outcomes, by phase
+	stages                                                  [len(stageNames)][]Millis
+	arrived                                                 []int // right outcomes, by phase
 }
 
 func (t *tally) submission(s *record.Submission) {
@@ -203,13 +206,15 @@ func (t *tally) bundle(s *record.Submission, e experience) {
 	if e.final == record.Never {
 		return
 	}
-	ran := min(e.attempt.Provisional, e.final)
-	for i, stage := range [...]Millis{
-		between(s.Due, e.attempt.Sent), between(e.attempt.Sent, e.saved), between(e.saved, ran), between(ran, e.final),
-		Millis(e.outcome.Slot - e.outcome.Place.Slot),
-	} {
-		t.stages[i] = append(t.stages[i], stage)
+	reached := between(s.Due, e.attempt.Sent)
+	sent := reached
+	t.stages[0] = append(t.stages[0], sent)
+	for i, micros := range e.attempt.Milestones {
+		next := max(reached, sent+Millis(micros)/1000)
+		t.stages[1+i], reached = append(t.stages[1+i], next-reached), next
 	}
+	last := &t.stages[len(t.stages)-1]
+	*last = append(*last, max(wait-reached, 0))
 }
 
 func (t *tally) read(r *record.Read) {

@@ -18,11 +18,7 @@ func (r *Result) WriteTable(out io.Writer) error {
 			phase.write(w, fmt.Sprintf("phase %d: %.0f of %.0f a second", i+1, phase.FinalTPS, phase.OfferedTPS))
 		}
 	}
-	stages := r.BundleStages
-	writeTimes(w, "a bundle's wait (ms)", []timesRow{
-		{"due to sent", stages.Generator}, {"sent to saved", stages.Saving}, {"saved to provisional", stages.Running},
-		{"provisional to final", stages.Resolving}, {"order to final, in slots", stages.Slots},
-	})
+	writeTimes(w, "a bundle's wait by stage (ms)", slices.Clone(r.BundleStages))
 	fmt.Fprintf(w, "\nvalid bundles committed\t%.3f%%\nworst 5 s of bundles, p99 (ms)\t%v\n", 100*r.ValidBundlesCommitted, r.WorstWindow)
 	fmt.Fprintf(w, "longest slot gap (ms)\t%v\nrecovery (ms)\t%v\n", r.LongestSlotGap, r.Recovery)
 	fmt.Fprintf(w, "most open legs\t%d\nmost slots to resolve\t%d\n", r.MostOpenLegs, r.MostSlotsToResolve)
@@ -66,24 +62,19 @@ func (f Footprint) writeRow(w io.Writer, name string) {
 }
 
 func (s *Service) write(w io.Writer, title string) {
-	writeTimes(w, title, []timesRow{
+	writeTimes(w, title, []Stage{
 		{"saved", s.Saved}, {"transaction final", s.TxFinal}, {"bundle final", s.BundleFinal},
 		{"hot bundle final", s.HotBundleFinal}, {"four-leg bundle final", s.FourLegFinal}, {"read", s.Read},
 	})
 }
 
-type timesRow struct {
-	name string
-	Times
-}
-
-func writeTimes(w io.Writer, title string, rows []timesRow) {
-	rows = slices.DeleteFunc(rows, func(row timesRow) bool { return row.Count == 0 })
+func writeTimes(w io.Writer, title string, rows []Stage) {
+	rows = slices.DeleteFunc(rows, func(row Stage) bool { return row.Count == 0 })
 	if len(rows) > 0 {
 		fmt.Fprintf(w, "\n%s\tp50\tp99\tp99.9\tmax\tcount\n", title)
 	}
 	for _, row := range rows {
-		fmt.Fprintf(w, "  %s\t%v\t%v\t%v\t%v\t%d\n", row.name, row.P50, row.P99, row.P999, row.Max, row.Count)
+		fmt.Fprintf(w, "  %s\t%v\t%v\t%v\t%v\t%d\n", row.Name, row.P50, row.P99, row.P999, row.Max, row.Count)
 	}
 }
 

@@ -1,0 +1,102 @@
+package bench
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/harborline/internal/bench/load"
+	"harborline.example/harborline/internal/bench/result"
+	"harborline.example/harborline/internal/bench/workload"
+	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/localnet"
+)
+
+func TestMain(m *testing.M) {
+	daemon.RunIfChild()
+	os.Exit(m.Run())
+}
+
+func tiny(t *testing.T) *workload.Workload {
+	w, err := workload.Parse("tiny.toml", []byte(`
+name = "tiny"
+users = 200
+chains = {exchange = 1, cards = 0, payments = 1, points = 0}
+traffic = {bundle_share = 0.3, failing_share = 0.2, resend_share = 0.2, reads_per_write = 1}
+phase = [{seconds = 1, rate = 100}]`))
+	require.NoError(t, err)
+	return w
+}
+
+func requirePassed(t *testing.T, r *result.Result) {
+	require.Empty(t, r.Violations)
+	require.Empty(t, r.Failures)
+	require.Positive(t, r.Outcomes["committed"])
+}
+
+func TestARunChecksEveryPromiseAndLeavesNothing(t *testing.T) {
+	dir := t.TempDir()
+	r, err := Run(t.Context(), tiny(t), Options{Dir: dir})
+	require.NoError(t, err)
+	requirePassed(t, r)
+	for name, cases := range r.Checked {
+		require.True(t, cases > 0 || name == "refused_no_effect", name)
+	}
+	require.Equal(t, r.SavedCount, r.Checked["saved_data"])
+	left, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Empty(t, left)
+}
+
+func TestAnInterruptedRunLeavesNothing(t *testing.T) {
+	w, dir := tiny(t), t.TempDir()
+	w.Phases[0].Seconds = 600
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := Run(ctx, w, Options{Dir: dir})
+	require.Error(t, err)
+	left, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Empty(t, left)
+}
+
+func TestPartsShareAPreparedNetwork(t *testing.T) {
+	w, dir := tiny(t), t.TempDir()
+	require.NoError(t, Prepare(w, dir, []string{"192.0.2.1", "192.0.2.2"}))
+	prepared, err := layout.ReadTopology(filepath.Join(dir, TopologyFile))
+	require.NoError(t, err)
+	require.Equal(t, []string{"192.0.2.1", "192.0.2.2", "192.0.2.1", "192.0.2.2"}, prepared.Gateways)
+
+	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Executors: 3}.Scratch("test", prepared.Chains)
+	require.NoError(t, err)
+	net, err := localnet.Create(filepath.Join(dir, "network"), topology)
+	require.NoError(t, err)
+	defer net.Kill()
+	require.NoError(t, net.Start())
+	require.NoError(t, net.WaitReady(t.Context()))
+
+	var parts errgroup.Group
+	results := make([]*result.Result, 2)
+	for i := range results {
+		parts.Go(func() (err error) {
+			results[i], err = Run(t.Context(), w, Options{Genesis: net.GenesisPath, Part: load.Part{Index: i, Of: 2}})
+			return err
+		})
+	}
+	require.NoError(t, parts.Wait())
+	for _, r := range results {
+		requirePassed(t, r)
+		require.Equal(t, 50.0, r.OfferedTPS)
+		require.Contains(t, r.Notes[0], "one part cannot check serial_replay")
+	}
+
+	w.Users++
+	_, err = Run(t.Context(), w, Options{Genesis: net.GenesisPath})
+	require.ErrorContains(t, err, "does not have this workload's")
+}

@@ -1,0 +1,126 @@
+package result
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/bench/check"
+	"harborline.example/harborline/internal/bench/record"
+	"harborline.example/harborline/internal/bench/workload"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	ms      = time.Millisecond
+	refused = record.Never
+)
+
+// play makes 40 seconds of 100 bundles a second. Every other one is on chain 1.
+func play(outages []record.Outage, wait func(s *record.Submission) time.Duration) *Result {
+	w := &workload.Workload{Name: "test", Phases: []workload.Phase{{Seconds: 10, Rate: 100}, {Seconds: 30, Rate: 100}}}
+	rec := &record.Record{
+		Network: sim.NewNetwork(sim.Shape{Sequencers: 7, Storage: 12, Gateways: 1, Chains: 3, Executors: 3}),
+		Outages: outages, Submissions: make([]record.Submission, 4000),
+	}
+	for i := range rec.Submissions {
+		s := &rec.Submissions[i]
+		*s = record.Submission{Due: time.Duration(i) * 10 * ms, Size: 1000, Chains: record.Chains{uint16(1 + i%2), 3}, Hot: i%2 == 0}
+		a := rec.Begin(s, record.First, s.Due+ms)
+		if took := wait(s); took == refused {
+			a.Fate, a.Error, a.Ended = record.Refused, rec.Code("overloaded"), s.Due+2*ms
+		} else {
+			a.Fate, a.Saved, a.Ended = record.Final, s.Due+10*ms, s.Due+took
+			a.Outcomes = rec.Outcomes.Add(record.Outcome{Slot: 7, Place: wire.Place{Slot: 4}})
+			a.Milestones = [6]uint32{1000, 2000, 5000, 8000, 0, 15000}
+			rec.NewSlots.Add(a.Saved)
+		}
+	}
+	r := Summarize(w, rec)
+	r.AddChecks(&check.Report{})
+	return r
+}
+
+func down(role wire.Role, chain wire.ChainID, count uint8, from, until time.Duration) (outages []record.Outage) {
+	for i := range count {
+		outages = append(outages, record.Outage{Node: wire.NodeID{Role: role, Chain: chain, Index: i}, From: from, Until: until})
+	}
+	return outages
+}
+
+func TestAnEvenRun(t *testing.T) {
+	r := play(nil, func(*record.Submission) time.Duration { return 20 * ms })
+	require.Equal(t, Times{P50: 20, P99: 20, P999: 20, Max: 20, Count: 4000}, r.BundleFinal)
+	require.Equal(t, 2000, r.HotBundleFinal.Count)
+	require.Equal(t, []float64{100, 100, 0.1, 1}, []float64{r.OfferedTPS, r.FinalTPS, r.SavedMBs, r.ValidBundlesCommitted})
+	require.Equal(t, []Millis{20, 10, 0}, []Millis{r.WorstWindow, r.LongestSlotGap, r.Recovery})
+	require.EqualValues(t, 3, r.MostSlotsToResolve)
+	require.Equal(t, []int{1000, 3000}, []int{r.Phases[0].Saved.Count, r.Phases[1].Saved.Count})
+	var stages []Millis
+	for _, stage := range r.BundleStages {
+		stages = append(stages, stage.P50)
+	}
+	require.Equal(t, []Millis{1, 1, 1, 3, 3, 0, 7, 4}, stages, "they add up to the wait")
+
+	r.AddCost(40*time.Second, Usage{CPU: 80 * time.Second}, map[string]Usage{"storage": {}}, map[string]int64{"storage": 12e6})
+	require.Equal(t, Footprint{CPUCores: 2, CPUMicros: 20_000, StoredBytesPerByte: 3}, r.Footprint)
+	var table strings.Builder
+	require.NoError(t, r.WriteTable(&table))
+	require.Contains(t, table.String(), "PASSED")
+}
+
+func TestWhatIsRefusedIsInfinitelySlow(t *testing.T) {
+	r := play(down(wire.RoleStorage, 0, 3, 0, record.Never), func(s *record.Submission) time.Duration {
+		if s.Due >= 20*time.Second && s.Due < 20*time.Second+100*ms {
+			return refused
+		}
+		return 20 * ms
+	})
+	require.Equal(t, map[string]int{"committed": 3990, "refused:overloaded": 10}, r.Outcomes, "9 storage nodes expose nothing")
+	require.Equal(t, 0.9975, r.ValidBundlesCommitted)
+	data, err := json.Marshal(r)
+	require.NoError(t, err)
+	require.Contains(t, string(data), `"bundle_final_ms":{"p50":20.00,"p99":20.00,"p999":null,"max":null`)
+	require.Contains(t, string(data), `"worst_window_ms":null`)
+}
+
+func TestExposureFollowsTheChainAndItsRecovery(t *testing.T) {
+	outages := down(wire.RoleExecutor, 1, 2, 10*time.Second, 15*time.Second)
+	refuseHotUntil := func(end time.Duration) func(*record.Submission) time.Duration {
+		return func(s *record.Submission) time.Duration {
+			if s.Hot && s.Due >= 10*time.Second && s.Due < end {
+				return refused
+			}
+			return 15 * ms
+		}
+	}
+	r := play(outages, refuseHotUntil(17*time.Second))
+	require.EqualValues(t, 2000, r.Recovery)
+	require.Equal(t, map[string]int{"committed": 3650, "exposed:refused:overloaded": 350}, r.Outcomes)
+	require.Equal(t, 1.0, r.ValidBundlesCommitted)
+	require.EqualValues(t, 15, r.WorstWindow)
+
+	r = play(outages, refuseHotUntil(27*time.Second))
+	require.EqualValues(t, 12000, r.Recovery)
+	require.Equal(t, 100, r.Outcomes["refused:overloaded"], "exposure lasts 10 s at most")
+
+	require.Equal(t, forever, play(outages, refuseHotUntil(time.Hour)).Recovery)
+}
+
+func TestALayerExposesAllThatIsInFlight(t *testing.T) {
+	outages := append(down(wire.RoleSequencer, 0, 2, 5*time.Second, 20*time.Second), down(wire.RoleSequencer, 0, 3, 10*time.Second, 11*time.Second)...)
+	r := play(outages, func(*record.Submission) time.Duration { return 25 * ms })
+	require.Equal(t, 102, r.Outcomes["exposed:committed"])
+}
+
+func TestOpenLegsCountOnlyOnHealthyChains(t *testing.T) {
+	x := exposure{blackouts: []record.Blackout{{Chain: 1, From: 10, Until: 20}}, grace: 5}
+	require.EqualValues(t, 40, x.mostOpenLegs([]record.OpenLegs{
+		{At: 5, Chain: 1, Now: 3, Most: 30}, {At: 22, Chain: 1, Now: 900, Most: 900},
+		{At: 30, Chain: 1, Now: 4, Most: 900}, {At: 22, Chain: 2, Now: 1, Most: 40},
+	}))
+}
