@@ -15,6 +15,7 @@ type Check struct {
 	batch  sig.Batch
 	valid  []bool
 	settle []func()
+	swept  bool // no forged certificate is left in the pool
 }
 
 // Run verifies the signatures.
@@ -36,13 +37,18 @@ func (p *Pool) NextCheck() *Check {
 	if len(p.uncheckedReports)+len(p.uncheckedBatches) == 0 {
 		return nil
 	}
-	c := new(Check)
+	c := &Check{swept: true}
 	for len(p.uncheckedReports) > 0 && c.batch.Len() < maxCheckSignatures {
 		p.checkReport(c, pop(&p.uncheckedReports))
 	}
 	for limit := c.batch.Len() + maxCheckSignatures; len(p.uncheckedBatches) > 0 && c.batch.Len() < limit; {
 		p.checkBatch(c, pop(&p.uncheckedBatches))
 	}
+	c.settle = append(c.settle, func() {
+		if !c.swept {
+			p.dropBatches()
+		}
+	})
 	return c
 }
 
@@ -64,7 +70,7 @@ func (p *Pool) checkBatch(c *Check, b *pendingBatch) {
 			return
 		}
 		p.forged[gateway] = min(p.forged[gateway]+len(b.Receipts), 2*maxForgeries)
-		p.dropBatches(int(gateway.Index), func(other *pendingBatch) bool { return other == b })
+		b.dropped, c.swept = true, false
 	})
 }
 

@@ -131,21 +131,22 @@ func signersOf(receipts []wire.Endorsement) []uint8 {
 	return signers
 }
 
-func (p *Pool) dropBatches(gateway int, drop func(*pendingBatch) bool) {
-	p.gateways[gateway] = slices.DeleteFunc(p.gateways[gateway], func(b *pendingBatch) bool {
-		if b.dropped = drop(b); b.dropped {
-			p.charge(account{sender: p.gatewayOf(&b.Header)}, -b.bytes())
-		}
-		return b.dropped
-	})
+// dropBatches removes those that are obsolete, or marked as dropped.
+func (p *Pool) dropBatches() {
+	for gateway, batches := range p.gateways {
+		p.gateways[gateway] = slices.DeleteFunc(batches, func(b *pendingBatch) bool {
+			if b.dropped = b.dropped || p.obsolete(&b.Header); b.dropped {
+				p.charge(account{sender: p.gatewayOf(&b.Header)}, -b.bytes())
+			}
+			return b.dropped
+		})
+	}
 }
 
 // Advance drops what can no longer be ordered after a new final state.
 func (p *Pool) Advance(final *State) {
 	p.final = final
-	for gateway := range p.gateways {
-		p.dropBatches(gateway, func(b *pendingBatch) bool { return p.obsolete(&b.Header) })
-	}
+	p.dropBatches()
 	for chain := range p.chains {
 		p.dropReports(chain)
 	}
