@@ -385,12 +385,15 @@ func BenchmarkStart(b *testing.B) {
 // BenchmarkExchange decodes and runs the exchange's traffic, less the time to plan it.
 func BenchmarkExchange(b *testing.B) {
 	g := generator(b, func(c *Config) { c.chains(1, 0, 0, 0); c.Users = 200_000 })
-	all, plans := newModels(b, g), make([]*Plan, b.N)
-	for i := range plans {
-		plans[i] = g.Plan(uint64(i))
-	}
-	b.ResetTimer()
-	for _, plan := range plans {
-		all.settle(b, plan)
+	all, plans := newModels(b, g), make([]*Plan, 4096)
+	for i := 0; b.Loop(); i++ {
+		if i%len(plans) == 0 {
+			b.StopTimer()
+			for j := range plans {
+				plans[j] = g.Plan(uint64(i + j))
+			}
+			b.StartTimer()
+		}
+		all.settle(b, plans[i%len(plans)])
 	}
 }
