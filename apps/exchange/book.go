@@ -12,15 +12,28 @@ import (
 // Each side of a book is one list in price-time order, cut into pages of one key each. The market lists the pages.
 // So resting or cancelling an order usually writes a single page, however deep the book is.
 const (
-	pageOrders = 32
-	maxPages   = 256 // of one side. When they are used up, the page with the worst prices is cancelled.
+	pageOrders = 16
+	maxPages   = 512 // of one side. When they are used up, the page with the worst prices is cancelled.
 )
 
-// pageRef is a page's entry in its market. Pages are listed best first, and none is empty.
-type pageRef struct {
-	ID uint64
-	// Bound is no better than any rank in this page, and no worse than any in the next. The last page has none.
-	Bound int64
+// directory lists a side's pages, best first. None is empty. Each has its id in 8 bytes and its bound in 4.
+// Like a page, it is used as it is stored: decoding it would cost every order more than its search does.
+type directory []byte
+
+const entryBytes = 12
+
+func (d directory) count() int { return len(d) / entryBytes }
+
+func (d directory) id(i int) uint64 { return binary.BigEndian.Uint64(d[i*entryBytes:]) }
+
+// bound is no better than any rank in page i, and no worse than any in the next. The last page's means nothing.
+func (d directory) bound(i int) int64 {
+	return int64(int32(binary.BigEndian.Uint32(d[i*entryBytes+8:])))
+}
+
+// from returns the first page that may hold an order of this rank or a worse one.
+func (d directory) from(rank int64) int {
+	return sort.Search(max(d.count()-1, 0), func(i int) bool { return d.bound(i) >= rank })
 }
 
 // resting is an order in a book.
@@ -39,11 +52,13 @@ const restingBytes = 56
 
 func (p page) count() int { return len(p) / restingBytes }
 
+func (p page) price(i int) int64 { return int64(binary.BigEndian.Uint32(p[i*restingBytes+48:])) }
+
 func (p page) at(i int) resting {
 	b := p[i*restingBytes:][:restingBytes]
 	return resting{
 		owner: app.Account(b), id: binary.BigEndian.Uint64(b[32:]), size: int64(binary.BigEndian.Uint64(b[40:])),
-		price: int64(binary.BigEndian.Uint32(b[48:])), margin: int64(binary.BigEndian.Uint32(b[52:])),
+		price: p.price(i), margin: int64(binary.BigEndian.Uint32(b[52:])),
 	}
 }
 
@@ -81,14 +96,14 @@ func (m *market) pageKey(id uint64) string {
 }
 
 func (m *market) load(state getter, side Side, index int) page {
-	return state.Get(m.pageKey(m.Pages[side][index].ID))
+	return state.Get(m.pageKey(m.Pages[side].id(index)))
 }
 
 // store writes a page back, or drops it from the market if it is empty.
 func (m *market) store(ctx *app.Context, side Side, index int, p page) {
-	ctx.Set(m.pageKey(m.Pages[side][index].ID), p)
+	ctx.Set(m.pageKey(m.Pages[side].id(index)), p)
 	if len(p) == 0 {
-		m.Pages[side] = slices.Delete(m.Pages[side], index, index+1)
+		m.Pages[side] = slices.Delete(m.Pages[side], index*entryBytes, (index+1)*entryBytes)
 		m.save(ctx)
 	}
 }
@@ -96,16 +111,11 @@ func (m *market) store(ctx *app.Context, side Side, index int, p page) {
 // addPage puts a new page before the one at index.
 func (m *market) addPage(ctx *app.Context, side Side, index int, p page) {
 	m.NextPage++
-	ref := pageRef{ID: m.NextPage, Bound: side.rank(p.at(p.count() - 1).price)}
-	m.Pages[side] = slices.Insert(m.Pages[side], index, ref)
+	bound := side.rank(p.price(p.count() - 1))
+	entry := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, m.NextPage), uint32(bound))
+	m.Pages[side] = slices.Insert(m.Pages[side], index*entryBytes, entry...)
 	m.store(ctx, side, index, p)
 	m.save(ctx)
-}
-
-// pageFrom returns the first page that may hold an order of this rank or a worse one. The side must have a page.
-func (m *market) pageFrom(side Side, rank int64) int {
-	refs := m.Pages[side]
-	return sort.Search(len(refs)-1, func(i int) bool { return refs[i].Bound >= rank })
 }
 
 // rest queues an order behind all others at its price or a better one, and takes its margin from its owner.
@@ -117,11 +127,11 @@ func (m *market) rest(ctx *app.Context, side Side, o resting) (bool, error) {
 		return true, takeMargin(ctx, o.owner, o.margin*o.size)
 	}
 	rank := side.rank(o.price)
-	index := m.pageFrom(side, rank+1)
+	index := m.Pages[side].from(rank + 1)
 	p := m.load(ctx, side, index)
-	p = p.insert(sort.Search(p.count(), func(i int) bool { return side.rank(p.at(i).price) > rank }), o)
+	p = p.insert(sort.Search(p.count(), func(i int) bool { return side.rank(p.price(i)) > rank }), o)
 	if p.count() > pageOrders {
-		if len(m.Pages[side]) == maxPages {
+		if m.Pages[side].count() == maxPages {
 			if evicted, err := m.evict(ctx, side, index); !evicted {
 				return false, err
 			}
@@ -137,7 +147,7 @@ func (m *market) rest(ctx *app.Context, side Side, o resting) (bool, error) {
 // evict cancels the worst page beyond the one at index that has none of the operator's orders. Refusing new orders
 // instead would let anyone close a market by filling it with bad prices.
 func (m *market) evict(ctx *app.Context, side Side, index int) (bool, error) {
-	for worst := len(m.Pages[side]) - 1; worst > index; worst-- {
+	for worst := m.Pages[side].count() - 1; worst > index; worst-- {
 		p := m.load(ctx, side, worst)
 		if p.hasOrderOf(m.Operator) {
 			continue
@@ -159,19 +169,19 @@ func (o resting) refund(ctx *app.Context) error {
 
 // withdraw removes the signer's oldest order with this price and id, and returns the lots that were left of it.
 func (m *market) withdraw(ctx *app.Context, side Side, price int64, id uint64) (int64, error) {
-	refs, rank := m.Pages[side], side.rank(price)
-	if len(refs) == 0 {
-		return 0, nil
-	}
-	for index := m.pageFrom(side, rank); index < len(refs); index++ {
+	pages, rank := m.Pages[side], side.rank(price)
+	for index := pages.from(rank); index < pages.count(); index++ {
 		p := m.load(ctx, side, index)
 		for i := range p.count() {
-			if o := p.at(i); o.id == id && o.price == price && o.owner == ctx.Signer() {
+			if p.price(i) != price {
+				continue
+			}
+			if o := p.at(i); o.id == id && o.owner == ctx.Signer() {
 				m.store(ctx, side, index, p.remove(i))
 				return o.size, o.refund(ctx)
 			}
 		}
-		if refs[index].Bound > rank {
+		if pages.bound(index) > rank {
 			break
 		}
 	}

@@ -79,7 +79,7 @@ type market struct {
 	Mark     int64
 	Operator app.Account
 	NextPage uint64
-	Pages    [Sell + 1][]pageRef // by Side
+	Pages    [Sell + 1]directory // by Side
 }
 
 var markets = app.NewTable[uint8, market]("market")

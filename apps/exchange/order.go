@@ -131,7 +131,7 @@ func (m *market) match(ctx *app.Context, o *Order) (placed Placed, matches int, 
 	wants := func() bool { return placed.Filled < o.Size && matches < MaxMatches }
 	for wants() && len(m.Pages[side]) > 0 {
 		p, before := m.load(ctx, side, 0), matches
-		for wants() && len(p) > 0 && side.rank(p.at(0).price) <= side.rank(o.Price) {
+		for wants() && len(p) > 0 && side.rank(p.price(0)) <= side.rank(o.Price) {
 			maker := p.at(0)
 			lots, err := m.fill(ctx, side, maker, min(maker.size, o.Size-placed.Filled))
 			if err != nil {

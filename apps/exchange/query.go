@@ -56,7 +56,7 @@ func showBook(view *app.View, d Depth) (Book, error) {
 
 func (m *market) levels(view *app.View, side Side, depth int) []Level {
 	levels := []Level{}
-	for index := range m.Pages[side] {
+	for index := range m.Pages[side].count() {
 		p := m.load(view, side, index)
 		for i := range p.count() {
 			o := p.at(i)
@@ -109,11 +109,11 @@ func auditPositions(view *app.View, account app.Account, into *bank.Tally) {
 func auditSide(view *app.View, place uint64, into *bank.Tally) {
 	m, _ := markets.Get(view, uint8(place/2))
 	side := Buy + Side(place%2)
-	for index := range m.Pages[side] {
+	for index := range m.Pages[side].count() {
 		p, margin := m.load(view, side, index), int64(0)
 		for i := range p.count() {
 			margin += p.at(i).margin * p.at(i).size
 		}
-		into.Count(margin, len(p)+32) // with its entry in the market
+		into.Count(margin, len(p)+entryBytes) // with its entry in the market
 	}
 }
