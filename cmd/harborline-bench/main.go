@@ -1,5 +1,3 @@
-//go:debug multipathtcp=0
-
 // Command harborline-bench runs a workload on a network, does its faults, and checks every promise.
 package main
 
@@ -27,8 +25,9 @@ var errFailed = errors.New("the run failed: see its violations and failures")
 
 func main() {
 	daemon.RunIfChild()
-	// A closed pipe, as after "| head", must not end the program before it has removed its data either.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	// A closed pipe, as after "| head", must not end the program before it has removed its data.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	root := &cobra.Command{
 		Use:          "harborline-bench",
 		Short:        "Load a Harborline network, do faults to it, and check its promises",
