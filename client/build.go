@@ -14,7 +14,7 @@ import (
 // DefaultLifetime is how long a submission may be ordered after it is built, unless its Draft says otherwise.
 const DefaultLifetime = time.Minute
 
-// NoDecider, as Draft.Decider, makes a bundle without a deciding leg.
+// NoDecider is the Draft.Decider of a bundle without a deciding leg.
 const NoDecider = "-"
 
 // Leg is one call on one chain.

@@ -176,7 +176,9 @@ func (g *fakeGateway) answer(req *pb.StreamRequest) *pb.StreamResponse {
 		for i, query := range read.GetRequest().GetQueries() {
 			chain, _ := network.ChainNamed(query.GetChain())
 			question := wire.Question{Query: query.GetName(), Args: query.GetRawArgs()}
-			r := signReading(wire.Reading{Chain: chain, Slot: finalSlot, Question: question.Digest(), Result: []byte("100")})
+			r := signReading(wire.Reading{
+				Chain: chain, Slot: finalSlot, Question: question.Digest(), Result: []byte("100"),
+			})
 			if g.editReading != nil {
 				g.editReading(i, r)
 			}

@@ -53,7 +53,9 @@ func TestForgedOutcome(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			requireCaught(t, func(m *pb.StreamResponse, tag uint64, s *wire.Submission) { addFinal(m, tag, forge(commitOf(s))) })
+			requireCaught(t, func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
+				addFinal(m, tag, forge(commitOf(s)))
+			})
 		})
 	}
 }
@@ -64,11 +66,13 @@ func TestForgedExpiry(t *testing.T) {
 		return func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
 			a := wire.AbsenceOf(network, 1, s.Header.ID(), s.Header.Expiry)
 			edit(&a)
-			signed := wire.SignedAbsence{Statement: a, Signatures: endorse(network.Executors(a.Chain), a.Digest(network))[:signers]}
+			quorum := endorse(network.Executors(a.Chain), a.Digest(network))
+			signed := wire.SignedAbsence{Statement: a, Signatures: quorum[:signers]}
 			m.Expired = append(m.Expired, &pb.StreamResponse_Expired{Tag: tag, SignedAbsence: codec.Encode(&signed)})
 		}
 	}
-	_, err := dial(t, newFakes(t, expires(func(*wire.Absence) {}, 2)), client.Options{}).Submit(t.Context(), build(t, "chain-1"))
+	honest := newFakes(t, expires(func(*wire.Absence) {}, 2))
+	_, err := dial(t, honest, client.Options{}).Submit(t.Context(), build(t, "chain-1"))
 	requireError(t, err, client.CodeExpired, true)
 
 	for name, lie := range map[string]behaviour{

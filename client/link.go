@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -83,8 +84,8 @@ func newService(t *http.Transport, url string) harborlinev1connect.GatewayServic
 // add, remove and cancel are called with mu held.
 
 func (l *link) add(r *request) {
-	if len(l.attempts) == 0 {
-		l.unsent = l.unsent[:0]
+	if len(l.unsent) > 2*len(l.attempts) {
+		l.unsent = slices.DeleteFunc(l.unsent, func(tag uint64) bool { return l.attempts[tag] == nil })
 	}
 	l.attempts[r.tag], l.unsent = r, append(l.unsent, r.tag)
 	if r.submission != nil {

@@ -129,7 +129,8 @@ func (c *Client) verifyFinals(m *pb.StreamResponse, requests []*request) []endin
 		}
 		e := ending{request: r}
 		claim := outcomeClaim{final.GetProvenOutcomes(), final.GetAttestations(), attestations}
-		if e.outcome, e.forgery = claim.verify(c.network, r.submission.id, r.submission.body.Header.Chains()); e.forgery == nil {
+		e.outcome, e.forgery = claim.verify(c.network, r.submission.id, r.submission.body.Header.Chains())
+		if e.forgery == nil {
 			e.outcome.Timing = timingOf(final.GetTiming())
 		}
 		endings = append(endings, e)

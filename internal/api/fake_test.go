@@ -108,7 +108,8 @@ func (f *fakeCore) finish() {
 		proven := wire.ProvenOutcome{Outcome: outcomes[i], Index: uint32(i), Proof: tree.Proof(i)}
 		watch(gateway.Update{ID: outcomes[i].ID, Stage: gateway.Provisional, Legs: []gateway.ProvisionalLeg{{Chain: 1}}})
 		watch(gateway.Update{
-			ID: outcomes[i].ID, Stage: gateway.Final, Outcomes: []gateway.ChainOutcome{{ProvenOutcome: proven, Attestation: signed}},
+			ID: outcomes[i].ID, Stage: gateway.Final,
+			Outcomes: []gateway.ChainOutcome{{ProvenOutcome: proven, Attestation: signed}},
 		})
 	}
 }

@@ -146,7 +146,8 @@ func TestStream(t *testing.T) {
 	req := &pb.StreamRequest{Ping: 7, Cancels: []uint64{0}, Reads: []*pb.StreamRequest_Read{{Tag: 1000}}}
 	const count = 2*checkBatch + 1
 	for tag := range uint64(count) {
-		req.Submits = append(req.Submits, &pb.StreamRequest_Submit{Tag: tag, Submission: transaction(t, "chain-1", 0).Bytes()})
+		s := transaction(t, "chain-1", 0)
+		req.Submits = append(req.Submits, &pb.StreamRequest_Submit{Tag: tag, Submission: s.Bytes()})
 	}
 	req.Submits = append(req.Submits, req.Submits[1], &pb.StreamRequest_Submit{Tag: 1001, Submission: []byte("junk")})
 	require.NoError(t, stream.Send(req))
@@ -186,8 +187,8 @@ func TestSlowReaderIsDisconnected(t *testing.T) {
 	f.awaitOpen(t, 1)
 	req := new(pb.StreamRequest)
 	for tag := range uint64(3 * maxQueuedBytes / len(largeAnswer)) {
-		req.Reads = append(req.Reads,
-			&pb.StreamRequest_Read{Tag: tag, Request: &pb.ReadRequest{Queries: []*pb.Query{{Chain: "chain-1", Name: "large"}}}})
+		large := &pb.ReadRequest{Queries: []*pb.Query{{Chain: "chain-1", Name: "large"}}}
+		req.Reads = append(req.Reads, &pb.StreamRequest_Read{Tag: tag, Request: large})
 	}
 	require.NoError(t, stream.Send(req))
 	f.awaitOpen(t, 0)
