@@ -78,14 +78,18 @@ func runCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.BoolVar(&asJSON, "json", false, "print only the result, as one line of JSON")
-	flags.DurationVar(&options.ReadBack, "read-back", 10*time.Second, "most time for reading saved data back; 0 reads all")
+	flags.DurationVar(&options.ReadBack, "read-back", 10*time.Second,
+		"most time for reading saved data back; 0 reads all")
 	flags.StringVar(&options.Dir, "dir", "", "`folder` in which the nodes' data goes (default: the temporary one)")
 	flags.StringVar(&options.Out, "out", "", "`folder` for logs and profiles (default: a new one beside the data)")
-	flags.BoolVar(&options.KeepLogs, "keep-logs", false, "keep each node's log and last metrics, also if the run passes")
-	flags.StringSliceVar(&options.Profiles, "profile", nil, "save CPU profiles of these `nodes`, groups or \"generator\"")
+	flags.BoolVar(&options.KeepLogs, "keep-logs", false,
+		"keep each node's log and last metrics, also if the run passes")
+	flags.StringSliceVar(&options.Profiles, "profile", nil,
+		"save CPU profiles of these `nodes`, groups or \"generator\"")
 	flags.StringVar(&options.Genesis, "genesis", "", "use the running network with this genesis `file`")
 	flags.StringVar(&part, "part", "", "with --genesis, send only share `i/n` of the workload, from 1/n to n/n")
-	flags.StringVar(&startAt, "start-at", "", "with --genesis, begin the load at this `time`, such as 2030-01-02T15:04:05Z")
+	flags.StringVar(&startAt, "start-at", "",
+		"with --genesis, begin the load at this `time`, such as 2030-01-02T15:04:05Z")
 	for _, local := range []string{"dir", "out", "keep-logs", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("genesis", local)
 	}
@@ -126,7 +130,8 @@ func prepareCommand() *cobra.Command {
 			if err := bench.Prepare(w, args[1], hosts); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. Edit where the nodes go, if you like, and give it to harborline init.\n",
+			fmt.Fprintf(cmd.OutOrStdout(),
+				"Wrote %s. Edit where the nodes go, if you like, and give it to harborline init.\n",
 				filepath.Join(args[1], bench.TopologyFile))
 			return nil
 		},

@@ -135,7 +135,8 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 }
 
 func (b *run) load(ctx context.Context, l *load.Load, start time.Time) {
-	b.log("sending %d submissions and %d reads in %v", len(l.Record.Submissions), len(l.Record.Reads), b.workload.Duration())
+	b.log("sending %d submissions and %d reads in %v", len(l.Record.Submissions), len(l.Record.Reads),
+		b.workload.Duration())
 	reporting, stop := context.WithCancel(ctx)
 	var reporter sync.WaitGroup
 	reporter.Go(func() { b.report(reporting, l) })
@@ -165,7 +166,9 @@ func (b *run) report(ctx context.Context, l *load.Load) {
 }
 
 // inspect completes the record, once the load has drained.
-func (b *run) inspect(ctx context.Context, in load.Inspector, rec *record.Record, roots *load.RootWatch, start time.Time) {
+func (b *run) inspect(
+	ctx context.Context, in load.Inspector, rec *record.Record, roots *load.RootWatch, start time.Time,
+) {
 	b.log("looking up unknown outcomes, and collecting roots")
 	if err := in.LookUp(ctx, rec, start); err != nil {
 		b.fail(fmt.Errorf("the chains' histories are incomplete, and were not replayed: %w", err))
@@ -206,7 +209,8 @@ func (b *run) judge(rec *record.Record) *result.Result {
 	}
 	if read := r.Checked[check.SavedData.String()]; read < r.SavedCount {
 		b.notes = append(b.notes, fmt.Sprintf(
-			"a random %d of %d saved submissions were read back in %v; --read-back 0 reads all", read, r.SavedCount, b.ReadBack))
+			"a random %d of %d saved submissions were read back in %v; --read-back 0 reads all",
+			read, r.SavedCount, b.ReadBack))
 	}
 	r.Notes = append(r.Notes, b.notes...)
 	for _, err := range b.failures {

@@ -73,7 +73,8 @@ func TestPartsShareAPreparedNetwork(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"192.0.2.1", "192.0.2.2", "192.0.2.1", "192.0.2.2"}, prepared.Gateways)
 
-	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Executors: 3}.Scratch("test", prepared.Chains)
+	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Executors: 3}.Scratch("test",
+		prepared.Chains)
 	require.NoError(t, err)
 	net, err := localnet.Create(filepath.Join(dir, "network"), topology)
 	require.NoError(t, err)

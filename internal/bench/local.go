@@ -40,7 +40,8 @@ func (l *localRun) open(ctx context.Context) (err error) {
 	for _, name := range l.Profiles {
 		nodes := l.workload.Select(name)
 		if len(nodes) == 0 && name != result.Generator {
-			return fmt.Errorf("cannot profile %q: name a node or group such as gateway:0, or %s", name, result.Generator)
+			return fmt.Errorf("cannot profile %q: name a node or group such as gateway:0, or %s", name,
+				result.Generator)
 		}
 		l.profiled = append(l.profiled, nodes...)
 	}
@@ -92,7 +93,8 @@ func (l *localRun) beginLoad(ctx context.Context, start time.Time) {
 			seconds := math.Ceil(l.workload.Duration().Seconds())
 			ctx, cancel := context.WithTimeout(ctx, l.workload.Duration()+drainPatience)
 			defer cancel()
-			data, err := proc.Get(ctx, l.net.Node(name).AdminURL(), fmt.Sprint("/debug/pprof/profile?seconds=", seconds))
+			data, err := proc.Get(ctx, l.net.Node(name).AdminURL(),
+				fmt.Sprint("/debug/pprof/profile?seconds=", seconds))
 			if err == nil {
 				_, err = file.Write(data)
 			}

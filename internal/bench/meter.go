@@ -67,7 +67,8 @@ func (m *meter) sample(processes []*metered) {
 	}
 	var rss int64
 	for role, usage := range now {
-		m.roles[role] = result.Usage{CPU: m.roles[role].CPU + usage.CPU, RSSBytes: max(m.roles[role].RSSBytes, usage.RSSBytes)}
+		m.roles[role] = result.Usage{CPU: m.roles[role].CPU + usage.CPU,
+			RSSBytes: max(m.roles[role].RSSBytes, usage.RSSBytes)}
 		if role != result.Generator {
 			m.all.CPU += usage.CPU
 			rss += usage.RSSBytes

@@ -97,7 +97,7 @@ func Prepare(w *workload.Workload, dir string, hosts []string) error {
 // join points the run at a running network, which must have been made for its workload.
 func (b *run) join() (err error) {
 	if len(b.workload.Faults) > 0 {
-		return errors.New("faults can be done only to a network that the run starts: remove the [[fault]] tables, or --genesis")
+		return errors.New("faults need a network that the run starts: remove the [[fault]] tables, or --genesis")
 	}
 	if b.network, err = client.LoadNetwork(b.Genesis); err != nil {
 		return err
@@ -110,7 +110,8 @@ func (b *run) join() (err error) {
 		id, _ := b.network.ChainNamed(chain.Name)
 		if int(id) != i+1 || b.network.Chain(id).Genesis != wire.ChainGenesisDigest(chain.Genesis) {
 			return fmt.Errorf("%s does not have this workload's %s as chain %d: "+
-				"make the network from what harborline-bench prepare writes for the workload", b.Genesis, chain.Name, i+1)
+				"make the network from what harborline-bench prepare writes for the workload",
+				b.Genesis, chain.Name, i+1)
 		}
 	}
 	return nil
@@ -122,8 +123,9 @@ func (b *run) fresh(ctx context.Context, in load.Inspector) (bool, error) {
 		return true, nil
 	}
 	if b.Part.Of > 1 {
-		b.notes = append(b.notes, fmt.Sprintf("one part cannot check %s, %s or %s, and checks %s against its own outcomes only",
-			check.SerialReplay, check.FinalReads, check.ValueConserved, check.FreshReads))
+		b.notes = append(b.notes,
+			fmt.Sprintf("one part cannot check %s, %s or %s, and checks %s against its own outcomes only",
+				check.SerialReplay, check.FinalReads, check.ValueConserved, check.FreshReads))
 		return false, nil
 	}
 	b.log("comparing the chains with their genesis")

@@ -52,9 +52,10 @@ func newWorld(t *testing.T) *world {
 	}
 	w.audit()
 	for replica := range 3 {
-		w.Roots = append(w.Roots, record.Roots{Chain: 1, Replica: replica, Head: slots - wire.Slot(replica), Roots: []wire.SlotRoot{
-			{Slot: 1, Root: sig.Hash{1}}, {Slot: 5, Root: sig.Hash{2}}, {Slot: 9, Root: sig.Hash{3}},
-		}[replica:]})
+		w.Roots = append(w.Roots,
+			record.Roots{Chain: 1, Replica: replica, Head: slots - wire.Slot(replica), Roots: []wire.SlotRoot{
+				{Slot: 1, Root: sig.Hash{1}}, {Slot: 5, Root: sig.Hash{2}}, {Slot: 9, Root: sig.Hash{3}},
+			}[replica:]})
 	}
 	refused := w.plan()
 	w.Begin(refused, record.First, 0).Fate = record.Refused
@@ -140,7 +141,9 @@ func (w *world) bundle() *record.Attempt {
 func (w *world) secondLeg() *record.Outcome { return w.Outcomes.At(w.bundle().Outcomes.First + 1) }
 
 func (w *world) firstRead(provisional bool, questions uint32) (*record.Read, *record.Answer) {
-	i := slices.IndexFunc(w.Reads, func(r record.Read) bool { return r.Provisional == provisional && r.Answers.Count >= questions })
+	i := slices.IndexFunc(w.Reads, func(r record.Read) bool {
+		return r.Provisional == provisional && r.Answers.Count >= questions
+	})
 	return &w.Reads[i], w.Answers.At(w.Reads[i].Answers.First)
 }
 
@@ -243,7 +246,9 @@ func TestEachPlantedFlawIsCaught(t *testing.T) {
 			flaw.plant(w)
 			report := Run(w.Record, w.source)
 			require.Positive(t, report.Broken[flaw.check], report.Violations)
-			require.True(t, slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Check == flaw.check }))
+			require.True(t, slices.ContainsFunc(report.Violations, func(v Violation) bool {
+				return v.Check == flaw.check
+			}))
 		})
 	}
 	require.NotContains(t, caught, false, "every check needs a flaw that it catches")

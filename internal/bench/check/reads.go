@@ -24,7 +24,8 @@ func (c *checker) reads() {
 		}
 		switch {
 		case c.breaks(ReadLabels, labelled):
-			c.fail(ReadLabels, "read %d asked for provisional=%t, but has the other label", read.Number, read.Provisional)
+			c.fail(ReadLabels, "read %d asked for provisional=%t, but has the other label", read.Number,
+				read.Provisional)
 		case !oneSlot:
 			c.fail(ReadLabels, "read %d asked for its chains at one slot, but got several", read.Number)
 		}

@@ -50,7 +50,8 @@ func (c *checker) stages(s *record.Submission, a, resolved *record.Attempt) {
 	if a.Saved == record.Never && a.Provisional == record.Never {
 		return
 	}
-	inTurn := a.Saved <= a.Ended && (a.Provisional == record.Never || a.Saved <= a.Provisional && a.Provisional <= a.Ended)
+	inTurn := a.Saved <= a.Ended &&
+		(a.Provisional == record.Never || a.Saved <= a.Provisional && a.Provisional <= a.Ended)
 	switch {
 	case c.breaks(StagesInTurn, inTurn):
 		c.blame(StagesInTurn, s, "was saved at %v, provisional at %v and over at %v", a.Saved, a.Provisional, a.Ended)

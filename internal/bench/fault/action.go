@@ -35,7 +35,8 @@ func (in *Injector) action(do workload.Action) action {
 	case workload.Slow:
 		return slow()
 	case workload.Wipe:
-		return action{begin: replaceDisk(in.scratch, func(*victim) (string, error) { return os.MkdirTemp(in.scratch, "empty") })}
+		empty := func(*victim) (string, error) { return os.MkdirTemp(in.scratch, "empty") }
+		return action{begin: replaceDisk(in.scratch, empty)}
 	case workload.Rewind:
 		return rewind(in.scratch)
 	default:
@@ -88,20 +89,20 @@ func replaceDisk(scratch string, disk func(*victim) (string, error)) beginning {
 		}
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		return undo, errors.Join(os.Rename(v.DataDir(), filepath.Join(aside, "data")), os.Rename(replacement, v.DataDir()))
+		return undo, errors.Join(os.Rename(v.DataDir(), filepath.Join(aside, "data")),
+			os.Rename(replacement, v.DataDir()))
 	})
 }
 
 func rewind(scratch string) action {
 	copies := map[*victim]*diskCopy{}
-	restore := replaceDisk(scratch, func(v *victim) (string, error) { return copies[v].dir, copies[v].verify() })
 	return action{
 		lead: rewindBy,
 		prepare: func(v *victim) (err error) {
 			copies[v], err = copyDisk(v, scratch)
 			return err
 		},
-		begin: restore,
+		begin: replaceDisk(scratch, func(v *victim) (string, error) { return copies[v].dir, copies[v].verify() }),
 	}
 }
 

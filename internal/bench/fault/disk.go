@@ -105,7 +105,7 @@ func (c *diskCopy) fill(from string, open func(fs.FileInfo) bool, ready map[stri
 func (c *diskCopy) verify() error {
 	for path, then := range c.linked {
 		if now, err := os.Stat(path); err != nil || !unchanged(then, now) {
-			return fmt.Errorf("the node rewrote %s, which it had closed, so the copy is not of one instant", then.Name())
+			return fmt.Errorf("the node rewrote %s after closing it, so the copy is not of one instant", then.Name())
 		}
 	}
 	return nil

@@ -125,7 +125,9 @@ func (in *Injector) Outages() (list []record.Outage) {
 func (in *Injector) Healthy(id wire.NodeID) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return !slices.ContainsFunc(in.outages, func(o *record.Outage) bool { return o.Node == id && o.Until == record.Never })
+	return !slices.ContainsFunc(in.outages, func(o *record.Outage) bool {
+		return o.Node == id && o.Until == record.Never
+	})
 }
 
 func (in *Injector) sleepUntil(ctx context.Context, at time.Duration) bool {
@@ -232,7 +234,8 @@ func (in *Injector) leader(ctx context.Context) (string, error) {
 			var index float64
 			index, err = proc.Gauge(ask, asked.AdminURL(), leaderMetric)
 			cancel()
-			if leader := in.victims[fmt.Sprintf("sequencer:%.0f", index)]; err == nil && leader != nil && in.Healthy(leader.ID) {
+			leader := in.victims[fmt.Sprintf("sequencer:%.0f", index)]
+			if err == nil && leader != nil && in.Healthy(leader.ID) {
 				return leader.Name, nil
 			}
 		}

@@ -56,8 +56,10 @@ func mockNode(dir string) {
 
 func start(t *testing.T, faults ...workload.Fault) *Injector {
 	w := &workload.Workload{Chains: workload.Chains{Points: 1}, Faults: faults}
-	shape := localnet.Shape{Sequencers: workload.Sequencers, Storage: workload.StorageNodes, Gateways: workload.Gateways, Executors: 3}
-	topology := must(shape.Scratch("test", []layout.Chain{{Name: "points-0", App: "points", AppVersion: 1, Genesis: []byte("{}")}}))
+	shape := localnet.Shape{Sequencers: workload.Sequencers, Storage: workload.StorageNodes,
+		Gateways: workload.Gateways, Executors: 3}
+	topology := must(shape.Scratch("test",
+		[]layout.Chain{{Name: "points-0", App: "points", AppVersion: 1, Genesis: []byte("{}")}}))
 	nodes := must(localnet.Create(filepath.Join(t.TempDir(), "network"), topology))
 	in := must(New(w, nodes, t.TempDir(), t.Logf))
 	t.Cleanup(nodes.Kill)
@@ -122,7 +124,9 @@ func TestIsolationIsProbed(t *testing.T) {
 	in := start(t, lasting(workload.Isolate, 0, 0.3, "storage:5", "gateway:0"))
 	v := in.victims["storage:5"]
 	require.NoError(t, perform(t, in))
-	require.Eventually(t, func() bool { return in.firewall.probe(t.Context(), v.Node) != nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return in.firewall.probe(t.Context(), v.Node) != nil
+	}, time.Minute, time.Millisecond)
 }
 
 func TestADiskCopyIsOfOneInstant(t *testing.T) {
@@ -132,11 +136,15 @@ func TestADiskCopyIsOfOneInstant(t *testing.T) {
 	count := func(dir, name string) uint64 {
 		return binary.BigEndian.Uint64(must(os.ReadFile(filepath.Join(dir, name))))
 	}
-	require.Eventually(t, func() bool { return must(os.Stat(filepath.Join(v.DataDir(), "b"))).Size() > 0 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return must(os.Stat(filepath.Join(v.DataDir(), "b"))).Size() > 0
+	}, time.Minute, time.Millisecond)
 
 	kept, spoiled := must(copyDisk(v, t.TempDir())), must(copyDisk(v, t.TempDir()))
 	require.LessOrEqual(t, count(kept.dir, "a")-count(kept.dir, "b"), uint64(1))
-	require.Eventually(t, func() bool { return count(v.DataDir(), "b") > count(kept.dir, "a") }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return count(v.DataDir(), "b") > count(kept.dir, "a")
+	}, time.Minute, time.Millisecond)
 	require.Len(t, kept.linked, 1)
 
 	require.NoError(t, kept.detach())

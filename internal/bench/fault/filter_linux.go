@@ -85,8 +85,9 @@ func filterSocket(process, fd int, r rule) error {
 	if program == nil {
 		return unlessGone(unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
 	}
-	return os.NewSyscallError("SO_ATTACH_FILTER", unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
-		&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}))
+	return os.NewSyscallError("SO_ATTACH_FILTER",
+		unix.SetsockoptSockFprog(socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
+			&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}))
 }
 
 // program compiles the rule for one socket. It returns nil if the socket needs no filter.
@@ -104,7 +105,8 @@ func (r rule) program(socket int) []unix.SockFilter {
 	program := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sourceAddress}}
 	for _, host := range r.from {
 		address := binary.BigEndian.Uint32(host.AsSlice())
-		program = append(program, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: address, Jf: 1}, drop)
+		program = append(program, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: address, Jf: 1},
+			drop)
 	}
 	return append(program, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32})
 }

@@ -85,7 +85,9 @@ func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.T
 	return group.Wait()
 }
 
-func (in Inspector) lookUp(ctx context.Context, rec *record.Record, s *record.Submission, start, deadline time.Time) error {
+func (in Inspector) lookUp(
+	ctx context.Context, rec *record.Record, s *record.Submission, start, deadline time.Time,
+) error {
 	var chains []string
 	for _, chain := range s.Chains.List() {
 		chains = append(chains, rec.Network.Chain(wire.ChainID(chain)).Name)
@@ -163,7 +165,9 @@ func (in Inspector) ReadBack(ctx context.Context, rec *record.Record, budget tim
 	_ = group.Wait()
 }
 
-func (in Inspector) readBack(ctx context.Context, rec *record.Record, place wire.Place, rows []uint32, deadline time.Time) {
+func (in Inspector) readBack(
+	ctx context.Context, rec *record.Record, place wire.Place, rows []uint32, deadline time.Time,
+) {
 	stored := map[wire.ID][]byte{}
 	_ = insist(ctx, deadline, func(ctx context.Context) error { // What cannot be fetched is lost.
 		submissions, err := in.Client.FetchBatch(ctx, place)

@@ -40,5 +40,6 @@ func TestRootsFormStretchesWithoutGaps(t *testing.T) {
 	require.True(t, r.add(&client.Roots{Head: 3}), "a replica that went back is asked from the start")
 	require.False(t, r.add(&client.Roots{Head: 3, Roots: at(2)}))
 	require.False(t, r.add(&client.Roots{Since: 20, Head: 30, Roots: at(20)}))
-	require.Equal(t, []record.Roots{{Head: 9, Roots: at(2, 7)}, {Head: 3, Roots: at(2)}, {Head: 30, Roots: at(20)}}, r.stretches)
+	require.Equal(t, []record.Roots{{Head: 9, Roots: at(2, 7)}, {Head: 3, Roots: at(2)}, {Head: 30, Roots: at(20)}},
+		r.stretches)
 }

@@ -62,7 +62,8 @@ func (in Inspector) WatchRoots(ctx context.Context, start time.Time, healthy fun
 // poll takes the roots that a replica has added since the last time.
 func (w *RootWatch) poll(ctx context.Context, r *replica) error {
 	for {
-		roots, err := w.client.Roots(ctx, w.client.Network().Chain(r.id.Chain).Name, int(r.id.Index), r.next, wire.MaxRoots)
+		roots, err := w.client.Roots(ctx, w.client.Network().Chain(r.id.Chain).Name, int(r.id.Index), r.next,
+			wire.MaxRoots)
 		if err != nil {
 			return err
 		}

@@ -56,7 +56,9 @@ func (l *Load) resend(s *record.Submission, submission *client.Submission) {
 	})
 }
 
-func (l *Load) send(s *record.Submission, purpose record.Purpose, submission *client.Submission, via ...client.SendOption) {
+func (l *Load) send(
+	s *record.Submission, purpose record.Purpose, submission *client.Submission, via ...client.SendOption,
+) {
 	a := l.Record.Begin(s, purpose, l.now())
 	end := func(outcome *client.Outcome, err error) {
 		defer l.pending.Done()

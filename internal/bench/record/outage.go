@@ -40,7 +40,9 @@ func Blackouts(n *wire.Network, outages []Outage) (list []Blackout) {
 		since := Never
 		for _, now := range moments {
 			healthy := slices.DeleteFunc(slices.Clone(committee.Nodes), func(node wire.NodeID) bool {
-				return slices.ContainsFunc(outages, func(o Outage) bool { return o.Node == node && o.From <= now && now < o.Until })
+				return slices.ContainsFunc(outages, func(o Outage) bool {
+					return o.Node == node && o.From <= now && now < o.Until
+				})
 			})
 			if len(healthy) < committee.Quorum {
 				since = min(since, now)

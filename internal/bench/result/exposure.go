@@ -31,7 +31,8 @@ func experienceOf(rec *record.Record, s *record.Submission) experience {
 	if e.attempt == nil {
 		return e
 	}
-	if again := rec.Attempt(s, record.Copy); again != nil && again.Fate == record.Final && e.attempt.Fate != record.Final {
+	again := rec.Attempt(s, record.Copy)
+	if again != nil && again.Fate == record.Final && e.attempt.Fate != record.Final {
 		e.attempt = again
 	}
 	e.saved, e.ended = e.attempt.Saved, e.attempt.Ended

@@ -29,7 +29,8 @@ func play(outages []record.Outage, wait func(s *record.Submission) time.Duration
 	}
 	for i := range rec.Submissions {
 		s := &rec.Submissions[i]
-		*s = record.Submission{Due: time.Duration(i) * 10 * ms, Size: 1000, Chains: record.Chains{uint16(1 + i%2), 3}, Hot: i%2 == 0}
+		*s = record.Submission{Due: time.Duration(i) * 10 * ms, Size: 1000, Chains: record.Chains{uint16(1 + i%2), 3},
+			Hot: i%2 == 0}
 		a := rec.Begin(s, record.First, s.Due+ms)
 		if took := wait(s); took == refused {
 			a.Fate, a.Error, a.Ended = record.Refused, rec.Code("overloaded"), s.Due+2*ms
@@ -47,7 +48,8 @@ func play(outages []record.Outage, wait func(s *record.Submission) time.Duration
 
 func down(role wire.Role, chain wire.ChainID, count uint8, from, until time.Duration) (outages []record.Outage) {
 	for i := range count {
-		outages = append(outages, record.Outage{Node: wire.NodeID{Role: role, Chain: chain, Index: i}, From: from, Until: until})
+		outages = append(outages,
+			record.Outage{Node: wire.NodeID{Role: role, Chain: chain, Index: i}, From: from, Until: until})
 	}
 	return outages
 }
@@ -56,7 +58,8 @@ func TestAnEvenRun(t *testing.T) {
 	r := play(nil, func(*record.Submission) time.Duration { return 20 * ms })
 	require.Equal(t, Times{P50: 20, P99: 20, P999: 20, Max: 20, Count: 4000}, r.BundleFinal)
 	require.Equal(t, 2000, r.HotBundleFinal.Count)
-	require.Equal(t, []float64{100, 100, 0.1, 1}, []float64{r.OfferedTPS, r.FinalTPS, r.SavedMBs, r.ValidBundlesCommitted})
+	require.Equal(t, []float64{100, 100, 0.1, 1},
+		[]float64{r.OfferedTPS, r.FinalTPS, r.SavedMBs, r.ValidBundlesCommitted})
 	require.Equal(t, []Millis{20, 10, 0}, []Millis{r.WorstWindow, r.LongestSlotGap, r.Recovery})
 	require.EqualValues(t, 3, r.MostSlotsToResolve)
 	require.Equal(t, []int{1000, 3000}, []int{r.Phases[0].Saved.Count, r.Phases[1].Saved.Count})
@@ -66,7 +69,8 @@ func TestAnEvenRun(t *testing.T) {
 	}
 	require.Equal(t, []Millis{1, 1, 1, 3, 3, 0, 7, 4}, stages, "they add up to the wait")
 
-	r.AddCost(40*time.Second, Usage{CPU: 80 * time.Second}, map[string]Usage{"storage": {}}, map[string]int64{"storage": 12e6})
+	r.AddCost(40*time.Second, Usage{CPU: 80 * time.Second}, map[string]Usage{"storage": {}},
+		map[string]int64{"storage": 12e6})
 	require.Equal(t, Footprint{CPUCores: 2, CPUMicros: 20_000, StoredBytesPerByte: 3}, r.Footprint)
 	var table strings.Builder
 	require.NoError(t, r.WriteTable(&table))
@@ -80,7 +84,8 @@ func TestWhatIsRefusedIsInfinitelySlow(t *testing.T) {
 		}
 		return 20 * ms
 	})
-	require.Equal(t, map[string]int{"committed": 3990, "refused:overloaded": 10}, r.Outcomes, "9 storage nodes expose nothing")
+	require.Equal(t, map[string]int{"committed": 3990, "refused:overloaded": 10}, r.Outcomes,
+		"9 storage nodes expose nothing")
 	require.Equal(t, 0.9975, r.ValidBundlesCommitted)
 	data, err := json.Marshal(r)
 	require.NoError(t, err)
@@ -112,7 +117,8 @@ func TestExposureFollowsTheChainAndItsRecovery(t *testing.T) {
 }
 
 func TestALayerExposesAllThatIsInFlight(t *testing.T) {
-	outages := append(down(wire.RoleSequencer, 0, 2, 5*time.Second, 20*time.Second), down(wire.RoleSequencer, 0, 3, 10*time.Second, 11*time.Second)...)
+	outages := append(down(wire.RoleSequencer, 0, 2, 5*time.Second, 20*time.Second),
+		down(wire.RoleSequencer, 0, 3, 10*time.Second, 11*time.Second)...)
 	r := play(outages, func(*record.Submission) time.Duration { return 25 * ms })
 	require.Equal(t, 102, r.Outcomes["exposed:committed"])
 }

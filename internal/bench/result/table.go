@@ -11,7 +11,8 @@ import (
 // WriteTable writes the result for people.
 func (r *Result) WriteTable(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "\n%s: %.0f offered and %.0f final a second, %.1f MB/s saved\n", r.Name, r.OfferedTPS, r.FinalTPS, r.SavedMBs)
+	fmt.Fprintf(w, "\n%s: %.0f offered and %.0f final a second, %.1f MB/s saved\n", r.Name, r.OfferedTPS, r.FinalTPS,
+		r.SavedMBs)
 	r.write(w, "wait (ms)")
 	if len(r.Phases) > 1 {
 		for i, phase := range r.Phases {
@@ -19,7 +20,8 @@ func (r *Result) WriteTable(out io.Writer) error {
 		}
 	}
 	writeTimes(w, "a bundle's wait by stage (ms)", slices.Clone(r.BundleStages))
-	fmt.Fprintf(w, "\nvalid bundles committed\t%.3f%%\nworst 5 s of bundles, p99 (ms)\t%v\n", 100*r.ValidBundlesCommitted, r.WorstWindow)
+	fmt.Fprintf(w, "\nvalid bundles committed\t%.3f%%\nworst 5 s of bundles, p99 (ms)\t%v\n",
+		100*r.ValidBundlesCommitted, r.WorstWindow)
 	fmt.Fprintf(w, "longest slot gap (ms)\t%v\nrecovery (ms)\t%v\n", r.LongestSlotGap, r.Recovery)
 	fmt.Fprintf(w, "most open legs\t%d\nmost slots to resolve\t%d\n", r.MostOpenLegs, r.MostSlotsToResolve)
 	if r.Cost != nil {

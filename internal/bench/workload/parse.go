@@ -83,7 +83,8 @@ func (w *Workload) check() error {
 	p.need(len(w.Phases) > 0, "the number of phases", 0, "at least one [[phase]] with seconds and rate")
 	for i, phase := range w.Phases {
 		key := fmt.Sprintf("phase %d: ", i+1)
-		p.need(phase.Seconds > 0 && phase.Seconds <= maxSeconds, key+"seconds", phase.Seconds, "a time above 0, up to a day")
+		p.need(phase.Seconds > 0 && phase.Seconds <= maxSeconds, key+"seconds", phase.Seconds,
+			"a time above 0, up to a day")
 		p.within(key+"rate", phase.Rate, 0, maxOperations)
 	}
 	if err := errors.Join(p...); err != nil {

@@ -32,8 +32,9 @@ func TestErrorsNameFileKeyAndFix(t *testing.T) {
 		named + "usrs = 3" + onePhase:    `w.toml:2: unknown key "usrs"`,
 		named + onePhase + "rte = 1":     `unknown key "phase.rte"`,
 		named + "users = 'a'" + onePhase: "w.toml:2:",
-		named + "[traffic]\nhot_share = 2" + onePhase:                               "w.toml: traffic.hot_share is 2: give a number from 0 to 1",
-		named + "[traffic]\nlegs = [0.5, 0.5]" + onePhase:                           "three shares",
+		named + "[traffic]\nhot_share = 2" + onePhase:     "w.toml: traffic.hot_share is 2: give",
+		named + "[traffic]\nlegs = [0.5, 0.5]" + onePhase: "three shares",
+
 		named + onePhase + "[[fault]]\nat = 1\ndo = 'kill'\nnodes = ['storage:12']": `fault 1: nodes is "storage:12"`,
 		named + onePhase + "[[fault]]\nat = 1\ndo = 'burn'\nnodes = ['storage']":    "one of [kill pause",
 		named + onePhase + "[[fault]]\nat = 10\ndo = 'kill'\nnodes = ['storage']":   "within the 10 seconds",

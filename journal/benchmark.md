@@ -1,0 +1,29 @@
+# The benchmark's faults and checks
+
+## Cutting a node off
+
+`isolate` must drop packets and leave connections hanging, with no hook in the nodes, and if possible without root.
+
+| option | verdict |
+|---|---|
+| a proxy in front of each node | not built: it would add a hop to every message, and its kernel would still acknowledge packets |
+| a firewall or network namespaces | not built: they need privileges and outside tools, and a crash can leave rules behind |
+| SIGSTOP | is `pause`: the kernel still acknowledges, and the node's timers stand still |
+| a classic BPF filter on each socket, reached with `pidfd_getfd` | chosen: it ends with the processes, and costs nothing until the fault |
+
+Two guesses were wrong. Go's listeners are Multipath TCP by default, and those refuse a filter (`EOPNOTSUPP`), so
+`go.mod` turns that off. And the filter was expected to need no privilege, but Linux 7.3 refuses it on a TCP socket
+(`EPERM`) to a user without `CAP_NET_ADMIN`. With that capability alone the filter's test passes. The benchmark tries
+a filter before it starts any node, and says what is missing. Isolation without any privilege remains open.
+
+## An old disk
+
+A copy of a running node's folder is of no single instant, and stopping the node for a whole copy (a storage node
+holds over 500 MB after 45 s at peak, by arithmetic) would itself be a fault. So the node is stopped only while small
+files and the files that it is writing are copied. Large closed files are hard-linked, and large open but idle ones are
+copied beforehand. Before the copy is used, each link's size and time stamp are compared with those of that instant.
+
+## The record
+
+Millions of rows with pointers would lengthen the generator's collections, which count as the network's latency. Rows
+hold numbers only; calls and bytes are made again from a submission's number for the replay and the read-back.
