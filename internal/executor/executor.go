@@ -4,8 +4,8 @@
 //	slices      sections, calls,    root,   checkpoints,
 //	            checked   report    results history
 //
-// Only resolve runs among the events; signatures, the state tree and the disk go through Env.Work. Each stage's
-// queue is bounded, and a full one holds up the stage before it, down to pausing the follower.
+// Only resolve runs among the events; signatures, the state tree, queries and the disk go through Env.Work. Each
+// stage's queue is bounded, and a full one holds up the stage before it, down to pausing the follower.
 //
 // What an executor signs is a function of the log alone. Pushes, timing, restarts and snapshots decide only when it
 // signs, and which slots with empty slices it hears of. So it signs without waiting for its disk, and after a crash

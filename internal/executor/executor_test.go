@@ -201,6 +201,24 @@ func TestReads(t *testing.T) {
 	require.Equal(t, "1025", string(provisional.Result))
 	require.True(t, provisional.Provisional)
 	require.Equal(t, read(provisional.Slot, false).Reading.Root, provisional.Root)
+	var many wire.AskReads // several rounds, in which neighbours differ only in their label
+	for i := range uint64(500) {
+		question := wire.Question{Query: "balance", Args: []byte(`{"To":1}`)}
+		r := wire.Read{Request: i, Slot: provisional.Slot, Provisional: i%2 == 1, Question: question}
+		many.Reads = append(many.Reads, r)
+	}
+	ask[*wire.Answers](w, n, &many)
+	w.Run(50 * time.Millisecond)
+	answered := map[uint64]bool{}
+	for _, h := range w.heard {
+		if m, ok := h.m.(*wire.Answers); ok {
+			for _, a := range m.Answers {
+				require.Equal(t, []string{"1005", "1025"}[a.Request%2], string(a.Reading.Result))
+				answered[a.Request] = true
+			}
+		}
+	}
+	require.Len(t, answered, len(many.Reads))
 	require.Equal(t, wire.ReadBusy, read(future+1e6, false).Status)
 
 	w.Run(20 * time.Second)

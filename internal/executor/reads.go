@@ -14,9 +14,11 @@ const (
 	// maxWaitingReads and readPatience bound the reads that wait for their slot. Past either, a read is ReadBusy.
 	maxWaitingReads = 16384
 	readPatience    = 2 * time.Second
-	// A turn serves at most this many reads, or this many bytes of answers, before slots get to run.
-	turnReads       = 128
-	turnAnswerBytes = 1 << 20
+	// A round of reads takes up to roundWorks Works of workReads each: a millisecond or two, and answers that fit in
+	// a frame. Up to inlineReads are not worth a Work, unless slots are piling up.
+	roundWorks  = 6
+	workReads   = 24
+	inlineReads = 4
 )
 
 type waitingRead struct {
@@ -26,8 +28,9 @@ type waitingRead struct {
 }
 
 type waitingReads struct {
-	list  []waitingRead // by ascending slot
-	timer node.Timer
+	list    []waitingRead // by ascending slot
+	timer   node.Timer
+	running int // Works of the present round
 }
 
 func (w *waitingReads) after(slot wire.Slot) int {
@@ -49,8 +52,8 @@ type reply struct {
 	sign    bool
 }
 
-func (r *waitingRead) refuse(status wire.ReadStatus) reply {
-	return reply{Answer: wire.Answer{Request: r.Request, Status: status}, gateway: r.gateway}
+func (r *waitingRead) reply(status wire.ReadStatus) reply {
+	return reply{Answer: wire.Answer{Request: r.Request, Status: status}, gateway: r.gateway, sign: r.Sign}
 }
 
 func (e *executor) askReads(gateway uint8, reads []wire.Read) {
@@ -60,7 +63,7 @@ func (e *executor) askReads(gateway uint8, reads []wire.Read) {
 	for _, read := range reads {
 		r := waitingRead{read, gateway, now}
 		if len(w.list) >= maxWaitingReads || (catchingUp && (r.Provisional || r.Slot > e.slot)) {
-			refused = append(refused, r.refuse(wire.ReadBusy))
+			refused = append(refused, r.reply(wire.ReadBusy))
 		} else {
 			w.list = slices.Insert(w.list, w.after(r.Slot), r)
 		}
@@ -74,7 +77,7 @@ func (e *executor) expireReads() {
 	e.reads.list = slices.DeleteFunc(e.reads.list, func(r waitingRead) bool {
 		late := e.Now().Sub(r.since) >= readPatience
 		if late {
-			refused = append(refused, r.refuse(wire.ReadBusy))
+			refused = append(refused, r.reply(wire.ReadBusy))
 		}
 		return late
 	})
@@ -82,28 +85,22 @@ func (e *executor) expireReads() {
 	e.advance()
 }
 
-// serveReads answers the reads whose slots have their roots. A provisional one sees the newest slot that has run,
-// so its answer may have to wait for that root too.
+// serveReads starts a round of the reads whose slots have their roots. The state stands still during a round, which
+// lets its queries run in parallel. Rounds are short and slots run between them, so reads cannot starve the chain.
 func (e *executor) serveReads() {
 	w := &e.reads
-	var final, provisional []reply
-	due, served, bytes := w.after(e.sealed()), 0, 0
-	for ; served < min(due, turnReads) && bytes < turnAnswerBytes; served++ {
-		answer := e.read(&w.list[served])
-		if bytes += len(answer.Reading.Result); w.list[served].Provisional {
-			provisional = append(provisional, answer)
-		} else {
-			final = append(final, answer)
+	if due := w.after(e.sealed()); due > 0 && w.running == 0 {
+		round := make([]query, min(due, roundWorks*workReads))
+		for i := range round {
+			round[i] = e.prepare(&w.list[i])
 		}
-	}
-	w.list = slices.Delete(w.list, 0, served)
-	if e.sealer.idle() {
-		final = append(final, provisional...)
-	} else if len(provisional) > 0 {
-		e.sealer.whenSealed(func() { e.sendReplies(provisional) })
-	}
-	if e.sendReplies(final); served < due {
-		e.yield()
+		w.list = slices.Delete(w.list, 0, len(round))
+		if len(round) <= inlineReads && len(e.queue) < backlogSlots {
+			e.runQueries(round)
+			e.finishQueries(round)
+		} else {
+			e.startRound(round)
+		}
 	}
 	if len(w.list) > 0 && w.timer == nil {
 		w.timer = e.After(readPatience/2, e.expireReads)
@@ -111,23 +108,74 @@ func (e *executor) serveReads() {
 	e.metrics.waitingReads.Set(float64(len(w.list)))
 }
 
-// read runs a query. The reading gets its root when it is sent.
-func (e *executor) read(r *waitingRead) reply {
-	reading := wire.Reading{Chain: e.Self.Chain, Slot: r.Slot, Provisional: r.Provisional, Question: r.Question.Digest()}
-	var source resolve.State
-	var now wire.Time
-	if r.Provisional {
-		reading.Slot, source, now = e.slot, e.chain.Provisional(&finalState{source: e.state}), e.chain.Time()
-	} else {
-		view, kept := e.state.At(uint64(r.Slot))
-		mark, known := e.markAt(r.Slot)
-		if !kept || !known {
-			return r.refuse(wire.ReadTooOld)
-		}
-		source, now = &finalState{source: view}, mark.Time
+func (e *executor) startRound(round []query) {
+	for share := range slices.Chunk(round, max((len(round)+roundWorks-1)/roundWorks, inlineReads)) {
+		e.reads.running++
+		e.Work(func() { e.runQueries(share) }, func() {
+			e.reads.running--
+			e.finishQueries(share)
+			e.advance()
+		})
 	}
-	reading.Result, reading.Reason = resolve.Query(e.origin.rules, source, now, r.Question)
-	return reply{wire.Answer{Request: r.Request, Reading: reading}, r.gateway, r.Sign}
+}
+
+// query is a read with the state that it sees, or with its refusal.
+type query struct {
+	reply
+	question wire.Question
+	source   resolve.State
+	now      wire.Time
+}
+
+func (e *executor) prepare(r *waitingRead) query {
+	q := query{reply: r.reply(wire.ReadServed), question: r.Question}
+	q.Reading = wire.Reading{Chain: e.Self.Chain, Slot: r.Slot, Provisional: r.Provisional}
+	if r.Provisional {
+		q.Reading.Slot, q.source, q.now = e.slot, e.chain.Provisional(&finalState{source: e.state}), e.chain.Time()
+		return q
+	}
+	view, kept := e.state.At(uint64(r.Slot))
+	mark, known := e.markAt(r.Slot)
+	if !kept || !known {
+		return query{reply: r.reply(wire.ReadTooOld)}
+	}
+	q.source, q.now = &finalState{source: view}, mark.Time
+	return q
+}
+
+// runQueries is safe in a Work. Reads of one slot often repeat a question, and then share its answer.
+func (e *executor) runQueries(queries []query) {
+	for i := range queries {
+		q, r := &queries[i], &queries[i].Reading
+		if q.Status != wire.ReadServed {
+			continue
+		}
+		r.Question = q.question.Digest()
+		same := slices.IndexFunc(queries[:i], func(other query) bool {
+			return other.Reading.Question == r.Question && other.Reading.Slot == r.Slot &&
+				other.Reading.Provisional == r.Provisional
+		})
+		if same >= 0 {
+			*r = queries[same].Reading
+		} else {
+			r.Result, r.Reason = resolve.Query(e.origin.rules, q.source, q.now, q.question)
+		}
+	}
+}
+
+// finishQueries sends the answers. A provisional one is from the newest slot that has run, whose root may be to come.
+func (e *executor) finishQueries(queries []query) {
+	var now, later []reply
+	for i := range queries {
+		if r := queries[i].reply; r.Reading.Slot <= e.sealed() {
+			now = append(now, r)
+		} else {
+			later = append(later, r)
+		}
+	}
+	if e.sendReplies(now); len(later) > 0 {
+		e.sealer.whenSealed(func() { e.sendReplies(later) })
+	}
 }
 
 // sendReplies sends one message to each gateway.

@@ -86,7 +86,7 @@ func (e *executor) advance() {
 }
 
 func (e *executor) mayRun() bool {
-	return !e.stopped && !e.yielding && e.transfer.loaded == nil &&
+	return !e.stopped && !e.yielding && e.reads.running == 0 && e.transfer.loaded == nil &&
 		e.sealer.backlog < maxUnsealedEffort && !e.disk.full()
 }
 

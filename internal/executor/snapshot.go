@@ -195,10 +195,10 @@ func (e *executor) takePart(from wire.NodeID, m *wire.SnapshotPart) {
 	})
 }
 
-// adoptSnapshot moves to a verified snapshot, once nothing of the present replica is being sealed or saved.
+// adoptSnapshot moves to a verified snapshot, once nothing of the present replica is being sealed, saved or read.
 func (e *executor) adoptSnapshot() {
 	r, d := e.transfer.loaded, &e.disk
-	if r == nil || !e.sealer.idle() || d.saving {
+	if r == nil || !e.sealer.idle() || d.saving || e.reads.running > 0 {
 		return
 	}
 	if e.transfer.loaded = nil; r.last.Slot <= e.slot {

@@ -5,12 +5,14 @@
 // values alone, never on how it came about. Both keep their bulk in pointer-free pages, which the garbage collector
 // need not scan, and reuse the space of what is deleted.
 //
-// An empty value and an absent key are the same thing. Neither type is safe for concurrent use.
+// An empty value and an absent key are the same thing. Nothing may be used while it is being written.
 package state
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
+	"sort"
 )
 
 const (
@@ -31,13 +33,35 @@ type State struct {
 
 // undo holds the values that keys had before a slot. If a key is listed twice, the first counts.
 type undo struct {
-	slot    uint64
-	before  Changes
-	hashes  []uint32 // of the keys, so that a search reads four bytes for each
-	offsets []int    // into before
+	slot   uint64
+	before Changes
+	// cells point into before, by offset plus one. They are a list while the slot is open, and then an index.
+	cells []cell
 }
 
-func (u *undo) size() int { return len(u.before) + 12*len(u.hashes) }
+func (u *undo) size() int { return len(u.before) + 8*len(u.cells) }
+
+// indexed returns a copy that can be searched.
+func (u *undo) indexed(slot uint64) undo {
+	cells := make([]cell, 1<<bits.Len(uint(len(u.cells)*3/2)))
+	for _, c := range u.cells {
+		place(cells, c)
+	}
+	return undo{slot, slices.Clone(u.before), cells}
+}
+
+func (u *undo) find(hash uint32, key []byte) ([]byte, bool) {
+	mask := len(u.cells) - 1
+	for at := int(hash) & mask; u.cells[at].ref != 0; at = (at + 1) & mask {
+		if u.cells[at].hash != hash {
+			continue
+		}
+		if found, value, _, _ := u.before[u.cells[at].ref-1:].next(); bytes.Equal(found, key) {
+			return value, true
+		}
+	}
+	return nil, false
+}
 
 // New takes over a table that holds the state after a slot.
 func New(table *Table, slot uint64) *State { return &State{table: table, oldest: slot} }
@@ -56,8 +80,7 @@ func (s *State) Set(key, value []byte) {
 		return
 	}
 	if old == nil || !old.marked() {
-		s.open.hashes = append(s.open.hashes, uint32(hash))
-		s.open.offsets = append(s.open.offsets, len(s.open.before))
+		s.open.cells = append(s.open.cells, cell{uint32(hash), ref(len(s.open.before) + 1)})
 		s.open.before = s.open.before.Add(key, old.value())
 	}
 	s.table.put(hash, at, old, key, value).mark(true)
@@ -73,9 +96,9 @@ func (s *State) Seal(slot uint64) Changes {
 			r.mark(false)
 			changes = changes.Add(key, r.value())
 		}
-		kept := undo{slot, slices.Clone(s.open.before), slices.Clone(s.open.hashes), slices.Clone(s.open.offsets)}
+		kept := s.open.indexed(slot)
 		s.sealed, s.undoBytes = append(s.sealed, kept), s.undoBytes+kept.size()
-		s.open = undo{before: s.open.before[:0], hashes: s.open.hashes[:0], offsets: s.open.offsets[:0]}
+		s.open = undo{before: s.open.before[:0], cells: s.open.cells[:0]}
 	}
 	for len(s.sealed) > 0 && (s.sealed[0].slot+ViewSlots <= slot || s.undoBytes > maxUndoBytes) {
 		s.oldest, s.undoBytes = s.sealed[0].slot, s.undoBytes-s.sealed[0].size()
@@ -85,7 +108,7 @@ func (s *State) Seal(slot uint64) Changes {
 	return changes
 }
 
-// View is the state after one slot. It is valid until the next Set or Seal.
+// View is the state after one slot. It is valid until the next Set or Seal, and any goroutines may read it till then.
 type View struct {
 	table *Table
 	later []undo
@@ -93,25 +116,16 @@ type View struct {
 
 // At returns the state after a sealed slot, or false if that is no longer kept.
 func (s *State) At(slot uint64) (View, bool) {
-	first := len(s.sealed)
-	for first > 0 && s.sealed[first-1].slot > slot {
-		first--
-	}
+	first := sort.Search(len(s.sealed), func(i int) bool { return s.sealed[i].slot > slot })
 	return View{s.table, s.sealed[first:]}, slot >= s.oldest
 }
 
-// Get returns a key's value, or nil.
+// Get returns a key's value, or nil. It costs one probe for each later slot that wrote anything.
 func (v View) Get(key []byte) []byte {
 	hash := v.table.hash(key)
 	for i := range v.later {
-		u := &v.later[i]
-		for j, h := range u.hashes {
-			if h != uint32(hash) {
-				continue
-			}
-			if found, value, _, _ := u.before[u.offsets[j]:].next(); bytes.Equal(found, key) {
-				return value
-			}
+		if value, ok := v.later[i].find(uint32(hash), key); ok {
+			return value
 		}
 	}
 	_, r := v.table.find(hash, key)

@@ -144,18 +144,22 @@ func (t *Table) put(hash uint64, at int, old record, key, value []byte) record {
 
 func (s *shard) grow() {
 	cells := make([]cell, 2*len(s.cells))
-	mask := len(cells) - 1
 	for _, c := range s.cells {
-		if c.ref == 0 {
-			continue
+		if c.ref != 0 {
+			place(cells, c)
 		}
-		at := int(c.hash) & mask
-		for cells[at].ref != 0 {
-			at = (at + 1) & mask
-		}
-		cells[at] = c
 	}
 	s.cells = cells
+}
+
+// place puts a cell at the first free spot of its probe.
+func place(cells []cell, c cell) {
+	mask := len(cells) - 1
+	at := int(c.hash) & mask
+	for cells[at].ref != 0 {
+		at = (at + 1) & mask
+	}
+	cells[at] = c
 }
 
 // remove empties a cell, and moves back each later one whose probe would otherwise stop at the hole.
