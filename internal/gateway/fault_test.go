@@ -122,7 +122,7 @@ func TestLostResultsArePolled(t *testing.T) {
 		return m
 	}
 	w.commits(2*time.Second, w.send(add(1), add(2)))
-	require.InDelta(t, 3, w.metric("polls_total"), 1)
+	require.InDelta(t, 2*3, w.metric("polls_total"), 2, "about three polls of each leg")
 }
 
 func TestLiarsAreOutvoted(t *testing.T) {

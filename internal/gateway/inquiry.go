@@ -10,21 +10,23 @@ import (
 )
 
 const (
-	// The pause before the executors that were not needed are asked too, and then before each repeat.
-	leastAskPause, mostAskPause = 15 * time.Millisecond, 500 * time.Millisecond
+	// The pause before the executors that were not needed are asked too, and that between repeats.
+	leastAskPause, mostAskPause = 15 * time.Millisecond, 400 * time.Millisecond
 	// maxAskedReads keeps one AskReads far below wire.MaxFrameBytes.
 	maxAskedReads = 1024
 )
 
 // inquiry is one question of a read, put to a chain's executors.
 type inquiry struct {
-	read    *read
-	index   int
-	request uint64
-	sent    time.Time
-	closed  bool
+	read     *read
+	index    int
+	request  uint64
+	sent     time.Time
+	repeated time.Time
+	closed   bool
+	widened  bool
 
-	first, asked     members // who was asked at the start, and by now
+	asked            members // since it was last repeated
 	answered, tooOld members
 	versions         []*version
 }
@@ -49,12 +51,12 @@ func (s *reads) needed(q *inquiry) int {
 func (s *reads) open(r *read, index int) {
 	s.request++
 	q := &r.inquiries[index]
-	*q = inquiry{read: r, index: index, request: s.request, sent: s.cfg.Now()}
+	now := s.cfg.Now()
+	*q = inquiry{read: r, index: index, request: s.request, sent: now, repeated: now}
 	s.byRequest[q.request], s.fresh = q, append(s.fresh, q)
 	for _, executor := range s.preferred[q.chain()][:s.needed(q)] {
 		s.post(q, executor)
 	}
-	q.first = q.asked
 }
 
 func (s *reads) close(q *inquiry) {
@@ -95,7 +97,8 @@ func (s *reads) send() {
 	}
 }
 
-// repeatLater asks every executor that has not answered, for those of a group that are still open after a pause.
+// repeatLater widens those of a group that are still open after a pause. The same executor is asked again only
+// rarely: it is more likely behind than deaf, and holds each copy until it reaches the slot.
 func (s *reads) repeatLater(group []*inquiry, tries int) {
 	s.cfg.After(s.toAnswer.patience(tries, leastAskPause, mostAskPause), func() {
 		now := s.cfg.Now()
@@ -109,25 +112,21 @@ func (s *reads) repeatLater(group []*inquiry, tries int) {
 			return
 		}
 		for _, q := range group {
-			// The first executors may just be slow, and would only be slowed further by a prompt repeat.
-			if tries == 0 {
-				s.widen(q, &q.asked)
-			} else if tries >= repeatFrom {
-				s.widen(q, &q.answered)
+			if now.Sub(q.repeated) >= mostAskPause {
+				q.repeated, q.asked = now, q.answered
 			}
+			s.widen(q)
 		}
 		s.flush.ring()
 		s.repeatLater(group, tries+1)
 	})
 }
 
-// repeatFrom is the number of pauses after which a question counts as lost.
-const repeatFrom = 2
-
-// widen asks all of the chain's executors but these.
-func (s *reads) widen(q *inquiry, except *members) {
+// widen asks those of the chain's executors that have not been asked.
+func (s *reads) widen(q *inquiry) {
 	for _, executor := range s.preferred[q.chain()] {
-		if !except.has(executor) {
+		if !q.asked.has(executor) {
+			q.widened = true
 			s.post(q, executor)
 		}
 	}
@@ -148,7 +147,7 @@ func (s *reads) receive(from wire.NodeID, m *wire.Answers) {
 			q.answered.add(from.Index)
 			s.tooOld(q, from.Index)
 		default:
-			s.widen(q, &q.asked)
+			s.widen(q)
 		}
 	}
 }
@@ -164,7 +163,7 @@ func (s *reads) tooOld(q *inquiry, executor uint8) {
 	name := s.net.Chain(q.chain()).Name
 	switch {
 	case s.net.Executors(q.chain()).Size()-q.tooOld.count() >= s.needed(q):
-		s.widen(q, &q.asked)
+		s.widen(q)
 	case q.read.Mode == ReadExactly:
 		s.finish(q.read, refusal.New(refusal.SlotTooOld, "the state of slot %d is no longer kept", q.read.Slot).On(name))
 	default:
@@ -176,7 +175,7 @@ func (s *reads) count(q *inquiry, executor uint8, a *wire.Answer) {
 	at := slices.IndexFunc(q.versions, func(v *version) bool { return sameReading(v.reading, &a.Reading) })
 	if at < 0 {
 		if a.Reading.Question != q.read.Questions[q.index].Digest() {
-			s.widen(q, &q.asked)
+			s.widen(q)
 			return
 		}
 		at, q.versions = len(q.versions), append(q.versions, &version{reading: &a.Reading})
@@ -196,7 +195,7 @@ func (s *reads) count(q *inquiry, executor uint8, a *wire.Answer) {
 		s.settle(q, v, nil)
 	}
 	if len(q.versions) > 1 {
-		s.widen(q, &q.asked)
+		s.widen(q)
 	}
 }
 
@@ -211,7 +210,7 @@ func (s *reads) settle(q *inquiry, v *version, signatures []wire.Endorsement) {
 	}
 	s.close(q)
 	s.toAnswer.observe(s.cfg.Now().Sub(q.sent))
-	if q.asked != q.first { // those that were outrun or outvoted go to the back
+	if q.widened { // those that were outrun or outvoted go to the back
 		order := s.preferred[q.chain()]
 		helped := func(executor uint8) int {
 			if v.from.has(executor) {

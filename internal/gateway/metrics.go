@@ -44,7 +44,7 @@ func newMetrics(cfg node.Config) *metrics {
 		saved:              counter("saved", "Submissions ordered."),
 		finished:           counter("final", "Submissions followed to their outcomes."),
 		reads:              counter("reads", "Reads served."),
-		polls:              counter("polls", "Submissions whose outcomes had to be asked for."),
+		polls:              counter("polls", "Legs whose outcomes had to be asked for."),
 		resentStores:       counter("resent_stores", "Shards of a batch sent to a storage node again."),
 		resentCertificates: counter("resent_certificates", "Certificates sent to the sequencers again."),
 		stuckLanes:         counter("stuck_lanes", "Lanes given up with batches in them."),

@@ -13,6 +13,9 @@ import (
 const (
 	leastPollPause = 150 * time.Millisecond
 	mostPollPause  = time.Second
+	// A chain that has not reached a submission would only be slowed by questions, so it gets one poll in so many,
+	// in case it is the reports that are held up.
+	insistEvery = 4
 )
 
 var errForgotten = refusal.New(refusal.OutcomeUnknown, "the submission expired too long ago to say whether it ran")
@@ -50,14 +53,21 @@ func (s *flights) poll(group []*flight, tries int) {
 	wanted := outcomeQuestions{}
 	for _, f := range group {
 		for i := range f.legs {
-			if l := &f.legs[i]; l.outcome.Attestation == nil {
+			l := &f.legs[i]
+			if l.outcome.Attestation == nil && (s.hasRun(l.chain, f.place.Slot) || tries%insistEvery == insistEvery-1) {
+				s.metrics.polls.Inc()
 				wanted[l.chain] = append(wanted[l.chain], wire.Wanted{ID: f.id, Expiry: f.expiry})
 			}
 		}
 	}
 	wanted.send(s.Gateway)
-	s.metrics.polls.Add(float64(len(group)))
 	s.pollLater(group, tries)
+}
+
+// hasRun reports whether the log shows that a chain has run a slot.
+func (s *flights) hasRun(chain wire.ChainID, slot wire.Slot) bool {
+	lag := s.admitter.chains[chain].Lag()
+	return lag == 0 || s.newest.Slot-lag > slot
 }
 
 func (s *flights) unresolved(from wire.NodeID, standing *wire.Standing) {
