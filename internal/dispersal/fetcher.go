@@ -78,7 +78,8 @@ func NewFetcher(cfg node.Config) *Fetcher {
 		fetchedBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "bytes_total", Help: "Bytes of the sections fetched from storage nodes."}),
 		setbacks: metrics.NewCounterVec(prometheus.CounterOpts{
-			Name: prefix + "setbacks_total", Help: "Times that another storage node had to be asked."}, []string{"cause"}),
+			Name: prefix + "setbacks_total", Help: "Times that another storage node had to be asked.",
+		}, []string{"cause"}),
 	}
 	for _, id := range cfg.Network.Storage().Nodes {
 		if id != cfg.Self {

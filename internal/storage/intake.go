@@ -109,7 +109,7 @@ func (n *Node) admit(h *wire.BatchHeader) wire.StorageCause {
 		return wire.StorageOutOfWindow
 	case n.diskFull():
 		return wire.StorageDiskFull
-	case share.batches >= maxUnsettledBatches || share.bytes >= maxUnsettledBytes || share.unwritten >= maxUnwrittenBytes:
+	case share.batches >= maxUnsettledBatches, share.bytes >= maxUnsettledBytes, share.unwritten >= maxUnwrittenBytes:
 		return wire.StorageBusy
 	}
 	return 0

@@ -162,7 +162,7 @@ func (n *Node) finishRepair(job *repair) {
 		n.keep(b, encodeRecord(&b.label, job.header.Sections, job.pieces), func() {
 			n.metrics.repaired.Inc()
 			n.startRepairs()
-			if b.Signed && len(r.byRoot) == 0 && n.intake.inLog[len(n.intake.inLog)-1] == b {
+			if !n.standing.signing && len(r.byRoot) == 0 && n.intake.inLog[len(n.intake.inLog)-1] == b {
 				n.settle() // this may have been all that kept the node from signing
 			}
 		})

@@ -52,6 +52,7 @@ func TestALostDiskIsRebuiltBeforeSigning(t *testing.T) {
 
 			r.Filter = nil
 			r.awaitReady(1500*time.Millisecond, 0)
+			require.Zero(t, r.core(0).books.checkpoint.Missed, "certificates leave out some receipts")
 			r.load(2 * time.Second)
 			require.Len(t, r.sent[len(r.sent)-1].receipts, 12)
 			require.LessOrEqual(t, r.metric(0, "repaired_batches_total"), 30, "live batches need no repair")

@@ -111,7 +111,8 @@ func (r *rig) order() {
 	p.Header = wire.BlockHeader{Slot: slot, View: wire.View(slot), Time: wire.TimeOf(r.Now()), Topics: 1, Slices: root}
 	digest := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}.Digest(network)
 	for _, id := range network.Sequencers().Nodes[:network.Sequencers().Quorum] {
-		p.Finality.Votes = append(p.Finality.Votes, wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)})
+		vote := wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)}
+		p.Finality.Votes = append(p.Finality.Votes, vote)
 	}
 	r.certified, r.slots = nil, append(r.slots, p)
 	for _, id := range network.Storage().Nodes {

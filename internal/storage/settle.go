@@ -61,9 +61,11 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 	for i := range p.Slice.Batches {
 		ordered := &p.Slice.Batches[i]
 		signed := slices.Contains(ordered.Signers, n.cfg.Self.Index)
-		k.ordered = append(k.ordered, debt{slot: p.Header.Slot, root: ordered.Root, lost: signed, header: &ordered.Header})
+		d := debt{slot: p.Header.Slot, root: ordered.Root, lost: signed, header: &ordered.Header}
+		k.ordered = append(k.ordered, d)
 		if b := n.intake.recent[ordered.Root]; signed && (b == nil || b.at == 0) {
 			k.doubts++
+			n.foundLoss(d.slot)
 		}
 	}
 	n.judge()
@@ -109,9 +111,10 @@ func (n *Node) settle() {
 
 func (n *Node) plan() *round {
 	k := &n.books
+	ripe := max(n.heads[graceTicks], n.standing.rebuildTo)
 	r := &round{
 		doubts: k.doubts, damages: k.damages, head: n.follower.Head(), from: k.written, scrubAt: n.upkeep.scrubAt,
-		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, n.heads[graceTicks]),
+		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe),
 	}
 	for _, d := range k.ordered {
 		if b := n.adopt(d); b == nil || b.at == 0 {
@@ -143,6 +146,11 @@ func (n *Node) run(r *round) (err error) {
 	if len(r.damages) > 0 {
 		u := x.begin()
 		r.damaged = u.lose(r.damages)
+		for _, d := range r.damages {
+			if d.root == nil && d.from != 0 {
+				u.usage(d.from).Damaged = true // so that compaction removes it, even if nothing held was hit
+			}
+		}
 		if err := u.commit(); err != nil {
 			return err
 		}

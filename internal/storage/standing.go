@@ -18,9 +18,12 @@ type standing struct {
 	target   wire.Slot
 	newest   wire.Slot // that any sequencer has proven when asked
 	// sure is the last slot that could order a batch signed before the start.
-	sure    wire.Slot
-	signing bool
-	peers   []peer
+	sure wire.Slot
+	// rebuildTo is set once the disk turns out to be empty or old. Certificates leave out some receipts, so the
+	// node may have signed for any batch up to this slot, and needs them all before it signs.
+	rebuildTo wire.Slot
+	signing   bool
+	peers     []peer
 }
 
 type peer struct {
@@ -55,15 +58,30 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 	}
 }
 
+// foundLoss notes that a batch which the node signed for is not on its disk.
+func (n *Node) foundLoss(slot wire.Slot) {
+	if n.standing.rebuildTo == 0 {
+		n.cfg.Log.Warn("the disk is empty or old; rebuilding its shards before signing again", "slot", slot)
+	}
+	n.standing.rebuildTo = max(n.standing.rebuildTo, slot)
+}
+
 // judge decides whether the node signs. When it begins to, it gives the receipts that it held back.
 func (n *Node) judge() {
 	s, k := &n.standing, &n.books
 	behind := n.follower.Head() < s.target
 	n.follower.Expect(behind)
 	damaged := len(k.damages) > 0 || (k.running != nil && len(k.running.damages) > 0)
+	if s.rebuildTo != 0 {
+		s.rebuildTo = max(s.rebuildTo, s.target)
+	}
 	was := s.signing
-	s.signing = s.placed && !behind && !damaged && k.doubts == 0 && k.checkpoint.Lost == 0
+	s.signing = s.placed && !behind && !damaged && k.doubts == 0 && k.checkpoint.Lost == 0 && k.complete >= s.rebuildTo
 	if s.signing && !was {
+		if s.rebuildTo != 0 {
+			n.cfg.Log.Info("the lost shards are rebuilt; signing again", "slot", s.rebuildTo)
+		}
+		s.rebuildTo = 0
 		for _, b := range n.intake.inLog {
 			if b.Slot == 0 {
 				n.answer(b)
@@ -74,7 +92,7 @@ func (n *Node) judge() {
 
 // lacking is the answer for a section that the node does not have.
 func (n *Node) lacking() wire.StorageCause {
-	if n.standing.signing && n.follower.Head() >= n.standing.sure {
+	if n.standing.signing && n.follower.Head() >= n.standing.sure && n.books.checkpoint.Missed == 0 {
 		return wire.StorageNotFound
 	}
 	return wire.StorageCatchingUp

@@ -10,8 +10,9 @@
 //
 // A debt is lost if the batch's certificate has this node's receipt, and otherwise missed. The node does not sign
 // while it has a lost debt. No node can tell an old disk from a current one, so after each start it first reads
-// the overview up to the newest slot. A node that was merely down finds nothing lost, and signs while it repairs
-// what it missed. Serving never waits for any of this, so all nodes can restart at once.
+// the overview up to the newest slot. If that shows a loss, it rebuilds everything up to there before it signs. A
+// node that was merely down finds nothing lost, and signs while it repairs what it missed. Serving never waits for
+// any of this, so all nodes can restart at once.
 package storage
 
 import (
@@ -76,6 +77,9 @@ func Start(cfg node.Config) (node.Core, error) {
 	}
 	n.writer = disklog.NewWriter(cfg.Env, n.log)
 	n.books.checkpoint, n.upkeep.scrubAt = n.index.checkpoint, n.index.checkpoint.ScrubAt
+	if n.books.checkpoint.Lost > 0 {
+		n.foundLoss(n.books.checkpoint.Head)
+	}
 	n.follower = follower.New(cfg, follower.Options{
 		Topic: wire.Overview, After: n.books.checkpoint.Head, Deliver: n.deliver,
 	})
@@ -135,5 +139,5 @@ func (n *Node) tick() {
 }
 
 func indexError(err error) error {
-	return fmt.Errorf("the storage index failed; check the disk, or empty it and let the node rebuild: %w", err)
+	return fmt.Errorf("the storage index failed; check the disk, or empty the data folder so that the node rebuilds: %w", err)
 }

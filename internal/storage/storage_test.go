@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -156,7 +157,9 @@ func TestStartReadsOnlyTheRecentPast(t *testing.T) {
 // randomFaults hurts up to three nodes at a time, over bad links, and returns the trace.
 func randomFaults(t *testing.T, seed uint64) uint64 {
 	r := newRig(t, seed)
-	r.Conditions = sim.Conditions{Delay: time.Millisecond, Jitter: 9 * time.Millisecond, Loss: .02, Duplicate: .02, Reorder: .1}
+	r.Conditions = sim.Conditions{
+		Delay: time.Millisecond, Jitter: 9 * time.Millisecond, Loss: .02, Duplicate: .02, Reorder: .1,
+	}
 	victims := r.Rand.Perm(12)[:4]
 	backups := map[int]*sim.Disk{}
 	for range 16 {
@@ -200,5 +203,25 @@ func TestRandomFaultsHealAndReplay(t *testing.T) {
 		if trace := randomFaults(t, seed); seed == 0 {
 			require.Equal(t, trace, randomFaults(t, seed))
 		}
+	}
+}
+
+func TestRecordsSurviveTheirEncodingAndGarbageIsRefused(t *testing.T) {
+	pieces := []piece{{{Index: 3, Shard: wire.Shard{Data: []byte("shard"), Proof: make([]sig.Hash, 1)}}}}
+	l := label{Root: sig.Hash{1}, LastSlot: 500, Gateway: 2}
+	record := encodeRecord(&l, []wire.SectionRef{{Chain: 7}}, pieces)
+	require.Equal(t, "2792d24ed06e2ca40d0814197deabf2df2b1b9a639e9d489c4a5e442e464d515",
+		sig.DigestBytes("", record).String(), "the format has changed, but not its version")
+	decoded, err := decodeLabel(record)
+	require.NoError(t, err)
+	require.Equal(t, l, decoded)
+	got, err := decodePiece(l.Root, record[:l.bytes()])
+	require.NoError(t, err)
+	require.Equal(t, pieces[0], got)
+	_, err = decodePiece(sig.Hash{2}, record[:l.bytes()])
+	require.Error(t, err)
+	for cut := range record {
+		_, err := decodeLabel(record[cut+1:])
+		require.Error(t, err)
 	}
 }

@@ -28,16 +28,21 @@ type upkeep struct {
 	emptied   disklog.Segment  // copied, and waiting for a round to delete it
 }
 
-// wasteful returns a segment that is worth compacting, or zero.
-func (x *index) wasteful(log *disklog.Log) (found disklog.Segment, err error) {
+// wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
+// before its deletion leaves.
+func (x *index) wasteful(log *disklog.Log) (disklog.Segment, error) {
 	settled := min(x.checkpoint.From, log.End()).Segment()
-	err = x.scanSegments(func(segment disklog.Segment, u usage) bool {
-		if segment < settled && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead) {
-			found = segment
-		}
-		return found == 0
+	usages := map[disklog.Segment]usage{}
+	err := x.scanSegments(func(segment disklog.Segment, u usage) bool {
+		usages[segment] = u
+		return true
 	})
-	return found, err
+	for _, segment := range log.Segments() {
+		if u := usages[segment]; segment < settled && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead) {
+			return segment, err
+		}
+	}
+	return 0, err
 }
 
 func (u *upkeep) flushed(r *round) {

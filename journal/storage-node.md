@@ -1,0 +1,43 @@
+# How a storage node knows what it owes
+
+## An old disk, or only downtime?
+
+A node that lost shards it signed for must rebuild them before it signs again, and its disk cannot tell it whether
+it is old. Three designs, compared by argument and not by measurement:
+
+| design | why not, or why |
+|---|---|
+| After each start, rebuild all that is missing before signing | A node that was down for a minute at peak stays useless while it fetches 3 GB, though it lost nothing. |
+| Peers remember how far each node's log had come | Blind to a rewind shorter than the gossip interval, and after all nodes restart. |
+| **The overview names each certificate's signers** | Exact for every receipt that counted, needs no peer, and costs 10 bytes a batch in one topic. |
+
+The first version then waited only for the batches whose certificates name the node. But a certificate has 9 of up to
+12 receipts, so a node that finds one loss now rebuilds everything up to that slot.
+
+## Debts live in the index
+
+With missing batches queued in memory, the follower has to pause when the queue fills, one stuck batch pins the
+checkpoint, and a restart reads the overview again from there. So they are written to the index, with the checkpoint,
+and repair goes round them with a bounded window. Batches that are not yet ordered stay out of the index: the log's
+tail is their record. An ordered batch costs one index write and, unless it was missed, no tombstone.
+
+## Invalid sections
+
+A node cannot rebuild its own shard of a section that is no codeword. Storing nothing would lose the verdict as disks
+are replaced, and a replaying executor would wait for ever. Repair stores the f+1 shards that prove it invalid, and
+serves them all.
+
+## Bytes
+
+At the peak's shape (sections of 7 KB) the 12 logs hold 3.23 bytes a byte: 3.0 of shards, 0.2 of Merkle proofs, and
+the rest framing. Real processes at 25,000 a second gave 3.24 with the index. Batch headers are not stored, as they
+would add 0.06; mending rot asks a sequencer for the header. There is no index by position either, so damage that
+the scrub finds costs one pass over the index.
+
+Rebuilding a 7 KB section takes about 30 µs, over half of it SHA-256. The shards are tried unchecked first, since a
+passed recoding check makes their proofs moot; by arithmetic that saves a quarter of the hashing.
+
+## A wrong assumption
+
+The new-disk mark was claimed by removing it and looking at the error. Pebble's `errorfs`, which the simulator
+uses, reports success for a missing file, so wiped nodes took themselves for new. The tests of an old disk caught it.
