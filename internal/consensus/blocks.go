@@ -118,7 +118,7 @@ func (e *Engine) commitFinalized() {
 		for hash := d.Ballot.Block; hash != e.Final().Hash; {
 			c := e.blocks[hash]
 			if c == nil {
-				e.cfg.Stop(fmt.Errorf("view %d finalized a fork of slot %d: too many sequencers lie", d.Ballot.View, e.Final().Slot))
+				e.cfg.Stop(fmt.Errorf("view %d finalized a fork: too many sequencers lie", d.Ballot.View))
 				return
 			}
 			chain, headers, hash = append(chain, c), append(headers, c.block.Header), c.block.Header.Parent
@@ -172,7 +172,7 @@ func (e *Engine) Adopt(slots []wire.FinalBlock) {
 		}
 		entry, state, err := ledger.Apply(e.cfg.Network, e.Final(), &f.Block)
 		if err != nil {
-			e.cfg.Stop(fmt.Errorf("the final slot %d does not follow from this node's log: %w", f.Block.Header.Slot, err))
+			e.cfg.Stop(fmt.Errorf("the final slot %d does not fit this node's log: %w", f.Block.Header.Slot, err))
 			return
 		}
 		entry.Finality = f.Finality
@@ -192,5 +192,6 @@ func finalizationOf(entry *ledger.Entry) *wire.Decision {
 	if later := entry.Finality.Descendants; len(later) > 0 {
 		h = &later[len(later)-1]
 	}
-	return &wire.Decision{Ballot: wire.Ballot{Kind: wire.Finalize, View: h.View, Block: h.Hash()}, Votes: entry.Finality.Votes}
+	ballot := wire.Ballot{Kind: wire.Finalize, View: h.View, Block: h.Hash()}
+	return &wire.Decision{Ballot: ballot, Votes: entry.Finality.Votes}
 }

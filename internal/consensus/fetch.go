@@ -72,7 +72,7 @@ func (e *Engine) fetchMissing(now time.Time) {
 		e.host.Fetch(peer)
 	}
 	r := e.round(e.view)
-	if stuck := !e.join.signing || r.polls[wire.Nullify].own != nil; stuck && e.reached(now, f.resentAt.Add(pause)) {
+	if stuck := !e.join.signing || r.concluded(); stuck && e.reached(now, f.resentAt.Add(pause)) {
 		f.resentAt, e.again = now, true
 		for i := range r.polls {
 			if p := &r.polls[i]; !p.released.IsZero() {
@@ -179,7 +179,8 @@ func (e *Engine) merge(m *wire.Views) bool {
 	n, self := e.cfg.Network, e.cfg.Self.Index
 	for i := range m.Votes {
 		if v := &m.Votes[i]; !e.join.signing && e.forgot(v.Ballot) {
-			if v.Endorsement.Index != self || !e.committee.Key(self).Verify(v.Ballot.Digest(n), v.Endorsement.Signature) {
+			key := e.committee.Key(self)
+			if v.Endorsement.Index != self || !key.Verify(v.Ballot.Digest(n), v.Endorsement.Signature) {
 				return false
 			}
 			e.recall(v)

@@ -106,7 +106,8 @@ func (e *Engine) tryFallback(now time.Time) {
 			return
 		}
 	}
-	if counts[answeredJoining] > e.committee.Faults() || e.reached(now, e.join.progressed.Add(max(minStall, 4*e.Timeout()))) {
+	stalled := e.join.progressed.Add(max(minStall, 4*e.Timeout()))
+	if counts[answeredJoining] > e.committee.Faults() || e.reached(now, stalled) {
 		e.metrics.fallbacks.Inc()
 		e.startSigning()
 	}

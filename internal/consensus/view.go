@@ -50,7 +50,7 @@ func (e *Engine) runView(now time.Time) {
 	if r.proposal != nil && e.join.signing && r.polls[wire.Notarize].own == nil {
 		e.consider(r, now)
 	}
-	if e.join.signing && r.polls[wire.Nullify].own == nil {
+	if e.join.signing && !r.concluded() {
 		e.watch(r, now)
 	}
 }

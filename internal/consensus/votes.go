@@ -78,6 +78,11 @@ func (e *Engine) decided(view wire.View, kind wire.VoteKind) *wire.Decision {
 	return nil
 }
 
+// concluded reports whether this key has voted to nullify or to finalize the view.
+func (r *round) concluded() bool {
+	return r.polls[wire.Nullify].own != nil || r.polls[wire.Finalize].own != nil
+}
+
 func (p *poll) has(member uint8) bool {
 	return slices.ContainsFunc(p.votes, func(v heardVote) bool { return v.Endorsement.Index == member })
 }
@@ -87,10 +92,7 @@ func (e *Engine) cast(b wire.Ballot) {
 	if !e.join.signing || b.View <= e.floor {
 		return
 	}
-	polls := &e.round(b.View).polls
-	if polls[b.Kind].own != nil ||
-		(b.Kind == wire.Nullify && polls[wire.Finalize].own != nil) ||
-		(b.Kind == wire.Finalize && polls[wire.Nullify].own != nil) {
+	if r := e.round(b.View); r.polls[b.Kind].own != nil || (b.Kind != wire.Notarize && r.concluded()) {
 		return
 	}
 	signature := e.cfg.Key.Sign(b.Digest(e.cfg.Network))

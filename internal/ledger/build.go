@@ -4,7 +4,9 @@ import "harborline.example/harborline/internal/wire"
 
 // Build makes the block that follows parent. The time must lie at least one interval past the parent's, and the
 // nonces must be in order.
-func (p *Pool) Build(parent *State, view wire.View, at wire.Time, nonces []wire.Nonce) (*wire.Proposal, *Entry, *State) {
+func (p *Pool) Build(
+	parent *State, view wire.View, at wire.Time, nonces []wire.Nonce,
+) (*wire.Proposal, *Entry, *State) {
 	d, proposal := p.fill(parent, view, at)
 	d.body.Nonces = nonces
 	entry := d.seal()

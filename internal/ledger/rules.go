@@ -83,7 +83,8 @@ func (d *draft) addReport(r *wire.Report) error {
 		return ErrReport
 	}
 	t, size := &d.next.topics[r.Chain], reportBytes(r)
-	if r.Prev != t.lastReport || r.Slot <= r.Prev || r.Slot >= d.next.Slot || d.next.Slot-r.Slot > d.n.Params.ReportAge {
+	inTime := r.Slot < d.next.Slot && d.next.Slot-r.Slot <= d.n.Params.ReportAge
+	if r.Prev != t.lastReport || r.Slot <= r.Prev || !inTime {
 		return ErrReport
 	}
 	if len(d.body.Reports) == wire.MaxBlockReports || d.reportsBytes+size > maxReportsBytes {

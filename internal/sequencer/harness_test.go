@@ -142,7 +142,8 @@ func (c *cluster) metric(n *sim.Node, name string, label ...string) (sum float64
 	require.NoError(c.t, err)
 	for _, family := range families {
 		for _, m := range family.GetMetric() {
-			if family.GetName() == "harborline_sequencer_"+name && (label == nil || m.GetLabel()[0].GetValue() == label[0]) {
+			named := family.GetName() == "harborline_sequencer_"+name
+			if named && (label == nil || m.GetLabel()[0].GetValue() == label[0]) {
 				sum += m.GetCounter().GetValue() + m.GetGauge().GetValue()
 			}
 		}

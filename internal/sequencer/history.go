@@ -104,7 +104,8 @@ func (h *history) verify(from wire.NodeID, slots []wire.FinalBlock, proven func(
 	h.verifying[from.Index] = true
 	h.cfg.Work(func() {
 		forged = slices.ContainsFunc(slots, func(f wire.FinalBlock) bool {
-			return f.Block.Body.Digest() != f.Block.Header.Body || f.Finality.Verify(h.cfg.Network, &f.Block.Header) != nil
+			header := &f.Block.Header
+			return f.Block.Body.Digest() != header.Body || f.Finality.Verify(h.cfg.Network, header) != nil
 		})
 	}, func() {
 		if h.verifying[from.Index] = false; forged {
@@ -153,7 +154,7 @@ func (h *history) mend(slots []wire.FinalBlock) {
 			continue
 		}
 		if err := p.replay(h.cfg.Network, &slots[i]); err != nil {
-			h.cfg.Stop(fmt.Errorf("the final slot %d does not follow from this node's log: %w", p.state.Slot+1, err))
+			h.cfg.Stop(fmt.Errorf("the final slot %d does not fit this node's log: %w", p.state.Slot+1, err))
 			return
 		}
 		if p.full() {

@@ -93,7 +93,9 @@ func TestSlowLeaderIsRoutedAround(t *testing.T) {
 	require.GreaterOrEqual(t, counts[0], 14)
 
 	c.Distance = nil
-	c.await(5*time.Second, "it to lead again", func() bool { return c.gateway.headers[len(c.gateway.headers)-1].View%7 == 4 })
+	c.await(5*time.Second, "it to lead again", func() bool {
+		return c.gateway.headers[len(c.gateway.headers)-1].View%7 == 4
+	})
 }
 
 func TestBusyDisksCauseNoStormOfTimeouts(t *testing.T) {

@@ -1,7 +1,9 @@
 package sequencer_test
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -288,4 +290,60 @@ func TestFailingDiskStopsTheNodeBeforeItVotes(t *testing.T) {
 			c.awaitReady()
 		})
 	}
+}
+
+func TestVoteIsOnDiskBeforeAnyoneSeesIt(t *testing.T) {
+	c := loaded(t)
+	victim, view := c.sequencers[1], c.comingView(0)
+	c.await(time.Second, "the vote", func() bool { return c.voted(victim, view, wire.Notarize) })
+	disk := victim.Backup()
+	for key := range c.votes {
+		require.LessOrEqual(t, key.view, view)
+	}
+	signature := sim.Key(victim.ID).Sign(
+		wire.Ballot{Kind: wire.Notarize, View: view, Block: c.votes[voteKey{1, view, wire.Notarize}]}.Digest(c.Network))
+	require.True(t, slices.ContainsFunc(disk.Files(), func(path string) bool {
+		return bytes.Contains(disk.ReadFile(path), signature[:])
+	}))
+}
+
+func TestJournalIsCutBehindTheStore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	only := c.sequencers[0]
+	segments := func() []string {
+		return slices.DeleteFunc(only.Disk.Files(), func(path string) bool {
+			return !strings.Contains(path, "journal")
+		})
+	}
+	first := segments()[0]
+	c.gateway.sending = true
+	for i := 0; i < 200 && segments()[0] == first; i++ {
+		c.Run(time.Second)
+	}
+	require.NotContains(t, segments(), first)
+	require.Len(t, segments(), 1)
+	c.restart(only)
+	c.awaitProgress(2 * time.Second)
+}
+
+func TestRottenJournalCountsAsAnOldDisk(t *testing.T) {
+	c := loaded(t)
+	for _, n := range c.sequencers {
+		n.Crash()
+	}
+	victim := c.sequencers[0]
+	for _, path := range victim.Disk.Files() {
+		if data := victim.Disk.ReadFile(path); strings.Contains(path, "journal") {
+			data[2000]++
+			victim.Disk.WriteFile(path, data)
+		}
+	}
+	c.start(c.sequencers[:5]...)
+	c.Run(2 * time.Second)
+	require.Zero(t, c.metric(victim, "signing"))
+	require.EqualValues(t, 1, c.metric(c.sequencers[1], "signing"))
+	c.start(c.sequencers[5:]...)
+	c.awaitReady()
+	c.awaitProgress(time.Second)
 }

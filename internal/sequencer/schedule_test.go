@@ -102,3 +102,29 @@ func (c *cluster) loseDisk(n *sim.Node) {
 		return n.Up() && n.Core.Ready()
 	})
 }
+
+func TestTwinLeadersSplitTheVotersButNotTheLog(t *testing.T) {
+	c := loaded(t)
+	twins := map[*sim.Node]bool{}
+	for _, n := range c.sequencers[:2] {
+		twin := c.Add(n.ID, sequencer.Start)
+		twin.Skew, twins[twin], c.liars[n.ID] = 20*ms, true, true
+		c.start(twin)
+	}
+	proposed, equivocations := map[wire.View]wire.BlockHeader{}, 0
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if p, ok := m.(*wire.Proposal); ok && c.liars[from.ID] {
+			if other, ok := proposed[p.Block.Header.View]; ok && other.Hash() != p.Block.Header.Hash() {
+				equivocations++
+			}
+			proposed[p.Block.Header.View] = p.Block.Header
+		}
+		if c.liars[from.ID] && to.ID.Role == wire.RoleSequencer && twins[from] != (twins[to] || to.ID.Index > 4) {
+			return nil
+		}
+		return m
+	}
+	c.Run(2 * time.Second)
+	require.Positive(t, equivocations)
+	c.awaitProgress(time.Second)
+}
