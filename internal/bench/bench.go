@@ -24,7 +24,11 @@ const (
 	// headStart is the time for the client to connect, and for the first submissions to be signed.
 	headStart = 200 * time.Millisecond
 	// drainPatience is how long answers are waited for once the load and the faults are over.
-	drainPatience    = 30 * time.Second
+	drainPatience = 30 * time.Second
+	// inspectPatience is how long the network then gets for each question. Once it has left one unanswered, the run
+	// has failed, and the others get only failedPatience.
+	inspectPatience  = time.Minute
+	failedPatience   = 3 * time.Second
 	progressInterval = 2 * time.Second
 )
 
@@ -101,7 +105,7 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 		return nil, err
 	}
 	defer c.Close()
-	inspector := load.Inspector{Client: c, Source: b.source}
+	inspector := load.Inspector{Client: c, Source: b.source, Patience: inspectPatience}
 	if err := inspector.Reach(ctx); err != nil {
 		return nil, fmt.Errorf("reaching the network: %w", err)
 	}
@@ -169,12 +173,18 @@ func (b *run) report(ctx context.Context, l *load.Load) {
 func (b *run) inspect(
 	ctx context.Context, in load.Inspector, rec *record.Record, roots *load.RootWatch, start time.Time,
 ) {
-	b.log("looking up unknown outcomes, and collecting roots")
+	step := func(name string) {
+		if b.log("%s", name); len(b.failures) > 0 {
+			in.Patience = failedPatience
+		}
+	}
+	step("looking up unknown outcomes")
 	if err := in.LookUp(ctx, rec, start); err != nil {
 		b.fail(fmt.Errorf("the chains' histories are incomplete, and were not replayed: %w", err))
 		rec.Partial = true
 	}
-	err := roots.Finish(ctx, rec)
+	step("collecting roots")
+	err := roots.Finish(ctx, rec, in.Patience)
 	if b.local != nil {
 		b.fail(err)
 		b.local.measureDisks()
@@ -182,12 +192,12 @@ func (b *run) inspect(
 		b.notes = append(b.notes, err.Error())
 	}
 	if b.Part.Of == 1 {
-		b.log("auditing every chain")
+		step("auditing every chain")
 		rec.Audit, err = in.Audit(ctx)
 		b.fail(err)
 	}
-	b.log("reading saved data back")
-	in.ReadBack(ctx, rec, b.ReadBack)
+	step("reading saved data back")
+	b.fail(in.ReadBack(ctx, rec, b.ReadBack))
 }
 
 func (b *run) judge(rec *record.Record) *result.Result {
@@ -207,7 +217,7 @@ func (b *run) judge(rec *record.Record) *result.Result {
 	if r.FinalTPS == 0 && len(rec.Submissions) > 0 && r.Checked[check.ExpectedOutcome.String()] == 0 {
 		b.fail(errors.New("no submission got an outcome, so nothing was tested"))
 	}
-	if read := r.Checked[check.SavedData.String()]; read < r.SavedCount {
+	if read := r.Checked[check.SavedData.String()]; read < r.SavedCount && len(b.failures) == 0 {
 		b.notes = append(b.notes, fmt.Sprintf(
 			"a random %d of %d saved submissions were read back in %v; --read-back 0 reads all",
 			read, r.SavedCount, b.ReadBack))

@@ -31,6 +31,7 @@ type localRun struct {
 	faults   *fault.Injector
 	meter    *meter
 	grown    map[string]int64 // bytes on disk by role, less those at the start
+	exited   []*localnet.Node
 	profiled []string
 	profiles sync.WaitGroup
 }
@@ -140,15 +141,25 @@ func (l *localRun) createOutput(node, extension string) (*os.File, error) {
 func (l *localRun) endLoad() {
 	l.meter.stop()
 	l.faults.Settle()
+	l.noteExits()
+}
+
+// noteExits fails the run for each node that has ended unasked since the last call.
+func (l *localRun) noteExits() {
+	for _, node := range l.net.Nodes {
+		if err := node.Failure(); err != nil && !slices.Contains(l.exited, node) {
+			l.exited = append(l.exited, node)
+			l.log("%s has ended unasked", node.Name)
+			l.fail(err)
+		}
+	}
 }
 
 // finish ends the network, so that the checks have the machine to themselves, and returns what was done to it.
 func (l *localRun) finish() []record.Outage {
 	l.profiles.Wait()
 	l.fail(l.faults.Stop())
-	for _, node := range l.net.Nodes {
-		l.fail(node.Failure())
-	}
+	l.noteExits()
 	if l.KeepLogs {
 		l.fail(l.saveMetrics())
 	}

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// patience is how long the network gets to answer a question once the load and the faults are over.
-	patience   = time.Minute
 	askTimeout = 10 * time.Second
 	retryPause = 200 * time.Millisecond
 
@@ -33,6 +31,8 @@ const (
 type Inspector struct {
 	Client *client.Client
 	Source *traffic.Generator
+	// Patience is how long the network gets to answer a question.
+	Patience time.Duration
 }
 
 // insist calls ask until it succeeds or the deadline has passed, and at least once.
@@ -76,7 +76,7 @@ func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.T
 	for i := 0; i < len(refused); i += 1 + len(refused)/maxRefusedLookups {
 		wanted = append(wanted, refused[i])
 	}
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(in.Patience)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelLookups)
 	for _, s := range wanted {
@@ -118,7 +118,7 @@ func (in Inspector) Audit(ctx context.Context) (*record.Audit, error) {
 	var unanswered error
 	audit.Accounts, audit.Flaw = in.Source.Audit(func(chain wire.ChainID, q wire.Question) ([]byte, error) {
 		var snapshot *client.Snapshot
-		err := insist(ctx, time.Now().Add(patience), func(ctx context.Context) (err error) {
+		err := insist(ctx, time.Now().Add(in.Patience), func(ctx context.Context) (err error) {
 			snapshot, err = in.Client.Read(ctx, client.ReadOptions{}, query(in.Client.Network(), chain, q))
 			return err
 		})
@@ -142,8 +142,9 @@ func (in Inspector) Audit(ctx context.Context) (*record.Audit, error) {
 }
 
 // ReadBack fetches the batches of saved submissions from storage, and compares each submission with its bytes made
-// anew. It takes the batches in random order, and begins none once a positive budget is spent.
-func (in Inspector) ReadBack(ctx context.Context, rec *record.Record, budget time.Duration) {
+// anew. It takes the batches in random order, and begins none once a positive budget is spent. What cannot be
+// fetched is marked as lost, and the error says why the first such batch could not.
+func (in Inspector) ReadBack(ctx context.Context, rec *record.Record, budget time.Duration) error {
 	batches := map[wire.Place][]uint32{}
 	for i := range rec.Submissions {
 		if place, saved := rec.SavedAt(&rec.Submissions[i]); saved {
@@ -151,25 +152,20 @@ func (in Inspector) ReadBack(ctx context.Context, rec *record.Record, budget tim
 		}
 	}
 	began := time.Now()
-	var group errgroup.Group
+	group, failed := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFetches)
 	for place, rows := range batches {
-		if ctx.Err() != nil || budget > 0 && time.Since(began) > budget {
+		if failed.Err() != nil || budget > 0 && time.Since(began) > budget {
 			break
 		}
-		group.Go(func() error {
-			in.readBack(ctx, rec, place, rows, began.Add(patience))
-			return nil
-		})
+		group.Go(func() error { return in.readBack(ctx, rec, place, rows) })
 	}
-	_ = group.Wait()
+	return group.Wait()
 }
 
-func (in Inspector) readBack(
-	ctx context.Context, rec *record.Record, place wire.Place, rows []uint32, deadline time.Time,
-) {
+func (in Inspector) readBack(ctx context.Context, rec *record.Record, place wire.Place, rows []uint32) error {
 	stored := map[wire.ID][]byte{}
-	_ = insist(ctx, deadline, func(ctx context.Context) error { // What cannot be fetched is lost.
+	err := insist(ctx, time.Now().Add(in.Patience), func(ctx context.Context) error {
 		submissions, err := in.Client.FetchBatch(ctx, place)
 		for _, s := range submissions {
 			stored[s.ID()] = s.Bytes()
@@ -187,4 +183,8 @@ func (in Inspector) readBack(
 			s.Stored = record.Altered
 		}
 	}
+	if err != nil {
+		return fmt.Errorf("fetching batch %d of slot %d: %w", place.Batch, place.Slot, err)
+	}
+	return nil
 }

@@ -101,7 +101,7 @@ func (w *RootWatch) Stop() {
 }
 
 // Finish waits until each healthy replica has passed its chain's last outcome, and adds all roots to the record.
-func (w *RootWatch) Finish(ctx context.Context, rec *record.Record) error {
+func (w *RootWatch) Finish(ctx context.Context, rec *record.Record, patience time.Duration) error {
 	w.Stop()
 	last := make([]wire.Slot, rec.Network.ChainCount()+1)
 	for o := range rec.Outcomes.All() {
