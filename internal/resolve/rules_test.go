@@ -101,6 +101,60 @@ func TestOverflowWaitsForHolders(t *testing.T) {
 	require.Equal(t, app.ErrOverflow.Code, s.expect(never, wire.Failed, 1).Reason.Name)
 }
 
+func TestACounterChangeWaitsWhileItsFateDependsOnAHolder(t *testing.T) {
+	const room = app.MaxCounter - firstCount
+	for name, c := range map[string]struct{ holder, waiter []op }{
+		"gain": {[]op{add(0, 5)}, []op{take(0, firstCount+5)}},
+		"loss": {[]op{take(0, 5)}, []op{add(0, room+5)}},
+		"dip":  {[]op{take(0, firstCount), add(0, firstCount)}, []op{take(0, 1)}},
+		"peak": {[]op{add(0, room), take(0, room)}, []op{add(0, 1)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			s.bundle(1, 2, c.holder...)
+			waiter := s.tx(2, c.waiter...)
+			s.run(2)
+			s.expect(waiter, wire.Committed, 2)
+		})
+	}
+}
+
+func TestARecoveredBlockStillEndsTheRun(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 2
+	s.bundle(1, 3, set(0, 1))
+	s.bundle(2, 2, set(1, 1))
+	careless := s.tx(3)
+	careless.scripts[1] = script{Ops: []op{get(0), get(1)}, Careless: true}
+	s.run(2)
+	require.EqualValues(t, 4, s.first().Stats().Runs, "it waited for the first key, not for the last")
+	s.run(199)
+	require.JSONEq(t, `"[1 9]"`, string(s.expect(careless, wire.Committed, 201).Result))
+}
+
+func TestALegStopsYieldingWhenTheWaiterLeaves(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 2
+	s.bundle(1, 2, add(0, 1))
+	waiter := s.send(2, 0, legs{1: {get(0)}, 3: {take(0, 100)}})
+	yielder := s.bundle(3, 3, add(0, 1))
+	s.run(3)
+	s.expect(waiter, wire.Failed, 2)
+	s.expect(yielder, wire.Committed, 3)
+}
+
+func TestALegStopsYieldingWhenTheWaiterGivesUp(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 2
+	waiter := s.send(1, 1, legs{1: {get(0)}, 3: nil})
+	s.bundle(2, 2, add(0, 1))
+	s.run(2)
+	yielder := s.bundle(3, 3, add(0, 1))
+	s.run(30)
+	s.expect(waiter, wire.Conflict, 2+s.params.Patience+1)
+	s.expect(yielder, wire.Committed, 2+s.params.Patience+1)
+}
+
 func TestOnlyABlockedCallStallsItsSender(t *testing.T) {
 	s := newStory(t)
 	s.cutOff = 2
