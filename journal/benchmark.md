@@ -27,3 +27,9 @@ copied beforehand. Before the copy is used, each link's size and time stamp are 
 
 Millions of rows with pointers would lengthen the generator's collections, which count as the network's latency. Rows
 hold numbers only; calls and bytes are made again from a submission's number for the replay and the read-back.
+
+## When traffic is served again
+
+At first `recovery_ms` ended when the first good second of traffic was *due*. In `blackout-small.toml` that gave 200 ms,
+although bundles due after it still waited up to 814 ms: anything due within a second of the real recovery has a wait
+under 1 s. It now ends when the start of that second is *answered*, which is up to a second longer.

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// Traffic is served again from the moment at which the next recoveryWindow of it has a p99 under recoveredWait.
+	// Traffic is served again once a recoveryWindow of it has a p99 under recoveredWait. The moment is not when that
+	// window begins, which may be most of a second before any answer, but when its first recoveryStep is answered.
 	recoveredWait  = time.Second
 	recoveryWindow = time.Second
 	recoveryStep   = 50 * time.Millisecond
@@ -77,14 +78,17 @@ func (x exposure) recoveryFrom(rec *record.Record, b record.Blackout) Millis {
 		return 0
 	}
 	for from := b.Until; from <= after.due[len(after.due)-1]; from += recoveryStep {
-		waits, slow := after.window(from, from+recoveryWindow), 0
-		for _, wait := range waits {
-			if wait >= millis(recoveredWait) {
+		first, _ := slices.BinarySearch(after.due, from)
+		waits, slow, answered := after.window(from, from+recoveryWindow), 0, Millis(0)
+		for i, wait := range waits {
+			if due := after.due[first+i]; wait >= millis(recoveredWait) {
 				slow++
+			} else if answered == 0 || due < from+recoveryStep {
+				answered = max(answered, millis(due-b.Until)+wait)
 			}
 		}
 		if len(waits) > 0 && slow <= len(waits)/100 {
-			return millis(from - b.Until)
+			return answered
 		}
 	}
 	return forever

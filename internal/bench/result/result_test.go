@@ -104,23 +104,33 @@ func TestExposureFollowsTheChainAndItsRecovery(t *testing.T) {
 		}
 	}
 	r := play(outages, refuseHotUntil(17*time.Second))
-	require.EqualValues(t, 2000, r.Recovery)
-	require.Equal(t, map[string]int{"committed": 3650, "exposed:refused:overloaded": 350}, r.Outcomes)
+	require.EqualValues(t, 2055, r.Recovery)
+	require.Equal(t, map[string]int{"committed": 3647, "exposed:committed": 3, "exposed:refused:overloaded": 350}, r.Outcomes)
 	require.Equal(t, 1.0, r.ValidBundlesCommitted)
 	require.EqualValues(t, 15, r.WorstWindow)
 
 	r = play(outages, refuseHotUntil(27*time.Second))
-	require.EqualValues(t, 12000, r.Recovery)
+	require.EqualValues(t, 12055, r.Recovery)
 	require.Equal(t, 100, r.Outcomes["refused:overloaded"], "exposure lasts 10 s at most")
 
 	require.Equal(t, forever, play(outages, refuseHotUntil(time.Hour)).Recovery)
+}
+
+func TestRecoveryLastsUntilAnswersArrive(t *testing.T) {
+	r := play(down(wire.RoleStorage, 0, 4, 10*time.Second, 15*time.Second), func(s *record.Submission) time.Duration {
+		if s.Due >= 10*time.Second {
+			return max(15800*ms-s.Due, 10*ms)
+		}
+		return 10 * ms
+	})
+	require.EqualValues(t, 800, r.Recovery)
 }
 
 func TestALayerExposesAllThatIsInFlight(t *testing.T) {
 	outages := append(down(wire.RoleSequencer, 0, 2, 5*time.Second, 20*time.Second),
 		down(wire.RoleSequencer, 0, 3, 10*time.Second, 11*time.Second)...)
 	r := play(outages, func(*record.Submission) time.Duration { return 25 * ms })
-	require.Equal(t, 102, r.Outcomes["exposed:committed"])
+	require.Equal(t, 109, r.Outcomes["exposed:committed"])
 }
 
 func TestOpenLegsCountOnlyOnHealthyChains(t *testing.T) {
