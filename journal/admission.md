@@ -24,7 +24,7 @@ weight. For a very slow chain that left the estimate several times too high. Tru
 merely cut off a slow start, which ends within 100 slots in the model.
 
 **Limit.** What arrives in the 36 slots before shedding starts must still drain. A chain that drops to a fifth of its
-load at once is flagged for about a second before it settles.
+load at once is flagged for about a second before it settles (an estimate).
 
 **The gateway's own overload** is met the same way: once every save for 400 ms has been 100 ms slower than the best
 seen, unsaved submissions are limited to the rate of saving times that delay. In the model, 2.5 times the capacity

@@ -19,4 +19,5 @@ be ordered, which is harmless, since an id takes effect once.
 
 **A wrong guess.** The time from certificate to slot was at first sampled only for batches that were never resent, as
 TCP does. On links of 40 ms each way every certificate was resent before its slot came, so nothing was ever learned:
-188 resends for 100 submissions. Now every batch counts, with each sample capped at 400 ms.
+188 resends for 100 submissions. Now every batch counts, unless it took 400 ms or more: an outage would otherwise
+leave the longest pauses just when recovery needs short ones.

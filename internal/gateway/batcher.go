@@ -90,7 +90,7 @@ func (s *batcher) certify(b *batch, quorum []wire.Endorsement) {
 	}
 	delete(s.storing, b.root) // the nodes that missed it repair themselves
 	b.stores, b.certified, b.certificate = nil, s.cfg.Now(), &wire.Certificate{Header: b.header, Receipts: quorum}
-	s.toCertify.observe(b.certified.Sub(b.sealed))
+	s.toCertify.observeUnlessOutage(b.certified.Sub(b.sealed))
 	s.offer(b)
 	s.expectSlot()
 }

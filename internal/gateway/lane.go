@@ -112,7 +112,7 @@ func (l *lane) ordered(ordered *wire.OrderedBatch) {
 	l.pending[0], l.pending = nil, l.pending[1:]
 	l.lasts = max(l.lasts, b.header.LastSlot)
 	l.retire(b)
-	l.toOrder.observe(now.Sub(b.certified))
+	l.toOrder.observeUnlessOutage(now.Sub(b.certified))
 	l.admitter.window.Saved(now, len(b.flights), now.Sub(b.flights[0].arrived))
 	l.metrics.saved.Add(float64(len(b.flights)))
 

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -137,4 +138,22 @@ func TestCancelledSubmissionGoesOnAndLeavesNothing(t *testing.T) {
 	for _, name := range []string{"in_flight", "watchers", "unsaved", "unsaved_bytes", "attestations"} {
 		require.Zero(t, w.metric(name), name)
 	}
+}
+
+func TestOverloadIsRefusedBeforeSignaturesAreChecked(t *testing.T) {
+	w := newWorld(t)
+	large := codec.Encode(w.sign(time.Minute, call{1, "add", 250 << 10}))
+	forged := w.sign(time.Minute, call{1, "add", 250 << 10})
+	forged.Legs[0].Signature[0]++
+	small := [][]byte{codec.Encode(w.sign(time.Minute, add(1)))}
+	w.on(0, func(g *gateway.Gateway) {
+		checked := g.Check(w.Now(), append(slices.Repeat([][]byte{large}, 200), codec.Encode(forged)))
+		require.Nil(t, checked[0].Refusal)
+		require.Equal(t, refusal.Overloaded, checked[200].Refusal.Code)
+		require.True(t, checked[200].Refusal.Retryable())
+		require.Nil(t, g.Check(w.Now(), small)[0].Refusal, "large submissions have their own budget")
+		require.Equal(t, refusal.Overloaded, g.Check(w.Now().Add(-2*time.Second), small)[0].Refusal.Code)
+	})
+	w.Run(time.Second) // none of them was submitted, and their room comes back
+	w.commits(time.Second, w.send(call{1, "add", 250 << 10}))
 }

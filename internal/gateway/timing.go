@@ -14,6 +14,13 @@ const longestDelay = 400 * time.Millisecond
 
 func (d *delay) observe(took time.Duration) { d.mean += (min(took, longestDelay) - d.mean) / 8 }
 
+// observeUnlessOutage is for work that piles up during an outage, and so would give many capped samples at its end.
+func (d *delay) observeUnlessOutage(took time.Duration) {
+	if took < longestDelay {
+		d.observe(took)
+	}
+}
+
 // patience is how long to wait before trying again, after so many tries: twice the mean and at least least,
 // doubling up to most. It never falls below twice the mean, however slow the links are.
 func (d *delay) patience(tries int, least, most time.Duration) time.Duration {
