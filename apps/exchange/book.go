@@ -88,9 +88,6 @@ func (p page) hasOrderOf(owner app.Account) bool {
 	return false
 }
 
-// getter is a view or a context.
-type getter interface{ Get(key string) []byte }
-
 func (m *market) pageKey(id uint64) string {
 	return string(binary.AppendUvarint(append(append(make([]byte, 0, 16), "page/"...), m.ID), id))
 }

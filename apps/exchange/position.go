@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"encoding/binary"
+
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 )
@@ -12,17 +14,26 @@ type position struct {
 	Cash int64
 }
 
-type positionKey struct {
-	Account app.Account
-	Market  uint8
+// held has a bit for each market in which the account has a position, so that queries need not try them all.
+// As a counter, it does not make an account's trades in different markets conflict.
+var held = app.NewCounters[app.Account]("held")
+
+func positionKey(account app.Account, market uint8) string {
+	return string(append(append(append(make([]byte, 0, 48), "position/"...), account[:]...), market))
 }
 
-var (
-	positions = app.NewTable[positionKey, position]("position")
-	// held has a bit for each market in which the account has a position, so that queries need not try them all.
-	// As a counter, it does not make an account's trades in different markets conflict.
-	held = app.NewCounters[app.Account]("held")
-)
+func loadPosition(state getter, account app.Account, market uint8) position {
+	b := state.Get(positionKey(account, market))
+	if b == nil {
+		return position{}
+	}
+	return position{Size: int64(binary.BigEndian.Uint64(b)), Cash: int64(binary.BigEndian.Uint64(b[8:]))}
+}
+
+func (p position) encode() []byte {
+	size := binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(p.Size))
+	return binary.BigEndian.AppendUint64(size, uint64(p.Cash))
+}
 
 func (p position) lots() int64 { return max(p.Size, -p.Size) }
 
@@ -32,21 +43,16 @@ func (m *market) equity(p position) int64 { return p.Cash + p.Size*m.Mark }
 
 func (m *market) healthy(p position) bool { return m.equity(p) >= p.lots()*m.maintenanceMargin() }
 
-func (m *market) position(r app.Reader, account app.Account) position {
-	p, _ := positions.Get(r, positionKey{account, m.ID})
-	return p
-}
-
 func (m *market) replace(ctx *app.Context, account app.Account, before, after position) error {
-	key := positionKey{account, m.ID}
+	key := positionKey(account, m.ID)
 	if after == (position{}) {
 		if before == after {
 			return nil
 		}
-		positions.Delete(ctx, key)
+		ctx.Delete(key)
 		return held.Take(ctx, account, 1<<m.ID)
 	}
-	positions.Set(ctx, key, after)
+	ctx.Set(key, after.encode())
 	if before == (position{}) {
 		return held.Add(ctx, account, 1<<m.ID)
 	}
@@ -75,7 +81,7 @@ func (m *market) release(ctx *app.Context, account app.Account, p *position) err
 // fill trades lots of a resting order and returns their number. If its owner could not carry them, as after the mark
 // has moved, it refunds the whole order instead and returns zero.
 func (m *market) fill(ctx *app.Context, side Side, o resting, lots int64) (int64, error) {
-	before := m.position(ctx, o.owner)
+	before := loadPosition(ctx, o.owner, m.ID)
 	after := before.plus(position{Size: side.sign() * lots, Cash: lots * (o.margin - side.sign()*o.price)})
 	if after.lots() > MaxSize || !m.healthy(after) {
 		return 0, o.refund(ctx)
@@ -92,7 +98,7 @@ func (m *market) fill(ctx *app.Context, side Side, o resting, lots int64) (int64
 // grows or turns over needs its initial margin, and one that shrinks only its maintenance margin.
 func (m *market) take(ctx *app.Context, trade position) error {
 	signer := ctx.Signer()
-	before := m.position(ctx, signer)
+	before := loadPosition(ctx, signer, m.ID)
 	after := before.plus(trade)
 	if after.lots() > MaxSize {
 		return ErrPositionLimit
@@ -130,7 +136,7 @@ func liquidate(ctx *app.Context, l Liquidation) (Liquidated, error) {
 	if err != nil {
 		return Liquidated{}, err
 	}
-	p := m.position(ctx, l.Account)
+	p := loadPosition(ctx, l.Account, m.ID)
 	if m.healthy(p) {
 		return Liquidated{}, ErrHealthy
 	}

@@ -77,7 +77,7 @@ func positionsOf(view *app.View, account app.Account) iter.Seq2[uint8, position]
 	return func(yield func(uint8, position) bool) {
 		for left := held.Get(view, account); left != 0; left &= left - 1 {
 			id := uint8(bits.TrailingZeros64(left))
-			if p, _ := positions.Get(view, positionKey{account, id}); !yield(id, p) {
+			if !yield(id, loadPosition(view, account, id)) {
 				return
 			}
 		}
@@ -107,7 +107,7 @@ func auditPositions(view *app.View, account app.Account, into *bank.Tally) {
 
 // auditSide counts the margin in one side of one book.
 func auditSide(view *app.View, place uint64, into *bank.Tally) {
-	m, _ := markets.Get(view, uint8(place/2))
+	m, _ := loadMarket(view, uint8(place/2)) // there are two places for each market
 	side := Buy + Side(place%2)
 	for index := range m.Pages[side].count() {
 		p, margin := m.load(view, side, index), int64(0)

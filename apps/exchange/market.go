@@ -1,0 +1,98 @@
+package exchange
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
+)
+
+// getter is a view or a context.
+type getter interface{ Get(key string) []byte }
+
+// market is all that every order reads. It is written only when the mark moves or a page comes or goes.
+// It is stored as the operator, then the mark, the newest page's id and the length of the bids' directory in 8 bytes
+// each, then both directories.
+type market struct {
+	ID       uint8
+	Mark     int64
+	Operator app.Account
+	NextPage uint64
+	Pages    [Sell + 1]directory // by Side
+}
+
+func marketKey(id uint8) string { return string(append([]byte("market/"), id)) }
+
+func loadMarket(state getter, id uint8) (*market, error) {
+	b := state.Get(marketKey(id))
+	if b == nil {
+		return nil, ErrNoMarket
+	}
+	pages, bids := b[56:], binary.BigEndian.Uint64(b[48:])
+	return &market{
+		ID: id, Operator: app.Account(b), Mark: int64(binary.BigEndian.Uint64(b[32:])),
+		NextPage: binary.BigEndian.Uint64(b[40:]), Pages: [...]directory{Buy: pages[:bids:bids], Sell: pages[bids:]},
+	}, nil
+}
+
+func (m *market) save(ctx *app.Context) {
+	header := append(make([]byte, 0, 56), m.Operator[:]...)
+	for _, field := range []uint64{uint64(m.Mark), m.NextPage, uint64(len(m.Pages[Buy]))} {
+		header = binary.BigEndian.AppendUint64(header, field)
+	}
+	ctx.Set(marketKey(m.ID), slices.Concat(header, []byte(m.Pages[Buy]), []byte(m.Pages[Sell])))
+}
+
+// initialMargin and maintenanceMargin are for one lot: a tenth and a twentieth of the mark price, rounded up.
+func (m *market) initialMargin() int64     { return (m.Mark + 9) / 10 }
+func (m *market) maintenanceMargin() int64 { return (m.Mark + 19) / 20 }
+
+func openMarkets(ctx *app.Context, g *bank.Genesis) error {
+	if len(g.Accounts) == 0 {
+		return ErrNoOperator
+	}
+	operator := g.Accounts[0]
+	if err := bank.Balances.Add(ctx, operator, OperatorFunds); err != nil {
+		return err
+	}
+	for id := range uint8(Markets) {
+		m := &market{ID: id, Mark: FirstMark(id), Operator: operator}
+		for _, side := range []Side{Buy, Sell} {
+			quote := resting{owner: operator, price: m.Mark - side.sign()*OperatorSpread, size: MaxSize}
+			if _, err := m.rest(ctx, side, quote); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Mark is the arguments of CallSetMark.
+type Mark struct {
+	Market uint8 `json:"market"`
+	Price  int64 `json:"price"`
+}
+
+func checkPrice(price int64) error {
+	if price < 1 || price > MaxPrice {
+		return app.ErrBadArguments.Withf("the price must be from 1 to %d", MaxPrice)
+	}
+	return nil
+}
+
+func setMark(ctx *app.Context, mark Mark) (app.None, error) {
+	m, err := loadMarket(ctx, mark.Market)
+	if err != nil {
+		return app.None{}, err
+	}
+	if ctx.Signer() != m.Operator {
+		return app.None{}, ErrNotOracle
+	}
+	if err := checkPrice(mark.Price); err != nil {
+		return app.None{}, err
+	}
+	m.Mark = mark.Price
+	m.save(ctx)
+	return app.None{}, nil
+}
