@@ -165,7 +165,8 @@ func (s *reads) tooOld(q *inquiry, executor uint8) {
 	case s.net.Executors(q.chain()).Size()-q.tooOld.count() >= s.needed(q):
 		s.widen(q)
 	case q.read.Mode == ReadExactly:
-		s.finish(q.read, refusal.New(refusal.SlotTooOld, "the state of slot %d is no longer kept", q.read.Slot).On(name))
+		no := refusal.New(refusal.SlotTooOld, "the state of slot %d is no longer kept", q.read.Slot)
+		s.finish(q.read, no.On(name))
 	default:
 		s.finish(q.read, errStarting) // it is our newest slot that is old
 	}

@@ -65,7 +65,8 @@ func newMetrics(cfg node.Config) *metrics {
 
 func (m *metrics) addLevels(with promauto.Factory) {
 	add := func(name, help string, read func(*Gateway) int) {
-		m.levels = append(m.levels, level{with.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}), read})
+		gauge := with.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
+		m.levels = append(m.levels, level{gauge, read})
 	}
 	add("slot", "The newest slot.", func(g *Gateway) int { return int(g.newest.Slot) })
 	add("in_flight", "Submissions being followed.", func(g *Gateway) int { return len(g.flights.byID) })
@@ -76,7 +77,7 @@ func (m *metrics) addLevels(with promauto.Factory) {
 		return g.admitter.unsavedBytes[small] + g.admitter.unsavedBytes[large]
 	})
 	add("attestations", "Attestations held.", func(g *Gateway) int { return len(g.outcomes.byAge) })
-	add("signatures_queued", "Nodes' signatures waiting for a check.", func(g *Gateway) int { return g.verifier.queued })
+	add("signatures_queued", "Nodes' signatures to check.", func(g *Gateway) int { return g.verifier.queued })
 	add("questions", "Questions of unfinished reads.", func(g *Gateway) int { return g.reads.questions })
 	add("lookups", "Callers waiting for a lookup.", func(g *Gateway) int { return g.lookups.callers })
 	add("fetches", "Batches being read back.", func(g *Gateway) int { return len(g.fetches.open) })

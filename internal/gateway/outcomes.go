@@ -152,7 +152,8 @@ func (o *outcomes) deliver(a *attested) {
 		if f == nil && asked == nil {
 			continue
 		}
-		proven := ChainOutcome{wire.ProvenOutcome{Outcome: a.list[i], Index: uint32(i), Proof: a.tree.Proof(i)}, a.signed}
+		proven := ChainOutcome{Attestation: a.signed}
+		proven.Outcome, proven.Index, proven.Proof = a.list[i], uint32(i), a.tree.Proof(i)
 		if f != nil {
 			o.flights.resolved(f, proven, now)
 		}

@@ -160,7 +160,9 @@ func (s *reads) finish(r *read, no *refusal.Error) {
 		s.metrics.refused(no)
 		r.done(nil, no)
 	default:
-		reply := &ReadReply{Slot: r.readings[0].Statement.Slot, Provisional: r.Mode == ReadProvisional, Readings: r.readings}
+		reply := &ReadReply{
+			Slot: r.readings[0].Statement.Slot, Provisional: r.Mode == ReadProvisional, Readings: r.readings,
+		}
 		for i := range r.readings {
 			reply.Slot = min(reply.Slot, r.readings[i].Statement.Slot)
 		}

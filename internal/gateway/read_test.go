@@ -133,7 +133,9 @@ func TestLookupFetchAndRoots(t *testing.T) {
 	require.NoError(t, found.Outcome.Attestation.Verify(w.Network))
 
 	w.Node(w.Network.Executors(2).Nodes[0]).Crash()
-	roots, _ := ask(w, 1, func(g *gateway.Gateway, done func([]*wire.Roots, *refusal.Error)) { g.Roots(2, 0, 100, done) })
+	roots, _ := ask(w, 1, func(g *gateway.Gateway, done func([]*wire.Roots, *refusal.Error)) {
+		g.Roots(2, 0, 100, done)
+	})
 	require.Nil(t, roots[0])
 	require.Equal(t, roots[1].Roots, roots[2].Roots)
 	statement := found.Outcome.Attestation.Statement

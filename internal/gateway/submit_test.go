@@ -119,7 +119,8 @@ func TestExpiredComesWithAProofOfAbsence(t *testing.T) {
 		u := w.await(time.Second, w.submit(0, s))
 		require.Equal(t, gateway.Expired, u.Stage)
 		require.NoError(t, u.Absence.Verify(w.Network))
-		require.Equal(t, wire.AbsenceOf(w.Network, u.Absence.Statement.Chain, u.ID, s.Header.Expiry), u.Absence.Statement)
+		absence := u.Absence.Statement
+		require.Equal(t, wire.AbsenceOf(w.Network, absence.Chain, u.ID, s.Header.Expiry), absence)
 	}
 }
 

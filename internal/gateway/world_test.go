@@ -112,7 +112,8 @@ func (w *world) sign(life time.Duration, calls ...call) *wire.Submission {
 	binary.BigEndian.PutUint64(s.Header.Salt[:], w.salt)
 	for _, c := range calls {
 		leg := wire.Leg{Signer: key.Public(), Method: c.method, Args: []byte("{}"), Memo: make([]byte, c.memo)}
-		s.Legs, s.Header.Legs = append(s.Legs, leg), append(s.Header.Legs, wire.LegRef{Chain: c.chain, Digest: leg.Digest()})
+		s.Legs = append(s.Legs, leg)
+		s.Header.Legs = append(s.Header.Legs, wire.LegRef{Chain: c.chain, Digest: leg.Digest()})
 	}
 	for i := range s.Legs {
 		s.Legs[i].Signature = key.Sign(s.Header.ID())

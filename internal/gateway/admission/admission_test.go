@@ -52,7 +52,8 @@ func (p *plant) run(slots int) summary {
 		p.Advance(p.slot, wire.Time(p.slot)*wire.Time(p.params.SlotMicros), flagged)
 		p.left[p.slot+orderSlots] = p.offered * (1 - p.Shed())
 		s.done += p.execute() / float64(slots)
-		s.leastShed, s.mostShed, s.mostLag = min(s.leastShed, p.Shed()), max(s.mostShed, p.Shed()), max(s.mostLag, p.Lag())
+		s.leastShed, s.mostShed = min(s.leastShed, p.Shed()), max(s.mostShed, p.Shed())
+		s.mostLag = max(s.mostLag, p.Lag())
 	}
 	return s
 }
