@@ -6,7 +6,6 @@ package load
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +20,11 @@ const (
 	// maxLate is how far the generator may fall behind. What is later still is not sent, and counts as infinitely
 	// slow: a backlog that is the generator's own must not spill into the next phase.
 	maxLate = time.Second
-	// claim is how many consecutive operations a sender prepares at once.
-	claim = 8
+	// Rows are prepared in chunks, up to prepareAhead before they are due. At 160,000 a second, chunksAhead of them
+	// last 25 ms. Preparing more would put more goroutines in the way of the client's own.
+	prepareAhead = 100 * time.Millisecond
+	chunkRows    = 32
+	chunksAhead  = 128
 	// quietSlots is how long the traffic may bring no news of a slot before a gateway is asked.
 	quietSlots = 20 * time.Millisecond
 )
@@ -83,8 +85,12 @@ func (l *Load) Run(ctx context.Context, start time.Time) {
 	ctx, stop := context.WithCancel(ctx)
 	var watcher, senders sync.WaitGroup
 	watcher.Go(func() { l.watchSlots(ctx) })
-	senders.Go(func() { l.pace(ctx, len(l.Record.Submissions), l.prepareSubmission) })
-	senders.Go(func() { l.pace(ctx, len(l.Record.Reads), l.prepareRead) })
+	for _, s := range []stream{
+		{len(l.Record.Submissions), l.submissionDue, l.prepareSubmission, &l.unsent},
+		{len(l.Record.Reads), l.readDue, l.prepareRead, new(atomic.Int64)},
+	} {
+		senders.Go(func() { l.pace(ctx, s) })
+	}
 	senders.Wait()
 	l.sleepUntil(ctx, l.schedule[len(l.schedule)-1].Until)
 	stop()
@@ -109,44 +115,51 @@ func (l *Load) Drain(ctx context.Context, patience time.Duration) error {
 	return err
 }
 
-// operation is a submission or a read that is ready to go. send is nil if it was too late.
-type operation struct {
-	due  record.Time
-	send func()
+// stream is the submissions or the reads of a load, by their rows in the record.
+type stream struct {
+	rows int
+	due  func(row int) record.Time
+	// prepare fills in a row, and returns what sends it. That is nil if the row is late.
+	prepare func(row int, due record.Time, late bool) (send func())
+	unsent  *atomic.Int64
 }
 
-// pace prepares rows on all cores, and sends each when it is due.
-func (l *Load) pace(ctx context.Context, rows int, prepare func(row int) operation) {
-	var next atomic.Int64
-	var senders sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		senders.Go(func() {
-			ready := make([]operation, 0, claim)
-			for end := int(next.Add(claim)); end-claim < rows; end = int(next.Add(claim)) {
-				ready = ready[:0]
-				for row := end - claim; row < min(end, rows); row++ {
-					ready = append(ready, prepare(row))
+// pace prepares a stream's rows on all cores, and sends each when it is due. One goroutine sends them all, since
+// many would queue for the client's lock, and on a busy machine each would wait for a core before passing it on.
+func (l *Load) pace(ctx context.Context, s stream) {
+	chunks := make(chan chan []func(), chunksAhead)
+	go func() {
+		defer close(chunks)
+		for first := 0; first < s.rows && l.sleepUntil(ctx, s.due(first)-prepareAhead); first += chunkRows {
+			chunk := make(chan []func(), 1)
+			chunks <- chunk
+			go func() {
+				sends := make([]func(), min(chunkRows, s.rows-first))
+				for i := range sends {
+					due := s.due(first + i)
+					sends[i] = s.prepare(first+i, due, l.now()-due > maxLate)
 				}
-				for _, op := range ready {
-					if !l.sleepUntil(ctx, op.due) {
-						return
-					}
-					if op.send != nil {
-						op.send()
-					}
-				}
+				chunk <- sends
+			}()
+		}
+	}()
+	row := 0
+	for chunk := range chunks {
+		for _, send := range <-chunk {
+			if due := s.due(row); l.sleepUntil(ctx, due) && send != nil && l.now()-due <= maxLate {
+				send()
+			} else {
+				s.unsent.Add(1)
 			}
-		})
+			row++
+		}
 	}
-	senders.Wait()
 }
 
 func (l *Load) sleepUntil(ctx context.Context, at record.Time) bool {
 	const longestNap = 100 * time.Millisecond // Sleeping is cheaper than a timer that ctx could end.
-	for wait := at - l.now(); wait > 0; wait = at - l.now() {
-		if time.Sleep(min(wait, longestNap)); wait > longestNap && ctx.Err() != nil {
-			break
-		}
+	for wait := at - l.now(); wait > 0 && ctx.Err() == nil; wait = at - l.now() {
+		time.Sleep(min(wait, longestNap))
 	}
 	return ctx.Err() == nil
 }

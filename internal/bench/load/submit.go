@@ -21,14 +21,18 @@ func encode(source *traffic.Generator, network *client.Network, plan *traffic.Pl
 	return codec.Append(make([]byte, 0, plan.Size+slack), source.Sign(plan, network.ID, expiry))
 }
 
-func (l *Load) prepareSubmission(row int) operation {
+func (l *Load) submissionDue(row int) record.Time { return l.schedule.Due(float64(l.part.number(row))) }
+
+func (l *Load) readDue(row int) record.Time {
+	return l.schedule.Due((float64(l.part.number(row)) + 0.5) / l.reads)
+}
+
+func (l *Load) prepareSubmission(row int, due record.Time, late bool) func() {
 	rec := l.Record
 	plan := l.source.Plan(l.part.number(row))
 	s := &rec.Submissions[row]
-	*s = rec.Planned(plan, l.schedule.Due(float64(plan.Number)))
-	if l.now()-s.Due > maxLate {
-		l.unsent.Add(1)
-		return operation{due: s.Due}
+	if *s = rec.Planned(plan, due); late {
+		return nil
 	}
 	s.Expiry = wire.TimeOf(l.start.Add(s.Due + min(client.DefaultLifetime, rec.Network.Params.Lifetime()/2)))
 	submission, err := client.ParseSubmission(rec.Network, encode(l.source, rec.Network, plan, s.Expiry))
@@ -37,13 +41,13 @@ func (l *Load) prepareSubmission(row int) operation {
 	}
 	s.ID, s.Size = submission.ID(), uint32(len(submission.Bytes()))
 	resend := plan.Resend
-	return operation{due: s.Due, send: func() {
+	return func() {
 		l.sent.Add(1)
 		l.send(s, record.First, submission)
 		if resend {
 			l.resend(s, submission)
 		}
-	}}
+	}
 }
 
 func (l *Load) resend(s *record.Submission, submission *client.Submission) {
@@ -123,19 +127,18 @@ func errorCode(rec *record.Record, err error) record.Code {
 	return rec.Code(cmp.Or(string(client.CodeOf(err)), string(client.CodeTimeout)))
 }
 
-func (l *Load) prepareRead(row int) operation {
+func (l *Load) prepareRead(row int, due record.Time, late bool) func() {
 	rec := l.Record
 	r := &rec.Reads[row]
-	r.Number = l.part.number(row)
-	r.Due = l.schedule.Due((float64(r.Number) + 0.5) / l.reads)
+	r.Number, r.Due = l.part.number(row), due
 	read := l.source.Read(r.Number)
 	r.Provisional, r.Sent, r.Ended = read.Provisional, record.Never, r.Due+maxLate
 	queries := make([]client.Query, len(read.Questions))
 	for i, q := range read.Questions {
 		r.Chains[i], queries[i] = uint16(q.Chain), query(rec.Network, q.Chain, q.Question)
 	}
-	if l.now()-r.Due > maxLate {
-		return operation{due: r.Due}
+	if late {
+		return nil
 	}
 	end := func(snapshot *client.Snapshot, err error) {
 		defer l.pending.Done()
@@ -149,13 +152,13 @@ func (l *Load) prepareRead(row int) operation {
 		}
 		r.Answers = rec.Answers.Add(rows...)
 	}
-	return operation{due: r.Due, send: func() {
+	return func() {
 		r.Sent = l.now()
 		l.pending.Add(1)
 		if err := l.client.StartRead(client.ReadOptions{Provisional: r.Provisional}, queries, end); err != nil {
 			end(nil, err)
 		}
-	}}
+	}
 }
 
 func query(network *client.Network, chain wire.ChainID, q wire.Question) client.Query {
