@@ -17,5 +17,5 @@ gateway has its own 32 MB, so a flood from one evicts nobody else's. The thresho
 | payments, 30 | 21 | 4 | 6 | 3 |
 | cards, 4 | 25 | 10 | 15 | 20 |
 
-Running and the root are serial stages, so one exchange tops out near 120,000 calls a second (inferred from the table).
+Running and the root are serial stages, so one exchange tops out near 120,000 calls a second (inferred, without reads).
 On a quiet chain, checking each slot's certificate (80 µs with 3 signatures here, more with 5) rivals the calls' own.
