@@ -97,6 +97,8 @@ func TestPartsShareAPreparedNetwork(t *testing.T) {
 		require.Contains(t, r.Notes[0], "one part cannot check serial_replay")
 	}
 
+	_, err = Run(t.Context(), w, Options{Genesis: net.GenesisPath})
+	require.ErrorContains(t, err, "the chains have been used")
 	w.Users++
 	_, err = Run(t.Context(), w, Options{Genesis: net.GenesisPath})
 	require.ErrorContains(t, err, "does not have this workload's")

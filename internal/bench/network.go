@@ -136,7 +136,6 @@ func (b *run) fresh(ctx context.Context, in load.Inspector) (bool, error) {
 	if check.Run(&record.Record{Network: b.network, Audit: audit}, b.source).Broken[check.FinalReads] == 0 {
 		return true, nil
 	}
-	b.notes = append(b.notes, fmt.Sprintf("the chains had been used before, so %s and %s were not checked, "+
-		"and a call that is valid on a fresh network may have failed", check.SerialReplay, check.FinalReads))
-	return false, nil
+	return false, errors.New("the chains have been used, and the workload's calls are valid only from their genesis: " +
+		"make a new network for each run")
 }

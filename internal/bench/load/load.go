@@ -137,7 +137,8 @@ func (l *Load) pace(ctx context.Context, s stream) {
 				sends := make([]func(), min(chunkRows, s.rows-first))
 				for i := range sends {
 					due := s.due(first + i)
-					sends[i] = s.prepare(first+i, due, l.now()-due > maxLate)
+					// With the sender's own limit here, an overloaded generator would sign only what it then drops.
+					sends[i] = s.prepare(first+i, due, l.now()-due > maxLate/2)
 				}
 				chunk <- sends
 			}()
