@@ -21,6 +21,10 @@ checkpoint, and a restart reads the overview again from there. So they are writt
 and repair goes round them with a bounded window. Batches that are not yet ordered stay out of the index: the log's
 tail is their record. An ordered batch costs one index write and, unless it was missed, no tombstone.
 
+The budget is 128 MiB of sections a second. On a machine loaded to four times its cores, a wiped node (one of two)
+signed again after 8.5 s and fetched 400 MB in all. The same at full peak on a quiet machine is not measured; the
+budget alone would allow 15 s of peak data in 6 s.
+
 ## Invalid sections
 
 A node cannot rebuild its own shard of a section that is no codeword. Storing nothing would lose the verdict as disks
