@@ -222,6 +222,9 @@ func (b *run) judge(rec *record.Record) *result.Result {
 			"a random %d of %d saved submissions were read back in %v; --read-back 0 reads all",
 			read, r.SavedCount, b.ReadBack))
 	}
+	if unsent := r.Outcomes["unsent"] + r.Outcomes["exposed:unsent"]; unsent > 0 {
+		b.notes = append(b.notes, fmt.Sprintf("the generator was short of CPU, and left %d submissions unsent", unsent))
+	}
 	r.Notes = append(r.Notes, b.notes...)
 	for _, err := range b.failures {
 		r.Failures = append(r.Failures, err.Error())
