@@ -18,7 +18,11 @@
 finalized view, and once the nonce's block is final that view is past every earlier vote. Whether the disk is trusted
 is in every journal record; otherwise a wiped node would pass for a sound one after a second restart.
 
-**Checks.** 400 random schedules (twins, wiped and old disks, power cuts, one-way partitions, loss) passed. Of five
+**What failed.** Slots fetched from peers first went only to the store's open page, which is in memory. Seed 782 of
+the random schedules wiped a block's voters in turn and then cut all power, and the final block was gone everywhere.
+Fetched slots that are not yet stored now go to the journal when catching up ends, and only then is the node ready.
+
+**Checks.** The random schedules have twins, wiped and old disks, power cuts, one-way partitions and loss. Of five
 planted bugs, the tests caught four: a vote sent before its fsync, finalize after nullify, no start rule, and votes
 not restored. They missed a vote for a block that skips a notarized parent, which now has a test of its own.
 

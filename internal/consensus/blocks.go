@@ -63,12 +63,17 @@ func (e *Engine) resolve(hash sig.Hash) *candidate {
 		e.host.Turned()
 	}
 	if !c.journaled {
-		if len(e.record.Blocks) >= maxUnwritten {
-			e.persist(func() {})
-		}
-		c.journaled, e.record.Blocks = true, append(e.record.Blocks, *c.block)
+		c.journaled = true
+		e.journal(c.block)
 	}
 	return c
+}
+
+func (e *Engine) journal(block *wire.Block) {
+	if len(e.record.Blocks) >= maxUnwritten {
+		e.persist(func() {})
+	}
+	e.record.Blocks = append(e.record.Blocks, *block)
 }
 
 // notarized returns the block that a quorum notarized in a view. A finalization implies that.
@@ -175,7 +180,7 @@ func (e *Engine) Adopt(slots []wire.FinalBlock) {
 			e.cfg.Stop(fmt.Errorf("the final slot %d does not fit this node's log: %w", f.Block.Header.Slot, err))
 			return
 		}
-		entry.Finality = f.Finality
+		entry.Finality, e.adopted = f.Finality, append(e.adopted, entry)
 		e.commit(&candidate{block: &entry.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state},
 			finalizationOf(entry))
 	}
@@ -185,6 +190,25 @@ func (e *Engine) Adopt(slots []wire.FinalBlock) {
 		e.decide(d)
 	}
 	e.Step()
+}
+
+// Stored says that the slots up to a view are safe outside the journal.
+func (e *Engine) Stored(view wire.View) {
+	e.adopted = slices.DeleteFunc(e.adopted, func(entry *ledger.Entry) bool { return entry.Block.Header.View <= view })
+}
+
+// secure journals the adopted slots that are not stored, once catching up ends. A node that lost its disk may have
+// been one of the few that held them, so it is not back until it holds them again.
+func (e *Engine) secure() {
+	if !e.join.signing || e.fetch.lacking || (e.join.securing && len(e.adopted) == 0) {
+		return
+	}
+	for _, entry := range e.adopted {
+		e.journal(&entry.Block)
+		e.record.Decisions = append(e.record.Decisions, *finalizationOf(entry))
+	}
+	e.adopted, e.join.securing = nil, true
+	e.persist(func() { e.join.secured = true })
 }
 
 func finalizationOf(entry *ledger.Entry) *wire.Decision {

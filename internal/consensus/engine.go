@@ -57,6 +57,8 @@ type Engine struct {
 	rounds map[wire.View]*round // all past final
 	blocks map[sig.Hash]*candidate
 	record Record // for the journal, with the next vote
+	// adopted are slots that came as history, and are neither in the journal nor stored yet.
+	adopted []*ledger.Entry
 
 	view        wire.View // one past the highest decided
 	entered     time.Time
@@ -117,6 +119,7 @@ func (e *Engine) Step() {
 		e.tryFallback(now)
 		e.runView(now)
 		e.fetchMissing(now)
+		e.secure()
 	}
 	e.stepping = false
 }
@@ -142,8 +145,8 @@ func (e *Engine) reached(now, moment time.Time) bool {
 // Final is the state after the last slot.
 func (e *Engine) Final() *ledger.State { return e.final.state }
 
-// CaughtUp reports whether the node signs, and has all but the very newest slots.
-func (e *Engine) CaughtUp() bool { return e.join.signing && e.floor <= e.Final().View+viewsAhead }
+// CaughtUp reports whether the node signs, has on its disk what it lacked at its start, and is not far behind.
+func (e *Engine) CaughtUp() bool { return e.join.secured && e.floor <= e.Final().View+viewsAhead }
 
 // Tip returns a view at or past every one that this key voted to finalize, also on a disk since lost. It is not
 // known before the node signs.

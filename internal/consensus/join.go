@@ -18,10 +18,12 @@ const minStall = 2 * IdleInterval
 // as one of the f faults.
 type joining struct {
 	signing bool
-	nonce   uint64
-	trusted bool // the journal is neither empty, damaged nor shown to be old
-	damaged bool
-	answers []answer
+	// securing and secured say that all that was missing has been written, and that it is on disk.
+	securing, secured bool
+	nonce             uint64
+	trusted           bool // the journal is neither empty, damaged nor shown to be old
+	damaged           bool
+	answers           []answer
 
 	started, progressed time.Time
 }

@@ -347,3 +347,18 @@ func TestRottenJournalCountsAsAnOldDisk(t *testing.T) {
 	c.awaitReady()
 	c.awaitProgress(time.Second)
 }
+
+func TestSlotsSurviveWipingEachInTurnAndThenAPowerCut(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 7)
+	c.Run(time.Second)
+	for _, n := range c.sequencers {
+		n.Wipe()
+		c.start(n)
+		c.awaitReady()
+	}
+	require.Less(t, c.gateway.follower.Head(), wire.Slot(64), "no page is stored yet")
+	c.restart(c.sequencers...)
+	c.gateway.sending = true
+	c.awaitProgress(2 * time.Second)
+}

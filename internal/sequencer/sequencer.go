@@ -47,7 +47,11 @@ func Start(cfg node.Config) (node.Core, error) {
 	if s.journal, newDisk, err = openJournal(cfg, s.metrics, s.engine.Restore); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the journal: %w", err), s.store.close())
 	}
-	s.store.onWritten, s.store.onDamage = s.journal.trim, s.history.repair
+	s.store.onDamage = s.history.repair
+	s.store.onWritten = func(view wire.View) {
+		s.engine.Stored(view)
+		s.journal.trim(view)
+	}
 	s.metrics.slot.Set(float64(s.store.state.Slot))
 	s.engine.Start(newDisk)
 	return s, nil
