@@ -6,6 +6,7 @@ package load
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,11 +21,11 @@ const (
 	// maxLate is how far the generator may fall behind. What is later still is not sent, and counts as infinitely
 	// slow: a backlog that is the generator's own must not spill into the next phase.
 	maxLate = time.Second
-	// Rows are prepared in chunks, up to prepareAhead before they are due. At 160,000 a second, chunksAhead of them
-	// last 25 ms. Preparing more would put more goroutines in the way of the client's own.
+	// Rows are prepared in chunks, up to prepareAhead before they are due. chunksAhead of them
+	// cover that time at up to 320,000 a second.
 	prepareAhead = 100 * time.Millisecond
 	chunkRows    = 32
-	chunksAhead  = 128
+	chunksAhead  = 1024
 	// quietSlots is how long the traffic may bring no news of a slot before a gateway is asked.
 	quietSlots = 20 * time.Millisecond
 )
@@ -124,37 +125,51 @@ type stream struct {
 	unsent  *atomic.Int64
 }
 
-// pace prepares a stream's rows on all cores, and sends each when it is due. One goroutine sends them all, since
-// many would queue for the client's lock, and on a busy machine each would wait for a core before passing it on.
+// chunk is consecutive rows that are ready to go.
+type chunk struct {
+	first int
+	sends []func()
+}
+
+// pace sends each of a stream's rows when it is due. One goroutine sends them all, since many would queue for the
+// client's lock, and on a busy machine each would wait for a core before passing it on.
 func (l *Load) pace(ctx context.Context, s stream) {
-	chunks := make(chan chan []func(), chunksAhead)
-	go func() {
-		defer close(chunks)
-		for first := 0; first < s.rows && l.sleepUntil(ctx, s.due(first)-prepareAhead); first += chunkRows {
-			chunk := make(chan []func(), 1)
-			chunks <- chunk
-			go func() {
-				sends := make([]func(), min(chunkRows, s.rows-first))
-				for i := range sends {
-					due := s.due(first + i)
-					// With the sender's own limit here, an overloaded generator would sign only what it then drops.
-					sends[i] = s.prepare(first+i, due, l.now()-due > maxLate/2)
-				}
-				chunk <- sends
-			}()
-		}
-	}()
-	row := 0
-	for chunk := range chunks {
-		for _, send := range <-chunk {
-			if due := s.due(row); l.sleepUntil(ctx, due) && send != nil && l.now()-due <= maxLate {
+	due, ahead := make(chan chunk, chunksAhead), make(chan struct{}, chunksAhead)
+	go l.prepare(ctx, s, due, ahead)
+	for c := range due {
+		for i, send := range c.sends {
+			if at := s.due(c.first + i); l.sleepUntil(ctx, at) && send != nil && l.now()-at <= maxLate {
 				send()
 			} else {
 				s.unsent.Add(1)
 			}
-			row++
 		}
+		<-ahead
 	}
+}
+
+// prepare makes chunks on all cores, each with a place in ahead, and passes each on when its first row is due.
+// None waits for an earlier one, whose thread may have lost its core.
+func (l *Load) prepare(ctx context.Context, s stream, due chan<- chunk, ahead chan<- struct{}) {
+	var chunks sync.WaitGroup
+	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
+	for first := 0; first < s.rows && l.sleepUntil(ctx, s.due(first)-prepareAhead); first += chunkRows {
+		ahead <- struct{}{}
+		chunks.Go(func() {
+			cores <- struct{}{}
+			c := chunk{first: first, sends: make([]func(), min(chunkRows, s.rows-first))}
+			for i := range c.sends {
+				// With the sender's own limit here, an overloaded generator would sign only what it then drops.
+				at := s.due(first + i)
+				c.sends[i] = s.prepare(first+i, at, l.now()-at > maxLate/2)
+			}
+			<-cores
+			l.sleepUntil(ctx, s.due(first))
+			due <- c
+		})
+	}
+	chunks.Wait()
+	close(due)
 }
 
 func (l *Load) sleepUntil(ctx context.Context, at record.Time) bool {
