@@ -6,7 +6,9 @@ package load
 
 import (
 	"context"
+	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +28,9 @@ const (
 	prepareAhead = 100 * time.Millisecond
 	chunkRows    = 32
 	chunksAhead  = 1024
+	// A stream has a client for each clientRate a second, which is about what one took on a saturated machine.
+	clientRate = 30_000
+	maxClients = 8
 	// quietSlots is how long the traffic may bring no news of a slot before a gateway is asked.
 	quietSlots = 20 * time.Millisecond
 )
@@ -40,7 +45,10 @@ func (p Part) number(row int) uint64 { return uint64(row*p.Of + p.Index) }
 type Load struct {
 	Record *record.Record
 
-	client   *client.Client
+	// Reads have their own clients. A client never reads older state than its own outcomes, which would hide a
+	// gateway that serves stale reads.
+	writers, readers []*client.Client
+
 	source   *traffic.Generator
 	schedule workload.Schedule
 	reads    float64 // for each submission
@@ -53,13 +61,16 @@ type Load struct {
 	sent, final, unserved, unsent atomic.Int64
 }
 
-// New prepares a load with a client of its own.
+// New prepares a load with clients of its own. Call Drain in the end.
 func New(w *workload.Workload, source *traffic.Generator, network *client.Network, part Part) (*Load, error) {
-	c, err := client.New(network, client.Options{})
-	if err != nil {
-		return nil, err
+	l := &Load{source: source, schedule: w.Schedule(), reads: w.Traffic.ReadsPerWrite, part: part}
+	var rate float64
+	for _, phase := range w.Phases {
+		rate = max(rate, phase.Rate/float64(part.Of))
 	}
-	l := &Load{client: c, source: source, schedule: w.Schedule(), reads: w.Traffic.ReadsPerWrite, part: part}
+	if err := errors.Join(connect(&l.writers, network, rate), connect(&l.readers, network, rate*l.reads)); err != nil {
+		return nil, errors.Join(err, l.close())
+	}
 	count := l.schedule.Count()
 	l.Record = &record.Record{
 		Network:     network,
@@ -67,6 +78,25 @@ func New(w *workload.Workload, source *traffic.Generator, network *client.Networ
 		Reads:       make([]record.Read, part.rows(int(float64(count)*l.reads))),
 	}
 	return l, nil
+}
+
+// connect makes enough clients for a rate.
+func connect(clients *[]*client.Client, network *client.Network, rate float64) error {
+	for range min(1+int(rate/clientRate), maxClients) {
+		c, err := client.New(network, client.Options{})
+		if err != nil {
+			return err
+		}
+		*clients = append(*clients, c)
+	}
+	return nil
+}
+
+func (l *Load) close() (err error) {
+	for _, c := range slices.Concat(l.writers, l.readers) {
+		err = errors.Join(err, c.Close())
+	}
+	return err
 }
 
 // Progress counts the distinct submissions so far.
@@ -87,8 +117,8 @@ func (l *Load) Run(ctx context.Context, start time.Time) {
 	var watcher, senders sync.WaitGroup
 	watcher.Go(func() { l.watchSlots(ctx) })
 	for _, s := range []stream{
-		{len(l.Record.Submissions), l.submissionDue, l.prepareSubmission, &l.unsent},
-		{len(l.Record.Reads), l.readDue, l.prepareRead, new(atomic.Int64)},
+		{l.writers, len(l.Record.Submissions), l.submissionDue, l.prepareSubmission, &l.unsent},
+		{l.readers, len(l.Record.Reads), l.readDue, l.prepareRead, new(atomic.Int64)},
 	} {
 		senders.Go(func() { l.pace(ctx, s) })
 	}
@@ -111,41 +141,51 @@ func (l *Load) Drain(ctx context.Context, patience time.Duration) error {
 	case <-ctx.Done():
 	case <-time.After(patience):
 	}
-	err := l.client.Close()
+	err := l.close()
 	<-drained
 	return err
 }
 
+// sender sends one prepared row.
+type sender func(through *client.Client)
+
 // stream is the submissions or the reads of a load, by their rows in the record.
 type stream struct {
-	rows int
-	due  func(row int) record.Time
+	clients []*client.Client
+	rows    int
+	due     func(row int) record.Time
 	// prepare fills in a row, and returns what sends it. That is nil if the row is late.
-	prepare func(row int, due record.Time, late bool) (send func())
+	prepare func(row int, due record.Time, late bool) (send sender)
 	unsent  *atomic.Int64
 }
 
 // chunk is consecutive rows that are ready to go.
 type chunk struct {
 	first int
-	sends []func()
+	sends []sender
 }
 
-// pace sends each of a stream's rows when it is due. One goroutine sends them all, since many would queue for the
-// client's lock, and on a busy machine each would wait for a core before passing it on.
+// pace sends each of a stream's rows when it is due. Each client has one goroutine that sends, since more would
+// only queue for its lock.
 func (l *Load) pace(ctx context.Context, s stream) {
 	due, ahead := make(chan chunk, chunksAhead), make(chan struct{}, chunksAhead)
-	go l.prepare(ctx, s, due, ahead)
-	for c := range due {
-		for i, send := range c.sends {
-			if at := s.due(c.first + i); l.sleepUntil(ctx, at) && send != nil && l.now()-at <= maxLate {
-				send()
-			} else {
-				s.unsent.Add(1)
+	var senders sync.WaitGroup
+	for _, through := range s.clients {
+		senders.Go(func() {
+			for c := range due {
+				for i, send := range c.sends {
+					if at := s.due(c.first + i); l.sleepUntil(ctx, at) && send != nil && l.now()-at <= maxLate {
+						send(through)
+					} else {
+						s.unsent.Add(1)
+					}
+				}
+				<-ahead
 			}
-		}
-		<-ahead
+		})
 	}
+	l.prepare(ctx, s, due, ahead)
+	senders.Wait()
 }
 
 // prepare makes chunks on all cores, each with a place in ahead, and passes each on when its first row is due.
@@ -157,7 +197,7 @@ func (l *Load) prepare(ctx context.Context, s stream, due chan<- chunk, ahead ch
 		ahead <- struct{}{}
 		chunks.Go(func() {
 			cores <- struct{}{}
-			c := chunk{first: first, sends: make([]func(), min(chunkRows, s.rows-first))}
+			c := chunk{first: first, sends: make([]sender, min(chunkRows, s.rows-first))}
 			for i := range c.sends {
 				// With the sender's own limit here, an overloaded generator would sign only what it then drops.
 				at := s.due(first + i)
@@ -201,7 +241,7 @@ func (l *Load) watchSlots(ctx context.Context) {
 		l.pending.Go(func() {
 			ask, cancel := context.WithTimeout(ctx, time.Second)
 			defer cancel()
-			if status, err := l.client.Status(ask, client.Via(turn%gateways)); err == nil {
+			if status, err := l.writers[0].Status(ask, client.Via(turn%gateways)); err == nil {
 				l.sawSlot(status.Slot)
 			}
 		})

@@ -27,7 +27,7 @@ func (l *Load) readDue(row int) record.Time {
 	return l.schedule.Due((float64(l.part.number(row)) + 0.5) / l.reads)
 }
 
-func (l *Load) prepareSubmission(row int, due record.Time, late bool) func() {
+func (l *Load) prepareSubmission(row int, due record.Time, late bool) sender {
 	rec := l.Record
 	plan := l.source.Plan(l.part.number(row))
 	s := &rec.Submissions[row]
@@ -41,27 +41,27 @@ func (l *Load) prepareSubmission(row int, due record.Time, late bool) func() {
 	}
 	s.ID, s.Size = submission.ID(), uint32(len(submission.Bytes()))
 	resend := plan.Resend
-	return func() {
+	return func(c *client.Client) {
 		l.sent.Add(1)
-		l.send(s, record.First, submission)
+		l.send(c, s, record.First, submission)
 		if resend {
-			l.resend(s, submission)
+			l.resend(c, s, submission)
 		}
 	}
 }
 
-func (l *Load) resend(s *record.Submission, submission *client.Submission) {
+func (l *Load) resend(c *client.Client, s *record.Submission, submission *client.Submission) {
 	gateways := l.Record.Network.Gateways().Size()
-	other := (l.client.UsualGateway(submission) + 1 + int(s.ID[0])%max(gateways-1, 1)) % gateways
+	other := (c.UsualGateway(submission) + 1 + int(s.ID[0])%max(gateways-1, 1)) % gateways
 	l.pending.Add(1)
 	time.AfterFunc(resendDelays[int(s.ID[1])%len(resendDelays)], func() {
 		defer l.pending.Done()
-		l.send(s, record.Copy, submission, client.Via(other))
+		l.send(c, s, record.Copy, submission, client.Via(other))
 	})
 }
 
 func (l *Load) send(
-	s *record.Submission, purpose record.Purpose, submission *client.Submission, via ...client.SendOption,
+	c *client.Client, s *record.Submission, purpose record.Purpose, submission *client.Submission, via ...client.SendOption,
 ) {
 	a := l.Record.Begin(s, purpose, l.now())
 	end := func(outcome *client.Outcome, err error) {
@@ -77,7 +77,7 @@ func (l *Load) send(
 		}
 	}
 	l.pending.Add(1)
-	if err := l.client.Send(submission, client.Watch{
+	if err := c.Send(submission, client.Watch{
 		Saved: func(place client.Place) {
 			a.Saved, a.Place = l.now(), place
 			l.sawSlot(place.Slot)
@@ -127,7 +127,7 @@ func errorCode(rec *record.Record, err error) record.Code {
 	return rec.Code(cmp.Or(string(client.CodeOf(err)), string(client.CodeTimeout)))
 }
 
-func (l *Load) prepareRead(row int, due record.Time, late bool) func() {
+func (l *Load) prepareRead(row int, due record.Time, late bool) sender {
 	rec := l.Record
 	r := &rec.Reads[row]
 	r.Number, r.Due = l.part.number(row), due
@@ -152,10 +152,10 @@ func (l *Load) prepareRead(row int, due record.Time, late bool) func() {
 		}
 		r.Answers = rec.Answers.Add(rows...)
 	}
-	return func() {
+	return func(c *client.Client) {
 		r.Sent = l.now()
 		l.pending.Add(1)
-		if err := l.client.StartRead(client.ReadOptions{Provisional: r.Provisional}, queries, end); err != nil {
+		if err := c.StartRead(client.ReadOptions{Provisional: r.Provisional}, queries, end); err != nil {
 			end(nil, err)
 		}
 	}
