@@ -33,3 +33,17 @@ hold numbers only; calls and bytes are made again from a submission's number for
 At first `recovery_ms` ended when the first good second of traffic was *due*. In `blackout-small.toml` that gave 200 ms,
 although bundles due after it still waited up to 814 ms: anything due within a second of the real recovery has a wait
 under 1 s. It now ends when the start of that second is *answered*, which is up to a second longer.
+
+## Keeping up with the schedule
+
+Measured with 160,000 and then 400,000 small submissions a second offered to 9 chains, on 32 cores that other work
+shared (load average 30 to 140, so the rows compare only roughly). The network finalized 20,000 to 37,000 a second.
+
+| generator | sent a second, once behind |
+|---|---|
+| signers ahead of one sender, dropping what is 1 s late both before and after signing | 1,000 to 7,000: it signed only what it then dropped |
+| dropping at 0.5 s before signing, and with the nodes at a lower priority from here on | 11,000 to 35,000 |
+| no chunk waits for an earlier one | 18,000 to 41,000: a wrong guess at the cause |
+| a client for each 30,000 a second | kept up with 160,000; 270,000 of 400,000 |
+
+A block profile found the cause: the sender waited 5.4 s for the one client's lock during 6 s of overload.
