@@ -61,7 +61,8 @@ func (l *Load) resend(c *client.Client, s *record.Submission, submission *client
 }
 
 func (l *Load) send(
-	c *client.Client, s *record.Submission, purpose record.Purpose, submission *client.Submission, via ...client.SendOption,
+	c *client.Client, s *record.Submission, purpose record.Purpose, submission *client.Submission,
+	via ...client.SendOption,
 ) {
 	a := l.Record.Begin(s, purpose, l.now())
 	end := func(outcome *client.Outcome, err error) {

@@ -105,7 +105,9 @@ func TestExposureFollowsTheChainAndItsRecovery(t *testing.T) {
 	}
 	r := play(outages, refuseHotUntil(17*time.Second))
 	require.EqualValues(t, 2055, r.Recovery)
-	require.Equal(t, map[string]int{"committed": 3647, "exposed:committed": 3, "exposed:refused:overloaded": 350}, r.Outcomes)
+	require.Equal(t, map[string]int{
+		"committed": 3647, "exposed:committed": 3, "exposed:refused:overloaded": 350,
+	}, r.Outcomes)
 	require.Equal(t, 1.0, r.ValidBundlesCommitted)
 	require.EqualValues(t, 15, r.WorstWindow)
 
