@@ -32,6 +32,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go host.Govern(ctx, role.minProcs)
 	listener, err := net.Listen("tcp", folder.Settings.Listen)
 	if err != nil {
 		return fmt.Errorf("listening for other nodes: %w", err)

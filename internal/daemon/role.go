@@ -20,6 +20,8 @@ import (
 // role is what sets one kind of node apart.
 type role struct {
 	start node.Start
+	// minProcs is 2 for a role that waits for its disk, so that it goes on reading meanwhile.
+	minProcs int
 	// api, if set, makes the server for clients once start has run.
 	api func(do func(event func()), log *slog.Logger, metrics prometheus.Registerer) *http.Server
 }
@@ -27,14 +29,14 @@ type role struct {
 func roleOf(folder *layout.Folder) (role, error) {
 	switch folder.Self.Role {
 	case wire.RoleSequencer:
-		return role{start: sequencer.Start}, nil
+		return role{start: sequencer.Start, minProcs: 2}, nil
 	case wire.RoleStorage:
-		return role{start: storage.Start}, nil
+		return role{start: storage.Start, minProcs: 2}, nil
 	case wire.RoleGateway:
 		return gatewayRole(folder.Network), nil
 	default:
 		application, err := apps.Named(folder.Network.Chain(folder.Self.Chain).App)
-		return role{start: func(cfg node.Config) (node.Core, error) {
+		return role{minProcs: 1, start: func(cfg node.Config) (node.Core, error) {
 			return executor.Start(cfg, application, folder.ChainGenesis)
 		}}, err
 	}
@@ -43,6 +45,7 @@ func roleOf(folder *layout.Folder) (role, error) {
 func gatewayRole(network *wire.Network) role {
 	var core *gateway.Gateway
 	return role{
+		minProcs: 1,
 		start: func(cfg node.Config) (_ node.Core, err error) {
 			core, err = gateway.New(cfg)
 			return core, err

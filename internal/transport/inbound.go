@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"harborline.example/harborline/internal/codec"
@@ -39,7 +40,8 @@ func (t *Transport) serve(socket net.Conn, deliver func(wire.NodeID, wire.Messag
 	defer socket.Close()
 	defer context.AfterFunc(t.ctx, func() { socket.Close() })()
 	var peer wire.NodeID
-	buffered := &bufferedConn{Conn: socket, reader: socket}
+	direct := newSocketReader(socket)
+	buffered := &bufferedConn{Conn: socket, reader: direct, raw: direct.raw}
 	conn := tls.Server(buffered, t.tlsConfig(func(seat wire.NodeID) error {
 		peer = seat
 		return nil
@@ -50,7 +52,7 @@ func (t *Transport) serve(socket net.Conn, deliver func(wire.NodeID, wire.Messag
 		t.Log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
 		return
 	}
-	buffered.reader = bufio.NewReaderSize(socket, readBufferBytes)
+	buffered.reader = bufio.NewReaderSize(direct, readBufferBytes)
 	t.replaceInbound(peer, socket)
 	for {
 		m, err := readMessage(conn)
@@ -108,6 +110,19 @@ func readFrame(r io.Reader, size int) (wire.Message, error) {
 type bufferedConn struct {
 	net.Conn
 	reader io.Reader
+	raw    syscall.RawConn
 }
 
 func (c *bufferedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
+
+// Write sends the handshake and pongs, which an open socket has room for unless the peer misbehaves.
+func (c *bufferedConn) Write(p []byte) (n int, err error) {
+	closed := c.raw.Write(func(fd uintptr) bool {
+		n, err = writeNow(fd, p)
+		return true
+	})
+	if n < len(p) {
+		return n, errors.Join(closed, err, io.ErrShortWrite)
+	}
+	return n, nil
+}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -122,7 +121,7 @@ func (t *Transport) dial(peer wire.NodeID) (*outbound, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &outbound{Conn: socket}
+	o := &outbound{Conn: socket, reader: newSocketReader(socket)}
 	o.ctx, o.fail = context.WithCancel(t.ctx)
 	context.AfterFunc(o.ctx, func() { socket.Close() })
 	o.tls = tls.Client(o, t.tlsConfig(func(seat wire.NodeID) error {
@@ -133,14 +132,11 @@ func (t *Transport) dial(peer wire.NodeID) (*outbound, error) {
 	}))
 	ctx, cancel := context.WithTimeout(o.ctx, handshakeTimeout)
 	defer cancel()
-	if err = o.tls.HandshakeContext(ctx); err == nil {
-		o.raw, err = socket.(*net.TCPConn).SyscallConn()
-	}
-	if err != nil {
+	if err := o.tls.HandshakeContext(ctx); err != nil {
 		o.fail()
 		return nil, err
 	}
-	o.pingDue = time.Now().Add(pingEvery)
+	o.gathering, o.pingDue = true, time.Now().Add(pingEvery)
 	go o.readPongs()
 	return o, nil
 }
@@ -149,19 +145,22 @@ func (t *Transport) dial(peer wire.NodeID) (*outbound, error) {
 // gathers the records, so that one system call sends them all.
 type outbound struct {
 	net.Conn
-	tls  *tls.Conn
-	raw  syscall.RawConn // nil during the handshake
-	ctx  context.Context // ends when the connection does
-	fail context.CancelFunc
+	reader *socketReader
+	tls    *tls.Conn
+	ctx    context.Context // ends when the connection does
+	fail   context.CancelFunc
 
-	mu      sync.Mutex // TLS may write an alert while it reads
-	records []byte
-	written int
-	pingDue time.Time // zero while a ping is unanswered
+	mu        sync.Mutex // TLS may write an alert while it reads
+	gathering bool       // the handshake is over
+	records   []byte
+	written   int
+	pingDue   time.Time // zero while a ping is unanswered
 }
 
+func (o *outbound) Read(p []byte) (int, error) { return o.reader.Read(p) }
+
 func (o *outbound) Write(p []byte) (int, error) {
-	if o.raw == nil {
+	if !o.gathering {
 		return o.Conn.Write(p)
 	}
 	o.mu.Lock()
@@ -181,8 +180,8 @@ func (o *outbound) tryWrite(frames []byte) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	// An error comes up again in finishWrite.
-	_ = o.raw.Write(func(fd uintptr) bool {
-		o.written, _ = syscall.Write(int(fd), o.records)
+	_ = o.reader.raw.Write(func(fd uintptr) bool {
+		o.written, _ = writeNow(fd, o.records)
 		return true
 	})
 	if o.written < len(o.records) {
@@ -194,7 +193,7 @@ func (o *outbound) tryWrite(frames []byte) bool {
 
 func (o *outbound) finishWrite() {
 	o.mu.Lock()
-	rest := o.records[max(o.written, 0):]
+	rest := o.records[o.written:]
 	o.records, o.written = nil, 0
 	o.mu.Unlock()
 	// A peer that has stopped reading gets no further ping, so the write needs a deadline of its own.

@@ -1,0 +1,20 @@
+package transport
+
+import (
+	"syscall"
+	"unsafe"
+)
+
+// Go's sockets never block, so the runtime need not be told of calls on them. Telling it wakes its monitor
+// thread, which then polls every 20 µs: across many mostly idle nodes that costs more than the calls do.
+
+func readNow(fd uintptr, p []byte) (int, error)  { return transfer(syscall.SYS_READ, fd, p) }
+func writeNow(fd uintptr, p []byte) (int, error) { return transfer(syscall.SYS_WRITE, fd, p) }
+
+func transfer(call, fd uintptr, p []byte) (int, error) {
+	n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
