@@ -123,8 +123,8 @@ func (claim outcomeClaim) verify(n *Network, id ID, chains []ChainID) (*Outcome,
 			return nil, errors.New("the chains committed in different slots or places")
 		}
 		result.Legs[i] = LegOutcome{
-			Chain: n.Chain(attestation.Chain).Name, Slot: attestation.Slot, Index: proven.Index, Root: attestation.Root,
-			Reason: o.Reason, Result: o.Result, Events: o.Events,
+			Chain: n.Chain(attestation.Chain).Name, Slot: attestation.Slot, Root: attestation.Root,
+			Index: attestation.First + proven.Index, Reason: o.Reason, Result: o.Result, Events: o.Events,
 		}
 	}
 	return result, nil

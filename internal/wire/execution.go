@@ -19,7 +19,7 @@ type Push struct{ Section []byte }
 type Results struct {
 	Attestation Attestation
 	Signature   sig.Signature // zero if there are no outcomes
-	Outcomes    []byte        // all of the slot's Outcomes, encoded; empty if none concerns this gateway
+	Outcomes    []byte        // the attested page of Outcomes, encoded; empty if none concerns this gateway
 	Provisional []Provisional
 }
 

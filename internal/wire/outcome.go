@@ -40,13 +40,15 @@ func (list Outcomes) Tree() merkle.Tree {
 	return merkle.New(leaves)
 }
 
-// Attestation is what an executor says of its chain after a slot.
+// Attestation is what an executor says of its chain after a slot. It covers one page of the slot's outcomes: all of
+// them, unless they are too many for one message.
 type Attestation struct {
 	Chain    ChainID
 	Slot     Slot
 	Root     sig.Hash // the chain's state root
-	Outcomes sig.Hash // Merkle root over the slot's outcomes
+	Outcomes sig.Hash // Merkle root over the page's outcomes
 	Count    uint32   // of those outcomes
+	First    uint32   // how many of the slot's outcomes come before them
 }
 
 // Digest is what the executor signs.
@@ -184,6 +186,7 @@ func (a *Attestation) Code(c *codec.Coder) {
 	a.Root.Code(c)
 	a.Outcomes.Code(c)
 	codec.Uint(c, &a.Count)
+	codec.Uint(c, &a.First)
 }
 
 // Code implements codec.Value.
