@@ -8,7 +8,7 @@ import (
 // The messages between the executors of one chain. Their kinds are 80 to 99.
 var replicaMessages = kinds{
 	80: of[SignedRoot], 81: of[AskSignedRoot], 82: of[AskSnapshot], 83: of[Snapshot],
-	84: of[AskSnapshotPart], 85: of[SnapshotPart], 86: of[AskHistory], 87: of[History],
+	84: of[AskSnapshotPart], 85: of[SnapshotPart], 86: of[AskRecords], 87: of[Records],
 }
 
 // SignedRoot is the sender's word for its chain's root after a slot.
@@ -53,32 +53,32 @@ type SnapshotPart struct {
 	Data []byte
 }
 
-// AskHistory asks for the records of the slots up to Until, newest first. The executor picks how many, and Offset is
+// AskRecords asks for the records of the slots up to Until, newest first. The executor picks how many, and Offset is
 // how many bytes of those the asker has.
-type AskHistory struct {
+type AskRecords struct {
 	Until  Slot
 	Offset uint64
 }
 
-// History answers AskHistory. It has no Data if the executor keeps nothing that old. Each record commits to the
+// Records answers AskRecords. It has no Data if the executor keeps nothing that old. Each record commits to the
 // root before it, so the root at Until vouches for them all.
-type History struct {
-	AskHistory
+type Records struct {
+	AskRecords
 	Data []byte
 	More bool // Data ends in the middle of a record
 }
 
 // Code implements codec.Value.
-func (a *AskHistory) Code(c *codec.Coder) {
+func (a *AskRecords) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Until)
 	codec.Uint(c, &a.Offset)
 }
 
 // Code implements codec.Value.
-func (h *History) Code(c *codec.Coder) {
-	h.AskHistory.Code(c)
-	c.Bytes(&h.Data, MaxFrameBytes)
-	c.Bool(&h.More)
+func (r *Records) Code(c *codec.Coder) {
+	r.AskRecords.Code(c)
+	c.Bytes(&r.Data, MaxFrameBytes)
+	c.Bool(&r.More)
 }
 
 // Code implements codec.Value.
