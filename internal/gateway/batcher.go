@@ -105,12 +105,12 @@ func (s *batcher) retire(b *batch) {
 	delete(s.storing, b.root)
 }
 
-func (s *batcher) ordered(p *wire.ProvenSlice) {
+func (s *batcher) ordered(p *wire.ProvenSlice, previous wire.Time) {
 	s.slotAt = s.cfg.Now()
 	for _, l := range s.lanes {
 		for i := range p.Slice.Batches {
 			if b := &p.Slice.Batches[i]; b.Header.Lane == l.id {
-				l.ordered(b)
+				l.ordered(b, previous)
 			}
 		}
 		l.advance()

@@ -154,9 +154,10 @@ func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
 }
 
 func (g *Gateway) deliver(p *wire.ProvenSlice) {
+	previous := g.newest.Time
 	g.newest = p.Header
 	g.admitter.observe(p)
-	g.batcher.ordered(p)
+	g.batcher.ordered(p, previous)
 	g.barrier.release()
 	g.reads.advance()
 	g.admitter.publish()

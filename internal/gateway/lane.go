@@ -15,6 +15,7 @@ type batch struct {
 	flights []*flight
 	gone    bool // ordered, or given up
 
+	due      time.Time // to be sealed
 	sealed   time.Time
 	stores   []wire.Store // by storage node; from when it is coded until it is certified
 	storedAt []time.Time  // when each was last sent
@@ -36,12 +37,16 @@ type lane struct {
 
 	open      []*flight
 	openBytes int
-	sealed    time.Time
+	sealed    time.Time // the last batch
+	beat      time.Time // the last one used
+	due       time.Time // when timer rings
+	offered   time.Time // the latest certificate of an ordered batch, which those behind it had to wait for
+	rhythm    rhythm
 	timer     alarm
 }
 
 func newLane(b *batcher) *lane {
-	l := &lane{batcher: b}
+	l := &lane{batcher: b, rhythm: newRhythm(b.net.Params.SlotInterval())}
 	l.timer = alarm{env: b.cfg.Env, event: l.sealOnTime}
 	l.renew()
 	return l
@@ -54,21 +59,13 @@ func (l *lane) renew() {
 func (l *lane) add(f *flight) {
 	l.open, l.openBytes = append(l.open, f), l.openBytes+f.size
 	if l.openBytes >= fullBatchBytes {
-		l.seal()
+		l.seal(l.cfg.Now())
 	} else if len(l.open) == 1 {
 		l.schedule()
 	}
 }
 
-func (l *lane) schedule() { l.timer.set(sealPause(l.net.Params, l.cfg.Now().Sub(l.sealed))) }
-
-func (l *lane) sealOnTime() {
-	if len(l.open) > 0 && len(l.pending) < maxTimedBatches {
-		l.seal()
-	}
-}
-
-func (l *lane) seal() {
+func (l *lane) seal(due time.Time) {
 	life := l.net.Params.BatchLife
 	if len(l.pending) == 0 && l.next > 0 && l.newest.Slot+life/2 > l.lasts {
 		l.renew() // the sequencers may forget the lane before this batch reaches them
@@ -76,7 +73,7 @@ func (l *lane) seal() {
 	l.sealed = l.cfg.Now()
 	b := &batch{
 		header:  wire.BatchHeader{Lane: l.id, Sequence: l.next, LastSlot: l.newest.Slot + life, Coding: l.net.Coding()},
-		flights: l.open, sealed: l.sealed,
+		flights: l.open, due: due, sealed: l.sealed,
 	}
 	l.metrics.batchBytes.Observe(float64(l.openBytes))
 	l.next, l.pending = l.next+1, append(l.pending, b)
@@ -103,8 +100,9 @@ func (l *lane) seal() {
 	})
 }
 
-// ordered takes a batch of this lane from a slot. The log keeps a lane's order, so it is the first pending one.
-func (l *lane) ordered(ordered *wire.OrderedBatch) {
+// ordered takes a batch of this lane from the newest slot, given the time of the one before. The log keeps a lane's
+// order, so it is the first pending one.
+func (l *lane) ordered(ordered *wire.OrderedBatch, previous wire.Time) {
 	if len(l.pending) == 0 || l.pending[0].root != ordered.Root {
 		return
 	}
@@ -113,6 +111,10 @@ func (l *lane) ordered(ordered *wire.OrderedBatch) {
 	l.lasts = max(l.lasts, b.header.LastSlot)
 	l.retire(b)
 	l.toOrder.observeUnlessOutage(now.Sub(b.certified))
+	if l.offered = latest(l.offered, b.certified); b.offers == 1 {
+		l.rhythm.stored(b.certified.Sub(b.due))
+		l.rhythm.ordered(l.offered, previous, l.newest.Time)
+	}
 	l.admitter.window.Saved(now, len(b.flights), now.Sub(b.flights[0].arrived))
 	l.metrics.saved.Add(float64(len(b.flights)))
 

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/wire"
 )
@@ -34,10 +32,25 @@ func (f *flight) class() class {
 	return small
 }
 
-// sealPause is how long a batch that has just got its first submission stays open. An idle lane seals at once, and
-// a busy one once a slot, since more batches would cost signatures and be ordered no sooner.
-func sealPause(p wire.Params, sinceLastSeal time.Duration) time.Duration {
-	return max(p.SlotInterval()-sinceLastSeal, 0)
+// schedule sets the time for sealing the open batch. A busy lane seals once a slot, on the beat, since more batches
+// would cost signatures and be ordered no sooner. One that has let a beat pass unused seals at once.
+func (l *lane) schedule() {
+	if l.timer.isSet() {
+		return
+	}
+	now, interval := l.cfg.Now(), l.rhythm.interval
+	if l.due = now; now.Sub(l.sealed) < 2*interval {
+		// The phase may have moved a little since the last beat, which must not make that beat come twice.
+		l.beat = l.rhythm.beatAfter(latest(now, l.beat.Add(interval/2)), l.newest.Time)
+		l.due = l.beat
+	}
+	l.timer.set(l.due.Sub(now))
+}
+
+func (l *lane) sealOnTime() {
+	if len(l.open) > 0 && len(l.pending) < maxTimedBatches {
+		l.seal(l.due)
+	}
 }
 
 // cutSections sorts the legs of a batch's submissions into sections, keeping their order.

@@ -35,6 +35,8 @@ type alarm struct {
 	timer node.Timer
 }
 
+func (a *alarm) isSet() bool { return a.timer != nil }
+
 // set schedules the event, unless it is scheduled already.
 func (a *alarm) set(d time.Duration) {
 	if a.timer == nil {
@@ -49,4 +51,11 @@ func (a *alarm) ring() {
 		a.timer = nil
 	}
 	a.event()
+}
+
+func latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }

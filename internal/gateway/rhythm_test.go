@@ -1,0 +1,41 @@
+package gateway_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// A timer with the slots' period, but not their phase, makes a certificate wait half an interval on average.
+func TestBusyLaneSealsOnceASlotAndJustInTime(t *testing.T) {
+	const interval = 15 * time.Millisecond
+	for _, skew := range []time.Duration{0, -40 * time.Millisecond, 67 * time.Millisecond} {
+		t.Run(fmt.Sprint("clock off by ", skew), func(t *testing.T) {
+			w := newWorld(t, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })
+			w.Node(w.Network.Gateways().Nodes[0]).Skew = skew
+			w.stream(2*time.Second, interval/4, add(1))
+			attempts := w.stream(200*interval, interval/7, add(1))
+			w.commits(time.Second, attempts...)
+
+			places := map[wire.Place]bool{}
+			var ordering, saving []time.Duration
+			for _, a := range attempts {
+				u := a.last()
+				places[u.Place] = true
+				ordering, saving = append(ordering, u.Timing.Saved-u.Timing.Certified), append(saving, u.Timing.Saved-u.Timing.Accepted)
+			}
+			slices.Sort(ordering)
+			slices.Sort(saving)
+			t.Log(len(places), "batches; ordering", ordering[0], ordering[len(ordering)/2],
+				"saved", saving[len(saving)/2], saving[len(saving)*99/100])
+			require.InDelta(t, 200, len(places), 3)
+			require.Less(t, ordering[len(ordering)/2]-ordering[0], interval/4)
+			require.Less(t, ordering[len(ordering)*9/10]-ordering[0], interval/2, "few may miss their slot")
+		})
+	}
+}
