@@ -32,9 +32,6 @@ func Run(ctx context.Context, dir string, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go host.Govern(ctx, role.minProcs)
 	listener, err := net.Listen("tcp", folder.Settings.Listen)
 	if err != nil {
 		return fmt.Errorf("listening for other nodes: %w", err)
@@ -45,6 +42,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	go h.Govern(role.minProcs)
 	servers := map[string]*http.Server{folder.Settings.Admin: adminServer(metrics, h.Ready)}
 	if role.api != nil {
 		servers[folder.Settings.API] = role.api(h.Do, log, metrics)

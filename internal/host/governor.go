@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"math"
 	"os"
 	"runtime"
@@ -16,64 +15,98 @@ import (
 // costs more than the work. And its heap is either tiny, so that it is collected many times a second, or large
 // and free of pointers, so that letting it double wastes memory. The governor fits both to the present load.
 const (
-	governEvery = 200 * time.Millisecond
-	// decay is what is left of a past peak after each round: half after about two seconds.
-	decay = 0.93
+	// The load is judged every governEvery, and as often as every reactEvery while there are events.
+	governEvery, reactEvery = time.Second, 30 * time.Millisecond
+	// halfLife is how quickly a past peak is forgotten.
+	halfLife = 2 * time.Second
 	// busyShare is how busy each processor may be. Work comes in a burst for each slot, so it is low.
-	busyShare = 0.25
+	busyShare = 0.3
 	// The heap may grow by a second of allocation between collections, within these bounds, and by at least
 	// minGCPercent.
 	minHeadroom, maxHeadroom = 16 << 20, 512 << 20
 	minGCPercent             = 20
 )
 
-// Govern adjusts the runtime until ctx ends, never going below minProcs processors. It leaves alone what the
-// environment sets with GOMAXPROCS or GOGC. A process calls it once.
-func Govern(ctx context.Context, minProcs int) {
+// Govern adjusts the runtime until the node stops, never going below minProcs processors. It leaves alone what the
+// environment sets with GOMAXPROCS or GOGC. Only one host of a process may govern.
+func (h *Host) Govern(minProcs int) {
+	procs := procsGovernor{least: minProcs, most: runtime.GOMAXPROCS(0), cores: peakRate{at: time.Now(), total: cpuSeconds()}}
+	gc := gcGovernor{percent: 100, allocation: peakRate{at: time.Now()}}
 	setProcs, setGC := os.Getenv("GOMAXPROCS") == "", os.Getenv("GOGC") == ""
-	maxProcs, gcPercent := runtime.GOMAXPROCS(0), 100.0
-	var cores, allocation float64
-	for last, tick := measure(), time.Tick(governEvery); ; {
+	for tick := time.Tick(governEvery); ; {
 		select {
-		case <-ctx.Done():
+		case <-h.ended:
 			return
 		case <-tick:
+		case <-h.active:
 		}
-		now := measure()
-		seconds := max(now.at.Sub(last.at), governEvery).Seconds()
-		cores = max(cores*decay, (now.cpu-last.cpu).Seconds()/seconds)
-		allocation = max(allocation*decay, (now.allocated-last.allocated)/seconds)
-		last = now
-		// Either change stops the world for a moment, so small ones are not made.
-		procs, want := runtime.GOMAXPROCS(0), cores/busyShare
-		if setProcs && (want > float64(procs) || want < 0.7*float64(procs-1)) {
-			runtime.GOMAXPROCS(min(max(int(math.Ceil(want)), minProcs), maxProcs))
+		if setProcs {
+			procs.adjust()
 		}
-		if want := gcPercentFor(now.live, allocation); setGC && math.Abs(want-gcPercent) > gcPercent/4 {
-			gcPercent = want
-			debug.SetGCPercent(int(want))
+		if setGC && time.Since(gc.allocation.at) > governEvery/4 {
+			gc.adjust()
 		}
 	}
 }
 
-func gcPercentFor(live, allocation float64) float64 {
-	const leastLive = 4 << 20 // the runtime treats a smaller heap as if it had this size
-	return max(100*min(max(allocation, minHeadroom), maxHeadroom)/max(live, leastLive), minGCPercent)
+// nudgeGovernor is called by each event, so that a burst is seen at once and yet an idle node is not woken.
+func (h *Host) nudgeGovernor() {
+	if time.Since(h.nudged) > reactEvery {
+		h.nudged = time.Now()
+		select {
+		case h.active <- struct{}{}:
+		default:
+		}
+	}
 }
 
-type usage struct {
-	at              time.Time
-	cpu             time.Duration
-	allocated, live float64 // bytes
+// peakRate follows the recent peak of a counter's rate.
+type peakRate struct {
+	at          time.Time
+	total, peak float64
 }
 
-func measure() usage {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
+func (r *peakRate) update(total float64) float64 {
+	passed := time.Since(r.at)
+	r.peak *= math.Exp2(-passed.Seconds() / halfLife.Seconds())
+	r.peak = max(r.peak, (total-r.total)/max(passed, reactEvery).Seconds())
+	r.at, r.total = r.at.Add(passed), total
+	return r.peak
+}
+
+// Either governor's change stops the world for a moment, so neither makes small ones.
+
+type procsGovernor struct {
+	least, most int
+	cores       peakRate
+}
+
+func (g *procsGovernor) adjust() {
+	procs, want := float64(runtime.GOMAXPROCS(0)), g.cores.update(cpuSeconds())/busyShare
+	if want > procs+0.5 || want < 0.7*(procs-1) {
+		runtime.GOMAXPROCS(min(max(int(math.Ceil(want)), g.least), g.most))
+	}
+}
+
+func cpuSeconds() float64 {
 	var own syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // it cannot fail with these arguments
-	return usage{
-		at: time.Now(), cpu: time.Duration(own.Utime.Nano() + own.Stime.Nano()),
-		allocated: float64(samples[0].Value.Uint64()), live: float64(samples[1].Value.Uint64()),
+	return time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds()
+}
+
+type gcGovernor struct {
+	percent    float64
+	allocation peakRate
+}
+
+func (g *gcGovernor) adjust() {
+	const leastLive = 4 << 20 // the runtime treats a smaller heap as if it had this size
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	headroom := min(max(g.allocation.update(float64(samples[0].Value.Uint64())), minHeadroom), maxHeadroom)
+	want := max(100*headroom/max(float64(samples[1].Value.Uint64()), leastLive), minGCPercent)
+	if math.Abs(want-g.percent) > g.percent/4 {
+		g.percent = want
+		debug.SetGCPercent(int(want))
 	}
 }

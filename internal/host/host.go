@@ -33,7 +33,9 @@ type Host struct {
 	mu      sync.Mutex
 	core    node.Core
 	stopped bool
+	nudged  time.Time
 
+	active  chan struct{} // tells the governor of events
 	ended   chan struct{} // closed with stopped
 	failure error
 	working sync.WaitGroup
@@ -50,7 +52,7 @@ func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
 	cryptorand.Read(seed[:])
 	h := &Host{
 		links: links, rand: rand.New(rand.NewChaCha8(seed)),
-		ended: make(chan struct{}), idle: make(chan chan func(), maxIdleWorkers),
+		active: make(chan struct{}, 1), ended: make(chan struct{}), idle: make(chan chan func(), maxIdleWorkers),
 	}
 	h.Do(func() {
 		h.core, err = start(node.Config{
@@ -76,6 +78,7 @@ func (h *Host) Do(event func()) {
 	h.mu.Lock()
 	if !h.stopped {
 		event()
+		h.nudgeGovernor()
 	}
 	pending := h.links.TakePending()
 	h.mu.Unlock()
