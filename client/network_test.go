@@ -99,6 +99,7 @@ func TestOnARealNetwork(t *testing.T) {
 	t.Run("largest", l.largest)
 	t.Run("bad input", l.badInput)
 	t.Run("status and roots", l.statusAndRoots)
+	t.Run("events", l.events)
 	t.Run("failover", l.failover)
 }
 

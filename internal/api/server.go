@@ -47,6 +47,7 @@ type core interface {
 	Fetch(wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
 	Roots(wire.ChainID, wire.Slot, uint32, func([]*wire.Roots, *refusal.Error)) gateway.Cancel
 	Status(func(*gateway.Status)) gateway.Cancel
+	Span(wire.ChainID, wire.Slot, func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel
 }
 
 type service struct {

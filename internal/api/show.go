@@ -45,8 +45,13 @@ func (s *service) showOutcome(o *gateway.ChainOutcome) *pb.Outcome {
 		Reason: showReason(o.Outcome.Reason), Culprit: s.chainName(o.Outcome.Culprit), Result: showJSON(o.Outcome.Result),
 		ProvenOutcome: codec.Encode(&o.ProvenOutcome), SignedAttestation: codec.Encode(o.Attestation),
 	}
-	for _, event := range o.Outcome.Events {
-		shown.Events = append(shown.Events, &pb.Event{Name: text(event.Name), Data: showJSON(event.Data)})
+	shown.Events = showEvents(o.Outcome.Events)
+	return shown
+}
+
+func showEvents(events []wire.Event) (shown []*pb.Event) {
+	for _, event := range events {
+		shown = append(shown, &pb.Event{Name: text(event.Name), Data: showJSON(event.Data)})
 	}
 	return shown
 }

@@ -49,13 +49,10 @@ type step struct {
 }
 
 func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]) error {
-	select {
-	case s.streams <- struct{}{}:
-		s.metrics.streams.Inc()
-		defer func() { <-s.streams; s.metrics.streams.Dec() }()
-	default:
+	if !s.openStream() {
 		return connectError(s.full("streams"))
 	}
+	defer s.closeStream()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	st := &stream{service: s, conn: conn, steps: make(chan step, maxSteps), open: map[uint64]gateway.Cancel{}}

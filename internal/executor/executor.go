@@ -47,6 +47,7 @@ type executor struct {
 	reporter reporter
 	reads    waitingReads
 	lookups  lookups
+	spans    spans
 	disk     disk
 	peers    peers
 	transfer transfer
@@ -137,6 +138,8 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 		e.askReads(from.Index, m.Reads)
 	case *wire.AskRoots:
 		e.askRoots(from, m)
+	case *wire.AskSpan:
+		e.askSpan(from, *m)
 	}
 	e.advance()
 }

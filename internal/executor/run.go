@@ -82,6 +82,7 @@ func (e *executor) advance() {
 	e.inbox.dispatch(len(e.queue) < backlogSlots && !e.behind())
 	e.seal()
 	e.serveReads()
+	e.serveSpans()
 	e.steerFollower()
 }
 
@@ -186,7 +187,7 @@ func (e *executor) steerFollower() {
 	} else if len(e.queue) <= maxQueuedSlots/2 {
 		e.follower.Pause(false)
 	}
-	timer, read := e.chain.NextTimer(), e.reads.firstAfter(e.follower.Head())
+	timer, read := e.chain.NextTimer(), e.firstAwaited(e.follower.Head())
 	if timer > e.follower.Head() && (read == 0 || timer < read) {
 		e.follower.Wake(timer)
 	} else {

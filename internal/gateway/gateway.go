@@ -43,6 +43,7 @@ type Gateway struct {
 	reads    *reads
 	fetches  *fetches
 	probes   *probes
+	spans    *spans
 }
 
 // New starts a gateway.
@@ -55,7 +56,7 @@ func New(cfg node.Config) (*Gateway, error) {
 	g.verifier = &verifier{env: cfg.Env}
 	g.admitter, g.batcher, g.flights, g.outcomes = newAdmitter(g), newBatcher(g), newFlights(g), newOutcomes(g)
 	g.lookups, g.barrier, g.reads = newLookups(g), newBarrier(g), newReads(g)
-	g.fetches, g.probes = newFetches(g), newProbes(g)
+	g.fetches, g.probes, g.spans = newFetches(g), newProbes(g), newSpans(g)
 	g.admitter.publish()
 	g.seek()
 	return g, nil
@@ -116,6 +117,10 @@ func (g *Gateway) fromExecutor(from wire.NodeID, m wire.Message) {
 		g.reads.receive(from, m)
 	case *wire.Roots:
 		g.probes.receive(from, m)
+	case *wire.SpanShare:
+		g.spans.receive(from, m)
+	case *wire.SpanForgotten:
+		g.spans.forgotten(from, m)
 	}
 }
 

@@ -80,6 +80,7 @@ func (m *metrics) addLevels(with promauto.Factory) {
 	add("signatures_queued", "Nodes' signatures to check.", func(g *Gateway) int { return g.verifier.queued })
 	add("questions", "Questions of unfinished reads.", func(g *Gateway) int { return g.reads.questions })
 	add("lookups", "Callers waiting for a lookup.", func(g *Gateway) int { return g.lookups.callers })
+	add("spans", "Callers waiting for a span.", func(g *Gateway) int { return g.spans.callers })
 	add("fetches", "Batches being read back.", func(g *Gateway) int { return len(g.fetches.open) })
 	add("probes", "Callers waiting for roots or the status.", func(g *Gateway) int {
 		return len(g.probes.roots) + len(g.probes.callers)

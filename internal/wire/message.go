@@ -15,7 +15,8 @@ type kinds map[uint8]func() Message
 
 func of[T any, P codec.Pointer[T]]() Message { return P(new(T)) }
 
-var constructors, kindOf = index(feedMessages, storageMessages, executionMessages, consensusMessages, replicaMessages)
+var constructors, kindOf = index(
+	feedMessages, storageMessages, executionMessages, consensusMessages, replicaMessages, spanMessages)
 
 func index(groups ...kinds) (all [256]func() Message, byType map[reflect.Type]uint8) {
 	byType = map[reflect.Type]uint8{}

@@ -1,10 +1,8 @@
 package archive
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
-	"sort"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
@@ -149,28 +147,6 @@ func (a *Archive) Roots(from wire.Slot, limit int, unsaved []*Record) ([]wire.Sl
 		return len(roots) < limit
 	}
 	add(a.Since.SlotRoot)
-	first := sort.Search(len(a.segments), func(i int) bool {
-		return a.segments[i].number >= a.historyFrom && a.segments[i].end.Slot >= from
-	})
-	for i := first; i < len(a.segments) && len(roots) < limit; i++ {
-		s, seen := &a.segments[i], uint32(0)
-		err := a.store.Scan(key(s.number, kindRecord, 0), key(s.number, kindRecord+1, 0), func(_, value []byte) bool {
-			var root wire.SlotRoot
-			if _, err := codec.DecodePrefix(bytes.TrimPrefix(value, []byte{byte(kindRecord)}), &root); err != nil {
-				return false
-			}
-			seen++
-			return add(root)
-		})
-		if err != nil {
-			return nil, err
-		}
-		if seen < s.counts[kindRecord] && len(roots) < limit {
-			return nil, ErrMissing
-		}
-	}
-	for _, r := range unsaved {
-		add(r.SlotRoot)
-	}
-	return roots, nil
+	err := a.eachRecord(from, unsaved, func(r *Record) bool { return add(r.SlotRoot) })
+	return roots, err
 }

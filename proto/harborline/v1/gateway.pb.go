@@ -1367,6 +1367,149 @@ func (x *ReadResponse) GetReadings() []*Reading {
 	return nil
 }
 
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	// Zero means the next slot. To resume, give the last until_slot plus one.
+	FromSlot uint64 `protobuf:"varint,2,opt,name=from_slot,json=fromSlot,proto3" json:"from_slot,omitempty"`
+	// Leave out the readable outcomes.
+	CanonicalOnly bool `protobuf:"varint,3,opt,name=canonical_only,json=canonicalOnly,proto3" json:"canonical_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *WatchRequest) GetChain() string {
+	if x != nil {
+		return x.Chain
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetFromSlot() uint64 {
+	if x != nil {
+		return x.FromSlot
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetCanonicalOnly() bool {
+	if x != nil {
+		return x.CanonicalOnly
+	}
+	return false
+}
+
+// WatchResponse is a span: every outcome that became final in some slots, which may be none. Each span starts where
+// the last one ended. An empty message is a heartbeat.
+type WatchResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FromSlot  uint64                 `protobuf:"varint,1,opt,name=from_slot,json=fromSlot,proto3" json:"from_slot,omitempty"`
+	UntilSlot uint64                 `protobuf:"varint,2,opt,name=until_slot,json=untilSlot,proto3" json:"until_slot,omitempty"`
+	// In the order of the chain's serial history.
+	Outcomes []*WatchResponse_Outcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Canonical: the slots and the digest of the data, signed by a quorum of the chain's executors.
+	SignedSpan []byte `protobuf:"bytes,4,opt,name=signed_span,json=signedSpan,proto3" json:"signed_span,omitempty"`
+	// Canonical: each slot that has outcomes, followed by them.
+	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WatchResponse) GetFromSlot() uint64 {
+	if x != nil {
+		return x.FromSlot
+	}
+	return 0
+}
+
+func (x *WatchResponse) GetUntilSlot() uint64 {
+	if x != nil {
+		return x.UntilSlot
+	}
+	return 0
+}
+
+func (x *WatchResponse) GetOutcomes() []*WatchResponse_Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetSignedSpan() []byte {
+	if x != nil {
+		return x.SignedSpan
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type FetchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Place *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
@@ -1380,7 +1523,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1535,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1548,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchRequest) GetPlace() *Place {
@@ -1440,7 +1583,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1595,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1608,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Section) GetChain() string {
@@ -1495,7 +1638,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1650,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1663,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FetchResponse) GetProvenSlice() []byte {
@@ -1556,7 +1699,7 @@ type RootsRequest struct {
 
 func (x *RootsRequest) Reset() {
 	*x = RootsRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1711,7 @@ func (x *RootsRequest) String() string {
 func (*RootsRequest) ProtoMessage() {}
 
 func (x *RootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1724,7 @@ func (x *RootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootsRequest.ProtoReflect.Descriptor instead.
 func (*RootsRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RootsRequest) GetChain() string {
@@ -1615,7 +1758,7 @@ type SlotRoot struct {
 
 func (x *SlotRoot) Reset() {
 	*x = SlotRoot{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1770,7 @@ func (x *SlotRoot) String() string {
 func (*SlotRoot) ProtoMessage() {}
 
 func (x *SlotRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1783,7 @@ func (x *SlotRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRoot.ProtoReflect.Descriptor instead.
 func (*SlotRoot) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SlotRoot) GetSlot() uint64 {
@@ -1673,7 +1816,7 @@ type ExecutorRoots struct {
 
 func (x *ExecutorRoots) Reset() {
 	*x = ExecutorRoots{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1828,7 @@ func (x *ExecutorRoots) String() string {
 func (*ExecutorRoots) ProtoMessage() {}
 
 func (x *ExecutorRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1841,7 @@ func (x *ExecutorRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorRoots.ProtoReflect.Descriptor instead.
 func (*ExecutorRoots) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExecutorRoots) GetAnswered() bool {
@@ -1753,7 +1896,7 @@ type RootsResponse struct {
 
 func (x *RootsResponse) Reset() {
 	*x = RootsResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1908,7 @@ func (x *RootsResponse) String() string {
 func (*RootsResponse) ProtoMessage() {}
 
 func (x *RootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1921,7 @@ func (x *RootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootsResponse.ProtoReflect.Descriptor instead.
 func (*RootsResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RootsResponse) GetExecutors() []*ExecutorRoots {
@@ -1796,7 +1939,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1951,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1964,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 type ChainStatus struct {
@@ -1839,7 +1982,7 @@ type ChainStatus struct {
 
 func (x *ChainStatus) Reset() {
 	*x = ChainStatus{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1994,7 @@ func (x *ChainStatus) String() string {
 func (*ChainStatus) ProtoMessage() {}
 
 func (x *ChainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2007,7 @@ func (x *ChainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainStatus.ProtoReflect.Descriptor instead.
 func (*ChainStatus) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChainStatus) GetName() string {
@@ -1905,7 +2048,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2060,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2073,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1963,7 +2106,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2118,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2131,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatusResponse) GetNetworkId() string {
@@ -2055,7 +2198,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2210,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2223,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StreamRequest) GetSubmits() []*StreamRequest_Submit {
@@ -2130,7 +2273,7 @@ type StreamResponse struct {
 
 func (x *StreamResponse) Reset() {
 	*x = StreamResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2285,7 @@ func (x *StreamResponse) String() string {
 func (*StreamResponse) ProtoMessage() {}
 
 func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2298,7 @@ func (x *StreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
 func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StreamResponse) GetPong() uint64 {
@@ -2214,6 +2357,100 @@ func (x *StreamResponse) GetRefused() []*StreamResponse_Refused {
 	return nil
 }
 
+type WatchResponse_Outcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Place *Place                 `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
+	// The slot in which it became final.
+	Slot   uint64  `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	Reason *Reason `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The chain that an abort is due to.
+	Culprit       string          `protobuf:"bytes,5,opt,name=culprit,proto3" json:"culprit,omitempty"`
+	Result        *structpb.Value `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+	Events        []*Event        `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse_Outcome) Reset() {
+	*x = WatchResponse_Outcome{}
+	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse_Outcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse_Outcome) ProtoMessage() {}
+
+func (x *WatchResponse_Outcome) ProtoReflect() protoreflect.Message {
+	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse_Outcome.ProtoReflect.Descriptor instead.
+func (*WatchResponse_Outcome) Descriptor() ([]byte, []int) {
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{19, 0}
+}
+
+func (x *WatchResponse_Outcome) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *WatchResponse_Outcome) GetPlace() *Place {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *WatchResponse_Outcome) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *WatchResponse_Outcome) GetReason() *Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return nil
+}
+
+func (x *WatchResponse_Outcome) GetCulprit() string {
+	if x != nil {
+		return x.Culprit
+	}
+	return ""
+}
+
+func (x *WatchResponse_Outcome) GetResult() *structpb.Value {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *WatchResponse_Outcome) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 type StreamRequest_Submit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -2227,7 +2464,7 @@ type StreamRequest_Submit struct {
 
 func (x *StreamRequest_Submit) Reset() {
 	*x = StreamRequest_Submit{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2476,7 @@ func (x *StreamRequest_Submit) String() string {
 func (*StreamRequest_Submit) ProtoMessage() {}
 
 func (x *StreamRequest_Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2489,7 @@ func (x *StreamRequest_Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest_Submit.ProtoReflect.Descriptor instead.
 func (*StreamRequest_Submit) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{29, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *StreamRequest_Submit) GetTag() uint64 {
@@ -2286,7 +2523,7 @@ type StreamRequest_Read struct {
 
 func (x *StreamRequest_Read) Reset() {
 	*x = StreamRequest_Read{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2535,7 @@ func (x *StreamRequest_Read) String() string {
 func (*StreamRequest_Read) ProtoMessage() {}
 
 func (x *StreamRequest_Read) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2548,7 @@ func (x *StreamRequest_Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest_Read.ProtoReflect.Descriptor instead.
 func (*StreamRequest_Read) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{29, 1}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{31, 1}
 }
 
 func (x *StreamRequest_Read) GetTag() uint64 {
@@ -2339,7 +2576,7 @@ type StreamResponse_Saved struct {
 
 func (x *StreamResponse_Saved) Reset() {
 	*x = StreamResponse_Saved{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2588,7 @@ func (x *StreamResponse_Saved) String() string {
 func (*StreamResponse_Saved) ProtoMessage() {}
 
 func (x *StreamResponse_Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2601,7 @@ func (x *StreamResponse_Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Saved.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Saved) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *StreamResponse_Saved) GetTag() uint64 {
@@ -2401,7 +2638,7 @@ type StreamResponse_Provisional struct {
 
 func (x *StreamResponse_Provisional) Reset() {
 	*x = StreamResponse_Provisional{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2650,7 @@ func (x *StreamResponse_Provisional) String() string {
 func (*StreamResponse_Provisional) ProtoMessage() {}
 
 func (x *StreamResponse_Provisional) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2663,7 @@ func (x *StreamResponse_Provisional) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Provisional.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Provisional) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30, 1}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 1}
 }
 
 func (x *StreamResponse_Provisional) GetTag() uint64 {
@@ -2464,7 +2701,7 @@ type StreamResponse_Final struct {
 
 func (x *StreamResponse_Final) Reset() {
 	*x = StreamResponse_Final{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2713,7 @@ func (x *StreamResponse_Final) String() string {
 func (*StreamResponse_Final) ProtoMessage() {}
 
 func (x *StreamResponse_Final) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2726,7 @@ func (x *StreamResponse_Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Final.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Final) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30, 2}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 2}
 }
 
 func (x *StreamResponse_Final) GetTag() uint64 {
@@ -2531,7 +2768,7 @@ type StreamResponse_Expired struct {
 
 func (x *StreamResponse_Expired) Reset() {
 	*x = StreamResponse_Expired{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2780,7 @@ func (x *StreamResponse_Expired) String() string {
 func (*StreamResponse_Expired) ProtoMessage() {}
 
 func (x *StreamResponse_Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2793,7 @@ func (x *StreamResponse_Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Expired.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Expired) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30, 3}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 3}
 }
 
 func (x *StreamResponse_Expired) GetTag() uint64 {
@@ -2584,7 +2821,7 @@ type StreamResponse_Answered struct {
 
 func (x *StreamResponse_Answered) Reset() {
 	*x = StreamResponse_Answered{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2833,7 @@ func (x *StreamResponse_Answered) String() string {
 func (*StreamResponse_Answered) ProtoMessage() {}
 
 func (x *StreamResponse_Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2846,7 @@ func (x *StreamResponse_Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Answered.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Answered) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30, 4}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 4}
 }
 
 func (x *StreamResponse_Answered) GetTag() uint64 {
@@ -2636,7 +2873,7 @@ type StreamResponse_Refused struct {
 
 func (x *StreamResponse_Refused) Reset() {
 	*x = StreamResponse_Refused{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2885,7 @@ func (x *StreamResponse_Refused) String() string {
 func (*StreamResponse_Refused) ProtoMessage() {}
 
 func (x *StreamResponse_Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2898,7 @@ func (x *StreamResponse_Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Refused.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Refused) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30, 5}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 5}
 }
 
 func (x *StreamResponse_Refused) GetTag() uint64 {
@@ -2768,7 +3005,27 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\fReadResponse\x12*\n" +
 	"\x05label\x18\x01 \x01(\x0e2\x14.harborline.v1.LabelR\x05label\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x122\n" +
-	"\breadings\x18\x03 \x03(\v2\x16.harborline.v1.ReadingR\breadings\"b\n" +
+	"\breadings\x18\x03 \x03(\v2\x16.harborline.v1.ReadingR\breadings\"h\n" +
+	"\fWatchRequest\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1b\n" +
+	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12%\n" +
+	"\x0ecanonical_only\x18\x03 \x01(\bR\rcanonicalOnly\"\xc5\x03\n" +
+	"\rWatchResponse\x12\x1b\n" +
+	"\tfrom_slot\x18\x01 \x01(\x04R\bfromSlot\x12\x1d\n" +
+	"\n" +
+	"until_slot\x18\x02 \x01(\x04R\tuntilSlot\x12@\n" +
+	"\boutcomes\x18\x03 \x03(\v2$.harborline.v1.WatchResponse.OutcomeR\boutcomes\x12\x1f\n" +
+	"\vsigned_span\x18\x04 \x01(\fR\n" +
+	"signedSpan\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x1a\x80\x02\n" +
+	"\aOutcome\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
+	"\x05place\x18\x02 \x01(\v2\x14.harborline.v1.PlaceR\x05place\x12\x12\n" +
+	"\x04slot\x18\x03 \x01(\x04R\x04slot\x12-\n" +
+	"\x06reason\x18\x04 \x01(\v2\x15.harborline.v1.ReasonR\x06reason\x12\x18\n" +
+	"\aculprit\x18\x05 \x01(\tR\aculprit\x12.\n" +
+	"\x06result\x18\x06 \x01(\v2\x16.google.protobuf.ValueR\x06result\x12,\n" +
+	"\x06events\x18\a \x03(\v2\x14.harborline.v1.EventR\x06events\"b\n" +
 	"\fFetchRequest\x12*\n" +
 	"\x05place\x18\x01 \x01(\v2\x14.harborline.v1.PlaceR\x05place\x12\x16\n" +
 	"\x06chains\x18\x02 \x03(\tR\x06chains\x12\x0e\n" +
@@ -2872,13 +3129,14 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05Label\x12\x15\n" +
 	"\x11LABEL_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vLABEL_FINAL\x10\x01\x12\x15\n" +
-	"\x11LABEL_PROVISIONAL\x10\x022\xe0\x04\n" +
+	"\x11LABEL_PROVISIONAL\x10\x022\xa6\x05\n" +
 	"\x0eGatewayService\x12J\n" +
 	"\x06Submit\x12\x1c.harborline.v1.SubmitRequest\x1a\x1d.harborline.v1.SubmitResponse\"\x03\x90\x02\x02\x12G\n" +
 	"\x06Follow\x12\x1c.harborline.v1.FollowRequest\x1a\x1d.harborline.v1.FollowResponse0\x01\x12I\n" +
 	"\x06Stream\x12\x1c.harborline.v1.StreamRequest\x1a\x1d.harborline.v1.StreamResponse(\x010\x01\x12J\n" +
 	"\x06Lookup\x12\x1c.harborline.v1.LookupRequest\x1a\x1d.harborline.v1.LookupResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\x04Read\x12\x1a.harborline.v1.ReadRequest\x1a\x1b.harborline.v1.ReadResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\x04Read\x12\x1a.harborline.v1.ReadRequest\x1a\x1b.harborline.v1.ReadResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\x05Watch\x12\x1b.harborline.v1.WatchRequest\x1a\x1c.harborline.v1.WatchResponse0\x01\x12G\n" +
 	"\x05Fetch\x12\x1b.harborline.v1.FetchRequest\x1a\x1c.harborline.v1.FetchResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\x05Roots\x12\x1b.harborline.v1.RootsRequest\x1a\x1c.harborline.v1.RootsResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\x06Status\x12\x1c.harborline.v1.StatusRequest\x1a\x1d.harborline.v1.StatusResponse\"\x03\x90\x02\x01B@Z>harborline.example/harborline/proto/harborline/v1;harborlinev1b\x06proto3"
@@ -2896,7 +3154,7 @@ func file_harborline_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_harborline_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_harborline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_harborline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_harborline_v1_gateway_proto_goTypes = []any{
 	(Stage)(0),                         // 0: harborline.v1.Stage
 	(Label)(0),                         // 1: harborline.v1.Label
@@ -2918,37 +3176,40 @@ var file_harborline_v1_gateway_proto_goTypes = []any{
 	(*ReadRequest)(nil),                // 17: harborline.v1.ReadRequest
 	(*Reading)(nil),                    // 18: harborline.v1.Reading
 	(*ReadResponse)(nil),               // 19: harborline.v1.ReadResponse
-	(*FetchRequest)(nil),               // 20: harborline.v1.FetchRequest
-	(*Section)(nil),                    // 21: harborline.v1.Section
-	(*FetchResponse)(nil),              // 22: harborline.v1.FetchResponse
-	(*RootsRequest)(nil),               // 23: harborline.v1.RootsRequest
-	(*SlotRoot)(nil),                   // 24: harborline.v1.SlotRoot
-	(*ExecutorRoots)(nil),              // 25: harborline.v1.ExecutorRoots
-	(*RootsResponse)(nil),              // 26: harborline.v1.RootsResponse
-	(*StatusRequest)(nil),              // 27: harborline.v1.StatusRequest
-	(*ChainStatus)(nil),                // 28: harborline.v1.ChainStatus
-	(*NodeStatus)(nil),                 // 29: harborline.v1.NodeStatus
-	(*StatusResponse)(nil),             // 30: harborline.v1.StatusResponse
-	(*StreamRequest)(nil),              // 31: harborline.v1.StreamRequest
-	(*StreamResponse)(nil),             // 32: harborline.v1.StreamResponse
-	(*StreamRequest_Submit)(nil),       // 33: harborline.v1.StreamRequest.Submit
-	(*StreamRequest_Read)(nil),         // 34: harborline.v1.StreamRequest.Read
-	(*StreamResponse_Saved)(nil),       // 35: harborline.v1.StreamResponse.Saved
-	(*StreamResponse_Provisional)(nil), // 36: harborline.v1.StreamResponse.Provisional
-	(*StreamResponse_Final)(nil),       // 37: harborline.v1.StreamResponse.Final
-	(*StreamResponse_Expired)(nil),     // 38: harborline.v1.StreamResponse.Expired
-	(*StreamResponse_Answered)(nil),    // 39: harborline.v1.StreamResponse.Answered
-	(*StreamResponse_Refused)(nil),     // 40: harborline.v1.StreamResponse.Refused
-	(*structpb.Value)(nil),             // 41: google.protobuf.Value
-	(*timestamppb.Timestamp)(nil),      // 42: google.protobuf.Timestamp
+	(*WatchRequest)(nil),               // 20: harborline.v1.WatchRequest
+	(*WatchResponse)(nil),              // 21: harborline.v1.WatchResponse
+	(*FetchRequest)(nil),               // 22: harborline.v1.FetchRequest
+	(*Section)(nil),                    // 23: harborline.v1.Section
+	(*FetchResponse)(nil),              // 24: harborline.v1.FetchResponse
+	(*RootsRequest)(nil),               // 25: harborline.v1.RootsRequest
+	(*SlotRoot)(nil),                   // 26: harborline.v1.SlotRoot
+	(*ExecutorRoots)(nil),              // 27: harborline.v1.ExecutorRoots
+	(*RootsResponse)(nil),              // 28: harborline.v1.RootsResponse
+	(*StatusRequest)(nil),              // 29: harborline.v1.StatusRequest
+	(*ChainStatus)(nil),                // 30: harborline.v1.ChainStatus
+	(*NodeStatus)(nil),                 // 31: harborline.v1.NodeStatus
+	(*StatusResponse)(nil),             // 32: harborline.v1.StatusResponse
+	(*StreamRequest)(nil),              // 33: harborline.v1.StreamRequest
+	(*StreamResponse)(nil),             // 34: harborline.v1.StreamResponse
+	(*WatchResponse_Outcome)(nil),      // 35: harborline.v1.WatchResponse.Outcome
+	(*StreamRequest_Submit)(nil),       // 36: harborline.v1.StreamRequest.Submit
+	(*StreamRequest_Read)(nil),         // 37: harborline.v1.StreamRequest.Read
+	(*StreamResponse_Saved)(nil),       // 38: harborline.v1.StreamResponse.Saved
+	(*StreamResponse_Provisional)(nil), // 39: harborline.v1.StreamResponse.Provisional
+	(*StreamResponse_Final)(nil),       // 40: harborline.v1.StreamResponse.Final
+	(*StreamResponse_Expired)(nil),     // 41: harborline.v1.StreamResponse.Expired
+	(*StreamResponse_Answered)(nil),    // 42: harborline.v1.StreamResponse.Answered
+	(*StreamResponse_Refused)(nil),     // 43: harborline.v1.StreamResponse.Refused
+	(*structpb.Value)(nil),             // 44: google.protobuf.Value
+	(*timestamppb.Timestamp)(nil),      // 45: google.protobuf.Timestamp
 }
 var file_harborline_v1_gateway_proto_depIdxs = []int32{
-	41, // 0: harborline.v1.Event.data:type_name -> google.protobuf.Value
+	44, // 0: harborline.v1.Event.data:type_name -> google.protobuf.Value
 	4,  // 1: harborline.v1.Outcome.reason:type_name -> harborline.v1.Reason
-	41, // 2: harborline.v1.Outcome.result:type_name -> google.protobuf.Value
+	44, // 2: harborline.v1.Outcome.result:type_name -> google.protobuf.Value
 	5,  // 3: harborline.v1.Outcome.events:type_name -> harborline.v1.Event
 	4,  // 4: harborline.v1.ProvisionalLeg.reason:type_name -> harborline.v1.Reason
-	41, // 5: harborline.v1.ProvisionalLeg.result:type_name -> google.protobuf.Value
+	44, // 5: harborline.v1.ProvisionalLeg.result:type_name -> google.protobuf.Value
 	0,  // 6: harborline.v1.Progress.stage:type_name -> harborline.v1.Stage
 	3,  // 7: harborline.v1.Progress.place:type_name -> harborline.v1.Place
 	7,  // 8: harborline.v1.Progress.provisional:type_name -> harborline.v1.ProvisionalLeg
@@ -2958,51 +3219,58 @@ var file_harborline_v1_gateway_proto_depIdxs = []int32{
 	9,  // 12: harborline.v1.SubmitResponse.progress:type_name -> harborline.v1.Progress
 	9,  // 13: harborline.v1.FollowResponse.progress:type_name -> harborline.v1.Progress
 	9,  // 14: harborline.v1.LookupResponse.progress:type_name -> harborline.v1.Progress
-	41, // 15: harborline.v1.Query.args:type_name -> google.protobuf.Value
+	44, // 15: harborline.v1.Query.args:type_name -> google.protobuf.Value
 	16, // 16: harborline.v1.ReadRequest.queries:type_name -> harborline.v1.Query
 	4,  // 17: harborline.v1.Reading.reason:type_name -> harborline.v1.Reason
-	41, // 18: harborline.v1.Reading.result:type_name -> google.protobuf.Value
+	44, // 18: harborline.v1.Reading.result:type_name -> google.protobuf.Value
 	1,  // 19: harborline.v1.ReadResponse.label:type_name -> harborline.v1.Label
 	18, // 20: harborline.v1.ReadResponse.readings:type_name -> harborline.v1.Reading
-	3,  // 21: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
-	21, // 22: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
-	24, // 23: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
-	25, // 24: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
-	42, // 25: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	28, // 26: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
-	29, // 27: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
-	33, // 28: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
-	34, // 29: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
-	35, // 30: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
-	36, // 31: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
-	37, // 32: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
-	38, // 33: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
-	39, // 34: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
-	40, // 35: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
-	17, // 36: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
-	8,  // 37: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
-	2,  // 38: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
-	10, // 39: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
-	12, // 40: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
-	31, // 41: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
-	14, // 42: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
-	17, // 43: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
-	20, // 44: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
-	23, // 45: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
-	27, // 46: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
-	11, // 47: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
-	13, // 48: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
-	32, // 49: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
-	15, // 50: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
-	19, // 51: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
-	22, // 52: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
-	26, // 53: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
-	30, // 54: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
-	47, // [47:55] is the sub-list for method output_type
-	39, // [39:47] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	35, // 21: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
+	3,  // 22: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
+	23, // 23: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
+	26, // 24: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
+	27, // 25: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
+	45, // 26: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	30, // 27: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
+	31, // 28: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
+	36, // 29: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
+	37, // 30: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
+	38, // 31: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
+	39, // 32: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
+	40, // 33: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
+	41, // 34: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
+	42, // 35: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
+	43, // 36: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
+	3,  // 37: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
+	4,  // 38: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
+	44, // 39: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
+	5,  // 40: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
+	17, // 41: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
+	8,  // 42: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
+	2,  // 43: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
+	10, // 44: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
+	12, // 45: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
+	33, // 46: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
+	14, // 47: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
+	17, // 48: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
+	20, // 49: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
+	22, // 50: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
+	25, // 51: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
+	29, // 52: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
+	11, // 53: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
+	13, // 54: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
+	34, // 55: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
+	15, // 56: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
+	19, // 57: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
+	21, // 58: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
+	24, // 59: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
+	28, // 60: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
+	32, // 61: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
+	53, // [53:62] is the sub-list for method output_type
+	44, // [44:53] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_harborline_v1_gateway_proto_init() }
@@ -3025,7 +3293,7 @@ func file_harborline_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harborline_v1_gateway_proto_rawDesc), len(file_harborline_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,6 +45,8 @@ const (
 	GatewayServiceLookupProcedure = "/harborline.v1.GatewayService/Lookup"
 	// GatewayServiceReadProcedure is the fully-qualified name of the GatewayService's Read RPC.
 	GatewayServiceReadProcedure = "/harborline.v1.GatewayService/Read"
+	// GatewayServiceWatchProcedure is the fully-qualified name of the GatewayService's Watch RPC.
+	GatewayServiceWatchProcedure = "/harborline.v1.GatewayService/Watch"
 	// GatewayServiceFetchProcedure is the fully-qualified name of the GatewayService's Fetch RPC.
 	GatewayServiceFetchProcedure = "/harborline.v1.GatewayService/Fetch"
 	// GatewayServiceRootsProcedure is the fully-qualified name of the GatewayService's Roots RPC.
@@ -65,6 +67,8 @@ type GatewayServiceClient interface {
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
 	// Read asks one or several chains at one slot.
 	Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
+	// Watch streams a chain's final outcomes and their events, from a slot on.
+	Watch(context.Context, *v1.WatchRequest) (*connect.ServerStreamForClient[v1.WatchResponse], error)
 	// Fetch rebuilds saved data from storage alone.
 	Fetch(context.Context, *v1.FetchRequest) (*v1.FetchResponse, error)
 	// Roots asks each of a chain's executors for its state roots.
@@ -117,6 +121,12 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		watch: connect.NewClient[v1.WatchRequest, v1.WatchResponse](
+			httpClient,
+			baseURL+GatewayServiceWatchProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("Watch")),
+			connect.WithClientOptions(opts...),
+		),
 		fetch: connect.NewClient[v1.FetchRequest, v1.FetchResponse](
 			httpClient,
 			baseURL+GatewayServiceFetchProcedure,
@@ -148,6 +158,7 @@ type gatewayServiceClient struct {
 	stream *connect.Client[v1.StreamRequest, v1.StreamResponse]
 	lookup *connect.Client[v1.LookupRequest, v1.LookupResponse]
 	read   *connect.Client[v1.ReadRequest, v1.ReadResponse]
+	watch  *connect.Client[v1.WatchRequest, v1.WatchResponse]
 	fetch  *connect.Client[v1.FetchRequest, v1.FetchResponse]
 	roots  *connect.Client[v1.RootsRequest, v1.RootsResponse]
 	status *connect.Client[v1.StatusRequest, v1.StatusResponse]
@@ -190,6 +201,11 @@ func (c *gatewayServiceClient) Read(ctx context.Context, req *v1.ReadRequest) (*
 	return nil, err
 }
 
+// Watch calls harborline.v1.GatewayService.Watch.
+func (c *gatewayServiceClient) Watch(ctx context.Context, req *v1.WatchRequest) (*connect.ServerStreamForClient[v1.WatchResponse], error) {
+	return c.watch.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // Fetch calls harborline.v1.GatewayService.Fetch.
 func (c *gatewayServiceClient) Fetch(ctx context.Context, req *v1.FetchRequest) (*v1.FetchResponse, error) {
 	response, err := c.fetch.CallUnary(ctx, connect.NewRequest(req))
@@ -229,6 +245,8 @@ type GatewayServiceHandler interface {
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
 	// Read asks one or several chains at one slot.
 	Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
+	// Watch streams a chain's final outcomes and their events, from a slot on.
+	Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.WatchResponse]) error
 	// Fetch rebuilds saved data from storage alone.
 	Fetch(context.Context, *v1.FetchRequest) (*v1.FetchResponse, error)
 	// Roots asks each of a chain's executors for its state roots.
@@ -277,6 +295,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceWatchHandler := connect.NewServerStreamHandlerSimple(
+		GatewayServiceWatchProcedure,
+		svc.Watch,
+		connect.WithSchema(gatewayServiceMethods.ByName("Watch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceFetchHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceFetchProcedure,
 		svc.Fetch,
@@ -310,6 +334,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceLookupHandler.ServeHTTP(w, r)
 		case GatewayServiceReadProcedure:
 			gatewayServiceReadHandler.ServeHTTP(w, r)
+		case GatewayServiceWatchProcedure:
+			gatewayServiceWatchHandler.ServeHTTP(w, r)
 		case GatewayServiceFetchProcedure:
 			gatewayServiceFetchHandler.ServeHTTP(w, r)
 		case GatewayServiceRootsProcedure:
@@ -343,6 +369,10 @@ func (UnimplementedGatewayServiceHandler) Lookup(context.Context, *v1.LookupRequ
 
 func (UnimplementedGatewayServiceHandler) Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harborline.v1.GatewayService.Read is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.WatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("harborline.v1.GatewayService.Watch is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) Fetch(context.Context, *v1.FetchRequest) (*v1.FetchResponse, error) {

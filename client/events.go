@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"iter"
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// spanPatience is how long a gateway may go without a span before the next one is tried. Even an idle network makes
+// several slots a second.
+const spanPatience = 3 * time.Second
+
+// Span is every outcome that became final on a chain in the slots From to Until, which may be none.
+type Span struct {
+	Chain       string
+	From, Until Slot
+	Outcomes    []ChainOutcome // in the order of the chain's serial history
+}
+
+// ChainOutcome is how a submission ended on one chain.
+type ChainOutcome struct {
+	ID      ID
+	Place   Place // where it was ordered
+	Slot    Slot  // in which it became final
+	Reason  Reason
+	Culprit string
+	Result  json.RawMessage
+	Events  []Event
+}
+
+// Events follows a chain from a slot on, or from a gateway's next slot if that is zero. Each span is verified and
+// starts where the last one ended, so no outcome is forged, left out or repeated. To resume later, pass the last
+// span's Until plus one.
+//
+// It moves between gateways by itself and outlasts any outage. It ends with one error: that of ctx, CodeClosed, or
+// what every gateway said, such as CodeSlotTooOld or CodeUnverified. Nothing piles up behind a slow loop.
+func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[*Span, error] {
+	return func(yield func(*Span, error) bool) {
+		id, err := chainNamed(c.Network(), chain)
+		if err == nil {
+			err = (&follower{c: c, chain: id, next: from, yield: yield}).run(ctx)
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// follower is one run of Events.
+type follower struct {
+	c     *Client
+	chain ChainID
+	next  Slot
+	yield func(*Span, error) bool
+}
+
+// run returns nil if the caller's loop has ended.
+func (f *follower) run(ctx context.Context) error {
+	c := f.c
+	for rank, failures, refusals := 0, 0, 0; ; rank++ {
+		before := f.next
+		e := f.follow(ctx, c.choice(c.routeTo(f.chain), rank))
+		if f.next != before {
+			failures, refusals = 0, 0
+		}
+		switch {
+		case e == nil:
+			return nil
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case c.ctx.Err() != nil:
+			return errClosed()
+		case e.Retryable:
+			refusals = 0
+		default:
+			if refusals++; refusals >= len(c.links) {
+				return e
+			}
+		}
+		if failures++; failures >= len(c.links) {
+			select {
+			case <-time.After(backoff(failures-len(c.links), e.RetryAfter)):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// follow passes on one gateway's spans. It returns nil if the caller's loop has ended.
+func (f *follower) follow(ctx context.Context, l *link) *Error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(f.c.ctx, cancel)()
+	patience := time.AfterFunc(spanPatience, cancel)
+	defer patience.Stop()
+	stream, err := l.unary.Watch(ctx,
+		&pb.WatchRequest{Chain: f.c.Network().Chain(f.chain).Name, FromSlot: uint64(f.next), CanonicalOnly: true})
+	if err != nil {
+		return fromCall(err)
+	}
+	defer func() { cancel(); stream.Close() }()
+	for stream.Receive() {
+		if len(stream.Msg().GetSignedSpan()) == 0 {
+			continue
+		}
+		patience.Stop()
+		span, err := verifySpan(f.c.Network(), f.chain, f.next, stream.Msg())
+		if err != nil {
+			return unverified(l, err)
+		}
+		if f.next = span.Until + 1; !f.yield(span, nil) {
+			return nil
+		}
+		patience.Reset(spanPatience)
+	}
+	return fromCall(errors.Join(errors.New("the stream ended"), stream.Err()))
+}
+
+func verifySpan(n *Network, chain ChainID, from Slot, reply *pb.WatchResponse) (*Span, error) {
+	var signed wire.SignedSpan
+	if err := codec.Decode(reply.GetSignedSpan(), &signed); err != nil {
+		return nil, err
+	}
+	s := &signed.Statement
+	if s.Chain != chain || (from != 0 && s.From != from) || s.Until < s.From {
+		return nil, errors.New("the span is of another chain, or does not start where the last one ended")
+	}
+	if s.Outcomes != wire.SpanDigest(reply.GetData()) {
+		return nil, errors.New("the outcomes are not those of the span")
+	}
+	slots, err := wire.SplitSpan(reply.GetData())
+	span := &Span{Chain: n.Chain(chain).Name, From: s.From, Until: s.Until}
+	for _, slot := range slots {
+		for _, o := range slot.Outcomes {
+			outcome := ChainOutcome{ID: o.ID, Place: o.Place, Slot: slot.Slot, Reason: o.Reason, Result: o.Result, Events: o.Events}
+			if n.HasChain(o.Culprit) {
+				outcome.Culprit = n.Chain(o.Culprit).Name
+			}
+			span.Outcomes = append(span.Outcomes, outcome)
+		}
+	}
+	return span, errors.Join(err, signed.Verify(n))
+}

@@ -1,0 +1,108 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// watchHeartbeat is the longest silence on a Watch.
+const watchHeartbeat = time.Second
+
+// Watch asks for a span only once the last one is written, so a slow reader holds one span and falls behind alone.
+func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.ServerStream[pb.WatchResponse]) error {
+	chain, r := s.parseChain(req.GetChain())
+	if r != nil {
+		return connectError(r)
+	}
+	if !s.openStream() {
+		return connectError(s.full("streams"))
+	}
+	defer s.closeStream()
+	for from := wire.Slot(req.GetFromSlot()); ; {
+		reply, err := s.nextSpan(ctx, chain, from, out)
+		if err == nil {
+			err = out.Send(s.showSpan(reply, req.GetCanonicalOnly()))
+		}
+		if err != nil {
+			return err
+		}
+		from = reply.Span.Statement.Until + 1
+	}
+}
+
+// openStream reports whether there is room for one more Watch or Stream.
+func (s *service) openStream() bool {
+	select {
+	case s.streams <- struct{}{}:
+		s.metrics.streams.Inc()
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *service) closeStream() {
+	<-s.streams
+	s.metrics.streams.Dec()
+}
+
+// nextSpan sends heartbeats while it waits.
+func (s *service) nextSpan(
+	ctx context.Context, chain wire.ChainID, from wire.Slot, out *connect.ServerStream[pb.WatchResponse],
+) (*gateway.SpanReply, error) {
+	replies, refusals := make(chan *gateway.SpanReply, 1), make(chan *refusal.Error, 1)
+	cancel := s.start(func() gateway.Cancel {
+		return s.core.Span(chain, from, func(reply *gateway.SpanReply, r *refusal.Error) {
+			if r != nil {
+				refusals <- r
+			} else {
+				replies <- reply
+			}
+		})
+	})
+	var err error
+	for err == nil {
+		select {
+		case reply := <-replies:
+			return reply, nil
+		case r := <-refusals:
+			return nil, connectError(r)
+		case <-time.After(watchHeartbeat):
+			err = out.Send(new(pb.WatchResponse))
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	cancel()
+	return nil, err
+}
+
+func (s *service) showSpan(reply *gateway.SpanReply, canonicalOnly bool) *pb.WatchResponse {
+	span := &reply.Span.Statement
+	shown := &pb.WatchResponse{
+		FromSlot: uint64(span.From), UntilSlot: uint64(span.Until), SignedSpan: codec.Encode(&reply.Span), Data: reply.Data,
+	}
+	if canonicalOnly {
+		return shown
+	}
+	slots, _ := wire.SplitSpan(reply.Data) // a quorum signed it; if all of them lie, the client finds out
+	for _, slot := range slots {
+		for _, o := range slot.Outcomes {
+			outcome := &pb.WatchResponse_Outcome{
+				Id: o.ID.String(), Place: &pb.Place{Slot: uint64(o.Place.Slot), Batch: uint32(o.Place.Batch)},
+				Slot: uint64(slot.Slot), Reason: showReason(o.Reason), Culprit: s.chainName(o.Culprit),
+				Result: showJSON(o.Result), Events: showEvents(o.Events),
+			}
+			shown.Outcomes = append(shown.Outcomes, outcome)
+		}
+	}
+	return shown
+}

@@ -1,0 +1,97 @@
+package executor
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// maxWaitingSpans bounds each gateway's unanswered questions. One past it, or older than readPatience, is dropped.
+const maxWaitingSpans = 64
+
+// spans serve those who watch the chain. They are read from the records, in one Work at a time, so a chain that
+// nobody watches pays nothing.
+type spans struct {
+	waiting []waitingSpan // oldest first
+	timer   node.Timer
+	working bool
+}
+
+type waitingSpan struct {
+	wire.AskSpan
+	gateway wire.NodeID
+	since   time.Time
+}
+
+func (e *executor) askSpan(from wire.NodeID, ask wire.AskSpan) {
+	count := 0
+	for _, w := range e.spans.waiting {
+		if w.gateway == from {
+			if count++; w.AskSpan == ask {
+				return
+			}
+		}
+	}
+	if count >= maxWaitingSpans || ask.From > ask.Until {
+		e.metrics.lookupsDropped.Inc()
+		return
+	}
+	e.spans.waiting = append(e.spans.waiting, waitingSpan{ask, from, e.Now()})
+}
+
+// firstAwaited is the first slot past this one that a read or a span waits for, or 0.
+func (e *executor) firstAwaited(after wire.Slot) wire.Slot {
+	first := e.reads.firstAfter(after)
+	for _, w := range e.spans.waiting {
+		if w.Until > after && (first == 0 || w.Until < first) {
+			first = w.Until
+		}
+	}
+	return first
+}
+
+func (e *executor) serveSpans() {
+	s := &e.spans
+	if len(s.waiting) == 0 {
+		return
+	}
+	due := slices.IndexFunc(s.waiting, func(w waitingSpan) bool { return w.Until <= e.sealed() })
+	if due >= 0 && !s.working && !e.disk.broken {
+		w := s.waiting[due]
+		s.waiting = slices.Delete(s.waiting, due, due+1)
+		e.answerSpan(w)
+	}
+	if len(s.waiting) > 0 && s.timer == nil {
+		s.timer = e.After(readPatience, func() {
+			s.timer = nil
+			s.waiting = slices.DeleteFunc(s.waiting, func(w waitingSpan) bool { return e.Now().Sub(w.since) >= readPatience })
+			e.advance()
+		})
+	}
+}
+
+func (e *executor) answerSpan(w waitingSpan) {
+	saved, unsaved, network := e.disk.archive, slices.Clip(e.disk.records), e.Network
+	var answer wire.Message
+	var err error
+	e.spans.working = true
+	e.Work(func() {
+		if since := saved.Since; since.Time != 0 && w.From <= since.Slot {
+			answer = &wire.SpanForgotten{From: w.From, Oldest: since.Slot + 1}
+			return
+		}
+		share := &wire.SpanShare{Span: wire.Span{Chain: e.Self.Chain, From: w.From}}
+		if share.Data, share.Span.Until, err = saved.Span(w.AskSpan, unsaved); err == nil {
+			share.Span.Outcomes = wire.SpanDigest(share.Data)
+			share.Signature, answer = e.Key.Sign(share.Span.Digest(network)), share
+		}
+	}, func() {
+		if e.spans.working = false; err == nil {
+			e.Send(answer, w.gateway)
+		}
+		e.afterRead(saved, err)
+		e.advance()
+	})
+}

@@ -1,0 +1,112 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+func (w *world) span(via int, chain wire.ChainID, from wire.Slot) (*gateway.SpanReply, *refusal.Error) {
+	w.t.Helper()
+	return ask(w, via, func(g *gateway.Gateway, done func(*gateway.SpanReply, *refusal.Error)) { g.Span(chain, from, done) })
+}
+
+// history reads a chain's outcomes from the first slot to the newest, checking each span as a client does.
+func (w *world) history(via int, chain wire.ChainID) (ids []wire.ID, spans int) {
+	w.t.Helper()
+	for from, newest := wire.Slot(1), w.status().Slot; from <= newest; spans++ {
+		reply, no := w.span(via, chain, from)
+		require.Nil(w.t, no)
+		span := reply.Span.Statement
+		require.NoError(w.t, reply.Span.Verify(w.Network))
+		require.Equal(w.t, wire.Span{Chain: chain, From: from, Until: span.Until, Outcomes: wire.SpanDigest(reply.Data)}, span)
+		slots, err := wire.SplitSpan(reply.Data)
+		require.NoError(w.t, err)
+		for _, slot := range slots {
+			require.True(w.t, from <= slot.Slot && slot.Slot <= span.Until)
+			for _, outcome := range slot.Outcomes {
+				ids = append(ids, outcome.ID)
+			}
+		}
+		from = span.Until + 1
+	}
+	return ids, spans
+}
+
+func idsOf(attempts []*attempt) (ids []wire.ID) {
+	for _, a := range attempts {
+		ids = append(ids, a.last().ID)
+	}
+	return ids
+}
+
+func TestSpansHoldEachOutcomeOnceFromDiskAndMemory(t *testing.T) {
+	w := newWorld(t)
+	attempts := w.stream(100*time.Millisecond, 10*time.Millisecond, add(1), add(2))
+	w.Run(16 * time.Second) // past a checkpoint
+	attempts = append(attempts, w.stream(100*time.Millisecond, 10*time.Millisecond, add(1))...)
+	w.commits(time.Second, attempts...)
+
+	w.Node(w.Network.Executors(1).Nodes[0]).Isolated = true
+	ids, _ := w.history(1, 1)
+	require.ElementsMatch(t, idsOf(attempts), ids)
+	ids, _ = w.history(1, 2)
+	require.ElementsMatch(t, idsOf(attempts[:10]), ids)
+}
+
+func TestALongHistoryComesInSeveralSpans(t *testing.T) {
+	w := newWorld(t)
+	const perSlot, smallestOutcome = 500, 38
+	var attempts []*attempt
+	for len(attempts) < wire.SpanBytes/smallestOutcome+2*perSlot {
+		for range perSlot {
+			attempts = append(attempts, w.send(add(1)))
+		}
+		w.commits(time.Second, attempts[len(attempts)-perSlot:]...)
+	}
+	w.Run(time.Second)
+	ids, spans := w.history(1, 1)
+	require.Len(t, ids, len(attempts))
+	require.Greater(t, spans, 1)
+}
+
+func TestWatchersShareASpanAndOutlastAnOutageAndALiar(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Executors(1), true)
+	var replies []*gateway.SpanReply
+	w.on(0, func(g *gateway.Gateway) {
+		take := func(r *gateway.SpanReply, _ *refusal.Error) { replies = append(replies, r) }
+		g.Span(1, 1, take)
+		g.Span(1, 1, take)
+		g.Span(1, 1, take)()
+		// Two executors' seats claim the same span, but neither signed it.
+		for _, executor := range w.Network.Executors(1).Nodes[:2] {
+			g.Receive(executor, &wire.SpanShare{Span: wire.Span{Chain: 1, From: 1, Until: 9, Outcomes: wire.SpanDigest(nil)}})
+		}
+		g.Receive(w.Network.Executors(1).Nodes[0], &wire.SpanForgotten{From: 1, Oldest: 9})
+	})
+	w.Run(5 * time.Second)
+	require.Empty(t, replies)
+	w.isolate(w.Network.Executors(1), false)
+	w.Run(5 * time.Second)
+	require.Len(t, replies, 2)
+	require.Same(t, replies[0], replies[1])
+	require.NoError(t, replies[0].Span.Verify(w.Network))
+}
+
+func TestASpanThatIsNoLongerKeptIsRefused(t *testing.T) {
+	w := newWorld(t, func(g *wire.Genesis) { g.Params.LifetimeSeconds = 4 })
+	for range 20 { // executors prune only after many checkpoints
+		w.commits(time.Second, w.submit(0, w.sign(2*time.Second, add(1))))
+		w.Run(15 * time.Second)
+	}
+	_, no := w.span(0, 1, 1)
+	require.Equal(t, refusal.SlotTooOld, no.Code)
+	_, no = w.span(0, 1, 0)
+	require.Nil(t, no)
+}
