@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/internal/bench"
+	"harborline.example/harborline/internal/bench/fault"
 	"harborline.example/harborline/internal/bench/load"
 	"harborline.example/harborline/internal/bench/workload"
 	"harborline.example/harborline/internal/daemon"
@@ -56,6 +57,12 @@ func runCommand() *cobra.Command {
 			}
 			if err := parseShare(&options, part, startAt); err != nil {
 				return err
+			}
+			if options.Genesis == "" && w.Isolates() {
+				if ran, err := fault.RunInNamespace(cmd.Context()); ran || err != nil {
+					cmd.SilenceErrors = ran // it has said why it failed
+					return err
+				}
 			}
 			if !asJSON {
 				options.Progress = cmd.OutOrStdout()

@@ -57,7 +57,7 @@ func New(w *workload.Workload, net *localnet.Net, scratch string, log func(strin
 	for _, node := range net.Nodes {
 		in.victims[node.Name] = &victim{Node: node, restarted: in.firewall.disturb}
 	}
-	if slices.ContainsFunc(w.Faults, func(f workload.Fault) bool { return f.Do == workload.Isolate }) {
+	if w.Isolates() {
 		if err := CanIsolate(); err != nil {
 			return nil, err
 		}

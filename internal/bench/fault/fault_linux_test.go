@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -24,7 +25,12 @@ func TestMain(m *testing.M) {
 	if len(os.Args) == 4 && os.Args[1] == "node" {
 		mockNode(os.Args[3])
 	}
-	os.Exit(m.Run())
+	// If the system refuses this too, the tests of isolation say so and are skipped.
+	if ran, err := RunInNamespace(context.Background()); ran && err != nil {
+		os.Exit(1)
+	} else if !ran {
+		os.Exit(m.Run())
+	}
 }
 
 func must[T any](v T, err error) T {

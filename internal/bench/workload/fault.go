@@ -72,3 +72,8 @@ func (w *Workload) checkFault(f Fault) error {
 	}
 	return errors.Join(p...)
 }
+
+// Isolates reports whether any fault cuts a node off.
+func (w *Workload) Isolates() bool {
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Do == Isolate })
+}
