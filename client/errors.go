@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
@@ -36,6 +35,7 @@ const (
 	CodeSenderOverload = Code(refusal.SenderOverload)
 	CodeOverloaded     = Code(refusal.Overloaded)
 	CodeUnavailable    = Code(refusal.Unavailable)
+	CodeStorageFull    = Code(refusal.StorageFull)
 	CodeSlotNotReached = Code(refusal.SlotNotReached)
 )
 
@@ -104,16 +104,8 @@ func (e *Error) after(d time.Duration) *Error {
 func (e *Error) ofGateway() bool { return e.Code == CodeUnavailable && e.Chain == "" }
 
 func badSubmission(err error) *Error {
-	code := CodeMalformed
-	switch {
-	case errors.Is(err, wire.ErrWrongNetwork):
-		code = CodeWrongNetwork
-	case errors.Is(err, wire.ErrUnknownChain):
-		code = CodeUnknownChain
-	case errors.Is(err, wire.ErrDuplicateChain):
-		code = CodeDuplicateChain
-	}
-	return refused(code, "%v", err)
+	no := refusal.OfSubmission(err)
+	return refused(Code(no.Code), "%s", no.Message)
 }
 
 func unreachable(cause error) *Error {

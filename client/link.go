@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// pace is the least time between messages that are not full, so that a busy stream shares each one's cost and
-	// the gateway checks signatures in batches. A lone request does not wait.
-	pace = time.Millisecond
+	// pace is the least time between messages that are not full, so that a busy stream shares each one's cost. A lone
+	// request does not wait.
+	pace = 2 * time.Millisecond
 	// messageBytes is the size at which a message is full, counting itemBytes for each item's framing.
 	messageBytes = 512 << 10
 	itemBytes    = 32

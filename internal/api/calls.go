@@ -17,7 +17,7 @@ import (
 
 // follow submits, and passes each stage to tell until that returns false or the last stage has come.
 func (s *service) follow(ctx context.Context, raw []byte, tell func(*pb.Progress) (more bool)) error {
-	checked := s.check(time.Now(), [][]byte{raw})
+	checked := s.core.Check(time.Now(), [][]byte{raw})
 	updates := make(chan gateway.Update, gateway.Final) // room for every stage, since the core must not block
 	defer s.start(func() gateway.Cancel {
 		return s.core.Submit(&checked[0], func(u gateway.Update) { updates <- u })

@@ -1,6 +1,6 @@
 // Package api serves a gateway's core to clients over Connect, gRPC and gRPC-Web, on HTTP/1.1 and cleartext HTTP/2.
 //
-// It decides nothing: it decodes requests, has signatures checked beside the core's events, and encodes the core's
+// It decides nothing: it decodes requests, has submissions checked beside the core's events, and encodes the core's
 // answers. The core's callbacks only queue, so no client can hold it up. What one client can occupy is bounded by
 // the limits below.
 package api
@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
@@ -57,8 +56,7 @@ type service struct {
 	log     *slog.Logger
 	metrics *metrics
 
-	checkers chan struct{} // one token for each batch of signatures being checked
-	streams  chan struct{} // one token for each Stream
+	streams chan struct{} // one token for each Stream
 }
 
 // NewServer returns a server that is ready to Serve. Do runs an event of the core, and returns when it has run.
@@ -72,7 +70,7 @@ func NewServer(
 func newServer(n *wire.Network, c core, do func(func()), log *slog.Logger, registry prometheus.Registerer) *http.Server {
 	s := &service{
 		network: n, core: c, do: do, log: log, metrics: newMetrics(registry),
-		checkers: make(chan struct{}, runtime.GOMAXPROCS(0)), streams: make(chan struct{}, maxStreams),
+		streams: make(chan struct{}, maxStreams),
 	}
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
@@ -101,13 +99,6 @@ func newServer(n *wire.Network, c core, do func(func()), log *slog.Logger, regis
 	server.Protocols.SetUnencryptedHTTP2(true)
 	server.RegisterOnShutdown(stop)
 	return server
-}
-
-// check judges submissions on the caller's goroutine, once a processor is free for it.
-func (s *service) check(arrived time.Time, raw [][]byte) []gateway.Checked {
-	s.checkers <- struct{}{}
-	defer func() { <-s.checkers }()
-	return s.core.Check(arrived, raw)
 }
 
 // start runs an event that starts something in the core. It returns the function that ends the caller's interest.

@@ -144,7 +144,7 @@ func TestStream(t *testing.T) {
 	f := serve(t)
 	stream := f.stream(t)
 	req := &pb.StreamRequest{Ping: 7, Cancels: []uint64{0}, Reads: []*pb.StreamRequest_Read{{Tag: 1000}}}
-	const count = 2*checkBatch + 1
+	const count = 2*eventItems + 1
 	for tag := range uint64(count) {
 		s := transaction(t, "chain-1", 0)
 		req.Submits = append(req.Submits, &pb.StreamRequest_Submit{Tag: tag, Submission: s.Bytes()})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,34 +19,25 @@ import (
 const (
 	// maxOpenTags bounds one stream's unanswered requests: six seconds of 40,000 a second. More are refused.
 	maxOpenTags = 1 << 18
-	// checkBatch is how many submissions are checked together, and enter the core in one event.
-	checkBatch = 128
-	// maxSteps bounds one stream's requests on their way to the core. When it is reached the stream is not read.
-	maxSteps = 32
+	// eventItems is how many requests enter the core in one event.
+	eventItems = 128
 	// pace is the least time between replies that are not full, so that a busy stream shares each one's cost.
-	pace = time.Millisecond
+	pace = 2 * time.Millisecond
 	// heartbeat is the longest silence on a stream that has open tags, or that was used within lingerBeats of them.
 	heartbeat   = 40 * time.Millisecond
 	lingerBeats = 25
 )
 
-// stream is one Stream call. One goroutine reads requests and starts their checks, which run in parallel. Another
-// hands them to the core in the order in which they came. The handler's own goroutine writes replies.
+// stream is one Stream call. One goroutine reads requests and hands them to the core, in the order in which they
+// came. The handler's own goroutine writes replies.
 type stream struct {
 	*service
 	conn   *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]
 	outbox *outbox
-	steps  chan step
 	// owed counts the requests that were read and whose last reply is not queued yet, and one for the reader.
 	owed atomic.Int64
 
-	open map[uint64]gateway.Cancel // by tag; touched only in events
-}
-
-// step is an event that may run once ready, if there is one, is closed.
-type step struct {
-	ready chan struct{}
-	event func()
+	open map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
 }
 
 func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]) error {
@@ -55,7 +47,7 @@ func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.Stream
 	defer s.closeStream()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	st := &stream{service: s, conn: conn, steps: make(chan step, maxSteps), open: map[uint64]gateway.Cancel{}}
+	st := &stream{service: s, conn: conn, open: map[uint64]gateway.Cancel{}}
 	st.outbox = newOutbox(s.metrics.queuedBytes, func() { fail(connectError(s.full("unread replies"))) })
 	defer st.outbox.close()
 	st.owed.Store(1)
@@ -64,7 +56,7 @@ func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.Stream
 			fail(err)
 		}
 	}()
-	go st.runSteps(ctx)
+	defer st.do(st.cancelAll)
 	return st.reply(ctx)
 }
 
@@ -83,57 +75,26 @@ func (st *stream) receive(ctx context.Context) error {
 		}
 		st.owed.Add(int64(len(req.GetSubmits()) + len(req.GetReads())))
 		arrived := time.Now()
-		for reads := range slices.Chunk(req.GetReads(), checkBatch) {
-			st.queue(ctx, st.readStep(reads))
+		for reads := range slices.Chunk(req.GetReads(), eventItems) {
+			st.startReads(reads)
 		}
-		for submits := range slices.Chunk(req.GetSubmits(), checkBatch) {
-			st.queue(ctx, st.submitStep(arrived, submits))
+		for submits := range slices.Chunk(req.GetSubmits(), eventItems) {
+			st.submit(arrived, submits)
 		}
-		for tags := range slices.Chunk(req.GetCancels(), checkBatch) {
-			st.queue(ctx, step{event: func() { st.cancel(tags) }})
+		for tags := range slices.Chunk(req.GetCancels(), eventItems) {
+			st.do(func() { st.cancel(tags) })
 		}
 	}
 	return nil
 }
 
-func (st *stream) queue(ctx context.Context, next step) {
-	select {
-	case st.steps <- next:
-	case <-ctx.Done():
-	}
-}
-
-func (st *stream) runSteps(ctx context.Context) {
-	for {
-		select {
-		case next := <-st.steps:
-			if next.ready != nil {
-				<-next.ready
-			}
-			st.do(next.event)
-		case <-ctx.Done():
-			st.do(func() {
-				for tag := range st.open {
-					st.cancel([]uint64{tag})
-				}
-			})
-			return
-		}
-	}
-}
-
-func (st *stream) submitStep(arrived time.Time, submits []*pb.StreamRequest_Submit) step {
+func (st *stream) submit(arrived time.Time, submits []*pb.StreamRequest_Submit) {
 	raw := make([][]byte, len(submits))
 	for i, submit := range submits {
 		raw[i] = submit.GetSubmission()
 	}
-	var checked []gateway.Checked
-	ready := make(chan struct{})
-	go func() {
-		defer close(ready)
-		checked = st.check(arrived, raw)
-	}()
-	return step{ready: ready, event: func() {
+	checked := st.core.Check(arrived, raw)
+	st.do(func() {
 		for i, submit := range submits {
 			tag, provisional := submit.GetTag(), submit.GetProvisional()
 			st.begin(tag, func() gateway.Cancel {
@@ -146,15 +107,15 @@ func (st *stream) submitStep(arrived time.Time, submits []*pb.StreamRequest_Subm
 				})
 			})
 		}
-	}}
+	})
 }
 
-func (st *stream) readStep(reads []*pb.StreamRequest_Read) step {
+func (st *stream) startReads(reads []*pb.StreamRequest_Read) {
 	parsed, refusals := make([]gateway.ReadRequest, len(reads)), make([]*refusal.Error, len(reads))
 	for i, read := range reads {
 		parsed[i], refusals[i] = st.parseRead(read.GetRequest())
 	}
-	return step{event: func() {
+	st.do(func() {
 		for i, read := range reads {
 			tag := read.GetTag()
 			if refusals[i] != nil {
@@ -171,11 +132,14 @@ func (st *stream) readStep(reads []*pb.StreamRequest_Read) step {
 				})
 			})
 		}
-	}}
+	})
 }
 
 // begin opens a tag and starts its request, which may end before start returns.
 func (st *stream) begin(tag uint64, start func() gateway.Cancel) {
+	if st.open == nil {
+		return
+	}
 	if _, taken := st.open[tag]; taken {
 		st.settle(refusedNews(tag, refusal.New(refusal.Malformed, "tag %d is in use", tag)))
 		return
@@ -213,6 +177,11 @@ func (st *stream) cancel(tags []uint64) {
 			st.owed.Add(-1)
 		}
 	}
+}
+
+func (st *stream) cancelAll() {
+	st.cancel(slices.Collect(maps.Keys(st.open)))
+	st.open = nil
 }
 
 // reply writes until the stream fails, or the client has closed its side and has had all its answers.

@@ -73,6 +73,9 @@ func (a *admitter) admit(f *flight) *refusal.Error {
 	if a.unsaved >= admission.MaxUnsaved || a.unsavedBytes[f.class()]+f.size > maxUnsavedBytes[f.class()] {
 		return errOverloaded
 	}
+	if a.gate.greedy(f) {
+		return errGreedy
+	}
 	self := a.cfg.Self.Index
 	if a.spent(a.quotas.Gateway(self), a.unsavedBytes[small]+a.unsavedBytes[large], a.net.Gateway(self).Quota) {
 		return errQuota
@@ -108,6 +111,8 @@ func (a *admitter) publish() {
 	switch {
 	case a.follower == nil:
 		p.closed = errStarting
+	case a.batcher.storageFull(now):
+		p.closed = errStorageFull
 	case a.window.Stalled():
 		p.closed = errStalled
 	}

@@ -47,11 +47,21 @@ func newBarrier(g *Gateway) *barrier {
 	return b
 }
 
-// hold paces rounds at two a slot, which is what lets any number of reads share their cost.
+// hold paces rounds at one a slot, which is what lets any number of reads share their cost.
 func (b *barrier) hold(r *read) {
-	b.waiting = append(b.waiting, r)
-	b.next.set(max(b.net.Params.SlotInterval()/2-b.cfg.Now().Sub(b.started), 0))
+	if b.waiting = append(b.waiting, r); !b.next.isSet() {
+		b.next.set(b.slotPause(b.started))
+	}
 }
+
+// hurry starts the next round, if a read waits for it.
+func (b *barrier) hurry() {
+	if b.next.isSet() {
+		b.next.ring()
+	}
+}
+
+func (b *barrier) holdsReads() bool { return len(b.rounds) > 0 }
 
 func (b *barrier) start() {
 	b.request, b.started = b.request+1, b.cfg.Now()
@@ -113,7 +123,7 @@ func (b *barrier) release() {
 			}
 		}
 		b.rounds, b.tries = slices.Delete(b.rounds, 0, last+1), 0
-		b.reads.flush.ring()
+		b.courier.released()
 		return
 	}
 }

@@ -18,6 +18,8 @@ const (
 	resendBytes = 1 << 20
 	// resendCertificates bounds those of one lane in a tick.
 	resendCertificates = 32
+	// fullLasts is how long a node's word that its disk is full counts. Probes renew it while batches are waiting.
+	fullLasts = 5 * mostResendPause
 )
 
 // batcher takes batches through storage and into the log.
@@ -37,6 +39,7 @@ type storageLink struct {
 	reached time.Time // the latest sending of a batch that the node has answered
 	active  time.Time // its last receipt, or our last probe
 	probes  int       // since its last receipt
+	full    time.Time // when it last said that its disk is full; zero after a receipt
 }
 
 func newBatcher(g *Gateway) *batcher {
@@ -65,23 +68,36 @@ func (s *batcher) disperse(b *batch, sections []dispersal.Section) {
 		s.cfg.Send(&b.stores[i], to)
 		b.storedAt[i] = now
 	}
-	for _, section := range sections {
-		// A chain that is not moving would only pile the hints up.
-		if s.admitter.chains[section.Chain].Shed() < 1 {
-			s.cfg.Send(&wire.Push{Section: section.Data}, s.net.Executors(section.Chain).Nodes...)
-		}
-	}
+	s.courier.push(sections)
 }
 
 func (s *batcher) receive(from uint8, r *wire.Receipt) {
 	link := &s.links[from]
-	link.active, link.probes = s.cfg.Now(), 0
+	link.active, link.probes, link.full = s.cfg.Now(), 0, time.Time{}
 	if b := s.storing[r.Root]; b != nil {
 		if b.storedAt[from].After(link.reached) {
 			link.reached = b.storedAt[from]
 		}
 		s.verifier.offer(&b.receipts, wire.Endorsement{Index: from, Signature: r.Signature})
 	}
+}
+
+// refused notes a full disk. Whatever the cause, the node is then probed like a silent one.
+func (s *batcher) refused(from uint8, r *wire.StoreRefused) {
+	if r.Cause == wire.StorageDiskFull {
+		s.links[from].full = s.cfg.Now()
+	}
+}
+
+// storageFull reports whether too many disks are full for any batch to be certified.
+func (s *batcher) storageFull(now time.Time) bool {
+	room := len(s.links)
+	for i := range s.links {
+		if now.Sub(s.links[i].full) < fullLasts {
+			room--
+		}
+	}
+	return room < s.net.Storage().Quorum
 }
 
 func (s *batcher) certify(b *batch, quorum []wire.Endorsement) {
@@ -92,6 +108,7 @@ func (s *batcher) certify(b *batch, quorum []wire.Endorsement) {
 	b.stores, b.certified, b.certificate = nil, s.cfg.Now(), &wire.Certificate{Header: b.header, Receipts: quorum}
 	s.toCertify.observeUnlessOutage(b.certified.Sub(b.sealed))
 	s.offer(b)
+	s.courier.hurry()
 	s.expectSlot()
 }
 

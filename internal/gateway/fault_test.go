@@ -216,6 +216,7 @@ func TestQuotaIsRefusedBeforeItBlocksTheLane(t *testing.T) {
 		flood, others = append(flood, w.send(call{1, "add", 5000})), append(others, w.send(add(2)))
 		w.Run(10 * time.Millisecond)
 	}
+	w.Run(2 * w.Network.Params.SlotInterval())
 	accepted, refused := split(flood)
 	w.commits(time.Second, slices.Concat(accepted, others)...)
 	require.InDelta(t, 4*100_000/5200, len(accepted), 5, "three seconds of quota, and half the burst")
@@ -235,6 +236,7 @@ func TestFloodingSenderIsHeldToItsShareAfterTrouble(t *testing.T) {
 			attempts = append(attempts, w.send(add(1)))
 		}
 		w.sender = nil
+		w.Run(2 * w.Network.Params.SlotInterval())
 		accepted, refused := split(attempts)
 		w.commits(time.Second, append(accepted, w.send(add(1)))...)
 		return refused

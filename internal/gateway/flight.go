@@ -9,7 +9,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// flight is an id on its way from acceptance to its last update.
+// flight is an id on its way from its arrival to its last update.
 type flight struct {
 	id      wire.ID
 	expiry  wire.Time
@@ -23,6 +23,10 @@ type flight struct {
 	timing   Timing
 	watchers []*watcher
 	over     bool // it has had its last update, or nobody is left to tell
+
+	// Nearly every flight has one watcher, which then needs no memory of its own.
+	submitter watcher
+	room      [1]*watcher
 }
 
 type leg struct {
@@ -35,7 +39,10 @@ type leg struct {
 	absence     *absence
 }
 
-type watcher struct{ tell func(Update) }
+type watcher struct {
+	flight *flight // changes if a resend joins an earlier flight
+	tell   func(Update)
+}
 
 func newFlight(id wire.ID, s *wire.Submission, arrived time.Time, senders *admission.Senders) *flight {
 	f := &flight{id: id, expiry: s.Header.Expiry, arrived: arrived, body: s, legs: make([]leg, len(s.Legs))}
@@ -102,66 +109,84 @@ func newFlights(g *Gateway) *flights {
 	return s
 }
 
-// Submit sends a checked submission on its way, and tells watch of each stage until the last. One that Check refused
-// gets that refusal. Each Checked may be submitted once.
+// Submit has a submission's signatures checked, sends it on its way, and tells watch of each stage until the last.
+// One that Check refused gets that refusal. Each Checked may be submitted once.
 func (g *Gateway) Submit(c *Checked, watch func(Update)) Cancel {
-	no := c.Refusal
-	var f *flight
-	if no == nil {
-		if f, no = g.flights.accept(c.flight); no != nil {
-			g.metrics.refused(no)
-		}
+	s, f, no := g.flights, c.flight, c.Refusal
+	if no == nil && s.watching >= maxWatchers {
+		no = errOverloaded
+		g.metrics.refused(no)
 	}
 	if no != nil {
 		watch(Update{ID: c.ID, Stage: Refused, Refusal: no})
 		return nothingToCancel
 	}
-	return g.flights.watch(f, watch)
+	f.timing.Accepted = g.cfg.Now().Sub(f.arrived)
+	w := &f.submitter
+	*w = watcher{f, watch}
+	f.watchers, s.watching = append(f.room[:0], w), s.watching+1
+	g.batcher.lanes[f.class()].enqueue(f)
+	return func() { s.cancel(w) }
 }
 
-// accept returns the flight of f's id, which is an earlier one if f is a resend.
-func (s *flights) accept(f *flight) (*flight, *refusal.Error) {
-	if s.watching >= maxWatchers || len(s.byID) >= maxFlights {
-		return nil, errOverloaded
+// accept takes a submission after the check of its signatures, which may have refused it.
+func (s *flights) accept(f *flight, no *refusal.Error) {
+	first, expired := s.byID[f.id], f.expiry < s.newest.Time
+	switch {
+	case no != nil:
+	case first != nil:
+		s.join(first, f)
+		return
+	case len(s.byID) >= maxFlights:
+		no = errOverloaded
+	case !expired:
+		no = s.admitter.admit(f)
 	}
-	if first := s.byID[f.id]; first != nil {
-		return first, nil
-	}
-	if f.expiry < s.newest.Time {
-		f.body = nil
-		s.askAbout(f)
-	} else if no := s.admitter.admit(f); no != nil {
-		return nil, no
-	} else {
-		s.admitter.count(f, 1)
-		s.batcher.add(f)
+	if no != nil {
+		s.metrics.refused(no)
+		for _, w := range f.watchers {
+			w.tell(Update{ID: f.id, Stage: Refused, Refusal: no})
+		}
+		s.watching, f.watchers, f.body = s.watching-len(f.watchers), nil, nil
+		return
 	}
 	s.byID[f.id] = f
-	f.timing.Accepted = s.cfg.Now().Sub(f.arrived)
 	for i := range f.legs {
 		s.gate.senders.Hold(f.legs[i].claim)
 	}
-	return f, nil
+	if expired {
+		f.body = nil
+		s.askAbout(f)
+		s.dropIfUnwatched(f)
+		return
+	}
+	s.admitter.count(f, 1)
+	s.batcher.add(f)
 }
 
-func (s *flights) watch(f *flight, tell func(Update)) Cancel {
-	w := &watcher{tell}
-	f.watchers, s.watching = append(f.watchers, w), s.watching+1
-	if f.stage >= Saved {
-		tell(Update{ID: f.id, Stage: Saved, Place: f.place, Timing: f.timing})
-	}
-	if f.stage == Provisional {
-		tell(Update{ID: f.id, Stage: Provisional, Place: f.place, Timing: f.timing, Legs: f.provisionalLegs()})
-	}
-	return func() {
-		if at := slices.Index(f.watchers, w); at >= 0 {
-			f.watchers, s.watching = slices.Delete(f.watchers, at, at+1), s.watching-1
-			s.dropIfUnwatched(f)
+// join moves the watcher of a resend to the flight that its id has already.
+func (s *flights) join(f, resend *flight) {
+	for _, w := range resend.watchers {
+		w.flight, f.watchers = f, append(f.watchers, w)
+		if f.stage >= Saved {
+			w.tell(Update{ID: f.id, Stage: Saved, Place: f.place, Timing: f.timing})
+		}
+		if f.stage == Provisional {
+			w.tell(Update{ID: f.id, Stage: Provisional, Place: f.place, Timing: f.timing, Legs: f.provisionalLegs()})
 		}
 	}
+	resend.body = nil
 }
 
-// dropIfUnwatched keeps a flight that is in a batch, so that a resend joins it and does not become a copy.
+func (s *flights) cancel(w *watcher) {
+	f := w.flight
+	if at := slices.Index(f.watchers, w); at >= 0 {
+		f.watchers, s.watching = slices.Delete(f.watchers, at, at+1), s.watching-1
+		s.dropIfUnwatched(f)
+	}
+}
+
+// dropIfUnwatched keeps a flight that is in a batch or on its way to one, so that a resend joins it and does not become a copy.
 func (s *flights) dropIfUnwatched(f *flight) {
 	if len(f.watchers) == 0 && f.body == nil {
 		s.end(f)

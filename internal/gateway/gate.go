@@ -13,12 +13,13 @@ import (
 const retrySoon = 200 * time.Millisecond
 
 var (
-	errStarting   = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(retrySoon)
-	errStalled    = refusal.New(refusal.Unavailable, "storage or the sequencers are not answering").After(2 * retrySoon)
-	errOverloaded = refusal.New(refusal.Overloaded, "the gateway has all the work that it can take").After(retrySoon)
-	errLagging    = refusal.New(refusal.ChainLagging, "the chain is behind, so its traffic is being shed")
-	errGreedy     = refusal.New(refusal.SenderOverload, "the sender has too much in flight").After(retrySoon)
-	errQuota      = refusal.New(refusal.OverQuota, "the byte quota is used up").After(retrySoon)
+	errStarting    = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(retrySoon)
+	errStalled     = refusal.New(refusal.Unavailable, "storage or the sequencers are not answering").After(2 * retrySoon)
+	errStorageFull = refusal.New(refusal.StorageFull, "too many storage nodes have full disks").After(time.Second)
+	errOverloaded  = refusal.New(refusal.Overloaded, "the gateway has all the work that it can take").After(retrySoon)
+	errLagging     = refusal.New(refusal.ChainLagging, "the chain is behind, so its traffic is being shed")
+	errGreedy      = refusal.New(refusal.SenderOverload, "the sender has too much in flight").After(retrySoon)
+	errQuota       = refusal.New(refusal.OverQuota, "the byte quota is used up").After(retrySoon)
 )
 
 // gate is the one part of a gateway that other goroutines touch. Events publish their decisions here, and Check
@@ -47,18 +48,6 @@ type chainPolicy struct {
 	strained bool // senders are held to their shares
 }
 
-// Overloaded returns a refusal if Check would now refuse every submission, so that a server need not even queue one.
-func (g *Gateway) Overloaded() *refusal.Error {
-	no := g.gate.policy.Load().closed
-	if no == nil && g.gate.room.Load() <= 0 {
-		no = g.gate.pinch()
-	}
-	if no != nil {
-		g.metrics.refused(no)
-	}
-	return no
-}
-
 func (t *gate) pinch() *refusal.Error {
 	if !t.pinched.Load() {
 		t.pinched.Store(true)
@@ -66,15 +55,19 @@ func (t *gate) pinch() *refusal.Error {
 	return errOverloaded
 }
 
-// shed applies what can be decided from the header alone.
-func (t *gate) shed(id wire.ID, h *wire.Header, arrived time.Time) *refusal.Error {
+// shut applies what holds for every submission, so that an overloaded gateway need not even decode one.
+func (t *gate) shut(arrived time.Time) *refusal.Error {
 	p := t.policy.Load()
-	switch {
-	case p.closed != nil:
-		return p.closed
-	case t.room.Load() <= 0 || arrived.Before(p.earliest):
+	if p.closed == nil && (t.room.Load() <= 0 || arrived.Before(p.earliest)) {
 		return t.pinch()
-	case p.chains == nil:
+	}
+	return p.closed
+}
+
+// shed applies what can be decided from the header alone.
+func (t *gate) shed(id wire.ID, h *wire.Header) *refusal.Error {
+	p := t.policy.Load()
+	if p.chains == nil {
 		return nil
 	}
 	// One draw for all legs: a bundle is as likely to pass as a transaction on its worst chain.
@@ -87,23 +80,27 @@ func (t *gate) shed(id wire.ID, h *wire.Header, arrived time.Time) *refusal.Erro
 	return nil
 }
 
-// enter takes room for a submission.
-func (t *gate) enter(f *flight) *refusal.Error {
+// greedy reports whether one of a submission's senders has more than its share of a strained chain.
+func (t *gate) greedy(f *flight) bool {
 	if p := t.policy.Load(); p.chains != nil {
 		for i := range f.legs {
 			if leg := &f.legs[i]; p.chains[leg.chain].strained && t.senders.Greedy(leg.claim) {
-				return errGreedy
+				return true
 			}
 		}
 	}
+	return false
+}
+
+// enter takes room for a submission.
+func (t *gate) enter(f *flight) *refusal.Error {
+	if t.greedy(f) {
+		return errGreedy
+	}
 	if room, bytes := t.room.Add(-1), t.bytes[f.class()].Add(-int64(f.size)); room < 0 || bytes < 0 {
-		t.refund(f)
+		t.room.Add(1)
+		t.bytes[f.class()].Add(int64(f.size))
 		return t.pinch()
 	}
 	return nil
-}
-
-func (t *gate) refund(f *flight) {
-	t.room.Add(1)
-	t.bytes[f.class()].Add(int64(f.size))
 }

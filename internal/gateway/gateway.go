@@ -5,7 +5,7 @@
 // it in a batch; after that it keeps trying, in fresh lanes if need be, for as long as anyone is watching. An id
 // takes effect once however often it is ordered, so trying again is always safe.
 //
-// Check and Overloaded may be called from any goroutine. Every other method is an event, and answers through a
+// Check may be called from any goroutine. Every other method is an event, and answers through a
 // callback, which may run before the method returns, must not block, and must not call the gateway.
 package gateway
 
@@ -41,6 +41,7 @@ type Gateway struct {
 	lookups  *lookups
 	barrier  *barrier
 	reads    *reads
+	courier  *courier
 	fetches  *fetches
 	probes   *probes
 	spans    *spans
@@ -57,6 +58,7 @@ func New(cfg node.Config) (*Gateway, error) {
 	g.admitter, g.batcher, g.flights, g.outcomes = newAdmitter(g), newBatcher(g), newFlights(g), newOutcomes(g)
 	g.lookups, g.barrier, g.reads = newLookups(g), newBarrier(g), newReads(g)
 	g.fetches, g.probes, g.spans = newFetches(g), newProbes(g), newSpans(g)
+	g.courier = newCourier(g)
 	g.admitter.publish()
 	g.seek()
 	return g, nil
@@ -93,11 +95,12 @@ func (g *Gateway) fromSequencer(from wire.NodeID, m wire.Message) {
 	}
 }
 
-// fromStorage passes over wire.StoreRefused: a node that refuses is treated like a silent one, and probed.
 func (g *Gateway) fromStorage(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Receipt:
 		g.batcher.receive(from.Index, m)
+	case *wire.StoreRefused:
+		g.batcher.refused(from.Index, m)
 	case *wire.Shards:
 		g.fetches.fetcher.Receive(from, m)
 	}

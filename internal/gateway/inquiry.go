@@ -51,12 +51,12 @@ func (s *reads) needed(q *inquiry) int {
 func (s *reads) open(r *read, index int) {
 	s.request++
 	q := &r.inquiries[index]
-	now := s.cfg.Now()
-	*q = inquiry{read: r, index: index, request: s.request, sent: now, repeated: now}
+	*q = inquiry{read: r, index: index, request: s.request}
 	s.byRequest[q.request], s.fresh = q, append(s.fresh, q)
 	for _, executor := range s.preferred[q.chain()][:s.needed(q)] {
 		s.post(q, executor)
 	}
+	s.courier.call()
 }
 
 func (s *reads) close(q *inquiry) {
@@ -78,7 +78,6 @@ func (s *reads) post(q *inquiry, executor uint8) {
 		Request: q.request, Slot: r.Slot, Provisional: provisional, Sign: r.Sign && !provisional,
 		Question: r.Questions[q.index].Question,
 	})
-	s.flush.set(gatherFor)
 }
 
 func (s *reads) send() {
@@ -92,6 +91,10 @@ func (s *reads) send() {
 	}
 	s.receivers = s.receivers[:0]
 	if len(s.fresh) > 0 {
+		now := s.cfg.Now()
+		for _, q := range s.fresh {
+			q.sent, q.repeated = now, now
+		}
 		s.repeatLater(s.fresh, 0)
 		s.fresh = nil
 	}
@@ -128,6 +131,7 @@ func (s *reads) widen(q *inquiry) {
 		if !q.asked.has(executor) {
 			q.widened = true
 			s.post(q, executor)
+			s.flush.set(gatherFor)
 		}
 	}
 }

@@ -35,19 +35,24 @@ type lane struct {
 	lasts   wire.Slot // the sequencers remember id up to this slot; 0 until they have ordered a batch of it
 	pending []*batch  // by sequence
 
-	open      []*flight
-	openBytes int
-	sealed    time.Time // the last batch
-	beat      time.Time // the last one used
-	due       time.Time // when timer rings
-	offered   time.Time // the latest certificate of an ordered batch, which those behind it had to wait for
-	rhythm    rhythm
-	timer     alarm
+	unchecked      []*flight
+	uncheckedBytes int
+	checks         []*check // oldest first
+	open           []*flight
+	openBytes      int
+	coding         int // batches
+
+	rhythm  rhythm
+	beat    time.Time // the last one used
+	timer   alarm
+	due     time.Time // when that rings, or last did
+	awaited int       // the checks that have to finish before the beat's batch is sealed
+	offered time.Time // the latest certificate of an ordered batch, which those behind it had to wait for
 }
 
 func newLane(b *batcher) *lane {
 	l := &lane{batcher: b, rhythm: newRhythm(b.net.Params.SlotInterval())}
-	l.timer = alarm{env: b.cfg.Env, event: l.sealOnTime}
+	l.timer = alarm{env: b.cfg.Env, event: l.onBeat}
 	l.renew()
 	return l
 }
@@ -60,8 +65,6 @@ func (l *lane) add(f *flight) {
 	l.open, l.openBytes = append(l.open, f), l.openBytes+f.size
 	if l.openBytes >= fullBatchBytes {
 		l.seal(l.cfg.Now())
-	} else if len(l.open) == 1 {
-		l.schedule()
 	}
 }
 
@@ -70,10 +73,9 @@ func (l *lane) seal(due time.Time) {
 	if len(l.pending) == 0 && l.next > 0 && l.newest.Slot+life/2 > l.lasts {
 		l.renew() // the sequencers may forget the lane before this batch reaches them
 	}
-	l.sealed = l.cfg.Now()
 	b := &batch{
 		header:  wire.BatchHeader{Lane: l.id, Sequence: l.next, LastSlot: l.newest.Slot + life, Coding: l.net.Coding()},
-		flights: l.open, due: due, sealed: l.sealed,
+		flights: l.open, due: due, sealed: l.cfg.Now(),
 	}
 	l.metrics.batchBytes.Observe(float64(l.openBytes))
 	l.next, l.pending = l.next+1, append(l.pending, b)
@@ -89,11 +91,12 @@ func (l *lane) seal(due time.Time) {
 	header := b.header
 	var sections []dispersal.Section
 	var stores []wire.Store
+	l.coding++
 	l.cfg.Work(func() {
 		sections = cutSections(l.net, bodies, sizes)
 		stores = dispersal.Seal(&header, sections)
 	}, func() {
-		if !b.gone {
+		if l.coding--; !b.gone {
 			b.header, b.root, b.stores = header, header.Root(), stores
 			l.disperse(b, sections)
 		}
@@ -141,9 +144,7 @@ func (l *lane) advance() {
 			l.startOver()
 		}
 	}
-	if len(l.open) > 0 {
-		l.schedule()
-	}
+	l.schedule()
 }
 
 // startOver batches everything again, in the same order, in a fresh lane.

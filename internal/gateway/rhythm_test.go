@@ -27,7 +27,7 @@ func TestBusyLaneSealsOnceASlotAndJustInTime(t *testing.T) {
 			for _, a := range attempts {
 				u := a.last()
 				places[u.Place] = true
-				ordering, saving = append(ordering, u.Timing.Saved-u.Timing.Certified), append(saving, u.Timing.Saved-u.Timing.Accepted)
+				ordering, saving = append(ordering, u.Timing.Saved-u.Timing.Certified), append(saving, u.Timing.Saved-skew)
 			}
 			slices.Sort(ordering)
 			slices.Sort(saving)

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/wire"
 )
@@ -32,22 +34,36 @@ func (f *flight) class() class {
 	return small
 }
 
-// schedule sets the time for sealing the open batch. A busy lane seals once a slot, on the beat, since more batches
-// would cost signatures and be ordered no sooner. One that has let a beat pass unused seals at once.
+// busy reports whether the lane has used the last beat or the one before.
+func (l *lane) busy(now time.Time) bool { return now.Sub(l.due) < 2*l.rhythm.interval }
+
+// schedule sets the time for sealing what is waiting. A busy lane seals once a slot, on the beat, since more batches
+// would cost signatures and be ordered no sooner. An idle one seals at once.
 func (l *lane) schedule() {
-	if l.timer.isSet() {
+	if l.timer.isSet() || l.awaited > 0 || len(l.open)+len(l.unchecked)+len(l.checks) == 0 {
 		return
 	}
-	now, interval := l.cfg.Now(), l.rhythm.interval
-	if l.due = now; now.Sub(l.sealed) < 2*interval {
+	now := l.cfg.Now()
+	if l.busy(now) {
 		// The phase may have moved a little since the last beat, which must not make that beat come twice.
-		l.beat = l.rhythm.beatAfter(latest(now, l.beat.Add(interval/2)), l.newest.Time)
+		l.beat = l.rhythm.beatAfter(latest(now, l.beat.Add(l.rhythm.interval/2)), l.newest.Time)
 		l.due = l.beat
+	} else {
+		l.due = now
 	}
 	l.timer.set(l.due.Sub(now))
 }
 
-func (l *lane) sealOnTime() {
+// onBeat has the last signatures checked, and then seals.
+func (l *lane) onBeat() {
+	l.startChecks(1)
+	l.barrier.hurry()
+	if l.awaited = len(l.checks); l.awaited == 0 {
+		l.sealOnBeat()
+	}
+}
+
+func (l *lane) sealOnBeat() {
 	if len(l.open) > 0 && len(l.pending) < maxTimedBatches {
 		l.seal(l.due)
 	}

@@ -24,7 +24,7 @@ func TestBundleIsSavedThenProvisionalThenFinal(t *testing.T) {
 	require.Equal(t, a.updates[0].Place, u.Place)
 	require.Equal(t, wire.ChainID(2), u.Outcomes[0].Attestation.Statement.Chain)
 	require.Equal(t, wire.ChainID(1), u.Outcomes[1].Attestation.Statement.Chain)
-	require.Zero(t, u.Timing.Sealed, "an idle gateway seals at once")
+	require.LessOrEqual(t, u.Timing.Sealed, w.WorkTime, "an idle gateway seals at once")
 	require.IsIncreasing(t, []time.Duration{u.Timing.Sealed, u.Timing.Certified, u.Timing.Saved, u.Timing.Final})
 
 	u = w.await(time.Second, w.send(add(1), call{chain: 2, method: "fail"}))
@@ -57,18 +57,51 @@ func TestBadSubmissionsHarmNoOther(t *testing.T) {
 		{[]byte("hello"), refusal.Malformed},
 		{nil, refusal.Malformed},
 	}
-	var raw [][]byte
+	var attempts []*attempt
 	for _, c := range cases {
-		raw = append(raw, c.raw, edited(func(*wire.Submission) {}))
+		attempts = append(attempts, w.submitBytes(0, c.raw), w.send(add(1)))
 	}
-	w.on(0, func(g *gateway.Gateway) {
-		checked := g.Check(w.Now(), raw)
-		for i, c := range cases {
-			require.Equal(t, c.want, checked[2*i].Refusal.Code, "case %d", i)
-			require.False(t, checked[2*i].Refusal.Retryable())
-			require.Nil(t, checked[2*i+1].Refusal)
+	for i, c := range cases {
+		no := w.await(w.Network.Params.SlotInterval(), attempts[2*i]).Refusal
+		require.Equal(t, c.want, no.Code, "case %d", i)
+		require.False(t, no.Retryable())
+	}
+	for i := range cases {
+		w.commits(time.Second, attempts[2*i+1])
+	}
+}
+
+func TestForgedCopyNeitherJoinsNorBlocksTheTrueOne(t *testing.T) {
+	w := newWorld(t)
+	s := w.sign(time.Minute, add(1))
+	forged := codec.Encode(s)
+	forged[len(forged)-1] ^= 1
+	before, honest, after := w.submitBytes(0, forged), w.submit(0, s), w.submitBytes(0, forged)
+	w.commits(time.Second, honest)
+	require.Equal(t, refusal.BadSignature, before.last().Refusal.Code)
+	require.Equal(t, refusal.BadSignature, after.last().Refusal.Code)
+	w.Run(time.Second)
+	require.Zero(t, w.metric("watchers")+w.metric("unsaved"))
+}
+
+func TestFullDisksGiveAClearRefusal(t *testing.T) {
+	w := newWorld(t)
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if r, ok := m.(*wire.Receipt); ok && int(from.ID.Index) <= w.Network.Storage().Faults() {
+			return &wire.StoreRefused{Root: r.Root, Cause: wire.StorageDiskFull}
 		}
-	})
+		return m
+	}
+	taken := w.send(add(1))
+	for _, pause := range []time.Duration{100 * time.Millisecond, 5 * time.Second} {
+		w.Run(pause)
+		no := w.await(0, w.send(add(1))).Refusal
+		require.Equal(t, refusal.StorageFull, no.Code)
+		require.True(t, no.Retryable())
+	}
+	w.Filter = nil
+	w.commits(time.Second, taken)
+	w.commits(time.Second, w.send(add(1)))
 }
 
 func TestLargeSubmissionsHaveTheirOwnLane(t *testing.T) {

@@ -142,9 +142,13 @@ func (a *attempt) stages() (stages []gateway.Stage) {
 }
 
 func (w *world) submit(via int, s *wire.Submission) *attempt {
+	return w.submitBytes(via, codec.Encode(s))
+}
+
+func (w *world) submitBytes(via int, raw []byte) *attempt {
 	a := new(attempt)
 	w.on(via, func(g *gateway.Gateway) {
-		checked := g.Check(w.Now(), [][]byte{codec.Encode(s)})
+		checked := g.Check(w.Now(), [][]byte{raw})
 		a.cancel = g.Submit(&checked[0], func(u gateway.Update) { a.updates = append(a.updates, u) })
 	})
 	return a

@@ -5,8 +5,11 @@
 package refusal
 
 import (
+	"errors"
 	"fmt"
 	"time"
+
+	"harborline.example/harborline/internal/wire"
 )
 
 // Code says why a request was refused.
@@ -34,6 +37,7 @@ const (
 	SenderOverload Code = "sender_overload"  // the sender has more than its share of a strained gateway or chain
 	Overloaded     Code = "overloaded"       // the gateway has all the work that it can finish promptly
 	Unavailable    Code = "unavailable"      // too few of the nodes that the request needs are answering
+	StorageFull    Code = "storage_full"     // too many storage nodes have no room for a batch
 	SlotNotReached Code = "slot_not_reached" // the slot is not final yet
 )
 
@@ -48,6 +52,20 @@ type Error struct {
 // New returns a refusal that is not worth a retry.
 func New(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// OfSubmission returns the refusal for an error from decoding or checking a wire.Submission.
+func OfSubmission(err error) *Error {
+	code := Malformed
+	switch {
+	case errors.Is(err, wire.ErrWrongNetwork):
+		code = WrongNetwork
+	case errors.Is(err, wire.ErrUnknownChain):
+		code = UnknownChain
+	case errors.Is(err, wire.ErrDuplicateChain):
+		code = DuplicateChain
+	}
+	return New(code, "%v", err)
 }
 
 // On returns a copy that names a chain.

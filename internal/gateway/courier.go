@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/wire"
+)
+
+// courier sends a slot's pushes and reads in one event, so that each executor gets one write and wakes once.
+//
+// The beat starts both a batch and a round of the barrier, and the courier leaves when both are ready. Without
+// batches it leaves at most once a slot.
+type courier struct {
+	*Gateway
+	sections []dispersal.Section
+	left     time.Time
+	alarm    alarm
+}
+
+func newCourier(g *Gateway) *courier {
+	c := &courier{Gateway: g}
+	c.alarm = alarm{env: g.cfg.Env, event: c.leave}
+	return c
+}
+
+// slotPause is what remains of the pause after something that happens once a slot. While beats come, they end it.
+func (g *Gateway) slotPause(last time.Time) time.Duration {
+	now, pause := g.cfg.Now(), g.net.Params.SlotInterval()
+	if g.batcher.lanes[small].busy(now) {
+		pause += pause / 2
+	}
+	return max(pause-now.Sub(last), 0)
+}
+
+// call makes sure that the courier leaves within about a slot.
+func (c *courier) call() {
+	if !c.alarm.isSet() {
+		c.alarm.set(c.slotPause(c.left))
+	}
+}
+
+func (c *courier) push(sections []dispersal.Section) {
+	c.sections = append(c.sections, sections...)
+	if c.call(); !c.barrier.holdsReads() {
+		c.hurry()
+	}
+}
+
+// released is told that the barrier has let reads through.
+func (c *courier) released() {
+	if l := c.batcher.lanes[small]; l.awaited == 0 && l.coding == 0 {
+		c.hurry()
+	}
+}
+
+// hurry sends what is waiting, if anything is.
+func (c *courier) hurry() {
+	if c.alarm.isSet() {
+		c.alarm.ring()
+	}
+}
+
+func (c *courier) leave() {
+	c.left = c.cfg.Now()
+	c.reads.flush.ring() // first, since an executor checks a section before it takes the next message
+	for _, section := range c.sections {
+		// A chain that is not moving would only pile the hints up.
+		if c.admitter.chains[section.Chain].Shed() < 1 {
+			c.cfg.Send(&wire.Push{Section: section.Data}, c.net.Executors(section.Chain).Nodes...)
+		}
+	}
+	clear(c.sections)
+	c.sections = c.sections[:0]
+}
