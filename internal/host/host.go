@@ -85,10 +85,10 @@ func (h *Host) Do(event func()) {
 	pending.Flush()
 }
 
-// Ready reports whether the core is.
+// Ready reports whether the core is, and its links are up.
 func (h *Host) Ready() (ready bool) {
 	h.Do(func() { ready = h.core.Ready() })
-	return ready
+	return ready && h.links.Connected()
 }
 
 // Wait runs until ctx ends, and then closes the core; or until the core stops, and then returns its reason.

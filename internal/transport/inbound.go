@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	readBufferBytes = 64 << 10
+	readBufferBytes = 32 << 10
 	// trustedLength is as much as a frame's length alone can make a node allocate.
 	trustedLength = 1 << 20
 )
@@ -43,7 +43,9 @@ func (t *Transport) serve(socket net.Conn, deliver func(wire.NodeID, wire.Messag
 	direct := newSocketReader(socket)
 	buffered := &bufferedConn{Conn: socket, reader: direct, raw: direct.raw}
 	conn := tls.Server(buffered, t.tlsConfig(func(seat wire.NodeID) error {
-		peer = seat
+		if peer = seat; !arePeers(t.Self, peer) {
+			return errors.New("its role has no business with this node")
+		}
 		return nil
 	}))
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
@@ -54,6 +56,7 @@ func (t *Transport) serve(socket net.Conn, deliver func(wire.NodeID, wire.Messag
 	}
 	buffered.reader = bufio.NewReaderSize(direct, readBufferBytes)
 	t.replaceInbound(peer, socket)
+	t.connect(peer)
 	for {
 		m, err := readMessage(conn)
 		if errors.Is(err, codec.ErrMalformed) {

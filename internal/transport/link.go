@@ -29,10 +29,12 @@ const (
 type link struct {
 	transport *Transport
 	peer      wire.NodeID
+	tried     func() // called after each attempt to connect
 
-	mu    sync.Mutex
-	queue []byte
-	owned bool
+	mu     sync.Mutex
+	queue  []byte
+	owned  bool
+	wanted bool // since the last failure to connect
 
 	// The owner's:
 	conn  *outbound // nil while there is none
@@ -49,7 +51,7 @@ func (l *link) enqueue(frame []byte) bool {
 	}
 	l.queue = append(l.queue, frame...)
 	wasOwned := l.owned
-	l.owned = true
+	l.owned, l.wanted = true, true
 	return !wasOwned
 }
 
@@ -88,10 +90,11 @@ func (l *link) flush() {
 	}
 }
 
-// redial connects and flushes. Each failure drops the queue, and it gives up once nothing more has been queued.
+// redial connects and flushes. Each failure drops the queue, and it gives up unless the link is wanted again.
 func (l *link) redial() {
 	for t := l.transport; t.ctx.Err() == nil; {
 		conn, err := t.dial(l.peer)
+		l.tried()
 		if l.conn = conn; err == nil {
 			l.flush()
 			return
@@ -99,11 +102,11 @@ func (l *link) redial() {
 		t.Log.Debug("cannot reach a peer", "peer", t.Network.Name(l.peer), "error", err)
 		l.mu.Lock()
 		t.droppedBytes.Add(float64(len(l.queue)))
-		l.queue = nil
+		l.queue, l.wanted = nil, false
 		l.mu.Unlock()
 		time.Sleep(redialPause)
 		l.mu.Lock()
-		wanted := len(l.queue) > 0
+		wanted := l.wanted
 		l.owned = wanted
 		l.mu.Unlock()
 		if !wanted {

@@ -1,7 +1,8 @@
 // Package transport carries messages between nodes over TLS 1.3, each end proving its key from the registry.
 //
-// A node dials each peer that it has something to say to, and reads what peers say on the connections that they
-// dialled. Sending never blocks: a message that cannot be delivered soon is dropped, and cores send again.
+// A node writes on the connections that it dialled, and reads those that its peers dialled. It dials every peer
+// when it starts, and they dial back, so that neither the first traffic nor a failover waits for a crowd of
+// handshakes. Sending never blocks: a message that cannot be delivered soon is dropped, and cores send again.
 //
 // On a connection each message is a frame: its length in four big-endian bytes, then its bytes. An empty frame
 // is a ping, which the receiver answers with one byte.
@@ -14,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -41,17 +43,19 @@ type Transport struct {
 	ctx      context.Context // ends with Close
 	cancel   context.CancelFunc
 
-	links   map[wire.NodeID]*link // used only by Send
 	pending Pending
 	frame   []byte
 
+	dialling atomic.Int32 // links in their first attempt to connect
+
 	mu      sync.Mutex
+	links   map[wire.NodeID]*link
 	inbound map[wire.NodeID]net.Conn
 
 	sentMessages, sentBytes, droppedBytes prometheus.Counter
 }
 
-// New prepares the links. Nothing is received before Serve.
+// New starts to dial. Nothing is received before Serve.
 func New(cfg Config) (*Transport, error) {
 	identity, err := newIdentity(cfg.Key)
 	if err != nil {
@@ -67,6 +71,11 @@ func New(cfg Config) (*Transport, error) {
 		droppedBytes: counter("dropped_bytes_total", "Bytes dropped because a link was full or down."),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	for _, id := range cfg.Network.Nodes() {
+		if arePeers(cfg.Self, id) {
+			t.connect(id)
+		}
+	}
 	return t, nil
 }
 
@@ -84,18 +93,44 @@ func (t *Transport) Send(m wire.Message, to ...wire.NodeID) {
 		if peer == t.Self {
 			continue
 		}
-		l := t.links[peer]
-		if l == nil {
-			l = &link{transport: t, peer: peer}
-			t.links[peer] = l
-		}
 		t.sentMessages.Inc()
 		t.sentBytes.Add(float64(len(t.frame)))
-		if l.enqueue(t.frame) {
+		if l := t.link(peer); l.enqueue(t.frame) {
 			t.pending = append(t.pending, l)
 		}
 	}
 	t.frame = reusable(t.frame)
+}
+
+func (t *Transport) link(peer wire.NodeID) *link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.links[peer]
+	if l == nil {
+		l = &link{transport: t, peer: peer}
+		l.tried = sync.OnceFunc(func() { t.dialling.Add(-1) })
+		t.links[peer] = l
+		t.dialling.Add(1)
+	}
+	return l
+}
+
+// connect dials a peer, unless the link is up or being dialled.
+func (t *Transport) connect(peer wire.NodeID) {
+	if l := t.link(peer); l.enqueue(nil) {
+		l.flush()
+	}
+}
+
+// Connected reports whether each peer has been dialled once, with or without success.
+func (t *Transport) Connected() bool { return t.dialling.Load() == 0 }
+
+// arePeers reports whether two nodes have any business with each other.
+func arePeers(a, b wire.NodeID) bool {
+	if a.Role != b.Role {
+		return true
+	}
+	return a != b && a.Chain == b.Chain && a.Role != wire.RoleGateway
 }
 
 // Pending is links with messages that nobody is writing yet.
