@@ -21,8 +21,8 @@ func Key(id wire.NodeID) *sig.Key {
 	return sig.NewKey(sig.Seed(sig.DigestBytes("harborline/sim-key/1", fmt.Append(nil, id))))
 }
 
-// NewNetwork makes up a network with default parameters, whose chains are named "chain-1" and so on, and have
-// empty genesis data. The edits are applied to its genesis first.
+// NewNetwork makes up a network whose chains are named "chain-1" and so on, and have empty genesis data. It has
+// the default parameters, but slots of 10 ms, by which scripts count. The edits are applied to its genesis first.
 func NewNetwork(shape Shape, edits ...func(*wire.Genesis)) *wire.Network {
 	members := func(role wire.Role, chain wire.ChainID, n int) (list []wire.Member) {
 		for i := range n {
@@ -31,6 +31,7 @@ func NewNetwork(shape Shape, edits ...func(*wire.Genesis)) *wire.Network {
 		return list
 	}
 	g := &wire.Genesis{Version: wire.GenesisVersion, Name: "sim", Params: wire.DefaultParams()}
+	g.Params.SlotMicros = 10_000
 	g.Sequencers = members(wire.RoleSequencer, 0, shape.Sequencers)
 	g.Storage = members(wire.RoleStorage, 0, shape.Storage)
 	for _, member := range members(wire.RoleGateway, 0, shape.Gateways) {

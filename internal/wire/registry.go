@@ -40,7 +40,7 @@ type Params struct {
 func DefaultParams() Params {
 	return Params{
 		Deadline: 200, ReportAge: 80, Patience: 20, Heartbeat: 10,
-		BatchLife: 500, SlotMicros: 10_000, LifetimeSeconds: 600,
+		BatchLife: 500, SlotMicros: 16_000, LifetimeSeconds: 600,
 	}
 }
 
