@@ -41,6 +41,7 @@ type disk struct {
 	savedAt      time.Time
 
 	saving bool
+	due    bool // a checkpoint was wanted meanwhile
 	walk   *state.Cursor
 	// broken says that the archive is damaged or does not lead to the replica, until a checkpoint replaces it.
 	broken bool
@@ -113,7 +114,7 @@ func (e *executor) afterRead(from *archive.Archive, err error) {
 	if err == nil || d.broken || from != d.archive || d.saving {
 		return
 	}
-	e.Log.Warn("the chain's store is damaged, so it is being written anew, without its history", "error", err)
+	e.Log.Warn("the chain's store is damaged, so it is being written anew", "error", err)
 	e.metrics.rebuilds.Inc()
 	d.broken = true
 	e.checkpoint()
@@ -130,7 +131,7 @@ func (e *executor) checkpointIfDue() {
 // checkpoint captures the replica now, and saves it once its root is known.
 func (e *executor) checkpoint() {
 	d := &e.disk
-	if d.saving || e.stopped || e.transfer.loaded != nil {
+	if d.due = d.saving; d.saving || e.stopped || e.transfer.loaded != nil {
 		return
 	}
 	d.saving, d.savedAt = true, e.Now()
@@ -140,21 +141,29 @@ func (e *executor) checkpoint() {
 		var written int
 		var err error
 		e.Work(func() { saved, written, err = saved.Save(c, e.retention(), inUse) }, func() {
-			if err != nil {
-				e.fail(fmt.Errorf("saving the state of slot %d: %w", c.End.Slot, err))
-				return
-			}
-			d.archive, d.saving, d.broken = saved, false, d.broken && !c.Replaces
+			d.broken = d.broken && !c.Replaces
 			d.records, d.unsavedBytes = slices.Clone(d.records[count:]), d.unsavedBytes-bytes
 			e.metrics.savedBytes.Add(float64(written))
-			e.metrics.savedSlot.Set(float64(c.End.Slot))
-			if d.unsavedBytes > saveEarlyBytes {
-				e.checkpoint()
-			}
-			e.startLookups()
-			e.advance()
+			e.afterWrite(saved, err)
 		})
 	})
+}
+
+// afterWrite goes on with whatever waited for the disk.
+func (e *executor) afterWrite(saved *archive.Archive, err error) {
+	d := &e.disk
+	if err != nil {
+		e.fail(fmt.Errorf("writing the chain's store: %w", err))
+		return
+	}
+	d.archive, d.saving = saved, false
+	e.metrics.savedSlot.Set(float64(saved.End().Slot))
+	if d.unsavedBytes > saveEarlyBytes || d.due {
+		e.checkpoint()
+	}
+	e.fillHistory()
+	e.startLookups()
+	e.advance()
 }
 
 func (e *executor) capture() *archive.Checkpoint {
@@ -183,12 +192,12 @@ func (e *executor) capture() *archive.Checkpoint {
 // complete gives a checkpoint its root and records, just as its slot is sealed. It returns its share of unsavedBytes.
 func (e *executor) complete(c *archive.Checkpoint) (bytes int) {
 	mark := e.sealer.marks[len(e.sealer.marks)-1]
-	c.End.Root, c.End.Time = mark.Root, mark.Time
+	c.End.Root, c.End.Time, c.Head.Link = mark.Root, mark.Time, e.sealer.link
 	if !c.Replaces {
 		c.Records = slices.Clip(e.disk.records)
 	}
 	for _, r := range e.disk.records {
-		bytes += recordOverhead + len(r.Outcomes)
+		bytes += recordOverhead + r.Bytes()
 	}
 	for _, changes := range c.Changes {
 		bytes += len(changes)

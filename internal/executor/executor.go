@@ -26,12 +26,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const (
-	// staleAfter is the age past which a slot is history: nobody is still waiting to hear of it unasked.
-	staleAfter = 5 * time.Second
-	// choresEvery is the pace of checkpoints, and of whatever else is retried slowly.
-	choresEvery = 3 * time.Second
-)
+// choresEvery is the pace of checkpoints, and of whatever else is retried slowly.
+const choresEvery = 3 * time.Second
 
 type executor struct {
 	node.Config
@@ -51,6 +47,8 @@ type executor struct {
 	disk     disk
 	peers    peers
 	transfer transfer
+	backfill backfill
+	clock    logClock
 	stopped  bool
 }
 
@@ -70,7 +68,7 @@ func Start(cfg node.Config, application *app.Application, genesis func() ([]byte
 		origin: origin{resolve.ConfigFor(cfg.Network, cfg.Self.Chain, application), chain, genesis},
 	}
 	e.peers.byIndex = make([]peer, e.committee().Size())
-	e.lookups.watchers = map[wire.ID]gatewaySet{}
+	e.lookups.watchers = map[wire.ID]memberSet{}
 	e.inbox = newInbox(cfg, application, dispersal.NewFetcher(cfg), e.metrics, e.advance)
 	var loaded *replica
 	var saved *archive.Archive
@@ -83,6 +81,8 @@ func Start(cfg node.Config, application *app.Application, genesis func() ([]byte
 		e.disk.archive = saved
 		e.install(loaded)
 		e.follower = follower.New(cfg, follower.Options{Topic: cfg.Self.Chain, After: e.slot, Deliver: e.deliver})
+		e.probe()
+		e.fillHistory()
 		// The offset keeps the executors of one machine from writing at the same moment.
 		e.After(time.Duration(e.Rand().Int64N(int64(choresEvery))), func() {
 			node.Every(e, choresEvery, e.chores)
@@ -96,7 +96,7 @@ func Start(cfg node.Config, application *app.Application, genesis func() ([]byte
 // install goes on from a loaded state. Nothing of an earlier one may be waiting for its root.
 func (e *executor) install(r *replica) {
 	e.replica, e.slot = r, r.last.Slot
-	e.sealer.marks = []archive.Mark{r.last}
+	e.sealer.marks, e.sealer.link = []archive.Mark{r.last}, r.commitment.link
 	clear(e.lookups.watchers)
 	e.metrics.counted = resolve.Stats{}
 	e.observe()
@@ -107,6 +107,10 @@ func (e *executor) chores() {
 	e.checkpointIfDue()
 	e.tellRoot()
 	e.lookForSnapshot()
+	e.fillHistory()
+	if !e.clock.known || e.behind() {
+		e.probe()
+	}
 }
 
 // Receive implements node.Core.
@@ -117,6 +121,8 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.ProvenSlice:
 		e.follower.Receive(from, m)
+	case *wire.FoundSlice:
+		e.hearNewest(from, &m.ProvenSlice)
 	case *wire.Shards:
 		e.inbox.fetcher.Receive(from, m)
 	default:
@@ -161,21 +167,17 @@ func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 		e.considerSnapshot(from, m)
 	case *wire.SnapshotPart:
 		e.takePart(from, m)
+	case *wire.AskRecords:
+		e.serveRecords(from, m)
+	case *wire.Records:
+		e.takeRecords(from, m)
 	}
 }
 
 // Ready implements node.Core.
-func (e *executor) Ready() bool { return e.replica != nil && !e.stopped && !e.behind() }
-
-// behind reports whether the newest slot that has run, or the next to run, is stale.
-func (e *executor) behind() bool {
-	if len(e.queue) > 0 {
-		return e.stale(e.queue[0].Time)
-	}
-	return e.stale(e.time)
+func (e *executor) Ready() bool {
+	return e.replica != nil && !e.stopped && !e.behind() && !e.disk.broken && !e.backfilling()
 }
-
-func (e *executor) stale(t wire.Time) bool { return e.Now().Sub(t.Std()) > staleAfter }
 
 func (e *executor) committee() *wire.Committee { return e.Network.Executors(e.Self.Chain) }
 

@@ -276,3 +276,57 @@ func TestFloodOfPushesIsBoundedForEachGateway(t *testing.T) {
 	require.True(t, slices.ContainsFunc(w.outcome(0, s).by, func(e wire.Endorsement) bool { return e.Index == 0 }))
 	require.Zero(t, w.metric(n, "sections_fetched_total"))
 }
+
+func TestSlotWithMoreOutcomesThanAFrame(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12, 1)
+	w.executor(1, 2).Kill()
+	var all []*wire.Submission
+	for range wire.MaxFrameBytes/(wire.MaxEvents*wire.MaxEventBytes) + 1 {
+		all = append(all, w.sign("shout", payment{}, 1))
+	}
+	w.submit(0, all...)
+	for _, s := range all {
+		require.Len(t, w.outcome(0, s).Events, wire.MaxEvents)
+	}
+	last := all[len(all)-1]
+	page := w.outcome(0, last).attestation
+	require.Equal(t, w.outcome(0, all[0]).attestation.Slot, page.Slot)
+	require.Len(t, all, int(page.First+page.Count))
+	w.submit(1, last)
+	require.Equal(t, page, w.outcome(1, last).attestation)
+	require.Nil(t, w.outcomes[outcomeKey{1, 1, all[0].Header.ID()}], "a copy is sent only its own page")
+}
+
+func TestLocalClockDoesNotDecideWhoIsBehind(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{6 * time.Second, time.Hour, -time.Hour} {
+		w := newWorld(t, 13, 2)
+		old := w.load(100*time.Millisecond, 2)[0]
+		w.outcome(0, old)
+		w.Run(7 * time.Second)
+		jumped, restarted := w.executor(1, 0), w.executor(1, 1)
+		w.executor(1, 2).Kill()
+		restarted.Wipe()
+		jumped.Skew, restarted.Skew = max(skew, 0), skew
+		require.NoError(t, restarted.Start())
+		w.Run(2 * time.Second)
+		require.True(t, jumped.Core.Ready() && restarted.Core.Ready())
+
+		fetched := w.metric(restarted, "sections_fetched_total")
+		bundle, before := w.sign("pay", payment{0, 1, 5}, 1, 2), w.Now()
+		w.submit(0, bundle)
+		require.Equal(t, wire.Committed, w.outcome(0, bundle).Reason.Cause)
+		require.Less(t, w.Now().Sub(before), 40*time.Millisecond, "by the simulated clock: no resend was needed")
+		require.Equal(t, fetched, w.metric(restarted, "sections_fetched_total"), "it used the push")
+
+		w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+			if to == restarted {
+				return nil
+			}
+			return m
+		}
+		w.Run(7 * time.Second)
+		require.False(t, restarted.Core.Ready(), "it has not heard of the log")
+	}
+}

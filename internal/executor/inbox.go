@@ -31,7 +31,7 @@ const (
 type section struct {
 	batch    sig.Hash
 	ref      wire.SectionRef
-	slotTime wire.Time
+	slotTime time.Time // by the local clock, like every time here
 	fetchAt  time.Time
 
 	parcel *parcel // its bytes, once they are known
@@ -73,9 +73,9 @@ func newInbox(cfg node.Config, a *app.Application, f *dispersal.Fetcher, m *metr
 	return in
 }
 
-func (in *inbox) newSection(batch sig.Hash, ref wire.SectionRef, slotTime wire.Time) *section {
+func (in *inbox) newSection(batch sig.Hash, ref wire.SectionRef, slotTime time.Time) *section {
 	s := &section{batch: batch, ref: ref, slotTime: slotTime, fetchAt: in.cfg.Now()}
-	if s.fetchAt.Sub(in.lastPush) < hintLateness && s.fetchAt.Sub(slotTime.Std()) < hintLateness {
+	if s.fetchAt.Sub(in.lastPush) < hintLateness && s.fetchAt.Sub(slotTime) < hintLateness {
 		s.fetchAt = s.fetchAt.Add(grace)
 	}
 	return s
@@ -176,8 +176,8 @@ func (in *inbox) touch(p *parcel) bool {
 }
 
 // expire drops the hints that a slot with this time has left behind.
-func (in *inbox) expire(slotTime wire.Time) {
-	for len(in.hints) > 0 && (!in.hints[0].held || slotTime.Std().Sub(in.hints[0].arrived) > hintLife) {
+func (in *inbox) expire(slotTime time.Time) {
+	for len(in.hints) > 0 && (!in.hints[0].held || slotTime.Sub(in.hints[0].arrived) > hintLife) {
 		if in.hints[0].held {
 			in.drop(in.hints[0])
 		}
@@ -214,7 +214,7 @@ func (in *inbox) seek(s *section) {
 		s.trying = nil
 	}
 	if list := in.byLength[s.ref.Length]; s.trying == nil && len(list) > 0 &&
-		list[0].arrived.Sub(s.slotTime.Std()) < hintLateness {
+		list[0].arrived.Sub(s.slotTime) < hintLateness {
 		s.trying = list[0]
 		if in.unlist(s.trying); in.touch(s.trying) {
 			in.add(s.trying)

@@ -73,6 +73,10 @@ func (l *fakeLog) receive(self, from wire.NodeID, m wire.Message) {
 			s.sent = m.After
 		}
 		l.serve(s)
+	case *wire.AskSlice:
+		if l.head() > 0 {
+			l.w.Node(self).Send(&wire.FoundSlice{ProvenSlice: *l.slots[l.head()-1][m.Topic]}, from)
+		}
 	case *wire.ReportShare:
 		l.sharesSeen++
 		digest := m.Report.Digest(l.w.Network)

@@ -19,7 +19,7 @@ const (
 // lookups answer questions about the past, in one Work at a time.
 type lookups struct {
 	// watchers are owed the outcome of an open id. Resolve bounds how many ids are open.
-	watchers map[wire.ID]gatewaySet
+	watchers map[wire.ID]memberSet
 	waiting  []*lookup
 	ids      int // in lookups that have not ended
 	working  bool
@@ -29,7 +29,7 @@ type lookups struct {
 // lookup is about ids that were not open after a slot.
 type lookup struct {
 	gateway uint8
-	asked   bool // or else they are copies, whose gateway wants outcomes only
+	asked   bool // or else only outcomes are wanted: they are copies, or more history is on its way
 	slot    wire.Slot
 	time    wire.Time
 	wanted  []wire.Wanted
@@ -70,7 +70,7 @@ func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
 }
 
 func (e *executor) answerCopies(copies []resolve.Copy) {
-	var gateways gatewaySet
+	var gateways memberSet
 	for _, c := range copies {
 		gateways.add(c.Gateway)
 	}
@@ -86,7 +86,7 @@ func (e *executor) answerCopies(copies []resolve.Copy) {
 }
 
 // takeWatchers returns the gateways that are owed one of a slot's outcomes.
-func (e *executor) takeWatchers(out *resolve.Output) (owed gatewaySet) {
+func (e *executor) takeWatchers(out *resolve.Output) (owed memberSet) {
 	for i := 0; i < len(out.Outcomes) && len(e.lookups.watchers) > 0; i++ {
 		for gateway := range e.lookups.watchers[out.Outcomes[i].ID].all() {
 			owed.add(gateway)
@@ -103,6 +103,9 @@ func (e *executor) startLookups() {
 	}
 	batch, saved, unsaved := ls.waiting, e.disk.archive, slices.Clip(e.disk.records)
 	ls.waiting, ls.working = nil, true
+	for _, l := range batch {
+		l.asked = l.asked && !e.backfilling()
+	}
 	var err error
 	e.Work(func() {
 		for i := 0; i < len(batch) && err == nil; i++ {
@@ -135,7 +138,7 @@ func (e *executor) look(l *lookup, saved *archive.Archive, unsaved []*archive.Re
 		return err
 	}
 	for i, bytes := 0, 0; i < len(found) && bytes < maxLookupBytes; i++ {
-		l.results, bytes = append(l.results, e.attest(found[i])), bytes+len(found[i].Outcomes)
+		l.results, bytes = append(l.results, e.attest(found[i])), bytes+len(found[i].Encoded)
 	}
 	for i, w := range l.wanted {
 		// An id that is used up, with its outcome from before this replica's history, is left to the others.

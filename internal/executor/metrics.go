@@ -15,7 +15,7 @@ type metrics struct {
 
 	pushed, fetched, invalid, pushesDropped, malformed, outcomes, runs, rollbacks, panics prometheus.Counter
 	resends, readsRefused, lookupsDropped, savedBytes, rebuilds                           prometheus.Counter
-	dissents, snapshots, snapshotsFailed                                                  prometheus.Counter
+	dissents, snapshots, snapshotsFailed, backfilled, runsRefused                         prometheus.Counter
 	refusals                                                                              *prometheus.CounterVec
 
 	counted     resolve.Stats // what the counters have been told
@@ -62,6 +62,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		dissents:         counter("dissents", "Roots signed by a peer that differ from this replica's."),
 		snapshots:        counter("snapshots", "Snapshots adopted from a peer."),
 		snapshotsFailed:  counter("snapshots_failed", "Snapshots that did not arrive or had a wrong root."),
+		backfilled:       counter("backfilled_slots", "Slots whose outcomes and roots came from a peer."),
+		runsRefused:      counter("backfills_refused", "Runs of a peer's history that did not lead to the right root."),
 		refusals:         factory.NewCounterVec(options("refusals", "Calls that met a limit."), []string{"limit"}),
 	}
 }

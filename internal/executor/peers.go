@@ -29,6 +29,7 @@ type peer struct {
 	pending *wire.SignedRoot // for a slot that is not sealed here yet
 	dissent *wire.SignedRoot // its last root that could be compared, if that differed
 	offer   offer
+	serving bool // records are being read for it
 }
 
 func (e *executor) signRoot(root wire.SlotRoot) *wire.SignedRoot {

@@ -180,7 +180,7 @@ func (e *executor) finishQueries(queries []query) {
 
 // sendReplies sends one message to each gateway.
 func (e *executor) sendReplies(replies []reply) {
-	var gateways gatewaySet
+	var gateways memberSet
 	for i := range replies {
 		r := &replies[i]
 		if gateways.add(r.gateway); r.Status != wire.ReadServed {

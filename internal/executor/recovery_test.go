@@ -87,9 +87,58 @@ func TestSnapshotIsCheckedAgainstSignedRoots(t *testing.T) {
 	require.NoError(t, late.Start())
 	w.requireSameRoots(1)
 	require.Zero(t, w.metric(late, "rebuilds_total"))
-	require.Positive(t, w.roots(late).Since)
-	wanted := []wire.Wanted{{ID: first.Header.ID(), Expiry: first.Header.Expiry}}
-	require.Equal(t, wire.IDForgotten, ask[*wire.Unresolved](w, late, &wire.AskOutcomes{IDs: wanted}).IDs[0].State)
+	require.Zero(t, w.roots(late).Since)
+}
+
+// A heavy slot makes snapshots worth fetching, and its record is too large for one message.
+func TestHistorySurvivesWipingEachReplicaInTurn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 1)
+	early := w.load(100*time.Millisecond, 2)
+	var heavy []*wire.Submission
+	for range 600 {
+		heavy = append(heavy, w.sign("shout", payment{}, 1))
+	}
+	w.submit(0, heavy...)
+	for range 14 {
+		var batch []*wire.Submission
+		for range 15 {
+			batch = append(batch, w.pad(w.pay(1), 250_000))
+		}
+		for range 4 {
+			w.submit(0, batch...)
+		}
+		w.Run(100 * time.Millisecond)
+	}
+	w.Run(7 * time.Second)
+	lies := 0
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if r, ok := m.(*wire.Records); ok && len(r.Data) > 0 && !r.More && lies == 0 {
+			lies++
+			return &wire.Records{AskRecords: r.AskRecords, Data: bytes.Replace(r.Data, []byte("xxx"), []byte("lie"), 1)}
+		}
+		if from.ID.Role == wire.RoleStorage {
+			return nil
+		}
+		return m
+	}
+	refused := 0.0
+	for index := range uint8(3) {
+		n := w.executor(1, index)
+		n.Wipe()
+		require.NoError(t, n.Start())
+		require.True(t, w.RunUntil(20*time.Second, n.Core.Ready))
+		require.EqualValues(t, 1, w.metric(n, "snapshots_total"))
+		refused += w.metric(n, "backfills_refused_total")
+	}
+	require.EqualValues(t, 1, refused)
+	for _, s := range []*wire.Submission{early[0], heavy[599]} {
+		w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: s.Header.ID()}}}, w.Network.Executors(1).Nodes...)
+		require.Equal(t, w.outcome(0, s).attestation, w.outcome(1, s).attestation)
+	}
+	lost := []wire.Wanted{{ID: wire.ID{1}, Expiry: early[0].Header.Expiry}}
+	w.Run(10 * time.Second)
+	require.Equal(t, wire.IDExpired, ask[*wire.Unresolved](w, w.executor(1, 0), &wire.AskOutcomes{IDs: lost}).IDs[0].State)
 }
 
 func TestDamagedStoreIsRebuilt(t *testing.T) {
@@ -118,6 +167,8 @@ func TestDamagedStoreIsRebuilt(t *testing.T) {
 	w.requireSameRoots(1)
 	require.EqualValues(t, 1, w.metric(atStart, "rebuilds_total"))
 	require.EqualValues(t, 1, w.metric(running, "rebuilds_total"))
+
+	require.Zero(t, w.roots(running).Since, "it has its history back")
 
 	running.Crash()
 	require.NoError(t, running.Start())

@@ -13,9 +13,9 @@ import (
 
 // replica is everything that the log determines.
 type replica struct {
-	state *state.State
-	chain *resolve.Chain
-	tree  *state.Tree // belongs to the sealer's Work
+	state      *state.State
+	chain      *resolve.Chain
+	commitment *commitment // belongs to the sealer's Work
 	// last is the newest slot that was stepped. Its root is set only in a replica that was just built.
 	last      archive.Mark
 	forgetIDs uint64
@@ -30,9 +30,28 @@ const (
 	bytesPerEffort = 200 // fetched and hashed
 )
 
-// rootOf is a chain's root: its final state, and all else that resolve keeps.
-func rootOf(tree, chain sig.Hash) sig.Hash {
-	return sig.Digest("harborline/chain-root/1", &tree, &chain)
+// commitment computes a chain's roots.
+type commitment struct {
+	tree          *state.Tree
+	mark          archive.Mark // the last change of the root
+	content, link sig.Hash
+}
+
+// contentOf commits to a chain's final state, and to all else that resolve keeps.
+func contentOf(tree, chain sig.Hash) sig.Hash {
+	return sig.Digest("harborline/chain-content/1", &tree, &chain)
+}
+
+// add returns a slot's record, or nil if the slot changed nothing.
+func (c *commitment) add(out *resolve.Output, changes state.Changes) *archive.Record {
+	c.tree.Apply(changes)
+	content := contentOf(c.tree.Root(), out.Digest)
+	if content == c.content {
+		return nil
+	}
+	r := archive.NewRecord(c.mark, out.Slot, content, out.Outcomes, out.Tree)
+	c.mark, c.content, c.link = archive.Mark{SlotRoot: r.SlotRoot, Time: out.Time}, content, r.Link
+	return r
 }
 
 // finalState shows a state or a view to resolve, which keeps the values that it reads.
@@ -80,7 +99,7 @@ func (o origin) fromGenesis() (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newReplica(table, resolve.New(o.rules), 0), nil
+	return newReplica(table, resolve.New(o.rules), 0, sig.Hash{}), nil
 }
 
 // fromParts loads a snapshot, and refuses it unless it has the given root.
@@ -93,7 +112,7 @@ func (o origin) fromParts(root wire.SlotRoot, count int, read func(index int) ([
 	if err != nil {
 		return nil, err
 	}
-	r := newReplica(image.Table, chain, root.Slot)
+	r := newReplica(image.Table, chain, root.Slot, image.Head.Link)
 	if r.last.Root != root.Root {
 		return nil, fmt.Errorf("the state of slot %d has the root %s, and not %s", root.Slot, r.last.Root, root.Root)
 	}
@@ -103,8 +122,9 @@ func (o origin) fromParts(root wire.SlotRoot, count int, read func(index int) ([
 	return r, nil
 }
 
-func newReplica(table *state.Table, chain *resolve.Chain, slot wire.Slot) *replica {
-	r := &replica{state: state.New(table, uint64(slot)), chain: chain, tree: state.Build(table)}
-	r.last.Slot, r.last.Root, r.last.Time = slot, rootOf(r.tree.Root(), chain.Digest()), chain.Time()
-	return r
+func newReplica(table *state.Table, chain *resolve.Chain, slot wire.Slot, link sig.Hash) *replica {
+	c := &commitment{tree: state.Build(table), link: link}
+	c.content = contentOf(c.tree.Root(), chain.Digest())
+	c.mark.Slot, c.mark.Root, c.mark.Time = slot, archive.RootOf(c.content, link), chain.Time()
+	return &replica{state: state.New(table, uint64(slot)), chain: chain, commitment: c, last: c.mark}
 }

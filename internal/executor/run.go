@@ -41,6 +41,9 @@ type queuedSlot struct {
 }
 
 func (e *executor) deliver(p *wire.ProvenSlice) {
+	if e.noteTime(p.Header.Time); e.age(p.Header.Time) > hintLateness {
+		e.probe()
+	}
 	q := &queuedSlot{Input: resolve.Input{
 		Slot: p.Header.Slot, Time: p.Header.Time, Lagging: p.Header.Lagging, Reports: p.Slice.Reports,
 	}}
@@ -49,7 +52,7 @@ func (e *executor) deliver(p *wire.ProvenSlice) {
 		for _, ref := range batch.Header.Sections {
 			if ref.Chain == e.Self.Chain {
 				q.Batches = append(q.Batches, resolve.Batch{Index: batch.Index, Gateway: batch.Header.Lane.Gateway})
-				q.sections = append(q.sections, e.inbox.newSection(batch.Root, ref, q.Time))
+				q.sections = append(q.sections, e.inbox.newSection(batch.Root, ref, e.clock.local(q.Time)))
 				q.bytes += int(ref.Length)
 			}
 		}
@@ -132,7 +135,7 @@ func (e *executor) runNext() bool {
 	}
 	e.slot, e.time = q.Slot, q.Time
 	e.dequeue()
-	e.inbox.expire(q.Time)
+	e.inbox.expire(e.clock.local(q.Time))
 	return true
 }
 

@@ -1,12 +1,11 @@
 package executor
 
 import (
-	"iter"
-	"math/bits"
 	"sort"
 
 	"harborline.example/harborline/internal/executor/archive"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
@@ -24,6 +23,7 @@ type sealer struct {
 	working []*ranSlot
 	backlog int            // the effort of both
 	marks   []archive.Mark // the slots that changed the root, oldest first; never empty
+	link    sig.Hash       // of the newest mark
 }
 
 // ranSlot is a slot that has run and has no root yet.
@@ -32,30 +32,11 @@ type ranSlot struct {
 	changes  state.Changes
 	effort   int
 	fresh    bool
-	watchers gatewaySet
+	watchers memberSet
 	then     []func() // run once it and all before it are sealed
 
-	record  *archive.Record
-	results wire.Results
-	owed    gatewaySet // those that get the outcomes
-}
-
-// gatewaySet has a bit for each index.
-type gatewaySet [4]uint64
-
-func (s *gatewaySet) add(index uint8)      { s[index/64] |= 1 << (index % 64) }
-func (s *gatewaySet) has(index uint8) bool { return s[index/64]&(1<<(index%64)) != 0 }
-
-func (s gatewaySet) all() iter.Seq[uint8] {
-	return func(yield func(uint8) bool) {
-		for i, word := range s {
-			for ; word != 0; word &= word - 1 {
-				if !yield(uint8(64*i + bits.TrailingZeros64(word))) {
-					return
-				}
-			}
-		}
-	}
+	record *archive.Record // nil if it changed nothing
+	pages  []signedPage
 }
 
 func (s *sealer) add(r *ranSlot) { s.waiting, s.backlog = append(s.waiting, r), s.backlog+r.effort }
@@ -100,10 +81,12 @@ func (e *executor) seal() {
 		return
 	}
 	s.working, s.waiting = s.waiting, nil
-	slots, tree := s.working, e.tree
+	slots, c := s.working, e.commitment
 	e.Work(func() {
 		for _, r := range slots {
-			e.computeRoot(tree, r)
+			if r.record = c.add(r.out, r.changes); r.record != nil {
+				e.signPages(r)
+			}
 		}
 	}, func() {
 		for _, r := range slots {
@@ -123,65 +106,13 @@ func (e *executor) seal() {
 	})
 }
 
-// computeRoot runs in a Work.
-func (e *executor) computeRoot(tree *state.Tree, r *ranSlot) {
-	tree.Apply(r.changes)
-	root := wire.SlotRoot{Slot: r.out.Slot, Root: rootOf(tree.Root(), r.out.Digest)}
-	r.record = archive.NewRecord(root, r.out.Outcomes)
-	r.results.Attestation = wire.Attestation{Chain: e.Self.Chain, Slot: root.Slot, Root: root.Root}
-	if r.owed = r.watchers; r.fresh {
-		for _, gateway := range r.out.Gateways {
-			r.owed.add(gateway)
-		}
-	}
-	if r.owed != (gatewaySet{}) {
-		r.results = e.attest(archive.Found{Record: r.record, Digest: r.out.Tree.Root(), Count: uint32(len(r.out.Outcomes))})
-	}
-}
-
-// attest signs a slot's outcomes. It is safe in a Work.
-func (e *executor) attest(f archive.Found) wire.Results {
-	a := wire.Attestation{Chain: e.Self.Chain, Slot: f.Slot, Root: f.Root, Outcomes: f.Digest, Count: f.Count}
-	return wire.Results{Attestation: a, Signature: e.Key.Sign(a.Digest(e.Network)), Outcomes: f.Outcomes}
-}
-
-func (e *executor) sendResults(r *ranSlot) {
-	var separate gatewaySet // those with provisional results, which differ for each
-	if r.fresh {
-		for i := range r.out.Provisional {
-			separate.add(r.out.Provisional[i].Gateway)
-		}
-	}
-	for gateway := range separate.all() {
-		results := r.results
-		if !r.owed.has(gateway) {
-			results = wire.Results{Attestation: results.Attestation}
-		}
-		for i := range r.out.Provisional {
-			if p := &r.out.Provisional[i]; p.Gateway == gateway {
-				results.Provisional = append(results.Provisional, p.Provisional)
-			}
-		}
-		e.Send(&results, e.gateway(gateway))
-	}
-	var rest []wire.NodeID
-	for gateway := range r.owed.all() {
-		if !separate.has(gateway) {
-			rest = append(rest, e.gateway(gateway))
-		}
-	}
-	if len(rest) > 0 {
-		e.Send(&r.results, rest...)
-	}
-}
-
 func (e *executor) keep(r *ranSlot) {
 	s := &e.sealer
-	if r.record.Root == s.marks[len(s.marks)-1].Root {
+	if r.record == nil {
 		return
 	}
 	mark := archive.Mark{SlotRoot: r.record.SlotRoot, Time: r.out.Time}
-	s.marks = append(s.marks[max(len(s.marks)+1-maxMarks, 0):], mark)
+	s.marks, s.link = append(s.marks[max(len(s.marks)+1-maxMarks, 0):], mark), r.record.Link
 	e.disk.records = append(e.disk.records, r.record)
-	e.disk.unsavedBytes += recordOverhead + len(r.record.Outcomes)
+	e.disk.unsavedBytes += recordOverhead + r.record.Bytes()
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// minSaving is the least effort that a snapshot must save, since it comes without the outcomes before it.
+	// minSaving is the least effort that a snapshot must save, since the outcomes before it must be fetched too.
 	minSaving = 1_000_000
 	// maxSnapshotBytes and maxSnapshotParts bound what a peer can make an executor hold. A larger state comes from
 	// the log.

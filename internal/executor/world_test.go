@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +26,8 @@ import (
 const accounts = 50
 
 var balances = app.NewCounters[uint32]("balance")
+
+var noise = strings.Repeat("x", wire.MaxEventBytes-2)
 
 type payment struct {
 	From, To uint32
@@ -49,6 +52,12 @@ func coins(bonus uint64) *app.Application {
 		return app.None{}, balances.Add(ctx, p.To, p.Amount+bonus)
 	})
 	app.Call(a, "panic", "", func(*app.Context, payment) (app.None, error) { panic("on purpose") })
+	app.Call(a, "shout", "", func(ctx *app.Context, _ payment) (app.None, error) {
+		for range wire.MaxEvents {
+			ctx.Emit("noise", noise)
+		}
+		return app.None{}, nil
+	})
 	app.Query(a, "balance", "", func(v *app.View, p payment) (uint64, error) { return balances.Get(v, p.To), nil })
 	return a
 }
@@ -195,6 +204,14 @@ func (w *world) sign(method string, p payment, chains ...wire.ChainID) *wire.Sub
 	for i := range s.Legs {
 		s.Legs[i].Signature = signature
 	}
+	return s
+}
+
+// pad gives a transaction a memo.
+func (w *world) pad(s *wire.Submission, size int) *wire.Submission {
+	s.Legs[0].Memo = make([]byte, size)
+	s.Header.Legs[0].Digest = s.Legs[0].Digest()
+	s.Legs[0].Signature = user.Sign(s.Header.ID())
 	return s
 }
 

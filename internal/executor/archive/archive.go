@@ -3,7 +3,8 @@
 // Each checkpoint is one atomic batch, a segment, with what happened since the last. All its keys sort before those
 // of earlier segments, so the store only appends and has nothing to merge. Old changes are made obsolete by a walk,
 // which adds a part of the whole state to each segment: once a walk has ended, no earlier segment's state is needed.
-// Loading therefore reads a small multiple of the state's size, however long the history.
+// Loading therefore reads a small multiple of the state's size, however long the history. After a snapshot,
+// history is extended backwards by segments that hold nothing else.
 //
 // An Archive value is immutable, and describes the store after one checkpoint. Its methods block, and may run at
 // the same time as one Save. Nothing read from here is known to be right until it is checked against a root.
@@ -20,7 +21,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // ErrMissing says that the store lacks a value. A reader with an older Archive sees that after a Save has pruned.
 var ErrMissing = errors.New("the store lacks a part of its checkpoint")

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
@@ -42,14 +43,17 @@ func TestLongHistoryStaysBoundedAndSurvivesCrashes(t *testing.T) {
 	table, _ := genesis()
 	live, walks := state.New(table, 0), 0
 	var walk *state.Cursor
+	var roots []wire.SlotRoot
 	for slot := 1; slot <= slots; slot++ {
 		for range 50 {
 			live.Set([]byte(strconv.Itoa(random.IntN(300))), make([]byte, 1000*random.IntN(4)))
 		}
-		end := Mark{wire.SlotRoot{Slot: wire.Slot(slot), Root: idOf(-slot)}, wire.Time(slot) * 1e6}
+		outcomes := wire.Outcomes{{ID: idOf(slot)}}
+		r := NewRecord(a.End(), wire.Slot(slot), idOf(-slot), outcomes, outcomes.Tree())
+		roots = append(roots, r.SlotRoot)
 		c := &Checkpoint{
-			End: end, Head: Head{Chain: []byte{byte(slot)}}, Changes: []state.Changes{live.Seal(uint64(slot))},
-			Records: []*Record{NewRecord(end.SlotRoot, wire.Outcomes{{ID: idOf(slot)}})},
+			End: Mark{r.SlotRoot, wire.Time(slot) * 1e6}, Head: Head{Chain: []byte{byte(slot)}},
+			Changes: []state.Changes{live.Seal(uint64(slot))}, Records: []*Record{r},
 		}
 		if c.WalkBegins = walk == nil && a.WalkDue(table.Bytes()); c.WalkBegins {
 			walk = new(state.Cursor)
@@ -64,7 +68,7 @@ func TestLongHistoryStaysBoundedAndSurvivesCrashes(t *testing.T) {
 		if slot%7 == 0 {
 			after, err := Open(open(fs.CrashClone(vfs.CrashCloneCfg{})), owner)
 			require.NoError(t, err)
-			requireHolds(t, after, table, slot)
+			requireHolds(t, after, table, roots)
 		}
 	}
 	require.Greater(t, walks, 2)
@@ -79,7 +83,8 @@ func TestLongHistoryStaysBoundedAndSurvivesCrashes(t *testing.T) {
 	require.ErrorContains(t, err, "another chain")
 }
 
-func requireHolds(t *testing.T, a *Archive, want *state.Table, slot int) {
+func requireHolds(t *testing.T, a *Archive, want *state.Table, all []wire.SlotRoot) {
+	slot := len(all)
 	parts, _ := a.Parts()
 	image, err := Load(len(parts), func(i int) ([]byte, error) { return a.Read(parts[i]) }, genesis)
 	require.NoError(t, err)
@@ -96,14 +101,22 @@ func requireHolds(t *testing.T, a *Archive, want *state.Table, slot int) {
 	require.Equal(t, map[wire.ID]struct{}{idOf(since): {}, twin: {}}, missing)
 	roots, err := a.Roots(wire.Slot(slot-4), 2, nil)
 	require.NoError(t, err)
-	require.Equal(t, []wire.SlotRoot{
-		{Slot: wire.Slot(slot - 4), Root: idOf(4 - slot)}, {Slot: wire.Slot(slot - 3), Root: idOf(3 - slot)},
-	}, roots)
+	require.Equal(t, all[slot-5:slot-3], roots)
+
+	run, err := a.Run(wire.Slot(slot - 1))
+	require.NoError(t, err)
+	records, err := CheckRun(run, Mark{SlotRoot: all[slot-2]})
+	require.NoError(t, err)
+	require.Equal(t, a.Since, records[0].Before)
+	run[slot*slot%len(run)]++
+	_, err = CheckRun(run, Mark{SlotRoot: all[slot-2]})
+	require.Error(t, err)
 }
 
 func FuzzLoad(f *testing.F) {
-	f.Add([]byte{byte(kindHead), formatVersion, 1, 0, 0, 0}, []byte{byte(kindState), 1, 'k', 1, 'v'})
-	f.Add([]byte{byte(kindHead), formatVersion, 0, 0, 0, 0}, []byte{byte(kindIDs), 1, 0, 200})
+	head := func(onGenesis bool) []byte { return codec.Append([]byte{byte(kindHead)}, new(Head).with(&onGenesis)) }
+	f.Add(head(true), []byte{byte(kindState), 1, 'k', 1, 'v'})
+	f.Add(head(false), []byte{byte(kindIDs), 1, 0, 200})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		image, err := Load(2, func(i int) ([]byte, error) { return [][]byte{first, second}[i], nil }, genesis)
 		require.True(t, err != nil || image.Table != nil)

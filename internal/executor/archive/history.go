@@ -27,38 +27,11 @@ func (a *Archive) readPrints(number uint64) (prints, error) {
 	return list, err
 }
 
-// Record is what is kept of a slot that changed the root.
-type Record struct {
-	wire.SlotRoot
-	Outcomes []byte // encoded, or empty if there were none
-	prints   prints // sorted, and with index zero
-}
-
-// NewRecord encodes a slot's outcomes.
-func NewRecord(root wire.SlotRoot, outcomes wire.Outcomes) *Record {
-	r := &Record{SlotRoot: root, prints: make(prints, len(outcomes))}
-	size := 0
+func appendPrints(list prints, outcomes wire.Outcomes) prints {
 	for i := range outcomes {
-		r.prints[i] = printOf(&outcomes[i].ID)
-		size += 48 + len(outcomes[i].Result)
+		list = append(list, printOf(&outcomes[i].ID))
 	}
-	if slices.Sort(r.prints); len(outcomes) > 0 {
-		r.Outcomes = codec.Append(make([]byte, 0, size), &outcomes)
-	}
-	return r
-}
-
-// Code implements codec.Value.
-func (r *Record) Code(c *codec.Coder) {
-	r.SlotRoot.Code(c)
-	c.Bytes(&r.Outcomes, 1<<31-1)
-}
-
-// Found is a slot that has the outcome of an id that was looked for.
-type Found struct {
-	*Record
-	Digest sig.Hash // as wire.Attestation.Outcomes
-	Count  uint32
+	return list
 }
 
 // search is one call of Find.
@@ -67,7 +40,7 @@ type search struct {
 	found   []Found
 }
 
-// Find returns the slots with the outcomes of some ids, and the ids that have none since a.Since. It looks in the
+// Find returns the pages with the outcomes of some ids, and the ids that have none since a.Since. It looks in the
 // records that are not saved yet, too.
 func (a *Archive) Find(ids []wire.ID, unsaved []*Record) (found []Found, missing map[wire.ID]struct{}, err error) {
 	s := search{missing: make(map[wire.ID]struct{}, len(ids))}
@@ -108,20 +81,26 @@ func (p prints) candidates(ids []wire.ID) (indexes []uint32) {
 	return slices.Compact(indexes)
 }
 
-// examine takes a record if it has a missing id, and returns the ids that are still missing.
+// examine takes the pages of a record that have a missing id, and returns the ids that are still missing.
 func (s *search) examine(r *Record, ids []wire.ID) ([]wire.ID, error) {
-	var outcomes wire.Outcomes
-	if err := codec.Decode(r.Outcomes, &outcomes); err != nil {
-		return nil, err
+	for index, page := range r.Pages {
+		var outcomes wire.Outcomes
+		if err := codec.Decode(page.Outcomes, &outcomes); err != nil {
+			return nil, err
+		}
+		before := len(s.missing)
+		for i := range outcomes {
+			delete(s.missing, outcomes[i].ID)
+		}
+		if len(s.missing) == before {
+			continue
+		}
+		found := r.Page(index)
+		if found.Outcomes == (sig.Hash{}) {
+			found.Outcomes = outcomes.Tree().Root()
+		}
+		s.found = append(s.found, found)
 	}
-	before := len(s.missing)
-	for i := range outcomes {
-		delete(s.missing, outcomes[i].ID)
-	}
-	if len(s.missing) == before {
-		return ids, nil
-	}
-	s.found = append(s.found, Found{r, outcomes.Tree().Root(), uint32(len(outcomes))})
 	return slices.DeleteFunc(ids, func(id wire.ID) bool {
 		_, missing := s.missing[id]
 		return !missing
@@ -133,8 +112,8 @@ func (a *Archive) record(number uint64, index uint32) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := new(Record)
-	return r, codec.Decode(data, r)
+	r, _, err := decodeRecord(data)
+	return r, err
 }
 
 // Roots lists up to limit changes of the root, from a slot on. The root at a.Since counts as the first change.

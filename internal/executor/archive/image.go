@@ -8,14 +8,16 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
 )
 
 // Head is what a checkpoint holds whole.
 type Head struct {
-	Chain     []byte // resolve's snapshot
-	ForgetIDs uint64 // as in resolve.Output
-	Effort    uint64 // as in wire.Snapshot
+	Chain     []byte   // resolve's snapshot
+	Link      sig.Hash // as in the newest Record
+	ForgetIDs uint64   // as in resolve.Output
+	Effort    uint64   // as in wire.Snapshot
 }
 
 func (h *Head) with(onGenesis *bool) codec.Value {
@@ -25,6 +27,7 @@ func (h *Head) with(onGenesis *bool) codec.Value {
 		codec.Uint(c, &h.ForgetIDs)
 		codec.Uint(c, &h.Effort)
 		c.Bytes(&h.Chain, math.MaxInt32)
+		h.Link.Code(c)
 	})
 }
 

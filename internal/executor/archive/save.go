@@ -22,6 +22,8 @@ const (
 	// put it off until pruneLatest.
 	pruneEvery  = 16
 	pruneLatest = 256
+	// extensions is how many numbers are left free before a segment that replaces all others, for Extend.
+	extensions = 1 << 32
 )
 
 // Checkpoint is what happened since the last one.
@@ -61,6 +63,7 @@ func (a *Archive) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Arc
 	}
 	if c.Replaces {
 		deleteAll(w.batch)
+		w.number += extensions
 		next.segments, next.Since, next.historyFrom, next.stateKept = nil, c.End, w.number, w.number
 	}
 	if c.WalkBegins || c.Replaces {
@@ -79,7 +82,7 @@ func (a *Archive) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Arc
 	if next.unpruned++; next.unpruned >= pruneLatest || (next.unpruned >= pruneEvery && !inUse) {
 		next.prune(w.batch, c.End, retention)
 	}
-	w.put(kindManifest, codec.Encode(next.with(&w.segment)))
+	w.manifest(&next.manifest, &w.segment)
 	next.segments = append(next.segments, w.segment)
 	if err := w.batch.Commit(); err != nil {
 		return nil, 0, err
@@ -119,6 +122,11 @@ func (w *writer) put(k kind, data []byte) {
 	w.counts[k]++
 	w.bytes[k] += uint64(len(w.value))
 	w.written += len(w.value)
+}
+
+// manifest writes or rewrites that of a segment.
+func (w *writer) manifest(m *manifest, s *segment) {
+	w.batch.Set(key(s.number, kindManifest, 0), codec.Append([]byte{byte(kindManifest)}, m.with(s)))
 }
 
 // cut puts a part once it has grown to a size, and returns the buffer to go on with.

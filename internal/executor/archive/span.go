@@ -2,9 +2,9 @@ package archive
 
 import (
 	"bytes"
+	"encoding/binary"
 	"sort"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -13,14 +13,25 @@ import (
 func (a *Archive) Span(ask wire.AskSpan, unsaved []*Record) (data []byte, until wire.Slot, err error) {
 	until = ask.Until
 	err = a.eachRecord(ask.From, unsaved, func(r *Record) bool {
-		if r.Slot <= until && len(r.Outcomes) > 0 {
-			if data = wire.AppendSpanSlot(data, r.Slot, r.Outcomes); len(data) >= wire.SpanBytes {
+		if r.Slot <= until && len(r.Pages) > 0 {
+			if data = wire.AppendSpanSlot(data, r.Slot, r.joined()); len(data) >= wire.SpanBytes {
 				until = r.Slot
 			}
 		}
 		return r.Slot < until
 	})
 	return data, until, err
+}
+
+// joined encodes a record's outcomes as one list.
+func (r *Record) joined() []byte {
+	last := r.Page(len(r.Pages) - 1)
+	data := binary.AppendUvarint(make([]byte, 0, r.Bytes()), uint64(last.First+last.Count))
+	for _, page := range r.Pages {
+		_, countBytes := binary.Uvarint(page.Outcomes)
+		data = append(data, page.Outcomes[max(countBytes, 0):]...)
+	}
+	return data
 }
 
 // eachRecord visits the records from a slot on, until visit returns false. Visit must not keep a record's bytes.
@@ -32,11 +43,11 @@ func (a *Archive) eachRecord(from wire.Slot, unsaved []*Record, visit func(*Reco
 	for i := first; i < len(a.segments) && more; i++ {
 		s, seen := &a.segments[i], uint32(0)
 		err := a.store.Scan(key(s.number, kindRecord, 0), key(s.number, kindRecord+1, 0), func(_, value []byte) bool {
-			var r Record
-			if codec.Decode(bytes.TrimPrefix(value, []byte{byte(kindRecord)}), &r) != nil {
+			r, _, err := decodeRecord(bytes.TrimPrefix(value, []byte{byte(kindRecord)}))
+			if err != nil {
 				return false
 			}
-			seen, more = seen+1, r.Slot < from || visit(&r)
+			seen, more = seen+1, r.Slot < from || visit(r)
 			return more
 		})
 		if err != nil {

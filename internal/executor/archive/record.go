@@ -1,0 +1,136 @@
+package archive
+
+import (
+	"math"
+	"slices"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A page of outcomes ends with the one that reaches either limit, so it always fits in a message. Replicas sign
+// pages and roots commit to them, so these are part of the format.
+const (
+	pageOutcomes = 4096
+	pageBytes    = 1 << 20
+)
+
+// Record is what is kept of a slot that changed the root. The root commits to all of it, and so to the root before
+// it: one root that a quorum signed vouches for every earlier record.
+type Record struct {
+	wire.SlotRoot          // the root is computed, and never stored
+	Content       sig.Hash // commits to the chain as it is after the slot
+	Before        Mark     // the chain just before the slot
+	Pages         []Page
+
+	Link   sig.Hash // commits to all but Content
+	prints prints   // sorted, and with index zero
+}
+
+// Page is a run of a slot's outcomes.
+type Page struct {
+	Outcomes []byte // encoded
+	Count    uint32
+	digest   sig.Hash // as wire.Attestation.Outcomes, or zero in a record that was decoded
+}
+
+// RootOf is a chain's root. At genesis the link is zero.
+func RootOf(content, link sig.Hash) sig.Hash {
+	return sig.Digest("harborline/chain-root/2", &content, &link)
+}
+
+// NewRecord describes a slot. The tree must be that of the outcomes.
+func NewRecord(before Mark, slot wire.Slot, content sig.Hash, outcomes wire.Outcomes, tree merkle.Tree) *Record {
+	r := &Record{Content: content, Before: before, prints: appendPrints(make(prints, 0, len(outcomes)), outcomes)}
+	slices.Sort(r.prints)
+	for first := 0; first < len(outcomes); {
+		count, bytes := 0, 0
+		for ; first+count < len(outcomes) && count < pageOutcomes && bytes < pageBytes; count++ {
+			bytes += sizeOf(&outcomes[first+count])
+		}
+		list, digest := outcomes[first:first+count], tree.Root()
+		if count < len(outcomes) {
+			digest = merkle.New(tree[0][first : first+count]).Root()
+		}
+		r.Pages = append(r.Pages, Page{codec.Append(make([]byte, 0, bytes), &list), uint32(count), digest})
+		first += count
+	}
+	r.Slot = slot
+	r.seal()
+	return r
+}
+
+// sizeOf is about the length of an outcome's encoding.
+func sizeOf(o *wire.Outcome) int {
+	size := 48 + len(o.Result) + len(o.Reason.Name) + len(o.Reason.Detail)
+	for _, event := range o.Events {
+		size += 3 + len(event.Name) + len(event.Data)
+	}
+	return size
+}
+
+// seal computes what follows from the stored fields.
+func (r *Record) seal() {
+	if r.Before.Slot = r.Slot - 1; r.Before.Time == 0 {
+		r.Before.Slot = 0 // only at genesis does a chain have no time
+	}
+	r.Link = sig.Digest("harborline/record/1", (*linked)(r))
+	r.Root = RootOf(r.Content, r.Link)
+}
+
+// Bytes is the size of the record's outcomes.
+func (r *Record) Bytes() (size int) {
+	for i := range r.Pages {
+		size += len(r.Pages[i].Outcomes)
+	}
+	return size
+}
+
+// Found is one page of a record.
+type Found struct {
+	wire.Attestation // without its chain
+	Encoded          []byte
+}
+
+// Page returns one page of a record that NewRecord made.
+func (r *Record) Page(index int) Found {
+	p := &r.Pages[index]
+	f := Found{wire.Attestation{Slot: r.Slot, Root: r.Root, Outcomes: p.digest, Count: p.Count}, p.Outcomes}
+	for _, earlier := range r.Pages[:index] {
+		f.First += earlier.Count
+	}
+	return f
+}
+
+// decodeRecord reads a record from the start of data, which it keeps, and returns the rest.
+func decodeRecord(data []byte) (*Record, []byte, error) {
+	r := new(Record)
+	rest, err := codec.DecodePrefix(data, r)
+	if err == nil {
+		r.seal()
+	}
+	return r, rest, err
+}
+
+// Code implements codec.Value.
+func (r *Record) Code(c *codec.Coder) {
+	r.Content.Code(c)
+	(*linked)(r).Code(c)
+}
+
+type linked Record
+
+func (r *linked) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Slot)
+	r.Before.Root.Code(c)
+	codec.Uint(c, &r.Before.Time)
+	codec.List(c, &r.Pages, wire.MaxList)
+}
+
+// Code implements codec.Value.
+func (p *Page) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Count)
+	c.Bytes(&p.Outcomes, math.MaxInt32)
+}
