@@ -59,7 +59,9 @@ func (d *Disk) ReadFile(path string) []byte {
 		return nil
 	}
 	defer f.Close()
-	return must(io.ReadAll(f))
+	data := make([]byte, must(f.Stat()).Size())
+	must(io.ReadFull(f, data))
+	return data
 }
 
 // WriteFile overwrites the start of a file, durably, also under a node that has it open.
@@ -68,6 +70,12 @@ func (d *Disk) WriteFile(path string, data []byte) {
 	defer f.Close()
 	must(f.WriteAt(slices.Clone(data), 0))
 	check(f.Sync())
+}
+
+// Durable reports whether some file would hold these bytes after any crash.
+func (d *Disk) Durable(data []byte) bool {
+	synced := &Disk{FS: d.FS.CrashClone(vfs.CrashCloneCfg{})}
+	return slices.ContainsFunc(synced.Files(), func(path string) bool { return bytes.Contains(synced.ReadFile(path), data) })
 }
 
 // Rot flips one bit in a random file that is not empty, and returns that file's path if there was one.
@@ -106,12 +114,17 @@ func (d *Disk) afterKill(r *rand.Rand) *Disk {
 
 // afterCrash keeps what was synced, and in half of the files some of the rest. It does not leave that choice to
 // CrashClone, which draws in map order.
-func (d *Disk) afterCrash(r *rand.Rand) *Disk {
+func (d *Disk) afterCrash(r *rand.Rand, harm *Harm) *Disk {
 	next := d.afterKill(r)
 	next.FS = d.FS.CrashClone(vfs.CrashCloneCfg{})
 	for _, path := range next.Files() {
 		synced, written := next.ReadFile(path), d.ReadFile(path)
-		if len(written) >= len(synced) && !bytes.Equal(synced, written) && r.IntN(2) == 0 {
+		switch {
+		case len(written) < len(synced) || bytes.Equal(synced, written):
+		case r.IntN(2) != 0:
+			harm.Dropped++
+		default:
+			harm.Torn++
 			next.WriteFile(path, tear(r, synced, written))
 		}
 	}

@@ -70,14 +70,12 @@ func (n *Node) Start() error {
 }
 
 // Kill ends the process. What it wrote to files stays, synced or not, and a later Crash can still drop it.
-func (n *Node) Kill() { n.end(n.Disk.afterKill) }
+func (n *Node) Kill() { n.end(n.Disk.afterKill(n.world.Rand)) }
 
 // Crash cuts the power: unsynced writes are dropped or torn.
-func (n *Node) Crash() { n.end(n.Disk.afterCrash) }
+func (n *Node) Crash() { n.end(n.Disk.afterCrash(n.world.Rand, &n.world.Harm)) }
 
-func (n *Node) end(survivor func(*rand.Rand) *Disk) {
-	n.life, n.Core, n.Disk = nil, nil, survivor(n.world.Rand)
-}
+func (n *Node) end(survivor *Disk) { n.life, n.Core, n.Disk = nil, nil, survivor }
 
 // CrashAtSync cuts the power when the node next syncs a file, just before the sync takes effect.
 func (n *Node) CrashAtSync() {
@@ -87,13 +85,13 @@ func (n *Node) CrashAtSync() {
 }
 
 // Wipe ends the node and empties its disk.
-func (n *Node) Wipe() { n.life, n.Core, n.Disk = nil, nil, emptyDisk() }
+func (n *Node) Wipe() { n.end(emptyDisk()) }
 
 // Backup copies the disk as a crash at this moment could leave it.
-func (n *Node) Backup() *Disk { return n.Disk.afterCrash(n.world.Rand) }
+func (n *Node) Backup() *Disk { return n.Disk.afterCrash(n.world.Rand, new(Harm)) }
 
 // Rewind ends the node and gives it a copy of an earlier Backup.
-func (n *Node) Rewind(backup *Disk) { n.end(backup.afterCrash) }
+func (n *Node) Rewind(backup *Disk) { n.end(backup.afterCrash(n.world.Rand, new(Harm))) }
 
 // Pause freezes the node. Its events wait.
 func (n *Node) Pause() {

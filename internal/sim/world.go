@@ -26,6 +26,9 @@ type Conditions struct {
 	Loss, Duplicate, Reorder float64
 }
 
+// Harm is counts of messages, and of files whose unsynced writes a crash cost in whole or in part.
+type Harm struct{ Lost, Duplicated, Reordered, Dropped, Torn int }
+
 // World is a set of nodes and what lies between them.
 type World struct {
 	Network    *wire.Network
@@ -33,6 +36,8 @@ type World struct {
 	Conditions Conditions
 	// WorkTime is the longest that a Work takes, unless its node sets its own.
 	WorkTime time.Duration
+	// Watch sees each message once, as it is sent. It must not change or keep it.
+	Watch func(from *Node, m wire.Message)
 	// Filter sees each message on its way to each receiver. It returns the message to deliver, which may be a
 	// changed or another one, or nil to drop it.
 	Filter func(from, to *Node, m wire.Message) wire.Message
@@ -40,6 +45,8 @@ type World struct {
 	Distance func(from, to *Node) time.Duration
 	// Log takes the nodes' logs, if it is set before they start.
 	Log io.Writer
+	// Harm counts what the faults have done.
+	Harm Harm
 
 	elapsed time.Duration
 	events  eventQueue
@@ -107,6 +114,9 @@ func (w *World) Upto(limit time.Duration) time.Duration {
 func (w *World) Chance(p float64) bool { return p > 0 && w.Rand.Float64() < p }
 
 func (w *World) send(from *Node, m wire.Message, seats []wire.NodeID) {
+	if w.Watch != nil {
+		w.Watch(from, m)
+	}
 	data := wire.AppendMessage(nil, m)
 	w.trace.Write(binary.AppendVarint(nil, int64(w.elapsed)))
 	w.trace.Write(data)
@@ -117,6 +127,7 @@ func (w *World) send(from *Node, m wire.Message, seats []wire.NodeID) {
 		for _, to := range w.seats[seat] {
 			w.transmit(from, to, data)
 			if w.Chance(w.Conditions.Duplicate) {
+				w.Harm.Duplicated++
 				w.transmit(from, to, data)
 			}
 		}
@@ -128,6 +139,7 @@ func (w *World) transmit(from, to *Node, data []byte) {
 		panic(fmt.Sprintf("%s sent a message of %d bytes", from, len(data)))
 	}
 	if from.Isolated || to.Isolated || w.Chance(w.Conditions.Loss) {
+		w.Harm.Lost++
 		return
 	}
 	m, err := wire.DecodeMessage(slices.Clone(data))
@@ -144,6 +156,7 @@ func (w *World) transmit(from, to *Node, data []byte) {
 		delay += w.Distance(from, to)
 	}
 	if link := [2]*Node{from, to}; w.Chance(w.Conditions.Reorder) {
+		w.Harm.Reordered++
 		delay += w.Upto(20 * time.Millisecond)
 	} else {
 		w.arrival[link] = max(w.arrival[link], w.elapsed+delay)

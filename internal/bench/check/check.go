@@ -62,8 +62,15 @@ type Report struct {
 	Violations      []Violation
 }
 
+// Source makes a run's submissions and reads again from their numbers, and the chains as they began.
+type Source interface {
+	Plan(number uint64) *traffic.Plan
+	Read(number uint64) traffic.Read
+	NewModel(chain wire.ChainID) (*traffic.Model, error)
+}
+
 // Run makes every check that the record allows.
-func Run(rec *record.Record, source *traffic.Generator) *Report {
+func Run(rec *record.Record, source Source) *Report {
 	var jobs []func(*checker)
 	if !rec.Partial {
 		for id, h := range histories(rec, source) {

@@ -31,7 +31,7 @@ type query struct {
 }
 
 // histories sorts the record by chain. Position 0 is chain 1.
-func histories(rec *record.Record, source *traffic.Generator) []*history {
+func histories(rec *record.Record, source Source) []*history {
 	all := make([]*history, rec.Network.ChainCount())
 	for i := range all {
 		all[i] = new(history)
@@ -73,7 +73,7 @@ func histories(rec *record.Record, source *traffic.Generator) []*history {
 
 // replay runs a chain's committed calls in the order in which they became final, and answers each final read
 // between the slots. The audit's reads cover every balance, so an effect that no client was told of shows too.
-func (c *checker) replay(source *traffic.Generator, chain wire.ChainID, h *history) {
+func (c *checker) replay(source Source, chain wire.ChainID, h *history) {
 	name := c.chain(uint16(chain))
 	model, err := source.NewModel(chain)
 	if err != nil {

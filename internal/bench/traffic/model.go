@@ -33,7 +33,12 @@ func (g *Generator) NewModel(chain wire.ChainID) (*Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	serial, err := apptest.NewSerial(application, chain, data)
+	return NewModel(application, chain, data)
+}
+
+// NewModel starts a model of any application.
+func NewModel(application *app.Application, chain wire.ChainID, genesis []byte) (*Model, error) {
+	serial, err := apptest.NewSerial(application, chain, genesis)
 	if err != nil {
 		return nil, err
 	}
