@@ -23,7 +23,8 @@ var layers = [][]string{
 	{"internal/wire", "internal/refusal"},
 	{"internal/node", "app"},
 	{
-		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/resolve", "internal/state",
+		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/retrieval",
+		"internal/resolve", "internal/state",
 		"internal/disklog", "internal/follower",
 	},
 	{"app/apptest", "apps"},

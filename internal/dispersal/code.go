@@ -121,6 +121,13 @@ func SectionRoot(coding wire.Coding, section []byte) sig.Hash {
 type Section struct {
 	Chain wire.ChainID
 	Data  []byte
+	// Spare is optional memory for the shards that are not in Data. Seal allocates if it is too small.
+	Spare []byte
+}
+
+// SpareBytes is the Spare that a section of up to this length needs, unless it is only a few bytes long.
+func SpareBytes(coding wire.Coding, length int) int {
+	return (int(coding.Shards-coding.Needed) + 1) * ShardBytes(coding, uint32(length))
 }
 
 // Seal codes a batch. It fills in header.Sections, and returns a Store for each storage node, by index. The
@@ -134,7 +141,7 @@ func Seal(header *wire.BatchHeader, sections []Section) []wire.Store {
 		stores[node] = wire.Store{Header: *header, Shards: shards[node*len(sections):][:len(sections):len(sections)]}
 	}
 	for i, section := range sections {
-		word := encode(header.Coding, section.Data, new([]byte))
+		word := encode(header.Coding, section.Data, &section.Spare)
 		header.Sections[i] = wire.SectionRef{
 			Chain: section.Chain, Length: uint32(len(section.Data)), Root: word.tree.Root(),
 		}

@@ -18,11 +18,11 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/executor/archive"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -69,7 +69,7 @@ func Start(cfg node.Config, application *app.Application, genesis func() ([]byte
 	}
 	e.peers.byIndex = make([]peer, e.committee().Size())
 	e.lookups.watchers = map[wire.ID]memberSet{}
-	e.inbox = newInbox(cfg, application, dispersal.NewFetcher(cfg), e.metrics, e.advance)
+	e.inbox = newInbox(cfg, application, retrieval.NewFetcher(cfg), e.metrics, e.advance)
 	var loaded *replica
 	var saved *archive.Archive
 	var err error

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -36,7 +36,7 @@ type section struct {
 
 	parcel *parcel // its bytes, once they are known
 	trying *parcel // a hint of its length, whose root is being computed
-	fetch  *dispersal.Want
+	fetch  *retrieval.Want
 	gone   bool
 }
 
@@ -49,7 +49,7 @@ func (s *section) ready() bool { return s.parcel != nil && s.parcel.checked() }
 // chain therefore checks all of a slot in one Work, and a starved one wastes nothing.
 type inbox struct {
 	checker
-	fetcher *dispersal.Fetcher
+	fetcher *retrieval.Fetcher
 
 	wanted   []*section // without a parcel, oldest first
 	timer    node.Timer
@@ -64,7 +64,7 @@ type inbox struct {
 	spare     int                  // bytes that really are
 }
 
-func newInbox(cfg node.Config, a *app.Application, f *dispersal.Fetcher, m *metrics, changed func()) *inbox {
+func newInbox(cfg node.Config, a *app.Application, f *retrieval.Fetcher, m *metrics, changed func()) *inbox {
 	in := &inbox{
 		fetcher: f, heldBytes: make([]int, cfg.Network.Gateways().Size()),
 		byLength: map[uint32][]*parcel{}, byRoot: map[sig.Hash]*parcel{},

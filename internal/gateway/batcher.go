@@ -108,7 +108,9 @@ func (s *batcher) certify(b *batch, quorum []wire.Endorsement) {
 	b.stores, b.certified, b.certificate = nil, s.cfg.Now(), &wire.Certificate{Header: b.header, Receipts: quorum}
 	s.toCertify.observeUnlessOutage(b.certified.Sub(b.sealed))
 	s.offer(b)
-	s.courier.hurry()
+	s.courier.hurry() // takes the pushes, which lie in the arena too
+	arenas.Put(b.arena)
+	b.arena = nil
 	s.expectSlot()
 }
 
@@ -118,7 +120,7 @@ func (s *batcher) offer(b *batch) {
 }
 
 func (s *batcher) retire(b *batch) {
-	b.gone, b.stores = true, nil
+	b.gone, b.stores, b.arena = true, nil, nil
 	delete(s.storing, b.root)
 }
 

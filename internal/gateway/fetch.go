@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -24,7 +24,7 @@ type fetch struct {
 	chains   []wire.ChainID
 	done     func(*FetchReply, *refusal.Error)
 	reply    FetchReply
-	wants    []*dispersal.Want
+	wants    []*retrieval.Want
 	missing  int
 	deadline node.Timer
 	retry    node.Timer
@@ -32,12 +32,12 @@ type fetch struct {
 
 type fetches struct {
 	*Gateway
-	fetcher *dispersal.Fetcher
+	fetcher *retrieval.Fetcher
 	open    []*fetch
 }
 
 func newFetches(g *Gateway) *fetches {
-	return &fetches{Gateway: g, fetcher: dispersal.NewFetcher(g.cfg)}
+	return &fetches{Gateway: g, fetcher: retrieval.NewFetcher(g.cfg)}
 }
 
 // Fetch rebuilds the batch at a place from storage alone: the sections of these chains, or all if there are none.

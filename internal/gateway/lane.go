@@ -18,6 +18,7 @@ type batch struct {
 	due      time.Time // to be sealed
 	sealed   time.Time
 	stores   []wire.Store // by storage node; from when it is coded until it is certified
+	arena    *[]byte      // backs stores and the pushes
 	storedAt []time.Time  // when each was last sent
 	receipts petition
 
@@ -88,16 +89,16 @@ func (l *lane) seal(due time.Time) {
 			sizes[f.legs[j].chain] += f.legs[j].size
 		}
 	}
-	header := b.header
+	header, arena := b.header, arenas.Get().(*[]byte)
 	var sections []dispersal.Section
 	var stores []wire.Store
 	l.coding++
 	l.cfg.Work(func() {
-		sections = cutSections(l.net, bodies, sizes)
+		sections = cutSections(header.Coding, bodies, sizes, arena)
 		stores = dispersal.Seal(&header, sections)
 	}, func() {
 		if l.coding--; !b.gone {
-			b.header, b.root, b.stores = header, header.Root(), stores
+			b.header, b.root, b.stores, b.arena = header, header.Root(), stores, arena
 			l.disperse(b, sections)
 		}
 	})

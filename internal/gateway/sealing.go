@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"harborline.example/harborline/internal/dispersal"
@@ -69,22 +71,31 @@ func (l *lane) sealOnBeat() {
 	}
 }
 
-// cutSections sorts the legs of a batch's submissions into sections, keeping their order.
-func cutSections(n *wire.Network, bodies []*wire.Submission, sizes []int) []dispersal.Section {
-	data := make([][]byte, n.ChainCount()+1)
+// arenas holds the memory of batches that have been certified. It is most of what a gateway would allocate.
+var arenas = sync.Pool{New: func() any { return new([]byte) }}
+
+// cutSections sorts the legs of a batch's submissions into sections, keeping their order. Sizes bounds each chain's
+// section. The sections and their shards lie in arena, which is grown to fit.
+func cutSections(coding wire.Coding, bodies []*wire.Submission, sizes []int, arena *[]byte) []dispersal.Section {
+	total := 0
+	for _, size := range sizes {
+		total += size + dispersal.SpareBytes(coding, size)
+	}
+	*arena = slices.Grow((*arena)[:0], total)
+	free, sections := (*arena)[:total], make([]dispersal.Section, len(sizes))
+	take := func(n int) (taken []byte) {
+		taken, free = free[:0:n], free[n:]
+		return taken
+	}
+	for chain, size := range sizes {
+		sections[chain] = dispersal.Section{
+			Chain: wire.ChainID(chain), Data: take(size), Spare: take(dispersal.SpareBytes(coding, size)),
+		}
+	}
 	for _, s := range bodies {
 		for i, leg := range s.Header.Legs {
-			if data[leg.Chain] == nil {
-				data[leg.Chain] = make([]byte, 0, sizes[leg.Chain])
-			}
-			data[leg.Chain] = s.AppendEntry(data[leg.Chain], i)
+			sections[leg.Chain].Data = s.AppendEntry(sections[leg.Chain].Data, i)
 		}
 	}
-	var sections []dispersal.Section
-	for chain, section := range data {
-		if section != nil {
-			sections = append(sections, dispersal.Section{Chain: wire.ChainID(chain), Data: section})
-		}
-	}
-	return sections
+	return slices.DeleteFunc(sections, func(s dispersal.Section) bool { return len(s.Data) == 0 })
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -42,7 +42,7 @@ type repairs struct {
 type repair struct {
 	debt
 	started time.Time
-	wants   []*dispersal.Want
+	wants   []*retrieval.Want
 	pieces  []piece
 	missing int
 }

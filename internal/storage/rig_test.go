@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -36,7 +37,7 @@ type rig struct {
 	nodes   []*sim.Node
 	gateway *sim.Node
 	reader  *sim.Node
-	fetcher *dispersal.Fetcher
+	fetcher *retrieval.Fetcher
 	answers map[wire.NodeID]*wire.Shards
 
 	sent      []*sent
@@ -81,7 +82,7 @@ func newRig(t *testing.T, seed uint64) *rig {
 	}
 	r.gateway = add(gatewayID(0), func(node.Config) (node.Core, error) { return receiver(r.collect), nil })
 	r.reader = add(network.Executors(1).Nodes[0], func(cfg node.Config) (node.Core, error) {
-		r.fetcher = dispersal.NewFetcher(cfg)
+		r.fetcher = retrieval.NewFetcher(cfg)
 		return receiver(func(from wire.NodeID, m wire.Message) {
 			r.answers[from] = m.(*wire.Shards)
 			r.fetcher.Receive(from, r.answers[from])

@@ -22,9 +22,9 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -42,7 +42,7 @@ type Node struct {
 	writer   *disklog.Writer
 	index    *index
 	follower *follower.Follower
-	fetcher  *dispersal.Fetcher
+	fetcher  *retrieval.Fetcher
 	metrics  *metrics
 
 	intake   intake
@@ -58,7 +58,7 @@ type Node struct {
 
 // Start builds a storage node from its disk.
 func Start(cfg node.Config) (node.Core, error) {
-	n := &Node{cfg: cfg, metrics: newMetrics(cfg.Metrics), fetcher: dispersal.NewFetcher(cfg)}
+	n := &Node{cfg: cfg, metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg)}
 	n.intake = intake{recent: map[sig.Hash]*batch{}, shares: make([]share, cfg.Network.Gateways().Size())}
 	n.server.queued = map[wire.NodeID]int{}
 	n.repairs.byRoot = map[sig.Hash]*repair{}

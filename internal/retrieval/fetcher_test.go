@@ -1,16 +1,29 @@
-package dispersal
+package retrieval
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
+
+var (
+	network = sim.NewNetwork(sim.FullShape)
+	coding  = network.Coding()
+)
+
+func randomBytes(seed byte, n int) []byte {
+	data := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
+	return data
+}
 
 type receiver func(wire.NodeID, wire.Message)
 
@@ -85,7 +98,12 @@ func catchingUp(m *wire.Shards) *wire.Shards {
 // want fetches a new section count times over.
 func (r *rig) want(count, size int) (ref wire.SectionRef, last *Want) {
 	data := randomBytes(byte(len(r.shards)), size)
-	ref, r.shards[SectionRoot(coding, data)] = commit(size, encode(coding, data, new([]byte)).shards)
+	header := wire.BatchHeader{Coding: coding}
+	stores := dispersal.Seal(&header, []dispersal.Section{{Chain: 1, Data: data}})
+	ref = header.Sections[0]
+	for i, store := range stores {
+		r.shards[ref.Root] = append(r.shards[ref.Root], wire.IndexedShard{Index: uint8(i), Shard: store.Shards[0]})
+	}
 	for range count {
 		r.open++
 		last = r.fetcher.Fetch(ref.Root, ref, func(got []byte) {

@@ -1,4 +1,7 @@
-package dispersal
+// Package retrieval gets sections from the storage nodes, for any core that needs them.
+//
+// It trusts no node: what it hands over has passed package dispersal's recoding check, or is proven invalid.
+package retrieval
 
 import (
 	"slices"
@@ -7,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -194,7 +198,7 @@ func (f *Fetcher) restAndRetry(w *Want) {
 type rebuildJob struct {
 	want    *Want
 	shards  []wire.IndexedShard
-	rebuilt Rebuilt
+	rebuilt dispersal.Rebuilt
 	hold    []wire.IndexedShard
 }
 
@@ -207,9 +211,9 @@ func (f *Fetcher) rebuild(wants []*Want) {
 	f.cfg.Work(func() {
 		for i := range jobs {
 			if job := &jobs[i]; f.cfg.Self.Role == wire.RoleStorage {
-				job.rebuilt, job.hold = RebuildShard(f.coding, job.want.ref, job.shards, f.cfg.Self.Index)
+				job.rebuilt, job.hold = dispersal.RebuildShard(f.coding, job.want.ref, job.shards, f.cfg.Self.Index)
 			} else {
-				job.rebuilt = Rebuild(f.coding, job.want.ref, job.shards)
+				job.rebuilt = dispersal.Rebuild(f.coding, job.want.ref, job.shards)
 			}
 		}
 	}, func() {

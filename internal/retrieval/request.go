@@ -1,8 +1,9 @@
-package dispersal
+package retrieval
 
 import (
 	"time"
 
+	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
@@ -141,7 +142,7 @@ func (f *Fetcher) Receive(from wire.NodeID, m *wire.Shards) {
 
 // take adds shards to an attempt that is still on, and reports whether their number and size are right.
 func (f *Fetcher) take(s *source, to ask, shards []wire.IndexedShard) bool {
-	size := ShardBytes(f.coding, to.want.ref.Length)
+	size := dispersal.ShardBytes(f.coding, to.want.ref.Length)
 	for i, shard := range shards {
 		if len(shard.Data) != size || i >= int(f.coding.Needed) {
 			return false

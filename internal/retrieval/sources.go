@@ -1,4 +1,4 @@
-package dispersal
+package retrieval
 
 import (
 	"cmp"
