@@ -47,7 +47,7 @@ func TestAnyEnoughShardsRebuildTheSectionAndEveryShard(t *testing.T) {
 		data := randomBytes(1, rapid.IntRange(1, 5000).Draw(t, "length"))
 		header := wire.BatchHeader{Coding: coding}
 		var all []wire.IndexedShard
-		for i, store := range Seal(&header, []Section{{1, data}}) {
+		for i, store := range Seal(&header, []Section{{Chain: 1, Data: data}}) {
 			all = append(all, wire.IndexedShard{Index: uint8(i), Shard: store.Shards[0]})
 		}
 		ref, own := header.Sections[0], rapid.IntRange(0, n-1).Draw(t, "own")
@@ -108,7 +108,7 @@ func TestForgedShardsAreNamedAndDecideNothing(t *testing.T) {
 func TestCheckStore(t *testing.T) {
 	seal := func() *wire.Store {
 		header := wire.BatchHeader{Coding: coding}
-		return &Seal(&header, []Section{{1, randomBytes(1, 99)}, {3, randomBytes(2, 5)}})[6]
+		return &Seal(&header, []Section{{Chain: 1, Data: randomBytes(1, 99)}, {Chain: 3, Data: randomBytes(2, 5)}})[6]
 	}
 	require.NoError(t, CheckStore(network, 6, seal()))
 	require.Error(t, CheckStore(network, 7, seal()))
