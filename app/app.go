@@ -52,19 +52,39 @@ type None struct{}
 type Application struct {
 	description Description
 	genesis     func(*Context, []byte) error
-	calls       map[string]func(args []byte) (body, error)
-	queries     map[string]func(args []byte) (body, error)
+	calls       map[string]binder
+	queries     map[string]binder
 }
 
+// binder decodes the arguments of a call or a query.
+type binder func(args []byte) (*Decoded, error)
+
 // body is a call or a query with its arguments bound.
-type body func(*Context) ([]byte, error)
+type body interface {
+	run(*Context) ([]byte, error)
+}
+
+// invocation is a Decoded and its body, in one piece of memory.
+type invocation[A, R any] struct {
+	Decoded
+	method func(*Context, A) (R, error)
+	args   A
+}
+
+func (i *invocation[A, R]) run(ctx *Context) ([]byte, error) {
+	result, err := i.method(ctx, i.args)
+	if _, silent := any((*R)(nil)).(*None); err != nil || silent {
+		return nil, err
+	}
+	return encodeJSON(result)
+}
 
 // New starts an application. Its version must change whenever its behaviour does.
 func New(name string, version uint32) *Application {
 	a := &Application{
 		description: Description{Name: checkName(name), Version: version},
-		calls:       map[string]func([]byte) (body, error){},
-		queries:     map[string]func([]byte) (body, error){},
+		calls:       map[string]binder{},
+		queries:     map[string]binder{},
 	}
 	Query(a, DescribeQuery, "Lists the chain's calls and queries.", func(*View, None) (Description, error) {
 		return a.Describe(), nil
@@ -95,28 +115,21 @@ func Query[A, R any](a *Application, name, doc string, run func(*View, A) (R, er
 	})
 }
 
-func declare[A, R any](
-	table map[string]func([]byte) (body, error), list *[]Method, name, doc string, run func(*Context, A) (R, error),
-) {
+func declare[A, R any](table map[string]binder, list *[]Method, name, doc string, run func(*Context, A) (R, error)) {
 	if table[checkName(name)] != nil {
 		panic(fmt.Sprintf("app: %q is declared twice", name))
 	}
 	*list = append(*list, Method{
 		Name: name, Doc: doc, Args: schemaOf(reflect.TypeFor[A](), nil), Result: schemaOf(reflect.TypeFor[R](), nil),
 	})
-	silent := reflect.TypeFor[R]() == reflect.TypeFor[None]()
-	table[name] = func(data []byte) (body, error) {
-		var args A
-		if err := decodeJSON(data, &args); err != nil {
+	reader := plainReaderOf(reflect.TypeFor[A](), nil)
+	table[name] = func(data []byte) (*Decoded, error) {
+		i := &invocation[A, R]{method: run}
+		if err := reader.decode(data, &i.args); err != nil {
 			return nil, ErrBadArguments.Withf("%v", err)
 		}
-		return func(ctx *Context) ([]byte, error) {
-			result, err := run(ctx, args)
-			if err != nil || silent {
-				return nil, err
-			}
-			return encodeJSON(result)
-		}, nil
+		i.body = i
+		return &i.Decoded, nil
 	}
 }
 

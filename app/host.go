@@ -27,6 +27,7 @@ type Invocation struct {
 	Time     wire.Time
 	Signer   Account
 	Messages []Message // all of the header's
+	Scratch  *Context  // if not nil, it is overwritten and used in place of a new one
 }
 
 // Decoded is a call or a query with its arguments decoded. It may be run once, since it can change them.
@@ -55,21 +56,20 @@ func (a *Application) DecodeQuery(name string, args []byte) *Decoded {
 	return decode(a.queries[name], args, wire.MaxAnswerBytes)
 }
 
-func decode(bind func([]byte) (body, error), args []byte, maxResult int) (d *Decoded) {
-	d = &Decoded{maxResult: maxResult}
+func decode(bind binder, args []byte, maxResult int) (d *Decoded) {
 	if bind == nil {
-		d.err = ErrUnknownMethod
-		return d
+		return &Decoded{err: ErrUnknownMethod}
 	}
 	defer func() {
 		if recover() != nil { // in an UnmarshalJSON of the application's
-			d.err = ErrPanic
+			d = &Decoded{err: ErrPanic}
 		}
 	}()
-	var err error
-	if d.body, err = bind(args); err != nil {
-		d.err = refusal(err)
+	d, err := bind(args)
+	if err != nil {
+		return &Decoded{err: refusal(err)}
 	}
+	d.maxResult = maxResult
 	return d
 }
 
@@ -81,10 +81,10 @@ func (a *Application) RunGenesis(host Host, chain ChainID, data []byte) error {
 	if a.genesis == nil {
 		return nil
 	}
-	build := Decoded{body: func(ctx *Context) ([]byte, error) {
+	build := Decoded{body: &invocation[[]byte, None]{args: data, method: func(ctx *Context, data []byte) (None, error) {
 		ctx.genesis = true
-		return nil, a.genesis(ctx, data)
-	}}
+		return None{}, a.genesis(ctx, data)
+	}}}
 	result := build.run(host, Invocation{Chain: chain}, math.MaxInt64)
 	switch {
 	case result.Panic != "":
@@ -99,7 +99,11 @@ func (d *Decoded) run(host Host, in Invocation, fuel int64) (result Result) {
 	if d.err != nil {
 		return Result{Err: d.err}
 	}
-	ctx := &Context{
+	ctx := in.Scratch
+	if ctx == nil {
+		ctx = new(Context)
+	}
+	*ctx = Context{
 		View: View{host: host, chain: in.Chain, time: in.Time, fuel: fuel}, signer: in.Signer, messages: in.Messages,
 	}
 	defer func() {
@@ -113,7 +117,7 @@ func (d *Decoded) run(host Host, in Invocation, fuel int64) (result Result) {
 		}
 		result.Fuel, ctx.host = fuel-ctx.fuel, nil
 	}()
-	value, err := d.body(ctx)
+	value, err := d.body.run(ctx)
 	switch {
 	case err != nil:
 	case ctx.doom != nil:

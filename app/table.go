@@ -1,6 +1,7 @@
 package app
 
 import (
+	"encoding/binary"
 	"fmt"
 	"reflect"
 	"strings"
@@ -23,8 +24,18 @@ func newKeyspace[K any](name string) keyspace[K] {
 
 // Key is where an entry is stored.
 func (s keyspace[K]) Key(key K) string {
-	if account, ok := any(key).(Account); ok { // the commonest key, without reflection
-		return s.prefix + string(account[:])
+	var room [MaxKeyBytes / 2]byte
+	switch plain := any(key).(type) { // the commonest keys, without reflection
+	case Account:
+		return s.prefix + string(plain[:])
+	case None:
+		return s.prefix
+	case ChainID:
+		return string(binary.AppendUvarint(append(room[:0], s.prefix...), uint64(plain)))
+	case uint32:
+		return string(binary.AppendUvarint(append(room[:0], s.prefix...), uint64(plain)))
+	case uint64:
+		return string(binary.AppendUvarint(append(room[:0], s.prefix...), plain))
 	}
 	return string(codec.Append(append(make([]byte, 0, 64), s.prefix...), bound[K]{s.code, new(key)}))
 }

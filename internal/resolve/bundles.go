@@ -17,22 +17,36 @@ type ownReport struct {
 
 func hashReport(r *wire.Report) sig.Hash { return sig.Digest("harborline/own-report/1", r) }
 
+func sameReport(a, b *wire.Report) bool {
+	return a.Slot == b.Slot && a.Prev == b.Prev && slices.EqualFunc(a.Verdicts, b.Verdicts, func(a, b wire.Verdict) bool {
+		return a.ID == b.ID && a.Place == b.Place && a.Reason == b.Reason && slices.Equal(a.Chains, b.Chains)
+	})
+}
+
 func (c *Chain) deadline(it *item) wire.Slot { return it.place.Slot + c.cfg.Params.Deadline }
 
 func (c *Chain) open(it *item) {
 	if c.legs.add(it); it.refused() {
 		c.refusedLegs++
 	}
-	c.charge(it, lines[wire.ChainID].add)
+	c.charge(it, it.awaited(), (*line).add)
 }
 
-// charge adds a leg to the lines of the counterparts that it waits for, or removes it.
-func (c *Chain) charge(it *item, change func(lines[wire.ChainID], wire.ChainID, *item)) {
-	for chain := range it.awaited() {
-		if chain != c.cfg.Chain && !it.refused() {
-			change(c.counterparts, chain, it)
+// charge adds a leg to the lines of some of its counterparts, or removes it.
+func (c *Chain) charge(it *item, legs legSet, change func(*line, *item)) {
+	for ; legs != 0 && !it.refused(); legs &= legs - 1 {
+		if chain := it.chains[legs.first()]; chain != c.cfg.Chain {
+			change(c.counterpart(chain), it)
 		}
 	}
+}
+
+// counterpart returns the legs that wait for a chain's verdict.
+func (c *Chain) counterpart(chain wire.ChainID) *line {
+	for int(chain) >= len(c.counterparts) {
+		c.counterparts = append(c.counterparts, nil)
+	}
+	return &c.counterparts[chain]
 }
 
 // openLeg finds the leg that a verdict speaks of. Every chain of a bundle judges this alike, and a verdict that
@@ -47,7 +61,7 @@ func (c *Chain) openLeg(v *wire.Verdict) *item {
 // count takes an admitted report.
 func (c *Chain) count(r *wire.Report) error {
 	if r.Chain == c.cfg.Chain {
-		if len(c.unconfirmed) == 0 || c.unconfirmed[0].hash != hashReport(r) {
+		if len(c.unconfirmed) == 0 || !sameReport(c.unconfirmed[0].Report, r) {
 			return fmt.Errorf("%w: the one for slot %d, admitted in slot %d", ErrDiverged, r.Slot, c.slot)
 		}
 		c.confirmed, c.unconfirmed = r.Slot, slices.Delete(c.unconfirmed, 0, 1)
@@ -69,9 +83,10 @@ func (c *Chain) vote(it *item, chain wire.ChainID, reason wire.Reason) {
 		reason.Name, reason.Detail = strings.ToValidUTF8(reason.Name, ""), strings.ToValidUTF8(reason.Detail, "")
 		c.resolve(it, reason, chain)
 	default:
-		c.charge(it, lines[wire.ChainID].remove)
+		before := it.awaited()
 		it.votes |= 1 << leg
-		c.charge(it, lines[wire.ChainID].add)
+		c.charge(it, before&^it.awaited(), (*line).remove)
+		c.charge(it, it.awaited()&^before, (*line).add)
 		c.markDirty(it)
 		if it.stage == parked && c.mayDecide(it) {
 			c.wake(it)
@@ -84,20 +99,14 @@ func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 	if c.legs.remove(it); it.refused() {
 		c.refusedLegs--
 	}
-	c.charge(it, lines[wire.ChainID].remove)
+	c.charge(it, it.awaited(), (*line).remove)
 	switch it.stage {
 	case stacked:
-		if c.stack[0] != it || reason.Cause != wire.Committed {
-			panic("resolve: deciding legs that said yes must commit, in the order that they ran")
-		}
-		c.promote()
-		for len(c.stack) > 0 && !c.stack[0].isLeg() {
-			c.promote()
-		}
+		c.promote(it, reason)
 		return
 	case voted:
 		if c.releaseHolds(it); reason.Cause == wire.Committed {
-			c.tentative.slideUnder(&it.effect)
+			slideUnder(&it.effect)
 		}
 	default:
 		c.ready.remove(it)
@@ -107,29 +116,25 @@ func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 	c.record(it, reason, culprit)
 }
 
-// promote makes the bottom of the stack final.
-func (c *Chain) promote() {
-	it := c.stack[0]
-	c.stack[0], c.stack = nil, c.stack[1:]
-	c.tentative.pop(&it.effect)
-	c.record(it, it.effect.reason, c.cfg.Chain)
-}
-
 // record gives an item its outcome, and applies its effect if it committed.
 func (c *Chain) record(it *item, reason wire.Reason, culprit wire.ChainID) {
+	c.conclude(it, &it.effect, reason, culprit)
+}
+
+func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.ChainID) {
 	outcome := wire.Outcome{ID: it.id, Place: it.place, Reason: reason, Culprit: culprit}
 	if reason.Cause == wire.Committed {
-		outcome.Culprit, outcome.Result, outcome.Events = 0, it.effect.result, it.effect.events
-		for i := range it.effect.touches {
-			if t := &it.effect.touches[i]; t.written {
-				c.final.Set(t.key, t.value)
+		outcome.Culprit, outcome.Result, outcome.Events = 0, e.result, e.events
+		for i := range e.touches {
+			if t := &e.touches[i]; t.written {
+				c.keys.write(t.cell, t.value)
 			} else if t.changes() {
-				c.final.Set(t.key, t.apply(c.final.Get(t.key)))
+				c.keys.write(t.cell, t.apply(c.keys.read(t.cell)))
 			}
 		}
 	}
-	c.out.Outcomes = append(c.out.Outcomes, outcome)
-	c.out.Gateways = append(c.out.Gateways, it.gateway)
+	c.ended = append(c.ended, outcome)
+	c.endedFor = append(c.endedFor, it.gateway)
 	if it.stage = done; it.kept {
 		delete(c.items, it.id)
 		c.backlogBytes -= it.size
@@ -142,6 +147,9 @@ func (c *Chain) record(it *item, reason wire.Reason, culprit wire.ChainID) {
 func (c *Chain) rollBack() {
 	c.counts.Rollbacks++
 	again := c.stack
+	for _, it := range again {
+		c.uncover(it)
+	}
 	for _, r := range c.unconfirmed {
 		for i := range r.Verdicts {
 			if it := c.openLeg(&r.Verdicts[i]); it != nil && it.stage == voted {
@@ -150,7 +158,7 @@ func (c *Chain) rollBack() {
 			}
 		}
 	}
-	c.stack, c.tentative, c.unconfirmed = nil, tentative{}, nil
+	c.stack, c.unconfirmed = nil, nil
 	slices.SortFunc(again, byPosition)
 	for _, it := range again {
 		it.effect, it.stackedAt = effect{}, 0
@@ -164,10 +172,7 @@ func (c *Chain) fireTimers() {
 	}
 	for len(c.legs) > 0 && c.deadline(c.legs[0].item) <= c.slot {
 		it := c.legs[0].item
-		for culprit := range it.awaited() {
-			c.resolve(it, wire.Reason{Cause: wire.TimedOut}, culprit)
-			break
-		}
+		c.resolve(it, wire.Reason{Cause: wire.TimedOut}, it.chains[it.awaited().first()])
 	}
 	for len(c.timers) > 0 && c.timers[0].due <= c.slot {
 		c.wake(c.timers[0].item)
@@ -187,7 +192,7 @@ func (c *Chain) report() *wire.Report {
 	if len(c.verdicts) == 0 && !heartbeat {
 		return nil
 	}
-	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: c.verdicts}
-	c.unconfirmed, c.verdicts = append(c.unconfirmed, ownReport{r, hashReport(r)}), nil
+	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: handOver(&c.verdicts)}
+	c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
 	return r
 }

@@ -26,6 +26,7 @@ type effect struct {
 // touch is a call's use of one key.
 type touch struct {
 	key     string
+	cell    *cell // of key; not part of the chain's state
 	mode    Mode
 	written bool // value replaces what was there; otherwise delta is added to it
 	value   []byte
@@ -54,25 +55,22 @@ type call struct {
 	chain        *Chain
 	onlyCounters bool // the chain grants this leg no other hold
 	touches      []touch
-	index        map[string]int // of touches, once there are too many to search
 
 	// Either of these ends the try, whatever the application does afterwards.
-	blockedOn *hold
+	blockedOn *cell
 	denied    bool
 	wanted    Mode // of the use that was blocked
 }
 
-const searchedTouches = 16
-
 func (c *call) halt() { panic(app.Halt{}) }
 
-func (c *call) block(h *hold, wanted Mode) {
-	c.blockedOn, c.wanted = h, wanted
+func (c *call) block(k *cell, wanted Mode) {
+	c.blockedOn, c.wanted = k, wanted
 	c.halt()
 }
 
-// touch records a use, and returns the key's holds, if it has any. The touch is valid until the next one.
-func (c *call) touch(key string, mode Mode) (*touch, *hold) {
+// touch records a use. The touch is valid until the next one.
+func (c *call) touch(key string, mode Mode) *touch {
 	if c.blockedOn != nil || c.denied {
 		c.halt()
 	}
@@ -80,90 +78,60 @@ func (c *call) touch(key string, mode Mode) (*touch, *hold) {
 		c.denied = true
 		c.halt()
 	}
-	h := c.chain.holds[key]
-	if h != nil && len(h.holders) > 0 && (mode == Exclusive || mode != h.mode) {
-		c.block(h, mode)
+	k := c.chain.keys.get(key)
+	if len(k.holders) > 0 && (mode == Exclusive || mode != k.mode) {
+		c.block(k, mode)
 	}
-	t := c.find(key)
-	if t == nil {
-		t = c.append(touch{key: key, mode: mode})
+	if run := c.chain.counts.Runs; k.run != run {
+		k.run, k.at = run, len(c.touches)
+		c.touches = append(c.touches, touch{key: k.key, cell: k, mode: mode})
 	}
+	t := &c.touches[k.at]
 	if t.mode != mode {
 		t.mode = Exclusive
 	}
-	return t, h
-}
-
-func (c *call) find(key string) *touch {
-	if c.index != nil {
-		if i, ok := c.index[key]; ok {
-			return &c.touches[i]
-		}
-		return nil
-	}
-	for i := range c.touches {
-		if c.touches[i].key == key {
-			return &c.touches[i]
-		}
-	}
-	return nil
-}
-
-func (c *call) append(t touch) *touch {
-	if c.touches = append(c.touches, t); len(c.touches) > searchedTouches {
-		if c.index == nil {
-			c.index = map[string]int{}
-		}
-		for i := len(c.index); i < len(c.touches); i++ {
-			c.index[c.touches[i].key] = i
-		}
-	}
-	return &c.touches[len(c.touches)-1]
+	return t
 }
 
 // Get implements app.Host.
 func (c *call) Get(key string) []byte {
 	if app.IsConstant(key) {
-		return c.chain.final.base.Get(key)
+		return c.chain.keys.base.Get(key)
 	}
-	t, _ := c.touch(key, Read)
+	t := c.touch(key, Read)
 	if t.written {
 		return t.value
 	}
-	return t.apply(c.chain.tentativeValue(key))
+	return t.apply(c.chain.tentative(t.cell))
 }
 
 // Set implements app.Host.
 func (c *call) Set(key string, value []byte) {
-	t, _ := c.touch(key, Exclusive)
-	*t = touch{key: key, mode: Exclusive, written: true, value: value}
+	t := c.touch(key, Exclusive)
+	*t = touch{key: t.key, cell: t.cell, mode: Exclusive, written: true, value: value}
 }
 
 // Change implements app.Host. It succeeds or fails only if it would do so however the holders resolve, and
 // otherwise waits.
 func (c *call) Change(key string, delta int64) *app.Error {
-	t, h := c.touch(key, Count)
+	t := c.touch(key, Count)
 	if t.written {
 		var err *app.Error
 		t.value, err = changeCounter(t.value, delta)
 		return err
 	}
-	stored, ok := app.DecodeCounter(c.chain.tentativeValue(key))
+	stored, ok := app.DecodeCounter(c.chain.tentative(t.cell))
 	if !ok {
 		return app.ErrWrongType
 	}
-	var others reserve
-	if h != nil {
-		others = h.reserve
-	}
-	count := int64(stored) + t.delta
+	count, others := int64(stored)+t.delta, &t.cell.reserve
 	switch {
 	case -delta > count+others.gains:
 		return app.ErrInsufficient
 	case delta > app.MaxCounter-(count+others.losses):
 		return app.ErrOverflow
 	case -delta > count+others.dips, delta > app.MaxCounter-(count+others.peaks):
-		c.block(h, Count)
+		c.block(t.cell, Count)
 	}
 	t.delta += delta
 	t.dip, t.peak = min(t.dip, t.delta), max(t.peak, t.delta)

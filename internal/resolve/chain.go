@@ -22,24 +22,30 @@ type Chain struct {
 	// Indexes, which follow from the items.
 	legs         line
 	refusedLegs  int
-	counterparts lines[wire.ChainID] // the legs that wait for each
-	senders      lines[app.Account]  // the waiting calls of each
+	counterparts []line             // by chain: the legs that wait for it
+	senders      lines[app.Account] // the waiting calls of each
 	waiting      int
-	holds        map[string]*hold
+	keys         keyTable
+	heldKeys     int
 	timers       line
 	stack        []*item // in the order that they ran; the first is a deciding leg
-	tentative    tentative
+	uncovered    bool    // after Restore: the cells do not show the stack yet
 	backlogBytes int
 	itemHashes   hashTrie
 	digest       sig.Hash
 
 	// For the slot being stepped.
-	final    Overlay
-	out      *Output
-	ready    line
-	verdicts []wire.Verdict
-	dirty    []*item
-	call     call
+	out       *Output
+	ready     line
+	verdicts  []wire.Verdict
+	ended     []wire.Outcome
+	endedFor  []uint8
+	announced []Provisional
+	dirty     []*item
+	call      call
+	context   app.Context
+	spare     []*item
+	encoded   []byte
 
 	counts Stats
 }
@@ -57,8 +63,7 @@ type progress struct {
 // New returns a chain at slot 0.
 func New(cfg Config) *Chain {
 	c := &Chain{
-		cfg: cfg, items: map[wire.ID]*item{}, ids: newIDSet(), holds: map[string]*hold{},
-		counterparts: lines[wire.ChainID]{}, senders: lines[app.Account]{},
+		cfg: cfg, items: map[wire.ID]*item{}, ids: newIDSet(), keys: newKeyTable(), senders: lines[app.Account]{},
 	}
 	c.updateDigest()
 	return c
@@ -94,34 +99,34 @@ func (c *Chain) Step(final State, in Input) (*Output, error) {
 }
 
 func (c *Chain) begin(final State, in *Input) {
-	c.restoreTentative(final)
-	c.slot = in.Slot
+	c.restack(final)
+	c.slot, c.keys.base = in.Slot, final
 	if len(in.Reports) > 0 || len(in.Batches) > 0 {
 		c.time = max(c.time, in.Time)
 		c.ids.forget(c.time)
 	}
-	entries := 0
-	for i := range in.Batches {
-		entries += len(in.Batches[i].Entries)
-	}
-	c.final = Overlay{base: final}
 	c.out = &Output{Slot: c.slot, Time: c.time, ForgetIDs: secondOf(c.time)}
-	if entries > 0 {
-		c.final.index, c.final.writes = make(map[string]int, entries), make([]Write, 0, entries)
-		c.out.Outcomes = make(wire.Outcomes, 0, entries)
-	}
 }
 
 func (c *Chain) finish() *Output {
 	out := c.out
-	out.Report, out.Writes, out.NewIDs = c.report(), c.final.writes, c.ids.flush()
+	out.Report, out.Writes, out.NewIDs = c.report(), c.keys.flush(), c.ids.flush()
+	out.Outcomes, out.Gateways, out.Provisional = handOver(&c.ended), handOver(&c.endedFor), handOver(&c.announced)
 	if out.Tree = out.Outcomes.Tree(); len(out.Outcomes) > 0 {
-		c.chainOutcomes(out.Tree.Root(), len(out.Outcomes))
+		c.outcomes = c.sum("harborline/outcomes/1", (*slotOutcomes)(c))
 	}
 	c.updateDigest()
 	out.Digest = c.digest
-	c.final, c.out = Overlay{}, nil
+	c.out = nil
 	return out
+}
+
+// handOver empties a list that is reused from slot to slot, and returns a copy of what it had.
+func handOver[T any](list *[]T) []T {
+	kept := append([]T(nil), *list...)
+	clear(*list)
+	*list = (*list)[:0]
+	return kept
 }
 
 // keep moves an item to a stage in which it may outlive the slot.
@@ -190,6 +195,6 @@ func (c *Chain) Unconfirmed() []*wire.Report {
 func (c *Chain) Stats() Stats {
 	s := c.counts
 	s.OpenLegs, s.RefusedLegs, s.Waiting = len(c.legs)-c.refusedLegs, c.refusedLegs, c.waiting
-	s.Provisional, s.BacklogBytes, s.HeldKeys, s.IDs = len(c.stack), c.backlogBytes, len(c.holds), c.ids.count
+	s.Provisional, s.BacklogBytes, s.HeldKeys, s.IDs = len(c.stack), c.backlogBytes, c.heldKeys, c.ids.count
 	return s
 }

@@ -2,58 +2,91 @@ package resolve
 
 import (
 	"crypto/sha256"
+	"math/bits"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 )
 
 const (
-	trieBits   = 4
+	trieBits   = 3
 	trieFanOut = 1 << trieBits
 )
 
-// hashTrie commits to a map from integers to non-zero hashes. Its root depends on the content alone, and costs
-// only the paths that changed, which neighbouring keys share.
+// hashTrie commits to a map from integers to non-zero hashes, each of which must cover its own key. Its root depends
+// on the content alone, and costs only the paths that changed, which neighbouring keys share. A node with one child
+// has that child's sum, so the levels above the keys' common prefix are left out.
 type hashTrie struct {
-	sums     [trieFanOut]sig.Hash // zero where there is nothing
-	children [trieFanOut]*hashTrie
-	stale    uint16 // a bit for each child that changed since its sum was taken
-	changed  bool
-	sum      sig.Hash
+	top    *trieNode // nil if the trie is empty
+	shift  uint      // of the digit that top goes by
+	prefix uint64    // the digits above that one
+	sum    sig.Hash
+}
+
+type trieNode struct {
+	filled   uint8 // a bit for each of sums that is not zero
+	stale    uint8 // and for each that changed since the node's sum was taken
+	children [trieFanOut]*trieNode
+	sums     [trieFanOut]sig.Hash
 }
 
 // set maps a key to a hash, or with the zero hash removes it.
 func (t *hashTrie) set(key uint64, sum sig.Hash) {
-	for shift := 64 - trieBits; shift > 0; shift -= trieBits {
-		digit := key >> shift % trieFanOut
-		if t.children[digit] == nil {
-			t.children[digit] = new(hashTrie)
-		}
-		t.stale, t.changed = t.stale|1<<digit, true
-		t = t.children[digit]
+	if t.top == nil {
+		*t = hashTrie{top: new(trieNode), prefix: key >> trieBits}
 	}
-	t.sums[key%trieFanOut], t.changed = sum, true
+	for key>>t.shift>>trieBits != t.prefix {
+		parent, digit := new(trieNode), t.prefix%trieFanOut
+		parent.children[digit], parent.stale = t.top, 1<<digit
+		t.top, t.shift, t.prefix = parent, t.shift+trieBits, t.prefix>>trieBits
+	}
+	n := t.top
+	for shift := t.shift; shift > 0; shift -= trieBits {
+		digit := key >> shift % trieFanOut
+		if n.stale |= 1 << digit; n.children[digit] == nil {
+			n.children[digit] = new(trieNode)
+		}
+		n = n.children[digit]
+	}
+	n.sums[key%trieFanOut], n.stale = sum, n.stale|1<<(key%trieFanOut)
 }
 
 func (t *hashTrie) root() sig.Hash {
-	if !t.changed {
+	if t.top == nil || t.top.stale == 0 {
 		return t.sum
 	}
-	buf := append(make([]byte, 0, 1+trieFanOut*(1+sha256.Size)), 2) // no tag or Merkle node starts so
-	for i := range t.sums {
-		if t.stale&(1<<i) != 0 {
-			if t.sums[i] = t.children[i].root(); t.sums[i] == (sig.Hash{}) {
-				t.children[i] = nil
-			}
-		}
-		if t.sums[i] != (sig.Hash{}) {
-			buf = append(append(buf, byte(i)), t.sums[i][:]...)
-		}
+	t.sum = t.top.sum()
+	for t.shift > 0 && bits.OnesCount8(t.top.filled) == 1 {
+		digit := bits.TrailingZeros8(t.top.filled)
+		t.top, t.shift, t.prefix = t.top.children[digit], t.shift-trieBits, t.prefix<<trieBits|uint64(digit)
 	}
-	if t.stale, t.changed, t.sum = 0, false, (sig.Hash{}); len(buf) > 1 {
-		t.sum = sha256.Sum256(buf)
+	if t.top.filled == 0 {
+		t.top = nil
 	}
 	return t.sum
+}
+
+func (n *trieNode) sum() sig.Hash {
+	for ; n.stale != 0; n.stale &= n.stale - 1 {
+		i := bits.TrailingZeros8(n.stale)
+		if n.children[i] != nil {
+			n.sums[i] = n.children[i].sum()
+		}
+		if n.filled |= 1 << i; n.sums[i] == (sig.Hash{}) {
+			n.filled, n.children[i] = n.filled&^(1<<i), nil
+		}
+	}
+	switch bits.OnesCount8(n.filled) {
+	case 0:
+		return sig.Hash{}
+	case 1:
+		return n.sums[bits.TrailingZeros8(n.filled)]
+	}
+	buf := append(make([]byte, 0, 1+trieFanOut*sha256.Size), 2) // no tag or Merkle node starts so
+	for rest := n.filled; rest != 0; rest &= rest - 1 {
+		buf = append(buf, n.sums[bits.TrailingZeros8(rest)][:]...)
+	}
+	return sha256.Sum256(buf)
 }
 
 func (c *Chain) markDirty(it *item) {
@@ -63,12 +96,22 @@ func (c *Chain) markDirty(it *item) {
 	}
 }
 
-// hash covers all that a snapshot holds of an item. Arguments may be long, so they are hashed only once.
-func (it *item) hash() sig.Hash {
-	if it.logHash == (sig.Hash{}) {
-		it.logHash = sig.Digest("harborline/item-entry/1", (*itemEntry)(it))
+// sum is sig.Digest in a buffer of the chain's own, which is warmer than a pooled one.
+func (c *Chain) sum(tag string, v codec.Value) sig.Hash {
+	c.encoded = codec.Append(append(append(c.encoded[:0], tag...), 0), v)
+	return sha256.Sum256(c.encoded)
+}
+
+// hash covers all that a snapshot holds of an item. Long arguments and messages are hashed only once.
+func (c *Chain) hash(it *item) sig.Hash {
+	const long = 512
+	if len(it.room.bytes) < long {
+		return c.sum("harborline/short-item/1", it)
 	}
-	return sig.Digest("harborline/item/1", (*hashedItem)(it))
+	if it.logHash == (sig.Hash{}) {
+		it.logHash = c.sum("harborline/item-entry/1", (*itemEntry)(it))
+	}
+	return c.sum("harborline/item/1", (*hashedItem)(it))
 }
 
 type hashedItem item
@@ -78,25 +121,38 @@ func (it *hashedItem) Code(c *codec.Coder) {
 	(*item)(it).codeProgress(c)
 }
 
-func (c *Chain) chainOutcomes(root sig.Hash, count int) {
-	c.outcomes = sig.Digest("harborline/outcomes/1", &c.outcomes, &root, codec.Func(func(coder *codec.Coder) {
-		codec.Uint(coder, &c.slot)
-		codec.Uint(coder, new(uint64(count)))
-	}))
+// slotOutcomes is a link in the chain of all outcomes.
+type slotOutcomes Chain
+
+func (c *slotOutcomes) Code(coder *codec.Coder) {
+	root, count := c.out.Tree.Root(), uint64(len(c.out.Outcomes))
+	c.outcomes.Code(coder)
+	root.Code(coder)
+	codec.Uint(coder, &c.slot)
+	codec.Uint(coder, &count)
+}
+
+// summary is what the digest is taken of.
+type summary Chain
+
+func (c *summary) Code(coder *codec.Coder) {
+	items, ids := c.itemHashes.root(), c.ids.hashes.root()
+	c.progress.Code(coder)
+	items.Code(coder)
+	ids.Code(coder)
+	codec.Each(coder, &c.unconfirmed, maxStored, func(coder *codec.Coder, r *ownReport) { r.hash.Code(coder) })
 }
 
 func (c *Chain) updateDigest() {
 	for _, it := range c.dirty {
 		if it.dirty = false; it.stage == done {
 			c.itemHashes.set(it.position, sig.Hash{})
+			c.recycle(it)
 		} else {
-			c.itemHashes.set(it.position, it.hash())
+			c.itemHashes.set(it.position, c.hash(it))
 		}
 	}
 	clear(c.dirty)
 	c.dirty = c.dirty[:0]
-	items, ids := c.itemHashes.root(), c.ids.hashes.root()
-	c.digest = sig.Digest("harborline/resolution/1", &c.progress, &items, &ids, codec.Func(func(coder *codec.Coder) {
-		codec.Each(coder, &c.unconfirmed, maxStored, func(coder *codec.Coder, r *ownReport) { r.hash.Code(coder) })
-	}))
+	c.digest = c.sum("harborline/resolution/1", (*summary)(c))
 }

@@ -22,10 +22,10 @@ func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
 		return
 	}
 	c.position++
-	it := &item{
-		position: c.position, id: e.ID, place: wire.Place{Slot: c.slot, Batch: batch.Index}, gateway: batch.Gateway,
-		signer: e.Leg.Signer, method: e.Leg.Method, args: e.Leg.Args, call: e.Call,
-	}
+	it := c.newItem()
+	it.position, it.id, it.gateway = c.position, e.ID, batch.Gateway
+	it.place = wire.Place{Slot: c.slot, Batch: batch.Index}
+	it.signer, it.method, it.args, it.call = e.Leg.Signer, e.Leg.Method, e.Leg.Args, e.Call
 	if len(h.Legs) > 1 {
 		it.chains, it.decider, it.messages = h.Chains(), h.Decider, h.Messages
 		for _, chain := range it.chains {
@@ -41,7 +41,9 @@ func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
 		c.keep(it, ready)
 		c.open(it)
 	}
-	c.try(it)
+	if c.try(it); !it.kept {
+		c.recycle(it)
+	}
 }
 
 // try takes a ready item as far as it can go in this slot.
@@ -87,10 +89,15 @@ func (c *Chain) run(it *item) {
 	if it.call = nil; decoded == nil { // the last run may have changed its arguments
 		decoded = c.cfg.App.DecodeCall(it.method, it.args)
 	}
+	if len(c.keys.loose) > maxLooseCells {
+		c.keys.sweep()
+	}
+	c.counts.Runs++
 	host := &c.call
 	*host = call{chain: c, touches: host.touches[:0], onlyCounters: c.takesHolds(it) && !c.holdsAnyKeyFor(it)}
-	result := decoded.Run(host, app.Invocation{Chain: c.cfg.Chain, Time: c.time, Signer: it.signer, Messages: it.messages})
-	c.counts.Runs++
+	result := decoded.Run(host, app.Invocation{
+		Chain: c.cfg.Chain, Time: c.time, Signer: it.signer, Messages: it.messages, Scratch: &c.context,
+	})
 	if c.out.Panic == "" {
 		c.out.Panic = result.Panic
 	}
@@ -117,7 +124,7 @@ func (c *Chain) refuse(it *item, reason wire.Reason) {
 	case c.reportFull():
 		c.deferLeg(it)
 	default:
-		it.effect = effect{reason: reason}
+		it.setEffect(effect{reason: reason})
 		c.keep(it, voted)
 		c.announce(it)
 	}
@@ -128,8 +135,7 @@ func (c *Chain) accept(it *item, e effect) {
 	switch {
 	case !it.isLeg() && len(c.stack) == 0:
 		c.leaveLine(it)
-		it.effect = e
-		c.record(it, e.reason, c.cfg.Chain)
+		c.conclude(it, &e, e.reason, c.cfg.Chain)
 	case c.reached(BacklogBytes, c.backlogBytes-it.size):
 		c.refuse(it, c.busy(BacklogBytes))
 	case c.takesHolds(it):
@@ -143,35 +149,22 @@ func (c *Chain) accept(it *item, e effect) {
 
 func (c *Chain) prepare(it *item, e effect) {
 	for i := range e.touches {
-		if h := c.holds[e.touches[i].key]; h != nil && h.waiters.hasOlder(it) {
-			c.waitForKey(it, yielding, h, e.touches[i].mode)
+		if t := &e.touches[i]; t.cell.waiters.hasOlder(it) {
+			c.waitForKey(it, yielding, t.cell, t.mode)
 			return
 		}
 	}
-	e.touches = slices.Clone(e.touches)
-	it.effect = e
+	it.setEffect(e)
 	c.leaveLine(it)
 	c.keep(it, voted)
 	c.takeHolds(it)
 	c.announce(it)
 }
 
-// push stacks an effect, which becomes final when the report of the deciding leg at or under it lands.
-func (c *Chain) push(it *item, e effect) {
-	e.touches = slices.Clone(slices.DeleteFunc(e.touches, func(t touch) bool { return !t.changes() }))
-	c.pushes++
-	it.effect, it.stackedAt = e, c.pushes
-	c.leaveLine(it)
-	c.keep(it, stacked)
-	c.stack = append(c.stack, it)
-	c.tentative.push(&c.final, &it.effect)
-	c.announce(it)
-}
-
 // announce gives out the provisional result, and a leg's verdict.
 func (c *Chain) announce(it *item) {
 	e := &it.effect
-	c.out.Provisional = append(c.out.Provisional, Provisional{
+	c.announced = append(c.announced, Provisional{
 		Provisional: wire.Provisional{ID: it.id, Reason: e.reason, Result: e.result}, Gateway: it.gateway,
 	})
 	if it.isLeg() {

@@ -2,9 +2,8 @@ package resolve
 
 import "harborline.example/harborline/internal/wire"
 
-// hold is a key that has holders or waiters.
+// hold is a key's holders and waiters.
 type hold struct {
-	key     string
 	mode    Mode // of all its holders
 	holders line
 	reserve
@@ -22,28 +21,26 @@ func (r *reserve) add(t *touch, sign int64) {
 	r.peaks += sign * t.peak
 }
 
-func (c *Chain) holdOn(key string) *hold {
-	h := c.holds[key]
-	if h == nil {
-		h = &hold{key: key}
-		c.holds[key] = h
-	}
-	return h
-}
-
-func (c *Chain) tidy(h *hold) {
-	if len(h.holders) == 0 && len(h.waiters) == 0 {
-		delete(c.holds, h.key)
+// tidy follows each change of a key's holders or waiters.
+func (c *Chain) tidy(k *cell) {
+	switch held := len(k.holders)+len(k.waiters) > 0; {
+	case held == k.held:
+	case held:
+		k.held, c.heldKeys = true, c.heldKeys+1
+	default:
+		k.held, c.heldKeys = false, c.heldKeys-1
+		c.keys.loosen(k)
 	}
 }
 
 func (c *Chain) takeHolds(it *item) {
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]
-		h := c.holdOn(t.key)
-		h.mode = t.mode
-		h.holders.add(it)
-		h.add(t, 1)
+		k := t.cell
+		k.mode = t.mode
+		k.holders.add(it)
+		k.add(t, 1)
+		c.tidy(k)
 	}
 }
 
@@ -51,13 +48,13 @@ func (c *Chain) takeHolds(it *item) {
 func (c *Chain) releaseHolds(it *item) {
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]
-		h := c.holds[t.key]
-		h.holders.remove(it)
-		h.add(t, -1)
-		for len(h.waiters) > 0 {
-			c.wake(h.waiters[0].item)
+		k := t.cell
+		k.holders.remove(it)
+		k.add(t, -1)
+		for len(k.waiters) > 0 {
+			c.wake(k.waiters[0].item)
 		}
-		c.tidy(h)
+		c.tidy(k)
 	}
 }
 

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"hash"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 
 	"harborline.example/harborline/internal/sig"
@@ -22,6 +24,7 @@ type idSet struct {
 	buckets []*idBucket // by ascending second
 	grown   []*idBucket // since the last flush
 	hashes  hashTrie    // by second
+	sum     sig.Hash    // room for one
 	count   int
 	seed    maphash.Seed // of the tables, against chosen collisions; no result depends on it
 }
@@ -55,10 +58,17 @@ func (s *idSet) add(id wire.ID, expiry wire.Time) bool {
 }
 
 func (s *idSet) bucket(second uint64) *idBucket {
+	if n := len(s.buckets); n > 0 && s.buckets[n-1].second == second {
+		return s.buckets[n-1]
+	}
 	at, found := s.search(second)
 	if !found {
-		b := &idBucket{second: second, table: make([]uint32, 16), running: sha256.New()}
-		b.running.Write([]byte("harborline/ids/1\x00"))
+		b, expected := &idBucket{second: second, running: sha256.New()}, 8
+		if at > 0 && at == len(s.buckets) { // steady traffic fills each second as it did the last
+			expected = max(expected, s.buckets[at-1].len()/8*9)
+		}
+		b.ids, b.table = make([]byte, 0, expected*idBytes), make([]uint32, 1<<bits.Len(uint(expected*4/3)))
+		b.running.Write(binary.BigEndian.AppendUint64([]byte("harborline/ids/1\x00"), second))
 		s.buckets = slices.Insert(s.buckets, at, b)
 	}
 	return s.buckets[at]
@@ -105,7 +115,7 @@ func (s *idSet) flush() (added []IDChunk) {
 		added = append(added, b.chunkFrom(b.flushed))
 		b.running.Write(b.ids[b.flushed:])
 		b.flushed = len(b.ids)
-		s.hashes.set(b.second, sig.Hash(b.running.Sum(nil)))
+		s.hashes.set(b.second, sig.Hash(b.running.Sum(s.sum[:0])))
 	}
 	clear(s.grown)
 	s.grown = s.grown[:0]
@@ -113,6 +123,9 @@ func (s *idSet) flush() (added []IDChunk) {
 }
 
 func (s *idSet) forget(now wire.Time) {
+	if len(s.buckets) == 0 || s.buckets[0].second >= secondOf(now) {
+		return
+	}
 	expired, _ := s.search(secondOf(now))
 	for _, b := range s.buckets[:expired] {
 		s.count -= b.len()

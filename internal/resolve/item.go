@@ -1,9 +1,6 @@
 package resolve
 
 import (
-	"bytes"
-	"cmp"
-	"iter"
 	"math/bits"
 	"slices"
 
@@ -44,7 +41,7 @@ type item struct {
 
 	// How far it has come.
 	stage     stage
-	votes     uint8     // a bit for each of chains whose yes is in the log
+	votes     legSet    // those whose yes is in the log
 	inLine    bool      // it is among its sender's waiting calls
 	key       string    // if blocked or yielding
 	rival     bool      // it waits to have key to itself, and counts toward LegsPerKey
@@ -56,6 +53,7 @@ type item struct {
 
 	// Nothing below is part of the chain's state.
 	call    *app.Decoded
+	room    room
 	kept    bool // it has outlived its first try, and is in Chain.items
 	dirty   bool
 	size    int      // its part of Chain.backlogBytes
@@ -66,25 +64,64 @@ func (it *item) isLeg() bool { return it.chains != nil }
 
 func (it *item) refused() bool { return it.refusal.Cause != wire.Committed }
 
-func (it *item) missingVotes() int { return len(it.chains) - bits.OnesCount8(it.votes) }
+func (it *item) missingVotes() int { return len(it.chains) - bits.OnesCount8(uint8(it.votes)) }
 
-// awaited yields the chains that keep a bundle open. The decider is one only once it has its turn.
-func (it *item) awaited() iter.Seq[wire.ChainID] {
-	return func(yield func(wire.ChainID) bool) {
-		for i, chain := range it.chains {
-			if it.votes&(1<<i) == 0 && (chain != it.decider || it.missingVotes() == 1) && !yield(chain) {
-				return
-			}
-		}
+// legSet has a bit for each of an item's chains.
+type legSet uint8
+
+func (s legSet) first() int { return bits.TrailingZeros8(uint8(s)) }
+
+// awaited is the legs that keep a bundle open. The deciding one is among them only once it has its turn.
+func (it *item) awaited() legSet {
+	missing := legSet(1<<len(it.chains)-1) &^ it.votes
+	if decider := slices.Index(it.chains, it.decider); decider >= 0 && missing != 1<<decider {
+		missing &^= 1 << decider
 	}
+	return missing
+}
+
+// setEffect keeps an effect whose touches are borrowed.
+func (it *item) setEffect(e effect) {
+	e.touches = append(it.effect.touches[:0], e.touches...)
+	it.effect = e
 }
 
 // detach copies what the item shares with its section, which has memos and others' entries too.
 func (it *item) detach() {
-	it.args = bytes.Clone(it.args)
-	it.messages = slices.Clone(it.messages)
+	own := append(it.room.bytes[:0], it.args...)
+	it.args = slices.Clip(own)
+	it.messages = append(it.room.messages[:0], it.messages...)
 	for i := range it.messages {
-		it.messages[i].Data = bytes.Clone(it.messages[i].Data)
+		m, start := &it.messages[i], len(own)
+		own = append(own, m.Data...)
+		m.Data = slices.Clip(own[start:])
+	}
+	it.room = room{own, it.messages}
+}
+
+// room is memory that an item passes on to the next.
+type room struct {
+	bytes    []byte
+	messages []wire.LegMessage
+}
+
+func (c *Chain) newItem() *item {
+	last := len(c.spare) - 1
+	if last < 0 {
+		return new(item)
+	}
+	it := c.spare[last]
+	c.spare = c.spare[:last]
+	return it
+}
+
+// recycle keeps a finished item for reuse, unless it is a large one.
+func (c *Chain) recycle(it *item) {
+	const maxBytes, maxTouches = 1024, 16
+	if touches := it.effect.touches; len(c.spare) < maxSpare && cap(it.room.bytes) <= maxBytes && cap(touches) <= maxTouches {
+		clear(touches)
+		*it = item{room: it.room, effect: effect{touches: touches[:0]}}
+		c.spare = append(c.spare, it)
 	}
 }
 
@@ -113,13 +150,26 @@ type lineEntry struct {
 	item     *item
 }
 
+func (e *lineEntry) before(due wire.Slot, position uint64) bool {
+	return e.due < due || (e.due == due && e.position < position)
+}
+
 func (l line) find(due wire.Slot, it *item) (int, bool) {
-	return slices.BinarySearchFunc(l, it.position, func(e lineEntry, position uint64) int {
-		if e.due != due {
-			return cmp.Compare(e.due, due)
+	low, high := 0, len(l)
+	if high == 0 || l[high-1].before(due, it.position) {
+		return high, false
+	}
+	if l[0].item == it {
+		return 0, l[0].due == due
+	}
+	for low < high {
+		if middle := (low + high) / 2; l[middle].before(due, it.position) {
+			low = middle + 1
+		} else {
+			high = middle
 		}
-		return cmp.Compare(e.position, position)
-	})
+	}
+	return low, l[low].item == it && l[low].due == due
 }
 
 func (l *line) add(it *item)    { l.addAt(0, it) }
@@ -130,11 +180,14 @@ func (l *line) addAt(due wire.Slot, it *item) {
 	*l = slices.Insert(*l, at, lineEntry{due, it.position, it})
 }
 
+// shortLine is how many entries are moved up rather than giving away the room before them.
+const shortLine = 32
+
 func (l *line) removeAt(due wire.Slot, it *item) {
 	at, found := l.find(due, it)
 	switch entries := *l; {
 	case !found:
-	case at > len(entries)/2:
+	case len(entries)-at <= max(at, shortLine):
 		*l = slices.Delete(entries, at, at+1)
 	default:
 		copy(entries[1:], entries[:at])

@@ -64,7 +64,7 @@ func (c *Chain) admissionRefusal(it *item) wire.Reason {
 	}
 	overdue := c.cfg.Limits[OverdueLegs]
 	for _, chain := range it.chains {
-		switch legs := c.counterparts[chain]; {
+		switch legs := *c.counterpart(chain); {
 		case c.reached(LegsPerCounterpart, len(legs)):
 			return c.busy(LegsPerCounterpart)
 		case len(legs) >= overdue && legs[overdue-1].item.place.Slot+c.cfg.Params.ReportAge/2 <= c.slot:

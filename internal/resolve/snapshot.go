@@ -36,14 +36,15 @@ func Restore(cfg Config, slot wire.Slot, encoded []byte, ids []IDChunk) (*Chain,
 	if err := errors.Join(codec.Decode(bytes.Clone(encoded), &s), c.ids.restore(ids)); err != nil {
 		return nil, fmt.Errorf("snapshot of unresolved work: %w", err)
 	}
-	c.slot, c.progress = slot, s.progress
+	c.slot, c.progress, c.uncovered = slot, s.progress, true
 	for _, r := range s.unconfirmed {
 		c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
 	}
 	for i, it := range s.items {
 		// The digest would not show an item that shares its position with another, or one that is done.
-		if (i > 0 && it.position <= s.items[i-1].position) || it.stage == ready || it.stage >= done {
-			return nil, errors.New("snapshot of unresolved work: an item is out of order or in no valid stage")
+		if (i > 0 && it.position <= s.items[i-1].position) || it.stage == ready || it.stage >= done ||
+			slices.ContainsFunc(it.chains, func(chain wire.ChainID) bool { return chain > wire.MaxChains }) {
+			return nil, errors.New("snapshot of unresolved work: an item is out of order, or has no valid stage or chain")
 		}
 		c.index(it)
 	}
@@ -55,6 +56,9 @@ func Restore(cfg Config, slot wire.Slot, encoded []byte, ids []IDChunk) (*Chain,
 // index enters a restored item wherever its stage has it.
 func (c *Chain) index(it *item) {
 	c.keep(it, it.stage)
+	for i := range it.effect.touches {
+		it.effect.touches[i].cell = c.keys.get(it.effect.touches[i].key)
+	}
 	if it.isLeg() {
 		c.open(it)
 	}

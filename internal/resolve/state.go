@@ -82,7 +82,7 @@ func Query(cfg Config, state State, now wire.Time, q wire.Question) ([]byte, wir
 
 // Provisional is final state as it would be if all that has run were to commit. It is valid until the next Step.
 func (c *Chain) Provisional(final State) State {
-	c.restoreTentative(final)
+	c.restack(final)
 	return provisional{c, final}
 }
 
@@ -92,78 +92,24 @@ type provisional struct {
 }
 
 func (p provisional) Get(key string) []byte {
-	value := p.chain.tentative.over(p.final, key)
-	h := p.chain.holds[key]
-	if h == nil || len(h.holders) == 0 {
+	k, _ := p.chain.keys.find(key)
+	if k == nil {
+		return p.final.Get(key)
+	}
+	value := k.top
+	if k.users == 0 {
+		value = p.final.Get(key)
+	}
+	if len(k.holders) == 0 {
 		return value
 	}
-	if h.mode != Exclusive {
-		return (&touch{delta: h.gains + h.losses}).apply(value)
+	if k.mode != Exclusive {
+		return (&touch{delta: k.gains + k.losses}).apply(value)
 	}
-	for _, t := range h.holders[0].item.effect.touches {
-		if t.key == key {
+	for _, t := range k.holders[0].item.effect.touches {
+		if t.cell == k {
 			return t.apply(value)
 		}
 	}
 	return value
-}
-
-// tentative has the keys that stacked items changed, with their values after all of them.
-type tentative map[string]tentativeValue
-
-type tentativeValue struct {
-	value   []byte
-	writers int
-}
-
-func (m tentative) over(final State, key string) []byte {
-	if top, ok := m[key]; ok {
-		return top.value
-	}
-	return final.Get(key)
-}
-
-func (m tentative) push(final State, e *effect) {
-	for i := range e.touches {
-		t := &e.touches[i]
-		top, ok := m[t.key]
-		if !ok && !t.written {
-			top.value = final.Get(t.key)
-		}
-		m[t.key] = tentativeValue{t.apply(top.value), top.writers + 1}
-	}
-}
-
-func (m tentative) pop(e *effect) {
-	for i := range e.touches {
-		key := e.touches[i].key
-		if top := m[key]; top.writers == 1 {
-			delete(m, key)
-		} else {
-			m[key] = tentativeValue{top.value, top.writers - 1}
-		}
-	}
-}
-
-// slideUnder accounts for a holder that commits while others are stacked. Those that ran before it have been
-// confirmed with it, and those that ran later only counted on its keys, so the order makes no difference.
-func (m tentative) slideUnder(e *effect) {
-	for i := range e.touches {
-		t := &e.touches[i]
-		if top, ok := m[t.key]; ok {
-			m[t.key] = tentativeValue{t.apply(top.value), top.writers}
-		}
-	}
-}
-
-func (c *Chain) tentativeValue(key string) []byte { return c.tentative.over(&c.final, key) }
-
-// restoreTentative completes Restore, which does not see final state.
-func (c *Chain) restoreTentative(final State) {
-	if c.tentative == nil {
-		c.tentative = tentative{}
-		for _, it := range c.stack {
-			c.tentative.push(final, &it.effect)
-		}
-	}
 }

@@ -31,19 +31,19 @@ func (c *Chain) wait(it *item, s stage) bool {
 }
 
 // waitForKey sets aside an item that is blocked by a key's holders, or yields to its waiters.
-func (c *Chain) waitForKey(it *item, s stage, h *hold, wanted Mode) {
+func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 	// Every other wait is for something older, so only one for a younger holder can be part of a deadlock.
-	impatient := s == blocked && h.holders.hasYounger(it)
-	rival := c.takesHolds(it) && (wanted == Exclusive || (len(h.holders) > 0 && h.mode == Exclusive))
+	impatient := s == blocked && k.holders.hasYounger(it)
+	rival := c.takesHolds(it) && (wanted == Exclusive || (len(k.holders) > 0 && k.mode == Exclusive))
 	switch {
 	case impatient && it.waited >= c.cfg.Params.Patience:
 		c.refuse(it, outOfPatience)
-	case rival && c.reached(LegsPerKey, h.rivals):
+	case rival && c.reached(LegsPerKey, k.rivals):
 		c.refuse(it, c.busy(LegsPerKey))
-	case c.reached(CallsPerKey, len(h.waiters)):
+	case c.reached(CallsPerKey, len(k.waiters)):
 		c.refuse(it, c.busy(CallsPerKey))
 	case c.wait(it, s):
-		it.key, it.rival = h.key, rival
+		it.key, it.rival = k.key, rival
 		c.joinWaiters(it)
 		due := c.endOfWait(it)
 		if impatient {
@@ -68,48 +68,49 @@ func (c *Chain) setTimer(it *item, due wire.Slot) {
 }
 
 func (c *Chain) joinWaiters(it *item) {
-	h := c.holdOn(it.key)
-	if h.waiters.add(it); it.rival {
-		h.rivals++
+	k := c.keys.get(it.key)
+	if k.waiters.add(it); it.rival {
+		k.rivals++
 	}
+	c.tidy(k)
 }
 
 // wake has an item tried again in this slot. It keeps its place in its sender's line.
 func (c *Chain) wake(it *item) {
-	h := c.stopWaiting(it)
+	k := c.stopWaiting(it)
 	c.keep(it, ready)
 	c.ready.add(it)
-	c.wakeYielders(h)
+	c.wakeYielders(k)
 }
 
-// stopWaiting ends an item's timer and its wait for a key, and returns that key's hold, if any.
-func (c *Chain) stopWaiting(it *item) *hold {
+// stopWaiting ends an item's timer and its wait for a key, and returns that key's cell, if any.
+func (c *Chain) stopWaiting(it *item) *cell {
 	if it.due != 0 {
 		c.timers.removeAt(it.due, it)
 	}
 	if it.since != 0 {
 		it.waited += c.slot - it.since
 	}
-	var h *hold
+	var k *cell
 	if it.stage == blocked || it.stage == yielding {
-		h = c.holds[it.key]
-		if h.waiters.remove(it); it.rival {
-			h.rivals--
+		k = c.keys.get(it.key)
+		if k.waiters.remove(it); it.rival {
+			k.rivals--
 		}
 	}
 	it.key, it.rival, it.due, it.since = "", false, 0, 0
-	return h
+	return k
 }
 
 // wakeYielders wakes the legs that no longer have anyone to yield to.
-func (c *Chain) wakeYielders(h *hold) {
-	if h == nil {
+func (c *Chain) wakeYielders(k *cell) {
+	if k == nil {
 		return
 	}
-	if len(h.waiters) > 0 && h.waiters[0].item.stage == yielding {
-		c.wake(h.waiters[0].item)
+	if len(k.waiters) > 0 && k.waiters[0].item.stage == yielding {
+		c.wake(k.waiters[0].item)
 	}
-	c.tidy(h)
+	c.tidy(k)
 }
 
 func (c *Chain) joinLine(it *item) {
