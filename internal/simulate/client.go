@@ -1,0 +1,208 @@
+package simulate
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/bench/record"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+// maxRefusals is how often a client is refused before it gives up a submission that no gateway may have taken.
+const maxRefusals = 3
+
+// call is a client's effort to see a submission through, on as many gateways as that takes.
+type call struct {
+	record.Attempt
+	outcomes        []gateway.ChainOutcome // if Final
+	tries, refusals int
+	over            bool
+}
+
+func (c *call) committed() bool { return len(c.outcomes) > 0 && committed(c.outcomes[0]) }
+
+func committed(o gateway.ChainOutcome) bool { return o.Outcome.Reason.Cause == wire.Committed }
+
+// onGateway runs an event on an honest gateway. It is lost if that one is down.
+func (r *run) onGateway(event func(m *machine, g *gateway.Gateway)) {
+	m := pick(r, r.gateways...)
+	m.Do(func() { event(m, m.Core.(*gateway.Gateway)) })
+}
+
+func (r *run) call(s *submission) *call { return r.callLater(s, 0) }
+
+func (r *run) callLater(s *submission, delay time.Duration) *call {
+	c := &call{Attempt: record.Attempt{Sent: r.Elapsed() + delay, Saved: record.Never, Provisional: record.Never}}
+	s.calls = append(s.calls, c)
+	r.After(delay, func() { r.try(s, c) })
+	return c
+}
+
+// try sends the submission, and again after a while unless the call has ended.
+func (r *run) try(s *submission, c *call) {
+	if c.over {
+		return
+	}
+	c.tries++
+	hangUp, wait := r.Chance(0.5), 200*ms+r.Upto(time.Second)
+	r.onGateway(func(m *machine, g *gateway.Gateway) {
+		var stage gateway.Stage
+		checked := g.Check(r.Now().Add(m.Skew), [][]byte{codec.Encode(s.Submission)})
+		cancel := g.Submit(&checked[0], func(u gateway.Update) {
+			inTurn := u.ID == s.id && u.Stage > stage && !stage.Last()
+			if u.Stage == gateway.Refused {
+				inTurn = stage == 0
+			}
+			r.holds(trueAnswers, inTurn, "%s said stage %d of submission %d after stage %d (%v)",
+				m, u.Stage, s.plan.Number, stage, u.Refusal)
+			stage = u.Stage
+			r.hear(s, c, u)
+		})
+		r.After(wait, func() {
+			if hangUp && m.Core == g {
+				m.Do(cancel)
+			}
+		})
+	})
+	if s.Header.LegOn(r.forged) >= 0 {
+		// The lying chain proves no commit, so another's word has to do.
+		r.lookUp(s, r.honestLegs(s)[0], func(reply *gateway.LookupReply, _ *refusal.Error) {
+			if reply != nil && reply.Outcome != nil {
+				r.end(c, record.Unknown)
+			}
+		})
+	}
+	r.After(wait, func() { r.try(s, c) })
+}
+
+func (r *run) hear(s *submission, c *call, u gateway.Update) {
+	switch u.Stage {
+	case gateway.Saved:
+		r.holds(savedWhenFinal, u.Place.Slot > 0 && u.Place.Slot <= r.witness.head,
+			"submission %d was called saved at %v, but slot %d is the last final one", s.plan.Number, u.Place, r.witness.head)
+		if !c.over && c.Saved == record.Never {
+			c.Saved, c.Place = r.Elapsed(), u.Place
+		}
+	case gateway.Provisional:
+		if !c.over {
+			c.Provisional = min(c.Provisional, r.Elapsed())
+		}
+	case gateway.Final:
+		for i := range u.Outcomes {
+			r.verify(s, &u.Outcomes[i])
+		}
+		if !c.over {
+			c.outcomes = u.Outcomes
+		}
+		r.end(c, record.Final)
+	case gateway.Expired:
+		proof := u.Absence.Statement
+		r.holds(trueAnswers, u.Absence.Verify(r.Network) == nil && s.Header.LegOn(proof.Chain) >= 0 &&
+			proof == wire.AbsenceOf(r.Network, proof.Chain, s.id, s.Header.Expiry),
+			"submission %d was called expired without proof", s.plan.Number)
+		r.saw("outcome/expired")
+		r.end(c, record.Expired)
+	case gateway.Refused:
+		r.holds(trueAnswers, u.Refusal.Retryable(), "submission %d is valid, but got %v", s.plan.Number, u.Refusal)
+		r.saw("refusal/" + string(u.Refusal.Code))
+		if c.refusals++; c.refusals == c.tries && c.tries >= maxRefusals {
+			r.end(c, record.Refused)
+		}
+	}
+}
+
+func (r *run) end(c *call, fate record.Fate) {
+	if !c.over {
+		c.over, c.Fate, c.Ended = true, fate, r.Elapsed()
+	}
+}
+
+// verify checks an outcome's proof as a client does.
+func (r *run) verify(s *submission, o *gateway.ChainOutcome) {
+	statement := &o.Attestation.Statement
+	if !r.witness.verified[o.Attestation] {
+		r.witness.verified[o.Attestation] = o.Attestation.Verify(r.Network) == nil
+	}
+	r.holds(trueAnswers, r.witness.verified[o.Attestation] && o.Verify(statement) == nil && o.Outcome.ID == s.id,
+		"the outcome of submission %d on chain %d has no valid proof", s.plan.Number, statement.Chain)
+	r.witness.agree(trueAnswers, fact{"outcome of a submission", statement.Chain, s.plan.Number}, o.Outcome.Digest())
+}
+
+func (r *run) lookUp(s *submission, chain wire.ChainID, done func(*gateway.LookupReply, *refusal.Error)) {
+	r.onGateway(func(_ *machine, g *gateway.Gateway) {
+		g.Lookup(s.id, chain, func(reply *gateway.LookupReply, no *refusal.Error) {
+			if no == nil && reply.Outcome != nil {
+				r.verify(s, reply.Outcome)
+			}
+			done(reply, no)
+		})
+	})
+}
+
+func (r *run) honestLegs(s *submission) []wire.ChainID {
+	return slices.DeleteFunc(s.Header.Chains(), func(chain wire.ChainID) bool { return chain == r.forged })
+}
+
+func (r *run) openCall() string {
+	for _, s := range r.traffic.submissions {
+		for _, c := range s.calls {
+			if !c.over {
+				return fmt.Sprintf("submission %d on chains %v (saved at %v, %d of %d tries refused) has no answer",
+					s.plan.Number, s.Header.Chains(), c.Place, c.refusals, c.tries)
+			}
+		}
+	}
+	return ""
+}
+
+// read is a read that was answered.
+type read struct {
+	mode  gateway.ReadMode
+	sent  time.Duration
+	reply *gateway.ReadReply
+}
+
+func (r *run) drawRead() {
+	req := gateway.ReadRequest{Sign: r.Chance(0.3), Mode: pick(r,
+		gateway.ReadFinal, gateway.ReadFinal, gateway.ReadFinal,
+		gateway.ReadAtLeast, gateway.ReadExactly, gateway.ReadProvisional)}
+	if req.Mode == gateway.ReadAtLeast || req.Mode == gateway.ReadExactly {
+		req.Slot = wire.Slot(max(int(r.witness.head)+3-r.Rand.IntN(20), 1))
+	}
+	r.read(req, some(r, r.honestChains), func(*gateway.ReadReply) {})
+}
+
+// read asks for the state of some chains. done runs only if there is an answer.
+func (r *run) read(req gateway.ReadRequest, chains []wire.ChainID, done func(*gateway.ReadReply)) {
+	for _, chain := range chains {
+		req.Questions = append(req.Questions, gateway.Question{Chain: chain, Question: stateQuestion})
+	}
+	sent := r.Elapsed()
+	r.onGateway(func(_ *machine, g *gateway.Gateway) {
+		g.Read(req, func(reply *gateway.ReadReply, no *refusal.Error) {
+			if no != nil {
+				r.saw("refusal/" + string(no.Code))
+				return
+			}
+			r.holds(trueAnswers, r.fits(req, reply), "the read %+v got %+v", req, reply)
+			r.reads = append(r.reads, &read{req.Mode, sent, reply})
+			done(reply)
+		})
+	})
+}
+
+func (r *run) fits(req gateway.ReadRequest, reply *gateway.ReadReply) bool {
+	provisional := req.Mode == gateway.ReadProvisional
+	ok := len(reply.Readings) == len(req.Questions) && reply.Provisional == provisional &&
+		reply.Slot >= req.Slot && (req.Mode != gateway.ReadExactly || reply.Slot == req.Slot)
+	for i := 0; ok && i < len(reply.Readings); i++ {
+		reading := &reply.Readings[i]
+		ok = reading.Statement.Chain == req.Questions[i].Chain &&
+			(provisional || (reading.Statement.Slot == reply.Slot && (!req.Sign || reading.Verify(r.Network) == nil)))
+	}
+	return ok
+}

@@ -1,0 +1,143 @@
+package simulate
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// crook is a lying gateway. It orders the submissions that it is given in every wrong way, until the calm.
+type crook struct {
+	*run
+	machine *machine
+	storing map[sig.Hash]*wire.Certificate
+	lies    map[sig.Hash]string // what is wrong with each batch
+}
+
+func (r *run) castCrook(seat wire.NodeID) {
+	r.crook = &crook{run: r, storing: map[sig.Hash]*wire.Certificate{}, lies: map[sig.Hash]string{}}
+	r.crook.machine = r.add(seat, &liar{start: func(node.Config) (node.Core, error) { return puppet(r.crook.receive), nil }})
+}
+
+func (c *crook) take(s *submission) {
+	pick(c.run, c.miscode, c.split, c.garble, c.replay)(s)
+}
+
+// later does something at any moment up to the calm.
+func (c *crook) later(do func()) {
+	c.After(c.Upto(min(pick(c.run, 0, 50*ms, 3*time.Second), max(c.calmAt-c.Elapsed(), 0))), do)
+}
+
+// sections gives each leg a section of its own, in the order that a batch needs.
+func sections(s *wire.Submission) (list []dispersal.Section) {
+	for i, leg := range s.Header.Legs {
+		list = append(list, dispersal.Section{Chain: leg.Chain, Data: s.AppendEntry(nil, i)})
+	}
+	slices.SortFunc(list, func(a, b dispersal.Section) int { return int(a.Chain) - int(b.Chain) })
+	return list
+}
+
+// spoil notes that every leg of a submission but one is about to be ordered.
+func (s *submission) spoil(chain wire.ChainID) {
+	s.mangled = true
+	s.sound = append(s.sound, slices.DeleteFunc(s.Header.Chains(), func(other wire.ChainID) bool { return other == chain })...)
+}
+
+// replay orders an old or new submission again: twice in a section, in rival batches, and later.
+func (c *crook) replay(s *submission) {
+	for _, s := range []*submission{s, s, pick(c.run, c.traffic.submissions...)} {
+		c.later(func() {
+			s.replayed, s.sound = true, s.Header.Chains()
+			list := sections(s.Submission)
+			for i := range list {
+				list[i].Data = slices.Repeat(list[i].Data, pick(c.run, 1, 2))
+			}
+			c.order("replays", list, nil)
+		})
+	}
+}
+
+// split puts the legs in two batches, and may never send the second.
+func (c *crook) split(s *submission) {
+	s.spoil(0)
+	list := sections(s.Submission)
+	cut := max(c.Rand.IntN(len(list)), 1)
+	if c.order("splits", list[:cut], nil); cut < len(list) && c.Chance(0.7) {
+		c.later(func() { c.order("splits", list[cut:], nil) })
+	}
+}
+
+// garble breaks one leg's signature, its content or its encoding.
+func (c *crook) garble(s *submission) {
+	body, at := wire.Submission{Header: s.Header, Legs: slices.Clone(s.Legs)}, c.Rand.IntN(len(s.Legs))
+	s.spoil(s.Header.Legs[at].Chain)
+	leg := &body.Legs[at]
+	pick(c.run, func() { leg.Signature[0]++ }, func() { leg.Args = []byte("[]") }, func() { leg.Method = string(make([]byte, 99)) })()
+	c.order("garbles", sections(&body), nil)
+}
+
+// miscode commits to shards that are no codeword. Any choice without the last would decode to the true section.
+func (c *crook) miscode(s *submission) {
+	list := sections(s.Submission)
+	at := c.Rand.IntN(len(list))
+	s.spoil(list[at].Chain)
+	c.order("miscodes", list, func(header *wire.BatchHeader, stores []wire.Store) {
+		last, ref := &stores[len(stores)-1].Shards[at], &header.Sections[at]
+		last.Data = slices.Clone(last.Data)
+		last.Data[len(last.Data)/2]++
+		leaves := make([]sig.Hash, len(stores))
+		for i := range stores {
+			leaves[i] = sig.DigestBytes("harborline/shard/1",
+				append(binary.BigEndian.AppendUint32(nil, ref.Length), stores[i].Shards[at].Data...))
+		}
+		tree := merkle.New(leaves)
+		for i := range stores {
+			ref.Root, stores[i].Shards[at].Proof = tree.Root(), tree.Proof(i)
+		}
+	})
+}
+
+// order has a batch certified. Each begins one of a few lanes, so that some are rivals for one place.
+func (c *crook) order(lie string, list []dispersal.Section, tamper func(*wire.BatchHeader, []wire.Store)) {
+	n := c.Network
+	header := wire.BatchHeader{
+		Lane:     wire.Lane{Gateway: c.machine.ID.Index, Nonce: c.Rand.Uint64N(64)},
+		LastSlot: c.witness.head + n.Params.BatchLife, Coding: n.Coding(),
+	}
+	stores := dispersal.Seal(&header, list)
+	if tamper != nil {
+		tamper(&header, stores)
+	}
+	c.storing[header.Root()] = &wire.Certificate{Header: header}
+	c.lies[header.Root()] = lie
+	for i, to := range n.Storage().Nodes {
+		stores[i].Header = header
+		c.machine.Send(&stores[i], to)
+	}
+	for _, section := range list {
+		c.machine.Send(&wire.Push{Section: section.Data}, some(c.run, n.Executors(section.Chain).Nodes)...)
+	}
+}
+
+func (c *crook) receive(from wire.NodeID, m wire.Message) {
+	receipt, ok := m.(*wire.Receipt)
+	if !ok || c.calm() {
+		return
+	}
+	cert, storage := c.storing[receipt.Root], c.Network.Storage()
+	if len(cert.Receipts) == storage.Quorum {
+		return
+	}
+	// Receipts are not checked, so some certificates have a bad one.
+	(*wire.Tally)(&cert.Receipts).Add(wire.Endorsement{Index: from.Index, Signature: receipt.Signature})
+	if len(cert.Receipts) == storage.Quorum {
+		c.machine.Send(cert, some(c.run, c.Network.Sequencers().Nodes)...)
+		c.later(func() { c.machine.Send(cert, c.Network.Sequencers().Nodes...) })
+	}
+}

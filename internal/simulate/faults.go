@@ -1,0 +1,180 @@
+package simulate
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// fault begins, and returns what ends it.
+type fault struct {
+	name  string
+	begin func(r *run, lasts time.Duration) (end func())
+}
+
+var faults = []fault{
+	{"bad links", (*run).badLinks}, {"partition", (*run).partition}, {"delay", (*run).delay},
+	{"dropped kind", (*run).dropKind}, {"echo", (*run).echo}, {"pause", (*run).pause}, {"slow", (*run).slow},
+	{"clock", (*run).wrongClock}, {"crash", (*run).crash}, {"crash in a sync", (*run).crashInSync},
+	{"power cut", (*run).powerCut}, {"wipe", (*run).wipe}, {"rewind", (*run).rewind}, {"rot", (*run).rot},
+	{"failed sync", (*run).failSync}, {"full disk", (*run).fillDisk},
+}
+
+// scheduleFaults draws from only some kinds, since with all of them each run would be stalled by the harshest.
+func (r *run) scheduleFaults() {
+	kinds := shuffled(r, faults)[:pick(r, 2, 4, 8, len(faults))]
+	for range pick(r, 2, 5, 10, 20) {
+		f, at := pick(r, kinds...), 50*ms+r.Upto(r.calmAt-100*ms)
+		lasts := min(r.Upto(pick(r, 50*ms, 400*ms, 2*time.Second)), r.calmAt-at-ms)
+		r.After(at, func() {
+			r.note("%s begins, for %v", f.name, lasts)
+			end := f.begin(r, lasts)
+			r.After(lasts, func() {
+				r.note("%s ends", f.name)
+				end()
+			})
+		})
+	}
+	if r.Chance(0.25) {
+		r.weather.add(&link{name: "dropped push", drops: true, hits: ofKind(new(wire.Push))})
+	}
+	r.favourSnapshots()
+}
+
+// victims draws one node, some or all of a committee, or some of all nodes.
+func (r *run) victims(roles ...wire.Role) (victims []*machine) {
+	if len(roles) == 0 {
+		roles = []wire.Role{wire.RoleSequencer, wire.RoleSequencer, wire.RoleStorage, wire.RoleGateway, wire.RoleExecutor}
+	}
+	role := pick(r, roles...)
+	one := pick(r, r.where(func(m *machine) bool { return m.ID.Role == role })...)
+	committee := r.where(func(m *machine) bool { return m.ID.Role == role && m.ID.Chain == one.ID.Chain })
+	victims = pick(r, []*machine{one}, []*machine{one}, some(r, committee), some(r, committee), committee,
+		some(r, r.where(func(m *machine) bool { return slices.Contains(roles, m.ID.Role) })))
+	r.note("  on %v", victims)
+	return victims
+}
+
+func among(machines []*machine, n *sim.Node) bool {
+	return slices.ContainsFunc(machines, func(m *machine) bool { return m.Node == n })
+}
+
+// link is a fault of some links or messages.
+type link struct {
+	name  string
+	hits  func(from, to *sim.Node, m wire.Message) bool
+	drops bool
+	delay time.Duration
+	also  func(from, to *sim.Node, m wire.Message)
+}
+
+// weather is the faults that the links have now.
+type weather struct {
+	links   []*link
+	delayed time.Duration // by the last filter
+}
+
+func (w *weather) add(l *link) (end func()) {
+	w.links = append(w.links, l)
+	return func() { w.links = slices.DeleteFunc(w.links, func(other *link) bool { return other == l }) }
+}
+
+func (w *weather) delay(_, _ *sim.Node) time.Duration { return w.delayed }
+
+// filter passes a message through its sender's lies, the weather, and what its receiver chooses not to hear.
+func (r *run) filter(from, to *sim.Node, m wire.Message) wire.Message {
+	if l := r.byNode[from].liar; l != nil && l.says != nil {
+		if m = l.says(from, to, m); m == nil {
+			return nil
+		}
+	}
+	r.weather.delayed = 0
+	for _, l := range r.weather.links {
+		if !l.hits(from, to, m) {
+			continue
+		}
+		if r.saw("fault/" + l.name); l.drops {
+			return nil
+		}
+		if r.weather.delayed += l.delay; l.also != nil {
+			l.also(from, to, m)
+		}
+	}
+	if l := r.byNode[to].liar; l != nil && l.ignores != nil && l.ignores(from, m) {
+		return nil
+	}
+	return m
+}
+
+func (r *run) badLinks(time.Duration) func() {
+	c := &r.Conditions
+	c.Loss, c.Duplicate, c.Reorder = pick(r, 0, 0.02, 0.1, 0.4), pick(r, 0, 0.1), pick(r, 0, 0.1, 0.5)
+	return func() { c.Loss, c.Duplicate, c.Reorder = 0, 0, 0 }
+}
+
+// border draws the links out of a set of nodes, into it, or both.
+func (r *run) border() func(from, to *sim.Node, _ wire.Message) bool {
+	side, ways := r.victims(), pick(r, "out", "in", "both")
+	r.note("  %s", ways)
+	return func(from, to *sim.Node, _ wire.Message) bool {
+		out := among(side, from)
+		return out != among(side, to) && (ways == "both" || out == (ways == "out"))
+	}
+}
+
+func (r *run) partition(time.Duration) func() {
+	return r.weather.add(&link{name: "partition", hits: r.border(), drops: true})
+}
+
+func (r *run) delay(lasts time.Duration) func() {
+	return r.weather.add(&link{name: "delay", hits: r.border(), delay: r.Upto(lasts)})
+}
+
+func ofKind(kind wire.Message) func(_, _ *sim.Node, m wire.Message) bool {
+	return func(_, _ *sim.Node, m wire.Message) bool { return reflect.TypeOf(m) == reflect.TypeOf(kind) }
+}
+
+// dropKind loses one kind of message, or of vote, on its way to some nodes.
+func (r *run) dropKind(time.Duration) func() {
+	kind := pick[wire.Message](r, new(wire.Vote), new(wire.Vote), new(wire.Vote), new(wire.Proposal), new(wire.Views),
+		new(wire.History), new(wire.ReportShare), new(wire.ReportShare), new(wire.Certificate), new(wire.ProvenSlice),
+		new(wire.Follow), new(wire.Store), new(wire.Receipt), new(wire.Shards), new(wire.Results))
+	isKind, spared := ofKind(kind), shuffled(r, r.machines)[:r.Rand.IntN(len(r.machines))]
+	ballot := pick(r, wire.Notarize, wire.Nullify, wire.Finalize)
+	r.note("  %T (if a vote, of kind %d), but not to %v", kind, ballot, spared)
+	return r.weather.add(&link{name: "dropped kind", drops: true, hits: func(from, to *sim.Node, m wire.Message) bool {
+		v, isVote := m.(*wire.Vote)
+		return isKind(from, to, m) && (!isVote || v.Ballot.Kind == ballot) && !among(spared, to)
+	}})
+}
+
+// echo delivers some messages once more, at any time in the storm, and so perhaps to a later life of their receiver.
+func (r *run) echo(time.Duration) func() {
+	return r.weather.add(&link{
+		name: "echo", hits: func(_, _ *sim.Node, _ wire.Message) bool { return r.Chance(0.05) },
+		also: func(from, to *sim.Node, m wire.Message) {
+			again, _ := wire.DecodeMessage(wire.AppendMessage(nil, m)) // it has been decoded before
+			r.After(r.Upto(r.calmAt-r.Elapsed()), func() { to.Do(func() { to.Core.Receive(from.ID, again) }) })
+		},
+	})
+}
+
+// favourSnapshots makes offers to one replica of some chains look as they would after a long history. The other
+// replicas keep the outcomes that it skips.
+func (r *run) favourSnapshots() {
+	for _, chain := range r.honestChains {
+		replicas := r.where(func(m *machine) bool { return m.ID.Chain == chain })
+		if slices.ContainsFunc(replicas, func(m *machine) bool { return m.liar != nil }) {
+			continue
+		}
+		taker, isOffer := pick(r, replicas...), ofKind(new(wire.Snapshot))
+		r.weather.add(&link{
+			name: "tempting snapshot",
+			hits: func(from, to *sim.Node, m wire.Message) bool { return to == taker.Node && isOffer(from, to, m) },
+			also: func(_, _ *sim.Node, m wire.Message) { m.(*wire.Snapshot).Effort += 1 << 30 },
+		})
+	}
+}

@@ -1,0 +1,115 @@
+package simulate
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// forger is a chain whose executors all lie. It runs no call, and signs with all their keys whatever verdicts might
+// set the other chains apart.
+type forger struct {
+	*run
+	sections           map[sig.Hash][]byte // pushed, by root
+	planned            []plannedVerdict
+	admitted, lastWork wire.Slot
+	silentUntil        wire.Slot
+}
+
+// plannedVerdict goes into the reports of a few slots, since not every report is admitted.
+type plannedVerdict struct {
+	wire.Verdict
+	from wire.Slot
+}
+
+const verdictSlots = 3
+
+func (r *run) forger(seat wire.NodeID) {
+	f := &forger{run: r, sections: map[sig.Hash][]byte{}}
+	r.add(seat, &liar{start: func(cfg node.Config) (node.Core, error) {
+		log := follower.New(cfg, follower.Options{Topic: seat.Chain, After: f.admitted, EverySlot: true, Deliver: f.deliver})
+		return puppet(func(from wire.NodeID, m wire.Message) {
+			switch m := m.(type) {
+			case *wire.ProvenSlice:
+				log.Receive(from, m)
+			case *wire.Push:
+				f.sections[dispersal.SectionRoot(r.Network.Coding(), m.Section)] = m.Section
+			}
+		}), nil
+	}})
+	for _, other := range r.Network.Executors(seat.Chain).Nodes[1:] {
+		r.add(other, &liar{start: func(node.Config) (node.Core, error) {
+			return puppet(func(wire.NodeID, wire.Message) {}), nil
+		}})
+	}
+}
+
+func (f *forger) deliver(p *wire.ProvenSlice) {
+	slot := p.Header.Slot
+	for _, report := range p.Slice.Reports {
+		if report.Chain == f.forged {
+			f.admitted = report.Slot
+		}
+	}
+	for _, batch := range p.Slice.Batches {
+		f.lastWork = slot
+		for _, e := range wire.Entries(f.sections[batch.Header.Sections[0].Root]) {
+			f.plan(wire.Verdict{ID: e.Header.ID(), Place: wire.Place{Slot: slot, Batch: batch.Index}, Chains: e.Header.Chains()})
+		}
+	}
+	if !f.calm() && f.Chance(0.01) {
+		f.silentUntil = slot + 2*f.Network.Params.ReportAge
+	}
+	f.planned = slices.DeleteFunc(f.planned, func(v plannedVerdict) bool { return v.from+verdictSlots <= slot })
+	report := wire.Report{Chain: f.forged, Slot: slot, Prev: f.admitted}
+	for _, v := range f.planned {
+		if v.from <= slot {
+			report.Verdicts = append(report.Verdicts, v.Verdict)
+		}
+	}
+	if slot >= f.silentUntil && (len(report.Verdicts) > 0 || f.lastWork > f.admitted) {
+		f.sign(report)
+	}
+}
+
+// plan takes a true yes, and plans up to three verdicts in its place, each for now or for around the deadline.
+func (f *forger) plan(yes wire.Verdict) {
+	for range pick(f.run, 0, 1, 1, 2, 3) {
+		v := plannedVerdict{yes, yes.Place.Slot}
+		if f.lie("forger is late", 0.3) {
+			v.from += f.Network.Params.Deadline - wire.Slot(f.Rand.IntN(5))
+		}
+		if f.lie("forger says no", 0.3) {
+			v.Reason = falseNo
+			v.Reason.Cause = pick(f.run, wire.Failed, wire.TimedOut, 200)
+		}
+		if f.lie("forger misnames a bundle", 0.3) {
+			pick(f.run,
+				func() { v.Chains = some(f.run, yes.Chains) }, func() { v.Place.Batch++ },
+				func() { v.Chains = append(slices.Clone(yes.Chains), pick(f.run, 0, yes.Chains[0], 99)) })()
+		}
+		f.planned = append(f.planned, v)
+	}
+}
+
+// sign sends a report to some sequencers, and perhaps its opposite to the others.
+func (f *forger) sign(report wire.Report) {
+	sequencers := shuffled(f.run, f.Network.Sequencers().Nodes)
+	send := func(to []wire.NodeID) {
+		digest := report.Digest(f.Network)
+		for _, seat := range f.Network.Executors(f.forged).Nodes {
+			signature := wire.Endorsement{Index: seat.Index, Signature: sim.Key(seat).Sign(digest)}
+			f.Node(seat).Send(&wire.ReportShare{Report: report, Endorsement: signature}, to...)
+		}
+	}
+	send(sequencers[:len(sequencers)/2])
+	if len(report.Verdicts) > 0 && f.lie("forger equivocates", 0.2) {
+		flip(&report.Verdicts[0].Reason)
+	}
+	send(sequencers[len(sequencers)/2:])
+}

@@ -1,0 +1,198 @@
+package simulate
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/storage"
+	"harborline.example/harborline/internal/wire"
+)
+
+const ms = time.Millisecond
+
+// machine is a node, and what the simulation has done to it.
+type machine struct {
+	*sim.Node
+	liar *liar // nil if it is honest
+	// lives has the metrics of each start.
+	lives []*prometheus.Registry
+	// diskFailed says that an operation has failed since its start, which is a cause to stop.
+	diskFailed bool
+	loss       *loss // the latest, if its disk was ever wiped, rewound or rotten
+}
+
+func newRun(seed uint64, log io.Writer) *run {
+	r := &run{
+		World:  &sim.World{Rand: rand.New(rand.NewPCG(seed, 1))}, // to draw the network with
+		result: &Result{Seed: seed, Seen: map[string]int{}}, byNode: map[*sim.Node]*machine{},
+	}
+	// Small committees are drawn most, since they cost least and sit as close to their limits.
+	shape := sim.Shape{
+		Sequencers: pick(r, 4, 4, 4, 4, 5, 7, 7), Storage: pick(r, 4, 4, 4, 4, 5, 7, 7, 12),
+		Gateways: pick(r, 1, 2, 2, 3), Chains: pick(r, 2, 3, 3, 4), Executors: pick(r, 1, 3, 3, 3, 3, 3, 3, 5),
+	}
+	r.World = sim.NewWorld(seed, sim.NewNetwork(shape, r.drawGenesis))
+	p := r.Network.Params
+	r.calmAt = time.Second + r.Upto(pick[time.Duration](r, 60, 120, 240)*p.SlotInterval())
+	r.WorkTime = pick(r, ms/2, 2*ms, 6*ms)
+	r.Conditions = sim.Conditions{Delay: pick(r, ms/5, ms/5, 2*ms, 5*ms), Jitter: pick(r, ms/4, ms, 3*ms)}
+	r.witness, r.traffic = newWitness(r), newSource(r)
+	r.Log, r.Watch, r.Filter, r.Distance = log, r.witness.watch, r.filter, r.weather.delay
+	r.result.Setup = fmt.Sprintf("%+v K=%d R=%d P=%d C=%d batch life %d, slot %v, storm %v",
+		shape, p.Deadline, p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife, p.SlotInterval(), r.calmAt.Round(ms))
+	return r
+}
+
+// drawGenesis keeps deadlines short enough for a storm to outlast them, and long enough for a calm network to meet.
+func (r *run) drawGenesis(g *wire.Genesis) {
+	between := func(low, high wire.Slot) wire.Slot { return low + wire.Slot(r.Rand.Uint64N(uint64(high-low+1))) }
+	age := between(8, 20)
+	g.Params = wire.Params{
+		ReportAge: age, Deadline: between(age+4, 3*age), Patience: between(1, age), Heartbeat: between(1, age/2),
+		BatchLife: between(12, 80), SlotMicros: pick[uint32](r, 10_000, wire.DefaultParams().SlotMicros, 30_000, 50_000),
+		LifetimeSeconds: pick[uint32](r, 30, 600),
+	}
+	for i := range g.Chains {
+		chain := &g.Chains[i]
+		chain.App, chain.AppVersion, chain.Contended = tokens.Name(), tokens.Version(), r.Chance(0.25)
+		for other := range len(g.Chains) {
+			if chain.Contended && other != i && r.Chance(0.5) {
+				chain.HoldsFor = append(chain.HoldsFor, wire.ChainID(other+1))
+			}
+		}
+	}
+}
+
+func production(cfg node.Config) (node.Core, error) {
+	switch cfg.Self.Role {
+	case wire.RoleSequencer:
+		return sequencer.Start(cfg)
+	case wire.RoleStorage:
+		return storage.Start(cfg)
+	case wire.RoleGateway:
+		return gateway.New(cfg)
+	default:
+		return executor.Start(cfg, tokens, func() ([]byte, error) { return nil, nil })
+	}
+}
+
+func (r *run) add(id wire.NodeID, l *liar) *machine {
+	m, start := &machine{liar: l}, production
+	if l != nil && l.start != nil {
+		start = l.start
+	}
+	m.Node = r.Add(id, func(cfg node.Config) (node.Core, error) {
+		m.lives, m.diskFailed = append(m.lives, m.Metrics), false
+		return start(cfg)
+	})
+	r.machines, r.byNode[m.Node] = append(r.machines, m), m
+	return m
+}
+
+// addNodes fills the seats that no liar has taken, and starts every node.
+func (r *run) addNodes() {
+	for _, id := range r.Network.Nodes() {
+		if !slices.ContainsFunc(r.machines, func(m *machine) bool { return m.ID == id }) {
+			r.add(id, nil)
+		}
+	}
+	r.gateways = r.honest(wire.RoleGateway)
+	skew := pick(r, 0, 5*ms, 40*ms, 200*ms)
+	for _, m := range r.machines {
+		r.setClock(m, r.Upto(2*skew)-skew)
+		r.After(r.Upto(20*ms), func() { r.start(m) })
+	}
+}
+
+func (r *run) setClock(m *machine, skew time.Duration) {
+	if m.Skew = skew; m.ID.Role == wire.RoleSequencer {
+		r.witness.fastestClock = max(r.witness.fastestClock, skew)
+	}
+}
+
+func (r *run) where(keep func(*machine) bool) []*machine {
+	return slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return !keep(m) })
+}
+
+func (r *run) honest(role wire.Role) []*machine {
+	return r.where(func(m *machine) bool { return m.ID.Role == role && m.liar == nil })
+}
+
+// start starts a node that is down. If it had stopped itself, that needs a cause.
+func (r *run) start(m *machine) {
+	if m.Err != nil && m.liar == nil {
+		rotten := m.loss != nil && m.loss.rot
+		r.holds(noNeedlessStop, m.diskFailed || rotten, "%v", m.Err)
+		if r.note("%v", m.Err); rotten && !m.diskFailed {
+			r.saw("path/stopped for rot")
+			r.loseDisk(m, m.Wipe) // as its error advises
+		}
+	}
+	_ = m.Start() // a failure stays in Err, for the next start to judge
+}
+
+// supervise restarts the nodes that stop themselves.
+func (r *run) supervise() {
+	for _, m := range r.machines {
+		if m.Err != nil {
+			r.start(m)
+		}
+	}
+	r.After(100*ms, r.supervise)
+}
+
+func (r *run) unreadyNode() string {
+	for _, m := range r.machines {
+		if m.liar == nil && !m.ready() {
+			return m.String() + " is not ready"
+		}
+	}
+	return ""
+}
+
+func (m *machine) ready() bool { return m.Up() && m.Core.Ready() }
+
+// counted sums each counter over some of a node's lives.
+func counted(lives []*prometheus.Registry) map[string]int {
+	sums := map[string]int{}
+	for _, life := range lives {
+		families, _ := life.Gather() // it returns all that it could gather
+		for _, family := range families {
+			for _, metric := range family.GetMetric() {
+				sums[family.GetName()] += int(metric.GetCounter().GetValue())
+			}
+		}
+	}
+	return sums
+}
+
+// paths names the counters that show a rare path of a core to have run.
+var paths = map[string]string{
+	"harborline_sequencer_fetched_slots_total":  "sequencer caught up",
+	"harborline_storage_repaired_batches_total": "shards repaired",
+	"harborline_executor_snapshots_total":       "snapshot adopted",
+	"harborline_gateway_stuck_lanes_total":      "lane given up",
+}
+
+// tally adds to the result what the world and the cores have counted.
+func (r *run) tally() {
+	seen, harm := r.result.Seen, r.Harm
+	seen["fault/loss"], seen["fault/duplication"], seen["fault/reordering"] = harm.Lost, harm.Duplicated, harm.Reordered
+	seen["fault/dropped write"], seen["fault/torn write"], seen["path/slot"] = harm.Dropped, harm.Torn, int(r.witness.head)
+	for _, m := range r.machines {
+		sums := counted(m.lives)
+		for counter, path := range paths {
+			seen["path/"+path] += sums[counter]
+		}
+	}
+}

@@ -1,0 +1,164 @@
+// Package simulate runs the production cores of all four roles together from one seed, and holds them to the
+// network's promises.
+//
+// The seed draws a network, its liars, its traffic and its faults. A storm of faults is followed by a calm, in which
+// only the liars go on, and in which every node must recover and every submission end. A witness checks each message
+// of an honest node as it is sent; what clients were told goes to the benchmark's checker at the end.
+//
+// A run stays within the fault model: any number of nodes may be down or cut off, but liars and lost disks together
+// never pass what their committee bears. So every violation is a bug. Nothing here may depend on map order, since a
+// seed has to replay.
+package simulate
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// The checks that only a simulation can make. The others are those of package check.
+const (
+	noConflictingVotes = "no_conflicting_votes" // by one honest key
+	durableBeforeSent  = "durable_before_sent"  // a vote or a receipt
+	oneLog             = "one_log"              // each slot has one block, and each batch one slot
+	logRules           = "log_rules"            // slots link up, are not post-dated, and admit no late report
+	sameWord           = "same_word"            // honest replicas sign the same roots, outcomes and reports
+	savedWhenFinal     = "saved_when_final"     // a client hears "saved" only of a final slot
+	trueAnswers        = "true_answers"         // an answer has a valid proof, fits its request, and stays true
+	malformedSkipped   = "malformed_skipped"    // a miscoded or badly signed entry has no outcome
+	noNeedlessStop     = "no_needless_stop"     // an honest node stops only for its disk, and never panics
+	progressReturns    = "progress_returns"     // once the faults have ended
+	sameTrace          = "same_trace"           // from the same seed
+)
+
+// patience is how long each step of the calm may take.
+const patience = 20 * time.Second
+
+// Violation is a broken check.
+type Violation struct{ Check, Detail string }
+
+// Result is what came of one seed.
+type Result struct {
+	Seed       uint64
+	Setup      string // the network and its liars
+	Violations []Violation
+	// Seen counts the faults that did harm, the lies told, the rare paths taken and the cases checked.
+	Seen map[string]int
+	// Trace digests every message and its time.
+	Trace uint64
+}
+
+// Replay is the command that runs the seed again.
+func (r *Result) Replay() string { return fmt.Sprintf("go run ./cmd/harborline-sim run %d", r.Seed) }
+
+func (r *Result) String() string {
+	text := fmt.Sprintf("seed %d: %s\n", r.Seed, r.Setup)
+	for _, v := range r.Violations {
+		text += fmt.Sprintf("  broke %s: %s\n", v.Check, v.Detail)
+	}
+	if len(r.Violations) > 0 {
+		text += fmt.Sprintf("  replay: %s\n", r.Replay())
+	}
+	return text
+}
+
+// run is one seed's world.
+type run struct {
+	*sim.World
+	result   *Result
+	machines []*machine
+	byNode   map[*sim.Node]*machine
+	calmAt   time.Duration
+	weather  weather
+	witness  *witness
+	traffic  *source
+	reads    []*read
+
+	honestChains []wire.ChainID
+	gateways     []*machine // the honest ones
+	crook        *crook     // nil unless a gateway lies
+	forged       wire.ChainID
+}
+
+// Run simulates one seed. log, unless it is nil, takes the faults and the nodes' logs.
+func Run(seed uint64, log io.Writer) *Result {
+	r := newRun(seed, log)
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.fail(noNeedlessStop, "panic: %v\n%s", cause, debug.Stack())
+		}
+		r.result.Trace = r.Trace()
+	}()
+	r.castLiars()
+	r.addNodes()
+	r.scheduleTraffic()
+	r.scheduleFaults()
+	r.supervise()
+	r.RunUntil(r.calmAt, r.broken)
+	r.note("calm")
+	if r.recovers() {
+		r.inspect()
+	}
+	r.tally()
+	return r.result
+}
+
+func (r *run) recovers() bool {
+	return r.await(r.unreadyNode) && r.await(r.openCall) && r.await(r.probe())
+}
+
+// await runs until lacking, which says what has yet to happen, says nothing.
+func (r *run) await(lacking func() string) bool {
+	for end := r.Elapsed() + patience; !r.broken(); r.RunUntil(5*time.Millisecond, r.broken) {
+		what := lacking()
+		if what == "" {
+			return true
+		}
+		if r.Elapsed() > end {
+			r.fail(progressReturns, "%s, %v after the last fault, at slot %d", what, r.Elapsed()-r.calmAt, r.witness.head)
+		}
+	}
+	return false
+}
+
+func (r *run) broken() bool { return len(r.result.Violations) > 0 }
+func (r *run) calm() bool   { return r.Elapsed() >= r.calmAt }
+
+func (r *run) fail(check, format string, args ...any) {
+	detail := fmt.Sprintf("at %v, ", r.Elapsed()) + fmt.Sprintf(format, args...)
+	r.note("broke %s %s", check, detail)
+	if !slices.ContainsFunc(r.result.Violations, func(v Violation) bool { return v.Check == check }) {
+		r.result.Violations = append(r.result.Violations, Violation{check, detail})
+	}
+}
+
+// holds counts a case of a check, and fails it unless ok.
+func (r *run) holds(check string, ok bool, format string, args ...any) {
+	if r.saw("checked/" + check); !ok {
+		r.fail(check, format, args...)
+	}
+}
+
+func (r *run) saw(what string) { r.result.Seen[what]++ }
+
+func (r *run) note(format string, args ...any) {
+	if r.Log != nil {
+		fmt.Fprintf(r.Log, "time=%v slot=%d %s\n", r.Elapsed(), r.witness.head, fmt.Sprintf(format, args...))
+	}
+}
+
+func pick[T any](r *run, list ...T) T { return list[r.Rand.IntN(len(list))] }
+
+func shuffled[T any](r *run, list []T) []T {
+	list = slices.Clone(list)
+	r.Rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	return list
+}
+
+// some draws from one to all of a list.
+func some[T any](r *run, list []T) []T { return shuffled(r, list)[:1+r.Rand.IntN(len(list))] }

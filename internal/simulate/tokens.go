@@ -1,0 +1,113 @@
+package simulate
+
+import (
+	"errors"
+	"fmt"
+
+	"harborline.example/harborline/app"
+)
+
+// The application of every simulated chain is built to be contended. It has a few purses, which are counters that
+// often run dry, and a few registers, whose values depend on the order of all writes.
+const (
+	purses    = 3
+	registers = 2
+	firstSum  = 30 // in each purse
+	// brim is a counter that starts close to overflow, and calls one that counts the committed calls.
+	brim, calls uint8 = purses, purses + 1
+
+	callDo, queryState = "do", "state"
+)
+
+type op string
+
+const (
+	opAdd     op = "add"
+	opTake    op = "take"
+	opCount   op = "count"
+	opPeek    op = "peek"
+	opStir    op = "stir"
+	opSend    op = "send"
+	opReceive op = "receive"
+	opRefuse  op = "refuse"
+	opPanic   op = "panic"
+)
+
+// step is one thing that a call does.
+type step struct {
+	Op     op
+	Key    uint8       `json:",omitempty"`
+	Amount uint64      `json:",omitempty"`
+	Chain  app.ChainID `json:",omitempty"`
+}
+
+// state is all that a chain holds.
+type state struct {
+	Counters  [calls + 1]uint64
+	Registers [registers]uint64
+}
+
+var (
+	counters   = app.NewCounters[uint8]("counter")
+	register   = app.NewTable[uint8, uint64]("register")
+	errRefused = app.NewError("refused", "the call was made to fail")
+	tokens     = newTokens()
+)
+
+func newTokens() *app.Application {
+	a := app.New("tokens", 1)
+	a.Genesis(func(ctx *app.Context, _ []byte) error {
+		err := counters.Add(ctx, brim, app.MaxCounter-firstSum)
+		for key := range uint8(purses) {
+			err = errors.Join(err, counters.Add(ctx, key, firstSum))
+		}
+		return err
+	})
+	app.Call(a, callDo, "Takes steps, and returns what they read.", func(ctx *app.Context, steps []step) ([]uint64, error) {
+		var seen []uint64
+		for _, s := range steps {
+			if err := s.take(ctx, &seen); err != nil {
+				return nil, err
+			}
+		}
+		ctx.Emit("done", len(steps))
+		return seen, counters.Add(ctx, calls, 1)
+	})
+	app.Query(a, queryState, "Returns everything.", func(view *app.View, _ app.None) (s state, _ error) {
+		for key := range s.Counters {
+			s.Counters[key] = counters.Get(view, uint8(key))
+		}
+		for key := range s.Registers {
+			s.Registers[key], _ = register.Get(view, uint8(key))
+		}
+		return s, nil
+	})
+	return a
+}
+
+func (s step) take(ctx *app.Context, seen *[]uint64) (err error) {
+	switch s.Op {
+	case opAdd:
+		err = counters.Add(ctx, s.Key, s.Amount)
+	case opTake:
+		err = counters.Take(ctx, s.Key, s.Amount)
+	case opCount:
+		*seen = append(*seen, counters.Get(ctx, s.Key))
+	case opPeek, opStir:
+		value, _ := register.Get(ctx, s.Key)
+		if *seen = append(*seen, value); s.Op == opStir {
+			register.Set(ctx, s.Key, value*1_000_003+s.Amount)
+		}
+	case opSend:
+		err = ctx.Send(s.Chain, remittance(s.Amount))
+	case opReceive:
+		_, err = ctx.Receive(s.Chain)
+	case opRefuse:
+		err = errRefused
+	case opPanic:
+		panic("the call was made to panic")
+	}
+	return err
+}
+
+func remittance(amount uint64) []byte { return fmt.Append(nil, amount) }

@@ -1,0 +1,175 @@
+package simulate
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/bench/traffic"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// submission is one distinct submission, and all that is known of its fate.
+type submission struct {
+	*wire.Submission
+	id    wire.ID
+	plan  *traffic.Plan
+	calls []*call // the first, and perhaps a copy
+
+	// What a lying gateway did with it: ordered a copy, or one in which not all legs were sound and together.
+	replayed, mangled bool
+	// sound lists the chains for which a lying gateway made a well-formed entry.
+	sound []wire.ChainID
+}
+
+// source draws a run's traffic, and gives it to the checker again.
+type source struct {
+	*run
+	users       []*sig.Key
+	submissions []*submission
+	byID        map[wire.ID]*submission
+}
+
+var stateQuestion = wire.Question{Query: queryState}
+
+func newSource(r *run) *source {
+	s := &source{run: r, byID: map[wire.ID]*submission{}}
+	for user := range pick(r, 2, 5, 12) {
+		s.users = append(s.users, sig.NewKey(sig.Seed{byte(user)}))
+	}
+	return s
+}
+
+// Plan implements check.Source.
+func (s *source) Plan(number uint64) *traffic.Plan { return s.submissions[number].plan }
+
+// Read implements check.Source. Every question is the same.
+func (s *source) Read(uint64) traffic.Read {
+	return traffic.Read{Questions: slices.Repeat([]traffic.Question{{Question: stateQuestion}}, s.Network.ChainCount())}
+}
+
+// NewModel implements check.Source.
+func (s *source) NewModel(chain wire.ChainID) (*traffic.Model, error) {
+	return traffic.NewModel(tokens, chain, nil)
+}
+
+// scheduleTraffic sends bursts throughout the storm, so that calls meet in a slot and behind holds.
+func (r *run) scheduleTraffic() {
+	bundles, burst := pick(r, 0.3, 0.6, 0.9), pick(r, 1, 4, 10)
+	for range 8 + r.Rand.IntN(24) {
+		at := 100*ms + r.Upto(r.calmAt-200*ms)
+		for range 1 + r.Rand.IntN(burst) {
+			r.After(at+r.Upto(30*ms), func() { r.offer(r.traffic.draw(r.Chance(bundles))) })
+		}
+		for range 2 {
+			r.After(at+r.Upto(300*ms), r.drawRead)
+		}
+	}
+}
+
+// offer hands a submission to a client, to the lying gateway, or to both.
+func (r *run) offer(s *submission) {
+	if r.crook != nil && r.Chance(0.3) {
+		if r.crook.take(s); r.Chance(0.5) {
+			return
+		}
+	}
+	r.call(s)
+	if r.Chance(0.2) {
+		r.callLater(s, r.Upto(pick(r, 0, 30*ms, 2*time.Second)))
+	}
+}
+
+// draw makes a submission that conserves the sum of all purses. In a bundle the first leg pays the others.
+func (s *source) draw(bundle bool) *submission {
+	plan, chains := new(traffic.Plan), []wire.ChainID{pick(s.run, s.honestChains...)}
+	if bundle {
+		chains = shuffled(s.run, s.chains())[:2+s.Rand.IntN(s.Network.ChainCount()-1)]
+		if s.Chance(0.5) {
+			plan.Decider = pick(s.run, chains...)
+		}
+	}
+	steps := make([][]step, len(chains))
+	for i, chain := range chains {
+		amount := 1 + s.Rand.Uint64N(firstSum/2)
+		steps[0] = append(steps[0], step{Op: opTake, Key: s.key(purses), Amount: amount})
+		if i > 0 {
+			steps[0] = append(steps[0], step{Op: opSend, Chain: chain, Amount: amount})
+			steps[i] = append(steps[i], step{Op: opReceive, Chain: chains[0]})
+			plan.Messages = append(plan.Messages, wire.LegMessage{From: chains[0], To: chain, Data: remittance(amount)})
+		}
+		steps[i] = append(steps[i], step{Op: opAdd, Key: s.key(purses), Amount: amount})
+		for s.Chance(0.4) {
+			steps[i] = append(steps[i], s.drawStep())
+		}
+	}
+	if leg := s.Rand.IntN(len(chains)); s.Chance(0.1) && chains[leg] != s.forged {
+		flaw := pick(s.run, flaws...)
+		steps[leg], plan.Culprit, plan.FailureCode = append(steps[leg], flaw.step), chains[leg], flaw.err.Code
+	}
+	return s.sign(plan, chains, steps, pick(s.run, 60*ms, time.Second, 4*time.Second, 25*time.Second, 25*time.Second))
+}
+
+// flaws are steps that fail in any state.
+var flaws = []struct {
+	step step
+	err  *app.Error
+}{{step{Op: opRefuse}, errRefused}, {step{Op: opPanic}, app.ErrPanic}, {step{Op: opReceive}, app.ErrMessages}}
+
+func (s *source) chains() (all []wire.ChainID) {
+	for chain := range s.Network.ChainCount() {
+		all = append(all, wire.ChainID(chain+1))
+	}
+	return all
+}
+
+func (s *source) key(count int) uint8 { return uint8(s.Rand.IntN(count)) }
+
+func (s *source) drawStep() step {
+	amount := 1 + s.Rand.Uint64N(firstSum)
+	return pick(s.run,
+		step{Op: opStir, Key: s.key(registers), Amount: amount}, step{Op: opStir, Amount: amount},
+		step{Op: opPeek, Key: s.key(registers)}, step{Op: opCount, Key: s.key(purses)},
+		step{Op: pick(s.run, opAdd, opTake), Key: brim, Amount: amount})
+}
+
+func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step, life time.Duration) *submission {
+	plan.Number = uint64(len(s.submissions))
+	body := &wire.Submission{Header: wire.Header{
+		Network: s.Network.ID, Expiry: wire.TimeOf(s.Now().Add(life)), Decider: plan.Decider, Messages: plan.Messages,
+	}}
+	binary.BigEndian.PutUint64(body.Header.Salt[:], plan.Number)
+	for i, chain := range chains {
+		user := s.Rand.IntN(len(s.users))
+		args, _ := json.Marshal(steps[i]) // steps hold only numbers and strings
+		leg := wire.Leg{Signer: s.users[user].Public(), Method: callDo, Args: args}
+		if s.Chance(0.01) {
+			leg.Memo = make([]byte, 40<<10) // enough for a lane of its own
+		}
+		plan.Legs = append(plan.Legs, traffic.Leg{Chain: chain, User: user, Signer: leg.Signer, Method: callDo, Args: args})
+		body.Legs, body.Header.Legs = append(body.Legs, leg), append(body.Header.Legs, wire.LegRef{Chain: chain, Digest: leg.Digest()})
+	}
+	signed := &submission{Submission: body, id: body.Header.ID(), plan: plan}
+	for i, leg := range plan.Legs {
+		body.Legs[i].Signature = s.users[leg.User].Sign(signed.id)
+	}
+	s.submissions, s.byID[signed.id] = append(s.submissions, signed), signed
+	return signed
+}
+
+// probe sends bundles that touch every honest chain and cannot fail, until one commits.
+func (r *run) probe() (lacking func() string) {
+	var c *call
+	return func() string {
+		if c != nil && c.committed() {
+			return ""
+		}
+		if c == nil || c.over {
+			c = r.call(r.traffic.sign(new(traffic.Plan), r.honestChains, make([][]step, len(r.honestChains)), patience))
+		}
+		return "no new bundle commits"
+	}
+}

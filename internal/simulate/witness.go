@@ -1,0 +1,154 @@
+package simulate
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/consensus"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// durableShare of the votes and receipts are looked for on their sender's disk, which takes a copy of the disk.
+const durableShare = 0.05
+
+// witness checks what honest nodes send, whether or not it arrives.
+type witness struct {
+	*run
+	head, lastBatch wire.Slot // the newest final slot that any node was sent, and the newest with a batch
+	headers         map[wire.Slot]wire.BlockHeader
+	fastestClock    time.Duration // of any sequencer, ever
+
+	facts    map[fact]sig.Hash
+	votes    map[vote]sig.Hash
+	voted    map[wire.NodeID]wire.View // the highest
+	complete map[wire.NodeID]wire.Slot // what each storage node last said that it holds
+	builtOn  map[fact]wire.Slot        // the first report that was built on each
+	verified map[*wire.SignedAttestation]bool
+}
+
+// fact is something that must have one value.
+type fact struct {
+	what   string
+	chain  wire.ChainID
+	number uint64
+}
+
+type vote struct {
+	voter wire.NodeID
+	view  wire.View
+	kind  wire.VoteKind
+}
+
+func newWitness(r *run) *witness {
+	return &witness{
+		run: r, headers: map[wire.Slot]wire.BlockHeader{}, facts: map[fact]sig.Hash{}, votes: map[vote]sig.Hash{},
+		voted: map[wire.NodeID]wire.View{}, complete: map[wire.NodeID]wire.Slot{}, builtOn: map[fact]wire.Slot{},
+		verified: map[*wire.SignedAttestation]bool{},
+	}
+}
+
+func (w *witness) agree(check string, f fact, value sig.Hash) {
+	if first, known := w.facts[f]; known {
+		w.holds(check, first == value, "the %s (chain %d, number %d) is both %s and %s", f.what, f.chain, f.number, first, value)
+	} else {
+		w.facts[f] = value
+	}
+}
+
+func (w *witness) watch(from *sim.Node, m wire.Message) {
+	sender, chain := w.byNode[from], from.ID.Chain
+	// A lying sequencer's messages are changed only later, so the slots that it sends here are true.
+	switch m := m.(type) {
+	case *wire.ProvenSlice:
+		w.slice(m)
+	case *wire.FoundSlice:
+		w.slice(&m.ProvenSlice)
+	}
+	if sender.liar != nil {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Vote:
+		w.vote(sender, m.Ballot)
+		w.durable(sender, "vote", m.Endorsement.Signature[:])
+	case *wire.Receipt:
+		w.durable(sender, "receipt", m.Root[:])
+	case *wire.Holdings:
+		w.complete[from.ID] = m.Complete
+	case *wire.SignedRoot:
+		w.agree(sameWord, fact{"root of a slot", chain, uint64(m.Slot)}, m.Root)
+	case *wire.Results:
+		if a := &m.Attestation; len(m.Outcomes) > 0 {
+			w.agree(sameWord, fact{"root of a slot", chain, uint64(a.Slot)}, a.Root)
+			w.agree(sameWord, fact{"attestation of a slot", chain, uint64(a.Slot)}, a.Digest(w.Network))
+		}
+	case *wire.ReportShare:
+		w.report(&m.Report)
+	}
+}
+
+func (w *witness) report(r *wire.Report) {
+	w.agree(sameWord, fact{"report of a slot", r.Chain, uint64(r.Slot)}, r.Digest(w.Network))
+	base := fact{chain: r.Chain, number: uint64(r.Prev)}
+	if first, known := w.builtOn[base]; known && r.Slot > first {
+		w.saw("path/missed report")
+	}
+	w.builtOn[base] = max(w.builtOn[base], r.Slot)
+}
+
+func (w *witness) durable(m *machine, what string, content []byte) {
+	if (m.loss == nil || !m.loss.rot) && w.Chance(durableShare) {
+		w.holds(durableBeforeSent, m.Disk.Durable(content), "%s sent a %s that a crash would take from its disk", m, what)
+	}
+}
+
+var opposite = map[wire.VoteKind]wire.VoteKind{wire.Nullify: wire.Finalize, wire.Finalize: wire.Nullify}
+
+func (w *witness) vote(m *machine, b wire.Ballot) {
+	block, again := w.votes[vote{m.ID, b.View, b.Kind}]
+	_, opposed := w.votes[vote{m.ID, b.View, opposite[b.Kind]}]
+	conflict := opposed || (again && block != b.Block)
+	if conflict && m.mayHaveForgotten(b.View) {
+		w.saw("path/lost disk counted as a fault")
+	} else {
+		w.holds(noConflictingVotes, !conflict, "%s contradicts itself with a vote of kind %d in view %d", m, b.Kind, b.View)
+	}
+	w.votes[vote{m.ID, b.View, b.Kind}], w.voted[m.ID] = b.Block, max(w.voted[m.ID], b.View)
+}
+
+func (w *witness) slice(p *wire.ProvenSlice) {
+	h := &p.Header
+	if _, known := w.headers[h.Slot]; !known {
+		w.newSlot(h)
+	}
+	w.agree(oneLog, fact{what: "block of a slot", number: uint64(h.Slot)}, h.Hash())
+	for i := range p.Slice.Batches {
+		root := p.Slice.Batches[i].Root
+		w.lastBatch = max(w.lastBatch, h.Slot)
+		w.agree(oneLog, fact{what: "block of the batch " + root.String()}, h.Hash())
+		if w.crook != nil && w.crook.lies[root] != "" {
+			w.saw("lie/crook " + w.crook.lies[root])
+			delete(w.crook.lies, root)
+		}
+	}
+	for _, r := range p.Slice.Reports {
+		w.holds(logRules, h.Slot <= r.Slot+w.Network.Params.ReportAge,
+			"slot %d admits chain %d's report for slot %d", h.Slot, r.Chain, r.Slot)
+	}
+}
+
+func (w *witness) newSlot(h *wire.BlockHeader) {
+	w.headers[h.Slot], w.head = *h, max(w.head, h.Slot)
+	ahead := h.Time.Std().Sub(w.Now())
+	w.holds(logRules, ahead <= w.fastestClock+consensus.ClockMargin, "slot %d is dated %v ahead", h.Slot, ahead)
+	if parent, known := w.headers[h.Slot-1]; known {
+		w.holds(logRules, h.Parent == parent.Hash() && h.Time > parent.Time, "slot %d does not follow the last", h.Slot)
+		if h.View > parent.View+1 {
+			w.saw("path/leader skipped")
+		}
+	}
+	if len(h.Lagging) > 0 {
+		w.saw("path/lag flag")
+	}
+}
