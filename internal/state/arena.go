@@ -18,6 +18,7 @@ const (
 	offsetBits  = 15 // of a ref; the other 17 number the pages, for 32 GB in all
 	pageBytes   = unitBytes << offsetBits
 	markBit     = 0x80
+	hugeBytes   = 2 << 20
 )
 
 // classBytes lists the sizes of records: every unit up to 256 bytes, then four for each doubling.
@@ -88,6 +89,7 @@ type ref uint32
 type arena struct {
 	pages [][]byte
 	free  [markBit]ref // by class
+	spare []byte       // of a huge page
 }
 
 func (a *arena) at(r ref) record {
@@ -104,12 +106,30 @@ func (a *arena) allocate(class uint8) ref {
 		if last++; last+1 >= 1<<(32-offsetBits) {
 			panic("state: the chain has outgrown 32 GB")
 		}
-		// The first pages are small, so that a small table is cheap.
-		a.pages = append(a.pages, make([]byte, 0, max(size, pageBytes>>max(5-last, 0))))
+		a.pages = append(a.pages, a.newPage(size))
 	}
 	offset := len(a.pages[last])
 	a.pages[last] = a.pages[last][:offset+size]
 	return ref((last+1)<<offsetBits | offset/unitBytes)
+}
+
+// newPage returns room for at least size bytes. The first pages are small, so that a small table is cheap.
+func (a *arena) newPage(size int) (page []byte) {
+	if len(a.pages) < 8 || size > pageBytes {
+		return make([]byte, 0, max(size, pageBytes>>max(5-len(a.pages), 0)))
+	}
+	if len(a.spare) == 0 {
+		a.spare = hugePage(a)
+	}
+	page, a.spare = a.spare[:0:pageBytes], a.spare[pageBytes:]
+	return page
+}
+
+func (a *arena) add(key, value []byte) ref {
+	class := classFor(key, value)
+	r := a.allocate(class)
+	a.at(r).fill(class, key, value)
+	return r
 }
 
 func (a *arena) release(r ref) {

@@ -2,9 +2,12 @@ package state
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"maps"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -18,34 +21,37 @@ type twin map[string][]byte
 
 // root computes the tree's root from its definition.
 func (m twin) root() sig.Hash {
-	var leaves []Leaf
+	var leaves []leaf
 	for key, value := range m {
 		leaves = append(leaves, leafOf([]byte(key), value))
 	}
-	if len(leaves) == 0 {
-		return sig.Hash{}
-	}
+	slices.SortFunc(leaves, byPath)
 	return naiveRoot(leaves, 0)
 }
 
-func naiveRoot(leaves []Leaf, bit uint8) sig.Hash {
-	if len(leaves) == 1 {
-		return leaves[0].hash()
+func naiveRoot(leaves []leaf, depth int) sig.Hash {
+	if len(leaves) == 0 {
+		return sig.Hash{}
 	}
-	var sides [2][]Leaf
-	for _, leaf := range leaves {
-		sides[leaf.Path.bit(bit)] = append(sides[leaf.Path.bit(bit)], leaf)
+	var data []byte
+	var children [fanOut][]leaf
+	for _, l := range leaves {
+		data, children[l.digit(depth)] = append(data, l[:]...), append(children[l.digit(depth)], l)
 	}
-	if len(sides[0]) == 0 || len(sides[1]) == 0 {
-		return naiveRoot(leaves, bit+1)
+	if len(leaves) > bucketLeaves {
+		data = nil
+		for _, child := range children {
+			hash := naiveRoot(child, depth+1)
+			data = append(data, hash[:]...)
+		}
 	}
-	return hashFork(bit, &[2]sig.Hash{naiveRoot(sides[0], bit+1), naiveRoot(sides[1], bit+1)})
+	return sha256.Sum256(data)
 }
 
 func TestAgreesWithNaiveTwin(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		keys := rapid.SampledFrom([]int{2, 20, 1500}).Draw(t, "keys")
+		keys := rapid.SampledFrom([]int{2, 12, 50, 1500}).Draw(t, "keys")
 		anyKey := func() []byte { return []byte(strconv.Itoa(random.IntN(keys))) }
 		s, tree, past := New(NewTable(), 0), new(Tree), []twin{{}}
 		var slots []Changes
@@ -82,11 +88,6 @@ func TestAgreesWithNaiveTwin(t *testing.T) {
 				view, ok := s.At(uint64(then))
 				require.True(t, ok)
 				require.Equal(t, past[then][string(key)], view.Get(key))
-				proof, value := tree.Prove(key), now[string(key)]
-				require.True(t, proof.Verify(root, key, value))
-				require.False(t, proof.Verify(root, key, []byte("another")))
-				require.Equal(t, value == nil, proof.Verify(root, key, nil))
-				require.Equal(t, value == nil, proof.Verify(root, key, nil) || tree.Prove(anyKey()).Verify(root, key, nil))
 			}
 		}
 		merged := NewTable()
@@ -109,7 +110,7 @@ func TestSpaceIsReusedAndOldViewsAreRefused(t *testing.T) {
 		tree.Apply(s.Seal(slot))
 	}
 	require.Len(t, s.table.records.pages, 1)
-	require.Less(t, tree.leaves.last+tree.forks.last, link(30))
+	require.Len(t, tree.nodes.pages, 1)
 	_, ok := s.At(last - ViewSlots - 1)
 	require.False(t, ok)
 	view, ok := s.At(last - ViewSlots)
@@ -118,13 +119,29 @@ func TestSpaceIsReusedAndOldViewsAreRefused(t *testing.T) {
 	require.Nil(t, view.Get(numbered(last-ViewSlots+1)))
 }
 
+func TestLargeStateGrowsAndShrinks(t *testing.T) {
+	const keys = 60_000
+	s, tree := New(NewTable(), 0), new(Tree)
+	for slot, value := range [][]byte{[]byte("value"), nil} {
+		for i := range uint64(keys) {
+			s.Set(numbered(i+uint64(slot)), value)
+		}
+		tree.Apply(s.Seal(uint64(slot + 1)))
+		runtime.GC()
+		require.Equal(t, Build(s.Table()).Root(), tree.Root())
+	}
+	require.Equal(t, twin{string(numbered(0)): []byte("value")}.root(), tree.Root())
+}
+
 func FuzzChanges(f *testing.F) {
 	f.Add([]byte(Changes{}.Add([]byte("key"), []byte("value")).Add([]byte("key"), nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		table, tree := NewTable(), new(Tree)
-		table.Apply(data)
-		tree.Apply(data)
-		require.Equal(t, Build(table).Root(), tree.Root())
+		s, tree := New(NewTable(), 0), new(Tree)
+		for key, value := range Changes(data).All() {
+			s.Set(key, value)
+		}
+		tree.Apply(s.Seal(1))
+		require.Equal(t, Build(s.Table()).Root(), tree.Root())
 	})
 }
 

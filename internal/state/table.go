@@ -45,7 +45,7 @@ func (t *Table) Len() int { return t.count }
 // Bytes is the length of all keys and values.
 func (t *Table) Bytes() int { return t.bytes }
 
-// Get returns a key's value, or nil. The bytes are valid until the next Set.
+// Get returns a key's value, or nil. The bytes are valid until the next Set, and while the table is in use.
 func (t *Table) Get(key []byte) []byte {
 	_, r := t.find(t.hash(key), key)
 	return r.value()
@@ -131,9 +131,8 @@ func (t *Table) put(hash uint64, at int, old record, key, value []byte) record {
 		old.fill(class, key, value)
 		return old
 	}
-	s.cells[at] = cell{uint32(hash), t.records.allocate(class)}
+	s.cells[at] = cell{uint32(hash), t.records.add(key, value)}
 	r := t.records.at(s.cells[at].ref)
-	r.fill(class, key, value)
 	if old != nil {
 		t.records.release(oldRef)
 	} else if s.used++; 4*s.used > 3*len(s.cells) {

@@ -1,259 +1,286 @@
 package state
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"harborline.example/harborline/internal/sig"
 )
 
-// Path is where a key sits in the tree: the first 160 bits of its SHA-256. That length lets a leaf be hashed in one
-// block of SHA-256.
-type Path [20]byte
-
-// The first byte of what is hashed, which sets these apart from package merkle's nodes and from tagged digests.
 const (
-	leafPrefix = 2
-	forkPrefix = 3
+	pathBytes = 20
+	leafBytes = pathBytes + sha256.Size
+	// bucketLeaves is the most leaves that are hashed as one list.
+	bucketLeaves = 8
+	fanOut       = 4
+	// A fork is its children's hashes and then their refs. No bucket has the length of the first or of both.
+	forkHashBytes = fanOut * sha256.Size
+	forkBytes     = forkHashBytes + fanOut*4
 )
 
-func pathOf(key []byte) Path {
-	sum := sha256.Sum256(key)
-	return Path(sum[:len(Path{})])
+// leaf stands for one key: its path, which is the first 160 bits of its SHA-256, and the SHA-256 of its value.
+type leaf [leafBytes]byte
+
+func leafOf(key, value []byte) (l leaf) {
+	path := sha256.Sum256(key)
+	copy(l[:], path[:pathBytes])
+	*(*[sha256.Size]byte)(l[pathBytes:]) = sha256.Sum256(value)
+	return l
 }
 
-func (p *Path) bit(i uint8) uint8 { return p[i/8] >> (7 - i%8) & 1 }
+var noValue = sha256.Sum256(nil)
 
-// firstDifference takes two different paths.
-func firstDifference(a, b *Path) uint8 {
-	i := 0
-	for a[i] == b[i] {
-		i++
+func (l *leaf) path() [pathBytes]byte { return [pathBytes]byte(l[:]) }
+func (l *leaf) deletes() bool         { return [sha256.Size]byte(l[pathBytes:]) == noValue }
+
+// digit picks the child at a depth.
+func (l *leaf) digit(depth int) int { return int(l[depth/4]>>(6-depth%4*2)) % fanOut }
+
+func byPath(a, b leaf) int { return bytes.Compare(a[:pathBytes], b[:pathBytes]) }
+
+// split reorders leaves by their digit at a depth, and returns each child's.
+func split(leaves []leaf, depth int) [fanOut][]leaf {
+	low, high := halve(leaves, depth, 2)
+	a, b := halve(low, depth, 1)
+	c, d := halve(high, depth, 1)
+	return [...][]leaf{a, b, c, d}
+}
+
+func halve(leaves []leaf, depth, bit int) (low, high []leaf) {
+	i, j := 0, len(leaves)-1
+	for i <= j {
+		switch {
+		case leaves[i].digit(depth)&bit == 0:
+			i++
+		case leaves[j].digit(depth)&bit != 0:
+			j--
+		default:
+			leaves[i], leaves[j] = leaves[j], leaves[i]
+		}
 	}
-	return uint8(8*i + bits.LeadingZeros8(a[i]^b[i]))
+	return leaves[:i], leaves[i:]
 }
 
-// Leaf stands for one key.
-type Leaf struct {
-	Path  Path
-	Value sig.Hash // SHA-256 of the value
+// node is a fork, or a bucket of leaves by ascending path. It is stored as it is hashed.
+type node []byte
+
+func (n node) isFork() bool        { return len(n) == forkBytes }
+func (n node) child(digit int) ref { return ref(binary.LittleEndian.Uint32(n[forkHashBytes+4*digit:])) }
+
+func (n node) setChild(digit int, s subtree) {
+	copy(n[digit*sha256.Size:], s.hash[:])
+	binary.LittleEndian.PutUint32(n[forkHashBytes+4*digit:], uint32(s.at))
 }
 
-func leafOf(key, value []byte) Leaf { return Leaf{pathOf(key), sha256.Sum256(value)} }
-
-func (l *Leaf) hash() sig.Hash {
-	buf := [1 + len(Path{}) + sha256.Size]byte{leafPrefix}
-	copy(buf[1:], l.Path[:])
-	copy(buf[1+len(Path{}):], l.Value[:])
-	return sha256.Sum256(buf[:])
+func (n node) hash() sig.Hash {
+	if n.isFork() {
+		n = n[:forkHashBytes]
+	}
+	return sha256.Sum256(n)
 }
 
-func hashFork(bit uint8, children *[2]sig.Hash) sig.Hash {
-	buf := [2 + 2*sha256.Size]byte{forkPrefix, bit}
-	copy(buf[2:], children[0][:])
-	copy(buf[2+sha256.Size:], children[1][:])
-	return sha256.Sum256(buf[:])
+// find returns a bucket's leaf with the same path, or nil.
+func (n node) find(l *leaf) *leaf {
+	for ; len(n) > 0; n = n[leafBytes:] {
+		if found := (*leaf)(n); found.path() == l.path() {
+			return found
+		}
+	}
+	return nil
 }
 
-// fork splits the leaves below it by the first bit in which their paths differ.
-type fork struct {
-	children [2]link
-	bit      uint8
-	stale    bool // hash is out of date, and then so are those of all forks above
-	hash     sig.Hash
+func (n node) appendLeaves(list []leaf) []leaf {
+	for ; len(n) > 0; n = n[leafBytes:] {
+		list = append(list, leaf(n))
+	}
+	return list
 }
 
-// link is an index into the forks, or with leafLink into the leaves. Zero is the empty tree.
-type link uint32
+// subtree is zero if it is empty.
+type subtree struct {
+	at   ref
+	hash sig.Hash
+}
 
-const leafLink link = 1 << 31
-
-// Tree is a binary Merkle trie over the hashes of keys, without single-child nodes. It takes 96 bytes a key. The
-// zero value is empty, and has the zero root.
+// Tree is a Merkle trie over the hashes of keys. The hash of no leaves is zero. That of up to bucketLeaves is the
+// SHA-256 of them in order. That of more is the SHA-256 of four hashes, one for each value of their paths' next two
+// bits. It takes about 75 bytes a key, and the zero value is empty.
 type Tree struct {
-	root    link
-	forks   pool[fork]
-	leaves  pool[Leaf]
-	touched byte // keeps the compiler from dropping prefetch's reads
+	root     subtree
+	nodes    arena
+	removals int
+	touched  byte // keeps the compiler from dropping prefetch's reads
+
+	changed, merged []leaf // for reuse
 }
 
 // Build returns the tree of a table.
 func Build(table *Table) *Tree {
-	t := new(Tree)
-	order := make([]uint64, 0, table.Len())
+	leaves := make([]leaf, 0, table.Len())
 	for key, value := range table.All() {
-		leaf := leafOf(key, value)
-		order = append(order, uint64(binary.BigEndian.Uint32(leaf.Path[:]))<<32|uint64(t.leaves.add(leaf)))
+		leaves = append(leaves, leafOf(key, value))
 	}
-	slices.Sort(order) // neighbours share their way down, which then stays in the cache
-	for _, o := range order {
-		t.insert(link(o))
-	}
-	t.Root()
+	t := new(Tree)
+	t.root = t.build(leaves, 0)
 	return t
 }
 
-// Apply makes changes. Root then hashes each fork above them once.
+// Root commits to every key and value.
+func (t *Tree) Root() sig.Hash { return t.root.hash }
+
+// applyLeaves is how many changes share one pass. Their nodes fit in a core's own cache.
+const applyLeaves = 1024
+
+// Apply makes changes, which must not give a key two values. It hashes each node above them once.
 func (t *Tree) Apply(changes Changes) {
-	group := make([]Leaf, 0, groupSize)
 	for key, value := range changes.All() {
-		if group = append(group, leafOf(key, value)); len(group) == groupSize {
-			t.applyGroup(group)
-			group = group[:0]
+		if t.changed = append(t.changed, leafOf(key, value)); len(t.changed) == applyLeaves {
+			t.flush()
 		}
 	}
-	t.applyGroup(group)
-}
-
-const groupSize = 32
-
-var noValue sig.Hash = sha256.Sum256(nil)
-
-func (t *Tree) applyGroup(group []Leaf) {
-	t.prefetch(group)
-	for _, leaf := range group {
-		if leaf.Value == noValue {
-			t.remove(leaf.Path)
-		} else {
-			t.insert(t.leaves.add(leaf))
-		}
+	if len(t.changed) > 0 {
+		t.flush()
 	}
 }
 
-// prefetch reads the nodes on and beside the paths of a group, a level at a time. Most of a large tree is out of
-// the cache, and this way the processor waits for many of its nodes at once.
-func (t *Tree) prefetch(group []Leaf) {
-	var at, beside [groupSize]link
+func (t *Tree) flush() {
+	for group := range slices.Chunk(t.changed, prefetchLeaves) {
+		t.prefetch(group)
+	}
+	t.root, t.changed = t.update(t.root.at, t.changed, 0), t.changed[:0]
+}
+
+const (
+	prefetchLeaves = 16
+	lineBytes      = 64
+)
+
+// prefetch reads the nodes on the paths of a group, a level at a time. Most of a large tree is out of the cache,
+// and this way the processor waits for many of its nodes at once.
+func (t *Tree) prefetch(group []leaf) {
+	var at [prefetchLeaves]ref
 	for i := range group {
-		at[i] = t.root
+		at[i] = t.root.at
 	}
-	var sum byte
-	for moved := true; moved; {
+	for depth, moved := 0, t.root.at != 0; moved; depth++ {
 		moved = false
-		for i := range group {
-			sum += t.touch(at[i]) + t.touch(beside[i])
+		for _, r := range at[:len(group)] {
+			if r != 0 { // its length is not known yet, so this takes that of a middling bucket
+				space := t.nodes.at(r)
+				t.touch(space[:min(len(space), 5*lineBytes)])
+			}
 		}
 		for i := range group {
-			if at[i] != 0 && at[i]&leafLink == 0 {
-				f := t.forks.at(at[i])
-				side := group[i].Path.bit(f.bit)
-				at[i], beside[i], moved = f.children[side], f.children[1-side], true
+			n := t.node(at[i])
+			if at[i] = 0; n.isFork() {
+				at[i], moved = n.child(group[i].digit(depth)), true
 			}
 		}
 	}
-	t.touched = sum
 }
 
-// touch reads both ends of a node.
-func (t *Tree) touch(l link) byte {
-	switch {
-	case l == 0:
-		return 0
-	case l&leafLink != 0:
-		leaf := t.leaves.at(l &^ leafLink)
-		return leaf.Path[0] + leaf.Value[sha256.Size-1]
-	default:
-		f := t.forks.at(l)
-		return byte(f.children[0]) + f.hash[sha256.Size-1]
+func (t *Tree) touch(data []byte) {
+	var sum byte
+	for i := 0; i < len(data); i += lineBytes {
+		sum += data[i]
 	}
+	t.touched += sum
 }
 
-// Root commits to every key and value.
-func (t *Tree) Root() sig.Hash { return t.hash(t.root) }
-
-func (t *Tree) hash(l link) sig.Hash {
-	if l == 0 {
-		return sig.Hash{}
+func (t *Tree) node(at ref) node {
+	if at == 0 {
+		return nil
 	}
-	if l&leafLink != 0 {
-		return t.leaves.at(l &^ leafLink).hash()
-	}
-	f := t.forks.at(l)
-	if f.stale {
-		f.hash, f.stale = hashFork(f.bit, &[2]sig.Hash{t.hash(f.children[0]), t.hash(f.children[1])}), false
-	}
-	return f.hash
+	return t.nodes.at(at).value()
 }
 
-// descend follows a path through the forks that test a bit before stop, and marks them stale. It returns the link
-// at which it stopped, and the one before.
-func (t *Tree) descend(path *Path, stop uint8) (at, above *link) {
-	for at = &t.root; *at&leafLink == 0; {
-		f := t.forks.at(*at)
-		if f.bit >= stop {
-			break
-		}
-		f.stale = true
-		at, above = &f.children[path.bit(f.bit)], at
+func (t *Tree) update(at ref, changed []leaf, depth int) subtree {
+	n, removals := t.node(at), t.removals
+	if !n.isFork() {
+		return t.updateBucket(at, changed, depth)
 	}
-	return at, above
-}
-
-const pathBits = uint8(8 * len(Path{}))
-
-// insert links a new leaf, in place of the one with its path if there is one.
-func (t *Tree) insert(index link) {
-	if t.root == 0 {
-		t.root = index | leafLink
-		return
-	}
-	leaf := t.leaves.at(index)
-	at, _ := t.descend(&leaf.Path, pathBits)
-	nearest := t.leaves.at(*at &^ leafLink)
-	if nearest.Path == leaf.Path {
-		nearest.Value = leaf.Value
-		t.leaves.release(index)
-		return
-	}
-	f := fork{bit: firstDifference(&leaf.Path, &nearest.Path), stale: true}
-	at, _ = t.descend(&leaf.Path, f.bit)
-	side := leaf.Path.bit(f.bit)
-	f.children[side], f.children[1-side] = index|leafLink, *at
-	*at = t.forks.add(f)
-}
-
-func (t *Tree) remove(path Path) {
-	if t.root == 0 {
-		return
-	}
-	at, above := t.descend(&path, pathBits)
-	if t.leaves.at(*at&^leafLink).Path != path {
-		return
-	}
-	t.leaves.release(*at &^ leafLink)
-	if above == nil {
-		t.root = 0
-		return
-	}
-	f := t.forks.at(*above)
-	t.forks.release(*above)
-	*above = f.children[1-path.bit(f.bit)]
-}
-
-const poolPage = 1024
-
-// pool numbers its items from 1. They never move.
-type pool[T any] struct {
-	pages []*[poolPage]T
-	last  link
-	free  []link
-}
-
-func (p *pool[T]) at(i link) *T { return &p.pages[i/poolPage][i%poolPage] }
-
-func (p *pool[T]) release(i link) { p.free = append(p.free, i) }
-
-func (p *pool[T]) add(item T) (i link) {
-	if n := len(p.free); n > 0 {
-		i, p.free = p.free[n-1], p.free[:n-1]
+	if len(changed) == 1 {
+		digit := changed[0].digit(depth)
+		n.setChild(digit, t.update(n.child(digit), changed, depth+1))
 	} else {
-		p.last++
-		if i = p.last; int(i/poolPage) == len(p.pages) {
-			p.pages = append(p.pages, new([poolPage]T))
+		for digit, part := range split(changed, depth) {
+			if len(part) > 0 {
+				n.setChild(digit, t.update(n.child(digit), part, depth+1))
+			}
 		}
 	}
-	*p.at(i) = item
-	return i
+	if t.removals != removals && t.fitsInBucket(n) {
+		return t.collapse(at, depth)
+	}
+	return subtree{at, n.hash()}
+}
+
+// updateBucket overwrites leaves in place, and builds the subtree anew only if some come or go.
+func (t *Tree) updateBucket(at ref, changed []leaf, depth int) subtree {
+	n, removals := t.node(at), t.removals
+	t.merged = t.merged[:0]
+	for i := range changed {
+		switch l := &changed[i]; {
+		case n.find(l) != nil:
+			if *n.find(l) = *l; l.deletes() {
+				t.removals++
+			}
+		case !l.deletes():
+			t.merged = append(t.merged, *l)
+		}
+	}
+	if at != 0 && len(t.merged) == 0 && t.removals == removals {
+		return subtree{at, n.hash()}
+	}
+	t.merged = slices.DeleteFunc(n.appendLeaves(t.merged), func(l leaf) bool { return l.deletes() })
+	if slices.SortFunc(t.merged, byPath); at != 0 {
+		t.nodes.release(at)
+	}
+	return t.build(slices.Compact(t.merged), depth)
+}
+
+func (t *Tree) fitsInBucket(fork node) bool {
+	size := 0
+	for digit := range fanOut {
+		child := t.node(fork.child(digit))
+		if size += len(child); child.isFork() || size > bucketLeaves*leafBytes {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *Tree) collapse(at ref, depth int) subtree {
+	t.merged = t.merged[:0]
+	for digit := range fanOut {
+		if child := t.node(at).child(digit); child != 0 {
+			t.merged = t.node(child).appendLeaves(t.merged)
+			t.nodes.release(child)
+		}
+	}
+	t.nodes.release(at)
+	return t.build(t.merged, depth)
+}
+
+// build makes the subtree of leaves with distinct paths.
+func (t *Tree) build(leaves []leaf, depth int) subtree {
+	if len(leaves) == 0 {
+		return subtree{}
+	}
+	if len(leaves) > bucketLeaves {
+		at := t.nodes.add(nil, make([]byte, forkBytes))
+		n := t.node(at)
+		for digit, part := range split(leaves, depth) {
+			n.setChild(digit, t.build(part, depth+1))
+		}
+		return subtree{at, n.hash()}
+	}
+	slices.SortFunc(leaves, byPath)
+	bucket := make(node, 0, bucketLeaves*leafBytes)
+	for i := range leaves {
+		bucket = append(bucket, leaves[i][:]...)
+	}
+	return subtree{t.nodes.add(nil, bucket), bucket.hash()}
 }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package state
+
+func hugePage(*arena) []byte { return make([]byte, hugeBytes) }
