@@ -100,6 +100,7 @@ func (e *executor) install(r *replica) {
 	clear(e.lookups.watchers)
 	e.metrics.counted = resolve.Stats{}
 	e.observe()
+	e.reporter.newest = e.slot
 	e.armResend(minResend) // it may have unconfirmed reports
 }
 

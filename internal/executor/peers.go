@@ -10,7 +10,7 @@ import (
 )
 
 // compareEvery is the pace at which a changing root is told to the peers.
-const compareEvery = 300 * time.Millisecond
+const compareEvery = 800 * time.Millisecond
 
 // ErrOutvoted is why an executor stops when a quorum of its peers has other roots.
 var ErrOutvoted = errors.New("this replica's root is outvoted")

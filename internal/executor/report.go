@@ -18,6 +18,7 @@ const (
 // reporter gets the chain's reports into the log.
 type reporter struct {
 	admitted wire.Slot // of the chain's newest report in a delivered slice, which may not have run yet
+	newest   wire.Slot // no report of this replica is later
 	sent     []sentShare
 	usual    time.Duration // from sending to admission, smoothed
 	backoff  time.Duration
@@ -38,7 +39,7 @@ func (e *executor) admissible(r *wire.Report) bool {
 // report sends a new report's share. One from a stale slot is left to the resends, by when the log has most likely
 // overtaken it; but after an outage a stale slot can be the newest.
 func (e *executor) report(r *wire.Report, fresh bool) {
-	if fresh && e.admissible(r) {
+	if e.reporter.newest = r.Slot; fresh && e.admissible(r) {
 		e.Send(e.shareOf(r).ReportShare, e.follower.Source())
 	}
 	e.armResend(e.reporter.patience())
@@ -71,6 +72,10 @@ func (e *executor) noteAdmitted(reports []wire.Report) {
 		}
 		return !e.admissible(&s.Report)
 	})
+	if r.timer != nil && r.newest <= r.admitted { // so that it wakes nobody
+		r.timer.Cancel()
+		r.timer = nil
+	}
 }
 
 func (e *executor) armResend(after time.Duration) {

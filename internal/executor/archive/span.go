@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"encoding/binary"
 	"sort"
 
 	"harborline.example/harborline/internal/wire"
@@ -13,25 +12,18 @@ import (
 func (a *Archive) Span(ask wire.AskSpan, unsaved []*Record) (data []byte, until wire.Slot, err error) {
 	until = ask.Until
 	err = a.eachRecord(ask.From, unsaved, func(r *Record) bool {
-		if r.Slot <= until && len(r.Pages) > 0 {
-			if data = wire.AppendSpanSlot(data, r.Slot, r.joined()); len(data) >= wire.SpanBytes {
-				until = r.Slot
-			}
+		if r.Slot > until {
+			return false
+		}
+		for _, page := range r.Pages {
+			data = wire.AppendSpanSlot(data, r.Slot, page.Outcomes)
+		}
+		if len(data) >= wire.SpanBytes {
+			until = r.Slot
 		}
 		return r.Slot < until
 	})
 	return data, until, err
-}
-
-// joined encodes a record's outcomes as one list.
-func (r *Record) joined() []byte {
-	last := r.Page(len(r.Pages) - 1)
-	data := binary.AppendUvarint(make([]byte, 0, r.Bytes()), uint64(last.First+last.Count))
-	for _, page := range r.Pages {
-		_, countBytes := binary.Uvarint(page.Outcomes)
-		data = append(data, page.Outcomes[max(countBytes, 0):]...)
-	}
-	return data
 }
 
 // eachRecord visits the records from a slot on, until visit returns false. Visit must not keep a record's bytes.
