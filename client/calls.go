@@ -16,6 +16,15 @@ const callTimeout = 15 * time.Second
 // unaryCall is one attempt. It returns an *Error, or the error of the call itself.
 type unaryCall[T any] func(ctx context.Context, l *link) (T, error)
 
+func (try unaryCall[T]) at(ctx context.Context, l *link) (T, *Error) {
+	value, err := try(ctx, l)
+	own, ok := errors.AsType[*Error](err)
+	if err != nil && !ok {
+		own = fromCall(err)
+	}
+	return value, own
+}
+
 // call makes a unary call, with the failover and the retries of any other request.
 func call[T any](ctx context.Context, c *Client, r route, try unaryCall[T]) (T, error) {
 	began, rank := time.Now(), 0
@@ -60,11 +69,9 @@ func callOnce[T any](ctx context.Context, c *Client, r route, rank *int, try una
 	c.mu.Unlock()
 	wake(c.woken)
 
-	value, err := try(ctx, l)
-	if own, ok := errors.AsType[*Error](err); ok {
-		e = own
-	} else if err != nil {
-		e = fromCall(err)
+	had := c.network.Registry().Changes
+	if value, e = try.at(ctx, l); l.outdated(ctx, e, had) {
+		value, e = try.at(ctx, l)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -38,7 +38,7 @@ type Client struct {
 	network  *Network
 	options  Options
 	links    []*link
-	homes    []*link // by ChainID: the chain's usual gateway
+	homes    []*link // by ChainID: the usual gateway of each chain in the genesis
 	attested attested
 	born     time.Time
 
@@ -84,7 +84,7 @@ func New(n *Network, options Options) (*Client, error) {
 			c.links = append(c.links, newLink(c, index, cmp.Or(options.URLs[index], n.Gateway(uint8(index)).URL)))
 		}
 	}
-	c.homes = spread(n.ChainCount(), c.links)
+	c.homes = spread(len(n.Genesis.Chains), c.links)
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	for _, l := range c.links {
 		c.running.Go(l.run)
@@ -93,7 +93,7 @@ func New(n *Network, options Options) (*Client, error) {
 	return c, nil
 }
 
-// Network returns the network that the client was made for.
+// Network returns the network that the client was made for. The client keeps its registry up to date: see Refresh.
 func (c *Client) Network() *Network { return c.network }
 
 // Close ends all that is pending with CodeClosed. A callback must not call it.

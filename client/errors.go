@@ -24,6 +24,7 @@ const (
 	CodeBadSignature   = Code(refusal.BadSignature)
 	CodeExpiryTooFar   = Code(refusal.ExpiryTooFar)
 	CodeNotFound       = Code(refusal.NotFound)
+	CodeChangeRefused  = Code(refusal.ChangeRefused)
 	CodeSlotTooOld     = Code(refusal.SlotTooOld)
 	CodeOutcomeUnknown = Code(refusal.OutcomeUnknown)
 )

@@ -64,8 +64,11 @@ type follower struct {
 func (f *follower) run(ctx context.Context) error {
 	c := f.c
 	for rank, failures, refusals := 0, 0, 0; ; rank++ {
-		before := f.next
-		e := f.follow(ctx, c.choice(c.routeTo(f.chain), rank))
+		before, had, l := f.next, c.network.Registry().Changes, c.choice(c.routeTo(f.chain), rank)
+		e := f.follow(ctx, l)
+		if l.outdated(ctx, e, had) {
+			continue
+		}
 		if f.next != before {
 			failures, refusals = 0, 0
 		}

@@ -39,6 +39,7 @@ type link struct {
 	url             string
 	transport       *http.Transport // for unary calls, so that a large one does not hold up the stream
 	unary           harborlinev1connect.GatewayServiceClient
+	registry        harborlinev1connect.RegistryServiceClient
 	woken           chan struct{} // tells the sender that there is work
 	handling        atomic.Bool   // the receiver is busy with a message, so it cannot hear the next
 
@@ -59,6 +60,8 @@ func newLink(c *Client, index int, url string) *link {
 	}
 	l.connected = true // until the first connection fails, so that the first requests go to their usual gateways
 	l.unary = newService(l.transport, url)
+	l.registry = harborlinev1connect.NewRegistryServiceClient(&http.Client{Transport: l.transport}, url,
+		connect.WithReadMaxBytes(maxReplyBytes))
 	return l
 }
 
@@ -167,7 +170,11 @@ func (l *link) serve() error {
 			close(greeted)
 		}
 		l.handling.Store(true)
-		l.handle(reply)
+		if err := l.keepUp(ctx, reply.GetRegistryChanges()); err != nil {
+			hangUp(err)
+		} else {
+			l.handle(reply)
+		}
 		l.handling.Store(false)
 	}
 	<-senderDone

@@ -24,7 +24,13 @@ func spread(chains int, links []*link) []*link {
 	return homes
 }
 
-func (c *Client) routeTo(chain ChainID) route { return route{home: c.homes[chain], chain: chain} }
+// routeTo deals the chains that were registered later out in turn.
+func (c *Client) routeTo(chain ChainID) route {
+	if int(chain) >= len(c.homes) {
+		return route{home: c.links[int(chain)%len(c.links)], chain: chain}
+	}
+	return route{home: c.homes[chain], chain: chain}
+}
 
 // choice returns a route's gateways by preference, from rank 0.
 func (c *Client) choice(r route, rank int) *link {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -46,6 +47,8 @@ type core interface {
 	Fetch(wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
 	Roots(wire.ChainID, wire.Slot, uint32, func([]*wire.Roots, *refusal.Error)) gateway.Cancel
 	Status(func(*gateway.Status)) gateway.Cancel
+	Newest(func(wire.Slot, *refusal.Error)) gateway.Cancel
+	Change(*wire.SignedChange, func(wire.Slot, *refusal.Error)) gateway.Cancel
 	Span(wire.ChainID, wire.Slot, func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel
 }
 
@@ -57,6 +60,8 @@ type service struct {
 	metrics *metrics
 
 	streams chan struct{} // one token for each Stream
+	// approving keeps the signatures of changes, which anyone may send, to one processor.
+	approving sync.Mutex
 }
 
 // NewServer returns a server that is ready to Serve. Do runs an event of the core, and returns when it has run.
@@ -74,9 +79,11 @@ func newServer(n *wire.Network, c core, do func(func()), log *slog.Logger, regis
 	}
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
-	reflector := grpcreflect.NewStaticReflector(harborlinev1connect.GatewayServiceName)
+	reflector := grpcreflect.NewStaticReflector(
+		harborlinev1connect.GatewayServiceName, harborlinev1connect.RegistryServiceName)
 	mux := http.NewServeMux()
 	mux.Handle(harborlinev1connect.NewGatewayServiceHandler(s, options))
+	mux.Handle(harborlinev1connect.NewRegistryServiceHandler(s, options))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 

@@ -216,7 +216,7 @@ func (st *stream) send(batch []news, pong uint64) error {
 	for {
 		var message *pb.StreamResponse
 		message, batch = pack(batch)
-		message.Pong, pong = pong, 0
+		message.Pong, pong, message.RegistryChanges = pong, 0, st.network.Registry().Changes
 		if err := st.conn.Send(message); err != nil || len(batch) == 0 {
 			return err
 		}

@@ -29,8 +29,8 @@ const viewsAhead = 16
 type Host interface {
 	// Persist appends to the journal, and calls durable, in a later event, once that and all before it are on disk.
 	Persist(r *Record, durable func())
-	// Check verifies the signatures in a proposal whose block obeys the ledger's rules.
-	Check(p *wire.Proposal, done func(valid bool))
+	// Check verifies the signatures in a proposal whose block obeys the ledger's rules and leads to a state.
+	Check(p *wire.Proposal, after *ledger.State, done func(valid bool))
 	// Commit takes each slot once, in order, with the state after it.
 	Commit(entry *ledger.Entry, after *ledger.State)
 	// Fetch says that a peer may have further slots, which are to be given to Adopt.

@@ -109,7 +109,7 @@ func (e *Engine) consider(r *round, now time.Time) {
 		e.fetch.lacking, e.again = true, e.again || c.invalid
 	case r.verdict == unchecked:
 		r.verdict = checking
-		e.host.Check(r.proposal, func(valid bool) {
+		e.host.Check(r.proposal, c.state, func(valid bool) {
 			if r.verdict = rejected; valid {
 				r.verdict = accepted
 			}

@@ -32,6 +32,7 @@ type parcel struct {
 	opened  bool // it has been split into entries
 	pieces  int  // of entries that are still to be checked
 	entries []resolve.Entry
+	app     *app.Application // decodes their calls
 
 	// Of a hint:
 	gateway       uint8
@@ -50,7 +51,7 @@ type piece struct {
 // checker runs the Works that code, split and check parcels, in the order that they were added.
 type checker struct {
 	cfg     node.Config
-	app     *app.Application
+	app     *app.Application // the version that ran last
 	metrics *metrics
 	coded   func(*parcel) // a hint has its root
 	changed func()
@@ -82,7 +83,7 @@ func (c *checker) start() {
 func (c *checker) startPiece() {
 	next := c.pieces[0]
 	c.pieces[0], c.pieces = piece{}, c.pieces[1:]
-	c.cfg.Work(func() { c.check(next.entries) }, func() {
+	c.cfg.Work(func() { c.check(next.parcel.app, next.entries) }, func() {
 		next.parcel.pieces--
 		c.finish(next.parcel)
 		c.running--
@@ -97,6 +98,7 @@ func (c *checker) startGroup() {
 	}
 	group := slices.Clone(c.closed[:count])
 	c.closed, c.closedBytes = slices.Delete(c.closed, 0, count), c.closedBytes-bytes
+	application := c.app
 	roots, entries := make([]sig.Hash, count), make([][]resolve.Entry, count)
 	c.cfg.Work(func() {
 		first := make([][]resolve.Entry, count)
@@ -107,10 +109,10 @@ func (c *checker) startGroup() {
 			entries[i] = split(p.data)
 			first[i] = entries[i][:min(len(entries[i]), pieceEntries)]
 		}
-		c.check(first...)
+		c.check(application, first...)
 	}, func() {
 		for i, p := range group {
-			p.data, p.root, p.entries, p.opened = nil, roots[i], entries[i], true
+			p.data, p.root, p.entries, p.app, p.opened = nil, roots[i], entries[i], application, true
 			for rest := range slices.Chunk(p.entries[min(len(p.entries), pieceEntries):], pieceEntries) {
 				c.pieces, p.pieces = append(c.pieces, piece{p, rest}), p.pieces+1
 			}
@@ -142,7 +144,7 @@ func split(section []byte) []resolve.Entry {
 }
 
 // check gives each well-formed entry its id and decoded call, and clears the others.
-func (c *checker) check(lists ...[]resolve.Entry) {
+func (c *checker) check(application *app.Application, lists ...[]resolve.Entry) {
 	var batch sig.Batch
 	var signed []*resolve.Entry
 	for _, entries := range lists {
@@ -162,7 +164,7 @@ func (c *checker) check(lists ...[]resolve.Entry) {
 	}
 	for i, valid := range batch.Verify() {
 		if e := signed[i]; valid {
-			e.Call = c.app.DecodeCall(e.Leg.Method, e.Leg.Args)
+			e.Call = application.DecodeCall(e.Leg.Method, e.Leg.Args)
 		} else {
 			e.Entry = nil
 		}

@@ -52,7 +52,8 @@ func (e *executor) probe() {
 	c := &e.clock
 	if e.Now().Sub(c.probedAt).Abs() >= probeEvery {
 		c.probedAt, c.answered, c.least = e.Now(), memberSet{}, e.Now().Sub(e.follower.Time().Std())
-		e.Send(&wire.AskSlice{Topic: e.Self.Chain}, e.Network.Sequencers().Nodes...)
+		ask := &wire.AskSlice{Topic: e.Self.Chain, Changes: wire.NoAmendments}
+		e.Send(ask, e.Network.Sequencers().Nodes...)
 	}
 }
 

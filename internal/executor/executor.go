@@ -31,8 +31,9 @@ const choresEvery = 3 * time.Second
 
 type executor struct {
 	node.Config
-	origin  origin
-	metrics *metrics
+	origin   origin
+	rulebook rulebook
+	metrics  *metrics
 
 	*replica // nil until the disk has been read
 	follower *follower.Follower
@@ -54,18 +55,23 @@ type executor struct {
 
 // Start builds the executor of the seat cfg.Self. genesis returns the chain's genesis data, and is
 // called from a Work whenever the state has to be built from it. The core is not Ready until it has caught up.
-func Start(cfg node.Config, application *app.Application, genesis func() ([]byte, error)) (node.Core, error) {
+//
+// Among application and others must be the chain's first version. The executor stops where it needs one that is not.
+func Start(
+	cfg node.Config, application *app.Application, genesis func() ([]byte, error), others ...*app.Application,
+) (node.Core, error) {
 	if cfg.Self.Role != wire.RoleExecutor || !cfg.Network.HasChain(cfg.Self.Chain) {
 		return nil, fmt.Errorf("the seat %+v is not an executor's", cfg.Self)
 	}
 	chain := cfg.Network.Chain(cfg.Self.Chain)
-	if application.Name() != chain.App || application.Version() != chain.AppVersion {
-		return nil, fmt.Errorf("chain %s runs %s version %d, but this program has %s version %d",
-			chain.Name, chain.App, chain.AppVersion, application.Name(), application.Version())
+	versions := append(program{application}, others...)
+	if application = versions.find(chain, chain.AppVersion); application == nil {
+		return nil, versions.lacks(chain, chain.AppVersion, "from its genesis")
 	}
 	e := &executor{
 		Config: cfg, metrics: newMetrics(cfg.Metrics),
-		origin: origin{resolve.ConfigFor(cfg.Network, cfg.Self.Chain, application), chain, genesis},
+		origin:   origin{resolve.ConfigFor(cfg.Network, cfg.Self.Chain, 0, application), chain, genesis},
+		rulebook: rulebook{program: versions},
 	}
 	e.peers.byIndex = make([]peer, e.committee().Size())
 	e.lookups.watchers = map[wire.ID]memberSet{}

@@ -89,7 +89,7 @@ func (e *executor) expireReads() {
 // lets its queries run in parallel. Rounds are short and slots run between them, so reads cannot starve the chain.
 func (e *executor) serveReads() {
 	w := &e.reads
-	if due := w.after(e.sealed()); due > 0 && w.running == 0 {
+	if due := w.after(e.sealed()); due > 0 && w.running == 0 && e.slot <= e.rulebook.through {
 		round := make([]query, min(due, roundWorks*workReads))
 		for i := range round {
 			round[i] = e.prepare(&w.list[i])
@@ -124,6 +124,7 @@ type query struct {
 	reply
 	question wire.Question
 	source   resolve.State
+	rules    resolve.Config
 	now      wire.Time
 }
 
@@ -131,7 +132,13 @@ func (e *executor) prepare(r *waitingRead) query {
 	q := query{reply: r.reply(wire.ReadServed), question: r.Question}
 	q.Reading = wire.Reading{Chain: e.Self.Chain, Slot: r.Slot, Provisional: r.Provisional}
 	if r.Provisional {
-		q.Reading.Slot, q.source, q.now = e.slot, e.chain.Provisional(&finalState{source: e.state}), e.chain.Time()
+		q.Reading.Slot = e.slot
+	}
+	if q.rules = e.rulesAt(q.Reading.Slot); q.rules.App == nil {
+		return query{reply: r.reply(wire.ReadBusy)}
+	}
+	if r.Provisional {
+		q.source, q.now = e.chain.Provisional(&finalState{source: e.state}), e.chain.Time()
 		return q
 	}
 	view, kept := e.state.At(uint64(r.Slot))
@@ -158,7 +165,7 @@ func (e *executor) runQueries(queries []query) {
 		if same >= 0 {
 			*r = queries[same].Reading
 		} else {
-			r.Result, r.Reason = resolve.Query(e.origin.rules, q.source, q.now, q.question)
+			r.Result, r.Reason = resolve.Query(q.rules, q.source, q.now, q.question)
 		}
 	}
 }

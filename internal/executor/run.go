@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"fmt"
 
 	"harborline.example/harborline/internal/resolve"
@@ -41,6 +42,7 @@ type queuedSlot struct {
 }
 
 func (e *executor) deliver(p *wire.ProvenSlice) {
+	e.noteRegistry(&p.Header)
 	if e.noteTime(p.Header.Time); e.age(p.Header.Time) > hintLateness {
 		e.probe()
 	}
@@ -117,6 +119,9 @@ func (e *executor) gather() {
 // runNext steps the next timer or else the oldest queued slot. It returns false if that lacks a section.
 func (e *executor) runNext() bool {
 	q, timer := e.queue[0], e.chain.NextTimer()
+	if !e.enter(min(q.Slot, cmp.Or(timer, q.Slot))) {
+		return false
+	}
 	if timer != 0 && timer < q.Slot {
 		e.step(resolve.Input{Slot: timer}, 0, !e.stale(q.Time))
 		return true
@@ -128,7 +133,7 @@ func (e *executor) runNext() bool {
 		}
 	}
 	for i, s := range q.sections {
-		q.Batches[i].Entries = s.parcel.entries
+		q.Batches[i].Entries = e.entriesAt(q.Slot, s.parcel)
 	}
 	if len(q.Batches) > 0 || len(q.Reports) > 0 || timer == q.Slot {
 		e.step(q.Input, q.bytes, !e.stale(q.Time))

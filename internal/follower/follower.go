@@ -3,6 +3,9 @@
 // It delivers every non-empty slice exactly once and in order, and each only after checking its proof. The Prev
 // links prove that none was missed. It listens to one sequencer at a time, and moves to the next when that one
 // lies, or stays silent while something is due.
+//
+// Before it delivers a slice, it teaches the node's Network the registry that the slice's header commits to. The
+// amendments come along with the first slice that needs them.
 package follower
 
 import (
@@ -122,12 +125,12 @@ func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 	switch {
 	case f.paused && f.unacked >= wire.FollowWindow:
 		f.dropped = true
-	case p.Slice.Prev > f.head:
+	case p.Slice.Prev > f.head || p.Header.Registry.Changes > f.cfg.Network.Registry().Changes+uint32(len(p.Amendments)):
 		if from == f.Source() && f.gapAt != f.head+1 {
 			f.gapAt = f.head + 1
 			f.renew(true)
 		}
-	case p.Verify(f.cfg.Network) == nil:
+	case p.Verify(f.cfg.Network) == nil && p.Teach(f.cfg.Network) == nil:
 		f.accept(p)
 	case from == f.Source():
 		f.move()
@@ -184,6 +187,7 @@ func (f *Follower) renew(restart bool) {
 	f.unacked, f.renewed = 0, f.cfg.Now()
 	f.cfg.Send(&wire.Follow{
 		Topic: f.opts.Topic, After: f.head, Restart: restart, Wake: wake, EverySlot: f.opts.EverySlot,
+		Changes: f.cfg.Network.Registry().Changes,
 	}, f.Source())
 }
 

@@ -43,11 +43,8 @@ type chainLoad struct {
 }
 
 func newAdmitter(g *Gateway) *admitter {
-	a := &admitter{Gateway: g, quotas: ledger.NewQuotas(g.net), chains: make([]chainLoad, g.net.ChainCount()+1)}
-	for id := range a.chains {
-		a.chains[id].Chain = admission.NewChain(g.net.Params)
-	}
-	return a
+	overview := chainLoad{Chain: admission.NewChain(g.net.Params)}
+	return &admitter{Gateway: g, quotas: ledger.NewQuotas(g.net), chains: []chainLoad{overview}}
 }
 
 func (a *admitter) observe(p *wire.ProvenSlice) {

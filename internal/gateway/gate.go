@@ -48,6 +48,14 @@ type chainPolicy struct {
 	strained bool // senders are held to their shares
 }
 
+// of returns a chain's policy. One that was registered a moment ago has none yet.
+func (p *policy) of(chain wire.ChainID) chainPolicy {
+	if int(chain) < len(p.chains) {
+		return p.chains[chain]
+	}
+	return chainPolicy{}
+}
+
 func (t *gate) pinch() *refusal.Error {
 	if !t.pinched.Load() {
 		t.pinched.Store(true)
@@ -73,7 +81,7 @@ func (t *gate) shed(id wire.ID, h *wire.Header) *refusal.Error {
 	// One draw for all legs: a bundle is as likely to pass as a transaction on its worst chain.
 	draw := float64((binary.LittleEndian.Uint64(id[:])*p.salt)>>11) / (1 << 53)
 	for _, leg := range h.Legs {
-		if chain := &p.chains[leg.Chain]; draw < chain.shed {
+		if chain := p.of(leg.Chain); draw < chain.shed {
 			return chain.refusal
 		}
 	}
@@ -84,7 +92,7 @@ func (t *gate) shed(id wire.ID, h *wire.Header) *refusal.Error {
 func (t *gate) greedy(f *flight) bool {
 	if p := t.policy.Load(); p.chains != nil {
 		for i := range f.legs {
-			if leg := &f.legs[i]; p.chains[leg.chain].strained && t.senders.Greedy(leg.claim) {
+			if leg := &f.legs[i]; p.of(leg.chain).strained && t.senders.Greedy(leg.claim) {
 				return true
 			}
 		}

@@ -32,6 +32,7 @@ type Gateway struct {
 	follower *follower.Follower // nil until the gateway has found the end of the log
 	newest   wire.BlockHeader
 	joiners  map[uint8]bool // the sequencers that have told us their newest slot
+	changes  int            // callers of Change
 
 	verifier *verifier
 	admitter *admitter
@@ -53,12 +54,13 @@ func New(cfg node.Config) (*Gateway, error) {
 		return nil, fmt.Errorf("%s is not a gateway's seat", cfg.Network.Name(cfg.Self))
 	}
 	g := &Gateway{cfg: cfg, net: cfg.Network, metrics: newMetrics(cfg), joiners: map[uint8]bool{}}
-	g.gate.senders = admission.NewSenders(g.net.ChainCount(), cfg.Rand().Uint64())
+	g.gate.senders = admission.NewSenders(wire.MaxChains, cfg.Rand().Uint64())
 	g.verifier = &verifier{env: cfg.Env}
 	g.admitter, g.batcher, g.flights, g.outcomes = newAdmitter(g), newBatcher(g), newFlights(g), newOutcomes(g)
 	g.lookups, g.barrier, g.reads = newLookups(g), newBarrier(g), newReads(g)
 	g.fetches, g.probes, g.spans = newFetches(g), newProbes(g), newSpans(g)
 	g.courier = newCourier(g)
+	g.noteChains()
 	g.admitter.publish()
 	g.seek()
 	return g, nil
@@ -138,16 +140,17 @@ func (g *Gateway) Close() error { return nil }
 // seek asks for the newest slot until the gateway has joined. It needs no history, and reads none.
 func (g *Gateway) seek() {
 	if g.follower == nil {
-		g.cfg.Send(&wire.AskSlice{Topic: wire.Overview}, g.net.Sequencers().Nodes...)
+		g.cfg.Send(&wire.AskSlice{Topic: wire.Overview, Changes: g.net.Registry().Changes}, g.net.Sequencers().Nodes...)
 		g.cfg.After(retrySoon/2, g.seek)
 	}
 }
 
 // join starts from the newest of enough answers that one of them is honest.
 func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
-	if p.Topic != wire.Overview || p.Verify(g.net) != nil {
+	if p.Topic != wire.Overview || p.Verify(g.net) != nil || p.Teach(g.net) != nil {
 		return
 	}
+	g.noteChains()
 	if p.Header.Slot > g.newest.Slot {
 		g.newest = p.Header
 	}
@@ -162,6 +165,7 @@ func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
 }
 
 func (g *Gateway) deliver(p *wire.ProvenSlice) {
+	g.noteChains()
 	previous := g.newest.Time
 	g.newest = p.Header
 	g.admitter.observe(p)

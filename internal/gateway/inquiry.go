@@ -191,7 +191,7 @@ func (s *reads) count(q *inquiry, executor uint8, a *wire.Answer) {
 	case q.read.Sign && q.read.Mode != ReadProvisional:
 		if v.petition == nil {
 			v.petition = &petition{
-				committee: s.net.Executors(q.chain()), digest: v.reading.Digest(s.net),
+				committee: s.net.ExecutorsAt(q.chain(), v.reading.Slot), digest: v.reading.Digest(s.net),
 				granted: func(quorum []wire.Endorsement) { s.settle(q, v, quorum) },
 			}
 		}

@@ -6,14 +6,14 @@ import (
 
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
 )
 
 const metricPrefix = "harborline_gateway_"
 
 type metrics struct {
-	refusals   *prometheus.CounterVec
-	batchBytes prometheus.Histogram
+	lags, sheds *prometheus.GaugeVec
+	refusals    *prometheus.CounterVec
+	batchBytes  prometheus.Histogram
 
 	saved, finished, reads, polls                                prometheus.Counter
 	resentStores, resentCertificates, stuckLanes, droppedResults prometheus.Counter
@@ -51,16 +51,16 @@ func newMetrics(cfg node.Config) *metrics {
 		droppedResults:     counter("dropped_results", "Results dropped since their executor has too many held."),
 	}
 	m.addLevels(with)
-	perChain := func(name, help string) (gauges []prometheus.Gauge) {
-		vec := with.NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, []string{"chain"})
-		for i := range cfg.Network.ChainCount() {
-			gauges = append(gauges, vec.WithLabelValues(cfg.Network.Chain(wire.ChainID(i+1)).Name))
-		}
-		return gauges
+	perChain := func(name, help string) *prometheus.GaugeVec {
+		return with.NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, []string{"chain"})
 	}
-	m.lag = perChain("chain_lag_slots", "Age of a chain's oldest work that no report covers.")
-	m.shed = perChain("chain_shed_share", "Share of a chain's submissions being refused.")
+	m.lags = perChain("chain_lag_slots", "Age of a chain's oldest work that no report covers.")
+	m.sheds = perChain("chain_shed_share", "Share of a chain's submissions being refused.")
 	return m
+}
+
+func (m *metrics) addChain(name string) {
+	m.lag, m.shed = append(m.lag, m.lags.WithLabelValues(name)), append(m.shed, m.sheds.WithLabelValues(name))
 }
 
 func (m *metrics) addLevels(with promauto.Factory) {

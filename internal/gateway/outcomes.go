@@ -87,7 +87,7 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 
 func (o *outcomes) add(from wire.NodeID, statement wire.Attestation) *attested {
 	a := &attested{statement: statement, opener: from, since: o.cfg.Now()}
-	a.petition = petition{committee: o.net.Executors(from.Chain), digest: statement.Digest(o.net)}
+	a.petition = petition{committee: o.net.ExecutorsAt(from.Chain, statement.Slot), digest: statement.Digest(o.net)}
 	a.petition.granted = func(quorum []wire.Endorsement) {
 		a.signed = &wire.SignedAttestation{Statement: statement, Signatures: quorum}
 		o.deliver(a)

@@ -47,8 +47,7 @@ type probes struct {
 func newProbes(g *Gateway) *probes {
 	s := &probes{
 		Gateway: g, request: g.cfg.Rand().Uint64() >> 1, roots: map[uint64]*rootsQuery{},
-		watched: slices.DeleteFunc(g.net.Nodes(), func(id wire.NodeID) bool { return id.Role == wire.RoleGateway }),
-		heard:   map[wire.NodeID]time.Time{}, silent: map[wire.NodeID]bool{},
+		heard: map[wire.NodeID]time.Time{}, silent: map[wire.NodeID]bool{},
 	}
 	s.report = alarm{env: g.cfg.Env, event: s.answerCallers}
 	return s

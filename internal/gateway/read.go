@@ -49,16 +49,18 @@ type reads struct {
 func newReads(g *Gateway) *reads {
 	s := &reads{
 		Gateway: g, request: g.cfg.Rand().Uint64() >> 16, byRequest: map[uint64]*inquiry{},
-		preferred: make([][]uint8, g.net.ChainCount()+1), outbox: map[wire.NodeID][]wire.Read{},
+		preferred: make([][]uint8, 1), outbox: map[wire.NodeID][]wire.Read{},
 	}
 	s.flush, s.expire = alarm{env: g.cfg.Env, event: s.send}, alarm{env: g.cfg.Env, event: s.advance}
-	for chain := 1; chain < len(s.preferred); chain++ {
-		size := g.net.Executors(wire.ChainID(chain)).Size()
-		for i := range size {
-			s.preferred[chain] = append(s.preferred[chain], uint8((chain+i)%size))
-		}
-	}
 	return s
+}
+
+func (s *reads) addChain(id wire.ChainID) {
+	order := make([]uint8, s.net.Executors(id).Size())
+	for i := range order {
+		order[i] = uint8((int(id) + i) % len(order))
+	}
+	s.preferred = append(s.preferred, order)
 }
 
 // Read answers questions.

@@ -137,7 +137,7 @@ func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
 		return
 	}
 	q.shares[from.Index].checking = true
-	committee, digest, valid := s.net.Executors(q.chain), m.Span.Digest(s.net), false
+	committee, digest, valid := s.net.ExecutorsAt(q.chain, m.Span.Until), m.Span.Digest(s.net), false
 	s.cfg.Work(func() {
 		valid = wire.SpanDigest(m.Data) == m.Span.Outcomes && committee.Key(from.Index).Verify(digest, m.Signature)
 	}, func() {

@@ -16,15 +16,18 @@ func (p *Pool) Build(
 
 // HasWork reports whether a block that follows parent at this time would order anything.
 func (p *Pool) HasWork(parent *State, at wire.Time) bool {
-	if p.bytes == 0 {
+	if p.bytes == 0 && len(p.changes) == 0 {
 		return false
 	}
 	d, _ := p.fill(parent, parent.View+1, at)
-	return len(d.body.Batches)+len(d.body.Reports) > 0
+	return len(d.body.Batches)+len(d.body.Reports)+len(d.body.Changes) > 0
 }
 
 func (p *Pool) fill(parent *State, view wire.View, at wire.Time) (*draft, *wire.Proposal) {
-	d, proposal := newDraft(p.n, parent, view, at), new(wire.Proposal)
+	d, proposal := newDraft(parent, view, at), new(wire.Proposal)
+	for _, c := range p.changes {
+		_ = d.addChange(c.SignedChange) // one that does not fit waits, or is dropped by Advance
+	}
 	var chains, gateways []source
 	for _, reports := range p.chains {
 		if len(reports) > 0 {
@@ -70,7 +73,7 @@ func (p *Pool) reportSource(d *draft, proposal *wire.Proposal, reports []*pendin
 		for len(reports) > 0 {
 			r := reports[0]
 			reports = reports[1:]
-			if quorum := p.quorumOf(r); quorum != nil && d.addReport(r.report) == nil {
+			if quorum := r.quorumIn(d.n); quorum != nil && d.addReport(r.report) == nil {
 				proposal.Endorsements = append(proposal.Endorsements, quorum)
 				return true
 			}

@@ -77,7 +77,7 @@ func (p *Pool) checkBatch(c *Check, b *pendingBatch) {
 func (p *Pool) checkReport(c *Check, r *pendingReport) {
 	picked, first := p.worthChecking(r), c.batch.Len()
 	for _, e := range picked {
-		c.batch.AddKnown(p.n.Executors(r.report.Chain).Key(e.Index), r.digest, e.Signature)
+		c.batch.AddKnown(r.committee.Key(e.Index), r.digest, e.Signature)
 	}
 	c.settle = append(c.settle, func() {
 		for i, e := range picked {
@@ -97,8 +97,8 @@ func (p *Pool) checkReport(c *Check, r *pendingReport) {
 }
 
 // Unchecked returns the signatures that a proposal needs beyond those that the pool has checked. Its block must
-// have passed Apply.
-func (p *Pool) Unchecked(proposal *wire.Proposal) (*sig.Batch, error) {
+// have passed Apply, which gave the state after it.
+func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, error) {
 	body, batch := &proposal.Block.Body, new(sig.Batch)
 	if len(proposal.Receipts) != len(body.Batches) || len(proposal.Endorsements) != len(body.Reports) {
 		return nil, wire.ErrNoQuorum
@@ -121,10 +121,11 @@ func (p *Pool) Unchecked(proposal *wire.Proposal) (*sig.Batch, error) {
 	for i := range body.Reports {
 		r := &body.Reports[i]
 		digest := r.Digest(p.n)
-		if pending := p.findReport(r, digest); pending != nil && p.quorumOf(pending) != nil {
+		if pending := p.findReport(r, digest); pending != nil && pending.quorumIn(after.registry) != nil {
 			continue
 		}
-		if err := p.n.Executors(r.Chain).Queue(batch, digest, proposal.Endorsements[i]); err != nil {
+		executors := after.registry.ExecutorsAt(r.Chain, r.Slot)
+		if err := executors.Queue(batch, digest, proposal.Endorsements[i]); err != nil {
 			return nil, err
 		}
 	}

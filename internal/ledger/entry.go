@@ -20,8 +20,9 @@ func (e *Entry) Slot() wire.Slot { return e.Block.Header.Slot }
 
 // Bytes bounds the encoded size of the entry's block and proof.
 func (e *Entry) Bytes() int {
-	const headerBytes, voteBytes = 160, 66
+	const headerBytes, voteBytes = 200, 66
 	size := headerBytes*(1+len(e.Finality.Descendants)) + voteBytes*len(e.Finality.Votes)
+	size += len(e.Block.Body.Changes) * 2 * wire.MaxChangeBytes
 	for i := range e.Block.Body.Batches {
 		size += batchBytes(&e.Block.Body.Batches[i].Header)
 	}
@@ -60,8 +61,10 @@ func (d *draft) seal() *Entry {
 	e.tree = merkle.New(leaves)
 	e.Block = wire.Block{Body: d.body, Header: wire.BlockHeader{
 		Slot: s.Slot, View: s.View, Parent: d.parent.Hash, Time: s.Time, Lagging: lagging,
-		Topics: uint32(len(leaves)), Slices: e.tree.Root(), Body: d.body.Digest(),
+		Topics: uint32(len(leaves)), Slices: e.tree.Root(), Body: d.body.Digest(), Registry: s.ref,
 	}}
+	s.topics = append(s.topics, make([]topic, s.registry.ChainCount()+1-len(s.topics))...)
+	s.quotas.Grow(s.registry)
 	s.Hash = e.Block.Header.Hash()
 	return e
 }

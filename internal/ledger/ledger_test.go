@@ -53,10 +53,10 @@ func (l *log) next() *Entry {
 	require.NoError(l.t, err)
 	require.Equal(l.t, codec.Encode(state), codec.Encode(applied))
 
-	again, err := l.pool.Unchecked(proposal)
+	again, err := l.pool.Unchecked(proposal, state)
 	require.NoError(l.t, err)
 	require.Zero(l.t, again.Len())
-	all, err := NewPool(l.n, l.state).Unchecked(proposal)
+	all, err := NewPool(l.n, l.state).Unchecked(proposal, state)
 	require.NoError(l.t, err)
 	require.True(l.t, all.AllValid())
 

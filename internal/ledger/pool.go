@@ -35,10 +35,11 @@ var (
 // Pool holds the certificates and report shares that no final block has yet. It checks each signature once, and
 // only if a block could use it.
 type Pool struct {
-	n        *wire.Network
+	n        *wire.Network // the registry after final
 	final    *State
 	gateways [][]*pendingBatch  // each by lane and sequence
 	chains   [][]*pendingReport // by ChainID, each by slot
+	changes  []pendingChange    // by arrival
 	used     map[account]int    // bytes
 	bytes    int
 	forged   map[wire.NodeID]int
@@ -59,6 +60,7 @@ type pendingBatch struct {
 
 // NewPool returns an empty pool for the blocks after final.
 func NewPool(n *wire.Network, final *State) *Pool {
+	n = n.After(final.Slot)
 	return &Pool{
 		n: n, final: final, used: map[account]int{}, forged: map[wire.NodeID]int{},
 		gateways: make([][]*pendingBatch, n.Gateways().Size()), chains: make([][]*pendingReport, n.ChainCount()+1),
@@ -145,7 +147,9 @@ func (p *Pool) dropBatches() {
 
 // Advance drops what can no longer be ordered after a new final state.
 func (p *Pool) Advance(final *State) {
-	p.final = final
+	p.final, p.n = final, final.registry
+	p.chains = append(p.chains, make([][]*pendingReport, len(final.topics)-len(p.chains))...)
+	p.dropChanges()
 	p.dropBatches()
 	for chain := range p.chains {
 		p.dropReports(chain)

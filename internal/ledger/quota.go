@@ -37,6 +37,11 @@ func NewQuotas(n *wire.Network) Quotas {
 	return Quotas{make([]Bucket, n.ChainCount()), make([]Bucket, n.Gateways().Size())}
 }
 
+// Grow adds full buckets for the chains that were registered since.
+func (q *Quotas) Grow(n *wire.Network) {
+	q.chains = append(q.chains, make([]Bucket, n.ChainCount()-len(q.chains))...)
+}
+
 // Chain returns a chain's bucket, which pays for its sections.
 func (q Quotas) Chain(id wire.ChainID) Bucket { return q.chains[id-1] }
 

@@ -27,34 +27,46 @@ var (
 	ErrReport   = errors.New("the report is too old, or does not build on its chain's last")
 	ErrFull     = errors.New("the block is full")
 	ErrNonces   = errors.New("the nonces are not of known sequencers in their order")
+	ErrRegistry = errors.New("the parent's registry is not known")
 	ErrHeader   = errors.New("the header does not follow from the parent and the body")
 )
 
 // draft is a block being built or checked. An add that fails changes nothing.
 type draft struct {
-	n                        *wire.Network
+	n                        *wire.Network // the registry in force
 	parent                   *State
 	next                     *State
 	body                     wire.Body
 	batchBytes, reportsBytes int
 }
 
-func newDraft(n *wire.Network, parent *State, view wire.View, at wire.Time) *draft {
+func newDraft(parent *State, view wire.View, at wire.Time) *draft {
 	next := &State{
 		Slot: parent.Slot + 1, View: view, Time: at, bundlesUntil: parent.bundlesUntil,
+		ref: parent.ref, registry: parent.registry,
 		topics: slices.Clone(parent.topics), quotas: parent.quotas.Clone(),
 	}
 	next.lanes = slices.DeleteFunc(slices.Clone(parent.lanes), func(l lane) bool { return l.until < next.Slot })
-	return &draft{n: n, parent: parent, next: next}
+	return &draft{n: parent.registry, parent: parent, next: next}
 }
 
-// Apply checks a block against its parent.
+// Apply checks a block against its parent. If that was decoded, n must have learnt its registry.
 func Apply(n *wire.Network, parent *State, block *wire.Block) (*Entry, *State, error) {
 	h := &block.Header
 	if h.View <= parent.View || h.Time < parent.Time.Add(n.Params.SlotInterval()) {
 		return nil, nil, ErrOrder
 	}
-	d := newDraft(n, parent, h.View, h.Time)
+	parent, err := parent.withRegistry(n)
+	if err != nil {
+		return nil, nil, err
+	}
+	d := newDraft(parent, h.View, h.Time)
+	for i := range block.Body.Changes {
+		change := &block.Body.Changes[i]
+		if err := errors.Join(change.Verify(n), d.addChange(change)); err != nil {
+			return nil, nil, fmt.Errorf("change %d: %w", i, err)
+		}
+	}
 	for i := range block.Body.Reports {
 		if err := d.addReport(&block.Body.Reports[i]); err != nil {
 			return nil, nil, fmt.Errorf("report %d: %w", i, err)

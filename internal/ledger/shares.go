@@ -17,8 +17,10 @@ const (
 
 // pendingReport is one version of a chain's report for a slot. A liar's version sits beside the honest one.
 type pendingReport struct {
-	report          *wire.Report
-	digest          sig.Hash
+	report *wire.Report
+	digest sig.Hash
+	// committee checks its shares. It is a guess for a slot that is not final here, since keys may change by then.
+	committee       *wire.Committee
 	bytes           int // charged for each share
 	shares          []*share
 	valid           wire.Tally
@@ -49,6 +51,9 @@ func (p *Pool) reportsAt(chain wire.ChainID, slot wire.Slot) (first, end int) {
 }
 
 func (p *Pool) findReport(r *wire.Report, digest sig.Hash) *pendingReport {
+	if !p.n.HasChain(r.Chain) {
+		return nil // its registration is not final yet
+	}
 	first, end := p.reportsAt(r.Chain, r.Slot)
 	for _, version := range p.chains[r.Chain][first:end] {
 		if version.digest == digest {
@@ -91,7 +96,7 @@ func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
 	version := p.findReport(r, digest)
 	if version == nil {
 		own := *r // r may lie in a long list, which a pointer into it would keep alive
-		version = &pendingReport{report: &own, digest: digest, bytes: bytes}
+		version = &pendingReport{report: &own, digest: digest, committee: p.n.ExecutorsAt(r.Chain, r.Slot), bytes: bytes}
 		p.chains[r.Chain] = slices.Insert(p.chains[r.Chain], end, version)
 	}
 	version.shares = append(version.shares, &share{Endorsement: in.Endorsement, account: a})
@@ -108,7 +113,7 @@ func (p *Pool) queueReport(r *pendingReport) {
 
 // worthChecking returns just enough unchecked signatures to complete a quorum, or none.
 func (p *Pool) worthChecking(r *pendingReport) (picked wire.Tally) {
-	missing := p.n.Executors(r.report.Chain).Quorum - len(r.valid)
+	missing := r.committee.Quorum - len(r.valid)
 	for _, s := range r.shares {
 		if len(picked) < missing && !s.forged && !r.valid.Has(s.Index) {
 			picked.Add(s.Endorsement)
@@ -120,13 +125,22 @@ func (p *Pool) worthChecking(r *pendingReport) (picked wire.Tally) {
 	return picked
 }
 
-func (p *Pool) quorumOf(r *pendingReport) []wire.Endorsement {
-	return r.valid.Quorum(p.n.Executors(r.report.Chain))
+// guessedRight reports whether a registry has the keys that the shares were checked with.
+func (r *pendingReport) guessedRight(n *wire.Network) bool {
+	actual := n.ExecutorsAt(r.report.Chain, r.report.Slot)
+	return actual == r.committee || slices.Equal(actual.Members, r.committee.Members)
+}
+
+func (r *pendingReport) quorumIn(n *wire.Network) []wire.Endorsement {
+	if !r.guessedRight(n) {
+		return nil
+	}
+	return r.valid.Quorum(r.committee)
 }
 
 func (p *Pool) dropReports(chain int) {
 	p.chains[chain] = slices.DeleteFunc(p.chains[chain], func(r *pendingReport) bool {
-		if r.dropped = p.outdated(p.final, r.report); r.dropped {
+		if r.dropped = p.outdated(p.final, r.report) || !r.guessedRight(p.n); r.dropped {
 			for _, s := range r.shares {
 				p.charge(s.account, -r.bytes)
 			}

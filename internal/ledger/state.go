@@ -26,6 +26,10 @@ type State struct {
 	Time wire.Time
 	Hash sig.Hash
 
+	ref wire.RegistryRef
+	// registry is what ref names. It is not stored, so a decoded state lacks it.
+	registry *wire.Network
+
 	lanes        []lane  // in the order of compareLanes
 	topics       []topic // the overview, then the chains
 	quotas       Quotas
@@ -48,7 +52,23 @@ type topic struct {
 
 // Genesis is the state before slot 1.
 func Genesis(n *wire.Network) *State {
-	return &State{Hash: n.ID, topics: make([]topic, n.ChainCount()+1), quotas: NewQuotas(n)}
+	n = n.After(0)
+	return &State{Hash: n.ID, registry: n, topics: make([]topic, n.ChainCount()+1), quotas: NewQuotas(n)}
+}
+
+// Registry is the one in force in the next slot. The caller must not let it learn anything.
+func (s *State) Registry() *wire.Network { return s.registry }
+
+// withRegistry completes a decoded state from a network that has learnt as much or more.
+func (s *State) withRegistry(n *wire.Network) (*State, error) {
+	if s.registry != nil {
+		return s, nil
+	}
+	complete := *s
+	if complete.registry = n.After(s.Slot); complete.registry.Registry() != s.ref {
+		return nil, ErrRegistry
+	}
+	return &complete, nil
 }
 
 // LastSlice is the last slot in which a topic's slice was not empty.
@@ -103,4 +123,5 @@ func (s *State) Code(c *codec.Coder) {
 	})
 	s.quotas.Code(c)
 	codec.Uint(c, &s.bundlesUntil)
+	s.ref.Code(c)
 }

@@ -25,7 +25,8 @@ const (
 	BadSignature   Code = "bad_signature"
 	ExpiryTooFar   Code = "expiry_too_far"
 	NotFound       Code = "not_found"
-	SlotTooOld     Code = "slot_too_old" // the executors no longer keep that slot's state
+	SlotTooOld     Code = "slot_too_old"   // the executors no longer keep that slot's state
+	ChangeRefused  Code = "change_refused" // the registry does not allow the change
 	// OutcomeUnknown says that a submission has expired, and that the executors no longer remember whether it ran.
 	OutcomeUnknown Code = "outcome_unknown"
 )

@@ -30,9 +30,9 @@ type Config struct {
 	Limits    Limits
 }
 
-// ConfigFor reads a chain's configuration from the registry.
-func ConfigFor(n *wire.Network, chain wire.ChainID, application *app.Application) Config {
-	entry := n.Chain(chain)
+// ConfigFor reads a chain's configuration for a slot from the registry.
+func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application *app.Application) Config {
+	entry := n.ChainAt(chain, slot)
 	return Config{
 		Chain: chain, App: application, Params: n.Params,
 		Contended: entry.Contended, HoldsFor: entry.HoldsFor, Limits: DefaultLimits(),

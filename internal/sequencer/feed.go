@@ -22,9 +22,10 @@ type feed struct {
 	subs    []*subscription // by topic, so that one encoding serves a topic's followers
 
 	// The slice that is about to be sent, and to whom.
-	entry *ledger.Entry
-	topic wire.ChainID
-	to    []wire.NodeID
+	entry   *ledger.Entry
+	topic   wire.ChainID
+	changes uint32 // that the receivers have
+	to      []wire.NodeID
 }
 
 type subscription struct {
@@ -38,14 +39,29 @@ type subscription struct {
 	ended   bool
 }
 
-func (f *feed) hasTopic(topic wire.ChainID) bool {
-	return topic == wire.Overview || f.cfg.Network.HasChain(topic)
+// begins returns the last slot without a slice for a topic, if there is such a topic.
+func (f *feed) begins(topic wire.ChainID) (after wire.Slot, ok bool) {
+	if n := f.store.state.Registry(); n.HasChain(topic) {
+		return n.Registered(topic), true
+	}
+	return 0, topic == wire.Overview
+}
+
+// prove returns a slice for a node that has so many amendments.
+func (f *feed) prove(entry *ledger.Entry, topic wire.ChainID, changes uint32) *wire.ProvenSlice {
+	p := entry.Prove(topic)
+	if needed := p.Header.Registry.Changes; changes < needed {
+		p.Amendments = f.store.state.Registry().Amendments()[changes:needed]
+	}
+	return p
 }
 
 func (f *feed) follow(from wire.NodeID, m *wire.Follow) {
-	if !f.hasTopic(m.Topic) {
+	begins, ok := f.begins(m.Topic)
+	if !ok {
 		return
 	}
+	m.After = max(m.After, begins)
 	at := slices.IndexFunc(f.subs, func(s *subscription) bool { return s.node == from })
 	if at < 0 || f.subs[at].Topic != m.Topic || m.Restart {
 		f.unfollow(from)
@@ -55,6 +71,7 @@ func (f *feed) follow(from wire.NodeID, m *wire.Follow) {
 		f.subs = slices.Insert(f.subs, at, &subscription{node: from})
 	}
 	s := f.subs[at]
+	m.Changes = max(m.Changes, s.Changes) // some may be on their way
 	s.Follow, s.renewed = *m, f.cfg.Now()
 	s.scanned, s.told = max(s.scanned, m.After), max(s.told, m.After)
 	s.unacked = slices.DeleteFunc(s.unacked, func(slot wire.Slot) bool { return slot <= m.After })
@@ -137,16 +154,17 @@ func (f *feed) scan(s *subscription, p *page) {
 }
 
 func (f *feed) send(s *subscription, entry *ledger.Entry) {
-	if entry != f.entry || s.Topic != f.topic {
+	if entry != f.entry || s.Topic != f.topic || s.Changes != f.changes {
 		f.flush()
 	}
+	f.changes, s.Changes = s.Changes, max(s.Changes, entry.Block.Header.Registry.Changes)
 	f.entry, f.topic, f.to = entry, s.Topic, append(f.to, s.node)
 	s.told, s.unacked = entry.Slot(), append(s.unacked, entry.Slot())
 }
 
 func (f *feed) flush() {
 	if len(f.to) > 0 {
-		f.cfg.Send(f.entry.Prove(f.topic), f.to...)
+		f.cfg.Send(f.prove(f.entry, f.topic, f.changes), f.to...)
 		f.metrics.slices.Add(float64(len(f.to)))
 	}
 	f.entry, f.to = nil, f.to[:0]
@@ -154,12 +172,15 @@ func (f *feed) flush() {
 
 func (f *feed) findSlice(from wire.NodeID, ask *wire.AskSlice) {
 	slot := cmp.Or(ask.Slot, f.store.state.Slot)
-	if !f.hasTopic(ask.Topic) || slot == 0 || slot > f.store.state.Slot {
+	if begins, ok := f.begins(ask.Topic); !ok || slot <= begins || slot > f.store.state.Slot {
 		return
+	}
+	if ask.Slot != 0 {
+		ask.Changes = wire.NoAmendments
 	}
 	f.store.with(from, slot, func(p *page) {
 		if p != nil {
-			f.cfg.Send(&wire.FoundSlice{ProvenSlice: *p.from(slot)[0].Prove(ask.Topic)}, from)
+			f.cfg.Send(&wire.FoundSlice{ProvenSlice: *f.prove(p.from(slot)[0], ask.Topic, ask.Changes)}, from)
 		}
 	})
 }

@@ -63,9 +63,10 @@ func (p *page) replay(n *wire.Network, f *wire.FinalBlock) error {
 // A page is a record with its base state, then one for each slot. Slices and proofs are derived again on reading.
 // The index file holds each page's position. It needs no checksum, since a wrong position finds no such page.
 type pageFile struct {
-	n     *wire.Network
-	log   *disklog.Log
-	index vfs.File
+	n        *wire.Network
+	log      *disklog.Log
+	index    vfs.File
+	registry *registryFile
 }
 
 func storedSlot(f *wire.FinalBlock) codec.Func {
@@ -86,9 +87,9 @@ func openPageFile(cfg node.Config) (*pageFile, pageNumber, error) {
 	if err != nil {
 		return nil, 0, errors.Join(err, log.Close())
 	}
-	f := &pageFile{n: cfg.Network, log: log, index: index}
+	f := &pageFile{n: cfg.Network, log: log, index: index, registry: newRegistryFile(cfg)}
 	info, err := index.Stat()
-	if err = errors.Join(err, index.Sync(), disklog.SyncDir(cfg.FS, dir)); err != nil {
+	if err = errors.Join(err, f.registry.load(cfg.Network), index.Sync(), disklog.SyncDir(cfg.FS, dir)); err != nil {
 		return nil, 0, errors.Join(err, f.close())
 	}
 	return f, pageNumber(info.Size() / indexEntryBytes), nil
@@ -100,6 +101,9 @@ func (f *pageFile) close() error { return errors.Join(f.log.Close(), f.index.Clo
 func (f *pageFile) write(pages []*page) (err error) {
 	positions := make([]disklog.Position, len(pages))
 	for i, p := range pages {
+		if err := f.registry.save(p.state.Registry()); err != nil {
+			return err
+		}
 		records := [][]byte{codec.Encode(p.base)}
 		for _, entry := range p.entries {
 			records = append(records, codec.Encode(storedSlot(&entry.FinalBlock)))
@@ -123,7 +127,8 @@ func (f *pageFile) write(pages []*page) (err error) {
 // read returns a page. The error wraps errPageDamaged if a peer's copy would mend it.
 func (f *pageFile) read(number pageNumber) (*page, error) {
 	p, err := f.decode(number)
-	if errors.Is(err, io.EOF) || errors.Is(err, disklog.ErrCorrupt) || errors.Is(err, disklog.ErrGone) {
+	if errors.Is(err, io.EOF) || errors.Is(err, disklog.ErrCorrupt) || errors.Is(err, disklog.ErrGone) ||
+		errors.Is(err, ledger.ErrRegistry) {
 		return nil, fmt.Errorf("%w: %w", errPageDamaged, err)
 	}
 	return p, err

@@ -74,6 +74,9 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 		s.admitted(s.pool.AddShare(from, m))
 		s.checkPool()
 		s.Turned()
+	case *wire.SignedChange:
+		s.admitted(s.pool.AddChange(from, m))
+		s.engine.Step()
 	case *wire.Follow:
 		s.feed.follow(from, m)
 	case *wire.Unfollow:
@@ -131,8 +134,8 @@ func (s *sequencer) checkPool() {
 func (s *sequencer) Persist(r *consensus.Record, durable func()) { s.journal.append(r, durable) }
 
 // Check implements consensus.Host.
-func (s *sequencer) Check(p *wire.Proposal, done func(valid bool)) {
-	batch, err := s.pool.Unchecked(p)
+func (s *sequencer) Check(p *wire.Proposal, after *ledger.State, done func(valid bool)) {
+	batch, err := s.pool.Unchecked(p, after)
 	if err != nil || batch.Len() == 0 {
 		done(err == nil)
 		return
@@ -143,6 +146,7 @@ func (s *sequencer) Check(p *wire.Proposal, done func(valid bool)) {
 
 // Commit implements consensus.Host.
 func (s *sequencer) Commit(entry *ledger.Entry, after *ledger.State) {
+	s.cfg.Network.Adopt(after.Registry())
 	s.store.append(entry, after)
 	s.feed.publish()
 	s.pool.Advance(after)

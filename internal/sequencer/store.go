@@ -63,6 +63,7 @@ func openStore(cfg node.Config, m *metrics) (*store, error) {
 			return nil, errors.Join(err, file.close())
 		}
 	}
+	cfg.Network.Adopt(s.state.Registry())
 	s.open = newPage(s.state)
 	return s, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -23,6 +24,11 @@ type Node struct {
 	Err error
 	// Metrics are those of the latest start.
 	Metrics *prometheus.Registry
+
+	// Key is the seat's in the genesis, unless it is replaced before a start.
+	Key *sig.Key
+	// Network is what the node knows of the registry when it starts: the world's genesis, unless it is replaced.
+	Network *wire.Network
 
 	Skew     time.Duration // added to its clock
 	WorkTime time.Duration // if set, takes the place of the world's
@@ -38,7 +44,7 @@ type Node struct {
 // Add puts a node with a new disk on a seat, and does not start it. Several on one seat are twins: they share a
 // key, and each gets what is sent to the seat.
 func (w *World) Add(id wire.NodeID, start node.Start) *Node {
-	n := &Node{ID: id, Disk: NewDisk(), world: w, start: start}
+	n := &Node{ID: id, Disk: NewDisk(), Key: Key(id), Network: w.Network, world: w, start: start}
 	w.nodes, w.seats[id] = append(w.nodes, n), append(w.seats[id], n)
 	return n
 }
@@ -53,10 +59,10 @@ func (n *Node) Start() error {
 	if n.Up() {
 		return nil
 	}
-	l := &life{node: n, rand: rand.New(rand.NewPCG(n.world.Rand.Uint64(), 0))}
+	l := &life{node: n, network: n.Network.Clone(), rand: rand.New(rand.NewPCG(n.world.Rand.Uint64(), 0))}
 	n.life, n.Err, n.Metrics = l, nil, prometheus.NewRegistry()
 	core, err := n.start(node.Config{
-		Env: l, Self: n.ID, Key: Key(n.ID), Network: n.world.Network,
+		Env: l, Self: n.ID, Key: n.Key, Network: l.network,
 		FS: errorfs.Wrap(n.Disk.FS, errorfs.InjectorFunc(l.beforeDiskOp)), Dir: Dir, OpenStore: n.Disk.openStore,
 		Log: n.logger(), Metrics: n.Metrics,
 	})
@@ -138,10 +144,20 @@ func (n *Node) logger() *slog.Logger {
 // life is one run of a node, from a start to its end. It is the core's Env.
 type life struct {
 	node        *Node
+	network     *wire.Network // as it has learnt it
 	rand        *rand.Rand
 	paused      bool
 	waiting     []func()
 	crashAtSync bool
+}
+
+// knows reports whether the node would keep a link with another, as a transport does by its registry.
+func (n *Node) knows(peer *Node) bool {
+	if n.life == nil {
+		return true
+	}
+	seat, ok := n.life.network.Seat(peer.Key.Public())
+	return ok && seat == peer.ID
 }
 
 func (l *life) over() bool { return l.node.life != l }

@@ -138,7 +138,7 @@ func (w *World) transmit(from, to *Node, data []byte) {
 	if len(data) > wire.MaxFrameBytes {
 		panic(fmt.Sprintf("%s sent a message of %d bytes", from, len(data)))
 	}
-	if from.Isolated || to.Isolated || w.Chance(w.Conditions.Loss) {
+	if from.Isolated || to.Isolated || !from.knows(to) || !to.knows(from) || w.Chance(w.Conditions.Loss) {
 		w.Harm.Lost++
 		return
 	}

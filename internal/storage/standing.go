@@ -34,7 +34,8 @@ type peer struct {
 // askNewest goes on until the follower has caught up, so that live batches are stored meanwhile.
 func (n *Node) askNewest() {
 	if s := &n.standing; !s.placed || n.follower.Head() < s.target {
-		n.cfg.Send(&wire.AskSlice{Topic: wire.Overview}, n.cfg.Network.Sequencers().Nodes...)
+		ask := &wire.AskSlice{Topic: wire.Overview, Changes: n.cfg.Network.Registry().Changes}
+		n.cfg.Send(ask, n.cfg.Network.Sequencers().Nodes...)
 	}
 }
 
@@ -42,6 +43,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 	if from.Role != wire.RoleSequencer || p.Topic != wire.Overview || p.Verify(n.cfg.Network) != nil {
 		return
 	}
+	_ = p.Teach(n.cfg.Network) // so that new chains' batches are stored while it catches up; the follower has the last word
 	s := &n.standing
 	s.newest = max(s.newest, p.Header.Slot)
 	if s.placed {

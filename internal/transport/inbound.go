@@ -40,10 +40,11 @@ func (t *Transport) serve(socket net.Conn, deliver func(wire.NodeID, wire.Messag
 	defer socket.Close()
 	defer context.AfterFunc(t.ctx, func() { socket.Close() })()
 	var peer wire.NodeID
+	var listed listing
 	direct := newSocketReader(socket)
 	buffered := &bufferedConn{Conn: socket, reader: direct, raw: direct.raw}
-	conn := tls.Server(buffered, t.tlsConfig(func(seat wire.NodeID) error {
-		if peer = seat; !arePeers(t.Self, peer) {
+	conn := tls.Server(buffered, t.tlsConfig(func(seat wire.NodeID, as listing) error {
+		if peer, listed = seat, as; !arePeers(t.Self, peer) {
 			return errors.New("its role has no business with this node")
 		}
 		return nil
@@ -62,7 +63,7 @@ func (t *Transport) serve(socket net.Conn, deliver func(wire.NodeID, wire.Messag
 		if errors.Is(err, codec.ErrMalformed) {
 			t.Log.Warn("a peer sent a malformed message", "peer", t.Network.Name(peer), "error", err)
 		}
-		if err != nil {
+		if err != nil || !listed.stands(peer) {
 			return
 		}
 		deliver(peer, m)

@@ -71,6 +71,9 @@ func (l *link) take() []byte {
 // flush is called by the owner. Whatever would have to wait, it leaves to a new goroutine, with the ownership.
 func (l *link) flush() {
 	for {
+		if l.conn != nil && !l.conn.listed.stands(l.peer) {
+			l.conn.fail()
+		}
 		if l.conn == nil || l.conn.ctx.Err() != nil {
 			go l.redial()
 			return
@@ -127,8 +130,8 @@ func (t *Transport) dial(peer wire.NodeID) (*outbound, error) {
 	o := &outbound{Conn: socket, reader: newSocketReader(socket)}
 	o.ctx, o.fail = context.WithCancel(t.ctx)
 	context.AfterFunc(o.ctx, func() { socket.Close() })
-	o.tls = tls.Client(o, t.tlsConfig(func(seat wire.NodeID) error {
-		if seat != peer {
+	o.tls = tls.Client(o, t.tlsConfig(func(seat wire.NodeID, as listing) error {
+		if o.listed = as; seat != peer {
 			return errors.New("another node answers at its address")
 		}
 		return nil
@@ -152,6 +155,7 @@ type outbound struct {
 	tls    *tls.Conn
 	ctx    context.Context // ends when the connection does
 	fail   context.CancelFunc
+	listed listing // the link owner's
 
 	mu        sync.Mutex // TLS may write an alert while it reads
 	gathering bool       // the handshake is over

@@ -23,9 +23,27 @@ func newIdentity(key *sig.Key) (tls.Certificate, error) {
 // protocol names the version of the links and the network, so that a mismatch fails the handshake.
 func (t *Transport) protocol() string { return "harborline/1/" + t.Network.ID.String() }
 
+// listing is a peer's entry in the registry as a handshake found it.
+type listing struct {
+	network *wire.Network
+	member  wire.Member
+	changes uint32 // of the last registry that is known to have it
+}
+
+// stands reports whether the seat is still that peer's. It looks again only when the registry has changed.
+func (l *listing) stands(seat wire.NodeID) bool {
+	if changes := l.network.Registry().Changes; changes != l.changes {
+		if l.network.Member(seat) != l.member {
+			return false
+		}
+		l.changes = changes
+	}
+	return true
+}
+
 // tlsConfig serves for both ends of a connection. accept is told the seat of the key that the peer shows; the
 // handshake then proves that the peer holds it.
-func (t *Transport) tlsConfig(accept func(wire.NodeID) error) *tls.Config {
+func (t *Transport) tlsConfig(accept func(wire.NodeID, listing) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{t.identity},
@@ -40,8 +58,9 @@ func (t *Transport) tlsConfig(accept func(wire.NodeID) error) *tls.Config {
 				return errors.New("the peer speaks another version, or for another network")
 			}
 			if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-				if seat, ok := t.Network.Seat(sig.PublicKey(key)); ok {
-					return accept(seat)
+				n := t.Network.Clone()
+				if seat, ok := n.Seat(sig.PublicKey(key)); ok {
+					return accept(seat, listing{t.Network, n.Member(seat), n.Registry().Changes})
 				}
 			}
 			return errors.New("the peer's key is not in the registry")

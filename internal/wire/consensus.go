@@ -34,7 +34,8 @@ type CertifiedBatch struct {
 type Body struct {
 	Batches []CertifiedBatch
 	Reports []Report
-	Nonces  []Nonce // by ascending sequencer
+	Nonces  []Nonce        // by ascending sequencer
+	Changes []SignedChange // with their signatures, which the rules check
 }
 
 // Digest is the value of BlockHeader.Body.
@@ -122,6 +123,7 @@ func (b *Body) Code(c *codec.Coder) {
 	codec.List(c, &b.Batches, MaxBlockBatches)
 	codec.List(c, &b.Reports, MaxBlockReports)
 	codec.List(c, &b.Nonces, MaxMembers)
+	codec.List(c, &b.Changes, MaxBlockChanges)
 }
 
 // Code implements codec.Value.

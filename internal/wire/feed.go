@@ -1,11 +1,15 @@
 package wire
 
-import "harborline.example/harborline/internal/codec"
+import (
+	"math"
+
+	"harborline.example/harborline/internal/codec"
+)
 
 // The messages between a sequencer and the nodes that follow the log or add to it.
 var feedMessages = kinds{
 	1: of[Follow], 2: of[Unfollow], 3: of[ProvenSlice], 4: of[AskSlice], 5: of[FoundSlice],
-	6: of[AskTip], 7: of[Tip], 8: of[Certificate], 9: of[ReportShare],
+	6: of[AskTip], 7: of[Tip], 8: of[Certificate], 9: of[ReportShare], 10: of[SignedChange],
 }
 
 // FollowWindow is how many slices past Follow.After a sequencer sends before it waits for the next Follow.
@@ -23,6 +27,8 @@ type Follow struct {
 	Wake Slot
 	// EverySlot asks to hear of each new slot, as if Wake were always the next.
 	EverySlot bool
+	// Changes is how many amendments of the registry the sender has. Further ones come with the slices that need them.
+	Changes uint32
 }
 
 // Unfollow ends the sender's subscription.
@@ -33,7 +39,12 @@ type Unfollow struct{}
 type AskSlice struct {
 	Topic ChainID
 	Slot  Slot
+	// Changes is as in Follow. Only the newest slot comes with amendments.
+	Changes uint32
 }
+
+// NoAmendments in place of a number of changes asks for none.
+const NoAmendments = math.MaxUint32
 
 // FoundSlice answers AskSlice.
 type FoundSlice struct{ ProvenSlice }
@@ -54,6 +65,7 @@ func (f *Follow) Code(c *codec.Coder) {
 	c.Bool(&f.Restart)
 	codec.Uint(c, &f.Wake)
 	c.Bool(&f.EverySlot)
+	codec.Uint(c, &f.Changes)
 }
 
 // Code implements codec.Value.
@@ -63,6 +75,7 @@ func (*Unfollow) Code(*codec.Coder) {}
 func (a *AskSlice) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Topic)
 	codec.Uint(c, &a.Slot)
+	codec.Uint(c, &a.Changes)
 }
 
 // Code implements codec.Value.

@@ -7,24 +7,31 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync/atomic"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 )
 
-// Network is a checked genesis with its look-up tables. It never changes, and is safe for concurrent use.
+// Network is a checked genesis with the changes to its registry, as far as its holder has learnt them. It is safe
+// for concurrent use.
+//
+// It only ever gains amendments, so a ChainID or a seat that was valid stays so, and ChainCount may grow between two
+// calls. Methods without a slot speak of the newest registry known. Whatever must be the same on every node has to
+// name its slot, and use a Network that has learnt the registry of that slot's header or a later one.
 type Network struct {
 	ID      sig.Hash
 	Genesis *Genesis
 	Params  Params
 
 	sequencers, storage, gateways *Committee
-	executors                     []*Committee
-	chains                        map[string]ChainID
-	seats                         map[sig.PublicKey]NodeID
+	roster                        atomic.Pointer[roster]
 }
 
 var chainName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,62}$`)
+
+// ValidChainName reports whether a name is a lower-case letter and up to 62 more, or digits or hyphens.
+func ValidChainName(name string) bool { return chainName.MatchString(name) }
 
 // ParseGenesis reads and checks the JSON of a genesis file.
 func ParseGenesis(data []byte) (*Network, error) {
@@ -42,7 +49,7 @@ func NewNetwork(g *Genesis) (*Network, error) {
 	if g.Version != GenesisVersion {
 		return nil, fmt.Errorf("genesis has version %d, but this program reads version %d", g.Version, GenesisVersion)
 	}
-	if err := errors.Join(codec.Decode(codec.Encode(g), new(Genesis)), g.Params.check()); err != nil {
+	if err := errors.Join(codec.Decode(codec.Encode(g), new(Genesis)), g.Params.check(), g.Admins.check()); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	var gateways []Member
@@ -54,33 +61,55 @@ func NewNetwork(g *Genesis) (*Network, error) {
 		sequencers: newCommittee(RoleSequencer, 0, g.Sequencers),
 		storage:    newCommittee(RoleStorage, 0, g.Storage),
 		gateways:   newCommittee(RoleGateway, 0, gateways),
-		chains:     map[string]ChainID{}, seats: map[sig.PublicKey]NodeID{},
 	}
-	for i, chain := range g.Chains {
-		if _, taken := n.chains[chain.Name]; taken || !chainName.MatchString(chain.Name) {
-			return nil, fmt.Errorf("genesis: chain name %q must be unique and match %s", chain.Name, chainName)
-		}
-		n.chains[chain.Name] = ChainID(i + 1)
-		n.executors = append(n.executors, newCommittee(RoleExecutor, ChainID(i+1), chain.Executors))
+	n.roster.Store(&roster{names: map[string]ChainID{}, seats: map[sig.PublicKey]NodeID{}})
+	if err := n.seatMembers(); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	return n, n.seatMembers()
+	return n, nil
 }
 
 func (n *Network) committees() []*Committee {
-	return slices.Concat([]*Committee{n.sequencers, n.storage, n.gateways}, n.executors)
+	all := []*Committee{n.sequencers, n.storage, n.gateways}
+	for _, e := range n.roster.Load().chains {
+		all = append(all, e.committee)
+	}
+	return all
 }
 
 func (n *Network) seatMembers() error {
+	r := n.roster.Load()
 	for _, committee := range n.committees() {
 		if committee.Size() == 0 {
-			return errors.New("genesis: each role and each chain needs at least one node")
+			return errors.New("each role needs at least one node")
 		}
 		for i, member := range committee.Members {
-			if other, taken := n.seats[member.Key]; taken {
-				return fmt.Errorf("genesis: %s and %s share a key", n.Name(other), n.Name(committee.Nodes[i]))
+			if other, taken := r.seats[member.Key]; taken {
+				return fmt.Errorf("%s and %s share a key", n.Name(other), n.Name(committee.Nodes[i]))
 			}
-			n.seats[member.Key] = committee.Nodes[i]
+			r.seats[member.Key] = committee.Nodes[i]
 		}
+	}
+	for _, chain := range n.Genesis.Chains {
+		if r.named(chain.Name) != nil {
+			return fmt.Errorf("the chain name %q must be unique", chain.Name)
+		}
+		if err := r.checkEntry(nil, &chain); err != nil {
+			return err
+		}
+		r.put(&entry{Chain: chain})
+	}
+	return nil
+}
+
+func (a Admins) check() error {
+	for i, key := range a.Keys {
+		if key == (sig.PublicKey{}) || slices.Contains(a.Keys[:i], key) {
+			return errors.New("the admins' keys must be distinct, and not zero")
+		}
+	}
+	if int(a.Threshold) > len(a.Keys) || (a.Threshold == 0 && len(a.Keys) > 0) {
+		return errors.New("the admins' threshold must be from 1 to the number of their keys")
 	}
 	return nil
 }
@@ -111,20 +140,20 @@ func (n *Network) Gateways() *Committee { return n.gateways }
 func (n *Network) Gateway(index uint8) *Gateway { return &n.Genesis.Gateways[index] }
 
 // ChainCount is the highest ChainID.
-func (n *Network) ChainCount() int { return len(n.executors) }
+func (n *Network) ChainCount() int { return len(n.roster.Load().chains) }
 
 // HasChain reports whether the registry lists a chain. Chain and Executors take only those that it does.
 func (n *Network) HasChain(id ChainID) bool { return id >= 1 && int(id) <= n.ChainCount() }
 
 // Chain returns a chain's entry in the registry.
-func (n *Network) Chain(id ChainID) *Chain { return &n.Genesis.Chains[id-1] }
+func (n *Network) Chain(id ChainID) *Chain { return &n.roster.Load().chains[id-1].Chain }
 
 // Executors returns a chain's replicas.
-func (n *Network) Executors(id ChainID) *Committee { return n.executors[id-1] }
+func (n *Network) Executors(id ChainID) *Committee { return n.roster.Load().chains[id-1].committee }
 
 // ChainNamed finds a chain.
 func (n *Network) ChainNamed(name string) (ChainID, bool) {
-	id, ok := n.chains[name]
+	id, ok := n.roster.Load().names[name]
 	return id, ok
 }
 
@@ -144,7 +173,7 @@ func (n *Network) Nodes() []NodeID {
 
 // Seat finds the node that owns a key.
 func (n *Network) Seat(key sig.PublicKey) (NodeID, bool) {
-	id, ok := n.seats[key]
+	id, ok := n.roster.Load().seats[key]
 	return id, ok
 }
 
@@ -158,8 +187,10 @@ func (n *Network) Member(id NodeID) Member {
 
 // Name is how people write a seat: "storage:4" or "executor:payments-0:2".
 func (n *Network) Name(id NodeID) string {
-	if id.Role == RoleExecutor {
+	if id.Role == RoleExecutor && n.HasChain(id.Chain) {
 		return fmt.Sprintf("%s:%s:%d", id.Role, n.Chain(id.Chain).Name, id.Index)
+	} else if id.Role == RoleExecutor {
+		return fmt.Sprintf("%s:%d:%d", id.Role, id.Chain, id.Index)
 	}
 	return fmt.Sprintf("%s:%d", id.Role, id.Index)
 }

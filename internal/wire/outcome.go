@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"math"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/merkle"
@@ -96,12 +97,15 @@ func (r *Reading) Digest(n *Network) sig.Hash { return n.Digest("harborline/read
 type Statement interface {
 	codec.Value
 	Digest(n *Network) sig.Hash
-	chain() ChainID
+	// subject is the chain and the slot whose executors must sign it.
+	subject() (ChainID, Slot)
 }
 
-func (a *Attestation) chain() ChainID { return a.Chain }
-func (a *Absence) chain() ChainID     { return a.Chain }
-func (r *Reading) chain() ChainID     { return r.Chain }
+func (a *Attestation) subject() (ChainID, Slot) { return a.Chain, a.Slot }
+func (r *Reading) subject() (ChainID, Slot)     { return r.Chain, r.Slot }
+
+// An absence speaks of no one slot, so the newest executors vouch for it.
+func (a *Absence) subject() (ChainID, Slot) { return a.Chain, math.MaxUint64 }
 
 // Signed is a statement with the signatures of a quorum of its chain's executors.
 type Signed[T any, P interface {
@@ -124,10 +128,11 @@ type (
 // Queue adds the signatures to a batch, or fails if they cannot be a quorum.
 func (s *Signed[T, P]) Queue(n *Network, batch *sig.Batch) error {
 	statement := P(&s.Statement)
-	if !n.HasChain(statement.chain()) {
+	chain, slot := statement.subject()
+	if !n.HasChain(chain) {
 		return ErrUnknownChain
 	}
-	return n.Executors(statement.chain()).Queue(batch, statement.Digest(n), s.Signatures)
+	return n.ExecutorsAt(chain, slot).Queue(batch, statement.Digest(n), s.Signatures)
 }
 
 // Verify checks the signatures.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/codec"
@@ -16,6 +17,13 @@ type Genesis struct {
 	Name    string `json:"name"`
 	Params  Params `json:"params"`
 	Registry
+	Admins Admins `json:"admins,omitzero"`
+}
+
+// Admins is the network's policy: so many of these keys must approve a new chain. Without keys, none is admitted.
+type Admins struct {
+	Keys      []sig.PublicKey `json:"keys"`
+	Threshold uint8           `json:"threshold"`
 }
 
 // Params are the rules that every node must share.
@@ -75,14 +83,43 @@ type Gateway struct {
 type Chain struct {
 	Name       string   `json:"name"`
 	App        string   `json:"app"`
-	AppVersion uint32   `json:"app_version"`
-	Genesis    sig.Hash `json:"genesis"` // ChainGenesisDigest of the application's genesis data
+	AppVersion uint32   `json:"app_version"` // the first
+	Genesis    sig.Hash `json:"genesis"`     // ChainGenesisDigest of the application's genesis data
 	Executors  []Member `json:"executors"`
 	Quota      uint64   `json:"quota_bytes_per_second"`
 	// Contended marks a chain with hot keys. Clients make its leg the deciding one.
 	Contended bool `json:"contended,omitempty"`
 	// HoldsFor lists the chains for whose bundles a contended chain holds keys exclusively.
 	HoldsFor []ChainID `json:"holds_for,omitempty"`
+	// Owner signs the chain's changes. Without one, the admins do.
+	Owner    sig.PublicKey `json:"owner,omitzero"`
+	Upgrades []Upgrade     `json:"upgrades,omitempty"` // past and coming, by ascending slot
+}
+
+// Upgrade says that a chain runs a version of its application from a slot on.
+type Upgrade struct {
+	Slot    Slot   `json:"slot"`
+	Version uint32 `json:"version"`
+}
+
+// Owned reports whether the chain has an owner. Anyone can sign for the zero key, so it stands for none.
+func (ch *Chain) Owned() bool { return ch.Owner != sig.PublicKey{} }
+
+// UpgradesUpTo lists the upgrades that have happened by a slot.
+func (ch *Chain) UpgradesUpTo(slot Slot) []Upgrade {
+	past := ch.Upgrades
+	for len(past) > 0 && past[len(past)-1].Slot > slot {
+		past = past[:len(past)-1]
+	}
+	return slices.Clip(past)
+}
+
+// VersionAt is the version of the application that runs a slot.
+func (ch *Chain) VersionAt(slot Slot) uint32 {
+	if past := ch.UpgradesUpTo(slot); len(past) > 0 {
+		return past[len(past)-1].Version
+	}
+	return ch.AppVersion
 }
 
 // Default quotas, in bytes a second.
@@ -104,6 +141,8 @@ func (g *Genesis) Code(c *codec.Coder) {
 	c.String(&g.Name, MaxNameBytes)
 	g.Params.Code(c)
 	g.Registry.Code(c)
+	codec.List(c, &g.Admins.Keys, MaxAdmins)
+	codec.Uint(c, &g.Admins.Threshold)
 	if c.Decoding() {
 		g.Version = GenesisVersion
 	}
@@ -149,4 +188,12 @@ func (ch *Chain) Code(c *codec.Coder) {
 	codec.Uint(c, &ch.Quota)
 	c.Bool(&ch.Contended)
 	codec.Uints(c, &ch.HoldsFor, MaxChains)
+	ch.Owner.Code(c)
+	codec.List(c, &ch.Upgrades, MaxUpgrades)
+}
+
+// Code implements codec.Value.
+func (u *Upgrade) Code(c *codec.Coder) {
+	codec.Uint(c, &u.Slot)
+	codec.Uint(c, &u.Version)
 }

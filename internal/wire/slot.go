@@ -18,6 +18,8 @@ type BlockHeader struct {
 	Topics  uint32    // the number of slices: one for each chain, and the overview
 	Slices  sig.Hash  // Merkle root over the slices, by topic
 	Body    sig.Hash
+	// Registry includes this block's own changes, and so is the one in force in the next slot.
+	Registry RegistryRef
 }
 
 // Hash names the block.
@@ -98,6 +100,8 @@ type ProvenSlice struct {
 	Topic    ChainID
 	Slice    Slice
 	Proof    []sig.Hash
+	// Amendments are the last of those that the header commits to, if the receiver lacks them.
+	Amendments []Amendment
 }
 
 // Verify checks that the slice is its topic's in a final block.
@@ -106,6 +110,14 @@ func (p *ProvenSlice) Verify(n *Network) error {
 		return errors.New("the slice is not the one that its header commits to")
 	}
 	return p.Finality.Verify(n, &p.Header)
+}
+
+// Teach gives n the registry of the slice's header, unless it has that or a newer one.
+func (p *ProvenSlice) Teach(n *Network) error {
+	if p.Header.Registry.Changes <= n.Registry().Changes {
+		return nil
+	}
+	return n.Learn(&ProvenRegistry{Header: p.Header, Finality: p.Finality, Amendments: p.Amendments})
 }
 
 // Code implements codec.Value.
@@ -118,6 +130,7 @@ func (h *BlockHeader) Code(c *codec.Coder) {
 	codec.Uint(c, &h.Topics)
 	h.Slices.Code(c)
 	h.Body.Code(c)
+	h.Registry.Code(c)
 }
 
 // Code implements codec.Value.
@@ -161,4 +174,5 @@ func (p *ProvenSlice) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Topic)
 	p.Slice.Code(c)
 	CodeProof(c, &p.Proof)
+	codec.List(c, &p.Amendments, MaxList)
 }

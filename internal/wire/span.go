@@ -26,7 +26,7 @@ type SignedSpan = Signed[Span, *Span]
 // Digest is what an executor signs.
 func (s *Span) Digest(n *Network) sig.Hash { return n.Digest("harborline/span/1", s) }
 
-func (s *Span) chain() ChainID { return s.Chain }
+func (s *Span) subject() (ChainID, Slot) { return s.Chain, s.Until }
 
 // SlotOutcomes are the outcomes of one slot. A span's data is one of these for each slot that has any, in order.
 type SlotOutcomes struct {

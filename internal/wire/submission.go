@@ -85,6 +85,22 @@ func (h *Header) Live(now Time, p Params) bool {
 
 // Check holds the header to the rules that need no leg.
 func (h *Header) Check(n *Network) error {
+	if last := h.LastChain(); h.Network == n.ID && int(last) > n.ChainCount() {
+		return fmt.Errorf("%w: %d", ErrUnknownChain, last)
+	}
+	return h.checkForm(n)
+}
+
+// LastChain is the highest of the legs' chains.
+func (h *Header) LastChain() (last ChainID) {
+	for i := range h.Legs {
+		last = max(last, h.Legs[i].Chain)
+	}
+	return last
+}
+
+// checkForm is the part of Check that is the same in every slot.
+func (h *Header) checkForm(n *Network) error {
 	if h.Network != n.ID {
 		return ErrWrongNetwork
 	}
@@ -92,11 +108,11 @@ func (h *Header) Check(n *Network) error {
 		return fmt.Errorf("%w: it has no leg", ErrShape)
 	}
 	for i, leg := range h.Legs {
-		if !n.HasChain(leg.Chain) {
+		if leg.Chain == Overview {
 			return fmt.Errorf("%w: %d", ErrUnknownChain, leg.Chain)
 		}
 		if h.LegOn(leg.Chain) != i {
-			return fmt.Errorf("%w: %s", ErrDuplicateChain, n.Chain(leg.Chain).Name)
+			return fmt.Errorf("%w: legs %d and %d", ErrDuplicateChain, h.LegOn(leg.Chain), i)
 		}
 	}
 	if h.Decider != 0 && (len(h.Legs) == 1 || h.LegOn(h.Decider) < 0) {
@@ -129,9 +145,10 @@ func (s *Submission) Check(n *Network) error {
 	return nil
 }
 
-// Check holds an entry in a chain's section to every rule but its signature and its expiry.
+// Check holds an entry in a chain's section to every rule but its signature, and those that depend on the slot
+// that orders it: its expiry, and that LastChain is within ChainCountAt.
 func (e *Entry) Check(n *Network, chain ChainID) error {
-	if err := e.Header.Check(n); err != nil {
+	if err := e.Header.checkForm(n); err != nil {
 		return err
 	}
 	if i := e.Header.LegOn(chain); i < 0 || e.Leg.Digest() != e.Header.Legs[i].Digest {

@@ -2267,8 +2267,10 @@ type StreamResponse struct {
 	Expired            []*StreamResponse_Expired  `protobuf:"bytes,6,rep,name=expired,proto3" json:"expired,omitempty"`
 	Answered           []*StreamResponse_Answered `protobuf:"bytes,7,rep,name=answered,proto3" json:"answered,omitempty"`
 	Refused            []*StreamResponse_Refused  `protobuf:"bytes,8,rep,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How many amendments the gateway's registry has. A client with fewer fetches them before it verifies the rest.
+	RegistryChanges uint32 `protobuf:"varint,15,opt,name=registry_changes,json=registryChanges,proto3" json:"registry_changes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamResponse) Reset() {
@@ -2355,6 +2357,13 @@ func (x *StreamResponse) GetRefused() []*StreamResponse_Refused {
 		return x.Refused
 	}
 	return nil
+}
+
+func (x *StreamResponse) GetRegistryChanges() uint32 {
+	if x != nil {
+		return x.RegistryChanges
+	}
+	return 0
 }
 
 type WatchResponse_Outcome struct {
@@ -3088,7 +3097,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\vprovisional\x18\x03 \x01(\bR\vprovisional\x1aN\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x124\n" +
-	"\arequest\x18\x02 \x01(\v2\x1a.harborline.v1.ReadRequestR\arequest\"\xf3\a\n" +
+	"\arequest\x18\x02 \x01(\v2\x1a.harborline.v1.ReadRequestR\arequest\"\x9e\b\n" +
 	"\x0eStreamResponse\x12\x12\n" +
 	"\x04pong\x18\x01 \x01(\x04R\x04pong\x129\n" +
 	"\x05saved\x18\x02 \x03(\v2#.harborline.v1.StreamResponse.SavedR\x05saved\x12K\n" +
@@ -3097,7 +3106,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05final\x18\x05 \x03(\v2#.harborline.v1.StreamResponse.FinalR\x05final\x12?\n" +
 	"\aexpired\x18\x06 \x03(\v2%.harborline.v1.StreamResponse.ExpiredR\aexpired\x12B\n" +
 	"\banswered\x18\a \x03(\v2&.harborline.v1.StreamResponse.AnsweredR\banswered\x12?\n" +
-	"\arefused\x18\b \x03(\v2%.harborline.v1.StreamResponse.RefusedR\arefused\x1aC\n" +
+	"\arefused\x18\b \x03(\v2%.harborline.v1.StreamResponse.RefusedR\arefused\x12)\n" +
+	"\x10registry_changes\x18\x0f \x01(\rR\x0fregistryChanges\x1aC\n" +
 	"\x05Saved\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x14\n" +

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+type (
+	// Change registers a chain, or gives it a new entry.
+	Change = wire.Change
+	// SignedChange is a Change with the approvals of its owner and the network's admins.
+	SignedChange = wire.SignedChange
+	// Upgrade says that a chain runs a version of its application from a slot on.
+	Upgrade = wire.Upgrade
+	// Member is a node's entry in the registry.
+	Member = wire.Member
+)
+
+// registryPatience bounds how long a stream's replies wait for the registry that they need.
+const registryPatience = 2 * time.Second
+
+// Refresh brings the client's Network up to a gateway's registry, verified, and returns that gateway's newest slot.
+// The client also does so by itself soon after each change, so this is needed only before naming a chain that is
+// not in the genesis file, right after Open.
+func (c *Client) Refresh(ctx context.Context) (Slot, error) {
+	return call(ctx, c, c.routeTo(0), func(ctx context.Context, l *link) (Slot, error) { return l.refresh(ctx) })
+}
+
+func (l *link) refresh(ctx context.Context) (Slot, error) {
+	n := l.c.network
+	reply, err := l.registry.Registry(ctx, &pb.RegistryRequest{KnownChanges: n.Registry().Changes})
+	if err != nil || len(reply.GetProvenRegistry()) == 0 {
+		return Slot(reply.GetSlot()), err
+	}
+	var proven wire.ProvenRegistry
+	if err = codec.Decode(reply.GetProvenRegistry(), &proven); err == nil {
+		err = n.Learn(&proven)
+	}
+	if err != nil {
+		return 0, unverified(l, err)
+	}
+	return Slot(reply.GetSlot()), nil
+}
+
+// keepUp learns the registry that a gateway says it has, since what it sends may be signed by new keys.
+func (l *link) keepUp(ctx context.Context, changes uint32) error {
+	if changes <= l.c.network.Registry().Changes {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, registryPatience)
+	defer cancel()
+	_, err := l.refresh(ctx)
+	if err == nil && changes > l.c.network.Registry().Changes {
+		err = unverified(l, errors.New("it cannot prove the registry that it claims"))
+	}
+	return err
+}
+
+// outdated reports whether an answer may have failed verification only because the client had just so many
+// amendments. If so, it has more now.
+func (l *link) outdated(ctx context.Context, e *Error, had uint32) bool {
+	if e == nil || e.Code != CodeUnverified {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, registryPatience)
+	defer cancel()
+	_, _ = l.refresh(ctx) // the gateway is in doubt already
+	return l.c.network.Registry().Changes > had
+}
+
+// ChangeRegistry sends a change, and returns the slot that admitted it, verified. It is in force from the next.
+// Sending it again is safe. A change that the registry does not allow gives CodeChangeRefused.
+func (c *Client) ChangeRegistry(ctx context.Context, change *SignedChange) (Slot, error) {
+	req := &pb.ChangeRegistryRequest{SignedChange: codec.Encode(change)}
+	return call(ctx, c, c.routeTo(0), func(ctx context.Context, l *link) (Slot, error) {
+		if _, err := l.registry.ChangeRegistry(ctx, req); err != nil {
+			return 0, err
+		}
+		if _, err := l.refresh(ctx); err != nil {
+			return 0, err
+		}
+		if slot := c.network.Admitted(&change.Change); slot != 0 {
+			return slot, nil
+		}
+		return 0, unverified(l, errors.New("its registry does not have the change"))
+	})
+}

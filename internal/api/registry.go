@@ -1,0 +1,47 @@
+package api
+
+import (
+	"context"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+func (s *service) Registry(ctx context.Context, req *pb.RegistryRequest) (*pb.RegistryResponse, error) {
+	slot, err := await(ctx, s, s.core.Newest)
+	if err != nil {
+		return nil, err
+	}
+	reply := &pb.RegistryResponse{Slot: uint64(slot)}
+	if proven := s.network.Prove(req.GetKnownChanges()); proven != nil {
+		reply.ProvenRegistry = codec.Encode(proven)
+	}
+	for id := wire.ChainID(1); s.network.HasChain(id); id++ {
+		chain := s.network.Chain(id)
+		reply.Chains = append(reply.Chains, &pb.RegisteredChain{
+			Id: uint32(id), Name: chain.Name, App: text(chain.App), AppVersion: chain.VersionAt(slot),
+			Contended: chain.Contended,
+		})
+	}
+	return reply, nil
+}
+
+func (s *service) ChangeRegistry(ctx context.Context, req *pb.ChangeRegistryRequest) (*pb.ChangeRegistryResponse, error) {
+	change := new(wire.SignedChange)
+	if err := codec.Decode(req.GetSignedChange(), change); err != nil {
+		return nil, connectError(refusal.New(refusal.Malformed, "%v", err))
+	}
+	s.approving.Lock()
+	err := change.Verify(s.network)
+	s.approving.Unlock()
+	if err != nil {
+		return nil, connectError(refusal.New(refusal.BadSignature, "%v", err))
+	}
+	slot, err := await(ctx, s, func(done func(wire.Slot, *refusal.Error)) gateway.Cancel {
+		return s.core.Change(change, done)
+	})
+	return &pb.ChangeRegistryResponse{Slot: uint64(slot)}, err
+}

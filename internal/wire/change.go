@@ -1,0 +1,228 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// Limits on changes of the registry.
+const (
+	MaxAdmins       = 16
+	MaxUpgrades     = 256     // of one chain
+	MaxChangeBytes  = 8 << 10 // one change, encoded
+	MaxBlockChanges = 4       // their signatures are checked among a sequencer's events
+	// MaxOwnerChanges is how often an owner may change a chain unaided, so that none can fill the history.
+	MaxOwnerChanges = 100
+	// MaxHistoryBytes bounds all changes together, so that one message carries them: some 50,000 of the usual size.
+	MaxHistoryBytes = 16 << 20
+)
+
+// Why a change is refused.
+var (
+	ErrChange   = errors.New("the registry cannot take the change")
+	ErrApproval = errors.New("the change lacks an approval")
+)
+
+var hostAndPort = regexp.MustCompile(`^[!-~]+:[0-9]{1,5}$`)
+
+// changeOfChain is the one kind of change. Other parts of the registry would take further numbers.
+const changeOfChain = 1
+
+// Change gives a chain a new entry in the registry, or registers it under the next ChainID if its name is new.
+type Change struct {
+	// Revision is 0 for a registration, and then counts the chain's changes. So a change applies at most once, and
+	// only to the entry that its signers saw.
+	Revision uint32 `json:"revision"`
+	// Expiry is the last slot time at which the log may admit it.
+	Expiry Time  `json:"expiry"`
+	Chain  Chain `json:"chain"`
+}
+
+// Digest is what the owner and the admins sign.
+func (c *Change) Digest(n *Network) sig.Hash { return n.Digest("harborline/change/1", c) }
+
+// Approval is an owner's or an admin's signature of a change.
+type Approval struct {
+	Key       sig.PublicKey
+	Signature sig.Signature
+}
+
+// SignedChange is a change on its way into a block. Gateways send it to sequencers.
+type SignedChange struct {
+	Change    Change
+	Approvals []Approval
+}
+
+// Approve signs the change, unless that key already has.
+func (s *SignedChange) Approve(n *Network, key *sig.Key) {
+	if !s.approvedBy(key.Public()) {
+		s.Approvals = append(s.Approvals, Approval{key.Public(), key.Sign(s.Change.Digest(n))})
+	}
+}
+
+func (s *SignedChange) approvedBy(key sig.PublicKey) bool {
+	return slices.ContainsFunc(s.Approvals, func(a Approval) bool { return a.Key == key })
+}
+
+// Verify checks every signature. Whether they are the right ones is for Network.Allows to say.
+func (s *SignedChange) Verify(n *Network) error {
+	digest := s.Change.Digest(n)
+	for _, a := range s.Approvals {
+		if !a.Key.Verify(digest, a.Signature) {
+			return fmt.Errorf("%w: the signature of %s does not hold", ErrApproval, a.Key)
+		}
+	}
+	return nil
+}
+
+// Allows holds a change to every rule but Verify, for the slot that would admit it and that slot's time.
+func (n *Network) Allows(s *SignedChange, slot Slot, now Time) error {
+	r, c := n.roster.Load(), &s.Change
+	if c.Expiry < now {
+		return fmt.Errorf("%w: it has expired", ErrChange)
+	}
+	old := r.named(c.Chain.Name)
+	err := r.checkRoom(old, c)
+	if err == nil {
+		err = r.checkEntry(old, &c.Chain)
+	}
+	if err == nil {
+		err = checkSuccession(old, &c.Chain, slot)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrChange, err)
+	}
+	return n.checkApprovals(old, s)
+}
+
+func (r *roster) checkRoom(old *entry, c *Change) error {
+	switch size := len(codec.Encode(c)); {
+	case old == nil && c.Revision != 0:
+		return fmt.Errorf("there is no chain named %q", c.Chain.Name)
+	case old != nil && c.Revision == 0:
+		return fmt.Errorf("the name %q is taken", c.Chain.Name)
+	case old != nil && c.Revision != old.revision+1:
+		return fmt.Errorf("it is revision %d of %s, which is at revision %d", c.Revision, old.Name, old.revision)
+	case size > MaxChangeBytes:
+		return fmt.Errorf("it has %d bytes, and the limit is %d", size, MaxChangeBytes)
+	case r.bytes+size > MaxHistoryBytes || (old == nil && len(r.chains) == MaxChains):
+		return errors.New("the registry is full")
+	}
+	return nil
+}
+
+// checkEntry holds a chain's entry to the rules that bind the genesis too. old is the entry that it replaces.
+func (r *roster) checkEntry(old *entry, chain *Chain) error {
+	if !ValidChainName(chain.Name) {
+		return fmt.Errorf("the chain name %q must match %s", chain.Name, chainName)
+	}
+	if len(chain.Executors) == 0 {
+		return fmt.Errorf("%s needs at least one executor", chain.Name)
+	}
+	for i, member := range chain.Executors {
+		own := old != nil && i < len(old.Executors) && old.Executors[i].Key == member.Key
+		_, taken := r.seats[member.Key]
+		twice := slices.ContainsFunc(chain.Executors[:i], func(m Member) bool { return m.Key == member.Key })
+		if twice || (taken && !own) {
+			return fmt.Errorf("executor %d of %s and another node share a key", i, chain.Name)
+		}
+	}
+	last := Upgrade{Version: chain.AppVersion}
+	for _, u := range chain.Upgrades {
+		if u.Slot <= last.Slot || u.Version == last.Version {
+			return fmt.Errorf("each upgrade of %s needs a later slot and another version than the one before", chain.Name)
+		}
+		last = u
+	}
+	return nil
+}
+
+// checkSuccession keeps the past as it was: nothing may change that a slot up to this one depended on.
+func checkSuccession(old *entry, chain *Chain, slot Slot) error {
+	for i, member := range chain.Executors {
+		kept := old != nil && i < len(old.Executors) && old.Executors[i] == member
+		if !kept && !hostAndPort.MatchString(member.Address) {
+			return fmt.Errorf("executor %d needs an address with a host and a port, not %q", i, member.Address)
+		}
+		// An executor that replays the log would otherwise meet its own replacement, and stop.
+		if old != nil && !old.lists(member.Key) && old.everListed(member.Key) {
+			return fmt.Errorf("the key of executor %d has been replaced, and cannot return", i)
+		}
+	}
+	var past []Upgrade
+	switch {
+	case old == nil && (chain.App == "" || !chain.Owned()):
+		return errors.New("a new chain needs an application and an owner")
+	case old == nil:
+	case chain.App != old.App || chain.AppVersion != old.AppVersion || chain.Genesis != old.Genesis:
+		return errors.New("a chain's application, first version and genesis never change")
+	case len(chain.Executors) != len(old.Executors):
+		return errors.New("the number of a chain's executors never changes")
+	default:
+		past = old.UpgradesUpTo(slot)
+	}
+	if !slices.Equal(chain.UpgradesUpTo(slot), past) {
+		return fmt.Errorf("upgrades can be added or withdrawn only after slot %d", slot)
+	}
+	return nil
+}
+
+// checkApprovals wants the owner's for every change, and the admins' for what uses up the network's resources.
+func (n *Network) checkApprovals(old *entry, s *SignedChange) error {
+	next := &s.Change.Chain
+	owning, admins := next, "a new chain"
+	if old != nil {
+		switch owning = &old.Chain; {
+		case !old.Owned():
+			admins = "a chain without an owner"
+		case old.Quota != 0 && (next.Quota == 0 || next.Quota > old.Quota):
+			admins = "a higher quota"
+		case s.Change.Revision > MaxOwnerChanges:
+			admins = "a chain that has changed this often"
+		default:
+			admins = ""
+		}
+	}
+	if owning.Owned() && !s.approvedBy(owning.Owner) {
+		return fmt.Errorf("%w: that of the owner, %s", ErrApproval, owning.Owner)
+	}
+	policy, have := n.Genesis.Admins, 0
+	for _, key := range policy.Keys {
+		if s.approvedBy(key) {
+			have++
+		}
+	}
+	switch {
+	case admins == "":
+	case policy.Threshold == 0:
+		return fmt.Errorf("%w: %s needs the admins, and this network has none", ErrApproval, admins)
+	case have < int(policy.Threshold):
+		return fmt.Errorf("%w: %s needs %d of the admins, and has %d", ErrApproval, admins, policy.Threshold, have)
+	}
+	return nil
+}
+
+// Code implements codec.Value.
+func (c *Change) Code(coder *codec.Coder) {
+	coder.Version(changeOfChain)
+	codec.Uint(coder, &c.Revision)
+	codec.Uint(coder, &c.Expiry)
+	c.Chain.Code(coder)
+}
+
+// Code implements codec.Value.
+func (a *Approval) Code(c *codec.Coder) {
+	a.Key.Code(c)
+	a.Signature.Code(c)
+}
+
+// Code implements codec.Value.
+func (s *SignedChange) Code(c *codec.Coder) {
+	s.Change.Code(c)
+	codec.List(c, &s.Approvals, MaxAdmins+1)
+}
