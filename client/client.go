@@ -4,7 +4,7 @@
 // gateway is believed about refusals, saved and provisional news, roots and status. One that is dead, silent, makes
 // no progress or fails verification is left, and the same bytes go to another, which is always safe.
 //
-// Submissions and reads share one stream to each gateway. A pending one costs an entry in a map and in a heap, and
+// Submissions and reads share one stream to each gateway. A pending one costs an entry in a map and in a list, and
 // no goroutine or timer.
 package client
 
@@ -51,6 +51,7 @@ type Client struct {
 	mu           sync.Mutex
 	pending      schedule
 	pendingBytes int
+	heldBack     map[ChainID]*int
 	lastTag      uint64
 	ended        []*request    // whose last callback is due when mu is released
 	newestSlot   Slot          // of any verified outcome
@@ -74,6 +75,7 @@ func New(n *Network, options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<19)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 1<<30)
 	c := &Client{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1), resends: maxResends}
+	c.heldBack = map[ChainID]*int{}
 	for _, index := range options.Gateways {
 		if index < 0 || index >= n.Gateways().Size() {
 			return nil, fmt.Errorf("the network has no gateway %d", index)
@@ -100,8 +102,8 @@ func (c *Client) Network() *Network { return c.network }
 func (c *Client) Close() error {
 	c.mu.Lock()
 	c.stop()
-	for len(c.pending) > 0 {
-		c.fail(c.pending[len(c.pending)-1], errClosed())
+	for _, r := range c.pending.all() {
+		c.fail(r, errClosed())
 	}
 	c.unlock()
 	c.running.Wait()

@@ -104,6 +104,12 @@ func (e *Error) after(d time.Duration) *Error {
 // ofGateway reports whether e speaks of one gateway, so that another may well do better.
 func (e *Error) ofGateway() bool { return e.Code == CodeUnavailable && e.Chain == "" }
 
+// shed reports whether e says that there is too much load, as against an outage.
+func (e *Error) shed() bool {
+	return e.Code == CodeOverloaded || e.Code == CodeChainLagging || e.Code == CodeOverQuota ||
+		e.Code == CodeSenderOverload
+}
+
 func badSubmission(err error) *Error {
 	no := refusal.OfSubmission(err)
 	return refused(Code(no.Code), "%s", no.Message)

@@ -179,3 +179,20 @@ func TestPendingIsBounded(t *testing.T) {
 	requireError(t, wait(), client.CodeClosed, false)
 	requireError(t, c.Send(build(t, "chain-1"), client.Watch{}), client.CodeClosed, true)
 }
+
+func TestRetriesOfShedLoadAreBounded(t *testing.T) {
+	t.Parallel()
+	const heldBack, more = 2048, 100
+	c := dial(t, newFakes(t, refuses(client.CodeOverloaded, 30*time.Second)), client.Options{RetryFor: time.Hour})
+	s, ends := build(t, "chain-1"), make(chan error, heldBack+more)
+	for range heldBack + more {
+		require.NoError(t, c.Send(s, client.Watch{Final: func(_ *client.Outcome, err error) { ends <- err }}))
+	}
+	for range more {
+		requireError(t, <-ends, client.CodeOverloaded, true)
+	}
+	require.NoError(t, c.Close())
+	for range heldBack {
+		requireError(t, <-ends, client.CodeClosed, true)
+	}
+}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -12,6 +11,9 @@ const (
 	maxBackoff   = time.Second
 	// maxDoublings bounds how far a request's waits grow.
 	maxDoublings = 6
+	// maxHeldBack bounds the shed requests that wait for a retry, for each chain and for the gateways. It rides out
+	// a short spell of shedding at any rate, and keeps retries to about 10,000 a second.
+	maxHeldBack = 2048
 )
 
 // request is a submission or a read, from its start to its last callback. It has at most one attempt at a time.
@@ -31,8 +33,8 @@ type request struct {
 	refusals  int
 	retryEnd  time.Duration // zero before the first refusal
 	deadline  time.Duration
-	due       time.Duration // when supervise looks at it next
-	position  int           // in Client.pending
+	heldBack  *int // the count that it is in while it waits to retry after being shed
+	entry
 
 	// What it ended with.
 	outcome  *Outcome
@@ -54,29 +56,6 @@ type attempt struct {
 	saved bool // says the gateway
 }
 
-// schedule is a heap of requests by due time.
-type schedule []*request
-
-func (s schedule) Len() int           { return len(s) }
-func (s schedule) Less(i, j int) bool { return s[i].due < s[j].due }
-
-func (s schedule) Swap(i, j int) {
-	s[i], s[j] = s[j], s[i]
-	s[i].position, s[j].position = i, j
-}
-
-func (s *schedule) Push(x any) {
-	r := x.(*request)
-	r.position, *s = len(*s), append(*s, r)
-}
-
-func (s *schedule) Pop() any {
-	last := len(*s) - 1
-	r := (*s)[last]
-	(*s)[last], *s = nil, (*s)[:last]
-	return r
-}
-
 // admit starts a request. It never ends one, so that no callback runs on the caller's goroutine.
 func (c *Client) admit(r *request) error {
 	c.mu.Lock()
@@ -84,30 +63,31 @@ func (c *Client) admit(r *request) error {
 	if c.ctx.Err() != nil {
 		return errClosed()
 	}
-	if len(c.pending) >= c.options.MaxPending || c.pendingBytes+r.size > c.options.MaxPendingBytes {
+	if c.pending.count >= c.options.MaxPending || c.pendingBytes+r.size > c.options.MaxPendingBytes {
 		return refused(CodeBufferFull, "too many submissions and reads are pending").after(firstBackoff)
 	}
 	now := c.now()
 	if r.read != nil && r.read.options.AtLeast == 0 && r.read.options.Exactly == 0 {
 		r.read.floor = c.newestSlot
 	}
-	if len(c.pending) == 0 {
+	if c.pending.count == 0 {
 		wake(c.woken)
 	}
-	r.deadline, r.due = now+c.options.Timeout, now
+	due := now
+	r.deadline = now + c.options.Timeout
 	if r.link, r.rank = c.choose(r.route, 0, now); r.link != nil {
-		r.due = min(c.attach(r, now), r.deadline)
+		due = min(c.attach(r, now), r.deadline)
 	}
 	c.pendingBytes += r.size
-	heap.Push(&c.pending, r)
+	c.pending.add(r, due)
 	return nil
 }
 
 // The methods below are called with mu held.
 
 func (c *Client) reschedule(r *request, due time.Duration) {
-	r.due = min(due, r.deadline)
-	heap.Fix(&c.pending, r.position)
+	c.pending.remove(r)
+	c.pending.add(r, min(due, r.deadline))
 }
 
 // attach begins an attempt at r.link, and returns when it will be overdue.
@@ -120,6 +100,7 @@ func (c *Client) attach(r *request, now time.Duration) time.Duration {
 
 // dispatch begins a new attempt at the best gateway from r.rank on.
 func (c *Client) dispatch(r *request, now time.Duration) {
+	r.stopHolding()
 	if r.link, r.rank = c.choose(r.route, r.rank, now); r.link == nil {
 		c.retry(r, unreachable(r.home.failure), now)
 		return
@@ -173,12 +154,37 @@ func (c *Client) retry(r *request, e *Error, now time.Duration) {
 	if r.retryEnd == 0 {
 		r.retryEnd = now + c.options.RetryFor
 	}
-	if !e.Retryable || (!r.exposed && now+e.RetryAfter > r.retryEnd) {
+	if !e.Retryable || (!r.exposed && (now+e.RetryAfter > r.retryEnd || !c.holdBack(r, e))) {
 		c.fail(r, e)
 		return
 	}
 	c.reschedule(r, now+backoff(r.refusals, e.RetryAfter))
 	r.refusals++
+}
+
+// holdBack reports whether a refused request may wait for a retry. Retrying all that is being shed would multiply
+// the load that caused it, and keep it up for seconds after the flood has ended.
+func (c *Client) holdBack(r *request, e *Error) bool {
+	if !e.shed() {
+		return true
+	}
+	chain, _ := c.network.ChainNamed(e.Chain) // each chain has its own count, and zero stands for none
+	if c.heldBack[chain] == nil {
+		c.heldBack[chain] = new(int)
+	}
+	if *c.heldBack[chain] >= maxHeldBack {
+		return false
+	}
+	r.heldBack = c.heldBack[chain]
+	*r.heldBack++
+	return true
+}
+
+func (r *request) stopHolding() {
+	if r.heldBack != nil {
+		*r.heldBack--
+		r.heldBack = nil
+	}
 }
 
 // backoff is how long to wait after some refusals: no less than the gateway asked, and spread over half as much again.
@@ -198,7 +204,8 @@ func (c *Client) finish(r *request, err error) {
 	r.abandon()
 	r.finished, r.err = true, err
 	c.pendingBytes -= r.size
-	heap.Remove(&c.pending, r.position)
+	c.pending.remove(r)
+	r.stopHolding()
 	c.ended = append(c.ended, r)
 }
 

@@ -141,10 +141,10 @@ func (c *Client) step() (busy bool) {
 			c.leave(l, now)
 		}
 	}
-	for len(c.pending) > 0 && c.pending[0].due <= now {
-		c.revisit(c.pending[0], now)
+	for _, r := range c.pending.overdue(now) {
+		c.revisit(r, now)
 	}
-	return busy || len(c.pending) > 0
+	return busy || c.pending.count > 0
 }
 
 // judgeSilence reports whether the gateway is expected to speak.

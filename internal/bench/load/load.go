@@ -29,7 +29,7 @@ const (
 	chunkRows    = 32
 	chunksAhead  = 1024
 	// A stream has a client for each clientRate a second, which is about what one took on a saturated machine.
-	clientRate = 30_000
+	clientRate = 100_000
 	maxClients = 8
 	// quietSlots is how long the traffic may bring no news of a slot before a gateway is asked.
 	quietSlots = 20 * time.Millisecond

@@ -5,8 +5,9 @@ import "time"
 const (
 	// MaxUnsaved is the widest window: 400 ms at 160,000 submissions a second.
 	MaxUnsaved = 64_000
-	// leastUnsaved keeps batches full enough to be cheap.
-	leastUnsaved = 512
+	// leastUnsaved keeps batches full enough to be cheap. Much of the network's cost is per slot, so a narrower
+	// window would lose throughput and gain no speed.
+	leastUnsaved = 2048
 	// queueTarget is the delay, past the network's own, that an overloaded gateway lets build up.
 	queueTarget = 100 * time.Millisecond
 	// congestedAfter is how long every save must miss the target before the window narrows.
@@ -44,7 +45,9 @@ func (w *Window) Saved(now time.Time, count int, delay time.Duration) {
 	w.learnBase(now, max(delay, 1))
 	w.saved += count
 	if span := now.Sub(w.rateSince); span >= rateSpan {
-		w.rate = (w.rate + float64(w.saved)/span.Seconds()) / 2
+		// The rate falls slowly, since a window that follows every dip causes the next one.
+		change := float64(w.saved)/span.Seconds() - w.rate
+		w.rate += max(change/2, change/8)
 		w.saved, w.rateSince = 0, now
 	}
 	switch {
