@@ -109,7 +109,7 @@ func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 			slideUnder(&it.effect)
 		}
 	default:
-		c.ready.remove(it)
+		c.ready.removeAt(it.turn, it)
 		c.wakeYielders(c.stopWaiting(it))
 		c.leaveLine(it)
 	}

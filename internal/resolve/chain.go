@@ -83,11 +83,7 @@ func (c *Chain) Step(final State, in Input) (*Output, error) {
 		}
 	}
 	c.fireTimers()
-	for len(c.ready) > 0 { // trying an item wakes only younger ones, so this is one pass in log order
-		it := c.ready[0].item
-		c.ready.remove(it)
-		c.try(it)
-	}
+	c.tryReady(turnHolding)
 	for i := range in.Batches {
 		c.lastWork = c.slot
 		batch := &in.Batches[i]
@@ -95,7 +91,27 @@ func (c *Chain) Step(final State, in Input) (*Output, error) {
 			c.admit(&batch.Entries[j], batch, in.Lagging)
 		}
 	}
+	c.tryReady(turnDeciding)
 	return c.finish(), nil
+}
+
+// turn orders the work of a slot. Within a turn, items go in log order.
+type turn = wire.Slot
+
+const (
+	turnFirst turn = iota
+	// Legs that waited for a key take it after the calls that hold nothing, so those wait for one round only.
+	turnHolding
+	// Deciding legs run after the slot's new entries, which then need not wait for this slot's report.
+	turnDeciding
+)
+
+func (c *Chain) tryReady(until turn) {
+	for len(c.ready) > 0 && c.ready[0].due <= until {
+		it := c.ready[0].item
+		c.ready.removeAt(it.turn, it)
+		c.try(it)
+	}
 }
 
 func (c *Chain) begin(final State, in *Input) {

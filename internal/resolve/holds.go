@@ -44,7 +44,7 @@ func (c *Chain) takeHolds(it *item) {
 	}
 }
 
-// releaseHolds also wakes all that wait for the keys. They run in log order, so the oldest has the first claim.
+// releaseHolds also wakes all that wait for the keys. The oldest leg among them has the first claim.
 func (c *Chain) releaseHolds(it *item) {
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]

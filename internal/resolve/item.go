@@ -53,6 +53,7 @@ type item struct {
 
 	// Nothing below is part of the chain's state.
 	call    *app.Decoded
+	turn    turn // while it is ready
 	room    room
 	kept    bool // it has outlived its first try, and is in Chain.items
 	dirty   bool
@@ -140,7 +141,7 @@ func (it *item) measure() int {
 	return size
 }
 
-// line is a set of items in order of position, or for timers of due slot and then position. Items mostly join
+// line is a set of items in order of position, or of due slot or turn and then position. Items mostly join
 // at the back and leave near the front, where both are cheap.
 type line []lineEntry
 

@@ -197,6 +197,9 @@ func TestCallsOnADecidingLegAreProvisionalAndRunAgainAfterAMissedReport(t *testi
 	bundle := s.send(1, 1, legs{1: {set(0, 3)}, 2: nil})
 	s.run(1)
 	s.cutOff = 1
+	before := s.tx(4, add(0, 1))
+	s.run(1)
+	s.expect(before, wire.Committed, 2)
 	onTop := s.tx(2, add(0, 1))
 	s.bundle(3, 3, add(0, 10), set(1, 2))
 	s.run(1)
@@ -204,10 +207,10 @@ func TestCallsOnADecidingLegAreProvisionalAndRunAgainAfterAMissedReport(t *testi
 	require.NoError(t, s.chains[1].restore(s.slot))
 	for _, r := range []replica{s.first(), s.chains[1].sparse} {
 		provisional := r.Provisional(r.state)
-		require.Equal(t, []string{"9", "14", "2"}, []string{count(r.state, "0"), count(provisional, "0"), count(provisional, "1")})
+		require.Equal(t, []string{"10", "14", "2"}, []string{count(r.state, "0"), count(provisional, "0"), count(provisional, "1")})
 		place, open := r.Open(onTop.id)
 		require.True(t, open)
-		require.Equal(t, wire.Place{Slot: 2}, place)
+		require.Equal(t, wire.Place{Slot: 3}, place)
 	}
 	s.run(100)
 	s.expect(bundle, wire.Committed, 2+s.params.ReportAge+1)
@@ -258,12 +261,17 @@ func TestFewLegsQueueForOneKey(t *testing.T) {
 			s.expect(bundle, wire.Busy, 2)
 		}
 	}
-	s.expect(plain, wire.Committed, wire.Slot(1+served))
+	s.expect(plain, wire.Committed, 2)
 }
 
 func TestLimitsRefuseWithBusy(t *testing.T) {
 	holder := func(s *story) { s.bundle(1, 2, set(0, 1)) }
 	reader := func(s *story) *submission { return s.tx(2, get(0)) } //nolint:unparam // used through the table
+	decider := func(s *story) {
+		s.send(1, 1, legs{1: {set(0, 1)}, 3: nil})
+		s.cutOff = 1
+		s.run(2)
+	}
 	leg := func(s *story) *submission { return s.bundle(2, 2) }
 	for l, c := range map[resolve.Limit]struct {
 		prepare func(*story)
@@ -276,7 +284,7 @@ func TestLimitsRefuseWithBusy(t *testing.T) {
 		resolve.WaitingCalls:       {func(s *story) { holder(s); reader(s) }, reader},
 		resolve.CallsPerSender:     {func(s *story) { holder(s); reader(s) }, reader},
 		resolve.CallsPerKey:        {func(s *story) { holder(s); s.tx(3, get(0)) }, reader},
-		resolve.ProvisionalCalls:   {func(s *story) { s.send(1, 1, legs{1: nil, 3: nil}); s.run(1) }, reader},
+		resolve.ProvisionalCalls:   {decider, reader},
 	} {
 		t.Run(l.String(), func(t *testing.T) {
 			s := newStory(t, limit(l, 1))

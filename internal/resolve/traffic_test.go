@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	trafficSlotMicros = 15_000
-	peakPerSlot       = 375 // 25,000 a second
+	trafficSlotMicros = 16_000
+	peakPerSlot       = 400 // 25,000 a second
 	reportDelay       = 2   // slots from a report's own to the one that admits it
 )
 

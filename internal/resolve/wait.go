@@ -77,9 +77,17 @@ func (c *Chain) joinWaiters(it *item) {
 
 // wake has an item tried again in this slot. It keeps its place in its sender's line.
 func (c *Chain) wake(it *item) {
+	switch {
+	case it.stage == parked:
+		it.turn = turnDeciding
+	case it.inLine && c.takesHolds(it):
+		it.turn = turnHolding
+	default:
+		it.turn = turnFirst
+	}
 	k := c.stopWaiting(it)
 	c.keep(it, ready)
-	c.ready.add(it)
+	c.ready.addAt(it.turn, it)
 	c.wakeYielders(k)
 }
 
