@@ -94,12 +94,26 @@ func TestValueMovesBetweenAnyTwoChainsWithoutAHotKey(t *testing.T) {
 	require.Empty(t, w.HotKeys())
 }
 
+func TestAStrangerReturnsOnlyWhatItWasSent(t *testing.T) {
+	w := newWorld(t)
+	move := func(from, to *apptest.Chain, amount uint64) *apptest.Outcome {
+		return w.Run(pay(from, to, alice, bank.Payment{To: alice, Amount: amount}, bank.CallReceive, receive(from, amount)))
+	}
+	move(w.points, w.stranger, 5).MustCommit()
+	move(w.stranger, w.points, 6).MustFail(bank.ErrUntrusted)
+	move(w.stranger, w.payments, 1).MustFail(bank.ErrUntrusted)
+	move(w.stranger, w.points, 3).MustCommit()
+	move(w.stranger, w.points, 3).MustFail(bank.ErrUntrusted)
+	move(w.stranger, w.points, 2).MustCommit()
+	require.Equal(t, funds, balance(w.points, alice))
+	require.Empty(t, w.HotKeys())
+}
+
 func TestNobodyCanMint(t *testing.T) {
 	w := newWorld(t)
 	p := bank.Payment{To: alice, Amount: 5}
 	w.Submit(w.points.Call(alice, bank.CallReceive, receive(w.payments, 5))).MustFail(app.ErrMessages)
 	w.Run(pay(w.stranger, w.points, alice, p, bank.CallReceive, receive(w.stranger, 5))).MustFail(bank.ErrUntrusted)
-	w.Run(pay(w.points, w.stranger, alice, p, bank.CallReceive, receive(w.points, 5))).MustFail(bank.ErrUntrusted)
 	w.Run(pay(w.payments, w.points, alice, p, bank.CallReceive, receive(w.payments, 6))).MustFail(bank.ErrWrongPayment)
 
 	inflated := pay(w.payments, w.points, alice, p, bank.CallReceive, receive(w.payments, 6))

@@ -2,8 +2,10 @@
 //
 // Value is never made or destroyed after genesis. A chain locks what it sends, and issues only what a chain that it
 // trusts has locked in the same bundle. So chains that trust one another must all be honest, and their trust must
-// be mutual. Every call here touches only counters and constants. It therefore conflicts with nothing, and may be
-// a prepared leg even on a contended chain.
+// be mutual. Any other chain can return no more than was sent to it, so it endangers only what it was given.
+//
+// Every call here touches only counters and constants. It therefore conflicts with nothing, and may be a prepared
+// leg even on a contended chain.
 package bank
 
 import (
@@ -15,7 +17,7 @@ import (
 
 // Refusals. A balance that is too low gives app.ErrInsufficient.
 var (
-	ErrUntrusted    = app.NewError("untrusted_chain", "this chain exchanges no value with that one")
+	ErrUntrusted    = app.NewError("untrusted_chain", "that chain may return only what was sent to it")
 	ErrWrongPayment = app.NewError("wrong_payment", "the payment that arrived is not the one expected")
 )
 
@@ -26,6 +28,8 @@ var (
 	// reserve is reserveBase, plus all that the chain has locked, less all that it has issued.
 	reserve = app.NewCounters[app.None]("reserve")
 	trusted = app.NewConstants[app.ChainID, app.None]("trusted")
+	// escrow is what each chain that is not trusted has been sent, and has not returned.
+	escrow = app.NewCounters[app.ChainID]("escrow")
 )
 
 // reserveBase lets a counter, which cannot be negative, show a chain that has received more than it sent.
@@ -86,9 +90,6 @@ func Call[A Flowing, R any](a *app.Application, name, doc string, run func(*app.
 
 func each(ctx *app.Context, list []Remittance, do func(*app.Context, app.ChainID, Payment) error) error {
 	for _, r := range list {
-		if _, ok := trusted.Get(ctx, r.Chain); !ok {
-			return ErrUntrusted.Withf("this chain exchanges no value with chain %d", r.Chain)
-		}
 		if err := do(ctx, r.Chain, r.payment(ctx.Signer())); err != nil {
 			return err
 		}
@@ -103,6 +104,11 @@ func lock(ctx *app.Context, to app.ChainID, p Payment) error {
 	if err := reserve.Add(ctx, app.None{}, p.Amount); err != nil {
 		return err
 	}
+	if _, ok := trusted.Get(ctx, to); !ok {
+		if err := escrow.Add(ctx, to, p.Amount); err != nil {
+			return err
+		}
+	}
 	return ctx.Send(to, p.encode())
 }
 
@@ -113,6 +119,9 @@ func issue(ctx *app.Context, from app.ChainID, p Payment) error {
 	}
 	if !bytes.Equal(data, p.encode()) {
 		return ErrWrongPayment
+	}
+	if _, ok := trusted.Get(ctx, from); !ok && escrow.Take(ctx, from, p.Amount) != nil {
+		return ErrUntrusted.Withf("chain %d may return only what was sent to it", from)
 	}
 	if err := reserve.Take(ctx, app.None{}, p.Amount); err != nil {
 		return err
