@@ -89,6 +89,7 @@ func New(name string, version uint32) *Application {
 	Query(a, DescribeQuery, "Lists the chain's calls and queries.", func(*View, None) (Description, error) {
 		return a.Describe(), nil
 	})
+	Query(a, TryQuery, "Runs a call with no effect.", a.try)
 	return a
 }
 

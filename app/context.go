@@ -105,6 +105,8 @@ type Context struct {
 	handled  uint64 // a bit for each message that was sent or received
 	events   []Event
 	genesis  bool
+
+	discovered *[]TrialMessage // in a trial that takes whatever is sent
 }
 
 // Signer is the account that signed this leg.
@@ -156,6 +158,9 @@ func (c *Context) change(key string, amount uint64, sign int64, outOfRange *Erro
 // Send emits the next message that the bundle's header lists from this chain to another. It fails with
 // ErrMessages unless the bytes are the same. A leg must send and receive all that the header lists for it.
 func (c *Context) Send(to ChainID, data []byte) error {
+	if c.discovered != nil {
+		return c.discover(to, data)
+	}
 	if listed, ok := c.next(c.chain, to); !ok || !bytes.Equal(listed, data) {
 		return c.fail(ErrMessages.Withf("the header does not list this message to chain %d", to))
 	}

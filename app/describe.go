@@ -31,7 +31,7 @@ type Method struct {
 // Schema is the part of JSON Schema that describes a Go type. A field's description is its `doc` tag.
 type Schema struct {
 	Type        string             `json:"type,omitempty"`   // empty if it may be anything
-	Format      string             `json:"format,omitempty"` // "account", "base64", or an integer's Go type
+	Format      string             `json:"format,omitempty"` // "account", "chain", "base64", or an integer's Go type
 	Description string             `json:"description,omitempty"`
 	Properties  map[string]*Schema `json:"properties,omitempty"`
 	Values      *Schema            `json:"additionalProperties,omitempty"`
@@ -46,6 +46,8 @@ func schemaOf(t reflect.Type, within []reflect.Type) *Schema {
 	switch pointer := reflect.PointerTo(t); {
 	case t == reflect.TypeFor[Account]():
 		return &Schema{Type: "string", Format: "account"}
+	case t == reflect.TypeFor[ChainID]():
+		return &Schema{Type: "integer", Format: "chain"}
 	case pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
 		return &Schema{Type: "string"}
 	case pointer.Implements(reflect.TypeFor[json.Marshaler]()), slices.Contains(within, t):

@@ -73,8 +73,8 @@ func decode(bind binder, args []byte, maxResult int) (d *Decoded) {
 	return d
 }
 
-// Run runs the call or query. If the result has an error, the host must discard the writes.
-func (d *Decoded) Run(host Host, in Invocation) Result { return d.run(host, in, MaxFuel) }
+// Run runs the call or query. The host must discard the writes of a query, and those of a call that fails.
+func (d *Decoded) Run(host Host, in Invocation) Result { return d.run(newContext(host, in, MaxFuel)) }
 
 // RunGenesis builds a chain's first state.
 func (a *Application) RunGenesis(host Host, chain ChainID, data []byte) error {
@@ -85,7 +85,7 @@ func (a *Application) RunGenesis(host Host, chain ChainID, data []byte) error {
 		ctx.genesis = true
 		return None{}, a.genesis(ctx, data)
 	}}}
-	result := build.run(host, Invocation{Chain: chain}, math.MaxInt64)
+	result := build.run(newContext(host, Invocation{Chain: chain}, math.MaxInt64))
 	switch {
 	case result.Panic != "":
 		return fmt.Errorf("genesis of %s: %w: %s", a.Name(), result.Err, result.Panic)
@@ -95,10 +95,7 @@ func (a *Application) RunGenesis(host Host, chain ChainID, data []byte) error {
 	return nil
 }
 
-func (d *Decoded) run(host Host, in Invocation, fuel int64) (result Result) {
-	if d.err != nil {
-		return Result{Err: d.err}
-	}
+func newContext(host Host, in Invocation, fuel int64) *Context {
 	ctx := in.Scratch
 	if ctx == nil {
 		ctx = new(Context)
@@ -106,6 +103,14 @@ func (d *Decoded) run(host Host, in Invocation, fuel int64) (result Result) {
 	*ctx = Context{
 		View: View{host: host, chain: in.Chain, time: in.Time, fuel: fuel}, signer: in.Signer, messages: in.Messages,
 	}
+	return ctx
+}
+
+func (d *Decoded) run(ctx *Context) (result Result) {
+	if d.err != nil {
+		return Result{Err: d.err}
+	}
+	fuel := ctx.fuel
 	defer func() {
 		if cause := recover(); cause != nil {
 			result = Result{Err: ErrPanic}

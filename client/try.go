@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Describe returns the calls and queries of each chain, verified.
+func (c *Client) Describe(ctx context.Context, chains ...string) ([]app.Description, error) {
+	queries := make([]Query, len(chains))
+	for i, chain := range chains {
+		queries[i] = Query{Chain: chain, Name: app.DescribeQuery}
+	}
+	descriptions, _, err := readAll[app.Description](ctx, c, 0, queries)
+	return descriptions, err
+}
+
+// readAll makes a verified read, of exactly a slot unless that is 0, and decodes each answer.
+func readAll[T any](ctx context.Context, c *Client, slot Slot, queries []Query) ([]T, Slot, error) {
+	snapshot, err := c.Read(ctx, ReadOptions{Exactly: slot, Verify: true}, queries...)
+	if err != nil {
+		return nil, 0, err
+	}
+	answers := make([]T, len(queries))
+	for i := range answers {
+		if err := snapshot.Readings[i].Decode(&answers[i]); err != nil {
+			return nil, 0, err
+		}
+	}
+	return answers, snapshot.Slot, nil
+}
+
+// DryRun is what each leg of a submission does when it runs alone on the final state of one slot, by the signed
+// word of its chain's executors. It says nothing of signatures, expiry, holds, lag, or what is ordered meanwhile.
+type DryRun struct {
+	Slot     Slot
+	Legs     []app.Tried // in the submission's order
+	Messages []Message   // with which the legs were tried
+}
+
+// Failure is the position of the leg that would abort the submission, or -1. A leg that only missed a message is
+// blamed last, since the leg that should have sent it may have failed first.
+func (d *DryRun) Failure() int {
+	own := func(leg app.Tried) bool { return leg.Code != "" && leg.Code != app.ErrMessages.Code }
+	if at := slices.IndexFunc(d.Legs, own); at >= 0 {
+		return at
+	}
+	return slices.IndexFunc(d.Legs, func(leg app.Tried) bool { return leg.Code != "" })
+}
+
+// Try runs a submission's legs with no effect. It need not be signed. A leg's arguments and messages must fit in
+// a query, which takes about 3 KB of them; otherwise the error has CodeTooLarge.
+func (c *Client) Try(ctx context.Context, s *Submission) (*DryRun, error) {
+	var listed []app.TrialMessage
+	for _, m := range s.body.Header.Messages {
+		listed = append(listed, app.TrialMessage(m))
+	}
+	return c.try(ctx, s, 0, listed, false)
+}
+
+// Discover is Try for a submission whose messages are not known yet. It hands what each leg sends to the others
+// until nothing changes. Build the submission again with the result's Messages.
+func (c *Client) Discover(ctx context.Context, s *Submission) (*DryRun, error) {
+	var known []app.TrialMessage
+	var slot Slot
+	for range wire.MaxMessages + 1 { // each round but the last settles a message
+		run, err := c.try(ctx, s, slot, known, true)
+		if err != nil {
+			return nil, err
+		}
+		sent, err := s.sentIn(run)
+		if err != nil {
+			return nil, err
+		}
+		if slices.EqualFunc(sent, known, sameMessage) {
+			return run, nil
+		}
+		known, slot = sent, run.Slot
+	}
+	return nil, refused(CodeMalformed, "the legs' messages keep changing one another, so they must be listed")
+}
+
+func sameMessage(a, b app.TrialMessage) bool {
+	return a.From == b.From && a.To == b.To && string(a.Data) == string(b.Data)
+}
+
+// sentIn gathers what the legs sent. A chain speaks for itself alone, whatever it puts in From.
+func (s *Submission) sentIn(run *DryRun) (sent []app.TrialMessage, _ error) {
+	h := &s.body.Header
+	for i, leg := range run.Legs {
+		for _, m := range leg.Sent {
+			if m.From = h.Legs[i].Chain; h.LegOn(m.To) < 0 {
+				from, to := s.network.Chain(m.From).Name, "a chain that does not exist"
+				if s.network.HasChain(m.To) {
+					to = s.network.Chain(m.To).Name
+				}
+				return nil, refused(CodeMalformed, "the leg on %s sends a message to %s, which has no leg here", from, to)
+			}
+			sent = append(sent, m)
+		}
+	}
+	if len(sent) > wire.MaxMessages {
+		return nil, refused(CodeMalformed, "the legs send more than %d messages", wire.MaxMessages)
+	}
+	return sent, nil
+}
+
+func (c *Client) try(
+	ctx context.Context, s *Submission, slot Slot, messages []app.TrialMessage, discover bool,
+) (run *DryRun, err error) {
+	name := func(id ChainID) string { return s.network.Chain(id).Name }
+	queries := make([]Query, len(s.body.Legs))
+	for i, leg := range s.body.Legs {
+		chain := s.body.Header.Legs[i].Chain
+		trial := app.Trial{Signer: leg.Signer, Call: leg.Method, Args: leg.Args, Discover: discover}
+		for _, m := range messages {
+			if m.To == chain || (m.From == chain && !discover) {
+				trial.Messages = append(trial.Messages, m)
+			}
+		}
+		args, _ := json.Marshal(trial)
+		if len(args) > wire.MaxQueryBytes {
+			return nil, refused(CodeTooLarge, "the leg on %s is too large to try: with its messages it makes a "+
+				"query of %d bytes, and the limit is %d", name(chain), len(args), wire.MaxQueryBytes)
+		}
+		queries[i] = Query{Chain: name(chain), Name: app.TryQuery, Args: args}
+	}
+	run = new(DryRun)
+	if run.Legs, run.Slot, err = readAll[app.Tried](ctx, c, slot, queries); err != nil {
+		return nil, err
+	}
+	for _, m := range messages {
+		run.Messages = append(run.Messages, Message{From: name(m.From), To: name(m.To), Data: m.Data})
+	}
+	return run, nil
+}
