@@ -98,7 +98,9 @@ func (r *run) hear(s *submission, c *call, u gateway.Update) {
 		if !c.over {
 			c.outcomes = u.Outcomes
 		}
-		r.end(c, record.Final)
+		if r.end(c, record.Final); r.Chance(0.2) && !r.calm() {
+			r.After(r.Upto(pick(r, 0, time.Second)), func() { r.recall(s, u.Outcomes[0].Attestation.Statement.Chain) })
+		}
 	case gateway.Expired:
 		proof := u.Absence.Statement
 		r.holds(trueAnswers, u.Absence.Verify(r.Network) == nil && s.Header.LegOn(proof.Chain) >= 0 &&
@@ -140,6 +142,13 @@ func (r *run) lookUp(s *submission, chain wire.ChainID, done func(*gateway.Looku
 			}
 			done(reply, no)
 		})
+	})
+}
+
+// recall asks for an outcome that a client has been told.
+func (r *run) recall(s *submission, chain wire.ChainID) {
+	r.lookUp(s, chain, func(_ *gateway.LookupReply, no *refusal.Error) {
+		r.holds(trueAnswers, no == nil || no.Retryable(), "submission %d is final, but a lookup got %v", s.plan.Number, no)
 	})
 }
 

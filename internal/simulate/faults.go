@@ -20,15 +20,15 @@ var faults = []fault{
 	{"dropped kind", (*run).dropKind}, {"echo", (*run).echo}, {"pause", (*run).pause}, {"slow", (*run).slow},
 	{"clock", (*run).wrongClock}, {"crash", (*run).crash}, {"crash in a sync", (*run).crashInSync},
 	{"power cut", (*run).powerCut}, {"wipe", (*run).wipe}, {"rewind", (*run).rewind}, {"rot", (*run).rot},
-	{"failed sync", (*run).failSync}, {"full disk", (*run).fillDisk},
+	{"ambush", (*run).ambush}, {"failed sync", (*run).failSync}, {"full disk", (*run).fillDisk},
 }
 
 // scheduleFaults draws from only some kinds, since with all of them each run would be stalled by the harshest.
 func (r *run) scheduleFaults() {
 	kinds := shuffled(r, faults)[:pick(r, 2, 4, 8, len(faults))]
-	for range pick(r, 2, 5, 10, 20) {
+	for range pick(r, 3, 6, 12, 24) {
 		f, at := pick(r, kinds...), 50*ms+r.Upto(r.calmAt-100*ms)
-		lasts := min(r.Upto(pick(r, 50*ms, 400*ms, 2*time.Second)), r.calmAt-at-ms)
+		lasts := min(r.Upto(pick(r, 50*ms, 400*ms, 2*time.Second, r.calmAt/2)), r.calmAt-at-ms)
 		r.After(at, func() {
 			r.note("%s begins, for %v", f.name, lasts)
 			end := f.begin(r, lasts)
@@ -157,8 +157,26 @@ func (r *run) echo(time.Duration) func() {
 		name: "echo", hits: func(_, _ *sim.Node, _ wire.Message) bool { return r.Chance(0.05) },
 		also: func(from, to *sim.Node, m wire.Message) {
 			again, _ := wire.DecodeMessage(wire.AppendMessage(nil, m)) // it has been decoded before
-			r.After(r.Upto(r.calmAt-r.Elapsed()), func() { to.Do(func() { to.Core.Receive(from.ID, again) }) })
+			r.After(r.Upto(r.calmAt-r.Elapsed()), func() { deliver(from.ID, to, again) })
 		},
+	})
+}
+
+func deliver(from wire.NodeID, to *sim.Node, m wire.Message) { to.Do(func() { to.Core.Receive(from, m) }) }
+
+// ambush crashes some nodes just as they have sent a signature or a block, and starts them again at once.
+func (r *run) ambush(time.Duration) func() {
+	victims := r.victims(wire.RoleSequencer, wire.RoleStorage, wire.RoleExecutor)
+	return r.weather.add(&link{
+		name: "ambush",
+		hits: func(from, _ *sim.Node, m wire.Message) bool {
+			switch m.(type) {
+			case *wire.Vote, *wire.Proposal, *wire.Receipt, *wire.ReportShare:
+				return among(victims, from) && r.Chance(0.03)
+			}
+			return false
+		},
+		also: func(from, _ *sim.Node, _ wire.Message) { r.After(0, func() { r.reboot(r.byNode[from]) }) },
 	})
 }
 

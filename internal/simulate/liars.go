@@ -28,7 +28,7 @@ type character struct {
 var (
 	sequencerLiars = []character{
 		{"twins", (*run).twins}, {"twins", (*run).twins}, {"censor", (*run).censor},
-		{"post-dater", (*run).postDater}, {"misinformer", (*run).misinformer},
+		{"post-dater", (*run).postDater}, {"misinformer", (*run).misinformer}, {"dawdler", (*run).dawdler},
 	}
 	storageLiars  = []character{{"discarder", (*run).discarder}, {"garbler", (*run).garbler}}
 	executorLiars = []character{{"perjurer", (*run).perjurer}}
@@ -170,6 +170,32 @@ func (r *run) misinformer(seat wire.NodeID) {
 		}
 		return m
 	}})
+}
+
+// dawdler is a sequencer that keeps each follower as far behind as it was when it came.
+func (r *run) dawdler(seat wire.NodeID) {
+	lags := map[*sim.Node]time.Duration{}
+	r.add(seat, &liar{
+		ignores: func(from *sim.Node, m wire.Message) bool {
+			if follow, ok := m.(*wire.Follow); ok && follow.Restart {
+				delete(lags, from)
+			}
+			return false
+		},
+		says: func(_, to *sim.Node, m wire.Message) wire.Message {
+			p, ok := m.(*wire.ProvenSlice)
+			if !ok {
+				return m
+			}
+			age := r.Now().Sub(p.Header.Time.Std())
+			if _, known := lags[to]; !known {
+				lags[to] = age
+			}
+			r.saw("lie/dawdler")
+			r.After(lags[to]-age+ms, func() { deliver(seat, to, m) })
+			return nil
+		},
+	})
 }
 
 // puppet is a core with no state of its own.

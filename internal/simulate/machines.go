@@ -107,7 +107,7 @@ type loss struct {
 // wait for a block with its nonce, since too few were signing. It then counts among the liars.
 func (m *machine) mayHaveForgotten(view wire.View) bool {
 	return m.loss != nil && (m.loss.rot || view <= m.loss.view) &&
-		counted(m.lives[m.loss.life:])["harborline_sequencer_fallbacks_total"] > 0
+		counted(m.lives[m.loss.life:])["harborline_sequencer_fallback_joins_total"] > 0
 }
 
 // faulty reports whether a node lies, or has not yet made up for a loss.

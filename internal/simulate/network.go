@@ -44,8 +44,11 @@ func newRun(seed uint64, log io.Writer) *run {
 	r.World = sim.NewWorld(seed, sim.NewNetwork(shape, r.drawGenesis))
 	p := r.Network.Params
 	r.calmAt = time.Second + r.Upto(pick[time.Duration](r, 60, 120, 240)*p.SlotInterval())
+	if r.Chance(0.04) { // long enough for checkpoints, scrubs and slots that have left memory
+		r.calmAt += r.Upto(40 * time.Second)
+	}
 	r.WorkTime = pick(r, ms/2, 2*ms, 6*ms)
-	r.Conditions = sim.Conditions{Delay: pick(r, ms/5, ms/5, 2*ms, 5*ms), Jitter: pick(r, ms/4, ms, 3*ms)}
+	r.Conditions = sim.Conditions{Delay: pick(r, ms/5, ms/5, ms/5, 2*ms, 5*ms, 40*ms), Jitter: pick(r, ms/4, ms, 3*ms)}
 	r.witness, r.traffic = newWitness(r), newSource(r)
 	r.Log, r.Watch, r.Filter, r.Distance = log, r.witness.watch, r.filter, r.weather.delay
 	r.result.Setup = fmt.Sprintf("%+v K=%d R=%d P=%d C=%d batch life %d, slot %v, storm %v",
@@ -60,7 +63,7 @@ func (r *run) drawGenesis(g *wire.Genesis) {
 	g.Params = wire.Params{
 		ReportAge: age, Deadline: between(age+4, 3*age), Patience: between(1, age), Heartbeat: between(1, age/2),
 		BatchLife: between(12, 80), SlotMicros: pick[uint32](r, 10_000, wire.DefaultParams().SlotMicros, 30_000, 50_000),
-		LifetimeSeconds: pick[uint32](r, 30, 600),
+		LifetimeSeconds: pick[uint32](r, 120, 600),
 	}
 	for i := range g.Chains {
 		chain := &g.Chains[i]

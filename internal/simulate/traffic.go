@@ -110,7 +110,7 @@ func (s *source) draw(bundle bool) *submission {
 		flaw := pick(s.run, flaws...)
 		steps[leg], plan.Culprit, plan.FailureCode = append(steps[leg], flaw.step), chains[leg], flaw.err.Code
 	}
-	return s.sign(plan, chains, steps, pick(s.run, 60*ms, time.Second, 4*time.Second, 25*time.Second, 25*time.Second))
+	return s.sign(plan, chains, steps, pick(s.run, 60*ms, time.Second, 4*time.Second, time.Minute, time.Minute, time.Minute))
 }
 
 // flaws are steps that fail in any state.
