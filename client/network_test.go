@@ -38,7 +38,7 @@ type live struct {
 	c *client.Client
 }
 
-func startNetwork(t *testing.T) live {
+func startNetwork(t testing.TB) live {
 	data, err := apps.Genesis(payments.Name, []client.ChainID{1, 2}, []client.PublicKey{alice.Public(), bob.Public()}, 1000)
 	require.NoError(t, err)
 	var chains []layout.Chain
