@@ -174,6 +174,13 @@ func (l *Log) sync() error {
 	return nil
 }
 
+// Roll seals the last segment now, so that it can be dropped.
+func (l *Log) Roll() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.roll()
+}
+
 // roll seals the last segment and starts another. The end mark is durable before the new file exists, so a
 // segment that has a successor and no mark is damaged.
 func (l *Log) roll() error {

@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
@@ -36,8 +37,12 @@ type checkpoint struct {
 	End          disklog.Position // each location is before this
 	ScrubAt      disklog.Position
 	Lost, Missed uint64 // the number of debts
+
+	ScanAt, ScanEnd disklog.Position // the part of the log that a new index has yet to enter
+	Unclaimed       wire.Slot        // the last that could order a record which it entered
 }
 
+// location is unclaimed while its slot is zero.
 type location struct {
 	At disklog.Position
 	contents
@@ -60,9 +65,10 @@ type usage struct {
 func (p *checkpoint) Code(c *codec.Coder) {
 	c.Version(indexVersion)
 	codec.Uint(c, &p.Head)
-	for _, position := range []*disklog.Position{&p.From, &p.End, &p.ScrubAt} {
+	for _, position := range []*disklog.Position{&p.From, &p.End, &p.ScrubAt, &p.ScanAt, &p.ScanEnd} {
 		codec.Uint(c, position)
 	}
+	codec.Uint(c, &p.Unclaimed)
 	codec.Uint(c, &p.Lost)
 	codec.Uint(c, &p.Missed)
 }
@@ -102,13 +108,19 @@ func (p *checkpoint) debts(lost bool) *uint64 {
 	return &p.Missed
 }
 
-func openIndex(cfg node.Config) (*index, error) {
-	store, err := cfg.OpenStore("index")
+// openIndex opens the index. One that turns out to be new has yet to scan the log up to end.
+func openIndex(cfg node.Config, end disklog.Position) (*index, error) {
+	store, err := cfg.OpenStore(indexName)
 	if err != nil {
 		return nil, err
 	}
 	x := &index{store: store}
-	if _, err := x.get([]byte{checkpointKey}, &x.checkpoint); err != nil {
+	found, err := x.get([]byte{checkpointKey}, &x.checkpoint)
+	if err == nil && !found {
+		x.checkpoint = checkpoint{From: end, ScanEnd: end}
+		err = errors.Join(x.begin().commit(), store.Flush())
+	}
+	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return x, nil
@@ -126,6 +138,17 @@ func (x *index) get(key []byte, v codec.Value) (found bool, err error) {
 func (x *index) locate(root sig.Hash) (l location, err error) {
 	_, err = x.get(batchKey(root), &l)
 	return l, err
+}
+
+// locateRecord returns a record's label, and where the index has its batch.
+func (x *index) locateRecord(record []byte) (l label, held location, err error) {
+	if l, err = decodeLabel(record); err != nil {
+		return l, held, err
+	}
+	if held, err = x.locate(l.Root); err != nil {
+		err = fmt.Errorf("%w: %w", errIndex, err)
+	}
+	return l, held, err
 }
 
 // scan decodes the values from low up to the end of the keys that start with last.

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/dispersal"
@@ -27,6 +29,10 @@ type intake struct {
 	recent map[sig.Hash]*batch
 	inLog  []*batch // in the log's order; a superset of recent
 	shares []share  // by gateway
+}
+
+func newIntake(network *wire.Network) intake {
+	return intake{recent: map[sig.Hash]*batch{}, shares: make([]share, network.Gateways().Size())}
 }
 
 // share is what one gateway has in the intake.
@@ -128,12 +134,13 @@ func (n *Node) recordOf(m *wire.Store, l *label) []byte {
 	return encodeRecord(l, m.Header.Sections, pieces)
 }
 
-// keep writes a batch's record.
+// keep writes a batch's record, and then recycles it.
 func (n *Node) keep(b *batch, record []byte, durable func()) {
 	n.intake.add(b)
 	n.writer.Append(record, func(at disklog.Position) {
 		b.at, n.books.written = at, at.Next(len(record))
 		n.metrics.storedBytes.Add(float64(len(record)))
+		recycle(record)
 		n.answer(b)
 		durable()
 	})
@@ -174,25 +181,36 @@ func (n *Node) refuse(gateway wire.NodeID, root sig.Hash, cause wire.StorageCaus
 
 func (n *Node) diskFull() bool { return n.writer.Full() || n.books.diskLow }
 
-// restore takes back into the intake the records that the index has not settled.
-func (n *Node) restore() error {
-	lost, err := n.index.reconcile(n.log)
-	if err != nil {
+// restore opens the index, and takes back into the intake the records that it has not settled.
+func (n *Node) restore() (err error) {
+	n.books.written = n.log.End()
+	if n.index, err = openIndex(n.cfg, n.log.End()); err == nil {
+		if err = n.replay(); !errors.Is(err, errIndex) {
+			return err
+		}
+	}
+	n.warnOfIndex(err)
+	n.intake, n.books.damages = newIntake(n.cfg.Network), nil
+	if n.index, err = newIndex(n.cfg, n.index, n.log.End()); err != nil {
 		return indexError(err)
 	}
+	return nil
+}
+
+func (n *Node) replay() error {
+	lost, err := n.index.reconcile(n.log)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errIndex, err)
+	}
 	n.noteDamaged(lost)
-	n.books.written = n.log.End()
 	replayErr := n.log.Replay(n.index.checkpoint.From, func(e disklog.Entry) bool {
 		if e.Damage != nil {
 			n.books.damages = append(n.books.damages, damage{from: e.At, to: e.Next})
 			return true
 		}
 		b := &batch{at: e.At}
-		if b.label, err = decodeLabel(e.Data); err != nil {
-			return false
-		}
 		var held location
-		if held, err = n.index.locate(b.Root); held.At < e.At {
+		if b.label, held, err = n.index.locateRecord(e.Data); err == nil && (held.At < e.At || held.Slot == 0) {
 			n.intake.add(b)
 		}
 		return err == nil

@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	receipts, repaired, dropped, damaged, shedReads prometheus.Counter
 	storedBytes, servedBytes, scrubbedBytes         prometheus.Counter
+	reindexes, scrubPasses, freedSegments           prometheus.Counter
 	refusals                                        *prometheus.CounterVec
 
 	slot, signing, diskFull, redundancy, lost, missed prometheus.Gauge
@@ -32,6 +33,9 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		storedBytes:   counter("stored_bytes", "Bytes of records made durable."),
 		servedBytes:   counter("served_bytes", "Bytes of shards and proofs served."),
 		scrubbedBytes: counter("scrubbed_bytes", "Bytes of records that the scrub found sound."),
+		scrubPasses:   counter("scrub_passes", "Passes of the scrub over the whole log."),
+		freedSegments: counter("freed_segments", "Segments deleted to free the room of dropped or damaged records."),
+		reindexes:     counter("reindexes", "Times that the index was found damaged, and made again."),
 		refusals: with.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "refusals_total", Help: "Stores answered without a receipt."}, []string{"cause"}),
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
@@ -94,6 +95,11 @@ func checksum(root sig.Hash, data []byte) uint32 {
 	return crc32.Update(binary.LittleEndian.Uint32(root[:]), castagnoli, data)
 }
 
+// spareRecords holds the memory of records that are on disk. They are half of all that a node would allocate.
+var spareRecords = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycle(record []byte) { spareRecords.Put(&record) }
+
 // encodeRecord fills in the label's extents.
 func encodeRecord(l *label, sections []wire.SectionRef, pieces []piece) []byte {
 	room := 2 * len(l.Root)
@@ -102,7 +108,7 @@ func encodeRecord(l *label, sections []wire.SectionRef, pieces []piece) []byte {
 			room += len(s.Data) + len(s.Proof)*len(l.Root) + pieceSlackBytes
 		}
 	}
-	record := make([]byte, 0, room)
+	record := slices.Grow((*spareRecords.Get().(*[]byte))[:0], room)
 	l.Extents = make([]extent, len(pieces))
 	for i := range pieces {
 		start := len(record)

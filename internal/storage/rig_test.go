@@ -65,7 +65,10 @@ type feed struct {
 	after      wire.Slot
 }
 
-func newRig(t *testing.T, seed uint64) *rig {
+func newRig(t *testing.T, seed uint64) *rig { return newRigWith(t, seed, Start) }
+
+// newRigWith starts the first storage node in a way of its own.
+func newRigWith(t *testing.T, seed uint64, start node.Start) *rig {
 	r := &rig{
 		World: sim.NewWorld(seed, network), t: t,
 		byRoot: map[sig.Hash]*sent{}, feeds: map[wire.NodeID]*feed{}, answers: map[wire.NodeID]*wire.Shards{},
@@ -89,7 +92,7 @@ func newRig(t *testing.T, seed uint64) *rig {
 		}), nil
 	})
 	for _, id := range network.Storage().Nodes {
-		r.nodes = append(r.nodes, add(id, Start))
+		r.nodes, start = append(r.nodes, add(id, start)), Start
 	}
 	r.After(slotEvery, r.order)
 	return r

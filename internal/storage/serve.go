@@ -40,7 +40,7 @@ type read struct {
 
 func (n *Node) serve(from wire.NodeID, m *wire.AskShards) {
 	s := &n.server
-	if len(s.queue) >= maxQueued || s.queued[from] >= maxQueuedPerSender {
+	if n.books.broken || len(s.queue) >= maxQueued || s.queued[from] >= maxQueuedPerSender {
 		busy := slices.Repeat([]wire.ShardAnswer{{Cause: wire.StorageBusy}}, len(m.Sections))
 		n.cfg.Send(&wire.Shards{Request: m.Request, Answers: busy}, from)
 		n.metrics.shedReads.Inc()
@@ -52,7 +52,7 @@ func (n *Node) serve(from wire.NodeID, m *wire.AskShards) {
 }
 
 func (n *Node) startReads() {
-	for s := &n.server; s.reading < maxReads && len(s.queue) > 0; s.reading++ {
+	for s := &n.server; s.reading < maxReads && !n.books.broken && len(s.queue) > 0; s.reading++ {
 		r := s.queue[0]
 		s.queue[0], s.queue = nil, s.queue[1:]
 		s.queued[r.from]--
@@ -117,8 +117,8 @@ func unreadable(err error) bool {
 }
 
 func (n *Node) finishRead(r *read, err error) {
-	if err != nil {
-		n.cfg.Stop(indexError(err))
+	if n.server.reading--; err != nil {
+		n.indexFailed(err)
 		return
 	}
 	n.report(r.damages)
@@ -129,7 +129,6 @@ func (n *Node) finishRead(r *read, err error) {
 	}
 	n.cfg.Send(&wire.Shards{Request: r.ask.Request, Answers: r.answers}, r.from)
 	n.metrics.servedBytes.Add(float64(r.bytes))
-	n.server.reading--
 	n.startReads()
 }
 

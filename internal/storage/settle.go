@@ -35,6 +35,9 @@ type books struct {
 	checkpoint checkpoint
 	complete   wire.Slot
 	diskLow    bool
+
+	broken   bool // the index has failed, and is about to be replaced
+	replaced bool // since the start
 }
 
 // round is one change of the index, and the reads that must see it.
@@ -52,12 +55,16 @@ type round struct {
 	damaged   int
 	complete  wire.Slot
 	wasteful  disklog.Segment
+	sealed    bool // the last segment, so that it can be compacted
 	diskLow   bool
 	settlings []*batch // the originals of held
 }
 
 func (n *Node) deliver(p *wire.ProvenSlice) {
 	k := &n.books
+	if k.checkpoint.scanning() {
+		return
+	}
 	for i := range p.Slice.Batches {
 		ordered := &p.Slice.Batches[i]
 		signed := slices.Contains(ordered.Signers, n.cfg.Self.Index)
@@ -72,7 +79,11 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 	if len(k.ordered) >= settleAtOrdered || (k.doubts > 0 && k.checkpoint.Lost == 0) {
 		n.settle()
 	}
-	n.follower.Pause(len(k.ordered) >= maxOrdered)
+	n.pace()
+}
+
+func (n *Node) pace() {
+	n.follower.Pause(len(n.books.ordered) >= maxOrdered || n.books.checkpoint.scanning())
 }
 
 // adopt tells a batch in the intake, if there is one, that it was ordered.
@@ -90,19 +101,28 @@ func (n *Node) settle() {
 	if k.again = k.running != nil; k.again {
 		return
 	}
+	if k.broken {
+		n.replaceIndex()
+		return
+	}
 	r := n.plan()
-	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+r.doubts > 0 || r.emptied != 0
+	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+r.doubts > 0 || r.emptied != 0 ||
+		k.checkpoint.scanning()
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
 	r.flush = r.emptied != 0 || (!n.writer.Full() && (since >= flushIdleEvery || (k.unflushed && since >= flushEvery)))
-	if !changes && !r.flush && r.load == nil && r.head == k.checkpoint.Head && !k.diskLow {
+	if !changes && !r.flush && r.load == nil && r.head == k.checkpoint.Head && r.from == k.checkpoint.From && !k.diskLow {
 		return
 	}
 	k.running = r
 	var err error
 	n.cfg.Work(func() { err = n.run(r) }, func() {
+		for _, b := range r.settlings {
+			n.intake.remove(b)
+		}
 		if err != nil {
-			n.cfg.Stop(indexError(err))
+			n.indexFailed(err)
+			k.running = nil
 			return
 		}
 		n.conclude(r)
@@ -111,10 +131,16 @@ func (n *Node) settle() {
 
 func (n *Node) plan() *round {
 	k := &n.books
+	if n.writer.PendingBytes() == 0 {
+		k.written = n.log.End() // which sealing a segment moves
+	}
 	ripe := max(n.heads[graceTicks], n.standing.rebuildTo)
 	r := &round{
 		doubts: k.doubts, damages: k.damages, head: n.follower.Head(), from: k.written, scrubAt: n.upkeep.scrubAt,
 		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe),
+	}
+	if k.checkpoint.scanning() {
+		r.head = 0
 	}
 	for _, d := range k.ordered {
 		if b := n.adopt(d); b == nil || b.at == 0 {
@@ -146,16 +172,16 @@ func (n *Node) run(r *round) (err error) {
 	if len(r.damages) > 0 {
 		u := x.begin()
 		r.damaged = u.lose(r.damages)
-		for _, d := range r.damages {
-			if d.root == nil && d.from != 0 {
-				u.usage(d.from).Damaged = true // so that compaction removes it, even if nothing held was hit
-			}
-		}
+		u.markDamaged(r.damages)
 		if err := u.commit(); err != nil {
 			return err
 		}
 	}
-	if err := r.enter(x.begin()); err != nil {
+	u := x.begin()
+	if x.checkpoint.scanning() {
+		u.err = u.scanLog(n.log)
+	}
+	if err := r.enter(u); err != nil {
 		return err
 	}
 	// A file system that cannot say still refuses the log's writes when it is full.
@@ -168,6 +194,9 @@ func (n *Node) run(r *round) (err error) {
 		if r.wasteful, err = x.wasteful(n.log); err != nil {
 			return err
 		}
+		if r.wasteful != 0 && r.wasteful == n.log.End().Segment() {
+			r.wasteful, r.sealed = 0, n.log.Roll() == nil // a failure comes up again at the next append
+		}
 	}
 	if r.emptied != 0 {
 		err = n.log.Drop(r.emptied)
@@ -179,8 +208,10 @@ func (n *Node) run(r *round) (err error) {
 
 func (r *round) enter(u *update) error {
 	for _, d := range r.debts {
-		if !u.read(batchKey(d.root), new(location)) {
+		if l := new(location); !u.read(batchKey(d.root), l) {
 			u.owe(d)
+		} else if l.Slot == 0 {
+			u.claim(d, *l)
 		}
 	}
 	for i := range r.held {
@@ -198,16 +229,17 @@ func (r *round) enter(u *update) error {
 
 func (n *Node) conclude(r *round) {
 	k := &n.books
-	for _, b := range r.settlings {
-		n.intake.remove(b)
-	}
 	if r.diskLow && !k.diskLow {
 		n.cfg.Log.Warn("the disk is nearly full; refusing batches until there is room")
 	}
 	if r.flush {
-		k.flushed, k.unflushed = n.cfg.Now(), false
+		k.flushed, k.unflushed = n.cfg.Now(), r.sealed
 		n.upkeep.flushed(r)
 	}
+	if r.emptied != 0 {
+		n.metrics.freedSegments.Inc()
+	}
+	scanned := k.checkpoint.scanning() && !n.index.checkpoint.scanning()
 	moreLost := n.index.checkpoint.Lost > k.checkpoint.Lost
 	k.running, k.checkpoint, k.complete, k.diskLow = nil, n.index.checkpoint, r.complete, r.diskLow
 	k.doubts -= r.doubts
@@ -215,8 +247,9 @@ func (n *Node) conclude(r *round) {
 	n.noteDamaged(r.damaged)
 	n.queueRepairs(r.load, moreLost)
 	n.judge()
-	n.follower.Pause(len(k.ordered) >= maxOrdered)
-	if k.again || (moreLost && r.load == nil) {
+	if n.pace(); scanned {
+		n.rereadOverview()
+	} else if k.again || k.checkpoint.scanning() || (moreLost && r.load == nil) {
 		n.settle()
 	}
 }

@@ -50,7 +50,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 		n.learnHeaders(p)
 		return
 	}
-	if !slices.Contains(s.answered, from.Index) {
+	if !slices.Contains(s.answered, from.Index) && !n.books.checkpoint.scanning() {
 		s.answered = append(s.answered, from.Index)
 	}
 	if len(s.answered) >= n.cfg.Network.Sequencers().Quorum {
@@ -62,7 +62,7 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 
 // foundLoss notes that a batch which the node signed for is not on its disk.
 func (n *Node) foundLoss(slot wire.Slot) {
-	if n.standing.rebuildTo == 0 {
+	if n.standing.rebuildTo == 0 && !n.books.checkpoint.reindexing() {
 		n.cfg.Log.Warn("the disk is empty or old; rebuilding its shards before signing again", "slot", slot)
 	}
 	n.standing.rebuildTo = max(n.standing.rebuildTo, slot)
@@ -73,7 +73,7 @@ func (n *Node) judge() {
 	s, k := &n.standing, &n.books
 	behind := n.follower.Head() < s.target
 	n.follower.Expect(behind)
-	damaged := len(k.damages) > 0 || (k.running != nil && len(k.running.damages) > 0)
+	damaged := k.broken || k.checkpoint.scanning() || len(k.damages) > 0 || (k.running != nil && len(k.running.damages) > 0)
 	if s.rebuildTo != 0 {
 		s.rebuildTo = max(s.rebuildTo, s.target)
 	}

@@ -17,7 +17,6 @@ package storage
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"time"
 
@@ -59,7 +58,7 @@ type Node struct {
 // Start builds a storage node from its disk.
 func Start(cfg node.Config) (node.Core, error) {
 	n := &Node{cfg: cfg, metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg)}
-	n.intake = intake{recent: map[sig.Hash]*batch{}, shares: make([]share, cfg.Network.Gateways().Size())}
+	n.intake = newIntake(cfg.Network)
 	n.server.queued = map[wire.NodeID]int{}
 	n.repairs.byRoot = map[sig.Hash]*repair{}
 	n.standing.peers = make([]peer, cfg.Network.Storage().Size())
@@ -68,9 +67,6 @@ func Start(cfg node.Config) (node.Core, error) {
 	n.log, err = disklog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "shards"), disklog.Options{ZeroAhead: zeroAhead})
 	if err != nil {
 		return nil, err
-	}
-	if n.index, err = openIndex(cfg); err != nil {
-		return nil, errors.Join(indexError(err), n.log.Close())
 	}
 	if err := errors.Join(n.restore(), n.claimNewDisk()); err != nil {
 		return nil, errors.Join(err, n.Close())
@@ -83,6 +79,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	n.follower = follower.New(cfg, follower.Options{
 		Topic: wire.Overview, After: n.books.checkpoint.Head, Deliver: n.deliver,
 	})
+	n.pace()
 	n.askNewest()
 	node.Every(cfg.Env, tickEvery, n.tick)
 	return n, nil
@@ -122,7 +119,12 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 func (n *Node) Ready() bool { return n.standing.signing && !n.diskFull() }
 
 // Close implements node.Core.
-func (n *Node) Close() error { return errors.Join(n.log.Close(), n.index.store.Close()) }
+func (n *Node) Close() error {
+	if n.index == nil { // it could not be opened
+		return n.log.Close()
+	}
+	return errors.Join(n.log.Close(), n.index.store.Close())
+}
 
 func (n *Node) tick() {
 	n.ticks++
@@ -133,11 +135,8 @@ func (n *Node) tick() {
 	n.settle()
 	if n.ticks%ticksPerSecond == 0 {
 		n.tellHoldings()
-		n.maintain()
+		n.scrub()
 	}
+	n.compact()
 	n.observe()
-}
-
-func indexError(err error) error {
-	return fmt.Errorf("the storage index failed; check the disk, or empty the data folder so that the node rebuilds: %w", err)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -223,5 +224,21 @@ func TestRecordsSurviveTheirEncodingAndGarbageIsRefused(t *testing.T) {
 	for cut := range record {
 		_, err := decodeLabel(record[cut+1:])
 		require.Error(t, err)
+	}
+}
+
+func TestAQuietNodeFreesWhatWasNeverOrdered(t *testing.T) {
+	r := newRig(t, 1)
+	r.load(500 * time.Millisecond)
+	r.send(r.seal(1<<20), 0)
+	r.Run(batchLife*slotEvery + 3*flushEvery)
+	require.Less(t, r.diskBytes(0), 1<<16)
+	r.readBack(0, 1, 2, 3)
+}
+
+func TestTheScrubKeepsToItsPeriod(t *testing.T) {
+	for _, terabytes := range []int{1, 20, 200} {
+		segments := terabytes << 40 / disklog.DefaultSegmentBytes
+		require.LessOrEqual(t, time.Duration(terabytes<<40/scrubRate(segments))*time.Second, scrubPeriod/2)
 	}
 }

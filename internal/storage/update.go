@@ -82,8 +82,10 @@ func (u *update) lose(damages []damage) (count int) {
 		if slices.ContainsFunc(damages, func(d damage) bool { return d.covers(l.At) }) {
 			u.writes.Delete(batchKey(root))
 			u.usage(l.At).Damaged = true
-			u.owe(debt{slot: l.Slot, root: root, lost: l.Signed})
-			count++
+			if l.Slot != 0 { // otherwise the overview will tell
+				u.owe(debt{slot: l.Slot, root: root, lost: l.Signed})
+				count++
+			}
 		}
 	}
 	if slices.ContainsFunc(damages, func(d damage) bool { return d.root == nil }) {
@@ -100,6 +102,15 @@ func (u *update) lose(damages []damage) (count int) {
 		}
 	}
 	return count
+}
+
+// markDamaged has compaction remove the damaged stretches, even if nothing held was hit.
+func (u *update) markDamaged(damages []damage) {
+	for _, d := range damages {
+		if d.root == nil && d.from != 0 {
+			u.usage(d.from).Damaged = true
+		}
+	}
 }
 
 // forget removes the entry of a segment in which nothing is held any more.
@@ -145,5 +156,6 @@ func (x *index) reconcile(log *disklog.Log) (lost int, err error) {
 	}
 	p := &x.checkpoint
 	p.From, p.End, p.ScrubAt = min(p.From, log.End()), min(p.End, log.End()), 0
+	p.ScanEnd = min(p.ScanEnd, log.End())
 	return lost, errors.Join(u.commit(), x.store.Flush())
 }

@@ -2,26 +2,31 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"harborline.example/harborline/internal/disklog"
 )
 
 const (
-	// upkeepStepBytes of the log are read a second, to scrub or to compact: 700 GB a day.
+	// The scrub reads upkeepStepBytes a second, or as much more as a pass within scrubPeriod takes.
 	upkeepStepBytes = 8 << 20
+	scrubPeriod     = 7 * 24 * time.Hour
 	// scrubPause lies between passes, so that a node with little data sleeps.
 	scrubPause = 30 * time.Second
-	// A sealed segment is compacted once one part in wasteShare of it is batches that were never ordered.
-	wasteShare = 16
+	// A segment is compacted once one part in wasteShare of it is batches that were never ordered. The last one
+	// is sealed for that if they have minWasteBytes.
+	wasteShare    = 16
+	minWasteBytes = 128 << 10
 )
 
-// upkeep reads the settled part of the log in the background. Scrubbing checks each record's checksum.
+// upkeep reads the settled part of the log in the background. Scrubbing checks each record, and its index entry.
 // Compacting copies what is held in a segment to the log's end, and deletes the segment once the index is durable.
 type upkeep struct {
 	busy bool
 
 	scrubAt, scrubEnd disklog.Position
+	scrubRate         int
 	scrubAfter        time.Time
 
 	compactAt disklog.Position // zero unless a segment is being copied
@@ -31,14 +36,20 @@ type upkeep struct {
 // wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
 // before its deletion leaves.
 func (x *index) wasteful(log *disklog.Log) (disklog.Segment, error) {
-	settled := min(x.checkpoint.From, log.End()).Segment()
+	if x.checkpoint.reindexing() {
+		return 0, nil
+	}
+	last := log.End().Segment()
+	settled := min(x.checkpoint.From.Segment(), last)
 	usages := map[disklog.Segment]usage{}
 	err := x.scanSegments(func(segment disklog.Segment, u usage) bool {
 		usages[segment] = u
 		return true
 	})
 	for _, segment := range log.Segments() {
-		if u := usages[segment]; segment < settled && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead) {
+		u := usages[segment]
+		due := segment < settled || (segment == last && u.Dead >= minWasteBytes)
+		if due && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead) {
 			return segment, err
 		}
 	}
@@ -57,6 +68,7 @@ func (u *upkeep) flushed(r *round) {
 // step is one stretch of the log that upkeep reads.
 type step struct {
 	at, end disklog.Position // at reaches end when nothing is left
+	budget  int              // of bytes to read
 	damages []damage
 	copies  []*batch
 	records [][]byte
@@ -65,12 +77,12 @@ type step struct {
 // read visits the sound records of the next stretch. If the disk cannot be read there, the rest of the segment
 // counts as damaged.
 func (s *step) read(log *disklog.Log, visit func(disklog.Entry) error) (err error) {
-	budget, paused := upkeepStepBytes, false
+	paused := false
 	readErr := log.Replay(s.at, func(e disklog.Entry) bool {
-		if paused = budget <= 0 && e.At < s.end; paused || e.At >= s.end {
+		if paused = s.budget <= 0 && e.At < s.end; paused || e.At >= s.end {
 			return false
 		}
-		if budget -= len(e.Data); e.Damage != nil {
+		if s.budget -= len(e.Data); e.Damage != nil {
 			s.damages = append(s.damages, damage{from: e.At, to: e.Next})
 		} else {
 			err = visit(e)
@@ -89,60 +101,69 @@ func (s *step) read(log *disklog.Log, visit func(disklog.Entry) error) (err erro
 	return cmp.Or(err, readErr)
 }
 
-func (n *Node) maintain() {
-	switch u := &n.upkeep; {
-	case u.busy:
-	case u.compactAt != 0 && !n.writer.Full() && n.writer.PendingBytes() < maxRepairUnwrittenBytes:
-		n.compact()
-	case !n.cfg.Now().Before(u.scrubAfter):
-		n.scrub()
-	}
-}
-
 func (n *Node) takeStep(s *step, visit func(disklog.Entry) error, done func()) {
 	n.upkeep.busy = true
 	var err error
 	n.cfg.Work(func() { err = s.read(n.log, visit) }, func() {
-		if n.upkeep.busy = false; err != nil {
+		switch n.upkeep.busy = false; {
+		case errors.Is(err, errIndex):
+			n.indexFailed(err)
+		case err != nil:
 			n.cfg.Log.Warn("reading the shard log failed; trying again", "error", err)
-			return
+		default:
+			n.report(s.damages)
+			done()
 		}
-		n.report(s.damages)
-		done()
 	})
 }
 
+// scrubRate is the bytes a second with which a log of so many segments is read within scrubPeriod. It plans for
+// half that time, since a step is skipped while compaction has the disk.
+func scrubRate(segments int) int {
+	return max(upkeepStepBytes, segments*(disklog.DefaultSegmentBytes/int(scrubPeriod/2/time.Second)+1))
+}
+
+// scrub takes one second's step.
 func (n *Node) scrub() {
 	u := &n.upkeep
-	if u.scrubEnd == 0 {
-		u.scrubEnd = n.books.checkpoint.From
+	if u.busy || n.books.broken || n.cfg.Now().Before(u.scrubAfter) {
+		return
 	}
-	s := &step{at: u.scrubAt, end: u.scrubEnd}
+	if u.scrubEnd == 0 {
+		u.scrubEnd, u.scrubRate = n.books.checkpoint.From, scrubRate(len(n.log.Segments()))
+	}
+	s := &step{at: u.scrubAt, end: u.scrubEnd, budget: u.scrubRate}
 	n.takeStep(s, func(e disklog.Entry) error {
 		n.metrics.scrubbedBytes.Add(float64(len(e.Data)))
-		return nil
+		_, _, err := n.index.locateRecord(e.Data)
+		return err
 	}, func() {
 		if u.scrubAt = s.at; s.at >= s.end {
 			u.scrubAt, u.scrubEnd, u.scrubAfter = 0, 0, n.cfg.Now().Add(scrubPause)
+			n.metrics.scrubPasses.Inc()
 		}
 	})
 }
 
+// compact takes one tick's step. Only what it copies counts as upkeep, so a segment of waste goes at once, and a
+// gateway that has nothing ordered cannot fill the disk.
 func (n *Node) compact() {
 	u := &n.upkeep
+	if u.busy || n.books.broken || u.compactAt == 0 || n.writer.Full() ||
+		n.writer.PendingBytes() >= maxRepairUnwrittenBytes {
+		return
+	}
 	segment := u.compactAt.Segment()
-	s := &step{at: u.compactAt, end: (segment + 1).Start()}
+	s := &step{at: u.compactAt, end: (segment + 1).Start(), budget: upkeepStepBytes}
 	n.takeStep(s, func(e disklog.Entry) error {
-		old, err := decodeLabel(e.Data)
-		if err != nil {
+		old, held, err := n.index.locateRecord(e.Data)
+		if held.At != e.At || held.Slot == 0 {
+			s.budget += len(e.Data)
 			return err
 		}
-		held, err := n.index.locate(old.Root)
-		if held.At == e.At {
-			b := &batch{label: label{Root: old.Root, contents: held.contents}}
-			s.copies, s.records = append(s.copies, b), append(s.records, relabel(e.Data, &b.label))
-		}
-		return err
+		b := &batch{label: label{Root: old.Root, contents: held.contents}}
+		s.copies, s.records = append(s.copies, b), append(s.records, relabel(e.Data, &b.label))
+		return nil
 	}, func() {
 		for i, b := range s.copies {
 			n.keep(b, s.records[i], func() {})
