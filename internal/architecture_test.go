@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"app/apptest", "apps"},
 	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},
 	{"proto", "internal/api", "client", "internal/transport", "internal/host", "internal/sim"},
-	{"internal/layout", "internal/daemon", "internal/localnet"},
+	{"internal/layout", "internal/daemon", "internal/localnet", "internal/scaffold", "executor"},
 	{"internal/bench", "internal/simulate", "cmd"},
 }
 

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -8,10 +9,14 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/executor"
 )
 
-// Command is the "node" command, which package localnet expects of every program that uses it.
-func Command() *cobra.Command {
+// Command is the "node" command, which package localnet expects of every program that uses it. versions is as for
+// Run.
+func Command(versions ...*app.Application) *cobra.Command {
 	var supervised, verbose bool
 	cmd := &cobra.Command{
 		Use:     "node FOLDER",
@@ -32,12 +37,26 @@ func Command() *cobra.Command {
 			if verbose {
 				options.Level = slog.LevelDebug
 			}
-			return Run(ctx, args[0], slog.New(slog.NewTextHandler(os.Stderr, options)))
+			return Run(ctx, args[0], slog.New(slog.NewTextHandler(os.Stderr, options)), versions...)
 		},
 	}
 	cmd.Flags().BoolVar(&supervised, "supervised", false, "exit when standard input closes")
 	cmd.Flags().BoolVarP(&verbose, "verbose", "v", false, "log details")
 	return cmd
+}
+
+// ExitForGood is the exit status of a node that it would not help to start again.
+const ExitForGood = 3
+
+// ExitStatus is that of a program whose Command ended with err.
+func ExitStatus(err error) int {
+	switch {
+	case err == nil:
+		return 0
+	case errors.Is(err, executor.ErrVersion), errors.Is(err, executor.ErrReplaced):
+		return ExitForGood
+	}
+	return 1
 }
 
 // RunIfChild runs a node and exits, if package localnet started this process. A program without Command, such as
@@ -48,8 +67,5 @@ func RunIfChild() {
 	}
 	cmd := Command()
 	cmd.SetArgs(os.Args[2:])
-	if cmd.Execute() != nil {
-		os.Exit(1)
-	}
-	os.Exit(0)
+	os.Exit(ExitStatus(cmd.Execute()))
 }

@@ -12,14 +12,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/transport"
+	"harborline.example/harborline/internal/wire"
 )
 
-// Run runs the node in a folder until ctx ends, or the node has to stop.
-func Run(ctx context.Context, dir string, log *slog.Logger) error {
-	folder, err := layout.Open(dir)
+// Run runs the node in a folder until ctx ends, or the node has to stop. An executor runs these versions of an
+// application or, if there are none, one that comes with Harborline.
+func Run(ctx context.Context, dir string, log *slog.Logger, versions ...*app.Application) error {
+	folder, err := open(ctx, dir)
 	if err != nil {
 		return err
 	}
@@ -28,7 +31,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) error {
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	log = log.With("node", folder.Network.Name(folder.Self))
 
-	role, err := roleOf(folder)
+	role, err := roleOf(folder, versions)
 	if err != nil {
 		return err
 	}
@@ -43,6 +46,11 @@ func Run(ctx context.Context, dir string, log *slog.Logger) error {
 		return err
 	}
 	go h.Govern(role.minProcs)
+	if folder.Self.Role == wire.RoleExecutor {
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go watchSeat(watching, folder, h)
+	}
 	servers := map[string]*http.Server{folder.Settings.Admin: adminServer(metrics, h.Ready)}
 	if role.api != nil {
 		servers[folder.Settings.API] = role.api(h.Do, log, metrics)

@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"fmt"
 	"log/slog"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/internal/api"
 	"harborline.example/harborline/internal/executor"
@@ -26,7 +28,7 @@ type role struct {
 	api func(do func(event func()), log *slog.Logger, metrics prometheus.Registerer) *http.Server
 }
 
-func roleOf(folder *layout.Folder) (role, error) {
+func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 	switch folder.Self.Role {
 	case wire.RoleSequencer:
 		return role{start: sequencer.Start, minProcs: 2}, nil
@@ -35,10 +37,16 @@ func roleOf(folder *layout.Folder) (role, error) {
 	case wire.RoleGateway:
 		return gatewayRole(folder.Network), nil
 	default:
-		application, err := apps.Named(folder.Network.Chain(folder.Self.Chain).App)
+		if len(versions) == 0 {
+			application, err := apps.Named(folder.Network.Chain(folder.Self.Chain).App)
+			if err != nil {
+				return role{}, fmt.Errorf("%w, or start this folder with the chain's own program", err)
+			}
+			versions = append(versions, application)
+		}
 		return role{minProcs: 1, start: func(cfg node.Config) (node.Core, error) {
-			return executor.Start(cfg, application, folder.ChainGenesis)
-		}}, err
+			return executor.Start(cfg, versions[0], folder.ChainGenesis, versions[1:]...)
+		}}, nil
 	}
 }
 

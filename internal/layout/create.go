@@ -45,7 +45,7 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := json.MarshalIndent(&p.genesis, "", "  ")
+	genesis, err := encodeGenesis(&p.genesis)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 			if id.Role == wire.RoleExecutor {
 				files[chainGenesisFile] = t.Chains[id.Chain-1].Genesis
 			}
-			return p.writeNode(NodeDir(dir, network, id), network, id, files)
+			return p.writeNode(NodeDir(dir, network, id), network.Member(id).Key, files)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -72,13 +72,22 @@ func NodeDir(dir string, network *wire.Network, id wire.NodeID) string {
 	return filepath.Join(dir, nodesDir, strings.ReplaceAll(network.Name(id), ":", "-"))
 }
 
-func newPlan(t *Topology) (*plan, error) {
-	p := &plan{
-		genesis: wire.Genesis{Version: wire.GenesisVersion, Name: t.Name, Params: wire.DefaultParams()},
-		keys:    map[sig.PublicKey]*sig.Key{}, settings: map[sig.PublicKey]Settings{},
-		nextPort: map[string]int{}, first: t.FirstPort,
+func encodeGenesis(g *wire.Genesis) ([]byte, error) { return json.MarshalIndent(g, "", "  ") }
+
+func emptyPlan(firstPort int) *plan {
+	return &plan{
+		keys: map[sig.PublicKey]*sig.Key{}, settings: map[sig.PublicKey]Settings{},
+		nextPort: map[string]int{}, first: firstPort,
 	}
+}
+
+func newPlan(t *Topology) (*plan, error) {
+	p := emptyPlan(t.FirstPort)
+	p.genesis = wire.Genesis{Version: wire.GenesisVersion, Name: t.Name, Params: wire.DefaultParams()}
 	g := &p.genesis
+	if g.Admins = (wire.Admins{Keys: t.Admins, Threshold: t.AdminThreshold}); len(t.Admins) > 0 && t.AdminThreshold == 0 {
+		g.Admins.Threshold = uint8(len(t.Admins)/2 + 1)
+	}
 	g.Params.SlotMicros = cmp.Or(t.SlotMicros, g.Params.SlotMicros)
 	for _, host := range t.Gateways {
 		address, listen := p.takePort(host)
@@ -90,7 +99,7 @@ func newPlan(t *Topology) (*plan, error) {
 		entry := wire.Chain{
 			Name: chain.Name, App: chain.App, AppVersion: chain.AppVersion, Contended: chain.Contended,
 			Genesis: wire.ChainGenesisDigest(chain.Genesis), Quota: wire.DefaultChainQuota,
-			Executors: p.addNodes(chain.Executors),
+			Executors: p.addNodes(chain.Executors), Owner: chain.Owner,
 		}
 		for _, name := range chain.HoldsFor {
 			i := slices.IndexFunc(t.Chains, func(other Chain) bool { return other.Name == name })
@@ -144,8 +153,7 @@ func (p *plan) addNode(host, api string) wire.Member {
 	return wire.Member{Key: key.Public(), Address: address}
 }
 
-func (p *plan) writeNode(dir string, network *wire.Network, id wire.NodeID, files map[string][]byte) error {
-	public := network.Member(id).Key
+func (p *plan) writeNode(dir string, public sig.PublicKey, files map[string][]byte) error {
 	settings, err := toml.Marshal(p.settings[public])
 	if err != nil {
 		return err

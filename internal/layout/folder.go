@@ -102,7 +102,7 @@ func Open(dir string) (f *Folder, err error) {
 	if f.Settings, err = ReadSettings(dir); err != nil {
 		return nil, err
 	}
-	if f.Network, err = ReadNetwork(filepath.Join(dir, GenesisFile)); err != nil {
+	if f.Network, err = LoadNetwork(dir); err != nil {
 		return nil, err
 	}
 	if f.Key, err = ReadKey(filepath.Join(dir, keyFile)); err != nil {
@@ -110,7 +110,7 @@ func Open(dir string) (f *Folder, err error) {
 	}
 	var seated bool
 	if f.Self, seated = f.Network.Seat(f.Key.Public()); !seated {
-		return nil, fmt.Errorf("%s: %s does not list the key in %s", dir, GenesisFile, keyFile)
+		return nil, fmt.Errorf("%s: %w in %s", dir, ErrUnseated, keyFile)
 	}
 	if f.Self.Role == wire.RoleGateway && f.Settings.API == "" {
 		return nil, fmt.Errorf("%s: set api to the address for clients", filepath.Join(dir, settingsFile))

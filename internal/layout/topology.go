@@ -7,6 +7,9 @@
 //	    genesis.json
 //	    chain-genesis       executors only: the application's genesis data
 //	    data/               everything that the node writes
+//	    registry            executors that the genesis does not list: the proven changes that seat them
+//	chains/tickets/         such executors' folders, each named after its key
+//	registry                the proven changes, as "harborline chain" last saw them
 package layout
 
 import (
@@ -15,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/tomlfile"
 )
 
@@ -27,6 +31,9 @@ type Topology struct {
 	Sequencers []string `toml:"sequencers"`
 	Storage    []string `toml:"storage"`
 	Chains     []Chain  `toml:"chain"`
+	// Admins approve new chains: AdminThreshold of them, or else a majority. Without any, no chain can be added.
+	Admins         []sig.PublicKey `toml:"admins,omitempty"`
+	AdminThreshold uint8           `toml:"admin_threshold,omitempty"`
 	// SlotMicros, if set, replaces the default of wire.Params.
 	SlotMicros uint32 `toml:"slot_micros,omitempty"`
 }
@@ -39,6 +46,8 @@ type Chain struct {
 	Executors  []string `toml:"executors"`
 	Contended  bool     `toml:"contended,omitempty"`
 	HoldsFor   []string `toml:"holds_for,omitempty"`
+	// Owner may change the chain. Without one, the admins may.
+	Owner sig.PublicKey `toml:"owner,omitempty"`
 	// GenesisFile holds the application's genesis data. Its path is relative to the topology file.
 	GenesisFile string `toml:"genesis"`
 	Genesis     []byte `toml:"-"`

@@ -25,20 +25,22 @@ type Net struct {
 }
 
 // Open prepares the nodes in a network's folder that its topology put on host, or all if host is empty. It starts
-// none.
+// none, and leaves out the chains that were registered later, which have programs of their own.
 func Open(dir, host string) (*Net, error) {
 	n := &Net{GenesisPath: filepath.Join(dir, layout.GenesisFile)}
 	var err error
-	if n.Network, err = layout.ReadNetwork(n.GenesisPath); err != nil {
+	if n.Network, err = layout.LoadNetwork(dir); err != nil {
 		return nil, err
 	}
-	for _, id := range n.Network.Nodes() {
-		own, _, _ := net.SplitHostPort(n.Network.Member(id).Address)
-		if host != "" && own != host {
+	for _, id := range n.Network.After(0).Nodes() {
+		member := n.Network.Member(id)
+		own, _, _ := net.SplitHostPort(member.Address)
+		_, found := layout.Find(dir, n.Network, id)
+		if (host != "" && own != host) || (!found && !layout.InGenesis(n.Network, member.Key)) {
 			continue
 		}
-		node := &Node{ID: id, Name: n.Network.Name(id), Host: own, Dir: layout.NodeDir(dir, n.Network, id)}
-		if node.Settings, err = layout.ReadSettings(node.Dir); err != nil {
+		node, err := OpenNode(dir, n.Network, id)
+		if err != nil {
 			return nil, err
 		}
 		n.Nodes = append(n.Nodes, node)
@@ -47,6 +49,15 @@ func Open(dir, host string) (*Net, error) {
 		return nil, fmt.Errorf("%s puts no node on the host %q", n.GenesisPath, host)
 	}
 	return n, nil
+}
+
+// OpenNode prepares the present holder of a seat, whose folder is in a network's.
+func OpenNode(dir string, network *wire.Network, id wire.NodeID) (node *Node, err error) {
+	node = &Node{ID: id, Name: network.Name(id)}
+	node.Host, _, _ = net.SplitHostPort(network.Member(id).Address)
+	node.Dir, _ = layout.Find(dir, network, id)
+	node.Settings, err = layout.ReadSettings(node.Dir)
+	return node, err
 }
 
 // Create makes a network's folder and opens it.

@@ -2,6 +2,7 @@ package localnet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ type Node struct {
 	Host     string // that it listens on and dials from
 	Dir      string
 	Settings layout.Settings
+	Program  string // that runs it; this one if empty
 
 	mu      sync.Mutex
 	process *process // the latest
@@ -91,7 +93,7 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(program, "node", "--supervised", n.Dir)
+	cmd := exec.Command(cmp.Or(n.Program, program), "node", "--supervised", n.Dir)
 	cmd.Stdout, cmd.Stderr = log, log
 	// In a group of its own the child misses the terminal's Ctrl-C, and is hung up if it is orphaned while paused.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -152,6 +154,14 @@ func (n *Node) Failure() error {
 		return n.exitError(p)
 	}
 	return nil
+}
+
+// ExitStatus is that of the node's latest process, or -1 if that is running or was killed.
+func (n *Node) ExitStatus() int {
+	if p := n.latest(); p != nil && !p.running() {
+		return p.cmd.ProcessState.ExitCode()
+	}
+	return -1
 }
 
 func (n *Node) exitError(p *process) error {

@@ -162,7 +162,9 @@ func (r *run) echo(time.Duration) func() {
 	})
 }
 
-func deliver(from wire.NodeID, to *sim.Node, m wire.Message) { to.Do(func() { to.Core.Receive(from, m) }) }
+func deliver(from wire.NodeID, to *sim.Node, m wire.Message) {
+	to.Do(func() { to.Core.Receive(from, m) })
+}
 
 // ambush crashes some nodes just as they have sent a signature or a block, and starts them again at once.
 func (r *run) ambush(time.Duration) func() {

@@ -1,0 +1,113 @@
+package layout
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	chainsDir       = "chains"
+	registryFile    = "registry"
+	registryVersion = 1
+)
+
+// ErrUnseated says that the registry, as far as a node's folder has it, does not list the node.
+var ErrUnseated = errors.New("the registry does not list the key")
+
+func storedRegistry(p *wire.ProvenRegistry) codec.Func {
+	return func(c *codec.Coder) {
+		c.Version(registryVersion)
+		p.Code(c)
+	}
+}
+
+// SaveRegistry keeps what a network has learnt beside the genesis in dir, with its proof.
+func SaveRegistry(dir string, network *wire.Network) error {
+	proven := network.Prove(0)
+	if proven == nil {
+		return nil
+	}
+	draft := filepath.Join(dir, fmt.Sprintf("%s.%d", registryFile, os.Getpid()))
+	if err := writeFile(draft, codec.Encode(storedRegistry(proven)), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(draft, filepath.Join(dir, registryFile))
+}
+
+// LoadNetwork reads the genesis in dir, and the registry beside it if that is there and holds. It can be fetched again.
+func LoadNetwork(dir string) (*wire.Network, error) {
+	network, err := ReadNetwork(filepath.Join(dir, GenesisFile))
+	if err != nil {
+		return nil, err
+	}
+	data, err := os.ReadFile(filepath.Join(dir, registryFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if proven := new(wire.ProvenRegistry); codec.Decode(data, storedRegistry(proven)) == nil {
+		_ = network.Learn(proven)
+	}
+	return network, nil
+}
+
+// ChainDir is where a network's folder keeps what belongs to a chain and is not in the genesis.
+func ChainDir(dir, chain string) string { return filepath.Join(dir, chainsDir, chain) }
+
+// ExecutorDir is where CreateExecutor puts the folder of a key.
+func ExecutorDir(dir, chain string, key sig.PublicKey) string {
+	return filepath.Join(ChainDir(dir, chain), "executor-"+key.String()[:8])
+}
+
+// Find returns the folder of a seat's present holder in a network's folder, if it is there.
+func Find(dir string, network *wire.Network, id wire.NodeID) (path string, found bool) {
+	path = NodeDir(dir, network, id)
+	if key := network.Member(id).Key; !InGenesis(network, key) {
+		path = ExecutorDir(dir, network.Chain(id.Chain).Name, key)
+	}
+	_, err := os.Stat(filepath.Join(path, keyFile))
+	return path, err == nil
+}
+
+// InGenesis reports whether the genesis lists a node's key.
+func InGenesis(network *wire.Network, key sig.PublicKey) bool {
+	_, listed := network.After(0).Seat(key)
+	return listed
+}
+
+// FindChainGenesis returns a chain's genesis data from any of its executors in a network's folder.
+func FindChainGenesis(dir string, network *wire.Network, chain wire.ChainID) ([]byte, bool) {
+	for _, id := range network.Executors(chain).Nodes {
+		path, _ := Find(dir, network, id)
+		if data, err := os.ReadFile(filepath.Join(path, chainGenesisFile)); err == nil {
+			return data, true
+		}
+	}
+	return nil, false
+}
+
+// CreateExecutor makes a key and a folder for an executor that the registry does not list yet. It takes the address's
+// port for other nodes, and the next one on loopback for its metrics.
+func CreateExecutor(dir string, network *wire.Network, chain, address string, data []byte) (wire.Member, error) {
+	host, port, _ := net.SplitHostPort(address)
+	first, err := strconv.Atoi(port)
+	if err != nil || host == "" || first < 1 || first >= maxPort {
+		return wire.Member{}, fmt.Errorf("%q is not an executor's address: give a host and a port, as in 10.0.0.7:7500", address)
+	}
+	genesis, err := encodeGenesis(network.Genesis)
+	if err != nil {
+		return wire.Member{}, err
+	}
+	p := emptyPlan(first)
+	member := p.addNode(host, "")
+	files := map[string][]byte{GenesisFile: genesis, chainGenesisFile: data}
+	return member, p.writeNode(ExecutorDir(dir, chain, member.Key), member.Key, files)
+}
