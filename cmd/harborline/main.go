@@ -9,29 +9,24 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/daemon"
 )
 
-// localDir is where the local network lives, unless a flag says otherwise.
-const localDir = ".harborline"
-
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := rootCommand().ExecuteContext(ctx)
+	code := cli.Execute(ctx, rootCommand(), os.Args[1:])
 	stop()
-	if err != nil {
-		os.Exit(1)
-	}
+	os.Exit(code)
 }
 
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "harborline",
 		Short: "Application chains that share one order and one storage layer, with atomic bundles across them",
-		// Usage helps with a wrong command line, which is found before this runs, and not with later errors.
-		PersistentPreRun: func(cmd *cobra.Command, _ []string) { cmd.SilenceUsage = true },
 	}
 	root.SetOut(os.Stdout)
-	root.AddCommand(upCommand(), demoCommand(), initCommand(), startCommand(), daemon.Command())
+	root.AddCommand(cli.Commands()...)
+	root.AddCommand(initCommand(), startCommand(), daemon.Command())
 	return root
 }

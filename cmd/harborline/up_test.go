@@ -21,6 +21,9 @@ import (
 // asProgram makes the test binary act as the program itself.
 const asProgram = "HARBORLINE_TEST_AS_PROGRAM"
 
+// What each account starts with, and what the demo moves.
+const localBalance, demoDeposit = 1_000_000, 500
+
 func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
 		main()

@@ -1,11 +1,14 @@
-package main
+package cli
 
 import (
+	_ "embed"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,33 +24,33 @@ const localBalance = 1_000_000
 var (
 	localShape = localnet.Shape{Sequencers: 7, Storage: 12, Gateways: 1, Executors: 3}
 	// localAccounts are funded on every chain. The first runs the exchange.
-	localAccounts = []string{"operator", "alice", "bob", "carol"}
+	localAccounts = []string{"operator", "alice", "bob", "carol", FaucetAccount}
 )
 
-func keyPath(dir, account string) string { return filepath.Join(dir, "keys", account+".key") }
+const firstBundleFile = "first-bundle.toml"
+
+//go:embed first-bundle.toml
+var firstBundle []byte
 
 func upCommand() *cobra.Command {
-	var dir string
 	var port int
-	cmd := &cobra.Command{
+	cmd := Local(&cobra.Command{
 		Use:     "up",
 		Short:   "Run a whole network on this machine, or resume it",
 		Example: "  harborline up\n  harborline up --dir /tmp/second --port 7600",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, err := os.Stat(filepath.Join(dir, layout.GenesisFile)); errors.Is(err, fs.ErrNotExist) {
-				if err := createLocal(dir, port); err != nil {
-					return err
-				}
-			}
-			net, err := localnet.Open(dir, "")
-			if err != nil {
+	}, func(in *Invocation, _ []string) error {
+		if _, err := os.Stat(in.genesis); errors.Is(err, fs.ErrNotExist) {
+			if err := createLocal(in.Dir, port); err != nil {
 				return err
 			}
-			return net.Run(cmd.Context(), cmd.ErrOrStderr(), func() { greet(cmd, dir, net) })
-		},
-	}
-	cmd.Flags().StringVar(&dir, "dir", localDir, "the network's folder")
+		}
+		net, err := localnet.Open(in.Dir, "")
+		if err != nil {
+			return err
+		}
+		return net.Run(in.ctx, in.cmd.ErrOrStderr(), func() { in.greet(net) })
+	})
 	cmd.Flags().IntVar(&port, "port", layout.DefaultFirstPort, "the first port of a new network")
 	return cmd
 }
@@ -83,9 +86,12 @@ func createLocal(dir string, port int) error {
 		return err
 	}
 	for i, account := range localAccounts {
-		if err := layout.WriteKey(keyPath(draft, account), keys[i]); err != nil {
+		if err := layout.WriteKey(LocalKeyPath(draft, account), keys[i]); err != nil {
 			return err
 		}
+	}
+	if err := os.WriteFile(filepath.Join(draft, firstBundleFile), firstBundle, 0o644); err != nil {
+		return err
 	}
 	_ = os.Remove(dir) // it is empty or missing
 	return os.Rename(draft, dir)
@@ -110,21 +116,39 @@ func localChains(accounts []app.Account) (chains []layout.Chain, err error) {
 	return chains, nil
 }
 
-func greet(cmd *cobra.Command, dir string, net *localnet.Net) {
-	where := ""
-	if dir != localDir {
-		where = " --dir " + dir
+func (in *Invocation) greet(net *localnet.Net) {
+	api, bundle := net.Network.Gateway(0).URL, filepath.Join(in.Dir, firstBundleFile)
+	ready := map[string]any{
+		"ready": true, "nodes": len(net.Nodes), "api": api, "explorer": api + "/", "genesis": net.GenesisPath,
+		"chains": apps.Names(), "accounts": localAccounts, "first_bundle": bundle,
 	}
-	cmd.Printf(`Harborline is ready, with %d nodes. Ctrl-C stops it.
+	program, where := in.cmd.Root().Name(), ""
+	if strings.Contains(os.Args[0], "go-build") { // so it may not be installed
+		program = "go run ./cmd/harborline"
+	}
+	if in.Dir != NearestDir() {
+		where = " --dir " + shellWord(in.Dir)
+	}
+	_ = in.Print(ready, func(w io.Writer) {
+		fmt.Fprintf(w, `Harborline is ready, with %d nodes. Ctrl-C stops it.
 
-  API       %s
+  explorer  %s/
+  API       %[2]s
   genesis   %s
-  chains    %v
-  accounts  %v, funded on every chain; keys in %s
+  chains    %s
+  accounts  %s: funded on each of these chains
 
-Send a first bundle from another terminal:
+From another terminal, send a first bundle, or see one commit and one roll back:
 
-  go run ./cmd/harborline demo%s
-`, len(net.Nodes), net.Network.Gateway(0).URL, net.GenesisPath, apps.Names(), localAccounts,
-		filepath.Dir(keyPath(dir, "")), where)
+  %s bundle %s%s
+  %[6]s demo%[8]s
+`, len(net.Nodes), api, net.GenesisPath, someOf(apps.Names()), someOf(localAccounts), program, shellWord(bundle), where)
+	})
+}
+
+func shellWord(text string) string {
+	if !strings.ContainsAny(text, " \t'\"\\$&;|<>()*?[]#~`!{}") {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }

@@ -1,11 +1,10 @@
-package main
+package cli
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,53 +16,43 @@ import (
 	"harborline.example/harborline/internal/layout"
 )
 
-const (
-	demoDeposit = 500
-	demoTimeout = 20 * time.Second
-)
+const demoDeposit = 500
 
 func demoCommand() *cobra.Command {
-	var dir string
-	cmd := &cobra.Command{
+	return Online(&cobra.Command{
 		Use:     "demo",
 		Short:   "Show one bundle committing and one rolling back, on the network that up runs",
 		Example: "  harborline demo",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			ctx, cancel := context.WithTimeout(cmd.Context(), demoTimeout)
-			defer cancel()
-			const hint = "%w\nStart the network first, with: harborline up"
-			c, err := client.Open(filepath.Join(dir, layout.GenesisFile), client.Options{})
-			if err != nil {
-				return fmt.Errorf(hint, err)
-			}
-			defer c.Close()
-			if _, err := c.Status(ctx, client.Via(0)); err != nil {
-				return fmt.Errorf(hint, err)
-			}
-			alice, err := layout.ReadKey(keyPath(dir, "alice"))
-			if err != nil {
-				return err
-			}
-			return demo{c, alice, cmd.OutOrStdout()}.run(ctx)
-		},
-	}
-	cmd.Flags().StringVar(&dir, "dir", localDir, "the network's folder")
-	return cmd
+	}, func(in *Invocation, _ []string) error {
+		if in.stale != nil {
+			return in.stale
+		}
+		alice, err := layout.ReadKey(LocalKeyPath(in.Dir, "alice"))
+		if err != nil {
+			return badInput("the demo needs a network that \"harborline up\" made: %w", err)
+		}
+		return demo{in, alice}.run(in.ctx)
+	})
 }
 
 type demo struct {
-	client *client.Client
-	alice  *client.Key
-	out    io.Writer
+	*Invocation
+	alice *client.Key
+}
+
+func (d demo) narrate(format string, args ...any) {
+	if !d.JSON {
+		fmt.Fprintf(d.cmd.OutOrStdout(), format, args...)
+	}
 }
 
 func (d demo) run(ctx context.Context) error {
-	fmt.Fprintf(d.out, "Alice moves %d from payments to the exchange and buys one lot there, in one bundle.\n\n", demoDeposit)
+	d.narrate("Alice moves %d from payments to the exchange and buys one lot there, in one bundle.\n\n", demoDeposit)
 	if err := d.trade(ctx, exchange.FirstMark(0)+exchange.OperatorSpread, true); err != nil {
 		return err
 	}
-	fmt.Fprint(d.out, "\nShe does it again, at a price that nobody sells at. The payment runs, and is rolled back.\n\n")
+	d.narrate("\nShe does it again, at a price that nobody sells at. The payment runs, and is rolled back.\n\n")
 	return d.trade(ctx, 1, false)
 }
 
@@ -84,8 +73,13 @@ func (d demo) trade(ctx context.Context, price int64, shouldCommit bool) error {
 	if !outcome.Committed() {
 		verdict = fmt.Sprintf("aborted on both chains (%s: %s)", outcome.Culprit, outcome.Reason.Detail)
 	}
-	fmt.Fprintf(d.out, "  bundle  %.8s saved in slot %d, %s in slot %d, after %d ms\n",
-		outcome.ID, outcome.Place.Slot, verdict, outcome.Slot, time.Since(sent).Milliseconds())
+	err = d.Print(viewOutcome(outcome), func(w io.Writer) {
+		fmt.Fprintf(w, "  bundle  %.8s saved in slot %d, %s in slot %d, after %d ms\n",
+			outcome.ID, outcome.Place.Slot, verdict, outcome.Slot, time.Since(sent).Milliseconds())
+	})
+	if err != nil {
+		return err
+	}
 	if outcome.Committed() != shouldCommit {
 		return errors.New("the bundle did not end as the demo expects; has someone else traded on this network?")
 	}
@@ -129,7 +123,9 @@ func (d demo) showBalances(ctx context.Context, label string) error {
 	for _, position := range portfolio.Positions {
 		lots += position.Size
 	}
-	fmt.Fprintf(d.out, "  %-7s payments %d   exchange margin %d, lots %d   (final, slot %d)\n",
-		label, cash.Balance, portfolio.Balance, lots, snapshot.Slot)
-	return nil
+	balances := map[string]any{"slot": snapshot.Slot, "payments": cash.Balance, "margin": portfolio.Balance, "lots": lots}
+	return d.Print(map[string]any{label: balances}, func(w io.Writer) {
+		fmt.Fprintf(w, "  %-7s payments %d   exchange margin %d, lots %d   (final, slot %d)\n",
+			label, cash.Balance, portfolio.Balance, lots, snapshot.Slot)
+	})
 }

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/client"
+)
+
+// building is the flags of the commands that make a submission.
+type building struct {
+	from, out     string
+	dryRun, force bool
+	expires       time.Duration
+}
+
+func (b *building) addFlags(cmd *cobra.Command) *cobra.Command {
+	flags := cmd.Flags()
+	flags.StringVar(&b.from, "from", "", "who signs, unless a leg names another (default $"+envFrom+")")
+	flags.BoolVar(&b.dryRun, "dry-run", false, "show what would happen now; sign and send nothing")
+	flags.StringVar(&b.out, "out", "", "write it to a file for others to sign, and do not send it")
+	flags.DurationVar(&b.expires, "expires", 0, "how long it may be ordered (default 1m, or 9m with --out)")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "out")
+	return cmd
+}
+
+func callCommand() *cobra.Command {
+	var b building
+	var memo string
+	cmd := Online(&cobra.Command{
+		Use:   "call CHAIN CALL [FIELD=VALUE... | JSON | @FILE]",
+		Short: "Make one call on one chain, and wait until it is final",
+		Example: "  harborline call payments transfer to=bob amount=30 --from alice\n" +
+			"  harborline call cards offer card.edition=alice card.number=7 price=90 --from alice --dry-run",
+		Args: cobra.MinimumNArgs(2),
+	}, func(in *Invocation, words []string) error {
+		args, err := in.parseArgs(words[2:])
+		if err != nil {
+			return err
+		}
+		return b.run(in, &bundleFile{Legs: []fileLeg{{Chain: words[0], Call: words[1], Args: args, Memo: memo}}})
+	})
+	cmd.Flags().StringVar(&memo, "memo", "", "text that is signed and stored, but not shown to the chain")
+	return b.addFlags(cmd)
+}
+
+func bundleCommand() *cobra.Command {
+	var b building
+	cmd := Online(&cobra.Command{
+		Use:   "bundle FILE",
+		Short: "Make calls on several chains that take effect on all or none",
+		Long: `Make calls on several chains that take effect on all or none. FILE is TOML or JSON, or - for standard input:
+
+  signer = "alice"
+
+  [[legs]]
+  chain = "payments"
+  call = "send"
+  args = { send = [{ chain = "points", amount = 50 }] }
+
+  [[legs]]
+  chain = "points"
+  call = "receive"
+  args = { receive = [{ chain = "payments", amount = 50 }] }
+
+Unless the file lists the messages between its legs, a dry run finds them. If a leg fails in it, nothing is sent.`,
+		Example: "  harborline bundle deposit.toml\n  harborline bundle swap.toml --from alice --out swap.json",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *Invocation, args []string) error {
+		text, err := in.readText(args[0])
+		if err != nil {
+			return err
+		}
+		file, err := parseBundleFile(args[0], text)
+		if err != nil {
+			return err
+		}
+		return b.run(in, file)
+	})
+	cmd.Flags().BoolVar(&b.force, "force", false, "go on even if a leg fails while the messages are being found")
+	return b.addFlags(cmd)
+}
+
+func (b *building) run(in *Invocation, file *bundleFile) error {
+	if b.expires < 0 {
+		return badInput("--expires must be positive")
+	}
+	file.Signer = cmp.Or(b.from, file.Signer, os.Getenv(envFrom))
+	draft, err := in.draft(file)
+	if err != nil {
+		return err
+	}
+	s, err := client.Build(in.client.Network(), draft)
+	if err != nil {
+		return err
+	}
+	if len(file.Legs) > 1 && file.Messages == nil {
+		run, err := in.client.Discover(in.ctx, s)
+		if client.CodeOf(err) == client.CodeTooLarge {
+			return fmt.Errorf("%w\nList the messages in the file, or write messages = [] if there are none", err)
+		} else if err != nil {
+			return err
+		}
+		if b.dryRun || (run.Failure() >= 0 && !b.force) {
+			return in.printDryRun(s, run)
+		}
+		draft.Messages = run.Messages
+	} else if b.dryRun {
+		return in.dryRun(s)
+	}
+	return b.finish(in, draft, s.Unsigned(), file.Signer)
+}
+
+// finish sets the expiry only once the keys are unlocked, since a prompt may take any time.
+func (b *building) finish(in *Invocation, draft client.Draft, signers []client.PublicKey, from string) error {
+	lifetime := b.expires
+	if b.out != "" {
+		signers, lifetime = ownOf(in, signers, from), cmp.Or(lifetime, in.client.Network().Params.Lifetime()*9/10)
+	}
+	for _, signer := range signers {
+		if !in.keys.canSign(signer) {
+			return badInput("the key of %s is not here: write it to a file with --out, for them to sign", in.keys.nameOf(signer))
+		}
+	}
+	keys := make([]*client.Key, len(signers))
+	for i, signer := range signers {
+		var err error
+		if keys[i], err = in.keys.unlock(in.ctx, signer); err != nil {
+			return err
+		}
+	}
+	if lifetime != 0 {
+		draft.Expiry = time.Now().Add(lifetime)
+	}
+	s, err := client.Build(in.client.Network(), draft, keys...)
+	switch {
+	case err != nil:
+		return err
+	case b.out != "":
+		return in.save(s, b.out)
+	}
+	return in.submit(s)
+}
+
+// ownOf keeps the one signer who is making an offer, if their key is here.
+func ownOf(in *Invocation, signers []client.PublicKey, from string) []client.PublicKey {
+	own, _ := in.keys.account(from)
+	for _, signer := range signers {
+		if signer == own && in.keys.canSign(own) {
+			return []client.PublicKey{own}
+		}
+	}
+	return nil
+}

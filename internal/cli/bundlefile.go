@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/tomlfile"
+)
+
+// bundleFile is a submission as people write it.
+type bundleFile struct {
+	Signer  string    `json:"signer" toml:"signer"`
+	Decider string    `json:"decider" toml:"decider"`
+	Legs    []fileLeg `json:"legs" toml:"legs"`
+	// Messages are found by a dry run if the key is missing.
+	Messages *[]fileMessage `json:"messages" toml:"messages"`
+}
+
+type fileLeg struct {
+	Chain  string `json:"chain" toml:"chain"`
+	Call   string `json:"call" toml:"call"`
+	Args   any    `json:"args" toml:"args"`
+	Signer string `json:"signer" toml:"signer"`
+	Memo   string `json:"memo" toml:"memo"`
+}
+
+type fileMessage struct {
+	From string `json:"from" toml:"from"`
+	To   string `json:"to" toml:"to"`
+	Text string `json:"text,omitempty" toml:"text"`
+	Hex  string `json:"hex,omitempty" toml:"hex"`
+}
+
+// parseBundleFile goes by the extension, or else by the first character: no TOML starts with a brace.
+func parseBundleFile(path string, text []byte) (*bundleFile, error) {
+	file := new(bundleFile)
+	if strings.EqualFold(filepath.Ext(path), ".json") || bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+		if bytes.Contains(text, []byte(`"submission"`)) && decodeJSON(path, text, new(signedFile)) == nil {
+			return nil, badInput("%s is already built: use show, sign or send", path)
+		}
+		if err := decodeJSON(path, text, file); err != nil {
+			return nil, err
+		}
+	} else if err := tomlfile.Decode(path, text, file); err != nil {
+		return nil, badInput("%w", err)
+	}
+	if len(file.Legs) == 0 || len(file.Legs) > client.MaxLegs {
+		return nil, badInput("%s has %d legs, and must have from 1 to %d", path, len(file.Legs), client.MaxLegs)
+	}
+	for i, leg := range file.Legs {
+		if leg.Chain == "" || leg.Call == "" {
+			return nil, badInput("%s: leg %d needs a chain and a call", path, i+1)
+		}
+	}
+	return file, nil
+}
+
+// draft looks up a file's names, and holds its arguments to what each chain says of its calls.
+func (in *Invocation) draft(file *bundleFile) (d client.Draft, err error) {
+	var chains []string
+	for _, leg := range file.Legs {
+		chains = append(chains, leg.Chain)
+	}
+	if err := in.describe(chains...); err != nil {
+		return d, err
+	}
+	d.Decider, d.Legs = file.Decider, make([]client.Leg, len(file.Legs))
+	for i, leg := range file.Legs {
+		signer := cmp.Or(leg.Signer, file.Signer)
+		if signer == "" {
+			return d, badInput("nobody signs the call on %s: give --from with one of %s", leg.Chain, someOf(in.keys.names()))
+		}
+		d.Legs[i] = client.Leg{Chain: leg.Chain, Method: leg.Call, Memo: []byte(leg.Memo)}
+		if d.Legs[i].Signer, err = in.keys.account(signer); err != nil {
+			return d, fmt.Errorf("the signer on %s: %w", leg.Chain, err)
+		}
+		if d.Legs[i].Args, err = in.argsFor(leg.Chain, leg.Call, in.described[leg.Chain].Calls, leg.Args); err != nil {
+			return d, err
+		}
+	}
+	if file.Messages == nil {
+		return d, nil
+	}
+	for i, m := range *file.Messages {
+		data, err := hex.DecodeString(m.Hex)
+		if err != nil || (m.Hex != "" && m.Text != "") {
+			return d, badInput("message %d needs either text, or hex with two digits for each byte", i+1)
+		}
+		d.Messages = append(d.Messages, client.Message{From: m.From, To: m.To, Data: append(data, m.Text...)})
+	}
+	return d, nil
+}

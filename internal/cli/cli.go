@@ -1,0 +1,63 @@
+// Package cli is the commands with which a user talks to a network, built on package client.
+//
+// It knows no application: a chain's self-description says how to read its arguments, and a dry run finds the
+// messages between legs. Input that could mean two things is refused before anything is signed. Each command
+// prints either words or, with --json, one JSON value a line, and its exit code tells a script what became of a
+// submission. Text that came from a chain or a counterparty is escaped before it reaches a terminal.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+)
+
+// Commands returns the user's commands.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{
+		upCommand(), demoCommand(),
+		statusCommand(), describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
+		showCommand(), signCommand(), sendCommand(), readCommand(), lookupCommand(), fetchCommand(), watchCommand(),
+	}
+}
+
+// Execute runs a command line, reports its error, and returns the exit code.
+func Execute(ctx context.Context, root *cobra.Command, args []string) int {
+	ran := false
+	noteRuns(root, &ran)
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SetArgs(args)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if !ran {
+		err = badInput("%w\nSee: %s --help", err, cmd.CommandPath())
+	}
+	f := failureOf(err)
+	switch asJSON, _ := cmd.Flags().GetBool("json"); {
+	case f.told:
+	case asJSON || slices.Contains(args, "--json"): // a wrong flag ends the parsing early
+		_ = writeJSON(root.OutOrStdout(), map[string]*failure{"error": f})
+	default:
+		fmt.Fprintln(root.ErrOrStderr(), "Error:", escape(f.Message, "\n"))
+	}
+	return f.exit
+}
+
+// noteRuns tells an error of a command from one of its command line, which cobra finds before it runs.
+func noteRuns(cmd *cobra.Command, ran *bool) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*ran = true
+			return run(cmd, args)
+		}
+	} else if cmd.HasParent() && !cmd.Runnable() { // left alone, a group would take a mistyped command for success
+		cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	}
+	for _, child := range cmd.Commands() {
+		noteRuns(child, ran)
+	}
+}

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/app"
+)
+
+func describeCommand() *cobra.Command {
+	return Online(&cobra.Command{
+		Use:     "describe CHAIN [CALL | QUERY]",
+		Short:   "List a chain's calls and queries, or explain one",
+		Example: "  harborline describe exchange\n  harborline describe exchange order",
+		Args:    cobra.RangeArgs(1, 2),
+	}, func(in *Invocation, args []string) error {
+		if err := in.describe(args[0]); err != nil {
+			return err
+		}
+		d := *in.described[args[0]]
+		drop, write := builtIn, writeSummary
+		if len(args) == 2 {
+			drop, write = func(m app.Method) bool { return m.Name != args[1] }, writeDetails
+		}
+		all := methodNames(slices.Concat(d.Calls, d.Queries))
+		d.Calls, d.Queries = slices.DeleteFunc(d.Calls, drop), slices.DeleteFunc(d.Queries, drop)
+		if len(args) == 2 && len(d.Calls)+len(d.Queries) == 0 {
+			return badInput("%s has no %q; it has %s", args[0], args[1], someOf(all))
+		}
+		return in.Print(d, func(w io.Writer) {
+			fmt.Fprintf(w, "%s runs %s, version %d.\n", args[0], safe(d.Name), d.Version)
+			for _, m := range d.Calls {
+				write(w, "call", m)
+			}
+			for _, m := range d.Queries {
+				write(w, "query", m)
+			}
+		})
+	})
+}
+
+func writeSummary(w io.Writer, kind string, m app.Method) {
+	line := []string{kind, m.Name}
+	if schema := cmp.Or(m.Args, &app.Schema{}); schema.Type != "object" {
+		line = append(line, strings.ToUpper(typeName(schema)))
+	} else {
+		for _, name := range slices.Sorted(maps.Keys(schema.Properties)) {
+			line = append(line, name+"="+strings.ToUpper(typeName(schema.Properties[name])))
+		}
+	}
+	fmt.Fprintf(w, "\n%s\n    %s\n", safe(strings.Join(line, " ")), safe(m.Doc))
+}
+
+func writeDetails(w io.Writer, kind string, m app.Method) {
+	writeSummary(w, kind, m)
+	writeFields(w, "takes", "", m.Args)
+	writeFields(w, "returns", "", m.Result)
+}
+
+// writeFields writes a line for each value in a schema that has no fields itself, or has a description.
+func writeFields(w io.Writer, verb, path string, schema *app.Schema) {
+	if schema == nil {
+		return
+	}
+	if inner := cmp.Or(schema.Items, schema.Values); schema.Description != "" || (inner == nil && schema.Type != "object") {
+		line := fmt.Sprintf("  %-8s %-24s %-8s %s", verb, path, typeName(schema), schema.Description)
+		fmt.Fprintln(w, strings.TrimRight(safe(line), " "))
+	}
+	writeFields(w, verb, path+"[]", schema.Items)
+	writeFields(w, verb, path+".*", schema.Values)
+	for _, name := range slices.Sorted(maps.Keys(schema.Properties)) {
+		writeFields(w, verb, strings.TrimPrefix(path+"."+name, "."), schema.Properties[name])
+	}
+}
+
+func typeName(schema *app.Schema) string {
+	schema = cmp.Or(schema, &app.Schema{})
+	return cmp.Or(schema.Format, schema.Type, "any")
+}

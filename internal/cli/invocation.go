@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/layout"
+)
+
+// LocalDir is where a local network lives, unless a flag says otherwise.
+const LocalDir = ".harborline"
+
+// The environment variables that stand in for flags and prompts.
+const (
+	envDir        = "HARBORLINE_DIR"
+	envGenesis    = "HARBORLINE_GENESIS"
+	envFrom       = "HARBORLINE_FROM"
+	envKeys       = "HARBORLINE_KEYS"
+	envPassphrase = "HARBORLINE_PASSPHRASE"
+)
+
+// Invocation is one run of a command: its common flags, and what it has opened.
+type Invocation struct {
+	// Dir is the local network's folder. It is empty if --genesis chose the network.
+	Dir string
+	// JSON is set if the output is for a program.
+	JSON bool
+
+	ctx       context.Context
+	cmd       *cobra.Command
+	genesis   string
+	timeout   time.Duration
+	keys      *keyring
+	client    *client.Client
+	stale     error // why the registry could not be brought up to date
+	described map[string]*app.Description
+}
+
+// Local gives a command the flags --json and --dir, and a body.
+func Local(cmd *cobra.Command, run func(in *Invocation, args []string) error) *cobra.Command {
+	in := &Invocation{described: map[string]*app.Description{}}
+	cmd.Flags().BoolVar(&in.JSON, "json", false, "print JSON")
+	cmd.Flags().StringVar(&in.Dir, "dir", "", "a local network's folder (default $"+envDir+", or the nearest "+LocalDir+")")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		in.ctx, in.cmd = cmd.Context(), cmd
+		if err := in.locate(); err != nil {
+			return err
+		}
+		err := run(in, args)
+		if in.client != nil {
+			_ = in.client.Close()
+		}
+		return err
+	}
+	return cmd
+}
+
+// Online is Local for a command that talks to a network, which need not be on this machine.
+func Online(cmd *cobra.Command, run func(in *Invocation, args []string) error) *cobra.Command {
+	cmd.Flags().String("genesis", "", "any network's genesis file (default $"+envGenesis+")")
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "the longest wait for an answer")
+	Local(cmd, func(in *Invocation, args []string) error {
+		if in.timeout = *timeout; in.timeout <= 0 {
+			return badInput("--timeout must be positive")
+		}
+		if err := in.connect(); err != nil {
+			return err
+		}
+		return run(in, args)
+	})
+	cmd.MarkFlagsMutuallyExclusive("dir", "genesis")
+	return cmd
+}
+
+// locate chooses the network: by a flag, else by the environment, else by the working directory.
+func (in *Invocation) locate() (err error) {
+	if flag := in.cmd.Flags().Lookup("genesis"); flag != nil && in.Dir == "" {
+		in.genesis = cmp.Or(flag.Value.String(), os.Getenv(envGenesis))
+	}
+	if in.genesis == "" {
+		in.Dir = cmp.Or(in.Dir, os.Getenv(envDir), NearestDir())
+		in.genesis = filepath.Join(in.Dir, layout.GenesisFile)
+	}
+	in.keys, err = openKeyring(in.Dir)
+	return err
+}
+
+// NearestDir is the LocalDir that holds a network, in the working directory or above it. Without one it is LocalDir.
+func NearestDir() string {
+	here, _ := os.Getwd()
+	for up := "."; ; up, here = filepath.Join(up, ".."), filepath.Dir(here) {
+		if _, err := os.Stat(filepath.Join(up, LocalDir, layout.GenesisFile)); err == nil {
+			return filepath.Join(up, LocalDir)
+		}
+		if here == filepath.Dir(here) {
+			return LocalDir
+		}
+	}
+}
+
+func (in *Invocation) connect() (err error) {
+	in.client, err = client.Open(in.genesis, client.Options{Timeout: in.timeout, RetryFor: min(in.timeout, time.Second)})
+	if errors.Is(err, fs.ErrNotExist) {
+		return badInput("there is no network at %s\nStart a local one with \"harborline up\", or name one with "+
+			"--dir or --genesis", in.genesis)
+	} else if err != nil {
+		return badInput("%s: %w", in.genesis, err)
+	}
+	_, in.stale = in.client.Refresh(in.ctx) // a file can be shown and signed without a network
+	return nil
+}
+
+// Client is the connection of an Online command.
+func (in *Invocation) Client() *client.Client { return in.client }
+
+// Key unlocks the named key.
+func (in *Invocation) Key(name string) (*client.Key, error) {
+	account, err := in.keys.account(name)
+	if err != nil {
+		return nil, err
+	}
+	return in.keys.unlock(in.ctx, account)
+}
+
+func (in *Invocation) chainNames() (names []string) {
+	n := in.client.Network()
+	for id := 1; id <= n.ChainCount(); id++ {
+		names = append(names, n.Chain(client.ChainID(id)).Name)
+	}
+	return names
+}
+
+func (in *Invocation) chainID(name string) (client.ChainID, error) {
+	id, ok := in.client.Network().ChainNamed(name)
+	if !ok && in.stale != nil {
+		return 0, in.stale
+	} else if !ok {
+		return 0, badInput("the network has no chain %q; it has %s", name, someOf(in.chainNames()))
+	}
+	return id, nil
+}

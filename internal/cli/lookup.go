@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/harborline/client"
+)
+
+// maxLookups is how many chains are asked at once about an id.
+const maxLookups = 16
+
+func parseID(text string) (id client.ID, _ error) {
+	if id.UnmarshalText([]byte(text)) != nil {
+		return id, badInput("%q is not an id, which has 64 hex digits", text)
+	}
+	return id, nil
+}
+
+func lookupCommand() *cobra.Command {
+	return Online(&cobra.Command{
+		Use:     "lookup ID [CHAIN...]",
+		Short:   "Show the verified outcome of a submission, asking the named chains or all",
+		Example: "  harborline lookup $ID\n  harborline lookup $ID payments",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(in *Invocation, args []string) error {
+		id, err := parseID(args[0])
+		if err != nil {
+			return err
+		}
+		outcome, err := in.lookup(id, args[1:])
+		if err != nil {
+			return err
+		}
+		return in.printOutcome(outcome, "")
+	})
+}
+
+// lookup asks each chain apart, since an id does not tell its chains. One chain's outcome is that of all.
+func (in *Invocation) lookup(id client.ID, chains []string) (found *client.Outcome, err error) {
+	for _, chain := range chains {
+		if _, err := in.chainID(chain); err != nil {
+			return nil, err
+		}
+	}
+	if len(chains) == 0 {
+		chains = in.chainNames()
+	}
+	outcomes, errs := make([]*client.Outcome, len(chains)), make([]error, len(chains))
+	var group errgroup.Group
+	group.SetLimit(maxLookups)
+	for i, chain := range chains {
+		group.Go(func() error {
+			outcomes[i], errs[i] = in.client.Lookup(in.ctx, id, chain)
+			return nil
+		})
+	}
+	_ = group.Wait()
+	var silent []string
+	for i, outcome := range outcomes {
+		switch code := client.CodeOf(errs[i]); {
+		case outcome != nil && found == nil:
+			found = outcome
+		case outcome != nil:
+			found.Legs = append(found.Legs, outcome.Legs...)
+		case code == client.CodePending:
+			err, silent = errs[i], append(silent, chains[i])
+		case code != client.CodeNotFound:
+			err, silent = cmp.Or(err, errs[i]), append(silent, chains[i])
+		}
+	}
+	if found == nil {
+		return nil, cmp.Or(err, error(&client.Error{Code: client.CodeNotFound, Message: "no chain that was asked " +
+			"knows this id. It has not been ordered so far, or is older than the outcomes that executors keep"}))
+	}
+	if len(silent) > 0 && found.Committed() {
+		in.note("No outcome came from %s, so a leg may be missing below.", someOf(silent))
+	}
+	return found, nil
+}
+
+func fetchCommand() *cobra.Command {
+	var place client.Place
+	var out string
+	cmd := Online(&cobra.Command{
+		Use:   "fetch ID",
+		Short: "Rebuild a saved submission from storage, and verify that it was ordered",
+		Long: "Rebuild a saved submission from storage, and verify that it was ordered.\n" +
+			"Its place is looked up, unless --slot and --batch give it. Then no executor is needed.",
+		Example: "  harborline fetch $ID\n  harborline fetch $ID --slot 812 --batch 0 --out saved.json",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *Invocation, args []string) error {
+		s, err := in.fetch(args[0], &place)
+		if err == nil && out != "" {
+			err = writeSigned(s, out)
+		}
+		if err != nil {
+			return err
+		}
+		v := struct {
+			submissionView
+			Place      placeView `json:"place"`
+			Submission []byte    `json:"submission"`
+		}{in.viewSubmission(s), placeView(place), s.Bytes()}
+		return in.Print(v, func(w io.Writer) {
+			fmt.Fprintf(w, "Saved in slot %d, batch %d: %d bytes, verified.\n", place.Slot, place.Batch, len(s.Bytes()))
+			in.writeSubmission(w, v.submissionView)
+		})
+	})
+	cmd.Flags().Uint64Var((*uint64)(&place.Slot), "slot", 0, "the slot that ordered it")
+	cmd.Flags().Uint16Var(&place.Batch, "batch", 0, "its batch in that slot")
+	cmd.Flags().StringVar(&out, "out", "", "also write it to a file, for show or send")
+	cmd.MarkFlagsRequiredTogether("slot", "batch")
+	return cmd
+}
+
+// fetch fills in the place if it is zero.
+func (in *Invocation) fetch(text string, place *client.Place) (*client.Submission, error) {
+	id, err := parseID(text)
+	if err != nil {
+		return nil, err
+	}
+	if place.Slot == 0 {
+		outcome, err := in.lookup(id, nil)
+		if err != nil {
+			return nil, err
+		}
+		*place = outcome.Place
+		return in.client.Fetch(in.ctx, id, *place, outcome.Legs[0].Chain)
+	}
+	batch, err := in.client.FetchBatch(in.ctx, *place)
+	for _, s := range batch {
+		if s.ID() == id {
+			return s, nil
+		}
+	}
+	return nil, cmp.Or(err, error(&client.Error{Code: client.CodeNotFound, Message: "that batch does not hold this id"}))
+}

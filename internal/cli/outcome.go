@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"harborline.example/harborline/client"
+)
+
+// reasonView says why something failed.
+type reasonView struct {
+	Chain     string `json:"chain,omitempty"`
+	Cause     string `json:"cause"`
+	Code      string `json:"code,omitempty"`
+	Detail    string `json:"detail,omitempty"`
+	Retryable bool   `json:"retryable"`
+}
+
+var causeWords = map[string]string{
+	client.TimedOut.String(): "it gave no verdict in time",
+	client.Lagging.String():  "it is too far behind to take bundles",
+	client.Conflict.String(): "another bundle held a key for too long",
+	client.Busy.String():     "it has too much unresolved work",
+	client.NoHold.String():   "it holds no keys for these chains, so its leg must be the deciding one",
+}
+
+func viewReason(chain string, r client.Reason) *reasonView {
+	if r.Cause == client.Committed {
+		return nil
+	}
+	return &reasonView{chain, r.Cause.String(), r.Name, r.Detail, r.Cause.Retryable()}
+}
+
+func (r *reasonView) String() string {
+	return safe(fmt.Sprintf("%s (%s)", cmp.Or(r.Code, r.Cause), cmp.Or(r.Detail, causeWords[r.Cause])))
+}
+
+type eventView struct {
+	Name string          `json:"name"`
+	Data json.RawMessage `json:"data,omitempty"`
+}
+
+// effectView is what a call returned and announced.
+type effectView struct {
+	Chain  string          `json:"chain"`
+	Result json.RawMessage `json:"result,omitempty"`
+	Events []eventView     `json:"events,omitempty"`
+}
+
+func viewEffect(chain string, result []byte, events []client.Event) effectView {
+	v := effectView{Chain: chain, Result: rawJSON(result)}
+	for _, event := range events {
+		v.Events = append(v.Events, eventView{event.Name, rawJSON(event.Data)})
+	}
+	return v
+}
+
+func (in *Invocation) writeEffect(w io.Writer, v effectView) {
+	result := "ok"
+	if len(v.Result) > 0 {
+		result = in.readable(v.Result)
+	}
+	fmt.Fprintf(w, "  %-10s %s\n", v.Chain, result)
+	for _, event := range v.Events {
+		fmt.Fprintf(w, "  %-10s event %s %s\n", "", safe(event.Name), in.readable(event.Data))
+	}
+}
+
+type placeView struct {
+	Slot  client.Slot `json:"slot"`
+	Batch uint16      `json:"batch"`
+}
+
+type outcomeView struct {
+	ID        client.ID    `json:"id"`
+	Committed bool         `json:"committed"`
+	Place     placeView    `json:"place"`
+	Slot      client.Slot  `json:"slot"`
+	Reason    *reasonView  `json:"reason,omitempty"`
+	Legs      []effectView `json:"legs,omitempty"`
+}
+
+func viewOutcome(o *client.Outcome) outcomeView {
+	v := outcomeView{
+		ID: o.ID, Committed: o.Committed(), Place: placeView(o.Place), Slot: o.Slot, Reason: viewReason(o.Culprit, o.Reason),
+	}
+	for _, leg := range o.Legs {
+		if v.Committed {
+			v.Legs = append(v.Legs, viewEffect(leg.Chain, leg.Result, leg.Events))
+		}
+	}
+	return v
+}
+
+func (in *Invocation) submit(s *client.Submission) error {
+	sent := time.Now()
+	outcome, err := in.client.Submit(in.ctx, s)
+	if err != nil {
+		return sendFailure(s.ID(), err)
+	}
+	return in.printOutcome(outcome, fmt.Sprintf(", after %d ms", time.Since(sent).Milliseconds()))
+}
+
+func (in *Invocation) printOutcome(o *client.Outcome, took string) error {
+	v := viewOutcome(o)
+	err := in.Print(v, func(w io.Writer) {
+		if v.Committed {
+			fmt.Fprintf(w, "Committed in slot %d%s.\n", v.Slot, took)
+		} else {
+			fmt.Fprintf(w, "Aborted in slot %d%s. No chain was changed.\n", v.Slot, took)
+			fmt.Fprintf(w, "  %-10s %s\n", v.Reason.Chain, v.Reason)
+			if v.Reason.Retryable {
+				fmt.Fprintln(w, "  The same calls may succeed if they are built and sent again.")
+			}
+		}
+		for _, leg := range v.Legs {
+			in.writeEffect(w, leg)
+		}
+		fmt.Fprintf(w, "id %s\n", v.ID)
+	})
+	if err == nil && !v.Committed {
+		return exitWith(exitAborted)
+	}
+	return err
+}

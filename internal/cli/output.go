@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Print shows a result: the value with --json, and otherwise whatever words writes.
+func (in *Invocation) Print(value any, words func(w io.Writer)) error {
+	if in.JSON {
+		return writeJSON(in.cmd.OutOrStdout(), value)
+	}
+	var text bytes.Buffer
+	words(&text)
+	_, err := text.WriteTo(in.cmd.OutOrStdout())
+	return err
+}
+
+func writeJSON(w io.Writer, value any) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// note tells a person something beside the result.
+func (in *Invocation) note(format string, args ...any) {
+	fmt.Fprintf(in.cmd.ErrOrStderr(), format+"\n", args...)
+}
+
+// escape spells out what a terminal would act on or hide, but for the characters in keep.
+func escape(text, keep string) string {
+	var out strings.Builder
+	for _, r := range text {
+		if unicode.IsPrint(r) || strings.ContainsRune(keep, r) {
+			out.WriteRune(r)
+		} else {
+			out.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
+		}
+	}
+	return out.String()
+}
+
+func safe(text string) string { return escape(text, "") }
+
+// readable is a chain's JSON on one line, with known accounts by name. It is not decoded, since a counterparty
+// could write it so that the chain reads it otherwise.
+func (in *Invocation) readable(data []byte) string {
+	var compact bytes.Buffer
+	if json.Compact(&compact, data) != nil {
+		return strconv.Quote(string(data))
+	}
+	return safe(in.keys.withNames(compact.String()))
+}
+
+// rawJSON lets bytes that should be JSON be part of a JSON value, as a string if they are not.
+func rawJSON(data []byte) json.RawMessage {
+	if len(data) == 0 || (json.Valid(data) && utf8.Valid(data)) {
+		return data
+	}
+	quoted, _ := json.Marshal(string(data))
+	return quoted
+}
+
+// someOf lists names for an error message.
+func someOf(names []string) string {
+	const most = 12
+	switch {
+	case len(names) == 0:
+		return "none"
+	case len(names) > most:
+		return fmt.Sprintf("%s and %d more", safe(strings.Join(names[:most], ", ")), len(names)-most)
+	}
+	return safe(strings.Join(names, ", "))
+}

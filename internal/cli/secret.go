@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"filippo.io/age"
+	"filippo.io/age/armor"
+	"golang.org/x/term"
+
+	"harborline.example/harborline/client"
+)
+
+// createFile never replaces a file, and returns once this one is on disk.
+func createFile(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return badInput("%s exists, and is left as it is", path)
+	} else if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func seal(key *client.Key, passphrase string) ([]byte, error) {
+	recipient, err := age.NewScryptRecipient(passphrase)
+	if err != nil {
+		return nil, err
+	}
+	var sealed bytes.Buffer
+	armored := armor.NewWriter(&sealed)
+	plain, err := age.Encrypt(armored, recipient)
+	if err != nil {
+		return nil, err
+	}
+	seed, _ := key.Seed().MarshalText()
+	_, err = plain.Write(append(seed, '\n'))
+	err = errors.Join(err, plain.Close(), armored.Close())
+	return sealed.Bytes(), err
+}
+
+func unseal(sealed []byte, passphrase string) (*client.Key, error) {
+	identity, err := age.NewScryptIdentity(passphrase)
+	if err != nil {
+		return nil, err
+	}
+	plain, err := age.Decrypt(armor.NewReader(bytes.NewReader(sealed)), identity)
+	if err != nil {
+		return nil, err
+	}
+	return readSeed(plain)
+}
+
+func readSeed(r io.Reader) (*client.Key, error) {
+	text, err := io.ReadAll(io.LimitReader(r, 1<<10))
+	if err != nil {
+		return nil, err
+	}
+	var seed client.Seed
+	if seed.UnmarshalText(bytes.TrimSpace(text)) != nil { // whose error could quote the secret
+		return nil, badInput("a secret is 64 hex digits")
+	}
+	return client.NewKey(seed), nil
+}
+
+func (k *keyring) passphrase(ctx context.Context, prompt string) (string, error) {
+	if passphrase := os.Getenv(envPassphrase); passphrase != "" {
+		return passphrase, nil
+	}
+	passphrase, err := ask(ctx, prompt+": ", false)
+	if errors.Is(err, errNoTerminal) {
+		return "", badInput("a passphrase is needed, and there is no terminal to ask on: set %s", envPassphrase)
+	} else if err == nil && passphrase == "" {
+		return "", badInput("the passphrase is empty")
+	}
+	return passphrase, err
+}
+
+var errNoTerminal = errors.New("there is no terminal")
+
+// ask reads a line from the terminal, even while standard input carries a file. In raw mode Ctrl-C ends the line.
+func ask(ctx context.Context, prompt string, echo bool) (string, error) {
+	tty, err := os.OpenFile("/dev/tty", os.O_RDWR, 0)
+	if err != nil {
+		return "", errNoTerminal
+	}
+	defer tty.Close()
+	fd := int(tty.Fd())
+	state, err := term.MakeRaw(fd)
+	if err != nil {
+		return "", errNoTerminal
+	}
+	defer func() { _ = term.Restore(fd, state) }()
+	terminal, answer := term.NewTerminal(tty, prompt), make(chan string, 1)
+	go func() {
+		defer close(answer)
+		read := func() (string, error) { return terminal.ReadPassword(prompt) }
+		if echo {
+			read = terminal.ReadLine
+		}
+		if line, err := read(); err == nil {
+			answer <- line
+		}
+	}()
+	select {
+	case line, ok := <-answer:
+		if ok {
+			return line, nil
+		}
+	case <-ctx.Done():
+	}
+	return "", context.Canceled
+}

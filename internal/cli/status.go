@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/wire"
+)
+
+// stalledAfter is many times the gap between idle slots, and leaves room for clocks that differ.
+const stalledAfter = 5 * time.Second
+
+type groupView struct {
+	Name      string `json:"name"`
+	Answering int    `json:"answering"`
+	Size      int    `json:"size"`
+	Needed    int    `json:"needed"`
+}
+
+type chainView struct {
+	groupView
+	LagSlots client.Slot `json:"lag_slots"`
+	Lagging  bool        `json:"lagging"`
+	Shed     float64     `json:"shed"`
+}
+
+type statusView struct {
+	Network  string      `json:"network"`
+	Serving  bool        `json:"serving"` // every chain can take submissions
+	Slot     client.Slot `json:"slot"`
+	Time     time.Time   `json:"time"`
+	Problems []string    `json:"problems"`
+	Roles    []groupView `json:"roles"`
+	Chains   []chainView `json:"chains"`
+}
+
+func statusCommand() *cobra.Command {
+	return Online(&cobra.Command{
+		Use:     "status",
+		Short:   "Say whether the network is well, and what is wrong if it is not",
+		Example: "  harborline status",
+		Args:    cobra.NoArgs,
+	}, func(in *Invocation, _ []string) error {
+		n := in.client.Network()
+		statuses, errs := make([]*client.Status, n.Gateways().Size()), make([]error, n.Gateways().Size())
+		var asking sync.WaitGroup
+		for i := range statuses {
+			asking.Go(func() { statuses[i], errs[i] = in.client.Status(in.ctx, client.Via(i)) })
+		}
+		asking.Wait()
+		v := diagnose(n, statuses, time.Now())
+		if v == nil {
+			return errs[0]
+		}
+		if err := in.Print(v, v.write); err != nil || v.Serving {
+			return err
+		}
+		return exitWith(exitUnavailable)
+	})
+}
+
+// diagnose goes by the gateway that is furthest on. A silent one has a nil status; if all have, so is the result.
+func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *statusView {
+	var best *client.Status
+	answering := map[string]bool{}
+	for _, s := range statuses {
+		if s != nil && (best == nil || s.Slot > best.Slot) {
+			best = s
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	for _, node := range best.Nodes {
+		answering[node.Name] = node.Answering
+	}
+	for i, s := range statuses {
+		answering[n.Name(n.Gateways().Nodes[i])] = s != nil
+	}
+	v := &statusView{Network: n.Genesis.Name, Serving: true, Slot: best.Slot, Time: best.Time, Problems: []string{}}
+	if age := now.Sub(best.Time); best.Slot == 0 {
+		v.fault("The gateway has seen no slot yet.")
+	} else if age > stalledAfter {
+		v.fault("The newest slot is %s old: nothing is being ordered, or this machine's clock is wrong.", age.Round(time.Second))
+	}
+	count := func(name string, c *wire.Committee, needed int, otherwise string) groupView {
+		var silent []string
+		for _, node := range c.Nodes {
+			if !answering[n.Name(node)] {
+				silent = append(silent, n.Name(node))
+			}
+		}
+		g := groupView{name, c.Size() - len(silent), c.Size(), needed}
+		if g.Answering < needed {
+			v.fault("No answer from %s. That leaves %d of the %d needed, so %s.", someOf(silent), g.Answering, needed, otherwise)
+		} else if len(silent) > 0 {
+			v.warn("No answer from %s. Work goes on, and %d more may fail.", someOf(silent), g.Answering-needed)
+		}
+		return g
+	}
+	v.Roles = []groupView{
+		count("sequencers", n.Sequencers(), n.Sequencers().Quorum, "nothing can be ordered"),
+		count("storage", n.Storage(), n.Storage().Quorum, "nothing new can be saved"),
+		count("gateways", n.Gateways(), 1, "nothing can be sent"),
+	}
+	for _, c := range best.Chains {
+		if id, known := n.ChainNamed(c.Name); known {
+			executors := count(c.Name, n.Executors(id), n.Executors(id).Quorum, c.Name+" is stopped and its bundles abort")
+			v.addChain(chainView{executors, c.LagSlots, c.Lagging, c.Shed})
+		}
+	}
+	if !best.Ready && v.Serving {
+		v.fault("gateway:%d is not ready to take submissions yet.", best.Gateway)
+	}
+	return v
+}
+
+func (v *statusView) addChain(c chainView) {
+	if v.Chains = append(v.Chains, c); c.Lagging {
+		v.fault("%s is %d slots behind. New bundles that touch it abort until it catches up.", c.Name, c.LagSlots)
+	} else if c.Shed > 0 && c.Answering >= c.Needed {
+		v.warn("%s cannot keep up, so %.0f%% of its submissions are refused for now.", c.Name, max(100*c.Shed, 1))
+	}
+}
+
+func (v *statusView) warn(format string, args ...any) {
+	v.Problems = append(v.Problems, fmt.Sprintf(format, args...))
+}
+
+func (v *statusView) fault(format string, args ...any) {
+	v.Serving = false
+	v.warn(format, args...)
+}
+
+func (v *statusView) write(w io.Writer) {
+	state := "is healthy"
+	if !v.Serving {
+		state = "is NOT fully serving"
+	} else if len(v.Problems) > 0 {
+		state = "is serving, but needs attention"
+	}
+	fmt.Fprintf(w, "The network %q %s, at slot %d.\n", v.Network, state, v.Slot)
+	for _, problem := range v.Problems {
+		fmt.Fprintf(w, "  - %s\n", problem)
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, "\n\tanswering\tneeded\n")
+	for _, g := range v.Roles {
+		fmt.Fprintf(table, "%s\t%d of %d\t%d\n", g.Name, g.Answering, g.Size, g.Needed)
+	}
+	fmt.Fprint(table, "\nchain\texecutors\tneeded\tslots behind\n")
+	for _, c := range v.Chains {
+		fmt.Fprintf(table, "%s\t%d of %d\t%d\t%d\n", c.Name, c.Answering, c.Size, c.Needed, c.LagSlots)
+	}
+	_ = table.Flush()
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+	"unicode/utf8"
+
+	"harborline.example/harborline/client"
+)
+
+type legView struct {
+	Chain   string           `json:"chain"`
+	ChainID client.ChainID   `json:"chain_id"`
+	Call    string           `json:"call"`
+	Args    json.RawMessage  `json:"args,omitempty"`
+	Memo    string           `json:"memo,omitempty"`
+	Signer  client.PublicKey `json:"signer"`
+	Signed  bool             `json:"signed"`
+}
+
+// submissionView is all that a signature agrees to.
+type submissionView struct {
+	ID        client.ID          `json:"id"`
+	Legs      []legView          `json:"legs"`
+	Messages  []fileMessage      `json:"messages,omitempty"`
+	Decider   string             `json:"decider,omitempty"`
+	ValidFrom time.Time          `json:"valid_from"`
+	Expiry    time.Time          `json:"expiry"`
+	Unsigned  []client.PublicKey `json:"unsigned"`
+}
+
+func (in *Invocation) viewSubmission(s *client.Submission) submissionView {
+	d := s.Draft()
+	v := submissionView{
+		ID: s.ID(), Messages: viewMessages(d.Messages), Unsigned: append([]client.PublicKey{}, s.Unsigned()...),
+		ValidFrom: d.Expiry.Add(-in.client.Network().Params.Lifetime()).UTC(), Expiry: d.Expiry.UTC(),
+	}
+	if d.Decider != client.NoDecider {
+		v.Decider = d.Decider
+	}
+	for i, leg := range signedLegs(s) {
+		chain := d.Legs[i].Chain
+		id, _ := in.chainID(chain)
+		signed := leg.Signer.Verify(v.ID, leg.Signature)
+		v.Legs = append(v.Legs, legView{chain, id, leg.Method, rawJSON(leg.Args), string(leg.Memo), leg.Signer, signed})
+	}
+	return v
+}
+
+func (in *Invocation) writeSubmission(w io.Writer, v submissionView) {
+	for _, leg := range v.Legs {
+		state := "signed by"
+		if !leg.Signed {
+			state = "NOT YET signed by"
+		}
+		fmt.Fprintf(w, "%s (chain %d), %s %s", leg.Chain, leg.ChainID, state, in.keys.nameOf(leg.Signer))
+		if leg.Chain == v.Decider {
+			fmt.Fprint(w, ", decides")
+		}
+		fmt.Fprintf(w, "\n  %s %s\n", safe(leg.Call), in.readable(leg.Args))
+		if leg.Memo != "" {
+			fmt.Fprintf(w, "  memo of %d bytes: %.200q\n", len(leg.Memo), leg.Memo)
+		}
+	}
+	in.writeMessages(w, v.Messages)
+	if time.Now().Before(v.ValidFrom) {
+		fmt.Fprintf(w, "can be sent from %s\n", v.ValidFrom.Format(time.RFC3339))
+	}
+	fmt.Fprintf(w, "expiry %s\nid %s\n", v.Expiry.Format(time.RFC3339), v.ID)
+}
+
+// viewMessages gives messages in the form that a bundle file takes.
+func viewMessages(messages []client.Message) (list []fileMessage) {
+	for _, m := range messages {
+		shown := fileMessage{From: m.From, To: m.To, Text: string(m.Data)}
+		if !utf8.Valid(m.Data) || safe(shown.Text) != shown.Text {
+			shown.Text, shown.Hex = "", hex.EncodeToString(m.Data)
+		}
+		list = append(list, shown)
+	}
+	return list
+}
+
+func (in *Invocation) writeMessages(w io.Writer, messages []fileMessage) {
+	for _, m := range messages {
+		if m.Hex != "" {
+			m.Text = "hex " + m.Hex
+		}
+		fmt.Fprintf(w, "message from %s to %s: %s\n", m.From, m.To, in.keys.withNames(m.Text))
+	}
+}

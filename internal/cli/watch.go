@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/client"
+)
+
+type watchedView struct {
+	ID        client.ID   `json:"id"`
+	Slot      client.Slot `json:"slot"`
+	Committed bool        `json:"committed"`
+	Reason    *reasonView `json:"reason,omitempty"`
+	effectView
+}
+
+func watchCommand() *cobra.Command {
+	var from, until uint64
+	var event string
+	var count uint
+	cmd := Online(&cobra.Command{
+		Use:   "watch CHAIN",
+		Short: "Follow a chain's final outcomes and events, verified and without gaps",
+		Example: "  harborline watch payments\n" +
+			"  harborline watch cards --event payout --from-slot 1200 --json",
+		Args: cobra.ExactArgs(1),
+	}, func(in *Invocation, args []string) error {
+		if in.stale != nil { // the stream would wait for the network in silence
+			return in.stale
+		}
+		if _, err := in.chainID(args[0]); err != nil {
+			return err
+		}
+		shown := uint(0)
+		for span, err := range in.client.Events(in.ctx, args[0], client.Slot(from)) {
+			if err != nil && in.ctx.Err() == nil {
+				return err
+			} else if err != nil {
+				break
+			}
+			for _, o := range span.Outcomes {
+				wanted := event == "" || slices.ContainsFunc(o.Events, func(e client.Event) bool { return e.Name == event })
+				if !wanted || (until != 0 && uint64(o.Slot) > until) {
+					continue
+				}
+				shown++
+				if err := in.printWatched(span.Chain, o); err != nil || shown == count {
+					return err
+				}
+			}
+			if from = uint64(span.Until) + 1; until != 0 && from > until {
+				return nil
+			}
+		}
+		in.note("To go on from here, add: --from-slot %d", from)
+		return nil
+	})
+	cmd.Flags().Uint64Var(&from, "from-slot", 0, "start at this slot (default: the next)")
+	cmd.Flags().Uint64Var(&until, "until-slot", 0, "stop after this slot")
+	cmd.Flags().StringVar(&event, "event", "", "show only the outcomes that have an event of this name")
+	cmd.Flags().UintVar(&count, "count", 0, "stop after this many outcomes")
+	return cmd
+}
+
+func (in *Invocation) printWatched(chain string, o client.ChainOutcome) error {
+	v := watchedView{
+		o.ID, o.Slot, o.Reason.Cause == client.Committed, viewReason(o.Culprit, o.Reason),
+		viewEffect(chain, o.Result, o.Events),
+	}
+	return in.Print(v, func(w io.Writer) {
+		if !v.Committed {
+			fmt.Fprintf(w, "slot %d aborted %s\n  %-10s %s\n", v.Slot, v.ID, v.Reason.Chain, v.Reason)
+			return
+		}
+		if fmt.Fprintf(w, "slot %d committed %s\n", v.Slot, v.ID); len(v.Result)+len(v.Events) > 0 {
+			in.writeEffect(w, v.effectView)
+		}
+	})
+}
