@@ -2,7 +2,7 @@
 //
 // It delivers every non-empty slice exactly once and in order, and each only after checking its proof. The Prev
 // links prove that none was missed. It listens to one sequencer at a time, and moves to the next when that one
-// lies, or stays silent while something is due.
+// lies, keeps it behind, or stays silent while something is due.
 //
 // Before it delivers a slice, it teaches the node's Network the registry that the slice's header commits to. The
 // amendments come along with the first slice that needs them.
@@ -26,6 +26,10 @@ const (
 	idlePatience = 600 * time.Millisecond
 	// staleAfter is how far a sequencer's slots may fall further behind the clock before another is tried.
 	staleAfter = 250 * time.Millisecond
+	// A sequencer whose slots are older than behindAfter has to gain on the clock, by half of each gainWithin.
+	// Otherwise a liar could keep a follower as far behind as it found it.
+	behindAfter = 500 * time.Millisecond
+	gainWithin  = time.Second
 )
 
 // Options say what to follow.
@@ -58,6 +62,8 @@ type Follower struct {
 	probed   bool
 	patience time.Duration
 	leastAge time.Duration // of the slots that this source has delivered
+	pacedAt  time.Time     // when its gain was last judged, or zero
+	pacedAge time.Duration // of the slot that it delivered then
 	timer    node.Timer
 	timerAt  time.Time
 }
@@ -147,14 +153,25 @@ func (f *Follower) accept(p *wire.ProvenSlice) {
 	f.opts.Deliver(p)
 	switch {
 	case f.paused:
-		f.leastAge = unknownAge // the delay is the caller's own
-	case age-f.leastAge > staleAfter:
+		f.leastAge, f.pacedAt = unknownAge, time.Time{} // the delay is the caller's own
+	case age-f.leastAge > staleAfter || !f.gains(now, age):
 		f.move()
 	case f.unacked >= wire.FollowWindow/4 || now.Sub(f.renewed) >= probeEvery:
 		f.renew(false)
 	case wasProbed && f.wake > f.head: // the probe took the place of the caller's wish
 		f.renew(false)
 	}
+}
+
+// gains reports whether the source keeps the follower up to date, or is bringing it there quickly.
+func (f *Follower) gains(now time.Time, age time.Duration) bool {
+	since, behind := now.Sub(f.pacedAt), age > behindAfter && !f.pacedAt.IsZero()
+	if behind && since < gainWithin {
+		return true
+	}
+	gained := f.pacedAge - age
+	f.pacedAt, f.pacedAge = now, age
+	return !behind || gained >= since/2
 }
 
 const unknownAge = time.Duration(1 << 62)
@@ -171,6 +188,7 @@ func (f *Follower) move() {
 
 func (f *Follower) subscribe() {
 	f.heard, f.probed, f.leastAge, f.gapAt = f.cfg.Now(), true, unknownAge, 0
+	f.pacedAt = time.Time{}
 	f.renew(true)
 	f.arm()
 }

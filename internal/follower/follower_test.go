@@ -1,0 +1,66 @@
+package follower_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+type reader struct{ *follower.Follower }
+
+func (reader) Ready() bool  { return true }
+func (reader) Close() error { return nil }
+
+func (r reader) Receive(from wire.NodeID, m wire.Message) {
+	if p, ok := m.(*wire.ProvenSlice); ok {
+		r.Follower.Receive(from, p)
+	}
+}
+
+// Such a sequencer is never silent, sends only true slices, and falls no further behind.
+func TestSequencerThatStaysBehindIsLeft(t *testing.T) {
+	const lag = 4 * time.Second
+	w := sim.NewWorld(1, sim.NewNetwork(sim.SmallShape))
+	for _, id := range w.Network.Sequencers().Nodes {
+		require.NoError(t, w.Add(id, sequencer.Start).Start())
+	}
+	follow := func(id wire.NodeID, deliver func(*wire.ProvenSlice)) (r reader) {
+		require.NoError(t, w.Add(id, func(cfg node.Config) (node.Core, error) {
+			r.Follower = follower.New(cfg, follower.Options{EverySlot: true, Deliver: deliver})
+			return r, nil
+		}).Start())
+		return r
+	}
+	var victim reader
+	var liar wire.NodeID
+	follow(w.Network.Storage().Nodes[1], func(p *wire.ProvenSlice) {
+		w.After(lag, func() {
+			if victim.Follower != nil {
+				victim.Receive(liar, p)
+			}
+		})
+	})
+	w.Run(lag + time.Second)
+
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if from.ID == liar && to.ID.Role == wire.RoleGateway {
+			return nil
+		}
+		return m
+	}
+	victim = follow(w.Network.Gateways().Nodes[0], func(*wire.ProvenSlice) {})
+	liar = victim.Source()
+	w.Run(3 * time.Second)
+	require.NotEqual(t, liar, victim.Source())
+	require.WithinDuration(t, w.Now(), victim.Time().Std(), time.Second/2)
+
+	honest := victim.Source()
+	require.False(t, w.RunUntil(10*time.Second, func() bool { return victim.Source() != honest }))
+}
