@@ -119,7 +119,11 @@ func (b *barrier) release() {
 		}
 		for _, passed := range b.rounds[:last+1] {
 			for _, read := range passed.reads {
-				b.reads.ask(read, b.newest.Slot)
+				if read.passed != nil {
+					read.passed()
+				} else {
+					b.reads.ask(read, b.newest.Slot)
+				}
 			}
 		}
 		b.rounds, b.tries = slices.Delete(b.rounds, 0, last+1), 0

@@ -160,6 +160,7 @@ func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
 	g.follower = follower.New(g.cfg, follower.Options{
 		Topic: wire.Overview, After: g.newest.Slot, EverySlot: true, Deliver: g.deliver,
 	})
+	g.lookups.joined = g.newest.Slot
 	g.admitter.observe(&wire.ProvenSlice{Header: g.newest})
 	g.admitter.publish()
 }
@@ -170,6 +171,7 @@ func (g *Gateway) deliver(p *wire.ProvenSlice) {
 	g.newest = p.Header
 	g.admitter.observe(p)
 	g.batcher.ordered(p, previous)
+	g.lookups.observe(p)
 	g.barrier.release()
 	g.reads.advance()
 	g.admitter.publish()

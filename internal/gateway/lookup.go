@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/refusal"
@@ -25,13 +26,24 @@ type lookupKey struct {
 // lookup is one question, shared by all who ask it meanwhile.
 type lookup struct {
 	lookupKey
-	callers   []*func(*LookupReply, *refusal.Error) // each is set to nil when its caller cancels
+	callers   []*caller
 	deadline  time.Time
 	standings map[uint8]LookupReply // by executor
 }
 
+// caller waits for a lookup.
+type caller struct {
+	done func(*LookupReply, *refusal.Error) // nil once it has cancelled
+	// floor is the last slot that may have given the id a place before the call. It is known once passed.
+	floor  wire.Slot
+	passed bool
+}
+
 type lookups struct {
 	*Gateway
+	joined   wire.Slot                  // the gateway has seen nothing up to here
+	lastWork map[wire.ChainID]wire.Slot // the newest slot since then with a section for each chain
+
 	byKey   map[lookupKey]*lookup
 	callers int
 	fresh   []*lookup
@@ -39,7 +51,7 @@ type lookups struct {
 }
 
 func newLookups(g *Gateway) *lookups {
-	s := &lookups{Gateway: g, byKey: map[lookupKey]*lookup{}}
+	s := &lookups{Gateway: g, byKey: map[lookupKey]*lookup{}, lastWork: map[wire.ChainID]wire.Slot{}}
 	s.flush = alarm{env: g.cfg.Env, event: func() {
 		s.ask(s.fresh, 0)
 		s.fresh = nil
@@ -47,10 +59,13 @@ func newLookups(g *Gateway) *lookups {
 	return s
 }
 
-// Lookup asks a chain about an id. It does not wait for an outcome. An id that the chain has not seen is NotFound.
+// Lookup asks a chain about an id. It does not wait for an outcome. NotFound is as fresh as a final read: it
+// is never said of an id that had a place on the chain when the call was made.
 func (g *Gateway) Lookup(id wire.ID, chain wire.ChainID, done func(*LookupReply, *refusal.Error)) Cancel {
 	s, no := g.lookups, g.checkChain(chain)
-	if no == nil && s.callers >= maxLookups {
+	if no == nil && g.follower == nil {
+		no = errStarting
+	} else if no == nil && s.callers >= maxLookups {
 		no = errOverloaded
 	}
 	if no != nil {
@@ -65,8 +80,21 @@ func (g *Gateway) Lookup(id wire.ID, chain wire.ChainID, done func(*LookupReply,
 		s.byKey[key], s.fresh = l, append(s.fresh, l)
 		s.flush.set(gatherFor)
 	}
-	l.callers, s.callers = append(l.callers, &done), s.callers+1
-	return func() { done = nil }
+	c := &caller{done: done}
+	l.callers, s.callers = append(l.callers, c), s.callers+1
+	g.barrier.hold(&read{passed: func() {
+		c.floor, c.passed = max(s.joined, s.lastWork[chain]), true
+		s.deny(l)
+	}})
+	return func() { c.done = nil }
+}
+
+func (s *lookups) observe(p *wire.ProvenSlice) {
+	for i := range p.Slice.Batches {
+		for _, section := range p.Slice.Batches[i].Header.Sections {
+			s.lastWork[section.Chain] = p.Header.Slot
+		}
+	}
 }
 
 func (s *lookups) ask(group []*lookup, tries int) {
@@ -101,22 +129,47 @@ func (s *lookups) unresolved(from wire.NodeID, slot wire.Slot, standing *wire.St
 			agree, reply.Slot = agree+1, min(reply.Slot, other.Slot)
 		}
 	}
-	switch {
-	case agree < s.net.Executors(l.chain).Quorum:
-	case reply.Open:
+	if !reply.Open {
+		s.deny(l)
+	} else if agree >= s.net.Executors(l.chain).Quorum {
 		s.finish(l, &reply, nil)
-	default:
-		s.finish(l, nil, refusal.New(refusal.NotFound, "the chain remembers no such id up to slot %d", reply.Slot).
-			On(s.net.Chain(l.chain).Name))
 	}
 }
 
-func (s *lookups) finish(l *lookup, reply *LookupReply, no *refusal.Error) {
-	delete(s.byKey, l.lookupKey)
-	s.callers -= len(l.callers)
-	for _, done := range l.callers {
-		if *done != nil {
-			(*done)(reply, no)
+// deny answers each caller for whom a quorum have come far enough without seeing the id.
+func (s *lookups) deny(l *lookup) {
+	var slots []wire.Slot
+	for _, standing := range l.standings {
+		if !standing.Open {
+			slots = append(slots, standing.Slot)
 		}
+	}
+	spare := len(slots) - s.net.Executors(l.chain).Quorum
+	if spare < 0 || s.byKey[l.lookupKey] != l {
+		return
+	}
+	slices.Sort(slots)
+	no := refusal.New(refusal.NotFound, "the chain remembers no such id up to slot %d", slots[spare]).
+		On(s.net.Chain(l.chain).Name)
+	s.answer(l, nil, no, func(c *caller) bool { return c.passed && c.floor <= slots[spare] })
+}
+
+func (s *lookups) finish(l *lookup, reply *LookupReply, no *refusal.Error) {
+	s.answer(l, reply, no, func(*caller) bool { return true })
+}
+
+// answer ends the calls that are due, and with the last of them the lookup.
+func (s *lookups) answer(l *lookup, reply *LookupReply, no *refusal.Error, due func(*caller) bool) {
+	l.callers = slices.DeleteFunc(l.callers, func(c *caller) bool {
+		if !due(c) {
+			return false
+		}
+		if s.callers--; c.done != nil {
+			c.done(reply, no)
+		}
+		return true
+	})
+	if len(l.callers) == 0 {
+		delete(s.byKey, l.lookupKey)
 	}
 }

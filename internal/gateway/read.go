@@ -19,6 +19,7 @@ const (
 type read struct {
 	ReadRequest
 	done      func(*ReadReply, *refusal.Error) // nil once the caller has cancelled
+	passed    func()                           // if set, the read has no questions, and only waits for the barrier
 	began     time.Time
 	bytes     int
 	inquiries []inquiry
