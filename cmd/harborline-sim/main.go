@@ -25,7 +25,7 @@ func main() {
 	root := &cobra.Command{
 		Use: "harborline-sim", Short: "Simulate Harborline under faults, and check its promises", SilenceUsage: true,
 	}
-	root.AddCommand(runCommand(), sweepCommand())
+	root.AddCommand(runCommand(), sweepCommand(), plantCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {
@@ -61,7 +61,7 @@ func runCommand() *cobra.Command {
 
 func sweepCommand() *cobra.Command {
 	var first, seeds uint64
-	var failFast bool
+	var until []string
 	cmd := &cobra.Command{
 		Use: "sweep", Short: "Run a range of seeds on all cores", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -69,7 +69,8 @@ func sweepCommand() *cobra.Command {
 			defer stop()
 			out := cmd.OutOrStdout()
 			summary := simulate.Sweep(ctx, first, seeds, func(result *simulate.Result) {
-				if fmt.Fprint(out, result); failFast {
+				fmt.Fprint(out, result)
+				if slices.ContainsFunc(result.Violations, func(v simulate.Violation) bool { return slices.Contains(until, v.Check) }) {
 					stop()
 				}
 			})
@@ -82,7 +83,7 @@ func sweepCommand() *cobra.Command {
 	}
 	cmd.Flags().Uint64Var(&first, "first", 1, "the first seed")
 	cmd.Flags().Uint64Var(&seeds, "seeds", 100, "how many seeds to run")
-	cmd.Flags().BoolVar(&failFast, "fail-fast", false, "start no seed after one has failed")
+	cmd.Flags().StringSliceVar(&until, "until", nil, "start no seed after one has broken any of these `checks`")
 	return cmd
 }
 

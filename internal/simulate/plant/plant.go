@@ -1,0 +1,133 @@
+// Package plant shows that the checks can fail. It builds the simulator and the benchmark with one bug at a time,
+// and expects each to report it. The bugs are edits in an overlay of the Go tool, so no source file changes and no
+// production code has a hook.
+package plant
+
+import (
+	"context"
+	_ "embed" // for the bugs
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"harborline.example/harborline/internal/tomlfile"
+)
+
+//go:embed bugs.toml
+var bugsFile []byte
+
+// maxSeeds is how many seeds the simulator gets to catch a bug.
+const maxSeeds = 200
+
+// baseWorkload ends within its traffic table, so that a bug may add keys to that as well as faults.
+const baseWorkload = `
+name = "planted"
+users = 200
+chains = { exchange = 1, cards = 1, payments = 1, points = 1 }
+phase = [{ seconds = 7, rate = 300 }]
+[traffic]
+bundle_share = 0.3
+failing_share = 0.2
+`
+
+// Bug is an edit that breaks a promise.
+type Bug struct {
+	Name   string   `toml:"name"`
+	File   string   `toml:"file"`
+	Old    string   `toml:"old"`
+	New    string   `toml:"new"`
+	Checks []string `toml:"checks"`
+	// Workload completes the one that shows the bug on real processes, unless WhyNoWorkload says that none can.
+	Workload      string `toml:"workload"`
+	WhyNoWorkload string `toml:"why_no_workload"`
+}
+
+// Bugs lists them all.
+func Bugs() ([]Bug, error) {
+	var file struct {
+		Bugs []Bug `toml:"bug"`
+	}
+	err := tomlfile.Decode("bugs.toml", bugsFile, &file)
+	return file.Bugs, err
+}
+
+// Edit returns the bug's file with the bug in it. root is the module's folder.
+func (b *Bug) Edit(root string) ([]byte, error) {
+	source, err := os.ReadFile(filepath.Join(root, b.File))
+	if err != nil {
+		return nil, fmt.Errorf("this must run in the root of Harborline's source: %w", err)
+	}
+	if count := strings.Count(string(source), b.Old); count != 1 {
+		return nil, fmt.Errorf("%s has %q %d times, and not once: update %s in plant/bugs.toml", b.File, b.Old, count, b.Name)
+	}
+	return []byte(strings.Replace(string(source), b.Old, b.New, 1)), nil
+}
+
+// Simulate returns what the simulator says of the bug, or an error if it misses it. dir takes the build.
+func (b *Bug) Simulate(ctx context.Context, root, dir string) (string, error) {
+	out, err := b.run(ctx, root, dir, "harborline-sim",
+		"sweep", "--seeds", fmt.Sprint(maxSeeds), "--until", strings.Join(b.Checks, ","))
+	if err != nil {
+		return "", err
+	}
+	found := regexp.MustCompile(`seed (\d+):.*\n(?:  .*\n)*?  broke ((?:` + strings.Join(b.Checks, "|") + `): .*)`).FindSubmatch(out)
+	if found == nil {
+		return "", fmt.Errorf("%d seeds broke none of %v", maxSeeds, b.Checks)
+	}
+	return fmt.Sprintf("seed %s broke %s", found[1], found[2]), nil
+}
+
+// Bench is Simulate for the benchmark, on real processes.
+func (b *Bug) Bench(ctx context.Context, root, dir string) (string, error) {
+	workload := filepath.Join(dir, "planted.toml")
+	if err := os.WriteFile(workload, []byte(baseWorkload+b.Workload), 0o600); err != nil {
+		return "", err
+	}
+	out, err := b.run(ctx, root, dir, "harborline-bench", "run", workload, "--json", "--dir", dir)
+	if err != nil {
+		return "", err
+	}
+	var result struct {
+		Violations []struct{ Check, Detail string }
+	}
+	if err := json.Unmarshal(out, &result); err != nil {
+		return "", fmt.Errorf("the benchmark gave no result: %w", err)
+	}
+	for _, v := range result.Violations {
+		if slices.Contains(b.Checks, v.Check) {
+			return fmt.Sprintf("broke %s: %s", v.Check, v.Detail), nil
+		}
+	}
+	return "", fmt.Errorf("the run broke none of %v", b.Checks)
+}
+
+// run builds a command with the bug, and returns its output. The command may fail, if it prints something.
+func (b *Bug) run(ctx context.Context, root, dir, command string, args ...string) ([]byte, error) {
+	source, err := b.Edit(root)
+	if err != nil {
+		return nil, err
+	}
+	edited, overlay, program := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, command)
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{b.File: edited}})
+	if err := errors.Join(err, os.WriteFile(edited, source, 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
+		return nil, err
+	}
+	build := exec.CommandContext(ctx, "go", "build", "-C", root, "-overlay", overlay, "-o", program, "./cmd/"+command)
+	if out, err := build.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("building %s: %w\n%s", command, err, out)
+	}
+	var complaints strings.Builder
+	run := exec.CommandContext(ctx, program, args...)
+	run.Stderr, run.Cancel = &complaints, func() error { return run.Process.Signal(os.Interrupt) }
+	out, err := run.Output()
+	if err != nil && len(out) == 0 {
+		return nil, fmt.Errorf("%s: %w\n%s", command, err, complaints.String())
+	}
+	return out, ctx.Err()
+}

@@ -1,0 +1,21 @@
+package plant_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/simulate/plant"
+)
+
+// Building and catching the bugs takes minutes, and is the job of "harborline-sim plant".
+func TestEveryBugStillFitsItsFile(t *testing.T) {
+	bugs, err := plant.Bugs()
+	require.NoError(t, err)
+	require.NotEmpty(t, bugs)
+	for _, bug := range bugs {
+		_, err := bug.Edit("../../..")
+		require.NoError(t, err)
+		require.NotEqual(t, bug.Workload == "", bug.WhyNoWorkload == "", bug.Name)
+	}
+}

@@ -1,0 +1,61 @@
+package simulate
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/bench/check"
+)
+
+// expected is what a quick sweep must have seen, or else it has proved less than it seems to.
+func expected() []string {
+	all := []string{"fault/dropped push"}
+	add := func(prefix string, names ...string) {
+		for _, name := range names {
+			all = append(all, prefix+name)
+		}
+	}
+	add("fault/", "loss", "duplication", "reordering", "partition", "delay", "dropped kind", "echo", "pause", "slow",
+		"clock", "crash", "ambush", "power cut", "dropped write", "torn write", "wipe", "rewind", "rot", "failed sync",
+		"full disk")
+	add("lie/", "twins propose two blocks", "censor", "post-dater", "misinformer", "dawdler", "discarder", "garbler",
+		"perjurer", "forger is late", "forger says no", "forger misnames a bundle", "forger equivocates",
+		"crook miscodes", "crook splits", "crook garbles", "crook replays")
+	add("outcome/", "committed", "committed by a deciding leg", "failed", "timeout", "lagging", "conflict", "no_hold",
+		"expired")
+	add("path/", "missed report", "lag flag", "leader skipped", "sequencer caught up", "shards repaired", "lane given up")
+	add("checked/", noConflictingVotes, durableBeforeSent, oneLog, logRules, sameWord, savedWhenFinal, trueAnswers,
+		malformedSkipped, noNeedlessStop, sameTrace)
+	for c := range (check.Report{}).Checked {
+		add("checked/", check.Check(c).String())
+	}
+	return all
+}
+
+func TestSweep(t *testing.T) {
+	seeds := uint64(96)
+	if testing.Short() {
+		seeds = 4
+	}
+	summary := Sweep(t.Context(), 1, seeds, func(r *Result) { t.Error(r) })
+	require.EqualValues(t, seeds, summary.Seeds)
+	if !testing.Short() {
+		for _, what := range expected() {
+			require.Positive(t, summary.Seen[what], what)
+		}
+	}
+}
+
+func TestLoggingDoesNotChangeARun(t *testing.T) {
+	var log strings.Builder
+	quiet, logged := Run(1, nil), Run(1, &log)
+	require.Equal(t, quiet, logged)
+	require.Contains(t, log.String(), "calm")
+}
+
+func TestFailureNamesItsReplay(t *testing.T) {
+	r := Result{Seed: 7, Violations: []Violation{{oneLog, "two blocks"}}}
+	require.Contains(t, r.String(), "broke one_log: two blocks\n  replay: go run ./cmd/harborline-sim run 7\n")
+}
