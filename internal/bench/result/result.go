@@ -31,6 +31,7 @@ type Result struct {
 	MostSlotsToResolve    wire.Slot      `json:"most_slots_to_resolve"`
 	MostSlotsForBundle    wire.Slot      `json:"most_slots_to_resolve_bundle"`
 	BundleStages          []Stage        `json:"bundle_stages_ms"`
+	SlowestBundles        []Millis       `json:"slowest_bundle_by_second_ms"`
 	*Cost
 	Phases []Phase `json:"phases"`
 	Faults []Fault `json:"faults"`
@@ -117,6 +118,9 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 		r.BundleStages = append(r.BundleStages, Stage{name, summarize(t.stages[i])})
 	}
 	r.WorstWindow = t.bundles.worstWindow(length)
+	for from := time.Duration(0); from < length; from += time.Second {
+		r.SlowestBundles = append(r.SlowestBundles, t.bundles.times(from, from+time.Second).Max)
+	}
 	sorting.Wait()
 
 	r.OfferedTPS = round(float64(len(rec.Submissions)) / length.Seconds())

@@ -24,6 +24,9 @@ func (r *Result) WriteTable(out io.Writer) error {
 		100*r.ValidBundlesCommitted, r.WorstWindow)
 	fmt.Fprintf(w, "longest slot gap (ms)\t%v\nrecovery (ms)\t%v\n", r.LongestSlotGap, r.Recovery)
 	fmt.Fprintf(w, "most open legs\t%d\nmost slots to resolve\t%d\n", r.MostOpenLegs, r.MostSlotsToResolve)
+	if len(r.Faults) > 0 {
+		r.writeSeconds(w)
+	}
 	if r.Cost != nil {
 		fmt.Fprint(w, "\ncost\tcores\tµs a submission\tMB\tstored per byte\n")
 		for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
@@ -42,6 +45,19 @@ func (r *Result) WriteTable(out io.Writer) error {
 		return err
 	}
 	return r.writeVerdict(out)
+}
+
+// writeSeconds shows which fault a stall belongs to.
+func (r *Result) writeSeconds(w io.Writer) {
+	const perRow = 10
+	fmt.Fprint(w, "\nthe slowest bundle of each second (ms)")
+	for second, wait := range r.SlowestBundles {
+		if second%perRow == 0 {
+			fmt.Fprintf(w, "\n  from %d s", second)
+		}
+		fmt.Fprintf(w, "\t%v", wait)
+	}
+	fmt.Fprintln(w)
 }
 
 func (r *Result) writeVerdict(w io.Writer) error {
