@@ -191,9 +191,10 @@ func play(t *testing.T, config traffic.Config, slots int) map[string]*waits {
 		m.step(0)
 	}
 	for kind, w := range kinds {
-		t.Logf("%-22s %6d, %6.2f%% committed, in %d, %d and %d slots at p50, p90 and p99; aborts in %d at p99", kind,
-			len(w.committed)+len(w.aborted), 100*w.share(), percentile(w.committed, 50), percentile(w.committed, 90),
-			percentile(w.committed, 99), percentile(w.aborted, 99))
+		p50, p99 := percentile(w.committed, 50), percentile(w.committed, 99)
+		atOnce, _ := slices.BinarySearch(w.committed, 1)
+		t.Logf("%-20s %6d, %6.2f%% committed, %5d in their own slot, p50 %d slots, p99 %d; aborts p99 %d", kind,
+			len(w.committed)+len(w.aborted), 100*w.share(), atOnce, p50, p99, percentile(w.aborted, 99))
 	}
 	return kinds
 }
