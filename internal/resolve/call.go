@@ -20,7 +20,7 @@ type effect struct {
 	reason  wire.Reason
 	result  []byte
 	events  []wire.Event
-	touches []touch // none if it failed
+	touches []touch // of a failed call: none for a leg, and only reads for a transaction
 }
 
 // touch is a call's use of one key.

@@ -29,7 +29,8 @@ type Chain struct {
 	heldKeys     int
 	timers       line
 	stack        []*item // in the order that they ran; the first is a deciding leg
-	uncovered    bool    // after Restore: the cells do not show the stack yet
+	stackedBy    map[app.Account]int
+	uncovered    bool // after Restore: the cells do not show the stack yet
 	backlogBytes int
 	itemHashes   hashTrie
 	digest       sig.Hash
@@ -63,7 +64,8 @@ type progress struct {
 // New returns a chain at slot 0.
 func New(cfg Config) *Chain {
 	c := &Chain{
-		cfg: cfg, items: map[wire.ID]*item{}, ids: newIDSet(), keys: newKeyTable(), senders: lines[app.Account]{},
+		cfg: cfg, items: map[wire.ID]*item{}, ids: newIDSet(), keys: newKeyTable(),
+		senders: lines[app.Account]{}, stackedBy: map[app.Account]int{},
 	}
 	c.updateDigest()
 	return c

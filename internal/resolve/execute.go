@@ -109,7 +109,10 @@ func (c *Chain) run(it *item) {
 	case result.Err != nil && it.isLeg():
 		c.refuse(it, reasonOf(result.Err))
 	case result.Err != nil:
-		c.accept(it, effect{reason: reasonOf(result.Err)})
+		for i, t := range host.touches { // it changes nothing, but its refusal may rest on any of these
+			host.touches[i] = touch{key: t.key, cell: t.cell, mode: Read}
+		}
+		c.accept(it, effect{reason: reasonOf(result.Err), touches: host.touches})
 	default:
 		c.accept(it, effect{result: result.Value, events: result.Events, touches: host.touches})
 	}
@@ -133,8 +136,9 @@ func (c *Chain) refuse(it *item, reason wire.Reason) {
 // accept takes the effect of a run. Its touches are borrowed from the call.
 func (c *Chain) accept(it *item, e effect) {
 	switch {
-	case !it.isLeg() && len(c.stack) == 0:
+	case !it.isLeg() && c.independent(it, &e):
 		c.leaveLine(it)
+		slideUnder(&e)
 		c.conclude(it, &e, e.reason, c.cfg.Chain)
 	case c.reached(BacklogBytes, c.backlogBytes-it.size):
 		c.refuse(it, c.busy(BacklogBytes))

@@ -20,7 +20,7 @@ const (
 	yielding              // it would hold a key that an older call waits for
 	deferred              // the slot's report was full
 	voted                 // a leg that has run and holds its keys, or has said no
-	stacked               // a deciding leg that said yes, or a transaction that ran after one
+	stacked               // a deciding leg that said yes, or a transaction that depends on the stack
 	done
 )
 

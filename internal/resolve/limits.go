@@ -14,7 +14,7 @@ const (
 	CallsPerSender                  // waiting
 	CallsPerKey                     // waiting
 	LegsPerKey                      // waiting to hold one key, each in a round of its own
-	ProvisionalCalls                // deciding legs not yet confirmed, and the transactions after them
+	ProvisionalCalls                // deciding legs not yet confirmed, and the transactions that depend on them
 	BacklogBytes                    // arguments and effects of all unresolved work
 	VerdictsPerReport               // further legs run in the next slot
 	LimitCount

@@ -137,7 +137,7 @@ type Stats struct {
 	OpenLegs     int // unresolved legs, without those refused at a limit
 	RefusedLegs  int // refused at a limit, and waiting for that verdict to reach the log
 	Waiting      int // calls waiting for a key, their sender or room in a report
-	Provisional  int // deciding legs not yet confirmed, and the transactions that ran after them
+	Provisional  int // deciding legs not yet confirmed, and the transactions that depend on them
 	BacklogBytes int // arguments and effects of all unresolved work
 	HeldKeys     int
 	IDs          int

@@ -219,6 +219,35 @@ func TestCallsOnADecidingLegAreProvisionalAndRunAgainAfterAMissedReport(t *testi
 	require.Zero(t, s.first().NextTimer(), "an idle chain sleeps")
 }
 
+func TestOnlyTransactionsThatDependOnADecidingLegWaitForItsReport(t *testing.T) {
+	for name, c := range map[string]struct {
+		sender  byte
+		leg, tx []op
+		waits   bool
+	}{
+		"other keys":          {2, []op{set(0, 1)}, []op{set(1, 1)}, false},
+		"both read":           {2, []op{get(0)}, []op{get(0)}, false},
+		"both count":          {2, []op{take(0, 4)}, []op{take(0, 5)}, false},
+		"reads its write":     {2, []op{set(0, 1)}, []op{get(0)}, true},
+		"writes what it read": {2, []op{get(0)}, []op{add(0, 2)}, true},
+		"spends its gain":     {2, []op{add(0, 5)}, []op{take(0, firstCount+1)}, true},
+		"fails for its loss":  {2, []op{take(0, 5)}, []op{take(0, 5)}, true},
+		"takes from its dip":  {2, []op{take(0, firstCount), add(0, firstCount)}, []op{take(0, 1)}, true},
+		"same sender":         {1, []op{set(0, 1)}, []op{set(1, 1)}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			s.send(1, 1, legs{1: c.leg, 2: nil})
+			s.cutOff = 1
+			s.run(2)
+			tx := s.tx(c.sender, c.tx...)
+			s.run(1)
+			_, open := s.first().Open(tx.id)
+			require.Equal(t, c.waits, open)
+		})
+	}
+}
+
 func TestALaggingChainsBundlesAbortInTheirOwnSlot(t *testing.T) {
 	s := newStory(t)
 	s.cutOff, s.lagFlag = 2, true

@@ -1,28 +1,67 @@
 package resolve
 
 import (
-	"slices"
-
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/wire"
 )
 
 // stacking is what the stacked items have done with one key.
 type stacking struct {
-	users int
-	top   []byte // the value after all of them, if there are any
+	users, readers, counters int
+	room                     reserve // of the counters
+	changers                 int
+	top                      []byte // the value after all of them, if any changed it
+}
+
+// maxCommuting keeps the sums in stacking.room from overflowing. A stacked item that moves a counter further counts
+// as having set it.
+const maxCommuting = 1 << 40
+
+func (s *stacking) note(t *touch, sign int) {
+	switch s.users += sign; {
+	case t.mode == Read:
+		s.readers += sign
+	case t.mode == Count && t.peak <= maxCommuting && -t.dip <= maxCommuting:
+		s.counters += sign
+		s.room.add(t, int64(sign))
+	}
+	if t.changes() {
+		s.changers += sign
+	}
 }
 
 // tentative is a key's final value with the stacked effects on top.
 func (c *Chain) tentative(k *cell) []byte {
-	if k.users > 0 {
+	if k.changers > 0 {
 		return k.top
 	}
 	return c.keys.read(k)
 }
 
+// independent reports whether a transaction, which ran on top of the stack, could as well have run under it. Then
+// neither it nor any stacked item would have done otherwise, so it is final whatever becomes of the stack.
+func (c *Chain) independent(it *item, e *effect) bool {
+	if len(c.stack) == 0 {
+		return true
+	}
+	for i := range e.touches {
+		switch t, k := &e.touches[i], e.touches[i].cell; {
+		case k.users == 0, t.mode == Read && k.readers == k.users:
+		case t.mode != Count || k.counters < k.users:
+			return false
+		default:
+			stored, _ := app.DecodeCounter(c.keys.read(k))
+			count := int64(stored)
+			if count+(k.dips+t.dip) < -k.room.dips || app.MaxCounter-count-(k.peaks+t.peak) < k.room.peaks {
+				return false
+			}
+		}
+	}
+	return c.stackedBy[it.signer] == 0 // or a missed report would put the sender's calls out of order
+}
+
 // push stacks an effect, which becomes final when the report of the deciding leg at or under it lands.
 func (c *Chain) push(it *item, e effect) {
-	e.touches = slices.DeleteFunc(e.touches, func(t touch) bool { return !t.changes() })
 	c.pushes++
 	it.setEffect(e)
 	it.stackedAt = c.pushes
@@ -35,23 +74,27 @@ func (c *Chain) push(it *item, e effect) {
 
 // cover puts a stacked item's effect on top of its keys.
 func (c *Chain) cover(it *item) {
+	c.stackedBy[it.signer]++
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]
 		if k := t.cell; t.written {
 			k.top = t.value
-		} else {
+		} else if t.changes() {
 			k.top = t.apply(c.tentative(k))
 		}
-		t.cell.users++
+		t.cell.note(t, 1)
 	}
 }
 
 func (c *Chain) uncover(it *item) {
+	if c.stackedBy[it.signer]--; c.stackedBy[it.signer] == 0 {
+		delete(c.stackedBy, it.signer)
+	}
 	for i := range it.effect.touches {
-		k := it.effect.touches[i].cell
-		if k.users--; k.users == 0 {
-			k.top = nil
-			c.keys.loosen(k)
+		t := &it.effect.touches[i]
+		if t.cell.note(t, -1); t.cell.users == 0 {
+			t.cell.top = nil
+			c.keys.loosen(t.cell)
 		}
 	}
 }
@@ -73,11 +116,11 @@ func (c *Chain) promote(leg *item, reason wire.Reason) {
 	c.stack = c.stack[end:]
 }
 
-// slideUnder accounts for a holder that commits while others are stacked. Those that ran before it have been
-// confirmed with it, and those that ran later only counted on its keys, so the order makes no difference.
+// slideUnder accounts for an effect that becomes final while others are stacked: an independent transaction's, or
+// a holder's. Items that ran before a holder have been confirmed with it, and later ones could only share its keys.
 func slideUnder(e *effect) {
 	for i := range e.touches {
-		if t := &e.touches[i]; t.cell.users > 0 {
+		if t := &e.touches[i]; t.cell.changers > 0 {
 			t.cell.top = t.apply(t.cell.top)
 		}
 	}

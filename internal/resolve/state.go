@@ -97,7 +97,7 @@ func (p provisional) Get(key string) []byte {
 		return p.final.Get(key)
 	}
 	value := k.top
-	if k.users == 0 {
+	if k.changers == 0 {
 		value = p.final.Get(key)
 	}
 	if len(k.holders) == 0 {
