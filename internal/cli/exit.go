@@ -48,7 +48,7 @@ func failureOf(err error) *failure {
 	} else if e, ok := errors.AsType[*client.Error](err); ok {
 		f = &failure{Code: string(e.Code), Chain: e.Chain, Retryable: e.Retryable, exit: exitOf(e.Code)}
 	} else if errors.Is(err, context.Canceled) {
-		f.Code = "interrupted"
+		f.Code, err = "interrupted", errors.New("interrupted")
 	}
 	if f.Message = err.Error(); f.Code == string(client.CodeUnavailable) && f.Chain == "" {
 		f.Message += "\nIs the network running? A local one is started with: harborline up"
@@ -77,7 +77,7 @@ func exitOf(code client.Code) int {
 // sendFailure says what an error of Submit means for the submission, which matters more than its cause.
 func sendFailure(id client.ID, err error) error {
 	f := failureOf(err)
-	f.ID, f.Message = &id, err.Error()
+	f.ID = &id
 	if client.IsRefused(err) {
 		f.exit, f.Message = exitRefused, f.Message+"\nIt was not ordered, and this attempt never will be."
 	} else {
