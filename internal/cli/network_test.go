@@ -62,6 +62,7 @@ func callSteps(u *user) {
 	u.run(exitBadInput, "call pints transfer --from bob", "it has exchange, payments")
 	u.run(exitRefused, "call points transfer to=bob amount=1 --from bob --expires 2h", "expiry_too_far")
 
+	u.requireBalance("cards", "dana", 1000)
 	read := runJSON[snapshotView](u, 0, "read payments,points balance account=dana + exchange book market=1 --verify")
 	require.Equal(u, []any{"final", true, 3}, []any{read.Label, read.Verified, len(read.Readings)})
 	require.JSONEq(u, `{"balance":970}`, string(read.Readings[1].Result))
