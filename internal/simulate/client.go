@@ -103,7 +103,9 @@ func (r *run) hear(s *submission, c *call, u gateway.Update) {
 		}
 	case gateway.Expired:
 		proof := u.Absence.Statement
-		r.holds(trueAnswers, u.Absence.Verify(r.Network) == nil && s.Header.LegOn(proof.Chain) >= 0 &&
+		// The gateway may not know yet that an executor has been replaced.
+		signed := u.Absence.Verify(r.registry) == nil || u.Absence.Verify(r.Network) == nil
+		r.holds(trueAnswers, signed && s.Header.LegOn(proof.Chain) >= 0 &&
 			proof == wire.AbsenceOf(r.Network, proof.Chain, s.id, s.Header.Expiry),
 			"submission %d was called expired without proof", s.plan.Number)
 		r.saw("outcome/expired")
@@ -127,7 +129,7 @@ func (r *run) end(c *call, fate record.Fate) {
 func (r *run) verify(s *submission, o *gateway.ChainOutcome) {
 	statement := &o.Attestation.Statement
 	if !r.witness.verified[o.Attestation] {
-		r.witness.verified[o.Attestation] = o.Attestation.Verify(r.Network) == nil
+		r.witness.verified[o.Attestation] = o.Attestation.Verify(r.registry) == nil
 	}
 	r.holds(trueAnswers, r.witness.verified[o.Attestation] && o.Verify(statement) == nil && o.Outcome.ID == s.id,
 		"the outcome of submission %d on chain %d has no valid proof", s.plan.Number, statement.Chain)
@@ -211,7 +213,7 @@ func (r *run) fits(req gateway.ReadRequest, reply *gateway.ReadReply) bool {
 	for i := 0; ok && i < len(reply.Readings); i++ {
 		reading := &reply.Readings[i]
 		ok = reading.Statement.Chain == req.Questions[i].Chain &&
-			(provisional || (reading.Statement.Slot == reply.Slot && (!req.Sign || reading.Verify(r.Network) == nil)))
+			(provisional || (reading.Statement.Slot == reply.Slot && (!req.Sign || reading.Verify(r.registry) == nil)))
 	}
 	return ok
 }

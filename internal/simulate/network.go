@@ -13,6 +13,7 @@ import (
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/storage"
 	"harborline.example/harborline/internal/wire"
@@ -49,7 +50,7 @@ func newRun(seed uint64, log io.Writer) *run {
 	}
 	r.WorkTime = pick(r, ms/2, 2*ms, 6*ms)
 	r.Conditions = sim.Conditions{Delay: pick(r, ms/5, ms/5, ms/5, 2*ms, 5*ms, 40*ms), Jitter: pick(r, ms/4, ms, 3*ms)}
-	r.witness, r.traffic = newWitness(r), newSource(r)
+	r.witness, r.traffic, r.registry = newWitness(r), newSource(r), r.Network.Clone()
 	r.Log, r.Watch, r.Filter, r.Distance = log, r.witness.watch, r.filter, r.weather.delay
 	r.result.Setup = fmt.Sprintf("%+v K=%d R=%d P=%d C=%d batch life %d, slot %v, storm %v",
 		shape, p.Deadline, p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife, p.SlotInterval(), r.calmAt.Round(ms))
@@ -65,8 +66,10 @@ func (r *run) drawGenesis(g *wire.Genesis) {
 		BatchLife: between(12, 80), SlotMicros: pick[uint32](r, 10_000, wire.DefaultParams().SlotMicros, 30_000, 50_000),
 		LifetimeSeconds: pick[uint32](r, 120, 600),
 	}
+	g.Admins = wire.Admins{Keys: []sig.PublicKey{operator.Public()}, Threshold: 1}
 	for i := range g.Chains {
 		chain := &g.Chains[i]
+		chain.Owner = operator.Public()
 		chain.App, chain.AppVersion, chain.Contended = tokens.Name(), tokens.Version(), r.Chance(0.25)
 		for other := range len(g.Chains) {
 			if chain.Contended && other != i && r.Chance(0.5) {
@@ -85,7 +88,7 @@ func production(cfg node.Config) (node.Core, error) {
 	case wire.RoleGateway:
 		return gateway.New(cfg)
 	default:
-		return executor.Start(cfg, tokens, func() ([]byte, error) { return nil, nil })
+		return executor.Start(cfg, tokens, func() ([]byte, error) { return nil, nil }, nextTokens)
 	}
 }
 
@@ -135,8 +138,8 @@ func (r *run) honest(role wire.Role) []*machine {
 func (r *run) start(m *machine) {
 	if m.Err != nil && m.liar == nil {
 		rotten := m.loss != nil && m.loss.rot
-		r.holds(noNeedlessStop, m.diskFailed || rotten, "%v", m.Err)
-		if r.note("%v", m.Err); rotten && !m.diskFailed {
+		r.holds(noNeedlessStop, m.diskFailed || rotten || r.replaced(m), "%v", m.Err)
+		if r.note("%v", m.Err); rotten && !m.diskFailed && !r.replaced(m) {
 			r.saw("path/stopped for rot")
 			r.loseDisk(m, m.Wipe) // as its error advises
 		}

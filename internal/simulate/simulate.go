@@ -76,6 +76,7 @@ type run struct {
 	calmAt   time.Duration
 	weather  weather
 	witness  *witness
+	registry *wire.Network // as the log has amended it
 	traffic  *source
 	reads    []*read
 

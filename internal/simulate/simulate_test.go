@@ -19,7 +19,7 @@ func expected() []string {
 	}
 	add("fault/", "loss", "duplication", "reordering", "partition", "delay", "dropped kind", "echo", "pause", "slow",
 		"clock", "crash", "ambush", "power cut", "dropped write", "torn write", "wipe", "rewind", "rot", "failed sync",
-		"full disk")
+		"full disk", "registry change", "executor replaced")
 	add("lie/", "twins propose two blocks", "censor", "post-dater", "misinformer", "dawdler", "discarder", "garbler",
 		"perjurer", "forger is late", "forger says no", "forger misnames a bundle", "forger equivocates",
 		"crook miscodes", "crook splits", "crook garbles", "crook replays")

@@ -51,11 +51,12 @@ var (
 	counters   = app.NewCounters[uint8]("counter")
 	register   = app.NewTable[uint8, uint64]("register")
 	errRefused = app.NewError("refused", "the call was made to fail")
-	tokens     = newTokens()
+	// The two versions behave alike, so that one serial run can check a chain across its upgrade.
+	tokens, nextTokens = newTokens(1), newTokens(2)
 )
 
-func newTokens() *app.Application {
-	a := app.New("tokens", 1)
+func newTokens(version uint32) *app.Application {
+	a := app.New("tokens", version)
 	a.Genesis(func(ctx *app.Context, _ []byte) error {
 		err := counters.Add(ctx, brim, app.MaxCounter-firstSum)
 		for key := range uint8(purses) {

@@ -119,6 +119,7 @@ func (w *witness) vote(m *machine, b wire.Ballot) {
 
 func (w *witness) slice(p *wire.ProvenSlice) {
 	h := &p.Header
+	w.learn(p)
 	if _, known := w.headers[h.Slot]; !known {
 		w.newSlot(h)
 	}
