@@ -20,7 +20,7 @@ const (
 	// One Work takes sections up to groupBytes, and checks their signatures as one batch. A section with more than
 	// pieceEntries is shared among several.
 	groupBytes   = 64 << 10
-	pieceEntries = 128
+	pieceEntries = 256
 )
 
 // parcel is the bytes of a section on their way to checked entries.
@@ -107,13 +107,14 @@ func (c *checker) startGroup() {
 				roots[i] = dispersal.SectionRoot(c.cfg.Network.Coding(), p.data)
 			}
 			entries[i] = split(p.data)
-			first[i] = entries[i][:min(len(entries[i]), pieceEntries)]
+			first[i] = entries[i][:pieceOf(entries[i])]
 		}
 		c.check(application, first...)
 	}, func() {
 		for i, p := range group {
 			p.data, p.root, p.entries, p.app, p.opened = nil, roots[i], entries[i], application, true
-			for rest := range slices.Chunk(p.entries[min(len(p.entries), pieceEntries):], pieceEntries) {
+			size := pieceOf(p.entries)
+			for rest := range slices.Chunk(p.entries[size:], max(size, 1)) {
 				c.pieces, p.pieces = append(c.pieces, piece{p, rest}), p.pieces+1
 			}
 			c.finish(p)
@@ -122,6 +123,12 @@ func (c *checker) startGroup() {
 		c.running--
 		c.changed()
 	})
+}
+
+// pieceOf is the size of a section's pieces. They are equal, since a short batch of signatures is dear.
+func pieceOf(entries []resolve.Entry) int {
+	pieces := len(entries)/pieceEntries + 1
+	return (len(entries) + pieces - 1) / pieces
 }
 
 func (c *checker) finish(p *parcel) {
@@ -146,7 +153,7 @@ func split(section []byte) []resolve.Entry {
 // check gives each well-formed entry its id and decoded call, and clears the others.
 func (c *checker) check(application *app.Application, lists ...[]resolve.Entry) {
 	var batch sig.Batch
-	var signed []*resolve.Entry
+	signed := make([]*resolve.Entry, 0, len(lists[0]))
 	for _, entries := range lists {
 		for i := range entries {
 			e := &entries[i]

@@ -3,7 +3,9 @@ package executor
 import (
 	"bytes"
 	"fmt"
+	"runtime/debug"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/archive"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
@@ -54,7 +56,20 @@ func (c *commitment) add(out *resolve.Output, changes state.Changes) *archive.Re
 	return r
 }
 
-// finalState shows a state or a view to resolve, which keeps the values that it reads.
+func changesOf(writes []resolve.Write) state.Changes {
+	size := 0
+	for _, w := range writes {
+		size += len(w.Key) + len(w.Value) + 4
+	}
+	changes, key := make(state.Changes, 0, size), make([]byte, 0, 64)
+	for _, w := range writes {
+		key = append(key[:0], w.Key...)
+		changes = changes.Add(key, w.Value)
+	}
+	return changes
+}
+
+// finalState shows a state, a view or a table to resolve, which keeps the values that it reads.
 type finalState struct {
 	source interface{ Get(key []byte) []byte }
 	key    []byte
@@ -63,6 +78,32 @@ type finalState struct {
 func (f *finalState) Get(key string) []byte {
 	f.key = append(f.key[:0], key...)
 	return bytes.Clone(f.source.Get(f.key))
+}
+
+// genesisWrites is how many writes of genesis gather before they go into the table.
+const genesisWrites = 256
+
+// genesisHost runs genesis into a table, so that the state is never held twice.
+type genesisHost struct {
+	*resolve.Overlay
+	table *state.Table
+}
+
+func (h *genesisHost) Set(key string, value []byte) {
+	h.Overlay.Set(key, value)
+	h.flush(genesisWrites)
+}
+
+func (h *genesisHost) Change(key string, delta int64) *app.Error {
+	defer h.flush(genesisWrites)
+	return h.Overlay.Change(key, delta)
+}
+
+func (h *genesisHost) flush(least int) {
+	if len(h.Writes()) >= least {
+		h.table.Apply(changesOf(h.Writes()))
+		h.Overlay = resolve.NewOverlay(&finalState{source: h.table})
+	}
 }
 
 // origin builds replicas. Its methods take long, and are safe in a Work.
@@ -80,18 +121,15 @@ func (o origin) genesisTable() (*state.Table, error) {
 	if err == nil && wire.ChainGenesisDigest(data) != o.entry.Genesis {
 		err = fmt.Errorf("its digest is %s, but the registry has %s", wire.ChainGenesisDigest(data), o.entry.Genesis)
 	}
-	var writes []resolve.Write
-	if err == nil {
-		writes, err = resolve.Genesis(o.rules.App, o.rules.Chain, data)
+	host := &genesisHost{table: state.NewTable()}
+	if host.Overlay = resolve.NewOverlay(resolve.Map(nil)); err == nil {
+		err = o.rules.App.RunGenesis(host, o.rules.Chain, data)
 	}
 	if err != nil {
 		return nil, genesisError{fmt.Errorf("the genesis data of chain %s: %w", o.entry.Name, err)}
 	}
-	table := state.NewTable()
-	for _, w := range writes {
-		table.Set([]byte(w.Key), w.Value)
-	}
-	return table, nil
+	host.flush(0)
+	return host.table, nil
 }
 
 func (o origin) fromGenesis() (*replica, error) {
@@ -122,8 +160,14 @@ func (o origin) fromParts(root wire.SlotRoot, count int, read func(index int) ([
 	return r, nil
 }
 
+// tidyBytes is the size of state from which the garbage of loading it is worth returning to the system at once.
+const tidyBytes = 1 << 20
+
 func newReplica(table *state.Table, chain *resolve.Chain, slot wire.Slot, link sig.Hash) *replica {
 	c := &commitment{tree: state.Build(table), link: link}
+	if table.Bytes() > tidyBytes {
+		debug.FreeOSMemory()
+	}
 	c.content = contentOf(c.tree.Root(), chain.Digest())
 	c.mark.Slot, c.mark.Root, c.mark.Time = slot, archive.RootOf(c.content, link), chain.Time()
 	return &replica{state: state.New(table, uint64(slot)), chain: chain, commitment: c, last: c.mark}

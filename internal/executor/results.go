@@ -83,8 +83,10 @@ func (e *executor) sendProvisional(r *ranSlot) {
 	for i := range r.out.Provisional {
 		gateways.add(r.out.Provisional[i].Gateway)
 	}
+	list := e.sealer.provisional
+	defer func() { e.sealer.provisional = list }()
 	for gateway := range gateways.all() {
-		list := make([]wire.Provisional, 0, len(r.out.Provisional))
+		list = list[:0]
 		for i := range r.out.Provisional {
 			if p := &r.out.Provisional[i]; p.Gateway == gateway {
 				list = append(list, p.Provisional)

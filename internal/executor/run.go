@@ -167,12 +167,8 @@ func (e *executor) step(in resolve.Input, bytes int, fresh bool) {
 	if out.Panic != "" {
 		e.notePanic(out)
 	}
-	var key []byte
-	for _, w := range out.Writes {
-		key = append(key[:0], w.Key...)
-		e.state.Set(key, w.Value)
-	}
-	changes := e.state.Seal(uint64(in.Slot))
+	changes := changesOf(out.Writes)
+	e.state.Apply(uint64(in.Slot), changes)
 	effort := effortPerSlot + bytes/bytesPerEffort
 	for i := range in.Batches {
 		effort += effortPerEntry * len(in.Batches[i].Entries)

@@ -24,6 +24,8 @@ type sealer struct {
 	backlog int            // the effort of both
 	marks   []archive.Mark // the slots that changed the root, oldest first; never empty
 	link    sig.Hash       // of the newest mark
+
+	provisional []wire.Provisional // for reuse
 }
 
 // ranSlot is a slot that has run and has no root yet.

@@ -17,7 +17,7 @@ const (
 	unitBytes   = 8
 	offsetBits  = 15 // of a ref; the other 17 number the pages, for 32 GB in all
 	pageBytes   = unitBytes << offsetBits
-	markBit     = 0x80
+	maxClasses  = 128
 	hugeBytes   = 2 << 20
 )
 
@@ -45,14 +45,13 @@ func classFor(key, value []byte) uint8 {
 
 // record is one key and its value, or a free space of some class:
 //
-//	| mark, class: 1 | value length: 3 | key length: 2 | key | value |
-//	|       class: 1 |         zero: 3 | next free ref: 4 |
+//	| class: 1 | value length: 3 | key length: 2 | key | value |
+//	| class: 1 |         zero: 3 | next free ref: 4 |
 //
 // The nil record stands for an absent key.
 type record []byte
 
-func (r record) class() uint8  { return r[0] &^ markBit }
-func (r record) marked() bool  { return r[0]&markBit != 0 }
+func (r record) class() uint8  { return r[0] }
 func (r record) valueLen() int { return int(binary.LittleEndian.Uint32(r) >> 8) }
 func (r record) keyEnd() int   { return headerBytes + int(binary.LittleEndian.Uint16(r[4:])) }
 func (r record) key() []byte   { return r[headerBytes:r.keyEnd():r.keyEnd()] }
@@ -63,16 +62,6 @@ func (r record) value() []byte {
 	}
 	start := r.keyEnd()
 	return r[start : start+r.valueLen() : start+r.valueLen()]
-}
-
-// mark notes that the open slot has saved the key's old value.
-func (r record) mark(on bool) {
-	if r == nil {
-		return
-	}
-	if r[0] = r.class(); on {
-		r[0] |= markBit
-	}
 }
 
 func (r record) fill(class uint8, key, value []byte) {
@@ -88,8 +77,8 @@ type ref uint32
 // arena hands out records. A record never moves, and its space is only ever reused whole.
 type arena struct {
 	pages [][]byte
-	free  [markBit]ref // by class
-	spare []byte       // of a huge page
+	free  [maxClasses]ref // by class
+	spare []byte          // of a huge page
 }
 
 func (a *arena) at(r ref) record {

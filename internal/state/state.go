@@ -1,7 +1,7 @@
 // Package state holds a chain's keys and values in memory, and commits to them with a Merkle tree.
 //
-// A State serves the path that runs calls, and does no cryptographic hashing. Sealing a slot yields its Changes,
-// which a Tree takes in one pass, on another goroutine if need be. The tree's root depends on the set of keys and
+// A State serves the path that runs calls, and does no cryptographic hashing. It takes each slot's Changes,
+// and so does a Tree, on another goroutine if need be. The tree's root depends on the set of keys and
 // values alone, never on how it came about. Both keep their bulk in pointer-free pages, which the garbage collector
 // need not scan, and reuse the space of what is deleted.
 //
@@ -25,8 +25,8 @@ const (
 // State is a Table that remembers what recent slots overwrote.
 type State struct {
 	table     *Table
-	open      undo   // of the slot that is not sealed yet
-	sealed    []undo // by ascending slot
+	scratch   Changes
+	undos     []undo // by ascending slot
 	undoBytes int
 	oldest    uint64 // the first slot that can be viewed
 }
@@ -35,20 +35,10 @@ type State struct {
 type undo struct {
 	slot   uint64
 	before Changes
-	// cells point into before, by offset plus one. They are a list while the slot is open, and then an index.
-	cells []cell
+	cells  []cell // index before, by offset plus one
 }
 
 func (u *undo) size() int { return len(u.before) + 8*len(u.cells) }
-
-// indexed returns a copy that can be searched.
-func (u *undo) indexed(slot uint64) undo {
-	cells := make([]cell, 1<<bits.Len(uint(len(u.cells)*3/2)))
-	for _, c := range u.cells {
-		place(cells, c)
-	}
-	return undo{slot, slices.Clone(u.before), cells}
-}
 
 func (u *undo) find(hash uint32, key []byte) ([]byte, bool) {
 	mask := len(u.cells) - 1
@@ -69,55 +59,44 @@ func New(table *Table, slot uint64) *State { return &State{table: table, oldest:
 // Table gives access to the newest state, for reading only.
 func (s *State) Table() *Table { return s.table }
 
-// Get returns a key's value, or nil. The bytes are valid until the next Set.
+// Get returns a key's value, or nil. The bytes are valid until the next Apply.
 func (s *State) Get(key []byte) []byte { return s.table.Get(key) }
 
-// Set stores a copy of value. An empty one deletes the key.
-func (s *State) Set(key, value []byte) {
-	hash := s.table.hash(key)
-	at, old := s.table.find(hash, key)
-	if old == nil && len(value) == 0 {
-		return
+// Apply makes a slot's changes.
+func (s *State) Apply(slot uint64, changes Changes) {
+	count := 0
+	for range changes.All() {
+		count++
 	}
-	if old == nil || !old.marked() {
-		s.open.cells = append(s.open.cells, cell{uint32(hash), ref(len(s.open.before) + 1)})
-		s.open.before = s.open.before.Add(key, old.value())
-	}
-	s.table.put(hash, at, old, key, value).mark(true)
-}
-
-// Seal ends a slot, and returns the new values of the keys that it wrote.
-func (s *State) Seal(slot uint64) Changes {
-	var changes Changes
-	if len(s.open.before) > 0 {
-		changes = make(Changes, 0, len(s.open.before)+len(s.open.before)/4)
-		for key := range s.open.before.All() {
-			_, r := s.table.find(s.table.hash(key), key)
-			r.mark(false)
-			changes = changes.Add(key, r.value())
+	if count > 0 {
+		u, before := undo{slot: slot, cells: make([]cell, 1<<bits.Len(uint(count*3/2)))}, s.scratch[:0]
+		for key, value := range changes.All() {
+			hash := s.table.hash(key)
+			at, old := s.table.find(hash, key)
+			place(u.cells, cell{uint32(hash), ref(len(before) + 1)})
+			before = before.Add(key, old.value())
+			s.table.put(hash, at, old, key, value)
 		}
-		kept := s.open.indexed(slot)
-		s.sealed, s.undoBytes = append(s.sealed, kept), s.undoBytes+kept.size()
-		s.open = undo{before: s.open.before[:0], cells: s.open.cells[:0]}
+		u.before, s.scratch = slices.Clone(before), before
+		s.undos, s.undoBytes = append(s.undos, u), s.undoBytes+u.size()
 	}
-	for len(s.sealed) > 0 && (s.sealed[0].slot+ViewSlots <= slot || s.undoBytes > maxUndoBytes) {
-		s.oldest, s.undoBytes = s.sealed[0].slot, s.undoBytes-s.sealed[0].size()
-		s.sealed[0] = undo{}
-		s.sealed = s.sealed[1:]
+	for len(s.undos) > 0 && (s.undos[0].slot+ViewSlots <= slot || s.undoBytes > maxUndoBytes) {
+		s.oldest, s.undoBytes = s.undos[0].slot, s.undoBytes-s.undos[0].size()
+		s.undos[0] = undo{}
+		s.undos = s.undos[1:]
 	}
-	return changes
 }
 
-// View is the state after one slot. It is valid until the next Set or Seal, and any goroutines may read it till then.
+// View is the state after one slot. It is valid until the next Apply, and any goroutines may read it till then.
 type View struct {
 	table *Table
 	later []undo
 }
 
-// At returns the state after a sealed slot, or false if that is no longer kept.
+// At returns the state after a slot, or false if that is no longer kept.
 func (s *State) At(slot uint64) (View, bool) {
-	first := sort.Search(len(s.sealed), func(i int) bool { return s.sealed[i].slot > slot })
-	return View{s.table, s.sealed[first:]}, slot >= s.oldest
+	first := sort.Search(len(s.undos), func(i int) bool { return s.undos[i].slot > slot })
+	return View{s.table, s.undos[first:]}, slot >= s.oldest
 }
 
 // Get returns a key's value, or nil. It costs one probe for each later slot that wrote anything.

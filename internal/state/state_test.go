@@ -59,19 +59,26 @@ func TestAgreesWithNaiveTwin(t *testing.T) {
 		walked, walkedAll := NewTable(), false // fed by a walk that begins in slot 3, and by later changes
 		for slot := 1; slot <= 10 || !walkedAll; slot++ {
 			now := maps.Clone(past[slot-1])
+			var written [][]byte
 			for range random.IntN(min(keys, 300) + 1) {
 				key, size := anyKey(), []int{0, 0, 1, 8, 9, 60, 300}[random.IntN(7)]
 				if random.IntN(2000) == 0 {
 					size = pageBytes + 1
 				}
 				value := bytes.Repeat([]byte{byte(random.Uint32())}, size)
-				s.Set(key, value)
+				written = append(written, key)
 				if now[string(key)] = value; size == 0 {
 					delete(now, string(key))
 				}
+			}
+			var changes Changes
+			for _, key := range written {
+				changes = changes.Add(key, now[string(key)])
+			}
+			s.Apply(uint64(slot), changes)
+			for _, key := range written {
 				require.Equal(t, now[string(key)], s.Get(key))
 			}
-			changes := s.Seal(uint64(slot))
 			past, slots = append(past, now), append(slots, changes)
 			tree.Apply(changes)
 			root := tree.Root()
@@ -105,9 +112,9 @@ func TestSpaceIsReusedAndOldViewsAreRefused(t *testing.T) {
 	s, tree := New(NewTable(), 0), new(Tree)
 	const last = 5 * ViewSlots
 	for slot := uint64(1); slot <= last; slot++ {
-		s.Set(numbered(slot), make([]byte, 100))
-		s.Set(numbered(slot-10), nil)
-		tree.Apply(s.Seal(slot))
+		changes := Changes{}.Add(numbered(slot), make([]byte, 100)).Add(numbered(slot-10), nil)
+		s.Apply(slot, changes)
+		tree.Apply(changes)
 	}
 	require.Len(t, s.table.records.pages, 1)
 	require.Len(t, tree.nodes.pages, 1)
@@ -123,10 +130,12 @@ func TestLargeStateGrowsAndShrinks(t *testing.T) {
 	const keys = 60_000
 	s, tree := New(NewTable(), 0), new(Tree)
 	for slot, value := range [][]byte{[]byte("value"), nil} {
+		var changes Changes
 		for i := range uint64(keys) {
-			s.Set(numbered(i+uint64(slot)), value)
+			changes = changes.Add(numbered(i+uint64(slot)), value)
 		}
-		tree.Apply(s.Seal(uint64(slot + 1)))
+		s.Apply(uint64(slot+1), changes)
+		tree.Apply(changes)
 		runtime.GC()
 		require.Equal(t, Build(s.Table()).Root(), tree.Root())
 	}
@@ -136,12 +145,12 @@ func TestLargeStateGrowsAndShrinks(t *testing.T) {
 func FuzzChanges(f *testing.F) {
 	f.Add([]byte(Changes{}.Add([]byte("key"), []byte("value")).Add([]byte("key"), nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		s, tree := New(NewTable(), 0), new(Tree)
+		table, tree := NewTable(), new(Tree)
+		table.Apply(data)
 		for key, value := range Changes(data).All() {
-			s.Set(key, value)
+			tree.Apply(Changes{}.Add(key, value))
 		}
-		tree.Apply(s.Seal(1))
-		require.Equal(t, Build(s.Table()).Root(), tree.Root())
+		require.Equal(t, Build(table).Root(), tree.Root())
 	})
 }
 
@@ -169,10 +178,11 @@ func BenchmarkSlotOf100Writes(b *testing.B) {
 	s, tree, slot := New(table, 0), Build(table), uint64(0)
 	for b.Loop() {
 		slot++
+		var changes Changes
 		for range 100 {
-			s.Set(numbered(rand.Uint64N(million)), numbered(slot)[26:])
+			changes = changes.Add(numbered(rand.Uint64N(million)), numbered(slot)[26:])
 		}
-		tree.Apply(s.Seal(slot))
-		tree.Root()
+		s.Apply(slot, changes)
+		tree.Apply(changes)
 	}
 }

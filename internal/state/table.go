@@ -108,8 +108,8 @@ func (t *Table) find(hash uint64, key []byte) (int, record) {
 	}
 }
 
-// put writes where find pointed, and returns the key's record.
-func (t *Table) put(hash uint64, at int, old record, key, value []byte) record {
+// put writes where find pointed.
+func (t *Table) put(hash uint64, at int, old record, key, value []byte) {
 	if len(key) > MaxKeyBytes || len(value) > MaxValueBytes {
 		panic("state: a key or value is over the limit")
 	}
@@ -123,22 +123,20 @@ func (t *Table) put(hash uint64, at int, old record, key, value []byte) record {
 			t.records.release(oldRef)
 			s.remove(at)
 		}
-		return nil
+		return
 	}
 	t.count, t.bytes = t.count+1, t.bytes+len(key)+len(value)
 	class := classFor(key, value)
 	if old != nil && old.class() == class {
 		old.fill(class, key, value)
-		return old
+		return
 	}
 	s.cells[at] = cell{uint32(hash), t.records.add(key, value)}
-	r := t.records.at(s.cells[at].ref)
 	if old != nil {
 		t.records.release(oldRef)
 	} else if s.used++; 4*s.used > 3*len(s.cells) {
 		s.grow()
 	}
-	return r
 }
 
 func (s *shard) grow() {

@@ -164,14 +164,15 @@ func (s *Submission) AppendEntry(section []byte, leg int) []byte {
 
 // Entries splits a section. Nothing counts from the first entry on that does not decode.
 func Entries(section []byte) []Entry {
-	var entries []Entry
+	const typicalBytes, upFront = 1 << 10, 256
+	entries := make([]Entry, 0, min(len(section)/typicalBytes+1, upFront))
 	for len(section) > 0 {
-		var entry Entry
-		rest, err := codec.DecodePrefix(section, &entry)
+		entries = append(entries, Entry{})
+		rest, err := codec.DecodePrefix(section, &entries[len(entries)-1])
 		if err != nil {
-			break
+			return entries[:len(entries)-1]
 		}
-		entries, section = append(entries, entry), rest
+		section = rest
 	}
 	return entries
 }

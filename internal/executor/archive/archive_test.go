@@ -41,19 +41,21 @@ func TestLongHistoryStaysBoundedAndSurvivesCrashes(t *testing.T) {
 	a, err := New(store, owner, Mark{})
 	require.NoError(t, err)
 	table, _ := genesis()
-	live, walks := state.New(table, 0), 0
+	walks := 0
 	var walk *state.Cursor
 	var roots []wire.SlotRoot
 	for slot := 1; slot <= slots; slot++ {
-		for range 50 {
-			live.Set([]byte(strconv.Itoa(random.IntN(300))), make([]byte, 1000*random.IntN(4)))
+		var changes state.Changes
+		for _, key := range random.Perm(300)[:50] {
+			changes = changes.Add([]byte(strconv.Itoa(key)), make([]byte, 1000*random.IntN(4)))
 		}
+		table.Apply(changes)
 		outcomes := wire.Outcomes{{ID: idOf(slot)}}
 		r := NewRecord(a.End(), wire.Slot(slot), idOf(-slot), outcomes, outcomes.Tree())
 		roots = append(roots, r.SlotRoot)
 		c := &Checkpoint{
 			End: Mark{r.SlotRoot, wire.Time(slot) * 1e6}, Head: Head{Chain: []byte{byte(slot)}},
-			Changes: []state.Changes{live.Seal(uint64(slot))}, Records: []*Record{r},
+			Changes: []state.Changes{changes}, Records: []*Record{r},
 		}
 		if c.WalkBegins = walk == nil && a.WalkDue(table.Bytes()); c.WalkBegins {
 			walk = new(state.Cursor)

@@ -12,18 +12,39 @@ import (
 // MaxRecords is the most records in one checkpoint.
 const MaxRecords = 1 << 20
 
-// prints index a segment's outcomes in eight bytes each, sorted: the first 44 bits of the id, then the index of its
-// record. A match is only a candidate.
+// prints index a segment's outcomes, sorted: the first 32 bits of the id, then the index of its record. A match is
+// only a candidate, and a false one costs the reading of a record.
 type prints []uint64
 
-func printOf(id *wire.ID) uint64 { return binary.BigEndian.Uint64(id[:]) &^ (MaxRecords - 1) }
+func printOf(id *wire.ID) uint64 { return uint64(binary.BigEndian.Uint32(id[:])) * MaxRecords }
 
-func (a *Archive) readPrints(number uint64) (prints, error) {
-	data, err := a.get(number, kindPrints, 0)
-	list := make(prints, len(data)/8)
-	for i := range list {
-		list[i] = binary.BigEndian.Uint64(data[8*i:])
+// encode takes under five bytes for each: the step from the id before, and the index.
+func (p prints) encode(data []byte) []byte {
+	var last uint64
+	data = binary.AppendUvarint(data, uint64(len(p)))
+	for _, next := range p {
+		data = binary.AppendUvarint(binary.AppendUvarint(data, next/MaxRecords-last), next%MaxRecords)
+		last = next / MaxRecords
 	}
+	return data
+}
+
+func (a *Archive) readPrints(number uint64) (list prints, err error) {
+	data, err := a.get(number, kindPrints, 0)
+	if err != nil {
+		return nil, err
+	}
+	err = codec.Decode(data, codec.Func(func(c *codec.Coder) {
+		var count, step, index, id uint64
+		codec.Uint(c, &count)
+		list = make(prints, min(count, uint64(len(data))))
+		for i := range list {
+			codec.Uint(c, &step)
+			codec.Uint(c, &index)
+			id += step
+			list[i] = id*MaxRecords + index
+		}
+	}))
 	return list, err
 }
 

@@ -97,10 +97,12 @@ func Load(count int, read func(index int) ([]byte, error), genesis func() (*stat
 			return nil, err
 		}
 	}
-	slices.SortStableFunc(im.IDs, func(a, b resolve.IDChunk) int {
-		return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Offset, b.Offset))
-	})
+	slices.SortStableFunc(im.IDs, byPlace)
 	return im, im.begin(head, genesis)
+}
+
+func byPlace(a, b resolve.IDChunk) int {
+	return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Offset, b.Offset))
 }
 
 func (im *Image) begin(head []byte, genesis func() (*state.Table, error)) (err error) {

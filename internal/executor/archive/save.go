@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -149,18 +148,20 @@ func (w *writer) history(records []*Record) {
 	}
 	w.prints = slices.Clone(w.prints) // without spare capacity, since they stay in memory
 	slices.Sort(w.prints)
-	buf = buf[:0]
-	for _, p := range w.prints {
-		buf = binary.BigEndian.AppendUint64(buf, p)
-	}
-	w.put(kindPrints, buf)
+	w.put(kindPrints, w.prints.encode(buf[:0]))
 }
 
 func (w *writer) ids(chunks []resolve.IDChunk) {
 	var part []byte
-	for i := range chunks {
-		w.idsUntil = max(w.idsUntil, chunks[i].Second)
-		part = w.cut(kindIDs, codec.Append(part, &chunks[i]), partBytes)
+	slices.SortFunc(chunks, byPlace)
+	for len(chunks) > 0 {
+		run := chunks[0] // and those that follow it: the chunks of one second have no gaps
+		run.IDs = slices.Clip(run.IDs)
+		for chunks = chunks[1:]; len(chunks) > 0 && chunks[0].Second == run.Second && len(run.IDs) < partBytes; {
+			run.IDs, chunks = append(run.IDs, chunks[0].IDs...), chunks[1:]
+		}
+		w.idsUntil = run.Second
+		part = w.cut(kindIDs, codec.Append(part, &run), partBytes)
 	}
 	w.cut(kindIDs, part, 1)
 }
