@@ -16,6 +16,9 @@ const (
 	// shards at four times the peak load, and more than the largest frame.
 	maxQueuedBytes = 48 << 20
 
+	// TCP tries a lost connection request again only after a second, and so late would a link return after an
+	// outage. So another request is made beside it every connectEvery.
+	connectEvery     = 250 * time.Millisecond
 	connectTimeout   = time.Second
 	handshakeTimeout = 5 * time.Second
 	redialPause      = 100 * time.Millisecond
@@ -23,6 +26,9 @@ const (
 	// itself, TCP would back off for as long as an outage has lasted.
 	pingEvery   = time.Second
 	pongTimeout = 2 * time.Second
+	// Where the system can tell, a connection ends sooner: once the peer's machine has acknowledged nothing for
+	// ackTimeout, by when TCP's own pauses have grown to about that.
+	ackTimeout = time.Second
 )
 
 // link is the way to one peer. Whoever sets owned is the only one to write or dial, until it clears the flag.
@@ -118,12 +124,43 @@ func (l *link) redial() {
 	}
 }
 
+// connect returns the outcome of the first of its attempts that has one.
+func connect(ctx context.Context, attempt func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	type outcome struct {
+		socket net.Conn
+		err    error
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	for first := make(chan outcome); ; {
+		go func() {
+			socket, err := attempt(ctx)
+			select {
+			case first <- outcome{socket, err}:
+			case <-ctx.Done():
+				if err == nil {
+					socket.Close()
+				}
+			}
+		}()
+		select {
+		case o := <-first:
+			return o.socket, o.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(connectEvery):
+		}
+	}
+}
+
 func (t *Transport) dial(peer wire.NodeID) (*outbound, error) {
-	dialer := net.Dialer{Timeout: connectTimeout}
+	dialer := net.Dialer{Control: limitUnacknowledged}
 	if own, ok := t.Listener.Addr().(*net.TCPAddr); ok && !own.IP.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: own.IP}
 	}
-	socket, err := dialer.DialContext(t.ctx, "tcp", t.Network.Member(peer).Address)
+	socket, err := connect(t.ctx, func(ctx context.Context) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", t.Network.Member(peer).Address)
+	})
 	if err != nil {
 		return nil, err
 	}

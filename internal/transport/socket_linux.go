@@ -3,6 +3,8 @@ package transport
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Go's sockets never block, so the runtime need not be told of calls on them. Telling it wakes its monitor
@@ -17,4 +19,11 @@ func transfer(call, fd uintptr, p []byte) (int, error) {
 		return 0, errno
 	}
 	return int(n), nil
+}
+
+// limitUnacknowledged applies ackTimeout. Pings cover a system that refuses it.
+func limitUnacknowledged(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(ackTimeout.Milliseconds()))
+	})
 }

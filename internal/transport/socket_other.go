@@ -13,3 +13,5 @@ func writeNow(fd uintptr, p []byte) (int, error) {
 	n, err := syscall.Write(int(fd), p)
 	return max(n, 0), err
 }
+
+func limitUnacknowledged(string, string, syscall.RawConn) error { return nil }

@@ -1,0 +1,27 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestALostConnectionRequestIsNotWaitedFor(t *testing.T) {
+	near, far := net.Pipe()
+	defer far.Close()
+	lose := make(chan struct{}, 1)
+	lose <- struct{}{}
+	socket, err := connect(t.Context(), func(ctx context.Context) (net.Conn, error) {
+		select {
+		case <-lose:
+			<-ctx.Done()
+			return nil, ctx.Err()
+		default:
+			return near, nil
+		}
+	})
+	require.NoError(t, err)
+	require.Same(t, near, socket)
+}
