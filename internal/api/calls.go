@@ -107,7 +107,11 @@ func (s *service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadRespon
 		shown.Label = pb.Label_LABEL_PROVISIONAL
 	}
 	for i := range reply.Readings {
-		shown.Readings = append(shown.Readings, s.showReading(&reply.Readings[i]))
+		if reading := &reply.Readings[i]; req.GetCanonicalOnly() {
+			shown.Readings = append(shown.Readings, &pb.Reading{SignedReading: codec.Encode(reading)})
+		} else {
+			shown.Readings = append(shown.Readings, s.showReading(reading))
+		}
 	}
 	return shown, nil
 }

@@ -1114,7 +1114,9 @@ type ReadRequest struct {
 	//	*ReadRequest_ExactlySlot
 	State isReadRequest_State `protobuf_oneof:"state"`
 	// Have a quorum of executors sign each final reading.
-	Sign          bool `protobuf:"varint,5,opt,name=sign,proto3" json:"sign,omitempty"`
+	Sign bool `protobuf:"varint,5,opt,name=sign,proto3" json:"sign,omitempty"`
+	// Give each reading as signed_reading alone, also if it has no signatures.
+	CanonicalOnly bool `protobuf:"varint,6,opt,name=canonical_only,json=canonicalOnly,proto3" json:"canonical_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1195,13 @@ func (x *ReadRequest) GetExactlySlot() uint64 {
 func (x *ReadRequest) GetSign() bool {
 	if x != nil {
 		return x.Sign
+	}
+	return false
+}
+
+func (x *ReadRequest) GetCanonicalOnly() bool {
+	if x != nil {
+		return x.CanonicalOnly
 	}
 	return false
 }
@@ -2996,13 +3005,14 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
 	"\x04args\x18\x03 \x01(\v2\x16.google.protobuf.ValueH\x00R\x04args\x12\x1b\n" +
 	"\braw_args\x18\x04 \x01(\fH\x00R\arawArgsB\v\n" +
-	"\targuments\"\xc9\x01\n" +
+	"\targuments\"\xf0\x01\n" +
 	"\vReadRequest\x12.\n" +
 	"\aqueries\x18\x01 \x03(\v2\x14.harborline.v1.QueryR\aqueries\x12\"\n" +
 	"\vprovisional\x18\x02 \x01(\bH\x00R\vprovisional\x12$\n" +
 	"\rat_least_slot\x18\x03 \x01(\x04H\x00R\vatLeastSlot\x12#\n" +
 	"\fexactly_slot\x18\x04 \x01(\x04H\x00R\vexactlySlot\x12\x12\n" +
-	"\x04sign\x18\x05 \x01(\bR\x04signB\a\n" +
+	"\x04sign\x18\x05 \x01(\bR\x04sign\x12%\n" +
+	"\x0ecanonical_only\x18\x06 \x01(\bR\rcanonicalOnlyB\a\n" +
 	"\x05state\"\xcd\x01\n" +
 	"\aReading\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +

@@ -1,0 +1,236 @@
+package client_test
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"math"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+const vectorsPath = "../clients/vectors.json"
+
+var rewrite = flag.Bool("rewrite", false, "write "+vectorsPath+" anew")
+
+type object = map[string]any
+
+func hexOf(v codec.Value) string { return hex.EncodeToString(codec.Encode(v)) }
+
+// TestVectors pins every format that a client signs or verifies. The TypeScript tests read the same file.
+func TestVectors(t *testing.T) {
+	v := vectors{t, sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 7, Gateways: 1, Chains: 3, Executors: 3},
+		func(g *wire.Genesis) {
+			g.Params = wire.Params{
+				Deadline: 200, ReportAge: 80, Patience: 20, Heartbeat: 10, BatchLife: 500, SlotMicros: 9000, LifetimeSeconds: 600,
+			}
+			g.Chains[1].Contended, g.Chains[1].HoldsFor, g.Chains[2].Quota = true, []wire.ChainID{1}, math.MaxUint64
+			g.Admins, g.Chains[0].Owner = wire.Admins{Keys: []sig.PublicKey{alice.Public()}, Threshold: 1}, bob.Public()
+		})}
+	submissions, bundle := v.submissions()
+	got, err := json.MarshalIndent(object{
+		"genesis": v.n.Genesis, "network_id": v.n.ID, "seeds": []client.Seed{alice.Seed(), bob.Seed()},
+		"submissions": submissions, "commit": v.commit(bundle), "abort": v.abort(bundle), "absence": v.absence(bundle),
+		"reading": v.reading(), "span": v.span(bundle), "receipt": v.receipt(bundle), "sections": sectionVectors(),
+		"signatures": v.signatures(), "registry": v.registry(),
+	}, "", " ")
+	require.NoError(t, err)
+	if got = append(got, '\n'); *rewrite {
+		require.NoError(t, os.WriteFile(vectorsPath, got, 0o644))
+	}
+	want, err := os.ReadFile(vectorsPath)
+	require.NoError(t, err)
+	require.Equal(t, string(want), string(got),
+		"a signed format has changed: run go test ./client -run Vectors -rewrite, and update clients/typescript")
+}
+
+type vectors struct {
+	t *testing.T
+	n *wire.Network
+}
+
+// submissions lists drafts with what they become when signed by both seeds, and returns the last.
+func (v vectors) submissions() (all []object, last *wire.Submission) {
+	one, two := client.Leg{Chain: "chain-1", Method: "ping"}, client.Leg{Chain: "chain-2", Method: "ping"}
+	for _, d := range []client.Draft{
+		{Legs: []client.Leg{two}},
+		{Legs: []client.Leg{one, two}, Decider: client.NoDecider},
+		{Legs: []client.Leg{one, two}, Decider: "chain-1"},
+		{
+			Legs: []client.Leg{
+				{Chain: "chain-3", Method: "send", Args: object{"amount": uint64(math.MaxUint64)}, Memo: make([]byte, 130)},
+				{Chain: "chain-2", Method: "tüür", Args: object{"note": "⚓"}, Signer: bob.Public()},
+			},
+			Messages: []client.Message{{From: "chain-3", To: "chain-2", Data: []byte{0, 255}}},
+		},
+	} {
+		d.Expiry, d.Salt = time.UnixMilli(1_800_000_000_123), [8]byte{1, 2, 3, 4, 5, 6, 7, 8}
+		s, err := client.Build(v.n, d, alice, bob)
+		require.NoError(v.t, err)
+		legs, messages := []object{}, []object{}
+		for i, leg := range s.Draft().Legs {
+			legs = append(legs, object{
+				"chain": leg.Chain, "method": leg.Method, "args": d.Legs[i].Args, "memo": hex.EncodeToString(leg.Memo),
+				"signer": leg.Signer,
+			})
+		}
+		for _, m := range d.Messages {
+			messages = append(messages, object{"from": m.From, "to": m.To, "data": hex.EncodeToString(m.Data)})
+		}
+		all, last = append(all, object{
+			"legs": legs, "messages": messages, "decider": d.Decider, "expiry_ms": d.Expiry.UnixMilli(),
+			"salt": hex.EncodeToString(d.Salt[:]), "id": s.ID(), "bytes": hex.EncodeToString(s.Bytes()),
+		}), new(wire.Submission)
+		require.NoError(v.t, codec.Decode(s.Bytes(), last))
+	}
+	return all, last
+}
+
+func (v vectors) signed(chain wire.ChainID, statement wire.Statement) string {
+	quorum := endorse(v.n.Executors(chain), statement.Digest(v.n))
+	return hexOf(statement) + hexOf(codec.Func(func(c *codec.Coder) { codec.List(c, &quorum, wire.MaxMembers) }))
+}
+
+func (v vectors) proof(chain wire.ChainID, outcome wire.Outcome) object {
+	tree := wire.Outcomes{{}, {}, {}, {}, outcome}.Tree()
+	attestation := wire.Attestation{Chain: chain, Slot: 300, Root: sig.Hash{7}, Outcomes: tree.Root(), Count: 5, First: 10}
+	return object{
+		"proven_outcome":     hexOf(&wire.ProvenOutcome{Outcome: outcome, Index: 4, Proof: tree.Proof(4)}),
+		"signed_attestation": v.signed(chain, &attestation),
+	}
+}
+
+func committed(s *wire.Submission) wire.Outcome {
+	return wire.Outcome{
+		ID: s.Header.ID(), Place: place, Result: []byte(`{"left":9007199254740993}`),
+		Events: []wire.Event{{Name: "paid", Data: []byte(`{"amount":3}`)}},
+	}
+}
+
+func (v vectors) commit(s *wire.Submission) []object {
+	return []object{v.proof(3, committed(s)), v.proof(2, committed(s))}
+}
+
+// abort has a detail that is not UTF-8, which a client must hash as it is.
+func (v vectors) abort(s *wire.Submission) []object {
+	reason := wire.Reason{Cause: wire.Failed, Name: "sold_out", Detail: "none left\xe2"}
+	return []object{v.proof(2, wire.Outcome{ID: s.Header.ID(), Place: place, Reason: reason, Culprit: 3})}
+}
+
+func (v vectors) absence(s *wire.Submission) string {
+	return v.signed(2, new(wire.AbsenceOf(v.n, 2, s.Header.ID(), s.Header.Expiry)))
+}
+
+func (v vectors) reading() string {
+	question := wire.Question{Query: "balance", Args: []byte(`{"of":1}`)}
+	return v.signed(1, &wire.Reading{Chain: 1, Slot: 300, Root: sig.Hash{7}, Question: question.Digest(), Result: []byte("5")})
+}
+
+func (v vectors) span(s *wire.Submission) object {
+	data := codec.Encode(&wire.SlotOutcomes{Slot: 280, Outcomes: wire.Outcomes{{}}})
+	data = codec.Append(data, &wire.SlotOutcomes{Slot: 300, Outcomes: wire.Outcomes{{}, committed(s)}})
+	span := wire.Span{Chain: 2, From: 100, Until: 400, Outcomes: wire.SpanDigest(data)}
+	return object{"signed_span": v.signed(2, &span), "data": hex.EncodeToString(data)}
+}
+
+// finality makes a block final through a descendant.
+func (v vectors) finality(header *wire.BlockHeader) wire.Finality {
+	child := wire.BlockHeader{Slot: header.Slot + 1, View: header.View + 2, Parent: header.Hash()}
+	ballot := wire.Ballot{Kind: wire.Finalize, View: child.View, Block: child.Hash()}
+	return wire.Finality{Descendants: []wire.BlockHeader{child}, Votes: endorse(v.n.Sequencers(), ballot.Digest(v.n))}
+}
+
+// registry adds "chain-4", and replaces an executor of chain 2 in slot 300 and one of chain 1 in slot 299.
+func (v vectors) registry() object {
+	added := *v.n.Chain(3)
+	added.Name, added.Upgrades = "chain-4", []wire.Upgrade{{Slot: 900, Version: 2}}
+	added.Executors = []wire.Member{{Key: sig.PublicKey{4}, Address: "executor.example:1"}}
+	p := wire.ProvenRegistry{Amendments: []wire.Amendment{{Slot: 20, Change: wire.Change{Expiry: 5, Chain: added}}}}
+	for chain := range wire.ChainID(2) {
+		changed := *v.n.Chain(chain + 1)
+		changed.Executors = append([]wire.Member{{Key: sig.PublicKey{byte(chain)}}}, changed.Executors[1:]...)
+		p.Amendments = append(p.Amendments,
+			wire.Amendment{Slot: 299 + wire.Slot(chain), Change: wire.Change{Revision: 1, Chain: changed}})
+	}
+	p.Header = wire.BlockHeader{Slot: 400, View: 400, Registry: v.n.Amended(p.Amendments...).Registry()}
+	p.Finality = v.finality(&p.Header)
+	require.NoError(v.t, v.n.Clone().Learn(&p))
+	return object{"proven_registry": hexOf(&p), "first_change_digest": p.Amendments[0].Change.Digest(v.n)}
+}
+
+// receipt saves s in a final slot. A copy with a false signature comes first in each section.
+func (v vectors) receipt(s *wire.Submission) object {
+	garbled := wire.Submission{Header: s.Header, Legs: []wire.Leg{s.Legs[0], s.Legs[1]}}
+	garbled.Legs[0].Signature[0]++
+	garbled.Legs[1].Signature[0]++
+	batch := wire.BatchHeader{Lane: wire.Lane{Nonce: math.MaxUint64}, Sequence: 3, LastSlot: 500, Coding: v.n.Coding()}
+	sections := []dispersal.Section{
+		{Chain: 2, Data: s.AppendEntry(garbled.AppendEntry(nil, 1), 1)},
+		{Chain: 3, Data: s.AppendEntry(garbled.AppendEntry(nil, 0), 0)},
+	}
+	dispersal.Seal(&batch, sections)
+	p := wire.ProvenSlice{Slice: wire.Slice{
+		Prev:    6,
+		Batches: []wire.OrderedBatch{{Index: place.Batch, Root: batch.Root(), Header: batch, Signers: []uint8{0, 1, 2, 4, 6}}},
+		Reports: []wire.Report{{Chain: 1, Slot: 5, Prev: 2, Verdicts: []wire.Verdict{{Chains: []wire.ChainID{1, 2}}}}},
+	}}
+	tree := merkle.New([]sig.Hash{p.Slice.Digest(), {1}, {2}, {3}})
+	p.Proof = tree.Proof(0)
+	p.Header = wire.BlockHeader{Slot: place.Slot, View: 9, Time: 1, Lagging: []wire.ChainID{1}, Topics: 4, Slices: tree.Root()}
+	p.Finality = v.finality(&p.Header)
+	require.NoError(v.t, p.Verify(v.n))
+	return object{
+		"proven_slice": hexOf(&p),
+		"sections":     object{"chain-2": hex.EncodeToString(sections[0].Data), "chain-3": hex.EncodeToString(sections[1].Data)},
+	}
+}
+
+// sectionVectors are the roots of sections in which byte i is i*i+1.
+func sectionVectors() (all []object) {
+	for _, coding := range []wire.Coding{{Needed: 1, Shards: 1}, {Needed: 1, Shards: 3}, {Needed: 4, Shards: 12}, {Needed: 14, Shards: 40}} {
+		for _, length := range []int{1, 1001} {
+			section := make([]byte, length)
+			for i := range section {
+				section[i] = byte(i*i + 1)
+			}
+			root := dispersal.SectionRoot(coding, section)
+			all = append(all, object{"needed": coding.Needed, "shards": coding.Shards, "length": length, "root": root})
+		}
+	}
+	return all
+}
+
+// signatures include those on which Ed25519 libraries differ: points of small order, and encodings that are not minimal.
+func (v vectors) signatures() (all []object) {
+	digest := sig.Hash{9}
+	unreduced := sig.PublicKey{0: 0xee, 31: 0x7f} // the identity, as p+1
+	for i := 1; i < 31; i++ {
+		unreduced[i] = 0xff
+	}
+	for _, c := range []struct {
+		key       sig.PublicKey
+		signature sig.Signature
+		valid     bool
+	}{
+		{alice.Public(), alice.Sign(digest), true},
+		{alice.Public(), bob.Sign(digest), false},
+		{sig.PublicKey{}, sig.Signature{}, true},
+		{unreduced, sig.Signature(append(unreduced[:], make([]byte, 32)...)), true},
+		{sig.PublicKey{}, sig.Signature{63: 0x20}, false},
+	} {
+		require.Equal(v.t, c.valid, c.key.Verify(digest, c.signature))
+		all = append(all, object{"key": c.key, "digest": digest, "signature": hexOf(&c.signature), "valid": c.valid})
+	}
+	return all
+}

@@ -1,0 +1,108 @@
+// What the client hands back. Results and events are decoded JSON, in which an integer past 2^53 is a bigint.
+
+/** Where a submission was ordered: its slot, and its batch's position in that slot. */
+export interface Place {
+  slot: number;
+  batch: number;
+}
+
+export interface Reason {
+  /** One of committed, failed, timeout, lagging, conflict, busy and no_hold. */
+  cause: string;
+  /** The application's stable error code, if the cause is failed. */
+  code: string;
+  detail: string;
+}
+
+/** Something that a committed call announced. */
+export interface Event {
+  name: string;
+  data: unknown;
+}
+
+/** How a submission ended. An abort is an ending too, not an error. */
+export interface Ending {
+  id: string;
+  /** It took effect on all its chains. Otherwise it did on none. */
+  committed: boolean;
+  place: Place;
+  /** The slot in which it became final. */
+  slot: number;
+  reason: Reason;
+  /** The chain that an abort is due to. */
+  culprit: string | undefined;
+}
+
+/** An ending as one chain's executors signed it. */
+export interface ChainOutcome extends Ending {
+  chain: string;
+  /** Its position in the chain's serial history within the slot. */
+  index: number;
+  result: unknown;
+  events: Event[];
+}
+
+export interface Outcome extends Ending {
+  /** One for each chain of a commit, in order, and at least one for an abort. Root is the state root after the slot. */
+  legs: (ChainOutcome & { root: string })[];
+}
+
+/** A leg that has run. Nobody vouches for it, and it may yet be rolled back. An integer past 2^53 is a string here. */
+export interface ProvisionalLeg {
+  chain: string;
+  reason: Reason;
+  result: unknown;
+}
+
+export interface Query {
+  chain: string;
+  name: string;
+  /** As a leg's. */
+  args?: unknown;
+}
+
+export interface Reading {
+  chain: string;
+  slot: number;
+  root: string;
+  /** Set, in place of a result, if the application refused the query. */
+  reason: Reason | undefined;
+  result: unknown;
+}
+
+/** The answer to a read. If it is final, all its readings are of one slot. */
+export interface Snapshot {
+  label: "final" | "provisional";
+  /** If provisional, the lowest of the readings' slots. */
+  slot: number;
+  /** In the order of the queries. */
+  readings: Reading[];
+}
+
+/** Every outcome that became final on a chain in the slots from..until, which may be none. */
+export interface Span {
+  chain: string;
+  from: number;
+  until: number;
+  /** In the order of the chain's serial history. */
+  outcomes: ChainOutcome[];
+}
+
+/** What one executor says of its chain. A slot that is not listed has the root of the last one before it. */
+export interface Roots {
+  /** It keeps the roots of the slots from since to head. */
+  since: number;
+  head: number;
+  openLegs: number;
+  roots: { slot: number; root: string }[];
+}
+
+/** One gateway's view of the network. */
+export interface Status {
+  ready: boolean;
+  slot: number;
+  /** Submissions that the gateway has accepted, and that are not final yet. */
+  inFlight: number;
+  chains: { name: string; lagSlots: number; lagging: boolean; shed: number }[];
+  nodes: { name: string; answering: boolean }[];
+}

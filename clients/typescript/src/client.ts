@@ -1,0 +1,300 @@
+import { createConnectTransport } from "@connectrpc/connect-web";
+
+import type { Outcome, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
+import type { Key } from "./crypto.js";
+import { checkingInput, fromAttempt, HarborlineError, messageOf, refused } from "./errors.js";
+import { byPreference, Gateway } from "./gateways.js";
+import { Stage } from "./gen/harborline/v1/gateway_pb.js";
+import { Network } from "./network.js";
+import type { CallOptions, ClientOptions, ReadOptions, SaveOptions, SubmitOptions, WatchOptions } from "./options.js";
+import { type Attempt, pursue } from "./pursuit.js";
+import { planRead, slotOf } from "./read.js";
+import { assemble, gather, type Sections, verifySections } from "./saved.js";
+import { type Draft, Submission } from "./submission.js";
+import { placeOf, provisionalOf, rootsOf, statusOf } from "./unverified.js";
+import { Verifier } from "./verify.js";
+import { watch } from "./watch.js";
+
+const leastPatienceMs = 400;
+const registryPatienceMs = 2_000;
+
+/** A stage of a submission. The place is verified only on request, and the legs never. */
+type News = { place: Place; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expired";
+
+/**
+ * Takes submissions to their final outcomes and reads chains, trusting only the genesis file. It runs nothing between
+ * calls, so there is nothing to close.
+ */
+export class Client {
+  readonly #gateways: Gateway[];
+  readonly #verifier: Verifier;
+  #pending = 0;
+  /** Of any verified outcome. */
+  #newestSlot = 0;
+  /** The smoothed time to an answer. */
+  #latencyMs = 0;
+
+  constructor(
+    readonly network: Network,
+    private readonly options: ClientOptions = {},
+  ) {
+    const {
+      gateways = network.genesis.gateways.map(({ url }) => url),
+      transport = (baseUrl: string) => createConnectTransport({ baseUrl, useBinaryFormat: true }),
+    } = options;
+    if (gateways.length === 0) throw refused("malformed", "a client needs a gateway");
+    this.#gateways = gateways.map((url) => new Gateway(url, transport(url)));
+    this.#verifier = new Verifier(network);
+  }
+
+  /** Makes a client from the text of a genesis file, and learns the chains that were registered since. */
+  static async connect(genesis: string, options: ClientOptions & CallOptions = {}): Promise<Client> {
+    const client = new Client(Network.parse(genesis), options);
+    await client.refresh(options);
+    return client;
+  }
+
+  /**
+   * Brings the network up to a gateway's registry, verified, and returns that gateway's newest slot. Calls do so by
+   * themselves when they meet an unknown chain or new keys, but build cannot.
+   */
+  async refresh(options: CallOptions = {}): Promise<number> {
+    return this.#call(undefined, options, ({ gateway, signal }) => this.#learn(gateway, signal));
+  }
+
+  /** Makes a submission, and signs the legs whose signers are among the keys. */
+  build(draft: Draft, ...keys: Key[]): Submission {
+    return Submission.build(this.network, draft, ...keys);
+  }
+
+  /** Sends a submission and returns its verified outcome. Submitting it again is always safe. */
+  async submit(submission: Submission, options: SubmitOptions = {}): Promise<Outcome> {
+    let { onSaved, onProvisional } = options;
+    return this.#send(submission, options, ({ place, legs, outcome }) => {
+      onSaved?.(place);
+      onSaved = undefined;
+      if (legs) {
+        onProvisional?.(legs);
+        onProvisional = undefined;
+      }
+      return outcome;
+    });
+  }
+
+  /** Sends a submission and returns once it is saved. */
+  async save(submission: Submission, options: SaveOptions = {}): Promise<Place> {
+    return this.#send(submission, options, ({ place }) => place);
+  }
+
+  /** Asks one or several chains at one slot. */
+  async read(queries: Query[], options: ReadOptions = {}): Promise<Snapshot> {
+    await this.#know(
+      queries.map(({ chain }) => chain),
+      options,
+    );
+    const [request, expected] = checkingInput(() => planRead(this.network, queries, options, this.#newestSlot));
+    return this.#call(queries[0]?.chain, options, async ({ gateway, signal }) => {
+      const encoded = (await gateway.rpc.read(request, { signal })).readings.map((reading) => reading.signedReading);
+      return this.#verified(gateway, () => this.#verifier.snapshot(expected, encoded));
+    });
+  }
+
+  /** Gives an id's verified outcome on these of its chains. Without one, it throws pending or not_found. */
+  async lookup(id: string, chains: string[], options: CallOptions = {}): Promise<Outcome> {
+    if (chains.length === 0) throw refused("malformed", "a lookup needs one of the submission's chains");
+    await this.#know(chains, options);
+    return this.#call(chains[0], options, async ({ gateway, signal }) => {
+      const proofs = [];
+      for (let asked = 1; ; asked++) {
+        const [proof] =
+          (await gateway.rpc.lookup({ id, chain: chains[asked - 1] }, { signal })).progress?.outcomes ?? [];
+        if (!proof) {
+          // After one chain's commit, the next has only to reach that slot.
+          throw new HarborlineError("pending", "the id has a place, but no outcome yet", { retryAfterMs: asked - 1 });
+        }
+        proofs.push(proof);
+        const outcome = await this.#outcome(gateway, id.toLowerCase(), chains.slice(0, asked), proofs);
+        if (!outcome.committed || asked === chains.length) return outcome;
+      }
+    });
+  }
+
+  /** Rebuilds a saved submission from storage, byte for byte, given its place and any one of its chains. */
+  async fetch(id: string, place: Place, chain: string, options: CallOptions = {}): Promise<Submission> {
+    checkingInput(() => slotOf(place.slot));
+    await this.#know([chain], options);
+    return this.#call(chain, options, (attempt) => this.#fetch(attempt, id.toLowerCase(), place, [chain]));
+  }
+
+  /** Gives every whole, well-formed submission of a saved batch. A section that is withheld looks like an invalid one. */
+  async fetchBatch(place: Place, options: CallOptions = {}): Promise<Submission[]> {
+    checkingInput(() => slotOf(place.slot));
+    const sections = await this.#call(undefined, options, (attempt) => this.#sections(attempt, place, []));
+    return [...(await gather(this.network, sections)).values()].flatMap((found) => assemble(this.network, found) ?? []);
+  }
+
+  /**
+   * Follows a chain. Each span is verified and starts where the last one ended, so no outcome is forged, left out or
+   * repeated. It outlasts any outage, and ends only with the signal, or with an error that every gateway gave.
+   */
+  async *watch(chain: string, { from = 0, signal }: WatchOptions = {}): AsyncGenerator<Span, void> {
+    checkingInput(() => slotOf(from));
+    await this.#know([chain], { signal });
+    const { id } = this.network.chain(chain);
+    yield* watch({
+      gateways: byPreference(this.#gateways, id),
+      chain,
+      next: from,
+      signal,
+      verify: (gateway, { signedSpan, data }, next) =>
+        this.#verified(gateway, () => this.#verifier.span(id, next, signedSpan, data)),
+    });
+  }
+
+  /** Asks each of a chain's executors for up to limit roots from a slot on. A silent one gives undefined. Unverified. */
+  async roots(chain: string, from: number, limit: number, options: CallOptions = {}): Promise<(Roots | undefined)[]> {
+    const request = { chain, fromSlot: checkingInput(() => slotOf(from)), limit };
+    await this.#know([chain], options);
+    return this.#call(chain, options, async ({ gateway, signal }) =>
+      (await gateway.rpc.roots(request, { signal })).executors.map(rootsOf),
+    );
+  }
+
+  /** Asks a working gateway. Unverified. */
+  async status(options: CallOptions = {}): Promise<Status> {
+    return this.#call(undefined, options, async ({ gateway, signal }) =>
+      statusOf(await gateway.rpc.status({}, { signal })),
+    );
+  }
+
+  /** Passes each stage to hear, until that returns an answer. */
+  async #send<T>(
+    submission: Submission,
+    options: SaveOptions,
+    hear: (news: Exclude<News, "expired">) => T | undefined,
+  ) {
+    if (submission.unsigned.length > 0) throw refused("bad_signature", `${submission.unsigned.join()} has yet to sign`);
+    const lastRegistered = Math.max(...submission.chains.map((chain) => this.network.chain(chain).id));
+    const follow = async (attempt: Attempt) => {
+      for await (const news of this.#follow(attempt, submission, options)) {
+        const answer = news === "expired" ? news : attempt.callBack(() => hear(news));
+        if (answer !== undefined) return answer;
+      }
+      throw new Error("the stream ended early");
+    };
+    const answer = await this.#call(lastRegistered, options, follow, true);
+    if (answer === "expired") throw refused("expired", "it was never ordered, and no longer can be");
+    return answer;
+  }
+
+  async *#follow(attempt: Attempt, submission: Submission, { verifySaved = false }: SaveOptions): AsyncGenerator<News> {
+    const { gateway, signal } = attempt;
+    let saved: Place | undefined;
+    for await (const { progress } of gateway.rpc.follow({ submission: submission.toBytes() }, { signal })) {
+      attempt.heard();
+      if (progress?.stage === Stage.EXPIRED) {
+        await this.#verified(gateway, () => this.#verifier.absence(submission, progress.signedAbsence));
+        yield "expired";
+      } else if (progress?.stage === Stage.FINAL) {
+        const outcome = await this.#outcome(gateway, submission.id, submission.chains, progress.outcomes);
+        yield { place: outcome.place, outcome };
+      } else if (progress) {
+        if (!saved && verifySaved) await this.#checkReceipt(attempt, submission, placeOf(progress.place));
+        saved ??= placeOf(progress.place);
+        yield {
+          place: saved,
+          legs: progress.stage === Stage.PROVISIONAL ? progress.provisional.map(provisionalOf) : undefined,
+        };
+      }
+    }
+  }
+
+  async #checkReceipt(attempt: Attempt, submission: Submission, place: Place): Promise<void> {
+    try {
+      await this.#fetch(attempt, submission.id, place, submission.chains);
+    } catch (cause) {
+      const error = fromAttempt(cause);
+      throw ["unavailable", "overloaded", "unverified"].includes(error.code)
+        ? error
+        : unverified(attempt.gateway, error);
+    }
+  }
+
+  async #fetch(attempt: Attempt, id: string, place: Place, chains: string[]): Promise<Submission> {
+    const sections = await this.#sections(attempt, place, chains);
+    const found = (await gather(this.network, sections, id)).get(id);
+    const all = found?.header.legs.map((leg) => this.network.chain(leg.chain).name) ?? [];
+    if (all.length > chains.length) return this.#fetch(attempt, id, place, all);
+    const submission = found && assemble(this.network, found);
+    if (submission) return submission;
+    throw new HarborlineError("not_found", `batch ${place.batch} of slot ${place.slot} does not hold that submission`);
+  }
+
+  async #sections({ gateway, signal }: Attempt, place: Place, chains: string[]): Promise<Sections> {
+    const reply = await gateway.rpc.fetch(
+      { place: { slot: BigInt(place.slot), batch: place.batch }, chains },
+      { signal },
+    );
+    return this.#verified(gateway, () => verifySections(this.network, place, reply));
+  }
+
+  async #outcome(gateway: Gateway, ...claim: Parameters<Verifier["outcome"]>): Promise<Outcome> {
+    const outcome = await this.#verified(gateway, () => this.#verifier.outcome(...claim));
+    this.#newestSlot = Math.max(this.#newestSlot, outcome.slot);
+    return outcome;
+  }
+
+  /** An answer that does not hold gets a second look if the registry has changed, since new keys may have signed it. */
+  async #verified<T>(gateway: Gateway, check: () => Promise<T>): Promise<T> {
+    const known = this.network.changes;
+    try {
+      return await check();
+    } catch (cause) {
+      await this.#learn(gateway, AbortSignal.timeout(registryPatienceMs)).catch(() => undefined);
+      if (this.network.changes === known) throw unverified(gateway, cause);
+      return this.#verified(gateway, check);
+    }
+  }
+
+  async #learn(gateway: Gateway, signal: AbortSignal): Promise<number> {
+    const { provenRegistry, slot } = await gateway.registry.registry(
+      { knownChanges: this.network.changes },
+      { signal },
+    );
+    if (provenRegistry.length > 0) {
+      await this.network.learn(provenRegistry).catch((cause: unknown) => Promise.reject(unverified(gateway, cause)));
+    }
+    return Number(slot);
+  }
+
+  async #know(chains: string[], options: CallOptions): Promise<void> {
+    if (chains.some((chain) => !this.network.find(chain))) await this.refresh(options);
+  }
+
+  async #call<T>(
+    chain: string | number | undefined,
+    { signal }: CallOptions,
+    attempt: (attempt: Attempt) => Promise<T>,
+    submits = false,
+  ): Promise<T> {
+    const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384 } = this.options;
+    const gateways = byPreference(this.#gateways, chain === undefined ? 0 : this.network.chain(chain).id);
+    if (this.#pending >= maxPending) throw refused("buffer_full", "too many calls are pending", { retryAfterMs: 20 });
+    const [began, patienceMs] = [performance.now(), Math.max(leastPatienceMs, 4 * this.#latencyMs)];
+    this.#pending++;
+    try {
+      const answer = await pursue({ gateways, attempt, submits, patienceMs, retryForMs, timeoutMs, signal });
+      // An outage is no measure of a link, so a sample counts only up to the patience.
+      this.#latencyMs += (Math.min(performance.now() - began, patienceMs) - this.#latencyMs) / 16;
+      return answer;
+    } finally {
+      this.#pending--;
+    }
+  }
+}
+
+function unverified(gateway: Gateway, cause: unknown): HarborlineError {
+  return new HarborlineError("unverified", `the answer of ${gateway.url} does not hold: ${messageOf(cause)}`, {
+    cause,
+  });
+}

@@ -1,0 +1,94 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+
+import { toUtf8 } from "./codec.js";
+
+/** SHA-256 of a tag, a zero byte and the data, in hex. */
+export function digest(tag: string, ...parts: Uint8Array[]): string {
+  const hash = sha256.create().update(toUtf8(`${tag}\0`));
+  for (const part of parts) hash.update(part);
+  return bytesToHex(hash.digest());
+}
+
+/** An Ed25519 private key. Printing or serializing it shows only the public half. */
+export class Key {
+  readonly #seed: Uint8Array;
+  /** The public key in hex, as applications take it. */
+  readonly account: string;
+
+  private constructor(seed: Uint8Array) {
+    this.#seed = seed;
+    this.account = bytesToHex(ed25519.getPublicKey(seed));
+  }
+
+  static generate(): Key {
+    return new Key(randomBytes(32));
+  }
+
+  /** Takes 32 bytes, or their hex as in an unencrypted key file. */
+  static fromSeed(seed: Uint8Array | string): Key {
+    if (typeof seed === "string" ? !/^[0-9a-f]{64}$/i.test(seed.trim()) : seed.length !== 32) {
+      throw new Error("a key's seed is 32 bytes, or 64 hex digits; an encrypted key file must be exported first");
+    }
+    return new Key(typeof seed === "string" ? hexToBytes(seed.trim()) : Uint8Array.from(seed));
+  }
+
+  /** Returns the secret, in hex. */
+  exportSeed(): string {
+    return bytesToHex(this.#seed);
+  }
+
+  /** Signs a digest, such as a submission's id. */
+  sign(digest: string): Uint8Array {
+    return ed25519.sign(hexToBytes(digest), this.#seed);
+  }
+}
+
+/** Checks a signature under ZIP-215 rules, as every node does. */
+export function verify(account: string, digest: string, signature: Uint8Array): boolean {
+  return (
+    signature.length === 64 && ed25519.verify(signature, hexToBytes(digest), hexToBytes(account), { zip215: true })
+  );
+}
+
+/**
+ * Gives the same answer as verify, sooner. The platform's Ed25519 accepts only a subset of what ZIP-215 does, so its
+ * yes stands, while its no, or its absence, leaves the question to verify.
+ */
+export async function verifyFast(account: string, digest: string, signature: Uint8Array): Promise<boolean> {
+  try {
+    const key = await crypto.subtle.importKey("raw", hexToBytes(account), "Ed25519", false, ["verify"]);
+    if (await crypto.subtle.verify("Ed25519", key, Uint8Array.from(signature), hexToBytes(digest))) return true;
+  } catch {
+    // An old browser, or a page that is not a secure context.
+  }
+  return verify(account, digest, signature);
+}
+
+const join = (left: string, right: string) => bytesToHex(sha256(hexToBytes(`01${left}${right}`)));
+
+/** The root over a list that is not empty. Neighbours are hashed in pairs, and an odd last node moves up unchanged. */
+export function merkleRoot(leaves: string[]): string {
+  let level = leaves;
+  while (level.length > 1) {
+    level = level.flatMap((left, i, all) => {
+      const right = all[i + 1];
+      return i % 2 === 1 ? [] : [right === undefined ? left : join(left, right)];
+    });
+  }
+  return level.join();
+}
+
+/** Reports whether leaf stands at index among the count leaves under root. */
+export function merkleHolds(root: string, leaf: string, index: number, count: number, proof: string[]): boolean {
+  if (index >= count) return false;
+  let used = 0;
+  for (; count > 1; index = Math.floor(index / 2), count = Math.ceil(count / 2)) {
+    if (index % 2 === 0 && index + 1 === count) continue;
+    const sibling = proof[used++];
+    if (sibling === undefined) return false;
+    leaf = index % 2 === 0 ? join(leaf, sibling) : join(sibling, leaf);
+  }
+  return used === proof.length && leaf === root;
+}

@@ -1,0 +1,69 @@
+import { ConnectError } from "@connectrpc/connect";
+
+import { RefusalSchema } from "./gen/harborline/v1/gateway_pb.js";
+
+interface Facts {
+  retryAfterMs?: number;
+  chain?: string;
+  cause?: unknown;
+}
+
+/** Every error of the client, but for the reason of an AbortSignal and what a callback throws. */
+export class HarborlineError extends Error {
+  override readonly name = "HarborlineError";
+  /** Positive if the same request may succeed later. */
+  readonly retryAfterMs: number;
+  /** The chain that the error is due to, if any. */
+  readonly chain: string | undefined;
+  /**
+   * None of this call's attempts to send the submission can be ordered. If false, its fate is unknown: submit it
+   * again, or look it up.
+   */
+  refused = false;
+
+  constructor(
+    /** A gateway's stable code, or expired, pending, unverified, timeout or buffer_full. */
+    readonly code: string,
+    message: string,
+    facts: Facts = {},
+  ) {
+    super(message.startsWith(code) ? message : `${code}: ${message}`, "cause" in facts ? { cause: facts.cause } : {});
+    this.retryAfterMs = facts.retryAfterMs ?? 0;
+    this.chain = facts.chain === "" ? undefined : facts.chain;
+  }
+
+  get retryable(): boolean {
+    return this.retryAfterMs > 0;
+  }
+}
+
+export function refused(code: string, message: string, facts?: Facts): HarborlineError {
+  return Object.assign(new HarborlineError(code, message, facts), { refused: true });
+}
+
+export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
+
+/** Runs a step that fails only on a caller's bad input. */
+export function checkingInput<T>(step: () => T): T {
+  try {
+    return step();
+  } catch (error) {
+    throw error instanceof HarborlineError ? error : refused("malformed", messageOf(error), { cause: error });
+  }
+}
+
+/** Converts an attempt's error. Its refused says that this attempt left nothing that could be ordered. */
+export function fromAttempt(error: unknown): HarborlineError {
+  if (error instanceof HarborlineError) return error;
+  const [refusal] = ConnectError.from(error).findDetails(RefusalSchema);
+  const converted = refusal
+    ? new HarborlineError(refusal.code, refusal.message, { retryAfterMs: refusal.retryAfterMs, chain: refusal.chain })
+    : new HarborlineError("unavailable", `no gateway answers: ${messageOf(error)}`, { retryAfterMs: 20, cause: error });
+  converted.refused = refusal ? refusal.code !== "outcome_unknown" : neverConnected(error);
+  return converted;
+}
+
+// Only Node tells this apart from a connection that broke.
+function neverConnected(error: unknown): boolean {
+  return error instanceof Error && (("code" in error && error.code === "ECONNREFUSED") || neverConnected(error.cause));
+}

@@ -1,0 +1,67 @@
+import { type Client, createClient, type Transport } from "@connectrpc/connect";
+
+import type { HarborlineError } from "./errors.js";
+import { GatewayService } from "./gen/harborline/v1/gateway_pb.js";
+import { RegistryService } from "./gen/harborline/v1/registry_pb.js";
+
+// How long a gateway is avoided after it broke or was outrun, and after a forgery.
+const failurePenaltyMs = 5_000;
+const forgeryPenaltyMs = 60_000;
+const firstBackoffMs = 20;
+const maxBackoffMs = 1_000;
+
+export class Gateway {
+  readonly rpc: Client<typeof GatewayService>;
+  readonly registry: Client<typeof RegistryService>;
+  #avoidUntil = 0;
+
+  constructor(
+    readonly url: string,
+    transport: Transport,
+  ) {
+    this.rpc = createClient(GatewayService, transport);
+    this.registry = createClient(RegistryService, transport);
+  }
+
+  /** How much longer it is avoided. */
+  penalty(now: number): number {
+    return Math.max(this.#avoidUntil - now, 0);
+  }
+
+  avoid(ms = failurePenaltyMs): void {
+    this.#avoidUntil = Math.max(this.#avoidUntil, performance.now() + ms);
+  }
+
+  /** Reports whether an error is this gateway's own, so that another may do better, and if so avoids it. */
+  blame(error: HarborlineError): boolean {
+    if (error.code === "unverified") this.avoid(forgeryPenaltyMs);
+    else if (error.code === "unavailable" && error.chain === undefined) this.avoid();
+    else return false;
+    return true;
+  }
+}
+
+/**
+ * Gives a chain's usual gateway: the least loaded so far, if a chain's traffic is in inverse proportion to its id.
+ * All clients with the same gateways agree, which keeps a batch's sections few.
+ */
+export function usualGateway(chain: number, gateways: number): number {
+  const load = new Array<number>(gateways).fill(0);
+  let lightest = 0;
+  for (let id = 1; id <= chain; id++) {
+    lightest = load.indexOf(Math.min(...load));
+    load[lightest] = (load[lightest] ?? 0) + 1 / id;
+  }
+  return lightest;
+}
+
+/** Orders gateways for a chain: its usual one first, and those that are avoided last. */
+export function byPreference(gateways: Gateway[], chain: number): Gateway[] {
+  const [usual, now] = [usualGateway(chain, gateways.length), performance.now()];
+  return [...gateways.slice(usual), ...gateways.slice(0, usual)].sort((a, b) => a.penalty(now) - b.penalty(now));
+}
+
+/** How long to wait after some failures: no less than the gateway asked, and spread over half as much again. */
+export function backoffMs(failures: number, retryAfterMs: number): number {
+  return Math.max(retryAfterMs, Math.min(firstBackoffMs * 2 ** failures, maxBackoffMs)) * (1 + Math.random() / 2);
+}

@@ -1,0 +1,120 @@
+import { decode, type Decoded, encode } from "./codec.js";
+import { verifyFast } from "./crypto.js";
+import { checkingInput, refused } from "./errors.js";
+import { parseJson } from "./json.js";
+import * as wire from "./wire.js";
+
+export type Genesis = Decoded<typeof wire.genesis>;
+
+/** A chain's entry in the registry. Its id is its position there, from 1. */
+export type Chain = Decoded<typeof wire.chain> & { id: number };
+
+type Members = readonly { key: string }[];
+
+/** A genesis, with the changes to its registry as far as they have been learnt. The genesis is all that is trusted. */
+export class Network {
+  readonly id: string;
+  readonly #chains: Chain[] = [];
+  /** Each chain's entries with the slots that admitted them, oldest first. One is in force from the next slot. */
+  readonly #history = new Map<string, { admitted: number; executors: Members }[]>();
+  #registry = { changes: 0, digest: wire.zeroHash };
+
+  private constructor(readonly genesis: Genesis) {
+    this.id = wire.genesis.digest(genesis);
+    for (const chain of genesis.chains) this.#put(chain, 0);
+  }
+
+  /** Reads the text of a genesis file. */
+  static parse(json: string): Network {
+    return checkingInput(() => {
+      const file = parseJson(json) as Genesis;
+      if (!Array.isArray(file.chains)) throw new Error("this is not a genesis file");
+      const chains = file.chains.map((chain) => ({ ...omittedFromChains, ...chain }));
+      // Coding it there and back checks each field, and gives each its declared type.
+      return new Network(decode(wire.genesis, encode(wire.genesis, { ...omittedFromGenesis, ...file, chains })));
+    });
+  }
+
+  get chains(): readonly Chain[] {
+    return this.#chains;
+  }
+
+  /** Finds a chain by its name or its id. */
+  find(chain: string | number): Chain | undefined {
+    return typeof chain === "number" ? this.#chains[chain - 1] : this.#chains.find(({ name }) => name === chain);
+  }
+
+  /** Like find, but throws unknown_chain. */
+  chain(chain: string | number): Chain {
+    const found = this.find(chain);
+    if (!found) throw refused("unknown_chain", `the network has no chain ${JSON.stringify(chain)}`);
+    return found;
+  }
+
+  /** How a section is coded: any needed of its shards rebuild it. */
+  get coding(): { needed: number; shards: number } {
+    const shards = this.genesis.storage.length;
+    return { needed: faults(shards) + 1, shards };
+  }
+
+  /** How many changes to the registry have been learnt. */
+  get changes(): number {
+    return this.#registry.changes;
+  }
+
+  /** Takes on the registry of a final block, unless this one is as new. It throws if that is not proven. */
+  async learn(provenRegistry: Uint8Array): Promise<void> {
+    const { header, finality, amendments } = decode(wire.provenRegistry, provenRegistry);
+    await this.checkFinal(header, finality);
+    const missing = header.registry.changes - this.changes;
+    if (missing <= 0) return;
+    const news = amendments.slice(-missing);
+    const digest = news.reduce(
+      (before, amendment) => wire.registryLink.digest({ before, amendment }),
+      this.#registry.digest,
+    );
+    if (digest !== header.registry.digest) throw new Error("the amendments do not lead to the header's registry");
+    for (const { slot, change } of news) this.#put(change.chain, slot);
+    this.#registry = header.registry;
+  }
+
+  #put(chain: Omit<Chain, "id">, admitted: number): void {
+    const id = this.find(chain.name)?.id ?? this.#chains.length + 1;
+    this.#chains[id - 1] = { ...chain, id };
+    this.#history.set(chain.name, [...(this.#history.get(chain.name) ?? []), { admitted, executors: chain.executors }]);
+  }
+
+  /** Throws unless a majority of those who are a chain's executors in a slot signed the digest. */
+  async checkExecutors(chain: number, slot: number, digest: string, signatures: wire.Quorum): Promise<void> {
+    const history = this.#history.get(this.chain(chain).name) ?? [];
+    const executors = history.findLast(({ admitted }, i) => admitted < slot || i === 0)?.executors ?? [];
+    await checkQuorum(executors, Math.floor(executors.length / 2) + 1, digest, signatures);
+  }
+
+  /** Throws unless a quorum of the sequencers voted to finalize the block, or the last of these descendants. */
+  async checkFinal(header: wire.BlockHeader, finality: wire.Finality): Promise<void> {
+    let [block, view] = [wire.blockHeader.digest(header), header.view];
+    for (const child of finality.descendants) {
+      if (child.parent !== block) throw new Error("the headers do not form a chain");
+      [block, view] = [wire.blockHeader.digest(child), child.view];
+    }
+    const { sequencers } = this.genesis;
+    const digest = wire.ballot.digest({ kind: wire.finalizeKind, view, block }, this.id);
+    await checkQuorum(sequencers, sequencers.length - faults(sequencers.length), digest, finality.votes);
+  }
+}
+
+const omittedFromGenesis = { admins: { keys: [], threshold: 0 } };
+const omittedFromChains = { contended: false, holds_for: [], owner: wire.zeroHash, upgrades: [] };
+
+const faults = (members: number) => Math.floor((members - 1) / 3);
+
+async function checkQuorum(members: Members, quorum: number, digest: string, signatures: wire.Quorum): Promise<void> {
+  const holds = async ({ index, signature }: wire.Quorum[number], i: number) => {
+    const member = members[index];
+    return member && index > (signatures[i - 1]?.index ?? -1) && (await verifyFast(member.key, digest, signature));
+  };
+  if (signatures.length !== quorum || !(await Promise.all(signatures.map(holds))).every(Boolean)) {
+    throw new Error("the signatures are not a valid quorum");
+  }
+}

@@ -1,0 +1,48 @@
+import type { Transport } from "@connectrpc/connect";
+
+import type { Place, ProvisionalLeg } from "./answers.js";
+
+export interface ClientOptions {
+  /** The URLs to use, for instance those of proxies. The default is every gateway in the genesis file. */
+  gateways?: string[];
+  /** How long retryable refusals are retried; 3,000 by default. What may be ordered already is pursued to the timeout. */
+  retryForMs?: number;
+  /** The longest wait for an outcome or any other answer; 90,000 by default. */
+  timeoutMs?: number;
+  /** The most calls that may be unanswered; 16,384 by default. More are refused with buffer_full. */
+  maxPending?: number;
+  /** Replaces the transport, which by default is Connect over fetch. */
+  transport?: (url: string) => Transport;
+}
+
+export interface CallOptions {
+  /** Ends the wait. That withdraws no submission. */
+  signal?: AbortSignal;
+}
+
+export interface SaveOptions extends CallOptions {
+  /** Believe a receipt only once the slot is proven final and the submission has been rebuilt from storage. */
+  verifySaved?: boolean;
+}
+
+/** Each callback is called at most once, in this order. One that throws ends the wait with its error. */
+export interface SubmitOptions extends SaveOptions {
+  onSaved?: (place: Place) => void;
+  /** Skipped if the outcome overtakes it. */
+  onProvisional?: (legs: ProvisionalLeg[]) => void;
+}
+
+/** By default a read is final, and no older than any outcome that any client was told before it began. */
+export interface ReadOptions extends CallOptions {
+  /** Check a final read against the signatures of a quorum of each chain's executors. */
+  verify?: boolean;
+  /** Read each chain's newest state, with unresolved work. */
+  provisional?: boolean;
+  atLeast?: number;
+  exactly?: number;
+}
+
+export interface WatchOptions extends CallOptions {
+  /** The first slot. To resume, give the last span's until plus one. The default is a gateway's next slot. */
+  from?: number;
+}

@@ -1,0 +1,90 @@
+// Checks of saved data: that a final slot lists a section, and that the section holds a submission's leg.
+
+import type { Place } from "./answers.js";
+import { decode, type Decoded, encode, Reader } from "./codec.js";
+import { merkleHolds, verifyFast } from "./crypto.js";
+import { sectionRoot } from "./erasure.js";
+import type { Network } from "./network.js";
+import { checkHeader, Submission } from "./submission.js";
+import { must } from "./verify.js";
+import * as wire from "./wire.js";
+
+/** The sections of one batch, by chain id. */
+export type Sections = Map<number, Uint8Array>;
+
+/** Returns the sections, if a final slot lists each one's root at the place. An empty one stands for an invalid one. */
+export async function verifySections(
+  network: Network,
+  place: Place,
+  reply: { provenSlice: Uint8Array; sections: { chain: string; data: Uint8Array }[] },
+): Promise<Sections> {
+  const { header, finality, topic, slice, proof } = decode(wire.provenSlice, reply.provenSlice);
+  must(merkleHolds(header.slices, wire.slice.digest(slice), topic, header.topics, proof), "the header lacks the slice");
+  await network.checkFinal(header, finality);
+  must(header.registry.changes <= network.changes, "the slot has a newer registry than the gateway proves");
+  const batch = slice.batches.find(({ index }) => index === place.batch);
+  must(batch && header.slot === place.slot, "the slice does not have the place");
+  const sections: Sections = new Map();
+  for (const { chain, data } of reply.sections.filter((section) => section.data.length > 0)) {
+    const { id } = network.chain(chain);
+    const ordered = batch.header.sections.find((section) => section.chain === id);
+    must(
+      ordered?.length === data.length && ordered.root === sectionRoot(network.coding, data),
+      `the section of ${chain} is not the one that was ordered`,
+    );
+    sections.set(id, data);
+  }
+  return sections;
+}
+
+/** A submission's header, with those of its legs that were found. */
+export interface Pieces {
+  header: wire.Header;
+  legs: (wire.Leg | undefined)[];
+}
+
+/** Gathers the entries of one id, or of all. Like executors it counts only those that are well formed. */
+export async function gather(network: Network, sections: Sections, wanted?: string): Promise<Map<string, Pieces>> {
+  const candidates = [...sections]
+    .sort(([a], [b]) => a - b)
+    .flatMap(([chain, data]) =>
+      entriesOf(data).map((entry) => ({ ...entry, chain, id: wire.header.digest(entry.header) })),
+    )
+    .filter(({ id }) => wanted === undefined || id === wanted);
+  const valid = await Promise.all(candidates.map((candidate) => wellFormed(network, candidate)));
+  const found = new Map<string, Pieces>();
+  for (const { id, chain, header, leg } of candidates.filter((_, i) => valid[i])) {
+    const pieces = found.get(id) ?? { header, legs: header.legs.map(() => undefined) };
+    pieces.legs[header.legs.findIndex((ref) => ref.chain === chain)] ??= leg;
+    found.set(id, pieces);
+  }
+  return found;
+}
+
+/** Returns undefined if a leg is missing. */
+export function assemble(network: Network, { header, legs }: Pieces): Submission | undefined {
+  if (!legs.every((leg) => leg !== undefined)) return undefined;
+  return Submission.parse(network, encode(wire.submission, { header, legs }));
+}
+
+type Entry = Decoded<typeof wire.entry>;
+
+function entriesOf(section: Uint8Array): Entry[] {
+  const entries = [];
+  try {
+    for (const input = new Reader(section); input.left > 0;) entries.push(wire.entry.read(input));
+  } catch {
+    // Nothing counts from the first entry on that does not decode.
+  }
+  return entries;
+}
+
+async function wellFormed(network: Network, { id, chain, header, leg }: Entry & { id: string; chain: number }) {
+  try {
+    checkHeader(network, header);
+  } catch {
+    return false;
+  }
+  const listed = header.legs.find((ref) => ref.chain === chain);
+  return listed?.digest === wire.unsignedLeg.digest(leg) && (await verifyFast(leg.signer, id, leg.signature));
+}

@@ -1,0 +1,193 @@
+import { randomBytes } from "@noble/hashes/utils.js";
+
+import { decode, encode, fromUtf8, toUtf8 } from "./codec.js";
+import { type Key, verify } from "./crypto.js";
+import { checkingInput, refused } from "./errors.js";
+import { fromJsonBytes, toJsonBytes } from "./json.js";
+import type { Network } from "./network.js";
+import * as wire from "./wire.js";
+
+/** One call on one chain. */
+export interface Leg {
+  chain: string;
+  method: string;
+  /** Written as JSON, in which a bigint is a number. A Uint8Array is taken to be JSON already. The default is {}. */
+  args?: unknown;
+  /** Signed and stored, but not shown to the application. */
+  memo?: Uint8Array;
+  /** The account that makes the call. The default is that of the first key given to build. */
+  signer?: string;
+}
+
+/** What the leg on one chain must send, and the leg on another must receive. */
+export interface Message {
+  from: string;
+  to: string;
+  /** The exact bytes. Any other value is written as JSON, with its fields in the order given. */
+  data: unknown;
+}
+
+/** A transaction (one leg) or a bundle (two to eight, on distinct chains). */
+export interface Draft {
+  legs: Leg[];
+  messages?: Message[];
+  /** The chain whose leg runs last and holds no key, or null. The default is the bundle's first contended chain. */
+  decider?: string | null;
+  /** The last time at which it may be ordered. The default is a minute from now. */
+  expiry?: Date;
+  /** Eight bytes that set it apart from other submissions of the same calls. The default is random. */
+  salt?: Uint8Array;
+}
+
+const defaultLifetimeMs = 60_000;
+const isBlank = (signature: Uint8Array) => signature.every((byte) => byte === 0);
+
+/** A draft in its canonical form. It may be sent any number of times, to any gateways, and takes effect at most once. */
+export class Submission {
+  /** The digest of its header. Signing does not change it. */
+  readonly id: string;
+  readonly #body: wire.Body;
+
+  private constructor(
+    private readonly network: Network,
+    body: wire.Body,
+  ) {
+    this.id = wire.header.digest(body.header);
+    this.#body = body;
+  }
+
+  /** Makes a submission, and signs the legs whose signers are among the keys. Other signers add theirs with sign. */
+  static build(network: Network, draft: Draft, ...keys: Key[]): Submission {
+    const encoded = checkingInput(() => encode(wire.submission, bodyOf(network, draft, keys[0])));
+    const submission = Submission.parse(network, encoded);
+    submission.#sign(keys);
+    return submission;
+  }
+
+  /** Reads what toBytes returned, for instance to co-sign it. */
+  static parse(network: Network, data: Uint8Array): Submission {
+    checkSize("the submission", data.length, wire.maxSubmissionBytes);
+    return checkingInput(() => {
+      const body = decode(wire.submission, Uint8Array.from(data));
+      checkHeader(network, body.header);
+      const digests = body.legs.map((leg) => wire.unsignedLeg.digest(leg));
+      if (digests.join() !== body.header.legs.map((leg) => leg.digest).join()) {
+        throw new Error("the legs differ from their digests in the header");
+      }
+      return new Submission(network, body);
+    });
+  }
+
+  toBytes(): Uint8Array {
+    return encode(wire.submission, this.#body);
+  }
+
+  /** The legs' chains, in order. */
+  get chains(): string[] {
+    return this.#body.header.legs.map((leg) => this.network.chain(leg.chain).name);
+  }
+
+  /** In microseconds since 1970. */
+  get expiryMicros(): bigint {
+    return this.#body.header.expiry;
+  }
+
+  /** The accounts that have yet to sign. */
+  get unsigned(): string[] {
+    return [...new Set(this.#body.legs.filter((leg) => isBlank(leg.signature)).map((leg) => leg.signer))];
+  }
+
+  /** Shows all that a signature agrees to. Arguments are decoded; messages stay bytes. */
+  toDraft(): Required<Draft> {
+    const { header, legs } = structuredClone(this.#body);
+    const name = (chain = 0) => this.network.chain(chain).name;
+    return {
+      legs: legs.map(({ method, args, memo, signer }, i) => ({
+        chain: name(header.legs[i]?.chain),
+        method: fromUtf8(method),
+        args: fromJsonBytes(args),
+        memo,
+        signer,
+      })),
+      messages: header.messages.map(({ from, to, data }) => ({ from: name(from), to: name(to), data })),
+      decider: header.decider === 0 ? null : name(header.decider),
+      expiry: new Date(Number(header.expiry / 1000n)),
+      salt: header.salt,
+    };
+  }
+
+  /** Signs the legs whose signers are among the keys. A signature covers the whole bundle, so read toDraft first. */
+  sign(...keys: Key[]): this {
+    if (!this.#sign(keys)) throw refused("bad_signature", "no leg has one of these keys as its signer");
+    return this;
+  }
+
+  /** Takes a signature of the id that was made elsewhere. */
+  addSignature(account: string, signature: Uint8Array): this {
+    if (!this.unsigned.includes(account) || !verify(account, this.id, signature)) {
+      throw refused("bad_signature", "this is not a signature that the submission lacks");
+    }
+    this.#setSignature(account, Uint8Array.from(signature));
+    return this;
+  }
+
+  #sign(keys: Key[]): boolean {
+    const signers = keys.filter((key) => this.#body.legs.some((leg) => leg.signer === key.account));
+    for (const key of signers) this.#setSignature(key.account, key.sign(this.id));
+    return signers.length > 0;
+  }
+
+  #setSignature(account: string, signature: Uint8Array): void {
+    for (const leg of this.#body.legs) if (leg.signer === account) leg.signature = signature;
+  }
+}
+
+function checkSize(what: string, length: number, limit: number): void {
+  if (length > limit) throw refused("too_large", `${what} has ${length} bytes, and the limit is ${limit}`);
+}
+
+function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
+  if (draft.legs.length > wire.maxLegs) throw new Error(`a bundle has at most ${wire.maxLegs} legs`);
+  const id = (chain: string) => network.chain(chain).id;
+  const legs = draft.legs.map(({ chain, method, args, memo = new Uint8Array(), signer = firstKey?.account }) => {
+    if (signer === undefined) throw new Error(`the leg on ${chain} has no signer`);
+    const leg = { signer, method: toUtf8(method), args: toJsonBytes(args), memo, signature: new Uint8Array(64) };
+    checkSize(`the leg on ${chain}`, leg.args.length + memo.length, wire.maxSubmissionBytes);
+    return { leg, chain: id(chain), digest: wire.unsignedLeg.digest(leg) };
+  });
+  const messages = (draft.messages ?? []).map(({ from, to, data }) => {
+    const message = { from: id(from), to: id(to), data: toJsonBytes(data) };
+    checkSize("a message between legs", message.data.length, wire.maxMessageBytes);
+    return message;
+  });
+  const contended = draft.legs.find((leg) => legs.length > 1 && network.chain(leg.chain).contended);
+  const { decider = contended?.chain ?? null, salt = randomBytes(8) } = draft;
+  const lifetimeMs = Math.min(defaultLifetimeMs, network.genesis.params.lifetime_seconds * 500);
+  const expiry = BigInt(draft.expiry?.getTime() ?? Date.now() + lifetimeMs) * 1000n;
+  return {
+    header: {
+      version: 1,
+      network: network.id,
+      expiry,
+      salt,
+      legs,
+      decider: decider === null ? 0 : id(decider),
+      messages,
+    },
+    legs: legs.map(({ leg }) => leg),
+  };
+}
+
+/** Holds a header to the rules that need no leg. */
+export function checkHeader(network: Network, header: wire.Header): void {
+  if (header.network !== network.id) throw refused("wrong_network", "the submission was signed for another network");
+  const chains = header.legs.map((leg) => network.chain(leg.chain).id);
+  if (chains.length === 0) throw refused("malformed", "the submission has no leg");
+  if (new Set(chains).size < chains.length) throw refused("duplicate_chain", "two legs are on one chain");
+  if (header.decider !== 0 && (chains.length === 1 || !chains.includes(header.decider))) {
+    throw refused("malformed", "the deciding leg must be one of several legs");
+  }
+  if (header.messages.some(({ from, to }) => from === to || !chains.includes(from) || !chains.includes(to))) {
+    throw refused("malformed", "a message must go from one of its legs to another");
+  }
+}

@@ -1,0 +1,260 @@
+// What is hashed and signed, field for field as in the Go package internal/wire. clients/vectors.json holds both to
+// the same bytes.
+
+import {
+  bool,
+  bytes,
+  type Codec,
+  type Decoded,
+  encode,
+  fixed,
+  hex32,
+  list,
+  struct,
+  text,
+  uint,
+  uint32,
+  uint64,
+  uintUpTo,
+  version,
+} from "./codec.js";
+import { digest } from "./crypto.js";
+
+export const maxSubmissionBytes = 256 << 10;
+export const maxLegs = 8;
+export const maxMessageBytes = 1 << 10;
+const maxChains = 4096;
+const maxMembers = 255;
+const maxList = 1 << 20;
+
+const name = bytes(64);
+const signature = fixed(64);
+const proof = list(hex32, 32);
+const quorum = list(struct({ index: uintUpTo(255), signature }), maxMembers);
+export type Quorum = Decoded<typeof quorum>;
+
+/** A format whose digest has a tag of its own. */
+export interface Tagged<T> extends Codec<T> {
+  /** What nodes sign also covers the network's id. */
+  digest(value: T, network?: string): string;
+}
+
+function tagged<T>(tag: string, codec: Codec<T>): Tagged<T> {
+  const prefix = (network?: string) => (network === undefined ? [] : [encode(hex32, network)]);
+  return {
+    ...codec,
+    digest: (value, network) => digest(`harborline/${tag}`, ...prefix(network), encode(codec, value)),
+  };
+}
+
+// The registry. Field names are those of the genesis file.
+
+const member = { key: hex32, address: text(512) };
+const members = list(struct(member), maxMembers);
+
+export const chain = struct({
+  name: text(64),
+  app: text(64),
+  app_version: uint32,
+  genesis: hex32,
+  executors: members,
+  quota_bytes_per_second: uint64,
+  contended: bool,
+  holds_for: list(uint32, maxChains),
+  owner: hex32,
+  upgrades: list(struct({ slot: uint64, version: uint32 }), 256),
+});
+
+export const genesis = tagged(
+  "genesis/1",
+  struct({
+    version: version(1),
+    name: text(64),
+    params: struct({
+      deadline_slots: uint,
+      report_age_slots: uint,
+      patience_slots: uint,
+      heartbeat_slots: uint,
+      batch_life_slots: uint,
+      slot_micros: uint32,
+      lifetime_seconds: uint32,
+    }),
+    sequencers: members,
+    storage: members,
+    gateways: list(struct({ ...member, url: text(512), quota_bytes_per_second: uint64 }), maxMembers),
+    chains: list(chain, maxChains),
+    admins: struct({ keys: list(hex32, 16), threshold: uint }),
+  }),
+);
+
+export const zeroHash = "00".repeat(32);
+export const change = tagged("change/1", struct({ kind: version(1), revision: uint32, expiry: uint64, chain }));
+const amendment = struct({ slot: uint, change });
+export const registryLink = tagged("registry/1", struct({ before: hex32, amendment }));
+
+const registryRef: Codec<{ changes: number; digest: string }> = {
+  write(out, value) {
+    uint32.write(out, value.changes);
+    if (value.changes > 0) hex32.write(out, value.digest);
+  },
+  read(input) {
+    const changes = uint32.read(input);
+    return { changes, digest: changes > 0 ? hex32.read(input) : zeroHash };
+  },
+};
+
+// Submissions.
+
+export const header = tagged(
+  "submission/1",
+  struct({
+    version: version(1),
+    network: hex32,
+    expiry: uint64,
+    salt: fixed(8),
+    legs: list(struct({ chain: uint32, digest: hex32 }), maxLegs),
+    decider: uint32,
+    messages: list(struct({ from: uint32, to: uint32, data: bytes(maxMessageBytes) }), 32),
+  }),
+);
+
+const call = { signer: hex32, method: name, args: bytes(maxSubmissionBytes), memo: bytes(maxSubmissionBytes) };
+export const unsignedLeg = tagged("leg/1", struct(call));
+const leg = struct({ ...call, signature });
+export const submission = struct({ header, legs: list(leg, maxLegs) });
+export const entry = struct({ header, leg });
+
+export type Header = Decoded<typeof header>;
+export type Leg = Decoded<typeof leg>;
+export type Body = Decoded<typeof submission>;
+
+// What executors sign.
+
+const place = struct({ slot: uint, batch: uintUpTo(0xffff) });
+const explanation = struct({ name, detail: bytes(256) });
+const nothing = new Uint8Array();
+
+export type Reason = { cause: number } & Decoded<typeof explanation>;
+const reason: Codec<Reason> = {
+  write(out, value) {
+    uint.write(out, value.cause);
+    if (value.cause !== 0) explanation.write(out, value);
+  },
+  read(input) {
+    const cause = uint.read(input);
+    return { cause, ...(cause === 0 ? { name: nothing, detail: nothing } : explanation.read(input)) };
+  },
+};
+
+export const outcome = tagged(
+  "outcome/1",
+  struct({
+    id: hex32,
+    place,
+    reason,
+    culprit: uint32,
+    result: bytes(1 << 10),
+    events: list(struct({ name, data: bytes(1 << 10) }), 16),
+  }),
+);
+export type Outcome = Decoded<typeof outcome>;
+
+export const provenOutcome = struct({ outcome, index: uint32, proof });
+export const slotOutcomes = struct({ slot: uint, outcomes: list(outcome, maxList) });
+export const spanDigest = (data: Uint8Array): string => digest("harborline/span-outcomes/1", data);
+export const question = tagged("question/1", struct({ query: name, args: bytes(4 << 10) }));
+
+export const attestation = tagged(
+  "attestation/1",
+  struct({
+    chain: uint32,
+    slot: uint,
+    root: hex32,
+    outcomes: hex32,
+    count: uint32,
+    first: uint32,
+  }),
+);
+export const absence = tagged("absence/1", struct({ chain: uint32, id: hex32, from: uint64, until: uint64 }));
+export const reading = tagged(
+  "reading/1",
+  struct({
+    chain: uint32,
+    slot: uint,
+    provisional: bool,
+    root: hex32,
+    question: hex32,
+    reason,
+    result: bytes(256 << 10),
+  }),
+);
+export const span = tagged("span/1", struct({ chain: uint32, from: uint, until: uint, outcomes: hex32 }));
+
+export interface Signed<T> {
+  statement: T;
+  signatures: Quorum;
+}
+export const signed = <T>(statement: Codec<T>): Codec<Signed<T>> =>
+  struct<Signed<T>>({ statement, signatures: quorum });
+
+// The log.
+
+export const blockHeader = tagged(
+  "block/1",
+  struct({
+    slot: uint,
+    view: uint64,
+    parent: hex32,
+    time: uint64,
+    lagging: list(uint32, maxChains),
+    topics: uint32,
+    slices: hex32,
+    body: hex32,
+    registry: registryRef,
+  }),
+);
+export type BlockHeader = Decoded<typeof blockHeader>;
+
+export const finalizeKind = 3;
+export const ballot = tagged("vote/1", struct({ kind: uint, view: uint64, block: hex32 }));
+const finality = struct({ descendants: list(blockHeader, maxList), votes: quorum });
+export type Finality = Decoded<typeof finality>;
+
+const batchHeader = struct({
+  gateway: uint,
+  nonce: uint64,
+  sequence: uint64,
+  lastSlot: uint64,
+  needed: uint,
+  shards: uint,
+  sections: list(struct({ chain: uint32, length: uint32, root: hex32 }), maxChains),
+});
+
+const report = struct({
+  chain: uint32,
+  slot: uint64,
+  prev: uint64,
+  verdicts: list(
+    struct({
+      id: hex32,
+      slot: uint64,
+      batch: uint,
+      chains: list(uint32, maxLegs),
+      reason,
+    }),
+    4096,
+  ),
+});
+
+export const slice = tagged(
+  "slice/1",
+  struct({
+    prev: uint,
+    batches: list(struct({ index: uint, root: hex32, header: batchHeader, signers: list(uint, maxMembers) }), 1024),
+    reports: list(report, 8192),
+  }),
+);
+
+const amendments = list(amendment, maxList);
+export const provenSlice = struct({ header: blockHeader, finality, topic: uint32, slice, proof, amendments });
+export const provenRegistry = struct({ header: blockHeader, finality, amendments });

@@ -1,0 +1,17 @@
+// Everything that needs a real network shares one, since starting it takes longer than the tests.
+
+import { after, describe } from "node:test";
+
+import { testCalls } from "./network/calls.js";
+import { testFailover } from "./network/failover.js";
+import { testLiars } from "./network/liars.js";
+import { testPackage } from "./network/package.js";
+import { startNetwork } from "./support.js";
+
+const net = await startNetwork();
+after(net.stop);
+
+describe("calls", () => testCalls(net));
+describe("failover", () => testFailover(net));
+describe("a lying gateway", () => testLiars(net));
+describe("the package", () => testPackage(net));

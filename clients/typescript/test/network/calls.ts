@@ -1,0 +1,126 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Client, type Draft, Key, type Place, Submission } from "../../src/index.js";
+import { balances, type LocalNetwork, payTwice, rejectsWith } from "../support.js";
+
+export function testCalls({ client, alice, bob }: LocalNetwork): void {
+  const amounts = async (of: Key, options = {}) =>
+    (await client.read(balances(of), options)).readings.map(({ result }) => (result as { balance: number }).balance);
+
+  test("a bundle commits once, and can be read, looked up and fetched", async () => {
+    const shop = Key.generate();
+    const bundle = client.build(payTwice(shop, 30, 5), alice);
+    await rejectsWith(client.lookup(bundle.id, ["payments"]), "not_found");
+    const saved: Place[] = [];
+    const outcome = await client.submit(bundle, { verifySaved: true, onSaved: (place) => saved.push(place) });
+    assert.deepEqual([outcome.committed, saved], [true, [outcome.place]]);
+    assert.deepEqual(await client.submit(bundle), outcome);
+    assert.deepEqual(await client.lookup(bundle.id, bundle.chains), outcome);
+
+    for (const options of [{}, { verify: true }, { atLeast: outcome.slot }, { provisional: true }]) {
+      assert.deepEqual(await amounts(shop, options), [30, 5]);
+    }
+    assert.deepEqual(await amounts(shop, { exactly: outcome.slot - 1, verify: true }), [0, 0]);
+    assert.equal((await client.read(balances(shop), { provisional: true })).label, "provisional");
+
+    assert.deepEqual((await client.fetch(bundle.id, outcome.place, "points")).toBytes(), bundle.toBytes());
+    assert.deepEqual(
+      (await client.fetchBatch(outcome.place)).map(({ id }) => id),
+      [bundle.id],
+    );
+    const roots = await client.roots("payments", outcome.slot, 1);
+    assert.ok(roots.some((executor) => executor?.roots[0]?.root === outcome.legs[0]?.root));
+  });
+
+  test("a failing leg aborts the bundle", async () => {
+    const shop = Key.generate();
+    const { committed, culprit, reason } = await client.submit(client.build(payTwice(shop, 1, 2n ** 60n), alice));
+    assert.deepEqual([committed, culprit, reason.cause], [false, "points", "failed"]);
+    assert.deepEqual(await amounts(shop), [0, 0]);
+  });
+
+  test("two parties co-sign a bundle with a message", async () => {
+    const [from, to] = [client.network.chain("payments"), client.network.chain("exchange")];
+    const offer = client.build(
+      {
+        legs: [
+          { chain: from.name, method: "send", args: { send: [{ chain: to.id, to: bob.account, amount: 7 }] } },
+          {
+            chain: to.name,
+            method: "receive",
+            args: { receive: [{ chain: from.id, amount: 7 }] },
+            signer: bob.account,
+          },
+        ],
+        messages: [{ from: from.name, to: to.name, data: { to: bob.account, amount: 7 } }],
+      },
+      alice,
+    );
+    assert.deepEqual([offer.unsigned, offer.toDraft().decider], [[bob.account], "exchange"]);
+    await rejectsWith(client.submit(offer), "bad_signature", true);
+    assert.throws(() => offer.sign(Key.generate()), /bad_signature/);
+    assert.throws(() => offer.addSignature(bob.account, alice.sign(offer.id)), /bad_signature/);
+
+    const accepted = Submission.parse(client.network, offer.toBytes()).sign(bob);
+    assert.deepEqual(offer.addSignature(bob.account, bob.sign(offer.id)).toBytes(), accepted.toBytes());
+    assert.ok((await client.submit(accepted)).committed);
+  });
+
+  test("the largest submission is saved", async () => {
+    const large = client.build(
+      { legs: [{ chain: "points", method: "send", memo: new Uint8Array(255 << 10).fill(7) }] },
+      bob,
+    );
+    assert.ok((await client.save(large, { verifySaved: true })).slot > 0);
+  });
+
+  test("bad input gets a stable code", async () => {
+    const leg = { chain: "points", method: "send" };
+    const cases: [string, Draft][] = [
+      ["malformed", { legs: [] }],
+      ["malformed", { legs: [leg], decider: "points" }],
+      ["malformed", { legs: [leg], messages: [{ from: "points", to: "cards", data: 1 }] }],
+      ["malformed", { legs: [{ ...leg, signer: "alice" }] }],
+      ["unknown_chain", { legs: [{ ...leg, chain: "nowhere" }] }],
+      ["duplicate_chain", { legs: [leg, leg] }],
+      ["too_large", { legs: [{ ...leg, memo: new Uint8Array(256 << 10) }] }],
+      ["expiry_too_far", { legs: [leg], expiry: new Date(Date.now() + 86_400_000) }],
+      ["expired", { legs: [leg], expiry: new Date(Date.now() - 5_000) }],
+    ];
+    for (const [code, draft] of cases) {
+      await rejectsWith((async () => client.submit(client.build(draft, alice)))(), code, true);
+    }
+    await rejectsWith(client.read(balances(bob), { provisional: true, verify: true }), "malformed");
+    await rejectsWith(client.read(balances(bob), { exactly: -1 }), "malformed");
+    await rejectsWith(new Client(client.network, { maxPending: 0 }).status(), "buffer_full");
+    const [refusal] = (await client.read([{ chain: "points", name: "no-such-query" }], { verify: true })).readings;
+    assert.equal(refusal?.reason?.cause, "failed");
+  });
+
+  test("a callback's error, or a signal, ends the wait", async () => {
+    const bundle = () => client.build(payTwice(bob, 1, 1), alice);
+    await assert.rejects(client.submit(bundle(), { onSaved: () => assert.fail("mine") }), /mine/);
+    const control = new AbortController();
+    const waiting = client.submit(bundle(), control);
+    control.abort(new Error("enough"));
+    await assert.rejects(waiting, /enough/);
+  });
+
+  test("an event stream resumes from a slot", async () => {
+    const pay = () => client.submit(client.build({ legs: [{ chain: "cards", method: "send" }] }, alice));
+    const first = await pay();
+    let from = first.slot;
+    for (let want = first, round = 0; round < 3; round++, want = await pay()) {
+      for await (const span of client.watch("cards", { from })) {
+        from = span.until + 1;
+        if (span.outcomes.length === 0) continue;
+        assert.deepEqual(
+          span.outcomes.map((outcome) => ({ ...outcome, root: want.legs[0]?.root })),
+          want.legs,
+        );
+        break;
+      }
+    }
+  });
+}

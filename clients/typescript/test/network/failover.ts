@@ -1,0 +1,107 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type AddressInfo } from "node:net";
+import { test, type TestContext } from "node:test";
+
+import { Code, ConnectError } from "@connectrpc/connect";
+
+import { RefusalSchema } from "../../src/gen/harborline/v1/gateway_pb.js";
+import { Client, type ClientOptions, Key } from "../../src/index.js";
+import { balances, type LocalNetwork, payTwice, proxy, rejectsWith, serve } from "../support.js";
+
+const refusal = (code: string, retryAfterMs: number) =>
+  new ConnectError(code, Code.ResourceExhausted, {}, [{ desc: RefusalSchema, value: { code, retryAfterMs } }]);
+
+/** Returns the URL of a port that was open a moment ago. */
+async function deadGateway(): Promise<string> {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  return `http://127.0.0.1:${port}`;
+}
+
+export function testFailover({ client: { network }, url, alice }: LocalNetwork): void {
+  const through = (gateways: string[], options: ClientOptions = {}) => new Client(network, { gateways, ...options });
+  // The first chain's usual gateway is the first one.
+  const chain = network.chain(1).name;
+  const payment = (shop = Key.generate()) =>
+    through([url]).build({ legs: [{ chain, method: "transfer", args: { to: shop.account, amount: 1 } }] }, alice);
+  const afterSaved = (t: TestContext, then: () => Promise<unknown>) =>
+    proxy(t, url, (honest) => ({
+      async *follow(request) {
+        for await (const reply of honest.follow(request)) {
+          yield reply;
+          await then();
+        }
+      },
+    }));
+
+  const faults: Record<string, (t: TestContext) => Promise<string>> = {
+    "is dead": deadGateway,
+    "is frozen": (t) => serve(t, () => undefined),
+    "freezes after saving": (t) => afterSaved(t, () => new Promise(() => undefined)),
+    "breaks after saving": (t) => afterSaved(t, () => Promise.reject(new Error("crash"))),
+  };
+  for (const [name, faulty] of Object.entries(faults)) {
+    test(`from a gateway that ${name}, with one effect`, async (t) => {
+      const [client, shop] = [through([await faulty(t), url]), Key.generate()];
+      let told = 0;
+      assert.ok((await client.submit(payment(shop), { onSaved: () => told++ })).committed);
+      const { readings } = await client.read([{ chain, name: "balance", args: { account: shop.account } }]);
+      assert.deepEqual([told, readings[0]?.result], [1, { balance: 1 }]);
+    });
+  }
+
+  test("a frozen gateway is then avoided", async (t) => {
+    let asked = 0;
+    const client = through([await serve(t, () => asked++), url]);
+    await client.status();
+    await client.status();
+    assert.equal(asked, 1);
+  });
+
+  test("an event stream leaves a frozen gateway, and resumes after a broken one", async (t) => {
+    const brief = await proxy(t, url, (honest) => ({
+      async *watch(request, { signal }) {
+        for await (const reply of honest.watch(request, { signal })) {
+          yield reply;
+          return;
+        }
+      },
+    }));
+    const spans = [];
+    for await (const span of through([await serve(t, () => undefined), brief]).watch(chain, { from: 1 })) {
+      if (spans.push(span) === 2) break;
+    }
+    assert.equal(spans[1]?.from, (spans[0]?.until ?? 0) + 1);
+  });
+
+  test("a retryable refusal is retried, for a while", async (t) => {
+    let refusals = 2;
+    const busy = await proxy(t, url, (honest) => ({
+      follow: (request) => {
+        if (refusals-- > 0) throw refusal("chain_lagging", 10);
+        return honest.follow(request);
+      },
+    }));
+    assert.ok((await through([busy]).submit(payment())).committed);
+    refusals = Infinity;
+    await rejectsWith(through([busy], { retryForMs: 100 }).submit(payment()), "chain_lagging", true);
+  });
+
+  test("refused is said only if no attempt can be ordered", async (t) => {
+    const client = through([await deadGateway()], { retryForMs: 100 });
+    await rejectsWith(client.submit(client.build(payTwice(alice, 1, 1), alice)), "unavailable", true);
+    await rejectsWith(client.read(balances(alice)), "unavailable");
+
+    const frozen = await serve(t, () => undefined);
+    await rejectsWith(through([frozen], { timeoutMs: 100 }).submit(payment()), "timeout", false);
+    const refusing = await proxy(t, url, () => ({
+      follow: () => {
+        throw refusal("malformed", 0);
+      },
+    }));
+    await rejectsWith(through([frozen, refusing]).submit(payment()), "malformed", false);
+  });
+}

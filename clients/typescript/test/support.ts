@@ -1,0 +1,109 @@
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import type { TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
+
+import { createClient, type ServiceImpl } from "@connectrpc/connect";
+import { connectNodeAdapter } from "@connectrpc/connect-node";
+import { createConnectTransport } from "@connectrpc/connect-web";
+
+import { GatewayService } from "../src/gen/harborline/v1/gateway_pb.js";
+import { Client, type Draft, HarborlineError, Key } from "../src/index.js";
+
+export const packageDir = fileURLToPath(new URL("../..", import.meta.url));
+
+export type LocalNetwork = Awaited<ReturnType<typeof startNetwork>>;
+
+/** Builds harborline and runs `harborline up` in a new folder. */
+export async function startNetwork() {
+  const scratch = mkdtempSync(join(tmpdir(), "harborline-"));
+  const [program, dir] = [join(scratch, "harborline"), join(scratch, "net")];
+  execFileSync("go", ["build", "-o", program, "./cmd/harborline"], {
+    cwd: join(packageDir, "../.."),
+    stdio: "inherit",
+  });
+  for (let tries = 1; ; tries++) {
+    const port = 10_000 + 200 * Math.floor(Math.random() * 100); // below the ports of outgoing connections
+    const up = spawn(program, ["up", "--dir", dir, "--port", String(port)]);
+    process.once("exit", () => up.kill("SIGINT")); // also if the tests crash
+    const exited = once(up, "exit");
+    let output = "";
+    const ready = new Promise((resolve) => {
+      for (const stream of [up.stdout, up.stderr]) {
+        stream.on("data", (text: Buffer) => (output += text.toString()).includes("is ready") && resolve(true));
+      }
+    });
+    if (!(await Promise.race([ready, exited.then(() => false)]))) {
+      assert.ok(tries < 5 && output.includes("in use"), output);
+      rmSync(dir, { recursive: true, force: true });
+      continue;
+    }
+    const genesis = readFileSync(join(dir, "genesis.json"), "utf8");
+    const client = await Client.connect(genesis);
+    const key = (name: string) => Key.fromSeed(readFileSync(join(dir, "keys", `${name}.key`), "utf8"));
+    const stop = async () => {
+      up.kill("SIGINT");
+      await exited;
+      rmSync(scratch, { recursive: true, force: true });
+    };
+    const url = client.network.genesis.gateways[0]?.url ?? "";
+    return { scratch, program, dir, genesis, url, client, alice: key("alice"), bob: key("bob"), stop };
+  }
+}
+
+/** Pays an account on both the payments chain and the points chain. */
+export function payTwice(to: Key, money: number | bigint, points: number | bigint): Draft {
+  return {
+    legs: [
+      { chain: "payments", method: "transfer", args: { to: to.account, amount: money } },
+      { chain: "points", method: "transfer", args: { to: to.account, amount: points } },
+    ],
+  };
+}
+
+export const balances = (of: Key) =>
+  ["payments", "points"].map((chain) => ({ chain, name: "balance", args: { account: of.account } }));
+
+export async function rejectsWith(call: Promise<unknown>, code: string, refused?: boolean): Promise<void> {
+  await assert.rejects(call, (error) => {
+    assert.ok(error instanceof HarborlineError, String(error));
+    assert.equal(error.code, code, error.message);
+    assert.equal(error.refused, refused ?? error.refused);
+    return true;
+  });
+}
+
+/** Serves on loopback until the test ends, and returns the URL. */
+export async function serve(t: TestContext, listener: RequestListener): Promise<string> {
+  const server = createServer(listener).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => {
+    server.closeAllConnections();
+    server.close();
+  });
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+type Methods = ServiceImpl<typeof GatewayService>;
+export type Honest = ReturnType<typeof createClient<typeof GatewayService>>;
+
+/** Stands in front of a real gateway, and passes on every call that it has no method of its own for. */
+export function proxy(t: TestContext, url: string, own: (honest: Honest) => Partial<Methods>): Promise<string> {
+  const honest = createClient(GatewayService, createConnectTransport({ baseUrl: url, useBinaryFormat: true }));
+  const passed: Partial<Methods> = {
+    follow: (request) => honest.follow(request),
+    lookup: (request) => honest.lookup(request),
+    read: (request) => honest.read(request),
+    fetch: (request) => honest.fetch(request),
+  };
+  return serve(
+    t,
+    connectNodeAdapter({ routes: (router) => router.service(GatewayService, { ...passed, ...own(honest) }) }),
+  );
+}

@@ -1,0 +1,204 @@
+// The Go tests make clients/vectors.json from the Go code, and fail if it differs. These hold this client to it.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+
+import { hexToBytes } from "@noble/hashes/utils.js";
+
+import { decode } from "../src/codec.js";
+import { verify, verifyFast } from "../src/crypto.js";
+import { sectionRoot } from "../src/erasure.js";
+import { Key, Network, parseJson, stringifyJson, Submission } from "../src/index.js";
+import { planRead } from "../src/read.js";
+import { assemble, gather, verifySections } from "../src/saved.js";
+import { Verifier } from "../src/verify.js";
+import * as wire from "../src/wire.js";
+
+interface Proof {
+  proven_outcome: string;
+  signed_attestation: string;
+}
+
+const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.meta.url), "utf8")) as {
+  genesis: unknown;
+  network_id: string;
+  seeds: string[];
+  submissions: {
+    legs: { chain: string; method: string; args: unknown; memo: string; signer: string }[];
+    messages: { from: string; to: string; data: string }[];
+    decider: string;
+    expiry_ms: number;
+    salt: string;
+    id: string;
+    bytes: string;
+  }[];
+  commit: Proof[];
+  abort: Proof[];
+  absence: string;
+  registry: { proven_registry: string; first_change_digest: string };
+  reading: string;
+  span: { signed_span: string; data: string };
+  receipt: { proven_slice: string; sections: Record<string, string> };
+  sections: { needed: number; shards: number; length: number; root: string }[];
+  signatures: { key: string; digest: string; signature: string; valid: boolean }[];
+};
+
+const newNetwork = () => Network.parse(stringifyJson(vectors.genesis));
+const network = newNetwork();
+const [bundle, other] = [-1, 1].map((i) =>
+  Submission.parse(network, hexToBytes(vectors.submissions.at(i)?.bytes ?? "")),
+);
+assert.ok(bundle && other);
+const place = { slot: 7, batch: 1 };
+// Each check gets a verifier that remembers no signature.
+const verifier = () => new Verifier(network);
+const proofs = (list: Proof[]) =>
+  list.map((p) => ({
+    provenOutcome: hexToBytes(p.proven_outcome),
+    signedAttestation: hexToBytes(p.signed_attestation),
+  }));
+const expectation = (options = {}, seen = 0, of = 1) =>
+  planRead(network, [{ chain: "chain-1", name: "balance", args: { of } }], { verify: true, ...options }, seen)[1];
+
+/** Changes each byte of a proof in turn. None may be free to change. */
+async function rejectsEveryChange(proof: Uint8Array, check: () => Promise<unknown>): Promise<void> {
+  for (const [at, byte] of proof.entries()) {
+    proof[at] = byte ^ 1;
+    await assert.rejects(check, `byte ${at} may be changed`);
+    proof[at] = byte;
+  }
+  await check();
+}
+
+test("the network's id", () => assert.equal(network.id, vectors.network_id));
+
+test("submissions", () => {
+  for (const { legs, messages, decider, expiry_ms, salt, id, bytes } of vectors.submissions) {
+    const draft = {
+      legs: legs.map((leg) => ({ ...leg, memo: hexToBytes(leg.memo) })),
+      messages: messages.map((message) => ({ ...message, data: hexToBytes(message.data) })),
+      decider: decider === "-" ? null : decider || undefined,
+      expiry: new Date(expiry_ms),
+      salt: hexToBytes(salt),
+    };
+    const built = Submission.build(network, draft, ...vectors.seeds.map((seed) => Key.fromSeed(seed)));
+    assert.equal(built.id, id);
+    assert.deepEqual(built.toBytes(), hexToBytes(bytes));
+    assert.equal(Submission.build(network, built.toDraft()).id, id);
+  }
+});
+
+test("a commit", async () => {
+  const [commit, abort] = [proofs(vectors.commit), proofs(vectors.abort)];
+  const check = (list = commit, id = bundle.id) => verifier().outcome(id, bundle.chains, list);
+  const { committed, slot, legs } = await check();
+  assert.deepEqual([committed, slot, legs[0]?.place, legs[0]?.index], [true, 300, place, 14]);
+  assert.deepEqual(legs[1]?.result, { left: 9007199254740993n });
+  assert.deepEqual(legs[1].events, [{ name: "paid", data: { amount: 3 } }]);
+  await assert.rejects(check([]), /no outcome/);
+  await assert.rejects(check(commit.slice(0, 1)), /lacks the outcome/);
+  await assert.rejects(check([...commit.slice(0, 1), ...commit.slice(0, 1)]), /lacks the outcome/);
+  await assert.rejects(check([...commit.slice(0, 1), ...abort]), /both a commit and an abort/);
+  await assert.rejects(check(commit, other.id), /another submission/);
+});
+
+test("an abort", async () => {
+  const abort = proofs(vectors.abort);
+  const check = (chains = bundle.chains) => verifier().outcome(bundle.id, chains, abort);
+  const { committed, reason, culprit } = await check();
+  assert.deepEqual([committed, culprit], [false, "chain-3"]);
+  assert.deepEqual(reason, { cause: "failed", code: "sold_out", detail: "none left\ufffd" });
+  await assert.rejects(check(["chain-1"]), /another submission or chain/);
+  for (const part of abort.flatMap((proof) => [proof.provenOutcome, proof.signedAttestation])) {
+    await rejectsEveryChange(part, check);
+  }
+});
+
+test("an absence", async () => {
+  const absence = hexToBytes(vectors.absence);
+  await rejectsEveryChange(absence, () => verifier().absence(bundle, absence));
+  await assert.rejects(verifier().absence(other, absence), /another/);
+});
+
+test("a reading", async () => {
+  const reading = hexToBytes(vectors.reading);
+  const check = (...asked: Parameters<typeof expectation>) => verifier().snapshot(expectation(...asked), [reading]);
+  assert.equal((await check({ exactly: 300 })).readings[0]?.result, 5);
+  await assert.rejects(check({}, 0, 2), /another question/);
+  for (const stale of [() => check({}, 301), () => check({ atLeast: 301 }), () => check({ exactly: 299 })]) {
+    await assert.rejects(stale, /stale/);
+  }
+  await rejectsEveryChange(reading, check);
+});
+
+test("a span", async () => {
+  const [signed, data] = [hexToBytes(vectors.span.signed_span), hexToBytes(vectors.span.data)];
+  const check = (chain = 2, from = 100) => verifier().span(chain, from, signed, data);
+  const { until, outcomes } = await check();
+  assert.equal(until, 400);
+  assert.deepEqual(
+    outcomes.map(({ slot, index }) => [slot, index]),
+    [
+      [280, 0],
+      [300, 0],
+      [300, 1],
+    ],
+  );
+  assert.equal(outcomes[2]?.id, bundle.id);
+  await assert.rejects(check(1), /another chain/);
+  await assert.rejects(check(2, 99), /does not start/);
+  await rejectsEveryChange(signed, check);
+  await rejectsEveryChange(data, check);
+});
+
+test("a receipt", async () => {
+  const provenSlice = hexToBytes(vectors.receipt.proven_slice);
+  const sections = Object.entries(vectors.receipt.sections).map(([chain, data]) => ({ chain, data: hexToBytes(data) }));
+  const check = (at = place) => verifySections(network, at, { provenSlice, sections });
+  const found = (await gather(network, await check())).get(bundle.id);
+  assert.deepEqual(found && assemble(network, found)?.toBytes(), bundle.toBytes());
+  await assert.rejects(check({ slot: 8, batch: 1 }), /does not have the place/);
+  await assert.rejects(check({ slot: 7, batch: 0 }), /does not have the place/);
+  await rejectsEveryChange(provenSlice, check);
+  for (const { data } of sections) await rejectsEveryChange(data.subarray(-4), check);
+});
+
+test("a registry", async () => {
+  const proof = hexToBytes(vectors.registry.proven_registry);
+  await rejectsEveryChange(proof, () => newNetwork().learn(proof));
+  const [first] = decode(wire.provenRegistry, proof).amendments;
+  assert.equal(first && wire.change.digest(first.change, network.id), vectors.registry.first_change_digest);
+
+  const amended = newNetwork();
+  await Promise.all([amended.learn(proof), amended.learn(proof)]);
+  assert.deepEqual([amended.changes, amended.chain("chain-4").id, amended.chains.length], [3, 4, 4]);
+  // The old executors speak for the slot that replaces one of them, but for no later one.
+  const judge = new Verifier(amended);
+  await judge.outcome(bundle.id, bundle.chains, proofs(vectors.abort));
+  await assert.rejects(judge.absence(bundle, hexToBytes(vectors.absence)), /quorum/);
+  await assert.rejects(
+    judge.span(2, 100, hexToBytes(vectors.span.signed_span), hexToBytes(vectors.span.data)),
+    /quorum/,
+  );
+  await assert.rejects(judge.snapshot(expectation(), [hexToBytes(vectors.reading)]), /quorum/);
+});
+
+test("section roots", () => {
+  for (const vector of vectors.sections) {
+    assert.equal(
+      sectionRoot(
+        vector,
+        Uint8Array.from({ length: vector.length }, (_, i) => i * i + 1),
+      ),
+      vector.root,
+    );
+  }
+});
+
+test("signatures", async () => {
+  for (const { key, digest, signature, valid } of vectors.signatures) {
+    assert.equal(verify(key, digest, hexToBytes(signature)), valid);
+    assert.equal(await verifyFast(key, digest, hexToBytes(signature)), valid);
+  }
+});
