@@ -106,7 +106,9 @@ func (s *reads) repeatLater(group []*inquiry, tries int) {
 	s.cfg.After(s.toAnswer.patience(tries, leastAskPause, mostAskPause), func() {
 		now := s.cfg.Now()
 		group = slices.DeleteFunc(group, func(q *inquiry) bool {
-			if !q.closed && (q.read.done == nil || now.Sub(q.read.began) >= requestLife) {
+			if no := s.stuck(q.read, q.chain()); !q.closed && no != nil {
+				s.finish(q.read, no)
+			} else if !q.closed && (q.read.done == nil || now.Sub(q.read.began) >= requestLife) {
 				s.finish(q.read, errNoExecutors.On(s.net.Chain(q.chain()).Name))
 			}
 			return q.closed

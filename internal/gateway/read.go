@@ -94,6 +94,9 @@ func (s *reads) check(r *read) *refusal.Error {
 			return refusal.New(refusal.TooLarge, "question %d: a query's name may have %d bytes, and its arguments %d",
 				i, wire.MaxNameBytes, wire.MaxQueryBytes)
 		}
+		if no := s.stuck(r, q.Chain); no != nil {
+			return no
+		}
 		r.bytes += len(q.Args)
 	}
 	switch {
@@ -103,6 +106,15 @@ func (s *reads) check(r *read) *refusal.Error {
 		return errOverloaded
 	}
 	return nil
+}
+
+// stuck refuses a read of the newest final state of a chain that is far from it. Asking again and again would
+// only take time from the chain's catching up.
+func (s *reads) stuck(r *read, chain wire.ChainID) *refusal.Error {
+	if r.Mode == ReadExactly || r.Mode == ReadProvisional || !s.admitter.chains[chain].Stuck() {
+		return nil
+	}
+	return errLagging.After(2 * retrySoon).On(s.net.Chain(chain).Name)
 }
 
 func (s *reads) askIfReached(r *read) bool {

@@ -158,3 +158,20 @@ func TestLookupFetchAndRoots(t *testing.T) {
 	_, no = fetch(wire.Place{Slot: place.Slot, Batch: 7})
 	require.Equal(t, refusal.NotFound, no.Code)
 }
+
+func TestReadsOfAStuckChainAreRefusedWithoutAskingIt(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Executors(1), true)
+	w.stream(time.Second, 100*time.Millisecond, add(1))
+	began := w.Elapsed()
+	_, no := w.read(0, gateway.ReadRequest{}, 2, 1)
+	require.Equal(t, refusal.ChainLagging, no.Code)
+	require.Equal(t, "chain-1", no.Chain)
+	require.Equal(t, began, w.Elapsed())
+	w.requireTotal(0, 2, 0)
+
+	w.isolate(w.Network.Executors(1), false)
+	w.Run(2 * time.Second)
+	_, no = w.read(0, gateway.ReadRequest{}, 2, 1)
+	require.Nil(t, no)
+}

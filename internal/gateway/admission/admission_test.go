@@ -24,7 +24,7 @@ type plant struct {
 	reports map[wire.Slot]wire.Slot // by the slot that holds them
 }
 
-const orderSlots, reportSlots = 3, 2
+const orderSlots, admitSlots = 3, 2
 
 func newPlant(capacity float64) *plant {
 	return &plant{
@@ -67,7 +67,7 @@ func (p *plant) execute() float64 {
 			break
 		}
 		if p.reached = next; next%p.params.Heartbeat == 0 {
-			p.reports[p.slot+reportSlots] = next
+			p.reports[p.slot+admitSlots] = next
 		}
 	}
 	return p.capacity - budget
@@ -113,7 +113,7 @@ func TestBriefPauseOfAChainShedsNothing(t *testing.T) {
 		p := newPlant(300_000)
 		p.run(100 + phase)
 		p.capacity = 0
-		require.Zero(t, p.run(20).mostShed)
+		require.Zero(t, p.run(int(harmlessPause/p.params.SlotInterval())).mostShed)
 		p.capacity = 300_000
 		require.Zero(t, p.run(200).mostShed)
 	}

@@ -8,6 +8,7 @@ package admission
 import (
 	"math"
 	"slices"
+	"time"
 
 	"harborline.example/harborline/internal/wire"
 )
@@ -18,6 +19,9 @@ const (
 	// The share let in grows by at most this factor and step in a slot interval, from none to all in about 30,
 	// since what was just let in is not in the log yet.
 	reopenFactor, reopenStep = 1.1, 0.005
+	// A chain may stand still for harmlessPause with nothing being shed. Its report then takes reportSlots.
+	harmlessPause = 200 * time.Millisecond
+	reportSlots   = 4
 )
 
 // Chain sets the share of one chain's traffic to shed. It sees only the log, so all gateways shed alike, and it
@@ -33,6 +37,7 @@ type Chain struct {
 	slot    wire.Slot
 	flagged bool
 	behind  bool
+	stuck   bool
 	time    wire.Time
 	calm    wire.Slot // slot intervals since it last lagged more than a healthy chain does
 	shed    float64
@@ -72,6 +77,9 @@ func (c *Chain) Reported(slot, covered wire.Slot) {
 	}
 	c.work, c.backlog = slices.Delete(c.work, 0, done), c.backlog-bytes
 	took, memory := float64(max(slot-c.moved, 1)), float64(c.params.ReportAge)/2
+	if slot-covered <= reportSlots && bytes/took > c.drain {
+		memory /= 8 // a chain that is up to date is limited by what we let in, so the estimate must not hold it back
+	}
 	c.drain += (bytes/took - c.drain) * min(took/memory, 1)
 	c.moved = slot
 }
@@ -82,18 +90,21 @@ func (c *Chain) Advance(slot wire.Slot, now wire.Time, flagged bool) {
 	intervals := min(max(wire.Slot(now-c.time)/wire.Slot(c.params.SlotMicros), 1), c.params.ReportAge)
 	c.slot, c.time, c.flagged = slot, now, flagged
 	healthy := 2 * c.params.Heartbeat
-	onset := max(c.params.ReportAge*9/20, healthy)
+	// What comes before the onset has to drain at the chain's reduced speed, so the onset is as early as it can be.
+	pause := wire.Slot(harmlessPause / c.params.SlotInterval())
+	onset := max(min(c.params.Heartbeat+reportSlots+pause, c.params.ReportAge*9/20), healthy)
 	if c.calm += intervals; flagged || c.Lag() > healthy {
 		c.calm = 0
 	}
 	c.behind = flagged || c.Lag() > onset || (c.behind && c.calm < c.params.ReportAge)
+	c.stuck = flagged || (len(c.work) > 0 && slot-c.moved > onset)
 	switch {
-	case flagged || (len(c.work) > 0 && slot-c.moved > onset):
+	case c.stuck:
 		c.shed = 1
 	case c.behind:
 		// The share let in falls by a factor of e for each further unit of wait. A straight line would make the
 		// loop's gain grow with the overload, until it swings.
-		unit := float64(onset) / 3
+		unit := max(float64(c.params.ReportAge)*3/20, float64(c.params.Heartbeat))
 		most := 1 - c.shed
 		for range intervals {
 			most = most*reopenFactor + reopenStep
@@ -123,6 +134,9 @@ func (c *Chain) Flagged() bool { return c.flagged }
 
 // Behind reports whether the chain has fallen behind, and has not kept up for long since.
 func (c *Chain) Behind() bool { return c.behind }
+
+// Stuck reports whether the chain is so far behind, or has stood still for so long, that it gets nothing new.
+func (c *Chain) Stuck() bool { return c.stuck }
 
 // Shed is the share of the chain's submissions to refuse.
 func (c *Chain) Shed() float64 { return c.shed }
