@@ -180,19 +180,37 @@ func TestPendingIsBounded(t *testing.T) {
 	requireError(t, c.Send(build(t, "chain-1"), client.Watch{}), client.CodeClosed, true)
 }
 
-func TestRetriesOfShedLoadAreBounded(t *testing.T) {
+func TestRetriesOfShedLoadAreBounded(t *testing.T) { requireHeldBack(t, client.CodeOverloaded, 2048) }
+
+func TestRetriesInAnOutageAreBounded(t *testing.T) { requireHeldBack(t, client.CodeUnavailable, 8192) }
+
+func requireHeldBack(t *testing.T, code client.Code, heldBack int) {
 	t.Parallel()
-	const heldBack, more = 2048, 100
-	c := dial(t, newFakes(t, refuses(client.CodeOverloaded, 30*time.Second)), client.Options{RetryFor: time.Hour})
+	const more = 100
+	c := dial(t, newFakes(t, refuses(code, 30*time.Second)), client.Options{RetryFor: time.Hour})
 	s, ends := build(t, "chain-1"), make(chan error, heldBack+more)
 	for range heldBack + more {
 		require.NoError(t, c.Send(s, client.Watch{Final: func(_ *client.Outcome, err error) { ends <- err }}))
 	}
 	for range more {
-		requireError(t, <-ends, client.CodeOverloaded, true)
+		requireError(t, <-ends, code, true)
 	}
 	require.NoError(t, c.Close())
 	for range heldBack {
 		requireError(t, <-ends, client.CodeClosed, true)
 	}
+}
+
+func TestAnOutageCostsOneAttemptForEachSubmission(t *testing.T) {
+	t.Parallel()
+	out := refuses(client.CodeUnavailable, 30*time.Second)
+	gateways := newFakes(t, out, out, out)
+	c := dial(t, gateways, client.Options{})
+	const submissions = 10
+	for range submissions {
+		_, err := c.Submit(t.Context(), build(t, "chain-1"))
+		requireError(t, err, client.CodeUnavailable, true)
+	}
+	require.EqualValues(t, submissions, gateways[0].received.Load())
+	require.EqualValues(t, 2, gateways[1].received.Load()+gateways[2].received.Load(), "only the first tries them all")
 }

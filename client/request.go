@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -14,6 +15,9 @@ const (
 	// maxHeldBack bounds the shed requests that wait for a retry, for each chain and for the gateways. It rides out
 	// a short spell of shedding at any rate, and keeps retries to about 10,000 a second.
 	maxHeldBack = 2048
+	// maxOutlasting is that bound for an outage. What waits one out competes with new traffic once it is over, so it
+	// must be little enough to drain within a second.
+	maxOutlasting = 4 * maxHeldBack
 )
 
 // request is a submission or a read, from its start to its last callback. It has at most one attempt at a time.
@@ -140,11 +144,17 @@ func (c *Client) refuse(r *request, e *Error, now time.Duration) {
 		l.starvedSince = 0
 	}
 	if r.exposed = r.exposed || e.Code == CodeOutcomeUnknown; e.ofGateway() {
-		if r.rank++; r.refusals < len(c.links)-1 {
+		l.refusingUntil = now + e.RetryAfter
+		willing := func(other *link) bool { return other.connected && now >= other.refusingUntil }
+		if r.rank++; r.refusals < len(c.links)-1 && slices.ContainsFunc(c.links, willing) {
 			r.refusals++
 			c.dispatch(r, now)
 			return
 		}
+	}
+	if !r.exposed && !c.holdBack(r, e) {
+		c.fail(r, e)
+		return
 	}
 	c.retry(r, e, now)
 }
@@ -154,7 +164,7 @@ func (c *Client) retry(r *request, e *Error, now time.Duration) {
 	if r.retryEnd == 0 {
 		r.retryEnd = now + c.options.RetryFor
 	}
-	if !e.Retryable || (!r.exposed && (now+e.RetryAfter > r.retryEnd || !c.holdBack(r, e))) {
+	if !e.Retryable || (!r.exposed && now+e.RetryAfter > r.retryEnd) {
 		c.fail(r, e)
 		return
 	}
@@ -165,14 +175,17 @@ func (c *Client) retry(r *request, e *Error, now time.Duration) {
 // holdBack reports whether a refused request may wait for a retry. Retrying all that is being shed would multiply
 // the load that caused it, and keep it up for seconds after the flood has ended.
 func (c *Client) holdBack(r *request, e *Error) bool {
-	if !e.shed() {
+	limit := maxHeldBack
+	if e.ofGateway() {
+		limit = maxOutlasting
+	} else if !e.shed() {
 		return true
 	}
 	chain, _ := c.network.ChainNamed(e.Chain) // each chain has its own count, and zero stands for none
 	if c.heldBack[chain] == nil {
 		c.heldBack[chain] = new(int)
 	}
-	if *c.heldBack[chain] >= maxHeldBack {
+	if *c.heldBack[chain] >= limit {
 		return false
 	}
 	r.heldBack = c.heldBack[chain]

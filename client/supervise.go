@@ -59,6 +59,8 @@ type health struct {
 	stalls       int           // in a row
 	stalledUntil time.Duration
 	forgedUntil  time.Duration
+
+	refusingUntil time.Duration // it has said that it is unavailable, and to come back then
 }
 
 func (h *health) condition(now time.Duration) condition {
