@@ -1,0 +1,229 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"math/big"
+	"slices"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
+)
+
+const (
+	feePerMille = 3
+	// maxAmount bounds each reserve, each payment and the shares, so that a thousand times a sum of two fits 64 bits.
+	maxAmount = 1_000_000_000_000_000
+)
+
+var (
+	pair    = app.NewConstants[app.None, [2]app.ChainID]("pair")
+	pool    = app.NewTable[app.None, Pool]("pool")
+	shares  = app.NewCounters[app.Account]("shares")
+	credits = app.NewCounters[creditKey]("credit")
+)
+
+// Refusals.
+var (
+	ErrNotInPair = app.NewError("not_in_pair", "the pool does not trade that chain's value")
+	ErrPayment   = app.NewError("wrong_payment", "a payment must be to the signer, and of a positive amount")
+	ErrSlippage  = app.NewError("slippage", "the pool gives less than was asked for")
+	ErrFull      = app.NewError("pool_full", "the pool cannot hold that much")
+)
+
+type creditKey struct {
+	Account app.Account
+	Chain   app.ChainID
+}
+
+// Pool is the hot key.
+type Pool struct {
+	Reserves [2]uint64 `json:"reserves" doc:"in the order of the pair"`
+	Shares   uint64    `json:"shares"`
+	Swaps    uint64    `json:"swaps"`
+}
+
+// Swap trades the payment that arrives from one chain of the pair.
+type Swap struct {
+	From app.ChainID `json:"from"`
+	Out  uint64      `json:"out" doc:"sent to the other chain; the swap fails if it gains less"`
+}
+
+// Amount is an amount of one chain's value.
+type Amount struct {
+	Chain  app.ChainID `json:"chain"`
+	Amount uint64      `json:"amount"`
+}
+
+// Shares is a part of the pool.
+type Shares struct {
+	Shares uint64 `json:"shares"`
+}
+
+// Holdings is what one account has here.
+type Holdings struct {
+	Shares  uint64    `json:"shares"`
+	Credits [2]uint64 `json:"credits" doc:"in the order of the pair"`
+}
+
+func newPool() *app.Application {
+	a := app.New("pool", 1)
+	a.Genesis(genesis)
+	app.Call(a, "add", "Takes a payment from each chain of the pair, for at least so many shares.", add)
+	app.Call(a, "remove", "Turns shares into credit.", remove)
+	app.Call(a, "swap", "Trades a payment from one chain for one to the other. Returns all that it gained.", swap)
+	app.Call(a, "withdraw", "Sends credit to its chain.", withdraw)
+	app.Query(a, "pool", "Returns the reserves.", func(view *app.View, _ app.None) (Pool, error) { return poolOf(view), nil })
+	app.Query(a, "quote", "Returns what a swap of this amount would gain now.", quote)
+	app.Query(a, "holdings", "Returns an account's shares and credit.", holdings)
+	return a
+}
+
+func genesis(ctx *app.Context, data []byte) error {
+	var g struct{ Pair []app.ChainID }
+	if json.Unmarshal(data, &g) != nil || len(g.Pair) != 2 || g.Pair[0] == g.Pair[1] {
+		return errors.New(`the data must be {"pair": [CHAIN, CHAIN]}, with two chains' numbers`)
+	}
+	pair.Set(ctx, app.None{}, [2]app.ChainID(g.Pair))
+	return nil
+}
+
+func poolOf(r app.Reader) Pool {
+	p, _ := pool.Get(r, app.None{})
+	return p
+}
+
+func pairOf(r app.Reader) []app.ChainID {
+	chains, _ := pair.Get(r, app.None{})
+	return chains[:]
+}
+
+func save(ctx *app.Context, p Pool) error {
+	if max(p.Reserves[0], p.Reserves[1], p.Shares) > maxAmount {
+		return ErrFull
+	}
+	pool.Set(ctx, app.None{}, p)
+	return nil
+}
+
+// scale is a*b/c rounded down, which favours the pool. It stops just past maxAmount.
+func scale(a, b, c uint64) uint64 {
+	var x, y big.Int
+	if x.Mul(x.SetUint64(a), y.SetUint64(b)).Quo(&x, y.SetUint64(c)); !x.IsUint64() {
+		return maxAmount + 1
+	}
+	return min(x.Uint64(), maxAmount+1)
+}
+
+// gain keeps the product of the reserves from falling. The amount is positive.
+func (p Pool) gain(side int, amount uint64) uint64 {
+	amount *= 1000 - feePerMille
+	return scale(amount, p.Reserves[1-side], 1000*p.Reserves[side]+amount)
+}
+
+// receive takes what a bank's "send" has locked for this chain.
+func receive(ctx *app.Context, from app.ChainID) (uint64, error) {
+	var payment bank.Payment
+	switch err := ctx.ReceiveJSON(from, &payment); {
+	case err != nil:
+		return 0, err
+	case payment.To != ctx.Signer() || payment.Amount == 0:
+		return 0, ErrPayment
+	case payment.Amount > maxAmount:
+		return 0, ErrFull
+	}
+	return payment.Amount, nil
+}
+
+func send(ctx *app.Context, to app.ChainID, amount uint64) error {
+	return ctx.Send(to, bank.Message(ctx.Chain(), to, bank.Payment{To: ctx.Signer(), Amount: amount}).Data)
+}
+
+func swap(ctx *app.Context, s Swap) (gained Amount, err error) {
+	chains, p := pairOf(ctx), poolOf(ctx)
+	side := slices.Index(chains, s.From)
+	if side < 0 {
+		return gained, ErrNotInPair
+	}
+	amount, err := receive(ctx, s.From)
+	if err != nil {
+		return gained, err
+	}
+	gained = Amount{chains[1-side], p.gain(side, amount)}
+	if gained.Amount < max(s.Out, 1) {
+		return gained, ErrSlippage.Withf("the pool gives %d", gained.Amount)
+	}
+	p.Reserves[side] += amount
+	p.Reserves[1-side] -= gained.Amount
+	p.Swaps++
+	return gained, errors.Join(
+		save(ctx, p),
+		credits.Add(ctx, creditKey{ctx.Signer(), gained.Chain}, gained.Amount-s.Out),
+		send(ctx, gained.Chain, s.Out),
+	)
+}
+
+// add gives shares for the smaller of its payments, measured against the reserves. The rest is a gift to the pool.
+func add(ctx *app.Context, least Shares) (Shares, error) {
+	p, minted := poolOf(ctx), uint64(maxAmount+1)
+	for side, chain := range pairOf(ctx) {
+		amount, err := receive(ctx, chain)
+		if err != nil {
+			return Shares{}, err
+		}
+		if p.Shares == 0 {
+			minted = min(minted, amount)
+		} else {
+			minted = min(minted, scale(amount, p.Shares, p.Reserves[side]))
+		}
+		p.Reserves[side] += amount
+	}
+	if minted < max(least.Shares, 1) {
+		return Shares{}, ErrSlippage.Withf("the pool gives %d shares", minted)
+	}
+	p.Shares += minted
+	return Shares{minted}, errors.Join(save(ctx, p), shares.Add(ctx, ctx.Signer(), minted))
+}
+
+func remove(ctx *app.Context, s Shares) (app.None, error) {
+	if err := shares.Take(ctx, ctx.Signer(), s.Shares); err != nil || s.Shares == 0 {
+		return app.None{}, err
+	}
+	p := poolOf(ctx)
+	for side, chain := range pairOf(ctx) {
+		amount := scale(p.Reserves[side], s.Shares, p.Shares)
+		p.Reserves[side] -= amount
+		if err := credits.Add(ctx, creditKey{ctx.Signer(), chain}, amount); err != nil {
+			return app.None{}, err
+		}
+	}
+	p.Shares -= s.Shares
+	return app.None{}, save(ctx, p)
+}
+
+func withdraw(ctx *app.Context, a Amount) (app.None, error) {
+	if err := credits.Take(ctx, creditKey{ctx.Signer(), a.Chain}, a.Amount); err != nil {
+		return app.None{}, err
+	}
+	return app.None{}, send(ctx, a.Chain, a.Amount)
+}
+
+func quote(view *app.View, in Amount) (Amount, error) {
+	chains := pairOf(view)
+	side := slices.Index(chains, in.Chain)
+	if side < 0 {
+		return Amount{}, ErrNotInPair
+	}
+	if in.Amount == 0 || in.Amount > maxAmount {
+		return Amount{}, app.ErrBadArguments.Withf("the amount must be from 1 to %d", maxAmount)
+	}
+	return Amount{chains[1-side], poolOf(view).gain(side, in.Amount)}, nil
+}
+
+func holdings(view *app.View, h bank.Holder) (Holdings, error) {
+	has := Holdings{Shares: shares.Get(view, h.Account)}
+	for side, chain := range pairOf(view) {
+		has.Credits[side] = credits.Get(view, creditKey{h.Account, chain})
+	}
+	return has, nil
+}
