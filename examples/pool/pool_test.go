@@ -68,7 +68,7 @@ func (w world) holdings(who app.Account) Holdings {
 
 func TestASwapPaysWhatWasSignedAndKeepsTheRestAsCredit(t *testing.T) {
 	w := newWorld(t, apptest.New(t))
-	w.swap(bob, 0, 1000, 1).MustFail(ErrSlippage)
+	w.swap(bob, 0, 1000, 1).MustFail(bank.ErrUntrusted) // an empty pool has nothing to return
 	w.add(alice, 10_000, 10_000, 10_000).MustCommit()
 	w.add(bob, 100, 200, 101).MustFail(ErrSlippage)
 	require.Equal(t, Amount{2, 906}, apptest.Query[Amount](w.pool, "quote", Amount{1, 1000}))
