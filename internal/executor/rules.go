@@ -68,7 +68,9 @@ func (e *executor) noteRegistry(header *wire.BlockHeader) {
 // rulesAt returns what is in force in a slot. Its App is nil if the program lacks that version.
 func (e *executor) rulesAt(slot wire.Slot) resolve.Config {
 	chain := e.Network.ChainAt(e.Self.Chain, slot)
-	return resolve.ConfigFor(e.Network, e.Self.Chain, slot, e.rulebook.program.find(chain, chain.VersionAt(slot)))
+	rules := resolve.ConfigFor(e.Network, e.Self.Chain, slot, e.rulebook.program.find(chain, chain.VersionAt(slot)))
+	rules.Versions = e.rulebook.program
+	return rules
 }
 
 // enter sets the chain up for a slot, or stops the executor.

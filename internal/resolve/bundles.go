@@ -106,6 +106,9 @@ func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 		return
 	case voted:
 		if c.releaseHolds(it); reason.Cause == wire.Committed {
+			if it.shared {
+				c.rerun(it)
+			}
 			slideUnder(&it.effect)
 		}
 	default:
@@ -161,7 +164,7 @@ func (c *Chain) rollBack() {
 	c.stack, c.unconfirmed = nil, nil
 	slices.SortFunc(again, byPosition)
 	for _, it := range again {
-		it.effect, it.stackedAt = effect{}, 0
+		it.effect, it.stackedAt, it.ran, it.shared = effect{}, 0, setting{}, false
 		c.wake(it)
 	}
 }

@@ -50,9 +50,29 @@ func (t *touch) apply(before []byte) []byte {
 	return app.EncodeCounter(count + uint64(t.delta))
 }
 
-// call is the app.Host of one try of one item. It sees final state with the stacked effects on top.
+// basis is the state that a run starts from.
+type basis uint8
+
+const (
+	tentativeState basis = iota // final state with the stack on top; the only one in which holds count
+	supposedState               // that, after the legs that a trial has placed
+	finalState
+)
+
+func (c *Chain) value(k *cell, in basis) []byte {
+	switch {
+	case in == finalState:
+		return c.keys.read(k)
+	case k.supposed:
+		return k.value
+	}
+	return c.tentative(k)
+}
+
+// call is the app.Host of one run of one item.
 type call struct {
 	chain        *Chain
+	sees         basis
 	onlyCounters bool // the chain grants this leg no other hold
 	touches      []touch
 
@@ -79,7 +99,7 @@ func (c *call) touch(key string, mode Mode) *touch {
 		c.halt()
 	}
 	k := c.chain.keys.get(key)
-	if len(k.holders) > 0 && (mode == Exclusive || mode != k.mode) {
+	if c.sees == tentativeState && k.excludes(mode) {
 		c.block(k, mode)
 	}
 	if run := c.chain.counts.Runs; k.run != run {
@@ -102,7 +122,7 @@ func (c *call) Get(key string) []byte {
 	if t.written {
 		return t.value
 	}
-	return t.apply(c.chain.tentative(t.cell))
+	return t.apply(c.chain.value(t.cell, c.sees))
 }
 
 // Set implements app.Host.
@@ -120,11 +140,14 @@ func (c *call) Change(key string, delta int64) *app.Error {
 		t.value, err = changeCounter(t.value, delta)
 		return err
 	}
-	stored, ok := app.DecodeCounter(c.chain.tentative(t.cell))
+	stored, ok := app.DecodeCounter(c.chain.value(t.cell, c.sees))
 	if !ok {
 		return app.ErrWrongType
 	}
-	count, others := int64(stored)+t.delta, &t.cell.reserve
+	count, others := int64(stored)+t.delta, reserve{}
+	if c.sees == tentativeState {
+		others = t.cell.reserve
+	}
 	switch {
 	case -delta > count+others.gains:
 		return app.ErrInsufficient

@@ -25,6 +25,7 @@ type Chain struct {
 	counterparts []line             // by chain: the legs that wait for it
 	senders      lines[app.Account] // the waiting calls of each
 	waiting      int
+	heldUp       line // the transactions among them
 	keys         keyTable
 	heldKeys     int
 	timers       line
@@ -48,7 +49,8 @@ type Chain struct {
 	spare     []*item
 	encoded   []byte
 
-	counts Stats
+	counts  Stats
+	failure error
 }
 
 // progress is the chain's scalar state.
@@ -83,6 +85,9 @@ func (c *Chain) Step(final State, in Input) (*Output, error) {
 		if err := c.count(&in.Reports[i]); err != nil {
 			return nil, err
 		}
+	}
+	if c.failure != nil {
+		return nil, c.failure
 	}
 	c.fireTimers()
 	c.tryReady(turnHolding)

@@ -1,8 +1,10 @@
 package resolve
 
+import "harborline.example/harborline/app"
+
 // Configure sets what is in force from the next Step on. Chain, Params and Limits must stay as they were.
 //
-// Holds and effects that exist stay. Whatever runs from now on, for the first time or again, runs under cfg.
+// Holds, effects and groups that exist stay. Whatever runs from now on, for the first time or again, runs under cfg.
 func (c *Chain) Configure(cfg Config) {
 	if cfg.App != c.cfg.App {
 		for _, it := range c.items {
@@ -10,4 +12,17 @@ func (c *Chain) Configure(cfg Config) {
 		}
 	}
 	c.cfg = cfg
+}
+
+// application returns a version of the chain's application, or nil.
+func (c *Chain) application(version uint32) *app.Application {
+	if c.cfg.App.Version() == version {
+		return c.cfg.App
+	}
+	for _, a := range c.cfg.Versions {
+		if a.Version() == version && a.Name() == c.cfg.App.Name() {
+			return a
+		}
+	}
+	return nil
 }

@@ -84,28 +84,38 @@ func (c *Chain) deferLeg(it *item) {
 	c.setTimer(it, c.slot+1)
 }
 
-func (c *Chain) run(it *item) {
+// invoke runs an item's call. What it did to its host is left in c.call.
+func (c *Chain) invoke(it *item, in setting, host call) app.Result {
 	decoded := it.call
 	if it.call = nil; decoded == nil { // the last run may have changed its arguments
-		decoded = c.cfg.App.DecodeCall(it.method, it.args)
-	}
-	if len(c.keys.loose) > maxLooseCells {
-		c.keys.sweep()
+		decoded = c.application(in.version).DecodeCall(it.method, it.args)
 	}
 	c.counts.Runs++
-	host := &c.call
-	*host = call{chain: c, touches: host.touches[:0], onlyCounters: c.takesHolds(it) && !c.holdsAnyKeyFor(it)}
-	result := decoded.Run(host, app.Invocation{
-		Chain: c.cfg.Chain, Time: c.time, Signer: it.signer, Messages: it.messages, Scratch: &c.context,
+	host.chain, host.touches = c, c.call.touches[:0]
+	c.call = host
+	result := decoded.Run(&c.call, app.Invocation{
+		Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Scratch: &c.context,
 	})
 	if c.out.Panic == "" {
 		c.out.Panic = result.Panic
 	}
+	return result
+}
+
+func (c *Chain) run(it *item) {
+	if len(c.keys.loose) > maxLooseCells {
+		c.keys.sweep()
+	}
+	onlyCounters := c.takesHolds(it) && !c.holdsAnyKeyFor(it)
+	result, host := c.invoke(it, c.setting(), call{onlyCounters: onlyCounters}), &c.call
 	switch {
 	case host.denied:
 		c.refuse(it, holdDenied)
 	case host.blockedOn != nil:
-		c.waitForKey(it, blocked, host.blockedOn, host.wanted)
+		k, wanted := host.blockedOn, host.wanted
+		if !c.takesHolds(it) || onlyCounters || !k.excludes(wanted) || !c.share(it, k) {
+			c.waitForKey(it, blocked, k, wanted)
+		}
 	case result.Err != nil && it.isLeg():
 		c.refuse(it, reasonOf(result.Err))
 	case result.Err != nil:
@@ -158,7 +168,13 @@ func (c *Chain) prepare(it *item, e effect) {
 			return
 		}
 	}
+	if c.draining() && slices.ContainsFunc(e.touches, func(t touch) bool { return t.mode != Count }) {
+		c.standAside(it, deferred)
+		c.setTimer(it, c.slot+1)
+		return
+	}
 	it.setEffect(e)
+	it.ran = c.setting()
 	c.leaveLine(it)
 	c.keep(it, voted)
 	c.takeHolds(it)

@@ -4,19 +4,30 @@ import "harborline.example/harborline/internal/wire"
 
 // hold is a key's holders and waiters.
 type hold struct {
-	mode    Mode // of all its holders
+	mode    Mode // of all its holders; several exclusive ones are a group, which has passed a trial
 	holders line
 	reserve
 	waiters line // blocked or yielding; the first is blocked
 	rivals  int
 }
 
-// reserve sums up what a counter's holders may do to it. Its value plus any of these is in a counter's range.
-type reserve struct{ gains, losses, dips, peaks int64 }
+// excludes reports whether the key's holders keep others from a use.
+func (h *hold) excludes(mode Mode) bool {
+	return len(h.holders) > 0 && (mode == Exclusive || mode != h.mode)
+}
 
-func (r *reserve) add(t *touch, sign int64) {
-	r.gains += sign * max(t.delta, 0)
-	r.losses += sign * min(t.delta, 0)
+// reserve sums up what a counter's holders may do to it. Its value plus any of these is in a counter's range.
+type reserve struct{ net, gains, losses, dips, peaks int64 }
+
+// add counts a touch. That of a leg in a group may end anywhere from its dip to its peak.
+func (r *reserve) add(t *touch, sign int64, shared bool) {
+	gain, loss := max(t.delta, 0), min(t.delta, 0)
+	if shared {
+		gain, loss = t.peak, t.dip
+	}
+	r.net += sign * t.delta
+	r.gains += sign * gain
+	r.losses += sign * loss
 	r.dips += sign * t.dip
 	r.peaks += sign * t.peak
 }
@@ -39,22 +50,27 @@ func (c *Chain) takeHolds(it *item) {
 		k := t.cell
 		k.mode = t.mode
 		k.holders.add(it)
-		k.add(t, 1)
+		k.add(t, 1, it.shared)
 		c.tidy(k)
+	}
+}
+
+func (c *Chain) dropHolds(it *item) {
+	for i := range it.effect.touches {
+		t := &it.effect.touches[i]
+		t.cell.holders.remove(it)
+		t.cell.add(t, -1, it.shared)
+		c.tidy(t.cell)
 	}
 }
 
 // releaseHolds also wakes all that wait for the keys. The oldest leg among them has the first claim.
 func (c *Chain) releaseHolds(it *item) {
+	c.dropHolds(it)
 	for i := range it.effect.touches {
-		t := &it.effect.touches[i]
-		k := t.cell
-		k.holders.remove(it)
-		k.add(t, -1)
-		for len(k.waiters) > 0 {
+		for k := it.effect.touches[i].cell; len(k.waiters) > 0; {
 			c.wake(k.waiters[0].item)
 		}
-		c.tidy(k)
 	}
 }
 

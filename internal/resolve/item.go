@@ -49,6 +49,8 @@ type item struct {
 	waited    wire.Slot // for younger holders, before since
 	since     wire.Slot // from when it has been blocked by a younger holder, or 0
 	stackedAt uint64    // its order among the stacked
+	ran       setting   // in which it took its holds
+	shared    bool      // it is in a group, so its effect only lists its holds
 	effect    effect
 
 	// Nothing below is part of the chain's state.
@@ -60,6 +62,14 @@ type item struct {
 	size    int      // its part of Chain.backlogBytes
 	logHash sig.Hash // of what the log said, once it is needed
 }
+
+// setting is what a run depends on besides its entry and the state.
+type setting struct {
+	time    wire.Time
+	version uint32 // of the application
+}
+
+func (c *Chain) setting() setting { return setting{c.time, c.cfg.App.Version()} }
 
 func (it *item) isLeg() bool { return it.chains != nil }
 

@@ -27,6 +27,7 @@ type cell struct {
 
 	stacking
 	hold
+	supposition
 }
 
 // keyTable holds the cells, and with them the slot's writes to final state.

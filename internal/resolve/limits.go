@@ -13,7 +13,8 @@ const (
 	WaitingCalls                    // on the chain
 	CallsPerSender                  // waiting
 	CallsPerKey                     // waiting
-	LegsPerKey                      // waiting to hold one key, each in a round of its own
+	LegsPerKey                      // waiting to hold one key
+	LegsPerGroup                    // that hold a key together though they conflict; further ones wait
 	ProvisionalCalls                // deciding legs not yet confirmed, and the transactions that depend on them
 	BacklogBytes                    // arguments and effects of all unresolved work
 	VerdictsPerReport               // further legs run in the next slot
@@ -22,7 +23,7 @@ const (
 
 var limitNames = [LimitCount]string{
 	"open_legs", "legs_per_counterpart", "overdue_legs", "waiting_calls", "calls_per_sender", "calls_per_key",
-	"legs_per_key", "provisional_calls", "backlog_bytes", "verdicts_per_report",
+	"legs_per_key", "legs_per_group", "provisional_calls", "backlog_bytes", "verdicts_per_report",
 }
 
 func (l Limit) String() string { return limitNames[l] }
@@ -39,7 +40,8 @@ func DefaultLimits() Limits {
 		WaitingCalls:       32768,
 		CallsPerSender:     2048, // a sender with 5,000 calls a second can wait 400 ms
 		CallsPerKey:        8192,
-		LegsPerKey:         4,     // a transaction waits for the holder and these: five rounds of about 35 ms
+		LegsPerKey:         8,     // two groups, so a leg that waits is served within three rounds
+		LegsPerGroup:       4,     // a trial of n legs takes about e * n! runs: 64 for four, 325 for five
 		ProvisionalCalls:   65536, // 650 ms without a report
 		BacklogBytes:       256 << 20,
 		VerdictsPerReport:  wire.MaxVerdicts,

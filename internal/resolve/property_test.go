@@ -21,12 +21,13 @@ var errNotAtomic = errors.New("a bundle committed on some of its chains only")
 // schedule is a random run with late and lost reports, outages, a lying gateway and perhaps a lying chain.
 type schedule struct {
 	*world
-	rng      *rand.Rand
-	mix      []string // of operations; with mostly counters, more bundles get as far as their deciding leg
-	all      map[wire.ID]*submission
-	recent   []*submission
-	expected [chainCount + 1]map[wire.ID]final // each id's first live entry, with its place and gateway
-	copies   [chainCount + 1][]resolve.Copy
+	rng         *rand.Rand
+	mix         []string // of operations; with mostly counters, more bundles get as far as their deciding leg
+	mostPerSlot int
+	all         map[wire.ID]*submission
+	recent      []*submission
+	expected    [chainCount + 1]map[wire.ID]final // each id's first live entry, with its place and gateway
+	copies      [chainCount + 1][]resolve.Copy
 }
 
 func pick[T any](rng *rand.Rand, options ...T) T { return options[rng.IntN(len(options))] }
@@ -39,7 +40,7 @@ func newSchedule(seed uint64) *schedule {
 	tight := rng.IntN(3) == 0
 	s := &schedule{rng: rng, all: map[wire.ID]*submission{}}
 	s.world = newWorld(params, func(c *resolve.Config) {
-		c.Contended, c.HoldsFor = rng.IntN(8) == 0, []wire.ChainID{1, 2}
+		c.Contended, c.HoldsFor = rng.IntN(4) == 0, []wire.ChainID{1, 2, 3}[:2+rng.IntN(2)]
 		for limit := range c.Limits {
 			if tight && rng.IntN(3) == 0 {
 				c.Limits[limit] = 1 + rng.IntN(4)
@@ -52,6 +53,7 @@ func newSchedule(seed uint64) *schedule {
 	s.lagFlag, s.liar = rng.IntN(2) == 0, pick[wire.ChainID](rng, 0, 0, chainCount)
 	s.mix = []string{"get", "set", "hop", "add", "add", "take", "take"}
 	s.mix = append(s.mix, slices.Repeat([]string{"add", "add", "take"}, pick(rng, 0, 3, 20))...)
+	s.mostPerSlot = pick(rng, 3, 3, 1) // with few transactions waiting, more legs form groups
 	for id := range s.expected {
 		s.expected[id] = map[wire.ID]final{}
 	}
@@ -102,7 +104,7 @@ func (s *schedule) submission() *submission {
 }
 
 func (s *schedule) deliveries() (list []delivery) {
-	for range s.rng.IntN(4) {
+	for range s.rng.IntN(s.mostPerSlot + 1) {
 		d := delivery{gateway: uint8(s.rng.IntN(4))}
 		if len(s.recent) > 0 && s.rng.IntN(8) == 0 {
 			d.submission = pick(s.rng, s.recent[max(0, len(s.recent)-pick(s.rng, 1, 5, 50)):]...)
@@ -309,13 +311,14 @@ func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 			}
 			stats := c.dense.Stats()
 			seen["rollback"] += stats.Rollbacks
+			seen["group"] += stats.SharedLegs
 			seen["copy"] += uint64(len(c.copies))
 			for limit, n := range stats.Refusals {
 				seen[resolve.Limit(limit).String()] += n
 			}
 		}
 	}
-	want := []string{"rollback", "copy", app.ErrOverflow.Code, app.ErrInsufficient.Code, app.ErrMessages.Code}
+	want := []string{"rollback", "copy", "group", app.ErrOverflow.Code, app.ErrInsufficient.Code, app.ErrMessages.Code}
 	for cause := range wire.NoHold + 1 {
 		want = append(want, cause.String())
 	}

@@ -24,6 +24,7 @@ import (
 type Config struct {
 	Chain     wire.ChainID
 	App       *app.Application
+	Versions  []*app.Application // all that the program has; a leg in a group commits under the one that it ran in
 	Params    wire.Params
 	Contended bool           // as in wire.Chain
 	HoldsFor  []wire.ChainID // as in wire.Chain
@@ -142,10 +143,15 @@ type Stats struct {
 	HeldKeys     int
 	IDs          int
 
-	Runs      uint64 // of calls, repeats included
-	Rollbacks uint64
-	Refusals  [LimitCount]uint64 // by Limit
+	Runs       uint64 // of calls, repeats included
+	Rollbacks  uint64
+	SharedLegs uint64             // that joined the holders of a key
+	Refusals   [LimitCount]uint64 // by Limit
 }
 
-// ErrDiverged says that the log holds a report of this chain that this replica did not make.
-var ErrDiverged = errors.New("the chain's admitted report differs from this replica's")
+var (
+	// ErrDiverged says that the log holds a report of this chain that this replica did not make.
+	ErrDiverged = errors.New("the chain's admitted report differs from this replica's")
+	// ErrUnrepeatable says that the application is not deterministic, or that a version of it is missing.
+	ErrUnrepeatable = errors.New("a call that had succeeded cannot be repeated")
+)

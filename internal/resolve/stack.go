@@ -23,7 +23,7 @@ func (s *stacking) note(t *touch, sign int) {
 		s.readers += sign
 	case t.mode == Count && t.peak <= maxCommuting && -t.dip <= maxCommuting:
 		s.counters += sign
-		s.room.add(t, int64(sign))
+		s.room.add(t, int64(sign), false)
 	}
 	if t.changes() {
 		s.changers += sign
@@ -38,6 +38,16 @@ func (c *Chain) tentative(k *cell) []byte {
 	return c.keys.read(k)
 }
 
+// slack is how far a counter's final value may fall and rise without harm to its holders or to any stacked item.
+func (c *Chain) slack(k *cell) (below, above int64) {
+	stored, ok := app.DecodeCounter(c.keys.read(k))
+	below, above = int64(stored)+k.dips, app.MaxCounter-int64(stored)-k.peaks
+	if !ok || below < 0 || above < 0 || (k.changers > 0 && k.counters < k.users) {
+		return -1, -1
+	}
+	return below + k.room.dips, above - k.room.peaks
+}
+
 // independent reports whether a transaction, which ran on top of the stack, could as well have run under it. Then
 // neither it nor any stacked item would have done otherwise, so it is final whatever becomes of the stack.
 func (c *Chain) independent(it *item, e *effect) bool {
@@ -50,9 +60,7 @@ func (c *Chain) independent(it *item, e *effect) bool {
 		case t.mode != Count || k.counters < k.users:
 			return false
 		default:
-			stored, _ := app.DecodeCounter(c.keys.read(k))
-			count := int64(stored)
-			if count+(k.dips+t.dip) < -k.room.dips || app.MaxCounter-count-(k.peaks+t.peak) < k.room.peaks {
+			if below, above := c.slack(k); below < -t.dip || above < t.peak {
 				return false
 			}
 		}

@@ -80,7 +80,8 @@ func Query(cfg Config, state State, now wire.Time, q wire.Question) ([]byte, wir
 	return result.Value, reasonOf(result.Err)
 }
 
-// Provisional is final state as it would be if all that has run were to commit. It is valid until the next Step.
+// Provisional is final state as it would be if all that has run were to commit, but for the legs in groups, whose
+// effects are not known yet. It is valid until the next Step.
 func (c *Chain) Provisional(final State) State {
 	c.restack(final)
 	return provisional{c, final}
@@ -104,7 +105,7 @@ func (p provisional) Get(key string) []byte {
 		return value
 	}
 	if k.mode != Exclusive {
-		return (&touch{delta: k.gains + k.losses}).apply(value)
+		return (&touch{delta: k.net}).apply(value)
 	}
 	for _, t := range k.holders[0].item.effect.touches {
 		if t.cell == k {

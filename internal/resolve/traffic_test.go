@@ -229,7 +229,14 @@ func TestPeakTrafficWaitsOnlyForReports(t *testing.T) {
 
 func TestCrossTradesLeaveRoomForPlainOrders(t *testing.T) {
 	t.Parallel()
-	play(t, crossTraffic(), 200)
+	const round = 2 * reportDelay // for which a book is held
+	kinds := play(t, crossTraffic(), 300)
+	orders, trades := kinds["orders on held books"], kinds["cross trades"]
+	require.Empty(t, orders.aborted)
+	require.LessOrEqual(t, percentile(orders.committed, 99), 2*round+1)
+	require.Greater(t, trades.share(), 0.8)
+	require.LessOrEqual(t, percentile(trades.aborted, 99), int(wire.DefaultParams().Patience))
+	require.Empty(t, kinds["other bundles"].aborted)
 }
 
 // BenchmarkTraffic steps all 40 chains through one slot. Its times leave out making the slot and applying it.

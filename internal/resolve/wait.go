@@ -42,7 +42,7 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 		c.refuse(it, c.busy(LegsPerKey))
 	case c.reached(CallsPerKey, len(k.waiters)):
 		c.refuse(it, c.busy(CallsPerKey))
-	case c.wait(it, s):
+	case rival && c.cfg.Contended && c.standAside(it, s), c.wait(it, s):
 		it.key, it.rival = k.key, rival
 		c.joinWaiters(it)
 		due := c.endOfWait(it)
@@ -52,6 +52,25 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 		}
 		c.setTimer(it, due)
 	}
+}
+
+// standAside sets a leg aside outside its sender's line, as a deciding leg is until its turn. Otherwise a busy
+// sender's transactions would wait several rounds for each of its bundles.
+func (c *Chain) standAside(it *item, s stage) bool {
+	c.leaveLine(it)
+	c.keep(it, s)
+	return true
+}
+
+// draining holds while a contended chain grants only holds on counters, so that the others end and all waiting
+// transactions get through. A busy sender's line could otherwise go from one held key to the next for ever. After
+// Patience the holder must be stuck, and there is no use in making other bundles wait for it.
+func (c *Chain) draining() bool {
+	if !c.cfg.Contended || len(c.heldUp) == 0 {
+		return false
+	}
+	waited := c.slot - c.heldUp[0].item.place.Slot
+	return waited >= c.cfg.Params.Patience/4 && waited <= c.cfg.Params.Patience
 }
 
 // endOfWait is the first slot in which an item can wait no longer.
@@ -80,7 +99,7 @@ func (c *Chain) wake(it *item) {
 	switch {
 	case it.stage == parked:
 		it.turn = turnDeciding
-	case it.inLine && c.takesHolds(it):
+	case it.stage != voted && c.takesHolds(it):
 		it.turn = turnHolding
 	default:
 		it.turn = turnFirst
@@ -124,7 +143,9 @@ func (c *Chain) wakeYielders(k *cell) {
 func (c *Chain) joinLine(it *item) {
 	it.inLine = true
 	c.waiting++
-	c.senders.add(it.signer, it)
+	if c.senders.add(it.signer, it); !it.isLeg() {
+		c.heldUp.add(it)
+	}
 }
 
 // leaveLine lets the sender's next call have its turn.
@@ -135,6 +156,7 @@ func (c *Chain) leaveLine(it *item) {
 	it.inLine = false
 	c.waiting--
 	c.senders.remove(it.signer, it)
+	c.heldUp.remove(it)
 	if rest := c.senders[it.signer]; len(rest) > 0 && rest[0].item.stage == behind {
 		c.wake(rest[0].item)
 	}
