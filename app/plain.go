@@ -99,7 +99,7 @@ func (fields plainStruct) read(data []byte, into reflect.Value) ([]byte, bool) {
 	return data, ok
 }
 
-func (item plainReader) readList(data []byte, into reflect.Value) ([]byte, bool) {
+func (read plainReader) readList(data []byte, into reflect.Value) ([]byte, bool) {
 	data, more, ok := opening(data, '[', ']')
 	if ok && !more {
 		into.Set(reflect.MakeSlice(into.Type(), 0, 0))
@@ -108,7 +108,7 @@ func (item plainReader) readList(data []byte, into reflect.Value) ([]byte, bool)
 		n := into.Len()
 		into.Grow(1)
 		into.SetLen(n + 1)
-		if data, ok = item(data, into.Index(n)); !ok {
+		if data, ok = read(data, into.Index(n)); !ok {
 			return nil, false
 		}
 	}

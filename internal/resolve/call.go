@@ -1,6 +1,8 @@
 package resolve
 
 import (
+	"slices"
+
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/wire"
 )
@@ -74,7 +76,9 @@ type call struct {
 	chain        *Chain
 	sees         basis
 	onlyCounters bool // the chain grants this leg no other hold
+	item         *item
 	touches      []touch
+	passed       *cell // a counter that a transaction read or set ahead of its holders
 
 	// Either of these ends the try, whatever the application does afterwards.
 	blockedOn *cell
@@ -100,7 +104,10 @@ func (c *call) touch(key string, mode Mode) *touch {
 	}
 	k := c.chain.keys.get(key)
 	if c.sees == tentativeState && k.excludes(mode) {
-		c.block(k, mode)
+		if !c.mayPass(k) {
+			c.block(k, mode)
+		}
+		c.passed = k
 	}
 	if run := c.chain.counts.Runs; k.run != run {
 		k.run, k.at = run, len(c.touches)
@@ -111,6 +118,26 @@ func (c *call) touch(key string, mode Mode) *touch {
 		t.mode = Exclusive
 	}
 	return t
+}
+
+// mayPass reports whether the call may read or set a counter as if its holders came later. They have not seen its
+// value, so they can. It takes a transaction that is final at once, and that would not overtake its own sender.
+func (c *call) mayPass(k *cell) bool {
+	return k.mode == Count && !c.item.isLeg() &&
+		!slices.ContainsFunc(k.holders, func(e lineEntry) bool { return e.item.signer == c.item.signer })
+}
+
+// unfit returns a held counter that the call has set to a value that its holders' changes might not fit, or nil.
+func (c *call) unfit() *cell {
+	for i := range c.touches {
+		if t, k := &c.touches[i], c.touches[i].cell; t.written && len(k.holders) > 0 {
+			count, ok := app.DecodeCounter(t.value)
+			if !ok || int64(count) < -k.dips || app.MaxCounter-int64(count) < k.peaks {
+				return k
+			}
+		}
+	}
+	return nil
 }
 
 // Get implements app.Host.

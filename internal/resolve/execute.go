@@ -34,8 +34,12 @@ func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
 				return
 			}
 		}
-		// A refused leg stays open too: its outcome and slot have to be those that the other chains see.
+		// A refused leg stays open too, so that its outcome and slot are those that the other chains see.
 		if it.refusal = c.admissionRefusal(it); it.refused() {
+			if c.reached(RefusedLegs, c.refusedLegs) {
+				c.dismiss(it)
+				return
+			}
 			it.args, it.messages, it.call = nil, nil, nil
 		}
 		c.keep(it, ready)
@@ -44,6 +48,16 @@ func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
 	if c.try(it); !it.kept {
 		c.recycle(it)
 	}
+}
+
+// dismiss aborts a leg at once and keeps nothing of it. Its bundle can never have this chain's yes, so the other chains
+// abort it too: on this no, or at the deadline if the report has no room for it or misses the log.
+func (c *Chain) dismiss(it *item) {
+	reason := c.busy(RefusedLegs)
+	if !c.reportFull() {
+		c.verdicts = append(c.verdicts, wire.Verdict{ID: it.id, Place: it.place, Chains: it.chains, Reason: reason})
+	}
+	c.record(it, reason, c.cfg.Chain)
 }
 
 // try takes a ready item as far as it can go in this slot.
@@ -91,7 +105,7 @@ func (c *Chain) invoke(it *item, in setting, host call) app.Result {
 		decoded = c.application(in.version).DecodeCall(it.method, it.args)
 	}
 	c.counts.Runs++
-	host.chain, host.touches = c, c.call.touches[:0]
+	host.chain, host.item, host.touches = c, it, c.call.touches[:0]
 	c.call = host
 	result := decoded.Run(&c.call, app.Invocation{
 		Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Scratch: &c.context,
@@ -123,6 +137,8 @@ func (c *Chain) run(it *item) {
 			host.touches[i] = touch{key: t.key, cell: t.cell, mode: Read}
 		}
 		c.accept(it, effect{reason: reasonOf(result.Err), touches: host.touches})
+	case host.passed != nil && host.unfit() != nil:
+		c.waitForKey(it, blocked, host.unfit(), Exclusive)
 	default:
 		c.accept(it, effect{result: result.Value, events: result.Events, touches: host.touches})
 	}
@@ -150,6 +166,8 @@ func (c *Chain) accept(it *item, e effect) {
 		c.leaveLine(it)
 		slideUnder(&e)
 		c.conclude(it, &e, e.reason, c.cfg.Chain)
+	case c.call.passed != nil: // on the stack, it could become final after a holder
+		c.waitForKey(it, blocked, c.call.passed, Read)
 	case c.reached(BacklogBytes, c.backlogBytes-it.size):
 		c.refuse(it, c.busy(BacklogBytes))
 	case c.takesHolds(it):

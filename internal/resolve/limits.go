@@ -10,6 +10,7 @@ const (
 	OpenLegs           Limit = iota // on the chain
 	LegsPerCounterpart              // open legs that wait for one other chain's verdict
 	OverdueLegs                     // those among them that have waited for half of ReportAge
+	RefusedLegs                     // waiting for their no to reach the log; further ones abort here at once
 	WaitingCalls                    // on the chain
 	CallsPerSender                  // waiting
 	CallsPerKey                     // waiting
@@ -22,8 +23,8 @@ const (
 )
 
 var limitNames = [LimitCount]string{
-	"open_legs", "legs_per_counterpart", "overdue_legs", "waiting_calls", "calls_per_sender", "calls_per_key",
-	"legs_per_key", "legs_per_group", "provisional_calls", "backlog_bytes", "verdicts_per_report",
+	"open_legs", "legs_per_counterpart", "overdue_legs", "refused_legs", "waiting_calls", "calls_per_sender",
+	"calls_per_key", "legs_per_key", "legs_per_group", "provisional_calls", "backlog_bytes", "verdicts_per_report",
 }
 
 func (l Limit) String() string { return limitNames[l] }
@@ -37,6 +38,7 @@ func DefaultLimits() Limits {
 		OpenLegs:           16384, // four times the 4,000 of that load
 		LegsPerCounterpart: 8192,
 		OverdueLegs:        256, // a healthy counterpart has none, so a silent one is noticed at any load
+		RefusedLegs:        16384,
 		WaitingCalls:       32768,
 		CallsPerSender:     2048, // a sender with 5,000 calls a second can wait 400 ms
 		CallsPerKey:        8192,

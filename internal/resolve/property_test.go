@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +25,7 @@ type schedule struct {
 	rng         *rand.Rand
 	mix         []string // of operations; with mostly counters, more bundles get as far as their deciding leg
 	mostPerSlot int
+	legs        []int // of a submission
 	all         map[wire.ID]*submission
 	recent      []*submission
 	expected    [chainCount + 1]map[wire.ID]final // each id's first live entry, with its place and gateway
@@ -46,14 +48,20 @@ func newSchedule(seed uint64) *schedule {
 				c.Limits[limit] = 1 + rng.IntN(4)
 			}
 		}
+		if c.Chain == 1 { // one limit that no other hides
+			c.Limits[seed%uint64(resolve.LimitCount)] = 1
+		}
 		if c.Limits[resolve.BacklogBytes] < 100 {
 			c.Limits[resolve.BacklogBytes] *= 300
 		}
 	})
 	s.lagFlag, s.liar = rng.IntN(2) == 0, pick[wire.ChainID](rng, 0, 0, chainCount)
 	s.mix = []string{"get", "set", "hop", "add", "add", "take", "take"}
-	s.mix = append(s.mix, slices.Repeat([]string{"add", "add", "take"}, pick(rng, 0, 3, 20))...)
-	s.mostPerSlot = pick(rng, 3, 3, 1) // with few transactions waiting, more legs form groups
+	s.mix = append(s.mix, slices.Repeat([]string{"add", "add", "take"}, pick(rng, 0, 0, 3, 20))...)
+	s.mostPerSlot, s.legs = pick(rng, 3, 3, 1), []int{1, 1, 2, 2, 3, 4}
+	if rng.IntN(3) == 0 { // with few transactions waiting, more legs form groups
+		s.legs = []int{1, 2, 2, 2, 2, 2, 2, 2, 2, 3}
+	}
 	for id := range s.expected {
 		s.expected[id] = map[wire.ID]final{}
 	}
@@ -75,7 +83,7 @@ func (s *schedule) script() script {
 func (s *schedule) submission() *submission {
 	header := wire.Header{Expiry: timeOf(s.slot + wire.Slot(s.rng.IntN(33)))} // a few are past, or too far ahead
 	scripts := map[wire.ChainID]script{}
-	for _, i := range s.rng.Perm(chainCount)[:pick(s.rng, 1, 1, 2, 2, 3, 4)] {
+	for _, i := range s.rng.Perm(chainCount)[:pick(s.rng, s.legs...)] {
 		header.Legs = append(header.Legs, wire.LegRef{Chain: wire.ChainID(i + 1)})
 		scripts[wire.ChainID(i+1)] = s.script()
 	}
@@ -208,6 +216,11 @@ func (s *schedule) check() error {
 	return errors.Join(errs...)
 }
 
+// dismissed reports whether a chain aborted a leg on arrival, ahead of the other chains.
+func dismissed(f final) bool {
+	return f.slot == f.Place.Slot && strings.HasSuffix(f.Reason.Detail, resolve.RefusedLegs.String())
+}
+
 // checkAgreement compares the chains that saw a bundle at one place. A split bundle may have several places.
 func (s *schedule) checkAgreement() error {
 	type placed struct {
@@ -222,10 +235,12 @@ func (s *schedule) checkAgreement() error {
 	}
 	for at, finals := range seen {
 		honest := slices.DeleteFunc(s.all[at.id].header.Chains(), func(id wire.ChainID) bool { return id == s.liar })
+		committed := func(f final) bool { return f.Reason.Cause == wire.Committed }
+		if slices.ContainsFunc(finals, committed) && (len(finals) != len(honest) || slices.ContainsFunc(finals, dismissed)) {
+			return errNotAtomic
+		}
+		finals = slices.DeleteFunc(finals, dismissed)
 		for _, f := range finals {
-			if f.Reason.Cause == wire.Committed && len(finals) != len(honest) {
-				return errNotAtomic
-			}
 			if f.slot != finals[0].slot || f.Reason != finals[0].Reason || f.Culprit != finals[0].Culprit {
 				return fmt.Errorf("chains disagree on an outcome or its slot: %+v", finals)
 			}
@@ -301,7 +316,7 @@ func TestRandomSchedulesKeepThePromises(t *testing.T) {
 func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 	t.Parallel()
 	seen := map[string]uint64{}
-	for seed := range uint64(40) {
+	for seed := range uint64(60) {
 		s := newSchedule(seed)
 		require.NoError(t, s.run(), "seed %d", seed)
 		for _, c := range s.honest() {

@@ -2,9 +2,10 @@
 // legs, counts verdicts and says what became final.
 //
 // It guarantees that final state equals a serial run of the committed outcomes in their order; that all honest
-// chains give a bundle at one place the same outcome in the same slot, whatever other chains report; and that a
-// bundle is final within Deadline slots and a transaction within Deadline + ReportAge. It assumes that the log
-// admits a report only while it is at most ReportAge slots old and names its chain's last admitted report.
+// chains give a bundle at one place the same outcome in the same slot, whatever other chains report (but a chain at
+// its limit of RefusedLegs aborts ahead of the others); and that a bundle is final within Deadline slots and a
+// transaction within Deadline + ReportAge. It assumes that the log admits a report only while it is at most
+// ReportAge slots old and names its chain's last admitted report.
 //
 // A call that has to wait is tried again only when something that it waits for has changed, so a slot costs
 // what changed in it. Stepping a slot with an empty slice and no timer changes nothing, and can be left out.

@@ -172,7 +172,7 @@ func TestOnlyABlockedCallStallsItsSender(t *testing.T) {
 func TestNewLegsYieldToAWaitingCall(t *testing.T) {
 	s := newStory(t)
 	s.bundle(1, 2, add(0, 1))
-	reader, later := s.tx(2, set(0, 1)), s.bundle(3, 2, add(0, 1))
+	reader, later := s.tx(1, set(0, 1)), s.bundle(3, 2, add(0, 1))
 	s.run(3)
 	s.expect(reader, wire.Committed, 2)
 	s.expect(later, wire.Committed, 3)
@@ -272,6 +272,37 @@ func TestAContendedChainGivesNoHostages(t *testing.T) {
 	s.expect(counter, wire.Committed, 2)
 	s.expect(trusted, wire.Committed, 2)
 	s.expect(deciding, wire.Committed, 3)
+}
+
+func TestADeadChainsHoldOnACounterDelaysNobodyForLong(t *testing.T) {
+	s := newStory(t, func(c *resolve.Config) { c.Contended = true })
+	s.cutOff = 2
+	s.bundle(1, 2, take(0, 5), add(0, 20))
+	reads, sets := s.tx(2, get(0)), s.tx(3, set(0, 6))
+	undercuts, needsGain, behind := s.tx(4, set(0, 4)), s.tx(5, take(0, 10)), s.tx(5, add(1, 1))
+	deciding, yields := s.send(6, 1, legs{1: {get(0)}, 3: nil}), s.bundle(7, 3, add(0, 1))
+	s.run(50)
+	require.JSONEq(t, `"[9]"`, string(s.expect(reads, wire.Committed, 1).Result))
+	s.expect(sets, wire.Committed, 1)
+	end := 1 + s.params.Patience
+	s.expect(undercuts, wire.Conflict, end)
+	s.expect(needsGain, wire.Conflict, end)
+	s.expect(behind, wire.Committed, end)
+	s.expect(deciding, wire.Conflict, end+2)
+	s.expect(yields, wire.Committed, end+2)
+}
+
+func TestRefusedLegsAreBounded(t *testing.T) {
+	s := newStory(t, limit(resolve.OpenLegs, 1), limit(resolve.RefusedLegs, 2))
+	var last *submission
+	for range 10 {
+		last = s.bundle(1, 2)
+	}
+	s.run(1)
+	require.Equal(t, 2, s.first().Stats().RefusedLegs)
+	s.expect(last, wire.Busy, 1)
+	s.run(1)
+	require.Zero(t, s.chains[2].dense.Stats().OpenLegs, "the other chain heard every no")
 }
 
 func TestLegsOfAGroupCommitInAnyOrderAndEachSeesThoseBefore(t *testing.T) {

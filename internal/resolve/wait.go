@@ -3,7 +3,7 @@ package resolve
 import "harborline.example/harborline/internal/wire"
 
 var (
-	outOfPatience = wire.Reason{Cause: wire.Conflict, Detail: "it waited too long for a key that a later bundle holds"}
+	outOfPatience = wire.Reason{Cause: wire.Conflict, Detail: "it waited too long for a key that another bundle holds"}
 	outOfTime     = wire.Reason{Cause: wire.Conflict, Detail: "a key that it needs was held until its deadline"}
 )
 
@@ -33,7 +33,8 @@ func (c *Chain) wait(it *item, s stage) bool {
 // waitForKey sets aside an item that is blocked by a key's holders, or yields to its waiters.
 func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 	// Every other wait is for something older, so only one for a younger holder can be part of a deadlock.
-	impatient := s == blocked && k.holders.hasYounger(it)
+	// And a contended chain holds counters for any chain, which must not be able to keep a call waiting for long.
+	impatient := s == blocked && (k.holders.hasYounger(it) || (c.cfg.Contended && k.mode == Count))
 	rival := c.takesHolds(it) && (wanted == Exclusive || (len(k.holders) > 0 && k.mode == Exclusive))
 	switch {
 	case impatient && it.waited >= c.cfg.Params.Patience:
