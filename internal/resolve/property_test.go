@@ -25,6 +25,7 @@ type schedule struct {
 	rng         *rand.Rand
 	mix         []string // of operations; with mostly counters, more bundles get as far as their deciding leg
 	mostPerSlot int
+	brisk       bool  // calls are short and nothing is lost, so that many stack up and share keys
 	legs        []int // of a submission
 	all         map[wire.ID]*submission
 	recent      []*submission
@@ -39,7 +40,10 @@ func newSchedule(seed uint64) *schedule {
 	params := wire.Params{
 		Deadline: 20, ReportAge: wire.Slot(3 + rng.IntN(6)), Patience: 3, Heartbeat: 2, LifetimeSeconds: 3,
 	}
-	tight := rng.IntN(3) == 0
+	tight, brisk := rng.IntN(3) == 0, rng.IntN(3) == 0
+	if brisk {
+		tight, params.ReportAge, params.Deadline = false, 12, 60
+	}
 	s := &schedule{rng: rng, all: map[wire.ID]*submission{}}
 	s.world = newWorld(params, func(c *resolve.Config) {
 		c.Contended, c.HoldsFor = rng.IntN(4) == 0, []wire.ChainID{1, 2, 3}[:2+rng.IntN(2)]
@@ -62,17 +66,28 @@ func newSchedule(seed uint64) *schedule {
 	if rng.IntN(3) == 0 { // with few transactions waiting, more legs form groups
 		s.legs = []int{1, 2, 2, 2, 2, 2, 2, 2, 2, 3}
 	}
+	if s.brisk = brisk; brisk {
+		s.mostPerSlot, s.liar, s.legs = 6, 0, pick(rng, []int{1, 2}, []int{1, 2, 2, 2, 2})
+		s.mix = append([]string{"get", "set"}, slices.Repeat([]string{"add", "take"}, pick(rng, 1, 10, 30))...)
+	}
 	for id := range s.expected {
 		s.expected[id] = map[wire.ID]final{}
 	}
 	return s
 }
 
+func (s *schedule) unlessBrisk(usual, brisk int) int {
+	if s.brisk {
+		return brisk
+	}
+	return usual
+}
+
 func (s *schedule) script() script {
 	call := script{Careless: s.rng.IntN(10) == 0}
-	for range 1 + s.rng.IntN(3) {
+	for range 1 + s.rng.IntN(s.unlessBrisk(3, 2)) {
 		o := op{pick(s.rng, s.mix...), s.rng.IntN(keyCount), 1 + s.rng.Uint64N(8)}
-		if (o.Do == "add" || o.Do == "take") && s.rng.IntN(len(s.mix)) == 0 {
+		if (o.Do == "add" || o.Do == "take") && s.rng.IntN(len(s.mix)) == 0 && !s.brisk {
 			o.N += app.MaxCounter/2 - 8
 		}
 		call.Ops = append(call.Ops, o)
@@ -119,7 +134,7 @@ func (s *schedule) deliveries() (list []delivery) {
 		} else {
 			d.submission = s.submission()
 		}
-		switch s.rng.IntN(40) {
+		switch s.rng.IntN(s.unlessBrisk(40, 4000)) {
 		case 0:
 			d.leftOut = pick(s.rng, d.header.Chains()...)
 		case 1:
@@ -177,7 +192,7 @@ func (s *schedule) run() error {
 			return err
 		}
 		for _, c := range s.chains[1:] {
-			if s.rng.IntN(200) == 0 {
+			if s.rng.IntN(s.unlessBrisk(200, 4000)) == 0 {
 				outUntil[c.config.Chain] = s.slot + 5 + wire.Slot(s.rng.IntN(35))
 			}
 			if s.rng.IntN(10) == 0 && c.stopped == nil {
@@ -188,13 +203,15 @@ func (s *schedule) run() error {
 		}
 		for _, r := range made {
 			due := s.slot + 1
-			if s.rng.Float64() < late {
+			if s.brisk {
+				due += wire.Slot(s.rng.IntN(3))
+			} else if s.rng.Float64() < late {
 				due += wire.Slot(s.rng.IntN(10))
 			}
 			if r.Chain == s.liar {
 				r = s.lie(r)
 			}
-			if due = max(due, outUntil[r.Chain]); s.rng.Float64() >= loss {
+			if due = max(due, outUntil[r.Chain]); s.rng.Float64() >= loss || s.brisk {
 				mail[due] = append(mail[due], r)
 			}
 		}

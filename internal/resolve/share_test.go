@@ -1,0 +1,104 @@
+package resolve_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestLegsOfAGroupCommitInAnyOrderAndEachSeesThoseBefore(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 2
+	stuck := s.bundle(1, 2, get(0), set(0, 0))
+	late := s.send(2, 4, legs{1: {get(0), set(0, 1)}, 4: nil})
+	early := s.bundle(3, 3, get(0), set(0, 2))
+	s.run(201)
+	require.JSONEq(t, `"[9]"`, string(s.expect(early, wire.Committed, 2).Result))
+	require.JSONEq(t, `"[6]"`, string(s.expect(late, wire.Committed, 3).Result))
+	s.expect(stuck, wire.TimedOut, 201)
+}
+
+func TestAGroupCommitsUnderTheVersionThatItRanIn(t *testing.T) {
+	for _, versions := range [][]*app.Application{{scripted}, nil} {
+		s := newStory(t)
+		s.bundle(1, 2, set(0, 1))
+		second := s.bundle(2, 2, set(0, 2))
+		s.run(1)
+		c := s.chains[1]
+		c.config.App, c.config.Versions = app.New(scripted.Name(), 2), versions
+		c.dense.Configure(c.config)
+		c.sparse.Configure(c.config)
+		if s.run(1); versions == nil {
+			require.ErrorIs(t, c.stopped, resolve.ErrUnrepeatable)
+		} else {
+			s.expect(second, wire.Committed, 2)
+		}
+	}
+}
+
+func TestALegJoinsNoGroupThatSomeOrderWouldBreak(t *testing.T) {
+	for name, c := range map[string]struct{ holder, leg []op }{
+		"it would fail":           {[]op{set(0, 1)}, []op{take(0, 5)}},
+		"the holder would":        {[]op{get(0), set(0, 0)}, []op{set(0, 10)}},
+		"a counter would run out": {[]op{set(0, 1), take(1, 3)}, []op{set(0, 1), take(1, 3)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			s.bundle(1, 2, take(1, 4))
+			s.bundle(2, 2, c.holder...)
+			s.bundle(3, 2, c.leg...)
+			s.run(1)
+			require.Equal(t, 1, s.first().Stats().Waiting)
+		})
+	}
+}
+
+func TestFewLegsQueueForOneKey(t *testing.T) {
+	s := newStory(t)
+	var bundles []*submission
+	for sender := range byte(20) {
+		bundles = append(bundles, s.bundle(sender, 2, get(1), set(1, 0)))
+	}
+	plain := s.tx(99, set(1, 1))
+	s.run(10)
+	limits := resolve.DefaultLimits()
+	group := limits[resolve.LegsPerGroup]
+	for i, bundle := range bundles {
+		if i < group+limits[resolve.LegsPerKey] {
+			s.expect(bundle, wire.Committed, wire.Slot(2+i/group))
+		} else {
+			s.expect(bundle, wire.Busy, 2)
+		}
+	}
+	s.expect(plain, wire.Committed, 2)
+}
+
+func TestAGroupTakesInTheHoldersOfEveryKey(t *testing.T) {
+	s := newStory(t)
+	s.bundle(1, 2, set(0, 1))
+	s.bundle(2, 2, set(1, 1))
+	both := s.bundle(3, 2, set(0, 2), set(1, 2))
+	s.run(2)
+	s.expect(both, wire.Committed, 2)
+}
+
+func TestATakeWaitsForWhatAGroupMayAdd(t *testing.T) {
+	s := newStory(t)
+	s.bundle(1, 2, set(0, 1), add(1, 5))
+	s.bundle(2, 2, set(0, 2), add(1, 5))
+	all := s.tx(3, take(1, firstCount+10))
+	s.run(2)
+	s.expect(all, wire.Committed, 2)
+}
+
+func TestAGroupGivesNoHostageToAnUntrustedChain(t *testing.T) {
+	s := newStory(t, func(c *resolve.Config) { c.Contended, c.HoldsFor = true, []wire.ChainID{2} })
+	untrusted := s.bundle(1, 3, add(0, 1))
+	s.bundle(2, 2, set(0, 1))
+	s.run(1)
+	require.Equal(t, []resolve.Hold{{Key: keyName(0), Mode: resolve.Count}}, s.first().Holds(untrusted.id))
+}
