@@ -36,7 +36,7 @@ type genesisHeader struct {
 
 // Encode writes a line of JSON and then the accounts' bytes, which for millions are far quicker to read.
 func (g *Genesis) Encode() ([]byte, error) {
-	if g.Balance == 0 || g.Balance > app.MaxCounter {
+	if (g.Balance == 0 && len(g.Accounts) > 0) || g.Balance > app.MaxCounter {
 		return nil, fmt.Errorf("the accounts' balance must be from 1 to %d", app.MaxCounter)
 	}
 	data, err := json.Marshal(genesisHeader{genesisVersion, g})

@@ -14,6 +14,7 @@ import (
 )
 
 func main() {
+	daemon.RunIfChild() // a node has exit statuses of its own
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	code := cli.Execute(ctx, rootCommand(), os.Args[1:])
 	stop()
@@ -27,6 +28,6 @@ func rootCommand() *cobra.Command {
 	}
 	root.SetOut(os.Stdout)
 	root.AddCommand(cli.Commands()...)
-	root.AddCommand(initCommand(), startCommand(), daemon.Command())
+	root.AddCommand(chainCommand(), initCommand(), startCommand(), daemon.Command())
 	return root
 }

@@ -65,6 +65,8 @@ func exitOf(code client.Code) int {
 		return exitNotFound
 	case client.CodePending, client.CodeOutcomeUnknown:
 		return exitUnknown
+	case client.CodeChangeRefused:
+		return exitRefused
 	case client.CodeUnverified:
 		return exitUnverified
 	case client.CodeUnavailable, client.CodeTimeout, client.CodeSlotNotReached, client.CodeOverloaded,

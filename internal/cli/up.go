@@ -19,12 +19,15 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
+// OperatorAccount runs a local network's exchange, and is its one admin.
+const OperatorAccount = "operator"
+
 const localBalance = 1_000_000
 
 var (
 	localShape = localnet.Shape{Sequencers: 7, Storage: 12, Gateways: 1, Executors: 3}
 	// localAccounts are funded on every chain. The first runs the exchange.
-	localAccounts = []string{"operator", "alice", "bob", "carol", FaucetAccount}
+	localAccounts = []string{OperatorAccount, "alice", "bob", "carol", FaucetAccount}
 )
 
 const firstBundleFile = "first-bundle.toml"
@@ -81,7 +84,7 @@ func createLocal(dir string, port int) error {
 		return err
 	}
 	topology := localShape.Place("local", chains, func() string { return "127.0.0.1" })
-	topology.FirstPort = port
+	topology.FirstPort, topology.Admins = port, accounts[:1]
 	if _, err := layout.Create(draft, topology); err != nil {
 		return err
 	}

@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"harborline.example/harborline/internal/daemon"
 )
 
 // restartEvery paces the restarts of a node that keeps ending.
 const restartEvery = 2 * time.Second
 
 // Run starts the nodes, calls ready once they all are, and stops them when ctx ends. A node that ends before
-// then fails the run. One that ends later is reported to warnings, and started again.
+// then fails the run. One that ends later is reported to warnings, and started again if that may help.
 func (n *Net) Run(ctx context.Context, warnings io.Writer, ready func()) error {
 	err := n.Start()
 	if err == nil {
@@ -31,7 +33,10 @@ func (n *Net) Run(ctx context.Context, warnings io.Writer, ready func()) error {
 		case <-tick:
 		}
 		for _, node := range n.Nodes {
-			if failure := node.Failure(); failure != nil {
+			if failure := node.Failure(); failure != nil && node.ExitStatus() == daemon.ExitForGood {
+				node.latest().asked.Store(true) // so that it is reported once
+				fmt.Fprintln(warnings, failure)
+			} else if failure != nil {
 				fmt.Fprintf(warnings, "%v\nStarting it again.\n", errors.Join(failure, node.Start()))
 			}
 		}

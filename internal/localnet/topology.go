@@ -48,14 +48,15 @@ func (s Shape) Scratch(name string, chains []layout.Chain) (*layout.Topology, er
 	t := s.Place(name, chains, next)
 	for range 20 {
 		// These lie below the ports that systems hand to outgoing connections.
-		if t.FirstPort = 10_000 + rand.IntN(20_000); portsFree(t.Gateways[0], t.FirstPort, ports) {
+		if t.FirstPort = 10_000 + rand.IntN(20_000); PortsFree(t.Gateways[0], t.FirstPort, ports) {
 			return t, nil
 		}
 	}
 	return nil, errors.New("found no run of free ports on loopback")
 }
 
-func portsFree(host string, first, count int) bool {
+// PortsFree reports whether so many ports from the first on can be listened on.
+func PortsFree(host string, first, count int) bool {
 	for port := first; port < first+count; port++ {
 		listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port)))
 		if err != nil {

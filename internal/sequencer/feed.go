@@ -61,6 +61,9 @@ func (f *feed) follow(from wire.NodeID, m *wire.Follow) {
 	if !ok {
 		return
 	}
+	if m.Wake > m.After {
+		m.Wake = max(m.Wake, begins+1)
+	}
 	m.After = max(m.After, begins)
 	at := slices.IndexFunc(f.subs, func(s *subscription) bool { return s.node == from })
 	if at < 0 || f.subs[at].Topic != m.Topic || m.Restart {

@@ -1,0 +1,194 @@
+package main
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/cli"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A change that is sent at once expires soon, so that a command that fails leaves little in doubt.
+const sentChangeLife, writtenChangeLife = time.Minute, 7 * 24 * time.Hour
+
+// approval is the flags that say who signs a change, and whether it is sent.
+type approval struct {
+	names []string
+	out   string
+	keys  []*client.Key
+}
+
+func (a *approval) addKeyFlag(cmd *cobra.Command) {
+	cmd.Flags().StringSliceVar(&a.names, "key", nil,
+		"the owner's or an admin's key, by name; repeat it for several (default "+cli.OperatorAccount+", on a local network)")
+}
+
+func (a *approval) addFlags(cmd *cobra.Command) {
+	a.addKeyFlag(cmd)
+	cmd.Flags().StringVar(&a.out, "out", "", `write the change to this file, for "chain sign" and "chain submit"`)
+}
+
+// unlock comes before a change is made, since a passphrase may take long.
+func (a *approval) unlock(in *cli.Invocation) error {
+	names := a.names
+	if _, err := os.Stat(cli.LocalKeyPath(in.Dir, cli.OperatorAccount)); len(names) == 0 && err == nil {
+		names = []string{cli.OperatorAccount}
+	} else if len(names) == 0 {
+		return cli.BadInput("name a key to sign with: --key NAME")
+	}
+	for _, name := range names {
+		key, err := in.Key(name)
+		if err != nil {
+			return err
+		}
+		a.keys = append(a.keys, key)
+	}
+	return nil
+}
+
+func (a *approval) sign(n *wire.Network, change *wire.SignedChange) {
+	for _, key := range a.keys {
+		change.Approve(n, key)
+	}
+}
+
+// carryOut signs a change, and then sends it or writes it.
+func (a *approval) carryOut(in *cli.Invocation, change wire.Change) error {
+	n, signed := in.Client().Network(), &wire.SignedChange{Change: change}
+	signed.Change.Expiry = wire.TimeOf(time.Now().Add(sentChangeLife))
+	if a.out != "" {
+		signed.Change.Expiry = wire.TimeOf(time.Now().Add(writtenChangeLife))
+	}
+	if a.sign(n, signed); a.out != "" {
+		return writeChange(in, a.out, signed)
+	}
+	return sendChange(in, signed)
+}
+
+func sendChange(in *cli.Invocation, change *wire.SignedChange) error {
+	slot, err := in.Client().ChangeRegistry(in.Context(), change)
+	if err != nil {
+		return err
+	}
+	n, chain := in.Client().Network(), &change.Change.Chain
+	if in.Dir != "" { // "up" then knows which executors were replaced
+		if err := layout.SaveRegistry(in.Dir, n); err != nil {
+			return err
+		}
+	}
+	id, _ := n.ChainNamed(chain.Name)
+	result := map[string]any{"chain": chain.Name, "id": id, "revision": change.Change.Revision, "slot": slot}
+	return in.Print(result, func(w io.Writer) {
+		if change.Change.Revision == 0 {
+			fmt.Fprintf(w, "Slot %d registered %s as chain %d.\n", slot, chain.Name, id)
+		} else {
+			fmt.Fprintf(w, "Slot %d admitted revision %d of %s.\n", slot, change.Change.Revision, chain.Name)
+		}
+		for _, u := range chain.Upgrades[len(chain.UpgradesUpTo(slot)):] {
+			fmt.Fprintf(w, "It runs version %d from slot %d. An executor without that version stops there.\n", u.Version, u.Slot)
+		}
+	})
+}
+
+// changeFile is a change as signers pass it on. They sign what they can read in it.
+type changeFile struct {
+	Version   int                      `json:"version"`
+	Network   sig.Hash                 `json:"network"`
+	Change    wire.Change              `json:"change"`
+	Approvals map[sig.PublicKey]string `json:"approvals"` // signatures, in hex
+}
+
+const changeFileVersion = 1
+
+func writeChange(in *cli.Invocation, path string, change *wire.SignedChange) error {
+	file := changeFile{changeFileVersion, in.Client().Network().ID, change.Change, map[sig.PublicKey]string{}}
+	for _, a := range change.Approvals {
+		file.Approvals[a.Key] = hex.EncodeToString(a.Signature[:])
+	}
+	text, err := json.MarshalIndent(file, "", "  ")
+	if err == nil {
+		err = os.WriteFile(path, append(text, '\n'), 0o644)
+	}
+	if err != nil {
+		return err
+	}
+	return in.Print(map[string]any{"file": path, "approvals": len(change.Approvals)}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s holds revision %d of %q. Signatures so far: %d.\n",
+			path, change.Change.Revision, change.Change.Chain.Name, len(change.Approvals))
+	})
+}
+
+func readChange(n *wire.Network, path string) (*wire.SignedChange, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, cli.BadInput("%w", err)
+	}
+	var file changeFile
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&file); err != nil || file.Version != changeFileVersion {
+		return nil, cli.BadInput("%s: %w", path, errors.Join(errors.New("not a change of version 1"), err))
+	} else if file.Network != n.ID {
+		return nil, cli.BadInput("%s is for another network, %s", path, file.Network)
+	}
+	change := &wire.SignedChange{Change: file.Change}
+	for key, text := range file.Approvals {
+		a := wire.Approval{Key: key}
+		signature, _ := hex.DecodeString(text) // Verify refuses what this garbles
+		copy(a.Signature[:], signature)
+		change.Approvals = append(change.Approvals, a)
+	}
+	if err := errors.Join(codec.Decode(codec.Encode(change), new(wire.SignedChange)), change.Verify(n)); err != nil {
+		return nil, cli.BadInput("%s: %w", path, err)
+	}
+	return change, nil
+}
+
+func chainSignCommand() *cobra.Command {
+	var a approval
+	cmd := cli.Online(&cobra.Command{
+		Use:     "sign FILE",
+		Short:   "Add a signature to a change that --out wrote; read the file first",
+		Example: "  harborline chain sign tickets.change --key second-admin",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *cli.Invocation, args []string) error {
+		change, err := readChange(in.Client().Network(), args[0])
+		if err == nil {
+			err = a.unlock(in)
+		}
+		if err != nil {
+			return err
+		}
+		a.sign(in.Client().Network(), change)
+		return writeChange(in, args[0], change)
+	})
+	a.addKeyFlag(cmd)
+	return cmd
+}
+
+func chainSubmitCommand() *cobra.Command {
+	return cli.Online(&cobra.Command{
+		Use:     "submit FILE",
+		Short:   "Send a change that --out wrote, and wait until the log has it",
+		Example: "  harborline chain submit tickets.change",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *cli.Invocation, args []string) error {
+		change, err := readChange(in.Client().Network(), args[0])
+		if err != nil {
+			return err
+		}
+		return sendChange(in, change)
+	})
+}

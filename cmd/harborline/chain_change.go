@@ -1,0 +1,284 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/cli"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	localExecutors = 3
+	// upgradeLead is how many slots ahead an upgrade is set unless it names one: enough for the change to be admitted
+	// at full pace, and five seconds on an idle network.
+	upgradeLead = 20
+)
+
+// settings is the flags for what an owner may set.
+type settings struct {
+	flags     *pflag.FlagSet
+	contended bool
+	holdsFor  []string
+	quota     uint64
+	owner     string
+}
+
+func (s *settings) addFlags(cmd *cobra.Command) {
+	s.flags = cmd.Flags()
+	s.flags.BoolVar(&s.contended, "contended", false, "the chain has hot keys, so its leg decides its bundles")
+	s.flags.StringSliceVar(&s.holdsFor, "holds-for", nil, "the chains for which a contended chain holds any key")
+	s.flags.Uint64Var(&s.quota, "quota", wire.DefaultChainQuota, "bytes a second; raising it needs the admins")
+	s.flags.StringVar(&s.owner, "owner", "", "who signs its later changes, by name or account (at first, the first --key)")
+}
+
+func (s *settings) given() bool {
+	return slices.ContainsFunc([]string{"contended", "holds-for", "quota", "owner"}, s.flags.Changed)
+}
+
+// apply sets those that were given.
+func (s *settings) apply(in *cli.Invocation, chain *wire.Chain) (err error) {
+	if s.flags.Changed("contended") {
+		chain.Contended = s.contended
+	}
+	if s.flags.Changed("quota") {
+		chain.Quota = s.quota
+	}
+	if s.flags.Changed("holds-for") {
+		chain.HoldsFor = make([]wire.ChainID, len(s.holdsFor))
+	}
+	for i := 0; i < len(s.holdsFor) && err == nil; i++ {
+		chain.HoldsFor[i], err = in.ChainID(s.holdsFor[i])
+	}
+	if s.flags.Changed("owner") && err == nil {
+		chain.Owner, err = in.Account(s.owner)
+	}
+	return err
+}
+
+// registration is the flags of a new chain.
+type registration struct {
+	approval
+	settings
+	source
+	executors []string
+}
+
+func (r *registration) register(in *cli.Invocation, name, program string) error {
+	if err := r.unlock(in); err != nil {
+		return err
+	}
+	first, err := firstVersion(in.Context(), program)
+	if err != nil {
+		return err
+	}
+	data, err := r.genesisData(name)
+	if err != nil {
+		return err
+	}
+	chain := wire.Chain{
+		Name: name, App: first.Name, AppVersion: first.Version, Genesis: wire.ChainGenesisDigest(data),
+		Quota: wire.DefaultChainQuota, Owner: r.keys[0].Public(),
+	}
+	if err := r.apply(in, &chain); err != nil {
+		return err
+	}
+	if len(r.executors) == 0 {
+		r.executors = make([]string, localExecutors)
+	}
+	return withExecutors(in, name, data, r.executors, func(members []wire.Member) error {
+		chain.Executors = members
+		return r.carryOut(in, wire.Change{Chain: chain})
+	})
+}
+
+func chainRegisterCommand() *cobra.Command {
+	var r registration
+	cmd := cli.Online(&cobra.Command{
+		Use:   "register NAME",
+		Short: "Add a chain to the running network, signed by its owner and the network's admins",
+		Example: "  harborline chain register tickets\n" +
+			"  harborline chain register pool --contended --key me --out pool.change \\\n" +
+			"    --executor KEY@10.0.0.7:7500 --executor KEY@10.0.0.8:7500 --executor KEY@10.0.0.9:7500",
+		Args: cobra.ExactArgs(1),
+	}, func(in *cli.Invocation, args []string) error {
+		if err := checkChainName(args[0]); err != nil {
+			return err
+		}
+		scratch, err := os.MkdirTemp("", "harborline-chain-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(scratch)
+		program, err := r.build(in, args[0], scratch)
+		if err != nil {
+			return err
+		}
+		return r.register(in, args[0], program)
+	})
+	r.approval.addFlags(cmd)
+	r.settings.addFlags(cmd)
+	r.source.addFlags(cmd)
+	cmd.Flags().StringArrayVar(&r.executors, "executor", nil, executorUsage+"; repeat it for each (default three on loopback)")
+	return cmd
+}
+
+// revision is a change in the making: a copy of a chain's entry, and the newest slot.
+type revision struct {
+	id    wire.ChainID
+	chain wire.Chain
+	slot  wire.Slot
+	// done signs the edited entry, and sends or writes it.
+	done func() error
+}
+
+// revising makes a command that changes the chain named by its first argument.
+func revising(cmd *cobra.Command, edit func(in *cli.Invocation, r *revision, args []string) error) *cobra.Command {
+	var a approval
+	a.addFlags(cmd)
+	return cli.Online(cmd, func(in *cli.Invocation, args []string) (err error) {
+		if err := a.unlock(in); err != nil {
+			return err
+		}
+		r := new(revision)
+		if r.slot, err = in.Client().Refresh(in.Context()); err != nil {
+			return err
+		}
+		if r.id, err = in.ChainID(args[0]); err != nil {
+			return err
+		}
+		n := in.Client().Network().Clone() // so that the entry and its number belong together
+		r.chain = *n.Chain(r.id)
+		r.done = func() error { return a.carryOut(in, wire.Change{Revision: n.Revision(r.id) + 1, Chain: r.chain}) }
+		return edit(in, r, args[1:])
+	})
+}
+
+func chainSetCommand() *cobra.Command {
+	var s settings
+	cmd := revising(&cobra.Command{
+		Use:     "set NAME",
+		Short:   "Change a chain's settings",
+		Example: "  harborline chain set tickets --contended --holds-for payments,points\n  harborline chain set tickets --owner bob",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *cli.Invocation, r *revision, _ []string) error {
+		if !s.given() {
+			return cli.BadInput("say what to set: --contended, --holds-for, --quota or --owner")
+		}
+		if err := s.apply(in, &r.chain); err != nil {
+			return err
+		}
+		return r.done()
+	})
+	s.addFlags(cmd)
+	return cmd
+}
+
+func chainUpgradeCommand() *cobra.Command {
+	var slot uint64
+	var cmd *cobra.Command
+	cmd = revising(&cobra.Command{
+		Use:   "upgrade NAME VERSION",
+		Short: "Run another version of a chain's application from a slot on",
+		Long: "Run another version of a chain's application from a slot on. First restart its executors with a program " +
+			"that has both\nversions. This replaces any upgrade that is still to come, so naming the running version " +
+			"withdraws that.",
+		Example: "  harborline chain upgrade tickets 2\n  harborline chain upgrade tickets 2 --slot 5000000",
+		Args:    cobra.ExactArgs(2),
+	}, func(_ *cli.Invocation, r *revision, args []string) error {
+		version, err := strconv.ParseUint(args[0], 10, 32)
+		next := wire.Upgrade{Slot: wire.Slot(slot), Version: uint32(version)}
+		past := r.chain.UpgradesUpTo(r.slot)
+		switch running := r.chain.VersionAt(r.slot); {
+		case err != nil:
+			return cli.BadInput("a version is a whole number, not %q", args[0])
+		case next.Version == running && len(past) == len(r.chain.Upgrades):
+			return cli.BadInput("%s runs version %d already", r.chain.Name, running)
+		case next.Version == running:
+			r.chain.Upgrades = past
+			return r.done()
+		case slot == 0 && cmd.Flags().Changed("out"):
+			return cli.BadInput("name a --slot far enough past %d to gather the signatures", r.slot)
+		case slot == 0:
+			next.Slot = r.slot + upgradeLead
+		case next.Slot <= r.slot:
+			return cli.BadInput("slot %d has passed: the newest is %d", slot, r.slot)
+		}
+		r.chain.Upgrades = append(past, next)
+		return r.done()
+	})
+	cmd.Flags().Uint64Var(&slot, "slot", 0, fmt.Sprintf("the first slot of the new version (default %d ahead)", upgradeLead))
+	return cmd
+}
+
+func chainReplaceCommand() *cobra.Command {
+	var executor string
+	var from source
+	cmd := revising(&cobra.Command{
+		Use:   "replace-executor NAME INDEX",
+		Short: "Give one of a chain's seats to an executor with a new key",
+		Example: "  harborline chain replace-executor tickets 1\n" +
+			"  harborline chain replace-executor tickets 1 --executor KEY@10.0.0.9:7500",
+		Args: cobra.ExactArgs(2),
+	}, func(in *cli.Invocation, r *revision, args []string) error {
+		index, err := strconv.Atoi(args[0])
+		if err != nil || index < 0 || index >= len(r.chain.Executors) {
+			return cli.BadInput("%s has the executors 0 to %d, and no %q", r.chain.Name, len(r.chain.Executors)-1, args[0])
+		}
+		var data []byte
+		if makesFolder(executor) {
+			if data, err = from.registeredGenesisData(in, r.chain.Name); err != nil {
+				return err
+			}
+		}
+		return withExecutors(in, r.chain.Name, data, []string{executor}, func(members []client.Member) error {
+			r.chain.Executors = slices.Clone(r.chain.Executors)
+			r.chain.Executors[index] = members[0]
+			err := r.done()
+			if err == nil && makesFolder(executor) {
+				in.Note(`A running "chain run" starts the new executor. Otherwise: PROGRAM node %s`,
+					layout.ExecutorDir(home(in), r.chain.Name, members[0].Key))
+			}
+			return err
+		})
+	})
+	from.addDataFlags(cmd)
+	cmd.Flags().StringVar(&executor, "executor", "", executorUsage+" (default a new one on loopback)")
+	return cmd
+}
+
+func chainNewExecutorCommand() *cobra.Command {
+	var from source
+	cmd := cli.Online(&cobra.Command{
+		Use:     "new-executor NAME HOST:PORT",
+		Short:   "Make an executor's key and folder on this machine, and print what its chain's owner needs",
+		Example: "  harborline chain new-executor tickets 10.0.0.9:7500 --genesis genesis.json",
+		Args:    cobra.ExactArgs(2),
+	}, func(in *cli.Invocation, args []string) error {
+		if err := checkChainName(args[0]); err != nil {
+			return err
+		}
+		data, err := from.registeredGenesisData(in, args[0])
+		if err != nil {
+			return err
+		}
+		member, err := layout.CreateExecutor(home(in), in.Client().Network(), args[0], args[1], data)
+		if err != nil {
+			return cli.BadInput("%w", err)
+		}
+		folder, text := layout.ExecutorDir(home(in), args[0], member.Key), fmt.Sprintf("%s@%s", member.Key, member.Address)
+		return in.Print(map[string]string{"executor": text, "folder": folder}, func(w io.Writer) {
+			fmt.Fprintf(w, "Give the owner:    --executor %s\nOnce it is listed: PROGRAM node %s\n", text, folder)
+		})
+	})
+	from.addDataFlags(cmd)
+	return cmd
+}

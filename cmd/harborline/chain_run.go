@@ -1,0 +1,150 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/harborline/internal/cli"
+	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// The pace at which executors are looked after: until they are ready, and from then on.
+const tendStarting, tendRunning = 50 * time.Millisecond, time.Second
+
+func chainRunCommand() *cobra.Command {
+	var r registration
+	cmd := cli.Online(&cobra.Command{
+		Use:   "run NAME",
+		Short: "Build a chain, register it if it is new, and run its executors until Ctrl-C",
+		Long: "Build a chain, register it if it is new, and run those of its executors whose folders are here until " +
+			"Ctrl-C.\nIt starts an executor again that crashes, and follows replacements. The settings apply to a new " +
+			"chain only.",
+		Example: "  harborline chain run tickets\n  harborline chain run pool --module examples/pool --contended",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *cli.Invocation, args []string) error {
+		name, n := args[0], in.Client().Network()
+		if err := checkChainName(name); err != nil {
+			return err
+		}
+		if _, err := in.Client().Refresh(in.Context()); err != nil {
+			return err
+		}
+		program, err := r.build(in, name, layout.ChainDir(home(in), name))
+		if _, listed := n.ChainNamed(name); err == nil && !listed {
+			err = r.register(in, name, program)
+		}
+		if err != nil {
+			return err
+		}
+		id, _ := n.ChainNamed(name)
+		c := &crew{in: in, chain: id, program: program, nodes: map[sig.PublicKey]*localnet.Node{}}
+		err = c.run()
+		return errors.Join(err, c.net().Stop())
+	})
+	r.addKeyFlag(cmd)
+	r.settings.addFlags(cmd)
+	r.source.addFlags(cmd)
+	return cmd
+}
+
+// crew is a chain's executors on this machine.
+type crew struct {
+	in      *cli.Invocation
+	chain   wire.ChainID
+	program string
+	nodes   map[sig.PublicKey]*localnet.Node
+	ready   bool // they all have been
+}
+
+func (c *crew) net() *localnet.Net { return &localnet.Net{Nodes: slices.Collect(maps.Values(c.nodes))} }
+
+func (c *crew) run() error {
+	ctx := c.in.Context()
+	for pause := tendStarting; ctx.Err() == nil; {
+		if err := errors.Join(c.followRegistry(), c.restart()); err != nil {
+			return err
+		}
+		if !c.ready && !slices.ContainsFunc(c.net().Nodes, func(n *localnet.Node) bool { return !n.Ready(ctx) }) {
+			c.ready, pause = true, tendRunning
+			if err := c.greet(); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+	return nil
+}
+
+// followRegistry stops the executors that it no longer lists, and starts those that it does.
+func (c *crew) followRegistry() error {
+	n := c.in.Client().Network().Clone()
+	for key, node := range c.nodes {
+		if _, listed := n.Seat(key); !listed {
+			c.in.Note("%s has been replaced.", node.Name)
+			node.Kill()
+			delete(c.nodes, key)
+		}
+	}
+	for _, id := range n.Executors(c.chain).Nodes {
+		key := n.Member(id).Key
+		if _, here := layout.Find(home(c.in), n, id); !here || c.nodes[key] != nil {
+			continue
+		}
+		node, err := localnet.OpenNode(home(c.in), n, id)
+		if err != nil {
+			return err
+		}
+		node.Program, c.nodes[key] = c.program, node
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	if len(c.nodes) == 0 {
+		return cli.BadInput("no executor of %s has its folder in %s", n.Chain(c.chain).Name, home(c.in))
+	}
+	return nil
+}
+
+// restart returns the failure of an executor that ended before all were ready, or for good.
+func (c *crew) restart() error {
+	for key, node := range c.nodes {
+		switch failure := node.Failure(); {
+		case failure == nil:
+		case c.replaced(key):
+		case !c.ready || node.ExitStatus() == daemon.ExitForGood:
+			return failure
+		default:
+			c.in.Note("%v\nStarting it again.", errors.Join(failure, node.Start()))
+		}
+	}
+	return nil
+}
+
+// replaced asks afresh, since an executor may hear of its replacement before this process does.
+func (c *crew) replaced(key sig.PublicKey) bool {
+	_, _ = c.in.Client().Refresh(c.in.Context()) // without an answer, the registry that is known has to do
+	_, listed := c.in.Client().Network().Seat(key)
+	return !listed
+}
+
+func (c *crew) greet() error {
+	name := c.in.Client().Network().Chain(c.chain).Name
+	return c.in.Print(map[string]any{"ready": true, "chain": name, "id": c.chain, "executors": len(c.nodes)},
+		func(w io.Writer) {
+			fmt.Fprintf(w, "%s is ready as chain %d, with %d executors. Ctrl-C stops them.\n", name, c.chain, len(c.nodes))
+			fmt.Fprintf(w, "See its calls with: harborline describe %s\n", name)
+		})
+}
