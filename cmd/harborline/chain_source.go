@@ -55,7 +55,7 @@ func (s *source) build(in *cli.Invocation, name, into string) (string, error) {
 		return "", cli.BadInput(`%s has no Go program: run "harborline chain new %s", or name one with --module`, folder, name)
 	}
 	in.Note("Building %s.", folder)
-	build := exec.CommandContext(in.Context(), "go", "build", "-buildvcs=false", "-o", program, ".")
+	build := exec.CommandContext(in.Context(), "go", "build", "-buildvcs=false", "-trimpath", "-o", program, ".")
 	build.Dir = folder
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building %s: %w\n%s", folder, err, bytes.TrimSpace(output))

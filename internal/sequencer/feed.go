@@ -123,7 +123,8 @@ func (f *feed) serve(s *subscription) {
 		f.scan(s, p)
 	}
 	s.scanned = max(s.scanned, head.Slot)
-	if head.Slot > s.told && s.hasRoom() && (s.EverySlot || (s.Wake > s.told && s.Wake <= head.Slot)) {
+	amended := s.Changes < head.Registry().Registry().Changes // links and stores cannot wait for the topic's next slice
+	if head.Slot > s.told && s.hasRoom() && (s.EverySlot || amended || (s.Wake > s.told && s.Wake <= head.Slot)) {
 		f.send(s, f.store.last)
 	}
 }

@@ -27,7 +27,8 @@ type Follow struct {
 	Wake Slot
 	// EverySlot asks to hear of each new slot, as if Wake were always the next.
 	EverySlot bool
-	// Changes is how many amendments of the registry the sender has. Further ones come with the slices that need them.
+	// Changes is how many amendments of the registry the sender has. Further ones come with the first slice that
+	// needs them, which is sent even if it is empty.
 	Changes uint32
 }
 

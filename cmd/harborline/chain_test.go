@@ -1,0 +1,196 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/cli"
+	"harborline.example/harborline/internal/layout"
+)
+
+// chainPatience covers building a module on a busy machine.
+const chainPatience = 3 * time.Minute
+
+// author works in a folder outside the checkout, beside a running network.
+type author struct {
+	t   *testing.T
+	dir string
+}
+
+func (a author) command(line string) *exec.Cmd {
+	cmd := program(a.t, strings.Fields(line)...)
+	cmd.Dir, cmd.Env = a.dir, append(cmd.Env, "HARBORLINE_KEYS="+filepath.Join(a.dir, "keys"))
+	return cmd
+}
+
+// run requires an exit code, and returns all output.
+func (a author) run(code int, line string) string {
+	a.t.Helper()
+	cmd := a.command(line)
+	out, _ := cmd.CombinedOutput()
+	require.Equal(a.t, code, cmd.ProcessState.ExitCode(), "%s: %s", line, out)
+	return string(out)
+}
+
+func (a author) write(name, content string) {
+	require.NoError(a.t, os.WriteFile(filepath.Join(a.dir, name), []byte(content), 0o644))
+}
+
+// background is a command that runs until it is stopped.
+type background struct {
+	*exec.Cmd
+	t      *testing.T
+	mu     sync.Mutex
+	output bytes.Buffer
+}
+
+func (b *background) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.output.Write(p)
+}
+
+func (b *background) String() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.output.String()
+}
+
+func (b *background) await(text string) {
+	b.t.Helper()
+	require.Eventually(b.t, func() bool { return strings.Contains(b.String(), text) },
+		chainPatience, 20*time.Millisecond, "waiting for %q in: %s", text, b)
+}
+
+func (a author) start(line string) *background {
+	b := &background{Cmd: a.command(line), t: a.t}
+	b.Stdout, b.Stderr = b, b
+	require.NoError(a.t, b.Start())
+	a.t.Cleanup(func() { _ = b.Wait() })
+	return b
+}
+
+const purchase = `signer = "alice"
+[[legs]]
+chain = "payments"
+call = "send"
+args = { send = [{ chain = "tickets", amount = 25 }] }
+[[legs]]
+chain = "tickets"
+call = "buy"
+args = { show = "gala", receive = [{ chain = "payments", amount = 25 }] }
+[[legs]]
+chain = "points"
+call = "transfer"
+signer = "operator"
+args = { to = "alice", amount = 5 }
+`
+
+// secondVersion adds a query, and two ways for a chain to harm itself.
+const secondVersion = `package main
+
+import (
+	"os"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/executor"
+)
+
+func main() {
+	next := newApp(2)
+	app.Query(next, "motto", "", func(*app.View, app.None) (string, error) { return "encore", nil })
+	app.Query(next, "crash", "", func(*app.View, app.None) (app.None, error) { os.Exit(9); return app.None{}, nil })
+	app.Call(next, "spin", "", func(*app.Context, app.None) (app.None, error) { select {} })
+	executor.Main(newApp(1), next)
+}
+`
+
+// requireHoldings reads alice's tickets, money and points at one slot, verified from the genesis file alone.
+func (a author) requireHoldings(bought int) {
+	a.t.Helper()
+	local := filepath.Join(a.dir, cli.LocalDir)
+	c, err := client.Open(filepath.Join(local, layout.GenesisFile), client.Options{RetryFor: chainPatience})
+	require.NoError(a.t, err)
+	defer c.Close()
+	_, err = c.Refresh(a.t.Context())
+	require.NoError(a.t, err)
+	alice, err := layout.ReadKey(cli.LocalKeyPath(local, "alice"))
+	require.NoError(a.t, err)
+	account := map[string]any{"account": alice.Public()}
+	snapshot, err := c.Read(a.t.Context(), client.ReadOptions{Verify: true},
+		client.Query{Chain: "tickets", Name: "tickets", Args: map[string]any{"show": "gala", "account": alice.Public()}},
+		client.Query{Chain: "payments", Name: "balance", Args: account},
+		client.Query{Chain: "points", Name: "balance", Args: account})
+	require.NoError(a.t, err)
+	var has [3]struct{ Tickets, Balance int }
+	for i := range has {
+		require.NoError(a.t, json.Unmarshal(snapshot.Readings[i].Result, &has[i]))
+	}
+	require.Equal(a.t, []int{bought, localBalance - 25*bought, localBalance + 5*bought},
+		[]int{has[0].Tickets, has[1].Balance, has[2].Balance})
+}
+
+func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
+	a := author{t, t.TempDir()}
+	network := up(t, filepath.Join(a.dir, cli.LocalDir))
+	t.Cleanup(func() { _ = network.Wait() })
+
+	a.run(2, "chain new Tickets")
+	a.run(0, "chain new tickets")
+	a.run(1, "chain new tickets")
+	tests := exec.CommandContext(t.Context(), "go", "test", "-trimpath", "./...")
+	tests.Dir = filepath.Join(a.dir, "tickets")
+	out, err := tests.CombinedOutput()
+	require.NoError(t, err, "%s", out)
+
+	// Bob owns it, and the admin signs apart from him.
+	a.run(0, "chain register tickets --key bob --out tickets.change")
+	require.Contains(t, a.run(4, "chain submit tickets.change"), "needs 1 of the admins")
+	a.run(0, "chain sign tickets.change")
+	require.Equal(t, a.run(0, "chain submit tickets.change"), a.run(0, "chain submit tickets.change"))
+	chain := a.start("chain run tickets")
+	chain.await("is ready")
+	require.Contains(t, a.run(0, "describe tickets"), "Buys one ticket")
+
+	a.write("buy.toml", purchase)
+	a.run(0, "call tickets open show=gala seats=2 price=25 --from bob")
+	a.run(0, "bundle buy.toml")
+	a.requireHoldings(1)
+
+	// With two seats replaced, no quorum is left without a new key.
+	require.Contains(t, a.run(4, "chain replace-executor tickets 0"), "owner")
+	a.run(0, "chain replace-executor tickets 0 --key bob")
+	a.run(0, "chain replace-executor tickets 1 --key bob")
+	chain.await("executor:tickets:1 has been replaced")
+	a.requireHoldings(1)
+	a.run(0, "bundle buy.toml")
+	require.Contains(t, a.run(3, "bundle buy.toml"), "sold_out")
+	a.requireHoldings(2)
+
+	a.run(0, "chain set tickets --key bob --quota 1000000 --owner operator")
+	a.run(0, "chain upgrade tickets 2")
+	chain.await("runs tickets version 2 from slot")
+	require.Error(t, chain.Wait())
+	a.write("tickets/main.go", secondVersion)
+	chain = a.start("chain run tickets")
+	chain.await("is ready")
+	require.Contains(t, a.run(0, "read tickets motto"), "encore")
+	a.requireHoldings(2)
+
+	require.Error(t, a.command("read tickets crash --timeout 1s").Run())
+	chain.await("Starting it again")
+	a.run(0, "call payments transfer to=bob amount=1 --from carol")
+	a.requireHoldings(2)
+	a.run(5, "call tickets spin --from bob --timeout 1s")
+	a.run(0, "call payments transfer to=bob amount=1 --from carol")
+}
