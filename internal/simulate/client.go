@@ -95,7 +95,8 @@ func (r *run) hear(s *submission, c *call, u gateway.Update) {
 		for i := range u.Outcomes {
 			r.verify(s, &u.Outcomes[i])
 		}
-		if !c.over {
+		if o := &u.Outcomes[0].Outcome; !c.over {
+			r.note("submission %d, ordered at %v, is final: %s by chain %d", s.plan.Number, o.Place, o.Reason.Cause, o.Culprit)
 			c.outcomes = u.Outcomes
 		}
 		if r.end(c, record.Final); r.Chance(0.2) && !r.calm() {

@@ -52,8 +52,9 @@ func newRun(seed uint64, log io.Writer) *run {
 	r.Conditions = sim.Conditions{Delay: pick(r, ms/5, ms/5, ms/5, 2*ms, 5*ms, 40*ms), Jitter: pick(r, ms/4, ms, 3*ms)}
 	r.witness, r.traffic, r.registry = newWitness(r), newSource(r), r.Network.Clone()
 	r.Log, r.Watch, r.Filter, r.Distance = log, r.witness.watch, r.filter, r.weather.delay
-	r.result.Setup = fmt.Sprintf("%+v K=%d R=%d P=%d C=%d batch life %d, slot %v, storm %v",
-		shape, p.Deadline, p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife, p.SlotInterval(), r.calmAt.Round(ms))
+	r.result.Setup = fmt.Sprintf("%+v K=%d R=%d P=%d C=%d batch life %d, slot %v, storm %v, links %v",
+		shape, p.Deadline, p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife, p.SlotInterval(), r.calmAt.Round(ms),
+		r.Conditions.Delay)
 	return r
 }
 
