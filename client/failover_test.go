@@ -204,7 +204,7 @@ func requireHeldBack(t *testing.T, code client.Code, heldBack int) {
 func TestAnOutageCostsOneAttemptForEachSubmission(t *testing.T) {
 	t.Parallel()
 	out := refuses(client.CodeUnavailable, 30*time.Second)
-	gateways := newFakes(t, out, out, out)
+	gateways := newFakes(t, out, out)
 	c := dial(t, gateways, client.Options{})
 	const submissions = 10
 	for range submissions {
@@ -212,5 +212,5 @@ func TestAnOutageCostsOneAttemptForEachSubmission(t *testing.T) {
 		requireError(t, err, client.CodeUnavailable, true)
 	}
 	require.EqualValues(t, submissions, gateways[0].received.Load())
-	require.EqualValues(t, 2, gateways[1].received.Load()+gateways[2].received.Load(), "only the first tries them all")
+	require.EqualValues(t, 1, gateways[1].received.Load(), "only the first tries both")
 }

@@ -13,8 +13,9 @@
 
 Two guesses were wrong. Go's listeners are Multipath TCP by default, and those refuse a filter (`EOPNOTSUPP`), so
 `go.mod` turns that off. And the filter was expected to need no privilege, but Linux 7.3 refuses it on a TCP socket
-(`EPERM`) to a user without `CAP_NET_ADMIN`. With that capability alone the filter's test passes. The benchmark tries
-a filter before it starts any node, and says what is missing. Isolation without any privilege remains open.
+(`EPERM`) to a user without `CAP_NET_ADMIN`. An ordinary user has that capability over a network namespace of its own,
+and the kernel accepts it there. So when a trial filter is refused, the benchmark runs itself again in a new user and
+network namespace. It does so only then, since the nodes' ports are no longer reachable from outside.
 
 ## An old disk
 

@@ -31,6 +31,19 @@ A node cannot rebuild its own shard of a section that is no codeword. Storing no
 are replaced, and a replaying executor would wait for ever. Repair stores the f+1 shards that prove it invalid, and
 serves them all.
 
+## A damaged index
+
+At first a failed read of the index stopped the node, and its operator had to empty the disk. Three ways out, compared
+by argument:
+
+| design | why not, or why |
+|---|---|
+| Discard the shards too, and repair as after a wipe | Fetches four times the disk's size to mend a few bytes, and lowers the redundancy meanwhile. |
+| Replay the whole log into memory, as a start does with its tail | Memory follows the length of history. |
+| **Enter every record as unclaimed, then read the overview again** | Nothing is fetched, memory is bounded, and both stages are in the checkpoint. |
+
+The scrub also looks up each record in the index, so that rot there is found without waiting for a reader.
+
 ## Bytes
 
 At the peak's shape (sections of 7 KB) the 12 logs hold 3.23 bytes a byte: 3.0 of shards, 0.2 of Merkle proofs, and
