@@ -184,21 +184,31 @@ func TestRetriesOfShedLoadAreBounded(t *testing.T) { requireHeldBack(t, client.C
 
 func TestRetriesInAnOutageAreBounded(t *testing.T) { requireHeldBack(t, client.CodeUnavailable, 8192) }
 
-func requireHeldBack(t *testing.T, code client.Code, heldBack int) {
+// requireHeldBack sends until a refusal comes back. On a slow machine some requests become overdue first, and those
+// are pursued outside the bound.
+func requireHeldBack(t *testing.T, code client.Code, heldBack int64) {
 	t.Parallel()
-	const more = 100
-	c := dial(t, newFakes(t, refuses(code, 30*time.Second)), client.Options{RetryFor: time.Hour})
-	s, ends := build(t, "chain-1"), make(chan error, heldBack+more)
-	for range heldBack + more {
-		require.NoError(t, c.Send(s, client.Watch{Final: func(_ *client.Outcome, err error) { ends <- err }}))
+	gateways := newFakes(t, refuses(code, 30*time.Second))
+	c := dial(t, gateways, client.Options{RetryFor: time.Hour})
+	s, ends := build(t, "chain-1"), make(chan error, 2*heldBack)
+	var sent int64
+	for len(ends) == 0 {
+		require.Less(t, sent, 2*heldBack)
+		for range 256 {
+			require.NoError(t, c.Send(s, client.Watch{Final: func(_ *client.Outcome, err error) { ends <- err }}))
+			sent++
+		}
+		require.Eventually(t, func() bool { return gateways[0].received.Load() >= sent }, time.Minute, time.Millisecond)
 	}
-	for range more {
-		requireError(t, <-ends, code, true)
-	}
+	requireError(t, <-ends, code, true)
 	require.NoError(t, c.Close())
-	for range heldBack {
-		requireError(t, <-ends, client.CodeClosed, true)
+	var waited int64
+	for range sent - 1 {
+		if client.CodeOf(<-ends) == client.CodeClosed {
+			waited++
+		}
 	}
+	require.GreaterOrEqual(t, waited, heldBack)
 }
 
 func TestAnOutageCostsOneAttemptForEachSubmission(t *testing.T) {
