@@ -310,7 +310,7 @@ func TestLocalClockDoesNotDecideWhoIsBehind(t *testing.T) {
 		restarted.Wipe()
 		jumped.Skew, restarted.Skew = max(skew, 0), skew
 		require.NoError(t, restarted.Start())
-		w.Run(2 * time.Second)
+		w.Run(4 * time.Second) // an idle replica looks at its clock every three
 		require.True(t, jumped.Core.Ready() && restarted.Core.Ready())
 
 		fetched := w.metric(restarted, "sections_fetched_total")

@@ -9,8 +9,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// compareEvery is the pace at which a changing root is told to the peers.
-const compareEvery = 800 * time.Millisecond
+// A changing root is told to the peers every compareEvery, and one that stands still every repeatEvery.
+const compareEvery, repeatEvery = 800 * time.Millisecond, 30 * time.Second
 
 // ErrOutvoted is why an executor stops when a quorum of its peers has other roots.
 var ErrOutvoted = errors.New("this replica's root is outvoted")
@@ -22,6 +22,7 @@ const divergedAdvice = "check that the application is deterministic and the same
 type peers struct {
 	byIndex []peer
 	told    *wire.SignedRoot
+	toldAt  time.Time
 	armed   bool
 }
 
@@ -52,9 +53,12 @@ func (e *executor) armTellRoot() {
 
 func (e *executor) tellRoot() {
 	if newest := e.sealer.marks[len(e.sealer.marks)-1].SlotRoot; e.peers.told == nil || e.peers.told.SlotRoot != newest {
-		e.peers.told = e.signRoot(newest)
+		e.peers.told, e.peers.toldAt = e.signRoot(newest), time.Time{}
 	}
-	e.Send(e.peers.told, e.committee().Nodes...)
+	if e.Now().Sub(e.peers.toldAt) >= repeatEvery {
+		e.peers.toldAt = e.Now()
+		e.Send(e.peers.told, e.committee().Nodes...)
+	}
 	for i := range e.peers.byIndex {
 		e.compare(uint8(i))
 	}

@@ -192,6 +192,9 @@ func (e *executor) steerFollower() {
 		e.follower.Pause(false)
 	}
 	timer, read := e.chain.NextTimer(), e.firstAwaited(e.follower.Head())
+	if len(e.queue) == 0 && e.behind() { // only a newer slot can show that there is nothing more to run
+		e.follower.Wake(e.follower.Head() + 1)
+	}
 	if timer > e.follower.Head() && (read == 0 || timer < read) {
 		e.follower.Wake(timer)
 	} else {

@@ -21,7 +21,8 @@ const (
 	minPatience = 40 * time.Millisecond
 	maxPatience = 500 * time.Millisecond
 	// probeEvery is how long a follower stays without news before it asks for the newest slot.
-	probeEvery = time.Second
+	// A chain has many followers, most of them idle, and they have other signs of what is due.
+	probeEvery, probeChainEvery = time.Second, 3 * time.Second
 	// idlePatience covers the pause between the slots of an idle network.
 	idlePatience = 600 * time.Millisecond
 	// staleAfter is how far a sequencer's slots may fall further behind the clock before another is tried.
@@ -218,6 +219,8 @@ func (f *Follower) due() time.Time {
 		return f.heard.Add(f.patience / 2)
 	case f.probed:
 		return f.heard.Add(idlePatience)
+	case f.opts.Topic != wire.Overview:
+		return f.heard.Add(probeChainEvery)
 	default:
 		return f.heard.Add(probeEvery)
 	}

@@ -36,7 +36,7 @@ type AskSnapshot struct{}
 type Snapshot struct {
 	Slot  Slot
 	Parts uint32
-	Bytes uint64 // of all parts
+	Bytes uint64 // of all parts, at most
 	// Effort estimates what it takes to run the chain from genesis to Slot, and LoadEffort to load the snapshot.
 	Effort, LoadEffort uint64
 }

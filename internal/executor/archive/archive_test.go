@@ -3,6 +3,7 @@ package archive
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
@@ -123,4 +125,32 @@ func FuzzLoad(f *testing.F) {
 		image, err := Load(2, func(i int) ([]byte, error) { return [][]byte{first, second}[i], nil }, genesis)
 		require.True(t, err != nil || image.Table != nil)
 	})
+}
+
+func TestUsedIDsAreStoredByReference(t *testing.T) {
+	store, err := kv.OpenPebble(vfs.NewMem(), "store", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	a, err := New(store, sig.Hash{}, Mark{})
+	require.NoError(t, err)
+	var outcomes wire.Outcomes
+	var chunks []resolve.IDChunk
+	want := []resolve.IDChunk{{Second: 7}, {Second: 8}}
+	for i := range 1000 {
+		id, second := idOf(i), &want[i%2]
+		if i%100 != 0 { // the others are still open
+			outcomes = slices.Insert(outcomes, len(outcomes)-min(i%3, len(outcomes)), wire.Outcome{ID: id})
+		}
+		chunks = append(chunks, resolve.IDChunk{Second: second.Second, Offset: uint32(i / 2), IDs: id[:16]})
+		second.IDs = append(second.IDs, id[:16]...)
+	}
+	r := NewRecord(Mark{}, 1, sig.Hash{}, outcomes, outcomes.Tree())
+	a, written, err := a.Save(&Checkpoint{End: Mark{r.SlotRoot, 1}, IDs: chunks, Records: []*Record{r}}, time.Hour, false)
+	require.NoError(t, err)
+	require.Less(t, written, r.Bytes()+7*len(chunks))
+	parts, offered := a.Parts()
+	image, err := Load(len(parts), func(i int) ([]byte, error) { return a.Read(parts[i]) }, genesis)
+	require.NoError(t, err)
+	require.Equal(t, want, image.IDs)
+	require.Greater(t, offered, uint64(16*len(chunks)))
 }

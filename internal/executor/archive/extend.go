@@ -7,7 +7,6 @@ import (
 	"sort"
 	"time"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -49,12 +48,8 @@ func CheckRun(run []byte, upTo Mark) (records []*Record, err error) {
 		if r.Root != upTo.Root {
 			return nil, fmt.Errorf("the record of slot %d has the root %s, and not %s", r.Slot, r.Root, upTo.Root)
 		}
-		for _, page := range r.Pages {
-			var outcomes wire.Outcomes
-			if err := codec.Decode(page.Outcomes, &outcomes); err != nil {
-				return nil, err
-			}
-			r.prints = appendPrints(r.prints, outcomes)
+		if err := r.index(); err != nil {
+			return nil, err
 		}
 		records, upTo = append(records, r), r.Before
 	}

@@ -16,7 +16,7 @@ const MaxRecords = 1 << 20
 // only a candidate, and a false one costs the reading of a record.
 type prints []uint64
 
-func printOf(id *wire.ID) uint64 { return uint64(binary.BigEndian.Uint32(id[:])) * MaxRecords }
+func printOf(id []byte) uint64 { return uint64(binary.BigEndian.Uint32(id)) * MaxRecords }
 
 // encode takes under five bytes for each: the step from the id before, and the index.
 func (p prints) encode(data []byte) []byte {
@@ -46,13 +46,6 @@ func (a *Archive) readPrints(number uint64) (list prints, err error) {
 		}
 	}))
 	return list, err
-}
-
-func appendPrints(list prints, outcomes wire.Outcomes) prints {
-	for i := range outcomes {
-		list = append(list, printOf(&outcomes[i].ID))
-	}
-	return list
 }
 
 // search is one call of Find.
@@ -93,7 +86,7 @@ func (a *Archive) Find(ids []wire.ID, unsaved []*Record) (found []Found, missing
 // candidates lists the records that may have one of the ids.
 func (p prints) candidates(ids []wire.ID) (indexes []uint32) {
 	for i := range ids {
-		wanted := printOf(&ids[i])
+		wanted := printOf(ids[i][:])
 		for at, _ := slices.BinarySearch(p, wanted); at < len(p) && p[at]-wanted < MaxRecords; at++ {
 			indexes = append(indexes, uint32(p[at]-wanted))
 		}

@@ -33,16 +33,17 @@ func (h *Head) with(onGenesis *bool) codec.Value {
 
 // Part locates a part of a snapshot.
 type Part struct {
-	segment uint64
+	segment *segment
 	kind    kind
 	index   uint32
 }
 
-// Parts lists the snapshot of the newest checkpoint in the order that Load wants, with its size. It does not block.
+// Parts lists the snapshot of the newest checkpoint in the order that Load wants, with a bound on its size.
+// It does not block.
 func (a *Archive) Parts() (parts []Part, bytes uint64) {
 	add := func(s *segment, k kind) {
 		for index := range s.counts[k] {
-			parts = append(parts, Part{s.number, k, index})
+			parts = append(parts, Part{s, k, index})
 		}
 		bytes += s.bytes[k]
 	}
@@ -63,7 +64,10 @@ func (a *Archive) Parts() (parts []Part, bytes uint64) {
 
 // Read returns a part's bytes.
 func (a *Archive) Read(p Part) ([]byte, error) {
-	data, err := a.get(p.segment, p.kind, p.index)
+	data, err := a.get(p.segment.number, p.kind, p.index)
+	if p.kind == kindIDs && err == nil {
+		return a.unpackIDs([]byte{byte(p.kind)}, data, p.segment)
+	}
 	return append([]byte{byte(p.kind)}, data...), err
 }
 

@@ -25,8 +25,9 @@ type Record struct {
 	Before        Mark     // the chain just before the slot
 	Pages         []Page
 
-	Link   sig.Hash // commits to all but Content
-	prints prints   // sorted, and with index zero
+	Link   sig.Hash  // commits to all but Content
+	ids    []shortID // of the outcomes, in order
+	prints prints    // sorted, and with index zero
 }
 
 // Page is a run of a slot's outcomes.
@@ -43,7 +44,10 @@ func RootOf(content, link sig.Hash) sig.Hash {
 
 // NewRecord describes a slot. The tree must be that of the outcomes.
 func NewRecord(before Mark, slot wire.Slot, content sig.Hash, outcomes wire.Outcomes, tree merkle.Tree) *Record {
-	r := &Record{Content: content, Before: before, prints: appendPrints(make(prints, 0, len(outcomes)), outcomes)}
+	r := &Record{Content: content, Before: before, ids: appendIDs(nil, outcomes), prints: make(prints, len(outcomes))}
+	for i := range r.ids {
+		r.prints[i] = printOf(r.ids[i][:])
+	}
 	slices.Sort(r.prints)
 	for first := 0; first < len(outcomes); {
 		count, bytes := 0, 0

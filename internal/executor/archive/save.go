@@ -73,7 +73,7 @@ func (a *Archive) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Arc
 	}
 	next.forgetIDs, next.effort = c.Head.ForgetIDs, c.Head.Effort
 	w.history(c.Records)
-	w.ids(c.IDs)
+	w.ids(c.IDs, c.Records)
 	w.state(c)
 	for part := range slices.Chunk(codec.Encode(c.Head.with(&next.onGenesis)), partBytes) {
 		w.put(kindHead, part)
@@ -142,28 +142,13 @@ func (w *writer) history(records []*Record) {
 	for i, r := range records {
 		buf = codec.Append(buf[:0], r)
 		w.put(kindRecord, buf)
-		for _, p := range r.prints {
-			w.prints = append(w.prints, p|uint64(i))
+		for _, id := range r.ids {
+			w.prints = append(w.prints, printOf(id[:])|uint64(i))
 		}
 	}
 	w.prints = slices.Clone(w.prints) // without spare capacity, since they stay in memory
 	slices.Sort(w.prints)
 	w.put(kindPrints, w.prints.encode(buf[:0]))
-}
-
-func (w *writer) ids(chunks []resolve.IDChunk) {
-	var part []byte
-	slices.SortFunc(chunks, byPlace)
-	for len(chunks) > 0 {
-		run := chunks[0] // and those that follow it: the chunks of one second have no gaps
-		run.IDs = slices.Clip(run.IDs)
-		for chunks = chunks[1:]; len(chunks) > 0 && chunks[0].Second == run.Second && len(run.IDs) < partBytes; {
-			run.IDs, chunks = append(run.IDs, chunks[0].IDs...), chunks[1:]
-		}
-		w.idsUntil = run.Second
-		part = w.cut(kindIDs, codec.Append(part, &run), partBytes)
-	}
-	w.cut(kindIDs, part, 1)
 }
 
 func (w *writer) state(c *Checkpoint) {
