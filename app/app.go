@@ -12,13 +12,14 @@
 //	})
 //
 // A call that returns an error, panics or runs out of fuel has no effect, and neither has a leg whose bundle
-// aborts, so an application contains no undo logic. A call may be run several times before it is final. It must
+// aborts, so an application contains no undo logic. A call may be run many times before it is final. It must
 // be a function of its Context and its arguments alone: no clock, randomness, goroutine, map order, or variable
 // that outlives the call.
 //
 // A leg of a bundle holds the keys that it touched until the bundle resolves, unless it is the deciding leg, and
 // calls that conflict with a hold wait. Reads share a key, and so do Add and Take on a counter; anything else is
-// exclusive. So write legs with counters, constants and keys of the signer's own.
+// exclusive, and only a few legs at a time can share it, if they succeed in every order. So write legs with counters,
+// constants and keys of the signer's own.
 package app
 
 import (

@@ -51,7 +51,7 @@ func (v *View) Time() time.Time { return v.time.Std().UTC() }
 // Get returns a copy of a key's value, or nil if it has none.
 func (v *View) Get(key string) []byte { return bytes.Clone(v.get(key)) }
 
-// Count reads a counter. Unlike Add and Take, it has to wait for all legs that are changing the counter.
+// Count reads a counter. Unlike Add and Take, it may have to wait for the legs that are changing the counter.
 func (v *View) Count(key string) uint64 {
 	count, ok := DecodeCounter(v.get(key))
 	if !ok {

@@ -15,14 +15,14 @@ type Mode = resolve.Mode
 // The modes of a hold.
 const (
 	Read      = resolve.Read      // shared with other reads; writes, Add and Take wait
-	Count     = resolve.Count     // shared with other uses of Add and Take; reads and writes wait
+	Count     = resolve.Count     // shared with other uses of Add and Take; legs' reads and writes wait
 	Exclusive = resolve.Exclusive // every other call waits
 )
 
 // Hold is a key that a leg held until its bundle resolved.
 type Hold = resolve.Hold
 
-// HotKey is a key on which the bundles of different signers would queue, at about one for each round of reports.
+// HotKey is a key on which the bundles of different signers would queue, a few for each round of reports.
 type HotKey struct {
 	Chain  *Chain
 	Key    string

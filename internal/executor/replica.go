@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"bytes"
 	"fmt"
 	"runtime/debug"
 
@@ -69,7 +68,7 @@ func changesOf(writes []resolve.Write) state.Changes {
 	return changes
 }
 
-// finalState shows a state, a view or a table to resolve, which keeps the values that it reads.
+// finalState shows a state, a view or a table to resolve.
 type finalState struct {
 	source interface{ Get(key []byte) []byte }
 	key    []byte
@@ -77,7 +76,7 @@ type finalState struct {
 
 func (f *finalState) Get(key string) []byte {
 	f.key = append(f.key[:0], key...)
-	return bytes.Clone(f.source.Get(f.key))
+	return f.source.Get(f.key)
 }
 
 // genesisWrites is how many writes of genesis gather before they go into the table.

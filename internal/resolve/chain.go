@@ -25,7 +25,7 @@ type Chain struct {
 	counterparts []line             // by chain: the legs that wait for it
 	senders      lines[app.Account] // the waiting calls of each
 	waiting      int
-	heldUp       line // the transactions among them
+	heldUp       line // the transactions that a hold blocks, unless it is on a counter
 	keys         keyTable
 	heldKeys     int
 	timers       line

@@ -43,7 +43,7 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 
 // State is a chain's final state.
 type State interface {
-	// Get returns a key's value, or nil. The bytes must not change until the Step or Query returns.
+	// Get returns a key's value, or nil. The bytes must not change until the Step or Query returns, and are not kept.
 	Get(key string) []byte
 }
 

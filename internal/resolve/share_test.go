@@ -102,3 +102,19 @@ func TestAGroupGivesNoHostageToAnUntrustedChain(t *testing.T) {
 	s.run(1)
 	require.Equal(t, []resolve.Hold{{Key: keyName(0), Mode: resolve.Count}}, s.first().Holds(untrusted.id))
 }
+
+func TestAContendedChainPausesNewHoldsOnlyForAWaitThatThisCanEnd(t *testing.T) {
+	for _, c := range []struct {
+		holder op
+		slot   wire.Slot
+	}{{set(0, 1), 23}, {add(0, 5), 12}} {
+		s := newStory(t, func(c *resolve.Config) { c.Contended, c.HoldsFor = true, []wire.ChainID{2, 3} })
+		s.cutOff = 2
+		s.bundle(1, 2, c.holder)
+		s.tx(2, take(0, firstCount+1))
+		s.run(10)
+		other := s.bundle(3, 3, set(1, 1))
+		s.run(20)
+		s.expect(other, wire.Committed, c.slot)
+	}
+}

@@ -48,12 +48,17 @@ func Restore(cfg Config, slot wire.Slot, encoded []byte, ids []IDChunk) (*Chain,
 		}
 		c.index(it)
 	}
+	for _, it := range s.items { // once all holders are known
+		if it.stage == blocked || it.stage == yielding {
+			c.joinWaiters(it)
+		}
+	}
 	slices.SortFunc(c.stack, func(a, b *item) int { return cmp.Compare(a.stackedAt, b.stackedAt) })
 	c.updateDigest()
 	return c, nil
 }
 
-// index enters a restored item wherever its stage has it.
+// index enters a restored item wherever its stage has it, but among a key's waiters.
 func (c *Chain) index(it *item) {
 	c.keep(it, it.stage)
 	for i := range it.effect.touches {
@@ -69,8 +74,6 @@ func (c *Chain) index(it *item) {
 		c.setTimer(it, it.due)
 	}
 	switch it.stage {
-	case blocked, yielding:
-		c.joinWaiters(it)
 	case voted:
 		c.takeHolds(it)
 	case stacked:

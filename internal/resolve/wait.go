@@ -43,7 +43,12 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 		c.refuse(it, c.busy(LegsPerKey))
 	case c.reached(CallsPerKey, len(k.waiters)):
 		c.refuse(it, c.busy(CallsPerKey))
-	case rival && c.cfg.Contended && c.standAside(it, s), c.wait(it, s):
+	default:
+		if rival && c.cfg.Contended {
+			c.standAside(it, s)
+		} else if !c.wait(it, s) {
+			return
+		}
 		it.key, it.rival = k.key, rival
 		c.joinWaiters(it)
 		due := c.endOfWait(it)
@@ -57,10 +62,9 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 
 // standAside sets a leg aside outside its sender's line, as a deciding leg is until its turn. Otherwise a busy
 // sender's transactions would wait several rounds for each of its bundles.
-func (c *Chain) standAside(it *item, s stage) bool {
+func (c *Chain) standAside(it *item, s stage) {
 	c.leaveLine(it)
 	c.keep(it, s)
-	return true
 }
 
 // draining holds while a contended chain grants only holds on counters, so that the others end and all waiting
@@ -91,6 +95,9 @@ func (c *Chain) joinWaiters(it *item) {
 	k := c.keys.get(it.key)
 	if k.waiters.add(it); it.rival {
 		k.rivals++
+	}
+	if !it.isLeg() && k.mode != Count {
+		c.heldUp.add(it)
 	}
 	c.tidy(k)
 }
@@ -125,6 +132,7 @@ func (c *Chain) stopWaiting(it *item) *cell {
 		if k.waiters.remove(it); it.rival {
 			k.rivals--
 		}
+		c.heldUp.remove(it)
 	}
 	it.key, it.rival, it.due, it.since = "", false, 0, 0
 	return k
@@ -144,9 +152,7 @@ func (c *Chain) wakeYielders(k *cell) {
 func (c *Chain) joinLine(it *item) {
 	it.inLine = true
 	c.waiting++
-	if c.senders.add(it.signer, it); !it.isLeg() {
-		c.heldUp.add(it)
-	}
+	c.senders.add(it.signer, it)
 }
 
 // leaveLine lets the sender's next call have its turn.
@@ -157,7 +163,6 @@ func (c *Chain) leaveLine(it *item) {
 	it.inLine = false
 	c.waiting--
 	c.senders.remove(it.signer, it)
-	c.heldUp.remove(it)
 	if rest := c.senders[it.signer]; len(rest) > 0 && rest[0].item.stage == behind {
 		c.wake(rest[0].item)
 	}
