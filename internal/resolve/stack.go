@@ -51,10 +51,9 @@ func (c *Chain) slack(k *cell) (below, above int64) {
 // independent reports whether a transaction, which ran on top of the stack, could as well have run under it. Then
 // neither it nor any stacked item would have done otherwise, so it is final whatever becomes of the stack.
 func (c *Chain) independent(it *item, e *effect) bool {
-	return len(c.stack) == 0
-}
-
-func (c *Chain) commutes(it *item, e *effect) bool {
+	if len(c.stack) == 0 {
+		return true
+	}
 	for i := range e.touches {
 		switch t, k := &e.touches[i], e.touches[i].cell; {
 		case k.users == 0, t.mode == Read && k.readers == k.users:
