@@ -161,7 +161,7 @@ func (c *call) Set(key string, value []byte) {
 // Change implements app.Host. It succeeds or fails only if it would do so however the holders resolve, and
 // otherwise waits.
 func (c *call) Change(key string, delta int64) *app.Error {
-	t := c.touch(key, Exclusive)
+	t := c.touch(key, Count)
 	if t.written {
 		var err *app.Error
 		t.value, err = changeCounter(t.value, delta)

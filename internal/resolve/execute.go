@@ -27,7 +27,7 @@ func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
 	it.place = wire.Place{Slot: c.slot, Batch: batch.Index}
 	it.signer, it.method, it.args, it.call = e.Leg.Signer, e.Leg.Method, e.Leg.Args, e.Call
 	if len(h.Legs) > 1 {
-		it.chains, it.decider, it.messages = h.Chains(), 0, h.Messages
+		it.chains, it.decider, it.messages = h.Chains(), h.Decider, h.Messages
 		for _, chain := range it.chains {
 			if slices.Contains(lagging, chain) {
 				c.record(it, wire.Reason{Cause: wire.Lagging}, chain)
@@ -85,7 +85,7 @@ func (c *Chain) mayDecide(it *item) bool { return it.missingVotes() == 1 && c.sl
 func (c *Chain) takesHolds(it *item) bool { return it.isLeg() && it.decider != c.cfg.Chain }
 
 func (c *Chain) holdsAnyKeyFor(it *item) bool {
-	return true || !slices.ContainsFunc(it.chains, func(chain wire.ChainID) bool {
+	return !c.cfg.Contended || !slices.ContainsFunc(it.chains, func(chain wire.ChainID) bool {
 		return chain != c.cfg.Chain && !slices.Contains(c.cfg.HoldsFor, chain)
 	})
 }

@@ -42,8 +42,8 @@ func DefaultLimits() Limits {
 		WaitingCalls:       32768,
 		CallsPerSender:     2048, // a sender with 5,000 calls a second can wait 400 ms
 		CallsPerKey:        8192,
-		LegsPerKey:         4,     // two groups, so a leg that waits is served within three rounds
-		LegsPerGroup:       1,     // a trial of n legs takes about e * n! runs: 64 for four, 325 for five
+		LegsPerKey:         8,     // two groups, so a leg that waits is served within three rounds
+		LegsPerGroup:       4,     // a trial of n legs takes about e * n! runs: 64 for four, 325 for five
 		ProvisionalCalls:   65536, // 650 ms without a report
 		BacklogBytes:       256 << 20,
 		VerdictsPerReport:  wire.MaxVerdicts,
