@@ -119,6 +119,7 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 	}
 	rec := l.Record
 	rec.Partial = !fresh
+	l.Presign(ctx, b.StartAt)
 
 	healthy := func(wire.NodeID) bool { return true }
 	start := time.Now().Add(max(headStart, time.Until(b.StartAt)))

@@ -1,7 +1,7 @@
 // Package load sends a workload through the client library, and fills a record with what comes back.
 //
 // The load is open loop: each submission is due at a time that the schedule fixes, and its wait is counted from
-// then, whatever held it up. Submissions are signed a little ahead, so that signing is not part of that wait.
+// then, whatever held it up. Submissions are signed ahead, so that signing is not part of that wait.
 package load
 
 import (
@@ -54,6 +54,8 @@ type Load struct {
 	reads    float64 // for each submission
 	part     Part
 	start    time.Time
+
+	presigned []*presigned // by chunk; nil for those that are signed during the load
 
 	pending                       sync.WaitGroup
 	newest                        atomic.Uint64 // slot

@@ -27,20 +27,40 @@ func (l *Load) readDue(row int) record.Time {
 	return l.schedule.Due((float64(l.part.number(row)) + 0.5) / l.reads)
 }
 
-func (l *Load) prepareSubmission(row int, due record.Time, late bool) sender {
-	rec := l.Record
+func (l *Load) lifetime() time.Duration {
+	return min(client.DefaultLifetime, l.Record.Network.Params.Lifetime()/2)
+}
+
+// plan fills in a row as one that was not sent.
+func (l *Load) plan(row int) *traffic.Plan {
 	plan := l.source.Plan(l.part.number(row))
-	s := &rec.Submissions[row]
-	if *s = rec.Planned(plan, due); late {
+	l.Record.Submissions[row] = l.Record.Planned(plan, l.submissionDue(row))
+	return plan
+}
+
+// sign makes a planned row's bytes, for a load that starts no later than start.
+func (l *Load) sign(row int, plan *traffic.Plan, start time.Time) []byte {
+	s := &l.Record.Submissions[row]
+	s.Expiry = wire.TimeOf(start.Add(s.Due + l.lifetime()))
+	return encode(l.source, l.Record.Network, plan, s.Expiry)
+}
+
+func (l *Load) prepareSubmission(row int, _ record.Time, late bool) sender {
+	data, resend := l.takePresigned(row)
+	if data == nil {
+		if plan := l.plan(row); !late {
+			data, resend = l.sign(row, plan, l.start), plan.Resend
+		}
+	}
+	if late {
 		return nil
 	}
-	s.Expiry = wire.TimeOf(l.start.Add(s.Due + min(client.DefaultLifetime, rec.Network.Params.Lifetime()/2)))
-	submission, err := client.ParseSubmission(rec.Network, encode(l.source, rec.Network, plan, s.Expiry))
+	submission, err := client.ParseSubmission(l.Record.Network, data)
 	if err != nil {
-		panic(fmt.Sprintf("the generator made submission %d, which the client refuses: %v", plan.Number, err))
+		panic(fmt.Sprintf("the generator made submission %d, which the client refuses: %v", l.part.number(row), err))
 	}
-	s.ID, s.Size = submission.ID(), uint32(len(submission.Bytes()))
-	resend := plan.Resend
+	s := &l.Record.Submissions[row]
+	s.ID, s.Size = submission.ID(), uint32(len(data))
 	return func(c *client.Client) {
 		l.sent.Add(1)
 		l.send(c, s, record.First, submission)
