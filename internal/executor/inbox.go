@@ -14,7 +14,7 @@ import (
 const (
 	// grace is how long an ordered section waits for its push. A push has a head start of a certificate and a
 	// round of consensus, so one that is not here by then is most likely lost.
-	grace = 0 * time.Millisecond
+	grace = 3 * time.Millisecond
 	// maxHintBytes bounds one gateway's pushes that wait for their slot. Further ones are dropped, since the older
 	// ones are needed first. Each counts hintOverhead besides its length.
 	maxHintBytes = 32 << 20

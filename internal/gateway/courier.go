@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/wire"
 )
 
 // courier sends a slot's pushes and reads in one event, so that each executor gets one write and wakes once.
@@ -63,6 +64,12 @@ func (c *courier) hurry() {
 func (c *courier) leave() {
 	c.left = c.cfg.Now()
 	c.reads.flush.ring() // first, since an executor checks a section before it takes the next message
+	for _, section := range c.sections {
+		// A chain that is not moving would only pile the hints up.
+		if c.admitter.chains[section.Chain].Shed() < 1 {
+			c.cfg.Send(&wire.Push{Section: section.Data}, c.net.Executors(section.Chain).Nodes...)
+		}
+	}
 	clear(c.sections)
 	c.sections = c.sections[:0]
 }
