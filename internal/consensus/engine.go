@@ -35,6 +35,8 @@ type Host interface {
 	Commit(entry *ledger.Entry, after *ledger.State)
 	// Fetch says that a peer may have further slots, which are to be given to Adopt.
 	Fetch(peer wire.NodeID)
+	// Finalizing says that a vote to finalize is on disk, and about to be sent.
+	Finalizing(b wire.Ballot)
 	// Turned says that Coming may have changed.
 	Turned()
 }

@@ -104,6 +104,9 @@ func (e *Engine) gate(v *wire.Vote) {
 	p := e.own(v)
 	e.record.Votes = append(e.record.Votes, *v)
 	e.persist(func() {
+		if v.Ballot.Kind == wire.Finalize {
+			e.host.Finalizing(v.Ballot)
+		}
 		e.cfg.Send(v, e.committee.Nodes...)
 		e.release(p)
 		e.Step()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -39,7 +40,8 @@ type Options struct {
 	After wire.Slot // the caller has everything up to this slot
 	// EverySlot asks for news of each slot, also if its slice is empty.
 	EverySlot bool
-	// Deliver takes slices by ascending slot. Every slot that it skips had an empty slice.
+	// Deliver takes slices by ascending slot. Every slot that it skips had an empty slice. The slice's
+	// signatures may not have been checked, so they are not to be passed on.
 	Deliver func(*wire.ProvenSlice)
 }
 
@@ -47,6 +49,7 @@ type Options struct {
 type Follower struct {
 	cfg    node.Config
 	opts   Options
+	keys   []sig.PairKey // with each sequencer
 	source int
 	head   wire.Slot
 	time   wire.Time
@@ -137,7 +140,7 @@ func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 			f.gapAt = f.head + 1
 			f.renew(true)
 		}
-	case p.Verify(f.cfg.Network) == nil && p.Teach(f.cfg.Network) == nil:
+	case f.proven(p) && p.Teach(f.cfg.Network) == nil:
 		f.accept(p)
 	case from == f.Source():
 		f.move()

@@ -19,7 +19,8 @@ type feed struct {
 	cfg     node.Config
 	metrics *metrics
 	store   *store
-	subs    []*subscription // by topic, so that one encoding serves a topic's followers
+	macs    *macs
+	subs    []*subscription // by topic, so that one proof serves a topic's followers
 
 	// The slice that is about to be sent, and to whom.
 	entry   *ledger.Entry
@@ -168,7 +169,11 @@ func (f *feed) send(s *subscription, entry *ledger.Entry) {
 
 func (f *feed) flush() {
 	if len(f.to) > 0 {
-		f.cfg.Send(f.prove(f.entry, f.topic, f.changes), f.to...)
+		p := f.prove(f.entry, f.topic, f.changes)
+		for _, to := range f.to {
+			p.MACs = f.macs.meantFor(to, p.Header.View)
+			f.cfg.Send(p, to)
+		}
 		f.metrics.slices.Add(float64(len(f.to)))
 	}
 	f.entry, f.to = nil, f.to[:0]

@@ -41,7 +41,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	}
 	s.pool = ledger.NewPool(cfg.Network, s.store.state)
 	s.engine = consensus.New(cfg, s, s.pool, s.store.last, s.store.state)
-	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store}
+	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg)}
 	s.history = &history{cfg: cfg, metrics: s.metrics, store: s.store, engine: s.engine}
 	var newDisk bool
 	if s.journal, newDisk, err = openJournal(cfg, s.metrics, s.engine.Restore); err != nil {
@@ -99,6 +99,8 @@ func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 			s.admitted(s.pool.AddShare(from, &m.Shares[i]))
 		}
 		s.checkPool()
+	case *wire.VoteMACs:
+		s.feed.macs.newest[from.Index] = m
 	case *wire.AskHistory:
 		s.history.serve(from, m)
 	case *wire.History:
@@ -156,6 +158,9 @@ func (s *sequencer) Commit(entry *ledger.Entry, after *ledger.State) {
 	s.metrics.batches.Add(float64(len(entry.Block.Body.Batches)))
 	s.metrics.reports.Add(float64(len(entry.Block.Body.Reports)))
 }
+
+// Finalizing implements consensus.Host.
+func (s *sequencer) Finalizing(b wire.Ballot) { s.feed.macs.announce(b) }
 
 // Fetch implements consensus.Host.
 func (s *sequencer) Fetch(peer wire.NodeID) { s.history.catchUp(peer) }

@@ -8,7 +8,7 @@ import (
 // The messages between sequencers. Their kinds are 60 to 79.
 var consensusMessages = kinds{
 	60: of[Proposal], 61: of[Vote], 62: of[AskViews], 63: of[Views], 64: of[AskHistory], 65: of[History],
-	66: of[RelayedShares],
+	66: of[RelayedShares], 70: of[VoteMACs],
 }
 
 // Limits of the messages between sequencers.
@@ -58,6 +58,12 @@ type Proposal struct {
 type Vote struct {
 	Ballot      Ballot
 	Endorsement Endorsement
+}
+
+// VoteMACs goes ahead of a vote to finalize. It has the ballot's MAC for each node, in the order of Network.Nodes.
+type VoteMACs struct {
+	View View
+	MACs []byte
 }
 
 // Decision is a quorum of votes for one ballot: a notarization, a nullification or a finalization.
@@ -143,6 +149,12 @@ func (p *Proposal) Code(c *codec.Coder) {
 func (v *Vote) Code(c *codec.Coder) {
 	v.Ballot.Code(c)
 	v.Endorsement.Code(c)
+}
+
+// Code implements codec.Value.
+func (v *VoteMACs) Code(c *codec.Coder) {
+	codec.Uint(c, &v.View)
+	c.Bytes(&v.MACs, MaxList)
 }
 
 // Code implements codec.Value.

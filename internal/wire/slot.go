@@ -102,11 +102,24 @@ type ProvenSlice struct {
 	Proof    []sig.Hash
 	// Amendments are the last of those that the header commits to, if the receiver lacks them.
 	Amendments []Amendment
+	// MACs, by ascending sequencer, can stand in for Finality with the one follower that they are meant for.
+	MACs []VoteMAC
+}
+
+// VoteMAC is a sequencer's MAC of its ballot to finalize a block.
+type VoteMAC struct {
+	Index uint8
+	MAC   sig.MAC
+}
+
+// InHeader reports whether the header commits to the slice.
+func (p *ProvenSlice) InHeader() bool {
+	return merkle.Verify(p.Header.Slices, p.Slice.Digest(), int(p.Topic), int(p.Header.Topics), p.Proof)
 }
 
 // Verify checks that the slice is its topic's in a final block.
 func (p *ProvenSlice) Verify(n *Network) error {
-	if !merkle.Verify(p.Header.Slices, p.Slice.Digest(), int(p.Topic), int(p.Header.Topics), p.Proof) {
+	if !p.InHeader() {
 		return errors.New("the slice is not the one that its header commits to")
 	}
 	return p.Finality.Verify(n, &p.Header)
@@ -175,4 +188,11 @@ func (p *ProvenSlice) Code(c *codec.Coder) {
 	p.Slice.Code(c)
 	CodeProof(c, &p.Proof)
 	codec.List(c, &p.Amendments, MaxList)
+	codec.List(c, &p.MACs, MaxMembers)
+}
+
+// Code implements codec.Value.
+func (v *VoteMAC) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Index)
+	v.MAC.Code(c)
 }

@@ -256,5 +256,6 @@ export const slice = tagged(
 );
 
 const amendments = list(amendment, maxList);
-export const provenSlice = struct({ header: blockHeader, finality, topic: uint32, slice, proof, amendments });
+const macs = list(struct({ index: uint, mac: fixed(16) }), maxMembers);
+export const provenSlice = struct({ header: blockHeader, finality, topic: uint32, slice, proof, amendments, macs });
 export const provenRegistry = struct({ header: blockHeader, finality, amendments });

@@ -1,0 +1,29 @@
+package follower
+
+import "harborline.example/harborline/internal/wire"
+
+// proven reports whether a slice is its topic's in a final block.
+func (f *Follower) proven(p *wire.ProvenSlice) bool {
+	return (f.vouched(p) && p.InHeader()) || p.Verify(f.cfg.Network) == nil
+}
+
+// vouched reports whether a quorum's MACs show that they voted to finalize the slice's very block.
+func (f *Follower) vouched(p *wire.ProvenSlice) bool {
+	sequencers := f.cfg.Network.Sequencers()
+	if len(p.MACs) < sequencers.Quorum {
+		return false
+	}
+	if f.keys == nil {
+		for _, member := range sequencers.Members {
+			f.keys = append(f.keys, f.cfg.Key.Pair(member.Key))
+		}
+	}
+	digest := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}.Digest(f.cfg.Network)
+	valid, last := 0, -1
+	for _, v := range p.MACs {
+		if i := int(v.Index); i > last && i < len(f.keys) && f.keys[i].Verify(&digest, v.MAC) {
+			valid, last = valid+1, i
+		}
+	}
+	return valid >= sequencers.Quorum
+}

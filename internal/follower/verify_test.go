@@ -1,0 +1,55 @@
+package follower_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestASliceNeedsAQuorumOfMACsOrOfSignatures(t *testing.T) {
+	w := sim.NewWorld(1, sim.NewNetwork(sim.FullShape))
+	for _, id := range w.Network.Sequencers().Nodes {
+		require.NoError(t, w.Add(id, sequencer.Start).Start())
+	}
+	follow := func(id wire.NodeID, deliver func(*wire.ProvenSlice)) (r reader) {
+		require.NoError(t, w.Add(id, func(cfg node.Config) (node.Core, error) {
+			r.Follower = follower.New(cfg, follower.Options{EverySlot: true, Deliver: deliver})
+			return r, nil
+		}).Start())
+		return r
+	}
+	own, other := w.Network.Storage().Nodes[0], w.Network.Storage().Nodes[1]
+	var live wire.ProvenSlice
+	follow(own, func(p *wire.ProvenSlice) { live = *p })
+	w.Run(2 * time.Second)
+	live.MACs = live.MACs[:w.Network.Sequencers().Quorum]
+
+	for name, c := range map[string]struct {
+		seat   wire.NodeID
+		change func(*wire.ProvenSlice)
+		taken  bool
+	}{
+		"MACs alone":          {own, func(*wire.ProvenSlice) {}, true},
+		"signatures alone":    {own, func(p *wire.ProvenSlice) { p.MACs, p.Finality = nil, live.Finality }, true},
+		"a bad MAC, signed":   {own, func(p *wire.ProvenSlice) { p.MACs[0].MAC[0]++; p.Finality = live.Finality }, true},
+		"a bad MAC":           {own, func(p *wire.ProvenSlice) { p.MACs[0].MAC[0]++ }, false},
+		"one MAC twice":       {own, func(p *wire.ProvenSlice) { p.MACs[1] = p.MACs[0] }, false},
+		"another node's MACs": {other, func(*wire.ProvenSlice) {}, false},
+		"another header":      {own, func(p *wire.ProvenSlice) { p.Header.Time++ }, false},
+		"another slice":       {own, func(p *wire.ProvenSlice) { p.Slice.Reports = []wire.Report{{Chain: 1}} }, false},
+	} {
+		p, taken := live, false
+		p.MACs, p.Finality = slices.Clone(live.MACs), wire.Finality{}
+		c.change(&p)
+		follow(c.seat, func(*wire.ProvenSlice) { taken = true }).Receive(w.Network.Sequencers().Nodes[0], &p)
+		require.Equal(t, c.taken, taken, name)
+	}
+}
