@@ -13,6 +13,9 @@ import (
 	"harborline.example/harborline/internal/daemon"
 )
 
+// version is set by scripts/release.
+var version = "development"
+
 func main() {
 	daemon.RunIfChild() // a node has exit statuses of its own
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -23,8 +26,10 @@ func main() {
 
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:   "harborline",
-		Short: "Application chains that share one order and one storage layer, with atomic bundles across them",
+		Use:     "harborline",
+		Version: version,
+		Example: "  harborline up\n  harborline call payments transfer to=bob amount=30 --from alice",
+		Short:   "Application chains that share one order and one storage layer, with atomic bundles across them",
 	}
 	root.SetOut(os.Stdout)
 	root.AddCommand(cli.Commands()...)

@@ -26,6 +26,7 @@ const (
 	envGenesis    = "HARBORLINE_GENESIS"
 	envFrom       = "HARBORLINE_FROM"
 	envKeys       = "HARBORLINE_KEYS"
+	envPort       = "HARBORLINE_PORT"
 	envPassphrase = "HARBORLINE_PASSPHRASE"
 )
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	_ "embed"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -36,7 +38,7 @@ const firstBundleFile = "first-bundle.toml"
 var firstBundle []byte
 
 func upCommand() *cobra.Command {
-	var port int
+	var port string
 	cmd := Local(&cobra.Command{
 		Use:     "up",
 		Short:   "Run a whole network on this machine, or resume it",
@@ -44,7 +46,11 @@ func upCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}, func(in *Invocation, _ []string) error {
 		if _, err := os.Stat(in.genesis); errors.Is(err, fs.ErrNotExist) {
-			if err := createLocal(in.Dir, port); err != nil {
+			first, err := strconv.ParseUint(cmp.Or(port, os.Getenv(envPort), strconv.Itoa(layout.DefaultFirstPort)), 10, 16)
+			if err != nil || first == 0 {
+				return badInput("a port is a number from 1 to 65535")
+			}
+			if err := createLocal(in.Dir, int(first)); err != nil {
 				return err
 			}
 		}
@@ -54,7 +60,8 @@ func upCommand() *cobra.Command {
 		}
 		return net.Run(in.ctx, in.cmd.ErrOrStderr(), func() { in.greet(net) })
 	})
-	cmd.Flags().IntVar(&port, "port", layout.DefaultFirstPort, "the first port of a new network")
+	cmd.Flags().StringVar(&port, "port", "",
+		fmt.Sprintf("the first port of a new network (default $%s, or %d)", envPort, layout.DefaultFirstPort))
 	return cmd
 }
 
