@@ -46,7 +46,7 @@ func (s *section) ready() bool { return s.parcel != nil && s.parcel.checked() }
 //
 // A push is kept as a hint, and first known only by its length. Hints are coded and checked ahead of time in
 // groups, if there is CPU time to spare. Any other is left alone until a section of its length is ordered. A quiet
-// chain therefore checks all of a slot in one Work, and a starved one wastes nothing.
+// chain therefore checks a slot in one Work, along with the pushes for the next, and a starved one wastes nothing.
 type inbox struct {
 	checker
 	fetcher *retrieval.Fetcher
@@ -197,7 +197,7 @@ func (in *inbox) dispatch(ahead bool) {
 		in.seek(s)
 		return false
 	})
-	if ahead && in.spare >= aheadBytes {
+	if ahead && (in.spare >= aheadBytes || len(in.closed) > 0) {
 		for len(in.untouched) > 0 && in.hasRoomAhead() {
 			p := in.untouched[0]
 			if in.untouched[0], in.untouched = nil, in.untouched[1:]; in.touch(p) {
