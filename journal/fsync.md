@@ -23,8 +23,28 @@ halves the median. So the log writes zeros ahead (`Options.ZeroAhead`), with two
   (1.2 GB/s by arithmetic), and a large group gains least.
 
 No pattern changed the CPU cost, some 150 to 240 µs a sync including the benchmark's own scheduling. Only fewer syncs
-lower that, so the gateways' seal interval is the lever. Direct I/O was not tried: fresh shards are read back from
-the page cache.
+lower that.
+
+Direct I/O was tried later, with 12 writers of 110 KB every 8 ms: 0.50 to 0.61 cores, against 0.65 to 0.72 with zeros
+ahead and 0.8 for plain appends. That is too little for what it risks, since fresh shards are read through the page
+cache, which the kernel does not keep strictly in step with direct writes.
+
+## One sync a slot
+
+Four gateways each seal once a slot, but not closely enough together for group commit: a storage node synced for
+nearly every batch. So the first batch now waits a little for those of the other busy gateways. In one run of 8 s at
+peak, with slots of 16 ms, three nodes had each setting. Each took 2,036 batches; the CPU time includes its start.
+
+| longest wait | syncs | CPU seconds |
+|---|---|---|
+| none | 1,731 | 1.51 |
+| **2 ms** | 838 | 1.30 |
+| 4 ms | 655 | 1.25 |
+| 8 ms | 541 | 1.22 |
+
+The shortest has most of the gain. The goal of 1.3 cores for all twelve is still missed. In a profile taken before this
+change, writing and syncing had 30% of the samples, sockets and TLS 18%, signatures 9%, SHA-256 8%, allocation 8% and
+the scheduler 8%.
 
 ## A torn tail or rot
 

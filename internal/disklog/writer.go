@@ -28,6 +28,8 @@ type Writer struct {
 	bytes   int
 	busy    bool
 	full    bool
+	paused  bool
+	syncs   int
 }
 
 type waiter struct {
@@ -60,8 +62,17 @@ func (w *Writer) PendingBytes() int { return w.bytes }
 // Full reports whether the last write found the disk full.
 func (w *Writer) Full() bool { return w.full }
 
+// Syncs counts the groups that have been written.
+func (w *Writer) Syncs() int { return w.syncs }
+
+// Pause holds the next group back, or lets it go, for a caller that expects more records very soon.
+func (w *Writer) Pause(paused bool) {
+	w.paused = paused
+	w.start()
+}
+
 func (w *Writer) start() {
-	if w.busy || len(w.records) == 0 {
+	if w.busy || w.paused || len(w.records) == 0 {
 		return
 	}
 	w.busy = true
@@ -83,6 +94,7 @@ func (w *Writer) start() {
 		case err != nil:
 			w.env.Stop(err)
 		default:
+			w.syncs++
 			w.release(first, count)
 			w.resume()
 		}

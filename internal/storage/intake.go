@@ -90,6 +90,7 @@ func (n *Node) store(from wire.NodeID, m *wire.Store) {
 		if record == nil {
 			n.refuse(from, root, wire.StorageMalformed)
 		} else if !n.answerAgain(root) {
+			n.gather(from.Index)
 			n.keep(b, record, func() { share.unwritten -= size })
 			return
 		}

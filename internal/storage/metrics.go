@@ -9,10 +9,13 @@ type metrics struct {
 	receipts, repaired, dropped, damaged, shedReads prometheus.Counter
 	storedBytes, servedBytes, scrubbedBytes         prometheus.Counter
 	reindexes, scrubPasses, freedSegments           prometheus.Counter
+	syncs                                           prometheus.Counter
 	refusals                                        *prometheus.CounterVec
 
 	slot, signing, diskFull, redundancy, lost, missed prometheus.Gauge
 	unsettled, unwrittenBytes, queuedReads, repairs   prometheus.Gauge
+
+	syncsCounted int
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -36,6 +39,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		scrubPasses:   counter("scrub_passes", "Passes of the scrub over the whole log."),
 		freedSegments: counter("freed_segments", "Segments deleted to free the room of dropped or damaged records."),
 		reindexes:     counter("reindexes", "Times that the index was found damaged, and made again."),
+		syncs:         counter("syncs", "Syncs of the shard log, each for a group of records."),
 		refusals: with.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "refusals_total", Help: "Stores answered without a receipt."}, []string{"cause"}),
 
@@ -60,6 +64,8 @@ func (n *Node) observe() {
 		return 0
 	}
 	m := n.metrics
+	m.syncs.Add(float64(n.writer.Syncs() - m.syncsCounted))
+	m.syncsCounted = n.writer.Syncs()
 	m.slot.Set(float64(n.follower.Head()))
 	m.signing.Set(flag(n.standing.signing))
 	m.diskFull.Set(flag(n.diskFull()))

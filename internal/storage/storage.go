@@ -44,12 +44,13 @@ type Node struct {
 	fetcher  *retrieval.Fetcher
 	metrics  *metrics
 
-	intake   intake
-	books    books
-	standing standing
-	server   server
-	repairs  repairs
-	upkeep   upkeep
+	intake    intake
+	gathering gathering
+	books     books
+	standing  standing
+	server    server
+	repairs   repairs
+	upkeep    upkeep
 
 	ticks int
 	heads [4 * ticksPerSecond]wire.Slot // at the latest ticks, newest first
@@ -59,6 +60,7 @@ type Node struct {
 func Start(cfg node.Config) (node.Core, error) {
 	n := &Node{cfg: cfg, metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg)}
 	n.intake = newIntake(cfg.Network)
+	n.gathering.arrived = make([]time.Time, cfg.Network.Gateways().Size())
 	n.server.queued = map[wire.NodeID]int{}
 	n.repairs.byRoot = map[sig.Hash]*repair{}
 	n.standing.peers = make([]peer, cfg.Network.Storage().Size())

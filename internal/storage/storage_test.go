@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -241,4 +242,28 @@ func TestTheScrubKeepsToItsPeriod(t *testing.T) {
 		segments := terabytes << 40 / disklog.DefaultSegmentBytes
 		require.LessOrEqual(t, time.Duration(terabytes<<40/scrubRate(segments))*time.Second, scrubPeriod/2)
 	}
+}
+
+func TestASlotsBatchesShareASyncAndALoneOneDoesNotWait(t *testing.T) {
+	r := newRig(t, 1)
+	other := r.Add(gatewayID(1), func(node.Config) (node.Core, error) { return receiver(r.collect), nil })
+	require.NoError(t, other.Start())
+	interval := network.Params.SlotInterval()
+	const slots = 20
+	for range slots {
+		r.send(r.seal(100), 0)
+		r.Run(interval / gatherShare / 2)
+		b := r.seal(100)
+		b.stores[0].Header.Lane.Gateway = 1
+		r.byRoot[b.stores[0].Header.Root()] = b
+		other.Send(&b.stores[0], r.nodes[0].ID)
+		r.Run(interval - interval/gatherShare/2)
+	}
+	r.Run(time.Second)
+	require.Equal(t, 2*slots, r.metric(0, "receipts_total"))
+	require.InDelta(t, slots, r.metric(0, "syncs_total"), 3)
+
+	r.send(r.seal(100), 0)
+	require.True(t, r.RunUntil(time.Second, func() bool { return len(r.core(0).intake.inLog) > 2*slots }))
+	require.Nil(t, r.core(0).gathering.timer)
 }
