@@ -3,7 +3,7 @@ package executor
 import (
 	"time"
 
-	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -16,7 +16,7 @@ const (
 	backfillRest = time.Minute
 )
 
-// backfill fetches the outcomes and roots from before the archive's history, which is short after a snapshot or
+// backfill fetches the outcomes and roots from before the series's history, which is short after a snapshot or
 // damage. It goes from the newest to the oldest, one run at a time, and checks each against the root after it.
 type backfill struct {
 	peer     uint8
@@ -26,23 +26,23 @@ type backfill struct {
 	asked   *wire.AskRecords // and not answered yet
 	run     []byte
 	working bool
-	upTo    archive.Mark      // that run and checked lead to
-	checked []*archive.Record // waiting for the disk
+	upTo    checkpoint.Mark      // that run and checked lead to
+	checked []*checkpoint.Record // waiting for the disk
 }
 
 // backfilling reports whether history is short, and a peer may yet supply more of it.
 func (e *executor) backfilling() bool {
-	return e.disk.archive.Short(e.retention()) && e.backfill.failures < 2*(e.committee().Size()-1)
+	return e.disk.series.Short(e.retention()) && e.backfill.failures < 2*(e.committee().Size()-1)
 }
 
 // fillHistory takes a backfill's next step.
 func (e *executor) fillHistory() {
 	b, d := &e.backfill, &e.disk
-	if b.asked != nil || b.working || d.broken || d.saving || e.stopped || !d.archive.Short(e.retention()) {
+	if b.asked != nil || b.working || d.broken || d.saving || e.stopped || !d.series.Short(e.retention()) {
 		return
 	}
-	if b.upTo != d.archive.Since {
-		b.upTo, b.run, b.checked, b.failures = d.archive.Since, nil, nil, 0
+	if b.upTo != d.series.Since {
+		b.upTo, b.run, b.checked, b.failures = d.series.Since, nil, nil, 0
 	}
 	switch {
 	case b.checked != nil:
@@ -87,13 +87,13 @@ func (e *executor) takeRecords(from wire.NodeID, m *wire.Records) {
 		return
 	}
 	run, upTo := b.run, b.upTo
-	if len(run) < archive.RunBytes { // it has no more, or it is stalling
+	if len(run) < checkpoint.RunBytes { // it has no more, or it is stalling
 		e.nextPeer()
 	}
-	var records []*archive.Record
+	var records []*checkpoint.Record
 	var err error
 	b.run, b.working = nil, true
-	e.Work(func() { records, err = archive.CheckRun(run, upTo) }, func() {
+	e.Work(func() { records, err = checkpoint.CheckRun(run, upTo) }, func() {
 		if b.working, b.checked = false, records; err != nil {
 			e.Log.Warn("a peer's history is of no use", "peer", from.Index, "error", err)
 			e.metrics.runsRefused.Inc()
@@ -104,7 +104,7 @@ func (e *executor) takeRecords(from wire.NodeID, m *wire.Records) {
 }
 
 func (e *executor) extendHistory() {
-	d, saved, records := &e.disk, e.disk.archive, e.backfill.checked
+	d, saved, records := &e.disk, e.disk.series, e.backfill.checked
 	var err error
 	d.saving, e.backfill.checked = true, nil
 	e.Work(func() { saved, err = saved.Extend(records) }, func() {
@@ -115,7 +115,7 @@ func (e *executor) extendHistory() {
 
 // serveRecords leaves a peer to ask again while the records that it wants are not saved yet.
 func (e *executor) serveRecords(to wire.NodeID, m *wire.AskRecords) {
-	p, saved, answer := &e.peers.byIndex[to.Index], e.disk.archive, &wire.Records{AskRecords: *m}
+	p, saved, answer := &e.peers.byIndex[to.Index], e.disk.series, &wire.Records{AskRecords: *m}
 	if m.Until > saved.End().Slot && e.last.Slot > saved.End().Slot {
 		e.checkpoint()
 		return

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
@@ -21,7 +21,7 @@ const (
 	saveEffort = 50_000
 	saveLatest = 12 * time.Second
 	// saveEarlyBytes in memory start a checkpoint at once, and maxUnsavedBytes stop slots from running until the
-	// disk has caught up. With recordOverhead that also keeps a checkpoint below archive.MaxRecords.
+	// disk has caught up. With recordOverhead that also keeps a checkpoint below checkpoint.MaxRecords.
 	saveEarlyBytes  = 48 << 20
 	maxUnsavedBytes = 256 << 20
 	recordOverhead  = 512
@@ -31,19 +31,19 @@ const (
 
 // disk is what has yet to be saved, and how.
 type disk struct {
-	store   kv.Store
-	archive *archive.Archive
+	store  kv.Store
+	series *checkpoint.Series
 
 	changes      []state.Changes
 	ids          []resolve.IDChunk
-	records      []*archive.Record // sealed and not in archive; Works read them, so they are only appended to
+	records      []*checkpoint.Record // sealed and not in series; Works read them, so they are only appended to
 	unsavedBytes int
 	savedAt      time.Time
 
 	saving bool
 	due    bool // a checkpoint was wanted meanwhile
 	walk   *state.Cursor
-	// broken says that the archive is damaged or does not lead to the replica, until a checkpoint replaces it.
+	// broken says that the series is damaged or does not lead to the replica, until a checkpoint replaces it.
 	broken bool
 }
 
@@ -60,12 +60,12 @@ func (d *disk) full() bool { return d.unsavedBytes > maxUnsavedBytes }
 func (e *executor) retention() time.Duration { return e.Network.Params.Lifetime()*3/2 + 10*time.Second }
 
 // load reads the disk, in the first Work. A store that does not give its own root is thrown away.
-func (e *executor) load() (*replica, *archive.Archive, error) {
+func (e *executor) load() (*replica, *checkpoint.Series, error) {
 	owner := sig.Digest("harborline/executor-store/1", &e.Network.ID, codec.Func(func(c *codec.Coder) {
 		codec.Uint(c, &e.Self.Chain)
 	}))
 	r, saved, err := e.restore(owner)
-	if r != nil || errors.As(err, new(genesisError)) || errors.Is(err, archive.ErrForeign) {
+	if r != nil || errors.As(err, new(genesisError)) || errors.Is(err, checkpoint.ErrForeign) {
 		return r, saved, err
 	}
 	if err != nil {
@@ -78,16 +78,16 @@ func (e *executor) load() (*replica, *archive.Archive, error) {
 	if r, err = e.origin.fromGenesis(); err != nil {
 		return nil, nil, err
 	}
-	saved, err = archive.New(e.disk.store, owner, r.last)
+	saved, err = checkpoint.New(e.disk.store, owner, r.last)
 	return r, saved, err
 }
 
 // restore returns nothing at all if the store is empty.
-func (e *executor) restore(owner sig.Hash) (r *replica, saved *archive.Archive, err error) {
+func (e *executor) restore(owner sig.Hash) (r *replica, saved *checkpoint.Series, err error) {
 	if e.disk.store, err = e.OpenStore(storeName); err != nil {
 		return nil, nil, err
 	}
-	if saved, err = archive.Open(e.disk.store, owner); saved == nil {
+	if saved, err = checkpoint.Open(e.disk.store, owner); saved == nil {
 		return nil, nil, err
 	}
 	parts, _ := saved.Parts()
@@ -108,10 +108,10 @@ func (e *executor) recreateStore() (err error) {
 	return err
 }
 
-// afterRead judges the error of a read from an archive, which may have been pruned meanwhile.
-func (e *executor) afterRead(from *archive.Archive, err error) {
+// afterRead judges the error of a read from a series, which may have been pruned meanwhile.
+func (e *executor) afterRead(from *checkpoint.Series, err error) {
 	d := &e.disk
-	if err == nil || d.broken || from != d.archive || d.saving {
+	if err == nil || d.broken || from != d.series || d.saving {
 		return
 	}
 	e.Log.Warn("the chain's store is damaged, so it is being written anew", "error", err)
@@ -122,8 +122,8 @@ func (e *executor) afterRead(from *archive.Archive, err error) {
 
 func (e *executor) checkpointIfDue() {
 	d := &e.disk
-	if d.broken || (e.last.Slot > d.archive.End().Slot &&
-		(e.effort-d.archive.Effort() >= saveEffort || e.Now().Sub(d.savedAt) >= saveLatest)) {
+	if d.broken || (e.last.Slot > d.series.End().Slot &&
+		(e.effort-d.series.Effort() >= saveEffort || e.Now().Sub(d.savedAt) >= saveLatest)) {
 		e.checkpoint()
 	}
 }
@@ -137,7 +137,7 @@ func (e *executor) checkpoint() {
 	d.saving, d.savedAt = true, e.Now()
 	c := e.capture()
 	e.sealer.whenSealed(func() {
-		saved, inUse, count, bytes := d.archive, e.snapshotInUse(), len(d.records), e.complete(c)
+		saved, inUse, count, bytes := d.series, e.snapshotInUse(), len(d.records), e.complete(c)
 		var written int
 		var err error
 		e.Work(func() { saved, written, err = saved.Save(c, e.retention(), inUse) }, func() {
@@ -150,13 +150,13 @@ func (e *executor) checkpoint() {
 }
 
 // afterWrite goes on with whatever waited for the disk.
-func (e *executor) afterWrite(saved *archive.Archive, err error) {
+func (e *executor) afterWrite(saved *checkpoint.Series, err error) {
 	d := &e.disk
 	if err != nil {
 		e.fail(fmt.Errorf("writing the chain's store: %w", err))
 		return
 	}
-	d.archive, d.saving = saved, false
+	d.series, d.saving = saved, false
 	e.metrics.savedSlot.Set(float64(saved.End().Slot))
 	if d.unsavedBytes > saveEarlyBytes || d.due {
 		e.checkpoint()
@@ -166,10 +166,10 @@ func (e *executor) afterWrite(saved *archive.Archive, err error) {
 	e.advance()
 }
 
-func (e *executor) capture() *archive.Checkpoint {
+func (e *executor) capture() *checkpoint.Checkpoint {
 	d, table := &e.disk, e.state.Table()
-	c := &archive.Checkpoint{
-		Head:    archive.Head{Chain: e.chain.Snapshot(), ForgetIDs: e.forgetIDs, Effort: e.effort},
+	c := &checkpoint.Checkpoint{
+		Head:    checkpoint.Head{Chain: e.chain.Snapshot(), ForgetIDs: e.forgetIDs, Effort: e.effort},
 		Changes: d.changes, IDs: d.ids, Replaces: d.broken,
 	}
 	c.End.Slot, d.changes, d.ids = e.last.Slot, nil, nil
@@ -178,7 +178,7 @@ func (e *executor) capture() *archive.Checkpoint {
 		c.IDs, d.walk = e.chain.IDs(), nil
 		return c
 	}
-	if c.WalkBegins = d.walk == nil && d.archive.WalkDue(table.Bytes()); c.WalkBegins {
+	if c.WalkBegins = d.walk == nil && d.series.WalkDue(table.Bytes()); c.WalkBegins {
 		d.walk = new(state.Cursor)
 	}
 	if d.walk != nil {
@@ -190,7 +190,7 @@ func (e *executor) capture() *archive.Checkpoint {
 }
 
 // complete gives a checkpoint its root and records, just as its slot is sealed. It returns its share of unsavedBytes.
-func (e *executor) complete(c *archive.Checkpoint) (bytes int) {
+func (e *executor) complete(c *checkpoint.Checkpoint) (bytes int) {
 	mark := e.sealer.marks[len(e.sealer.marks)-1]
 	c.End.Root, c.End.Time, c.Head.Link = mark.Root, mark.Time, e.sealer.link
 	if !c.Replaces {
@@ -211,10 +211,10 @@ func (e *executor) Close() (err error) {
 	if d.store == nil {
 		return nil
 	}
-	if e.replica != nil && !e.stopped && !d.saving && e.sealer.idle() && e.last.Slot > d.archive.End().Slot {
+	if e.replica != nil && !e.stopped && !d.saving && e.sealer.idle() && e.last.Slot > d.series.End().Slot {
 		c := e.capture()
 		e.complete(c)
-		_, _, err = d.archive.Save(c, e.retention(), false)
+		_, _, err = d.series.Save(c, e.retention(), false)
 	}
 	return errors.Join(err, d.store.Close())
 }

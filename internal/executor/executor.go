@@ -1,6 +1,6 @@
 // Package executor is the node that computes one chain from the log. It is a pipeline:
 //
-//	follower -> inbox -> resolve -> seal -> archive
+//	follower -> inbox -> resolve -> seal -> series
 //	slices      sections, calls,    root,   checkpoints,
 //	            checked   report    results history
 //
@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
@@ -77,14 +77,14 @@ func Start(
 	e.lookups.watchers = map[wire.ID]memberSet{}
 	e.inbox = newInbox(cfg, application, retrieval.NewFetcher(cfg), e.metrics, e.advance)
 	var loaded *replica
-	var saved *archive.Archive
+	var saved *checkpoint.Series
 	var err error
 	e.Work(func() { loaded, saved, err = e.load() }, func() {
 		if err != nil {
 			e.fail(err)
 			return
 		}
-		e.disk.archive = saved
+		e.disk.series = saved
 		e.install(loaded)
 		e.follower = follower.New(cfg, follower.Options{Topic: cfg.Self.Chain, After: e.slot, Deliver: e.deliver})
 		e.probe()
@@ -102,7 +102,7 @@ func Start(
 // install goes on from a loaded state. Nothing of an earlier one may be waiting for its root.
 func (e *executor) install(r *replica) {
 	e.replica, e.slot = r, r.last.Slot
-	e.sealer.marks, e.sealer.link = []archive.Mark{r.last}, r.commitment.link
+	e.sealer.marks, e.sealer.link = []checkpoint.Mark{r.last}, r.commitment.link
 	clear(e.lookups.watchers)
 	e.metrics.counted = resolve.Stats{}
 	e.observe()

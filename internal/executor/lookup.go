@@ -3,7 +3,7 @@ package executor
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -101,7 +101,7 @@ func (e *executor) startLookups() {
 	if ls.working || len(ls.waiting) == 0 || e.disk.broken {
 		return
 	}
-	batch, saved, unsaved := ls.waiting, e.disk.archive, slices.Clip(e.disk.records)
+	batch, saved, unsaved := ls.waiting, e.disk.series, slices.Clip(e.disk.records)
 	ls.waiting, ls.working = nil, true
 	for _, l := range batch {
 		l.asked = l.asked && !e.backfilling()
@@ -127,8 +127,8 @@ func (e *executor) startLookups() {
 	})
 }
 
-// look runs in a Work. The archive and the records together hold every outcome from saved.Since to l.slot.
-func (e *executor) look(l *lookup, saved *archive.Archive, unsaved []*archive.Record) error {
+// look runs in a Work. The series and the records together hold every outcome from saved.Since to l.slot.
+func (e *executor) look(l *lookup, saved *checkpoint.Series, unsaved []*checkpoint.Record) error {
 	ids := make([]wire.ID, len(l.wanted))
 	for i, w := range l.wanted {
 		ids[i] = w.ID
@@ -150,7 +150,7 @@ func (e *executor) look(l *lookup, saved *archive.Archive, unsaved []*archive.Re
 }
 
 // standing judges an id with no place or outcome after since, when a slot with the time now has run.
-func (e *executor) standing(w wire.Wanted, now wire.Time, since archive.Mark) wire.Standing {
+func (e *executor) standing(w wire.Wanted, now wire.Time, since checkpoint.Mark) wire.Standing {
 	absence := wire.AbsenceOf(e.Network, e.Self.Chain, w.ID, w.Expiry)
 	switch {
 	case w.Expiry == 0 || now <= w.Expiry:
@@ -163,7 +163,7 @@ func (e *executor) standing(w wire.Wanted, now wire.Time, since archive.Mark) wi
 }
 
 func (e *executor) askRoots(from wire.NodeID, m *wire.AskRoots) {
-	saved, unsaved := e.disk.archive, slices.Clip(e.disk.records)
+	saved, unsaved := e.disk.series, slices.Clip(e.disk.records)
 	answer := &wire.Roots{
 		Request: m.Request, Since: saved.Since.Slot, Head: e.sealed(),
 		OpenLegs: uint32(e.chain.Stats().OpenLegs), MostOpenLegs: uint32(e.mostOpenLegs),

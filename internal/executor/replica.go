@@ -5,7 +5,7 @@ import (
 	"runtime/debug"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
@@ -18,7 +18,7 @@ type replica struct {
 	chain      *resolve.Chain
 	commitment *commitment // belongs to the sealer's Work
 	// last is the newest slot that was stepped. Its root is set only in a replica that was just built.
-	last      archive.Mark
+	last      checkpoint.Mark
 	forgetIDs uint64
 	effort    uint64 // of all slots so far
 }
@@ -34,7 +34,7 @@ const (
 // commitment computes a chain's roots.
 type commitment struct {
 	tree          *state.Tree
-	mark          archive.Mark // the last change of the root
+	mark          checkpoint.Mark // the last change of the root
 	content, link sig.Hash
 }
 
@@ -44,14 +44,14 @@ func contentOf(tree, chain sig.Hash) sig.Hash {
 }
 
 // add returns a slot's record, or nil if the slot changed nothing.
-func (c *commitment) add(out *resolve.Output, changes state.Changes) *archive.Record {
+func (c *commitment) add(out *resolve.Output, changes state.Changes) *checkpoint.Record {
 	c.tree.Apply(changes)
 	content := contentOf(c.tree.Root(), out.Digest)
 	if content == c.content {
 		return nil
 	}
-	r := archive.NewRecord(c.mark, out.Slot, content, out.Outcomes, out.Tree)
-	c.mark, c.content, c.link = archive.Mark{SlotRoot: r.SlotRoot, Time: out.Time}, content, r.Link
+	r := checkpoint.NewRecord(c.mark, out.Slot, content, out.Outcomes, out.Tree)
+	c.mark, c.content, c.link = checkpoint.Mark{SlotRoot: r.SlotRoot, Time: out.Time}, content, r.Link
 	return r
 }
 
@@ -141,7 +141,7 @@ func (o origin) fromGenesis() (*replica, error) {
 
 // fromParts loads a snapshot, and refuses it unless it has the given root.
 func (o origin) fromParts(root wire.SlotRoot, count int, read func(index int) ([]byte, error)) (*replica, error) {
-	image, err := archive.Load(count, read, o.genesisTable)
+	image, err := checkpoint.Load(count, read, o.genesisTable)
 	if err != nil {
 		return nil, err
 	}
@@ -168,6 +168,6 @@ func newReplica(table *state.Table, chain *resolve.Chain, slot wire.Slot, link s
 		debug.FreeOSMemory()
 	}
 	c.content = contentOf(c.tree.Root(), chain.Digest())
-	c.mark.Slot, c.mark.Root, c.mark.Time = slot, archive.RootOf(c.content, link), chain.Time()
+	c.mark.Slot, c.mark.Root, c.mark.Time = slot, checkpoint.RootOf(c.content, link), chain.Time()
 	return &replica{state: state.New(table, uint64(slot)), chain: chain, commitment: c, last: c.mark}
 }

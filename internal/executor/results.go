@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -59,7 +59,7 @@ func (e *executor) signPages(r *ranSlot) {
 }
 
 // attest signs a page of outcomes. It is safe in a Work.
-func (e *executor) attest(f archive.Found) wire.Results {
+func (e *executor) attest(f checkpoint.Found) wire.Results {
 	f.Chain = e.Self.Chain
 	return wire.Results{Attestation: f.Attestation, Signature: e.Key.Sign(f.Digest(e.Network)), Outcomes: f.Encoded}
 }

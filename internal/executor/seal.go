@@ -3,7 +3,7 @@ package executor
 import (
 	"sort"
 
-	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
@@ -21,9 +21,9 @@ const (
 type sealer struct {
 	waiting []*ranSlot
 	working []*ranSlot
-	backlog int            // the effort of both
-	marks   []archive.Mark // the slots that changed the root, oldest first; never empty
-	link    sig.Hash       // of the newest mark
+	backlog int               // the effort of both
+	marks   []checkpoint.Mark // the slots that changed the root, oldest first; never empty
+	link    sig.Hash          // of the newest mark
 
 	provisional []wire.Provisional // for reuse
 }
@@ -37,7 +37,7 @@ type ranSlot struct {
 	watchers memberSet
 	then     []func() // run once it and all before it are sealed
 
-	record *archive.Record // nil if it changed nothing
+	record *checkpoint.Record // nil if it changed nothing
 	pages  []signedPage
 }
 
@@ -68,11 +68,11 @@ func (e *executor) sealed() wire.Slot {
 }
 
 // markAt returns the last change of the root up to a slot, if that slot is sealed and recent.
-func (e *executor) markAt(slot wire.Slot) (archive.Mark, bool) {
+func (e *executor) markAt(slot wire.Slot) (checkpoint.Mark, bool) {
 	marks := e.sealer.marks
 	after := sort.Search(len(marks), func(i int) bool { return marks[i].Slot > slot })
 	if after == 0 || slot > e.sealed() {
-		return archive.Mark{}, false
+		return checkpoint.Mark{}, false
 	}
 	return marks[after-1], true
 }
@@ -113,7 +113,7 @@ func (e *executor) keep(r *ranSlot) {
 	if r.record == nil {
 		return
 	}
-	mark := archive.Mark{SlotRoot: r.record.SlotRoot, Time: r.out.Time}
+	mark := checkpoint.Mark{SlotRoot: r.record.SlotRoot, Time: r.out.Time}
 	s.marks, s.link = append(s.marks[max(len(s.marks)+1-maxMarks, 0):], mark), r.record.Link
 	e.disk.records = append(e.disk.records, r.record)
 	e.disk.unsavedBytes += recordOverhead + r.record.Bytes()

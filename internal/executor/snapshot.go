@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"harborline.example/harborline/internal/executor/archive"
+	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -28,8 +28,8 @@ const (
 
 // offer is the snapshot that one peer may read.
 type offer struct {
-	archive *archive.Archive
-	parts   []archive.Part
+	series  *checkpoint.Series
+	parts   []checkpoint.Part
 	usedAt  time.Time // zero until a part is asked for
 	reading int
 	// shunnedAt is when a snapshot from that peer last failed.
@@ -37,12 +37,12 @@ type offer struct {
 }
 
 func (e *executor) offerSnapshot(to wire.NodeID) {
-	saved, o := e.disk.archive, &e.peers.byIndex[to.Index].offer
+	saved, o := e.disk.series, &e.peers.byIndex[to.Index].offer
 	parts, bytes := saved.Parts()
 	if len(parts) == 0 || e.disk.broken {
 		return
 	}
-	o.archive, o.parts = saved, parts
+	o.series, o.parts = saved, parts
 	e.Send(&wire.Snapshot{
 		Slot: saved.End().Slot, Parts: uint32(len(parts)), Bytes: bytes, Effort: saved.Effort(),
 		LoadEffort: effortPerKey*uint64(e.state.Table().Len()) + bytes/bytesPerEffort,
@@ -51,10 +51,10 @@ func (e *executor) offerSnapshot(to wire.NodeID) {
 
 func (e *executor) servePart(to wire.NodeID, m *wire.AskSnapshotPart) {
 	o := &e.peers.byIndex[to.Index].offer
-	if int(m.Index) >= len(o.parts) || o.archive.End().Slot != m.Slot || o.reading >= partsInFlight {
+	if int(m.Index) >= len(o.parts) || o.series.End().Slot != m.Slot || o.reading >= partsInFlight {
 		return
 	}
-	saved, part, answer := o.archive, o.parts[m.Index], &wire.SnapshotPart{AskSnapshotPart: *m}
+	saved, part, answer := o.series, o.parts[m.Index], &wire.SnapshotPart{AskSnapshotPart: *m}
 	o.usedAt, o.reading = e.Now(), o.reading+1
 	var err error
 	e.Work(func() { answer.Data, err = saved.Read(part) }, func() {

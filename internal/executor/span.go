@@ -73,7 +73,7 @@ func (e *executor) serveSpans() {
 }
 
 func (e *executor) answerSpan(w waitingSpan) {
-	saved, unsaved, network := e.disk.archive, slices.Clip(e.disk.records), e.Network
+	saved, unsaved, network := e.disk.series, slices.Clip(e.disk.records), e.Network
 	var answer wire.Message
 	var err error
 	e.spans.working = true

@@ -1,4 +1,4 @@
-package archive
+package checkpoint
 
 import (
 	"encoding/binary"
@@ -29,7 +29,7 @@ func (p prints) encode(data []byte) []byte {
 	return data
 }
 
-func (a *Archive) readPrints(number uint64) (list prints, err error) {
+func (a *Series) readPrints(number uint64) (list prints, err error) {
 	data, err := a.get(number, kindPrints, 0)
 	if err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ type search struct {
 
 // Find returns the pages with the outcomes of some ids, and the ids that have none since a.Since. It looks in the
 // records that are not saved yet, too.
-func (a *Archive) Find(ids []wire.ID, unsaved []*Record) (found []Found, missing map[wire.ID]struct{}, err error) {
+func (a *Series) Find(ids []wire.ID, unsaved []*Record) (found []Found, missing map[wire.ID]struct{}, err error) {
 	s := search{missing: make(map[wire.ID]struct{}, len(ids))}
 	for _, id := range ids {
 		s.missing[id] = struct{}{}
@@ -121,7 +121,7 @@ func (s *search) examine(r *Record, ids []wire.ID) ([]wire.ID, error) {
 	}), nil
 }
 
-func (a *Archive) record(number uint64, index uint32) (*Record, error) {
+func (a *Series) record(number uint64, index uint32) (*Record, error) {
 	data, err := a.get(number, kindRecord, index)
 	if err != nil {
 		return nil, err
@@ -131,7 +131,7 @@ func (a *Archive) record(number uint64, index uint32) (*Record, error) {
 }
 
 // Roots lists up to limit changes of the root, from a slot on. The root at a.Since counts as the first change.
-func (a *Archive) Roots(from wire.Slot, limit int, unsaved []*Record) ([]wire.SlotRoot, error) {
+func (a *Series) Roots(from wire.Slot, limit int, unsaved []*Record) ([]wire.SlotRoot, error) {
 	var roots []wire.SlotRoot
 	add := func(root wire.SlotRoot) bool {
 		if root.Slot >= from && len(roots) < limit {

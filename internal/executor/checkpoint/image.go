@@ -1,4 +1,4 @@
-package archive
+package checkpoint
 
 import (
 	"cmp"
@@ -40,7 +40,7 @@ type Part struct {
 
 // Parts lists the snapshot of the newest checkpoint in the order that Load wants, with a bound on its size.
 // It does not block.
-func (a *Archive) Parts() (parts []Part, bytes uint64) {
+func (a *Series) Parts() (parts []Part, bytes uint64) {
 	add := func(s *segment, k kind) {
 		for index := range s.counts[k] {
 			parts = append(parts, Part{s, k, index})
@@ -63,7 +63,7 @@ func (a *Archive) Parts() (parts []Part, bytes uint64) {
 }
 
 // Read returns a part's bytes.
-func (a *Archive) Read(p Part) ([]byte, error) {
+func (a *Series) Read(p Part) ([]byte, error) {
 	data, err := a.get(p.segment.number, p.kind, p.index)
 	if p.kind == kindIDs && err == nil {
 		return a.unpackIDs([]byte{byte(p.kind)}, data, p.segment)

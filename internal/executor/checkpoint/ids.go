@@ -1,4 +1,4 @@
-package archive
+package checkpoint
 
 import (
 	"encoding/binary"
@@ -73,7 +73,7 @@ func unpack(packed []byte, named []shortID) (ids []byte, err error) {
 }
 
 // unpackIDs appends a stored part's chunks to list, with their ids written out.
-func (a *Archive) unpackIDs(list, part []byte, s *segment) ([]byte, error) {
+func (a *Series) unpackIDs(list, part []byte, s *segment) ([]byte, error) {
 	var named []shortID
 	for index := range s.counts[kindRecord] {
 		r, err := a.record(s.number, index)

@@ -1,4 +1,4 @@
-// Package archive keeps an executor's checkpoints, and its recent outcomes and roots, in a kv.Store.
+// Package checkpoint keeps an executor's checkpoints, and its recent outcomes and roots, in a kv.Store.
 //
 // Each checkpoint is one atomic batch, a segment, with what happened since the last. All its keys sort before those
 // of earlier segments, so the store only appends and has nothing to merge. Old changes are made obsolete by a walk,
@@ -6,9 +6,9 @@
 // Loading therefore reads a small multiple of the state's size, however long the history. After a snapshot,
 // history is extended backwards by segments that hold nothing else.
 //
-// An Archive value is immutable, and describes the store after one checkpoint. Its methods block, and may run at
+// A series value is immutable, and describes the store after one checkpoint. Its methods block, and may run at
 // the same time as one Save. Nothing read from here is known to be right until it is checked against a root.
-package archive
+package checkpoint
 
 import (
 	"encoding/binary"
@@ -23,7 +23,7 @@ import (
 
 const formatVersion = 2
 
-// ErrMissing says that the store lacks a value. A reader with an older Archive sees that after a Save has pruned.
+// ErrMissing says that the store lacks a value. A reader with an older Series sees that after a Save has pruned.
 var ErrMissing = errors.New("the store lacks a part of its checkpoint")
 
 // ErrForeign says that a store is sound, but not this chain's.
@@ -98,8 +98,8 @@ func (m *manifest) with(s *segment) codec.Value {
 	})
 }
 
-// Archive is a store as of one checkpoint.
-type Archive struct {
+// Series is a store as of one checkpoint.
+type Series struct {
 	manifest
 	store    kv.Store
 	segments []segment // oldest first, numbered without gaps
@@ -107,18 +107,18 @@ type Archive struct {
 	unpruned int       // saves since the last pruning
 }
 
-// New clears a store, and starts an archive at genesis. The owner names the network and the chain.
-func New(store kv.Store, owner sig.Hash, genesis Mark) (*Archive, error) {
+// New clears a store, and starts a series at genesis. The owner names the network and the chain.
+func New(store kv.Store, owner sig.Hash, genesis Mark) (*Series, error) {
 	batch := store.NewBatch()
 	deleteAll(batch)
 	first := manifest{owner: owner, stateFrom: 1, historyFrom: 1, stateKept: 1, onGenesis: true, Since: genesis}
-	return &Archive{manifest: first, store: store}, batch.Commit()
+	return &Series{manifest: first, store: store}, batch.Commit()
 }
 
 func deleteAll(batch kv.Batch) { batch.DeleteRange([]byte{0}, key(0, kindCount, 0)) }
 
 // Open reads the newest checkpoint's description. It returns nil if the store is empty.
-func Open(store kv.Store, owner sig.Hash) (*Archive, error) {
+func Open(store kv.Store, owner sig.Hash) (*Series, error) {
 	var first []byte
 	err := store.Scan(nil, nil, func(key, _ []byte) bool {
 		first = append(first, key...)
@@ -130,7 +130,7 @@ func Open(store kv.Store, owner sig.Hash) (*Archive, error) {
 	if len(first) != len(key(0, 0, 0)) {
 		return nil, errors.New("the store holds something other than checkpoints")
 	}
-	a, newest := &Archive{store: store}, ^binary.BigEndian.Uint64(first)
+	a, newest := &Series{store: store}, ^binary.BigEndian.Uint64(first)
 	if _, err := a.readSegment(newest, &a.manifest); err != nil {
 		return nil, err
 	}
@@ -150,7 +150,7 @@ func Open(store kv.Store, owner sig.Hash) (*Archive, error) {
 	return a, nil
 }
 
-func (a *Archive) readSegment(number uint64, m *manifest) (segment, error) {
+func (a *Series) readSegment(number uint64, m *manifest) (segment, error) {
 	s := segment{number: number}
 	value, err := a.get(number, kindManifest, 0)
 	if err == nil {
@@ -160,7 +160,7 @@ func (a *Archive) readSegment(number uint64, m *manifest) (segment, error) {
 }
 
 // get returns a value without its first byte, which repeats the kind.
-func (a *Archive) get(number uint64, k kind, index uint32) ([]byte, error) {
+func (a *Series) get(number uint64, k kind, index uint32) ([]byte, error) {
 	value, err := a.store.Get(key(number, k, index))
 	if err != nil {
 		return nil, err
@@ -172,7 +172,7 @@ func (a *Archive) get(number uint64, k kind, index uint32) ([]byte, error) {
 }
 
 // End is the position of the newest checkpoint.
-func (a *Archive) End() Mark {
+func (a *Series) End() Mark {
 	if len(a.segments) == 0 {
 		return a.Since
 	}
@@ -180,4 +180,4 @@ func (a *Archive) End() Mark {
 }
 
 // Effort is that of the newest checkpoint's Head.
-func (a *Archive) Effort() uint64 { return a.effort }
+func (a *Series) Effort() uint64 { return a.effort }

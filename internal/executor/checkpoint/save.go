@@ -1,4 +1,4 @@
-package archive
+package checkpoint
 
 import (
 	"slices"
@@ -41,7 +41,7 @@ type Checkpoint struct {
 }
 
 // WalkDue reports whether the next checkpoint should begin a walk over a state of this size.
-func (a *Archive) WalkDue(liveBytes int) bool {
+func (a *Series) WalkDue(liveBytes int) bool {
 	var stored, count uint64
 	for i := range a.segments {
 		if s := &a.segments[i]; s.number >= a.stateFrom {
@@ -51,9 +51,9 @@ func (a *Archive) WalkDue(liveBytes int) bool {
 	return stored > walkFactor*uint64(liveBytes)+partBytes || count > walkSegments
 }
 
-// Save makes a checkpoint durable, and returns the archive that has it and the bytes written. It keeps history for
-// at least retention, by the chain's time. With inUse it avoids deleting what earlier archives refer to.
-func (a *Archive) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Archive, int, error) {
+// Save makes a checkpoint durable, and returns the series that has it and the bytes written. It keeps history for
+// at least retention, by the chain's time. With inUse it avoids deleting what earlier series refer to.
+func (a *Series) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Series, int, error) {
 	next := *a
 	next.segments = slices.Clone(a.segments)
 	w := writer{batch: a.store.NewBatch(), segment: segment{number: 1, end: c.End}}
@@ -89,7 +89,7 @@ func (a *Archive) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Arc
 	return &next, w.written, a.store.Flush()
 }
 
-func (a *Archive) prune(batch kv.Batch, now Mark, retention time.Duration) {
+func (a *Series) prune(batch kv.Batch, now Mark, retention time.Duration) {
 	for i := range a.segments {
 		s := &a.segments[i]
 		if s.number == a.historyFrom && s.end.Time.Add(retention) < now.Time {

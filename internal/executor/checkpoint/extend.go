@@ -1,4 +1,4 @@
-package archive
+package checkpoint
 
 import (
 	"errors"
@@ -14,7 +14,7 @@ import (
 const RunBytes = 4 << 20
 
 // Run encodes some of the newest records up to a slot, newest first. It is empty if none is kept.
-func (a *Archive) Run(until wire.Slot) (run []byte, err error) {
+func (a *Series) Run(until wire.Slot) (run []byte, err error) {
 	last := sort.Search(len(a.segments), func(i int) bool { return a.segments[i].end.Slot >= until })
 	if last == len(a.segments) {
 		return nil, nil
@@ -58,14 +58,14 @@ func CheckRun(run []byte, upTo Mark) (records []*Record, err error) {
 }
 
 // Short reports whether history begins later than both genesis and the retention ask for.
-func (a *Archive) Short(retention time.Duration) bool {
+func (a *Series) Short(retention time.Duration) bool {
 	return a.Since.Time != 0 && a.Since.Time.Add(retention) >= a.End().Time &&
 		len(a.segments) > 0 && a.segments[0].number == a.historyFrom
 }
 
 // Extend adds records to the start of a Short history. They must be from CheckRun, for a.Since. Like a Save it must
 // run alone, and the next Save makes it durable.
-func (a *Archive) Extend(records []*Record) (*Archive, error) {
+func (a *Series) Extend(records []*Record) (*Series, error) {
 	next := *a
 	w := writer{batch: a.store.NewBatch(), segment: segment{number: a.historyFrom - 1, end: a.Since}}
 	next.historyFrom, next.Since = w.number, records[0].Before

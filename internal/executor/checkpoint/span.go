@@ -1,4 +1,4 @@
-package archive
+package checkpoint
 
 import (
 	"bytes"
@@ -7,9 +7,9 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Span returns the data of the span that answers ask, and its last slot. The archive and the unsaved records must
+// Span returns the data of the span that answers ask, and its last slot. The series and the unsaved records must
 // together cover all the slots asked for.
-func (a *Archive) Span(ask wire.AskSpan, unsaved []*Record) (data []byte, until wire.Slot, err error) {
+func (a *Series) Span(ask wire.AskSpan, unsaved []*Record) (data []byte, until wire.Slot, err error) {
 	until = ask.Until
 	err = a.eachRecord(ask.From, unsaved, func(r *Record) bool {
 		if r.Slot > until {
@@ -27,7 +27,7 @@ func (a *Archive) Span(ask wire.AskSpan, unsaved []*Record) (data []byte, until 
 }
 
 // eachRecord visits the records from a slot on, until visit returns false. Visit must not keep a record's bytes.
-func (a *Archive) eachRecord(from wire.Slot, unsaved []*Record, visit func(*Record) bool) error {
+func (a *Series) eachRecord(from wire.Slot, unsaved []*Record, visit func(*Record) bool) error {
 	more := true
 	first := sort.Search(len(a.segments), func(i int) bool {
 		return a.segments[i].number >= a.historyFrom && a.segments[i].end.Slot >= from

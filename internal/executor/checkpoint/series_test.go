@@ -1,4 +1,4 @@
-package archive
+package checkpoint
 
 import (
 	"log/slog"
@@ -87,7 +87,7 @@ func TestLongHistoryStaysBoundedAndSurvivesCrashes(t *testing.T) {
 	require.ErrorContains(t, err, "another chain")
 }
 
-func requireHolds(t *testing.T, a *Archive, want *state.Table, all []wire.SlotRoot) {
+func requireHolds(t *testing.T, a *Series, want *state.Table, all []wire.SlotRoot) {
 	slot := len(all)
 	parts, _ := a.Parts()
 	image, err := Load(len(parts), func(i int) ([]byte, error) { return a.Read(parts[i]) }, genesis)
