@@ -167,7 +167,7 @@ func (s *service) Roots(ctx context.Context, req *pb.RootsRequest) (*pb.RootsRes
 		if roots != nil {
 			shown = &pb.ExecutorRoots{
 				Answered: true, SinceSlot: uint64(roots.Since), HeadSlot: uint64(roots.Head),
-				OpenLegs: roots.OpenLegs, MostOpenLegs: roots.MostOpenLegs,
+				OpenLegs: roots.OpenLegs, MostOpenLegs: roots.MostOpenLegs, Outcomes: roots.Outcomes,
 			}
 			for _, root := range roots.Roots {
 				shown.Roots = append(shown.Roots, &pb.SlotRoot{Slot: uint64(root.Slot), Root: root.Root.String()})

@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/explorer"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
@@ -50,6 +51,9 @@ type core interface {
 	Newest(func(wire.Slot, *refusal.Error)) gateway.Cancel
 	Change(*wire.SignedChange, func(wire.Slot, *refusal.Error)) gateway.Cancel
 	Span(wire.ChainID, wire.Slot, func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel
+	Slice(wire.ChainID, wire.Slot, func(*wire.ProvenSlice, *refusal.Error)) gateway.Cancel
+	Pulse() *gateway.Pulse
+	Recent(limit int, matches func(*gateway.Finished) bool) []gateway.Finished
 }
 
 type service struct {
@@ -86,6 +90,7 @@ func newServer(n *wire.Network, c core, do func(func()), log *slog.Logger, regis
 	mux.Handle(harborlinev1connect.NewRegistryServiceHandler(s, options))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+	explorer.Mount(mux, n, s, s.metrics.limited.WithLabelValues("searches").Inc)
 
 	ctx, stop := context.WithCancel(context.Background())
 	server := &http.Server{

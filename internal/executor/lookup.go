@@ -166,7 +166,7 @@ func (e *executor) askRoots(from wire.NodeID, m *wire.AskRoots) {
 	saved, unsaved := e.disk.series, slices.Clip(e.disk.records)
 	answer := &wire.Roots{
 		Request: m.Request, Since: saved.Since.Slot, Head: e.sealed(),
-		OpenLegs: uint32(e.chain.Stats().OpenLegs), MostOpenLegs: uint32(e.mostOpenLegs),
+		OpenLegs: uint32(e.chain.Stats().OpenLegs), MostOpenLegs: uint32(e.mostOpenLegs), Outcomes: e.outcomes,
 	}
 	if m.Limit == 0 {
 		e.Send(answer, from)

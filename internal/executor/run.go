@@ -33,6 +33,7 @@ type progress struct {
 	gatherBytes, gatherSections int
 	yielding                    bool
 	mostOpenLegs                int
+	outcomes                    uint64
 }
 
 type queuedSlot struct {
@@ -180,6 +181,7 @@ func (e *executor) step(in resolve.Input, bytes int, fresh bool) {
 	if fresh {
 		e.answerCopies(out.Copies)
 	}
+	e.outcomes += uint64(len(out.Outcomes))
 	e.metrics.outcomes.Add(float64(len(out.Outcomes)))
 	e.observe()
 }

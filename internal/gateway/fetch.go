@@ -27,7 +27,7 @@ type fetch struct {
 	wants    []*retrieval.Want
 	missing  int
 	deadline node.Timer
-	retry    node.Timer
+	unask    Cancel // the slice
 }
 
 type fetches struct {
@@ -51,7 +51,10 @@ func (g *Gateway) Fetch(place wire.Place, chains []wire.ChainID, done func(*Fetc
 	f := &fetch{place: place, chains: chains, done: done}
 	s.open = append(s.open, f)
 	f.deadline = g.cfg.After(fetchLife, func() { s.finish(f, errNoData) })
-	s.askSlice(f, 0)
+	f.unask = g.Slice(wire.Overview, place.Slot, func(p *wire.ProvenSlice, _ *refusal.Error) {
+		f.reply.Slice = p
+		s.rebuild(f)
+	})
 	return func() { s.close(f) }
 }
 
@@ -72,32 +75,6 @@ func (s *fetches) check(place wire.Place, chains []wire.ChainID) *refusal.Error 
 		return errOverloaded
 	}
 	return nil
-}
-
-// askSlice tries the sequencers in turn, starting with the one that we follow.
-func (s *fetches) askSlice(f *fetch, tries int) {
-	sequencers := s.net.Sequencers().Nodes
-	to := sequencers[(int(s.follower.Source().Index)+tries)%len(sequencers)]
-	s.cfg.Send(&wire.AskSlice{Topic: wire.Overview, Slot: f.place.Slot}, to)
-	pause := s.batcher.toOrder.patience(tries, leastResendPause, mostResendPause)
-	f.retry = s.cfg.After(pause, func() { s.askSlice(f, tries+1) })
-}
-
-func (s *fetches) found(p *wire.ProvenSlice) {
-	var waiting []*fetch
-	for _, f := range s.open {
-		if f.reply.Slice == nil && f.place.Slot == p.Header.Slot {
-			waiting = append(waiting, f)
-		}
-	}
-	if len(waiting) == 0 || p.Topic != wire.Overview || p.Verify(s.net) != nil {
-		return
-	}
-	for _, f := range waiting {
-		f.retry.Cancel()
-		f.reply.Slice = p
-		s.rebuild(f)
-	}
 }
 
 func (s *fetches) rebuild(f *fetch) {
@@ -139,7 +116,7 @@ func (s *fetches) finish(f *fetch, no *refusal.Error) {
 func (s *fetches) close(f *fetch) {
 	s.open = slices.DeleteFunc(s.open, func(other *fetch) bool { return other == f })
 	f.deadline.Cancel()
-	f.retry.Cancel()
+	f.unask()
 	for _, want := range f.wants {
 		want.Cancel()
 	}

@@ -33,6 +33,7 @@ type leg struct {
 	chain       wire.ChainID
 	size        int
 	claim       admission.Claim
+	signer      signerPrint
 	ran         bool
 	provisional ProvisionalLeg
 	outcome     ChainOutcome // its Attestation is nil until it is known
@@ -55,7 +56,7 @@ func newFlight(id wire.ID, s *wire.Submission, arrived time.Time, senders *admis
 	for i := range s.Legs {
 		l, chain := &s.Legs[i], s.Header.Legs[i].Chain
 		size := shared + len(l.Method) + len(l.Args) + len(l.Memo)
-		f.legs[i] = leg{chain: chain, size: size, claim: senders.Claim(&l.Signer, chain, size)}
+		f.legs[i] = leg{chain: chain, size: size, claim: senders.Claim(&l.Signer, chain, size), signer: printOf(&l.Signer)}
 		f.size += size
 	}
 	return f
@@ -275,5 +276,6 @@ func (s *flights) resolved(f *flight, o ChainOutcome, now time.Time) {
 		s.toFinal.observe(f.timing.Final - f.timing.Saved)
 	}
 	s.metrics.finished.Inc()
+	s.pulse.resolved(f, &o, now)
 	s.tell(f, Update{Stage: Final, Outcomes: outcomes})
 }

@@ -33,6 +33,8 @@ type Gateway struct {
 	newest   wire.BlockHeader
 	joiners  map[uint8]bool // the sequencers that have told us their newest slot
 	changes  int            // callers of Change
+	wanted   []*sliceWant
+	pulse    *pulse
 
 	verifier *verifier
 	admitter *admitter
@@ -53,7 +55,7 @@ func New(cfg node.Config) (*Gateway, error) {
 	if cfg.Self.Role != wire.RoleGateway {
 		return nil, fmt.Errorf("%s is not a gateway's seat", cfg.Network.Name(cfg.Self))
 	}
-	g := &Gateway{cfg: cfg, net: cfg.Network, metrics: newMetrics(cfg), joiners: map[uint8]bool{}}
+	g := &Gateway{cfg: cfg, net: cfg.Network, metrics: newMetrics(cfg), joiners: map[uint8]bool{}, pulse: newPulse()}
 	g.gate.senders = admission.NewSenders(wire.MaxChains, cfg.Rand().Uint64())
 	g.verifier = &verifier{env: cfg.Env}
 	g.admitter, g.batcher, g.flights, g.outcomes = newAdmitter(g), newBatcher(g), newFlights(g), newOutcomes(g)
@@ -90,7 +92,7 @@ func (g *Gateway) fromSequencer(from wire.NodeID, m wire.Message) {
 		if g.follower == nil {
 			g.join(from.Index, &m.ProvenSlice)
 		} else {
-			g.fetches.found(&m.ProvenSlice)
+			g.foundSlice(&m.ProvenSlice)
 		}
 	case *wire.Tip:
 		g.barrier.receive(from.Index, m)
@@ -172,6 +174,7 @@ func (g *Gateway) deliver(p *wire.ProvenSlice) {
 	g.admitter.observe(p)
 	g.batcher.ordered(p, previous)
 	g.lookups.observe(p)
+	g.pulse.ordered(p, g.cfg.Now())
 	g.barrier.release()
 	g.reads.advance()
 	g.admitter.publish()

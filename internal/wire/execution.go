@@ -116,6 +116,7 @@ type Roots struct {
 	Since, Head  Slot // the executor keeps the roots of the slots from Since to Head
 	OpenLegs     uint32
 	MostOpenLegs uint32 // since the executor started
+	Outcomes     uint64 // likewise
 	Roots        []SlotRoot
 }
 
@@ -209,6 +210,7 @@ func (r *Roots) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Head)
 	codec.Uint(c, &r.OpenLegs)
 	codec.Uint(c, &r.MostOpenLegs)
+	codec.Uint(c, &r.Outcomes)
 	codec.List(c, &r.Roots, MaxRoots)
 }
 

@@ -3,6 +3,7 @@
 import { after, describe } from "node:test";
 
 import { testCalls } from "./network/calls.js";
+import { testExplorer } from "./network/explorer.js";
 import { testFailover } from "./network/failover.js";
 import { testLiars } from "./network/liars.js";
 import { testPackage } from "./network/package.js";
@@ -15,3 +16,4 @@ describe("calls", () => testCalls(net));
 describe("failover", () => testFailover(net));
 describe("a lying gateway", () => testLiars(net));
 describe("the package", () => testPackage(net));
+describe("the explorer", () => testExplorer(net));

@@ -53,7 +53,13 @@ export async function startNetwork() {
       rmSync(scratch, { recursive: true, force: true });
     };
     const url = client.network.genesis.gateways[0]?.url ?? "";
-    return { scratch, program, dir, genesis, url, client, alice: key("alice"), bob: key("bob"), stop };
+    /** Finds a chain's executors among the processes that this network started. */
+    const pidsOf = (chain: string) =>
+      execFileSync("pgrep", ["-P", String(up.pid), "-f", `executor-${chain}-`], { encoding: "utf8" })
+        .trim()
+        .split("\n")
+        .map(Number);
+    return { pidsOf, scratch, program, dir, genesis, url, client, alice: key("alice"), bob: key("bob"), stop };
   }
 }
 

@@ -1818,7 +1818,9 @@ type ExecutorRoots struct {
 	OpenLegs     uint32 `protobuf:"varint,4,opt,name=open_legs,json=openLegs,proto3" json:"open_legs,omitempty"`
 	MostOpenLegs uint32 `protobuf:"varint,5,opt,name=most_open_legs,json=mostOpenLegs,proto3" json:"most_open_legs,omitempty"`
 	// Only the slots in which the root changed.
-	Roots         []*SlotRoot `protobuf:"bytes,6,rep,name=roots,proto3" json:"roots,omitempty"`
+	Roots []*SlotRoot `protobuf:"bytes,6,rep,name=roots,proto3" json:"roots,omitempty"`
+	// How many it has reached since it started.
+	Outcomes      uint64 `protobuf:"varint,7,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1893,6 +1895,13 @@ func (x *ExecutorRoots) GetRoots() []*SlotRoot {
 		return x.Roots
 	}
 	return nil
+}
+
+func (x *ExecutorRoots) GetOutcomes() uint64 {
+	if x != nil {
+		return x.Outcomes
+	}
+	return 0
 }
 
 type RootsResponse struct {
@@ -3064,7 +3073,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"2\n" +
 	"\bSlotRoot\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\tR\x04root\"\xd9\x01\n" +
+	"\x04root\x18\x02 \x01(\tR\x04root\"\xf5\x01\n" +
 	"\rExecutorRoots\x12\x1a\n" +
 	"\banswered\x18\x01 \x01(\bR\banswered\x12\x1d\n" +
 	"\n" +
@@ -3072,7 +3081,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\thead_slot\x18\x03 \x01(\x04R\bheadSlot\x12\x1b\n" +
 	"\topen_legs\x18\x04 \x01(\rR\bopenLegs\x12$\n" +
 	"\x0emost_open_legs\x18\x05 \x01(\rR\fmostOpenLegs\x12-\n" +
-	"\x05roots\x18\x06 \x03(\v2\x17.harborline.v1.SlotRootR\x05roots\"K\n" +
+	"\x05roots\x18\x06 \x03(\v2\x17.harborline.v1.SlotRootR\x05roots\x12\x1a\n" +
+	"\boutcomes\x18\a \x01(\x04R\boutcomes\"K\n" +
 	"\rRootsResponse\x12:\n" +
 	"\texecutors\x18\x01 \x03(\v2\x1c.harborline.v1.ExecutorRootsR\texecutors\"\x0f\n" +
 	"\rStatusRequest\"l\n" +

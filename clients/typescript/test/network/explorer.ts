@@ -1,0 +1,117 @@
+// The explorer is part of the gateway. It is tested here, where there is a browser and a client to give it work.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import type { Page } from "playwright-core";
+
+import { Key } from "../../src/index.js";
+import { needsBrowser, openPage } from "../browser.js";
+import { type LocalNetwork, payTwice } from "../support.js";
+
+export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void {
+  const browse = (
+    name: string,
+    run: (page: Page, shows: (selector: string, text: RegExp) => Promise<void>) => Promise<void>,
+  ) =>
+    void test(name, needsBrowser, async (t) => {
+      const errors: string[] = [];
+      const page = await openPage(t, errors);
+      await page.goto(url);
+      await run(page, async (selector, text) => {
+        await page.locator(selector).filter({ hasText: text }).first().waitFor();
+        const folder = process.env.SCREENSHOTS;
+        if (folder) await page.screenshot({ path: join(folder, `${text.source.replace(/\W+/g, "-")}.png`) });
+      });
+      assert.deepEqual(errors, []);
+    });
+
+  const search = async (page: Page, subject: string) => {
+    await page.getByRole("searchbox").fill(subject);
+    await page.keyboard.press("Enter");
+  };
+
+  browse("is live, and leads from a bundle to its signer", async (page, shows) => {
+    await shows(".roles", /Sequencers7 of 7Storage12 of 12Executors12 of 12/);
+    const slot = await page.locator(".tile strong").first().innerText();
+    await page.locator(".tile strong").first().filter({ hasNotText: slot }).waitFor();
+
+    const draft = payTwice(alice, 1, 1);
+    draft.legs.push({ chain: "exchange", method: "transfer", args: { to: alice.account, amount: 1 } });
+    const outcome = await client.submit(client.build(draft, alice));
+    await page.getByRole("link", { name: outcome.id.slice(0, 10) }).click();
+    await shows(".banner", new RegExp(`took effect on all 3 chains in slot ${outcome.slot.toLocaleString("en-US")}`));
+    await shows(".timeline", /exchangedecidessavedran, provisionalvoted yescommitted/);
+
+    await page
+      .getByRole("link", { name: alice.account.slice(0, 10) })
+      .first()
+      .click();
+    await shows("tr", /exchangepositions/);
+    await shows("tr", new RegExp(outcome.id.slice(0, 10)));
+  });
+
+  browse("explains an abort, and keeps users' text as text", async (page, shows) => {
+    const markup = "<img src=x onerror=alert(1)>";
+    const { id } = await client.submit(
+      client.build(
+        {
+          legs: [
+            { chain: "payments", method: "send", memo: new TextEncoder().encode(markup) },
+            { chain: "exchange", method: markup, args: { note: markup.repeat(50) } },
+          ],
+        },
+        alice,
+      ),
+    );
+    await search(page, ` 0x${id.toUpperCase()} `);
+    await shows(".banner.bad", /exchange refused the call with \w+.*no effect on any chain/);
+    await shows(".timeline", /paymentssavedran, provisionalvoted yesrolled back.*voted no/);
+    assert.equal(await page.locator("dd", { hasText: markup }).count(), 3);
+    assert.equal(await page.locator("main img").count(), 0);
+    await page.setViewportSize({ width: 390, height: 800 });
+    await shows("h1", /aborted/);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  });
+
+  browse("marks what is provisional while a chain is down", async (page, shows) => {
+    const [shop, executors] = [Key.generate(), pidsOf("points")];
+    assert.equal(executors.length, 3);
+    await search(page, shop.account);
+    await shows("tr", /paymentsbalance{"balance": 0}/);
+    // The bundle stays open for a few seconds only, so the pages' data is fetched then, and shown to them later.
+    const replay = async (path: string, shown: RegExp) => {
+      for (;;) {
+        const body = await (await fetch(`${url}/explorer/${path}`)).text();
+        if (shown.test(body)) return page.route(`**/explorer/${path}`, (route) => route.fulfill({ body }));
+        assert.ok(open, body);
+        await page.waitForTimeout(100);
+      }
+    };
+    const bundle = client.build(payTwice(shop, 30, 5), alice);
+    let open = true;
+    for (const pid of executors) process.kill(pid, "SIGSTOP");
+    try {
+      await client.save(bundle);
+      const ended = client.submit(bundle).finally(() => (open = false));
+      await Promise.all([
+        replay(`submissions/${bundle.id}`, /logged_slot/),
+        replay(`accounts/${shop.account}`, /provisional/),
+      ]);
+      await page.reload();
+      await shows(".unsettled", /provisional{"balance": 30}/);
+      await search(page, bundle.id);
+      await shows(".banner.provisional", /Saved, but not final/);
+      await shows(".timeline", /pointsno verdict/);
+
+      await ended;
+      await page.unrouteAll();
+      await shows(".banner.bad", /points gave no verdict by the deadline/);
+      await page.getByRole("link", { name: "Harborline" }).click();
+      await shows("tr", /^points.*down$/);
+    } finally {
+      for (const pid of executors) process.kill(pid, "SIGCONT");
+    }
+  });
+}

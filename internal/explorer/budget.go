@@ -1,0 +1,89 @@
+package explorer
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+const (
+	// answerLife is how long an answer is shared, and so the least time between a page's requests.
+	answerLife = time.Second
+	// computeLife bounds the work on one answer.
+	computeLife = 5 * time.Second
+
+	// Pages are told to come back visitCost apart, which is 100 requests a second in all. Each waits longer the more
+	// there are, up to longestWait.
+	visitCost   = 10 * time.Millisecond
+	longestWait = time.Minute
+
+	// Each search uses up a stretch of time: with 40 chains there are five a second, after a burst of 25. More are
+	// refused. That also bounds the answers that are kept.
+	searchCost         = 100 * time.Millisecond
+	searchCostPerChain = 2500 * time.Microsecond
+	searchBurst        = 5 * time.Second
+)
+
+var errBusy = connect.NewError(connect.CodeResourceExhausted, errors.New("too many searches at once"))
+
+// pacer hands out stretches of time, one after another.
+type pacer struct {
+	mu   sync.Mutex
+	free time.Time
+}
+
+// book takes the first free stretch that starts at least some time from now, and returns how far off that is. If it
+// is past most, it takes nothing and returns most and false.
+func (p *pacer) book(least, length, most time.Duration) (time.Duration, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	wait := max(p.free.Sub(now), least)
+	if wait > most {
+		return most, false
+	}
+	p.free = now.Add(wait + length)
+	return wait, true
+}
+
+// answers computes each answer once for all who want it meanwhile, and for answerLife from its start.
+type answers struct {
+	mu    sync.Mutex
+	byKey map[string]*sharedAnswer
+}
+
+type sharedAnswer struct {
+	ready chan struct{}
+	answer
+}
+
+func (a *answers) get(key string, compute func(context.Context) (any, error)) *sharedAnswer {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if shared := a.byKey[key]; shared != nil {
+		return shared
+	}
+	if a.byKey == nil {
+		a.byKey = map[string]*sharedAnswer{}
+	}
+	shared := &sharedAnswer{ready: make(chan struct{})}
+	a.byKey[key] = shared
+	go func() {
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(context.Background(), computeLife)
+		value, err := compute(ctx)
+		cancel()
+		shared.answer = newAnswer(value, err)
+		close(shared.ready)
+		if !errors.Is(err, errBusy) {
+			time.Sleep(answerLife - time.Since(began))
+		}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.byKey, key)
+	}()
+	return shared
+}

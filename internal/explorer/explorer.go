@@ -1,0 +1,151 @@
+// Package explorer serves the pages that show a network to people, and the JSON behind them.
+//
+// What it costs does not depend on how many pages are open. All of them share one overview a second, and are told
+// when to come back so that they stay within one budget of requests. Searches share a budget too. With no page
+// open it does nothing. All that it shows is this gateway's word: a page verifies nothing.
+package explorer
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"io/fs"
+	"net/http"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+//go:embed static
+var embedded embed.FS
+
+// policy lets a page run only its own files, and forbids turning any string into markup.
+const policy = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+
+// Source is a gateway's public API, with the little that only the explorer needs. It is safe for concurrent use.
+type Source interface {
+	Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error)
+	Roots(context.Context, *pb.RootsRequest) (*pb.RootsResponse, error)
+	Lookup(context.Context, *pb.LookupRequest) (*pb.LookupResponse, error)
+	Read(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error)
+	Fetch(context.Context, *pb.FetchRequest) (*pb.FetchResponse, error)
+
+	Pulse() *gateway.Pulse
+	Recent(limit int, matches func(*gateway.Finished) bool) []gateway.Finished
+	Slice(ctx context.Context, topic wire.ChainID, slot wire.Slot) (*wire.ProvenSlice, error)
+}
+
+type explorer struct {
+	network *wire.Network
+	source  Source
+	limited func()
+
+	answers      answers
+	visits       pacer
+	searches     pacer
+	survey       survey
+	descriptions descriptions
+}
+
+// Mount adds the explorer to a mux, at / and under /explorer/. It calls limited for each search that it turns away.
+func Mount(mux *http.ServeMux, network *wire.Network, source Source, limited func()) {
+	e := &explorer{network: network, source: source, limited: limited}
+	static, _ := fs.Sub(embedded, "static") // it fails only for a malformed name
+	handle := func(pattern string, handler http.HandlerFunc) {
+		mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Security-Policy", policy)
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			w.Header().Set("Cache-Control", "no-cache")
+			handler(w, r)
+		})
+	}
+	handle("/{$}", http.FileServerFS(static).ServeHTTP)
+	handle("/explorer/{file}", http.StripPrefix("/explorer", http.FileServerFS(static)).ServeHTTP)
+	handle("/explorer/overview", func(w http.ResponseWriter, r *http.Request) {
+		e.serve(w, r, "overview", func(ctx context.Context) (any, error) { return e.overview(ctx) })
+	})
+	handle("/explorer/submissions/{hex}", e.search("submission", func(ctx context.Context, id sig.Hash) (any, error) {
+		return e.submission(ctx, id)
+	}))
+	handle("/explorer/accounts/{hex}", e.search("account", func(ctx context.Context, key sig.Hash) (any, error) {
+		return e.account(ctx, sig.PublicKey(key))
+	}))
+}
+
+// search serves a page that puts questions to many chains.
+func (e *explorer) search(kind string, find func(context.Context, sig.Hash) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var subject sig.Hash
+		if err := subject.UnmarshalText([]byte(r.PathValue("hex"))); err != nil {
+			write(w, newAnswer(nil, connect.NewError(connect.CodeInvalidArgument, err)))
+			return
+		}
+		e.serve(w, r, kind+subject.String(), func(ctx context.Context) (any, error) {
+			cost := searchCost + time.Duration(e.network.ChainCount())*searchCostPerChain
+			if _, ok := e.searches.book(0, cost, searchBurst); !ok {
+				e.limited()
+				return nil, errBusy
+			}
+			return find(ctx, subject)
+		})
+	}
+}
+
+func (e *explorer) serve(w http.ResponseWriter, r *http.Request, key string, compute func(context.Context) (any, error)) {
+	shared := e.answers.get(key, compute)
+	select {
+	case <-shared.ready:
+		wait, _ := e.visits.book(answerLife, visitCost, longestWait)
+		w.Header().Set("Refresh-After-Ms", strconv.FormatInt(wait.Milliseconds(), 10))
+		write(w, shared.answer)
+	case <-r.Context().Done():
+	}
+}
+
+// answer is an HTTP status with its JSON.
+type answer struct {
+	status int
+	body   []byte
+}
+
+var statuses = map[connect.Code]int{
+	connect.CodeInvalidArgument: http.StatusBadRequest, connect.CodeResourceExhausted: http.StatusTooManyRequests,
+}
+
+func newAnswer(value any, err error) answer {
+	var body []byte
+	if err == nil {
+		body, err = json.Marshal(value)
+	}
+	if err == nil {
+		return answer{http.StatusOK, body}
+	}
+	body, _ = json.Marshal(map[string]string{"error": err.Error()}) // a string always encodes
+	if status, ok := statuses[connect.CodeOf(err)]; ok {
+		return answer{status, body}
+	}
+	return answer{http.StatusServiceUnavailable, body}
+}
+
+func write(w http.ResponseWriter, a answer) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(a.status)
+	_, _ = w.Write(a.body) // it fails only if the page has gone
+}
+
+func (e *explorer) chainName(id wire.ChainID) string {
+	if !e.network.HasChain(id) {
+		return ""
+	}
+	return e.network.Chain(id).Name
+}
+
+func millis(d time.Duration) float64 {
+	return float64(d.Round(100*time.Microsecond).Microseconds()) / 1000
+}

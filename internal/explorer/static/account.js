@@ -1,0 +1,35 @@
+import { h } from "./dom.js";
+import { empty, json, number, panel, recentTable, table, tag } from "./parts.js";
+
+export function accountPage(account, { slot, readings, skipped, recent }) {
+  const rows = (readings ?? []).map(({ chain, query, final, provisional }) => [
+    h("b", chain),
+    h("code", query),
+    [json(final), provisional && h("div.unsettled", tag("provisional", "provisional"), json(provisional))],
+  ]);
+  return h(
+    "div.stack",
+    h(
+      "div.heading",
+      h("h1", "Account"),
+      h("p.mono", account),
+      !recent && h("p.dim", "If you meant a submission: no chain that answers remembers this as an id."),
+    ),
+    h(
+      "div.columns",
+      panel(
+        "On each chain",
+        rows.length > 0 && `final, all after slot ${number(slot)}`,
+        rows.length > 0
+          ? table(["Chain", "Query", "Answer"], rows)
+          : empty("No chain has a query that takes just an account."),
+        skipped && empty(`Not asked, or too far behind to answer: ${skipped.join(", ")}.`),
+      ),
+      panel(
+        "Signed lately",
+        "through this gateway",
+        recent ? recentTable(recent) : empty("Nothing among its latest submissions."),
+      ),
+    ),
+  );
+}

@@ -1,0 +1,62 @@
+// What several pages show alike.
+
+import { h } from "./dom.js";
+
+const unknown = "–";
+
+export function number(value) {
+  if (value == null) return unknown;
+  return value.toLocaleString("en-US", { maximumFractionDigits: value < 10 ? 1 : 0 });
+}
+
+export function bytes(count) {
+  const power = Math.min(Math.floor(Math.log10(Math.max(count, 1)) / 3), 3);
+  return `${number(count / 1000 ** power)} ${["B", "kB", "MB", "GB"][power]}`;
+}
+
+export function duration(ms) {
+  if (ms == null) return unknown;
+  return ms < 1000 ? `${number(ms)} ms` : `${number(ms / 1000)} s`;
+}
+
+export const plural = (count, one, many = `${one}s`) => `${number(count)} ${count === 1 ? one : many}`;
+
+export const tag = (tone, text) => h(`span.tag.${tone}`, text);
+
+export const hexLink = (kind, hex) => h("a.mono", { href: `#/${kind}/${hex}`, title: hex }, hex.slice(0, 10));
+
+export const panel = (title, note, ...content) => h("section.panel", h("h2", title, h("small", note)), content);
+
+export const empty = (text) => h("p.empty", text);
+
+/** A heading that starts with ">" is of a column of numbers. */
+export function table(headings, rows) {
+  const cell = (name, i, content) => h(`${name}.${headings[i].startsWith(">") ? "number" : ""}`, content);
+  const head = headings.map((heading, i) => cell("th", i, heading.replace(">", "")));
+  const body = rows.map((row) =>
+    h(
+      "tr",
+      row.map((content, i) => cell("td", i, content)),
+    ),
+  );
+  return h("div.scroll", h("table", h("thead", h("tr", head)), h("tbody", body)));
+}
+
+export function recentTable(recent) {
+  return table(
+    ["Id", "Chains", "Outcome", ">Final in"],
+    recent.map(({ id, chains, cause, final_ms }) => [
+      hexLink("submission", id),
+      h("span.clip", { title: chains.join(" + ") }, chains.join(" + ")),
+      cause === "committed" ? tag("good", "committed") : tag("bad", "aborted"),
+      duration(final_ms),
+    ]),
+  );
+}
+
+/** Shows JSON text with spaces after its colons and commas. It is not parsed, so no number is rounded. */
+export const json = (text) =>
+  h(
+    "code",
+    text.replace(/"(?:[^"\\]|\\.)*"|([:,])/g, (all, mark) => (mark ? `${mark} ` : all)),
+  );

@@ -1,0 +1,67 @@
+package explorer
+
+import (
+	"context"
+	"slices"
+
+	"harborline.example/harborline/internal/api/sections"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// traceSlots is how many slots from a bundle's place on are searched for verdicts, besides the one that resolved it.
+// A chain that keeps up gives its verdict within a few.
+const traceSlots = 32
+
+// trace is what the log says of a submission.
+type trace struct {
+	// Times has the time of each slot that was read, in microseconds since 1970.
+	Times map[wire.Slot]wire.Time `json:"slot_times,omitempty"`
+	// Partial says that a verdict may lie in slots that were not read.
+	Partial bool `json:"partial,omitzero"`
+}
+
+type verdict struct {
+	Ran    wire.Slot  `json:"ran_slot"`
+	Logged wire.Slot  `json:"logged_slot"`
+	Reason *pb.Reason `json:"reason"`
+}
+
+// trace finds the legs' verdicts in the slices of one chain, which is shown all verdicts of its bundles.
+func (e *explorer) trace(ctx context.Context, shown *submission, found *sections.Found, chain wire.ChainID) error {
+	place := wire.Place{Slot: wire.Slot(shown.Place.GetSlot()), Batch: uint16(shown.Place.GetBatch())}
+	last := wire.Slot(shown.Slot)
+	if last == 0 {
+		last = place.Slot
+		for _, slot := range e.source.Pulse().Slots {
+			last = max(last, slot.Slot)
+		}
+	}
+	shown.Times = map[wire.Slot]wire.Time{}
+	for slot := place.Slot; slot <= last; slot++ {
+		if slot > place.Slot && (len(shown.Legs) == 1 || slot >= place.Slot+traceSlots) {
+			shown.Partial, slot = len(shown.Legs) > 1 && slot < last, last
+		}
+		proven, err := e.source.Slice(ctx, chain, slot)
+		if err != nil {
+			return err
+		}
+		shown.Times[slot] = proven.Header.Time
+		shown.noteVerdicts(proven, found, place)
+	}
+	return nil
+}
+
+// noteVerdicts counts, as executors do, each chain's first verdict that has the bundle's place and chains.
+func (s *submission) noteVerdicts(proven *wire.ProvenSlice, found *sections.Found, place wire.Place) {
+	chains := found.Header.Chains()
+	for _, report := range proven.Slice.Reports {
+		at := slices.Index(chains, report.Chain)
+		for _, v := range report.Verdicts {
+			if at >= 0 && s.Legs[at].Verdict == nil && v.ID == found.ID && v.Place == place && slices.Equal(v.Chains, chains) {
+				reason := &pb.Reason{Cause: v.Reason.Cause.String(), Code: v.Reason.Name, Detail: v.Reason.Detail}
+				s.Legs[at].Verdict = &verdict{report.Slot, proven.Header.Slot, reason}
+			}
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// How much of the recent past a gateway keeps for people to look at. The oldest is overwritten.
+const (
+	pulseSlots    = 120
+	pulseSeconds  = 60
+	pulseFinished = 4096
+)
+
+// Pulse is the recent past as this gateway saw it, oldest first.
+type Pulse struct {
+	Slots   []SlotPulse
+	Seconds []Second // without gaps, up to the present one
+}
+
+// SlotPulse sums up a slot.
+type SlotPulse struct {
+	Slot             wire.Slot
+	Time             wire.Time
+	Batches, Reports int
+	Bytes            uint64
+}
+
+// Second sums up one second of the gateway's clock.
+type Second struct {
+	Unix  int64
+	Slots int
+	Bytes uint64 // ordered in the whole network
+	// Transactions and Bundles are the times to final of this gateway's submissions.
+	Transactions, Bundles Latencies
+}
+
+// Finished is a submission that this gateway followed to its outcome.
+type Finished struct {
+	ID     wire.ID
+	Slot   wire.Slot
+	Cause  wire.Cause
+	Timing Timing
+
+	legs    int
+	chains  [wire.MaxLegs]wire.ChainID
+	signers [wire.MaxLegs]signerPrint
+}
+
+// signerPrint is the start of a key: enough to find an account's submissions, at a quarter of the size.
+type signerPrint uint64
+
+func printOf(key *sig.PublicKey) signerPrint { return signerPrint(binary.LittleEndian.Uint64(key[:])) }
+
+// Chains lists the legs' chains.
+func (f *Finished) Chains() []wire.ChainID { return f.chains[:f.legs] }
+
+// SignedBy reports whether a key signed one of the legs.
+func (f *Finished) SignedBy(key *sig.PublicKey) bool {
+	return slices.Contains(f.signers[:f.legs], printOf(key))
+}
+
+// Latencies is a histogram with eight buckets to each doubling, from 64 µs to two minutes.
+type Latencies [152]uint32
+
+const latencyUnit = 64 * time.Microsecond
+
+func (h *Latencies) observe(d time.Duration) {
+	units := uint64(max(d/latencyUnit, 0))
+	shift := max(bits.Len64(units)-4, 0)
+	h[min(8*shift+int(units>>shift), len(h)-1)]++
+}
+
+// Add takes in another histogram.
+func (h *Latencies) Add(other *Latencies) {
+	for i, count := range other {
+		h[i] += count
+	}
+}
+
+// Quantile returns the middle of the bucket below which this share of the samples lies, or zero if there are none.
+func (h *Latencies) Quantile(share float64) time.Duration {
+	var total, seen float64
+	for _, count := range h {
+		total += float64(count)
+	}
+	for i, count := range h {
+		if seen += float64(count); count > 0 && seen >= share*total {
+			shift := max(i/8-1, 0)
+			return time.Duration(2*(i-8*shift)+1) << shift * latencyUnit / 2
+		}
+	}
+	return 0
+}
+
+// ring keeps the last so many values.
+type ring[T any] struct {
+	values []T
+	added  int
+}
+
+func newRing[T any](size int) ring[T] { return ring[T]{values: make([]T, size)} }
+
+// next returns the place of a new value, which still holds an old one.
+func (r *ring[T]) next() *T {
+	r.added++
+	return &r.values[(r.added-1)%len(r.values)]
+}
+
+// backward goes from the newest to the oldest.
+func (r *ring[T]) backward() iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		for i := r.added - 1; i >= max(r.added-len(r.values), 0); i-- {
+			if !yield(&r.values[i%len(r.values)]) {
+				return
+			}
+		}
+	}
+}
+
+// pulse costs a few stores for each slot and submission, and holds no pointer for the collector to follow.
+type pulse struct {
+	slots    ring[SlotPulse]
+	finished ring[Finished]
+	seconds  [pulseSeconds]Second // by Unix, modulo their number
+}
+
+func newPulse() *pulse {
+	return &pulse{slots: newRing[SlotPulse](pulseSlots), finished: newRing[Finished](pulseFinished)}
+}
+
+func (p *pulse) second(now time.Time) *Second {
+	s := &p.seconds[uint64(now.Unix())%pulseSeconds]
+	if s.Unix != now.Unix() {
+		*s = Second{Unix: now.Unix()}
+	}
+	return s
+}
+
+func (p *pulse) ordered(overview *wire.ProvenSlice, now time.Time) {
+	slice, slot, second := &overview.Slice, p.slots.next(), p.second(now)
+	*slot = SlotPulse{
+		Slot: overview.Header.Slot, Time: overview.Header.Time, Batches: len(slice.Batches), Reports: len(slice.Reports),
+	}
+	for i := range slice.Batches {
+		slot.Bytes += slice.Batches[i].Header.Length()
+	}
+	second.Slots++
+	second.Bytes += slot.Bytes
+}
+
+func (p *pulse) resolved(f *flight, o *ChainOutcome, now time.Time) {
+	done := p.finished.next()
+	done.ID, done.Slot, done.Cause = f.id, o.Attestation.Statement.Slot, o.Outcome.Reason.Cause
+	done.Timing, done.legs = f.timing, len(f.legs)
+	for i := range f.legs {
+		done.chains[i], done.signers[i] = f.legs[i].chain, f.legs[i].signer
+	}
+	if second := p.second(now); len(f.legs) > 1 {
+		second.Bundles.observe(f.timing.Final)
+	} else {
+		second.Transactions.observe(f.timing.Final)
+	}
+}
+
+// Pulse returns a copy of the recent past.
+func (g *Gateway) Pulse() *Pulse {
+	p := &Pulse{Seconds: make([]Second, pulseSeconds)}
+	for slot := range g.pulse.slots.backward() {
+		p.Slots = append(p.Slots, *slot)
+	}
+	slices.Reverse(p.Slots)
+	for i := range p.Seconds {
+		p.Seconds[i] = *g.pulse.second(g.cfg.Now().Add(time.Duration(i+1-pulseSeconds) * time.Second))
+	}
+	return p
+}
+
+// Recent returns up to limit of the last finished submissions that match, newest first.
+func (g *Gateway) Recent(limit int, matches func(*Finished) bool) (found []Finished) {
+	for f := range g.pulse.finished.backward() {
+		if len(found) == limit {
+			break
+		}
+		if matches(f) {
+			found = append(found, *f)
+		}
+	}
+	return found
+}
