@@ -36,7 +36,7 @@ func chainCommand() *cobra.Command {
 
 func checkChainName(name string) error {
 	if !wire.ValidChainName(name) {
-		return cli.BadInput("a chain's name is a small letter, then up to 62 small letters, digits and hyphens; not %q", name)
+		return cli.BadInput("%q is no name: give a small letter, then up to 62 more, or digits or hyphens", name)
 	}
 	return nil
 }
@@ -71,7 +71,7 @@ func chainNewCommand() *cobra.Command {
 `, name)
 		})
 	})
-	cmd.Flags().StringVar(&checkout, "source", "", "build against this checkout of Harborline, and not a copy in the module")
+	cmd.Flags().StringVar(&checkout, "source", "", "build against this checkout of Harborline, not a copy")
 	return cmd
 }
 
@@ -120,7 +120,8 @@ func showChains(w io.Writer, slot wire.Slot, chains []listedChain) {
 		for _, u := range c.Upgrades[len(c.UpgradesUpTo(slot)):] {
 			version += fmt.Sprintf(", %d from slot %d", u.Version, u.Slot)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%q\t%s\t%d\t%t\t%d\n", c.ID, c.Name, c.App, version, len(c.Executors), c.Contended, c.Revision)
+		fmt.Fprintf(table, "%d\t%s\t%q\t%s\t%d\t%t\t%d\n",
+			c.ID, c.Name, c.App, version, len(c.Executors), c.Contended, c.Revision)
 	}
 	_ = table.Flush() // w is a buffer
 }

@@ -32,7 +32,7 @@ type approval struct {
 
 func (a *approval) addKeyFlag(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&a.names, "key", nil,
-		"the owner's or an admin's key, by name; repeat it for several (default "+cli.OperatorAccount+", on a local network)")
+		"the owner's or an admin's key, by name; repeatable (locally, default "+cli.OperatorAccount+")")
 }
 
 func (a *approval) addFlags(cmd *cobra.Command) {
@@ -97,7 +97,8 @@ func sendChange(in *cli.Invocation, change *wire.SignedChange) error {
 			fmt.Fprintf(w, "Slot %d admitted revision %d of %s.\n", slot, change.Change.Revision, chain.Name)
 		}
 		for _, u := range chain.Upgrades[len(chain.UpgradesUpTo(slot)):] {
-			fmt.Fprintf(w, "It runs version %d from slot %d. An executor without that version stops there.\n", u.Version, u.Slot)
+			fmt.Fprintf(w, "It runs version %d from slot %d. An executor without that version stops there.\n",
+				u.Version, u.Slot)
 		}
 	})
 }

@@ -127,7 +127,7 @@ func chainRegisterCommand() *cobra.Command {
 	r.approval.addFlags(cmd)
 	r.settings.addFlags(cmd)
 	r.source.addFlags(cmd)
-	cmd.Flags().StringArrayVar(&r.executors, "executor", nil, executorUsage+"; repeat it for each (default three on loopback)")
+	cmd.Flags().StringArrayVar(&r.executors, "executor", nil, executorUsage+"; repeatable (default three here)")
 	return cmd
 }
 
@@ -165,10 +165,11 @@ func revising(cmd *cobra.Command, edit func(in *cli.Invocation, r *revision, arg
 func chainSetCommand() *cobra.Command {
 	var s settings
 	cmd := revising(&cobra.Command{
-		Use:     "set NAME",
-		Short:   "Change a chain's settings",
-		Example: "  harborline chain set tickets --contended --holds-for payments,points\n  harborline chain set tickets --owner bob",
-		Args:    cobra.ExactArgs(1),
+		Use:   "set NAME",
+		Short: "Change a chain's settings",
+		Example: "  harborline chain set tickets --contended --holds-for payments,points\n" +
+			"  harborline chain set tickets --owner bob",
+		Args: cobra.ExactArgs(1),
 	}, func(in *cli.Invocation, r *revision, _ []string) error {
 		if !s.given() {
 			return cli.BadInput("say what to set: --contended, --holds-for, --quota or --owner")
@@ -215,7 +216,7 @@ func chainUpgradeCommand() *cobra.Command {
 		r.chain.Upgrades = append(past, next)
 		return r.done()
 	})
-	cmd.Flags().Uint64Var(&slot, "slot", 0, fmt.Sprintf("the first slot of the new version (default %d ahead)", upgradeLead))
+	cmd.Flags().Uint64Var(&slot, "slot", 0, fmt.Sprintf("its first slot (default %d ahead)", upgradeLead))
 	return cmd
 }
 

@@ -21,6 +21,9 @@ import (
 // The pace at which executors are looked after: until they are ready, and from then on.
 const tendStarting, tendRunning = 50 * time.Millisecond, time.Second
 
+// stopPatience is how long Ctrl-C waits for an application that may be looping. A killed executor loses nothing.
+const stopPatience = 3 * time.Second
+
 func chainRunCommand() *cobra.Command {
 	var r registration
 	cmd := cli.Online(&cobra.Command{
@@ -49,6 +52,7 @@ func chainRunCommand() *cobra.Command {
 		id, _ := n.ChainNamed(name)
 		c := &crew{in: in, chain: id, program: program, nodes: map[sig.PublicKey]*localnet.Node{}}
 		err = c.run()
+		defer time.AfterFunc(stopPatience, c.net().Kill).Stop()
 		return errors.Join(err, c.net().Stop())
 	})
 	r.addKeyFlag(cmd)

@@ -29,7 +29,7 @@ type source struct{ module, program, data string }
 
 func (s *source) addDataFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.module, "module", "", "the folder of the chain's main package (default ./NAME, or else .)")
-	cmd.Flags().StringVar(&s.data, "data", "", "the application's genesis data (default the module's "+scaffold.GenesisFile+")")
+	cmd.Flags().StringVar(&s.data, "data", "", "the genesis data (default the module's "+scaffold.GenesisFile+")")
 }
 
 func (s *source) addFlags(cmd *cobra.Command) {
@@ -52,7 +52,7 @@ func (s *source) build(in *cli.Invocation, name, into string) (string, error) {
 	}
 	folder := s.folder(name)
 	if sources, _ := filepath.Glob(filepath.Join(folder, "*.go")); len(sources) == 0 {
-		return "", cli.BadInput(`%s has no Go program: run "harborline chain new %s", or name one with --module`, folder, name)
+		return "", cli.BadInput(`%s has no Go program: run "harborline chain new %s", or use --module`, folder, name)
 	}
 	in.Note("Building %s.", folder)
 	build := exec.CommandContext(in.Context(), "go", "build", "-buildvcs=false", "-trimpath", "-o", program, ".")
@@ -74,7 +74,7 @@ func firstVersion(ctx context.Context, program string) (*app.Description, error)
 		return nil, fmt.Errorf("asking %s for its versions: %w\n%s", program, err, bytes.TrimSpace(complaint.Bytes()))
 	}
 	if json.Unmarshal(output, &versions) != nil || len(versions) == 0 {
-		return nil, cli.BadInput("%s is not a chain's program: its main must call executor.Main, and print nothing", program)
+		return nil, cli.BadInput("%s is not a chain's program: its main must only call executor.Main", program)
 	}
 	return &versions[0], nil
 }

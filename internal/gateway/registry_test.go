@@ -277,7 +277,7 @@ func TestSettingsApplyFromTheSlotAfterTheirChange(t *testing.T) {
 	w.requireReplay(late, executors...)
 }
 
-// A lying gateway can order an entry that names a chain before it exists. A replay that knows the chain must skip it too.
+// A lying gateway can order an entry that names a chain before it exists. A later replay must skip it too.
 func TestAnEntryIsJudgedByTheChainsOfItsSlot(t *testing.T) {
 	w := newChanging(t)
 	liar, teach := w.Node(w.Network.Gateways().Nodes[1]), w.Filter
@@ -295,7 +295,8 @@ func TestAnEntryIsJudgedByTheChainsOfItsSlot(t *testing.T) {
 		liar.Send(&store, w.Network.Storage().Nodes[i])
 	}
 	w.Run(100 * time.Millisecond)
-	liar.Send(&wire.Certificate{Header: header, Receipts: receipts.Quorum(w.Network.Storage())}, w.Network.Sequencers().Nodes...)
+	certificate := &wire.Certificate{Header: header, Receipts: receipts.Quorum(w.Network.Storage())}
+	liar.Send(certificate, w.Network.Sequencers().Nodes...)
 	w.Run(500 * time.Millisecond)
 	w.requireTotal(0, 1, 1)
 

@@ -100,7 +100,7 @@ func CreateExecutor(dir string, network *wire.Network, chain, address string, da
 	host, port, _ := net.SplitHostPort(address)
 	first, err := strconv.Atoi(port)
 	if err != nil || host == "" || first < 1 || first >= maxPort {
-		return wire.Member{}, fmt.Errorf("%q is not an executor's address: give a host and a port, as in 10.0.0.7:7500", address)
+		return wire.Member{}, fmt.Errorf("%q is no address: give a host and a port, as in 10.0.0.7:7500", address)
 	}
 	genesis, err := encodeGenesis(network.Genesis)
 	if err != nil {

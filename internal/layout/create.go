@@ -85,7 +85,8 @@ func newPlan(t *Topology) (*plan, error) {
 	p := emptyPlan(t.FirstPort)
 	p.genesis = wire.Genesis{Version: wire.GenesisVersion, Name: t.Name, Params: wire.DefaultParams()}
 	g := &p.genesis
-	if g.Admins = (wire.Admins{Keys: t.Admins, Threshold: t.AdminThreshold}); len(t.Admins) > 0 && t.AdminThreshold == 0 {
+	g.Admins = wire.Admins{Keys: t.Admins, Threshold: t.AdminThreshold}
+	if len(t.Admins) > 0 && t.AdminThreshold == 0 {
 		g.Admins.Threshold = uint8(len(t.Admins)/2 + 1)
 	}
 	g.Params.SlotMicros = cmp.Or(t.SlotMicros, g.Params.SlotMicros)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -151,4 +152,43 @@ func TestNothingIsHeardFromAnUnlistedKey(t *testing.T) {
 		member.send(&wire.AskTip{Request: i})
 		require.Equal(t, delivery{sender, &wire.AskTip{Request: i}}, <-to.inbox)
 	}
+}
+
+func TestLinksFollowTheRegistry(t *testing.T) {
+	seat, successor := wire.NodeID{Role: wire.RoleExecutor, Chain: 1}, sig.GenerateKey()
+	listener, first, second := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+	genesis := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
+		g.Sequencers[1].Address, g.Chains[0].Executors[0].Address = listener.Addr().String(), first.Addr().String()
+	})
+	chain := *genesis.Chain(1)
+	chain.Executors = slices.Clone(chain.Executors)
+	chain.Executors[0] = wire.Member{Key: successor.Public(), Address: second.Addr().String()}
+	amended := genesis.Amended(wire.Amendment{Slot: 1, Change: wire.Change{Revision: 1, Chain: chain}})
+	to := open(t, genesis.Clone(), sim.Key(receiver), listener)
+	old, next := open(t, genesis, sim.Key(seat), first), open(t, amended, successor, second)
+
+	// Both holders of the seat keep sending, and only the one that is listed may be heard, in either direction.
+	exchange := func(listed end, mark wire.Slot, strays int) {
+		for heard, answered := 0, false; heard < 5 || !answered; {
+			old.send(&wire.AskSlice{Slot: 1})
+			next.send(&wire.AskSlice{Slot: 2})
+			to.Send(&wire.AskSlice{Slot: mark}, seat)
+			to.TakePending().Flush()
+			select {
+			case d := <-to.inbox:
+				if d.message.(*wire.AskSlice).Slot == mark {
+					heard++
+				} else {
+					strays--
+					require.GreaterOrEqual(t, strays, 0)
+				}
+			case <-listed.inbox:
+				answered = true
+			case <-time.After(10 * time.Millisecond):
+			}
+		}
+	}
+	exchange(old, 1, 0)
+	to.Network.Adopt(amended)
+	exchange(next, 2, 1) // one may be in the middle of its delivery
 }
