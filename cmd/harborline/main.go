@@ -33,6 +33,6 @@ func rootCommand() *cobra.Command {
 	}
 	root.SetOut(os.Stdout)
 	root.AddCommand(cli.Commands()...)
-	root.AddCommand(chainCommand(), initCommand(), startCommand(), daemon.Command())
+	root.AddCommand(initCommand(), startCommand(), daemon.Command())
 	return root
 }

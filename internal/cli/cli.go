@@ -17,7 +17,7 @@ import (
 // Commands returns the user's commands.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
-		upCommand(), demoCommand(),
+		upCommand(), demoCommand(), chainCommand(),
 		statusCommand(), describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
 		showCommand(), signCommand(), sendCommand(), readCommand(), lookupCommand(), fetchCommand(), watchCommand(),
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -121,9 +120,6 @@ func (in *Invocation) connect() (err error) {
 	return nil
 }
 
-// Client is the connection of an Online command.
-func (in *Invocation) Client() *client.Client { return in.client }
-
 // Key unlocks the named key.
 func (in *Invocation) Key(name string) (*client.Key, error) {
 	account, err := in.keys.account(name)
@@ -150,20 +146,3 @@ func (in *Invocation) chainID(name string) (client.ChainID, error) {
 	}
 	return id, nil
 }
-
-// Context ends when the user interrupts the command.
-func (in *Invocation) Context() context.Context { return in.ctx }
-
-// ChainID finds a chain by its name.
-func (in *Invocation) ChainID(name string) (client.ChainID, error) { return in.chainID(name) }
-
-// Account reads a key's or a contact's name, or 64 hex digits.
-func (in *Invocation) Account(text string) (client.PublicKey, error) { return in.keys.account(text) }
-
-// Note tells a person something beside the result.
-func (in *Invocation) Note(format string, args ...any) {
-	in.note("%s", escape(fmt.Sprintf(format, args...), "\n\t"))
-}
-
-// BadInput is the error of a command that has sent nothing, because of what it was given.
-func BadInput(format string, args ...any) error { return badInput(format, args...) }

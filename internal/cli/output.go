@@ -30,7 +30,7 @@ func writeJSON(w io.Writer, value any) error {
 
 // note tells a person something beside the result.
 func (in *Invocation) note(format string, args ...any) {
-	fmt.Fprintf(in.cmd.ErrOrStderr(), format+"\n", args...)
+	fmt.Fprintln(in.cmd.ErrOrStderr(), escape(fmt.Sprintf(format, args...), "\n\t"))
 }
 
 // escape spells out what a terminal would act on or hide, but for the characters in keep.

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"bytes"
@@ -17,7 +17,6 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/scaffold"
@@ -45,17 +44,17 @@ func (s *source) folder(name string) string {
 }
 
 // build returns the path of the chain's program, which it puts into a folder unless one was named.
-func (s *source) build(in *cli.Invocation, name, into string) (string, error) {
+func (s *source) build(in *Invocation, name, into string) (string, error) {
 	program, err := filepath.Abs(cmp.Or(s.program, filepath.Join(into, name)))
 	if err != nil || s.program != "" {
 		return program, err
 	}
 	folder := s.folder(name)
 	if sources, _ := filepath.Glob(filepath.Join(folder, "*.go")); len(sources) == 0 {
-		return "", cli.BadInput(`%s has no Go program: run "harborline chain new %s", or use --module`, folder, name)
+		return "", badInput(`%s has no Go program: run "harborline chain new %s", or use --module`, folder, name)
 	}
-	in.Note("Building %s.", folder)
-	build := exec.CommandContext(in.Context(), "go", "build", "-buildvcs=false", "-trimpath", "-o", program, ".")
+	in.note("Building %s.", folder)
+	build := exec.CommandContext(in.ctx, "go", "build", "-buildvcs=false", "-trimpath", "-o", program, ".")
 	build.Dir = folder
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building %s: %w\n%s", folder, err, bytes.TrimSpace(output))
@@ -74,7 +73,7 @@ func firstVersion(ctx context.Context, program string) (*app.Description, error)
 		return nil, fmt.Errorf("asking %s for its versions: %w\n%s", program, err, bytes.TrimSpace(complaint.Bytes()))
 	}
 	if json.Unmarshal(output, &versions) != nil || len(versions) == 0 {
-		return nil, cli.BadInput("%s is not a chain's program: its main must only call executor.Main", program)
+		return nil, badInput("%s is not a chain's program: its main must only call executor.Main", program)
 	}
 	return &versions[0], nil
 }
@@ -82,14 +81,14 @@ func firstVersion(ctx context.Context, program string) (*app.Description, error)
 func (s *source) genesisData(name string) ([]byte, error) {
 	data, err := os.ReadFile(cmp.Or(s.data, filepath.Join(s.folder(name), scaffold.GenesisFile)))
 	if err != nil {
-		return nil, cli.BadInput("the genesis data, which may be an empty file: %w", err)
+		return nil, badInput("the genesis data, which may be an empty file: %w", err)
 	}
 	return data, nil
 }
 
 // registeredGenesisData is genesisData held to the registry, if that lists the chain. It prefers an executor's copy.
-func (s *source) registeredGenesisData(in *cli.Invocation, name string) (data []byte, err error) {
-	n := in.Client().Network()
+func (s *source) registeredGenesisData(in *Invocation, name string) (data []byte, err error) {
+	n := in.client.Network()
 	id, listed := n.ChainNamed(name)
 	if !listed {
 		return s.genesisData(name)
@@ -99,7 +98,7 @@ func (s *source) registeredGenesisData(in *cli.Invocation, name string) (data []
 		data, err = s.genesisData(name)
 	}
 	if err == nil && wire.ChainGenesisDigest(data) != n.Chain(id).Genesis {
-		err = cli.BadInput("that is not the genesis data that %s was registered with: name the file with --data", name)
+		err = badInput("that is not the genesis data that %s was registered with: name the file with --data", name)
 	}
 	return data, err
 }
@@ -110,8 +109,8 @@ func makesFolder(executor string) bool { return !strings.Contains(executor, "@")
 
 // withExecutors passes use an entry for each value of --executor, of which an empty one is a new one on loopback. It
 // removes the folders that it made, unless the registry may have come to list them.
-func withExecutors(in *cli.Invocation, name string, data []byte, texts []string, use func([]wire.Member) error) error {
-	n, members := in.Client().Network(), make([]wire.Member, len(texts))
+func withExecutors(in *Invocation, name string, data []byte, texts []string, use func([]wire.Member) error) error {
+	n, members := in.client.Network(), make([]wire.Member, len(texts))
 	port := lastLocalPort(n)
 	var made []string
 	var err error
@@ -130,7 +129,7 @@ func withExecutors(in *cli.Invocation, name string, data []byte, texts []string,
 		}
 	}
 	if err != nil {
-		err = cli.BadInput("--executor: %w", err)
+		err = badInput("--executor: %w", err)
 	} else if err = use(members); client.CodeOf(err) != client.CodeChangeRefused {
 		return err
 	}

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"errors"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
@@ -26,7 +25,7 @@ const stopPatience = 3 * time.Second
 
 func chainRunCommand() *cobra.Command {
 	var r registration
-	cmd := cli.Online(&cobra.Command{
+	cmd := Online(&cobra.Command{
 		Use:   "run NAME",
 		Short: "Build a chain, register it if it is new, and run its executors until Ctrl-C",
 		Long: "Build a chain, register it if it is new, and run those of its executors whose folders are here until " +
@@ -34,12 +33,12 @@ func chainRunCommand() *cobra.Command {
 			"chain only.",
 		Example: "  harborline chain run tickets\n  harborline chain run pool --module examples/pool --contended",
 		Args:    cobra.ExactArgs(1),
-	}, func(in *cli.Invocation, args []string) error {
-		name, n := args[0], in.Client().Network()
+	}, func(in *Invocation, args []string) error {
+		name, n := args[0], in.client.Network()
 		if err := checkChainName(name); err != nil {
 			return err
 		}
-		if _, err := in.Client().Refresh(in.Context()); err != nil {
+		if _, err := in.client.Refresh(in.ctx); err != nil {
 			return err
 		}
 		program, err := r.build(in, name, layout.ChainDir(home(in), name))
@@ -63,7 +62,7 @@ func chainRunCommand() *cobra.Command {
 
 // crew is a chain's executors on this machine.
 type crew struct {
-	in      *cli.Invocation
+	in      *Invocation
 	chain   wire.ChainID
 	program string
 	nodes   map[sig.PublicKey]*localnet.Node
@@ -73,7 +72,7 @@ type crew struct {
 func (c *crew) net() *localnet.Net { return &localnet.Net{Nodes: slices.Collect(maps.Values(c.nodes))} }
 
 func (c *crew) run() error {
-	ctx := c.in.Context()
+	ctx := c.in.ctx
 	for pause := tendStarting; ctx.Err() == nil; {
 		if err := errors.Join(c.followRegistry(), c.restart()); err != nil {
 			return err
@@ -94,10 +93,10 @@ func (c *crew) run() error {
 
 // followRegistry stops the executors that it no longer lists, and starts those that it does.
 func (c *crew) followRegistry() error {
-	n := c.in.Client().Network().Clone()
+	n := c.in.client.Network().Clone()
 	for key, node := range c.nodes {
 		if _, listed := n.Seat(key); !listed {
-			c.in.Note("%s has been replaced.", node.Name)
+			c.in.note("%s has been replaced.", node.Name)
 			node.Kill()
 			delete(c.nodes, key)
 		}
@@ -117,7 +116,7 @@ func (c *crew) followRegistry() error {
 		}
 	}
 	if len(c.nodes) == 0 {
-		return cli.BadInput("no executor of %s has its folder in %s", n.Chain(c.chain).Name, home(c.in))
+		return badInput("no executor of %s has its folder in %s", n.Chain(c.chain).Name, home(c.in))
 	}
 	return nil
 }
@@ -131,7 +130,7 @@ func (c *crew) restart() error {
 		case !c.ready || node.ExitStatus() == daemon.ExitForGood:
 			return failure
 		default:
-			c.in.Note("%v\nStarting it again.", errors.Join(failure, node.Start()))
+			c.in.note("%v\nStarting it again.", errors.Join(failure, node.Start()))
 		}
 	}
 	return nil
@@ -139,13 +138,13 @@ func (c *crew) restart() error {
 
 // replaced asks afresh, since an executor may hear of its replacement before this process does.
 func (c *crew) replaced(key sig.PublicKey) bool {
-	_, _ = c.in.Client().Refresh(c.in.Context()) // without an answer, the registry that is known has to do
-	_, listed := c.in.Client().Network().Seat(key)
+	_, _ = c.in.client.Refresh(c.in.ctx) // without an answer, the registry that is known has to do
+	_, listed := c.in.client.Network().Seat(key)
 	return !listed
 }
 
 func (c *crew) greet() error {
-	name := c.in.Client().Network().Chain(c.chain).Name
+	name := c.in.client.Network().Chain(c.chain).Name
 	return c.in.Print(map[string]any{"ready": true, "chain": name, "id": c.chain, "executors": len(c.nodes)},
 		func(w io.Writer) {
 			fmt.Fprintf(w, "%s is ready as chain %d, with %d executors. Ctrl-C stops them.\n", name, c.chain, len(c.nodes))

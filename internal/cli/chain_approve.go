@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"bytes"
@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/sig"
@@ -32,7 +31,7 @@ type approval struct {
 
 func (a *approval) addKeyFlag(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&a.names, "key", nil,
-		"the owner's or an admin's key, by name; repeatable (locally, default "+cli.OperatorAccount+")")
+		"the owner's or an admin's key, by name; repeatable (locally, default "+OperatorAccount+")")
 }
 
 func (a *approval) addFlags(cmd *cobra.Command) {
@@ -41,12 +40,12 @@ func (a *approval) addFlags(cmd *cobra.Command) {
 }
 
 // unlock comes before a change is made, since a passphrase may take long.
-func (a *approval) unlock(in *cli.Invocation) error {
+func (a *approval) unlock(in *Invocation) error {
 	names := a.names
-	if _, err := os.Stat(cli.LocalKeyPath(in.Dir, cli.OperatorAccount)); len(names) == 0 && err == nil {
-		names = []string{cli.OperatorAccount}
+	if _, err := os.Stat(LocalKeyPath(in.Dir, OperatorAccount)); len(names) == 0 && err == nil {
+		names = []string{OperatorAccount}
 	} else if len(names) == 0 {
-		return cli.BadInput("name a key to sign with: --key NAME")
+		return badInput("name a key to sign with: --key NAME")
 	}
 	for _, name := range names {
 		key, err := in.Key(name)
@@ -65,8 +64,8 @@ func (a *approval) sign(n *wire.Network, change *wire.SignedChange) {
 }
 
 // carryOut signs a change, and then sends it or writes it.
-func (a *approval) carryOut(in *cli.Invocation, change wire.Change) error {
-	n, signed := in.Client().Network(), &wire.SignedChange{Change: change}
+func (a *approval) carryOut(in *Invocation, change wire.Change) error {
+	n, signed := in.client.Network(), &wire.SignedChange{Change: change}
 	signed.Change.Expiry = wire.TimeOf(time.Now().Add(sentChangeLife))
 	if a.out != "" {
 		signed.Change.Expiry = wire.TimeOf(time.Now().Add(writtenChangeLife))
@@ -77,12 +76,12 @@ func (a *approval) carryOut(in *cli.Invocation, change wire.Change) error {
 	return sendChange(in, signed)
 }
 
-func sendChange(in *cli.Invocation, change *wire.SignedChange) error {
-	slot, err := in.Client().ChangeRegistry(in.Context(), change)
+func sendChange(in *Invocation, change *wire.SignedChange) error {
+	slot, err := in.client.ChangeRegistry(in.ctx, change)
 	if err != nil {
 		return err
 	}
-	n, chain := in.Client().Network(), &change.Change.Chain
+	n, chain := in.client.Network(), &change.Change.Chain
 	if in.Dir != "" { // "up" then knows which executors were replaced
 		if err := layout.SaveRegistry(in.Dir, n); err != nil {
 			return err
@@ -113,8 +112,8 @@ type changeFile struct {
 
 const changeFileVersion = 1
 
-func writeChange(in *cli.Invocation, path string, change *wire.SignedChange) error {
-	file := changeFile{changeFileVersion, in.Client().Network().ID, change.Change, map[sig.PublicKey]string{}}
+func writeChange(in *Invocation, path string, change *wire.SignedChange) error {
+	file := changeFile{changeFileVersion, in.client.Network().ID, change.Change, map[sig.PublicKey]string{}}
 	for _, a := range change.Approvals {
 		file.Approvals[a.Key] = hex.EncodeToString(a.Signature[:])
 	}
@@ -134,15 +133,15 @@ func writeChange(in *cli.Invocation, path string, change *wire.SignedChange) err
 func readChange(n *wire.Network, path string) (*wire.SignedChange, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, cli.BadInput("%w", err)
+		return nil, badInput("%w", err)
 	}
 	var file changeFile
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&file); err != nil || file.Version != changeFileVersion {
-		return nil, cli.BadInput("%s: %w", path, errors.Join(errors.New("not a change of version 1"), err))
+		return nil, badInput("%s: %w", path, errors.Join(errors.New("not a change of version 1"), err))
 	} else if file.Network != n.ID {
-		return nil, cli.BadInput("%s is for another network, %s", path, file.Network)
+		return nil, badInput("%s is for another network, %s", path, file.Network)
 	}
 	change := &wire.SignedChange{Change: file.Change}
 	for key, text := range file.Approvals {
@@ -152,27 +151,27 @@ func readChange(n *wire.Network, path string) (*wire.SignedChange, error) {
 		change.Approvals = append(change.Approvals, a)
 	}
 	if err := errors.Join(codec.Decode(codec.Encode(change), new(wire.SignedChange)), change.Verify(n)); err != nil {
-		return nil, cli.BadInput("%s: %w", path, err)
+		return nil, badInput("%s: %w", path, err)
 	}
 	return change, nil
 }
 
 func chainSignCommand() *cobra.Command {
 	var a approval
-	cmd := cli.Online(&cobra.Command{
+	cmd := Online(&cobra.Command{
 		Use:     "sign FILE",
 		Short:   "Add a signature to a change that --out wrote; read the file first",
 		Example: "  harborline chain sign tickets.change --key second-admin",
 		Args:    cobra.ExactArgs(1),
-	}, func(in *cli.Invocation, args []string) error {
-		change, err := readChange(in.Client().Network(), args[0])
+	}, func(in *Invocation, args []string) error {
+		change, err := readChange(in.client.Network(), args[0])
 		if err == nil {
 			err = a.unlock(in)
 		}
 		if err != nil {
 			return err
 		}
-		a.sign(in.Client().Network(), change)
+		a.sign(in.client.Network(), change)
 		return writeChange(in, args[0], change)
 	})
 	a.addKeyFlag(cmd)
@@ -180,13 +179,13 @@ func chainSignCommand() *cobra.Command {
 }
 
 func chainSubmitCommand() *cobra.Command {
-	return cli.Online(&cobra.Command{
+	return Online(&cobra.Command{
 		Use:     "submit FILE",
 		Short:   "Send a change that --out wrote, and wait until the log has it",
 		Example: "  harborline chain submit tickets.change",
 		Args:    cobra.ExactArgs(1),
-	}, func(in *cli.Invocation, args []string) error {
-		change, err := readChange(in.Client().Network(), args[0])
+	}, func(in *Invocation, args []string) error {
+		change, err := readChange(in.client.Network(), args[0])
 		if err != nil {
 			return err
 		}

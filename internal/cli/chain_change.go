@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"fmt"
@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/wire"
 )
@@ -45,7 +44,7 @@ func (s *settings) given() bool {
 }
 
 // apply sets those that were given.
-func (s *settings) apply(in *cli.Invocation, chain *wire.Chain) (err error) {
+func (s *settings) apply(in *Invocation, chain *wire.Chain) (err error) {
 	if s.flags.Changed("contended") {
 		chain.Contended = s.contended
 	}
@@ -56,10 +55,10 @@ func (s *settings) apply(in *cli.Invocation, chain *wire.Chain) (err error) {
 		chain.HoldsFor = make([]wire.ChainID, len(s.holdsFor))
 	}
 	for i := 0; i < len(s.holdsFor) && err == nil; i++ {
-		chain.HoldsFor[i], err = in.ChainID(s.holdsFor[i])
+		chain.HoldsFor[i], err = in.chainID(s.holdsFor[i])
 	}
 	if s.flags.Changed("owner") && err == nil {
-		chain.Owner, err = in.Account(s.owner)
+		chain.Owner, err = in.keys.account(s.owner)
 	}
 	return err
 }
@@ -72,11 +71,11 @@ type registration struct {
 	executors []string
 }
 
-func (r *registration) register(in *cli.Invocation, name, program string) error {
+func (r *registration) register(in *Invocation, name, program string) error {
 	if err := r.unlock(in); err != nil {
 		return err
 	}
-	first, err := firstVersion(in.Context(), program)
+	first, err := firstVersion(in.ctx, program)
 	if err != nil {
 		return err
 	}
@@ -102,14 +101,14 @@ func (r *registration) register(in *cli.Invocation, name, program string) error 
 
 func chainRegisterCommand() *cobra.Command {
 	var r registration
-	cmd := cli.Online(&cobra.Command{
+	cmd := Online(&cobra.Command{
 		Use:   "register NAME",
 		Short: "Add a chain to the running network, signed by its owner and the network's admins",
 		Example: "  harborline chain register tickets\n" +
 			"  harborline chain register pool --contended --key me --out pool.change \\\n" +
 			"    --executor KEY@10.0.0.7:7500 --executor KEY@10.0.0.8:7500 --executor KEY@10.0.0.9:7500",
 		Args: cobra.ExactArgs(1),
-	}, func(in *cli.Invocation, args []string) error {
+	}, func(in *Invocation, args []string) error {
 		if err := checkChainName(args[0]); err != nil {
 			return err
 		}
@@ -141,21 +140,21 @@ type revision struct {
 }
 
 // revising makes a command that changes the chain named by its first argument.
-func revising(cmd *cobra.Command, edit func(in *cli.Invocation, r *revision, args []string) error) *cobra.Command {
+func revising(cmd *cobra.Command, edit func(in *Invocation, r *revision, args []string) error) *cobra.Command {
 	var a approval
 	a.addFlags(cmd)
-	return cli.Online(cmd, func(in *cli.Invocation, args []string) (err error) {
+	return Online(cmd, func(in *Invocation, args []string) (err error) {
 		if err := a.unlock(in); err != nil {
 			return err
 		}
 		r := new(revision)
-		if r.slot, err = in.Client().Refresh(in.Context()); err != nil {
+		if r.slot, err = in.client.Refresh(in.ctx); err != nil {
 			return err
 		}
-		if r.id, err = in.ChainID(args[0]); err != nil {
+		if r.id, err = in.chainID(args[0]); err != nil {
 			return err
 		}
-		n := in.Client().Network().Clone() // so that the entry and its number belong together
+		n := in.client.Network().Clone() // so that the entry and its number belong together
 		r.chain = *n.Chain(r.id)
 		r.done = func() error { return a.carryOut(in, wire.Change{Revision: n.Revision(r.id) + 1, Chain: r.chain}) }
 		return edit(in, r, args[1:])
@@ -170,9 +169,9 @@ func chainSetCommand() *cobra.Command {
 		Example: "  harborline chain set tickets --contended --holds-for payments,points\n" +
 			"  harborline chain set tickets --owner bob",
 		Args: cobra.ExactArgs(1),
-	}, func(in *cli.Invocation, r *revision, _ []string) error {
+	}, func(in *Invocation, r *revision, _ []string) error {
 		if !s.given() {
-			return cli.BadInput("say what to set: --contended, --holds-for, --quota or --owner")
+			return badInput("say what to set: --contended, --holds-for, --quota or --owner")
 		}
 		if err := s.apply(in, &r.chain); err != nil {
 			return err
@@ -194,24 +193,24 @@ func chainUpgradeCommand() *cobra.Command {
 			"withdraws that.",
 		Example: "  harborline chain upgrade tickets 2\n  harborline chain upgrade tickets 2 --slot 5000000",
 		Args:    cobra.ExactArgs(2),
-	}, func(_ *cli.Invocation, r *revision, args []string) error {
+	}, func(_ *Invocation, r *revision, args []string) error {
 		version, err := strconv.ParseUint(args[0], 10, 32)
 		next := wire.Upgrade{Slot: wire.Slot(slot), Version: uint32(version)}
 		past := r.chain.UpgradesUpTo(r.slot)
 		switch running := r.chain.VersionAt(r.slot); {
 		case err != nil:
-			return cli.BadInput("a version is a whole number, not %q", args[0])
+			return badInput("a version is a whole number, not %q", args[0])
 		case next.Version == running && len(past) == len(r.chain.Upgrades):
-			return cli.BadInput("%s runs version %d already", r.chain.Name, running)
+			return badInput("%s runs version %d already", r.chain.Name, running)
 		case next.Version == running:
 			r.chain.Upgrades = past
 			return r.done()
 		case slot == 0 && cmd.Flags().Changed("out"):
-			return cli.BadInput("name a --slot far enough past %d to gather the signatures", r.slot)
+			return badInput("name a --slot far enough past %d to gather the signatures", r.slot)
 		case slot == 0:
 			next.Slot = r.slot + upgradeLead
 		case next.Slot <= r.slot:
-			return cli.BadInput("slot %d has passed: the newest is %d", slot, r.slot)
+			return badInput("slot %d has passed: the newest is %d", slot, r.slot)
 		}
 		r.chain.Upgrades = append(past, next)
 		return r.done()
@@ -229,10 +228,10 @@ func chainReplaceCommand() *cobra.Command {
 		Example: "  harborline chain replace-executor tickets 1\n" +
 			"  harborline chain replace-executor tickets 1 --executor KEY@10.0.0.9:7500",
 		Args: cobra.ExactArgs(2),
-	}, func(in *cli.Invocation, r *revision, args []string) error {
+	}, func(in *Invocation, r *revision, args []string) error {
 		index, err := strconv.Atoi(args[0])
 		if err != nil || index < 0 || index >= len(r.chain.Executors) {
-			return cli.BadInput("%s has the executors 0 to %d, and no %q", r.chain.Name, len(r.chain.Executors)-1, args[0])
+			return badInput("%s has the executors 0 to %d, and no %q", r.chain.Name, len(r.chain.Executors)-1, args[0])
 		}
 		var data []byte
 		if makesFolder(executor) {
@@ -245,7 +244,7 @@ func chainReplaceCommand() *cobra.Command {
 			r.chain.Executors[index] = members[0]
 			err := r.done()
 			if err == nil && makesFolder(executor) {
-				in.Note(`A running "chain run" starts the new executor. Otherwise: PROGRAM node %s`,
+				in.note(`A running "chain run" starts the new executor. Otherwise: PROGRAM node %s`,
 					layout.ExecutorDir(home(in), r.chain.Name, members[0].Key))
 			}
 			return err
@@ -258,12 +257,12 @@ func chainReplaceCommand() *cobra.Command {
 
 func chainNewExecutorCommand() *cobra.Command {
 	var from source
-	cmd := cli.Online(&cobra.Command{
+	cmd := Online(&cobra.Command{
 		Use:     "new-executor NAME HOST:PORT",
 		Short:   "Make an executor's key and folder on this machine, and print what its chain's owner needs",
 		Example: "  harborline chain new-executor tickets 10.0.0.9:7500 --genesis genesis.json",
 		Args:    cobra.ExactArgs(2),
-	}, func(in *cli.Invocation, args []string) error {
+	}, func(in *Invocation, args []string) error {
 		if err := checkChainName(args[0]); err != nil {
 			return err
 		}
@@ -271,9 +270,9 @@ func chainNewExecutorCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		member, err := layout.CreateExecutor(home(in), in.Client().Network(), args[0], args[1], data)
+		member, err := layout.CreateExecutor(home(in), in.client.Network(), args[0], args[1], data)
 		if err != nil {
-			return cli.BadInput("%w", err)
+			return badInput("%w", err)
 		}
 		folder, text := layout.ExecutorDir(home(in), args[0], member.Key), fmt.Sprintf("%s@%s", member.Key, member.Address)
 		return in.Print(map[string]string{"executor": text, "folder": folder}, func(w io.Writer) {

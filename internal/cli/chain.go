@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"cmp"
@@ -15,7 +15,6 @@ import (
 	"harborline.example/harborline"
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/apps/payments"
-	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/scaffold"
 	"harborline.example/harborline/internal/wire"
@@ -36,19 +35,19 @@ func chainCommand() *cobra.Command {
 
 func checkChainName(name string) error {
 	if !wire.ValidChainName(name) {
-		return cli.BadInput("%q is no name: give a small letter, then up to 62 more, or digits or hyphens", name)
+		return badInput("%q is no name: give a small letter, then up to 62 more, or digits or hyphens", name)
 	}
 	return nil
 }
 
 func chainNewCommand() *cobra.Command {
 	var checkout string
-	cmd := cli.Local(&cobra.Command{
+	cmd := Local(&cobra.Command{
 		Use:     "new NAME",
 		Short:   "Make a Go module in ./NAME with a small application, its tests and its program",
 		Example: "  harborline chain new tickets\n  (cd tickets && go test)",
 		Args:    cobra.ExactArgs(1),
-	}, func(in *cli.Invocation, args []string) (err error) {
+	}, func(in *Invocation, args []string) (err error) {
 		name := args[0]
 		if err := checkChainName(name); err != nil {
 			return err
@@ -94,18 +93,18 @@ type listedChain struct {
 }
 
 func chainListCommand() *cobra.Command {
-	return cli.Online(&cobra.Command{
+	return Online(&cobra.Command{
 		Use:     "list",
 		Short:   "Show the registry's chains, verified from the genesis",
 		Example: "  harborline chain list --json",
 		Args:    cobra.NoArgs,
-	}, func(in *cli.Invocation, _ []string) error {
-		slot, err := in.Client().Refresh(in.Context())
+	}, func(in *Invocation, _ []string) error {
+		slot, err := in.client.Refresh(in.ctx)
 		if err != nil {
 			return err
 		}
 		var chains []listedChain
-		for id, n := wire.ChainID(1), in.Client().Network(); n.HasChain(id); id++ {
+		for id, n := wire.ChainID(1), in.client.Network(); n.HasChain(id); id++ {
 			chains = append(chains, listedChain{id, n.Revision(id), n.Chain(id).VersionAt(slot), *n.Chain(id)})
 		}
 		return in.Print(map[string]any{"slot": slot, "chains": chains}, func(w io.Writer) { showChains(w, slot, chains) })
@@ -127,4 +126,4 @@ func showChains(w io.Writer, slot wire.Slot, chains []listedChain) {
 }
 
 // home is where executors' folders go.
-func home(in *cli.Invocation) string { return cmp.Or(in.Dir, ".") }
+func home(in *Invocation) string { return cmp.Or(in.Dir, ".") }
