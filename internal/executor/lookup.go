@@ -51,6 +51,7 @@ func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
 			known = append(known, wire.Standing{ID: w.ID, State: wire.IDOpen, Place: place})
 		} else if !used && w.Expiry != 0 && l.time <= w.Expiry { // most questions to a replica that lags
 			known = append(known, wire.Standing{ID: w.ID, State: wire.IDUnseen})
+			e.follower.Doubt()
 		} else if len(l.wanted) < maxLookupIDs && e.lookups.ids < maxWaitingIDs {
 			l.wanted, l.used = append(l.wanted, w), append(l.used, used)
 			e.lookups.ids++

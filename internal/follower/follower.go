@@ -108,6 +108,16 @@ func (f *Follower) Expect(due bool) {
 	f.arm()
 }
 
+// Doubt says that someone expects a slice that has not come. After a silence, it is asked for at once: an idle
+// follower that lost it would otherwise hear nothing until its next probe, by when a bundle has timed out.
+func (f *Follower) Doubt() {
+	if now := f.cfg.Now(); !f.paused && !f.probed && now.Sub(f.heard) >= f.patience {
+		f.heard, f.probed = now, true
+		f.renew(false)
+		f.arm()
+	}
+}
+
 // Pause stops or resumes deliveries, for a caller that has enough work queued. Up to wire.FollowWindow slices
 // that are on their way still arrive.
 func (f *Follower) Pause(paused bool) {
