@@ -34,6 +34,15 @@ type genesisHeader struct {
 	*Genesis
 }
 
+// localMark opens the genesis data of a local network, whose keys guard nothing.
+const localMark = `{"local":true,`
+
+// MarkLocal returns genesis data that means the same, and that IsLocal knows.
+func MarkLocal(data []byte) []byte { return append([]byte(localMark), data[1:]...) }
+
+// IsLocal reports whether genesis data came from MarkLocal.
+func IsLocal(data []byte) bool { return bytes.HasPrefix(data, []byte(localMark)) }
+
 // Encode writes a line of JSON and then the accounts' bytes, which for millions are far quicker to read.
 func (g *Genesis) Encode() ([]byte, error) {
 	if (g.Balance == 0 && len(g.Accounts) > 0) || g.Balance > app.MaxCounter {

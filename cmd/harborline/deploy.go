@@ -2,9 +2,13 @@ package main
 
 import (
 	"fmt"
+	"maps"
+	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 )
@@ -20,6 +24,9 @@ func initCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := refuseLocalKeys(topology); err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
 			network, err := layout.Create(args[1], topology)
 			if err != nil {
 				return fmt.Errorf("creating the network of %s: %w", args[0], err)
@@ -28,6 +35,58 @@ func initCommand() *cobra.Command {
 			return nil
 		},
 	}
+}
+
+// refuseLocalKeys keeps out the accounts of the local network that the user's other commands would go to.
+func refuseLocalKeys(topology *layout.Topology) error {
+	dir := cli.DefaultDir()
+	keys, err := cli.LocalKeys(dir)
+	for _, name := range slices.Sorted(maps.Keys(keys)) {
+		if key := keys[name].Public(); topology.Mentions(key) {
+			return fmt.Errorf("%s is %s of the local network in %s, whose keys guard nothing: "+
+				"put an account from \"harborline keys new\" in its place", key, name, dir)
+		}
+	}
+	return err
+}
+
+func keygenCommand() *cobra.Command {
+	var node layout.NewNode
+	var genesis, chainGenesis string
+	cmd := &cobra.Command{
+		Use:   "keygen FOLDER --address HOST:PORT",
+		Short: "Make one node's key and folder, and print the public half",
+		Long: "Make one node's key and folder. It prints KEY@HOST:PORT, for a topology file or a change of members.\n" +
+			"The private key never has to leave this machine.",
+		Example: "  harborline keygen net/nodes/storage-4 --address db3.example.com:7500",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			for _, file := range []struct {
+				path string
+				data *[]byte
+			}{{genesis, &node.Genesis}, {chainGenesis, &node.ChainGenesis}} {
+				if file.path == "" {
+					continue
+				}
+				if *file.data, err = os.ReadFile(file.path); err != nil {
+					return err
+				}
+			}
+			member, err := layout.CreateNode(args[0], node)
+			if err == nil {
+				cmd.Printf("%s@%s\n", member.Key, member.Address)
+			}
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&node.Address, "address", "", "where other nodes reach it; its metrics take the next port")
+	flags.StringVar(&node.URL, "url", "", "for a gateway, where clients reach it")
+	flags.BoolVar(&node.RemoteMetrics, "remote-metrics", false, "let other hosts read its metrics and health")
+	flags.StringVar(&genesis, "genesis", "", "the network's genesis `file`, if there is one yet")
+	flags.StringVar(&chainGenesis, "chain-genesis", "", "for an executor, the `file` with its chain's genesis data")
+	_ = cmd.MarkFlagRequired("address") // it fails only for a flag that does not exist
+	return cmd
 }
 
 func startCommand() *cobra.Command {

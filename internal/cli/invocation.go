@@ -88,12 +88,15 @@ func (in *Invocation) locate() (err error) {
 		in.genesis = cmp.Or(flag.Value.String(), os.Getenv(envGenesis))
 	}
 	if in.genesis == "" {
-		in.Dir = cmp.Or(in.Dir, os.Getenv(envDir), NearestDir())
+		in.Dir = cmp.Or(in.Dir, DefaultDir())
 		in.genesis = filepath.Join(in.Dir, layout.GenesisFile)
 	}
 	in.keys, err = openKeyring(in.Dir)
 	return err
 }
+
+// DefaultDir is the local network's folder where no flag names one.
+func DefaultDir() string { return cmp.Or(os.Getenv(envDir), NearestDir()) }
 
 // NearestDir is the LocalDir that holds a network, in the working directory or above it. Without one it is LocalDir.
 func NearestDir() string {

@@ -75,16 +75,43 @@ func openKeyring(localDir string) (*keyring, error) {
 	if localDir == "" {
 		return k, nil
 	}
-	for _, name := range namesIn(filepath.Dir(LocalKeyPath(localDir, "")), localSuffix) {
-		key, err := layout.ReadKey(LocalKeyPath(localDir, name))
-		if err != nil {
-			return nil, err
-		}
-		if k.byName[name] == nil {
+	local, err := LocalKeys(localDir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(local)) {
+		if key := local[name]; k.byName[name] == nil {
 			k.index(&keyEntry{Name: name, Account: key.Public(), Kind: kindLocal, key: key})
 		}
 	}
 	return k, nil
+}
+
+// localMarkPath holds the id of the one network on which a local network's keys may be used.
+func localMarkPath(dir string) string { return filepath.Join(dir, "keys", "network") }
+
+// LocalKeys returns the funded keys of the local network in dir, if there is one. It refuses keys that were made for
+// another network, so that they cannot be brought to a real one.
+func LocalKeys(dir string) (map[string]*client.Key, error) {
+	keys, folder := map[string]*client.Key{}, filepath.Dir(localMarkPath(dir))
+	for _, name := range namesIn(folder, localSuffix) {
+		key, err := layout.ReadKey(LocalKeyPath(dir, name))
+		if err != nil {
+			return nil, err
+		}
+		keys[name] = key
+	}
+	if len(keys) == 0 {
+		return keys, nil
+	}
+	network, err := layout.ReadNetwork(filepath.Join(dir, layout.GenesisFile))
+	if err != nil {
+		return nil, err
+	}
+	if mark, _ := os.ReadFile(localMarkPath(dir)); string(mark) != network.ID.String() {
+		return nil, badInput("the unencrypted keys in %s were not made for this network: remove them, and use \"harborline keys new\"", folder)
+	}
+	return keys, nil
 }
 
 func namesIn(dir, suffix string) (names []string) {

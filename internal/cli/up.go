@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps"
+	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/sig"
@@ -92,13 +93,17 @@ func createLocal(dir string, port int) error {
 	}
 	topology := localShape.Place("local", chains, func() string { return "127.0.0.1" })
 	topology.FirstPort, topology.Admins = port, accounts[:1]
-	if _, err := layout.Create(draft, topology); err != nil {
+	network, err := layout.Create(draft, topology)
+	if err != nil {
 		return err
 	}
 	for i, account := range localAccounts {
 		if err := layout.WriteKey(LocalKeyPath(draft, account), keys[i]); err != nil {
 			return err
 		}
+	}
+	if err := os.WriteFile(localMarkPath(draft), []byte(network.ID.String()), 0o644); err != nil {
+		return err
 	}
 	if err := os.WriteFile(filepath.Join(draft, firstBundleFile), firstBundle, 0o644); err != nil {
 		return err
@@ -121,6 +126,7 @@ func localChains(accounts []app.Account) (chains []layout.Chain, err error) {
 		if chain.Genesis, err = apps.Genesis(name, all, accounts, localBalance); err != nil {
 			return nil, err
 		}
+		chain.Genesis = bank.MarkLocal(chain.Genesis)
 		chains = append(chains, chain)
 	}
 	return chains, nil

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
@@ -97,17 +95,14 @@ func FindChainGenesis(dir string, network *wire.Network, chain wire.ChainID) ([]
 // CreateExecutor makes a key and a folder for an executor that the registry does not list yet. It takes the address's
 // port for other nodes, and the next one on loopback for its metrics.
 func CreateExecutor(dir string, network *wire.Network, chain, address string, data []byte) (wire.Member, error) {
-	host, port, _ := net.SplitHostPort(address)
-	first, err := strconv.Atoi(port)
-	if err != nil || host == "" || first < 1 || first >= maxPort {
-		return wire.Member{}, fmt.Errorf("%q is no address: give a host and a port, as in 10.0.0.7:7500", address)
-	}
 	genesis, err := encodeGenesis(network.Genesis)
 	if err != nil {
 		return wire.Member{}, err
 	}
-	p := emptyPlan(first)
-	member := p.addNode(host, "")
-	files := map[string][]byte{GenesisFile: genesis, chainGenesisFile: data}
-	return member, p.writeNode(ExecutorDir(dir, chain, member.Key), member.Key, files)
+	folder, err := NewNode{Address: address, Genesis: genesis, ChainGenesis: data}.draft()
+	if err != nil {
+		return wire.Member{}, err
+	}
+	member := wire.Member{Key: folder.key.Public(), Address: address}
+	return member, folder.write(ExecutorDir(dir, chain, member.Key))
 }

@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"github.com/gofrs/flock"
 
 	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/tomlfile"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -31,29 +29,15 @@ const (
 	dataVersion = 1
 )
 
-// Settings are a node's own, which its operator may change. Each is an address to listen on.
-type Settings struct {
-	Listen string `toml:"listen" comment:"For other nodes."`
-	API    string `toml:"api,omitempty" comment:"For clients."`
-	Admin  string `toml:"admin" comment:"Metrics, health and profiles. Keep it on loopback."`
-}
-
-// ReadSettings reads those in a node's folder.
-func ReadSettings(dir string) (s Settings, err error) {
-	path := filepath.Join(dir, settingsFile)
-	if err = tomlfile.Read(path, &s); err == nil && (s.Listen == "" || s.Admin == "") {
-		err = fmt.Errorf(`%s: set listen and admin to addresses such as "127.0.0.1:7401"`, path)
-	}
-	return s, err
-}
-
 // DataDir is where the node with this folder writes.
 func DataDir(dir string) string { return filepath.Join(dir, dataDir) }
 
 // ReadNetwork reads a genesis file.
 func ReadNetwork(path string) (*wire.Network, error) {
 	data, err := os.ReadFile(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: copy the network's %s there", err, GenesisFile)
+	} else if err != nil {
 		return nil, err
 	}
 	network, err := wire.ParseGenesis(data)
@@ -61,28 +45,6 @@ func ReadNetwork(path string) (*wire.Network, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return network, nil
-}
-
-// WriteKey stores a key where only its owner can read it.
-func WriteKey(path string, key *sig.Key) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	text, _ := key.Seed().MarshalText()
-	return writeFile(path, append(text, '\n'), 0o600)
-}
-
-// ReadKey reads what WriteKey stored.
-func ReadKey(path string) (*sig.Key, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	var seed sig.Seed
-	if err := seed.UnmarshalText(bytes.TrimSpace(text)); err != nil {
-		return nil, fmt.Errorf("%s is not a key: %w", path, err)
-	}
-	return sig.NewKey(seed), nil
 }
 
 // Folder is a node's folder, locked for one process.
@@ -113,12 +75,12 @@ func Open(dir string) (f *Folder, err error) {
 		return nil, fmt.Errorf("%s: %w in %s", dir, ErrUnseated, keyFile)
 	}
 	if f.Self.Role == wire.RoleGateway && f.Settings.API == "" {
-		return nil, fmt.Errorf("%s: set api to the address for clients", filepath.Join(dir, settingsFile))
+		return nil, fmt.Errorf("%s: api: a gateway needs an address for clients, such as \"0.0.0.0:7400\"", filepath.Join(dir, settingsFile))
 	}
 	if locked, err := f.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {
-		return nil, fmt.Errorf("%s is in use by another process", dir)
+		return nil, fmt.Errorf("%s is in use by another process: stop that one first", dir)
 	}
 	if err := f.claimData(); err != nil {
 		return nil, errors.Join(err, f.Close())
@@ -131,7 +93,11 @@ func (f *Folder) Close() error { return f.lock.Close() }
 
 // ChainGenesis reads an executor's genesis data.
 func (f *Folder) ChainGenesis() ([]byte, error) {
-	return os.ReadFile(filepath.Join(f.Dir, chainGenesisFile))
+	data, err := os.ReadFile(filepath.Join(f.Dir, chainGenesisFile))
+	if err != nil {
+		return nil, fmt.Errorf("%w: copy the chain's genesis data there", err)
+	}
+	return data, nil
 }
 
 type owner struct {
@@ -162,9 +128,9 @@ func (f *Folder) claimData() error {
 	case found.Version > dataVersion:
 		return fmt.Errorf("%s has format %d, newer than this program's %d: upgrade it", dir, found.Version, dataVersion)
 	case found.Network != self.Network:
-		return fmt.Errorf("%s belongs to another network, %s", dir, found.Network)
+		return fmt.Errorf("%s belongs to another network, %s: restore that network's genesis, or move the data away", dir, found.Network)
 	case found.Node != self.Node:
-		return fmt.Errorf("%s belongs to %s, but the key is that of %s", dir, found.Node, self.Node)
+		return fmt.Errorf("%s belongs to %s, but the key is that of %s: restore the right key, or move the data away", dir, found.Node, self.Node)
 	}
 	return nil
 }

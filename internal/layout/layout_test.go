@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -28,6 +30,7 @@ executors = ["b"]
 func create(t *testing.T, text string) (string, *wire.Network, error) {
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "pay.genesis"), []byte("accounts"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "local.genesis"), bank.MarkLocal([]byte(`{"version":1}`)), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "net.toml"), []byte(text), 0o600))
 	read, err := layout.ReadTopology(filepath.Join(dir, "net.toml"))
 	if err != nil {
@@ -54,11 +57,22 @@ func TestEachFolderOpensAsItsNode(t *testing.T) {
 }
 
 func TestAWrongTopologyIsExplained(t *testing.T) {
+	key := sig.GenerateKey().Public().String()
 	for _, c := range [][3]string{
 		{"storage", "storages", `net.toml:4: unknown key "storages"`},
-		{`"127.0.0.1"`, `"c:80"`, "without a port"},
-		{`["127.0.0.1"]`, `[]`, "at least one node"},
-		{`"pay"`, `"Pay Day"`, "chain name"},
+		{`"127.0.0.1"`, `"c:80"`, `net.toml: storage: "c:80" is not a host: give a name or an address, without a port`},
+		{`["127.0.0.1"]`, `[]`, "net.toml: storage: list 1 to 255 hosts"},
+		{`"127.0.0.1"`, `"` + key + `@b:7401"`, "b:7401 is taken"},
+		{`"127.0.0.1"`, `"` + key + `@c:1", "` + key + `@d:1"`, "net.toml: storage: the key " + key + " is listed twice"},
+		{`"127.0.0.1"`, `"abc@c:1"`, `net.toml: storage: "abc@c:1" is not KEY@HOST:PORT`},
+		{`["a"]`, `["` + key + `@c:9"]`, "net.toml: gateway_urls: "},
+		{`name = "test"`, "name = 'test'\ngateway_urls = ['a:80']", `net.toml: gateway_urls: "a:80" is not a URL`},
+		{`name = "test"`, "name = 'test'\nadmin_threshold = 1", "net.toml: admin_threshold: give at most 0"},
+		{`name = "test"`, "name = 'test'\nfirst_port = 65535", "net.toml: gateways: first_port"},
+		{`"pay"`, `"Pay Day"`, `net.toml: chain "Pay Day": name: give a lower-case letter`},
+		{`genesis = "pay.genesis"`, "", `net.toml: chain "pay": genesis, accounts: set one`},
+		{`genesis = "pay.genesis"`, `accounts = ["` + key + `"]`, `net.toml: chain "pay": accounts, balance: `},
+		{`"pay.genesis"`, `"local.genesis"`, "funds a local network's accounts and faucet"},
 		{`app_version = 1`, `app_version = "1"`, "net.toml:9"},
 		{`"pay.genesis"`, `"missing"`, `chain "pay": genesis`},
 	} {
@@ -91,4 +105,30 @@ func TestAFolderThatIsNotTheNodesOwnIsRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(layout.DataDir(own), "owner.json"), []byte(`{"version":2}`), 0o600))
 	_, err = layout.Open(own)
 	require.ErrorContains(t, err, "newer than this program")
+}
+
+func TestANodeMakesItsOwnKey(t *testing.T) {
+	own := filepath.Join(t.TempDir(), "own")
+	member, err := layout.CreateNode(own, layout.NewNode{Address: "c:9000"})
+	require.NoError(t, err)
+	_, err = layout.CreateNode(own, layout.NewNode{Address: "c:9000"})
+	require.ErrorContains(t, err, "not empty", "a key must never be written over")
+	_, err = layout.Open(own)
+	require.ErrorContains(t, err, "copy the network's genesis.json there")
+
+	nodes, _, err := create(t, strings.Replace(topology, `executors = ["b"]`, `executors = ["`+member.Key.String()+`@c:9000"]`, 1))
+	require.NoError(t, err)
+	require.NoDirExists(t, filepath.Join(nodes, "executor-pay-0"))
+	for _, file := range []string{"genesis.json", "chains/pay/chain-genesis"} {
+		require.NoError(t, os.Rename(filepath.Join(nodes, "..", file), filepath.Join(own, filepath.Base(file))))
+	}
+	folder, err := layout.Open(own)
+	require.NoError(t, err)
+	require.Equal(t, "executor:pay:0", folder.Network.Name(folder.Self))
+	require.Equal(t, layout.Settings{Listen: "0.0.0.0:9000", Admin: "127.0.0.1:9001"}, folder.Settings)
+	require.NoError(t, folder.Close())
+
+	require.NoError(t, os.Chmod(filepath.Join(own, "node.key"), 0o640))
+	_, err = layout.Open(own)
+	require.ErrorContains(t, err, "chmod 600")
 }

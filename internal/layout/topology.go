@@ -2,7 +2,7 @@
 //
 //	genesis.json            all that a client needs
 //	nodes/storage-4/        one folder for each node, complete in itself
-//	    node.toml           its seat and where it listens
+//	    node.toml           where it listens, and its other settings
 //	    node.key            its private key
 //	    genesis.json
 //	    chain-genesis       executors only: the application's genesis data
@@ -13,16 +13,24 @@
 package layout
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps"
+	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/tomlfile"
+	"harborline.example/harborline/internal/wire"
 )
 
-// Topology says which node runs on which host. A host may be named many times.
+// Topology says which node runs on which host. A host may be named many times. A node that has made its own key
+// stands as KEY@HOST:PORT.
 type Topology struct {
 	Name string `toml:"name"`
 	// FirstPort starts the ports that each host's nodes take, two each and three for a gateway.
@@ -34,6 +42,10 @@ type Topology struct {
 	// Admins approve new chains: AdminThreshold of them, or else a majority. Without any, no chain can be added.
 	Admins         []sig.PublicKey `toml:"admins,omitempty"`
 	AdminThreshold uint8           `toml:"admin_threshold,omitempty"`
+	// GatewayURLs, if set, are where clients reach each gateway.
+	GatewayURLs []string `toml:"gateway_urls,omitempty"`
+	// RemoteMetrics lets other hosts read each node's metrics and health.
+	RemoteMetrics bool `toml:"remote_metrics,omitempty"`
 	// SlotMicros, if set, replaces the default of wire.Params.
 	SlotMicros uint32 `toml:"slot_micros,omitempty"`
 }
@@ -51,33 +63,126 @@ type Chain struct {
 	// GenesisFile holds the application's genesis data. Its path is relative to the topology file.
 	GenesisFile string `toml:"genesis"`
 	Genesis     []byte `toml:"-"`
+	// Accounts, each with Balance, take the place of GenesisFile for an application that comes with Harborline. The
+	// chain then exchanges value with all others that are made this way.
+	Accounts []sig.PublicKey `toml:"accounts,omitempty"`
+	Balance  uint64          `toml:"balance,omitempty"`
 }
 
 // DefaultFirstPort serves where a topology names none.
 const DefaultFirstPort = 7400
 
-// ReadTopology reads a topology file, and the genesis data that it names.
+// ReadTopology reads and checks a topology file, and fills in its chains' genesis data.
 func ReadTopology(path string) (*Topology, error) {
 	t := &Topology{FirstPort: DefaultFirstPort}
 	if err := tomlfile.Read(path, t); err != nil {
 		return nil, err
 	}
+	if err := t.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	for i := range t.Chains {
-		chain := &t.Chains[i]
-		if chain.App == "" || chain.AppVersion == 0 || chain.GenesisFile == "" {
-			return nil, fmt.Errorf("%s: chain %q: set app, app_version and genesis", path, chain.Name)
-		}
-		file := chain.GenesisFile
-		if !filepath.IsAbs(file) {
-			file = filepath.Join(filepath.Dir(path), file)
-		}
-		var err error
-		if chain.Genesis, err = os.ReadFile(file); err != nil {
-			return nil, fmt.Errorf("%s: chain %q: genesis: %w", path, chain.Name, err)
+		if err := t.complete(&t.Chains[i], filepath.Dir(path)); err != nil {
+			return nil, fmt.Errorf("%s: chain %q: %w", path, t.Chains[i].Name, err)
 		}
 	}
-	if t.FirstPort < 1 || t.FirstPort > maxPort {
-		return nil, errors.New(path + ": first_port: give a port from 1 to 65535")
+	if _, err := newPlan(t); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return t, nil
+}
+
+func (t *Topology) check() error {
+	switch {
+	case t.Name == "" || len(t.Name) > wire.MaxNameBytes:
+		return fmt.Errorf("name: give the network a name of 1 to %d bytes", wire.MaxNameBytes)
+	case t.FirstPort < 1 || t.FirstPort > maxPort:
+		return errors.New("first_port: give a port from 1 to 65535")
+	case len(t.GatewayURLs) > 0 && len(t.GatewayURLs) != len(t.Gateways):
+		return fmt.Errorf("gateway_urls: give one for each of the %d gateways, or none", len(t.Gateways))
+	case int(t.AdminThreshold) > len(t.Admins):
+		return fmt.Errorf("admin_threshold: give at most %d, the number of admins", len(t.Admins))
+	case len(t.Admins) > wire.MaxAdmins:
+		return fmt.Errorf("admins: list at most %d", wire.MaxAdmins)
+	}
+	return distinct("admins", t.Admins)
+}
+
+func distinct(key string, list []sig.PublicKey) error {
+	seen := map[sig.PublicKey]bool{}
+	for _, public := range list {
+		if public == (sig.PublicKey{}) {
+			return fmt.Errorf("%s: anyone can sign for the key of all zeros: remove it", key)
+		} else if seen[public] {
+			return fmt.Errorf("%s: %s is listed twice: remove one", key, public)
+		}
+		seen[public] = true
+	}
+	return nil
+}
+
+// complete checks a chain, and reads or makes its genesis data.
+func (t *Topology) complete(chain *Chain, dir string) (err error) {
+	bundled, notBundled := apps.Named(chain.App)
+	if notBundled == nil {
+		chain.AppVersion = cmp.Or(chain.AppVersion, bundled.Version())
+	}
+	switch {
+	case !wire.ValidChainName(chain.Name):
+		return errors.New("name: give a lower-case letter, and then up to 62 more, or digits or hyphens")
+	case &t.Chains[t.chainID(chain.Name)-1] != chain:
+		return errors.New("name: an earlier chain has it: choose another")
+	case chain.GenesisFile == "" && notBundled != nil:
+		return fmt.Errorf("app: %w, or set genesis and app_version for one of your own", notBundled)
+	case chain.App == "" || chain.AppVersion == 0:
+		return errors.New("app, app_version: give the name and version that the chain's program has")
+	case (chain.GenesisFile == "") == (chain.Accounts == nil):
+		return errors.New("genesis, accounts: set one of them: a file of genesis data, or the accounts to fund")
+	case chain.GenesisFile == "":
+		return t.fund(chain)
+	case chain.Balance != 0:
+		return errors.New("balance: the genesis file sets the balances: remove it")
+	}
+	if chain.Genesis, err = os.ReadFile(beside(dir, chain.GenesisFile)); err != nil {
+		return fmt.Errorf("genesis: %w: give a path from the topology's folder", err)
+	} else if bank.IsLocal(chain.Genesis) {
+		return errors.New("genesis: this data funds a local network's accounts and faucet: set accounts and balance instead")
+	}
+	return nil
+}
+
+func (t *Topology) fund(chain *Chain) (err error) {
+	if err := distinct("accounts", chain.Accounts); err != nil {
+		return err
+	}
+	var trusted []app.ChainID
+	for i := range t.Chains {
+		if t.Chains[i].GenesisFile == "" {
+			trusted = append(trusted, app.ChainID(i+1))
+		}
+	}
+	if chain.Genesis, err = apps.Genesis(chain.App, trusted, chain.Accounts, chain.Balance); err != nil {
+		return fmt.Errorf("accounts, balance: %w", err)
+	}
+	return nil
+}
+
+// chainID is that of the first chain with a name, or 0.
+func (t *Topology) chainID(name string) wire.ChainID {
+	return wire.ChainID(1 + slices.IndexFunc(t.Chains, func(chain Chain) bool { return chain.Name == name }))
+}
+
+// Mentions reports whether a key is an admin, a chain's owner, or in a chain's genesis data.
+func (t *Topology) Mentions(key sig.PublicKey) bool {
+	return slices.Contains(t.Admins, key) || slices.ContainsFunc(t.Chains, func(chain Chain) bool {
+		return chain.Owner == key || bytes.Contains(chain.Genesis, key[:]) || bytes.Contains(chain.Genesis, []byte(key.String()))
+	})
+}
+
+// beside resolves a path that a file in dir gives.
+func beside(dir, path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dir, path)
 }

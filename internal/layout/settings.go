@@ -1,0 +1,52 @@
+package layout
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"strconv"
+
+	"harborline.example/harborline/internal/tomlfile"
+)
+
+const maxPort = 65535
+
+// Settings are a node's own, which its operator may change.
+type Settings struct {
+	Listen string `toml:"listen" comment:"The address for other nodes."`
+	API    string `toml:"api,omitempty" comment:"The address for clients."`
+	Admin  string `toml:"admin" comment:"The address for metrics and health. Profiles are served only if it is on loopback."`
+}
+
+// ReadSettings reads and checks those in a node's folder.
+func ReadSettings(dir string) (s Settings, err error) {
+	if err := tomlfile.Read(SettingsPath(dir), &s); err != nil {
+		return s, err
+	}
+	if err := s.check(); err != nil {
+		return s, fmt.Errorf("%s: %w", SettingsPath(dir), err)
+	}
+	return s, nil
+}
+
+// SettingsPath is the file of a node's settings.
+func SettingsPath(dir string) string { return filepath.Join(dir, settingsFile) }
+
+func (s *Settings) check() error {
+	addresses := [][2]string{{"listen", s.Listen}, {"admin", s.Admin}}
+	if s.API != "" {
+		addresses = append(addresses, [2]string{"api", s.API})
+	}
+	for _, a := range addresses {
+		if _, _, ok := splitAddress(a[1]); !ok {
+			return fmt.Errorf(`%s: %q is not an address: give a host and a port, as in "127.0.0.1:7401"`, a[0], a[1])
+		}
+	}
+	return nil
+}
+
+func splitAddress(address string) (host string, port int, ok bool) {
+	host, digits, _ := net.SplitHostPort(address)
+	port, err := strconv.Atoi(digits)
+	return host, port, err == nil && port >= 1 && port <= maxPort
+}
