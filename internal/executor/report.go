@@ -9,7 +9,8 @@ import (
 )
 
 // A share goes to every sequencer once it has waited twice as long as admission has lately taken, within these
-// bounds. The wait then doubles with each resend, and stays well below ReportAge at full pace.
+// bounds. The wait then doubles with each resend, up to a quarter of ReportAge at full pace: with more, every report
+// could miss the log, and only an admitted one shortens the wait again.
 const (
 	minResend = 40 * time.Millisecond
 	maxResend = 320 * time.Millisecond
@@ -42,11 +43,13 @@ func (e *executor) report(r *wire.Report, fresh bool) {
 	if e.reporter.newest = r.Slot; fresh && e.admissible(r) {
 		e.Send(e.shareOf(r).ReportShare, e.follower.Source())
 	}
-	e.armResend(e.reporter.patience())
+	e.armResend(e.reportPatience())
 }
 
-func (r *reporter) patience() time.Duration {
-	return min(max(2*r.usual, r.backoff, minResend), maxResend)
+func (e *executor) reportPatience() time.Duration {
+	r, p := &e.reporter, &e.Network.Params
+	most := min(max(time.Duration(p.ReportAge)*p.SlotInterval(), minResend)/4, maxResend)
+	return min(max(2*r.usual, r.backoff, minResend), most)
 }
 
 func (e *executor) shareOf(r *wire.Report) *sentShare {
@@ -93,11 +96,11 @@ func (e *executor) resend() {
 		return
 	}
 	if len(e.queue) > 0 && e.behind() {
-		e.armResend(r.patience())
+		e.armResend(e.reportPatience())
 		return
 	}
 	if len(r.sent) > 0 && r.sent[0].Report.Slot == waiting[0].Slot && !r.sent[0].resent {
-		if wait := r.patience() - e.Now().Sub(r.sent[0].at); wait > 0 {
+		if wait := e.reportPatience() - e.Now().Sub(r.sent[0].at); wait > 0 {
 			e.armResend(wait)
 			return
 		}
@@ -108,6 +111,6 @@ func (e *executor) resend() {
 		e.Send(share.ReportShare, e.Network.Sequencers().Nodes...)
 		e.metrics.resends.Inc()
 	}
-	r.backoff = 2 * r.patience()
-	e.armResend(r.patience())
+	r.backoff = 2 * e.reportPatience()
+	e.armResend(e.reportPatience())
 }
