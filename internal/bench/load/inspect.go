@@ -22,9 +22,9 @@ const (
 
 	parallelLookups = 512
 	parallelFetches = 48
-	// maxRefusedLookups bounds the sample of refused submissions that are looked up. Any other that took effect
-	// makes the audit's balances differ from the replay's.
-	maxRefusedLookups = 20_000
+	// maxSample bounds how many refused submissions, and how many aborted bundles, are looked up. Any other that
+	// took effect makes the audit's balances differ from the replay's.
+	maxSample = 20_000
 )
 
 // Inspector asks a network, as any client can, for what the checks need besides the load's own answers.
@@ -59,30 +59,61 @@ func (in Inspector) Reach(ctx context.Context) error {
 	})
 }
 
-// LookUp asks for the outcomes that the load did not get, so that each chain's history is complete.
+// LookUp asks for the outcomes that the load did not get, so that each chain's history is complete. A client hears
+// of an abort from one chain, so the others are asked here.
 func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.Time) error {
-	var wanted, refused []*record.Submission
+	var wanted, refused, aborted []*record.Submission
 	for i := range rec.Submissions {
 		switch s := &rec.Submissions[i]; {
 		case rec.AllRefused(s):
 			refused = append(refused, s)
 		case rec.Attempt(s, record.First) != nil && rec.Resolved(s) == nil:
 			wanted = append(wanted, s)
+		case s.Bundle() && rec.Resolved(s) != nil && rec.Verdict(rec.Resolved(s)).Cause != wire.Committed:
+			aborted = append(aborted, s)
 		}
 	}
 	if len(wanted) > 0 { // What was given up a moment ago may still be on its way.
 		time.Sleep(time.Duration(rec.Network.Params.Deadline) * rec.Network.Params.SlotInterval())
 	}
-	for i := 0; i < len(refused); i += 1 + len(refused)/maxRefusedLookups {
-		wanted = append(wanted, refused[i])
-	}
 	deadline := time.Now().Add(in.Patience)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelLookups)
-	for _, s := range wanted {
+	for _, s := range append(wanted, sample(refused)...) {
 		group.Go(func() error { return in.lookUp(ctx, rec, s, start, deadline) })
 	}
+	for _, s := range sample(aborted) {
+		group.Go(func() error { return in.askEachChain(ctx, rec, s, start, deadline) })
+	}
 	return group.Wait()
+}
+
+func sample(all []*record.Submission) (some []*record.Submission) {
+	for i := 0; i < len(all); i += 1 + len(all)/maxSample {
+		some = append(some, all[i])
+	}
+	return some
+}
+
+func (in Inspector) askEachChain(
+	ctx context.Context, rec *record.Record, s *record.Submission, start, deadline time.Time,
+) error {
+	began := time.Since(start)
+	var rows []record.Outcome
+	for _, chain := range s.Chains.List() {
+		name := rec.Network.Chain(wire.ChainID(chain)).Name
+		var outcome *client.Outcome
+		if err := insist(ctx, deadline, func(ctx context.Context) (err error) {
+			outcome, err = in.Client.Lookup(ctx, s.ID, name)
+			return err
+		}); err != nil {
+			return fmt.Errorf("looking up the aborted %s on %s: %w", s.ID, name, err)
+		}
+		rows = appendRows(rows, rec, outcome)
+	}
+	a := rec.Begin(s, record.Lookup, began)
+	a.Fate, a.Ended, a.Outcomes = record.Final, time.Since(start), rec.Outcomes.Add(rows...)
+	return nil
 }
 
 func (in Inspector) lookUp(

@@ -131,8 +131,11 @@ func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *c
 	for i, d := range [...]time.Duration{t.Accepted, t.Sealed, t.Certified, t.Saved, t.Provisional, t.Final} {
 		a.Milestones[i] = uint32(d.Microseconds())
 	}
+	a.Fate, a.Outcomes = record.Final, rec.Outcomes.Add(appendRows(make([]record.Outcome, 0, wire.MaxLegs), rec, outcome)...)
+}
+
+func appendRows(rows []record.Outcome, rec *record.Record, outcome *client.Outcome) []record.Outcome {
 	culprit, _ := rec.Network.ChainNamed(outcome.Culprit)
-	rows := make([]record.Outcome, 0, wire.MaxLegs)
 	for _, leg := range outcome.Legs {
 		chain, _ := rec.Network.ChainNamed(leg.Chain)
 		rows = append(rows, record.Outcome{
@@ -141,7 +144,7 @@ func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *c
 			Effect: record.FingerprintOf(leg.Result, leg.Events...),
 		})
 	}
-	a.Fate, a.Outcomes = record.Final, rec.Outcomes.Add(rows...)
+	return rows
 }
 
 func errorCode(rec *record.Record, err error) record.Code {
