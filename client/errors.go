@@ -27,6 +27,8 @@ const (
 	CodeChangeRefused  = Code(refusal.ChangeRefused)
 	CodeSlotTooOld     = Code(refusal.SlotTooOld)
 	CodeOutcomeUnknown = Code(refusal.OutcomeUnknown)
+	// CodeAbortInferred is a gateway's word alone, since no executor is up to sign the abort. It is not Refused.
+	CodeAbortInferred = Code(refusal.AbortInferred)
 )
 
 // States of the network, which outlasted the client's retries.

@@ -143,7 +143,7 @@ func (c *Client) refuse(r *request, e *Error, now time.Duration) {
 	if r.release(); l.submissions == 0 {
 		l.starvedSince = 0
 	}
-	if r.exposed = r.exposed || e.Code == CodeOutcomeUnknown; e.ofGateway() {
+	if r.exposed = r.exposed || e.Code == CodeOutcomeUnknown || e.Code == CodeAbortInferred; e.ofGateway() {
 		l.refusingUntil = now + e.RetryAfter
 		willing := func(other *link) bool { return other.connected && now >= other.refusingUntil }
 		if r.rank++; r.refusals < len(c.links)-1 && slices.ContainsFunc(c.links, willing) {

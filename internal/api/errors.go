@@ -18,7 +18,7 @@ func statusOf(r *refusal.Error) connect.Code {
 	switch r.Code {
 	case refusal.NotFound:
 		return connect.CodeNotFound
-	case refusal.SlotTooOld, refusal.OutcomeUnknown:
+	case refusal.SlotTooOld, refusal.OutcomeUnknown, refusal.AbortInferred:
 		return connect.CodeFailedPrecondition
 	case refusal.Unavailable, refusal.SlotNotReached:
 		return connect.CodeUnavailable

@@ -15,7 +15,8 @@ type Cancel func()
 type Stage uint8
 
 // The stages. A watcher hears Saved, then Provisional unless the outcome overtakes it, then Final. Refused may
-// come in place of all three. Expired, or the refusal OutcomeUnknown, may come in place of any.
+// come in place of all three. Expired, or the refusal OutcomeUnknown, may come in place of any, and the refusal
+// AbortInferred in place of Final.
 const (
 	Saved Stage = iota + 1
 	Provisional

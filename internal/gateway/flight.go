@@ -18,11 +18,12 @@ type flight struct {
 	body    *wire.Submission // nil once it needs no batch
 	legs    []leg
 
-	stage    Stage // the last one told
-	place    wire.Place
-	timing   Timing
-	watchers []*watcher
-	over     bool // it has had its last update, or nobody is left to tell
+	stage     Stage // the last one told
+	place     wire.Place
+	timing    Timing
+	watchers  []*watcher
+	over      bool // it has had its last update, or nobody is left to tell
+	suspected bool // it is, or has been, the subject of an inquest
 
 	// Nearly every flight has one watcher, which then needs no memory of its own.
 	submitter watcher

@@ -48,6 +48,7 @@ type Gateway struct {
 	fetches  *fetches
 	probes   *probes
 	spans    *spans
+	inquests *inquests
 }
 
 // New starts a gateway.
@@ -61,7 +62,7 @@ func New(cfg node.Config) (*Gateway, error) {
 	g.admitter, g.batcher, g.flights, g.outcomes = newAdmitter(g), newBatcher(g), newFlights(g), newOutcomes(g)
 	g.lookups, g.barrier, g.reads = newLookups(g), newBarrier(g), newReads(g)
 	g.fetches, g.probes, g.spans = newFetches(g), newProbes(g), newSpans(g)
-	g.courier = newCourier(g)
+	g.courier, g.inquests = newCourier(g), newInquests(g)
 	g.noteChains()
 	g.admitter.publish()
 	g.seek()

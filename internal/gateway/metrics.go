@@ -15,7 +15,7 @@ type metrics struct {
 	refusals    *prometheus.CounterVec
 	batchBytes  prometheus.Histogram
 
-	saved, finished, reads, polls                                prometheus.Counter
+	saved, finished, reads, polls, inquestSlices                 prometheus.Counter
 	resentStores, resentCertificates, stuckLanes, droppedResults prometheus.Counter
 
 	levels    []level
@@ -45,6 +45,7 @@ func newMetrics(cfg node.Config) *metrics {
 		finished:           counter("final", "Submissions followed to their outcomes."),
 		reads:              counter("reads", "Reads served."),
 		polls:              counter("polls", "Legs whose outcomes had to be asked for."),
+		inquestSlices:      counter("inquest_slices", "Slices read to infer the abort of bundles whose chains are all down."),
 		resentStores:       counter("resent_stores", "Shards of a batch sent to a storage node again."),
 		resentCertificates: counter("resent_certificates", "Certificates sent to the sequencers again."),
 		stuckLanes:         counter("stuck_lanes", "Lanes given up with batches in them."),

@@ -52,9 +52,10 @@ func (s *flights) poll(group []*flight, tries int) {
 	}
 	wanted := outcomeQuestions{}
 	for _, f := range group {
+		insist := s.inquests.consider(f) || tries%insistEvery == insistEvery-1
 		for i := range f.legs {
 			l := &f.legs[i]
-			if l.outcome.Attestation == nil && (s.hasRun(l.chain, f.place.Slot) || tries%insistEvery == insistEvery-1) {
+			if l.outcome.Attestation == nil && (insist || s.hasRun(l.chain, f.place.Slot)) {
 				s.metrics.polls.Inc()
 				wanted[l.chain] = append(wanted[l.chain], wire.Wanted{ID: f.id, Expiry: f.expiry})
 			}

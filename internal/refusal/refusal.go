@@ -1,7 +1,7 @@
 // Package refusal is the error that a gateway gives a client. Its codes are part of the public API and never change.
 //
 // A refused submission was not ordered by that attempt, and never will be. That says nothing of other attempts with
-// the same bytes. The one exception is OutcomeUnknown.
+// the same bytes. The exceptions are OutcomeUnknown and AbortInferred.
 package refusal
 
 import (
@@ -29,6 +29,8 @@ const (
 	ChangeRefused  Code = "change_refused" // the registry does not allow the change
 	// OutcomeUnknown says that a submission has expired, and that the executors no longer remember whether it ran.
 	OutcomeUnknown Code = "outcome_unknown"
+	// AbortInferred says that a saved bundle has aborted, by the gateway's own reading of the log: all its chains are down.
+	AbortInferred Code = "abort_inferred"
 )
 
 // States of the network. They come with a time after which to try again.

@@ -20,7 +20,7 @@ type call struct {
 	record.Attempt
 	outcomes        []gateway.ChainOutcome // if Final
 	tries, refusals int
-	over            bool
+	over, inferred  bool
 }
 
 func (c *call) committed() bool { return len(c.outcomes) > 0 && committed(c.outcomes[0]) }
@@ -55,7 +55,7 @@ func (r *run) try(s *submission, c *call) {
 		cancel := g.Submit(&checked[0], func(u gateway.Update) {
 			inTurn := u.ID == s.id && u.Stage > stage && !stage.Last()
 			if u.Stage == gateway.Refused {
-				inTurn = stage == 0
+				inTurn = (stage == 0) != (u.Refusal.Code == refusal.AbortInferred)
 			}
 			r.holds(trueAnswers, inTurn, "%s said stage %d of submission %d after stage %d (%v)",
 				m, u.Stage, s.plan.Number, stage, u.Refusal)
@@ -112,8 +112,11 @@ func (r *run) hear(s *submission, c *call, u gateway.Update) {
 		r.saw("outcome/expired")
 		r.end(c, record.Expired)
 	case gateway.Refused:
+		if r.saw("refusal/" + string(u.Refusal.Code)); u.Refusal.Code == refusal.AbortInferred {
+			c.inferred = true // and the client goes on, for a proof
+			return
+		}
 		r.holds(trueAnswers, u.Refusal.Retryable(), "submission %d is valid, but got %v", s.plan.Number, u.Refusal)
-		r.saw("refusal/" + string(u.Refusal.Code))
 		if c.refusals++; c.refusals == c.tries && c.tries >= maxRefusals {
 			r.end(c, record.Refused)
 		}

@@ -196,6 +196,10 @@ func (in *inspection) conserved() *record.Audit {
 func (in *inspection) judge(s *submission) {
 	outcomes := in.outcomes[s]
 	for _, c := range s.calls {
+		if c.inferred {
+			in.holds(trueAnswers, !slices.ContainsFunc(outcomes, committed),
+				"a gateway inferred that submission %d aborted, but it committed", s.plan.Number)
+		}
 		if c.Fate == record.Final || c.Fate == record.Expired {
 			in.holds(trueAnswers, c.committed() == slices.ContainsFunc(outcomes, committed),
 				"a client was told that submission %d committed: %t, but its chains say otherwise", s.plan.Number, c.committed())

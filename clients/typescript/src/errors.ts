@@ -52,6 +52,9 @@ export function checkingInput<T>(step: () => T): T {
   }
 }
 
+// The codes that a gateway can give for a submission that was ordered.
+const afterOrdering = ["outcome_unknown", "abort_inferred"];
+
 /** Converts an attempt's error. Its refused says that this attempt left nothing that could be ordered. */
 export function fromAttempt(error: unknown): HarborlineError {
   if (error instanceof HarborlineError) return error;
@@ -59,7 +62,7 @@ export function fromAttempt(error: unknown): HarborlineError {
   const converted = refusal
     ? new HarborlineError(refusal.code, refusal.message, { retryAfterMs: refusal.retryAfterMs, chain: refusal.chain })
     : new HarborlineError("unavailable", `no gateway answers: ${messageOf(error)}`, { retryAfterMs: 20, cause: error });
-  converted.refused = refusal ? refusal.code !== "outcome_unknown" : neverConnected(error);
+  converted.refused = refusal ? !afterOrdering.includes(refusal.code) : neverConnected(error);
   return converted;
 }
 
