@@ -99,7 +99,7 @@ func CreateExecutor(dir string, network *wire.Network, chain, address string, da
 	if err != nil {
 		return wire.Member{}, err
 	}
-	folder, err := NewNode{Address: address, Genesis: genesis, ChainGenesis: data}.draft()
+	folder, err := NewNode{Address: address, Genesis: genesis, ChainGenesis: append([]byte{}, data...)}.draft()
 	if err != nil {
 		return wire.Member{}, err
 	}

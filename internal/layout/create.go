@@ -41,6 +41,9 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 		}
 		if folder.genesis = genesis; id.Role == wire.RoleExecutor {
 			folder.chainGenesis = t.Chains[id.Chain-1].Genesis
+			if folder.chainGenesis == nil {
+				folder.chainGenesis = []byte{} // empty data needs its file too
+			}
 		}
 		group.Go(func() error { return folder.write(NodeDir(dir, network, id)) })
 	}
