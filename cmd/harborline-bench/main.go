@@ -67,7 +67,7 @@ func runCommand() *cobra.Command {
 			if !asJSON {
 				options.Progress = cmd.OutOrStdout()
 			}
-			debug.SetGCPercent(200) // Each collection delays submissions, which would count against the network.
+			debug.SetGCPercent(gcPercent(w))
 			r, err := bench.Run(cmd.Context(), w, options)
 			switch {
 			case r == nil:
@@ -101,6 +101,13 @@ func runCommand() *cobra.Command {
 		cmd.MarkFlagsMutuallyExclusive("genesis", local)
 	}
 	return cmd
+}
+
+// gcPercent makes collections rare, since each delays submissions, which would count against the network. A long
+// run's record is so large that a smaller share of it leaves as much room.
+func gcPercent(w *workload.Workload) int {
+	const roomInRecords = 10_000_000 // about 3 GB
+	return min(max(100*roomInRecords/max(w.Schedule().Count(), 1), 10), 200)
 }
 
 // parseShare reads the flags by which several generators share a workload.

@@ -88,7 +88,7 @@ func (l *localRun) measureDisks() { l.addDisks(+1) }
 
 func (l *localRun) beginLoad(ctx context.Context, start time.Time) {
 	l.faults.Start(ctx, start)
-	l.meter = startMeter(l.net.Nodes, start)
+	l.meter = startMeter(l.net.Nodes, start, result.IntervalOf(l.workload.Duration()))
 	for _, name := range l.profiled {
 		l.profile(name, func(file *os.File) error {
 			seconds := math.Ceil(l.workload.Duration().Seconds())
@@ -172,6 +172,7 @@ func (l *localRun) addCost(r *result.Result) {
 		l.notes = append(l.notes, fmt.Sprintf("CPU and memory were not measured: %v", l.meter.err))
 	}
 	r.AddCost(l.workload.Duration(), l.meter.all, l.meter.roles, l.grown)
+	r.AddSamples(l.workload.Duration(), slices.Concat(l.meter.memory, l.meter.keys))
 }
 
 func (l *localRun) save(node *localnet.Node, extension string, data []byte) error {

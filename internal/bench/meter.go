@@ -1,25 +1,36 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"os"
+	"sync"
 	"time"
 
 	"harborline.example/harborline/internal/bench/proc"
 	"harborline.example/harborline/internal/bench/result"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/wire"
 )
 
-// sampleInterval is also the most of a killed node's CPU time that can go uncounted.
-const sampleInterval = 250 * time.Millisecond
+const (
+	// sampleInterval is also the most of a killed node's CPU time that can go uncounted.
+	sampleInterval = 250 * time.Millisecond
+	// Asking executors for their metrics takes their time, so keys are counted only if intervals are this long.
+	leastKeysInterval = 10 * time.Second
+	metricsPatience   = time.Second
+)
 
 // meter adds up the CPU time and memory of the nodes and the generator. Read its results after stop.
 type meter struct {
-	all   result.Usage
-	roles map[string]result.Usage
-	err   error
+	all          result.Usage
+	roles        map[string]result.Usage
+	memory, keys []result.Sample
+	err          error
 
-	stopping, stopped chan struct{}
+	start    time.Time
+	stopping chan struct{}
+	running  sync.WaitGroup
 }
 
 type metered struct {
@@ -27,14 +38,13 @@ type metered struct {
 	cpu  proc.CPUMeter
 }
 
-func startMeter(nodes []*localnet.Node, start time.Time) *meter {
-	m := &meter{roles: map[string]result.Usage{}, stopping: make(chan struct{}), stopped: make(chan struct{})}
+func startMeter(nodes []*localnet.Node, start time.Time, interval time.Duration) *meter {
+	m := &meter{roles: map[string]result.Usage{}, start: start, stopping: make(chan struct{})}
 	processes := []*metered{{role: result.Generator, cpu: proc.CPUMeter{PID: os.Getpid}}}
 	for _, node := range nodes {
 		processes = append(processes, &metered{role: node.ID.Role.String(), cpu: proc.CPUMeter{PID: node.PID}})
 	}
-	go func() {
-		defer close(m.stopped)
+	m.running.Go(func() {
 		m.wait(time.Until(start))
 		for _, p := range processes {
 			p.cpu.Lap()
@@ -42,8 +52,29 @@ func startMeter(nodes []*localnet.Node, start time.Time) *meter {
 		for more := true; more; m.sample(processes) {
 			more = m.wait(sampleInterval)
 		}
-	}()
+	})
+	m.running.Go(func() {
+		for at := interval / 2; interval >= leastKeysInterval && m.wait(time.Until(start.Add(at))); at += interval {
+			m.keys = append(m.keys, result.Sample{At: at, StateKeys: countKeys(nodes)})
+		}
+	})
 	return m
+}
+
+// countKeys adds up the final states of all chains, or returns 0 if a chain's first executor does not answer.
+func countKeys(nodes []*localnet.Node) (sum int) {
+	for _, node := range nodes {
+		if node.ID.Role != wire.RoleExecutor || node.ID.Index > 0 {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), metricsPatience)
+		keys, err := proc.Gauge(ctx, node.AdminURL(), "harborline_executor_keys")
+		if cancel(); err != nil {
+			return 0
+		}
+		sum += int(keys)
+	}
+	return sum
 }
 
 func (m *meter) wait(d time.Duration) bool {
@@ -66,7 +97,9 @@ func (m *meter) sample(processes []*metered) {
 		now[p.role] = result.Usage{CPU: now[p.role].CPU + used, RSSBytes: now[p.role].RSSBytes + rss}
 	}
 	var rss int64
+	sample := result.Sample{At: time.Since(m.start), RSSBytes: map[string]int64{}}
 	for role, usage := range now {
+		sample.RSSBytes[role] = usage.RSSBytes
 		m.roles[role] = result.Usage{CPU: m.roles[role].CPU + usage.CPU,
 			RSSBytes: max(m.roles[role].RSSBytes, usage.RSSBytes)}
 		if role != result.Generator {
@@ -75,9 +108,10 @@ func (m *meter) sample(processes []*metered) {
 		}
 	}
 	m.all.RSSBytes = max(m.all.RSSBytes, rss)
+	m.memory = append(m.memory, sample)
 }
 
 func (m *meter) stop() {
 	close(m.stopping)
-	<-m.stopped
+	m.running.Wait()
 }

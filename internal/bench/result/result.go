@@ -33,8 +33,9 @@ type Result struct {
 	BundleStages          []Stage        `json:"bundle_stages_ms"`
 	SlowestBundles        []Millis       `json:"slowest_bundle_by_second_ms"`
 	*Cost
-	Phases []Phase `json:"phases"`
-	Faults []Fault `json:"faults"`
+	Phases   []Phase    `json:"phases"`
+	Timeline []Interval `json:"timeline"`
+	Faults   []Fault    `json:"faults"`
 
 	Checked    map[string]int    `json:"checked"`
 	Broken     map[string]int    `json:"broken"`
@@ -97,6 +98,7 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 	}
 	length, schedule := w.Duration(), w.Schedule()
 	t := &tally{Result: r, rec: rec, exposure: exposureOf(rec), schedule: schedule, arrived: make([]int, len(schedule))}
+	t.timeline = newTimeline(length)
 	for i := range rec.Submissions {
 		t.submission(&rec.Submissions[i])
 	}
@@ -117,6 +119,7 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 	for i, name := range stageNames {
 		r.BundleStages = append(r.BundleStages, Stage{name, summarize(t.stages[i])})
 	}
+	sorting.Go(func() { r.Timeline = t.timeline.finish(&t.transactions, &t.bundles) })
 	r.WorstWindow = t.bundles.worstWindow(length)
 	for from := time.Duration(0); from < length; from += time.Second {
 		r.SlowestBundles = append(r.SlowestBundles, t.bundles.times(from, from+time.Second).Max)
@@ -155,6 +158,7 @@ type tally struct {
 	exposure
 	rec      *record.Record
 	schedule workload.Schedule
+	timeline timeline
 
 	all, saved, transactions, reads, bundles, hot, fourLegs series
 	stages                                                  [len(stageNames)][]Millis
@@ -164,6 +168,7 @@ type tally struct {
 func (t *tally) submission(s *record.Submission) {
 	e := experienceOf(t.rec, s)
 	t.all.add(s.Due, 0)
+	t.timeline.add(s.Due, e)
 	if _, saved := t.rec.SavedAt(s); saved {
 		t.SavedCount++
 		t.savedBytes += int64(s.Size)

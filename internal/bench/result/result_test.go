@@ -77,6 +77,21 @@ func TestAnEvenRun(t *testing.T) {
 	require.Contains(t, table.String(), "PASSED")
 }
 
+func TestTheTimelineShowsWhatGrows(t *testing.T) {
+	r := play(nil, func(s *record.Submission) time.Duration { return 20*ms + s.Due/(20*time.Second)*980*ms })
+	r.AddSamples(40*time.Second, []Sample{
+		{At: 0, RSSBytes: map[string]int64{"storage": 2e6}}, {At: time.Second, RSSBytes: map[string]int64{"storage": 1e6}},
+		{At: time.Second, StateKeys: 7}, {At: time.Minute, RSSBytes: map[string]int64{"storage": 5e6}},
+	})
+	require.Len(t, r.Timeline, 20)
+	early, turning, late := r.Timeline[5], r.Timeline[10], r.Timeline[19]
+	require.Equal(t, []float64{100, 51, 100}, []float64{early.FinalTPS, turning.FinalTPS, late.FinalTPS})
+	require.Equal(t, []float64{2, 100}, []float64{early.Backlog, late.Backlog})
+	require.Equal(t, []Millis{20, 1000}, []Millis{early.BundleFinal.P99, late.BundleFinal.P99})
+	require.Equal(t, Memory{RSSMB: map[string]float64{"storage": 2}, StateKeys: 7}, r.Timeline[0].Memory)
+	require.Equal(t, map[string]float64{"storage": 5}, late.RSSMB)
+}
+
 func TestWhatIsRefusedIsInfinitelySlow(t *testing.T) {
 	r := play(down(wire.RoleStorage, 0, 3, 0, record.Never), func(s *record.Submission) time.Duration {
 		if s.Due >= 20*time.Second && s.Due < 20*time.Second+100*ms {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"text/tabwriter"
+	"time"
 )
 
 // WriteTable writes the result for people.
@@ -26,6 +27,9 @@ func (r *Result) WriteTable(out io.Writer) error {
 	fmt.Fprintf(w, "most open legs\t%d\nmost slots to resolve\t%d\n", r.MostOpenLegs, r.MostSlotsToResolve)
 	if len(r.Faults) > 0 {
 		r.writeSeconds(w)
+	}
+	if len(r.Phases) > 1 || r.Phases[0].Seconds > time.Minute.Seconds() {
+		r.writeTimeline(w)
 	}
 	if r.Cost != nil {
 		fmt.Fprint(w, "\ncost\tcores\tµs a submission\tMB\tstored per byte\n")
