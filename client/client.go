@@ -51,7 +51,7 @@ type Client struct {
 	mu           sync.Mutex
 	pending      schedule
 	pendingBytes int
-	heldBack     map[ChainID]*int
+	spells       map[ChainID]*spell
 	lastTag      uint64
 	ended        []*request    // whose last callback is due when mu is released
 	newestSlot   Slot          // of any verified outcome
@@ -75,7 +75,7 @@ func New(n *Network, options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<19)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 1<<30)
 	c := &Client{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1), resends: maxResends}
-	c.heldBack = map[ChainID]*int{}
+	c.spells = map[ChainID]*spell{}
 	for _, index := range options.Gateways {
 		if index < 0 || index >= n.Gateways().Size() {
 			return nil, fmt.Errorf("the network has no gateway %d", index)

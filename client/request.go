@@ -1,23 +1,9 @@
 package client
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
-)
-
-const (
-	firstBackoff = 20 * time.Millisecond
-	maxBackoff   = time.Second
-	// maxDoublings bounds how far a request's waits grow.
-	maxDoublings = 6
-	// maxHeldBack bounds the shed requests that wait for a retry, for each chain and for the gateways. It rides out
-	// a short spell of shedding at any rate, and keeps retries to about 10,000 a second.
-	maxHeldBack = 2048
-	// maxOutlasting is that bound for an outage. What waits one out competes with new traffic once it is over, so it
-	// must be little enough to drain within a second.
-	maxOutlasting = 4 * maxHeldBack
 )
 
 // request is a submission or a read, from its start to its last callback. It has at most one attempt at a time.
@@ -37,7 +23,7 @@ type request struct {
 	refusals  int
 	retryEnd  time.Duration // zero before the first refusal
 	deadline  time.Duration
-	heldBack  *int // the count that it is in while it waits to retry after being shed
+	heldBack  *spell // in which it waits to retry
 	entry
 
 	// What it ended with.
@@ -152,7 +138,7 @@ func (c *Client) refuse(r *request, e *Error, now time.Duration) {
 			return
 		}
 	}
-	if !r.exposed && !c.holdBack(r, e) {
+	if !r.exposed && !c.holdBack(r, e, now) {
 		c.fail(r, e)
 		return
 	}
@@ -170,40 +156,6 @@ func (c *Client) retry(r *request, e *Error, now time.Duration) {
 	}
 	c.reschedule(r, now+backoff(r.refusals, e.RetryAfter))
 	r.refusals++
-}
-
-// holdBack reports whether a refused request may wait for a retry. Retrying all that is being shed would multiply
-// the load that caused it, and keep it up for seconds after the flood has ended.
-func (c *Client) holdBack(r *request, e *Error) bool {
-	limit := maxHeldBack
-	if e.ofGateway() {
-		limit = maxOutlasting
-	} else if !e.shed() {
-		return true
-	}
-	chain, _ := c.network.ChainNamed(e.Chain) // each chain has its own count, and zero stands for none
-	if c.heldBack[chain] == nil {
-		c.heldBack[chain] = new(int)
-	}
-	if *c.heldBack[chain] >= limit {
-		return false
-	}
-	r.heldBack = c.heldBack[chain]
-	*r.heldBack++
-	return true
-}
-
-func (r *request) stopHolding() {
-	if r.heldBack != nil {
-		*r.heldBack--
-		r.heldBack = nil
-	}
-}
-
-// backoff is how long to wait after some refusals: no less than the gateway asked, and spread over half as much again.
-func backoff(refusals int, retryAfter time.Duration) time.Duration {
-	base := max(retryAfter, min(firstBackoff<<min(refusals, maxDoublings), maxBackoff))
-	return base + rand.N(base/2)
 }
 
 // fail ends a request with an error, which says whether any of its attempts may be ordered.

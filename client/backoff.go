@@ -1,0 +1,72 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	firstBackoff = 20 * time.Millisecond
+	maxBackoff   = time.Second
+	// maxDoublings bounds how far a request's waits grow.
+	maxDoublings = 6
+	// maxHeldBack bounds the shed requests that wait for a retry, for each chain and for the gateways. It rides out
+	// a short spell of shedding at any rate, and keeps retries to about 10,000 a second.
+	maxHeldBack = 2048
+	// maxOutlasting is that bound for an outage. What waits one out competes with new traffic once it is over, so it
+	// must be little enough to drain within a second.
+	maxOutlasting = 4 * maxHeldBack
+	// maxPersisting is that bound once shedding has outlasted Options.RetryFor. Retries then only take the places of
+	// new requests, and make all that is served old. A client that sends little still retries everything.
+	maxPersisting = 32
+	// spellGap is the time without a refusal that ends a spell: more than the longest backoff.
+	spellGap = 2 * maxBackoff
+)
+
+// spell is a time in which one chain, or the gateways, turn work away.
+type spell struct {
+	since, last time.Duration // its first and its latest refusal
+	waiting     int           // for a retry
+}
+
+// holdBack reports whether a refused request may wait for a retry. Retrying all that is being shed would multiply
+// the load that caused it, and keep it up for seconds after the flood has ended. It is called with mu held.
+func (c *Client) holdBack(r *request, e *Error, now time.Duration) bool {
+	if !e.ofGateway() && !e.shed() {
+		return true
+	}
+	chain, _ := c.network.ChainNamed(e.Chain) // zero stands for none
+	s := c.spells[chain]
+	if s == nil {
+		s = &spell{since: now}
+		c.spells[chain] = s
+	} else if now-s.last > spellGap {
+		s.since = now
+	}
+	s.last = now
+	limit := maxHeldBack
+	if e.ofGateway() {
+		limit = maxOutlasting
+	} else if now-s.since > c.options.RetryFor {
+		limit = maxPersisting
+	}
+	if s.waiting >= limit {
+		return false
+	}
+	r.heldBack = s
+	s.waiting++
+	return true
+}
+
+func (r *request) stopHolding() {
+	if r.heldBack != nil {
+		r.heldBack.waiting--
+		r.heldBack = nil
+	}
+}
+
+// backoff is how long to wait after some refusals: no less than the gateway asked, and spread over half as much again.
+func backoff(refusals int, retryAfter time.Duration) time.Duration {
+	base := max(retryAfter, min(firstBackoff<<min(refusals, maxDoublings), maxBackoff))
+	return base + rand.N(base/2)
+}
