@@ -79,6 +79,29 @@ export interface Snapshot {
   readings: Reading[];
 }
 
+/** What a leg does when it runs alone. */
+export interface TriedLeg {
+  chain: string;
+  /** The application's refusal, or empty. */
+  code: string;
+  detail: string;
+  result: unknown;
+  events: Event[];
+  /** The tables in which it would hold keys, unless it is the deciding leg. */
+  holds: string[];
+  fuel: number;
+}
+
+/** A submission's legs on the final state of one slot. It says nothing of holds, lag, or what is ordered meanwhile. */
+export interface DryRun {
+  slot: number;
+  legs: TriedLeg[];
+  /** The leg that would abort the submission. */
+  failure: TriedLeg | undefined;
+  /** With which the legs were tried. */
+  messages: { from: string; to: string; data: Uint8Array }[];
+}
+
 /** Every outcome that became final on a chain in the slots from..until, which may be none. */
 export interface Span {
   chain: string;

@@ -1,6 +1,6 @@
 import { createConnectTransport } from "@connectrpc/connect-web";
 
-import type { Outcome, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
+import type { DryRun, Outcome, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
 import type { Key } from "./crypto.js";
 import { checkingInput, fromAttempt, HarborlineError, messageOf, refused } from "./errors.js";
 import { byPreference, Gateway } from "./gateways.js";
@@ -11,6 +11,7 @@ import { type Attempt, pursue } from "./pursuit.js";
 import { planRead, slotOf } from "./read.js";
 import { assemble, gather, type Sections, verifySections } from "./saved.js";
 import { type Draft, Submission } from "./submission.js";
+import { dryRun, type Read } from "./try.js";
 import { placeOf, provisionalOf, rootsOf, statusOf } from "./unverified.js";
 import { Verifier } from "./verify.js";
 import { watch } from "./watch.js";
@@ -99,6 +100,16 @@ export class Client {
     });
   }
 
+  /** Runs a submission's legs with no effect, verified. It need not be signed. */
+  async try(submission: Submission, options: CallOptions = {}): Promise<DryRun> {
+    return dryRun(this.network, this.#reader(options), submission, false);
+  }
+
+  /** Is try for a submission whose messages are not known yet. Build it again with the result's messages. */
+  async discover(submission: Submission, options: CallOptions = {}): Promise<DryRun> {
+    return dryRun(this.network, this.#reader(options), submission, true);
+  }
+
   /** Gives an id's verified outcome on these of its chains. Without one, it throws pending or not_found. */
   async lookup(id: string, chains: string[], options: CallOptions = {}): Promise<Outcome> {
     if (chains.length === 0) throw refused("malformed", "a lookup needs one of the submission's chains");
@@ -165,6 +176,10 @@ export class Client {
     return this.#call(undefined, options, async ({ gateway, signal }) =>
       statusOf(await gateway.rpc.status({}, { signal })),
     );
+  }
+
+  #reader({ signal }: CallOptions): Read {
+    return (queries, exactly) => this.read(queries, { signal, exactly, verify: true });
   }
 
   /** Passes each stage to hear, until that returns an answer. */

@@ -52,13 +52,27 @@ export function verify(account: string, digest: string, signature: Uint8Array): 
   );
 }
 
+/** The same few nodes sign nearly all that is checked, and importing a key costs more than a check does. */
+const platformKeys = new Map<string, ReturnType<typeof crypto.subtle.importKey>>();
+const maxPlatformKeys = 1024;
+
+function platformKey(account: string) {
+  let key = platformKeys.get(account);
+  if (!key) {
+    if (platformKeys.size >= maxPlatformKeys) platformKeys.clear();
+    key = crypto.subtle.importKey("raw", hexToBytes(account), "Ed25519", false, ["verify"]);
+    platformKeys.set(account, key);
+  }
+  return key;
+}
+
 /**
  * Gives the same answer as verify, sooner. The platform's Ed25519 accepts only a subset of what ZIP-215 does, so its
  * yes stands, while its no, or its absence, leaves the question to verify.
  */
 export async function verifyFast(account: string, digest: string, signature: Uint8Array): Promise<boolean> {
   try {
-    const key = await crypto.subtle.importKey("raw", hexToBytes(account), "Ed25519", false, ["verify"]);
+    const key = await platformKey(account);
     if (await crypto.subtle.verify("Ed25519", key, Uint8Array.from(signature), hexToBytes(digest))) return true;
   } catch {
     // An old browser, or a page that is not a secure context.

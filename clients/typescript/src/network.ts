@@ -27,7 +27,7 @@ export class Network {
   /** Reads the text of a genesis file. */
   static parse(json: string): Network {
     return checkingInput(() => {
-      const file = parseJson(json) as Genesis;
+      const file = parseJson(json.trimStart()) as Genesis; // which drops a byte order mark
       if (!Array.isArray(file.chains)) throw new Error("this is not a genesis file");
       const chains = file.chains.map((chain) => ({ ...omittedFromChains, ...chain }));
       // Coding it there and back checks each field, and gives each its declared type.

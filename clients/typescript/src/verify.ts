@@ -32,7 +32,8 @@ export function must(holds: unknown, otherwise: string): asserts holds {
 }
 
 export class Verifier {
-  readonly #vouched = new Set<string>();
+  /** Whether the latest check of a statement held. Outcomes that arrive together wait for one check. */
+  readonly #vouched = new Map<string, Promise<boolean>>();
 
   constructor(private readonly network: Network) {}
 
@@ -129,10 +130,13 @@ export class Verifier {
   async #checkSigned<T extends { chain: number }>(format: wire.Tagged<T>, signed: wire.Signed<T>, slot: number) {
     const digest = format.digest(signed.statement, this.network.id);
     const key = `${digest} ${this.network.changes}`; // a change may unseat those who signed
-    if (this.#vouched.has(key)) return;
-    await this.network.checkExecutors(signed.statement.chain, slot, digest, signed.signatures);
+    const earlier = this.#vouched.get(key);
+    if (earlier && (await earlier)) return; // if it failed, these signatures may be better
+    const check = this.network.checkExecutors(signed.statement.chain, slot, digest, signed.signatures);
     if (this.#vouched.size >= maxRemembered) this.#vouched.clear();
-    this.#vouched.add(key);
+    const held = check.then(() => true).catch(() => false);
+    this.#vouched.set(key, held);
+    await check;
   }
 
   #show(outcome: wire.Outcome, chain: number, slot: number, index: number): ChainOutcome {

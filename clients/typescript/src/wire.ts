@@ -22,6 +22,7 @@ import { digest } from "./crypto.js";
 
 export const maxSubmissionBytes = 256 << 10;
 export const maxLegs = 8;
+export const maxMessages = 32;
 export const maxMessageBytes = 1 << 10;
 const maxChains = 4096;
 const maxMembers = 255;
@@ -114,7 +115,7 @@ export const header = tagged(
     salt: fixed(8),
     legs: list(struct({ chain: uint32, digest: hex32 }), maxLegs),
     decider: uint32,
-    messages: list(struct({ from: uint32, to: uint32, data: bytes(maxMessageBytes) }), 32),
+    messages: list(struct({ from: uint32, to: uint32, data: bytes(maxMessageBytes) }), maxMessages),
   }),
 );
 

@@ -67,6 +67,28 @@ export function testCalls({ client, alice, bob }: LocalNetwork): void {
     assert.ok((await client.submit(accepted)).committed);
   });
 
+  test("a dry run finds a bundle's messages, and the leg that would fail", async () => {
+    const id = (chain: string) => client.network.chain(chain).id;
+    const deposit = (amount: number): Draft => ({
+      legs: [
+        { chain: "points", method: "receive", args: { receive: [{ chain: id("payments"), amount }] } },
+        { chain: "payments", method: "send", args: { send: [{ chain: id("points"), amount }] } },
+      ],
+    });
+    const before = await amounts(alice);
+    const { messages, failure } = await client.discover(client.build(deposit(9), alice));
+    assert.deepEqual([messages.map(({ from }) => from), failure], [["payments"], undefined]);
+    assert.equal((await client.try(client.build(deposit(9), alice))).failure?.code, "message_mismatch");
+    const bundle = client.build({ ...deposit(9), messages }, alice);
+    assert.equal((await client.try(bundle)).failure, undefined);
+    assert.deepEqual(await amounts(alice), before);
+    assert.ok((await client.submit(bundle)).committed);
+
+    const broke = (await client.discover(client.build(deposit(9), Key.generate()))).failure;
+    assert.deepEqual([broke?.chain, broke?.code], ["payments", "insufficient"]);
+    await rejectsWith(client.discover(client.build({ legs: deposit(9).legs.slice(1) }, alice)), "malformed");
+  });
+
   test("the largest submission is saved", async () => {
     const large = client.build(
       { legs: [{ chain: "points", method: "send", memo: new Uint8Array(255 << 10).fill(7) }] },
