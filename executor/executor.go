@@ -7,17 +7,21 @@ package executor
 
 import (
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/resolve"
 )
 
-// Main is the whole of a chain's program, and does not return. The program has two commands: "node FOLDER" runs the
-// executor in a folder that "harborline chain" made, and "versions" describes the applications as JSON.
+// Main is the whole of a chain's program, and does not return. Its command "node FOLDER" runs the executor in a folder
+// that "harborline chain" made, "versions" describes the applications as JSON, and "check CHAIN-ID" builds the first
+// state from the genesis data on standard input.
 //
 // Pass every version that the chain has run or will run, oldest first. The log says which one runs each slot, and
 // replaying it needs them all. The program exits with status 3 where it lacks one, or if its executor is replaced.
@@ -34,6 +38,24 @@ func Main(first *app.Application, later ...*app.Application) {
 			}
 			return json.NewEncoder(os.Stdout).Encode(all)
 		},
-	})
+	}, checkCommand(first))
 	os.Exit(daemon.ExitStatus(root.Execute()))
+}
+
+func checkCommand(first *app.Application) *cobra.Command {
+	return &cobra.Command{
+		Use: "check CHAIN-ID < DATA", Short: "Say whether a chain could start from some genesis data",
+		Args: cobra.ExactArgs(1), SilenceUsage: true,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			id, err := strconv.ParseUint(args[0], 10, 32)
+			if err != nil {
+				return err
+			}
+			data, err := io.ReadAll(cmd.InOrStdin())
+			if err == nil {
+				_, err = resolve.Genesis(first, app.ChainID(id), data)
+			}
+			return err
+		},
+	}
 }

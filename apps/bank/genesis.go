@@ -30,7 +30,8 @@ type Genesis struct {
 }
 
 type genesisHeader struct {
-	Version int `json:"version"`
+	Local   bool `json:"local,omitempty"` // see MarkLocal
+	Version int  `json:"version"`
 	*Genesis
 }
 
@@ -48,7 +49,7 @@ func (g *Genesis) Encode() ([]byte, error) {
 	if (g.Balance == 0 && len(g.Accounts) > 0) || g.Balance > app.MaxCounter {
 		return nil, fmt.Errorf("the accounts' balance must be from 1 to %d", app.MaxCounter)
 	}
-	data, err := json.Marshal(genesisHeader{genesisVersion, g})
+	data, err := json.Marshal(genesisHeader{Version: genesisVersion, Genesis: g})
 	if err != nil {
 		return nil, err
 	}
@@ -59,19 +60,36 @@ func (g *Genesis) Encode() ([]byte, error) {
 	return data, nil
 }
 
-func (e Extension) load(ctx *app.Context, data []byte) error {
-	line, accounts, _ := bytes.Cut(data, []byte{'\n'})
-	g := new(Genesis)
-	header := genesisHeader{Genesis: g}
-	if json.Unmarshal(line, &header) != nil || len(accounts)%accountBytes != 0 {
-		return errors.New("the data must be a line of JSON, and then 32 bytes for each account")
+// decodeGenesis also reads the JSON as editors save it: over several lines, after a byte order mark, or with blank
+// lines after it. It returns the accounts' bytes too.
+func decodeGenesis(data []byte) (*Genesis, []byte, error) {
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	header, decoder := genesisHeader{Genesis: new(Genesis)}, json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&header); err != nil {
+		return nil, nil, fmt.Errorf("the data must start with a JSON object, in UTF-8: %w", err)
+	} else if header.Version != genesisVersion {
+		return nil, nil, fmt.Errorf("the data has version %d, but this program reads %d", header.Version, genesisVersion)
 	}
-	if header.Version != genesisVersion {
-		return fmt.Errorf("the data has version %d, but this program reads version %d", header.Version, genesisVersion)
+	g, rest := header.Genesis, data[decoder.InputOffset():]
+	if len(bytes.TrimSpace(rest)) == 0 {
+		return g, nil, nil
+	}
+	accounts, ok := bytes.CutPrefix(rest, []byte{'\n'})
+	if !ok || len(accounts)%accountBytes != 0 || g.Balance == 0 {
+		return nil, nil, errors.New("only a newline and 32 bytes for each account with a balance may follow the JSON")
 	}
 	g.Accounts = make([]app.Account, 0, len(accounts)/accountBytes)
 	for account := range slices.Chunk(accounts, accountBytes) {
 		g.Accounts = append(g.Accounts, app.Account(account))
+	}
+	return g, accounts, nil
+}
+
+func (e Extension) load(ctx *app.Context, data []byte) error {
+	g, accounts, err := decodeGenesis(data)
+	if err != nil {
+		return err
 	}
 	if err := g.fund(ctx); err != nil {
 		return err

@@ -153,6 +153,11 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	out, err := tests.CombinedOutput()
 	require.NoError(t, err, "%s", out)
 
+	// Genesis data can never change, so a mistake in it must not reach the registry.
+	a.write("tickets/genesis.json", `{"version": 1, "trust": [2]}`)
+	require.Contains(t, a.run(2, "chain register tickets"), `unknown field "trust"`)
+	a.write("tickets/genesis.json", "\ufeff{\r\n  \"version\": 1,\r\n  \"trusted\": [2]\r\n}\r\n\r\n")
+
 	// Bob owns it, and the admin signs apart from him.
 	a.run(0, "chain register tickets --key bob --out tickets.change")
 	require.Contains(t, a.run(4, "chain submit tickets.change"), "needs 1 of the admins")

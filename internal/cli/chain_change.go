@@ -80,6 +80,9 @@ func (r *registration) register(in *Invocation, name, program string) error {
 		return err
 	}
 	data, err := r.genesisData(name)
+	if err == nil {
+		err = checkGenesis(in, program, data)
+	}
 	if err != nil {
 		return err
 	}

@@ -78,6 +78,17 @@ func firstVersion(ctx context.Context, program string) (*app.Description, error)
 	return &versions[0], nil
 }
 
+// checkGenesis comes before a chain is registered, since its genesis data can never change, nor its name be reused.
+func checkGenesis(in *Invocation, program string, data []byte) error {
+	check := exec.CommandContext(in.ctx, program, "check", strconv.Itoa(in.client.Network().ChainCount()+1))
+	check.Stdin = bytes.NewReader(data)
+	if output, err := check.CombinedOutput(); err != nil {
+		return badInput("the chain cannot start from its genesis data, so it was not registered: %s",
+			cmp.Or(strings.TrimPrefix(strings.TrimSpace(string(output)), "Error: "), err.Error()))
+	}
+	return nil
+}
+
 func (s *source) genesisData(name string) ([]byte, error) {
 	data, err := os.ReadFile(cmp.Or(s.data, filepath.Join(s.folder(name), scaffold.GenesisFile)))
 	if err != nil {

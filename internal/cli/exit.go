@@ -52,6 +52,8 @@ func failureOf(err error) *failure {
 	}
 	if f.Message = err.Error(); f.Code == string(client.CodeUnavailable) && f.Chain == "" {
 		f.Message += "\nIs the network running? A local one is started with: harborline up"
+	} else if f.Code == string(client.CodeUnverified) {
+		f.Message += "\nEither the gateways lie, or the genesis file is not this network's."
 	}
 	return f
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -44,7 +45,11 @@ func (in *Invocation) printEntry(e *keyEntry, err error) error {
 }
 
 func importKey(in *Invocation, args []string) error {
-	key, err := readSeed(in.cmd.InOrStdin())
+	text, err := in.readText("-")
+	if err != nil {
+		return err
+	}
+	key, err := readSeed(bytes.NewReader(text))
 	if err != nil {
 		return err
 	}

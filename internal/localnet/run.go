@@ -20,10 +20,12 @@ func (n *Net) Run(ctx context.Context, warnings io.Writer, ready func()) error {
 	if err == nil {
 		err = n.WaitReady(ctx)
 	}
-	if ctx.Err() != nil {
-		return n.Stop()
-	} else if err != nil {
-		return errors.Join(err, n.Stop())
+	if err != nil {
+		_ = n.Stop() // nodes that are still starting die of the signal, and saying so would bury the cause
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
 	}
 	ready()
 	for tick := time.Tick(restartEvery); ; {

@@ -9,6 +9,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 )
@@ -35,7 +38,7 @@ func ValidChainName(name string) bool { return chainName.MatchString(name) }
 
 // ParseGenesis reads and checks the JSON of a genesis file.
 func ParseGenesis(data []byte) (*Network, error) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder := json.NewDecoder(transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop)))
 	decoder.DisallowUnknownFields()
 	var g Genesis
 	if err := decoder.Decode(&g); err != nil {
