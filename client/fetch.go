@@ -95,7 +95,7 @@ func verifySections(n *Network, place Place, reply *pb.FetchResponse) (sections.
 			continue
 		}
 		chain, _ := n.ChainNamed(section.GetChain())
-		ref := wire.SectionRef{Chain: chain, Length: uint32(len(data)), Root: dispersal.SectionRoot(n.Coding(), data)}
+		ref := wire.SectionRef{Chain: chain, Length: uint32(len(data)), Root: dispersal.SectionRoot(header.Coding, data)}
 		if !slices.Contains(header.Sections, ref) {
 			return nil, fmt.Errorf("the section of %q is not the one that was ordered", section.GetChain())
 		}

@@ -166,7 +166,38 @@ func (v vectors) registry() object {
 	p.Header = wire.BlockHeader{Slot: 400, View: 400, Registry: v.n.Amended(p.Amendments...).Registry()}
 	p.Finality = v.finality(&p.Header)
 	require.NoError(v.t, v.n.Clone().Learn(&p))
-	return object{"proven_registry": hexOf(&p), "first_change_digest": p.Amendments[0].Change.Digest(v.n)}
+	return object{"proven_registry": hexOf(&p), "members": v.members(), "first_change_digest": p.Amendments[0].Change.Digest(v.n)}
+}
+
+// members hands over in slot 30 to the same sequencers but for seat 0, and then swaps the gateways and the admins.
+func (v vectors) members() object {
+	successor := sig.NewKey(sig.Seed{9})
+	seat := func(revision uint32, role wire.Role, index uint8, entry wire.Gateway) wire.Amendment {
+		change := wire.Change{Revision: revision, Seat: &wire.SeatChange{Role: role, Index: index, Gateway: entry}}
+		return wire.Amendment{Slot: 29 + wire.Slot(revision), Change: change}
+	}
+	added := wire.Gateway{Member: wire.Member{Key: sig.PublicKey{8}}, URL: "https://added.example", Quota: 1}
+	p := wire.ProvenRegistry{Amendments: []wire.Amendment{
+		seat(1, wire.RoleSequencer, 0, wire.Gateway{Member: wire.Member{Key: successor.Public()}}),
+		seat(2, wire.RoleGateway, uint8(v.n.Gateways().Size()), added), seat(3, wire.RoleGateway, 0, wire.Gateway{}),
+		{Slot: 33, Change: wire.Change{Revision: 4, Admins: &wire.Admins{Keys: []sig.PublicKey{{7}}, Threshold: 1}}},
+	}}
+	last := wire.BlockHeader{Slot: 30, View: 31, Registry: v.n.Amended(p.Amendments[0]).Registry()}
+	p.Amendments[0].Handover = &wire.FinalHeader{Header: last, Finality: v.finality(&last)}
+	p.Header = wire.BlockHeader{Slot: 40, View: 50, Registry: v.n.Amended(p.Amendments...).Registry()}
+	p.Finality = v.finality(&p.Header)
+	require.ErrorIs(v.t, v.n.Clone().Learn(&p), wire.ErrEpoch)
+	byRetired := hexOf(&p)
+
+	p.Header.View += wire.Epoch(1).Start()
+	ballot := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}.Digest(v.n)
+	p.Finality = wire.Finality{Votes: endorse(v.n.Sequencers(), ballot)}
+	require.ErrorIs(v.t, v.n.Clone().Learn(&p), wire.ErrNoQuorum)
+	withRetired := hexOf(&p)
+
+	p.Finality.Votes[0].Signature = successor.Sign(ballot)
+	require.NoError(v.t, v.n.Clone().Learn(&p))
+	return object{"proven_registry": hexOf(&p), "by_retired_committee": byRetired, "with_retired_key": withRetired}
 }
 
 // receipt saves s in a final slot. A copy with a false signature comes first in each section.

@@ -51,11 +51,10 @@ func (e *Engine) resolve(hash sig.Hash) *candidate {
 	}
 	if c.state == nil {
 		parent := e.resolve(c.block.Header.Parent)
-		if parent == nil {
+		if parent == nil || c.block.Header.View.Epoch() != e.epoch() {
 			return nil
 		}
-		var err error
-		if c.entry, c.state, err = ledger.Apply(e.cfg.Network, parent.state, c.block); err != nil {
+		if err := e.follow(c, parent); err != nil {
 			e.cfg.Log.Warn("a leader proposed an invalid block", "view", c.block.Header.View, "error", err)
 			c.invalid = true
 			return nil
@@ -131,10 +130,12 @@ func (e *Engine) commitFinalized() {
 		slices.Reverse(chain)
 		slices.Reverse(headers)
 		for i, c := range chain {
-			c.entry.Finality = wire.Finality{Descendants: headers[i+1:], Votes: d.Votes}
-			e.commit(c, d)
+			if c.entry != nil { // not a filler
+				c.entry.Finality = wire.Finality{Descendants: headers[i+1:], Votes: d.Votes}
+				e.commit(c, d)
+			}
 		}
-		e.prune(d.Ballot.View)
+		e.prune(max(d.Ballot.View, e.Final().View))
 	}
 	if e.floor > e.Final().View {
 		e.fetch.lacking = true
@@ -158,6 +159,9 @@ func (e *Engine) commit(c *candidate, by *wire.Decision) {
 		if !e.join.signing && nonce == (wire.Nonce{Sequencer: e.cfg.Self.Index, Value: e.join.nonce}) {
 			e.startSigning()
 		}
+	}
+	if handedOver(c.state, c.block.Header.View) {
+		e.handOver()
 	}
 }
 
@@ -203,12 +207,17 @@ func (e *Engine) secure() {
 	if !e.join.signing || e.fetch.lacking || (e.join.securing && len(e.adopted) == 0) {
 		return
 	}
+	e.journalAdopted()
+	e.join.securing = true
+	e.persist(func() { e.join.secured = true })
+}
+
+func (e *Engine) journalAdopted() {
 	for _, entry := range e.adopted {
 		e.journal(&entry.Block)
 		e.record.Decisions = append(e.record.Decisions, *finalizationOf(entry))
 	}
-	e.adopted, e.join.securing = nil, true
-	e.persist(func() { e.join.secured = true })
+	e.adopted = nil
 }
 
 func finalizationOf(entry *ledger.Entry) *wire.Decision {

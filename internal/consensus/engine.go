@@ -10,7 +10,7 @@
 // It departs from the paper in these ways. Decisions and blocks are fetched when they are missed, instead of being
 // broadcast. Proposals are not signed, since links are authenticated, so they need not wait for a disk. Leaders
 // that are silent or slow are skipped (leaders.go), blocks are paced (view.go), and every start begins without
-// signing (join.go).
+// signing (join.go). The committee changes between runs of the protocol, never within one (handover.go).
 package consensus
 
 import (
@@ -46,7 +46,8 @@ type Engine struct {
 	cfg       node.Config
 	host      Host
 	pool      *ledger.Pool
-	committee *wire.Committee
+	committee *wire.Committee // of the next slot
+	seated    bool            // this key is in it
 	metrics   *metrics
 
 	final     *candidate     // the last slot
@@ -82,10 +83,12 @@ func New(cfg node.Config, host Host, pool *ledger.Pool, last *ledger.Entry, afte
 	committee := cfg.Network.Sequencers()
 	e := &Engine{
 		cfg: cfg, host: host, pool: pool, committee: committee, metrics: newMetrics(cfg.Metrics),
-		final: &candidate{state: after}, floor: after.View, view: after.View + 1,
+		final: &candidate{hash: after.Hash, state: after}, floor: after.View, view: after.View + 1,
 		rounds: map[wire.View]*round{}, blocks: map[sig.Hash]*candidate{},
 		leaders: newLeaders(committee), nonces: make([]uint64, committee.Size()),
 	}
+	e.seat()
+	e.metrics.epoch.Set(float64(e.epoch()))
 	if last != nil {
 		e.finalized = finalizationOf(last)
 		e.raiseFloor(e.finalized.Ballot.View)
@@ -148,11 +151,13 @@ func (e *Engine) reached(now, moment time.Time) bool {
 func (e *Engine) Final() *ledger.State { return e.final.state }
 
 // CaughtUp reports whether the node signs, has on its disk what it lacked at its start, and is not far behind.
-func (e *Engine) CaughtUp() bool { return e.join.secured && e.floor <= e.Final().View+viewsAhead }
+func (e *Engine) CaughtUp() bool {
+	return e.seated && e.join.secured && e.floor <= e.Final().View+viewsAhead
+}
 
 // Tip returns a view at or past every one that this key voted to finalize, also on a disk since lost. It is not
 // known before the node signs.
-func (e *Engine) Tip() (wire.View, bool) { return max(e.tip, e.floor), e.join.signing }
+func (e *Engine) Tip() (wire.View, bool) { return max(e.tip, e.floor), e.join.signing && e.seated }
 
 // Timeout is how long a peer may take to answer.
 func (e *Engine) Timeout() time.Duration { return e.leaders.timeout() }

@@ -32,7 +32,7 @@ type fetching struct {
 
 // tooFar reports whether a view is too far ahead to keep anything of, and then turns to the peer who spoke of it.
 func (e *Engine) tooFar(from wire.NodeID, view wire.View) bool {
-	if view <= e.view+viewsAhead {
+	if view <= e.view+viewsAhead && view.Epoch() <= e.epoch() {
 		return false
 	}
 	e.askSoon(from)
@@ -72,7 +72,7 @@ func (e *Engine) fetchMissing(now time.Time) {
 		e.host.Fetch(peer)
 	}
 	r := e.round(e.view)
-	if stuck := !e.join.signing || r.concluded(); stuck && e.reached(now, f.resentAt.Add(pause)) {
+	if stuck := !e.join.signing || !e.votesIn(e.view) || r.concluded(); stuck && e.reached(now, f.resentAt.Add(pause)) {
 		f.resentAt, e.again = now, true
 		for i := range r.polls {
 			if p := &r.polls[i]; !p.released.IsZero() {
@@ -99,7 +99,7 @@ func (e *Engine) onAskViews(from wire.NodeID, ask *wire.AskViews) {
 	if ask.View > e.view {
 		e.askSoon(from)
 	}
-	reply := &wire.Views{Nonce: ask.Nonce, Signing: e.join.signing, Slot: e.Final().Slot}
+	reply := &wire.Views{Nonce: ask.Nonce, Signing: e.join.signing, Epoch: e.epoch(), Slot: e.Final().Slot}
 	if e.finalized != nil && e.finalized.Ballot.View >= ask.From {
 		reply.Decisions = append(reply.Decisions, *e.finalized)
 	}
@@ -165,6 +165,7 @@ func (e *Engine) onViews(from wire.NodeID, m *wire.Views) {
 		e.host.Fetch(from)
 	}
 	switch {
+	case m.Epoch > e.epoch(): // what it knows of this key's votes cannot be checked yet
 	case m.Next != 0:
 		e.askViews(m.Next, from)
 	case m.Signing:
@@ -187,7 +188,7 @@ func (e *Engine) merge(m *wire.Views) bool {
 		}
 	}
 	for _, d := range m.Decisions {
-		if e.isNews(&d) {
+		if e.isNews(&d) && d.Ballot.View.Epoch() == e.epoch() {
 			if e.committee.Verify(d.Ballot.Digest(n), d.Votes) != nil {
 				return false
 			}

@@ -91,11 +91,11 @@ func (e *Engine) recall(v *wire.Vote) {
 
 func (e *Engine) forgot(b wire.Ballot) bool {
 	r := e.rounds[b.View]
-	return b.View > e.Final().View && (r == nil || r.polls[b.Kind].own == nil)
+	return b.View > e.Final().View && e.votesIn(b.View) && (r == nil || r.polls[b.Kind].own == nil)
 }
 
 func (e *Engine) tryFallback(now time.Time) {
-	if e.join.signing {
+	if e.join.signing || !e.seated {
 		return
 	}
 	var counts [answeredJoining + 1]int

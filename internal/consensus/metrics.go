@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	view, leader, timeout, signing prometheus.Gauge
-	fetches, fallbacks             prometheus.Counter
-	nullified                      *prometheus.CounterVec
+	view, leader, timeout, signing, epoch prometheus.Gauge
+	fetches, fallbacks                    prometheus.Counter
+	nullified                             *prometheus.CounterVec
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -22,6 +22,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		view:      gauge("view", "The current view."),
+		epoch:     gauge("epoch", "How often a sequencer's key has changed, up to the last slot."),
 		leader:    gauge("leader", "The index of the current view's leader."),
 		timeout:   gauge("timeout_seconds", "How long a leader is waited for."),
 		signing:   gauge("signing", "1 once the node has joined and votes."),

@@ -47,10 +47,11 @@ func (e *Engine) runView(now time.Time) {
 			e.pace(r, parent, now)
 		}
 	}
-	if r.proposal != nil && e.join.signing && r.polls[wire.Notarize].own == nil {
+	voting := e.join.signing && e.votesIn(e.view)
+	if r.proposal != nil && voting && r.polls[wire.Notarize].own == nil {
 		e.consider(r, now)
 	}
-	if e.join.signing && !r.concluded() {
+	if voting && !r.concluded() {
 		e.watch(r, now)
 	}
 }
@@ -70,33 +71,43 @@ func (e *Engine) pace(r *round, parent *candidate, now time.Time) {
 	}
 	// Counting from when the parent was seen makes the pace independent of how far the clocks disagree.
 	r.due = latest(parent.seen.Add(pause), e.entered, e.urgentSince)
-	if e.leaders.of(e.view) != e.cfg.Self.Index || r.proposal != nil || r.polls[wire.Notarize].own != nil {
+	if e.leaders.of(e.view) != e.cfg.Self.Index || !e.votesIn(e.view) || r.proposal != nil || r.polls[wire.Notarize].own != nil {
 		return
 	}
 	if e.reached(now, parent.state.Time.Add(pause).Std()) || e.reached(now, r.due) {
-		e.propose(r, parent.state, at)
+		e.propose(r, parent, at)
 	}
 }
 
 func latest(moments ...time.Time) time.Time { return slices.MaxFunc(moments, time.Time.Compare) }
 
 func (e *Engine) urgent(parent *ledger.State, at wire.Time) bool {
-	return parent.Busy(e.cfg.Network) || slices.Max(e.nonces) != 0 || e.pool.HasWork(parent, at)
+	return handedOver(parent, e.view) || parent.Busy(e.cfg.Network) || slices.Max(e.nonces) != 0 || e.pool.HasWork(parent, at)
 }
 
-func (e *Engine) propose(r *round, parent *ledger.State, at wire.Time) {
+func (e *Engine) propose(r *round, parent *candidate, at wire.Time) {
+	proposal, entry, state := e.build(parent, at)
+	e.cfg.Send(proposal, e.committee.Nodes...)
+	c := &candidate{block: &proposal.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}
+	if entry == nil {
+		c.hash = c.block.Header.Hash()
+	}
+	e.blocks[c.hash] = c
+	r.proposal, r.proposed, r.proposedAt, r.verdict = proposal, c, c.seen, accepted
+	e.host.Turned()
+}
+
+func (e *Engine) build(parent *candidate, at wire.Time) (*wire.Proposal, *ledger.Entry, *ledger.State) {
+	if handedOver(parent.state, e.view) {
+		return &wire.Proposal{Block: *filler(parent, e.view)}, nil, parent.state
+	}
 	var nonces []wire.Nonce
 	for i, value := range e.nonces {
 		if value != 0 {
 			nonces = append(nonces, wire.Nonce{Sequencer: uint8(i), Value: value})
 		}
 	}
-	proposal, entry, state := e.pool.Build(parent, e.view, at, nonces)
-	e.cfg.Send(proposal, e.committee.Nodes...)
-	c := &candidate{block: &entry.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}
-	e.blocks[c.hash] = c
-	r.proposal, r.proposed, r.proposedAt, r.verdict = proposal, c, c.seen, accepted
-	e.host.Turned()
+	return e.pool.Build(parent.state, e.view, at, nonces)
 }
 
 // consider takes the current view's proposal as far towards a vote as it can go.

@@ -89,7 +89,7 @@ func (p *poll) has(member uint8) bool {
 
 // cast is the only place that signs. It refuses a second vote of a kind, and nullify together with finalize.
 func (e *Engine) cast(b wire.Ballot) {
-	if !e.join.signing || b.View <= e.floor {
+	if !e.join.signing || !e.votesIn(b.View) || b.View <= e.floor {
 		return
 	}
 	if r := e.round(b.View); r.polls[b.Kind].own != nil || (b.Kind != wire.Notarize && r.concluded()) {
@@ -154,7 +154,7 @@ func (e *Engine) count(p *poll, v heardVote) {
 		return
 	}
 	p.votes, p.grew = append(p.votes, v), e.cfg.Now()
-	if p.decision != nil || len(p.votes) < e.committee.Quorum {
+	if p.decision != nil || len(p.votes) < e.committee.Quorum || v.Ballot.View.Epoch() != e.epoch() {
 		return
 	}
 	var matching []*heardVote

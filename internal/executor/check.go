@@ -25,6 +25,7 @@ const (
 
 // parcel is the bytes of a section on their way to checked entries.
 type parcel struct {
+	coding wire.Coding // under which a hint has its root
 	length uint32
 	data   []byte   // until it is opened
 	root   sig.Hash // zero in a hint that is not opened
@@ -98,13 +99,13 @@ func (c *checker) startGroup() {
 	}
 	group := slices.Clone(c.closed[:count])
 	c.closed, c.closedBytes = slices.Delete(c.closed, 0, count), c.closedBytes-bytes
-	application := c.app
+	application, coding := c.app, c.cfg.Network.Coding()
 	roots, entries := make([]sig.Hash, count), make([][]resolve.Entry, count)
 	c.cfg.Work(func() {
 		first := make([][]resolve.Entry, count)
 		for i, p := range group {
 			if roots[i] = p.root; p.root == (sig.Hash{}) {
-				roots[i] = dispersal.SectionRoot(c.cfg.Network.Coding(), p.data)
+				roots[i] = dispersal.SectionRoot(coding, p.data)
 			}
 			entries[i] = split(p.data)
 			first[i] = entries[i][:pieceOf(entries[i])]
@@ -113,6 +114,7 @@ func (c *checker) startGroup() {
 	}, func() {
 		for i, p := range group {
 			p.data, p.root, p.entries, p.app, p.opened = nil, roots[i], entries[i], application, true
+			p.coding = coding
 			size := pieceOf(p.entries)
 			for rest := range slices.Chunk(p.entries[size:], max(size, 1)) {
 				c.pieces, p.pieces = append(c.pieces, piece{p, rest}), p.pieces+1

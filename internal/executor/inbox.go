@@ -29,6 +29,7 @@ const (
 
 // section is an ordered section.
 type section struct {
+	coding   wire.Coding
 	batch    sig.Hash
 	ref      wire.SectionRef
 	slotTime time.Time // by the local clock, like every time here
@@ -57,7 +58,7 @@ type inbox struct {
 
 	hints     []*parcel // by arrival; some are no longer held
 	held      int
-	heldBytes []int                // by gateway
+	heldBytes [wire.MaxMembers]int // by gateway
 	byLength  map[uint32][]*parcel // held, with no root yet, and not being tried
 	byRoot    map[sig.Hash]*parcel // held; a root covers the length too
 	untouched []*parcel            // by arrival; some are no longer untouched
@@ -66,15 +67,15 @@ type inbox struct {
 
 func newInbox(cfg node.Config, a *app.Application, f *retrieval.Fetcher, m *metrics, changed func()) *inbox {
 	in := &inbox{
-		fetcher: f, heldBytes: make([]int, cfg.Network.Gateways().Size()),
+		fetcher:  f,
 		byLength: map[uint32][]*parcel{}, byRoot: map[sig.Hash]*parcel{},
 	}
 	in.checker = checker{cfg: cfg, app: a, metrics: m, coded: in.index, changed: changed}
 	return in
 }
 
-func (in *inbox) newSection(batch sig.Hash, ref wire.SectionRef, slotTime time.Time) *section {
-	s := &section{batch: batch, ref: ref, slotTime: slotTime, fetchAt: in.cfg.Now()}
+func (in *inbox) newSection(batch *wire.OrderedBatch, ref wire.SectionRef, slotTime time.Time) *section {
+	s := &section{batch: batch.Root, coding: batch.Header.Coding, ref: ref, slotTime: slotTime, fetchAt: in.cfg.Now()}
 	if s.fetchAt.Sub(in.lastPush) < hintLateness && s.fetchAt.Sub(slotTime) < hintLateness {
 		s.fetchAt = s.fetchAt.Add(grace)
 	}
@@ -224,7 +225,7 @@ func (in *inbox) seek(s *section) {
 		return
 	}
 	if wait := s.fetchAt.Sub(in.cfg.Now()); wait <= 0 {
-		s.fetch = in.fetcher.Fetch(s.batch, s.ref, func(data []byte) { in.fetched(s, data) })
+		s.fetch = in.fetcher.Fetch(s.batch, s.coding, s.ref, func(data []byte) { in.fetched(s, data) })
 	} else if in.timer == nil {
 		in.timer = in.cfg.After(wait, func() {
 			in.timer = nil
@@ -236,7 +237,7 @@ func (in *inbox) seek(s *section) {
 // claim gives a section the hint with its root, if there is one.
 func (in *inbox) claim(s *section) bool {
 	p := in.byRoot[s.ref.Root]
-	if p == nil || p.length != s.ref.Length {
+	if p == nil || p.length != s.ref.Length || p.coding != s.coding { // under another coding a root proves nothing
 		return false
 	}
 	in.unhold(p)

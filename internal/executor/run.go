@@ -55,7 +55,7 @@ func (e *executor) deliver(p *wire.ProvenSlice) {
 		for _, ref := range batch.Header.Sections {
 			if ref.Chain == e.Self.Chain {
 				q.Batches = append(q.Batches, resolve.Batch{Index: batch.Index, Gateway: batch.Header.Lane.Gateway})
-				q.sections = append(q.sections, e.inbox.newSection(batch.Root, ref, e.clock.local(q.Time)))
+				q.sections = append(q.sections, e.inbox.newSection(batch, ref, e.clock.local(q.Time)))
 				q.bytes += int(ref.Length)
 			}
 		}

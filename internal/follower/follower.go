@@ -49,7 +49,8 @@ type Options struct {
 type Follower struct {
 	cfg    node.Config
 	opts   Options
-	keys   []sig.PairKey // with each sequencer
+	keys   []sig.PairKey   // with each sequencer
+	keyed  *wire.Committee // that keys are for
 	source int
 	head   wire.Slot
 	time   wire.Time
@@ -150,7 +151,7 @@ func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 			f.gapAt = f.head + 1
 			f.renew(true)
 		}
-	case f.proven(p) && p.Teach(f.cfg.Network) == nil:
+	case p.Teach(f.cfg.Network) == nil && f.proven(p):
 		f.accept(p)
 	case from == f.Source():
 		f.move()

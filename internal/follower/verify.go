@@ -9,11 +9,12 @@ func (f *Follower) proven(p *wire.ProvenSlice) bool {
 
 // vouched reports whether a quorum's MACs show that they voted to finalize the slice's very block.
 func (f *Follower) vouched(p *wire.ProvenSlice) bool {
-	sequencers := f.cfg.Network.Sequencers()
-	if len(p.MACs) < sequencers.Quorum {
+	sequencers, err := f.cfg.Network.SequencersOf(&p.Header)
+	if err != nil || len(p.MACs) < sequencers.Quorum {
 		return false
 	}
-	if f.keys == nil {
+	if f.keyed != sequencers {
+		f.keyed, f.keys = sequencers, nil
 		for _, member := range sequencers.Members {
 			f.keys = append(f.keys, f.cfg.Key.Pair(member.Key))
 		}

@@ -17,6 +17,7 @@ var errNoSequencers = refusal.New(refusal.Unavailable, "too few sequencers answe
 // round is one AskTip, sent after each of its reads began.
 type round struct {
 	request uint64
+	epoch   wire.Epoch
 	sent    time.Time
 	reads   []*read
 	heard   members
@@ -27,7 +28,8 @@ type round struct {
 //
 // A slot is final once a quorum voted to finalize it or a descendant. Any other quorum shares an honest member with
 // that one, whose answer is at or past the slot's view. So a quorum of answers at or below our own newest view
-// leaves no room for a final slot that we lack.
+// leaves no room for a final slot that we lack. That holds within one committee, so a round counts only if it
+// began, and ends, in the epoch of our newest slot.
 type barrier struct {
 	*Gateway
 	waiting  []*read  // for the next round
@@ -65,7 +67,8 @@ func (b *barrier) holdsReads() bool { return len(b.rounds) > 0 }
 
 func (b *barrier) start() {
 	b.request, b.started = b.request+1, b.cfg.Now()
-	b.rounds, b.waiting = append(b.rounds, &round{request: b.request, sent: b.started, reads: b.waiting}), nil
+	b.rounds = append(b.rounds, &round{request: b.request, epoch: b.net.Epoch(), sent: b.started, reads: b.waiting})
+	b.waiting = nil
 	b.cfg.Send(&wire.AskTip{Request: b.request}, b.net.Sequencers().Nodes...)
 	b.retry.set(b.pause())
 }
@@ -112,9 +115,9 @@ func (b *barrier) receive(from uint8, tip *wire.Tip) {
 }
 
 func (b *barrier) release() {
-	quorum := b.net.Sequencers().Quorum
+	quorum, epoch := b.net.Sequencers().Quorum, b.net.Epoch()
 	for last, r := range slices.Backward(b.rounds) {
-		if len(r.views) < quorum || r.views[quorum-1] > b.newest.View {
+		if len(r.views) < quorum || r.views[quorum-1] > b.newest.View || r.epoch != epoch || b.newest.View.Epoch() != epoch {
 			continue
 		}
 		for _, passed := range b.rounds[:last+1] {

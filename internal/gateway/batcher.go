@@ -43,7 +43,7 @@ type storageLink struct {
 }
 
 func newBatcher(g *Gateway) *batcher {
-	b := &batcher{Gateway: g, storing: map[sig.Hash]*batch{}, links: make([]storageLink, g.net.Storage().Size())}
+	b := &batcher{Gateway: g, storing: map[sig.Hash]*batch{}}
 	b.tick = alarm{env: g.cfg.Env, event: b.retry}
 	for class := range b.lanes {
 		b.lanes[class] = newLane(b)
@@ -74,7 +74,7 @@ func (s *batcher) disperse(b *batch, sections []dispersal.Section) {
 func (s *batcher) receive(from uint8, r *wire.Receipt) {
 	link := &s.links[from]
 	link.active, link.probes, link.full = s.cfg.Now(), 0, time.Time{}
-	if b := s.storing[r.Root]; b != nil {
+	if b := s.storing[r.Root]; b != nil && int(from) < len(b.storedAt) {
 		if b.storedAt[from].After(link.reached) {
 			link.reached = b.storedAt[from]
 		}
@@ -165,7 +165,7 @@ func (s *batcher) resendStores(node uint8) {
 	pause := s.toCertify.patience(0, leastResendPause, mostResendPause)
 	for _, l := range s.lanes {
 		for _, b := range l.pending {
-			if b.stores == nil || b.receipts.has(node) || now.Sub(b.storedAt[node]) < pause {
+			if int(node) >= len(b.stores) || b.receipts.has(node) || now.Sub(b.storedAt[node]) < pause {
 				continue
 			}
 			silent := now.Sub(link.active) >= s.toCertify.patience(link.probes, leastResendPause, mostResendPause)

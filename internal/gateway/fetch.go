@@ -91,7 +91,7 @@ func (s *fetches) rebuild(f *fetch) {
 		}
 		i := len(f.reply.Sections)
 		f.reply.Sections, f.missing = append(f.reply.Sections, Section{Chain: ref.Chain}), f.missing+1
-		f.wants = append(f.wants, s.fetcher.Fetch(f.reply.Batch.Root, ref, func(data []byte) {
+		f.wants = append(f.wants, s.fetcher.Fetch(f.reply.Batch.Root, f.reply.Batch.Header.Coding, ref, func(data []byte) {
 			f.reply.Sections[i].Data = data
 			if f.missing--; f.missing == 0 {
 				s.finish(f, nil)

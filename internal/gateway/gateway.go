@@ -29,12 +29,13 @@ type Gateway struct {
 	metrics *metrics
 	gate    gate
 
-	follower *follower.Follower // nil until the gateway has found the end of the log
-	newest   wire.BlockHeader
-	joiners  map[uint8]bool // the sequencers that have told us their newest slot
-	changes  int            // callers of Change
-	wanted   []*sliceWant
-	pulse    *pulse
+	follower    *follower.Follower // nil until the gateway has found the end of the log
+	newest      wire.BlockHeader
+	joiners     map[uint8]bool // the sequencers that have told us their newest slot
+	petitioners []*petitioner  // callers of Change
+	noted       uint32         // one more than the amendments that NoteRegistry has seen
+	wanted      []*sliceWant
+	pulse       *pulse
 
 	verifier *verifier
 	admitter *admitter
@@ -63,7 +64,7 @@ func New(cfg node.Config) (*Gateway, error) {
 	g.lookups, g.barrier, g.reads = newLookups(g), newBarrier(g), newReads(g)
 	g.fetches, g.probes, g.spans = newFetches(g), newProbes(g), newSpans(g)
 	g.courier, g.inquests = newCourier(g), newInquests(g)
-	g.noteChains()
+	g.NoteRegistry()
 	g.admitter.publish()
 	g.seek()
 	return g, nil
@@ -72,6 +73,9 @@ func New(cfg node.Config) (*Gateway, error) {
 // Receive implements node.Core.
 func (g *Gateway) Receive(from wire.NodeID, m wire.Message) {
 	g.probes.hear(from)
+	if m, ok := m.(*wire.Fitness); ok {
+		g.hearFitness(from, m)
+	}
 	switch from.Role {
 	case wire.RoleSequencer:
 		g.fromSequencer(from, m)
@@ -88,6 +92,7 @@ func (g *Gateway) fromSequencer(from wire.NodeID, m wire.Message) {
 	case *wire.ProvenSlice:
 		if g.follower != nil {
 			g.follower.Receive(from, m)
+			g.NoteRegistry() // a forged slice may come with true amendments
 		}
 	case *wire.FoundSlice:
 		if g.follower == nil {
@@ -150,10 +155,12 @@ func (g *Gateway) seek() {
 
 // join starts from the newest of enough answers that one of them is honest.
 func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
-	if p.Topic != wire.Overview || p.Verify(g.net) != nil || p.Teach(g.net) != nil {
+	if p.Topic != wire.Overview || p.Teach(g.net) != nil {
 		return
 	}
-	g.noteChains()
+	if g.NoteRegistry(); p.Verify(g.net) != nil {
+		return
+	}
 	if p.Header.Slot > g.newest.Slot {
 		g.newest = p.Header
 	}
@@ -169,7 +176,7 @@ func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
 }
 
 func (g *Gateway) deliver(p *wire.ProvenSlice) {
-	g.noteChains()
+	g.NoteRegistry()
 	previous := g.newest.Time
 	g.newest = p.Header
 	g.admitter.observe(p)

@@ -75,7 +75,10 @@ func (l *lane) seal(due time.Time) {
 		l.renew() // the sequencers may forget the lane before this batch reaches them
 	}
 	b := &batch{
-		header:  wire.BatchHeader{Lane: l.id, Sequence: l.next, LastSlot: l.newest.Slot + life, Coding: l.net.Coding()},
+		header: wire.BatchHeader{
+			Lane: l.id, Sequence: l.next, LastSlot: l.newest.Slot + life,
+			Coding: l.net.Coding(), StorageEpoch: l.net.StorageEpoch(),
+		},
 		flights: l.open, due: due, sealed: l.cfg.Now(),
 	}
 	l.metrics.batchBytes.Observe(float64(l.openBytes))
@@ -97,7 +100,7 @@ func (l *lane) seal(due time.Time) {
 		sections = cutSections(header.Coding, bodies, sizes, arena)
 		stores = dispersal.Seal(&header, sections)
 	}, func() {
-		if l.coding--; !b.gone {
+		if l.coding--; !b.gone && header.StorageEpoch == l.net.StorageEpoch() {
 			b.header, b.root, b.stores, b.arena = header, header.Root(), stores, arena
 			l.disperse(b, sections)
 		}
@@ -142,7 +145,11 @@ func (l *lane) ordered(ordered *wire.OrderedBatch, previous wire.Time) {
 func (l *lane) advance() {
 	if len(l.pending) > 0 {
 		if slot := l.newest.Slot; slot >= l.pending[0].header.LastSlot || (l.lasts > 0 && slot > l.lasts) {
+			l.cfg.Log.Info("a lane is stuck, so its submissions are batched again", "batches", len(l.pending))
+			l.metrics.stuckLanes.Inc()
 			l.startOver()
+		} else if l.pending[0].header.StorageEpoch != l.net.StorageEpoch() && l.newest.Registry == l.net.Registry() {
+			l.startOver() // the log has moved on to other storage nodes
 		}
 	}
 	l.schedule()
@@ -156,8 +163,6 @@ func (l *lane) startOver() {
 		again = append(again, b.flights...)
 	}
 	again = append(again, l.open...)
-	l.cfg.Log.Info("a lane is stuck, so its submissions are batched again", "submissions", len(again))
-	l.metrics.stuckLanes.Inc()
 	l.pending, l.open, l.openBytes = nil, nil, 0
 	l.renew()
 	for _, f := range again {

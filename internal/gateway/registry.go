@@ -17,13 +17,15 @@ const (
 	changePause = 100 * time.Millisecond
 )
 
-// noteChains gives each part its state for the chains that are new. It follows at once whenever the network has
-// learnt something, so no event sees a chain without it. Check may, and so indexes nothing that grows.
-func (g *Gateway) noteChains() {
-	a := g.admitter
-	if len(a.chains) > g.net.ChainCount() {
+// NoteRegistry gives each part its state for the chains and nodes that are new. It follows at once whenever the
+// network has learnt something, so no event sees one without it. Check may, and so indexes nothing that grows.
+func (g *Gateway) NoteRegistry() {
+	a, noted := g.admitter, g.net.Registry().Changes+1
+	if g.noted == noted {
 		return
 	}
+	g.noted = noted
+	g.batcher.links = append(g.batcher.links, make([]storageLink, g.net.Storage().Size()-len(g.batcher.links))...)
 	for id := wire.ChainID(len(a.chains)); g.net.HasChain(id); id++ {
 		a.chains = append(a.chains, chainLoad{Chain: admission.NewChain(g.net.Params)})
 		g.metrics.addChain(g.net.Chain(id).Name)
@@ -44,17 +46,16 @@ func (g *Gateway) Newest(done func(wire.Slot, *refusal.Error)) Cancel {
 }
 
 // Change takes a change that has passed Verify to the log, and answers with the slot that admitted it. A refusal
-// says that no later slot can admit it with these approvals.
+// says that no later slot can admit it with these approvals, or else that this call has not sent it on.
 func (g *Gateway) Change(c *wire.SignedChange, done func(wire.Slot, *refusal.Error)) Cancel {
 	p := &petitioner{Gateway: g, change: c, done: done}
 	switch {
 	case g.follower == nil:
 		done(0, errStarting)
-	case g.changes == maxChanges:
+	case len(g.petitioners) == maxChanges:
 		done(0, errOverloaded)
 	default:
-		g.changes++
-		p.open = true
+		g.petitioners = append(g.petitioners, p)
 		p.try()
 	}
 	return p.close
@@ -66,27 +67,33 @@ type petitioner struct {
 	change *wire.SignedChange
 	done   func(wire.Slot, *refusal.Error)
 	timer  node.Timer
-	open   bool
+	muster muster
 }
 
 func (p *petitioner) try() {
 	if slot := p.net.Admitted(&p.change.Change); slot != 0 {
 		p.close()
 		p.done(slot, nil)
-	} else if err := p.net.Allows(p.change, p.newest.Slot+1, p.newest.Time); err != nil {
+		return
+	}
+	ready, err := false, p.net.Allows(p.change, p.newest.Slot+1, p.newest.Time)
+	if err == nil {
+		ready, err = p.mustered()
+	}
+	if err != nil {
 		p.close()
 		p.done(0, refusal.New(refusal.ChangeRefused, "%v", err))
-	} else {
-		p.cfg.Send(p.change, p.net.Sequencers().Nodes...)
-		p.timer = p.cfg.After(changePause, p.try)
+		return
 	}
+	if ready {
+		p.cfg.Send(p.change, p.net.Sequencers().Nodes...)
+	}
+	p.timer = p.cfg.After(changePause, p.try)
 }
 
 func (p *petitioner) close() {
 	if p.timer != nil {
 		p.timer.Cancel()
 	}
-	if p.open {
-		p.open, p.changes = false, p.changes-1
-	}
+	p.petitioners = slices.DeleteFunc(p.petitioners, func(other *petitioner) bool { return other == p })
 }

@@ -16,10 +16,10 @@ type pendingChange struct {
 }
 
 // addChange judges a change by the registry that those before it in the block have left. The rest of the block goes
-// by the parent's.
+// by the parent's. A hand-over is its block's last change, so that its header proves just that registry.
 func (d *draft) addChange(c *wire.SignedChange) error {
 	s := d.next
-	if len(d.body.Changes) == wire.MaxBlockChanges {
+	if len(d.body.Changes) == wire.MaxBlockChanges || s.registry.Epoch() != d.n.Epoch() {
 		return ErrFull
 	}
 	if err := s.registry.Allows(c, s.Slot, s.Time); err != nil {

@@ -114,7 +114,7 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, err
 		if !slices.Equal(signers, signersOf(proposal.Receipts[i])) {
 			return nil, wire.ErrNoQuorum
 		}
-		if err := p.n.Storage().Queue(batch, wire.ReceiptDigest(p.n, root), proposal.Receipts[i]); err != nil {
+		if err := after.registry.StorageAt(after.Slot).Queue(batch, wire.ReceiptDigest(p.n, root), proposal.Receipts[i]); err != nil {
 			return nil, err
 		}
 	}

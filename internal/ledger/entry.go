@@ -65,7 +65,7 @@ func (d *draft) seal() *Entry {
 	}}
 	s.topics = append(s.topics, make([]topic, s.registry.ChainCount()+1-len(s.topics))...)
 	s.quotas.Grow(s.registry)
-	s.Hash = e.Block.Header.Hash()
+	s.Hash, s.View = e.Block.Header.Hash(), max(s.View, s.registry.Epoch().Start())
 	return e
 }
 

@@ -88,18 +88,27 @@ func (p *Pool) gatewayOf(h *wire.BatchHeader) wire.NodeID {
 func (b *pendingBatch) bytes() int { return batchBytes(&b.Header) + endorsementBytes*len(b.Receipts) }
 
 func (p *Pool) findBatch(lane wire.Lane, sequence uint64) (int, bool) {
+	if int(lane.Gateway) >= len(p.gateways) { // added by a block that is not final here yet
+		return 0, false
+	}
 	return slices.BinarySearchFunc(p.gateways[lane.Gateway], lane, func(b *pendingBatch, lane wire.Lane) int {
 		return cmp.Or(compareLanes(b.Header.Lane, lane), cmp.Compare(b.Header.Sequence, sequence))
 	})
 }
 
 func (p *Pool) obsolete(h *wire.BatchHeader) bool {
-	return h.LastSlot <= p.final.Slot || h.Sequence < p.final.nextSequence(h.Lane)
+	return h.LastSlot <= p.final.Slot || h.Sequence < p.final.nextSequence(h.Lane) ||
+		h.StorageEpoch < p.n.StorageEpoch() || p.n.Member(p.gatewayOf(h)).Vacant()
 }
 
 // AddCertificate takes a certificate from the gateway of its lane, in any order.
 func (p *Pool) AddCertificate(from wire.NodeID, cert *wire.Certificate) error {
 	h := &cert.Header
+	if h.StorageEpoch > p.n.StorageEpoch() {
+		return ErrTooFar
+	} else if h.StorageEpoch < p.n.StorageEpoch() {
+		return nil
+	}
 	if h.Check(p.n) != nil || from != p.gatewayOf(h) || len(cert.Receipts) != p.n.Storage().Quorum {
 		return ErrInvalid
 	}
@@ -149,6 +158,7 @@ func (p *Pool) dropBatches() {
 func (p *Pool) Advance(final *State) {
 	p.final, p.n = final, final.registry
 	p.chains = append(p.chains, make([][]*pendingReport, len(final.topics)-len(p.chains))...)
+	p.gateways = append(p.gateways, make([][]*pendingBatch, p.n.Gateways().Size()-len(p.gateways))...)
 	p.dropChanges()
 	p.dropBatches()
 	for chain := range p.chains {

@@ -37,9 +37,10 @@ func NewQuotas(n *wire.Network) Quotas {
 	return Quotas{make([]Bucket, n.ChainCount()), make([]Bucket, n.Gateways().Size())}
 }
 
-// Grow adds full buckets for the chains that were registered since.
+// Grow adds full buckets for the chains and gateways that were registered since.
 func (q *Quotas) Grow(n *wire.Network) {
 	q.chains = append(q.chains, make([]Bucket, n.ChainCount()-len(q.chains))...)
+	q.gateways = append(q.gateways, make([]Bucket, n.Gateways().Size()-len(q.gateways))...)
 }
 
 // Chain returns a chain's bucket, which pays for its sections.

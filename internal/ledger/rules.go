@@ -22,6 +22,7 @@ var (
 	ErrOrder    = errors.New("the view or the time does not follow the parent's")
 	ErrSequence = errors.New("the batch does not extend its lane")
 	ErrLastSlot = errors.New("the batch has expired, or its last slot is too far ahead")
+	ErrStorage  = errors.New("the batch was certified by other storage nodes than the slot's")
 	ErrLanes    = errors.New("the gateway has too many lanes")
 	ErrQuota    = errors.New("the batch is over a quota")
 	ErrReport   = errors.New("the report is too old, or does not build on its chain's last")
@@ -53,7 +54,7 @@ func newDraft(parent *State, view wire.View, at wire.Time) *draft {
 // Apply checks a block against its parent. If that was decoded, n must have learnt its registry.
 func Apply(n *wire.Network, parent *State, block *wire.Block) (*Entry, *State, error) {
 	h := &block.Header
-	if h.View <= parent.View || h.Time < parent.Time.Add(n.Params.SlotInterval()) {
+	if h.View <= parent.View || h.View.Epoch() != parent.View.Epoch() || h.Time < parent.Time.Add(n.Params.SlotInterval()) {
 		return nil, nil, ErrOrder
 	}
 	parent, err := parent.withRegistry(n)
@@ -116,6 +117,8 @@ func (d *draft) addBatch(batch wire.CertifiedBatch) error {
 	s, params, size := d.next, d.n.Params, batchBytes(h)
 	at, known := s.findLane(h.Lane)
 	switch {
+	case h.StorageEpoch != d.n.StorageEpoch():
+		return ErrStorage
 	case h.Sequence != s.nextSequence(h.Lane):
 		return ErrSequence
 	case h.LastSlot < s.Slot || h.LastSlot > s.Slot+params.BatchLife:
@@ -154,7 +157,7 @@ func (t *topic) noteWork(slot, reportAge wire.Slot) {
 }
 
 // batchBytes and reportBytes are upper bounds on the encoded sizes, cheaper than encoding.
-func batchBytes(h *wire.BatchHeader) int { return 42 + int(h.Coding.Shards) + 42*len(h.Sections) }
+func batchBytes(h *wire.BatchHeader) int { return 44 + int(h.Coding.Shards) + 42*len(h.Sections) }
 
 func reportBytes(r *wire.Report) int {
 	size := 32

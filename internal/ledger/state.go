@@ -22,7 +22,7 @@ const stateVersion = 1
 // the length of the log.
 type State struct {
 	Slot wire.Slot
-	View wire.View
+	View wire.View // the block's or, after a hand-over, the start of the next epoch
 	Time wire.Time
 	Hash sig.Hash
 

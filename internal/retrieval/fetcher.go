@@ -32,7 +32,7 @@ const (
 // that cannot be served does not hold up others. The caller bounds how many wants it has open.
 type Fetcher struct {
 	cfg      node.Config
-	coding   wire.Coding
+	seats    int // of storage that sources covers
 	sources  sources
 	requests map[uint64]*request
 	next     uint64 // numbers the requests
@@ -52,6 +52,7 @@ type Fetcher struct {
 type Want struct {
 	fetcher *Fetcher
 	batch   sig.Hash
+	coding  wire.Coding
 	ref     wire.SectionRef
 	done    func(data []byte, hold []wire.IndexedShard) // nil once the want has ended
 	rest    time.Duration
@@ -73,7 +74,7 @@ type attempt struct {
 func NewFetcher(cfg node.Config) *Fetcher {
 	metrics, prefix := promauto.With(cfg.Metrics), "harborline_"+cfg.Self.Role.String()+"_fetch_"
 	f := &Fetcher{
-		cfg: cfg, coding: cfg.Network.Coding(), requests: map[uint64]*request{},
+		cfg: cfg, requests: map[uint64]*request{},
 		next: cfg.Rand().Uint64() >> 32, turn: cfg.Rand().IntN(wire.MaxMembers),
 		flightBytes: metrics.NewGauge(prometheus.GaugeOpts{
 			Name: prefix + "flight_bytes", Help: "Bytes of the sections being fetched."}),
@@ -85,27 +86,33 @@ func NewFetcher(cfg node.Config) *Fetcher {
 			Name: prefix + "setbacks_total", Help: "Times that another storage node had to be asked.",
 		}, []string{"cause"}),
 	}
-	for _, id := range cfg.Network.Storage().Nodes {
-		if id != cfg.Self {
+	return f
+}
+
+// noteSources adds the storage nodes that are new in the registry.
+func (f *Fetcher) noteSources() {
+	for nodes := f.cfg.Network.Storage().Nodes; f.seats < len(nodes); f.seats++ {
+		if id := nodes[f.seats]; id != f.cfg.Self {
 			f.sources = append(f.sources, &source{id: id})
 		}
 	}
-	return f
 }
 
 // Fetch gets a section of a certified batch. done runs as a later event, with the section's bytes, or with nil if
 // the section is invalid. Wants start in the order given, but may end in any.
-func (f *Fetcher) Fetch(batch sig.Hash, ref wire.SectionRef, done func(section []byte)) *Want {
-	return f.want(batch, ref, func(data []byte, _ []wire.IndexedShard) { done(data) })
+func (f *Fetcher) Fetch(batch sig.Hash, coding wire.Coding, ref wire.SectionRef, done func(section []byte)) *Want {
+	return f.want(batch, coding, ref, func(data []byte, _ []wire.IndexedShard) { done(data) })
 }
 
 // FetchShard is Fetch for a storage node. done gets what RebuildShard says that the node should hold.
-func (f *Fetcher) FetchShard(batch sig.Hash, ref wire.SectionRef, done func(hold []wire.IndexedShard)) *Want {
-	return f.want(batch, ref, func(_ []byte, hold []wire.IndexedShard) { done(hold) })
+func (f *Fetcher) FetchShard(
+	batch sig.Hash, coding wire.Coding, ref wire.SectionRef, done func(hold []wire.IndexedShard),
+) *Want {
+	return f.want(batch, coding, ref, func(_ []byte, hold []wire.IndexedShard) { done(hold) })
 }
 
-func (f *Fetcher) want(batch sig.Hash, ref wire.SectionRef, done func([]byte, []wire.IndexedShard)) *Want {
-	w := &Want{fetcher: f, batch: batch, ref: ref, done: done}
+func (f *Fetcher) want(batch sig.Hash, coding wire.Coding, ref wire.SectionRef, done func([]byte, []wire.IndexedShard)) *Want {
+	w := &Want{fetcher: f, batch: batch, coding: coding, ref: ref, done: done}
 	f.enqueue(w)
 	return w
 }
@@ -149,6 +156,7 @@ func (f *Fetcher) stepSoon() {
 }
 
 func (f *Fetcher) step() {
+	f.noteSources()
 	for len(f.waiting) > 0 && f.flight < maxFlightBytes {
 		w := f.waiting[0]
 		if f.waiting[0], f.waiting = nil, f.waiting[1:]; w.done != nil {
@@ -165,9 +173,9 @@ func (f *Fetcher) step() {
 		}
 		switch a.touched = false; {
 		case a.rebuilding:
-		case len(a.shards) >= int(f.coding.Needed):
+		case len(a.shards) >= int(w.coding.Needed):
 			enough = append(enough, w)
-		case len(a.shards)+a.awaited < int(f.coding.Needed):
+		case len(a.shards)+a.awaited < int(w.coding.Needed):
 			short = append(short, w)
 		}
 	}
@@ -211,9 +219,9 @@ func (f *Fetcher) rebuild(wants []*Want) {
 	f.cfg.Work(func() {
 		for i := range jobs {
 			if job := &jobs[i]; f.cfg.Self.Role == wire.RoleStorage {
-				job.rebuilt, job.hold = dispersal.RebuildShard(f.coding, job.want.ref, job.shards, f.cfg.Self.Index)
+				job.rebuilt, job.hold = dispersal.RebuildShard(job.want.coding, job.want.ref, job.shards, f.cfg.Self.Index)
 			} else {
-				job.rebuilt = dispersal.Rebuild(f.coding, job.want.ref, job.shards)
+				job.rebuilt = dispersal.Rebuild(job.want.coding, job.want.ref, job.shards)
 			}
 		}
 	}, func() {

@@ -106,7 +106,7 @@ func (r *rig) want(count, size int) (ref wire.SectionRef, last *Want) {
 	}
 	for range count {
 		r.open++
-		last = r.fetcher.Fetch(ref.Root, ref, func(got []byte) {
+		last = r.fetcher.Fetch(ref.Root, r.Network.Coding(), ref, func(got []byte) {
 			require.Equal(r.t, data, got)
 			r.open--
 		})

@@ -32,13 +32,13 @@ type ask struct {
 // ask sends a group of wants to the best nodes that each has not tried. A suspect whose time has come is asked
 // on top of those, so that learning whether it is back delays nothing.
 func (f *Fetcher) ask(wants []*Want) {
-	now, needed := f.cfg.Now(), int(f.coding.Needed)
+	now := f.cfg.Now()
 	if len(f.sources) > 0 {
-		f.turn += needed
+		f.turn += int(wants[0].coding.Needed)
 		for _, s := range f.sources.ranked(f.turn) {
 			r := &request{source: s, relied: true}
 			for _, w := range wants {
-				if a := w.attempt; len(a.shards)+a.awaited < needed+a.spare {
+				if a := w.attempt; len(a.shards)+a.awaited < int(w.coding.Needed)+a.spare {
 					r.add(w)
 				}
 			}
@@ -56,11 +56,11 @@ func (f *Fetcher) ask(wants []*Want) {
 	}
 }
 
-// add includes a want, unless its attempt has asked this node already.
+// add includes a want, unless its attempt has asked this node already, or the node was added after its batch.
 func (r *request) add(w *Want) {
 	a, index := w.attempt, r.source.id.Index
 	word, bit := &a.asked[index/64], uint64(1)<<(index%64)
-	if *word&bit != 0 {
+	if *word&bit != 0 || index >= w.coding.Shards {
 		return
 	}
 	if *word |= bit; r.relied {
@@ -142,9 +142,9 @@ func (f *Fetcher) Receive(from wire.NodeID, m *wire.Shards) {
 
 // take adds shards to an attempt that is still on, and reports whether their number and size are right.
 func (f *Fetcher) take(s *source, to ask, shards []wire.IndexedShard) bool {
-	size := dispersal.ShardBytes(f.coding, to.want.ref.Length)
+	size := dispersal.ShardBytes(to.want.coding, to.want.ref.Length)
 	for i, shard := range shards {
-		if len(shard.Data) != size || i >= int(f.coding.Needed) {
+		if len(shard.Data) != size || i >= int(to.want.coding.Needed) {
 			return false
 		}
 	}

@@ -68,6 +68,9 @@ func (h *history) receive(from wire.NodeID, m *wire.History) {
 	if h.verifying[from.Index] {
 		return
 	}
+	// The slots of a later epoch can be verified only once its hand-over has been adopted.
+	epoch := h.cfg.Network.Epoch()
+	m.Slots = slices.DeleteFunc(m.Slots, func(f wire.FinalBlock) bool { return f.Block.Header.View.Epoch() > epoch })
 	slots := slotsAfter(h.store.state, m.Slots)
 	if from == h.asked {
 		if h.asked, h.askedAt = (wire.NodeID{}), (time.Time{}); len(slots) > 0 {

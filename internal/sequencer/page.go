@@ -101,7 +101,7 @@ func (f *pageFile) close() error { return errors.Join(f.log.Close(), f.index.Clo
 func (f *pageFile) write(pages []*page) (err error) {
 	positions := make([]disklog.Position, len(pages))
 	for i, p := range pages {
-		if err := f.registry.save(p.state.Registry()); err != nil {
+		if err := f.registry.save(f.n); err != nil {
 			return err
 		}
 		records := [][]byte{codec.Encode(p.base)}

@@ -2,12 +2,14 @@ package sequencer
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
@@ -29,11 +31,25 @@ func newRegistryFile(cfg node.Config) *registryFile {
 	return &registryFile{fs: cfg.FS, path: cfg.FS.PathJoin(cfg.Dir, registryName)}
 }
 
-func storedAmendments(list *[]wire.Amendment) codec.Func {
+func storedRegistry(p *wire.ProvenRegistry) codec.Func {
 	return func(c *codec.Coder) {
 		c.Version(registryVersion)
-		codec.List(c, list, wire.MaxList)
+		p.Code(c)
 	}
+}
+
+// learn teaches the node's network the registry of a slot, so that it can prove each hand-over. The state is that
+// after the slot, or a later one.
+func learn(n *wire.Network, entry *ledger.Entry, state *ledger.State) error {
+	header := &entry.Block.Header
+	if header.Registry.Changes <= n.Registry().Changes {
+		return nil
+	}
+	amendments := state.Registry().Amendments()[:header.Registry.Changes]
+	if err := n.Learn(&wire.ProvenRegistry{Header: *header, Finality: entry.Finality, Amendments: amendments}); err != nil {
+		return fmt.Errorf("the registry of the final slot %d: %w", header.Slot, err)
+	}
+	return nil
 }
 
 // load teaches n the stored amendments.
@@ -44,20 +60,19 @@ func (f *registryFile) load(n *wire.Network) error {
 	} else if err != nil {
 		return err
 	}
-	var list []wire.Amendment
-	if err := codec.Decode(data, storedAmendments(&list)); err != nil {
+	proven := new(wire.ProvenRegistry)
+	if err := codec.Decode(data, storedRegistry(proven)); err != nil {
 		return err
 	}
-	f.saved = uint32(len(list))
-	n.Adopt(n.After(0).Amended(list...))
-	return nil
+	f.saved = proven.Header.Registry.Changes
+	return n.Learn(proven)
 }
 
 func (f *registryFile) save(n *wire.Network) error {
-	list := n.Amendments()
-	if uint32(len(list)) <= f.saved {
+	if n.Registry().Changes <= f.saved {
 		return nil
 	}
-	f.saved = uint32(len(list)) // a failure stops the node
-	return disklog.WriteFile(f.fs, f.path, codec.Encode(storedAmendments(&list)))
+	proven := n.Prove(0)
+	f.saved = proven.Header.Registry.Changes // a failure stops the node
+	return disklog.WriteFile(f.fs, f.path, codec.Encode(storedRegistry(proven)))
 }

@@ -85,6 +85,10 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 		if m.Slot != 0 || s.Ready() {
 			s.feed.findSlice(from, m)
 		}
+	case *wire.AskFitness:
+		if s.Ready() {
+			s.cfg.Send(&wire.Fitness{Request: m.Request}, from)
+		}
 	case *wire.AskTip:
 		if view, known := s.engine.Tip(); known {
 			s.cfg.Send(&wire.Tip{Request: m.Request, View: view}, from)
@@ -148,7 +152,10 @@ func (s *sequencer) Check(p *wire.Proposal, after *ledger.State, done func(valid
 
 // Commit implements consensus.Host.
 func (s *sequencer) Commit(entry *ledger.Entry, after *ledger.State) {
-	s.cfg.Network.Adopt(after.Registry())
+	if err := learn(s.cfg.Network, entry, after); err != nil {
+		s.cfg.Stop(err)
+		return
+	}
 	s.store.append(entry, after)
 	s.feed.publish()
 	s.pool.Advance(after)

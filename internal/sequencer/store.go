@@ -63,7 +63,11 @@ func openStore(cfg node.Config, m *metrics) (*store, error) {
 			return nil, errors.Join(err, file.close())
 		}
 	}
-	cfg.Network.Adopt(s.state.Registry())
+	for i := 0; s.last != nil && i < pageSlots; i++ { // in case the registry's file was lost
+		if err := learn(cfg.Network, s.cache[0].entries[i], s.state); err != nil {
+			return nil, errors.Join(err, file.close())
+		}
+	}
 	s.open = newPage(s.state)
 	return s, nil
 }

@@ -20,6 +20,9 @@ type gathering struct {
 // gather is called just before a gateway's batch is written.
 func (n *Node) gather(gateway uint8) {
 	g, now, interval := &n.gathering, n.cfg.Now(), n.cfg.Network.Params.SlotInterval()
+	for len(g.arrived) <= int(gateway) {
+		g.arrived = append(g.arrived, time.Time{})
+	}
 	g.arrived[gateway] = now
 	for _, last := range g.arrived {
 		if age := now.Sub(last); age > interval/2 && age < 3*interval/2 {

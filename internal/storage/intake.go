@@ -27,12 +27,12 @@ const (
 // intake is the batches that are not settled.
 type intake struct {
 	recent map[sig.Hash]*batch
-	inLog  []*batch // in the log's order; a superset of recent
-	shares []share  // by gateway
+	inLog  []*batch               // in the log's order; a superset of recent
+	shares [wire.MaxMembers]share // by gateway
 }
 
-func newIntake(network *wire.Network) intake {
-	return intake{recent: map[sig.Hash]*batch{}, shares: make([]share, network.Gateways().Size())}
+func newIntake() intake {
+	return intake{recent: map[sig.Hash]*batch{}}
 }
 
 // share is what one gateway has in the intake.
@@ -191,7 +191,7 @@ func (n *Node) restore() (err error) {
 		}
 	}
 	n.warnOfIndex(err)
-	n.intake, n.books.damages = newIntake(n.cfg.Network), nil
+	n.intake, n.books.damages = newIntake(), nil
 	if n.index, err = newIndex(n.cfg, n.index, n.log.End()); err != nil {
 		return indexError(err)
 	}

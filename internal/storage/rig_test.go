@@ -237,7 +237,7 @@ func (r *rig) readBack(from ...int) {
 		for i, ref := range b.stores[0].Header.Sections {
 			if b.slot != 0 {
 				open++
-				r.fetcher.Fetch(b.root, ref, func(data []byte) {
+				r.fetcher.Fetch(b.root, r.Network.Coding(), ref, func(data []byte) {
 					require.Equal(r.t, b.sections[i].Data, data)
 					open--
 				})

@@ -67,6 +67,9 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 	}
 	for i := range p.Slice.Batches {
 		ordered := &p.Slice.Batches[i]
+		if n.cfg.Self.Index >= ordered.Header.Coding.Shards {
+			continue // it was coded before this seat was added
+		}
 		signed := slices.Contains(ordered.Signers, n.cfg.Self.Index)
 		d := debt{slot: p.Header.Slot, root: ordered.Root, lost: signed, header: &ordered.Header}
 		k.ordered = append(k.ordered, d)

@@ -23,7 +23,7 @@ type standing struct {
 	// node may have signed for any batch up to this slot, and needs them all before it signs.
 	rebuildTo wire.Slot
 	signing   bool
-	peers     []peer
+	peers     [wire.MaxMembers]peer
 }
 
 type peer struct {
@@ -40,10 +40,13 @@ func (n *Node) askNewest() {
 }
 
 func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
-	if from.Role != wire.RoleSequencer || p.Topic != wire.Overview || p.Verify(n.cfg.Network) != nil {
+	if from.Role != wire.RoleSequencer || p.Topic != wire.Overview {
 		return
 	}
-	_ = p.Teach(n.cfg.Network) // so that new chains' batches are stored while it catches up; the follower has the last word
+	// Teaching also lets it store the batches of new chains while it catches up.
+	if p.Teach(n.cfg.Network) != nil || p.Verify(n.cfg.Network) != nil {
+		return
+	}
 	s := &n.standing
 	s.newest = max(s.newest, p.Header.Slot)
 	if s.placed {
@@ -115,7 +118,7 @@ func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
 // has at least that many shards. Younger batches have their certificates.
 func (n *Node) redundancy() (shards int) {
 	due := max(n.heads[len(n.heads)-1], n.standing.target)
-	for _, p := range n.standing.peers {
+	for _, p := range n.standing.peers[:n.cfg.Network.Storage().Size()] {
 		if p.complete >= due && n.cfg.Now().Sub(p.heard) < peerSilence {
 			shards++
 		}

@@ -59,11 +59,9 @@ type Node struct {
 // Start builds a storage node from its disk.
 func Start(cfg node.Config) (node.Core, error) {
 	n := &Node{cfg: cfg, metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg)}
-	n.intake = newIntake(cfg.Network)
-	n.gathering.arrived = make([]time.Time, cfg.Network.Gateways().Size())
+	n.intake = newIntake()
 	n.server.queued = map[wire.NodeID]int{}
 	n.repairs.byRoot = map[sig.Hash]*repair{}
-	n.standing.peers = make([]peer, cfg.Network.Storage().Size())
 
 	var err error
 	n.log, err = disklog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "shards"), disklog.Options{ZeroAhead: zeroAhead})
@@ -112,6 +110,10 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 		n.follower.Receive(from, m)
 	case *wire.FoundSlice:
 		n.foundSlice(from, &m.ProvenSlice)
+	case *wire.AskFitness:
+		if n.Ready() && n.books.complete >= m.Slot {
+			n.cfg.Send(&wire.Fitness{Request: m.Request}, from)
+		}
 	case *wire.Holdings:
 		n.hearHoldings(from, m)
 	}

@@ -29,7 +29,9 @@ type BatchHeader struct {
 	Sequence uint64 // from 0 in each lane
 	LastSlot Slot   // no later slot may order it
 	Coding   Coding
-	Sections []SectionRef // by ascending chain
+	// StorageEpoch names the storage nodes that sign for it. No slot with other ones may order it.
+	StorageEpoch uint32
+	Sections     []SectionRef // by ascending chain
 }
 
 // Certificate proves that a quorum of storage nodes have their shards of a batch on disk. Gateways send it to
@@ -52,7 +54,7 @@ func (h *BatchHeader) Length() (total uint64) {
 
 // Check holds the header to the registry and the limits.
 func (h *BatchHeader) Check(n *Network) error {
-	if int(h.Lane.Gateway) >= n.Gateways().Size() || h.Coding != n.Coding() {
+	if n.Member(NodeID{Role: RoleGateway, Index: h.Lane.Gateway}).Vacant() || h.Coding != n.Coding() {
 		return errors.New("the batch names an unknown gateway or another coding than the network's")
 	}
 	if len(h.Sections) == 0 || h.Length() > MaxBatchBytes {
@@ -91,6 +93,7 @@ func (h *BatchHeader) Code(c *codec.Coder) {
 	codec.Uint(c, &h.LastSlot)
 	codec.Uint(c, &h.Coding.Needed)
 	codec.Uint(c, &h.Coding.Shards)
+	codec.Uint(c, &h.StorageEpoch)
 	codec.List(c, &h.Sections, MaxChains)
 }
 

@@ -26,22 +26,29 @@ const (
 var (
 	ErrChange   = errors.New("the registry cannot take the change")
 	ErrApproval = errors.New("the change lacks an approval")
+	ErrQuorum   = errors.New("it would break a quorum")
 )
 
 var hostAndPort = regexp.MustCompile(`^[!-~]+:[0-9]{1,5}$`)
 
-// changeOfChain is the one kind of change. Other parts of the registry would take further numbers.
-const changeOfChain = 1
+// The kinds of change.
+const changeOfChain, changeOfSeat, changeOfAdmins uint8 = 1, 2, 3
 
-// Change gives a chain a new entry in the registry, or registers it under the next ChainID if its name is new.
+// Change has one of Chain, Seat and Admins. The first gives a chain a new entry in the registry, or registers it under
+// the next ChainID if its name is new.
 type Change struct {
-	// Revision is 0 for a registration, and then counts the chain's changes. So a change applies at most once, and
-	// only to the entry that its signers saw.
+	// Revision is 0 for a registration, and then counts the chain's changes. Those of seats and admins share one
+	// count, from 1. So a change applies at most once, and only to the entry that its signers saw.
 	Revision uint32 `json:"revision"`
 	// Expiry is the last slot time at which the log may admit it.
-	Expiry Time  `json:"expiry"`
-	Chain  Chain `json:"chain"`
+	Expiry Time        `json:"expiry"`
+	Chain  Chain       `json:"chain,omitzero"`
+	Seat   *SeatChange `json:"seat,omitempty"`
+	Admins *Admins     `json:"admins,omitempty"`
 }
+
+// OfChain reports whether it is a chain that changes.
+func (c *Change) OfChain() bool { return c.Seat == nil && c.Admins == nil }
 
 // Digest is what the owner and the admins sign.
 func (c *Change) Digest(n *Network) sig.Hash { return n.Digest("harborline/change/1", c) }
@@ -85,6 +92,12 @@ func (n *Network) Allows(s *SignedChange, slot Slot, now Time) error {
 	r, c := n.roster.Load(), &s.Change
 	if c.Expiry < now {
 		return fmt.Errorf("%w: it has expired", ErrChange)
+	}
+	if !c.OfChain() {
+		if err := r.checkLineup(c); err != nil {
+			return fmt.Errorf("%w: %w", ErrChange, err)
+		}
+		return n.checkAdmins(s, "a change of members")
 	}
 	old := r.named(c.Chain.Name)
 	err := r.checkRoom(old, c)
@@ -191,28 +204,55 @@ func (n *Network) checkApprovals(old *entry, s *SignedChange) error {
 	if owning.Owned() && !s.approvedBy(owning.Owner) {
 		return fmt.Errorf("%w: that of the owner, %s", ErrApproval, owning.Owner)
 	}
-	policy, have := n.Genesis.Admins, 0
+	if admins == "" {
+		return nil
+	}
+	return n.checkAdmins(s, admins)
+}
+
+func (n *Network) checkAdmins(s *SignedChange, what string) error {
+	policy, have := n.Admins(), 0
 	for _, key := range policy.Keys {
 		if s.approvedBy(key) {
 			have++
 		}
 	}
 	switch {
-	case admins == "":
 	case policy.Threshold == 0:
-		return fmt.Errorf("%w: %s needs the admins, and this network has none", ErrApproval, admins)
+		return fmt.Errorf("%w: %s needs the admins, and this network has none", ErrApproval, what)
 	case have < int(policy.Threshold):
-		return fmt.Errorf("%w: %s needs %d of the admins, and has %d", ErrApproval, admins, policy.Threshold, have)
+		return fmt.Errorf("%w: %s needs %d of the admins, and has %d", ErrApproval, what, policy.Threshold, have)
 	}
 	return nil
 }
 
 // Code implements codec.Value.
 func (c *Change) Code(coder *codec.Coder) {
-	coder.Version(changeOfChain)
+	kind := changeOfChain
+	if c.Admins != nil {
+		kind = changeOfAdmins
+	} else if c.Seat != nil {
+		kind = changeOfSeat
+	}
+	codec.Uint(coder, &kind)
 	codec.Uint(coder, &c.Revision)
 	codec.Uint(coder, &c.Expiry)
-	c.Chain.Code(coder)
+	switch kind {
+	case changeOfChain:
+		c.Chain.Code(coder)
+	case changeOfSeat:
+		if coder.Decoding() {
+			c.Seat = new(SeatChange)
+		}
+		c.Seat.Code(coder)
+	case changeOfAdmins:
+		if coder.Decoding() {
+			c.Admins = new(Admins)
+		}
+		c.Admins.Code(coder)
+	default:
+		coder.Fail("unknown kind of change")
+	}
 }
 
 // Code implements codec.Value.

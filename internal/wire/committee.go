@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"harborline.example/harborline/internal/codec"
@@ -22,6 +23,20 @@ const (
 
 func (r Role) String() string {
 	return [...]string{"", "sequencer", "storage", "gateway", "executor"}[r]
+}
+
+// MarshalText writes the role's name.
+func (r Role) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText reads a role's name.
+func (r *Role) UnmarshalText(text []byte) error {
+	for *r = RoleSequencer; *r <= RoleExecutor; *r++ {
+		if r.String() == string(text) {
+			return nil
+		}
+	}
+	*r = 0
+	return fmt.Errorf("%q is not a role", text)
 }
 
 // NodeID is a node's seat in the registry. Chain is zero unless the node is an executor.
@@ -56,9 +71,12 @@ type Committee struct {
 // ErrNoQuorum says that signatures do not speak for their committee.
 var ErrNoQuorum = errors.New("the signatures are not a valid quorum")
 
+// QuorumOf is the quorum of so many sequencers or storage nodes.
+func QuorumOf(size int) int { return size - (size-1)/3 }
+
 func newCommittee(role Role, chain ChainID, members []Member) *Committee {
 	n := len(members)
-	c := &Committee{Members: members, Quorum: n - (n-1)/3}
+	c := &Committee{Members: members, Quorum: QuorumOf(n)}
 	if role == RoleExecutor {
 		c.Quorum = n/2 + 1
 	}
@@ -71,6 +89,11 @@ func newCommittee(role Role, chain ChainID, members []Member) *Committee {
 
 // Size is the number of members.
 func (c *Committee) Size() int { return len(c.Nodes) }
+
+// Held lists the seats that are not vacant.
+func (c *Committee) Held() []NodeID {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(id NodeID) bool { return c.Members[id.Index].Vacant() })
+}
 
 // Faults is how many members may lie.
 func (c *Committee) Faults() int { return c.Size() - c.Quorum }

@@ -85,8 +85,9 @@ type AskViews struct {
 type Views struct {
 	Nonce     uint64 // the asker's
 	Signing   bool
-	Slot      Slot // the sender's last
-	Next      View // if not zero, the answer stopped short of this view
+	Epoch     Epoch // in which the sender votes
+	Slot      Slot  // the sender's last
+	Next      View  // if not zero, the answer stopped short of this view
 	Decisions []Decision
 	Blocks    []Block // by ascending view
 	Votes     []Vote  // the asker's own, if it is joining
@@ -176,6 +177,7 @@ func (a *AskViews) Code(c *codec.Coder) {
 func (v *Views) Code(c *codec.Coder) {
 	codec.Uint(c, &v.Nonce)
 	c.Bool(&v.Signing)
+	codec.Uint(c, &v.Epoch)
 	codec.Uint(c, &v.Slot)
 	codec.Uint(c, &v.Next)
 	codec.List(c, &v.Decisions, MaxViewsAtOnce)

@@ -27,8 +27,7 @@ type Network struct {
 	Genesis *Genesis
 	Params  Params
 
-	sequencers, storage, gateways *Committee
-	roster                        atomic.Pointer[roster]
+	roster atomic.Pointer[roster]
 }
 
 var chainName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,62}$`)
@@ -55,17 +54,8 @@ func NewNetwork(g *Genesis) (*Network, error) {
 	if err := errors.Join(codec.Decode(codec.Encode(g), new(Genesis)), g.Params.check(), g.Admins.check()); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	var gateways []Member
-	for _, gateway := range g.Gateways {
-		gateways = append(gateways, gateway.Member)
-	}
-	n := &Network{
-		ID: sig.Digest("harborline/genesis/1", g), Genesis: g, Params: g.Params,
-		sequencers: newCommittee(RoleSequencer, 0, g.Sequencers),
-		storage:    newCommittee(RoleStorage, 0, g.Storage),
-		gateways:   newCommittee(RoleGateway, 0, gateways),
-	}
-	n.roster.Store(&roster{names: map[string]ChainID{}, seats: map[sig.PublicKey]NodeID{}})
+	n := &Network{ID: sig.Digest("harborline/genesis/1", g), Genesis: g, Params: g.Params}
+	n.roster.Store(newRoster(firstLineup(g)))
 	if err := n.seatMembers(); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
@@ -73,8 +63,9 @@ func NewNetwork(g *Genesis) (*Network, error) {
 }
 
 func (n *Network) committees() []*Committee {
-	all := []*Committee{n.sequencers, n.storage, n.gateways}
-	for _, e := range n.roster.Load().chains {
+	r := n.roster.Load()
+	all := slices.Clone(r.lineup.committees[RoleSequencer:])
+	for _, e := range r.chains {
 		all = append(all, e.committee)
 	}
 	return all
@@ -87,10 +78,11 @@ func (n *Network) seatMembers() error {
 			return errors.New("each role needs at least one node")
 		}
 		for i, member := range committee.Members {
-			if other, taken := r.seats[member.Key]; taken {
-				return fmt.Errorf("%s and %s share a key", n.Name(other), n.Name(committee.Nodes[i]))
+			if other, seated := r.seats[member.Key]; !seated {
+				return fmt.Errorf("%s needs a key", n.Name(committee.Nodes[i]))
+			} else if other != committee.Nodes[i] {
+				return fmt.Errorf("%s and %s share a key", n.Name(committee.Nodes[i]), n.Name(other))
 			}
-			r.seats[member.Key] = committee.Nodes[i]
 		}
 	}
 	for _, chain := range n.Genesis.Chains {
@@ -131,16 +123,16 @@ func (p Params) check() error {
 func (n *Network) Digest(tag string, v codec.Value) sig.Hash { return sig.Digest(tag, &n.ID, v) }
 
 // Sequencers returns the committee that orders.
-func (n *Network) Sequencers() *Committee { return n.sequencers }
+func (n *Network) Sequencers() *Committee { return n.lineup().committees[RoleSequencer] }
 
 // Storage returns the committee that stores.
-func (n *Network) Storage() *Committee { return n.storage }
+func (n *Network) Storage() *Committee { return n.lineup().committees[RoleStorage] }
 
-// Gateways returns the gateways. They sign nothing together.
-func (n *Network) Gateways() *Committee { return n.gateways }
+// Gateways returns the gateways. They sign nothing together, and some of their seats may be vacant.
+func (n *Network) Gateways() *Committee { return n.lineup().committees[RoleGateway] }
 
 // Gateway returns a gateway's entry in the registry.
-func (n *Network) Gateway(index uint8) *Gateway { return &n.Genesis.Gateways[index] }
+func (n *Network) Gateway(index uint8) *Gateway { return &n.lineup().gateways[index] }
 
 // ChainCount is the highest ChainID.
 func (n *Network) ChainCount() int { return len(n.roster.Load().chains) }
@@ -160,16 +152,18 @@ func (n *Network) ChainNamed(name string) (ChainID, bool) {
 	return id, ok
 }
 
-// Coding is how the storage committee codes a section: any f+1 of its n shards rebuild it.
+// Coding is how the storage committee codes a new section: any f+1 of its n shards rebuild it. An ordered section
+// keeps the coding in its batch's header.
 func (n *Network) Coding() Coding {
-	return Coding{Needed: uint8(n.storage.Faults() + 1), Shards: uint8(n.storage.Size())}
+	storage := n.Storage()
+	return Coding{Needed: uint8(storage.Faults() + 1), Shards: uint8(storage.Size())}
 }
 
-// Nodes lists every seat.
+// Nodes lists every seat that is held.
 func (n *Network) Nodes() []NodeID {
 	var nodes []NodeID
 	for _, committee := range n.committees() {
-		nodes = append(nodes, committee.Nodes...)
+		nodes = append(nodes, committee.Held()...)
 	}
 	return nodes
 }
@@ -185,7 +179,7 @@ func (n *Network) Member(id NodeID) Member {
 	if id.Role == RoleExecutor {
 		return n.Executors(id.Chain).Members[id.Index]
 	}
-	return [...]*Committee{RoleSequencer: n.sequencers, RoleStorage: n.storage, RoleGateway: n.gateways}[id.Role].Members[id.Index]
+	return n.lineup().entry(id).Member
 }
 
 // Name is how people write a seat: "storage:4" or "executor:payments-0:2".

@@ -20,7 +20,8 @@ type Genesis struct {
 	Admins Admins `json:"admins,omitzero"`
 }
 
-// Admins is the network's policy: so many of these keys must approve a new chain. Without keys, none is admitted.
+// Admins is the network's policy: so many of these keys must approve a new chain or a change of members.
+// Without keys, none is admitted.
 type Admins struct {
 	Keys      []sig.PublicKey `json:"keys"`
 	Threshold uint8           `json:"threshold"`
@@ -141,8 +142,7 @@ func (g *Genesis) Code(c *codec.Coder) {
 	c.String(&g.Name, MaxNameBytes)
 	g.Params.Code(c)
 	g.Registry.Code(c)
-	codec.List(c, &g.Admins.Keys, MaxAdmins)
-	codec.Uint(c, &g.Admins.Threshold)
+	g.Admins.Code(c)
 	if c.Decoding() {
 		g.Version = GenesisVersion
 	}

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"errors"
 	"maps"
 	"slices"
 
@@ -13,6 +12,8 @@ import (
 type Amendment struct {
 	Slot   Slot
 	Change Change
+	// Handover proves the slot final, if the change ends an epoch and was learnt. No digest covers it.
+	Handover *FinalHeader
 }
 
 // RegistryRef commits to a registry: the genesis, and so many amendments. The zero value is the genesis alone.
@@ -22,18 +23,8 @@ type RegistryRef struct {
 }
 
 func (r RegistryRef) after(a *Amendment) RegistryRef {
-	return RegistryRef{r.Changes + 1, sig.Digest("harborline/registry/1", &r.Digest, a)}
+	return RegistryRef{r.Changes + 1, sig.Digest("harborline/registry/1", &r.Digest, codec.Func(a.codeAdmitted))}
 }
-
-// ProvenRegistry brings a client's registry up to that of a final block.
-type ProvenRegistry struct {
-	Header     BlockHeader
-	Finality   Finality
-	Amendments []Amendment // the last so many of those that the header commits to
-}
-
-// ErrRegistryGap says that a header commits to amendments that are neither known nor given.
-var ErrRegistryGap = errors.New("the amendments do not lead to the header's registry")
 
 // roster is the part of the registry that changes, with its history. It is not written once a Network holds it.
 type roster struct {
@@ -41,19 +32,25 @@ type roster struct {
 	amendments []Amendment
 	bytes      int      // of their changes
 	chains     []*entry // the newest of each
+	lineup     *lineup
 	names      map[string]ChainID
 	seats      map[sig.PublicKey]NodeID
-	proof      *ProvenRegistry // of ref, without amendments; nil unless the roster was learnt
+	proof      *FinalHeader // of ref; nil unless the roster was learnt
+}
+
+// version places a revision in the registry's history.
+type version struct {
+	revision uint32
+	admitted Slot        // 0 for the genesis
+	ref      RegistryRef // of the registry that it completed
+	bytes    int         // of that registry's changes
 }
 
 // entry is one revision of a chain.
 type entry struct {
 	Chain
+	version
 	committee *Committee
-	revision  uint32
-	admitted  Slot        // 0 for the genesis
-	ref       RegistryRef // of the registry that it completed
-	bytes     int         // of that registry's changes
 	before    *entry
 }
 
@@ -105,7 +102,7 @@ func (r *roster) put(e *entry) {
 
 func (r *roster) clone() *roster {
 	return &roster{
-		ref: r.ref, amendments: slices.Clip(r.amendments), bytes: r.bytes,
+		ref: r.ref, amendments: slices.Clip(r.amendments), bytes: r.bytes, lineup: r.lineup,
 		chains: slices.Clone(r.chains), names: maps.Clone(r.names), seats: maps.Clone(r.seats),
 	}
 }
@@ -115,19 +112,32 @@ func (r *roster) amended(list []Amendment) *roster {
 	for _, a := range list {
 		next.ref, next.amendments = next.ref.after(&a), append(next.amendments, a)
 		next.bytes += len(codec.Encode(&a.Change))
-		next.put(&entry{
-			Chain: a.Change.Chain, revision: a.Change.Revision, admitted: a.Slot, ref: next.ref, bytes: next.bytes,
-			before: next.named(a.Change.Chain.Name),
-		})
+		v := version{revision: a.Change.Revision, admitted: a.Slot, ref: next.ref, bytes: next.bytes}
+		if a.Change.OfChain() {
+			next.put(&entry{Chain: a.Change.Chain, version: v, before: next.named(a.Change.Chain.Name)})
+		} else {
+			next.putLineup(next.lineup.changed(&a.Change, v))
+		}
 	}
 	return next
 }
 
-func (n *Network) with(r *roster) *Network {
-	other := &Network{
-		ID: n.ID, Genesis: n.Genesis, Params: n.Params,
-		sequencers: n.sequencers, storage: n.storage, gateways: n.gateways,
+func (r *roster) putLineup(l *lineup) {
+	if r.lineup != nil {
+		r.lineup.each(func(_ NodeID, m Member) { delete(r.seats, m.Key) })
 	}
+	r.lineup = l
+	l.each(func(id NodeID, m Member) { r.seats[m.Key] = id })
+}
+
+func newRoster(l *lineup) *roster {
+	r := &roster{ref: l.ref, bytes: l.bytes, names: map[string]ChainID{}, seats: map[sig.PublicKey]NodeID{}}
+	r.putLineup(l)
+	return r
+}
+
+func (n *Network) with(r *roster) *Network {
+	other := &Network{ID: n.ID, Genesis: n.Genesis, Params: n.Params}
 	other.roster.Store(r)
 	return other
 }
@@ -144,8 +154,7 @@ func (n *Network) After(slot Slot) *Network {
 	if count := len(r.amendments); count == 0 || r.amendments[count-1].Slot <= slot {
 		return n.with(r)
 	}
-	past := &roster{names: map[string]ChainID{}, seats: maps.Clone(r.seats)}
-	maps.DeleteFunc(past.seats, func(_ sig.PublicKey, id NodeID) bool { return id.Role == RoleExecutor })
+	past := newRoster(r.lineup.at(slot + 1))
 	for _, e := range r.chains {
 		if e = e.at(slot + 1); e == nil {
 			break
@@ -167,43 +176,6 @@ func (n *Network) Adopt(other *Network) {
 	}
 }
 
-// Learn verifies a registry, and adopts it unless n's is as new.
-func (n *Network) Learn(p *ProvenRegistry) error {
-	if p.Header.Registry.Changes <= n.Registry().Changes {
-		return nil
-	}
-	if err := p.Finality.Verify(n, &p.Header); err != nil {
-		return err
-	}
-	r, want := n.roster.Load(), p.Header.Registry
-	missing := int(want.Changes) - int(r.ref.Changes)
-	if missing <= 0 {
-		return nil
-	} else if missing > len(p.Amendments) {
-		return ErrRegistryGap
-	}
-	list, ref := p.Amendments[len(p.Amendments)-missing:], r.ref
-	for i := range list {
-		ref = ref.after(&list[i])
-	}
-	if ref != want {
-		return ErrRegistryGap
-	}
-	next := r.amended(list)
-	next.proof = &ProvenRegistry{Header: p.Header, Finality: p.Finality}
-	n.Adopt(n.with(next))
-	return nil
-}
-
-// Prove returns what Learn needs if it has so many amendments already. It returns nil if n has learnt no more.
-func (n *Network) Prove(known uint32) *ProvenRegistry {
-	r := n.roster.Load()
-	if r.proof == nil || r.ref.Changes <= known {
-		return nil
-	}
-	return &ProvenRegistry{Header: r.proof.Header, Finality: r.proof.Finality, Amendments: r.amendments[known:]}
-}
-
 // Registry names the registry that n has.
 func (n *Network) Registry() RegistryRef { return n.roster.Load().ref }
 
@@ -216,9 +188,17 @@ func (n *Network) Revision(id ChainID) uint32 { return n.roster.Load().chains[id
 // Admitted returns the slot that admitted a change, or 0 if none has.
 func (n *Network) Admitted(c *Change) Slot {
 	r := n.roster.Load()
+	is := func(v version) bool {
+		return v.revision == c.Revision && r.amendments[v.ref.Changes-1].Change.Digest(n) == c.Digest(n)
+	}
 	for e := r.named(c.Chain.Name); e != nil && e.admitted != 0; e = e.before {
-		if e.revision == c.Revision && r.amendments[e.ref.Changes-1].Change.Digest(n) == c.Digest(n) {
+		if is(e.version) {
 			return e.admitted
+		}
+	}
+	for l := r.lineup; l.admitted != 0; l = l.before {
+		if is(l.version) {
+			return l.admitted
 		}
 	}
 	return 0
@@ -253,6 +233,11 @@ func (n *Network) ExecutorsAt(id ChainID, slot Slot) *Committee { return n.entry
 
 // Code implements codec.Value.
 func (a *Amendment) Code(c *codec.Coder) {
+	a.codeAdmitted(c)
+	codec.Optional(c, &a.Handover)
+}
+
+func (a *Amendment) codeAdmitted(c *codec.Coder) {
 	codec.Uint(c, &a.Slot)
 	a.Change.Code(c)
 }
@@ -262,11 +247,4 @@ func (r *RegistryRef) Code(c *codec.Coder) {
 	if codec.Uint(c, &r.Changes); r.Changes > 0 {
 		r.Digest.Code(c)
 	}
-}
-
-// Code implements codec.Value.
-func (p *ProvenRegistry) Code(c *codec.Coder) {
-	p.Header.Code(c)
-	p.Finality.Code(c)
-	codec.List(c, &p.Amendments, MaxList)
 }

@@ -51,17 +51,21 @@ type Finality struct {
 	Votes       []Endorsement
 }
 
-// Verify checks the proof for a header.
+// Verify checks the proof for a header. n must have learnt the hand-overs before its slot.
 func (f *Finality) Verify(n *Network, header *BlockHeader) error {
+	sequencers, err := n.SequencersOf(header)
+	if err != nil {
+		return err
+	}
 	hash, view := header.Hash(), header.View
 	for i := range f.Descendants {
 		child := &f.Descendants[i]
-		if child.Parent != hash {
+		if child.Parent != hash || child.View.Epoch() != view.Epoch() {
 			return errors.New("the headers do not form a chain")
 		}
 		hash, view = child.Hash(), child.View
 	}
-	return n.Sequencers().Verify(Ballot{Kind: Finalize, View: view, Block: hash}.Digest(n), f.Votes)
+	return sequencers.Verify(Ballot{Kind: Finalize, View: view, Block: hash}.Digest(n), f.Votes)
 }
 
 // Overview is the topic that gateways and storage nodes follow. Every other topic is a chain.
@@ -125,7 +129,8 @@ func (p *ProvenSlice) Verify(n *Network) error {
 	return p.Finality.Verify(n, &p.Header)
 }
 
-// Teach gives n the registry of the slice's header, unless it has that or a newer one.
+// Teach gives n the registry of the slice's header, unless it has that or a newer one. It comes before Verify,
+// which may need it.
 func (p *ProvenSlice) Teach(n *Network) error {
 	if p.Header.Registry.Changes <= n.Registry().Changes {
 		return nil

@@ -8,6 +8,7 @@ import (
 // The messages to and from storage nodes.
 var storageMessages = kinds{
 	20: of[Store], 21: of[Receipt], 22: of[StoreRefused], 23: of[AskShards], 24: of[Shards], 25: of[Holdings],
+	29: of[AskFitness], 30: of[Fitness],
 }
 
 // Shard is one storage node's part of a section, with its proof under the section's root.
@@ -91,6 +92,25 @@ type ShardAnswer struct {
 
 // Holdings tells the other storage nodes that the sender has its shards of every batch up to a slot.
 type Holdings struct{ Complete Slot }
+
+// AskFitness asks a sequencer or a storage node whether a change of members may rely on it. It may if the node signs
+// and, if it stores, has its shards of every batch up to Slot.
+type AskFitness struct {
+	Request uint64
+	Slot    Slot
+}
+
+// Fitness answers AskFitness with yes. Silence is no.
+type Fitness struct{ Request uint64 }
+
+// Code implements codec.Value.
+func (a *AskFitness) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Request)
+	codec.Uint(c, &a.Slot)
+}
+
+// Code implements codec.Value.
+func (f *Fitness) Code(c *codec.Coder) { codec.Uint(c, &f.Request) }
 
 // Code implements codec.Value.
 func (s *Shard) Code(c *codec.Coder) {

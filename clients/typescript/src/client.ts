@@ -27,7 +27,7 @@ type News = { place: Place; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expi
  * calls, so there is nothing to close.
  */
 export class Client {
-  readonly #gateways: Gateway[];
+  #known: Gateway[] = [];
   readonly #verifier: Verifier;
   #pending = 0;
   /** Of any verified outcome. */
@@ -39,13 +39,18 @@ export class Client {
     readonly network: Network,
     private readonly options: ClientOptions = {},
   ) {
-    const {
-      gateways = network.genesis.gateways.map(({ url }) => url),
-      transport = (baseUrl: string) => createConnectTransport({ baseUrl, useBinaryFormat: true }),
-    } = options;
-    if (gateways.length === 0) throw refused("malformed", "a client needs a gateway");
-    this.#gateways = gateways.map((url) => new Gateway(url, transport(url)));
+    if (options.gateways?.length === 0) throw refused("malformed", "a client needs a gateway");
     this.#verifier = new Verifier(network);
+  }
+
+  /** Those of the options, or else of the registry as it is now. */
+  get #gateways(): Gateway[] {
+    const {
+      gateways = this.network.gateways,
+      transport = (baseUrl: string) => createConnectTransport({ baseUrl, useBinaryFormat: true }),
+    } = this.options;
+    this.#known = gateways.map((url) => this.#known.find((g) => g.url === url) ?? new Gateway(url, transport(url)));
+    return this.#known;
   }
 
   /** Makes a client from the text of a genesis file, and learns the chains that were registered since. */

@@ -17,10 +17,16 @@ export class Network {
   readonly #chains: Chain[] = [];
   /** Each chain's entries with the slots that admitted them, oldest first. One is in force from the next slot. */
   readonly #history = new Map<string, { admitted: number; executors: Members }[]>();
+  /** Each committee of sequencers, with the last slot of the one before. */
+  readonly #epochs: { after: number; sequencers: Members }[];
+  /** By seat. A vacant one has no URL. */
+  readonly #gateways: string[];
   #registry = { changes: 0, digest: wire.zeroHash };
 
   private constructor(readonly genesis: Genesis) {
     this.id = wire.genesis.digest(genesis);
+    this.#epochs = [{ after: 0, sequencers: genesis.sequencers }];
+    this.#gateways = genesis.gateways.map(({ url }) => url);
     for (const chain of genesis.chains) this.#put(chain, 0);
   }
 
@@ -51,10 +57,9 @@ export class Network {
     return found;
   }
 
-  /** How a section is coded: any needed of its shards rebuild it. */
-  get coding(): { needed: number; shards: number } {
-    const shards = this.genesis.storage.length;
-    return { needed: faults(shards) + 1, shards };
+  /** The gateways' URLs, in the registry's order. */
+  get gateways(): string[] {
+    return this.#gateways.filter((url) => url !== "");
   }
 
   /** How many changes to the registry have been learnt. */
@@ -65,17 +70,37 @@ export class Network {
   /** Takes on the registry of a final block, unless this one is as new. It throws if that is not proven. */
   async learn(provenRegistry: Uint8Array): Promise<void> {
     const { header, finality, amendments } = decode(wire.provenRegistry, provenRegistry);
-    await this.checkFinal(header, finality);
-    const missing = header.registry.changes - this.changes;
-    if (missing <= 0) return;
-    const news = amendments.slice(-missing);
-    const digest = news.reduce(
-      (before, amendment) => wire.registryLink.digest({ before, amendment }),
-      this.#registry.digest,
-    );
-    if (digest !== header.registry.digest) throw new Error("the amendments do not lead to the header's registry");
-    for (const { slot, change } of news) this.#put(change.chain, slot);
-    this.#registry = header.registry;
+    const first = header.registry.changes - amendments.length;
+    // Each committee of sequencers vouches for the amendments up to its hand-over, and so for the next committee.
+    const steps = [...amendments.flatMap(({ handover }) => handover), { header, finality }];
+    for (const step of steps) {
+      const { registry, view } = step.header;
+      if (registry.changes <= this.changes) continue;
+      await this.checkFinal(step.header, step.finality);
+      if (registry.changes <= this.changes) continue; // another call has learnt it meanwhile
+      const news = amendments.slice(this.changes - first, registry.changes - first);
+      const digest = news.reduce(
+        (before, amendment) => wire.registryLink.digest({ before, amendment }),
+        this.#registry.digest,
+      );
+      if (digest !== registry.digest || epochOf(view) !== this.#epochs.length - 1) {
+        throw new Error("the amendments do not lead to the header's registry");
+      }
+      for (const { slot, change } of news) {
+        if (change.chain) this.#put(change.chain, slot);
+        if (change.seat) this.#seat(change.seat, slot);
+      }
+      this.#registry = registry;
+    }
+  }
+
+  /** Storage nodes are not kept, since a client checks none of their signatures. */
+  #seat({ role, index, entry }: { role: number; index: number; entry: { key: string; url: string } }, slot: number) {
+    const sequencers = this.#epochs.at(-1)?.sequencers ?? [];
+    if (role === wire.roles.gateway) this.#gateways[index] = entry.url;
+    else if (role === wire.roles.sequencer && sequencers[index]?.key !== entry.key) {
+      this.#epochs.push({ after: slot, sequencers: sequencers.with(index, entry) });
+    }
   }
 
   #put(chain: Omit<Chain, "id">, admitted: number): void {
@@ -91,14 +116,18 @@ export class Network {
     await checkQuorum(executors, Math.floor(executors.length / 2) + 1, digest, signatures);
   }
 
-  /** Throws unless a quorum of the sequencers voted to finalize the block, or the last of these descendants. */
+  /** Throws unless a quorum of its slot's sequencers voted to finalize the block, or the last of these descendants. */
   async checkFinal(header: wire.BlockHeader, finality: wire.Finality): Promise<void> {
+    const epoch = this.#epochs.findLastIndex(({ after }) => after < header.slot);
+    const sequencers = this.#epochs[epoch]?.sequencers;
+    if (!sequencers || [header, ...finality.descendants].some(({ view }) => epochOf(view) !== epoch)) {
+      throw new Error("the header is not of the sequencers that the known registry has for its slot");
+    }
     let [block, view] = [wire.blockHeader.digest(header), header.view];
     for (const child of finality.descendants) {
       if (child.parent !== block) throw new Error("the headers do not form a chain");
       [block, view] = [wire.blockHeader.digest(child), child.view];
     }
-    const { sequencers } = this.genesis;
     const digest = wire.ballot.digest({ kind: wire.finalizeKind, view, block }, this.id);
     await checkQuorum(sequencers, sequencers.length - faults(sequencers.length), digest, finality.votes);
   }
@@ -107,6 +136,7 @@ export class Network {
 const omittedFromGenesis = { admins: { keys: [], threshold: 0 } };
 const omittedFromChains = { contended: false, holds_for: [], owner: wire.zeroHash, upgrades: [] };
 
+const epochOf = (view: bigint) => Number(view >> 40n);
 const faults = (members: number) => Math.floor((members - 1) / 3);
 
 async function checkQuorum(members: Members, quorum: number, digest: string, signatures: wire.Quorum): Promise<void> {

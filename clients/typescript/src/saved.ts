@@ -29,7 +29,7 @@ export async function verifySections(
     const { id } = network.chain(chain);
     const ordered = batch.header.sections.find((section) => section.chain === id);
     must(
-      ordered?.length === data.length && ordered.root === sectionRoot(network.coding, data),
+      ordered?.length === data.length && ordered.root === sectionRoot(batch.header, data),
       `the section of ${chain} is not the one that was ordered`,
     );
     sections.set(id, data);

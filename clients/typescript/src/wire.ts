@@ -52,6 +52,8 @@ function tagged<T>(tag: string, codec: Codec<T>): Tagged<T> {
 
 const member = { key: hex32, address: text(512) };
 const members = list(struct(member), maxMembers);
+const gateway = struct({ ...member, url: text(512), quota_bytes_per_second: uint64 });
+const admins = struct({ keys: list(hex32, 16), threshold: uint });
 
 export const chain = struct({
   name: text(64),
@@ -82,16 +84,42 @@ export const genesis = tagged(
     }),
     sequencers: members,
     storage: members,
-    gateways: list(struct({ ...member, url: text(512), quota_bytes_per_second: uint64 }), maxMembers),
+    gateways: list(gateway, maxMembers),
     chains: list(chain, maxChains),
-    admins: struct({ keys: list(hex32, 16), threshold: uint }),
+    admins,
   }),
 );
 
 export const zeroHash = "00".repeat(32);
-export const change = tagged("change/1", struct({ kind: version(1), revision: uint32, expiry: uint64, chain }));
-const amendment = struct({ slot: uint, change });
-export const registryLink = tagged("registry/1", struct({ before: hex32, amendment }));
+export const roles = { sequencer: 1, storage: 2, gateway: 3 };
+const seat = struct({ role: uintUpTo(roles.gateway), index: uint, entry: gateway });
+
+/** A change has one of these, and its kind says which. */
+interface Change {
+  revision: number;
+  expiry: bigint;
+  chain?: Decoded<typeof chain>;
+  seat?: Decoded<typeof seat>;
+  admins?: Decoded<typeof admins>;
+}
+const changeHead = struct({ kind: uint, revision: uint32, expiry: uint64 });
+export const change = tagged<Change>("change/1", {
+  write(out, value) {
+    changeHead.write(out, { ...value, kind: value.admins ? 3 : value.seat ? 2 : 1 });
+    if (value.admins) admins.write(out, value.admins);
+    else if (value.seat) seat.write(out, value.seat);
+    else if (value.chain) chain.write(out, value.chain);
+  },
+  read(input) {
+    const { kind, ...head } = changeHead.read(input);
+    if (kind === 1) return { ...head, chain: chain.read(input) };
+    if (kind === 2) return { ...head, seat: seat.read(input) };
+    if (kind === 3) return { ...head, admins: admins.read(input) };
+    throw new Error("unknown kind of change");
+  },
+});
+const admitted = { slot: uint, change };
+export const registryLink = tagged("registry/1", struct({ before: hex32, amendment: struct(admitted) }));
 
 const registryRef: Codec<{ changes: number; digest: string }> = {
   write(out, value) {
@@ -228,6 +256,7 @@ const batchHeader = struct({
   lastSlot: uint64,
   needed: uint,
   shards: uint,
+  storageEpoch: uint32,
   sections: list(struct({ chain: uint32, length: uint32, root: hex32 }), maxChains),
 });
 
@@ -256,7 +285,8 @@ export const slice = tagged(
   }),
 );
 
-const amendments = list(amendment, maxList);
+const handover = list(struct({ header: blockHeader, finality }), 1); // an option is coded like a list of at most one
+const amendments = list(struct({ ...admitted, handover }), maxList);
 const macs = list(struct({ index: uint, mac: fixed(16) }), maxMembers);
 export const provenSlice = struct({ header: blockHeader, finality, topic: uint32, slice, proof, amendments, macs });
 export const provenRegistry = struct({ header: blockHeader, finality, amendments });

@@ -36,7 +36,7 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
   commit: Proof[];
   abort: Proof[];
   absence: string;
-  registry: { proven_registry: string; first_change_digest: string };
+  registry: { proven_registry: string; first_change_digest: string; members: Record<"proven_registry" | "by_retired_committee" | "with_retired_key", string> };
   reading: string;
   span: { signed_span: string; data: string };
   receipt: { proven_slice: string; sections: Record<string, string> };
@@ -182,6 +182,21 @@ test("a registry", async () => {
     /quorum/,
   );
   await assert.rejects(judge.snapshot(expectation(), [hexToBytes(vectors.reading)]), /quorum/);
+});
+
+test("changes of members", async () => {
+  const { proven_registry, by_retired_committee, with_retired_key } = vectors.registry.members;
+  const proof = hexToBytes(proven_registry);
+  await rejectsEveryChange(proof, () => newNetwork().learn(proof));
+  await assert.rejects(newNetwork().learn(hexToBytes(by_retired_committee)), /not of the sequencers/);
+  await assert.rejects(newNetwork().learn(hexToBytes(with_retired_key)), /quorum/);
+
+  const amended = newNetwork();
+  await Promise.all([amended.learn(proof), amended.learn(proof)]);
+  assert.deepEqual([amended.changes, amended.gateways], [4, ["https://added.example"]]);
+  // The first committee still speaks for its own slots.
+  const { header, finality } = decode(wire.provenSlice, hexToBytes(vectors.receipt.proven_slice));
+  await amended.checkFinal(header, finality);
 });
 
 test("section roots", () => {

@@ -1,0 +1,238 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// MaxLineupChanges bounds the changes of seats and admins together. It keeps every view below 2^53, for JavaScript.
+const MaxLineupChanges = 4096
+
+// ErrRetired stops a node whose key has lost its seat. Starting it again does not help.
+var ErrRetired = errors.New("the registry no longer lists this node's key")
+
+// SeatChange gives a sequencer's, storage node's or gateway's seat a new entry. An index one past the last adds a
+// seat, and an entry that is all zero leaves a gateway's seat vacant. Only gateways have a URL and a quota.
+type SeatChange struct {
+	Role  Role  `json:"role"`
+	Index uint8 `json:"index"`
+	Gateway
+}
+
+// ID names the seat.
+func (c *SeatChange) ID() NodeID { return NodeID{Role: c.Role, Index: c.Index} }
+
+// Vacant reports whether nobody holds the seat. Anyone can sign for the zero key, so it stands for none.
+func (m Member) Vacant() bool { return m.Key == sig.PublicKey{} }
+
+// lineup is one revision of the part of the registry that belongs to no chain.
+type lineup struct {
+	committees [RoleExecutor]*Committee // by role
+	gateways   []Gateway
+	admins     Admins
+	// epoch counts the changes of a sequencer's key, and storageEpoch those of the storage nodes' keys or number.
+	epoch        Epoch
+	storageEpoch uint32
+	version
+	before *lineup
+}
+
+func firstLineup(g *Genesis) *lineup {
+	l := &lineup{gateways: g.Gateways, admins: g.Admins}
+	var gateways []Member
+	for _, gateway := range g.Gateways {
+		gateways = append(gateways, gateway.Member)
+	}
+	for role, members := range map[Role][]Member{RoleSequencer: g.Sequencers, RoleStorage: g.Storage, RoleGateway: gateways} {
+		l.committees[role] = newCommittee(role, 0, members)
+	}
+	return l
+}
+
+// at returns the revision in force in a slot.
+func (l *lineup) at(slot Slot) *lineup {
+	for l.before != nil && l.admitted >= slot {
+		l = l.before
+	}
+	return l
+}
+
+// entry returns a seat's, which is zero if there is no such seat.
+func (l *lineup) entry(id NodeID) (entry Gateway) {
+	switch c := l.committees[id.Role]; {
+	case int(id.Index) >= c.Size():
+	case id.Role == RoleGateway:
+		entry = l.gateways[id.Index]
+	default:
+		entry.Member = c.Members[id.Index]
+	}
+	return entry
+}
+
+// each visits the seats that are held.
+func (l *lineup) each(visit func(NodeID, Member)) {
+	for _, c := range l.committees[RoleSequencer:] {
+		for i, member := range c.Members {
+			if !member.Vacant() {
+				visit(c.Nodes[i], member)
+			}
+		}
+	}
+}
+
+func (l *lineup) everListed(key sig.PublicKey) (listed bool) {
+	for ; l != nil && !listed; l = l.before {
+		l.each(func(_ NodeID, m Member) { listed = listed || m.Key == key })
+	}
+	return listed
+}
+
+func (l *lineup) changed(c *Change, v version) *lineup {
+	next := *l
+	if next.version, next.before = v, l; c.Admins != nil {
+		next.admins = *c.Admins
+		return &next
+	}
+	s := c.Seat
+	newKey := l.entry(s.ID()).Key != s.Key
+	next.committees[s.Role] = newCommittee(s.Role, 0, withItem(l.committees[s.Role].Members, s.Index, s.Member))
+	switch {
+	case s.Role == RoleGateway:
+		next.gateways = withItem(l.gateways, s.Index, s.Gateway)
+	case newKey && s.Role == RoleSequencer:
+		next.epoch++
+	case newKey:
+		next.storageEpoch++
+	}
+	return &next
+}
+
+func withItem[T any](list []T, index uint8, item T) []T {
+	return slices.Concat(list[:index], []T{item}, list[min(int(index)+1, len(list)):])
+}
+
+// checkLineup holds a change of a seat or of the admins to every rule but the approvals.
+func (r *roster) checkLineup(c *Change) error {
+	switch l := r.lineup; {
+	case c.Revision != l.revision+1:
+		return fmt.Errorf("it is revision %d of the members, who are at revision %d", c.Revision, l.revision)
+	case c.Revision > MaxLineupChanges:
+		return fmt.Errorf("the members have changed %d times, which is the limit", MaxLineupChanges)
+	case c.Admins == nil:
+		return r.checkSeat(c.Seat)
+	case len(c.Admins.Keys) == 0:
+		return errors.New("the network must keep an admin")
+	}
+	return c.Admins.check()
+}
+
+func (r *roster) checkSeat(s *SeatChange) error {
+	committee, old := r.lineup.committees[s.Role], r.lineup.entry(s.ID())
+	switch size := committee.Size(); {
+	case int(s.Index) > size || s.Index >= MaxMembers || (s.Role == RoleSequencer && int(s.Index) == size):
+		return fmt.Errorf("there is no %s:%d, and it cannot be added", s.Role, s.Index)
+	case s.Gateway == old:
+		return errors.New("it changes nothing")
+	case s.Role != RoleGateway && (s.URL != "" || s.Quota != 0):
+		return errors.New("only a gateway has a URL or a quota")
+	case s.Vacant():
+		return checkRemoval(committee, s)
+	case s.Role == RoleGateway && !validURL(s.URL):
+		return fmt.Errorf("a gateway needs a URL such as https://gateway.example:7400, not %q", s.URL)
+	case !hostAndPort.MatchString(s.Address):
+		return fmt.Errorf("a node needs an address with a host and a port, not %q", s.Address)
+	}
+	if other, taken := r.seatAt(s.Address); taken && other != s.ID() && s.Address != old.Address {
+		return fmt.Errorf("another %s has the address %s", other.Role, s.Address)
+	}
+	if s.Key == old.Key {
+		return nil
+	}
+	if _, taken := r.seats[s.Key]; taken || r.lineup.everListed(s.Key) {
+		return errors.New("the key is or was another node's; a key is seated only once")
+	}
+	// A new holder starts with nothing, so the others have to be a quorum without it.
+	if size := max(committee.Size(), int(s.Index)+1); s.Role != RoleGateway && size-1 < QuorumOf(size) {
+		return fmt.Errorf("%w: all %d %s seats would be needed while the new node catches up", ErrQuorum, size, s.Role)
+	}
+	return nil
+}
+
+func checkRemoval(committee *Committee, s *SeatChange) error {
+	switch {
+	case s.Role != RoleGateway:
+		return fmt.Errorf("%w: a %s seat can be given to another node, but not removed", ErrQuorum, s.Role)
+	case s.Gateway != Gateway{}:
+		return errors.New("a gateway needs a key")
+	case len(committee.Held()) == 1:
+		return fmt.Errorf("%w: it is the last gateway", ErrQuorum)
+	}
+	return nil
+}
+
+func validURL(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != ""
+}
+
+// seatAt finds the sequencer, storage node or gateway with an address.
+func (r *roster) seatAt(address string) (seat NodeID, found bool) {
+	r.lineup.each(func(id NodeID, m Member) {
+		if m.Address == address {
+			seat, found = id, true
+		}
+	})
+	return seat, found
+}
+
+func (n *Network) lineup() *lineup { return n.roster.Load().lineup }
+
+// LineupRevision counts the changes of seats and admins.
+func (n *Network) LineupRevision() uint32 { return n.lineup().revision }
+
+// Admins returns those who approve changes.
+func (n *Network) Admins() Admins { return n.lineup().admins }
+
+// Epoch counts the changes of a sequencer's key.
+func (n *Network) Epoch() Epoch { return n.lineup().epoch }
+
+// StorageEpoch counts the changes of the storage nodes' keys or number.
+func (n *Network) StorageEpoch() uint32 { return n.lineup().storageEpoch }
+
+// StorageAt returns the storage nodes whose receipts let a batch into a slot.
+func (n *Network) StorageAt(slot Slot) *Committee { return n.lineup().at(slot).committees[RoleStorage] }
+
+// SequencersOf returns those whose votes make a header final. It fails if the header's view is not of the epoch
+// that its slot lies in, as far as n knows: so a retired committee cannot speak of later slots.
+func (n *Network) SequencersOf(h *BlockHeader) (*Committee, error) {
+	l := n.lineup().at(h.Slot)
+	if l.epoch != h.View.Epoch() || h.Slot == 0 {
+		return nil, ErrEpoch
+	}
+	return l.committees[RoleSequencer], nil
+}
+
+// Entry returns the present entry of a sequencer's, storage node's or gateway's seat, as a change would state it.
+func (n *Network) Entry(id NodeID) SeatChange {
+	return SeatChange{id.Role, id.Index, n.lineup().entry(id)}
+}
+
+// Code implements codec.Value.
+func (c *SeatChange) Code(coder *codec.Coder) {
+	if codec.Uint(coder, &c.Role); c.Role < RoleSequencer || c.Role > RoleGateway {
+		coder.Fail("the role is not one of sequencer, storage and gateway")
+	}
+	codec.Uint(coder, &c.Index)
+	c.Gateway.Code(coder)
+}
+
+// Code implements codec.Value.
+func (a *Admins) Code(c *codec.Coder) {
+	codec.List(c, &a.Keys, MaxAdmins)
+	codec.Uint(c, &a.Threshold)
+}
