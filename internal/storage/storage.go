@@ -85,7 +85,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	return n, nil
 }
 
-// claimNewDisk lets a node that has never signed begin at once.
+// claimNewDisk lets a node of a new network begin at once. One that takes a seat later has to catch up first.
 func (n *Node) claimNewDisk() error {
 	mark := n.cfg.FS.PathJoin(n.cfg.Dir, node.NewDiskMark)
 	if _, err := n.cfg.FS.Stat(mark); errors.Is(err, fs.ErrNotExist) {
@@ -93,7 +93,9 @@ func (n *Node) claimNewDisk() error {
 	} else if err != nil {
 		return err
 	}
-	n.standing.placed, n.standing.signing = true, true
+	if n.cfg.Network.After(0).Member(n.cfg.Self).Key == n.cfg.Key.Public() {
+		n.standing.placed, n.standing.signing = true, true
+	}
 	return errors.Join(n.cfg.FS.Remove(mark), disklog.SyncDir(n.cfg.FS, n.cfg.Dir))
 }
 

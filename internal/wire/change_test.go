@@ -143,7 +143,7 @@ func TestTheRegistryIsAFunctionOfTheSlot(t *testing.T) {
 }
 
 func prove(n *wire.Network, signers int) *wire.ProvenRegistry {
-	p := &wire.ProvenRegistry{Header: wire.BlockHeader{Registry: n.Registry()}, Amendments: slices.Clone(n.Amendments())}
+	p := &wire.ProvenRegistry{Header: wire.BlockHeader{Slot: 50, Registry: n.Registry()}, Amendments: slices.Clone(n.Amendments())}
 	digest := wire.Ballot{Kind: wire.Finalize, Block: p.Header.Hash()}.Digest(n)
 	for _, id := range n.Sequencers().Nodes[:signers] {
 		p.Finality.Votes = append(p.Finality.Votes, wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)})

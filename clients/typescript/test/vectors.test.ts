@@ -36,7 +36,11 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
   commit: Proof[];
   abort: Proof[];
   absence: string;
-  registry: { proven_registry: string; first_change_digest: string; members: Record<"proven_registry" | "by_retired_committee" | "with_retired_key", string> };
+  registry: {
+    proven_registry: string;
+    first_change_digest: string;
+    members: Record<"proven_registry" | "by_retired_committee" | "with_retired_key", string>;
+  };
   reading: string;
   span: { signed_span: string; data: string };
   receipt: { proven_slice: string; sections: Record<string, string> };
