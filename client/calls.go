@@ -76,6 +76,9 @@ func callOnce[T any](ctx context.Context, c *Client, r route, rank *int, try una
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(l.calls, tag)
+	if e != nil && e.ofGateway() && !l.connected && ctx.Err() != nil {
+		e = unreachable(l.failure) // the call was cut short for that reason
+	}
 	if e != nil && e.Code == CodeUnverified {
 		l.forgedUntil = c.now() + forgeryPenalty
 	}

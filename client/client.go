@@ -11,6 +11,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"slices"
 	"sync"
@@ -23,6 +24,10 @@ type Options struct {
 	Gateways []int
 	// URLs replaces the registry's URLs of some gateways, for instance with those of a proxy.
 	URLs map[int]string
+	// APIKey goes to every gateway that is used, but only over TLS or loopback.
+	APIKey string
+	// TLS replaces the system's settings for https URLs, for instance to trust a private authority.
+	TLS *tls.Config
 	// RetryFor bounds how long retryable refusals are retried. The default is 3 s; negative means never. A
 	// submission that may already be ordered is pursued until Timeout.
 	RetryFor time.Duration

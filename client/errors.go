@@ -23,6 +23,7 @@ const (
 	CodeDuplicateChain = Code(refusal.DuplicateChain)
 	CodeBadSignature   = Code(refusal.BadSignature)
 	CodeExpiryTooFar   = Code(refusal.ExpiryTooFar)
+	CodeUnauthorized   = Code(refusal.Unauthorized)
 	CodeNotFound       = Code(refusal.NotFound)
 	CodeChangeRefused  = Code(refusal.ChangeRefused)
 	CodeSlotTooOld     = Code(refusal.SlotTooOld)
@@ -104,7 +105,9 @@ func (e *Error) after(d time.Duration) *Error {
 }
 
 // ofGateway reports whether e speaks of one gateway, so that another may well do better.
-func (e *Error) ofGateway() bool { return e.Code == CodeUnavailable && e.Chain == "" }
+func (e *Error) ofGateway() bool {
+	return (e.Code == CodeUnavailable && e.Chain == "") || e.Code == CodeUnauthorized
+}
 
 // shed reports whether e says that there is too much load, as against an outage.
 func (e *Error) shed() bool {
@@ -118,6 +121,9 @@ func badSubmission(err error) *Error {
 }
 
 func unreachable(cause error) *Error {
+	if e := refusalIn(cause); e != nil && e.Code == CodeUnauthorized {
+		return e
+	}
 	return newError(CodeUnavailable, "no gateway answers: %v", cause).after(firstBackoff)
 }
 
@@ -132,6 +138,18 @@ func fromRefusal(r *pb.Refusal) *Error {
 
 // fromCall converts the error of a unary call.
 func fromCall(err error) *Error {
+	if e := refusalIn(err); e != nil {
+		return e
+	}
+	return unreachable(err)
+}
+
+// refusalIn returns the refusal that ended a call, if one did.
+func refusalIn(err error) *Error {
+	if own, ok := errors.AsType[*Error](err); ok {
+		copied := *own
+		return &copied
+	}
 	if failure, ok := errors.AsType[*connect.Error](err); ok {
 		for _, detail := range failure.Details() {
 			value, _ := detail.Value()
@@ -140,5 +158,5 @@ func fromCall(err error) *Error {
 			}
 		}
 	}
-	return unreachable(err)
+	return nil
 }

@@ -59,9 +59,9 @@ func newLink(c *Client, index int, url string) *link {
 		attempts: map[uint64]*request{}, calls: map[uint64]context.CancelFunc{},
 	}
 	l.connected = true // until the first connection fails, so that the first requests go to their usual gateways
-	l.unary = newService(l.transport, url)
-	l.registry = harborlinev1connect.NewRegistryServiceClient(&http.Client{Transport: l.transport}, url,
-		connect.WithReadMaxBytes(maxReplyBytes))
+	caller := c.options.overTransport(l.transport)
+	l.unary = newService(caller, url)
+	l.registry = harborlinev1connect.NewRegistryServiceClient(caller, url, connect.WithReadMaxBytes(maxReplyBytes))
 	return l
 }
 
@@ -79,8 +79,8 @@ func newTransport() *http.Transport {
 	return t
 }
 
-func newService(t *http.Transport, url string) harborlinev1connect.GatewayServiceClient {
-	return harborlinev1connect.NewGatewayServiceClient(&http.Client{Transport: t}, url,
+func newService(caller connect.HTTPClient, url string) harborlinev1connect.GatewayServiceClient {
+	return harborlinev1connect.NewGatewayServiceClient(caller, url,
 		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }
 
@@ -147,7 +147,7 @@ func (l *link) serve() error {
 	l.hangUp = hangUp
 	l.c.mu.Unlock()
 
-	stream, err := newService(closingTransport(ctx), l.url).Stream(ctx)
+	stream, err := newService(l.c.options.overTransport(closingTransport(ctx)), l.url).Stream(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
@@ -87,6 +89,30 @@ func keygenCommand() *cobra.Command {
 	flags.StringVar(&chainGenesis, "chain-genesis", "", "for an executor, the `file` with its chain's genesis data")
 	_ = cmd.MarkFlagRequired("address") // it fails only for a flag that does not exist
 	return cmd
+}
+
+func apiKeyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "api-key NAME FILE",
+		Short:   "Make an API key in a file, and print the lines that let it into a gateway",
+		Example: "  harborline api-key shop shop.api-key >> net/nodes/gateway-0/node.toml",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			secret, key := access.NewKey(args[0])
+			if err := (&access.Settings{Keys: []access.Key{key}}).Check(); err != nil {
+				return err
+			}
+			file, err := os.OpenFile(args[1], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(file, secret)
+			if err = errors.Join(err, file.Close()); err == nil {
+				cmd.Printf("\n[[clients.key]]\nname = %q\nsha256 = %q\n", key.Name, key.SHA256.String())
+			}
+			return err
+		},
+	}
 }
 
 func startCommand() *cobra.Command {

@@ -17,6 +17,9 @@ import (
 
 // follow submits, and passes each stage to tell until that returns false or the last stage has come.
 func (s *service) follow(ctx context.Context, raw []byte, tell func(*pb.Progress) (more bool)) error {
+	if no := spend(callerOf(ctx), 0, raw); no != nil {
+		return connectError(no)
+	}
 	checked := s.core.Check(time.Now(), [][]byte{raw})
 	updates := make(chan gateway.Update, gateway.Final) // room for every stage, since the core must not block
 	defer s.start(func() gateway.Cancel {

@@ -18,6 +18,8 @@ func statusOf(r *refusal.Error) connect.Code {
 	switch r.Code {
 	case refusal.NotFound:
 		return connect.CodeNotFound
+	case refusal.Unauthorized:
+		return connect.CodeUnauthenticated
 	case refusal.SlotTooOld, refusal.OutcomeUnknown, refusal.AbortInferred:
 		return connect.CodeFailedPrecondition
 	case refusal.Unavailable, refusal.SlotNotReached:

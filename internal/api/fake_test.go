@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
@@ -31,12 +32,19 @@ type fakeCore struct {
 	slot wire.Slot
 
 	url    string
-	server *http.Server
+	server *Server
 }
 
 func serve(t testing.TB) *fakeCore {
+	return serveTo(t, access.Settings{Quota: access.Quota{Calls: 2 * maxCalls, Streams: 2 * maxStreams}})
+}
+
+func serveTo(t testing.TB, clients access.Settings) *fakeCore {
 	f := &fakeCore{open: map[*gateway.Checked]func(gateway.Update){}}
-	f.server = newServer(network, f, f.do, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	require.NoError(t, clients.Check())
+	var err error
+	f.server, err = newServer(f, Config{network, f.do, clients, slog.New(slog.DiscardHandler), prometheus.NewRegistry()})
+	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	f.url = "http://" + listener.Addr().String()

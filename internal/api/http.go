@@ -10,7 +10,8 @@ import (
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
-// allowBrowsers lets pages of any origin call the API. That is safe because only signatures authorize anything.
+// allowBrowsers lets pages of any origin call the API. That is safe because a browser adds neither a
+// signature nor an API key by itself.
 func allowBrowsers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
@@ -21,7 +22,7 @@ func allowBrowsers(next http.Handler) http.Handler {
 			return
 		}
 		h.Set("Access-Control-Allow-Methods", "GET, POST")
-		h.Set("Access-Control-Allow-Headers", "*")
+		h.Set("Access-Control-Allow-Headers", "*, Authorization") // the wildcard leaves that one out
 		h.Set("Access-Control-Max-Age", "7200")
 		w.WriteHeader(http.StatusNoContent)
 	})
@@ -52,7 +53,8 @@ func (s *service) limitCalls(next http.Handler) http.Handler {
 func limitTransfers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)
-		if r.URL.Path != harborlinev1connect.GatewayServiceStreamProcedure && r.ContentLength != 0 {
+		stream := r.ProtoMajor > 1 && r.URL.Path == harborlinev1connect.GatewayServiceStreamProcedure
+		if !stream && r.ContentLength != 0 {
 			_ = control.SetReadDeadline(time.Now().Add(transferTimeout)) // a broken connection fails the read
 		}
 		next.ServeHTTP(&timedWriter{ResponseWriter: w, control: control}, r)

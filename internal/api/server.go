@@ -1,8 +1,8 @@
-// Package api serves a gateway's core to clients over Connect, gRPC and gRPC-Web, on HTTP/1.1 and cleartext HTTP/2.
+// Package api serves a gateway's core to clients over Connect, gRPC and gRPC-Web, on HTTP/1.1 and HTTP/2.
 //
 // It decides nothing: it decodes requests, has submissions checked beside the core's events, and encodes the core's
 // answers. The core's callbacks only queue, so no client can hold it up. What one client can occupy is bounded by
-// the limits below.
+// the limits below, and by its quota in package access.
 package api
 
 import (
@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/explorer"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
@@ -68,18 +69,43 @@ type service struct {
 	approving sync.Mutex
 }
 
-// NewServer returns a server that is ready to Serve. Do runs an event of the core, and returns when it has run.
-// Shutdown ends the calls that are waiting, streams included.
-func NewServer(
-	network *wire.Network, core *gateway.Gateway, do func(event func()), log *slog.Logger, metrics prometheus.Registerer,
-) *http.Server {
-	return newServer(network, core, do, log, metrics)
+// Config is what a Server needs beside its core.
+type Config struct {
+	Network *wire.Network
+	// Do runs an event of the core, and returns when it has run.
+	Do      func(event func())
+	Clients access.Settings
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
 }
 
-func newServer(n *wire.Network, c core, do func(func()), log *slog.Logger, registry prometheus.Registerer) *http.Server {
+// Server is a gateway's API. Shutdown ends the calls that are waiting, streams included.
+type Server struct {
+	*http.Server
+	guard *access.Guard
+}
+
+// NewServer returns a server that is ready to Serve. It fails only on a certificate that cannot be loaded.
+func NewServer(core *gateway.Gateway, cfg Config) (*Server, error) { return newServer(core, cfg) }
+
+// Serve serves the connections for which there is room, over TLS if there is a certificate.
+func (s *Server) Serve(listener net.Listener) error {
+	if s.TLSConfig != nil {
+		return s.ServeTLS(s.guard.Listen(listener), "", "")
+	}
+	return s.Server.Serve(s.guard.Listen(listener))
+}
+
+func newServer(c core, cfg Config) (*Server, error) {
+	n, log := cfg.Network, cfg.Log
 	s := &service{
-		network: n, core: c, do: do, log: log, metrics: newMetrics(registry),
+		network: n, core: c, do: cfg.Do, log: log, metrics: newMetrics(cfg.Metrics),
 		streams: make(chan struct{}, maxStreams),
+	}
+	guard := access.New(cfg.Clients, cfg.Metrics, s.metrics.limited)
+	secure, err := cfg.Clients.TLS(log, cfg.Metrics)
+	if err != nil {
+		return nil, err
 	}
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
@@ -94,7 +120,8 @@ func newServer(n *wire.Network, c core, do func(func()), log *slog.Logger, regis
 
 	ctx, stop := context.WithCancel(context.Background())
 	server := &http.Server{
-		Handler:           allowBrowsers(s.limitCalls(limitTransfers(mux))),
+		Handler:           limitTransfers(allowBrowsers(limitCallers(guard, s.limitCalls(mux)))),
+		TLSConfig:         secure,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: transferTimeout,
@@ -108,9 +135,10 @@ func newServer(n *wire.Network, c core, do func(func()), log *slog.Logger, regis
 		},
 	}
 	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
+	server.Protocols.SetHTTP2(secure != nil)
+	server.Protocols.SetUnencryptedHTTP2(secure == nil)
 	server.RegisterOnShutdown(stop)
-	return server
+	return &Server{server, guard}, nil
 }
 
 // start runs an event that starts something in the core. It returns the function that ends the caller's interest.

@@ -116,7 +116,7 @@ func TestBrowsers(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, resp.Body.Close())
 	require.Equal(t, "*", resp.Header.Get("Access-Control-Allow-Origin"))
-	require.Equal(t, "*", resp.Header.Get("Access-Control-Allow-Headers"))
+	require.Equal(t, "*, Authorization", resp.Header.Get("Access-Control-Allow-Headers"))
 
 	web := harborlinev1connect.NewGatewayServiceClient(http.DefaultClient, f.url, connect.WithGRPCWeb())
 	follow, err := web.Follow(t.Context(), &pb.FollowRequest{Submission: transaction(t, "chain-1", 0).Bytes()})

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -33,6 +35,7 @@ const (
 type stream struct {
 	*service
 	conn   *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]
+	caller *access.Caller
 	outbox *outbox
 	// owed counts the requests that were read and whose last reply is not queued yet, and one for the reader.
 	owed atomic.Int64
@@ -41,13 +44,14 @@ type stream struct {
 }
 
 func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]) error {
-	if !s.openStream() {
-		return connectError(s.full("streams"))
+	caller := callerOf(ctx)
+	if no := s.openStream(caller); no != nil {
+		return connectError(no)
 	}
-	defer s.closeStream()
+	defer s.closeStream(caller)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	st := &stream{service: s, conn: conn, open: map[uint64]gateway.Cancel{}}
+	st := &stream{service: s, conn: conn, caller: caller, open: map[uint64]gateway.Cancel{}}
 	st.outbox = newOutbox(s.metrics.queuedBytes, func() { fail(connectError(s.full("unread replies"))) })
 	defer st.outbox.close()
 	st.owed.Store(1)
@@ -56,8 +60,9 @@ func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.Stream
 			fail(err)
 		}
 	}()
-	defer st.do(st.cancelAll)
-	return st.reply(ctx)
+	// The writer may be held up by its reader for a while yet, and the core should not work for it meanwhile.
+	context.AfterFunc(ctx, func() { st.do(st.cancelAll) })
+	return cmp.Or(st.reply(ctx), context.Cause(ctx))
 }
 
 func (st *stream) receive(ctx context.Context) error {
@@ -73,12 +78,17 @@ func (st *stream) receive(ctx context.Context) error {
 		if req.GetPing() != 0 {
 			st.outbox.pong(req.GetPing())
 		}
-		st.owed.Add(int64(len(req.GetSubmits()) + len(req.GetReads())))
+		items := len(req.GetSubmits()) + len(req.GetReads())
+		if st.owed.Add(int64(items)); items == 0 && !st.caller.Spend(1, 0) {
+			time.Sleep(pace) // pings and cancels cannot be refused, so they are slowed
+		}
 		arrived := time.Now()
-		for reads := range slices.Chunk(req.GetReads(), eventItems) {
+		reads := afford(st, req.GetReads(), func(*pb.StreamRequest_Read) []byte { return nil })
+		for reads := range slices.Chunk(reads, eventItems) {
 			st.startReads(reads)
 		}
-		for submits := range slices.Chunk(req.GetSubmits(), eventItems) {
+		submits := afford(st, req.GetSubmits(), (*pb.StreamRequest_Submit).GetSubmission)
+		for submits := range slices.Chunk(submits, eventItems) {
 			st.submit(arrived, submits)
 		}
 		for tags := range slices.Chunk(req.GetCancels(), eventItems) {

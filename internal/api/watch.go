@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
@@ -22,10 +23,11 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 	if r != nil {
 		return connectError(r)
 	}
-	if !s.openStream() {
-		return connectError(s.full("streams"))
+	caller := callerOf(ctx)
+	if no := s.openStream(caller); no != nil {
+		return connectError(no)
 	}
-	defer s.closeStream()
+	defer s.closeStream(caller)
 	for from := wire.Slot(req.GetFromSlot()); ; {
 		reply, err := s.nextSpan(ctx, chain, from, out)
 		if err == nil {
@@ -38,18 +40,23 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 	}
 }
 
-// openStream reports whether there is room for one more Watch or Stream.
-func (s *service) openStream() bool {
+// openStream takes the room for one more Watch or Stream, or says why there is none.
+func (s *service) openStream(caller *access.Caller) *refusal.Error {
+	if no := caller.Streams.Take(); no != nil {
+		return no
+	}
 	select {
 	case s.streams <- struct{}{}:
 		s.metrics.streams.Inc()
-		return true
+		return nil
 	default:
-		return false
+		caller.Streams.Free()
+		return s.full("streams")
 	}
 }
 
-func (s *service) closeStream() {
+func (s *service) closeStream(caller *access.Caller) {
+	caller.Streams.Free()
 	<-s.streams
 	s.metrics.streams.Dec()
 }

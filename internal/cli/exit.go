@@ -54,6 +54,8 @@ func failureOf(err error) *failure {
 		f.Message += "\nIs the network running? A local one is started with: harborline up"
 	} else if f.Code == string(client.CodeUnverified) {
 		f.Message += "\nEither the gateways lie, or the genesis file is not this network's."
+	} else if f.Code == string(client.CodeUnauthorized) {
+		f.Message += "\nThe key is taken from $" + envAPIKey + "."
 	}
 	return f
 }
@@ -61,7 +63,7 @@ func failureOf(err error) *failure {
 func exitOf(code client.Code) int {
 	switch code {
 	case client.CodeMalformed, client.CodeTooLarge, client.CodeWrongNetwork, client.CodeUnknownChain,
-		client.CodeDuplicateChain, client.CodeBadSignature, client.CodeExpiryTooFar:
+		client.CodeDuplicateChain, client.CodeBadSignature, client.CodeExpiryTooFar, client.CodeUnauthorized:
 		return exitBadInput
 	case client.CodeNotFound, client.CodeSlotTooOld:
 		return exitNotFound

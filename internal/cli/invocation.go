@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io/fs"
 	"os"
@@ -26,6 +28,8 @@ const (
 	envFrom       = "HARBORLINE_FROM"
 	envKeys       = "HARBORLINE_KEYS"
 	envPort       = "HARBORLINE_PORT"
+	envAPIKey     = "HARBORLINE_API_KEY"
+	envCA         = "HARBORLINE_CA"
 	envPassphrase = "HARBORLINE_PASSPHRASE"
 )
 
@@ -112,7 +116,16 @@ func NearestDir() string {
 }
 
 func (in *Invocation) connect() (err error) {
-	in.client, err = client.Open(in.genesis, client.Options{Timeout: in.timeout, RetryFor: min(in.timeout, time.Second)})
+	options := client.Options{Timeout: in.timeout, RetryFor: min(in.timeout, time.Second), APIKey: os.Getenv(envAPIKey)}
+	if path := os.Getenv(envCA); path != "" {
+		options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if pem, err := os.ReadFile(path); err != nil {
+			return badInput("$%s: %w", envCA, err)
+		} else if !options.TLS.RootCAs.AppendCertsFromPEM(pem) {
+			return badInput("$%s: %s holds no certificate in PEM", envCA, path)
+		}
+	}
+	in.client, err = client.Open(in.genesis, options)
 	if errors.Is(err, fs.ErrNotExist) {
 		return badInput("there is no network at %s\nStart a local one with \"harborline up\", or name one with "+
 			"--dir or --genesis", in.genesis)

@@ -1,26 +1,64 @@
 package daemon
 
 import (
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"harborline.example/harborline/internal/layout"
 )
 
-// adminServer serves what operators and their tools ask of any node.
-func adminServer(metrics prometheus.Gatherer, ready func() bool) *http.Server {
+// maxScrapes bounds the requests for metrics that are answered at once. More get a 503.
+const maxScrapes = 4
+
+// adminServer serves what operators and their tools ask of any node. Profiles cost CPU and show what is in memory,
+// so they exist only on an address that other hosts cannot reach.
+func adminServer(address net.Addr, metrics prometheus.Gatherer, ready func() bool) *http.Server {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true}))
-	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.Handle("GET /metrics",
+		promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: maxScrapes}))
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) { ready() }) // it hangs if the core does
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if !ready() {
-			http.Error(w, "catching up", http.StatusServiceUnavailable)
+			http.Error(w, "catching up, or unable to work", http.StatusServiceUnavailable)
 		}
 	})
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	if tcp, ok := address.(*net.TCPAddr); ok && tcp.IP.IsLoopback() {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	return &http.Server{
+		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+	}
+}
+
+// observeNode registers what every role reports.
+func observeNode(metrics prometheus.Registerer, folder *layout.Folder, ready func() bool) {
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	gauge := func(name, help string, read func() float64) {
+		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "harborline_" + name, Help: help}, read)
+	}
+	usage := func() vfs.DiskUsage {
+		found, _ := vfs.Default.GetDiskUsage(layout.DataDir(folder.Dir)) // a disk that is gone has no room
+		return found
+	}
+	gauge("disk_free_bytes", "Room on the disk of the node's data.", func() float64 { return float64(usage().AvailBytes) })
+	gauge("disk_size_bytes", "The size of that disk.", func() float64 { return float64(usage().TotalBytes) })
+	gauge("ready", "1 while the node has caught up and does its job.", func() float64 {
+		if ready() {
+			return 1
+		}
+		return 0
+	})
+	gauge("storage_shards_needed", "Shards that rebuild a new batch.", func() float64 {
+		return float64(folder.Network.Coding().Needed)
+	})
 }

@@ -3,14 +3,10 @@ package daemon
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/host"
@@ -28,16 +24,15 @@ func Run(ctx context.Context, dir string, log *slog.Logger, versions ...*app.App
 	}
 	defer folder.Close()
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	log = log.With("node", folder.Network.Name(folder.Self))
 
 	role, err := roleOf(folder, versions)
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", folder.Settings.Listen)
+	listener, err := listen(folder, "listen", folder.Settings.Listen)
 	if err != nil {
-		return fmt.Errorf("listening for other nodes: %w", err)
+		return err
 	}
 	h, err := host.Start(transport.Config{
 		Network: folder.Network, Self: folder.Self, Key: folder.Key, Listener: listener, Log: log, Metrics: metrics,
@@ -51,18 +46,26 @@ func Run(ctx context.Context, dir string, log *slog.Logger, versions ...*app.App
 		defer stop()
 		go watchSeat(watching, folder, h)
 	}
-	servers := map[string]*http.Server{folder.Settings.Admin: adminServer(metrics, h.Ready)}
-	if role.api != nil {
-		servers[folder.Settings.API] = role.api(h.Do, log, metrics)
+	observeNode(metrics, folder, h.Ready)
+	stopServers, err := startServers(folder, role, h, log, metrics)
+	defer stopServers()
+	if err != nil {
+		h.Do(func() { h.Stop(err) })
 	}
-	for address, server := range servers {
-		defer server.Close()
-		server.Addr = address
-		go func() {
-			if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
-				h.Do(func() { h.Stop(err) })
-			}
-		}()
-	}
+	announcing, stopAnnouncing := context.WithCancel(ctx)
+	defer stopAnnouncing()
+	go announce(announcing, h, log)
 	return h.Wait(ctx)
+}
+
+// announce logs the one line of a node's life in which nothing goes wrong.
+func announce(ctx context.Context, h *host.Host, log *slog.Logger) {
+	for tick := time.Tick(200 * time.Millisecond); !h.Ready(); {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+	}
+	log.Info("the node is ready")
 }

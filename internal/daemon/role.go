@@ -2,10 +2,6 @@ package daemon
 
 import (
 	"fmt"
-	"log/slog"
-	"net/http"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps"
@@ -25,7 +21,7 @@ type role struct {
 	// minProcs is 2 for a role that waits for its disk, so that it goes on reading meanwhile.
 	minProcs int
 	// api, if set, makes the server for clients once start has run.
-	api func(do func(event func()), log *slog.Logger, metrics prometheus.Registerer) *http.Server
+	api func(api.Config) (*api.Server, error)
 }
 
 func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
@@ -35,7 +31,7 @@ func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 	case wire.RoleStorage:
 		return role{start: storage.Start, minProcs: 2}, nil
 	case wire.RoleGateway:
-		return gatewayRole(folder.Network), nil
+		return gatewayRole(), nil
 	default:
 		if len(versions) == 0 {
 			application, err := apps.Named(folder.Network.Chain(folder.Self.Chain).App)
@@ -50,7 +46,7 @@ func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 	}
 }
 
-func gatewayRole(network *wire.Network) role {
+func gatewayRole() role {
 	var core *gateway.Gateway
 	return role{
 		minProcs: 1,
@@ -58,8 +54,6 @@ func gatewayRole(network *wire.Network) role {
 			core, err = gateway.New(cfg)
 			return core, err
 		},
-		api: func(do func(func()), log *slog.Logger, metrics prometheus.Registerer) *http.Server {
-			return api.NewServer(network, core, do, log, metrics)
-		},
+		api: func(cfg api.Config) (*api.Server, error) { return api.NewServer(core, cfg) },
 	}
 }

@@ -1,11 +1,13 @@
 package layout
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
 	"strconv"
 
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/tomlfile"
 )
 
@@ -16,6 +18,8 @@ type Settings struct {
 	Listen string `toml:"listen" comment:"The address for other nodes."`
 	API    string `toml:"api,omitempty" comment:"The address for clients."`
 	Admin  string `toml:"admin" comment:"The address for metrics and health. Profiles are served only if it is on loopback."`
+	// Clients are a gateway's terms. Once read, its paths start from the working directory.
+	Clients *access.Settings `toml:"clients,omitempty"`
 }
 
 // ReadSettings reads and checks those in a node's folder.
@@ -23,7 +27,7 @@ func ReadSettings(dir string) (s Settings, err error) {
 	if err := tomlfile.Read(SettingsPath(dir), &s); err != nil {
 		return s, err
 	}
-	if err := s.check(); err != nil {
+	if err := s.check(dir); err != nil {
 		return s, fmt.Errorf("%s: %w", SettingsPath(dir), err)
 	}
 	return s, nil
@@ -32,7 +36,7 @@ func ReadSettings(dir string) (s Settings, err error) {
 // SettingsPath is the file of a node's settings.
 func SettingsPath(dir string) string { return filepath.Join(dir, settingsFile) }
 
-func (s *Settings) check() error {
+func (s *Settings) check(dir string) error {
 	addresses := [][2]string{{"listen", s.Listen}, {"admin", s.Admin}}
 	if s.API != "" {
 		addresses = append(addresses, [2]string{"api", s.API})
@@ -41,6 +45,25 @@ func (s *Settings) check() error {
 		if _, _, ok := splitAddress(a[1]); !ok {
 			return fmt.Errorf(`%s: %q is not an address: give a host and a port, as in "127.0.0.1:7401"`, a[0], a[1])
 		}
+	}
+	if s.Clients != nil {
+		if err := s.checkClients(dir); err != nil {
+			return fmt.Errorf("[clients] %w", err)
+		}
+	}
+	return nil
+}
+
+func (s *Settings) checkClients(dir string) error {
+	c := s.Clients
+	if s.API == "" {
+		return errors.New("is for gateways only: remove it, or set api")
+	} else if err := c.Check(); err != nil || c.TLSKey == "" {
+		return err
+	}
+	c.TLSCertificate, c.TLSKey = beside(dir, c.TLSCertificate), beside(dir, c.TLSKey)
+	if err := checkPrivate(c.TLSKey, 0o640); err != nil { // certificates are often shared through a group
+		return fmt.Errorf("tls_key: %w", err)
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ const (
 	DuplicateChain Code = "duplicate_chain"
 	BadSignature   Code = "bad_signature"
 	ExpiryTooFar   Code = "expiry_too_far"
+	Unauthorized   Code = "unauthorized" // the API key is missing or unknown
 	NotFound       Code = "not_found"
 	SlotTooOld     Code = "slot_too_old"   // the executors no longer keep that slot's state
 	ChangeRefused  Code = "change_refused" // the registry does not allow the change
@@ -36,7 +37,7 @@ const (
 // States of the network. They come with a time after which to try again.
 const (
 	ChainLagging   Code = "chain_lagging"    // the chain is behind, and some or all of its traffic is shed
-	OverQuota      Code = "over_quota"       // the chain's or the gateway's byte quota is used up
+	OverQuota      Code = "over_quota"       // the caller's, the chain's or the gateway's quota is used up
 	SenderOverload Code = "sender_overload"  // the sender has more than its share of a strained gateway or chain
 	Overloaded     Code = "overloaded"       // the gateway has all the work that it can finish promptly
 	Unavailable    Code = "unavailable"      // too few of the nodes that the request needs are answering

@@ -1,0 +1,143 @@
+// Package access decides who may use a gateway's API, and how much of it.
+//
+// A caller is an API key or, without one, an address. IPv6 addresses count by their first 64 bits, since one machine
+// commonly has all of those. A caller that is over its quota is refused before the gateway does any work for it, and
+// no other caller notices. All quotas are each gateway's own.
+package access
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
+)
+
+const (
+	// forgetAfter is how long an address without connections is remembered: until its quota has filled up again,
+	// so that reconnecting gains nothing.
+	forgetAfter = 2 * time.Second
+	// maxIdleAddresses bounds those. Past it, connections from new addresses are closed.
+	maxIdleAddresses = 1 << 16
+)
+
+// Guard holds every caller to its quota. It is safe for concurrent use.
+type Guard struct {
+	settings Settings
+	keys     map[sig.Hash]*Caller
+	limited  *prometheus.CounterVec
+	gauge    prometheus.Gauge
+	keyless  prometheus.Counter
+
+	mu          sync.Mutex
+	connections int
+	addresses   map[netip.Addr]*address
+	swept       time.Time
+}
+
+type address struct {
+	*Caller
+	connections int
+	idleSince   time.Time
+}
+
+// New returns a guard for settings that have passed Check. It counts what it refuses in limited, by the limit's name.
+func New(s Settings, registry prometheus.Registerer, limited *prometheus.CounterVec) *Guard {
+	s.Quota = s.or(defaultQuota)
+	s.Connections = cmp.Or(s.Connections, defaultConnections)
+	s.ConnectionsPerAddress = cmp.Or(s.ConnectionsPerAddress, defaultConnectionsPerAddress)
+	with := promauto.With(registry)
+	requests := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "harborline_api_requests_total", Help: "Requests within their quota, by API key.",
+	}, []string{"key"})
+	g := &Guard{
+		settings: s, keys: map[sig.Hash]*Caller{}, addresses: map[netip.Addr]*address{},
+		limited: limited, keyless: requests.WithLabelValues(""),
+		gauge: with.NewGauge(prometheus.GaugeOpts{Name: "harborline_api_connections", Help: "Clients' open connections."}),
+	}
+	for _, key := range s.Keys {
+		g.keys[key.SHA256] = newCaller("this API key", key.or(s.Quota), requests.WithLabelValues(key.Name), limited)
+	}
+	return g
+}
+
+// Identify returns the caller of a request that came through Listen. A key that is given has to be right, also
+// where none is required. A public request needs none.
+func (g *Guard) Identify(r *http.Request, public bool) (*Caller, *refusal.Error) {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if strings.EqualFold(scheme, "Bearer") && len(g.keys) > 0 {
+		if caller := g.keys[sha256.Sum256([]byte(strings.TrimSpace(secret)))]; caller != nil {
+			return caller, nil
+		}
+		return nil, g.unauthorized("this gateway does not know the API key")
+	} else if g.settings.RequireKey && !public {
+		return nil, g.unauthorized("this gateway takes only calls with an API key")
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if a := g.addresses[addressOf(r.RemoteAddr)]; a != nil {
+		return a.Caller, nil
+	}
+	return nil, refusal.New(refusal.Unavailable, "the connection is closed")
+}
+
+func (g *Guard) unauthorized(message string) *refusal.Error {
+	g.limited.WithLabelValues("api key").Inc()
+	return refusal.New(refusal.Unauthorized, "%s", message)
+}
+
+func addressOf(remote string) netip.Addr {
+	parsed, _ := netip.ParseAddrPort(remote) // what is not IP counts as one address
+	ip := parsed.Addr().Unmap()
+	if network, err := ip.Prefix(64); err == nil {
+		return network.Addr()
+	}
+	return ip
+}
+
+// connect returns the entry that now counts the connection, or nil if there is no room for it.
+func (g *Guard) connect(remote string) *address {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now := time.Now(); now.Sub(g.swept) > forgetAfter {
+		g.swept = now
+		maps.DeleteFunc(g.addresses, func(_ netip.Addr, a *address) bool {
+			return a.connections == 0 && now.Sub(a.idleSince) > forgetAfter
+		})
+	}
+	ip := addressOf(remote)
+	a := g.addresses[ip]
+	switch {
+	case g.connections >= g.settings.Connections, a == nil && len(g.addresses) >= g.connections+maxIdleAddresses:
+		g.limited.WithLabelValues("connections").Inc()
+		return nil
+	case a == nil:
+		a = &address{Caller: newCaller("this address", g.settings.Quota, g.keyless, g.limited)}
+		g.addresses[ip] = a
+	case a.connections >= g.settings.ConnectionsPerAddress:
+		g.limited.WithLabelValues("connections of one address").Inc()
+		return nil
+	}
+	a.connections++
+	g.connections++
+	g.gauge.Inc()
+	return a
+}
+
+func (g *Guard) disconnect(a *address) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	a.connections--
+	a.idleSince = time.Now()
+	g.connections--
+	g.gauge.Dec()
+}

@@ -1,0 +1,81 @@
+package access
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+// retryAfter is the advice to a caller that is over its quota.
+const retryAfter = 100 * time.Millisecond
+
+// Caller is an API key or an address, with what it has used. It is safe for concurrent use.
+type Caller struct {
+	// Calls and Streams count those in progress.
+	Calls, Streams Places
+
+	name    string
+	served  prometheus.Counter
+	limited *prometheus.CounterVec
+
+	mu              sync.Mutex // so that a request takes from both or from neither
+	requests, bytes *rate.Limiter
+}
+
+func newCaller(name string, q Quota, served prometheus.Counter, limited *prometheus.CounterVec) *Caller {
+	c := &Caller{
+		name: name, served: served, limited: limited,
+		requests: rate.NewLimiter(rate.Limit(q.RequestsPerSecond), q.RequestsPerSecond),
+		bytes:    rate.NewLimiter(rate.Limit(q.BytesPerSecond), max(q.BytesPerSecond, wire.MaxSubmissionBytes)),
+	}
+	c.Calls = Places{c, "calls", make(chan struct{}, q.Calls)}
+	c.Streams = Places{c, "streams", make(chan struct{}, q.Streams)}
+	return c
+}
+
+// Spend takes from the caller's rates: all that is asked for, or nothing.
+func (c *Caller) Spend(requests, bytes int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	if c.bytes.TokensAt(now) < float64(bytes) || !c.requests.AllowN(now, requests) {
+		return false
+	}
+	c.bytes.ReserveN(now, bytes)
+	c.served.Add(float64(requests))
+	return true
+}
+
+// TooFast counts and returns the refusal for a request that Spend did not allow.
+func (c *Caller) TooFast() *refusal.Error {
+	c.limited.WithLabelValues("rate of one caller").Inc()
+	return refusal.New(refusal.OverQuota, "%s may send %.0f requests and %.0f bytes a second",
+		c.name, c.requests.Limit(), c.bytes.Limit()).After(retryAfter)
+}
+
+// Places is room for so many things at once.
+type Places struct {
+	caller *Caller
+	things string
+	taken  chan struct{}
+}
+
+// Take takes a place, or says why there is none.
+func (p Places) Take() *refusal.Error {
+	select {
+	case p.taken <- struct{}{}:
+		return nil
+	default:
+		p.caller.limited.WithLabelValues(p.things + " of one caller").Inc()
+		return refusal.New(refusal.OverQuota, "%s may have %d %s at once", p.caller.name, cap(p.taken), p.things).
+			After(retryAfter)
+	}
+}
+
+// Free gives a place back.
+func (p Places) Free() { <-p.taken }

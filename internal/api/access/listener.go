@@ -1,0 +1,45 @@
+package access
+
+import (
+	"net"
+	"sync"
+)
+
+// Listen returns a listener that closes at once the connections for which there is no room.
+func (g *Guard) Listen(inner net.Listener) net.Listener { return &listener{inner, g} }
+
+type listener struct {
+	net.Listener
+	guard *Guard
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if a := l.guard.connect(conn.RemoteAddr().String()); a != nil {
+			return &countedConn{conn, sync.OnceFunc(func() { l.guard.disconnect(a) })}, nil
+		}
+		conn.Close()
+	}
+}
+
+type countedConn struct {
+	net.Conn
+	closed func()
+}
+
+func (c *countedConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets an HTTP server get its last reply out before a request that it did not read resets the connection.
+func (c *countedConn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/api"
+	"harborline.example/harborline/internal/host"
+	"harborline.example/harborline/internal/layout"
+)
+
+type server interface {
+	Serve(net.Listener) error
+	Close() error
+}
+
+// listen opens the address that a key of the node's settings gives.
+func listen(folder *layout.Folder, key, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %s: %w: give a free port on an address of this host", layout.SettingsPath(folder.Dir), key, err)
+	}
+	return listener, nil
+}
+
+// startServers starts a gateway's API and then the admin server, so that a node that says it is ready takes calls.
+// A server that fails stops the node. Whatever the error, call stop in the end.
+func startServers(
+	folder *layout.Folder, r role, h *host.Host, log *slog.Logger, metrics *prometheus.Registry,
+) (stop func(), _ error) {
+	var started []server
+	stop = func() {
+		for _, s := range started {
+			s.Close()
+		}
+	}
+	serve := func(s server, listener net.Listener) {
+		started = append(started, s)
+		go func() {
+			if err := s.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+				h.Do(func() { h.Stop(err) })
+			}
+		}()
+	}
+	if r.api != nil {
+		cfg := api.Config{Network: folder.Network, Do: h.Do, Log: log, Metrics: metrics}
+		if folder.Settings.Clients != nil {
+			cfg.Clients = *folder.Settings.Clients
+		}
+		public, err := r.api(cfg)
+		if err != nil {
+			return stop, fmt.Errorf("%s: [clients] %w", layout.SettingsPath(folder.Dir), err)
+		}
+		listener, err := listen(folder, "api", folder.Settings.API)
+		if err != nil {
+			return stop, err
+		}
+		serve(public, listener)
+	}
+	listener, err := listen(folder, "admin", folder.Settings.Admin)
+	if err == nil {
+		serve(adminServer(listener.Addr(), metrics, h.Ready), listener)
+	}
+	return stop, err
+}
