@@ -96,7 +96,7 @@ signer = "operator"
 args = { to = "alice", amount = 5 }
 `
 
-// secondVersion adds a query, and two ways for a chain to harm itself.
+// secondVersion adds a query, and four ways for a chain to harm itself.
 const secondVersion = `package main
 
 import (
@@ -111,6 +111,12 @@ func main() {
 	app.Query(next, "motto", "", func(*app.View, app.None) (string, error) { return "encore", nil })
 	app.Query(next, "crash", "", func(*app.View, app.None) (app.None, error) { os.Exit(9); return app.None{}, nil })
 	app.Call(next, "spin", "", func(*app.Context, app.None) (app.None, error) { select {} })
+	app.Call(next, "fall", "", func(*app.Context, app.None) (app.None, error) { panic("stage fright") })
+	app.Call(next, "hoard", "", func(ctx *app.Context, _ app.None) (app.None, error) {
+		for {
+			ctx.Get("key")
+		}
+	})
 	executor.Main(newApp(1), next)
 }
 `
@@ -192,10 +198,28 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	require.Contains(t, a.run(0, "read tickets motto"), "encore")
 	a.requireHoldings(2)
 
+	require.Contains(t, a.run(3, "call tickets hoard --from bob"), "out_of_fuel")
+	require.Contains(t, a.run(3, "call tickets fall --from bob"), "panic")
+	chain.await("stage fright\n  main.main.func")
 	require.Error(t, a.command("read tickets crash --timeout 1s").Run())
 	chain.await("Starting it again")
 	a.run(0, "call payments transfer to=bob amount=1 --from carol")
 	a.requireHoldings(2)
 	a.run(5, "call tickets spin --from bob --timeout 1s")
 	a.run(0, "call payments transfer to=bob amount=1 --from carol")
+	chain.await("is still running here:\n  main.main.func")
+	require.NoError(t, chain.Process.Signal(os.Interrupt))
+	require.NoError(t, chain.Wait())
+
+	// With the loop mended and every disk gone, the log alone brings the chain back, through both versions.
+	a.write("tickets/main.go", strings.Replace(secondVersion, "select {}", "return app.None{}, app.ErrFailed", 1))
+	folders, _ := filepath.Glob(filepath.Join(layout.ChainDir(filepath.Join(a.dir, cli.LocalDir), "tickets"), "executor-*"))
+	require.NotEmpty(t, folders)
+	for _, folder := range folders {
+		require.NoError(t, os.RemoveAll(layout.DataDir(folder)))
+	}
+	chain = a.start("chain run tickets")
+	chain.await("The program has changed")
+	chain.await("is ready")
+	a.requireHoldings(2)
 }

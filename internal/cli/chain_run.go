@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -29,8 +32,8 @@ func chainRunCommand() *cobra.Command {
 		Use:   "run NAME",
 		Short: "Build a chain, register it if it is new, and run its executors until Ctrl-C",
 		Long: "Build a chain, register it if it is new, and run those of its executors whose folders are here until " +
-			"Ctrl-C.\nIt starts an executor again that crashes, and follows replacements. The settings apply to a new " +
-			"chain only.",
+			"Ctrl-C.\nIt shows where the application panics or loops, starts an executor again that crashes, and " +
+			"follows replacements.\nThe settings apply to a new chain only.",
 		Example: "  harborline chain run tickets\n  harborline chain run pool --module examples/pool --contended",
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
@@ -41,18 +44,21 @@ func chainRunCommand() *cobra.Command {
 		if _, err := in.client.Refresh(in.ctx); err != nil {
 			return err
 		}
-		program, err := r.build(in, name, layout.ChainDir(home(in), name))
+		folder := layout.ChainDir(home(in), name)
+		before, _ := os.ReadFile(filepath.Join(folder, name))
+		program, err := r.build(in, name, folder)
 		if _, listed := n.ChainNamed(name); err == nil && !listed {
 			err = r.register(in, name, program)
+		} else if after, _ := os.ReadFile(filepath.Join(folder, name)); !bytes.Equal(before, after) && before != nil {
+			in.note("The program has changed. If a call that has run would now end otherwise, make that a new version " +
+				"(chain upgrade):\nan executor that replays the log would not reach the same state.")
 		}
 		if err != nil {
 			return err
 		}
 		id, _ := n.ChainNamed(name)
 		c := &crew{in: in, chain: id, program: program, nodes: map[sig.PublicKey]*localnet.Node{}}
-		err = c.run()
-		defer time.AfterFunc(stopPatience, c.net().Kill).Stop()
-		return errors.Join(err, c.net().Stop())
+		return errors.Join(c.run(newDebugger(in, name)), c.stop())
 	})
 	r.addKeyFlag(cmd)
 	r.settings.addFlags(cmd)
@@ -71,7 +77,15 @@ type crew struct {
 
 func (c *crew) net() *localnet.Net { return &localnet.Net{Nodes: slices.Collect(maps.Values(c.nodes))} }
 
-func (c *crew) run() error {
+func (c *crew) stop() error {
+	kill := time.AfterFunc(stopPatience, c.net().Kill)
+	if err := c.net().Stop(); kill.Stop() && c.ready {
+		return err
+	}
+	return nil
+}
+
+func (c *crew) run(debug *debugger) error {
 	ctx := c.in.ctx
 	for pause := tendStarting; ctx.Err() == nil; {
 		if err := errors.Join(c.followRegistry(), c.restart()); err != nil {
@@ -83,6 +97,7 @@ func (c *crew) run() error {
 				return err
 			}
 		}
+		debug.look(c.net().Nodes)
 		select {
 		case <-ctx.Done():
 		case <-time.After(pause):
