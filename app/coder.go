@@ -64,16 +64,17 @@ func structCoder(t reflect.Type, within []reflect.Type) coder {
 
 func listCoder(item coder) coder {
 	return func(c *codec.Coder, v reflect.Value) {
+		n, grows := uint32(v.Len()), v.Kind() == reflect.Slice && c.Decoding()
 		if v.Kind() == reflect.Slice {
-			n := uint32(v.Len())
 			if codec.Uint(c, &n); n > MaxValueBytes {
 				c.Fail("list too long")
-			} else if c.Decoding() {
-				v.Grow(int(n))
-				v.SetLen(int(n))
 			}
 		}
-		for i := range v.Len() {
+		for i := 0; i < int(n) && !c.Failed(); i++ {
+			if grows {
+				v.Grow(min(int(n)-i, 16)) // further room has to be earned by items that decode
+				v.SetLen(i + 1)
+			}
 			item(c, v.Index(i))
 		}
 	}

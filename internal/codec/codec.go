@@ -67,6 +67,9 @@ func (f Func) Code(c *Coder) { f(c) }
 // Decoding reports the direction.
 func (c *Coder) Decoding() bool { return c.decoding }
 
+// Failed reports whether the input has been refused.
+func (c *Coder) Failed() bool { return c.err != nil }
+
 // Fail refuses the input. The first failure counts, and later fields read as zero.
 func (c *Coder) Fail(format string, args ...any) {
 	if c.decoding && c.err == nil {

@@ -21,14 +21,23 @@ const (
 	readBufferBytes = 32 << 10
 	// trustedLength is as much as a frame's length alone can make a node allocate.
 	trustedLength = 1 << 20
+	// maxStrangers bounds the connections whose key is not proven yet. Past it the oldest is closed, so that silent
+	// ones cannot keep a peer out.
+	maxStrangers = 4096
 )
 
 // Serve takes connections until Close, and calls deliver for each message, in order for each peer.
 func (t *Transport) Serve(deliver func(from wire.NodeID, m wire.Message)) {
-	for t.ctx.Err() == nil {
+	var dismiss [maxStrangers]context.CancelFunc // ends the handshakes of the latest connections
+	for turn := 0; t.ctx.Err() == nil; turn = (turn + 1) % maxStrangers {
 		socket, err := t.Listener.Accept()
 		if err == nil {
-			go t.serve(socket, deliver)
+			handshake, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+			if dismiss[turn] != nil {
+				dismiss[turn]()
+			}
+			dismiss[turn] = cancel
+			go t.serve(handshake, socket, deliver)
 		} else if t.ctx.Err() == nil {
 			t.Log.Warn("cannot accept a connection", "error", err)
 			time.Sleep(redialPause)
@@ -36,7 +45,7 @@ func (t *Transport) Serve(deliver func(from wire.NodeID, m wire.Message)) {
 	}
 }
 
-func (t *Transport) serve(socket net.Conn, deliver func(wire.NodeID, wire.Message)) {
+func (t *Transport) serve(handshake context.Context, socket net.Conn, deliver func(wire.NodeID, wire.Message)) {
 	defer socket.Close()
 	defer context.AfterFunc(t.ctx, func() { socket.Close() })()
 	var peer wire.NodeID
@@ -49,9 +58,8 @@ func (t *Transport) serve(socket net.Conn, deliver func(wire.NodeID, wire.Messag
 		}
 		return nil
 	}))
-	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
-	defer cancel()
-	if err := conn.HandshakeContext(ctx); err != nil {
+	if err := conn.HandshakeContext(handshake); err != nil {
+		t.refused.Inc()
 		t.Log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
 		return
 	}

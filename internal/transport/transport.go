@@ -52,7 +52,7 @@ type Transport struct {
 	links   map[wire.NodeID]*link
 	inbound map[wire.NodeID]net.Conn
 
-	sentMessages, sentBytes, droppedBytes prometheus.Counter
+	sentMessages, sentBytes, droppedBytes, refused prometheus.Counter
 }
 
 // New starts to dial. Nothing is received before Serve.
@@ -68,6 +68,7 @@ func New(cfg Config) (*Transport, error) {
 		Config: cfg, identity: identity, links: map[wire.NodeID]*link{}, inbound: map[wire.NodeID]net.Conn{},
 		sentMessages: counter("sent_messages_total", "Messages queued for other nodes."),
 		sentBytes:    counter("sent_bytes_total", "Bytes queued for other nodes."),
+		refused:      counter("refused_total", "Connections that proved no key with business here."),
 		droppedBytes: counter("dropped_bytes_total", "Bytes dropped because a link was full or down."),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())

@@ -154,6 +154,22 @@ func TestNothingIsHeardFromAnUnlistedKey(t *testing.T) {
 	}
 }
 
+func TestAnExecutorIsNotHeardByThoseOfAnotherChain(t *testing.T) {
+	listener := listen(t, "127.0.0.1:0")
+	network := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) { g.Chains[0].Executors[0].Address = listener.Addr().String() })
+	own, foreign := network.Executors(1).Nodes, network.Executors(2).Nodes
+	to := open(t, network, sim.Key(own[0]), listener)
+	stranger := open(t, network, sim.Key(foreign[0]), listen(t, "127.0.0.1:0"))
+	peer := open(t, network, sim.Key(own[1]), listen(t, "127.0.0.1:0"))
+	for i := range uint64(100) {
+		stranger.Send(&wire.Unfollow{}, own[0])
+		stranger.TakePending().Flush()
+		peer.Send(&wire.AskTip{Request: i}, own[0])
+		peer.TakePending().Flush()
+		require.Equal(t, delivery{own[1], &wire.AskTip{Request: i}}, <-to.inbox)
+	}
+}
+
 func TestLinksFollowTheRegistry(t *testing.T) {
 	seat, successor := wire.NodeID{Role: wire.RoleExecutor, Chain: 1}, sig.GenerateKey()
 	listener, first, second := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")

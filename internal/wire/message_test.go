@@ -1,26 +1,47 @@
 package wire_test
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/codec/codectest"
 	"harborline.example/harborline/internal/wire"
 )
 
-// FuzzMessages holds every message's decoder to one encoding for each value.
 func FuzzMessages(f *testing.F) {
-	for kind := range 100 {
-		if zero, _ := wire.DecodeMessage([]byte{byte(kind)}); zero != nil {
-			f.Add(wire.AppendMessage(nil, zero))
+	var messages []codec.Value
+	for kind := range 256 {
+		if m, _ := wire.DecodeMessage([]byte{byte(kind)}); m != nil {
+			messages = append(messages, m)
 		}
 	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if m, err := wire.DecodeMessage(data); err == nil {
-			require.Equal(t, data, wire.AppendMessage(nil, m))
+	codectest.FuzzValues(f, messages...)
+}
+
+// FuzzValues covers what is decoded by itself and is in no message.
+func FuzzValues(f *testing.F) {
+	codectest.FuzzValues(f, new(wire.Genesis), new(wire.ProvenRegistry), new(wire.Submission), new(wire.Entry),
+		new(wire.Outcomes), new(wire.ProvenOutcome), new(wire.SignedAttestation), new(wire.SignedAbsence),
+		new(wire.SignedReading), new(wire.SignedSpan), new(wire.SlotOutcomes), new(wire.Provisional))
+}
+
+func FuzzLists(f *testing.F) {
+	codectest.Fuzz(f, func(_ testing.TB, data []byte) {
+		for _, entry := range wire.Entries(data) {
+			_ = entry.Check(network, 1)
 		}
-	})
+		_, _ = wire.SplitSpan(data)
+	}, bundle().AppendEntry(nil, 0), codec.Encode(codectest.Filled(new(wire.SlotOutcomes))))
+}
+
+func FuzzGenesisFile(f *testing.F) {
+	seed, err := json.Marshal(network.Genesis)
+	require.NoError(f, err)
+	f.Add(seed)
+	codectest.Fuzz(f, func(_ testing.TB, data []byte) { _, _ = wire.ParseGenesis(data) })
 }
 
 func FuzzSubmission(f *testing.F) {

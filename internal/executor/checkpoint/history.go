@@ -29,11 +29,15 @@ func (p prints) encode(data []byte) []byte {
 	return data
 }
 
-func (a *Series) readPrints(number uint64) (list prints, err error) {
+func (a *Series) readPrints(number uint64) (prints, error) {
 	data, err := a.get(number, kindPrints, 0)
 	if err != nil {
 		return nil, err
 	}
+	return decodePrints(data)
+}
+
+func decodePrints(data []byte) (list prints, err error) {
 	err = codec.Decode(data, codec.Func(func(c *codec.Coder) {
 		var count, step, index, id uint64
 		codec.Uint(c, &count)
