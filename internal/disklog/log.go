@@ -8,6 +8,9 @@
 //
 // After a failed write or sync nobody knows what the disk holds, so the log stays failed. A full disk is the
 // exception: the append does not happen, and may be tried again.
+//
+// Sealed segments may move to an archive (archiver.go), and keep their positions there. The log's own methods never
+// wait for it: only the Reader of WithArchive does.
 package disklog
 
 import (
@@ -31,6 +34,10 @@ var (
 	ErrCorrupt = errors.New("damaged log record")
 	// ErrGone says that a position lies in no segment of the log.
 	ErrGone = errors.New("no such log segment")
+	// ErrArchived says that a position lies in a segment that has moved to the archive.
+	ErrArchived = errors.New("the log segment is archived")
+	// ErrUnreachable says that the archive gave no answer, which says nothing of what it holds.
+	ErrUnreachable = errors.New("the archive cannot be read")
 	// ErrFull says that nothing was appended, because the disk has no room.
 	ErrFull = errors.New("the disk is full")
 )
@@ -62,10 +69,14 @@ type Options struct {
 	// change no metadata, which makes them quicker, but those bytes are written twice. So an append of
 	// over a quarter of this size, which would gain little, writes none.
 	ZeroAhead int
+
+	archive *metered
 }
 
 // Log is safe for concurrent use. Reads do not wait for appends or syncs.
 type Log struct {
+	Reader // of what is on the disk
+
 	opts     Options
 	segments *segments
 	end      atomic.Uint64 // the Position past the last record
@@ -86,12 +97,16 @@ func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
 	if opts.SegmentBytes == 0 {
 		opts.SegmentBytes = DefaultSegmentBytes
 	}
-	found, err := openSegments(fs, dir)
+	found, err := openSegments(fs, dir, opts.archive)
 	if err != nil {
 		return nil, fmt.Errorf("opening the log %s: %w", dir, err)
 	}
 	l := &Log{opts: opts, segments: found, sealed: true}
-	if all := found.list(); len(all) > 0 {
+	l.Reader = Reader{log: l}
+	all, archived := found.list(), Segment(found.catalog.last.Load())
+	if archived > 0 && (len(all) == 0 || all[len(all)-1] < archived) {
+		l.end.Store(uint64((archived + 1).Start())) // the newest files are lost, and no number is used twice
+	} else if len(all) > 0 {
 		if err := l.findEnd(all[len(all)-1]); err != nil {
 			found.close()
 			return nil, fmt.Errorf("opening the log %s: %w", dir, err)
@@ -103,7 +118,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
 // End is the position past the last record. It is zero in a log that never had one.
 func (l *Log) End() Position { return Position(l.end.Load()) }
 
-// Segments lists the segments in order. All but the last are sealed, and never change.
+// Segments lists the segments on the disk in order. All but the last are sealed, and never change.
 func (l *Log) Segments() []Segment { return l.segments.list() }
 
 // Append writes records next to each other, and returns the position of the first. Position.Next gives the
@@ -244,7 +259,7 @@ func (l *Log) Drop(segment Segment) error {
 	if segment >= l.End().Segment() {
 		return fmt.Errorf("segment %d is not sealed", segment)
 	}
-	return l.segments.remove(segment)
+	return l.segments.remove(segment, listing{})
 }
 
 // DropBefore deletes, oldest first, the sealed segments that lie wholly before a position.

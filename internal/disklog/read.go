@@ -3,16 +3,24 @@ package disklog
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
+	"slices"
 )
 
+// Reader reads a log. The one that a Log embeds fails with ErrArchived where a segment has left the disk.
+type Reader struct {
+	log         *Log
+	fromArchive bool
+}
+
 // Read returns the record at a position. The error wraps ErrCorrupt or ErrGone if the record is lost.
-func (l *Log) Read(at Position) ([]byte, error) {
-	r, err := l.segments.acquire(at.Segment())
+func (l Reader) Read(at Position) ([]byte, error) {
+	r, err := l.log.segments.acquire(at.Segment(), l.fromArchive)
 	if err != nil {
 		return nil, err
 	}
-	defer l.segments.release(r)
+	defer l.log.segments.release(r)
 	raw := make([]byte, headerBytes)
 	if err := r.readFull(raw, at.offset()); err != nil {
 		return nil, err
@@ -33,17 +41,17 @@ func (l *Log) Read(at Position) ([]byte, error) {
 
 // ReadPart fills buf from an offset within the record at a position. No checksum covers a part, so the caller
 // needs a check of its own.
-func (l *Log) ReadPart(at Position, offset int, buf []byte) error {
-	r, err := l.segments.acquire(at.Segment())
+func (l Reader) ReadPart(at Position, offset int, buf []byte) error {
+	r, err := l.log.segments.acquire(at.Segment(), l.fromArchive)
 	if err != nil {
 		return err
 	}
-	defer l.segments.release(r)
+	defer l.log.segments.release(r)
 	return r.readFull(buf, at.Next(offset).offset())
 }
 
-func (l *Log) corrupt(at Position) error {
-	return fmt.Errorf("%w: at %s in %s", ErrCorrupt, at, l.segments.dir)
+func (l Reader) corrupt(at Position) error {
+	return fmt.Errorf("%w: at %s in %s", ErrCorrupt, at, l.log.segments.dir)
 }
 
 // Entry is a record, or a stretch of damage.
@@ -54,34 +62,49 @@ type Entry struct {
 }
 
 // Replay visits the entries from a position on, in order, until visit returns false or it reaches what was the
-// end when it began. from is zero, a segment's start, or the At or Next of an entry. Dropped segments are passed
-// over. The error is that of a failed read.
-func (l *Log) Replay(from Position, visit func(Entry) bool) error {
-	end, more := l.End(), true
-	for _, segment := range l.Segments() {
-		if segment < from.Segment() || segment > end.Segment() {
-			continue
-		}
+// end when it began. from is zero, a segment's start, or the At or Next of an entry. Segments that were dropped, or
+// that this reader does not read, are passed over. The error is that of a failed read.
+func (l Reader) Replay(from Position, visit func(Entry) bool) error {
+	end, more := l.log.End(), true
+	for segment := range l.between(from.Segment(), end.Segment()) {
 		limit := int64(math.MaxUint32)
 		if segment == end.Segment() {
 			limit = end.offset()
 		}
-		err := l.scan(max(from, segment.Start()), limit, func(e Entry, h header) bool {
+		err := l.scan(max(from, segment.Start()), limit, windowBytes, func(e Entry, h header) bool {
 			more = h.length == endMark || visit(e)
 			return more
 		})
-		if !more || (err != nil && !errors.Is(err, ErrGone)) {
+		if !more || (err != nil && !errors.Is(err, ErrGone) && !errors.Is(err, ErrArchived)) {
 			return err
 		}
 	}
 	return nil
 }
 
+// between yields the segments from one up to another that the reader may have.
+func (l Reader) between(first, last Segment) iter.Seq[Segment] {
+	return func(yield func(Segment) bool) {
+		onDisk := l.log.Segments() // before the catalog, since a segment may be on its way there
+		for ; l.fromArchive && first <= Segment(l.log.segments.catalog.last.Load()); first++ {
+			if first > last || !yield(first) {
+				return
+			}
+		}
+		at, _ := slices.BinarySearch(onDisk, first)
+		for _, segment := range onDisk[at:] {
+			if segment > last || !yield(segment) {
+				return
+			}
+		}
+	}
+}
+
 // findEnd cuts the torn tail: the first damage that no later record shows to have been durable, and all after it.
 func (l *Log) findEnd(last Segment) error {
 	var suspects []Position
 	l.sealed = false
-	err := l.scan(last.Start(), math.MaxUint32, func(e Entry, h header) bool {
+	err := l.scan(last.Start(), math.MaxUint32, windowBytes, func(e Entry, h header) bool {
 		for len(suspects) > 0 && suspects[0].offset() < int64(h.synced) {
 			suspects = suspects[1:]
 		}
@@ -106,17 +129,17 @@ func (l *Log) findEnd(last Segment) error {
 }
 
 // scan visits one segment's entries, its end mark too, from a position up to an offset.
-func (l *Log) scan(at Position, limit int64, visit func(Entry, header) bool) error {
-	r, err := l.segments.acquire(at.Segment())
+func (l Reader) scan(at Position, limit, step int64, visit func(Entry, header) bool) error {
+	r, err := l.log.segments.acquire(at.Segment(), l.fromArchive)
 	if err != nil {
 		return err
 	}
-	defer l.segments.release(r)
-	info, err := r.Stat()
+	defer l.log.segments.release(r)
+	size, err := r.size()
 	if err != nil {
 		return err
 	}
-	w := window{reader: r, size: min(info.Size(), limit)}
+	w := window{reader: r, size: min(size, limit), step: step}
 	for at.offset() < limit {
 		e, h := w.entry(at)
 		if w.err != nil {
@@ -140,6 +163,7 @@ func (l *Log) scan(at Position, limit int64, visit func(Entry, header) bool) err
 type window struct {
 	*reader
 	size  int64
+	step  int64
 	start int64
 	buf   []byte
 	err   error
@@ -153,7 +177,7 @@ func (w *window) bytes(offset, n int64) []byte {
 		return nil
 	}
 	if offset < w.start || offset+n > w.start+int64(len(w.buf)) {
-		length := min(max(n, windowBytes), w.size-offset)
+		length := min(max(n, w.step), w.size-offset)
 		if int64(cap(w.buf)) < length {
 			w.buf = make([]byte, length)
 		}

@@ -28,6 +28,10 @@ type segments struct {
 	fs  vfs.FS
 	dir string
 
+	archive  *metered // or nil
+	catalog  catalog
+	removing sync.Mutex // held while a segment leaves the disk
+
 	mu      sync.Mutex
 	salts   map[Segment]uint32
 	readers []*reader // in the order that they were opened
@@ -35,21 +39,23 @@ type segments struct {
 
 // reader is an open segment. It is closed once it is neither listed nor in use.
 type reader struct {
-	vfs.File
-	segment Segment
-	salt    uint32
-	users   int
+	io.ReaderAt
+	file     vfs.File // nil if the segment is read from the archive
+	archived int64    // its size there
+	segment  Segment
+	salt     uint32
+	users    int
 }
 
-func openSegments(fs vfs.FS, dir string) (*segments, error) {
+func openSegments(fs vfs.FS, dir string, archive *metered) (*segments, error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	names, err := fs.List(dir)
-	if err = errors.Join(err, SyncDir(fs, dir), SyncDir(fs, fs.PathDir(dir))); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	s := &segments{fs: fs, dir: dir, salts: map[Segment]uint32{}}
+	s := &segments{fs: fs, dir: dir, archive: archive, salts: map[Segment]uint32{}}
 	for _, name := range names {
 		if !strings.HasSuffix(name, nameSuffix) {
 			continue
@@ -60,11 +66,27 @@ func openSegments(fs vfs.FS, dir string) (*segments, error) {
 		}
 		s.salts[Segment(segment)] = salt
 	}
+	err = s.catalog.open(fs, dir, archive != nil)
+	if err = errors.Join(err, SyncDir(fs, dir), SyncDir(fs, fs.PathDir(dir))); err != nil {
+		s.close()
+		return nil, err
+	}
 	return s, nil
 }
 
+func fileName(segment Segment, salt uint32) string {
+	return fmt.Sprintf(nameFormat, uint32(segment), salt, formatVersion)
+}
+
 func (s *segments) path(segment Segment, salt uint32) string {
-	return s.fs.PathJoin(s.dir, fmt.Sprintf(nameFormat, uint32(segment), salt, formatVersion))
+	return s.fs.PathJoin(s.dir, fileName(segment, salt))
+}
+
+func (s *segments) has(segment Segment) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, exists := s.salts[segment]
+	return exists
 }
 
 func (s *segments) list() []Segment {
@@ -96,7 +118,22 @@ func (s *segments) openForWriting(segment Segment) (vfs.File, error) {
 }
 
 // acquire opens a segment for reading. The caller must release it.
-func (s *segments) acquire(segment Segment) (*reader, error) {
+func (s *segments) acquire(segment Segment, fromArchive bool) (*reader, error) {
+	if r, err := s.acquireFile(segment); r != nil || err != nil {
+		return r, err
+	}
+	l, err := s.listing(segment)
+	if !fromArchive && !errors.Is(err, ErrGone) {
+		err = ErrArchived
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &reader{ReaderAt: s.copyOf(segment, l.salt), archived: l.size, segment: segment, salt: l.salt, users: 1}, nil
+}
+
+// acquireFile returns nothing at all if the segment is not on the disk.
+func (s *segments) acquireFile(segment Segment) (*reader, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range slices.Backward(s.readers) {
@@ -107,7 +144,7 @@ func (s *segments) acquire(segment Segment) (*reader, error) {
 	}
 	salt, exists := s.salts[segment]
 	if !exists {
-		return nil, fmt.Errorf("%w: %d in %s", ErrGone, segment, s.dir)
+		return nil, nil
 	}
 	file, err := s.fs.Open(s.path(segment, salt))
 	if err != nil {
@@ -116,7 +153,7 @@ func (s *segments) acquire(segment Segment) (*reader, error) {
 	if len(s.readers) == maxOpenSegments {
 		s.unlist(0)
 	}
-	r := &reader{File: file, segment: segment, salt: salt, users: 2} // the list, and the caller
+	r := &reader{ReaderAt: file, file: file, segment: segment, salt: salt, users: 2} // the list, and the caller
 	s.readers = append(s.readers, r)
 	return r, nil
 }
@@ -128,9 +165,20 @@ func (s *segments) release(r *reader) {
 }
 
 func (r *reader) leave() {
-	if r.users--; r.users == 0 {
-		_ = r.Close() // nothing was written through it
+	if r.users--; r.users == 0 && r.file != nil {
+		_ = r.file.Close() // nothing was written through it
 	}
+}
+
+func (r *reader) size() (int64, error) {
+	if r.file == nil {
+		return r.archived, nil
+	}
+	info, err := r.file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
 }
 
 func (s *segments) unlist(i int) {
@@ -151,17 +199,25 @@ func (r *reader) readFull(buf []byte, offset int64) error {
 	}
 }
 
-func (s *segments) remove(segment Segment) error {
+// remove deletes a segment's file, once the catalog says where it went.
+func (s *segments) remove(segment Segment, went listing) error {
+	s.removing.Lock()
+	defer s.removing.Unlock()
+	if !s.has(segment) {
+		return nil
+	}
+	if went.size > 0 || s.catalog.last.Load() > 0 {
+		if err := s.catalog.set(segment, went); err != nil {
+			return err
+		}
+	}
 	s.mu.Lock()
-	salt, exists := s.salts[segment]
+	salt := s.salts[segment]
 	delete(s.salts, segment)
 	if i := slices.IndexFunc(s.readers, func(r *reader) bool { return r.segment == segment }); i >= 0 {
 		s.unlist(i)
 	}
 	s.mu.Unlock()
-	if !exists {
-		return nil
-	}
 	return errors.Join(s.fs.Remove(s.path(segment, salt)), SyncDir(s.fs, s.dir))
 }
 
@@ -171,5 +227,7 @@ func (s *segments) close() {
 	for len(s.readers) > 0 {
 		s.unlist(0)
 	}
-	clear(s.salts)
+	if clear(s.salts); s.catalog.file != nil {
+		_ = s.catalog.file.Close() // each write was synced
+	}
 }

@@ -72,6 +72,7 @@ type Config struct {
 	Dir string // the core's own folder on FS, which exists
 	// OpenStore opens or creates a store in Dir.
 	OpenStore func(name string) (kv.Store, error)
+	Archiving Archiving
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer

@@ -1,0 +1,179 @@
+package disklog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/harborline/internal/node"
+)
+
+const (
+	moveEvery = time.Second
+	// maxMoves segments are on their way at once. At 14 MB/s of new shards each may then take 9 s.
+	maxMoves = 2
+	// After a failure the archiver rests, for twice as long each time.
+	maxMoveRest = 8 * time.Second
+	// patrolEvery is how often one archived segment is read again.
+	patrolEvery = time.Minute
+)
+
+// Owner is the part of a core that keeps a log.
+type Owner interface {
+	// Movable reports whether a sealed segment may leave the disk: no start needs it, and nothing is dropping it.
+	Movable(Segment) bool
+	// Suspect names archived records that could not be read, and should be got again from other nodes.
+	Suspect([]Stretch)
+}
+
+// Archiver is the part of a core that moves a log's sealed segments to the archive, oldest first, and patrols
+// them there. Nothing waits for it: while the archive fails, the segments stay on the disk.
+type Archiver struct {
+	cfg   node.Config
+	log   *Log
+	room  *Room
+	owner Owner
+
+	moving    []Segment
+	failed    Segment // the last that did; the next try takes a later one, so that one bad file stops no others
+	rest      time.Duration
+	restUntil time.Time
+	patrolled Segment
+
+	moved, movedBytes, damaged prometheus.Counter
+	backlog                    prometheus.Gauge
+}
+
+// OpenArchived is Open for the one log of a core that may go to its archive.
+func OpenArchived(cfg node.Config, name string, opts Options) (*Log, error) {
+	if opts.SegmentBytes = cfg.Archiving.SegmentBytes; cfg.Archiving.Archive != nil {
+		opts.archive = meter(cfg.Archiving.Archive, cfg.Metrics)
+	}
+	return Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, name), opts)
+}
+
+// NewArchiver starts one, which does nothing if the log has no archive.
+func NewArchiver(cfg node.Config, log *Log, room *Room, owner Owner) *Archiver {
+	a := &Archiver{cfg: cfg, log: log, room: room, owner: owner}
+	if log.segments.archive == nil {
+		return a
+	}
+	a.moved = counter(cfg.Metrics, "moved_segments", "Segments that were copied, verified and deleted from the disk.")
+	a.movedBytes = counter(cfg.Metrics, "moved_bytes", "Bytes of those segments.")
+	a.damaged = counter(cfg.Metrics, "damaged_segments", "Times that an archived segment was found damaged or missing.")
+	a.backlog = promauto.With(cfg.Metrics).NewGauge(prometheus.GaugeOpts{
+		Name: metricPrefix + "backlog_bytes", Help: "At most so much is due for the archive and still on the disk."})
+	// Starting anywhere, a node that often restarts still comes to every segment.
+	a.patrolled = Segment(cfg.Rand().Uint32N(log.segments.catalog.last.Load() + 1))
+	node.Every(cfg, moveEvery, a.startMoves)
+	cfg.After(patrolEvery, a.patrol)
+	return a
+}
+
+// Moving reports whether a segment is on its way to the archive.
+func (a *Archiver) Moving(segment Segment) bool { return slices.Contains(a.moving, segment) }
+
+func (a *Archiver) startMoves() {
+	due, keep := a.log.Segments(), 1 // the last is not sealed
+	if !a.room.tight {
+		keep += int(a.cfg.Archiving.KeepBytes / int64(a.log.opts.SegmentBytes))
+	}
+	due = due[:max(len(due)-keep, 0)]
+	a.backlog.Set(float64(len(due) * a.log.opts.SegmentBytes))
+	next, _ := slices.BinarySearch(due, a.failed+1)
+	for _, segment := range slices.Concat(due[next:], due[:next]) {
+		if len(a.moving) == maxMoves || a.cfg.Now().Before(a.restUntil) {
+			return
+		}
+		if !a.Moving(segment) && a.owner.Movable(segment) {
+			a.move(segment)
+		}
+	}
+}
+
+func (a *Archiver) move(segment Segment) {
+	a.moving = append(a.moving, segment)
+	var size int64
+	var damage []Stretch
+	var err error
+	a.cfg.Work(func() { size, damage, err = a.log.move(segment) }, func() {
+		a.moving = slices.DeleteFunc(a.moving, func(s Segment) bool { return s == segment })
+		if err != nil {
+			if a.rest == 0 {
+				a.cfg.Log.Warn("moving a segment to the archive failed; it stays on the disk meanwhile", "error", err)
+			}
+			a.rest = min(max(2*a.rest, moveEvery), maxMoveRest)
+			a.failed, a.restUntil = segment, a.cfg.Now().Add(a.rest)
+			a.log.segments.archive.failures.WithLabelValues("move").Inc()
+			return
+		}
+		if a.rest != 0 {
+			a.cfg.Log.Info("the archive takes segments again")
+		}
+		a.rest, a.failed = 0, 0
+		a.moved.Inc()
+		a.movedBytes.Add(float64(size))
+		a.report(segment, damage)
+		a.startMoves()
+	})
+}
+
+func (a *Archiver) patrol() {
+	last := Segment(a.log.segments.catalog.last.Load())
+	if last == 0 {
+		a.cfg.After(patrolEvery, a.patrol)
+		return
+	}
+	a.patrolled = a.patrolled%last + 1
+	segment := a.patrolled
+	var damage []Stretch
+	a.cfg.Work(func() {
+		if !a.log.segments.has(segment) {
+			damage, _ = a.log.check(segment) // an archive that is down shows in the failures
+		}
+	}, func() {
+		a.report(segment, damage)
+		a.cfg.After(patrolEvery, a.patrol)
+	})
+}
+
+func (a *Archiver) report(segment Segment, damage []Stretch) {
+	if len(damage) > 0 {
+		a.cfg.Log.Warn("an archived segment is damaged or missing; getting its records from other nodes", "segment", segment)
+		a.damaged.Inc()
+		a.owner.Suspect(damage)
+	}
+}
+
+const metricPrefix = "harborline_archive_"
+
+func counter(registry prometheus.Registerer, name, help string) prometheus.Counter {
+	return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help})
+}
+
+// metered counts what is read from an archive.
+type metered struct {
+	node.Archive
+	readBytes prometheus.Counter
+	failures  *prometheus.CounterVec
+}
+
+func meter(archive node.Archive, registry prometheus.Registerer) *metered {
+	m := &metered{archive, counter(registry, "read_bytes", "Bytes read from the archive, also to verify it."),
+		promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "failures_total", Help: "Moves to the archive, and reads from it, that failed.",
+		}, []string{"op"})}
+	m.failures.WithLabelValues("move")
+	m.failures.WithLabelValues("read")
+	return m
+}
+
+func (m *metered) Get(name string, offset int64, length int) ([]byte, error) {
+	data, err := m.Archive.Get(name, offset, length)
+	if m.readBytes.Add(float64(len(data))); err != nil {
+		m.failures.WithLabelValues("read").Inc()
+	}
+	return data, err
+}

@@ -1,0 +1,71 @@
+package disklog
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/harborline/internal/node"
+)
+
+const (
+	lookEvery = 250 * time.Millisecond
+	// With less than one part in tightShare of the disk free, every sealed segment goes to the archive. With less
+	// than one in lowShare, or lowReserves times the reserve, the node warns.
+	tightShare, lowShare = 5, 10
+	lowReserves          = 2
+)
+
+// Room is the part of a core that watches the disk's free space.
+type Room struct {
+	cfg              node.Config
+	reserve          uint64
+	tight, low, full bool
+	lowGauge         prometheus.Gauge
+}
+
+// WatchRoom starts watching. The disk counts as full while it has less than reserve bytes free, which are left
+// for the writes that cannot be refused.
+func WatchRoom(cfg node.Config, reserve uint64) *Room {
+	r := &Room{cfg: cfg, reserve: reserve, lowGauge: promauto.With(cfg.Metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "harborline_disk_low", Help: "1 while the disk is running out of room."})}
+	r.note(cfg.FS.GetDiskUsage(cfg.Dir))
+	return r
+}
+
+// Full reports whether the node should take no new data.
+func (r *Room) Full() bool { return r.full }
+
+func (r *Room) look() {
+	var usage vfs.DiskUsage
+	var err error
+	r.cfg.Work(func() { usage, err = r.cfg.FS.GetDiskUsage(r.cfg.Dir) }, func() { r.note(usage, err) })
+}
+
+func (r *Room) note(usage vfs.DiskUsage, err error) {
+	r.cfg.After(lookEvery, r.look)
+	if err != nil { // a file system that cannot say still refuses the log's writes when it is full
+		usage = vfs.DiskUsage{AvailBytes: 1 << 62}
+	}
+	free, lowAt := usage.AvailBytes, max(usage.TotalBytes/lowShare, lowReserves*r.reserve)
+	// Each state ends a little later than it began, so that a disk at the edge does not fill the node's log.
+	under := func(limit uint64, was bool) bool { return free < limit || (was && free < limit+limit/8) }
+	low, full := under(lowAt, r.low), under(r.reserve, r.full)
+	switch {
+	case full && !r.full:
+		r.cfg.Log.Warn("the disk is full; taking no new data until there is room", "free_bytes", free)
+	case r.full && !full:
+		r.cfg.Log.Info("the disk has room again", "free_bytes", free)
+	case low && !r.low:
+		r.cfg.Log.Warn("the disk is filling up; add room, or see that [archive] in node.toml is set and works",
+			"free_bytes", free, "full_at_bytes", r.reserve)
+	}
+	r.tight, r.low, r.full = free < max(usage.TotalBytes/tightShare, 2*lowAt), low, full
+	if low {
+		r.lowGauge.Set(1)
+	} else {
+		r.lowGauge.Set(0)
+	}
+}
