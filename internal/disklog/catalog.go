@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -58,7 +59,8 @@ func (c *catalog) get(segment Segment) (listing, error) {
 		return listing{}, errUnlisted
 	}
 	entry := make([]byte, entryBytes)
-	if _, err := c.file.ReadAt(entry, entryOffset(segment)); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := c.file.ReadAt(entry, entryOffset(segment)); err != nil && !errors.Is(err, io.EOF) &&
+		!errors.Is(err, syscall.EIO) {
 		return listing{}, fmt.Errorf("%w: reading the catalog: %s", ErrUnreachable, err.Error())
 	}
 	word := binary.LittleEndian.Uint32

@@ -180,7 +180,7 @@ func (n *Node) refuse(gateway wire.NodeID, root sig.Hash, cause wire.StorageCaus
 	n.metrics.refusals.WithLabelValues(cause.String()).Inc()
 }
 
-func (n *Node) diskFull() bool { return n.writer.Full() || n.books.diskLow }
+func (n *Node) diskFull() bool { return n.writer.Full() || n.room.Full() }
 
 // restore opens the index, and takes back into the intake the records that it has not settled.
 func (n *Node) restore() (err error) {

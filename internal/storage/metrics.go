@@ -9,7 +9,7 @@ type metrics struct {
 	receipts, repaired, dropped, damaged, shedReads prometheus.Counter
 	storedBytes, servedBytes, scrubbedBytes         prometheus.Counter
 	reindexes, scrubPasses, freedSegments           prometheus.Counter
-	syncs                                           prometheus.Counter
+	syncs, unreadPieces                             prometheus.Counter
 	refusals                                        *prometheus.CounterVec
 
 	slot, signing, diskFull, redundancy, lost, missed prometheus.Gauge
@@ -39,6 +39,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		scrubPasses:   counter("scrub_passes", "Passes of the scrub over the whole log."),
 		freedSegments: counter("freed_segments", "Segments deleted to free the room of dropped or damaged records."),
 		reindexes:     counter("reindexes", "Times that the index was found damaged, and made again."),
+		unreadPieces:  counter("unread_pieces", "Sections' shards that the archive lacked, or returned wrong."),
 		syncs:         counter("syncs", "Syncs of the shard log, each for a group of records."),
 		refusals: with.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "refusals_total", Help: "Stores answered without a receipt."}, []string{"cause"}),

@@ -33,11 +33,11 @@ func newIndex(cfg node.Config, old *index, end disklog.Position) (*index, error)
 	return openIndex(cfg, end)
 }
 
-// scanLog enters the next stretch of the log.
-func (u *update) scanLog(log *disklog.Log) error {
+// scanLog enters the next stretch of the log, or as much as an archive that is down lets it.
+func (u *update) scanLog(log *disklog.Log) (stalled bool, err error) {
 	p := &u.checkpoint
 	s := &step{at: p.ScanAt, end: p.ScanEnd, budget: upkeepStepBytes}
-	err := s.read(log, func(e disklog.Entry) error {
+	err = s.read(log.WithArchive(), func(e disklog.Entry) error {
 		l, err := decodeLabel(e.Data)
 		if err != nil {
 			return err
@@ -48,8 +48,10 @@ func (u *update) scanLog(log *disklog.Log) error {
 		return nil
 	})
 	u.markDamaged(s.damages)
-	p.ScanAt = s.at
-	return err
+	if p.ScanAt = s.at; errors.Is(err, disklog.ErrUnreachable) {
+		return true, nil
+	}
+	return false, err
 }
 
 // claim makes an unclaimed record that of an ordered batch.

@@ -7,7 +7,6 @@ import (
 	"syscall"
 
 	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -30,12 +29,18 @@ type server struct {
 }
 
 type read struct {
-	from    wire.NodeID
-	ask     *wire.AskShards
-	known   []location // by section: from the intake, or zero
-	answers []wire.ShardAnswer
-	bytes   int
-	damages []damage
+	from     wire.NodeID
+	ask      *wire.AskShards
+	known    []location // by section: from the intake, or zero
+	answers  []wire.ShardAnswer
+	bytes    int
+	damages  []damage
+	archived []archivedPiece // answered as busy, until they are recalled
+}
+
+type archivedPiece struct {
+	section int
+	pieceAt
 }
 
 func (n *Node) serve(from wire.NodeID, m *wire.AskShards) {
@@ -84,7 +89,7 @@ func (r *read) run(x *index, log *disklog.Log, lacking wire.StorageCause) (err e
 			}
 		}
 		if offset, size := r.known[i].find(name.Chain); size > 0 {
-			r.answers[i] = r.piece(log, name.Batch, r.known[i].At, offset, size)
+			r.answers[i] = r.piece(log, i, r.known[i].At, offset, size)
 		} else {
 			r.answers[i].Cause = lacking
 		}
@@ -92,8 +97,8 @@ func (r *read) run(x *index, log *disklog.Log, lacking wire.StorageCause) (err e
 	return nil
 }
 
-func (r *read) piece(log *disklog.Log, root sig.Hash, at disklog.Position, offset, size int) wire.ShardAnswer {
-	data := make([]byte, size)
+func (r *read) piece(log *disklog.Log, section int, at disklog.Position, offset, size int) wire.ShardAnswer {
+	root, data := r.ask.Sections[section].Batch, make([]byte, size)
 	r.bytes += size
 	var shards piece
 	err := log.ReadPart(at, offset, data)
@@ -103,7 +108,9 @@ func (r *read) piece(log *disklog.Log, root sig.Hash, at disklog.Position, offse
 	if err == nil {
 		return wire.ShardAnswer{Shards: shards}
 	}
-	if unreadable(err) {
+	if errors.Is(err, disklog.ErrArchived) {
+		r.archived = append(r.archived, archivedPiece{section, pieceAt{archived{root, at}, offset, size}})
+	} else if unreadable(err) {
 		r.damages = append(r.damages, damage{from: at, to: at + 1, root: new(root)})
 		return wire.ShardAnswer{Cause: wire.StorageCatchingUp}
 	}
@@ -122,6 +129,11 @@ func (n *Node) finishRead(r *read, err error) {
 		return
 	}
 	n.report(r.damages)
+	n.recall(r)
+	n.startReads()
+}
+
+func (n *Node) reply(r *read) {
 	for i := range r.answers {
 		if a := &r.answers[i]; a.Cause == wire.StorageNotFound {
 			a.Cause = n.lacking() // the batch may have turned into a debt meanwhile
@@ -129,7 +141,6 @@ func (n *Node) finishRead(r *read, err error) {
 	}
 	n.cfg.Send(&wire.Shards{Request: r.ask.Request, Answers: r.answers}, r.from)
 	n.metrics.servedBytes.Add(float64(r.bytes))
-	n.startReads()
 }
 
 // report stops the node from signing until it knows what the damage has cost.

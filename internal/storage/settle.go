@@ -25,6 +25,7 @@ type books struct {
 	ordered []debt // since the last round, whether or not the node has them
 	doubts  int    // of those and of the running round's: the signed ones that were not in the intake
 	damages []damage
+	unread  []archived       // that the archive did not return
 	written disklog.Position // past the last durable record
 
 	running   *round
@@ -34,7 +35,6 @@ type books struct {
 
 	checkpoint checkpoint
 	complete   wire.Slot
-	diskLow    bool
 
 	broken   bool // the index has failed, and is about to be replaced
 	replaced bool // since the start
@@ -46,6 +46,7 @@ type round struct {
 	debts         []debt
 	doubts        int
 	damages       []damage
+	unread        []archived
 	head          wire.Slot
 	from, scrubAt disklog.Position
 	emptied       disklog.Segment // to be deleted, if not zero
@@ -53,10 +54,10 @@ type round struct {
 	load          *debtLoad
 
 	damaged   int
+	stalled   bool // the scan of the log waits for the archive
 	complete  wire.Slot
 	wasteful  disklog.Segment
-	sealed    bool // the last segment, so that it can be compacted
-	diskLow   bool
+	sealed    bool     // the last segment, so that it can be compacted
 	settlings []*batch // the originals of held
 }
 
@@ -109,12 +110,12 @@ func (n *Node) settle() {
 		return
 	}
 	r := n.plan()
-	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+r.doubts > 0 || r.emptied != 0 ||
+	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+len(r.unread)+r.doubts > 0 || r.emptied != 0 ||
 		k.checkpoint.scanning()
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
 	r.flush = r.emptied != 0 || (!n.writer.Full() && (since >= flushIdleEvery || (k.unflushed && since >= flushEvery)))
-	if !changes && !r.flush && r.load == nil && r.head == k.checkpoint.Head && r.from == k.checkpoint.From && !k.diskLow {
+	if !changes && !r.flush && r.load == nil && r.head == k.checkpoint.Head && r.from == k.checkpoint.From {
 		return
 	}
 	k.running = r
@@ -150,6 +151,7 @@ func (n *Node) plan() *round {
 			r.debts = append(r.debts, d)
 		}
 	}
+	r.unread, k.unread = k.unread, nil
 	k.ordered, k.damages = nil, nil
 	n.intake.inLog = slices.DeleteFunc(n.intake.inLog, func(b *batch) bool {
 		switch {
@@ -182,14 +184,11 @@ func (n *Node) run(r *round) (err error) {
 	}
 	u := x.begin()
 	if x.checkpoint.scanning() {
-		u.err = u.scanLog(n.log)
+		r.stalled, u.err = u.scanLog(n.log)
 	}
 	if err := r.enter(u); err != nil {
 		return err
 	}
-	// A file system that cannot say still refuses the log's writes when it is full.
-	disk, unknown := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
-	r.diskLow = unknown == nil && disk.AvailBytes < reserveBytes
 	if r.flush {
 		if err := x.store.Flush(); err != nil {
 			return err
@@ -217,6 +216,9 @@ func (r *round) enter(u *update) error {
 			u.claim(d, *l)
 		}
 	}
+	for _, a := range r.unread {
+		u.replace(a)
+	}
 	for i := range r.held {
 		u.hold(r.held[i].Root, r.held[i].location())
 	}
@@ -232,19 +234,16 @@ func (r *round) enter(u *update) error {
 
 func (n *Node) conclude(r *round) {
 	k := &n.books
-	if r.diskLow && !k.diskLow {
-		n.cfg.Log.Warn("the disk is nearly full; refusing batches until there is room")
-	}
 	if r.flush {
 		k.flushed, k.unflushed = n.cfg.Now(), r.sealed
-		n.upkeep.flushed(r)
+		n.flushed(r)
 	}
 	if r.emptied != 0 {
 		n.metrics.freedSegments.Inc()
 	}
 	scanned := k.checkpoint.scanning() && !n.index.checkpoint.scanning()
 	moreLost := n.index.checkpoint.Lost > k.checkpoint.Lost
-	k.running, k.checkpoint, k.complete, k.diskLow = nil, n.index.checkpoint, r.complete, r.diskLow
+	k.running, k.checkpoint, k.complete = nil, n.index.checkpoint, r.complete
 	k.doubts -= r.doubts
 	n.metrics.dropped.Add(float64(len(r.dropped)))
 	n.noteDamaged(r.damaged)
@@ -252,7 +251,7 @@ func (n *Node) conclude(r *round) {
 	n.judge()
 	if n.pace(); scanned {
 		n.rereadOverview()
-	} else if k.again || k.checkpoint.scanning() || (moreLost && r.load == nil) {
+	} else if k.again || (k.checkpoint.scanning() && !r.stalled) || (moreLost && r.load == nil) {
 		n.settle()
 	}
 }

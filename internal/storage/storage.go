@@ -13,6 +13,8 @@
 // the overview up to the newest slot. If that shows a loss, it rebuilds everything up to there before it signs. A
 // node that was merely down finds nothing lost, and signs while it repairs what it missed. Serving never waits for
 // any of this, so all nodes can restart at once.
+//
+// Settled segments may move to an archive. The index stays on the disk, and its positions hold there too.
 package storage
 
 import (
@@ -39,6 +41,8 @@ type Node struct {
 	cfg      node.Config
 	log      *disklog.Log
 	writer   *disklog.Writer
+	room     *disklog.Room
+	archiver *disklog.Archiver
 	index    *index
 	follower *follower.Follower
 	fetcher  *retrieval.Fetcher
@@ -49,6 +53,7 @@ type Node struct {
 	books     books
 	standing  standing
 	server    server
+	recalls   recalls
 	repairs   repairs
 	upkeep    upkeep
 
@@ -61,17 +66,19 @@ func Start(cfg node.Config) (node.Core, error) {
 	n := &Node{cfg: cfg, metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg)}
 	n.intake = newIntake()
 	n.server.queued = map[wire.NodeID]int{}
+	n.recalls = recalls{pieces: map[pieceAt]*recalled{}, waiting: map[wire.NodeID]int{}}
 	n.repairs.byRoot = map[sig.Hash]*repair{}
 
 	var err error
-	n.log, err = disklog.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "shards"), disklog.Options{ZeroAhead: zeroAhead})
+	n.log, err = disklog.OpenArchived(cfg, "shards", disklog.Options{ZeroAhead: zeroAhead})
 	if err != nil {
 		return nil, err
 	}
 	if err := errors.Join(n.restore(), n.claimNewDisk()); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	n.writer = disklog.NewWriter(cfg.Env, n.log)
+	n.writer, n.room = disklog.NewWriter(cfg.Env, n.log), disklog.WatchRoom(cfg, reserveBytes)
+	n.archiver, n.upkeep.settled = disklog.NewArchiver(cfg, n.log, n.room, n), n.index.checkpoint.From.Segment()
 	n.books.checkpoint, n.upkeep.scrubAt = n.index.checkpoint, n.index.checkpoint.ScrubAt
 	if n.books.checkpoint.Lost > 0 {
 		n.foundLoss(n.books.checkpoint.Head)
@@ -143,6 +150,7 @@ func (n *Node) tick() {
 		n.tellHoldings()
 		n.scrub()
 	}
+	n.traceSuspects()
 	n.compact()
 	n.observe()
 }

@@ -140,7 +140,7 @@ func (x *index) reconcile(log *disklog.Log) (lost int, err error) {
 	}
 	present := log.Segments()
 	err = x.scanSegments(func(segment disklog.Segment, _ usage) bool {
-		if _, found := slices.BinarySearch(present, segment); !found {
+		if _, found := slices.BinarySearch(present, segment); !found && !log.Archived(segment) {
 			gone = append(gone, segment)
 			missing = append(missing, damage{from: segment.Start(), to: (segment + 1).Start()})
 		}

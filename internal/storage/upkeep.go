@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/disklog"
@@ -20,10 +21,12 @@ const (
 	minWasteBytes = 128 << 10
 )
 
-// upkeep reads the settled part of the log in the background. Scrubbing checks each record, and its index entry.
+// upkeep reads the settled part of the log on the disk in the background. Scrubbing checks each record, and its index entry.
 // Compacting copies what is held in a segment to the log's end, and deletes the segment once the index is durable.
 type upkeep struct {
-	busy bool
+	busy     bool
+	settled  disklog.Segment   // no start reads the segments before this
+	suspects []disklog.Stretch // of the archive
 
 	scrubAt, scrubEnd disklog.Position
 	scrubRate         int
@@ -34,7 +37,7 @@ type upkeep struct {
 }
 
 // wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
-// before its deletion leaves.
+// before its deletion leaves. It also forgets the usage of archived segments, so that this pass stays short.
 func (x *index) wasteful(log *disklog.Log) (disklog.Segment, error) {
 	if x.checkpoint.reindexing() {
 		return 0, nil
@@ -42,11 +45,17 @@ func (x *index) wasteful(log *disklog.Log) (disklog.Segment, error) {
 	last := log.End().Segment()
 	settled := min(x.checkpoint.From.Segment(), last)
 	usages := map[disklog.Segment]usage{}
+	onDisk, forget := log.Segments(), x.begin()
 	err := x.scanSegments(func(segment disklog.Segment, u usage) bool {
-		usages[segment] = u
+		if _, found := slices.BinarySearch(onDisk, segment); found {
+			usages[segment] = u
+		} else if log.Archived(segment) {
+			forget.forget(segment)
+		}
 		return true
 	})
-	for _, segment := range log.Segments() {
+	err = errors.Join(err, forget.commit())
+	for _, segment := range onDisk {
 		u := usages[segment]
 		due := segment < settled || (segment == last && u.Dead >= minWasteBytes)
 		if due && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead) {
@@ -56,11 +65,14 @@ func (x *index) wasteful(log *disklog.Log) (disklog.Segment, error) {
 	return 0, err
 }
 
-func (u *upkeep) flushed(r *round) {
-	if r.emptied != 0 {
+func (n *Node) flushed(r *round) {
+	u := &n.upkeep
+	if u.settled = r.from.Segment(); r.emptied != 0 {
 		u.emptied = 0
 	}
-	if u.compactAt == 0 && u.emptied == 0 {
+	// Compacting reads only the disk, and would take an archived segment for an empty one.
+	if u.compactAt == 0 && u.emptied == 0 && !n.archiver.Moving(r.wasteful) &&
+		slices.Contains(n.log.Segments(), r.wasteful) {
 		u.compactAt = r.wasteful.Start()
 	}
 }
@@ -76,7 +88,7 @@ type step struct {
 
 // read visits the sound records of the next stretch. If the disk cannot be read there, the rest of the segment
 // counts as damaged.
-func (s *step) read(log *disklog.Log, visit func(disklog.Entry) error) (err error) {
+func (s *step) read(log disklog.Reader, visit func(disklog.Entry) error) (err error) {
 	paused := false
 	readErr := log.Replay(s.at, func(e disklog.Entry) bool {
 		if paused = s.budget <= 0 && e.At < s.end; paused || e.At >= s.end {
@@ -104,7 +116,7 @@ func (s *step) read(log *disklog.Log, visit func(disklog.Entry) error) (err erro
 func (n *Node) takeStep(s *step, visit func(disklog.Entry) error, done func()) {
 	n.upkeep.busy = true
 	var err error
-	n.cfg.Work(func() { err = s.read(n.log, visit) }, func() {
+	n.cfg.Work(func() { err = s.read(n.log.Reader, visit) }, func() {
 		switch n.upkeep.busy = false; {
 		case errors.Is(err, errIndex):
 			n.indexFailed(err)

@@ -1,0 +1,149 @@
+// Package archive is the two kinds of node.Archive: a folder, and a bucket of an S3-compatible server.
+//
+// A bucket is reached only at the endpoint and with the key that the settings name. Nothing is taken from the
+// environment, from a cloud's metadata service or from a default address.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"path"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/node"
+)
+
+const (
+	defaultKeep            = 16 << 30
+	minSegment, maxSegment = 4 << 10, 1 << 30
+	// A call may take patience, and a second more for each slowestRate bytes.
+	patience    = 10 * time.Second
+	slowestRate = 1 << 20
+	// maxCalls bounds the calls that a hung file system can leave behind. Further ones fail at once.
+	maxCalls = 64
+)
+
+// Settings are the [archive] table of a node's settings.
+type Settings struct {
+	Folder      string `toml:"folder,omitempty"`
+	Endpoint    string `toml:"endpoint,omitempty"`
+	Bucket      string `toml:"bucket,omitempty"`
+	Region      string `toml:"region,omitempty"`
+	Credentials string `toml:"credentials,omitempty"` // a file, which may be named from the node's folder
+	Keep        string `toml:"keep,omitempty"`
+	Segment     string `toml:"segment,omitempty"`
+}
+
+// Check returns an error that names the wrong key and its fix.
+func (s *Settings) Check() error {
+	endpoint, err := url.Parse(s.Endpoint)
+	switch {
+	case (s.Folder == "") == (s.Endpoint+s.Bucket+s.Region+s.Credentials == ""):
+		return errors.New("archive: set either folder, or endpoint, bucket and credentials")
+	case s.Folder != "" && !filepath.IsAbs(s.Folder):
+		return errors.New(`archive.folder: give an absolute path, such as "/mnt/archive"`)
+	case s.Folder != "":
+	case err != nil || endpoint.Host == "" || endpoint.User != nil ||
+		(endpoint.Scheme != "http" && endpoint.Scheme != "https"):
+		return errors.New(`archive.endpoint: give the server's address, such as "https://s3.example.com"`)
+	case s.Bucket == "":
+		return errors.New("archive.bucket: name a bucket that exists")
+	case s.Credentials == "":
+		return errors.New("archive.credentials: name a file that holds ACCESS_KEY_ID:SECRET_ACCESS_KEY")
+	}
+	_, err = s.sizes()
+	return err
+}
+
+func (s *Settings) sizes() (a node.Archiving, err error) {
+	if a.KeepBytes, err = parseSize(s.Keep, defaultKeep); err != nil {
+		return a, fmt.Errorf("archive.keep: %w", err)
+	}
+	segment, err := parseSize(s.Segment, 0)
+	if err != nil || (s.Segment != "" && (segment < minSegment || segment > maxSegment)) {
+		return a, errors.New(`archive.segment: give a size from "4KiB" to "1GiB"`)
+	}
+	a.SegmentBytes = int(segment)
+	return a, nil
+}
+
+// Open prepares the archive of the node whose folder is dir, without calling it: a node starts while its archive
+// is down. All its names start with prefix. Once ctx ends, every call fails at once.
+func (s *Settings) Open(ctx context.Context, dir, prefix string) (node.Archiving, error) {
+	if err := s.Check(); err != nil {
+		return node.Archiving{}, err
+	}
+	a, _ := s.sizes()
+	var inner place = uncancelled{Folder{vfs.Default, s.Folder}}
+	if s.Folder == "" {
+		file := s.Credentials
+		if !filepath.IsAbs(file) {
+			file = filepath.Join(dir, file)
+		}
+		key, err := readCredentials(file)
+		if err != nil {
+			return a, fmt.Errorf("archive.credentials: %w", err)
+		}
+		inner = newBucket(s.Endpoint, cmp.Or(s.Region, "us-east-1"), s.Bucket, key)
+	}
+	a.Archive = &bounded{ctx, inner, prefix, make(chan struct{}, maxCalls)}
+	return a, nil
+}
+
+// place is node.Archive with deadlines.
+type place interface {
+	put(ctx context.Context, name string, data *io.SectionReader) error
+	get(ctx context.Context, name string, offset int64, length int) ([]byte, error)
+}
+
+// bounded ends each call in time, even one that is stuck in a file system.
+type bounded struct {
+	ctx    context.Context
+	place  place
+	prefix string
+	calls  chan struct{}
+}
+
+func (b *bounded) Put(name string, data *io.SectionReader) error {
+	_, err := b.call(data.Size(), func(ctx context.Context) ([]byte, error) {
+		return nil, b.place.put(ctx, path.Join(b.prefix, name), data)
+	})
+	return err
+}
+
+func (b *bounded) Get(name string, offset int64, length int) ([]byte, error) {
+	return b.call(int64(length), func(ctx context.Context) ([]byte, error) {
+		return b.place.get(ctx, path.Join(b.prefix, name), offset, length)
+	})
+}
+
+func (b *bounded) call(bytes int64, do func(context.Context) ([]byte, error)) ([]byte, error) {
+	select {
+	case b.calls <- struct{}{}:
+	default:
+		return nil, errors.New("too many calls to the archive are stuck")
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, patience+time.Duration(bytes/slowestRate)*time.Second)
+	defer cancel()
+	var data []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		data, err = do(ctx)
+		<-b.calls
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return data, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("the archive does not answer: %w", ctx.Err())
+	}
+}

@@ -1,0 +1,89 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+)
+
+// bucket is an archive on an S3-compatible server.
+type bucket struct {
+	client *s3.Client
+	name   string
+}
+
+func readCredentials(path string) (key aws.Credentials, err error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return key, err
+	}
+	if info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+		return key, fmt.Errorf("others can read %s; run: chmod 600 %[1]s", path)
+	}
+	text, err := os.ReadFile(path)
+	key.AccessKeyID, key.SecretAccessKey, _ = strings.Cut(strings.TrimSpace(string(text)), ":")
+	if err == nil && !key.HasKeys() {
+		err = fmt.Errorf("%s must hold ACCESS_KEY_ID:SECRET_ACCESS_KEY", path)
+	}
+	return key, err
+}
+
+func newBucket(endpoint, region, name string, key aws.Credentials) *bucket {
+	return &bucket{name: name, client: s3.New(s3.Options{
+		BaseEndpoint: &endpoint, Region: region, UsePathStyle: true,
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return key, nil }),
+		HTTPClient: &http.Client{
+			Transport:     &http.Transport{MaxIdleConnsPerHost: maxCalls, IdleConnTimeout: time.Minute},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+		Retryer: aws.NopRetryer{}, // each caller has its own way to try again
+		// A copy is read back and compared, so hashing it on the way would add only cost.
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+	})}
+}
+
+func (b *bucket) put(ctx context.Context, name string, data *io.SectionReader) error {
+	_, err := b.client.PutObject(ctx,
+		&s3.PutObjectInput{Bucket: &b.name, Key: &name, Body: data, ContentLength: new(data.Size())},
+		s3.WithAPIOptions(signer.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	return err
+}
+
+func (b *bucket) get(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	span := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(length)-1)
+	reply, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &name, Range: &span})
+	if refusal, ok := errors.AsType[smithy.APIError](err); ok {
+		switch refusal.ErrorCode() {
+		case "NoSuchKey":
+			return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+		case "InvalidRange":
+			return nil, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	// An answer that breaks off is a failure, and one that says it is short is the file's end.
+	if reply.ContentLength != nil && *reply.ContentLength >= 0 {
+		length = int(min(int64(length), *reply.ContentLength))
+	}
+	data := make([]byte, length)
+	if _, err := io.ReadFull(reply.Body, data); err != nil {
+		return nil, err
+	}
+	return data, nil
+}

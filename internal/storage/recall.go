@@ -1,0 +1,167 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxRecalls ranges are read from the archive at once. Pieces share a range if they lie less than recallGap
+	// apart, up to recallBytes in all.
+	maxRecalls  = 16
+	recallGap   = 128 << 10
+	recallBytes = 2 << 20
+	// Past these limits on waiting requests, archived sections are answered as busy.
+	maxRecalling          = 256
+	maxRecallingPerSender = 64
+	// recalledBytes of pieces are kept. A reader gives up on a slow answer and asks again, and then finds them.
+	recalledBytes    = 16 << 20
+	recalledOverhead = 256
+)
+
+// recalls reads pieces from the archive. It has a queue and Works of its own, so reads from the disk never wait
+// for it.
+type recalls struct {
+	pieces  map[pieceAt]*recalled
+	kept    []*recalled // those that were read, oldest first
+	bytes   int
+	queue   [][]*recalled // each a range
+	running int
+	waiting map[wire.NodeID]int
+	total   int
+}
+
+// pieceAt is where an archived piece lies.
+type pieceAt struct {
+	archived
+	offset, size int
+}
+
+func (p pieceAt) start() disklog.Position { return p.at + disklog.Position(p.offset) }
+func (p pieceAt) end() disklog.Position   { return p.start() + disklog.Position(p.size) }
+
+type recalled struct {
+	pieceAt
+	shards  piece // nil until it is read
+	waiters []func(piece)
+}
+
+// recall completes a read whose pieces are partly in the archive. Those that fail stay busy.
+func (n *Node) recall(r *read) {
+	c := &n.recalls
+	mayWait := c.total < maxRecalling && c.waiting[r.from] < maxRecallingPerSender
+	var fresh []*recalled
+	missing := 0
+	for _, want := range r.archived {
+		p := c.pieces[want.pieceAt]
+		if p != nil && p.shards != nil {
+			r.answers[want.section] = wire.ShardAnswer{Shards: p.shards}
+			continue
+		}
+		if !mayWait {
+			continue
+		}
+		if p == nil {
+			p = &recalled{pieceAt: want.pieceAt}
+			c.pieces[p.pieceAt], fresh = p, append(fresh, p)
+		}
+		missing++
+		p.waiters = append(p.waiters, func(shards piece) {
+			if shards != nil {
+				r.answers[want.section] = wire.ShardAnswer{Shards: shards}
+			}
+			if missing--; missing == 0 {
+				c.total, c.waiting[r.from] = c.total-1, c.waiting[r.from]-1
+				n.reply(r)
+			}
+		})
+	}
+	if missing == 0 {
+		n.reply(r)
+		return
+	}
+	c.total, c.waiting[r.from] = c.total+1, c.waiting[r.from]+1
+	c.queue = append(c.queue, ranges(fresh)...)
+	n.startRecalls()
+}
+
+// ranges sorts pieces, and groups those that are worth reading together.
+func ranges(pieces []*recalled) (all [][]*recalled) {
+	slices.SortFunc(pieces, func(a, b *recalled) int { return cmp.Compare(a.start(), b.start()) })
+	for len(pieces) > 0 {
+		count := 1
+		for count < len(pieces) && pieces[count].start() < pieces[count-1].end()+recallGap &&
+			pieces[count].end() <= pieces[0].start()+recallBytes {
+			count++
+		}
+		all, pieces = append(all, pieces[:count]), pieces[count:]
+	}
+	return all
+}
+
+func (n *Node) startRecalls() {
+	for c := &n.recalls; c.running < maxRecalls && len(c.queue) > 0; c.running++ {
+		group := c.queue[0]
+		c.queue[0], c.queue = nil, c.queue[1:]
+		var found []piece
+		var err error
+		n.cfg.Work(func() { found, err = readRange(n.log.WithArchive(), group) }, func() {
+			c.running--
+			n.finishRecall(group, found, err)
+			n.startRecalls()
+		})
+	}
+}
+
+// readRange leaves out the pieces that fail their checksums.
+func readRange(log disklog.Reader, group []*recalled) ([]piece, error) {
+	first, found := group[0].pieceAt, make([]piece, len(group))
+	data := make([]byte, group[len(group)-1].end()-first.start())
+	if err := log.ReadPart(first.at, first.offset, data); err != nil {
+		return found, err
+	}
+	for i, p := range group {
+		if shards, err := decodePiece(p.root, slices.Clone(data[p.start()-first.start():][:p.size])); err == nil {
+			found[i] = shards
+		}
+	}
+	return found, nil
+}
+
+func (n *Node) finishRecall(group []*recalled, found []piece, err error) {
+	c, k := &n.recalls, &n.books
+	down := errors.Is(err, disklog.ErrUnreachable)
+	for i, p := range group {
+		if found[i] == nil && !down && len(k.unread) < maxDamages {
+			k.unread = append(k.unread, p.archived)
+			n.metrics.unreadPieces.Inc()
+		}
+		c.settle(p, found[i])
+	}
+	if down { // each of the queued would wait as long to learn the same
+		for _, p := range slices.Concat(c.queue...) {
+			c.settle(p, nil)
+		}
+		c.queue = nil
+	}
+}
+
+func (c *recalls) settle(p *recalled, shards piece) {
+	for _, waiter := range p.waiters {
+		waiter(shards)
+	}
+	if p.shards, p.waiters = shards, nil; shards == nil {
+		delete(c.pieces, p.pieceAt)
+		return
+	}
+	c.kept, c.bytes = append(c.kept, p), c.bytes+p.size+recalledOverhead
+	for c.bytes > recalledBytes {
+		oldest := c.kept[0]
+		c.kept[0], c.kept, c.bytes = nil, c.kept[1:], c.bytes-oldest.size-recalledOverhead
+		delete(c.pieces, oldest.pieceAt)
+	}
+}
