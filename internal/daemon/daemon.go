@@ -30,6 +30,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger, versions ...*app.App
 	if err != nil {
 		return err
 	}
+	if role.start, err = withArchive(ctx, folder, role.start); err != nil {
+		return err
+	}
 	listener, err := listen(folder, "listen", folder.Settings.Listen)
 	if err != nil {
 		return err

@@ -1,11 +1,14 @@
 package disklog
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
 	"math"
 	"slices"
+	"time"
 )
 
 // Reader reads a log. The one that a Log embeds fails with ErrArchived where a segment has left the disk.
@@ -39,6 +42,29 @@ func (l Reader) Read(at Position) ([]byte, error) {
 	return payload, nil
 }
 
+// ReadGroup returns the first records of one Append. It reads ahead, which spares an archive many small reads.
+func (l Reader) ReadGroup(at Position, count int) ([][]byte, error) {
+	const usualRecordBytes = 8 << 10
+	r, err := l.log.segments.acquire(at.Segment(), l.fromArchive)
+	if err != nil {
+		return nil, err
+	}
+	defer l.log.segments.release(r)
+	w, records := window{reader: r, step: int64(count) * usualRecordBytes}, make([][]byte, count)
+	w.size, w.err = r.size()
+	for i := range records {
+		h, ok := w.header(at)
+		if ok {
+			records[i] = bytes.Clone(w.bytes(at.offset()+headerBytes, int64(h.length)))
+		}
+		if !ok || len(records[i]) != int(h.length) || !h.matches(records[i]) {
+			return nil, cmp.Or(w.err, l.corrupt(at))
+		}
+		at = at.Next(len(records[i]))
+	}
+	return records, nil
+}
+
 // ReadPart fills buf from an offset within the record at a position. No checksum covers a part, so the caller
 // needs a check of its own.
 func (l Reader) ReadPart(at Position, offset int, buf []byte) error {
@@ -52,6 +78,22 @@ func (l Reader) ReadPart(at Position, offset int, buf []byte) error {
 
 func (l Reader) corrupt(at Position) error {
 	return fmt.Errorf("%w: at %s in %s", ErrCorrupt, at, l.log.segments.dir)
+}
+
+const (
+	// ScrubPause lies between the passes of a scrub, so that a node with little data sleeps.
+	ScrubPause = 30 * time.Second
+	// A pass should end within a week. It is planned for half of that, since its steps give way to other work.
+	scrubSeconds = 7 * 24 * 3600 / 2
+)
+
+// ScrubRate is the bytes a second with which a scrub gets through the segments on the disk in time.
+func (l *Log) ScrubRate(least int) int {
+	return scrubRate(len(l.Segments()), l.opts.SegmentBytes, least)
+}
+
+func scrubRate(segments, segmentBytes, least int) int {
+	return max(least, segments*(segmentBytes/scrubSeconds+1))
 }
 
 // Entry is a record, or a stretch of damage.

@@ -20,10 +20,10 @@ const (
 
 // Room is the part of a core that watches the disk's free space.
 type Room struct {
-	cfg              node.Config
-	reserve          uint64
-	tight, low, full bool
-	lowGauge         prometheus.Gauge
+	cfg                     node.Config
+	reserve                 uint64
+	tight, low, full, spent bool
+	lowGauge                prometheus.Gauge
 }
 
 // WatchRoom starts watching. The disk counts as full while it has less than reserve bytes free, which are left
@@ -37,6 +37,9 @@ func WatchRoom(cfg node.Config, reserve uint64) *Room {
 
 // Full reports whether the node should take no new data.
 func (r *Room) Full() bool { return r.full }
+
+// Spent reports whether half of the reserve is gone too, so that the node should write nothing that can wait.
+func (r *Room) Spent() bool { return r.spent }
 
 func (r *Room) look() {
 	var usage vfs.DiskUsage
@@ -63,7 +66,7 @@ func (r *Room) note(usage vfs.DiskUsage, err error) {
 			"free_bytes", free, "full_at_bytes", r.reserve)
 	}
 	r.tight, r.low, r.full = free < max(usage.TotalBytes/tightShare, 2*lowAt), low, full
-	if low {
+	if r.spent = free < r.reserve/2; low {
 		r.lowGauge.Set(1)
 	} else {
 		r.lowGauge.Set(0)

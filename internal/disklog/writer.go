@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// retryFullEvery is how often a Writer tries a full disk again.
-	retryFullEvery = 250 * time.Millisecond
+	// RetryFullEvery is how often a full disk is tried again.
+	RetryFullEvery = 250 * time.Millisecond
 	// maxGroupBytes ends a group, and so bounds how long one sync keeps the next waiting.
 	maxGroupBytes = 8 << 20
 )
@@ -90,7 +90,7 @@ func (w *Writer) start() {
 	}, func() {
 		switch w.full = errors.Is(err, ErrFull); {
 		case w.full:
-			w.env.After(retryFullEvery, w.resume)
+			w.env.After(RetryFullEvery, w.resume)
 		case err != nil:
 			w.env.Stop(err)
 		default:

@@ -110,6 +110,8 @@ func (a *admitter) publish() {
 		p.closed = errStarting
 	case a.batcher.storageFull(now):
 		p.closed = errStorageFull
+	case a.batcher.sequencersFull(now):
+		p.closed = errLogFull
 	case a.window.Stalled():
 		p.closed = errStalled
 	}

@@ -28,8 +28,10 @@ type batcher struct {
 	lanes   [classes]*lane
 	storing map[sig.Hash]*batch // by root: those without a certificate
 	links   []storageLink
-	slotAt  time.Time // when the newest slot arrived
-	tick    alarm
+	// sequencerFull is when each last refused a certificate for lack of room.
+	sequencerFull [wire.MaxMembers]time.Time
+	slotAt        time.Time // when the newest slot arrived
+	tick          alarm
 
 	toCertify, toOrder delay
 }
@@ -98,6 +100,18 @@ func (s *batcher) storageFull(now time.Time) bool {
 		}
 	}
 	return room < s.net.Storage().Quorum
+}
+
+// sequencersFull reports whether too many disks are full for any batch to be ordered.
+func (s *batcher) sequencersFull(now time.Time) bool {
+	sequencers := s.net.Sequencers()
+	room := sequencers.Size()
+	for _, at := range s.sequencerFull[:room] {
+		if at.After(s.slotAt) && now.Sub(at) < fullLasts {
+			room--
+		}
+	}
+	return room < sequencers.Quorum
 }
 
 func (s *batcher) certify(b *batch, quorum []wire.Endorsement) {

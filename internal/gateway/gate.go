@@ -16,6 +16,7 @@ var (
 	errStarting    = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(retrySoon)
 	errStalled     = refusal.New(refusal.Unavailable, "storage or the sequencers are not answering").After(2 * retrySoon)
 	errStorageFull = refusal.New(refusal.StorageFull, "too many storage nodes have full disks").After(time.Second)
+	errLogFull     = refusal.New(refusal.StorageFull, "too many sequencers have full disks").After(time.Second)
 	errOverloaded  = refusal.New(refusal.Overloaded, "the gateway has all the work that it can take").After(retrySoon)
 	errLagging     = refusal.New(refusal.ChainLagging, "the chain is behind, so its traffic is being shed")
 	errGreedy      = refusal.New(refusal.SenderOverload, "the sender has too much in flight").After(retrySoon)

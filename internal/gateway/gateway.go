@@ -100,6 +100,8 @@ func (g *Gateway) fromSequencer(from wire.NodeID, m wire.Message) {
 		} else {
 			g.foundSlice(&m.ProvenSlice)
 		}
+	case *wire.StoreRefused:
+		g.batcher.sequencerFull[from.Index] = g.cfg.Now()
 	case *wire.Tip:
 		g.barrier.receive(from.Index, m)
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/archive"
 	"harborline.example/harborline/internal/tomlfile"
 )
 
@@ -20,6 +21,9 @@ type Settings struct {
 	Admin  string `toml:"admin" comment:"The address for metrics and health. Profiles are served only if it is on loopback."`
 	// Clients are a gateway's terms. Once read, its paths start from the working directory.
 	Clients *access.Settings `toml:"clients,omitempty"`
+
+	// Archive is for sequencers and storage nodes.
+	Archive *archive.Settings `toml:"archive,omitempty"`
 }
 
 // ReadSettings reads and checks those in a node's folder.
@@ -37,6 +41,11 @@ func ReadSettings(dir string) (s Settings, err error) {
 func SettingsPath(dir string) string { return filepath.Join(dir, settingsFile) }
 
 func (s *Settings) check(dir string) error {
+	if s.Archive != nil {
+		if err := s.Archive.Check(); err != nil {
+			return err
+		}
+	}
 	addresses := [][2]string{{"listen", s.Listen}, {"admin", s.Admin}}
 	if s.API != "" {
 		addresses = append(addresses, [2]string{"api", s.API})

@@ -20,6 +20,7 @@ type feed struct {
 	metrics *metrics
 	store   *store
 	macs    *macs
+	quiet   quiet
 	subs    []*subscription // by topic, so that one proof serves a topic's followers
 
 	// The slice that is about to be sent, and to whom.
@@ -116,6 +117,7 @@ func (f *feed) serve(s *subscription) {
 		if s.reading || !s.hasRoom() {
 			return
 		}
+		s.scanned = f.quiet.skip(s.Topic, s.scanned)
 		p := f.store.held(s.scanned + 1)
 		if p == nil {
 			f.read(s)
@@ -141,6 +143,9 @@ func (f *feed) read(s *subscription) {
 			if f.scan(s, p); s.told < last.Slot() && s.hasRoom() {
 				f.send(s, last)
 			}
+		}
+		if p.state.LastSlice(s.Topic) <= p.base.Slot && s.scanned < f.store.state.LastSlice(s.Topic) {
+			f.search(s.Topic, s.scanned)
 		}
 		f.serve(s)
 		f.flush()

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -135,10 +136,10 @@ func (h *history) repair(number pageNumber) {
 	}
 	h.repairing = true
 	h.store.with(h.cfg.Self, number.before(), func(previous *page) {
-		if h.repairing = false; previous == nil {
-			h.repair(number - 1)
-		} else {
+		if h.repairing = false; previous != nil {
 			begin(previous.state)
+		} else if errors.Is(h.store.failure, errPageDamaged) {
+			h.repair(number - 1)
 		}
 	})
 }

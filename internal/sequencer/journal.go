@@ -88,8 +88,6 @@ func (j *journal) takeMark() (bool, error) {
 
 func (j *journal) append(r *consensus.Record, durable func()) {
 	switch {
-	case j.writer.Full():
-		j.cfg.Stop(fmt.Errorf("writing the journal: %w; make room, then restart", disklog.ErrFull))
 	case j.writer.PendingBytes() > maxUnsyncedBytes:
 		j.cfg.Stop(errDiskStuck)
 	default:

@@ -8,6 +8,8 @@ import (
 type metrics struct {
 	slot, lagging, poolBytes, followers, unwrittenPages              prometheus.Gauge
 	batches, reports, slices, pageReads, fetchedSlots, repairedPages prometheus.Counter
+	scrubPasses                                                      prometheus.Counter
+	diskFull                                                         prometheus.Gauge
 	refused                                                          *prometheus.CounterVec
 	syncSeconds                                                      prometheus.Histogram
 }
@@ -33,6 +35,8 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		pageReads:      counter("page_reads_total", "Pages of slots read from disk."),
 		fetchedSlots:   counter("fetched_slots_total", "Slots taken from peers to catch up."),
 		repairedPages:  counter("repaired_pages_total", "Damaged pages fetched again from peers."),
+		scrubPasses:    counter("scrub_passes_total", "Passes of the scrub over the pages on the disk."),
+		diskFull:       gauge("disk_full", "1 while the node stays out of consensus for lack of room."),
 		refused: with.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "refused_total", Help: "Certificates, shares and requests that were dropped.",
 		}, []string{"reason"}),

@@ -79,7 +79,7 @@ func storedSlot(f *wire.FinalBlock) codec.Func {
 // openPageFile also returns how many pages the index lists.
 func openPageFile(cfg node.Config) (*pageFile, pageNumber, error) {
 	dir := cfg.FS.PathJoin(cfg.Dir, slotsDir)
-	log, err := disklog.Open(cfg.FS, dir, disklog.Options{})
+	log, err := disklog.OpenArchived(cfg, slotsDir, disklog.Options{})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -98,68 +98,81 @@ func openPageFile(cfg node.Config) (*pageFile, pageNumber, error) {
 func (f *pageFile) close() error { return errors.Join(f.log.Close(), f.index.Close()) }
 
 // write stores full pages durably. A page that is written again replaces its earlier copy.
-func (f *pageFile) write(pages []*page) (err error) {
-	positions := make([]disklog.Position, len(pages))
+func (f *pageFile) write(pages []*page) (positions []disklog.Position, err error) {
+	positions = make([]disklog.Position, len(pages))
 	for i, p := range pages {
 		if err := f.registry.save(f.n); err != nil {
-			return err
+			return nil, err
 		}
 		records := [][]byte{codec.Encode(p.base)}
 		for _, entry := range p.entries {
 			records = append(records, codec.Encode(storedSlot(&entry.FinalBlock)))
 		}
 		if positions[i], err = f.log.Append(records...); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if err := f.log.Sync(); err != nil {
-		return err
+		return nil, err
 	}
 	for i, p := range pages {
 		entry := binary.LittleEndian.AppendUint64(nil, uint64(positions[i]))
 		if _, err := f.index.WriteAt(entry, int64(p.number())*indexEntryBytes); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return f.index.SyncData()
+	return positions, f.index.SyncData()
 }
 
 // read returns a page. The error wraps errPageDamaged if a peer's copy would mend it.
-func (f *pageFile) read(number pageNumber) (*page, error) {
-	p, err := f.decode(number)
-	if errors.Is(err, io.EOF) || errors.Is(err, disklog.ErrCorrupt) || errors.Is(err, disklog.ErrGone) ||
-		errors.Is(err, ledger.ErrRegistry) {
-		return nil, fmt.Errorf("%w: %w", errPageDamaged, err)
-	}
-	return p, err
-}
-
-func (f *pageFile) decode(number pageNumber) (*page, error) {
-	entry := make([]byte, indexEntryBytes)
-	if n, err := f.index.ReadAt(entry, int64(number)*indexEntryBytes); n < len(entry) {
-		return nil, errors.Join(err, io.EOF)
-	}
-	at := disklog.Position(binary.LittleEndian.Uint64(entry))
-	data, err := f.log.Read(at)
+func (f *pageFile) read(from disklog.Reader, number pageNumber) (*page, error) {
+	base, records, err := f.records(from, number, 1+pageSlots)
 	if err != nil {
 		return nil, err
 	}
-	p := newPage(new(ledger.State))
-	if codec.Decode(data, p.base) != nil || p.base.Slot != number.before() {
-		return nil, fmt.Errorf("%w: the index misplaces page %d", errPageDamaged, number)
-	}
-	for !p.full() {
-		at = at.Next(len(data))
-		if data, err = f.log.Read(at); err != nil {
-			return nil, err
-		}
+	p := newPage(base)
+	for _, record := range records[1:] {
 		var slot wire.FinalBlock
-		if err := codec.Decode(data, storedSlot(&slot)); err != nil {
+		if err := codec.Decode(record, storedSlot(&slot)); err != nil {
 			return nil, err
 		}
-		if err := p.replay(f.n, &slot); err != nil {
+		if err := p.replay(f.n, &slot); errors.Is(err, ledger.ErrRegistry) {
+			return nil, fmt.Errorf("%w: %w", errPageDamaged, err)
+		} else if err != nil {
 			return nil, fmt.Errorf("the stored slot %d breaks the rules: %w", slot.Block.Header.Slot, err)
 		}
 	}
 	return p, nil
+}
+
+// records returns a page's base state and its first records. Its errors are as those of read.
+func (f *pageFile) records(from disklog.Reader, number pageNumber, count int) (*ledger.State, [][]byte, error) {
+	at, err := f.positions(number, 1)
+	if err != nil {
+		return nil, nil, err
+	}
+	records, err := from.ReadGroup(at[0], count)
+	if errors.Is(err, disklog.ErrCorrupt) || errors.Is(err, disklog.ErrGone) {
+		err = fmt.Errorf("%w: %w", errPageDamaged, err)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	base := new(ledger.State)
+	if codec.Decode(records[0], base) != nil || base.Slot != number.before() {
+		return nil, nil, fmt.Errorf("%w: the index misplaces page %d", errPageDamaged, number)
+	}
+	return base, records, nil
+}
+
+// positions reads the index. Past its end they are zero, where no page is.
+func (f *pageFile) positions(first pageNumber, count int) ([]disklog.Position, error) {
+	entries, positions := make([]byte, count*indexEntryBytes), make([]disklog.Position, count)
+	if _, err := f.index.ReadAt(entries, int64(first)*indexEntryBytes); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	for i := range positions {
+		positions[i] = disklog.Position(binary.LittleEndian.Uint64(entries[i*indexEntryBytes:]))
+	}
+	return positions, nil
 }

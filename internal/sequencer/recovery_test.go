@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -263,33 +264,66 @@ func TestCatchUpThroughLeaderChangesThenServeAndRepair(t *testing.T) {
 }
 
 func TestFailingDiskStopsTheNodeBeforeItVotes(t *testing.T) {
-	for name, fault := range map[string]func(errorfs.Op) error{
-		"sync": func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileSyncData {
-				return errors.New("injected")
-			}
-			return nil
-		},
-		"full": func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileWriteAt {
-				return syscall.ENOSPC
-			}
-			return nil
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := loaded(t)
-			victim, view := c.sequencers[0], wire.View(c.metric(c.sequencers[0], "view"))
-			victim.DiskFault = fault
-			c.await(time.Second, "it to stop", func() bool { return victim.Err != nil })
-			for key := range c.votes {
-				require.False(t, key.member == 0 && key.view > view)
-			}
-			victim.DiskFault = nil
-			c.start(victim)
-			c.awaitReady()
-		})
+	c := loaded(t)
+	victim, view := c.sequencers[0], wire.View(c.metric(c.sequencers[0], "view"))
+	victim.DiskFault = failing(errorfs.OpFileSyncData, errors.New("injected"))
+	c.await(time.Second, "it to stop", func() bool { return victim.Err != nil })
+	c.requireNoVotePast(0, view)
+	victim.DiskFault = nil
+	c.start(victim)
+	c.awaitReady()
+}
+
+func failing(kind errorfs.OpKind, err error) func(errorfs.Op) error {
+	return func(op errorfs.Op) error {
+		if op.Kind == kind {
+			return err
+		}
+		return nil
 	}
+}
+
+func (c *cluster) requireNoVotePast(member uint8, view wire.View) {
+	for key := range c.votes {
+		require.False(c.t, key.member == member && key.view > view)
+	}
+}
+
+func TestFullDiskSilencesTheNodeUntilThereIsRoom(t *testing.T) {
+	c := loaded(t)
+	victim, view := c.sequencers[0], wire.View(c.metric(c.sequencers[0], "view"))
+	victim.DiskFault = failing(errorfs.OpFileWriteAt, syscall.ENOSPC)
+	c.Run(3 * time.Second)
+	c.awaitProgress(time.Second)
+	c.requireNoVotePast(0, view)
+	require.False(t, victim.Core.Ready())
+	require.Positive(t, c.metric(victim, "disk_full"))
+
+	victim.DiskFault = nil
+	c.awaitReady()
+	c.sequencers[1].Kill()
+	c.sequencers[2].Kill()
+	c.awaitProgress(3 * time.Second)
+}
+
+func TestWhenAllDisksFillUpGatewaysAreToldAndTheLogResumes(t *testing.T) {
+	c := loaded(t)
+	leave := func(free uint64) {
+		for _, n := range c.sequencers {
+			n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: 1 << 40})
+		}
+		c.Run(time.Second)
+	}
+	leave(1 << 30)
+	c.awaitProgress(time.Second)
+	leave(1 << 20)
+	head := c.gateway.follower.Head()
+	c.Run(20 * time.Second)
+	require.Equal(t, head, c.gateway.follower.Head())
+	require.Equal(t, wire.StorageDiskFull, c.gateway.answers[0].(*wire.StoreRefused).Cause)
+	require.Equal(t, c.gateway.ordered, c.readAll(c.sequencers[3], 1, head))
+	leave(1 << 39)
+	c.awaitProgress(2 * time.Second)
 }
 
 func TestVoteIsOnDiskBeforeAnyoneSeesIt(t *testing.T) {

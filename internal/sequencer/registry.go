@@ -73,6 +73,9 @@ func (f *registryFile) save(n *wire.Network) error {
 		return nil
 	}
 	proven := n.Prove(0)
-	f.saved = proven.Header.Registry.Changes // a failure stops the node
-	return disklog.WriteFile(f.fs, f.path, codec.Encode(storedRegistry(proven)))
+	err := disklog.WriteFile(f.fs, f.path, codec.Encode(storedRegistry(proven)))
+	if err == nil {
+		f.saved = proven.Header.Registry.Changes
+	}
+	return err
 }

@@ -3,7 +3,9 @@
 // It keeps two logs. The journal holds votes, with the blocks and decisions behind them, and is synced before each
 // vote leaves. The store holds slots, is written a page at a time off the path of consensus, and is the only one
 // that grows: the journal is cut behind it. Start-up reads the store's last page and the journal. What is missing or
-// damaged comes from peers, and a disk that fails or fills up stops the node.
+// damaged comes from peers, and a disk that fails stops the node. The store's old segments may move to an archive.
+//
+// While its disk is full the node takes no part in consensus, as if it were cut off, and goes on serving what it has.
 package sequencer
 
 import (
@@ -11,6 +13,7 @@ import (
 	"fmt"
 
 	"harborline.example/harborline/internal/consensus"
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
@@ -19,11 +22,16 @@ import (
 // relaysPerSlot is how often in one slot interval gathered shares may go to the coming leader.
 const relaysPerSlot = 10
 
+// reserveBytes of the disk are left for what is under way when it fills up. That is less than a storage node
+// leaves, so on a shared disk batches are refused first, and open bundles still resolve.
+const reserveBytes = 64 << 20
+
 type sequencer struct {
 	cfg     node.Config
 	metrics *metrics
 	journal *journal
 	store   *store
+	room    *disklog.Room
 	pool    *ledger.Pool
 	engine  *consensus.Engine
 	feed    *feed
@@ -42,11 +50,23 @@ func Start(cfg node.Config) (node.Core, error) {
 	s.pool = ledger.NewPool(cfg.Network, s.store.state)
 	s.engine = consensus.New(cfg, s, s.pool, s.store.last, s.store.state)
 	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg)}
+	s.feed.quiet.byTopic = map[wire.ChainID]*silence{}
 	s.history = &history{cfg: cfg, metrics: s.metrics, store: s.store, engine: s.engine}
 	var newDisk bool
 	if s.journal, newDisk, err = openJournal(cfg, s.metrics, s.engine.Restore); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the journal: %w", err), s.store.close())
 	}
+	s.room = disklog.WatchRoom(cfg, reserveBytes)
+	scrubber := &scrubber{cfg: cfg, store: s.store, history: s.history}
+	disklog.NewArchiver(cfg, s.store.file.log, s.room, scrubber)
+	node.Every(cfg, scrubEvery, func() {
+		if s.diskFull() {
+			s.metrics.diskFull.Set(1)
+		} else {
+			s.metrics.diskFull.Set(0)
+		}
+		scrubber.tick()
+	})
 	s.store.onDamage = s.history.repair
 	s.store.onWritten = func(view wire.View) {
 		s.engine.Stored(view)
@@ -57,11 +77,30 @@ func Start(cfg node.Config) (node.Core, error) {
 	return s, nil
 }
 
-func (s *sequencer) Ready() bool { return s.engine.CaughtUp() && s.store.last != nil }
+func (s *sequencer) Ready() bool { return s.engine.CaughtUp() && s.store.last != nil && !s.diskFull() }
+
+func (s *sequencer) diskFull() bool { return s.room.Full() || s.store.full || s.journal.writer.Full() }
+
+// refuseIfFull reports whether a message could add to a disk that is full. A gateway is told so.
+func (s *sequencer) refuseIfFull(from wire.NodeID, m wire.Message) bool {
+	if !s.diskFull() {
+		return false
+	}
+	switch m := m.(type) {
+	case *wire.Follow, *wire.Unfollow, *wire.AskSlice, *wire.AskTip, *wire.AskHistory:
+		return false
+	case *wire.Certificate:
+		s.cfg.Send(&wire.StoreRefused{Root: m.Header.Root(), Cause: wire.StorageDiskFull}, from)
+	}
+	return true
+}
 
 func (s *sequencer) Close() error { return errors.Join(s.journal.log.Close(), s.store.close()) }
 
 func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
+	if s.refuseIfFull(from, m) {
+		return
+	}
 	if from.Role == wire.RoleSequencer {
 		s.receiveFromPeer(from, m)
 		return

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
@@ -15,8 +16,8 @@ const (
 	cachedPages = 16
 	// maxUnwrittenPages is how far a stuck disk may fall behind before the node stops.
 	maxUnwrittenPages = 256
-	// maxReads is how many pages are read at once.
-	maxReads = 2
+	// maxReads pages are read at once from the disk, and maxArchiveReads from the archive.
+	maxReads, maxArchiveReads = 2, 8
 	// maxWaitsPerNode bounds one node's requests that wait for a page. Further ones are dropped.
 	maxWaitsPerNode = 64
 )
@@ -36,8 +37,19 @@ type store struct {
 	open      *page
 	unwritten []*page // full, in the order of writing
 	writing   bool
-	cache     []*page // the most recently used last
+	full      bool             // the last write found no room
+	pages     pageNumber       // how many are written
+	newest    disklog.Position // of the last of those, which a start reads
+	cache     []*page          // the most recently used last
 
+	disk, archive queue
+	failure       error // of the read whose waiters are being called
+}
+
+// queue is the reads from one place. The archive has its own, so that no reader of the disk waits for it.
+type queue struct {
+	from    disklog.Reader
+	limit   int
 	reads   []*read // the running ones first
 	running int
 	waits   map[wire.NodeID]int
@@ -45,7 +57,12 @@ type store struct {
 
 type read struct {
 	number  pageNumber
-	waiters []func(*page)
+	waiters []waiter
+}
+
+type waiter struct {
+	asker wire.NodeID
+	use   func(*page)
 }
 
 // openStore continues after the last page that can be read. Later ones come back from the journal or from peers.
@@ -54,11 +71,17 @@ func openStore(cfg node.Config, m *metrics) (*store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &store{cfg: cfg, metrics: m, file: file, state: ledger.Genesis(cfg.Network), waits: map[wire.NodeID]int{}}
+	s := &store{cfg: cfg, metrics: m, file: file, state: ledger.Genesis(cfg.Network)}
+	s.disk = queue{from: file.log.Reader, limit: maxReads, waits: map[wire.NodeID]int{}}
+	s.archive = queue{from: file.log.WithArchive(), limit: maxArchiveReads, waits: map[wire.NodeID]int{}}
 	for ; pages > 0 && s.last == nil; pages-- {
-		switch p, err := file.read(pages - 1); {
+		switch p, err := file.read(s.archive.from, pages-1); {
 		case err == nil:
 			s.last, s.state, s.cache = p.entries[pageSlots-1], p.state, []*page{p}
+			if at, err := file.positions(p.number(), 1); err == nil {
+				s.newest = at[0]
+			}
+			s.pages = pages
 		case !errors.Is(err, errPageDamaged):
 			return nil, errors.Join(err, file.close())
 		}
@@ -98,14 +121,24 @@ func (s *store) write() {
 	}
 	s.writing = true
 	pages := slices.Clone(s.unwritten)
+	var positions []disklog.Position
 	var err error
-	s.cfg.Work(func() { err = s.file.write(pages) }, func() {
-		if err != nil {
+	s.cfg.Work(func() { positions, err = s.file.write(pages) }, func() {
+		if s.full = disklog.IsFull(err); s.full {
+			s.cfg.After(disklog.RetryFullEvery, func() {
+				s.writing = false
+				s.write()
+			})
+			return
+		} else if err != nil {
 			s.cfg.Stop(fmt.Errorf("writing slots: %w", err))
 			return
 		}
 		s.writing, s.unwritten = false, slices.Delete(s.unwritten, 0, len(pages))
-		for _, p := range pages {
+		for i, p := range pages {
+			if p.number()+1 >= s.pages {
+				s.pages, s.newest = p.number()+1, positions[i]
+			}
 			s.remember(p)
 			s.onWritten(p.state.View)
 		}
@@ -138,55 +171,61 @@ func (s *store) held(slot wire.Slot) *page {
 }
 
 // with calls use with the page of a slot up to the last, now or once it is read. The page is nil if it is damaged,
-// or if too many of the asker's requests wait.
+// if the archive fails, or if too many of the asker's requests wait.
 func (s *store) with(asker wire.NodeID, slot wire.Slot, use func(*page)) {
-	p := s.held(slot)
-	if p == nil && s.waits[asker] == maxWaitsPerNode {
+	if p := s.held(slot); p != nil {
+		use(p)
+	} else {
+		s.await(&s.disk, pageOf(slot), waiter{asker, use})
+	}
+}
+
+func (s *store) await(q *queue, number pageNumber, w waiter) {
+	if q.waits[w.asker] == maxWaitsPerNode {
 		s.metrics.refused.WithLabelValues("too many reads").Inc()
-	} else if p == nil {
-		s.await(asker, pageOf(slot), use)
+		w.use(nil)
 		return
 	}
-	use(p)
-}
-
-func (s *store) await(asker wire.NodeID, number pageNumber, use func(*page)) {
-	at := slices.IndexFunc(s.reads, func(r *read) bool { return r.number == number })
+	at := slices.IndexFunc(q.reads, func(r *read) bool { return r.number == number })
 	if at < 0 {
-		at, s.reads = len(s.reads), append(s.reads, &read{number: number})
+		at, q.reads = len(q.reads), append(q.reads, &read{number: number})
 	}
-	s.waits[asker]++
-	s.reads[at].waiters = append(s.reads[at].waiters, func(p *page) {
-		s.waits[asker]--
-		use(p)
-	})
-	s.startReads()
+	q.waits[w.asker]++
+	q.reads[at].waiters = append(q.reads[at].waiters, w)
+	s.startReads(q)
 }
 
-func (s *store) startReads() {
-	for ; s.running < min(maxReads, len(s.reads)); s.running++ {
-		r := s.reads[s.running]
+func (s *store) startReads(q *queue) {
+	for ; q.running < min(q.limit, len(q.reads)); q.running++ {
+		r := q.reads[q.running]
 		var p *page
 		var err error
-		s.cfg.Work(func() { p, err = s.file.read(r.number) }, func() { s.finishRead(r, p, err) })
+		s.cfg.Work(func() { p, err = s.file.read(q.from, r.number) }, func() { s.finishRead(q, r, p, err) })
 	}
 }
 
-func (s *store) finishRead(r *read, p *page, err error) {
-	s.running--
-	s.reads = slices.DeleteFunc(s.reads, func(other *read) bool { return other == r })
-	s.metrics.pageReads.Inc()
+func (s *store) finishRead(q *queue, r *read, p *page, err error) {
+	q.running--
+	q.reads = slices.DeleteFunc(q.reads, func(other *read) bool { return other == r })
+	archived := errors.Is(err, disklog.ErrArchived)
 	switch {
 	case err == nil:
+		s.metrics.pageReads.Inc()
 		s.remember(p)
 	case errors.Is(err, errPageDamaged):
 		s.onDamage(r.number)
-	default:
+	case !archived && q == &s.disk: // nothing that an archive does stops the node
 		s.cfg.Stop(fmt.Errorf("reading slots: %w", err))
 		return
 	}
-	for _, use := range r.waiters {
-		use(p)
+	s.failure = err
+	for _, w := range r.waiters {
+		if q.waits[w.asker]--; archived {
+			s.await(&s.archive, r.number, w)
+		} else {
+			w.use(p)
+		}
 	}
-	s.startReads()
+	s.failure = nil
+	s.startReads(q)
 }

@@ -33,6 +33,8 @@ type Node struct {
 	Skew     time.Duration // added to its clock
 	WorkTime time.Duration // if set, takes the place of the world's
 	Isolated bool          // no message leaves or reaches it
+	// Archiving is given to the core when it starts.
+	Archiving node.Archiving
 	// DiskFault can fail any file operation.
 	DiskFault func(errorfs.Op) error
 
@@ -64,7 +66,7 @@ func (n *Node) Start() error {
 	core, err := n.start(node.Config{
 		Env: l, Self: n.ID, Key: n.Key, Network: l.network,
 		FS: errorfs.Wrap(n.Disk.FS, errorfs.InjectorFunc(l.beforeDiskOp)), Dir: Dir, OpenStore: n.Disk.openStore,
-		Log: n.logger(), Metrics: n.Metrics,
+		Archiving: n.Archiving, Log: n.logger(), Metrics: n.Metrics,
 	})
 	if l.over() {
 		return n.Err

@@ -110,12 +110,12 @@ func (n *Node) admit(h *wire.BatchHeader) wire.StorageCause {
 	share, newest := n.intake.shares[h.Lane.Gateway], max(n.follower.Head(), n.standing.newest)
 	ahead := h.LastSlot > newest+windowLives*n.cfg.Network.Params.BatchLife
 	switch {
+	case n.diskFull():
+		return wire.StorageDiskFull
 	case ahead && !n.standing.signing:
 		return wire.StorageCatchingUp
 	case ahead || h.LastSlot <= newest:
 		return wire.StorageOutOfWindow
-	case n.diskFull():
-		return wire.StorageDiskFull
 	case share.batches >= maxUnsettledBatches, share.bytes >= maxUnsettledBytes, share.unwritten >= maxUnwrittenBytes:
 		return wire.StorageBusy
 	}

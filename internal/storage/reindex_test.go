@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
@@ -59,7 +60,7 @@ func TestADamagedIndexIsMadeAgainWithoutFetching(t *testing.T) {
 		},
 		"found by the scrub": func(r *rig, index *frailIndex) {
 			index.rotten = true
-			r.Run(scrubPause)
+			r.Run(disklog.ScrubPause)
 		},
 		"found at the start": func(r *rig, index *frailIndex) {
 			r.nodes[0].Kill()
@@ -123,6 +124,6 @@ func TestAnIndexThatKeepsFailingStopsTheNode(t *testing.T) {
 	r, index := newFrailRig(t)
 	r.load(time.Second)
 	index.cursed = true
-	r.Run(scrubPause + 5*time.Second)
+	r.Run(disklog.ScrubPause + 5*time.Second)
 	require.ErrorContains(t, r.nodes[0].Err, "check the disk")
 }

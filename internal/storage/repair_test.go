@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -177,7 +178,7 @@ func TestAnInvalidSectionStaysInvalidWhenEveryDiskIsReplaced(t *testing.T) {
 
 func TestRotIsMended(t *testing.T) {
 	for name, notice := range map[string]func(*rig){
-		"by the scrub": func(r *rig) { r.Run(scrubPause) },
+		"by the scrub": func(r *rig) { r.Run(disklog.ScrubPause) },
 		"by a read":    func(r *rig) { require.Equal(t, wire.StorageCatchingUp, r.ask(0, r.sent[0]).Cause) },
 	} {
 		t.Run(name, func(t *testing.T) {

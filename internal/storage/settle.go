@@ -86,8 +86,9 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 	n.pace()
 }
 
+// pace also stops following before the debts of a node with a full disk use up its reserve.
 func (n *Node) pace() {
-	n.follower.Pause(len(n.books.ordered) >= maxOrdered || n.books.checkpoint.scanning())
+	n.follower.Pause(len(n.books.ordered) >= maxOrdered || n.books.checkpoint.scanning() || n.room.Spent())
 }
 
 // adopt tells a batch in the intake, if there is one, that it was ordered.

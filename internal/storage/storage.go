@@ -144,6 +144,7 @@ func (n *Node) tick() {
 	copy(n.heads[1:], n.heads[:])
 	n.heads[0] = n.follower.Head()
 	n.askNewest()
+	n.pace()
 	n.reviewRepairs()
 	n.settle()
 	if n.ticks%ticksPerSecond == 0 {

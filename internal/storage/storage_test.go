@@ -189,7 +189,7 @@ func randomFaults(t *testing.T, seed uint64) uint64 {
 	for _, i := range victims {
 		require.NoError(t, r.nodes[i].Start())
 	}
-	r.Run(scrubPause + 10*time.Second)
+	r.Run(disklog.ScrubPause + 10*time.Second)
 	r.Conditions.Loss = 0
 	for _, i := range victims {
 		require.NoError(t, r.nodes[i].Start())
@@ -235,13 +235,6 @@ func TestAQuietNodeFreesWhatWasNeverOrdered(t *testing.T) {
 	r.Run(batchLife*slotEvery + 3*flushEvery)
 	require.Less(t, r.diskBytes(0), 1<<16)
 	r.readBack(0, 1, 2, 3)
-}
-
-func TestTheScrubKeepsToItsPeriod(t *testing.T) {
-	for _, terabytes := range []int{1, 20, 200} {
-		segments := terabytes << 40 / disklog.DefaultSegmentBytes
-		require.LessOrEqual(t, time.Duration(terabytes<<40/scrubRate(segments))*time.Second, scrubPeriod/2)
-	}
 }
 
 func TestASlotsBatchesShareASyncAndALoneOneDoesNotWait(t *testing.T) {

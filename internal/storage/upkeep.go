@@ -10,11 +10,8 @@ import (
 )
 
 const (
-	// The scrub reads upkeepStepBytes a second, or as much more as a pass within scrubPeriod takes.
+	// The scrub reads upkeepStepBytes a second, or as much more as a pass within a week takes.
 	upkeepStepBytes = 8 << 20
-	scrubPeriod     = 7 * 24 * time.Hour
-	// scrubPause lies between passes, so that a node with little data sleeps.
-	scrubPause = 30 * time.Second
 	// A segment is compacted once one part in wasteShare of it is batches that were never ordered. The last one
 	// is sealed for that if they have minWasteBytes.
 	wasteShare    = 16
@@ -129,12 +126,6 @@ func (n *Node) takeStep(s *step, visit func(disklog.Entry) error, done func()) {
 	})
 }
 
-// scrubRate is the bytes a second with which a log of so many segments is read within scrubPeriod. It plans for
-// half that time, since a step is skipped while compaction has the disk.
-func scrubRate(segments int) int {
-	return max(upkeepStepBytes, segments*(disklog.DefaultSegmentBytes/int(scrubPeriod/2/time.Second)+1))
-}
-
 // scrub takes one second's step.
 func (n *Node) scrub() {
 	u := &n.upkeep
@@ -142,7 +133,7 @@ func (n *Node) scrub() {
 		return
 	}
 	if u.scrubEnd == 0 {
-		u.scrubEnd, u.scrubRate = n.books.checkpoint.From, scrubRate(len(n.log.Segments()))
+		u.scrubEnd, u.scrubRate = n.books.checkpoint.From, n.log.ScrubRate(upkeepStepBytes)
 	}
 	s := &step{at: u.scrubAt, end: u.scrubEnd, budget: u.scrubRate}
 	n.takeStep(s, func(e disklog.Entry) error {
@@ -151,7 +142,7 @@ func (n *Node) scrub() {
 		return err
 	}, func() {
 		if u.scrubAt = s.at; s.at >= s.end {
-			u.scrubAt, u.scrubEnd, u.scrubAfter = 0, 0, n.cfg.Now().Add(scrubPause)
+			u.scrubAt, u.scrubEnd, u.scrubAfter = 0, 0, n.cfg.Now().Add(disklog.ScrubPause)
 			n.metrics.scrubPasses.Inc()
 		}
 	})

@@ -1,0 +1,125 @@
+package sequencer_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
+)
+
+// archiving returns four sequencers whose first pages are in their archives.
+func archiving(t *testing.T) (c *cluster, all []*sim.Archive) {
+	t.Parallel()
+	c = newCluster(t, 1, 4)
+	for _, n := range c.sequencers {
+		all = append(all, sim.NewArchive())
+		n.Kill()
+		n.Archiving = node.Archiving{Archive: all[len(all)-1], SegmentBytes: 4 << 10}
+		c.start(n)
+		c.awaitReady()
+	}
+	c.gateway.sending = true
+	c.Run(8 * time.Second)
+	c.gateway.sending = false
+	c.Run(2 * time.Second)
+	require.Greater(t, len(all[0].Files), 3)
+	return c, all
+}
+
+func TestArchivedSlotsServeFollowersAndAWipedPeer(t *testing.T) {
+	c, all := archiving(t)
+	for i, n := range c.sequencers {
+		n.Crash()
+		all[i].Gets = 0
+		c.start(n)
+		require.Zero(t, all[i].Gets, "a start needs no archive")
+	}
+	c.awaitReady()
+	c.sequencers[0].Wipe()
+	c.start(c.sequencers[0])
+	c.awaitReady()
+	for _, n := range c.sequencers {
+		require.Equal(t, c.gateway.sent, c.readAll(n, 2, c.gateway.follower.Head()))
+		require.Zero(t, c.metric(n, "repaired_pages_total"))
+	}
+}
+
+func TestBadArchivesStopNoSequencer(t *testing.T) {
+	c, all := archiving(t)
+	for i, n := range c.sequencers {
+		all[i].Down, all[i].Lying = i < 2, i >= 2
+		n.Crash()
+		c.start(n)
+	}
+	c.sequencers[0].Wipe() // and asks the others for what they cannot read
+	c.start(c.sequencers[0])
+	c.gateway.sending = true
+	c.Run(5 * time.Second)
+	c.awaitProgress(2 * time.Second)
+	c.gateway.sending = false
+	for _, a := range all {
+		a.Down, a.Lying = false, false
+	}
+	c.awaitReady()
+	c.Run(time.Second)
+	for _, n := range c.sequencers {
+		require.Equal(t, c.gateway.sent, c.readAll(n, 1, c.gateway.follower.Head()))
+	}
+}
+
+func TestThePatrolFindsALostSegment(t *testing.T) {
+	c, all := archiving(t)
+	names := slices.Sorted(maps.Keys(all[0].Files))
+	for _, name := range names {
+		delete(all[0].Files, name)
+	}
+	c.await(time.Hour, "the repairs", func() bool {
+		return c.Elapsed()%time.Second < ms && int(c.metric(c.sequencers[0], "repaired_pages_total")) >= len(names)
+	})
+}
+
+func TestTheScrubMendsAPageThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.gateway.sending = true
+	c.Run(4 * time.Second)
+	c.gateway.sending = false
+	victim := c.sequencers[0]
+	for _, path := range victim.Disk.Files() {
+		if strings.Contains(path, "slots/0") {
+			data := victim.Disk.ReadFile(path)
+			data[len(data)/2] ^= 1
+			victim.Disk.WriteFile(path, data)
+		}
+	}
+	c.Run(disklog.ScrubPause + 3*time.Second)
+	require.EqualValues(t, 1, c.metric(victim, "repaired_pages_total"))
+	c.Run(2 * disklog.ScrubPause)
+	require.EqualValues(t, 1, c.metric(victim, "repaired_pages_total"))
+}
+
+func TestAQuietChainsFollowerPassesOverEmptyPages(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	for range 3 {
+		c.gateway.send()
+		c.Run(10 * time.Minute)
+		c.gateway.lane.Nonce, c.gateway.sent = c.gateway.lane.Nonce+1, 0 // the old lane is forgotten
+	}
+	c.gateway.send()
+	c.Run(time.Second)
+	source, head := c.sequencers[0], c.gateway.follower.Head()
+	source.Kill()
+	c.start(source)
+	c.awaitReady()
+	require.Equal(t, 4, c.readAll(source, 2, head))
+	t.Logf("%v of %d pages read", c.metric(source, "page_reads_total"), head/64)
+	require.Less(t, c.metric(source, "page_reads_total"), float64(head/64/4))
+}

@@ -1,0 +1,113 @@
+package sequencer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/node"
+)
+
+const (
+	scrubEvery = time.Second
+	// A step reads leastScrubBytes of pages, or more in a long log, and looks at scrubEntries of the index.
+	leastScrubBytes = 1 << 20
+	scrubEntries    = 1 << 16
+	// maxSuspects bounds the archived segments that wait for a pass. The rest is found again.
+	maxSuspects = 1024
+)
+
+// scrubber finds damaged pages before a reader does, and has them repaired. One pass goes round the pages on the
+// disk. Another takes those in archived segments that are known to be damaged, so a slow archive delays only that.
+type scrubber struct {
+	cfg     node.Config
+	store   *store
+	history *history
+
+	disk, archive      pass
+	restUntil          time.Time
+	suspects, checking []disklog.Segment
+}
+
+type pass struct {
+	next pageNumber
+	busy bool
+}
+
+// Movable implements disklog.Owner.
+func (s *scrubber) Movable(segment disklog.Segment) bool { return segment < s.store.newest.Segment() }
+
+// Suspect implements disklog.Owner.
+func (s *scrubber) Suspect(damage []disklog.Stretch) {
+	if len(s.suspects) < maxSuspects {
+		s.suspects = append(s.suspects, damage[0].From.Segment())
+	}
+}
+
+func (s *scrubber) tick() {
+	log := s.store.file.log
+	if !s.cfg.Now().Before(s.restUntil) {
+		s.step(&s.disk, log.Reader, func(segment disklog.Segment) bool { return !log.Archived(segment) }, func() {
+			s.restUntil = s.cfg.Now().Add(disklog.ScrubPause)
+			s.store.metrics.scrubPasses.Inc()
+		})
+	}
+	if s.checking == nil {
+		s.checking, s.suspects = s.suspects, nil
+	}
+	if checking := s.checking; checking != nil {
+		s.step(&s.archive, log.WithArchive(),
+			func(segment disklog.Segment) bool { return slices.Contains(checking, segment) }, func() { s.checking = nil })
+	}
+}
+
+func (s *scrubber) step(p *pass, from disklog.Reader, wanted func(disklog.Segment) bool, ended func()) {
+	if p.busy || s.history.repairing {
+		return
+	}
+	p.busy = true
+	next, end, file := p.next, s.store.pages, s.store.file
+	var err error
+	s.cfg.Work(func() { next, err = file.scrub(from, next, min(end, next+scrubEntries), wanted) }, func() {
+		switch p.busy, p.next = false, next; {
+		case errors.Is(err, errPageDamaged):
+			s.history.repair(next) // the next step looks again
+		case err == nil && next >= end:
+			p.next = 0
+			ended()
+		case err != nil && !errors.Is(err, disklog.ErrUnreachable) && !errors.Is(err, disklog.ErrArchived):
+			s.cfg.Log.Warn("reading stored slots failed; trying again", "error", err)
+		}
+	})
+}
+
+// scrub checks the pages from one up to another that lie in wanted segments. It stops at its budget or at an
+// error, and returns the page that it has come to.
+func (f *pageFile) scrub(
+	from disklog.Reader, next, end pageNumber, wanted func(disklog.Segment) bool,
+) (pageNumber, error) {
+	positions, err := f.positions(next, int(end-next))
+	if err != nil {
+		return next, err
+	}
+	budget, want := f.log.ScrubRate(leastScrubBytes), false
+	for i, at := range positions {
+		if i == 0 || at.Segment() != positions[i-1].Segment() {
+			want = wanted(at.Segment())
+		}
+		if want {
+			_, records, err := f.records(from, next, 1+pageSlots)
+			if err != nil {
+				return next, err
+			}
+			for _, record := range records {
+				budget -= len(record)
+			}
+		}
+		if next++; budget <= 0 {
+			break
+		}
+	}
+	return next, nil
+}

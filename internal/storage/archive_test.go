@@ -1,0 +1,136 @@
+package storage
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+type archives []*sim.Archive
+
+// newArchivingRig returns nodes whose first batches are in their archives.
+func newArchivingRig(t *testing.T, keep int64) (r *rig, all archives) {
+	t.Parallel()
+	r = newRig(t, 1)
+	for _, n := range r.nodes {
+		all = append(all, sim.NewArchive())
+		n.Kill()
+		n.Archiving = node.Archiving{Archive: all[len(all)-1], SegmentBytes: 8 << 10, KeepBytes: keep}
+		require.NoError(t, n.Start())
+	}
+	r.awaitReady(time.Second, span(0, 12)...)
+	r.load(2 * time.Second)
+	r.Run(flushEvery + 2*time.Second)
+	return r, all
+}
+
+func (r *rig) requireAllSign() {
+	r.load(time.Second)
+	require.Len(r.t, r.sent[len(r.sent)-2].receipts, 12)
+}
+
+func TestArchivedShardsAreServedAfterCrashesAndToAWipedNode(t *testing.T) {
+	r, all := newArchivingRig(t, 0)
+	for i, n := range r.nodes {
+		require.Len(t, r.core(i).log.Segments(), 1)
+		require.GreaterOrEqual(t, len(all[i].Files), 4)
+		n.Crash()
+		all[i].Gets = 0
+		require.NoError(t, n.Start())
+		require.Zero(t, all[i].Gets, "a start needs no archive")
+	}
+	r.readBack(0, 1, 2, 3)
+	require.Less(t, all[0].Gets, len(r.sent)/2, "neighbouring pieces share a read")
+
+	r.nodes[5].Wipe()
+	require.NoError(t, r.nodes[5].Start())
+	r.awaitReady(5*time.Second, span(0, 12)...)
+	r.readBack(5, 6, 7, 8)
+	require.Zero(t, r.metric(0, "repaired_batches_total"))
+}
+
+func TestTheNewestSegmentsStayUntilTheDiskIsTight(t *testing.T) {
+	r, all := newArchivingRig(t, 3*8<<10)
+	require.Len(t, r.core(0).log.Segments(), 4)
+	r.nodes[0].Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 15 << 30, TotalBytes: 100 << 30})
+	r.Run(2 * time.Second)
+	require.Len(t, r.core(0).log.Segments(), 1)
+	require.Len(t, all[0].Files, len(all[1].Files)+3)
+}
+
+func TestABadArchiveCostsOnlyTime(t *testing.T) {
+	for name, set := range map[string]func(*sim.Archive, bool){
+		"down":  func(a *sim.Archive, bad bool) { a.Down = bad },
+		"lying": func(a *sim.Archive, bad bool) { a.Lying = bad },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, all := newArchivingRig(t, 0)
+			for i, a := range all {
+				set(a, true)
+				require.Equal(t, wire.ShardAnswer{Cause: wire.StorageBusy}, r.ask(i, r.sent[0]))
+			}
+			r.load(2 * time.Second)
+			r.Run(70 * time.Second) // with a patrol
+			r.requireAllSign()
+			require.Greater(t, len(r.core(0).log.Segments()), 4, "nothing may be freed")
+			require.Len(t, r.ask(0, r.sent[len(r.sent)-1]).Shards, 1)
+			r.nodes[0].Crash()
+			require.NoError(t, r.nodes[0].Start())
+			r.awaitReady(time.Second, 0)
+
+			for _, a := range all {
+				set(a, false)
+			}
+			r.Run(20 * time.Second)
+			require.Len(t, r.core(0).log.Segments(), 1)
+			require.Equal(t, 12, r.metric(0, "least_redundancy"))
+			r.readBack(0, 1, 2, 3)
+		})
+	}
+}
+
+func TestWhatTheArchiveLosesIsRebuilt(t *testing.T) {
+	r, all := newArchivingRig(t, 0)
+	names := slices.Sorted(maps.Keys(all[0].Files))
+	delete(all[0].Files, names[1])
+	all[0].Files[names[2]][100] ^= 1
+	catalog := r.nodes[1].Disk.ReadFile("data/shards/archived.v1")
+	r.nodes[1].Disk.WriteFile("data/shards/archived.v1", []byte{^catalog[0]})
+	r.Run(time.Duration(len(names)+1) * time.Minute)
+	require.Positive(t, r.metric(0, "repaired_batches_total"))
+	require.Positive(t, r.metric(1, "repaired_batches_total"))
+	require.Zero(t, r.metric(2, "repaired_batches_total"))
+	r.readBack(0, 1, 2, 3)
+	require.Zero(t, r.metric(0, "unread_pieces_total"), "the patrol found it all before a reader did")
+}
+
+func TestAnIndexIsMadeAgainFromTheArchive(t *testing.T) {
+	r, all := newArchivingRig(t, 0)
+	n := r.nodes[0]
+	n.Kill()
+	files := n.Disk.FS
+	n.Wipe()
+	n.Disk.FS, all[0].Down = files, true
+	require.NoError(t, n.Start())
+	r.Run(3 * time.Second)
+	require.Less(t, all[0].Gets, 100, "it waits for the archive, and does not spin")
+	all[0].Down = false
+	r.awaitReady(3*time.Second, 0)
+	r.readBack(0, 1, 2, 3)
+	require.Zero(t, r.metric(0, "repaired_batches_total"))
+}
+
+func TestANodeDoesNotStartWithoutItsArchive(t *testing.T) {
+	r, _ := newArchivingRig(t, 0)
+	r.nodes[0].Kill()
+	r.nodes[0].Archiving = node.Archiving{}
+	require.ErrorContains(t, r.nodes[0].Start(), "[archive]")
+}
