@@ -36,13 +36,20 @@ bundle_share = 0.3
 failing_share = 0.2
 `
 
+// Edit replaces one piece of text in one file.
+type Edit struct {
+	File string `toml:"file"`
+	Old  string `toml:"old"`
+	New  string `toml:"new"`
+}
+
 // Bug is an edit that breaks a promise.
 type Bug struct {
-	Name   string   `toml:"name"`
-	File   string   `toml:"file"`
-	Old    string   `toml:"old"`
-	New    string   `toml:"new"`
+	Name string `toml:"name"`
+	Edit
 	Checks []string `toml:"checks"`
+	// Lies are edits of other files that make real nodes tell the lie which the bug lets through.
+	Lies []Edit `toml:"lie"`
 	// Workload completes the one that shows the bug on real processes, unless WhyNoWorkload says that none can.
 	Workload      string `toml:"workload"`
 	WhyNoWorkload string `toml:"why_no_workload"`
@@ -57,21 +64,21 @@ func Bugs() ([]Bug, error) {
 	return file.Bugs, err
 }
 
-// Edit returns the bug's file with the bug in it. root is the module's folder.
-func (b *Bug) Edit(root string) ([]byte, error) {
-	source, err := os.ReadFile(filepath.Join(root, b.File))
+// Apply returns the edited file. root is the module's folder.
+func (e *Edit) Apply(root string) ([]byte, error) {
+	source, err := os.ReadFile(filepath.Join(root, e.File))
 	if err != nil {
 		return nil, fmt.Errorf("this must run in the root of Harborline's source: %w", err)
 	}
-	if count := strings.Count(string(source), b.Old); count != 1 {
-		return nil, fmt.Errorf("%s has %q %d times, and not once: update %s in plant/bugs.toml", b.File, b.Old, count, b.Name)
+	if count := strings.Count(string(source), e.Old); count != 1 {
+		return nil, fmt.Errorf("%s has %q %d times, and not once: update plant/bugs.toml", e.File, e.Old, count)
 	}
-	return []byte(strings.Replace(string(source), b.Old, b.New, 1)), nil
+	return []byte(strings.Replace(string(source), e.Old, e.New, 1)), nil
 }
 
 // Simulate returns what the simulator says of the bug, or an error if it misses it. dir takes the build.
 func (b *Bug) Simulate(ctx context.Context, root, dir string) (string, error) {
-	out, err := b.run(ctx, root, dir, "harborline-sim",
+	out, err := run(ctx, root, dir, []Edit{b.Edit}, "harborline-sim",
 		"sweep", "--seeds", fmt.Sprint(maxSeeds), "--until", strings.Join(b.Checks, ","))
 	if err != nil {
 		return "", err
@@ -89,7 +96,8 @@ func (b *Bug) Bench(ctx context.Context, root, dir string) (string, error) {
 	if err := os.WriteFile(workload, []byte(baseWorkload+b.Workload), 0o600); err != nil {
 		return "", err
 	}
-	out, err := b.run(ctx, root, dir, "harborline-bench", "run", workload, "--json", "--dir", dir)
+	out, err := run(ctx, root, dir, append([]Edit{b.Edit}, b.Lies...), "harborline-bench",
+		"run", workload, "--json", "--dir", dir)
 	if err != nil {
 		return "", err
 	}
@@ -107,15 +115,27 @@ func (b *Bug) Bench(ctx context.Context, root, dir string) (string, error) {
 	return "", fmt.Errorf("the run broke none of %v", b.Checks)
 }
 
-// run builds a command with the bug, and returns its output. The command may fail, if it prints something.
-func (b *Bug) run(ctx context.Context, root, dir, command string, args ...string) ([]byte, error) {
-	source, err := b.Edit(root)
-	if err != nil {
-		return nil, err
+// writeOverlay writes the edited files, and the Go tool's list of them.
+func writeOverlay(root, overlay string, edits []Edit) error {
+	replace := map[string]string{}
+	for i, e := range edits {
+		source, err := e.Apply(root)
+		if err != nil {
+			return err
+		}
+		replace[e.File] = fmt.Sprintf("%s.%d.go", overlay, i)
+		if err := os.WriteFile(replace[e.File], source, 0o600); err != nil {
+			return err
+		}
 	}
-	edited, overlay, program := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, command)
-	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{b.File: edited}})
-	if err := errors.Join(err, os.WriteFile(edited, source, 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
+	list, err := json.Marshal(map[string]any{"Replace": replace})
+	return errors.Join(err, os.WriteFile(overlay, list, 0o600))
+}
+
+// run builds a command with some edits, and returns its output. The command may fail, if it prints something.
+func run(ctx context.Context, root, dir string, edits []Edit, command string, args ...string) ([]byte, error) {
+	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, command)
+	if err := writeOverlay(root, overlay, edits); err != nil {
 		return nil, err
 	}
 	build := exec.CommandContext(ctx, "go", "build", "-C", root, "-overlay", overlay, "-o", program, "./cmd/"+command)

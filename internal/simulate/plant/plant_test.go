@@ -14,8 +14,10 @@ func TestEveryBugStillFitsItsFile(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, bugs)
 	for _, bug := range bugs {
-		_, err := bug.Edit("../../..")
-		require.NoError(t, err)
+		for _, edit := range append(bug.Lies, bug.Edit) {
+			_, err := edit.Apply("../../..")
+			require.NoError(t, err, bug.Name)
+		}
 		require.NotEqual(t, bug.Workload == "", bug.WhyNoWorkload == "", bug.Name)
 	}
 }
