@@ -55,21 +55,29 @@ func (c *Client) submissionOf(found *sections.Found) *Submission {
 	return &Submission{network: c.network, body: found.Submission, id: found.ID, encoded: codec.Encode(&found.Submission)}
 }
 
-// fetch returns the sections of these chains, or of all if there are none. Places are spread over the gateways.
+// fetch returns the sections of these chains, or of all if there are none.
 func (c *Client) fetch(ctx context.Context, place Place, chains []ChainID) (sections.Sections, error) {
 	req := &pb.FetchRequest{Place: &pb.Place{Slot: uint64(place.Slot), Batch: uint32(place.Batch)}}
 	for _, chain := range chains {
 		req.Chains = append(req.Chains, c.network.Chain(chain).Name)
 	}
-	home := c.links[(uint64(place.Slot)+uint64(place.Batch))%uint64(len(c.links))]
-	return call(ctx, c, route{home: home}, func(ctx context.Context, l *link) (sections.Sections, error) {
+	return fetchVerified(ctx, c, req, func(reply *pb.FetchResponse) (sections.Sections, error) {
+		return verifySections(c.network, place, reply)
+	})
+}
+
+// fetchVerified spreads places over the gateways.
+func fetchVerified[T any](
+	ctx context.Context, c *Client, req *pb.FetchRequest, verify func(*pb.FetchResponse) (T, error),
+) (T, error) {
+	home := c.links[(req.GetPlace().GetSlot()+uint64(req.GetPlace().GetBatch()))%uint64(len(c.links))]
+	return call(ctx, c, route{home: home}, func(ctx context.Context, l *link) (found T, _ error) {
 		reply, err := l.unary.Fetch(ctx, req)
 		if err != nil {
-			return nil, err
+			return found, err
 		}
-		found, err := verifySections(c.network, place, reply)
-		if err != nil {
-			return nil, unverified(l, err)
+		if found, err = verify(reply); err != nil {
+			return found, unverified(l, err)
 		}
 		return found, nil
 	})

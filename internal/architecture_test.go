@@ -29,7 +29,7 @@ var layers = [][]string{
 	},
 	{"app/apptest", "apps"},
 	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},
-	{"proto", "internal/api", "internal/explorer", "client", "internal/transport", "internal/host", "internal/archive", "internal/sim"},
+	{"proto", "internal/api", "internal/explorer", "client", "internal/transport", "internal/host", "internal/archive", "internal/audit", "internal/sim"},
 	{"internal/layout", "internal/daemon", "internal/localnet", "internal/scaffold", "executor"},
 	{"internal/bench", "internal/simulate", "internal/cli", "internal/tutorial", "cmd", "examples"},
 }

@@ -133,6 +133,9 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 		return nil, connectError(r)
 	}
 	reply, err := await(ctx, s, func(done func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel {
+		if req.GetSlotOnly() {
+			return s.core.FetchSlot(place.Slot, done)
+		}
 		return s.core.Fetch(place, chains, done)
 	})
 	if err != nil {
@@ -141,7 +144,10 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	shown, byChain := &pb.FetchResponse{ProvenSlice: codec.Encode(reply.Slice)}, sections.Sections{}
 	for _, section := range reply.Sections {
 		byChain[section.Chain] = section.Data
-		shown.Sections = append(shown.Sections, &pb.Section{Chain: s.chainName(section.Chain), Data: section.Data})
+		one := &pb.Section{Chain: s.chainName(section.Chain), Data: section.Data}
+		if shown.Sections = append(shown.Sections, one); section.Data == nil {
+			one.InvalidProof = codec.Encode(&wire.ShardAnswer{Shards: section.Proof})
+		}
 	}
 	if req.GetId() != "" {
 		found := byChain.Find(s.network, id)

@@ -46,6 +46,7 @@ type core interface {
 	Submit(*gateway.Checked, func(gateway.Update)) gateway.Cancel
 	Lookup(wire.ID, wire.ChainID, func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel
 	Read(gateway.ReadRequest, func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel
+	FetchSlot(wire.Slot, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
 	Fetch(wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
 	Roots(wire.ChainID, wire.Slot, uint32, func([]*wire.Roots, *refusal.Error)) gateway.Cancel
 	Status(func(*gateway.Status)) gateway.Cancel

@@ -20,6 +20,7 @@ func Commands() []*cobra.Command {
 		upCommand(), demoCommand(), chainCommand(),
 		statusCommand(), describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
 		showCommand(), signCommand(), sendCommand(), readCommand(), lookupCommand(), fetchCommand(), watchCommand(),
+		auditCommand(),
 	}
 }
 

@@ -120,6 +120,7 @@ type FetchReply struct {
 type Section struct {
 	Chain wire.ChainID
 	Data  []byte
+	Proof []wire.IndexedShard // that it is invalid
 }
 
 // Status is the network as this gateway sees it.

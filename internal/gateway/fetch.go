@@ -42,7 +42,18 @@ func newFetches(g *Gateway) *fetches {
 
 // Fetch rebuilds the batch at a place from storage alone: the sections of these chains, or all if there are none.
 func (g *Gateway) Fetch(place wire.Place, chains []wire.ChainID, done func(*FetchReply, *refusal.Error)) Cancel {
-	s := g.fetches
+	return g.fetches.start(place, chains, done, g.fetches.rebuild)
+}
+
+// FetchSlot is Fetch for a slot's overview alone.
+func (g *Gateway) FetchSlot(slot wire.Slot, done func(*FetchReply, *refusal.Error)) Cancel {
+	return g.fetches.start(wire.Place{Slot: slot}, nil, done, func(f *fetch) { g.fetches.finish(f, nil) })
+}
+
+func (s *fetches) start(
+	place wire.Place, chains []wire.ChainID, done func(*FetchReply, *refusal.Error), withSlice func(*fetch),
+) Cancel {
+	g := s.Gateway
 	if no := s.check(place, chains); no != nil {
 		g.metrics.refused(no)
 		done(nil, no)
@@ -53,7 +64,7 @@ func (g *Gateway) Fetch(place wire.Place, chains []wire.ChainID, done func(*Fetc
 	f.deadline = g.cfg.After(fetchLife, func() { s.finish(f, errNoData) })
 	f.unask = g.Slice(wire.Overview, place.Slot, func(p *wire.ProvenSlice, _ *refusal.Error) {
 		f.reply.Slice = p
-		s.rebuild(f)
+		withSlice(f)
 	})
 	return func() { s.close(f) }
 }
@@ -91,8 +102,9 @@ func (s *fetches) rebuild(f *fetch) {
 		}
 		i := len(f.reply.Sections)
 		f.reply.Sections, f.missing = append(f.reply.Sections, Section{Chain: ref.Chain}), f.missing+1
-		f.wants = append(f.wants, s.fetcher.Fetch(f.reply.Batch.Root, f.reply.Batch.Header.Coding, ref, func(data []byte) {
-			f.reply.Sections[i].Data = data
+		b := f.reply.Batch
+		f.wants = append(f.wants, s.fetcher.FetchProven(b.Root, b.Header.Coding, ref, func(data []byte, proof []wire.IndexedShard) {
+			f.reply.Sections[i].Data, f.reply.Sections[i].Proof = data, proof
 			if f.missing--; f.missing == 0 {
 				s.finish(f, nil)
 			}

@@ -104,6 +104,13 @@ func (f *Fetcher) Fetch(batch sig.Hash, coding wire.Coding, ref wire.SectionRef,
 	return f.want(batch, coding, ref, func(data []byte, _ []wire.IndexedShard) { done(data) })
 }
 
+// FetchProven is Fetch for a caller that passes an invalid section on. It then gets the shards that prove it so.
+func (f *Fetcher) FetchProven(
+	batch sig.Hash, coding wire.Coding, ref wire.SectionRef, done func(section []byte, proof []wire.IndexedShard),
+) *Want {
+	return f.want(batch, coding, ref, done)
+}
+
 // FetchShard is Fetch for a storage node. done gets what RebuildShard says that the node should hold.
 func (f *Fetcher) FetchShard(
 	batch sig.Hash, coding wire.Coding, ref wire.SectionRef, done func(hold []wire.IndexedShard),
@@ -222,6 +229,7 @@ func (f *Fetcher) rebuild(wants []*Want) {
 				job.rebuilt, job.hold = dispersal.RebuildShard(job.want.coding, job.want.ref, job.shards, f.cfg.Self.Index)
 			} else {
 				job.rebuilt = dispersal.Rebuild(job.want.coding, job.want.ref, job.shards)
+				job.hold = job.rebuilt.Sound
 			}
 		}
 	}, func() {

@@ -1525,7 +1525,9 @@ type FetchRequest struct {
 	// Whose sections to rebuild. Empty means all of the batch's.
 	Chains []string `protobuf:"bytes,2,rep,name=chains,proto3" json:"chains,omitempty"`
 	// If set, also put this submission together from those sections.
-	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Return the overview of the place's slot and no sections. The slot need not have a batch.
+	SlotOnly      bool `protobuf:"varint,4,opt,name=slot_only,json=slotOnly,proto3" json:"slot_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1581,11 +1583,20 @@ func (x *FetchRequest) GetId() string {
 	return ""
 }
 
+func (x *FetchRequest) GetSlotOnly() bool {
+	if x != nil {
+		return x.SlotOnly
+	}
+	return false
+}
+
 type Section struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
 	// The chain's entries, one after another. Empty if the section is invalid.
-	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// Canonical, if the section is invalid: shards that match its root and are no codeword.
+	InvalidProof  []byte `protobuf:"bytes,3,opt,name=invalid_proof,json=invalidProof,proto3" json:"invalid_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1630,6 +1641,13 @@ func (x *Section) GetChain() string {
 func (x *Section) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Section) GetInvalidProof() []byte {
+	if x != nil {
+		return x.InvalidProof
 	}
 	return nil
 }
@@ -3053,14 +3071,16 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\v2\x15.harborline.v1.ReasonR\x06reason\x12\x18\n" +
 	"\aculprit\x18\x05 \x01(\tR\aculprit\x12.\n" +
 	"\x06result\x18\x06 \x01(\v2\x16.google.protobuf.ValueR\x06result\x12,\n" +
-	"\x06events\x18\a \x03(\v2\x14.harborline.v1.EventR\x06events\"b\n" +
+	"\x06events\x18\a \x03(\v2\x14.harborline.v1.EventR\x06events\"\x7f\n" +
 	"\fFetchRequest\x12*\n" +
 	"\x05place\x18\x01 \x01(\v2\x14.harborline.v1.PlaceR\x05place\x12\x16\n" +
 	"\x06chains\x18\x02 \x03(\tR\x06chains\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"3\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1b\n" +
+	"\tslot_only\x18\x04 \x01(\bR\bslotOnly\"X\n" +
 	"\aSection\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x86\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
+	"\rinvalid_proof\x18\x03 \x01(\fR\finvalidProof\"\x86\x01\n" +
 	"\rFetchResponse\x12!\n" +
 	"\fproven_slice\x18\x01 \x01(\fR\vprovenSlice\x122\n" +
 	"\bsections\x18\x02 \x03(\v2\x16.harborline.v1.SectionR\bsections\x12\x1e\n" +
