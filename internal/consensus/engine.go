@@ -9,8 +9,9 @@
 //
 // It departs from the paper in these ways. Decisions and blocks are fetched when they are missed, instead of being
 // broadcast. Proposals are not signed, since links are authenticated, so they need not wait for a disk. Leaders
-// that are silent or slow are skipped (leaders.go), blocks are paced (view.go), and every start begins without
-// signing (join.go). The committee changes between runs of the protocol, never within one (handover.go).
+// that are silent or slow are skipped (leaders.go), blocks are paced (view.go), every start begins without signing
+// (join.go), and sequencers that are far apart work on several views at once (ahead.go). The committee changes
+// between runs of the protocol, never within one (handover.go).
 package consensus
 
 import (
@@ -67,10 +68,11 @@ type Engine struct {
 	entered     time.Time
 	urgentSince time.Time // zero while nothing calls for a block
 
-	leaders leaders
-	join    joining
-	nonces  []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
-	fetch   fetching
+	leaders    leaders
+	measuredAt time.Time // the distance between the sequencers
+	join       joining
+	nonces     []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
+	fetch      fetching
 
 	stepping, again bool
 	alarm           node.Timer
@@ -90,7 +92,7 @@ func New(cfg node.Config, host Host, pool *ledger.Pool, last *ledger.Entry, afte
 	e.seat()
 	e.metrics.epoch.Set(float64(e.epoch()))
 	if last != nil {
-		e.finalized = finalizationOf(last)
+		e.final.block, e.finalized = &last.Block, finalizationOf(last)
 		e.raiseFloor(e.finalized.Ballot.View)
 	}
 	return e
@@ -171,14 +173,14 @@ func (e *Engine) Coming() (wire.View, wire.NodeID, *ledger.State) {
 	if r := e.round(view); r.proposed != nil && r.proposed.state != nil {
 		view, tip = view+1, r.proposed.state
 	}
-	for e.skips(view, now) {
+	for e.skips(e.leaders.of(view), now) {
 		view++
 	}
 	return view, e.committee.Nodes[e.leaders.of(view)], tip
 }
 
-func (e *Engine) skips(view wire.View, now time.Time) bool {
-	return e.leaders.of(view) != e.cfg.Self.Index && e.leaders.skips(e.leaders.of(view), e.view, now)
+func (e *Engine) skips(member uint8, now time.Time) bool {
+	return member != e.cfg.Self.Index && e.leaders.skips(member, e.view, now)
 }
 
 func (e *Engine) enter(view wire.View) {
@@ -188,7 +190,8 @@ func (e *Engine) enter(view wire.View) {
 	e.view, e.entered = view, e.cfg.Now()
 	e.leaders.heardFrom(e.cfg.Self.Index, view, e.entered)
 	e.metrics.view.Set(float64(view))
-	e.metrics.leader.Set(float64(e.leaders.of(view)))
+	e.measure()
+	e.metrics.leader.Set(float64(e.round(view).leader))
 	e.metrics.timeout.Set(e.Timeout().Seconds())
 	e.host.Turned()
 }

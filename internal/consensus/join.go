@@ -11,7 +11,7 @@ const minStall = 2 * IdleInterval
 
 // joining is the rule for every start. A node cannot tell an old disk from a current one, so it signs nothing until
 // a block with its fresh nonce is final. The view that finalized that block was decided after the start, so every
-// vote of an earlier life lies at or below the floor.
+// vote of an earlier life lies at or below the floor, or is one of the few to notarize that were cast ahead of it.
 //
 // If too few sign for that to happen, it falls back on what its disk and its peers know of its votes: all but f of
 // the committee must have answered, or all if the disk is not trusted. An old disk that goes unnoticed then counts
@@ -24,6 +24,10 @@ type joining struct {
 	trusted           bool // the journal is neither empty, damaged nor shown to be old
 	damaged           bool
 	answers           []answer
+	// abstains is the last view in which an earlier life may have voted ahead of the floor. No block that it voted
+	// for there can be notarized, since each passes over the one with the nonce. So when a view times out, which
+	// may be for want of this vote, the node can give up abstaining.
+	abstains wire.View
 
 	started, progressed time.Time
 }
@@ -123,4 +127,11 @@ func (e *Engine) startSigning() {
 	}
 	e.metrics.signing.Set(1)
 	e.persist(func() {})
+}
+
+func (e *Engine) stopAbstaining() {
+	if e.join.abstains >= e.view {
+		e.join.abstains = 0
+		e.metrics.fallbacks.Inc()
+	}
 }

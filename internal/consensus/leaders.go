@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// A leader has minTimeout and twice the median length of recent views. The constant covers the hiccups of a
-	// loaded machine. The median, unlike a mean, cannot be pushed up by a minority of slow leaders.
+	// A leader has minTimeout and twice the median length of recent views, or a round trip if that is more. The
+	// constant covers the hiccups of a loaded machine.
+	// The median, unlike a mean, cannot be pushed up by a minority of slow leaders.
 	minTimeout   = 50 * time.Millisecond
 	maxTimeout   = 4 * time.Second
 	firstGuess   = 50 * time.Millisecond
@@ -28,8 +29,9 @@ type leaders struct {
 	faults   int
 	lengths  []time.Duration // of recent views, oldest first
 	median   time.Duration
-	timeouts int // since the last finalization
-	backoff  int // doublings of the timeout
+	reach    time.Duration // the round trip to a quorum
+	timeouts int           // since the last finalization
+	backoff  int           // doublings of the timeout
 }
 
 type standing struct {
@@ -49,7 +51,9 @@ func newLeaders(c *wire.Committee) leaders {
 
 func (l *leaders) of(view wire.View) uint8 { return uint8(view % wire.View(len(l.members))) }
 
-func (l *leaders) timeout() time.Duration { return min((minTimeout+2*l.median)<<l.backoff, maxTimeout) }
+func (l *leaders) timeout() time.Duration {
+	return min((minTimeout+max(2*l.median, l.reach))<<l.backoff, maxTimeout)
+}
 
 func (l *leaders) measured(length time.Duration) {
 	l.lengths = append(l.lengths[1:], length)
@@ -74,7 +78,7 @@ func (l *leaders) timedOut(member uint8, now time.Time) {
 
 // led notes that a leader's block was notarized.
 func (l *leaders) led(member uint8, late time.Duration, now time.Time) {
-	m, isLate := &l.members[member], late > l.timeout()/3
+	m, isLate := &l.members[member], late > l.timeout()/3+l.reach
 	switch {
 	case isLate && m.wasLate:
 		m.penalize(now)

@@ -28,36 +28,45 @@ const (
 
 func (e *Engine) onProposal(from wire.NodeID, p *wire.Proposal) {
 	view := p.Block.Header.View
-	if from.Index != e.leaders.of(view) || view <= e.Final().View || e.tooFar(from, view) {
+	if !e.mayLead(from.Index, view) || view <= e.Final().View || e.tooFar(from, view) {
 		return
 	}
-	if r := e.round(view); r.proposal == nil {
-		r.proposal, r.proposed, r.proposedAt = p, e.hold(&p.Block), e.cfg.Now()
+	if o := e.round(view).offerOf(from.Index); o.proposal == nil {
+		o.proposal, o.proposed, o.proposedAt = p, e.hold(&p.Block), e.cfg.Now()
 	}
 }
 
 func (e *Engine) runView(now time.Time) {
-	r, parent := e.round(e.view), e.parent()
+	parent := e.parent()
 	if parent == nil {
 		e.fetch.lacking = true
+	}
+	if r := e.attend(e.view, parent, now); e.join.signing && e.votesIn(e.view) && !r.concluded() {
+		e.watch(r, now)
+	}
+	e.runAhead(now)
+}
+
+// attend proposes or votes in a view, if the time has come. parent is what its block is likely to build on, or nil.
+func (e *Engine) attend(view wire.View, parent *candidate, now time.Time) *round {
+	r := e.round(view)
+	if parent != nil && r.polls[wire.Notarize].own == nil {
+		r.expect(e.leaderAfter(parent, view))
 	}
 	if r.proposal == nil || r.due.IsZero() {
 		r.due = e.entered
 		if parent != nil {
-			e.pace(r, parent, now)
+			e.pace(view, r, parent, now)
 		}
 	}
-	voting := e.join.signing && e.votesIn(e.view)
-	if r.proposal != nil && voting && r.polls[wire.Notarize].own == nil {
-		e.consider(r, now)
+	if r.proposal != nil && e.join.signing && e.votesIn(view) && r.polls[wire.Notarize].own == nil {
+		e.consider(view, r, now)
 	}
-	if voting && !r.concluded() {
-		e.watch(r, now)
-	}
+	return r
 }
 
 // pace works out when the view's block is due, and proposes it if that falls to this node.
-func (e *Engine) pace(r *round, parent *candidate, now time.Time) {
+func (e *Engine) pace(view wire.View, r *round, parent *candidate, now time.Time) {
 	interval := e.cfg.Network.Params.SlotInterval()
 	at, pause := parent.state.Time.Add(interval), interval
 	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
@@ -71,11 +80,11 @@ func (e *Engine) pace(r *round, parent *candidate, now time.Time) {
 	}
 	// Counting from when the parent was seen makes the pace independent of how far the clocks disagree.
 	r.due = latest(parent.seen.Add(pause), e.entered, e.urgentSince)
-	if e.leaders.of(e.view) != e.cfg.Self.Index || !e.votesIn(e.view) || r.proposal != nil || r.polls[wire.Notarize].own != nil {
+	if r.leader != e.cfg.Self.Index || !e.votesIn(view) || r.proposal != nil || r.polls[wire.Notarize].own != nil {
 		return
 	}
 	if e.reached(now, parent.state.Time.Add(pause).Std()) || e.reached(now, r.due) {
-		e.propose(r, parent, at)
+		e.propose(view, r, parent, at)
 	}
 }
 
@@ -85,8 +94,8 @@ func (e *Engine) urgent(parent *ledger.State, at wire.Time) bool {
 	return handedOver(parent, e.view) || parent.Busy(e.cfg.Network) || slices.Max(e.nonces) != 0 || e.pool.HasWork(parent, at)
 }
 
-func (e *Engine) propose(r *round, parent *candidate, at wire.Time) {
-	proposal, entry, state := e.build(parent, at)
+func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Time) {
+	proposal, entry, state := e.build(view, parent, at)
 	e.cfg.Send(proposal, e.committee.Nodes...)
 	c := &candidate{block: &proposal.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}
 	if entry == nil {
@@ -97,9 +106,9 @@ func (e *Engine) propose(r *round, parent *candidate, at wire.Time) {
 	e.host.Turned()
 }
 
-func (e *Engine) build(parent *candidate, at wire.Time) (*wire.Proposal, *ledger.Entry, *ledger.State) {
-	if handedOver(parent.state, e.view) {
-		return &wire.Proposal{Block: *filler(parent, e.view)}, nil, parent.state
+func (e *Engine) build(view wire.View, parent *candidate, at wire.Time) (*wire.Proposal, *ledger.Entry, *ledger.State) {
+	if handedOver(parent.state, view) {
+		return &wire.Proposal{Block: *filler(parent, view)}, nil, parent.state
 	}
 	var nonces []wire.Nonce
 	for i, value := range e.nonces {
@@ -107,22 +116,24 @@ func (e *Engine) build(parent *candidate, at wire.Time) (*wire.Proposal, *ledger
 			nonces = append(nonces, wire.Nonce{Sequencer: uint8(i), Value: value})
 		}
 	}
-	return e.pool.Build(parent.state, e.view, at, nonces)
+	return e.pool.Build(parent.state, view, at, nonces, e.succession(view+1))
 }
 
-// consider takes the current view's proposal as far towards a vote as it can go.
-func (e *Engine) consider(r *round, now time.Time) {
-	c := r.proposed
+// consider takes a view's proposal as far towards a vote as it can go.
+func (e *Engine) consider(view wire.View, r *round, now time.Time) {
+	o, c := r.offer, r.proposed
 	switch {
 	case c == nil || c.invalid:
 		r.verdict = rejected
-	case !e.extendsLog(c.block.Header.Parent) || e.resolve(c.hash) == nil:
+	case view > e.view && c.block.Header.Parent != e.round(view - 1).polls[wire.Notarize].own.Ballot.Block:
+		// Its turn comes with its view.
+	case (view == e.view && !e.extendsLog(c.block.Header.Parent)) || e.resolve(c.hash) == nil:
 		e.fetch.lacking, e.again = true, e.again || c.invalid
 	case r.verdict == unchecked:
 		r.verdict = checking
 		e.host.Check(r.proposal, c.state, func(valid bool) {
-			if r.verdict = rejected; valid {
-				r.verdict = accepted
+			if o.verdict = rejected; valid {
+				o.verdict = accepted
 			}
 			e.Step()
 		})
@@ -130,7 +141,7 @@ func (e *Engine) consider(r *round, now time.Time) {
 	case c.state.Time > wire.TimeOf(now.Add(ClockMargin+maxTimeout)):
 		r.verdict = rejected
 	case e.reached(now, c.state.Time.Std().Add(-ClockMargin)):
-		e.cast(wire.Ballot{Kind: wire.Notarize, View: e.view, Block: c.hash})
+		e.cast(wire.Ballot{Kind: wire.Notarize, View: view, Block: c.hash})
 	}
 }
 
@@ -141,8 +152,10 @@ func (e *Engine) watch(r *round, now time.Time) {
 	switch {
 	case r.verdict == rejected:
 		reason, r.blamed = "invalid", true
-	case r.proposal == nil && e.skips(e.view, now):
+	case r.proposal == nil && e.skips(r.leader, now):
 		reason = "skipped"
+	case e.orphaned(r):
+		reason = "orphaned"
 	case len(r.polls[wire.Nullify].votes) > e.committee.Faults():
 		// Too few are left to finalize the view.
 		reason, r.blamed = "followed", now.Sub(r.due) > timeout/2
@@ -160,7 +173,8 @@ func (e *Engine) watch(r *round, now time.Time) {
 		return
 	}
 	if r.blamed {
-		e.leaders.timedOut(e.leaders.of(e.view), now)
+		e.leaders.timedOut(r.leader, now)
+		e.stopAbstaining()
 	}
 	e.metrics.nullified.WithLabelValues(reason).Inc()
 	e.fetch.resentAt = now
@@ -176,6 +190,6 @@ func (e *Engine) judgeNotarized(view wire.View) {
 	late := max(r.proposedAt.Sub(r.due), 0)
 	e.leaders.measured(now.Sub(latest(r.proposedAt, e.entered)) + late)
 	if r.polls[wire.Nullify].decision == nil {
-		e.leaders.led(e.leaders.of(view), late, now)
+		e.leaders.led(r.leader, late, now)
 	}
 }

@@ -38,14 +38,30 @@ func (r *Record) Code(c *codec.Coder) {
 
 // round is what is known of one view.
 type round struct {
-	proposal   *wire.Proposal // the leader's first
-	proposed   *candidate     // its block
+	leader uint8            // as far as the likely parent tells
+	*offer                  // the leader's
+	offers map[uint8]*offer // by member, of the few who may lead the view
+	due    time.Time        // when the proposal was expected
+	blamed bool             // the leader was penalized for this view
+	polls  [wire.Finalize + 1]poll
+}
+
+// offer is a member's first proposal in a view. It is empty until that comes.
+type offer struct {
+	proposal   *wire.Proposal
+	proposed   *candidate // its block
 	proposedAt time.Time
 	verdict    verdict
-	due        time.Time // when the proposal was expected
-	blamed     bool      // the leader was penalized for this view
-	polls      [wire.Finalize + 1]poll
 }
+
+func (r *round) offerOf(member uint8) *offer {
+	if r.offers[member] == nil {
+		r.offers[member] = new(offer)
+	}
+	return r.offers[member]
+}
+
+func (r *round) expect(leader uint8) { r.leader, r.offer = leader, r.offerOf(leader) }
 
 // poll is the votes of one kind in one view.
 type poll struct {
@@ -65,7 +81,8 @@ type heardVote struct {
 func (e *Engine) round(view wire.View) *round {
 	r := e.rounds[view]
 	if r == nil {
-		r = new(round)
+		r = &round{offers: map[uint8]*offer{}}
+		r.expect(e.leaders.of(view))
 		e.rounds[view] = r
 	}
 	return r
@@ -89,7 +106,7 @@ func (p *poll) has(member uint8) bool {
 
 // cast is the only place that signs. It refuses a second vote of a kind, and nullify together with finalize.
 func (e *Engine) cast(b wire.Ballot) {
-	if !e.join.signing || !e.votesIn(b.View) || b.View <= e.floor {
+	if !e.join.signing || !e.votesIn(b.View) || b.View <= e.floor || (b.Kind == wire.Notarize && b.View <= e.join.abstains) {
 		return
 	}
 	if r := e.round(b.View); r.polls[b.Kind].own != nil || (b.Kind != wire.Notarize && r.concluded()) {
@@ -134,6 +151,9 @@ func (e *Engine) persist(durable func()) {
 	r.Trusted, r.Floor, r.View = e.join.trusted, e.floor, e.view
 	for i := range r.Votes {
 		r.View = max(r.View, r.Votes[i].Ballot.View)
+	}
+	for i := range r.Blocks {
+		r.View = max(r.View, r.Blocks[i].Header.View)
 	}
 	e.host.Persist(&r, durable)
 }

@@ -2,7 +2,7 @@
 //
 // It delivers every non-empty slice exactly once and in order, and each only after checking its proof. The Prev
 // links prove that none was missed. It listens to one sequencer at a time, and moves to the next when that one
-// lies, keeps it behind, or stays silent while something is due.
+// lies, keeps it behind, or stays silent while something is due. It prefers those that are near.
 //
 // Before it delivers a slice, it teaches the node's Network the registry that the slice's header commits to. The
 // amendments come along with the first slice that needs them.
@@ -47,6 +47,7 @@ type Options struct {
 
 // Follower is a part of a core.
 type Follower struct {
+	nearness
 	cfg    node.Config
 	opts   Options
 	keys   []sig.PairKey   // with each sequencer
@@ -169,8 +170,9 @@ func (f *Follower) accept(p *wire.ProvenSlice) {
 	switch {
 	case f.paused:
 		f.leastAge, f.pacedAt = unknownAge, time.Time{} // the delay is the caller's own
-	case age-f.leastAge > staleAfter || !f.gains(now, age):
+	case age-f.leastAge > staleAfter+2*f.reach || !f.gains(now, age):
 		f.move()
+	case f.goesNearer(now):
 	case f.unacked >= wire.FollowWindow/4 || now.Sub(f.renewed) >= probeEvery:
 		f.renew(false)
 	case wasProbed && f.wake > f.head: // the probe took the place of the caller's wish
@@ -180,7 +182,7 @@ func (f *Follower) accept(p *wire.ProvenSlice) {
 
 // gains reports whether the source keeps the follower up to date, or is bringing it there quickly.
 func (f *Follower) gains(now time.Time, age time.Duration) bool {
-	since, behind := now.Sub(f.pacedAt), age > behindAfter && !f.pacedAt.IsZero()
+	since, behind := now.Sub(f.pacedAt), age > behindAfter+3*f.reach && !f.pacedAt.IsZero()
 	if behind && since < gainWithin {
 		return true
 	}
@@ -228,11 +230,11 @@ func (f *Follower) renew(restart bool) {
 func (f *Follower) due() time.Time {
 	switch {
 	case f.expecting && f.probed:
-		return f.heard.Add(f.patience)
+		return f.heard.Add(f.patience + f.reach)
 	case f.expecting:
-		return f.heard.Add(f.patience / 2)
+		return f.heard.Add((f.patience + f.reach) / 2)
 	case f.probed:
-		return f.heard.Add(idlePatience)
+		return f.heard.Add(idlePatience + f.reach)
 	case f.opts.Topic != wire.Overview:
 		return f.heard.Add(probeChainEvery)
 	default:

@@ -121,6 +121,9 @@ func (h *Host) Send(m wire.Message, to ...wire.NodeID) {
 	}
 }
 
+// RoundTrip implements node.Env.
+func (h *Host) RoundTrip(peer wire.NodeID) time.Duration { return h.links.RoundTrip(peer) }
+
 // Stop implements node.Env.
 func (h *Host) Stop(err error) {
 	if !h.stopped {

@@ -5,10 +5,10 @@ import "harborline.example/harborline/internal/wire"
 // Build makes the block that follows parent. The time must lie at least one interval past the parent's, and the
 // nonces must be in order.
 func (p *Pool) Build(
-	parent *State, view wire.View, at wire.Time, nonces []wire.Nonce,
+	parent *State, view wire.View, at wire.Time, nonces []wire.Nonce, next wire.Succession,
 ) (*wire.Proposal, *Entry, *State) {
 	d, proposal := p.fill(parent, view, at)
-	d.body.Nonces = nonces
+	d.body.Nonces, d.body.Next = nonces, next
 	entry := d.seal()
 	proposal.Block = entry.Block
 	return proposal, entry, d.next

@@ -46,7 +46,7 @@ func (l *log) nextTime() wire.Time { return l.state.Time.Add(l.n.Params.SlotInte
 
 func (l *log) next() *Entry {
 	l.check()
-	proposal, entry, state := l.pool.Build(l.state, l.state.View+1, l.nextTime(), nil)
+	proposal, entry, state := l.pool.Build(l.state, l.state.View+1, l.nextTime(), nil, wire.InTurn)
 	checkpoint := new(State)
 	require.NoError(l.t, codec.Decode(codec.Encode(l.state), checkpoint))
 	_, applied, err := Apply(l.n, checkpoint, &proposal.Block)

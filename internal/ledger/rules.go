@@ -84,6 +84,7 @@ func Apply(n *wire.Network, parent *State, block *wire.Block) (*Entry, *State, e
 		}
 		d.body.Nonces = append(d.body.Nonces, nonce)
 	}
+	d.body.Next = block.Body.Next
 	entry := d.seal()
 	if d.next.Hash != h.Hash() {
 		return nil, nil, ErrHeader

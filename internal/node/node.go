@@ -9,6 +9,7 @@ package node
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,6 +41,9 @@ type Env interface {
 	// Send encodes m at once and never blocks. It may be lost, delayed, repeated or overtaken, though a healthy
 	// link keeps order. A node does not send to itself: its own seat among to is passed over.
 	Send(m wire.Message, to ...wire.NodeID)
+	// RoundTrip is the least time that the way to a peer and back has lately taken, so it has no queue in it. It is
+	// zero while there is no link. A peer can make it longer, so only speed may depend on it.
+	RoundTrip(peer wire.NodeID) time.Duration
 	// After schedules an event.
 	After(d time.Duration, event func()) Timer
 	// Work runs work beside the events, for disk access and heavy computing, and then done as an event. Works
@@ -84,4 +88,21 @@ func Every(env Env, d time.Duration, event func()) {
 		Every(env, d, event)
 		event()
 	})
+}
+
+// Reach is the round trip to the nearest quorum of a committee, so the members that may lie cannot lengthen it.
+func (cfg *Config) Reach(c *wire.Committee) time.Duration {
+	trips := make([]time.Duration, 0, c.Size())
+	for _, id := range c.Nodes {
+		if id == cfg.Self {
+			trips = append(trips, 0)
+		} else if trip := cfg.RoundTrip(id); trip > 0 {
+			trips = append(trips, trip)
+		}
+	}
+	if len(trips) < c.Quorum {
+		return 0
+	}
+	slices.Sort(trips)
+	return trips[c.Quorum-1]
 }

@@ -152,14 +152,19 @@ func (c *cluster) metric(n *sim.Node, name string, label ...string) (sum float64
 }
 
 // longestGap runs for a while, and returns the longest time between the slots made meanwhile.
-func (c *cluster) longestGap(d time.Duration) (gap time.Duration) {
+func (c *cluster) longestGap(d time.Duration) time.Duration {
+	return max(c.longestPause(d), c.Now().Sub(c.gateway.follower.Time().Std()))
+}
+
+// longestPause is longestGap without the age of the last slot.
+func (c *cluster) longestPause(d time.Duration) (gap time.Duration) {
 	first := len(c.gateway.headers) - 1
 	c.Run(d)
 	headers := c.gateway.headers[first:]
 	for i := range headers[1:] {
 		gap = max(gap, headers[i+1].Time.Std().Sub(headers[i].Time.Std()))
 	}
-	return max(gap, c.Now().Sub(headers[len(headers)-1].Time.Std()))
+	return gap
 }
 
 func certify(n *wire.Network, h wire.BatchHeader) *wire.Certificate {

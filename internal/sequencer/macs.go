@@ -6,12 +6,15 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
+// recentViews covers the votes that a near sequencer sends before a far one's arrive.
+const recentViews = 8
+
 // macs spares followers the signatures of a new slot. With each vote to finalize, a sequencer gives its peers a MAC
 // of the ballot for every node, and whoever feeds a node hands on those that are meant for it. MACs that are
 // missing or wrong only send the follower to the signatures.
 type macs struct {
 	cfg    node.Config
-	newest []*wire.VoteMACs // of each sequencer
+	recent [][recentViews]*wire.VoteMACs // of each sequencer
 
 	changes  uint32 // of the registry that the rest is for
 	keys     []sig.PairKey
@@ -20,7 +23,7 @@ type macs struct {
 }
 
 func newMACs(cfg node.Config) *macs {
-	return &macs{cfg: cfg, newest: make([]*wire.VoteMACs, cfg.Network.Sequencers().Size())}
+	return &macs{cfg: cfg, recent: make([][recentViews]*wire.VoteMACs, cfg.Network.Sequencers().Size())}
 }
 
 func (m *macs) followRegistry() {
@@ -50,15 +53,18 @@ func (m *macs) announce(b wire.Ballot) {
 		mac := m.keys[i].MAC(&digest)
 		own.MACs = append(own.MACs, mac[:]...)
 	}
-	m.newest[m.cfg.Self.Index] = own
+	m.keep(m.cfg.Self.Index, own)
 	m.cfg.Send(own, m.cfg.Network.Sequencers().Nodes...)
 }
+
+func (m *macs) keep(member uint8, v *wire.VoteMACs) { m.recent[member][v.View%recentViews] = v }
 
 // meantFor returns the MACs of a view's finalization for one node.
 func (m *macs) meantFor(id wire.NodeID, view wire.View) (list []wire.VoteMAC) {
 	const size = len(sig.MAC{})
 	at, listed := m.position[id]
-	for member, v := range m.newest {
+	for member := range m.recent {
+		v := m.recent[member][view%recentViews]
 		if listed && v != nil && v.View == view && len(v.MACs) >= (at+1)*size {
 			list = append(list, wire.VoteMAC{Index: uint8(member), MAC: sig.MAC(v.MACs[at*size:])})
 		}

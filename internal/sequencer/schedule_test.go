@@ -3,12 +3,14 @@ package sequencer_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -32,8 +34,11 @@ func TestSeedReplays(t *testing.T) {
 }
 
 // runSchedule strikes at random. Odd seeds have as many twins as may lie; even ones have old and empty disks.
-func runSchedule(t *testing.T, seed uint64) uint64 {
+func runSchedule(t *testing.T, seed uint64, prepare ...func(*cluster)) uint64 {
 	c := newCluster(t, seed, []int{7, 4}[seed/2%2])
+	for _, step := range prepare {
+		step(c)
+	}
 	c.gateway.sending = true
 	c.Conditions.Loss, c.Conditions.Duplicate, c.Conditions.Reorder = c.Rand.Float64()/8, 0.02, 0.05
 	if seed%2 == 1 {
@@ -96,6 +101,10 @@ func (c *cluster) loseDisk(n *sim.Node) {
 		n.Wipe()
 	} else {
 		n.Rewind(old)
+	}
+	if c.Apart != nil {
+		// On a long way a vote can outlive its disk unseen by any peer. Package simulate judges when that is excused.
+		maps.DeleteFunc(c.votes, func(key voteKey, _ sig.Hash) bool { return key.member == n.ID.Index })
 	}
 	c.await(10*time.Second, "it to join", func() bool {
 		c.start(c.sequencers...)

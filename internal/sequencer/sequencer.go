@@ -26,6 +26,9 @@ const relaysPerSlot = 10
 // leaves, so on a shared disk batches are refused first, and open bundles still resolve.
 const reserveBytes = 64 << 20
 
+// everyView stands for the view of a relay that goes to all leaders.
+const everyView = ^wire.View(0)
+
 type sequencer struct {
 	cfg     node.Config
 	metrics *metrics
@@ -143,7 +146,7 @@ func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 		}
 		s.checkPool()
 	case *wire.VoteMACs:
-		s.feed.macs.newest[from.Index] = m
+		s.feed.macs.keep(from.Index, m)
 	case *wire.AskHistory:
 		s.history.serve(from, m)
 	case *wire.History:
@@ -212,7 +215,7 @@ func (s *sequencer) Finalizing(b wire.Ballot) { s.feed.macs.announce(b) }
 func (s *sequencer) Fetch(peer wire.NodeID) { s.history.catchUp(peer) }
 
 // Turned implements consensus.Host. It sends the coming leader the shares that it lacks, after a moment in which
-// more can gather.
+// more can gather. Far apart, the lead may move while they travel, so they go to everyone, once.
 func (s *sequencer) Turned() {
 	if s.relaying || s.pool.Bytes() == 0 {
 		return
@@ -220,11 +223,14 @@ func (s *sequencer) Turned() {
 	s.relaying = true
 	s.cfg.After(s.cfg.Network.Params.SlotInterval()/relaysPerSlot, func() {
 		view, leader, tip := s.engine.Coming()
-		if s.relaying = false; leader == s.cfg.Self {
+		to := []wire.NodeID{leader}
+		if s.relaying = false; s.engine.Wide() {
+			view, to = everyView, s.cfg.Network.Sequencers().Nodes
+		} else if leader == s.cfg.Self {
 			return
 		}
 		if shares := s.pool.Relay(tip, view); len(shares) > 0 {
-			s.cfg.Send(&wire.RelayedShares{Shares: shares}, leader)
+			s.cfg.Send(&wire.RelayedShares{Shares: shares}, to...)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -188,6 +189,14 @@ func (l *life) beforeDiskOp(op errorfs.Op) error {
 
 func (l *life) Now() time.Time   { return l.node.world.Now().Add(l.node.Skew) }
 func (l *life) Rand() *rand.Rand { return l.rand }
+
+func (l *life) RoundTrip(peer wire.NodeID) time.Duration {
+	w := l.node.world
+	if !slices.ContainsFunc(w.seats[peer], (*Node).Up) {
+		return 0
+	}
+	return 2 * w.delay(l.node.ID, peer)
+}
 
 func (l *life) Send(m wire.Message, to ...wire.NodeID) {
 	if !l.over() {

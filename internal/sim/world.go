@@ -41,7 +41,8 @@ type World struct {
 	// Filter sees each message on its way to each receiver. It returns the message to deliver, which may be a
 	// changed or another one, or nil to drop it.
 	Filter func(from, to *Node, m wire.Message) wire.Message
-	// Distance adds to the delay of a link.
+	// Apart adds to the delay of a link for good, so that nodes measure it. Distance adds to it for a while.
+	Apart    func(a, b wire.NodeID) time.Duration
 	Distance func(from, to *Node) time.Duration
 	// Log takes the nodes' logs, if it is set before they start.
 	Log io.Writer
@@ -151,7 +152,7 @@ func (w *World) transmit(from, to *Node, data []byte) {
 			return
 		}
 	}
-	delay := w.Conditions.Delay + w.Upto(w.Conditions.Jitter)
+	delay := w.delay(from.ID, to.ID) + w.Upto(w.Conditions.Jitter)
 	if w.Distance != nil {
 		delay += w.Distance(from, to)
 	}
@@ -167,6 +168,13 @@ func (w *World) transmit(from, to *Node, data []byte) {
 			life.run(func() { to.Core.Receive(from.ID, m) })
 		}
 	})
+}
+
+func (w *World) delay(from, to wire.NodeID) time.Duration {
+	if w.Apart == nil {
+		return w.Conditions.Delay
+	}
+	return w.Conditions.Delay + w.Apart(from, to)
 }
 
 type event struct {

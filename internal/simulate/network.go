@@ -21,6 +21,9 @@ import (
 
 const ms = time.Millisecond
 
+// regionsEvery is the period of the seeds whose network spans regions.
+const regionsEvery = 11
+
 // machine is a node, and what the simulation has done to it.
 type machine struct {
 	*sim.Node
@@ -42,7 +45,13 @@ func newRun(seed uint64, log io.Writer) *run {
 		Sequencers: pick(r, 4, 4, 4, 4, 5, 7, 7), Storage: pick(r, 4, 4, 4, 4, 5, 7, 7, 12),
 		Gateways: pick(r, 1, 2, 2, 3), Chains: pick(r, 2, 3, 3, 4), Executors: pick(r, 1, 3, 3, 3, 3, 3, 3, 5),
 	}
-	r.World = sim.NewWorld(seed, sim.NewNetwork(shape, r.drawGenesis))
+	regions := seed%regionsEvery == 0
+	r.World = sim.NewWorld(seed, sim.NewNetwork(shape, func(g *wire.Genesis) {
+		if r.drawGenesis(g); regions { // long enough for sequencers to work many views ahead
+			g.Params.ReportAge, g.Params.Deadline = 4*g.Params.ReportAge, 4*g.Params.Deadline
+			g.Params.BatchLife *= 4
+		}
+	}))
 	p := r.Network.Params
 	r.calmAt = time.Second + r.Upto(pick[time.Duration](r, 60, 120, 240)*p.SlotInterval())
 	if r.Chance(0.04) { // long enough for checkpoints, scrubs and slots that have left memory
@@ -55,7 +64,23 @@ func newRun(seed uint64, log io.Writer) *run {
 	r.result.Setup = fmt.Sprintf("%+v K=%d R=%d P=%d C=%d batch life %d, slot %v, storm %v, links %v",
 		shape, p.Deadline, p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife, p.SlotInterval(), r.calmAt.Round(ms),
 		r.Conditions.Delay)
+	if regions {
+		r.spreadOut()
+	}
 	return r
+}
+
+// spreadOut puts each node into one of four regions.
+func (r *run) spreadOut() {
+	hop := pick(r, 15*ms, 40*ms)
+	r.result.Setup += fmt.Sprintf(", regions %v apart", hop)
+	r.calmAt *= 2
+	r.Apart = func(a, b wire.NodeID) time.Duration {
+		if (int(a.Index)+int(a.Chain))%4 == (int(b.Index)+int(b.Chain))%4 {
+			return 0
+		}
+		return hop
+	}
 }
 
 // drawGenesis keeps deadlines short enough for a storm to outlast them, and long enough for a calm network to meet.

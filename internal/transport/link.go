@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -35,7 +37,8 @@ const (
 type link struct {
 	transport *Transport
 	peer      wire.NodeID
-	tried     func() // called after each attempt to connect
+	tried     func()       // called after each attempt to connect
+	roundTrip atomic.Int64 // zero while there is no connection
 
 	mu     sync.Mutex
 	queue  []byte
@@ -102,7 +105,7 @@ func (l *link) flush() {
 // redial connects and flushes. Each failure drops the queue, and it gives up unless the link is wanted again.
 func (l *link) redial() {
 	for t := l.transport; t.ctx.Err() == nil; {
-		conn, err := t.dial(l.peer)
+		conn, err := t.dial(l.peer, &l.roundTrip)
 		l.tried()
 		if l.conn = conn; err == nil {
 			l.flush()
@@ -153,18 +156,20 @@ func connect(ctx context.Context, attempt func(context.Context) (net.Conn, error
 	}
 }
 
-func (t *Transport) dial(peer wire.NodeID) (*outbound, error) {
+func (t *Transport) dial(peer wire.NodeID, roundTrip *atomic.Int64) (*outbound, error) {
+	roundTrip.Store(0)
 	dialer := net.Dialer{Control: limitUnacknowledged}
 	if own, ok := t.Listener.Addr().(*net.TCPAddr); ok && !own.IP.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: own.IP}
 	}
+	began := time.Now()
 	socket, err := connect(t.ctx, func(ctx context.Context) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", t.Network.Member(peer).Address)
 	})
 	if err != nil {
 		return nil, err
 	}
-	o := &outbound{Conn: socket, reader: newSocketReader(socket)}
+	o := &outbound{Conn: socket, reader: newSocketReader(socket), roundTrip: roundTrip, least: time.Since(began)}
 	o.ctx, o.fail = context.WithCancel(t.ctx)
 	context.AfterFunc(o.ctx, func() { socket.Close() })
 	o.tls = tls.Client(o, t.tlsConfig(func(seat wire.NodeID, as listing) error {
@@ -180,6 +185,7 @@ func (t *Transport) dial(peer wire.NodeID) (*outbound, error) {
 		return nil, err
 	}
 	o.gathering, o.pingDue = true, time.Now().Add(pingEvery)
+	o.measure()
 	go o.readPongs()
 	return o, nil
 }
@@ -193,6 +199,10 @@ type outbound struct {
 	ctx    context.Context // ends when the connection does
 	fail   context.CancelFunc
 	listed listing // the link owner's
+
+	roundTrip *atomic.Int64 // the link's
+	least     time.Duration // that connecting or a ping has taken
+	pinged    time.Time     // under mu
 
 	mu        sync.Mutex // TLS may write an alert while it reads
 	gathering bool       // the handshake is over
@@ -257,7 +267,7 @@ func (o *outbound) startPing() bool {
 	if o.pingDue.IsZero() || now.Before(o.pingDue) {
 		return false
 	}
-	o.pingDue = time.Time{}
+	o.pingDue, o.pinged = time.Time{}, now
 	return o.SetReadDeadline(now.Add(pongTimeout)) == nil
 }
 
@@ -268,7 +278,13 @@ func (o *outbound) readPongs() {
 			return
 		}
 		o.mu.Lock()
-		o.pingDue = time.Now().Add(pingEvery)
+		o.pingDue, o.least = time.Now().Add(pingEvery), min(o.least, time.Since(o.pinged))
 		o.mu.Unlock()
+		o.measure()
 	}
+}
+
+// measure prefers the system's figure, which has none of a busy process's own delays in it, and follows a new route.
+func (o *outbound) measure() {
+	o.roundTrip.Store(int64(max(cmp.Or(leastRoundTrip(o.reader.raw), o.least), time.Microsecond)))
 }

@@ -2,7 +2,10 @@
 
 package transport
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 func readNow(fd uintptr, p []byte) (int, error) {
 	n, err := syscall.Read(int(fd), p)
@@ -15,3 +18,5 @@ func writeNow(fd uintptr, p []byte) (int, error) {
 }
 
 func limitUnacknowledged(string, string, syscall.RawConn) error { return nil }
+
+func leastRoundTrip(syscall.RawConn) time.Duration { return 0 }

@@ -16,6 +16,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -121,6 +122,16 @@ func (t *Transport) connect(peer wire.NodeID) {
 	if l := t.link(peer); l.enqueue(nil) {
 		l.flush()
 	}
+}
+
+// RoundTrip is that of node.Env. Only a failure to connect shows that there is no link.
+func (t *Transport) RoundTrip(peer wire.NodeID) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if l := t.links[peer]; l != nil {
+		return time.Duration(l.roundTrip.Load())
+	}
+	return 0
 }
 
 // Connected reports whether each peer has been dialled once, with or without success.

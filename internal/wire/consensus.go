@@ -36,7 +36,18 @@ type Body struct {
 	Reports []Report
 	Nonces  []Nonce        // by ascending sequencer
 	Changes []SignedChange // with their signatures, which the rules check
+	Next    Succession
 }
+
+// Succession says who leads the view that directly follows a block's, if it builds on that block.
+type Succession uint8
+
+// Views are grouped into terms, each of which has a holder and a deputy.
+const (
+	InTurn Succession = iota // the lead passes on with every view
+	ToHolder
+	ToDeputy
+)
 
 // Digest is the value of BlockHeader.Body.
 func (b *Body) Digest() sig.Hash { return sig.Digest("harborline/body/1", b) }
@@ -131,6 +142,9 @@ func (b *Body) Code(c *codec.Coder) {
 	codec.List(c, &b.Reports, MaxBlockReports)
 	codec.List(c, &b.Nonces, MaxMembers)
 	codec.List(c, &b.Changes, MaxBlockChanges)
+	if codec.Uint(c, &b.Next); b.Next > ToDeputy {
+		c.Fail("unknown succession")
+	}
 }
 
 // Code implements codec.Value.
