@@ -163,8 +163,8 @@ func (e *Engine) watch(r *round, now time.Time) {
 		if e.reached(now, r.due.Add(timeout)) {
 			reason, r.blamed = "timeout", true
 		}
-	case notarize.own != nil && notarize.released.IsZero():
-		// A busy disk is no fault of the leader's, and would hold up the vote to nullify just as long.
+	case r.verdict == checking || (notarize.own != nil && notarize.released.IsZero()):
+		// A busy processor or disk is no fault of the leader's, and would hold up the vote to nullify just as long.
 	case e.reached(now, latest(r.proposedAt, notarize.grew, e.entered).Add(2*timeout)):
 		// While votes trickle in, the voters are slow and the leader is not.
 		reason, r.blamed = "timeout", true
