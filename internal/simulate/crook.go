@@ -105,10 +105,10 @@ func (c *crook) miscode(s *submission) {
 
 // order has a batch certified. Each begins one of a few lanes, so that some are rivals for one place.
 func (c *crook) order(lie string, list []dispersal.Section, tamper func(*wire.BatchHeader, []wire.Store)) {
-	n := c.Network
+	n := c.registry
 	header := wire.BatchHeader{
 		Lane:     wire.Lane{Gateway: c.machine.ID.Index, Nonce: c.Rand.Uint64N(64)},
-		LastSlot: c.witness.head + n.Params.BatchLife, Coding: n.Coding(),
+		LastSlot: c.witness.head + n.Params.BatchLife, Coding: n.Coding(), StorageEpoch: n.StorageEpoch(),
 	}
 	stores := dispersal.Seal(&header, list)
 	if tamper != nil {
@@ -130,7 +130,7 @@ func (c *crook) receive(from wire.NodeID, m wire.Message) {
 	if !ok || c.calm() {
 		return
 	}
-	cert, storage := c.storing[receipt.Root], c.Network.Storage()
+	cert, storage := c.storing[receipt.Root], c.registry.Storage()
 	if len(cert.Receipts) == storage.Quorum {
 		return
 	}

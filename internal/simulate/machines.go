@@ -129,7 +129,7 @@ func (r *run) loseDisk(m *machine, harm func()) bool {
 	if m.ID.Role == wire.RoleSequencer || m.ID.Role == wire.RoleStorage {
 		bearable, others := r.Network.Sequencers().Faults(), map[wire.NodeID]bool{}
 		if m.ID.Role == wire.RoleStorage {
-			bearable = r.Network.Storage().Quorum - int(r.Network.Coding().Needed)
+			bearable = r.bearableStorageLosses()
 		}
 		for _, other := range r.machines {
 			if other.ID.Role == m.ID.Role && other.ID != m.ID && r.faulty(other) {

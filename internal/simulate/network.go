@@ -28,6 +28,8 @@ const regionsEvery = 11
 type machine struct {
 	*sim.Node
 	liar *liar // nil if it is honest
+	// learnt is the registry of its latest start.
+	learnt *wire.Network
 	// lives has the metrics of each start.
 	lives []*prometheus.Registry
 	// diskFailed says that an operation has failed since its start, which is a cause to stop.
@@ -39,6 +41,7 @@ func newRun(seed uint64, log io.Writer) *run {
 	r := &run{
 		World:  &sim.World{Rand: rand.New(rand.NewPCG(seed, 1))}, // to draw the network with
 		result: &Result{Seed: seed, Seen: map[string]int{}}, byNode: map[*sim.Node]*machine{},
+		successors: map[sig.PublicKey]*sig.Key{},
 	}
 	// Small committees are drawn most, since they cost least and sit as close to their limits.
 	shape := sim.Shape{
@@ -125,9 +128,13 @@ func (r *run) add(id wire.NodeID, l *liar) *machine {
 	}
 	m.Node = r.Add(id, func(cfg node.Config) (node.Core, error) {
 		m.lives, m.diskFailed = append(m.lives, m.Metrics), false
+		m.learnt = cfg.Network
 		return start(cfg)
 	})
 	r.machines, r.byNode[m.Node] = append(r.machines, m), m
+	if l == nil {
+		r.After(time.Second, func() { r.askGateways(m) })
+	}
 	return m
 }
 

@@ -18,7 +18,7 @@ var operator = sig.NewKey(sig.Seed{0xff})
 func (r *run) amend(time.Duration) func() {
 	id := pick(r, r.honestChains...)
 	change := wire.SignedChange{Change: wire.Change{
-		Revision: r.registry.Revision(id) + 1, Expiry: wire.TimeOf(r.Now().Add(r.calmAt - r.Elapsed())),
+		Revision: r.registry.Revision(id) + 1, Expiry: r.stormEnds(),
 		Chain: *r.registry.Chain(id),
 	}}
 	pick(r, r.changeHolds, r.upgrade, r.register, r.replaceExecutor)(id, &change.Change)
@@ -27,6 +27,8 @@ func (r *run) amend(time.Duration) func() {
 	r.onGateway(func(_ *machine, g *gateway.Gateway) { g.Change(&change, func(wire.Slot, *refusal.Error) {}) })
 	return func() {}
 }
+
+func (r *run) stormEnds() wire.Time { return wire.TimeOf(r.Now().Add(r.calmAt - r.Elapsed())) }
 
 func (r *run) changeHolds(_ wire.ChainID, c *wire.Change) {
 	c.Chain.Contended, c.Chain.HoldsFor = !c.Chain.Contended, nil
@@ -63,9 +65,12 @@ func (r *run) learn(p *wire.ProvenSlice) {
 		return // a follower is sent only the amendments that it lacks
 	}
 	r.saw("fault/registry change")
+	r.followSeats()
 	for _, m := range r.where(r.replaced) {
 		r.After(r.Upto(200*ms), func() {
-			if r.replaced(m) {
+			if m.ID.Role != wire.RoleExecutor {
+				r.takeOver(m)
+			} else if r.replaced(m) {
 				r.saw("fault/executor replaced")
 				m.Wipe()
 				m.Key, m.Network, m.Err = successor(m.ID.Chain), r.registry.Clone(), nil

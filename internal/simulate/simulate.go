@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -70,15 +71,16 @@ func (r *Result) String() string {
 // run is one seed's world.
 type run struct {
 	*sim.World
-	result   *Result
-	machines []*machine
-	byNode   map[*sim.Node]*machine
-	calmAt   time.Duration
-	weather  weather
-	witness  *witness
-	registry *wire.Network // as the log has amended it
-	traffic  *source
-	reads    []*read
+	result     *Result
+	machines   []*machine
+	byNode     map[*sim.Node]*machine
+	calmAt     time.Duration
+	weather    weather
+	witness    *witness
+	registry   *wire.Network              // as the log has amended it
+	successors map[sig.PublicKey]*sig.Key // the keys that may be given a seat
+	traffic    *source
+	reads      []*read
 
 	honestChains []wire.ChainID
 	gateways     []*machine // the honest ones

@@ -72,6 +72,10 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 	case *wire.Vote:
 		w.vote(sender, m.Ballot)
 		w.durable(sender, "vote", m.Endorsement.Signature[:])
+	case *wire.Proposal:
+		if m.Block.Header.Slot == 0 {
+			w.saw("path/filler after a hand-over")
+		}
 	case *wire.Receipt:
 		w.durable(sender, "receipt", m.Root[:])
 	case *wire.Holdings:

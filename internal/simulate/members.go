@@ -1,0 +1,139 @@
+package simulate
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// This file changes the sequencers, storage nodes and gateways in the midst of the storm.
+
+// changeMembers tries one change after another while the fault lasts. Half of them pass by the gateways' check of who
+// is fit, as with a gateway that lies: that may cost time, and nothing else.
+func (r *run) changeMembers(time.Duration) func() {
+	over := false
+	var again func()
+	again = func() {
+		if !over {
+			r.changeSeat()
+			r.After(20*ms+r.Upto(pick(r, 100*ms, time.Second)), again)
+		}
+	}
+	again()
+	return func() { over = true }
+}
+
+func (r *run) changeSeat() {
+	role := pick(r, wire.RoleSequencer, wire.RoleSequencer, wire.RoleSequencer, wire.RoleStorage, wire.RoleStorage, wire.RoleGateway)
+	seat, revision := r.registry.Entry(pick(r, r.honest(role)...).ID), r.registry.LineupRevision()+1
+	key := sig.NewKey(sig.Seed(sig.DigestBytes("successor", fmt.Append(nil, r.Rand.Uint64()))))
+	r.successors[key.Public()] = key
+	if seat.Address = fmt.Sprintf("host:%d", revision); role == wire.RoleGateway {
+		seat.URL = "http://" + seat.Address
+	}
+	switch what := pick(r, "replace", "replace", "replace", "add", "remove", "move"); {
+	case what == "move":
+	case what == "add" && role == wire.RoleStorage && r.storageMayGrow():
+		seat.Index, seat.Key = uint8(r.registry.Storage().Size()), key.Public()
+	case what == "add" && role == wire.RoleGateway:
+		seat.Index, seat.Key = uint8(r.registry.Gateways().Size()), key.Public()
+	case what == "remove" && role == wire.RoleGateway && len(r.gateways) > 1:
+		seat.Gateway = wire.Gateway{}
+	default:
+		seat.Key = key.Public()
+	}
+	change := &wire.SignedChange{Change: wire.Change{Revision: revision, Expiry: r.stormEnds(), Seat: &seat}}
+	change.Approve(r.Network, operator)
+	r.note("  %+v", seat)
+	r.onGateway(func(m *machine, g *gateway.Gateway) {
+		if r.Chance(0.5) {
+			m.Send(change, r.registry.Sequencers().Nodes...)
+		} else {
+			g.Change(change, func(wire.Slot, *refusal.Error) {})
+		}
+	})
+}
+
+// storageMayGrow keeps the faults within what the next coding bears, which can be fewer.
+func (r *run) storageMayGrow() bool {
+	faulty := r.where(func(m *machine) bool { return m.ID.Role == wire.RoleStorage && r.faulty(m) })
+	return len(faulty) <= r.Network.Storage().Faults()
+}
+
+// bearableStorageLosses is the least that any coding so far bears.
+func (r *run) bearableStorageLosses() int {
+	bearable := wire.MaxMembers
+	for size := r.Network.Storage().Size(); size <= r.registry.Storage().Size(); size++ {
+		bearable = min(bearable, 2*wire.QuorumOf(size)-size-1)
+	}
+	return bearable
+}
+
+// followSeats gives each seat that the registry has changed its machine. A removed gateway goes on running.
+func (r *run) followSeats() {
+	for _, id := range slices.Concat(r.registry.Storage().Nodes, r.registry.Gateways().Nodes) {
+		at := slices.IndexFunc(r.machines, func(m *machine) bool { return m.ID == id })
+		switch member := r.registry.Member(id); {
+		case at >= 0 && member.Vacant():
+			r.saw("fault/gateway removed")
+			r.machines = slices.Delete(slices.Clone(r.machines), at, at+1)
+		case at < 0 && !member.Vacant():
+			r.saw(fmt.Sprintf("fault/%s added", id.Role))
+			m := r.add(id, nil)
+			m.Key, m.Network = r.successors[member.Key], r.registry.Clone()
+			r.After(r.Upto(200*ms), func() { r.start(m) })
+		}
+	}
+	r.gateways = r.honest(wire.RoleGateway)
+}
+
+// takeOver gives a machine its seat's new key, and an empty disk if the committee can bear that. Until then it runs on
+// with the retired key.
+func (r *run) takeOver(m *machine) {
+	key := r.successors[r.registry.Member(m.ID).Key]
+	if key == nil || key == m.Key {
+		return
+	}
+	// As in a real process, a retired sequencer stays until the news of its hand-over has spread.
+	knows := func(other *machine) bool {
+		return other != m && other.Up() && other.learnt.Epoch() == r.registry.Epoch()
+	}
+	if m.ID.Role == wire.RoleSequencer && !slices.ContainsFunc(r.honest(wire.RoleSequencer), knows) {
+		r.After(50*ms, func() { r.takeOver(m) })
+		return
+	}
+	m.Kill()
+	if r.Chance(0.3) || !r.loseDisk(m, func() { m.Disk = sim.NewDisk() }) {
+		r.saw(fmt.Sprintf("fault/%s has a new key", m.ID.Role))
+	} else {
+		r.saw(fmt.Sprintf("fault/%s replaced", m.ID.Role))
+	}
+	m.Key, m.Network, m.Err = key, r.registry.Clone(), nil
+	r.start(m)
+}
+
+// askGateways does for a node what its process does beside the core: it keeps the registry, and now and then fetches
+// it from a gateway, in case all the sequencers that it knows have gone.
+func (r *run) askGateways(m *machine) {
+	r.After(time.Second+r.Upto(2*time.Second), func() { r.askGateways(m) })
+	source := pick(r, r.gateways...)
+	m.Do(func() {
+		if source.Up() && source.learnt.LineupRevision() > m.learnt.LineupRevision() {
+			r.saw("path/registry from a gateway")
+			err := m.learnt.Learn(source.learnt.Prove(m.learnt.Registry().Changes))
+			r.holds(trueAnswers, err == nil, "%s cannot learn the registry of %s: %v", m, source, err)
+			if g, ok := m.Core.(*gateway.Gateway); ok {
+				g.NoteRegistry()
+			}
+		}
+		if m.learnt.LineupRevision() > m.Network.LineupRevision() {
+			m.Network = m.learnt.Clone()
+		}
+	})
+}
