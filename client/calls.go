@@ -39,7 +39,7 @@ func call[T any](ctx context.Context, c *Client, r route, try unaryCall[T]) (T, 
 			return value, errClosed()
 		}
 		if l != nil && (e.ofGateway() || e.Code == CodeUnverified) {
-			if rank++; failures < len(c.links)-1 {
+			if rank++; failures < len(c.links())-1 {
 				continue
 			}
 		}

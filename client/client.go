@@ -13,14 +13,15 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // Options adjust a Client. The zero value suits most uses.
 type Options struct {
-	// Gateways lists the gateways to use, by their position in the registry. Empty means all.
+	// Gateways lists the gateways to use, by their position in the registry. Empty means all, also those that are
+	// added later.
 	Gateways []int
 	// URLs replaces the registry's URLs of some gateways, for instance with those of a proxy.
 	URLs map[int]string
@@ -42,8 +43,7 @@ type Options struct {
 type Client struct {
 	network  *Network
 	options  Options
-	links    []*link
-	homes    []*link // by ChainID: the usual gateway of each chain in the genesis
+	fleet    atomic.Pointer[fleet]
 	attested attested
 	born     time.Time
 
@@ -82,20 +82,12 @@ func New(n *Network, options Options) (*Client, error) {
 	c := &Client{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1), resends: maxResends}
 	c.spells = map[ChainID]*spell{}
 	for _, index := range options.Gateways {
-		if index < 0 || index >= n.Gateways().Size() {
+		if index < 0 || index >= n.Gateways().Size() || n.Gateway(uint8(index)).Vacant() {
 			return nil, fmt.Errorf("the network has no gateway %d", index)
 		}
 	}
-	for index := range n.Gateways().Size() {
-		if len(options.Gateways) == 0 || slices.Contains(options.Gateways, index) {
-			c.links = append(c.links, newLink(c, index, cmp.Or(options.URLs[index], n.Gateway(uint8(index)).URL)))
-		}
-	}
-	c.homes = spread(len(n.Genesis.Chains), c.links)
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	for _, l := range c.links {
-		c.running.Go(l.run)
-	}
+	c.followGateways()
 	c.running.Go(c.supervise)
 	return c, nil
 }
@@ -112,7 +104,7 @@ func (c *Client) Close() error {
 	}
 	c.unlock()
 	c.running.Wait()
-	for _, l := range c.links {
+	for _, l := range c.links() {
 		l.transport.CloseIdleConnections()
 	}
 	return nil

@@ -82,13 +82,13 @@ func (f *follower) run(ctx context.Context) error {
 		case e.Retryable:
 			refusals = 0
 		default:
-			if refusals++; refusals >= len(c.links) {
+			if refusals++; refusals >= len(c.links()) {
 				return e
 			}
 		}
-		if failures++; failures >= len(c.links) {
+		if failures++; failures >= len(c.links()) {
 			select {
-			case <-time.After(backoff(failures-len(c.links), e.RetryAfter)):
+			case <-time.After(backoff(failures-len(c.links()), e.RetryAfter)):
 			case <-ctx.Done():
 			}
 		}

@@ -34,14 +34,16 @@ type gatewayStream = connect.BidiStreamForClientSimple[pb.StreamRequest, pb.Stre
 
 // link is the client's connection to one gateway. One goroutine connects and receives, and another sends.
 type link struct {
-	c               *Client
-	index, position int // in the registry, and in Client.links
-	url             string
-	transport       *http.Transport // for unary calls, so that a large one does not hold up the stream
-	unary           harborlinev1connect.GatewayServiceClient
-	registry        harborlinev1connect.RegistryServiceClient
-	woken           chan struct{} // tells the sender that there is work
-	handling        atomic.Bool   // the receiver is busy with a message, so it cannot hear the next
+	c         *Client
+	index     int             // in the registry
+	ctx       context.Context // ends with the client, or with retire
+	retire    context.CancelFunc
+	url       string
+	transport *http.Transport // for unary calls, so that a large one does not hold up the stream
+	unary     harborlinev1connect.GatewayServiceClient
+	registry  harborlinev1connect.RegistryServiceClient
+	woken     chan struct{} // tells the sender that there is work
+	handling  atomic.Bool   // the receiver is busy with a message, so it cannot hear the next
 
 	health
 	hangUp      context.CancelCauseFunc
@@ -54,10 +56,11 @@ type link struct {
 
 func newLink(c *Client, index int, url string) *link {
 	l := &link{
-		c: c, index: index, position: len(c.links), url: url, woken: make(chan struct{}, 1),
+		c: c, index: index, url: url, woken: make(chan struct{}, 1),
 		transport: newTransport(), hangUp: func(error) {},
 		attempts: map[uint64]*request{}, calls: map[uint64]context.CancelFunc{},
 	}
+	l.ctx, l.retire = context.WithCancel(c.ctx)
 	l.connected = true // until the first connection fails, so that the first requests go to their usual gateways
 	caller := c.options.overTransport(l.transport)
 	l.unary = newService(caller, url)
@@ -114,7 +117,7 @@ func (l *link) cancel(tag uint64) {
 	}
 }
 
-// run keeps the link connected until the client closes.
+// run keeps the link connected until it is retired, or the client closes.
 func (l *link) run() {
 	c := l.c
 	for failures := 0; ; failures++ {
@@ -131,7 +134,7 @@ func (l *link) run() {
 		l.transport.CloseIdleConnections()
 		select {
 		case <-time.After(backoff(failures, 0) / 2):
-		case <-c.ctx.Done():
+		case <-l.ctx.Done():
 			return
 		}
 	}
@@ -139,7 +142,7 @@ func (l *link) run() {
 
 // serve runs one stream on a connection of its own, and returns why it ended.
 func (l *link) serve() error {
-	ctx, hangUp := context.WithCancelCause(l.c.ctx)
+	ctx, hangUp := context.WithCancelCause(l.ctx)
 	defer hangUp(nil)
 	greeting := time.AfterFunc(greetingTimeout, func() { hangUp(errSilent) })
 	defer greeting.Stop()

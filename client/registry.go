@@ -11,12 +11,16 @@ import (
 )
 
 type (
-	// Change registers a chain, or gives it a new entry.
+	// Change registers a chain, gives a chain or a seat a new entry, or replaces the admins.
 	Change = wire.Change
 	// SignedChange is a Change with the approvals of its owner and the network's admins.
 	SignedChange = wire.SignedChange
 	// Upgrade says that a chain runs a version of its application from a slot on.
 	Upgrade = wire.Upgrade
+	// SeatChange is a sequencer's, storage node's or gateway's new entry.
+	SeatChange = wire.SeatChange
+	// Admins is who approves changes.
+	Admins = wire.Admins
 	// Member is a node's entry in the registry.
 	Member = wire.Member
 )
@@ -44,12 +48,14 @@ func (l *link) refresh(ctx context.Context) (Slot, error) {
 	if err != nil {
 		return 0, unverified(l, err)
 	}
+	l.c.followGateways()
 	return Slot(reply.GetSlot()), nil
 }
 
 // keepUp learns the registry that a gateway says it has, since what it sends may be signed by new keys.
 func (l *link) keepUp(ctx context.Context, changes uint32) error {
 	if changes <= l.c.network.Registry().Changes {
+		l.c.followGateways() // another client of the same Network may have learnt it
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, registryPatience)
@@ -77,7 +83,11 @@ func (l *link) outdated(ctx context.Context, e *Error, had uint32) bool {
 // Sending it again is safe. A change that the registry does not allow gives CodeChangeRefused.
 func (c *Client) ChangeRegistry(ctx context.Context, change *SignedChange) (Slot, error) {
 	req := &pb.ChangeRegistryRequest{SignedChange: codec.Encode(change)}
-	return call(ctx, c, c.routeTo(0), func(ctx context.Context, l *link) (Slot, error) {
+	way := c.routeTo(0)
+	if seat := change.Change.Seat; seat != nil && seat.Role == wire.RoleGateway && int(seat.Index) == way.home.index {
+		way.home = c.choice(way, 1) // a gateway does not give up its own seat
+	}
+	return call(ctx, c, way, func(ctx context.Context, l *link) (Slot, error) {
 		if _, err := l.registry.ChangeRegistry(ctx, req); err != nil {
 			return 0, err
 		}

@@ -85,7 +85,7 @@ func (l *link) conclude(e *ending, now time.Duration) {
 		if r.link != l {
 			return
 		}
-		if r.forgeries++; r.forgeries < len(c.links) {
+		if r.forgeries++; r.forgeries < len(c.links()) {
 			c.move(r, now)
 		} else {
 			c.fail(r, unverified(l, e.forgery))

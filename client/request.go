@@ -132,7 +132,7 @@ func (c *Client) refuse(r *request, e *Error, now time.Duration) {
 	if r.exposed = r.exposed || e.Code == CodeOutcomeUnknown || e.Code == CodeAbortInferred; e.ofGateway() {
 		l.refusingUntil = now + e.RetryAfter
 		willing := func(other *link) bool { return other.connected && now >= other.refusingUntil }
-		if r.rank++; r.refusals < len(c.links)-1 && slices.ContainsFunc(c.links, willing) {
+		if r.rank++; r.refusals < len(c.links())-1 && slices.ContainsFunc(c.links(), willing) {
 			r.refusals++
 			c.dispatch(r, now)
 			return

@@ -26,28 +26,33 @@ func spread(chains int, links []*link) []*link {
 
 // routeTo deals the chains that were registered later out in turn.
 func (c *Client) routeTo(chain ChainID) route {
-	if int(chain) >= len(c.homes) {
-		return route{home: c.links[int(chain)%len(c.links)], chain: chain}
+	f := c.fleet.Load()
+	if int(chain) >= len(f.homes) {
+		return route{home: f.links[int(chain)%len(f.links)], chain: chain}
 	}
-	return route{home: c.homes[chain], chain: chain}
+	return route{home: f.homes[chain], chain: chain}
 }
 
-// choice returns a route's gateways by preference, from rank 0.
+// choice returns a route's gateways by preference, from rank 0. Its home may have left the registry.
 func (c *Client) choice(r route, rank int) *link {
-	n := len(c.links)
-	if rank %= n; rank == 0 {
-		return r.home
+	links := c.links()
+	n, home := len(links), slices.Index(links, r.home)
+	if home < 0 {
+		home = int(r.chain) % n
 	}
-	return c.links[(r.home.position+1+(int(r.chain)+rank)%(n-1))%n]
+	if rank %= n; rank == 0 {
+		return links[home]
+	}
+	return links[(home+1+(int(r.chain)+rank)%(n-1))%n]
 }
 
 // choose returns the route's first gateway in the best condition, counting from a rank. It returns nil if none is
 // connected.
 func (c *Client) choose(r route, from int, now time.Duration) (best *link, rank int) {
 	bestCondition := down
-	for i := from; i < from+len(c.links) && bestCondition < sound; i++ {
+	for i := from; i < from+len(c.links()) && bestCondition < sound; i++ {
 		if l := c.choice(r, i); l.condition(now) > bestCondition {
-			best, rank, bestCondition = l, i%len(c.links), l.condition(now)
+			best, rank, bestCondition = l, i%len(c.links()), l.condition(now)
 		}
 	}
 	return best, rank

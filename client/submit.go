@@ -41,11 +41,12 @@ func (c *Client) via(options []SendOption) (*link, error) {
 		return nil, nil
 	}
 	index := options[len(options)-1].gateway
-	at := slices.IndexFunc(c.links, func(l *link) bool { return l.index == index })
+	links := c.links()
+	at := slices.IndexFunc(links, func(l *link) bool { return l.index == index })
 	if at < 0 {
 		return nil, refused(CodeMalformed, "gateway %d is not one of this client's", index)
 	}
-	return c.links[at], nil
+	return links[at], nil
 }
 
 // Send starts a submission and returns at once. If it returns an error, nothing was sent and w is not called.

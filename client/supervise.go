@@ -134,11 +134,11 @@ func (c *Client) step() (busy bool) {
 	defer c.unlock()
 	now := c.now()
 	c.resends = min(c.resends+1, maxResends)
-	for _, l := range c.links {
+	for _, l := range c.links() {
 		busy = c.judgeSilence(l, now) || busy
 		c.judgeProgress(l, now)
 	}
-	for _, l := range c.links {
+	for _, l := range c.links() {
 		if best, _ := c.choose(route{home: l}, 0, now); best != nil && best != l {
 			c.leave(l, now)
 		}
@@ -177,7 +177,7 @@ func (c *Client) judgeProgress(l *link, now time.Duration) {
 	}
 	outdone := func(other *link) bool { return other.progressed > l.starvedSince+patience/2 }
 	switch {
-	case l.suspected == 0 && slices.ContainsFunc(c.links, outdone):
+	case l.suspected == 0 && slices.ContainsFunc(c.links(), outdone):
 		l.suspected = now
 	case l.suspected != 0 && now-l.suspected > l.silenceLimit():
 		l.stalledUntil = now + stallPenalty<<min(l.stalls, maxDoublings/2)

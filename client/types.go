@@ -2,6 +2,7 @@ package client
 
 import (
 	"os"
+	"path/filepath"
 
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -68,11 +69,16 @@ func NewKey(seed Seed) *Key { return sig.NewKey(seed) }
 // ParseNetwork reads the contents of a genesis file.
 func ParseNetwork(genesisJSON []byte) (*Network, error) { return wire.ParseGenesis(genesisJSON) }
 
-// LoadNetwork reads a genesis file.
+// LoadNetwork reads a genesis file, and the proven changes in the file "registry" beside it, if that is there and
+// holds. They let a client start when all the gateways of the genesis have gone.
 func LoadNetwork(path string) (*Network, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	return ParseNetwork(data)
+	n, err := ParseNetwork(data)
+	if saved, missing := os.ReadFile(filepath.Join(filepath.Dir(path), wire.RegistryFile)); err == nil && missing == nil {
+		_ = n.Restore(saved) // gateways have it too
+	}
+	return n, err
 }

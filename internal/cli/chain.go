@@ -28,7 +28,8 @@ func chainCommand() *cobra.Command {
 	}
 	cmd.AddCommand(
 		chainNewCommand(), chainRunCommand(), chainListCommand(), chainRegisterCommand(), chainSetCommand(),
-		chainUpgradeCommand(), chainReplaceCommand(), chainNewExecutorCommand(), chainSignCommand(), chainSubmitCommand(),
+		chainUpgradeCommand(), chainReplaceCommand(), chainNewExecutorCommand(),
+		signCommand("chain", "tickets"), submitCommand("chain", "tickets"),
 	)
 	return cmd
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,7 +37,7 @@ func (a *approval) addKeyFlag(cmd *cobra.Command) {
 
 func (a *approval) addFlags(cmd *cobra.Command) {
 	a.addKeyFlag(cmd)
-	cmd.Flags().StringVar(&a.out, "out", "", `write the change to this file, for "chain sign" and "chain submit"`)
+	cmd.Flags().StringVar(&a.out, "out", "", `write the change to this file, for "sign" and "submit"`)
 }
 
 // unlock comes before a change is made, since a passphrase may take long.
@@ -82,10 +83,17 @@ func sendChange(in *Invocation, change *wire.SignedChange) error {
 		return err
 	}
 	n, chain := in.client.Network(), &change.Change.Chain
-	if in.Dir != "" { // "up" then knows which executors were replaced
+	if in.Dir != "" { // "up" then knows which nodes were replaced
 		if err := layout.SaveRegistry(in.Dir, n); err != nil {
 			return err
 		}
+	}
+	if c := &change.Change; !c.OfChain() {
+		result := map[string]any{"revision": c.Revision, "slot": slot}
+		if c.Seat != nil {
+			result["seat"] = n.Name(c.Seat.ID())
+		}
+		return in.Print(result, func(w io.Writer) { fmt.Fprintf(w, "Slot %d admitted %s.\n", slot, describeChange(n, c)) })
 	}
 	id, _ := n.ChainNamed(chain.Name)
 	result := map[string]any{"chain": chain.Name, "id": id, "revision": change.Change.Revision, "slot": slot}
@@ -100,6 +108,13 @@ func sendChange(in *Invocation, change *wire.SignedChange) error {
 				u.Version, u.Slot)
 		}
 	})
+}
+
+func describeChange(n *wire.Network, c *wire.Change) string {
+	if c.OfChain() {
+		return fmt.Sprintf("revision %d of %q", c.Revision, c.Chain.Name)
+	}
+	return fmt.Sprintf("revision %d of the members: %s", c.Revision, describeLineupChange(n, c))
 }
 
 // changeFile is a change as signers pass it on. They sign what they can read in it.
@@ -125,8 +140,8 @@ func writeChange(in *Invocation, path string, change *wire.SignedChange) error {
 		return err
 	}
 	return in.Print(map[string]any{"file": path, "approvals": len(change.Approvals)}, func(w io.Writer) {
-		fmt.Fprintf(w, "%s holds revision %d of %q. Signatures so far: %d.\n",
-			path, change.Change.Revision, change.Change.Chain.Name, len(change.Approvals))
+		fmt.Fprintf(w, "%s holds %s. Signatures so far: %d.\n",
+			path, describeChange(in.client.Network(), &change.Change), len(change.Approvals))
 	})
 }
 
@@ -143,6 +158,9 @@ func readChange(n *wire.Network, path string) (*wire.SignedChange, error) {
 	} else if file.Network != n.ID {
 		return nil, badInput("%s is for another network, %s", path, file.Network)
 	}
+	if c := &file.Change; (c.Seat != nil && c.Admins != nil) || (!c.OfChain() && !reflect.ValueOf(c.Chain).IsZero()) {
+		return nil, badInput("%s: a change has just one of chain, seat and admins", path) // only one would be signed
+	}
 	change := &wire.SignedChange{Change: file.Change}
 	for key, text := range file.Approvals {
 		a := wire.Approval{Key: key}
@@ -156,12 +174,13 @@ func readChange(n *wire.Network, path string) (*wire.SignedChange, error) {
 	return change, nil
 }
 
-func chainSignCommand() *cobra.Command {
+// signCommand and submitCommand serve under a parent command, whose example is of a subject.
+func signCommand(parent, subject string) *cobra.Command {
 	var a approval
 	cmd := Online(&cobra.Command{
 		Use:     "sign FILE",
 		Short:   "Add a signature to a change that --out wrote; read the file first",
-		Example: "  harborline chain sign tickets.change --key second-admin",
+		Example: fmt.Sprintf("  harborline %s sign %s.change --key second-admin", parent, subject),
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
 		change, err := readChange(in.client.Network(), args[0])
@@ -178,11 +197,11 @@ func chainSignCommand() *cobra.Command {
 	return cmd
 }
 
-func chainSubmitCommand() *cobra.Command {
+func submitCommand(parent, subject string) *cobra.Command {
 	return Online(&cobra.Command{
 		Use:     "submit FILE",
 		Short:   "Send a change that --out wrote, and wait until the log has it",
-		Example: "  harborline chain submit tickets.change",
+		Example: fmt.Sprintf("  harborline %s submit %s.change", parent, subject),
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
 		change, err := readChange(in.client.Network(), args[0])

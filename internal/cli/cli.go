@@ -17,7 +17,7 @@ import (
 // Commands returns the user's commands.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
-		upCommand(), demoCommand(), chainCommand(),
+		upCommand(), demoCommand(), chainCommand(), memberCommand(),
 		statusCommand(), describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
 		showCommand(), signCommand(), sendCommand(), readCommand(), lookupCommand(), fetchCommand(), watchCommand(),
 		auditCommand(),

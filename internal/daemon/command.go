@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/wire"
 )
 
 // Command is the "node" command, which package localnet expects of every program that uses it. versions is as for
@@ -53,7 +54,7 @@ func ExitStatus(err error) int {
 	switch {
 	case err == nil:
 		return 0
-	case errors.Is(err, executor.ErrVersion), errors.Is(err, executor.ErrReplaced):
+	case errors.Is(err, executor.ErrVersion), errors.Is(err, wire.ErrRetired):
 		return ExitForGood
 	}
 	return 1

@@ -2,7 +2,9 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -18,6 +20,17 @@ import (
 // Run runs the node in a folder until ctx ends, or the node has to stop. An executor runs these versions of an
 // application or, if there are none, one that comes with Harborline.
 func Run(ctx context.Context, dir string, log *slog.Logger, versions ...*app.Application) error {
+	for {
+		if err := run(ctx, dir, log, versions); !errors.Is(err, errNextKey) {
+			return err
+		}
+	}
+}
+
+// errNextKey ends a run after which the folder's next key may have the seat.
+var errNextKey = errors.New("the node has a next key")
+
+func run(ctx context.Context, dir string, log *slog.Logger, versions []*app.Application) error {
 	folder, err := open(ctx, dir)
 	if err != nil {
 		return err
@@ -44,11 +57,12 @@ func Run(ctx context.Context, dir string, log *slog.Logger, versions ...*app.App
 		return err
 	}
 	go h.Govern(role.minProcs)
-	if folder.Self.Role == wire.RoleExecutor {
-		watching, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancel(ctx)
+	watch, retired := &seatWatch{folder: folder, host: h, log: log, learnt: role.learnt}, make(chan error, 1)
+	go func() {
 		defer stop()
-		go watchSeat(watching, folder, h)
-	}
+		retired <- watch.run(ctx)
+	}()
 	observeNode(metrics, folder, h.Ready)
 	stopServers, err := startServers(folder, role, h, log, metrics)
 	defer stopServers()
@@ -58,7 +72,13 @@ func Run(ctx context.Context, dir string, log *slog.Logger, versions ...*app.App
 	announcing, stopAnnouncing := context.WithCancel(ctx)
 	defer stopAnnouncing()
 	go announce(announcing, h, log)
-	return h.Wait(ctx)
+	err = h.Wait(ctx)
+	stop()
+	if err = cmp.Or(err, <-retired); errors.Is(err, wire.ErrRetired) && folder.HasNextKey() {
+		log.Info("this node's key has been replaced; going on with its next key")
+		return errNextKey
+	}
+	return err
 }
 
 // announce logs the one line of a node's life in which nothing goes wrong.

@@ -2,36 +2,43 @@ package daemon
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"time"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/wire"
 )
 
-// askSeatEvery is how often an executor that is not ready asks whether it has been replaced.
-const askSeatEvery = 5 * time.Second
+const (
+	// A node asks a gateway for the registry this often: when it is not ready or awaits a new key, and otherwise.
+	askSoon, askRarely = 2 * time.Second, 30 * time.Second
+	watchEvery         = time.Second
+	askTimeout         = 3 * time.Second
+	// handoverPatience is how long a retired sequencer stays for peers that may lack the proof of its hand-over.
+	handoverPatience = 10 * time.Second
+)
 
-// open opens a node's folder. An executor that the genesis does not list needs the registry to know its seat, before
-// it can have any link, so at its first start it asks the gateways as a client does.
+// open opens a node's folder. A node that the genesis does not list needs the registry to know its seat, before it can
+// have any link, so at its first start it asks the gateways as a client does.
 func open(ctx context.Context, dir string) (*layout.Folder, error) {
 	folder, err := layout.Open(dir)
 	if !errors.Is(err, layout.ErrUnseated) {
 		return folder, err
 	}
-	network, err := layout.ReadNetwork(filepath.Join(dir, layout.GenesisFile))
+	network, err := layout.LoadNetwork(dir)
 	if err != nil {
 		return nil, err
 	}
 	var failures []error
-	for gateway := range network.Gateways().Size() { // one that is behind, or lies, may show too little
-		failures = append(failures, refresh(ctx, network, gateway))
+	for _, gateway := range network.Gateways().Held() { // one that is behind, or lies, may show too little
+		_, failure := refresh(ctx, network, gateway)
+		failures = append(failures, failure)
 		if err := layout.SaveRegistry(dir, network); err != nil {
 			return nil, err
 		}
@@ -45,29 +52,86 @@ func open(ctx context.Context, dir string) (*layout.Folder, error) {
 	return nil, err
 }
 
-func refresh(ctx context.Context, network *wire.Network, gateway int) error {
-	c, err := client.New(network, client.Options{Gateways: []int{gateway}})
+// refresh teaches network a gateway's registry, and returns the newest slot that the gateway claims.
+func refresh(ctx context.Context, network *wire.Network, gateway wire.NodeID) (wire.Slot, error) {
+	c, err := client.New(network, client.Options{
+		Gateways: []int{int(gateway.Index)}, Timeout: askTimeout, RetryFor: -1,
+		// A gateway's certificate may come from a private authority. Nothing secret is sent, and the registry proves itself.
+		TLS: &tls.Config{InsecureSkipVerify: true},
+	})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer c.Close()
-	_, err = c.Refresh(ctx)
-	return err
+	return c.Refresh(ctx)
 }
 
-// watchSeat stops an executor that has been replaced. The log cannot tell it, since every node has dropped its links.
-func watchSeat(ctx context.Context, folder *layout.Folder, h *host.Host) {
-	for network, tick := folder.Network.Clone(), time.Tick(askSeatEvery); ; {
+// seatWatch keeps a node's registry in its folder, and covers for the log where that cannot reach the node: when the
+// node has been retired, so that all have dropped its links, or when all the sequencers that it knows have been.
+type seatWatch struct {
+	folder *layout.Folder
+	host   *host.Host
+	log    *slog.Logger
+	learnt func() // if set, runs in each event that teaches the core's network
+
+	known *wire.Network // what the core and the gateways have taught
+	saved uint32
+	slot  wire.Slot // that a gateway last claimed
+	asked time.Time
+	lost  time.Time // when the seat was first seen to be another key's
+}
+
+// run returns when ctx ends, or with wire.ErrRetired.
+func (w *seatWatch) run(ctx context.Context) error {
+	w.known, w.asked = w.folder.Network.Clone(), time.Now()
+	w.saved = w.known.Registry().Changes
+	defer w.save()
+	for tick := time.Tick(watchEvery); ; {
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case <-tick:
 		}
-		if h.Ready() || refresh(ctx, network, rand.IntN(network.Gateways().Size())) != nil {
-			continue
+		since := time.Since(w.asked)
+		if since >= askRarely || (since >= askSoon && (!w.host.Ready() || w.folder.HasNextKey())) {
+			w.ask(ctx)
 		}
-		if network.Member(folder.Self).Key != folder.Key.Public() {
-			h.Do(func() { h.Stop(executor.ErrReplaced) })
+		if w.save(); w.retired() {
+			return wire.ErrRetired
 		}
 	}
+}
+
+func (w *seatWatch) ask(ctx context.Context) {
+	gateways, own := w.known.Gateways().Held(), w.folder.Network
+	w.asked = time.Now()
+	w.slot, _ = refresh(ctx, w.known, gateways[rand.IntN(len(gateways))]) // another is asked next time
+	if w.known.LineupRevision() > own.LineupRevision() {
+		w.host.Do(func() {
+			if own.Adopt(w.known); w.learnt != nil {
+				w.learnt()
+			}
+		})
+	}
+}
+
+func (w *seatWatch) save() {
+	w.known.Adopt(w.folder.Network)
+	if changes := w.known.Registry().Changes; changes > w.saved {
+		if err := layout.SaveRegistry(w.folder.Dir, w.known); err != nil {
+			w.log.Warn("cannot keep the registry, so the next start will fetch it again", "error", err)
+		}
+		w.saved = changes
+	}
+}
+
+func (w *seatWatch) retired() bool {
+	if w.known.Member(w.folder.Self).Key == w.folder.Key.Public() {
+		return false
+	}
+	if w.lost.IsZero() {
+		w.lost = time.Now()
+	}
+	movedOn := w.slot > w.known.Prove(0).Header.Slot || time.Since(w.lost) > handoverPatience
+	return movedOn || w.folder.Self.Role != wire.RoleSequencer
 }

@@ -20,6 +20,8 @@ type role struct {
 	start node.Start
 	// minProcs is 2 for a role that waits for its disk, so that it goes on reading meanwhile.
 	minProcs int
+	// learnt, if set, tells the core that its network was taught from outside.
+	learnt func()
 	// api, if set, makes the server for clients once start has run.
 	api func(api.Config) (*api.Server, error)
 }
@@ -54,6 +56,7 @@ func gatewayRole() role {
 			core, err = gateway.New(cfg)
 			return core, err
 		},
-		api: func(cfg api.Config) (*api.Server, error) { return api.NewServer(core, cfg) },
+		learnt: func() { core.NoteRegistry() },
+		api:    func(cfg api.Config) (*api.Server, error) { return api.NewServer(core, cfg) },
 	}
 }

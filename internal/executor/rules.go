@@ -13,7 +13,7 @@ import (
 // Why the registry makes an executor stop. Starting the same program again does not help.
 var (
 	ErrVersion  = errors.New("this program lacks a version of the application")
-	ErrReplaced = errors.New("the chain's owner has replaced this executor")
+	ErrReplaced = fmt.Errorf("%w: the chain's owner has replaced this executor", wire.ErrRetired)
 )
 
 // program is the versions of an application that an executor carries.

@@ -7,38 +7,26 @@ import (
 	"os"
 	"path/filepath"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
-const (
-	chainsDir       = "chains"
-	registryFile    = "registry"
-	registryVersion = 1
-)
+const chainsDir = "chains"
 
 // ErrUnseated says that the registry, as far as a node's folder has it, does not list the node.
 var ErrUnseated = errors.New("the registry does not list the key")
 
-func storedRegistry(p *wire.ProvenRegistry) codec.Func {
-	return func(c *codec.Coder) {
-		c.Version(registryVersion)
-		p.Code(c)
-	}
-}
-
 // SaveRegistry keeps what a network has learnt beside the genesis in dir, with its proof.
 func SaveRegistry(dir string, network *wire.Network) error {
-	proven := network.Prove(0)
-	if proven == nil {
+	saved := network.Saved()
+	if saved == nil {
 		return nil
 	}
-	draft := filepath.Join(dir, fmt.Sprintf("%s.%d", registryFile, os.Getpid()))
-	if err := writeFile(draft, codec.Encode(storedRegistry(proven)), 0o644); err != nil {
+	draft := filepath.Join(dir, fmt.Sprintf("%s.%d", wire.RegistryFile, os.Getpid()))
+	if err := writeFile(draft, saved, 0o644); err != nil {
 		return err
 	}
-	return os.Rename(draft, filepath.Join(dir, registryFile))
+	return os.Rename(draft, filepath.Join(dir, wire.RegistryFile))
 }
 
 // LoadNetwork reads the genesis in dir, and the registry beside it if that is there and holds. It can be fetched again.
@@ -47,13 +35,11 @@ func LoadNetwork(dir string) (*wire.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := os.ReadFile(filepath.Join(dir, registryFile))
+	data, err := os.ReadFile(filepath.Join(dir, wire.RegistryFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if proven := new(wire.ProvenRegistry); codec.Decode(data, storedRegistry(proven)) == nil {
-		_ = network.Learn(proven)
-	}
+	_ = network.Restore(data)
 	return network, nil
 }
 
@@ -68,7 +54,11 @@ func ExecutorDir(dir, chain string, key sig.PublicKey) string {
 // Find returns the folder of a seat's present holder in a network's folder, if it is there.
 func Find(dir string, network *wire.Network, id wire.NodeID) (path string, found bool) {
 	path = NodeDir(dir, network, id)
-	if key := network.Member(id).Key; !InGenesis(network, key) {
+	switch key := network.Member(id).Key; {
+	case InGenesis(network, key):
+	case id.Role != wire.RoleExecutor:
+		path = findKey(dir, key)
+	default:
 		path = ExecutorDir(dir, network.Chain(id.Chain).Name, key)
 	}
 	_, err := os.Stat(filepath.Join(path, keyFile))

@@ -67,12 +67,9 @@ func Open(dir string) (f *Folder, err error) {
 	if f.Network, err = LoadNetwork(dir); err != nil {
 		return nil, err
 	}
-	if f.Key, err = ReadKey(filepath.Join(dir, keyFile)); err != nil {
+	next, err := f.findSeat()
+	if err != nil {
 		return nil, err
-	}
-	var seated bool
-	if f.Self, seated = f.Network.Seat(f.Key.Public()); !seated {
-		return nil, fmt.Errorf("%s: %w in %s", dir, ErrUnseated, keyFile)
 	}
 	if f.Self.Role == wire.RoleGateway && f.Settings.API == "" {
 		return nil, fmt.Errorf("%s: api: a gateway needs an address for clients, such as \"0.0.0.0:7400\"", filepath.Join(dir, settingsFile))
@@ -82,7 +79,10 @@ func Open(dir string) (f *Folder, err error) {
 	} else if !locked {
 		return nil, fmt.Errorf("%s is in use by another process: stop that one first", dir)
 	}
-	if err := f.claimData(); err != nil {
+	if err = f.claimData(); err == nil && next { // if a crash undoes this, the next start does it again
+		err = os.Rename(filepath.Join(dir, nextKeyFile), filepath.Join(dir, keyFile))
+	}
+	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil

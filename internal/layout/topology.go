@@ -7,9 +7,10 @@
 //	    genesis.json
 //	    chain-genesis       executors only: the application's genesis data
 //	    data/               everything that the node writes
-//	    registry            executors that the genesis does not list: the proven changes that seat them
-//	chains/tickets/         such executors' folders, each named after its key
-//	registry                the proven changes, as "harborline chain" last saw them
+//	    registry            the proven changes of the registry, as the node last knew them
+//	    next.key            the key that it will change to, if any
+//	chains/tickets/         the folders of executors that the genesis does not list, each named after its key
+//	registry                the proven changes, as the commands last saw them
 package layout
 
 import (

@@ -32,7 +32,10 @@ func Open(dir, host string) (*Net, error) {
 	if n.Network, err = layout.LoadNetwork(dir); err != nil {
 		return nil, err
 	}
-	for _, id := range n.Network.After(0).Nodes() {
+	for _, id := range n.Network.Nodes() {
+		if int(id.Chain) > len(n.Network.Genesis.Chains) {
+			continue
+		}
 		member := n.Network.Member(id)
 		own, _, _ := net.SplitHostPort(member.Address)
 		_, found := layout.Find(dir, n.Network, id)

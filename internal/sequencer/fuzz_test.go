@@ -5,13 +5,15 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/codec/codectest"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
 func FuzzStored(f *testing.F) {
+	genesis := sim.NewNetwork(sim.SmallShape)
 	codectest.Fuzz(f, func(_ testing.TB, data []byte) {
 		_ = codec.Decode(data, storedSlot(new(wire.FinalBlock)))
-		_ = codec.Decode(data, storedRegistry(new(wire.ProvenRegistry)))
+		_ = genesis.Clone().Restore(data)
 	}, codec.Encode(storedSlot(codectest.Filled(new(wire.FinalBlock)))),
-		codec.Encode(storedRegistry(codectest.Filled(new(wire.ProvenRegistry)))))
+		codec.Append([]byte{1}, codectest.Filled(new(wire.ProvenRegistry))))
 }

@@ -7,16 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
-)
-
-const (
-	registryName    = "registry"
-	registryVersion = 1
 )
 
 // registryFile holds the amendments, which a page's base state only commits to. It is written before any page that
@@ -28,14 +22,7 @@ type registryFile struct {
 }
 
 func newRegistryFile(cfg node.Config) *registryFile {
-	return &registryFile{fs: cfg.FS, path: cfg.FS.PathJoin(cfg.Dir, registryName)}
-}
-
-func storedRegistry(p *wire.ProvenRegistry) codec.Func {
-	return func(c *codec.Coder) {
-		c.Version(registryVersion)
-		p.Code(c)
-	}
+	return &registryFile{fs: cfg.FS, path: cfg.FS.PathJoin(cfg.Dir, wire.RegistryFile)}
 }
 
 // learn teaches the node's network the registry of a slot, so that it can prove each hand-over. The state is that
@@ -60,22 +47,17 @@ func (f *registryFile) load(n *wire.Network) error {
 	} else if err != nil {
 		return err
 	}
-	proven := new(wire.ProvenRegistry)
-	if err := codec.Decode(data, storedRegistry(proven)); err != nil {
-		return err
-	}
-	f.saved = proven.Header.Registry.Changes
-	return n.Learn(proven)
+	stored := n.After(0) // n may know more than the file
+	err = stored.Restore(data)
+	f.saved = stored.Registry().Changes
+	n.Adopt(stored)
+	return err
 }
 
 func (f *registryFile) save(n *wire.Network) error {
-	if n.Registry().Changes <= f.saved {
+	if n = n.Clone(); n.Registry().Changes <= f.saved {
 		return nil
 	}
-	proven := n.Prove(0)
-	err := disklog.WriteFile(f.fs, f.path, codec.Encode(storedRegistry(proven)))
-	if err == nil {
-		f.saved = proven.Header.Registry.Changes
-	}
-	return err
+	f.saved = n.Registry().Changes // a failure stops the node
+	return disklog.WriteFile(f.fs, f.path, n.Saved())
 }

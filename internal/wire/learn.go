@@ -98,6 +98,33 @@ func (n *Network) Prove(known uint32) *ProvenRegistry {
 	return &ProvenRegistry{Header: r.proof.Header, Finality: r.proof.Finality, Amendments: r.amendments[known:]}
 }
 
+// RegistryFile is the name of a file that holds what Saved returns.
+const RegistryFile = "registry"
+
+const savedVersion = 1
+
+func (p *ProvenRegistry) codeSaved(c *codec.Coder) {
+	c.Version(savedVersion)
+	p.Code(c)
+}
+
+// Saved encodes all that n has learnt, with its proof. It returns nil if that is nothing.
+func (n *Network) Saved() []byte {
+	if p := n.Prove(0); p != nil {
+		return codec.Encode(codec.Func(p.codeSaved))
+	}
+	return nil
+}
+
+// Restore learns what Saved returned.
+func (n *Network) Restore(saved []byte) error {
+	p := new(ProvenRegistry)
+	if err := codec.Decode(saved, codec.Func(p.codeSaved)); err != nil {
+		return err
+	}
+	return n.Learn(p)
+}
+
 // Code implements codec.Value.
 func (f *FinalHeader) Code(c *codec.Coder) {
 	f.Header.Code(c)

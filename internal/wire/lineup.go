@@ -192,6 +192,12 @@ func (r *roster) seatAt(address string) (seat NodeID, found bool) {
 
 func (n *Network) lineup() *lineup { return n.roster.Load().lineup }
 
+// EverListed reports whether a key has, or once had, a seat.
+func (n *Network) EverListed(key sig.PublicKey) bool {
+	r := n.roster.Load()
+	return r.lineup.everListed(key) || slices.ContainsFunc(r.chains, func(e *entry) bool { return e.everListed(key) })
+}
+
 // LineupRevision counts the changes of seats and admins.
 func (n *Network) LineupRevision() uint32 { return n.lineup().revision }
 
