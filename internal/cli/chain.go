@@ -29,7 +29,7 @@ func chainCommand() *cobra.Command {
 	cmd.AddCommand(
 		chainNewCommand(), chainRunCommand(), chainListCommand(), chainRegisterCommand(), chainSetCommand(),
 		chainUpgradeCommand(), chainReplaceCommand(), chainNewExecutorCommand(),
-		signCommand("chain", "tickets"), submitCommand("chain", "tickets"),
+		signChangeCommand("chain", "tickets"), submitChangeCommand("chain", "tickets"),
 	)
 	return cmd
 }

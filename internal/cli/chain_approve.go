@@ -174,8 +174,8 @@ func readChange(n *wire.Network, path string) (*wire.SignedChange, error) {
 	return change, nil
 }
 
-// signCommand and submitCommand serve under a parent command, whose example is of a subject.
-func signCommand(parent, subject string) *cobra.Command {
+// signChangeCommand and submitChangeCommand serve under a parent command, whose example is of a subject.
+func signChangeCommand(parent, subject string) *cobra.Command {
 	var a approval
 	cmd := Online(&cobra.Command{
 		Use:     "sign FILE",
@@ -197,7 +197,7 @@ func signCommand(parent, subject string) *cobra.Command {
 	return cmd
 }
 
-func submitCommand(parent, subject string) *cobra.Command {
+func submitChangeCommand(parent, subject string) *cobra.Command {
 	return Online(&cobra.Command{
 		Use:     "submit FILE",
 		Short:   "Send a change that --out wrote, and wait until the log has it",

@@ -26,7 +26,8 @@ func memberCommand() *cobra.Command {
 	}
 	cmd.AddCommand(
 		memberListCommand(), memberReplaceCommand(), memberAddCommand(), memberRemoveCommand(), memberSetCommand(),
-		memberNewKeyCommand(), memberAdminsCommand(), signCommand("member", "storage"), submitCommand("member", "storage"),
+		memberNewKeyCommand(), memberAdminsCommand(),
+		signChangeCommand("member", "storage"), submitChangeCommand("member", "storage"),
 	)
 	return cmd
 }
@@ -278,7 +279,7 @@ func memberAdminsCommand() *cobra.Command {
 		}
 		c.Admins = &wire.Admins{Threshold: uint8(threshold), Keys: make([]sig.PublicKey, len(args)-1)}
 		for i := 0; i < len(c.Admins.Keys) && err == nil; i++ {
-			c.Admins.Keys[i], err = in.Account(args[i+1])
+			c.Admins.Keys[i], err = in.keys.account(args[i+1])
 		}
 		return err
 	})

@@ -56,6 +56,7 @@ func newOperator(t *testing.T) *operator {
 	for name, key := range admins {
 		require.NoError(t, layout.WriteKey(LocalKeyPath(dir, name), key))
 	}
+	require.NoError(t, os.WriteFile(localMarkPath(dir), []byte(net.Network.ID.String()), 0o600)) // as "up" does
 	t.Cleanup(net.Kill)
 	require.NoError(t, net.Start())
 	require.NoError(t, net.WaitReady(t.Context()))
@@ -133,11 +134,13 @@ func (o *operator) load(c *client.Client) (stop func() []*client.Outcome) {
 		outcomes []*client.Outcome
 		failures []error
 	)
+	payer := o.payer.Public()
 	draft := client.Draft{Legs: []client.Leg{
-		{Chain: "left", Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: 2, Amount: 1}}}},
-		{Chain: "right", Method: bank.CallReceive, Args: bank.Flow{Receive: []bank.Remittance{{Chain: 1, Amount: 1}}}},
+		{Chain: "left", Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: 2, To: payer, Amount: 1}}}},
+		{Chain: "right", Method: bank.CallReceive, Args: bank.Flow{Receive: []bank.Remittance{{Chain: 1, To: payer, Amount: 1}}}},
 	}}
-	draft.Messages = []client.Message{bank.Message(1, 2, 1)}
+	message := bank.Message(1, 2, bank.Payment{To: payer, Amount: 1})
+	draft.Messages = []client.Message{{From: "left", To: "right", Data: message.Data}}
 	for range 4 {
 		senders.Go(func() {
 			for ctx.Err() == nil {
