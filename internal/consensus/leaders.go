@@ -29,6 +29,7 @@ type leaders struct {
 	faults   int
 	lengths  []time.Duration // of recent views, oldest first
 	median   time.Duration
+	voting   time.Duration // from the proposal to the notarization in the last view, which the median is slow to show
 	reach    time.Duration // the round trip to a quorum
 	timeouts int           // since the last finalization
 	backoff  int           // doublings of the timeout

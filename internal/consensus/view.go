@@ -165,8 +165,8 @@ func (e *Engine) watch(r *round, now time.Time) {
 		}
 	case r.verdict == checking || (notarize.own != nil && notarize.released.IsZero()):
 		// A busy processor or disk is no fault of the leader's, and would hold up the vote to nullify just as long.
-	case e.reached(now, latest(r.proposedAt, notarize.grew, e.entered).Add(2*timeout)):
-		// While votes trickle in, the voters are slow and the leader is not.
+	case e.reached(now, latest(r.proposedAt, notarize.grew, e.entered).Add(2*timeout+min(e.leaders.voting, 2*timeout))):
+		// While votes trickle in, or if they were slow last time, the voters are slow and the leader is not.
 		reason, r.blamed = "timeout", true
 	}
 	if reason == "" {
@@ -188,7 +188,8 @@ func (e *Engine) judgeNotarized(view wire.View) {
 		return
 	}
 	late := max(r.proposedAt.Sub(r.due), 0)
-	e.leaders.measured(now.Sub(latest(r.proposedAt, e.entered)) + late)
+	e.leaders.voting = now.Sub(latest(r.proposedAt, e.entered))
+	e.leaders.measured(e.leaders.voting + late)
 	if r.polls[wire.Nullify].decision == nil {
 		e.leaders.led(r.leader, late, now)
 	}
