@@ -154,7 +154,7 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	a.run(2, "chain new Tickets")
 	a.run(0, "chain new tickets")
 	a.run(1, "chain new tickets")
-	tests := exec.CommandContext(t.Context(), "go", "test", "-trimpath", "./...")
+	tests := exec.CommandContext(t.Context(), "go", "test", "./...")
 	tests.Dir = filepath.Join(a.dir, "tickets")
 	out, err := tests.CombinedOutput()
 	require.NoError(t, err, "%s", out)

@@ -54,7 +54,8 @@ func (s *source) build(in *Invocation, name, into string) (string, error) {
 		return "", badInput(`%s has no Go program: run "harborline chain new %s", or use --module`, folder, name)
 	}
 	in.note("Building %s.", folder)
-	build := exec.CommandContext(in.ctx, "go", "build", "-buildvcs=false", "-trimpath", "-o", program, ".")
+	// Without -trimpath it shares the build cache with the author's "go test".
+	build := exec.CommandContext(in.ctx, "go", "build", "-buildvcs=false", "-o", program, ".")
 	build.Dir = folder
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building %s: %w\n%s", folder, err, bytes.TrimSpace(output))

@@ -30,7 +30,7 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the tutorial builds Harborline and a chain twice, which -short leaves out")
 	}
-	for _, tool := range []string{"node", "npm", "git", "bash"} {
+	for _, tool := range []string{"node", "npm", "git", "bash", "curl"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("the tutorial needs %s, which is not installed", tool)
 		}
@@ -39,6 +39,11 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	require.NoError(t, err)
 	page, err := os.ReadFile(filepath.Join(root, "docs", "tutorial.md"))
 	require.NoError(t, err)
+	api, err := os.ReadFile(filepath.Join(root, "docs", "api.md"))
+	require.NoError(t, err)
+	_, byHand, _ := strings.Cut(string(api), "## With curl and grpcurl")
+	byHand, _, _ = strings.Cut(byHand, "\n## ")
+	require.Contains(t, byHand, "curl -s")
 	dependOnSources(t, root)
 
 	// The repository is made afresh, so that it has the working tree and not the last commit.
@@ -59,6 +64,7 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 			}
 			r.run(publish)
 			r.follow(string(page), way)
+			r.follow(byHand, way)
 		})
 	}
 }
@@ -104,6 +110,12 @@ func (r *reader) follow(page, way string) {
 			r.start(body)
 		case mode == "" || mode == way:
 			r.run(body)
+		case mode == "grpcurl":
+			if _, err := exec.LookPath(mode); err == nil {
+				r.run(body)
+			} else {
+				r.t.Log("grpcurl is not installed, so its example is left out")
+			}
 		default:
 			require.Contains(r.t, []string{"archive", "clone"}, mode)
 		}

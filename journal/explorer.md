@@ -1,0 +1,26 @@
+# An explorer that costs the same for any number of viewers
+
+**Problem.** The explorer runs inside the gateway, which is on every submission's path. Anyone can open it.
+
+| option | verdict (reasoned, not built) |
+|---|---|
+| an indexer with a database | a fifth role, which would have to read 50 MB a second |
+| push each slot to each page | work for each viewer and slot |
+| **fixed buffers in the gateway; one shared overview a second; the gateway sets the pace** | chosen |
+
+A bundle's page is put together on demand from outcomes, the log's verdicts and storage, so nothing is indexed. The
+price is that an account's history is only what this gateway saw lately, and that searches must be rationed.
+
+**Measured.** `peak.toml`, with windows of 6 s that alternate between no viewer and 1,000 on one gateway, of which 20
+search every second. Latencies are that gateway's bundles, the median of each window's seconds.
+
+| viewers | gateway CPU, cores | p50 ms | p99 ms |
+|---|---|---|---|
+| none | 0.66, 0.69, 0.73 | 94, 70, 55 | 205, 139, 94 |
+| 1,000 | 0.73, 0.74, 0.85 | 70, 94, 59 | 119, 156, 111 |
+
+They cost under a tenth of a core on average. Other work overloaded the machine, so only a large change in latency
+would have shown.
+
+The pages are plain modules with no build step, so `go build` is all that is needed. They make DOM nodes and never
+markup, and their content security policy forbids turning a string into markup, so a slip would throw.
