@@ -28,6 +28,9 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (Store, error) {
 			log.Error("a store is corrupt", "file", info.Path, "error", info.Details)
 		}},
 	}
+	// The default scheduler wakes ten times a second to see if more compactions may run at once. Here that number is
+	// fixed, and the end of one compaction starts the next.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(dir, options)
 	if err != nil {
