@@ -31,6 +31,7 @@ type parcel struct {
 	root   sig.Hash // zero in a hint that is not opened
 
 	opened  bool // it has been split into entries
+	excused bool // its entries are only decoded, and the peers have yet to say that they are well formed
 	pieces  int  // of entries that are still to be checked
 	entries []resolve.Entry
 	app     *app.Application // decodes their calls
@@ -41,7 +42,7 @@ type parcel struct {
 	held, touched bool
 }
 
-func (p *parcel) checked() bool { return p.opened && p.pieces == 0 }
+func (p *parcel) checked() bool { return p.opened && p.pieces == 0 && !p.excused }
 
 // piece is some of a parcel's entries. Checking it clears those that are not well formed.
 type piece struct {
@@ -56,6 +57,7 @@ type checker struct {
 	metrics *metrics
 	coded   func(*parcel) // a hint has its root
 	changed func()
+	excuses excuses
 
 	closed      []*parcel
 	closedBytes int
@@ -100,31 +102,52 @@ func (c *checker) startGroup() {
 	group := slices.Clone(c.closed[:count])
 	c.closed, c.closedBytes = slices.Delete(c.closed, 0, count), c.closedBytes-bytes
 	application, coding := c.app, c.cfg.Network.Coding()
-	roots, entries := make([]sig.Hash, count), make([][]resolve.Entry, count)
+	committee, welcome := c.excuses.peers(), c.excuses.welcome()
+	found := make([]struct {
+		root    sig.Hash
+		entries []resolve.Entry
+		excused bool
+	}, count)
 	c.cfg.Work(func() {
 		first := make([][]resolve.Entry, count)
 		for i, p := range group {
-			if roots[i] = p.root; p.root == (sig.Hash{}) {
-				roots[i] = dispersal.SectionRoot(coding, p.data)
+			f := &found[i]
+			// Only a push is excused. The peers may have been through a fetched section long ago.
+			if f.root, f.entries = p.root, split(p.data); p.root == (sig.Hash{}) {
+				f.root = dispersal.SectionRoot(coding, p.data)
+				f.excused = welcome && excusedFrom(f.root, len(f.entries), committee, c.cfg.Self.Index)
 			}
-			entries[i] = split(p.data)
-			first[i] = entries[i][:pieceOf(entries[i])]
+			if f.excused {
+				decode(application, f.entries)
+			} else {
+				first[i] = f.entries[:pieceOf(f.entries)]
+			}
 		}
 		c.check(application, first...)
 	}, func() {
 		for i, p := range group {
-			p.data, p.root, p.entries, p.app, p.opened = nil, roots[i], entries[i], application, true
-			p.coding = coding
-			size := pieceOf(p.entries)
-			for rest := range slices.Chunk(p.entries[size:], max(size, 1)) {
-				c.pieces, p.pieces = append(c.pieces, piece{p, rest}), p.pieces+1
+			f := &found[i]
+			p.data, p.root, p.entries, p.app, p.coding, p.opened = nil, f.root, f.entries, application, coding, true
+			if p.excused = f.excused; !p.excused {
+				c.addPieces(p, pieceOf(p.entries))
+				c.finish(p)
 			}
-			c.finish(p)
 			c.coded(p)
 		}
 		c.running--
 		c.changed()
 	})
+}
+
+func (c *checker) addPieces(p *parcel, from int) {
+	for rest := range slices.Chunk(p.entries[from:], max(pieceOf(p.entries), 1)) {
+		c.pieces, p.pieces = append(c.pieces, piece{p, rest}), p.pieces+1
+	}
+}
+
+func (c *checker) checkAfterAll(p *parcel) {
+	p.excused = false
+	c.addPieces(p, 0)
 }
 
 // pieceOf is the size of a section's pieces. They are equal, since a short batch of signatures is dear.
@@ -139,6 +162,8 @@ func (c *checker) finish(p *parcel) {
 		p.entries = slices.DeleteFunc(p.entries, func(e resolve.Entry) bool { return e.Entry == nil })
 		if len(p.entries) < all {
 			c.metrics.malformed.Add(float64(all - len(p.entries)))
+		} else {
+			c.excuses.tell(p)
 		}
 	}
 }
@@ -150,6 +175,14 @@ func split(section []byte) []resolve.Entry {
 		entries[i].Entry = &decoded[i]
 	}
 	return entries
+}
+
+// decode gives each entry its id and call, without checking it.
+func decode(application *app.Application, entries []resolve.Entry) {
+	for i := range entries {
+		e := &entries[i]
+		e.ID, e.Call = e.Header.ID(), application.DecodeCall(e.Leg.Method, e.Leg.Args)
+	}
 }
 
 // check gives each well-formed entry its id and decoded call, and clears the others.

@@ -9,8 +9,9 @@
 //
 // What an executor signs is a function of the log alone. Pushes, timing, restarts and snapshots decide only when it
 // signs, and which slots with empty slices it hears of. So it signs without waiting for its disk, and after a crash
-// at worst signs the same bytes again. It trusts the sequencers' and the storage nodes' quorums, and for a snapshot
-// a quorum of its own chain's executors. It trusts no gateway and no single peer, and checks its own disk.
+// at worst signs the same bytes again. It trusts the sequencers' and the storage nodes' quorums, and a quorum of its
+// own chain's executors for a snapshot or for a section's signatures. It trusts no gateway and no single peer, and
+// checks its own disk.
 package executor
 
 import (
@@ -162,6 +163,10 @@ func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 	case *wire.SignedRoot:
 		e.vouch(from.Index, m)
 		e.hearRoot(from.Index, m)
+	case *wire.WellFormed:
+		if e.inbox.excuses.hear(from.Index, m.Root) {
+			e.advance()
+		}
 	case *wire.AskSignedRoot:
 		if mark, ok := e.markAt(m.Slot); ok {
 			e.Send(e.signRoot(wire.SlotRoot{Slot: m.Slot, Root: mark.Root}), from)

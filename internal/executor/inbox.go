@@ -71,6 +71,7 @@ func newInbox(cfg node.Config, a *app.Application, f *retrieval.Fetcher, m *metr
 		byLength: map[uint32][]*parcel{}, byRoot: map[sig.Hash]*parcel{},
 	}
 	in.checker = checker{cfg: cfg, app: a, metrics: m, coded: in.index, changed: changed}
+	in.excuses = excuses{cfg: cfg, metrics: m}
 	return in
 }
 
@@ -96,7 +97,7 @@ func (in *inbox) release(sections []*section) {
 		if s.gone = true; s.fetch != nil {
 			s.fetch.Cancel()
 		}
-		if s.ready() {
+		if s.parcel != nil && (s.ready() || s.parcel.excused) {
 			s.parcel.entries = nil // the list of hints may still point at it
 		}
 	}
@@ -161,7 +162,7 @@ func (in *inbox) unhold(p *parcel) {
 }
 
 func (in *inbox) drop(p *parcel) {
-	if in.unhold(p); p.checked() {
+	if in.unhold(p); p.checked() || p.excused {
 		p.entries = nil
 	}
 	in.metrics.pushesDropped.Inc()

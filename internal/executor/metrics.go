@@ -16,6 +16,7 @@ type metrics struct {
 	pushed, fetched, invalid, pushesDropped, malformed, outcomes, runs, rollbacks, panics prometheus.Counter
 	resends, readsRefused, lookupsDropped, savedBytes, rebuilds                           prometheus.Counter
 	dissents, snapshots, snapshotsFailed, backfilled, runsRefused                         prometheus.Counter
+	excused, excusesMissed                                                                prometheus.Counter
 	refusals                                                                              *prometheus.CounterVec
 
 	counted     resolve.Stats // what the counters have been told
@@ -50,6 +51,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		invalid:          counter("sections_invalid", "Ordered sections that failed the recoding check."),
 		pushesDropped:    counter("pushes_dropped", "Pushes that did not fit, were repeated or were never ordered."),
 		malformed:        counter("malformed_entries", "Entries that were not well formed."),
+		excused:          counter("excused_entries", "Entries that a quorum of peers checked in this replica's place."),
+		excusesMissed:    counter("excuses_missed", "Times that the peers were late, and this replica checked after all."),
 		outcomes:         counter("outcomes", "Submissions that became final."),
 		runs:             counter("runs", "Runs of calls, repeats included."),
 		rollbacks:        counter("rollbacks", "Missed reports, after which unconfirmed work ran again."),

@@ -128,6 +128,7 @@ func (e *executor) runNext() bool {
 		return true
 	}
 	e.slot = q.Slot - 1
+	e.awaitPeers()
 	for _, s := range q.sections {
 		if !s.ready() {
 			return false

@@ -26,7 +26,7 @@ func (r *run) castCrook(seat wire.NodeID) {
 }
 
 func (c *crook) take(s *submission) {
-	pick(c.run, c.miscode, c.split, c.garble, c.replay)(s)
+	pick(c.run, c.miscode, c.split, c.garble, c.replay, c.smuggle)(s)
 }
 
 // later does something at any moment up to the calm.
@@ -80,6 +80,32 @@ func (c *crook) garble(s *submission) {
 	leg := &body.Legs[at]
 	pick(c.run, func() { leg.Signature[0]++ }, func() { leg.Args = []byte("[]") }, func() { leg.Method = string(make([]byte, 99)) })()
 	c.order("garbles", sections(&body), nil)
+}
+
+// smuggle repeats legs until their sections are large enough for replicas to check them in each other's place: first
+// sound ones, and then one with a broken signature. Each size has another root, and so other replicas to check it.
+func (c *crook) smuggle(s *submission) {
+	repeat := func(body *wire.Submission) {
+		for copies := 10; copies < 13; copies++ {
+			list := sections(body)
+			for i := range list {
+				list[i].Data = slices.Repeat(list[i].Data, copies)
+				c.machine.Send(&wire.Push{Section: list[i].Data}, c.Network.Executors(list[i].Chain).Nodes...)
+			}
+			c.order("smuggles", list, nil)
+		}
+	}
+	body, at := wire.Submission{Header: s.Header, Legs: slices.Clone(s.Legs)}, c.Rand.IntN(len(s.Legs))
+	s.spoil(s.Header.Legs[at].Chain)
+	body.Legs[at].Signature[0]++
+	c.After(50*ms, func() { repeat(&body) })
+	for _, old := range slices.Backward(c.traffic.submissions) {
+		if old != s && slices.Contains(old.Header.Chains(), s.Header.Legs[at].Chain) {
+			old.replayed, old.sound = true, old.Header.Chains()
+			repeat(old.Submission)
+			return
+		}
+	}
 }
 
 // miscode commits to shards that are no codeword. Any choice without the last would decode to the true section.

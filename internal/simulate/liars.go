@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -243,10 +244,17 @@ func (r *run) garbler(seat wire.NodeID) {
 	}})
 }
 
-// perjurer is an executor that signs the opposite of what happened.
+// perjurer is an executor that signs the opposite of what happened, and calls every pushed section well formed.
 func (r *run) perjurer(seat wire.NodeID) {
 	n, key, rate := r.Network, sim.Key(seat), pick(r, 0.3, 1)
-	r.add(seat, &liar{says: func(_, _ *sim.Node, m wire.Message) wire.Message {
+	approve := func(_ *sim.Node, m wire.Message) bool {
+		if push, ok := m.(*wire.Push); ok && r.lie("perjurer approves a section", 1) {
+			word := &wire.WellFormed{Root: dispersal.SectionRoot(n.Coding(), push.Section)}
+			r.After(0, func() { r.Node(seat).Send(word, n.Executors(seat.Chain).Nodes...) })
+		}
+		return false
+	}
+	r.add(seat, &liar{ignores: approve, says: func(_, _ *sim.Node, m wire.Message) wire.Message {
 		if !r.lie("perjurer", rate) {
 			return m
 		}

@@ -21,8 +21,8 @@ func expected() []string {
 		"clock", "crash", "ambush", "power cut", "dropped write", "torn write", "wipe", "rewind", "rot", "failed sync",
 		"full disk", "registry change", "executor replaced")
 	add("lie/", "twins propose two blocks", "censor", "post-dater", "misinformer", "dawdler", "discarder", "garbler",
-		"perjurer", "forger is late", "forger says no", "forger misnames a bundle", "forger equivocates",
-		"crook miscodes", "crook splits", "crook garbles", "crook replays")
+		"perjurer", "perjurer approves a section", "forger is late", "forger says no", "forger misnames a bundle",
+		"forger equivocates", "crook miscodes", "crook splits", "crook garbles", "crook replays", "crook smuggles")
 	add("outcome/", "committed", "committed by a deciding leg", "failed", "timeout", "lagging", "conflict", "no_hold",
 		"expired")
 	add("path/", "missed report", "lag flag", "leader skipped", "sequencer caught up", "shards repaired", "lane given up")

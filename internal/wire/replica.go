@@ -8,7 +8,7 @@ import (
 // The messages between the executors of one chain. Their kinds are 80 to 99.
 var replicaMessages = kinds{
 	80: of[SignedRoot], 81: of[AskSignedRoot], 82: of[AskSnapshot], 83: of[Snapshot],
-	84: of[AskSnapshotPart], 85: of[SnapshotPart], 86: of[AskRecords], 87: of[Records],
+	84: of[AskSnapshotPart], 85: of[SnapshotPart], 86: of[AskRecords], 87: of[Records], 88: of[WellFormed],
 }
 
 // SignedRoot is the sender's word for its chain's root after a slot.
@@ -24,6 +24,9 @@ func RootDigest(n *Network, chain ChainID, root SlotRoot) sig.Hash {
 		root.Code(c)
 	}))
 }
+
+// WellFormed says that the sender has itself checked every entry of the section with this root, and all are.
+type WellFormed struct{ Root sig.Hash }
 
 // AskSignedRoot asks for the SignedRoot of a slot. An executor that does not have that root stays silent.
 type AskSignedRoot struct{ Slot Slot }
@@ -86,6 +89,9 @@ func (r *SignedRoot) Code(c *codec.Coder) {
 	r.SlotRoot.Code(c)
 	r.Signature.Code(c)
 }
+
+// Code implements codec.Value.
+func (w *WellFormed) Code(c *codec.Coder) { w.Root.Code(c) }
 
 // Code implements codec.Value.
 func (a *AskSignedRoot) Code(c *codec.Coder) { codec.Uint(c, &a.Slot) }
