@@ -1,0 +1,97 @@
+package archive_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/archive"
+	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/node"
+)
+
+func open(ctx context.Context, t *testing.T, s archive.Settings) node.Archive {
+	a, err := s.Open(ctx, t.TempDir(), "net/storage-0")
+	require.NoError(t, err)
+	return a.Archive
+}
+
+func section(data []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
+}
+
+func keepsItsContract(t *testing.T, a node.Archive) {
+	data := make([]byte, 9<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	require.NoError(t, a.Put("log/1", section([]byte("a first try"))))
+	require.NoError(t, a.Put("log/1", section(data)))
+	for _, span := range [][2]int{{0, len(data)}, {5, 1}, {len(data) - 3, 10}, {len(data), 10}} {
+		got, err := a.Get("log/1", int64(span[0]), span[1])
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(data[span[0]:min(span[0]+span[1], len(data))], got), "%v", span)
+	}
+	_, err := a.Get("log/2", 0, 1)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+// isOutOfReach requires that an archive fails without saying that a file is missing.
+func isOutOfReach(t *testing.T, a node.Archive) {
+	_, err := a.Get("log/1", 0, 1)
+	require.Error(t, err)
+	require.NotErrorIs(t, err, fs.ErrNotExist)
+	require.Error(t, a.Put("log/3", section([]byte("x"))))
+}
+
+func TestFolder(t *testing.T) {
+	dir := t.TempDir()
+	keepsItsContract(t, open(t.Context(), t, archive.Settings{Folder: dir}))
+	isOutOfReach(t, open(t.Context(), t, archive.Settings{Folder: filepath.Join(dir, "not mounted")}))
+}
+
+func TestBucket(t *testing.T) {
+	t.Parallel()
+	s, server := archive.StartServer(t, localnet.PortsFree)
+	keepsItsContract(t, open(t.Context(), t, s))
+
+	wrongKey := s
+	wrongKey.Credentials = filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.WriteFile(wrongKey.Credentials, []byte("test-id:wrong"), 0o600))
+	isOutOfReach(t, open(t.Context(), t, wrongKey))
+
+	require.NoError(t, server.Signal(syscall.SIGSTOP))
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	isOutOfReach(t, open(ctx, t, s))
+}
+
+func TestWrongSettingsAreNamed(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "empty"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "public"), []byte("a:b"), 0o600))
+	require.NoError(t, os.Chmod(filepath.Join(dir, "public"), 0o644))
+	const at = "http://127.0.0.1:1"
+	for want, s := range map[string]archive.Settings{
+		"either folder":       {},
+		"set either":          {Folder: dir, Bucket: "b"},
+		"archive.folder":      {Folder: "relative"},
+		"archive.endpoint":    {Bucket: "b", Credentials: "public"},
+		"archive.bucket":      {Endpoint: at},
+		"archive.credentials": {Endpoint: at, Bucket: "b"},
+		"chmod 600":           {Endpoint: at, Bucket: "b", Credentials: "public"},
+		"must hold":           {Endpoint: at, Bucket: "b", Credentials: "empty"},
+		"archive.keep":        {Folder: dir, Keep: "9999999999TiB"},
+		"archive.segment":     {Folder: dir, Segment: "2GiB"},
+	} {
+		_, err := s.Open(t.Context(), dir, "")
+		require.ErrorContains(t, err, want)
+	}
+}
