@@ -78,7 +78,7 @@ func (e *executor) takeRecords(from wire.NodeID, m *wire.Records) {
 	if b.asked == nil || from.Index != b.peer || m.AskRecords != *b.asked {
 		return
 	}
-	if len(m.Data) == 0 || (m.More && len(m.Data) != runPartBytes) || len(b.run)+len(m.Data) > maxSnapshotBytes {
+	if len(m.Data) == 0 || (m.More && len(m.Data) != runPartBytes) || len(b.run)+len(m.Data) > maxUnvouchedBytes {
 		e.failRun()
 		return
 	}

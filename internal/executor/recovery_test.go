@@ -62,9 +62,17 @@ func TestSnapshotIsCheckedAgainstSignedRoots(t *testing.T) {
 	w.Run(7 * time.Second)
 
 	var liar *sim.Node
+	boasters := 1 // offer a terabyte; the others are silent
 	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
 		if to == late && from.ID.Role == wire.RoleStorage {
 			return nil
+		}
+		if offer, ok := m.(*wire.Snapshot); ok {
+			large := *offer
+			if large.Bytes = 1 << 40; int(from.ID.Index) >= boasters {
+				return nil
+			}
+			return &large
 		}
 		if part, ok := m.(*wire.SnapshotPart); ok && part.Index > 0 && (liar == nil || liar == from) {
 			liar = from
@@ -75,6 +83,9 @@ func TestSnapshotIsCheckedAgainstSignedRoots(t *testing.T) {
 		return m
 	}
 	require.NoError(t, late.Start())
+	w.Run(3 * time.Second)
+	require.Nil(t, liar, "one peer's word must not start a download of any size")
+	boasters = 2
 	require.True(t, w.RunUntil(20*time.Second, late.Core.Ready))
 	require.EqualValues(t, 1, w.metric(late, "snapshots_failed_total"))
 	require.EqualValues(t, 1, w.metric(late, "snapshots_total"))

@@ -145,6 +145,10 @@ func (o origin) fromParts(root wire.SlotRoot, count int, read func(index int) ([
 	if err != nil {
 		return nil, err
 	}
+	return o.fromImage(root, image)
+}
+
+func (o origin) fromImage(root wire.SlotRoot, image *checkpoint.Image) (*replica, error) {
 	chain, err := resolve.Restore(o.rules, root.Slot, image.Head.Chain, image.IDs)
 	if err != nil {
 		return nil, err

@@ -11,11 +11,11 @@ import (
 const (
 	// minSaving is the least effort that a snapshot must save, since the outcomes before it must be fetched too.
 	minSaving = 1_000_000
-	// maxSnapshotBytes and maxSnapshotParts bound what a peer can make an executor hold. A larger state comes from
-	// the log.
-	maxSnapshotBytes = 2 << 30
-	maxSnapshotParts = 1 << 16
-	partsInFlight    = 8
+	// maxUnvouchedBytes bounds what a lying peer can make an executor hold. A larger snapshot is fetched only if an
+	// honest peer's is known to be as large.
+	maxUnvouchedBytes = 2 << 30
+	// partsInFlight are asked for or being loaded at once. Only those are in memory beside the state.
+	partsInFlight = 8
 	// A transfer asks again for what is missing every askEvery, and ends after maxSilences of them in a row
 	// without progress.
 	askEvery    = 500 * time.Millisecond
@@ -34,6 +34,8 @@ type offer struct {
 	reading int
 	// shunnedAt is when a snapshot from that peer last failed.
 	shunnedAt time.Time
+	// theirBytes is the size of the snapshot that the peer last offered.
+	theirBytes uint64
 }
 
 func (e *executor) offerSnapshot(to wire.NodeID) {
@@ -87,10 +89,12 @@ type download struct {
 	claims []*wire.SignedRoot // by executor, with their signatures checked
 	root   *wire.SlotRoot     // once a quorum signed it
 
-	parts          [][]byte
-	next, received int // parts asked for, and here
-	bytes          uint64
-	silences       int
+	image        *checkpoint.Image // belongs to the Work, while loading
+	loading      bool
+	parts        map[uint32][]byte // here, and not yet loaded
+	next, loaded uint32            // parts asked for, and in the image
+	bytes        uint64
+	silences     int
 }
 
 func (e *executor) lookForSnapshot() {
@@ -102,23 +106,38 @@ func (e *executor) lookForSnapshot() {
 
 func (e *executor) considerSnapshot(from wire.NodeID, m *wire.Snapshot) {
 	t := &e.transfer
+	e.peers.byIndex[from.Index].offer.theirBytes = m.Bytes
 	quicker := m.Slot > e.slot && m.Effort > e.effort+minSaving && m.Effort-e.effort-minSaving > m.LoadEffort
 	if t.active != nil || t.loaded != nil || !quicker || !e.behind() ||
-		m.Bytes > maxSnapshotBytes || m.Parts == 0 || m.Parts > maxSnapshotParts ||
+		!e.plausible(m.Bytes) || m.Parts == 0 ||
 		e.Now().Sub(e.peers.byIndex[from.Index].offer.shunnedAt) < shunFor {
 		return
 	}
 	t.active = &download{
-		from: from, offer: *m, claims: make([]*wire.SignedRoot, e.committee().Size()), parts: make([][]byte, m.Parts),
+		from: from, offer: *m, claims: make([]*wire.SignedRoot, e.committee().Size()),
+		image: checkpoint.NewImage(e.origin.genesisTable), parts: map[uint32][]byte{},
 	}
 	e.retry(t.active)
 }
 
+// plausible reports whether a snapshot is small, or more peers offer as much than can be lying.
+func (e *executor) plausible(bytes uint64) bool {
+	vouching := 0
+	for i := range e.peers.byIndex {
+		if e.peers.byIndex[i].offer.theirBytes >= bytes {
+			vouching++
+		}
+	}
+	return bytes <= maxUnvouchedBytes || vouching > e.committee().Faults()
+}
+
 func (e *executor) retry(d *download) {
-	if e.transfer.active != d || d.received == len(d.parts) {
+	if e.transfer.active != d {
 		return
 	}
-	if d.silences++; d.silences > maxSilences {
+	if d.silences++; d.loading {
+		d.silences = 0
+	} else if d.silences > maxSilences {
 		e.abandon(d, errors.New("its parts, or a quorum's signatures of its root, did not come"))
 		return
 	}
@@ -129,9 +148,9 @@ func (e *executor) retry(d *download) {
 	if d.root == nil {
 		e.Send(&wire.AskSignedRoot{Slot: d.offer.Slot}, e.committee().Nodes...)
 	}
-	for i := range d.next {
+	for i := d.loaded; i < d.next; i++ {
 		if d.parts[i] == nil {
-			e.Send(&wire.AskSnapshotPart{Slot: d.offer.Slot, Index: uint32(i)}, d.from)
+			e.Send(&wire.AskSnapshotPart{Slot: d.offer.Slot, Index: i}, d.from)
 		}
 	}
 	e.After(askEvery, func() { e.retry(d) })
@@ -163,35 +182,62 @@ func (e *executor) vouch(index uint8, m *wire.SignedRoot) {
 }
 
 func (e *executor) askParts(d *download) {
-	for ; d.next < min(len(d.parts), d.received+partsInFlight); d.next++ {
-		e.Send(&wire.AskSnapshotPart{Slot: d.offer.Slot, Index: uint32(d.next)}, d.from)
+	for ; d.next < min(d.offer.Parts, d.loaded+partsInFlight); d.next++ {
+		e.Send(&wire.AskSnapshotPart{Slot: d.offer.Slot, Index: d.next}, d.from)
 	}
 }
 
 func (e *executor) takePart(from wire.NodeID, m *wire.SnapshotPart) {
 	d := e.transfer.active
-	if d == nil || from != d.from || m.Slot != d.offer.Slot || int(m.Index) >= d.next || d.parts[m.Index] != nil {
+	if d == nil || from != d.from || m.Slot != d.offer.Slot ||
+		m.Index < d.loaded || m.Index >= d.next || d.parts[m.Index] != nil {
 		return
 	}
 	if d.bytes += uint64(len(m.Data)); len(m.Data) == 0 || d.bytes > d.offer.Bytes {
 		e.abandon(d, errors.New("its parts are not of the size that was offered"))
 		return
 	}
-	d.parts[m.Index], d.received, d.silences = m.Data, d.received+1, 0
-	if e.askParts(d); d.received < len(d.parts) {
+	d.parts[m.Index], d.silences = m.Data, 0
+	e.loadParts(d)
+}
+
+// loadParts adds the parts that are next to the image, and after the last checks it against the root.
+func (e *executor) loadParts(d *download) {
+	if d.loading || d.parts[d.loaded] == nil {
 		return
 	}
+	var parts [][]byte
+	end := d.loaded
+	for ; d.parts[end] != nil; end++ {
+		parts = append(parts, d.parts[end])
+	}
+	d.loading = true
 	var loaded *replica
 	var err error
 	e.Work(func() {
-		loaded, err = e.origin.fromParts(*d.root, len(d.parts), func(i int) ([]byte, error) { return d.parts[i], nil })
-	}, func() {
-		if err != nil {
-			e.abandon(d, err)
-			return
+		for i := 0; i < len(parts) && err == nil; i++ {
+			err = d.image.Add(parts[i])
 		}
-		e.transfer.active, e.transfer.loaded = nil, loaded
-		e.advance()
+		if err == nil && end == d.offer.Parts {
+			if err = d.image.Finish(); err == nil {
+				loaded, err = e.origin.fromImage(*d.root, d.image)
+			}
+		}
+	}, func() {
+		for d.loading = false; d.loaded < end; d.loaded++ {
+			delete(d.parts, d.loaded)
+		}
+		switch {
+		case e.transfer.active != d:
+		case err != nil:
+			e.abandon(d, err)
+		case loaded != nil:
+			e.transfer.active, e.transfer.loaded = nil, loaded
+			e.advance()
+		default:
+			e.askParts(d)
+			e.loadParts(d)
+		}
 	})
 }
 

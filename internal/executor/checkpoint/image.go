@@ -76,49 +76,66 @@ type Image struct {
 	Head  Head
 	Table *state.Table
 	IDs   []resolve.IDChunk
+
+	head    []byte
+	genesis func() (*state.Table, error)
 }
 
 var errPart = errors.New("the snapshot has a part that is empty, of an unknown kind or out of order")
 
-// Load builds an image from a snapshot's parts, which may be a liar's. It calls genesis if they are changes to that.
+// NewImage starts loading a snapshot. It calls genesis if the parts are changes to that.
+func NewImage(genesis func() (*state.Table, error)) *Image { return &Image{genesis: genesis} }
+
+// Add takes the next part, which may be a liar's.
+func (im *Image) Add(part []byte) error {
+	switch {
+	case len(part) == 0:
+		return errPart
+	case kind(part[0]) == kindHead && im.Table == nil:
+		im.head = append(im.head, part[1:]...)
+		return nil
+	}
+	if err := im.begin(); err != nil {
+		return err
+	}
+	return im.add(kind(part[0]), part[1:])
+}
+
+// Finish follows the last part.
+func (im *Image) Finish() error {
+	slices.SortStableFunc(im.IDs, byPlace)
+	return im.begin()
+}
+
+// Load builds an image from all of a snapshot's parts.
 func Load(count int, read func(index int) ([]byte, error), genesis func() (*state.Table, error)) (*Image, error) {
-	im := new(Image)
-	var head []byte
+	im := NewImage(genesis)
 	for i := range count {
 		part, err := read(i)
-		switch {
-		case err != nil:
-		case len(part) == 0:
-			err = errPart
-		case kind(part[0]) == kindHead && im.Table == nil:
-			head = append(head, part[1:]...)
-		default:
-			if err = im.begin(head, genesis); err == nil {
-				err = im.add(kind(part[0]), part[1:])
-			}
+		if err == nil {
+			err = im.Add(part)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	slices.SortStableFunc(im.IDs, byPlace)
-	return im, im.begin(head, genesis)
+	return im, im.Finish()
 }
 
 func byPlace(a, b resolve.IDChunk) int {
 	return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Offset, b.Offset))
 }
 
-func (im *Image) begin(head []byte, genesis func() (*state.Table, error)) (err error) {
+func (im *Image) begin() (err error) {
 	if im.Table != nil {
 		return nil
 	}
 	var onGenesis bool
-	if err := codec.Decode(head, im.Head.with(&onGenesis)); err != nil {
+	if err := codec.Decode(im.head, im.Head.with(&onGenesis)); err != nil {
 		return err
 	}
 	if im.Table = state.NewTable(); onGenesis {
-		im.Table, err = genesis()
+		im.Table, err = im.genesis()
 	}
 	return err
 }
