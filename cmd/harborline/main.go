@@ -33,6 +33,6 @@ func rootCommand() *cobra.Command {
 	}
 	root.SetOut(os.Stdout)
 	root.AddCommand(cli.Commands()...)
-	root.AddCommand(initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), daemon.Command())
+	root.AddCommand(daemon.Command())
 	return root
 }

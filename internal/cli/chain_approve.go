@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -145,16 +144,17 @@ func writeChange(in *Invocation, path string, change *wire.SignedChange) error {
 	})
 }
 
-func readChange(n *wire.Network, path string) (*wire.SignedChange, error) {
-	text, err := os.ReadFile(path)
+func readChange(in *Invocation, path string) (*wire.SignedChange, error) {
+	n := in.client.Network()
+	text, err := in.readText(path)
 	if err != nil {
-		return nil, badInput("%w", err)
+		return nil, err
 	}
 	var file changeFile
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&file); err != nil || file.Version != changeFileVersion {
-		return nil, badInput("%s: %w", path, errors.Join(errors.New("not a change of version 1"), err))
+	if err := decodeJSON(path, text, &file); err != nil { // which refuses a repeated key, so a signer reads what counts
+		return nil, err
+	} else if file.Version != changeFileVersion {
+		return nil, badInput("%s is not a change of version %d", path, changeFileVersion)
 	} else if file.Network != n.ID {
 		return nil, badInput("%s is for another network, %s", path, file.Network)
 	}
@@ -183,7 +183,7 @@ func signChangeCommand(parent, subject string) *cobra.Command {
 		Example: fmt.Sprintf("  harborline %s sign %s.change --key second-admin", parent, subject),
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
-		change, err := readChange(in.client.Network(), args[0])
+		change, err := readChange(in, args[0])
 		if err == nil {
 			err = a.unlock(in)
 		}
@@ -204,7 +204,7 @@ func submitChangeCommand(parent, subject string) *cobra.Command {
 		Example: fmt.Sprintf("  harborline %s submit %s.change", parent, subject),
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
-		change, err := readChange(in.client.Network(), args[0])
+		change, err := readChange(in, args[0])
 		if err != nil {
 			return err
 		}

@@ -14,13 +14,13 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// Commands returns the user's commands.
+// Commands returns every command but that of a node.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		upCommand(), demoCommand(), chainCommand(), memberCommand(),
 		statusCommand(), describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
 		showCommand(), signCommand(), sendCommand(), readCommand(), lookupCommand(), fetchCommand(), watchCommand(),
-		auditCommand(),
+		initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), auditCommand(),
 	}
 }
 

@@ -50,13 +50,22 @@ type Invocation struct {
 	described map[string]*app.Description
 }
 
-// Local gives a command the flags --json and --dir, and a body.
-func Local(cmd *cobra.Command, run func(in *Invocation, args []string) error) *cobra.Command {
+// plain gives a command the flag --json, and a body.
+func plain(cmd *cobra.Command, run func(in *Invocation, args []string) error) *cobra.Command {
 	in := &Invocation{described: map[string]*app.Description{}}
 	cmd.Flags().BoolVar(&in.JSON, "json", false, "print JSON")
-	cmd.Flags().StringVar(&in.Dir, "dir", "", "a local network's folder (default $"+envDir+", or the nearest "+LocalDir+")")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		in.ctx, in.cmd = cmd.Context(), cmd
+		return run(in, args)
+	}
+	return cmd
+}
+
+// Local is plain for a command that uses keys or a local network, with the flag --dir.
+func Local(cmd *cobra.Command, run func(in *Invocation, args []string) error) *cobra.Command {
+	dir := cmd.Flags().String("dir", "", "a local network's folder (default $"+envDir+", or the nearest "+LocalDir+")")
+	return plain(cmd, func(in *Invocation, args []string) error {
+		in.Dir = *dir
 		if err := in.locate(); err != nil {
 			return err
 		}
@@ -65,8 +74,7 @@ func Local(cmd *cobra.Command, run func(in *Invocation, args []string) error) *c
 			_ = in.client.Close()
 		}
 		return err
-	}
-	return cmd
+	})
 }
 
 // Online is Local for a command that talks to a network, which need not be on this machine.
@@ -92,15 +100,15 @@ func (in *Invocation) locate() (err error) {
 		in.genesis = cmp.Or(flag.Value.String(), os.Getenv(envGenesis))
 	}
 	if in.genesis == "" {
-		in.Dir = cmp.Or(in.Dir, DefaultDir())
+		in.Dir = cmp.Or(in.Dir, defaultDir())
 		in.genesis = filepath.Join(in.Dir, layout.GenesisFile)
 	}
 	in.keys, err = openKeyring(in.Dir)
 	return err
 }
 
-// DefaultDir is the local network's folder where no flag names one.
-func DefaultDir() string { return cmp.Or(os.Getenv(envDir), NearestDir()) }
+// defaultDir is the local network's folder where no flag names one.
+func defaultDir() string { return cmp.Or(os.Getenv(envDir), NearestDir()) }
 
 // NearestDir is the LocalDir that holds a network, in the working directory or above it. Without one it is LocalDir.
 func NearestDir() string {

@@ -75,7 +75,7 @@ func openKeyring(localDir string) (*keyring, error) {
 	if localDir == "" {
 		return k, nil
 	}
-	local, err := LocalKeys(localDir)
+	local, err := localKeys(localDir)
 	if err != nil {
 		return nil, err
 	}
@@ -90,9 +90,9 @@ func openKeyring(localDir string) (*keyring, error) {
 // localMarkPath holds the id of the one network on which a local network's keys may be used.
 func localMarkPath(dir string) string { return filepath.Join(dir, "keys", "network") }
 
-// LocalKeys returns the funded keys of the local network in dir, if there is one. It refuses keys that were made for
+// localKeys returns the funded keys of the local network in dir, if there is one. It refuses keys that were made for
 // another network, so that they cannot be brought to a real one.
-func LocalKeys(dir string) (map[string]*client.Key, error) {
+func localKeys(dir string) (map[string]*client.Key, error) {
 	keys, folder := map[string]*client.Key{}, filepath.Dir(localMarkPath(dir))
 	for _, name := range namesIn(folder, localSuffix) {
 		key, err := layout.ReadKey(LocalKeyPath(dir, name))

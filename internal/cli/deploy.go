@@ -1,8 +1,9 @@
-package main
+package cli
 
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -10,39 +11,39 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/internal/api/access"
-	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 )
 
 func initCommand() *cobra.Command {
-	return &cobra.Command{
+	return plain(&cobra.Command{
 		Use:     "init TOPOLOGY.toml FOLDER",
 		Short:   "Make a network's genesis and each node's folder from a topology file",
 		Example: "  harborline init topology.toml net",
 		Args:    cobra.ExactArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			topology, err := layout.ReadTopology(args[0])
-			if err != nil {
-				return err
-			}
-			if err := refuseLocalKeys(topology); err != nil {
-				return fmt.Errorf("%s: %w", args[0], err)
-			}
-			network, err := layout.Create(args[1], topology)
-			if err != nil {
-				return fmt.Errorf("creating the network of %s: %w", args[0], err)
-			}
-			cmd.Printf("Created network %s with %d nodes in %s.\n", network.ID, len(network.Nodes()), args[1])
-			return nil
-		},
-	}
+	}, func(in *Invocation, args []string) error {
+		topology, err := layout.ReadTopology(args[0])
+		if err != nil {
+			return err
+		}
+		if err := refuseLocalKeys(topology); err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		network, err := layout.Create(args[1], topology)
+		if err != nil {
+			return fmt.Errorf("creating the network of %s: %w", args[0], err)
+		}
+		nodes := len(network.Nodes())
+		return in.Print(map[string]any{"network": network.ID, "nodes": nodes, "folder": args[1]}, func(w io.Writer) {
+			fmt.Fprintf(w, "Created network %s with %d nodes in %s.\n", network.ID, nodes, args[1])
+		})
+	})
 }
 
 // refuseLocalKeys keeps out the accounts of the local network that the user's other commands would go to.
 func refuseLocalKeys(topology *layout.Topology) error {
-	dir := cli.DefaultDir()
-	keys, err := cli.LocalKeys(dir)
+	dir := defaultDir()
+	keys, err := localKeys(dir)
 	for _, name := range slices.Sorted(maps.Keys(keys)) {
 		if key := keys[name].Public(); topology.Mentions(key) {
 			return fmt.Errorf("%s is %s of the local network in %s, whose keys guard nothing: "+
@@ -55,32 +56,32 @@ func refuseLocalKeys(topology *layout.Topology) error {
 func keygenCommand() *cobra.Command {
 	var node layout.NewNode
 	var genesis, chainGenesis string
-	cmd := &cobra.Command{
+	cmd := plain(&cobra.Command{
 		Use:   "keygen FOLDER --address HOST:PORT",
 		Short: "Make one node's key and folder, and print the public half",
 		Long: "Make one node's key and folder. It prints KEY@HOST:PORT, for a topology file or a change of members.\n" +
 			"The private key never has to leave this machine.",
 		Example: "  harborline keygen net/nodes/storage-4 --address db3.example.com:7500",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			for _, file := range []struct {
-				path string
-				data *[]byte
-			}{{genesis, &node.Genesis}, {chainGenesis, &node.ChainGenesis}} {
-				if file.path == "" {
-					continue
-				}
-				if *file.data, err = os.ReadFile(file.path); err != nil {
-					return err
-				}
+	}, func(in *Invocation, args []string) (err error) {
+		for _, file := range []struct {
+			path string
+			data *[]byte
+		}{{genesis, &node.Genesis}, {chainGenesis, &node.ChainGenesis}} {
+			if file.path == "" {
+				continue
 			}
-			member, err := layout.CreateNode(args[0], node)
-			if err == nil {
-				cmd.Printf("%s@%s\n", member.Key, member.Address)
+			if *file.data, err = os.ReadFile(file.path); err != nil {
+				return err
 			}
+		}
+		member, err := layout.CreateNode(args[0], node)
+		if err != nil {
 			return err
-		},
-	}
+		}
+		text := fmt.Sprintf("%s@%s", member.Key, member.Address)
+		return in.Print(map[string]string{"member": text, "folder": args[0]}, func(w io.Writer) { fmt.Fprintln(w, text) })
+	})
 	flags := cmd.Flags()
 	flags.StringVar(&node.Address, "address", "", "where other nodes reach it; its metrics take the next port")
 	flags.StringVar(&node.URL, "url", "", "for a gateway, where clients reach it")
@@ -92,46 +93,48 @@ func keygenCommand() *cobra.Command {
 }
 
 func apiKeyCommand() *cobra.Command {
-	return &cobra.Command{
+	return plain(&cobra.Command{
 		Use:     "api-key NAME FILE",
 		Short:   "Make an API key in a file, and print the lines that let it into a gateway",
 		Example: "  harborline api-key shop shop.api-key >> net/nodes/gateway-0/node.toml",
 		Args:    cobra.ExactArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			secret, key := access.NewKey(args[0])
-			if err := (&access.Settings{Keys: []access.Key{key}}).Check(); err != nil {
-				return err
-			}
-			file, err := os.OpenFile(args[1], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-			if err != nil {
-				return err
-			}
-			_, err = fmt.Fprintln(file, secret)
-			if err = errors.Join(err, file.Close()); err == nil {
-				cmd.Printf("\n[[clients.key]]\nname = %q\nsha256 = %q\n", key.Name, key.SHA256.String())
-			}
+	}, func(in *Invocation, args []string) error {
+		secret, key := access.NewKey(args[0])
+		if err := (&access.Settings{Keys: []access.Key{key}}).Check(); err != nil {
 			return err
-		},
-	}
+		}
+		file, err := os.OpenFile(args[1], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(file, secret)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+		return in.Print(map[string]string{"name": key.Name, "sha256": key.SHA256.String()}, func(w io.Writer) {
+			fmt.Fprintf(w, "\n[[clients.key]]\nname = %q\nsha256 = %q\n", key.Name, key.SHA256.String())
+		})
+	})
 }
 
 func startCommand() *cobra.Command {
 	var host string
-	cmd := &cobra.Command{
+	cmd := plain(&cobra.Command{
 		Use:     "start FOLDER",
 		Short:   "Run the nodes of a network that its topology puts on one host",
 		Example: "  harborline start net --host db3.example.com",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			net, err := localnet.Open(args[0], host)
-			if err != nil {
-				return err
-			}
-			return net.Run(cmd.Context(), cmd.ErrOrStderr(), func() {
-				cmd.Printf("%d nodes are ready. Ctrl-C stops them.\n", len(net.Nodes))
+	}, func(in *Invocation, args []string) error {
+		net, err := localnet.Open(args[0], host)
+		if err != nil {
+			return err
+		}
+		return net.Run(in.ctx, in.cmd.ErrOrStderr(), func() {
+			_ = in.Print(map[string]any{"ready": true, "nodes": len(net.Nodes)}, func(w io.Writer) {
+				fmt.Fprintf(w, "%d nodes are ready. Ctrl-C stops them.\n", len(net.Nodes))
 			})
-		},
-	}
+		})
+	})
 	cmd.Flags().StringVar(&host, "host", "", "this host's name in the topology (default: run every node)")
 	return cmd
 }
