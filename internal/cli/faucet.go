@@ -51,8 +51,8 @@ func faucetCommand() *cobra.Command {
 }
 
 func onLoopback(n *client.Network) bool {
-	for i := range n.Gateways().Size() {
-		address, err := url.Parse(n.Gateway(uint8(i)).URL)
+	for _, id := range n.Gateways().Held() {
+		address, err := url.Parse(n.Gateway(id.Index).URL)
 		if err != nil || !net.ParseIP(address.Hostname()).IsLoopback() {
 			return false
 		}

@@ -47,7 +47,7 @@ func statusCommand() *cobra.Command {
 		Example: "  harborline status",
 		Args:    cobra.NoArgs,
 	}, func(in *Invocation, _ []string) error {
-		n := in.client.Network()
+		n := in.client.Network().Clone()
 		statuses, errs := make([]*client.Status, n.Gateways().Size()), make([]error, n.Gateways().Size())
 		var asking sync.WaitGroup
 		for i := range statuses {
@@ -56,7 +56,7 @@ func statusCommand() *cobra.Command {
 		asking.Wait()
 		v := diagnose(n, statuses, time.Now())
 		if v == nil {
-			return errs[0]
+			return errs[n.Gateways().Held()[0].Index]
 		}
 		if err := in.Print(v, v.write); err != nil || v.Serving {
 			return err
@@ -91,12 +91,12 @@ func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *stat
 	}
 	count := func(name string, c *wire.Committee, needed int, otherwise string) groupView {
 		var silent []string
-		for _, node := range c.Nodes {
+		for _, node := range c.Held() {
 			if !answering[n.Name(node)] {
 				silent = append(silent, n.Name(node))
 			}
 		}
-		g := groupView{name, c.Size() - len(silent), c.Size(), needed}
+		g := groupView{name, len(c.Held()) - len(silent), len(c.Held()), needed}
 		if g.Answering < needed {
 			v.fault("No answer from %s. That leaves %d of the %d needed, so %s.", someOf(silent), g.Answering, needed, otherwise)
 		} else if len(silent) > 0 {

@@ -44,28 +44,44 @@ func (p *petitioner) mustered() (bool, error) {
 	if m.began.IsZero() {
 		m.began, m.ask = p.cfg.Now(), wire.AskFitness{Request: p.cfg.Rand().Uint64(), Slot: p.newest.Slot}
 	}
-	committee := p.net.Sequencers()
+	committee, firstSize := p.net.Sequencers(), p.net.Sequencers().Size()
 	if seat.Role == wire.RoleStorage {
-		committee = p.net.Storage()
+		committee, firstSize = p.net.Storage(), len(p.net.Genesis.Storage)
 	}
-	others, unfit := 0, []string{}
+	var unfit []string
 	for _, id := range committee.Nodes {
 		if !m.fit.Has(id.Index) {
 			p.cfg.Send(&m.ask, id)
 			unfit = append(unfit, p.net.Name(id))
-		} else if id != seat.ID() {
-			others++
 		}
 	}
-	needed := wire.QuorumOf(max(committee.Size(), int(seat.Index)+1))
-	if others >= needed || p.cfg.Now().Sub(m.began) < fitnessPatience {
-		return others >= needed, nil
-	}
+	late := p.cfg.Now().Sub(m.began) >= fitnessPatience
 	// Storage that has lost its quorum gets it back by replacing the nodes that are gone.
-	gone := seat.Role == wire.RoleStorage && int(seat.Index) < committee.Size() && !m.fit.Has(seat.Index)
-	if gone && others >= int(p.net.Coding().Needed) {
-		return true, nil
+	gone := late && seat.Role == wire.RoleStorage && int(seat.Index) < committee.Size() && !m.fit.Has(seat.Index)
+	// A batch lies on the seats that there were at its time, so each earlier size must be able to spare this one too.
+	for size := max(firstSize, int(seat.Index)+1); size <= max(committee.Size(), int(seat.Index)+1); size++ {
+		needed := min(wire.QuorumOf(size), size-1)
+		if gone {
+			needed = size - wire.QuorumOf(size) + 1 // which rebuild a batch
+		}
+		switch others := m.others(size, seat.Index); {
+		case others >= needed:
+		case late:
+			return false, fmt.Errorf("%w: %d others of the first %d %s seats must be up and have caught up, and %d are (not: %s)",
+				wire.ErrQuorum, needed, size, seat.Role, others, strings.Join(unfit, ", "))
+		default:
+			return false, nil
+		}
 	}
-	return false, fmt.Errorf("%w: it takes %d other %s nodes that are up and have caught up, and there are %d (not: %s)",
-		wire.ErrQuorum, needed, seat.Role, others, strings.Join(unfit, ", "))
+	return true, nil
+}
+
+// others counts the fit among the first seats, but for one.
+func (m *muster) others(size int, but uint8) (count int) {
+	for _, e := range m.fit {
+		if int(e.Index) < size && e.Index != but {
+			count++
+		}
+	}
+	return count
 }

@@ -115,10 +115,11 @@ func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
 }
 
 // redundancy counts the live nodes that say they hold every batch saved up to a few seconds ago. Each such batch
-// has at least that many shards. Younger batches have their certificates.
+// has at least that many shards. Younger batches have their certificates. Seats that were added later do not count,
+// since they have no shards of the batches before them.
 func (n *Node) redundancy() (shards int) {
 	due := max(n.heads[len(n.heads)-1], n.standing.target)
-	for _, p := range n.standing.peers[:n.cfg.Network.Storage().Size()] {
+	for _, p := range n.standing.peers[:len(n.cfg.Network.Genesis.Storage)] {
 		if p.complete >= due && n.cfg.Now().Sub(p.heard) < peerSilence {
 			shards++
 		}

@@ -18,6 +18,7 @@ import { watch } from "./watch.js";
 
 const leastPatienceMs = 400;
 const registryPatienceMs = 2_000;
+const registryAgeMs = 30_000;
 
 /** A stage of a submission. The place is verified only on request, and the legs never. */
 type News = { place: Place; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expired";
@@ -29,6 +30,7 @@ type News = { place: Place; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expi
 export class Client {
   #known: Gateway[] = [];
   readonly #verifier: Verifier;
+  #learntAt = performance.now();
   #pending = 0;
   /** Of any verified outcome. */
   #newestSlot = 0;
@@ -287,6 +289,16 @@ export class Client {
     return Number(slot);
   }
 
+  /** No answer shows that gateways have come or gone, so a client that is in use asks now and then. */
+  #followGateways(): void {
+    const [gateway] = byPreference(this.#known, 0);
+    if (!gateway || this.options.gateways || performance.now() - this.#learntAt < registryAgeMs) return;
+    this.#learntAt = performance.now();
+    this.#learn(gateway, AbortSignal.timeout(registryPatienceMs)).catch(() => {
+      gateway.avoid();
+    });
+  }
+
   async #know(chains: string[], options: CallOptions): Promise<void> {
     if (chains.some((chain) => !this.network.find(chain))) await this.refresh(options);
   }
@@ -306,6 +318,7 @@ export class Client {
       const answer = await pursue({ gateways, attempt, submits, patienceMs, retryForMs, timeoutMs, signal });
       // An outage is no measure of a link, so a sample counts only up to the patience.
       this.#latencyMs += (Math.min(performance.now() - began, patienceMs) - this.#latencyMs) / 16;
+      this.#followGateways();
       return answer;
     } finally {
       this.#pending--;
