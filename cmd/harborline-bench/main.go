@@ -95,6 +95,8 @@ func runCommand() *cobra.Command {
 		"save CPU profiles of these `nodes`, groups or \"generator\"")
 	flags.StringVar(&options.Genesis, "genesis", "", "use the running network with this genesis `file`")
 	flags.StringVar(&part, "part", "", "with --genesis, send only share `i/n` of the workload, from 1/n to n/n")
+	flags.StringVar(&options.Meet, "meet", "",
+		"with --part, the `host:port` at which part 1 waits for the others; it then checks and reports for all")
 	flags.StringVar(&startAt, "start-at", "",
 		"with --genesis, begin the load at this `time`, such as 2030-01-02T15:04:05Z")
 	for _, local := range []string{"dir", "out", "keep-logs", "profile"} {
@@ -114,6 +116,9 @@ func gcPercent(w *workload.Workload) int {
 func parseShare(options *bench.Options, part, startAt string) (err error) {
 	if options.Genesis == "" && part+startAt != "" {
 		return errors.New("--part and --start-at need --genesis")
+	}
+	if options.Meet != "" && part == "" {
+		return errors.New("--meet needs --part")
 	}
 	if part != "" {
 		var i, n int

@@ -42,6 +42,8 @@ type Options struct {
 	Genesis string
 	Part    load.Part // if zero, the whole workload
 	StartAt time.Time // if zero, at once
+	// Meet is the address at which the first part listens for the others. It then checks and reports for all.
+	Meet string
 
 	// These are for a network that the run starts.
 	Dir      string   // in which to make its folder; if empty, the system's temporary one
@@ -64,7 +66,8 @@ type run struct {
 	notes    []string
 }
 
-// Run runs a workload. An error means that there is no result; a result may still be of a run that failed.
+// Run runs a workload. An error means that there is no result; a result may still be of a run that failed. A part
+// that has handed its rows to the first one returns neither.
 func Run(ctx context.Context, w *workload.Workload, options Options) (r *result.Result, err error) {
 	b := &run{Options: options, workload: w, began: time.Now()}
 	b.Part.Of = max(b.Part.Of, 1)
@@ -119,6 +122,14 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 	}
 	rec := l.Record
 	rec.Partial = !fresh
+	var others *meeting
+	if b.Meet != "" {
+		ctx, leave := context.WithCancel(ctx)
+		defer leave()
+		if others, err = b.meet(ctx); err != nil {
+			return nil, fmt.Errorf("meeting the other parts: %w", err)
+		}
+	}
 	l.Presign(ctx, b.StartAt)
 
 	healthy := func(wire.NodeID) bool { return true }
@@ -127,9 +138,19 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 		healthy = b.local.faults.Healthy
 		b.local.beginLoad(ctx, start)
 	}
+	if b.guest() {
+		b.load(ctx, l, start)
+		return nil, errors.Join(append(b.failures, others.handIn(rec))...)
+	}
 	roots := inspector.WatchRoots(ctx, start, healthy)
 	defer roots.Stop()
 	b.load(ctx, l, start)
+	if others != nil {
+		b.log("collecting the other parts' rows")
+		if err := others.collect(rec); err != nil {
+			return nil, err
+		}
+	}
 	if ctx.Err() == nil {
 		b.inspect(ctx, inspector, rec, roots, start)
 	}
@@ -138,6 +159,9 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 	}
 	return b.judge(rec), nil
 }
+
+// guest reports whether another part does the checking.
+func (b *run) guest() bool { return b.Meet != "" && b.Part.Index > 0 }
 
 func (b *run) load(ctx context.Context, l *load.Load, start time.Time) {
 	b.log("sending %d submissions and %d reads in %v", len(l.Record.Submissions), len(l.Record.Reads),
@@ -192,7 +216,7 @@ func (b *run) inspect(
 	} else if err != nil { // Nodes of somebody else's network may be down on purpose.
 		b.notes = append(b.notes, err.Error())
 	}
-	if b.Part.Of == 1 {
+	if b.Part.Of == 1 || b.Meet != "" {
 		step("auditing every chain")
 		rec.Audit, err = in.Audit(ctx)
 		b.fail(err)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -66,8 +67,8 @@ func TestAnInterruptedRunLeavesNothing(t *testing.T) {
 	require.Empty(t, left)
 }
 
-func TestPartsShareAPreparedNetwork(t *testing.T) {
-	w, dir := tiny(t), t.TempDir()
+func startPrepared(t *testing.T, w *workload.Workload) *localnet.Net {
+	dir := t.TempDir()
 	require.NoError(t, Prepare(w, dir, []string{"192.0.2.1", "192.0.2.2"}))
 	prepared, err := layout.ReadTopology(filepath.Join(dir, TopologyFile))
 	require.NoError(t, err)
@@ -78,10 +79,43 @@ func TestPartsShareAPreparedNetwork(t *testing.T) {
 	require.NoError(t, err)
 	net, err := localnet.Create(filepath.Join(dir, "network"), topology)
 	require.NoError(t, err)
-	defer net.Kill()
+	t.Cleanup(func() { net.Kill() })
 	require.NoError(t, net.Start())
 	require.NoError(t, net.WaitReady(t.Context()))
+	return net
+}
 
+func TestPartsThatMeetAreCheckedAsOneRun(t *testing.T) {
+	w := tiny(t)
+	network := startPrepared(t, w)
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, free.Close())
+
+	var parts errgroup.Group
+	results := make([]*result.Result, 3)
+	for i := range results {
+		parts.Go(func() (err error) {
+			results[i], err = Run(t.Context(), w,
+				Options{Genesis: network.GenesisPath, Part: load.Part{Index: i, Of: 3}, Meet: free.Addr().String()})
+			return err
+		})
+	}
+	require.NoError(t, parts.Wait())
+	r := results[0]
+	require.Equal(t, []*result.Result{r, nil, nil}, results)
+	requirePassed(t, r)
+	require.Equal(t, 100.0, r.OfferedTPS)
+	require.Equal(t, 100, r.Checked["saved_data"])
+	require.Positive(t, r.Outcomes["aborted:failed_as_planned"])
+	for name, cases := range r.Checked {
+		require.True(t, cases > 0 || name == "refused_no_effect", name)
+	}
+}
+
+func TestPartsShareAPreparedNetwork(t *testing.T) {
+	w := tiny(t)
+	net := startPrepared(t, w)
 	var parts errgroup.Group
 	results := make([]*result.Result, 2)
 	for i := range results {
@@ -97,7 +131,7 @@ func TestPartsShareAPreparedNetwork(t *testing.T) {
 		require.Contains(t, r.Notes[0], "one part cannot check serial_replay")
 	}
 
-	_, err = Run(t.Context(), w, Options{Genesis: net.GenesisPath})
+	_, err := Run(t.Context(), w, Options{Genesis: net.GenesisPath})
 	require.ErrorContains(t, err, "the chains have been used")
 	w.Users++
 	_, err = Run(t.Context(), w, Options{Genesis: net.GenesisPath})

@@ -119,12 +119,12 @@ func (b *run) join() (err error) {
 
 // fresh reports whether this run will be all that the chains have ever done, which replaying them needs.
 func (b *run) fresh(ctx context.Context, in load.Inspector) (bool, error) {
-	if b.local != nil {
+	if b.local != nil || b.guest() {
 		return true, nil
 	}
-	if b.Part.Of > 1 {
+	if b.Part.Of > 1 && b.Meet == "" {
 		b.notes = append(b.notes,
-			fmt.Sprintf("one part cannot check %s, %s or %s, and checks %s against its own outcomes only",
+			fmt.Sprintf("one part cannot check %s, %s or %s, and checks %s against its own outcomes only: see --meet",
 				check.SerialReplay, check.FinalReads, check.ValueConserved, check.FreshReads))
 		return false, nil
 	}

@@ -77,7 +77,10 @@ func Run(rec *record.Record, source Source) *Report {
 			jobs = append(jobs, func(c *checker) { c.replay(source, wire.ChainID(id+1), h) })
 		}
 	}
-	jobs = append(jobs, (*checker).reads, (*checker).roots, (*checker).audit)
+	for part := range max(rec.Parts, 1) {
+		jobs = append(jobs, func(c *checker) { c.reads(part) })
+	}
+	jobs = append(jobs, (*checker).roots, (*checker).audit)
 	const share = 1 << 16
 	for from := 0; from < len(rec.Submissions); from += share {
 		jobs = append(jobs, func(c *checker) {

@@ -8,12 +8,12 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// reads checks labels and freshness.
-func (c *checker) reads() {
-	slots, toldAt := c.told()
+// reads checks labels and freshness for one generator, since only its own times can be compared.
+func (c *checker) reads(part int) {
+	slots, toldAt := c.told(part)
 	for i := range c.Reads {
 		read := &c.Reads[i]
-		if read.Answers.Count == 0 {
+		if read.Answers.Count == 0 || c.PartOf(read.Number) != part {
 			continue
 		}
 		slot := c.Answers.At(read.Answers.First).Slot
@@ -42,12 +42,14 @@ func (c *checker) reads() {
 
 // told lists the slots that had outcomes, and for each the first time that a client was told an outcome of that
 // slot or a later one. The times end with an extra Never.
-func (c *checker) told() ([]wire.Slot, []record.Time) {
+func (c *checker) told(part int) ([]wire.Slot, []record.Time) {
 	first := map[wire.Slot]record.Time{}
-	for a := range c.Attempts.All() {
-		for o := range c.Outcomes.In(a.Outcomes) {
-			if at, ok := first[o.Slot]; !ok || a.Ended < at {
-				first[o.Slot] = a.Ended
+	for i := part; i < len(c.Submissions); i += max(c.Parts, 1) {
+		for a := range c.AttemptsOf(&c.Submissions[i]) {
+			for o := range c.Outcomes.In(a.Outcomes) {
+				if at, ok := first[o.Slot]; !ok || a.Ended < at {
+					first[o.Slot] = a.Ended
+				}
 			}
 		}
 	}

@@ -7,10 +7,12 @@
 package record
 
 import (
-	"hash/maphash"
+	"encoding/binary"
 	"math"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"harborline.example/harborline/internal/bench/traffic"
 	"harborline.example/harborline/internal/wire"
@@ -33,6 +35,8 @@ type Record struct {
 
 	// Partial says that others sent submissions too, so that the chains' histories cannot be replayed.
 	Partial bool
+	// Parts is how many generators the rows came from, if several. Each counted time by its own clock.
+	Parts int
 	// NewSlots are the times at which clients first heard of a slot newer than any before.
 	NewSlots Table[Time]
 	Outages  []Outage
@@ -295,18 +299,18 @@ func (r *Record) Text(code Code) string {
 	return r.codes.texts[code-1]
 }
 
-// Fingerprint stands for some bytes within one process. It is never zero.
+// Fingerprint stands for some bytes. It is never zero.
 type Fingerprint uint64
-
-var fingerprintSeed = maphash.MakeSeed()
 
 // FingerprintOf stands for a result and its events.
 func FingerprintOf(result []byte, events ...wire.Event) Fingerprint {
-	sum := maphash.Bytes(fingerprintSeed, result)
+	sum := xxhash.Sum64(result)
 	for _, event := range events {
-		sum = maphash.Comparable(fingerprintSeed, [...]uint64{
-			sum, maphash.String(fingerprintSeed, event.Name), maphash.Bytes(fingerprintSeed, event.Data),
-		})
+		var sums [24]byte
+		for i, part := range [...]uint64{sum, xxhash.Sum64String(event.Name), xxhash.Sum64(event.Data)} {
+			binary.LittleEndian.PutUint64(sums[8*i:], part)
+		}
+		sum = xxhash.Sum64(sums[:])
 	}
 	return Fingerprint(sum | 1)
 }
