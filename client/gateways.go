@@ -5,12 +5,15 @@ import (
 	"slices"
 )
 
-// fleet is the gateways in use. It is replaced whole when the registry's gateways change.
+// fleet is the gateways in use. It is replaced whole when the registry's gateways change, or which are near.
 type fleet struct {
 	revision uint32 // of the members
 	links    []*link
-	homes    []*link // by ChainID: the usual gateway of each chain in the genesis
+	homes    [][]*link // by ChainID: the usual gateways of each chain in the genesis
 }
+
+// usual returns the gateways that are near enough to be some chain's.
+func (f *fleet) usual() []*link { return f.homes[0] }
 
 func (c *Client) links() []*link { return c.fleet.Load().links }
 
@@ -36,7 +39,7 @@ func (c *Client) followGateways() {
 	if len(next.links) == 0 {
 		next.links = old.links
 	}
-	next.homes = spread(len(n.Genesis.Chains), next.links)
+	next.homes = spread(len(n.Genesis.Chains), near(next.links))
 	c.fleet.Store(next)
 	for _, l := range next.links {
 		if !slices.Contains(old.links, l) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"harborline.example/harborline/internal/wire"
@@ -66,7 +67,7 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 	if r.size > maxReadBytes {
 		return nil, refused(CodeTooLarge, "a read's queries have at most %d bytes in all", maxReadBytes)
 	}
-	r.route = c.routeTo(r.read.questions[0].chain)
+	r.route = c.routeFor(r.read.questions[0].chain, uint16(rand.Uint32()))
 	return r, c.admit(r)
 }
 

@@ -12,7 +12,10 @@ import (
 func (l *link) handle(m *pb.StreamResponse) {
 	c := l.c
 	c.mu.Lock()
-	l.hear(time.Duration(m.GetPong()), c.now())
+	least := l.leastTrip
+	if l.hear(time.Duration(m.GetPong()), c.now()); l.leastTrip != least {
+		c.rehome()
+	}
 	saved, provisional := requestsOf(l, m.GetSaved(), false), requestsOf(l, m.GetProvisional(), false)
 	final, expired := requestsOf(l, m.GetFinal(), false), requestsOf(l, m.GetExpired(), false)
 	answered := requestsOf(l, m.GetAnswered(), true)

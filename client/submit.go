@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 )
 
@@ -29,10 +30,13 @@ func (c *Client) UsualGateway(s *Submission) int { return c.routeOf(s).home.inde
 // they add to that gateway's batch.
 func (c *Client) routeOf(s *Submission) route {
 	var chain ChainID
-	for _, leg := range s.body.Header.Legs {
-		chain = max(chain, leg.Chain)
+	var sender uint16
+	for i, leg := range s.body.Header.Legs {
+		if leg.Chain > chain {
+			chain, sender = leg.Chain, binary.LittleEndian.Uint16(s.body.Legs[i].Signer[:])
+		}
 	}
-	return c.routeTo(chain)
+	return c.routeFor(chain, sender)
 }
 
 // via returns the link that options name, or nil.

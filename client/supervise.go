@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -50,6 +51,7 @@ type health struct {
 	quiet     time.Duration
 	isSilent  bool
 	roundTrip time.Duration // smoothed
+	leastTrip time.Duration // zero until measured
 	hiccup    time.Duration // the longest recent silence that turned out to be nothing
 	pinged    time.Duration
 
@@ -86,6 +88,7 @@ func (h *health) hear(pong, now time.Duration) {
 	}
 	if pong > 0 && pong <= now {
 		sample := min(now-pong, time.Second)
+		h.leastTrip = min(cmp.Or(h.leastTrip, sample), sample)
 		if h.roundTrip == 0 {
 			h.roundTrip = sample
 		} else if !h.isSilent {
@@ -137,6 +140,9 @@ func (c *Client) step() (busy bool) {
 	for _, l := range c.links() {
 		busy = c.judgeSilence(l, now) || busy
 		c.judgeProgress(l, now)
+		if l.leastTrip > farBy && now-l.pinged > pingEvery { // it may only have been busy
+			wake(l.woken)
+		}
 	}
 	for _, l := range c.links() {
 		if best, _ := c.choose(route{home: l}, 0, now); best != nil && best != l {

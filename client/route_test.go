@@ -1,0 +1,39 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func linksAt(trips ...time.Duration) (links []*link) {
+	for i, trip := range trips {
+		links = append(links, &link{index: i, health: health{leastTrip: trip}})
+	}
+	return links
+}
+
+func TestOnlyABusyChainHasSeveralUsualGateways(t *testing.T) {
+	for _, chains := range []int{1, 4, 40} {
+		require.Len(t, spread(chains, linksAt(0, 0, 0, 0))[1], 1)
+	}
+	homes, load := spread(400, linksAt(make([]time.Duration, 32)...)), make([]float64, 32)
+	for chain := 1; chain <= 400; chain++ {
+		for _, l := range homes[chain] {
+			load[l.index] += 1 / float64(chain*len(homes[chain]))
+		}
+	}
+	require.InEpsilon(t, slices.Min(load), slices.Max(load), 0.1)
+	require.Len(t, homes[1], 5)
+	require.Len(t, homes[5], 1)
+}
+
+func TestGatewaysOfOtherRegionsAreNotUsual(t *testing.T) {
+	const ms = time.Millisecond
+	links := linksAt(80*ms, ms, 15*ms, 0)
+	require.Equal(t, links[1:], near(links), "one that is not measured yet may be near")
+	links = linksAt(80*ms, 120*ms)
+	require.Equal(t, links, near(links))
+}
