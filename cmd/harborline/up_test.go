@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/localnet"
 )
 
 // asProgram makes the test binary act as the program itself.
@@ -38,8 +39,20 @@ func program(t *testing.T, args ...string) *exec.Cmd {
 	return cmd
 }
 
+// freePorts gives the first of enough for a local network.
+func freePorts() string {
+	for {
+		if first := 2000 + rand.IntN(5000); localnet.PortsFree("127.0.0.1", first, 100) {
+			return fmt.Sprint(first)
+		}
+	}
+}
+
 func up(t *testing.T, dir string) *exec.Cmd {
-	cmd := program(t, "up", "--dir", dir, "--port", fmt.Sprint(2000+rand.IntN(5000)))
+	return awaitReady(t, program(t, "up", "--dir", dir, "--port", freePorts()))
+}
+
+func awaitReady(t *testing.T, cmd *exec.Cmd) *exec.Cmd {
 	var problems bytes.Buffer
 	cmd.Stderr = &problems
 	stdout, err := cmd.StdoutPipe()
@@ -95,4 +108,24 @@ func TestDemoWithoutANetworkSaysHowToStartOne(t *testing.T) {
 	out, err := program(t, "demo", "--dir", t.TempDir()).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(out), "harborline up")
+}
+
+func TestUpEndsWithGoRunAndRefusesWhatIsInUse(t *testing.T) {
+	// The shell stands in for "go run": the test's program is in a go-build folder too.
+	dir, other, port := filepath.Join(t.TempDir(), "net"), filepath.Join(t.TempDir(), "net"), freePorts()
+	parent := exec.CommandContext(t.Context(), "sh", "-c", `"$@"; true`, "sh", os.Args[0], "up", "--dir", dir, "--port", port)
+	if parent.Env = append(os.Environ(), asProgram+"=1"); !strings.Contains(os.Args[0], "go-build") {
+		t.Skip("it has to be run by go test")
+	}
+	awaitReady(t, parent)
+
+	out, _ := program(t, "up", "--dir", dir).CombinedOutput()
+	require.Contains(t, string(out), "in use by another process")
+	out, _ = program(t, "up", "--dir", other, "--port", port).CombinedOutput()
+	require.Contains(t, string(out), "choose others with --port")
+	require.NoDirExists(t, other)
+
+	require.NoError(t, parent.Process.Kill())
+	require.Eventually(t, func() bool { return allFoldersFree(dir) }, time.Minute, 50*time.Millisecond)
+	require.Error(t, parent.Wait())
 }

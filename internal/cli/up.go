@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	_ "embed"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -59,11 +61,37 @@ func upCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return net.Run(in.ctx, in.cmd.ErrOrStderr(), func() { in.greet(net) })
+		// Otherwise the running network's nodes could answer for the new ones, which would seem ready.
+		folder, err := layout.Open(net.Nodes[0].Dir)
+		if err != nil {
+			return err
+		}
+		if err := folder.Close(); err != nil {
+			return err
+		}
+		ctx, stop := context.WithCancel(in.ctx)
+		defer stop()
+		if underGoRun() {
+			go whenOrphaned(ctx, stop)
+		}
+		return net.Run(ctx, in.cmd.ErrOrStderr(), func() { in.greet(net) })
 	})
 	cmd.Flags().StringVar(&port, "port", "",
 		fmt.Sprintf("the first port of a new network (default $%s, or %d)", envPort, layout.DefaultFirstPort))
 	return cmd
+}
+
+func underGoRun() bool { return strings.Contains(os.Args[0], "go-build") }
+
+// parentAtStart is read early, since the parent may be killed while a network is being made.
+var parentAtStart = os.Getppid()
+
+// whenOrphaned is for "go run", which leaves its program running if it is killed.
+func whenOrphaned(ctx context.Context, do func()) {
+	for os.Getppid() == parentAtStart && ctx.Err() == nil {
+		time.Sleep(200 * time.Millisecond)
+	}
+	do()
 }
 
 // createLocal makes a network with one chain of each application. It builds the folder aside and then moves it
@@ -96,6 +124,9 @@ func createLocal(dir string, port int) error {
 	network, err := layout.Create(draft, topology)
 	if err != nil {
 		return err
+	}
+	if ports := 2 * len(network.Nodes()); !localnet.PortsFree(loopback, port, ports) { // a network keeps its ports
+		return fmt.Errorf("a port from %d to %d is in use: choose others with --port", port, port+ports-1)
 	}
 	for i, account := range localAccounts {
 		if err := layout.WriteKey(LocalKeyPath(draft, account), keys[i]); err != nil {
@@ -139,7 +170,7 @@ func (in *Invocation) greet(net *localnet.Net) {
 		"chains": apps.Names(), "accounts": localAccounts, "first_bundle": bundle,
 	}
 	program, where := in.cmd.Root().Name(), ""
-	if strings.Contains(os.Args[0], "go-build") { // so it may not be installed
+	if underGoRun() { // so it may not be installed
 		program = "go run ./cmd/harborline"
 	}
 	if in.Dir != NearestDir() {
