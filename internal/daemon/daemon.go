@@ -56,7 +56,7 @@ func run(ctx context.Context, dir string, log *slog.Logger, versions []*app.Appl
 	if err != nil {
 		return err
 	}
-	go h.Govern(role.minProcs)
+	h.Govern(role.minProcs)
 	ctx, stop := context.WithCancel(ctx)
 	watch, retired := &seatWatch{folder: folder, host: h, log: log, learnt: role.learnt}, make(chan error, 1)
 	go func() {

@@ -15,8 +15,8 @@ import (
 // costs more than the work. And its heap is either tiny, so that it is collected many times a second, or large
 // and free of pointers, so that letting it double wastes memory. The governor fits both to the present load.
 const (
-	// The load is judged every governEvery, and as often as every reactEvery while there are events.
-	governEvery, reactEvery = time.Second, 30 * time.Millisecond
+	// While there are events, the load is judged every reactEvery, and the heap every gcEvery.
+	reactEvery, gcEvery = 30 * time.Millisecond, 250 * time.Millisecond
 	// halfLife is how quickly a past peak is forgotten.
 	halfLife = 2 * time.Second
 	// busyShare is how busy each processor may be. Work comes in a burst for each slot, so it is low.
@@ -27,36 +27,36 @@ const (
 	minGCPercent             = 20
 )
 
-// Govern adjusts the runtime until the node stops, never going below minProcs processors. It leaves alone what the
-// environment sets with GOMAXPROCS or GOGC. Only one host of a process may govern.
-func (h *Host) Govern(minProcs int) {
-	procs := procsGovernor{least: minProcs, most: runtime.GOMAXPROCS(0), cores: peakRate{at: time.Now(), total: cpuSeconds()}}
-	gc := gcGovernor{percent: 100, allocation: peakRate{at: time.Now()}}
-	setProcs, setGC := os.Getenv("GOMAXPROCS") == "", os.Getenv("GOGC") == ""
-	for tick := time.Tick(governEvery); ; {
-		select {
-		case <-h.ended:
-			return
-		case <-tick:
-		case <-h.active:
-		}
-		if setProcs {
-			procs.adjust()
-		}
-		if setGC && time.Since(gc.allocation.at) > governEvery/4 {
-			gc.adjust()
-		}
-	}
+// governor is run by the events themselves, so that a burst is seen at once and yet an idle node is not woken.
+type governor struct {
+	procs           procsGovernor
+	gc              gcGovernor
+	setProcs, setGC bool
 }
 
-// nudgeGovernor is called by each event, so that a burst is seen at once and yet an idle node is not woken.
-func (h *Host) nudgeGovernor() {
-	if time.Since(h.nudged) > reactEvery {
-		h.nudged = time.Now()
-		select {
-		case h.active <- struct{}{}:
-		default:
+// Govern adjusts the runtime from now on, never going below minProcs processors. It leaves alone what the
+// environment sets with GOMAXPROCS or GOGC. Only one host of a process may govern.
+func (h *Host) Govern(minProcs int) {
+	h.Do(func() {
+		now := time.Now()
+		h.governor = &governor{
+			procs:    procsGovernor{least: minProcs, most: runtime.GOMAXPROCS(0), cores: peakRate{at: now, total: cpuSeconds()}},
+			gc:       gcGovernor{percent: 100, allocation: peakRate{at: now}},
+			setProcs: os.Getenv("GOMAXPROCS") == "", setGC: os.Getenv("GOGC") == "",
 		}
+	})
+}
+
+func (g *governor) adjust() {
+	if g == nil {
+		return
+	}
+	now := time.Now()
+	if g.setProcs && now.Sub(g.procs.cores.at) > reactEvery {
+		g.procs.adjust()
+	}
+	if g.setGC && now.Sub(g.gc.allocation.at) > gcEvery {
+		g.gc.adjust()
 	}
 }
 

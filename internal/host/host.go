@@ -30,12 +30,12 @@ type Host struct {
 	links *transport.Transport
 	rand  *rand.Rand
 
-	mu      sync.Mutex
-	core    node.Core
-	stopped bool
-	nudged  time.Time
+	mu       sync.Mutex
+	core     node.Core
+	stopped  bool
+	timers   timers
+	governor *governor // nil unless Govern was called
 
-	active  chan struct{} // tells the governor of events
 	ended   chan struct{} // closed with stopped
 	failure error
 	working sync.WaitGroup
@@ -52,7 +52,10 @@ func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
 	cryptorand.Read(seed[:])
 	h := &Host{
 		links: links, rand: rand.New(rand.NewChaCha8(seed)),
-		active: make(chan struct{}, 1), ended: make(chan struct{}), idle: make(chan chan func(), maxIdleWorkers),
+		ended: make(chan struct{}), idle: make(chan chan func(), maxIdleWorkers),
+	}
+	if h.timers.alarm, err = newAlarm(h.ring); err != nil {
+		return nil, errors.Join(err, links.Close())
 	}
 	h.Do(func() {
 		h.core, err = start(node.Config{
@@ -67,7 +70,7 @@ func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
 		}
 	})
 	if err != nil {
-		return nil, errors.Join(err, links.Close())
+		return nil, errors.Join(err, links.Close(), h.timers.alarm.close())
 	}
 	go links.Serve(func(from wire.NodeID, m wire.Message) { h.Do(func() { h.core.Receive(from, m) }) })
 	return h, nil
@@ -78,7 +81,8 @@ func (h *Host) Do(event func()) {
 	h.mu.Lock()
 	if !h.stopped {
 		event()
-		h.nudgeGovernor()
+		h.timers.arm()
+		h.governor.adjust()
 	}
 	pending := h.links.TakePending()
 	h.mu.Unlock()
@@ -98,7 +102,7 @@ func (h *Host) Wait(ctx context.Context) error {
 		h.Do(func() { h.Stop(nil) })
 	case <-h.ended:
 	}
-	err := h.links.Close()
+	err := errors.Join(h.links.Close(), h.timers.alarm.close())
 	if h.failure != nil {
 		return h.failure
 	}
@@ -130,29 +134,6 @@ func (h *Host) Stop(err error) {
 		h.stopped, h.failure = true, err
 		close(h.ended)
 	}
-}
-
-type timer struct {
-	timer     *time.Timer
-	cancelled bool // under the host's lock, since a timer that has fired may be waiting for it
-}
-
-func (t *timer) Cancel() {
-	t.cancelled = true
-	t.timer.Stop()
-}
-
-// After implements node.Env.
-func (h *Host) After(d time.Duration, event func()) node.Timer {
-	t := new(timer)
-	t.timer = time.AfterFunc(d, func() {
-		h.Do(func() {
-			if !t.cancelled {
-				event()
-			}
-		})
-	})
-	return t
 }
 
 // Work implements node.Env.

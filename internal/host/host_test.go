@@ -1,0 +1,78 @@
+package host
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/transport"
+	"harborline.example/harborline/internal/wire"
+)
+
+type idleCore struct{}
+
+func (idleCore) Receive(wire.NodeID, wire.Message) {}
+func (idleCore) Ready() bool                       { return true }
+func (idleCore) Close() error                      { return nil }
+
+func start(t *testing.T, first func(node.Config)) *Host {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	self := wire.NodeID{Role: wire.RoleGateway}
+	h, err := Start(transport.Config{
+		Network: sim.NewNetwork(sim.SmallShape), Self: self, Key: sim.Key(self), Listener: listener,
+		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	}, t.TempDir(), func(cfg node.Config) (node.Core, error) {
+		first(cfg)
+		return idleCore{}, nil
+	})
+	require.NoError(t, err)
+	return h
+}
+
+func TestTimersRunInOrderNeverEarlyAndNotOnceCancelled(t *testing.T) {
+	var ran []int
+	h := start(t, func(cfg node.Config) {
+		cfg.After(time.Hour, func() { ran = append(ran, -1) })
+		after := func(ms int, then func()) node.Timer {
+			due := cfg.Now().Add(time.Duration(ms) * time.Millisecond)
+			return cfg.After(time.Duration(ms)*time.Millisecond, func() {
+				if !cfg.Now().Before(due) {
+					ran = append(ran, ms)
+				}
+				then()
+			})
+		}
+		var cancelled node.Timer
+		after(0, func() { cancelled.Cancel() })
+		cancelled = after(1, func() {})
+		after(5, func() { cancelled.Cancel(); after(20, func() { cfg.Stop(nil) }) })
+	})
+	require.NoError(t, h.Wait(t.Context()))
+	require.Equal(t, []int{0, 5, 20}, ran)
+}
+
+func TestAnEventThatSchedulesItselfLetsOthersIn(t *testing.T) {
+	rounds, spun := 0, make(chan struct{})
+	h := start(t, func(cfg node.Config) {
+		node.Every(cfg, 0, func() {
+			if rounds++; rounds == 10_000 {
+				close(spun)
+			}
+		})
+	})
+	<-spun
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, h.Wait(ctx))
+	stoppedAt := rounds
+	h.Do(func() { rounds++ })
+	require.Equal(t, stoppedAt, rounds, "a stopped host runs nothing")
+}
