@@ -24,6 +24,7 @@ import (
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/retrieval"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -73,6 +74,7 @@ func Start(
 		Config: cfg, metrics: newMetrics(cfg.Metrics),
 		origin:   origin{resolve.ConfigFor(cfg.Network, cfg.Self.Chain, 0, application), chain, genesis},
 		rulebook: rulebook{program: versions},
+		reporter: reporter{pairs: sig.NewPairs(cfg.Key)},
 	}
 	e.peers.byIndex = make([]peer, e.committee().Size())
 	e.lookups.watchers = map[wire.ID]memberSet{}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -18,6 +19,7 @@ const (
 
 // reporter gets the chain's reports into the log.
 type reporter struct {
+	pairs    *sig.Pairs
 	admitted wire.Slot // of the chain's newest report in a delivered slice, which may not have run yet
 	newest   wire.Slot // no report of this replica is later
 	sent     []sentShare
@@ -57,8 +59,12 @@ func (e *executor) shareOf(r *wire.Report) *sentShare {
 	if at := slices.IndexFunc(*sent, func(s sentShare) bool { return s.Report.Slot == r.Slot }); at >= 0 {
 		return &(*sent)[at]
 	}
-	signature := wire.Endorsement{Index: e.Self.Index, Signature: e.Key.Sign(r.Digest(e.Network))}
-	*sent = append(*sent, sentShare{ReportShare: &wire.ReportShare{Report: *r, Endorsement: signature}, at: e.Now()})
+	digest := r.Digest(e.Network)
+	share := &wire.ReportShare{
+		Report: *r, Endorsement: wire.Endorsement{Index: e.Self.Index, Signature: e.Key.Sign(digest)},
+		MACs: e.Network.Sequencers().Vouch(e.reporter.pairs, digest),
+	}
+	*sent = append(*sent, sentShare{ReportShare: share, at: e.Now()})
 	return &(*sent)[len(*sent)-1]
 }
 

@@ -50,8 +50,7 @@ type Follower struct {
 	nearness
 	cfg    node.Config
 	opts   Options
-	keys   []sig.PairKey   // with each sequencer
-	keyed  *wire.Committee // that keys are for
+	pairs  *sig.Pairs
 	source int
 	head   wire.Slot
 	time   wire.Time
@@ -76,7 +75,7 @@ type Follower struct {
 
 // New starts following. The replicas of a chain begin with different sequencers.
 func New(cfg node.Config, opts Options) *Follower {
-	f := &Follower{cfg: cfg, opts: opts, head: opts.After, patience: minPatience}
+	f := &Follower{cfg: cfg, opts: opts, pairs: sig.NewPairs(cfg.Key), head: opts.After, patience: minPatience}
 	f.source = (3*int(cfg.Self.Chain) + int(cfg.Self.Index)) % cfg.Network.Sequencers().Size()
 	f.subscribe()
 	return f

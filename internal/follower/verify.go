@@ -13,16 +13,10 @@ func (f *Follower) vouched(p *wire.ProvenSlice) bool {
 	if err != nil || len(p.MACs) < sequencers.Quorum {
 		return false
 	}
-	if f.keyed != sequencers {
-		f.keyed, f.keys = sequencers, nil
-		for _, member := range sequencers.Members {
-			f.keys = append(f.keys, f.cfg.Key.Pair(member.Key))
-		}
-	}
 	digest := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}.Digest(f.cfg.Network)
 	valid, last := 0, -1
 	for _, v := range p.MACs {
-		if i := int(v.Index); i > last && i < len(f.keys) && f.keys[i].Verify(&digest, v.MAC) {
+		if i := int(v.Index); i > last && i < sequencers.Size() && f.pairs.Verify(sequencers.Members[i].Key, &digest, v.MAC) {
 			valid, last = valid+1, i
 		}
 	}

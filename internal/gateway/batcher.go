@@ -65,7 +65,7 @@ func (s *batcher) disperse(b *batch, sections []dispersal.Section) {
 		committee: storage, digest: wire.ReceiptDigest(s.net, b.root),
 		granted: func(quorum []wire.Endorsement) { s.certify(b, quorum) },
 	}
-	b.storedAt = make([]time.Time, storage.Size())
+	b.storedAt, b.macs = make([]time.Time, storage.Size()), make([]sig.MACs, storage.Size())
 	for i, to := range storage.Nodes {
 		s.cfg.Send(&b.stores[i], to)
 		b.storedAt[i] = now
@@ -80,6 +80,7 @@ func (s *batcher) receive(from uint8, r *wire.Receipt) {
 		if b.storedAt[from].After(link.reached) {
 			link.reached = b.storedAt[from]
 		}
+		b.macs[from] = r.MACs.Trim(s.net.Sequencers().Size())
 		s.verifier.offer(&b.receipts, wire.Endorsement{Index: from, Signature: r.Signature})
 	}
 }
@@ -120,6 +121,9 @@ func (s *batcher) certify(b *batch, quorum []wire.Endorsement) {
 	}
 	delete(s.storing, b.root) // the nodes that missed it repair themselves
 	b.stores, b.certified, b.certificate = nil, s.cfg.Now(), &wire.Certificate{Header: b.header, Receipts: quorum}
+	for _, receipt := range quorum {
+		b.certificate.MACs = append(b.certificate.MACs, b.macs[receipt.Index])
+	}
 	s.toCertify.observeUnlessOutage(b.certified.Sub(b.sealed))
 	s.offer(b)
 	s.courier.hurry() // takes the pushes, which lie in the arena too

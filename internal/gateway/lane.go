@@ -21,6 +21,7 @@ type batch struct {
 	arena    *[]byte      // backs stores and the pushes
 	storedAt []time.Time  // when each was last sent
 	receipts petition
+	macs     []sig.MACs // that came with each node's receipt
 
 	certified   time.Time
 	certificate *wire.Certificate

@@ -7,6 +7,11 @@ import "harborline.example/harborline/internal/wire"
 func (p *Pool) Build(
 	parent *State, view wire.View, at wire.Time, nonces []wire.Nonce, next wire.Succession,
 ) (*wire.Proposal, *Entry, *State) {
+	if p.Lead(parent) { // the lead came unforeseen
+		check := p.NextCheck()
+		check.Run()
+		check.Settle()
+	}
 	d, proposal := p.fill(parent, view, at)
 	d.body.Nonces, d.body.Next = nonces, next
 	entry := d.seal()
@@ -22,6 +27,9 @@ func (p *Pool) HasWork(parent *State, at wire.Time) bool {
 	d, _ := p.fill(parent, parent.View+1, at)
 	return len(d.body.Batches)+len(d.body.Reports)+len(d.body.Changes) > 0
 }
+
+// usable lets a voter count on a deferred batch. Build leaves none deferred that it could use.
+func (b *pendingBatch) usable() bool { return b.valid || b.deferred }
 
 func (p *Pool) fill(parent *State, view wire.View, at wire.Time) (*draft, *wire.Proposal) {
 	d, proposal := newDraft(parent, view, at), new(wire.Proposal)
@@ -74,7 +82,7 @@ func (p *Pool) reportSource(d *draft, proposal *wire.Proposal, reports []*pendin
 			r := reports[0]
 			reports = reports[1:]
 			if quorum := r.quorumIn(d.n); quorum != nil && d.addReport(r.report) == nil {
-				proposal.Endorsements = append(proposal.Endorsements, quorum)
+				proposal.Endorsements, proposal.MACs = append(proposal.Endorsements, quorum), append(proposal.MACs, r.macsOf(quorum))
 				return true
 			}
 		}
@@ -90,7 +98,7 @@ func laneSources(d *draft, proposal *wire.Proposal, batches []*pendingBatch) (la
 		}
 		rest := batches[i:]
 		lanes = append(lanes, func() bool {
-			if len(rest) == 0 || rest[0].Header.Lane != head.Header.Lane || !rest[0].valid {
+			if len(rest) == 0 || rest[0].Header.Lane != head.Header.Lane || !rest[0].usable() {
 				return false
 			}
 			if d.addBatch(wire.CertifiedBatch{Header: rest[0].Header, Signers: rest[0].signers}) != nil {

@@ -32,6 +32,19 @@ func (c *Check) Settle() {
 	}
 }
 
+// Lead says that this node is to build on tip, so that NextCheck takes the certificates that it had put off. It
+// reports whether there were any.
+func (p *Pool) Lead(tip *State) (found bool) {
+	for _, batches := range p.gateways {
+		for _, b := range batches {
+			if b.deferred && b.Header.Sequence >= tip.nextSequence(b.Header.Lane) {
+				b.deferred, p.uncheckedBatches, found = false, append(p.uncheckedBatches, b), true
+			}
+		}
+	}
+	return found
+}
+
 // NextCheck returns signatures that stand between pending input and a block, or nil if there are none.
 func (p *Pool) NextCheck() *Check {
 	if len(p.uncheckedReports)+len(p.uncheckedBatches) == 0 {
@@ -96,8 +109,8 @@ func (p *Pool) checkReport(c *Check, r *pendingReport) {
 	})
 }
 
-// Unchecked returns the signatures that a proposal needs beyond those that the pool has checked. Its block must
-// have passed Apply, which gave the state after it.
+// Unchecked returns the signatures that a proposal needs beyond those that the pool has checked or that
+// MACs vouch for. Its block must have passed Apply, which gave the state after it.
 func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, error) {
 	body, batch := &proposal.Block.Body, new(sig.Batch)
 	if len(proposal.Receipts) != len(body.Batches) || len(proposal.Endorsements) != len(body.Reports) {
@@ -107,7 +120,7 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, err
 		h, signers := &body.Batches[i].Header, body.Batches[i].Signers
 		root := h.Root()
 		if at, found := p.findBatch(h.Lane, h.Sequence); found {
-			if b := p.gateways[h.Lane.Gateway][at]; b.valid && b.root == root && slices.Equal(b.signers, signers) {
+			if b := p.gateways[h.Lane.Gateway][at]; (b.valid || b.vouched) && b.root == root && slices.Equal(b.signers, signers) {
 				continue
 			}
 		}
@@ -125,6 +138,9 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, err
 			continue
 		}
 		executors := after.registry.ExecutorsAt(r.Chain, r.Slot)
+		if i < len(proposal.MACs) && executors.Vouched(p.pairs, p.self, digest, proposal.Endorsements[i], proposal.MACs[i]) {
+			continue
+		}
 		if err := executors.Queue(batch, digest, proposal.Endorsements[i]); err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -29,7 +30,11 @@ func newLog(t require.TestingT, edits ...func(*wire.Genesis)) *log {
 	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 1, Gateways: 2, Chains: 3, Executors: 3}, edits...)
 	state := Genesis(n)
 	state.Time = wire.TimeOf(sim.Epoch)
-	return &log{t: t, n: n, pool: NewPool(n, state), state: state}
+	return &log{t: t, n: n, pool: poolOf(n, state, 0), state: state}
+}
+
+func poolOf(n *wire.Network, final *State, sequencer uint8) *Pool {
+	return NewPool(n, final, sequencer, sig.NewPairs(sim.Key(n.Sequencers().Nodes[sequencer])))
 }
 
 // check verifies what is pending, and returns the number of signatures.
@@ -56,7 +61,7 @@ func (l *log) next() *Entry {
 	again, err := l.pool.Unchecked(proposal, state)
 	require.NoError(l.t, err)
 	require.Zero(l.t, again.Len())
-	all, err := NewPool(l.n, l.state).Unchecked(proposal, state)
+	all, err := poolOf(l.n, l.state, 1).Unchecked(proposal, state)
 	require.NoError(l.t, err)
 	require.True(l.t, all.AllValid())
 

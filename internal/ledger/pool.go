@@ -12,7 +12,7 @@ import (
 // Every sender has room of its own in the pool, so none can crowd out another. What does not fit is refused, and
 // its sender tries again.
 const (
-	// maxGatewayBytes holds about 6,000 certificates of the usual size: half a minute of one gateway's batches.
+	// maxGatewayBytes holds about 3,000 certificates of the usual size: over half a minute of one gateway's batches.
 	// The batch that a lane waits for may use as much again, so that its successors cannot keep it out.
 	maxGatewayBytes = 8 << 20
 	// maxExecutorBytes holds two of the largest reports. It applies to each way by which an executor's shares come.
@@ -34,7 +34,12 @@ var (
 
 // Pool holds the certificates and report shares that no final block has yet. It checks each signature once, and
 // only if a block could use it.
+//
+// A voter takes a signer's MAC in place of its signature, since that too shows what the signer said. A leader never
+// does: a liar's MACs may hold for some voters only, and the others must then be able to fall back on the signature.
 type Pool struct {
+	self     uint8
+	pairs    *sig.Pairs
 	n        *wire.Network // the registry after final
 	final    *State
 	gateways [][]*pendingBatch  // each by lane and sequence
@@ -56,13 +61,15 @@ type pendingBatch struct {
 	root           sig.Hash
 	signers        []uint8
 	valid, dropped bool
+	vouched        bool // its MACs hold
+	deferred       bool // so its signatures wait until this node leads
 }
 
 // NewPool returns an empty pool for the blocks after final.
-func NewPool(n *wire.Network, final *State) *Pool {
+func NewPool(n *wire.Network, final *State, self uint8, pairs *sig.Pairs) *Pool {
 	n = n.After(final.Slot)
 	return &Pool{
-		n: n, final: final, used: map[account]int{}, forged: map[wire.NodeID]int{},
+		self: self, pairs: pairs, n: n, final: final, used: map[account]int{}, forged: map[wire.NodeID]int{},
 		gateways: make([][]*pendingBatch, n.Gateways().Size()), chains: make([][]*pendingReport, n.ChainCount()+1),
 	}
 }
@@ -85,7 +92,13 @@ func (p *Pool) gatewayOf(h *wire.BatchHeader) wire.NodeID {
 	return p.n.Gateways().Nodes[h.Lane.Gateway]
 }
 
-func (b *pendingBatch) bytes() int { return batchBytes(&b.Header) + endorsementBytes*len(b.Receipts) }
+func (b *pendingBatch) bytes() int {
+	size := batchBytes(&b.Header) + endorsementBytes*len(b.Receipts)
+	for _, macs := range b.MACs {
+		size += len(macs)
+	}
+	return size
+}
 
 func (p *Pool) findBatch(lane wire.Lane, sequence uint64) (int, bool) {
 	if int(lane.Gateway) >= len(p.gateways) { // added by a block that is not final here yet
@@ -130,7 +143,10 @@ func (p *Pool) AddCertificate(from wire.NodeID, cert *wire.Certificate) error {
 	b.root, b.signers = h.Root(), signersOf(cert.Receipts)
 	p.charge(account{sender: from}, b.bytes())
 	p.gateways[from.Index] = slices.Insert(p.gateways[from.Index], at, b)
-	p.uncheckedBatches = append(p.uncheckedBatches, b)
+	b.vouched = p.n.Storage().Vouched(p.pairs, p.self, wire.ReceiptDigest(p.n, b.root), cert.Receipts, cert.MACs)
+	if b.deferred = b.vouched; !b.deferred {
+		p.uncheckedBatches = append(p.uncheckedBatches, b)
+	}
 	return nil
 }
 

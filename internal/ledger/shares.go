@@ -31,6 +31,7 @@ type pendingReport struct {
 // no place from the true signature, which comes another way.
 type share struct {
 	wire.Endorsement
+	macs       sig.MACs
 	account    account
 	forged     bool
 	relays     int
@@ -79,7 +80,7 @@ func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
 	tried := slices.ContainsFunc(p.chains[r.Chain][first:end], func(version *pendingReport) bool {
 		return slices.ContainsFunc(version.shares, func(s *share) bool { return s.account == a })
 	})
-	bytes := reportBytes(r) + shareOverhead
+	bytes := reportBytes(r) + shareOverhead + p.n.Sequencers().Size()*len(sig.MAC{})
 	switch {
 	case from != a.signer && from.Role != wire.RoleSequencer:
 		return ErrInvalid
@@ -99,7 +100,8 @@ func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
 		version = &pendingReport{report: &own, digest: digest, committee: p.n.ExecutorsAt(r.Chain, r.Slot), bytes: bytes}
 		p.chains[r.Chain] = slices.Insert(p.chains[r.Chain], end, version)
 	}
-	version.shares = append(version.shares, &share{Endorsement: in.Endorsement, account: a})
+	macs := in.MACs.Trim(p.n.Sequencers().Size())
+	version.shares = append(version.shares, &share{Endorsement: in.Endorsement, macs: macs, account: a})
 	p.charge(a, bytes)
 	p.queueReport(version)
 	return nil
@@ -138,6 +140,15 @@ func (r *pendingReport) quorumIn(n *wire.Network) []wire.Endorsement {
 	return r.valid.Quorum(r.committee)
 }
 
+// macsOf returns the MACs that came with signatures.
+func (r *pendingReport) macsOf(quorum []wire.Endorsement) []sig.MACs {
+	macs := make([]sig.MACs, len(quorum))
+	for i, e := range quorum {
+		macs[i] = r.shares[slices.IndexFunc(r.shares, func(s *share) bool { return s.Endorsement == e })].macs
+	}
+	return macs
+}
+
 func (p *Pool) dropReports(chain int) {
 	p.chains[chain] = slices.DeleteFunc(p.chains[chain], func(r *pendingReport) bool {
 		if r.dropped = p.outdated(p.final, r.report) || !r.guessedRight(p.n); r.dropped {
@@ -161,7 +172,7 @@ func (p *Pool) Relay(tip *State, view wire.View) (shares []wire.ReportShare) {
 			for _, s := range r.shares {
 				if s.direct() && !s.forged && s.relayedFor != view && s.relays < maxRelays && bytes < maxReportsBytes {
 					s.relayedFor, s.relays, bytes = view, s.relays+1, bytes+r.bytes
-					shares = append(shares, wire.ReportShare{Report: *r.report, Endorsement: s.Endorsement})
+					shares = append(shares, wire.ReportShare{Report: *r.report, Endorsement: s.Endorsement, MACs: s.macs})
 				}
 			}
 		}

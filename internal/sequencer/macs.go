@@ -13,17 +13,17 @@ const recentViews = 8
 // of the ballot for every node, and whoever feeds a node hands on those that are meant for it. MACs that are
 // missing or wrong only send the follower to the signatures.
 type macs struct {
+	pairs  *sig.Pairs
 	cfg    node.Config
 	recent [][recentViews]*wire.VoteMACs // of each sequencer
 
 	changes  uint32 // of the registry that the rest is for
-	keys     []sig.PairKey
+	keys     []sig.PublicKey
 	position map[wire.NodeID]int
-	known    map[sig.PublicKey]sig.PairKey
 }
 
-func newMACs(cfg node.Config) *macs {
-	return &macs{cfg: cfg, recent: make([][recentViews]*wire.VoteMACs, cfg.Network.Sequencers().Size())}
+func newMACs(cfg node.Config, pairs *sig.Pairs) *macs {
+	return &macs{cfg: cfg, pairs: pairs, recent: make([][recentViews]*wire.VoteMACs, cfg.Network.Sequencers().Size())}
 }
 
 func (m *macs) followRegistry() {
@@ -31,16 +31,9 @@ func (m *macs) followRegistry() {
 	if m.position != nil && m.changes == n.Registry().Changes {
 		return
 	}
-	known := m.known
-	m.changes, m.keys = n.Registry().Changes, nil
-	m.position, m.known = map[wire.NodeID]int{}, map[sig.PublicKey]sig.PairKey{}
+	m.changes, m.keys, m.position = n.Registry().Changes, nil, map[wire.NodeID]int{}
 	for i, id := range n.Nodes() {
-		peer := n.Member(id).Key
-		key, ok := known[peer]
-		if !ok {
-			key = m.cfg.Key.Pair(peer)
-		}
-		m.keys, m.position[id], m.known[peer] = append(m.keys, key), i, key
+		m.keys, m.position[id] = append(m.keys, n.Member(id).Key), i
 	}
 }
 
@@ -48,10 +41,9 @@ func (m *macs) followRegistry() {
 func (m *macs) announce(b wire.Ballot) {
 	m.followRegistry()
 	digest := b.Digest(m.cfg.Network)
-	own := &wire.VoteMACs{View: b.View, MACs: make([]byte, 0, len(m.keys)*len(sig.MAC{}))}
-	for i := range m.keys {
-		mac := m.keys[i].MAC(&digest)
-		own.MACs = append(own.MACs, mac[:]...)
+	own := &wire.VoteMACs{View: b.View, MACs: make(sig.MACs, 0, len(m.keys)*len(sig.MAC{}))}
+	for _, key := range m.keys {
+		own.MACs = m.pairs.Append(own.MACs, key, &digest)
 	}
 	m.keep(m.cfg.Self.Index, own)
 	m.cfg.Send(own, m.cfg.Network.Sequencers().Nodes...)
@@ -61,12 +53,11 @@ func (m *macs) keep(member uint8, v *wire.VoteMACs) { m.recent[member][v.View%re
 
 // meantFor returns the MACs of a view's finalization for one node.
 func (m *macs) meantFor(id wire.NodeID, view wire.View) (list []wire.VoteMAC) {
-	const size = len(sig.MAC{})
 	at, listed := m.position[id]
 	for member := range m.recent {
 		v := m.recent[member][view%recentViews]
-		if listed && v != nil && v.View == view && len(v.MACs) >= (at+1)*size {
-			list = append(list, wire.VoteMAC{Index: uint8(member), MAC: sig.MAC(v.MACs[at*size:])})
+		if listed && v != nil && v.View == view {
+			list = append(list, wire.VoteMAC{Index: uint8(member), MAC: v.MACs.For(at)})
 		}
 	}
 	return list

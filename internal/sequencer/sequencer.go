@@ -16,6 +16,7 @@ import (
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -50,9 +51,10 @@ func Start(cfg node.Config) (node.Core, error) {
 	if s.store, err = openStore(cfg, s.metrics); err != nil {
 		return nil, fmt.Errorf("opening the slots: %w", err)
 	}
-	s.pool = ledger.NewPool(cfg.Network, s.store.state)
+	pairs := sig.NewPairs(cfg.Key)
+	s.pool = ledger.NewPool(cfg.Network, s.store.state, cfg.Self.Index, pairs)
 	s.engine = consensus.New(cfg, s, s.pool, s.store.last, s.store.state)
-	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg)}
+	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg, pairs)}
 	s.feed.quiet.byTopic = map[wire.ChainID]*silence{}
 	s.history = &history{cfg: cfg, metrics: s.metrics, store: s.store, engine: s.engine}
 	var newDisk bool
@@ -164,6 +166,9 @@ func (s *sequencer) admitted(refusal error) {
 
 // checkPool verifies pending signatures. What arrives meanwhile makes the next batch.
 func (s *sequencer) checkPool() {
+	if _, leader, tip := s.engine.Coming(); leader == s.cfg.Self || s.engine.Wide() {
+		s.pool.Lead(tip)
+	}
 	if s.checking {
 		return
 	}
@@ -227,6 +232,7 @@ func (s *sequencer) Turned() {
 		if s.relaying = false; s.engine.Wide() {
 			view, to = everyView, s.cfg.Network.Sequencers().Nodes
 		} else if leader == s.cfg.Self {
+			s.checkPool()
 			return
 		}
 		if shares := s.pool.Relay(tip, view); len(shares) > 0 {

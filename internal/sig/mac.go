@@ -10,34 +10,72 @@ import (
 )
 
 // MAC vouches for a digest to one receiver, as a signature does to all, at a hundredth of the cost.
-type MAC [16]byte
+type MAC [macBytes]byte
 
-// PairKey is the secret that two keys share.
-type PairKey Hash
+const macBytes = 16
 
-// Pair derives the secret that k shares with a peer, by X25519. For a peer that is no proper key it returns a
-// random one, under which nobody can make a MAC.
-func (k *Key) Pair(peer PublicKey) (pair PairKey) {
+// MACs is one digest's MAC for each receiver of a list that both sides know.
+type MACs []byte
+
+// For returns the MAC of a receiver, or zeros, which do not hold, if the list is too short.
+func (m MACs) For(receiver int) (mac MAC) {
+	if len(m) >= (receiver+1)*macBytes {
+		mac = MAC(m[receiver*macBytes:])
+	}
+	return mac
+}
+
+// Trim copies the MACs of the first so many receivers.
+func (m MACs) Trim(receivers int) MACs {
+	return append(MACs(nil), m[:min(len(m), receivers*macBytes)]...)
+}
+
+// Pairs makes and checks the MACs between one key and the registry's other keys. It is not safe for concurrent use.
+type Pairs struct {
+	key     *Key
+	secrets map[PublicKey]*Hash
+}
+
+// NewPairs derives each shared secret on first use.
+func NewPairs(key *Key) *Pairs { return &Pairs{key, map[PublicKey]*Hash{}} }
+
+// secret is by X25519. For a peer that is no proper key it is random, so that nobody can make a MAC under it.
+func (p *Pairs) secret(peer PublicKey) *Hash {
+	secret := p.secrets[peer]
+	if secret != nil {
+		return secret
+	}
+	secret = new(Hash)
+	rand.Read(secret[:])
 	if point, ok := x25519.EdPublicKeyToX25519(peer[:]); ok {
-		if secret, err := x25519.X25519(x25519.EdPrivateKeyToX25519(k[:]), point); err == nil {
-			return PairKey(DigestBytes("harborline/pair/1", secret))
+		if shared, err := x25519.X25519(x25519.EdPrivateKeyToX25519(p.key[:]), point); err == nil {
+			*secret = DigestBytes("harborline/pair/1", shared)
 		}
 	}
-	rand.Read(pair[:])
-	return pair
+	p.secrets[peer] = secret
+	return secret
 }
 
-// MAC is a keyed hash. Its input has a fixed length and its output is cut, so it cannot be extended.
-func (p *PairKey) MAC(digest *Hash) MAC {
-	sum := Digest("harborline/mac/1", (*Hash)(p), digest)
-	return MAC(sum[:len(MAC{})])
+// mac is a keyed hash. Its input has a fixed length and its output is cut, so it cannot be extended.
+func (p *Pairs) mac(peer PublicKey, digest *Hash) MAC {
+	sum := Digest("harborline/mac/1", p.secret(peer), digest)
+	return MAC(sum[:macBytes])
 }
 
-// Verify checks a MAC.
-func (p *PairKey) Verify(digest *Hash, mac MAC) bool {
-	want := p.MAC(digest)
+// Append adds the MAC for the next receiver.
+func (p *Pairs) Append(list MACs, receiver PublicKey, digest *Hash) MACs {
+	mac := p.mac(receiver, digest)
+	return append(list, mac[:]...)
+}
+
+// Verify checks a MAC from a peer.
+func (p *Pairs) Verify(peer PublicKey, digest *Hash, mac MAC) bool {
+	want := p.mac(peer, digest)
 	return subtle.ConstantTimeCompare(want[:], mac[:]) == 1
 }
 
 // Code implements codec.Value.
 func (m *MAC) Code(c *codec.Coder) { c.Fixed(m[:]) }
+
+// Code implements codec.Value.
+func (m *MACs) Code(c *codec.Coder) { c.Bytes((*[]byte)(m), 1<<20) }

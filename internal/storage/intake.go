@@ -169,8 +169,9 @@ func (n *Node) answer(b *batch) {
 		n.refuse(gateway, b.Root, wire.StorageCatchingUp)
 	default:
 		b.asked = false
-		signature := n.cfg.Key.Sign(wire.ReceiptDigest(n.cfg.Network, b.Root))
-		n.cfg.Send(&wire.Receipt{Root: b.Root, Signature: signature}, gateway)
+		digest := wire.ReceiptDigest(n.cfg.Network, b.Root)
+		macs := n.cfg.Network.Sequencers().Vouch(n.pairs, digest)
+		n.cfg.Send(&wire.Receipt{Root: b.Root, Signature: n.cfg.Key.Sign(digest), MACs: macs}, gateway)
 		n.metrics.receipts.Inc()
 	}
 }

@@ -47,6 +47,7 @@ type Node struct {
 	follower *follower.Follower
 	fetcher  *retrieval.Fetcher
 	metrics  *metrics
+	pairs    *sig.Pairs
 
 	intake    intake
 	gathering gathering
@@ -63,7 +64,7 @@ type Node struct {
 
 // Start builds a storage node from its disk.
 func Start(cfg node.Config) (node.Core, error) {
-	n := &Node{cfg: cfg, metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg)}
+	n := &Node{cfg: cfg, pairs: sig.NewPairs(cfg.Key), metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg)}
 	n.intake = newIntake()
 	n.server.queued = map[wire.NodeID]int{}
 	n.recalls = recalls{pieces: map[pieceAt]*recalled{}, waiting: map[wire.NodeID]int{}}

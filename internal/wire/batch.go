@@ -39,6 +39,7 @@ type BatchHeader struct {
 type Certificate struct {
 	Header   BatchHeader
 	Receipts []Endorsement // of ReceiptDigest
+	MACs     []sig.MACs    // that came with each
 }
 
 // Root names the batch.
@@ -101,4 +102,5 @@ func (h *BatchHeader) Code(c *codec.Coder) {
 func (cert *Certificate) Code(c *codec.Coder) {
 	cert.Header.Code(c)
 	codec.List(c, &cert.Receipts, MaxMembers)
+	codec.List(c, &cert.MACs, MaxMembers)
 }

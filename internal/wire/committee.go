@@ -104,18 +104,22 @@ func (c *Committee) Key(index uint8) sig.KnownKey { return c.keys[index] }
 // Queue adds a quorum's signatures of digest to batch. It fails unless they are exactly Quorum members, in
 // ascending order.
 func (c *Committee) Queue(batch *sig.Batch, digest sig.Hash, quorum []Endorsement) error {
-	if len(quorum) != c.Quorum {
+	if !c.isQuorum(quorum) {
 		return ErrNoQuorum
-	}
-	for i, e := range quorum {
-		if int(e.Index) >= c.Size() || (i > 0 && e.Index <= quorum[i-1].Index) {
-			return ErrNoQuorum
-		}
 	}
 	for _, e := range quorum {
 		batch.AddKnown(c.keys[e.Index], digest, e.Signature)
 	}
 	return nil
+}
+
+func (c *Committee) isQuorum(quorum []Endorsement) bool {
+	for i, e := range quorum {
+		if int(e.Index) >= c.Size() || (i > 0 && e.Index <= quorum[i-1].Index) {
+			return false
+		}
+	}
+	return len(quorum) == c.Quorum
 }
 
 // Verify checks that a quorum signed digest.
@@ -125,6 +129,29 @@ func (c *Committee) Verify(digest sig.Hash, quorum []Endorsement) error {
 		return ErrNoQuorum
 	}
 	return nil
+}
+
+// Vouch returns a digest's MAC for each member. Sent along with a signature, they spare the members its check.
+func (c *Committee) Vouch(pairs *sig.Pairs, digest sig.Hash) sig.MACs {
+	macs := make(sig.MACs, 0, c.Size()*len(sig.MAC{}))
+	for _, member := range c.Members {
+		macs = pairs.Append(macs, member.Key, &digest)
+	}
+	return macs
+}
+
+// Vouched reports whether a quorum, as Queue wants it, made MACs of digest for the receiver with this index. That
+// convinces the receiver alone, and does not show that the signatures hold.
+func (c *Committee) Vouched(pairs *sig.Pairs, receiver uint8, digest sig.Hash, quorum []Endorsement, macs []sig.MACs) bool {
+	if !c.isQuorum(quorum) || len(macs) != len(quorum) {
+		return false
+	}
+	for i, e := range quorum {
+		if !pairs.Verify(c.Members[e.Index].Key, &digest, macs[i].For(int(receiver))) {
+			return false
+		}
+	}
+	return true
 }
 
 // Tally gathers the signatures of one digest, one for each member, in the order that Verify wants.

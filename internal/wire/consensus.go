@@ -63,6 +63,7 @@ type Proposal struct {
 	Block        Block
 	Receipts     [][]Endorsement // a quorum for each batch
 	Endorsements [][]Endorsement // a quorum for each report
+	MACs         [][]sig.MACs    // that came with Endorsements
 }
 
 // Vote is a signed ballot.
@@ -74,7 +75,7 @@ type Vote struct {
 // VoteMACs goes ahead of a vote to finalize. It has the ballot's MAC for each node, in the order of Network.Nodes.
 type VoteMACs struct {
 	View View
-	MACs []byte
+	MACs sig.MACs
 }
 
 // Decision is a quorum of votes for one ballot: a notarization, a nullification or a finalization.
@@ -158,6 +159,7 @@ func (p *Proposal) Code(c *codec.Coder) {
 	p.Block.Code(c)
 	codec.Each(c, &p.Receipts, MaxBlockBatches, codeQuorum)
 	codec.Each(c, &p.Endorsements, MaxBlockReports, codeQuorum)
+	codec.Each(c, &p.MACs, MaxBlockReports, func(c *codec.Coder, macs *[]sig.MACs) { codec.List(c, macs, MaxMembers) })
 }
 
 // Code implements codec.Value.
@@ -169,7 +171,7 @@ func (v *Vote) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (v *VoteMACs) Code(c *codec.Coder) {
 	codec.Uint(c, &v.View)
-	c.Bytes(&v.MACs, MaxList)
+	v.MACs.Code(c)
 }
 
 // Code implements codec.Value.

@@ -63,6 +63,7 @@ func (r *Report) Digest(n *Network) sig.Hash { return n.Digest("harborline/repor
 type ReportShare struct {
 	Report      Report
 	Endorsement Endorsement
+	MACs        sig.MACs // of the same digest, for the sequencers
 }
 
 // Code implements codec.Value.
@@ -93,4 +94,5 @@ func (r *Report) Code(c *codec.Coder) {
 func (s *ReportShare) Code(c *codec.Coder) {
 	s.Report.Code(c)
 	s.Endorsement.Code(c)
+	s.MACs.Code(c)
 }

@@ -33,6 +33,7 @@ type Store struct {
 type Receipt struct {
 	Root      sig.Hash
 	Signature sig.Signature // of ReceiptDigest
+	MACs      sig.MACs      // of the same, for the sequencers
 }
 
 // StorageCause says why a storage node gives no receipt, or no shard.
@@ -134,6 +135,7 @@ func (s *Store) Code(c *codec.Coder) {
 func (r *Receipt) Code(c *codec.Coder) {
 	r.Root.Code(c)
 	r.Signature.Code(c)
+	r.MACs.Code(c)
 }
 
 // Code implements codec.Value.
