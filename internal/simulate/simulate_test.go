@@ -19,7 +19,8 @@ func expected() []string {
 	}
 	add("fault/", "loss", "duplication", "reordering", "partition", "delay", "dropped kind", "echo", "pause", "slow",
 		"clock", "crash", "ambush", "power cut", "dropped write", "torn write", "wipe", "rewind", "rot", "failed sync",
-		"full disk", "registry change", "executor replaced")
+		"full disk", "registry change", "executor replaced", "sequencer replaced", "sequencer has a new key",
+		"storage replaced")
 	add("lie/", "twins propose two blocks", "censor", "post-dater", "misinformer", "dawdler", "discarder", "garbler",
 		"perjurer", "perjurer approves a section", "forger is late", "forger says no", "forger misnames a bundle",
 		"forger equivocates", "crook miscodes", "crook splits", "crook garbles", "crook replays", "crook smuggles")

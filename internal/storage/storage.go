@@ -103,6 +103,8 @@ func (n *Node) claimNewDisk() error {
 	}
 	if n.cfg.Network.After(0).Member(n.cfg.Self).Key == n.cfg.Key.Public() {
 		n.standing.placed, n.standing.signing = true, true
+	} else {
+		n.standing.rebuildTo = 1 // and so up to the newest slot, once that is known
 	}
 	return errors.Join(n.cfg.FS.Remove(mark), disklog.SyncDir(n.cfg.FS, n.cfg.Dir))
 }

@@ -79,3 +79,44 @@ func TestAddedStorageDoesNotStandInForThatOfOlderBatches(t *testing.T) {
 	w.refusesToReseat(seatOf(wire.RoleStorage, 0), "of the first 4")
 	w.reseats(seatOf(wire.RoleStorage, 6))
 }
+
+func TestAHandoverThatIsNotFinalizedInItsViewEndsThroughAFiller(t *testing.T) {
+	w := newChanging(t)
+	learn, stalled, fillers := w.Filter, false, 0
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Proposal:
+			if m.Block.Header.Slot == 0 {
+				fillers++
+			}
+			stalled = fillers < 9 && (stalled || len(m.Block.Body.Changes) > 0)
+		case *wire.Vote:
+			if stalled && m.Ballot.Kind == wire.Finalize {
+				return nil
+			}
+		}
+		return learn(from, to, m)
+	}
+	attempts := w.stream(50*time.Millisecond, 5*time.Millisecond, add(1), add(2))
+	attempts = append(attempts, w.send(add(1), add(2)))
+	w.reseats(seatOf(wire.RoleSequencer, 3))
+	handover := w.Network.Amendments()[0].Handover
+	require.NotEmpty(t, handover.Finality.Descendants)
+	for i, filler := range handover.Finality.Descendants {
+		proof := wire.Finality{Descendants: handover.Finality.Descendants[i+1:], Votes: handover.Finality.Votes}
+		require.Error(t, proof.Verify(w.Network, &filler), "a filler is no slot")
+	}
+	attempts = append(attempts, w.send(add(1), add(2)))
+	w.commits(2*time.Second, attempts...)
+	w.requireTotal(1, 1, len(attempts))
+
+	// The hand-over is in no page yet, so the journals alone have to bring it back.
+	for _, id := range w.Network.Sequencers().Nodes[:3] {
+		w.Node(id).Crash()
+	}
+	w.Node(seatOf(wire.RoleSequencer, 3)).Kill()
+	for _, id := range w.Network.Sequencers().Nodes[:3] {
+		require.NoError(t, w.Node(id).Start())
+	}
+	w.commits(5*time.Second, w.send(add(1), add(2)))
+}

@@ -1,0 +1,53 @@
+# Changing members through the log
+
+**Problem.** Every proof in the system was judged by the genesis's keys. Nodes have to be replaced under load without
+weakening any promise, and a client has to follow from the genesis. The alternatives below were rejected by argument,
+and were not built.
+
+## Sequencers: epochs with fillers
+
+| option | why not |
+|---|---|
+| swap one key in place, and rely on overlapping quorums | two quorums of 5 among 7 share 3 seats. If the changed seat is one, its two holders act like a liar, so a hand-over would bear one liar and not two |
+| activate the new key a fixed number of views later | nothing makes the change final by then, so nodes could disagree on who votes in that view |
+| let the old committee go on with real blocks until it sees the change final | nodes see different finalizations, so they would leave at different slots |
+| **end the epoch at the block with the change** | chosen |
+
+The chosen way needs no new safety argument, since no view has two committees. A view's high bits are its epoch, which
+kept every comparison of views (the floor, the journal's cut, the read barrier) as it was. The catch is that Simplex may
+notarize a block and never finalize its view. So the old committee goes on with empty fillers until one is final, and
+drops them. They are not rare under faults: 400 seeds, biased towards changes of members, had 331 replaced sequencer
+keys and 122 proposals of a filler.
+
+Three things did not follow for free.
+
+- A later finalization normally proves all earlier blocks, so a sequencer need not write one down. A later committee's
+  proves nothing to a client. The hand-over's proof goes to the journal before the next vote, and travels with the
+  amendment from then on.
+- The read barrier counts answers by seat. A round that spans a hand-over could mix both holders of a seat, so it no
+  longer counts.
+- A retired sequencer may be the only one with that proof. It does not stop at once, but stays until a gateway shows a
+  later slot, or for 10 s.
+
+## Storage: the batch names its signers
+
+Accepting old receipts for a while after a change would let a retired key vouch for new data. Instead a batch names a
+storage epoch, the ordering slot must have the same, and gateways batch again what was in flight. Ids take effect once,
+so that is safe.
+
+Coding the history again for a new seat is impossible, since section roots commit to every shard. So a batch keeps its
+coding, and readers take it from the header. That opened a trap: an executor hashes a pushed section before it knows the
+batch. From 13 to 14 seats the shards stay the same size and most Merkle paths the same shape, so a lying gateway could
+get a root of one coding certified under the other. Replicas with the push would then call it valid, and the rest
+invalid. A push now counts only under the batch's own coding. This came from reading; no simulated liar tries it.
+
+## Who refuses a change that would break a quorum
+
+The log cannot know who is up or who has rebuilt its shards, short of putting heartbeats into blocks. So the log holds
+the rules that need only the registry, and the gateway asks the committee before it sends a change on. All changes of
+members share one revision number, so two cannot pass on the same answers. The first version of that check counted
+added seats, which hold nothing of older batches; it now checks each size that storage has had. The redundancy gauge
+had the same flaw.
+
+## Seen
+
