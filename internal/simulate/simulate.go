@@ -89,13 +89,13 @@ type run struct {
 }
 
 // Run simulates one seed. log, unless it is nil, takes the faults and the nodes' logs.
-func Run(seed uint64, log io.Writer) *Result {
+func Run(seed uint64, log io.Writer) (result *Result) {
 	r := newRun(seed, log)
 	defer func() {
 		if cause := recover(); cause != nil {
 			r.fail(noNeedlessStop, "panic: %v\n%s", cause, debug.Stack())
 		}
-		r.result.Trace = r.Trace()
+		r.result.Trace, result = r.Trace(), r.result
 	}()
 	r.castLiars()
 	r.addNodes()
