@@ -41,10 +41,11 @@ type statusView struct {
 }
 
 func statusCommand() *cobra.Command {
-	return Online(&cobra.Command{
+	var askNodes bool
+	cmd := Online(&cobra.Command{
 		Use:     "status",
 		Short:   "Say whether the network is well, and what is wrong if it is not",
-		Example: "  harborline status",
+		Example: "  harborline status\n  harborline status --nodes",
 		Args:    cobra.NoArgs,
 	}, func(in *Invocation, _ []string) error {
 		n := in.client.Network().Clone()
@@ -58,11 +59,16 @@ func statusCommand() *cobra.Command {
 		if v == nil {
 			return errs[n.Gateways().Held()[0].Index]
 		}
+		if ids := n.Nodes(); askNodes {
+			v.examine(n, ids, readAllMetrics(in.ctx, n, ids))
+		}
 		if err := in.Print(v, v.write); err != nil || v.Serving {
 			return err
 		}
 		return exitWith(exitUnavailable)
 	})
+	cmd.Flags().BoolVar(&askNodes, "nodes", false, "also read each node's metrics, for disks, redundancy and roots")
+	return cmd
 }
 
 // diagnose goes by the gateway that is furthest on. A silent one has a nil status; if all have, so is the result.

@@ -58,6 +58,7 @@ func observeNode(metrics prometheus.Registerer, folder *layout.Folder, ready fun
 		}
 		return 0
 	})
+	gauge("storage_nodes", "Storage nodes in the registry.", func() float64 { return float64(folder.Network.Storage().Size()) })
 	gauge("storage_shards_needed", "Shards that rebuild a new batch.", func() float64 {
 		return float64(folder.Network.Coding().Needed)
 	})

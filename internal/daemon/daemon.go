@@ -21,7 +21,7 @@ import (
 // application or, if there are none, one that comes with Harborline.
 func Run(ctx context.Context, dir string, log *slog.Logger, versions ...*app.Application) error {
 	for {
-		if err := run(ctx, dir, log, versions); !errors.Is(err, errNextKey) {
+		if err := run(ctx, dir, log, prometheus.NewRegistry(), versions); !errors.Is(err, errNextKey) {
 			return err
 		}
 	}
@@ -30,13 +30,12 @@ func Run(ctx context.Context, dir string, log *slog.Logger, versions ...*app.App
 // errNextKey ends a run after which the folder's next key may have the seat.
 var errNextKey = errors.New("the node has a next key")
 
-func run(ctx context.Context, dir string, log *slog.Logger, versions []*app.Application) error {
+func run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.Registry, versions []*app.Application) error {
 	folder, err := open(ctx, dir)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	metrics := prometheus.NewRegistry()
 	log = log.With("node", folder.Network.Name(folder.Self))
 
 	role, err := roleOf(folder, versions)

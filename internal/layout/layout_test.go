@@ -59,7 +59,7 @@ func TestEachFolderOpensAsItsNode(t *testing.T) {
 func TestAWrongTopologyIsExplained(t *testing.T) {
 	key := sig.GenerateKey().Public().String()
 	for _, c := range [][3]string{
-		{"storage", "storages", `net.toml:4: unknown key "storages"`},
+		{"storage", "storages", `net.toml:4: unknown key "storages": its table takes admin_threshold, admins, `},
 		{`"127.0.0.1"`, `"c:80"`, `net.toml: storage: "c:80" is not a host: give a name or an address, without a port`},
 		{`["127.0.0.1"]`, `[]`, "net.toml: storage: list 1 to 255 hosts"},
 		{`"127.0.0.1"`, `"` + key + `@b:7401"`, "b:7401 is taken"},
@@ -73,7 +73,7 @@ func TestAWrongTopologyIsExplained(t *testing.T) {
 		{`genesis = "pay.genesis"`, "", `net.toml: chain "pay": genesis, accounts: set one`},
 		{`genesis = "pay.genesis"`, `accounts = ["` + key + `"]`, `net.toml: chain "pay": accounts, balance: `},
 		{`"pay.genesis"`, `"local.genesis"`, "funds a local network's accounts and faucet"},
-		{`app_version = 1`, `app_version = "1"`, "net.toml:9"},
+		{`app_version = 1`, `app_version = "1"`, "net.toml:9: chain.app_version: give a whole number from 0 to 4294967295, without quotes"},
 		{`"pay.genesis"`, `"missing"`, `chain "pay": genesis`},
 	} {
 		_, _, err := create(t, strings.Replace(topology, c[0], c[1], 1))
@@ -131,4 +131,37 @@ func TestANodeMakesItsOwnKey(t *testing.T) {
 	require.NoError(t, os.Chmod(filepath.Join(own, "node.key"), 0o640))
 	_, err = layout.Open(own)
 	require.ErrorContains(t, err, "chmod 600")
+}
+
+func TestAWrongSettingIsExplained(t *testing.T) {
+	const addresses = "listen = ':1'\nadmin = ':2'\n"
+	const gateway = addresses + "api = ':3'\n[clients]\n"
+	for text, want := range map[string]string{
+		"listen = '7401'":                   `node.toml: listen: "7401" is not an address: give a host and a port`,
+		"listen = 7401":                     "node.toml:1: listen: give text in quotes",
+		addresses + "[clients]\ncalls = 1":  "node.toml: [clients] is for gateways only",
+		gateway + "call = 1":                `node.toml:5: unknown key "clients.call": its table takes bytes_per_second, calls, `,
+		gateway + "calls = -1":              "node.toml: [clients] calls: give a positive number",
+		gateway + "require_key = true":      "node.toml: [clients] require_key: nobody could call",
+		gateway + "tls_key = 'api.key'":     "node.toml: [clients] tls_certificate, tls_key: set both",
+		gateway + "key = [{name = 'shop'}]": `node.toml: [clients] key "shop": sha256: give the digest`,
+		gateway + "tls_certificate = 'api.crt'\ntls_key = 'node.toml'": "other users can get at: run chmod 640",
+	} {
+		dir := t.TempDir()
+		require.NoError(t, os.WriteFile(layout.SettingsPath(dir), []byte(text), 0o644))
+		require.NoError(t, os.Chmod(layout.SettingsPath(dir), 0o644))
+		_, err := layout.ReadSettings(dir)
+		require.ErrorContains(t, err, want)
+	}
+}
+
+func FuzzParseMember(f *testing.F) {
+	f.Add(sig.GenerateKey().Public().String() + "@[::1]:7400")
+	f.Fuzz(func(t *testing.T, text string) {
+		if m, err := layout.ParseMember(text); err == nil {
+			again, err := layout.ParseMember(m.Key.String() + "@" + m.Address)
+			require.NoError(t, err)
+			require.Equal(t, m, again)
+		}
+	})
 }

@@ -59,6 +59,12 @@ func ParseMember(text string) (m wire.Member, _ error) {
 	return m, err
 }
 
+// AdminAddress is where a member serves its metrics, unless its operator has moved them.
+func AdminAddress(m wire.Member) string {
+	host, port, _ := splitAddress(m.Address)
+	return joinAddress(host, port+1)
+}
+
 func hasOwnKey(entry string) bool { return strings.Contains(entry, "@") }
 
 var hostName = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9_.-]{0,252})$`)
@@ -67,7 +73,7 @@ func validHost(host string) bool {
 	if ip, err := netip.ParseAddr(host); err == nil {
 		return !ip.IsUnspecified()
 	}
-	return hostName.MatchString(host)
+	return hostName.MatchString(host) && strings.Trim(host, "0123456789.") != "" // which would be a wrong address
 }
 
 func splitNodeAddress(address string) (host string, port int, _ error) {

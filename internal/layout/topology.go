@@ -99,6 +99,8 @@ func (t *Topology) check() error {
 		return fmt.Errorf("name: give the network a name of 1 to %d bytes", wire.MaxNameBytes)
 	case t.FirstPort < 1 || t.FirstPort > maxPort:
 		return errors.New("first_port: give a port from 1 to 65535")
+	case t.SlotMicros != 0 && (t.SlotMicros < 1000 || t.SlotMicros > 1_000_000):
+		return errors.New("slot_micros: give 1000 to 1000000 microseconds")
 	case len(t.GatewayURLs) > 0 && len(t.GatewayURLs) != len(t.Gateways):
 		return fmt.Errorf("gateway_urls: give one for each of the %d gateways, or none", len(t.Gateways))
 	case int(t.AdminThreshold) > len(t.Admins):

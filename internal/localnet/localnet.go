@@ -22,6 +22,8 @@ type Net struct {
 	// GenesisPath is the file from which clients are made.
 	GenesisPath string
 	Nodes       []*Node
+	// Elsewhere names the host's other nodes, whose folders are not in the network's.
+	Elsewhere []string
 }
 
 // Open prepares the nodes in a network's folder that its topology put on host, or all if host is empty. It starts
@@ -36,10 +38,11 @@ func Open(dir, host string) (*Net, error) {
 		if int(id.Chain) > len(n.Network.Genesis.Chains) {
 			continue
 		}
-		member := n.Network.Member(id)
-		own, _, _ := net.SplitHostPort(member.Address)
-		_, found := layout.Find(dir, n.Network, id)
-		if (host != "" && own != host) || (!found && !layout.InGenesis(n.Network, member.Key)) {
+		if own, _, _ := net.SplitHostPort(n.Network.Member(id).Address); host != "" && own != host {
+			continue
+		}
+		if _, found := layout.Find(dir, n.Network, id); !found {
+			n.Elsewhere = append(n.Elsewhere, n.Network.Name(id))
 			continue
 		}
 		node, err := OpenNode(dir, n.Network, id)
@@ -48,8 +51,10 @@ func Open(dir, host string) (*Net, error) {
 		}
 		n.Nodes = append(n.Nodes, node)
 	}
-	if len(n.Nodes) == 0 {
-		return nil, fmt.Errorf("%s puts no node on the host %q", n.GenesisPath, host)
+	if len(n.Nodes) == 0 && len(n.Elsewhere) > 0 {
+		return nil, fmt.Errorf("%s has no folder of %s: copy it into nodes/", dir, n.Elsewhere[0])
+	} else if len(n.Nodes) == 0 {
+		return nil, fmt.Errorf("%s puts no node on the host %q: give the name that the topology has", n.GenesisPath, host)
 	}
 	return n, nil
 }

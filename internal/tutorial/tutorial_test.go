@@ -1,50 +1,18 @@
 package tutorial
 
 import (
-	"bytes"
-	"context"
-	"fmt"
-	"io/fs"
-	"math/rand/v2"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// patience is for one block, which may have to download and build every dependency.
-const patience = 5 * time.Minute
-
-var (
-	fenced   = regexp.MustCompile("(?ms)^([^\n]*)\n\n```([a-z]+) ?([a-z]*)\n(.*?)^```")
-	fileName = regexp.MustCompile("`([^`]+)`:$")
-)
-
 func TestTheTutorialWorksAsWritten(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the tutorial builds Harborline and a chain twice, which -short leaves out")
-	}
-	for _, tool := range []string{"node", "npm", "git", "bash", "curl"} {
-		if _, err := exec.LookPath(tool); err != nil {
-			t.Skipf("the tutorial needs %s, which is not installed", tool)
-		}
-	}
-	root, err := filepath.Abs("../..")
-	require.NoError(t, err)
-	page, err := os.ReadFile(filepath.Join(root, "docs", "tutorial.md"))
-	require.NoError(t, err)
-	api, err := os.ReadFile(filepath.Join(root, "docs", "api.md"))
-	require.NoError(t, err)
-	_, byHand, _ := strings.Cut(string(api), "## With curl and grpcurl")
+	t.Parallel()
+	page := readPage(t, "tutorial.md", "node", "npm", "git", "curl")
+	_, byHand, _ := strings.Cut(readPage(t, "api.md"), "## With curl and grpcurl")
 	byHand, _, _ = strings.Cut(byHand, "\n## ")
 	require.Contains(t, byHand, "curl -s")
-	dependOnSources(t, root)
 
 	// The repository is made afresh, so that it has the working tree and not the last commit.
 	for way, publish := range map[string]string{
@@ -55,121 +23,10 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
-			r := &reader{t: t, folder: t.TempDir(), shelf: t.TempDir()}
-			r.env = []string{"ROOT=" + root, "SHELF=" + r.shelf, fmt.Sprint("HARBORLINE_PORT=", 10_000+rand.IntN(20_000))}
-			for _, variable := range os.Environ() {
-				if !strings.HasPrefix(variable, "HARBORLINE_") && !strings.HasPrefix(variable, "GIT_") {
-					r.env = append(r.env, variable)
-				}
-			}
+			r := newReader(t)
 			r.run(publish)
-			r.follow(string(page), way)
+			r.follow(page, way)
 			r.follow(byHand, way)
 		})
 	}
-}
-
-// dependOnSources looks at each file, since go test reuses a result until a file that the test looked at changes.
-func dependOnSources(t *testing.T, root string) {
-	require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return nil // other tests make and remove files meanwhile
-		}
-		if name := entry.Name(); path != root && entry.IsDir() && (name[0] == '.' || name == "node_modules") {
-			return fs.SkipDir
-		}
-		_, _ = os.Stat(path)
-		return nil
-	}))
-}
-
-// reader has an empty folder, and a shelf for what is not part of the tutorial.
-type reader struct {
-	t             *testing.T
-	folder, shelf string
-	env           []string
-	output        string
-}
-
-func (r *reader) follow(page, way string) {
-	blocks := 0
-	for rest := page; ; blocks++ {
-		at := fenced.FindStringSubmatchIndex(rest)
-		if at == nil {
-			break
-		}
-		part := func(i int) string { return rest[at[2*i]:at[2*i+1]] }
-		switch before, language, mode, body := part(1), part(2), part(3), part(4); {
-		case language == "text":
-			require.Regexp(r.t, "(?s)"+strings.ReplaceAll(regexp.QuoteMeta(body), "…", ".*"), r.output)
-		case language != "sh":
-			name := fileName.FindStringSubmatch(before)
-			require.NotNil(r.t, name, "no file is named in %q", before)
-			require.NoError(r.t, os.WriteFile(filepath.Join(r.folder, name[1]), []byte(body), 0o644))
-		case mode == "background":
-			r.start(body)
-		case mode == "" || mode == way:
-			r.run(body)
-		case mode == "grpcurl":
-			if _, err := exec.LookPath(mode); err == nil {
-				r.run(body)
-			} else {
-				r.t.Log("grpcurl is not installed, so its example is left out")
-			}
-		default:
-			require.Contains(r.t, []string{"archive", "clone"}, mode)
-		}
-		rest = rest[at[1]:]
-	}
-	require.Equal(r.t, strings.Count(page, "```")/2, blocks, "a block was not understood")
-}
-
-// shell is a terminal with all that earlier blocks exported. Ending its context is a Ctrl-C.
-func (r *reader) shell(ctx context.Context, script string) *exec.Cmd {
-	const exported = `"$SHELF/exported"`
-	cmd := exec.CommandContext(ctx, "bash", "-e", "-o", "pipefail", "-c", "touch "+exported+"; . "+exported+"\n"+script)
-	cmd.Dir, cmd.Env, cmd.WaitDelay = r.folder, r.env, time.Minute
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGINT) }
-	return cmd
-}
-
-func (r *reader) run(script string) {
-	ctx, cancel := context.WithTimeout(r.t.Context(), patience)
-	defer cancel()
-	began := time.Now()
-	output, err := r.shell(ctx, script+"\n"+`export -p > "$SHELF/exported"`).CombinedOutput()
-	r.output = string(output)
-	require.NoError(r.t, err, "%s\n%s", script, output)
-	r.t.Logf("%5.1f s  %.70q", time.Since(began).Seconds(), script)
-}
-
-func (r *reader) start(command string) {
-	log, err := os.CreateTemp(r.shelf, "terminal")
-	require.NoError(r.t, err)
-	defer log.Close()
-	ctx, interrupt := context.WithCancel(context.Background())
-	cmd, ended, began := r.shell(ctx, "exec "+command), make(chan struct{}), time.Now()
-	cmd.Stdout, cmd.Stderr = log, log
-	require.NoError(r.t, cmd.Start())
-	go func() {
-		_ = cmd.Wait() // its state is checked below
-		close(ended)
-	}()
-	r.t.Cleanup(func() {
-		interrupt()
-		<-ended
-		require.True(r.t, cmd.ProcessState.Success(), "%s did not stop cleanly", command)
-	})
-	for output := []byte(nil); !bytes.Contains(output, []byte("is ready")); r.output = string(output) {
-		select {
-		case <-ended:
-			output, _ = os.ReadFile(log.Name())
-			require.FailNow(r.t, "it ended", "%s\n%s", command, output)
-		case <-time.After(50 * time.Millisecond):
-			output, _ = os.ReadFile(log.Name())
-			require.Less(r.t, time.Since(began), patience, "%s\n%s", command, output)
-		}
-	}
-	r.t.Logf("%5.1f s  %.70q", time.Since(began).Seconds(), command)
 }

@@ -1,0 +1,19 @@
+# From the repository's root:
+#
+#   docker build -f deploy/Dockerfile -t harborline .
+#   docker run --network host --user "$(id -u)" -v "$PWD/net/nodes/storage-4:/node" harborline
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+ARG VERSION=development
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.version=$VERSION" -o /harborline ./cmd/harborline
+
+FROM scratch
+# For an archive in a bucket.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /harborline /harborline
+USER 65532:65532
+ENTRYPOINT ["/harborline"]
+CMD ["node", "/node"]

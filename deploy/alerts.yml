@@ -1,0 +1,141 @@
+# Prometheus alert rules. Each has a section in docs/runbooks.md. They expect the job of prometheus.yml, and one
+# network in it.
+groups:
+  - name: harborline
+    rules:
+      - alert: NodeDown
+        expr: up{job="harborline"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/runbooks.md#nodedown
+
+      - alert: NodeNotReady
+        expr: harborline_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not been doing its job for 10 minutes."
+          runbook: docs/runbooks.md#nodenotready
+
+      - alert: NodeRestarting
+        expr: changes(process_start_time_seconds{job="harborline"}[15m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting."
+          runbook: docs/runbooks.md#noderestarting
+
+      # A scrape every 15 s can be 1,000 slots older than another.
+      - alert: NodeBehind
+        expr: >
+          scalar(max(harborline_sequencer_slot))
+          - (harborline_sequencer_slot or harborline_storage_slot or harborline_gateway_slot) > 5000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanize }} slots behind."
+          runbook: docs/runbooks.md#nodebehind
+
+      - alert: OrderingStalled
+        expr: max(harborline_sequencer_slot) <= max(harborline_sequencer_slot offset 1m) or absent(harborline_sequencer_slot)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No slot has become final for over a minute.
+          runbook: docs/runbooks.md#orderingstalled
+
+      - alert: LeadersMissed
+        expr: >
+          quantile(0.5, sum by (instance) (rate(harborline_sequencer_nullify_votes_total[5m]))
+          / on (instance) deriv(harborline_sequencer_view[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the leaders' turns give no slot."
+          runbook: docs/runbooks.md#leadersmissed
+
+      - alert: ChainLagging
+        expr: min by (chain) (harborline_gateway_chain_lag_slots) > 40 or min by (chain) (harborline_gateway_chain_shed_share) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.chain }} cannot keep up, and its submissions are being refused."
+          runbook: docs/runbooks.md#chainlagging
+
+      - alert: RootsDiverged
+        expr: increase(harborline_executor_dissents_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A peer of {{ $labels.instance }} has signed another state root."
+          runbook: docs/runbooks.md#rootsdiverged
+
+      # Each storage node's figure is a lower bound, so the highest counts.
+      - alert: RedundancyReduced
+        expr: max(harborline_storage_least_redundancy) < max(harborline_storage_nodes)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value }} storage nodes are known to hold every batch."
+          runbook: docs/runbooks.md#redundancyreduced
+
+      - alert: RedundancyCritical
+        expr: max(harborline_storage_least_redundancy) < 2 * max(harborline_storage_shards_needed) - 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} storage nodes are known to hold every batch."
+          runbook: docs/runbooks.md#redundancycritical
+
+      - alert: DataDamaged
+        expr: >
+          increase(harborline_storage_damaged_batches_total[1h]) > 0
+          or increase(harborline_sequencer_repaired_pages_total[1h]) > 0
+          or increase(harborline_executor_rebuilds_total[1h]) > 0
+          or increase(harborline_archive_damaged_segments_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found stored data damaged."
+          runbook: docs/runbooks.md#datadamaged
+
+      - alert: DiskFillingUp
+        expr: >
+          harborline_disk_free_bytes{role!="gateway"} < harborline_disk_size_bytes / 10
+          or predict_linear(harborline_disk_free_bytes{role!="gateway"}[1h], 24 * 3600) < 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nine tenths full, or will be full within a day."
+          runbook: docs/runbooks.md#diskfillingup
+
+      - alert: DiskFull
+        expr: harborline_storage_disk_full == 1 or harborline_sequencer_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} takes no new data, since its disk is full."
+          runbook: docs/runbooks.md#diskfull
+
+      - alert: ArchiveFailing
+        expr: sum by (instance) (increase(harborline_archive_failures_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its archive."
+          runbook: docs/runbooks.md#archivefailing
+
+      - alert: GatewayRefusing
+        expr: >
+          sum by (instance) (rate(harborline_gateway_refusals_total{code=~"overloaded|unavailable|storage_full"}[2m])) > 1
+          or sum by (instance) (rate(harborline_api_limited_total{limit=~"connections|calls|streams"}[2m])) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} turns away {{ $value | humanize }} requests a second that are no fault of their senders."
+          runbook: docs/runbooks.md#gatewayrefusing
+
+      - alert: CertificateExpiring
+        expr: harborline_api_certificate_expiry_timestamp_seconds - time() < 7 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} expires within a week."
+          runbook: docs/runbooks.md#certificateexpiring

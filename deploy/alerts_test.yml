@@ -1,0 +1,108 @@
+# promtool test rules deploy/alerts_test.yml
+#
+# In each case all is well for 20 minutes, and then it is not.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="harborline",instance="storage:0"}', values: 1x20 0x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="NodeDown"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="NodeDown",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_ready{instance="storage:0"}', values: 1x20 0x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="NodeNotReady"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="NodeNotReady",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="harborline",instance="storage:0"}', values: 1x20 2+1x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="NodeRestarting"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="NodeRestarting",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_sequencer_slot{instance="sequencer:0"}', values: 0+3750x41}
+      - {series: 'harborline_storage_slot{instance="storage:0"}', values: 0+3750x20 75000x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="NodeBehind"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="NodeBehind",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_sequencer_slot{instance="sequencer:0"}', values: 0+240x20 4800x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="OrderingStalled"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="OrderingStalled",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_sequencer_view{instance="sequencer:0"}', values: 0+700x41}
+      - {series: 'harborline_sequencer_nullify_votes_total{instance="sequencer:0",reason="timeout"}', values: 0+1x20 100+100x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="LeadersMissed"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="LeadersMissed",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_gateway_chain_lag_slots{instance="gateway:0",chain="pay"}', values: 3x20 90x20}
+      - {series: 'harborline_gateway_chain_shed_share{instance="gateway:0",chain="pay"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="ChainLagging"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="ChainLagging",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_executor_dissents_total{instance="executor:pay:0"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="RootsDiverged"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="RootsDiverged",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_storage_least_redundancy{instance="storage:0"}', values: 12x20 11x20}
+      - {series: 'harborline_storage_nodes{instance="storage:0"}', values: 12x41}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="RedundancyReduced"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="RedundancyReduced",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_storage_least_redundancy{instance="storage:0"}', values: 7x20 6x20}
+      - {series: 'harborline_storage_shards_needed{instance="storage:0"}', values: 4x41}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="RedundancyCritical"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="RedundancyCritical",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_storage_damaged_batches_total{instance="storage:0"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="DataDamaged"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="DataDamaged",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_disk_free_bytes{instance="storage:0",role="storage"}', values: 900x20 890-10x20}
+      - {series: 'harborline_disk_size_bytes{instance="storage:0",role="storage"}', values: 1000x41}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="DiskFillingUp"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="DiskFillingUp",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_sequencer_disk_full{instance="sequencer:0"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="DiskFull"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="DiskFull",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_archive_failures_total{instance="storage:0",op="move"}', values: 0x20 1+7x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="ArchiveFailing"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="ArchiveFailing",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_gateway_refusals_total{instance="gateway:0",code="bad_signature"}', values: 0+9000x41}
+      - {series: 'harborline_gateway_refusals_total{instance="gateway:0",code="overloaded"}', values: 0x20 0+9000x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="GatewayRefusing"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="GatewayRefusing",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_api_certificate_expiry_timestamp_seconds{instance="gateway:0"}', values: 606600x41}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="CertificateExpiring"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="CertificateExpiring",alertstate="firing"})', exp_samples: [{value: 1}]}

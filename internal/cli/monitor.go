@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/wire"
+)
+
+func targetsCommand() *cobra.Command {
+	return Online(&cobra.Command{
+		Use:     "targets",
+		Short:   "List every node's metrics address, as a file for Prometheus",
+		Example: "  harborline targets --genesis genesis.json > targets.json",
+		Args:    cobra.NoArgs,
+	}, func(in *Invocation, _ []string) error {
+		if in.stale != nil {
+			in.note("These may not be the present members: %v", in.stale)
+		}
+		var groups []any
+		n := in.client.Network()
+		for _, id := range n.Nodes() {
+			labels := map[string]string{"instance": n.Name(id), "role": id.Role.String()}
+			if id.Role == wire.RoleExecutor {
+				labels["chain"] = n.Chain(id.Chain).Name
+			}
+			groups = append(groups, map[string]any{"targets": []string{layout.AdminAddress(n.Member(id))}, "labels": labels})
+		}
+		return writeJSON(in.cmd.OutOrStdout(), groups)
+	})
+}
+
+// nodeMetrics are one node's own figures that have no labels, without the prefix "harborline_".
+type nodeMetrics map[string]float64
+
+// symptoms are what only a node itself can tell. Each has an alert too.
+var symptoms = []struct {
+	shows func(m nodeMetrics) bool
+	words string
+}{
+	{func(m nodeMetrics) bool { return m == nil }, "The metrics of %s cannot be read from here."},
+	{func(m nodeMetrics) bool { return m.diskFull() }, "No new data is taken by %s: the disk is full."},
+	{func(m nodeMetrics) bool { return m["disk_low"] > 0 && !m.diskFull() }, "The disk of %s is running out of room."},
+	{func(m nodeMetrics) bool { return m != nil && m["ready"] == 0 && !m.diskFull() }, "Still catching up: %s."},
+	{func(m nodeMetrics) bool { return m["storage_lost_batches"] > 0 }, "Lost shards are being rebuilt by %s."},
+	{
+		func(m nodeMetrics) bool { return m["executor_dissents_total"] > 0 },
+		"A peer has signed another state root than %s, whose log names it.",
+	},
+}
+
+func (m nodeMetrics) diskFull() bool { return m["storage_disk_full"]+m["sequencer_disk_full"] > 0 }
+
+// examine adds what the nodes say of themselves. A node that could not be asked has nil metrics.
+func (v *statusView) examine(n *client.Network, ids []wire.NodeID, all []nodeMetrics) {
+	for _, symptom := range symptoms {
+		var names []string
+		for i, id := range ids {
+			if symptom.shows(all[i]) {
+				names = append(names, n.Name(id))
+			}
+		}
+		if len(names) > 0 {
+			v.warn(symptom.words, someOf(names))
+		}
+	}
+	shards, told := 0.0, false
+	for _, m := range all {
+		figure, ok := m["storage_least_redundancy"]
+		shards, told = max(shards, figure), told || ok // each is a lower bound
+	}
+	if told && int(shards) < n.Storage().Size() {
+		v.warn("Only %.0f of the %d storage nodes are known to hold every batch, and a batch needs %d.",
+			shards, n.Storage().Size(), n.Coding().Needed)
+	}
+}
+
+func readAllMetrics(ctx context.Context, n *client.Network, ids []wire.NodeID) []nodeMetrics {
+	all := make([]nodeMetrics, len(ids))
+	var reading errgroup.Group
+	reading.SetLimit(256)
+	for i, id := range ids {
+		reading.Go(func() error {
+			all[i], _ = readMetrics(ctx, layout.AdminAddress(n.Member(id))) // nil is a symptom
+			return nil
+		})
+	}
+	_ = reading.Wait()
+	return all
+}
+
+var metricsClient = http.Client{
+	Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+func readMetrics(ctx context.Context, address string) (nodeMetrics, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := metricsClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	page, err := io.ReadAll(io.LimitReader(response.Body, 4<<20))
+	m := nodeMetrics{}
+	for line := range strings.Lines(string(page)) {
+		if line, ours := strings.CutPrefix(strings.TrimSpace(line), "harborline_"); ours && !strings.Contains(line, "{") {
+			name, value, _ := strings.Cut(line, " ")
+			m[name], _ = strconv.ParseFloat(value, 64)
+		}
+	}
+	if _, isNode := m["ready"]; err != nil || !isNode {
+		return nil, fmt.Errorf("%s did not give a node's metrics", address)
+	}
+	return m, nil
+}
