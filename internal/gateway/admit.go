@@ -18,6 +18,8 @@ const (
 	// strainLasts is how long senders are held to their shares after trouble. Holding a flood back ends the
 	// trouble, so without this the flood would return at once.
 	strainLasts = 5 * time.Second
+	// chainShare is the part of the window that one strained chain may fill, so that its flood leaves others room.
+	chainShare = 0.75
 	// quotaReserve is the part of a bucket left for what other gateways have accepted and we cannot see yet.
 	quotaReserve = ledger.QuotaBurst / 2
 )
@@ -38,6 +40,7 @@ type admitter struct {
 
 type chainLoad struct {
 	*admission.Chain
+	unsaved       int
 	unsavedBytes  int
 	strainedUntil time.Time
 }
@@ -97,7 +100,9 @@ func (a *admitter) count(f *flight, sign int) {
 	a.unsaved += sign
 	a.unsavedBytes[f.class()] += sign * f.size
 	for i := range f.legs {
-		a.chains[f.legs[i].chain].unsavedBytes += sign * f.legs[i].size
+		chain := &a.chains[f.legs[i].chain]
+		chain.unsaved += sign
+		chain.unsavedBytes += sign * f.legs[i].size
 	}
 }
 
@@ -124,7 +129,7 @@ func (a *admitter) publish() {
 			if p.chains == nil {
 				p.chains = make([]chainPolicy, len(a.chains))
 			}
-			p.chains[id] = a.strainedPolicy(wire.ChainID(id))
+			a.strain(&p.chains[id], wire.ChainID(id))
 		}
 	}
 	a.gate.policy.Store(p)
@@ -135,10 +140,11 @@ func (a *admitter) publish() {
 	a.metrics.observe(a.Gateway)
 }
 
-func (a *admitter) strainedPolicy(id wire.ChainID) chainPolicy {
-	p := chainPolicy{strained: true, shed: a.chains[id].Shed()}
+func (a *admitter) strain(p *chainPolicy, id wire.ChainID) {
+	name := a.net.Chain(id).Name
+	p.shed, p.crowded = a.chains[id].Shed(), errCrowded.On(name)
 	if p.shed > 0 {
-		p.refusal = errLagging.After(retrySoon + time.Duration(p.shed*float64(retrySoon))).On(a.net.Chain(id).Name)
+		p.lagging = errLagging.After(retrySoon + time.Duration(p.shed*float64(retrySoon))).On(name)
 	}
-	return p
+	p.room.Store(int64(chainShare*float64(a.window.Limit())) - int64(a.chains[id].unsaved))
 }

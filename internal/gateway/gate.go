@@ -18,6 +18,7 @@ var (
 	errStorageFull = refusal.New(refusal.StorageFull, "too many storage nodes have full disks").After(time.Second)
 	errLogFull     = refusal.New(refusal.StorageFull, "too many sequencers have full disks").After(time.Second)
 	errOverloaded  = refusal.New(refusal.Overloaded, "the gateway has all the work that it can take").After(retrySoon)
+	errCrowded     = refusal.New(refusal.Overloaded, "the chain has its whole share of the gateway").After(retrySoon)
 	errLagging     = refusal.New(refusal.ChainLagging, "the chain is behind, so its traffic is being shed")
 	errGreedy      = refusal.New(refusal.SenderOverload, "the sender has too much in flight").After(retrySoon)
 	errQuota       = refusal.New(refusal.OverQuota, "the byte quota is used up").After(retrySoon)
@@ -35,7 +36,7 @@ type gate struct {
 	pinched atomic.Bool
 }
 
-// policy never changes once it is published.
+// policy never changes once it is published, but for the room that its chains have left.
 type policy struct {
 	closed   *refusal.Error
 	earliest time.Time     // what arrived before this has queued too long
@@ -44,31 +45,33 @@ type policy struct {
 }
 
 type chainPolicy struct {
-	shed     float64
-	refusal  *refusal.Error
-	strained bool // senders are held to their shares
+	shed             float64
+	room             atomic.Int64
+	lagging, crowded *refusal.Error // crowded is nil unless the chain is strained
 }
 
-// of returns a chain's policy. One that was registered a moment ago has none yet.
-func (p *policy) of(chain wire.ChainID) chainPolicy {
-	if int(chain) < len(p.chains) {
-		return p.chains[chain]
+// strained returns the policy of a chain that, like its senders, is held to its share, or else nil.
+func (p *policy) strained(chain wire.ChainID) *chainPolicy {
+	if int(chain) < len(p.chains) && p.chains[chain].crowded != nil {
+		return &p.chains[chain]
 	}
-	return chainPolicy{}
+	return nil
 }
 
-func (t *gate) pinch() *refusal.Error {
+func (t *gate) pinch(no *refusal.Error) *refusal.Error {
 	if !t.pinched.Load() {
 		t.pinched.Store(true)
 	}
-	return errOverloaded
+	return no
 }
+
+func (t *gate) full() bool { return t.room.Load() <= 0 }
 
 // shut applies what holds for every submission, so that an overloaded gateway need not even decode one.
 func (t *gate) shut(arrived time.Time) *refusal.Error {
 	p := t.policy.Load()
-	if p.closed == nil && (t.room.Load() <= 0 || arrived.Before(p.earliest)) {
-		return t.pinch()
+	if p.closed == nil && (t.full() || arrived.Before(p.earliest)) {
+		return t.pinch(errOverloaded)
 	}
 	return p.closed
 }
@@ -82,8 +85,12 @@ func (t *gate) shed(id wire.ID, h *wire.Header) *refusal.Error {
 	// One draw for all legs: a bundle is as likely to pass as a transaction on its worst chain.
 	draw := float64((binary.LittleEndian.Uint64(id[:])*p.salt)>>11) / (1 << 53)
 	for _, leg := range h.Legs {
-		if chain := p.of(leg.Chain); draw < chain.shed {
-			return chain.refusal
+		switch chain := p.strained(leg.Chain); {
+		case chain == nil:
+		case draw < chain.shed:
+			return chain.lagging
+		case chain.room.Load() <= 0:
+			return t.pinch(chain.crowded)
 		}
 	}
 	return nil
@@ -93,7 +100,7 @@ func (t *gate) shed(id wire.ID, h *wire.Header) *refusal.Error {
 func (t *gate) greedy(f *flight) bool {
 	if p := t.policy.Load(); p.chains != nil {
 		for i := range f.legs {
-			if leg := &f.legs[i]; p.of(leg.chain).strained && t.senders.Greedy(leg.claim) {
+			if leg := &f.legs[i]; p.strained(leg.chain) != nil && t.senders.Greedy(leg.claim) {
 				return true
 			}
 		}
@@ -109,7 +116,13 @@ func (t *gate) enter(f *flight) *refusal.Error {
 	if room, bytes := t.room.Add(-1), t.bytes[f.class()].Add(-int64(f.size)); room < 0 || bytes < 0 {
 		t.room.Add(1)
 		t.bytes[f.class()].Add(int64(f.size))
-		return t.pinch()
+		return t.pinch(errOverloaded)
+	}
+	p := t.policy.Load()
+	for i := range f.legs {
+		if chain := p.strained(f.legs[i].chain); chain != nil {
+			chain.room.Add(-1)
+		}
 	}
 	return nil
 }

@@ -104,6 +104,8 @@ func (s *reads) check(r *read) *refusal.Error {
 		return errStarting
 	case s.questions+len(r.Questions) > maxQuestions || s.bytes+r.bytes > maxQuestionBytes:
 		return errOverloaded
+	case s.admitter.window.Congested() && s.gate.full(): // so reads are shed as often as submissions are
+		return errOverloaded
 	}
 	return nil
 }

@@ -122,13 +122,14 @@ func TestBriefPauseOfAChainShedsNothing(t *testing.T) {
 // pipe is a first-come first-served path to the log with a fixed rate, behind a Window.
 type pipe struct {
 	Window
-	now   time.Time
-	queue []time.Time
+	now     time.Time
+	queue   []time.Time
+	latency time.Duration
 }
 
 // run offers and serves so many submissions every 10 ms.
 func (p *pipe) run(d time.Duration, offered, capacity int) (saved, refused int, longest time.Duration) {
-	const step, latency = 10 * time.Millisecond, 20 * time.Millisecond
+	const step = 10 * time.Millisecond
 	for range d / step {
 		p.now = p.now.Add(step)
 		taken := min(offered, max(p.Limit()-len(p.queue), 0))
@@ -139,7 +140,7 @@ func (p *pipe) run(d time.Duration, offered, capacity int) (saved, refused int, 
 			p.queue = append(p.queue, p.now)
 		}
 		n := 0
-		for n < min(capacity, len(p.queue)) && p.now.Sub(p.queue[n]) >= latency {
+		for n < min(capacity, len(p.queue)) && p.now.Sub(p.queue[n]) >= p.latency {
 			n++
 		}
 		if n > 0 {
@@ -154,7 +155,7 @@ func (p *pipe) run(d time.Duration, offered, capacity int) (saved, refused int, 
 }
 
 func warmPipe() *pipe {
-	p := &pipe{now: time.Unix(1e9, 0)}
+	p := &pipe{now: time.Unix(1e9, 0), latency: 20 * time.Millisecond}
 	p.run(time.Second, 100, 400)
 	return p
 }
@@ -164,10 +165,18 @@ func TestOverloadKeepsGoodputAndShortWaits(t *testing.T) {
 	p.run(4*time.Second, 1000, 400)
 	saved, _, longest := p.run(70*time.Second, 1000, 400)
 	require.Equal(t, 400*7000, saved)
-	require.Less(t, longest, 150*time.Millisecond)
+	require.Less(t, longest, queueTarget+50*time.Millisecond)
 
 	p.run(2*time.Second, 100, 400)
-	require.Equal(t, MaxUnsaved, p.Limit())
+	require.False(t, p.Congested())
+}
+
+func TestDelayThatIsNoQueueCostsNoGoodput(t *testing.T) {
+	p := warmPipe()
+	p.latency = 250 * time.Millisecond // as on a machine with no core to spare
+	p.run(4*time.Second, 1000, 400)
+	saved, _, _ := p.run(10*time.Second, 1000, 400)
+	require.Equal(t, 400*1000, saved)
 }
 
 func TestHiccupRefusesNothingButAnOutageDoes(t *testing.T) {

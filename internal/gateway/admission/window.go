@@ -8,8 +8,11 @@ const (
 	// leastUnsaved keeps batches full enough to be cheap. Much of the network's cost is per slot, so a narrower
 	// window would lose throughput and gain no speed.
 	leastUnsaved = 2048
-	// queueTarget is the delay, past the network's own, that an overloaded gateway lets build up.
-	queueTarget = 100 * time.Millisecond
+	// leastOpen is the window of a gateway that has been idle: a burst that a network can save in about a second.
+	leastOpen = 24_000
+	// queueTarget is the delay, past the network's own, that an overloaded gateway lets build up. Busy machines add
+	// up to 200 ms that no refusal takes away, and a target below that would narrow the window without end.
+	queueTarget = 400 * time.Millisecond
 	// congestedAfter is how long every save must miss the target before the window narrows.
 	congestedAfter = 400 * time.Millisecond
 	// calmAfter is how long a narrowed window must refuse nothing before it opens again.
@@ -22,7 +25,7 @@ const (
 	baseSpan = 30 * time.Second
 )
 
-// Window limits the submissions that a gateway has accepted and not yet saved. The zero value is wide open.
+// Window limits the submissions that a gateway has accepted and not yet saved. The zero value is open.
 type Window struct {
 	base, nextBase time.Duration // the least delay seen in this span and the last; in this one alone
 	baseSince      time.Time
@@ -88,13 +91,14 @@ func (w *Window) Advance(now time.Time, unsaved int, refused bool) {
 
 // Limit is how many submissions may be unsaved.
 func (w *Window) Limit() int {
-	if !w.congested {
-		return MaxUnsaved
+	least := leastOpen
+	if w.congested {
+		least = leastUnsaved
 	}
-	return min(max(int(w.rate*(w.base+queueTarget).Seconds()), leastUnsaved), MaxUnsaved)
+	return min(max(int(w.rate*(w.base+w.MaxWait()).Seconds()), least), MaxUnsaved)
 }
 
-// MaxWait is how long a submission may have queued in the server and still be worth checking.
+// MaxWait is how long a submission may queue: in the server before it is checked, and again before it is saved.
 func (w *Window) MaxWait() time.Duration {
 	if w.congested {
 		return queueTarget

@@ -1,0 +1,37 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestAFloodedChainLeavesOthersRoomInTheWindow(t *testing.T) {
+	w := newWorld(t)
+	w.commits(time.Second, w.send(add(1)))
+	w.Distance = func(from, to *sim.Node) time.Duration {
+		if from.ID.Role == wire.RoleGateway && to.ID.Role == wire.RoleStorage {
+			return 600 * time.Millisecond
+		}
+		return 0
+	}
+	var flood, others []*attempt
+	for range 250 {
+		for range 40 {
+			flood = append(flood, w.send(add(1)))
+		}
+		others = append(others, w.send(add(2)))
+		w.Run(10 * time.Millisecond)
+	}
+	// At the moment when the window narrows, it is overfull for all.
+	_, refused := split(flood[len(flood)*3/4:])
+	require.NotEmpty(t, refused)
+	require.Equal(t, refusal.Overloaded, refused[0].Code)
+	require.Equal(t, "chain-1", refused[0].Chain)
+	w.commits(2*time.Second, others[len(others)*3/4:]...)
+}
