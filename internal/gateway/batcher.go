@@ -18,7 +18,7 @@ const (
 	resendBytes = 1 << 20
 	// resendCertificates bounds those of one lane in a tick.
 	resendCertificates = 32
-	// fullLasts is how long a node's word that its disk is full counts. Probes renew it while batches are waiting.
+	// fullLasts is how long a node's word that its disk is full counts. The node renews it each second.
 	fullLasts = 5 * mostResendPause
 )
 

@@ -102,6 +102,7 @@ func (g *Gateway) fromSequencer(from wire.NodeID, m wire.Message) {
 		}
 	case *wire.StoreRefused:
 		g.batcher.sequencerFull[from.Index] = g.cfg.Now()
+		g.admitter.publish() // no slot may come to do so
 	case *wire.Tip:
 		g.barrier.receive(from.Index, m)
 	}

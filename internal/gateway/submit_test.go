@@ -191,3 +191,23 @@ func TestOverloadIsRefusedBeforeSignaturesAreChecked(t *testing.T) {
 	w.Run(time.Second) // none of them was submitted, and their room comes back
 	w.commits(time.Second, w.send(call{1, "add", 250 << 10}))
 }
+
+func TestFullSequencersGiveAClearRefusal(t *testing.T) {
+	w := newWorld(t)
+	w.commits(time.Second, w.send(add(1)))
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if _, refusal := m.(*wire.StoreRefused); from.ID.Role == wire.RoleSequencer && !refusal {
+			return nil
+		}
+		return m
+	}
+	w.Run(50 * time.Millisecond)
+	for _, id := range w.Network.Sequencers().Nodes {
+		w.Node(id).Send(&wire.StoreRefused{Cause: wire.StorageDiskFull}, w.Network.Gateways().Nodes...)
+	}
+	w.Run(200 * time.Millisecond)
+	require.Equal(t, refusal.StorageFull, w.await(0, w.send(add(1))).Refusal.Code)
+	w.Filter = nil
+	w.Run(3 * time.Second)
+	w.commits(time.Second, w.send(add(1)))
+}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -26,7 +28,7 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (Store, error) {
 		// By default corruption is fatal. Here the read's error lets the caller rebuild the store.
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			log.Error("a store is corrupt", "file", info.Path, "error", info.Details)
-		}},
+		}, BackgroundError: backOff(log)},
 	}
 	// The default scheduler wakes ten times a second to see if more compactions may run at once. Here that number is
 	// fixed, and the end of one compaction starts the next.
@@ -37,6 +39,18 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (Store, error) {
 		return nil, fmt.Errorf("opening the store %s: %w", dir, err)
 	}
 	return pebbleStore{db}, nil
+}
+
+// backOff slows down the retries of a failed flush, as on a full disk, which Pebble would make without a pause.
+func backOff(log *slog.Logger) func(error) {
+	const pause, logEvery = 100 * time.Millisecond, 600
+	var failures atomic.Uint64
+	return func(err error) {
+		if failures.Add(1)%logEvery == 1 {
+			log.Error("a store cannot write, and keeps trying; check the disk's room", "error", err)
+		}
+		time.Sleep(pause)
+	}
 }
 
 type pebbleStore struct{ db *pebble.DB }

@@ -67,6 +67,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	node.Every(cfg, scrubEvery, func() {
 		if s.diskFull() {
 			s.metrics.diskFull.Set(1)
+			cfg.Send(&wire.StoreRefused{Cause: wire.StorageDiskFull}, cfg.Network.Gateways().Nodes...)
 		} else {
 			s.metrics.diskFull.Set(0)
 		}

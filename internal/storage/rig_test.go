@@ -159,7 +159,9 @@ func (r *rig) push(to wire.NodeID) {
 func (r *rig) collect(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.StoreRefused:
-		r.byRoot[m.Root].refusals[from.Index] = m.Cause
+		if m.Root != (sig.Hash{}) {
+			r.byRoot[m.Root].refusals[from.Index] = m.Cause
+		}
 	case *wire.Receipt:
 		b := r.byRoot[m.Root]
 		if b.receipts.Add(wire.Endorsement{Index: from.Index, Signature: m.Signature}) &&

@@ -152,6 +152,9 @@ func (n *Node) tick() {
 	n.settle()
 	if n.ticks%ticksPerSecond == 0 {
 		n.tellHoldings()
+		if n.diskFull() { // so that gateways refuse a submission before it has to wait
+			n.cfg.Send(&wire.StoreRefused{Cause: wire.StorageDiskFull}, n.cfg.Network.Gateways().Nodes...)
+		}
 		n.scrub()
 	}
 	n.traceSuspects()

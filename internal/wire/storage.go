@@ -58,6 +58,7 @@ func (c StorageCause) String() string {
 }
 
 // StoreRefused answers a Store that gets no receipt for now. One may still follow, with or without a resend.
+// A storage node or sequencer whose disk is full also sends one each second, with no root.
 type StoreRefused struct {
 	Root  sig.Hash
 	Cause StorageCause
