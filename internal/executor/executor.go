@@ -195,7 +195,10 @@ func (e *executor) Ready() bool {
 
 func (e *executor) committee() *wire.Committee { return e.Network.Executors(e.Self.Chain) }
 
-func (e *executor) gateway(index uint8) wire.NodeID { return e.Network.Gateways().Nodes[index] }
+// gateway does not ask the registry, which after a start may be older than the checkpoint that names the gateway.
+func (*executor) gateway(index uint8) wire.NodeID {
+	return wire.NodeID{Role: wire.RoleGateway, Index: index}
+}
 
 func (e *executor) fail(err error) {
 	if !e.stopped {

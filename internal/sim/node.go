@@ -127,6 +127,16 @@ func (n *Node) Do(event func()) {
 	}
 }
 
+// Deliver hands the node a message, unless it is down. Like a transport, it never names a seat that the node's registry
+// lacks, as one may after a restart.
+func (n *Node) Deliver(from wire.NodeID, m wire.Message) {
+	n.Do(func() {
+		if known := n.life.network; known.HasChain(from.Chain) || (from.Chain == 0 && !known.Member(from).Vacant()) {
+			n.Core.Receive(from, m)
+		}
+	})
+}
+
 // Send sends a message in the node's name, whether or not it is up.
 func (n *Node) Send(m wire.Message, to ...wire.NodeID) { n.world.send(n, m, to) }
 

@@ -163,11 +163,7 @@ func (w *World) transmit(from, to *Node, data []byte) {
 		w.arrival[link] = max(w.arrival[link], w.elapsed+delay)
 		delay = w.arrival[link] - w.elapsed
 	}
-	w.After(delay, func() {
-		if life := to.life; life != nil {
-			life.run(func() { to.Core.Receive(from.ID, m) })
-		}
-	})
+	w.After(delay, func() { to.Deliver(from.ID, m) })
 }
 
 func (w *World) delay(from, to wire.NodeID) time.Duration {

@@ -158,13 +158,9 @@ func (r *run) echo(time.Duration) func() {
 		name: "echo", hits: func(_, _ *sim.Node, _ wire.Message) bool { return r.Chance(0.05) },
 		also: func(from, to *sim.Node, m wire.Message) {
 			again, _ := wire.DecodeMessage(wire.AppendMessage(nil, m)) // it has been decoded before
-			r.After(r.Upto(r.calmAt-r.Elapsed()), func() { deliver(from.ID, to, again) })
+			r.After(r.Upto(r.calmAt-r.Elapsed()), func() { to.Deliver(from.ID, again) })
 		},
 	})
-}
-
-func deliver(from wire.NodeID, to *sim.Node, m wire.Message) {
-	to.Do(func() { to.Core.Receive(from, m) })
 }
 
 // ambush crashes some nodes just as they have sent a signature or a block, and starts them again at once.

@@ -193,7 +193,7 @@ func (r *run) dawdler(seat wire.NodeID) {
 				lags[to] = age
 			}
 			r.saw("lie/dawdler")
-			r.After(lags[to]-age+ms, func() { deliver(seat, to, m) })
+			r.After(lags[to]-age+ms, func() { to.Deliver(seat, m) })
 			return nil
 		},
 	})
