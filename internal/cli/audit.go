@@ -47,7 +47,7 @@ func auditCommand() *cobra.Command {
 	})
 	cmd.Flags().Uint64Var((*uint64)(&from), "from", 1, "the first slot")
 	cmd.Flags().Uint64Var((*uint64)(&to), "to", 0, "the last slot (default the newest)")
-	cmd.Flags().IntVar(&parallel, "parallel", 16, "slots to check at a time")
+	cmd.Flags().IntVar(&parallel, "parallel", 32, "slots to check at a time")
 	return cmd
 }
 

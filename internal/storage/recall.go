@@ -55,7 +55,7 @@ func (n *Node) recall(r *read) {
 	c := &n.recalls
 	mayWait := c.total < maxRecalling && c.waiting[r.from] < maxRecallingPerSender
 	var fresh []*recalled
-	missing := 0
+	missing, shed := 0, false
 	for _, want := range r.archived {
 		p := c.pieces[want.pieceAt]
 		if p != nil && p.shards != nil {
@@ -63,6 +63,7 @@ func (n *Node) recall(r *read) {
 			continue
 		}
 		if !mayWait {
+			shed = true
 			continue
 		}
 		if p == nil {
@@ -79,6 +80,9 @@ func (n *Node) recall(r *read) {
 				n.reply(r)
 			}
 		})
+	}
+	if shed {
+		n.metrics.shedReads.Inc()
 	}
 	if missing == 0 {
 		n.reply(r)
