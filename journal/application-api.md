@@ -16,3 +16,7 @@ measured.
   millions of entries. The price is that changing a stored type needs a new table.
 
 Only the use of state is metered. A call that loops without touching state stops its own chain.
+
+**A hot key in practice.** `examples/pool` writes one key in every swap, as its bundles' deciding leg. With
+`go run ./examples/pool/load -rate 450 -seconds 30` against `harborline up`, all 13,500 swaps of three legs committed,
+at a p50 of 64 ms and a p99 of 203 ms, on a 32-core machine that was overloaded by other work.

@@ -15,8 +15,8 @@ its messages.
 
 **Files.** We rewrote a bundle in TOML and JSON, an arguments file, a signed file, a genesis and a change in the ways
 that editors and people vary them. Bundle and arguments files gave the same result or a refusal that names the place.
-The genesis, the chain's genesis data, changes and imported keys each had a reader of their own that took no byte order
-mark; they do now.
+The genesis, a chain's genesis data, changes and imported keys each had a reader of their own that took no byte order
+mark, and a change could repeat a key, so that its signer read one value and signed another. Both are mended.
 
 ## Time of each interface
 

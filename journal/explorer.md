@@ -20,7 +20,8 @@ search every second. Latencies are that gateway's bundles, the median of each wi
 | 1,000 | 0.73, 0.74, 0.85 | 70, 94, 59 | 119, 156, 111 |
 
 They cost under a tenth of a core on average. Other work overloaded the machine, so only a large change in latency
-would have shown.
+would have shown. In a second run the nodes got only 9 cores and shed most of the load; viewers again cost 0.06 of a
+core, and the p50 was 12 to 24% higher in their windows, on a rising trend. It has not been measured on a quiet machine.
 
 The pages are plain modules with no build step, so `go build` is all that is needed. They make DOM nodes and never
 markup, and their content security policy forbids turning a string into markup, so a slip would throw.

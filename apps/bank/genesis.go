@@ -67,7 +67,7 @@ func decodeGenesis(data []byte) (*Genesis, []byte, error) {
 	header, decoder := genesisHeader{Genesis: new(Genesis)}, json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&header); err != nil {
-		return nil, nil, fmt.Errorf("the data must start with a JSON object, in UTF-8: %w", err)
+		return nil, nil, fmt.Errorf("reading the data's JSON as UTF-8: %w", err)
 	} else if header.Version != genesisVersion {
 		return nil, nil, fmt.Errorf("the data has version %d, but this program reads %d", header.Version, genesisVersion)
 	}
