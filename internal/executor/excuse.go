@@ -14,8 +14,9 @@ const (
 	sharedEntries = 8
 	// A slot that could run waits for the peers this long, and for each entry about twice what its check takes.
 	peerPatience, patiencePerEntry = 5 * time.Millisecond, 50 * time.Microsecond
-	// After waiting in vain, a replica takes no excuse until its peers have checked a section this much later.
-	excusePause = 200 * time.Millisecond
+	// After waiting in vain, a replica takes no excuse for excusePause, and then until a quorum has spoken of one
+	// section within inStep. So a peer that is slow, or catching up, is not waited for again and again.
+	excusePause, inStep = 200 * time.Millisecond, 10 * time.Millisecond
 	// keptRoots of each peer are remembered at least, and twice as many at most: more than a window of sections.
 	keptRoots = 2 * windowSections
 )
@@ -38,15 +39,17 @@ type excuses struct {
 	overdue            bool
 }
 
-type recentRoots struct{ newer, older map[sig.Hash]bool }
+// recentRoots has the time at which a peer spoke of each.
+type recentRoots struct{ newer, older map[sig.Hash]wire.Time }
 
-func (r *recentRoots) has(root sig.Hash) bool { return r.newer[root] || r.older[root] }
+// at returns zero for any other root.
+func (r *recentRoots) at(root sig.Hash) wire.Time { return max(r.newer[root], r.older[root]) }
 
-func (r *recentRoots) add(root sig.Hash) {
+func (r *recentRoots) add(root sig.Hash, now wire.Time) {
 	if r.newer == nil || len(r.newer) >= keptRoots {
-		r.newer, r.older = map[sig.Hash]bool{}, r.newer
+		r.newer, r.older = map[sig.Hash]wire.Time{}, r.newer
 	}
-	r.newer[root] = true
+	r.newer[root] = now
 }
 
 // excusedFrom reports whether a seat is not among those that check a section. It is safe in a Work.
@@ -79,17 +82,17 @@ func (x *excuses) tell(p *parcel) {
 // hear takes a peer's word, and reports whether a slot may have been waiting for just that.
 func (x *excuses) hear(seat uint8, root sig.Hash) bool {
 	x.peers()
-	if x.heard[seat].add(root); !x.quorumFor(root) {
-		return false
+	now := x.cfg.Now()
+	if x.heard[seat].add(root, wire.TimeOf(now)); x.quorumFor(root, wire.TimeOf(now.Add(-inStep))) {
+		x.quorumAt = now
 	}
-	x.quorumAt = x.cfg.Now()
-	return x.timer != nil
+	return x.timer != nil && x.quorumFor(root, 0)
 }
 
-func (x *excuses) quorumFor(root sig.Hash) bool {
+func (x *excuses) quorumFor(root sig.Hash, after wire.Time) bool {
 	missing := x.peers().Quorum
 	for i := range x.heard {
-		if x.heard[i].has(root) {
+		if x.heard[i].at(root) > after {
 			missing--
 		}
 	}
@@ -101,7 +104,7 @@ func (x *excuses) settle(sections []*section) (awaited int) {
 	for _, s := range sections {
 		switch p := s.parcel; {
 		case p == nil || !p.excused:
-		case x.quorumFor(p.root):
+		case x.quorumFor(p.root, 0):
 			p.excused = false
 			x.metrics.excused.Add(float64(len(p.entries)))
 		default:

@@ -55,23 +55,27 @@ func TestOnePeersWordPassesNoForgery(t *testing.T) {
 	}
 }
 
-func TestASilentPeerIsWaitedForOnlyOnce(t *testing.T) {
+func TestALatePeerIsWaitedForOnlyOnce(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 3, 1)
-	w.load(400*time.Millisecond, 10)
-	silent, other := w.executor(1, 0), w.executor(1, 1)
-	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
-		if from == silent {
-			return nil
+	for _, delay := range []time.Duration{100 * time.Millisecond, time.Hour} {
+		w := newWorld(t, 3, 1)
+		w.load(400*time.Millisecond, 10)
+		late, other := w.executor(1, 0), w.executor(1, 1)
+		w.Distance = func(from, _ *sim.Node) time.Duration {
+			if from == late {
+				return delay
+			}
+			return 0
 		}
-		return m
+		for _, s := range w.load(time.Second, 10) {
+			w.outcome(0, s)
+		}
+		require.EqualValues(t, 1, w.metric(other, "excuses_missed_total"))
+		if delay < time.Second {
+			before := w.metric(other, "excused_entries_total")
+			w.Distance = nil
+			w.load(time.Second, 10)
+			require.Greater(t, w.metric(other, "excused_entries_total"), before)
+		}
 	}
-	for _, s := range w.load(time.Second, 10) {
-		w.outcome(0, s)
-	}
-	require.EqualValues(t, 1, w.metric(other, "excuses_missed_total"))
-	before := w.metric(other, "excused_entries_total")
-	w.Filter = nil
-	w.load(time.Second, 10)
-	require.Greater(t, w.metric(other, "excused_entries_total"), before)
 }
