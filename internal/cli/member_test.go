@@ -220,6 +220,7 @@ func TestMembersChangeUnderLoad(t *testing.T) {
 	for i := len(outcomes) - 1; i >= 0; i -= 1 + len(outcomes)/50 {
 		fetch(outcomes[i])
 	}
+	o.run(0, "audit")
 	for _, seat := range []string{"storage:2", "storage:3", "storage:4", "storage:5"} {
 		o.nodes[seat].Kill()
 	}
@@ -289,5 +290,6 @@ func (o *operator) changeGateways() {
 	o.run(exitRefused, "member remove gateway:2"+byTwoAdmins, "the last gateway")
 	o.requireRetired(o.nodes["gateway:0"])
 	o.requireRetired(o.nodes["gateway:1"])
+	require.NotContains(o, o.run(0, "status"), "gateway:0")
 	require.NotContains(o, o.run(0, "member list", "gateway:2", "storage:6"), "gateway:0")
 }

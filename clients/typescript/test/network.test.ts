@@ -6,6 +6,7 @@ import { testCalls } from "./network/calls.js";
 import { testExplorer } from "./network/explorer.js";
 import { testFailover } from "./network/failover.js";
 import { testLiars } from "./network/liars.js";
+import { testMembers } from "./network/members.js";
 import { testPackage } from "./network/package.js";
 import { startNetwork } from "./support.js";
 
@@ -17,3 +18,4 @@ describe("failover", () => testFailover(net));
 describe("a lying gateway", () => testLiars(net));
 describe("the package", () => testPackage(net));
 describe("the explorer", () => testExplorer(net));
+describe("changes of members", () => testMembers(net));

@@ -1,0 +1,30 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { Client, Key } from "../../src/index.js";
+import { type LocalNetwork, payTwice, serve } from "../support.js";
+
+export function testMembers({ client, alice, program, dir, genesis }: LocalNetwork): void {
+  const member = (...args: string[]) =>
+    execFileSync(program, ["member", ...args, "--dir", dir], { encoding: "utf8" }).trim();
+  const pay = () => client.submit(client.build(payTwice(Key.generate(), 1, 1), alice), { verifySaved: true });
+
+  test("receipts hold across hand-overs and a new coding", async (t) => {
+    const outcomes = [await pay()];
+    for (const index of [0, 1]) {
+      member("replace", `sequencer:${index}`, member("new-key", join(dir, "nodes", `sequencer-${index}`)));
+      outcomes.push(await pay());
+    }
+    const absent = new URL(await serve(t, (_, response) => response.end())).host; // the other twelve are a quorum
+    member("add", "storage", `${Key.generate().account}@${absent}`);
+    outcomes.push(await pay());
+
+    const late = await Client.connect(genesis);
+    for (const { id, place, committed } of outcomes) {
+      assert.ok(committed);
+      assert.equal((await late.fetch(id, place, "points")).id, id);
+    }
+  });
+}
