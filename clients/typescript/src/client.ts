@@ -1,5 +1,3 @@
-import { createConnectTransport } from "@connectrpc/connect-web";
-
 import type { DryRun, Outcome, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
 import type { Key } from "./crypto.js";
 import { checkingInput, fromAttempt, HarborlineError, messageOf, refused } from "./errors.js";
@@ -11,6 +9,7 @@ import { type Attempt, pursue } from "./pursuit.js";
 import { planRead, slotOf } from "./read.js";
 import { assemble, gather, type Sections, verifySections } from "./saved.js";
 import { type Draft, Submission } from "./submission.js";
+import { defaultTransport } from "./transport.js";
 import { dryRun, type Read } from "./try.js";
 import { placeOf, provisionalOf, rootsOf, statusOf } from "./unverified.js";
 import { Verifier } from "./verify.js";
@@ -49,7 +48,7 @@ export class Client {
   get #gateways(): Gateway[] {
     const {
       gateways = this.network.gateways,
-      transport = (baseUrl: string) => createConnectTransport({ baseUrl, useBinaryFormat: true }),
+      transport = (url: string) => defaultTransport(url, this.options.apiKey),
     } = this.options;
     this.#known = gateways.map((url) => this.#known.find((g) => g.url === url) ?? new Gateway(url, transport(url)));
     return this.#known;

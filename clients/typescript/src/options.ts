@@ -11,7 +11,9 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** The most calls that may be unanswered; 16,384 by default. More are refused with buffer_full. */
   maxPending?: number;
-  /** Replaces the transport, which by default is Connect over fetch. */
+  /** Goes to every gateway that is used, but only over TLS or loopback. A page's visitors can read its key. */
+  apiKey?: string;
+  /** Replaces the transport, which by default is Connect over fetch. It then has to add any API key itself. */
   transport?: (url: string) => Transport;
 }
 

@@ -7,6 +7,7 @@ import { Code, ConnectError } from "@connectrpc/connect";
 
 import { RefusalSchema } from "../../src/gen/harborline/v1/gateway_pb.js";
 import { Client, type ClientOptions, Key } from "../../src/index.js";
+import { isPrivate } from "../../src/transport.js";
 import { balances, type LocalNetwork, payTwice, proxy, rejectsWith, serve } from "../support.js";
 
 const refusal = (code: string, retryAfterMs: number) =>
@@ -103,5 +104,21 @@ export function testFailover({ client: { network }, url, alice }: LocalNetwork):
       },
     }));
     await rejectsWith(through([frozen, refusing]).submit(payment()), "malformed", false);
+  });
+
+  test("an API key goes along, but not in the clear or after a redirect", async (t) => {
+    const seen: string[] = [];
+    const elsewhere = await serve(t, (_, response) => {
+      seen.push("elsewhere");
+      response.end();
+    });
+    const redirecting = await serve(t, (request, response) => {
+      seen.push(request.headers.authorization ?? "");
+      response.writeHead(307, { Location: elsewhere }).end();
+    });
+    await rejectsWith(through([redirecting], { apiKey: "secret\n", retryForMs: 1 }).status(), "unavailable");
+    assert.deepEqual([...new Set(seen)], ["Bearer secret"]);
+    const urls = ["https://a.example", "http://[::1]:1", "http://a.example", "http://127.0.0.1.example"];
+    assert.deepEqual(urls.map(isPrivate), [true, true, false, false]);
   });
 }
