@@ -167,6 +167,10 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	// Bob owns it, and the admin signs apart from him.
 	a.run(0, "chain register tickets --key bob --out tickets.change")
 	require.Contains(t, a.run(4, "chain submit tickets.change"), "needs 1 of the admins")
+	change, err := os.ReadFile(filepath.Join(a.dir, "tickets.change"))
+	require.NoError(t, err)
+	a.write("twice.change", strings.Replace(string(change), `"revision"`, `"revision": 7, "reviſion"`, 1))
+	require.Contains(t, a.run(2, "chain sign twice.change"), "given twice")
 	a.run(0, "chain sign tickets.change")
 	require.Equal(t, a.run(0, "chain submit tickets.change"), a.run(0, "chain submit tickets.change"))
 	chain := a.start("chain run tickets")

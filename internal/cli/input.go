@@ -75,7 +75,7 @@ func repeatsKey(tokens *json.Decoder) bool {
 	for seen := map[string]bool{}; tokens.More(); {
 		if first == json.Delim('{') {
 			key, _ := tokens.Token()
-			folded := strings.ToLower(fmt.Sprint(key))
+			folded := strings.ToLower(strings.ToUpper(fmt.Sprint(key))) // both ways, for letters such as ſ
 			if seen[folded] {
 				return true
 			}
