@@ -132,9 +132,9 @@ func TestForgedLookup(t *testing.T) {
 
 // orderedAt makes up a final slot whose batch has one section, for the first chain.
 func orderedAt(at client.Place, section []byte) *wire.ProvenSlice {
-	ref := wire.SectionRef{Chain: 1, Length: uint32(len(section)), Root: dispersal.SectionRoot(network.Coding(), section)}
+	ref := wire.SectionRef{Chain: 1, Length: uint32(len(section)), Root: dispersal.SectionRoot(network.CodingFor(0), section)}
 	p := &wire.ProvenSlice{Slice: wire.Slice{Batches: []wire.OrderedBatch{
-		{Index: at.Batch, Header: wire.BatchHeader{Coding: network.Coding(), Sections: []wire.SectionRef{ref}}},
+		{Index: at.Batch, Header: wire.BatchHeader{Coding: network.CodingFor(0), Sections: []wire.SectionRef{ref}}},
 	}}}
 	p.Header = wire.BlockHeader{Slot: at.Slot, View: 8, Topics: 1, Slices: merkle.New([]sig.Hash{p.Slice.Digest()}).Root()}
 	ballot := wire.Ballot{Kind: wire.Finalize, View: 8, Block: p.Header.Hash()}

@@ -33,7 +33,8 @@ func TestVectors(t *testing.T) {
 	v := vectors{t, sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 7, Gateways: 1, Chains: 3, Executors: 3},
 		func(g *wire.Genesis) {
 			g.Params = wire.Params{
-				Deadline: 200, ReportAge: 80, Patience: 20, Heartbeat: 10, BatchLife: 500, SlotMicros: 9000, LifetimeSeconds: 600,
+				Deadline:      200, ReportAge: 80, Patience: 20, Heartbeat: 10, BatchLife: 500, SlotMicros: 9000, LifetimeSeconds: 600,
+				StorageGroups: 1,
 			}
 			g.Chains[1].Contended, g.Chains[1].HoldsFor, g.Chains[2].Quota = true, []wire.ChainID{1}, math.MaxUint64
 			g.Admins, g.Chains[0].Owner = wire.Admins{Keys: []sig.PublicKey{alice.Public()}, Threshold: 1}, bob.Public()
@@ -205,7 +206,7 @@ func (v vectors) receipt(s *wire.Submission) object {
 	garbled := wire.Submission{Header: s.Header, Legs: []wire.Leg{s.Legs[0], s.Legs[1]}}
 	garbled.Legs[0].Signature[0]++
 	garbled.Legs[1].Signature[0]++
-	batch := wire.BatchHeader{Lane: wire.Lane{Nonce: math.MaxUint64}, Sequence: 3, LastSlot: 500, Coding: v.n.Coding()}
+	batch := wire.BatchHeader{Lane: wire.Lane{Nonce: math.MaxUint64}, Sequence: 3, LastSlot: 500, Coding: v.n.CodingFor(0)}
 	sections := []dispersal.Section{
 		{Chain: 2, Data: s.AppendEntry(garbled.AppendEntry(nil, 1), 1)},
 		{Chain: 3, Data: s.AppendEntry(garbled.AppendEntry(nil, 0), 0)},

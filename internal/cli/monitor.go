@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -74,14 +75,17 @@ func (v *statusView) examine(n *client.Network, ids []wire.NodeID, all []nodeMet
 			v.warn(symptom.words, someOf(names))
 		}
 	}
-	shards, told := 0.0, false
-	for _, m := range all {
-		figure, ok := m["storage_least_redundancy"]
-		shards, told = max(shards, figure), told || ok // each is a lower bound
-	}
-	if told && int(shards) < n.Storage().Size() {
-		v.warn("Only %.0f of the %d storage nodes are known to hold every batch, and a batch needs %d.",
-			shards, n.Storage().Size(), n.Coding().Needed)
+	for group := range n.Params.StorageGroups {
+		members, shards, told := n.Group(group), 0.0, false
+		for i, m := range all {
+			if figure, ok := m["storage_least_redundancy"]; ok && slices.Contains(members.Nodes, ids[i]) {
+				shards, told = max(shards, figure), true // each is a lower bound
+			}
+		}
+		if told && int(shards) < members.Size() {
+			v.warn("Only %.0f of the %d storage nodes are known to hold every batch, and a batch needs %d.",
+				shards, members.Size(), members.Faults()+1)
+		}
 	}
 }
 

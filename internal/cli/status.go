@@ -110,11 +110,15 @@ func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *stat
 		}
 		return g
 	}
-	v.Roles = []groupView{
-		count("sequencers", n.Sequencers(), n.Sequencers().Quorum, "nothing can be ordered"),
-		count("storage", n.Storage(), n.Storage().Quorum, "nothing new can be saved"),
-		count("gateways", n.Gateways(), 1, "nothing can be sent"),
+	v.Roles = []groupView{count("sequencers", n.Sequencers(), n.Sequencers().Quorum, "nothing can be ordered")}
+	for group := range n.Params.StorageGroups {
+		name, otherwise := "storage", "nothing new can be saved"
+		if n.Params.StorageGroups > 1 {
+			name, otherwise = fmt.Sprintf("storage group %d", group), "that group's gateways can save nothing"
+		}
+		v.Roles = append(v.Roles, count(name, n.Group(group), n.Group(group).Quorum, otherwise))
 	}
+	v.Roles = append(v.Roles, count("gateways", n.Gateways(), 1, "nothing can be sent"))
 	for _, c := range best.Chains {
 		if id, known := n.ChainNamed(c.Name); known {
 			executors := count(c.Name, n.Executors(id), n.Executors(id).Quorum, c.Name+" is stopped and its bundles abort")

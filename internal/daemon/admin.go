@@ -58,8 +58,11 @@ func observeNode(metrics prometheus.Registerer, folder *layout.Folder, ready fun
 		}
 		return 0
 	})
-	gauge("storage_nodes", "Storage nodes in the registry.", func() float64 { return float64(folder.Network.Storage().Size()) })
+	group, _ := folder.Network.Params.Position(folder.Self.Index)
+	gauge("storage_nodes", "Storage nodes in the registry; with several groups, those of one.", func() float64 {
+		return float64(folder.Network.Group(group).Size())
+	})
 	gauge("storage_shards_needed", "Shards that rebuild a new batch.", func() float64 {
-		return float64(folder.Network.Coding().Needed)
+		return float64(folder.Network.Group(group).Faults() + 1)
 	})
 }

@@ -17,7 +17,7 @@ import (
 
 var (
 	network = sim.NewNetwork(sim.FullShape)
-	coding  = network.Coding()
+	coding  = network.CodingFor(0)
 )
 
 func randomBytes(seed byte, n int) []byte {

@@ -101,7 +101,7 @@ func (c *checker) startGroup() {
 	}
 	group := slices.Clone(c.closed[:count])
 	c.closed, c.closedBytes = slices.Delete(c.closed, 0, count), c.closedBytes-bytes
-	application, coding := c.app, c.cfg.Network.Coding()
+	application, network := c.app, c.cfg.Network.Clone()
 	committee, welcome := c.excuses.peers(), c.excuses.welcome()
 	found := make([]struct {
 		root    sig.Hash
@@ -114,7 +114,7 @@ func (c *checker) startGroup() {
 			f := &found[i]
 			// Only a push is excused. The peers may have been through a fetched section long ago.
 			if f.root, f.entries = p.root, split(p.data); p.root == (sig.Hash{}) {
-				f.root = dispersal.SectionRoot(coding, p.data)
+				f.root = dispersal.SectionRoot(network.CodingFor(p.gateway), p.data)
 				f.excused = welcome && excusedFrom(f.root, len(f.entries), committee, c.cfg.Self.Index)
 			}
 			if f.excused {
@@ -127,7 +127,7 @@ func (c *checker) startGroup() {
 	}, func() {
 		for i, p := range group {
 			f := &found[i]
-			p.data, p.root, p.entries, p.app, p.coding, p.opened = nil, f.root, f.entries, application, coding, true
+			p.data, p.root, p.entries, p.app, p.coding, p.opened = nil, f.root, f.entries, application, network.CodingFor(p.gateway), true
 			if p.excused = f.excused; !p.excused {
 				c.addPieces(p, pieceOf(p.entries))
 				c.finish(p)

@@ -42,7 +42,7 @@ func TestOnePeersWordPassesNoForgery(t *testing.T) {
 			section = batch[i].AppendEntry(section, 0)
 		}
 		for range 2 {
-			liar.Send(&wire.WellFormed{Root: dispersal.SectionRoot(w.Network.Coding(), section)}, w.Network.Executors(1).Nodes...)
+			liar.Send(&wire.WellFormed{Root: dispersal.SectionRoot(w.Network.CodingFor(0), section)}, w.Network.Executors(1).Nodes...)
 		}
 		w.submit(0, batch...)
 		w.outcome(0, batch[9])

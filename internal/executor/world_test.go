@@ -234,7 +234,7 @@ func (w *world) submit(gateway uint8, submissions ...*wire.Submission) {
 		}
 	}
 	w.salt++
-	header := &wire.BatchHeader{Lane: wire.Lane{Gateway: gateway, Nonce: w.salt}, Coding: w.Network.Coding()}
+	header := &wire.BatchHeader{Lane: wire.Lane{Gateway: gateway, Nonce: w.salt}, Coding: w.Network.CodingFor(0)}
 	stores := dispersal.Seal(header, sections)
 	for i, section := range sections {
 		name := wire.SectionName{Batch: header.Root(), Chain: section.Chain}
@@ -332,7 +332,7 @@ func (w *world) metric(n *sim.Node, name string) float64 {
 
 // orderMiscoded orders a section of chain 1 whose data shards are right, but whose last shard is not.
 func (w *world) orderMiscoded(section []byte) {
-	header := &wire.BatchHeader{Coding: w.Network.Coding()}
+	header := &wire.BatchHeader{Coding: w.Network.CodingFor(0)}
 	var shards []wire.Shard
 	var leaves []sig.Hash
 	for i, store := range dispersal.Seal(header, []dispersal.Section{{Chain: 1, Data: section}}) {

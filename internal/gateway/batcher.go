@@ -27,7 +27,8 @@ type batcher struct {
 	*Gateway
 	lanes   [classes]*lane
 	storing map[sig.Hash]*batch // by root: those without a certificate
-	links   []storageLink
+	group   uint8               // of storage
+	links   []storageLink       // by position in the group
 	// sequencerFull is when each last refused a certificate for lack of room.
 	sequencerFull [wire.MaxMembers]time.Time
 	slotAt        time.Time // when the newest slot arrived
@@ -45,7 +46,7 @@ type storageLink struct {
 }
 
 func newBatcher(g *Gateway) *batcher {
-	b := &batcher{Gateway: g, storing: map[sig.Hash]*batch{}}
+	b := &batcher{Gateway: g, group: g.net.CodingFor(g.cfg.Self.Index).Group, storing: map[sig.Hash]*batch{}}
 	b.tick = alarm{env: g.cfg.Env, event: b.retry}
 	for class := range b.lanes {
 		b.lanes[class] = newLane(b)
@@ -59,7 +60,7 @@ func (s *batcher) add(f *flight) {
 }
 
 func (s *batcher) disperse(b *batch, sections []dispersal.Section) {
-	storage, now := s.net.Storage(), s.cfg.Now()
+	storage, now := s.storage(), s.cfg.Now()
 	s.storing[b.root] = b
 	b.receipts = petition{
 		committee: storage, digest: wire.ReceiptDigest(s.net, b.root),
@@ -73,7 +74,14 @@ func (s *batcher) disperse(b *batch, sections []dispersal.Section) {
 	s.courier.push(sections)
 }
 
-func (s *batcher) receive(from uint8, r *wire.Receipt) {
+// storage is the group that keeps this gateway's batches.
+func (s *batcher) storage() *wire.Committee { return s.net.Group(s.group) }
+
+func (s *batcher) receive(seat uint8, r *wire.Receipt) {
+	group, from := s.net.Params.Position(seat)
+	if group != s.group {
+		return
+	}
 	link := &s.links[from]
 	link.active, link.probes, link.full = s.cfg.Now(), 0, time.Time{}
 	if b := s.storing[r.Root]; b != nil && int(from) < len(b.storedAt) {
@@ -86,8 +94,8 @@ func (s *batcher) receive(from uint8, r *wire.Receipt) {
 }
 
 // refused notes a full disk. Whatever the cause, the node is then probed like a silent one.
-func (s *batcher) refused(from uint8, r *wire.StoreRefused) {
-	if r.Cause == wire.StorageDiskFull {
+func (s *batcher) refused(seat uint8, r *wire.StoreRefused) {
+	if group, from := s.net.Params.Position(seat); group == s.group && r.Cause == wire.StorageDiskFull {
 		s.links[from].full = s.cfg.Now()
 	}
 }
@@ -100,7 +108,7 @@ func (s *batcher) storageFull(now time.Time) bool {
 			room--
 		}
 	}
-	return room < s.net.Storage().Quorum
+	return room < s.storage().Quorum
 }
 
 // sequencersFull reports whether too many disks are full for any batch to be ordered.
@@ -193,7 +201,7 @@ func (s *batcher) resendStores(node uint8) {
 			if silent {
 				link.active, link.probes = now, link.probes+1
 			}
-			s.cfg.Send(&b.stores[node], s.net.Storage().Nodes[node])
+			s.cfg.Send(&b.stores[node], s.storage().Nodes[node])
 			b.storedAt[node] = now
 			budget -= int(b.header.Length()) / int(b.header.Coding.Needed)
 			s.metrics.resentStores.Inc()

@@ -24,7 +24,10 @@ type muster struct {
 func (g *Gateway) hearFitness(from wire.NodeID, m *wire.Fitness) {
 	for _, p := range g.petitioners {
 		if seat := p.change.Change.Seat; seat != nil && seat.Role == from.Role && p.muster.ask.Request == m.Request {
-			p.muster.fit.Add(wire.Endorsement{Index: from.Index})
+			wanted, _ := g.position(seat.ID())
+			if group, index := g.position(from); group == wanted {
+				p.muster.fit.Add(wire.Endorsement{Index: index})
+			}
 		}
 	}
 }
@@ -44,27 +47,28 @@ func (p *petitioner) mustered() (bool, error) {
 	if m.began.IsZero() {
 		m.began, m.ask = p.cfg.Now(), wire.AskFitness{Request: p.cfg.Rand().Uint64(), Slot: p.newest.Slot}
 	}
+	group, index := p.position(seat.ID())
 	committee, firstSize := p.net.Sequencers(), p.net.Sequencers().Size()
 	if seat.Role == wire.RoleStorage {
-		committee, firstSize = p.net.Storage(), len(p.net.Genesis.Storage)
+		committee, firstSize = p.net.Group(group), p.net.GroupAt(group, 0).Size()
 	}
 	var unfit []string
-	for _, id := range committee.Nodes {
-		if !m.fit.Has(id.Index) {
+	for i, id := range committee.Nodes {
+		if !m.fit.Has(uint8(i)) {
 			p.cfg.Send(&m.ask, id)
 			unfit = append(unfit, p.net.Name(id))
 		}
 	}
 	late := p.cfg.Now().Sub(m.began) >= fitnessPatience
 	// Storage that has lost its quorum gets it back by replacing the nodes that are gone.
-	gone := late && seat.Role == wire.RoleStorage && int(seat.Index) < committee.Size() && !m.fit.Has(seat.Index)
+	gone := late && seat.Role == wire.RoleStorage && int(index) < committee.Size() && !m.fit.Has(index)
 	// A batch lies on the seats that there were at its time, so each earlier size must be able to spare this one too.
-	for size := max(firstSize, int(seat.Index)+1); size <= max(committee.Size(), int(seat.Index)+1); size++ {
+	for size := max(firstSize, int(index)+1); size <= max(committee.Size(), int(index)+1); size++ {
 		needed := min(wire.QuorumOf(size), size-1)
 		if gone {
 			needed = size - wire.QuorumOf(size) + 1 // which rebuild a batch
 		}
-		switch others := m.others(size, seat.Index); {
+		switch others := m.others(size, index); {
 		case others >= needed:
 		case late:
 			return false, fmt.Errorf("%w: %d others of the first %d %s seats must be up and have caught up, and %d are (not: %s)",
@@ -84,4 +88,12 @@ func (m *muster) others(size int, but uint8) (count int) {
 		}
 	}
 	return count
+}
+
+// position returns a node's storage group, if it has one, and its index in its committee.
+func (g *Gateway) position(id wire.NodeID) (group, index uint8) {
+	if id.Role == wire.RoleStorage {
+		return g.net.Params.Position(id.Index)
+	}
+	return 0, id.Index
 }

@@ -78,7 +78,7 @@ func (l *lane) seal(due time.Time) {
 	b := &batch{
 		header: wire.BatchHeader{
 			Lane: l.id, Sequence: l.next, LastSlot: l.newest.Slot + life,
-			Coding: l.net.Coding(), StorageEpoch: l.net.StorageEpoch(),
+			Coding: l.net.CodingFor(l.cfg.Self.Index), StorageEpoch: l.net.StorageEpoch(),
 		},
 		flights: l.open, due: due, sealed: l.cfg.Now(),
 	}

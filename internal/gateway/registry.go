@@ -25,7 +25,7 @@ func (g *Gateway) NoteRegistry() {
 		return
 	}
 	g.noted = noted
-	g.batcher.links = append(g.batcher.links, make([]storageLink, g.net.Storage().Size()-len(g.batcher.links))...)
+	g.batcher.links = append(g.batcher.links, make([]storageLink, g.batcher.storage().Size()-len(g.batcher.links))...)
 	for id := wire.ChainID(len(a.chains)); g.net.HasChain(id); id++ {
 		a.chains = append(a.chains, chainLoad{Chain: admission.NewChain(g.net.Params)})
 		g.metrics.addChain(g.net.Chain(id).Name)

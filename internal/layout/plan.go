@@ -30,6 +30,7 @@ func newPlan(t *Topology) (_ *plan, err error) {
 	if g.Admins = (wire.Admins{Keys: t.Admins, Threshold: t.AdminThreshold}); len(t.Admins) > 0 && t.AdminThreshold == 0 {
 		g.Admins.Threshold = uint8(len(t.Admins)/2 + 1)
 	}
+	g.Params.StorageGroups = cmp.Or(t.StorageGroups, g.Params.StorageGroups)
 	g.Params.SlotMicros = cmp.Or(t.SlotMicros, g.Params.SlotMicros)
 	if err := p.addGateways(); err != nil {
 		return nil, err

@@ -47,6 +47,8 @@ type Topology struct {
 	GatewayURLs []string `toml:"gateway_urls,omitempty"`
 	// RemoteMetrics lets other hosts read each node's metrics and health.
 	RemoteMetrics bool `toml:"remote_metrics,omitempty"`
+	// StorageGroups, if set, deals the storage nodes and the gateways in turn to so many groups.
+	StorageGroups uint8 `toml:"storage_groups,omitempty"`
 	// SlotMicros, if set, replaces the default of wire.Params.
 	SlotMicros uint32 `toml:"slot_micros,omitempty"`
 }
@@ -101,6 +103,8 @@ func (t *Topology) check() error {
 		return errors.New("first_port: give a port from 1 to 65535")
 	case t.SlotMicros != 0 && (t.SlotMicros < 1000 || t.SlotMicros > 1_000_000):
 		return errors.New("slot_micros: give 1000 to 1000000 microseconds")
+	case t.StorageGroups > 1 && int(t.StorageGroups) > min(len(t.Storage), len(t.Gateways)):
+		return errors.New("storage_groups: give at most as many as there are storage nodes, and as there are gateways")
 	case len(t.GatewayURLs) > 0 && len(t.GatewayURLs) != len(t.Gateways):
 		return fmt.Errorf("gateway_urls: give one for each of the %d gateways, or none", len(t.Gateways))
 	case int(t.AdminThreshold) > len(t.Admins):

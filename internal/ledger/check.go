@@ -77,7 +77,7 @@ func (p *Pool) checkBatch(c *Check, b *pendingBatch) {
 	}
 	gateway, first := p.gatewayOf(&b.Header), c.batch.Len()
 	queued := p.forged[gateway] <= maxForgeries &&
-		p.n.Storage().Queue(&c.batch, wire.ReceiptDigest(p.n, b.root), b.Receipts) == nil
+		p.n.Group(b.Header.Coding.Group).Queue(&c.batch, wire.ReceiptDigest(p.n, b.root), b.Receipts) == nil
 	c.settle = append(c.settle, func() {
 		if b.valid = queued && !slices.Contains(c.valid[first:][:len(b.Receipts)], false); b.valid {
 			return
@@ -127,7 +127,8 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, err
 		if !slices.Equal(signers, signersOf(proposal.Receipts[i])) {
 			return nil, wire.ErrNoQuorum
 		}
-		if err := after.registry.StorageAt(after.Slot).Queue(batch, wire.ReceiptDigest(p.n, root), proposal.Receipts[i]); err != nil {
+		group := after.registry.GroupAt(h.Coding.Group, after.Slot)
+		if err := group.Queue(batch, wire.ReceiptDigest(p.n, root), proposal.Receipts[i]); err != nil {
 			return nil, err
 		}
 	}

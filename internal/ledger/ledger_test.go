@@ -72,7 +72,7 @@ func (l *log) next() *Entry {
 
 func (l *log) certificate(lane wire.Lane, sequence uint64, length uint32, chains ...wire.ChainID) *wire.Certificate {
 	h := wire.BatchHeader{
-		Lane: lane, Sequence: sequence, LastSlot: l.state.Slot + l.n.Params.BatchLife, Coding: l.n.Coding(),
+		Lane: lane, Sequence: sequence, LastSlot: l.state.Slot + l.n.Params.BatchLife, Coding: l.n.CodingFor(0),
 	}
 	for _, chain := range chains {
 		h.Sections = append(h.Sections, wire.SectionRef{Chain: chain, Length: length})

@@ -122,7 +122,7 @@ func (p *Pool) AddCertificate(from wire.NodeID, cert *wire.Certificate) error {
 	} else if h.StorageEpoch < p.n.StorageEpoch() {
 		return nil
 	}
-	if h.Check(p.n) != nil || from != p.gatewayOf(h) || len(cert.Receipts) != p.n.Storage().Quorum {
+	if h.Check(p.n) != nil || from != p.gatewayOf(h) || len(cert.Receipts) != p.n.Group(h.Coding.Group).Quorum {
 		return ErrInvalid
 	}
 	at, found := p.findBatch(h.Lane, h.Sequence)
@@ -143,7 +143,7 @@ func (p *Pool) AddCertificate(from wire.NodeID, cert *wire.Certificate) error {
 	b.root, b.signers = h.Root(), signersOf(cert.Receipts)
 	p.charge(account{sender: from}, b.bytes())
 	p.gateways[from.Index] = slices.Insert(p.gateways[from.Index], at, b)
-	b.vouched = p.n.Storage().Vouched(p.pairs, p.self, wire.ReceiptDigest(p.n, b.root), cert.Receipts, cert.MACs)
+	b.vouched = p.n.Group(h.Coding.Group).Vouched(p.pairs, p.self, wire.ReceiptDigest(p.n, b.root), cert.Receipts, cert.MACs)
 	if b.deferred = b.vouched; !b.deferred {
 		p.uncheckedBatches = append(p.uncheckedBatches, b)
 	}

@@ -38,7 +38,7 @@ func pick[T any](rng *rand.Rand, options ...T) T { return options[rng.IntN(len(o
 func newSchedule(seed uint64) *schedule {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	params := wire.Params{
-		Deadline: 20, ReportAge: wire.Slot(3 + rng.IntN(6)), Patience: 3, Heartbeat: 2, LifetimeSeconds: 3,
+		Deadline: 20, ReportAge: wire.Slot(3 + rng.IntN(6)), Patience: 3, Heartbeat: 2, LifetimeSeconds: 3, StorageGroups: 1,
 	}
 	tight, brisk := rng.IntN(3) == 0, rng.IntN(3) == 0
 	if brisk {

@@ -32,8 +32,8 @@ const (
 // that cannot be served does not hold up others. The caller bounds how many wants it has open.
 type Fetcher struct {
 	cfg      node.Config
-	seats    int // of storage that sources covers
-	sources  sources
+	seats    int       // of storage that sources covers
+	sources  []sources // by storage group
 	requests map[uint64]*request
 	next     uint64 // numbers the requests
 	turn     int
@@ -74,7 +74,7 @@ type attempt struct {
 func NewFetcher(cfg node.Config) *Fetcher {
 	metrics, prefix := promauto.With(cfg.Metrics), "harborline_"+cfg.Self.Role.String()+"_fetch_"
 	f := &Fetcher{
-		cfg: cfg, requests: map[uint64]*request{},
+		cfg: cfg, sources: make([]sources, cfg.Network.Params.StorageGroups), requests: map[uint64]*request{},
 		next: cfg.Rand().Uint64() >> 32, turn: cfg.Rand().IntN(wire.MaxMembers),
 		flightBytes: metrics.NewGauge(prometheus.GaugeOpts{
 			Name: prefix + "flight_bytes", Help: "Bytes of the sections being fetched."}),
@@ -93,7 +93,8 @@ func NewFetcher(cfg node.Config) *Fetcher {
 func (f *Fetcher) noteSources() {
 	for nodes := f.cfg.Network.Storage().Nodes; f.seats < len(nodes); f.seats++ {
 		if id := nodes[f.seats]; id != f.cfg.Self {
-			f.sources = append(f.sources, &source{id: id})
+			group, index := f.cfg.Network.Params.Position(id.Index)
+			f.sources[group] = append(f.sources[group], &source{id: id, index: index})
 		}
 	}
 }
@@ -188,9 +189,21 @@ func (f *Fetcher) step() {
 	}
 	f.touched, f.stepDue = nil, false
 	inGroups(enough, f.rebuild)
-	inGroups(short, f.ask)
+	for _, wants := range byStorageGroup(short) {
+		inGroups(wants, f.ask)
+	}
 	f.flightBytes.Set(float64(f.flight))
 	f.waitingWants.Set(float64(len(f.waiting)))
+}
+
+func byStorageGroup(wants []*Want) (lists [][]*Want) {
+	for _, w := range wants {
+		for len(lists) <= int(w.coding.Group) {
+			lists = append(lists, nil)
+		}
+		lists[w.coding.Group] = append(lists[w.coding.Group], w)
+	}
+	return lists
 }
 
 func inGroups(wants []*Want, handle func([]*Want)) {
@@ -223,10 +236,11 @@ func (f *Fetcher) rebuild(wants []*Want) {
 		w.attempt.rebuilding = true
 		jobs[i] = rebuildJob{want: w, shards: slices.Clip(w.attempt.shards)}
 	}
+	_, own := f.cfg.Network.Params.Position(f.cfg.Self.Index)
 	f.cfg.Work(func() {
 		for i := range jobs {
 			if job := &jobs[i]; f.cfg.Self.Role == wire.RoleStorage {
-				job.rebuilt, job.hold = dispersal.RebuildShard(job.want.coding, job.want.ref, job.shards, f.cfg.Self.Index)
+				job.rebuilt, job.hold = dispersal.RebuildShard(job.want.coding, job.want.ref, job.shards, own)
 			} else {
 				job.rebuilt = dispersal.Rebuild(job.want.coding, job.want.ref, job.shards)
 				job.hold = job.rebuilt.Sound

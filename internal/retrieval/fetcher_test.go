@@ -16,7 +16,7 @@ import (
 
 var (
 	network = sim.NewNetwork(sim.FullShape)
-	coding  = network.Coding()
+	coding  = network.CodingFor(0)
 )
 
 func randomBytes(seed byte, n int) []byte {
@@ -106,7 +106,7 @@ func (r *rig) want(count, size int) (ref wire.SectionRef, last *Want) {
 	}
 	for range count {
 		r.open++
-		last = r.fetcher.Fetch(ref.Root, r.Network.Coding(), ref, func(got []byte) {
+		last = r.fetcher.Fetch(ref.Root, r.Network.CodingFor(0), ref, func(got []byte) {
 			require.Equal(r.t, data, got)
 			r.open--
 		})
@@ -153,7 +153,7 @@ func TestBadNodesCostOneWaitAndAreTrustedAgainLater(t *testing.T) {
 	r.Run(10 * time.Second)
 	r.want(1, 500)
 	r.Run(time.Second)
-	for _, s := range r.fetcher.sources {
+	for _, s := range r.fetcher.sources[0] {
 		require.Zero(t, s.strikes)
 	}
 }

@@ -33,9 +33,9 @@ type ask struct {
 // on top of those, so that learning whether it is back delays nothing.
 func (f *Fetcher) ask(wants []*Want) {
 	now := f.cfg.Now()
-	if len(f.sources) > 0 {
+	if sources := f.sources[wants[0].coding.Group]; len(sources) > 0 {
 		f.turn += int(wants[0].coding.Needed)
-		for _, s := range f.sources.ranked(f.turn) {
+		for _, s := range sources.ranked(f.turn) {
 			r := &request{source: s, relied: true}
 			for _, w := range wants {
 				if a := w.attempt; len(a.shards)+a.awaited < int(w.coding.Needed)+a.spare {
@@ -58,7 +58,7 @@ func (f *Fetcher) ask(wants []*Want) {
 
 // add includes a want, unless its attempt has asked this node already, or the node was added after its batch.
 func (r *request) add(w *Want) {
-	a, index := w.attempt, r.source.id.Index
+	a, index := w.attempt, r.source.index
 	word, bit := &a.asked[index/64], uint64(1)<<(index%64)
 	if *word&bit != 0 || index >= w.coding.Shards {
 		return
@@ -84,7 +84,8 @@ func (f *Fetcher) send(r *request) {
 	if r.source.owed += r.bytes; r.probe {
 		r.source.suspect(r.sent) // until it answers
 	}
-	r.timer = f.cfg.After(f.sources.patience(), func() {
+	sources := f.sources[r.asks[0].want.coding.Group]
+	r.timer = f.cfg.After(sources.patience(f.cfg.RoundTrip(r.source.id)), func() {
 		r.overdue = true
 		r.source.suspect(f.cfg.Now())
 		f.setbacks.WithLabelValues("silent").Inc()

@@ -22,6 +22,7 @@ const (
 // source is what a Fetcher remembers of a storage node.
 type source struct {
 	id        wire.NodeID
+	index     uint8         // in its storage group
 	roundTrip time.Duration // smoothed; zero until measured
 	owed      int           // bytes of sections asked of it and not yet answered
 	strikes   int           // above zero it is a suspect, and is relied on only for want of others
@@ -49,8 +50,8 @@ func (s *source) strike(now time.Time, strikes int) {
 
 type sources []*source
 
-// patience follows the median, which a few slow or lying nodes cannot move.
-func (all sources) patience() time.Duration {
+// patience follows the median, which a few slow or lying nodes cannot move. It is never under the link's own round trip.
+func (all sources) patience(link time.Duration) time.Duration {
 	measured := make([]time.Duration, 0, 16)
 	for _, s := range all {
 		if s.roundTrip > 0 {
@@ -58,10 +59,10 @@ func (all sources) patience() time.Duration {
 		}
 	}
 	if len(measured) == 0 {
-		return firstPatience
+		return firstPatience + link
 	}
 	slices.Sort(measured)
-	return min(minPatience+2*measured[(len(measured)-1)/2], maxPatience)
+	return min(minPatience+max(2*measured[(len(measured)-1)/2], link), maxPatience)
 }
 
 // ranked puts the trusted before the suspects and the idle before the busy. Ties go by turns.

@@ -168,7 +168,7 @@ func (c *cluster) longestPause(d time.Duration) (gap time.Duration) {
 }
 
 func certify(n *wire.Network, h wire.BatchHeader) *wire.Certificate {
-	h.Coding = n.Coding()
+	h.Coding = n.CodingFor(0)
 	signature := sim.Key(n.Storage().Nodes[0]).Sign(wire.ReceiptDigest(n, h.Root()))
 	return &wire.Certificate{Header: h, Receipts: []wire.Endorsement{{Signature: signature}}}
 }

@@ -134,7 +134,7 @@ func (c *crook) order(lie string, list []dispersal.Section, tamper func(*wire.Ba
 	n := c.registry
 	header := wire.BatchHeader{
 		Lane:     wire.Lane{Gateway: c.machine.ID.Index, Nonce: c.Rand.Uint64N(64)},
-		LastSlot: c.witness.head + n.Params.BatchLife, Coding: n.Coding(), StorageEpoch: n.StorageEpoch(),
+		LastSlot: c.witness.head + n.Params.BatchLife, Coding: n.CodingFor(c.machine.ID.Index), StorageEpoch: n.StorageEpoch(),
 	}
 	stores := dispersal.Seal(&header, list)
 	if tamper != nil {
@@ -142,7 +142,7 @@ func (c *crook) order(lie string, list []dispersal.Section, tamper func(*wire.Ba
 	}
 	c.storing[header.Root()] = &wire.Certificate{Header: header}
 	c.lies[header.Root()] = lie
-	for i, to := range n.Storage().Nodes {
+	for i, to := range n.Group(header.Coding.Group).Nodes {
 		stores[i].Header = header
 		c.machine.Send(&stores[i], to)
 	}
@@ -156,12 +156,13 @@ func (c *crook) receive(from wire.NodeID, m wire.Message) {
 	if !ok || c.calm() {
 		return
 	}
-	cert, storage := c.storing[receipt.Root], c.registry.Storage()
+	group, index := c.Network.Params.Position(from.Index)
+	cert, storage := c.storing[receipt.Root], c.registry.Group(group)
 	if len(cert.Receipts) == storage.Quorum {
 		return
 	}
 	// Receipts are not checked, so some certificates have a bad one.
-	(*wire.Tally)(&cert.Receipts).Add(wire.Endorsement{Index: from.Index, Signature: receipt.Signature})
+	(*wire.Tally)(&cert.Receipts).Add(wire.Endorsement{Index: index, Signature: receipt.Signature})
 	if len(cert.Receipts) == storage.Quorum {
 		c.machine.Send(cert, some(c.run, c.Network.Sequencers().Nodes)...)
 		c.later(func() { c.machine.Send(cert, c.Network.Sequencers().Nodes...) })

@@ -38,7 +38,7 @@ func (r *run) forger(seat wire.NodeID) {
 			case *wire.ProvenSlice:
 				log.Receive(from, m)
 			case *wire.Push:
-				f.sections[dispersal.SectionRoot(r.registry.Coding(), m.Section)] = m.Section
+				f.sections[dispersal.SectionRoot(r.registry.CodingFor(from.Index), m.Section)] = m.Section
 			}
 		}), nil
 	}})

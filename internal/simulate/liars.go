@@ -39,7 +39,9 @@ var (
 func (r *run) castLiars() {
 	n := r.Network
 	r.castAmong(n.Sequencers(), sequencerLiars, 0.45)
-	r.castAmong(n.Storage(), storageLiars, 0.4)
+	for group := range n.Params.StorageGroups {
+		r.castAmong(n.Group(group), storageLiars, 0.4)
+	}
 	if r.Chance(0.2) {
 		r.forged = pick(r, r.traffic.chains()...)
 		r.cast(character{"forger", (*run).forger}, n.Executors(r.forged).Nodes[0])
@@ -247,9 +249,9 @@ func (r *run) garbler(seat wire.NodeID) {
 // perjurer is an executor that signs the opposite of what happened, and calls every pushed section well formed.
 func (r *run) perjurer(seat wire.NodeID) {
 	n, key, rate := r.Network, sim.Key(seat), pick(r, 0.3, 1)
-	approve := func(_ *sim.Node, m wire.Message) bool {
+	approve := func(from *sim.Node, m wire.Message) bool {
 		if push, ok := m.(*wire.Push); ok && r.lie("perjurer approves a section", 1) {
-			word := &wire.WellFormed{Root: dispersal.SectionRoot(n.Coding(), push.Section)}
+			word := &wire.WellFormed{Root: dispersal.SectionRoot(n.CodingFor(from.ID.Index), push.Section)}
 			r.After(0, func() { r.Node(seat).Send(word, n.Executors(seat.Chain).Nodes...) })
 		}
 		return false

@@ -129,10 +129,10 @@ func (r *run) loseDisk(m *machine, harm func()) bool {
 	if m.ID.Role == wire.RoleSequencer || m.ID.Role == wire.RoleStorage {
 		bearable, others := r.Network.Sequencers().Faults(), map[wire.NodeID]bool{}
 		if m.ID.Role == wire.RoleStorage {
-			bearable = r.bearableStorageLosses()
+			bearable = r.bearableStorageLosses(r.groupOf(m.ID))
 		}
 		for _, other := range r.machines {
-			if other.ID.Role == m.ID.Role && other.ID != m.ID && r.faulty(other) {
+			if r.fellows(other.ID, m.ID) && other.ID != m.ID && r.faulty(other) {
 				others[other.ID] = true
 			}
 		}

@@ -62,14 +62,27 @@ func (r *run) changeSeat() {
 
 // storageMayGrow keeps the faults within what the next coding bears, which can be fewer.
 func (r *run) storageMayGrow() bool {
-	faulty := r.where(func(m *machine) bool { return m.ID.Role == wire.RoleStorage && r.faulty(m) })
-	return len(faulty) <= r.Network.Storage().Faults()
+	next := wire.NodeID{Role: wire.RoleStorage, Index: uint8(r.registry.Storage().Size())}
+	faulty := r.where(func(m *machine) bool { return r.fellows(m.ID, next) && r.faulty(m) })
+	return len(faulty) <= r.Network.Group(r.groupOf(next)).Faults()
+}
+
+func (r *run) groupOf(id wire.NodeID) (group uint8) {
+	if id.Role == wire.RoleStorage {
+		group, _ = r.Network.Params.Position(id.Index)
+	}
+	return group
+}
+
+// fellows reports whether two nodes' faults count against one committee.
+func (r *run) fellows(a, b wire.NodeID) bool {
+	return a.Role == b.Role && a.Chain == b.Chain && r.groupOf(a) == r.groupOf(b)
 }
 
 // bearableStorageLosses is the least that any coding so far bears.
-func (r *run) bearableStorageLosses() int {
+func (r *run) bearableStorageLosses(group uint8) int {
 	bearable := wire.MaxMembers
-	for size := r.Network.Storage().Size(); size <= r.registry.Storage().Size(); size++ {
+	for size := r.Network.Group(group).Size(); size <= r.registry.Group(group).Size(); size++ {
 		bearable = min(bearable, 2*wire.QuorumOf(size)-size-1)
 	}
 	return bearable

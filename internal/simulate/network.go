@@ -21,8 +21,8 @@ import (
 
 const ms = time.Millisecond
 
-// regionsEvery is the period of the seeds whose network spans regions.
-const regionsEvery = 11
+// The periods of the seeds whose network spans regions, and of those with two storage groups.
+const regionsEvery, groupsEvery = 11, 7
 
 // machine is a node, and what the simulation has done to it.
 type machine struct {
@@ -48,9 +48,14 @@ func newRun(seed uint64, log io.Writer) *run {
 		Sequencers: pick(r, 4, 4, 4, 4, 5, 7, 7), Storage: pick(r, 4, 4, 4, 4, 5, 7, 7, 12),
 		Gateways: pick(r, 1, 2, 2, 3), Chains: pick(r, 2, 3, 3, 4), Executors: pick(r, 1, 3, 3, 3, 3, 3, 3, 5),
 	}
+	groups := 1
+	if seed%groupsEvery == 0 && shape.Gateways > 1 {
+		groups, shape.Storage = 2, 2*min(shape.Storage, 7)+int(seed%2)
+	}
 	regions := seed%regionsEvery == 0
 	r.World = sim.NewWorld(seed, sim.NewNetwork(shape, func(g *wire.Genesis) {
-		if r.drawGenesis(g); regions { // long enough for sequencers to work many views ahead
+		r.drawGenesis(g)
+		if g.Params.StorageGroups = uint8(groups); regions { // long enough for sequencers to work many views ahead
 			g.Params.ReportAge, g.Params.Deadline = 4*g.Params.ReportAge, 4*g.Params.Deadline
 			g.Params.BatchLife *= 4
 		}
@@ -67,6 +72,9 @@ func newRun(seed uint64, log io.Writer) *run {
 	r.result.Setup = fmt.Sprintf("%+v K=%d R=%d P=%d C=%d batch life %d, slot %v, storm %v, links %v",
 		shape, p.Deadline, p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife, p.SlotInterval(), r.calmAt.Round(ms),
 		r.Conditions.Delay)
+	if groups > 1 {
+		r.result.Setup += ", two storage groups"
+	}
 	if regions {
 		r.spreadOut()
 	}

@@ -181,7 +181,7 @@ func (r *rig) seal(sizes ...int) *sent {
 		_, _ = random.Read(b.sections[i].Data)
 	}
 	b.stores = dispersal.Seal(&wire.BatchHeader{
-		Sequence: uint64(len(r.sent)), LastSlot: wire.Slot(len(r.slots)) + batchLife, Coding: network.Coding(),
+		Sequence: uint64(len(r.sent)), LastSlot: wire.Slot(len(r.slots)) + batchLife, Coding: network.CodingFor(0),
 	}, b.sections)
 	r.sent = append(r.sent, b)
 	return b
@@ -239,7 +239,7 @@ func (r *rig) readBack(from ...int) {
 		for i, ref := range b.stores[0].Header.Sections {
 			if b.slot != 0 {
 				open++
-				r.fetcher.Fetch(b.root, r.Network.Coding(), ref, func(data []byte) {
+				r.fetcher.Fetch(b.root, r.Network.CodingFor(0), ref, func(data []byte) {
 					require.Equal(r.t, b.sections[i].Data, data)
 					open--
 				})

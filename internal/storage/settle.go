@@ -68,10 +68,10 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 	}
 	for i := range p.Slice.Batches {
 		ordered := &p.Slice.Batches[i]
-		if n.cfg.Self.Index >= ordered.Header.Coding.Shards {
-			continue // it was coded before this seat was added
+		if coding := ordered.Header.Coding; coding.Group != n.group || n.position >= coding.Shards {
+			continue // it is another group's, or was coded before this seat was added
 		}
-		signed := slices.Contains(ordered.Signers, n.cfg.Self.Index)
+		signed := slices.Contains(ordered.Signers, n.position)
 		d := debt{slot: p.Header.Slot, root: ordered.Root, lost: signed, header: &ordered.Header}
 		k.ordered = append(k.ordered, d)
 		if b := n.intake.recent[ordered.Root]; signed && (b == nil || b.at == 0) {

@@ -104,13 +104,13 @@ func (n *Node) lacking() wire.StorageCause {
 }
 
 func (n *Node) tellHoldings() {
-	n.standing.peers[n.cfg.Self.Index] = peer{n.books.complete, n.cfg.Now()}
-	n.cfg.Send(&wire.Holdings{Complete: n.books.complete}, n.cfg.Network.Storage().Nodes...)
+	n.standing.peers[n.position] = peer{n.books.complete, n.cfg.Now()}
+	n.cfg.Send(&wire.Holdings{Complete: n.books.complete}, n.cfg.Network.Group(n.group).Nodes...)
 }
 
 func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
-	if from.Role == wire.RoleStorage {
-		n.standing.peers[from.Index] = peer{m.Complete, n.cfg.Now()}
+	if group, index := n.cfg.Network.Params.Position(from.Index); from.Role == wire.RoleStorage && group == n.group {
+		n.standing.peers[index] = peer{m.Complete, n.cfg.Now()}
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package storage is the storage node: it keeps one shard of every section, and signs for it.
+// Package storage is the storage node: it keeps one shard of every section of its group, and signs for it.
 //
 // A receipt is released only by the sync that covers the batch's record. An ordered batch is kept for good; one
 // that was never ordered is dropped once its last slot has passed.
@@ -49,6 +49,8 @@ type Node struct {
 	metrics  *metrics
 	pairs    *sig.Pairs
 
+	group, position uint8 // its storage group, and its index there
+
 	intake    intake
 	gathering gathering
 	books     books
@@ -65,6 +67,7 @@ type Node struct {
 // Start builds a storage node from its disk.
 func Start(cfg node.Config) (node.Core, error) {
 	n := &Node{cfg: cfg, pairs: sig.NewPairs(cfg.Key), metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg)}
+	n.group, n.position = cfg.Network.Params.Position(cfg.Self.Index)
 	n.intake = newIntake()
 	n.server.queued = map[wire.NodeID]int{}
 	n.recalls = recalls{pieces: map[pieceAt]*recalled{}, waiting: map[wire.NodeID]int{}}

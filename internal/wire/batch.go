@@ -13,8 +13,8 @@ type Lane struct {
 	Nonce   uint64
 }
 
-// Coding says that a section has Shards shards, any Needed of which rebuild it.
-type Coding struct{ Needed, Shards uint8 }
+// Coding says that a section has Shards shards, any Needed of which rebuild it, and which storage group holds them.
+type Coding struct{ Needed, Shards, Group uint8 }
 
 // SectionRef commits to one chain's part of a batch.
 type SectionRef struct {
@@ -55,7 +55,7 @@ func (h *BatchHeader) Length() (total uint64) {
 
 // Check holds the header to the registry and the limits.
 func (h *BatchHeader) Check(n *Network) error {
-	if n.Member(NodeID{Role: RoleGateway, Index: h.Lane.Gateway}).Vacant() || h.Coding != n.Coding() {
+	if n.Member(NodeID{Role: RoleGateway, Index: h.Lane.Gateway}).Vacant() || h.Coding != n.CodingFor(h.Lane.Gateway) {
 		return errors.New("the batch names an unknown gateway or another coding than the network's")
 	}
 	if len(h.Sections) == 0 || h.Length() > MaxBatchBytes {
@@ -94,6 +94,7 @@ func (h *BatchHeader) Code(c *codec.Coder) {
 	codec.Uint(c, &h.LastSlot)
 	codec.Uint(c, &h.Coding.Needed)
 	codec.Uint(c, &h.Coding.Shards)
+	codec.Uint(c, &h.Coding.Group)
 	codec.Uint(c, &h.StorageEpoch)
 	codec.List(c, &h.Sections, MaxChains)
 }

@@ -33,6 +33,7 @@ func (m Member) Vacant() bool { return m.Key == sig.PublicKey{} }
 // lineup is one revision of the part of the registry that belongs to no chain.
 type lineup struct {
 	committees [RoleExecutor]*Committee // by role
+	groups     []*Committee             // of storage
 	gateways   []Gateway
 	admins     Admins
 	// epoch counts the changes of a sequencer's key, and storageEpoch those of the storage nodes' keys or number.
@@ -51,6 +52,7 @@ func firstLineup(g *Genesis) *lineup {
 	for role, members := range map[Role][]Member{RoleSequencer: g.Sequencers, RoleStorage: g.Storage, RoleGateway: gateways} {
 		l.committees[role] = newCommittee(role, 0, members)
 	}
+	l.groups = groupsOf(l.committees[RoleStorage], g.Params.StorageGroups)
 	return l
 }
 
@@ -109,6 +111,7 @@ func (l *lineup) changed(c *Change, v version) *lineup {
 	case newKey:
 		next.storageEpoch++
 	}
+	next.groups = groupsOf(next.committees[RoleStorage], uint8(len(l.groups)))
 	return &next
 }
 
@@ -157,7 +160,11 @@ func (r *roster) checkSeat(s *SeatChange) error {
 		return errors.New("the key is or was another node's; a key is seated only once")
 	}
 	// A new holder starts with nothing, so the others have to be a quorum without it.
-	if size := max(committee.Size(), int(s.Index)+1); s.Role != RoleGateway && size-1 < QuorumOf(size) {
+	size := max(committee.Size(), int(s.Index)+1)
+	if groups := r.lineup.groups; s.Role == RoleStorage {
+		size = max(groups[int(s.Index)%len(groups)].Size(), int(s.Index)/len(groups)+1)
+	}
+	if s.Role != RoleGateway && size-1 < QuorumOf(size) {
 		return fmt.Errorf("%w: all %d %s seats would be needed while the new node catches up", ErrQuorum, size, s.Role)
 	}
 	return nil
@@ -209,9 +216,6 @@ func (n *Network) Epoch() Epoch { return n.lineup().epoch }
 
 // StorageEpoch counts the changes of the storage nodes' keys or number.
 func (n *Network) StorageEpoch() uint32 { return n.lineup().storageEpoch }
-
-// StorageAt returns the storage nodes whose receipts let a batch into a slot.
-func (n *Network) StorageAt(slot Slot) *Committee { return n.lineup().at(slot).committees[RoleStorage] }
 
 // SequencersOf returns those whose votes make a header final. It fails if the header's view is not of the epoch
 // that its slot lies in, as far as n knows: so a retired committee cannot speak of later slots.

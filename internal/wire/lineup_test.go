@@ -81,7 +81,7 @@ func TestEachSlotHasItsOwnMembers(t *testing.T) {
 	first := governed()
 	n := first.Amended(wire.Amendment{Slot: 10, Change: seatChange(first, wire.RoleStorage, 4, heldBy(1))})
 	n = n.Amended(wire.Amendment{Slot: 20, Change: seatChange(n, wire.RoleSequencer, 2, heldBy(2))})
-	require.Equal(t, []int{4, 5}, []int{n.StorageAt(10).Size(), n.StorageAt(11).Size()})
+	require.Equal(t, []int{4, 5}, []int{n.GroupAt(0, 10).Size(), n.GroupAt(0, 11).Size()})
 	for slot, epoch := range map[wire.Slot]wire.Epoch{1: 0, 20: 0, 21: 1} {
 		committee, err := n.SequencersOf(&wire.BlockHeader{Slot: slot, View: epoch.Start() + 1})
 		require.NoError(t, err)

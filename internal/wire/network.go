@@ -54,6 +54,9 @@ func NewNetwork(g *Genesis) (*Network, error) {
 	if err := errors.Join(codec.Decode(codec.Encode(g), new(Genesis)), g.Params.check(), g.Admins.check()); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
+	if groups := int(g.Params.StorageGroups); groups > max(min(len(g.Storage), len(g.Gateways)), 1) {
+		return nil, fmt.Errorf("genesis: each of the %d storage groups needs a storage node and a gateway", groups)
+	}
 	n := &Network{ID: sig.Digest("harborline/genesis/1", g), Genesis: g, Params: g.Params}
 	n.roster.Store(newRoster(firstLineup(g)))
 	if err := n.seatMembers(); err != nil {
@@ -110,7 +113,7 @@ func (a Admins) check() error {
 }
 
 func (p Params) check() error {
-	if min(p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife) == 0 || min(p.SlotMicros, p.LifetimeSeconds) == 0 {
+	if min(p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife) == 0 || min(p.SlotMicros, p.LifetimeSeconds, uint32(p.StorageGroups)) == 0 {
 		return errors.New("every parameter must be positive")
 	}
 	if p.Heartbeat >= p.ReportAge || p.ReportAge >= p.Deadline {
@@ -125,7 +128,7 @@ func (n *Network) Digest(tag string, v codec.Value) sig.Hash { return sig.Digest
 // Sequencers returns the committee that orders.
 func (n *Network) Sequencers() *Committee { return n.lineup().committees[RoleSequencer] }
 
-// Storage returns the committee that stores.
+// Storage returns every storage node. They sign together only within a Group.
 func (n *Network) Storage() *Committee { return n.lineup().committees[RoleStorage] }
 
 // Gateways returns the gateways. They sign nothing together, and some of their seats may be vacant.
@@ -150,13 +153,6 @@ func (n *Network) Executors(id ChainID) *Committee { return n.roster.Load().chai
 func (n *Network) ChainNamed(name string) (ChainID, bool) {
 	id, ok := n.roster.Load().names[name]
 	return id, ok
-}
-
-// Coding is how the storage committee codes a new section: any f+1 of its n shards rebuild it. An ordered section
-// keeps the coding in its batch's header.
-func (n *Network) Coding() Coding {
-	storage := n.Storage()
-	return Coding{Needed: uint8(storage.Faults() + 1), Shards: uint8(storage.Size())}
 }
 
 // Nodes lists every seat that is held.

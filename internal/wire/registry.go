@@ -43,13 +43,15 @@ type Params struct {
 	SlotMicros uint32 `json:"slot_micros"`
 	// LifetimeSeconds is how far a submission's expiry may lie past the time of the slot that orders it.
 	LifetimeSeconds uint32 `json:"lifetime_seconds"`
+	// StorageGroups is how many groups of storage nodes share the batches.
+	StorageGroups uint8 `json:"storage_groups"`
 }
 
 // DefaultParams are those of a new network.
 func DefaultParams() Params {
 	return Params{
 		Deadline: 200, ReportAge: 80, Patience: 20, Heartbeat: 10,
-		BatchLife: 500, SlotMicros: 16_000, LifetimeSeconds: 600,
+		BatchLife: 500, SlotMicros: 16_000, LifetimeSeconds: 600, StorageGroups: 1,
 	}
 }
 
@@ -155,6 +157,7 @@ func (p *Params) Code(c *codec.Coder) {
 	}
 	codec.Uint(c, &p.SlotMicros)
 	codec.Uint(c, &p.LifetimeSeconds)
+	codec.Uint(c, &p.StorageGroups)
 }
 
 // Code implements codec.Value.

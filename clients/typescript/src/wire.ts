@@ -81,6 +81,7 @@ export const genesis = tagged(
       batch_life_slots: uint,
       slot_micros: uint32,
       lifetime_seconds: uint32,
+      storage_groups: uint,
     }),
     sequencers: members,
     storage: members,
@@ -256,6 +257,7 @@ const batchHeader = struct({
   lastSlot: uint64,
   needed: uint,
   shards: uint,
+  storageGroup: uint,
   storageEpoch: uint32,
   sections: list(struct({ chain: uint32, length: uint32, root: hex32 }), maxChains),
 });

@@ -32,7 +32,10 @@ func Blackouts(n *wire.Network, outages []Outage) (list []Blackout) {
 		moments = append(moments, o.From, o.Until)
 	}
 	slices.Sort(moments)
-	committees := []*wire.Committee{n.Sequencers(), n.Storage()}
+	committees := []*wire.Committee{n.Sequencers()}
+	for group := range n.Params.StorageGroups {
+		committees = append(committees, n.Group(group))
+	}
 	for chain := range n.ChainCount() {
 		committees = append(committees, n.Executors(wire.ChainID(chain+1)))
 	}
