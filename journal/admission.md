@@ -7,7 +7,7 @@ gateway has to shed it alike without talking to the others, and a pause of 200 m
 backlog and the same rate of drain. Their quotient, the expected wait, drops as soon as traffic is refused. The age
 of the oldest unreported work was the obvious signal, but it answers only after that age has passed; on paper its loop
 gain times delay is about 1.7 for a chain at 60%, past the limit of stability (not measured). Age is used only to start
-shedding, at 36 slots: a healthy chain shows up to 13, and a 200 ms pause adds 20.
+shedding, at 26 slots (36 with the model's slots of 10 ms): what a healthy chain shows, and a pause of 200 ms.
 
 **What was tried,** on the fluid model in `admission_test.go` (3 slots to order, 2 to report, heartbeats only). The
 table gives the range of the shed share over 2,000 slots, and the longest lag in slots.
@@ -26,9 +26,23 @@ merely cut off a slow start, which ends within 100 slots in the model.
 **Limit.** What arrives in the 36 slots before shedding starts must still drain. A chain that drops to a fifth of its
 load at once is flagged for about a second before it settles (an estimate).
 
-**The gateway's own overload** is met the same way: once every save for 400 ms has been 100 ms slower than the best
-seen, unsaved submissions are limited to the rate of saving times that delay. In the model, 2.5 times the capacity
-leaves goodput at 100% and waits under 150 ms. This has been tried in the model only.
-
 **A wrong guess,** found in the simulator: reopening was paced in slots. With all traffic refused the network idles at
 four slots a second, so a recovered chain still shed 89% three seconds later. It is now paced by the slots' times.
+
+**On processes,** with `go test ./internal/bench/isolation -v -length 20s` (10 s for the first two rows): a chain that
+runs exactly 600 calls a second is offered 1,000. The machine was shared, with a load average of 25 to 55.
+
+| client | commits in each second, once settled | p50 and p99 of what committed |
+|---|---|---|
+| no retries | 483 to 621 | 450 and 855 ms |
+| up to 2,048 requests waiting to retry | 332 to 861 | 1,939 and 4,043 ms |
+| the same, but 32 once shedding has lasted 3 s (kept) | 489 to 723, and 606 over the run | 412 and 1,074 ms |
+
+The guess that a bound on waiting retries was enough was wrong. Nearly every request fitted under it, so most of what
+the gateway drew had already waited seconds in the client. Another chain's p99 stayed at 32 ms.
+
+One sender offering three times the capacity got about 500 a second. Its neighbours on the chain, with 100 a second,
+lost nothing, but share its queue: their p50 was 219 ms and their p99 591 ms.
+
+Slowed to a fifth of its CPU time in `hot-chain-lags.toml`, the exchange commits far less than a fifth of its traffic
+(17,826 of 161,765 exposed submissions, the two recoveries included). Probably its fixed costs take most of that fifth.
