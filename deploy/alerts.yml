@@ -11,6 +11,17 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           runbook: docs/runbooks.md#nodedown
 
+      - alert: QuorumLost
+        expr: >
+          avg by (role) (up{job="harborline",role=~"sequencer|storage"}) < 0.667
+          or avg by (role, chain) (up{job="harborline",role="executor"}) <= 0.5
+          or max by (role) (up{job="harborline",role="gateway"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Too few {{ $labels.role }} nodes answer{{ with $labels.chain }} for {{ . }}{{ end }}."
+          runbook: docs/runbooks.md#quorumlost
+
       - alert: NodeNotReady
         expr: harborline_ready == 0
         for: 10m

@@ -11,6 +11,14 @@ tests:
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="NodeDown",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'up{job="harborline",role="executor",chain="pay",instance="executor:pay:0"}', values: 0x41}
+      - {series: 'up{job="harborline",role="executor",chain="pay",instance="executor:pay:1"}', values: 1x20 0x20}
+      - {series: 'up{job="harborline",role="executor",chain="pay",instance="executor:pay:2"}', values: 1x41}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="QuorumLost"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="QuorumLost",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'harborline_ready{instance="storage:0"}', values: 1x20 0x20}
     promql_expr_test:
       - {eval_time: 20m, expr: 'ALERTS{alertname="NodeNotReady"}'}

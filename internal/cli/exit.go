@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"strings"
 
 	"harborline.example/harborline/client"
 )
@@ -50,7 +52,9 @@ func failureOf(err error) *failure {
 	} else if errors.Is(err, context.Canceled) {
 		f.Code, err = "interrupted", errors.New("interrupted")
 	}
-	if f.Message = err.Error(); f.Code == string(client.CodeUnavailable) && f.Chain == "" {
+	if f.Message = err.Error(); strings.Contains(f.Message, x509.UnknownAuthorityError{}.Error()) {
+		f.Message += "\nTo trust a private authority, name its PEM file in $" + envCA + "."
+	} else if f.Code == string(client.CodeUnavailable) && f.Chain == "" {
 		f.Message += "\nIs the network running? A local one is started with: harborline up"
 	} else if f.Code == string(client.CodeUnverified) {
 		f.Message += "\nEither the gateways lie, or the genesis file is not this network's."
