@@ -67,6 +67,12 @@ func TestTheOperatorsGuideWorksAsWritten(t *testing.T) {
 	require.Zero(t, r.metric("points-0", "harborline_executor_snapshots_total"))
 	traffic.requireArrived(t)
 	r.follow(page, "")
+
+	// The host starts again, with the folders of the replaced nodes still in it.
+	r.terminals["net"]()
+	r.start("harborline start net --host $HOST")
+	r.run("until harborline status | grep healthy; do sleep 1; done")
+	traffic.requireArrived(t)
 }
 
 func (r *reader) metric(node, name string) float64 {
