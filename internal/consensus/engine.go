@@ -9,7 +9,7 @@
 //
 // It departs from the paper in these ways. Decisions and blocks are fetched when they are missed, instead of being
 // broadcast. Proposals are not signed, since links are authenticated, so they need not wait for a disk. Leaders
-// that are silent or slow are skipped (leaders.go), blocks are paced (view.go), every start begins without signing
+// that are silent or slow are skipped (leaders.go), blocks are paced (pace.go), every start begins without signing
 // (join.go), and sequencers that are far apart work on several views at once (ahead.go). The committee changes
 // between runs of the protocol, never within one (handover.go).
 package consensus
@@ -66,7 +66,8 @@ type Engine struct {
 
 	view        wire.View // one past the highest decided
 	entered     time.Time
-	urgentSince time.Time // zero while nothing calls for a block
+	needed      time.Duration // the interval that the machines need, which may be under the least
+	urgentSince time.Time     // zero while nothing calls for a block
 
 	leaders    leaders
 	measuredAt time.Time // the distance between the sequencers

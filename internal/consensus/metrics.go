@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	view, leader, timeout, reach, signing, epoch prometheus.Gauge
-	fetches, fallbacks                           prometheus.Counter
-	nullified                                    *prometheus.CounterVec
+	view, leader, timeout, reach, interval, signing, epoch prometheus.Gauge
+	fetches, fallbacks                                     prometheus.Counter
+	nullified                                              *prometheus.CounterVec
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -26,6 +26,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		leader:    gauge("leader", "The index of the current view's leader."),
 		timeout:   gauge("timeout_seconds", "How long a leader is waited for."),
 		reach:     gauge("round_trip_seconds", "The least round trip to a quorum of the sequencers."),
+		interval:  gauge("slot_interval_seconds", "The time between slots under load. It grows while votes are slow."),
 		signing:   gauge("signing", "1 once the node has joined and votes."),
 		fetches:   counter("view_fetches_total", "Requests for missed decisions and blocks."),
 		fallbacks: counter("fallback_joins_total", "Starts at which too few were signing to confirm the nonce."),

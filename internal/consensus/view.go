@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/ledger"
@@ -9,8 +8,6 @@ import (
 )
 
 const (
-	// IdleInterval is the time between slots while nothing is open or pending.
-	IdleInterval = 250 * time.Millisecond
 	// ClockMargin is how far ahead of its own clock a sequencer lets a block's time be. It holds back its vote for
 	// a later one.
 	ClockMargin = 100 * time.Millisecond
@@ -63,35 +60,6 @@ func (e *Engine) attend(view wire.View, parent *candidate, now time.Time) *round
 		e.consider(view, r, now)
 	}
 	return r
-}
-
-// pace works out when the view's block is due, and proposes it if that falls to this node.
-func (e *Engine) pace(view wire.View, r *round, parent *candidate, now time.Time) {
-	interval := e.cfg.Network.Params.SlotInterval()
-	at, pause := parent.state.Time.Add(interval), interval
-	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
-	if wire.TimeOf(now) > at.Add(interval/2) {
-		at = wire.TimeOf(now)
-	}
-	if !e.urgent(parent.state, at) {
-		e.urgentSince, pause = time.Time{}, max(IdleInterval, interval)
-	} else if e.urgentSince.IsZero() {
-		e.urgentSince = now
-	}
-	// Counting from when the parent was seen makes the pace independent of how far the clocks disagree.
-	r.due = latest(parent.seen.Add(pause), e.entered, e.urgentSince)
-	if r.leader != e.cfg.Self.Index || !e.votesIn(view) || r.proposal != nil || r.polls[wire.Notarize].own != nil {
-		return
-	}
-	if e.reached(now, parent.state.Time.Add(pause).Std()) || e.reached(now, r.due) {
-		e.propose(view, r, parent, at)
-	}
-}
-
-func latest(moments ...time.Time) time.Time { return slices.MaxFunc(moments, time.Time.Compare) }
-
-func (e *Engine) urgent(parent *ledger.State, at wire.Time) bool {
-	return handedOver(parent, e.view) || parent.Busy(e.cfg.Network) || slices.Max(e.nonces) != 0 || e.pool.HasWork(parent, at)
 }
 
 func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Time) {
@@ -190,6 +158,7 @@ func (e *Engine) judgeNotarized(view wire.View) {
 	late := max(r.proposedAt.Sub(r.due), 0)
 	e.leaders.voting = now.Sub(latest(r.proposedAt, e.entered))
 	e.leaders.measured(e.leaders.voting + late)
+	e.adaptInterval()
 	if r.polls[wire.Nullify].decision == nil {
 		e.leaders.led(r.leader, late, now)
 	}

@@ -26,7 +26,7 @@ func newCourier(g *Gateway) *courier {
 
 // slotPause is what remains of the pause after something that happens once a slot. While beats come, they end it.
 func (g *Gateway) slotPause(last time.Time) time.Duration {
-	now, pause := g.cfg.Now(), g.net.Params.SlotInterval()
+	now, pause := g.cfg.Now(), g.batcher.lanes[small].rhythm.interval
 	if g.batcher.lanes[small].busy(now) {
 		pause += pause / 2
 	}

@@ -74,12 +74,15 @@ func (s *State) withRegistry(n *wire.Network) (*State, error) {
 // LastSlice is the last slot in which a topic's slice was not empty.
 func (s *State) LastSlice(id wire.ChainID) wire.Slot { return s.topics[id].lastSlice }
 
-// Busy reports whether a bundle or a report may be open, so that deadlines need slots at full pace.
+// Busy reports whether a chain owes a report that may still count, so that slots are needed at full pace.
 func (s *State) Busy(n *wire.Network) bool {
-	return s.Slot < s.bundlesUntil || slices.ContainsFunc(s.topics, func(t topic) bool {
-		return len(t.unreported) > 0 && t.unreported[len(t.unreported)-1]+n.Params.ReportAge >= s.Slot
+	return slices.ContainsFunc(s.topics, func(t topic) bool {
+		return len(t.unreported) > 0 && (s.Lingers() || t.unreported[len(t.unreported)-1]+n.Params.ReportAge >= s.Slot)
 	})
 }
+
+// Lingers reports whether a bundle may be open. If no chain owes a report, it seldom is.
+func (s *State) Lingers() bool { return s.Slot < s.bundlesUntil }
 
 func compareLanes(a, b wire.Lane) int {
 	return cmp.Or(cmp.Compare(a.Gateway, b.Gateway), cmp.Compare(a.Nonce, b.Nonce))

@@ -55,6 +55,9 @@ func DefaultParams() Params {
 	}
 }
 
+// MaxStretch is how many times SlotInterval busy sequencers may leave between slots under load.
+const MaxStretch = 3
+
 // SlotInterval is SlotMicros as a duration.
 func (p Params) SlotInterval() time.Duration { return time.Duration(p.SlotMicros) * time.Microsecond }
 

@@ -1,0 +1,72 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Much of every node's work is paid once a slot, whatever the slot holds. So slots come only as often as is useful.
+const (
+	// IdleInterval is the time between slots while nothing is open or pending.
+	IdleInterval = 250 * time.Millisecond
+	// A report can be in the slot after its own only if the interval covers two rounds of votes and a chain's run,
+	// which is about votesPerInterval rounds. Once machines are so busy that it does not, a longer interval costs a
+	// bundle little, and relieves them.
+	votesPerInterval = 3
+	// The interval moves by the least one in so many views, so that gateways can follow it.
+	stepsPerInterval = 32
+	// lingerStretch is the interval, in least ones, while every chain has reported but a deadline may be running.
+	lingerStretch = wire.MaxStretch + 1
+)
+
+// adaptInterval follows the median time that votes take beyond the network's own delay.
+func (e *Engine) adaptInterval() {
+	least := e.cfg.Network.Params.SlotInterval()
+	step := least / stepsPerInterval
+	if e.Wide() || votesPerInterval*(e.leaders.voting-e.leaders.reach) < e.needed {
+		step = -step
+	}
+	// The room below the least interval keeps a few slow views from showing.
+	e.needed = min(max(e.needed+step, least*3/4), wire.MaxStretch*least)
+	e.metrics.interval.Set(e.interval().Seconds())
+}
+
+// interval is the time between slots under load.
+func (e *Engine) interval() time.Duration { return max(e.needed, e.cfg.Network.Params.SlotInterval()) }
+
+// pace works out when the view's block is due, and proposes it if that falls to this node.
+func (e *Engine) pace(view wire.View, r *round, parent *candidate, now time.Time) {
+	least, pause := e.cfg.Network.Params.SlotInterval(), e.interval()
+	at := parent.state.Time.Add(pause)
+	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
+	if wire.TimeOf(now) > at.Add(pause/2) {
+		at = wire.TimeOf(now)
+	}
+	switch {
+	case e.urgent(parent.state, at):
+		if e.urgentSince.IsZero() {
+			e.urgentSince = now
+		}
+	case parent.state.Lingers():
+		e.urgentSince, pause = time.Time{}, lingerStretch*least
+	default:
+		e.urgentSince, pause = time.Time{}, max(IdleInterval, lingerStretch*least)
+	}
+	// Counting from when the parent was seen makes the pace independent of how far the clocks disagree.
+	r.due = latest(parent.seen.Add(pause), e.entered, e.urgentSince)
+	if r.leader != e.cfg.Self.Index || !e.votesIn(view) || r.proposal != nil || r.polls[wire.Notarize].own != nil {
+		return
+	}
+	if e.reached(now, parent.state.Time.Add(pause).Std()) || e.reached(now, r.due) {
+		e.propose(view, r, parent, at)
+	}
+}
+
+func latest(moments ...time.Time) time.Time { return slices.MaxFunc(moments, time.Time.Compare) }
+
+func (e *Engine) urgent(parent *ledger.State, at wire.Time) bool {
+	return handedOver(parent, e.view) || parent.Busy(e.cfg.Network) || slices.Max(e.nonces) != 0 || e.pool.HasWork(parent, at)
+}
