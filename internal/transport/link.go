@@ -26,7 +26,9 @@ const (
 	redialPause      = 100 * time.Millisecond
 	// A link in use is pinged every pingEvery, and dialled anew after pongTimeout without an answer. Left to
 	// itself, TCP would back off for as long as an outage has lasted.
-	pingEvery   = time.Second
+	pingEvery = time.Second
+	// It counts as in use after so many writes, since a pong for each rare message would double its cost.
+	pingWrites  = 4
 	pongTimeout = 2 * time.Second
 	// Where the system can tell, a connection ends sooner: once the peer's machine has acknowledged nothing for
 	// ackTimeout, by when TCP's own pauses have grown to about that.
@@ -208,6 +210,7 @@ type outbound struct {
 	gathering bool       // the handshake is over
 	records   []byte
 	written   int
+	writes    int       // since the last ping
 	pingDue   time.Time // zero while a ping is unanswered
 }
 
@@ -264,10 +267,10 @@ func (o *outbound) startPing() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := time.Now()
-	if o.pingDue.IsZero() || now.Before(o.pingDue) {
+	if o.writes++; o.writes < pingWrites || o.pingDue.IsZero() || now.Before(o.pingDue) {
 		return false
 	}
-	o.pingDue, o.pinged = time.Time{}, now
+	o.pingDue, o.pinged, o.writes = time.Time{}, now, 0
 	return o.SetReadDeadline(now.Add(pongTimeout)) == nil
 }
 
