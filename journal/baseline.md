@@ -1,0 +1,24 @@
+# The first working version
+
+The tag `first-working` is commit `b0130b5cc549d64a29d053b4d1b44b8b24a2f5ee`. Later versions are measured against it.
+
+Three runs of `harborline-bench run workloads/peak.toml` (60 s, 40 chains, 2 million users) on a virtual machine with
+32 AMD EPYC vCPUs and nothing else on it, whose host had other tenants. No run had a violation.
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| valid bundles committed | 99.950% | 100% | 100% |
+| bundle final, p50 / p99 (ms) | 123 / 1,324 | 110 / 232 | 118 / 424 |
+| hot bundle final, p99 | 1,403 | 257 | 480 |
+| four-leg bundle final, p99 | 1,219 | 239 | 421 |
+| transaction final, p99 | 1,055 | 173 | 347 |
+| saved, p99 | 1,039 | 130 | 243 |
+| read, p99 | 161 | 84 | 141 |
+| cores of all nodes | 23.4 | 23.1 | 22.9 |
+
+Executors took 12.2 cores, gateways 4.2, sequencers 3.9 and storage nodes 2.6. Memory was about 14.2 GB, and 3.42 bytes
+were stored for each byte saved. Three runs of `smoke.toml` passed, with bundles at 41 ms (p50) and 62 to 67 ms (p99).
+
+**How far these figures carry.** One Ed25519 check took 46 to 48 µs on this kind of machine under load, where an
+unshared core of the same family is said to take 29 (not our measurement). The same commit's CPU time differs by up to
+a third from one hour to the next, with the host's other work. So only alternating runs compare two versions.
