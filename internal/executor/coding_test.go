@@ -1,0 +1,33 @@
+package executor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Replicas that fetch such a section find it invalid, so one that has the push must not run it.
+func TestPushWithTheRootOfAnotherCodingIsNotTheSection(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 1)
+	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if to.ID.Role == wire.RoleStorage {
+			return nil
+		}
+		return m
+	}
+	section := w.pay(1).AppendEntry(nil, 0)
+	w.gateway(0).Send(&wire.Push{Section: section}, w.Network.Executors(1).Nodes...)
+	header := &wire.BatchHeader{Coding: w.Network.CodingFor(0)}
+	dispersal.Seal(header, []dispersal.Section{{Chain: 1, Data: section}})
+	header.Coding.Shards--
+	w.log.order(header)
+	w.Run(time.Second)
+	require.Empty(t, w.outcomes)
+	require.Zero(t, w.metric(w.executor(1, 0), "sections_pushed_total"))
+}
