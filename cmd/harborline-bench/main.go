@@ -136,7 +136,7 @@ func parseShare(options *bench.Options, part, startAt string) (err error) {
 }
 
 func prepareCommand() *cobra.Command {
-	var hosts []string
+	var fleet bench.Fleet
 	cmd := &cobra.Command{
 		Use:   "prepare WORKLOAD.toml FOLDER",
 		Short: "Write a workload's chain genesis files, and a topology for harborline init",
@@ -146,7 +146,7 @@ func prepareCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := bench.Prepare(w, args[1], hosts); err != nil {
+			if err := bench.Prepare(w, args[1], fleet); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(),
@@ -155,6 +155,8 @@ func prepareCommand() *cobra.Command {
 			return nil
 		},
 	}
-	cmd.Flags().StringSliceVar(&hosts, "hosts", []string{"127.0.0.1"}, "machines to which the nodes are dealt in turn")
+	cmd.Flags().StringSliceVar(&fleet.Hosts, "hosts", []string{"127.0.0.1"}, "machines to which the nodes are dealt in turn")
+	cmd.Flags().Uint8Var(&fleet.Gateways, "gateways", workload.Gateways, "how many gateways")
+	cmd.Flags().Uint8Var(&fleet.StorageGroups, "storage-groups", 1, "how many groups of 12 storage nodes")
 	return cmd
 }

@@ -69,10 +69,11 @@ func TestAnInterruptedRunLeavesNothing(t *testing.T) {
 
 func startPrepared(t *testing.T, w *workload.Workload) *localnet.Net {
 	dir := t.TempDir()
-	require.NoError(t, Prepare(w, dir, []string{"192.0.2.1", "192.0.2.2"}))
+	require.NoError(t, Prepare(w, dir, Fleet{Hosts: []string{"192.0.2.1", "192.0.2.2"}, Gateways: 4, StorageGroups: 2}))
 	prepared, err := layout.ReadTopology(filepath.Join(dir, TopologyFile))
 	require.NoError(t, err)
 	require.Equal(t, []string{"192.0.2.1", "192.0.2.2", "192.0.2.1", "192.0.2.2"}, prepared.Gateways)
+	require.Len(t, prepared.Storage, 24)
 
 	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Executors: 3}.Scratch("test",
 		prepared.Chains)
