@@ -31,4 +31,9 @@ func TestAGatewayCannotPassOffABatchAsRebuilt(t *testing.T) {
 		_, err := proveSections(&stores[0].Header, sections)
 		require.Error(t, err, name)
 	}
+
+	stores[0].Header.Sections[0].Length-- // which leaves a byte in the padding
+	invalid, err = proveSections(&stores[0].Header, []*pb.Section{{InvalidProof: soundShards}})
+	require.NoError(t, err)
+	require.Equal(t, 1, invalid)
 }

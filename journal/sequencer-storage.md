@@ -25,6 +25,3 @@ Fetched slots that are not yet stored now go to the journal when catching up end
 **Checks.** The random schedules have twins, wiped and old disks, power cuts, one-way partitions and loss. Of five
 planted bugs, the tests caught four: a vote sent before its fsync, finalize after nullify, no start rule, and votes
 not restored. They missed a vote for a block that skips a notarized parent, which now has a test of its own.
-
-**Left open.** A follower of a quiet chain that is far behind makes its sequencer read every page in between. The
-checkpoints would allow a binary search. A damaged page is found when it is read; there is no scrub.

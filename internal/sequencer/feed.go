@@ -134,7 +134,7 @@ func (f *feed) serve(s *subscription) {
 
 func (f *feed) read(s *subscription) {
 	s.reading = true
-	f.store.with(s.node, s.scanned+1, func(p *page) {
+	f.store.onward(s.node, s.scanned+1, func(p *page) {
 		if s.reading = false; p == nil || s.ended {
 			return
 		}

@@ -43,7 +43,7 @@ func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
 		h.cfg.Send(reply, to)
 		return
 	}
-	h.store.with(to, ask.From, func(p *page) {
+	h.store.onward(to, ask.From, func(p *page) {
 		for slot, bytes := ask.From, 0; p != nil && slot <= reply.Last; p = h.store.held(slot) {
 			for _, entry := range p.from(slot) {
 				if bytes > maxHistoryBytes || len(reply.Slots) == wire.MaxHistoryAtOnce {

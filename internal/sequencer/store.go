@@ -17,7 +17,9 @@ const (
 	// maxUnwrittenPages is how far a stuck disk may fall behind before the node stops.
 	maxUnwrittenPages = 256
 	// maxReads pages are read at once from the disk, and maxArchiveReads from the archive.
-	maxReads, maxArchiveReads = 2, 8
+	maxReads, maxArchiveReads = 2, 16
+	// aheadPages are read from the archive along with the one that a reader of the whole log has come to.
+	aheadPages = 5
 	// maxWaitsPerNode bounds one node's requests that wait for a page. Further ones are dropped.
 	maxWaitsPerNode = 64
 )
@@ -61,8 +63,9 @@ type read struct {
 }
 
 type waiter struct {
-	asker wire.NodeID
-	use   func(*page)
+	asker  wire.NodeID
+	use    func(*page)
+	onward bool // it will want the next pages too
 }
 
 // openStore continues after the last page that can be read. Later ones come back from the journal or from peers.
@@ -173,10 +176,29 @@ func (s *store) held(slot wire.Slot) *page {
 // with calls use with the page of a slot up to the last, now or once it is read. The page is nil if it is damaged,
 // if the archive fails, or if too many of the asker's requests wait.
 func (s *store) with(asker wire.NodeID, slot wire.Slot, use func(*page)) {
+	s.get(slot, waiter{asker: asker, use: use})
+}
+
+// onward is with for an asker that goes through the log.
+func (s *store) onward(asker wire.NodeID, slot wire.Slot, use func(*page)) {
+	s.get(slot, waiter{asker, use, true})
+}
+
+func (s *store) get(slot wire.Slot, w waiter) {
 	if p := s.held(slot); p != nil {
-		use(p)
+		w.use(p)
 	} else {
-		s.await(&s.disk, pageOf(slot), waiter{asker, use})
+		s.await(&s.disk, pageOf(slot), w)
+	}
+}
+
+func (s *store) recall(number pageNumber, w waiter) {
+	s.await(&s.archive, number, w)
+	for next := number + 1; w.onward && next <= number+aheadPages && next < s.pages; next++ {
+		reading := slices.ContainsFunc(s.archive.reads, func(r *read) bool { return r.number == next })
+		if !reading && s.held(next.before()+1) == nil {
+			s.await(&s.archive, next, waiter{asker: w.asker, use: func(*page) {}})
+		}
 	}
 }
 
@@ -221,7 +243,7 @@ func (s *store) finishRead(q *queue, r *read, p *page, err error) {
 	s.failure = err
 	for _, w := range r.waiters {
 		if q.waits[w.asker]--; archived {
-			s.await(&s.archive, r.number, w)
+			s.recall(r.number, w)
 		} else {
 			w.use(p)
 		}

@@ -134,3 +134,17 @@ func TestANodeDoesNotStartWithoutItsArchive(t *testing.T) {
 	r.nodes[0].Archiving = node.Archiving{}
 	require.ErrorContains(t, r.nodes[0].Start(), "[archive]")
 }
+
+func TestAnEmptyNodeIsRestoredFromCopiesOfItsSegments(t *testing.T) {
+	r, all := newArchivingRig(t, 0)
+	n := r.nodes[0]
+	n.Wipe()
+	require.NoError(t, n.Disk.FS.MkdirAll("data/shards", 0o700))
+	for name, data := range all[0].Files {
+		n.Disk.WriteFile("data/"+name, data)
+	}
+	require.NoError(t, n.Start())
+	r.awaitReady(3*time.Second, 0)
+	r.readBack(0, 1, 2, 3)
+	require.Less(t, r.metric(0, "repaired_batches_total"), len(r.sent)/3, "only the segment that was not sealed")
+}

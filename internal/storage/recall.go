@@ -16,8 +16,10 @@ const (
 	recallGap   = 128 << 10
 	recallBytes = 2 << 20
 	// Past these limits on waiting requests, archived sections are answered as busy.
-	maxRecalling          = 256
-	maxRecallingPerSender = 64
+	maxRecalling          = 1024
+	maxRecallingPerSender = 256
+	// maxQueuedPieces does the same, and bounds the work of choosing a range.
+	maxQueuedPieces = 8192
 	// recalledBytes of pieces are kept. A reader gives up on a slow answer and asks again, and then finds them.
 	recalledBytes    = 16 << 20
 	recalledOverhead = 256
@@ -29,7 +31,7 @@ type recalls struct {
 	pieces  map[pieceAt]*recalled
 	kept    []*recalled // those that were read, oldest first
 	bytes   int
-	queue   [][]*recalled // each a range
+	queue   []*recalled // oldest first
 	running int
 	waiting map[wire.NodeID]int
 	total   int
@@ -46,6 +48,7 @@ func (p pieceAt) end() disklog.Position   { return p.start() + disklog.Position(
 
 type recalled struct {
 	pieceAt
+	taken   bool  // from the queue
 	shards  piece // nil until it is read
 	waiters []func(piece)
 }
@@ -53,8 +56,7 @@ type recalled struct {
 // recall completes a read whose pieces are partly in the archive. Those that fail stay busy.
 func (n *Node) recall(r *read) {
 	c := &n.recalls
-	mayWait := c.total < maxRecalling && c.waiting[r.from] < maxRecallingPerSender
-	var fresh []*recalled
+	mayWait := c.total < maxRecalling && c.waiting[r.from] < maxRecallingPerSender && len(c.queue) < maxQueuedPieces
 	missing, shed := 0, false
 	for _, want := range r.archived {
 		p := c.pieces[want.pieceAt]
@@ -68,7 +70,7 @@ func (n *Node) recall(r *read) {
 		}
 		if p == nil {
 			p = &recalled{pieceAt: want.pieceAt}
-			c.pieces[p.pieceAt], fresh = p, append(fresh, p)
+			c.pieces[p.pieceAt], c.queue = p, append(c.queue, p)
 		}
 		missing++
 		p.waiters = append(p.waiters, func(shards piece) {
@@ -89,28 +91,33 @@ func (n *Node) recall(r *read) {
 		return
 	}
 	c.total, c.waiting[r.from] = c.total+1, c.waiting[r.from]+1
-	c.queue = append(c.queue, ranges(fresh)...)
 	n.startRecalls()
 }
 
-// ranges sorts pieces, and groups those that are worth reading together.
-func ranges(pieces []*recalled) (all [][]*recalled) {
-	slices.SortFunc(pieces, func(a, b *recalled) int { return cmp.Compare(a.start(), b.start()) })
-	for len(pieces) > 0 {
-		count := 1
-		for count < len(pieces) && pieces[count].start() < pieces[count-1].end()+recallGap &&
-			pieces[count].end() <= pieces[0].start()+recallBytes {
-			count++
+// nextRange takes the oldest piece from the queue, and with it those of any request that follow closely in the log.
+// The slower the archive, the longer the queue, and the more each read brings.
+func (c *recalls) nextRange() (group []*recalled) {
+	first := c.queue[0]
+	for _, p := range c.queue {
+		if p == first || (p.start() >= first.end() && p.end() <= first.start()+recallBytes) {
+			group = append(group, p)
 		}
-		all, pieces = append(all, pieces[:count]), pieces[count:]
 	}
-	return all
+	slices.SortFunc(group, func(a, b *recalled) int { return cmp.Compare(a.start(), b.start()) })
+	count := 1
+	for count < len(group) && group[count].start() < group[count-1].end()+recallGap {
+		count++
+	}
+	for _, p := range group[:count] {
+		p.taken = true
+	}
+	c.queue = slices.DeleteFunc(c.queue, func(p *recalled) bool { return p.taken })
+	return group[:count]
 }
 
 func (n *Node) startRecalls() {
 	for c := &n.recalls; c.running < maxRecalls && len(c.queue) > 0; c.running++ {
-		group := c.queue[0]
-		c.queue[0], c.queue = nil, c.queue[1:]
+		group := c.nextRange()
 		var found []piece
 		var err error
 		n.cfg.Work(func() { found, err = readRange(n.log.WithArchive(), group) }, func() {
@@ -147,7 +154,7 @@ func (n *Node) finishRecall(group []*recalled, found []piece, err error) {
 		c.settle(p, found[i])
 	}
 	if down { // each of the queued would wait as long to learn the same
-		for _, p := range slices.Concat(c.queue...) {
+		for _, p := range c.queue {
 			c.settle(p, nil)
 		}
 		c.queue = nil
