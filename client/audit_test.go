@@ -16,9 +16,11 @@ func TestAGatewayCannotPassOffABatchAsRebuilt(t *testing.T) {
 	data := bytes.Repeat([]byte("section"), 10)
 	stores := dispersal.Seal(&wire.BatchHeader{Coding: wire.Coding{Needed: 2, Shards: 4}},
 		[]dispersal.Section{{Chain: 1, Data: data}})
-	soundShards := codec.Encode(&wire.ShardAnswer{Shards: []wire.IndexedShard{
-		{Index: 0, Shard: stores[0].Shards[0]}, {Index: 1, Shard: stores[1].Shards[0]},
-	}})
+	firstShards := func() []byte {
+		return codec.Encode(&wire.ShardAnswer{Shards: []wire.IndexedShard{
+			{Index: 0, Shard: stores[0].Shards[0]}, {Index: 1, Shard: stores[1].Shards[0]},
+		}})
+	}
 	invalid, err := proveSections(&stores[0].Header, []*pb.Section{{Data: data}})
 	require.NoError(t, err)
 	require.Zero(t, invalid)
@@ -26,14 +28,17 @@ func TestAGatewayCannotPassOffABatchAsRebuilt(t *testing.T) {
 		"left out":               nil,
 		"changed":                {{Data: bytes.ToUpper(data)}},
 		"called invalid":         {{}},
-		"with a false proof too": {{InvalidProof: soundShards}},
+		"with a false proof too": {{InvalidProof: firstShards()}},
 	} {
 		_, err := proveSections(&stores[0].Header, sections)
 		require.Error(t, err, name)
 	}
 
-	stores[0].Header.Sections[0].Length-- // which leaves a byte in the padding
-	invalid, err = proveSections(&stores[0].Header, []*pb.Section{{InvalidProof: soundShards}})
+	// These shards are of the right size for the coding that the header then claims, and no codeword of it.
+	stores = dispersal.Seal(&wire.BatchHeader{Coding: wire.Coding{Needed: 3, Shards: 4}},
+		[]dispersal.Section{{Chain: 1, Data: []byte("ab")}})
+	stores[0].Header.Coding.Needed = 2
+	invalid, err = proveSections(&stores[0].Header, []*pb.Section{{InvalidProof: firstShards()}})
 	require.NoError(t, err)
 	require.Equal(t, 1, invalid)
 }

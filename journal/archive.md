@@ -41,8 +41,18 @@ loaded to four times its cores. After 300,000 submissions in 11,000 slots:
 - All three executors of a chain were wiped, and were ready after 19.5 s with the same roots. Each fetched 152 MB. The
   storage nodes read 1.47 GB from the archive for that, since ranges include other chains' pieces.
 - The audit checked about 340 batches a second, 16 slots at a time.
-- With a second added to each archive request, a wiped chain rebuilt SLOW1 slots in 55 s. A follower leaves a silent
-  sequencer sooner than that, so each sequencer read each page. Reading five pages ahead gave SLOW2.
+
+With a second added to each archive request, a wiped chain at first rebuilt more slowly than the log grows, which is
+3,400 slots in 55 s. One run each:
+
+| | slots rebuilt in 55 s |
+|---|---|
+| ranges within one request, pages one at a time (bbaf819) | 2,368 |
+| and sequencers read five pages ahead | 2,684 |
+| **and ranges span all waiting requests, of which four times as many may wait** | all 13,551 |
+
+I blamed the sequencers first. They were one limit, but behind it the fetcher's retries had split its requests into
+single pieces, each of which cost a read of its own.
 
 A quiet chain's follower now searches the pages' base states while it reads on: 10 page reads in place of 126 in the
 simulator. Nobody waits for a search, so a slow archive cannot make it look like silence.
