@@ -39,7 +39,7 @@ Coding the history again for a new seat is impossible, since section roots commi
 coding, and readers take it from the header. That opened a trap: an executor hashes a pushed section before it knows the
 batch. From 13 to 14 seats the shards stay the same size and most Merkle paths the same shape, so a lying gateway could
 get a root of one coding certified under the other. Replicas with the push would then call it valid, and the rest
-invalid. A push now counts only under the batch's own coding. This came from reading; no simulated liar tries it.
+invalid. A push now counts only under the batch's own coding. This came from reading. A scripted test covers it; no simulated liar tries it.
 
 ## Who refuses a change that would break a quorum
 
@@ -51,3 +51,14 @@ had the same flaw.
 
 ## Seen
 
+- **At peak.** 143 processes on one shared 32-core machine, 25,000 submissions a second for 45 s. Six changes, some 7 s
+  apart: a sequencer replaced, a storage node replaced, a gateway added, one removed, a storage node added, a
+  sequencer's key changed. All 1,125,000 submissions had their right outcome and no check was broken. The longest time
+  without a slot was 97 ms. The new sequencer voted after about 1 s, and the new storage node had rebuilt its shards
+  after 13 s. Bundles took 318 ms at p99 and 519 ms at most; the machine had other work, and they took up to 359 ms
+  before the first change. An earlier run on the same machine, then saturated, broke no check either, but had 28% of its
+  load refused as overloaded.
+- **In the simulator.** 2,000 seeds, biased towards changes of members, had 1,869 new sequencer keys, 767 new storage
+  keys, 172 added storage nodes, and 599 changes of gateways. Two failed, in one way: a restarted executor had an older
+  registry than before, and was handed a message from a gateway that it did not know. No transport does that, so the
+  simulator was wrong. But a checkpoint can name such a gateway too, so the executor was fixed as well.
