@@ -11,7 +11,8 @@ import (
 
 func FuzzFrames(f *testing.F) {
 	message := wire.AppendMessage(nil, &wire.AskTip{})
-	codectest.FuzzAllowing(f, trustedLength, func(_ testing.TB, data []byte) {
+	// Under the race detector slices.Grow allocates twice.
+	codectest.FuzzAllowing(f, 2*trustedLength, func(_ testing.TB, data []byte) {
 		_, _ = readMessage(struct {
 			io.Reader
 			io.Writer
