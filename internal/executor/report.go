@@ -43,7 +43,11 @@ func (e *executor) admissible(r *wire.Report) bool {
 // overtaken it; but after an outage a stale slot can be the newest.
 func (e *executor) report(r *wire.Report, fresh bool) {
 	if e.reporter.newest = r.Slot; fresh && e.admissible(r) {
-		e.Send(e.shareOf(r).ReportShare, e.follower.Source())
+		if share := e.shareOf(r).ReportShare; e.reporter.usual > e.reportPatience() {
+			e.Send(share, e.Network.Sequencers().Nodes...) // its age leaves no time for a relay
+		} else {
+			e.Send(share, e.follower.Source())
+		}
 	}
 	e.armResend(e.reportPatience())
 }

@@ -90,3 +90,19 @@ func TestReportsAreResentWithinAShortReportAge(t *testing.T) {
 	w.stream(3*time.Second, 100*time.Millisecond, add(1), add(2))
 	w.commits(time.Second, w.stream(time.Second, 100*time.Millisecond, add(1), add(2))...)
 }
+
+func TestReportsSkipTheRelayWhenTheirAgeLeavesNoTimeForIt(t *testing.T) {
+	w := newWorld(t, func(g *wire.Genesis) {
+		g.Params.Deadline, g.Params.ReportAge, g.Params.Patience, g.Params.Heartbeat = 13, 8, 3, 2
+		g.Params.SlotMicros = 30_000
+	})
+	w.Conditions.Delay = 40 * time.Millisecond
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, push := m.(*wire.Push); push {
+			return nil
+		}
+		return m
+	}
+	w.stream(10*time.Second, time.Second, add(1), add(2))
+	w.commits(2*time.Second, w.stream(5*time.Second, time.Second, add(1), add(2))...)
+}
