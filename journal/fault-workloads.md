@@ -1,0 +1,33 @@
+# The fault workloads at peak
+
+**Question.** Do the four workloads meet their limits at full size: no violation, 99.9% of valid bundles committed, a
+worst window of 400 ms, a longest gap of 250 ms, and after a blackout a recovery within 5,000 ms?
+
+Each row is one run of `harborline-bench run workloads/NAME.toml` at commit 1882540, on a virtual machine with 32 EPYC
+cores that ran nothing else. No run had a violation.
+
+| workload | valid bundles committed | worst window (ms) | longest gap (ms) | recovery (ms) |
+|---|---|---|---|---|
+| `leader-changes` | 100% | 189 | 85 | |
+| `storage-loss` | 100% | 119 | 46 | |
+| `every-layer`, starved | 99.885% | never | 204 | |
+| `every-layer` | 100% | 204 | 84 | |
+| `blackout` | 100% | 122 | 5,516 | 2,432 |
+| `blackout` | 100% | 107 | 5,524 | 2,294 |
+
+**The miss.** In the starved run the machine's cores waited 88 s in all for their host, against 1 to 9 s in the others.
+Its refusals came in seconds 3 and 4, before any fault. It also had bundles of 755 ms when the frozen nodes woke, which
+took 250 ms in the other run. We changed nothing between the two.
+
+**What makes the worst window.** Not the loss of a node: a dead or frozen leader costs its bundles about 80 ms once.
+It is the return. In `every-layer` the slowest bundles come in the six seconds in which the exchange's executor replays
+and a storage node repairs, on the cores that the rest of the network uses too.
+
+**On a machine with other work**, with under a tenth of its CPU idle, `every-layer` committed 93% and `storage-loss`
+76%, and the rest was refused as overloaded. With less of that load, `blackout` recovered in 4,840 ms, and `storage-loss`
+had a worst window of 423 ms. Every check held.
+
+**Catching up.** We read `harborline_executor_slot` five times a second in `every-layer`. Peak is 62.5 slots a second.
+The exchange's executor, which has the most work, loaded its checkpoint in 1.9 s. It then ran 1,702 slots from the log
+and storage in 3.9 s, which is 7.0 times the peak rate. After a rewind it ran at 6.3 times, and in the starved run at
+4.4 and 5.5 times.
