@@ -152,6 +152,9 @@ func (e *Engine) commit(c *candidate, by *wire.Decision) {
 	e.final, e.finalized = c, by
 	e.raiseFloor(by.Ballot.View)
 	e.host.Commit(c.entry, c.state)
+	if len(c.block.Body.Changes) > 0 { // it may name a slot close ahead, as an upgrade does
+		e.Hurry()
+	}
 	for _, nonce := range c.block.Body.Nonces {
 		if e.nonces[nonce.Sequencer] == nonce.Value {
 			e.nonces[nonce.Sequencer] = 0

@@ -64,10 +64,11 @@ type Engine struct {
 	// adopted are slots that came as history, and are neither in the journal nor stored yet.
 	adopted []*ledger.Entry
 
-	view        wire.View // one past the highest decided
-	entered     time.Time
-	needed      time.Duration // the interval that the machines need, which may be under the least
-	urgentSince time.Time     // zero while nothing calls for a block
+	view         wire.View // one past the highest decided
+	entered      time.Time
+	needed       time.Duration // the interval that the machines need, which may be under the least
+	hurriedUntil wire.Slot
+	urgentSince  time.Time // zero while nothing calls for a block
 
 	leaders    leaders
 	measuredAt time.Time // the distance between the sequencers

@@ -7,7 +7,7 @@ import (
 )
 
 // minStall is the shortest time without a finalization from which a joining node concludes that too few sign.
-const minStall = 2 * IdleInterval
+const minStall = 2 * wire.IdleInterval
 
 // joining is the rule for every start. A node cannot tell an old disk from a current one, so it signs nothing until
 // a block with its fresh nonce is final. The view that finalized that block was decided after the start, so every

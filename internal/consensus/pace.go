@@ -10,16 +10,12 @@ import (
 
 // Much of every node's work is paid once a slot, whatever the slot holds. So slots come only as often as is useful.
 const (
-	// IdleInterval is the time between slots while nothing is open or pending.
-	IdleInterval = 250 * time.Millisecond
 	// A report can be in the slot after its own only if the interval covers two rounds of votes and a chain's run,
 	// which is about votesPerInterval rounds. Once machines are so busy that it does not, a longer interval costs a
 	// bundle little, and relieves them.
 	votesPerInterval = 3
 	// The interval moves by the least one in so many views, so that gateways can follow it.
 	stepsPerInterval = 32
-	// lingerStretch is the interval, in least ones, while every chain has reported but a deadline may be running.
-	lingerStretch = wire.MaxStretch + 1
 )
 
 // adaptInterval follows the median time that votes take beyond the network's own delay.
@@ -37,9 +33,12 @@ func (e *Engine) adaptInterval() {
 // interval is the time between slots under load.
 func (e *Engine) interval() time.Duration { return max(e.needed, e.cfg.Network.Params.SlotInterval()) }
 
+// Hurry keeps the full pace for as long as a deadline may run, which the log alone does not show.
+func (e *Engine) Hurry() { e.hurriedUntil = e.Final().Slot + e.cfg.Network.Params.Deadline }
+
 // pace works out when the view's block is due, and proposes it if that falls to this node.
 func (e *Engine) pace(view wire.View, r *round, parent *candidate, now time.Time) {
-	least, pause := e.cfg.Network.Params.SlotInterval(), e.interval()
+	pause := e.interval()
 	at := parent.state.Time.Add(pause)
 	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
 	if wire.TimeOf(now) > at.Add(pause/2) {
@@ -50,10 +49,10 @@ func (e *Engine) pace(view wire.View, r *round, parent *candidate, now time.Time
 		if e.urgentSince.IsZero() {
 			e.urgentSince = now
 		}
-	case parent.state.Lingers():
-		e.urgentSince, pause = time.Time{}, lingerStretch*least
+	case r.leader == e.cfg.Self.Index && parent.state.Slot < e.hurriedUntil:
+		// Voters do not count on this, so a node that hurries only some of us gets no leader blamed.
 	default:
-		e.urgentSince, pause = time.Time{}, max(IdleInterval, lingerStretch*least)
+		e.urgentSince, pause = time.Time{}, max(wire.IdleInterval, pause)
 	}
 	// Counting from when the parent was seen makes the pace independent of how far the clocks disagree.
 	r.due = latest(parent.seen.Add(pause), e.entered, e.urgentSince)

@@ -55,7 +55,7 @@ func run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	if err != nil {
 		return err
 	}
-	h.Govern(role.minProcs)
+	h.Govern(role.busyShare)
 	ctx, stop := context.WithCancel(ctx)
 	watch, retired := &seatWatch{folder: folder, host: h, log: log, learnt: role.learnt}, make(chan error, 1)
 	go func() {

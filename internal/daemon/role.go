@@ -8,6 +8,7 @@ import (
 	"harborline.example/harborline/internal/api"
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sequencer"
@@ -17,9 +18,8 @@ import (
 
 // role is what sets one kind of node apart.
 type role struct {
-	start node.Start
-	// minProcs is 2 for a role that waits for its disk, so that it goes on reading meanwhile.
-	minProcs int
+	start     node.Start
+	busyShare float64
 	// learnt, if set, tells the core that its network was taught from outside.
 	learnt func()
 	// api, if set, makes the server for clients once start has run.
@@ -29,9 +29,9 @@ type role struct {
 func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 	switch folder.Self.Role {
 	case wire.RoleSequencer:
-		return role{start: sequencer.Start, minProcs: 2}, nil
+		return role{start: sequencer.Start, busyShare: host.Serial}, nil
 	case wire.RoleStorage:
-		return role{start: storage.Start, minProcs: 2}, nil
+		return role{start: storage.Start, busyShare: host.Serial}, nil
 	case wire.RoleGateway:
 		return gatewayRole(), nil
 	default:
@@ -42,7 +42,7 @@ func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 			}
 			versions = append(versions, application)
 		}
-		return role{minProcs: 1, start: func(cfg node.Config) (node.Core, error) {
+		return role{busyShare: host.Parallel, start: func(cfg node.Config) (node.Core, error) {
 			return executor.Start(cfg, versions[0], folder.ChainGenesis, versions[1:]...)
 		}}, nil
 	}
@@ -51,7 +51,7 @@ func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 func gatewayRole() role {
 	var core *gateway.Gateway
 	return role{
-		minProcs: 1,
+		busyShare: host.Parallel,
 		start: func(cfg node.Config) (_ node.Core, err error) {
 			core, err = gateway.New(cfg)
 			return core, err

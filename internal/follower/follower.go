@@ -160,8 +160,12 @@ func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 
 func (f *Follower) accept(p *wire.ProvenSlice) {
 	now, wasProbed := f.cfg.Now(), f.probed
+	params, gap := f.cfg.Network.Params, p.Header.Time.Std().Sub(f.time.Std())/time.Duration(p.Header.Slot-f.head)
+	if f.expecting && f.wake > p.Header.Slot && gap > wire.IdleInterval*3/4 {
+		f.cfg.Send(&wire.Hurry{}, f.cfg.Network.Sequencers().Nodes...)
+	}
 	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
-	f.patience = max(f.patience-f.patience/16, minPatience)
+	f.patience = max(f.patience-f.patience/16, minPatience+2*(params.IntervalOf(gap)-params.SlotInterval()))
 	f.unacked++
 	age := now.Sub(f.time.Std())
 	f.leastAge = min(f.leastAge, age)

@@ -153,7 +153,7 @@ func (s *batcher) retire(b *batch) {
 func (s *batcher) ordered(p *wire.ProvenSlice, previous wire.Time) {
 	s.slotAt = s.cfg.Now()
 	for _, l := range s.lanes {
-		l.rhythm.slotted(p.Header.Time.Std().Sub(previous.Std()))
+		l.rhythm.slotted(s.net.Params.IntervalOf(p.Header.Time.Std().Sub(previous.Std())))
 		for i := range p.Slice.Batches {
 			if b := &p.Slice.Batches[i]; b.Header.Lane == l.id {
 				l.ordered(b, previous)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,8 +22,8 @@ const (
 // Slots under load are an interval apart, so the newest one's time gives the phase of the next. A beat is ahead of
 // that by the time to store a batch, and the time to hand its certificate over.
 type rhythm struct {
-	least, interval time.Duration
-	gaps            [5]time.Duration // between the latest slots
+	interval  time.Duration
+	intervals [5]time.Duration // before the latest slots
 
 	samples [storingSamples]time.Duration
 	count   int
@@ -33,19 +34,16 @@ type rhythm struct {
 }
 
 func newRhythm(interval time.Duration) rhythm {
-	return rhythm{least: interval, interval: interval, creep: interval / firstCreep}
+	return rhythm{interval: interval, creep: interval / firstCreep}
 }
 
-// slotted follows the interval, which busy sequencers stretch. A longer gap than they allow is a pause or a fault.
-func (r *rhythm) slotted(gap time.Duration) {
-	if gap > wire.MaxStretch*r.least+r.least/2 {
-		gap = 0
-	}
-	copy(r.gaps[:], r.gaps[1:])
-	r.gaps[len(r.gaps)-1] = gap
-	sorted := r.gaps
+// slotted follows the interval, which busy sequencers stretch.
+func (r *rhythm) slotted(interval time.Duration) {
+	copy(r.intervals[:], r.intervals[1:])
+	r.intervals[len(r.intervals)-1] = interval
+	sorted := r.intervals
 	slices.Sort(sorted[:])
-	r.interval = max(sorted[len(sorted)/2], r.least)
+	r.interval = cmp.Or(sorted[len(sorted)/2], r.interval)
 }
 
 // beatAfter returns the first beat after a moment. It needs no new slot, so beats go on while slots do not.

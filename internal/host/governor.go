@@ -19,12 +19,18 @@ const (
 	reactEvery, gcEvery = 30 * time.Millisecond, 250 * time.Millisecond
 	// halfLife is how quickly a past peak is forgotten.
 	halfLife = 2 * time.Second
-	// busyShare is how busy each processor may be. Work comes in a burst for each slot, so it is low.
-	busyShare = 0.3
 	// The heap may grow by a second of allocation between collections, within these bounds, and by at least
 	// minGCPercent.
 	minHeadroom, maxHeadroom = 16 << 20, 512 << 20
 	minGCPercent             = 20
+)
+
+// How busy a node's processors may be before it gets another.
+const (
+	// Parallel is for a node whose work comes in a burst for each slot, and can be spread.
+	Parallel = 0.3
+	// Serial is for one that mostly handles small messages in turn, which costs a third less on one processor.
+	Serial = 0.5
 )
 
 // governor is run by the events themselves, so that a burst is seen at once and yet an idle node is not woken.
@@ -34,13 +40,13 @@ type governor struct {
 	setProcs, setGC bool
 }
 
-// Govern adjusts the runtime from now on, never going below minProcs processors. It leaves alone what the
+// Govern adjusts the runtime from now on, for a Parallel or Serial node. It leaves alone what the
 // environment sets with GOMAXPROCS or GOGC. Only one host of a process may govern.
-func (h *Host) Govern(minProcs int) {
+func (h *Host) Govern(busyShare float64) {
 	h.Do(func() {
 		now := time.Now()
 		h.governor = &governor{
-			procs:    procsGovernor{least: minProcs, most: runtime.GOMAXPROCS(0), cores: peakRate{at: now, total: cpuSeconds()}},
+			procs:    procsGovernor{busyShare: busyShare, most: runtime.GOMAXPROCS(0), cores: peakRate{at: now, total: cpuSeconds()}},
 			gc:       gcGovernor{percent: 100, allocation: peakRate{at: now}},
 			setProcs: os.Getenv("GOMAXPROCS") == "", setGC: os.Getenv("GOGC") == "",
 		}
@@ -77,14 +83,15 @@ func (r *peakRate) update(total float64) float64 {
 // Either governor's change stops the world for a moment, so neither makes small ones.
 
 type procsGovernor struct {
-	least, most int
-	cores       peakRate
+	busyShare float64
+	most      int
+	cores     peakRate
 }
 
 func (g *procsGovernor) adjust() {
-	procs, want := float64(runtime.GOMAXPROCS(0)), g.cores.update(cpuSeconds())/busyShare
+	procs, want := float64(runtime.GOMAXPROCS(0)), g.cores.update(cpuSeconds())/g.busyShare
 	if want > procs+0.5 || want < 0.7*(procs-1) {
-		runtime.GOMAXPROCS(min(max(int(math.Ceil(want)), g.least), g.most))
+		runtime.GOMAXPROCS(min(max(int(math.Ceil(want)), 1), g.most))
 	}
 }
 

@@ -43,7 +43,7 @@ type draft struct {
 
 func newDraft(parent *State, view wire.View, at wire.Time) *draft {
 	next := &State{
-		Slot: parent.Slot + 1, View: view, Time: at, bundlesUntil: parent.bundlesUntil,
+		Slot: parent.Slot + 1, View: view, Time: at,
 		ref: parent.ref, registry: parent.registry,
 		topics: slices.Clone(parent.topics), quotas: parent.quotas.Clone(),
 	}
@@ -136,9 +136,6 @@ func (d *draft) addBatch(batch wire.CertifiedBatch) error {
 	}
 	s.lanes[at].next, s.lanes[at].until = h.Sequence+1, max(s.lanes[at].until, h.LastSlot)
 	s.quotas.Charge(d.n, s.Time, h)
-	if len(h.Sections) > 1 {
-		s.bundlesUntil = s.Slot + params.Deadline + params.ReportAge
-	}
 	for _, section := range h.Sections {
 		s.topics[section.Chain].noteWork(s.Slot, params.ReportAge)
 	}

@@ -30,10 +30,9 @@ type State struct {
 	// registry is what ref names. It is not stored, so a decoded state lacks it.
 	registry *wire.Network
 
-	lanes        []lane  // in the order of compareLanes
-	topics       []topic // the overview, then the chains
-	quotas       Quotas
-	bundlesUntil wire.Slot // by which every bundle so far, and whatever waited for it, is final
+	lanes  []lane  // in the order of compareLanes
+	topics []topic // the overview, then the chains
+	quotas Quotas
 }
 
 type lane struct {
@@ -74,15 +73,12 @@ func (s *State) withRegistry(n *wire.Network) (*State, error) {
 // LastSlice is the last slot in which a topic's slice was not empty.
 func (s *State) LastSlice(id wire.ChainID) wire.Slot { return s.topics[id].lastSlice }
 
-// Busy reports whether a chain owes a report that may still count, so that slots are needed at full pace.
+// Busy reports whether a chain owes a report on which a bundle may depend, so that slots are needed at full pace.
 func (s *State) Busy(n *wire.Network) bool {
 	return slices.ContainsFunc(s.topics, func(t topic) bool {
-		return len(t.unreported) > 0 && (s.Lingers() || t.unreported[len(t.unreported)-1]+n.Params.ReportAge >= s.Slot)
+		return len(t.unreported) > 0 && t.unreported[len(t.unreported)-1]+n.Params.Deadline+n.Params.ReportAge >= s.Slot
 	})
 }
-
-// Lingers reports whether a bundle may be open. If no chain owes a report, it seldom is.
-func (s *State) Lingers() bool { return s.Slot < s.bundlesUntil }
 
 func compareLanes(a, b wire.Lane) int {
 	return cmp.Or(cmp.Compare(a.Gateway, b.Gateway), cmp.Compare(a.Nonce, b.Nonce))
@@ -125,6 +121,5 @@ func (s *State) Code(c *codec.Coder) {
 		codec.Uints(c, &t.unreported, wire.MaxList)
 	})
 	s.quotas.Code(c)
-	codec.Uint(c, &s.bundlesUntil)
 	s.ref.Code(c)
 }

@@ -53,6 +53,36 @@ func TestPaceFollowsTheWork(t *testing.T) {
 	require.Zero(t, c.timeouts())
 }
 
+func TestAWaitForADeadlineBringsTheFullPace(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 7)
+	c.Run(time.Second)
+	f := c.gateway.follower
+	deadline := f.Head() + c.Network.Params.Deadline
+	f.Wake(deadline)
+	f.Expect(true)
+	c.await(2600*ms, "the deadline", func() bool { return f.Head() >= deadline })
+	f.Expect(false)
+	c.Run(time.Second)
+	require.InDelta(t, 8, c.slotsIn(2*time.Second), 1, "idle again")
+	require.Zero(t, c.timeouts())
+}
+
+func TestSlotsStretchWhileVotesAreSlow(t *testing.T) {
+	t.Parallel()
+	c := loaded(t)
+	syncs := func(take time.Duration) {
+		c.WorkTime = take
+		c.Run(3 * time.Second)
+	}
+	usual := c.WorkTime
+	syncs(12 * ms)
+	require.InDelta(t, 40, c.slotsIn(time.Second), 7, "up to three times the interval")
+	syncs(usual)
+	require.InDelta(t, 100, c.slotsIn(time.Second), 1)
+	require.Zero(t, c.timeouts())
+}
+
 func TestCommitteeOfOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)

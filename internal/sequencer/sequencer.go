@@ -124,6 +124,9 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 		s.engine.Step()
 	case *wire.Follow:
 		s.feed.follow(from, m)
+	case *wire.Hurry:
+		s.engine.Hurry()
+		s.engine.Step()
 	case *wire.Unfollow:
 		s.feed.unfollow(from)
 	case *wire.AskSlice:

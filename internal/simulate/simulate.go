@@ -116,17 +116,13 @@ func (r *run) recovers() bool {
 }
 
 // await runs until lacking, which says what has yet to happen, says nothing.
-//
-// Deadlines count slots, and the longest that a seed draws outlast the patience. So the wait also lasts until one
-// that began with it is over, provided that slots keep coming.
 func (r *run) await(lacking func() string) bool {
-	due := r.witness.head + r.Network.Params.Deadline + r.Network.Params.ReportAge
 	for end := r.Elapsed() + patience; !r.broken(); r.RunUntil(5*time.Millisecond, r.broken) {
 		what := lacking()
 		if what == "" {
 			return true
 		}
-		if head := r.witness.head; r.Elapsed() > end && (head > due || r.Elapsed()-r.witness.headAt > time.Second) {
+		if r.Elapsed() > end {
 			r.fail(progressReturns, "%s, %v after the last fault, at slot %d", what, r.Elapsed()-r.calmAt, r.witness.head)
 		}
 	}

@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,18 +36,18 @@ func expected() []string {
 	return all
 }
 
+// TestSweep runs at least 96 seeds, and goes on until the rarest faults, which one seed in 40 has, have happened too.
 func TestSweep(t *testing.T) {
-	seeds := uint64(96)
+	seeds, unseen := uint64(96), expected()
 	if testing.Short() {
-		seeds = 4
+		seeds, unseen = 4, nil
 	}
-	summary := Sweep(t.Context(), 1, seeds, func(r *Result) { t.Error(r) })
-	require.EqualValues(t, seeds, summary.Seeds)
-	if !testing.Short() {
-		for _, what := range expected() {
-			require.Positive(t, summary.Seen[what], what)
-		}
+	for first := uint64(1); first == 1 || (len(unseen) > 0 && first < 5*seeds); first += seeds {
+		summary := Sweep(t.Context(), first, seeds, func(r *Result) { t.Error(r) })
+		require.EqualValues(t, seeds, summary.Seeds)
+		unseen = slices.DeleteFunc(unseen, func(what string) bool { return summary.Seen[what] > 0 })
 	}
+	require.Empty(t, unseen)
 }
 
 func TestLoggingDoesNotChangeARun(t *testing.T) {

@@ -17,7 +17,6 @@ type witness struct {
 	*run
 	head, lastBatch wire.Slot // the newest final slot that any node was sent, and the newest with a batch
 	headers         map[wire.Slot]wire.BlockHeader
-	headAt          time.Duration
 	fastestClock    time.Duration // of any sequencer, ever
 
 	facts    map[fact]sig.Hash
@@ -145,9 +144,7 @@ func (w *witness) slice(p *wire.ProvenSlice) {
 }
 
 func (w *witness) newSlot(h *wire.BlockHeader) {
-	if w.headers[h.Slot] = *h; h.Slot > w.head {
-		w.head, w.headAt = h.Slot, w.Elapsed()
-	}
+	w.headers[h.Slot], w.head = *h, max(w.head, h.Slot)
 	ahead := h.Time.Std().Sub(w.Now())
 	w.holds(logRules, ahead <= w.fastestClock+consensus.ClockMargin, "slot %d is dated %v ahead", h.Slot, ahead)
 	if parent, known := w.headers[h.Slot-1]; known {

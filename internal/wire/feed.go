@@ -10,6 +10,7 @@ import (
 var feedMessages = kinds{
 	1: of[Follow], 2: of[Unfollow], 3: of[ProvenSlice], 4: of[AskSlice], 5: of[FoundSlice],
 	6: of[AskTip], 7: of[Tip], 8: of[Certificate], 9: of[ReportShare], 10: of[SignedChange],
+	19: of[Hurry],
 }
 
 // FollowWindow is how many slices past Follow.After a sequencer sends before it waits for the next Follow.
@@ -34,6 +35,9 @@ type Follow struct {
 
 // Unfollow ends the sender's subscription.
 type Unfollow struct{}
+
+// Hurry says that the sender waits for a slot by its number, as for a deadline, and that slots come at the idle pace.
+type Hurry struct{}
 
 // AskSlice asks for one slice of a final slot, or of the newest if Slot is zero. A sequencer that lacks the slot
 // stays silent.
@@ -71,6 +75,9 @@ func (f *Follow) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (*Unfollow) Code(*codec.Coder) {}
+
+// Code implements codec.Value.
+func (*Hurry) Code(*codec.Coder) {}
 
 // Code implements codec.Value.
 func (a *AskSlice) Code(c *codec.Coder) {

@@ -55,11 +55,23 @@ func DefaultParams() Params {
 	}
 }
 
+// IdleInterval is the time between slots while nothing is open or pending.
+const IdleInterval = 250 * time.Millisecond
+
 // MaxStretch is how many times SlotInterval busy sequencers may leave between slots under load.
 const MaxStretch = 3
 
 // SlotInterval is SlotMicros as a duration.
 func (p Params) SlotInterval() time.Duration { return time.Duration(p.SlotMicros) * time.Microsecond }
+
+// IntervalOf is the interval that a gap between slots shows. One that is longer than sequencers stretch it to is a
+// pause or a fault, and counts as the least.
+func (p Params) IntervalOf(gap time.Duration) time.Duration {
+	if least := p.SlotInterval(); gap < least || gap > MaxStretch*least+least/2 {
+		return least
+	}
+	return gap
+}
 
 // Lifetime is LifetimeSeconds as a duration.
 func (p Params) Lifetime() time.Duration { return time.Duration(p.LifetimeSeconds) * time.Second }
