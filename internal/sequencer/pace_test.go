@@ -69,7 +69,6 @@ func TestAWaitForADeadlineBringsTheFullPace(t *testing.T) {
 }
 
 func TestSlotsStretchWhileVotesAreSlow(t *testing.T) {
-	t.Parallel()
 	c := loaded(t)
 	syncs := func(take time.Duration) {
 		c.WorkTime = take
