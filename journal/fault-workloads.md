@@ -24,8 +24,8 @@ It is the return. In `every-layer` the slowest bundles come in the six seconds i
 and a storage node repairs, on the cores that the rest of the network uses too.
 
 **On a machine with other work**, with under a tenth of its CPU idle, `every-layer` committed 93% and `storage-loss`
-76%, and the rest was refused as overloaded. With less of that load, `blackout` recovered in 4,840 ms, and `storage-loss`
-had a worst window of 423 ms. Every check held.
+76%, and the rest was refused as overloaded. Given priority over that work, `storage-loss` committed all, with a worst
+window of 423 ms. `blackout` recovered in 4,840 ms there. Every check held.
 
 **Catching up.** We read `harborline_executor_slot` five times a second in `every-layer`. Peak is 62.5 slots a second.
 The exchange's executor, which has the most work, loaded its checkpoint in 1.9 s. It then ran 1,702 slots from the log
