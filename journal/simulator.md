@@ -26,7 +26,7 @@ These come from reasoning; the alternatives were not built.
 | 89663c7 | 3,000 from 2,000 | 1: a bug |
 | 88ced6b | 1,756 from 10,000 | 0 |
 | ef26ef9 | 3,000 from 20,000 | 0 |
-| b0a7e03 | 1,014 from 30,000 | 4: the simulator's own patience |
+| b0a7e03 | 1,014 from 30,000 | 4: one bug |
 | 90ea291 | 1,214 from 30,700 | 1: a bug |
 
 No seed broke a promise of safety. Each failure was of `progress_returns`.
@@ -37,9 +37,10 @@ No seed broke a promise of safety. Each failure was of `progress_returns`.
 |---|---|---|
 | seed 3,488 | With R of 9 slots of 10 ms, the pause between resends of a report grew past R. Relays missed each leader, so every report expired, and only an admitted one shortens the pause. No bundle committed again. It is now at most R/4 | `TestReportsAreResentWithinAShortReportAge` |
 | seed 31,234 | With links of 40 ms, R of 8 slots and pushes lost, a report's way through a relay took just over R. An executor whose reports usually take over R/4 now sends them to every sequencer | `TestReportsSkipTheRelayWhenTheirAgeLeavesNoTimeForIt` |
-| seeds 30,129, 30,635, 30,767, 31,009 | A false alarm. K was 144 to 196 slots, and slots come four times slower while no report is owed, so the deadline of a split bundle's leg lay past the calm's 20 s. The calm now also waits for K + R slots, if they keep coming | |
+| seeds 30,129, 30,635, 30,767, 31,009 | Slots came four times slower while no report was owed, so a split bundle's leg held its keys for four times K intervals. We first took it for a false alarm and lengthened the calm (90ea291). That was wrong, and is undone: executors that wait now hurry the slots | the calm's 20 s |
+| seed 12,275, with member changes in every storm | A resend of an expired bundle was shed for ever because one of its chains lagged, though another could prove it absent | `TestALiveChainAnswersForAnExpiredBundleWhileAnotherIsShed` |
 
-Both bugs need an R far below the default.
+The first two need an R far below the default.
 
 ## Planted bugs
 

@@ -109,7 +109,7 @@ func (a *admitter) count(f *flight, sign int) {
 func (a *admitter) publish() {
 	now := a.cfg.Now()
 	a.window.Advance(now, a.unsaved, a.gate.pinched.Swap(false))
-	p := &policy{earliest: now.Add(-a.window.MaxWait()), salt: a.cfg.Rand().Uint64() | 1}
+	p := &policy{slotTime: a.newest.Time, earliest: now.Add(-a.window.MaxWait()), salt: a.cfg.Rand().Uint64() | 1}
 	switch {
 	case a.follower == nil:
 		p.closed = errStarting

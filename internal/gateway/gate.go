@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,7 @@ type gate struct {
 type policy struct {
 	closed   *refusal.Error
 	earliest time.Time     // what arrived before this has queued too long
+	slotTime wire.Time     // of the newest slot
 	salt     uint64        // gives a retry a new draw
 	chains   []chainPolicy // by ChainID; nil if all is well
 }
@@ -80,6 +82,11 @@ func (t *gate) shut(arrived time.Time) *refusal.Error {
 func (t *gate) shed(id wire.ID, h *wire.Header) *refusal.Error {
 	p := t.policy.Load()
 	if p.chains == nil {
+		return nil
+	}
+	// What has expired goes in no batch, and any one healthy chain can say what became of it.
+	healthy := func(leg wire.LegRef) bool { return p.strained(leg.Chain) == nil }
+	if h.Expiry < p.slotTime && slices.ContainsFunc(h.Legs, healthy) {
 		return nil
 	}
 	// One draw for all legs: a bundle is as likely to pass as a transaction on its worst chain.

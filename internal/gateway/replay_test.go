@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -105,4 +106,14 @@ func TestReportsSkipTheRelayWhenTheirAgeLeavesNoTimeForIt(t *testing.T) {
 	}
 	w.stream(10*time.Second, time.Second, add(1), add(2))
 	w.commits(2*time.Second, w.stream(5*time.Second, time.Second, add(1), add(2))...)
+}
+
+func TestALiveChainAnswersForAnExpiredBundleWhileAnotherIsShed(t *testing.T) {
+	w := newWorld(t)
+	s := w.sign(time.Second, add(1), add(2))
+	w.isolate(w.Network.Executors(1), true)
+	w.send(add(1))
+	w.Run(3 * time.Second)
+	require.Equal(t, refusal.ChainLagging, w.await(time.Second, w.send(add(1), add(2))).Refusal.Code)
+	require.Equal(t, gateway.Expired, w.await(time.Second, w.submit(0, s)).Stage)
 }
