@@ -9,13 +9,12 @@ import (
 
 // KnownKey is a public key that signs often, such as a node's. It keeps tables that make checks cheaper.
 type KnownKey struct {
-	key      *PublicKey
 	expanded func() *ed25519.ExpandedPublicKey // nil, which fails every check, if the key is no curve point
 }
 
 // Know wraps a key. The tables are built on first use.
 func Know(key PublicKey) KnownKey {
-	return KnownKey{&key, sync.OnceValue(func() *ed25519.ExpandedPublicKey {
+	return KnownKey{sync.OnceValue(func() *ed25519.ExpandedPublicKey {
 		expanded, _ := ed25519.NewExpandedPublicKey(key[:])
 		return expanded
 	})}
@@ -32,7 +31,7 @@ type Batch struct{ claims []claim }
 
 type claim struct {
 	key       PublicKey
-	known     KnownKey // if it is a node's
+	known     KnownKey // if set, stands for key
 	digest    Hash
 	signature Signature
 }
@@ -44,14 +43,11 @@ func (b *Batch) Add(key PublicKey, digest Hash, signature Signature) {
 
 // AddKnown queues a node's signature.
 func (b *Batch) AddKnown(key KnownKey, digest Hash, signature Signature) {
-	b.claims = append(b.claims, claim{key: *key.key, known: key, digest: digest, signature: signature})
+	b.claims = append(b.claims, claim{known: key, digest: digest, signature: signature})
 }
 
 // Len is the number of signatures queued.
 func (b *Batch) Len() int { return len(b.claims) }
-
-// mostWithTables is the largest batch for which the library uses keys' tables. A larger one takes just their points.
-const mostWithTables = 93
 
 var verifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
@@ -62,15 +58,12 @@ func (b *Batch) Verify() []bool {
 	}
 	v := verifiers.Get().(*ed25519.BatchVerifier)
 	defer verifiers.Put(v)
-	if v.Reset(); len(b.claims) > mostWithTables {
-		v.ForceNoPublicKeyExpansion()
-	}
+	v.Reset()
 	for i := range b.claims {
-		c := &b.claims[i]
-		if tables := c.tables(); tables != nil {
-			v.AddExpandedWithOptions(tables, c.digest[:], c.signature[:], zip215)
+		if c := &b.claims[i]; c.known.expanded != nil {
+			v.AddExpandedWithOptions(c.known.expanded(), c.digest[:], c.signature[:], zip215)
 		} else {
-			v.AddWithOptions(c.key[:], c.digest[:], c.signature[:], zip215)
+			v.ForceNoPublicKeyExpansion().AddWithOptions(c.key[:], c.digest[:], c.signature[:], zip215)
 		}
 	}
 	_, valid := v.Verify(nil)
@@ -80,18 +73,9 @@ func (b *Batch) Verify() []bool {
 // AllValid reports whether every signature holds.
 func (b *Batch) AllValid() bool { return !slices.Contains(b.Verify(), false) }
 
-// tables returns those of the claim's key, if they are at hand. A node's key that is no point has none, and so
-// stands as a user's, which fails too.
-func (c *claim) tables() *ed25519.ExpandedPublicKey {
-	if c.known.expanded != nil {
-		return c.known.expanded()
-	}
-	return frequent.tables(&c.key)
-}
-
 func (c *claim) verify() bool {
-	if tables := c.tables(); tables != nil {
-		return ed25519.VerifyExpandedWithOptions(tables, c.digest[:], c.signature[:], zip215)
+	if c.known.expanded != nil {
+		return c.known.Verify(c.digest, c.signature)
 	}
 	return c.key.Verify(c.digest, c.signature)
 }

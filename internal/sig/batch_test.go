@@ -34,20 +34,3 @@ func TestBatchAndSingleChecksAgree(t *testing.T) {
 		require.Equal(t, want, nodes.Verify(), c.name)
 	}
 }
-
-// So many keys come three times in a row that dozens of them take each other's spots among the frequent.
-func TestAFrequentSignerSpeaksForNobodyElse(t *testing.T) {
-	var batch sig.Batch
-	var want []bool
-	other := sig.NewKey(sig.Seed{})
-	for i := range 600 {
-		key := sig.NewKey(sig.Seed{byte(i), byte(i >> 8), 1})
-		for _, signer := range []*sig.Key{key, key, other} {
-			batch.Add(key.Public(), sig.Hash{}, signer.Sign(sig.Hash{}))
-			want = append(want, signer == key)
-		}
-		if other = key; i == 0 || i == 20 || i == 599 { // batches on both sides of the library's change of method
-			require.Equal(t, want, batch.Verify())
-		}
-	}
-}

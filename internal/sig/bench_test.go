@@ -1,35 +1,29 @@
 package sig_test
 
 import (
-	"encoding/binary"
 	"fmt"
 	"testing"
 
 	"harborline.example/harborline/internal/sig"
 )
 
-// BenchmarkBatch times one signature, by the size of its batch and by whether its key comes again and again.
+// BenchmarkBatch times one signature, by the size of its batch.
 func BenchmarkBatch(b *testing.B) {
-	keys, signatures := make([]sig.PublicKey, 1<<16), make([]sig.Signature, 1<<16)
-	for i := range keys {
-		var seed sig.Seed
-		binary.BigEndian.PutUint32(seed[:], uint32(i))
-		key := sig.NewKey(seed)
-		keys[i], signatures[i] = key.Public(), key.Sign(sig.Hash{})
-	}
-	for _, signers := range []int{len(keys), 256} {
-		for _, size := range []int{1, 2, 5, 16, 64, 128, 256, 1024} {
-			b.Run(fmt.Sprintf("signers=%d/batch=%d", signers, size), func(b *testing.B) {
-				b.ReportAllocs()
-				var batch sig.Batch
-				for i := range b.N {
-					if batch.Add(keys[i%signers], sig.Hash{}, signatures[i%signers]); batch.Len() == size || i == b.N-1 {
-						if !batch.AllValid() {
-							b.Fatal("a signature failed")
-						}
-						batch = sig.Batch{}
+	for _, size := range []int{1, 2, 5, 16, 64, 256, 1024} {
+		var users, nodes sig.Batch
+		for i := range size {
+			key := sig.NewKey(sig.Seed{byte(i), byte(i >> 8)})
+			users.Add(key.Public(), sig.Hash{}, key.Sign(sig.Hash{}))
+			nodes.AddKnown(sig.Know(key.Public()), sig.Hash{}, key.Sign(sig.Hash{}))
+		}
+		for name, batch := range map[string]*sig.Batch{"users": &users, "nodes": &nodes} {
+			b.Run(fmt.Sprint(name, "/", size), func(b *testing.B) {
+				for b.Loop() {
+					if !batch.AllValid() {
+						b.Fatal("a signature failed")
 					}
 				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size), "ns/signature")
 			})
 		}
 	}
