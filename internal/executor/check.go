@@ -17,8 +17,8 @@ const (
 	maxChecks = 8
 	// aheadBytes of hints are worth a Work before their slot. Fewer take at most a few milliseconds after it.
 	aheadBytes = 24 << 10
-	// One Work takes sections up to groupBytes, and checks their signatures as one batch. A section with more than
-	// pieceEntries is shared among several.
+	// One Work takes sections up to groupBytes, and checks their signatures as one batch. A section with pieceEntries
+	// or more is only split there, so that all its pieces can be checked at once.
 	groupBytes   = 64 << 10
 	pieceEntries = 256
 )
@@ -109,7 +109,7 @@ func (c *checker) startGroup() {
 		excused bool
 	}, count)
 	c.cfg.Work(func() {
-		first := make([][]resolve.Entry, count)
+		whole := make([][]resolve.Entry, count)
 		for i, p := range group {
 			f := &found[i]
 			// Only a push is excused. The peers may have been through a fetched section long ago.
@@ -119,19 +119,19 @@ func (c *checker) startGroup() {
 			}
 			if f.excused {
 				decode(application, f.entries)
-			} else {
-				first[i] = f.entries[:pieceOf(f.entries)]
+			} else if len(f.entries) < pieceEntries {
+				whole[i] = f.entries
 			}
 		}
-		c.check(application, first...)
+		c.check(application, whole...)
 	}, func() {
 		for i, p := range group {
 			f := &found[i]
 			p.data, p.root, p.entries, p.app, p.coding, p.opened = nil, f.root, f.entries, application, network.CodingFor(p.gateway), true
-			if p.excused = f.excused; !p.excused {
-				c.addPieces(p, pieceOf(p.entries))
-				c.finish(p)
+			if p.excused = f.excused; !p.excused && len(p.entries) >= pieceEntries {
+				c.addPieces(p)
 			}
+			c.finish(p)
 			c.coded(p)
 		}
 		c.running--
@@ -139,15 +139,15 @@ func (c *checker) startGroup() {
 	})
 }
 
-func (c *checker) addPieces(p *parcel, from int) {
-	for rest := range slices.Chunk(p.entries[from:], max(pieceOf(p.entries), 1)) {
+func (c *checker) addPieces(p *parcel) {
+	for rest := range slices.Chunk(p.entries, pieceOf(p.entries)) {
 		c.pieces, p.pieces = append(c.pieces, piece{p, rest}), p.pieces+1
 	}
 }
 
 func (c *checker) checkAfterAll(p *parcel) {
 	p.excused = false
-	c.addPieces(p, 0)
+	c.addPieces(p)
 }
 
 // pieceOf is the size of a section's pieces. They are equal, since a short batch of signatures is dear.
