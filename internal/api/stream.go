@@ -104,6 +104,14 @@ func (st *stream) submit(arrived time.Time, submits []*pb.StreamRequest_Submit) 
 		raw[i] = submit.GetSubmission()
 	}
 	checked := st.core.Check(arrived, raw)
+	// Refusals need no event, and under overload the wait for one would keep the stream from being read.
+	if !slices.ContainsFunc(checked, func(c gateway.Checked) bool { return c.Refusal == nil }) {
+		for i, c := range checked {
+			update := gateway.Update{ID: c.ID, Stage: gateway.Refused, Refusal: c.Refusal}
+			st.settle(news{tag: submits[i].GetTag(), update: update})
+		}
+		return
+	}
 	st.do(func() {
 		for i, submit := range submits {
 			tag, provisional := submit.GetTag(), submit.GetProvisional()
