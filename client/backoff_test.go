@@ -36,23 +36,3 @@ func TestLastingSheddingIsHardlyRetried(t *testing.T) {
 	require.Equal(t, maxHeldBack, waiting(lagging(2), 4), "each chain has its own spell")
 	require.Equal(t, maxHeldBack, waiting(lagging(1), 7), "a calm ends it")
 }
-
-func TestAThrottledRateFollowsTheAnswers(t *testing.T) {
-	var gateway throttle
-	allowed := func(now time.Duration) (count int) {
-		for range 10_000 {
-			if gateway.allow(now) {
-				count++
-			}
-		}
-		return count
-	}
-	require.Equal(t, 10_000, allowed(0))
-	gateway.engage(0)
-	require.Equal(t, maxCredit, allowed(0))
-	gateway.engage(0)
-	gateway.earn(100 * creditPerAnswer)
-	require.Equal(t, 150, allowed(0))
-	require.Equal(t, 50, allowed(throttleLasts/2))
-	require.Equal(t, 10_000, allowed(throttleLasts))
-}

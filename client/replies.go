@@ -104,7 +104,6 @@ func (l *link) conclude(e *ending, now time.Duration) {
 		}
 		r.release()
 	}
-	l.throttle.earn(creditPerAnswer)
 	c.resends = min(c.resends+resendsPerAnswer, maxResends)
 	r.outcome, r.snapshot = e.outcome, e.snapshot
 	switch {

@@ -60,14 +60,12 @@ func (c *Client) admit(r *request) error {
 	if r.read != nil && r.read.options.AtLeast == 0 && r.read.options.Exactly == 0 {
 		r.read.floor = c.newestSlot
 	}
-	if r.link, r.rank = c.choose(r.route, 0, now); r.link != nil && !r.link.throttle.allow(now) {
-		return errThrottled()
-	}
 	if c.pending.count == 0 {
 		wake(c.woken)
 	}
 	due := now
-	if r.deadline = now + c.options.Timeout; r.link != nil {
+	r.deadline = now + c.options.Timeout
+	if r.link, r.rank = c.choose(r.route, 0, now); r.link != nil {
 		due = min(c.attach(r, now), r.deadline)
 	}
 	c.pendingBytes += r.size
@@ -141,9 +139,6 @@ func (c *Client) refuse(r *request, e *Error, now time.Duration) {
 		}
 	}
 	if !r.exposed && !c.holdBack(r, e, now) {
-		if e.Code == CodeOverloaded && e.Chain == "" {
-			l.throttle.engage(now)
-		}
 		c.fail(r, e)
 		return
 	}

@@ -63,7 +63,6 @@ type health struct {
 	forgedUntil  time.Duration
 
 	refusingUntil time.Duration // it has said that it is unavailable, and to come back then
-	throttle      throttle
 }
 
 func (h *health) condition(now time.Duration) condition {
