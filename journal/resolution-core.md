@@ -29,7 +29,7 @@ average over 100, so these are low and noisy.
 | one call, with 8,000 open legs and 8,000 waiting calls | 24 to 30 µs |
 
 A profile of the third row has a fifth of the time in look-ups of keys and another fifth in hashing provisional calls.
-Making only dependent calls provisional would cut both; it has not been tried.
+Making only dependent calls provisional would cut both; [that was built later](hot-keys.md).
 
 **Checks.** 1,500 random schedules passed in one sweep, each stepped both densely and sparsely with restores. With
 the log admitting unchained reports, 14 of 30 schedules commit a bundle on some chains only. Of 16 planted bugs the
