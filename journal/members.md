@@ -51,14 +51,18 @@ had the same flaw.
 
 ## Seen
 
-- **At peak.** 143 processes on one shared 32-core machine, 25,000 submissions a second for 45 s. Six changes, some 7 s
-  apart: a sequencer replaced, a storage node replaced, a gateway added, one removed, a storage node added, a
-  sequencer's key changed. All 1,125,000 submissions had their right outcome and no check was broken. The longest time
-  without a slot was 97 ms. The new sequencer voted after about 1 s, and the new storage node had rebuilt its shards
-  after 13 s. Bundles took 318 ms at p99 and 519 ms at most; the machine had other work, and they took up to 359 ms
-  before the first change. An earlier run on the same machine, then saturated, broke no check either, but had 28% of its
-  load refused as overloaded.
+- **At peak.** 143 processes on one otherwise idle 32-core machine, 25,000 submissions a second for 45 s, one run. Six
+  changes, 5 to 6 s apart: a sequencer replaced, a storage node replaced, a gateway added, one removed, a storage node
+  added, a sequencer's key changed. All 1,125,000 submissions had their right outcome and no check was broken. Bundles
+  took 100 ms at p99 and 163 ms at most, and the longest time without a slot was 34 ms. The new sequencer was ready
+  after about 1 s, and the new storage node had rebuilt its shards after 5 s.
+- **A rolling restart** (`workloads/rolling-restart.toml`, same machine, one run). All 1,450,000 submissions had their
+  right outcome, and no read failed. Bundles took 459 ms at p99 and 965 ms at most; the longest time without a slot was
+  93 ms. It needs spare cores. On a machine that other work had saturated, two runs broke no check but had 11% and 23% of
+  their load refused or unsent, and a run with the six changes 28%.
 - **In the simulator.** 2,000 seeds, biased towards changes of members, had 1,869 new sequencer keys, 767 new storage
   keys, 172 added storage nodes, and 599 changes of gateways. Two failed, in one way: a restarted executor had an older
   registry than before, and was handed a message from a gateway that it did not know. No transport does that, so the
   simulator was wrong. But a checkpoint can name such a gateway too, so the executor was fixed as well.
+  Of 2,500 further seeds one failed, apart from any change of members: a bundle that had expired kept being refused for
+  a lagging chain.
