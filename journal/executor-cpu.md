@@ -6,7 +6,7 @@
 All figures are from 32-core AMD EPYC virtual machines with slots of 10 ms. Their hosts were shared, and the same commit
 took from 7 to 11.5 cores for its executors, so only figures in one row can be compared.
 
-| share of the executors' profiles | `peak` | its 19 quietest chains | `one-exchange` |
+| share of the executors' profiles | `peak` | 19 of its quiet chains | `one-exchange` |
 |---|---|---|---|
 | users' signatures | 30% | 20% | 51% |
 | sockets, TLS and Go's scheduler | 22% | 31% | 4% |
@@ -42,8 +42,8 @@ if two replicas lie, which is past the limit, they can lead the third into accep
 
 **What failed.** At first any late word made a replica rely on its peers again, so a slow peer was waited for five times
 a second. Now their words must come within 10 ms of each other. The simulator's first attack sent a sound copy ahead of
-the forged one, which used up the id, so the planted bug `one-peer-checks-for-all` survived 191 seeds. With distinct ids
-it fell to seed 12.
+the forged one, which used up the id, so the planted bug `one-peer-checks-for-all` was first caught by seed 192. With
+distinct ids it was seed 12.
 
 ## Tried and left
 
@@ -75,7 +75,7 @@ parallel runner could only spread the 20 markets, and none was built.
 ## Memory and idleness
 
 With 20 million users `peak` passes all checks, with 40 million keys in each set of replicas. Executors then hold 30.6 GB
-against 10.1 GB with 2 million, which is about 190 bytes a key. They took 9.7 cores, on a host where 2 million took about 10.
+against 10.1 GB with 2 million, which is about 190 bytes a key.
 
 In `idle-chains` an executor's time goes to waking. Pebble's default compaction scheduler did that ten times a second,
 and was replaced by its variant without a timer.
