@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -37,6 +38,18 @@ func (w *waitingReads) after(slot wire.Slot) int {
 	return sort.Search(len(w.list), func(i int) bool { return w.list[i].Slot > slot })
 }
 
+// add puts each read behind those that wait for its slot. It moves the list once, however many come.
+func (w *waitingReads) add(reads []waitingRead) {
+	slices.SortStableFunc(reads, func(a, b waitingRead) int { return cmp.Compare(a.Slot, b.Slot) })
+	w.list = append(w.list, reads...)
+	old := waitingReads{list: w.list[:len(w.list)-len(reads)]}
+	for i, r := range slices.Backward(reads) {
+		at := old.after(r.Slot)
+		copy(w.list[at+i+1:], old.list[at:])
+		w.list[at+i], old.list = r, old.list[:at]
+	}
+}
+
 // firstAfter is the first slot past this one that a read waits for, or 0.
 func (w *waitingReads) firstAfter(slot wire.Slot) wire.Slot {
 	if at := w.after(slot); at < len(w.list) {
@@ -60,14 +73,16 @@ func (e *executor) askReads(gateway uint8, reads []wire.Read) {
 	w, now := &e.reads, e.Now()
 	catchingUp := len(e.queue) > 0 && e.behind()
 	var refused []reply
+	taken := make([]waitingRead, 0, len(reads))
 	for _, read := range reads {
 		r := waitingRead{read, gateway, now}
-		if len(w.list) >= maxWaitingReads || (catchingUp && (r.Provisional || r.Slot > e.slot)) {
+		if len(w.list)+len(taken) >= maxWaitingReads || (catchingUp && (r.Provisional || r.Slot > e.slot)) {
 			refused = append(refused, r.reply(wire.ReadBusy))
 		} else {
-			w.list = slices.Insert(w.list, w.after(r.Slot), r)
+			taken = append(taken, r)
 		}
 	}
+	w.add(taken)
 	e.sendReplies(refused)
 }
 
@@ -94,7 +109,8 @@ func (e *executor) serveReads() {
 		for i := range round {
 			round[i] = e.prepare(&w.list[i])
 		}
-		w.list = slices.Delete(w.list, 0, len(round))
+		clear(w.list[:len(round)])
+		w.list = w.list[len(round):]
 		if len(round) <= inlineReads && len(e.queue) < backlogSlots {
 			e.runQueries(round)
 			e.finishQueries(round)
