@@ -28,8 +28,10 @@ These come from reasoning; the alternatives were not built.
 | ef26ef9 | 3,000 from 20,000 | 0 |
 | b0a7e03 | 1,014 from 30,000 | 4: one bug |
 | 90ea291 | 1,214 from 30,700 | 1: a bug |
+| 07c97a6, with the hash | 3,749 from 100,000 | 0 |
+| 103aa4b, with the hash | over 6,000 from 200,000 | 1 never ended: a bug of the simulator |
 
-No seed broke a promise of safety. Each failure was of `progress_returns`.
+No seed broke a promise of safety. Each reported failure was of `progress_returns`.
 
 ## Bugs
 
@@ -39,6 +41,7 @@ No seed broke a promise of safety. Each failure was of `progress_returns`.
 | seed 31,234 | With links of 40 ms, R of 8 slots and pushes lost, a report's way through a relay took just over R. An executor whose reports usually take over R/4 now sends them to every sequencer | `TestReportsSkipTheRelayWhenTheirAgeLeavesNoTimeForIt` |
 | seeds 30,129, 30,635, 30,767, 31,009 | Slots came four times slower while no report was owed, so a split bundle's leg held its keys for four times K intervals. We first took it for a false alarm and lengthened the calm (90ea291). That was wrong, and is undone: executors that wait now hurry the slots | the calm's 20 s |
 | seed 12,275, with member changes in every storm | A resend of an expired bundle was shed for ever because one of its chains lagged, though another could prove it absent | `TestALiveChainAnswersForAnExpiredBundleWhileAnotherIsShed` |
+| seed 206,387 | The simulator crashed sequencers for the votes that they resend while starting, again and again at one instant, until 21 GB were gone. It now spares those | |
 
 The first two need an R far below the default.
 

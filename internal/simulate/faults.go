@@ -164,6 +164,7 @@ func (r *run) echo(time.Duration) func() {
 }
 
 // ambush crashes some nodes just as they have sent a signature or a block, and starts them again at once.
+// It spares what a node resends while it starts, or else each start could cause several more, and no time would pass.
 func (r *run) ambush(time.Duration) func() {
 	victims := r.victims(wire.RoleSequencer, wire.RoleStorage, wire.RoleExecutor)
 	return r.weather.add(&link{
@@ -171,7 +172,7 @@ func (r *run) ambush(time.Duration) func() {
 		hits: func(from, _ *sim.Node, m wire.Message) bool {
 			switch m.(type) {
 			case *wire.Vote, *wire.Proposal, *wire.Receipt, *wire.ReportShare:
-				return among(victims, from) && r.Chance(0.03)
+				return among(victims, from) && r.Chance(0.03) && from.Core != nil
 			}
 			return false
 		},
