@@ -1,0 +1,71 @@
+// The record, arranged for the checks.
+import type { Attempt, Outcome, Place, Recording, Sent, Setup, Stage } from "../record.js";
+import { groupBy, must } from "../util.js";
+
+/** Counts one case, and a violation if it does not hold. */
+export type Expect = (holds: boolean, what: string, ...details: unknown[]) => void;
+export type Check = (evidence: Evidence, expect: Expect) => void;
+
+/** Refusals that speak of a submission which may well have been ordered. */
+const NOT_TURNED_AWAY = ["abort_inferred", "outcome_unknown"];
+
+export const turnedAway = ({ error }: Attempt): boolean =>
+  error?.code !== undefined && !NOT_TURNED_AWAY.includes(error.code);
+export const committed = ({ cause }: Outcome): boolean => cause === "committed";
+export const placeKey = (id: string, { slot, batch }: Place): string => `${id} ${slot} ${batch}`;
+
+export interface Story extends Sent {
+  chains: string[];
+  /** Those with the genuine bytes. */
+  attempts: Attempt[];
+  stages: Stage[];
+  /** When the first of them began. */
+  start: number;
+  /** From all chains' histories. */
+  outcomes: Outcome[];
+}
+
+export class Evidence {
+  readonly setup: Setup;
+  /** Each chain's outcomes in its own order, as the live observer saw them, and the last slot that it saw. */
+  readonly histories: Map<string, { outcomes: Outcome[]; until: number }>;
+  readonly stories: Story[];
+  readonly #byId: Map<string, Story>;
+
+  constructor(readonly record: Recording) {
+    this.setup = must(record.setup[0]);
+    this.histories = new Map(
+      this.setup.chains.map(({ name }) => {
+        const spans = record.span.filter(({ observer, chain }) => observer === "live" && chain === name);
+        return [name, { outcomes: spans.flatMap(({ outcomes }) => outcomes), until: spans.at(-1)?.until ?? 0 }];
+      }),
+    );
+    const outcomes = groupBy(this.outcomes, ({ id }) => id);
+    const genuine = record.attempt.filter(({ flaw }) => flaw === undefined);
+    const attempts = groupBy(genuine, ({ id }) => id);
+    this.stories = record.sent.map((sent) => {
+      const own = attempts.get(sent.id) ?? [];
+      return {
+        ...sent,
+        chains: sent.legs.map(({ chain }) => chain),
+        attempts: own,
+        stages: own.flatMap(({ stages }) => stages),
+        start: Math.min(...own.map(({ start }) => start)),
+        outcomes: outcomes.get(sent.id) ?? [],
+      };
+    });
+    this.#byId = new Map(this.stories.map((story) => [story.id, story]));
+  }
+
+  get outcomes(): Outcome[] {
+    return [...this.histories.values()].flatMap(({ outcomes }) => outcomes);
+  }
+
+  get bundles(): Story[] {
+    return this.stories.filter(({ legs }) => legs.length > 1);
+  }
+
+  story(id: string): Story | undefined {
+    return this.#byId.get(id);
+  }
+}

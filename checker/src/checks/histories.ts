@@ -1,0 +1,126 @@
+// The chains' histories and roots, against each other.
+import { isDeepStrictEqual } from "node:util";
+import { groupBy, must } from "../util.js";
+import { type Check, committed } from "./evidence.js";
+
+const allSame = (values: unknown[]) => values.every((value) => isDeepStrictEqual(value, values[0]));
+
+export const historyChecks = {
+  all_or_none({ bundles }, expect) {
+    for (const { id, chains, outcomes } of bundles.filter(({ outcomes }) => outcomes.length > 0)) {
+      const all = chains.every((chain) => outcomes.some((outcome) => outcome.chain === chain && committed(outcome)));
+      expect(all || !outcomes.some(committed), id, outcomes);
+    }
+  },
+
+  one_moment({ bundles }, expect) {
+    for (const { id, outcomes } of bundles.filter(({ outcomes }) => outcomes.some(committed))) {
+      expect(allSame(outcomes.map(({ slot, place }) => [slot, place])), id, outcomes);
+    }
+  },
+
+  at_most_once({ stories }, expect) {
+    for (const { id, outcomes } of stories.filter(({ outcomes }) => outcomes.length > 0)) {
+      expect(new Set(outcomes.map(({ chain }) => chain)).size === outcomes.length, id, outcomes);
+    }
+  },
+
+  resends_get_the_first_outcome({ stories }, expect) {
+    for (const { id, stages } of stories) {
+      const endings = stages.filter(({ stage }) => stage === "final" || stage === "expired");
+      const gists = endings.map(({ stage, place, outcomes }) => [stage, place, outcomes.some(committed)]);
+      if (endings.length > 1) expect(allSame(gists), id, endings);
+    }
+  },
+
+  only_what_was_signed_runs(evidence, expect) {
+    for (const outcome of evidence.outcomes) {
+      expect(evidence.story(outcome.id)?.chains.includes(outcome.chain) ?? false, outcome.id, outcome);
+    }
+  },
+
+  final_within_the_deadline({ stories, setup }, expect) {
+    for (const { id, legs, outcomes } of stories.filter(({ outcomes }) => outcomes.length > 0)) {
+      const limit = setup.deadline + (legs.length === 1 ? setup.reportAge : 0);
+      expect(
+        outcomes.every(({ slot, place }) => slot >= place.slot && slot - place.slot <= limit),
+        id,
+        outcomes,
+      );
+    }
+  },
+
+  dead_chain_aborts_its_bundles({ bundles, record, setup }, expect) {
+    for (const { id, chains, outcomes } of bundles) {
+      const place = outcomes[0]?.place.slot ?? 0;
+      const cutOff = record.fault.some(
+        (fault) =>
+          fault.chains?.some((chain) => chains.includes(chain)) &&
+          place > fault.startSlot &&
+          place + setup.deadline < fault.endSlot,
+      );
+      const timeouts = outcomes.filter(({ cause }) => cause === "timeout");
+      if (!cutOff && timeouts.length === 0) continue;
+      const inTime = outcomes.every((outcome) => !committed(outcome) && outcome.slot <= place + setup.deadline);
+      expect(inTime && allSame(timeouts.map(({ slot, culprit }) => [slot, culprit])), id, outcomes);
+    }
+  },
+
+  contended_chain_holds_no_book({ bundles, setup }, expect) {
+    const contended = setup.chains.filter((chain) => chain.contended).map(({ name }) => name);
+    for (const { id, legs, decider, outcomes } of bundles.filter(({ outcomes }) => outcomes.length > 0)) {
+      if (legs.some(({ chain, method }) => method === "order" && contended.includes(chain) && chain !== decider)) {
+        expect(!outcomes.some(committed), id, outcomes);
+      }
+    }
+  },
+
+  watch_leaves_nothing_out({ record, histories }, expect) {
+    for (const { chain, asked, from, until, outcomes } of record.span) {
+      const slots = [from, ...outcomes.map(({ slot }) => slot), until];
+      const rising = slots.every((slot, i) => slot >= (slots[i - 1] ?? 0));
+      expect(from === asked && rising, `${chain} was asked from slot ${asked}`, slots);
+    }
+    const end = record.end[0]?.slot ?? Infinity;
+    for (const [chain, { until }] of histories) {
+      if (until < end) expect(false, `the history of ${chain} ends at slot ${until}, before ${end}`);
+    }
+  },
+
+  history_never_changes({ record, histories }, expect) {
+    for (const [chain, history] of histories) {
+      const live = groupBy(history.outcomes, ({ slot }) => String(slot));
+      for (const span of record.span.filter((span) => span.observer === "late" && span.chain === chain)) {
+        const late = groupBy(span.outcomes, ({ slot }) => String(slot));
+        for (let slot = span.from; slot <= Math.min(span.until, history.until); slot++) {
+          const [before, after] = [live.get(String(slot)), late.get(String(slot))];
+          if (before ?? after) expect(isDeepStrictEqual(before, after), `${chain} at slot ${slot}`, before, after);
+        }
+      }
+    }
+  },
+
+  /** A case is a slot of a chain for which two executors gave a root. Final readings' roots must agree as well. */
+  same_roots({ record, setup }, expect) {
+    const readings = record.read.flatMap(({ answer }) => (answer?.label === "LABEL_FINAL" ? answer.readings : []));
+    for (const { name } of setup.chains) {
+      const claims = new Map<number, Map<string, Set<string>>>();
+      const claim = (slot: number, who: string, root: string) => {
+        const roots = claims.get(slot) ?? new Map<string, Set<string>>();
+        claims.set(slot, roots.set(root, (roots.get(root) ?? new Set<string>()).add(who)));
+      };
+      for (const { executor, until, roots } of record.roots.filter(({ chain }) => chain === name)) {
+        roots.forEach(([first, root], i) => {
+          const last = (roots[i + 1]?.[0] ?? until + 1) - 1;
+          for (let slot = first; slot <= last; slot++) claim(slot, `executor ${executor}`, root);
+        });
+      }
+      for (const { chain, slot, root } of readings) if (chain === name) claim(slot, "a reading", root);
+      for (const [slot, roots] of claims) {
+        const witnesses = [...must([...roots.values()][0])].filter((who) => who !== "a reading");
+        if (roots.size === 1 && witnesses.length < 2) continue;
+        expect(roots.size === 1, `${name} at slot ${slot}`, ...[...roots].map(([root, who]) => [root, ...who]));
+      }
+    }
+  },
+} satisfies Record<string, Check>;

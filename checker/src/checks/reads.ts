@@ -1,0 +1,53 @@
+// Reads' labels and slots, and the books.
+import { OPERATOR_BONUS } from "../model/exchange.js";
+import { sum } from "../util.js";
+import type { Check, Evidence } from "./evidence.js";
+
+const answered = ({ record }: Evidence) =>
+  record.read.flatMap(({ answer, ...read }) => (answer ? [{ ...read, answer }] : []));
+
+export const readChecks = {
+  provisional_reads_are_labelled(evidence, expect) {
+    for (const read of answered(evidence).filter(({ want }) => want.provisional)) {
+      expect(read.answer.label === "LABEL_PROVISIONAL", read.answer.label, read);
+    }
+  },
+
+  final_reads_are_of_one_slot(evidence, expect) {
+    for (const read of answered(evidence).filter(({ want }) => !want.provisional)) {
+      const { queries, want, answer } = read;
+      const { label, slot, readings } = answer;
+      const whole = queries.every(({ chain }, i) => readings[i]?.chain === chain && readings[i].slot === slot);
+      const asWanted = slot >= (want.atLeastSlot ?? 0) && slot === (want.exactlySlot ?? slot);
+      expect(label === "LABEL_FINAL" && whole && asWanted, `a read at slot ${slot}`, read);
+    }
+  },
+
+  default_reads_are_fresh(evidence, expect) {
+    const { attempt, span } = evidence.record;
+    const news = [...attempt.flatMap(({ stages }) => stages), ...span]
+      .flatMap(({ at, outcomes }) => outcomes.map(({ id, chain, slot }) => ({ at, id, chain, slot })))
+      .sort((a, b) => a.at - b.at);
+    const reads = answered(evidence).filter(({ want }) => Object.keys(want).length === 0);
+    let [heard, newest] = [0, news[0] && { ...news[0], slot: 0 }];
+    for (const read of reads.sort((a, b) => a.start - b.start)) {
+      for (let next; (next = news[heard]) && next.at < read.start; heard++) {
+        if (next.slot > (newest?.slot ?? 0)) newest = next;
+      }
+      if (newest?.slot) expect(read.answer.slot >= newest.slot, `a read at slot ${read.answer.slot}`, newest, read);
+    }
+  },
+
+  value_is_conserved({ record, setup }, expect) {
+    for (const { slot, pages } of record.books) {
+      const balanced = setup.chains.every(({ name, app }) => {
+        const own = pages.filter(({ chain }) => chain === name);
+        const atGenesis = setup.accounts.length * setup.balance + (app === "exchange" ? OPERATOR_BONUS : 0);
+        const nets = own.map(({ net = [] }) => net);
+        const cancels = nets.every((net) => net.every((_, i) => sum(nets.map((other) => other[i] ?? 0)) === 0));
+        return cancels && sum(own.map(({ value, locked }) => Number(value) + locked)) === atGenesis;
+      });
+      expect(balanced && sum(pages.map(({ locked }) => locked)) === 0, `the books at slot ${slot}`, pages);
+    }
+  },
+} satisfies Record<string, Check>;

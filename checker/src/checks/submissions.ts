@@ -1,0 +1,153 @@
+// What clients were told of their submissions, against storage and the chains' histories.
+import { isDeepStrictEqual } from "node:util";
+import type { Fetch, Outcome, Stage } from "../record.js";
+import { groupBy } from "../util.js";
+import { type Check, committed, type Evidence, placeKey, type Story, turnedAway } from "./evidence.js";
+
+const isSaved = ({ stage }: Stage) => stage !== "expired";
+const told = (story: Story, stage: Stage["stage"]) => story.stages.some((s) => s.stage === stage);
+
+/** Docs/api.md's table of errors: each code's status, and whether it is worth a retry. */
+const ERRORS = new Map(
+  Object.entries({
+    invalid_argument: "malformed too_large wrong_network unknown_chain duplicate_chain bad_signature expiry_too_far",
+    unauthenticated: "unauthorized",
+    not_found: "not_found",
+    failed_precondition: "slot_too_old outcome_unknown abort_inferred",
+    resource_exhausted: "chain_lagging over_quota sender_overload overloaded storage_full",
+    unavailable: "unavailable slot_not_reached",
+  }).flatMap(([status, codes]) => {
+    const retry = status === "resource_exhausted" || status === "unavailable";
+    return codes.split(" ").map((code) => [code, { status, retry }] as const);
+  }),
+);
+
+function fetches({ record }: Evidence, when: Fetch["when"]): Map<string, Fetch[]> {
+  const chosen = record.fetch.filter((fetch) => fetch.when === when);
+  return groupBy(chosen, ({ id, place }) => placeKey(id, place));
+}
+
+/** A fetch may fail for a while, but must never deny the submission or give other bytes. */
+const truthful = (story: Story | undefined, { digest, error }: Fetch) =>
+  error ? error.code === undefined || error.retryAfter === true : digest === story?.digest;
+
+const rebuilt = (story: Story | undefined, tries: Fetch[]) =>
+  tries.some(({ error }) => !error) && tries.every((fetch) => truthful(story, fetch));
+
+function agrees(story: Story | undefined, outcome: Outcome): boolean {
+  const plain = (value: unknown): unknown => JSON.parse(JSON.stringify(value ?? null));
+  return isDeepStrictEqual(plain(outcome), plain(story?.outcomes.find(({ chain }) => chain === outcome.chain)));
+}
+
+export const submissionChecks = {
+  saved_is_never_lost(evidence, expect) {
+    const atEnd = fetches(evidence, "end");
+    for (const story of evidence.stories) {
+      for (const key of new Set(story.stages.filter(isSaved).map(({ place }) => placeKey(story.id, place)))) {
+        expect(rebuilt(story, atEnd.get(key) ?? []), key, atEnd.get(key)?.at(-1));
+      }
+    }
+  },
+
+  saved_is_stored_when_told(evidence, expect) {
+    for (const fetch of [...fetches(evidence, "at once").values()].flat()) {
+      if (fetch.error && truthful(undefined, fetch)) continue;
+      expect(truthful(evidence.story(fetch.id), fetch), fetch.id, fetch);
+    }
+  },
+
+  saved_outlasts_storage_nodes(evidence, expect) {
+    for (const [key, tries] of fetches(evidence, "storage down")) {
+      expect(rebuilt(evidence.story(tries[0]?.id ?? ""), tries), key, tries.at(-1));
+    }
+  },
+
+  saved_gets_an_outcome({ stories }, expect) {
+    for (const { id, stages, outcomes } of stories.filter(({ stages }) => stages.some(isSaved))) {
+      // The first copy in the log is the one that counts.
+      const firstSaved = Math.min(...stages.filter(isSaved).map(({ place }) => place.slot));
+      expect(outcomes.length > 0 && outcomes.every(({ place }) => place.slot <= firstSaved), id, stages, outcomes);
+    }
+  },
+
+  every_submission_is_answered({ stories }, expect) {
+    for (const story of stories.filter(({ attempts }) => !attempts.every(turnedAway))) {
+      expect(told(story, "final") || told(story, "expired"), story.id, story.attempts.at(-1));
+    }
+  },
+
+  outcomes_told_are_true({ stories }, expect) {
+    for (const story of stories) {
+      for (const { id, outcomes } of story.stages.filter(({ stage }) => stage === "final")) {
+        const whole = outcomes.some(committed)
+          ? story.chains.every((chain) => outcomes.some((outcome) => outcome.chain === chain))
+          : outcomes.length > 0 && outcomes.every(({ culprit = "" }) => story.chains.includes(culprit));
+        const same = id === story.id && outcomes.every((outcome) => agrees(story, outcome));
+        expect(whole && same, story.id, outcomes, story.outcomes);
+      }
+      if (story.attempts.some(({ error }) => error?.code === "abort_inferred")) {
+        expect(!story.outcomes.some(committed), `${story.id} was inferred to abort`, story.outcomes);
+      }
+    }
+  },
+
+  stages_come_in_order({ record }, expect) {
+    const rank = { saved: 1, provisional: 2, final: 3, expired: 3 };
+    for (const { id, stages } of record.attempt.filter(({ stages }) => stages.length > 1)) {
+      const ranks = stages.map(({ stage }) => rank[stage]);
+      expect(
+        ranks.every((next, i) => next >= (ranks[i - 1] ?? 0) && ranks[i - 1] !== rank.final),
+        id,
+        stages,
+      );
+    }
+  },
+
+  lookups_agree(evidence, expect) {
+    for (const { id, chain, stage, error } of evidence.record.lookup) {
+      const story = evidence.story(id);
+      if (!story?.outcomes.some((outcome) => outcome.chain === chain)) continue;
+      if (error && (error.code === undefined || error.retryAfter)) continue;
+      const outcomes = stage?.outcomes ?? [];
+      expect(outcomes.length > 0 && outcomes.every((outcome) => agrees(story, outcome)), id, stage ?? error);
+    }
+  },
+
+  refused_is_never_ordered({ stories }, expect) {
+    for (const { id, attempts, stages, outcomes } of stories) {
+      if (attempts.length > 0 && attempts.every(turnedAway)) {
+        expect(outcomes.length === 0 && stages.length === 0, id, attempts, outcomes);
+      }
+    }
+  },
+
+  expired_never_runs({ stories }, expect) {
+    for (const story of stories.filter((story) => story.stale ?? told(story, "expired"))) {
+      expect(story.outcomes.length === 0 && !told(story, "final"), story.id, story.stages, story.outcomes);
+    }
+  },
+
+  bad_input_is_refused({ record }, expect) {
+    for (const { id, flaw, stages, error } of record.attempt) {
+      const turnedAwayUnread = error && stages.length === 0 && (error.code === undefined || error.retryAfter);
+      if (flaw !== undefined && !turnedAwayUnread) expect(error?.code === flaw, `${id} is ${flaw}`, error ?? stages);
+    }
+  },
+
+  errors_are_as_documented({ record }, expect) {
+    for (const { error } of [...record.attempt, ...record.read, ...record.fetch, ...record.lookup]) {
+      if (error?.status === undefined) continue;
+      const documented = ERRORS.get(error.code ?? "");
+      const asDocumented = documented?.status === error.status && documented.retry === error.retryAfter;
+      expect(asDocumented && error.message.startsWith(error.code ?? ""), error.message, error);
+    }
+  },
+
+  proofs_verify({ record }, expect) {
+    for (const { of, rejected } of record.proof) expect(rejected === undefined, of, rejected);
+  },
+
+  log_passes_the_audit({ record }, expect) {
+    for (const { exit, batches, output } of record.audit) expect(exit === 0 && batches > 0, output);
+  },
+} satisfies Record<string, Check>;

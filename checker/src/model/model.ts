@@ -1,0 +1,49 @@
+// One chain as the manual describes it: calls run one after another, and a call that fails leaves nothing.
+import type { App, Chain, Draft, Query, Setup } from "../record.js";
+import { must } from "../util.js";
+import { balance, bank, withFlow } from "./bank.js";
+import { cards } from "./cards.js";
+import { exchange, openExchange } from "./exchange.js";
+import { type Application, Refusal, State } from "./state.js";
+
+const applications: Record<App, Application> = { payments: bank, points: bank, exchange, cards };
+
+export interface Effect {
+  /** The refusal, or empty. */
+  code: string;
+  result?: unknown;
+  events: unknown[];
+  apply: () => void;
+}
+
+export class Model {
+  readonly #state = new State();
+
+  constructor(
+    private readonly setup: Setup,
+    private readonly chain: Chain,
+  ) {
+    for (const account of setup.accounts) this.#state.add(balance(account), setup.balance);
+    if (chain.app === "exchange") openExchange(this.#state, must(setup.accounts[0]));
+  }
+
+  /** Runs this chain's leg, and changes nothing until its effect is applied. */
+  run(draft: Draft, claimed?: unknown): Effect {
+    const { chain } = this;
+    const { signer, method, args } = must(draft.legs.find((leg) => leg.chain === chain.name));
+    const context = { state: new State(this.#state), chain, signer, events: [], claimed };
+    const call = must(applications[chain.app].calls[method]);
+    try {
+      const result = withFlow(context, this.setup.chains, draft, args, () => call(context, args as never));
+      return { code: "", result, events: context.events, apply: () => context.state.merge() };
+    } catch (error) {
+      if (error instanceof Refusal) return { code: error.code, events: [], apply: () => undefined };
+      throw error;
+    }
+  }
+
+  /** Gives undefined for a query that is not modelled. */
+  ask({ name, args }: Query): unknown {
+    return applications[this.chain.app].queries[name]?.(this.#state, args as never);
+  }
+}

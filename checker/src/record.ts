@@ -1,0 +1,234 @@
+// The record: what clients sent and what the network said, one JSON line each. The checks see nothing else.
+// Times are milliseconds on the checker's own monotonic clock.
+import { createReadStream, createWriteStream, type WriteStream } from "node:fs";
+import { createInterface } from "node:readline";
+import { finished } from "node:stream/promises";
+
+export const VERSION = 1;
+
+export type App = "payments" | "points" | "exchange" | "cards";
+export interface Chain {
+  id: number;
+  name: string;
+  app: App;
+  contended: boolean;
+}
+export interface Setup {
+  version: number;
+  seed: string;
+  chains: Chain[];
+  accounts: string[];
+  balance: number;
+  deadline: number;
+  reportAge: number;
+  /** The checker started the nodes itself. */
+  local: boolean;
+}
+
+export interface Leg {
+  chain: string;
+  method: string;
+  args: object;
+  signer: string;
+}
+export interface Draft {
+  legs: Leg[];
+  messages: { from: string; to: string; data: { to: string; amount: number } }[];
+  decider: string | null;
+}
+export interface Sent extends Draft {
+  id: string;
+  /** Of its bytes. */
+  digest: string;
+  /** Its expiry had passed long before it was signed. */
+  stale?: boolean;
+}
+
+export interface Place {
+  slot: number;
+  batch: number;
+}
+export interface Outcome {
+  id: string;
+  chain: string;
+  place: Place;
+  slot: number;
+  cause: string;
+  code?: string;
+  culprit?: string;
+  result?: unknown;
+  events?: unknown[];
+}
+export interface Stage {
+  at: number;
+  id: string;
+  stage: "saved" | "provisional" | "final" | "expired";
+  place: Place;
+  outcomes: Outcome[];
+}
+
+/** Without a code it is no refusal but a lost connection, which says nothing. */
+export interface Failure {
+  code?: string;
+  status?: string;
+  message: string;
+  retryAfter?: boolean;
+}
+interface Call {
+  gateway: number;
+  start: number;
+  error?: Failure;
+}
+export interface Attempt extends Call {
+  id: string;
+  /** The bytes were spoilt on purpose, and this is the refusal that they deserve. */
+  flaw?: string;
+  stages: Stage[];
+}
+export interface Lookup extends Call {
+  id: string;
+  chain: string;
+  stage?: Stage;
+}
+export interface Fetch extends Call {
+  id: string;
+  place: Place;
+  when: "at once" | "storage down" | "end";
+  digest?: string;
+}
+
+export interface Query {
+  chain: string;
+  name: string;
+  args: object;
+}
+export interface Read extends Call {
+  queries: Query[];
+  want: { provisional?: boolean; atLeastSlot?: number; exactlySlot?: number };
+  answer?: {
+    label: string;
+    slot: number;
+    readings: { chain: string; slot: number; root: string; code?: string; result?: unknown }[];
+  };
+}
+/** Every page of every chain's audit query, at one slot. */
+export interface Books {
+  slot: number;
+  pages: { chain: string; value: number | string; locked: number; net?: number[] }[];
+}
+export interface Trial extends Draft {
+  slot: number;
+  /** Each leg's refusal, or empty. */
+  codes: string[];
+}
+
+export interface Span {
+  /** The live observer follows the run. The late one asks for the history again after the last fault. */
+  observer: "live" | "late";
+  chain: string;
+  at: number;
+  asked: number;
+  from: number;
+  until: number;
+  outcomes: Outcome[];
+}
+/** One executor's changes of root in the slots from..until. */
+export interface Roots {
+  chain: string;
+  executor: number;
+  from: number;
+  until: number;
+  roots: [slot: number, root: string][];
+}
+/** A gateway's view. A gateway that does not answer is itself among the silent. */
+export interface Status {
+  at: number;
+  slot: number;
+  silent: string[];
+}
+/** What the client library made of one gateway's proofs. */
+export interface Proof {
+  of: string;
+  rejected?: string;
+}
+
+export interface Fault {
+  name: string;
+  action: string;
+  nodes: string[];
+  /** What the manual says of the time from start to end, in which all the nodes were down. */
+  expect: "progress" | "no saves" | "dead chains" | "nothing";
+  chains?: string[];
+  start: number;
+  end: number;
+  startSlot: number;
+  endSlot: number;
+  /** Observations which show that it took hold. */
+  evidence: Record<string, boolean>;
+  /** Nodes that were not ready long after it ended. */
+  unready: string[];
+}
+/** A process that ended, or should have, without the checker's doing. */
+export interface Exit {
+  node: string;
+  retired: boolean;
+  status: string;
+}
+export interface Audit {
+  exit: number;
+  batches: number;
+  output: string;
+}
+
+export interface Entries {
+  setup: Setup;
+  sent: Sent;
+  attempt: Attempt;
+  lookup: Lookup;
+  fetch: Fetch;
+  read: Read;
+  books: Books;
+  trial: Trial;
+  span: Span;
+  roots: Roots;
+  status: Status;
+  proof: Proof;
+  fault: Fault;
+  exit: Exit;
+  audit: Audit;
+  /** The slot that every chain's history must reach. */
+  end: { slot: number };
+}
+export type Recording = { [Kind in keyof Entries]: Entries[Kind][] };
+
+export const now = (): number => Math.round(performance.now() * 1000) / 1000;
+
+export class Recorder {
+  readonly #file: WriteStream;
+
+  constructor(path: string) {
+    this.#file = createWriteStream(path, { flags: "wx" });
+  }
+
+  add<Kind extends keyof Entries>(kind: Kind, entry: Entries[Kind]): void {
+    if (!this.#file.writableEnded) this.#file.write(JSON.stringify([kind, entry]) + "\n");
+  }
+
+  close(): Promise<void> {
+    return finished(this.#file.end());
+  }
+}
+
+export async function load(path: string): Promise<Recording> {
+  // prettier-ignore
+  const recording: Recording = {
+    setup: [], sent: [], attempt: [], lookup: [], fetch: [], read: [], books: [], trial: [],
+    span: [], roots: [], status: [], proof: [], fault: [], exit: [], audit: [], end: [],
+  };
+  for await (const line of createInterface({ input: createReadStream(path) })) {
+    const [kind, entry] = JSON.parse(line) as [keyof Entries, unknown];
+    (recording[kind] as unknown[]).push(entry);
+  }
+  if (recording.setup[0]?.version !== VERSION) throw new Error(`${path} is no record of version ${VERSION}`);
+  return recording;
+}

@@ -1,0 +1,176 @@
+// Faults from a seed, within docs/faults.md. Each one records the evidence that it took hold.
+import { existsSync } from "node:fs";
+import { cp, readdir, rename, rm, stat } from "node:fs/promises";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Fault, now } from "../record.js";
+import { eventually, inParallel, must, Random } from "../util.js";
+import type { LocalNetwork, Node } from "./nodes.js";
+import { askStatus } from "./observers.js";
+import { CHAINS } from "./plan.js";
+import type { Session } from "./session.js";
+
+type Action = "kill" | "pause" | "wipe" | "old disk";
+interface Outage {
+  name: string;
+  action: Action;
+  nodes: Node[];
+  expect: Fault["expect"];
+  chains?: string[];
+  meanwhile?: () => Promise<unknown>;
+}
+
+/** The names and sizes of a folder's files. */
+async function contents(folder: string): Promise<string> {
+  const names = (await readdir(folder, { recursive: true })).sort();
+  const files = await Promise.all(names.map(async (name) => [name, await stat(join(folder, name))] as const));
+  return files.flatMap(([name, file]) => (file.isFile() ? [`${name} ${file.size}`] : [])).join();
+}
+
+const all = async (nodes: Node[], step: (node: Node) => Promise<boolean> | boolean) =>
+  (await Promise.all(nodes.map(async (node) => step(node)))).every(Boolean);
+
+export class Faults {
+  readonly #random: Random;
+
+  constructor(
+    private readonly session: Session,
+    private readonly network: LocalNetwork,
+  ) {
+    this.#random = new Random(`${session.seed}/faults`);
+  }
+
+  /** Does every kind of fault once, in a random order. It stops early, with false, if the network does not recover. */
+  async round(): Promise<boolean> {
+    const random = this.#random;
+    const { network } = this;
+    const halt = () => random.pick<Action>(["kill", "pause"]);
+    const tolerated = (action: Action) => () =>
+      this.#outage({ name: "every layer", action, nodes: this.#tolerated(action), expect: "progress" });
+    const kinds = [
+      ...(["kill", "pause", "wipe", "old disk"] as const).map(tolerated),
+      () => this.#outage({ name: "all at once", action: "kill", nodes: [...network.nodes], expect: "nothing" }),
+      () => {
+        const nodes = random.some(network.role("sequencer"), random.pick([3, 3, 5, 7]));
+        return this.#outage({ name: "no sequencer quorum", action: halt(), nodes, expect: "no saves" });
+      },
+      () => {
+        // Of a batch's 9 signers, 4 are left even if 5 nodes are down.
+        const nodes = random.some(network.role("storage"), random.between(4, 5));
+        const meanwhile = () => this.#fetchSome();
+        return this.#outage({ name: "no storage quorum", action: halt(), nodes, expect: "no saves", meanwhile });
+      },
+      () => {
+        const hot = random.pick(CHAINS.slice(0, 4));
+        const chains = [...new Set([hot, random.pick([hot, ...CHAINS])])].map(({ name }) => name);
+        const action = random.pick<Action>(["kill", "pause", "wipe"]);
+        const nodes = chains.flatMap((chain) => network.role(`executor:${chain}`));
+        return this.#outage({ name: "whole chains", action, nodes, expect: "dead chains", chains });
+      },
+      () => this.#replace(),
+    ];
+    for (const kind of random.some(kinds)) {
+      await sleep(random.between(500, 2500));
+      const fault = await kind();
+      fault.unready = await network.unready();
+      this.session.recorder.add("fault", fault);
+      console.error(`slot ${fault.startSlot}: ${fault.name}, ${fault.action}: ${fault.nodes.join(" ")}`);
+      if (fault.unready.length > 0) return false;
+    }
+    return true;
+  }
+
+  /** Up to as many of each role as may be down. */
+  #tolerated(action: Action): Node[] {
+    const random = this.#random;
+    const some = (role: string, most: number) =>
+      random.some(this.network.role(role), random.chance(0.6) ? most : random.between(1, most));
+    return [
+      ...some("sequencer", 2),
+      ...some("storage", 3),
+      ...random.some(CHAINS, random.between(2, CHAINS.length)).flatMap(({ name }) => some(`executor:${name}`, 1)),
+      ...(action === "kill" || action === "pause" ? some("gateway", 2) : []),
+    ];
+  }
+
+  async #outage({ name, action, nodes, expect, chains, meanwhile }: Outage): Promise<Fault> {
+    const { session } = this;
+    const evidence: Fault["evidence"] = {};
+    evidence["they answered before"] = await all(nodes, (node) => node.answers("healthz", 10_000));
+    if (action === "old disk") await this.#copyDisks(nodes);
+    const before = session.slot;
+
+    if (action === "pause") {
+      evidence["they were stopped"] = await all(nodes, (node) => node.signal("SIGSTOP"));
+      evidence["they fell silent"] = await all(nodes, async (node) => !(await node.answers("healthz")));
+    } else {
+      evidence["they died of SIGKILL"] = await all(nodes, (node) => node.kill());
+    }
+    if (action === "wipe" || action === "old disk") {
+      evidence["their disks lost data"] = await all(nodes, async ({ data }) => {
+        const newest = await contents(data);
+        await rm(data, { recursive: true });
+        if (action === "wipe") return newest !== "" && !existsSync(data);
+        await rename(`${data}.old`, data);
+        // An executor writes only at a checkpoint, so its copy may well be current.
+        return data.includes("executor-") || newest !== (await contents(data));
+      });
+    }
+
+    const start = now();
+    await askStatus(session);
+    const startSlot = Math.max(before, session.slot);
+    await Promise.all([sleep(this.#random.between(500, 3000)), meanwhile?.()]);
+    if (expect === "progress") await eventually(30, () => session.lastCommitted > start);
+    if (expect === "dead chains") {
+      const beyond = startSlot + session.params.deadline_slots + 60;
+      evidence["it outlasted the deadline"] = await eventually(90, () => session.slot > beyond);
+    }
+    const [end, endSlot] = [now(), session.slot];
+
+    for (const node of nodes) {
+      if (action === "pause") node.signal("SIGCONT");
+      else node.start();
+    }
+    const seats = nodes.map(({ seat }) => seat);
+    return { name, action, nodes: seats, expect, chains, start, end, startSlot, endSlot, evidence, unready: [] };
+  }
+
+  /** Copies each disk as it is at one moment, and lets the nodes get ahead of the copies. */
+  async #copyDisks(nodes: Node[]): Promise<void> {
+    for (const node of nodes) {
+      node.signal("SIGSTOP");
+      await sleep(100);
+      await cp(node.data, `${node.data}.old`, { recursive: true });
+      node.signal("SIGCONT");
+    }
+    const copied = now();
+    await this.network.unready();
+    await sleep(this.#random.between(1000, 4000));
+    await eventually(30, () => this.session.lastCommitted > copied);
+  }
+
+  async #fetchSome(): Promise<void> {
+    const { session } = this;
+    const sample =
+      session.saved.length === 0 ? [] : Array.from({ length: 64 }, () => session.random.pick(session.saved));
+    await inParallel(32, sample, ({ id, place }) => eventually(15, () => session.fetch(id, place, "storage down")));
+  }
+
+  async #replace(): Promise<Fault> {
+    const { session } = this;
+    const [start, startSlot] = [now(), session.slot];
+    const evidence: Fault["evidence"] = {};
+    const nodes = [];
+    for (const role of this.#random.some(["sequencer", "storage", "executor", "gateway"], 2)) {
+      const old = this.#random.pick(this.network.role(role));
+      const { url, listed } = await this.network.replace(old);
+      if (role === "gateway") must(session.gateways[Number(old.seat.split(":")[1])]).url = url;
+      evidence[`the registry has the new key of ${old.seat}`] = listed;
+      nodes.push(old.seat);
+      await this.network.unready();
+    }
+    const times = { start, startSlot, end: now(), endSlot: session.slot };
+    return { name: "members", action: "replace", nodes, expect: "nothing", ...times, evidence, unready: [] };
+  }
+}

@@ -1,0 +1,160 @@
+// One run: load and faults, then a calm in which everything is asked for again.
+import { readFileSync } from "node:fs";
+import { basename } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { HarborlineError } from "@harborline/client";
+import { now, type Recorder, VERSION } from "../record.js";
+import { eventually, groupBy, inParallel, must, range } from "../util.js";
+import { Faults } from "./faults.js";
+import { type RawProgress, stageOf } from "./gateway.js";
+import { harborline, LocalNetwork } from "./nodes.js";
+import { askBooks, askRoots, askStatus, watch } from "./observers.js";
+import { BALANCE, CHAINS, keysOf } from "./plan.js";
+import { Session } from "./session.js";
+import { Users } from "./users.js";
+
+export interface Options {
+  seed: string;
+  folder: string;
+  rate: number;
+  rounds: number;
+  /** A network that runs elsewhere, and how long to load it. */
+  genesis: string | undefined;
+  seconds: number;
+}
+
+/** The longest wait for anything once the faults are over. */
+const PATIENCE_SECONDS = 120;
+
+export async function run(options: Options, recorder: Recorder): Promise<void> {
+  if (options.genesis !== undefined) {
+    return exercise(options, options.genesis, recorder, () => sleep(options.seconds * 1000));
+  }
+  const network = new LocalNetwork(options.folder, (exit) => recorder.add("exit", exit));
+  try {
+    await network.start(options.seed);
+    await exercise(options, network.genesis, recorder, async (session) => {
+      const faults = new Faults(session, network);
+      for (let round = 0; round < options.rounds && (await faults.round()); round++);
+    });
+    await eventually(60, () => !network.retired.some((node) => node.running));
+    for (const { folder } of network.retired.filter((node) => node.running)) {
+      recorder.add("exit", { node: basename(folder), retired: true, status: "still running" });
+    }
+  } finally {
+    await network.stop();
+  }
+}
+
+async function exercise(
+  { seed, rate, genesis: outside }: Options,
+  genesis: string,
+  recorder: Recorder,
+  faults: (session: Session) => Promise<unknown>,
+): Promise<void> {
+  const session = new Session(seed, readFileSync(genesis, "utf8"), recorder);
+  const keys = keysOf(seed);
+  const accounts = keys.map(({ account }) => account);
+  const { deadline_slots: deadline, report_age_slots: reportAge } = session.params;
+  const local = outside === undefined;
+  recorder.add("setup", {
+    version: VERSION,
+    seed,
+    chains: CHAINS,
+    accounts,
+    balance: BALANCE,
+    deadline,
+    reportAge,
+    local,
+  });
+  await requireUnused(session, must(accounts[1]));
+
+  let [lastSlot, giveUpAt] = [Infinity, Infinity];
+  const done = (until: number) => until >= lastSlot || now() > giveUpAt;
+  const repeat = async (ms: number, look: () => Promise<unknown>) => {
+    while (lastSlot === Infinity) await Promise.all([look(), sleep(ms)]);
+  };
+  const users = new Users(session, keys);
+  const background = [
+    users.run(rate),
+    repeat(250, () => askStatus(session)),
+    repeat(3000, () => askBooks(session)),
+    repeat(250, () => verifyOne(session)),
+    ...CHAINS.map(({ name }) => repeat(2000, () => askRoots(session, name, Math.max(0, session.slot - 250)))),
+    ...CHAINS.map(({ name }) => watch(session, "live", name, done)),
+  ];
+  console.error("the load has begun");
+  await sleep(2000);
+  await faults(session);
+  await sleep(2000);
+
+  console.error("the faults are over; asking for everything again");
+  users.finish();
+  await eventually(PATIENCE_SECONDS, () => users.tasks === 0);
+  users.giveUp();
+  await eventually(PATIENCE_SECONDS, () => users.tasks === 0);
+  await askAgain(session, users);
+  await askStatus(session);
+  // Beyond any slot that a read may have seen.
+  [lastSlot, giveUpAt] = [session.slot + 2, now() + PATIENCE_SECONDS * 1000];
+  recorder.add("end", { slot: lastSlot });
+  await Promise.all([...background, ...CHAINS.map(({ name }) => watch(session, "late", name, done))]);
+  await Promise.all(CHAINS.map(({ name }) => askRoots(session, name, 0)));
+
+  const { exit, output, errors } = await harborline(["audit", "--json", "--genesis", genesis]);
+  const { batches = 0 } = JSON.parse(output || "{}") as { batches?: number };
+  recorder.add("audit", { exit, batches, output: output + errors });
+}
+
+/** The model starts from the genesis, so the network must be this seed's, and must not have been loaded before. */
+async function requireUnused(session: Session, account: string): Promise<void> {
+  const queries = CHAINS.map(({ name }) => ({ chain: name, name: "balance", args: { account } }));
+  const unused = await eventually(30, async () => {
+    const { answer } = await session.read(queries);
+    return answer?.readings.every(({ result }) => (result as { balance?: number }).balance === BALANCE) ?? false;
+  });
+  if (!unused) throw new Error("the network does not answer, is not of this seed's topology, or has been used");
+}
+
+async function askAgain(session: Session, users: Users): Promise<void> {
+  // One deadline for all, so that a network which has stopped does not cost a wait for each question.
+  let giveUpAt = now() + PATIENCE_SECONDS * 1000;
+  const insist = async (ask: () => Promise<boolean>) => {
+    if (now() < giveUpAt && (await eventually(30, ask))) giveUpAt = now() + PATIENCE_SECONDS * 1000;
+  };
+  const saved = [...groupBy(session.saved, ({ id, place }) => `${id} ${place.slot} ${place.batch}`).values()];
+  await inParallel(48, saved, ([first]) => insist(() => session.fetch(must(first).id, must(first).place, "end")));
+
+  // Executors remember outcomes for at least one lifetime, so ask about recent ones.
+  const recent = session.saved.filter(({ place }) => place.slot > session.slot - 20_000);
+  const sample = range(Math.min(2000, recent.length)).map(() => session.random.pick(recent));
+  await inParallel(32, sample, ({ id, chain }) =>
+    insist(async () => {
+      const [gateway, start] = [session.anyGateway(), now()];
+      const { body, error } = await gateway.call<RawProgress>("Lookup", { id, chain });
+      session.recorder.add("lookup", { gateway: gateway.index, start, id, chain, stage: body && stageOf(body), error });
+      return !error || (error.code !== undefined && !error.retryAfter);
+    }),
+  );
+  for (const chain of CHAINS) await insist(async () => !(await session.read(users.workload.everything(chain))).error);
+  await insist(() => askBooks(session));
+}
+
+/** Has the client library check the proofs of one recent submission against the genesis. */
+async function verifyOne(session: Session): Promise<void> {
+  const saved = session.saved.at(-1);
+  if (!saved) return;
+  const { id, place, chain } = saved;
+  const library = session.library();
+  const asks = { outcome: () => library.lookup(id, [chain]), data: () => library.fetch(id, place, chain) };
+  for (const [what, ask] of Object.entries(asks)) {
+    const of = `the ${what} of ${id}`;
+    try {
+      await ask();
+      session.recorder.add("proof", { of });
+    } catch (error) {
+      if (!(error instanceof HarborlineError)) throw error;
+      if (error.code === "unverified") session.recorder.add("proof", { of, rejected: error.message });
+    }
+  }
+}

@@ -1,0 +1,172 @@
+// The load: users who submit, resend, send rubbish and read.
+import { setTimeout as sleep } from "node:timers/promises";
+import { HarborlineError, type Key, Network, Submission } from "@harborline/client";
+import type { Attempt, Draft } from "../record.js";
+import { now } from "../record.js";
+import { must, Random, sha256 } from "../util.js";
+import { type Gateway, type RawProgress, stageOf } from "./gateway.js";
+import type { Session } from "./session.js";
+import { Workload } from "./workload.js";
+
+/** Beyond this many unfinished tasks the load waits. */
+const MOST_TASKS = 1500;
+
+export class Users {
+  readonly workload: Workload;
+  readonly #random: Random;
+  readonly #keys: Map<string, Key>;
+  readonly #otherNetwork: Network;
+  #state: "running" | "finishing" | "ended" = "running";
+  tasks = 0;
+
+  constructor(
+    private readonly session: Session,
+    keys: Key[],
+  ) {
+    this.#random = new Random(`${session.seed}/load`);
+    this.#keys = new Map(keys.map((key) => [key.account, key]));
+    this.workload = new Workload(this.#random, [...this.#keys.keys()]);
+    this.#otherNetwork = Network.parse(JSON.stringify({ ...(JSON.parse(session.genesis) as object), name: "other" }));
+  }
+
+  /** Offers about rate submissions a second, in lulls and bursts. */
+  async run(rate: number): Promise<void> {
+    const pace = new Random(`${this.session.seed}/pace`);
+    while (this.#state === "running") {
+      const perTick = (rate / 50) * pace.pick([0.2, 0.5, 0.5, 1, 1, 3]);
+      for (let ticks = pace.between(10, 60); ticks > 0; ticks--) {
+        const tick = sleep(20);
+        for (let due = perTick + pace.fraction(); due >= 1 && this.#wantsMore(); due--) this.#act();
+        await tick;
+      }
+    }
+  }
+
+  /** Starts nothing new. What may have been ordered is still pursued. */
+  finish(): void {
+    this.#state = "finishing";
+  }
+
+  giveUp(): void {
+    this.#state = "ended";
+  }
+
+  #wantsMore(): boolean {
+    return this.#state === "running" && this.tasks < MOST_TASKS;
+  }
+
+  #start(task: Promise<unknown>): void {
+    this.tasks++;
+    void task.finally(() => this.tasks--);
+  }
+
+  #act(): void {
+    const random = this.#random;
+    const draft = this.workload.draft();
+    // Each task has choices of its own, so that timing does not change what later ones send.
+    const own = new Random(String(random.fraction()));
+    this.#start(random.chance(0.02) ? this.#sendRubbish(draft, own) : this.#submit(draft, own));
+    if (random.chance(0.01)) this.#start(this.#try(draft));
+    if (!random.chance(0.3)) return;
+    const near = Math.max(1, this.session.slot + random.between(-20, 20));
+    const want = random.pick([{}, {}, { provisional: true }, { atLeastSlot: near }, { exactlySlot: near }]);
+    this.#start(this.session.read(this.workload.queries(), want));
+  }
+
+  #build(draft: Draft, lifeMs: number, network = this.session.network): Submission {
+    const keys = [...new Set(draft.legs.map(({ signer }) => must(this.#keys.get(signer))))];
+    return Submission.build(network, { ...draft, expiry: new Date(Date.now() + lifeMs) }, ...keys);
+  }
+
+  async #submit(draft: Draft, random: Random): Promise<void> {
+    const { session } = this;
+    const stale = random.chance(0.01);
+    // Some expire just as they are being ordered.
+    const lifeMs = stale ? -300_000 : random.chance(0.03) ? random.between(0, 150) : 60_000;
+    const memo = random.chance(0.005)
+      ? new Uint8Array(random.between(1, 200_000)).fill(random.between(0, 255))
+      : undefined;
+    const padded = { ...draft, legs: draft.legs.map((leg, i) => (i === 0 ? { ...leg, memo } : leg)) };
+    const submission = this.#build(padded, lifeMs);
+    const { id } = submission;
+    const bytes = Buffer.from(submission.toBytes());
+    session.recorder.add("sent", { ...draft, id, digest: sha256(bytes).toString("hex"), ...(stale && { stale }) });
+
+    if (random.chance(0.01)) {
+      // A copy with a wrong signature has the same id, and must not use it up.
+      const forged = Buffer.from(bytes);
+      const at = forged.indexOf(must(this.#keys.get(random.pick(draft.legs).signer)).sign(id));
+      forged.writeUInt8(forged.readUInt8(at) ^ 1, at);
+      await this.#attempt(id, forged, random.pick(session.gateways), "Submit", "bad_signature");
+    }
+    const copies = random.chance(0.1) ? session.gateways : [random.skewed(session.gateways)];
+    const chain = random.pick(draft.legs).chain;
+    await Promise.all(copies.map((gateway) => this.#pursue(id, chain, bytes, gateway, random)));
+    if (random.chance(0.05)) {
+      await sleep(random.between(0, 5000));
+      await this.#pursue(id, chain, bytes, random.pick(session.gateways), random);
+    }
+  }
+
+  /** Resends until there is an answer. While every attempt was refused it may give up, which tests the refusals. */
+  async #pursue(id: string, chain: string, bytes: Buffer, gateway: Gateway, random: Random): Promise<void> {
+    const { session } = this;
+    const first = now();
+    let mayBeOrdered = false;
+    for (let tries = 1; this.#state !== "ended"; tries++, gateway = random.pick(session.gateways)) {
+      const { stages, error } = await this.#attempt(id, bytes, gateway, random.pick(["Follow", "Follow", "Submit"]));
+      // A later copy is saved at its own place, and then gets the outcome and place of the first.
+      const placed = stages.filter(({ stage }) => stage !== "expired");
+      session.saved.push(...placed.map(({ place }) => ({ id, chain, place })));
+      const saved = placed[0];
+      if (saved && random.chance(0.03)) await session.fetch(id, saved.place, "at once", gateway);
+      const last = stages.at(-1);
+      if (last?.outcomes[0]?.cause === "committed") {
+        session.lastCommitted = Math.max(session.lastCommitted, first);
+        // A read straight after an outcome is the hardest case for freshness.
+        if (random.chance(0.1)) await session.read([{ chain, name: "balance", args: { account: "0".repeat(64) } }]);
+      }
+      if (last?.stage === "final" || last?.stage === "expired") return;
+      mayBeOrdered ||= saved !== undefined || !error?.retryAfter;
+      if (!mayBeOrdered && random.chance(0.5)) return;
+      await sleep(random.between(50, Math.min(tries * 200, 1500)));
+    }
+  }
+
+  async #attempt(id: string, bytes: Buffer, gateway: Gateway, method: string, flaw?: string): Promise<Attempt> {
+    const attempt: Attempt = { id, gateway: gateway.index, start: now(), flaw, stages: [] };
+    const request = { submission: bytes.toString("base64") };
+    const replies =
+      method === "Follow"
+        ? gateway.stream<RawProgress>(method, request)
+        : [await gateway.call<RawProgress>(method, request)];
+    for await (const { body, error } of replies) {
+      if (body) attempt.stages.push(stageOf(body));
+      else attempt.error = error;
+    }
+    this.session.recorder.add("attempt", attempt);
+    return attempt;
+  }
+
+  async #sendRubbish(draft: Draft, random: Random): Promise<void> {
+    const flaw = random.pick(["malformed", "malformed", "too_large", "wrong_network", "expiry_too_far"]);
+    const network = flaw === "wrong_network" ? this.#otherNetwork : this.session.network;
+    const submission = this.#build(draft, flaw === "expiry_too_far" ? 3_600_000 : 60_000, network);
+    let bytes = Buffer.from(submission.toBytes());
+    if (flaw === "too_large") bytes = Buffer.concat([bytes, Buffer.alloc(256 * 1024)]);
+    if (flaw === "malformed") bytes = bytes.subarray(0, random.between(0, bytes.length - 1));
+    await this.#attempt(submission.id, bytes, random.pick(this.session.gateways), "Submit", flaw);
+  }
+
+  async #try(draft: Draft): Promise<void> {
+    const { recorder } = this.session;
+    try {
+      const { slot, legs } = await this.session.library().try(this.#build(draft, 60_000));
+      recorder.add("trial", { ...draft, slot, codes: legs.map(({ code }) => code) });
+      recorder.add("proof", { of: `a dry run at slot ${slot}` });
+    } catch (error) {
+      if (!(error instanceof HarborlineError)) throw error;
+      if (error.code === "unverified") recorder.add("proof", { of: "a dry run", rejected: error.message });
+    }
+  }
+}

@@ -1,0 +1,217 @@
+// What users ask for. It follows from the seed alone, and takes no notice of outcomes, so much of it fails.
+import type { App, Chain, Draft, Leg, Query } from "../record.js";
+import { firstMark } from "../model/exchange.js";
+import { must, type Random, range } from "../util.js";
+import { BALANCE, CHAINS } from "./plan.js";
+
+/** More than any account has. */
+const FORTUNE = BALANCE * 1000;
+const MARKETS = [0, 1, 7, 19];
+const TABLES = [0, 1, 2, 9999];
+
+const running = (...apps: App[]) => CHAINS.filter((chain) => apps.includes(chain.app));
+const leg = (chain: Chain, signer: string, method: string, args: object): Leg => ({
+  chain: chain.name,
+  signer,
+  method,
+  args,
+});
+const alone = (only: Leg): Draft => ({ legs: [only], messages: [], decider: null });
+
+/** Adds a payment to two legs' flows, and its message to the header. */
+function pay(draft: Draft, from: Leg, to: Leg, amount: number, payee = to.signer): Draft {
+  const entry = (other: Leg, self: Leg) => ({
+    chain: must(CHAINS.find(({ name }) => name === other.chain)).id,
+    amount,
+    ...(payee === self.signer ? {} : { to: payee }),
+  });
+  from.args = { ...from.args, send: [entry(to, from)] };
+  to.args = { ...to.args, receive: [entry(from, to)] };
+  draft.messages.push({ from: from.chain, to: to.chain, data: { to: payee, amount } });
+  return draft;
+}
+
+export class Workload {
+  /** These move most of what they have, so their balances are contended and often run out. */
+  readonly #whales: string[];
+  /** These move little, so no outcome hangs on the rounding of an exchange's margin. */
+  readonly #users: string[];
+  readonly #collectors: string[];
+  readonly #resting: Leg[] = [];
+
+  constructor(
+    private readonly random: Random,
+    private readonly accounts: string[],
+  ) {
+    this.#whales = accounts.slice(1, 6);
+    this.#users = accounts.slice(6);
+    this.#collectors = this.#users.slice(0, 3);
+  }
+
+  draft(): Draft {
+    const mix: [weight: number, make: () => Draft][] = [
+      [5, () => alone(this.#transfer(this.random.skewed(CHAINS)))],
+      [3, () => alone(this.#trade())],
+      [3, () => alone(this.#play())],
+      [2, () => this.#ring()],
+      [1, () => this.#transfers()],
+      [3, () => this.#funded(this.#order(true))],
+      [2, () => this.#funded(this.#cardDeal())],
+      [1, () => this.#funded(this.#chips())],
+      [1, () => this.#spoilt()],
+    ];
+    return this.random.pick(mix.flatMap(([weight, make]) => range(weight).map(() => make)))();
+  }
+
+  /** Questions for one to eight chains. */
+  queries(): Query[] {
+    const { random } = this;
+    const account = random.chance(0.5) ? random.pick(this.#whales) : random.skewed(this.#users);
+    return random.some(CHAINS, random.skewed([1, 2, 3, 4, 8])).map(({ name: chain, app }) => {
+      const table = random.skewed(TABLES);
+      const choices: Record<string, object> =
+        app === "exchange"
+          ? { positions: { account }, book: { market: random.skewed(MARKETS), levels: 8 } }
+          : app === "cards"
+            ? { balance: { account }, card: this.#card(), table: { table }, seat: { table, player: account } }
+            : { balance: { account } };
+      const [name, args] = random.pick(Object.entries(choices));
+      return { chain, name, args };
+    });
+  }
+
+  /** Questions that cover all the state that the load can have touched. */
+  everything({ name: chain, app }: Chain): Query[] {
+    const ask = (name: string, all: object[]) => all.map((args) => ({ chain, name, args }));
+    const accounts = this.accounts.map((account) => ({ account }));
+    const books = MARKETS.map((market) => ({ market, levels: 50 }));
+    if (app === "exchange") return [...ask("positions", accounts), ...ask("book", books)];
+    if (app !== "cards") return ask("balance", accounts);
+    const cards = this.#collectors.flatMap((edition) => [0, 1].map((number) => ({ edition, number })));
+    const seats = TABLES.flatMap((table) => this.#users.map((player) => ({ table, player })));
+    const tables = TABLES.map((table) => ({ table }));
+    return [...ask("balance", accounts), ...ask("card", cards), ...ask("table", tables), ...ask("seat", seats)];
+  }
+
+  #user(): string {
+    return this.random.skewed(this.#users);
+  }
+
+  #crowd(): { who: () => string; amount: () => number } {
+    const { random } = this;
+    return random.chance(0.4)
+      ? { who: () => random.pick(this.#whales), amount: () => random.between(1, BALANCE * 0.5) }
+      : { who: () => this.#user(), amount: () => random.between(1, 500) };
+  }
+
+  #transfer(chain: Chain): Leg {
+    const { who, amount } = this.#crowd();
+    return leg(chain, who(), "transfer", { to: who(), amount: amount() });
+  }
+
+  #order(immediate: boolean): Leg {
+    const { random } = this;
+    const market = random.skewed(MARKETS);
+    const side = random.pick(["buy", "sell"]);
+    const eager = immediate ? random.pick([20, 20, 20, 2]) : random.between(-6, 3);
+    const args = { market, side, price: firstMark(market) + (side === "buy" ? eager : -eager) };
+    const size = random.between(1, 5);
+    const more = immediate ? { fill_or_kill: true } : { id: random.between(1, 2 ** 31) };
+    return leg(random.skewed(running("exchange")), this.#user(), "order", { ...args, size, ...more });
+  }
+
+  #trade(): Leg {
+    const { random } = this;
+    const order = this.#order(false);
+    if (random.chance(0.02)) return { ...order, method: "set_mark", args: { market: 0, price: 900 } };
+    if (random.chance(0.02)) return { ...order, args: { ...order.args, market: 20 } };
+    const old = this.#resting.length > 10 && random.chance(0.3) ? this.#resting.pop() : undefined;
+    if (old) {
+      const { market, side, price, id } = old.args as Record<string, unknown>;
+      return { ...old, method: "cancel", args: { market, side, price, id } };
+    }
+    this.#resting.push(order);
+    if (this.#resting.length > 100) this.#resting.shift();
+    return order;
+  }
+
+  #card(): object {
+    return { edition: this.random.pick(this.#collectors), number: this.random.between(0, 1) };
+  }
+
+  #cardDeal(): Leg {
+    const { random } = this;
+    const [chain, signer] = [random.skewed(running("cards")), random.pick(this.#collectors)];
+    return random.chance(0.7)
+      ? leg(chain, signer, "sell", { card: this.#card(), buyer: random.pick(this.#collectors) })
+      : leg(chain, signer, "buy", { card: this.#card(), price: 90 });
+  }
+
+  #chips(): Leg {
+    const { random } = this;
+    const args = { table: random.skewed(TABLES), amount: random.between(1, 60) };
+    return leg(random.skewed(running("cards")), this.#user(), random.pick(["buy_in", "cash_out"]), args);
+  }
+
+  #play(): Leg {
+    const { random } = this;
+    const chain = random.skewed(running("cards"));
+    if (random.chance(0.15)) return this.#cardDeal();
+    if (random.chance(0.1)) return this.#chips();
+    if (random.chance(0.3)) {
+      return leg(chain, random.pick(this.#collectors), "offer", { card: this.#card(), price: random.skewed([90, 0]) });
+    }
+    const args = { table: random.skewed(TABLES), cut: random.between(0, 51), buy_in: random.pick([0, 10]) };
+    return leg(chain, this.#user(), "move", random.chance(0.03) ? { ...args, turn: 2 } : args);
+  }
+
+  #bundle(legs: Leg[]): Draft {
+    const { random } = this;
+    const contended = legs.find(({ chain }) => CHAINS.some((c) => c.name === chain && c.contended));
+    const usual = contended?.chain ?? null;
+    return { legs, messages: [], decider: random.chance(0.8) ? usual : random.pick([null, random.pick(legs).chain]) };
+  }
+
+  #width(): Chain[] {
+    return this.random.some(CHAINS, this.random.between(2, CHAINS.length));
+  }
+
+  /** Each leg pays the next one's signer. */
+  #ring(): Draft {
+    const { who, amount } = this.#crowd();
+    const legs = this.#width().map((chain) => leg(chain, who(), "send", {}));
+    const draft = this.#bundle(legs);
+    legs.forEach((from, i) => pay(draft, from, must(legs[(i + 1) % legs.length]), amount()));
+    return draft;
+  }
+
+  #transfers(): Draft {
+    return this.#bundle(this.#width().map((chain) => this.#transfer(chain)));
+  }
+
+  /** Another chain pays in before the call, or is paid after it. At times a second card changes hands as well. */
+  #funded(call: Leg): Draft {
+    const { random } = this;
+    const outwards = random.chance(0.25);
+    const signer = random.chance(0.5) ? call.signer : this.#user();
+    const bank = leg(random.skewed(running("payments", "points")), signer, outwards ? "receive" : "send", {});
+    const extra = random.chance(0.2) ? [this.#cardDeal()].filter(({ chain }) => chain !== call.chain) : [];
+    const draft = this.#bundle(random.some([call, bank, ...extra]));
+    return outwards ? pay(draft, call, bank, random.between(1, 300)) : pay(draft, bank, call, random.between(1, 300));
+  }
+
+  /** A bundle with one leg that cannot succeed, while another would gain. */
+  #spoilt(): Draft {
+    const { random } = this;
+    const [source, target] = random.some(CHAINS, 2);
+    const from = leg(must(source), this.#user(), "send", {});
+    const to = leg(must(target), this.#user(), "receive", {});
+    const draft = this.#bundle([from, to]);
+    const flaw = random.pick(["no funds", "no message", "no lock", "claims more"]);
+    pay(draft, from, to, flaw === "no funds" ? FORTUNE : 100);
+    if (flaw === "no message") draft.messages = [];
+    if (flaw === "no lock") from.args = {};
+    if (flaw === "claims more") to.args = { receive: [{ chain: must(source).id, amount: 101 }] };
+    return draft;
+  }
+}

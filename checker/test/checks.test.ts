@@ -1,0 +1,144 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { checks, judge, passes, report } from "../src/checks/judge.js";
+import type { Recording } from "../src/record.js";
+import { must } from "../src/util.js";
+import { soundRecord } from "./sound.js";
+
+const history = (r: Recording, chain: string, observer = "live") =>
+  must(r.span.find((span) => span.chain === chain && span.observer === observer));
+const outcome = (r: Recording, chain: string, id: string) => must(history(r, chain).outcomes.find((o) => o.id === id));
+const attempts = (r: Recording, id: string) => r.attempt.filter((attempt) => attempt.id === id);
+const attempt = (r: Recording, id: string) => must(attempts(r, id)[0]);
+const final = (r: Recording, id: string) => must(attempt(r, id).stages[1]);
+const fetched = (r: Recording, when: string) => must(r.fetch.find((fetch) => fetch.when === when));
+const answer = (r: Recording, read: number) => must(r.read[read]?.answer);
+const ran = (r: Recording, id: string) =>
+  history(r, "payments").outcomes.push({ ...outcome(r, "payments", "paid"), id, slot: 299 });
+const notFound = { code: "not_found", status: "not_found", message: "not_found", retryAfter: false };
+
+/** For each check, ways in which a network could break its promise. */
+const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
+  saved_is_never_lost: [(r) => (fetched(r, "end").digest = "other"), (r) => r.fetch.pop()],
+  saved_is_stored_when_told: [(r) => (fetched(r, "at once").error = notFound)],
+  saved_outlasts_storage_nodes: [(r) => (fetched(r, "storage down").error = { message: "silence" })],
+  saved_gets_an_outcome: [
+    (r) => history(r, "payments").outcomes.shift(),
+    (r) => outcome(r, "payments", "paid").place.slot++,
+  ],
+  every_submission_is_answered: [(r) => attempts(r, "paid").map(({ stages }) => stages.pop())],
+  outcomes_told_are_true: [
+    (r) => (must(final(r, "overdrawn").outcomes[0]).cause = "committed"),
+    (r) => final(r, "traded").outcomes.pop(),
+    (r) => (attempt(r, "traded").error = { code: "abort_inferred", message: "" }),
+  ],
+  stages_come_in_order: [(r) => attempt(r, "paid").stages.reverse()],
+  lookups_agree: [
+    (r) => must(r.lookup[0]?.stage?.outcomes[0]).slot++,
+    (r) => Object.assign(must(r.lookup[0]), { stage: undefined, error: notFound }),
+  ],
+  refused_is_never_ordered: [(r) => ran(r, "refused")],
+  expired_never_runs: [(r) => ran(r, "expired"), (r) => (must(r.sent[0]).stale = true)],
+  bad_input_is_refused: [(r) => Object.assign(attempt(r, "junk"), { error: undefined, stages: [final(r, "paid")] })],
+  errors_are_as_documented: [
+    (r) => (must(attempt(r, "refused").error).retryAfter = false),
+    (r) => (must(attempt(r, "junk").error).code = "oops"),
+  ],
+  proofs_verify: [(r) => (must(r.proof[0]).rejected = "too few signatures")],
+  log_passes_the_audit: [(r) => (must(r.audit[0]).exit = 6)],
+  all_or_none: [
+    (r) => (outcome(r, "payments", "unfilled").cause = "committed"),
+    (r) => history(r, "exchange").outcomes.shift(),
+  ],
+  one_moment: [(r) => outcome(r, "payments", "traded").slot++],
+  at_most_once: [(r) => ran(r, "paid")],
+  resends_get_the_first_outcome: [(r) => final(r, "paid").place.slot++],
+  only_what_was_signed_runs: [(r) => ran(r, "junk")],
+  final_within_the_deadline: [
+    (r) => outcome(r, "payments", "stranded").slot++,
+    (r) => (outcome(r, "payments", "paid").slot += 281),
+  ],
+  dead_chain_aborts_its_bundles: [
+    (r) => outcome(r, "payments", "stranded").slot--,
+    (r) => Object.assign(must(r.fault[1]), { chains: ["exchange"], endSlot: 290 }),
+  ],
+  contended_chain_holds_no_book: [(r) => (outcome(r, "exchange", "unheld").cause = "committed")],
+  watch_leaves_nothing_out: [(r) => history(r, "payments").from++, (r) => history(r, "payments").until--],
+  history_never_changes: [(r) => history(r, "payments", "late").outcomes.pop()],
+  same_roots: [
+    (r) => (must(r.roots[0]?.roots[1])[1] = "c"),
+    (r) => r.roots[0]?.roots.pop(),
+    (r) => (must(answer(r, 0).readings[0]).root = "c"),
+  ],
+  commits_are_a_serial_run: [
+    (r) => (outcome(r, "exchange", "traded").result = { filled: 2, cost: 2000, resting: 0 }),
+    (r) => (outcome(r, "payments", "overdrawn").cause = "committed"),
+    (r) => r.sent.map(({ messages }) => messages.pop()),
+  ],
+  failed_transactions_fit_the_run: [
+    (r) => Object.assign(outcome(r, "payments", "paid"), { cause: "failed", code: "insufficient" }),
+  ],
+  failed_bundles_have_a_failing_leg: [
+    (r) => Object.assign(must(r.sent.find(({ id }) => id === "unfilled")?.legs[1]).args, { price: 1020 }),
+  ],
+  final_reads_show_resolved_state: [
+    // The deposit of a bundle that was rolled back.
+    (r) => (must(answer(r, 0).readings[0]).result = { balance: 370 }),
+    (r) => (must(answer(r, 0).readings[1]).result = { balance: 1000, positions: [] }),
+  ],
+  dry_runs_match_the_state: [(r) => must(r.trial[0]).codes.fill("")],
+  provisional_reads_are_labelled: [(r) => (answer(r, 2).label = "LABEL_FINAL")],
+  final_reads_are_of_one_slot: [
+    (r) => must(answer(r, 0).readings[1]).slot++,
+    (r) => (must(r.read[1]).want.exactlySlot = 24),
+    (r) => (must(r.read[0]).want.atLeastSlot = 26),
+  ],
+  default_reads_are_fresh: [(r) => (must(r.read[0]).start = 33)],
+  value_is_conserved: [(r) => (must(r.books[0]?.pages[0]).value = 2701), (r) => (must(r.books[0]?.pages[1]).net = [1])],
+  nothing_is_saved_without_a_quorum: [(r) => (must(r.fault[0]).end = 11)],
+  work_goes_on_within_the_limits: [(r) => (must(r.fault[1]).end = 9.5)],
+  nodes_recover_by_themselves: [(r) => r.fault[0]?.unready.push("storage:4"), (r) => (must(r.exit[0]).retired = false)],
+  retired_nodes_exit: [(r) => (must(r.exit[0]).status = "still running")],
+  faults_took_hold: [(r) => (must(r.fault[0]).evidence.died = false)],
+};
+
+const statusOf = (record: Recording, check: string) => judge(record).find((verdict) => verdict.check === check)?.status;
+
+test("a sound record passes", () => {
+  const verdicts = judge(soundRecord());
+  assert.ok(passes(verdicts), report(verdicts));
+});
+
+for (const [check, ways] of Object.entries(doctors)) {
+  test(`${check} fails on a doctored record`, () => {
+    for (const doctor of ways) {
+      const record = soundRecord();
+      doctor(record);
+      assert.equal(statusOf(record, check), "VIOLATED", String(doctor));
+      assert.ok(!passes(judge(record)));
+    }
+  });
+}
+
+test("a promise without a case fails the run", () => {
+  const record = { ...soundRecord(), roots: [] };
+  assert.equal(statusOf(record, "same_roots"), "NOT CHECKED");
+  assert.ok(!passes(judge(record)));
+});
+
+test("faults from outside count only if a gateway saw them", () => {
+  const record = { ...soundRecord(), fault: [], exit: [] };
+  must(record.setup[0]).local = false;
+  assert.equal(statusOf(record, "faults_took_hold"), "NOT CHECKED");
+  record.status.push({ at: 2, slot: 2, silent: ["storage:4"] });
+  assert.ok(passes(judge(record)));
+});
+
+test("the README lists every check", () => {
+  const readme = readFileSync(new URL("../../README.md", import.meta.url), "utf8");
+  assert.deepEqual(
+    Object.keys(checks).filter((check) => !readme.includes(`\`${check}\``)),
+    [],
+  );
+});

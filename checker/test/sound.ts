@@ -1,0 +1,139 @@
+// A small record, written by hand, that keeps every promise and gives every check a case.
+import { OPERATOR_BONUS } from "../src/model/exchange.js";
+import type { Attempt, Chain, Draft, Fault, Outcome, Read, Recording, Span, Stage } from "../src/record.js";
+import { VERSION } from "../src/record.js";
+import { must } from "../src/util.js";
+
+const chains: Chain[] = [
+  { id: 1, name: "payments", app: "payments", contended: false },
+  { id: 2, name: "exchange", app: "exchange", contended: true },
+];
+const BALANCE = 1000;
+
+const pay = (amount: number): Draft => ({
+  legs: [{ chain: "payments", method: "transfer", signer: "ann", args: { to: "ben", amount } }],
+  messages: [],
+  decider: null,
+});
+
+/** Deposits 300, and buys two lots at no more than the price. */
+const trade = (price: number, decider: string | null = "exchange"): Draft => {
+  const order = { market: 0, side: "buy", price, size: 2, fill_or_kill: true, receive: [{ chain: 1, amount: 300 }] };
+  return {
+    legs: [
+      { chain: "payments", method: "send", signer: "ann", args: { send: [{ chain: 2, amount: 300 }] } },
+      { chain: "exchange", method: "order", signer: "ann", args: order },
+    ],
+    messages: [{ from: "payments", to: "exchange", data: { to: "ann", amount: 300 } }],
+    decider,
+  };
+};
+
+const drafts = {
+  paid: pay(30),
+  overdrawn: pay(5000),
+  traded: trade(1020),
+  unfilled: trade(1001),
+  unheld: trade(1020, null),
+  stranded: trade(1020),
+  refused: pay(1),
+  expired: pay(2),
+};
+
+function ending(
+  id: keyof typeof drafts,
+  placed: number,
+  slot: number,
+  cause: string,
+  more: Partial<Outcome> = {},
+): Outcome[] {
+  const outcome = { id, place: { slot: placed, batch: 0 }, slot, cause, ...more };
+  return drafts[id].legs.map(({ chain }) => ({
+    ...outcome,
+    chain,
+    result: chain === "exchange" ? more.result : undefined,
+  }));
+}
+
+const endings = [
+  ending("paid", 10, 10, "committed"),
+  ending("overdrawn", 11, 11, "failed", { code: "insufficient", culprit: "payments" }),
+  ending("traded", 20, 22, "committed", { result: { filled: 2, cost: 2040, resting: 0 } }),
+  ending("unfilled", 30, 32, "failed", { code: "not_filled", culprit: "exchange" }),
+  ending("unheld", 40, 41, "no_hold", { culprit: "exchange" }),
+  ending("stranded", 60, 260, "timeout", { culprit: "exchange" }),
+];
+
+/** Slot n is at time n. */
+function attemptOf(outcomes: Outcome[], gateway: number): Attempt {
+  const { id, place, slot } = must(outcomes[0]);
+  const saved: Stage = { at: place.slot, id, stage: "saved", place, outcomes: [] };
+  return { id, gateway, start: place.slot - 1, stages: [saved, { at: slot, id, stage: "final", place, outcomes }] };
+}
+
+const spans = (observer: Span["observer"]) =>
+  chains.map(({ name: chain }): Span => {
+    const outcomes = endings.flat().filter((outcome) => outcome.chain === chain);
+    return { observer, chain, at: 300, asked: 1, from: 1, until: 300, outcomes };
+  });
+
+function read(want: Read["want"], label = "LABEL_FINAL"): Read {
+  const queries = [
+    { chain: "payments", name: "balance", args: { account: "ann" } },
+    { chain: "exchange", name: "positions", args: { account: "ann" } },
+  ];
+  const results = [{ balance: 670 }, { balance: 1060, positions: [{ market: 0, size: 2, equity: 200 }] }];
+  const readings = queries.map(({ chain }, i) => ({ chain, slot: 25, root: "b", result: results[i] }));
+  return { gateway: 0, start: 24, queries, want, answer: { label, slot: 25, readings } };
+}
+
+function fault(expect: Fault["expect"], start: number, end: number): Fault {
+  const times = { start, end, startSlot: start, endSlot: end };
+  return { name: expect, action: "kill", nodes: [], expect, ...times, evidence: { died: true }, unready: [] };
+}
+
+export function soundRecord(): Recording {
+  const unavailable = { code: "unavailable", status: "unavailable", message: "unavailable", retryAfter: true };
+  const malformed = { code: "malformed", status: "invalid_argument", message: "malformed", retryAfter: false };
+  const expiry: Stage = { at: 6, id: "expired", stage: "expired", place: { slot: 0, batch: 0 }, outcomes: [] };
+  const attempts = endings.flatMap((outcomes) => [attemptOf(outcomes, 0), attemptOf(outcomes, 1)]);
+  const genesis = { chains, accounts: ["operator", "ann", "ben"], balance: BALANCE, deadline: 200, reportAge: 80 };
+  const roots: [number, string][] = [
+    [0, "a"],
+    [22, "b"],
+  ];
+  const pages = [
+    { chain: "payments", value: 3 * BALANCE - 300, locked: 300 },
+    { chain: "exchange", value: 3 * BALANCE + OPERATOR_BONUS + 300, locked: -300, net: [0] },
+  ];
+  const record: Recording = {
+    setup: [{ version: VERSION, seed: "", local: true, ...genesis }],
+    sent: Object.entries(drafts).map(([id, draft]) => ({ ...draft, id, digest: `bytes of ${id}` })),
+    attempt: [
+      ...attempts,
+      { id: "refused", gateway: 0, start: 2, stages: [], error: unavailable },
+      { id: "expired", gateway: 0, start: 5, stages: [expiry] },
+      { id: "junk", gateway: 0, start: 5, flaw: "malformed", stages: [], error: malformed },
+    ],
+    lookup: [{ id: "paid", chain: "payments", gateway: 0, start: 300, stage: attempts[0]?.stages[1] }],
+    fetch: (["at once", "storage down", "end"] as const).flatMap((when) =>
+      endings.map(([outcome]) => {
+        const { id, place } = must(outcome);
+        return { id, place, when, gateway: 0, start: 300, digest: `bytes of ${id}` };
+      }),
+    ),
+    read: [read({}), read({ exactlySlot: 25 }), read({ provisional: true }, "LABEL_PROVISIONAL")],
+    books: [{ slot: 25, pages }],
+    trial: [{ ...drafts.unfilled, slot: 25, codes: ["", "not_filled"] }],
+    span: [...spans("live"), ...spans("late")],
+    roots: [0, 1].map((executor) => ({ chain: "payments", executor, from: 0, until: 30, roots })),
+    status: [{ at: 1, slot: 1, silent: [] }],
+    proof: [{ of: "paid" }],
+    fault: [fault("no saves", 1, 3), fault("progress", 8, 15)],
+    exit: [{ node: "storage-4", retired: true, status: "3" }],
+    audit: [{ exit: 0, batches: 6, output: "" }],
+    end: [{ slot: 300 }],
+  };
+  // As from a file, so that no two entries share an object.
+  return JSON.parse(JSON.stringify(record)) as Recording;
+}
