@@ -63,14 +63,23 @@ Not built:
 - **Updating the tree only every few slots**, with a hash of the changes in between: about 3%, by estimate, and each
   snapshot would need the old values too.
 - **A third replica that runs late and in bulk**: up to a fifth, by estimate. But every answer would then wait for the
-  slower of two replicas and not the middle one of three, and p99 matters more.
+  slower of two replicas and not the middle one of three. With one replica of every chain killed, executors took 8.5
+  cores against 11.2, and hot bundles' p99 was 382 ms against 268 (one run each, on a slow host).
 
 ## Serial against parallel calls
 
-Calls stay serial, since one chain's rate is not limited by them. At 50,000 orders a second, running calls took 0.30 of a
-core in each replica and the root 0.24, on another goroutine. That allows about 165,000 a second (inferred). Signatures
-took three times what the calls did, and are checked in parallel already. Orders on one book depend on each other, so a
-parallel runner could only spread the 20 markets, and none was built.
+Calls stay serial. At 50,000 orders a second on a quiet host, running them took 0.30 of a core in each replica, and the
+root 0.24 on another goroutine. Signatures took three times what the calls did, and are checked in parallel already.
+
+The margin is smaller than that suggests. One program (before checks were shared) had a p99 of 72 ms on that host, and
+346 ms an hour later, when every stage took 1.7 times as long. Commit 6e44a9c then had 241 ms, and 309 ms over the full
+30 s; one of its runs shed 4%. Offered 100,000 a second there, it finished 47,000: calls took 0.64 of a core, and
+[rounds of reads](executor-reads.md) stop them for part of the rest. So on a slow machine the serial stage is the
+limit. A parallel runner was not built. Orders on one book depend on each other, so it could only spread the 20 markets,
+and reads that run beside the calls would be the smaller change.
+
+That run also showed a chain that had fallen behind spending 9% of its time on moving its queue of reads, once for each
+new read. Moving it once for each message raised 35,000 a second to the 47,000 (one run each).
 
 ## Memory and idleness
 
@@ -78,4 +87,4 @@ With 20 million users `peak` passes all checks, with 40 million keys in each set
 against 10.1 GB with 2 million, which is about 190 bytes a key.
 
 In `idle-chains` an executor's time goes to waking. Pebble's default compaction scheduler did that ten times a second,
-and was replaced by its variant without a timer.
+and was replaced by its variant without a timer. The 300 executors took 0.69 cores before, and 0.65 on a slower host after.
