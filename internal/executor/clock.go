@@ -21,6 +21,8 @@ const (
 type logClock struct {
 	offset time.Duration
 	known  bool // a probe has been answered
+	// started is when the executor did, until it has run a slot that came about later.
+	started time.Time
 
 	probedAt time.Time
 	answered memberSet
@@ -40,6 +42,15 @@ func (e *executor) behind() bool {
 		return e.stale(e.queue[0].Time)
 	}
 	return e.stale(e.time)
+}
+
+// replaying reports whether every slot that has run is from before the start.
+func (e *executor) replaying() bool {
+	c := &e.clock
+	if !c.started.IsZero() && !c.local(e.time).Before(c.started) {
+		c.started = time.Time{}
+	}
+	return !c.started.IsZero()
 }
 
 // noteTime takes the time of a proven slot that has just come.

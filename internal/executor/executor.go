@@ -75,6 +75,7 @@ func Start(
 		origin:   origin{resolve.ConfigFor(cfg.Network, cfg.Self.Chain, 0, application), chain, genesis},
 		rulebook: rulebook{program: versions},
 		reporter: reporter{pairs: sig.NewPairs(cfg.Key)},
+		clock:    logClock{started: cfg.Now()},
 	}
 	e.peers.byIndex = make([]peer, e.committee().Size())
 	e.lookups.watchers = map[wire.ID]memberSet{}

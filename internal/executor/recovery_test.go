@@ -190,11 +190,17 @@ func TestDamagedStoreIsRebuilt(t *testing.T) {
 func TestWrongReplicaStops(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		bonus  uint64
-		chains []wire.ChainID
-		want   error
-	}{{1, []wire.ChainID{1}, executor.ErrOutvoted}, {app.MaxCounter - 5, []wire.ChainID{1, 2}, resolve.ErrDiverged}} {
+		bonus    uint64
+		chains   []wire.ChainID
+		censored wire.ChainID // so that only the peers can tell
+		want     error
+	}{
+		{1, []wire.ChainID{1}, 1, executor.ErrOutvoted},
+		{1, []wire.ChainID{1}, 0, resolve.ErrDiverged},
+		{app.MaxCounter - 5, []wire.ChainID{1, 2}, 0, resolve.ErrDiverged},
+	} {
 		w := newWorld(t, 4, 2)
+		w.log.censored = c.censored
 		wrong := w.executor(1, 2)
 		wrong.Kill()
 		w.apps[wrong.ID] = coins(c.bonus)

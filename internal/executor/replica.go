@@ -171,6 +171,9 @@ func newReplica(table *state.Table, chain *resolve.Chain, slot wire.Slot, link s
 	if table.Bytes() > tidyBytes {
 		debug.FreeOSMemory()
 	}
+	if slot == 0 {
+		chain.Begin(c.tree.Root())
+	}
 	c.content = contentOf(c.tree.Root(), chain.Digest())
 	c.mark.Slot, c.mark.Root, c.mark.Time = slot, checkpoint.RootOf(c.content, link), chain.Time()
 	return &replica{state: state.New(table, uint64(slot)), chain: chain, commitment: c, last: c.mark}

@@ -195,7 +195,8 @@ func (e *executor) steerFollower() {
 		e.follower.Pause(false)
 	}
 	timer, read := e.chain.NextTimer(), e.firstAwaited(e.follower.Head())
-	if len(e.queue) == 0 && e.behind() { // only a newer slot can show that there is nothing more to run
+	// Only a newer slot can show that there is nothing more to run.
+	if len(e.queue) == 0 && (e.behind() || (e.replaying() && !e.sealer.idle())) {
 		e.follower.Wake(e.follower.Head() + 1)
 	}
 	if timer > e.follower.Head() && (read == 0 || timer < read) {

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"slices"
 	"sort"
 
 	"harborline.example/harborline/internal/executor/checkpoint"
@@ -77,12 +78,26 @@ func (e *executor) markAt(slot wire.Slot) (checkpoint.Mark, bool) {
 	return marks[after-1], true
 }
 
+// sealable is how many of the waiting slots may have their roots. Nothing of a slot is told or saved before that.
+//
+// A slot from before this start may have been answered for by another program. So it waits until the report that
+// covers it has come back in the log and matched, or the log has been read to its end. If running has stopped for
+// want of sealing, it cannot wait.
+func (e *executor) sealable() int {
+	s := &e.sealer
+	if !e.replaying() || s.backlog >= maxUnsealedEffort || e.disk.full() || e.transfer.loaded != nil {
+		return len(s.waiting)
+	}
+	return sort.Search(len(s.waiting), func(i int) bool { return s.waiting[i].out.Slot > e.chain.Confirmed() })
+}
+
 func (e *executor) seal() {
 	s := &e.sealer
-	if len(s.working) > 0 || len(s.waiting) == 0 {
+	count := e.sealable()
+	if len(s.working) > 0 || count == 0 {
 		return
 	}
-	s.working, s.waiting = s.waiting, nil
+	s.working, s.waiting = s.waiting[:count:count], slices.Clone(s.waiting[count:])
 	slots, c := s.working, e.commitment
 	e.Work(func() {
 		for _, r := range slots {

@@ -35,11 +35,13 @@ type payment struct {
 }
 
 // coins moves balances. A correct replica has no bonus.
-func coins(bonus uint64) *app.Application {
+func coins(bonus uint64) *app.Application { return coinsFrom(1000, bonus) }
+
+func coinsFrom(balance, bonus uint64) *app.Application {
 	a := app.New("coins", 1)
 	a.Genesis(func(ctx *app.Context, _ []byte) error {
 		for account := range uint32(accounts) {
-			if err := balances.Add(ctx, account, 1000); err != nil {
+			if err := balances.Add(ctx, account, balance); err != nil {
 				return err
 			}
 		}

@@ -85,7 +85,7 @@ func (d *draft) cut() []wire.Slice {
 	}
 	for i := range d.body.Reports {
 		r := &d.body.Reports[i]
-		bare := wire.Report{Chain: r.Chain, Slot: r.Slot, Prev: r.Prev}
+		bare := wire.Report{Chain: r.Chain, Slot: r.Slot, Prev: r.Prev, Fingerprint: r.Fingerprint}
 		overview.Reports = append(overview.Reports, bare)
 		all[r.Chain].Reports = append(all[r.Chain].Reports, bare)
 		for _, verdict := range r.Verdicts {

@@ -158,7 +158,7 @@ func (t *topic) noteWork(slot, reportAge wire.Slot) {
 func batchBytes(h *wire.BatchHeader) int { return 44 + int(h.Coding.Shards) + 42*len(h.Sections) }
 
 func reportBytes(r *wire.Report) int {
-	size := 32
+	size := 32 + len(r.Fingerprint)
 	for i := range r.Verdicts {
 		v := &r.Verdicts[i]
 		size += 52 + 5*len(v.Chains) + len(v.Reason.Name) + len(v.Reason.Detail)

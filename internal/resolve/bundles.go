@@ -18,9 +18,10 @@ type ownReport struct {
 func hashReport(r *wire.Report) sig.Hash { return sig.Digest("harborline/own-report/1", r) }
 
 func sameReport(a, b *wire.Report) bool {
-	return a.Slot == b.Slot && a.Prev == b.Prev && slices.EqualFunc(a.Verdicts, b.Verdicts, func(a, b wire.Verdict) bool {
-		return a.ID == b.ID && a.Place == b.Place && a.Reason == b.Reason && slices.Equal(a.Chains, b.Chains)
-	})
+	return a.Slot == b.Slot && a.Prev == b.Prev && a.Fingerprint == b.Fingerprint &&
+		slices.EqualFunc(a.Verdicts, b.Verdicts, func(a, b wire.Verdict) bool {
+			return a.ID == b.ID && a.Place == b.Place && a.Reason == b.Reason && slices.Equal(a.Chains, b.Chains)
+		})
 }
 
 func (c *Chain) deadline(it *item) wire.Slot { return it.place.Slot + c.cfg.Params.Deadline }
@@ -190,12 +191,15 @@ func (c *Chain) lastReport() wire.Slot {
 	return c.confirmed
 }
 
+// report makes the slot's report, if one is due. The digest must be up to date, and is so again afterwards.
 func (c *Chain) report() *wire.Report {
 	heartbeat := c.slot%c.cfg.Params.Heartbeat == 0 && c.lastWork > c.lastReport()
 	if len(c.verdicts) == 0 && !heartbeat {
 		return nil
 	}
 	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: handOver(&c.verdicts)}
+	copy(r.Fingerprint[:], c.digest[:])
 	c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
+	c.updateDigest()
 	return r
 }

@@ -60,7 +60,7 @@ type progress struct {
 	pushes    uint64    // onto the stack, ever
 	confirmed wire.Slot // of the last own report in the log
 	lastWork  wire.Slot // the last slot with a batch
-	outcomes  sig.Hash  // chains every slot's outcomes
+	outcomes  sig.Hash  // chains the first state, and every slot's outcomes and writes
 }
 
 // New returns a chain at slot 0.
@@ -71,6 +71,12 @@ func New(cfg Config) *Chain {
 	}
 	c.updateDigest()
 	return c
+}
+
+// Begin ties a chain at slot 0 to the root of its first state, so that its reports depend on that too.
+func (c *Chain) Begin(root sig.Hash) {
+	c.outcomes = root
+	c.updateDigest()
 }
 
 // Step runs one slot on the final state as the last Step left it. It must be called for each slot with a non-empty
@@ -133,12 +139,13 @@ func (c *Chain) begin(final State, in *Input) {
 
 func (c *Chain) finish() *Output {
 	out := c.out
-	out.Report, out.Writes, out.NewIDs = c.report(), c.keys.flush(), c.ids.flush()
+	out.Writes, out.NewIDs = c.keys.flush(), c.ids.flush()
 	out.Outcomes, out.Gateways, out.Provisional = handOver(&c.ended), handOver(&c.endedFor), handOver(&c.announced)
 	if out.Tree = out.Outcomes.Tree(); len(out.Outcomes) > 0 {
 		c.outcomes = c.sum("harborline/outcomes/1", (*slotOutcomes)(c))
 	}
 	c.updateDigest()
+	out.Report = c.report()
 	out.Digest = c.digest
 	c.out = nil
 	return out
@@ -190,6 +197,9 @@ func (c *Chain) NextTimer() (next wire.Slot) {
 
 // Digest is the last Output.Digest, or that of a new or restored chain.
 func (c *Chain) Digest() sig.Hash { return c.digest }
+
+// Confirmed is the slot of the last own report that has come back in the log.
+func (c *Chain) Confirmed() wire.Slot { return c.confirmed }
 
 // Time is that of the latest non-empty slice.
 func (c *Chain) Time() wire.Time { return c.time }

@@ -121,7 +121,7 @@ func (it *hashedItem) Code(c *codec.Coder) {
 	(*item)(it).codeProgress(c)
 }
 
-// slotOutcomes is a link in the chain of all outcomes.
+// slotOutcomes is a link in the chain of all outcomes and writes. A slot without outcomes has no writes.
 type slotOutcomes Chain
 
 func (c *slotOutcomes) Code(coder *codec.Coder) {
@@ -130,6 +130,11 @@ func (c *slotOutcomes) Code(coder *codec.Coder) {
 	root.Code(coder)
 	codec.Uint(coder, &c.slot)
 	codec.Uint(coder, &count)
+	for i := range c.out.Writes {
+		w := &c.out.Writes[i]
+		coder.String(&w.Key, maxStored)
+		coder.Bytes(&w.Value, maxStored)
+	}
 }
 
 // summary is what the digest is taken of.

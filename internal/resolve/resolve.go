@@ -96,7 +96,7 @@ type Output struct {
 	NewIDs    []IDChunk
 	ForgetIDs uint64
 
-	// Digest commits to all but final state: unresolved work, remembered ids, the chain's time and every outcome
+	// Digest commits to unresolved work, remembered ids, the chain's time, and every outcome and write
 	// so far. It stays the same through a slot in which nothing happens.
 	Digest sig.Hash
 

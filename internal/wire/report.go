@@ -50,10 +50,13 @@ type Verdict struct {
 
 // Report carries the verdicts that a chain reached in one slot, and covers all its work up to that slot.
 type Report struct {
-	Chain    ChainID
-	Slot     Slot
-	Prev     Slot // of the chain's report that this one builds on, or 0
-	Verdicts []Verdict
+	Chain ChainID
+	Slot  Slot
+	Prev  Slot // of the chain's report that this one builds on, or 0
+	// Fingerprint depends on all that the chain has done so far, so a replay that goes another way cannot make the
+	// report that the log has. It is short because it guards against mistakes; against liars there are roots.
+	Fingerprint [8]byte
+	Verdicts    []Verdict
 }
 
 // Digest is what the chain's executors sign.
@@ -87,6 +90,7 @@ func (r *Report) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Chain)
 	codec.Uint(c, &r.Slot)
 	codec.Uint(c, &r.Prev)
+	c.Fixed(r.Fingerprint[:])
 	codec.List(c, &r.Verdicts, MaxVerdicts)
 }
 

@@ -266,6 +266,7 @@ const report = struct({
   chain: uint32,
   slot: uint64,
   prev: uint64,
+  fingerprint: fixed(8),
   verdicts: list(
     struct({
       id: hex32,

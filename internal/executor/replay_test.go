@@ -1,0 +1,65 @@
+package executor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// All replicas get the changed program at once, so none is left to outvote the others.
+func TestReplayUnderChangedCodeStopsBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	for name, changed := range map[string]*app.Application{"a call": coins(1), "genesis": coinsFrom(1001, 0)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 4, 1)
+			tx, replicas := w.sign("pay", payment{0, 1, 5}, 1), w.Network.Executors(1).Nodes
+			w.submit(0, tx)
+			final := w.outcome(0, tx).attestation
+			w.Run(time.Second)
+			w.heard = nil
+			for _, id := range replicas {
+				w.Node(id).Wipe()
+				w.apps[id] = changed
+				require.NoError(t, w.Node(id).Start())
+			}
+			w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message { // holds back the report that tells
+				if p, ok := m.(*wire.ProvenSlice); ok && len(p.Slice.Reports) > 0 {
+					return nil
+				}
+				return m
+			}
+			read := wire.Read{Slot: final.Slot, Question: wire.Question{Query: "balance", Args: []byte(`{"To":1}`)}}
+			for i := range 200 {
+				if i == 100 {
+					w.Filter = nil
+				}
+				w.gateway(1).Send(&wire.AskReads{Reads: []wire.Read{read}}, replicas...)
+				w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: tx.Header.ID()}}}, replicas...)
+				w.Run(20 * time.Millisecond)
+			}
+			for _, h := range w.heard {
+				switch m := h.m.(type) {
+				case *wire.Results:
+					require.Fail(t, "an outcome was signed anew", "%+v, after %+v", m.Attestation, final)
+				case *wire.Answers:
+					require.NotEqual(t, wire.ReadServed, m.Answers[0].Status, "%s", m.Answers[0].Reading.Result)
+				}
+			}
+			for _, id := range replicas {
+				require.ErrorIs(t, w.Node(id).Err, resolve.ErrDiverged)
+				w.apps[id] = coins(0) // nothing wrong has reached the disk, so the right program is enough
+				require.NoError(t, w.Node(id).Start())
+			}
+			w.Run(time.Second)
+			answers := ask[*wire.Answers](w, w.executor(1, 0), &wire.AskReads{Reads: []wire.Read{read}})
+			require.Equal(t, final.Root, answers.Answers[0].Reading.Root)
+		})
+	}
+}
