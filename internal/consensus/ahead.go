@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -17,6 +18,10 @@ import (
 // And a block may pass the lead to the holder of the next view's term, so that for a run of views no proposal has to
 // travel before the next is made. Only speed depends on who leads. A nullified view returns to leaders in turn, so a
 // dead holder costs one view; and terms go round, so liars cannot keep the lead.
+//
+// A vote cast ahead is lost if its parent is never notarized. A liar who shows its block to just too few can so spend
+// the honest leaders' views, up to its own next one. Hence nobody votes ahead while more views have lately been
+// nullified than crashes explain, and for long enough that every term comes round under plain Simplex.
 
 const (
 	// maxDepth covers a round trip of 150 ms at the default interval. It must stay below viewsAhead.
@@ -86,9 +91,20 @@ func (e *Engine) succession(view wire.View) wire.Succession {
 	return wire.InTurn
 }
 
+// noteNullified keeps the newest f+2 nullified views. A dead holder and the dead leaders after it cost f+1.
+func (e *Engine) noteNullified(view wire.View) {
+	at, _ := slices.BinarySearch(e.nullified, view)
+	e.nullified = slices.Insert(e.nullified, at, view)
+	e.nullified = e.nullified[max(len(e.nullified)-e.committee.Faults()-2, 0):]
+}
+
+func (e *Engine) wary() bool {
+	return len(e.nullified) > e.committee.Faults()+1 && e.view <= e.nullified[0]+wire.View(e.committee.Size())*e.term()
+}
+
 // runAhead attends to each view that follows a block which this node has voted for, and still believes in.
 func (e *Engine) runAhead(now time.Time) {
-	for view := e.view; view < e.view+e.depth(); view++ {
+	for view := e.view; view < e.view+e.depth() && !e.wary(); view++ {
 		r := e.round(view)
 		vote := r.polls[wire.Notarize].own
 		if vote == nil || r.polls[wire.Nullify].own != nil {

@@ -71,7 +71,8 @@ type Engine struct {
 	urgentSince  time.Time // zero while nothing calls for a block
 
 	leaders    leaders
-	measuredAt time.Time // the distance between the sequencers
+	measuredAt time.Time   // the distance between the sequencers
+	nullified  []wire.View // the newest few, ascending
 	join       joining
 	nonces     []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
 	fetch      fetching

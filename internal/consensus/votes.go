@@ -235,6 +235,9 @@ func (e *Engine) decide(d *wire.Decision) {
 func (e *Engine) note(d *wire.Decision) {
 	b := d.Ballot
 	e.round(b.View).polls[b.Kind].decision = d
+	if b.Kind == wire.Nullify {
+		e.noteNullified(b.View)
+	}
 	if b.Kind == wire.Finalize {
 		at, _ := slices.BinarySearchFunc(e.waiting, b.View, func(d *wire.Decision, view wire.View) int {
 			return cmp.Compare(d.Ballot.View, view)

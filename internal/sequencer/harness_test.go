@@ -29,8 +29,9 @@ type cluster struct {
 	gateway    *gateway
 	tamper     func(from, to *sim.Node, m wire.Message) wire.Message
 
-	votes map[voteKey]sig.Hash
-	slots map[wire.Slot]sig.Hash
+	votes  map[voteKey]sig.Hash
+	slots  map[wire.Slot]sig.Hash
+	blocks map[sig.Hash]*wire.Block
 }
 
 type voteKey struct {
@@ -39,11 +40,11 @@ type voteKey struct {
 	kind   wire.VoteKind
 }
 
-func newCluster(t *testing.T, seed uint64, sequencers int) *cluster {
-	n := sim.NewNetwork(sim.Shape{Sequencers: sequencers, Storage: 1, Gateways: 2, Chains: 2, Executors: 3})
+func newCluster(t *testing.T, seed uint64, sequencers int, change ...func(*wire.Genesis)) *cluster {
+	n := sim.NewNetwork(sim.Shape{Sequencers: sequencers, Storage: 1, Gateways: 2, Chains: 2, Executors: 3}, change...)
 	c := &cluster{
 		World: sim.NewWorld(seed, n), t: t, seed: seed, liars: map[wire.NodeID]bool{},
-		votes: map[voteKey]sig.Hash{}, slots: map[wire.Slot]sig.Hash{},
+		votes: map[voteKey]sig.Hash{}, slots: map[wire.Slot]sig.Hash{}, blocks: map[sig.Hash]*wire.Block{},
 	}
 	if c.Filter = c.observe; os.Getenv("HARBORLINE_SIM_LOG") != "" {
 		c.Log = t.Output()
@@ -75,6 +76,8 @@ func loaded(t *testing.T) *cluster {
 func (c *cluster) observe(from, to *sim.Node, m wire.Message) wire.Message {
 	if from.ID.Role == wire.RoleSequencer && !c.liars[from.ID] {
 		switch m := m.(type) {
+		case *wire.Proposal:
+			c.blocks[m.Block.Header.Hash()] = &m.Block
 		case *wire.Vote:
 			c.checkVote(m)
 		case *wire.ProvenSlice:
