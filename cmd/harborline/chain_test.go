@@ -96,7 +96,7 @@ signer = "operator"
 args = { to = "alice", amount = 5 }
 `
 
-// secondVersion adds a query, and four ways for a chain to harm itself.
+// secondVersion adds a query, and five ways for a chain to harm itself.
 const secondVersion = `package main
 
 import (
@@ -110,6 +110,7 @@ func main() {
 	next := newApp(2)
 	app.Query(next, "motto", "", func(*app.View, app.None) (string, error) { return "encore", nil })
 	app.Query(next, "crash", "", func(*app.View, app.None) (app.None, error) { os.Exit(9); return app.None{}, nil })
+	app.Query(next, "stare", "", func(*app.View, app.None) (app.None, error) { return <-make(chan app.None), nil })
 	app.Call(next, "spin", "", func(*app.Context, app.None) (app.None, error) { select {} })
 	app.Call(next, "fall", "", func(*app.Context, app.None) (app.None, error) { panic("stage fright") })
 	app.Call(next, "hoard", "", func(ctx *app.Context, _ app.None) (app.None, error) {
@@ -205,13 +206,16 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	require.Contains(t, a.run(3, "call tickets hoard --from bob"), "out_of_fuel")
 	require.Contains(t, a.run(3, "call tickets fall --from bob"), "panic")
 	chain.await("stage fright\n  main.main.func")
+	require.Error(t, a.command("read tickets stare --timeout 1s").Run())
+	chain.await("is still running here:\n  main.main.func3")
+	require.Contains(t, a.run(3, "call tickets fall --from bob"), "panic")
 	require.Error(t, a.command("read tickets crash --timeout 1s").Run())
 	chain.await("Starting it again")
 	a.run(0, "call payments transfer to=bob amount=1 --from carol")
 	a.requireHoldings(2)
 	a.run(5, "call tickets spin --from bob --timeout 1s")
 	a.run(0, "call payments transfer to=bob amount=1 --from carol")
-	chain.await("is still running here:\n  main.main.func")
+	chain.await("is still running here:\n  main.main.func4")
 	require.NoError(t, chain.Process.Signal(os.Interrupt))
 	require.NoError(t, chain.Wait())
 

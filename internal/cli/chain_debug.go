@@ -32,6 +32,7 @@ type debugger struct {
 	lastPanic uint64           // its slot
 	checked   time.Time
 	looping   bool // and the author has been told
+	overdue   bool // an executor has given up on a query since the last search
 }
 
 func newDebugger(in *Invocation, chain string) *debugger {
@@ -61,6 +62,7 @@ func (d *debugger) showPanics(path string) {
 		return
 	}
 	news, _ := io.ReadAll(io.NewSectionReader(log, from, min(end-from, maxDebugBytes)))
+	d.overdue = d.overdue || strings.Contains(string(news), "a query has not returned")
 	for _, match := range loggedPanic.FindAllStringSubmatch(string(news), -1) {
 		slot, _ := strconv.ParseUint(match[1], 10, 64)
 		if text, err := strconv.Unquote(match[2]); err == nil && slot > d.lastPanic {
@@ -76,14 +78,16 @@ func (d *debugger) showLoop(nodes []*localnet.Node) {
 	ctx, cancel := context.WithTimeout(d.in.ctx, loopPatience)
 	defer cancel()
 	if _, err := d.in.client.Describe(ctx, d.chain); err == nil {
-		d.looping = false
-		return
+		if d.looping = false; !d.overdue {
+			return
+		}
 	}
+	d.overdue = false
 	for _, node := range nodes {
 		for stack := range strings.SplitSeq(d.stacks(node), "\n\n") {
 			if !d.looping && strings.Contains(stack, callFrame) {
 				d.looping = true
-				d.in.note("%s does not answer, and its application is still running here:\n%s\n"+
+				d.in.note("A call or query of %s has not returned, and is still running here:\n%s\n"+
 					"If that never returns, fix it and run this command again.", d.chain, ownFrames(stack, 1))
 			}
 		}

@@ -51,7 +51,7 @@ func chainRunCommand() *cobra.Command {
 			err = r.register(in, name, program)
 		} else if after, _ := os.ReadFile(filepath.Join(folder, name)); !bytes.Equal(before, after) && before != nil {
 			in.note("The program has changed. If a call that has run would now end otherwise, make that a new version " +
-				"(chain upgrade):\nan executor that replays the log would not reach the same state.")
+				"(chain upgrade):\nan executor that replays such a call stops.")
 		}
 		if err != nil {
 			return err

@@ -78,6 +78,7 @@ func Start(
 		clock:    logClock{started: cfg.Now()},
 	}
 	e.peers.byIndex = make([]peer, e.committee().Size())
+	e.reads.overdue = map[string]int{}
 	e.lookups.watchers = map[wire.ID]memberSet{}
 	e.inbox = newInbox(cfg, application, retrieval.NewFetcher(cfg), e.metrics, e.advance)
 	var loaded *replica

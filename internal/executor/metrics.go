@@ -11,6 +11,7 @@ import (
 
 type metrics struct {
 	slot, savedSlot, queuedSlots, hintBytes, waitingReads, unsavedBytes prometheus.Gauge
+	overdueQueries                                                      prometheus.Gauge
 	openLegs, waitingCalls, provisionalCalls, backlogBytes, keys, ids   prometheus.Gauge
 
 	pushed, fetched, invalid, pushesDropped, malformed, outcomes, runs, rollbacks, panics prometheus.Counter
@@ -39,6 +40,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		queuedSlots:      gauge("queued_slots", "Delivered slots that wait to run."),
 		hintBytes:        gauge("hint_bytes", "Pushed sections that wait for their slot."),
 		waitingReads:     gauge("waiting_reads", "Reads that wait for their slot."),
+		overdueQueries:   gauge("overdue_queries", "Queries that were given up and have not returned. Their names are refused."),
 		unsavedBytes:     gauge("unsaved_bytes", "Changes and outcomes that wait for a checkpoint."),
 		openLegs:         gauge("open_legs", "Legs of unresolved bundles."),
 		waitingCalls:     gauge("waiting_calls", "Calls that wait for a key or their sender."),

@@ -16,10 +16,10 @@ const (
 	maxWaitingReads = 16384
 	readPatience    = 2 * time.Second
 	// A round of reads takes up to roundWorks Works of workReads each: a millisecond or two, and answers that fit in
-	// a frame. Up to inlineReads are not worth a Work, unless slots are piling up.
-	roundWorks  = 6
-	workReads   = 24
-	inlineReads = 4
+	// a frame. Fewer than leastReads are not worth a further Work.
+	roundWorks = 6
+	workReads  = 24
+	leastReads = 4
 )
 
 type waitingRead struct {
@@ -29,9 +29,9 @@ type waitingRead struct {
 }
 
 type waitingReads struct {
-	list    []waitingRead // by ascending slot
-	timer   node.Timer
-	running int // Works of the present round
+	list  []waitingRead // by ascending slot
+	timer node.Timer
+	round
 }
 
 func (w *waitingReads) after(slot wire.Slot) int {
@@ -104,35 +104,19 @@ func (e *executor) expireReads() {
 // lets its queries run in parallel. Rounds are short and slots run between them, so reads cannot starve the chain.
 func (e *executor) serveReads() {
 	w := &e.reads
-	if due := w.after(e.sealed()); due > 0 && w.running == 0 && e.slot <= e.rulebook.through {
+	if due := w.after(e.sealed()); due > 0 && len(w.running) == 0 && e.slot <= e.rulebook.through {
 		round := make([]query, min(due, roundWorks*workReads))
 		for i := range round {
 			round[i] = e.prepare(&w.list[i])
 		}
 		clear(w.list[:len(round)])
 		w.list = w.list[len(round):]
-		if len(round) <= inlineReads && len(e.queue) < backlogSlots {
-			e.runQueries(round)
-			e.finishQueries(round)
-		} else {
-			e.startRound(round)
-		}
+		e.startRound(round)
 	}
 	if len(w.list) > 0 && w.timer == nil {
 		w.timer = e.After(readPatience/2, e.expireReads)
 	}
 	e.metrics.waitingReads.Set(float64(len(w.list)))
-}
-
-func (e *executor) startRound(round []query) {
-	for share := range slices.Chunk(round, max((len(round)+roundWorks-1)/roundWorks, inlineReads)) {
-		e.reads.running++
-		e.Work(func() { e.runQueries(share) }, func() {
-			e.reads.running--
-			e.finishQueries(share)
-			e.advance()
-		})
-	}
 }
 
 // query is a read with the state that it sees, or with its refusal.
@@ -150,7 +134,7 @@ func (e *executor) prepare(r *waitingRead) query {
 	if r.Provisional {
 		q.Reading.Slot = e.slot
 	}
-	if q.rules = e.rulesAt(q.Reading.Slot); q.rules.App == nil {
+	if q.rules = e.rulesAt(q.Reading.Slot); q.rules.App == nil || e.reads.overdue[r.Question.Query] > 0 {
 		return query{reply: r.reply(wire.ReadBusy)}
 	}
 	if r.Provisional {
@@ -164,26 +148,6 @@ func (e *executor) prepare(r *waitingRead) query {
 	}
 	q.source, q.now = &finalState{source: view}, mark.Time
 	return q
-}
-
-// runQueries is safe in a Work. Reads of one slot often repeat a question, and then share its answer.
-func (e *executor) runQueries(queries []query) {
-	for i := range queries {
-		q, r := &queries[i], &queries[i].Reading
-		if q.Status != wire.ReadServed {
-			continue
-		}
-		r.Question = q.question.Digest()
-		same := slices.IndexFunc(queries[:i], func(other query) bool {
-			return other.Reading.Question == r.Question && other.Reading.Slot == r.Slot &&
-				other.Reading.Provisional == r.Provisional
-		})
-		if same >= 0 {
-			*r = queries[same].Reading
-		} else {
-			r.Result, r.Reason = resolve.Query(q.rules, q.source, q.now, q.question)
-		}
-	}
 }
 
 // finishQueries sends the answers. A provisional one is from the newest slot that has run, whose root may be to come.

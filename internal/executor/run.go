@@ -93,7 +93,7 @@ func (e *executor) advance() {
 }
 
 func (e *executor) mayRun() bool {
-	return !e.stopped && !e.yielding && e.reads.running == 0 && e.transfer.loaded == nil &&
+	return !e.stopped && !e.yielding && len(e.reads.running) == 0 && e.transfer.loaded == nil &&
 		e.sealer.backlog < maxUnsealedEffort && !e.disk.full()
 }
 

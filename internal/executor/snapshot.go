@@ -244,7 +244,7 @@ func (e *executor) loadParts(d *download) {
 // adoptSnapshot moves to a verified snapshot, once nothing of the present replica is being sealed, saved or read.
 func (e *executor) adoptSnapshot() {
 	r, d := e.transfer.loaded, &e.disk
-	if r == nil || !e.sealer.idle() || d.saving || e.reads.running > 0 {
+	if r == nil || !e.sealer.idle() || d.saving || len(e.reads.running) > 0 {
 		return
 	}
 	if e.transfer.loaded = nil; r.last.Slot <= e.slot {

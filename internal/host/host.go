@@ -95,6 +95,9 @@ func (h *Host) Ready() (ready bool) {
 	return ready && h.links.Connected()
 }
 
+// closePatience bounds a stop's wait for Works, since an application's query may never return.
+const closePatience = 15 * time.Second
+
 // Wait runs until ctx ends, and then closes the core; or until the core stops, and then returns its reason.
 func (h *Host) Wait(ctx context.Context) error {
 	select {
@@ -106,7 +109,16 @@ func (h *Host) Wait(ctx context.Context) error {
 	if h.failure != nil {
 		return h.failure
 	}
-	h.working.Wait()
+	idle := make(chan struct{})
+	go func() {
+		h.working.Wait()
+		close(idle)
+	}()
+	select {
+	case <-idle:
+	case <-time.After(closePatience):
+		return errors.Join(err, errors.New("some work does not end, so the next start recovers as after a crash"))
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return errors.Join(err, h.core.Close())

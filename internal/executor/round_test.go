@@ -1,0 +1,53 @@
+package executor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestAQueryThatDoesNotReturnIsLeftBehind(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 1)
+	n, spinning := w.executor(1, 0), coins(0)
+	read := func(query string) wire.Answer {
+		question := wire.Question{Query: query, Args: []byte(`{"To":1}`)}
+		return ask[*wire.Answers](w, n, &wire.AskReads{Reads: []wire.Read{{Slot: w.log.head(), Question: question}}}).Answers[0]
+	}
+	// A simulated Work cannot run beside the events, so this one runs them itself for as long as it is stuck.
+	var meanwhile func(*app.View)
+	app.Query(spinning, "spin", "", func(v *app.View, _ payment) (app.None, error) {
+		if run := meanwhile; run != nil {
+			meanwhile = nil
+			run(v)
+		}
+		return app.None{}, nil
+	})
+	n.Kill()
+	w.apps[n.ID] = spinning
+	require.NoError(t, n.Start())
+	w.executor(1, 1).Kill() // so that no outcome comes without n
+	w.Run(time.Second)
+
+	var statuses []wire.ReadStatus
+	var took time.Duration
+	seen := uint64(1)
+	meanwhile = func(v *app.View) {
+		tx, start := w.sign("pay", payment{0, 1, 5}, 1), w.Now()
+		w.submit(0, tx)
+		w.outcome(0, tx)
+		took = w.Now().Sub(start)
+		statuses = append(statuses, read("spin").Status, read("balance").Status)
+		seen = balances.Get(v, 1)
+	}
+	w.gateway(1).Send(&wire.AskReads{Reads: []wire.Read{{Question: wire.Question{Query: "spin", Args: []byte(`{}`)}}}}, n.ID)
+	w.Run(time.Second)
+	require.Equal(t, []wire.ReadStatus{wire.ReadBusy, wire.ReadServed}, statuses)
+	require.Less(t, took, 250*time.Millisecond)
+	require.Zero(t, seen, "it no longer sees the state, which has moved on")
+	require.Equal(t, wire.ReadServed, read("spin").Status, "it has returned")
+}
