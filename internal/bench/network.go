@@ -14,7 +14,6 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/bench/check"
 	"harborline.example/harborline/internal/bench/load"
-	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/bench/traffic"
 	"harborline.example/harborline/internal/bench/workload"
 	"harborline.example/harborline/internal/layout"
@@ -141,13 +140,8 @@ func (b *run) fresh(ctx context.Context, in load.Inspector) (bool, error) {
 				check.SerialReplay, check.FinalReads, check.ValueConserved, check.FreshReads))
 		return false, nil
 	}
-	b.log("comparing the chains with their genesis")
-	audit, err := in.Audit(ctx)
-	if err != nil {
-		return false, err
-	}
-	if check.Run(&record.Record{Network: b.network, Audit: audit}, b.source).Broken[check.FinalReads] == 0 {
-		return true, nil
+	if used, err := in.Used(ctx); !used || err != nil {
+		return err == nil, err
 	}
 	return false, errors.New("the chains have been used, and the workload's calls are valid only from their genesis: " +
 		"make a new network for each run")

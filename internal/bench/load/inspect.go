@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,6 +59,29 @@ func (in Inspector) Reach(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// Used reports whether any chain has left its genesis state. Of each it asks the first replica that answers.
+func (in Inspector) Used(ctx context.Context) (bool, error) {
+	var used atomic.Bool
+	n, deadline := in.Client.Network(), time.Now().Add(in.Patience)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelFetches)
+	for id := wire.ChainID(1); n.HasChain(id); id++ {
+		group.Go(func() error {
+			replica := -1
+			return insist(ctx, deadline, func(ctx context.Context) error {
+				replica = (replica + 1) % n.Executors(id).Size()
+				roots, err := in.Client.Roots(ctx, n.Chain(id).Name, replica, 0, 2)
+				if err == nil && slices.ContainsFunc(roots.Roots, func(r wire.SlotRoot) bool { return r.Slot > 0 }) {
+					used.Store(true)
+				}
+				return err
+			})
+		})
+	}
+	err := group.Wait()
+	return used.Load(), err
 }
 
 // LookUp asks for the outcomes that the load did not get, so that each chain's history is complete. A client hears

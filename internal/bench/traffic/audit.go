@@ -15,7 +15,7 @@ import (
 )
 
 // auditors is how many chains are audited at once.
-const auditors = 32
+const auditors = 128
 
 // ErrNotConserved marks an audit that got all its answers and found them wrong.
 var ErrNotConserved = errors.New("value is not conserved")
