@@ -61,6 +61,7 @@ type Client struct {
 	ended        []*request    // whose last callback is due when mu is released
 	newestSlot   Slot          // of any verified outcome
 	latency      time.Duration // smoothed, from sending an attempt to its commit
+	span         time.Duration // the median round trip to the gateways, which stands for that between the nodes
 	resends      float64       // the budget for resending what is overdue
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -53,6 +54,8 @@ func near(links []*link) []*link {
 // rehome runs with mu held, when a gateway has turned out to be nearer than was known.
 func (c *Client) rehome() {
 	f := *c.fleet.Load()
+	byDistance := func(a, b *link) int { return cmp.Compare(a.leastTrip, b.leastTrip) }
+	c.span = slices.SortedFunc(slices.Values(f.links), byDistance)[len(f.links)/2].leastTrip
 	if usual := near(f.links); !slices.Equal(usual, f.usual()) {
 		f.homes = spread(len(f.homes)-1, usual)
 		c.fleet.Store(&f)

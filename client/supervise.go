@@ -105,7 +105,7 @@ func (h *health) progress(now time.Duration) {
 
 // patience is how long an attempt may take before it is overdue.
 func (c *Client) patience(l *link) time.Duration {
-	return min(max(leastPatience+8*l.roundTrip, 4*c.latency), maxPatience)
+	return min(max(leastPatience+8*max(l.roundTrip, c.span), 4*c.latency), maxPatience)
 }
 
 // supervise keeps the client's only clock. It sleeps while nothing is pending.

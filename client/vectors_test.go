@@ -33,7 +33,7 @@ func TestVectors(t *testing.T) {
 	v := vectors{t, sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 7, Gateways: 1, Chains: 3, Executors: 3},
 		func(g *wire.Genesis) {
 			g.Params = wire.Params{
-				Deadline:      200, ReportAge: 80, Patience: 20, Heartbeat: 10, BatchLife: 500, SlotMicros: 9000, LifetimeSeconds: 600,
+				Deadline: 200, ReportAge: 80, Patience: 20, Heartbeat: 10, BatchLife: 500, SlotMicros: 9000, LifetimeSeconds: 600,
 				StorageGroups: 1,
 			}
 			g.Chains[1].Contended, g.Chains[1].HoldsFor, g.Chains[2].Quota = true, []wire.ChainID{1}, math.MaxUint64

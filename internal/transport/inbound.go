@@ -64,6 +64,7 @@ func (t *Transport) serve(handshake context.Context, socket net.Conn, deliver fu
 		return
 	}
 	buffered.reader = bufio.NewReaderSize(direct, readBufferBytes)
+	widenWindow(direct.raw)
 	t.replaceInbound(peer, socket)
 	t.connect(peer)
 	for {

@@ -38,3 +38,16 @@ func leastRoundTrip(socket syscall.RawConn) (least time.Duration) {
 	})
 	return least
 }
+
+// widenWindow lets a far peer send at full rate from the start. Left to itself, the receive buffer begins at 128 KB
+// and takes several round trips to grow. Asking for a low-water mark enlarges it without ending that growth, as
+// SO_RCVBUF would.
+func widenWindow(socket syscall.RawConn) {
+	const far, windowBytes = 10 * time.Millisecond, 2 << 20
+	if leastRoundTrip(socket) > far {
+		_ = socket.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, windowBytes)
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+		})
+	}
+}

@@ -20,3 +20,5 @@ func writeNow(fd uintptr, p []byte) (int, error) {
 func limitUnacknowledged(string, string, syscall.RawConn) error { return nil }
 
 func leastRoundTrip(syscall.RawConn) time.Duration { return 0 }
+
+func widenWindow(syscall.RawConn) {}
