@@ -135,9 +135,13 @@ func (l *lane) ordered(ordered *wire.OrderedBatch, previous wire.Time) {
 		}
 		l.unbatch(f)
 		f.timing.Sealed, f.timing.Certified = b.sealed.Sub(f.arrived), b.certified.Sub(f.arrived)
-		l.flights.saved(f, place, now)
+		if f.expiry < l.newest.Time { // executors skip this entry, so it is no place to be saved in
+			l.flights.askAbout(f)
+		} else {
+			l.flights.saved(f, place, now)
+			waiting = append(waiting, f)
+		}
 		l.flights.dropIfUnwatched(f)
-		waiting = append(waiting, f)
 	}
 	l.flights.pollLater(waiting, 0)
 }

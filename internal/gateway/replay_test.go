@@ -69,6 +69,7 @@ func TestNothingExpiredRunsAfterAnOutage(t *testing.T) {
 	w.isolate(w.Network.Sequencers(), false)
 	w.commits(3*time.Second, lasting)
 	require.Equal(t, gateway.Expired, w.await(3*time.Second, brief).Stage)
+	require.NotContains(t, brief.stages(), gateway.Saved, "its entry came too late to be its place")
 	w.requireTotal(0, 1, 2)
 	w.requireTotal(0, 2, 0)
 }
