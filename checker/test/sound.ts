@@ -82,7 +82,10 @@ function read(want: Read["want"], label = "LABEL_FINAL"): Read {
     { chain: "payments", name: "balance", args: { account: "ann" } },
     { chain: "exchange", name: "positions", args: { account: "ann" } },
   ];
-  const results = [{ balance: 670 }, { balance: 1060, positions: [{ market: 0, size: 2, equity: 200 }] }];
+  const results = [
+    { balance: 670 },
+    { balance: 1060, positions: [{ market: 0, size: 2, equity: 200, healthy: true }] },
+  ];
   const readings = queries.map(({ chain }, i) => ({ chain, slot: 25, root: "b", result: results[i] }));
   return { gateway: 0, start: 24, queries, want, answer: { label, slot: 25, readings } };
 }

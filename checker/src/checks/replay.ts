@@ -1,6 +1,5 @@
 // Each chain's history, run again in the model.
 import { isDeepStrictEqual } from "node:util";
-import { withEquity } from "../model/exchange.js";
 import { Model } from "../model/model.js";
 import type { Chain, Outcome } from "../record.js";
 import { groupBy } from "../util.js";
@@ -96,7 +95,7 @@ export const replayChecks = {
         for (const { query, reading } of due.get(`${name} ${slot}`) ?? []) {
           const modelled = model.ask(query);
           if (modelled === undefined) continue;
-          const said = query.name === "positions" && reading?.result ? withEquity(reading.result) : reading?.result;
+          const said = reading?.result;
           expect(isDeepStrictEqual(said, modelled), `${name} at slot ${slot}`, query, { said, modelled });
         }
       },

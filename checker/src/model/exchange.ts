@@ -1,10 +1,7 @@
-// From "exchange" in docs/applications.md, for mark prices that do not move.
-//
-// The manual does not say how margin is rounded when a position shrinks. So a balance here is the free margin plus the
-// equity of all positions, which no rounding changes, and answers are brought into that form before they are compared.
+// From "exchange" in docs/applications.md. The load stays far from its limits, so they are left out.
 import { range, sum } from "../util.js";
 import { balance, bank } from "./bank.js";
-import { type Application, type Context, Refusal, type State } from "./state.js";
+import { type Application, type Context, Refusal, State } from "./state.js";
 
 export const OPERATOR_BONUS = 1e15;
 const MARKETS = 20;
@@ -22,43 +19,109 @@ interface Order {
   id?: number;
   fill_or_kill?: boolean;
 }
-type Resting = Order & { owner: string };
+type Resting = Order & { owner: string; marginPerLot: number };
 
 const sign = (side: Side) => (side === "buy" ? 1 : -1);
+const markOf = (state: State, market: number) => state.get(`mark ${market}`, firstMark(market));
+const marginPerLot = (state: State, market: number) => Math.ceil(markOf(state, market) / 10);
 const bookKey = (market: number, side: Side) => `book ${market} ${side}`;
 /** Best price first, and then oldest first. */
 const bookOf = (state: State, market: number, side: Side) => state.get<Resting[]>(bookKey(market, side), []);
 
-/** For each lot, a tenth of the mark price and any loss at that price. */
-function margin({ market, side, price }: Order, lots: number): number {
-  const mark = firstMark(market);
-  return lots * (mark / 10 + Math.max(0, sign(side) * (price - mark)));
+/** One account's stake in one market: lots, and cash that is its margin less what it paid for them. */
+class Position {
+  readonly #key: string;
+
+  constructor(
+    private readonly state: State,
+    private readonly account: string,
+    readonly market: number,
+  ) {
+    this.#key = `${account} ${market}`;
+  }
+
+  get size(): number {
+    return this.state.get<number>(`size ${this.#key}`, 0);
+  }
+
+  get equity(): number {
+    return this.state.get<number>(`cash ${this.#key}`, 0) + this.size * markOf(this.state, this.market);
+  }
+
+  get healthy(): boolean {
+    return this.equity >= this.#maintenance;
+  }
+
+  /** Lots are negative for a sale. */
+  trade(lots: number, price: number, margin = 0): void {
+    this.state.add(`size ${this.#key}`, lots);
+    this.state.add(`cash ${this.#key}`, margin - lots * price);
+  }
+
+  /** Pays out what the equity has beyond the opening margin. */
+  release(): void {
+    this.#fund(Math.min(0, this.#opening - this.equity));
+  }
+
+  /** Trades, and then tops the equity up: to the opening margin, or only to 5% if no lot was opened. */
+  take(lots: number, cost: number): void {
+    const onlyCloses = lots * this.size < 0 && Math.abs(lots) <= Math.abs(this.size);
+    this.trade(lots, 0, -cost);
+    this.release();
+    this.#fund(Math.max(0, (onlyCloses ? this.#maintenance : this.#opening) - this.equity));
+  }
+
+  get #opening(): number {
+    return Math.abs(this.size) * marginPerLot(this.state, this.market);
+  }
+
+  get #maintenance(): number {
+    return Math.abs(this.size) * Math.ceil(markOf(this.state, this.market) / 20);
+  }
+
+  #fund(amount: number): void {
+    this.state.take(balance(this.account), amount);
+    this.trade(0, 0, amount);
+  }
 }
 
-function rest(state: State, order: Resting): void {
-  state.take(balance(order.owner), margin(order, order.size));
-  const book = bookOf(state, order.market, order.side);
-  const worse = book.findIndex(({ price }) => sign(order.side) * (order.price - price) > 0);
-  state.set(bookKey(order.market, order.side), book.toSpliced(worse < 0 ? book.length : worse, 0, order));
+function rest(state: State, order: Order, owner: string): void {
+  const { market, side, price, size } = order;
+  const margin = marginPerLot(state, market) + Math.max(0, sign(side) * (price - markOf(state, market)));
+  state.take(balance(owner), margin * size);
+  const book = bookOf(state, market, side);
+  const worse = book.findIndex((other) => sign(side) * (price - other.price) > 0);
+  const resting = { ...order, owner, marginPerLot: margin };
+  state.set(bookKey(market, side), book.toSpliced(worse < 0 ? book.length : worse, 0, resting));
 }
 
-/** Lots are negative for a sale. */
-function fill(state: State, account: string, market: number, lots: number, price: number): void {
-  state.add(`position ${account} ${market}`, lots);
-  state.add(balance(account), lots * (firstMark(market) - price));
+/** Fills a resting order, unless that would leave its owner unhealthy. */
+function fillResting(state: State, maker: Resting, lots: number): boolean {
+  const branch = new State(state);
+  const position = new Position(branch, maker.owner, maker.market);
+  const shrinks = position.size * sign(maker.side) < 0;
+  position.trade(sign(maker.side) * lots, maker.price, maker.marginPerLot * lots);
+  if (!position.healthy) return false;
+  if (shrinks) position.release();
+  branch.merge();
+  return true;
 }
+
+const refund = (state: State, order: Resting) => state.add(balance(order.owner), order.marginPerLot * order.size);
 
 function order({ state, signer }: Context, taker: Order) {
   const { market, side } = taker;
   if (market >= MARKETS) throw new Refusal("no_such_market");
   const other = side === "buy" ? "sell" : "buy";
+  const position = new Position(state, signer, market);
   let [filled, cost] = [0, 0];
   const left = bookOf(state, market, other).flatMap((maker) => {
     const lots = sign(side) * (taker.price - maker.price) < 0 ? 0 : Math.min(maker.size, taker.size - filled);
     if (lots === 0) return [maker];
-    state.add(balance(maker.owner), margin(maker, lots));
-    fill(state, maker.owner, market, sign(other) * lots, maker.price);
-    fill(state, signer, market, sign(side) * lots, maker.price);
+    if (!fillResting(state, maker, lots)) {
+      refund(state, maker);
+      return [];
+    }
     filled += lots;
     cost += lots * maker.price;
     return lots < maker.size ? [{ ...maker, size: maker.size - lots }] : [];
@@ -66,7 +129,8 @@ function order({ state, signer }: Context, taker: Order) {
   state.set(bookKey(market, other), left);
   const resting = taker.size - filled;
   if (resting > 0 && taker.fill_or_kill) throw new Refusal("not_filled");
-  if (resting > 0) rest(state, { ...taker, size: resting, owner: signer });
+  if (filled > 0) position.take(sign(side) * filled, sign(side) * cost);
+  if (resting > 0) rest(state, { ...taker, size: resting }, signer);
   return { filled, cost, resting };
 }
 
@@ -75,8 +139,19 @@ function cancel({ state, signer }: Context, { market, side, price, id }: Order) 
   const found = book.find((order) => order.owner === signer && order.price === price && order.id === id);
   if (!found) return { size: 0, gone: true };
   state.set(bookKey(market, side), book.toSpliced(book.indexOf(found), 1));
-  state.add(balance(signer), margin(found, found.size));
+  refund(state, found);
   return { size: found.size, gone: false };
+}
+
+function liquidate({ state, signer }: Context, { market, account }: { market: number; account: string }) {
+  const [victim, taker] = [new Position(state, account, market), new Position(state, signer, market)];
+  if (victim.healthy) throw new Refusal("healthy");
+  const { size, equity } = victim;
+  const reward = equity < 0 ? equity : Math.ceil(equity / 2);
+  const cost = size * markOf(state, market) - reward;
+  victim.take(-size, -cost);
+  taker.take(size, cost);
+  return { size, reward };
 }
 
 function levelsOf(orders: Resting[], count: number) {
@@ -92,21 +167,9 @@ export function openExchange(state: State, operator: string): void {
   for (const market of range(MARKETS)) {
     for (const side of ["buy", "sell"] as const) {
       const price = firstMark(market) - sign(side) * OPERATOR_SPREAD;
-      rest(state, { market, side, price, size: LARGEST_SIZE, owner: operator });
+      rest(state, { market, side, price, size: LARGEST_SIZE }, operator);
     }
   }
-}
-
-/** Brings an answer to the query positions into the model's form. */
-export function withEquity(answer: unknown): unknown {
-  const { balance, positions } = answer as {
-    balance: number;
-    positions: { market: number; size: number; equity: number }[];
-  };
-  return {
-    worth: balance + sum(positions.map(({ equity }) => equity)),
-    positions: positions.map(({ market, size }) => ({ market, size })),
-  };
 }
 
 export const exchange: Application = {
@@ -114,23 +177,25 @@ export const exchange: Application = {
     ...bank.calls,
     order,
     cancel,
-    set_mark({ state, signer }) {
+    liquidate,
+    set_mark({ state, signer }, { market, price }: { market: number; price: number }) {
       if (signer !== state.get("operator", "")) throw new Refusal("not_oracle");
-      throw new Error("the model's mark prices do not move");
+      state.set(`mark ${market}`, price);
     },
   },
   queries: {
     ...bank.queries,
     book: (state, { market, levels }: { market: number; levels: number }) => ({
-      mark: firstMark(market),
+      mark: markOf(state, market),
       bids: levelsOf(bookOf(state, market, "buy"), levels),
       asks: levelsOf(bookOf(state, market, "sell"), levels),
     }),
     positions: (state, { account }: { account: string }) => ({
-      worth: state.get(balance(account), 0),
+      balance: state.get(balance(account), 0),
       positions: range(MARKETS)
-        .map((market) => ({ market, size: state.get<number>(`position ${account} ${market}`, 0) }))
-        .filter(({ size }) => size !== 0),
+        .map((market) => new Position(state, account, market))
+        .filter(({ size }) => size !== 0)
+        .map(({ market, size, equity, healthy }) => ({ market, size, equity, healthy })),
     }),
   },
 };

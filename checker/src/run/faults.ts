@@ -112,8 +112,7 @@ export class Faults {
         await rm(data, { recursive: true });
         if (action === "wipe") return newest !== "" && !existsSync(data);
         await rename(`${data}.old`, data);
-        // An executor writes only at a checkpoint, so its copy may well be current.
-        return data.includes("executor-") || newest !== (await contents(data));
+        return newest !== (await contents(data));
       });
     }
 
@@ -144,10 +143,11 @@ export class Faults {
       await cp(node.data, `${node.data}.old`, { recursive: true });
       node.signal("SIGCONT");
     }
-    const copied = now();
     await this.network.unready();
     await sleep(this.#random.between(1000, 4000));
-    await eventually(30, () => this.session.lastCommitted > copied);
+    // An executor writes only at a checkpoint. A file may vanish while it is listed, and then we look again.
+    const ahead = async ({ data }: Node) => (await contents(data)) !== (await contents(`${data}.old`));
+    await eventually(120, () => all(nodes, ahead).catch(() => false));
   }
 
   async #fetchSome(): Promise<void> {

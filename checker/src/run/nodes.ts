@@ -171,8 +171,9 @@ export class LocalNetwork {
     const successor = new Node(old.seat, folder, this.onExit);
     this.nodes[this.nodes.indexOf(old)] = successor;
     successor.start();
-    const registry = await this.#run(role === "executor" ? "chain" : "member", "list", "--json", ...network);
-    return { url, listed: registry.includes(must(key.split("@")[0])) };
+    // A gateway that is behind, such as the one just retired, still lists the old key.
+    const list = () => this.#run(role === "executor" ? "chain" : "member", "list", "--json", ...network);
+    return { url, listed: await eventually(60, async () => (await list()).includes(must(key.split("@")[0]))) };
   }
 
   async stop(): Promise<void> {

@@ -146,9 +146,13 @@ async function verifyOne(session: Session): Promise<void> {
   if (!saved) return;
   const { id, place, chain } = saved;
   const library = session.library();
-  const asks = { outcome: () => library.lookup(id, [chain]), data: () => library.fetch(id, place, chain) };
+  const asks = {
+    outcome: () => library.lookup(id, [chain]),
+    data: () => library.fetch(id, place, chain),
+    "state after": () => library.read([{ chain, name: "balance", args: { account: id } }], { verify: true }),
+  };
   for (const [what, ask] of Object.entries(asks)) {
-    const of = `the ${what} of ${id}`;
+    const of = `${what}: ${id}`;
     try {
       await ask();
       session.recorder.add("proof", { of });

@@ -119,7 +119,6 @@ export class Users {
       const placed = stages.filter(({ stage }) => stage !== "expired");
       session.saved.push(...placed.map(({ place }) => ({ id, chain, place })));
       const saved = placed[0];
-      if (saved && random.chance(0.03)) await session.fetch(id, saved.place, "at once", gateway);
       const last = stages.at(-1);
       if (last?.outcomes[0]?.cause === "committed") {
         session.lastCommitted = Math.max(session.lastCommitted, first);
@@ -135,14 +134,20 @@ export class Users {
 
   async #attempt(id: string, bytes: Buffer, gateway: Gateway, method: string, flaw?: string): Promise<Attempt> {
     const attempt: Attempt = { id, gateway: gateway.index, start: now(), flaw, stages: [] };
-    const request = { submission: bytes.toString("base64") };
+    const early = method === "Submit" && this.session.random.chance(0.1);
+    const request = { submission: bytes.toString("base64"), ...(early && { waitFor: "STAGE_SAVED" }) };
     const replies =
       method === "Follow"
         ? gateway.stream<RawProgress>(method, request)
         : [await gateway.call<RawProgress>(method, request)];
     for await (const { body, error } of replies) {
-      if (body) attempt.stages.push(stageOf(body));
-      else attempt.error = error;
+      attempt.error = error;
+      if (!body) continue;
+      const stage = stageOf(body);
+      attempt.stages.push(stage);
+      if (stage.stage === "saved" && this.session.random.chance(0.05)) {
+        this.#start(this.session.fetch(id, stage.place, "at once", gateway));
+      }
     }
     this.session.recorder.add("attempt", attempt);
     return attempt;

@@ -7,6 +7,8 @@ import { BALANCE, CHAINS } from "./plan.js";
 /** More than any account has. */
 const FORTUNE = BALANCE * 1000;
 const MARKETS = [0, 1, 7, 19];
+/** Its mark jumps far enough for liquidations. */
+const WILD_MARKET = 1;
 const TABLES = [0, 1, 2, 9999];
 
 const running = (...apps: App[]) => CHAINS.filter((chain) => apps.includes(chain.app));
@@ -34,7 +36,6 @@ function pay(draft: Draft, from: Leg, to: Leg, amount: number, payee = to.signer
 export class Workload {
   /** These move most of what they have, so their balances are contended and often run out. */
   readonly #whales: string[];
-  /** These move little, so no outcome hangs on the rounding of an exchange's margin. */
   readonly #users: string[];
   readonly #collectors: string[];
   readonly #resting: Leg[] = [];
@@ -123,7 +124,16 @@ export class Workload {
   #trade(): Leg {
     const { random } = this;
     const order = this.#order(false);
-    if (random.chance(0.02)) return { ...order, method: "set_mark", args: { market: 0, price: 900 } };
+    if (random.chance(0.04)) {
+      const market = random.pick(MARKETS);
+      const swing = market === WILD_MARKET ? 160 : 8;
+      const args = { market, price: firstMark(market) + random.between(-swing, swing) };
+      return { ...order, signer: random.chance(0.8) ? must(this.accounts[0]) : order.signer, method: "set_mark", args };
+    }
+    if (random.chance(0.05)) {
+      const args = { market: WILD_MARKET, account: this.#user() };
+      return { ...order, signer: must(this.#users.at(-1)), method: "liquidate", args };
+    }
     if (random.chance(0.02)) return { ...order, args: { ...order.args, market: 20 } };
     const old = this.#resting.length > 10 && random.chance(0.3) ? this.#resting.pop() : undefined;
     if (old) {
