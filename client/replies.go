@@ -12,8 +12,8 @@ import (
 func (l *link) handle(m *pb.StreamResponse) {
 	c := l.c
 	c.mu.Lock()
-	least := l.leastTrip
-	if l.hear(time.Duration(m.GetPong()), c.now()); l.leastTrip != least {
+	least, trips := l.leastTrip, l.trips
+	if l.hear(time.Duration(m.GetPong()), c.now()); l.leastTrip != least || (l.trips != trips && l.trips == farTrips) {
 		c.rehome()
 	}
 	saved, provisional := requestsOf(l, m.GetSaved(), false), requestsOf(l, m.GetProvisional(), false)

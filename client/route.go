@@ -13,8 +13,9 @@ type route struct {
 	chain ChainID // spreads the chains of a lost gateway over the others
 }
 
-// A gateway is far if the round trip to it is over twice that to the nearest, and farBy more.
-const farBy = 20 * time.Millisecond
+// A gateway is far if the round trip to it is over twice that to the nearest, and farBy more. That takes
+// farTrips to tell, since the first includes making the connection, and any may meet a busy machine.
+const farBy, farTrips = 20 * time.Millisecond, 3
 
 // mostShare is the largest share of the traffic that one chain is assumed to have.
 const mostShare = 0.25
@@ -48,7 +49,9 @@ func near(links []*link) []*link {
 			nearest = min(nearest, l.leastTrip)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return l.leastTrip > 2*nearest+farBy })
+	return slices.DeleteFunc(slices.Clone(links), func(l *link) bool {
+		return l.trips >= farTrips && l.leastTrip > 2*nearest+farBy
+	})
 }
 
 // rehome runs with mu held, when a gateway has turned out to be nearer than was known.

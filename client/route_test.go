@@ -10,7 +10,7 @@ import (
 
 func linksAt(trips ...time.Duration) (links []*link) {
 	for i, trip := range trips {
-		links = append(links, &link{index: i, health: health{leastTrip: trip}})
+		links = append(links, &link{index: i, health: health{leastTrip: trip, trips: farTrips}})
 	}
 	return links
 }
@@ -34,6 +34,8 @@ func TestGatewaysOfOtherRegionsAreNotUsual(t *testing.T) {
 	const ms = time.Millisecond
 	links := linksAt(80*ms, ms, 15*ms, 0)
 	require.Equal(t, links[1:], near(links), "one that is not measured yet may be near")
+	links[0].trips = 1
+	require.Equal(t, links, near(links), "one slow start says little")
 	links = linksAt(80*ms, 120*ms)
 	require.Equal(t, links, near(links))
 }

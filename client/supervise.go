@@ -52,6 +52,7 @@ type health struct {
 	isSilent  bool
 	roundTrip time.Duration // smoothed
 	leastTrip time.Duration // zero until measured
+	trips     int           // how often it was
 	hiccup    time.Duration // the longest recent silence that turned out to be nothing
 	pinged    time.Duration
 
@@ -88,7 +89,7 @@ func (h *health) hear(pong, now time.Duration) {
 	}
 	if pong > 0 && pong <= now {
 		sample := min(now-pong, time.Second)
-		h.leastTrip = min(cmp.Or(h.leastTrip, sample), sample)
+		h.leastTrip, h.trips = min(cmp.Or(h.leastTrip, sample), sample), h.trips+1
 		if h.roundTrip == 0 {
 			h.roundTrip = sample
 		} else if !h.isSilent {
