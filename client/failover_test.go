@@ -201,6 +201,10 @@ func requireHeldBack(t *testing.T, code client.Code, heldBack int64) {
 		}
 		require.Eventually(t, func() bool { return gateways[0].received.Load() >= sent }, time.Minute, time.Millisecond)
 	}
+	require.Eventually(t, func() bool {
+		resent := gateways[0].received.Load() - sent
+		return resent >= 0 && sent-int64(len(ends)) <= heldBack+resent
+	}, time.Minute, time.Millisecond, "all others are refused")
 	requireError(t, <-ends, code, true)
 	require.NoError(t, c.Close())
 	var waited int64

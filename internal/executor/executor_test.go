@@ -310,7 +310,9 @@ func TestLocalClockDoesNotDecideWhoIsBehind(t *testing.T) {
 		restarted.Wipe()
 		jumped.Skew, restarted.Skew = max(skew, 0), skew
 		require.NoError(t, restarted.Start())
-		w.Run(4 * time.Second) // an idle replica looks at its clock every three
+		w.Run(2 * time.Second)
+		require.True(t, restarted.Core.Ready())
+		w.Run(2 * time.Second) // an idle replica looks at its clock every three
 		require.True(t, jumped.Core.Ready() && restarted.Core.Ready())
 
 		fetched := w.metric(restarted, "sections_fetched_total")
