@@ -77,6 +77,9 @@ func (b *bucket) get(ctx context.Context, name string, offset int64, length int)
 		return nil, err
 	}
 	defer reply.Body.Close()
+	if offset > 0 && !strings.HasPrefix(aws.ToString(reply.ContentRange), fmt.Sprintf("bytes %d-", offset)) {
+		return nil, errors.New("the server does not honour ranges") // which HTTP allows it
+	}
 	// An answer that breaks off is a failure, and one that says it is short is the file's end.
 	if reply.ContentLength != nil && *reply.ContentLength >= 0 {
 		length = int(min(int64(length), *reply.ContentLength))

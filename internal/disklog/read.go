@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Reader reads a log. The one that a Log embeds fails with ErrArchived where a segment has left the disk.
@@ -145,12 +147,13 @@ func (l Reader) between(first, last Segment) iter.Seq[Segment] {
 // findEnd cuts the torn tail: the first damage that no later record shows to have been durable, and all after it.
 func (l *Log) findEnd(last Segment) error {
 	var suspects []Position
+	var synced uint32
 	l.sealed = false
 	err := l.scan(last.Start(), math.MaxUint32, windowBytes, func(e Entry, h header) bool {
 		for len(suspects) > 0 && suspects[0].offset() < int64(h.synced) {
 			suspects = suspects[1:]
 		}
-		if e.Damage != nil {
+		if synced = max(synced, h.synced); e.Damage != nil {
 			suspects = append(suspects, e.At)
 		} else if h.length == endMark {
 			l.sealed, suspects = true, []Position{e.At}
@@ -162,12 +165,27 @@ func (l *Log) findEnd(last Segment) error {
 	}
 	l.end.Store(uint64(suspects[0])) // a scan ends with the end mark or with damage
 	l.salt = l.segments.salts[last]
-	// A process that was killed leaves records that can be read but are not yet durable.
 	file, err := l.segments.openForWriting(last)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.SyncData(), file.Close())
+	return errors.Join(resync(file, int64(synced), l.End().offset()), file.Close())
+}
+
+// resync makes a tail durable that can be read, but may not be on the disk. A sync is not enough: after one that failed,
+// Linux keeps the pages and counts them as clean. A disk without room for that can still be read.
+func resync(file vfs.File, from, to int64) error {
+	buf := make([]byte, min(max(to-from, 0), windowBytes))
+	for ; from < to; from += int64(len(buf)) {
+		buf = buf[:min(int64(len(buf)), to-from)]
+		if _, err := file.ReadAt(buf, from); err != nil {
+			return err
+		}
+		if _, err := file.WriteAt(buf, from); err != nil && !IsFull(err) {
+			return err
+		}
+	}
+	return file.SyncData()
 }
 
 // scan visits one segment's entries, its end mark too, from a position up to an offset.

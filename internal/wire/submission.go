@@ -141,6 +141,9 @@ func (s *Submission) Check(n *Network) error {
 		if s.Legs[i].Digest() != s.Header.Legs[i].Digest {
 			return fmt.Errorf("%w: leg %d differs from its digest in the header", ErrShape, i)
 		}
+		if err := s.Legs[i].checkSigner(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -153,6 +156,15 @@ func (e *Entry) Check(n *Network, chain ChainID) error {
 	}
 	if i := e.Header.LegOn(chain); i < 0 || e.Leg.Digest() != e.Header.Legs[i].Digest {
 		return fmt.Errorf("%w: the header does not list this leg for this chain", ErrShape)
+	}
+	return e.Leg.checkSigner()
+}
+
+// checkSigner refuses the key of zeros. It has small order, so under ZIP-215 anyone can sign for it, and it is what an
+// application finds in an account that was never set.
+func (l *Leg) checkSigner() error {
+	if l.Signer == (sig.PublicKey{}) {
+		return fmt.Errorf("%w: a leg's signer is all zeros", ErrShape)
 	}
 	return nil
 }

@@ -12,7 +12,9 @@ import (
 
 var network = sim.NewNetwork(sim.FullShape)
 
-func bundle() *wire.Submission {
+func bundle() *wire.Submission { return bundleBy(sig.PublicKey{9}) }
+
+func bundleBy(signer sig.PublicKey) *wire.Submission {
 	s := &wire.Submission{
 		Header: wire.Header{
 			Network: network.ID, Expiry: 1000, Salt: [8]byte{7}, Decider: 2,
@@ -21,13 +23,14 @@ func bundle() *wire.Submission {
 		Legs: []wire.Leg{{Method: "lock", Args: []byte(`{}`)}, {Method: "issue", Memo: []byte("memo")}},
 	}
 	for i := range s.Legs {
+		s.Legs[i].Signer = signer
 		s.Header.Legs = append(s.Header.Legs, wire.LegRef{Chain: wire.ChainID(i + 1), Digest: s.Legs[i].Digest()})
 	}
 	return s
 }
 
 func TestTheIDIsPinned(t *testing.T) {
-	header := bundle().Header
+	header := bundleBy(sig.PublicKey{}).Header
 	header.Network = sig.Hash{1}
 	require.Equal(t, "a730f1a0234e04d4101b4a341bc26516fd893a41c86b2075104f1d82b5dc0910", header.ID().String())
 }
