@@ -1,0 +1,28 @@
+# A second checker, written from the manual
+
+The benchmark's checker and the simulator's share types, and an author's assumptions, with the nodes. So
+[a second one](../checker/README.md) was written from the manual, the API's schema and the TypeScript client's types.
+
+## Choices
+
+- **Plain Connect JSON, not the client library**, whose retries and failover would hide a gateway's wrong answer. The
+  library builds submissions and verifies a sample of proofs, each from one gateway. Its signing took 0.8 ms a leg on a
+  busy machine, so one checker offers hundreds of submissions a second, not thousands. It makes up for that with
+  contention: five accounts that move half of what they have, six cards a chain, four markets.
+- **The order comes from `Watch`.** The manual promises that a chain is a serial run in that order, so the model replays
+  it, and no search for an order is needed. Whatever a client was told is then held against that history.
+- **Rounds, not minutes.** A run of a fixed length could miss a kind of fault, and a promise without a case fails.
+
+## What it found
+
+| finding | what was done |
+|---|---|
+| A submission whose expiry passed between its admission and its slot was told "saved" and then "expired", and never ran: 46 of 7,934 saved in the first run, in which 3% expire within 150 ms | fixed in 9993b02 |
+| The manual did not say enough to compute an exchange's balances | experiments settled it, and the page now has the rules |
+| Straight after a gateway's replacement, `member list` once still showed its old key | the checker asks again. Nothing promises a fresh list |
+
+## Wrong guesses
+
+The first model compared only balance plus equity, with fixed marks. The exact one first topped every taker up to 10%,
+where an order that only closes is topped up to 5%, and rounded a liquidator's half down. It also put `wrong_turn`
+before `no_chips`. Each showed as a violation within one run, and the manual had been silent on each.
