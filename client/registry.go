@@ -32,7 +32,19 @@ const registryPatience = 2 * time.Second
 // The client also does so by itself soon after each change, so this is needed only before naming a chain that is
 // not in the genesis file, right after Open.
 func (c *Client) Refresh(ctx context.Context) (Slot, error) {
-	return call(ctx, c, c.routeTo(0), func(ctx context.Context, l *link) (Slot, error) { return l.refresh(ctx) })
+	slot, err := call(ctx, c, c.routeTo(0), func(ctx context.Context, l *link) (Slot, error) { return l.refresh(ctx) })
+	if CodeOf(err) != CodeUnauthorized {
+		return slot, err
+	}
+	// A gateway that refuses the stream counts as down, but gives its registry without an API key.
+	for _, l := range c.links() {
+		bounded, cancel := context.WithTimeout(ctx, min(callTimeout, c.options.Timeout))
+		slot, failure := l.refresh(bounded)
+		if cancel(); failure == nil {
+			return slot, nil
+		}
+	}
+	return 0, err
 }
 
 func (l *link) refresh(ctx context.Context) (Slot, error) {

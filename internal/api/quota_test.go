@@ -20,6 +20,9 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
@@ -48,6 +51,8 @@ func TestAPIKeys(t *testing.T) {
 	defer c.Close()
 	_, err = c.Submit(t.Context(), transaction(t, "chain-1", 0))
 	require.Equal(t, client.CodeUnauthorized, client.CodeOf(err), "%v", err)
+	_, err = c.Refresh(t.Context())
+	require.NoError(t, err, "the registry needs no key, though the stream has been refused")
 }
 
 func TestACallerOverItsQuotaLeavesOthersAlone(t *testing.T) {
@@ -160,4 +165,9 @@ func TestTLSAndItsRenewal(t *testing.T) {
 
 	renewed := certify(t, settings)
 	require.Eventually(t, func() bool { return f.status(t, client.Options{TLS: renewed}) == nil }, 10*time.Second, 50*time.Millisecond)
+}
+
+func (*fakeCore) Newest(done func(wire.Slot, *refusal.Error)) gateway.Cancel {
+	done(1, nil)
+	return func() {}
 }
