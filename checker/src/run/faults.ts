@@ -67,6 +67,20 @@ export class Faults {
         const nodes = chains.flatMap((chain) => network.role(`executor:${chain}`));
         return this.#outage({ name: "whole chains", action, nodes, expect: "dead chains", chains });
       },
+      () => {
+        // For about the report age, so that the hot chain's unconfirmed work may have to run again.
+        const nodes = random.some(network.role("executor:exchange"), random.between(2, 3));
+        return this.#outage({ name: "stalled exchange", action: "pause", nodes, expect: "nothing" });
+      },
+      async () => {
+        // Any nodes at all, and again before the last ones have recovered.
+        const strike = () => {
+          const nodes = random.some(network.nodes, random.between(5, 35));
+          return this.#outage({ name: "storm", action: halt(), nodes, expect: "nothing" });
+        };
+        for (let i = 0; i < 2; i++) this.session.recorder.add("fault", await strike());
+        return strike();
+      },
       () => this.#replace(),
     ];
     for (const kind of random.some(kinds)) {
@@ -96,7 +110,7 @@ export class Faults {
   async #outage({ name, action, nodes, expect, chains, meanwhile }: Outage): Promise<Fault> {
     const { session } = this;
     const evidence: Fault["evidence"] = {};
-    evidence["they answered before"] = await all(nodes, (node) => node.answers("healthz", 10_000));
+    evidence["they answered before"] = await all(nodes, (node) => eventually(30, () => node.answers("healthz")));
     if (action === "old disk") await this.#copyDisks(nodes);
     const before = session.slot;
 
