@@ -7,8 +7,8 @@ The benchmark's checker and the simulator's share types, and an author's assumpt
 
 - **Plain Connect JSON, not the client library**, whose retries and failover would hide a gateway's wrong answer. The
   library builds submissions and verifies a sample of proofs, each from one gateway. Its signing took 0.8 ms a leg on a
-  busy machine, so one checker offers hundreds of submissions a second, not thousands. It makes up for that with
-  contention: five accounts that move half of what they have, six cards a chain, four markets.
+  busy machine, so Node's own is used instead. One checker still offers only hundreds of submissions a second, and makes
+  up for that with contention: five accounts that move half of what they have, six cards a chain, four markets.
 - **The order comes from `Watch`.** The manual promises that a chain is a serial run in that order, so the model replays
   it, and no search for an order is needed. Whatever a client was told is then held against that history.
 - **Rounds, not minutes.** A run of a fixed length could miss a kind of fault, and a promise without a case fails.

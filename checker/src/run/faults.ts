@@ -1,6 +1,5 @@
 // Faults from a seed, within docs/faults.md. Each one records the evidence that it took hold.
-import { existsSync } from "node:fs";
-import { cp, readdir, rename, rm, stat } from "node:fs/promises";
+import { cpSync, existsSync, readdirSync, renameSync, rmSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Fault, now } from "../record.js";
@@ -20,11 +19,11 @@ interface Outage {
   meanwhile?: () => Promise<unknown>;
 }
 
-/** The names and sizes of a folder's files. */
-async function contents(folder: string): Promise<string> {
-  const names = (await readdir(folder, { recursive: true })).sort();
-  const files = await Promise.all(names.map(async (name) => [name, await stat(join(folder, name))] as const));
-  return files.flatMap(([name, file]) => (file.isFile() ? [`${name} ${file.size}`] : [])).join();
+/** The names and sizes of a folder's files. Like all file work here it blocks: step by step, the load would starve it. */
+function contents(folder: string): string {
+  const names = readdirSync(folder, { recursive: true, encoding: "utf8" }).sort();
+  const files = names.map((name) => [name, statSync(join(folder, name), { throwIfNoEntry: false })] as const);
+  return files.flatMap(([name, file]) => (file?.isFile() ? [`${name} ${file.size}`] : [])).join();
 }
 
 const all = async (nodes: Node[], step: (node: Node) => Promise<boolean> | boolean) =>
@@ -121,12 +120,12 @@ export class Faults {
       evidence["they died of SIGKILL"] = await all(nodes, (node) => node.kill());
     }
     if (action === "wipe" || action === "old disk") {
-      evidence["their disks lost data"] = await all(nodes, async ({ data }) => {
-        const newest = await contents(data);
-        await rm(data, { recursive: true });
+      evidence["their disks lost data"] = await all(nodes, ({ data }) => {
+        const newest = contents(data);
+        rmSync(data, { recursive: true });
         if (action === "wipe") return newest !== "" && !existsSync(data);
-        await rename(`${data}.old`, data);
-        return newest !== (await contents(data));
+        renameSync(`${data}.old`, data);
+        return newest !== contents(data);
       });
     }
 
@@ -154,14 +153,14 @@ export class Faults {
     for (const node of nodes) {
       node.signal("SIGSTOP");
       await sleep(100);
-      await cp(node.data, `${node.data}.old`, { recursive: true });
+      cpSync(node.data, `${node.data}.old`, { recursive: true });
       node.signal("SIGCONT");
     }
     await this.network.unready();
     await sleep(this.#random.between(1000, 4000));
-    // An executor writes only at a checkpoint. A file may vanish while it is listed, and then we look again.
-    const ahead = async ({ data }: Node) => (await contents(data)) !== (await contents(`${data}.old`));
-    await eventually(120, () => all(nodes, ahead).catch(() => false));
+    // An executor writes only at a checkpoint.
+    const ahead = ({ data }: Node) => contents(data) !== contents(`${data}.old`);
+    await eventually(120, () => nodes.every(ahead));
   }
 
   async #fetchSome(): Promise<void> {

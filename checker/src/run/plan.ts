@@ -1,4 +1,5 @@
 // The network that the load and the model are made for.
+import { createPrivateKey, sign } from "node:crypto";
 import { Key } from "@harborline/client";
 import type { App, Chain } from "../record.js";
 import { must, range, sha256 } from "../util.js";
@@ -15,8 +16,16 @@ export const CHAINS: Chain[] = [...apps, ...apps].map((app, i) => ({
   contended: i === apps.indexOf("exchange"),
 }));
 
+const PKCS8_ED25519 = Buffer.from("302e020100300506032b657004220420", "hex");
+
+/** Node's Ed25519 gives the same signatures as the client's portable one, in a fraction of the time. */
+function quickKey(secret: Buffer): Key {
+  const native = createPrivateKey({ key: Buffer.concat([PKCS8_ED25519, secret]), format: "der", type: "pkcs8" });
+  return Object.assign(Key.fromSeed(secret), { sign: (id: string) => sign(null, Buffer.from(id, "hex"), native) });
+}
+
 /** The genesis accounts. The first is the exchanges' operator. */
-export const keysOf = (seed: string): Key[] => range(64).map((i) => Key.fromSeed(sha256(`${seed}/account/${i}`)));
+export const keysOf = (seed: string): Key[] => range(64).map((i) => quickKey(sha256(`${seed}/account/${i}`)));
 
 /** Deals each role's nodes out over the hosts. */
 export function topology(seed: string, hosts: string[], firstPort: number, admin?: string): string {
