@@ -56,6 +56,7 @@ func run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 		return err
 	}
 	h.Govern(role.busyShare)
+	host.PreferShortTurns(role.turn)
 	ctx, stop := context.WithCancel(ctx)
 	watch, retired := &seatWatch{folder: folder, host: h, log: log, learnt: role.learnt}, make(chan error, 1)
 	go func() {

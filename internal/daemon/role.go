@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"fmt"
+	"time"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps"
@@ -20,6 +21,9 @@ import (
 type role struct {
 	start     node.Start
 	busyShare float64
+	// turn, unless zero, is about as long as the node works at a time. On a shared machine it then gets ahead of
+	// the executors, which all wake at once.
+	turn time.Duration
 	// learnt, if set, tells the core that its network was taught from outside.
 	learnt func()
 	// api, if set, makes the server for clients once start has run.
@@ -29,9 +33,9 @@ type role struct {
 func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 	switch folder.Self.Role {
 	case wire.RoleSequencer:
-		return role{start: sequencer.Start, busyShare: host.Serial}, nil
+		return role{start: sequencer.Start, busyShare: host.Serial, turn: 100 * time.Microsecond}, nil
 	case wire.RoleStorage:
-		return role{start: storage.Start, busyShare: host.Serial}, nil
+		return role{start: storage.Start, busyShare: host.Serial, turn: 300 * time.Microsecond}, nil
 	case wire.RoleGateway:
 		return gatewayRole(), nil
 	default:
@@ -51,7 +55,7 @@ func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 func gatewayRole() role {
 	var core *gateway.Gateway
 	return role{
-		busyShare: host.Parallel,
+		busyShare: host.Parallel, turn: 500 * time.Microsecond,
 		start: func(cfg node.Config) (_ node.Core, err error) {
 			core, err = gateway.New(cfg)
 			return core, err
