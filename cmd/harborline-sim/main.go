@@ -25,7 +25,7 @@ func main() {
 	root := &cobra.Command{
 		Use: "harborline-sim", Short: "Simulate Harborline under faults, and check its promises", SilenceUsage: true,
 	}
-	root.AddCommand(runCommand(), sweepCommand(), plantCommand())
+	root.AddCommand(runCommand(), sweepCommand(), plantCommand(), buildFastCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {

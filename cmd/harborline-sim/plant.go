@@ -51,6 +51,16 @@ func plantCommand() *cobra.Command {
 	return cmd
 }
 
+func buildFastCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "build-fast PROGRAM", Short: "Build a faster simulator, with hashes in place of signatures",
+		Long: "Build a faster simulator, with hashes in place of signatures.\n" +
+			"Run it in the root of the source. Its keys differ, so replay its seeds with it.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return plant.BuildFast(cmd.Context(), ".", args[0]) },
+	}
+}
+
 func chooseBugs(names []string) ([]plant.Bug, error) {
 	bugs, err := plant.Bugs()
 	if err != nil || len(names) == 0 {

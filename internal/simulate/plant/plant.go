@@ -7,7 +7,6 @@ import (
 	"context"
 	_ "embed" // for the bugs
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -36,13 +35,6 @@ bundle_share = 0.3
 failing_share = 0.2
 `
 
-// Edit replaces one piece of text in one file.
-type Edit struct {
-	File string `toml:"file"`
-	Old  string `toml:"old"`
-	New  string `toml:"new"`
-}
-
 // Bug is an edit that breaks a promise.
 type Bug struct {
 	Name string `toml:"name"`
@@ -62,18 +54,6 @@ func Bugs() ([]Bug, error) {
 	}
 	err := tomlfile.Decode("bugs.toml", bugsFile, &file)
 	return file.Bugs, err
-}
-
-// Apply returns the edited file. root is the module's folder.
-func (e *Edit) Apply(root string) ([]byte, error) {
-	source, err := os.ReadFile(filepath.Join(root, e.File))
-	if err != nil {
-		return nil, fmt.Errorf("this must run in the root of Harborline's source: %w", err)
-	}
-	if count := strings.Count(string(source), e.Old); count != 1 {
-		return nil, fmt.Errorf("%s has %q %d times, and not once: update plant/bugs.toml", e.File, e.Old, count)
-	}
-	return []byte(strings.Replace(string(source), e.Old, e.New, 1)), nil
 }
 
 // Simulate returns what the simulator says of the bug, or an error if it misses it. dir takes the build.
@@ -115,32 +95,11 @@ func (b *Bug) Bench(ctx context.Context, root, dir string) (string, error) {
 	return "", fmt.Errorf("the run broke none of %v", b.Checks)
 }
 
-// writeOverlay writes the edited files, and the Go tool's list of them.
-func writeOverlay(root, overlay string, edits []Edit) error {
-	replace := map[string]string{}
-	for i, e := range edits {
-		source, err := e.Apply(root)
-		if err != nil {
-			return err
-		}
-		replace[e.File] = fmt.Sprintf("%s.%d.go", overlay, i)
-		if err := os.WriteFile(replace[e.File], source, 0o600); err != nil {
-			return err
-		}
-	}
-	list, err := json.Marshal(map[string]any{"Replace": replace})
-	return errors.Join(err, os.WriteFile(overlay, list, 0o600))
-}
-
 // run builds a command with some edits, and returns its output. The command may fail, if it prints something.
 func run(ctx context.Context, root, dir string, edits []Edit, command string, args ...string) ([]byte, error) {
-	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, command)
-	if err := writeOverlay(root, overlay, edits); err != nil {
+	program := filepath.Join(dir, command)
+	if err := build(ctx, root, edits, command, program); err != nil {
 		return nil, err
-	}
-	build := exec.CommandContext(ctx, "go", "build", "-C", root, "-overlay", overlay, "-o", program, "./cmd/"+command)
-	if out, err := build.CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("building %s: %w\n%s", command, err, out)
 	}
 	var complaints strings.Builder
 	run := exec.CommandContext(ctx, program, args...)

@@ -14,10 +14,16 @@ func TestEveryBugStillFitsItsFile(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, bugs)
 	for _, bug := range bugs {
-		for _, edit := range append(bug.Lies, bug.Edit) {
-			_, err := edit.Apply("../../..")
-			require.NoError(t, err, bug.Name)
-		}
+		_, err := plant.Apply("../../..", append(bug.Lies, bug.Edit))
+		require.NoError(t, err, bug.Name)
 		require.NotEqual(t, bug.Workload == "", bug.WhyNoWorkload == "", bug.Name)
 	}
+}
+
+func TestTheFastEditsStillFitTheirFiles(t *testing.T) {
+	edits, err := plant.FastEdits()
+	require.NoError(t, err)
+	files, err := plant.Apply("../../..", edits)
+	require.NoError(t, err)
+	require.Contains(t, files["internal/sig/key.go"], "stamp(p, digest) == signature")
 }
