@@ -115,7 +115,9 @@ export class Faults {
 
     if (action === "pause") {
       evidence["they were stopped"] = await all(nodes, (node) => node.signal("SIGSTOP"));
-      evidence["they fell silent"] = await all(nodes, async (node) => !(await node.answers("healthz")));
+      // A signal takes a moment to stop every thread. The fault counts from when it has.
+      const silent = (node: Node) => eventually(10, async () => !(await node.answers("healthz")));
+      evidence["they fell silent"] = await all(nodes, silent);
     } else {
       evidence["they died of SIGKILL"] = await all(nodes, (node) => node.kill());
     }
