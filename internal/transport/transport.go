@@ -27,9 +27,6 @@ import (
 
 const lengthBytes = 4
 
-// maxInlineWrites is more than a sequencer has followers in a network of 40 chains.
-const maxInlineWrites = 32
-
 // Config describes one node's end of the links.
 type Config struct {
 	Network  *wire.Network
@@ -159,14 +156,7 @@ func (t *Transport) TakePending() Pending {
 }
 
 // Flush writes to the sockets without waiting for any. Writing on the caller's goroutine saves waking another.
-//
-// A sequencer's caller is mostly the reader of a peer's link, whose next vote would wait behind a slot's slices for
-// hundreds of followers. So it leaves the writes past maxInlineWrites to other goroutines.
 func (p Pending) Flush() {
-	for len(p) > maxInlineWrites && p[0].transport.Self.Role == wire.RoleSequencer {
-		go p[len(p)-maxInlineWrites:].Flush()
-		p = p[:len(p)-maxInlineWrites]
-	}
 	for _, l := range p {
 		l.flush()
 	}
