@@ -70,3 +70,5 @@ require (
 )
 
 godebug multipathtcp=0
+
+ignore node_modules

@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},
 	{"proto", "internal/api", "internal/explorer", "client", "internal/transport", "internal/host", "internal/archive", "internal/audit", "internal/sim"},
 	{"internal/layout", "internal/daemon", "internal/localnet", "internal/scaffold", "executor"},
-	{"internal/bench", "internal/simulate", "internal/cli", "internal/tutorial", "cmd", "examples"},
+	{"internal/bench", "internal/simulate", "internal/cli", "internal/tutorial", "internal/fixture", "cmd", "examples"},
 }
 
 // cores are the packages that a seeded simulation runs.
