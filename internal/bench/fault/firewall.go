@@ -99,6 +99,10 @@ func (f *firewall) sweep() error {
 		}
 		hosts = append(hosts, host)
 	}
+	// This process goes alone. While it filters a child's socket it has a copy, which would get its own rule.
+	if err := filterSockets(os.Getpid(), rule{from: hosts}); err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(4)
 	filter := func(pid int, r rule) {
@@ -109,7 +113,6 @@ func (f *firewall) sweep() error {
 	for node := range f.isolated {
 		filter(node.PID(), rule{everything: true})
 	}
-	filter(os.Getpid(), rule{from: hosts})
 	for _, node := range f.nodes {
 		if f.isolated[node] == 0 {
 			filter(node.PID(), rule{from: hosts})
