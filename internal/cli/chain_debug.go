@@ -19,8 +19,11 @@ const loopCheckEvery, loopPatience = 3 * time.Second, 2 * time.Second
 // maxDebugBytes bounds what is read of a log or a dump of stacks at once.
 const maxDebugBytes = 4 << 20
 
-// callFrame is the frame under an application's own, in a stack.
-const callFrame = "harborline.example/harborline/app.(*invocation["
+const (
+	appFrame = "harborline.example/harborline/app."
+	// callFrame is the frame under an application's own, in a stack.
+	callFrame = appFrame + "(*invocation["
+)
 
 var loggedPanic = regexp.MustCompile(`slot=(\d+) panic=(".*")`)
 
@@ -31,12 +34,12 @@ type debugger struct {
 	logged    map[string]int64 // how much of each log has been seen
 	lastPanic uint64           // its slot
 	checked   time.Time
-	looping   bool // and the author has been told
-	overdue   bool // an executor has given up on a query since the last search
+	loops     map[string]bool // the handlers that the author has been told of since the chain last answered
+	overdue   bool            // an executor has given up on a query since the last search
 }
 
 func newDebugger(in *Invocation, chain string) *debugger {
-	return &debugger{in: in, chain: chain, logged: map[string]int64{}, checked: time.Now()}
+	return &debugger{in: in, chain: chain, logged: map[string]int64{}, loops: map[string]bool{}, checked: time.Now()}
 }
 
 func (d *debugger) look(nodes []*localnet.Node) {
@@ -78,15 +81,15 @@ func (d *debugger) showLoop(nodes []*localnet.Node) {
 	ctx, cancel := context.WithTimeout(d.in.ctx, loopPatience)
 	defer cancel()
 	if _, err := d.in.client.Describe(ctx, d.chain); err == nil {
-		if d.looping = false; !d.overdue {
+		if clear(d.loops); !d.overdue {
 			return
 		}
 	}
 	d.overdue = false
 	for _, node := range nodes {
 		for stack := range strings.SplitSeq(d.stacks(node), "\n\n") {
-			if !d.looping && strings.Contains(stack, callFrame) {
-				d.looping = true
+			if handler := handlerOf(stack); handler != "" && !d.loops[handler] {
+				d.loops[handler] = true
 				d.in.note("A call or query of %s has not returned, and is still running here:\n%s\n"+
 					"If that never returns, fix it and run this command again.", d.chain, ownFrames(stack, 1))
 			}
@@ -116,4 +119,18 @@ func ownFrames(stack string, heading int) string {
 	own, _, _ := strings.Cut(stack, callFrame)
 	lines := strings.Split(strings.TrimSpace(own), "\n")
 	return "  " + strings.Join(lines[min(heading, len(lines)):], "\n  ")
+}
+
+// handlerOf names the function of the call or query that a stack is in, if it is in one.
+func handlerOf(stack string) (handler string) {
+	own, _, found := strings.Cut(stack, callFrame)
+	if !found {
+		return ""
+	}
+	for line := range strings.Lines(own) {
+		if args := strings.LastIndex(line, "("); args > 0 && line[0] != '\t' && !strings.HasPrefix(line, appFrame) {
+			handler = line[:args]
+		}
+	}
+	return handler
 }
