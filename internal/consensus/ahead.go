@@ -38,6 +38,7 @@ func (e *Engine) measure() {
 	if now := e.cfg.Now(); now.Sub(e.measuredAt).Abs() >= measureEvery {
 		if reach := e.cfg.Reach(e.committee); reach > 0 {
 			e.measuredAt, e.leaders.reach = now, reach
+			e.leaders.terms = time.Duration(e.committee.Size()) * time.Duration(e.depth()) * reach
 			e.metrics.reach.Set(reach.Seconds())
 		}
 	}
@@ -93,6 +94,9 @@ func (e *Engine) succession(view wire.View) wire.Succession {
 
 // noteNullified keeps the newest f+2 nullified views. A dead holder and the dead leaders after it cost f+1.
 func (e *Engine) noteNullified(view wire.View) {
+	if !e.wary() {
+		e.spentUntil = max(e.spentUntil, view+e.depth())
+	}
 	at, _ := slices.BinarySearch(e.nullified, view)
 	e.nullified = slices.Insert(e.nullified, at, view)
 	e.nullified = e.nullified[max(len(e.nullified)-e.committee.Faults()-2, 0):]

@@ -73,6 +73,7 @@ type Engine struct {
 	leaders    leaders
 	measuredAt time.Time   // the distance between the sequencers
 	nullified  []wire.View // the newest few, ascending
+	spentUntil wire.View   // the last in which votes may have been cast ahead of a nullified view
 	join       joining
 	nonces     []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
 	fetch      fetching

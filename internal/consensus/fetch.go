@@ -72,6 +72,12 @@ func (e *Engine) fetchMissing(now time.Time) {
 		e.host.Fetch(peer)
 	}
 	r := e.round(e.view)
+	// Whoever votes to finalize holds the notarization, which may never form here if liars have kept their votes from us.
+	if p := &r.polls[wire.Finalize]; len(p.votes) > r.prompts && e.reached(now, p.grew.Add(pause/4)) {
+		for ; r.prompts < len(p.votes); r.prompts++ {
+			e.askViews(e.view, e.committee.Nodes[p.votes[r.prompts].Endorsement.Index])
+		}
+	}
 	if stuck := !e.join.signing || !e.votesIn(e.view) || r.concluded(); stuck && e.reached(now, f.resentAt.Add(pause)) {
 		f.resentAt, e.again = now, true
 		for i := range r.polls {

@@ -31,6 +31,7 @@ type leaders struct {
 	median   time.Duration
 	voting   time.Duration // from the proposal to the notarization in the last view, which the median is slow to show
 	reach    time.Duration // the round trip to a quorum
+	terms    time.Duration // how long terms take to come round without votes ahead; zero if there are none
 	timeouts int           // since the last finalization
 	backoff  int           // doublings of the timeout
 }
@@ -71,7 +72,9 @@ func (l *leaders) finalized() { l.timeouts, l.backoff = 0, max(l.backoff-1, 0) }
 
 // timedOut penalizes a leader. More timeouts in a row than there can be faulty leaders show the timeout to be short.
 func (l *leaders) timedOut(member uint8, now time.Time) {
-	l.members[member].penalize(now)
+	m := &l.members[member]
+	m.penalty = max(m.penalty, l.terms) // a shorter one would be over before its next term
+	m.penalize(now)
 	if l.timeouts++; l.timeouts > l.faults && l.timeout() < maxTimeout {
 		l.backoff++
 	}

@@ -141,7 +141,10 @@ func (e *Engine) watch(r *round, now time.Time) {
 		return
 	}
 	if r.blamed {
-		e.leaders.timedOut(r.leader, now)
+		// A view in which votes may be spent fails under any leader and any timeout.
+		if e.view > e.spentUntil {
+			e.leaders.timedOut(r.leader, now)
+		}
 		e.stopAbstaining()
 	}
 	e.metrics.nullified.WithLabelValues(reason).Inc()

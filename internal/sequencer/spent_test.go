@@ -1,0 +1,89 @@
+package sequencer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func fourInTwoRegions(t *testing.T) *cluster {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.gateway.sending = true
+	c.spreadOut()
+	return c
+}
+
+// A liar's block reaches one member, who spends its votes of the next views on the descendants. The liar casts no
+// vote, so that those views lack a quorum whoever leads them.
+func TestViewsLostToVotesAheadDoNotStretchTheTimeout(t *testing.T) {
+	c := fourInTwoRegions(t)
+	holder, dupe := c.sequencers[0], c.sequencers[2]
+	c.liars[holder.ID] = true
+	var first, latest wire.View
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		p, proposes := m.(*wire.Proposal)
+		if proposes && first == 0 {
+			if view := p.Block.Header.View; from != holder {
+				latest = view
+			} else if view == latest+1 {
+				first = view
+			}
+		}
+		if first != 0 && c.liars[from.ID] && (!proposes || to != dupe) {
+			return nil
+		}
+		return m
+	}
+	c.await(5*time.Second, "the liar's term", func() bool { return first != 0 })
+	c.awaitProgress(5 * time.Second)
+}
+
+// Two liars give their votes to one member only. It sees each block notarized before the proposal reaches it, and so
+// never votes for it, which leaves the other four without a quorum.
+func TestANotarizationThatOneMemberSawIsFetchedBeforeTheTimeout(t *testing.T) {
+	c := loaded(t)
+	favoured := c.sequencers[2]
+	c.liars[c.sequencers[0].ID], c.liars[c.sequencers[1].ID] = true, true
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, votes := m.(*wire.Vote); votes && c.liars[from.ID] && !c.liars[to.ID] && to != favoured {
+			return nil
+		}
+		if _, proposes := m.(*wire.Proposal); proposes && to == favoured {
+			c.After(10*ms, func() { to.Deliver(from.ID, m) })
+			return nil
+		}
+		return m
+	}
+	c.Run(time.Second)
+	before := c.timeouts()
+	slots := c.slotsIn(2 * time.Second)
+	require.Equal(t, before, c.timeouts())
+	require.Greater(t, slots, 50)
+}
+
+// A holder whose blocks reach too few costs a timeout, a term of lost votes and a spell without votes ahead.
+func TestAHolderThatSpoilsItsTermDoesNotGetTheNext(t *testing.T) {
+	c := fourInTwoRegions(t)
+	liar := c.sequencers[0]
+	c.liars[liar.ID] = true
+	spoiled := map[wire.View]bool{}
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if p, proposes := m.(*wire.Proposal); proposes && from == liar && to.ID.Index > 1 {
+			if term := p.Block.Header.View / 10; term%4 == 0 { // its own, and no view that falls to it in turn
+				spoiled[term] = true
+			}
+			return nil
+		}
+		return m
+	}
+	c.Run(12 * time.Second)
+	require.NotEmpty(t, spoiled)
+	for term := range spoiled {
+		require.False(t, spoiled[term+4], "it led the terms %v", spoiled)
+	}
+}
