@@ -2,7 +2,8 @@ package api
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/harborline/internal/metric"
 )
 
 type metrics struct {
@@ -11,17 +12,12 @@ type metrics struct {
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
-	factory := promauto.With(registry)
-	gauge := func(name, help string) prometheus.Gauge {
-		return factory.NewGauge(prometheus.GaugeOpts{Name: "harborline_api_" + name, Help: help})
-	}
+	family := metric.Of(registry, "api")
 	return &metrics{
-		calls:       gauge("calls", "Calls in progress."),
-		streams:     gauge("streams", "Open bidirectional streams."),
-		openTags:    gauge("open_tags", "Unanswered submissions and reads on all streams."),
-		queuedBytes: gauge("queued_bytes", "Replies that wait for their streams' readers."),
-		limited: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "harborline_api_limited_total", Help: "Requests refused and streams ended, by the limit that they met.",
-		}, []string{"limit"}),
+		calls:       family.Gauge("calls", "Calls in progress."),
+		streams:     family.Gauge("streams", "Open bidirectional streams."),
+		openTags:    family.Gauge("open_tags", "Unanswered submissions and reads on all streams."),
+		queuedBytes: family.Gauge("queued_bytes", "Replies that wait for their streams' readers."),
+		limited:     family.CounterBy("limit", "limited", "Requests refused and streams ended, by the limit that they met."),
 	}
 }

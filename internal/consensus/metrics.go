@@ -2,7 +2,8 @@ package consensus
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/harborline/internal/metric"
 )
 
 type metrics struct {
@@ -12,26 +13,17 @@ type metrics struct {
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
-	const prefix = "harborline_sequencer_"
-	with := promauto.With(registry)
-	gauge := func(name, help string) prometheus.Gauge {
-		return with.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
-	}
-	counter := func(name, help string) prometheus.Counter {
-		return with.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
-	}
+	family := metric.Of(registry, "sequencer")
 	return &metrics{
-		view:      gauge("view", "The current view."),
-		epoch:     gauge("epoch", "How often a sequencer's key has changed, up to the last slot."),
-		leader:    gauge("leader", "The index of the current view's leader."),
-		timeout:   gauge("timeout_seconds", "How long a leader is waited for."),
-		reach:     gauge("round_trip_seconds", "The least round trip to a quorum of the sequencers."),
-		interval:  gauge("slot_interval_seconds", "The time between slots under load. It grows while votes are slow."),
-		signing:   gauge("signing", "1 once the node has joined and votes."),
-		fetches:   counter("view_fetches_total", "Requests for missed decisions and blocks."),
-		fallbacks: counter("fallback_joins_total", "Starts at which too few were signing to confirm the nonce."),
-		nullified: with.NewCounterVec(prometheus.CounterOpts{
-			Name: prefix + "nullify_votes_total", Help: "Votes to nullify a view.",
-		}, []string{"reason"}),
+		view:      family.Gauge("view", "The current view."),
+		epoch:     family.Gauge("epoch", "How often a sequencer's key has changed, up to the last slot."),
+		leader:    family.Gauge("leader", "The index of the current view's leader."),
+		timeout:   family.Gauge("timeout_seconds", "How long a leader is waited for."),
+		reach:     family.Gauge("round_trip_seconds", "The least round trip to a quorum of the sequencers."),
+		interval:  family.Gauge("slot_interval_seconds", "The time between slots under load. It grows while votes are slow."),
+		signing:   family.Gauge("signing", "1 once the node has joined and votes."),
+		fetches:   family.Counter("view_fetches", "Requests for missed decisions and blocks."),
+		fallbacks: family.Counter("fallback_joins", "Starts at which too few were signing to confirm the nonce."),
+		nullified: family.CounterBy("reason", "nullify_votes", "Votes to nullify a view."),
 	}
 }

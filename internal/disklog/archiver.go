@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 )
 
@@ -60,11 +60,11 @@ func NewArchiver(cfg node.Config, log *Log, room *Room, owner Owner) *Archiver {
 	if log.segments.archive == nil {
 		return a
 	}
-	a.moved = counter(cfg.Metrics, "moved_segments", "Segments that were copied, verified and deleted from the disk.")
-	a.movedBytes = counter(cfg.Metrics, "moved_bytes", "Bytes of those segments.")
-	a.damaged = counter(cfg.Metrics, "damaged_segments", "Times that an archived segment was found damaged or missing.")
-	a.backlog = promauto.With(cfg.Metrics).NewGauge(prometheus.GaugeOpts{
-		Name: metricPrefix + "backlog_bytes", Help: "At most so much is due for the archive and still on the disk."})
+	family := metric.Of(cfg.Metrics, "archive")
+	a.moved = family.Counter("moved_segments", "Segments that were copied, verified and deleted from the disk.")
+	a.movedBytes = family.Counter("moved_bytes", "Bytes of those segments.")
+	a.damaged = family.Counter("damaged_segments", "Times that an archived segment was found damaged or missing.")
+	a.backlog = family.Gauge("backlog_bytes", "At most so much is due for the archive and still on the disk.")
 	// Starting anywhere, a node that often restarts still comes to every segment.
 	a.patrolled = Segment(cfg.Rand().Uint32N(log.segments.catalog.last.Load() + 1))
 	node.Every(cfg, moveEvery, a.startMoves)
@@ -147,12 +147,6 @@ func (a *Archiver) report(segment Segment, damage []Stretch) {
 	}
 }
 
-const metricPrefix = "harborline_archive_"
-
-func counter(registry prometheus.Registerer, name, help string) prometheus.Counter {
-	return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help})
-}
-
 // metered counts what is read from an archive.
 type metered struct {
 	node.Archive
@@ -161,10 +155,9 @@ type metered struct {
 }
 
 func meter(archive node.Archive, registry prometheus.Registerer) *metered {
-	m := &metered{archive, counter(registry, "read_bytes", "Bytes read from the archive, also to verify it."),
-		promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
-			Name: metricPrefix + "failures_total", Help: "Moves to the archive, and reads from it, that failed.",
-		}, []string{"op"})}
+	family := metric.Of(registry, "archive")
+	m := &metered{archive, family.Counter("read_bytes", "Bytes read from the archive, also to verify it."),
+		family.CounterBy("op", "failures", "Moves to the archive, and reads from it, that failed.")}
 	m.failures.WithLabelValues("move")
 	m.failures.WithLabelValues("read")
 	return m

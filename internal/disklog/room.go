@@ -5,8 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 )
 
@@ -29,8 +29,8 @@ type Room struct {
 // WatchRoom starts watching. The disk counts as full while it has less than reserve bytes free, which are left
 // for the writes that cannot be refused.
 func WatchRoom(cfg node.Config, reserve uint64) *Room {
-	r := &Room{cfg: cfg, reserve: reserve, lowGauge: promauto.With(cfg.Metrics).NewGauge(prometheus.GaugeOpts{
-		Name: "harborline_disk_low", Help: "1 while the disk is running out of room."})}
+	low := metric.Of(cfg.Metrics, "disk").Gauge("low", "1 while the disk is running out of room.")
+	r := &Room{cfg: cfg, reserve: reserve, lowGauge: low}
 	r.note(cfg.FS.GetDiskUsage(cfg.Dir))
 	return r
 }

@@ -25,7 +25,7 @@ type logClock struct {
 	started time.Time
 
 	probedAt time.Time
-	answered memberSet
+	answered wire.MemberSet
 	least    time.Duration // among the probe's answers
 }
 
@@ -62,7 +62,7 @@ func (e *executor) noteTime(t wire.Time) {
 func (e *executor) probe() {
 	c := &e.clock
 	if e.Now().Sub(c.probedAt).Abs() >= probeEvery {
-		c.probedAt, c.answered, c.least = e.Now(), memberSet{}, e.Now().Sub(e.follower.Time().Std())
+		c.probedAt, c.answered, c.least = e.Now(), wire.MemberSet{}, e.Now().Sub(e.follower.Time().Std())
 		ask := &wire.AskSlice{Topic: e.Self.Chain, Changes: wire.NoAmendments}
 		e.Send(ask, e.Network.Sequencers().Nodes...)
 	}
@@ -70,7 +70,7 @@ func (e *executor) probe() {
 
 func (e *executor) hearNewest(from wire.NodeID, p *wire.ProvenSlice) {
 	c, sequencers := &e.clock, e.Network.Sequencers()
-	if from.Role != wire.RoleSequencer || c.answered.has(from.Index) {
+	if from.Role != wire.RoleSequencer || c.answered.Has(from.Index) {
 		return
 	}
 	// A slot that is hardly newer than the newest so far is not worth checking, since it is not used.
@@ -80,7 +80,7 @@ func (e *executor) hearNewest(from wire.NodeID, p *wire.ProvenSlice) {
 		}
 		e.noteTime(p.Header.Time)
 	}
-	if c.answered.add(from.Index); c.answered.count() > sequencers.Size()-sequencers.Quorum {
+	if c.answered.Add(from.Index); c.answered.Count() > sequencers.Size()-sequencers.Quorum {
 		c.offset, c.known = c.least, true
 		e.advance()
 	}

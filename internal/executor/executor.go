@@ -79,7 +79,7 @@ func Start(
 	}
 	e.peers.byIndex = make([]peer, e.committee().Size())
 	e.reads.overdue = map[string]int{}
-	e.lookups.watchers = map[wire.ID]memberSet{}
+	e.lookups.watchers = map[wire.ID]wire.MemberSet{}
 	e.inbox = newInbox(cfg, application, retrieval.NewFetcher(cfg), e.metrics, e.advance)
 	var loaded *replica
 	var saved *checkpoint.Series

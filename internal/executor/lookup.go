@@ -19,7 +19,7 @@ const (
 // lookups answer questions about the past, in one Work at a time.
 type lookups struct {
 	// watchers are owed the outcome of an open id. Resolve bounds how many ids are open.
-	watchers map[wire.ID]memberSet
+	watchers map[wire.ID]wire.MemberSet
 	waiting  []*lookup
 	ids      int // in lookups that have not ended
 	working  bool
@@ -46,7 +46,7 @@ func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
 		used := w.Expiry != 0 && e.chain.Remembers(w.ID, w.Expiry)
 		if place, ok := e.chain.Open(w.ID); ok {
 			watchers := e.lookups.watchers[w.ID]
-			watchers.add(gateway)
+			watchers.Add(gateway)
 			e.lookups.watchers[w.ID] = watchers
 			known = append(known, wire.Standing{ID: w.ID, State: wire.IDOpen, Place: place})
 		} else if !used && w.Expiry != 0 && l.time <= w.Expiry { // most questions to a replica that lags
@@ -71,11 +71,11 @@ func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
 }
 
 func (e *executor) answerCopies(copies []resolve.Copy) {
-	var gateways memberSet
+	var gateways wire.MemberSet
 	for _, c := range copies {
-		gateways.add(c.Gateway)
+		gateways.Add(c.Gateway)
 	}
-	for gateway := range gateways.all() {
+	for gateway := range gateways.All() {
 		var ids []wire.Wanted
 		for _, c := range copies {
 			if c.Gateway == gateway {
@@ -87,10 +87,10 @@ func (e *executor) answerCopies(copies []resolve.Copy) {
 }
 
 // takeWatchers returns the gateways that are owed one of a slot's outcomes.
-func (e *executor) takeWatchers(out *resolve.Output) (owed memberSet) {
+func (e *executor) takeWatchers(out *resolve.Output) (owed wire.MemberSet) {
 	for i := 0; i < len(out.Outcomes) && len(e.lookups.watchers) > 0; i++ {
-		for gateway := range e.lookups.watchers[out.Outcomes[i].ID].all() {
-			owed.add(gateway)
+		for gateway := range e.lookups.watchers[out.Outcomes[i].ID].All() {
+			owed.Add(gateway)
 		}
 		delete(e.lookups.watchers, out.Outcomes[i].ID)
 	}

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/resolve"
 )
 
@@ -25,51 +25,43 @@ type metrics struct {
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
-	const prefix = "harborline_executor_"
-	factory := promauto.With(registerer)
-	gauge := func(name, help string) prometheus.Gauge {
-		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
-	}
-	options := func(name, help string) prometheus.CounterOpts {
-		return prometheus.CounterOpts{Name: prefix + name + "_total", Help: help}
-	}
-	counter := func(name, help string) prometheus.Counter { return factory.NewCounter(options(name, help)) }
+	family := metric.Of(registerer, "executor")
 	return &metrics{
-		slot:             gauge("slot", "The newest slot that has run."),
-		savedSlot:        gauge("saved_slot", "The slot of the newest checkpoint written since the start."),
-		queuedSlots:      gauge("queued_slots", "Delivered slots that wait to run."),
-		hintBytes:        gauge("hint_bytes", "Pushed sections that wait for their slot."),
-		waitingReads:     gauge("waiting_reads", "Reads that wait for their slot."),
-		overdueQueries:   gauge("overdue_queries", "Queries that were given up and have not returned. Their names are refused."),
-		unsavedBytes:     gauge("unsaved_bytes", "Changes and outcomes that wait for a checkpoint."),
-		openLegs:         gauge("open_legs", "Legs of unresolved bundles."),
-		waitingCalls:     gauge("waiting_calls", "Calls that wait for a key or their sender."),
-		provisionalCalls: gauge("provisional_calls", "Unconfirmed deciding legs and the calls after them."),
-		backlogBytes:     gauge("backlog_bytes", "Arguments and effects of unresolved work."),
-		keys:             gauge("keys", "Keys in the final state."),
-		ids:              gauge("remembered_ids", "Ids that are used up and not yet forgotten."),
-		pushed:           counter("sections_pushed", "Ordered sections that a push supplied."),
-		fetched:          counter("sections_fetched", "Ordered sections that came from storage."),
-		invalid:          counter("sections_invalid", "Ordered sections that failed the recoding check."),
-		pushesDropped:    counter("pushes_dropped", "Pushes that did not fit, were repeated or were never ordered."),
-		malformed:        counter("malformed_entries", "Entries that were not well formed."),
-		excused:          counter("excused_entries", "Entries that a quorum of peers checked in this replica's place."),
-		excusesMissed:    counter("excuses_missed", "Times that the peers were late, and this replica checked after all."),
-		outcomes:         counter("outcomes", "Submissions that became final."),
-		runs:             counter("runs", "Runs of calls, repeats included."),
-		rollbacks:        counter("rollbacks", "Missed reports, after which unconfirmed work ran again."),
-		panics:           counter("panics", "Slots in which the application panicked."),
-		resends:          counter("report_resends", "Report shares sent to all sequencers."),
-		readsRefused:     counter("reads_refused", "Reads answered as too old or busy."),
-		lookupsDropped:   counter("lookups_dropped", "Questions about ids or roots that were over a limit."),
-		savedBytes:       counter("saved_bytes", "Bytes of checkpoints, before compression."),
-		rebuilds:         counter("rebuilds", "Times that the store was found damaged."),
-		dissents:         counter("dissents", "Roots signed by a peer that differ from this replica's."),
-		snapshots:        counter("snapshots", "Snapshots adopted from a peer."),
-		snapshotsFailed:  counter("snapshots_failed", "Snapshots that did not arrive or had a wrong root."),
-		backfilled:       counter("backfilled_slots", "Slots whose outcomes and roots came from a peer."),
-		runsRefused:      counter("backfills_refused", "Runs of a peer's history that did not lead to the right root."),
-		refusals:         factory.NewCounterVec(options("refusals", "Calls that met a limit."), []string{"limit"}),
+		slot:             family.Gauge("slot", "The newest slot that has run."),
+		savedSlot:        family.Gauge("saved_slot", "The slot of the newest checkpoint written since the start."),
+		queuedSlots:      family.Gauge("queued_slots", "Delivered slots that wait to run."),
+		hintBytes:        family.Gauge("hint_bytes", "Pushed sections that wait for their slot."),
+		waitingReads:     family.Gauge("waiting_reads", "Reads that wait for their slot."),
+		overdueQueries:   family.Gauge("overdue_queries", "Queries that were given up and have not returned. Their names are refused."),
+		unsavedBytes:     family.Gauge("unsaved_bytes", "Changes and outcomes that wait for a checkpoint."),
+		openLegs:         family.Gauge("open_legs", "Legs of unresolved bundles."),
+		waitingCalls:     family.Gauge("waiting_calls", "Calls that wait for a key or their sender."),
+		provisionalCalls: family.Gauge("provisional_calls", "Unconfirmed deciding legs and the calls after them."),
+		backlogBytes:     family.Gauge("backlog_bytes", "Arguments and effects of unresolved work."),
+		keys:             family.Gauge("keys", "Keys in the final state."),
+		ids:              family.Gauge("remembered_ids", "Ids that are used up and not yet forgotten."),
+		pushed:           family.Counter("sections_pushed", "Ordered sections that a push supplied."),
+		fetched:          family.Counter("sections_fetched", "Ordered sections that came from storage."),
+		invalid:          family.Counter("sections_invalid", "Ordered sections that failed the recoding check."),
+		pushesDropped:    family.Counter("pushes_dropped", "Pushes that did not fit, were repeated or were never ordered."),
+		malformed:        family.Counter("malformed_entries", "Entries that were not well formed."),
+		excused:          family.Counter("excused_entries", "Entries that a quorum of peers checked in this replica's place."),
+		excusesMissed:    family.Counter("excuses_missed", "Times that the peers were late, and this replica checked after all."),
+		outcomes:         family.Counter("outcomes", "Submissions that became final."),
+		runs:             family.Counter("runs", "Runs of calls, repeats included."),
+		rollbacks:        family.Counter("rollbacks", "Missed reports, after which unconfirmed work ran again."),
+		panics:           family.Counter("panics", "Slots in which the application panicked."),
+		resends:          family.Counter("report_resends", "Report shares sent to all sequencers."),
+		readsRefused:     family.Counter("reads_refused", "Reads answered as too old or busy."),
+		lookupsDropped:   family.Counter("lookups_dropped", "Questions about ids or roots that were over a limit."),
+		savedBytes:       family.Counter("saved_bytes", "Bytes of checkpoints, before compression."),
+		rebuilds:         family.Counter("rebuilds", "Times that the store was found damaged."),
+		dissents:         family.Counter("dissents", "Roots signed by a peer that differ from this replica's."),
+		snapshots:        family.Counter("snapshots", "Snapshots adopted from a peer."),
+		snapshotsFailed:  family.Counter("snapshots_failed", "Snapshots that did not arrive or had a wrong root."),
+		backfilled:       family.Counter("backfilled_slots", "Slots whose outcomes and roots came from a peer."),
+		runsRefused:      family.Counter("backfills_refused", "Runs of a peer's history that did not lead to the right root."),
+		refusals:         family.CounterBy("limit", "refusals", "Calls that met a limit."),
 	}
 }
 

@@ -167,10 +167,10 @@ func (e *executor) finishQueries(queries []query) {
 
 // sendReplies sends one message to each gateway.
 func (e *executor) sendReplies(replies []reply) {
-	var gateways memberSet
+	var gateways wire.MemberSet
 	for i := range replies {
 		r := &replies[i]
-		if gateways.add(r.gateway); r.Status != wire.ReadServed {
+		if gateways.Add(r.gateway); r.Status != wire.ReadServed {
 			e.metrics.readsRefused.Inc()
 			continue
 		}
@@ -179,7 +179,7 @@ func (e *executor) sendReplies(replies []reply) {
 			r.Signature = e.Key.Sign(r.Reading.Digest(e.Network))
 		}
 	}
-	for gateway := range gateways.all() {
+	for gateway := range gateways.All() {
 		var m wire.Answers
 		for i := range replies {
 			if replies[i].gateway == gateway {

@@ -1,8 +1,6 @@
 package executor
 
 import (
-	"iter"
-	"math/bits"
 	"slices"
 
 	"harborline.example/harborline/internal/executor/checkpoint"
@@ -12,35 +10,10 @@ import (
 // maxProvisional is the most provisional results in one message: under 2 MB.
 const maxProvisional = 1024
 
-// memberSet has a bit for each index in a committee.
-type memberSet [4]uint64
-
-func (s *memberSet) add(index uint8)      { s[index/64] |= 1 << (index % 64) }
-func (s *memberSet) has(index uint8) bool { return s[index/64]&(1<<(index%64)) != 0 }
-
-func (s *memberSet) count() (n int) {
-	for _, word := range s {
-		n += bits.OnesCount64(word)
-	}
-	return n
-}
-
-func (s memberSet) all() iter.Seq[uint8] {
-	return func(yield func(uint8) bool) {
-		for i, word := range s {
-			for ; word != 0; word &= word - 1 {
-				if !yield(uint8(64*i + bits.TrailingZeros64(word))) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // signedPage is a page of a slot's outcomes, and the gateways that get it.
 type signedPage struct {
 	wire.Results
-	owed memberSet
+	owed wire.MemberSet
 }
 
 // signPages signs those of a slot's pages that some gateway is owed. It is safe in a Work.
@@ -49,10 +22,10 @@ func (e *executor) signPages(r *ranSlot) {
 		page, owed := r.record.Page(i), r.watchers
 		if r.fresh {
 			for _, gateway := range r.out.Gateways[page.First:][:page.Count] {
-				owed.add(gateway)
+				owed.Add(gateway)
 			}
 		}
-		if owed != (memberSet{}) {
+		if owed != (wire.MemberSet{}) {
 			r.pages = append(r.pages, signedPage{e.attest(page), owed})
 		}
 	}
@@ -71,7 +44,7 @@ func (e *executor) sendResults(r *ranSlot) {
 	}
 	for i := range r.pages {
 		var to []wire.NodeID
-		for gateway := range r.pages[i].owed.all() {
+		for gateway := range r.pages[i].owed.All() {
 			to = append(to, e.gateway(gateway))
 		}
 		e.Send(&r.pages[i].Results, to...)
@@ -79,13 +52,13 @@ func (e *executor) sendResults(r *ranSlot) {
 }
 
 func (e *executor) sendProvisional(r *ranSlot) {
-	var gateways memberSet
+	var gateways wire.MemberSet
 	for i := range r.out.Provisional {
-		gateways.add(r.out.Provisional[i].Gateway)
+		gateways.Add(r.out.Provisional[i].Gateway)
 	}
 	list := e.sealer.provisional
 	defer func() { e.sealer.provisional = list }()
-	for gateway := range gateways.all() {
+	for gateway := range gateways.All() {
 		list = list[:0]
 		for i := range r.out.Provisional {
 			if p := &r.out.Provisional[i]; p.Gateway == gateway {

@@ -35,7 +35,7 @@ type ranSlot struct {
 	changes  state.Changes
 	effort   int
 	fresh    bool
-	watchers memberSet
+	watchers wire.MemberSet
 	then     []func() // run once it and all before it are sealed
 
 	record *checkpoint.Record // nil if it changed nothing

@@ -20,7 +20,7 @@ type round struct {
 	epoch   wire.Epoch
 	sent    time.Time
 	reads   []*read
-	heard   members
+	heard   wire.MemberSet
 	views   []wire.View // ascending
 }
 
@@ -102,7 +102,7 @@ func (b *barrier) receive(from uint8, tip *wire.Tip) {
 		return
 	}
 	r := b.rounds[tip.Request-b.rounds[0].request]
-	if !r.heard.add(from) {
+	if !r.heard.Add(from) {
 		return
 	}
 	at, _ := slices.BinarySearch(r.views, tip.View)

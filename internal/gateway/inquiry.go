@@ -26,15 +26,15 @@ type inquiry struct {
 	closed   bool
 	widened  bool
 
-	asked            members // since it was last repeated
-	answered, tooOld members
+	asked            wire.MemberSet // since it was last repeated
+	answered, tooOld wire.MemberSet
 	versions         []*version
 }
 
 // version is one of the readings that executors gave. Honest ones all give the same.
 type version struct {
 	reading  *wire.Reading
-	from     members
+	from     wire.MemberSet
 	petition *petition // if the read wants signatures
 }
 
@@ -67,7 +67,7 @@ func (s *reads) close(q *inquiry) {
 }
 
 func (s *reads) post(q *inquiry, executor uint8) {
-	q.asked.add(executor)
+	q.asked.Add(executor)
 	r, to := q.read, s.net.Executors(q.chain()).Nodes[executor]
 	box := s.outbox[to]
 	if len(box) == 0 {
@@ -130,7 +130,7 @@ func (s *reads) repeatLater(group []*inquiry, tries int) {
 // widen asks those of the chain's executors that have not been asked.
 func (s *reads) widen(q *inquiry) {
 	for _, executor := range s.preferred[q.chain()] {
-		if !q.asked.has(executor) {
+		if !q.asked.Has(executor) {
 			q.widened = true
 			s.post(q, executor)
 			s.flush.set(gatherFor)
@@ -142,15 +142,15 @@ func (s *reads) receive(from wire.NodeID, m *wire.Answers) {
 	for i := range m.Answers {
 		a := &m.Answers[i]
 		q := s.byRequest[a.Request]
-		if q == nil || q.chain() != from.Chain || q.answered.has(from.Index) {
+		if q == nil || q.chain() != from.Chain || q.answered.Has(from.Index) {
 			continue
 		}
 		switch {
 		case a.Status == wire.ReadServed && q.fits(&a.Reading):
-			q.answered.add(from.Index)
+			q.answered.Add(from.Index)
 			s.count(q, from.Index, a)
 		case a.Status == wire.ReadTooOld:
-			q.answered.add(from.Index)
+			q.answered.Add(from.Index)
 			s.tooOld(q, from.Index)
 		default:
 			s.widen(q)
@@ -165,10 +165,10 @@ func (q *inquiry) fits(r *wire.Reading) bool {
 }
 
 func (s *reads) tooOld(q *inquiry, executor uint8) {
-	q.tooOld.add(executor)
+	q.tooOld.Add(executor)
 	name := s.net.Chain(q.chain()).Name
 	switch {
-	case s.net.Executors(q.chain()).Size()-q.tooOld.count() >= s.needed(q):
+	case s.net.Executors(q.chain()).Size()-q.tooOld.Count() >= s.needed(q):
 		s.widen(q)
 	case q.read.Mode == ReadExactly:
 		no := refusal.New(refusal.SlotTooOld, "the state of slot %d is no longer kept", q.read.Slot)
@@ -188,7 +188,7 @@ func (s *reads) count(q *inquiry, executor uint8, a *wire.Answer) {
 		at, q.versions = len(q.versions), append(q.versions, &version{reading: &a.Reading})
 	}
 	v := q.versions[at]
-	v.from.add(executor)
+	v.from.Add(executor)
 	switch {
 	case q.read.Sign && q.read.Mode != ReadProvisional:
 		if v.petition == nil {
@@ -198,7 +198,7 @@ func (s *reads) count(q *inquiry, executor uint8, a *wire.Answer) {
 			}
 		}
 		s.verifier.offer(v.petition, wire.Endorsement{Index: executor, Signature: a.Signature})
-	case v.from.count() >= s.needed(q):
+	case v.from.Count() >= s.needed(q):
 		s.settle(q, v, nil)
 	}
 	if len(q.versions) > 1 {
@@ -220,7 +220,7 @@ func (s *reads) settle(q *inquiry, v *version, signatures []wire.Endorsement) {
 	if q.widened { // those that were outrun or outvoted go to the back
 		order := s.preferred[q.chain()]
 		helped := func(executor uint8) int {
-			if v.from.has(executor) {
+			if v.from.Has(executor) {
 				return 0
 			}
 			return 1

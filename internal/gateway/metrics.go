@@ -2,13 +2,11 @@ package gateway
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
 )
-
-const metricPrefix = "harborline_gateway_"
 
 type metrics struct {
 	lags, sheds *prometheus.GaugeVec
@@ -29,34 +27,24 @@ type level struct {
 }
 
 func newMetrics(cfg node.Config) *metrics {
-	with := promauto.With(cfg.Metrics)
-	counter := func(name, help string) prometheus.Counter {
-		return with.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help})
-	}
+	family := metric.Of(cfg.Metrics, "gateway")
 	m := &metrics{
-		refusals: with.NewCounterVec(prometheus.CounterOpts{
-			Name: metricPrefix + "refusals_total", Help: "Requests refused.",
-		}, []string{"code"}),
-		batchBytes: with.NewHistogram(prometheus.HistogramOpts{
-			Name: metricPrefix + "batch_bytes", Help: "Sizes of sealed batches.",
-			Buckets: prometheus.ExponentialBuckets(1<<10, 4, 7),
-		}),
-		saved:              counter("saved", "Submissions ordered."),
-		finished:           counter("final", "Submissions followed to their outcomes."),
-		reads:              counter("reads", "Reads served."),
-		polls:              counter("polls", "Legs whose outcomes had to be asked for."),
-		inquestSlices:      counter("inquest_slices", "Slices read to infer the abort of bundles whose chains are all down."),
-		resentStores:       counter("resent_stores", "Shards of a batch sent to a storage node again."),
-		resentCertificates: counter("resent_certificates", "Certificates sent to the sequencers again."),
-		stuckLanes:         counter("stuck_lanes", "Lanes given up with batches in them."),
-		droppedResults:     counter("dropped_results", "Results dropped since their executor has too many held."),
+		refusals: family.CounterBy("code", "refusals", "Requests refused."),
+		batchBytes: family.Histogram("batch_bytes", "Sizes of sealed batches.",
+			prometheus.ExponentialBuckets(1<<10, 4, 7)),
+		saved:              family.Counter("saved", "Submissions ordered."),
+		finished:           family.Counter("final", "Submissions followed to their outcomes."),
+		reads:              family.Counter("reads", "Reads served."),
+		polls:              family.Counter("polls", "Legs whose outcomes had to be asked for."),
+		inquestSlices:      family.Counter("inquest_slices", "Slices read to infer the abort of bundles whose chains are all down."),
+		resentStores:       family.Counter("resent_stores", "Shards of a batch sent to a storage node again."),
+		resentCertificates: family.Counter("resent_certificates", "Certificates sent to the sequencers again."),
+		stuckLanes:         family.Counter("stuck_lanes", "Lanes given up with batches in them."),
+		droppedResults:     family.Counter("dropped_results", "Results dropped since their executor has too many held."),
 	}
-	m.addLevels(with)
-	perChain := func(name, help string) *prometheus.GaugeVec {
-		return with.NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, []string{"chain"})
-	}
-	m.lags = perChain("chain_lag_slots", "Age of a chain's oldest work that no report covers.")
-	m.sheds = perChain("chain_shed_share", "Share of a chain's submissions being refused.")
+	m.addLevels(family)
+	m.lags = family.GaugeBy("chain", "chain_lag_slots", "Age of a chain's oldest work that no report covers.")
+	m.sheds = family.GaugeBy("chain", "chain_shed_share", "Share of a chain's submissions being refused.")
 	return m
 }
 
@@ -64,10 +52,9 @@ func (m *metrics) addChain(name string) {
 	m.lag, m.shed = append(m.lag, m.lags.WithLabelValues(name)), append(m.shed, m.sheds.WithLabelValues(name))
 }
 
-func (m *metrics) addLevels(with promauto.Factory) {
+func (m *metrics) addLevels(family metric.Family) {
 	add := func(name, help string, read func(*Gateway) int) {
-		gauge := with.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
-		m.levels = append(m.levels, level{gauge, read})
+		m.levels = append(m.levels, level{family.Gauge(name, help), read})
 	}
 	add("slot", "The newest slot.", func(g *Gateway) int { return int(g.newest.Slot) })
 	add("in_flight", "Submissions being followed.", func(g *Gateway) int { return len(g.flights.byID) })

@@ -26,7 +26,7 @@ type attested struct {
 	since     time.Time
 	petition  petition
 	signed    *wire.SignedAttestation // once a quorum has signed
-	heard     members
+	heard     wire.MemberSet
 
 	offers    []offer // encoded lists not yet tried
 	opening   bool
@@ -72,7 +72,7 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 		a = o.add(from, r.Attestation)
 	}
 	// An executor repeats itself when it answers a copy or a question, which may be newer than our delivery.
-	if first := a.heard.add(from.Index); a.delivered && first {
+	if first := a.heard.Add(from.Index); a.delivered && first {
 		return
 	}
 	if a.list == nil {

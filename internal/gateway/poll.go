@@ -23,7 +23,7 @@ var errForgotten = refusal.New(refusal.OutcomeUnknown, "the submission expired t
 // absence is what a chain's executors have said of an id that is past its expiry.
 type absence struct {
 	petition
-	forgot members
+	forgot wire.MemberSet
 }
 
 // outcomeQuestions gathers ids, to ask each chain's executors once.
@@ -90,14 +90,14 @@ func (s *flights) unresolved(from wire.NodeID, standing *wire.Standing) {
 		s.verifier.offer(&l.absence.petition, wire.Endorsement{Index: from.Index, Signature: standing.Signature})
 		return
 	}
-	l.absence.forgot.add(from.Index)
+	l.absence.forgot.Add(from.Index)
 	if !slices.ContainsFunc(f.legs, mayYetAnswer) {
 		s.tell(f, Update{Stage: Refused, Refusal: errForgotten})
 	}
 }
 
 func mayYetAnswer(l leg) bool {
-	return l.outcome.Attestation == nil && (l.absence == nil || l.absence.forgot.count() < l.absence.committee.Quorum)
+	return l.outcome.Attestation == nil && (l.absence == nil || l.absence.forgot.Count() < l.absence.committee.Quorum)
 }
 
 // newAbsence ends the flight once one chain proves that it never saw the id: no copy committed, and none can.

@@ -34,7 +34,7 @@ type spanQuery struct {
 	asked    time.Time
 	tries    int
 	shares   []spanShare // by executor
-	forgot   members
+	forgot   wire.MemberSet
 	finished bool
 }
 
@@ -164,7 +164,7 @@ func (s *spans) count(q *spanQuery, executor uint8, m *wire.SpanShare) {
 // forgotten refuses a span once too few executors are left to sign it.
 func (s *spans) forgotten(from wire.NodeID, m *wire.SpanForgotten) {
 	q := s.find(from.Chain, m.From)
-	if q != nil && q.forgot.add(from.Index) && q.forgot.count() > s.net.Executors(q.chain).Faults() {
+	if q != nil && q.forgot.Add(from.Index) && q.forgot.Count() > s.net.Executors(q.chain).Faults() {
 		no := refusal.New(refusal.SlotTooOld, "the executors keep outcomes from slot %d on", m.Oldest)
 		s.metrics.refused(no)
 		s.finish(q, nil, no.On(s.net.Chain(q.chain).Name))

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"math/bits"
-
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -90,23 +88,4 @@ func (v *verifier) settle(taken []*petition, valid []bool) {
 	clear(taken)
 	v.running--
 	v.run()
-}
-
-// members is a set of a committee's members.
-type members [(wire.MaxMembers + 63) / 64]uint64
-
-func (m *members) has(index uint8) bool { return m[index/64]&(1<<(index%64)) != 0 }
-
-// add reports whether the member is new.
-func (m *members) add(index uint8) bool {
-	had := m.has(index)
-	m[index/64] |= 1 << (index % 64)
-	return !had
-}
-
-func (m *members) count() (n int) {
-	for _, word := range m {
-		n += bits.OnesCount64(word)
-	}
-	return n
 }

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -61,9 +61,9 @@ type Want struct {
 
 // attempt is one pass of a want over the storage nodes.
 type attempt struct {
-	asked      [4]uint64 // a bit for each node
-	awaited    int       // answers that are relied on
-	spare      int       // how many more than needed to ask, after a silence
+	asked      wire.MemberSet
+	awaited    int // answers that are relied on
+	spare      int // how many more than needed to ask, after a silence
 	shards     []wire.IndexedShard
 	from       []*source // who sent each shard; nil once it is known to be sound
 	touched    bool
@@ -72,19 +72,14 @@ type attempt struct {
 
 // NewFetcher returns a fetcher. A core has at most one, and passes it every wire.Shards.
 func NewFetcher(cfg node.Config) *Fetcher {
-	metrics, prefix := promauto.With(cfg.Metrics), "harborline_"+cfg.Self.Role.String()+"_fetch_"
+	family := metric.Of(cfg.Metrics, cfg.Self.Role.String()+"_fetch")
 	f := &Fetcher{
 		cfg: cfg, sources: make([]sources, cfg.Network.Params.StorageGroups), requests: map[uint64]*request{},
 		next: cfg.Rand().Uint64() >> 32, turn: cfg.Rand().IntN(wire.MaxMembers),
-		flightBytes: metrics.NewGauge(prometheus.GaugeOpts{
-			Name: prefix + "flight_bytes", Help: "Bytes of the sections being fetched."}),
-		waitingWants: metrics.NewGauge(prometheus.GaugeOpts{
-			Name: prefix + "waiting", Help: "Sections that wait for their turn to be fetched."}),
-		fetchedBytes: metrics.NewCounter(prometheus.CounterOpts{
-			Name: prefix + "bytes_total", Help: "Bytes of the sections fetched from storage nodes."}),
-		setbacks: metrics.NewCounterVec(prometheus.CounterOpts{
-			Name: prefix + "setbacks_total", Help: "Times that another storage node had to be asked.",
-		}, []string{"cause"}),
+		flightBytes:  family.Gauge("flight_bytes", "Bytes of the sections being fetched."),
+		waitingWants: family.Gauge("waiting", "Sections that wait for their turn to be fetched."),
+		fetchedBytes: family.Counter("bytes", "Bytes of the sections fetched from storage nodes."),
+		setbacks:     family.CounterBy("cause", "setbacks", "Times that another storage node had to be asked."),
 	}
 	return f
 }

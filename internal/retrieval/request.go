@@ -59,11 +59,10 @@ func (f *Fetcher) ask(wants []*Want) {
 // add includes a want, unless its attempt has asked this node already, or the node was added after its batch.
 func (r *request) add(w *Want) {
 	a, index := w.attempt, r.source.index
-	word, bit := &a.asked[index/64], uint64(1)<<(index%64)
-	if *word&bit != 0 || index >= w.coding.Shards {
+	if index >= w.coding.Shards || !a.asked.Add(index) {
 		return
 	}
-	if *word |= bit; r.relied {
+	if r.relied {
 		a.awaited++
 	}
 	r.asks = append(r.asks, ask{w, a})

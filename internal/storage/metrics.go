@@ -2,7 +2,8 @@ package storage
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/harborline/internal/metric"
 )
 
 type metrics struct {
@@ -19,41 +20,33 @@ type metrics struct {
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
-	const prefix = "harborline_storage_"
-	with := promauto.With(registry)
-	counter := func(name, help string) prometheus.Counter {
-		return with.NewCounter(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help})
-	}
-	gauge := func(name, help string) prometheus.Gauge {
-		return with.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
-	}
+	family := metric.Of(registry, "storage")
 	return &metrics{
-		receipts:      counter("receipts", "Receipts signed."),
-		repaired:      counter("repaired_batches", "Batches rebuilt from other nodes."),
-		dropped:       counter("dropped_batches", "Records dropped because no slot can order them any more."),
-		damaged:       counter("damaged_batches", "Batches found damaged on disk."),
-		shedReads:     counter("shed_reads", "Requests for shards that were answered as busy."),
-		storedBytes:   counter("stored_bytes", "Bytes of records made durable."),
-		servedBytes:   counter("served_bytes", "Bytes of shards and proofs served."),
-		scrubbedBytes: counter("scrubbed_bytes", "Bytes of records that the scrub found sound."),
-		scrubPasses:   counter("scrub_passes", "Passes of the scrub over the whole log."),
-		freedSegments: counter("freed_segments", "Segments deleted to free the room of dropped or damaged records."),
-		reindexes:     counter("reindexes", "Times that the index was found damaged, and made again."),
-		unreadPieces:  counter("unread_pieces", "Sections' shards that the archive lacked, or returned wrong."),
-		syncs:         counter("syncs", "Syncs of the shard log, each for a group of records."),
-		refusals: with.NewCounterVec(prometheus.CounterOpts{
-			Name: prefix + "refusals_total", Help: "Stores answered without a receipt."}, []string{"cause"}),
+		receipts:      family.Counter("receipts", "Receipts signed."),
+		repaired:      family.Counter("repaired_batches", "Batches rebuilt from other nodes."),
+		dropped:       family.Counter("dropped_batches", "Records dropped because no slot can order them any more."),
+		damaged:       family.Counter("damaged_batches", "Batches found damaged on disk."),
+		shedReads:     family.Counter("shed_reads", "Requests for shards that were answered as busy."),
+		storedBytes:   family.Counter("stored_bytes", "Bytes of records made durable."),
+		servedBytes:   family.Counter("served_bytes", "Bytes of shards and proofs served."),
+		scrubbedBytes: family.Counter("scrubbed_bytes", "Bytes of records that the scrub found sound."),
+		scrubPasses:   family.Counter("scrub_passes", "Passes of the scrub over the whole log."),
+		freedSegments: family.Counter("freed_segments", "Segments deleted to free the room of dropped or damaged records."),
+		reindexes:     family.Counter("reindexes", "Times that the index was found damaged, and made again."),
+		unreadPieces:  family.Counter("unread_pieces", "Sections' shards that the archive lacked, or returned wrong."),
+		syncs:         family.Counter("syncs", "Syncs of the shard log, each for a group of records."),
+		refusals:      family.CounterBy("cause", "refusals", "Stores answered without a receipt."),
 
-		slot:           gauge("slot", "The last slot read from the overview."),
-		signing:        gauge("signing", "1 unless the node is catching up."),
-		diskFull:       gauge("disk_full", "1 while batches are refused for lack of room."),
-		redundancy:     gauge("least_redundancy", "Shards on live nodes that every saved batch has at least."),
-		lost:           gauge("lost_batches", "Ordered batches that the node signed for and lacks."),
-		missed:         gauge("missed_batches", "Ordered batches that the node lacks and did not sign for."),
-		unsettled:      gauge("unsettled_batches", "Batches that are not yet in the index, nor dropped."),
-		unwrittenBytes: gauge("unwritten_bytes", "Bytes of records that wait for a sync."),
-		queuedReads:    gauge("queued_reads", "Requests for shards that wait for the disk."),
-		repairs:        gauge("repairs", "Batches being rebuilt."),
+		slot:           family.Gauge("slot", "The last slot read from the overview."),
+		signing:        family.Gauge("signing", "1 unless the node is catching up."),
+		diskFull:       family.Gauge("disk_full", "1 while batches are refused for lack of room."),
+		redundancy:     family.Gauge("least_redundancy", "Shards on live nodes that every saved batch has at least."),
+		lost:           family.Gauge("lost_batches", "Ordered batches that the node signed for and lacks."),
+		missed:         family.Gauge("missed_batches", "Ordered batches that the node lacks and did not sign for."),
+		unsettled:      family.Gauge("unsettled_batches", "Batches that are not yet in the index, nor dropped."),
+		unwrittenBytes: family.Gauge("unwritten_bytes", "Bytes of records that wait for a sync."),
+		queuedReads:    family.Gauge("queued_reads", "Requests for shards that wait for the disk."),
+		repairs:        family.Gauge("repairs", "Batches being rebuilt."),
 	}
 }
 

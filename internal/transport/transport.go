@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -62,15 +62,13 @@ func New(cfg Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	counter := func(name, help string) prometheus.Counter {
-		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "harborline_link_" + name, Help: help})
-	}
+	family := metric.Of(cfg.Metrics, "link")
 	t := &Transport{
 		Config: cfg, identity: identity, links: map[wire.NodeID]*link{}, inbound: map[wire.NodeID]net.Conn{},
-		sentMessages: counter("sent_messages_total", "Messages queued for other nodes."),
-		sentBytes:    counter("sent_bytes_total", "Bytes queued for other nodes."),
-		refused:      counter("refused_total", "Connections that proved no key with business here."),
-		droppedBytes: counter("dropped_bytes_total", "Bytes dropped because a link was full or down."),
+		sentMessages: family.Counter("sent_messages", "Messages queued for other nodes."),
+		sentBytes:    family.Counter("sent_bytes", "Bytes queued for other nodes."),
+		refused:      family.Counter("refused", "Connections that proved no key with business here."),
+		droppedBytes: family.Counter("dropped_bytes", "Bytes dropped because a link was full or down."),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for _, id := range cfg.Network.Nodes() {

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 )
@@ -55,14 +55,12 @@ func New(s Settings, registry prometheus.Registerer, limited *prometheus.Counter
 	s.Quota = s.or(defaultQuota)
 	s.Connections = cmp.Or(s.Connections, defaultConnections)
 	s.ConnectionsPerAddress = cmp.Or(s.ConnectionsPerAddress, defaultConnectionsPerAddress)
-	with := promauto.With(registry)
-	requests := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "harborline_api_requests_total", Help: "Requests within their quota, by API key.",
-	}, []string{"key"})
+	family := metric.Of(registry, "api")
+	requests := family.CounterBy("key", "requests", "Requests within their quota, by API key.")
 	g := &Guard{
 		settings: s, keys: map[sig.Hash]*Caller{}, addresses: map[netip.Addr]*address{},
 		limited: limited, keyless: requests.WithLabelValues(""),
-		gauge: with.NewGauge(prometheus.GaugeOpts{Name: "harborline_api_connections", Help: "Clients' open connections."}),
+		gauge: family.Gauge("connections", "Clients' open connections."),
 	}
 	for _, key := range s.Keys {
 		g.keys[key.SHA256] = newCaller("this API key", key.or(s.Quota), requests.WithLabelValues(key.Name), limited)
