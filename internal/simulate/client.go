@@ -21,6 +21,9 @@ type call struct {
 	outcomes        []gateway.ChainOutcome // if Final
 	tries, refusals int
 	over, inferred  bool
+	shed            bool // its last try was refused because the lying chain lags
+	// excused is the last time when no answer could exist: it was shed, had no place, and had not expired.
+	excused time.Duration
 }
 
 func (c *call) committed() bool { return len(c.outcomes) > 0 && committed(c.outcomes[0]) }
@@ -47,7 +50,7 @@ func (r *run) try(s *submission, c *call) {
 	if c.over {
 		return
 	}
-	c.tries++
+	c.tries, c.shed = c.tries+1, false
 	hangUp, wait := r.Chance(0.5), 200*ms+r.Upto(time.Second)
 	r.onGateway(func(m *machine, g *gateway.Gateway) {
 		var stage gateway.Stage
@@ -70,9 +73,11 @@ func (r *run) try(s *submission, c *call) {
 	})
 	if s.Header.LegOn(r.forged) >= 0 {
 		// The lying chain proves no commit, so another's word has to do.
-		r.lookUp(s, r.honestLegs(s)[0], func(reply *gateway.LookupReply, _ *refusal.Error) {
+		r.lookUp(s, r.honestLegs(s)[0], func(reply *gateway.LookupReply, no *refusal.Error) {
 			if reply != nil && reply.Outcome != nil {
 				r.end(c, record.Unknown)
+			} else if no != nil && no.Code == refusal.NotFound && c.shed && wire.TimeOf(r.Now()) < s.Header.Expiry {
+				c.excused = r.Elapsed()
 			}
 		})
 	}
@@ -117,6 +122,7 @@ func (r *run) hear(s *submission, c *call, u gateway.Update) {
 			return
 		}
 		r.holds(trueAnswers, u.Refusal.Retryable(), "submission %d is valid, but got %v", s.plan.Number, u.Refusal)
+		c.shed = r.forged != 0 && u.Refusal.Code == refusal.ChainLagging && u.Refusal.Chain == r.Network.Chain(r.forged).Name
 		if c.refusals++; c.refusals == c.tries && c.tries >= maxRefusals {
 			r.end(c, record.Refused)
 		}
@@ -162,16 +168,23 @@ func (r *run) honestLegs(s *submission) []wire.ChainID {
 	return slices.DeleteFunc(s.Header.Chains(), func(chain wire.ChainID) bool { return chain == r.forged })
 }
 
-func (r *run) openCall() string {
+// callsEnd gives every call the same patience. A lying chain may stay flagged for ever, and a submission that it keeps
+// out of the log then has no answer before it expires, so that one's time runs from then.
+func (r *run) callsEnd() bool {
+	start := r.Elapsed()
 	for _, s := range r.traffic.submissions {
 		for _, c := range s.calls {
-			if !c.over {
+			c.excused = max(c.excused, start)
+			r.awaitSince(&c.excused, func() string {
+				if c.over {
+					return ""
+				}
 				return fmt.Sprintf("submission %d on chains %v (saved at %v, %d of %d tries refused) has no answer",
 					s.plan.Number, s.Header.Chains(), c.Place, c.refusals, c.tries)
-			}
+			})
 		}
 	}
-	return ""
+	return !r.broken()
 }
 
 // read is a read that was answered.

@@ -112,17 +112,22 @@ func Run(seed uint64, log io.Writer) (result *Result) {
 }
 
 func (r *run) recovers() bool {
-	return r.await(r.unreadyNode) && r.await(r.openCall) && r.await(r.probe())
+	return r.await(r.unreadyNode) && r.callsEnd() && r.await(r.probe())
 }
 
 // await runs until lacking, which says what has yet to happen, says nothing.
 func (r *run) await(lacking func() string) bool {
-	for end := r.Elapsed() + patience; !r.broken(); r.RunUntil(5*time.Millisecond, r.broken) {
+	start := r.Elapsed()
+	return r.awaitSince(&start, lacking)
+}
+
+func (r *run) awaitSince(start *time.Duration, lacking func() string) bool {
+	for ; !r.broken(); r.RunUntil(5*time.Millisecond, r.broken) {
 		what := lacking()
 		if what == "" {
 			return true
 		}
-		if r.Elapsed() > end {
+		if r.Elapsed() > *start+patience {
 			r.fail(progressReturns, "%s, %v after the last fault, at slot %d", what, r.Elapsed()-r.calmAt, r.witness.head)
 		}
 	}
