@@ -128,10 +128,12 @@ func (n *Node) Do(event func()) {
 }
 
 // Deliver hands the node a message, unless it is down. Like a transport, it never names a seat that the node's registry
-// lacks, as one may after a restart.
+// has not reached, as after a restart. A removed gateway's message may have been queued before the removal, so it arrives.
 func (n *Node) Deliver(from wire.NodeID, m wire.Message) {
 	n.Do(func() {
-		if known := n.life.network; known.HasChain(from.Chain) || (from.Chain == 0 && !known.Member(from).Vacant()) {
+		known := n.life.network
+		everSeated := from.Role == wire.RoleGateway && int(from.Index) < known.Gateways().Size()
+		if everSeated || known.HasChain(from.Chain) || (from.Chain == 0 && !known.Member(from).Vacant()) {
 			n.Core.Receive(from, m)
 		}
 	})
