@@ -22,3 +22,8 @@ runs from the last vote that arrived, and the same test sees none.
 
 **Left open.** On an idle network, a gateway that sends a certificate to all but the leader makes that leader time
 out. It costs one view. Relaying certificates would close that.
+
+**A second false timeout.** The test of busy disks passed with its one seed, and failed with 4 of 40 others. A node timed
+out while its own check of the proposal was still running, or before the median had followed the disks. It now waits for
+its check, and longer after a view in which votes were slow: 0 of 60 seeds fail. [regions.md](regions.md) has the timing
+for long links.
