@@ -8,6 +8,7 @@ import type { CallOptions, ClientOptions, ReadOptions, SaveOptions, SubmitOption
 import { type Attempt, pursue } from "./pursuit.js";
 import { planRead, slotOf } from "./read.js";
 import { assemble, gather, type Sections, verifySections } from "./saved.js";
+import { Shedding } from "./shedding.js";
 import { type Draft, Submission } from "./submission.js";
 import { defaultTransport } from "./transport.js";
 import { dryRun, type Read } from "./try.js";
@@ -29,6 +30,7 @@ type News = { place: Place; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expi
 export class Client {
   #known: Gateway[] = [];
   readonly #verifier: Verifier;
+  readonly #shedding = new Shedding();
   #learntAt = performance.now();
   #pending = 0;
   /** Of any verified outcome. */
@@ -314,7 +316,8 @@ export class Client {
     const [began, patienceMs] = [performance.now(), Math.max(leastPatienceMs, 4 * this.#latencyMs)];
     this.#pending++;
     try {
-      const answer = await pursue({ gateways, attempt, submits, patienceMs, retryForMs, timeoutMs, signal });
+      const shedding = this.#shedding;
+      const answer = await pursue({ gateways, attempt, submits, shedding, patienceMs, retryForMs, timeoutMs, signal });
       // An outage is no measure of a link, so a sample counts only up to the patience.
       this.#latencyMs += (Math.min(performance.now() - began, patienceMs) - this.#latencyMs) / 16;
       this.#followGateways();

@@ -3,6 +3,7 @@
 
 import { fromAttempt, HarborlineError } from "./errors.js";
 import { backoffMs, type Gateway } from "./gateways.js";
+import type { Shedding } from "./shedding.js";
 
 /** Ends an attempt whose connection may hang for good, so that a new one is made. */
 const attemptLifeMs = 15_000;
@@ -23,6 +24,7 @@ export interface Plan<T> {
   attempt: (attempt: Attempt) => Promise<T>;
   /** A submission that may be ordered already is pursued until the timeout, and not just for retryForMs. */
   submits: boolean;
+  shedding: Shedding;
   patienceMs: number;
   retryForMs: number;
   timeoutMs: number;
@@ -41,6 +43,8 @@ class Pursuit<T> {
   #next?: ReturnType<typeof setTimeout>;
   #deadline?: ReturnType<typeof setTimeout>;
   #retryEnd?: number;
+  /** Frees the place in which it waits to retry. */
+  #held: (() => void) | undefined;
   #failures = 0;
   #lastError?: HarborlineError;
   /** An attempt that has ended may be ordered. */
@@ -70,7 +74,13 @@ class Pursuit<T> {
     this.#next = setTimeout(() => this.#launch(), ms);
   }
 
+  #release(): void {
+    this.#held?.();
+    this.#held = undefined;
+  }
+
   #launch(): void {
+    this.#release();
     const gateway = this.#idle.shift();
     if (!gateway) return;
     this.#schedule(Math.min(this.plan.patienceMs * 2 ** this.#open.size, maxPatienceMs));
@@ -124,11 +134,17 @@ class Pursuit<T> {
     const persists = (this.plan.submits && this.#exposed) || this.#open.size > 0;
     if (lied ? this.#idle.length + this.#open.size > 0 : blamed && ++this.#failures < this.plan.gateways.length) {
       this.#schedule(0);
-    } else if (error.retryable && (persists || now + error.retryAfterMs < this.#retryEnd)) {
+    } else if (error.retryable && (persists || (now + error.retryAfterMs < this.#retryEnd && this.#hold(error, now)))) {
       this.#schedule(backoffMs(this.#failures++, error.retryAfterMs));
     } else {
       this.#fail(error);
     }
+  }
+
+  #hold(error: HarborlineError, now: number): boolean {
+    this.#release();
+    this.#held = this.plan.shedding.holdBack(error, now, this.plan.retryForMs);
+    return this.#held !== undefined;
   }
 
   #fail(error: HarborlineError): void {
@@ -143,6 +159,7 @@ class Pursuit<T> {
   };
 
   #end(): void {
+    this.#release();
     clearTimeout(this.#next);
     clearTimeout(this.#deadline);
     this.plan.signal?.removeEventListener("abort", this.#abort);
