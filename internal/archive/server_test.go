@@ -2,10 +2,12 @@ package archive
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,10 +50,15 @@ func StartServer(t *testing.T, portsFree func(host string, first, count int) boo
 	})
 	key, err := readCredentials(s.Credentials)
 	require.NoError(t, err)
-	client := newBucket(s.Endpoint, "us-east-1", s.Bucket, key).client
+	b := newBucket(s.Endpoint, "us-east-1", s.Bucket, key)
 	require.Eventually(t, func() bool {
-		_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &s.Bucket})
+		_, err := b.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &s.Bucket})
 		return err == nil
 	}, time.Minute, 100*time.Millisecond)
+	// A new server takes one write, and then stalls or fails others for some 15 s while it makes its volumes.
+	write := func() bool { return b.put(t.Context(), "first", io.NewSectionReader(strings.NewReader("x"), 0, 1)) == nil }
+	for range 2 {
+		require.Eventually(t, write, time.Minute, 100*time.Millisecond)
+	}
 	return s, server.Process
 }
