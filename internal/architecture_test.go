@@ -6,7 +6,9 @@ import (
 	"go/parser"
 	"go/token"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -95,6 +97,20 @@ func TestImportsPointOneWay(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheDocsListTheLayers(t *testing.T) {
+	page, err := os.ReadFile("../docs/architecture.md")
+	require.NoError(t, err)
+	_, table, _ := strings.Cut(string(page), "| layer | packages")
+	table, _, _ = strings.Cut(table, "\n\n")
+	rows := strings.Split(table, "\n")[2:]
+	require.Len(t, rows, len(layers))
+	slices.Reverse(rows)
+	for i, row := range rows {
+		row = strings.ReplaceAll(regexp.MustCompile("`(.+?)`").ReplaceAllString(row, "internal/$1"), "*", "")
+		require.ElementsMatch(t, layers[i], strings.Split(strings.TrimSpace(strings.Split(row, "|")[2]), ", "))
+	}
 }
 
 func TestCoresHaveNoClockSocketOrGoroutine(t *testing.T) {

@@ -56,6 +56,18 @@ func TestEachFolderOpensAsItsNode(t *testing.T) {
 	}
 }
 
+func TestAChainMayHaveNoGenesisData(t *testing.T) {
+	dir, hosts := t.TempDir(), []string{"a"}
+	network, err := layout.Create(dir, &layout.Topology{
+		Name: "test", FirstPort: layout.DefaultFirstPort, Gateways: hosts, Sequencers: hosts, Storage: hosts,
+		Chains: []layout.Chain{{Name: "bare", App: "bare", AppVersion: 1, Executors: hosts}},
+	})
+	require.NoError(t, err)
+	data, found := layout.FindChainGenesis(dir, network, 1)
+	require.True(t, found)
+	require.Empty(t, data)
+}
+
 func TestAWrongTopologyIsExplained(t *testing.T) {
 	key := sig.GenerateKey().Public().String()
 	for _, c := range [][3]string{
