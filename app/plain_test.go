@@ -44,7 +44,8 @@ func readsAlike[T any](t require.TestingT, data []byte) bool {
 	return ok && len(rest) == 0
 }
 
-const plainSample = `{"small":-128,"byte":255,"text":"a b","Signed":-9223372036854775807,"amount":9999999999999999999,` +
+const plainSample = `{"small":-128,"byte":255,"text":"a b","Signed":-9223372036854775807,` +
+	`"amount":9999999999999999999,` +
 	`"AMOUNT":7, "flag" : true,"parts":[{},{"small":0}],"numbers":[]}`
 
 func TestPlainJSONIsReadAsTheLibraryWould(t *testing.T) {

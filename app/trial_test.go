@@ -24,13 +24,16 @@ func TestATrialShowsWhatACallDoesAndKeepsNothing(t *testing.T) {
 		}
 		return "done", ctx.Send(to, data)
 	})
-	app.Query(a, "total", "", func(view *app.View, _ app.None) (uint64, error) { return total.Get(view, app.None{}), nil })
+	app.Query(a, "total", "", func(view *app.View, _ app.None) (uint64, error) {
+		return total.Get(view, app.None{}), nil
+	})
 	chain := apptest.New(t).Add("relay", a, nil)
 	try := func(discover bool, messages ...app.TrialMessage) app.Tried {
 		trial := app.Trial{Call: "relay", Args: []byte("3"), Messages: messages, Discover: discover}
 		return apptest.Query[app.Tried](chain, app.TryQuery, trial)
 	}
-	in, out := app.TrialMessage{From: 2, To: 1, Data: []byte("hi")}, app.TrialMessage{From: 1, To: 3, Data: []byte("hi")}
+	in, out := app.TrialMessage{From: 2, To: 1, Data: []byte("hi")},
+		app.TrialMessage{From: 1, To: 3, Data: []byte("hi")}
 
 	found := try(true, in)
 	require.Empty(t, found.Code)

@@ -97,7 +97,8 @@ func TestValueMovesBetweenAnyTwoChainsWithoutAHotKey(t *testing.T) {
 func TestAStrangerReturnsOnlyWhatItWasSent(t *testing.T) {
 	w := newWorld(t)
 	move := func(from, to *apptest.Chain, amount uint64) *apptest.Outcome {
-		return w.Run(pay(from, to, alice, bank.Payment{To: alice, Amount: amount}, bank.CallReceive, receive(from, amount)))
+		return w.Run(pay(from, to, alice, bank.Payment{To: alice, Amount: amount}, bank.CallReceive,
+			receive(from, amount)))
 	}
 	move(w.points, w.stranger, 5).MustCommit()
 	move(w.stranger, w.points, 6).MustFail(bank.ErrUntrusted)

@@ -182,7 +182,8 @@ func ParseSubmission(n *Network, data []byte) (*Submission, error) {
 
 func checkSize(encoded []byte) error {
 	if len(encoded) > MaxSubmissionBytes {
-		return refused(CodeTooLarge, "the submission has %d bytes, and the limit is %d", len(encoded), MaxSubmissionBytes)
+		return refused(CodeTooLarge, "the submission has %d bytes, and the limit is %d",
+			len(encoded), MaxSubmissionBytes)
 	}
 	return nil
 }

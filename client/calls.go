@@ -55,7 +55,9 @@ func call[T any](ctx context.Context, c *Client, r route, try unaryCall[T]) (T, 
 }
 
 // callOnce tries the best gateway from a rank on. The attempt is cut short if the client leaves that gateway.
-func callOnce[T any](ctx context.Context, c *Client, r route, rank *int, try unaryCall[T]) (value T, l *link, e *Error) {
+func callOnce[T any](
+	ctx context.Context, c *Client, r route, rank *int, try unaryCall[T],
+) (value T, l *link, e *Error) {
 	ctx, cancel := context.WithTimeout(ctx, min(callTimeout, c.options.Timeout))
 	defer cancel()
 	c.mu.Lock()
@@ -121,7 +123,8 @@ func (l *link) lookup(ctx context.Context, id ID, chains []ChainID) (*Outcome, e
 		} else if len(shown) == 0 {
 			return nil, newError(CodePending, "the id has a place, but no outcome yet")
 		}
-		all.outcomes, all.positions = append(all.outcomes, shown[0].GetProvenOutcome()), append(all.positions, uint32(i))
+		all.outcomes, all.positions = append(all.outcomes, shown[0].GetProvenOutcome()),
+			append(all.positions, uint32(i))
 		all.attestations = append(all.attestations,
 			c.attested.verify(c.network, [][]byte{shown[0].GetSignedAttestation()})...)
 		outcome, err := all.verify(c.network, id, chains[:i+1])

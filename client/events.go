@@ -141,7 +141,9 @@ func verifySpan(n *Network, chain ChainID, from Slot, reply *pb.WatchResponse) (
 	span := &Span{Chain: n.Chain(chain).Name, From: s.From, Until: s.Until}
 	for _, slot := range slots {
 		for _, o := range slot.Outcomes {
-			outcome := ChainOutcome{ID: o.ID, Place: o.Place, Slot: slot.Slot, Reason: o.Reason, Result: o.Result, Events: o.Events}
+			outcome := ChainOutcome{
+				ID: o.ID, Place: o.Place, Slot: slot.Slot, Reason: o.Reason, Result: o.Result, Events: o.Events,
+			}
 			if n.HasChain(o.Culprit) {
 				outcome.Culprit = n.Chain(o.Culprit).Name
 			}

@@ -65,7 +65,8 @@ func prove(chain wire.ChainID, slot wire.Slot, outcome wire.Outcome) *proof {
 
 func commitOf(s *wire.Submission) (proofs []*proof) {
 	for _, chain := range s.Header.Chains() {
-		proofs = append(proofs, prove(chain, finalSlot, wire.Outcome{ID: s.Header.ID(), Place: place, Result: []byte("1")}))
+		proofs = append(proofs,
+			prove(chain, finalSlot, wire.Outcome{ID: s.Header.ID(), Place: place, Result: []byte("1")}))
 	}
 	return proofs
 }

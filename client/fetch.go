@@ -52,7 +52,9 @@ func (c *Client) FetchBatch(ctx context.Context, place Place) (all []*Submission
 }
 
 func (c *Client) submissionOf(found *sections.Found) *Submission {
-	return &Submission{network: c.network, body: found.Submission, id: found.ID, encoded: codec.Encode(&found.Submission)}
+	return &Submission{
+		network: c.network, body: found.Submission, id: found.ID, encoded: codec.Encode(&found.Submission),
+	}
 }
 
 // fetch returns the sections of these chains, or of all if there are none.
@@ -104,7 +106,9 @@ func verifySections(n *Network, place Place, reply *pb.FetchResponse) (sections.
 			continue
 		}
 		chain, _ := n.ChainNamed(section.GetChain())
-		ref := wire.SectionRef{Chain: chain, Length: uint32(len(data)), Root: dispersal.SectionRoot(header.Coding, data)}
+		ref := wire.SectionRef{
+			Chain: chain, Length: uint32(len(data)), Root: dispersal.SectionRoot(header.Coding, data),
+		}
 		if !slices.Contains(header.Sections, ref) {
 			return nil, fmt.Errorf("the section of %q is not the one that was ordered", section.GetChain())
 		}

@@ -41,7 +41,10 @@ func TestForgedOutcome(t *testing.T) {
 		"a chain twice":  func(p []*proof) []*proof { return []*proof{p[0], p[0]} },
 		"another result": func(p []*proof) []*proof { p[0].Outcome.Result = []byte("2"); return p },
 		"made-up abort":  func(p []*proof) []*proof { p[0].Outcome = aborted(p[0]); return p[:1] },
-		"another id":     func(p []*proof) []*proof { p[1] = prove(2, finalSlot, wire.Outcome{Place: place}); return p },
+		"another id": func(p []*proof) []*proof {
+			p[1] = prove(2, finalSlot, wire.Outcome{Place: place})
+			return p
+		},
 		"two slots":      func(p []*proof) []*proof { p[1] = prove(2, finalSlot+1, p[1].Outcome); return p },
 		"half aborted":   func(p []*proof) []*proof { p[1] = prove(2, finalSlot, aborted(p[1])); return p },
 		"outsider abort": func(p []*proof) []*proof { return []*proof{prove(3, finalSlot, aborted(p[0]))} },
@@ -132,11 +135,15 @@ func TestForgedLookup(t *testing.T) {
 
 // orderedAt makes up a final slot whose batch has one section, for the first chain.
 func orderedAt(at client.Place, section []byte) *wire.ProvenSlice {
-	ref := wire.SectionRef{Chain: 1, Length: uint32(len(section)), Root: dispersal.SectionRoot(network.CodingFor(0), section)}
+	ref := wire.SectionRef{
+		Chain: 1, Length: uint32(len(section)), Root: dispersal.SectionRoot(network.CodingFor(0), section),
+	}
 	p := &wire.ProvenSlice{Slice: wire.Slice{Batches: []wire.OrderedBatch{
 		{Index: at.Batch, Header: wire.BatchHeader{Coding: network.CodingFor(0), Sections: []wire.SectionRef{ref}}},
 	}}}
-	p.Header = wire.BlockHeader{Slot: at.Slot, View: 8, Topics: 1, Slices: merkle.New([]sig.Hash{p.Slice.Digest()}).Root()}
+	p.Header = wire.BlockHeader{
+		Slot: at.Slot, View: 8, Topics: 1, Slices: merkle.New([]sig.Hash{p.Slice.Digest()}).Root(),
+	}
 	ballot := wire.Ballot{Kind: wire.Finalize, View: 8, Block: p.Header.Hash()}
 	p.Finality.Votes = endorse(network.Sequencers(), ballot.Digest(network))
 	return p

@@ -158,7 +158,8 @@ func (l *link) serve() error {
 	go func() {
 		defer close(senderDone)
 		// After an EOF, Receive returns the reason.
-		if err := errors.Join(l.send(ctx, stream, greeted), stream.CloseRequest()); err != nil && !errors.Is(err, io.EOF) {
+		if err := errors.Join(l.send(ctx, stream, greeted), stream.CloseRequest()); err != nil &&
+			!errors.Is(err, io.EOF) {
 			hangUp(err)
 		}
 	}()
@@ -246,7 +247,9 @@ func (l *link) nextMessage() (_ *pb.StreamRequest, full bool) {
 			continue
 		}
 		message.Submits = append(message.Submits,
-			&pb.StreamRequest_Submit{Tag: r.tag, Submission: r.submission.encoded, Provisional: r.watch.Provisional != nil})
+			&pb.StreamRequest_Submit{
+				Tag: r.tag, Submission: r.submission.encoded, Provisional: r.watch.Provisional != nil,
+			})
 	}
 	if size == 0 && message.Ping == 0 && len(message.Cancels) == 0 {
 		return nil, false

@@ -39,7 +39,8 @@ type live struct {
 }
 
 func startNetwork(t testing.TB) live {
-	data, err := apps.Genesis(payments.Name, []client.ChainID{1, 2}, []client.PublicKey{alice.Public(), bob.Public()}, 1000)
+	data, err := apps.Genesis(payments.Name, []client.ChainID{1, 2}, []client.PublicKey{alice.Public(), bob.Public()},
+		1000)
 	require.NoError(t, err)
 	var chains []layout.Chain
 	for i := range client.MaxLegs {
@@ -70,7 +71,8 @@ func (l live) build(t *testing.T, draft client.Draft) *client.Submission {
 
 func transfer(chain int, amount uint64) client.Leg {
 	return client.Leg{
-		Chain: fmt.Sprint("pay-", chain), Method: bank.CallTransfer, Args: bank.Payment{To: bob.Public(), Amount: amount},
+		Chain: fmt.Sprint("pay-", chain), Method: bank.CallTransfer,
+		Args: bank.Payment{To: bob.Public(), Amount: amount},
 	}
 }
 
@@ -105,7 +107,9 @@ func TestOnARealNetwork(t *testing.T) {
 
 func (l live) commit(t *testing.T) {
 	draft := draftOf(
-		client.Leg{Chain: "pay-0", Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: 2, Amount: 30}}}},
+		client.Leg{
+			Chain: "pay-0", Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: 2, Amount: 30}}},
+		},
 		client.Leg{
 			Chain: "pay-1", Method: bank.CallReceive, Signer: bob.Public(),
 			Args: bank.Flow{Receive: []bank.Remittance{{Chain: 1, To: alice.Public(), Amount: 30}}},
@@ -173,7 +177,9 @@ func (l live) badInput(t *testing.T) {
 		client.CodeUnknownChain:   edited(func(s *wire.Submission) { s.Header.Legs[1].Chain = 99 }),
 		client.CodeDuplicateChain: edited(func(s *wire.Submission) { s.Header.Legs[1].Chain = s.Header.Legs[0].Chain }),
 		client.CodeWrongNetwork:   edited(func(s *wire.Submission) { s.Header.Network[0] ^= 1 }),
-		client.CodeExpiryTooFar:   edited(func(s *wire.Submission) { s.Header.Expiry = s.Header.Expiry.Add(time.Hour) }),
+		client.CodeExpiryTooFar: edited(func(s *wire.Submission) {
+			s.Header.Expiry = s.Header.Expiry.Add(time.Hour)
+		}),
 	} {
 		body := fmt.Sprintf(`{"submission": %q}`, base64.StdEncoding.EncodeToString(data))
 		resp, err := http.Post(l.Network.Gateway(0).URL+"/harborline.v1.GatewayService/Submit",

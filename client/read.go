@@ -28,7 +28,9 @@ type question struct {
 
 // Read asks one or several chains at one slot.
 func (c *Client) Read(ctx context.Context, options ReadOptions, queries ...Query) (*Snapshot, error) {
-	return wait(ctx, c, func(done func(*Snapshot, error)) (*request, error) { return c.startRead(options, queries, done) })
+	return wait(ctx, c, func(done func(*Snapshot, error)) (*request, error) {
+		return c.startRead(options, queries, done)
+	})
 }
 
 // StartRead is Read without waiting. Unless it returns an error, done is called once, like a Watch's callbacks.

@@ -152,7 +152,8 @@ func timingOf(t *pb.Timing) Timing {
 func (c *Client) verifyExpiries(items []*pb.StreamResponse_Expired, requests []*request) (endings []ending) {
 	for i, r := range requests {
 		if r != nil {
-			endings = append(endings, ending{request: r, forgery: verifyAbsence(r.submission, items[i].GetSignedAbsence())})
+			endings = append(endings,
+				ending{request: r, forgery: verifyAbsence(r.submission, items[i].GetSignedAbsence())})
 		}
 	}
 	return endings

@@ -98,7 +98,8 @@ func (s *Submission) sentIn(run *DryRun) (sent []app.TrialMessage, _ error) {
 				if s.network.HasChain(m.To) {
 					to = s.network.Chain(m.To).Name
 				}
-				return nil, refused(CodeMalformed, "the leg on %s sends a message to %s, which has no leg here", from, to)
+				return nil, refused(CodeMalformed, "the leg on %s sends a message to %s, which has no leg here",
+					from, to)
 			}
 			sent = append(sent, m)
 		}

@@ -77,7 +77,8 @@ func LoadNetwork(path string) (*Network, error) {
 		return nil, err
 	}
 	n, err := ParseNetwork(data)
-	if saved, missing := os.ReadFile(filepath.Join(filepath.Dir(path), wire.RegistryFile)); err == nil && missing == nil {
+	if saved, missing := os.ReadFile(filepath.Join(filepath.Dir(path), wire.RegistryFile)); err == nil &&
+		missing == nil {
 		_ = n.Restore(saved) // gateways have it too
 	}
 	return n, err

@@ -33,8 +33,9 @@ func TestVectors(t *testing.T) {
 	v := vectors{t, sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 7, Gateways: 1, Chains: 3, Executors: 3},
 		func(g *wire.Genesis) {
 			g.Params = wire.Params{
-				Deadline: 200, ReportAge: 80, Patience: 20, Heartbeat: 10, BatchLife: 500, SlotMicros: 9000, LifetimeSeconds: 600,
-				StorageGroups: 1,
+				Deadline: 200, ReportAge: 80, Patience: 20, Heartbeat: 10, BatchLife: 500, SlotMicros: 9000,
+				LifetimeSeconds: 600,
+				StorageGroups:   1,
 			}
 			g.Chains[1].Contended, g.Chains[1].HoldsFor, g.Chains[2].Quota = true, []wire.ChainID{1}, math.MaxUint64
 			g.Admins, g.Chains[0].Owner = wire.Admins{Keys: []sig.PublicKey{alice.Public()}, Threshold: 1}, bob.Public()
@@ -70,7 +71,8 @@ func (v vectors) submissions() (all []object, last *wire.Submission) {
 		{Legs: []client.Leg{one, two}, Decider: "chain-1"},
 		{
 			Legs: []client.Leg{
-				{Chain: "chain-3", Method: "send", Args: object{"amount": uint64(math.MaxUint64)}, Memo: make([]byte, 130)},
+				{Chain: "chain-3", Method: "send", Args: object{"amount": uint64(math.MaxUint64)}, Memo: make([]byte,
+					130)},
 				{Chain: "chain-2", Method: "tüür", Args: object{"note": "⚓"}, Signer: bob.Public()},
 			},
 			Messages: []client.Message{{From: "chain-3", To: "chain-2", Data: []byte{0, 255}}},
@@ -105,7 +107,9 @@ func (v vectors) signed(chain wire.ChainID, statement wire.Statement) string {
 
 func (v vectors) proof(chain wire.ChainID, outcome wire.Outcome) object {
 	tree := wire.Outcomes{{}, {}, {}, {}, outcome}.Tree()
-	attestation := wire.Attestation{Chain: chain, Slot: 300, Root: sig.Hash{7}, Outcomes: tree.Root(), Count: 5, First: 10}
+	attestation := wire.Attestation{
+		Chain: chain, Slot: 300, Root: sig.Hash{7}, Outcomes: tree.Root(), Count: 5, First: 10,
+	}
 	return object{
 		"proven_outcome":     hexOf(&wire.ProvenOutcome{Outcome: outcome, Index: 4, Proof: tree.Proof(4)}),
 		"signed_attestation": v.signed(chain, &attestation),
@@ -135,7 +139,8 @@ func (v vectors) absence(s *wire.Submission) string {
 
 func (v vectors) reading() string {
 	question := wire.Question{Query: "balance", Args: []byte(`{"of":1}`)}
-	return v.signed(1, &wire.Reading{Chain: 1, Slot: 300, Root: sig.Hash{7}, Question: question.Digest(), Result: []byte("5")})
+	return v.signed(1,
+		&wire.Reading{Chain: 1, Slot: 300, Root: sig.Hash{7}, Question: question.Digest(), Result: []byte("5")})
 }
 
 func (v vectors) span(s *wire.Submission) object {
@@ -167,7 +172,9 @@ func (v vectors) registry() object {
 	p.Header = wire.BlockHeader{Slot: 400, View: 400, Registry: v.n.Amended(p.Amendments...).Registry()}
 	p.Finality = v.finality(&p.Header)
 	require.NoError(v.t, v.n.Clone().Learn(&p))
-	return object{"proven_registry": hexOf(&p), "members": v.members(), "first_change_digest": p.Amendments[0].Change.Digest(v.n)}
+	return object{
+		"proven_registry": hexOf(&p), "members": v.members(), "first_change_digest": p.Amendments[0].Change.Digest(v.n),
+	}
 }
 
 // members hands over in slot 30 to the same sequencers but for seat 0, and then swaps the gateways and the admins.
@@ -206,31 +213,41 @@ func (v vectors) receipt(s *wire.Submission) object {
 	garbled := wire.Submission{Header: s.Header, Legs: []wire.Leg{s.Legs[0], s.Legs[1]}}
 	garbled.Legs[0].Signature[0]++
 	garbled.Legs[1].Signature[0]++
-	batch := wire.BatchHeader{Lane: wire.Lane{Nonce: math.MaxUint64}, Sequence: 3, LastSlot: 500, Coding: v.n.CodingFor(0)}
+	batch := wire.BatchHeader{
+		Lane: wire.Lane{Nonce: math.MaxUint64}, Sequence: 3, LastSlot: 500, Coding: v.n.CodingFor(0),
+	}
 	sections := []dispersal.Section{
 		{Chain: 2, Data: s.AppendEntry(garbled.AppendEntry(nil, 1), 1)},
 		{Chain: 3, Data: s.AppendEntry(garbled.AppendEntry(nil, 0), 0)},
 	}
 	dispersal.Seal(&batch, sections)
 	p := wire.ProvenSlice{Slice: wire.Slice{
-		Prev:    6,
-		Batches: []wire.OrderedBatch{{Index: place.Batch, Root: batch.Root(), Header: batch, Signers: []uint8{0, 1, 2, 4, 6}}},
+		Prev: 6,
+		Batches: []wire.OrderedBatch{
+			{Index: place.Batch, Root: batch.Root(), Header: batch, Signers: []uint8{0, 1, 2, 4, 6}},
+		},
 		Reports: []wire.Report{{Chain: 1, Slot: 5, Prev: 2, Verdicts: []wire.Verdict{{Chains: []wire.ChainID{1, 2}}}}},
 	}}
 	tree := merkle.New([]sig.Hash{p.Slice.Digest(), {1}, {2}, {3}})
 	p.Proof = tree.Proof(0)
-	p.Header = wire.BlockHeader{Slot: place.Slot, View: 9, Time: 1, Lagging: []wire.ChainID{1}, Topics: 4, Slices: tree.Root()}
+	p.Header = wire.BlockHeader{
+		Slot: place.Slot, View: 9, Time: 1, Lagging: []wire.ChainID{1}, Topics: 4, Slices: tree.Root(),
+	}
 	p.Finality = v.finality(&p.Header)
 	require.NoError(v.t, p.Verify(v.n))
 	return object{
 		"proven_slice": hexOf(&p),
-		"sections":     object{"chain-2": hex.EncodeToString(sections[0].Data), "chain-3": hex.EncodeToString(sections[1].Data)},
+		"sections": object{
+			"chain-2": hex.EncodeToString(sections[0].Data), "chain-3": hex.EncodeToString(sections[1].Data),
+		},
 	}
 }
 
 // sectionVectors are the roots of sections in which byte i is i*i+1.
 func sectionVectors() (all []object) {
-	for _, coding := range []wire.Coding{{Needed: 1, Shards: 1}, {Needed: 1, Shards: 3}, {Needed: 4, Shards: 12}, {Needed: 14, Shards: 40}} {
+	for _, coding := range []wire.Coding{
+		{Needed: 1, Shards: 1}, {Needed: 1, Shards: 3}, {Needed: 4, Shards: 12}, {Needed: 14, Shards: 40},
+	} {
 		for _, length := range []int{1, 1001} {
 			section := make([]byte, length)
 			for i := range section {
@@ -243,7 +260,8 @@ func sectionVectors() (all []object) {
 	return all
 }
 
-// signatures include those on which Ed25519 libraries differ: points of small order, and encodings that are not minimal.
+// signatures include those on which Ed25519 libraries differ: points of small order, and encodings that are not
+// minimal.
 func (v vectors) signatures() (all []object) {
 	digest := sig.Hash{9}
 	unreduced := sig.PublicKey{0: 0xee, 31: 0x7f} // the identity, as p+1

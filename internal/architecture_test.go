@@ -31,7 +31,10 @@ var layers = [][]string{
 	},
 	{"app/apptest", "apps"},
 	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},
-	{"proto", "internal/api", "internal/explorer", "client", "internal/transport", "internal/host", "internal/archive", "internal/audit", "internal/sim"},
+	{
+		"proto", "internal/api", "internal/explorer", "client", "internal/transport", "internal/host",
+		"internal/archive", "internal/audit", "internal/sim",
+	},
 	{"internal/layout", "internal/daemon", "internal/localnet", "internal/scaffold", "executor"},
 	{"internal/bench", "internal/simulate", "internal/cli", "internal/tutorial", "internal/fixture", "cmd", "examples"},
 }

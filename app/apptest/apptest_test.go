@@ -68,7 +68,8 @@ func TestABundleLandsOnAllChainsOrNone(t *testing.T) {
 
 func TestADecidingLegHoldsNothing(t *testing.T) {
 	net := apptest.New(t)
-	coins, seats := net.Add("coins", shop(), nil, apptest.Contended()), net.Add("seats", shop(), nil, apptest.Contended())
+	coins, seats := net.Add("coins", shop(), nil, apptest.Contended()),
+		net.Add("seats", shop(), nil, apptest.Contended())
 	net.Run(purchase(coins, seats, alice)).MustFail(app.NewError("no_hold", ""))
 	for _, buyer := range []app.Account{alice, bob} {
 		bundle := purchase(coins, seats, buyer)

@@ -69,7 +69,8 @@ func decodeGenesis(data []byte) (*Genesis, []byte, error) {
 	if err := decoder.Decode(&header); err != nil {
 		return nil, nil, fmt.Errorf("reading the data's JSON as UTF-8: %w", err)
 	} else if header.Version != genesisVersion {
-		return nil, nil, fmt.Errorf("the data has version %d, but this program reads %d", header.Version, genesisVersion)
+		return nil, nil, fmt.Errorf("the data has version %d, but this program reads %d",
+			header.Version, genesisVersion)
 	}
 	g, rest := header.Genesis, data[decoder.InputOffset():]
 	if len(bytes.TrimSpace(rest)) == 0 {

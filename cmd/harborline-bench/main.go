@@ -155,7 +155,8 @@ func prepareCommand() *cobra.Command {
 			return nil
 		},
 	}
-	cmd.Flags().StringSliceVar(&fleet.Hosts, "hosts", []string{"127.0.0.1"}, "machines to which the nodes are dealt in turn")
+	cmd.Flags().StringSliceVar(&fleet.Hosts, "hosts", []string{"127.0.0.1"},
+		"machines to which the nodes are dealt in turn")
 	cmd.Flags().Uint8Var(&fleet.Gateways, "gateways", workload.Gateways, "how many gateways")
 	cmd.Flags().Uint8Var(&fleet.StorageGroups, "storage-groups", 1, "how many groups of 12 storage nodes")
 	return cmd

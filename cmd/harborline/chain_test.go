@@ -135,7 +135,9 @@ func (a author) requireHoldings(bought int) {
 	require.NoError(a.t, err)
 	account := map[string]any{"account": alice.Public()}
 	snapshot, err := c.Read(a.t.Context(), client.ReadOptions{Verify: true},
-		client.Query{Chain: "tickets", Name: "tickets", Args: map[string]any{"show": "gala", "account": alice.Public()}},
+		client.Query{
+			Chain: "tickets", Name: "tickets", Args: map[string]any{"show": "gala", "account": alice.Public()},
+		},
 		client.Query{Chain: "payments", Name: "balance", Args: account},
 		client.Query{Chain: "points", Name: "balance", Args: account})
 	require.NoError(a.t, err)
@@ -221,7 +223,8 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 
 	// With the loop mended and every disk gone, the log alone brings the chain back, through both versions.
 	a.write("tickets/main.go", strings.Replace(secondVersion, "select {}", "return app.None{}, app.ErrFailed", 1))
-	folders, _ := filepath.Glob(filepath.Join(layout.ChainDir(filepath.Join(a.dir, cli.LocalDir), "tickets"), "executor-*"))
+	folders, _ := filepath.Glob(filepath.Join(layout.ChainDir(filepath.Join(a.dir, cli.LocalDir), "tickets"),
+		"executor-*"))
 	require.NotEmpty(t, folders)
 	for _, folder := range folders {
 		require.NoError(t, os.RemoveAll(layout.DataDir(folder)))

@@ -113,7 +113,8 @@ func TestDemoWithoutANetworkSaysHowToStartOne(t *testing.T) {
 func TestUpEndsWithGoRunAndRefusesWhatIsInUse(t *testing.T) {
 	// The shell stands in for "go run": the test's program is in a go-build folder too.
 	dir, other, port := filepath.Join(t.TempDir(), "net"), filepath.Join(t.TempDir(), "net"), freePorts()
-	parent := exec.CommandContext(t.Context(), "/bin/sh", "-c", `"$@"; true`, "sh", os.Args[0], "up", "--dir", dir, "--port", port)
+	parent := exec.CommandContext(t.Context(), "/bin/sh", "-c", `"$@"; true`, "sh", os.Args[0], "up", "--dir", dir,
+		"--port", port)
 	if parent.Env = append(os.Environ(), asProgram+"=1"); !strings.Contains(os.Args[0], "go-build") {
 		t.Skip("it has to be run by go test")
 	}

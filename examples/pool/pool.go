@@ -73,7 +73,9 @@ func newPool() *app.Application {
 	app.Call(a, "remove", "Turns shares into credit.", remove)
 	app.Call(a, "swap", "Trades a payment from one chain for one to the other. Returns all that it gained.", swap)
 	app.Call(a, "withdraw", "Sends credit to its chain.", withdraw)
-	app.Query(a, "pool", "Returns the reserves.", func(view *app.View, _ app.None) (Pool, error) { return poolOf(view), nil })
+	app.Query(a, "pool", "Returns the reserves.", func(view *app.View, _ app.None) (Pool, error) {
+		return poolOf(view), nil
+	})
 	app.Query(a, "quote", "Returns what a swap of this amount would gain now.", quote)
 	app.Query(a, "holdings", "Returns an account's shares and credit.", holdings)
 	return a

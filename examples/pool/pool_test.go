@@ -26,7 +26,9 @@ type world struct {
 func newWorld(t require.TestingT, net *apptest.Network) world {
 	data, err := (&bank.Genesis{Accounts: []app.Account{alice, bob}, Balance: funds}).Encode()
 	require.NoError(t, err)
-	w := world{Network: net, banks: [2]*apptest.Chain{net.Add("x", payments.New(), data), net.Add("y", payments.New(), data)}}
+	w := world{
+		Network: net, banks: [2]*apptest.Chain{net.Add("x", payments.New(), data), net.Add("y", payments.New(), data)},
+	}
 	w.pool = net.Add("pool", newPool(), []byte(`{"pair": [1, 2]}`), apptest.Contended())
 	return w
 }

@@ -48,7 +48,9 @@ func (s *service) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.Submit
 	})
 }
 
-func (s *service) Follow(ctx context.Context, req *pb.FollowRequest, out *connect.ServerStream[pb.FollowResponse]) error {
+func (s *service) Follow(
+	ctx context.Context, req *pb.FollowRequest, out *connect.ServerStream[pb.FollowResponse],
+) error {
 	var sendErr error
 	err := s.follow(ctx, req.GetSubmission(), func(p *pb.Progress) bool {
 		sendErr = out.Send(&pb.FollowResponse{Progress: p})

@@ -43,7 +43,8 @@ func serveTo(t testing.TB, clients access.Settings) *fakeCore {
 	f := &fakeCore{open: map[*gateway.Checked]func(gateway.Update){}}
 	require.NoError(t, clients.Check())
 	var err error
-	f.server, err = newServer(f, Config{network, f.do, clients, slog.New(slog.DiscardHandler), prometheus.NewRegistry()})
+	f.server, err = newServer(f,
+		Config{network, f.do, clients, slog.New(slog.DiscardHandler), prometheus.NewRegistry()})
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -78,7 +79,8 @@ func (f *fakeCore) Check(_ time.Time, raw [][]byte) []gateway.Checked {
 		if err := codec.Decode(raw[i], &s); err != nil {
 			checked[i].Refusal = refusal.New(refusal.Malformed, "%v \xff", err)
 		} else if checked[i].ID = s.Header.ID(); s.Header.Legs[0].Chain != 1 {
-			checked[i].Refusal = refusal.New(refusal.ChainLagging, "behind").On("chain-2").After(1500 * time.Millisecond)
+			checked[i].Refusal = refusal.New(refusal.ChainLagging,
+				"behind").On("chain-2").After(1500 * time.Millisecond)
 		}
 	}
 	return checked
@@ -100,7 +102,8 @@ func (f *fakeCore) finish() {
 	var outcomes wire.Outcomes
 	var watchers []func(gateway.Update)
 	for c, watch := range f.open {
-		outcomes, watchers = append(outcomes, wire.Outcome{ID: c.ID, Result: []byte(`{"paid":5}`)}), append(watchers, watch)
+		outcomes, watchers = append(outcomes, wire.Outcome{ID: c.ID, Result: []byte(`{"paid":5}`)}),
+			append(watchers, watch)
 	}
 	clear(f.open)
 	f.slot++
@@ -114,7 +117,9 @@ func (f *fakeCore) finish() {
 	}
 	for i, watch := range watchers {
 		proven := wire.ProvenOutcome{Outcome: outcomes[i], Index: uint32(i), Proof: tree.Proof(i)}
-		watch(gateway.Update{ID: outcomes[i].ID, Stage: gateway.Provisional, Legs: []gateway.ProvisionalLeg{{Chain: 1}}})
+		watch(gateway.Update{
+			ID: outcomes[i].ID, Stage: gateway.Provisional, Legs: []gateway.ProvisionalLeg{{Chain: 1}},
+		})
 		watch(gateway.Update{
 			ID: outcomes[i].ID, Stage: gateway.Final,
 			Outcomes: []gateway.ChainOutcome{{ProvenOutcome: proven, Attestation: signed}},

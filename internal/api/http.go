@@ -31,7 +31,8 @@ func allowBrowsers(next http.Handler) http.Handler {
 // full counts a limit that was met, and returns the refusal for it.
 func (s *service) full(limit string) *refusal.Error {
 	s.metrics.limited.WithLabelValues(limit).Inc()
-	return refusal.New(refusal.Overloaded, "the gateway has reached its limit of %s", limit).After(100 * time.Millisecond)
+	return refusal.New(refusal.Overloaded, "the gateway has reached its limit of %s",
+		limit).After(100 * time.Millisecond)
 }
 
 func (s *service) limitCalls(next http.Handler) http.Handler {

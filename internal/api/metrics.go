@@ -18,6 +18,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		streams:     family.Gauge("streams", "Open bidirectional streams."),
 		openTags:    family.Gauge("open_tags", "Unanswered submissions and reads on all streams."),
 		queuedBytes: family.Gauge("queued_bytes", "Replies that wait for their streams' readers."),
-		limited:     family.CounterBy("limit", "limited", "Requests refused and streams ended, by the limit that they met."),
+		limited: family.CounterBy("limit", "limited",
+			"Requests refused and streams ended, by the limit that they met."),
 	}
 }

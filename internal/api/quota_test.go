@@ -148,7 +148,8 @@ func certify(t *testing.T, s access.Settings) *tls.Config {
 	require.NoError(t, err)
 	certificate, roots := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), x509.NewCertPool()
 	require.NoError(t, os.WriteFile(s.TLSCertificate, certificate, 0o600))
-	require.NoError(t, os.WriteFile(s.TLSKey, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret}), 0o600))
+	require.NoError(t,
+		os.WriteFile(s.TLSKey, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret}), 0o600))
 	require.True(t, roots.AppendCertsFromPEM(certificate))
 	return &tls.Config{RootCAs: roots}
 }
@@ -164,7 +165,9 @@ func TestTLSAndItsRenewal(t *testing.T) {
 	require.NoError(t, f.status(t, client.Options{TLS: trusting}))
 
 	renewed := certify(t, settings)
-	require.Eventually(t, func() bool { return f.status(t, client.Options{TLS: renewed}) == nil }, 10*time.Second, 50*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return f.status(t, client.Options{TLS: renewed}) == nil
+	}, 10*time.Second, 50*time.Millisecond)
 }
 
 func (*fakeCore) Newest(done func(wire.Slot, *refusal.Error)) gateway.Cancel {

@@ -29,7 +29,9 @@ func (s *service) Registry(ctx context.Context, req *pb.RegistryRequest) (*pb.Re
 	return reply, nil
 }
 
-func (s *service) ChangeRegistry(ctx context.Context, req *pb.ChangeRegistryRequest) (*pb.ChangeRegistryResponse, error) {
+func (s *service) ChangeRegistry(
+	ctx context.Context, req *pb.ChangeRegistryRequest,
+) (*pb.ChangeRegistryResponse, error) {
 	change := new(wire.SignedChange)
 	if err := codec.Decode(req.GetSignedChange(), change); err != nil {
 		return nil, connectError(refusal.New(refusal.Malformed, "%v", err))

@@ -64,7 +64,8 @@ func submitJSON(s *client.Submission) string {
 func TestJSON(t *testing.T) {
 	f, s := serve(t), transaction(t, "chain-1", 0)
 	_, reply := f.post(t, "Submit", submitJSON(s))
-	require.JSONEq(t, `{"progress": {"id": "`+s.ID().String()+`", "stage": "STAGE_SAVED", "place": {"slot": "1"}}}`, reply)
+	require.JSONEq(t, `{"progress": {"id": "`+s.ID().String()+`", "stage": "STAGE_SAVED", "place": {"slot": "1"}}}`,
+		reply)
 	f.awaitOpen(t, 0)
 
 	_, reply = f.post(t, "Read", `{"provisional": true, "queries": [{"chain": "chain-2", "args": {"n": 12000000}}]}`)
@@ -79,7 +80,8 @@ func TestJSON(t *testing.T) {
 }
 
 func TestLargeIntegersStayExact(t *testing.T) {
-	shown, err := showJSON([]byte(`{"a": [9007199254740993, 18446744073709551615, 9007199254740992, 0.5]}`)).MarshalJSON()
+	shown, err := showJSON(
+		[]byte(`{"a": [9007199254740993, 18446744073709551615, 9007199254740992, 0.5]}`)).MarshalJSON()
 	require.NoError(t, err)
 	require.JSONEq(t, `{"a": ["9007199254740993", "18446744073709551615", 9007199254740992, 0.5]}`, string(shown))
 }

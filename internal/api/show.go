@@ -31,7 +31,9 @@ func (s *service) showProgress(u *gateway.Update) *pb.Progress {
 	p.Place = &pb.Place{Slot: uint64(u.Place.Slot), Batch: uint32(u.Place.Batch)}
 	for _, leg := range u.Legs {
 		p.Provisional = append(p.Provisional,
-			&pb.ProvisionalLeg{Chain: s.chainName(leg.Chain), Reason: showReason(leg.Reason), Result: showJSON(leg.Result)})
+			&pb.ProvisionalLeg{
+				Chain: s.chainName(leg.Chain), Reason: showReason(leg.Reason), Result: showJSON(leg.Result),
+			})
 	}
 	for i := range u.Outcomes {
 		p.Outcomes = append(p.Outcomes, s.showOutcome(&u.Outcomes[i]))
@@ -42,7 +44,8 @@ func (s *service) showProgress(u *gateway.Update) *pb.Progress {
 func (s *service) showOutcome(o *gateway.ChainOutcome) *pb.Outcome {
 	shown := &pb.Outcome{
 		Chain: s.chainName(o.Attestation.Statement.Chain), Slot: uint64(o.Attestation.Statement.Slot),
-		Reason: showReason(o.Outcome.Reason), Culprit: s.chainName(o.Outcome.Culprit), Result: showJSON(o.Outcome.Result),
+		Reason: showReason(o.Outcome.Reason), Culprit: s.chainName(o.Outcome.Culprit),
+		Result:        showJSON(o.Outcome.Result),
 		ProvenOutcome: codec.Encode(&o.ProvenOutcome), SignedAttestation: codec.Encode(o.Attestation),
 	}
 	shown.Events = showEvents(o.Outcome.Events)

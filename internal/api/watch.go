@@ -95,7 +95,8 @@ func (s *service) nextSpan(
 func (s *service) showSpan(reply *gateway.SpanReply, canonicalOnly bool) *pb.WatchResponse {
 	span := &reply.Span.Statement
 	shown := &pb.WatchResponse{
-		FromSlot: uint64(span.From), UntilSlot: uint64(span.Until), SignedSpan: codec.Encode(&reply.Span), Data: reply.Data,
+		FromSlot: uint64(span.From), UntilSlot: uint64(span.Until), SignedSpan: codec.Encode(&reply.Span),
+		Data: reply.Data,
 	}
 	if canonicalOnly {
 		return shown

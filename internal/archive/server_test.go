@@ -29,7 +29,9 @@ func StartServer(t *testing.T, portsFree func(host string, first, count int) boo
 	for port == 0 || !portsFree(host, port, ports) {
 		port = 10_000 + rand.IntN(20_000)
 	}
-	s := Settings{Endpoint: fmt.Sprintf("http://%s:%d", host, port), Bucket: "old", Credentials: filepath.Join(dir, "s3.key")}
+	s := Settings{
+		Endpoint: fmt.Sprintf("http://%s:%d", host, port), Bucket: "old", Credentials: filepath.Join(dir, "s3.key"),
+	}
 	require.NoError(t, os.WriteFile(s.Credentials, []byte("test-id:test-secret\n"), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "s3.json"), []byte(`{"identities": [{"name": "test",
 		"credentials": [{"accessKey": "test-id", "secretKey": "test-secret"}], "actions": ["Admin"]}]}`), 0o600))
@@ -39,7 +41,8 @@ func StartServer(t *testing.T, portsFree func(host string, first, count int) boo
 		"-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
 	}
 	for i, part := range []string{"s3", "master", "volume", "filer"} {
-		args = append(args, fmt.Sprintf("-%s.port=%d", part, port+2*i), fmt.Sprintf("-%s.port.grpc=%d", part, port+2*i+1))
+		args = append(args, fmt.Sprintf("-%s.port=%d", part, port+2*i),
+			fmt.Sprintf("-%s.port.grpc=%d", part, port+2*i+1))
 	}
 	server := exec.Command(program, args...)
 	server.Dir, server.Env = dir, []string{"HOME=" + dir}
@@ -56,7 +59,9 @@ func StartServer(t *testing.T, portsFree func(host string, first, count int) boo
 		return err == nil
 	}, time.Minute, 100*time.Millisecond)
 	// A new server takes one write, and then stalls or fails others for some 15 s while it makes its volumes.
-	write := func() bool { return b.put(t.Context(), "first", io.NewSectionReader(strings.NewReader("x"), 0, 1)) == nil }
+	write := func() bool {
+		return b.put(t.Context(), "first", io.NewSectionReader(strings.NewReader("x"), 0, 1)) == nil
+	}
 	for range 2 {
 		require.Eventually(t, write, time.Minute, 100*time.Millisecond)
 	}

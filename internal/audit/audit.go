@@ -131,7 +131,8 @@ func (a *Audit) checkSlot(ctx context.Context, slot wire.Slot) *wire.BlockHeader
 		}
 		if !a.note(ctx, slot, &i, err) {
 			a.update(func(r *Report) {
-				r.Batches, r.Bytes, r.InvalidSections = r.Batches+1, r.Bytes+b.Header.Length(), r.InvalidSections+uint64(invalid)
+				r.Batches, r.Bytes, r.InvalidSections = r.Batches+1, r.Bytes+b.Header.Length(),
+					r.InvalidSections+uint64(invalid)
 			})
 		}
 	}
@@ -165,7 +166,8 @@ func (a *Audit) note(ctx context.Context, slot wire.Slot, batch *int, err error)
 		return false
 	}
 	p := Problem{Kind: Unreadable, Slot: slot, Batch: batch, Message: err.Error()}
-	if e, ok := errors.AsType[*client.Error](err); (ok && e.Code == client.CodeUnverified) || errors.As(err, new(unproven)) {
+	if e, ok := errors.AsType[*client.Error](err); (ok && e.Code == client.CodeUnverified) ||
+		errors.As(err, new(unproven)) {
 		p.Kind = Unproven
 	}
 	a.update(func(r *Report) {

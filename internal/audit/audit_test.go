@@ -44,7 +44,8 @@ func TestEachKindOfDamageIsNamed(t *testing.T) {
 	const last = windowSlots + 1
 	l := newLog(last)
 	require.Equal(t, Report{
-		From: 1, To: last, Sound: true, Through: last, Slots: last, Batches: last, Bytes: 10 * last, Problems: []Problem{},
+		From: 1, To: last, Sound: true, Through: last, Slots: last, Batches: last, Bytes: 10 * last,
+		Problems: []Problem{},
 	}, l.audit(t.Context()))
 
 	l.errors[2], l.errors[3] = &client.Error{Code: client.CodeUnavailable}, &client.Error{Code: client.CodeUnverified}

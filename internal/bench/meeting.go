@@ -103,7 +103,8 @@ func (m *meeting) host(ctx context.Context, address string, own hello, deadline 
 			return fmt.Errorf("%d parts have not come: %w", missing, errors.Join(waiting.Err(), err))
 		}
 		p, h := newPeer(ctx, conn), hello{}
-		if errors.Join(p.SetDeadline(time.Now().Add(helloPatience)), p.in.Decode(&h), p.SetDeadline(time.Time{})) != nil {
+		if errors.Join(p.SetDeadline(time.Now().Add(helloPatience)), p.in.Decode(&h),
+			p.SetDeadline(time.Time{})) != nil {
 			conn.Close() // it is no generator
 			continue
 		}

@@ -73,7 +73,8 @@ func Prepare(w *workload.Workload, dir string, fleet Fleet) error {
 	case len(hosts) == 0:
 		return errors.New("name at least one host")
 	case fleet.StorageGroups == 0 || fleet.StorageGroups > fleet.Gateways || shape.Storage > wire.MaxMembers:
-		return fmt.Errorf("give 1 to %d storage groups, and at least as many gateways", wire.MaxMembers/workload.StorageNodes)
+		return fmt.Errorf("give 1 to %d storage groups, and at least as many gateways",
+			wire.MaxMembers/workload.StorageNodes)
 	}
 	source, err := newSource(w)
 	if err != nil {

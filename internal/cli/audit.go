@@ -24,7 +24,8 @@ func auditCommand() *cobra.Command {
 	cmd := Online(&cobra.Command{
 		Use:   "audit",
 		Short: "Check the stored log against its certificates, and rebuild every saved batch",
-		Long: "Check the stored log against its certificates, and rebuild every saved batch, from disks and archives.\n" +
+		Long: "Check the stored log against its certificates, and rebuild every saved batch, from disks " +
+			"and archives.\n" +
 			"It trusts only the genesis file. Exit code 0: all is sound. 6: something could not be read or rebuilt.\n" +
 			"8: something does not match its certificate.",
 		Example: "  harborline audit\n  harborline audit --genesis net/genesis.json --from 120000 --json",
@@ -114,7 +115,8 @@ func writeAudit(w io.Writer, r audit.Report) {
 	case r.Sound:
 		fmt.Fprintf(w, "Slots %d to %d are sound.\n", r.From, r.To)
 	case len(r.Problems) > 0:
-		fmt.Fprintf(w, "The audit failed. See that the nodes and their archives are up, then try again with --from %d.\n",
+		fmt.Fprintf(w,
+			"The audit failed. See that the nodes and their archives are up, then try again with --from %d.\n",
 			min(r.Problems[0].Slot, r.Through+1))
 	default:
 		fmt.Fprintf(w, "The audit was interrupted. Go on with --from %d.\n", r.Through+1)

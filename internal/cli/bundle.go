@@ -53,7 +53,8 @@ func bundleCommand() *cobra.Command {
 	cmd := Online(&cobra.Command{
 		Use:   "bundle FILE",
 		Short: "Make calls on several chains that take effect on all or none",
-		Long: `Make calls on several chains that take effect on all or none. FILE is TOML or JSON, or - for standard input:
+		Long: `Make calls on several chains that take effect on all or none.
+FILE is TOML or JSON, or - for standard input:
 
   signer = "alice"
 
@@ -123,7 +124,8 @@ func (b *building) finish(in *Invocation, draft client.Draft, signers []client.P
 	}
 	for _, signer := range signers {
 		if !in.keys.canSign(signer) {
-			return badInput("the key of %s is not here: write it to a file with --out, for them to sign", in.keys.nameOf(signer))
+			return badInput("the key of %s is not here: write it to a file with --out, for them to sign",
+				in.keys.nameOf(signer))
 		}
 	}
 	keys := make([]*client.Key, len(signers))

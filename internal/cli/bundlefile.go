@@ -73,7 +73,8 @@ func (in *Invocation) draft(file *bundleFile) (d client.Draft, err error) {
 	for i, leg := range file.Legs {
 		signer := cmp.Or(leg.Signer, file.Signer)
 		if signer == "" {
-			return d, badInput("nobody signs the call on %s: give --from with one of %s", leg.Chain, someOf(in.keys.names()))
+			return d, badInput("nobody signs the call on %s: give --from with one of %s",
+				leg.Chain, someOf(in.keys.names()))
 		}
 		d.Legs[i] = client.Leg{Chain: leg.Chain, Method: leg.Call, Memo: []byte(leg.Memo)}
 		if d.Legs[i].Signer, err = in.keys.account(signer); err != nil {

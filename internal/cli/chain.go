@@ -108,7 +108,9 @@ func chainListCommand() *cobra.Command {
 		for id, n := wire.ChainID(1), in.client.Network(); n.HasChain(id); id++ {
 			chains = append(chains, listedChain{id, n.Revision(id), n.Chain(id).VersionAt(slot), *n.Chain(id)})
 		}
-		return in.Print(map[string]any{"slot": slot, "chains": chains}, func(w io.Writer) { showChains(w, slot, chains) })
+		return in.Print(map[string]any{"slot": slot, "chains": chains}, func(w io.Writer) {
+			showChains(w, slot, chains)
+		})
 	})
 }
 

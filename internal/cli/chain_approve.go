@@ -92,7 +92,9 @@ func sendChange(in *Invocation, change *wire.SignedChange) error {
 		if c.Seat != nil {
 			result["seat"] = n.Name(c.Seat.ID())
 		}
-		return in.Print(result, func(w io.Writer) { fmt.Fprintf(w, "Slot %d admitted %s.\n", slot, describeChange(n, c)) })
+		return in.Print(result, func(w io.Writer) {
+			fmt.Fprintf(w, "Slot %d admitted %s.\n", slot, describeChange(n, c))
+		})
 	}
 	id, _ := n.ChainNamed(chain.Name)
 	result := map[string]any{"chain": chain.Name, "id": id, "revision": change.Change.Revision, "slot": slot}

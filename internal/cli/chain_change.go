@@ -36,7 +36,8 @@ func (s *settings) addFlags(cmd *cobra.Command) {
 	s.flags.BoolVar(&s.contended, "contended", false, "the chain has hot keys, so its leg decides its bundles")
 	s.flags.StringSliceVar(&s.holdsFor, "holds-for", nil, "the chains for which a contended chain holds any key")
 	s.flags.Uint64Var(&s.quota, "quota", wire.DefaultChainQuota, "bytes a second; raising it needs the admins")
-	s.flags.StringVar(&s.owner, "owner", "", "who signs its later changes, by name or account (at first, the first --key)")
+	s.flags.StringVar(&s.owner, "owner", "",
+		"who signs its later changes, by name or account (at first, the first --key)")
 }
 
 func (s *settings) given() bool {
@@ -191,7 +192,8 @@ func chainUpgradeCommand() *cobra.Command {
 	cmd = revising(&cobra.Command{
 		Use:   "upgrade NAME VERSION",
 		Short: "Run another version of a chain's application from a slot on",
-		Long: "Run another version of a chain's application from a slot on. First restart its executors with a program " +
+		Long: "Run another version of a chain's application from a slot on. First restart its executors " +
+			"with a program " +
 			"that has both\nversions. This replaces any upgrade that is still to come, so naming the running version " +
 			"withdraws that.",
 		Example: "  harborline chain upgrade tickets 2\n  harborline chain upgrade tickets 2 --slot 5000000",
@@ -277,7 +279,8 @@ func chainNewExecutorCommand() *cobra.Command {
 		if err != nil {
 			return badInput("%w", err)
 		}
-		folder, text := layout.ExecutorDir(home(in), args[0], member.Key), fmt.Sprintf("%s@%s", member.Key, member.Address)
+		folder, text := layout.ExecutorDir(home(in), args[0], member.Key),
+			fmt.Sprintf("%s@%s", member.Key, member.Address)
 		return in.Print(map[string]string{"executor": text, "folder": folder}, func(w io.Writer) {
 			fmt.Fprintf(w, "Give the owner:    --executor %s\nOnce it is listed: PROGRAM node %s\n", text, folder)
 		})

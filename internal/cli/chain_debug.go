@@ -101,7 +101,8 @@ func (d *debugger) showLoop(nodes []*localnet.Node) {
 func (d *debugger) stacks(node *localnet.Node) string {
 	ctx, cancel := context.WithTimeout(d.in.ctx, loopPatience)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.AdminURL()+"/debug/pprof/goroutine?debug=2", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.AdminURL()+"/debug/pprof/goroutine?debug=2",
+		nil)
 	if err != nil {
 		return ""
 	}

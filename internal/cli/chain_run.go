@@ -50,8 +50,9 @@ func chainRunCommand() *cobra.Command {
 		if _, listed := n.ChainNamed(name); err == nil && !listed {
 			err = r.register(in, name, program)
 		} else if after, _ := os.ReadFile(filepath.Join(folder, name)); !bytes.Equal(before, after) && before != nil {
-			in.note("The program has changed. If a call that has run would now end otherwise, make that a new version " +
-				"(chain upgrade):\nan executor that replays such a call stops.")
+			in.note(
+				"The program has changed. If a call that has run would now end otherwise, make that a new version " +
+					"(chain upgrade):\nan executor that replays such a call stops.")
 		}
 		if err != nil {
 			return err
@@ -162,7 +163,8 @@ func (c *crew) greet() error {
 	name := c.in.client.Network().Chain(c.chain).Name
 	return c.in.Print(map[string]any{"ready": true, "chain": name, "id": c.chain, "executors": len(c.nodes)},
 		func(w io.Writer) {
-			fmt.Fprintf(w, "%s is ready as chain %d, with %d executors. Ctrl-C stops them.\n", name, c.chain, len(c.nodes))
+			fmt.Fprintf(w, "%s is ready as chain %d, with %d executors. Ctrl-C stops them.\n",
+				name, c.chain, len(c.nodes))
 			fmt.Fprintf(w, "See its calls with: harborline describe %s\n", name)
 		})
 }

@@ -18,7 +18,8 @@ import (
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		upCommand(), demoCommand(), chainCommand(), memberCommand(),
-		statusCommand(), targetsCommand(), describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
+		statusCommand(),
+		targetsCommand(), describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
 		showCommand(), signCommand(), sendCommand(), readCommand(), lookupCommand(), fetchCommand(), watchCommand(),
 		initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), auditCommand(),
 	}

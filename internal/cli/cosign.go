@@ -43,7 +43,8 @@ func (in *Invocation) load(path string) (*client.Submission, error) {
 		return nil, fmt.Errorf("%w\nThis command takes a file that was written with --out", err)
 	}
 	if file.Version != signedFileVersion {
-		return nil, badInput("%s has version %d, but this program reads version %d", path, file.Version, signedFileVersion)
+		return nil, badInput("%s has version %d, but this program reads version %d",
+			path, file.Version, signedFileVersion)
 	}
 	s, err := client.ParseSubmission(in.client.Network(), file.Submission)
 	if err != nil {

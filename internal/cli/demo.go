@@ -123,7 +123,9 @@ func (d demo) showBalances(ctx context.Context, label string) error {
 	for _, position := range portfolio.Positions {
 		lots += position.Size
 	}
-	balances := map[string]any{"slot": snapshot.Slot, "payments": cash.Balance, "margin": portfolio.Balance, "lots": lots}
+	balances := map[string]any{
+		"slot": snapshot.Slot, "payments": cash.Balance, "margin": portfolio.Balance, "lots": lots,
+	}
 	return d.Print(map[string]any{label: balances}, func(w io.Writer) {
 		fmt.Fprintf(w, "  %-7s payments %d   exchange margin %d, lots %d   (final, slot %d)\n",
 			label, cash.Balance, portfolio.Balance, lots, snapshot.Slot)

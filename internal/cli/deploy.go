@@ -80,7 +80,9 @@ func keygenCommand() *cobra.Command {
 			return err
 		}
 		text := fmt.Sprintf("%s@%s", member.Key, member.Address)
-		return in.Print(map[string]string{"member": text, "folder": args[0]}, func(w io.Writer) { fmt.Fprintln(w, text) })
+		return in.Print(map[string]string{"member": text, "folder": args[0]}, func(w io.Writer) {
+			fmt.Fprintln(w, text)
+		})
 	})
 	flags := cmd.Flags()
 	flags.StringVar(&node.Address, "address", "", "where other nodes reach it; its metrics take the next port")

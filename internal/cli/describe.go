@@ -68,7 +68,8 @@ func writeFields(w io.Writer, verb, path string, schema *app.Schema) {
 	if schema == nil {
 		return
 	}
-	if inner := cmp.Or(schema.Items, schema.Values); schema.Description != "" || (inner == nil && schema.Type != "object") {
+	if inner := cmp.Or(schema.Items, schema.Values); schema.Description != "" ||
+		(inner == nil && schema.Type != "object") {
 		line := fmt.Sprintf("  %-8s %-24s %-8s %s", verb, path, typeName(schema), schema.Description)
 		fmt.Fprintln(w, strings.TrimRight(safe(line), " "))
 	}

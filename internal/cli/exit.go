@@ -92,7 +92,8 @@ func sendFailure(id client.ID, err error) error {
 		f.exit, f.Message = exitRefused, f.Message+"\nIt was not ordered, and this attempt never will be."
 	} else if client.CodeOf(err) == client.CodeAbortInferred {
 		f.exit = exitUnknown
-		f.Message += "\nThat is the gateway's word. Once a chain is back, get a proof with: harborline lookup " + id.String()
+		f.Message += "\nThat is the gateway's word. Once a chain is back, get a proof with: harborline lookup " +
+			id.String()
 	} else {
 		f.exit, f.Retryable = exitUnknown, false
 		f.Message += "\nIt may still commit, so do not build it again. Find out with: harborline lookup " + id.String()

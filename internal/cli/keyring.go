@@ -109,7 +109,8 @@ func localKeys(dir string) (map[string]*client.Key, error) {
 		return nil, err
 	}
 	if mark, _ := os.ReadFile(localMarkPath(dir)); string(mark) != network.ID.String() {
-		return nil, badInput("the unencrypted keys in %s were not made for this network: remove them, and use \"harborline keys new\"", folder)
+		return nil, badInput("the unencrypted keys in %s were not made for this network: remove them, and use "+
+			"\"harborline keys new\"", folder)
 	}
 	return keys, nil
 }

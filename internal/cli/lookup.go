@@ -138,5 +138,6 @@ func (in *Invocation) fetch(text string, place *client.Place) (*client.Submissio
 			return s, nil
 		}
 	}
-	return nil, cmp.Or(err, error(&client.Error{Code: client.CodeNotFound, Message: "that batch does not hold this id"}))
+	return nil, cmp.Or(err,
+		error(&client.Error{Code: client.CodeNotFound, Message: "that batch does not hold this id"}))
 }

@@ -148,7 +148,8 @@ func memberReplaceCommand() *cobra.Command {
 	cmd := changingMembers(&cobra.Command{
 		Use:   "replace SEAT KEY@HOST:PORT",
 		Short: "Give a seat to another key",
-		Long: `Give a seat to another key: that of a new node from "harborline keygen", or the one from "harborline member ` +
+		Long: `Give a seat to another key: that of a new node from "harborline keygen", ` +
+			`or the one from "harborline member ` +
 			"new-key\".\nThe old key is shut out for good. Start the new node once the change is admitted.",
 		Example: "  harborline member replace sequencer:3 KEY@10.0.0.9:7500 --key ann --key ben\n" +
 			"  harborline member replace storage:4 KEY@10.0.0.9:7500 --key ann --out storage.change",
@@ -180,14 +181,17 @@ func memberAddCommand() *cobra.Command {
 			"  harborline member add gateway KEY@10.0.0.9:7501 --url http://10.0.0.9:7500",
 		Args: cobra.ExactArgs(2),
 	}, func(_ *Invocation, n *wire.Network, c *wire.Change, args []string) error {
-		c.Seat = &wire.SeatChange{Role: wire.RoleStorage, Index: uint8(n.Storage().Size()), Gateway: wire.Gateway{URL: url}}
+		c.Seat = &wire.SeatChange{
+			Role: wire.RoleStorage, Index: uint8(n.Storage().Size()), Gateway: wire.Gateway{URL: url},
+		}
 		switch args[0] {
 		case wire.RoleStorage.String():
 		case wire.RoleGateway.String():
 			if url == "" {
 				return badInput("a gateway needs --url, %s", urlUsage)
 			}
-			c.Seat.Role, c.Seat.Index, c.Seat.Quota = wire.RoleGateway, uint8(n.Gateways().Size()), wire.DefaultGatewayQuota
+			c.Seat.Role, c.Seat.Index, c.Seat.Quota = wire.RoleGateway, uint8(n.Gateways().Size()),
+				wire.DefaultGatewayQuota
 			if vacant := slices.IndexFunc(n.Gateways().Members, wire.Member.Vacant); vacant >= 0 {
 				c.Seat.Index = uint8(vacant)
 			}
@@ -218,9 +222,10 @@ func memberSetCommand() *cobra.Command {
 	var set wire.Gateway
 	var cmd *cobra.Command
 	cmd = changingMembers(&cobra.Command{
-		Use:     "set SEAT",
-		Short:   "Change a node's address, or a gateway's URL or quota",
-		Long:    "Change a node's address, or a gateway's URL or quota. Then move the node, or edit its node.toml and restart it.",
+		Use:   "set SEAT",
+		Short: "Change a node's address, or a gateway's URL or quota",
+		Long: "Change a node's address, or a gateway's URL or quota. Then move the node, or edit its node.toml " +
+			"and restart it.",
 		Example: "  harborline member set storage:4 --address 10.0.1.4:7500",
 		Args:    cobra.ExactArgs(1),
 	}, func(_ *Invocation, n *wire.Network, c *wire.Change, args []string) (err error) {
@@ -252,7 +257,8 @@ func memberNewKeyCommand() *cobra.Command {
 	return Local(&cobra.Command{
 		Use:   "new-key FOLDER",
 		Short: "Make the next key of the node in a folder, for \"member replace\"",
-		Long: "Make the next key of the node in a folder, and print it for \"member replace\". Once the registry lists it, " +
+		Long: "Make the next key of the node in a folder, and print it for \"member replace\". Once the " +
+			"registry lists it, " +
 			"the node\nchanges to it by itself and keeps its data.",
 		Example: "  harborline member new-key net/nodes/storage-4",
 		Args:    cobra.ExactArgs(1),

@@ -41,7 +41,8 @@ func newOperator(t *testing.T) *operator {
 	require.NoError(t, err)
 	var chains []layout.Chain
 	for _, name := range []string{"left", "right"} {
-		chains = append(chains, layout.Chain{Name: name, App: payments.Name, AppVersion: payments.New().Version(), Genesis: data})
+		chains = append(chains,
+			layout.Chain{Name: name, App: payments.Name, AppVersion: payments.New().Version(), Genesis: data})
 	}
 	topology, err := localnet.Shape{Sequencers: 4, Storage: 6, Gateways: 2, Executors: 1}.Scratch("members", chains)
 	require.NoError(t, err)
@@ -136,8 +137,12 @@ func (o *operator) load(c *client.Client) (stop func() []*client.Outcome) {
 	)
 	payer := o.payer.Public()
 	draft := client.Draft{Legs: []client.Leg{
-		{Chain: "left", Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: 2, To: payer, Amount: 1}}}},
-		{Chain: "right", Method: bank.CallReceive, Args: bank.Flow{Receive: []bank.Remittance{{Chain: 1, To: payer, Amount: 1}}}},
+		{Chain: "left", Method: bank.CallSend, Args: bank.Flow{
+			Send: []bank.Remittance{{Chain: 2, To: payer, Amount: 1}},
+		}},
+		{Chain: "right", Method: bank.CallReceive, Args: bank.Flow{
+			Receive: []bank.Remittance{{Chain: 1, To: payer, Amount: 1}},
+		}},
 	}}
 	message := bank.Message(1, 2, bank.Payment{To: payer, Amount: 1})
 	draft.Messages = []client.Message{{From: "left", To: "right", Data: message.Data}}

@@ -35,7 +35,8 @@ func targetsCommand() *cobra.Command {
 			if id.Role == wire.RoleExecutor {
 				labels["chain"] = n.Chain(id.Chain).Name
 			}
-			groups = append(groups, map[string]any{"targets": []string{layout.AdminAddress(n.Member(id))}, "labels": labels})
+			groups = append(groups,
+				map[string]any{"targets": []string{layout.AdminAddress(n.Member(id))}, "labels": labels})
 		}
 		return writeJSON(in.cmd.OutOrStdout(), groups)
 	})
@@ -121,7 +122,8 @@ func readMetrics(ctx context.Context, address string) (nodeMetrics, error) {
 	page, err := io.ReadAll(io.LimitReader(response.Body, 4<<20))
 	m := nodeMetrics{}
 	for line := range strings.Lines(string(page)) {
-		if line, ours := strings.CutPrefix(strings.TrimSpace(line), "harborline_"); ours && !strings.Contains(line, "{") {
+		if line, ours := strings.CutPrefix(strings.TrimSpace(line), "harborline_"); ours &&
+			!strings.Contains(line, "{") {
 			name, value, _ := strings.Cut(line, " ")
 			m[name], _ = strconv.ParseFloat(value, 64)
 		}

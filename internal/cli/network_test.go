@@ -29,7 +29,8 @@ func TestCommandsOnALocalNetwork(t *testing.T) {
 }
 
 func firstBundleSteps(u *user) {
-	u.run(0, "bundle --dry-run "+firstBundlePath, "Nothing was sent", `"filled":1`, `{"to":alice,"amount":500}`, "not checked")
+	u.run(0, "bundle --dry-run "+firstBundlePath, "Nothing was sent", `"filled":1`, `{"to":alice,"amount":500}`,
+		"not checked")
 	u.requireBalance("payments", "alice", localBalance)
 	sent := runJSON[outcomeView](u, 0, "bundle "+firstBundlePath)
 	u.requireBalance("payments", "alice", localBalance-500)
@@ -84,7 +85,8 @@ func failingSteps(u *user) {
 
 	u.write("poor.toml", strings.ReplaceAll(string(firstBundle), "amount = 500", "amount = 5_000_000"))
 	u.run(exitAborted, "bundle poor.toml", "the leg on payments fails")
-	u.write("astray.toml", strings.Replace(string(firstBundle), `chain = "exchange", amount`, `chain = "cards", amount`, 1))
+	u.write("astray.toml",
+		strings.Replace(string(firstBundle), `chain = "exchange", amount`, `chain = "cards", amount`, 1))
 	u.run(exitBadInput, "bundle astray.toml", "sends a message to cards, which has no leg")
 	u.write("silent.toml", "messages = []\n"+string(firstBundle))
 	u.run(exitAborted, "bundle silent.toml --dry-run", "message_mismatch")
@@ -97,8 +99,10 @@ func failingSteps(u *user) {
 
 func cosigningSteps(u *user) {
 	u.stdin = `{"legs": [
-		{"chain": "payments", "call": "send", "signer": "bob", "args": {"send": [{"chain": "cards", "to": "alice", "amount": 70}]}},
-		{"chain": "cards", "call": "sell", "memo": "\u001b[2J", "args": {"card": {"edition": "alice", "number": 7}, "buyer": "bob",
+		{"chain": "payments", "call": "send", "signer": "bob",
+			"args": {"send": [{"chain": "cards", "to": "alice", "amount": 70}]}},
+		{"chain": "cards", "call": "sell", "memo": "\u001b[2J",
+			"args": {"card": {"edition": "alice", "number": 7}, "buyer": "bob",
 			"receive": [{"chain": "payments", "amount": 70}]}},
 		{"chain": "points", "call": "transfer", "signer": "carol", "args": {"to": "bob", "amount": 1}}]}`
 	u.run(0, "bundle - --from alice --out sale.json", "still needs bob, carol")
@@ -127,7 +131,8 @@ func cosigningSteps(u *user) {
 func largeSteps(u *user) {
 	legs := func(memo int) string {
 		return fmt.Sprintf(`"legs": [{"chain": "points", "call": "transfer", "args": {"to": "bob", "amount": 1}},
-			{"chain": "cards", "call": "transfer", "args": {"to": "bob", "amount": 1}, "memo": %q}]`, strings.Repeat("m", memo))
+			{"chain": "cards", "call": "transfer", "args": {"to": "bob", "amount": 1}, "memo": %q}]`,
+			strings.Repeat("m", memo))
 	}
 	u.stdin = "{" + legs(250<<10) + "}"
 	sent := runJSON[outcomeView](u, 0, "bundle - --from alice")

@@ -85,7 +85,8 @@ type outcomeView struct {
 
 func viewOutcome(o *client.Outcome) outcomeView {
 	v := outcomeView{
-		ID: o.ID, Committed: o.Committed(), Place: placeView(o.Place), Slot: o.Slot, Reason: viewReason(o.Culprit, o.Reason),
+		ID: o.ID, Committed: o.Committed(), Place: placeView(o.Place), Slot: o.Slot,
+		Reason: viewReason(o.Culprit, o.Reason),
 	}
 	for _, leg := range o.Legs {
 		if v.Committed {

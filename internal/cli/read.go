@@ -69,7 +69,8 @@ func (in *Invocation) parseQueries(words []string) (queries []client.Query, err 
 			return nil, err
 		}
 		for chain := range strings.SplitSeq(words[0], ",") {
-			chains, queries = append(chains, chain), append(queries, client.Query{Chain: chain, Name: words[1], Args: args})
+			chains, queries = append(chains, chain),
+				append(queries, client.Query{Chain: chain, Name: words[1], Args: args})
 		}
 		words = words[end+1:]
 	}
@@ -85,7 +86,8 @@ func (in *Invocation) printSnapshot(queries []client.Query, snapshot *client.Sna
 	v := snapshotView{Label: "final", Verified: verified, Slot: snapshot.Slot}
 	heading := fmt.Sprintf("Final, at slot %d.", v.Slot)
 	if snapshot.Provisional {
-		v.Label, heading = "provisional", fmt.Sprintf("PROVISIONAL, at slot %d or later: it may be rolled back.", v.Slot)
+		v.Label, heading = "provisional",
+			fmt.Sprintf("PROVISIONAL, at slot %d or later: it may be rolled back.", v.Slot)
 	} else if verified {
 		heading = fmt.Sprintf("Final and verified, at slot %d.", v.Slot)
 	}

@@ -93,7 +93,8 @@ func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *stat
 	if age := now.Sub(best.Time); best.Slot == 0 {
 		v.fault("The gateway has seen no slot yet.")
 	} else if age > stalledAfter {
-		v.fault("The newest slot is %s old: nothing is being ordered, or this machine's clock is wrong.", age.Round(time.Second))
+		v.fault("The newest slot is %s old: nothing is being ordered, or this machine's clock is wrong.",
+			age.Round(time.Second))
 	}
 	count := func(name string, c *wire.Committee, needed int, otherwise string) groupView {
 		var silent []string
@@ -104,7 +105,8 @@ func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *stat
 		}
 		g := groupView{name, len(c.Held()) - len(silent), len(c.Held()), needed}
 		if g.Answering < needed {
-			v.fault("No answer from %s. That leaves %d of the %d needed, so %s.", someOf(silent), g.Answering, needed, otherwise)
+			v.fault("No answer from %s. That leaves %d of the %d needed, so %s.",
+				someOf(silent), g.Answering, needed, otherwise)
 		} else if len(silent) > 0 {
 			v.warn("No answer from %s. Work goes on, and %d more may fail.", someOf(silent), g.Answering-needed)
 		}
@@ -121,7 +123,8 @@ func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *stat
 	v.Roles = append(v.Roles, count("gateways", n.Gateways(), 1, "nothing can be sent"))
 	for _, c := range best.Chains {
 		if id, known := n.ChainNamed(c.Name); known {
-			executors := count(c.Name, n.Executors(id), n.Executors(id).Quorum, c.Name+" is stopped and its bundles abort")
+			executors := count(c.Name, n.Executors(id), n.Executors(id).Quorum,
+				c.Name+" is stopped and its bundles abort")
 			v.addChain(chainView{executors, c.LagSlots, c.Lagging, c.Shed})
 		}
 	}

@@ -49,7 +49,8 @@ func upCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}, func(in *Invocation, _ []string) error {
 		if _, err := os.Stat(in.genesis); errors.Is(err, fs.ErrNotExist) {
-			first, err := strconv.ParseUint(cmp.Or(port, os.Getenv(envPort), strconv.Itoa(layout.DefaultFirstPort)), 10, 16)
+			first, err := strconv.ParseUint(cmp.Or(port, os.Getenv(envPort), strconv.Itoa(layout.DefaultFirstPort)), 10,
+				16)
 			if err != nil || first == 0 {
 				return badInput("a port is a number from 1 to 65535")
 			}

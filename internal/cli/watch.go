@@ -43,7 +43,8 @@ func watchCommand() *cobra.Command {
 				break
 			}
 			for _, o := range span.Outcomes {
-				wanted := event == "" || slices.ContainsFunc(o.Events, func(e client.Event) bool { return e.Name == event })
+				wanted := event == "" ||
+					slices.ContainsFunc(o.Events, func(e client.Event) bool { return e.Name == event })
 				if !wanted || (until != 0 && uint64(o.Slot) > until) {
 					continue
 				}

@@ -50,7 +50,9 @@ func observeNode(metrics prometheus.Registerer, folder *layout.Folder, ready fun
 		found, _ := vfs.Default.GetDiskUsage(layout.DataDir(folder.Dir)) // a disk that is gone has no room
 		return found
 	}
-	gauge("disk_free_bytes", "Room on the disk of the node's data.", func() float64 { return float64(usage().AvailBytes) })
+	gauge("disk_free_bytes", "Room on the disk of the node's data.", func() float64 {
+		return float64(usage().AvailBytes)
+	})
 	gauge("disk_size_bytes", "The size of that disk.", func() float64 { return float64(usage().TotalBytes) })
 	gauge("ready", "1 while the node has caught up and does its job.", func() float64 {
 		if ready() {

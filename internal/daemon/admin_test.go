@@ -12,7 +12,8 @@ import (
 
 func TestProfilesAreServedOnLoopbackOnly(t *testing.T) {
 	for ip, profiles := range map[string]int{
-		"127.0.0.1": http.StatusOK, "::1": http.StatusOK, "0.0.0.0": http.StatusNotFound, "192.0.2.1": http.StatusNotFound,
+		"127.0.0.1": http.StatusOK, "::1": http.StatusOK, "0.0.0.0": http.StatusNotFound,
+		"192.0.2.1": http.StatusNotFound,
 	} {
 		server := adminServer(&net.TCPAddr{IP: net.ParseIP(ip)}, prometheus.NewRegistry(), func() bool { return false })
 		for path, want := range map[string]int{

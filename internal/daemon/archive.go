@@ -19,7 +19,8 @@ func withArchive(ctx context.Context, folder *layout.Folder, start node.Start) (
 	if self.Role != wire.RoleSequencer && self.Role != wire.RoleStorage {
 		return nil, fmt.Errorf("%s: archive: only sequencers and storage nodes have one; remove the table", path)
 	}
-	archiving, err := settings.Open(ctx, folder.Dir, fmt.Sprintf("%x/%s-%d", folder.Network.ID[:8], self.Role, self.Index))
+	archiving, err := settings.Open(ctx, folder.Dir,
+		fmt.Sprintf("%x/%s-%d", folder.Network.ID[:8], self.Role, self.Index))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

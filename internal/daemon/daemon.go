@@ -30,7 +30,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger, versions ...*app.App
 // errNextKey ends a run after which the folder's next key may have the seat.
 var errNextKey = errors.New("the node has a next key")
 
-func run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.Registry, versions []*app.Application) error {
+func run(
+	ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.Registry, versions []*app.Application,
+) error {
 	folder, err := open(ctx, dir)
 	if err != nil {
 		return err

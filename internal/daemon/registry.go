@@ -56,7 +56,8 @@ func open(ctx context.Context, dir string) (*layout.Folder, error) {
 func refresh(ctx context.Context, network *wire.Network, gateway wire.NodeID) (wire.Slot, error) {
 	c, err := client.New(network, client.Options{
 		Gateways: []int{int(gateway.Index)}, Timeout: askTimeout, RetryFor: -1,
-		// A gateway's certificate may come from a private authority. Nothing secret is sent, and the registry proves itself.
+		// A gateway's certificate may come from a private authority. Nothing secret is sent, and the registry proves
+		// itself.
 		TLS: &tls.Config{InsecureSkipVerify: true},
 	})
 	if err != nil {

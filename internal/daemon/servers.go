@@ -23,7 +23,8 @@ type server interface {
 func listen(folder *layout.Folder, key, address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %s: %w: give a free port on an address of this host", layout.SettingsPath(folder.Dir), key, err)
+		return nil, fmt.Errorf("%s: %s: %w: give a free port on an address of this host",
+			layout.SettingsPath(folder.Dir), key, err)
 	}
 	return listener, nil
 }

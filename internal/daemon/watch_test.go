@@ -82,7 +82,8 @@ func metricNames(t *testing.T) map[string]bool {
 	genesis.Sequencers, genesis.Storage = members[wire.RoleSequencer], members[wire.RoleStorage]
 	genesis.Gateways = []wire.Gateway{{Member: members[wire.RoleGateway][0], URL: "http://" + held.Addr().String()}}
 	genesis.Chains = []wire.Chain{{
-		Name: "pay", App: "payments", AppVersion: 1, Genesis: wire.ChainGenesisDigest(data), Executors: members[wire.RoleExecutor],
+		Name: "pay", App: "payments", AppVersion: 1, Genesis: wire.ChainGenesisDigest(data),
+		Executors: members[wire.RoleExecutor],
 	}}
 	encoded, err := json.Marshal(genesis)
 	require.NoError(t, err)
@@ -90,7 +91,8 @@ func metricNames(t *testing.T) map[string]bool {
 	names := map[string]bool{}
 	for role, dir := range dirs {
 		admin := freeAddress(t)
-		settings := fmt.Sprintf("listen = %q\nadmin = %q\napi = %q\n%s", freeAddress(t), admin, freeAddress(t), optionalSettings(t, dir, role))
+		settings := fmt.Sprintf("listen = %q\nadmin = %q\napi = %q\n%s",
+			freeAddress(t), admin, freeAddress(t), optionalSettings(t, dir, role))
 		require.NoError(t, os.WriteFile(layout.SettingsPath(dir), []byte(settings), 0o600))
 		require.NoError(t, os.WriteFile(filepath.Join(dir, layout.GenesisFile), encoded, 0o600))
 		for _, name := range describeNode(t, dir, admin) {
@@ -147,7 +149,9 @@ func TestAlertsFire(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("this needs Prometheus's promtool, which is not installed")
 	}
-	for _, args := range [][]string{{"check", "config", "../../deploy/prometheus.yml"}, {"test", "rules", "../../deploy/alerts_test.yml"}} {
+	for _, args := range [][]string{
+		{"check", "config", "../../deploy/prometheus.yml"}, {"test", "rules", "../../deploy/alerts_test.yml"},
+	} {
 		readFile(t, "deploy/alerts.yml") // so that a change of the rules runs this again
 		output, err := exec.Command("promtool", args...).CombinedOutput()
 		require.NoError(t, err, "%s", output)

@@ -141,7 +141,8 @@ func (a *Archiver) patrol() {
 
 func (a *Archiver) report(segment Segment, damage []Stretch) {
 	if len(damage) > 0 {
-		a.cfg.Log.Warn("an archived segment is damaged or missing; getting its records from other nodes", "segment", segment)
+		a.cfg.Log.Warn("an archived segment is damaged or missing; getting its records from other nodes",
+			"segment", segment)
 		a.damaged.Inc()
 		a.owner.Suspect(damage)
 	}

@@ -172,8 +172,8 @@ func (l *Log) findEnd(last Segment) error {
 	return errors.Join(resync(file, int64(synced), l.End().offset()), file.Close())
 }
 
-// resync makes a tail durable that can be read, but may not be on the disk. A sync is not enough: after one that failed,
-// Linux keeps the pages and counts them as clean. A disk without room for that can still be read.
+// resync makes a tail durable that can be read, but may not be on the disk. A sync is not enough: after one that
+// failed, Linux keeps the pages and counts them as clean. A disk without room for that can still be read.
 func resync(file vfs.File, from, to int64) error {
 	buf := make([]byte, min(max(to-from, 0), windowBytes))
 	for ; from < to; from += int64(len(buf)) {

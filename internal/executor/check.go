@@ -127,7 +127,8 @@ func (c *checker) startGroup() {
 	}, func() {
 		for i, p := range group {
 			f := &found[i]
-			p.data, p.root, p.entries, p.app, p.coding, p.opened = nil, f.root, f.entries, application, network.CodingFor(p.gateway), true
+			p.data, p.root, p.entries, p.app, p.coding, p.opened = nil, f.root, f.entries, application,
+				network.CodingFor(p.gateway), true
 			if p.excused = f.excused; !p.excused && len(p.entries) >= pieceEntries {
 				c.addPieces(p)
 			}

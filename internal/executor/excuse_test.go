@@ -23,7 +23,8 @@ func TestAQuorumChecksLargeSectionsForAll(t *testing.T) {
 		require.Zero(t, w.metric(n, "excuses_missed_total"))
 		require.EqualValues(t, len(all), w.metric(n, "outcomes_total"))
 	}
-	require.InDelta(t, 0.9*float64(len(all)), excused, 0.1*float64(len(all)), "one replica is spared nearly every check")
+	require.InDelta(t, 0.9*float64(len(all)), excused, 0.1*float64(len(all)),
+		"one replica is spared nearly every check")
 }
 
 func TestOnePeersWordPassesNoForgery(t *testing.T) {
@@ -42,7 +43,8 @@ func TestOnePeersWordPassesNoForgery(t *testing.T) {
 			section = batch[i].AppendEntry(section, 0)
 		}
 		for range 2 {
-			liar.Send(&wire.WellFormed{Root: dispersal.SectionRoot(w.Network.CodingFor(0), section)}, w.Network.Executors(1).Nodes...)
+			liar.Send(&wire.WellFormed{Root: dispersal.SectionRoot(w.Network.CodingFor(0), section)},
+				w.Network.Executors(1).Nodes...)
 		}
 		w.submit(0, batch...)
 		w.outcome(0, batch[9])

@@ -50,7 +50,8 @@ func TestSameSeedSameRunOnLossyLinks(t *testing.T) {
 		w.requireSameRoots(2)
 		for _, s := range all {
 			for _, chain := range s.Header.Chains() {
-				w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: s.Header.ID()}}}, w.Network.Executors(chain).Nodes...)
+				w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: s.Header.ID()}}},
+					w.Network.Executors(chain).Nodes...)
 			}
 			require.NotEqual(t, wire.TimedOut, w.outcome(1, s).Reason.Cause)
 		}
@@ -120,7 +121,8 @@ func TestBundleWithDeadChainAbortsOnTime(t *testing.T) {
 	w.submit(0, bundle, other)
 	require.Equal(t, wire.Committed, w.outcome(0, other).Reason.Cause)
 
-	standing := ask[*wire.Unresolved](w, w.executor(1, 0), &wire.AskOutcomes{IDs: []wire.Wanted{{ID: bundle.Header.ID()}}})
+	standing := ask[*wire.Unresolved](w, w.executor(1, 0),
+		&wire.AskOutcomes{IDs: []wire.Wanted{{ID: bundle.Header.ID()}}})
 	require.Equal(t, wire.IDOpen, standing.IDs[0].State)
 	key, deadline := outcomeKey{1, 1, bundle.Header.ID()}, standing.IDs[0].Place.Slot+w.Network.Params.Deadline
 	require.True(t, w.RunUntil(3*time.Second, func() bool { return w.outcomes[key] != nil }), "the asker hears of it")

@@ -52,7 +52,8 @@ func (e *executor) armTellRoot() {
 }
 
 func (e *executor) tellRoot() {
-	if newest := e.sealer.marks[len(e.sealer.marks)-1].SlotRoot; e.peers.told == nil || e.peers.told.SlotRoot != newest {
+	if newest := e.sealer.marks[len(e.sealer.marks)-1].SlotRoot; e.peers.told == nil ||
+		e.peers.told.SlotRoot != newest {
 		e.peers.told, e.peers.toldAt = e.signRoot(newest), time.Time{}
 	}
 	if e.Now().Sub(e.peers.toldAt) >= repeatEvery {
@@ -90,14 +91,16 @@ func (e *executor) compare(index uint8) {
 		return
 	}
 	if p.dissent == nil {
-		e.Log.Warn("a peer has another root", "peer", index, "slot", theirs.Slot, "theirs", theirs.Root, "mine", mine.Root)
+		e.Log.Warn("a peer has another root",
+			"peer", index, "slot", theirs.Slot, "theirs", theirs.Root, "mine", mine.Root)
 	}
 	p.dissent = theirs
 	e.metrics.dissents.Inc()
 	var against []string
 	for i, p := range e.peers.byIndex {
 		if p.dissent != nil {
-			against = append(against, fmt.Sprintf("executor %d signed %s for slot %d", i, p.dissent.Root, p.dissent.Slot))
+			against = append(against,
+				fmt.Sprintf("executor %d signed %s for slot %d", i, p.dissent.Root, p.dissent.Slot))
 		}
 	}
 	if len(against) >= e.committee().Quorum {

@@ -149,7 +149,8 @@ func TestHistorySurvivesWipingEachReplicaInTurn(t *testing.T) {
 	}
 	lost := []wire.Wanted{{ID: wire.ID{1}, Expiry: early[0].Header.Expiry}}
 	w.Run(10 * time.Second)
-	require.Equal(t, wire.IDExpired, ask[*wire.Unresolved](w, w.executor(1, 0), &wire.AskOutcomes{IDs: lost}).IDs[0].State)
+	require.Equal(t, wire.IDExpired,
+		ask[*wire.Unresolved](w, w.executor(1, 0), &wire.AskOutcomes{IDs: lost}).IDs[0].State)
 }
 
 func TestDamagedStoreIsRebuilt(t *testing.T) {
@@ -240,7 +241,9 @@ func TestRandomFaultsChangeNoRoot(t *testing.T) {
 				backup, workTime := n.Backup(), w.Upto(200*time.Millisecond)
 				w.push, w.Conditions.Loss, w.Conditions.Reorder = w.Chance(.7), w.Rand.Float64()/10, w.Rand.Float64()/10
 				w.load(w.Upto(500*time.Millisecond), 3)
-				faults := []func(){n.Crash, n.Wipe, n.Pause, func() { n.Rewind(backup) }, func() { n.WorkTime = workTime }}
+				faults := []func(){n.Crash, n.Wipe, n.Pause, func() {
+					n.Rewind(backup)
+				}, func() { n.WorkTime = workTime }}
 				faults[w.Rand.IntN(len(faults))]()
 				w.load(w.Upto(500*time.Millisecond), 3)
 				w.Run(w.Upto(2 * time.Second))

@@ -120,7 +120,8 @@ func (e *executor) watchRound() {
 		e.metrics.overdueQueries.Inc()
 		for i := range w.queries {
 			q := &w.queries[i]
-			refused = append(refused, reply{Answer: wire.Answer{Request: q.Request, Status: wire.ReadBusy}, gateway: q.gateway})
+			refused = append(refused,
+				reply{Answer: wire.Answer{Request: q.Request, Status: wire.ReadBusy}, gateway: q.gateway})
 		}
 		return true
 	})

@@ -16,7 +16,8 @@ func TestAQueryThatDoesNotReturnIsLeftBehind(t *testing.T) {
 	n, spinning := w.executor(1, 0), coins(0)
 	read := func(query string) wire.Answer {
 		question := wire.Question{Query: query, Args: []byte(`{"To":1}`)}
-		return ask[*wire.Answers](w, n, &wire.AskReads{Reads: []wire.Read{{Slot: w.log.head(), Question: question}}}).Answers[0]
+		return ask[*wire.Answers](w, n,
+			&wire.AskReads{Reads: []wire.Read{{Slot: w.log.head(), Question: question}}}).Answers[0]
 	}
 	// A simulated Work cannot run beside the events, so this one runs them itself for as long as it is stuck.
 	var meanwhile func(*app.View)
@@ -44,7 +45,8 @@ func TestAQueryThatDoesNotReturnIsLeftBehind(t *testing.T) {
 		statuses = append(statuses, read("spin").Status, read("balance").Status)
 		seen = balances.Get(v, 1)
 	}
-	w.gateway(1).Send(&wire.AskReads{Reads: []wire.Read{{Question: wire.Question{Query: "spin", Args: []byte(`{}`)}}}}, n.ID)
+	w.gateway(1).Send(&wire.AskReads{Reads: []wire.Read{{Question: wire.Question{Query: "spin", Args: []byte(`{}`)}}}},
+		n.ID)
 	w.Run(time.Second)
 	require.Equal(t, []wire.ReadStatus{wire.ReadBusy, wire.ReadServed}, statuses)
 	require.Less(t, took, 250*time.Millisecond)

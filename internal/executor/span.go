@@ -66,7 +66,9 @@ func (e *executor) serveSpans() {
 	if len(s.waiting) > 0 && s.timer == nil {
 		s.timer = e.After(readPatience, func() {
 			s.timer = nil
-			s.waiting = slices.DeleteFunc(s.waiting, func(w waitingSpan) bool { return e.Now().Sub(w.since) >= readPatience })
+			s.waiting = slices.DeleteFunc(s.waiting, func(w waitingSpan) bool {
+				return e.Now().Sub(w.since) >= readPatience
+			})
 			e.advance()
 		})
 	}

@@ -195,12 +195,15 @@ var user = sig.NewKey(sig.Seed{1})
 func (w *world) sign(method string, p payment, chains ...wire.ChainID) *wire.Submission {
 	args, err := json.Marshal(p)
 	require.NoError(w.t, err)
-	s := &wire.Submission{Header: wire.Header{Network: w.Network.ID, Expiry: wire.TimeOf(w.Now().Add(15 * time.Second))}}
+	s := &wire.Submission{
+		Header: wire.Header{Network: w.Network.ID, Expiry: wire.TimeOf(w.Now().Add(15 * time.Second))},
+	}
 	w.salt++
 	binary.BigEndian.PutUint64(s.Header.Salt[:], w.salt)
 	for _, chain := range chains {
 		leg := wire.Leg{Signer: user.Public(), Method: method, Args: args}
-		s.Legs, s.Header.Legs = append(s.Legs, leg), append(s.Header.Legs, wire.LegRef{Chain: chain, Digest: leg.Digest()})
+		s.Legs, s.Header.Legs = append(s.Legs, leg),
+			append(s.Header.Legs, wire.LegRef{Chain: chain, Digest: leg.Digest()})
 	}
 	signature := user.Sign(s.Header.ID())
 	for i := range s.Legs {
@@ -218,7 +221,8 @@ func (w *world) pad(s *wire.Submission, size int) *wire.Submission {
 }
 
 func (w *world) pay(chains ...wire.ChainID) *wire.Submission {
-	return w.sign("pay", payment{w.Rand.Uint32N(accounts), w.Rand.Uint32N(2 * accounts), w.Rand.Uint64N(100)}, chains...)
+	return w.sign("pay", payment{w.Rand.Uint32N(accounts), w.Rand.Uint32N(2 * accounts), w.Rand.Uint64N(100)},
+		chains...)
 }
 
 // submit does a gateway's work for one batch.
@@ -343,7 +347,8 @@ func (w *world) orderMiscoded(section []byte) {
 			data[0]++
 		}
 		leaf := append(binary.BigEndian.AppendUint32(nil, uint32(len(section))), data...)
-		shards, leaves = append(shards, wire.Shard{Data: data}), append(leaves, sig.DigestBytes("harborline/shard/1", leaf))
+		shards, leaves = append(shards, wire.Shard{Data: data}),
+			append(leaves, sig.DigestBytes("harborline/shard/1", leaf))
 	}
 	tree := merkle.New(leaves)
 	header.Sections[0].Root = tree.Root()

@@ -82,10 +82,12 @@ func (e *explorer) readable(status *pb.StatusResponse) (chains []chainVersion, s
 				up++
 			}
 		}
-		if chain.GetLagging() || up < e.network.Executors(id).Quorum || len(chains) == gateway.MaxQuestions/maxChainQueries {
+		if chain.GetLagging() || up < e.network.Executors(id).Quorum ||
+			len(chains) == gateway.MaxQuestions/maxChainQueries {
 			skipped = append(skipped, chain.GetName())
 		} else {
-			chains = append(chains, chainVersion{chain.GetName(), e.network.Chain(id).VersionAt(wire.Slot(status.GetSlot()))})
+			chains = append(chains,
+				chainVersion{chain.GetName(), e.network.Chain(id).VersionAt(wire.Slot(status.GetSlot()))})
 		}
 	}
 	return chains, skipped
@@ -93,7 +95,9 @@ func (e *explorer) readable(status *pb.StatusResponse) (chains []chainVersion, s
 
 func read(ctx context.Context, source Source, queries []*pb.Query, provisional bool) ([]wire.Reading, error) {
 	reply, err := source.Read(ctx,
-		&pb.ReadRequest{Queries: queries, State: &pb.ReadRequest_Provisional{Provisional: provisional}, CanonicalOnly: true})
+		&pb.ReadRequest{
+			Queries: queries, State: &pb.ReadRequest_Provisional{Provisional: provisional}, CanonicalOnly: true,
+		})
 	readings := make([]wire.Reading, len(queries))
 	for i, shown := range reply.GetReadings() {
 		var signed wire.SignedReading
@@ -124,7 +128,9 @@ type descriptions struct {
 	byChain map[chainVersion][]accountQuery
 }
 
-func (d *descriptions) queries(ctx context.Context, source Source, chains []chainVersion, key sig.PublicKey) ([]*pb.Query, error) {
+func (d *descriptions) queries(
+	ctx context.Context, source Source, chains []chainVersion, key sig.PublicKey,
+) ([]*pb.Query, error) {
 	d.mu.Lock()
 	known := d.byChain // it is replaced, never changed
 	d.mu.Unlock()
@@ -152,7 +158,8 @@ func (d *descriptions) queries(ctx context.Context, source Source, chains []chai
 	for _, chain := range chains {
 		for _, q := range next[chain] {
 			args, _ := json.Marshal(map[string]sig.PublicKey{q.argument: key}) // a key always encodes
-			queries = append(queries, &pb.Query{Chain: chain.name, Name: q.name, Arguments: &pb.Query_RawArgs{RawArgs: args}})
+			queries = append(queries,
+				&pb.Query{Chain: chain.name, Name: q.name, Arguments: &pb.Query_RawArgs{RawArgs: args}})
 		}
 	}
 	return queries, nil

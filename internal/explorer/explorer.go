@@ -97,7 +97,9 @@ func (e *explorer) search(kind string, find func(context.Context, sig.Hash) (any
 	}
 }
 
-func (e *explorer) serve(w http.ResponseWriter, r *http.Request, key string, compute func(context.Context) (any, error)) {
+func (e *explorer) serve(
+	w http.ResponseWriter, r *http.Request, key string, compute func(context.Context) (any, error),
+) {
 	shared := e.answers.get(key, compute)
 	select {
 	case <-shared.ready:

@@ -58,7 +58,9 @@ func (*fake) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, err
 
 func (f *fake) Roots(context.Context, *pb.RootsRequest) (*pb.RootsResponse, error) {
 	f.questions.Add(1)
-	honest := &pb.ExecutorRoots{Answered: true, OpenLegs: 3, Outcomes: uint64(time.Since(f.born) / (10 * time.Millisecond))}
+	honest := &pb.ExecutorRoots{
+		Answered: true, OpenLegs: 3, Outcomes: uint64(time.Since(f.born) / (10 * time.Millisecond)),
+	}
 	liar := &pb.ExecutorRoots{Answered: true, OpenLegs: 999, Outcomes: 999 * honest.GetOutcomes()}
 	return &pb.RootsResponse{Executors: []*pb.ExecutorRoots{liar, honest, honest}}, nil
 }
@@ -142,7 +144,9 @@ func TestATraceCountsFirstVerdictsOfThePlace(t *testing.T) {
 	found.Header.Legs = []wire.LegRef{{Chain: 1}, {Chain: 2}}
 	report := func(chain wire.ChainID, ran, place wire.Slot, cause wire.Cause) []wire.Report {
 		return []wire.Report{{Chain: chain, Slot: ran, Verdicts: []wire.Verdict{
-			{ID: found.ID, Place: wire.Place{Slot: place}, Chains: []wire.ChainID{1, 2}, Reason: wire.Reason{Cause: cause}},
+			{ID: found.ID, Place: wire.Place{
+				Slot: place,
+			}, Chains: []wire.ChainID{1, 2}, Reason: wire.Reason{Cause: cause}},
 		}}}
 	}
 	f := newFake()

@@ -80,7 +80,8 @@ func (e *explorer) overview(ctx context.Context) (*overview, error) {
 		return nil, err
 	}
 	o := &overview{
-		Network: e.network.Genesis.Name, Ready: status.GetReady(), Slot: status.GetSlot(), InFlight: status.GetInFlight(),
+		Network: e.network.Genesis.Name, Ready: status.GetReady(), Slot: status.GetSlot(),
+		InFlight: status.GetInFlight(),
 		LagLimit: e.network.Params.ReportAge, Nodes: status.GetNodes(),
 	}
 	var loads []load

@@ -101,7 +101,9 @@ func (e *explorer) submission(ctx context.Context, id wire.ID) (*submission, err
 	return shown, e.trace(ctx, shown, found, first)
 }
 
-func (e *explorer) fetch(ctx context.Context, id wire.ID, place *pb.Place, chains []wire.ChainID) (*sections.Found, error) {
+func (e *explorer) fetch(
+	ctx context.Context, id wire.ID, place *pb.Place, chains []wire.ChainID,
+) (*sections.Found, error) {
 	req := &pb.FetchRequest{Place: place}
 	for _, chain := range chains {
 		req.Chains = append(req.Chains, e.chainName(chain))

@@ -58,7 +58,8 @@ func (s *submission) noteVerdicts(proven *wire.ProvenSlice, found *sections.Foun
 	for _, report := range proven.Slice.Reports {
 		at := slices.Index(chains, report.Chain)
 		for _, v := range report.Verdicts {
-			if at >= 0 && s.Legs[at].Verdict == nil && v.ID == found.ID && v.Place == place && slices.Equal(v.Chains, chains) {
+			if at >= 0 && s.Legs[at].Verdict == nil && v.ID == found.ID && v.Place == place &&
+				slices.Equal(v.Chains, chains) {
 				reason := &pb.Reason{Cause: v.Reason.Cause.String(), Code: v.Reason.Name, Detail: v.Reason.Detail}
 				s.Legs[at].Verdict = &verdict{report.Slot, proven.Header.Slot, reason}
 			}

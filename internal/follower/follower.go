@@ -146,7 +146,8 @@ func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 	switch {
 	case f.paused && f.unacked >= wire.FollowWindow:
 		f.dropped = true
-	case p.Slice.Prev > f.head || p.Header.Registry.Changes > f.cfg.Network.Registry().Changes+uint32(len(p.Amendments)):
+	case p.Slice.Prev > f.head ||
+		p.Header.Registry.Changes > f.cfg.Network.Registry().Changes+uint32(len(p.Amendments)):
 		if from == f.Source() && f.gapAt != f.head+1 {
 			f.gapAt = f.head + 1
 			f.renew(true)

@@ -38,7 +38,8 @@ func (f *Follower) goesNearer(now time.Time) bool {
 		return false
 	}
 	f.cfg.Send(&wire.Unfollow{}, f.Source())
-	f.source, f.lookPause = nearer[f.cfg.Rand().IntN(len(nearer))], min(2*max(f.lookPause, leastLookPause), mostLookPause)
+	f.source, f.lookPause = nearer[f.cfg.Rand().IntN(len(nearer))],
+		min(2*max(f.lookPause, leastLookPause), mostLookPause)
 	f.subscribe()
 	return true
 }

@@ -16,7 +16,8 @@ func (f *Follower) vouched(p *wire.ProvenSlice) bool {
 	digest := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}.Digest(f.cfg.Network)
 	valid, last := 0, -1
 	for _, v := range p.MACs {
-		if i := int(v.Index); i > last && i < sequencers.Size() && f.pairs.Verify(sequencers.Members[i].Key, &digest, v.MAC) {
+		if i := int(v.Index); i > last && i < sequencers.Size() &&
+			f.pairs.Verify(sequencers.Members[i].Key, &digest, v.MAC) {
 			valid, last = valid+1, i
 		}
 	}

@@ -37,9 +37,12 @@ func TestASliceNeedsAQuorumOfMACsOrOfSignatures(t *testing.T) {
 		change func(*wire.ProvenSlice)
 		taken  bool
 	}{
-		"MACs alone":          {own, func(*wire.ProvenSlice) {}, true},
-		"signatures alone":    {own, func(p *wire.ProvenSlice) { p.MACs, p.Finality = nil, live.Finality }, true},
-		"a bad MAC, signed":   {own, func(p *wire.ProvenSlice) { p.MACs[0].MAC[0]++; p.Finality = live.Finality }, true},
+		"MACs alone":       {own, func(*wire.ProvenSlice) {}, true},
+		"signatures alone": {own, func(p *wire.ProvenSlice) { p.MACs, p.Finality = nil, live.Finality }, true},
+		"a bad MAC, signed": {own, func(p *wire.ProvenSlice) {
+			p.MACs[0].MAC[0]++
+			p.Finality = live.Finality
+		}, true},
 		"a bad MAC":           {own, func(p *wire.ProvenSlice) { p.MACs[0].MAC[0]++ }, false},
 		"one MAC twice":       {own, func(p *wire.ProvenSlice) { p.MACs[1] = p.MACs[0] }, false},
 		"another node's MACs": {other, func(*wire.ProvenSlice) {}, false},

@@ -117,7 +117,8 @@ func (b *barrier) receive(from uint8, tip *wire.Tip) {
 func (b *barrier) release() {
 	quorum, epoch := b.net.Sequencers().Quorum, b.net.Epoch()
 	for last, r := range slices.Backward(b.rounds) {
-		if len(r.views) < quorum || r.views[quorum-1] > b.newest.View || r.epoch != epoch || b.newest.View.Epoch() != epoch {
+		if len(r.views) < quorum || r.views[quorum-1] > b.newest.View || r.epoch != epoch ||
+			b.newest.View.Epoch() != epoch {
 			continue
 		}
 		for _, passed := range b.rounds[:last+1] {

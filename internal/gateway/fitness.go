@@ -39,8 +39,10 @@ func (p *petitioner) mustered() (bool, error) {
 		return true, nil
 	}
 	if seat.Role == wire.RoleGateway {
-		if own := p.net.Entry(p.cfg.Self); seat.ID() == p.cfg.Self && (seat.Member != own.Member || seat.URL != own.URL) {
-			return false, fmt.Errorf("%w: send it through another gateway, which shows that one is left", wire.ErrQuorum)
+		if own := p.net.Entry(p.cfg.Self); seat.ID() == p.cfg.Self &&
+			(seat.Member != own.Member || seat.URL != own.URL) {
+			return false, fmt.Errorf("%w: send it through another gateway, which shows that one is left",
+				wire.ErrQuorum)
 		}
 		return true, nil
 	}
@@ -71,7 +73,8 @@ func (p *petitioner) mustered() (bool, error) {
 		switch others := m.others(size, index); {
 		case others >= needed:
 		case late:
-			return false, fmt.Errorf("%w: %d others of the first %d %s seats must be up and have caught up, and %d are (not: %s)",
+			return false, fmt.Errorf(
+				"%w: %d others of the first %d %s seats must be up and have caught up, and %d are (not: %s)",
 				wire.ErrQuorum, needed, size, seat.Role, others, strings.Join(unfit, ", "))
 		default:
 			return false, nil

@@ -57,7 +57,9 @@ func newFlight(id wire.ID, s *wire.Submission, arrived time.Time, senders *admis
 	for i := range s.Legs {
 		l, chain := &s.Legs[i], s.Header.Legs[i].Chain
 		size := shared + len(l.Method) + len(l.Args) + len(l.Memo)
-		f.legs[i] = leg{chain: chain, size: size, claim: senders.Claim(&l.Signer, chain, size), signer: printOf(&l.Signer)}
+		f.legs[i] = leg{
+			chain: chain, size: size, claim: senders.Claim(&l.Signer, chain, size), signer: printOf(&l.Signer),
+		}
 		f.size += size
 	}
 	return f
@@ -188,7 +190,8 @@ func (s *flights) cancel(w *watcher) {
 	}
 }
 
-// dropIfUnwatched keeps a flight that is in a batch or on its way to one, so that a resend joins it and does not become a copy.
+// dropIfUnwatched keeps a flight that is in a batch or on its way to one, so that a resend joins it and does not become
+// a copy.
 func (s *flights) dropIfUnwatched(f *flight) {
 	if len(f.watchers) == 0 && f.body == nil {
 		s.end(f)

@@ -14,8 +14,9 @@ import (
 const retrySoon = 200 * time.Millisecond
 
 var (
-	errStarting    = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(retrySoon)
-	errStalled     = refusal.New(refusal.Unavailable, "storage or the sequencers are not answering").After(2 * retrySoon)
+	errStarting = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(retrySoon)
+	errStalled  = refusal.New(refusal.Unavailable,
+		"storage or the sequencers are not answering").After(2 * retrySoon)
 	errStorageFull = refusal.New(refusal.StorageFull, "too many storage nodes have full disks").After(time.Second)
 	errLogFull     = refusal.New(refusal.StorageFull, "too many sequencers have full disks").After(time.Second)
 	errOverloaded  = refusal.New(refusal.Overloaded, "the gateway has all the work that it can take").After(retrySoon)

@@ -91,7 +91,8 @@ func (s *inquests) read(p *wire.ProvenSlice, _ *refusal.Error) {
 	s.metrics.inquestSlices.Inc()
 	for _, report := range p.Slice.Reports {
 		for _, v := range report.Verdicts {
-			if yeses, wanted := s.yeses[v.ID]; wanted && v.Reason.Cause == wire.Committed && !slices.Contains(yeses, report.Chain) {
+			if yeses, wanted := s.yeses[v.ID]; wanted && v.Reason.Cause == wire.Committed &&
+				!slices.Contains(yeses, report.Chain) {
 				s.yeses[v.ID] = append(yeses, report.Chain)
 			}
 		}
@@ -102,7 +103,8 @@ func (s *inquests) read(p *wire.ProvenSlice, _ *refusal.Error) {
 	}
 	for _, f := range s.suspects {
 		// With every yes in the log it has most likely committed, and only its chains can give the results.
-		if !settled(f) && slices.ContainsFunc(f.legs, func(l leg) bool { return !slices.Contains(s.yeses[f.id], l.chain) }) {
+		if !settled(f) &&
+			slices.ContainsFunc(f.legs, func(l leg) bool { return !slices.Contains(s.yeses[f.id], l.chain) }) {
 			s.metrics.refused(errAborted)
 			s.flights.tell(f, Update{Stage: Refused, Refusal: errAborted})
 		}

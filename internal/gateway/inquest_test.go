@@ -28,7 +28,8 @@ func TestAbortIsInferredWhenAllChainsAreDown(t *testing.T) {
 	transaction := w.send(add(1))
 
 	// A client waits this long at one gateway.
-	end := w.Elapsed() + time.Duration(w.Network.Params.Deadline+w.Network.Params.ReportAge)*w.Network.Params.SlotInterval()
+	end := w.Elapsed() +
+		time.Duration(w.Network.Params.Deadline+w.Network.Params.ReportAge)*w.Network.Params.SlotInterval()
 	for _, a := range attempts {
 		require.Equal(t, refusal.AbortInferred, w.await(end+300*time.Millisecond-w.Elapsed(), a).Refusal.Code)
 	}

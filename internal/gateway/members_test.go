@@ -21,10 +21,13 @@ func (w *changing) reseat(id wire.NodeID) (*sim.Node, *refusal.Error) {
 	w.t.Helper()
 	revision, seat := w.Network.LineupRevision()+1, w.Network.Entry(id)
 	key := sig.NewKey(sig.Seed{0, 9, byte(revision)})
-	if seat.Member = (wire.Member{Key: key.Public(), Address: fmt.Sprint("host:", revision)}); id.Role == wire.RoleGateway {
+	if seat.Member = (wire.Member{
+		Key: key.Public(), Address: fmt.Sprint("host:", revision),
+	}); id.Role == wire.RoleGateway {
 		seat.URL = "http://host"
 	}
-	if _, no := w.propose(wire.Change{Revision: revision, Seat: &seat}, admin); no != nil || id.Role != wire.RoleStorage {
+	if _, no := w.propose(wire.Change{Revision: revision, Seat: &seat}, admin); no != nil ||
+		id.Role != wire.RoleStorage {
 		return nil, no
 	}
 	n := w.Add(id, storage.Start)

@@ -32,15 +32,17 @@ func newMetrics(cfg node.Config) *metrics {
 		refusals: family.CounterBy("code", "refusals", "Requests refused."),
 		batchBytes: family.Histogram("batch_bytes", "Sizes of sealed batches.",
 			prometheus.ExponentialBuckets(1<<10, 4, 7)),
-		saved:              family.Counter("saved", "Submissions ordered."),
-		finished:           family.Counter("final", "Submissions followed to their outcomes."),
-		reads:              family.Counter("reads", "Reads served."),
-		polls:              family.Counter("polls", "Legs whose outcomes had to be asked for."),
-		inquestSlices:      family.Counter("inquest_slices", "Slices read to infer the abort of bundles whose chains are all down."),
+		saved:    family.Counter("saved", "Submissions ordered."),
+		finished: family.Counter("final", "Submissions followed to their outcomes."),
+		reads:    family.Counter("reads", "Reads served."),
+		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
+		inquestSlices: family.Counter("inquest_slices",
+			"Slices read to infer the abort of bundles whose chains are all down."),
 		resentStores:       family.Counter("resent_stores", "Shards of a batch sent to a storage node again."),
 		resentCertificates: family.Counter("resent_certificates", "Certificates sent to the sequencers again."),
 		stuckLanes:         family.Counter("stuck_lanes", "Lanes given up with batches in them."),
-		droppedResults:     family.Counter("dropped_results", "Results dropped since their executor has too many held."),
+		droppedResults: family.Counter("dropped_results",
+			"Results dropped since their executor has too many held."),
 	}
 	m.addLevels(family)
 	m.lags = family.GaugeBy("chain", "chain_lag_slots", "Age of a chain's oldest work that no report covers.")

@@ -146,7 +146,8 @@ func (p *pulse) second(now time.Time) *Second {
 func (p *pulse) ordered(overview *wire.ProvenSlice, now time.Time) {
 	slice, slot, second := &overview.Slice, p.slots.next(), p.second(now)
 	*slot = SlotPulse{
-		Slot: overview.Header.Slot, Time: overview.Header.Time, Batches: len(slice.Batches), Reports: len(slice.Reports),
+		Slot: overview.Header.Slot, Time: overview.Header.Time, Batches: len(slice.Batches),
+		Reports: len(slice.Reports),
 	}
 	for i := range slice.Batches {
 		slot.Bytes += slice.Batches[i].Header.Length()

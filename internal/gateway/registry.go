@@ -32,7 +32,9 @@ func (g *Gateway) NoteRegistry() {
 		g.reads.addChain(id)
 	}
 	a.quotas.Grow(g.net)
-	g.probes.watched = slices.DeleteFunc(g.net.Nodes(), func(id wire.NodeID) bool { return id.Role == wire.RoleGateway })
+	g.probes.watched = slices.DeleteFunc(g.net.Nodes(), func(id wire.NodeID) bool {
+		return id.Role == wire.RoleGateway
+	})
 }
 
 // Newest answers with the newest slot. The gateway's network has learnt the registry of that slot.

@@ -124,7 +124,8 @@ func (w *changing) ready(nodes ...*sim.Node) {
 		require.NoError(w.t, n.Start())
 	}
 	for _, n := range nodes {
-		require.True(w.t, w.RunUntil(20*time.Second, func() bool { return n.Up() && n.Core.Ready() }), "%v: %v", n, n.Err)
+		require.True(w.t, w.RunUntil(20*time.Second, func() bool { return n.Up() && n.Core.Ready() }), "%v: %v", n,
+			n.Err)
 	}
 }
 
@@ -282,7 +283,9 @@ func TestAnEntryIsJudgedByTheChainsOfItsSlot(t *testing.T) {
 	w := newChanging(t)
 	liar, teach := w.Node(w.Network.Gateways().Nodes[1]), w.Filter
 	early, plain := w.sign(time.Minute, add(1), add(late)), w.sign(time.Minute, add(1))
-	header := wire.BatchHeader{Lane: wire.Lane{Gateway: 1}, LastSlot: w.status().Slot + 100, Coding: w.Network.CodingFor(0)}
+	header := wire.BatchHeader{
+		Lane: wire.Lane{Gateway: 1}, LastSlot: w.status().Slot + 100, Coding: w.Network.CodingFor(0),
+	}
 	section := dispersal.Section{Chain: 1, Data: plain.AppendEntry(early.AppendEntry(nil, 0), 0)}
 	var receipts wire.Tally
 	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {

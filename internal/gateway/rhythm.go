@@ -12,7 +12,8 @@ const (
 	// Of the latest storingSamples batches, all but storingOutliers would have been certified in time.
 	storingSamples  = 128
 	storingOutliers = 1
-	// The estimate of the handover creeps by an interval in so many slots: quickly, until misses have shown where it is.
+	// The estimate of the handover creeps by an interval in so many slots: quickly, until misses have shown where it
+	// is.
 	firstCreep, settledCreep = 32, 4096
 )
 

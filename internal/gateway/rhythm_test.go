@@ -27,7 +27,8 @@ func TestBusyLaneSealsOnceASlotAndJustInTime(t *testing.T) {
 			for _, a := range attempts {
 				u := a.last()
 				places[u.Place] = true
-				ordering, saving = append(ordering, u.Timing.Saved-u.Timing.Certified), append(saving, u.Timing.Saved-skew)
+				ordering, saving = append(ordering, u.Timing.Saved-u.Timing.Certified),
+					append(saving, u.Timing.Saved-skew)
 			}
 			slices.Sort(ordering)
 			slices.Sort(saving)

@@ -75,7 +75,9 @@ func (g *Gateway) Span(chain wire.ChainID, from wire.Slot, done func(*SpanReply,
 	}
 	q := s.find(chain, from)
 	if q == nil {
-		q = &spanQuery{chain: chain, ask: wire.AskSpan{From: from}, shares: make([]spanShare, g.net.Executors(chain).Size())}
+		q = &spanQuery{
+			chain: chain, ask: wire.AskSpan{From: from}, shares: make([]spanShare, g.net.Executors(chain).Size()),
+		}
 		s.open = append(s.open, q)
 		if reach := s.reach(chain); reach > from && reach-from >= catchUpSlots {
 			s.ask(q)
@@ -111,7 +113,8 @@ func (s *spans) reach(chain wire.ChainID) wire.Slot {
 
 func (s *spans) askAll() {
 	for _, q := range s.open {
-		if q.tries == 0 || s.cfg.Now().Sub(q.asked) >= s.reads.toAnswer.patience(q.tries, leastPollPause, mostPollPause) {
+		if q.tries == 0 ||
+			s.cfg.Now().Sub(q.asked) >= s.reads.toAnswer.patience(q.tries, leastPollPause, mostPollPause) {
 			s.ask(q)
 		}
 	}

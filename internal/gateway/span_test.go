@@ -13,7 +13,9 @@ import (
 
 func (w *world) span(via int, chain wire.ChainID, from wire.Slot) (*gateway.SpanReply, *refusal.Error) {
 	w.t.Helper()
-	return ask(w, via, func(g *gateway.Gateway, done func(*gateway.SpanReply, *refusal.Error)) { g.Span(chain, from, done) })
+	return ask(w, via, func(g *gateway.Gateway, done func(*gateway.SpanReply, *refusal.Error)) {
+		g.Span(chain, from, done)
+	})
 }
 
 // history reads a chain's outcomes from the first slot to the newest, checking each span as a client does.
@@ -24,7 +26,8 @@ func (w *world) history(via int, chain wire.ChainID) (ids []wire.ID, spans int) 
 		require.Nil(w.t, no)
 		span := reply.Span.Statement
 		require.NoError(w.t, reply.Span.Verify(w.Network))
-		require.Equal(w.t, wire.Span{Chain: chain, From: from, Until: span.Until, Outcomes: wire.SpanDigest(reply.Data)}, span)
+		require.Equal(w.t,
+			wire.Span{Chain: chain, From: from, Until: span.Until, Outcomes: wire.SpanDigest(reply.Data)}, span)
 		slots, err := wire.SplitSpan(reply.Data)
 		require.NoError(w.t, err)
 		for _, slot := range slots {
@@ -86,7 +89,8 @@ func TestWatchersShareASpanAndOutlastAnOutageAndALiar(t *testing.T) {
 		g.Span(1, 1, take)()
 		// Two executors' seats claim the same span, but neither signed it.
 		for _, executor := range w.Network.Executors(1).Nodes[:2] {
-			g.Receive(executor, &wire.SpanShare{Span: wire.Span{Chain: 1, From: 1, Until: 9, Outcomes: wire.SpanDigest(nil)}})
+			g.Receive(executor,
+				&wire.SpanShare{Span: wire.Span{Chain: 1, From: 1, Until: 9, Outcomes: wire.SpanDigest(nil)}})
 		}
 		g.Receive(w.Network.Executors(1).Nodes[0], &wire.SpanForgotten{From: 1, Oldest: 9})
 	})

@@ -46,7 +46,9 @@ func (h *Host) Govern(busyShare float64) {
 	h.Do(func() {
 		now := time.Now()
 		h.governor = &governor{
-			procs:    procsGovernor{busyShare: busyShare, most: runtime.GOMAXPROCS(0), cores: peakRate{at: now, total: cpuSeconds()}},
+			procs: procsGovernor{
+				busyShare: busyShare, most: runtime.GOMAXPROCS(0), cores: peakRate{at: now, total: cpuSeconds()},
+			},
 			gc:       gcGovernor{percent: 100, allocation: peakRate{at: now}},
 			setProcs: os.Getenv("GOMAXPROCS") == "", setGC: os.Getenv("GOGC") == "",
 		}

@@ -72,7 +72,8 @@ func Open(dir string) (f *Folder, err error) {
 		return nil, err
 	}
 	if f.Self.Role == wire.RoleGateway && f.Settings.API == "" {
-		return nil, fmt.Errorf("%s: api: a gateway needs an address for clients, such as \"0.0.0.0:7400\"", filepath.Join(dir, settingsFile))
+		return nil, fmt.Errorf("%s: api: a gateway needs an address for clients, such as \"0.0.0.0:7400\"",
+			filepath.Join(dir, settingsFile))
 	}
 	if locked, err := f.lock.TryLock(); err != nil {
 		return nil, err
@@ -128,9 +129,11 @@ func (f *Folder) claimData() error {
 	case found.Version > dataVersion:
 		return fmt.Errorf("%s has format %d, newer than this program's %d: upgrade it", dir, found.Version, dataVersion)
 	case found.Network != self.Network:
-		return fmt.Errorf("%s belongs to another network, %s: restore that network's genesis, or move the data away", dir, found.Network)
+		return fmt.Errorf("%s belongs to another network, %s: restore that network's genesis, or move the data away",
+			dir, found.Network)
 	case found.Node != self.Node:
-		return fmt.Errorf("%s belongs to %s, but the key is that of %s: restore the right key, or move the data away", dir, found.Node, self.Node)
+		return fmt.Errorf("%s belongs to %s, but the key is that of %s: restore the right key, or move the data away",
+			dir, found.Node, self.Node)
 	}
 	return nil
 }

@@ -30,7 +30,8 @@ executors = ["b"]
 func create(t *testing.T, text string) (string, *wire.Network, error) {
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "pay.genesis"), []byte("accounts"), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "local.genesis"), bank.MarkLocal([]byte(`{"version":1}`)), 0o600))
+	require.NoError(t,
+		os.WriteFile(filepath.Join(dir, "local.genesis"), bank.MarkLocal([]byte(`{"version":1}`)), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "net.toml"), []byte(text), 0o600))
 	read, err := layout.ReadTopology(filepath.Join(dir, "net.toml"))
 	if err != nil {
@@ -75,7 +76,8 @@ func TestAWrongTopologyIsExplained(t *testing.T) {
 		{`"127.0.0.1"`, `"c:80"`, `net.toml: storage: "c:80" is not a host: give a name or an address, without a port`},
 		{`["127.0.0.1"]`, `[]`, "net.toml: storage: list 1 to 255 hosts"},
 		{`"127.0.0.1"`, `"` + key + `@b:7401"`, "b:7401 is taken"},
-		{`"127.0.0.1"`, `"` + key + `@c:1", "` + key + `@d:1"`, "net.toml: storage: the key " + key + " is listed twice"},
+		{`"127.0.0.1"`, `"` + key + `@c:1", "` + key +
+			`@d:1"`, "net.toml: storage: the key " + key + " is listed twice"},
 		{`"127.0.0.1"`, `"abc@c:1"`, `net.toml: storage: "abc@c:1" is not KEY@HOST:PORT`},
 		{`["a"]`, `["` + key + `@c:9"]`, "net.toml: gateway_urls: "},
 		{`name = "test"`, "name = 'test'\ngateway_urls = ['a:80']", `net.toml: gateway_urls: "a:80" is not a URL`},
@@ -85,7 +87,8 @@ func TestAWrongTopologyIsExplained(t *testing.T) {
 		{`genesis = "pay.genesis"`, "", `net.toml: chain "pay": genesis, accounts: set one`},
 		{`genesis = "pay.genesis"`, `accounts = ["` + key + `"]`, `net.toml: chain "pay": accounts, balance: `},
 		{`"pay.genesis"`, `"local.genesis"`, "funds a local network's accounts and faucet"},
-		{`app_version = 1`, `app_version = "1"`, "net.toml:9: chain.app_version: give a whole number from 0 to 4294967295, without quotes"},
+		{`app_version = 1`, `app_version = "1"`, "net.toml:9: chain.app_version: give a whole number from 0 to " +
+			"4294967295, without quotes"},
 		{`"pay.genesis"`, `"missing"`, `chain "pay": genesis`},
 	} {
 		_, _, err := create(t, strings.Replace(topology, c[0], c[1], 1))
@@ -128,7 +131,8 @@ func TestANodeMakesItsOwnKey(t *testing.T) {
 	_, err = layout.Open(own)
 	require.ErrorContains(t, err, "copy the network's genesis.json there")
 
-	nodes, _, err := create(t, strings.Replace(topology, `executors = ["b"]`, `executors = ["`+member.Key.String()+`@c:9000"]`, 1))
+	nodes, _, err := create(t,
+		strings.Replace(topology, `executors = ["b"]`, `executors = ["`+member.Key.String()+`@c:9000"]`, 1))
 	require.NoError(t, err)
 	require.NoDirExists(t, filepath.Join(nodes, "executor-pay-0"))
 	for _, file := range []string{"genesis.json", "chains/pay/chain-genesis"} {
@@ -149,14 +153,15 @@ func TestAWrongSettingIsExplained(t *testing.T) {
 	const addresses = "listen = ':1'\nadmin = ':2'\n"
 	const gateway = addresses + "api = ':3'\n[clients]\n"
 	for text, want := range map[string]string{
-		"listen = '7401'":                   `node.toml: listen: "7401" is not an address: give a host and a port`,
-		"listen = 7401":                     "node.toml:1: listen: give text in quotes",
-		addresses + "[clients]\ncalls = 1":  "node.toml: [clients] is for gateways only",
-		gateway + "call = 1":                `node.toml:5: unknown key "clients.call": its table takes bytes_per_second, calls, `,
-		gateway + "calls = -1":              "node.toml: [clients] calls: give a positive number",
-		gateway + "require_key = true":      "node.toml: [clients] require_key: nobody could call",
-		gateway + "tls_key = 'api.key'":     "node.toml: [clients] tls_certificate, tls_key: set both",
-		gateway + "key = [{name = 'shop'}]": `node.toml: [clients] key "shop": sha256: give the digest`,
+		"listen = '7401'":                  `node.toml: listen: "7401" is not an address: give a host and a port`,
+		"listen = 7401":                    "node.toml:1: listen: give text in quotes",
+		addresses + "[clients]\ncalls = 1": "node.toml: [clients] is for gateways only",
+		gateway + "call = 1": `node.toml:5: unknown key "clients.call": ` +
+			`its table takes bytes_per_second, calls, `,
+		gateway + "calls = -1":                                         "node.toml: [clients] calls: give a positive number",
+		gateway + "require_key = true":                                 "node.toml: [clients] require_key: nobody could call",
+		gateway + "tls_key = 'api.key'":                                "node.toml: [clients] tls_certificate, tls_key: set both",
+		gateway + "key = [{name = 'shop'}]":                            `node.toml: [clients] key "shop": sha256: give the digest`,
 		gateway + "tls_certificate = 'api.crt'\ntls_key = 'node.toml'": "other users can get at: run chmod 640",
 	} {
 		dir := t.TempDir()

@@ -27,7 +27,8 @@ func newPlan(t *Topology) (_ *plan, err error) {
 		nextPort: map[string]int{}, taken: map[string]bool{},
 	}
 	g := &p.genesis
-	if g.Admins = (wire.Admins{Keys: t.Admins, Threshold: t.AdminThreshold}); len(t.Admins) > 0 && t.AdminThreshold == 0 {
+	if g.Admins = (wire.Admins{Keys: t.Admins, Threshold: t.AdminThreshold}); len(t.Admins) > 0 &&
+		t.AdminThreshold == 0 {
 		g.Admins.Threshold = uint8(len(t.Admins)/2 + 1)
 	}
 	g.Params.StorageGroups = cmp.Or(t.StorageGroups, g.Params.StorageGroups)
@@ -94,7 +95,8 @@ func (p *plan) addGateways() error {
 		if err != nil {
 			return fmt.Errorf("gateways: %w", err)
 		}
-		p.genesis.Gateways = append(p.genesis.Gateways, wire.Gateway{Member: member, URL: url, Quota: wire.DefaultGatewayQuota})
+		p.genesis.Gateways = append(p.genesis.Gateways,
+			wire.Gateway{Member: member, URL: url, Quota: wire.DefaultGatewayQuota})
 	}
 	return checkCount("gateways", t.Gateways)
 }

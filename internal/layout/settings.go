@@ -18,7 +18,7 @@ const maxPort = 65535
 type Settings struct {
 	Listen string `toml:"listen" comment:"The address for other nodes."`
 	API    string `toml:"api,omitempty" comment:"The address for clients."`
-	Admin  string `toml:"admin" comment:"The address for metrics and health. Profiles are served only if it is on loopback."`
+	Admin  string `toml:"admin" comment:"The address for metrics and health. On loopback it serves profiles too."`
 	// Clients are a gateway's terms. Once read, its paths start from the working directory.
 	Clients *access.Settings `toml:"clients,omitempty"`
 

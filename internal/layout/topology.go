@@ -153,7 +153,8 @@ func (t *Topology) complete(chain *Chain, dir string) (err error) {
 	if chain.Genesis, err = os.ReadFile(beside(dir, chain.GenesisFile)); err != nil {
 		return fmt.Errorf("genesis: %w: give a path from the topology's folder", err)
 	} else if bank.IsLocal(chain.Genesis) {
-		return errors.New("genesis: this data funds a local network's accounts and faucet: set accounts and balance instead")
+		return errors.New(
+			"genesis: this data funds a local network's accounts and faucet: set accounts and balance instead")
 	}
 	return nil
 }
@@ -182,7 +183,8 @@ func (t *Topology) chainID(name string) wire.ChainID {
 // Mentions reports whether a key is an admin, a chain's owner, or in a chain's genesis data.
 func (t *Topology) Mentions(key sig.PublicKey) bool {
 	return slices.Contains(t.Admins, key) || slices.ContainsFunc(t.Chains, func(chain Chain) bool {
-		return chain.Owner == key || bytes.Contains(chain.Genesis, key[:]) || bytes.Contains(chain.Genesis, []byte(key.String()))
+		return chain.Owner == key || bytes.Contains(chain.Genesis, key[:]) ||
+			bytes.Contains(chain.Genesis, []byte(key.String()))
 	})
 }
 

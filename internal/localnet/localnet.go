@@ -54,7 +54,8 @@ func Open(dir, host string) (*Net, error) {
 	if len(n.Nodes) == 0 && len(n.Elsewhere) > 0 {
 		return nil, fmt.Errorf("%s has no folder of %s: copy it into nodes/", dir, n.Elsewhere[0])
 	} else if len(n.Nodes) == 0 {
-		return nil, fmt.Errorf("%s puts no node on the host %q: give the name that the topology has", n.GenesisPath, host)
+		return nil, fmt.Errorf("%s puts no node on the host %q: give the name that the topology has",
+			n.GenesisPath, host)
 	}
 	return n, nil
 }

@@ -171,7 +171,8 @@ func (n *Node) exitError(p *process) error {
 		log = log[at:min(at+tailBytes, len(log))]
 	}
 	tail := bytes.TrimSpace(log[max(len(log)-tailBytes, 0):])
-	return errors.New(n.Name + " ended with " + p.cmd.ProcessState.String() + ". From " + n.LogPath() + ":\n" + string(tail))
+	return errors.New(
+		n.Name + " ended with " + p.cmd.ProcessState.String() + ". From " + n.LogPath() + ":\n" + string(tail))
 }
 
 var probes = http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}

@@ -30,7 +30,8 @@ const (
 	ChangeRefused  Code = "change_refused" // the registry does not allow the change
 	// OutcomeUnknown says that a submission has expired, and that the executors no longer remember whether it ran.
 	OutcomeUnknown Code = "outcome_unknown"
-	// AbortInferred says that a saved bundle has aborted, by the gateway's own reading of the log: all its chains are down.
+	// AbortInferred says that a saved bundle has aborted, by the gateway's own reading of the log: all its chains are
+	// down.
 	AbortInferred Code = "abort_inferred"
 )
 

@@ -84,7 +84,8 @@ func (c *Chain) Begin(root sig.Hash) {
 func (c *Chain) Step(final State, in Input) (*Output, error) {
 	timer := c.NextTimer()
 	if in.Slot <= c.slot || (timer != 0 && timer < in.Slot) {
-		return nil, fmt.Errorf("cannot step slot %d after slot %d with the next timer in slot %d", in.Slot, c.slot, timer)
+		return nil, fmt.Errorf("cannot step slot %d after slot %d with the next timer in slot %d",
+			in.Slot, c.slot, timer)
 	}
 	c.begin(final, &in)
 	for i := range in.Reports {

@@ -129,7 +129,8 @@ func (c *Chain) newItem() *item {
 // recycle keeps a finished item for reuse, unless it is a large one.
 func (c *Chain) recycle(it *item) {
 	const maxBytes, maxTouches = 1024, 16
-	if touches := it.effect.touches; len(c.spare) < maxSpare && cap(it.room.bytes) <= maxBytes && cap(touches) <= maxTouches {
+	if touches := it.effect.touches; len(c.spare) < maxSpare && cap(it.room.bytes) <= maxBytes &&
+		cap(touches) <= maxTouches {
 		clear(touches)
 		*it = item{room: it.room, effect: effect{touches: touches[:0]}}
 		c.spare = append(c.spare, it)

@@ -69,7 +69,9 @@ func (l *load) input(method string, calls, legs int, decider wire.ChainID) resol
 		l.made++
 		e := resolve.Entry{ID: wire.ID(user(l.made)), Entry: &wire.Entry{
 			Header: wire.Header{Expiry: now + 30e6, Legs: []wire.LegRef{{Chain: 1}}},
-			Leg:    wire.Leg{Signer: user(l.senders.Uint64()), Method: method, Args: fmt.Append(nil, l.senders.Uint64())},
+			Leg: wire.Leg{
+				Signer: user(l.senders.Uint64()), Method: method, Args: fmt.Append(nil, l.senders.Uint64()),
+			},
 		}}
 		if e.Call = l.application.DecodeCall(method, e.Leg.Args); i < legs {
 			e.Header.Legs, e.Header.Decider = append(e.Header.Legs, wire.LegRef{Chain: 2}), decider

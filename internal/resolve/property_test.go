@@ -38,7 +38,8 @@ func pick[T any](rng *rand.Rand, options ...T) T { return options[rng.IntN(len(o
 func newSchedule(seed uint64) *schedule {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	params := wire.Params{
-		Deadline: 20, ReportAge: wire.Slot(3 + rng.IntN(6)), Patience: 3, Heartbeat: 2, LifetimeSeconds: 3, StorageGroups: 1,
+		Deadline: 20, ReportAge: wire.Slot(3 + rng.IntN(6)), Patience: 3, Heartbeat: 2, LifetimeSeconds: 3,
+		StorageGroups: 1,
 	}
 	tight, brisk := rng.IntN(3) == 0, rng.IntN(3) == 0
 	if brisk {
@@ -253,7 +254,8 @@ func (s *schedule) checkAgreement() error {
 	for at, finals := range seen {
 		honest := slices.DeleteFunc(s.all[at.id].header.Chains(), func(id wire.ChainID) bool { return id == s.liar })
 		committed := func(f final) bool { return f.Reason.Cause == wire.Committed }
-		if slices.ContainsFunc(finals, committed) && (len(finals) != len(honest) || slices.ContainsFunc(finals, dismissed)) {
+		if slices.ContainsFunc(finals, committed) &&
+			(len(finals) != len(honest) || slices.ContainsFunc(finals, dismissed)) {
 			return errNotAtomic
 		}
 		finals = slices.DeleteFunc(finals, dismissed)

@@ -225,7 +225,8 @@ func (c *Chain) rerun(it *item) {
 	}
 	result := c.invoke(it, it.ran, call{sees: finalState})
 	if result.Err != nil {
-		c.failure = fmt.Errorf("%w: %s is not deterministic, and failed with %w", ErrUnrepeatable, it.method, result.Err)
+		c.failure = fmt.Errorf("%w: %s is not deterministic, and failed with %w",
+			ErrUnrepeatable, it.method, result.Err)
 	}
 	it.setEffect(effect{result: result.Value, events: result.Events, touches: c.call.touches})
 }

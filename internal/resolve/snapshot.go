@@ -44,7 +44,8 @@ func Restore(cfg Config, slot wire.Slot, encoded []byte, ids []IDChunk) (*Chain,
 		// The digest would not show an item that shares its position with another, or one that is done.
 		if (i > 0 && it.position <= s.items[i-1].position) || it.stage == ready || it.stage >= done ||
 			slices.ContainsFunc(it.chains, func(chain wire.ChainID) bool { return chain > wire.MaxChains }) {
-			return nil, errors.New("snapshot of unresolved work: an item is out of order, or has no valid stage or chain")
+			return nil, errors.New(
+				"snapshot of unresolved work: an item is out of order, or has no valid stage or chain")
 		}
 		c.index(it)
 	}

@@ -29,7 +29,8 @@ func TestCallsOnADecidingLegAreProvisionalAndRunAgainAfterAMissedReport(t *testi
 	require.NoError(t, s.chains[1].restore(s.slot))
 	for _, r := range []replica{s.first(), s.chains[1].sparse} {
 		provisional := r.Provisional(r.state)
-		require.Equal(t, []string{"10", "14", "2"}, []string{count(r.state, "0"), count(provisional, "0"), count(provisional, "1")})
+		require.Equal(t, []string{"10", "14", "2"},
+			[]string{count(r.state, "0"), count(provisional, "0"), count(provisional, "1")})
 		place, open := r.Open(onTop.id)
 		require.True(t, open)
 		require.Equal(t, wire.Place{Slot: 3}, place)

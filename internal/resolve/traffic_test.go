@@ -25,7 +25,8 @@ const (
 
 func peakTraffic() traffic.Config {
 	return traffic.Config{
-		Seed: 1, Users: 50_000, UserSkew: 0.9, KeySkew: 1.1, ChainSkew: 1, Exchange: 1, Cards: 9, Payments: 20, Points: 10,
+		Seed:  1,
+		Users: 50_000, UserSkew: 0.9, KeySkew: 1.1, ChainSkew: 1, Exchange: 1, Cards: 9, Payments: 20, Points: 10,
 		BundleShare: 0.06, Legs: []float64{0.6, 0.3, 0.1}, HotShare: 0.3, FailingShare: 0.02, SizeMedian: 1, SizeP99: 1,
 	}
 }
@@ -105,8 +106,10 @@ func (m *market) inputs(submissions int) []resolve.Input {
 				in.Batches = make([]resolve.Batch, 1)
 			}
 			in.Batches[0].Entries = append(in.Batches[0].Entries, resolve.Entry{
-				ID:    sig.Hash(user(plan.Number)),
-				Entry: &wire.Entry{Header: header, Leg: wire.Leg{Signer: leg.Signer, Method: leg.Method, Args: leg.Args}},
+				ID: sig.Hash(user(plan.Number)),
+				Entry: &wire.Entry{
+					Header: header, Leg: wire.Leg{Signer: leg.Signer, Method: leg.Method, Args: leg.Args},
+				},
 			})
 		}
 	}

@@ -171,7 +171,9 @@ func (w *world) admit(arrived []wire.Report) (taken []wire.Report) {
 		case w.slot-r.Slot > w.params.ReportAge:
 		case r.Slot > last && (r.Prev == last || w.unchained):
 			w.lastReport[r.Chain] = r.Slot
-			w.unreported[r.Chain] = slices.DeleteFunc(w.unreported[r.Chain], func(s wire.Slot) bool { return s <= r.Slot })
+			w.unreported[r.Chain] = slices.DeleteFunc(w.unreported[r.Chain], func(s wire.Slot) bool {
+				return s <= r.Slot
+			})
 			taken = append(taken, r)
 		default:
 			w.pool = append(w.pool, r)

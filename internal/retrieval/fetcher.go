@@ -114,7 +114,9 @@ func (f *Fetcher) FetchShard(
 	return f.want(batch, coding, ref, func(_ []byte, hold []wire.IndexedShard) { done(hold) })
 }
 
-func (f *Fetcher) want(batch sig.Hash, coding wire.Coding, ref wire.SectionRef, done func([]byte, []wire.IndexedShard)) *Want {
+func (f *Fetcher) want(
+	batch sig.Hash, coding wire.Coding, ref wire.SectionRef, done func([]byte, []wire.IndexedShard),
+) *Want {
 	w := &Want{fetcher: f, batch: batch, coding: coding, ref: ref, done: done}
 	f.enqueue(w)
 	return w

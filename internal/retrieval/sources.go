@@ -50,7 +50,8 @@ func (s *source) strike(now time.Time, strikes int) {
 
 type sources []*source
 
-// patience follows the median, which a few slow or lying nodes cannot move. It is never under the link's own round trip.
+// patience follows the median, which a few slow or lying nodes cannot move. It is never under the link's own round
+// trip.
 func (all sources) patience(link time.Duration) time.Duration {
 	measured := make([]time.Duration, 0, 16)
 	for _, s := range all {

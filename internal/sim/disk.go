@@ -75,7 +75,9 @@ func (d *Disk) WriteFile(path string, data []byte) {
 // Durable reports whether some file would hold these bytes after any crash.
 func (d *Disk) Durable(data []byte) bool {
 	synced := &Disk{FS: d.FS.CrashClone(vfs.CrashCloneCfg{})}
-	return slices.ContainsFunc(synced.Files(), func(path string) bool { return bytes.Contains(synced.ReadFile(path), data) })
+	return slices.ContainsFunc(synced.Files(), func(path string) bool {
+		return bytes.Contains(synced.ReadFile(path), data)
+	})
 }
 
 // Rot flips one bit in a random file that is not empty, and returns that file's path if there was one.

@@ -128,7 +128,8 @@ func (n *Node) Do(event func()) {
 }
 
 // Deliver hands the node a message, unless it is down. Like a transport, it never names a seat that the node's registry
-// has not reached, as after a restart. A removed gateway's message may have been queued before the removal, so it arrives.
+// has not reached, as after a restart. A removed gateway's message may have been queued before the removal, so it
+// arrives.
 func (n *Node) Deliver(from wire.NodeID, m wire.Message) {
 	n.Do(func() {
 		known := n.life.network

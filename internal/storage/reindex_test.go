@@ -56,7 +56,8 @@ func TestADamagedIndexIsMadeAgainWithoutFetching(t *testing.T) {
 	for name, damage := range map[string]func(*rig, *frailIndex){
 		"found by a read": func(r *rig, index *frailIndex) {
 			index.rotten = true
-			r.reader.Send(&wire.AskShards{Sections: []wire.SectionName{{Batch: r.sent[0].root, Chain: 1}}}, r.nodes[0].ID)
+			r.reader.Send(&wire.AskShards{Sections: []wire.SectionName{{Batch: r.sent[0].root, Chain: 1}}},
+				r.nodes[0].ID)
 		},
 		"found by the scrub": func(r *rig, index *frailIndex) {
 			index.rotten = true

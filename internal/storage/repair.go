@@ -137,12 +137,13 @@ func (n *Node) fetch(job *repair) {
 	r.paidUntil = later(r.paidUntil, n.cfg.Now()).Add(time.Duration(length) * time.Second / repairBytesPerSecond)
 	job.pieces, job.missing = make([]piece, len(job.header.Sections)), len(job.header.Sections)
 	for i, ref := range job.header.Sections {
-		job.wants = append(job.wants, n.fetcher.FetchShard(job.root, job.header.Coding, ref, func(hold []wire.IndexedShard) {
-			job.pieces[i] = hold
-			if job.missing--; job.missing == 0 {
-				n.finishRepair(job)
-			}
-		}))
+		job.wants = append(job.wants,
+			n.fetcher.FetchShard(job.root, job.header.Coding, ref, func(hold []wire.IndexedShard) {
+				job.pieces[i] = hold
+				if job.missing--; job.missing == 0 {
+					n.finishRepair(job)
+				}
+			}))
 	}
 }
 

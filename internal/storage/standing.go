@@ -76,7 +76,8 @@ func (n *Node) judge() {
 	s, k := &n.standing, &n.books
 	behind := n.follower.Head() < s.target
 	n.follower.Expect(behind)
-	damaged := k.broken || k.checkpoint.scanning() || len(k.damages) > 0 || (k.running != nil && len(k.running.damages) > 0)
+	damaged := k.broken || k.checkpoint.scanning() || len(k.damages) > 0 ||
+		(k.running != nil && len(k.running.damages) > 0)
 	if s.rebuildTo != 0 {
 		s.rebuildTo = max(s.rebuildTo, s.target)
 	}

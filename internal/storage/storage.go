@@ -66,7 +66,9 @@ type Node struct {
 
 // Start builds a storage node from its disk.
 func Start(cfg node.Config) (node.Core, error) {
-	n := &Node{cfg: cfg, pairs: sig.NewPairs(cfg.Key), metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg)}
+	n := &Node{
+		cfg: cfg, pairs: sig.NewPairs(cfg.Key), metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg),
+	}
 	n.group, n.position = cfg.Network.Params.Position(cfg.Self.Index)
 	n.intake = newIntake()
 	n.server.queued = map[wire.NodeID]int{}

@@ -18,8 +18,9 @@ const (
 	minWasteBytes = 128 << 10
 )
 
-// upkeep reads the settled part of the log on the disk in the background. Scrubbing checks each record, and its index entry.
-// Compacting copies what is held in a segment to the log's end, and deletes the segment once the index is durable.
+// upkeep reads the settled part of the log on the disk in the background. Scrubbing checks each record, and its index
+// entry. Compacting copies what is held in a segment to the log's end, and deletes the segment once the index is
+// durable.
 type upkeep struct {
 	busy     bool
 	settled  disklog.Segment   // no start reads the segments before this

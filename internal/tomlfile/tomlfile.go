@@ -48,7 +48,8 @@ func Decode(path string, data []byte, v any) error {
 			problem = strings.Join(key, ".") + ": " + problem
 		}
 		lines := strings.Split(string(data), "\n")
-		return fmt.Errorf("%s:%d: %s\n    %s", path, line, problem, strings.TrimSpace(lines[min(max(line, 1), len(lines))-1]))
+		return fmt.Errorf("%s:%d: %s\n    %s", path, line, problem,
+			strings.TrimSpace(lines[min(max(line, 1), len(lines))-1]))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

@@ -32,7 +32,8 @@ func limitUnacknowledged(_, _ string, socket syscall.RawConn) error {
 // leastRoundTrip is the least that TCP has seen in the last minutes, or zero if the system does not say.
 func leastRoundTrip(socket syscall.RawConn) (least time.Duration) {
 	_ = socket.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Min_rtt <= info.Rtt {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil &&
+			info.Min_rtt <= info.Rtt {
 			least = time.Duration(info.Min_rtt) * time.Microsecond
 		}
 	})

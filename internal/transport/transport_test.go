@@ -50,7 +50,8 @@ func open(t *testing.T, network *wire.Network, key *sig.Key, listener net.Listen
 	self, _ := network.Seat(key.Public())
 	var err error
 	e.Transport, err = transport.New(transport.Config{
-		Network: network, Self: self, Key: key, Listener: listener, Log: slog.New(slog.DiscardHandler), Metrics: e.metrics,
+		Network: network, Self: self, Key: key, Listener: listener, Log: slog.New(slog.DiscardHandler),
+		Metrics: e.metrics,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { e.Close() })
@@ -78,7 +79,8 @@ func (e end) hasDropped(t *testing.T) bool {
 func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
 	listener := listen(t, "127.0.0.1:0")
 	network := networkWithReceiverOn(listener)
-	from, to := open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0")), open(t, network, sim.Key(receiver), listener)
+	from, to := open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0")),
+		open(t, network, sim.Key(receiver), listener)
 	for range 2 { // while dialling, and on the open connection
 		var sent []wire.Message
 		for i, size := range []int{1, 100, wire.MaxBatchBytes, 5, 70_000, wire.MaxBatchBytes, 1} {
@@ -156,7 +158,9 @@ func TestNothingIsHeardFromAnUnlistedKey(t *testing.T) {
 
 func TestAnExecutorIsNotHeardByThoseOfAnotherChain(t *testing.T) {
 	listener := listen(t, "127.0.0.1:0")
-	network := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) { g.Chains[0].Executors[0].Address = listener.Addr().String() })
+	network := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
+		g.Chains[0].Executors[0].Address = listener.Addr().String()
+	})
 	own, foreign := network.Executors(1).Nodes, network.Executors(2).Nodes
 	to := open(t, network, sim.Key(own[0]), listener)
 	stranger := open(t, network, sim.Key(foreign[0]), listen(t, "127.0.0.1:0"))

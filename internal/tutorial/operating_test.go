@@ -34,7 +34,9 @@ func TestTheOperatorsGuideWorksAsWritten(t *testing.T) {
 		r.follow(page[:at], "")
 		page = page[at:]
 	}
-	r.run(`cd "$ROOT"; CGO_ENABLED=0 go build -o "$SHELF/bin/" ./cmd/harborline; cd "$OLDPWD"; export PATH=$SHELF/bin:$PATH`)
+	r.run(
+		`cd "$ROOT"; CGO_ENABLED=0 go build -o "$SHELF/bin/" ./cmd/harborline; cd "$OLDPWD"
+		export PATH=$SHELF/bin:$PATH`)
 
 	followUpTo("Watch it")
 	traffic := r.startTraffic()
@@ -57,13 +59,15 @@ func TestTheOperatorsGuideWorksAsWritten(t *testing.T) {
 
 	readFromArchive := func() (bytes float64) {
 		for _, node := range append(archiving[1:], "storage-new") { // a move reads its segment back once
-			bytes += r.metric(node, "harborline_archive_read_bytes_total") - r.metric(node, "harborline_archive_moved_bytes_total")
+			bytes += r.metric(node,
+				"harborline_archive_read_bytes_total") - r.metric(node, "harborline_archive_moved_bytes_total")
 		}
 		return bytes
 	}
 	readBefore := readFromArchive()
 	followUpTo("Audit")
-	require.Greater(t, readFromArchive()-readBefore, float64(before*memoBytes), "the rebuild reads the oldest batches from the archive")
+	require.Greater(t, readFromArchive()-readBefore, float64(before*memoBytes),
+		"the rebuild reads the oldest batches from the archive")
 	require.Zero(t, r.metric("points-0", "harborline_executor_snapshots_total"))
 	traffic.requireArrived(t)
 	r.follow(page, "")
@@ -149,7 +153,8 @@ func (tr *traffic) pay(ctx context.Context, key *client.Key) error {
 	var draft client.Draft
 	for _, chain := range chains {
 		draft.Legs = append(draft.Legs, client.Leg{
-			Chain: chain, Method: bank.CallTransfer, Args: bank.Payment{To: tr.payee, Amount: 1}, Memo: make([]byte, memoBytes),
+			Chain: chain, Method: bank.CallTransfer, Args: bank.Payment{To: tr.payee, Amount: 1},
+			Memo: make([]byte, memoBytes),
 		})
 	}
 	s, err := client.Build(tr.client.Network(), draft, key)

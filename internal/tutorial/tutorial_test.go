@@ -17,8 +17,10 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	// The repository is made afresh, so that it has the working tree and not the last commit.
 	for way, publish := range map[string]string{
 		"archive": `export ARCHIVE; ARCHIVE=$("$ROOT/scripts/release" "$SHELF")`,
-		"clone": `(export GIT_DIR=$SHELF/harborline.git; git init --quiet --bare; cd "$ROOT"; git --work-tree=. add --all
-			git --work-tree=. -c user.name=test -c user.email=test@example.com -c commit.gpgsign=false commit --quiet -m test)
+		"clone": `(export GIT_DIR=$SHELF/harborline.git; git init --quiet --bare; cd "$ROOT"
+			git --work-tree=. add --all
+			git --work-tree=. -c user.name=test -c user.email=test@example.com -c commit.gpgsign=false \
+				commit --quiet -m test)
 			export REPOSITORY=file://$SHELF/harborline.git`,
 	} {
 		t.Run(way, func(t *testing.T) {

@@ -148,7 +148,8 @@ func (r *roster) checkEntry(old *entry, chain *Chain) error {
 	last := Upgrade{Version: chain.AppVersion}
 	for _, u := range chain.Upgrades {
 		if u.Slot <= last.Slot || u.Version == last.Version {
-			return fmt.Errorf("each upgrade of %s needs a later slot and another version than the one before", chain.Name)
+			return fmt.Errorf("each upgrade of %s needs a later slot and another version than the one before",
+				chain.Name)
 		}
 		last = u
 	}

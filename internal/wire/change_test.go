@@ -73,22 +73,24 @@ func TestWhatTheRegistryAllows(t *testing.T) {
 		keys   []*sig.Key
 		want   error
 	}{
-		"a new chain":           {plain, all, nil},
-		"too few admins":        {plain, []*sig.Key{owner, firstAdmin, stranger}, wire.ErrApproval},
-		"without its owner":     {plain, all[1:], wire.ErrApproval},
-		"an expired one":        {fresh(func(c *wire.Change) { c.Expiry = 499 }), all, wire.ErrChange},
-		"a taken name":          {newChain("chain-1", member(5)), all, wire.ErrChange},
-		"a bad name":            {newChain("../new", member(5)), all, wire.ErrChange},
-		"no executor":           {newChain("new"), all, wire.ErrChange},
-		"one key twice":         {newChain("new", member(5), member(5)), all, wire.ErrChange},
-		"another node's key":    {newChain("new", member(1)), all, wire.ErrChange},
-		"no address":            {newChain("new", wire.Member{Key: member(5).Key}), all, wire.ErrChange},
-		"the zero owner":        {fresh(func(c *wire.Change) { c.Chain.Owner = sig.PublicKey{} }), all, wire.ErrChange},
-		"no such chain":         {fresh(func(c *wire.Change) { c.Revision = 1 }), all, wire.ErrChange},
-		"a replay":              {n.Amendments()[1].Change, all, wire.ErrChange},
-		"a setting":             {edit(contend), alone, nil},
-		"the admins alone":      {edit(contend), all[1:], wire.ErrApproval},
-		"a taking of ownership": {edit(func(c *wire.Chain) { c.Owner = firstAdmin.Public() }), all[1:], wire.ErrApproval},
+		"a new chain":        {plain, all, nil},
+		"too few admins":     {plain, []*sig.Key{owner, firstAdmin, stranger}, wire.ErrApproval},
+		"without its owner":  {plain, all[1:], wire.ErrApproval},
+		"an expired one":     {fresh(func(c *wire.Change) { c.Expiry = 499 }), all, wire.ErrChange},
+		"a taken name":       {newChain("chain-1", member(5)), all, wire.ErrChange},
+		"a bad name":         {newChain("../new", member(5)), all, wire.ErrChange},
+		"no executor":        {newChain("new"), all, wire.ErrChange},
+		"one key twice":      {newChain("new", member(5), member(5)), all, wire.ErrChange},
+		"another node's key": {newChain("new", member(1)), all, wire.ErrChange},
+		"no address":         {newChain("new", wire.Member{Key: member(5).Key}), all, wire.ErrChange},
+		"the zero owner":     {fresh(func(c *wire.Change) { c.Chain.Owner = sig.PublicKey{} }), all, wire.ErrChange},
+		"no such chain":      {fresh(func(c *wire.Change) { c.Revision = 1 }), all, wire.ErrChange},
+		"a replay":           {n.Amendments()[1].Change, all, wire.ErrChange},
+		"a setting":          {edit(contend), alone, nil},
+		"the admins alone":   {edit(contend), all[1:], wire.ErrApproval},
+		"a taking of ownership": {
+			edit(func(c *wire.Chain) { c.Owner = firstAdmin.Public() }), all[1:], wire.ErrApproval,
+		},
 		"an ownerless chain":    {revised(n, 1, contend), all[1:], nil},
 		"that by a stranger":    {revised(n, 1, contend), alone, wire.ErrApproval},
 		"a lower quota":         {edit(func(c *wire.Chain) { c.Quota-- }), alone, nil},
@@ -143,10 +145,13 @@ func TestTheRegistryIsAFunctionOfTheSlot(t *testing.T) {
 }
 
 func prove(n *wire.Network, signers int) *wire.ProvenRegistry {
-	p := &wire.ProvenRegistry{Header: wire.BlockHeader{Slot: 50, Registry: n.Registry()}, Amendments: slices.Clone(n.Amendments())}
+	p := &wire.ProvenRegistry{
+		Header: wire.BlockHeader{Slot: 50, Registry: n.Registry()}, Amendments: slices.Clone(n.Amendments()),
+	}
 	digest := wire.Ballot{Kind: wire.Finalize, Block: p.Header.Hash()}.Digest(n)
 	for _, id := range n.Sequencers().Nodes[:signers] {
-		p.Finality.Votes = append(p.Finality.Votes, wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)})
+		p.Finality.Votes = append(p.Finality.Votes,
+			wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)})
 	}
 	return p
 }

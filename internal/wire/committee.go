@@ -142,7 +142,9 @@ func (c *Committee) Vouch(pairs *sig.Pairs, digest sig.Hash) sig.MACs {
 
 // Vouched reports whether a quorum, as Queue wants it, made MACs of digest for the receiver with this index. That
 // convinces the receiver alone, and does not show that the signatures hold.
-func (c *Committee) Vouched(pairs *sig.Pairs, receiver uint8, digest sig.Hash, quorum []Endorsement, macs []sig.MACs) bool {
+func (c *Committee) Vouched(
+	pairs *sig.Pairs, receiver uint8, digest sig.Hash, quorum []Endorsement, macs []sig.MACs,
+) bool {
 	if !c.isQuorum(quorum) || len(macs) != len(quorum) {
 		return false
 	}

@@ -9,7 +9,8 @@ func groupsOf(storage *Committee, count uint8) []*Committee {
 	for g := range groups {
 		group := new(Committee)
 		for seat := g; seat < storage.Size(); seat += len(groups) {
-			group.Nodes, group.Members = append(group.Nodes, storage.Nodes[seat]), append(group.Members, storage.Members[seat])
+			group.Nodes, group.Members = append(group.Nodes, storage.Nodes[seat]),
+				append(group.Members, storage.Members[seat])
 			group.keys = append(group.keys, storage.keys[seat])
 		}
 		group.Quorum, groups[g] = QuorumOf(group.Size()), group

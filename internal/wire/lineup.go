@@ -49,7 +49,9 @@ func firstLineup(g *Genesis) *lineup {
 	for _, gateway := range g.Gateways {
 		gateways = append(gateways, gateway.Member)
 	}
-	for role, members := range map[Role][]Member{RoleSequencer: g.Sequencers, RoleStorage: g.Storage, RoleGateway: gateways} {
+	for role, members := range map[Role][]Member{
+		RoleSequencer: g.Sequencers, RoleStorage: g.Storage, RoleGateway: gateways,
+	} {
 		l.committees[role] = newCommittee(role, 0, members)
 	}
 	l.groups = groupsOf(l.committees[RoleStorage], g.Params.StorageGroups)

@@ -44,21 +44,29 @@ func TestRulesForMembers(t *testing.T) {
 		change wire.Change
 		want   error
 	}{
-		"a new sequencer":        {seatChange(n, sequencer, 1, heldBy(2)), nil},
-		"a new address":          {seatChange(n, storage, 1, func(s *wire.SeatChange) { s.Address = "moved:1" }), nil},
-		"a fifth storage node":   {seatChange(n, storage, 4, heldBy(2)), nil},
-		"a second gateway":       {seatChange(n, gateway, 1, heldBy(2)), nil},
-		"new admins":             {admins(1, stranger.Public()), nil},
-		"a fifth sequencer":      {seatChange(n, sequencer, 4, heldBy(2)), wire.ErrChange},
-		"a gap in the seats":     {seatChange(n, storage, 5, heldBy(2)), wire.ErrChange},
-		"a replay":               {n.Amendments()[0].Change, wire.ErrChange},
-		"no change":              {seatChange(n, sequencer, 0, heldBy(1)), wire.ErrChange},
-		"a retired key":          {seatChange(n, sequencer, 0, keyOf(first.Sequencers().Members[0])), wire.ErrChange},
-		"an executor's key":      {seatChange(n, storage, 0, keyOf(n.Executors(1).Members[0])), wire.ErrChange},
-		"a taken address":        {seatChange(n, storage, 0, but(func(s *wire.SeatChange) { s.Address = "host:1" })), wire.ErrChange},
-		"no port":                {seatChange(n, storage, 0, but(func(s *wire.SeatChange) { s.Address = "host" })), wire.ErrChange},
-		"no URL":                 {seatChange(n, gateway, 0, but(func(s *wire.SeatChange) { s.URL = "host" })), wire.ErrChange},
-		"a storage node's URL":   {seatChange(n, storage, 0, but(func(s *wire.SeatChange) { s.URL = "http://host" })), wire.ErrChange},
+		"a new sequencer":      {seatChange(n, sequencer, 1, heldBy(2)), nil},
+		"a new address":        {seatChange(n, storage, 1, func(s *wire.SeatChange) { s.Address = "moved:1" }), nil},
+		"a fifth storage node": {seatChange(n, storage, 4, heldBy(2)), nil},
+		"a second gateway":     {seatChange(n, gateway, 1, heldBy(2)), nil},
+		"new admins":           {admins(1, stranger.Public()), nil},
+		"a fifth sequencer":    {seatChange(n, sequencer, 4, heldBy(2)), wire.ErrChange},
+		"a gap in the seats":   {seatChange(n, storage, 5, heldBy(2)), wire.ErrChange},
+		"a replay":             {n.Amendments()[0].Change, wire.ErrChange},
+		"no change":            {seatChange(n, sequencer, 0, heldBy(1)), wire.ErrChange},
+		"a retired key":        {seatChange(n, sequencer, 0, keyOf(first.Sequencers().Members[0])), wire.ErrChange},
+		"an executor's key":    {seatChange(n, storage, 0, keyOf(n.Executors(1).Members[0])), wire.ErrChange},
+		"a taken address": {
+			seatChange(n, storage, 0, but(func(s *wire.SeatChange) { s.Address = "host:1" })), wire.ErrChange,
+		},
+		"no port": {
+			seatChange(n, storage, 0, but(func(s *wire.SeatChange) { s.Address = "host" })), wire.ErrChange,
+		},
+		"no URL": {
+			seatChange(n, gateway, 0, but(func(s *wire.SeatChange) { s.URL = "host" })), wire.ErrChange,
+		},
+		"a storage node's URL": {
+			seatChange(n, storage, 0, but(func(s *wire.SeatChange) { s.URL = "http://host" })), wire.ErrChange,
+		},
 		"a sequencer removed":    {seatChange(n, sequencer, 1, vacate), wire.ErrQuorum},
 		"a storage node removed": {seatChange(n, storage, 3, vacate), wire.ErrQuorum},
 		"the last gateway":       {seatChange(n, gateway, 0, vacate), wire.ErrQuorum},
@@ -67,12 +75,15 @@ func TestRulesForMembers(t *testing.T) {
 	} {
 		require.ErrorIs(t, n.Allows(approved(n, c.change, firstAdmin, secondAdmin), 50, 500), c.want, name)
 		if c.want == nil {
-			require.ErrorIs(t, n.Allows(approved(n, c.change, firstAdmin, owner, stranger), 50, 500), wire.ErrApproval, name)
+			require.ErrorIs(t, n.Allows(approved(n, c.change, firstAdmin, owner, stranger), 50, 500), wire.ErrApproval,
+				name)
 		}
 	}
 
 	tiny := sim.NewNetwork(sim.Shape{Sequencers: 3, Storage: 2, Gateways: 1})
-	for _, c := range []wire.Change{seatChange(tiny, sequencer, 0, heldBy(2)), seatChange(tiny, storage, 2, heldBy(2))} {
+	for _, c := range []wire.Change{
+		seatChange(tiny, sequencer, 0, heldBy(2)), seatChange(tiny, storage, 2, heldBy(2)),
+	} {
 		require.ErrorIs(t, tiny.Allows(approved(tiny, c), 50, 500), wire.ErrQuorum)
 	}
 }
@@ -114,7 +125,8 @@ func TestAHandoverCannotBeSkipped(t *testing.T) {
 	}
 	digest := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}.Digest(first)
 	for _, id := range first.Sequencers().Nodes[:quorum] {
-		p.Finality.Votes = append(p.Finality.Votes, wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)})
+		p.Finality.Votes = append(p.Finality.Votes,
+			wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)})
 	}
 	require.ErrorIs(t, governed().Learn(p), wire.ErrEpoch)
 	require.NoError(t, learner.Learn(p))

@@ -113,7 +113,8 @@ func (a Admins) check() error {
 }
 
 func (p Params) check() error {
-	if min(p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife) == 0 || min(p.SlotMicros, p.LifetimeSeconds, uint32(p.StorageGroups)) == 0 {
+	if min(p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife) == 0 ||
+		min(p.SlotMicros, p.LifetimeSeconds, uint32(p.StorageGroups)) == 0 {
 		return errors.New("every parameter must be positive")
 	}
 	if p.Heartbeat >= p.ReportAge || p.ReportAge >= p.Deadline {

@@ -129,7 +129,9 @@ func (m *market) swap(ctx context.Context, key *client.Key, from, to string) err
 		Legs: []client.Leg{
 			{Chain: from, Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: pool, Amount: paid}}}},
 			{Chain: poolName, Method: "swap", Args: map[string]any{"from": source, "out": demanded}},
-			{Chain: to, Method: bank.CallReceive, Args: bank.Flow{Receive: []bank.Remittance{{Chain: pool, Amount: demanded}}}},
+			{Chain: to, Method: bank.CallReceive, Args: bank.Flow{
+				Receive: []bank.Remittance{{Chain: pool, Amount: demanded}},
+			}},
 		},
 		Messages: []client.Message{
 			{From: from, To: poolName, Data: message(paid)}, {From: poolName, To: to, Data: message(demanded)},
@@ -162,7 +164,8 @@ func (m *market) trade(ctx context.Context, rate, count int) int {
 		})
 	}
 	swaps.Wait()
-	fmt.Printf("%d of %d swaps committed, %.0f a second\n", len(times), count, float64(len(times))/time.Since(start).Seconds())
+	fmt.Printf("%d of %d swaps committed, %.0f a second\n",
+		len(times), count, float64(len(times))/time.Since(start).Seconds())
 	if slices.Sort(times); len(times) > 0 {
 		at := func(percent int) int64 { return times[(len(times)-1)*percent/100].Milliseconds() }
 		fmt.Printf("those took: p50 %d ms, p99 %d ms, max %d ms\n", at(50), at(99), at(100))

@@ -64,7 +64,8 @@ func start(t *testing.T) *localnet.Net {
 	}
 	var chains []layout.Chain
 	for _, name := range []string{"busy", "quiet", "book"} {
-		chains = append(chains, layout.Chain{Name: name, App: "trial", AppVersion: 1, Genesis: []byte("{}"), Contended: name == "book"})
+		chains = append(chains,
+			layout.Chain{Name: name, App: "trial", AppVersion: 1, Genesis: []byte("{}"), Contended: name == "book"})
 	}
 	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Executors: 3}.Scratch("isolation", chains)
 	require.NoError(t, err)
@@ -112,7 +113,9 @@ func run(t *testing.T, net *localnet.Net, streams ...*stream) {
 	for _, s := range streams {
 		t.Logf("%s, %d a second: %v", s.name, s.rate, s.ends)
 		if slices.Sort(s.waits); len(s.waits) > 0 {
-			at := func(percent int) time.Duration { return s.waits[(len(s.waits)-1)*percent/100].Round(time.Millisecond) }
+			at := func(percent int) time.Duration {
+				return s.waits[(len(s.waits)-1)*percent/100].Round(time.Millisecond)
+			}
 			t.Logf("  p50 %v, p99 %v; commits by second %v", at(50), at(99), s.bySecond)
 		}
 	}

@@ -14,7 +14,9 @@ var noRetries = client.Options{RetryFor: -1}
 func TestASlowChainShedsOnlyItsExcess(t *testing.T) {
 	for name, options := range map[string]client.Options{"without retries": noRetries, "with retries": {}} {
 		t.Run(name, func(t *testing.T) {
-			slow := &stream{name: "slow", rate: capacity * 10 / 6, senders: 500, draft: calls("busy", "toil", 0), options: options}
+			slow := &stream{
+				name: "slow", rate: capacity * 10 / 6, senders: 500, draft: calls("busy", "toil", 0), options: options,
+			}
 			other := bystander()
 			run(t, start(t), slow, other)
 			other.requireAllCommitted(t)

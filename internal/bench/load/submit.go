@@ -131,7 +131,8 @@ func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *c
 	for i, d := range [...]time.Duration{t.Accepted, t.Sealed, t.Certified, t.Saved, t.Provisional, t.Final} {
 		a.Milestones[i] = uint32(d.Microseconds())
 	}
-	a.Fate, a.Outcomes = record.Final, rec.Outcomes.Add(appendRows(make([]record.Outcome, 0, wire.MaxLegs), rec, outcome)...)
+	a.Fate, a.Outcomes = record.Final,
+		rec.Outcomes.Add(appendRows(make([]record.Outcome, 0, wire.MaxLegs), rec, outcome)...)
 }
 
 func appendRows(rows []record.Outcome, rec *record.Record, outcome *client.Outcome) []record.Outcome {

@@ -80,7 +80,8 @@ func TestAnEvenRun(t *testing.T) {
 func TestTheTimelineShowsWhatGrows(t *testing.T) {
 	r := play(nil, func(s *record.Submission) time.Duration { return 20*ms + s.Due/(20*time.Second)*980*ms })
 	r.AddSamples(40*time.Second, []Sample{
-		{At: 0, RSSBytes: map[string]int64{"storage": 2e6}}, {At: time.Second, RSSBytes: map[string]int64{"storage": 1e6}},
+		{At: 0, RSSBytes: map[string]int64{"storage": 2e6}},
+		{At: time.Second, RSSBytes: map[string]int64{"storage": 1e6}},
 		{At: time.Second, StateKeys: 7}, {At: time.Minute, RSSBytes: map[string]int64{"storage": 5e6}},
 	})
 	require.Len(t, r.Timeline, 20)

@@ -223,8 +223,9 @@ func TestSharesMatchTheConfig(t *testing.T) {
 		}
 		for key, is := range map[any]bool{
 			len(plan.Legs): true, "bundle": plan.Bundle(), "hot": plan.Hot, "failing": !plan.Valid(),
-			"resend": plan.Resend, "two exchanges": exchanges == 2, "cross": trades == 2, plan.Legs[0].Chain: !plan.Bundle(),
-			"signers": plan.Legs[0].User != plan.Legs[len(plan.Legs)-1].User, "user 0": plan.Legs[0].User == 0,
+			"resend": plan.Resend, "two exchanges": exchanges == 2, "cross": trades == 2,
+			plan.Legs[0].Chain: !plan.Bundle(),
+			"signers":          plan.Legs[0].User != plan.Legs[len(plan.Legs)-1].User, "user 0": plan.Legs[0].User == 0,
 			"last fails": plan.Culprit == plan.Legs[len(plan.Legs)-1].Chain && len(plan.Legs) == 2,
 		} {
 			if is {

@@ -145,7 +145,8 @@ func TestUsedIDsAreStoredByReference(t *testing.T) {
 		second.IDs = append(second.IDs, id[:16]...)
 	}
 	r := NewRecord(Mark{}, 1, sig.Hash{}, outcomes, outcomes.Tree())
-	a, written, err := a.Save(&Checkpoint{End: Mark{r.SlotRoot, 1}, IDs: chunks, Records: []*Record{r}}, time.Hour, false)
+	a, written, err := a.Save(&Checkpoint{End: Mark{r.SlotRoot, 1}, IDs: chunks, Records: []*Record{r}}, time.Hour,
+		false)
 	require.NoError(t, err)
 	require.Less(t, written, r.Bytes()+7*len(chunks))
 	parts, offered := a.Parts()
