@@ -3,11 +3,9 @@ package client
 import (
 	"crypto/rand"
 	"encoding/json"
-	"slices"
 	"time"
 	"unicode/utf8"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -46,15 +44,6 @@ type Draft struct {
 	Expiry time.Time
 	// Salt sets it apart from other submissions of the same calls. If zero, it is random.
 	Salt [8]byte
-}
-
-// Submission is a Draft in its canonical form. Once fully signed it never changes, and may be sent any number of
-// times, through any gateways: it takes effect at most once.
-type Submission struct {
-	network *Network
-	body    wire.Submission
-	id      ID
-	encoded []byte
 }
 
 // Build makes a submission, and signs the legs whose signers are among keys. Other signers add theirs with Sign.
@@ -162,119 +151,4 @@ func pickDecider(n *Network, name string, legs []wire.LegRef) (ChainID, error) {
 		}
 	}
 	return 0, nil
-}
-
-// ParseSubmission reads what Submission.Bytes returned, for instance to co-sign it. It keeps data.
-func ParseSubmission(n *Network, data []byte) (*Submission, error) {
-	if err := checkSize(data); err != nil {
-		return nil, err
-	}
-	s := &Submission{network: n, encoded: data}
-	if err := codec.Decode(data, &s.body); err != nil {
-		return nil, badSubmission(err)
-	}
-	if err := s.body.Check(n); err != nil {
-		return nil, badSubmission(err)
-	}
-	s.id = s.body.Header.ID()
-	return s, nil
-}
-
-func checkSize(encoded []byte) error {
-	if len(encoded) > MaxSubmissionBytes {
-		return refused(CodeTooLarge, "the submission has %d bytes, and the limit is %d",
-			len(encoded), MaxSubmissionBytes)
-	}
-	return nil
-}
-
-func (s *Submission) encode() error {
-	const headerRoom, legRoom, messageRoom = 64, 144, 8
-	size := headerRoom
-	for _, leg := range s.body.Legs {
-		size += legRoom + len(leg.Method) + len(leg.Args) + len(leg.Memo)
-	}
-	for _, m := range s.body.Header.Messages {
-		size += messageRoom + len(m.Data)
-	}
-	s.encoded = codec.Append(make([]byte, 0, size), &s.body)
-	if err := checkSize(s.encoded); err != nil {
-		return err
-	}
-	// Decoding again makes the body alias the encoding, so that the caller may reuse the Draft's buffers.
-	s.body = wire.Submission{}
-	return codec.Decode(s.encoded, &s.body)
-}
-
-func (s *Submission) signLegs(keys []*Key) (signed int) {
-	for _, key := range keys {
-		var signature Signature
-		for i := range s.body.Legs {
-			if leg := &s.body.Legs[i]; leg.Signer == key.Public() {
-				if signature == (Signature{}) {
-					signature = key.Sign(s.id)
-				}
-				leg.Signature = signature
-				signed++
-			}
-		}
-	}
-	return signed
-}
-
-// Sign signs the legs whose signers are among keys. The signature covers the whole bundle, so read Draft first.
-func (s *Submission) Sign(keys ...*Key) error {
-	if s.signLegs(keys) == 0 {
-		return refused(CodeBadSignature, "no leg has one of these keys as its signer")
-	}
-	return s.encode()
-}
-
-// AddSignature takes a signature of the ID that was made elsewhere.
-func (s *Submission) AddSignature(signer PublicKey, signature Signature) error {
-	if !slices.Contains(s.Unsigned(), signer) || !signer.Verify(s.id, signature) {
-		return refused(CodeBadSignature, "this is not a signature that the submission lacks")
-	}
-	for i := range s.body.Legs {
-		if leg := &s.body.Legs[i]; leg.Signer == signer {
-			leg.Signature = signature
-		}
-	}
-	return s.encode()
-}
-
-// Unsigned lists the signers who have yet to sign.
-func (s *Submission) Unsigned() (signers []PublicKey) {
-	for i := range s.body.Legs {
-		if leg := &s.body.Legs[i]; leg.Signature == (Signature{}) && !slices.Contains(signers, leg.Signer) {
-			signers = append(signers, leg.Signer)
-		}
-	}
-	return signers
-}
-
-// ID names the submission. Signing does not change it.
-func (s *Submission) ID() ID { return s.id }
-
-// Bytes is the canonical encoding, which the caller must not change.
-func (s *Submission) Bytes() []byte { return s.encoded }
-
-// Draft shows all that a signature agrees to. Each leg's Args is a json.RawMessage.
-func (s *Submission) Draft() Draft {
-	h := &s.body.Header
-	name := func(id ChainID) string { return s.network.Chain(id).Name }
-	d := Draft{Decider: NoDecider, Expiry: h.Expiry.Std(), Salt: h.Salt}
-	if h.Decider != 0 {
-		d.Decider = name(h.Decider)
-	}
-	for i, leg := range s.body.Legs {
-		d.Legs = append(d.Legs, Leg{
-			Chain: name(h.Legs[i].Chain), Method: leg.Method, Args: json.RawMessage(leg.Args),
-			Memo: leg.Memo, Signer: leg.Signer,
-		})
-	}
-	for _, m := range h.Messages {
-		d.Messages = append(d.Messages, Message{From: name(m.From), To: name(m.To), Data: m.Data})
-	}
-	return d
 }

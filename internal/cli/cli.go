@@ -17,9 +17,8 @@ import (
 // Commands returns every command but that of a node.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
-		upCommand(), demoCommand(), chainCommand(), memberCommand(),
-		statusCommand(),
-		targetsCommand(), describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
+		upCommand(), demoCommand(), chainCommand(), memberCommand(), statusCommand(), targetsCommand(),
+		describeCommand(), keysCommand(), faucetCommand(), callCommand(), bundleCommand(),
 		showCommand(), signCommand(), sendCommand(), readCommand(), lookupCommand(), fetchCommand(), watchCommand(),
 		initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), auditCommand(),
 	}

@@ -3,16 +3,12 @@ package layout
 import (
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
-	"strconv"
 
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/archive"
 	"harborline.example/harborline/internal/tomlfile"
 )
-
-const maxPort = 65535
 
 // Settings are a node's own, which its operator may change.
 type Settings struct {
@@ -75,10 +71,4 @@ func (s *Settings) checkClients(dir string) error {
 		return fmt.Errorf("tls_key: %w", err)
 	}
 	return nil
-}
-
-func splitAddress(address string) (host string, port int, ok bool) {
-	host, digits, _ := net.SplitHostPort(address)
-	port, err := strconv.Atoi(digits)
-	return host, port, err == nil && port >= 1 && port <= maxPort
 }
