@@ -151,6 +151,7 @@ func (e *Engine) commitFinalized() {
 func (e *Engine) commit(c *candidate, by *wire.Decision) {
 	e.final, e.finalized = c, by
 	e.raiseFloor(by.Ballot.View)
+	e.grace.slotted(&c.block.Body, e.cfg.Now())
 	e.host.Commit(c.entry, c.state)
 	if len(c.block.Body.Changes) > 0 { // it may name a slot close ahead, as an upgrade does
 		e.Hurry()

@@ -71,6 +71,7 @@ type Engine struct {
 	urgentSince  time.Time // zero while nothing calls for a block
 
 	leaders    leaders
+	grace      grace
 	measuredAt time.Time   // the distance between the sequencers
 	nullified  []wire.View // the newest few, ascending
 	spentUntil wire.View   // the last in which votes may have been cast ahead of a nullified view

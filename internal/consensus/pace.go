@@ -59,12 +59,13 @@ func (e *Engine) pace(view wire.View, r *round, parent *candidate, now time.Time
 	if r.leader != e.cfg.Self.Index || !e.votesIn(view) || r.proposal != nil || r.polls[wire.Notarize].own != nil {
 		return
 	}
-	if e.reached(now, parent.state.Time.Add(pause).Std()) || e.reached(now, r.due) {
+	if due := earliest(parent.state.Time.Add(pause).Std(), r.due); e.reached(now, due) && e.graceOver(parent, due, now) {
 		e.propose(view, r, parent, at)
 	}
 }
 
-func latest(moments ...time.Time) time.Time { return slices.MaxFunc(moments, time.Time.Compare) }
+func earliest(moments ...time.Time) time.Time { return slices.MinFunc(moments, time.Time.Compare) }
+func latest(moments ...time.Time) time.Time   { return slices.MaxFunc(moments, time.Time.Compare) }
 
 func (e *Engine) urgent(parent *ledger.State, at wire.Time) bool {
 	return handedOver(parent, e.view) || parent.Busy(e.cfg.Network) || slices.Max(e.nonces) != 0 || e.pool.HasWork(parent, at)

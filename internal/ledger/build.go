@@ -1,6 +1,10 @@
 package ledger
 
-import "harborline.example/harborline/internal/wire"
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/wire"
+)
 
 // Build makes the block that follows parent. The time must lie at least one interval past the parent's, and the
 // nonces must be in order.
@@ -26,6 +30,21 @@ func (p *Pool) HasWork(parent *State, at wire.Time) bool {
 	}
 	d, _ := p.fill(parent, parent.View+1, at)
 	return len(d.body.Batches)+len(d.body.Reports)+len(d.body.Changes) > 0
+}
+
+// HasBatch reports whether a gateway has a checked batch here that parent has not ordered.
+func (p *Pool) HasBatch(parent *State, gateway uint8) bool {
+	return int(gateway) < len(p.gateways) && slices.ContainsFunc(p.gateways[gateway], func(b *pendingBatch) bool {
+		return b.usable() && b.Header.Sequence >= parent.nextSequence(b.Header.Lane)
+	})
+}
+
+// AwaitsShare reports whether a report of parent's slot has come, and lacks its quorum.
+func (p *Pool) AwaitsShare(parent *State) bool {
+	return slices.ContainsFunc(p.chains, func(reports []*pendingReport) bool {
+		last := len(reports) - 1
+		return last >= 0 && reports[last].report.Slot == parent.Slot && len(reports[last].valid) < reports[last].committee.Quorum
+	})
 }
 
 // usable lets a voter count on a deferred batch. Build leaves none deferred that it could use.

@@ -230,7 +230,12 @@ func (s *sequencer) Turned() {
 		return
 	}
 	s.relaying = true
-	s.cfg.After(s.cfg.Network.Params.SlotInterval()/relaysPerSlot, func() {
+	interval := s.cfg.Network.Params.SlotInterval()
+	pause := interval / relaysPerSlot
+	if _, _, tip := s.engine.Coming(); s.cfg.Now().Sub(tip.Time.Std()) > interval*3/4 && !s.engine.Wide() {
+		pause /= 4 // the block is nearly due
+	}
+	s.cfg.After(pause, func() {
 		view, leader, tip := s.engine.Coming()
 		to := []wire.NodeID{leader}
 		if s.relaying = false; s.engine.Wide() {

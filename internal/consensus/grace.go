@@ -1,0 +1,58 @@
+package consensus
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Whatever misses a block by a moment waits a whole interval, and a bundle has three chances to. So a leader gives
+// what is evidently on its way a little grace. The block keeps its time, and the next one is due as before.
+const (
+	// Both are sixteenths of the interval. The grace stays under the half by which a block may be late.
+	graceShare = 6
+	// reportShare is how long after a slot is final its reports take to reach the next leader.
+	reportShare = 7
+	// A gateway is expected once it has had a batch in steadyAfter slots in a row.
+	steadyAfter = 4
+)
+
+type grace struct {
+	finalAt time.Time // of the last slot
+	streaks [wire.MaxMembers]uint8
+}
+
+func (g *grace) slotted(body *wire.Body, now time.Time) {
+	var next [wire.MaxMembers]uint8
+	for i := range body.Batches {
+		gateway := body.Batches[i].Header.Lane.Gateway
+		next[gateway] = min(g.streaks[gateway]+1, steadyAfter)
+	}
+	g.finalAt, g.streaks = now, next
+}
+
+// graceOver reports whether a block that was due at a moment has nothing more to wait for. Far apart, too much is
+// always on its way.
+func (e *Engine) graceOver(parent *candidate, due, now time.Time) bool {
+	sixteenth := e.interval() / 16
+	end := due.Add(graceShare * sixteenth)
+	switch {
+	case e.Wide() || parent.block == nil:
+		return true
+	case e.awaitsBatch(parent) || e.pool.AwaitsShare(parent.state):
+	case len(parent.block.Body.Batches)+len(parent.block.Body.Reports) == 0:
+		return true
+	case parent == e.final:
+		end = earliest(end, e.grace.finalAt.Add(reportShare*sixteenth))
+	}
+	return e.reached(now, end)
+}
+
+func (e *Engine) awaitsBatch(parent *candidate) bool {
+	for gateway, streak := range e.grace.streaks {
+		if streak == steadyAfter && !e.pool.HasBatch(parent.state, uint8(gateway)) {
+			return true
+		}
+	}
+	return false
+}
