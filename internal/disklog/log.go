@@ -26,6 +26,10 @@ import (
 // MaxRecordBytes is the length of the longest record.
 const MaxRecordBytes = 64 << 20
 
+// A log is written once and seldom read. So only its last cachedBytes stay in the system's cache, and appends reuse
+// that memory in place of taking ever more.
+const cachedBytes, uncacheEvery = 4 << 20, 1 << 20
+
 // DefaultSegmentBytes bounds the work of Open, which reads the last segment.
 const DefaultSegmentBytes = 64 << 20
 
@@ -185,6 +189,9 @@ func (l *Log) sync() error {
 	if err := l.file.SyncData(); err != nil {
 		return l.fail(err)
 	}
+	if end := l.End().offset(); end/uncacheEvery > l.synced/uncacheEvery && end > cachedBytes {
+		uncache(l.file, end-cachedBytes)
+	}
 	l.synced = l.End().offset()
 	return nil
 }
@@ -232,6 +239,7 @@ func (l *Log) seal() (err error) {
 	if err := file.SyncData(); err != nil {
 		return l.fail(err)
 	}
+	uncache(file, end.offset())
 	l.sealed = true
 	return nil
 }
