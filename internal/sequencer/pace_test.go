@@ -82,6 +82,26 @@ func TestSlotsStretchWhileVotesAreSlow(t *testing.T) {
 	require.Zero(t, c.timeouts())
 }
 
+func TestALeaderWaitsBrieflyForASteadyGateway(t *testing.T) {
+	c := loaded(t)
+	for range 40 {
+		c.gateway.send()
+		c.Run(5 * ms)
+	}
+	c.gateway.sending = false
+	c.await(time.Second, "the last batch", func() bool { return len(c.gateway.pending) == 0 })
+	var late []time.Duration
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if p, ok := m.(*wire.Proposal); ok && len(p.Block.Body.Batches) == 0 && to.ID.Index == (from.ID.Index+1)%7 {
+			late = append(late, c.Now().Sub(p.Block.Header.Time.Std()))
+		}
+		return m
+	}
+	require.InDelta(t, 50, c.slotsIn(500*ms), 1, "grace does not add up")
+	require.InDelta(t, 4*ms, late[0], float64(ms), "the first block without its batch")
+	require.Less(t, late[len(late)-1], ms, "it is no longer expected")
+}
+
 func TestCommitteeOfOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)
