@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"bytes"
-	"context"
 	"encoding/base64"
 	"fmt"
 	"io"
@@ -24,6 +23,7 @@ import (
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -52,11 +52,7 @@ func startNetwork(t testing.TB) live {
 	require.NoError(t, err)
 	net, err := localnet.Create(filepath.Join(t.TempDir(), "net"), topology)
 	require.NoError(t, err)
-	t.Cleanup(net.Kill)
-	require.NoError(t, net.Start())
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	require.NoError(t, net.WaitReady(ctx))
+	localnettest.Start(t, net)
 	c, err := client.Open(net.GenesisPath, client.Options{RetryFor: 20 * time.Second, Timeout: 30 * time.Second})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })

@@ -17,6 +17,7 @@ import (
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
 func TestMain(m *testing.M) {
@@ -80,9 +81,7 @@ func startPrepared(t *testing.T, w *workload.Workload) *localnet.Net {
 	require.NoError(t, err)
 	net, err := localnet.Create(filepath.Join(dir, "network"), topology)
 	require.NoError(t, err)
-	t.Cleanup(func() { net.Kill() })
-	require.NoError(t, net.Start())
-	require.NoError(t, net.WaitReady(t.Context()))
+	localnettest.Start(t, net)
 	return net
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
 func TestMain(m *testing.M) {
@@ -44,9 +45,7 @@ func (u *user) startNetwork() *localnet.Net {
 	require.NoError(u, err)
 	net, err := localnet.Open(dir, "")
 	require.NoError(u, err)
-	u.Cleanup(net.Kill)
-	require.NoError(u, net.Start())
-	require.NoError(u, net.WaitReady(u.Context()))
+	localnettest.Start(u, net)
 	return net
 }
 

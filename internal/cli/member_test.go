@@ -20,6 +20,7 @@ import (
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/sig"
 )
 
@@ -58,9 +59,7 @@ func newOperator(t *testing.T) *operator {
 		require.NoError(t, layout.WriteKey(LocalKeyPath(dir, name), key))
 	}
 	require.NoError(t, os.WriteFile(localMarkPath(dir), []byte(net.Network.ID.String()), 0o600)) // as "up" does
-	t.Cleanup(net.Kill)
-	require.NoError(t, net.Start())
-	require.NoError(t, net.WaitReady(t.Context()))
+	localnettest.Start(t, net)
 	for _, node := range net.Nodes {
 		o.nodes[node.Name] = node
 	}

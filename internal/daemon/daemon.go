@@ -1,4 +1,7 @@
 // Package daemon puts a node together from its folder: the role's core, the host that runs it, and its servers.
+//
+// It holds the folder's lock for as long as the node runs, so no key signs from two processes on one disk. It also
+// keeps the folder's registry up to date, and ends the node once that has retired its key.
 package daemon
 
 import (

@@ -141,18 +141,9 @@ func TestReplayFromAPositionAndDrop(t *testing.T) {
 	require.Error(t, o.Drop(at[4].Segment()))
 }
 
-func failing(kind errorfs.OpKind, err error) func(errorfs.Op) error {
-	return func(op errorfs.Op) error {
-		if op.Kind == kind {
-			return err
-		}
-		return nil
-	}
-}
-
 func TestAFailedLogStaysFailed(t *testing.T) {
 	for _, fault := range []func(errorfs.Op) error{
-		failing(errorfs.OpFileWriteAt, syscall.EIO), failing(errorfs.OpFileSyncData, syscall.ENOSPC),
+		sim.Failing(errorfs.OpFileWriteAt, syscall.EIO), sim.Failing(errorfs.OpFileSyncData, syscall.ENOSPC),
 	} {
 		w, n, o := startOwner(t, 1, disklog.Options{})
 		put(t, o.Log, "kept")
@@ -170,7 +161,7 @@ func TestAFailedLogStaysFailed(t *testing.T) {
 
 func TestWriterWaitsOutAFullDiskAndKeepsOrder(t *testing.T) {
 	w, n, o := startOwner(t, 1, disklog.Options{})
-	n.DiskFault = failing(errorfs.OpFileWriteAt, syscall.ENOSPC)
+	n.DiskFault = sim.Failing(errorfs.OpFileWriteAt, syscall.ENOSPC)
 	var told []string
 	for _, record := range []string{"a", "bb", "ccc"} {
 		o.writer.Append([]byte(record), func(at disklog.Position) {

@@ -25,12 +25,6 @@ func randomBytes(seed byte, n int) []byte {
 	return data
 }
 
-type receiver func(wire.NodeID, wire.Message)
-
-func (r receiver) Receive(from wire.NodeID, m wire.Message) { r(from, m) }
-func (receiver) Ready() bool                                { return true }
-func (receiver) Close() error                               { return nil }
-
 // rig is a fetcher, and storage nodes that answer from memory.
 type rig struct {
 	*sim.World
@@ -49,12 +43,12 @@ func newRig(t *testing.T) *rig {
 	}
 	for _, id := range network.Storage().Nodes {
 		require.NoError(t, r.Add(id, func(cfg node.Config) (node.Core, error) {
-			return receiver(func(from wire.NodeID, m wire.Message) { r.answer(cfg, from, m.(*wire.AskShards)) }), nil
+			return sim.Receiver(func(from wire.NodeID, m wire.Message) { r.answer(cfg, from, m.(*wire.AskShards)) }), nil
 		}).Start())
 	}
 	require.NoError(t, r.Add(network.Executors(1).Nodes[0], func(cfg node.Config) (node.Core, error) {
 		r.fetcher = NewFetcher(cfg)
-		return receiver(func(from wire.NodeID, m wire.Message) { r.fetcher.Receive(from, m.(*wire.Shards)) }), nil
+		return sim.Receiver(func(from wire.NodeID, m wire.Message) { r.fetcher.Receive(from, m.(*wire.Shards)) }), nil
 	}).Start())
 	return r
 }

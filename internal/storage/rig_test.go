@@ -24,12 +24,6 @@ const (
 var network = sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 12, Gateways: 2, Chains: 9, Executors: 1},
 	func(g *wire.Genesis) { g.Params.BatchLife = batchLife })
 
-type receiver func(wire.NodeID, wire.Message)
-
-func (r receiver) Receive(from wire.NodeID, m wire.Message) { r(from, m) }
-func (receiver) Ready() bool                                { return true }
-func (receiver) Close() error                               { return nil }
-
 // rig is real storage nodes among a scripted gateway, log and reader.
 type rig struct {
 	*sim.World
@@ -80,13 +74,13 @@ func newRigWith(t *testing.T, seed uint64, start node.Start) *rig {
 	}
 	for _, id := range network.Sequencers().Nodes {
 		add(id, func(node.Config) (node.Core, error) {
-			return receiver(func(from wire.NodeID, m wire.Message) { r.sequence(r.Node(id), from, m) }), nil
+			return sim.Receiver(func(from wire.NodeID, m wire.Message) { r.sequence(r.Node(id), from, m) }), nil
 		})
 	}
-	r.gateway = add(gatewayID(0), func(node.Config) (node.Core, error) { return receiver(r.collect), nil })
+	r.gateway = add(gatewayID(0), func(node.Config) (node.Core, error) { return sim.Receiver(r.collect), nil })
 	r.reader = add(network.Executors(1).Nodes[0], func(cfg node.Config) (node.Core, error) {
 		r.fetcher = retrieval.NewFetcher(cfg)
-		return receiver(func(from wire.NodeID, m wire.Message) {
+		return sim.Receiver(func(from wire.NodeID, m wire.Message) {
 			r.answers[from] = m.(*wire.Shards)
 			r.fetcher.Receive(from, r.answers[from])
 		}), nil

@@ -81,7 +81,7 @@ func TestNoReceiptWithoutASync(t *testing.T) {
 	r := newRig(t, 1)
 	r.load(200 * time.Millisecond)
 	r.nodes[0].CrashAtSync()
-	r.nodes[1].DiskFault = failing(errorfs.OpFileSyncData, syscall.EIO)
+	r.nodes[1].DiskFault = sim.Failing(errorfs.OpFileSyncData, syscall.EIO)
 	b := r.send(r.seal(100))
 	r.Run(time.Second)
 	require.Len(t, b.receipts, 10)
@@ -89,19 +89,10 @@ func TestNoReceiptWithoutASync(t *testing.T) {
 	require.ErrorContains(t, r.nodes[1].Err, "check the disk")
 }
 
-func failing(kind errorfs.OpKind, err error) func(errorfs.Op) error {
-	return func(op errorfs.Op) error {
-		if op.Kind == kind {
-			return err
-		}
-		return nil
-	}
-}
-
 func TestAFullDiskRefusesAndResumes(t *testing.T) {
 	r := newRig(t, 1)
 	r.load(200 * time.Millisecond)
-	r.nodes[0].DiskFault = failing(errorfs.OpFileWriteAt, syscall.ENOSPC)
+	r.nodes[0].DiskFault = sim.Failing(errorfs.OpFileWriteAt, syscall.ENOSPC)
 	r.nodes[1].Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1})
 	r.load(3 * time.Second)
 	last := r.sent[len(r.sent)-1]
@@ -239,7 +230,7 @@ func TestAQuietNodeFreesWhatWasNeverOrdered(t *testing.T) {
 
 func TestASlotsBatchesShareASyncAndALoneOneDoesNotWait(t *testing.T) {
 	r := newRig(t, 1)
-	other := r.Add(gatewayID(1), func(node.Config) (node.Core, error) { return receiver(r.collect), nil })
+	other := r.Add(gatewayID(1), func(node.Config) (node.Core, error) { return sim.Receiver(r.collect), nil })
 	require.NoError(t, other.Start())
 	interval := network.Params.SlotInterval()
 	const slots = 20

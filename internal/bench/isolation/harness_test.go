@@ -1,7 +1,6 @@
 package isolation
 
 import (
-	"context"
 	"errors"
 	"flag"
 	"os"
@@ -18,6 +17,7 @@ import (
 	"harborline.example/harborline/executor"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
 var (
@@ -71,11 +71,7 @@ func start(t *testing.T) *localnet.Net {
 	require.NoError(t, err)
 	net, err := localnet.Create(filepath.Join(t.TempDir(), "net"), topology)
 	require.NoError(t, err)
-	t.Cleanup(net.Kill)
-	require.NoError(t, net.Start())
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	require.NoError(t, net.WaitReady(ctx))
+	localnettest.Start(t, net)
 	return net
 }
 

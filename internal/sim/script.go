@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Receiver is a core that does nothing but handle messages, for a test that scripts a node.
+type Receiver func(from wire.NodeID, m wire.Message)
+
+// Receive implements node.Core.
+func (r Receiver) Receive(from wire.NodeID, m wire.Message) { r(from, m) }
+
+// Ready implements node.Core.
+func (Receiver) Ready() bool { return true }
+
+// Close implements node.Core.
+func (Receiver) Close() error { return nil }
+
+// Failing is a DiskFault that fails every operation of one kind.
+func Failing(kind errorfs.OpKind, err error) func(errorfs.Op) error {
+	return func(op errorfs.Op) error {
+		if op.Kind == kind {
+			return err
+		}
+		return nil
+	}
+}
