@@ -22,6 +22,23 @@ caches cold. One message costs about 70 µs from end to end, and there are about
 each timeout wakes it, also one that was stopped. And an idle Go process waits in whole milliseconds, which made each
 beat and proposal up to a millisecond late. The host now keeps its own heap of timers behind one timerfd.
 
+In the executors its share fell from 0.29 to 0.10 cores.
+
+**One processor.** Sequencers and storage nodes first had at least two, so that they could read while they synced. In one
+run with half of each on one processor, those sequencers took a third less CPU and those storage nodes 13% less. Latency
+was the same within the noise. They now start with one.
+
+**Short turns.** When a slot is final all executors wake at once, and each hop of the next vote waited behind one. Linux
+lets a thread ask for a shorter time slice, which gets it the processor sooner and no more of it. Bundle p99 in three
+rounds of 8 s was 139, 155 and 104 ms without; 105, 112 and 162 with it for sequencers and storage nodes; and 107, 103 and
+105 with gateways too, which we kept.
+
+**The page cache.** The first run on a new virtual machine was always the worst, by a factor of five. Storage nodes took
+160 MB of new memory a second for the cache, and the host has to find each page on first use. Logs now keep only their
+last 4 MB cached. On untouched memory, bundle p99 was 364 and 399 ms against 950 and 558. The cost: a node that catches up
+reads from disk, and recovery from `blackout.toml` took 3.4 s in place of 2.3 to 2.4 (one run against two). The heaps
+still grow by 3 GB in the first seconds of load, which remain the slowest on such a machine.
+
 **Wrong guess.** We expected a lower priority for executors to protect the critical path. Executors are on it, twice for
 each bundle.
 

@@ -1,0 +1,61 @@
+# When a slot comes
+
+**Problem.** About half of the CPU at peak is paid once a slot, whatever the slot holds: 120 executors wake, sign and
+answer. Latency wants short slots and CPU wants long ones. And whatever misses a block by a moment waits a whole
+interval, which a bundle with a deciding leg can do three times. At 16 ms its p99 held about two such misses.
+
+All figures are `peak.toml` cut to 8 to 15 s, on a virtual machine with 32 vCPUs whose host was busy. Only those in one
+table were taken in turn.
+
+## The interval
+
+With the grace described below, three runs each, in mixed order:
+
+| least interval | bundle p99 (ms) | hot bundle p99 | saved p99 | cores | 100 idle chains: cores, slowest bundle |
+|---|---|---|---|---|---|
+| 12 ms | 90, 161, 93 | 99, 174, 102 | 48, 87, 50 | 21.6 | 1.87, 43 ms |
+| 14 ms | 89, 87, 88 | 100, 97, 103 | 48, 49, 49 | 20.6 | |
+| **16 ms** | 81, 82, 85 | 87, 88, 95 | 46, 47, 49 | 19.3 | 1.71, 54 ms |
+| 16 ms without grace | 93, 92, 106 | 102, 97, 122 | 52, 52, 57 | 19.0 | |
+
+The idle figures are one run each, from before the grace. An earlier run at 20 ms saved 1.4 cores and had a p99 of 179 ms
+against 136 and 170. At 10 ms the first version could not carry the load at all. We had guessed that a shorter interval
+would win once the machine had room. It does not: a report needs about 13 ms to get from one proposal to the next leader.
+
+## Where the time goes
+
+Probes in a build of their own gave these times after a slot was due (p50 / p99, ms): proposal received 1.1 / 4.6, own
+vote on disk 3.3 / 7.1, notarized 4.1 / 8.6, final 6.6 / 10.6, slice at the exchange 8.2 / 14.4, its report sent
+10.2 / 19.1, relayed to the next leader 13.3 / 21.2. So the next proposal, at 16, cut through the tail.
+
+They also showed that a certificate waited 10.5 ms for its proposal. A gateway seals so early that 99% of its batches are
+in time, and that margin cost every batch. A smaller one would not have helped the p99, which would have traded margin for
+misses (worked out, not measured).
+
+**Grace** removes the trade. A leader waits up to 6 ms for a gateway that had a batch in each of the last four slots, for
+a report that has one signature of two, and until 7 ms after its parent became final. The block keeps its time. Gateways
+needed no change, since they learn where the edge is. The ordering stage's p50 fell from 13-17 ms to 6. A liar can use the
+grace to shift all slots by 6 ms, and no more.
+
+## Fixed against adaptive
+
+The interval follows three times the median round of votes, between one and three times the least. Gateways and followers
+follow the gaps that they see. The fixed variant is the same code with `wire.MaxStretch = 1`; commit `dbdc7eb` is the last
+without the mechanism.
+
+| machine | fixed | adaptive |
+|---|---|---|
+| with room, bundle p99 (ms) | 115, 103, 98 | 105, 112, 162 |
+| busy host, one run against two | 117 | 136, 170 |
+| short of CPU (other work on it), one run each | 427 | 246 |
+| `four-times-peak.toml`, final a second, one run each | 65,000 | 52,000, on memory that was touched for the first time |
+
+The evidence is thin, and the noise is as large as the differences. With room the interval stays at 16 ms, so the two are
+the same. We kept the adaptive one for the third row, and for slow disks, where a fixed interval makes every report miss.
+
+## Idle
+
+The log cannot show that a bundle is open, so at first slots kept their full pace for K + R slots after any batch with two
+sections. Two bundles a second then cost the sequencers 1.3 cores. A pace of 64 ms for that time (commit `0084eec`) was
+cheaper, but made real deadlines four times as slow, and the simulator's check of progress failed. Now slots idle unless a
+chain owes a report or a waiting node sends `Hurry`. Sequencers take 0.8 cores, and all 323 nodes 1.7, down from 2.6.
