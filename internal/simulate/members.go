@@ -113,13 +113,18 @@ func (r *run) takeOver(m *machine) {
 	if key == nil || key == m.Key {
 		return
 	}
-	// As in a real process, a retired sequencer stays until the news of its hand-over has spread.
-	knows := func(other *machine) bool {
-		return other != m && other.Up() && other.learnt.Epoch() == r.registry.Epoch()
-	}
-	if m.ID.Role == wire.RoleSequencer && !slices.ContainsFunc(r.honest(wire.RoleSequencer), knows) {
-		r.After(50*ms, func() { r.takeOver(m) })
-		return
+	// As in a real process, a retired sequencer stays until the news of its hand-over has spread. Its successor learns
+	// no more than that news, since a later hand-over may be known to liars alone, and need its vote.
+	known := r.registry
+	if m.ID.Role == wire.RoleSequencer {
+		informed := slices.DeleteFunc(r.honest(wire.RoleSequencer), func(other *machine) bool {
+			return other == m || !other.Up() || other.learnt.Member(m.ID).Key != key.Public()
+		})
+		if len(informed) == 0 {
+			r.After(50*ms, func() { r.takeOver(m) })
+			return
+		}
+		known = informed[0].learnt
 	}
 	m.Kill()
 	if r.Chance(0.3) || !r.loseDisk(m, func() { m.Disk = sim.NewDisk() }) {
@@ -127,7 +132,7 @@ func (r *run) takeOver(m *machine) {
 	} else {
 		r.saw(fmt.Sprintf("fault/%s replaced", m.ID.Role))
 	}
-	m.Key, m.Network, m.Err = key, r.registry.Clone(), nil
+	m.Key, m.Network, m.Err = key, known.Clone(), nil
 	r.start(m)
 }
 
