@@ -167,7 +167,8 @@ func TestStream(t *testing.T) {
 		pong, finals = pong+m.GetPong(), finals+uint64(len(m.GetFinal()))
 		require.LessOrEqual(t, len(m.GetSignedAttestations()), 1)
 		require.Empty(t, m.GetProvisional(), "nobody asked")
-		if m.String() == "" {
+		// Before all are saved, count-1 may be open while the last is still on its way.
+		if m.String() == "" && len(saved) == count {
 			if heartbeats++; heartbeats == 3 {
 				f.awaitOpen(t, count-1)
 				f.finish()
@@ -179,6 +180,19 @@ func TestStream(t *testing.T) {
 	require.Equal(t, []uint64{1000, 1, 1001}, refused)
 	require.EqualValues(t, 7, pong)
 	require.EqualValues(t, count-1, finals, "all but the cancelled one")
+}
+
+func TestHeartbeatsGoOnForTheLastTagOfAClosedStream(t *testing.T) {
+	f := serve(t)
+	stream := f.stream(t)
+	only := &pb.StreamRequest_Submit{Submission: transaction(t, "chain-1", 0).Bytes()}
+	require.NoError(t, stream.Send(&pb.StreamRequest{Submits: []*pb.StreamRequest_Submit{only}}))
+	require.NoError(t, stream.CloseRequest())
+	defer time.AfterFunc(time.Minute, f.finish).Stop() // which ends a stream that has fallen silent
+	for range 2 * lingerBeats {
+		_, err := stream.Receive()
+		require.NoError(t, err)
+	}
 }
 
 func TestSlowReaderIsDisconnected(t *testing.T) {

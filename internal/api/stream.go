@@ -39,6 +39,8 @@ type stream struct {
 	outbox *outbox
 	// owed counts the requests that were read and whose last reply is not queued yet, and one for the reader.
 	owed atomic.Int64
+	// allRead says that the client has closed its side, so that owed counts requests alone.
+	allRead atomic.Bool
 
 	open map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
 }
@@ -69,6 +71,7 @@ func (st *stream) receive(ctx context.Context) error {
 	for ctx.Err() == nil {
 		req, err := st.conn.Receive()
 		if errors.Is(err, io.EOF) {
+			st.allRead.Store(true)
 			st.owed.Add(-1)
 			st.outbox.wake()
 			return nil
@@ -222,7 +225,7 @@ func (st *stream) reply(ctx context.Context) error {
 		if err := st.send(batch, pong); err != nil || owed == 0 {
 			return err
 		}
-		if clear(batch); beatsLeft > 0 || owed > 1 {
+		if clear(batch); beatsLeft > 0 || owed > 1 || st.allRead.Load() {
 			beat.Reset(heartbeat)
 		}
 		time.Sleep(pace - time.Since(began))
