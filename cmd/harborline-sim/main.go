@@ -70,12 +70,15 @@ func sweepCommand() *cobra.Command {
 			out := cmd.OutOrStdout()
 			summary := simulate.Sweep(ctx, first, seeds, func(result *simulate.Result) {
 				fmt.Fprint(out, result)
-				if slices.ContainsFunc(result.Violations, func(v simulate.Violation) bool { return slices.Contains(until, v.Check) }) {
+				if slices.ContainsFunc(result.Violations, func(v simulate.Violation) bool {
+					return slices.Contains(until, v.Check)
+				}) {
 					stop()
 				}
 			})
 			printSeen(out, summary.Seen)
-			if fmt.Fprintf(out, "%d seeds from %d, %d failed\n", summary.Seeds, first, summary.Failed); summary.Failed > 0 {
+			if fmt.Fprintf(out, "%d seeds from %d, %d failed\n",
+				summary.Seeds, first, summary.Failed); summary.Failed > 0 {
 				return errBroken
 			}
 			return cmd.Context().Err()

@@ -72,7 +72,8 @@ func (e *Engine) fetchMissing(now time.Time) {
 		e.host.Fetch(peer)
 	}
 	r := e.round(e.view)
-	// Whoever votes to finalize holds the notarization, which may never form here if liars have kept their votes from us.
+	// Whoever votes to finalize holds the notarization, which may never form here if liars have kept their votes from
+	// us.
 	if p := &r.polls[wire.Finalize]; len(p.votes) > r.prompts && e.reached(now, p.grew.Add(pause/4)) {
 		for ; r.prompts < len(p.votes); r.prompts++ {
 			e.askViews(e.view, e.committee.Nodes[p.votes[r.prompts].Endorsement.Index])

@@ -15,12 +15,13 @@ type metrics struct {
 func newMetrics(registry prometheus.Registerer) *metrics {
 	family := metric.Of(registry, "sequencer")
 	return &metrics{
-		view:      family.Gauge("view", "The current view."),
-		epoch:     family.Gauge("epoch", "How often a sequencer's key has changed, up to the last slot."),
-		leader:    family.Gauge("leader", "The index of the current view's leader."),
-		timeout:   family.Gauge("timeout_seconds", "How long a leader is waited for."),
-		reach:     family.Gauge("round_trip_seconds", "The least round trip to a quorum of the sequencers."),
-		interval:  family.Gauge("slot_interval_seconds", "The time between slots under load. It grows while votes are slow."),
+		view:    family.Gauge("view", "The current view."),
+		epoch:   family.Gauge("epoch", "How often a sequencer's key has changed, up to the last slot."),
+		leader:  family.Gauge("leader", "The index of the current view's leader."),
+		timeout: family.Gauge("timeout_seconds", "How long a leader is waited for."),
+		reach:   family.Gauge("round_trip_seconds", "The least round trip to a quorum of the sequencers."),
+		interval: family.Gauge("slot_interval_seconds",
+			"The time between slots under load. It grows while votes are slow."),
 		signing:   family.Gauge("signing", "1 once the node has joined and votes."),
 		fetches:   family.Counter("view_fetches", "Requests for missed decisions and blocks."),
 		fallbacks: family.Counter("fallback_joins", "Starts at which too few were signing to confirm the nonce."),

@@ -59,7 +59,8 @@ func (e *Engine) pace(view wire.View, r *round, parent *candidate, now time.Time
 	if r.leader != e.cfg.Self.Index || !e.votesIn(view) || r.proposal != nil || r.polls[wire.Notarize].own != nil {
 		return
 	}
-	if due := earliest(parent.state.Time.Add(pause).Std(), r.due); e.reached(now, due) && e.graceOver(parent, due, now) {
+	if due := earliest(parent.state.Time.Add(pause).Std(), r.due); e.reached(now, due) &&
+		e.graceOver(parent, due, now) {
 		e.propose(view, r, parent, at)
 	}
 }
@@ -68,5 +69,6 @@ func earliest(moments ...time.Time) time.Time { return slices.MinFunc(moments, t
 func latest(moments ...time.Time) time.Time   { return slices.MaxFunc(moments, time.Time.Compare) }
 
 func (e *Engine) urgent(parent *ledger.State, at wire.Time) bool {
-	return handedOver(parent, e.view) || parent.Busy(e.cfg.Network) || slices.Max(e.nonces) != 0 || e.pool.HasWork(parent, at)
+	return handedOver(parent, e.view) || parent.Busy(e.cfg.Network) || slices.Max(e.nonces) != 0 ||
+		e.pool.HasWork(parent, at)
 }

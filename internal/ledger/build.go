@@ -43,7 +43,8 @@ func (p *Pool) HasBatch(parent *State, gateway uint8) bool {
 func (p *Pool) AwaitsShare(parent *State) bool {
 	return slices.ContainsFunc(p.chains, func(reports []*pendingReport) bool {
 		last := len(reports) - 1
-		return last >= 0 && reports[last].report.Slot == parent.Slot && len(reports[last].valid) < reports[last].committee.Quorum
+		return last >= 0 && reports[last].report.Slot == parent.Slot &&
+			len(reports[last].valid) < reports[last].committee.Quorum
 	})
 }
 
@@ -101,7 +102,8 @@ func (p *Pool) reportSource(d *draft, proposal *wire.Proposal, reports []*pendin
 			r := reports[0]
 			reports = reports[1:]
 			if quorum := r.quorumIn(d.n); quorum != nil && d.addReport(r.report) == nil {
-				proposal.Endorsements, proposal.MACs = append(proposal.Endorsements, quorum), append(proposal.MACs, r.macsOf(quorum))
+				proposal.Endorsements, proposal.MACs = append(proposal.Endorsements, quorum),
+					append(proposal.MACs, r.macsOf(quorum))
 				return true
 			}
 		}

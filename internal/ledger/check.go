@@ -120,7 +120,8 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, err
 		h, signers := &body.Batches[i].Header, body.Batches[i].Signers
 		root := h.Root()
 		if at, found := p.findBatch(h.Lane, h.Sequence); found {
-			if b := p.gateways[h.Lane.Gateway][at]; (b.valid || b.vouched) && b.root == root && slices.Equal(b.signers, signers) {
+			if b := p.gateways[h.Lane.Gateway][at]; (b.valid || b.vouched) && b.root == root &&
+				slices.Equal(b.signers, signers) {
 				continue
 			}
 		}
@@ -139,7 +140,8 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, err
 			continue
 		}
 		executors := after.registry.ExecutorsAt(r.Chain, r.Slot)
-		if i < len(proposal.MACs) && executors.Vouched(p.pairs, p.self, digest, proposal.Endorsements[i], proposal.MACs[i]) {
+		if i < len(proposal.MACs) &&
+			executors.Vouched(p.pairs, p.self, digest, proposal.Endorsements[i], proposal.MACs[i]) {
 			continue
 		}
 		if err := executors.Queue(batch, digest, proposal.Endorsements[i]); err != nil {

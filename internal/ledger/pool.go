@@ -143,7 +143,8 @@ func (p *Pool) AddCertificate(from wire.NodeID, cert *wire.Certificate) error {
 	b.root, b.signers = h.Root(), signersOf(cert.Receipts)
 	p.charge(account{sender: from}, b.bytes())
 	p.gateways[from.Index] = slices.Insert(p.gateways[from.Index], at, b)
-	b.vouched = p.n.Group(h.Coding.Group).Vouched(p.pairs, p.self, wire.ReceiptDigest(p.n, b.root), cert.Receipts, cert.MACs)
+	b.vouched = p.n.Group(h.Coding.Group).Vouched(p.pairs, p.self, wire.ReceiptDigest(p.n, b.root), cert.Receipts,
+		cert.MACs)
 	if b.deferred = b.vouched; !b.deferred {
 		p.uncheckedBatches = append(p.uncheckedBatches, b)
 	}

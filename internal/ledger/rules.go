@@ -54,7 +54,8 @@ func newDraft(parent *State, view wire.View, at wire.Time) *draft {
 // Apply checks a block against its parent. If that was decoded, n must have learnt its registry.
 func Apply(n *wire.Network, parent *State, block *wire.Block) (*Entry, *State, error) {
 	h := &block.Header
-	if h.View <= parent.View || h.View.Epoch() != parent.View.Epoch() || h.Time < parent.Time.Add(n.Params.SlotInterval()) {
+	if h.View <= parent.View || h.View.Epoch() != parent.View.Epoch() ||
+		h.Time < parent.Time.Add(n.Params.SlotInterval()) {
 		return nil, nil, ErrOrder
 	}
 	parent, err := parent.withRegistry(n)

@@ -97,7 +97,9 @@ func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
 	version := p.findReport(r, digest)
 	if version == nil {
 		own := *r // r may lie in a long list, which a pointer into it would keep alive
-		version = &pendingReport{report: &own, digest: digest, committee: p.n.ExecutorsAt(r.Chain, r.Slot), bytes: bytes}
+		version = &pendingReport{
+			report: &own, digest: digest, committee: p.n.ExecutorsAt(r.Chain, r.Slot), bytes: bytes,
+		}
 		p.chains[r.Chain] = slices.Insert(p.chains[r.Chain], end, version)
 	}
 	macs := in.MACs.Trim(p.n.Sequencers().Size())
@@ -172,7 +174,8 @@ func (p *Pool) Relay(tip *State, view wire.View) (shares []wire.ReportShare) {
 			for _, s := range r.shares {
 				if s.direct() && !s.forged && s.relayedFor != view && s.relays < maxRelays && bytes < maxReportsBytes {
 					s.relayedFor, s.relays, bytes = view, s.relays+1, bytes+r.bytes
-					shares = append(shares, wire.ReportShare{Report: *r.report, Endorsement: s.Endorsement, MACs: s.macs})
+					shares = append(shares,
+						wire.ReportShare{Report: *r.report, Endorsement: s.Endorsement, MACs: s.macs})
 				}
 			}
 		}

@@ -43,7 +43,9 @@ func newRig(t *testing.T) *rig {
 	}
 	for _, id := range network.Storage().Nodes {
 		require.NoError(t, r.Add(id, func(cfg node.Config) (node.Core, error) {
-			return sim.Receiver(func(from wire.NodeID, m wire.Message) { r.answer(cfg, from, m.(*wire.AskShards)) }), nil
+			return sim.Receiver(func(from wire.NodeID, m wire.Message) {
+				r.answer(cfg, from, m.(*wire.AskShards))
+			}), nil
 		}).Start())
 	}
 	require.NoError(t, r.Add(network.Executors(1).Nodes[0], func(cfg node.Config) (node.Core, error) {

@@ -33,7 +33,9 @@ func learn(n *wire.Network, entry *ledger.Entry, state *ledger.State) error {
 		return nil
 	}
 	amendments := state.Registry().Amendments()[:header.Registry.Changes]
-	if err := n.Learn(&wire.ProvenRegistry{Header: *header, Finality: entry.Finality, Amendments: amendments}); err != nil {
+	if err := n.Learn(&wire.ProvenRegistry{
+		Header: *header, Finality: entry.Finality, Amendments: amendments,
+	}); err != nil {
 		return fmt.Errorf("the registry of the final slot %d: %w", header.Slot, err)
 	}
 	return nil

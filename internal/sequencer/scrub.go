@@ -58,7 +58,9 @@ func (s *scrubber) tick() {
 	}
 	if checking := s.checking; checking != nil {
 		s.step(&s.archive, log.WithArchive(),
-			func(segment disklog.Segment) bool { return slices.Contains(checking, segment) }, func() { s.checking = nil })
+			func(segment disklog.Segment) bool {
+				return slices.Contains(checking, segment)
+			}, func() { s.checking = nil })
 	}
 }
 

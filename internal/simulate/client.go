@@ -88,7 +88,8 @@ func (r *run) hear(s *submission, c *call, u gateway.Update) {
 	switch u.Stage {
 	case gateway.Saved:
 		r.holds(savedWhenFinal, u.Place.Slot > 0 && u.Place.Slot <= r.witness.head,
-			"submission %d was called saved at %v, but slot %d is the last final one", s.plan.Number, u.Place, r.witness.head)
+			"submission %d was called saved at %v, but slot %d is the last final one",
+			s.plan.Number, u.Place, r.witness.head)
 		if !c.over && c.Saved == record.Never {
 			c.Saved, c.Place = r.Elapsed(), u.Place
 		}
@@ -101,7 +102,8 @@ func (r *run) hear(s *submission, c *call, u gateway.Update) {
 			r.verify(s, &u.Outcomes[i])
 		}
 		if o := &u.Outcomes[0].Outcome; !c.over {
-			r.note("submission %d, ordered at %v, is final: %s by chain %d", s.plan.Number, o.Place, o.Reason.Cause, o.Culprit)
+			r.note("submission %d, ordered at %v, is final: %s by chain %d",
+				s.plan.Number, o.Place, o.Reason.Cause, o.Culprit)
 			c.outcomes = u.Outcomes
 		}
 		if r.end(c, record.Final); r.Chance(0.2) && !r.calm() {
@@ -122,7 +124,8 @@ func (r *run) hear(s *submission, c *call, u gateway.Update) {
 			return
 		}
 		r.holds(trueAnswers, u.Refusal.Retryable(), "submission %d is valid, but got %v", s.plan.Number, u.Refusal)
-		c.shed = r.forged != 0 && u.Refusal.Code == refusal.ChainLagging && u.Refusal.Chain == r.Network.Chain(r.forged).Name
+		c.shed = r.forged != 0 && u.Refusal.Code == refusal.ChainLagging &&
+			u.Refusal.Chain == r.Network.Chain(r.forged).Name
 		if c.refusals++; c.refusals == c.tries && c.tries >= maxRefusals {
 			r.end(c, record.Refused)
 		}
@@ -160,7 +163,8 @@ func (r *run) lookUp(s *submission, chain wire.ChainID, done func(*gateway.Looku
 // recall asks for an outcome that a client has been told.
 func (r *run) recall(s *submission, chain wire.ChainID) {
 	r.lookUp(s, chain, func(_ *gateway.LookupReply, no *refusal.Error) {
-		r.holds(trueAnswers, no == nil || no.Retryable(), "submission %d is final, but a lookup got %v", s.plan.Number, no)
+		r.holds(trueAnswers, no == nil || no.Retryable(), "submission %d is final, but a lookup got %v",
+			s.plan.Number, no)
 	})
 }
 

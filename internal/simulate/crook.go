@@ -22,7 +22,8 @@ type crook struct {
 
 func (r *run) castCrook(seat wire.NodeID) {
 	r.crook = &crook{run: r, storing: map[sig.Hash]*wire.Certificate{}, lies: map[sig.Hash]string{}}
-	r.crook.machine = r.add(seat, &liar{start: func(node.Config) (node.Core, error) { return puppet(r.crook.receive), nil }})
+	r.crook.machine = r.add(seat,
+		&liar{start: func(node.Config) (node.Core, error) { return puppet(r.crook.receive), nil }})
 }
 
 func (c *crook) take(s *submission) {
@@ -46,7 +47,8 @@ func sections(s *wire.Submission) (list []dispersal.Section) {
 // spoil notes that every leg of a submission but one is about to be ordered.
 func (s *submission) spoil(chain wire.ChainID) {
 	s.mangled = true
-	s.sound = append(s.sound, slices.DeleteFunc(s.Header.Chains(), func(other wire.ChainID) bool { return other == chain })...)
+	s.sound = append(s.sound,
+		slices.DeleteFunc(s.Header.Chains(), func(other wire.ChainID) bool { return other == chain })...)
 }
 
 // replay orders an old or new submission again: twice in a section, in rival batches, and later.
@@ -78,7 +80,9 @@ func (c *crook) garble(s *submission) {
 	body, at := wire.Submission{Header: s.Header, Legs: slices.Clone(s.Legs)}, c.Rand.IntN(len(s.Legs))
 	s.spoil(s.Header.Legs[at].Chain)
 	leg := &body.Legs[at]
-	pick(c.run, func() { leg.Signature[0]++ }, func() { leg.Args = []byte("[]") }, func() { leg.Method = string(make([]byte, 99)) })()
+	pick(c.run, func() {
+		leg.Signature[0]++
+	}, func() { leg.Args = []byte("[]") }, func() { leg.Method = string(make([]byte, 99)) })()
 	c.order("garbles", sections(&body), nil)
 }
 
@@ -134,7 +138,8 @@ func (c *crook) order(lie string, list []dispersal.Section, tamper func(*wire.Ba
 	n := c.registry
 	header := wire.BatchHeader{
 		Lane:     wire.Lane{Gateway: c.machine.ID.Index, Nonce: c.Rand.Uint64N(64)},
-		LastSlot: c.witness.head + n.Params.BatchLife, Coding: n.CodingFor(c.machine.ID.Index), StorageEpoch: n.StorageEpoch(),
+		LastSlot: c.witness.head + n.Params.BatchLife, Coding: n.CodingFor(c.machine.ID.Index),
+		StorageEpoch: n.StorageEpoch(),
 	}
 	stores := dispersal.Seal(&header, list)
 	if tamper != nil {

@@ -48,7 +48,9 @@ func (r *run) scheduleFaults() {
 // victims draws one node, some or all of a committee, or some of all nodes.
 func (r *run) victims(roles ...wire.Role) (victims []*machine) {
 	if len(roles) == 0 {
-		roles = []wire.Role{wire.RoleSequencer, wire.RoleSequencer, wire.RoleStorage, wire.RoleGateway, wire.RoleExecutor}
+		roles = []wire.Role{
+			wire.RoleSequencer, wire.RoleSequencer, wire.RoleStorage, wire.RoleGateway, wire.RoleExecutor,
+		}
 	}
 	role := pick(r, roles...)
 	one := pick(r, r.where(func(m *machine) bool { return m.ID.Role == role })...)

@@ -32,7 +32,8 @@ const verdictSlots = 3
 func (r *run) forger(seat wire.NodeID) {
 	f := &forger{run: r, sections: map[sig.Hash][]byte{}}
 	r.add(seat, &liar{start: func(cfg node.Config) (node.Core, error) {
-		log := follower.New(cfg, follower.Options{Topic: seat.Chain, After: f.admitted, EverySlot: true, Deliver: f.deliver})
+		log := follower.New(cfg,
+			follower.Options{Topic: seat.Chain, After: f.admitted, EverySlot: true, Deliver: f.deliver})
 		return puppet(func(from wire.NodeID, m wire.Message) {
 			switch m := m.(type) {
 			case *wire.ProvenSlice:
@@ -59,7 +60,9 @@ func (f *forger) deliver(p *wire.ProvenSlice) {
 	for _, batch := range p.Slice.Batches {
 		f.lastWork = slot
 		for _, e := range wire.Entries(f.sections[batch.Header.Sections[0].Root]) {
-			f.plan(wire.Verdict{ID: e.Header.ID(), Place: wire.Place{Slot: slot, Batch: batch.Index}, Chains: e.Header.Chains()})
+			f.plan(wire.Verdict{
+				ID: e.Header.ID(), Place: wire.Place{Slot: slot, Batch: batch.Index}, Chains: e.Header.Chains(),
+			})
 		}
 	}
 	if !f.calm() && f.Chance(0.01) {

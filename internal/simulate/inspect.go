@@ -202,13 +202,16 @@ func (in *inspection) judge(s *submission) {
 		}
 		if c.Fate == record.Final || c.Fate == record.Expired {
 			in.holds(trueAnswers, c.committed() == slices.ContainsFunc(outcomes, committed),
-				"a client was told that submission %d committed: %t, but its chains say otherwise", s.plan.Number, c.committed())
+				"a client was told that submission %d committed: %t, but its chains say otherwise",
+				s.plan.Number, c.committed())
 		}
 	}
 	for _, chain := range s.Header.Chains() {
 		if len(s.calls) == 0 && !slices.Contains(s.sound, chain) {
 			in.holds(malformedSkipped,
-				!slices.ContainsFunc(outcomes, func(o gateway.ChainOutcome) bool { return o.Attestation.Statement.Chain == chain }),
+				!slices.ContainsFunc(outcomes, func(o gateway.ChainOutcome) bool {
+					return o.Attestation.Statement.Chain == chain
+				}),
 				"submission %d has an outcome on chain %d, which got no well-formed entry of it", s.plan.Number, chain)
 		}
 	}
@@ -229,7 +232,8 @@ func (in *inspection) row(rec *record.Record, s *submission) record.Submission {
 	}
 	add := func(purpose record.Purpose, a record.Attempt, outcomes []gateway.ChainOutcome) {
 		a.Outcomes = rec.Outcomes.Add(outcomeRows(rec, outcomes)...)
-		if row.Attempts[purpose] = rec.Attempts.Add(a); len(outcomes) == 0 || rec.Resolved(&row) != rec.Attempt(&row, purpose) {
+		if row.Attempts[purpose] = rec.Attempts.Add(a); len(outcomes) == 0 ||
+			rec.Resolved(&row) != rec.Attempt(&row, purpose) {
 			return
 		}
 		if o := outcomes[0].Outcome; in.mayFail(o) {
@@ -266,7 +270,8 @@ func outcomeRows(rec *record.Record, outcomes []gateway.ChainOutcome) (rows []re
 		o, a := &proven.Outcome, &proven.Attestation.Statement
 		rows = append(rows, record.Outcome{
 			Chain: uint16(a.Chain), Slot: a.Slot, Index: proven.Index, Place: o.Place, Cause: o.Reason.Cause,
-			Culprit: uint16(o.Culprit), Failure: rec.Code(o.Reason.Name), Effect: record.FingerprintOf(o.Result, o.Events...),
+			Culprit: uint16(o.Culprit), Failure: rec.Code(o.Reason.Name),
+			Effect: record.FingerprintOf(o.Result, o.Events...),
 		})
 	}
 	return rows
@@ -280,9 +285,10 @@ func stored(s *submission, batch *gateway.FetchReply) record.Stored {
 	for i, leg := range s.Header.Legs {
 		want := s.AppendEntry(nil, i)
 		if !slices.ContainsFunc(batch.Sections, func(section gateway.Section) bool {
-			return section.Chain == leg.Chain && slices.ContainsFunc(wire.Entries(section.Data), func(e wire.Entry) bool {
-				return bytes.Equal(codec.Encode(&e), want)
-			})
+			return section.Chain == leg.Chain &&
+				slices.ContainsFunc(wire.Entries(section.Data), func(e wire.Entry) bool {
+					return bytes.Equal(codec.Encode(&e), want)
+				})
 		}) {
 			return record.Altered
 		}

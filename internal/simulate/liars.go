@@ -216,7 +216,8 @@ func (r *run) discarder(seat wire.NodeID) {
 			case *wire.Store:
 				r.saw("lie/discarder")
 				root := m.Header.Root()
-				cfg.Send(&wire.Receipt{Root: root, Signature: cfg.Key.Sign(wire.ReceiptDigest(cfg.Network, root))}, from)
+				cfg.Send(&wire.Receipt{Root: root, Signature: cfg.Key.Sign(wire.ReceiptDigest(cfg.Network, root))},
+					from)
 			case *wire.AskShards:
 				if none := []wire.ShardAnswer{{Cause: wire.StorageNotFound}}; r.Chance(0.5) {
 					cfg.Send(&wire.Shards{Request: m.Request, Answers: slices.Repeat(none, len(m.Sections))}, from)
@@ -272,7 +273,8 @@ func (r *run) perjurer(seat wire.NodeID) {
 			for i, standing := range m.IDs {
 				absence := wire.AbsenceOf(n, seat.Chain, standing.ID, r.traffic.byID[standing.ID].Header.Expiry)
 				m.IDs[i] = wire.Standing{
-					ID: standing.ID, State: pick(r, wire.IDExpired, wire.IDForgotten), Signature: key.Sign(absence.Digest(n)),
+					ID: standing.ID, State: pick(r, wire.IDExpired, wire.IDForgotten),
+					Signature: key.Sign(absence.Digest(n)),
 				}
 			}
 		case *wire.Answers:

@@ -32,7 +32,9 @@ func (r *run) pause(time.Duration) func() {
 }
 
 func (r *run) slow(time.Duration) func() {
-	return r.strike("slow", r.victims(), func(m *machine) { m.WorkTime = r.Upto(200 * ms) }, func(m *machine) { m.WorkTime = 0 })
+	return r.strike("slow", r.victims(), func(m *machine) {
+		m.WorkTime = r.Upto(200 * ms)
+	}, func(m *machine) { m.WorkTime = 0 })
 }
 
 // wrongClock changes a clock only across a restart, since a process measures intervals on one that never jumps.

@@ -30,7 +30,8 @@ func (r *run) changeMembers(time.Duration) func() {
 }
 
 func (r *run) changeSeat() {
-	role := pick(r, wire.RoleSequencer, wire.RoleSequencer, wire.RoleSequencer, wire.RoleStorage, wire.RoleStorage, wire.RoleGateway)
+	role := pick(r, wire.RoleSequencer, wire.RoleSequencer, wire.RoleSequencer, wire.RoleStorage, wire.RoleStorage,
+		wire.RoleGateway)
 	seat, revision := r.registry.Entry(pick(r, r.honest(role)...).ID), r.registry.LineupRevision()+1
 	key := sig.NewKey(sig.Seed(sig.DigestBytes("successor", fmt.Append(nil, r.Rand.Uint64()))))
 	r.successors[key.Public()] = key

@@ -100,7 +100,8 @@ func (r *run) drawGenesis(g *wire.Genesis) {
 	age := between(8, 20)
 	g.Params = wire.Params{
 		ReportAge: age, Deadline: between(age+4, 3*age), Patience: between(1, age), Heartbeat: between(1, age/2),
-		BatchLife: between(12, 80), SlotMicros: pick[uint32](r, 10_000, wire.DefaultParams().SlotMicros, 30_000, 50_000),
+		BatchLife:       between(12, 80),
+		SlotMicros:      pick[uint32](r, 10_000, wire.DefaultParams().SlotMicros, 30_000, 50_000),
 		LifetimeSeconds: pick[uint32](r, 120, 600),
 	}
 	g.Admins = wire.Admins{Keys: []sig.PublicKey{operator.Public()}, Threshold: 1}
@@ -235,7 +236,8 @@ var paths = map[string]string{
 func (r *run) tally() {
 	seen, harm := r.result.Seen, r.Harm
 	seen["fault/loss"], seen["fault/duplication"], seen["fault/reordering"] = harm.Lost, harm.Duplicated, harm.Reordered
-	seen["fault/dropped write"], seen["fault/torn write"], seen["path/slot"] = harm.Dropped, harm.Torn, int(r.witness.head)
+	seen["fault/dropped write"], seen["fault/torn write"], seen["path/slot"] = harm.Dropped, harm.Torn,
+		int(r.witness.head)
 	for _, m := range r.machines {
 		sums := counted(m.lives)
 		for counter, path := range paths {

@@ -35,14 +35,18 @@ func (r *run) changeHolds(_ wire.ChainID, c *wire.Change) {
 }
 
 func (r *run) upgrade(_ wire.ChainID, c *wire.Change) {
-	c.Chain.Upgrades = []wire.Upgrade{{Slot: r.witness.head + 3 + wire.Slot(r.Rand.IntN(20)), Version: nextTokens.Version()}}
+	c.Chain.Upgrades = []wire.Upgrade{
+		{Slot: r.witness.head + 3 + wire.Slot(r.Rand.IntN(20)), Version: nextTokens.Version()},
+	}
 }
 
 // register adds a chain that has no traffic and whose executor never starts.
 func (r *run) register(_ wire.ChainID, c *wire.Change) {
 	c.Revision, c.Chain.Upgrades = 0, nil
 	c.Chain.Name = fmt.Sprintf("late-%d", r.Rand.Uint32())
-	c.Chain.Executors = []wire.Member{{Key: sig.NewKey(sig.Seed(sig.DigestBytes(c.Chain.Name, nil))).Public(), Address: "late:1"}}
+	c.Chain.Executors = []wire.Member{
+		{Key: sig.NewKey(sig.Seed(sig.DigestBytes(c.Chain.Name, nil))).Public(), Address: "late:1"},
+	}
 }
 
 // successor is the key that may take a chain's first seat.
@@ -50,7 +54,8 @@ func successor(chain wire.ChainID) *sig.Key { return sig.NewKey(sig.Seed{0xfe, b
 
 // replaceExecutor leaves a quorum of honest keys that speak for the chain's past.
 func (r *run) replaceExecutor(id wire.ChainID, c *wire.Change) {
-	if len(c.Chain.Executors) > 1 && len(r.where(func(m *machine) bool { return m.ID.Chain == id && m.liar != nil })) == 0 {
+	if len(c.Chain.Executors) > 1 &&
+		len(r.where(func(m *machine) bool { return m.ID.Chain == id && m.liar != nil })) == 0 {
 		c.Chain.Executors = slices.Clone(c.Chain.Executors)
 		c.Chain.Executors[0] = wire.Member{Key: successor(id).Public(), Address: "successor:1"}
 	}

@@ -128,7 +128,8 @@ func (r *run) awaitSince(start *time.Duration, lacking func() string) bool {
 			return true
 		}
 		if r.Elapsed() > *start+patience {
-			r.fail(progressReturns, "%s, %v after the last fault, at slot %d", what, r.Elapsed()-r.calmAt, r.witness.head)
+			r.fail(progressReturns, "%s, %v after the last fault, at slot %d",
+				what, r.Elapsed()-r.calmAt, r.witness.head)
 		}
 	}
 	return false

@@ -27,7 +27,8 @@ func expected() []string {
 		"forger equivocates", "crook miscodes", "crook splits", "crook garbles", "crook replays", "crook smuggles")
 	add("outcome/", "committed", "committed by a deciding leg", "failed", "timeout", "lagging", "conflict", "no_hold",
 		"expired")
-	add("path/", "missed report", "lag flag", "leader skipped", "sequencer caught up", "shards repaired", "lane given up")
+	add("path/", "missed report", "lag flag", "leader skipped", "sequencer caught up",
+		"shards repaired", "lane given up")
 	add("checked/", noConflictingVotes, durableBeforeSent, oneLog, logRules, sameWord, savedWhenFinal, trueAnswers,
 		malformedSkipped, noNeedlessStop, sameTrace)
 	for c := range (check.Report{}).Checked {

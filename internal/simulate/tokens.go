@@ -64,16 +64,17 @@ func newTokens(version uint32) *app.Application {
 		}
 		return err
 	})
-	app.Call(a, callDo, "Takes steps, and returns what they read.", func(ctx *app.Context, steps []step) ([]uint64, error) {
-		var seen []uint64
-		for _, s := range steps {
-			if err := s.take(ctx, &seen); err != nil {
-				return nil, err
+	app.Call(a, callDo, "Takes steps, and returns what they read.",
+		func(ctx *app.Context, steps []step) ([]uint64, error) {
+			var seen []uint64
+			for _, s := range steps {
+				if err := s.take(ctx, &seen); err != nil {
+					return nil, err
+				}
 			}
-		}
-		ctx.Emit("done", len(steps))
-		return seen, counters.Add(ctx, calls, 1)
-	})
+			ctx.Emit("done", len(steps))
+			return seen, counters.Add(ctx, calls, 1)
+		})
 	app.Query(a, queryState, "Returns everything.", func(view *app.View, _ app.None) (s state, _ error) {
 		for key := range s.Counters {
 			s.Counters[key] = counters.Get(view, uint8(key))

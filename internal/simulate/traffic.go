@@ -110,7 +110,8 @@ func (s *source) draw(bundle bool) *submission {
 		flaw := pick(s.run, flaws...)
 		steps[leg], plan.Culprit, plan.FailureCode = append(steps[leg], flaw.step), chains[leg], flaw.err.Code
 	}
-	return s.sign(plan, chains, steps, pick(s.run, 60*ms, time.Second, 4*time.Second, time.Minute, time.Minute, time.Minute))
+	return s.sign(plan, chains, steps,
+		pick(s.run, 60*ms, time.Second, 4*time.Second, time.Minute, time.Minute, time.Minute))
 }
 
 // flaws are steps that fail in any state.
@@ -149,8 +150,10 @@ func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step,
 		if s.Chance(0.01) {
 			leg.Memo = make([]byte, 40<<10) // enough for a lane of its own
 		}
-		plan.Legs = append(plan.Legs, traffic.Leg{Chain: chain, User: user, Signer: leg.Signer, Method: callDo, Args: args})
-		body.Legs, body.Header.Legs = append(body.Legs, leg), append(body.Header.Legs, wire.LegRef{Chain: chain, Digest: leg.Digest()})
+		plan.Legs = append(plan.Legs,
+			traffic.Leg{Chain: chain, User: user, Signer: leg.Signer, Method: callDo, Args: args})
+		body.Legs, body.Header.Legs = append(body.Legs, leg),
+			append(body.Header.Legs, wire.LegRef{Chain: chain, Digest: leg.Digest()})
 	}
 	signed := &submission{Submission: body, id: body.Header.ID(), plan: plan}
 	for i, leg := range plan.Legs {

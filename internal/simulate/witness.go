@@ -50,7 +50,8 @@ func newWitness(r *run) *witness {
 
 func (w *witness) agree(check string, f fact, value sig.Hash) {
 	if first, known := w.facts[f]; known {
-		w.holds(check, first == value, "the %s (chain %d, number %d) is both %s and %s", f.what, f.chain, f.number, first, value)
+		w.holds(check, first == value, "the %s (chain %d, number %d) is both %s and %s",
+			f.what, f.chain, f.number, first, value)
 	} else {
 		w.facts[f] = value
 	}
@@ -103,7 +104,8 @@ func (w *witness) report(r *wire.Report) {
 
 func (w *witness) durable(m *machine, what string, content []byte) {
 	if (m.loss == nil || !m.loss.rot) && w.Chance(durableShare) {
-		w.holds(durableBeforeSent, m.Disk.Durable(content), "%s sent a %s that a crash would take from its disk", m, what)
+		w.holds(durableBeforeSent, m.Disk.Durable(content), "%s sent a %s that a crash would take from its disk",
+			m, what)
 	}
 }
 
@@ -116,7 +118,8 @@ func (w *witness) vote(m *machine, b wire.Ballot) {
 	if conflict && m.mayHaveForgotten(b.View) {
 		w.saw("path/lost disk counted as a fault")
 	} else {
-		w.holds(noConflictingVotes, !conflict, "%s contradicts itself with a vote of kind %d in view %d", m, b.Kind, b.View)
+		w.holds(noConflictingVotes, !conflict, "%s contradicts itself with a vote of kind %d in view %d",
+			m, b.Kind, b.View)
 	}
 	w.votes[vote{m.ID, b.View, b.Kind}], w.voted[m.ID] = b.Block, max(w.voted[m.ID], b.View)
 }

@@ -19,7 +19,10 @@ interface Outage {
   meanwhile?: () => Promise<unknown>;
 }
 
-/** The names and sizes of a folder's files. Like all file work here it blocks: step by step, the load would starve it. */
+/**
+ * The names and sizes of a folder's files. Like all file work here it blocks: step by step, the load would
+ * starve it.
+ */
 function contents(folder: string): string {
   const names = readdirSync(folder, { recursive: true, encoding: "utf8" }).sort();
   const files = names.map((name) => [name, statSync(join(folder, name), { throwIfNoEntry: false })] as const);

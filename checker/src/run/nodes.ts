@@ -148,7 +148,10 @@ export class LocalNetwork {
     return waiting.map(({ seat }) => seat);
   }
 
-  /** Gives a seat to a new node. The old one is left to notice. Returns a new gateway's URL, and if the key is listed. */
+  /**
+   * Gives a seat to a new node. The old one is left to notice. Returns a new gateway's URL, and if the key is
+   * listed.
+   */
   async replace(old: Node): Promise<{ url: string; listed: boolean }> {
     const [role, chain = "", index = ""] = old.seat.split(":");
     const folder = join(this.folder, "net", "nodes", `${old.seat.replaceAll(":", "-")}.${this.retired.length + 1}`);

@@ -145,7 +145,10 @@ export class Client {
     return this.#call(chain, options, (attempt) => this.#fetch(attempt, id.toLowerCase(), place, [chain]));
   }
 
-  /** Gives every whole, well-formed submission of a saved batch. A section that is withheld looks like an invalid one. */
+  /**
+   * Gives every whole, well-formed submission of a saved batch. A section that is withheld looks like an
+   * invalid one.
+   */
   async fetchBatch(place: Place, options: CallOptions = {}): Promise<Submission[]> {
     checkingInput(() => slotOf(place.slot));
     const sections = await this.#call(undefined, options, (attempt) => this.#sections(attempt, place, []));
@@ -170,7 +173,10 @@ export class Client {
     });
   }
 
-  /** Asks each of a chain's executors for up to limit roots from a slot on. A silent one gives undefined. Unverified. */
+  /**
+   * Asks each of a chain's executors for up to limit roots from a slot on. A silent one gives undefined.
+   * Unverified.
+   */
   async roots(chain: string, from: number, limit: number, options: CallOptions = {}): Promise<(Roots | undefined)[]> {
     const request = { chain, fromSlot: checkingInput(() => slotOf(from)), limit };
     await this.#know([chain], options);

@@ -5,7 +5,10 @@ import type { Place, ProvisionalLeg } from "./answers.js";
 export interface ClientOptions {
   /** The URLs to use, for instance those of proxies. The default is every gateway in the genesis file. */
   gateways?: string[];
-  /** How long retryable refusals are retried; 3,000 by default. What may be ordered already is pursued to the timeout. */
+  /**
+   * How long retryable refusals are retried; 3,000 by default. What may be ordered already is pursued to the
+   * timeout.
+   */
   retryForMs?: number;
   /** The longest wait for an outcome or any other answer; 90,000 by default. */
   timeoutMs?: number;

@@ -42,7 +42,10 @@ export interface Draft {
 const defaultLifetimeMs = 60_000;
 const isBlank = (signature: Uint8Array) => signature.every((byte) => byte === 0);
 
-/** A draft in its canonical form. It may be sent any number of times, to any gateways, and takes effect at most once. */
+/**
+ * A draft in its canonical form. It may be sent any number of times, to any gateways, and takes effect at
+ * most once.
+ */
 export class Submission {
   /** The digest of its header. Signing does not change it. */
   readonly id: string;

@@ -36,7 +36,8 @@ func Apply(root string, edits []Edit) (map[string]string, error) {
 			files[e.File] = string(source)
 		}
 		if count := strings.Count(files[e.File], e.Old); count != 1 {
-			return nil, fmt.Errorf("%s has %q %d times, and not once: update the edit in internal/simulate/plant", e.File, e.Old, count)
+			return nil, fmt.Errorf("%s has %q %d times, and not once: update the edit in internal/simulate/plant",
+				e.File, e.Old, count)
 		}
 		files[e.File] = strings.Replace(files[e.File], e.Old, e.New, 1)
 	}
@@ -84,7 +85,8 @@ func build(ctx context.Context, root string, edits []Edit, command, program stri
 	if err := errors.Join(err, os.WriteFile(overlay, list, 0o600)); err != nil {
 		return err
 	}
-	out, err := exec.CommandContext(ctx, "go", "build", "-C", root, "-overlay", overlay, "-o", program, "./cmd/"+command).CombinedOutput()
+	out, err := exec.CommandContext(ctx, "go", "build", "-C", root, "-overlay", overlay, "-o", program,
+		"./cmd/"+command).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("building %s: %w\n%s", command, err, out)
 	}

@@ -63,7 +63,8 @@ func (b *Bug) Simulate(ctx context.Context, root, dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	found := regexp.MustCompile(`seed (\d+):.*\n(?:  .*\n)*?  broke ((?:` + strings.Join(b.Checks, "|") + `): .*)`).FindSubmatch(out)
+	found := regexp.MustCompile(
+		`seed (\d+):.*\n(?:  .*\n)*?  broke ((?:` + strings.Join(b.Checks, "|") + `): .*)`).FindSubmatch(out)
 	if found == nil {
 		return "", fmt.Errorf("%d seeds broke none of %v", maxSeeds, b.Checks)
 	}
