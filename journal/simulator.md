@@ -10,8 +10,9 @@ These come from reasoning; the alternatives were not built.
 
 - **Production cores, real signatures, real encodings.** A liar is a production core whose messages are changed on
   their way, so it lies at moments that an honest node would reach. Signatures are half of the CPU time (49% of a
-  profile of 96 seeds). Faking them at best doubles the pace, which is not worth a hook in `sig`. For the long sweep we put a hash
-  in their place with an overlay of the Go tool; a garbled signature still fails that.
+  profile of 96 seeds). Faking them is not worth a hook in `sig`, so `build-fast` puts hashes in place of Ed25519 and
+  X25519 with an overlay of the Go tool. A seed then costs 0.24 to 0.34 core-seconds, against about 1.3 without (an
+  earlier figure, on the same busy host). What is left is spread thin: allocation 20%, the fake disk's copies 18%.
 - **Small networks and short deadlines.** Most seeds have 4 sequencers and K of 12 to 60 slots. A storm of a few
   seconds then reaches timeouts, missed reports and the lag flag: 3,000 seeds had 1,047 missed reports.
 - **A few kinds of fault for each seed.** With all kinds at once, the harshest stalls the run and hides the others.
@@ -30,8 +31,23 @@ These come from reasoning; the alternatives were not built.
 | 90ea291 | 1,214 from 30,700 | 1: a bug |
 | 07c97a6, with the hash | 3,749 from 100,000 | 0 |
 | 103aa4b, with the hash | over 6,000 from 200,000 | 1 never ended: a bug of the simulator |
+| 9993b02 | 10,000 from 1,000,000 | 6: A, B, D three times, E |
 
-No seed broke a promise of safety. Each reported failure was of `progress_returns`.
+The long sweep ran 131,159 seeds with `build-fast`, so with no real signature, and 14.8 million slots. The letters are
+those of the bugs below.
+
+| commit | seeds | failed |
+|---|---|---|
+| 8643833 | 30,000 from 2,000,000 | 11: A twice, E, and 8 of B or D |
+| 348ace1, with A and B fixed | 10,000 from 2,030,000 | 2: E |
+| b4556cd, with E | 30,000 from 2,040,000 | 10: C, F, and 8 of D |
+| a113a35 | 10,000 from 2,070,000 | 1: D |
+| 01169c3, with C | 10,000 from 2,080,000 | 1: G |
+| e8521c1 | 18,950 from 2,090,000 | 1: D |
+| 7a5f252, with G | 22,209 from 2,110,000 | 0 |
+
+No seed broke a promise of safety. Each reported failure was of `progress_returns`. We read the votes of 8 of the long
+sweep's 18 seeds under B or D, and sorted the others by their set-up and their message.
 
 ## Bugs
 
@@ -43,19 +59,47 @@ No seed broke a promise of safety. Each reported failure was of `progress_return
 | seed 12,275, with member changes in every storm | A resend of an expired bundle was shed for ever because one of its chains lagged, though another could prove it absent | `TestALiveChainAnswersForAnExpiredBundleWhileAnotherIsShed` |
 | seed 206,387 | The simulator crashed sequencers for the votes that they resend while starting, again and again at one instant, until 21 GB were gone. It now spares those | |
 
+| A: seeds 1,001,297, 2,014,331, 2,027,014 | Across regions, one member had voted ten views ahead on a lost block, and a liar did not vote. Each of those views timed out and doubled the timeout, so no slot came for over 20 s. Such views now count against neither the leader nor the timeout. The script went from 23 s to 2.5 s | `TestViewsLostToVotesAheadDoNotStretchTheTimeout` |
+| B: seed 1,002,078 | Liars gave their votes to one member, which then never voted itself, and the others waited for the timeout. They now ask whoever votes to finalize. Also, a lying holder's penalty was over before its next term | `TestANotarizationThatOneMemberSawIsFetchedBeforeTheTimeout`, `TestAHolderThatSpoilsItsTermDoesNotGetTheNext` |
+| C: seed 2,048,988 | An idle storage node hears of empty slots once a second. With a batch life of 22 slots of 10 ms it refused nearly every batch as too early. Such a batch now makes it ask | `TestABatchFromBeyondTheWindowMakesAnIdleNodeLookForNewSlots` |
+| E: seeds 5,487 (at 51c3a2a), 1,005,384 and 3 more | The check was wrong. A lying chain stayed flagged, so a submission that had no place was shed on each try, and no proof can exist before it expires. Its 20 s now run from the last moment at which it was shed for that chain, unknown to an honest one, and not expired | |
+| G: seed 2,083,933 | The simulator kept a new sequencer down until an honest one knew the newest hand-over, which needed that sequencer's vote | |
+
 The first two need an R far below the default.
+
+## Not fixed
+
+**D: slow slots, long deadlines.** Seeds across regions have K of up to 240. A bundle with a split leg or a silent chain
+waits for K slots, and that passes 20 s once slots take 100 to 160 ms. They do so when twins keep the others from
+voting ahead, or when clocks up to 400 ms apart make votes wait for a block's time. The log goes on all the while. We
+left the check as it is, so these seeds fail. On 294 seeds across regions with a lying sequencer:
+
+| | mean calm | calms over 10 s | failed |
+|---|---|---|---|
+| before | 5.5 s | 38 | 1 |
+| with A, and the fetch of B | 5.4 s | 36 | 1 |
+| and the longer penalty (kept) | 5.0 s | 28 | 0 |
+| and a post-dated block counted as late (dropped) | 5.2 s | 30 | 0 |
+
+**F: no gateway knows the sequencers** (seed 2,042,908). All four sequencers got new keys within about a second, and the
+only gateway restarted with a registry from before. Nodes ask only gateways, so it and those that restarted with it
+never found the log again. A real node saves its registry every second, the simulated one every 1 to 3 s.
+[The manual](../docs/members.md) gives the way out by hand.
 
 ## Planted bugs
 
-| bug | simulator, first seed | real processes |
+At b4556cd, with real signatures, all were caught in 7 minutes.
+
+| bug | simulator, first seed to report it | real processes |
 |---|---|---|
-| sign before fsync | 2: `durable_before_sent` | cannot show: a killed process keeps its writes |
-| sign before the write | 7: `durable_before_sent` | `saved_data`, after all storage nodes are killed |
-| answer `saved` early | 3: `saved_when_final` | `saved_data` |
-| accept a late yes | 6: `no_hang` | `no_hang` |
-| skip the recoding check | 12: `same_word` | `same_roots`, with gateways built to miscode |
-| apply a copy twice | 7: `true_answers` | `serial_replay` |
-| show a held write as final | 10: `final_reads` | `final_reads` |
+| sign before fsync | 8: `durable_before_sent` | cannot show: a killed process keeps its writes |
+| sign before the write | 20: `durable_before_sent` | `saved_data`, after all storage nodes are killed |
+| answer `saved` early | 14: `saved_when_final` | `saved_data` |
+| accept a late yes | 23: `no_hang` | `no_hang` |
+| skip the recoding check | 18: `same_word` | `same_roots`, with gateways built to miscode |
+| let one peer check for all | 28: `same_word` | cannot show: no real executor lies |
+| apply a copy twice | 15: `true_answers` | `serial_replay` |
+| show a held write as final | 13: `final_reads` | `final_reads` |
 
 ## Faults that others shipped
 
