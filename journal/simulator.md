@@ -44,7 +44,7 @@ those of the bugs below.
 | a113a35 | 10,000 from 2,070,000 | 1: D |
 | 01169c3, with C | 10,000 from 2,080,000 | 1: G |
 | e8521c1 | 18,950 from 2,090,000 | 1: D |
-| 7a5f252, with G | 22,209 from 2,110,000 | 0 |
+| 7a5f252, with G | 22,209 of the 22,550 from 2,110,000; the rest were cut off | 0 |
 
 No seed broke a promise of safety. Each reported failure was of `progress_returns`. We read the votes of 8 of the long
 sweep's 18 seeds under B or D, and sorted the others by their set-up and their message.
