@@ -65,10 +65,16 @@ func TestLeavesADeadGateway(t *testing.T) {
 	t.Parallel()
 	gateways := newFakes(t, swallows, commits)
 	c := dial(t, gateways, client.Options{})
-	wait := sendAll(t, c, 20, "chain-1")
-	eventually(t, func() bool { return gateways[0].received.Load() > 0 })
+	// On a busy machine the first ones may all go to the other gateway, if that is heard from first.
+	var waits []func() error
+	for began := time.Now(); gateways[0].received.Load() == 0; time.Sleep(10 * time.Millisecond) {
+		require.Less(t, time.Since(began), 30*time.Second, "the usual gateway is never used")
+		waits = append(waits, sendAll(t, c, 20, "chain-1"))
+	}
 	gateways[0].kill()
-	require.NoError(t, wait())
+	for _, wait := range waits {
+		require.NoError(t, wait())
+	}
 }
 
 func TestLeavesAFrozenGatewayAndReturns(t *testing.T) {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,16 +19,30 @@ import (
 
 // requireCaught checks that a lie is never believed, and that its teller is left for an honest gateway.
 func requireCaught(t *testing.T, lie behaviour) {
-	_, err := dial(t, newFakes(t, lie), client.Options{}).Submit(t.Context(), build(t, "chain-1", "chain-2"))
+	alone := dial(t, newFakes(t, lie), client.Options{})
+	_, err := alone.Submit(t.Context(), build(t, "chain-1", "chain-2"))
 	requireError(t, err, client.CodeUnverified, false)
+	require.True(t, alone.Distrusts(0), "one lie is enough")
 
-	gateways := newFakes(t, lie, commits)
-	c := dial(t, gateways, client.Options{})
-	for range 3 {
+	var asked sync.Map
+	noted := func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
+		asked.Store(s.Header.ID(), true)
+		lie(m, tag, s)
+	}
+	c := dial(t, newFakes(t, noted, commits), client.Options{})
+	commit := func() client.ID {
 		outcome := mustCommit(t, c, build(t, "chain-1", "chain-2"), client.Via(0))
 		require.JSONEq(t, "1", string(outcome.Legs[0].Result))
+		return outcome.ID
 	}
-	require.EqualValues(t, 1, gateways[0].received.Load())
+	// On a busy machine the honest gateway may answer before the lie has arrived.
+	for began := time.Now(); !c.Distrusts(0); commit() {
+		require.Less(t, time.Since(began), 30*time.Second, "the liar is still trusted")
+	}
+	for range 2 {
+		_, wasAsked := asked.Load(commit())
+		require.False(t, wasAsked)
+	}
 }
 
 func TestForgedOutcome(t *testing.T) {
