@@ -39,7 +39,17 @@ both with the throttle:
 No node died, and all nodes' memory rose from 12 to 18 GB and then fell. The generator was short of CPU, and left a
 third of the first flood and half of the second unsent, which also lowers the backlog.
 
-**Left open.** The last phase's tail is over twice the first's, and we have not found why. Lag is counted in slots,
+**Reads kept the flood going.** The last phase's tail stayed at three times the first's. The clue was its reads, with a
+p99 of 7 s: the gateways still held tens of thousands of questions for the exchange, asked all three replicas again
+every 400 ms, and the replicas answered the old copies in turn, between slots. A chain that owes 256 overdue answers now
+gets no new reads. One run each, on a machine with other work:
+
+| | final a second in the flood | transactions' p99: first phase, last | reads' p99: first, last |
+|---|---|---|---|
+| before | 53,000 | 106, 341 ms | 47, 7,363 ms |
+| with the limit (kept) | 61,500 | 99, 145 ms | 45, 61 ms |
+
+**Left open.** The last phase was still slower than the first there. Lag is counted in slots,
 which stretch on a saturated machine, so a chain is shed later than it should be.
 
 **Growth with time.** Heap profiles of each role at 2, 5 and 7 minutes of 2,000 submissions a second on 3 chains showed

@@ -25,6 +25,7 @@ type inquiry struct {
 	repeated time.Time
 	closed   bool
 	widened  bool
+	overdue  bool
 
 	asked            wire.MemberSet // since it was last repeated
 	answered, tooOld wire.MemberSet
@@ -63,6 +64,9 @@ func (s *reads) close(q *inquiry) {
 	if !q.closed {
 		q.closed, q.versions = true, nil
 		delete(s.byRequest, q.request)
+		if q.overdue {
+			s.overdue[q.chain()]--
+		}
 	}
 }
 
@@ -118,7 +122,10 @@ func (s *reads) repeatLater(group []*inquiry, tries int) {
 		}
 		for _, q := range group {
 			if now.Sub(q.repeated) >= mostAskPause {
-				q.repeated, q.asked = now, q.answered
+				if !q.overdue {
+					s.overdue[q.chain()]++
+				}
+				q.repeated, q.asked, q.overdue = now, q.answered, true
 			}
 			s.widen(q)
 		}

@@ -13,7 +13,12 @@ import (
 const (
 	maxQuestions     = 100_000
 	maxQuestionBytes = 64 << 20
+	// A chain that owes maxOverdue answers gets no new reads. Otherwise it would be asked everything several times,
+	// and stay busy with old questions for long after a flood.
+	maxOverdue = 256
 )
+
+var errUnanswered = refusal.New(refusal.Overloaded, "the chain has all the reads that it can take").After(retrySoon)
 
 // read is a ReadRequest being served.
 type read struct {
@@ -40,6 +45,7 @@ type reads struct {
 	// preferred lists each chain's executors in the order in which they are asked. Keeping to the same ones spares
 	// the others from following every slot.
 	preferred [][]uint8
+	overdue   map[wire.ChainID]int // open inquiries that have been repeated
 	outbox    map[wire.NodeID][]wire.Read
 	receivers []wire.NodeID // the keys of outbox, in a fixed order
 	fresh     []*inquiry    // in the outbox for the first time
@@ -50,7 +56,7 @@ type reads struct {
 func newReads(g *Gateway) *reads {
 	s := &reads{
 		Gateway: g, request: g.cfg.Rand().Uint64() >> 16, byRequest: map[uint64]*inquiry{},
-		preferred: make([][]uint8, 1), outbox: map[wire.NodeID][]wire.Read{},
+		preferred: make([][]uint8, 1), overdue: map[wire.ChainID]int{}, outbox: map[wire.NodeID][]wire.Read{},
 	}
 	s.flush, s.expire = alarm{env: g.cfg.Env, event: s.send}, alarm{env: g.cfg.Env, event: s.advance}
 	return s
@@ -96,6 +102,9 @@ func (s *reads) check(r *read) *refusal.Error {
 		}
 		if no := s.stuck(r, q.Chain); no != nil {
 			return no
+		}
+		if r.Mode != ReadExactly && s.overdue[q.Chain] >= maxOverdue {
+			return errUnanswered.On(s.net.Chain(q.Chain).Name)
 		}
 		r.bytes += len(q.Args)
 	}

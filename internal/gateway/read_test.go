@@ -175,3 +175,32 @@ func TestReadsOfAStuckChainAreRefusedWithoutAskingIt(t *testing.T) {
 	_, no = w.read(0, gateway.ReadRequest{}, 2, 1)
 	require.Nil(t, no)
 }
+
+func TestAChainThatOwesManyAnswersGetsNoNewReads(t *testing.T) {
+	w := newWorld(t)
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Answers); ok && from.ID.Chain == 1 {
+			return nil
+		}
+		return m
+	}
+	served := 0
+	req := gateway.ReadRequest{Questions: []gateway.Question{{Chain: 1, Question: wire.Question{Query: "total"}}}}
+	w.on(0, func(g *gateway.Gateway) {
+		for range 300 {
+			g.Read(req, func(_ *gateway.ReadReply, no *refusal.Error) {
+				require.Nil(t, no)
+				served++
+			})
+		}
+	})
+	w.Run(time.Second)
+	_, no := w.read(0, gateway.ReadRequest{}, 1)
+	require.Equal(t, []any{refusal.Overloaded, "chain-1"}, []any{no.Code, no.Chain})
+	w.requireTotal(0, 2, 0)
+
+	w.Filter = nil
+	w.Run(time.Second)
+	require.Equal(t, 300, served)
+	w.requireTotal(0, 1, 0)
+}
