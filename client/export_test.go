@@ -6,3 +6,11 @@ func (c *Client) Distrusts(gateway int) bool {
 	defer c.mu.Unlock()
 	return c.links()[gateway].condition(c.now()) == forged
 }
+
+// Hears reports whether a gateway has answered a ping, and is in good standing.
+func (c *Client) Hears(gateway int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.links()[gateway]
+	return l.trips > 0 && l.condition(c.now()) == sound
+}

@@ -29,7 +29,7 @@ func sendAll(t *testing.T, c *client.Client, count int, chain string) (wait func
 
 func TestStagesComeInTurn(t *testing.T) {
 	t.Parallel()
-	c := dial(t, newFakes(t, commits), client.Options{})
+	c := dial(t, newFakes(t, commits), patient)
 	stages := make(chan string, 8)
 	require.NoError(t, c.Send(build(t, "chain-3", "chain-1"), client.Watch{
 		Saved:       func(client.Place) { stages <- "saved" },
@@ -43,7 +43,7 @@ func TestStagesComeInTurn(t *testing.T) {
 
 func TestUsualGatewaysShareZipfTraffic(t *testing.T) {
 	t.Parallel()
-	c := dial(t, newFakes(t, commits, commits), client.Options{})
+	c := dial(t, newFakes(t, commits, commits), patient)
 	var load [2]float64
 	for rank, chain := range network.Genesis.Chains {
 		load[c.UsualGateway(build(t, chain.Name))] += 1 / float64(rank+1)
@@ -54,7 +54,7 @@ func TestUsualGatewaysShareZipfTraffic(t *testing.T) {
 func TestVia(t *testing.T) {
 	t.Parallel()
 	gateways := newFakes(t, commits, commits)
-	c := dial(t, gateways, client.Options{})
+	c := dial(t, gateways, patient)
 	mustCommit(t, c, build(t, "chain-1"), client.Via(1))
 	require.Positive(t, gateways[1].received.Load())
 	_, err := c.Submit(t.Context(), build(t, "chain-1"), client.Via(2))
@@ -102,6 +102,7 @@ func TestLeavesAGatewayThatSwallows(t *testing.T) {
 	t.Parallel()
 	gateways := newFakes(t, swallows, commits)
 	c := dial(t, gateways, client.Options{})
+	eventually(t, func() bool { return c.Hears(0) })
 	require.NoError(t, sendAll(t, c, 600, "chain-1")())
 	require.Positive(t, gateways[0].received.Load())
 }
@@ -138,7 +139,7 @@ func TestHonoursRetryAfter(t *testing.T) {
 		} else {
 			commits(m, tag, s)
 		}
-	}), client.Options{RetryFor: time.Minute})
+	}), client.Options{Slack: patient.Slack, RetryFor: time.Minute})
 	began := time.Now()
 	mustCommit(t, c, build(t, "chain-1"))
 	require.GreaterOrEqual(t, time.Since(began), 2*retryAfter)
@@ -146,22 +147,27 @@ func TestHonoursRetryAfter(t *testing.T) {
 
 func TestPassesOverAnUnavailableGateway(t *testing.T) {
 	t.Parallel()
-	c := dial(t, newFakes(t, refuses(client.CodeUnavailable, time.Hour), commits), client.Options{})
+	c := dial(t, newFakes(t, refuses(client.CodeUnavailable, time.Hour), commits), patient)
 	mustCommit(t, c, build(t, "chain-1"))
 }
 
 func TestRefusedOrUnknown(t *testing.T) {
 	t.Parallel()
 	overloaded := refuses(client.CodeOverloaded, 10*time.Millisecond)
+	options := client.Options{RetryFor: 100 * time.Millisecond, Timeout: 2 * time.Second, Slack: patient.Slack}
 	submit := func(gateways []*fakeGateway) error {
-		options := client.Options{RetryFor: 100 * time.Millisecond, Timeout: 2 * time.Second}
-		_, err := dial(t, gateways, options).Submit(t.Context(), build(t, "chain-1"))
+		c := dial(t, gateways, options)
+		if len(gateways) > 1 { // so that the first gets the first attempt
+			eventually(t, func() bool { return c.Hears(0) })
+		}
+		_, err := c.Submit(t.Context(), build(t, "chain-1"))
 		return err
 	}
 	requireError(t, submit(newFakes(t, overloaded)), client.CodeOverloaded, true)
 	requireError(t, submit(newFakes(t, refuses(client.CodeExpiryTooFar, 0))), client.CodeExpiryTooFar, true)
 	requireError(t, submit(newFakes(t, refuses(client.CodeOutcomeUnknown, 0))), client.CodeOutcomeUnknown, false)
 	requireError(t, submit(newFakes(t, refuses(client.CodeAbortInferred, 0))), client.CodeAbortInferred, false)
+	options.Slack = 0
 	// The first gateway may yet have its copy ordered, whatever the second says.
 	requireError(t, submit(newFakes(t, swallows, refuses(client.CodeMalformed, 0))), client.CodeMalformed, false)
 
@@ -226,10 +232,10 @@ func TestAnOutageCostsOneAttemptForEachSubmission(t *testing.T) {
 	t.Parallel()
 	out := refuses(client.CodeUnavailable, 30*time.Second)
 	gateways := newFakes(t, out, out)
-	c := dial(t, gateways, client.Options{})
+	c := dial(t, gateways, patient)
 	const submissions = 10
 	for range submissions {
-		_, err := c.Submit(t.Context(), build(t, "chain-1"))
+		_, err := c.Submit(t.Context(), build(t, "chain-1"), client.Via(0)) // slow pings could move its usual gateway
 		requireError(t, err, client.CodeUnavailable, true)
 	}
 	require.EqualValues(t, submissions, gateways[0].received.Load())

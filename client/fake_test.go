@@ -215,6 +215,9 @@ func newFakes(t testing.TB, behaviours ...behaviour) (gateways []*fakeGateway) {
 	return gateways
 }
 
+// patient keeps a busy machine from looking like a silent gateway, in tests that are not about silence.
+var patient = client.Options{Slack: time.Minute}
+
 // dial makes a client of the fakes alone. The first is the usual gateway of "chain-1".
 func dial(t testing.TB, gateways []*fakeGateway, options client.Options) *client.Client {
 	options.URLs = map[int]string{}

@@ -19,7 +19,7 @@ import (
 
 // requireCaught checks that a lie is never believed, and that its teller is left for an honest gateway.
 func requireCaught(t *testing.T, lie behaviour) {
-	alone := dial(t, newFakes(t, lie), client.Options{})
+	alone := dial(t, newFakes(t, lie), patient)
 	_, err := alone.Submit(t.Context(), build(t, "chain-1", "chain-2"))
 	requireError(t, err, client.CodeUnverified, false)
 	require.True(t, alone.Distrusts(0), "one lie is enough")

@@ -144,7 +144,7 @@ func (l *link) run() {
 func (l *link) serve() error {
 	ctx, hangUp := context.WithCancelCause(l.ctx)
 	defer hangUp(nil)
-	greeting := time.AfterFunc(greetingTimeout, func() { hangUp(errSilent) })
+	greeting := time.AfterFunc(greetingTimeout+l.c.options.Slack, func() { hangUp(errSilent) })
 	defer greeting.Stop()
 	l.c.mu.Lock()
 	l.hangUp = hangUp

@@ -80,7 +80,9 @@ func (h *health) condition(now time.Duration) condition {
 	return sound
 }
 
-func (h *health) silenceLimit() time.Duration { return leastSilence + 2*h.roundTrip + h.hiccup }
+func (l *link) silenceLimit() time.Duration {
+	return leastSilence + 2*l.roundTrip + l.hiccup + l.c.options.Slack
+}
 
 // hear notes a message, which may answer a ping.
 func (h *health) hear(pong, now time.Duration) {
@@ -106,7 +108,7 @@ func (h *health) progress(now time.Duration) {
 
 // patience is how long an attempt may take before it is overdue.
 func (c *Client) patience(l *link) time.Duration {
-	return min(max(leastPatience+8*max(l.roundTrip, c.span), 4*c.latency), maxPatience)
+	return min(max(leastPatience+8*max(l.roundTrip, c.span), 4*c.latency), maxPatience) + c.options.Slack
 }
 
 // supervise keeps the client's only clock. It sleeps while nothing is pending.
