@@ -167,7 +167,7 @@ func TestRefusedOrUnknown(t *testing.T) {
 	requireError(t, submit(newFakes(t, refuses(client.CodeExpiryTooFar, 0))), client.CodeExpiryTooFar, true)
 	requireError(t, submit(newFakes(t, refuses(client.CodeOutcomeUnknown, 0))), client.CodeOutcomeUnknown, false)
 	requireError(t, submit(newFakes(t, refuses(client.CodeAbortInferred, 0))), client.CodeAbortInferred, false)
-	options.Slack = 0
+	options.Slack, options.Timeout = 0, time.Minute
 	// The first gateway may yet have its copy ordered, whatever the second says.
 	requireError(t, submit(newFakes(t, swallows, refuses(client.CodeMalformed, 0))), client.CodeMalformed, false)
 

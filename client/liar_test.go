@@ -141,9 +141,9 @@ func TestForgedLookup(t *testing.T) {
 	t.Parallel()
 	s, gateways := build(t, "chain-1"), newFakes(t, commits, commits)
 	gateways[0].lookup, gateways[1].lookup = commitOf(bodyOf(t, build(t, "chain-1")))[0], commitOf(bodyOf(t, s))[0]
-	_, err := dial(t, gateways[:1], client.Options{}).Lookup(t.Context(), s.ID(), "chain-1")
+	_, err := dial(t, gateways[:1], patient).Lookup(t.Context(), s.ID(), "chain-1")
 	requireError(t, err, client.CodeUnverified, false)
-	outcome, err := dial(t, gateways, client.Options{}).Lookup(t.Context(), s.ID(), "chain-1")
+	outcome, err := dial(t, gateways, patient).Lookup(t.Context(), s.ID(), "chain-1")
 	require.NoError(t, err)
 	require.Equal(t, s.ID(), outcome.ID)
 }
