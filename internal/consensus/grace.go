@@ -13,6 +13,8 @@ const (
 	graceShare = 6
 	// reportShare is how long after a slot is final its reports take to reach the next leader.
 	reportShare = 7
+	// mostGraced keeps the grace under the third of minTimeout from which voters count a leader as late.
+	mostGraced = 32 * time.Millisecond
 	// A gateway is expected once it has had a batch in steadyAfter slots in a row.
 	steadyAfter = 4
 )
@@ -34,7 +36,7 @@ func (g *grace) slotted(body *wire.Body, now time.Time) {
 // graceOver reports whether a block that was due at a moment has nothing more to wait for. Far apart, too much is
 // always on its way.
 func (e *Engine) graceOver(parent *candidate, due, now time.Time) bool {
-	sixteenth := e.interval() / 16
+	sixteenth := min(e.interval(), mostGraced) / 16
 	end := due.Add(graceShare * sixteenth)
 	switch {
 	case e.Wide() || parent.block == nil:

@@ -121,6 +121,9 @@ func (s *reads) repeatLater(group []*inquiry, tries int) {
 			return
 		}
 		for _, q := range group {
+			if q.closed { // along with a later question of its read
+				continue
+			}
 			if now.Sub(q.repeated) >= mostAskPause {
 				if !q.overdue {
 					s.overdue[q.chain()]++

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -202,5 +203,25 @@ func TestAChainThatOwesManyAnswersGetsNoNewReads(t *testing.T) {
 	w.Filter = nil
 	w.Run(time.Second)
 	require.Equal(t, 300, served)
+	w.requireTotal(0, 1, 0)
+}
+
+func TestAReadThatEndsOnAStuckChainLeavesNothingOverdue(t *testing.T) {
+	w := newWorld(t)
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Answers); ok {
+			return nil
+		}
+		return m
+	}
+	total := wire.Question{Query: "total"}
+	req := gateway.ReadRequest{Questions: slices.Repeat([]gateway.Question{{Chain: 1, Question: total}}, 300)}
+	req.Questions = append(req.Questions, gateway.Question{Chain: 2, Question: total})
+	w.isolate(w.Network.Executors(2), true)
+	var refused *refusal.Error
+	w.on(0, func(g *gateway.Gateway) { g.Read(req, func(_ *gateway.ReadReply, no *refusal.Error) { refused = no }) })
+	w.stream(1500*time.Millisecond, 100*time.Millisecond, add(2))
+	require.Equal(t, refusal.ChainLagging, refused.Code)
+	w.Filter = nil
 	w.requireTotal(0, 1, 0)
 }

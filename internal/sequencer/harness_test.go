@@ -21,6 +21,7 @@ const ms = time.Millisecond
 // cluster is real sequencers, with stand-ins for a gateway and the executors. It checks every message that an
 // honest sequencer sends: no key contradicts itself, and no slot has two blocks.
 type cluster struct {
+	excuse func(member uint8) // if set, may forget votes before the member's next is checked
 	*sim.World
 	t          *testing.T
 	seed       uint64
@@ -93,6 +94,9 @@ func (c *cluster) observe(from, to *sim.Node, m wire.Message) wire.Message {
 }
 
 func (c *cluster) checkVote(v *wire.Vote) {
+	if c.excuse != nil {
+		c.excuse(v.Endorsement.Index)
+	}
 	key := voteKey{v.Endorsement.Index, v.Ballot.View, v.Ballot.Kind}
 	if earlier, ok := c.votes[key]; ok && earlier != v.Ballot.Block {
 		c.t.Fatalf("seed %d: two blocks signed for %+v", c.seed, key)

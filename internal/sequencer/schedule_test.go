@@ -102,9 +102,16 @@ func (c *cluster) loseDisk(n *sim.Node) {
 	} else {
 		n.Rewind(old)
 	}
-	if c.Apart != nil {
-		// On a long way a vote can outlive its disk unseen by any peer. Package simulate judges when that is excused.
-		maps.DeleteFunc(c.votes, func(key voteKey, _ sig.Hash) bool { return key.member == n.ID.Index })
+	// On a long way a vote can outlive its disk unseen by any peer. That is excused only after a fallback.
+	lost := maps.Clone(c.votes)
+	c.excuse = func(member uint8) {
+		if c.Apart != nil && member == n.ID.Index && lost != nil && c.metric(n, "fallback_joins_total") > 0 {
+			maps.DeleteFunc(c.votes, func(key voteKey, _ sig.Hash) bool {
+				_, before := lost[key]
+				return before && key.member == member
+			})
+			lost = nil
+		}
 	}
 	c.await(10*time.Second, "it to join", func() bool {
 		c.start(c.sequencers...)
