@@ -32,7 +32,7 @@ They also showed that a certificate waited 10.5 ms for its proposal. A gateway s
 in time, and that margin cost every batch. A smaller one would not have helped the p99, which would have traded margin for
 misses (worked out, not measured).
 
-**Grace** removes the trade. A leader waits up to 6 ms for a gateway that had a batch in each of the last four slots, for
+**Grace** removes the trade. A leader waits up to 6 ms (commit `63e5202`) for a gateway that had a batch in each of the last four slots, for
 a report that has one signature of two, and until 7 ms after its parent became final. The block keeps its time. Gateways
 needed no change, since they learn where the edge is. The ordering stage's p50 fell from 13-17 ms to 6. A liar can use the
 grace to shift all slots by 6 ms, and no more.
