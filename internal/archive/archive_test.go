@@ -68,6 +68,10 @@ func TestBucket(t *testing.T) {
 	isOutOfReach(t, open(t.Context(), t, wrongKey))
 
 	require.NoError(t, server.Signal(syscall.SIGSTOP))
+	var status syscall.WaitStatus
+	_, err := syscall.Wait4(server.Pid, &status, syscall.WUNTRACED, nil) // its threads run on for a moment
+	require.NoError(t, err)
+	require.True(t, status.Stopped())
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	isOutOfReach(t, open(ctx, t, s))
