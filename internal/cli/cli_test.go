@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,7 +39,9 @@ func newUser(t *testing.T) *user {
 }
 
 func (u *user) startNetwork() *localnet.Net {
-	require.NoError(u, createLocal(LocalDir, 10_000+rand.IntN(20_000)))
+	port, portErr := localnet.FreePorts(loopback, 100)
+	require.NoError(u, portErr)
+	require.NoError(u, createLocal(LocalDir, port))
 	dir, err := filepath.Abs(LocalDir)
 	require.NoError(u, err)
 	net, err := localnet.Open(dir, "")

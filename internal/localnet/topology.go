@@ -46,13 +46,19 @@ func (s Shape) Scratch(name string, chains []layout.Chain) (*layout.Topology, er
 		}, 3
 	}
 	t := s.Place(name, chains, next)
+	var err error
+	t.FirstPort, err = FreePorts(t.Gateways[0], ports)
+	return t, err
+}
+
+// FreePorts returns the first of a run of free ports, below those that systems hand to outgoing connections.
+func FreePorts(host string, count int) (int, error) {
 	for range 20 {
-		// These lie below the ports that systems hand to outgoing connections.
-		if t.FirstPort = 10_000 + rand.IntN(20_000); PortsFree(t.Gateways[0], t.FirstPort, ports) {
-			return t, nil
+		if first := 10_000 + rand.IntN(20_000); PortsFree(host, first, count) {
+			return first, nil
 		}
 	}
-	return nil, errors.New("found no run of free ports on loopback")
+	return 0, errors.New("found no run of free ports on loopback")
 }
 
 // PortsFree reports whether so many ports from the first on can be listened on.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/localnet"
 )
 
 // patience is for one block, which may have to download and build every dependency.
@@ -68,7 +69,9 @@ type reader struct {
 
 func newReader(t *testing.T) *reader {
 	r := &reader{t: t, folder: t.TempDir(), shelf: t.TempDir(), terminals: map[string]func(){}}
-	r.env = []string{"ROOT=" + root, "SHELF=" + r.shelf, fmt.Sprint("HARBORLINE_PORT=", 10_000+rand.IntN(20_000))}
+	port, portErr := localnet.FreePorts("127.0.0.1", 100)
+	require.NoError(t, portErr)
+	r.env = []string{"ROOT=" + root, "SHELF=" + r.shelf, fmt.Sprint("HARBORLINE_PORT=", port)}
 	for _, variable := range os.Environ() {
 		if !strings.HasPrefix(variable, "HARBORLINE_") && !strings.HasPrefix(variable, "GIT_") {
 			r.env = append(r.env, variable)
