@@ -26,3 +26,16 @@ The benchmark's checker and the simulator's share types, and an author's assumpt
 The first model compared only balance plus equity, with fixed marks. The exact one first topped every taker up to 10%,
 where an order that only closes is topped up to 5%, and rounded a liquidator's half down. It also put `wrong_turn`
 before `no_chips`. Each showed as a violation within one run, and the manual had been silent on each.
+
+## On separate machines
+
+Two runs of 2f17f66 with `--genesis`, on 10 virtual machines of 1 to 4 cores, at the default rate. Faults came from
+outside. A power cut killed a machine's processes and dropped what they had not synced. One machine, which also ran the
+checker, had no faults: it held a gateway, and in the first run an executor of each chain.
+
+| seed | seconds | faults | saved | bundles | met a dead chain or timed out | violations |
+|---|---|---|---|---|---|---|
+| 3c35888a5a49 | 200 | 5 power cuts, one of all sequencers and storage nodes within a second; 4 partitions, 3 of them one-way; 2 pauses, one of two executors of every chain for 20 s; 10% of packets lost, with reordering and duplicates; clocks 5 s ahead and behind | 44,066 | 20,713 | 140 | 0 |
+| b9c7d6d0a22c | 180 | 6 power cuts, 4 of all sequencers and storage nodes at once (one on slow disks, one 3 s after a restart, one with all executors); a sequencer and 3 storage nodes wiped; 2 one-way partitions; a pause; 5 and 20% of packets lost; clocks 60 s ahead | 40,048 | 19,089 | 2,099 | 0 |
+
+Each of the 34 checks that can be made from outside had cases in both runs, and held.
