@@ -22,3 +22,17 @@ were stored for each byte saved. Three runs of `smoke.toml` passed, with bundles
 **How far these figures carry.** One Ed25519 check took 46 to 48 µs on this kind of machine under load, where an
 unshared core of the same family is said to take 29 (not our measurement). The same commit's CPU time differs by up to
 a third from one hour to the next, with the host's other work. So only alternating runs compare two versions.
+
+## In turn with commit e8521c1
+
+Six runs of `peak.toml`, in this order, none with a violation. The first wait includes a 10 s warm-up load.
+[Performance](../docs/performance.md) has their other figures.
+
+| version | bundle final, p50 / p99 (ms) | cores: executors, gateways, sequencers, storage | waited for the host (s) |
+|---|---|---|---|
+| `first-working` | 282 / never | 11.7, 4.1, 3.6, 2.4 | 236 |
+| e8521c1 | 71 / 512 | 9.5, 5.1, 3.6, 2.1 | 108 |
+| `first-working` | 82 / 148 | 11.9, 4.4, 3.9, 2.4 | 0.9 |
+| e8521c1 | 58 / 84 | 9.4, 5.2, 3.5, 2.0 | 1.6 |
+| `first-working` | 80 / 137 | 12.1, 4.4, 3.9, 2.4 | 1.0 |
+| e8521c1 | 56 / 82 | 9.3, 5.2, 3.4, 2.0 | 1.8 |

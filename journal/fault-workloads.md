@@ -31,3 +31,29 @@ window of 423 ms. `blackout` recovered in 4,840 ms there. Every check held.
 The exchange's executor, which has the most work, loaded its checkpoint in 1.9 s. It then ran 1,702 slots from the log
 and storage in 3.9 s, which is 7.0 times the peak rate. After a rewind it ran at 6.3 times, and in the starved run at
 4.4 and 5.5 times.
+
+## Three runs of each, at commit 2f17f66
+
+The workloads ran in turn, on the same kind of machine. No run had a violation, and none was repeated. The last column
+is how long the machine's cores waited for their host; the first figure in it includes a 10 s warm-up load.
+
+| workload | valid bundles committed | worst window (ms) | longest gap (ms) | recovery (ms) | waited (s) |
+|---|---|---|---|---|---|
+| `leader-changes` | 98.60% | never | 829 | | 937 |
+| `storage-loss` | 100% | 731 | 154 | | 336 |
+| `every-layer` | 100% | 1,169 | 203 | | 328 |
+| `blackout` | 100% | 520 | 5,761 | 5,484 | 230 |
+| `leader-changes` | 100% | 302 | 83 | | 41 |
+| `storage-loss` | 100% | 410 | 77 | | 35 |
+| `every-layer` | 100% | 302 | 197 | | 23 |
+| `blackout` | 100% | 150 | 5,573 | 3,409 | 7 |
+| `leader-changes` | 100% | 205 | 89 | | 9 |
+| `storage-loss` | 100% | 136 | 47 | | 2 |
+| `every-layer` | 100% | 311 | 105 | | 8 |
+| `blackout` | 100% | 590 | 5,529 | 2,338 | 2 |
+
+So no workload met its limits three times in a row. The misses go with the host's load, and nothing was changed between
+the rounds. The slowest bundles of the second `storage-loss` came in seconds 4 to 8.
+
+`hot-chain-lags` ran three times at 510767f, and committed every valid bundle that was not exposed. Worst windows were
+106, 123 and 108 ms, recovery 903, 1,323 and 1,088 ms, and open legs at most 61, 63 and 57.
