@@ -49,6 +49,16 @@ those of the bugs below.
 No seed broke a promise of safety. Each reported failure was of `progress_returns`. We read the votes of 8 of the long
 sweep's 18 seeds under B or D, and sorted the others by their set-up and their message.
 
+A last sweep ran on 44 virtual machines with real signatures. Each machine ran its own range for 5 to 10 minutes.
+
+| commit | seeds | failed |
+|---|---|---|
+| 27e2b18 | 112,291, from the starts of ranges of 20,000 between 5,040,000 and 6,060,000 | 9, all of `progress_returns` |
+
+Seven are across regions with twins, and have D's set-up and message: 5,040,167, 5,100,194, 5,320,711, 5,502,607,
+5,523,364, 5,820,331 and 5,920,838. We did not read their votes. Two are of no known kind, and are not fixed: 20 s into
+the calm, a storage node is not ready in seed 5,240,048, and an executor in seed 5,523,081.
+
 ## Bugs
 
 | found by | what went wrong | test |
