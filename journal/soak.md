@@ -8,6 +8,27 @@ in all and round trips of about 3 ms. The 120 executors shared five machines of 
 gateway. The generator ran in two parts, one beside a sequencer and a storage node. Each node's resident memory and
 metrics were read once a minute. Traffic went through a tunnel on the same cores, and the hosts were shared.
 
+## Latency and backlog
+
+Neither grew. All 45 million submissions got the right outcome. Times are in milliseconds, for one minute each.
+
+| minute | 1 | 5 | 10 | 15 | 20 | 25 | 30 | range of all 30 |
+|---|---|---|---|---|---|---|---|---|
+| bundle median | 77 | 74 | 73 | 75 | 77 | 73 | 75 | 71 to 79 |
+| bundle p99 | 149 | 144 | 134 | 132 | 135 | 151 | 148 | 124 to 180 |
+| transaction p99 | 87 | 85 | 82 | 79 | 81 | 91 | 87 | 74 to 101 |
+| backlog | 1,280 | 1,234 | 1,228 | 1,245 | 1,268 | 1,235 | 1,256 | 1,167 to 1,333 |
+
+Over the whole run the bundle p99 was 145 and `worst_window_ms` 328. The three slowest minutes, 18, 28 and 29, came
+just after the steps in memory below.
+
+## The run exited with 1
+
+No check was broken, and 11 had cases. But `serial_replay` and `final_reads` could not be made. After the load the
+benchmark looks up aborted bundles on each of their chains, and one was answered with `not_found`. Executors keep
+outcomes for 15 minutes, so we expect this of any longer run, though we did not check that bundle's age. The benchmark
+would have to make those lookups during the load. That is not done. The checks took 7 minutes and over 20 GB.
+
 ## Memory
 
 Resident MB, summed over each group. The program's 28 MB count once for each process. Keys are of all replicas.
