@@ -27,7 +27,8 @@ just after the steps in memory below.
 No check was broken, and 11 had cases. But `serial_replay` and `final_reads` could not be made. After the load the
 benchmark looks up aborted bundles on each of their chains, and one was answered with `not_found`. Executors keep
 outcomes for 15 minutes, so we expect this of any longer run, though we did not check that bundle's age. The benchmark
-would have to make those lookups during the load. That is not done. The checks took 7 minutes and over 20 GB.
+would have to make those lookups during the load. It now asks only about the last 10 minutes; the soak has not been
+run again. The checks took 7 minutes and over 20 GB.
 
 ## Memory
 

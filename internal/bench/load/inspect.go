@@ -84,6 +84,9 @@ func (in Inspector) Used(ctx context.Context) (bool, error) {
 	return used.Load(), err
 }
 
+// recentAborts leaves a margin within the 15 minutes for which executors keep outcomes.
+const recentAborts = 10 * time.Minute
+
 // LookUp asks for the outcomes that the load did not get, so that each chain's history is complete. A client hears
 // of an abort from one chain, so the others are asked here.
 func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.Time) error {
@@ -95,7 +98,9 @@ func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.T
 		case rec.Attempt(s, record.First) != nil && rec.Resolved(s) == nil:
 			wanted = append(wanted, s)
 		case s.Bundle() && rec.Resolved(s) != nil && rec.Verdict(rec.Resolved(s)).Cause != wire.Committed:
-			aborted = append(aborted, s)
+			if time.Since(start)-s.Due < recentAborts {
+				aborted = append(aborted, s)
+			}
 		}
 	}
 	if len(wanted) > 0 { // What was given up a moment ago may still be on its way.
