@@ -45,3 +45,8 @@ key for each check, and outcomes that arrived together each checked their common
 
 What is left of the second is mostly a connection for each call. The 900 ms for an encrypted key is age's scrypt, and
 is what protects a stolen key file, so it stays. Programs that sign often should use a client library.
+
+**A pool from the docs alone.** A second constant-product pool, written from the manual without sight of any source, took
+4,500 of 4,500 three-leg bundles at 450 a second on one key (p50 51 ms, p99 69 ms; one run, one signer). The awkward part
+was that a payout's amount must be signed in advance, which `docs/chains.md` now explains. Still awkward: the faucet's
+refusal does not say that its own million has run out, and `docs/client.md` has no example with messages or keys.
