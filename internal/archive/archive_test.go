@@ -59,7 +59,7 @@ func TestFolder(t *testing.T) {
 
 func TestBucket(t *testing.T) {
 	t.Parallel()
-	s, server := archive.StartServer(t, localnet.PortsFree)
+	s, server := archive.StartServer(t, localnet.FreePorts)
 	keepsItsContract(t, open(t.Context(), t, s))
 
 	wrongKey := s

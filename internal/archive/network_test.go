@@ -177,7 +177,7 @@ func (n *network) survives(takeAway, bringBack func() error) {
 
 func TestANetworkOnABucket(t *testing.T) {
 	t.Parallel()
-	s, server := archive.StartServer(t, localnet.PortsFree)
+	s, server := archive.StartServer(t, localnet.FreePorts)
 	startNetwork(t, s).survives(
 		func() error { return server.Signal(syscall.SIGSTOP) }, func() error { return server.Signal(syscall.SIGCONT) })
 }

@@ -3,7 +3,6 @@ package archive
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,7 +16,7 @@ import (
 
 // StartServer runs SeaweedFS on loopback, and returns the settings of a bucket in it. It skips the test without that
 // program, unless $WEED names it.
-func StartServer(t *testing.T, portsFree func(host string, first, count int) bool) (Settings, *os.Process) {
+func StartServer(t *testing.T, freePorts func(host string, count int) (int, error)) (Settings, *os.Process) {
 	program := os.Getenv("WEED")
 	if program == "" {
 		if program, _ = exec.LookPath("weed"); program == "" {
@@ -25,10 +24,9 @@ func StartServer(t *testing.T, portsFree func(host string, first, count int) boo
 		}
 	}
 	const host, ports = "127.0.0.1", 8
-	dir, port := t.TempDir(), 0
-	for port == 0 || !portsFree(host, port, ports) {
-		port = 10_000 + rand.IntN(20_000)
-	}
+	dir := t.TempDir()
+	port, err := freePorts(host, ports)
+	require.NoError(t, err)
 	s := Settings{
 		Endpoint: fmt.Sprintf("http://%s:%d", host, port), Bucket: "old", Credentials: filepath.Join(dir, "s3.key"),
 	}
