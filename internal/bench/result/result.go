@@ -33,6 +33,10 @@ type Result struct {
 	BundleStages          []Stage        `json:"bundle_stages_ms"`
 	SlowestBundles        []Millis       `json:"slowest_bundle_by_second_ms"`
 	*Cost
+
+	Chains  map[string]Chain `json:"chains"`
+	Aborted map[string]Times `json:"aborted_ms"` // by the key in Outcomes
+
 	Phases   []Phase    `json:"phases"`
 	Timeline []Interval `json:"timeline"`
 	Faults   []Fault    `json:"faults"`
@@ -98,7 +102,7 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 	}
 	length, schedule := w.Duration(), w.Schedule()
 	t := &tally{Result: r, rec: rec, exposure: exposureOf(rec), schedule: schedule, arrived: make([]int, len(schedule))}
-	t.timeline = newTimeline(length)
+	t.timeline, t.breakdown = newTimeline(length), newBreakdown(rec.Network)
 	for i := range rec.Submissions {
 		t.submission(&rec.Submissions[i])
 	}
@@ -120,6 +124,7 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 		r.BundleStages = append(r.BundleStages, Stage{name, summarize(t.stages[i])})
 	}
 	sorting.Go(func() { r.Timeline = t.timeline.finish(&t.transactions, &t.bundles) })
+	sorting.Go(func() { r.Chains, r.Aborted = t.breakdown.finish(rec.Network) })
 	r.WorstWindow = t.bundles.worstWindow(length)
 	for from := time.Duration(0); from < length; from += time.Second {
 		r.SlowestBundles = append(r.SlowestBundles, t.bundles.times(from, from+time.Second).Max)
@@ -156,9 +161,10 @@ func (r *Result) AddChecks(report *check.Report) {
 type tally struct {
 	*Result
 	exposure
-	rec      *record.Record
-	schedule workload.Schedule
-	timeline timeline
+	rec       *record.Record
+	schedule  workload.Schedule
+	timeline  timeline
+	breakdown breakdown
 
 	all, saved, transactions, reads, bundles, hot, fourLegs series
 	stages                                                  [len(stageNames)][]Millis
@@ -191,7 +197,9 @@ func (t *tally) submission(s *record.Submission) {
 		t.Outcomes["exposed:"+outcomeName(t.rec, s, e)]++
 		return
 	}
-	t.Outcomes[outcomeName(t.rec, s, e)]++
+	outcome := outcomeName(t.rec, s, e)
+	t.Outcomes[outcome]++
+	t.breakdown.add(s, e, outcome)
 	t.saved.add(s.Due, between(s.Due, e.saved))
 	switch {
 	case s.Culprit != 0:

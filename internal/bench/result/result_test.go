@@ -2,6 +2,8 @@ package result
 
 import (
 	"encoding/json"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +20,7 @@ import (
 const (
 	ms      = time.Millisecond
 	refused = record.Never
+	busy    = 33 * ms // a wait that ends in this abort
 )
 
 // play makes 40 seconds of 100 bundles a second. Every other one is on chain 1.
@@ -37,6 +40,9 @@ func play(outages []record.Outage, wait func(s *record.Submission) time.Duration
 		} else {
 			a.Fate, a.Saved, a.Ended = record.Final, s.Due+10*ms, s.Due+took
 			a.Outcomes = rec.Outcomes.Add(record.Outcome{Slot: 7, Place: wire.Place{Slot: 4}})
+			if took == busy {
+				rec.Verdict(a).Cause = wire.Busy
+			}
 			a.Milestones = [6]uint32{1000, 2000, 5000, 8000, 0, 15000}
 			rec.NewSlots.Add(a.Saved)
 		}
@@ -75,6 +81,22 @@ func TestAnEvenRun(t *testing.T) {
 	var table strings.Builder
 	require.NoError(t, r.WriteTable(&table))
 	require.Contains(t, table.String(), "PASSED")
+}
+
+func TestEachChainAndAbortIsTimedApart(t *testing.T) {
+	r := play(nil, func(s *record.Submission) time.Duration {
+		if s.Hot {
+			s.Chains[1] = 0
+			return 70 * ms
+		} else if s.Due < 100*ms {
+			return busy
+		}
+		return 20 * ms
+	})
+	bundles := Times{P50: 20, P99: 20, P999: forever, Max: forever, Count: 2000}
+	require.Equal(t, []Chain{{TxFinal: Times{70, 70, 70, 70, 2000}}, {BundleFinal: bundles}, {BundleFinal: bundles}},
+		slices.SortedFunc(maps.Values(r.Chains), func(a, b Chain) int { return b.TxFinal.Count - a.TxFinal.Count }))
+	require.Equal(t, map[string]Times{"aborted:busy": {33, 33, 33, 33, 5}}, r.Aborted)
 }
 
 func TestTheTimelineShowsWhatGrows(t *testing.T) {

@@ -20,6 +20,7 @@ func (r *Result) WriteTable(out io.Writer) error {
 			phase.write(w, fmt.Sprintf("phase %d: %.0f of %.0f a second", i+1, phase.FinalTPS, phase.OfferedTPS))
 		}
 	}
+	r.writeBreakdown(w)
 	writeTimes(w, "a bundle's wait by stage (ms)", slices.Clone(r.BundleStages))
 	fmt.Fprintf(w, "\nvalid bundles committed\t%.3f%%\nworst 5 s of bundles, p99 (ms)\t%v\n",
 		100*r.ValidBundlesCommitted, r.WorstWindow)
