@@ -35,6 +35,19 @@ func TestPushesAreOnlyHints(t *testing.T) {
 	}
 }
 
+func TestAGatewayGetsOnlyItsOwnOutcomesAndThoseThatItAsksFor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	first, second, other := w.pay(1), w.pay(1), w.pay(1)
+	w.submit(0, first, second)
+	w.submit(1, other)
+	require.Equal(t, w.outcome(0, first).attestation, w.outcome(1, other).attestation)
+	w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: second.Header.ID()}}}, w.Network.Executors(1).Nodes...)
+	require.Equal(t, w.outcome(0, second).Outcome, w.outcome(1, second).Outcome)
+	require.NotContains(t, w.outcomes, outcomeKey{0, 1, other.Header.ID()})
+	require.NotContains(t, w.outcomes, outcomeKey{1, 1, first.Header.ID()})
+}
+
 func TestSameSeedSameRunOnLossyLinks(t *testing.T) {
 	t.Parallel()
 	run := func() uint64 {

@@ -86,13 +86,16 @@ func (e *executor) answerCopies(copies []resolve.Copy) {
 	}
 }
 
-// takeWatchers returns the gateways that are owed one of a slot's outcomes.
-func (e *executor) takeWatchers(out *resolve.Output) (owed wire.MemberSet) {
+// takeWatchers returns the gateways that have asked for a slot's outcomes, by the index of the outcome, or nil.
+func (e *executor) takeWatchers(out *resolve.Output) (owed map[uint32]wire.MemberSet) {
 	for i := 0; i < len(out.Outcomes) && len(e.lookups.watchers) > 0; i++ {
-		for gateway := range e.lookups.watchers[out.Outcomes[i].ID].All() {
-			owed.Add(gateway)
+		if gateways, ok := e.lookups.watchers[out.Outcomes[i].ID]; ok {
+			if owed == nil {
+				owed = map[uint32]wire.MemberSet{}
+			}
+			owed[uint32(i)] = gateways
+			delete(e.lookups.watchers, out.Outcomes[i].ID)
 		}
-		delete(e.lookups.watchers, out.Outcomes[i].ID)
 	}
 	return owed
 }
@@ -130,16 +133,17 @@ func (e *executor) startLookups() {
 
 // look runs in a Work. The series and the records together hold every outcome from saved.Since to l.slot.
 func (e *executor) look(l *lookup, saved *checkpoint.Series, unsaved []*checkpoint.Record) error {
-	ids := make([]wire.ID, len(l.wanted))
+	ids, wanted := make([]wire.ID, len(l.wanted)), make(map[wire.ID]bool, len(l.wanted))
 	for i, w := range l.wanted {
-		ids[i] = w.ID
+		ids[i], wanted[w.ID] = w.ID, true
 	}
 	found, missing, err := saved.Find(ids, unsaved)
 	if err != nil {
 		return err
 	}
 	for i, bytes := 0, 0; i < len(found) && bytes < maxLookupBytes; i++ {
-		l.results, bytes = append(l.results, e.attest(found[i])), bytes+len(found[i].Encoded)
+		l.results = append(l.results, e.excerptOf(found[i], wanted))
+		bytes += l.results[i].Bytes()
 	}
 	for i, w := range l.wanted {
 		// An id that is used up, with its outcome from before this replica's history, is left to the others.

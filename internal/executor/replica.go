@@ -50,7 +50,7 @@ func (c *commitment) add(out *resolve.Output, changes state.Changes) *checkpoint
 	if content == c.content {
 		return nil
 	}
-	r := checkpoint.NewRecord(c.mark, out.Slot, content, out.Outcomes, out.Tree)
+	r := checkpoint.NewRecord(c.mark, out.Slot, content, out.Outcomes)
 	c.mark, c.content, c.link = checkpoint.Mark{SlotRoot: r.SlotRoot, Time: out.Time}, content, r.Link
 	return r
 }

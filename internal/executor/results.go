@@ -4,50 +4,76 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/wire"
 )
 
 // maxProvisional is the most provisional results in one message: under 2 MB.
 const maxProvisional = 1024
 
-// signedPage is a page of a slot's outcomes, and the gateways that get it.
-type signedPage struct {
+// addressed is results for one gateway.
+type addressed struct {
 	wire.Results
-	owed wire.MemberSet
+	gateway uint8
 }
 
-// signPages signs those of a slot's pages that some gateway is owed. It is safe in a Work.
-func (e *executor) signPages(r *ranSlot) {
-	for i := range r.record.Pages {
-		page, owed := r.record.Page(i), r.watchers
-		if r.fresh {
-			for _, gateway := range r.out.Gateways[page.First:][:page.Count] {
-				owed.Add(gateway)
+// cutPages gives each gateway the outcomes that it is owed. It is safe in a Work.
+func (e *executor) cutPages(r *ranSlot) {
+	if !r.fresh && r.watchers == nil {
+		return
+	}
+	for page := range r.record.Pages {
+		a, tree := r.record.Page(page), r.out.Tree
+		var owed [wire.MaxMembers][]uint32
+		var gateways wire.MemberSet
+		for i := range a.Count {
+			to := r.watchers[a.First+i]
+			if r.fresh {
+				to.Add(r.out.Gateways[a.First+i])
+			}
+			for gateway := range to.All() {
+				gateways.Add(gateway)
+				owed[gateway] = append(owed[gateway], i)
 			}
 		}
-		if owed != (wire.MemberSet{}) {
-			r.pages = append(r.pages, signedPage{e.attest(page), owed})
+		if len(r.record.Pages) > 1 {
+			tree = merkle.New(tree[0][a.First:][:a.Count])
+		}
+		results := e.attest(a, tree)
+		for gateway := range gateways.All() {
+			results.Excerpt = r.out.Outcomes[a.First:].Excerpt(tree, owed[gateway])
+			r.results = append(r.results, addressed{results, gateway})
 		}
 	}
 }
 
 // attest signs a page of outcomes. It is safe in a Work.
-func (e *executor) attest(f checkpoint.Found) wire.Results {
-	f.Chain = e.Self.Chain
-	return wire.Results{Attestation: f.Attestation, Signature: e.Key.Sign(f.Digest(e.Network)), Outcomes: f.Encoded}
+func (e *executor) attest(page wire.Attestation, tree merkle.Tree) wire.Results {
+	page.Chain, page.Outcomes = e.Self.Chain, tree.Root()
+	return wire.Results{Attestation: page, Signature: e.Key.Sign(page.Digest(e.Network))}
 }
 
-// sendResults sends a slot's provisional results, which differ for each gateway, and then its pages.
+// excerptOf signs an old page, and picks the outcomes of some ids from it. It is safe in a Work.
+func (e *executor) excerptOf(page checkpoint.Found, ids map[wire.ID]bool) wire.Results {
+	var indexes []uint32
+	for i := range page.List {
+		if ids[page.List[i].ID] {
+			indexes = append(indexes, uint32(i))
+		}
+	}
+	tree := page.List.Tree()
+	results := e.attest(page.Attestation, tree)
+	results.Excerpt = page.List.Excerpt(tree, indexes)
+	return results
+}
+
+// sendResults sends a slot's provisional results, and then its outcomes.
 func (e *executor) sendResults(r *ranSlot) {
 	if r.fresh {
 		e.sendProvisional(r)
 	}
-	for i := range r.pages {
-		var to []wire.NodeID
-		for gateway := range r.pages[i].owed.All() {
-			to = append(to, e.gateway(gateway))
-		}
-		e.Send(&r.pages[i].Results, to...)
+	for i := range r.results {
+		e.Send(&r.results[i].Results, e.gateway(r.results[i].gateway))
 	}
 }
 

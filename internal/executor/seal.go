@@ -35,11 +35,11 @@ type ranSlot struct {
 	changes  state.Changes
 	effort   int
 	fresh    bool
-	watchers wire.MemberSet
-	then     []func() // run once it and all before it are sealed
+	watchers map[uint32]wire.MemberSet // by the index of an outcome
+	then     []func()                  // run once it and all before it are sealed
 
-	record *checkpoint.Record // nil if it changed nothing
-	pages  []signedPage
+	record  *checkpoint.Record // nil if it changed nothing
+	results []addressed
 }
 
 func (s *sealer) add(r *ranSlot) { s.waiting, s.backlog = append(s.waiting, r), s.backlog+r.effort }
@@ -102,7 +102,7 @@ func (e *executor) seal() {
 	e.Work(func() {
 		for _, r := range slots {
 			if r.record = c.add(r.out, r.changes); r.record != nil {
-				e.signPages(r)
+				e.cutPages(r)
 			}
 		}
 	}, func() {

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/kv"
@@ -163,12 +162,12 @@ func (w *world) hear(gateway uint8, from wire.NodeID, m wire.Message) {
 	if !ok || len(r.Outcomes) == 0 {
 		return
 	}
-	var outcomes wire.Outcomes
-	require.NoError(w.t, codec.Decode(r.Outcomes, &outcomes))
-	require.Equal(w.t, outcomes.Tree().Root(), r.Attestation.Outcomes)
-	require.Len(w.t, outcomes, int(r.Attestation.Count))
+	outcomes := r.Open(&r.Attestation)
+	require.NotEmpty(w.t, outcomes)
 	require.True(w.t, w.signed(from, r.Attestation.Digest(w.Network), r.Signature))
-	for _, o := range outcomes {
+	for _, proven := range outcomes {
+		require.NoError(w.t, proven.Verify(&r.Attestation))
+		o := proven.Outcome
 		key := outcomeKey{gateway, from.Chain, o.ID}
 		if w.outcomes[key] == nil {
 			w.outcomes[key] = &told{Outcome: o, attestation: r.Attestation}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
@@ -137,6 +138,15 @@ func TestLiarsAreOutvoted(t *testing.T) {
 			case *wire.Answers:
 				for i := range m.Answers {
 					m.Answers[i].Signature[0]++
+				}
+			}
+			return m
+		},
+		"omissions": func(m wire.Message) wire.Message {
+			if m, ok := m.(*wire.Results); ok && len(m.Indexes) > 1 {
+				first := m.Open(&m.Attestation)[0]
+				m.Excerpt = wire.Excerpt{
+					Indexes: m.Indexes[:1], Outcomes: codec.Encode(&wire.Outcomes{first.Outcome}), Siblings: first.Proof,
 				}
 			}
 			return m

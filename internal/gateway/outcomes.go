@@ -1,10 +1,9 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -14,7 +13,7 @@ const (
 	// What one executor may have us hold. Past that its results are dropped.
 	maxAttested      = 8192
 	maxAttestedBytes = 2 * wire.MaxFrameBytes
-	// openInline is the size below which decoding a list costs less than handing it to a Work.
+	// openInline is the size below which opening an excerpt costs less than handing it to a Work.
 	openInline = 1 << 10
 )
 
@@ -28,16 +27,16 @@ type attested struct {
 	signed    *wire.SignedAttestation // once a quorum has signed
 	heard     wire.MemberSet
 
-	offers    []offer // encoded lists not yet tried
+	// Excerpts may differ, since each executor adds what it was asked for, and a liar may leave outcomes out.
+	offers    []offer // not delivered yet
 	opening   bool
-	list      wire.Outcomes // that matches the statement
-	tree      merkle.Tree
-	delivered bool
+	proven    []wire.ProvenOutcome // of the first offer
+	delivered []uint32             // the indexes of the latest delivery
 }
 
 type offer struct {
+	wire.Excerpt
 	from wire.NodeID
-	data []byte
 }
 
 // outcomes turns executors' Results into proven outcomes.
@@ -60,11 +59,11 @@ func newOutcomes(g *Gateway) *outcomes {
 }
 
 func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
-	if len(r.Outcomes) == 0 || r.Attestation.Chain != from.Chain {
+	if len(r.Indexes) == 0 || r.Attestation.Chain != from.Chain {
 		return
 	}
 	a := o.byStatement[r.Attestation]
-	if (a == nil && o.entries[from] >= maxAttested) || o.bytes[from]+len(r.Outcomes) > maxAttestedBytes {
+	if (a == nil && o.entries[from] >= maxAttested) || o.bytes[from]+r.Bytes() > maxAttestedBytes {
 		o.metrics.droppedResults.Inc()
 		return
 	}
@@ -72,14 +71,12 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 		a = o.add(from, r.Attestation)
 	}
 	// An executor repeats itself when it answers a copy or a question, which may be newer than our delivery.
-	if first := a.heard.Add(from.Index); a.delivered && first {
+	if first := a.heard.Add(from.Index); first && slices.Equal(r.Indexes, a.delivered) {
 		return
 	}
-	if a.list == nil {
-		a.offers = append(a.offers, offer{from, r.Outcomes})
-		o.bytes[from] += len(r.Outcomes)
-		o.open(a)
-	}
+	a.offers = append(a.offers, offer{r.Excerpt, from})
+	o.bytes[from] += r.Bytes()
+	o.advance(a)
 	if a.signed == nil {
 		o.verifier.offer(&a.petition, wire.Endorsement{Index: from.Index, Signature: r.Signature})
 	}
@@ -90,7 +87,7 @@ func (o *outcomes) add(from wire.NodeID, statement wire.Attestation) *attested {
 	a.petition = petition{committee: o.net.ExecutorsAt(from.Chain, statement.Slot), digest: statement.Digest(o.net)}
 	a.petition.granted = func(quorum []wire.Endorsement) {
 		a.signed = &wire.SignedAttestation{Statement: statement, Signatures: quorum}
-		o.deliver(a)
+		o.advance(a)
 	}
 	o.byStatement[statement], o.byAge = a, append(o.byAge, a)
 	o.entries[from]++
@@ -98,72 +95,65 @@ func (o *outcomes) add(from wire.NodeID, statement wire.Attestation) *attested {
 	return a
 }
 
-// open tries the offered lists in turn until one is the attested one. That list stays an offer, and so counts
-// against its sender, until it is delivered.
+// advance takes the offers in turn. The first is opened while the quorum gathers, and counts against its sender until
+// it is delivered.
+func (o *outcomes) advance(a *attested) {
+	for len(a.offers) > 0 && !a.opening && (a.proven == nil || a.signed != nil) {
+		if a.proven == nil {
+			o.open(a)
+			continue
+		}
+		o.deliver(a.signed, a.proven)
+		a.proven, a.delivered = nil, a.offers[0].Indexes
+		o.dropOffers(a, func(other offer) bool { return slices.Equal(other.Indexes, a.delivered) })
+	}
+}
+
 func (o *outcomes) open(a *attested) {
-	if a.opening || len(a.offers) == 0 {
+	var proven []wire.ProvenOutcome
+	first := a.offers[0]
+	work := func() { proven = first.Open(&a.statement) }
+	judge := func() {
+		if a.proven = proven; proven == nil && len(a.offers) > 0 { // it may have been forgotten meanwhile
+			o.bytes[first.from] -= first.Bytes()
+			a.offers = slices.Delete(a.offers, 0, 1)
+		}
+	}
+	if first.Bytes() <= openInline {
+		work()
+		judge()
 		return
 	}
 	a.opening = true
-	var list wire.Outcomes
-	var tree merkle.Tree
-	data, statement := a.offers[0].data, a.statement
-	work := func() {
-		if codec.Decode(data, &list) == nil && len(list) == int(statement.Count) {
-			tree = list.Tree()
-		}
-	}
-	done := func() {
-		if a.opening = false; len(a.offers) == 0 {
-			return // it was forgotten meanwhile
-		}
-		if tree == nil || tree.Root() != statement.Outcomes {
-			o.dropOffers(a, 1)
-			o.open(a)
-			return
-		}
-		a.list, a.tree = list, tree
-		o.deliver(a)
-	}
-	if len(data) > openInline {
-		o.cfg.Work(work, done)
-		return
-	}
-	work()
-	done()
+	o.cfg.Work(work, func() {
+		a.opening = false
+		judge()
+		o.advance(a)
+	})
 }
 
-func (o *outcomes) dropOffers(a *attested, n int) {
-	for _, offer := range a.offers[:n] {
-		o.bytes[offer.from] -= len(offer.data)
-	}
-	clear(a.offers[:n])
-	a.offers = a.offers[n:]
+func (o *outcomes) dropOffers(a *attested, done func(offer) bool) {
+	a.offers = slices.DeleteFunc(a.offers, func(offer offer) bool {
+		if !done(offer) {
+			return false
+		}
+		o.bytes[offer.from] -= offer.Bytes()
+		return true
+	})
 }
 
-func (o *outcomes) deliver(a *attested) {
-	if a.signed == nil || a.tree == nil {
-		return
-	}
+func (o *outcomes) deliver(signed *wire.SignedAttestation, list []wire.ProvenOutcome) {
 	now := o.cfg.Now()
-	for i := range a.list {
-		id := a.list[i].ID
-		f, asked := o.flights.byID[id], o.lookups.byKey[lookupKey{id, a.statement.Chain}]
-		if f == nil && asked == nil {
-			continue
-		}
-		proven := ChainOutcome{Attestation: a.signed}
-		proven.Outcome, proven.Index, proven.Proof = a.list[i], uint32(i), a.tree.Proof(i)
-		if f != nil {
+	for i := range list {
+		id, proven := list[i].Outcome.ID, ChainOutcome{Attestation: signed, ProvenOutcome: list[i]}
+		if f := o.flights.byID[id]; f != nil {
 			o.flights.resolved(f, proven, now)
 		}
-		if asked != nil {
+		if asked := o.lookups.byKey[lookupKey{id, signed.Statement.Chain}]; asked != nil {
 			outcome := proven
 			o.lookups.finish(asked, &LookupReply{Outcome: &outcome}, nil)
 		}
 	}
-	o.dropOffers(a, len(a.offers))
-	a.list, a.tree, a.delivered = nil, nil, true
 }
 
 func (o *outcomes) forgetOld() {
@@ -171,7 +161,7 @@ func (o *outcomes) forgetOld() {
 	for len(o.byAge) > 0 && !o.byAge[0].since.After(limit) {
 		a := o.byAge[0]
 		o.byAge[0], o.byAge = nil, o.byAge[1:]
-		o.dropOffers(a, len(a.offers))
+		o.dropOffers(a, func(offer) bool { return true })
 		o.entries[a.opener]--
 		delete(o.byStatement, a.statement)
 	}

@@ -25,6 +25,14 @@ func Join(left, right *sig.Hash) sig.Hash {
 	return sha256.Sum256(buf[:])
 }
 
+// parent joins the node at an index with its sibling.
+func parent(index int, own, sibling *sig.Hash) sig.Hash {
+	if index%2 == 0 {
+		return Join(own, sibling)
+	}
+	return Join(sibling, own)
+}
+
 // New builds the tree over leaves, which it keeps.
 func New(leaves []sig.Hash) Tree {
 	tree := append(make(Tree, 0, 8), leaves)
@@ -74,12 +82,8 @@ func Climb(leaf sig.Hash, index, count int, proof []sig.Hash) (sig.Hash, bool) {
 			continue
 		case len(proof) == 0:
 			return sig.Hash{}, false
-		case index%2 == 0:
-			leaf = Join(&leaf, &proof[0])
-		default:
-			leaf = Join(&proof[0], &leaf)
 		}
-		proof = proof[1:]
+		leaf, proof = parent(index, &leaf, &proof[0]), proof[1:]
 	}
 	return leaf, len(proof) == 0
 }

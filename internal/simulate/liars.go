@@ -295,17 +295,26 @@ func (r *run) perjurer(seat wire.NodeID) {
 	}})
 }
 
-// perjureResults flips the outcomes, and signs either those or the true ones.
+// perjureResults flips the outcomes, and signs either those or the true ones. Or it tells only the first, truly.
 func (r *run) perjureResults(seat wire.NodeID, m *wire.Results) {
-	var outcomes wire.Outcomes
-	if codec.Decode(m.Outcomes, &outcomes) != nil {
+	proven := m.Open(&m.Attestation)
+	if proven == nil {
 		return // it has only provisional results
+	}
+	outcomes, all := make(wire.Outcomes, len(proven)), make([]uint32, len(proven))
+	for i := range proven {
+		outcomes[i], all[i] = proven[i].Outcome, uint32(i)
+	}
+	if first := outcomes[:1]; r.Chance(0.3) {
+		m.Excerpt = wire.Excerpt{Indexes: m.Indexes[:1], Outcomes: codec.Encode(&first), Siblings: proven[0].Proof}
+		return
 	}
 	for i := range outcomes {
 		flip(&outcomes[i].Reason)
 	}
 	if m.Outcomes = codec.Encode(&outcomes); r.Chance(0.5) {
-		m.Attestation.Outcomes = outcomes.Tree().Root()
+		tree := outcomes.Tree()
+		m.Excerpt, m.Attestation.Outcomes, m.Attestation.Count = outcomes.Excerpt(tree, all), tree.Root(), uint32(len(all))
 		m.Signature = sim.Key(seat).Sign(m.Attestation.Digest(r.Network))
 	}
 }

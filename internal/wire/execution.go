@@ -19,7 +19,7 @@ type Push struct{ Section []byte }
 type Results struct {
 	Attestation Attestation
 	Signature   sig.Signature // zero if there are no outcomes
-	Outcomes    []byte        // the attested page of Outcomes, encoded; empty if none concerns this gateway
+	Excerpt                   // the attested outcomes that concern this gateway, which may be none
 	Provisional []Provisional
 }
 
@@ -133,7 +133,7 @@ func (p *Push) Code(c *codec.Coder) { c.Bytes(&p.Section, MaxBatchBytes) }
 func (r *Results) Code(c *codec.Coder) {
 	r.Attestation.Code(c)
 	r.Signature.Code(c)
-	c.Bytes(&r.Outcomes, MaxFrameBytes)
+	r.Excerpt.Code(c)
 	codec.List(c, &r.Provisional, MaxList)
 }
 

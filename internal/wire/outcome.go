@@ -33,12 +33,14 @@ type Outcomes []Outcome
 func (o *Outcome) Digest() sig.Hash { return sig.Digest("harborline/outcome/1", o) }
 
 // Tree commits to the outcomes.
-func (list Outcomes) Tree() merkle.Tree {
+func (list Outcomes) Tree() merkle.Tree { return merkle.New(list.leaves()) }
+
+func (list Outcomes) leaves() []sig.Hash {
 	leaves := make([]sig.Hash, len(list))
 	for i := range list {
 		leaves[i] = list[i].Digest()
 	}
-	return merkle.New(leaves)
+	return leaves
 }
 
 // Attestation is what an executor says of its chain after a slot. It covers one page of the slot's outcomes: all of

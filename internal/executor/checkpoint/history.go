@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -113,11 +112,7 @@ func (s *search) examine(r *Record, ids []wire.ID) ([]wire.ID, error) {
 		if len(s.missing) == before {
 			continue
 		}
-		found := r.Page(index)
-		if found.Outcomes == (sig.Hash{}) {
-			found.Outcomes = outcomes.Tree().Root()
-		}
-		s.found = append(s.found, found)
+		s.found = append(s.found, Found{r.Page(index), outcomes})
 	}
 	return slices.DeleteFunc(ids, func(id wire.ID) bool {
 		_, missing := s.missing[id]

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -13,7 +12,7 @@ import (
 // A page of outcomes ends with the one that reaches either limit, so it always fits in a message. Replicas sign
 // pages and roots commit to them, so these are part of the format.
 const (
-	pageOutcomes = 4096
+	pageOutcomes = wire.MaxPageOutcomes
 	pageBytes    = 1 << 20
 )
 
@@ -34,7 +33,6 @@ type Record struct {
 type Page struct {
 	Outcomes []byte // encoded
 	Count    uint32
-	digest   sig.Hash // as wire.Attestation.Outcomes, or zero in a record that was decoded
 }
 
 // RootOf is a chain's root. At genesis the link is zero.
@@ -42,8 +40,8 @@ func RootOf(content, link sig.Hash) sig.Hash {
 	return sig.Digest("harborline/chain-root/2", &content, &link)
 }
 
-// NewRecord describes a slot. The tree must be that of the outcomes.
-func NewRecord(before Mark, slot wire.Slot, content sig.Hash, outcomes wire.Outcomes, tree merkle.Tree) *Record {
+// NewRecord describes a slot.
+func NewRecord(before Mark, slot wire.Slot, content sig.Hash, outcomes wire.Outcomes) *Record {
 	r := &Record{Content: content, Before: before, ids: appendIDs(nil, outcomes), prints: make(prints, len(outcomes))}
 	for i := range r.ids {
 		r.prints[i] = printOf(r.ids[i][:])
@@ -54,11 +52,8 @@ func NewRecord(before Mark, slot wire.Slot, content sig.Hash, outcomes wire.Outc
 		for ; first+count < len(outcomes) && count < pageOutcomes && bytes < pageBytes; count++ {
 			bytes += sizeOf(&outcomes[first+count])
 		}
-		list, digest := outcomes[first:first+count], tree.Root()
-		if count < len(outcomes) {
-			digest = merkle.New(tree[0][first : first+count]).Root()
-		}
-		r.Pages = append(r.Pages, Page{codec.Append(make([]byte, 0, bytes), &list), uint32(count), digest})
+		list := outcomes[first : first+count]
+		r.Pages = append(r.Pages, Page{codec.Append(make([]byte, 0, bytes), &list), uint32(count)})
 		first += count
 	}
 	r.Slot = slot
@@ -94,18 +89,17 @@ func (r *Record) Bytes() (size int) {
 
 // Found is one page of a record.
 type Found struct {
-	wire.Attestation // without its chain
-	Encoded          []byte
+	wire.Attestation // as from Page
+	List             wire.Outcomes
 }
 
-// Page returns one page of a record that NewRecord made.
-func (r *Record) Page(index int) Found {
-	p := &r.Pages[index]
-	f := Found{wire.Attestation{Slot: r.Slot, Root: r.Root, Outcomes: p.digest, Count: p.Count}, p.Outcomes}
+// Page returns a page's attestation, without its chain and the root of its outcomes.
+func (r *Record) Page(index int) wire.Attestation {
+	a := wire.Attestation{Slot: r.Slot, Root: r.Root, Count: r.Pages[index].Count}
 	for _, earlier := range r.Pages[:index] {
-		f.First += earlier.Count
+		a.First += earlier.Count
 	}
-	return f
+	return a
 }
 
 // decodeRecord reads a record from the start of data, which it keeps, and returns the rest.

@@ -53,7 +53,7 @@ func TestLongHistoryStaysBoundedAndSurvivesCrashes(t *testing.T) {
 		}
 		table.Apply(changes)
 		outcomes := wire.Outcomes{{ID: idOf(slot)}}
-		r := NewRecord(a.End(), wire.Slot(slot), idOf(-slot), outcomes, outcomes.Tree())
+		r := NewRecord(a.End(), wire.Slot(slot), idOf(-slot), outcomes)
 		roots = append(roots, r.SlotRoot)
 		c := &Checkpoint{
 			End: Mark{r.SlotRoot, wire.Time(slot) * 1e6}, Head: Head{Chain: []byte{byte(slot)}},
@@ -144,7 +144,7 @@ func TestUsedIDsAreStoredByReference(t *testing.T) {
 		chunks = append(chunks, resolve.IDChunk{Second: second.Second, Offset: uint32(i / 2), IDs: id[:16]})
 		second.IDs = append(second.IDs, id[:16]...)
 	}
-	r := NewRecord(Mark{}, 1, sig.Hash{}, outcomes, outcomes.Tree())
+	r := NewRecord(Mark{}, 1, sig.Hash{}, outcomes)
 	a, written, err := a.Save(&Checkpoint{End: Mark{r.SlotRoot, 1}, IDs: chunks, Records: []*Record{r}}, time.Hour,
 		false)
 	require.NoError(t, err)
