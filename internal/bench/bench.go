@@ -216,13 +216,16 @@ func (b *run) inspect(
 	} else if err != nil { // Nodes of somebody else's network may be down on purpose.
 		b.notes = append(b.notes, err.Error())
 	}
+	step("auditing every chain, and reading saved data back")
+	var auditing sync.WaitGroup
+	var unaudited error
 	if b.Part.Of == 1 || b.Meet != "" {
-		step("auditing every chain")
-		rec.Audit, err = in.Audit(ctx)
-		b.fail(err)
+		auditing.Go(func() { rec.Audit, unaudited = in.Audit(ctx) })
 	}
-	step("reading saved data back")
-	b.fail(in.ReadBack(ctx, rec, b.ReadBack))
+	unread := in.ReadBack(ctx, rec, b.ReadBack)
+	auditing.Wait()
+	b.fail(unaudited)
+	b.fail(unread)
 }
 
 func (b *run) judge(rec *record.Record) *result.Result {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// meetPatience covers deriving the keys of tens of millions of users on a small machine.
+	// meetPatience covers starting the parts by hand, and the slowest one's drain.
 	meetPatience  = 10 * time.Minute
 	helloPatience = 5 * time.Second
 	redialPause   = 200 * time.Millisecond

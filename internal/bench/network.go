@@ -115,16 +115,19 @@ func (b *run) join() (err error) {
 	if b.network, err = client.LoadNetwork(b.Genesis); err != nil {
 		return err
 	}
-	chains, err := chainsOf(b.source)
+	// The quietest chain's data depends on all that the others' does, and takes the fewest keys to make.
+	chains := b.source.Chains()
+	last := chains[len(chains)-1].ID
+	data, err := b.source.Genesis(last)
 	if err != nil {
 		return err
 	}
-	for i, chain := range chains {
+	for _, chain := range chains {
 		id, _ := b.network.ChainNamed(chain.Name)
-		if int(id) != i+1 || b.network.Chain(id).Genesis != wire.ChainGenesisDigest(chain.Genesis) {
+		if id != chain.ID || (id == last && b.network.Chain(id).Genesis != wire.ChainGenesisDigest(data)) {
 			return fmt.Errorf("%s does not have this workload's %s as chain %d: "+
 				"make the network from what harborline-bench prepare writes for the workload",
-				b.Genesis, chain.Name, i+1)
+				b.Genesis, chain.Name, chain.ID)
 		}
 	}
 	return nil

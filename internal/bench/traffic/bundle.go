@@ -105,7 +105,7 @@ func (g *Generator) planBundle(plan *Plan, r *random) {
 		if p == payer {
 			continue
 		}
-		from, to, account := g.chains[payer.chain].ID, g.chains[p.chain].ID, g.keys.public[p.user]
+		from, to, account := g.chains[payer.chain].ID, g.chains[p.chain].ID, g.keys.public(p.user)
 		p.buyer = payer.user
 		p.flow.Receive = []bank.Remittance{{Chain: from, Amount: p.amount}}
 		sent := bank.Remittance{Chain: to, Amount: p.amount}
@@ -173,11 +173,11 @@ func (g *Generator) call(p part, number uint64, fail bool, r *random) (method st
 		buyIn := cards.BuyIn{Table: uint32(g.keysOf.draw(r)), Amount: p.amount, Flow: p.flow}
 		return cards.CallBuyIn, buyIn, app.ErrInsufficient
 	case roleSale:
-		card := cards.Card{Edition: g.keys.public[p.user], Number: number}
+		card := cards.Card{Edition: g.keys.public(p.user), Number: number}
 		if fail {
 			card.Edition[0]++
 		}
-		return cards.CallSell, cards.Sale{Card: card, Buyer: g.keys.public[p.buyer], Flow: p.flow}, cards.ErrNotOwner
+		return cards.CallSell, cards.Sale{Card: card, Buyer: g.keys.public(p.buyer), Flow: p.flow}, cards.ErrNotOwner
 	}
 	if len(p.flow.Send) > 0 {
 		if fail {

@@ -96,7 +96,7 @@ func (g *Generator) Plan(i uint64) *Plan {
 }
 
 func (g *Generator) leg(chain, user int, method string, args any) Leg {
-	return Leg{Chain: g.chains[chain].ID, User: user, Signer: g.keys.public[user], Method: method, Args: encode(args)}
+	return Leg{Chain: g.chains[chain].ID, User: user, Signer: g.keys.public(user), Method: method, Args: encode(args)}
 }
 
 func encode(args any) []byte {
@@ -116,7 +116,7 @@ func (g *Generator) sender(chain int, r *random) int {
 // payee draws one of the chain's payees. Each is a member, so that the audit finds what it is paid.
 func (g *Generator) payee(chain int, r *random) sig.PublicKey {
 	fixed := newRandom(g.config.Seed, streamPayee, uint64(chain*payees+g.keysOf.draw(r)))
-	return g.keys.public[g.members[chain].near(fixed.below(g.config.Users), &fixed)]
+	return g.keys.public(g.members[chain].near(fixed.below(g.config.Users), &fixed))
 }
 
 // orderAt draws an order that is priced this many ticks past the mark, towards the other side.

@@ -33,7 +33,7 @@ func (g *Generator) Read(i uint64) Read {
 		var read Read
 		user := g.users.draw(&r)
 		for _, chain := range g.shapes.draw(&r) {
-			holder := bank.Holder{Account: g.keys.public[g.members[chain].near(user, &r)]}
+			holder := bank.Holder{Account: g.keys.public(g.members[chain].near(user, &r))}
 			read.Questions = append(read.Questions, g.question(chain, bank.QueryBalance, holder))
 		}
 		return read
@@ -44,7 +44,7 @@ func (g *Generator) Read(i uint64) Read {
 // drawQuestion asks about an account half of the time, and otherwise about a book, a table or a payee.
 func (g *Generator) drawQuestion(r *random) Question {
 	chain := g.anyChain.draw(r)
-	holder := bank.Holder{Account: g.keys.public[g.sender(chain, r)]}
+	holder := bank.Holder{Account: g.keys.public(g.sender(chain, r))}
 	switch name, own := g.chains[chain].App, r.chance(0.5); {
 	case name == exchange.Name && own:
 		return g.question(chain, exchange.QueryPositions, holder)

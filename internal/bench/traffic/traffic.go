@@ -18,7 +18,6 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/apps/exchange"
@@ -82,7 +81,7 @@ type Chain struct {
 	HoldsFor   []wire.ChainID
 }
 
-// Generator makes a workload's submissions and reads. It never changes, and is safe for concurrent use.
+// Generator makes a workload's submissions and reads. It is safe for concurrent use.
 type Generator struct {
 	config  Config
 	keys    keyring
@@ -95,7 +94,7 @@ type Generator struct {
 	sizeSigma       float64
 }
 
-// New checks a config and derives the users' keys, on all cores.
+// New checks a config.
 func New(c Config) (*Generator, error) {
 	if err := c.check(); err != nil {
 		return nil, fmt.Errorf("traffic: %w", err)
@@ -105,9 +104,10 @@ func New(c Config) (*Generator, error) {
 		return nil, err
 	}
 	return &Generator{
-		config: c, keys: newKeyring(c.Seed, c.Users), chains: chains, members: allot(c.Users, len(chains), c.ChainSkew),
-		shapes: newShapes(c, len(chains)),
-		users:  newZipf(0, c.Users, c.UserSkew), anyChain: newZipf(0, len(chains), c.ChainSkew),
+		config: c, keys: keyring{c.Seed, make([]lazyKey, c.Users)}, chains: chains,
+		members: allot(c.Users, len(chains), c.ChainSkew),
+		shapes:  newShapes(c, len(chains)),
+		users:   newZipf(0, c.Users, c.UserSkew), anyChain: newZipf(0, len(chains), c.ChainSkew),
 		keysOf: newZipf(0, min(payees, cards.Tables), c.KeySkew), markets: newZipf(0, exchange.Markets, c.KeySkew),
 		sizeSigma: math.Log(float64(c.SizeP99)/float64(c.SizeMedian)) / normalP99,
 	}, nil
@@ -157,11 +157,12 @@ func (g *Generator) Chains() []Chain { return slices.Clone(g.chains) }
 // Genesis makes a chain's genesis data. Every chain trusts all the others.
 func (g *Generator) Genesis(chain wire.ChainID) ([]byte, error) {
 	name := g.chains[chain-1].App
-	accounts := make([]app.Account, 0, g.accountCount(chain))
+	var users []int
+	g.members[chain-1].each(func(user int) { users = append(users, user) })
+	accounts := g.keys.publics(users)
 	if name == exchange.Name {
-		accounts = append(accounts, g.keys.operator())
+		accounts = slices.Insert(accounts, 0, g.keys.operator())
 	}
-	g.members[chain-1].each(func(user int) { accounts = append(accounts, g.keys.public[user]) })
 	return apps.Genesis(name, others(g.chains, chain), accounts, funds)
 }
 

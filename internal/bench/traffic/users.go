@@ -9,25 +9,37 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
-// keyring holds the users' public keys, which are slow to derive. Their secrets are one hash away, so are not kept.
+// keyring holds the users' public keys. They are slow to derive, and a generator meets few of millions of users, so
+// each is derived on first use. Their secrets are one hash away, so are not kept.
 type keyring struct {
-	seed   uint64
-	public []sig.PublicKey
+	seed  uint64
+	users []lazyKey
 }
 
-func newKeyring(seed uint64, users int) keyring {
-	k := keyring{seed: seed, public: make([]sig.PublicKey, users)}
-	workers := runtime.GOMAXPROCS(0)
+type lazyKey struct {
+	once   sync.Once
+	public sig.PublicKey
+}
+
+func (k *keyring) public(user int) sig.PublicKey {
+	u := &k.users[user]
+	u.once.Do(func() { u.public = sig.NewKey(k.secret(user)).Public() })
+	return u.public
+}
+
+// publics derives on all cores.
+func (k *keyring) publics(users []int) []sig.PublicKey {
+	keys, workers := make([]sig.PublicKey, len(users)), runtime.GOMAXPROCS(0)
 	var group sync.WaitGroup
 	for w := range workers {
 		group.Go(func() {
-			for user := users * w / workers; user < users*(w+1)/workers; user++ {
-				k.public[user] = sig.NewKey(k.secret(user)).Public()
+			for i := len(users) * w / workers; i < len(users)*(w+1)/workers; i++ {
+				keys[i] = k.public(users[i])
 			}
 		})
 	}
 	group.Wait()
-	return k
+	return keys
 }
 
 func (k *keyring) secret(user int) sig.Seed {
@@ -36,8 +48,8 @@ func (k *keyring) secret(user int) sig.Seed {
 }
 
 func (k *keyring) key(user int) (key sig.Key) {
-	secret := k.secret(user)
-	copy(key[copy(key[:], secret[:]):], k.public[user][:])
+	secret, public := k.secret(user), k.public(user)
+	copy(key[copy(key[:], secret[:]):], public[:])
 	return key
 }
 
