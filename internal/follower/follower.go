@@ -88,7 +88,7 @@ func (f *Follower) Head() wire.Slot { return f.head }
 func (f *Follower) Time() wire.Time { return f.time }
 
 // Source is the sequencer being listened to, and so the one most likely to be alive.
-func (f *Follower) Source() wire.NodeID { return f.cfg.Network.Sequencers().Nodes[f.source] }
+func (f *Follower) Source() wire.NodeID { return f.sequencer(f.source) }
 
 // Wake asks for the delivery of some slot at or past this one. Only the earliest wish is kept, so a caller with
 // several repeats the next after each delivery.
@@ -153,13 +153,13 @@ func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 			f.renew(true)
 		}
 	case p.Teach(f.cfg.Network) == nil && f.proven(p):
-		f.accept(p)
+		f.accept(from, p)
 	case from == f.Source():
 		f.move()
 	}
 }
 
-func (f *Follower) accept(p *wire.ProvenSlice) {
+func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	now, wasProbed := f.cfg.Now(), f.probed
 	params, gap := f.cfg.Network.Params, p.Header.Time.Std().Sub(f.time.Std())/time.Duration(p.Header.Slot-f.head)
 	if f.expecting && f.wake > p.Header.Slot && gap > wire.IdleInterval*3/4 {
@@ -168,6 +168,7 @@ func (f *Follower) accept(p *wire.ProvenSlice) {
 	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
 	f.patience = max(f.patience-f.patience/16, minPatience+2*(params.IntervalOf(gap)-params.SlotInterval()))
 	f.unacked++
+	f.settleRivalry(from)
 	age := now.Sub(f.time.Std())
 	f.leastAge = min(f.leastAge, age)
 	f.opts.Deliver(p)
@@ -198,7 +199,7 @@ func (f *Follower) gains(now time.Time, age time.Duration) bool {
 const unknownAge = time.Duration(1 << 62)
 
 func (f *Follower) move() {
-	f.cfg.Send(&wire.Unfollow{}, f.Source())
+	f.leave()
 	// A random step keeps the replicas of a chain from gathering on the one sequencer after a dead one.
 	if n := f.cfg.Network.Sequencers().Size(); n > 1 {
 		f.source = (f.source + 1 + f.cfg.Rand().IntN(n-1)) % n
@@ -265,7 +266,7 @@ func (f *Follower) check() {
 		f.heard = now
 	case now.Before(f.due()):
 	case f.probed:
-		f.move()
+		f.hedge()
 	default:
 		f.heard, f.probed = now, true
 		f.renew(false)

@@ -67,6 +67,9 @@ func (s *batcher) disperse(b *batch, sections []dispersal.Section) {
 		granted: func(quorum []wire.Endorsement) { s.certify(b, quorum) },
 	}
 	b.storedAt, b.macs = make([]time.Time, storage.Size()), make([]sig.MACs, storage.Size())
+	if s.follower.Wide() {
+		s.cfg.Send(&wire.Announcement{BatchHeader: b.header}, s.net.Sequencers().Nodes...)
+	}
 	for i, to := range storage.Nodes {
 		s.cfg.Send(&b.stores[i], to)
 		b.storedAt[i] = now

@@ -118,6 +118,9 @@ func (l *lane) ordered(ordered *wire.OrderedBatch, previous wire.Time) {
 	l.pending[0], l.pending = nil, l.pending[1:]
 	l.lasts = max(l.lasts, b.header.LastSlot)
 	l.retire(b)
+	if b.certificate == nil { // the sequencers had its receipts first
+		b.certified = now
+	}
 	l.toOrder.observeUnlessOutage(now.Sub(b.certified))
 	if l.offered = latest(l.offered, b.certified); b.offers == 1 {
 		l.rhythm.stored(b.certified.Sub(b.due))

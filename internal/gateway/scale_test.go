@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -49,49 +48,4 @@ func TestAStorageGroupKeepsItsGatewaysBatchesAlone(t *testing.T) {
 	w.isolate(w.Network.Group(0), false)
 	w.commits(2*time.Second, stuck)
 	w.requireTotal(0, 1, 4)
-}
-
-// A bundle takes 3 hops to be certified and reach the leader, 3 to be final, 4 for each round of reports, and 1 for
-// its outcome. Each of its waits for a proposal is an interval, or a hop while the lead moves.
-func TestHopsOfABundleAcrossRegions(t *testing.T) {
-	const hop = 40 * time.Millisecond
-	w := newWorld(t, func(g *wire.Genesis) {
-		grow(&g.Sequencers, wire.RoleSequencer, 7)
-		grow(&g.Storage, wire.RoleStorage, 12)
-		g.Params.SlotMicros = wire.DefaultParams().SlotMicros
-	})
-	region := func(id wire.NodeID) int {
-		if id.Role == wire.RoleSequencer {
-			return int(id.Index / 2)
-		}
-		return (int(id.Index) + int(id.Chain)) % 4
-	}
-	w.Apart = func(a, b wire.NodeID) time.Duration {
-		if region(a) == region(b) {
-			return 0
-		}
-		return hop
-	}
-	w.sender = sim.Key(wire.NodeID{})
-	w.stream(4*time.Second, 50*time.Millisecond, add(1), add(2))
-	for decider, hops := range []time.Duration{11, 15} {
-		var attempts []*attempt
-		for range 100 {
-			s := w.sign(time.Minute, add(1), add(2))
-			s.Header.Decider = wire.ChainID(decider)
-			for i := range s.Legs {
-				s.Legs[i].Signature = w.sender.Sign(s.Header.ID())
-			}
-			attempts = append(attempts, w.submit(0, s))
-			w.Run(13 * time.Millisecond)
-		}
-		w.commits(2*time.Second, attempts...)
-		var waits []time.Duration
-		for _, a := range attempts {
-			waits = append(waits, a.last().Timing.Final)
-		}
-		slices.Sort(waits)
-		t.Log(waits[0], waits[50], waits[99])
-		require.Less(t, waits[99], (hops+3)*hop+w.Network.Params.SlotInterval())
-	}
 }

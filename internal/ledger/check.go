@@ -47,7 +47,7 @@ func (p *Pool) Lead(tip *State) (found bool) {
 
 // NextCheck returns signatures that stand between pending input and a block, or nil if there are none.
 func (p *Pool) NextCheck() *Check {
-	if len(p.uncheckedReports)+len(p.uncheckedBatches) == 0 {
+	if len(p.uncheckedReports)+len(p.uncheckedBatches)+len(p.uncheckedAnnounced) == 0 {
 		return nil
 	}
 	c := &Check{swept: true}
@@ -56,6 +56,9 @@ func (p *Pool) NextCheck() *Check {
 	}
 	for limit := c.batch.Len() + maxCheckSignatures; len(p.uncheckedBatches) > 0 && c.batch.Len() < limit; {
 		p.checkBatch(c, pop(&p.uncheckedBatches))
+	}
+	for limit := c.batch.Len() + maxCheckSignatures; len(p.uncheckedAnnounced) > 0 && c.batch.Len() < limit; {
+		p.checkAnnounced(c, pop(&p.uncheckedAnnounced))
 	}
 	c.settle = append(c.settle, func() {
 		if !c.swept {
@@ -125,10 +128,13 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, err
 				continue
 			}
 		}
+		group := after.registry.GroupAt(h.Coding.Group, after.Slot)
+		if p.vouchedBy(root, signers, group) {
+			continue
+		}
 		if !slices.Equal(signers, signersOf(proposal.Receipts[i])) {
 			return nil, wire.ErrNoQuorum
 		}
-		group := after.registry.GroupAt(h.Coding.Group, after.Slot)
 		if err := group.Queue(batch, wire.ReceiptDigest(p.n, root), proposal.Receipts[i]); err != nil {
 			return nil, err
 		}

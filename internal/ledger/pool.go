@@ -49,8 +49,12 @@ type Pool struct {
 	bytes    int
 	forged   map[wire.NodeID]int
 
-	uncheckedBatches []*pendingBatch
-	uncheckedReports []*pendingReport
+	announced [wire.MaxMembers][]*announced // by gateway
+	byRoot    map[sig.Hash]*announced
+
+	uncheckedAnnounced []*announced
+	uncheckedBatches   []*pendingBatch
+	uncheckedReports   []*pendingReport
 }
 
 // account is a sender's room, or the part of it for the shares of one executor.
@@ -71,6 +75,7 @@ func NewPool(n *wire.Network, final *State, self uint8, pairs *sig.Pairs) *Pool 
 	return &Pool{
 		self: self, pairs: pairs, n: n, final: final, used: map[account]int{}, forged: map[wire.NodeID]int{},
 		gateways: make([][]*pendingBatch, n.Gateways().Size()), chains: make([][]*pendingReport, n.ChainCount()+1),
+		byRoot: map[sig.Hash]*announced{},
 	}
 }
 
@@ -114,35 +119,55 @@ func (p *Pool) obsolete(h *wire.BatchHeader) bool {
 		h.StorageEpoch < p.n.StorageEpoch() || p.n.Member(p.gatewayOf(h)).Vacant()
 }
 
-// AddCertificate takes a certificate from the gateway of its lane, in any order.
-func (p *Pool) AddCertificate(from wire.NodeID, cert *wire.Certificate) error {
-	h := &cert.Header
-	if h.StorageEpoch > p.n.StorageEpoch() {
-		return ErrTooFar
-	} else if h.StorageEpoch < p.n.StorageEpoch() {
-		return nil
+// wants reports whether the pool has a use for a batch that a node speaks of, and if not whether that is a fault.
+func (p *Pool) wants(from wire.NodeID, h *wire.BatchHeader) (bool, error) {
+	switch _, found := p.findBatch(h.Lane, h.Sequence); {
+	case h.StorageEpoch > p.n.StorageEpoch():
+		return false, ErrTooFar
+	case h.StorageEpoch < p.n.StorageEpoch():
+		return false, nil
+	case h.Check(p.n) != nil || from != p.gatewayOf(h):
+		return false, ErrInvalid
+	case found || p.obsolete(h):
+		return false, nil
+	case p.forged[from] > maxForgeries:
+		return false, ErrForger
+	case h.LastSlot > p.final.Slot+2*p.n.Params.BatchLife:
+		return false, ErrTooFar
 	}
-	if h.Check(p.n) != nil || from != p.gatewayOf(h) || len(cert.Receipts) != p.n.Group(h.Coding.Group).Quorum {
-		return ErrInvalid
-	}
-	at, found := p.findBatch(h.Lane, h.Sequence)
-	b, room := &pendingBatch{Certificate: cert}, maxGatewayBytes
+	return true, nil
+}
+
+// insert adds a wanted batch, and reports whether its gateway had room for it.
+func (p *Pool) insert(b *pendingBatch) bool {
+	h, room := &b.Header, maxGatewayBytes
 	if h.Sequence == p.final.nextSequence(h.Lane) {
 		room *= 2
 	}
-	switch {
-	case found || p.obsolete(h):
-		return nil
-	case p.forged[from] > maxForgeries:
-		return ErrForger
-	case h.LastSlot > p.final.Slot+2*p.n.Params.BatchLife:
-		return ErrTooFar
-	case p.used[account{sender: from}]+b.bytes() > room:
+	from := p.gatewayOf(h)
+	if p.used[account{sender: from}]+b.bytes() > room {
+		return false
+	}
+	b.root, b.signers = h.Root(), signersOf(b.Receipts)
+	p.charge(account{sender: from}, b.bytes())
+	at, _ := p.findBatch(h.Lane, h.Sequence)
+	p.gateways[from.Index] = slices.Insert(p.gateways[from.Index], at, b)
+	return true
+}
+
+// AddCertificate takes a certificate from the gateway of its lane, in any order.
+func (p *Pool) AddCertificate(from wire.NodeID, cert *wire.Certificate) error {
+	h := &cert.Header
+	if wanted, err := p.wants(from, h); !wanted {
+		return err
+	}
+	if len(cert.Receipts) != p.n.Group(h.Coding.Group).Quorum {
+		return ErrInvalid
+	}
+	b := &pendingBatch{Certificate: cert}
+	if !p.insert(b) {
 		return ErrNoRoom
 	}
-	b.root, b.signers = h.Root(), signersOf(cert.Receipts)
-	p.charge(account{sender: from}, b.bytes())
-	p.gateways[from.Index] = slices.Insert(p.gateways[from.Index], at, b)
 	b.vouched = p.n.Group(h.Coding.Group).Vouched(p.pairs, p.self, wire.ReceiptDigest(p.n, b.root), cert.Receipts,
 		cert.MACs)
 	if b.deferred = b.vouched; !b.deferred {
@@ -178,6 +203,7 @@ func (p *Pool) Advance(final *State) {
 	p.gateways = append(p.gateways, make([][]*pendingBatch, p.n.Gateways().Size()-len(p.gateways))...)
 	p.dropChanges()
 	p.dropBatches()
+	p.dropAnnounced()
 	for chain := range p.chains {
 		p.dropReports(chain)
 	}

@@ -42,6 +42,7 @@ type sequencer struct {
 	history *history
 
 	checking, relaying bool
+	receipts           []wire.SeatReceipt // to be relayed; the pool takes each only once
 }
 
 // Start is the sequencer's node.Start.
@@ -115,6 +116,15 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Certificate:
 		s.admitted(s.pool.AddCertificate(from, m))
 		s.checkPool()
+	case *wire.Announcement:
+		s.admitted(s.pool.Announce(from, &m.BatchHeader))
+	case *wire.Receipt:
+		if r := (wire.SeatReceipt{Seat: from.Index, Receipt: *m}); from.Role == wire.RoleStorage && s.pool.AddReceipt(&r) {
+			r.MACs = r.MACs.Trim(s.cfg.Network.Sequencers().Size())
+			s.receipts = append(s.receipts, r)
+			s.checkPool()
+			s.Turned()
+		}
 	case *wire.ReportShare:
 		s.admitted(s.pool.AddShare(from, m))
 		s.checkPool()
@@ -149,6 +159,11 @@ func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 	case *wire.RelayedShares:
 		for i := range m.Shares {
 			s.admitted(s.pool.AddShare(from, &m.Shares[i]))
+		}
+		s.checkPool()
+	case *wire.RelayedReceipts:
+		for i := range m.Receipts {
+			s.pool.AddReceipt(&m.Receipts[i])
 		}
 		s.checkPool()
 	case *wire.VoteMACs:
@@ -224,9 +239,10 @@ func (s *sequencer) Finalizing(b wire.Ballot) { s.feed.macs.announce(b) }
 func (s *sequencer) Fetch(peer wire.NodeID) { s.history.catchUp(peer) }
 
 // Turned implements consensus.Host. It sends the coming leader the shares that it lacks, after a moment in which
-// more can gather. Far apart, the lead may move while they travel, so they go to everyone, once.
+// more can gather. Far apart, the lead may move while they travel, so they go to everyone, once, as
+// receipts do.
 func (s *sequencer) Turned() {
-	if s.relaying || s.pool.Bytes() == 0 {
+	if s.relaying || s.pool.Bytes()+len(s.receipts) == 0 {
 		return
 	}
 	s.relaying = true
@@ -236,6 +252,10 @@ func (s *sequencer) Turned() {
 		pause /= 4 // the block is nearly due
 	}
 	s.cfg.After(pause, func() {
+		if len(s.receipts) > 0 {
+			s.cfg.Send(&wire.RelayedReceipts{Receipts: s.receipts}, s.cfg.Network.Sequencers().Nodes...)
+			s.receipts = s.receipts[:0]
+		}
 		view, leader, tip := s.engine.Coming()
 		to := []wire.NodeID{leader}
 		if s.relaying = false; s.engine.Wide() {

@@ -147,6 +147,9 @@ func (c *crook) order(lie string, list []dispersal.Section, tamper func(*wire.Ba
 	}
 	c.storing[header.Root()] = &wire.Certificate{Header: header}
 	c.lies[header.Root()] = lie
+	if c.Apart != nil {
+		c.machine.Send(&wire.Announcement{BatchHeader: header}, some(c.run, n.Sequencers().Nodes)...)
+	}
 	for i, to := range n.Group(header.Coding.Group).Nodes {
 		stores[i].Header = header
 		c.machine.Send(&stores[i], to)

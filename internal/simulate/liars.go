@@ -116,7 +116,7 @@ func (r *run) twins(seat wire.NodeID) {
 func (r *run) censor(seat wire.NodeID) {
 	r.add(seat, &liar{ignores: func(_ *sim.Node, m wire.Message) bool {
 		switch m.(type) {
-		case *wire.Certificate, *wire.ReportShare, *wire.RelayedShares:
+		case *wire.Certificate, *wire.Announcement, *wire.ReportShare, *wire.RelayedShares:
 			return r.lie("censor", 1)
 		}
 		return false
@@ -169,6 +169,11 @@ func (r *run) misinformer(seat wire.NodeID) {
 		case *wire.RelayedShares:
 			for i := range m.Shares {
 				m.Shares[i].Report.Verdicts = nil
+			}
+		case *wire.RelayedReceipts:
+			for i := range m.Receipts {
+				m.Receipts[i].Seat += pick[uint8](r, 0, 0, 1, 200)
+				m.Receipts[i].Signature[0] ^= pick[byte](r, 0, 1)
 			}
 		}
 		return m

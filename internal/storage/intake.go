@@ -174,7 +174,11 @@ func (n *Node) answer(b *batch) {
 		b.asked = false
 		digest := wire.ReceiptDigest(n.cfg.Network, b.Root)
 		macs := n.cfg.Network.Sequencers().Vouch(n.pairs, digest)
-		n.cfg.Send(&wire.Receipt{Root: b.Root, Signature: n.cfg.Key.Sign(digest), MACs: macs}, gateway)
+		to := []wire.NodeID{gateway}
+		if n.follower.Wide() {
+			to = append(to, n.follower.Source())
+		}
+		n.cfg.Send(&wire.Receipt{Root: b.Root, Signature: n.cfg.Key.Sign(digest), MACs: macs}, to...)
 		n.metrics.receipts.Inc()
 	}
 }

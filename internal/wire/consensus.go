@@ -8,7 +8,7 @@ import (
 // The messages between sequencers. Their kinds are 60 to 79.
 var consensusMessages = kinds{
 	60: of[Proposal], 61: of[Vote], 62: of[AskViews], 63: of[Views], 64: of[AskHistory], 65: of[History],
-	66: of[RelayedShares], 70: of[VoteMACs],
+	66: of[RelayedShares], 70: of[VoteMACs], 71: of[RelayedReceipts],
 }
 
 // Limits of the messages between sequencers.
@@ -123,6 +123,9 @@ type History struct {
 // RelayedShares carries report shares from the sequencer that executors gave them to, to the coming leader.
 type RelayedShares struct{ Shares []ReportShare }
 
+// RelayedReceipts carries receipts from the sequencer that storage nodes gave them to, to the others.
+type RelayedReceipts struct{ Receipts []SeatReceipt }
+
 func codeQuorum(c *codec.Coder, quorum *[]Endorsement) { codec.List(c, quorum, MaxMembers) }
 
 // Code implements codec.Value.
@@ -218,3 +221,6 @@ func (h *History) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (r *RelayedShares) Code(c *codec.Coder) { codec.List(c, &r.Shares, MaxList) }
+
+// Code implements codec.Value.
+func (r *RelayedReceipts) Code(c *codec.Coder) { codec.List(c, &r.Receipts, MaxList) }

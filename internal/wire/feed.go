@@ -10,7 +10,7 @@ import (
 var feedMessages = kinds{
 	1: of[Follow], 2: of[Unfollow], 3: of[ProvenSlice], 4: of[AskSlice], 5: of[FoundSlice],
 	6: of[AskTip], 7: of[Tip], 8: of[Certificate], 9: of[ReportShare], 10: of[SignedChange],
-	19: of[Hurry],
+	18: of[Announcement], 19: of[Hurry],
 }
 
 // FollowWindow is how many slices past Follow.After a sequencer sends before it waits for the next Follow.
@@ -38,6 +38,9 @@ type Unfollow struct{}
 
 // Hurry says that the sender waits for a slot by its number, as for a deadline, and that slots come at the idle pace.
 type Hurry struct{}
+
+// Announcement says that a gateway is storing a batch, so that a sequencer can make its certificate from receipts.
+type Announcement struct{ BatchHeader }
 
 // AskSlice asks for one slice of a final slot, or of the newest if Slot is zero. A sequencer that lacks the slot
 // stays silent.

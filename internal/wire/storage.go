@@ -29,11 +29,17 @@ type Store struct {
 	Shards []Shard
 }
 
-// Receipt answers Store once the shards are on disk.
+// Receipt answers Store once the shards are on disk. Where nodes are far apart it also goes to a near sequencer.
 type Receipt struct {
 	Root      sig.Hash
 	Signature sig.Signature // of ReceiptDigest
 	MACs      sig.MACs      // of the same, for the sequencers
+}
+
+// SeatReceipt is a receipt that a sequencer relays, with the seat of its signer.
+type SeatReceipt struct {
+	Seat uint8
+	Receipt
 }
 
 // StorageCause says why a storage node gives no receipt, or no shard.
@@ -137,6 +143,12 @@ func (r *Receipt) Code(c *codec.Coder) {
 	r.Root.Code(c)
 	r.Signature.Code(c)
 	r.MACs.Code(c)
+}
+
+// Code implements codec.Value.
+func (r *SeatReceipt) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Seat)
+	r.Receipt.Code(c)
 }
 
 // Code implements codec.Value.

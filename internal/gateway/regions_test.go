@@ -1,0 +1,125 @@
+package gateway_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+const hop = 40 * time.Millisecond
+
+// region deals the sequencers out as 2, 2, 2 and 1. Gateway 0 is in region 0.
+func region(id wire.NodeID) int {
+	if id.Role == wire.RoleSequencer {
+		return int(id.Index / 2)
+	}
+	return (int(id.Index) + int(id.Chain)) % 4
+}
+
+// newRegions returns a network in four regions that has been idle for a while.
+func newRegions(t *testing.T) *world {
+	t.Helper()
+	w := newWorld(t, func(g *wire.Genesis) {
+		grow(&g.Sequencers, wire.RoleSequencer, 7)
+		grow(&g.Storage, wire.RoleStorage, 12)
+		g.Params.SlotMicros = wire.DefaultParams().SlotMicros
+	})
+	w.Apart = func(a, b wire.NodeID) time.Duration {
+		if region(a) == region(b) {
+			return 0
+		}
+		return hop
+	}
+	w.sender = sim.Key(wire.NodeID{})
+	w.Run(10 * time.Second)
+	return w
+}
+
+// bundles sends one through gateway 0 every 13 ms for a while. A decider of 0 stands for none.
+func (w *world) bundles(d time.Duration, decider wire.ChainID) (attempts []*attempt) {
+	const every = 13 * time.Millisecond
+	for range d / every {
+		s := w.sign(time.Minute, add(1), add(2))
+		s.Header.Decider = decider
+		for i := range s.Legs {
+			s.Legs[i].Signature = w.sender.Sign(s.Header.ID())
+		}
+		attempts = append(attempts, w.submit(0, s))
+		w.Run(every)
+	}
+	return attempts
+}
+
+// slowest is the longest time that any of them takes to commit.
+func (w *world) slowest(attempts []*attempt) time.Duration {
+	w.t.Helper()
+	w.commits(3*time.Second, attempts...)
+	var waits []time.Duration
+	for _, a := range attempts {
+		waits = append(waits, a.last().Timing.Final)
+	}
+	slices.Sort(waits)
+	w.t.Log(waits[0], waits[len(waits)/2], waits[len(waits)-1])
+	return waits[len(waits)-1]
+}
+
+// A bundle takes 2 hops to be certified at the leader, 3 to be final, 4 for each round of reports, and 1 for its
+// outcome. Each of its waits for a proposal is an interval, or a hop while the lead moves. That holds from the first.
+func TestHopsOfABundleAcrossRegions(t *testing.T) {
+	for decider, hops := range []time.Duration{10, 14} {
+		t.Run(fmt.Sprint(int(hops), " hops"), func(t *testing.T) {
+			w := newRegions(t)
+			first, later := w.bundles(time.Second, wire.ChainID(decider)), w.bundles(time.Second, wire.ChainID(decider))
+			require.Less(t, max(w.slowest(first), w.slowest(later)), (hops+3)*hop)
+		})
+	}
+}
+
+// Regions 1 and 3 have two sequencers and one. Each is cut off while it leads.
+func TestARegionIsLostAndReturnsAtTheCostOfAFewHops(t *testing.T) {
+	for _, lost := range []int{1, 3} {
+		t.Run(fmt.Sprint("region ", lost), func(t *testing.T) {
+			w := newRegions(t)
+			isolate := func(isolated bool) {
+				for _, n := range w.Nodes() {
+					n.Isolated = isolated && region(n.ID) == lost
+				}
+			}
+			attempts := w.bundles(time.Second, 1)
+			w.Watch = func(from *sim.Node, m wire.Message) {
+				if _, ok := m.(*wire.Proposal); ok && region(from.ID) == lost {
+					w.Watch = nil
+					w.After(hop, func() { isolate(true) })
+				}
+			}
+			attempts = append(attempts, w.bundles(3*time.Second, 1)...)
+			isolate(false)
+			attempts = append(attempts, w.bundles(time.Second, 1)...)
+			require.Positive(t, w.Harm.Lost)
+			require.Less(t, w.slowest(attempts), 24*hop)
+			w.awaitReady()
+		})
+	}
+}
+
+// Three storage nodes spoil their signatures or their MACs, and the gateway's own certificates are lost.
+func TestForgedReceiptsDoNotCostTheHopThatRelayingSaves(t *testing.T) {
+	w := newRegions(t)
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if r, ok := m.(*wire.Receipt); ok && from.ID.Index == 1 {
+			clear(r.MACs)
+		} else if ok && from.ID.Index%4 == 0 && from.ID.Index > 0 {
+			r.Signature[0]++
+		} else if _, ok := m.(*wire.Certificate); ok {
+			return nil
+		}
+		return m
+	}
+	require.Less(t, w.slowest(w.bundles(time.Second, 0)), 13*hop)
+}
