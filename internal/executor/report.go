@@ -55,7 +55,11 @@ func (e *executor) report(r *wire.Report, fresh bool) {
 func (e *executor) reportPatience() time.Duration {
 	r, p := &e.reporter, &e.Network.Params
 	most := min(max(time.Duration(p.ReportAge)*p.SlotInterval(), minResend)/4, maxResend)
-	return min(max(2*r.usual, r.backoff, minResend), most)
+	if e.follower == nil {
+		return minResend
+	}
+	// Admission takes two round trips, also before usual has learnt that.
+	return min(max(2*r.usual, 4*e.follower.Reach(), r.backoff, minResend), most)
 }
 
 func (e *executor) shareOf(r *wire.Report) *sentShare {

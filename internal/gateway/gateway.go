@@ -182,6 +182,7 @@ func (g *Gateway) deliver(p *wire.ProvenSlice) {
 	g.NoteRegistry()
 	previous := g.newest.Time
 	g.newest = p.Header
+	g.noteDistance()
 	g.admitter.observe(p)
 	g.batcher.ordered(p, previous)
 	g.lookups.observe(p)

@@ -7,7 +7,11 @@ import (
 )
 
 // delay is a moving average of how long something takes.
-type delay struct{ mean time.Duration }
+type delay struct {
+	mean time.Duration
+	// least is what the distance alone takes. It stands in for the mean until that has been learnt.
+	least time.Duration
+}
 
 // longestDelay caps each sample: an outage is no measure of a link, and must not slow the recovery from it.
 const longestDelay = 400 * time.Millisecond
@@ -24,8 +28,15 @@ func (d *delay) observeUnlessOutage(took time.Duration) {
 // patience is how long to wait before trying again, after so many tries: twice the mean and at least least,
 // doubling up to most. It never falls below twice the mean, however slow the links are.
 func (d *delay) patience(tries int, least, most time.Duration) time.Duration {
-	first := max(2*d.mean, least)
+	first := max(2*d.mean, 2*d.least, least)
 	return max(min(first<<min(tries, 8), most), first)
+}
+
+// noteDistance tells each delay how many round trips it has in it.
+func (g *Gateway) noteDistance() {
+	trip := g.follower.Reach()
+	g.batcher.toCertify.least, g.batcher.toOrder.least, g.flights.toFinal.least = trip, 3*trip/2, 5*trip/2
+	g.barrier.toQuorum.least, g.reads.toAnswer.least = trip, trip
 }
 
 // alarm is a timer that is set at most once at a time.
