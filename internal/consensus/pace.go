@@ -41,7 +41,10 @@ func (e *Engine) pace(view wire.View, r *round, parent *candidate, now time.Time
 	pause := e.interval()
 	at := parent.state.Time.Add(pause)
 	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
-	if wire.TimeOf(now) > at.Add(pause/2) {
+	// Far apart, each move of the lead makes a block late. It then keeps the phase, by which gateways seal.
+	if late := now.Sub(at.Std()); e.Wide() && late > 0 {
+		at = at.Add(late.Truncate(pause))
+	} else if late > pause/2 {
 		at = wire.TimeOf(now)
 	}
 	switch {
