@@ -3,9 +3,11 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -22,6 +24,7 @@ import (
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
 )
 
 const (
@@ -230,6 +233,35 @@ func TestMembersChangeUnderLoad(t *testing.T) {
 	}
 	fetch(outcomes[0])
 	t.Logf("%d bundles committed through %d changes", len(outcomes), c.Network().LineupRevision())
+}
+
+// Nobody whom the other nodes know can tell them of the new sequencers.
+func TestNodesThatKnowNoSequencerFindTheLog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it replaces all sequencers of a network of processes")
+	}
+	o := newOperator(t)
+	for i := range 4 {
+		seat := fmt.Sprint("sequencer:", i)
+		o.change("member replace " + seat + o.keygen(false) + byTwoAdmins)
+		retired := o.nodes[seat]
+		o.start(seat)
+		retired.Kill()
+	}
+	others := slices.DeleteFunc(slices.Collect(maps.Values(o.nodes)), func(n *localnet.Node) bool {
+		return strings.HasPrefix(n.Name, "sequencer")
+	})
+	for _, node := range others {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(filepath.Join(node.Dir, wire.RegistryFile)))
+	}
+	for _, node := range others {
+		require.NoError(t, node.Start())
+	}
+	for _, node := range others {
+		o.eventually(node.Name+" is ready", func() bool { return node.Ready(t.Context()) })
+	}
+	o.run(0, "audit")
 }
 
 func (o *operator) refusals() {

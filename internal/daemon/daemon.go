@@ -63,7 +63,7 @@ func run(
 	h.Govern(role.busyShare)
 	host.PreferShortTurns(role.turn)
 	ctx, stop := context.WithCancel(ctx)
-	watch, retired := &seatWatch{folder: folder, host: h, log: log, learnt: role.learnt}, make(chan error, 1)
+	watch, retired := &seatWatch{folder: folder, host: h, log: log}, make(chan error, 1)
 	go func() {
 		defer stop()
 		retired <- watch.run(ctx)

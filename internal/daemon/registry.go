@@ -68,12 +68,11 @@ func refresh(ctx context.Context, network *wire.Network, gateway wire.NodeID) (w
 }
 
 // seatWatch keeps a node's registry in its folder, and covers for the log where that cannot reach the node: when the
-// node has been retired, so that all have dropped its links, or when all the sequencers that it knows have been.
+// node has been retired, so that all have dropped its links, or has a next key that they already expect.
 type seatWatch struct {
 	folder *layout.Folder
 	host   *host.Host
 	log    *slog.Logger
-	learnt func() // if set, runs in each event that teaches the core's network
 
 	known *wire.Network // what the core and the gateways have taught
 	saved uint32
@@ -104,16 +103,10 @@ func (w *seatWatch) run(ctx context.Context) error {
 }
 
 func (w *seatWatch) ask(ctx context.Context) {
-	gateways, own := w.known.Gateways().Held(), w.folder.Network
+	gateways := w.known.Gateways().Held()
 	w.asked = time.Now()
 	w.slot, _ = refresh(ctx, w.known, gateways[rand.IntN(len(gateways))]) // another is asked next time
-	if w.known.LineupRevision() > own.LineupRevision() {
-		w.host.Do(func() {
-			if own.Adopt(w.known); w.learnt != nil {
-				w.learnt()
-			}
-		})
-	}
+	w.host.Teach(w.known)
 }
 
 func (w *seatWatch) save() {

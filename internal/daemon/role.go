@@ -24,8 +24,6 @@ type role struct {
 	// turn, unless zero, is about as long as the node works at a time. On a shared machine it then gets ahead of
 	// the executors, which all wake at once.
 	turn time.Duration
-	// learnt, if set, tells the core that its network was taught from outside.
-	learnt func()
 	// api, if set, makes the server for clients once start has run.
 	api func(api.Config) (*api.Server, error)
 }
@@ -60,7 +58,6 @@ func gatewayRole() role {
 			core, err = gateway.New(cfg)
 			return core, err
 		},
-		learnt: func() { core.NoteRegistry() },
-		api:    func(cfg api.Config) (*api.Server, error) { return api.NewServer(core, cfg) },
+		api: func(cfg api.Config) (*api.Server, error) { return api.NewServer(core, cfg) },
 	}
 }

@@ -72,8 +72,13 @@ func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(err, links.Close(), h.timers.alarm.close())
 	}
-	go links.Serve(func(from wire.NodeID, m wire.Message) { h.Do(func() { h.core.Receive(from, m) }) })
+	go links.Serve(func(from wire.NodeID, m wire.Message) { h.Do(func() { h.core.Receive(from, m) }) }, h.Teach)
 	return h, nil
+}
+
+// Teach tells the node of the changes of members that did not reach it through the log.
+func (h *Host) Teach(known *wire.Network) {
+	h.Do(func() { node.Teach(h.core, h.links.Network, known) })
 }
 
 // Do runs an event and returns when it has run. Once the node has stopped it does nothing.

@@ -31,6 +31,23 @@ type Core interface {
 	Close() error
 }
 
+// RegistryKeeper is a Core with state that follows the registry.
+type RegistryKeeper interface {
+	// NoteRegistry is called in each event in which the host has taught the core's Network.
+	NoteRegistry()
+}
+
+// Teach gives a core's network the registry of another, if that knows of later changes of members. It must be called
+// during an event.
+func Teach(core Core, own, known *wire.Network) {
+	if known.LineupRevision() > own.LineupRevision() {
+		own.Adopt(known)
+		if keeper, ok := core.(RegistryKeeper); ok {
+			keeper.NoteRegistry()
+		}
+	}
+}
+
 // Start builds a core from its disk. It counts as the core's first event.
 type Start func(Config) (Core, error)
 

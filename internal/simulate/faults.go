@@ -85,7 +85,10 @@ func (w *weather) add(l *link) (end func()) {
 	return func() { w.links = slices.DeleteFunc(w.links, func(other *link) bool { return other == l }) }
 }
 
-func (w *weather) delay(_, _ *sim.Node) time.Duration { return w.delayed }
+// heldBack ends with the storm. Links keep order, so a message that was held past it would cut its link in the calm.
+func (r *run) heldBack(_, _ *sim.Node) time.Duration {
+	return min(r.weather.delayed, max(r.calmAt-r.Elapsed(), 0))
+}
 
 // filter passes a message through its sender's lies, the weather, and what its receiver chooses not to hear.
 func (r *run) filter(from, to *sim.Node, m wire.Message) wire.Message {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -137,22 +138,37 @@ func (r *run) takeOver(m *machine) {
 	r.start(m)
 }
 
-// askGateways does for a node what its process does beside the core: it keeps the registry, and now and then fetches
-// it from a gateway, in case all the sequencers that it knows have gone.
-func (r *run) askGateways(m *machine) {
-	r.After(time.Second+r.Upto(2*time.Second), func() { r.askGateways(m) })
+// keepRegistry does for a node what its process does beside the core. It saves the registry, asks a gateway for it now
+// and then, and if it is a sequencer introduces itself to the nodes that do not know it.
+func (r *run) keepRegistry(m *machine) {
+	r.After(time.Second+r.Upto(2*time.Second), func() { r.keepRegistry(m) })
 	source := pick(r, r.gateways...)
 	m.Do(func() {
-		if source.Up() && source.learnt.LineupRevision() > m.learnt.LineupRevision() {
-			r.saw("path/registry from a gateway")
-			err := m.learnt.Learn(source.learnt.Prove(m.learnt.Registry().Changes))
-			r.holds(trueAnswers, err == nil, "%s cannot learn the registry of %s: %v", m, source, err)
-			if g, ok := m.Core.(*gateway.Gateway); ok {
-				g.NoteRegistry()
-			}
+		if source.Up() {
+			r.teach(m, source, "path/registry from a gateway")
 		}
 		if m.learnt.LineupRevision() > m.Network.LineupRevision() {
 			m.Network = m.learnt.Clone()
 		}
+		for _, other := range r.machines {
+			if m.ID.Role == wire.RoleSequencer && other.Up() && m.knows(other) && !other.knows(m) {
+				other.Do(func() { r.teach(other, m, "path/introduction") })
+			}
+		}
 	})
+}
+
+func (m *machine) knows(other *machine) bool {
+	_, seated := m.learnt.Seat(other.Key.Public())
+	return seated
+}
+
+func (r *run) teach(m, teacher *machine, path string) {
+	if teacher.learnt.LineupRevision() > m.learnt.LineupRevision() {
+		r.saw(path)
+		known := m.learnt.Clone()
+		err := known.Learn(teacher.learnt.Prove(known.Registry().Changes))
+		r.holds(trueAnswers, err == nil, "%s cannot learn the registry of %s: %v", m, teacher, err)
+		node.Teach(m.Core, m.learnt, known)
+	}
 }

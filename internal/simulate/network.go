@@ -68,7 +68,7 @@ func newRun(seed uint64, log io.Writer) *run {
 	r.WorkTime = pick(r, ms/2, 2*ms, 6*ms)
 	r.Conditions = sim.Conditions{Delay: pick(r, ms/5, ms/5, ms/5, 2*ms, 5*ms, 40*ms), Jitter: pick(r, ms/4, ms, 3*ms)}
 	r.witness, r.traffic, r.registry = newWitness(r), newSource(r), r.Network.Clone()
-	r.Log, r.Watch, r.Filter, r.Distance = log, r.witness.watch, r.filter, r.weather.delay
+	r.Log, r.Watch, r.Filter, r.Distance = log, r.witness.watch, r.filter, r.heldBack
 	r.result.Setup = fmt.Sprintf("%+v K=%d R=%d P=%d C=%d batch life %d, slot %v, storm %v, links %v",
 		shape, p.Deadline, p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife, p.SlotInterval(), r.calmAt.Round(ms),
 		r.Conditions.Delay)
@@ -142,7 +142,7 @@ func (r *run) add(id wire.NodeID, l *liar) *machine {
 	})
 	r.machines, r.byNode[m.Node] = append(r.machines, m), m
 	if l == nil {
-		r.After(time.Second, func() { r.askGateways(m) })
+		r.After(time.Second, func() { r.keepRegistry(m) })
 	}
 	return m
 }

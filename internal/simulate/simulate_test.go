@@ -4,10 +4,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/bench/check"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
 )
 
 // expected is what a quick sweep must have seen, or else it has proved less than it seems to.
@@ -49,6 +52,17 @@ func TestSweep(t *testing.T) {
 		unseen = slices.DeleteFunc(unseen, func(what string) bool { return summary.Seen[what] > 0 })
 	}
 	require.Empty(t, unseen)
+}
+
+func TestNoDelayOutlastsTheStorm(t *testing.T) {
+	r := newRun(1, nil)
+	r.addNodes()
+	all := func(_, _ *sim.Node, _ wire.Message) bool { return true }
+	end := r.weather.add(&link{name: "delay", hits: all, delay: time.Hour})
+	r.Run(r.calmAt - ms)
+	require.Zero(t, r.witness.head)
+	end()
+	require.True(t, r.await(r.unreadyNode), r.result)
 }
 
 func TestLoggingDoesNotChangeARun(t *testing.T) {

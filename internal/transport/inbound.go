@@ -26,8 +26,9 @@ const (
 	maxStrangers = 4096
 )
 
-// Serve takes connections until Close, and calls deliver for each message, in order for each peer.
-func (t *Transport) Serve(deliver func(from wire.NodeID, m wire.Message)) {
+// Serve takes connections until Close, and calls deliver for each message, in order for each peer. adopt is
+// given a copy of the Network that an introduction may have taught.
+func (t *Transport) Serve(deliver func(from wire.NodeID, m wire.Message), adopt func(*wire.Network)) {
 	var dismiss [maxStrangers]context.CancelFunc // ends the handshakes of the latest connections
 	for turn := 0; t.ctx.Err() == nil; turn = (turn + 1) % maxStrangers {
 		socket, err := t.Listener.Accept()
@@ -37,7 +38,7 @@ func (t *Transport) Serve(deliver func(from wire.NodeID, m wire.Message)) {
 				dismiss[turn]()
 			}
 			dismiss[turn] = cancel
-			go t.serve(handshake, socket, deliver)
+			go t.serve(handshake, socket, deliver, adopt)
 		} else if t.ctx.Err() == nil {
 			t.Log.Warn("cannot accept a connection", "error", err)
 			time.Sleep(redialPause)
@@ -45,20 +46,30 @@ func (t *Transport) Serve(deliver func(from wire.NodeID, m wire.Message)) {
 	}
 }
 
-func (t *Transport) serve(handshake context.Context, socket net.Conn, deliver func(wire.NodeID, wire.Message)) {
+func (t *Transport) serve(
+	handshake context.Context, socket net.Conn, deliver func(wire.NodeID, wire.Message), adopt func(*wire.Network),
+) {
 	defer socket.Close()
 	defer context.AfterFunc(t.ctx, func() { socket.Close() })()
 	var peer wire.NodeID
 	var listed listing
 	direct := newSocketReader(socket)
 	buffered := &bufferedConn{Conn: socket, reader: direct, raw: direct.raw}
-	conn := tls.Server(buffered, t.tlsConfig(func(seat wire.NodeID, as listing) error {
+	config := t.tlsConfig(func(seat wire.NodeID, as listing) error {
 		if peer, listed = seat, as; !arePeers(t.Self, peer) {
 			return errors.New("its role has no business with this node")
 		}
 		return nil
-	}))
-	if err := conn.HandshakeContext(handshake); err != nil {
+	})
+	config.NextProtos = append(config.NextProtos, t.introduction())
+	conn := tls.Server(buffered, config)
+	err := conn.HandshakeContext(handshake)
+	if err == nil && conn.ConnectionState().NegotiatedProtocol == t.introduction() {
+		if err = t.hearIntroduction(socket, conn, adopt); err == nil {
+			return
+		}
+	}
+	if err != nil {
 		t.refused.Inc()
 		t.Log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
 		return
@@ -66,6 +77,7 @@ func (t *Transport) serve(handshake context.Context, socket net.Conn, deliver fu
 	buffered.reader = bufio.NewReaderSize(direct, readBufferBytes)
 	widenWindow(direct.raw)
 	t.replaceInbound(peer, socket)
+	defer t.forgetInbound(peer, socket)
 	t.connect(peer)
 	for {
 		m, err := readMessage(conn)
@@ -89,17 +101,27 @@ func (t *Transport) replaceInbound(peer wire.NodeID, socket net.Conn) {
 	t.inbound[peer] = socket
 }
 
+func (t *Transport) forgetInbound(peer wire.NodeID, socket net.Conn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.inbound[peer] == socket {
+		delete(t.inbound, peer)
+	}
+}
+
+func (t *Transport) hasInbound(peer wire.NodeID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.inbound[peer] != nil
+}
+
 // readMessage answers pings until a message comes.
 func readMessage(conn io.ReadWriter) (wire.Message, error) {
-	var length [lengthBytes]byte
 	for {
-		if _, err := io.ReadFull(conn, length[:]); err != nil {
+		if frame, err := readFrame(conn); err != nil {
 			return nil, err
-		}
-		if size := binary.BigEndian.Uint32(length[:]); size > wire.MaxFrameBytes {
-			return nil, fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
-		} else if size > 0 {
-			return readFrame(conn, int(size))
+		} else if len(frame) > 0 {
+			return wire.DecodeMessage(frame)
 		}
 		if _, err := conn.Write([]byte{0}); err != nil {
 			return nil, err
@@ -107,8 +129,15 @@ func readMessage(conn io.ReadWriter) (wire.Message, error) {
 	}
 }
 
-func readFrame(r io.Reader, size int) (wire.Message, error) {
-	var frame []byte
+func readFrame(r io.Reader) (frame []byte, err error) {
+	var length [lengthBytes]byte
+	if _, err := io.ReadFull(r, length[:]); err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint32(length[:]))
+	if uint(size) > wire.MaxFrameBytes {
+		return nil, fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
+	}
 	for have := 0; have < size; have = len(frame) {
 		more := min(size-have, max(have, trustedLength))
 		frame = slices.Grow(frame, more)[:have+more]
@@ -116,7 +145,7 @@ func readFrame(r io.Reader, size int) (wire.Message, error) {
 			return nil, err
 		}
 	}
-	return wire.DecodeMessage(frame)
+	return frame, nil
 }
 
 // bufferedConn lets TLS read many records with one system call, once the peer is known.

@@ -158,16 +158,20 @@ func connect(ctx context.Context, attempt func(context.Context) (net.Conn, error
 	}
 }
 
-func (t *Transport) dial(peer wire.NodeID, roundTrip *atomic.Int64) (*outbound, error) {
-	roundTrip.Store(0)
+func (t *Transport) dialSocket(peer wire.NodeID) (net.Conn, error) {
 	dialer := net.Dialer{Control: limitUnacknowledged}
 	if own, ok := t.Listener.Addr().(*net.TCPAddr); ok && !own.IP.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: own.IP}
 	}
-	began := time.Now()
-	socket, err := connect(t.ctx, func(ctx context.Context) (net.Conn, error) {
+	return connect(t.ctx, func(ctx context.Context) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", t.Network.Member(peer).Address)
 	})
+}
+
+func (t *Transport) dial(peer wire.NodeID, roundTrip *atomic.Int64) (*outbound, error) {
+	roundTrip.Store(0)
+	began := time.Now()
+	socket, err := t.dialSocket(peer)
 	if err != nil {
 		return nil, err
 	}

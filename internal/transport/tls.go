@@ -54,16 +54,23 @@ func (t *Transport) tlsConfig(accept func(wire.NodeID, listing) error) *tls.Conf
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol != t.protocol() {
+			if state.NegotiatedProtocol == t.introduction() {
+				return nil
+			} else if state.NegotiatedProtocol != t.protocol() {
 				return errors.New("the peer speaks another version, or for another network")
 			}
-			if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-				n := t.Network.Clone()
-				if seat, ok := n.Seat(sig.PublicKey(key)); ok {
-					return accept(seat, listing{t.Network, n.Member(seat), n.Registry().Changes})
-				}
+			n := t.Network.Clone()
+			if seat, ok := n.Seat(keyOf(state)); ok {
+				return accept(seat, listing{t.Network, n.Member(seat), n.Registry().Changes})
 			}
 			return errors.New("the peer's key is not in the registry")
 		},
 	}
+}
+
+// keyOf returns the key that a peer has shown. If that is of another kind it is zero, which has no seat.
+func keyOf(state tls.ConnectionState) (key sig.PublicKey) {
+	shown, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	copy(key[:], shown)
+	return key
 }

@@ -5,7 +5,8 @@
 // handshakes. Sending never blocks: a message that cannot be delivered soon is dropped, and cores send again.
 //
 // On a connection each message is a frame: its length in four big-endian bytes, then its bytes. An empty frame
-// is a ping, which the receiver answers with one byte.
+// is a ping, which the receiver answers with one byte. Sequencers bring the registry to nodes that do not know them
+// (introduce.go).
 package transport
 
 import (
@@ -49,9 +50,10 @@ type Transport struct {
 
 	dialling atomic.Int32 // links in their first attempt to connect
 
-	mu      sync.Mutex
-	links   map[wire.NodeID]*link
-	inbound map[wire.NodeID]net.Conn
+	mu            sync.Mutex
+	links         map[wire.NodeID]*link
+	inbound       map[wire.NodeID]net.Conn   // the open ones
+	introductions [maxIntroductions]net.Conn // the latest, oldest first
 
 	sentMessages, sentBytes, droppedBytes, refused prometheus.Counter
 }
@@ -75,6 +77,9 @@ func New(cfg Config) (*Transport, error) {
 		if arePeers(cfg.Self, id) {
 			t.connect(id)
 		}
+	}
+	if cfg.Self.Role == wire.RoleSequencer {
+		go t.keepIntroducing()
 	}
 	return t, nil
 }

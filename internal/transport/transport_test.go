@@ -60,7 +60,7 @@ func open(t *testing.T, network *wire.Network, key *sig.Key, listener net.Listen
 		case e.inbox <- delivery{from, m}:
 		case <-t.Context().Done():
 		}
-	})
+	}, network.Adopt)
 	return e
 }
 
@@ -70,10 +70,18 @@ func (e end) send(m wire.Message) {
 }
 
 func (e end) hasDropped(t *testing.T) bool {
+	return e.counted(t, "harborline_link_dropped_bytes_total") > 0
+}
+
+func (e end) counted(t *testing.T, name string) (sum float64) {
 	families, err := e.metrics.Gather()
 	require.NoError(t, err)
-	require.Equal(t, "harborline_link_dropped_bytes_total", families[0].GetName())
-	return families[0].Metric[0].Counter.GetValue() > 0
+	for _, family := range families {
+		if family.GetName() == name {
+			sum += family.Metric[0].Counter.GetValue()
+		}
+	}
+	return sum
 }
 
 func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
