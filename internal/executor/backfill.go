@@ -105,11 +105,9 @@ func (e *executor) takeRecords(from wire.NodeID, m *wire.Records) {
 
 func (e *executor) extendHistory() {
 	d, saved, records := &e.disk, e.disk.series, e.backfill.checked
-	var err error
 	d.saving, e.backfill.checked = true, nil
-	e.Work(func() { saved, err = saved.Extend(records) }, func() {
+	e.write(func() (*checkpoint.Series, error) { return saved.Extend(records) }, func() {
 		e.metrics.backfilled.Add(float64(len(records)))
-		e.afterWrite(saved, err)
 	})
 }
 

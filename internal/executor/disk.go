@@ -2,17 +2,16 @@ package executor
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/executor/checkpoint"
-	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/wire"
 )
 
 const (
@@ -27,11 +26,12 @@ const (
 	recordOverhead  = 512
 	// walkBytes of the state are copied into each checkpoint of a walk, which takes about a millisecond.
 	walkBytes = 2 << 20
+
+	retryWriteAfter = time.Second
 )
 
 // disk is what has yet to be saved, and how.
 type disk struct {
-	store  kv.Store
 	series *checkpoint.Series
 
 	changes      []state.Changes
@@ -39,6 +39,7 @@ type disk struct {
 	records      []*checkpoint.Record // sealed and not in series; Works read them, so they are only appended to
 	unsavedBytes int
 	savedAt      time.Time
+	complainedAt time.Time
 
 	saving bool
 	due    bool // a checkpoint was wanted meanwhile
@@ -59,11 +60,14 @@ func (d *disk) full() bool { return d.unsavedBytes > maxUnsavedBytes }
 // retention is how long outcomes are kept. The absence of an id can be shown for half a lifetime after its expiry.
 func (e *executor) retention() time.Duration { return e.Network.Params.Lifetime()*3/2 + 10*time.Second }
 
+func ownerOf(network *wire.Network, chain wire.ChainID) sig.Hash {
+	return sig.Digest("harborline/executor-store/1", &network.ID,
+		codec.Func(func(c *codec.Coder) { codec.Uint(c, &chain) }))
+}
+
 // load reads the disk, in the first Work. A store that does not give its own root is thrown away.
 func (e *executor) load() (*replica, *checkpoint.Series, error) {
-	owner := sig.Digest("harborline/executor-store/1", &e.Network.ID, codec.Func(func(c *codec.Coder) {
-		codec.Uint(c, &e.Self.Chain)
-	}))
+	owner := ownerOf(e.Network, e.Self.Chain)
 	r, saved, err := e.restore(owner)
 	if r != nil || errors.As(err, new(genesisError)) || errors.Is(err, checkpoint.ErrForeign) {
 		return r, saved, err
@@ -71,41 +75,23 @@ func (e *executor) load() (*replica, *checkpoint.Series, error) {
 	if err != nil {
 		e.Log.Warn("the chain's store is damaged, so its state is being rebuilt", "error", err)
 		e.metrics.rebuilds.Inc()
-		if err := e.recreateStore(); err != nil {
-			return nil, nil, fmt.Errorf("replacing the damaged store: %w", err)
-		}
 	}
 	if r, err = e.origin.fromGenesis(); err != nil {
 		return nil, nil, err
 	}
-	saved, err = checkpoint.New(e.disk.store, owner, r.last)
+	saved, err = checkpoint.New(e.FS, e.FS.PathJoin(e.Dir, storeName), owner, r.last)
 	return r, saved, err
 }
 
 // restore returns nothing at all if the store is empty.
 func (e *executor) restore(owner sig.Hash) (r *replica, saved *checkpoint.Series, err error) {
-	if e.disk.store, err = e.OpenStore(storeName); err != nil {
-		return nil, nil, err
-	}
-	if saved, err = checkpoint.Open(e.disk.store, owner); saved == nil {
+	if saved, err = checkpoint.Open(e.FS, e.FS.PathJoin(e.Dir, storeName), owner); saved == nil {
 		return nil, nil, err
 	}
 	parts, _ := saved.Parts()
 	read := func(i int) ([]byte, error) { return saved.Read(parts[i]) }
 	r, err = e.origin.fromParts(saved.End().SlotRoot, len(parts), read)
 	return r, saved, err
-}
-
-func (e *executor) recreateStore() (err error) {
-	if e.disk.store != nil {
-		_ = e.disk.store.Close() // it is known to be damaged
-		e.disk.store = nil
-	}
-	if err := e.FS.RemoveAll(e.FS.PathJoin(e.Dir, storeName)); err != nil {
-		return err
-	}
-	e.disk.store, err = e.OpenStore(storeName)
-	return err
 }
 
 // afterRead judges the error of a read from a series, which may have been pruned meanwhile.
@@ -139,23 +125,38 @@ func (e *executor) checkpoint() {
 	e.sealer.whenSealed(func() {
 		saved, inUse, count, bytes := d.series, e.snapshotInUse(), len(d.records), e.complete(c)
 		var written int
-		var err error
-		e.Work(func() { saved, written, err = saved.Save(c, e.retention(), inUse) }, func() {
+		e.write(func() (next *checkpoint.Series, err error) {
+			next, written, err = saved.Save(c, e.retention(), inUse)
+			return next, err
+		}, func() {
 			d.broken = d.broken && !c.Replaces
 			d.records, d.unsavedBytes = slices.Clone(d.records[count:]), d.unsavedBytes-bytes
 			e.metrics.savedBytes.Add(float64(written))
-			e.afterWrite(saved, err)
 		})
 	})
 }
 
+// write changes the series in a Work. It tries until the disk takes it, and the chain goes on from memory meanwhile.
+func (e *executor) write(change func() (*checkpoint.Series, error), done func()) {
+	var saved *checkpoint.Series
+	var err error
+	e.Work(func() { saved, err = change() }, func() {
+		if err == nil {
+			done()
+			e.afterWrite(saved)
+			return
+		}
+		if e.metrics.writesFailed.Inc(); e.Now().Sub(e.disk.complainedAt) >= time.Minute {
+			e.disk.complainedAt = e.Now()
+			e.Log.Error("the chain's store cannot be written, and is tried again; check the disk's room", "error", err)
+		}
+		e.After(retryWriteAfter, func() { e.write(change, done) })
+	})
+}
+
 // afterWrite goes on with whatever waited for the disk.
-func (e *executor) afterWrite(saved *checkpoint.Series, err error) {
+func (e *executor) afterWrite(saved *checkpoint.Series) {
 	d := &e.disk
-	if err != nil {
-		e.fail(fmt.Errorf("writing the chain's store: %w", err))
-		return
-	}
 	d.series, d.saving = saved, false
 	e.metrics.savedSlot.Set(float64(saved.End().Slot))
 	if d.unsavedBytes > saveEarlyBytes || d.due {
@@ -208,13 +209,10 @@ func (e *executor) complete(c *checkpoint.Checkpoint) (bytes int) {
 // Close implements node.Core. It saves what has run, unless the stop fell into the middle of a stage.
 func (e *executor) Close() (err error) {
 	d := &e.disk
-	if d.store == nil {
-		return nil
-	}
 	if e.replica != nil && !e.stopped && !d.saving && e.sealer.idle() && e.last.Slot > d.series.End().Slot {
 		c := e.capture()
 		e.complete(c)
 		_, _, err = d.series.Save(c, e.retention(), false)
 	}
-	return errors.Join(err, d.store.Close())
+	return err
 }

@@ -17,7 +17,7 @@ type metrics struct {
 	pushed, fetched, invalid, pushesDropped, malformed, outcomes, runs, rollbacks, panics prometheus.Counter
 	resends, readsRefused, lookupsDropped, savedBytes, rebuilds                           prometheus.Counter
 	dissents, snapshots, snapshotsFailed, backfilled, runsRefused                         prometheus.Counter
-	excused, excusesMissed                                                                prometheus.Counter
+	excused, excusesMissed, writesFailed                                                  prometheus.Counter
 	refusals                                                                              *prometheus.CounterVec
 
 	counted     resolve.Stats // what the counters have been told
@@ -58,7 +58,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		resends:         family.Counter("report_resends", "Report shares sent to all sequencers."),
 		readsRefused:    family.Counter("reads_refused", "Reads answered as too old or busy."),
 		lookupsDropped:  family.Counter("lookups_dropped", "Questions about ids or roots that were over a limit."),
-		savedBytes:      family.Counter("saved_bytes", "Bytes of checkpoints, before compression."),
+		savedBytes:      family.Counter("saved_bytes", "Bytes of checkpoints."),
+		writesFailed:    family.Counter("writes_failed", "Tries at a checkpoint that the disk did not take."),
 		rebuilds:        family.Counter("rebuilds", "Times that the store was found damaged."),
 		dissents:        family.Counter("dissents", "Roots signed by a peer that differ from this replica's."),
 		snapshots:       family.Counter("snapshots", "Snapshots adopted from a peer."),

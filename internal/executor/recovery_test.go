@@ -4,17 +4,20 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor"
-	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -158,23 +161,11 @@ func TestDamagedStoreIsRebuilt(t *testing.T) {
 	w := newWorld(t, 3, 1)
 	all := w.load(200*time.Millisecond, 5)
 	w.Run(7 * time.Second)
-	damage := func(n *sim.Node, change func(value []byte) []byte) {
-		store := w.stores[n.ID]
-		batch := store.NewBatch()
-		require.NoError(t, store.Scan(nil, nil, func(key, value []byte) bool {
-			batch.Set(key, change(bytes.Clone(value)))
-			return true
-		}))
-		require.NoError(t, batch.Commit())
-		require.NoError(t, store.Flush())
-	}
 	atStart, running := w.executor(1, 1), w.executor(1, 2)
-	damage(atStart, func(value []byte) []byte { // well formed, but with other balances
-		return bytes.ReplaceAll(value, []byte{0, 0, 0, 0, 0, 0, 3}, []byte{0, 0, 0, 0, 0, 9, 3})
-	})
 	atStart.Kill()
+	w.forgeCheckpoint(atStart)
 	require.NoError(t, atStart.Start())
-	damage(running, func(value []byte) []byte { return value[:len(value)/2] })
+	rot(running, ".history")
 	w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: all[0].Header.ID()}}}, running.ID)
 	w.requireSameRoots(1)
 	require.EqualValues(t, 1, w.metric(atStart, "rebuilds_total"))
@@ -186,6 +177,50 @@ func TestDamagedStoreIsRebuilt(t *testing.T) {
 	require.NoError(t, running.Start())
 	w.requireSameRoots(1)
 	require.Zero(t, w.metric(running, "rebuilds_total"))
+}
+
+// forgeCheckpoint adds one that is well formed, but has a key too many.
+func (w *world) forgeCheckpoint(n *sim.Node) {
+	owner := executor.OwnerOf(w.Network, n.ID.Chain)
+	saved, err := checkpoint.Open(n.Disk.FS, n.Disk.FS.PathJoin(sim.Dir, "chain"), owner)
+	require.NoError(w.t, err)
+	parts, _ := saved.Parts()
+	image, err := checkpoint.Load(len(parts), func(i int) ([]byte, error) { return saved.Read(parts[i]) },
+		func() (*state.Table, error) { return state.NewTable(), nil })
+	require.NoError(w.t, err)
+	_, _, err = saved.Save(&checkpoint.Checkpoint{
+		End: saved.End(), Head: image.Head, Walk: state.Changes{}.Add([]byte("forged"), []byte{1}),
+	}, time.Hour, false)
+	require.NoError(w.t, err)
+}
+
+// rot overwrites a node's files of one sort.
+func rot(n *sim.Node, suffix string) {
+	for _, path := range n.Disk.Files() {
+		if strings.HasSuffix(path, suffix) {
+			n.Disk.WriteFile(path, bytes.Repeat([]byte{7}, len(n.Disk.ReadFile(path))))
+		}
+	}
+}
+
+func TestFullDiskOnlyDelaysCheckpoints(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 1)
+	n := w.executor(1, 2)
+	n.DiskFault = sim.Failing(errorfs.OpFileWrite, syscall.ENOSPC)
+	w.load(200*time.Millisecond, 5)
+	w.Run(15 * time.Second)
+	w.requireSameRoots(1)
+	require.Positive(t, w.metric(n, "writes_failed_total"))
+	require.Zero(t, w.metric(n, "saved_slot"))
+
+	n.DiskFault = nil
+	w.Run(15 * time.Second)
+	n.Crash()
+	require.NoError(t, n.Start())
+	w.requireSameRoots(1)
+	require.Zero(t, w.metric(n, "rebuilds_total"))
+	require.Zero(t, w.metric(n, "outcomes_total"), "it has nothing to run again")
 }
 
 func TestWrongReplicaStops(t *testing.T) {
@@ -264,18 +299,11 @@ func TestRandomFaultsChangeNoRoot(t *testing.T) {
 	}
 }
 
-func TestRottenPebbleFilesLeadToARebuild(t *testing.T) {
+func TestRottenFilesLeadToARebuild(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 6, 1)
-	disk := sim.NewDisk() // apart from the world, since Pebble has goroutines of its own
-	w.executor(1, 2).Kill()
-	n := w.Add(w.executor(1, 2).ID, func(cfg node.Config) (node.Core, error) {
-		cfg.FS = disk.FS
-		cfg.OpenStore = func(name string) (kv.Store, error) {
-			return kv.OpenPebble(disk.FS, disk.FS.PathJoin(cfg.Dir, name), cfg.Log)
-		}
-		return executor.Start(cfg, coins(0), noGenesis)
-	})
+	n := w.executor(1, 2)
+	n.Kill()
 	run := func(rebuilds int) {
 		require.NoError(t, n.Start())
 		w.load(200*time.Millisecond, 5)
@@ -288,12 +316,8 @@ func TestRottenPebbleFilesLeadToARebuild(t *testing.T) {
 	run(0)
 	run(0)
 	require.EqualValues(t, 50, w.metric(n, "outcomes_total"), "a clean stop leaves nothing to run again")
-	for _, damaged := range []string{".sst", "MANIFEST"} {
-		for _, path := range disk.Files() {
-			if strings.Contains(path, damaged) {
-				disk.WriteFile(path, []byte("rotten bytes at the start"))
-			}
-		}
+	for _, suffix := range []string{".state", ".history"} {
+		rot(n, suffix)
 		run(1)
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/executor"
-	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
@@ -85,7 +84,6 @@ type world struct {
 	log    *fakeLog
 	push   bool
 	shards map[wire.SectionName][]wire.Shard
-	stores map[wire.NodeID]kv.Store
 	apps   map[wire.NodeID]*app.Application
 
 	salt     uint64
@@ -115,8 +113,8 @@ func newWorld(t *testing.T, seed uint64, chains int) *world {
 	})
 	w := &world{
 		World: sim.NewWorld(seed, network), t: t, push: true, outcomes: map[outcomeKey]*told{},
-		shards: map[wire.SectionName][]wire.Shard{}, stores: map[wire.NodeID]kv.Store{},
-		apps: map[wire.NodeID]*app.Application{},
+		shards: map[wire.SectionName][]wire.Shard{},
+		apps:   map[wire.NodeID]*app.Application{},
 	}
 	w.log = newFakeLog(w.World)
 	for _, id := range network.Nodes() {
@@ -134,11 +132,6 @@ func (w *world) start(cfg node.Config) (node.Core, error) {
 		return scripted(func(from wire.NodeID, m wire.Message) { w.serveShards(cfg, from, m.(*wire.AskShards)) }), nil
 	case wire.RoleGateway:
 		return scripted(func(from wire.NodeID, m wire.Message) { w.hear(cfg.Self.Index, from, m) }), nil
-	}
-	open := cfg.OpenStore
-	cfg.OpenStore = func(name string) (store kv.Store, err error) {
-		w.stores[cfg.Self], err = open(name)
-		return w.stores[cfg.Self], err
 	}
 	if w.apps[cfg.Self] == nil {
 		w.apps[cfg.Self] = coins(0)

@@ -1,8 +1,11 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
+	"hash/maphash"
 	"iter"
+	"math/bits"
 )
 
 // Changes lists keys with their new values, each preceded by its length as a varint. An empty value deletes, and
@@ -50,14 +53,50 @@ func (c Changes) field(limit uint64) (field []byte, rest Changes, ok bool) {
 // Merge yields each key of several slots' changes once, with its last value. No list may give a key two values.
 func Merge(slots []Changes) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		seen := NewTable()
+		var count int
+		for _, changes := range slots {
+			count += changes.count()
+		}
+		seed, seen := maphash.MakeSeed(), make([]sighting, cellsFor(count))
 		for i := len(slots) - 1; i >= 0; i-- {
-			for key, value := range slots[i].All() {
-				count := seen.Len()
-				if seen.Set(key, []byte{1}); seen.Len() > count && !yield(key, value) {
+			for c := slots[i]; ; {
+				key, value, rest, ok := c.next()
+				if !ok {
+					break
+				}
+				s := sighting{uint32(maphash.Bytes(seed, key)), uint32(i), uint32(len(c))}
+				if c = rest; s.first(seen, slots, key) && !yield(key, value) {
 					return
 				}
 			}
 		}
 	}
 }
+
+// sighting is where Merge met a key: in which slot's changes, and how far from their end.
+type sighting struct{ hash, slot, left uint32 }
+
+// first adds a sighting to an open-addressed table, unless that has its key.
+func (s sighting) first(seen []sighting, slots []Changes, key []byte) bool {
+	at, mask := int(s.hash), len(seen)-1
+	for ; seen[at&mask].left != 0; at++ {
+		if other := seen[at&mask]; other.hash == s.hash {
+			changes := slots[other.slot]
+			if found, _, _, _ := changes[len(changes)-int(other.left):].next(); bytes.Equal(found, key) {
+				return false
+			}
+		}
+	}
+	seen[at&mask] = s
+	return true
+}
+
+func (c Changes) count() (count int) {
+	for range c.All() {
+		count++
+	}
+	return count
+}
+
+// cellsFor is the length of an open-addressed table for so many keys.
+func cellsFor(count int) int { return 1 << bits.Len(uint(count*3/2)) }

@@ -10,7 +10,6 @@ package state
 
 import (
 	"bytes"
-	"math/bits"
 	"slices"
 	"sort"
 )
@@ -64,12 +63,8 @@ func (s *State) Get(key []byte) []byte { return s.table.Get(key) }
 
 // Apply makes a slot's changes.
 func (s *State) Apply(slot uint64, changes Changes) {
-	count := 0
-	for range changes.All() {
-		count++
-	}
-	if count > 0 {
-		u, before := undo{slot: slot, cells: make([]cell, 1<<bits.Len(uint(count*3/2)))}, s.scratch[:0]
+	if count := changes.count(); count > 0 {
+		u, before := undo{slot: slot, cells: make([]cell, cellsFor(count))}, s.scratch[:0]
 		for key, value := range changes.All() {
 			hash := s.table.hash(key)
 			at, old := s.table.find(hash, key)

@@ -1,12 +1,12 @@
 package checkpoint
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -15,24 +15,18 @@ const RunBytes = 4 << 20
 
 // Run encodes some of the newest records up to a slot, newest first. It is empty if none is kept.
 func (a *Series) Run(until wire.Slot) (run []byte, err error) {
-	last := sort.Search(len(a.segments), func(i int) bool { return a.segments[i].end.Slot >= until })
+	last := a.segmentOf(until)
 	if last == len(a.segments) {
 		return nil, nil
 	}
-	for i := last; i >= 0 && a.segments[i].number >= a.historyFrom; i-- {
-		s := &a.segments[i]
-		count := sort.Search(int(s.counts[kindRecord]), func(index int) bool {
-			r, failed := a.record(s.number, uint32(index))
-			err = errors.Join(err, failed)
-			return failed != nil || r.Slot > until
-		})
-		for index := count - 1; index >= 0 && err == nil && len(run) < RunBytes; index-- {
+	r := a.reader()
+	defer r.close()
+	for i := last; i >= 0 && err == nil && len(run) < RunBytes; i-- {
+		var count uint32
+		for count, err = r.recordsUntil(a.segments[i], until); count > 0 && err == nil && len(run) < RunBytes; count-- {
 			var data []byte
-			data, err = a.get(s.number, kindRecord, uint32(index))
+			data, err = r.get(&a.segments[i].file, kindRecord, count-1)
 			run = append(run, data...)
-		}
-		if err != nil || len(run) >= RunBytes {
-			break
 		}
 	}
 	return run, err
@@ -59,19 +53,20 @@ func CheckRun(run []byte, upTo Mark) (records []*Record, err error) {
 
 // Short reports whether history begins later than both genesis and the retention ask for.
 func (a *Series) Short(retention time.Duration) bool {
-	return a.Since.Time != 0 && a.Since.Time.Add(retention) >= a.End().Time &&
-		len(a.segments) > 0 && a.segments[0].number == a.historyFrom
+	return a.Since.Time != 0 && a.Since.Time.Add(retention) >= a.End().Time && len(a.segments) > 0
 }
 
 // Extend adds records to the start of a Short history. They must be from CheckRun, for a.Since. Like a Save it must
 // run alone, and the next Save makes it durable.
 func (a *Series) Extend(records []*Record) (*Series, error) {
 	next := *a
-	w := writer{batch: a.store.NewBatch(), segment: segment{number: a.historyFrom - 1, end: a.Since}}
-	next.historyFrom, next.Since = w.number, records[0].Before
-	w.history(records)
-	w.manifest(&next.manifest, &w.segment)
-	next.segments = append([]segment{w.segment}, a.segments...)
-	w.manifest(&next.manifest, &next.segments[len(next.segments)-1])
-	return &next, w.batch.Commit()
+	next.historyFrom, next.Since = a.historyFrom-1, records[0].Before
+	s := newSegment(next.historyFrom, a.Since)
+	next.segments = slices.Concat([]*segment{s}, a.segments)
+	next.obsolete = slices.DeleteFunc(slices.Clone(a.obsolete), func(n name) bool { return n == s.name })
+	_, err := a.write(&s.file, s, func(w *writer) {
+		w.records(records)
+		s.fences = w.index(prints(nil).with(s.name.number, records))
+	})
+	return &next, cmp.Or(err, disklog.SyncDir(a.fs, a.dir))
 }

@@ -13,9 +13,9 @@ func FuzzHistory(f *testing.F) {
 	codectest.Fuzz(f, func(_ testing.TB, data []byte) {
 		_, _ = CheckRun(data, Mark{})
 		_, _ = unpack(data, make([]shortID, 3))
-		_, _ = decodePrints(data)
-		_ = codec.Decode(data, new(manifest).with(new(segment)))
+		_ = codec.Decode(data, new(manifest).with(new(file)))
+		_ = codec.Decode(data, new(segment))
 		_ = codec.Decode(data, new(Head).with(new(bool)))
-	}, codec.Encode(codectest.Filled(new(Record))), prints{1, 1 << 40}.encode(nil),
-		codec.Encode(new(manifest).with(new(segment))), codec.Encode(codectest.Filled(new(Head)).with(new(bool))))
+	}, codec.Encode(codectest.Filled(new(Record))), codec.Encode(new(segment)),
+		codec.Encode(new(manifest).with(new(file))), codec.Encode(codectest.Filled(new(Head)).with(new(bool))))
 }

@@ -1,59 +1,18 @@
 package checkpoint
 
 import (
-	"encoding/binary"
+	"cmp"
 	"slices"
+	"sort"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 )
 
-// MaxRecords is the most records in one checkpoint.
-const MaxRecords = 1 << 20
-
-// prints index a segment's outcomes, sorted: the first 32 bits of the id, then the index of its record. A match is
-// only a candidate, and a false one costs the reading of a record.
-type prints []uint64
-
-func printOf(id []byte) uint64 { return uint64(binary.BigEndian.Uint32(id)) * MaxRecords }
-
-// encode takes under five bytes for each: the step from the id before, and the index.
-func (p prints) encode(data []byte) []byte {
-	var last uint64
-	data = binary.AppendUvarint(data, uint64(len(p)))
-	for _, next := range p {
-		data = binary.AppendUvarint(binary.AppendUvarint(data, next/MaxRecords-last), next%MaxRecords)
-		last = next / MaxRecords
-	}
-	return data
-}
-
-func (a *Series) readPrints(number uint64) (prints, error) {
-	data, err := a.get(number, kindPrints, 0)
-	if err != nil {
-		return nil, err
-	}
-	return decodePrints(data)
-}
-
-func decodePrints(data []byte) (list prints, err error) {
-	err = codec.Decode(data, codec.Func(func(c *codec.Coder) {
-		var count, step, index, id uint64
-		codec.Uint(c, &count)
-		list = make(prints, min(count, uint64(len(data))))
-		for i := range list {
-			codec.Uint(c, &step)
-			codec.Uint(c, &index)
-			id += step
-			list[i] = id*MaxRecords + index
-		}
-	}))
-	return list, err
-}
-
 // search is one call of Find.
 type search struct {
 	missing map[wire.ID]struct{}
+	wanted  prints // of the ids that were missing at first
 	found   []Found
 }
 
@@ -64,46 +23,52 @@ func (a *Series) Find(ids []wire.ID, unsaved []*Record) (found []Found, missing 
 	for _, id := range ids {
 		s.missing[id] = struct{}{}
 	}
-	ids = slices.Clone(ids)
+	s.wanted = printsOf(ids)
 	for _, r := range slices.Backward(unsaved) {
-		if len(r.prints.candidates(ids)) > 0 {
-			if ids, err = s.examine(r, ids); err != nil {
-				return nil, nil, err
-			}
+		if err == nil && len(r.prints.candidates(nil, s.wanted)) > 0 {
+			err = s.examine(r)
 		}
 	}
-	for i := len(a.segments) - 1; i >= 0 && len(ids) > 0; i-- {
-		for _, index := range a.segments[i].prints.candidates(ids) {
-			r, err := a.record(a.segments[i].number, index)
-			if err == nil {
-				ids, err = s.examine(r, ids)
-			}
-			if err != nil {
-				return nil, nil, err
-			}
+	r := a.reader()
+	defer r.close()
+	if err == nil {
+		err = s.follow(r, a.segments, a.recent.candidates(nil, s.wanted))
+	}
+	for end := len(a.segments); end > 0 && len(s.missing) > 0 && err == nil; end-- {
+		var candidates []uint32
+		if candidates, err = r.candidates(a.segments[end-1], s.wanted); err == nil {
+			err = s.follow(r, a.segments[:end], candidates)
 		}
 	}
-	return s.found, s.missing, nil
+	return s.found, s.missing, err
 }
 
-// candidates lists the records that may have one of the ids.
-func (p prints) candidates(ids []wire.ID) (indexes []uint32) {
-	for i := range ids {
-		wanted := printOf(ids[i][:])
-		for at, _ := slices.BinarySearch(p, wanted); at < len(p) && p[at]-wanted < MaxRecords; at++ {
-			indexes = append(indexes, uint32(p[at]-wanted))
+// follow examines the records that candidates point to, among the last of some segments.
+func (s *search) follow(r *reader, segments []*segment, candidates []uint32) error {
+	slices.Sort(candidates)
+	for _, c := range slices.Compact(candidates) {
+		last := len(segments) - 1
+		back := int((segments[last].name.number - uint64(c/MaxRecords)) % segmentTags)
+		if back > last { // it is no longer kept
+			continue
+		}
+		record, err := r.record(segments[last-back], c%MaxRecords)
+		if err == nil {
+			err = s.examine(record)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	slices.Sort(indexes)
-	return slices.Compact(indexes)
+	return nil
 }
 
-// examine takes the pages of a record that have a missing id, and returns the ids that are still missing.
-func (s *search) examine(r *Record, ids []wire.ID) ([]wire.ID, error) {
+// examine takes the pages of a record that have a missing id.
+func (s *search) examine(r *Record) error {
 	for index, page := range r.Pages {
 		var outcomes wire.Outcomes
 		if err := codec.Decode(page.Outcomes, &outcomes); err != nil {
-			return nil, err
+			return err
 		}
 		before := len(s.missing)
 		for i := range outcomes {
@@ -114,19 +79,44 @@ func (s *search) examine(r *Record, ids []wire.ID) ([]wire.ID, error) {
 		}
 		s.found = append(s.found, Found{r.Page(index), outcomes})
 	}
-	return slices.DeleteFunc(ids, func(id wire.ID) bool {
-		_, missing := s.missing[id]
-		return !missing
-	}), nil
+	return nil
 }
 
-func (a *Series) record(number uint64, index uint32) (*Record, error) {
-	data, err := a.get(number, kindRecord, index)
+func (r *reader) record(s *segment, index uint32) (*Record, error) {
+	data, err := r.get(&s.file, kindRecord, index)
 	if err != nil {
 		return nil, err
 	}
-	r, _, err := decodeRecord(data)
-	return r, err
+	record, _, err := decodeRecord(data)
+	return record, err
+}
+
+// records returns all of a segment's, with their ids.
+func (r *reader) records(s *segment) (list []*Record, err error) {
+	for index := range s.counts[kindRecord] {
+		record, err := r.record(s, index)
+		if err == nil {
+			err = record.index()
+		}
+		if err != nil {
+			return nil, err
+		}
+		list = append(list, record)
+	}
+	return list, nil
+}
+
+// recordsUntil counts a segment's records up to a slot.
+func (r *reader) recordsUntil(s *segment, slot wire.Slot) (count uint32, err error) {
+	if slot >= s.end.Slot {
+		return s.counts[kindRecord], nil
+	}
+	count = uint32(sort.Search(int(s.counts[kindRecord]), func(index int) bool {
+		record, failed := r.record(s, uint32(index))
+		err = cmp.Or(err, failed)
+		return failed != nil || record.Slot > slot
+	}))
+	return count, err
 }
 
 // Roots lists up to limit changes of the root, from a slot on. The root at a.Since counts as the first change.

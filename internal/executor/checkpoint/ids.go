@@ -16,8 +16,9 @@ import (
 // shortID is as much of an id as a resolve.IDChunk has.
 type shortID [16]byte
 
-func (w *writer) ids(chunks []resolve.IDChunk, records []*Record) {
-	positions, count := make(map[shortID]int64, len(w.prints)), int64(0)
+// ids returns the last second in which one of them expires.
+func (w *writer) ids(chunks []resolve.IDChunk, records []*Record) (until uint64) {
+	positions, count := make(map[shortID]int64, countIDs(records)), int64(0)
 	for _, r := range records {
 		for _, id := range r.ids {
 			count++
@@ -33,7 +34,7 @@ func (w *writer) ids(chunks []resolve.IDChunk, records []*Record) {
 		for chunks = chunks[1:]; len(chunks) > 0 && chunks[0].Second == run.Second && len(run.IDs) < partBytes; {
 			run.IDs, chunks = append(run.IDs, chunks[0].IDs...), chunks[1:]
 		}
-		w.idsUntil, size = run.Second, size+len(run.IDs)+3*binary.MaxVarintLen64
+		until, size = run.Second, size+len(run.IDs)+3*binary.MaxVarintLen64
 		run.IDs = pack(run.IDs, positions)
 		if part = codec.Append(part, &run); size >= partBytes || len(chunks) == 0 {
 			w.put(kindIDs, part)
@@ -41,6 +42,14 @@ func (w *writer) ids(chunks []resolve.IDChunk, records []*Record) {
 			part, size = part[:0], 0
 		}
 	}
+	return until
+}
+
+func countIDs(records []*Record) (count int) {
+	for _, r := range records {
+		count += len(r.ids)
+	}
+	return count
 }
 
 func pack(ids []byte, positions map[shortID]int64) (packed []byte) {
@@ -73,17 +82,14 @@ func unpack(packed []byte, named []shortID) (ids []byte, err error) {
 }
 
 // unpackIDs appends a stored part's chunks to list, with their ids written out.
-func (a *Series) unpackIDs(list, part []byte, s *segment) ([]byte, error) {
+func (r *reader) unpackIDs(list, part []byte, s *segment) ([]byte, error) {
+	records, err := r.records(s)
+	if err != nil {
+		return nil, err
+	}
 	var named []shortID
-	for index := range s.counts[kindRecord] {
-		r, err := a.record(s.number, index)
-		if err == nil {
-			err = r.index()
-		}
-		if err != nil {
-			return nil, err
-		}
-		named = append(named, r.ids...)
+	for _, record := range records {
+		named = append(named, record.ids...)
 	}
 	for len(part) > 0 {
 		var chunk resolve.IDChunk

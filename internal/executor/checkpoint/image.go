@@ -33,40 +33,41 @@ func (h *Head) with(onGenesis *bool) codec.Value {
 
 // Part locates a part of a snapshot.
 type Part struct {
-	segment *segment
-	kind    kind
-	index   uint32
+	file  *file
+	kind  kind
+	index uint32
 }
 
 // Parts lists the snapshot of the newest checkpoint in the order that Load wants, with a bound on its size.
 // It does not block.
 func (a *Series) Parts() (parts []Part, bytes uint64) {
-	add := func(s *segment, k kind) {
-		for index := range s.counts[k] {
-			parts = append(parts, Part{s, k, index})
+	add := func(f *file, k kind) {
+		for index := range f.counts[k] {
+			parts = append(parts, Part{f, k, index})
 		}
-		bytes += s.bytes[k]
+		bytes += f.bytes[k]
 	}
-	if len(a.segments) > 0 {
-		add(&a.segments[len(a.segments)-1], kindHead)
+	if len(a.states) > 0 {
+		add(a.states[len(a.states)-1], kindHead)
 	}
-	for i := range a.segments {
-		s := &a.segments[i]
-		if s.number >= a.stateFrom {
-			add(s, kindState)
-		}
-		if s.number >= a.historyFrom && s.idsUntil >= a.forgetIDs {
-			add(s, kindIDs)
+	for _, f := range a.states {
+		add(f, kindState)
+	}
+	for _, s := range a.segments {
+		if s.idsUntil >= a.forgetIDs {
+			add(&s.file, kindIDs)
 		}
 	}
 	return parts, bytes
 }
 
-// Read returns a part's bytes.
+// Read returns the bytes of one of this series's parts.
 func (a *Series) Read(p Part) ([]byte, error) {
-	data, err := a.get(p.segment.number, p.kind, p.index)
+	r := a.reader()
+	defer r.close()
+	data, err := r.get(p.file, p.kind, p.index)
 	if p.kind == kindIDs && err == nil {
-		return a.unpackIDs([]byte{byte(p.kind)}, data, p.segment)
+		return r.unpackIDs([]byte{byte(p.kind)}, data, a.segments[p.file.name.number-a.historyFrom])
 	}
 	return append([]byte{byte(p.kind)}, data...), err
 }

@@ -1,11 +1,13 @@
 package checkpoint
 
 import (
+	"errors"
+	"os"
 	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/state"
 )
@@ -17,10 +19,9 @@ const (
 	// one byte written to every walkFactor-1.
 	walkFactor   = 4
 	walkSegments = 1024
-	// Deleting makes the store merge files, so it is done only every pruneEvery saves. A reader of a snapshot can
-	// put it off until pruneLatest.
-	pruneEvery  = 16
-	pruneLatest = 256
+	// A file is deleted by the save after the one that made it obsolete, when reads that began before have ended. A
+	// reader of a snapshot can put that off for maxSpared saves.
+	maxSpared = 256
 	// extensions is how many numbers are left free before a segment that replaces all others, for Extend.
 	extensions = 1 << 32
 )
@@ -42,122 +43,125 @@ type Checkpoint struct {
 
 // WalkDue reports whether the next checkpoint should begin a walk over a state of this size.
 func (a *Series) WalkDue(liveBytes int) bool {
-	var stored, count uint64
-	for i := range a.segments {
-		if s := &a.segments[i]; s.number >= a.stateFrom {
-			stored, count = stored+s.bytes[kindState]+s.bytes[kindHead], count+1
-		}
+	var stored uint64
+	for _, f := range a.states {
+		stored += f.bytes[kindState] + f.bytes[kindHead]
 	}
-	return stored > walkFactor*uint64(liveBytes)+partBytes || count > walkSegments
+	return stored > walkFactor*uint64(liveBytes)+partBytes || len(a.states) > walkSegments
 }
 
 // Save makes a checkpoint durable, and returns the series that has it and the bytes written. It keeps history for
-// at least retention, by the chain's time. With inUse it avoids deleting what earlier series refer to.
+// at least retention, by the chain's time. With inUse it avoids deleting what earlier series refer to. After an
+// error it may be called again.
 func (a *Series) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Series, int, error) {
-	next := *a
-	next.segments = slices.Clone(a.segments)
-	w := writer{batch: a.store.NewBatch(), segment: segment{number: 1, end: c.End}}
-	if len(a.segments) > 0 {
-		w.number = a.segments[len(a.segments)-1].number + 1
+	next, number := *a, a.stateFrom+uint64(len(a.states))
+	if next.spared++; !inUse || next.spared >= maxSpared {
+		if err := next.sweep(); err != nil {
+			return nil, 0, err
+		}
 	}
 	if c.Replaces {
-		deleteAll(w.batch)
-		w.number += extensions
-		next.segments, next.Since, next.historyFrom, next.stateKept = nil, c.End, w.number, w.number
+		number += extensions
+		next.Since, next.historyFrom, next.recent = c.End, number, nil
 	}
 	if c.WalkBegins || c.Replaces {
-		next.walkFrom = w.number
+		next.walkFrom = number
 	}
 	if c.WalkEnds || c.Replaces {
 		next.stateFrom, next.onGenesis = next.walkFrom, false
 	}
 	next.forgetIDs, next.effort = c.Head.ForgetIDs, c.Head.Effort
-	w.history(c.Records)
-	w.ids(c.IDs, c.Records)
-	w.state(c)
-	for part := range slices.Chunk(codec.Encode(c.Head.with(&next.onGenesis)), partBytes) {
-		w.put(kindHead, part)
-	}
-	if next.unpruned++; next.unpruned >= pruneLatest || (next.unpruned >= pruneEvery && !inUse) {
-		next.prune(w.batch, c.End, retention)
-	}
-	w.manifest(&next.manifest, &w.segment)
-	next.segments = append(next.segments, w.segment)
-	if err := w.batch.Commit(); err != nil {
+	next.prune(c.End, retention)
+
+	historyBytes, err := next.addHistory(number, c)
+	if err != nil {
 		return nil, 0, err
 	}
-	return &next, w.written, a.store.Flush()
+	stateBytes, err := next.addState(number, c)
+	if err != nil {
+		return nil, 0, err
+	}
+	return &next, historyBytes + stateBytes, disklog.SyncDir(a.fs, a.dir)
 }
 
-func (a *Series) prune(batch kv.Batch, now Mark, retention time.Duration) {
-	for i := range a.segments {
-		s := &a.segments[i]
-		if s.number == a.historyFrom && s.end.Time.Add(retention) < now.Time {
-			batch.DeleteRange(key(s.number, kindPrints, 0), key(s.number, kindState, 0))
-			a.historyFrom, a.Since, s.prints = s.number+1, s.end, nil
+// prune drops the history that is too old, and the files from before where history and state now begin.
+func (a *Series) prune(now Mark, retention time.Duration) {
+	a.obsolete = slices.Clip(a.obsolete)
+	for ; len(a.segments) > 0; a.segments = a.segments[1:] {
+		s := a.segments[0]
+		if s.name.number == a.historyFrom {
+			if s.end.Time.Add(retention) >= now.Time {
+				break
+			}
+			a.historyFrom, a.Since = a.historyFrom+1, s.end
 		}
-		if s.number >= a.stateKept && s.number < a.stateFrom {
-			batch.DeleteRange(key(s.number, kindState, 0), key(s.number, kindCount, 0))
+		a.obsolete = append(a.obsolete, s.name)
+	}
+	for ; len(a.states) > 0 && a.states[0].name.number < a.stateFrom; a.states = a.states[1:] {
+		a.obsolete = append(a.obsolete, a.states[0].name)
+	}
+}
+
+func (a *Series) sweep() error {
+	for _, n := range a.obsolete {
+		if err := a.fs.Remove(a.path(n)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
 		}
 	}
-	a.stateKept, a.unpruned = a.stateFrom, 0
-	for len(a.segments) > 0 && a.segments[0].number < min(a.stateFrom, a.historyFrom) {
-		batch.Delete(key(a.segments[0].number, kindManifest, 0))
-		a.segments = a.segments[1:]
-	}
+	a.obsolete, a.spared = nil, 0
+	return nil
 }
 
-// writer fills one segment.
-type writer struct {
-	segment
-	batch   kv.Batch
-	value   []byte
-	written int
+func newSegment(number uint64, end Mark) *segment {
+	return &segment{file: file{name: name{number, historySuffix}}, end: end}
 }
 
-func (w *writer) put(k kind, data []byte) {
-	w.value = append(append(w.value[:0], byte(k)), data...)
-	w.batch.Set(key(w.number, k, w.counts[k]), w.value)
-	w.counts[k]++
-	w.bytes[k] += uint64(len(w.value))
-	w.written += len(w.value)
+func (a *Series) addHistory(number uint64, c *Checkpoint) (int, error) {
+	s := newSegment(number, c.End)
+	a.segments, a.recent = append(slices.Clip(a.segments), s), a.recent.with(number, c.Records)
+	return a.write(&s.file, s, func(w *writer) {
+		w.records(c.Records)
+		if s.idsUntil = w.ids(c.IDs, c.Records); number%indexEvery == 0 {
+			s.fences, a.recent = w.index(a.recent), nil
+		}
+	})
 }
 
-// manifest writes or rewrites that of a segment.
-func (w *writer) manifest(m *manifest, s *segment) {
-	w.batch.Set(key(s.number, kindManifest, 0), codec.Append([]byte{byte(kindManifest)}, m.with(s)))
-}
-
-// cut puts a part once it has grown to a size, and returns the buffer to go on with.
-func (w *writer) cut(k kind, part []byte, size int) []byte {
-	if len(part) < size {
-		return part
-	}
-	w.put(k, part)
-	return part[:0]
-}
-
-func (w *writer) history(records []*Record) {
+func (w *writer) records(records []*Record) {
 	var buf []byte
-	for i, r := range records {
+	for _, r := range records {
 		buf = codec.Append(buf[:0], r)
 		w.put(kindRecord, buf)
-		for _, id := range r.ids {
-			w.prints = append(w.prints, printOf(id[:])|uint64(i))
-		}
 	}
-	w.prints = slices.Clone(w.prints) // without spare capacity, since they stay in memory
-	slices.Sort(w.prints)
-	w.put(kindPrints, w.prints.encode(buf[:0]))
+}
+
+func (a *Series) addState(number uint64, c *Checkpoint) (int, error) {
+	draft := name{number, draftSuffix}
+	f := &file{name: draft}
+	size, err := a.write(f, a.with(f), func(w *writer) {
+		w.state(c)
+		for part := range slices.Chunk(codec.Encode(c.Head.with(&a.onGenesis)), partBytes) {
+			w.put(kindHead, part)
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	f.name.suffix, a.states = stateSuffix, append(slices.Clip(a.states), f)
+	return size, a.fs.Rename(a.path(draft), a.path(f.name))
 }
 
 func (w *writer) state(c *Checkpoint) {
 	var part state.Changes
 	add := func(key, value []byte) bool {
-		part = w.cut(kindState, part.Add(key, value), partBytes)
+		if part = part.Add(key, value); len(part) >= partBytes {
+			w.put(kindState, part)
+			part = part[:0]
+		}
 		return true
 	}
 	state.Merge(c.Changes)(add)
-	c.Walk.All()(add)
-	w.cut(kindState, part, 1)
+	if c.Walk.All()(add); len(part) > 0 {
+		w.put(kindState, part)
+	}
 }

@@ -1,51 +1,35 @@
-// Package checkpoint keeps an executor's checkpoints, and its recent outcomes and roots, in a kv.Store.
+// Package checkpoint keeps an executor's checkpoints, and its recent outcomes and roots, in a folder.
 //
-// Each checkpoint is one atomic batch, a segment, with what happened since the last. All its keys sort before those
-// of earlier segments, so the store only appends and has nothing to merge. Old changes are made obsolete by a walk,
-// which adds a part of the whole state to each segment: once a walk has ended, no earlier segment's state is needed.
-// Loading therefore reads a small multiple of the state's size, however long the history. After a snapshot,
-// history is extended backwards by segments that hold nothing else.
+// Each checkpoint is a segment with what happened since the last: one file of history, and one of state. Files are
+// never changed or merged, only deleted whole, so nothing runs in the background and nothing is cached. Old changes
+// are made obsolete by a walk, which adds a part of the whole state to each segment: once a walk has ended, no
+// earlier segment's state is needed. Loading therefore reads a small multiple of the state's size, however long the
+// history. After a snapshot, history is extended backwards by segments that hold nothing else.
 //
-// A series value is immutable, and describes the store after one checkpoint. Its methods block, and may run at
+// A checkpoint counts once both its files have their names, and the state's gets its name only when both are
+// synced. So a crash takes the series back to the last Save that returned, or forward to the one that was running.
+//
+// A series value is immutable, and describes the folder after one checkpoint. Its methods block, and may run at
 // the same time as one Save. Nothing read from here is known to be right until it is checked against a root.
 package checkpoint
 
 import (
-	"encoding/binary"
 	"errors"
-	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
-const formatVersion = 2
-
-// ErrMissing says that the store lacks a value. A reader with an older Series sees that after a Save has pruned.
-var ErrMissing = errors.New("the store lacks a part of its checkpoint")
+const formatVersion = 3
 
 // ErrForeign says that a store is sound, but not this chain's.
 var ErrForeign = errors.New("the store belongs to another chain or network; give this executor a folder of its own")
-
-// kind is a part of a segment. Those that are deleted together are neighbours.
-type kind uint8
-
-const (
-	kindManifest kind = iota
-	kindPrints        // history: the index of the records
-	kindRecord        // history: one for each slot that changed the root
-	kindIDs           // history: the ids that were used up
-	kindState         // state: changes, and a part of a walk
-	kindHead          // state: the rest of the chain
-	kindCount
-)
-
-// key lays out | the segment's number, inverted: 8 | kind: 1 | index: 4 |.
-func key(segment uint64, k kind, index uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint64(nil, ^segment), byte(k)), index)
-}
 
 // Mark is a chain's position after a slot.
 type Mark struct {
@@ -59,21 +43,26 @@ func (m *Mark) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Time)
 }
 
+// segment is a file of history.
 type segment struct {
-	number   uint64
+	file
 	end      Mark
-	counts   [kindCount]uint32
-	bytes    [kindCount]uint64
 	idsUntil uint64 // the last second in which one of its ids expires
-	prints   prints
+	fences   prints // of its index, if it has one
 }
 
-// manifest is the first value of each segment. That of the newest one describes the store.
+// Code covers the file's label.
+func (s *segment) Code(c *codec.Coder) {
+	s.file.Code(c)
+	s.end.Code(c)
+	codec.Uint(c, &s.idsUntil)
+}
+
+// manifest is in the label of each file of state. That of the newest one describes the series.
 type manifest struct {
 	owner       sig.Hash
 	stateFrom   uint64 // the first segment whose state is needed
 	historyFrom uint64 // the first whose history is kept
-	stateKept   uint64 // the first whose state has not been deleted
 	onGenesis   bool   // the state is a list of changes to the genesis state
 	forgetIDs   uint64
 	effort      uint64
@@ -81,95 +70,102 @@ type manifest struct {
 	Since Mark
 }
 
-func (m *manifest) with(s *segment) codec.Value {
+func (m *manifest) with(f *file) codec.Value {
 	return codec.Func(func(c *codec.Coder) {
-		c.Version(formatVersion)
+		f.Code(c)
 		m.owner.Code(c)
 		c.Bool(&m.onGenesis)
 		m.Since.Code(c)
-		s.end.Code(c)
-		for _, n := range []*uint64{&m.stateFrom, &m.historyFrom, &m.stateKept, &m.forgetIDs, &m.effort, &s.idsUntil} {
+		for _, n := range []*uint64{&m.stateFrom, &m.historyFrom, &m.forgetIDs, &m.effort} {
 			codec.Uint(c, n)
 		}
-		for k := range kindCount {
-			codec.Uint(c, &s.counts[k])
-			codec.Uint(c, &s.bytes[k])
-		}
 	})
 }
 
-// Series is a store as of one checkpoint.
+// Series is a folder as of one checkpoint.
 type Series struct {
 	manifest
-	store    kv.Store
-	segments []segment // oldest first, numbered without gaps
-	walkFrom uint64    // the segment in which the present walk began
-	unpruned int       // saves since the last pruning
+	folder
+	// Both lists are numbered without gaps, and end with the newest checkpoint.
+	states   []*file    // since stateFrom
+	segments []*segment // since historyFrom
+	recent   prints     // of the segments after the last that has an index
+
+	walkFrom uint64 // the segment in which the present walk began
+	obsolete []name // files that only earlier series refer to
+	spared   int    // saves since those were last deleted
 }
 
-// New clears a store, and starts a series at genesis. The owner names the network and the chain.
-func New(store kv.Store, owner sig.Hash, genesis Mark) (*Series, error) {
-	batch := store.NewBatch()
-	deleteAll(batch)
-	first := manifest{owner: owner, stateFrom: 1, historyFrom: 1, stateKept: 1, onGenesis: true, Since: genesis}
-	return &Series{manifest: first, store: store}, batch.Commit()
-}
-
-func deleteAll(batch kv.Batch) { batch.DeleteRange([]byte{0}, key(0, kindCount, 0)) }
-
-// Open reads the newest checkpoint's description. It returns nil if the store is empty.
-func Open(store kv.Store, owner sig.Hash) (*Series, error) {
-	var first []byte
-	err := store.Scan(nil, nil, func(key, _ []byte) bool {
-		first = append(first, key...)
-		return false
-	})
-	if err != nil || first == nil {
+// New clears a folder, and starts a series at genesis. The owner names the network and the chain.
+func New(fs vfs.FS, dir string, owner sig.Hash, genesis Mark) (*Series, error) {
+	if err := errors.Join(fs.RemoveAll(dir), fs.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
 	}
-	if len(first) != len(key(0, 0, 0)) {
-		return nil, errors.New("the store holds something other than checkpoints")
+	first := manifest{owner: owner, stateFrom: 1, historyFrom: 1, onGenesis: true, Since: genesis}
+	return &Series{manifest: first, folder: folder{fs, dir}}, disklog.SyncDir(fs, fs.PathDir(dir))
+}
+
+// Open reads the newest checkpoint's description. It returns nil if there is none.
+func Open(fs vfs.FS, dir string, owner sig.Hash) (*Series, error) {
+	a := &Series{folder: folder{fs, dir}}
+	names, newest, err := a.list()
+	if err != nil || newest == 0 {
+		return nil, err
 	}
-	a, newest := &Series{store: store}, ^binary.BigEndian.Uint64(first)
-	if _, err := a.readSegment(newest, &a.manifest); err != nil {
+	r := a.reader()
+	defer r.close()
+	last := &file{name: name{newest, stateSuffix}}
+	if err := r.label(last, a.with(last)); err != nil {
 		return nil, err
 	}
 	if a.owner != owner {
 		return nil, ErrForeign
 	}
-	for number := min(a.stateKept, a.historyFrom, newest); number <= newest; number++ {
-		s, err := a.readSegment(number, new(manifest))
-		if err == nil && number >= a.historyFrom {
-			s.prints, err = a.readPrints(number)
-		}
-		if err != nil {
-			return nil, err
-		}
-		a.segments = append(a.segments, s)
+	for number := a.stateFrom; number <= newest && err == nil; number++ {
+		f := &file{name: name{number, stateSuffix}}
+		a.states, err = append(a.states, f), r.label(f, new(manifest).with(f))
 	}
-	return a, nil
-}
-
-func (a *Series) readSegment(number uint64, m *manifest) (segment, error) {
-	s := segment{number: number}
-	value, err := a.get(number, kindManifest, 0)
+	for number := a.historyFrom; number <= newest && err == nil; number++ {
+		s := &segment{file: file{name: name{number, historySuffix}}}
+		a.segments, err = append(a.segments, s), r.label(&s.file, s)
+	}
 	if err == nil {
-		err = codec.Decode(value, m.with(&s))
+		err = a.loadPrints(r)
 	}
-	return s, err
-}
-
-// get returns a value without its first byte, which repeats the kind.
-func (a *Series) get(number uint64, k kind, index uint32) ([]byte, error) {
-	value, err := a.store.Get(key(number, k, index))
 	if err != nil {
 		return nil, err
 	}
-	if len(value) == 0 || value[0] != byte(k) {
-		return nil, fmt.Errorf("%w: segment %d, kind %d, index %d", ErrMissing, number, k, index)
+	// What a Save or an Extend left unfinished goes now, since another may take its name.
+	for _, n := range names {
+		from := map[string]uint64{stateSuffix: a.stateFrom, historySuffix: a.historyFrom}[n.suffix]
+		if from == 0 || n.number < from || n.number > newest {
+			a.obsolete = append(a.obsolete, n)
+		}
 	}
-	return value[1:], nil
+	return a, errors.Join(disklog.SyncDir(fs, dir), a.sweep())
 }
+
+// list returns the folder's files, and the newest segment that has both of its own.
+func (d folder) list() (names []name, newest uint64, err error) {
+	texts, err := d.fs.List(d.dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, 0, nil
+	}
+	slices.Sort(texts)
+	for _, text := range texts {
+		n, ok := parseName(text)
+		if !ok {
+			continue
+		}
+		if n.suffix == stateSuffix && len(names) > 0 && names[len(names)-1] == (name{n.number, historySuffix}) {
+			newest = n.number
+		}
+		names = append(names, n)
+	}
+	return names, newest, err
+}
+
+func (d folder) reader() *reader { return &reader{folder: d} }
 
 // End is the position of the newest checkpoint.
 func (a *Series) End() Mark {

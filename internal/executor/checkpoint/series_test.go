@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
@@ -33,14 +31,7 @@ func idOf(slot int) wire.ID { return sig.DigestBytes("id", []byte(strconv.Itoa(s
 func TestLongHistoryStaysBoundedAndSurvivesCrashes(t *testing.T) {
 	const slots, retention = 150, 20 * time.Second
 	random, fs, owner := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem(), sig.Hash{1}
-	open := func(fs vfs.FS) kv.Store {
-		store, err := kv.OpenPebble(fs, "store", slog.New(slog.DiscardHandler))
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, store.Close()) })
-		return store
-	}
-	store := open(fs)
-	a, err := New(store, owner, Mark{})
+	a, err := New(fs, "store", owner, Mark{})
 	require.NoError(t, err)
 	table, _ := genesis()
 	walks := 0
@@ -70,20 +61,22 @@ func TestLongHistoryStaysBoundedAndSurvivesCrashes(t *testing.T) {
 		a, _, err = a.Save(c, retention, false)
 		require.NoError(t, err)
 		if slot%7 == 0 {
-			after, err := Open(open(fs.CrashClone(vfs.CrashCloneCfg{})), owner)
+			after, err := Open(fs.CrashClone(vfs.CrashCloneCfg{}), "store", owner)
 			require.NoError(t, err)
 			requireHolds(t, after, table, roots)
 		}
 	}
 	require.Greater(t, walks, 2)
-	require.Greater(t, a.Since.Slot, wire.Slot(slots-20-pruneEvery-2))
-	stored := 0
-	require.NoError(t, store.Scan(nil, nil, func(_, value []byte) bool {
-		stored += len(value)
-		return true
-	}))
-	require.Less(t, stored, 12*table.Bytes())
-	_, err = Open(store, sig.Hash{2})
+	require.Equal(t, wire.Slot(slots-20-1), a.Since.Slot)
+	var stored uint64
+	for _, f := range a.states {
+		stored += f.bytes[kindState]
+	}
+	require.Less(t, stored, 12*uint64(table.Bytes()))
+	names, _, _ := a.list()
+	require.Len(t, names, len(a.states)+len(a.segments)+len(a.obsolete))
+	require.Less(t, len(a.obsolete), 30)
+	_, err = Open(fs, "store", sig.Hash{2})
 	require.ErrorContains(t, err, "another chain")
 }
 
@@ -128,10 +121,7 @@ func FuzzLoad(f *testing.F) {
 }
 
 func TestUsedIDsAreStoredByReference(t *testing.T) {
-	store, err := kv.OpenPebble(vfs.NewMem(), "store", slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	defer func() { require.NoError(t, store.Close()) }()
-	a, err := New(store, sig.Hash{}, Mark{})
+	a, err := New(vfs.NewMem(), "store", sig.Hash{}, Mark{})
 	require.NoError(t, err)
 	var outcomes wire.Outcomes
 	var chunks []resolve.IDChunk
@@ -148,7 +138,7 @@ func TestUsedIDsAreStoredByReference(t *testing.T) {
 	a, written, err := a.Save(&Checkpoint{End: Mark{r.SlotRoot, 1}, IDs: chunks, Records: []*Record{r}}, time.Hour,
 		false)
 	require.NoError(t, err)
-	require.Less(t, written, r.Bytes()+7*len(chunks))
+	require.Less(t, written, r.Bytes()+3*len(chunks))
 	parts, offered := a.Parts()
 	image, err := Load(len(parts), func(i int) ([]byte, error) { return a.Read(parts[i]) }, genesis)
 	require.NoError(t, err)

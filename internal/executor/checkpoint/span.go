@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"bytes"
 	"sort"
 
 	"harborline.example/harborline/internal/wire"
@@ -26,31 +25,32 @@ func (a *Series) Span(ask wire.AskSpan, unsaved []*Record) (data []byte, until w
 	return data, until, err
 }
 
-// eachRecord visits the records from a slot on, until visit returns false. Visit must not keep a record's bytes.
-func (a *Series) eachRecord(from wire.Slot, unsaved []*Record, visit func(*Record) bool) error {
-	more := true
-	first := sort.Search(len(a.segments), func(i int) bool {
-		return a.segments[i].number >= a.historyFrom && a.segments[i].end.Slot >= from
-	})
-	for i := first; i < len(a.segments) && more; i++ {
-		s, seen := &a.segments[i], uint32(0)
-		err := a.store.Scan(key(s.number, kindRecord, 0), key(s.number, kindRecord+1, 0), func(_, value []byte) bool {
-			r, _, err := decodeRecord(bytes.TrimPrefix(value, []byte{byte(kindRecord)}))
-			if err != nil {
-				return false
+// eachRecord visits the records from a slot on, until visit returns false.
+func (a *Series) eachRecord(from wire.Slot, unsaved []*Record, visit func(*Record) bool) (err error) {
+	r := a.reader()
+	defer r.close()
+	for i, s := range a.segments[a.segmentOf(from):] {
+		var index uint32
+		if i == 0 && from > 0 {
+			if index, err = r.recordsUntil(s, from-1); err != nil {
+				return err
 			}
-			seen, more = seen+1, r.Slot < from || visit(r)
-			return more
-		})
-		if err != nil {
-			return err
 		}
-		if more && seen < s.counts[kindRecord] {
-			return ErrMissing
+		for ; index < s.counts[kindRecord]; index++ {
+			if record, err := r.record(s, index); err != nil || !visit(record) {
+				return err
+			}
 		}
 	}
-	for i := 0; i < len(unsaved) && more; i++ {
-		more = unsaved[i].Slot < from || visit(unsaved[i])
+	for _, record := range unsaved {
+		if record.Slot >= from && !visit(record) {
+			break
+		}
 	}
 	return nil
+}
+
+// segmentOf counts the segments that end before a slot.
+func (a *Series) segmentOf(slot wire.Slot) int {
+	return sort.Search(len(a.segments), func(i int) bool { return a.segments[i].end.Slot >= slot })
 }
