@@ -35,7 +35,7 @@ func (s *settings) addFlags(cmd *cobra.Command) {
 	s.flags = cmd.Flags()
 	s.flags.BoolVar(&s.contended, "contended", false, "the chain has hot keys, so its leg decides its bundles")
 	s.flags.StringSliceVar(&s.holdsFor, "holds-for", nil, "the chains for which a contended chain holds any key")
-	s.flags.Uint64Var(&s.quota, "quota", wire.DefaultChainQuota, "bytes a second; raising it needs the admins")
+	s.flags.Uint64Var(&s.quota, "quota", wire.DefaultChainQuota, "bytes a second; changing it needs the admins")
 	s.flags.StringVar(&s.owner, "owner", "",
 		"who signs its later changes, by name or account (at first, the first --key)")
 }

@@ -20,8 +20,6 @@ const (
 	strainLasts = 5 * time.Second
 	// chainShare is the part of the window that one strained chain may fill, so that its flood leaves others room.
 	chainShare = 0.75
-	// quotaReserve is the part of a bucket left for what other gateways have accepted and we cannot see yet.
-	quotaReserve = ledger.QuotaBurst / 2
 )
 
 // maxUnsavedBytes is 600 ms at 200 MB/s for small submissions. A batch takes five times its size until it is certified.
@@ -89,10 +87,10 @@ func (a *admitter) admit(f *flight) *refusal.Error {
 	return nil
 }
 
-// spent reports whether a bucket might hold up a lane once our unsaved bytes are charged to it.
+// spent reports whether a bucket has no burst left once our unsaved bytes are charged to it.
 func (a *admitter) spent(bucket ledger.Bucket, unsaved int, quota uint64) bool {
 	now := a.newest.Time
-	return bucket.Charge(now, uint64(unsaved), quota).Debt(now) >= ledger.QuotaBurst-quotaReserve
+	return bucket.Charge(now, uint64(unsaved), quota).Debt(now) >= ledger.QuotaBurst
 }
 
 // count adds a submission to the unsaved ones, or with a sign of -1 takes it away.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -229,11 +230,36 @@ func TestQuotaIsRefusedBeforeItBlocksTheLane(t *testing.T) {
 	w.Run(2 * w.Network.Params.SlotInterval())
 	accepted, refused := split(flood)
 	w.commits(time.Second, slices.Concat(accepted, others)...)
-	require.InDelta(t, 4*100_000/5200, len(accepted), 5, "three seconds of quota, and half the burst")
+	require.InDelta(t, 4*100_000/5200, len(accepted), 5, "three seconds of quota, and the burst")
 	require.Equal(t, refusal.OverQuota, refused[0].Code)
 	require.Equal(t, "chain-1", refused[0].Chain)
 	for _, a := range others {
 		require.Less(t, a.last().Timing.Saved, 60*time.Millisecond)
+	}
+}
+
+// Neither gateway can see what the other has accepted, so together they overdraw the chain's quota.
+func TestOverdrawnQuotaBlocksNoLane(t *testing.T) {
+	for _, quota := range []uint64{1, 10_000, 100_000} {
+		t.Run(fmt.Sprint(quota), func(t *testing.T) {
+			w := newWorld(t, func(g *wire.Genesis) { g.Chains[0].Quota = quota })
+			var flood, others []*attempt
+			for range 25 {
+				for via := range 2 {
+					send := func(c call) *attempt { return w.submit(via, w.sign(time.Minute, c)) }
+					flood = append(flood, send(call{1, "add", 250_000}), send(add(1)))
+					others = append(others, send(call{2, "add", 50_000}), send(add(2)))
+				}
+				w.Run(40 * time.Millisecond)
+			}
+			accepted, refused := split(flood)
+			require.GreaterOrEqual(t, len(accepted), 2)
+			require.Equal(t, refusal.OverQuota, refused[0].Code)
+			w.commits(time.Second, slices.Concat(accepted, others)...)
+			for _, a := range others {
+				require.Less(t, a.last().Timing.Saved, 100*time.Millisecond)
+			}
+		})
 	}
 }
 

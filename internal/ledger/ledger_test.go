@@ -211,11 +211,12 @@ func TestReportsAndLagAgreeWithNaiveRules(t *testing.T) {
 }
 
 func TestQuotaIsSharedAndSparesOtherChainsAndReports(t *testing.T) {
-	l := newLog(t, func(g *wire.Genesis) { g.Chains[0].Quota = 1000 })
+	const quota = 2 * wire.MaxSubmissionBytes
+	l := newLog(t, func(g *wire.Genesis) { g.Chains[0].Quota = quota })
 	l.next()
 	for i := range uint64(50) {
-		l.submit(l.certificate(wire.Lane{Nonce: i}, 0, 100, 1))
-		l.submit(l.certificate(wire.Lane{Gateway: 1}, i, 100, 1))
+		l.submit(l.certificate(wire.Lane{Nonce: i}, 0, quota/4, 1))
+		l.submit(l.certificate(wire.Lane{Gateway: 1}, i, quota/4, 1))
 	}
 	l.submit(l.certificate(wire.Lane{Nonce: 99}, 0, 100, 2))
 	l.report(wire.Report{Chain: 1, Slot: 1})
@@ -224,7 +225,7 @@ func TestQuotaIsSharedAndSparesOtherChainsAndReports(t *testing.T) {
 	for _, batch := range entry.Prove(1).Slice.Batches {
 		byGateway[batch.Header.Lane.Gateway]++
 	}
-	require.Equal(t, [2]int{10, 10}, byGateway, "two seconds of quota, in equal parts")
+	require.Equal(t, [2]int{10, 10}, byGateway, "a second of quota, and two for each gateway, in equal parts")
 	require.True(t, entry.Touches(2))
 	require.Len(t, entry.Block.Body.Reports, 1)
 	require.False(t, l.pool.HasWork(l.state, l.state.Time))

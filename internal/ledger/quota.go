@@ -8,14 +8,22 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// QuotaBurst is how much unused quota a bucket saves up: enough for one block to clear the backlog of an outage.
-const QuotaBurst = 2 * time.Second
+// QuotaBurst is the debt, with all that it has accepted and not seen ordered, from which a gateway accepts no more.
+const QuotaBurst = time.Second
+
+// credit is the debt from which the sequencers let nothing pass. A batch that waits holds up every chain in its lane,
+// so that must not happen to correct gateways. They cannot see what the others have accepted, but each has at most a
+// burst and one submission on its way, on top of a burst that was ordered.
+func credit(gateways int, bytesPerSecond uint64) time.Duration {
+	const entryBytes = 2 * wire.MaxSubmissionBytes // with room for its framing
+	return QuotaBurst + time.Duration(gateways)*(QuotaBurst+Bucket(0).Charge(0, entryBytes, bytesPerSecond).Debt(0))
+}
 
 // Bucket is a token bucket on slot time, held as the moment, in nanoseconds, at which it is full again. The zero
 // value is full. A batch passes while any tokens are left and may overdraw them, so no size is shut out.
 type Bucket uint64
 
-// Debt is how long the bucket needs to fill up. Nothing passes while that is QuotaBurst or more.
+// Debt is how long the bucket needs to fill up.
 func (b Bucket) Debt(now wire.Time) time.Duration {
 	return max(time.Duration(b)-time.Duration(now)*time.Microsecond, 0)
 }
@@ -50,9 +58,14 @@ func (q Quotas) Chain(id wire.ChainID) Bucket { return q.chains[id-1] }
 func (q Quotas) Gateway(index uint8) Bucket { return q.gateways[index] }
 
 // Allow reports whether a slot at this time may order the batch.
-func (q Quotas) Allow(now wire.Time, h *wire.BatchHeader) bool {
-	spent := func(s wire.SectionRef) bool { return q.Chain(s.Chain).Debt(now) >= QuotaBurst }
-	return q.Gateway(h.Lane.Gateway).Debt(now) < QuotaBurst && !slices.ContainsFunc(h.Sections, spent)
+func (q Quotas) Allow(n *wire.Network, now wire.Time, h *wire.BatchHeader) bool {
+	spent := func(b Bucket, gateways int, quota uint64) bool {
+		return b.Debt(now) >= credit(gateways, quota)
+	}
+	return !spent(q.Gateway(h.Lane.Gateway), 1, n.Gateway(h.Lane.Gateway).Quota) &&
+		!slices.ContainsFunc(h.Sections, func(s wire.SectionRef) bool {
+			return spent(q.Chain(s.Chain), len(q.gateways), n.Chain(s.Chain).Quota)
+		})
 }
 
 // Charge pays for an ordered batch.

@@ -127,7 +127,7 @@ func (d *draft) addBatch(batch wire.CertifiedBatch) error {
 		return ErrLastSlot
 	case !known && s.laneCount(h.Lane.Gateway) >= MaxLanes:
 		return ErrLanes
-	case !s.quotas.Allow(s.Time, h):
+	case !s.quotas.Allow(d.n, s.Time, h):
 		return ErrQuota
 	case len(d.body.Batches) == wire.MaxBlockBatches || d.batchBytes+size > maxBatchesBytes:
 		return ErrFull

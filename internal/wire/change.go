@@ -194,8 +194,8 @@ func (n *Network) checkApprovals(old *entry, s *SignedChange) error {
 		switch owning = &old.Chain; {
 		case !old.Owned():
 			admins = "a chain without an owner"
-		case old.Quota != 0 && (next.Quota == 0 || next.Quota > old.Quota):
-			admins = "a higher quota"
+		case next.Quota != old.Quota: // a lower one can hold up batches on their way, which other chains share
+			admins = "another quota"
 		case s.Change.Revision > MaxOwnerChanges:
 			admins = "a chain that has changed this often"
 		default:

@@ -93,7 +93,7 @@ func TestWhatTheRegistryAllows(t *testing.T) {
 		},
 		"an ownerless chain":    {revised(n, 1, contend), all[1:], nil},
 		"that by a stranger":    {revised(n, 1, contend), alone, wire.ErrApproval},
-		"a lower quota":         {edit(func(c *wire.Chain) { c.Quota-- }), alone, nil},
+		"a lower quota":         {edit(func(c *wire.Chain) { c.Quota-- }), alone, wire.ErrApproval},
 		"a higher quota":        {edit(func(c *wire.Chain) { c.Quota++ }), alone, wire.ErrApproval},
 		"no quota":              {edit(func(c *wire.Chain) { c.Quota = 0 }), alone, wire.ErrApproval},
 		"a granted quota":       {edit(func(c *wire.Chain) { c.Quota++ }), all, nil},
