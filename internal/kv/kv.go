@@ -1,4 +1,4 @@
-// Package kv is an ordered store for data that can be recomputed, such as chain state and indexes.
+// Package kv is an ordered store for data that can be recomputed, such as an index.
 //
 // Writing never waits for the disk. A crash takes the store back to the end of some earlier batch, never to the
 // middle of one, and never to before the last Flush.

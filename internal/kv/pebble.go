@@ -12,9 +12,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// A store takes a few hundred kilobytes of random keys between flushes, and is seldom read. Pebble's defaults suit
+// far larger flushes: they would merge every second one into a level of 64 MiB, which writes each byte 90 times.
 const (
-	memTableBytes = 16 << 20
-	cacheBytes    = 8 << 20
+	memTableBytes = 1 << 20
+	cacheBytes    = 4 << 20 // the memtables count too
+	maxOpenFiles  = 128
+	// flushesPerMerge gather before they are merged into a first level of baseLevelBytes.
+	flushesPerMerge = 16
+	baseLevelBytes  = 4 << 20
+	firstFileBytes  = 2 << 20 // files double at every second level
 )
 
 // OpenPebble opens a store in dir. It keeps no write-ahead log: Pebble flushes whole memtables in order, and a
@@ -24,7 +31,8 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (Store, error) {
 		FS: fs, DisableWAL: true, Logger: pebbleLog{log},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize:       memTableBytes, MemTableStopWritesThreshold: 4, CacheSize: cacheBytes,
-		L0StopWritesThreshold: 64,
+		MaxOpenFiles: maxOpenFiles, LBaseMaxBytes: baseLevelBytes,
+		L0CompactionThreshold: 2 * flushesPerMerge, L0StopWritesThreshold: 4 * flushesPerMerge, // it merges at half
 		// By default corruption is fatal. Here the read's error lets the caller rebuild the store.
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			log.Error("a store is corrupt", "file", info.Path, "error", info.Details)
@@ -34,6 +42,9 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (Store, error) {
 	// fixed, and the end of one compaction starts the next.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = firstFileBytes << (level / 2)
+	}
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("opening the store %s: %w", dir, err)
