@@ -1,7 +1,7 @@
 // Package daemon puts a node together from its folder: the role's core, the host that runs it, and its servers.
 //
 // It holds the folder's lock for as long as the node runs, so no key signs from two processes on one disk. It also
-// keeps the folder's registry up to date, and ends the node once that has retired its key.
+// keeps the folder's registry up to date, and once that has retired the node's key, ends the node and erases the key.
 package daemon
 
 import (
@@ -79,11 +79,14 @@ func run(
 	go announce(announcing, h, log)
 	err = h.Wait(ctx)
 	stop()
-	if err = cmp.Or(err, <-retired); errors.Is(err, wire.ErrRetired) && folder.HasNextKey() {
-		log.Info("this node's key has been replaced; going on with its next key")
-		return errNextKey
+	if err = cmp.Or(err, <-retired); !errors.Is(err, wire.ErrRetired) {
+		return err
 	}
-	return err
+	if !folder.HasNextKey() {
+		return errors.Join(err, folder.EraseKey())
+	}
+	log.Info("this node's key has been replaced; going on with its next key")
+	return errNextKey
 }
 
 // announce logs the one line of a node's life in which nothing goes wrong.

@@ -58,7 +58,7 @@ type Folder struct {
 }
 
 // Open locks a node's folder. It refuses one that is in use, or whose data is another node's, another
-// network's or of a newer format.
+// network's or of a newer format. It erases a key that has retired.
 func Open(dir string) (f *Folder, err error) {
 	f = &Folder{Dir: dir, lock: flock.New(filepath.Join(dir, lockFile))}
 	if f.Settings, err = ReadSettings(dir); err != nil {
@@ -68,7 +68,9 @@ func Open(dir string) (f *Folder, err error) {
 		return nil, err
 	}
 	next, err := f.findSeat()
-	if err != nil {
+	if errors.Is(err, wire.ErrRetired) {
+		return nil, errors.Join(err, f.EraseKey())
+	} else if err != nil {
 		return nil, err
 	}
 	if f.Self.Role == wire.RoleGateway && f.Settings.API == "" {
@@ -81,7 +83,7 @@ func Open(dir string) (f *Folder, err error) {
 		return nil, fmt.Errorf("%s is in use by another process: stop that one first", dir)
 	}
 	if err = f.claimData(); err == nil && next { // if a crash undoes this, the next start does it again
-		err = os.Rename(filepath.Join(dir, nextKeyFile), filepath.Join(dir, keyFile))
+		err = errors.Join(f.EraseKey(), os.Rename(filepath.Join(dir, nextKeyFile), filepath.Join(dir, keyFile)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())

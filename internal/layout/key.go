@@ -2,13 +2,18 @@ package layout
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
 )
+
+// erasedKey is what a key file holds once its key has retired. It is longer than a key, so that it covers one.
+const erasedKey = "This node's key lost its seat in the registry, and has been erased.\n"
 
 // WriteKey stores a key where only its owner can read it.
 func WriteKey(path string, key *sig.Key) error {
@@ -28,11 +33,30 @@ func ReadKey(path string) (*sig.Key, error) {
 	if err != nil {
 		return nil, err
 	}
+	if string(text) == erasedKey {
+		return nil, fmt.Errorf("%s: %w", filepath.Dir(path), wire.ErrRetired)
+	}
 	var seed sig.Seed
 	if err := seed.UnmarshalText(bytes.TrimSpace(text)); err != nil {
 		return nil, fmt.Errorf("%s is not a key: %w", path, err)
 	}
 	return sig.NewKey(seed), nil
+}
+
+// EraseKey destroys the key of a node that has retired. Clients start from the genesis, so enough old keys could
+// show them a false history for ever. It writes over the file, since removing it would only free its blocks.
+func (f *Folder) EraseKey() error {
+	path := filepath.Join(f.Dir, keyFile)
+	_ = os.Chmod(path, 0o600) // it may be read-only; if this fails, so does what follows
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err == nil {
+		_, err = file.WriteString(erasedKey)
+		err = errors.Join(err, file.Sync(), file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("cannot erase the retired key, so destroy it yourself: %w", err)
+	}
+	return nil
 }
 
 // checkPrivate refuses a file that gives its group or others more than widest does.
