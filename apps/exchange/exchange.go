@@ -6,7 +6,8 @@
 // market's positions add up to zero.
 //
 // A market's book is a hot key. Its chain should be marked contended, so that a trade is its bundle's deciding leg.
-// There are no fees, funding payments or insurance fund.
+// The operator sets the marks, and its balance covers the deficits that they cause. There are no fees or funding
+// payments.
 package exchange
 
 import (

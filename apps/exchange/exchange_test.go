@@ -170,7 +170,7 @@ func TestProfitAndLossAreSettledOnClosing(t *testing.T) {
 }
 
 func TestLiquidation(t *testing.T) {
-	for mark, want := range map[int64]struct{ reward, returned int64 }{940: {200, 200}, 850: {-500, 0}} {
+	for mark, want := range map[int64]struct{ reward, returned int64 }{940: {200, 200}, 850: {0, 0}} {
 		d := newDesk(t, 10_000)
 		d.place(alice, limit(Buy, 1020, 10))
 		d.refuses(ErrNotOracle, bob, CallSetMark, Mark{Price: 1})
@@ -182,6 +182,20 @@ func TestLiquidation(t *testing.T) {
 		require.Equal(t, Portfolio{uint64(8800 + want.returned), []Position{}}, d.portfolio(alice))
 		taken := []Position{{Size: 10, Equity: mark, Healthy: true}}
 		require.Equal(t, Portfolio{uint64(10_000 + want.reward - mark), taken}, d.portfolio(bob))
+		d.requireConserved()
+	}
+}
+
+func TestTheOperatorCoversADeficitIfItCan(t *testing.T) {
+	const deficit = 500
+	for left, reward := range map[uint64]int64{deficit: 0, deficit - 1: -deficit} {
+		d := newDesk(t, 10_000)
+		d.place(alice, limit(Buy, 1020, 10))
+		d.setMark(850)
+		drain := bank.Payment{To: alice, Amount: d.portfolio(operator).Balance - left}
+		require.Nil(t, d.try(operator, bank.CallTransfer, drain).Err)
+		require.Equal(t, reward, value[Liquidated](d, d.try(bob, CallLiquidate, Liquidation{Account: alice})).Reward)
+		require.EqualValues(t, int64(left)-deficit-reward, d.portfolio(operator).Balance)
 		d.requireConserved()
 	}
 }

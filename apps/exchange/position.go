@@ -128,7 +128,7 @@ type Liquidation struct {
 // Liquidated is the result of a liquidation.
 type Liquidated struct {
 	Size   int64 `json:"size" doc:"the lots taken over, at the mark price; negative if short"`
-	Reward int64 `json:"reward" doc:"half of the position's equity, or all of its deficit"`
+	Reward int64 `json:"reward" doc:"half of the position's equity, or a deficit that the operator cannot cover"`
 }
 
 func liquidate(ctx *app.Context, l Liquidation) (Liquidated, error) {
@@ -148,5 +148,12 @@ func liquidate(ctx *app.Context, l Liquidation) (Liquidated, error) {
 		return Liquidated{}, err
 	}
 	p.Cash -= returned
+	// Others may have withdrawn the deficit as profit, and nobody would take it over. The operator's mark caused it.
+	if deficit := -m.equity(p); deficit > 0 && bank.Balances.Get(ctx, m.Operator) >= uint64(deficit) {
+		if err := takeMargin(ctx, m.Operator, deficit); err != nil {
+			return Liquidated{}, err
+		}
+		p.Cash += deficit
+	}
 	return Liquidated{Size: p.Size, Reward: m.equity(p)}, m.take(ctx, p)
 }

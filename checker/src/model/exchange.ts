@@ -146,6 +146,11 @@ function cancel({ state, signer }: Context, { market, side, price, id }: Order) 
 function liquidate({ state, signer }: Context, { market, account }: { market: number; account: string }) {
   const [victim, taker] = [new Position(state, account, market), new Position(state, signer, market)];
   if (victim.healthy) throw new Refusal("healthy");
+  const operator = balance(state.get("operator", ""));
+  if (victim.equity < 0 && state.get<number>(operator, 0) >= -victim.equity) {
+    state.take(operator, -victim.equity);
+    victim.trade(0, 0, -victim.equity);
+  }
   const { size, equity } = victim;
   const reward = equity < 0 ? equity : Math.ceil(equity / 2);
   const cost = size * markOf(state, market) - reward;
