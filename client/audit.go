@@ -3,10 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -35,27 +33,7 @@ func (c *Client) ProveBatch(ctx context.Context, o *Overview, batch int) (invali
 	b := &o.Slice.Batches[batch]
 	req := &pb.FetchRequest{Place: &pb.Place{Slot: uint64(o.Header.Slot), Batch: uint32(b.Index)}}
 	return fetchVerified(ctx, c, req, func(reply *pb.FetchResponse) (int, error) {
-		return proveSections(&b.Header, reply.GetSections())
+		valid, err := proveSections(&b.Header, nil, reply.GetSections())
+		return len(b.Header.Sections) - len(valid), err
 	})
-}
-
-func proveSections(header *wire.BatchHeader, sections []*pb.Section) (invalid int, _ error) {
-	if len(sections) != len(header.Sections) {
-		return 0, fmt.Errorf("it returned %d of the batch's %d sections", len(sections), len(header.Sections))
-	}
-	for i, ref := range header.Sections {
-		if data := sections[i].GetData(); len(data) > 0 {
-			if len(data) != int(ref.Length) || dispersal.SectionRoot(header.Coding, data) != ref.Root {
-				return 0, fmt.Errorf("the section of chain %d is not the one that was ordered", ref.Chain)
-			}
-			continue
-		}
-		var proof wire.ShardAnswer
-		err := codec.Decode(sections[i].GetInvalidProof(), &proof)
-		if r := dispersal.Rebuild(header.Coding, ref, proof.Shards); err != nil || !r.Settled || r.Data != nil {
-			return 0, fmt.Errorf("it does not prove that the section of chain %d is invalid", ref.Chain)
-		}
-		invalid++
-	}
-	return invalid, nil
 }

@@ -151,6 +151,20 @@ func TestPassesOverAnUnavailableGateway(t *testing.T) {
 	mustCommit(t, c, build(t, "chain-1"))
 }
 
+func TestAsksAnotherGatewayBeforeBelievingAnUnprovenFate(t *testing.T) {
+	t.Parallel()
+	submit := func(first, second behaviour) error {
+		c := dial(t, newFakes(t, first, second), patient)
+		eventually(t, func() bool { return c.Hears(0) && c.Hears(1) })
+		_, err := c.Submit(t.Context(), build(t, "chain-1"), client.Via(0))
+		return err
+	}
+	for _, code := range []client.Code{client.CodeAbortInferred, client.CodeOutcomeUnknown} {
+		require.NoError(t, submit(refuses(code, 0), commits))
+		requireError(t, submit(refuses(code, 0), refuses(client.CodeChainLagging, time.Second)), code, false)
+	}
+}
+
 func TestRefusedOrUnknown(t *testing.T) {
 	t.Parallel()
 	overloaded := refuses(client.CodeOverloaded, 10*time.Millisecond)

@@ -64,7 +64,7 @@ func (c *Client) fetch(ctx context.Context, place Place, chains []ChainID) (sect
 		req.Chains = append(req.Chains, c.network.Chain(chain).Name)
 	}
 	return fetchVerified(ctx, c, req, func(reply *pb.FetchResponse) (sections.Sections, error) {
-		return verifySections(c.network, place, reply)
+		return verifySections(c.network, place, chains, reply)
 	})
 }
 
@@ -87,7 +87,7 @@ func fetchVerified[T any](
 }
 
 // verifySections returns the reply's sections, if a final slot lists each one's root at the place.
-func verifySections(n *Network, place Place, reply *pb.FetchResponse) (sections.Sections, error) {
+func verifySections(n *Network, place Place, chains []ChainID, reply *pb.FetchResponse) (sections.Sections, error) {
 	var slice wire.ProvenSlice
 	if err := codec.Decode(reply.GetProvenSlice(), &slice); err != nil {
 		return nil, err
@@ -99,20 +99,32 @@ func verifySections(n *Network, place Place, reply *pb.FetchResponse) (sections.
 	if slice.Header.Slot != place.Slot || at < 0 {
 		return nil, errors.New("the slice does not have the place")
 	}
-	header, found := &slice.Slice.Batches[at].Header, sections.Sections{}
-	for _, section := range reply.GetSections() {
-		data := section.GetData()
-		if len(data) == 0 {
+	return proveSections(&slice.Slice.Batches[at].Header, chains, reply.GetSections())
+}
+
+// proveSections returns the valid sections of these chains, or of all if there are none. Each of the others must be
+// proven invalid, so that a gateway can withhold none.
+func proveSections(header *wire.BatchHeader, chains []ChainID, given []*pb.Section) (sections.Sections, error) {
+	refs := slices.DeleteFunc(slices.Clone(header.Sections), func(ref wire.SectionRef) bool {
+		return len(chains) > 0 && !slices.Contains(chains, ref.Chain)
+	})
+	if len(given) != len(refs) {
+		return nil, fmt.Errorf("it returned %d sections, and not %d", len(given), len(refs))
+	}
+	valid := sections.Sections{}
+	for i, ref := range refs {
+		if data := given[i].GetData(); len(data) > 0 {
+			if len(data) != int(ref.Length) || dispersal.SectionRoot(header.Coding, data) != ref.Root {
+				return nil, fmt.Errorf("the section of chain %d is not the one that was ordered", ref.Chain)
+			}
+			valid[ref.Chain] = data
 			continue
 		}
-		chain, _ := n.ChainNamed(section.GetChain())
-		ref := wire.SectionRef{
-			Chain: chain, Length: uint32(len(data)), Root: dispersal.SectionRoot(header.Coding, data),
+		var proof wire.ShardAnswer
+		err := codec.Decode(given[i].GetInvalidProof(), &proof)
+		if r := dispersal.Rebuild(header.Coding, ref, proof.Shards); err != nil || !r.Settled || r.Data != nil {
+			return nil, fmt.Errorf("it does not prove that the section of chain %d is invalid", ref.Chain)
 		}
-		if !slices.Contains(header.Sections, ref) {
-			return nil, fmt.Errorf("the section of %q is not the one that was ordered", section.GetChain())
-		}
-		found[chain] = data
 	}
-	return found, nil
+	return valid, nil
 }

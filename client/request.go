@@ -21,6 +21,7 @@ type request struct {
 	overdue   int // attempts that were given up as too slow
 	forgeries int // answers that failed verification
 	refusals  int
+	hearsay   *Error        // a gateway's unproven word on its fate, while another is asked
 	retryEnd  time.Duration // zero before the first refusal
 	deadline  time.Duration
 	heldBack  *spell // in which it waits to retry
@@ -129,7 +130,19 @@ func (c *Client) refuse(r *request, e *Error, now time.Duration) {
 	if r.release(); l.submissions == 0 {
 		l.starvedSince = 0
 	}
-	if r.exposed = r.exposed || e.Code == CodeOutcomeUnknown || e.Code == CodeAbortInferred; e.ofGateway() {
+	if r.hearsay != nil {
+		c.fail(r, r.hearsay)
+		return
+	}
+	if e.Code == CodeOutcomeUnknown || e.Code == CodeAbortInferred {
+		r.exposed = true
+		if other, _ := c.choose(r.route, r.rank+1, now); other != nil && other != l { // it may have a proof
+			r.hearsay = e
+			c.move(r, now)
+			return
+		}
+	}
+	if e.ofGateway() {
 		l.refusingUntil = now + e.RetryAfter
 		willing := func(other *link) bool { return other.connected && now >= other.refusingUntil }
 		if r.rank++; r.refusals < len(c.links())-1 && slices.ContainsFunc(c.links(), willing) {

@@ -45,7 +45,7 @@ func TestVectors(t *testing.T) {
 		"genesis": v.n.Genesis, "network_id": v.n.ID, "seeds": []client.Seed{alice.Seed(), bob.Seed()},
 		"submissions": submissions, "commit": v.commit(bundle), "abort": v.abort(bundle), "absence": v.absence(bundle),
 		"reading": v.reading(), "span": v.span(bundle), "receipt": v.receipt(bundle), "sections": sectionVectors(),
-		"signatures": v.signatures(), "registry": v.registry(),
+		"invalid_proofs": v.invalidProofs(), "signatures": v.signatures(), "registry": v.registry(),
 	}, "", " ")
 	require.NoError(t, err)
 	if got = append(got, '\n'); *rewrite {
@@ -256,6 +256,31 @@ func sectionVectors() (all []object) {
 			root := dispersal.SectionRoot(coding, section)
 			all = append(all, object{"needed": coding.Needed, "shards": coding.Shards, "length": length, "root": root})
 		}
+	}
+	return all
+}
+
+// invalidProofs offer shards of a section of 3 in 7 as proof that it is invalid. It is, if its header claims another
+// coding for which they have the right size.
+func (v vectors) invalidProofs() (all []object) {
+	header := wire.BatchHeader{Coding: wire.Coding{Needed: 3, Shards: 7}}
+	stores := dispersal.Seal(&header, []dispersal.Section{{Chain: 1, Data: []byte("ab")}})
+	for _, c := range []struct {
+		needed  uint8
+		indices []uint8
+		holds   bool
+	}{{3, []uint8{6, 1, 4}, false}, {3, []uint8{6, 1}, false}, {2, []uint8{5, 5}, false}, {2, []uint8{5, 1}, true}} {
+		var proof wire.ShardAnswer
+		for _, i := range c.indices {
+			proof.Shards = append(proof.Shards, wire.IndexedShard{Index: i, Shard: stores[i].Shards[0]})
+		}
+		ref := header.Sections[0]
+		rebuilt := dispersal.Rebuild(wire.Coding{Needed: c.needed, Shards: 7}, ref, proof.Shards)
+		require.Equal(v.t, c.holds, rebuilt.Settled && rebuilt.Data == nil)
+		all = append(all, object{
+			"needed": c.needed, "shards": 7, "length": ref.Length, "root": ref.Root, "proof": hexOf(&proof),
+			"holds": c.holds,
+		})
 	}
 	return all
 }

@@ -28,6 +28,9 @@ const (
 	// heartbeat is the longest silence on a stream that has open tags, or that was used within lingerBeats of them.
 	heartbeat   = 40 * time.Millisecond
 	lingerBeats = 25
+	// idleCheck is how soon an idle stream is told of a change to the registry. A client must not depend for that on
+	// the gateway that it uses, which might hide the change and go on with answers signed by retired keys.
+	idleCheck = 500 * time.Millisecond
 )
 
 // stream is one Stream call. One goroutine reads requests and hands them to the core, in the order in which they
@@ -41,6 +44,7 @@ type stream struct {
 	owed atomic.Int64
 	// allRead says that the client has closed its side, so that owed counts requests alone.
 	allRead atomic.Bool
+	told    uint32 // the registry's changes, as of the last reply
 
 	open map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
 }
@@ -210,11 +214,15 @@ func (st *stream) reply(ctx context.Context) error {
 	beat := time.NewTimer(heartbeat)
 	defer beat.Stop()
 	var batch []news
-	for beatsLeft := lingerBeats; ; {
+	for beatsLeft, idle := lingerBeats, false; ; {
 		select {
 		case <-st.outbox.woken:
 			beatsLeft = lingerBeats
 		case <-beat.C:
+			if idle && st.told == st.network.Registry().Changes {
+				beat.Reset(idleCheck)
+				continue
+			}
 			beatsLeft--
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -225,7 +233,10 @@ func (st *stream) reply(ctx context.Context) error {
 		if err := st.send(batch, pong); err != nil || owed == 0 {
 			return err
 		}
-		if clear(batch); beatsLeft > 0 || owed > 1 || st.allRead.Load() {
+		clear(batch)
+		if idle = beatsLeft <= 0 && owed <= 1 && !st.allRead.Load(); idle {
+			beat.Reset(idleCheck)
+		} else {
 			beat.Reset(heartbeat)
 		}
 		time.Sleep(pace - time.Since(began))
@@ -237,7 +248,8 @@ func (st *stream) send(batch []news, pong uint64) error {
 	for {
 		var message *pb.StreamResponse
 		message, batch = pack(batch)
-		message.Pong, pong, message.RegistryChanges = pong, 0, st.network.Registry().Changes
+		st.told = st.network.Registry().Changes
+		message.Pong, pong, message.RegistryChanges = pong, 0, st.told
 		if err := st.conn.Send(message); err != nil || len(batch) == 0 {
 			return err
 		}

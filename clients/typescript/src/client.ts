@@ -1,12 +1,13 @@
 import type { DryRun, Outcome, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
 import type { Key } from "./crypto.js";
-import { checkingInput, fromAttempt, HarborlineError, messageOf, refused } from "./errors.js";
+import { checkingInput, fromAttempt, HarborlineError, refused, unverified } from "./errors.js";
 import { byPreference, Gateway } from "./gateways.js";
 import { Stage } from "./gen/harborline/v1/gateway_pb.js";
 import { Network } from "./network.js";
 import type { CallOptions, ClientOptions, ReadOptions, SaveOptions, SubmitOptions, WatchOptions } from "./options.js";
 import { type Attempt, pursue } from "./pursuit.js";
 import { planRead, slotOf } from "./read.js";
+import { Registry, registryPatienceMs } from "./registry.js";
 import { assemble, gather, type Sections, verifySections } from "./saved.js";
 import { Shedding } from "./shedding.js";
 import { type Draft, Submission } from "./submission.js";
@@ -17,8 +18,6 @@ import { Verifier } from "./verify.js";
 import { watch } from "./watch.js";
 
 const leastPatienceMs = 400;
-const registryPatienceMs = 2_000;
-const registryAgeMs = 30_000;
 
 /** A stage of a submission. The place is verified only on request, and the legs never. */
 type News = { place: Place; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expired";
@@ -30,8 +29,8 @@ type News = { place: Place; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expi
 export class Client {
   #known: Gateway[] = [];
   readonly #verifier: Verifier;
+  readonly #registry: Registry;
   readonly #shedding = new Shedding();
-  #learntAt = performance.now();
   #pending = 0;
   /** Of any verified outcome. */
   #newestSlot = 0;
@@ -44,6 +43,7 @@ export class Client {
   ) {
     if (options.gateways?.length === 0) throw refused("malformed", "a client needs a gateway");
     this.#verifier = new Verifier(network);
+    this.#registry = new Registry(network);
   }
 
   /** Those of the options, or else of the registry as it is now. */
@@ -65,10 +65,10 @@ export class Client {
 
   /**
    * Brings the network up to a gateway's registry, verified, and returns that gateway's newest slot. Calls do so by
-   * themselves when they meet an unknown chain or new keys, but build cannot.
+   * themselves, but build cannot.
    */
   async refresh(options: CallOptions = {}): Promise<number> {
-    return this.#call(undefined, options, ({ gateway, signal }) => this.#learn(gateway, signal));
+    return this.#call(undefined, options, ({ gateway, signal }) => this.#registry.learn(gateway, signal));
   }
 
   /** Makes a submission, and signs the legs whose signers are among the keys. */
@@ -145,10 +145,7 @@ export class Client {
     return this.#call(chain, options, (attempt) => this.#fetch(attempt, id.toLowerCase(), place, [chain]));
   }
 
-  /**
-   * Gives every whole, well-formed submission of a saved batch. A section that is withheld looks like an
-   * invalid one.
-   */
+  /** Gives every whole, well-formed submission of a saved batch. */
   async fetchBatch(place: Place, options: CallOptions = {}): Promise<Submission[]> {
     checkingInput(() => slotOf(place.slot));
     const sections = await this.#call(undefined, options, (attempt) => this.#sections(attempt, place, []));
@@ -245,7 +242,7 @@ export class Client {
       const error = fromAttempt(cause);
       throw ["unavailable", "overloaded", "unverified"].includes(error.code)
         ? error
-        : unverified(attempt.gateway, error);
+        : unverified(attempt.gateway.url, error);
     }
   }
 
@@ -264,7 +261,7 @@ export class Client {
       { place: { slot: BigInt(place.slot), batch: place.batch }, chains },
       { signal },
     );
-    return this.#verified(gateway, () => verifySections(this.network, place, reply));
+    return this.#verified(gateway, () => verifySections(this.network, place, chains, reply));
   }
 
   async #outcome(gateway: Gateway, ...claim: Parameters<Verifier["outcome"]>): Promise<Outcome> {
@@ -275,35 +272,15 @@ export class Client {
 
   /** An answer that does not hold gets a second look if the registry has changed, since new keys may have signed it. */
   async #verified<T>(gateway: Gateway, check: () => Promise<T>): Promise<T> {
+    await this.#registry.current(this.#gateways);
     const known = this.network.changes;
     try {
       return await check();
     } catch (cause) {
-      await this.#learn(gateway, AbortSignal.timeout(registryPatienceMs)).catch(() => undefined);
-      if (this.network.changes === known) throw unverified(gateway, cause);
+      await this.#registry.learn(gateway, AbortSignal.timeout(registryPatienceMs)).catch(() => undefined);
+      if (this.network.changes === known) throw unverified(gateway.url, cause);
       return this.#verified(gateway, check);
     }
-  }
-
-  async #learn(gateway: Gateway, signal: AbortSignal): Promise<number> {
-    const { provenRegistry, slot } = await gateway.registry.registry(
-      { knownChanges: this.network.changes },
-      { signal },
-    );
-    if (provenRegistry.length > 0) {
-      await this.network.learn(provenRegistry).catch((cause: unknown) => Promise.reject(unverified(gateway, cause)));
-    }
-    return Number(slot);
-  }
-
-  /** No answer shows that gateways have come or gone, so a client that is in use asks now and then. */
-  #followGateways(): void {
-    const [gateway] = byPreference(this.#known, 0);
-    if (!gateway || this.options.gateways || performance.now() - this.#learntAt < registryAgeMs) return;
-    this.#learntAt = performance.now();
-    this.#learn(gateway, AbortSignal.timeout(registryPatienceMs)).catch(() => {
-      gateway.avoid();
-    });
   }
 
   async #know(chains: string[], options: CallOptions): Promise<void> {
@@ -320,22 +297,17 @@ export class Client {
     const gateways = byPreference(this.#gateways, chain === undefined ? 0 : this.network.chain(chain).id);
     if (this.#pending >= maxPending) throw refused("buffer_full", "too many calls are pending", { retryAfterMs: 20 });
     const [began, patienceMs] = [performance.now(), Math.max(leastPatienceMs, 4 * this.#latencyMs)];
+    // Asked now, the news is there when the outcome is. It is also how gateways that come and go are followed.
+    if (submits || !this.options.gateways) void this.#registry.current(this.#gateways);
     this.#pending++;
     try {
       const shedding = this.#shedding;
       const answer = await pursue({ gateways, attempt, submits, shedding, patienceMs, retryForMs, timeoutMs, signal });
       // An outage is no measure of a link, so a sample counts only up to the patience.
       this.#latencyMs += (Math.min(performance.now() - began, patienceMs) - this.#latencyMs) / 16;
-      this.#followGateways();
       return answer;
     } finally {
       this.#pending--;
     }
   }
-}
-
-function unverified(gateway: Gateway, cause: unknown): HarborlineError {
-  return new HarborlineError("unverified", `the answer of ${gateway.url} does not hold: ${messageOf(cause)}`, {
-    cause,
-  });
 }

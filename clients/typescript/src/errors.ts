@@ -43,6 +43,9 @@ export function refused(code: string, message: string, facts?: Facts): Harborlin
 
 export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
 
+export const unverified = (url: string, cause: unknown): HarborlineError =>
+  new HarborlineError("unverified", `the answer of ${url} does not hold: ${messageOf(cause)}`, { cause });
+
 /** Runs a step that fails only on a caller's bad input. */
 export function checkingInput<T>(step: () => T): T {
   try {
@@ -53,7 +56,7 @@ export function checkingInput<T>(step: () => T): T {
 }
 
 // The codes that a gateway can give for a submission that was ordered.
-const afterOrdering = ["outcome_unknown", "abort_inferred"];
+export const afterOrdering = ["outcome_unknown", "abort_inferred"];
 
 /** Converts an attempt's error. Its refused says that this attempt left nothing that could be ordered. */
 export function fromAttempt(error: unknown): HarborlineError {

@@ -3,7 +3,7 @@ import type { Transport } from "@connectrpc/connect";
 import type { Place, ProvisionalLeg } from "./answers.js";
 
 export interface ClientOptions {
-  /** The URLs to use, for instance those of proxies. The default is every gateway in the genesis file. */
+  /** The URLs to use, for instance those of proxies. The default is every gateway in the registry. */
   gateways?: string[];
   /**
    * How long retryable refusals are retried; 3,000 by default. What may be ordered already is pursued to the

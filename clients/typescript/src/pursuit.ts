@@ -1,7 +1,7 @@
 // One request's way to its answer. An attempt that is overdue stays open while the next gateway is tried, and the
 // first verified answer wins. So a frozen gateway costs one wait, and a slow one loses no work.
 
-import { fromAttempt, HarborlineError } from "./errors.js";
+import { afterOrdering, fromAttempt, HarborlineError } from "./errors.js";
 import { backoffMs, type Gateway } from "./gateways.js";
 import type { Shedding } from "./shedding.js";
 
@@ -47,6 +47,8 @@ class Pursuit<T> {
   #held: (() => void) | undefined;
   #failures = 0;
   #lastError?: HarborlineError;
+  /** A gateway's unproven word on a submission's fate, while another is asked for a proof. */
+  #hearsay?: HarborlineError;
   /** An attempt that has ended may be ordered. */
   #exposed = false;
 
@@ -127,6 +129,15 @@ class Pursuit<T> {
     this.#open.delete(gateway);
     this.#exposed ||= !error.refused;
     this.#lastError = error;
+    if (this.#hearsay) {
+      this.#fail(this.#hearsay);
+      return;
+    }
+    if (this.plan.submits && afterOrdering.includes(error.code) && this.#idle.length + this.#open.size > 0) {
+      this.#hearsay = error;
+      this.#schedule(0);
+      return;
+    }
     const [blamed, lied] = [gateway.blame(error), error.code === "unverified"];
     if (!lied) this.#idle.splice(blamed ? this.#idle.length : 0, 0, gateway);
     const now = performance.now();

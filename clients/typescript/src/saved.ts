@@ -3,7 +3,7 @@
 import type { Place } from "./answers.js";
 import { decode, type Decoded, encode, Reader } from "./codec.js";
 import { merkleHolds, verifyFast } from "./crypto.js";
-import { sectionRoot } from "./erasure.js";
+import { provesInvalid, sectionRoot } from "./erasure.js";
 import type { Network } from "./network.js";
 import { checkHeader, Submission } from "./submission.js";
 import { must } from "./verify.js";
@@ -12,11 +12,15 @@ import * as wire from "./wire.js";
 /** The sections of one batch, by chain id. */
 export type Sections = Map<number, Uint8Array>;
 
-/** Returns the sections, if a final slot lists each one's root at the place. An empty one stands for an invalid one. */
+/**
+ * Returns the valid sections of these chains, or of all if there are none, that a final slot lists at the place. Each
+ * of the others must be proven invalid, so that a gateway can withhold none.
+ */
 export async function verifySections(
   network: Network,
   place: Place,
-  reply: { provenSlice: Uint8Array; sections: { chain: string; data: Uint8Array }[] },
+  chains: string[],
+  reply: { provenSlice: Uint8Array; sections: { data: Uint8Array; invalidProof: Uint8Array }[] },
 ): Promise<Sections> {
   const { header, finality, topic, slice, proof } = decode(wire.provenSlice, reply.provenSlice);
   must(merkleHolds(header.slices, wire.slice.digest(slice), topic, header.topics, proof), "the header lacks the slice");
@@ -24,15 +28,23 @@ export async function verifySections(
   must(header.registry.changes <= network.changes, "the slot has a newer registry than the gateway proves");
   const batch = slice.batches.find(({ index }) => index === place.batch);
   must(batch && header.slot === place.slot, "the slice does not have the place");
+  const wanted = batch.header.sections.filter(
+    ({ chain }) => chains.length === 0 || chains.includes(network.chain(chain).name),
+  );
   const sections: Sections = new Map();
-  for (const { chain, data } of reply.sections.filter((section) => section.data.length > 0)) {
-    const { id } = network.chain(chain);
-    const ordered = batch.header.sections.find((section) => section.chain === id);
+  for (const [i, ordered] of wanted.entries()) {
+    const [given, { name }] = [reply.sections[i], network.chain(ordered.chain)];
+    must(given, `the section of ${name} is withheld`);
+    if (given.data.length === 0) {
+      const { shards } = decode(wire.shardAnswer, given.invalidProof);
+      must(provesInvalid(batch.header, ordered, shards), `the section of ${name} is not proven invalid`);
+      continue;
+    }
     must(
-      ordered?.length === data.length && ordered.root === sectionRoot(batch.header, data),
-      `the section of ${chain} is not the one that was ordered`,
+      ordered.length === given.data.length && ordered.root === sectionRoot(batch.header, given.data),
+      `the section of ${name} is not the one that was ordered`,
     );
-    sections.set(id, data);
+    sections.set(ordered.chain, given.data);
   }
   return sections;
 }

@@ -262,6 +262,11 @@ const batchHeader = struct({
   sections: list(struct({ chain: uint32, length: uint32, root: hex32 }), maxChains),
 });
 
+export const shardAnswer = struct({
+  cause: uint,
+  shards: list(struct({ index: uintUpTo(255), data: bytes(4 << 20), proof }), maxMembers),
+});
+
 const report = struct({
   chain: uint32,
   slot: uint64,

@@ -99,7 +99,7 @@ export async function serve(t: TestContext, listener: RequestListener): Promise<
 type Methods = ServiceImpl<typeof GatewayService>;
 export type Honest = ReturnType<typeof createClient<typeof GatewayService>>;
 
-/** Stands in front of a real gateway, and passes on every call that it has no method of its own for. */
+/** Stands in front of a real gateway, and passes on the calls that it has no method for, but hides the registry. */
 export function proxy(t: TestContext, url: string, own: (honest: Honest) => Partial<Methods>): Promise<string> {
   const honest = createClient(GatewayService, createConnectTransport({ baseUrl: url, useBinaryFormat: true }));
   const passed: Partial<Methods> = {

@@ -8,7 +8,7 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 
 import { decode } from "../src/codec.js";
 import { verify, verifyFast } from "../src/crypto.js";
-import { sectionRoot } from "../src/erasure.js";
+import { provesInvalid, sectionRoot } from "../src/erasure.js";
 import { Key, Network, parseJson, stringifyJson, Submission } from "../src/index.js";
 import { planRead } from "../src/read.js";
 import { assemble, gather, verifySections } from "../src/saved.js";
@@ -45,6 +45,7 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
   span: { signed_span: string; data: string };
   receipt: { proven_slice: string; sections: Record<string, string> };
   sections: { needed: number; shards: number; length: number; root: string }[];
+  invalid_proofs: { needed: number; shards: number; length: number; root: string; proof: string; holds: boolean }[];
   signatures: { key: string; digest: string; signature: string; valid: boolean }[];
 };
 
@@ -158,14 +159,19 @@ test("a span", async () => {
 
 test("a receipt", async () => {
   const provenSlice = hexToBytes(vectors.receipt.proven_slice);
-  const sections = Object.entries(vectors.receipt.sections).map(([chain, data]) => ({ chain, data: hexToBytes(data) }));
-  const check = (at = place) => verifySections(network, at, { provenSlice, sections });
+  const sections = Object.values(vectors.receipt.sections).map((data) => ({
+    data: hexToBytes(data),
+    invalidProof: new Uint8Array(),
+  }));
+  const check = (at = place) => verifySections(network, at, [], { provenSlice, sections });
   const found = (await gather(network, await check())).get(bundle.id);
   assert.deepEqual(found && assemble(network, found)?.toBytes(), bundle.toBytes());
   await assert.rejects(check({ slot: 8, batch: 1 }), /does not have the place/);
   await assert.rejects(check({ slot: 7, batch: 0 }), /does not have the place/);
   await rejectsEveryChange(provenSlice, check);
   for (const { data } of sections) await rejectsEveryChange(data.subarray(-4), check);
+  sections.pop();
+  await assert.rejects(check, /withheld/);
 });
 
 test("a registry", async () => {
@@ -212,6 +218,13 @@ test("section roots", () => {
       ),
       vector.root,
     );
+  }
+});
+
+test("proofs that a section is invalid", () => {
+  for (const vector of vectors.invalid_proofs) {
+    const { shards } = decode(wire.shardAnswer, hexToBytes(vector.proof));
+    assert.equal(provesInvalid(vector, vector, shards), vector.holds);
   }
 });
 

@@ -91,6 +91,18 @@ export function testFailover({ client: { network }, url, alice }: LocalNetwork):
     await rejectsWith(through([busy], { retryForMs: 100 }).submit(payment()), "chain_lagging", true);
   });
 
+  test("an unproven fate is believed only if another gateway has no proof", async (t) => {
+    const refusing = (code: string, retryAfterMs: number) =>
+      proxy(t, url, () => ({
+        follow: () => {
+          throw refusal(code, retryAfterMs);
+        },
+      }));
+    const [inferring, lagging] = [await refusing("abort_inferred", 0), await refusing("chain_lagging", 10)];
+    assert.ok((await through([inferring, url]).submit(payment())).committed);
+    await rejectsWith(through([inferring, lagging]).submit(payment()), "abort_inferred", false);
+  });
+
   test("refused is said only if no attempt can be ordered", async (t) => {
     const client = through([await deadGateway()], { retryForMs: 100 });
     await rejectsWith(client.submit(client.build(payTwice(alice, 1, 1), alice)), "unavailable", true);

@@ -8,7 +8,7 @@ import { test } from "node:test";
 
 import { decode, encode, toUtf8 } from "../../src/codec.js";
 import { merkleRoot } from "../../src/crypto.js";
-import { type Progress, Stage } from "../../src/gen/harborline/v1/gateway_pb.js";
+import { type Progress, type Section, Stage } from "../../src/gen/harborline/v1/gateway_pb.js";
 import { Client, Key } from "../../src/index.js";
 import * as wire from "../../src/wire.js";
 import { balances, type Honest, type LocalNetwork, payTwice, proxy, rejectsWith } from "../support.js";
@@ -146,6 +146,26 @@ export function testLiars({ client: { network }, dir, url, alice }: LocalNetwork
     }),
     saves,
   );
+
+  for (const [name, withhold] of Object.entries({
+    "leaves a section out of a batch": (sections: Section[]) => sections.pop(),
+    "calls a section invalid": ([first]: Section[]) => first && (first.data = new Uint8Array()),
+  })) {
+    foundOut(
+      name,
+      (honest) => ({
+        async fetch(request) {
+          const reply = await honest.fetch(request);
+          withhold(reply.sections);
+          return reply;
+        },
+      }),
+      async (client) => {
+        const bundle = client.build(payTwice(alice, 1, 1), alice);
+        assert.ok((await client.fetchBatch(await client.save(bundle))).some(({ id }) => id === bundle.id));
+      },
+    );
+  }
 
   foundOut(
     "skips slots of an event stream",

@@ -2,14 +2,26 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
-import { Client, Key } from "../../src/index.js";
-import { type LocalNetwork, payTwice, serve } from "../support.js";
+import { Client, Key, Network } from "../../src/index.js";
+import { type LocalNetwork, payTwice, proxy, serve } from "../support.js";
 
-export function testMembers({ client, alice, program, dir, genesis }: LocalNetwork): void {
+export function testMembers({ client, alice, program, dir, genesis, url }: LocalNetwork): void {
   const member = (...args: string[]) =>
     execFileSync(program, ["member", ...args, "--dir", dir], { encoding: "utf8" }).trim();
   const pay = () => client.submit(client.build(payTwice(Key.generate(), 1, 1), alice), { verifySaved: true });
+
+  test("a gateway cannot hide a change, even from a client that has been idle", async (t) => {
+    const idle = new Client(Network.parse(genesis), { gateways: [await proxy(t, url, () => ({})), url] });
+    const read = () => idle.read([{ chain: idle.network.chain(1).name, name: "_describe" }], { verify: true });
+    await read();
+    const known = idle.network.changes;
+    member("set", "gateway:0", "--quota", "300000000");
+    await setTimeout(1_100);
+    await read();
+    assert.equal(idle.network.changes, known + 1);
+  });
 
   test("receipts hold across hand-overs and a new coding", async (t) => {
     const outcomes = [await pay()];

@@ -21,16 +21,16 @@ func TestAGatewayCannotPassOffABatchAsRebuilt(t *testing.T) {
 			{Index: 0, Shard: stores[0].Shards[0]}, {Index: 1, Shard: stores[1].Shards[0]},
 		}})
 	}
-	invalid, err := proveSections(&stores[0].Header, []*pb.Section{{Data: data}})
+	valid, err := proveSections(&stores[0].Header, nil, []*pb.Section{{Data: data}})
 	require.NoError(t, err)
-	require.Zero(t, invalid)
+	require.Equal(t, data, valid[1])
 	for name, sections := range map[string][]*pb.Section{
 		"left out":               nil,
 		"changed":                {{Data: bytes.ToUpper(data)}},
 		"called invalid":         {{}},
 		"with a false proof too": {{InvalidProof: firstShards()}},
 	} {
-		_, err := proveSections(&stores[0].Header, sections)
+		_, err := proveSections(&stores[0].Header, nil, sections)
 		require.Error(t, err, name)
 	}
 
@@ -38,7 +38,7 @@ func TestAGatewayCannotPassOffABatchAsRebuilt(t *testing.T) {
 	stores = dispersal.Seal(&wire.BatchHeader{Coding: wire.Coding{Needed: 3, Shards: 4}},
 		[]dispersal.Section{{Chain: 1, Data: []byte("ab")}})
 	stores[0].Header.Coding.Needed = 2
-	invalid, err = proveSections(&stores[0].Header, []*pb.Section{{InvalidProof: firstShards()}})
+	valid, err = proveSections(&stores[0].Header, nil, []*pb.Section{{InvalidProof: firstShards()}})
 	require.NoError(t, err)
-	require.Equal(t, 1, invalid)
+	require.Empty(t, valid)
 }
