@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -216,9 +215,9 @@ func (l live) statusAndRoots(t *testing.T) {
 
 func (l live) failover(t *testing.T) {
 	before := l.balances(t, client.ReadOptions{})
-	require.NoError(t, l.Node("gateway:0").Signal(syscall.SIGSTOP))
+	thaw := localnettest.Freeze(t, l.Node("gateway:0").PID())
 	mustCommit(t, l.c, l.build(t, draftOf(transfer(0, 1), transfer(1, 1))), client.Via(0))
-	require.NoError(t, l.Node("gateway:0").Signal(syscall.SIGCONT))
+	thaw()
 	l.Node("gateway:1").Kill()
 	mustCommit(t, l.c, l.build(t, draftOf(transfer(0, 1), transfer(1, 1))), client.Via(1))
 	require.Equal(t, [2]uint64{before[0] - 2, before[1] - 2}, l.balances(t, client.ReadOptions{}))

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -40,16 +39,14 @@ func program(t *testing.T, args ...string) *exec.Cmd {
 }
 
 // freePorts gives the first of enough for a local network.
-func freePorts() string {
-	for {
-		if first := 2000 + rand.IntN(5000); localnet.PortsFree("127.0.0.1", first, 100) {
-			return fmt.Sprint(first)
-		}
-	}
+func freePorts(t *testing.T) string {
+	first, err := localnet.FreePorts("127.0.0.1", 100)
+	require.NoError(t, err)
+	return fmt.Sprint(first)
 }
 
 func up(t *testing.T, dir string) *exec.Cmd {
-	return awaitReady(t, program(t, "up", "--dir", dir, "--port", freePorts()))
+	return awaitReady(t, program(t, "up", "--dir", dir, "--port", freePorts(t)))
 }
 
 func awaitReady(t *testing.T, cmd *exec.Cmd) *exec.Cmd {
@@ -112,7 +109,7 @@ func TestDemoWithoutANetworkSaysHowToStartOne(t *testing.T) {
 
 func TestUpEndsWithGoRunAndRefusesWhatIsInUse(t *testing.T) {
 	// The shell stands in for "go run": the test's program is in a go-build folder too.
-	dir, other, port := filepath.Join(t.TempDir(), "net"), filepath.Join(t.TempDir(), "net"), freePorts()
+	dir, other, port := filepath.Join(t.TempDir(), "net"), filepath.Join(t.TempDir(), "net"), freePorts(t)
 	parent := exec.CommandContext(t.Context(), "/bin/sh", "-c", `"$@"; true`, "sh", os.Args[0], "up", "--dir", dir,
 		"--port", port)
 	if parent.Env = append(os.Environ(), asProgram+"=1"); !strings.Contains(os.Args[0], "go-build") {

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 
 	"harborline.example/harborline/internal/archive"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/node"
 )
 
@@ -67,11 +67,7 @@ func TestBucket(t *testing.T) {
 	require.NoError(t, os.WriteFile(wrongKey.Credentials, []byte("test-id:wrong"), 0o600))
 	isOutOfReach(t, open(t.Context(), t, wrongKey))
 
-	require.NoError(t, server.Signal(syscall.SIGSTOP))
-	var status syscall.WaitStatus
-	_, err := syscall.Wait4(server.Pid, &status, syscall.WUNTRACED, nil) // its threads run on for a moment
-	require.NoError(t, err)
-	require.True(t, status.Stopped())
+	localnettest.Freeze(t, server.Pid)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	isOutOfReach(t, open(ctx, t, s))

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -25,6 +24,7 @@ import (
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -160,17 +160,17 @@ func (n *network) audit(wantExit int, args ...string) (r audit.Report) {
 }
 
 // survives wipes a node of each kind, and all of the chain's executors. Then it takes the archive away for a while.
-func (n *network) survives(takeAway, bringBack func() error) {
+func (n *network) survives(takeAway func() (bringBack func())) {
 	roots := n.roots()
 	n.wipe(n.of(wire.RoleExecutor)...)
 	require.Equal(n.t, roots, n.roots())
 	n.wipe(n.of(wire.RoleStorage)[1], n.of(wire.RoleSequencer)[2])
 
-	require.NoError(n.t, takeAway())
+	bringBack := takeAway()
 	n.transfer(transfers / 2)
 	n.restart(n.of(wire.RoleStorage)[0], n.of(wire.RoleSequencer)[0])
 	n.transfer(transfers / 2)
-	require.NoError(n.t, bringBack())
+	bringBack()
 	n.awaitArchived()
 	require.GreaterOrEqual(n.t, int(n.audit(0).Batches), 2*transfers)
 }
@@ -178,15 +178,17 @@ func (n *network) survives(takeAway, bringBack func() error) {
 func TestANetworkOnABucket(t *testing.T) {
 	t.Parallel()
 	s, server := archive.StartServer(t, localnet.FreePorts)
-	startNetwork(t, s).survives(
-		func() error { return server.Signal(syscall.SIGSTOP) }, func() error { return server.Signal(syscall.SIGCONT) })
+	startNetwork(t, s).survives(func() func() { return localnettest.Freeze(t, server.Pid) })
 }
 
 func TestANetworkOnAFolder(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	n := startNetwork(t, archive.Settings{Folder: dir})
-	n.survives(func() error { return os.Rename(dir, dir+".away") }, func() error { return os.Rename(dir+".away", dir) })
+	n.survives(func() func() {
+		require.NoError(t, os.Rename(dir, dir+".away"))
+		return func() { require.NoError(t, os.Rename(dir+".away", dir)) }
+	})
 
 	invert := func() {
 		files, err := fs.Glob(os.DirFS(dir), "*/storage-*/shards/*.log")

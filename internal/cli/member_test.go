@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,19 +69,17 @@ func newOperator(t *testing.T) *operator {
 }
 
 // freePort returns one whose neighbours are free too.
-func freePort() int {
-	for {
-		if port := 10_000 + rand.IntN(20_000); localnet.PortsFree("127.0.0.1", port-1, 3) {
-			return port
-		}
-	}
+func (o *operator) freePort() int {
+	first, err := localnet.FreePorts("127.0.0.1", 3)
+	require.NoError(o, err)
+	return first + 1
 }
 
 // keygen makes a node's folder from the genesis alone, and returns what the admins need.
 func (o *operator) keygen(gateway bool) (arguments string) {
 	genesis, err := os.ReadFile(filepath.Join(LocalDir, layout.GenesisFile))
 	require.NoError(o, err)
-	port := freePort()
+	port := o.freePort()
 	node := layout.NewNode{Address: fmt.Sprint("127.0.0.1:", port), Genesis: genesis}
 	if gateway {
 		node.URL = fmt.Sprint("http://127.0.0.1:", port-1)
@@ -125,6 +122,9 @@ func (o *operator) change(line string) {
 func (o *operator) requireRetired(node *localnet.Node) {
 	o.eventually(node.Name+" stops", func() bool { return node.Failure() != nil })
 	require.Equal(o, daemon.ExitForGood, node.ExitStatus(), "%v", node.Failure())
+	left, err := os.ReadFile(filepath.Join(node.Dir, "node.key"))
+	require.NoError(o, err)
+	require.NotRegexp(o, "[0-9a-f]{4}", string(left), "its key must be erased")
 }
 
 // load moves one unit at a time from the left chain to the right one, through a client that is never told of a change.
@@ -194,11 +194,14 @@ func TestMembersChangeUnderLoad(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(genesis, data, 0o644))
 	c := o.dial(genesis, client.Options{})
-	stop := o.load(c)
+	stop, idle := o.load(c), o.dial(genesis, client.Options{})
 
 	o.refusals()
 	o.changeSequencers()
 	o.changeStorage()
+	o.eventually("a client that sends nothing learns of the changes", func() bool {
+		return idle.Network().Registry().Changes >= c.Network().Registry().Changes
+	})
 	o.changeGateways()
 	o.run(0, "member admins 1 cem"+byTwoAdmins, "changes need 1 of the admins")
 	o.run(exitRefused, "member set gateway:2 --quota 1000000000"+byTwoAdmins, "needs 1 of the admins, and has 0")
@@ -310,7 +313,7 @@ func (o *operator) changeStorage() {
 	o.change("member add storage" + o.keygen(false) + byTwoAdmins) // from 2 of 6 shards to 3 of 7
 	o.start("storage:6")
 
-	moved, address := o.nodes["storage:2"], fmt.Sprint("127.0.0.1:", freePort())
+	moved, address := o.nodes["storage:2"], fmt.Sprint("127.0.0.1:", o.freePort())
 	o.change("member set storage:2 --address " + address + byTwoAdmins)
 	moved.Kill()
 	settings := fmt.Sprintf("listen = %q\nadmin = %q\n", address, moved.Settings.Admin)

@@ -29,6 +29,9 @@ function contents(folder: string): string {
   return files.flatMap(([name, file]) => (file?.isFile() ? [`${name} ${file.size}`] : [])).join();
 }
 
+/** A signal takes a moment to stop every thread. */
+const silent = (node: Node, forMs?: number) => eventually(10, async () => !(await node.answers("healthz", forMs)));
+
 const all = async (nodes: Node[], step: (node: Node) => Promise<boolean> | boolean) =>
   (await Promise.all(nodes.map(async (node) => step(node)))).every(Boolean);
 
@@ -118,8 +121,6 @@ export class Faults {
 
     if (action === "pause") {
       evidence["they were stopped"] = await all(nodes, (node) => node.signal("SIGSTOP"));
-      // A signal takes a moment to stop every thread. The fault counts from when it has.
-      const silent = (node: Node) => eventually(10, async () => !(await node.answers("healthz")));
       evidence["they fell silent"] = await all(nodes, silent);
     } else {
       evidence["they died of SIGKILL"] = await all(nodes, (node) => node.kill());
@@ -157,7 +158,7 @@ export class Faults {
   async #copyDisks(nodes: Node[]): Promise<void> {
     for (const node of nodes) {
       node.signal("SIGSTOP");
-      await sleep(100);
+      await silent(node, 100);
       cpSync(node.data, `${node.data}.old`, { recursive: true });
       node.signal("SIGCONT");
     }

@@ -1,12 +1,12 @@
 package isolation
 
 import (
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
 var noRetries = client.Options{RetryFor: -1}
@@ -56,7 +56,7 @@ func TestASilentChainTakesNoHostage(t *testing.T) {
 	net := start(t)
 	for _, node := range net.Nodes {
 		if busy, _ := net.Network.ChainNamed("busy"); node.ID.Chain == busy {
-			require.NoError(t, node.Signal(syscall.SIGSTOP))
+			localnettest.Freeze(t, node.PID())
 		}
 	}
 	orders := &stream{name: "orders", rate: 200, senders: 200, draft: calls("book", "write", 0)}
