@@ -169,7 +169,7 @@ func TestAChainDescribesItself(t *testing.T) {
 	calls, err := json.Marshal(description.Calls)
 	require.NoError(t, err)
 	require.JSONEq(t, `[{"name": "order", "doc": "Echoes.", "result": {"type": "string"}, "args": {
-		"type": "object", "properties": {
+		"type": "object", "required": ["amount", "text", "to"], "properties": {
 			"text": {"type": "string", "description": "For people."},
 			"to": {"type": "string", "format": "account"},
 			"amount": {"type": "string", "format": "uint64"},

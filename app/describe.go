@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding"
 	"encoding/json"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -28,12 +29,15 @@ type Method struct {
 	Result *Schema `json:"result"`
 }
 
-// Schema is the part of JSON Schema that describes a Go type. A field's description is its `doc` tag.
+// Schema is the part of JSON Schema that describes a Go type. A field's description is its `doc` tag, and it
+// is required unless it can be nil, or is tagged omitempty or omitzero. Tools hold their users to that; a chain takes
+// a missing field for zero.
 type Schema struct {
 	Type        string             `json:"type,omitempty"`   // empty if it may be anything
 	Format      string             `json:"format,omitempty"` // "account", "chain", "base64", or an integer's Go type
 	Description string             `json:"description,omitempty"`
 	Properties  map[string]*Schema `json:"properties,omitempty"`
+	Required    []string           `json:"required,omitempty"`
 	Values      *Schema            `json:"additionalProperties,omitempty"`
 	Items       *Schema            `json:"items,omitempty"`
 }
@@ -72,13 +76,13 @@ func schemaOf(t reflect.Type, within []reflect.Type) *Schema {
 	case kind == reflect.Map:
 		return &Schema{Type: "object", Values: schemaOf(t.Elem(), within)}
 	case kind == reflect.Struct:
-		return &Schema{Type: "object", Properties: propertiesOf(t, within)}
+		return objectOf(t, within)
 	}
 	return &Schema{}
 }
 
-func propertiesOf(t reflect.Type, within []reflect.Type) map[string]*Schema {
-	properties := map[string]*Schema{}
+func objectOf(t reflect.Type, within []reflect.Type) *Schema {
+	properties, optional := map[string]*Schema{}, map[string]bool{}
 	for field := range t.Fields() {
 		tag := field.Tag.Get("json")
 		if tag == "-" || (!field.IsExported() && !field.Anonymous) {
@@ -86,9 +90,14 @@ func propertiesOf(t reflect.Type, within []reflect.Type) map[string]*Schema {
 		}
 		options := strings.Split(tag, ",")
 		schema := schemaOf(field.Type, within)
+		canBeNil := slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface},
+			field.Type.Kind())
 		if field.Anonymous && options[0] == "" && schema.Properties != nil {
 			for name, promoted := range schema.Properties {
-				properties[name] = cmp.Or(properties[name], promoted)
+				if properties[name] == nil {
+					properties[name] = promoted
+					optional[name] = canBeNil || !slices.Contains(schema.Required, name)
+				}
 			}
 			continue
 		}
@@ -96,7 +105,11 @@ func propertiesOf(t reflect.Type, within []reflect.Type) map[string]*Schema {
 			schema.Type = "string"
 		}
 		schema.Description = field.Tag.Get("doc")
-		properties[cmp.Or(options[0], field.Name)] = schema
+		name := cmp.Or(options[0], field.Name)
+		properties[name] = schema
+		optional[name] = canBeNil || slices.Contains(options[1:], "omitempty") ||
+			slices.Contains(options[1:], "omitzero")
 	}
-	return properties
+	required := slices.DeleteFunc(slices.Sorted(maps.Keys(properties)), func(name string) bool { return optional[name] })
+	return &Schema{Type: "object", Properties: properties, Required: required}
 }

@@ -11,7 +11,7 @@ const auditBudget = app.MaxFuel * 3 / 4
 
 // Page asks for one page of an audit.
 type Page struct {
-	From uint64 `json:"from" doc:"zero, or the last page's next"`
+	From uint64 `json:"from,omitempty" doc:"zero, or the last page's next"`
 }
 
 // Tally is one page of an audit, or the sum of several. It covers the application's own places and the accounts of

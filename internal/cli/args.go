@@ -87,6 +87,11 @@ func (n names) conformObject(path string, schema *app.Schema, fields map[string]
 			return nil, err
 		}
 	}
+	for _, name := range schema.Required { // the chain would take it for zero, such as market 0
+		if _, given := fields[name]; !given {
+			return nil, badInput("the field %q is missing", strings.TrimPrefix(path+"."+name, "."))
+		}
+	}
 	return out, nil
 }
 

@@ -12,14 +12,14 @@ import (
 )
 
 type everything struct {
-	To    app.Account   `json:"to"`
+	To    app.Account   `json:"to,omitempty"`
 	Via   []app.ChainID `json:"via"`
-	Big   uint64        `json:"big"`
-	Small int8          `json:"small"`
-	Quote uint16        `json:"quote,string"`
-	Flag  bool          `json:"flag"`
-	Share float64       `json:"share"`
-	Text  string        `json:"text"`
+	Big   uint64        `json:"big,omitempty"`
+	Small int8          `json:"small,omitempty"`
+	Quote uint16        `json:"quote,string,omitempty"`
+	Flag  bool          `json:"flag,omitempty"`
+	Share float64       `json:"share,omitempty"`
+	Text  string        `json:"text,omitempty"`
 	Data  []byte        `json:"data"`
 	Tags  map[string]int
 	Free  any `json:"free"`

@@ -106,7 +106,7 @@ func TestAWrongCommandLineIsBadInput(t *testing.T) {
 	u := newUser(t)
 	u.run(exitBadInput, "keys nwe", "harborline keys --help")
 	u.run(exitBadInput, "read payments")
-	u.run(exitBadInput, "read payments balance --provisional --verify")
+	u.run(exitBadInput, "read payments balance --provisional --slot 3")
 	u.run(exitBadInput, "status", "harborline up")
 	require.Equal(t, "bad_input", runJSON[map[string]failure](u, exitBadInput, "status --colour")["error"].Code)
 }

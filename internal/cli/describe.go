@@ -51,7 +51,11 @@ func writeSummary(w io.Writer, kind string, m app.Method) {
 		line = append(line, strings.ToUpper(typeName(schema)))
 	} else {
 		for _, name := range slices.Sorted(maps.Keys(schema.Properties)) {
-			line = append(line, name+"="+strings.ToUpper(typeName(schema.Properties[name])))
+			field := name + "=" + strings.ToUpper(typeName(schema.Properties[name]))
+			if !slices.Contains(schema.Required, name) {
+				field = "[" + field + "]"
+			}
+			line = append(line, field)
 		}
 	}
 	fmt.Fprintf(w, "\n%s\n    %s\n", safe(strings.Join(line, " ")), safe(m.Doc))

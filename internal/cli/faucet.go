@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"net"
 	"net/url"
 
@@ -35,6 +36,9 @@ func faucetCommand() *cobra.Command {
 		if len(chains) == 0 {
 			chains = in.chainNames()[:min(len(n.Genesis.Chains), client.MaxLegs)]
 		}
+		if err := in.checkFaucet(chains, amount); err != nil {
+			return err
+		}
 		var draft client.Draft
 		for _, chain := range chains {
 			draft.Legs = append(draft.Legs,
@@ -48,6 +52,33 @@ func faucetCommand() *cobra.Command {
 	})
 	cmd.Flags().Uint64Var(&amount, "amount", 1000, "how much, on each chain")
 	return cmd
+}
+
+// checkFaucet says what is left, since the transfer's own refusal would seem to speak of the user's balance.
+func (in *Invocation) checkFaucet(chains []string, amount uint64) error {
+	holder := bank.Holder{Account: in.keys.byName[FaucetAccount].key.Public()}
+	queries := make([]client.Query, len(chains))
+	for i, chain := range chains {
+		if _, err := in.chainID(chain); err != nil {
+			return err
+		}
+		queries[i] = client.Query{Chain: chain, Name: bank.QueryBalance, Args: holder}
+	}
+	snapshot, err := in.client.Read(in.ctx, client.ReadOptions{}, queries...)
+	if err != nil {
+		return err
+	}
+	for _, reading := range snapshot.Readings {
+		var left bank.Balance
+		if reading.Decode(&left) != nil {
+			return badInput("%s has no balances for the faucet to pay from", reading.Chain)
+		} else if left.Balance < amount {
+			return &failure{Code: "faucet_dry", Chain: reading.Chain, exit: exitAborted, Message: fmt.Sprintf(
+				"the faucet has only %d left on %s. Ask for less with --amount, or pay into the account %q there",
+				left.Balance, reading.Chain, FaucetAccount)}
+		}
+	}
+	return nil
 }
 
 func onLoopback(n *client.Network) bool {

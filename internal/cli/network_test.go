@@ -55,6 +55,8 @@ func firstBundleSteps(u *user) {
 func callSteps(u *user) {
 	u.run(0, "keys new dana")
 	funded := runJSON[outcomeView](u, 0, "faucet dana")
+	u.run(exitAborted, "faucet dana --amount 999001", "faucet has only 999000 left on exchange")
+	u.run(exitBadInput, "call exchange cancel side=buy price=1 --from dana", `the field "market" is missing`)
 	u.run(0, "call points transfer to=bob amount=30 --from dana", "Committed")
 	u.run(exitAborted, `call points transfer {"to":"bob","amount":2000000} --from carol`, "insufficient")
 	u.run(exitAborted, "call points transfer to=bob amount=971 --from dana --dry-run", "insufficient")
@@ -64,7 +66,7 @@ func callSteps(u *user) {
 	u.run(exitRefused, "call points transfer to=bob amount=1 --from bob --expires 2h", "expiry_too_far")
 
 	u.requireBalance("cards", "dana", 1000)
-	read := runJSON[snapshotView](u, 0, "read payments,points balance account=dana + exchange book market=1 --verify")
+	read := runJSON[snapshotView](u, 0, "read payments,points balance account=dana + exchange book market=1")
 	require.Equal(u, []any{"final", true, 3}, []any{read.Label, read.Verified, len(read.Readings)})
 	require.JSONEq(u, `{"balance":970}`, string(read.Readings[1].Result))
 	require.Equal(u, read.Slot, read.Readings[2].Slot)
@@ -141,7 +143,7 @@ func largeSteps(u *user) {
 	u.run(exitBadInput, "bundle - --from alice", "too_large")
 
 	u.stdin = `{"legs": [{"chain": "cards", "call": "send"}, {"chain": "points", "call": "send", "args": {"send": [` +
-		strings.Repeat(`{"chain": "cards", "amount": 1},`, 200) + `{}]}}]}`
+		strings.Repeat(`{"chain": "cards", "amount": 1},`, 200) + `{"chain": "cards", "amount": 1}]}}]}`
 	u.run(exitBadInput, "bundle - --from alice", "too large to try", "messages = []")
 }
 

@@ -32,27 +32,26 @@ func readCommand() *cobra.Command {
 	var options client.ReadOptions
 	cmd := Online(&cobra.Command{
 		Use:   "read CHAIN[,CHAIN...] QUERY [FIELD=VALUE... | JSON | @FILE] [+ CHAIN QUERY ...]",
-		Short: "Ask one or several chains, all at one final slot",
+		Short: "Ask one or several chains, verified, all at one final slot",
 		Example: "  harborline read payments,points balance account=alice\n" +
-			"  harborline read payments balance account=alice + exchange positions account=alice --verify",
+			"  harborline read payments balance account=alice + exchange positions account=alice",
 		Args: cobra.MinimumNArgs(2),
 	}, func(in *Invocation, words []string) error {
 		queries, err := in.parseQueries(words)
 		if err != nil {
 			return err
 		}
+		options.Verify = !options.Provisional
 		snapshot, err := in.client.Read(in.ctx, options, queries...)
 		if err != nil {
 			return err
 		}
-		return in.printSnapshot(queries, snapshot, options.Verify)
+		return in.printSnapshot(queries, snapshot)
 	})
 	flags := cmd.Flags()
 	flags.BoolVar(&options.Provisional, "provisional", false, "include work that may yet be rolled back")
-	flags.BoolVar(&options.Verify, "verify", false, "check the answers against the executors' signatures")
 	flags.Uint64Var((*uint64)(&options.Exactly), "slot", 0, "read the state after exactly this recent slot")
 	flags.Uint64Var((*uint64)(&options.AtLeast), "at-least", 0, "read the state after this slot or a later one")
-	cmd.MarkFlagsMutuallyExclusive("provisional", "verify")
 	cmd.MarkFlagsMutuallyExclusive("provisional", "slot", "at-least")
 	return cmd
 }
@@ -82,14 +81,12 @@ func (in *Invocation) parseQueries(words []string) (queries []client.Query, err 
 	return queries, err
 }
 
-func (in *Invocation) printSnapshot(queries []client.Query, snapshot *client.Snapshot, verified bool) error {
-	v := snapshotView{Label: "final", Verified: verified, Slot: snapshot.Slot}
-	heading := fmt.Sprintf("Final, at slot %d.", v.Slot)
+func (in *Invocation) printSnapshot(queries []client.Query, snapshot *client.Snapshot) error {
+	v := snapshotView{Label: "final", Verified: !snapshot.Provisional, Slot: snapshot.Slot}
+	heading := fmt.Sprintf("Final and verified, at slot %d.", v.Slot)
 	if snapshot.Provisional {
 		v.Label, heading = "provisional",
 			fmt.Sprintf("PROVISIONAL, at slot %d or later: it may be rolled back.", v.Slot)
-	} else if verified {
-		heading = fmt.Sprintf("Final and verified, at slot %d.", v.Slot)
 	}
 	for i, r := range snapshot.Readings {
 		v.Readings = append(v.Readings,

@@ -7,12 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func section(t *testing.T, page, heading string) string {
+	_, text, _ := strings.Cut(readPage(t, page), "\n## "+heading+"\n")
+	text, _, _ = strings.Cut(text, "\n## ")
+	require.Contains(t, text, "```sh")
+	return text
+}
+
 func TestTheTutorialWorksAsWritten(t *testing.T) {
 	t.Parallel()
 	page := readPage(t, "tutorial.md", "node", "npm", "git", "curl")
-	_, byHand, _ := strings.Cut(readPage(t, "api.md"), "## With curl and grpcurl")
-	byHand, _, _ = strings.Cut(byHand, "\n## ")
-	require.Contains(t, byHand, "curl -s")
+	byHand, inGo := section(t, "api.md", "With curl and grpcurl"), section(t, "client.md", "A first program")
 
 	// The repository is made afresh, so that it has the working tree and not the last commit.
 	for way, publish := range map[string]string{
@@ -29,6 +34,9 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 			r.run(publish)
 			r.follow(page, way)
 			r.follow(byHand, way)
+			if way == "clone" {
+				r.follow(inGo, way)
+			}
 		})
 	}
 }
