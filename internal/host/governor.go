@@ -21,7 +21,7 @@ const (
 	halfLife = 2 * time.Second
 	// The heap may grow by a second of allocation between collections, within these bounds, and by at least
 	// minGCPercent.
-	minHeadroom, maxHeadroom = 16 << 20, 512 << 20
+	minHeadroom, maxHeadroom = 8 << 20, 512 << 20
 	minGCPercent             = 20
 )
 
