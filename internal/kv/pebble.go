@@ -16,8 +16,10 @@ import (
 // far larger flushes: they would merge every second one into a level of 64 MiB, which writes each byte 90 times.
 const (
 	memTableBytes = 1 << 20
-	cacheBytes    = 4 << 20 // the memtables count too
-	maxOpenFiles  = 128
+	// Memtables count against the cache, so this leaves blocks to the system's. In a build with cgo, cached blocks
+	// spread over the C library's arenas, one for each thread, which then keep several times their size.
+	cacheBytes   = memTableBytes
+	maxOpenFiles = 128
 	// flushesPerMerge gather before they are merged into a first level of baseLevelBytes.
 	flushesPerMerge = 16
 	baseLevelBytes  = 4 << 20
