@@ -175,7 +175,7 @@ func TestAChainJoinsUnderLoadAndOutlastsEveryRestart(t *testing.T) {
 	again, no := w.propose(registration(), owner, admin)
 	require.Nil(t, no)
 	require.Equal(t, w.Network.Registered(late), again)
-	w.revise(func(c *wire.Chain) { c.Quota = 1 << 20 })
+	w.revise(func(c *wire.Chain) { c.Contended = true })
 	w.commits(10*time.Second, w.stream(1500*time.Millisecond, 100*time.Millisecond, add(late))...)
 
 	for _, n := range w.Nodes() {
