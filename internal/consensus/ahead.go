@@ -8,20 +8,17 @@ import (
 )
 
 // A view takes a round trip. Where that is more than a slot interval, whatever waits for the next block would wait
-// for up to a round trip, and a bundle does so three times. Two things then keep slots an interval apart.
+// for up to a round trip, and a bundle does so three times. Terms, and votes cast ahead, keep slots an interval apart.
 //
 // A sequencer votes for a block as soon as it has voted for its parent in the view before, without waiting for that
 // to be notarized. If the block is notarized, each honest member of its quorum either saw the parent notarized or
 // voted for it. Any other quorum shares such a member, so no rival of the parent is notarized, and by the same
 // step no rival of any ancestor that was reached this way. That is all that Simplex needs of a notarized parent.
 //
-// And a block may pass the lead to the holder of the next view's term, so that for a run of views no proposal has to
-// travel before the next is made. Only speed depends on who leads. A nullified view returns to leaders in turn, so a
-// dead holder costs one view; and terms go round, so liars cannot keep the lead.
-//
-// A vote cast ahead is lost if its parent is never notarized. A liar who shows its block to just too few can so spend
-// the honest leaders' views, up to its own next one. Hence nobody votes ahead while more views have lately been
-// nullified than crashes explain, and for long enough that every term comes round under plain Simplex.
+// A vote cast ahead is lost if its parent is never notarized. A liar who shows its block to just too few can so spoil
+// a depth of the honest leaders' views, up to its own next one. It is then no longer given the lead (terms.go). But
+// progress must not hang on blaming the right member. So once more views have lately been spoilt than there can be
+// liars, nobody votes ahead for long enough that every term comes round under plain Simplex.
 
 const (
 	// maxDepth covers a round trip of 150 ms at the default interval. It must stay below viewsAhead.
@@ -38,15 +35,9 @@ func (e *Engine) measure() {
 	if now := e.cfg.Now(); now.Sub(e.measuredAt).Abs() >= measureEvery {
 		if reach := e.cfg.Reach(e.committee); reach > 0 {
 			e.measuredAt, e.leaders.reach = now, reach
-			e.leaders.terms = time.Duration(e.committee.Size()) * time.Duration(e.depth()) * reach
 			e.metrics.reach.Set(reach.Seconds())
 		}
 	}
-}
-
-// term is how many views a term has.
-func (e *Engine) term() wire.View {
-	return min(max(wire.View(e.cfg.Network.Params.ReportAge/depthsPerReportAge), 1), maxDepth)
 }
 
 // depth is how many views past the current one this node votes in.
@@ -57,54 +48,31 @@ func (e *Engine) depth() wire.View {
 	return e.term()
 }
 
-func (e *Engine) successor(view wire.View, by wire.Succession) uint8 {
-	switch by {
-	case wire.ToHolder:
-		return e.leaders.of(view / e.term())
-	case wire.ToDeputy: // across the committee, since neighbours tend to fail together
-		return e.leaders.of(view/e.term() + wire.View(e.committee.Size()/2))
-	default:
-		return e.leaders.of(view)
-	}
-}
-
-func (e *Engine) mayLead(member uint8, view wire.View) bool {
-	return member == e.leaders.of(view) ||
-		member == e.successor(view, wire.ToHolder) || member == e.successor(view, wire.ToDeputy)
-}
-
-func (e *Engine) leaderAfter(parent *candidate, view wire.View) uint8 {
-	if parent.block == nil || parent.block.Header.View+1 != view {
-		return e.leaders.of(view)
-	}
-	return e.successor(view, parent.block.Body.Next)
-}
-
-// succession chooses who leads a view that follows this node's block.
-func (e *Engine) succession(view wire.View) wire.Succession {
-	if e.Wide() {
-		for _, by := range []wire.Succession{wire.ToHolder, wire.ToDeputy} {
-			if !e.skips(e.successor(view, by), e.cfg.Now()) {
-				return by
-			}
-		}
-	}
-	return wire.InTurn
-}
-
-// noteNullified keeps the newest f+2 nullified views. A dead holder and the dead leaders after it cost f+1.
+// noteNullified blames a view's leader, unless votes may have been lost before it began.
 func (e *Engine) noteNullified(view wire.View) {
-	if !e.wary() {
-		e.spentUntil = max(e.spentUntil, view+e.depth())
+	r, now := e.round(view), e.cfg.Now()
+	if !e.Wide() || view <= e.spentUntil {
+		return
 	}
-	at, _ := slices.BinarySearch(e.nullified, view)
-	e.nullified = slices.Insert(e.nullified, at, view)
-	e.nullified = e.nullified[max(len(e.nullified)-e.committee.Faults()-2, 0):]
+	if len(r.polls[wire.Notarize].votes) == 0 || e.wary() { // so nobody has voted ahead of it
+		e.terms.incident(now, r.leader)
+		return
+	}
+	if r.leader == e.terms.leader {
+		e.terms.incident(now, r.leader)
+	} else { // the leader before may have shown this one a block that the others never saw
+		e.terms.incident(now, r.leader, e.terms.leader)
+	}
+	e.spentUntil = view + e.depth()
+	cycle := wire.View(e.committee.Size()) * e.term()
+	e.spoilt = append(slices.DeleteFunc(e.spoilt, func(old wire.View) bool { return old+cycle < view }), view)
+	if len(e.spoilt) > e.committee.Faults() {
+		e.waryUntil, e.spoilt = view+cycle, nil
+	}
 }
 
-func (e *Engine) wary() bool {
-	return len(e.nullified) > e.committee.Faults()+1 && e.view <= e.nullified[0]+wire.View(e.committee.Size())*e.term()
-}
+// wary reports whether this node casts no votes ahead.
+func (e *Engine) wary() bool { return e.view <= max(e.spentUntil, e.waryUntil) }
 
 // runAhead attends to each view that follows a block which this node has voted for, and still believes in.
 func (e *Engine) runAhead(now time.Time) {

@@ -10,7 +10,7 @@
 // It departs from the paper in these ways. Decisions and blocks are fetched when they are missed, instead of being
 // broadcast. Proposals are not signed, since links are authenticated, so they need not wait for a disk. Leaders
 // that are silent or slow are skipped (leaders.go), blocks are paced (pace.go), every start begins without signing
-// (join.go), and sequencers that are far apart work on several views at once (ahead.go). The committee changes
+// (join.go), and sequencers that are far apart work on several views at once (ahead.go, terms.go). The committee changes
 // between runs of the protocol, never within one (handover.go).
 package consensus
 
@@ -71,10 +71,13 @@ type Engine struct {
 	urgentSince  time.Time // zero while nothing calls for a block
 
 	leaders    leaders
+	terms      terms
+	lead       lead
 	grace      grace
 	measuredAt time.Time   // the distance between the sequencers
-	nullified  []wire.View // the newest few, ascending
-	spentUntil wire.View   // the last in which votes may have been cast ahead of a nullified view
+	spoilt     []wire.View // nullified lately, though they had votes
+	waryUntil  wire.View
+	spentUntil wire.View // the last in which votes may have been cast ahead of a nullified view
 	join       joining
 	nonces     []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
 	fetch      fetching
@@ -110,6 +113,8 @@ func (e *Engine) Receive(from wire.NodeID, m wire.Message) {
 		e.onProposal(from, m)
 	case *wire.Vote:
 		e.onVote(from, m)
+	case *wire.HeldBack:
+		e.onHeldBack(m)
 	case *wire.AskViews:
 		e.onAskViews(from, m)
 	case *wire.Views:

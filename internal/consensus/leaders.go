@@ -31,7 +31,6 @@ type leaders struct {
 	median   time.Duration
 	voting   time.Duration // from the proposal to the notarization in the last view, which the median is slow to show
 	reach    time.Duration // the round trip to a quorum
-	terms    time.Duration // how long terms take to come round without votes ahead; zero if there are none
 	timeouts int           // since the last finalization
 	backoff  int           // doublings of the timeout
 }
@@ -72,9 +71,7 @@ func (l *leaders) finalized() { l.timeouts, l.backoff = 0, max(l.backoff-1, 0) }
 
 // timedOut penalizes a leader. More timeouts in a row than there can be faulty leaders show the timeout to be short.
 func (l *leaders) timedOut(member uint8, now time.Time) {
-	m := &l.members[member]
-	m.penalty = max(m.penalty, l.terms) // a shorter one would be over before its next term
-	m.penalize(now)
+	l.members[member].penalize(now)
 	if l.timeouts++; l.timeouts > l.faults && l.timeout() < maxTimeout {
 		l.backoff++
 	}
@@ -114,14 +111,19 @@ func (l *leaders) skips(member uint8, view wire.View, now time.Time) bool {
 		}
 		return 0
 	}
+	return amongWorst(member, len(l.members), l.faults, blame)
+}
+
+// amongWorst reports whether a member has some blame, and fewer than count others have more.
+func amongWorst[B int | time.Duration](member uint8, size, count int, blame func(uint8) B) bool {
 	own, worse := blame(member), 0
 	if own == 0 {
 		return false
 	}
-	for i := range uint8(len(l.members)) {
+	for i := range uint8(size) {
 		if other := blame(i); other > own || (other == own && i < member) {
 			worse++
 		}
 	}
-	return worse < l.faults
+	return worse < count
 }

@@ -8,7 +8,7 @@ import (
 
 type metrics struct {
 	view, leader, timeout, reach, interval, signing, epoch prometheus.Gauge
-	fetches, fallbacks                                     prometheus.Counter
+	fetches, fallbacks, earlyBlocks                        prometheus.Counter
 	nullified                                              *prometheus.CounterVec
 }
 
@@ -22,9 +22,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		reach:   family.Gauge("round_trip_seconds", "The least round trip to a quorum of the sequencers."),
 		interval: family.Gauge("slot_interval_seconds",
 			"The time between slots under load. It grows while votes are slow."),
-		signing:   family.Gauge("signing", "1 once the node has joined and votes."),
-		fetches:   family.Counter("view_fetches", "Requests for missed decisions and blocks."),
-		fallbacks: family.Counter("fallback_joins", "Starts at which too few were signing to confirm the nonce."),
-		nullified: family.CounterBy("reason", "nullify_votes", "Votes to nullify a view."),
+		signing:     family.Gauge("signing", "1 once the node has joined and votes."),
+		fetches:     family.Counter("view_fetches", "Requests for missed decisions and blocks."),
+		fallbacks:   family.Counter("fallback_joins", "Starts at which too few were signing to confirm the nonce."),
+		earlyBlocks: family.Counter("early_blocks", "Own blocks whose time was too far ahead of a voter's clock."),
+		nullified:   family.CounterBy("reason", "nullify_votes", "Votes to nullify a view."),
 	}
 }

@@ -38,14 +38,14 @@ func (e *Engine) Hurry() { e.hurriedUntil = e.Final().Slot + e.cfg.Network.Param
 
 // pace works out when the view's block is due, and proposes it if that falls to this node.
 func (e *Engine) pace(view wire.View, r *round, parent *candidate, now time.Time) {
-	pause := e.interval()
+	pause, lead := e.interval(), e.lead.at(now)
 	at := parent.state.Time.Add(pause)
 	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
 	// Far apart, each move of the lead makes a block late. It then keeps the phase, by which gateways seal.
-	if late := now.Sub(at.Std()); e.Wide() && late > 0 {
+	if late := now.Sub(at.Std()) - lead; e.Wide() && late > 0 {
 		at = at.Add(late.Truncate(pause))
 	} else if late > pause/2 {
-		at = wire.TimeOf(now)
+		at = at.Add(late)
 	}
 	switch {
 	case e.urgent(parent.state, at):
@@ -58,11 +58,11 @@ func (e *Engine) pace(view wire.View, r *round, parent *candidate, now time.Time
 		e.urgentSince, pause = time.Time{}, max(wire.IdleInterval, pause)
 	}
 	// Counting from when the parent was seen makes the pace independent of how far the clocks disagree.
-	r.due = latest(parent.seen.Add(pause), e.entered, e.urgentSince)
+	r.due, r.pause = latest(parent.seen.Add(pause), e.entered, e.urgentSince), pause
 	if r.leader != e.cfg.Self.Index || !e.votesIn(view) || r.proposal != nil || r.polls[wire.Notarize].own != nil {
 		return
 	}
-	if due := earliest(parent.state.Time.Add(pause).Std(), r.due); e.reached(now, due) &&
+	if due := earliest(parent.state.Time.Add(pause+lead).Std(), r.due); e.reached(now, due) &&
 		e.graceOver(parent, due, now) {
 		e.propose(view, r, parent, at)
 	}

@@ -7,12 +7,6 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const (
-	// ClockMargin is how far ahead of its own clock a sequencer lets a block's time be. It holds back its vote for
-	// a later one.
-	ClockMargin = 100 * time.Millisecond
-)
-
 // verdict is how far the check of a proposal's signatures has come.
 type verdict uint8
 
@@ -108,7 +102,7 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 	case r.verdict != accepted:
 	case c.state.Time > wire.TimeOf(now.Add(ClockMargin+maxTimeout)):
 		r.verdict = rejected
-	case e.reached(now, c.state.Time.Std().Add(-ClockMargin)):
+	case e.timely(view, r, now):
 		e.cast(wire.Ballot{Kind: wire.Notarize, View: view, Block: c.hash})
 	}
 }
@@ -164,5 +158,12 @@ func (e *Engine) judgeNotarized(view wire.View) {
 	e.adaptInterval()
 	if r.polls[wire.Nullify].decision == nil {
 		e.leaders.led(r.leader, late, now)
+	}
+	if e.judgeClock(r, now); e.Wide() {
+		late = now.Sub(latest(e.entered, e.urgentSince)) - r.pause
+		if e.wary() {
+			late -= e.leaders.reach
+		}
+		e.terms.led(r.leader, late, e.leaders.reach, now)
 	}
 }

@@ -8,7 +8,7 @@ import (
 // The messages between sequencers. Their kinds are 60 to 79.
 var consensusMessages = kinds{
 	60: of[Proposal], 61: of[Vote], 62: of[AskViews], 63: of[Views], 64: of[AskHistory], 65: of[History],
-	66: of[RelayedShares], 70: of[VoteMACs], 71: of[RelayedReceipts],
+	66: of[RelayedShares], 70: of[VoteMACs], 71: of[RelayedReceipts], 72: of[HeldBack],
 }
 
 // Limits of the messages between sequencers.
@@ -47,6 +47,8 @@ const (
 	InTurn Succession = iota // the lead passes on with every view
 	ToHolder
 	ToDeputy
+	OneTurnOn   // to the one whose turn is the view after
+	Successions // how many kinds there are
 )
 
 // Digest is the value of BlockHeader.Body.
@@ -71,6 +73,9 @@ type Vote struct {
 	Ballot      Ballot
 	Endorsement Endorsement
 }
+
+// HeldBack tells a leader that a vote waits for its block's time.
+type HeldBack struct{ View View }
 
 // VoteMACs goes ahead of a vote to finalize. It has the ballot's MAC for each node, in the order of Network.Nodes.
 type VoteMACs struct {
@@ -146,7 +151,7 @@ func (b *Body) Code(c *codec.Coder) {
 	codec.List(c, &b.Reports, MaxBlockReports)
 	codec.List(c, &b.Nonces, MaxMembers)
 	codec.List(c, &b.Changes, MaxBlockChanges)
-	if codec.Uint(c, &b.Next); b.Next > ToDeputy {
+	if codec.Uint(c, &b.Next); b.Next >= Successions {
 		c.Fail("unknown succession")
 	}
 }
@@ -170,6 +175,9 @@ func (v *Vote) Code(c *codec.Coder) {
 	v.Ballot.Code(c)
 	v.Endorsement.Code(c)
 }
+
+// Code implements codec.Value.
+func (h *HeldBack) Code(c *codec.Coder) { codec.Uint(c, &h.View) }
 
 // Code implements codec.Value.
 func (v *VoteMACs) Code(c *codec.Coder) {

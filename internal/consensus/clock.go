@@ -1,0 +1,62 @@
+package consensus
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// A leader whose clock is fast would hold up each of its views, and the ones that follow it, until a quorum's clocks
+// had caught up. So a voter says when it holds back its vote, and if the quorum then was late, the leader dates its
+// next blocks back by as much.
+const (
+	// ClockMargin is how far ahead of its own clock a sequencer lets a block's time be. It holds back its vote for
+	// a later one.
+	ClockMargin = 100 * time.Millisecond
+	// maxLead is all that false complaints can age slots by. Followers bear half a second.
+	maxLead = 300 * time.Millisecond
+	// leadLife is how long a lead is believed. If the clock is still fast then, it costs one slow view.
+	leadLife = time.Minute
+)
+
+// lead is how far this node's clock is taken to be ahead of what the voters accept.
+type lead struct {
+	by    time.Duration
+	until time.Time
+}
+
+func (l lead) at(now time.Time) time.Duration {
+	if now.Before(l.until) {
+		return l.by
+	}
+	return 0
+}
+
+// timely reports whether a block's time has come, and otherwise tells its leader.
+func (e *Engine) timely(view wire.View, r *round, now time.Time) bool {
+	if e.reached(now, r.proposed.state.Time.Std().Add(-ClockMargin)) {
+		return true
+	}
+	if !r.heldBack {
+		r.heldBack = true
+		e.cfg.Send(&wire.HeldBack{View: view}, e.committee.Nodes[r.leader])
+	}
+	return false
+}
+
+func (e *Engine) onHeldBack(m *wire.HeldBack) {
+	if r := e.rounds[m.View]; r != nil && r.leader == e.cfg.Self.Index {
+		r.heldBack = true
+	}
+}
+
+// judgeClock follows the notarization of a view. The block's time was acceptable about a round trip ago.
+func (e *Engine) judgeClock(r *round, now time.Time) {
+	if !r.heldBack || r.leader != e.cfg.Self.Index {
+		return
+	}
+	if by := now.Sub(r.proposed.block.Header.Time.Std()) - e.leaders.reach; by > e.lead.at(now) {
+		e.lead = lead{min(by, maxLead), now.Add(leadLife)}
+	}
+	e.metrics.earlyBlocks.Inc()
+}

@@ -1,0 +1,119 @@
+package consensus
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Far apart, a block may pass the lead to the holder of the next view's term, so that for a run of views no proposal
+// has to travel before the next is made. Only speed depends on who leads. A nullified view returns to leaders in turn,
+// so a dead holder costs one view; and terms go round, so liars cannot keep the lead.
+//
+// A term that goes wrong costs seconds, while giving it to the deputy costs nothing. So a member is blamed on little
+// evidence, and of holder and deputy the one with less blame leads. Blame fades as others are blamed, not with time:
+// a liar that waits gains nothing, and one that gets others blamed along with it soon has more than any of them.
+
+const (
+	// A run of views may take slackTrips round trips more than its slots' intervals. The move of the lead and a full
+	// depth of votes take one each.
+	slackTrips = 3
+	// Each incident adds fullBlame to those who may have caused it, and takes a quarter from all.
+	fullBlame = 1 << 16
+	// forgiveAfter a time without any incident, terms return to their holders.
+	forgiveAfter = 10 * time.Minute
+)
+
+type terms struct {
+	blame    [wire.MaxMembers]int
+	blamedAt time.Time
+	leader   uint8         // of the last view that was notarized
+	behind   time.Duration // how much longer than due its run has taken
+}
+
+func (t *terms) incident(now time.Time, suspects ...uint8) {
+	for i := range t.blame {
+		t.blame[i] -= t.blame[i] / 4
+	}
+	for _, member := range suspects {
+		t.blame[member] += fullBlame
+	}
+	t.blamedAt = now
+}
+
+// led notes that a leader's block was notarized, and how much later than its parent and its interval explain.
+func (t *terms) led(member uint8, late, reach time.Duration, now time.Time) {
+	if member != t.leader {
+		t.leader, t.behind = member, 0
+	}
+	if t.behind = max(t.behind+late, 0); t.behind > slackTrips*reach {
+		t.behind = 0
+		t.incident(now, member)
+	}
+	if now.Sub(t.blamedAt) > forgiveAfter {
+		t.blame, t.blamedAt = [wire.MaxMembers]int{}, now
+	}
+}
+
+// term is how many views a term has.
+func (e *Engine) term() wire.View {
+	return min(max(wire.View(e.cfg.Network.Params.ReportAge/depthsPerReportAge), 1), maxDepth)
+}
+
+func (e *Engine) successor(view wire.View, by wire.Succession) uint8 {
+	switch by {
+	case wire.ToHolder:
+		return e.leaders.of(view / e.term())
+	case wire.ToDeputy: // across the committee, since neighbours tend to fail together
+		return e.leaders.of(view/e.term() + wire.View(e.committee.Size()/2))
+	case wire.OneTurnOn:
+		return e.leaders.of(view + 1)
+	default:
+		return e.leaders.of(view)
+	}
+}
+
+func (e *Engine) mayLead(member uint8, view wire.View) bool {
+	for by := range wire.Successions {
+		if member == e.successor(view, by) {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *Engine) leaderAfter(parent *candidate, view wire.View) uint8 {
+	if parent.block == nil || parent.block.Header.View+1 != view {
+		return e.leaders.of(view)
+	}
+	return e.successor(view, parent.block.Body.Next)
+}
+
+// succession chooses who leads a view that follows this node's block. Leaders in turn take a hop for each view, so they
+// stand in only if holder and deputy are both among the f worst.
+func (e *Engine) succession(view wire.View) wire.Succession {
+	if !e.Wide() {
+		return wire.InTurn
+	}
+	now := e.cfg.Now()
+	blame := func(member uint8) int {
+		switch {
+		case member == e.cfg.Self.Index:
+			return 0
+		case e.leaders.silent(member, e.view, now):
+			return 8 * fullBlame // more than incidents add up to
+		}
+		return e.terms.blame[member]
+	}
+	better := func(a, b wire.Succession) wire.Succession {
+		if blame(e.successor(view, b)) < blame(e.successor(view, a)) {
+			return b
+		}
+		return a
+	}
+	by := better(wire.ToHolder, wire.ToDeputy)
+	if amongWorst(e.successor(view, by), e.committee.Size(), e.committee.Faults(), blame) {
+		return better(wire.InTurn, wire.OneTurnOn)
+	}
+	return by
+}

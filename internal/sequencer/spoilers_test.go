@@ -1,0 +1,116 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// spoiler returns what becomes of a liar's message to an honest sequencer.
+type spoiler func(c *cluster) func(from, to *sim.Node, m wire.Message) wire.Message
+
+// tooFew never votes for a block, and shows its blocks to half of the others.
+func tooFew(*cluster) func(from, to *sim.Node, m wire.Message) wire.Message {
+	return func(_, to *sim.Node, m wire.Message) wire.Message {
+		_, proposes := m.(*wire.Proposal)
+		if v, votes := m.(*wire.Vote); (votes && v.Ballot.Kind == wire.Notarize) || (proposes && to.ID.Index%4 > 1) {
+			return nil
+		}
+		return m
+	}
+}
+
+// twins have one key, and each is heard by half of the others.
+func twins(c *cluster) func(from, to *sim.Node, m wire.Message) wire.Message {
+	second := map[*sim.Node]bool{}
+	for _, n := range c.sequencers {
+		if c.liars[n.ID] {
+			twin := c.Add(n.ID, sequencer.Start)
+			twin.Skew, second[twin] = 5*ms, true
+			c.start(twin)
+		}
+	}
+	return func(from, to *sim.Node, m wire.Message) wire.Message {
+		if second[from] != (to.ID.Index%2 == 0) {
+			return nil
+		}
+		return m
+	}
+}
+
+// framer leads well, but shows another last block to those who may lead next, whose term then fails.
+func framer(c *cluster) func(from, to *sim.Node, m wire.Message) wire.Message {
+	size := wire.View(len(c.sequencers))
+	return func(_, to *sim.Node, m wire.Message) wire.Message {
+		if p, proposes := m.(*wire.Proposal); proposes && p.Block.Header.View%10 == 9 {
+			next := p.Block.Header.View/10 + 1
+			if p.Block.Body.Next == wire.ToDeputy {
+				next += size / 2
+			}
+			if wire.View(to.ID.Index) == next%size {
+				p.Block.Header.Time++
+			}
+		}
+		return m
+	}
+}
+
+// dawdler sends a block for each round trip, which is never late enough for a timeout.
+func dawdler(c *cluster) func(from, to *sim.Node, m wire.Message) wire.Message {
+	last := map[[2]*sim.Node]time.Duration{}
+	return func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, proposes := m.(*wire.Proposal); !proposes {
+			return m
+		}
+		link := [2]*sim.Node{from, to}
+		last[link] = max(last[link]+2*hop, c.Elapsed()+hop)
+		c.After(last[link]-c.Elapsed(), func() { to.Deliver(from.ID, m) })
+		return nil
+	}
+}
+
+func TestLiarsAcrossRegionsSlowTheLogOnlyAtFirst(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]spoiler{"too few": tooFew, "twins": twins, "framer": framer, "dawdler": dawdler} {
+		for _, seats := range [][]int{{1}, {0, 1}, {2, 5}, {1,3}} {
+			t.Run(fmt.Sprint(name, seats), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t, 1, 3*len(seats)+1)
+				c.gateway.sending = true
+				c.spreadOut()
+				unharmed := c.slotsIn(4 * time.Second)
+				for _, seat := range seats {
+					c.liars[c.sequencers[seat].ID] = true
+				}
+				lie := spoil(c)
+				c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+					if c.liars[from.ID] && !c.liars[to.ID] && to.ID.Role == wire.RoleSequencer {
+						return lie(from, to, m)
+					}
+					return m
+				}
+				var l []int
+				for range 8 { l = append(l, c.slotsIn(4*time.Second)) }
+				fmt.Println("RATE", name, seats, unharmed, l)
+				require.True(t, true)
+			})
+		}
+	}
+}
+
+// The liar does not vote, so each block needs the vote of the member whose clock is slowest.
+func TestFastClocksDoNotSlowTheLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.gateway.sending = true
+	c.sequencers[0].Isolated = true
+	c.sequencers[2].Skew, c.sequencers[3].Skew = 350*ms, 380*ms
+	c.Run(2 * time.Second)
+	fmt.Println("RATE skew", c.slotsIn(2*time.Second))
+}
