@@ -111,19 +111,14 @@ func (l *leaders) skips(member uint8, view wire.View, now time.Time) bool {
 		}
 		return 0
 	}
-	return amongWorst(member, len(l.members), l.faults, blame)
-}
-
-// amongWorst reports whether a member has some blame, and fewer than count others have more.
-func amongWorst[B int | time.Duration](member uint8, size, count int, blame func(uint8) B) bool {
 	own, worse := blame(member), 0
 	if own == 0 {
 		return false
 	}
-	for i := range uint8(size) {
+	for i := range uint8(len(l.members)) {
 		if other := blame(i); other > own || (other == own && i < member) {
 			worse++
 		}
 	}
-	return worse < count
+	return worse < l.faults
 }

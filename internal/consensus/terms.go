@@ -90,7 +90,7 @@ func (e *Engine) leaderAfter(parent *candidate, view wire.View) uint8 {
 }
 
 // succession chooses who leads a view that follows this node's block. Leaders in turn take a hop for each view, so they
-// stand in only if holder and deputy are both among the f worst.
+// stand in only if holder and deputy have both been blamed more than once.
 func (e *Engine) succession(view wire.View) wire.Succession {
 	if !e.Wide() {
 		return wire.InTurn
@@ -112,7 +112,7 @@ func (e *Engine) succession(view wire.View) wire.Succession {
 		return a
 	}
 	by := better(wire.ToHolder, wire.ToDeputy)
-	if amongWorst(e.successor(view, by), e.committee.Size(), e.committee.Faults(), blame) {
+	if blame(e.successor(view, by)) > fullBlame {
 		return better(wire.InTurn, wire.OneTurnOn)
 	}
 	return by

@@ -1,7 +1,6 @@
 package sequencer_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -76,35 +75,39 @@ func dawdler(c *cluster) func(from, to *sim.Node, m wire.Message) wire.Message {
 }
 
 func TestLiarsAcrossRegionsSlowTheLogOnlyAtFirst(t *testing.T) {
-	t.Parallel()
-	for name, spoil := range map[string]spoiler{"too few": tooFew, "twins": twins, "framer": framer, "dawdler": dawdler} {
-		for _, seats := range [][]int{{1}, {0, 1}, {2, 5}, {1,3}} {
-			t.Run(fmt.Sprint(name, seats), func(t *testing.T) {
-				t.Parallel()
-				c := newCluster(t, 1, 3*len(seats)+1)
-				c.gateway.sending = true
-				c.spreadOut()
-				unharmed := c.slotsIn(4 * time.Second)
-				for _, seat := range seats {
-					c.liars[c.sequencers[seat].ID] = true
+	if t.Parallel(); testing.Short() {
+		t.Skip("each case runs for thousands of slots")
+	}
+	for name, liars := range map[string]struct {
+		spoil spoiler
+		seats []int
+	}{
+		"neighbours who show too few": {tooFew, []int{0, 1}},
+		"twins as holder and deputy":  {twins, []int{2, 5}},
+		"framers":                     {framer, []int{1, 3}},
+		"dawdlers":                    {dawdler, []int{1, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := loaded(t)
+			c.spreadOut()
+			unharmed := c.slotsIn(2 * time.Second)
+			for _, seat := range liars.seats {
+				c.liars[c.sequencers[seat].ID] = true
+			}
+			lie := liars.spoil(c)
+			c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+				if c.liars[from.ID] && !c.liars[to.ID] && to.ID.Role == wire.RoleSequencer {
+					return lie(from, to, m)
 				}
-				lie := spoil(c)
-				c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
-					if c.liars[from.ID] && !c.liars[to.ID] && to.ID.Role == wire.RoleSequencer {
-						return lie(from, to, m)
-					}
-					return m
-				}
-				var l []int
-				for range 8 { l = append(l, c.slotsIn(4*time.Second)) }
-				fmt.Println("RATE", name, seats, unharmed, l)
-				require.True(t, true)
-			})
-		}
+				return m
+			}
+			require.Less(t, c.slotsIn(12*time.Second), 6*unharmed*9/10, "the liars did no harm")
+			require.Greater(t, c.slotsIn(8*time.Second), 4*unharmed*3/4)
+		})
 	}
 }
 
-// The liar does not vote, so each block needs the vote of the member whose clock is slowest.
+// With one member away, each block needs the vote of the one whose clock is slowest.
 func TestFastClocksDoNotSlowTheLog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 4)
@@ -112,5 +115,20 @@ func TestFastClocksDoNotSlowTheLog(t *testing.T) {
 	c.sequencers[0].Isolated = true
 	c.sequencers[2].Skew, c.sequencers[3].Skew = 350*ms, 380*ms
 	c.Run(2 * time.Second)
-	fmt.Println("RATE skew", c.slotsIn(2*time.Second))
+	require.Positive(t, c.metric(c.sequencers[2], "early_blocks_total")+c.metric(c.sequencers[3], "early_blocks_total"))
+	require.Greater(t, c.slotsIn(2*time.Second), 190)
+}
+
+func TestFalseComplaintsAboutClocksDoNotAgeSlots(t *testing.T) {
+	c := loaded(t)
+	liar := c.sequencers[0]
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if p, proposes := m.(*wire.Proposal); proposes && to == liar {
+			liar.Send(&wire.HeldBack{View: p.Block.Header.View}, from.ID)
+		}
+		return m
+	}
+	c.Run(3 * time.Second)
+	require.Positive(t, c.metric(c.sequencers[1], "early_blocks_total"))
+	require.Less(t, c.Now().Sub(c.gateway.follower.Time().Std()), 30*ms)
 }
