@@ -49,6 +49,21 @@ members share one revision number, so two cannot pass on the same answers. The f
 added seats, which hold nothing of older batches; it now checks each size that storage has had. The redundancy gauge
 had the same flaw.
 
+## Finding sequencers that a node does not know
+
+Seeds 2,042,908 and 5,523,081 of the simulator left nodes without the log for good. All sequencers had changed, and the
+only honest gateway had restarted with a registry from before. Nodes asked only gateways.
+
+| option, rejected by argument | why not |
+|---|---|
+| save the registry at once, not every second | a node that is down during the changes has nothing to save |
+| ask every role, not just gateways | after a power cut all whom a node knows can be as far behind as itself |
+| **sequencers go to each node that has no link to them** | chosen: progress needs them to be up anyway, and they know every seat |
+
+The price is that a node reads one frame from a key that it does not know. At most four such frames are read at once, and
+all that comes of one is a registry with a valid proof. `TestNodesThatKnowNoSequencerFindTheLog` replaces every sequencer
+of a network of processes and restarts all other nodes from the genesis. It fails without introductions.
+
 ## Seen
 
 - **At peak.** 143 processes on one otherwise idle 32-core machine, 25,000 submissions a second for 45 s, one run. Six
