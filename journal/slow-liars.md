@@ -27,7 +27,7 @@ Seven sequencers in four regions 80 ms apart, slots of 10 ms, in simulated time,
 `TestLiarsAcrossRegionsSlowTheLogOnlyAtFirst`. Slots in the first, second and eighth 4 s of lying; 340 without liars.
 Seats 2 and 5 are holder and deputy of one term.
 
-| liars, seats | before | both among the f worst (LOSER) | both blamed twice (kept) |
+| liars, seats | before | both among the f worst (5a98bf7) | both blamed twice (kept) |
 |---|---|---|---|
 | show too few, 0 and 1 | 75, 107, 79 | 74, 46, 330 | 74, 46, 331 |
 | show too few, 2 and 5 | 72, 30, 202 | 186, 268, 262 | 186, 268, 262 |
