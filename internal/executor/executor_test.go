@@ -48,6 +48,25 @@ func TestAGatewayGetsOnlyItsOwnOutcomesAndThoseThatItAsksFor(t *testing.T) {
 	require.NotContains(t, w.outcomes, outcomeKey{1, 1, first.Header.ID()})
 }
 
+func TestQuestionsThatQueueOpenEachPageOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	var all []*wire.Submission
+	for range 50 {
+		all = append(all, w.pay(1))
+	}
+	w.submit(0, all...)
+	w.outcome(0, all[0])
+	w.heard, w.WorkTime = nil, 100*time.Millisecond
+	for _, s := range all {
+		w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: s.Header.ID()}}}, w.Network.Executors(1).Nodes...)
+	}
+	for _, s := range all {
+		w.outcome(1, s)
+	}
+	require.Less(t, len(w.heard), 15, "a few rounds at each replica")
+}
+
 func TestSameSeedSameRunOnLossyLinks(t *testing.T) {
 	t.Parallel()
 	run := func() uint64 {

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline.example/harborline/internal/executor/checkpoint"
@@ -112,8 +113,12 @@ func (e *executor) startLookups() {
 	}
 	var err error
 	e.Work(func() {
-		for i := 0; i < len(batch) && err == nil; i++ {
-			err = e.look(batch[i], saved, unsaved)
+		// A page costs milliseconds to open, and a gateway that is owed much asks about the same ones in many messages.
+		slices.SortStableFunc(batch, func(a, b *lookup) int { return cmp.Compare(a.gateway, b.gateway) })
+		for first, end := 0, 1; end <= len(batch) && err == nil; end++ {
+			if end == len(batch) || batch[end].gateway != batch[first].gateway {
+				first, err = end, e.look(batch[first:end], saved, unsaved)
+			}
 		}
 	}, func() {
 		for _, l := range batch {
@@ -131,24 +136,32 @@ func (e *executor) startLookups() {
 	})
 }
 
-// look runs in a Work. The series and the records together hold every outcome from saved.Since to l.slot.
-func (e *executor) look(l *lookup, saved *checkpoint.Series, unsaved []*checkpoint.Record) error {
-	ids, wanted := make([]wire.ID, len(l.wanted)), make(map[wire.ID]bool, len(l.wanted))
-	for i, w := range l.wanted {
-		ids[i], wanted[w.ID] = w.ID, true
+// look runs in a Work, for one gateway's lookups, and gives all their results to the first. The series and the records
+// together hold every outcome from saved.Since to each lookup's slot.
+func (e *executor) look(group []*lookup, saved *checkpoint.Series, unsaved []*checkpoint.Record) error {
+	var ids []wire.ID
+	wanted := map[wire.ID]bool{}
+	for _, l := range group {
+		for _, w := range l.wanted {
+			if !wanted[w.ID] {
+				ids, wanted[w.ID] = append(ids, w.ID), true
+			}
+		}
 	}
 	found, missing, err := saved.Find(ids, unsaved)
 	if err != nil {
 		return err
 	}
-	for i, bytes := 0, 0; i < len(found) && bytes < maxLookupBytes; i++ {
-		l.results = append(l.results, e.excerptOf(found[i], wanted))
-		bytes += l.results[i].Bytes()
+	for i, bytes, first := 0, 0, group[0]; i < len(found) && bytes < maxLookupBytes; i++ {
+		first.results = append(first.results, e.excerptOf(found[i], wanted))
+		bytes += first.results[i].Bytes()
 	}
-	for i, w := range l.wanted {
-		// An id that is used up, with its outcome from before this replica's history, is left to the others.
-		if _, ok := missing[w.ID]; ok && l.asked && (!l.used[i] || l.time > w.Expiry) {
-			l.standings = append(l.standings, e.standing(w, l.time, saved.Since))
+	for _, l := range group {
+		for i, w := range l.wanted {
+			// An id that is used up, with its outcome from before this replica's history, is left to the others.
+			if _, ok := missing[w.ID]; ok && l.asked && (!l.used[i] || l.time > w.Expiry) {
+				l.standings = append(l.standings, e.standing(w, l.time, saved.Since))
+			}
 		}
 	}
 	return nil
