@@ -19,6 +19,8 @@ const (
 	// maxPersisting is that bound once shedding has outlasted Options.RetryFor. Retries then only take the places of
 	// new requests, and make all that is served old. A client that sends little still retries everything.
 	maxPersisting = 32
+	// floodAfter is how many requests a spell may find no room for before it counts as lasting.
+	floodAfter = 4 * maxHeldBack
 	// spellGap is the time without a refusal that ends a spell: more than the longest backoff.
 	spellGap = 2 * maxBackoff
 )
@@ -27,6 +29,7 @@ const (
 type spell struct {
 	since, last time.Duration // its first and its latest refusal
 	waiting     int           // for a retry
+	turnedAway  int           // for lack of room to wait
 }
 
 // holdBack reports whether a refused request may wait for a retry. Retrying all that is being shed would multiply
@@ -35,27 +38,34 @@ func (c *Client) holdBack(r *request, e *Error, now time.Duration) bool {
 	if !e.ofGateway() && !e.shed() {
 		return true
 	}
+	if r.heldBack = c.spellWithRoom(e, now); r.heldBack != nil {
+		r.heldBack.waiting++
+	}
+	return r.heldBack != nil
+}
+
+// spellWithRoom notes a refusal in its spell, and returns that unless too many wait in it already.
+func (c *Client) spellWithRoom(e *Error, now time.Duration) *spell {
 	chain, _ := c.network.ChainNamed(e.Chain) // zero stands for none
 	s := c.spells[chain]
 	if s == nil {
 		s = &spell{since: now}
 		c.spells[chain] = s
 	} else if now-s.last > spellGap {
-		s.since = now
+		s.since, s.turnedAway = now, 0
 	}
 	s.last = now
 	limit := maxHeldBack
 	if e.ofGateway() {
 		limit = maxOutlasting
-	} else if now-s.since > c.options.RetryFor {
+	} else if now-s.since > c.options.RetryFor || s.turnedAway > floodAfter {
 		limit = maxPersisting
 	}
 	if s.waiting >= limit {
-		return false
+		s.turnedAway++
+		return nil
 	}
-	r.heldBack = s
-	s.waiting++
-	return true
+	return s
 }
 
 func (r *request) stopHolding() {

@@ -14,14 +14,15 @@ func TestLastingSheddingIsHardlyRetried(t *testing.T) {
 		network: sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 2, Executors: 3}),
 		options: Options{RetryFor: 3 * time.Second}, spells: map[ChainID]*spell{},
 	}
-	// waiting is how many of a crowd of refused requests may wait for a retry.
+	// waiting is how many refused requests may wait for a retry.
 	waiting := func(e *Error, second time.Duration) (count int) {
 		crowd := make([]request, 2*maxOutlasting)
 		for i := range crowd {
-			if c.holdBack(&crowd[i], e, second*time.Second) {
-				defer crowd[i].stopHolding()
-				count++
+			if !c.holdBack(&crowd[i], e, second*time.Second) {
+				break
 			}
+			defer crowd[i].stopHolding()
+			count++
 		}
 		return count
 	}
@@ -35,4 +36,10 @@ func TestLastingSheddingIsHardlyRetried(t *testing.T) {
 	require.Equal(t, maxOutlasting, waiting(outage, 4))
 	require.Equal(t, maxHeldBack, waiting(lagging(2), 4), "each chain has its own spell")
 	require.Equal(t, maxHeldBack, waiting(lagging(1), 7), "a calm ends it")
+
+	for range maxHeldBack + floodAfter + 1 {
+		c.holdBack(new(request), lagging(1), 7*time.Second)
+	}
+	c.spells[1].waiting = 0
+	require.Equal(t, maxPersisting, waiting(lagging(1), 7), "a flood need not last")
 }

@@ -14,3 +14,10 @@ func (c *Client) Hears(gateway int) bool {
 	l := c.links()[gateway]
 	return l.trips > 0 && l.condition(c.now()) == sound
 }
+
+// Throttles reports whether the client holds any traffic back from its first gateway.
+func (c *Client) Throttles() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.links()[0].throttles) > 0
+}

@@ -207,7 +207,7 @@ func TestPendingIsBounded(t *testing.T) {
 	requireError(t, c.Send(build(t, "chain-1"), client.Watch{}), client.CodeClosed, true)
 }
 
-func TestRetriesOfShedLoadAreBounded(t *testing.T) { requireHeldBack(t, client.CodeOverloaded, 2048) }
+func TestRetriesOfShedLoadAreBounded(t *testing.T) { requireHeldBack(t, client.CodeChainLagging, 2048) }
 
 func TestRetriesInAnOutageAreBounded(t *testing.T) { requireHeldBack(t, client.CodeUnavailable, 8192) }
 

@@ -51,6 +51,7 @@ type link struct {
 	submissions int                 // among attempts
 	unsent      []uint64            // tags, some of which may have ended
 	cancels     []uint64
+	throttles   throttles
 	calls       map[uint64]context.CancelFunc // unary calls that could go elsewhere
 }
 
@@ -58,7 +59,7 @@ func newLink(c *Client, index int, url string) *link {
 	l := &link{
 		c: c, index: index, url: url, woken: make(chan struct{}, 1),
 		transport: newTransport(), hangUp: func(error) {},
-		attempts: map[uint64]*request{}, calls: map[uint64]context.CancelFunc{},
+		attempts: map[uint64]*request{}, calls: map[uint64]context.CancelFunc{}, throttles: throttles{},
 	}
 	l.ctx, l.retire = context.WithCancel(c.ctx)
 	l.connected = true // until the first connection fails, so that the first requests go to their usual gateways
@@ -94,6 +95,7 @@ func (l *link) add(r *request) {
 		l.unsent = slices.DeleteFunc(l.unsent, func(tag uint64) bool { return l.attempts[tag] == nil })
 	}
 	l.attempts[r.tag], l.unsent = r, append(l.unsent, r.tag)
+	l.throttles.grant(r, -1)
 	if r.submission != nil {
 		l.submissions++
 		if l.starvedSince == 0 {
@@ -105,6 +107,7 @@ func (l *link) add(r *request) {
 
 func (l *link) remove(r *request) {
 	delete(l.attempts, r.tag)
+	l.throttles.grant(r, 1)
 	if r.submission != nil {
 		l.submissions--
 	}

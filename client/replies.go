@@ -102,6 +102,7 @@ func (l *link) conclude(e *ending, now time.Duration) {
 		if e.outcome != nil && e.outcome.Committed() {
 			c.latency += (now - r.began - c.latency) / 64
 		}
+		l.throttles.grant(r, probeShare)
 		r.release()
 	}
 	c.resends = min(c.resends+resendsPerAnswer, maxResends)

@@ -66,11 +66,19 @@ func (c *Client) admit(r *request) error {
 	}
 	due := now
 	r.deadline = now + c.options.Timeout
-	if r.link, r.rank = c.choose(r.route, 0, now); r.link != nil {
-		due = min(c.attach(r, now), r.deadline)
+	if l, rank := c.choose(r.route, 0, now); l != nil {
+		switch t := l.throttles.stopping(r); {
+		case t == nil:
+			r.link, r.rank = l, rank
+			due = c.attach(r, now)
+		case c.mayWait(t, now) && c.holdBack(r, &t.refusal, now):
+			due, r.retryEnd, r.refusals = now+backoff(0, t.refusal.RetryAfter), now+c.options.RetryFor, 1
+		default:
+			return new(t.refusal)
+		}
 	}
 	c.pendingBytes += r.size
-	c.pending.add(r, due)
+	c.pending.add(r, min(due, r.deadline))
 	return nil
 }
 
@@ -129,6 +137,10 @@ func (c *Client) refuse(r *request, e *Error, now time.Duration) {
 	l := r.link
 	if r.release(); l.submissions == 0 {
 		l.starvedSince = 0
+	}
+	if e.Code == CodeOverloaded && e.Retryable {
+		chain, _ := c.network.ChainNamed(e.Chain) // zero stands for none
+		l.throttles.overloaded(r, chain, e, now)
 	}
 	if r.hearsay != nil {
 		c.fail(r, r.hearsay)

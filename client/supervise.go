@@ -18,6 +18,8 @@ const (
 
 	leastPatience = 400 * time.Millisecond
 	maxPatience   = 10 * time.Second
+	// overloadedPatience is the least for a gateway that says it is overloaded, where slowness is no sign of a loss.
+	overloadedPatience = 3 * time.Second
 
 	// How long a gateway is avoided for making no progress, which doubles each time, and for a forgery.
 	stallPenalty   = time.Second
@@ -142,6 +144,7 @@ func (c *Client) step() (busy bool) {
 	c.resends = min(c.resends+1, maxResends)
 	for _, l := range c.links() {
 		busy = c.judgeSilence(l, now) || busy
+		busy = l.throttles.step(now) || busy
 		c.judgeProgress(l, now)
 		if l.leastTrip > farBy && now-l.pinged > pingEvery { // it may only have been busy
 			wake(l.woken)
@@ -215,7 +218,7 @@ func (c *Client) revisit(r *request, now time.Duration) {
 		c.dispatch(r, now)
 	case r.saved && now < r.began+c.resolution(r):
 		c.reschedule(r, r.began+c.resolution(r))
-	case c.resends < 1:
+	case c.resends < 1, len(r.link.throttles) > 0 && now < r.began+overloadedPatience:
 		c.reschedule(r, now+c.patience(r.link))
 	default:
 		c.resends--
