@@ -177,7 +177,7 @@ func TestStream(t *testing.T) {
 	}
 	require.Len(t, saved, count)
 	require.True(t, slices.IsSorted(saved), "submissions reach the core in order")
-	require.Equal(t, []uint64{1000, 1, 1001}, refused)
+	require.ElementsMatch(t, []uint64{1000, 1, 1001}, refused)
 	require.EqualValues(t, 7, pong)
 	require.EqualValues(t, count-1, finals, "all but the cancelled one")
 }

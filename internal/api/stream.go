@@ -21,8 +21,9 @@ import (
 const (
 	// maxOpenTags bounds one stream's unanswered requests: six seconds of 40,000 a second. More are refused.
 	maxOpenTags = 1 << 18
-	// eventItems is how many requests enter the core in one event.
-	eventItems = 128
+	// eventItems is how many requests enter the core in one event, of about half a millisecond. A busy core keeps each
+	// event waiting, so smaller ones would leave the stream unread, and hide its queue from the gateway's window.
+	eventItems = 2048
 	// pace is the least time between replies that are not full, so that a busy stream shares each one's cost.
 	pace = 2 * time.Millisecond
 	// heartbeat is the longest silence on a stream that has open tags, or that was used within lingerBeats of them.
@@ -112,15 +113,20 @@ func (st *stream) submit(arrived time.Time, submits []*pb.StreamRequest_Submit) 
 	}
 	checked := st.core.Check(arrived, raw)
 	// Refusals need no event, and under overload the wait for one would keep the stream from being read.
-	if !slices.ContainsFunc(checked, func(c gateway.Checked) bool { return c.Refusal == nil }) {
-		for i, c := range checked {
-			update := gateway.Update{ID: c.ID, Stage: gateway.Refused, Refusal: c.Refusal}
-			st.settle(news{tag: submits[i].GetTag(), update: update})
+	passed := 0
+	for i, c := range checked {
+		if c.Refusal != nil {
+			st.settle(refusedNews(submits[i].GetTag(), c.Refusal))
+			continue
 		}
+		checked[passed], submits[passed] = c, submits[i]
+		passed++
+	}
+	if passed == 0 {
 		return
 	}
 	st.do(func() {
-		for i, submit := range submits {
+		for i, submit := range submits[:passed] {
 			tag, provisional := submit.GetTag(), submit.GetProvisional()
 			st.begin(tag, func() gateway.Cancel {
 				return st.core.Submit(&checked[i], func(u gateway.Update) {

@@ -38,9 +38,17 @@ type admitter struct {
 
 type chainLoad struct {
 	*admission.Chain
+	// Only transactions count in window and running, since a bundle may be waiting for another chain.
+	window        admission.Window
+	running       int
 	unsaved       int
 	unsavedBytes  int
 	strainedUntil time.Time
+}
+
+// room is what the chain's own window has left.
+func (c *chainLoad) room(saving *admission.Window) int {
+	return c.window.LimitBehind(saving) - c.unsaved - c.running
 }
 
 func newAdmitter(g *Gateway) *admitter {
@@ -120,7 +128,8 @@ func (a *admitter) publish() {
 	}
 	for id := 1; id < len(a.chains); id++ {
 		chain := &a.chains[id]
-		if chain.Behind() || a.window.Congested() {
+		chain.window.Advance(now, chain.running, chain.room(&a.window) <= 0)
+		if chain.Behind() || chain.window.Congested() || a.window.Congested() {
 			chain.strainedUntil = now.Add(strainLasts)
 		}
 		if now.Before(chain.strainedUntil) {
@@ -144,5 +153,6 @@ func (a *admitter) strain(p *chainPolicy, id wire.ChainID) {
 	if p.shed > 0 {
 		p.lagging = errLagging.After(retrySoon + time.Duration(p.shed*float64(retrySoon))).On(name)
 	}
-	p.room.Store(int64(chainShare*float64(a.window.Limit())) - int64(a.chains[id].unsaved))
+	share := int(chainShare*float64(a.window.Limit())) - a.chains[id].unsaved
+	p.room.Store(int64(min(share, a.chains[id].room(&a.window))))
 }

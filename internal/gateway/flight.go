@@ -23,6 +23,7 @@ type flight struct {
 	timing    Timing
 	watchers  []*watcher
 	over      bool // it has had its last update, or nobody is left to tell
+	running   bool // it counts in its chain's window
 	suspected bool // it is, or has been, the subject of an inquest
 
 	// Nearly every flight has one watcher, which then needs no memory of its own.
@@ -203,6 +204,9 @@ func (s *flights) end(f *flight) {
 		return
 	}
 	delete(s.byID, f.id)
+	if f.running {
+		s.admitter.chains[f.legs[0].chain].running--
+	}
 	s.watching -= len(f.watchers)
 	f.over, f.watchers = true, nil
 	for i := range f.legs {
@@ -227,6 +231,9 @@ func (s *flights) saved(f *flight, place wire.Place, now time.Time) {
 		return
 	}
 	f.place, f.timing.Saved = place, now.Sub(f.arrived)
+	if f.running = len(f.legs) == 1; f.running {
+		s.admitter.chains[f.legs[0].chain].running++
+	}
 	s.tell(f, Update{Stage: Saved})
 	s.tellProvisional(f, now)
 }
@@ -278,6 +285,9 @@ func (s *flights) resolved(f *flight, o ChainOutcome, now time.Time) {
 	f.place, f.timing.Final = o.Outcome.Place, now.Sub(f.arrived)
 	if committed {
 		s.toFinal.observe(f.timing.Final - f.timing.Saved)
+	}
+	if f.running {
+		s.admitter.chains[l.chain].window.Passed(now, 1, f.timing.Final-f.timing.Saved)
 	}
 	s.metrics.finished.Inc()
 	s.pulse.resolved(f, &o, now)

@@ -20,7 +20,7 @@ var (
 	errStorageFull = refusal.New(refusal.StorageFull, "too many storage nodes have full disks").After(time.Second)
 	errLogFull     = refusal.New(refusal.StorageFull, "too many sequencers have full disks").After(time.Second)
 	errOverloaded  = refusal.New(refusal.Overloaded, "the gateway has all the work that it can take").After(retrySoon)
-	errCrowded     = refusal.New(refusal.Overloaded, "the chain has its whole share of the gateway").After(retrySoon)
+	errCrowded     = refusal.New(refusal.Overloaded, "the chain has all the work that it can take").After(retrySoon)
 	errLagging     = refusal.New(refusal.ChainLagging, "the chain is behind, so its traffic is being shed")
 	errGreedy      = refusal.New(refusal.SenderOverload, "the sender has too much in flight").After(retrySoon)
 	errQuota       = refusal.New(refusal.OverQuota, "the byte quota is used up").After(retrySoon)

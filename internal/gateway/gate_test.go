@@ -35,3 +35,31 @@ func TestAFloodedChainLeavesOthersRoomInTheWindow(t *testing.T) {
 	require.Equal(t, "chain-1", refused[0].Chain)
 	w.commits(2*time.Second, others[len(others)*3/4:]...)
 }
+
+// The chain's reports are on time, so the log shows no lag.
+func TestAChainWhoseOutcomesQueueIsHeldToWhatItFinishes(t *testing.T) {
+	w := newWorld(t)
+	w.commits(time.Second, w.send(add(1)))
+	var queue time.Duration
+	w.Distance = func(from, to *sim.Node) time.Duration {
+		if from.ID.Chain == 1 && to.ID.Role == wire.RoleGateway {
+			return queue
+		}
+		return 0
+	}
+	var flood, others []*attempt
+	for range 250 {
+		queue += 5 * time.Millisecond
+		for range 40 {
+			flood = append(flood, w.send(add(1)))
+		}
+		others = append(others, w.send(add(2)))
+		w.Run(10 * time.Millisecond)
+	}
+	accepted, refused := split(flood)
+	require.NotEmpty(t, refused)
+	require.Equal(t, []any{refusal.Overloaded, "chain-1"}, []any{refused[0].Code, refused[0].Chain})
+	queue = 0
+	w.commits(2*time.Second, append(accepted, others...)...)
+	w.commits(time.Second, w.stream(time.Second, time.Millisecond, add(1))...)
+}

@@ -126,7 +126,7 @@ func (l *lane) ordered(ordered *wire.OrderedBatch, previous wire.Time) {
 		l.rhythm.stored(b.certified.Sub(b.due))
 		l.rhythm.ordered(l.offered, previous, l.newest.Time)
 	}
-	l.admitter.window.Saved(now, len(b.flights), now.Sub(b.flights[0].arrived))
+	l.admitter.window.Passed(now, len(b.flights), now.Sub(b.flights[0].arrived))
 	l.metrics.saved.Add(float64(len(b.flights)))
 
 	place, waiting := wire.Place{Slot: l.newest.Slot, Batch: ordered.Index}, b.flights[:0]

@@ -55,7 +55,7 @@ func (s *flights) poll(group []*flight, tries int) {
 		insist := s.inquests.consider(f) || tries%insistEvery == insistEvery-1
 		for i := range f.legs {
 			l := &f.legs[i]
-			if l.outcome.Attestation == nil && (insist || s.hasRun(l.chain, f.place.Slot)) {
+			if l.outcome.Attestation == nil && (insist || s.overdue(l.chain, f.place.Slot)) {
 				s.metrics.polls.Inc()
 				wanted[l.chain] = append(wanted[l.chain], wire.Wanted{ID: f.id, Expiry: f.expiry})
 			}
@@ -65,10 +65,11 @@ func (s *flights) poll(group []*flight, tries int) {
 	s.pollLater(group, tries)
 }
 
-// hasRun reports whether the log shows that a chain has run a slot.
-func (s *flights) hasRun(chain wire.ChainID, slot wire.Slot) bool {
-	lag := s.admitter.chains[chain].Lag()
-	return lag == 0 || s.newest.Slot-lag > slot
+// overdue reports whether the log shows that a chain has run a slot, and overload does not explain the wait.
+func (s *flights) overdue(id wire.ChainID, slot wire.Slot) bool {
+	chain := &s.admitter.chains[id]
+	lag := chain.Lag()
+	return (lag == 0 || s.newest.Slot-lag > slot) && !chain.window.Congested() && !s.admitter.window.Congested()
 }
 
 func (s *flights) unresolved(from wire.NodeID, standing *wire.Standing) {

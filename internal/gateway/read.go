@@ -16,6 +16,8 @@ const (
 	// A chain that owes maxOverdue answers gets no new reads. Otherwise it would be asked everything several times,
 	// and stay busy with old questions for long after a flood.
 	maxOverdue = 256
+	// An overloaded gateway has one question open for every readShare submissions that may be unsaved.
+	readShare = 8
 )
 
 var errUnanswered = refusal.New(refusal.Overloaded, "the chain has all the reads that it can take").After(retrySoon)
@@ -113,7 +115,7 @@ func (s *reads) check(r *read) *refusal.Error {
 		return errStarting
 	case s.questions+len(r.Questions) > maxQuestions || s.bytes+r.bytes > maxQuestionBytes:
 		return errOverloaded
-	case s.admitter.window.Congested() && s.gate.full(): // so reads are shed as often as submissions are
+	case s.admitter.window.Congested() && s.questions >= s.admitter.window.Limit()/readShare:
 		return errOverloaded
 	}
 	return nil

@@ -145,7 +145,7 @@ func (p *pipe) run(d time.Duration, offered, capacity int) (saved, refused int, 
 		}
 		if n > 0 {
 			longest = max(longest, p.now.Sub(p.queue[0]))
-			p.Saved(p.now, n, p.now.Sub(p.queue[0]))
+			p.Passed(p.now, n, p.now.Sub(p.queue[0]))
 			p.queue = p.queue[n:]
 		}
 		saved, refused = saved+n, refused+offered-taken
@@ -165,7 +165,7 @@ func TestOverloadKeepsGoodputAndShortWaits(t *testing.T) {
 	p.run(4*time.Second, 1000, 400)
 	saved, _, longest := p.run(70*time.Second, 1000, 400)
 	require.Equal(t, 400*7000, saved)
-	require.Less(t, longest, queueTarget+50*time.Millisecond)
+	require.Less(t, longest, 300*time.Millisecond)
 
 	p.run(2*time.Second, 100, 400)
 	require.False(t, p.Congested())

@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// MaxUnsaved is the widest window: 400 ms at 160,000 submissions a second.
@@ -10,11 +13,11 @@ const (
 	leastUnsaved = 2048
 	// leastOpen is the window of a gateway that has been idle: a burst that a network can save in about a second.
 	leastOpen = 24_000
-	// queueTarget is the delay, past the network's own, that an overloaded gateway lets build up. Busy machines add
-	// up to 200 ms that no refusal takes away, and a target below that would narrow the window without end.
-	queueTarget = 400 * time.Millisecond
-	// congestedAfter is how long every save must miss the target before the window narrows.
-	congestedAfter = 400 * time.Millisecond
+	// A window narrows once everything has been slowBy later than it can be, for congestedAfter.
+	slowBy, congestedAfter = 400 * time.Millisecond, 400 * time.Millisecond
+	// queueTarget is the delay, past the network's own, that a narrowed window lets build up. Less would leave
+	// machines idle, or make batches so small that each submission costs more.
+	queueTarget = 250 * time.Millisecond
 	// calmAfter is how long a narrowed window must refuse nothing before it opens again.
 	calmAfter = time.Second
 	// stalledAfter is how long work may wait with nothing being saved before more is pointless.
@@ -25,36 +28,38 @@ const (
 	baseSpan = 30 * time.Second
 )
 
-// Window limits the submissions that a gateway has accepted and not yet saved. The zero value is open.
+// Window limits the submissions in one stage. A gateway has one for those that it has accepted and not yet saved, and
+// one for each chain's that are saved and not yet final. The zero value is open.
 type Window struct {
 	base, nextBase time.Duration // the least delay seen in this span and the last; in this one alone
 	baseSince      time.Time
 
-	rate      float64 // saved a second
-	saved     int     // since rateSince
+	delay     time.Duration // smoothed
+	rate      float64       // passed a second
+	passed    int           // since rateSince
 	rateSince time.Time
 
-	slowSince time.Time // zero if the last save met the target
-	moved     time.Time // the last save, or moment without work
+	slowSince time.Time // zero if the last to pass was not slow
+	moved     time.Time // when something last passed, or there was no work
 	refused   time.Time
 	waiting   bool
 	congested bool
 	stalled   bool
 }
 
-// Saved notes that count submissions were saved, the longest of them after this delay.
-func (w *Window) Saved(now time.Time, count int, delay time.Duration) {
+// Passed notes that count submissions have left the stage, the longest of them after this delay.
+func (w *Window) Passed(now time.Time, count int, delay time.Duration) {
 	w.moved, w.stalled = now, false
 	w.learnBase(now, max(delay, 1))
-	w.saved += count
+	w.passed, w.delay = w.passed+count, w.delay+(delay-w.delay)/4
 	if span := now.Sub(w.rateSince); span >= rateSpan {
 		// The rate falls slowly, since a window that follows every dip causes the next one.
-		change := float64(w.saved)/span.Seconds() - w.rate
+		change := float64(w.passed)/span.Seconds() - w.rate
 		w.rate += max(change/2, change/8)
-		w.saved, w.rateSince = 0, now
+		w.passed, w.rateSince = 0, now
 	}
 	switch {
-	case delay <= w.base+queueTarget:
+	case delay <= w.base+slowBy:
 		w.slowSince = time.Time{}
 	case w.slowSince.IsZero():
 		w.slowSince = now
@@ -75,12 +80,12 @@ func (w *Window) learnBase(now time.Time, delay time.Duration) {
 	}
 }
 
-// Advance tells the window the time, how much is unsaved, and whether it has refused anything since the last call.
-func (w *Window) Advance(now time.Time, unsaved int, refused bool) {
+// Advance tells the window the time, how much is in it, and whether it has refused anything since the last call.
+func (w *Window) Advance(now time.Time, waiting int, refused bool) {
 	if !w.waiting {
 		w.moved = now
 	}
-	if w.waiting = unsaved > 0; refused {
+	if w.waiting = waiting > 0; refused {
 		w.refused = now
 	}
 	w.stalled = w.waiting && now.Sub(w.moved) >= stalledAfter+w.base
@@ -96,6 +101,15 @@ func (w *Window) Limit() int {
 		least = leastUnsaved
 	}
 	return min(max(int(w.rate*(w.base+w.MaxWait()).Seconds()), least), MaxUnsaved)
+}
+
+// LimitBehind is how many submissions may be in this stage and the one before it together. Counting them from the
+// start keeps those on their way from overfilling this one.
+func (w *Window) LimitBehind(first *Window) int {
+	if !w.congested {
+		return math.MaxInt32
+	}
+	return max(int(w.rate*(first.delay+w.base+queueTarget).Seconds()), leastUnsaved)
 }
 
 // MaxWait is how long a submission may queue: in the server before it is checked, and again before it is saved.
