@@ -33,7 +33,7 @@ func (l *Load) Presign(ctx context.Context, startAt time.Time) {
 	ctx, cancel := context.WithDeadline(ctx, latestStart.Add(-time.Second))
 	defer cancel()
 	l.presigned = make([]*presigned, len(l.Record.Submissions)/chunkRows)
-	var next, room atomic.Int64
+	var next, room, signed atomic.Int64
 	room.Store(int64(runtime.GOMAXPROCS(0)) * presignBytesPerCore)
 	var signers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -48,18 +48,22 @@ func (l *Load) Presign(ctx context.Context, startAt time.Time) {
 				if l.submissionDue(first+chunkRows-1)-l.submissionDue(first) < (chunkRows-1)*time.Second/presignRate {
 					l.presigned[chunk], scratch = l.signChunk(first, latestStart, scratch[:0])
 					room.Add(-int64(len(scratch)))
+					signed.Add(chunkRows)
 				}
 			}
 		})
 	}
 	signers.Wait()
+	l.Record.Attempts.Reserve(int(signed.Load()))
 }
 
 func (l *Load) signChunk(first int, start time.Time, scratch []byte) (*presigned, []byte) {
 	p := new(presigned)
 	for i := range chunkRows {
 		plan := l.plan(first + i)
-		scratch = append(scratch, l.sign(first+i, plan, start)...)
+		data := l.sign(first+i, plan, start)
+		l.parse(&l.Record.Submissions[first+i], data) // for its id, by which a refused one is looked up
+		scratch = append(scratch, data...)
 		p.ends[i], p.resend[i] = uint32(len(scratch)), plan.Resend
 	}
 	p.data = append(make([]byte, 0, len(scratch)), scratch...)

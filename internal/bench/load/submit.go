@@ -46,27 +46,52 @@ func (l *Load) sign(row int, plan *traffic.Plan, start time.Time) []byte {
 }
 
 func (l *Load) prepareSubmission(row int, _ record.Time, late bool) sender {
-	data, resend := l.takePresigned(row)
-	if data == nil {
-		if plan := l.plan(row); !late {
-			data, resend = l.sign(row, plan, l.start), plan.Resend
+	s := &l.Record.Submissions[row]
+	if data, resend := l.takePresigned(row); data != nil {
+		// These come in floods, so the client is asked before they cost anything more.
+		return func(c *client.Client) {
+			if !l.shed(c, s) {
+				l.offer(c, s, l.parse(s, data), resend)
+			}
 		}
 	}
+	plan := l.plan(row)
 	if late {
 		return nil
 	}
+	submission, resend := l.parse(s, l.sign(row, plan, l.start)), plan.Resend
+	return func(c *client.Client) { l.offer(c, s, submission, resend) }
+}
+
+func (l *Load) parse(s *record.Submission, data []byte) *client.Submission {
 	submission, err := client.ParseSubmission(l.Record.Network, data)
 	if err != nil {
-		panic(fmt.Sprintf("the generator made submission %d, which the client refuses: %v", l.part.number(row), err))
+		panic(fmt.Sprintf("the generator made submission %d, which the client refuses: %v", s.Number, err))
 	}
-	s := &l.Record.Submissions[row]
 	s.ID, s.Size = submission.ID(), uint32(len(data))
-	return func(c *client.Client) {
-		l.sent.Add(1)
-		l.send(c, s, record.First, submission)
-		if resend {
-			l.resend(c, s, submission)
-		}
+	return submission
+}
+
+// shed records a submission as refused if the client says that it would be.
+func (l *Load) shed(c *client.Client, s *record.Submission) bool {
+	names := make([]string, 0, wire.MaxLegs)
+	for _, chain := range s.Chains.List() {
+		names = append(names, l.Record.Network.Chain(wire.ChainID(chain)).Name)
+	}
+	err := c.Overloaded(names...)
+	if err != nil {
+		now := l.now()
+		conclude(l.Record, l.Record.Begin(s, record.First, now), now, nil, err)
+		l.unsent.Add(1)
+	}
+	return err != nil
+}
+
+func (l *Load) offer(c *client.Client, s *record.Submission, submission *client.Submission, resend bool) {
+	l.sent.Add(1)
+	l.send(c, s, record.First, submission)
+	if resend {
+		l.resend(c, s, submission)
 	}
 }
 
@@ -115,12 +140,12 @@ func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *c
 	a.Ended = now
 	if err != nil {
 		a.Error = errorCode(rec, err)
-		switch {
-		case client.CodeOf(err) == client.CodeExpired:
+		switch code := client.CodeOf(err); {
+		case code == client.CodeExpired:
 			a.Fate = record.Expired
-		case client.CodeOf(err) == client.CodeNotFound:
+		case code == client.CodeNotFound:
 			a.Fate = record.Absent
-		case client.CodeOf(err) == client.CodePending:
+		case code == client.CodePending:
 			a.Fate = record.Pending
 		case client.IsRefused(err):
 			a.Fate = record.Refused

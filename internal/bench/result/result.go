@@ -62,6 +62,9 @@ type Service struct {
 	BundleFinal    Times   `json:"bundle_final_ms"`
 	HotBundleFinal Times   `json:"hot_bundle_final_ms"`
 	FourLegFinal   Times   `json:"four_leg_final_ms"`
+	// Served and Refused are of the submissions that had that fate, which the others hide if much is refused.
+	Served  Times `json:"served_ms"`
+	Refused Times `json:"refused_ms"`
 }
 
 // Phase has the times of what was due in one phase, and the rate of the outcomes that arrived in it.
@@ -123,7 +126,7 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 	for i, name := range stageNames {
 		r.BundleStages = append(r.BundleStages, Stage{name, summarize(t.stages[i])})
 	}
-	sorting.Go(func() { r.Timeline = t.timeline.finish(&t.transactions, &t.bundles) })
+	sorting.Go(func() { r.Timeline = t.timeline.finish(&t.transactions, &t.bundles, &t.finals) })
 	sorting.Go(func() { r.Chains, r.Aborted = t.breakdown.finish(rec.Network) })
 	r.WorstWindow = t.bundles.worstWindow(length)
 	for from := time.Duration(0); from < length; from += time.Second {
@@ -167,6 +170,7 @@ type tally struct {
 	breakdown breakdown
 
 	all, saved, transactions, reads, bundles, hot, fourLegs series
+	finals, refusals                                        series
 	stages                                                  [len(stageNames)][]Millis
 	arrived                                                 []int // right outcomes, by phase
 }
@@ -201,6 +205,11 @@ func (t *tally) submission(s *record.Submission) {
 	t.Outcomes[outcome]++
 	t.breakdown.add(s, e, outcome)
 	t.saved.add(s.Due, between(s.Due, e.saved))
+	if e.final != record.Never {
+		t.finals.add(s.Due, between(s.Due, e.final))
+	} else if e.attempt != nil && e.attempt.Fate == record.Refused {
+		t.refusals.add(s.Due, between(s.Due, e.ended))
+	}
 	switch {
 	case s.Culprit != 0:
 	case s.Bundle():
@@ -253,6 +262,7 @@ func (t *tally) fill(sorting *sync.WaitGroup, into *Service, from, until record.
 	for times, waits := range map[*Times]*series{
 		&into.Saved: &t.saved, &into.TxFinal: &t.transactions, &into.Read: &t.reads,
 		&into.BundleFinal: &t.bundles, &into.HotBundleFinal: &t.hot, &into.FourLegFinal: &t.fourLegs,
+		&into.Served: &t.finals, &into.Refused: &t.refusals,
 	} {
 		sorting.Go(func() { *times = waits.times(from, until) })
 	}

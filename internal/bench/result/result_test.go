@@ -83,6 +83,18 @@ func TestAnEvenRun(t *testing.T) {
 	require.Contains(t, table.String(), "PASSED")
 }
 
+func TestWhatIsServedAndRefusedIsTimedApart(t *testing.T) {
+	r := play(nil, func(s *record.Submission) time.Duration {
+		if s.Hot {
+			return refused
+		}
+		return 20 * ms
+	})
+	require.Equal(t, forever, r.BundleFinal.P99)
+	require.Equal(t, Times{P50: 20, P99: 20, P999: 20, Max: 20, Count: 500}, r.Phases[0].Served)
+	require.Equal(t, Times{P50: 2, P99: 2, P999: 2, Max: 2, Count: 500}, r.Phases[0].Refused)
+}
+
 func TestEachChainAndAbortIsTimedApart(t *testing.T) {
 	r := play(nil, func(s *record.Submission) time.Duration {
 		if s.Hot {

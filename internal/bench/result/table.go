@@ -85,10 +85,14 @@ func (f Footprint) writeRow(w io.Writer, name string) {
 }
 
 func (s *Service) write(w io.Writer, title string) {
-	writeTimes(w, title, []Stage{
+	rows := []Stage{
 		{"saved", s.Saved}, {"transaction final", s.TxFinal}, {"bundle final", s.BundleFinal},
 		{"hot bundle final", s.HotBundleFinal}, {"four-leg bundle final", s.FourLegFinal}, {"read", s.Read},
-	})
+	}
+	if s.Refused.Count > 0 {
+		rows = append(rows, Stage{"those served", s.Served}, Stage{"those refused", s.Refused})
+	}
+	writeTimes(w, title, rows)
 }
 
 func writeTimes(w io.Writer, title string, rows []Stage) {

@@ -19,6 +19,7 @@ type Interval struct {
 	FinalTPS    float64 `json:"final_tps"` // of the outcomes that arrived in it
 	TxFinal     Times   `json:"tx_final_ms"`
 	BundleFinal Times   `json:"bundle_final_ms"`
+	Served      Times   `json:"served_ms"`
 	Backlog     float64 `json:"backlog"` // the mean number of submissions that were due and had not ended
 	Memory
 
@@ -67,7 +68,7 @@ func (l timeline) add(due record.Time, e experience) {
 	}
 }
 
-func (l timeline) finish(transactions, bundles *series) []Interval {
+func (l timeline) finish(transactions, bundles, finals *series) []Interval {
 	for i := range l.intervals {
 		in, from := &l.intervals[i], time.Duration(i)*l.width
 		until := min(from+l.width, l.length)
@@ -75,6 +76,7 @@ func (l timeline) finish(transactions, bundles *series) []Interval {
 		in.From, in.FinalTPS = from.Seconds(), round(float64(in.served)/seconds)
 		in.Backlog = round(in.waited.Seconds() / seconds)
 		in.TxFinal, in.BundleFinal = transactions.times(from, until), bundles.times(from, until)
+		in.Served = finals.times(from, until)
 	}
 	return l.intervals
 }
@@ -94,13 +96,13 @@ func (r *Result) AddSamples(length time.Duration, samples []Sample) {
 
 func (r *Result) writeTimeline(w io.Writer) {
 	roles := slices.Sorted(maps.Keys(r.Timeline[0].RSSMB))
-	fmt.Fprint(w, "\nfrom (s)\tfinal a second\ttransaction p99\tbundle p50\tp99\tbacklog\tstate keys")
+	fmt.Fprint(w, "\nfrom (s)\tfinal a second\ttransaction p99\tbundle p50\tp99\tserved p50\tp99\tbacklog\tstate keys")
 	for _, role := range roles {
 		fmt.Fprintf(w, "\t%s MB", role)
 	}
 	for _, in := range r.Timeline {
-		fmt.Fprintf(w, "\n  %.0f\t%.0f\t%v\t%v\t%v\t%.0f\t", in.From, in.FinalTPS, in.TxFinal.P99, in.BundleFinal.P50,
-			in.BundleFinal.P99, in.Backlog)
+		fmt.Fprintf(w, "\n  %.0f\t%.0f\t%v\t%v\t%v\t%v\t%v\t%.0f\t", in.From, in.FinalTPS, in.TxFinal.P99,
+			in.BundleFinal.P50, in.BundleFinal.P99, in.Served.P50, in.Served.P99, in.Backlog)
 		if in.StateKeys > 0 {
 			fmt.Fprint(w, in.StateKeys)
 		}
