@@ -50,7 +50,7 @@ func TestAFloodIsRefusedInTheClientUntilTheGatewayHasRoom(t *testing.T) {
 		Code: client.CodeOverloaded, Refused: true, Retryable: true, RetryAfter: time.Millisecond,
 	}, floodUntilThrottled(t, c))
 	eventually(t, func() bool {
-		floodUntilThrottled(t, c)
+		_ = floodUntilThrottled(t, c)
 		return client.CodeOf(c.Overloaded("chain-2")) == client.CodeOverloaded
 	})
 	_, err := c.Read(t.Context(), client.ReadOptions{}, client.Query{Chain: "chain-1", Name: "total"})
@@ -68,7 +68,7 @@ func TestAThrottleThatNamesAChainHoldsForItAlone(t *testing.T) {
 	require.NoError(t, c.Overloaded("chain-2"))
 	require.NoError(t, sendAll(t, c, 200, "chain-2")())
 	eventually(t, func() bool {
-		floodUntilThrottled(t, c)
+		_ = floodUntilThrottled(t, c)
 		return client.CodeOf(c.Overloaded("chain-2", "chain-1")) == client.CodeOverloaded
 	})
 	require.Equal(t, client.CodeUnknownChain, client.CodeOf(c.Overloaded("nowhere")))
