@@ -75,7 +75,6 @@ func (t *Transport) serve(
 		return
 	}
 	buffered.reader = bufio.NewReaderSize(direct, readBufferBytes)
-	widenWindow(direct.raw)
 	t.replaceInbound(peer, socket)
 	defer t.forgetInbound(peer, socket)
 	t.connect(peer)

@@ -192,6 +192,7 @@ func (t *Transport) dial(peer wire.NodeID, roundTrip *atomic.Int64) (*outbound, 
 	}
 	o.gathering, o.pingDue = true, time.Now().Add(pingEvery)
 	o.measure()
+	avoidBBR(o.reader.raw)
 	go o.readPongs()
 	return o, nil
 }

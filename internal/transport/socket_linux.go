@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -40,15 +41,29 @@ func leastRoundTrip(socket syscall.RawConn) (least time.Duration) {
 	return least
 }
 
-// widenWindow lets a far peer send at full rate from the start. Left to itself, the receive buffer begins at 128 KB
-// and takes several round trips to grow. Asking for a low-water mark enlarges it without ending that growth, as
-// SO_RCVBUF would.
-func widenWindow(socket syscall.RawConn) {
-	const far, windowBytes = 10 * time.Millisecond, 2 << 20
-	if leastRoundTrip(socket) > far {
-		_ = socket.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, windowBytes)
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
-		})
+// widenWindow lets the far peers of a listener send at full rate from the start. Left to itself, a connection's window
+// begins at 64 KB and takes several round trips to grow. Asking for a low-water mark enlarges the buffer that
+// connections inherit without ending its growth, as SO_RCVBUF would. It takes no memory until it is filled.
+func widenWindow(listener syscall.RawConn) {
+	const windowBytes = 2 << 20
+	_ = listener.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, windowBytes)
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+	})
+}
+
+// avoidBBR gives a far link another congestion control. Every ten seconds BBR allows only four packets a round trip,
+// for 200 ms, which holds up every message behind them for most of a round trip. Any process may choose Reno.
+func avoidBBR(socket syscall.RawConn) {
+	const far = 10 * time.Millisecond
+	if leastRoundTrip(socket) < far {
+		return
 	}
+	_ = socket.Control(func(fd uintptr) {
+		name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		if strings.HasPrefix(name, "bbr") &&
+			unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		}
+	})
 }

@@ -22,3 +22,5 @@ func limitUnacknowledged(string, string, syscall.RawConn) error { return nil }
 func leastRoundTrip(syscall.RawConn) time.Duration { return 0 }
 
 func widenWindow(syscall.RawConn) {}
+
+func avoidBBR(syscall.RawConn) {}

@@ -17,6 +17,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -71,6 +72,11 @@ func New(cfg Config) (*Transport, error) {
 		sentBytes:    family.Counter("sent_bytes", "Bytes queued for other nodes."),
 		refused:      family.Counter("refused", "Connections that proved no key with business here."),
 		droppedBytes: family.Counter("dropped_bytes", "Bytes dropped because a link was full or down."),
+	}
+	if listener, ok := cfg.Listener.(syscall.Conn); ok {
+		if raw, err := listener.SyscallConn(); err == nil {
+			widenWindow(raw)
+		}
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for _, id := range cfg.Network.Nodes() {
