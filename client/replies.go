@@ -16,6 +16,10 @@ func (l *link) handle(m *pb.StreamResponse) {
 	if l.hear(time.Duration(m.GetPong()), c.now()); l.leastTrip != least || (l.trips != trips && l.trips == farTrips) {
 		c.rehome()
 	}
+	if l.trips != trips && l.trips < farTrips { // so that the first requests need not find out which gateways are far
+		l.pinged -= 2 * pingEvery
+		wake(l.woken)
+	}
 	saved, provisional := requestsOf(l, m.GetSaved(), false), requestsOf(l, m.GetProvisional(), false)
 	final, expired := requestsOf(l, m.GetFinal(), false), requestsOf(l, m.GetExpired(), false)
 	answered := requestsOf(l, m.GetAnswered(), true)
