@@ -117,7 +117,7 @@ func (a *admitter) publish() {
 	a.window.Advance(now, a.unsaved, a.gate.pinched.Swap(false))
 	p := &policy{slotTime: a.newest.Time, earliest: now.Add(-a.window.MaxWait()), salt: a.cfg.Rand().Uint64() | 1}
 	switch {
-	case a.follower == nil:
+	case a.follower == nil || a.behind():
 		p.closed = errStarting
 	case a.batcher.storageFull(now):
 		p.closed = errStorageFull

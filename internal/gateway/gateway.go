@@ -31,6 +31,7 @@ type Gateway struct {
 
 	follower    *follower.Follower // nil until the gateway has found the end of the log
 	newest      wire.BlockHeader
+	lag         time.Duration  // by which that came later than slots do at their best
 	joiners     map[uint8]bool // the sequencers that have told us their newest slot
 	petitioners []*petitioner  // callers of Change
 	noted       uint32         // one more than the amendments that NoteRegistry has seen
@@ -183,6 +184,7 @@ func (g *Gateway) deliver(p *wire.ProvenSlice) {
 	previous := g.newest.Time
 	g.newest = p.Header
 	g.noteDistance()
+	g.noteLag(previous)
 	g.admitter.observe(p)
 	g.batcher.ordered(p, previous)
 	g.lookups.observe(p)

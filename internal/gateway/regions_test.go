@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -122,4 +123,24 @@ func TestForgedReceiptsDoNotCostTheHopThatRelayingSaves(t *testing.T) {
 		return m
 	}
 	require.Less(t, w.slowest(w.bundles(time.Second, 0)), 13*hop)
+}
+
+func TestAGatewayThatReturnsTakesNothingUntilItHasCaughtUp(t *testing.T) {
+	w := newRegions(t)
+	returning := w.Node(w.Network.Gateways().Nodes[1])
+	returning.Isolated = true
+	w.bundles(3*time.Second, 0)
+	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if p, ok := m.(*wire.ProvenSlice); ok && to == returning && w.Now().Sub(p.Header.Time.Std()) < 2*time.Second {
+			return nil
+		}
+		return m
+	}
+	returning.Isolated = false
+	w.bundles(time.Second, 0)
+	require.Equal(t, refusal.Unavailable, w.await(0, w.submit(1, w.sign(time.Minute, add(1)))).Refusal.Code)
+
+	w.Filter = nil
+	w.Run(2 * time.Second)
+	w.commits(10*hop, w.submit(1, w.sign(time.Minute, add(1))))
 }
