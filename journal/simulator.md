@@ -120,7 +120,7 @@ At b4556cd, with real signatures, all were caught in 7 minutes.
 | commonwarexyz/monorepo 4332 | `TestSplitBetweenNotarizationAndNullificationHeals` |
 | commonwarexyz/monorepo 3727 | `TestRollingBackOneLogAlone` |
 | hyperledger-labs/SmartBFT 570 | `TestCatchUpThroughLeaderChangesThenServeAndRepair` |
-| EspressoSystems/HotShot 3681 | `TestWorkResumesAfterALongTimeBelowQuorumAndARestartOfAll` |
+| EspressoSystems/HotShot 3681 | `TestWorkResumesAfterALongTimeBelowQuorumAndARestartOfAll`, and with all roles `TestWorkResumesAfterStorageLackedItsQuorumAndAllRestarted` |
 | EspressoSystems/espresso-network 4498, celestiaorg/rsmt2d 426 | `TestEveryChoiceOfShardsCallsAMiscodedSectionInvalid`, `TestAnInvalidSectionStaysInvalidWhenEveryDiskIsReplaced`, `TestMiscodedSectionIsEmptyEvenIfPushed` |
 | MystenLabs/walrus 3668 | `TestStuckBatchesBlockNeitherOtherRepairsNorARestart` |
 | ethereum-optimism/optimism 22325 | `TestCutOffChainIsShedAloneAndComesBack` |

@@ -67,10 +67,18 @@ func TestLateNotarizationNeverDrawsFinalizeAfterNullify(t *testing.T) {
 	c.restart(c.sequencers...)
 	c.await(time.Second, "it to sign again", victim.Core.Ready)
 	c.tamper = nil
-	for _, deliver := range late {
-		deliver()
+	restart := func() {
+		c.restart(victim)
+		c.awaitReady()
 	}
-	c.awaitProgress(2 * time.Second)
+	// The votes come while the view is open, once it is pruned, and after a start from a journal cut past it.
+	for _, before := range []func(){func() {}, func() { c.Run(time.Second) }, restart} {
+		before()
+		for _, deliver := range late {
+			deliver()
+		}
+		c.awaitProgress(2 * time.Second)
+	}
 	require.False(t, c.voted(victim, view, wire.Finalize))
 }
 

@@ -65,6 +65,27 @@ func TestNoDelayOutlastsTheStorm(t *testing.T) {
 	require.True(t, r.await(r.unreadyNode), r.result)
 }
 
+func TestWorkResumesAfterStorageLackedItsQuorumAndAllRestarted(t *testing.T) {
+	r := newRun(1, nil)
+	r.calmAt = 2 * time.Duration(r.Network.Params.BatchLife) * wire.IdleInterval // for batches to expire meanwhile
+	r.castLiars()
+	r.addNodes()
+	r.scheduleTraffic()
+	r.Run(time.Second)
+	for _, m := range r.honest(wire.RoleStorage)[:r.Network.Storage().Faults()+1] {
+		m.Crash()
+	}
+	before := r.witness.head
+	r.Run(r.calmAt - r.Elapsed())
+	require.Greater(t, r.witness.head, before+r.Network.Params.BatchLife)
+	for _, m := range r.machines {
+		r.reboot(m)
+	}
+	require.True(t, r.recovers(), r.result)
+	r.inspect()
+	require.Empty(t, r.result.Violations)
+}
+
 func TestLoggingDoesNotChangeARun(t *testing.T) {
 	var log strings.Builder
 	quiet, logged := Run(1, nil), Run(1, &log)
