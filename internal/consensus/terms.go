@@ -27,8 +27,10 @@ const (
 type terms struct {
 	blame    [wire.MaxMembers]int
 	blamedAt time.Time
-	leader   uint8         // of the last view that was notarized
-	behind   time.Duration // how much longer than due its run has taken
+	// backed is the last view in which each voted for a block. One that is catching up casts only other votes.
+	backed [wire.MaxMembers]wire.View
+	leader uint8         // of the last view that was notarized
+	behind time.Duration // how much longer than due its run has taken
 }
 
 func (t *terms) incident(now time.Time, suspects ...uint8) {
@@ -100,7 +102,7 @@ func (e *Engine) succession(view wire.View) wire.Succession {
 		switch {
 		case member == e.cfg.Self.Index:
 			return 0
-		case e.leaders.silent(member, e.view, now):
+		case e.leaders.silent(member, e.view, now) || e.terms.backed[member]+2*e.term() < e.view:
 			return 8 * fullBlame // more than incidents add up to
 		}
 		return e.terms.blame[member]

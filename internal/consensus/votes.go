@@ -168,6 +168,9 @@ func (e *Engine) onVote(from wire.NodeID, v *wire.Vote) {
 		return
 	}
 	e.leaders.heardFrom(from.Index, view, e.cfg.Now())
+	if v.Ballot.Kind == wire.Notarize {
+		e.terms.backed[from.Index] = max(e.terms.backed[from.Index], view)
+	}
 	if view > e.Final().View {
 		e.count(&e.round(view).polls[v.Ballot.Kind], heardVote{Vote: v})
 	}
