@@ -144,3 +144,42 @@ func TestAGatewayThatReturnsTakesNothingUntilItHasCaughtUp(t *testing.T) {
 	w.Run(2 * time.Second)
 	w.commits(10*hop, w.submit(1, w.sign(time.Minute, add(1))))
 }
+
+func TestDistanceIsNotTakenForAChainsLag(t *testing.T) {
+	w := newRegions(t)
+	var attempts []*attempt
+	for _, late := range []bool{false, true, false, false, false, false} {
+		w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+			if share, ok := m.(*wire.ReportShare); ok && late {
+				w.After(5*hop, func() { to.Deliver(from.ID, share) })
+				return nil
+			}
+			return m
+		}
+		attempts = append(attempts, w.stream(300*time.Millisecond, 5*time.Millisecond, add(1))...)
+	}
+	w.commits(time.Second, attempts...)
+}
+
+// A sequencer that lacks the last slots can vote to nullify or to finalize, but cannot propose.
+func TestASequencerThatIsCatchingUpGetsNoTerm(t *testing.T) {
+	w := newRegions(t)
+	behind := w.Node(w.Network.Sequencers().Nodes[2])
+	behind.Isolated = true
+	w.bundles(2*time.Second, 0)
+	behind.Isolated = false
+	votes := 0
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.History:
+			return nil
+		case *wire.Vote:
+			if from == behind && m.Ballot.Kind != wire.Notarize {
+				votes++
+			}
+		}
+		return m
+	}
+	require.Less(t, w.slowest(w.bundles(3*time.Second, 0)), 13*hop)
+	require.Positive(t, votes)
+}

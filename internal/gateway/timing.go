@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
 )
 
 // delay is a moving average of how long something takes.
@@ -32,11 +33,15 @@ func (d *delay) patience(tries int, least, most time.Duration) time.Duration {
 	return max(min(first<<min(tries, 8), most), first)
 }
 
-// noteDistance tells each delay how many round trips it has in it.
+// noteDistance tells each delay, and each chain's lag, how many round trips it has in it.
 func (g *Gateway) noteDistance() {
 	trip := g.follower.Reach()
-	g.batcher.toCertify.least, g.batcher.toOrder.least, g.flights.toFinal.least = trip, 3*trip/2, 5*trip/2
+	g.batcher.toCertify.least, g.batcher.toOrder.least, g.flights.toFinal.least = trip, 3*trip/2, 3*trip
 	g.barrier.toQuorum.least, g.reads.toAnswer.least = trip, trip
+	transit := min(wire.Slot(2*trip/g.net.Params.SlotInterval()), g.net.Params.ReportAge/4)
+	for i := range g.admitter.chains {
+		g.admitter.chains[i].Transit = transit
+	}
 }
 
 // alarm is a timer that is set at most once at a time.

@@ -28,6 +28,8 @@ const (
 // counts lag in slots, so a pause of the sequencers is no lag.
 type Chain struct {
 	params wire.Params
+	// Transit is how many slots distance adds to a report's way into the log. They are no sign of a slow chain.
+	Transit wire.Slot
 
 	work    []ordered // that no admitted report covers, oldest first
 	backlog float64   // its bytes
@@ -77,7 +79,7 @@ func (c *Chain) Reported(slot, covered wire.Slot) {
 	}
 	c.work, c.backlog = slices.Delete(c.work, 0, done), c.backlog-bytes
 	took, memory := float64(max(slot-c.moved, 1)), float64(c.params.ReportAge)/2
-	if slot-covered <= reportSlots && bytes/took > c.drain {
+	if slot-covered <= reportSlots+c.Transit && bytes/took > c.drain {
 		memory /= 8 // a chain that is up to date is limited by what we let in, so the estimate must not hold it back
 	}
 	c.drain += (bytes/took - c.drain) * min(took/memory, 1)
@@ -89,10 +91,10 @@ func (c *Chain) Advance(slot wire.Slot, now wire.Time, flagged bool) {
 	// Recovery goes by time, since slots are rare while all traffic is being refused.
 	intervals := min(max(wire.Slot(now-c.time)/wire.Slot(c.params.SlotMicros), 1), c.params.ReportAge)
 	c.slot, c.time, c.flagged = slot, now, flagged
-	healthy := 2 * c.params.Heartbeat
+	healthy := 2*c.params.Heartbeat + c.Transit
 	// What comes before the onset has to drain at the chain's reduced speed, so the onset is as early as it can be.
 	pause := wire.Slot(harmlessPause / c.params.SlotInterval())
-	onset := max(min(c.params.Heartbeat+reportSlots+pause, c.params.ReportAge*9/20), healthy)
+	onset := max(min(c.params.Heartbeat+reportSlots+c.Transit+pause, c.params.ReportAge*9/20), healthy)
 	if c.calm += intervals; flagged || c.Lag() > healthy {
 		c.calm = 0
 	}
@@ -118,7 +120,7 @@ func (c *Chain) Advance(slot wire.Slot, now wire.Time, flagged bool) {
 // wait estimates how many slots the backlog will take. A chain works on between its reports, and leaving that out
 // would put their rhythm into the share.
 func (c *Chain) wait() float64 {
-	return c.backlog/max(c.drain, leastDrain) - float64(min(c.slot-c.moved, c.params.Heartbeat))
+	return c.backlog/max(c.drain, leastDrain) - float64(min(c.slot-c.moved, c.params.Heartbeat)+c.Transit)
 }
 
 // Lag is the age of the oldest work that no admitted report covers.
