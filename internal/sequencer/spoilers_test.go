@@ -14,11 +14,12 @@ import (
 // spoiler returns what becomes of a liar's message to an honest sequencer.
 type spoiler func(c *cluster) func(from, to *sim.Node, m wire.Message) wire.Message
 
-// tooFew never votes for a block, and shows its blocks to half of the others.
+// tooFew votes for a block only as often as keeps its terms, and shows its blocks to half of the others.
 func tooFew(*cluster) func(from, to *sim.Node, m wire.Message) wire.Message {
 	return func(_, to *sim.Node, m wire.Message) wire.Message {
 		_, proposes := m.(*wire.Proposal)
-		if v, votes := m.(*wire.Vote); (votes && v.Ballot.Kind == wire.Notarize) || (proposes && to.ID.Index%4 > 1) {
+		v, votes := m.(*wire.Vote)
+		if (votes && v.Ballot.Kind == wire.Notarize && v.Ballot.View%10 != 5) || (proposes && to.ID.Index%4 > 1) {
 			return nil
 		}
 		return m
