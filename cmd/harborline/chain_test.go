@@ -3,9 +3,11 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/wire"
 )
 
 // chainPatience covers building a module on a busy machine.
@@ -190,12 +193,17 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	a.run(0, "chain replace-executor tickets 0 --key bob")
 	a.run(0, "chain replace-executor tickets 1 --key bob")
 	chain.await("executor:tickets:1 has been replaced")
+	keys, _ := filepath.Glob(filepath.Join(a.dir, cli.LocalDir, "chains", "tickets", "executor-*", "node.key"))
+	require.True(t, slices.ContainsFunc(keys, func(path string) bool {
+		_, err := layout.ReadKey(path)
+		return errors.Is(err, wire.ErrRetired)
+	}), "a replaced executor's key must be erased")
 	a.requireHoldings(1)
 	a.run(0, "bundle buy.toml")
 	require.Contains(t, a.run(3, "bundle buy.toml"), "sold_out")
 	a.requireHoldings(2)
 
-	a.run(0, "chain set tickets --key bob --quota 1000000 --owner operator")
+	a.run(0, "chain set tickets --key bob --key operator --quota 1000000 --owner operator")
 	a.run(0, "chain upgrade tickets 2")
 	chain.await("runs tickets version 2 from slot")
 	require.Error(t, chain.Wait())

@@ -112,9 +112,12 @@ func (c *crew) followRegistry() error {
 	n := c.in.client.Network().Clone()
 	for key, node := range c.nodes {
 		if _, listed := n.Seat(key); !listed {
-			c.in.note("%s has been replaced.", node.Name)
 			node.Kill()
 			delete(c.nodes, key)
+			if err := layout.EraseKey(node.Dir); err != nil {
+				return err
+			}
+			c.in.note("%s has been replaced.", node.Name)
 		}
 	}
 	for _, id := range n.Executors(c.chain).Nodes {

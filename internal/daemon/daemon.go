@@ -83,7 +83,7 @@ func run(
 		return err
 	}
 	if !folder.HasNextKey() {
-		return errors.Join(err, folder.EraseKey())
+		return errors.Join(err, layout.EraseKey(dir))
 	}
 	log.Info("this node's key has been replaced; going on with its next key")
 	return errNextKey

@@ -69,7 +69,7 @@ func Open(dir string) (f *Folder, err error) {
 	}
 	next, err := f.findSeat()
 	if errors.Is(err, wire.ErrRetired) {
-		return nil, errors.Join(err, f.EraseKey())
+		return nil, errors.Join(err, EraseKey(dir))
 	} else if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func Open(dir string) (f *Folder, err error) {
 		return nil, fmt.Errorf("%s is in use by another process: stop that one first", dir)
 	}
 	if err = f.claimData(); err == nil && next { // if a crash undoes this, the next start does it again
-		err = errors.Join(f.EraseKey(), os.Rename(filepath.Join(dir, nextKeyFile), filepath.Join(dir, keyFile)))
+		err = errors.Join(EraseKey(dir), os.Rename(filepath.Join(dir, nextKeyFile), filepath.Join(dir, keyFile)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())

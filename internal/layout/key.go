@@ -43,10 +43,10 @@ func ReadKey(path string) (*sig.Key, error) {
 	return sig.NewKey(seed), nil
 }
 
-// EraseKey destroys the key of a node that has retired. Clients start from the genesis, so enough old keys could
-// show them a false history for ever. It writes over the file, since removing it would only free its blocks.
-func (f *Folder) EraseKey() error {
-	path := filepath.Join(f.Dir, keyFile)
+// EraseKey destroys the key in the folder of a node that has retired. Clients start from the genesis, so enough old
+// keys could show them a false history. It writes over the file, since removing it would only free its blocks.
+func EraseKey(dir string) error {
+	path := filepath.Join(dir, keyFile)
 	_ = os.Chmod(path, 0o600) // it may be read-only; if this fails, so does what follows
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err == nil {
