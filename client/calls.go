@@ -224,6 +224,9 @@ func status(ctx context.Context, l *link) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
+	if reply.GetNetworkId() != l.c.network.ID.String() {
+		return nil, unverified(l, errors.New("it serves another network"))
+	}
 	s := &Status{
 		Gateway: l.index, Ready: reply.GetReady(), Slot: Slot(reply.GetSlot()), Time: reply.GetTime().AsTime(),
 		InFlight: int(reply.GetInFlight()),

@@ -123,6 +123,8 @@ func badSubmission(err error) *Error {
 func unreachable(cause error) *Error {
 	if e := refusalIn(cause); e != nil && e.Code == CodeUnauthorized {
 		return e
+	} else if e != nil && e.Code == CodeUnverified { // its registry does not hold
+		return e.after(firstBackoff)
 	}
 	return newError(CodeUnavailable, "no gateway answers: %v", cause).after(firstBackoff)
 }

@@ -184,9 +184,11 @@ export class Client {
 
   /** Asks a working gateway. Unverified. */
   async status(options: CallOptions = {}): Promise<Status> {
-    return this.#call(undefined, options, async ({ gateway, signal }) =>
-      statusOf(await gateway.rpc.status({}, { signal })),
-    );
+    return this.#call(undefined, options, async ({ gateway, signal }) => {
+      const reply = await gateway.rpc.status({}, { signal });
+      if (reply.networkId !== this.network.id) throw unverified(gateway.url, "it serves another network");
+      return statusOf(reply);
+    });
   }
 
   #reader({ signal }: CallOptions): Read {
