@@ -1,6 +1,7 @@
 package tutorial
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -18,6 +19,7 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	t.Parallel()
 	page := readPage(t, "tutorial.md", "node", "npm", "git", "curl")
 	byHand, inGo := section(t, "api.md", "With curl and grpcurl"), section(t, "client.md", "A first program")
+	pool := section(t, "../examples/pool/README.md", "Running it")
 
 	// The repository is made afresh, so that it has the working tree and not the last commit.
 	for way, publish := range map[string]string{
@@ -36,6 +38,8 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 			r.follow(byHand, way)
 			if way == "clone" {
 				r.follow(inGo, way)
+				r.folder = filepath.Join(r.folder, "harborline")
+				r.follow(pool, way)
 			}
 		})
 	}

@@ -76,6 +76,9 @@ func run(ctx context.Context, dir, decider string, rate, seconds int) error {
 	if after.value != before.value || after.swaps != before.swaps+uint64(committed) {
 		return fmt.Errorf("%d swaps committed, but the totals went from %+v to %+v", committed, before, after)
 	}
+	if committed == 0 {
+		return errors.New("no swap committed: fill the pool first, with add.toml")
+	}
 	fmt.Println("the pool counted as many swaps, and the value on both chains is conserved")
 	return nil
 }
@@ -88,6 +91,17 @@ func (m *market) fund(ctx context.Context, keyPath string) error {
 	}
 	if err != nil {
 		return err
+	}
+	for _, chain := range pair {
+		holder, left := bank.Holder{Account: client.NewKey(seed).Public()}, bank.Balance{}
+		snapshot, err := m.Read(ctx, client.ReadOptions{}, client.Query{Chain: chain, Name: bank.QueryBalance, Args: holder})
+		if err != nil {
+			return err
+		}
+		if err := snapshot.Readings[0].Decode(&left); err != nil || left.Balance < traders*funds {
+			return errors.Join(err, fmt.Errorf("the faucet has only %d left on %s, and a run takes %d: pay into it, "+
+				"or start a new network", left.Balance, chain, traders*funds))
+		}
 	}
 	var group errgroup.Group
 	group.SetLimit(fundingInFlight)
