@@ -83,6 +83,7 @@ func TestAStreamGetsItsQuotaAndRefusalsForTheRest(t *testing.T) {
 		for tag := range c.sent {
 			request.Submits = append(request.Submits, &pb.StreamRequest_Submit{Tag: uint64(tag + 1), Submission: raw})
 		}
+		began := time.Now()
 		require.NoError(t, stream.Send(request))
 		saved, refused := 0, 0
 		for saved+refused < c.sent {
@@ -94,7 +95,8 @@ func TestAStreamGetsItsQuotaAndRefusalsForTheRest(t *testing.T) {
 			}
 		}
 		require.GreaterOrEqual(t, saved, c.allowed, name)
-		require.Less(t, saved, 3*c.allowed, name)
+		refilled := time.Since(began).Seconds() * float64(c.quota.RequestsPerSecond)
+		require.LessOrEqual(t, saved, c.allowed+1+int(refilled), name)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -23,7 +24,7 @@ type crook struct {
 func (r *run) castCrook(seat wire.NodeID) {
 	r.crook = &crook{run: r, storing: map[sig.Hash]*wire.Certificate{}, lies: map[sig.Hash]string{}}
 	r.crook.machine = r.add(seat,
-		&liar{start: func(node.Config) (node.Core, error) { return puppet(r.crook.receive), nil }})
+		&liar{start: func(node.Config) (node.Core, error) { return sim.Receiver(r.crook.receive), nil }})
 }
 
 func (c *crook) take(s *submission) {

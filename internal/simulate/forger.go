@@ -34,7 +34,7 @@ func (r *run) forger(seat wire.NodeID) {
 	r.add(seat, &liar{start: func(cfg node.Config) (node.Core, error) {
 		log := follower.New(cfg,
 			follower.Options{Topic: seat.Chain, After: f.admitted, EverySlot: true, Deliver: f.deliver})
-		return puppet(func(from wire.NodeID, m wire.Message) {
+		return sim.Receiver(func(from wire.NodeID, m wire.Message) {
 			switch m := m.(type) {
 			case *wire.ProvenSlice:
 				log.Receive(from, m)
@@ -45,7 +45,7 @@ func (r *run) forger(seat wire.NodeID) {
 	}})
 	for _, other := range r.Network.Executors(seat.Chain).Nodes[1:] {
 		r.add(other, &liar{start: func(node.Config) (node.Core, error) {
-			return puppet(func(wire.NodeID, wire.Message) {}), nil
+			return sim.Receiver(func(wire.NodeID, wire.Message) {}), nil
 		}})
 	}
 }

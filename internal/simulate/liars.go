@@ -206,17 +206,10 @@ func (r *run) dawdler(seat wire.NodeID) {
 	})
 }
 
-// puppet is a core with no state of its own.
-type puppet func(from wire.NodeID, m wire.Message)
-
-func (p puppet) Receive(from wire.NodeID, m wire.Message) { p(from, m) }
-func (puppet) Ready() bool                                { return true }
-func (puppet) Close() error                               { return nil }
-
 // discarder is a storage node that signs for everything at once, and keeps nothing.
 func (r *run) discarder(seat wire.NodeID) {
 	r.add(seat, &liar{start: func(cfg node.Config) (node.Core, error) {
-		return puppet(func(from wire.NodeID, m wire.Message) {
+		return sim.Receiver(func(from wire.NodeID, m wire.Message) {
 			switch m := m.(type) {
 			case *wire.Store:
 				r.saw("lie/discarder")
