@@ -68,3 +68,8 @@ sequencers make none. At zero bytes free, Pebble retried an executor's flush abo
 A storage node's index stays on its disk, because shards are asked for by root alone. Moving it out needs the slot in
 each request. A wiped node does not adopt its old files in the archive, so at great length of history it is slow to
 sign again.
+
+## The cost of a copy
+
+Copying 64 MiB to SeaweedFS on loopback and comparing it took 1.3 to 3.9 s, and 0.15 to 0.18 s of the node's CPU, on a
+busy machine. A storage node fills such a segment in 5 s at 50 MB/s of submissions.

@@ -15,6 +15,10 @@ the abort, since an earlier copy of the id may have committed at any time in its
 **The answer is an error**, `abort_inferred`, and not an outcome. Clients verify outcomes, and this has no signature.
 A caller that took a lying gateway's abort for final would build the bundle again, and pay twice.
 
+**A second opinion.** At first that error ended the call, so a lying gateway could keep a client from an outcome that any
+other would have given. Both clients now try one more gateway, and return the error only if that one refuses too. Asking
+them all would be no proof either, and costs a saved copy and a deadline at each.
+
 **Left open.** On a chain with a slice in every slot, the read takes longer than the 4.9 s for which the Go client
 stays with one gateway (an estimate: 34,000 round trips and checks). That client then ends with `timeout`, as before. A
 start time in the header would shorten the period to seconds.

@@ -27,6 +27,9 @@ The first model compared only balance plus equity, with fixed marks. The exact o
 where an order that only closes is topped up to 5%, and rounded a liquidator's half down. It also put `wrong_turn`
 before `no_chips`. Each showed as a violation within one run, and the manual had been silent on each.
 
+One rule was later added to the model by the author of the same change to the application: the operator's cover of a
+deficit.
+
 ## On separate machines
 
 Two runs of 2f17f66 with `--genesis`, on 10 virtual machines of 1 to 4 cores, at the default rate. Faults came from
