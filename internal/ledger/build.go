@@ -6,15 +6,21 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
+// unforeseenChecks bounds the Checks that Build runs itself, to a few milliseconds. What is left waits for a later block.
+const unforeseenChecks = 4
+
 // Build makes the block that follows parent. The time must lie at least one interval past the parent's, and the
 // nonces must be in order.
 func (p *Pool) Build(
 	parent *State, view wire.View, at wire.Time, nonces []wire.Nonce, next wire.Succession,
 ) (*wire.Proposal, *Entry, *State) {
 	if p.Lead(parent) { // the lead came unforeseen
-		check := p.NextCheck()
-		check.Run()
-		check.Settle()
+		for range unforeseenChecks {
+			if check := p.NextCheck(); check != nil {
+				check.Run()
+				check.Settle()
+			}
+		}
 	}
 	d, proposal := p.fill(parent, view, at)
 	d.body.Nonces, d.body.Next = nonces, next

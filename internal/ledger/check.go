@@ -7,10 +7,11 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// maxCheckSignatures is how many signatures of each kind one Check takes on: about 4 ms of work.
-const maxCheckSignatures = 256
+// maxCheckSignatures is how many signatures of each kind one Check takes on. That is about a millisecond of work, and
+// larger batches are hardly cheaper.
+const maxCheckSignatures = 64
 
-// Check is a batch of the pool's signatures. Run may go on beside the pool's other methods.
+// Check is a batch of the pool's signatures. Run may go on beside the pool's other methods, and beside other Checks.
 type Check struct {
 	batch  sig.Batch
 	valid  []bool
@@ -43,6 +44,12 @@ func (p *Pool) Lead(tip *State) (found bool) {
 		}
 	}
 	return found
+}
+
+// Backlogged reports whether enough signatures wait to be worth a Check beside those that are running.
+func (p *Pool) Backlogged() bool {
+	const ofReport, ofBatch = 2, 9 // as is usual
+	return ofReport*len(p.uncheckedReports)+ofBatch*len(p.uncheckedBatches) >= maxCheckSignatures/2
 }
 
 // NextCheck returns signatures that stand between pending input and a block, or nil if there are none.

@@ -23,6 +23,10 @@ import (
 // relaysPerSlot is how often in one slot interval gathered shares may go to the coming leader.
 const relaysPerSlot = 10
 
+// maxChecks batches of signatures are checked at once. With 400 chains and 30 gateways a leader has about 700
+// signatures in each slot, which would take one core longer than the slot.
+const maxChecks = 6
+
 // reserveBytes of the disk are left for what is under way when it fills up. That is less than a storage node
 // leaves, so on a shared disk batches are refused first, and open bundles still resolve.
 const reserveBytes = 64 << 20
@@ -41,8 +45,9 @@ type sequencer struct {
 	feed    *feed
 	history *history
 
-	checking, relaying bool
-	receipts           []wire.SeatReceipt // to be relayed; the pool takes each only once
+	receipts []wire.SeatReceipt // to be relayed; the pool takes each only once
+	checks   int                // that are running
+	relaying bool
 }
 
 // Start is the sequencer's node.Start.
@@ -188,14 +193,15 @@ func (s *sequencer) checkPool() {
 	if _, leader, tip := s.engine.Coming(); leader == s.cfg.Self || s.engine.Wide() {
 		s.pool.Lead(tip)
 	}
-	if s.checking {
-		return
-	}
-	check := s.pool.NextCheck()
-	if s.checking = check != nil; s.checking {
+	for s.checks == 0 || (s.checks < maxChecks && s.pool.Backlogged()) {
+		check := s.pool.NextCheck()
+		if check == nil {
+			return
+		}
+		s.checks++
 		s.cfg.Work(check.Run, func() {
 			check.Settle()
-			s.checking = false
+			s.checks--
 			s.checkPool()
 			s.engine.Step()
 		})
