@@ -28,6 +28,8 @@ func TestOnlyABusyChainHasSeveralUsualGateways(t *testing.T) {
 	require.InEpsilon(t, slices.Min(load), slices.Max(load), 0.1)
 	require.Len(t, homes[1], 5)
 	require.Len(t, homes[5], 1)
+	require.Equal(t, []int{5, 6, 7, 10}, // as in the TypeScript client
+		[]int{homes[2][0].index, homes[2][1].index, homes[2][2].index, homes[400][0].index})
 }
 
 func TestGatewaysOfOtherRegionsAreNotUsual(t *testing.T) {

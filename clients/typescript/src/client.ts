@@ -161,7 +161,7 @@ export class Client {
     await this.#know([chain], { signal });
     const { id } = this.network.chain(chain);
     yield* watch({
-      gateways: byPreference(this.#gateways, id),
+      gateways: byPreference(this.#gateways, { chain: id }, this.network.genesis.chains.length),
       chain,
       next: from,
       signal,
@@ -202,7 +202,8 @@ export class Client {
     hear: (news: Exclude<News, "expired">) => T | undefined,
   ) {
     if (submission.unsigned.length > 0) throw refused("bad_signature", `${submission.unsigned.join()} has yet to sign`);
-    const lastRegistered = Math.max(...submission.chains.map((chain) => this.network.chain(chain).id));
+    const chains = submission.chains.map((chain) => this.network.chain(chain).id);
+    const lastRegistered = Math.max(...chains);
     const follow = async (attempt: Attempt) => {
       for await (const news of this.#follow(attempt, submission, options)) {
         const answer = news === "expired" ? news : attempt.callBack(() => hear(news));
@@ -210,7 +211,12 @@ export class Client {
       }
       throw new Error("the stream ended early");
     };
-    const answer = await this.#call(lastRegistered, options, follow, true);
+    const answer = await this.#call(
+      lastRegistered,
+      options,
+      follow,
+      submission.signers[chains.indexOf(lastRegistered)],
+    );
     if (answer === "expired") throw refused("expired", "it was never ordered, and no longer can be");
     return answer;
   }
@@ -293,12 +299,14 @@ export class Client {
     chain: string | number | undefined,
     { signal }: CallOptions,
     attempt: (attempt: Attempt) => Promise<T>,
-    submits = false,
+    sender?: string, // of a submission
   ): Promise<T> {
     const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384 } = this.options;
-    const gateways = byPreference(this.#gateways, chain === undefined ? 0 : this.network.chain(chain).id);
+    const route = { chain: chain === undefined ? 0 : this.network.chain(chain).id, sender };
+    const gateways = byPreference(this.#gateways, route, this.network.genesis.chains.length);
     if (this.#pending >= maxPending) throw refused("buffer_full", "too many calls are pending", { retryAfterMs: 20 });
     const [began, patienceMs] = [performance.now(), Math.max(leastPatienceMs, 4 * this.#latencyMs)];
+    const submits = sender !== undefined;
     // Asked now, the news is there when the outcome is. It is also how gateways that come and go are followed.
     if (submits || !this.options.gateways) void this.#registry.current(this.#gateways);
     this.#pending++;

@@ -41,23 +41,40 @@ export class Gateway {
   }
 }
 
-/**
- * Gives a chain's usual gateway: the least loaded so far, if a chain's traffic is in inverse proportion to its id.
- * All clients with the same gateways agree, which keeps a batch's sections few.
- */
-export function usualGateway(chain: number, gateways: number): number {
-  const load = new Array<number>(gateways).fill(0);
-  let lightest = 0;
-  for (let id = 1; id <= chain; id++) {
-    lightest = load.indexOf(Math.min(...load));
-    load[lightest] = (load[lightest] ?? 0) + 1 / id;
-  }
-  return lightest;
+/** What picks a call's gateway. Chain 0 is none. A sender stays with one gateway, so that its calls stay in order. */
+export interface Route {
+  chain: number;
+  sender?: string;
 }
 
-/** Orders gateways for a chain: its usual one first, and those that are avoided last. */
-export function byPreference(gateways: Gateway[], chain: number): Gateway[] {
-  const [usual, now] = [usualGateway(chain, gateways.length), performance.now()];
+/** The largest share of the traffic that one chain is assumed to have. */
+const mostShare = 0.25;
+
+/**
+ * Gives a route's usual gateway, as the Go client does, among so many and with so many chains in the genesis. A chain
+ * gets the least loaded so far, if its traffic is in inverse proportion to its id, and several if it would be more than
+ * one gateway's share. All clients with the same gateways agree, which keeps a batch's sections few.
+ */
+export function usualGateway({ chain, sender = "0000" }: Route, chains: number, gateways: number): number {
+  if (chain === 0 || chain > chains) return chain % gateways;
+  let total = 0;
+  for (let id = 1; id <= chains; id++) total += 1 / id;
+  const load = new Array<number>(gateways).fill(0);
+  let homes: number[] = [];
+  for (let id = 1; id <= chain; id++) {
+    const pieces = Math.ceil((gateways * Math.min(1 / total, mostShare)) / id);
+    homes = Array.from({ length: pieces }, () => {
+      const lightest = load.indexOf(Math.min(...load));
+      load[lightest] = (load[lightest] ?? 0) + 1 / id / pieces;
+      return lightest;
+    });
+  }
+  return homes[parseInt(sender.slice(2, 4) + sender.slice(0, 2), 16) % homes.length] ?? 0;
+}
+
+/** Orders gateways for a route: its usual one first, and those that are avoided last. */
+export function byPreference(gateways: Gateway[], route: Route, chains: number): Gateway[] {
+  const [usual, now] = [usualGateway(route, chains, gateways.length), performance.now()];
   return [...gateways.slice(usual), ...gateways.slice(0, usual)].sort((a, b) => a.penalty(now) - b.penalty(now));
 }
 

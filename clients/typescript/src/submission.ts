@@ -90,6 +90,11 @@ export class Submission {
     return this.#body.header.legs.map((leg) => this.network.chain(leg.chain).name);
   }
 
+  /** The legs' signers, in order. */
+  get signers(): string[] {
+    return this.#body.legs.map((leg) => leg.signer);
+  }
+
   /** In microseconds since 1970. */
   get expiryMicros(): bigint {
     return this.#body.header.expiry;

@@ -41,7 +41,15 @@ test("a file that is no genesis is refused", () => {
 
 test("chains are dealt out to gateways by their expected traffic", () => {
   assert.deepEqual(
-    [1, 2, 3, 4, 5, 6].map((chain) => usualGateway(chain, 3)),
+    [1, 2, 3, 4, 5, 6].map((chain) => usualGateway({ chain }, 6, 3)),
     [0, 1, 2, 2, 1, 2],
   );
+});
+
+test("a busy chain's senders are dealt out to several gateways, as by the Go client", () => {
+  const homes = (chain: number) =>
+    ["0000", "0100", "0200", "0300", "0400", "0001"].map((sender) => usualGateway({ chain, sender }, 400, 32));
+  assert.deepEqual(homes(1), [0, 1, 2, 3, 4, 1]);
+  assert.deepEqual(homes(2), [5, 6, 7, 5, 6, 6]);
+  assert.deepEqual(homes(400), new Array(6).fill(10));
 });
