@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math/bits"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -15,28 +16,33 @@ const (
 	reportShare = 7
 	// mostGraced keeps the grace under the third of minTimeout from which voters count a leader as late.
 	mostGraced = 32 * time.Millisecond
-	// A gateway is expected once it has had a batch in steadyAfter slots in a row.
-	steadyAfter = 4
+	// A gateway is expected while it has had a batch in steadyOf of the last eight slots. So one that was late once is
+	// not made late again.
+	steadyOf = 7
 )
 
 type grace struct {
-	finalAt time.Time // of the last slot
-	streaks [wire.MaxMembers]uint8
+	finalAt time.Time              // of the last slot
+	ordered [wire.MaxMembers]uint8 // by gateway: a bit for each of the last slots
 }
 
 func (g *grace) slotted(body *wire.Body, now time.Time) {
-	var next [wire.MaxMembers]uint8
-	for i := range body.Batches {
-		gateway := body.Batches[i].Header.Lane.Gateway
-		next[gateway] = min(g.streaks[gateway]+1, steadyAfter)
+	for gateway := range g.ordered {
+		g.ordered[gateway] <<= 1
 	}
-	g.finalAt, g.streaks = now, next
+	for i := range body.Batches {
+		g.ordered[body.Batches[i].Header.Lane.Gateway] |= 1
+	}
+	g.finalAt = now
 }
 
 // graceOver reports whether a block that was due at a moment has nothing more to wait for. Far apart, too much is
 // always on its way.
 func (e *Engine) graceOver(parent *candidate, due, now time.Time) bool {
 	sixteenth := min(e.interval(), mostGraced) / 16
+	if parent.state.View+1 < e.view {
+		due = latest(due, e.entered) // a leader that a timeout made is still checking the certificates
+	}
 	end := due.Add(graceShare * sixteenth)
 	switch {
 	case e.Wide() || parent.block == nil:
@@ -51,8 +57,8 @@ func (e *Engine) graceOver(parent *candidate, due, now time.Time) bool {
 }
 
 func (e *Engine) awaitsBatch(parent *candidate) bool {
-	for gateway, streak := range e.grace.streaks {
-		if streak == steadyAfter && !e.pool.HasBatch(parent.state, uint8(gateway)) {
+	for gateway, slots := range e.grace.ordered {
+		if bits.OnesCount8(slots) >= steadyOf && !e.pool.HasBatch(parent.state, uint8(gateway)) {
 			return true
 		}
 	}

@@ -68,6 +68,20 @@ func (e *Engine) pace(view wire.View, r *round, parent *candidate, now time.Time
 	}
 }
 
+// tellClock lets gateways find the phase of slots, whatever their own clocks say.
+func (e *Engine) tellClock(block *wire.Block) {
+	var told wire.MemberSet
+	var gateways []wire.NodeID
+	for i := range block.Body.Batches {
+		if gateway := block.Body.Batches[i].Header.Lane.Gateway; told.Add(gateway) {
+			gateways = append(gateways, wire.NodeID{Role: wire.RoleGateway, Index: gateway})
+		}
+	}
+	if len(gateways) > 0 {
+		e.cfg.Send(&wire.Clock{Time: max(block.Header.Time, wire.TimeOf(e.cfg.Now()))}, gateways...)
+	}
+}
+
 func earliest(moments ...time.Time) time.Time { return slices.MinFunc(moments, time.Time.Compare) }
 func latest(moments ...time.Time) time.Time   { return slices.MaxFunc(moments, time.Time.Compare) }
 

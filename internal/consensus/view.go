@@ -59,6 +59,7 @@ func (e *Engine) attend(view wire.View, parent *candidate, now time.Time) *round
 func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Time) {
 	proposal, entry, state := e.build(view, parent, at)
 	e.cfg.Send(proposal, e.committee.Nodes...)
+	e.tellClock(&proposal.Block)
 	c := &candidate{block: &proposal.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}
 	if entry == nil {
 		c.hash = c.block.Header.Hash()

@@ -32,6 +32,7 @@ type batcher struct {
 	// sequencerFull is when each last refused a certificate for lack of room.
 	sequencerFull [wire.MaxMembers]time.Time
 	slotAt        time.Time // when the newest slot arrived
+	handovers     handovers
 	tick          alarm
 
 	toCertify, toOrder delay
@@ -47,6 +48,7 @@ type storageLink struct {
 
 func newBatcher(g *Gateway) *batcher {
 	b := &batcher{Gateway: g, group: g.net.CodingFor(g.cfg.Self.Index).Group, storing: map[sig.Hash]*batch{}}
+	b.handovers.bySeat = map[uint8]time.Duration{}
 	b.tick = alarm{env: g.cfg.Env, event: b.retry}
 	for class := range b.lanes {
 		b.lanes[class] = newLane(b)
@@ -159,7 +161,7 @@ func (s *batcher) ordered(p *wire.ProvenSlice, previous wire.Time) {
 		l.rhythm.slotted(s.net.Params.IntervalOf(p.Header.Time.Std().Sub(previous.Std())))
 		for i := range p.Slice.Batches {
 			if b := &p.Slice.Batches[i]; b.Header.Lane == l.id {
-				l.ordered(b, previous)
+				l.ordered(b)
 			}
 		}
 		l.advance()

@@ -104,6 +104,10 @@ func (g *Gateway) fromSequencer(from wire.NodeID, m wire.Message) {
 	case *wire.StoreRefused:
 		g.batcher.sequencerFull[from.Index] = g.cfg.Now()
 		g.admitter.publish() // no slot may come to do so
+	case *wire.Clock:
+		if g.follower != nil {
+			g.batcher.clocked(from, m.Time)
+		}
 	case *wire.Tip:
 		g.barrier.receive(from.Index, m)
 	}

@@ -49,11 +49,10 @@ type lane struct {
 	timer   alarm
 	due     time.Time // when that rings, or last did
 	awaited int       // the checks that have to finish before the beat's batch is sealed
-	offered time.Time // the latest certificate of an ordered batch, which those behind it had to wait for
 }
 
 func newLane(b *batcher) *lane {
-	l := &lane{batcher: b, rhythm: newRhythm(b.net.Params.SlotInterval())}
+	l := &lane{batcher: b, rhythm: rhythm{interval: b.net.Params.SlotInterval()}}
 	l.timer = alarm{env: b.cfg.Env, event: l.onBeat}
 	l.renew()
 	return l
@@ -108,9 +107,8 @@ func (l *lane) seal(due time.Time) {
 	})
 }
 
-// ordered takes a batch of this lane from the newest slot, given the time of the one before. The log keeps a lane's
-// order, so it is the first pending one.
-func (l *lane) ordered(ordered *wire.OrderedBatch, previous wire.Time) {
+// ordered takes a batch of this lane from the newest slot. The log keeps a lane's order, so it is the first pending one.
+func (l *lane) ordered(ordered *wire.OrderedBatch) {
 	if len(l.pending) == 0 || l.pending[0].root != ordered.Root {
 		return
 	}
@@ -122,9 +120,8 @@ func (l *lane) ordered(ordered *wire.OrderedBatch, previous wire.Time) {
 		b.certified = now
 	}
 	l.toOrder.observeUnlessOutage(now.Sub(b.certified))
-	if l.offered = latest(l.offered, b.certified); b.offers == 1 {
-		l.rhythm.stored(b.certified.Sub(b.due))
-		l.rhythm.ordered(l.offered, previous, l.newest.Time)
+	if b.offers == 1 {
+		l.rhythm.stored(b.certified.Sub(b.due), l.follower.Wide())
 	}
 	l.admitter.window.Passed(now, len(b.flights), now.Sub(b.flights[0].arrived))
 	l.metrics.saved.Add(float64(len(b.flights)))

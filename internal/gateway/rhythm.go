@@ -9,16 +9,16 @@ import (
 )
 
 const (
-	// Of the latest storingSamples batches, all but storingOutliers would have been certified in time.
+	// Of the latest storingSamples batches, all but storingOutliers set the margin.
 	storingSamples  = 128
 	storingOutliers = 1
-	// The estimate of the handover creeps by an interval in so many slots: quickly, until misses have shown where it
-	// is.
-	firstCreep, settledCreep = 32, 4096
+	// The margin over the median is at most one part in so many of an interval. A leader's grace takes the slower
+	// batches, and sealing earlier would make storage sync while the sequencers do. Far apart there is no grace.
+	nearMarginShare, farMarginShare = 8, 2
 )
 
-// rhythm finds the beats of a lane: for each coming slot, the last moment at which a batch can be sealed and still
-// be in its proposal. A wrong beat costs a submission at most one slot interval.
+// rhythm finds the beats of a lane: for each coming slot, the moment at which to seal a batch so that its certificate
+// reaches the leader just before the proposal. A wrong beat costs a submission at most one slot interval.
 //
 // Slots under load are an interval apart, so the newest one's time gives the phase of the next. A beat is ahead of
 // that by the time to store a batch, and the time to hand its certificate over.
@@ -29,13 +29,6 @@ type rhythm struct {
 	samples [storingSamples]time.Duration
 	count   int
 	storing time.Duration
-	// handover is from our clock to the slots' clock, so it includes their difference and may be negative.
-	handover time.Duration
-	creep    time.Duration
-}
-
-func newRhythm(interval time.Duration) rhythm {
-	return rhythm{interval: interval, creep: interval / firstCreep}
 }
 
 // slotted follows the interval, which busy sequencers stretch.
@@ -48,32 +41,49 @@ func (r *rhythm) slotted(interval time.Duration) {
 }
 
 // beatAfter returns the first beat after a moment. It needs no new slot, so beats go on while slots do not.
-func (r *rhythm) beatAfter(moment time.Time, newest wire.Time) time.Time {
-	past := moment.Add(r.storing+r.handover).Sub(newest.Std()) % r.interval
+func (r *rhythm) beatAfter(moment time.Time, handover time.Duration, newest wire.Time) time.Time {
+	past := moment.Add(r.storing+handover).Sub(newest.Std()) % r.interval
 	return moment.Add(r.interval - (past+r.interval)%r.interval)
 }
 
 // stored learns from the time between a batch's beat and its certificate.
-func (r *rhythm) stored(took time.Duration) {
+func (r *rhythm) stored(took time.Duration, far bool) {
 	r.samples[r.count%storingSamples] = took
 	r.count++
 	sorted, n := r.samples, min(r.count, storingSamples)
 	slices.Sort(sorted[:n])
-	// A margin of more would cost all batches more than misses cost some.
-	r.storing = min(sorted[n-1-n*storingOutliers/storingSamples], sorted[n/2]+r.interval/2)
+	margin := r.interval / nearMarginShare
+	if far {
+		margin = r.interval / farMarginShare
+	}
+	r.storing = min(sorted[n-1-n*storingOutliers/storingSamples], sorted[n/2]+margin)
 }
 
-// ordered learns from a certificate that missed one slot and made the next. Those only bound the handover, so the
-// estimate creeps down until a certificate misses, and then steps back.
-func (r *rhythm) ordered(offered time.Time, missed, made wire.Time) {
-	tooShort, enough := missed.Std().Sub(offered), made.Std().Sub(offered)
-	switch {
-	case r.handover <= tooShort:
-		r.handover += min((tooShort-r.handover)/8+r.interval/32, r.interval/4)
-		r.creep = max(r.creep/2, r.interval/settledCreep)
-	case r.handover > enough:
-		r.handover -= (r.handover - enough) / 8
-	case enough-tooShort < 2*r.interval: // an idle network's slots wait for the certificate
-		r.handover -= r.creep
+// handovers has, for each seat that has led, what the slots' clock will read there when a certificate arrives, less
+// what ours reads when it leaves. So it includes the clocks' difference, and may be negative.
+type handovers struct {
+	bySeat map[uint8]time.Duration
+	median time.Duration // which neither liars nor a few slow messages can move far
+}
+
+func (h *handovers) set(seat uint8, handover time.Duration, seats int) {
+	h.bySeat[seat] = handover
+	all := make([]time.Duration, 0, wire.MaxMembers)
+	for seat := range uint8(seats) {
+		if handover, ok := h.bySeat[seat]; ok {
+			all = append(all, handover)
+		}
 	}
+	if slices.Sort(all); len(all) > 0 {
+		h.median = all[len(all)/2]
+	}
+}
+
+// clocked takes a leader's reading of the slots' clock.
+func (s *batcher) clocked(leader wire.NodeID, reading wire.Time) {
+	way := s.cfg.RoundTrip(leader) // of the reading here, and of a certificate there
+	if s.follower.Wide() {
+		way /= 2 // the leader gets the receipts when we do
+	}
+	s.handovers.set(leader.Index, reading.Std().Sub(s.cfg.Now())+way, s.net.Sequencers().Size())
 }

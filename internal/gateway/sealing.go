@@ -48,7 +48,7 @@ func (l *lane) schedule() {
 	now := l.cfg.Now()
 	if l.busy(now) {
 		// The phase may have moved a little since the last beat, which must not make that beat come twice.
-		l.beat = l.rhythm.beatAfter(latest(now, l.beat.Add(l.rhythm.interval/2)), l.newest.Time)
+		l.beat = l.rhythm.beatAfter(latest(now, l.beat.Add(l.rhythm.interval/2)), l.handovers.median, l.newest.Time)
 		l.due = l.beat
 	} else {
 		l.due = now

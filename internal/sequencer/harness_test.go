@@ -242,7 +242,9 @@ func (g *gateway) send() {
 }
 
 func (g *gateway) Receive(from wire.NodeID, m wire.Message) {
-	if _, feed := m.(*wire.ProvenSlice); !feed {
+	switch m.(type) {
+	case *wire.ProvenSlice, *wire.Clock: // these come unasked
+	default:
 		g.answers = append(g.answers, m)
 	}
 	g.standIn.Receive(from, m)

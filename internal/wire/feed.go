@@ -10,7 +10,7 @@ import (
 var feedMessages = kinds{
 	1: of[Follow], 2: of[Unfollow], 3: of[ProvenSlice], 4: of[AskSlice], 5: of[FoundSlice],
 	6: of[AskTip], 7: of[Tip], 8: of[Certificate], 9: of[ReportShare], 10: of[SignedChange],
-	18: of[Announcement], 19: of[Hurry],
+	17: of[Clock], 18: of[Announcement], 19: of[Hurry],
 }
 
 // FollowWindow is how many slices past Follow.After a sequencer sends before it waits for the next Follow.
@@ -41,6 +41,10 @@ type Hurry struct{}
 
 // Announcement says that a gateway is storing a batch, so that a sequencer can make its certificate from receipts.
 type Announcement struct{ BatchHeader }
+
+// Clock is what the slots' clock reads as a leader proposes. The gateways with a batch in the block time their next ones
+// by it.
+type Clock struct{ Time Time }
 
 // AskSlice asks for one slice of a final slot, or of the newest if Slot is zero. A sequencer that lacks the slot
 // stays silent.
@@ -81,6 +85,9 @@ func (*Unfollow) Code(*codec.Coder) {}
 
 // Code implements codec.Value.
 func (*Hurry) Code(*codec.Coder) {}
+
+// Code implements codec.Value.
+func (k *Clock) Code(c *codec.Coder) { codec.Uint(c, &k.Time) }
 
 // Code implements codec.Value.
 func (a *AskSlice) Code(c *codec.Coder) {
