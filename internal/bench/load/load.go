@@ -31,6 +31,8 @@ const (
 	// A stream has a client for each clientRate a second, which is about what one took on a saturated machine.
 	clientRate = 100_000
 	maxClients = 8
+	// With several clients the machine is likely to be full, and a goroutine that sends gets only part of a core.
+	sendersPerClient = 3
 	// quietSlots is how long the traffic may bring no news of a slot before a gateway is asked.
 	quietSlots = 20 * time.Millisecond
 )
@@ -167,12 +169,11 @@ type chunk struct {
 	sends []sender
 }
 
-// pace sends each of a stream's rows when it is due. Each client has one goroutine that sends, since more would
-// only queue for its lock.
+// pace sends each of a stream's rows when it is due.
 func (l *Load) pace(ctx context.Context, s stream) {
 	due, ahead := make(chan chunk, chunksAhead), make(chan struct{}, chunksAhead)
 	var senders sync.WaitGroup
-	for _, through := range s.clients {
+	for _, through := range slices.Repeat(s.clients, min(len(s.clients), sendersPerClient)) {
 		senders.Go(func() {
 			for c := range due {
 				for i, send := range c.sends {

@@ -30,7 +30,6 @@ type Result struct {
 	MostOpenLegs          uint32         `json:"most_open_legs"`
 	MostSlotsToResolve    wire.Slot      `json:"most_slots_to_resolve"`
 	MostSlotsForBundle    wire.Slot      `json:"most_slots_to_resolve_bundle"`
-	BundleStages          []Stage        `json:"bundle_stages_ms"`
 	SlowestBundles        []Millis       `json:"slowest_bundle_by_second_ms"`
 	*Cost
 
@@ -62,6 +61,7 @@ type Service struct {
 	BundleFinal    Times   `json:"bundle_final_ms"`
 	HotBundleFinal Times   `json:"hot_bundle_final_ms"`
 	FourLegFinal   Times   `json:"four_leg_final_ms"`
+	BundleStages   []Stage `json:"bundle_stages_ms"`
 	// Served and Refused are of the submissions that had that fate, which the others hide if much is refused.
 	Served  Times `json:"served_ms"`
 	Refused Times `json:"refused_ms"`
@@ -123,9 +123,6 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 		phase.FinalTPS = round(float64(t.arrived[i]) / phase.Seconds)
 		t.fill(&sorting, &phase.Service, stretch.From, stretch.Until)
 	}
-	for i, name := range stageNames {
-		r.BundleStages = append(r.BundleStages, Stage{name, summarize(t.stages[i])})
-	}
 	sorting.Go(func() { r.Timeline = t.timeline.finish(&t.transactions, &t.bundles, &t.finals) })
 	sorting.Go(func() { r.Chains, r.Aborted = t.breakdown.finish(rec.Network) })
 	r.WorstWindow = t.bundles.worstWindow(length)
@@ -139,7 +136,7 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 	r.SavedMBs = round(float64(r.savedBytes) / 1e6 / length.Seconds())
 	r.ValidBundlesCommitted = 1
 	if valid := len(t.bundles.due); valid > 0 {
-		r.ValidBundlesCommitted = float64(len(t.stages[0])) / float64(valid)
+		r.ValidBundlesCommitted = float64(len(t.stages[0].due)) / float64(valid)
 	}
 	r.Recovery, r.MostOpenLegs = t.recovery, t.mostOpenLegs(rec.OpenLegs)
 	r.LongestSlotGap = longestSlotGap(rec, length)
@@ -171,7 +168,7 @@ type tally struct {
 
 	all, saved, transactions, reads, bundles, hot, fourLegs series
 	finals, refusals                                        series
-	stages                                                  [len(stageNames)][]Millis
+	stages                                                  [len(stageNames)]series
 	arrived                                                 []int // right outcomes, by phase
 }
 
@@ -234,13 +231,13 @@ func (t *tally) bundle(s *record.Submission, e experience) {
 	}
 	reached := between(s.Due, e.attempt.Sent)
 	sent := reached
-	t.stages[0] = append(t.stages[0], sent)
+	t.stages[0].add(s.Due, sent)
 	for i, micros := range e.attempt.Milestones {
 		next := max(reached, sent+Millis(micros)/1000)
-		t.stages[1+i], reached = append(t.stages[1+i], next-reached), next
+		t.stages[1+i].add(s.Due, next-reached)
+		reached = next
 	}
-	last := &t.stages[len(t.stages)-1]
-	*last = append(*last, max(wait-reached, 0))
+	t.stages[len(t.stages)-1].add(s.Due, max(wait-reached, 0))
 }
 
 func (t *tally) read(r *record.Read) {
@@ -265,6 +262,9 @@ func (t *tally) fill(sorting *sync.WaitGroup, into *Service, from, until record.
 		&into.Served: &t.finals, &into.Refused: &t.refusals,
 	} {
 		sorting.Go(func() { *times = waits.times(from, until) })
+	}
+	for i, name := range stageNames {
+		into.BundleStages = append(into.BundleStages, Stage{name, t.stages[i].times(from, until)})
 	}
 }
 
