@@ -114,7 +114,8 @@ func (a *admitter) count(f *flight, sign int) {
 
 func (a *admitter) publish() {
 	now := a.cfg.Now()
-	a.window.Advance(now, a.unsaved, a.gate.pinched.Swap(false))
+	pinched := a.gate.pinched.Swap(false)
+	a.window.Advance(now, a.unsaved, pinched)
 	p := &policy{slotTime: a.newest.Time, earliest: now.Add(-a.window.MaxWait()), salt: a.cfg.Rand().Uint64() | 1}
 	switch {
 	case a.follower == nil || a.behind():
@@ -128,7 +129,7 @@ func (a *admitter) publish() {
 	}
 	for id := 1; id < len(a.chains); id++ {
 		chain := &a.chains[id]
-		chain.window.Advance(now, chain.running, chain.room(&a.window) <= 0)
+		chain.window.Advance(now, chain.running, pinched)
 		if chain.Behind() || chain.window.Congested() || a.window.Congested() {
 			chain.strainedUntil = now.Add(strainLasts)
 		}

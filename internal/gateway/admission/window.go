@@ -11,8 +11,9 @@ const (
 	// leastUnsaved keeps batches full enough to be cheap. Much of the network's cost is per slot, so a narrower
 	// window would lose throughput and gain no speed.
 	leastUnsaved = 2048
-	// leastOpen is the window of a gateway that has been idle: a burst that a network can save in about a second.
-	leastOpen = 24_000
+	// leastOpen is the window of a gateway that has been idle: room to start at 50,000 a second. All of it reaches
+	// the chains at once when a flood begins.
+	leastOpen = 12_000
 	// A window narrows once everything has been slowBy later than it can be, for congestedAfter.
 	slowBy, congestedAfter = 400 * time.Millisecond, 400 * time.Millisecond
 	// queueTarget is the delay, past the network's own, that a narrowed window lets build up. Less would leave
@@ -80,13 +81,14 @@ func (w *Window) learnBase(now time.Time, delay time.Duration) {
 	}
 }
 
-// Advance tells the window the time, how much is in it, and whether it has refused anything since the last call.
+// Advance tells the window the time, how much is in it, and whether the gateway has been full since the last call.
 func (w *Window) Advance(now time.Time, waiting int, refused bool) {
 	if !w.waiting {
 		w.moved = now
 	}
 	if w.waiting = waiting > 0; refused {
-		w.refused = now
+		// Delays would show the same, but only after a second in which more has piled up.
+		w.refused, w.congested = now, w.congested || waiting > w.worth(queueTarget, leastUnsaved)
 	}
 	w.stalled = w.waiting && now.Sub(w.moved) >= stalledAfter+w.base
 	if w.congested && now.Sub(w.refused) >= calmAfter {
@@ -100,7 +102,12 @@ func (w *Window) Limit() int {
 	if w.congested {
 		least = leastUnsaved
 	}
-	return min(max(int(w.rate*(w.base+w.MaxWait()).Seconds()), least), MaxUnsaved)
+	return min(w.worth(w.MaxWait(), least), MaxUnsaved)
+}
+
+// worth is how many pass in the least delay and so much more.
+func (w *Window) worth(wait time.Duration, least int) int {
+	return max(int(w.rate*(w.base+wait).Seconds()), least)
 }
 
 // LimitBehind is how many submissions may be in this stage and the one before it together. Counting them from the
@@ -109,7 +116,7 @@ func (w *Window) LimitBehind(first *Window) int {
 	if !w.congested {
 		return math.MaxInt32
 	}
-	return max(int(w.rate*(first.delay+w.base+queueTarget).Seconds()), leastUnsaved)
+	return w.worth(first.delay+queueTarget, leastUnsaved)
 }
 
 // MaxWait is how long a submission may queue: in the server before it is checked, and again before it is saved.
