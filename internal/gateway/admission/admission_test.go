@@ -171,6 +171,13 @@ func TestOverloadKeepsGoodputAndShortWaits(t *testing.T) {
 	require.False(t, p.Congested())
 }
 
+func TestAFloodBuildsNoLongQueueBeforeTheWindowNarrows(t *testing.T) {
+	p := warmPipe()
+	saved, _, longest := p.run(4*time.Second, 1000, 300)
+	require.Greater(t, saved, 300*395)
+	require.Less(t, longest, 450*time.Millisecond)
+}
+
 func TestDelayThatIsNoQueueCostsNoGoodput(t *testing.T) {
 	p := warmPipe()
 	p.latency = 250 * time.Millisecond // as on a machine with no core to spare

@@ -24,6 +24,7 @@ const (
 	// stalledAfter is how long work may wait with nothing being saved before more is pointless.
 	stalledAfter = time.Second
 	rateSpan     = 200 * time.Millisecond
+	learnsIn     = 4 * rateSpan
 	// baseSpan is how long the least delay is remembered, so that a network that has moved apart is not taken
 	// for an overloaded one for ever.
 	baseSpan = 30 * time.Second
@@ -40,12 +41,14 @@ type Window struct {
 	passed    int           // since rateSince
 	rateSince time.Time
 
-	slowSince time.Time // zero if the last to pass was not slow
-	moved     time.Time // when something last passed, or there was no work
-	refused   time.Time
-	waiting   bool
-	congested bool
-	stalled   bool
+	slowSince  time.Time // zero if the last to pass was not slow
+	moved      time.Time // when something last passed, or there was no work
+	refused    time.Time
+	overflowed time.Time
+	learning   bool // the rate is still partly that from before the overflow, which says nothing of the capacity
+	waiting    bool
+	congested  bool
+	stalled    bool
 }
 
 // Passed notes that count submissions have left the stage, the longest of them after this delay.
@@ -87,9 +90,13 @@ func (w *Window) Advance(now time.Time, waiting int, refused bool) {
 		w.moved = now
 	}
 	if w.waiting = waiting > 0; refused {
-		// Delays would show the same, but only after a second in which more has piled up.
-		w.refused, w.congested = now, w.congested || waiting > w.worth(queueTarget, leastUnsaved)
+		w.refused = now
 	}
+	// Delays would show the same, but only after a second in which more has piled up.
+	if refused && !w.congested && waiting > w.worth(queueTarget, leastUnsaved) {
+		w.congested, w.overflowed = true, now
+	}
+	w.learning = now.Sub(w.overflowed) < learnsIn
 	w.stalled = w.waiting && now.Sub(w.moved) >= stalledAfter+w.base
 	if w.congested && now.Sub(w.refused) >= calmAfter {
 		w.congested, w.slowSince = false, time.Time{}
@@ -99,7 +106,7 @@ func (w *Window) Advance(now time.Time, waiting int, refused bool) {
 // Limit is how many submissions may be unsaved.
 func (w *Window) Limit() int {
 	least := leastOpen
-	if w.congested {
+	if w.congested && !w.learning {
 		least = leastUnsaved
 	}
 	return min(w.worth(w.MaxWait(), least), MaxUnsaved)
