@@ -55,7 +55,7 @@ type Client struct {
 	woken   chan struct{} // tells supervise that there is work
 
 	// mu guards what follows, and the changing fields of links and requests. No callback runs under it.
-	mu           sync.Mutex
+	mu           bargingLock
 	pending      schedule
 	pendingBytes int
 	spells       map[ChainID]*spell
@@ -83,7 +83,7 @@ func New(n *Network, options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<19)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 1<<30)
 	c := &Client{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1), resends: maxResends}
-	c.spells = map[ChainID]*spell{}
+	c.mu.freed, c.spells = make(chan struct{}, 1), map[ChainID]*spell{}
 	for _, index := range options.Gateways {
 		if index < 0 || index >= n.Gateways().Size() || n.Gateway(uint8(index)).Vacant() {
 			return nil, fmt.Errorf("the network has no gateway %d", index)
