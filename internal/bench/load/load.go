@@ -31,8 +31,8 @@ const (
 	// A stream has a client for each clientRate a second, which is about what one took on a saturated machine.
 	clientRate = 100_000
 	maxClients = 8
-	// With several clients the machine is likely to be full, and a goroutine that sends gets only part of a core.
-	sendersPerClient = 3
+	// It has a goroutine that sends for each senderRate a second, since on such a machine one gets only part of a core.
+	senderRate = 30_000
 	// quietSlots is how long the traffic may bring no news of a slot before a gateway is asked.
 	quietSlots = 20 * time.Millisecond
 )
@@ -53,6 +53,7 @@ type Load struct {
 
 	source   *traffic.Generator
 	schedule workload.Schedule
+	rate     float64 // of this part in the fastest phase
 	reads    float64 // for each submission
 	part     Part
 	start    time.Time
@@ -68,11 +69,11 @@ type Load struct {
 // New prepares a load with clients of its own. Call Drain in the end.
 func New(w *workload.Workload, source *traffic.Generator, network *client.Network, part Part) (*Load, error) {
 	l := &Load{source: source, schedule: w.Schedule(), reads: w.Traffic.ReadsPerWrite, part: part}
-	var rate float64
 	for _, phase := range w.Phases {
-		rate = max(rate, phase.Rate/float64(part.Of))
+		l.rate = max(l.rate, phase.Rate/float64(part.Of))
 	}
-	if err := errors.Join(connect(&l.writers, network, rate), connect(&l.readers, network, rate*l.reads)); err != nil {
+	err := errors.Join(connect(&l.writers, network, l.rate), connect(&l.readers, network, l.rate*l.reads))
+	if err != nil {
 		return nil, errors.Join(err, l.close())
 	}
 	count := l.schedule.Count()
@@ -121,8 +122,8 @@ func (l *Load) Run(ctx context.Context, start time.Time) {
 	var watcher, senders sync.WaitGroup
 	watcher.Go(func() { l.watchSlots(ctx) })
 	for _, s := range []stream{
-		{l.writers, len(l.Record.Submissions), l.submissionDue, l.prepareSubmission, &l.unsent},
-		{l.readers, len(l.Record.Reads), l.readDue, l.prepareRead, new(atomic.Int64)},
+		{l.writers, l.rate, len(l.Record.Submissions), l.submissionDue, l.prepareSubmission, &l.unsent},
+		{l.readers, l.rate * l.reads, len(l.Record.Reads), l.readDue, l.prepareRead, new(atomic.Int64)},
 	} {
 		senders.Go(func() { l.pace(ctx, s) })
 	}
@@ -156,6 +157,7 @@ type sender func(through *client.Client)
 // stream is the submissions or the reads of a load, by their rows in the record.
 type stream struct {
 	clients []*client.Client
+	rate    float64 // the highest
 	rows    int
 	due     func(row int) record.Time
 	// prepare fills in a row, and returns what sends it. That is nil if the row is late.
@@ -173,7 +175,8 @@ type chunk struct {
 func (l *Load) pace(ctx context.Context, s stream) {
 	due, ahead := make(chan chunk, chunksAhead), make(chan struct{}, chunksAhead)
 	var senders sync.WaitGroup
-	for _, through := range slices.Repeat(s.clients, min(len(s.clients), sendersPerClient)) {
+	for turn := range max(len(s.clients), 1+int(s.rate/senderRate)) {
+		through := s.clients[turn%len(s.clients)]
 		senders.Go(func() {
 			for c := range due {
 				for i, send := range c.sends {
