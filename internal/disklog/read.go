@@ -111,19 +111,28 @@ type Entry struct {
 func (l Reader) Replay(from Position, visit func(Entry) bool) error {
 	end, more := l.log.End(), true
 	for segment := range l.between(from.Segment(), end.Segment()) {
-		limit := int64(math.MaxUint32)
+		limit, reached := int64(math.MaxUint32), int64(0)
 		if segment == end.Segment() {
 			limit = end.offset()
 		}
 		err := l.scan(max(from, segment.Start()), limit, windowBytes, func(e Entry, h header) bool {
-			more = h.length == endMark || visit(e)
+			more, reached = h.length == endMark || visit(e), e.At.offset()
 			return more
 		})
+		l.log.segments.uncache(segment, min(reached, limit-cachedBytes))
 		if !more || (err != nil && !errors.Is(err, ErrGone) && !errors.Is(err, ErrArchived)) {
 			return err
 		}
 	}
 	return nil
+}
+
+// uncache drops what a replay has read from the system's cache, which a scrub would otherwise fill.
+func (s *segments) uncache(segment Segment, bytes int64) {
+	if r, _ := s.acquireFile(segment); r != nil {
+		uncache(r.file, bytes)
+		s.release(r)
+	}
 }
 
 // between yields the segments from one up to another that the reader may have.
