@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// cachedPages keeps about ten seconds of slots at full pace, when nobody reads older ones.
-	cachedPages = 16
+	// The cache holds up to cachedPages while old slots are being read, and then shrinks to recentPages: four seconds
+	// at full pace. Pages are most of what a collection has to scan.
+	cachedPages, recentPages = 16, 4
 	// maxUnwrittenPages is how far a stuck disk may fall behind before the node stops.
 	maxUnwrittenPages = 256
 	// maxReads pages are read at once from the disk, and maxArchiveReads from the archive.
@@ -142,6 +143,7 @@ func (s *store) write() {
 			if p.number()+1 >= s.pages {
 				s.pages, s.newest = p.number()+1, positions[i]
 			}
+			s.cache = slices.Delete(s.cache, 0, min(max(len(s.cache)+1-recentPages, 0), 2))
 			s.remember(p)
 			s.onWritten(p.state.View)
 		}
