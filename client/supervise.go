@@ -218,7 +218,7 @@ func (c *Client) revisit(r *request, now time.Duration) {
 		c.dispatch(r, now)
 	case r.saved && now < r.began+c.resolution(r):
 		c.reschedule(r, r.began+c.resolution(r))
-	case c.resends < 1, len(r.link.throttles) > 0 && now < r.began+overloadedPatience:
+	case c.resends < 1, r.link.throttles.holdFor(r) && now < r.began+overloadedPatience:
 		c.reschedule(r, now+c.patience(r.link))
 	default:
 		c.resends--

@@ -105,6 +105,12 @@ func (ts throttles) spent(reads bool, chains []ChainID) (spent *throttle) {
 	return spent
 }
 
+func (ts throttles) holdFor(r *request) (some bool) {
+	ts.each(r.read != nil, r.appendChains(nil), func(*throttle) { some = true })
+	return some
+}
+
+// stopping is spent for a request, at no cost while all is well.
 func (ts throttles) stopping(r *request) *throttle {
 	if len(ts) == 0 {
 		return nil
