@@ -129,7 +129,7 @@ func (a *admitter) publish() {
 	}
 	for id := 1; id < len(a.chains); id++ {
 		chain := &a.chains[id]
-		chain.window.Advance(now, chain.running, pinched)
+		chain.window.Advance(now, chain.running, pinched || chain.room(&a.window) <= 0)
 		if chain.Behind() || chain.window.Congested() || a.window.Congested() {
 			chain.strainedUntil = now.Add(strainLasts)
 		}
@@ -154,6 +154,7 @@ func (a *admitter) strain(p *chainPolicy, id wire.ChainID) {
 	if p.shed > 0 {
 		p.lagging = errLagging.After(retrySoon + time.Duration(p.shed*float64(retrySoon))).On(name)
 	}
-	share := int(chainShare*float64(a.window.Limit())) - a.chains[id].unsaved
-	p.room.Store(int64(min(share, a.chains[id].room(&a.window))))
+	share, own := int(chainShare*float64(a.window.Limit()))-a.chains[id].unsaved, a.chains[id].room(&a.window)
+	p.slow = own < share
+	p.room.Store(int64(min(share, own)))
 }

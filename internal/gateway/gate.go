@@ -50,6 +50,7 @@ type policy struct {
 type chainPolicy struct {
 	shed             float64
 	room             atomic.Int64
+	slow             bool           // its own window sets its room, which says nothing of the gateway's
 	lagging, crowded *refusal.Error // crowded is nil unless the chain is strained
 }
 
@@ -97,7 +98,10 @@ func (t *gate) shed(id wire.ID, h *wire.Header) *refusal.Error {
 		case chain == nil:
 		case draw < chain.shed:
 			return chain.lagging
-		case chain.room.Load() <= 0:
+		case chain.room.Load() > 0:
+		case chain.slow:
+			return chain.crowded
+		default:
 			return t.pinch(chain.crowded)
 		}
 	}

@@ -59,6 +59,7 @@ func TestAChainWhoseOutcomesQueueIsHeldToWhatItFinishes(t *testing.T) {
 	accepted, refused := split(flood)
 	require.NotEmpty(t, refused)
 	require.Equal(t, []any{refusal.Overloaded, "chain-1"}, []any{refused[0].Code, refused[0].Chain})
+	require.GreaterOrEqual(t, w.metric("unsaved_limit"), 12_000.0, "the gateway's own window stays open")
 	queue = 0
 	w.commits(2*time.Second, append(accepted, others...)...)
 	w.commits(time.Second, w.stream(time.Second, time.Millisecond, add(1))...)

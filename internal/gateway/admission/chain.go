@@ -2,7 +2,7 @@
 //
 // Both controllers hold work in progress to what drains within a target time. That signal answers to a refusal
 // at once, whereas a measured wait does so only after the wait, which makes a controller swing. Neither acts
-// before trouble has lasted longer than a leader change does.
+// before trouble has lasted longer than a leader change does, unless a window is full.
 package admission
 
 import (

@@ -23,8 +23,8 @@ const (
 	calmAfter = time.Second
 	// stalledAfter is how long work may wait with nothing being saved before more is pointless.
 	stalledAfter = time.Second
-	rateSpan     = 200 * time.Millisecond
-	learnsIn     = 4 * rateSpan
+	// The rate is judged every rateSpan, and has followed a steep rise after learnsIn.
+	rateSpan, learnsIn = 200 * time.Millisecond, 800 * time.Millisecond
 	// baseSpan is how long the least delay is remembered, so that a network that has moved apart is not taken
 	// for an overloaded one for ever.
 	baseSpan = 30 * time.Second
@@ -84,7 +84,7 @@ func (w *Window) learnBase(now time.Time, delay time.Duration) {
 	}
 }
 
-// Advance tells the window the time, how much is in it, and whether the gateway has been full since the last call.
+// Advance tells the window the time, how much is in it, and whether it or the stage before has been full since the last call.
 func (w *Window) Advance(now time.Time, waiting int, refused bool) {
 	if !w.waiting {
 		w.moved = now
