@@ -51,6 +51,7 @@ func (c *commitment) add(out *resolve.Output, changes state.Changes) *checkpoint
 		return nil
 	}
 	r := checkpoint.NewRecord(c.mark, out.Slot, content, out.Outcomes)
+	r.Tree = out.Tree
 	c.mark, c.content, c.link = checkpoint.Mark{SlotRoot: r.SlotRoot, Time: out.Time}, content, r.Link
 	return r
 }

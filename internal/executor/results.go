@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/executor/checkpoint"
-	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -22,34 +21,33 @@ func (e *executor) cutPages(r *ranSlot) {
 	if !r.fresh && r.watchers == nil {
 		return
 	}
-	for page := range r.record.Pages {
-		a, tree := r.record.Page(page), r.out.Tree
+	rest := r.out.Outcomes
+	for index := range r.record.Pages {
+		page := r.record.Page(index, rest)
+		rest = rest[page.Count:]
 		var owed [wire.MaxMembers][]uint32
 		var gateways wire.MemberSet
-		for i := range a.Count {
-			to := r.watchers[a.First+i]
+		for i := range page.Count {
+			to := r.watchers[page.First+i]
 			if r.fresh {
-				to.Add(r.out.Gateways[a.First+i])
+				to.Add(r.out.Gateways[page.First+i])
 			}
 			for gateway := range to.All() {
 				gateways.Add(gateway)
 				owed[gateway] = append(owed[gateway], i)
 			}
 		}
-		if len(r.record.Pages) > 1 {
-			tree = merkle.New(tree[0][a.First:][:a.Count])
-		}
-		results := e.attest(a, tree)
+		results := e.attest(page.Attestation)
 		for gateway := range gateways.All() {
-			results.Excerpt = r.out.Outcomes[a.First:].Excerpt(tree, owed[gateway])
+			results.Excerpt = page.List.Excerpt(page.Tree, owed[gateway])
 			r.results = append(r.results, addressed{results, gateway})
 		}
 	}
 }
 
 // attest signs a page of outcomes. It is safe in a Work.
-func (e *executor) attest(page wire.Attestation, tree merkle.Tree) wire.Results {
-	page.Chain, page.Outcomes = e.Self.Chain, tree.Root()
+func (e *executor) attest(page wire.Attestation) wire.Results {
+	page.Chain = e.Self.Chain
 	return wire.Results{Attestation: page, Signature: e.Key.Sign(page.Digest(e.Network))}
 }
 
@@ -61,9 +59,8 @@ func (e *executor) excerptOf(page checkpoint.Found, ids map[wire.ID]bool) wire.R
 			indexes = append(indexes, uint32(i))
 		}
 	}
-	tree := page.List.Tree()
-	results := e.attest(page.Attestation, tree)
-	results.Excerpt = page.List.Excerpt(tree, indexes)
+	results := e.attest(page.Attestation)
+	results.Excerpt = page.List.Excerpt(page.Tree, indexes)
 	return results
 }
 

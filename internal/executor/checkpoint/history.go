@@ -77,7 +77,7 @@ func (s *search) examine(r *Record) error {
 		if len(s.missing) == before {
 			continue
 		}
-		s.found = append(s.found, Found{r.Page(index), outcomes})
+		s.found = append(s.found, r.Page(index, outcomes))
 	}
 	return nil
 }

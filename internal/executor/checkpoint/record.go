@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -23,6 +24,10 @@ type Record struct {
 	Content       sig.Hash // commits to the chain as it is after the slot
 	Before        Mark     // the chain just before the slot
 	Pages         []Page
+
+	// Tree is that of all the slot's outcomes, or nil. Most questions are about the newest records, which keep it: a
+	// busy chain would otherwise hash a whole page for each, and both grow with its load.
+	Tree merkle.Tree
 
 	Link   sig.Hash  // commits to all but Content
 	ids    []shortID // of the outcomes, in order
@@ -89,17 +94,25 @@ func (r *Record) Bytes() (size int) {
 
 // Found is one page of a record.
 type Found struct {
-	wire.Attestation // as from Page
+	wire.Attestation // without its chain
 	List             wire.Outcomes
+	Tree             merkle.Tree
 }
 
-// Page returns a page's attestation, without its chain and the root of its outcomes.
-func (r *Record) Page(index int) wire.Attestation {
-	a := wire.Attestation{Slot: r.Slot, Root: r.Root, Count: r.Pages[index].Count}
+// Page returns a page, given the outcomes from its first on.
+func (r *Record) Page(index int, from wire.Outcomes) Found {
+	count := r.Pages[index].Count
+	f := Found{wire.Attestation{Slot: r.Slot, Root: r.Root, Count: count}, from[:count], r.Tree}
 	for _, earlier := range r.Pages[:index] {
-		a.First += earlier.Count
+		f.First += earlier.Count
 	}
-	return a
+	if r.Tree == nil {
+		f.Tree = f.List.Tree()
+	} else if len(r.Pages) > 1 {
+		f.Tree = merkle.New(r.Tree[0][f.First:][:count])
+	}
+	f.Outcomes = f.Tree.Root()
+	return f
 }
 
 // decodeRecord reads a record from the start of data, which it keeps, and returns the rest.
