@@ -17,6 +17,9 @@ const (
 	maxRootsLookups = 4        // at once
 )
 
+// joinWithin is how many of the newest lookups a new one may join.
+const joinWithin = 16
+
 // lookups answer questions about the past, in one Work at a time.
 type lookups struct {
 	// watchers are owed the outcome of an open id. Resolve bounds how many ids are open.
@@ -38,6 +41,18 @@ type lookup struct {
 
 	results   []wire.Results
 	standings []wire.Standing
+}
+
+// add joins a lookup to a like one that waits, since each one hashes all the outcomes of the pages that it finds.
+func (ls *lookups) add(l *lookup) {
+	for _, other := range slices.Backward(ls.waiting[max(len(ls.waiting)-joinWithin, 0):]) {
+		if other.gateway == l.gateway && other.asked == l.asked && other.slot == l.slot && other.time == l.time &&
+			len(other.wanted)+len(l.wanted) <= maxLookupIDs {
+			other.wanted, other.used = append(other.wanted, l.wanted...), append(other.used, l.used...)
+			return
+		}
+	}
+	ls.waiting = append(ls.waiting, l)
 }
 
 func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
@@ -65,7 +80,7 @@ func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
 	}
 	if len(l.wanted) > 0 {
 		e.sealer.whenSealed(func() {
-			e.lookups.waiting = append(e.lookups.waiting, l)
+			e.lookups.add(l)
 			e.startLookups()
 		})
 	}

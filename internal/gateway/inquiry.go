@@ -54,6 +54,7 @@ func (s *reads) open(r *read, index int) {
 	q := &r.inquiries[index]
 	*q = inquiry{read: r, index: index, request: s.request}
 	s.byRequest[q.request], s.fresh = q, append(s.fresh, q)
+	s.owed[q.chain()]++
 	for _, executor := range s.preferred[q.chain()][:s.needed(q)] {
 		s.post(q, executor)
 	}
@@ -64,7 +65,7 @@ func (s *reads) close(q *inquiry) {
 	if !q.closed {
 		q.closed, q.versions = true, nil
 		delete(s.byRequest, q.request)
-		if q.overdue {
+		if s.owed[q.chain()]--; q.overdue {
 			s.overdue[q.chain()]--
 		}
 	}

@@ -18,6 +18,9 @@ const (
 	maxOverdue = 256
 	// An overloaded gateway has one question open for every readShare submissions that may be unsaved.
 	readShare = 8
+	// A chain whose submissions are being shed may owe this many answers, and down to leastOwed as the share let in
+	// falls. Reads and their repeats would otherwise take the time in which it could catch up.
+	mostOwed, leastOwed = 1024, 8
 )
 
 var errUnanswered = refusal.New(refusal.Overloaded, "the chain has all the reads that it can take").After(retrySoon)
@@ -47,7 +50,8 @@ type reads struct {
 	// preferred lists each chain's executors in the order in which they are asked. Keeping to the same ones spares
 	// the others from following every slot.
 	preferred [][]uint8
-	overdue   map[wire.ChainID]int // open inquiries that have been repeated
+	owed      []int                // open inquiries, by chain
+	overdue   map[wire.ChainID]int // those that have been repeated
 	outbox    map[wire.NodeID][]wire.Read
 	receivers []wire.NodeID // the keys of outbox, in a fixed order
 	fresh     []*inquiry    // in the outbox for the first time
@@ -58,7 +62,8 @@ type reads struct {
 func newReads(g *Gateway) *reads {
 	s := &reads{
 		Gateway: g, request: g.cfg.Rand().Uint64() >> 16, byRequest: map[uint64]*inquiry{},
-		preferred: make([][]uint8, 1), overdue: map[wire.ChainID]int{}, outbox: map[wire.NodeID][]wire.Read{},
+		preferred: make([][]uint8, 1), owed: make([]int, 1), overdue: map[wire.ChainID]int{},
+		outbox: map[wire.NodeID][]wire.Read{},
 	}
 	s.flush, s.expire = alarm{env: g.cfg.Env, event: s.send}, alarm{env: g.cfg.Env, event: s.advance}
 	return s
@@ -69,7 +74,7 @@ func (s *reads) addChain(id wire.ChainID) {
 	for i := range order {
 		order[i] = uint8((int(id) + i) % len(order))
 	}
-	s.preferred = append(s.preferred, order)
+	s.preferred, s.owed = append(s.preferred, order), append(s.owed, 0)
 }
 
 // Read answers questions.
@@ -105,7 +110,7 @@ func (s *reads) check(r *read) *refusal.Error {
 		if no := s.stuck(r, q.Chain); no != nil {
 			return no
 		}
-		if r.Mode != ReadExactly && s.overdue[q.Chain] >= maxOverdue {
+		if r.Mode != ReadExactly && s.owesEnough(q.Chain) {
 			return errUnanswered.On(s.net.Chain(q.Chain).Name)
 		}
 		r.bytes += len(q.Args)
@@ -119,6 +124,11 @@ func (s *reads) check(r *read) *refusal.Error {
 		return errOverloaded
 	}
 	return nil
+}
+
+func (s *reads) owesEnough(chain wire.ChainID) bool {
+	open := 1 - s.admitter.chains[chain].Shed()
+	return s.overdue[chain] >= maxOverdue || (open < 1 && s.owed[chain] >= leastOwed+int(mostOwed*open*open))
 }
 
 // stuck refuses a read of the newest final state of a chain that is far from it. Asking again and again would
