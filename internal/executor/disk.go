@@ -214,5 +214,8 @@ func (e *executor) Close() (err error) {
 		e.complete(c)
 		_, _, err = d.series.Save(c, e.retention(), false)
 	}
+	if e.witness.slate != nil {
+		err = errors.Join(err, e.witness.slate.Close())
+	}
 	return err
 }

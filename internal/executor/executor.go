@@ -48,6 +48,7 @@ type executor struct {
 	lookups  lookups
 	spans    spans
 	disk     disk
+	witness  witness
 	peers    peers
 	transfer transfer
 	backfill backfill
@@ -84,7 +85,11 @@ func Start(
 	var loaded *replica
 	var saved *checkpoint.Series
 	var err error
-	e.Work(func() { loaded, saved, err = e.load() }, func() {
+	e.Work(func() {
+		if loaded, saved, err = e.load(); err == nil {
+			err = e.witness.open(e)
+		}
+	}, func() {
 		if err != nil {
 			e.fail(err)
 			return

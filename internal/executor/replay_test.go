@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -62,4 +63,46 @@ func TestReplayUnderChangedCodeStopsBeforeItAnswers(t *testing.T) {
 			require.Equal(t, final.Root, answers.Answers[0].Reading.Root)
 		})
 	}
+}
+
+// The executors die between an answer and the report that would vouch for it, as they do when a call loops.
+func TestChangedCodeCannotTakeBackAnUnreportedOutcome(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 1)
+	tx, replicas := w.sign("pay", payment{0, 1, 5}, 1), w.Network.Executors(1).Nodes
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.ReportShare); ok {
+			return nil
+		}
+		return m
+	}
+	w.submit(0, tx)
+	final := w.outcome(0, tx).attestation
+	restart := func(application *app.Application) {
+		for _, id := range replicas {
+			w.Node(id).Kill()
+			w.apps[id] = application
+			require.NoError(t, w.Node(id).Start())
+		}
+	}
+	w.Run(20 * time.Millisecond)
+	restart(coins(1))
+	w.heard, w.Filter = nil, nil
+	read := wire.Read{Slot: final.Slot, Question: wire.Question{Query: "balance", Args: []byte(`{"To":1}`)}}
+	for range 100 {
+		w.gateway(1).Send(&wire.AskReads{Reads: []wire.Read{read}}, replicas...)
+		w.Run(20 * time.Millisecond)
+	}
+	for _, h := range w.heard {
+		if m, ok := h.m.(*wire.Answers); ok {
+			require.NotEqual(t, wire.ReadServed, m.Answers[0].Status, "%s", m.Answers[0].Reading.Result)
+		}
+	}
+	for _, id := range replicas {
+		require.ErrorIs(t, w.Node(id).Err, executor.ErrUnfaithful)
+	}
+	restart(coins(0))
+	w.Run(time.Second)
+	answers := ask[*wire.Answers](w, w.executor(1, 0), &wire.AskReads{Reads: []wire.Read{read}})
+	require.Equal(t, final.Root, answers.Answers[0].Reading.Root)
 }

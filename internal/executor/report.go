@@ -109,7 +109,7 @@ func (e *executor) resend() {
 	if len(waiting) == 0 {
 		return
 	}
-	if len(e.queue) > 0 && e.behind() {
+	if e.owesWitness() || (len(e.queue) > 0 && e.behind()) {
 		e.armResend(e.reportPatience())
 		return
 	}

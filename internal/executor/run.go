@@ -120,7 +120,7 @@ func (e *executor) gather() {
 // runNext steps the next timer or else the oldest queued slot. It returns false if that lacks a section.
 func (e *executor) runNext() bool {
 	q, timer := e.queue[0], e.chain.NextTimer()
-	if !e.enter(min(q.Slot, cmp.Or(timer, q.Slot))) {
+	if next := min(q.Slot, cmp.Or(timer, q.Slot)); !e.checkWitness(next-1) || !e.enter(next) {
 		return false
 	}
 	if timer != 0 && timer < q.Slot {
@@ -139,6 +139,9 @@ func (e *executor) runNext() bool {
 	}
 	if len(q.Batches) > 0 || len(q.Reports) > 0 || timer == q.Slot {
 		e.step(q.Input, q.bytes, !e.stale(q.Time))
+	}
+	if !e.checkWitness(q.Slot) {
+		return false
 	}
 	e.slot, e.time = q.Slot, q.Time
 	e.dequeue()
@@ -163,8 +166,11 @@ func (e *executor) step(in resolve.Input, bytes int, fresh bool) {
 		e.fail(fmt.Errorf("slot %d: %w; %s", in.Slot, err, divergedAdvice))
 		return
 	}
+	if !e.checkWitness(in.Slot) {
+		return
+	}
 	if out.Report != nil {
-		e.report(out.Report, fresh)
+		e.report(out.Report, fresh && in.Slot >= e.witness.slot)
 	}
 	if out.Panic != "" {
 		e.notePanic(out)

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 
@@ -81,14 +82,18 @@ func (e *executor) markAt(slot wire.Slot) (checkpoint.Mark, bool) {
 // sealable is how many of the waiting slots may have their roots. Nothing of a slot is told or saved before that.
 //
 // A slot from before this start may have been answered for by another program. So it waits until the report that
-// covers it has come back in the log and matched, or the log has been read to its end. If running has stopped for
-// want of sealing, it cannot wait.
+// covers it has come back in the log and matched, or the replay has matched the witness and read the log to its end.
+// If running has stopped and no slot is left that is safe to seal, it cannot wait.
 func (e *executor) sealable() int {
 	s := &e.sealer
-	if !e.replaying() || s.backlog >= maxUnsealedEffort || e.disk.full() || e.transfer.loaded != nil {
+	if !e.replaying() && !e.owesWitness() {
 		return len(s.waiting)
 	}
-	return sort.Search(len(s.waiting), func(i int) bool { return s.waiting[i].out.Slot > e.chain.Confirmed() })
+	count := sort.Search(len(s.waiting), func(i int) bool { return s.waiting[i].out.Slot > e.chain.Confirmed() })
+	if count == 0 && (s.backlog >= maxUnsealedEffort || e.disk.full() || e.transfer.loaded != nil) {
+		return len(s.waiting)
+	}
+	return count
 }
 
 func (e *executor) seal() {
@@ -99,13 +104,20 @@ func (e *executor) seal() {
 	}
 	s.working, s.waiting = s.waiting[:count:count], slices.Clone(s.waiting[count:])
 	slots, c := s.working, e.commitment
+	var err error
 	e.Work(func() {
 		for _, r := range slots {
 			if r.record = c.add(r.out, r.changes); r.record != nil {
 				e.cutPages(r)
 			}
 		}
+		last := slots[count-1].out
+		err = e.witness.note(last.Slot, last.Digest)
 	}, func() {
+		if err != nil {
+			e.fail(fmt.Errorf("writing the chain's store: %w", err))
+			return
+		}
 		for _, r := range slots {
 			e.sendResults(r)
 			e.keep(r)

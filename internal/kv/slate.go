@@ -1,0 +1,61 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Slate is a few bytes that outlive the process, but perhaps not the machine: they are never synced, and may be torn.
+// A real file is mapped into memory, since a system call for each write would cost 15 µs.
+type Slate struct {
+	file   vfs.File
+	mapped []byte
+}
+
+// OpenSlate opens or creates a slate, and returns what is on it. A new one has zeros.
+func OpenSlate(fs vfs.FS, path string, size int) (_ *Slate, content []byte, _ error) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, nil, err
+	}
+	s, content := &Slate{file: file}, make([]byte, size)
+	if _, err = file.ReadAt(content, 0); errors.Is(err, io.EOF) {
+		err = s.Write(content)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	if fd := file.Fd(); fd != vfs.InvalidFd { // if it cannot be mapped, it is written
+		s.mapped, _ = syscall.Mmap(int(fd), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	}
+	return s, content, nil
+}
+
+// Write replaces the content with as many bytes.
+func (s *Slate) Write(content []byte) (err error) {
+	if s.mapped == nil {
+		_, err = s.file.WriteAt(content, 0)
+		return err
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if fault := recover(); fault != nil {
+			err = fmt.Errorf("the disk is full or failing: %v", fault)
+		}
+	}()
+	copy(s.mapped, content)
+	return nil
+}
+
+// Close must not run beside a Write.
+func (s *Slate) Close() (err error) {
+	if s.mapped != nil {
+		err = syscall.Munmap(s.mapped)
+	}
+	return errors.Join(err, s.file.Close())
+}
