@@ -134,18 +134,20 @@ func slow() action {
 // control group, this needs no privilege.
 func throttle(ctx context.Context, v *victim, m *proc.CPUMeter, cores float64) (err error) {
 	const (
-		step      = time.Millisecond
-		maxCredit = 5 * time.Millisecond
+		step = time.Millisecond
+		// A stopped node waits until it has earned a period's time, as in a control group. Stopping all its threads
+		// costs it milliseconds, so doing that at every step would leave it a third of its allowance.
+		period = 100 * time.Millisecond
 		// leeway covers the last burst, which there was no time left to pay for.
 		leeway = 100 * time.Millisecond
 	)
 	var credit, allowed, total time.Duration
-	stopped := false
+	stopped, maxCredit := false, time.Duration(cores*float64(period))
 	for ; ctx.Err() == nil && err == nil; time.Sleep(step) {
 		used, elapsed := m.Lap()
 		earned := time.Duration(cores * float64(elapsed))
 		credit, allowed, total = min(credit+earned-used, maxCredit), allowed+earned, total+used
-		if over := credit < 0; over != stopped {
+		if over := credit < 0 || (stopped && credit < maxCredit); over != stopped {
 			stopped, err = over, v.hold(over)
 		}
 	}

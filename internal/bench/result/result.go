@@ -22,6 +22,7 @@ type Result struct {
 	SavedCount int     `json:"saved_submissions"`
 	Service
 	WorstWindow           Millis         `json:"worst_window_ms"`
+	WorstWindowFrom       Millis         `json:"worst_window_from_ms"`
 	LongestSlotGap        Millis         `json:"longest_slot_gap_ms"`
 	Recovery              Millis         `json:"recovery_ms"`
 	ValidBundlesCommitted float64        `json:"valid_bundles_committed"`
@@ -125,7 +126,7 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 	}
 	sorting.Go(func() { r.Timeline = t.timeline.finish(&t.transactions, &t.bundles, &t.finals) })
 	sorting.Go(func() { r.Chains, r.Aborted = t.breakdown.finish(rec.Network) })
-	r.WorstWindow = t.bundles.worstWindow(length)
+	r.WorstWindow, r.WorstWindowFrom = t.bundles.worstWindow(length)
 	for from := time.Duration(0); from < length; from += time.Second {
 		r.SlowestBundles = append(r.SlowestBundles, t.bundles.times(from, from+time.Second).Max)
 	}

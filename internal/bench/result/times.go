@@ -79,11 +79,13 @@ func (s *series) times(from, until record.Time) Times {
 	return summarize(slices.Clone(s.window(from, until)))
 }
 
-// worstWindow is the highest p99 of any five seconds, which are tried every 100 ms.
-func (s *series) worstWindow(length time.Duration) (worst Millis) {
+// worstWindow is the highest p99 of any five seconds, which are tried every 100 ms, and when those begin.
+func (s *series) worstWindow(length time.Duration) (worst, begins Millis) {
 	const width, step = 5 * time.Second, 100 * time.Millisecond
 	for from := time.Duration(0); from == 0 || from+width <= length; from += step {
-		worst = max(worst, s.times(from, from+width).P99)
+		if p99 := s.times(from, from+width).P99; p99 > worst {
+			worst, begins = p99, millis(from)
+		}
 	}
-	return worst
+	return worst, begins
 }
