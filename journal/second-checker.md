@@ -42,3 +42,16 @@ checker, had no faults: it held a gateway, and in the first run an executor of e
 | b9c7d6d0a22c | 180 | 6 power cuts, 4 of all sequencers and storage nodes at once (one on slow disks, one 3 s after a restart, one with all executors); a sequencer and 3 storage nodes wiped; 2 one-way partitions; a pause; 5 and 20% of packets lost; clocks 60 s ahead | 40,048 | 19,089 | 2,099 | 0 |
 
 Each of the 34 checks that can be made from outside had cases in both runs, and held.
+
+## A failure that no final state explains
+
+With seed 0eeb6b2db540, one of 8,267 failed bundles broke `failed_bundles_have_a_failing_leg`. The nodes were right. A
+user's deciding leg took 130 million of 394, and her next one failed for lack of 420. A payment to her was ordered four
+slots after both, commuted with the first, and became final before it. So no final state had the low balance that the
+second leg saw.
+
+Making the nodes fit the check means keeping a failed leg's keys until its report lands, so that such a payment waits.
+That would delay transactions on a hot counter for calls that have no effect. Instead the check, when no final state
+explains a failure, also tries the provisional ones: a final state with the deciding legs and transactions that were
+ordered by then and committed later, but before the bundle's end. The same record then passes. With that leg's amount
+lowered to one that every state covers, it fails again.

@@ -46,6 +46,57 @@ function serialRun(evidence: Evidence, expect: Expect, chosen: (outcome: Outcome
   }));
 }
 
+/** Looks for a state in which each culprit's leg fails: a final one or, for just the ids given, also a provisional one. */
+function findFailures(evidence: Evidence, only: Set<string> | undefined, found: Expect): void {
+  replay(evidence, ({ name }, model) => {
+    const history = evidence.histories.get(name)?.outcomes ?? [];
+    const blamed = evidence.bundles.flatMap((story) => {
+      const outcome = story.outcomes.find(({ cause, culprit }) => cause === "failed" && culprit === name);
+      const own = story.outcomes.find(({ chain, cause }) => chain === name && cause === "failed");
+      return outcome && story.chains.includes(name) && (only?.has(story.id) ?? true)
+        ? [{ story, outcome: own ?? outcome }]
+        : [];
+    });
+    const starting = groupBy(blamed, ({ outcome }) => String(outcome.place.slot - 1));
+    const open = new Set<(typeof blamed)[number]>();
+
+    /** The final state in a slot, and then that with one more call on top that may have been provisional there. */
+    function* states(slot: number, until: Outcome): Generator<Model> {
+      yield model;
+      if (!only) return;
+      const stacked = model.fork();
+      for (const later of history) {
+        if (later.id === until.id || later.slot > until.slot) return;
+        const story = evidence.story(later.id);
+        if (!story || !committed(later) || later.place.slot > slot || later.slot <= slot) continue;
+        if (story.legs.length > 1 && story.decider !== name) continue;
+        stacked.run(story, later.result).apply();
+        yield stacked;
+      }
+    }
+    const look = (slot: number, over: boolean) => {
+      for (const entry of open) {
+        const { story, outcome } = entry;
+        let [code, fails] = ["", false];
+        for (const state of states(slot, outcome)) {
+          ({ code } = state.run(story));
+          if ((fails = code !== "" && code === (outcome.code ?? code))) break;
+        }
+        if (!fails && (!over || outcome.slot > slot)) continue;
+        found(fails, story.id, outcome, { modelled: code }, story.legs);
+        open.delete(entry);
+      }
+    };
+    return {
+      before: (next) => look(next.slot, false),
+      after(slot) {
+        for (const entry of starting.get(String(slot)) ?? []) open.add(entry);
+        look(slot, true);
+      },
+    };
+  });
+}
+
 export const replayChecks = {
   commits_are_a_serial_run(evidence, expect) {
     serialRun(evidence, expect, committed);
@@ -55,34 +106,14 @@ export const replayChecks = {
     serialRun(evidence, expect, ({ cause }, legs) => cause === "failed" && legs === 1);
   },
 
-  /** The culprit's leg ran at some point between the bundle's place and its end, and must fail in such a state. */
+  /**
+   * The culprit's leg ran at some point between the bundle's place and its end, and must fail in such a state. It saw
+   * the deciding legs that had run by then, and what depends on them, though those became final only later.
+   */
   failed_bundles_have_a_failing_leg(evidence, expect) {
-    replay(evidence, ({ name }, model) => {
-      const blamed = evidence.bundles.flatMap((story) => {
-        const outcome = story.outcomes.find(({ cause, culprit }) => cause === "failed" && culprit === name);
-        const own = story.outcomes.find(({ chain, cause }) => chain === name && cause === "failed");
-        return outcome && story.chains.includes(name) ? [{ story, outcome: own ?? outcome }] : [];
-      });
-      const starting = groupBy(blamed, ({ outcome }) => String(outcome.place.slot - 1));
-      const open = new Set<(typeof blamed)[number]>();
-      const look = (ended: number) => {
-        for (const entry of open) {
-          const { story, outcome } = entry;
-          const { code } = model.run(story);
-          const fails = code !== "" && code === (outcome.code ?? code);
-          if (!fails && outcome.slot > ended) continue;
-          expect(fails, story.id, outcome, { modelled: code }, story.legs);
-          open.delete(entry);
-        }
-      };
-      return {
-        before: () => look(0),
-        after(slot) {
-          for (const entry of starting.get(String(slot)) ?? []) open.add(entry);
-          look(slot);
-        },
-      };
-    });
+    const unexplained = new Set<string>();
+    findFailures(evidence, undefined, (fails, id) => (fails ? expect(true, id) : unexplained.add(id)));
+    if (unexplained.size > 0) findFailures(evidence, unexplained, expect);
   },
 
   final_reads_show_resolved_state(evidence, expect) {

@@ -17,14 +17,22 @@ export interface Effect {
 }
 
 export class Model {
-  readonly #state = new State();
+  readonly #state: State;
 
   constructor(
     private readonly setup: Setup,
     private readonly chain: Chain,
+    parent?: State,
   ) {
+    this.#state = new State(parent);
+    if (parent) return;
     for (const account of setup.accounts) this.#state.add(balance(account), setup.balance);
     if (chain.app === "exchange") openExchange(this.#state, must(setup.accounts[0]));
+  }
+
+  /** A model that goes on from here, and leaves this one as it is. */
+  fork(): Model {
+    return new Model(this.setup, this.chain, this.#state);
   }
 
   /** Runs this chain's leg, and changes nothing until its effect is applied. */
