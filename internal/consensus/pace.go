@@ -78,7 +78,8 @@ func (e *Engine) tellClock(block *wire.Block) {
 		}
 	}
 	if len(gateways) > 0 {
-		e.cfg.Send(&wire.Clock{Time: max(block.Header.Time, wire.TimeOf(e.cfg.Now()))}, gateways...)
+		now := e.cfg.Now()
+		e.cfg.Send(&wire.Clock{Time: max(block.Header.Time, wire.TimeOf(now.Add(-e.lead.at(now))))}, gateways...)
 	}
 }
 
