@@ -21,7 +21,7 @@ const (
 	hintOverhead = 512
 	// A hint is dropped once a slot has run that is hintLife younger, and is not tried for a slot that is more
 	// than hintLateness older.
-	hintLife     = 3 * time.Second
+	hintLife     = wire.PushLife
 	hintLateness = time.Second
 	// orderWithin is how long after a push its slot counts as due.
 	orderWithin = 300 * time.Millisecond
@@ -128,8 +128,7 @@ func (in *inbox) index(p *parcel) {
 		return
 	}
 	if in.unlist(p); in.byRoot[p.root] != nil {
-		in.drop(p)
-		return
+		in.drop(in.byRoot[p.root]) // it was pushed again so as to last longer
 	}
 	in.byRoot[p.root] = p
 	for _, s := range in.wanted {

@@ -63,7 +63,7 @@ func (s *batcher) add(f *flight) {
 
 func (s *batcher) disperse(b *batch, sections []dispersal.Section) {
 	storage, now := s.storage(), s.cfg.Now()
-	s.storing[b.root] = b
+	s.storing[b.root], b.sections = b, sections
 	b.receipts = petition{
 		committee: storage, digest: wire.ReceiptDigest(s.net, b.root),
 		granted: func(quorum []wire.Endorsement) { s.certify(b, quorum) },
@@ -139,9 +139,13 @@ func (s *batcher) certify(b *batch, quorum []wire.Endorsement) {
 	}
 	s.toCertify.observeUnlessOutage(b.certified.Sub(b.sealed))
 	s.offer(b)
+	// Its pushes may not last until its slot, and executors would then read from a storage that is slow already.
+	if b.certified.Sub(b.sealed) > wire.PushLife*2/3 {
+		s.courier.push(b.sections)
+	}
 	s.courier.hurry() // takes the pushes, which lie in the arena too
 	arenas.Put(b.arena)
-	b.arena = nil
+	b.sections, b.arena = nil, nil
 	s.expectSlot()
 }
 
@@ -151,7 +155,7 @@ func (s *batcher) offer(b *batch) {
 }
 
 func (s *batcher) retire(b *batch) {
-	b.gone, b.stores, b.arena = true, nil, nil
+	b.gone, b.stores, b.sections, b.arena = true, nil, nil, nil
 	delete(s.storing, b.root)
 }
 

@@ -69,6 +69,33 @@ func TestBlackoutEndsWithoutAStorm(t *testing.T) {
 	}
 }
 
+func TestSlowStorageIsNotReadAsWell(t *testing.T) {
+	w := newWorld(t)
+	w.commits(time.Second, w.send(add(1)))
+	reads, slow := 0, true
+	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		switch m.(type) {
+		case *wire.AskShards:
+			if to.ID.Role == wire.RoleStorage {
+				reads++
+			}
+		case *wire.Receipt:
+			if slow && to.ID.Index == 0 {
+				return nil
+			}
+		}
+		return m
+	}
+	held := w.send(add(1))
+	for end := w.Elapsed() + wire.PushLife + 200*time.Millisecond; w.Elapsed() < end; {
+		w.commits(time.Second, w.submit(1, w.sign(time.Minute, add(1)))) // the chain goes on, and forgets old pushes
+		w.Run(50 * time.Millisecond)
+	}
+	slow = false
+	w.commits(2*time.Second, held)
+	require.Zero(t, reads)
+}
+
 func TestHiccupRefusesNothing(t *testing.T) {
 	w := newWorld(t)
 	var attempts []*attempt

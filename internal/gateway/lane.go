@@ -17,9 +17,10 @@ type batch struct {
 
 	due      time.Time // to be sealed
 	sealed   time.Time
-	stores   []wire.Store // by storage node; from when it is coded until it is certified
-	arena    *[]byte      // backs stores and the pushes
-	storedAt []time.Time  // when each was last sent
+	stores   []wire.Store        // by storage node; from when it is coded until it is certified
+	sections []dispersal.Section // likewise
+	arena    *[]byte             // backs both
+	storedAt []time.Time         // when each was last sent
 	receipts petition
 	macs     []sig.MACs // that came with each node's receipt
 

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 )
@@ -14,6 +16,9 @@ var executionMessages = kinds{
 // Push hands an executor a section before it is ordered, so that it is checked by the time its slot is final.
 // It is only a hint: the executor codes the bytes again, and uses them if a slice names the root that results.
 type Push struct{ Section []byte }
+
+// PushLife is how long an executor keeps a push for its slot.
+const PushLife = 3 * time.Second
 
 // Results tells a gateway what a slot brought for submissions that came through it, or that it asked about.
 type Results struct {
