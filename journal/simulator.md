@@ -55,9 +55,8 @@ A last sweep ran on 44 virtual machines with real signatures. Each machine ran i
 |---|---|---|
 | 27e2b18 | 112,291, from the starts of ranges of 20,000 between 5,040,000 and 6,060,000 | 9, all of `progress_returns` |
 
-Seven are across regions with twins, and have D's set-up and message: 5,040,167, 5,100,194, 5,320,711, 5,502,607,
-5,523,364, 5,820,331 and 5,920,838. We did not read their votes. Two are of no known kind, and are not fixed: 20 s into
-the calm, a storage node is not ready in seed 5,240,048, and an executor in seed 5,523,081.
+Seven were D: 5,040,167, 5,100,194, 5,320,711, 5,502,607, 5,523,364, 5,820,331 and 5,920,838. So was seed 7,000,312 at
+5aa4aee. Seed 5,523,081 was F, and 5,240,048 was H.
 
 ## Bugs
 
@@ -68,33 +67,27 @@ the calm, a storage node is not ready in seed 5,240,048, and an executor in seed
 | seeds 30,129, 30,635, 30,767, 31,009 | Slots came four times slower while no report was owed, so a split bundle's leg held its keys for four times K intervals. We first took it for a false alarm and lengthened the calm (90ea291). That was wrong, and is undone: executors that wait now hurry the slots | the calm's 20 s |
 | seed 12,275, with member changes in every storm | A resend of an expired bundle was shed for ever because one of its chains lagged, though another could prove it absent | `TestALiveChainAnswersForAnExpiredBundleWhileAnotherIsShed` |
 | seed 206,387 | The simulator crashed sequencers for the votes that they resend while starting, again and again at one instant, until 21 GB were gone. It now spares those | |
-
 | A: seeds 1,001,297, 2,014,331, 2,027,014 | Across regions, one member had voted ten views ahead on a lost block, and a liar did not vote. Each of those views timed out and doubled the timeout, so no slot came for over 20 s. Such views now count against neither the leader nor the timeout. The script went from 23 s to 2.5 s | `TestViewsLostToVotesAheadDoNotStretchTheTimeout` |
-| B: seed 1,002,078 | Liars gave their votes to one member, which then never voted itself, and the others waited for the timeout. They now ask whoever votes to finalize. Also, a lying holder's penalty was over before its next term | `TestANotarizationThatOneMemberSawIsFetchedBeforeTheTimeout`, `TestAHolderThatSpoilsItsTermDoesNotGetTheNext` |
+| B: seed 1,002,078 | Liars gave their votes to one member, which then never voted itself, and the others waited for the timeout. They now ask whoever votes to finalize. Also, a lying holder got its next term too | `TestANotarizationThatOneMemberSawIsFetchedBeforeTheTimeout`, `TestAHolderThatSpoilsItsTermDoesNotGetTheNext` |
 | C: seed 2,048,988 | An idle storage node hears of empty slots once a second. With a batch life of 22 slots of 10 ms it refused nearly every batch as too early. Such a batch now makes it ask | `TestABatchFromBeyondTheWindowMakesAnIdleNodeLookForNewSlots` |
+| D: about 1 seed in 10,000 | Across regions, liars or fast clocks held the log to a slot for each round trip, so a deadline of 200 slots took over 20 s. See [slow-liars.md](slow-liars.md) | `TestLiarsAcrossRegionsSlowTheLogOnlyAtFirst`, `TestFastClocksDoNotSlowTheLog` |
 | E: seeds 5,487 (at 51c3a2a), 1,005,384 and 3 more | The check was wrong. A lying chain stayed flagged, so a submission that had no place was shed on each try, and no proof can exist before it expires. Its 20 s now run from the last moment at which it was shed for that chain, unknown to an honest one, and not expired | |
+| F: seeds 2,042,908 and 5,523,081 | All sequencers changed, and the only honest gateway restarted with a registry from before. It, and all who could ask only it, never found the log again. See [members.md](members.md#finding-sequencers-that-a-node-does-not-know) | `TestNodesThatKnowNoSequencerFindTheLog` |
 | G: seed 2,083,933 | The simulator kept a new sequencer down until an honest one knew the newest hand-over, which needed that sequencer's vote | |
+| H: seed 5,240,048 | The simulator was wrong. A delay of 31.6 s on all links of the sequencers ended 3 s before the calm. Links keep order, so they stayed cut for 28 s of it. Held messages now arrive when the storm ends. We had suspected a crash in a sync, the last fault of the node that was named | `TestNoDelayOutlastsTheStorm` |
 
 The first two need an R far below the default.
 
-## Not fixed
+With F and H fixed and nothing else changed, seeds 5,523,081 and 5,240,048 pass at 27e2b18.
 
-**D: slow slots, long deadlines.** Seeds across regions have K of up to 240. A bundle with a split leg or a silent chain
-waits for K slots, and that passes 20 s once slots take 100 to 160 ms. They do so when twins keep the others from
-voting ahead, or when clocks up to 400 ms apart make votes wait for a block's time. The log goes on all the while. We
-left the check as it is, so these seeds fail. On 294 seeds across regions with a lying sequencer:
+A first try at D only lengthened a liar's penalty. On 294 seeds across regions with a lying sequencer:
 
 | | mean calm | calms over 10 s | failed |
 |---|---|---|---|
 | before | 5.5 s | 38 | 1 |
 | with A, and the fetch of B | 5.4 s | 36 | 1 |
-| and the longer penalty (kept) | 5.0 s | 28 | 0 |
-| and a post-dated block counted as late (dropped) | 5.2 s | 30 | 0 |
-
-**F: no gateway knows the sequencers** (seed 2,042,908). All four sequencers got new keys within about a second, and the
-only gateway restarted with a registry from before. Nodes ask only gateways, so it and those that restarted with it
-never found the log again. A real node saves its registry every second, the simulated one every 1 to 3 s.
-[The manual](../docs/members.md) gives the way out by hand.
+| and the longer penalty | 5.0 s | 28 | 0 |
+| and a post-dated block counted as late | 5.2 s | 30 | 0 |
 
 ## Planted bugs
 
