@@ -1,9 +1,9 @@
 // Package exchange trades perpetual futures on price-time order books.
 //
 // Margin is isolated. An account's free margin is its balance in package bank, so deposits and withdrawals touch
-// only counters. Margin moves from there into a resting order, from the order into a position, and back when the
-// position shrinks. A trade only moves cash from one position to another, so value is conserved exactly, and each
-// market's positions add up to zero.
+// only counters. Margin moves from there into a resting order, from the order into a position, and back when a
+// trade leaves a surplus. A trade only moves cash from one position to another, so value is conserved exactly, and
+// each market's positions add up to zero.
 //
 // A market's book is a hot key. Its chain should be marked contended, so that a trade is its bundle's deciding leg.
 // The operator sets the marks, and its balance covers the deficits that they cause. There are no fees or funding

@@ -169,6 +169,18 @@ func TestProfitAndLossAreSettledOnClosing(t *testing.T) {
 	require.Equal(t, Portfolio{9_850, []Position{}}, d.portfolio(bob))
 }
 
+func TestAMakersPositionDoesNotShowTheOrderOfItsFills(t *testing.T) {
+	after := func(sides ...Side) Portfolio {
+		d := newDesk(t, 1e6)
+		for _, side := range append([]Side{Buy, Buy}, sides...) {
+			d.place(alice, limit(side, FirstMark(0)+side.sign()*OperatorSpread, 3))
+		}
+		d.requireConserved()
+		return d.portfolio(operator)
+	}
+	require.Equal(t, after(Buy, Sell), after(Sell, Buy))
+}
+
 func TestLiquidation(t *testing.T) {
 	for mark, want := range map[int64]struct{ reward, returned int64 }{940: {200, 200}, 850: {0, 0}} {
 		d := newDesk(t, 10_000)

@@ -86,10 +86,9 @@ func (m *market) fill(ctx *app.Context, side Side, o resting, lots int64) (int64
 	if after.lots() > MaxSize || !m.healthy(after) {
 		return 0, o.refund(ctx)
 	}
-	if side.sign()*before.Size < 0 {
-		if err := m.release(ctx, o.owner, &after); err != nil {
-			return 0, err
-		}
+	// Also if the position grows, so that it comes out the same in whatever order a group's trades commit.
+	if err := m.release(ctx, o.owner, &after); err != nil {
+		return 0, err
 	}
 	return lots, m.replace(ctx, o.owner, before, after)
 }

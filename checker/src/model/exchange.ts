@@ -99,10 +99,9 @@ function rest(state: State, order: Order, owner: string): void {
 function fillResting(state: State, maker: Resting, lots: number): boolean {
   const branch = new State(state);
   const position = new Position(branch, maker.owner, maker.market);
-  const shrinks = position.size * sign(maker.side) < 0;
   position.trade(sign(maker.side) * lots, maker.price, maker.marginPerLot * lots);
   if (!position.healthy) return false;
-  if (shrinks) position.release();
+  position.release();
   branch.merge();
   return true;
 }
