@@ -46,6 +46,7 @@ type Chain struct {
 	dirty     []*item
 	call      call
 	context   app.Context
+	trialFuel int
 	spare     []*item
 	encoded   []byte
 
@@ -130,7 +131,7 @@ func (c *Chain) tryReady(until turn) {
 
 func (c *Chain) begin(final State, in *Input) {
 	c.restack(final)
-	c.slot, c.keys.base = in.Slot, final
+	c.slot, c.keys.base, c.trialFuel = in.Slot, final, 0
 	if len(in.Reports) > 0 || len(in.Batches) > 0 {
 		c.time = max(c.time, in.Time)
 		c.ids.forget(c.time)

@@ -1,6 +1,9 @@
 package resolve
 
-import "harborline.example/harborline/internal/wire"
+import (
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/wire"
+)
 
 // Limit names one bound on unresolved work.
 type Limit uint8
@@ -16,6 +19,7 @@ const (
 	CallsPerKey                     // waiting
 	LegsPerKey                      // waiting to hold one key
 	LegsPerGroup                    // that hold a key together though they conflict; further ones wait
+	TrialFuel                       // that all trials of groups burn in one slot; further legs wait
 	ProvisionalCalls                // deciding legs not yet confirmed, and the transactions that depend on them
 	BacklogBytes                    // arguments and effects of all unresolved work
 	VerdictsPerReport               // further legs run in the next slot
@@ -24,7 +28,8 @@ const (
 
 var limitNames = [LimitCount]string{
 	"open_legs", "legs_per_counterpart", "overdue_legs", "refused_legs", "waiting_calls", "calls_per_sender",
-	"calls_per_key", "legs_per_key", "legs_per_group", "provisional_calls", "backlog_bytes", "verdicts_per_report",
+	"calls_per_key", "legs_per_key", "legs_per_group", "trial_fuel", "provisional_calls", "backlog_bytes",
+	"verdicts_per_report",
 }
 
 func (l Limit) String() string { return limitNames[l] }
@@ -42,8 +47,9 @@ func DefaultLimits() Limits {
 		WaitingCalls:       32768,
 		CallsPerSender:     2048, // a sender with 5,000 calls a second can wait 400 ms
 		CallsPerKey:        8192,
-		LegsPerKey:         8,     // two groups, so a leg that waits is served within three rounds
-		LegsPerGroup:       4,     // a trial of n legs takes about e * n! runs: 64 for four, 325 for five
+		LegsPerKey:         16, // two groups, so a leg that waits is served within three rounds
+		LegsPerGroup:       8,  // a trial of n legs takes n * 2^(n-1) runs if their order leaves no trace
+		TrialFuel:          8 * app.MaxFuel,
 		ProvisionalCalls:   65536, // 650 ms without a report
 		BacklogBytes:       256 << 20,
 		VerdictsPerReport:  wire.MaxVerdicts,

@@ -3,8 +3,6 @@ package resolve
 import (
 	"fmt"
 	"slices"
-
-	"harborline.example/harborline/app"
 )
 
 // trial decides whether a few legs can hold the same keys at once. They can if each succeeds whichever of the others
@@ -13,8 +11,8 @@ import (
 type trial struct {
 	*Chain
 	legs  []*member // the newcomer first
-	fuel  int64     // for all runs together, so that a trial costs about as much as one call may
-	other *cell     // a key on which the legs met a holder that is not among them
+	tried map[placement][]footing
+	other *cell // a key on which the legs met a holder that is not among them
 }
 
 // member is a leg in a trial, and the keys that it would hold.
@@ -22,7 +20,6 @@ type member struct {
 	*item
 	touches []touch // without values
 	index   map[*cell]int
-	placed  bool // it has committed in the order being tried
 }
 
 func (m *member) widen(t *touch) {
@@ -43,10 +40,10 @@ func (c *Chain) share(it *item, k *cell) bool {
 	if c.reached(BacklogBytes, c.backlogBytes-it.size) || !k.open(it) || c.draining() {
 		return false
 	}
-	t := trial{Chain: c, fuel: app.MaxFuel, other: k}
+	t := trial{Chain: c, tried: map[placement][]footing{}, other: k}
 	t.enlist(it)
-	for passed := false; !passed; passed = t.explore() {
-		if t.other == nil || !t.enlistHolders() {
+	for passed := false; !passed; passed = t.explore(0) {
+		if clear(t.tried); t.other == nil || !t.enlistHolders() {
 			return false
 		}
 	}
@@ -103,71 +100,6 @@ func (t *trial) enlistHolders() bool {
 	}
 	t.other = nil
 	return true
-}
-
-// explore tries every order of the legs that are not placed yet.
-func (t *trial) explore() bool {
-	for _, m := range t.legs {
-		if m.placed {
-			continue
-		}
-		if !t.attempt(m) {
-			return false
-		}
-		undo := t.suppose(t.call.touches)
-		m.placed = true
-		passed := t.explore()
-		m.placed = false
-		for _, u := range undo {
-			u.cell.supposition = u.before
-		}
-		if !passed {
-			return false
-		}
-	}
-	return true
-}
-
-// attempt runs a leg after those that are placed.
-func (t *trial) attempt(m *member) bool {
-	in := m.ran
-	if m == t.legs[0] {
-		in = t.setting()
-	}
-	result := t.invoke(m.item, in, call{sees: supposedState})
-	if t.fuel -= result.Fuel; result.Err != nil || t.fuel < 0 {
-		return false
-	}
-	for i := range t.call.touches {
-		use := &t.call.touches[i]
-		if k := use.cell; k.excludes(use.mode) && slices.ContainsFunc(k.holders, t.isStranger) {
-			t.other = k
-			return false
-		}
-		m.widen(use)
-	}
-	return true
-}
-
-// supposition is a key's value in the order being tried, if the placed legs changed it.
-type supposition struct {
-	supposed bool
-	value    []byte
-}
-
-type undoing struct {
-	cell   *cell
-	before supposition
-}
-
-func (c *Chain) suppose(touches []touch) (undo []undoing) {
-	for i := range touches {
-		if t := &touches[i]; t.changes() {
-			undo = append(undo, undoing{t.cell, t.cell.supposition})
-			t.cell.supposition = supposition{true, t.apply(c.value(t.cell, supposedState))}
-		}
-	}
-	return undo
 }
 
 // fits checks that the wider holds pass no waiter, and that each counter has room for them whatever becomes of its
