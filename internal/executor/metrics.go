@@ -17,7 +17,7 @@ type metrics struct {
 	pushed, fetched, invalid, pushesDropped, malformed, outcomes, runs, rollbacks, panics prometheus.Counter
 	resends, readsRefused, lookupsDropped, savedBytes, rebuilds                           prometheus.Counter
 	dissents, snapshots, snapshotsFailed, backfilled, runsRefused                         prometheus.Counter
-	excused, excusesMissed, writesFailed                                                  prometheus.Counter
+	excused, excusesMissed, writesFailed, conflicts                                       prometheus.Counter
 	refusals                                                                              *prometheus.CounterVec
 
 	counted     resolve.Stats // what the counters have been told
@@ -54,6 +54,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		outcomes:        family.Counter("outcomes", "Submissions that became final."),
 		runs:            family.Counter("runs", "Runs of calls, repeats included."),
 		rollbacks:       family.Counter("rollbacks", "Missed reports, after which unconfirmed work ran again."),
+		conflicts:       family.Counter("conflicts", "Calls that failed since they waited too long for a key."),
 		panics:          family.Counter("panics", "Slots in which the application panicked."),
 		resends:         family.Counter("report_resends", "Report shares sent to all sequencers."),
 		readsRefused:    family.Counter("reads_refused", "Reads answered as too old or busy."),
@@ -84,6 +85,7 @@ func (e *executor) observe() {
 	m.unsavedBytes.Set(float64(e.disk.unsavedBytes))
 	m.runs.Add(float64(s.Runs - m.counted.Runs))
 	m.rollbacks.Add(float64(s.Rollbacks - m.counted.Rollbacks))
+	m.conflicts.Add(float64(s.Conflicts - m.counted.Conflicts))
 	for limit, count := range s.Refusals {
 		if more := count - m.counted.Refusals[limit]; more > 0 {
 			m.refusals.WithLabelValues(resolve.Limit(limit).String()).Add(float64(more))

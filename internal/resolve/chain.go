@@ -46,6 +46,7 @@ type Chain struct {
 	dirty     []*item
 	call      call
 	context   app.Context
+	trials    map[*item]*trial // by leg: the last that it passed
 	trialFuel int
 	spare     []*item
 	encoded   []byte
@@ -68,7 +69,7 @@ type progress struct {
 func New(cfg Config) *Chain {
 	c := &Chain{
 		cfg: cfg, items: map[wire.ID]*item{}, ids: newIDSet(), keys: newKeyTable(),
-		senders: lines[app.Account]{}, stackedBy: map[app.Account]int{},
+		senders: lines[app.Account]{}, stackedBy: map[app.Account]int{}, trials: map[*item]*trial{},
 	}
 	c.updateDigest()
 	return c
@@ -150,6 +151,7 @@ func (c *Chain) finish() *Output {
 	out.Report = c.report()
 	out.Digest = c.digest
 	c.out = nil
+	clear(c.trials)
 	return out
 }
 

@@ -47,10 +47,10 @@ func DefaultLimits() Limits {
 		WaitingCalls:       32768,
 		CallsPerSender:     2048, // a sender with 5,000 calls a second can wait 400 ms
 		CallsPerKey:        8192,
-		LegsPerKey:         16, // two groups, so a leg that waits is served within three rounds
-		LegsPerGroup:       8,  // a trial of n legs takes n * 2^(n-1) runs if their order leaves no trace
-		TrialFuel:          8 * app.MaxFuel,
-		ProvisionalCalls:   65536, // 650 ms without a report
+		LegsPerKey:         24,              // two groups, so a leg that waits is served within three rounds
+		LegsPerGroup:       12,              // a trial of n legs takes n * 2^(n-1) steps: 24,576
+		TrialFuel:          4 * app.MaxFuel, // some 2,000 runs of a trade, in about 10 ms
+		ProvisionalCalls:   65536,           // 650 ms without a report
 		BacklogBytes:       256 << 20,
 		VerdictsPerReport:  wire.MaxVerdicts,
 	}

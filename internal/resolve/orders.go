@@ -1,114 +1,146 @@
 package resolve
 
 import (
-	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
-// fuelPerRun is what a trial is charged for a run besides its use of state: decoding it, and remembering it.
-const fuelPerRun = 2048
+// What a trial is charged besides its runs' own fuel: for decoding a call, and for following a step that it knows.
+const fuelPerRun, fuelPerStep = 2048, 32
 
-// placement has a bit for each of a trial's legs that has committed in the order being tried.
-type placement uint32
-
-func (p placement) has(leg int) bool { return p&(1<<leg) != 0 }
-
-// footing is all that the legs outside a placement found when they passed in every order. Another order of the placed
-// legs that leaves the same values need not be followed further, since a run depends on nothing else. That takes a
-// trial from n! orders to 2^n sets, if the legs' order shows only in keys of their own.
-type footing []keyValue
-
-type keyValue struct {
-	cell  *cell
-	value []byte
+// orders follows a trial's legs through every order in which they could commit, without making n! runs.
+//
+// A leg can learn what went before it only from the contested keys: those that several of the legs use, unless all
+// read them or all count on them. Any other key is as it was, or is a counter, which can only fail the leg, and for
+// which fits makes room. So each leg runs once for each scene, a set of values of the contested keys, that it can
+// meet. Trades on one book mostly leave a scene that depends only on how many lots were bought and sold.
+type orders struct {
+	contested []*cell
+	stale     bool // a key has become contested since the scenes were made
+	first     *scene
+	byValues  map[string]*scene
+	values    [][]byte
+	valueIDs  map[string]uint32
 }
 
-// explore tries every order of the legs that are not placed yet.
-func (t *trial) explore(placed placement) bool {
-	if slices.ContainsFunc(t.tried[placed], t.standsOn) {
-		return true
+type scene struct {
+	values string   // an id of four bytes for each contested key
+	next   []*scene // by leg, if it has run here
+}
+
+// visit is a scene, and a bit for each leg that has committed on the way there.
+type visit struct {
+	scene  *scene
+	placed uint64
+}
+
+// passes reports whether each leg succeeds in every order. If not, it may have set other.
+func (t *trial) passes() bool {
+	for {
+		if t.stale {
+			t.restart()
+		}
+		if passed := t.explore(visit{scene: t.first}, map[visit]struct{}{}); passed || !t.stale || t.other != nil {
+			return passed
+		}
 	}
-	for i, m := range t.legs {
-		if placed.has(i) {
+}
+
+// restart forgets the scenes, which do not tell all the contested keys apart.
+func (t *trial) restart() {
+	t.orders = orders{contested: t.contested, byValues: map[string]*scene{}, valueIDs: map[string]uint32{}}
+	var values []byte
+	for _, k := range t.contested {
+		values = binary.BigEndian.AppendUint32(values, t.valueID(t.tentative(k)))
+	}
+	t.first, t.stale = t.sceneOf(values), false
+}
+
+func (t *trial) explore(at visit, seen map[visit]struct{}) bool {
+	for i := range t.legs {
+		if at.placed&(1<<i) != 0 {
 			continue
 		}
-		if !t.attempt(m) {
+		next := visit{t.step(at.scene, i), at.placed | 1<<i}
+		if next.scene == nil {
 			return false
 		}
-		undo := t.suppose(t.call.touches)
-		passed := t.explore(placed | 1<<i)
-		for _, u := range undo {
-			u.cell.supposition = u.before
-		}
-		if !passed {
-			return false
+		if _, ok := seen[next]; !ok {
+			if seen[next] = struct{}{}; !t.explore(next, seen) {
+				return false
+			}
 		}
 	}
-	t.tried[placed] = append(t.tried[placed], t.footingAfter(placed))
 	return true
 }
 
-// footingAfter must follow the exploration, which is what finds the keys that the other legs may use.
-func (t *trial) footingAfter(placed placement) (f footing) {
-	for i, m := range t.legs {
-		for j := 0; j < len(m.touches) && !placed.has(i); j++ {
-			k := m.touches[j].cell
-			f = append(f, keyValue{k, t.value(k, supposedState)})
-		}
-	}
-	t.trialFuel += len(f)
-	return f
-}
-
-func (t *trial) standsOn(f footing) bool {
-	return !slices.ContainsFunc(f, func(kv keyValue) bool {
-		t.trialFuel++
-		return !bytes.Equal(t.value(kv.cell, supposedState), kv.value)
-	})
-}
-
-// attempt runs a leg after those that are placed.
-func (t *trial) attempt(m *member) bool {
-	if t.reached(TrialFuel, t.trialFuel) {
+// step returns the scene that a leg leaves, or nil if the trial cannot go on.
+func (t *trial) step(from *scene, leg int) *scene {
+	if t.trialFuel += fuelPerStep; t.reached(TrialFuel, t.trialFuel) {
 		t.counts.Refusals[TrialFuel]++
-		return false
+		return nil
 	}
-	in := m.ran
-	if m == t.legs[0] {
-		in = t.setting()
+	for len(from.next) <= leg {
+		from.next = append(from.next, nil)
 	}
-	result := t.invoke(m.item, in, call{sees: supposedState})
-	if t.trialFuel += fuelPerRun + int(result.Fuel); result.Err != nil {
-		return false
+	if from.next[leg] == nil {
+		from.next[leg] = t.attempt(from, t.legs[leg])
 	}
-	for i := range t.call.touches {
-		use := &t.call.touches[i]
-		if k := use.cell; k.excludes(use.mode) && slices.ContainsFunc(k.holders, t.isStranger) {
-			t.other = k
-			return false
-		}
-		m.widen(use)
-	}
-	return true
+	return from.next[leg]
 }
 
-// supposition is a key's value in the order being tried, if the placed legs changed it.
+// supposition is a contested key's value in the scene that a leg is running in.
 type supposition struct {
 	supposed bool
 	value    []byte
 }
 
-type undoing struct {
-	cell   *cell
-	before supposition
-}
-
-func (c *Chain) suppose(touches []touch) (undo []undoing) {
-	for i := range touches {
-		if t := &touches[i]; t.changes() {
-			undo = append(undo, undoing{t.cell, t.cell.supposition})
-			t.cell.supposition = supposition{true, t.apply(c.value(t.cell, supposedState))}
+func (t *trial) attempt(from *scene, m *member) *scene {
+	values := []byte(from.values)
+	valueAt := func(i int) []byte { return t.values[binary.BigEndian.Uint32(values[4*i:])] }
+	for i, k := range t.contested {
+		k.supposition = supposition{true, valueAt(i)}
+	}
+	result := t.invoke(m.item, m.setting, call{sees: supposedState})
+	for _, k := range t.contested {
+		k.supposition = supposition{}
+	}
+	if t.trialFuel += fuelPerRun + int(result.Fuel) + fuelPerStep*len(t.contested); result.Err != nil {
+		return nil
+	}
+	for i := range t.call.touches {
+		use := &t.call.touches[i]
+		if k := use.cell; k.excludes(use.mode) && slices.ContainsFunc(k.holders, t.isStranger) {
+			t.other = k
+			return nil
+		}
+		t.widen(m, use)
+	}
+	if t.stale {
+		return nil
+	}
+	for i, k := range t.contested {
+		if k.run == t.counts.Runs && t.call.touches[k.at].changes() {
+			binary.BigEndian.PutUint32(values[4*i:], t.valueID(t.call.touches[k.at].apply(valueAt(i))))
 		}
 	}
-	return undo
+	return t.sceneOf(values)
+}
+
+func (t *trial) valueID(value []byte) uint32 {
+	id, ok := t.valueIDs[string(value)]
+	if t.trialFuel += len(value); !ok {
+		id = uint32(len(t.values))
+		t.valueIDs[string(value)], t.values = id, append(t.values, value)
+	}
+	return id
+}
+
+func (t *trial) sceneOf(values []byte) *scene {
+	s := t.byValues[string(values)]
+	if s == nil {
+		s = &scene{values: string(values)}
+		t.byValues[s.values] = s
+	}
+	return s
 }

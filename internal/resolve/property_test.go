@@ -294,12 +294,17 @@ func (s *schedule) checkOutcomes(c *chain) error {
 	return nil
 }
 
-// checkSerial replays the committed calls and the refused transactions, one at a time.
-func (s *schedule) checkSerial(c *chain) error {
+func firstCounts() map[string]uint64 {
 	counts := map[string]uint64{}
 	for key := range keyCount {
 		counts[keyName(key)] = firstCount
 	}
+	return counts
+}
+
+// checkSerial replays the committed calls and the refused transactions, one at a time.
+func (s *schedule) checkSerial(c *chain) error {
+	counts := firstCounts()
 	for _, f := range c.history {
 		sub := s.all[f.ID]
 		refused := f.Reason.Cause == wire.Failed && len(sub.scripts) == 1
@@ -345,6 +350,7 @@ func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 			}
 			stats := c.dense.Stats()
 			seen["rollback"] += stats.Rollbacks
+			seen["counted conflict"] += stats.Conflicts
 			seen["group"] += stats.SharedLegs
 			seen["copy"] += uint64(len(c.copies))
 			for limit, n := range stats.Refusals {
@@ -353,6 +359,7 @@ func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 		}
 	}
 	want := []string{"rollback", "copy", "group", app.ErrOverflow.Code, app.ErrInsufficient.Code, app.ErrMessages.Code}
+	want = append(want, "counted conflict")
 	for cause := range wire.NoHold + 1 {
 		want = append(want, cause.String())
 	}

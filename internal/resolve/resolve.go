@@ -146,6 +146,7 @@ type Stats struct {
 
 	Runs       uint64 // of calls, repeats included
 	Rollbacks  uint64
+	Conflicts  uint64             // calls that waited too long for a key
 	SharedLegs uint64             // that joined the holders of a key
 	Refusals   [LimitCount]uint64 // by Limit
 }

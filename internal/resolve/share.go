@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -10,29 +11,53 @@ import (
 // it commits. So its yes is as unconditional as any other, and no other chain needs to know of the group.
 type trial struct {
 	*Chain
-	legs  []*member // the newcomer first
-	tried map[placement][]footing
-	other *cell // a key on which the legs met a holder that is not among them
+	orders
+	legs     []*member
+	newcomer *item
+	uses     map[*cell]usage
+	other    *cell // a key on which the legs met a holder that is not among them
 }
 
 // member is a leg in a trial, and the keys that it would hold.
 type member struct {
 	*item
+	setting setting
 	touches []touch // without values
 	index   map[*cell]int
 }
 
-func (m *member) widen(t *touch) {
-	at, ok := m.index[t.cell]
-	if !ok {
-		at, m.index[t.cell] = len(m.touches), len(m.touches)
-		m.touches = append(m.touches, touch{key: t.key, cell: t.cell, mode: t.mode})
+// usage is how a trial's legs use one key.
+type usage struct {
+	mode      Mode // Exclusive if they differ
+	legs      int
+	contested bool
+}
+
+func (t *trial) widen(m *member, use *touch) {
+	k := use.cell
+	at, known := m.index[k]
+	if !known {
+		at, m.index[k] = len(m.touches), len(m.touches)
+		m.touches = append(m.touches, touch{key: use.key, cell: k, mode: use.mode})
 	}
 	wide := &m.touches[at]
-	if wide.mode != t.mode {
-		wide.mode = Exclusive
+	wide.dip, wide.peak = min(wide.dip, use.dip), max(wide.peak, use.peak)
+	if known && (wide.mode == use.mode || wide.mode == Exclusive) {
+		return
 	}
-	wide.dip, wide.peak = min(wide.dip, t.dip), max(wide.peak, t.peak)
+	u := t.uses[k]
+	if known {
+		wide.mode = Exclusive
+	} else {
+		u.legs++
+	}
+	if u.mode = cmp.Or(u.mode, wide.mode); u.mode != wide.mode {
+		u.mode = Exclusive
+	}
+	if u.legs > 1 && u.mode == Exclusive && !u.contested {
+		u.contested, t.stale, t.contested = true, true, append(t.contested, k)
+	}
+	t.uses[k] = u
 }
 
 // share prepares a leg next to the holders that block it on a key, or returns false and changes nothing.
@@ -40,17 +65,22 @@ func (c *Chain) share(it *item, k *cell) bool {
 	if c.reached(BacklogBytes, c.backlogBytes-it.size) || !k.open(it) || c.draining() {
 		return false
 	}
-	t := trial{Chain: c, tried: map[placement][]footing{}, other: k}
-	t.enlist(it)
-	for passed := false; !passed; passed = t.explore(0) {
-		if clear(t.tried); t.other == nil || !t.enlistHolders() {
+	t := c.trialFor(k)
+	if c.reached(LegsPerGroup, len(t.legs)) {
+		c.counts.Refusals[LegsPerGroup]++
+		return false
+	}
+	c.forgetTrial(t) // unless it passes again
+	t.newcomer, t.other = it, k
+	t.enlist(it, c.setting())
+	for passed := false; !passed; passed = t.passes() {
+		if t.other == nil || !t.enlistHolders() {
 			return false
 		}
 	}
 	if !t.fits() {
 		return false
 	}
-	t.settleModes()
 	for _, m := range t.legs {
 		if m.item != it {
 			c.dropHolds(m.item)
@@ -59,7 +89,7 @@ func (c *Chain) share(it *item, k *cell) bool {
 	it.ran = c.setting()
 	c.leaveLine(it)
 	for _, m := range t.legs {
-		m.shared, m.effect = true, effect{touches: m.touches}
+		m.shared, m.effect, c.trials[m.item] = true, effect{touches: t.holdsOf(m)}, t
 		c.keep(m.item, voted)
 		c.takeHolds(m.item)
 	}
@@ -68,13 +98,31 @@ func (c *Chain) share(it *item, k *cell) bool {
 	return true
 }
 
+// trialFor goes on with the trial that a key's holders passed in this slot, if there is one. They have held all that
+// its runs depend on since.
+func (c *Chain) trialFor(k *cell) *trial {
+	if t := c.trials[k.holders[0].item]; t != nil {
+		return t
+	}
+	return &trial{Chain: c, orders: orders{stale: true}, uses: map[*cell]usage{}}
+}
+
+func (c *Chain) forgetTrial(t *trial) {
+	for _, m := range t.legs {
+		delete(c.trials, m.item)
+	}
+}
+
 // open reports whether a key's holders may be joined. Once a call that holds nothing waits, their round is its last.
 func (k *cell) open(it *item) bool { return len(k.waiters) == k.rivals && !k.waiters.hasOlder(it) }
 
-func (t *trial) enlist(it *item) {
-	m := &member{item: it, index: map[*cell]int{}}
+func (t *trial) enlist(it *item, in setting) {
+	if earlier := t.trials[it]; earlier != nil { // its holds are about to change
+		t.forgetTrial(earlier)
+	}
+	m := &member{item: it, setting: in, index: map[*cell]int{}}
 	for i := range it.effect.touches {
-		m.widen(&it.effect.touches[i])
+		t.widen(m, &it.effect.touches[i])
 	}
 	t.legs = append(t.legs, m)
 }
@@ -95,7 +143,7 @@ func (t *trial) enlistHolders() bool {
 		case holder.item.ran.version != t.cfg.App.Version():
 			return false
 		default:
-			t.enlist(holder.item)
+			t.enlist(holder.item, holder.item.ran)
 		}
 	}
 	t.other = nil
@@ -113,7 +161,7 @@ func (t *trial) fits() bool {
 			if i < len(m.effect.touches) { // what it had is reserved already
 				wide.dip, wide.peak = wide.dip-m.effect.touches[i].dip, wide.peak-m.effect.touches[i].peak
 			}
-			if !k.open(t.legs[0].item) || (k.excludes(wide.mode) && slices.ContainsFunc(k.holders, t.isStranger)) {
+			if !k.open(t.newcomer) || (k.excludes(wide.mode) && slices.ContainsFunc(k.holders, t.isStranger)) {
 				return false
 			}
 			if wide.mode != Count || wide.dip == wide.peak {
@@ -132,21 +180,15 @@ func (t *trial) fits() bool {
 	return true
 }
 
-// settleModes makes a key exclusive for all the legs if they use it in different ways.
-func (t *trial) settleModes() {
-	for _, m := range t.legs {
-		for i := range m.touches {
-			wide := &m.touches[i]
-			for _, other := range t.legs {
-				if at, ok := other.index[wide.cell]; ok && other.touches[at].mode != wide.mode {
-					wide.mode = Exclusive
-				}
-			}
-			if wide.mode == Exclusive {
-				wide.dip, wide.peak = 0, 0
-			}
+// holdsOf makes a key exclusive for all the legs if they use it in different ways.
+func (t *trial) holdsOf(m *member) []touch {
+	for i := range m.touches {
+		wide := &m.touches[i]
+		if wide.mode = t.uses[wide.cell].mode; wide.mode == Exclusive {
+			wide.dip, wide.peak = 0, 0
 		}
 	}
+	return slices.Clone(m.touches)
 }
 
 // rerun gives a leg of a group, which commits now, its effect on final state.

@@ -1,6 +1,9 @@
 package resolve_test
 
 import (
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,7 +63,7 @@ func TestALegJoinsNoGroupThatSomeOrderWouldBreak(t *testing.T) {
 func TestFewLegsQueueForOneKey(t *testing.T) {
 	s := newStory(t)
 	var bundles []*submission
-	for sender := range byte(20) {
+	for sender := range byte(50) {
 		bundles = append(bundles, s.bundle(sender, 2, get(1), set(1, 0)))
 	}
 	plain := s.tx(99, set(1, 1))
@@ -75,6 +78,61 @@ func TestFewLegsQueueForOneKey(t *testing.T) {
 		}
 	}
 	s.expect(plain, wire.Committed, 2)
+}
+
+// The naive twin of a trial runs every order of the legs that said yes.
+func TestPreparedLegsSucceedInEveryOrder(t *testing.T) {
+	t.Parallel()
+	var shared uint64
+	for seed := range uint64(400) {
+		rng, s := rand.New(rand.NewPCG(seed, 0)), newStory(t)
+		var legs []*submission
+		for sender := range byte(6) {
+			ops := make([]op, 1+rng.IntN(3))
+			for i := range ops {
+				ops[i] = op{pick(rng, "get", "set", "hop", "add", "add", "take"), rng.IntN(keyCount), 1 + rng.Uint64N(4)}
+			}
+			legs = append(legs, s.bundle(sender, 2, ops...))
+		}
+		s.run(1)
+		shared += s.first().Stats().SharedLegs
+		var explore func(counts map[string]uint64, rest []*submission)
+		explore = func(counts map[string]uint64, rest []*submission) {
+			for i, leg := range rest {
+				after := oracle{counts: maps.Clone(counts)}
+				_, err := after.run(leg.scripts[1])
+				require.NoError(t, err, "seed %d", seed)
+				for key, count := range after.counts {
+					holds := func(h resolve.Hold) bool { return h.Key == key && h.Mode != resolve.Read }
+					require.True(t, count == counts[key] || slices.ContainsFunc(s.first().Holds(leg.id), holds), seed)
+				}
+				explore(after.counts, slices.Delete(slices.Clone(rest), i, i+1))
+			}
+		}
+		explore(firstCounts(), slices.DeleteFunc(legs, func(l *submission) bool { return s.first().Holds(l.id) == nil }))
+	}
+	require.Greater(t, shared, uint64(400))
+}
+
+func TestAGroupCostsFewRunsUnlessItsOrderShows(t *testing.T) {
+	group := resolve.DefaultLimits()[resolve.LegsPerGroup]
+	s := newStory(t)
+	for sender := range byte(group) {
+		s.bundle(sender, 2, add(0, 23), set(1, 1), get(1))
+	}
+	s.run(1)
+	require.Zero(t, s.first().Stats().Waiting)
+	require.Less(t, s.first().Stats().Runs, uint64(4*group))
+
+	s = newStory(t, limit(resolve.TrialFuel, 100_000))
+	for sender := range byte(group) {
+		s.bundle(sender, 2, add(0, 11<<sender), get(0))
+	}
+	s.run(1)
+	require.Positive(t, s.first().Stats().Refusals[resolve.TrialFuel])
+	require.Less(t, s.first().Stats().Runs, uint64(60))
+	s.run(group)
+	require.Zero(t, s.first().Stats().OpenLegs, "they took turns")
 }
 
 func TestAGroupTakesInTheHoldersOfEveryKey(t *testing.T) {

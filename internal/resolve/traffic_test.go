@@ -237,8 +237,7 @@ func TestCrossTradesLeaveRoomForPlainOrders(t *testing.T) {
 	orders, trades := kinds["orders on held books"], kinds["cross trades"]
 	require.Empty(t, orders.aborted)
 	require.LessOrEqual(t, percentile(orders.committed, 99), 2*round+1)
-	require.Greater(t, trades.share(), 0.8)
-	require.LessOrEqual(t, percentile(trades.aborted, 99), int(wire.DefaultParams().Patience))
+	require.Empty(t, trades.aborted)
 	require.Empty(t, kinds["other bundles"].aborted)
 }
 

@@ -11,6 +11,7 @@ var (
 func (c *Chain) wait(it *item, s stage) bool {
 	switch {
 	case !it.isLeg() && c.slot >= c.deadline(it):
+		c.counts.Conflicts++
 		c.refuse(it, outOfTime)
 		return false
 	case it.inLine:
@@ -38,6 +39,7 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 	rival := c.takesHolds(it) && (wanted == Exclusive || (len(k.holders) > 0 && k.mode == Exclusive))
 	switch {
 	case impatient && it.waited >= c.cfg.Params.Patience:
+		c.counts.Conflicts++
 		c.refuse(it, outOfPatience)
 	case rival && c.reached(LegsPerKey, k.rivals):
 		c.refuse(it, c.busy(LegsPerKey))
