@@ -18,6 +18,7 @@ import (
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/sig"
 )
 
 var (
@@ -54,8 +55,19 @@ func application() *app.Application {
 		ctx.Set("hot", signer[:])
 		return none, nil
 	})
+	app.Call(a, "loop", "Never returns, unless it is mended.", func(*app.Context, app.None) (none app.None, _ error) {
+		for os.Getenv(mended) == "" {
+			time.Sleep(time.Second)
+		}
+		return none, nil
+	})
 	return a
 }
+
+// mended is the variable that stands for a new program with the same version.
+const mended = "ISOLATION_MENDED"
+
+var admin = sig.NewKey(sig.Seed{1})
 
 // start runs the chains "busy", "quiet" and "book", of which the last is contended.
 func start(t *testing.T) *localnet.Net {
@@ -67,8 +79,9 @@ func start(t *testing.T) *localnet.Net {
 		chains = append(chains,
 			layout.Chain{Name: name, App: "trial", AppVersion: 1, Genesis: []byte("{}"), Contended: name == "book"})
 	}
-	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Executors: 3}.Scratch("isolation", chains)
+	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Executors: 3}.Scratch("isolation", chains)
 	require.NoError(t, err)
+	topology.Admins = []sig.PublicKey{admin.Public()}
 	net, err := localnet.Create(filepath.Join(t.TempDir(), "net"), topology)
 	require.NoError(t, err)
 	localnettest.Start(t, net)
@@ -81,6 +94,7 @@ type stream struct {
 	rate, senders int
 	draft         client.Draft
 	options       client.Options
+	gateway       int
 
 	mu       sync.Mutex
 	ends     map[string]int  // by cause or error code
@@ -95,6 +109,11 @@ func calls(chain, method string, memo int) client.Draft {
 
 func bystander() *stream {
 	return &stream{name: "bystander", rate: 200, senders: 200, draft: calls("quiet", "rest", 0)}
+}
+
+func executorsOf(net *localnet.Net, name string) []*localnet.Node {
+	chain, _ := net.Network.ChainNamed(name)
+	return slices.DeleteFunc(slices.Clone(net.Nodes), func(n *localnet.Node) bool { return n.ID.Chain != chain })
 }
 
 // run sends the streams side by side, and waits for every answer.
@@ -118,6 +137,7 @@ func run(t *testing.T, net *localnet.Net, streams ...*stream) {
 }
 
 func (s *stream) send(net *localnet.Net) error {
+	s.options.Gateways = []int{s.gateway}
 	c, err := client.New(net.Network, s.options)
 	if err != nil {
 		return err

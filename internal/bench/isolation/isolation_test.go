@@ -1,12 +1,15 @@
 package isolation
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/wire"
 )
 
 var noRetries = client.Options{RetryFor: -1}
@@ -54,10 +57,8 @@ func TestFloodsSpareOtherChains(t *testing.T) {
 
 func TestASilentChainTakesNoHostage(t *testing.T) {
 	net := start(t)
-	for _, node := range net.Nodes {
-		if busy, _ := net.Network.ChainNamed("busy"); node.ID.Chain == busy {
-			localnettest.Freeze(t, node.PID())
-		}
+	for _, node := range executorsOf(net, "busy") {
+		localnettest.Freeze(t, node.PID())
 	}
 	orders := &stream{name: "orders", rate: 200, senders: 200, draft: calls("book", "write", 0)}
 	legs := append(calls("book", "write", 0).Legs, calls("busy", "rest", 0).Legs...)
@@ -68,4 +69,75 @@ func TestASilentChainTakesNoHostage(t *testing.T) {
 	require.Positive(t, holding.ends[client.NoHold.String()])
 	require.Positive(t, deciding.ends[client.TimedOut.String()])
 	require.Equal(t, "busy", deciding.refusal.Chain)
+}
+
+func TestAChainOverItsQuotaDelaysNoOther(t *testing.T) {
+	const quota, size = 100_000, 200_000
+	net := start(t)
+	busy, _ := net.Network.ChainNamed("busy")
+	change := &wire.SignedChange{Change: wire.Change{
+		Revision: 1, Expiry: wire.TimeOf(time.Now().Add(time.Minute)), Chain: *net.Network.Chain(busy),
+	}}
+	change.Change.Chain.Quota = quota
+	change.Approve(net.Network, admin)
+
+	var floods, others [2]*stream
+	for i := range 2 {
+		c, err := client.New(net.Network, client.Options{Gateways: []int{i}})
+		require.NoError(t, err)
+		_, err = c.ChangeRegistry(t.Context(), change) // through each gateway, so that each knows of it
+		require.NoError(t, errors.Join(err, c.Close()))
+		floods[i] = &stream{
+			name: "flood", rate: 50, senders: 10, draft: calls("busy", "rest", size), gateway: i,
+			options: client.Options{RetryFor: -1, Timeout: 5 * time.Second}, // or one that was resent is pursued for long
+		}
+		others[i] = bystander()
+		others[i].gateway = i
+	}
+	began := time.Now()
+	run(t, net, floods[0], floods[1], others[0], others[1])
+	passed := 0
+	for i, flood := range floods {
+		others[i].requireAllCommitted(t)
+		require.Positive(t, flood.ends[string(client.CodeOverQuota)])
+		passed += flood.ends[client.Committed.String()]
+	}
+	require.Positive(t, passed)
+	require.LessOrEqual(t, float64(passed), (time.Since(began).Seconds()+1)*quota/size+float64(len(floods)))
+}
+
+func TestALoopingCallStopsOnlyItsChainUntilItIsMended(t *testing.T) {
+	net := start(t)
+	c, err := client.New(net.Network, client.Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	loop, err := client.Build(net.Network, calls("busy", "loop", 0), client.GenerateKey())
+	require.NoError(t, err)
+	saved, ended := make(chan struct{}), make(chan error, 1)
+	require.NoError(t, c.Send(loop, client.Watch{
+		Saved: func(client.Place) { close(saved) }, Final: func(_ *client.Outcome, err error) { ended <- err },
+	}))
+	select { // a bundle that came first could commit, and its client would wait for the stopped chain's word too
+	case <-saved:
+	case err := <-ended:
+		t.Fatal(err)
+	}
+
+	orders := &stream{name: "orders", rate: 200, senders: 200, draft: calls("book", "write", 0)}
+	legs := append(calls("book", "write", 0).Legs, calls("busy", "rest", 0).Legs...)
+	bundles := &stream{name: "bundles", rate: 100, senders: 100, draft: client.Draft{Legs: legs}}
+	bundles.options.Timeout = 10 * time.Second
+	other := bystander()
+	run(t, net, orders, bundles, other)
+	orders.requireAllCommitted(t)
+	other.requireAllCommitted(t)
+	require.Positive(t, bundles.ends[client.TimedOut.String()])
+	require.Positive(t, bundles.ends[string(client.CodeChainLagging)])
+
+	t.Setenv(mended, "yes")
+	for _, node := range executorsOf(net, "busy") {
+		node.Kill()
+	}
+	localnettest.Start(t, net)
+	require.NoError(t, <-ended)
 }
