@@ -15,8 +15,6 @@ import (
 const (
 	// maxChecks is how many Works check at once. Half of them are kept for ordered sections.
 	maxChecks = 8
-	// aheadBytes of hints are worth a Work before their slot. Fewer take at most a few milliseconds after it.
-	aheadBytes = 24 << 10
 	// One Work takes sections up to groupBytes, and checks their signatures as one batch. A section with pieceEntries
 	// or more is only split there, so that all its pieces can be checked at once.
 	groupBytes   = 64 << 10

@@ -45,9 +45,9 @@ func (s *section) ready() bool { return s.parcel != nil && s.parcel.checked() }
 
 // inbox turns ordered sections into checked entries.
 //
-// A push is kept as a hint, and first known only by its length. Hints are coded and checked ahead of time in
-// groups, if there is CPU time to spare. Any other is left alone until a section of its length is ordered. A quiet
-// chain therefore checks a slot in one Work, along with the pushes for the next, and a starved one wastes nothing.
+// A push is kept as a hint, and first known only by its length. Hints are coded and checked as they come, if
+// there is CPU time to spare. Any other is left alone until a section of its length is ordered, so that a starved
+// chain wastes nothing.
 type inbox struct {
 	checker
 	fetcher *retrieval.Fetcher
@@ -62,7 +62,6 @@ type inbox struct {
 	byLength  map[uint32][]*parcel // held, with no root yet, and not being tried
 	byRoot    map[sig.Hash]*parcel // held; a root covers the length too
 	untouched []*parcel            // by arrival; some are no longer untouched
-	spare     int                  // bytes that really are
 }
 
 func newInbox(cfg node.Config, a *app.Application, f *retrieval.Fetcher, m *metrics, changed func()) *inbox {
@@ -112,7 +111,7 @@ func (in *inbox) push(gateway uint8, data []byte) {
 	p := &parcel{data: data, length: uint32(len(data)), gateway: gateway, arrived: in.lastPush, held: true}
 	in.hints, in.untouched = append(in.hints, p), append(in.untouched, p)
 	in.byLength[p.length] = append(in.byLength[p.length], p)
-	in.held, in.spare = in.held+1, in.spare+len(data)
+	in.held++
 	in.heldBytes[gateway] += len(data) + hintOverhead
 	in.metrics.hintBytes.Add(float64(len(data)))
 }
@@ -151,7 +150,7 @@ func (in *inbox) unlist(p *parcel) {
 
 // unhold takes a hint out of the cache.
 func (in *inbox) unhold(p *parcel) {
-	in.touch(p)
+	p.touched = true
 	if in.unlist(p); in.byRoot[p.root] == p {
 		delete(in.byRoot, p.root)
 	}
@@ -168,12 +167,9 @@ func (in *inbox) drop(p *parcel) {
 }
 
 // touch reports whether nothing had been done with a hint so far.
-func (in *inbox) touch(p *parcel) bool {
-	if p.touched {
-		return false
-	}
-	p.touched, in.spare = true, in.spare-int(p.length)
-	return true
+func (p *parcel) touch() (first bool) {
+	first, p.touched = !p.touched, true
+	return first
 }
 
 // expire drops the hints that a slot with this time has left behind.
@@ -198,12 +194,10 @@ func (in *inbox) dispatch(ahead bool) {
 		in.seek(s)
 		return false
 	})
-	if ahead && (in.spare >= aheadBytes || len(in.closed) > 0) {
-		for len(in.untouched) > 0 && in.hasRoomAhead() {
-			p := in.untouched[0]
-			if in.untouched[0], in.untouched = nil, in.untouched[1:]; in.touch(p) {
-				in.add(p)
-			}
+	for ahead && len(in.untouched) > 0 && in.hasRoomAhead() {
+		p := in.untouched[0]
+		if in.untouched[0], in.untouched = nil, in.untouched[1:]; p.touch() {
+			in.add(p)
 		}
 	}
 	in.start()
@@ -217,7 +211,7 @@ func (in *inbox) seek(s *section) {
 	if list := in.byLength[s.ref.Length]; s.trying == nil && len(list) > 0 &&
 		list[0].arrived.Sub(s.slotTime) < hintLateness {
 		s.trying = list[0]
-		if in.unlist(s.trying); in.touch(s.trying) {
+		if in.unlist(s.trying); s.trying.touch() {
 			in.add(s.trying)
 		}
 	}

@@ -93,6 +93,7 @@ func (s *batcher) receive(seat uint8, r *wire.Receipt) {
 		if b.storedAt[from].After(link.reached) {
 			link.reached = b.storedAt[from]
 		}
+		s.courier.stored()
 		b.macs[from] = r.MACs.Trim(s.net.Sequencers().Size())
 		s.verifier.offer(&b.receipts, wire.Endorsement{Index: from, Signature: r.Signature})
 	}

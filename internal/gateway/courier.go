@@ -9,11 +9,13 @@ import (
 
 // courier sends a slot's pushes and reads in one event, so that each executor gets one write and wakes once.
 //
-// The beat starts both a batch and a round of the barrier, and the courier leaves when both are ready. Without
-// batches it leaves at most once a slot.
+// The beat starts both a batch and a round of the barrier. The courier leaves when the round is over and storage has
+// begun to answer: by then executors have run the last slot, and checking the pushes takes no processor from that.
+// Without batches it leaves at most once a slot.
 type courier struct {
 	*Gateway
 	sections []dispersal.Section
+	early    bool // no receipt has come since the last sections
 	left     time.Time
 	alarm    alarm
 }
@@ -41,15 +43,22 @@ func (c *courier) call() {
 }
 
 func (c *courier) push(sections []dispersal.Section) {
-	c.sections = append(c.sections, sections...)
-	if c.call(); !c.barrier.holdsReads() {
-		c.hurry()
+	c.sections, c.early = append(c.sections, sections...), true
+	c.call()
+}
+
+// stored is told of each receipt.
+func (c *courier) stored() {
+	if c.early {
+		if c.early = false; !c.barrier.holdsReads() {
+			c.hurry()
+		}
 	}
 }
 
 // released is told that the barrier has let reads through.
 func (c *courier) released() {
-	if l := c.batcher.lanes[small]; l.awaited == 0 && l.coding == 0 {
+	if l := c.batcher.lanes[small]; l.awaited == 0 && l.coding == 0 && !c.early {
 		c.hurry()
 	}
 }
@@ -62,7 +71,7 @@ func (c *courier) hurry() {
 }
 
 func (c *courier) leave() {
-	c.left = c.cfg.Now()
+	c.left, c.early = c.cfg.Now(), false
 	c.reads.flush.ring() // first, since an executor checks a section before it takes the next message
 	for _, section := range c.sections {
 		// A chain that is not moving would only pile the hints up.

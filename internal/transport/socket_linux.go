@@ -52,13 +52,9 @@ func widenWindow(listener syscall.RawConn) {
 	})
 }
 
-// avoidBBR gives a far link another congestion control. Every ten seconds BBR allows only four packets a round trip,
+// avoidBBR gives a link another congestion control. Every ten seconds BBR allows only four packets a round trip,
 // for 200 ms, which holds up every message behind them for most of a round trip. Any process may choose Reno.
 func avoidBBR(socket syscall.RawConn) {
-	const far = 10 * time.Millisecond
-	if leastRoundTrip(socket) < far {
-		return
-	}
 	_ = socket.Control(func(fd uintptr) {
 		name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 		if strings.HasPrefix(name, "bbr") &&
