@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// presignRate is the rate past which signing during the load would take over two cores, which on one machine
-	// are the nodes'.
+	// presignRate is the rate of all parts together past which signing during the load would take over two cores,
+	// which on one machine are the nodes'.
 	presignRate = 50_000
 	// presignBytesPerCore bounds the memory for submissions that wait for the load to start.
 	presignBytesPerCore = 256 << 20
@@ -35,6 +35,7 @@ func (l *Load) Presign(ctx context.Context, startAt time.Time) {
 	l.presigned = make([]*presigned, len(l.Record.Submissions)/chunkRows)
 	var next, room, signed atomic.Int64
 	room.Store(int64(runtime.GOMAXPROCS(0)) * presignBytesPerCore)
+	pause := time.Duration(l.part.Of) * time.Second / presignRate // between this part's rows
 	var signers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		signers.Go(func() {
@@ -45,7 +46,7 @@ func (l *Load) Presign(ctx context.Context, startAt time.Time) {
 					return
 				}
 				first := chunk * chunkRows
-				if l.submissionDue(first+chunkRows-1)-l.submissionDue(first) < (chunkRows-1)*time.Second/presignRate {
+				if l.submissionDue(first+chunkRows-1)-l.submissionDue(first) < (chunkRows-1)*pause {
 					l.presigned[chunk], scratch = l.signChunk(first, latestStart, scratch[:0])
 					room.Add(-int64(len(scratch)))
 					signed.Add(chunkRows)
