@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 const (
 	minResend = 40 * time.Millisecond
 	maxResend = 320 * time.Millisecond
+	// firstUsual stands in until a report has been admitted, and errs on the long side. In a large network every
+	// executor would otherwise send its first reports to all sequencers, just as load begins.
+	firstUsual = 64 * time.Millisecond
 )
 
 // reporter gets the chain's reports into the log.
@@ -23,7 +27,7 @@ type reporter struct {
 	admitted wire.Slot // of the chain's newest report in a delivered slice, which may not have run yet
 	newest   wire.Slot // no report of this replica is later
 	sent     []sentShare
-	usual    time.Duration // from sending to admission, smoothed
+	usual    time.Duration // from sending to admission, smoothed; zero before the first
 	backoff  time.Duration
 	timer    node.Timer
 }
@@ -59,7 +63,7 @@ func (e *executor) reportPatience() time.Duration {
 		return minResend
 	}
 	// Admission takes two round trips, also before usual has learnt that.
-	return min(max(2*r.usual, 4*e.follower.Reach(), r.backoff, minResend), most)
+	return min(max(2*cmp.Or(r.usual, firstUsual), 4*e.follower.Reach(), r.backoff, minResend), most)
 }
 
 func (e *executor) shareOf(r *wire.Report) *sentShare {
@@ -85,7 +89,9 @@ func (e *executor) noteAdmitted(reports []wire.Report) {
 	}
 	r.sent = slices.DeleteFunc(r.sent, func(s sentShare) bool {
 		if s.Report.Slot <= r.admitted {
-			r.usual += (min(e.Now().Sub(s.at), maxResend) - r.usual) / 8
+			took := min(e.Now().Sub(s.at), maxResend)
+			r.usual = cmp.Or(r.usual, took)
+			r.usual += (took - r.usual) / 8
 		}
 		return !e.admissible(&s.Report)
 	})
