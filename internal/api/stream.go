@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/gateway"
@@ -21,8 +22,7 @@ import (
 const (
 	// maxOpenTags bounds one stream's unanswered requests: six seconds of 40,000 a second. More are refused.
 	maxOpenTags = 1 << 18
-	// eventItems is how many requests enter the core in one event, of about half a millisecond. A busy core keeps each
-	// event waiting, so smaller ones would leave the stream unread, and hide its queue from the gateway's window.
+	// eventItems is how many of a message's requests enter the core together, in about half a millisecond.
 	eventItems = 2048
 	// pace is the least time between replies that are not full, so that a busy stream shares each one's cost.
 	pace = 2 * time.Millisecond
@@ -40,6 +40,7 @@ type stream struct {
 	*service
 	conn   *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]
 	caller *access.Caller
+	intake intake
 	outbox *outbox
 	// owed counts the requests that were read and whose last reply is not queued yet, and one for the reader.
 	owed atomic.Int64
@@ -61,6 +62,7 @@ func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.Stream
 	st := &stream{service: s, conn: conn, caller: caller, open: map[uint64]gateway.Cancel{}}
 	st.outbox = newOutbox(s.metrics.queuedBytes, func() { fail(connectError(s.full("unread replies"))) })
 	defer st.outbox.close()
+	st.intake.do = s.do
 	st.owed.Store(1)
 	go func() {
 		if err := st.receive(ctx); err != nil {
@@ -100,7 +102,7 @@ func (st *stream) receive(ctx context.Context) error {
 			st.submit(arrived, submits)
 		}
 		for tags := range slices.Chunk(req.GetCancels(), eventItems) {
-			st.do(func() { st.cancel(tags) })
+			st.intake.enter(len(tags)*itemBytes, func() { st.cancel(tags) })
 		}
 	}
 	return nil
@@ -113,19 +115,19 @@ func (st *stream) submit(arrived time.Time, submits []*pb.StreamRequest_Submit) 
 	}
 	checked := st.core.Check(arrived, raw)
 	// Refusals need no event, and under overload the wait for one would keep the stream from being read.
-	passed := 0
+	passed, bytes := 0, 0
 	for i, c := range checked {
 		if c.Refusal != nil {
 			st.settle(refusedNews(submits[i].GetTag(), c.Refusal))
 			continue
 		}
 		checked[passed], submits[passed] = c, submits[i]
-		passed++
+		passed, bytes = passed+1, bytes+itemBytes+len(raw[i])
 	}
 	if passed == 0 {
 		return
 	}
-	st.do(func() {
+	st.intake.enter(bytes, func() {
 		for i, submit := range submits[:passed] {
 			tag, provisional := submit.GetTag(), submit.GetProvisional()
 			st.begin(tag, func() gateway.Cancel {
@@ -143,10 +145,12 @@ func (st *stream) submit(arrived time.Time, submits []*pb.StreamRequest_Submit) 
 
 func (st *stream) startReads(reads []*pb.StreamRequest_Read) {
 	parsed, refusals := make([]gateway.ReadRequest, len(reads)), make([]*refusal.Error, len(reads))
+	bytes := 0
 	for i, read := range reads {
 		parsed[i], refusals[i] = st.parseRead(read.GetRequest())
+		bytes += itemBytes + proto.Size(read)
 	}
-	st.do(func() {
+	st.intake.enter(bytes, func() {
 		for i, read := range reads {
 			tag := read.GetTag()
 			if refusals[i] != nil {
