@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +35,7 @@ func (l *Load) Presign(ctx context.Context, startAt time.Time) {
 	ctx, cancel := context.WithDeadline(ctx, latestStart.Add(-time.Second))
 	defer cancel()
 	l.presigned = make([]*presigned, len(l.Record.Submissions)/chunkRows)
-	var next, room, signed atomic.Int64
+	var next, room atomic.Int64
 	room.Store(int64(runtime.GOMAXPROCS(0)) * presignBytesPerCore)
 	pause := time.Duration(l.part.Of) * time.Second / presignRate // between this part's rows
 	var signers sync.WaitGroup
@@ -49,13 +51,37 @@ func (l *Load) Presign(ctx context.Context, startAt time.Time) {
 				if l.submissionDue(first+chunkRows-1)-l.submissionDue(first) < (chunkRows-1)*pause {
 					l.presigned[chunk], scratch = l.signChunk(first, latestStart, scratch[:0])
 					room.Add(-int64(len(scratch)))
-					signed.Add(chunkRows)
 				}
 			}
 		})
 	}
 	signers.Wait()
-	l.Record.Attempts.Reserve(int(signed.Load()))
+	if slices.ContainsFunc(l.presigned, func(p *presigned) bool { return p != nil }) {
+		growHeap(ctx)
+	}
+}
+
+// growHeap takes now the memory that the heap would grow into before its next collection. On a saturated machine
+// growing holds up every allocation, and the generator fell a second behind.
+func growHeap(ctx context.Context) {
+	const pieceBytes, pageBytes = 16 << 20, 4 << 10
+	runtime.GC()
+	heap := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(heap)
+	room := min(heap[0].Value.Uint64()-heap[1].Value.Uint64(), uint64(runtime.GOMAXPROCS(0))*presignBytesPerCore)
+	pieces := make([][]byte, room/pieceBytes)
+	var touching sync.WaitGroup
+	for i := range pieces {
+		touching.Go(func() {
+			pieces[i] = make([]byte, pieceBytes)
+			for at := 0; at < pieceBytes && ctx.Err() == nil; at += pageBytes {
+				pieces[i][at] = 1
+			}
+		})
+	}
+	touching.Wait()
+	clear(pieces)
+	runtime.GC()
 }
 
 func (l *Load) signChunk(first int, start time.Time, scratch []byte) (*presigned, []byte) {

@@ -30,15 +30,6 @@ func (t *Table[T]) Add(rows ...T) Span {
 	return span
 }
 
-// Reserve takes the memory for so many rows now, so that adding them costs no page faults. Call it before any Add.
-func (t *Table[T]) Reserve(rows int) {
-	for i := range min(rows/chunkRows, maxChunks) {
-		chunk := new([chunkRows]T)
-		clear(chunk[:]) // fresh memory is not really there until it is written
-		t.chunks[i].Store(chunk)
-	}
-}
-
 // At returns a row that Add has returned.
 func (t *Table[T]) At(i uint32) *T { return &t.chunks[i/chunkRows].Load()[i%chunkRows] }
 
