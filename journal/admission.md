@@ -44,5 +44,46 @@ the gateway drew had already waited seconds in the client. Another chain's p99 s
 One sender offering three times the capacity got about 500 a second. Its neighbours on the chain, with 100 a second,
 lost nothing, but share its queue: their p50 was 219 ms and their p99 591 ms.
 
-Slowed to a fifth of its CPU time in `hot-chain-lags.toml`, the exchange commits far less than a fifth of its traffic
-(17,826 of 161,765 exposed submissions, the two recoveries included). Probably its fixed costs take most of that fifth.
+Beside a flood of 20,000 small submissions a second on another chain, or of 200 a second of 255 KB, a quiet chain's p99
+was 26 and 36 ms, against 34 beside a trickle (10 s each, through the same gateway).
+
+## A chain with a fifth of its CPU time
+
+In `hot-chain-lags.toml` the slowed exchange seemed to commit a tenth of its traffic. Nearly all of that was from the two
+recoveries. While slowed it committed next to nothing, and never caught up with the 3,400 calls that came before the
+shedding. The figures are from `perf` and probes in its executors, with the same traffic on a network of three chains.
+
+| where its time went | share | change |
+|---|---|---|
+| the kernel, stopping and waking 25 threads every few milliseconds | 63% | the fault now stops it once in 100 ms, with the same allowance: 21 to 24% |
+| reads that it could not answer yet, asked again and again | some 9,000 in 13 s | a chain that is being shed may owe few answers |
+| polls for outcomes, each of which hashed a whole page | 20%, once the first was mended | polls that wait are joined |
+
+Our guesses had been its fixed costs, and then the garbage collector, which takes 5%. Sending it fewer polls changed
+nothing, and was dropped.
+
+In a run of the full size it now catches up in about 4.5 s. It then commits about 550 of its 5,900 submissions a second,
+and runs 0.2 to 0.6 s behind. That is a tenth and not a fifth: the fault still takes a quarter of the allowance, and a
+slot with few calls costs nearly as much as a full one.
+
+**The worst window** has no cause in the lagging chain that we could find. By quarter seconds, other bundles are faster
+during the faults than outside them. The waits that make the worst window come with equal waits for saving, at the start
+or while the exchange is healthy. One cause was real: the executors came back to thousands of stale reads, and took over
+twice their usual CPU time for a second or two.
+
+## Quotas that held up other chains
+
+A batch waits while any of its chains is over its quota, and its whole lane waits behind it. Gateways kept half the burst
+in reserve against that, but cannot see what the others have accepted. With two of them and a quota of 100 KB a second,
+another chain's submissions took 516 ms to save in the simulator. With 10 KB they had no answer in a second. An owner could
+lower its own quota to a byte, and so stall the gateways at will.
+
+| option | why not |
+|---|---|
+| give each gateway its part of the burst | one submission can still overdraw it, and with many gateways the part is too small for a busy chain |
+| a lane for chains near their quota | they would hold up each other |
+| **the sequencers allow for a burst and a submission from each gateway** | chosen: a correct gateway is never held, and the rate in the long run is the same |
+
+That reasoning fails for what is on its way when a quota falls, so any change of one needs the admins. On processes, with
+200 times the quota offered through two gateways, the other chain's p99 was 34 to 54 ms in calm runs. A lying gateway can
+still overdraw a chain, and so delay the batches that others have on their way with it.

@@ -24,7 +24,17 @@ a registry that is already known.
 forbid the only cure for a saved call that loops: the same version with that call mended. The price showed on running
 processes. We changed a call under its old number and restarted: the executors went on from their checkpoints without
 complaint, though a replay would run the new code on the old calls. `chain run` now warns when its program has changed.
-Nothing enforces it.
+
+That could give a wrong answer. A replay is checked against the chain's reports, but a crash, or a call that loops,
+leaves answered calls that no report covers. In the simulator, three executors that were killed and given changed code
+then read a final balance of 1,006 where they had committed 1,005. Refusing a changed program after a crash would forbid
+the cure. So each executor notes the digest of the last slot that it answers for, and a replay must reach the same one
+before it signs or reports. A write for each slot took 15 µs (p99 91), or 0.1 cores at peak, so the note is a mapped
+file. It is never synced: a power cut of two executors together with changed code is still not caught.
+
+A looping call harms other chains no more than a dead chain does. On processes they committed everything, its bundles
+aborted, and the mended program answered the call. A bundle that committed just before the loop has no outcome from
+that chain until then, so its client waits.
 
 **What went wrong.**
 

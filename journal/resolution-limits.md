@@ -13,7 +13,7 @@ A refused leg cannot simply vanish, since the other chains need its no, and it m
 It stays without its arguments until a no is in the log, and is counted apart.
 
 **Queues on one key.** Legs that want a key to themselves are served one a round, in log order, and a transaction waits
-behind them all. Four could wait at first, for an estimated 35 ms a round; [groups](hot-keys.md) have replaced that.
+behind them all. Four could wait at first, for an estimated 35 ms a round; [groups](groups.md) have replaced that.
 Reads and counters that wait go through together, so their cap is wide.
 
 **Hostages.** A shared read hold on a hot key stops its writers as well as an exclusive one does. So outside
