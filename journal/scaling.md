@@ -1,38 +1,79 @@
 # What broke at each size
 
-The figures and fleets are in [docs/scaling.md](../docs/scaling.md). We could not get more than 84 machines and 288
-cores: a request for 672 further cores was refused. So ten times the peak, 20 million users on separate machines, and
-1,000 machines were not run. Width was tried with 1,245 nodes on those 84.
+The figures and fleets are in [docs/scaling.md](../docs/scaling.md), and [regions.md](regions.md) has more on distance.
+The most that we could get was 61 machines with 362 cores. Requests for 632 and 672 further cores were refused.
 
 | where | what broke, and how we knew | what changed |
 |---|---|---|
 | any run in parts | a part could not replay the chains or audit them, and had only its own p99 | parts meet, and the first checks all records as one |
-| four regions, simulated | 1,467 ms for the slowest hot bundle | [regions.md](regions.md) |
 | four regions | the audit before the load took about a minute, one page after another | a used network is told by its roots |
 | four regions | for the first 3 s bundles took up to 2.7 s, and gateways refused 5,350 submissions. The stages showed storing and the client | far links ask for a 2 MB receive buffer at once, and a client's patience follows the distance to the gateways. Changed together: only the first second was slow, 1.1 and 1.8 s in two runs, with no refusal |
-| over 4 gateways, by arithmetic | the first of 400 chains has 15% of the traffic, and had one usual gateway | a busy chain has several, by signer. The busiest of 14 gateways sent 5% more than the median |
+| over 4 gateways, by arithmetic | the first of 400 chains has 15% of the traffic, and had one usual gateway | a busy chain has several, by signer, in both clients. The busiest of 14 gateways sent 5% more than the median |
 | 125 MB a second and more, by arithmetic | every storage node takes a quarter of all bytes | [storage-groups.md](storage-groups.md) |
-| 400 chains, sequencers on 2 cores | at only 12,500 a second their machines were 77% busy, two thirds of it outside the process. Slots stretched to 34 ms, and the p99 was 1,263 ms | 4 cores. Nothing in the code |
-| 200 and 400 chains | p99 of 630 to 884 ms against a goal of 250 | see below |
+| 400 chains, sequencers on 2 cores | at only 12,500 a second their machines were 77% busy, two thirds of it outside the process. The p99 was 1,263 ms | larger machines |
+| 125,000 a second | each replica of the exchange sent 58 MB a second | [outcome-excerpts.md](outcome-excerpts.md) |
+| 20 million users | every generator derived all keys and made all genesis data before it started: 260 core-seconds | keys are derived on first use, and a network is recognized by its quietest chain (`58fdd0f`) |
+| 400 chains | a leader checks some 400 signatures for a slot, and did so on one core | up to six batches at once (`8fc4b29`); see below |
+| 400 chains, the first seconds | 6,000 reports were sent again to all sequencers, since admission took longer than the 40 ms that a new executor waits | it waits 128 ms until it has measured (`d56bbf9`) |
+| saturated disks | storing took longer than executors keep a push. They read 55% of all sections from those disks, and with two groups 1,678 bundles aborted | a slow batch is pushed again (`38588cb`). Tested in simulation only |
 
-**The miss at 200 and 400 chains.** Nothing was refused or aborted, and no process was near its cores. The median wait
-for ordering went from 26 ms to 60 and that for resolving from 26 to 120, while storing stayed near 11 (27 at 251 MB a
-second). Sequencers sent up to 47,000 slices a second, stretched their slots to as much as 26 ms, and skipped leaders as
-late. With the tunnel, gateway machines were 64 to 79% busy and executor machines about 60%. We did not separate the
-sequencers' share of the delay from that of these busy machines, which more machines would have done.
+## Where the time goes at 400 chains
 
-**Wrong guess.** A sequencer writes a slot's 150 slices on the goroutine that reads a peer's link, so we took its next
-vote to be waiting behind them. Handing those writes to other goroutines (a6ee550) moved the p99 from 630 ms to 624, and
-the median from 295 to 260, in one run each. We took it out again. A profile then showed no large part: 18% signatures,
-17% reading, 13% consensus, 12% collecting garbage, 11% writing.
+An earlier fleet of 288 cores, with sequencers on 4 cores, gave a p99 of 884 ms at 200 chains, and we could not say why.
+Probes in a build of their own gave these medians on the large fleet, at 125,000 small submissions a second:
 
-**Not built.**
-- Relays for slices. Writing is a ninth of a sequencer's CPU, and a relay adds a hop to each of a bundle's three rounds.
-- Outcomes cut by gateway. This is the one cost that we saw grow with gateways times load: the exchange's replicas each
-  sent 5, 15 and 58 MB a second at 25,000, 62,500 and 125,000 submissions. It would be the next limit. A page for each
-  gateway would end it, for more signatures and a change to what roots commit to.
+| ms | 200 chains | 400 chains |
+|---|---|---|
+| a leader builds its block | 1.0 | 1.1 |
+| proposal received, to own vote cast | 0.8 | 1.0 |
+| proposal received, to final | 7.1 | 9.9 |
+| a sequencer makes a slot's slices, and writes them | 0.6 and 1.0 | 1.1 and 1.8 |
+| a chain runs its slot: the median chain, and the exchange | 0.1 and 4.2 | 0.1 and 4.9 |
+| report sent, to its slice received | 30 | 47 |
+| executor machines busy | 40% | 58% |
 
-**Left open in four regions.** Hot bundles miss 750 ms: 765 in a steady stretch, and 873 over a run from idle. Their 15
-hops are 600 of that, and [regions.md](regions.md) names the one that could still go.
-When a lost region returns, bundles take up to 2.8 s for about 5 s. We suspect that its clients go back to its gateway
-before that has caught up, and have not confirmed it.
+A bundle waits for a report once or twice. Consensus and the slices are a third of that wait. The rest is the wait for
+the next block and three hops between machines, each of which sends all its traffic through one thread of a tunnel. That
+thread was half busy on average on sequencers, gateways, executors and generators alike, and a slot's messages come at once.
+
+**Wrong guess: the sequencers' fan-out.** We expected executors times slots to be the limit. At 400 chains a sequencer
+spends 3 ms a slot on slices and 3% of its CPU on adding shares to its pool. Relays would save part of that and add a hop to each
+of a bundle's three rounds, so we did not build them. Handing the writes to other goroutines (a6ee550) had moved the p99
+from 630 ms to 624, and was taken out again. Nor did a gateway's work for each chain and slot show in its profile.
+
+**Tried at 400 chains and 125,000 a second,** one run each, one after another on the same machines:
+
+| variant | bundle median | p99 | median p99 of a second | report to slice, p99 |
+|---|---|---|---|---|
+| CUBIC on all links | 136 | 283 | 210 | 76 |
+| the system's BBR | 147 | 354 | 244 | 98 |
+| CUBIC, and 2 cached pages of slots instead of 16 | 139 | 484 | 209 | 75 |
+| CUBIC, and signatures checked on one core | 151 | 364 | 248 | 107 |
+
+The first second took 430 to 680 ms in all four and decides the p99, so the last two columns say more.
+
+**Tried at 250,000 a second.** With the exchange on machines of its own and slots of 28 ms, the median bundle took 266 ms
+instead of 360, and the exchange kept up. That left fewer machines for the rest. The third busiest chain had two replicas
+on machines that were 87 and 91% busy, fell behind, and had 2% of all submissions refused.
+
+## Every run at 200 and 400 chains
+
+| chains | users | a second | size | bundle median | p99 | remark |
+|---|---|---|---|---|---|---|
+| 200 | 2 million | 125,000 | 356 B | 171 | 691 | before this page's changes; the first run on these machines; unchecked |
+| 200 | 2 million | 125,000 | 356 B | 135 | 270 | a sequencer's machine lost a fifth of its time to its host; unchecked |
+| 400 | 2 million | 125,000 | 356 B | 227 | 1,019 | the same, and a generator shared its machine with earlier runs' checks; unchecked |
+| 200 | 2 million | 125,000 | 2 KB | 151 | | the same; generators left 6% unsent |
+| 200 | 2 million | 125,000 | 356 B | 110 | 192 | that sequencer moved; with probes |
+| 400 | 2 million | 125,000 | 356 B | 152 | 278 | with probes |
+| 200 | 10 million | 125,000 | 356 B | 275 | 1,105 | a leader timed out each second. The machines had just been made to touch half of their memory; it did not recur |
+| 400 | 20 million | 250,000 | 356 B | 426 | | 235,200 served; nine small machines had too many executors |
+| 200 | 10 million | 125,000 | 2 KB | 127 | 396 | one gateway's links to five machines fell behind |
+| 400 | 20 million | 250,000 | 2 KB | 1,150 | | 207,500 served |
+| 400 | 20 million | 250,000 | 356 B | 360 | | 245,100 served |
+| 200 | 10 million | 125,000 | 356 B | 106 | 208 | |
+| 400 | 20 million | 250,000 | 356 B | 266 | | 244,700 served; slots of 28 ms |
+
+The four variants above came before the last. "Unchecked" runs had their network replaced by the next one's before the
+audit was over, so their checks failed on the wrong network's answers, and two more such runs gave no result. Every other
+run passed all checks.

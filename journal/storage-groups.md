@@ -19,4 +19,6 @@ quorum stops its own gateways, and clients then move to the others. A chain read
 is fixed at genesis; seats that are added later join the groups in turn.
 
 One seed in seven of the simulator has two groups, each with its own liars and lost disks, if it has two gateways.
-[scaling.md](scaling.md) has the measurements.
+
+With disks as the limit, 1, 2 and 4 groups served 6,200, 10,800 and 23,800 a second
+([the method](../docs/scaling.md#storage-groups)).
