@@ -58,16 +58,16 @@ type inbox struct {
 
 	hints     []*parcel // by arrival; some are no longer held
 	held      int
-	heldBytes [wire.MaxMembers]int // by gateway
-	byLength  map[uint32][]*parcel // held, with no root yet, and not being tried
-	byRoot    map[sig.Hash]*parcel // held; a root covers the length too
-	untouched []*parcel            // by arrival; some are no longer untouched
+	heldBytes [wire.MaxMembers]int   // by gateway
+	byLength  map[uint32][]*parcel   // held, with no root yet, and not being tried
+	byRoot    map[sig.Hash][]*parcel // held; a resend can make two batches with the same section
+	untouched []*parcel              // by arrival; some are no longer untouched
 }
 
 func newInbox(cfg node.Config, a *app.Application, f *retrieval.Fetcher, m *metrics, changed func()) *inbox {
 	in := &inbox{
 		fetcher:  f,
-		byLength: map[uint32][]*parcel{}, byRoot: map[sig.Hash]*parcel{},
+		byLength: map[uint32][]*parcel{}, byRoot: map[sig.Hash][]*parcel{},
 	}
 	in.checker = checker{cfg: cfg, app: a, metrics: m, coded: in.index, changed: changed}
 	in.excuses = excuses{cfg: cfg, metrics: m}
@@ -126,10 +126,8 @@ func (in *inbox) index(p *parcel) {
 	if !p.held {
 		return
 	}
-	if in.unlist(p); in.byRoot[p.root] != nil {
-		in.drop(in.byRoot[p.root]) // it was pushed again so as to last longer
-	}
-	in.byRoot[p.root] = p
+	in.unlist(p)
+	in.byRoot[p.root] = append(in.byRoot[p.root], p)
 	for _, s := range in.wanted {
 		if s.ref.Length == p.length && s.parcel == nil && !s.gone && in.claim(s) {
 			return
@@ -137,23 +135,24 @@ func (in *inbox) index(p *parcel) {
 	}
 }
 
-func (in *inbox) unlist(p *parcel) {
-	list := in.byLength[p.length]
+func (in *inbox) unlist(p *parcel) { strike(in.byLength, p.length, p) }
+
+func strike[K comparable](lists map[K][]*parcel, key K, p *parcel) {
+	list := lists[key]
 	switch at := slices.Index(list, p); {
 	case at < 0:
 	case len(list) == 1:
-		delete(in.byLength, p.length)
+		delete(lists, key)
 	default:
-		in.byLength[p.length] = slices.Delete(list, at, at+1)
+		lists[key] = slices.Delete(list, at, at+1)
 	}
 }
 
 // unhold takes a hint out of the cache.
 func (in *inbox) unhold(p *parcel) {
 	p.touched = true
-	if in.unlist(p); in.byRoot[p.root] == p {
-		delete(in.byRoot, p.root)
-	}
+	in.unlist(p)
+	strike(in.byRoot, p.root, p)
 	p.held, in.held = false, in.held-1
 	in.heldBytes[p.gateway] -= int(p.length) + hintOverhead
 	in.metrics.hintBytes.Sub(float64(p.length))
@@ -230,10 +229,13 @@ func (in *inbox) seek(s *section) {
 
 // claim gives a section the hint with its root, if there is one.
 func (in *inbox) claim(s *section) bool {
-	p := in.byRoot[s.ref.Root]
-	if p == nil || p.length != s.ref.Length || p.coding != s.coding { // under another coding a root proves nothing
+	hints := in.byRoot[s.ref.Root]
+	// Under another coding a root proves nothing.
+	at := slices.IndexFunc(hints, func(p *parcel) bool { return p.length == s.ref.Length && p.coding == s.coding })
+	if at < 0 {
 		return false
 	}
+	p := hints[at]
 	in.unhold(p)
 	if s.parcel = p; s.fetch != nil {
 		s.fetch.Cancel()

@@ -183,3 +183,15 @@ func TestASequencerThatIsCatchingUpGetsNoTerm(t *testing.T) {
 	require.Less(t, w.slowest(w.bundles(3*time.Second, 0)), 13*hop)
 	require.Positive(t, votes)
 }
+
+// A resend that is alone in its section makes the same section twice, and far apart both pushes wait at once.
+func TestASectionThatIsOrderedTwiceNeedsNoFetch(t *testing.T) {
+	w := newRegions(t)
+	w.Watch = func(from *sim.Node, m wire.Message) {
+		_, fetches := m.(*wire.AskShards)
+		require.False(t, fetches, "%v", from)
+	}
+	s := w.sign(time.Minute, add(1))
+	w.commits(time.Second, w.submit(0, s), w.submit(1, s))
+	w.Run(time.Second)
+}
