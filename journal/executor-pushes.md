@@ -26,7 +26,23 @@ of a replica's catching up, and `TestPushesAreOnlyHints` runs the same traffic b
 at a time, which wastes batched signature checks and a Work on each. And a replica that is short of CPU would check
 new pushes while old slots wait.
 
-**Choice.** A push is only filed by its length. Once 24 KB have gathered, and fewer than four slots are queued, they are
-coded and checked ahead of time as a group. Anything else is checked when a section of its length is ordered, all of a
-slot in one Work. A replica that lags still uses its pushes, which are cheaper than shards, but only in log order. Each
-gateway has its own 32 MB, so a flood from one evicts nobody else's. The threshold is reasoned, not tuned.
+**First choice.** A push was sent when its batch was coded, and checked ahead only once 24 KB had gathered. Anything
+smaller was checked after its slot. The threshold was reasoned, not tuned.
+
+**What probes showed.** A batch is coded about 7 ms into a slot, which is when all executors run the slot before. So
+the pushes came in the busiest third of each interval, while the last third was nearly idle. A replica of the exchange
+then waited for a check in over half of its slots, 2 ms at p90.
+
+The variants below [took turns within one run](beat.md#measuring-within-one-run) of 60 s at peak, on a busy machine:
+
+| pushes leave | checked ahead | bundle p50, p95 (ms) | hot p95 | read p50 | cores, with the generator |
+|---|---|---|---|---|---|
+| when coded | from 24 KB | 60.2, 92.4 | 108.9 | 19.6 | 20.95 |
+| when coded | always | 59.1, 94.4 | 110.2 | 19.5 | 21.03 |
+| **at the first receipt** | **always** | 57.0, 78.4 | 86.7 | 21.2 | 20.62 |
+| at the fifth receipt | always | 56.4, 77.6 | 84.6 | 21.7 | 20.63 |
+
+**Choice.** Pushes leave at the first receipt, and are checked as they come while fewer than four slots are queued.
+Reads travel with them, and so take 1.6 ms longer. We had expected small checks to cost CPU, and they did not. A replica
+that lags still uses its pushes, which are cheaper than shards, but only in log order. Each gateway has its own 32 MB,
+so a flood from one evicts nobody else's.

@@ -34,7 +34,7 @@ misses (worked out, not measured).
 
 **Grace** removes the trade. A leader waits up to 6 ms (commit `63e5202`) for a gateway that had a batch in each of the last four slots, for
 a report that has one signature of two, and until 7 ms after its parent became final. The block keeps its time. Gateways
-needed no change, since they learn where the edge is. The ordering stage's p50 fell from 13-17 ms to 6. A liar can use the
+learnt where the edge was, until [that proved unstable](beat.md). The ordering stage's p50 fell from 13-17 ms to 6. A liar can use the
 grace to shift all slots by 6 ms, and no more.
 
 ## Fixed against adaptive

@@ -40,3 +40,41 @@ func TestBusyLaneSealsOnceASlotAndJustInTime(t *testing.T) {
 		})
 	}
 }
+
+func TestTheBeatIsAsGoodAfterHiccupsAndBesideWrongClocks(t *testing.T) {
+	const interval = 15 * time.Millisecond
+	w := newWorld(t, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })
+	typicalOrdering := func() time.Duration {
+		attempts := w.stream(40*interval, interval/7, add(1))
+		w.commits(time.Second, attempts...)
+		var ordering []time.Duration
+		for _, a := range attempts {
+			ordering = append(ordering, a.last().Timing.Saved-a.last().Timing.Certified)
+		}
+		slices.Sort(ordering)
+		return ordering[len(ordering)/2]
+	}
+	w.stream(time.Second, interval/4, add(1))
+	before := typicalOrdering()
+
+	sequencers := w.Network.Sequencers().Nodes
+	for _, id := range sequencers {
+		w.Node(id).Pause()
+		w.stream(8*interval, interval/4, add(1))
+		w.Node(id).Resume()
+		w.stream(8*interval, interval/4, add(1))
+	}
+	require.InDelta(t, before, typicalOrdering(), float64(interval/10), "after the hiccups")
+
+	gateway := w.Node(w.Network.Gateways().Nodes[0])
+	gateway.Skew = interval / 2
+	w.stream(10*interval, interval/4, add(1))
+	require.InDelta(t, before, typicalOrdering(), float64(interval/10), "after the gateway's clock was set")
+
+	for range 50 {
+		w.Node(sequencers[0]).Do(func() {
+			w.Node(sequencers[0]).Send(&wire.Clock{Time: wire.TimeOf(w.Now().Add(time.Hour + interval/2))}, gateway.ID)
+		})
+	}
+	require.InDelta(t, before, typicalOrdering(), float64(interval/10), "after one sequencer's false readings")
+}
