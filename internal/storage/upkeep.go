@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// The scrub reads upkeepStepBytes a second, or as much more as a pass within a week takes.
 	upkeepStepBytes = 8 << 20
+	// The scrub reads leastScrubBytes a second, or as much more as a pass within a week takes. It never ends on a busy
+	// node, and shares a processor with live batches, so a step must be short: this takes about 4 ms.
+	leastScrubBytes = 512 << 10
 	// A segment is compacted once one part in wasteShare of it is batches that were never ordered. The last one
 	// is sealed for that if they have minWasteBytes.
 	wasteShare    = 16
@@ -134,7 +136,7 @@ func (n *Node) scrub() {
 		return
 	}
 	if u.scrubEnd == 0 {
-		u.scrubEnd, u.scrubRate = n.books.checkpoint.From, n.log.ScrubRate(upkeepStepBytes)
+		u.scrubEnd, u.scrubRate = n.books.checkpoint.From, n.log.ScrubRate(leastScrubBytes)
 	}
 	s := &step{at: u.scrubAt, end: u.scrubEnd, budget: u.scrubRate}
 	n.takeStep(s, func(e disklog.Entry) error {
