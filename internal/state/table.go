@@ -78,6 +78,8 @@ func (t *Table) All() iter.Seq2[[]byte, []byte] {
 // Walk copies about limit bytes of the table from the cursor on, and reports whether it reached the end. The table
 // may change between calls: a whole walk still meets every key that was not written meanwhile.
 func (t *Table) Walk(cursor *Cursor, limit int) (part Changes, done bool) {
+	const usualLengthBytes, usualChangeBytes = 4, 1 << 10
+	part = make(Changes, 0, min(limit, t.bytes+usualLengthBytes*t.count)+usualChangeBytes)
 	for len(part) < limit {
 		r := t.records.next(cursor)
 		if r == nil {
