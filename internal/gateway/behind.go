@@ -19,9 +19,10 @@ func (g *Gateway) noteLag(previous wire.Time) {
 	if last := g.batcher.slotAt; !last.IsZero() {
 		g.lag = max(g.lag+g.cfg.Now().Sub(last)-g.newest.Time.Std().Sub(previous.Std()), 0)
 	}
-	if g.behind() && !g.barrier.holdsReads() {
+	if g.behind() && g.cfg.Now().Sub(g.lagAsked).Abs() >= mostRoundPause {
+		g.lagAsked = g.cfg.Now()
 		g.barrier.hold(&read{passed: func() {
-			g.lag = 0
+			g.lag, g.lagAsked = 0, time.Time{}
 			g.admitter.publish()
 		}})
 		g.barrier.hurry()

@@ -32,6 +32,7 @@ type Gateway struct {
 	follower    *follower.Follower // nil until the gateway has found the end of the log
 	newest      wire.BlockHeader
 	lag         time.Duration  // by which that came later than slots do at their best
+	lagAsked    time.Time      // when the barrier was last asked whether that lag is real
 	joiners     map[uint8]bool // the sequencers that have told us their newest slot
 	petitioners []*petitioner  // callers of Change
 	noted       uint32         // one more than the amendments that NoteRegistry has seen

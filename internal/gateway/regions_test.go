@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -169,7 +170,7 @@ func TestASequencerThatIsCatchingUpGetsNoTerm(t *testing.T) {
 	w.bundles(2*time.Second, 0)
 	behind.Isolated = false
 	votes := 0
-	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
 		switch m := m.(type) {
 		case *wire.History:
 			return nil
@@ -194,4 +195,21 @@ func TestASectionThatIsOrderedTwiceNeedsNoFetch(t *testing.T) {
 	s := w.sign(time.Minute, add(1))
 	w.commits(time.Second, w.submit(0, s), w.submit(1, s))
 	w.Run(time.Second)
+}
+
+// Far apart, steady reads leave no moment without a round of the barrier.
+func TestAClockThatJumpsUnderSteadyReadsClosesNoGatewayForLong(t *testing.T) {
+	w := newRegions(t)
+	total := gateway.ReadRequest{Questions: []gateway.Question{{Chain: 1, Question: wire.Question{Query: "total"}}}}
+	read := func(d time.Duration) {
+		for range d / (10 * time.Millisecond) {
+			w.on(0, func(g *gateway.Gateway) { g.Read(total, func(*gateway.ReadReply, *refusal.Error) {}) })
+			w.Run(10 * time.Millisecond)
+		}
+	}
+	for _, skew := range []time.Duration{-1500 * time.Millisecond, 0} {
+		w.Node(w.Network.Gateways().Nodes[0]).Skew = skew
+		read(2 * time.Second)
+	}
+	w.commits(20*hop, w.send(add(1)))
 }
