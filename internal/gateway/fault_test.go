@@ -154,6 +154,27 @@ func TestLostResultsArePolled(t *testing.T) {
 	require.InDelta(t, 2*3, w.metric("polls_total"), 2, "about three polls of each leg")
 }
 
+// Excerpts count by their bytes, so neither their number nor the messages that they lie in may be without bound.
+func TestALiarCannotHaveUncountedExcerptsKept(t *testing.T) {
+	w := newWorld(t)
+	liar, to := w.Node(w.Network.Executors(1).Nodes[1]), w.Network.Gateways().Nodes[0]
+	list := make(wire.Outcomes, 1)
+	lie := wire.Results{
+		Attestation: wire.Attestation{Chain: 1, Slot: 1, Outcomes: list.Tree().Root(), Count: 1},
+		Excerpt:     list.Excerpt(list.Tree(), []uint32{0}),
+	}
+	padded := lie
+	padded.Provisional = make([]wire.Provisional, 1)
+	liar.Send(&padded, to)
+	w.Run(10 * time.Millisecond)
+	require.EqualValues(t, 1, w.metric("dropped_results_total"))
+	for range 1000 {
+		liar.Send(&lie, to)
+	}
+	w.commits(time.Second, w.send(add(1)))
+	require.Greater(t, w.metric("dropped_results_total"), 900.0)
+}
+
 func TestLiarsAreOutvoted(t *testing.T) {
 	garble := func(b []byte) []byte { return append(slices.Clone(b), '0') }
 	for name, lie := range map[string]func(wire.Message) wire.Message{

@@ -13,6 +13,7 @@ const (
 	// What one executor may have us hold. Past that its results are dropped.
 	maxAttested      = 8192
 	maxAttestedBytes = 2 * wire.MaxFrameBytes
+	maxOffers        = 64 // under one attestation
 	// openInline is the size below which opening an excerpt costs less than handing it to a Work.
 	openInline = 1 << 10
 )
@@ -39,6 +40,15 @@ type offer struct {
 	from wire.NodeID
 }
 
+func (a *attested) offersOf(executor wire.NodeID) (count int) {
+	for i := range a.offers {
+		if a.offers[i].from == executor {
+			count++
+		}
+	}
+	return count
+}
+
 // outcomes turns executors' Results into proven outcomes.
 type outcomes struct {
 	*Gateway
@@ -63,7 +73,9 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 		return
 	}
 	a := o.byStatement[r.Attestation]
-	if (a == nil && o.entries[from] >= maxAttested) || o.bytes[from]+r.Bytes() > maxAttestedBytes {
+	// An excerpt keeps its whole message in memory, so provisional results must come in one of their own.
+	if (a == nil && o.entries[from] >= maxAttested) || (a != nil && a.offersOf(from) >= maxOffers) ||
+		o.bytes[from]+r.Bytes() > maxAttestedBytes || len(r.Provisional) > 0 {
 		o.metrics.droppedResults.Inc()
 		return
 	}

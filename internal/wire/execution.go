@@ -25,7 +25,7 @@ type Results struct {
 	Attestation Attestation
 	Signature   sig.Signature // zero if there are no outcomes
 	Excerpt                   // the attested outcomes that concern this gateway, which may be none
-	Provisional []Provisional
+	Provisional []Provisional // never beside an excerpt
 }
 
 // Provisional says that a call has run, but is not final yet.
