@@ -86,3 +86,19 @@ func TestWhatAThrottleStopsIsRetriedLikeAnyRefusal(t *testing.T) {
 	require.NoError(t, first())
 	require.NoError(t, second())
 }
+
+func TestWhatWaitsForAnOverloadedGatewayIsBounded(t *testing.T) {
+	t.Parallel()
+	const heldBack = 2048
+	c := dial(t, newFakes(t, refuses(client.CodeOverloaded, 10*time.Minute)),
+		client.Options{Slack: time.Minute, RetryFor: time.Hour})
+	s := build(t, "chain-1")
+	var waiting atomic.Int64
+	for range 2 * heldBack {
+		if c.Send(s, client.Watch{Final: func(*client.Outcome, error) { waiting.Add(-1) }}) == nil {
+			waiting.Add(1)
+		}
+	}
+	eventually(t, func() bool { return waiting.Load() <= heldBack })
+	require.Greater(t, waiting.Load(), int64(heldBack/2))
+}
