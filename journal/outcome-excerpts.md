@@ -23,7 +23,9 @@ ways up from the ends of a run.
 
 **A true excerpt can still leave something out.** With whole pages, any list that matched the root was the list. Now a
 lying replica can send a valid excerpt without some outcomes. So a gateway opens every offer whose indexes differ from
-those that it has delivered, and passes over the others unread.
+those that it has delivered, and passes over the others unread. That queue was first bounded only by bytes, and an
+offer can be 4 bytes. A review found that a liar could so make a gateway's events quadratic, and an executor may now have
+64 offers waiting under one attestation.
 
 **What we missed at first.** An answer to a resend or a poll needs the tree too, and built it again from the page. Both
 the number of such answers and the page grow with the load: at 43,000 calls a second this took a sixth of the exchange's

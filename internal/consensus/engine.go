@@ -10,8 +10,8 @@
 // It departs from the paper in these ways. Decisions and blocks are fetched when they are missed, instead of being
 // broadcast. Proposals are not signed, since links are authenticated, so they need not wait for a disk. Leaders
 // that are silent or slow are skipped (leaders.go), blocks are paced (pace.go), every start begins without signing
-// (join.go), and sequencers that are far apart work on several views at once (ahead.go, terms.go). The committee changes
-// between runs of the protocol, never within one (handover.go).
+// (join.go), and sequencers that are far apart work on several views at once (ahead.go, terms.go). The committee
+// changes between runs of the protocol, never within one (handover.go).
 package consensus
 
 import (

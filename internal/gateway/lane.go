@@ -108,7 +108,7 @@ func (l *lane) seal(due time.Time) {
 	})
 }
 
-// ordered takes a batch of this lane from the newest slot. The log keeps a lane's order, so it is the first pending one.
+// ordered takes a batch of this lane from the newest slot. The log keeps a lane's order, so it is the first pending.
 func (l *lane) ordered(ordered *wire.OrderedBatch) {
 	if len(l.pending) == 0 || l.pending[0].root != ordered.Root {
 		return

@@ -6,7 +6,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// unforeseenChecks bounds the Checks that Build runs itself, to a few milliseconds. What is left waits for a later block.
+// unforeseenChecks bounds the Checks that Build runs itself, to a few milliseconds. The rest waits for a later block.
 const unforeseenChecks = 4
 
 // Build makes the block that follows parent. The time must lie at least one interval past the parent's, and the

@@ -42,8 +42,8 @@ type Hurry struct{}
 // Announcement says that a gateway is storing a batch, so that a sequencer can make its certificate from receipts.
 type Announcement struct{ BatchHeader }
 
-// Clock is what the slots' clock reads as a leader proposes. The gateways with a batch in the block time their next ones
-// by it.
+// Clock is what the slots' clock reads as a leader proposes. The gateways with a batch in the block time their next
+// ones by it.
 type Clock struct{ Time Time }
 
 // AskSlice asks for one slice of a final slot, or of the newest if Slot is zero. A sequencer that lacks the slot

@@ -84,7 +84,8 @@ func (w *Window) learnBase(now time.Time, delay time.Duration) {
 	}
 }
 
-// Advance tells the window the time, how much is in it, and whether it or the stage before has been full since the last call.
+// Advance tells the window the time, how much is in it, and whether it or the stage before has been full since the
+// last call.
 func (w *Window) Advance(now time.Time, waiting int, refused bool) {
 	if !w.waiting {
 		w.moved = now
