@@ -57,7 +57,7 @@ shedding. The figures are from `perf` and probes in its executors, with the same
 |---|---|---|
 | the kernel, stopping and waking 25 threads every few milliseconds | 63% | the fault now stops it once in 100 ms, with the same allowance: 21 to 24% |
 | reads that it could not answer yet, asked again and again | some 9,000 in 13 s | a chain that is being shed may owe few answers |
-| polls for outcomes, each of which hashed a whole page | 20%, once the first was mended | polls that wait are joined |
+| polls for outcomes, each of which hashed a whole page | 20%, once the first was mended | polls that wait are joined: 2% |
 
 Our guesses had been its fixed costs, and then the garbage collector, which takes 5%. Sending it fewer polls changed
 nothing, and was dropped.

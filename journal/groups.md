@@ -32,7 +32,7 @@ serial run.
 ## On processes
 
 `cross-trades.toml` for 12 s at full size. The machine had other work, which the p99 to saved shows. Runs between
-two blank rows were made in turn. No transaction failed in any.
+two blank rows were made in turn, and those by sets let 24 legs wait. No transaction failed in any.
 
 | trial | aborted as `busy`, of 59,000 | those aborts' p99 (ms) | bundles' p99 | orders on the held books, p99 | saved p99 | executors' cores |
 |---|---|---|---|---|---|---|
@@ -51,7 +51,7 @@ saved p99 of 65 ms. `peak.toml` forms next to no groups, and showed no loss: a b
 pair of 8 s.
 
 **A wrong guess.** The model counts slots and not CPU time, and there the trial by sets was enough. On processes it
-took so long that rounds grew, and longer rounds brought more legs. So a slot now has a budget of fuel for all its
+lost, probably since its time made rounds longer, and longer rounds bring more legs. So a slot now has a budget of fuel for all its
 trials, about 2,000 runs of a trade. Legs past it wait for the next round.
 
 **The application matters.** A maker's position used to pay out its surplus only when it shrank, so its cash showed the
