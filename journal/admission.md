@@ -68,7 +68,8 @@ slot with few calls costs nearly as much as a full one.
 
 **The worst window** has no cause in the lagging chain that we could find. By quarter seconds, other bundles are faster
 during the faults than outside them. The waits that make the worst window come with equal waits for saving, at the start
-or while the exchange is healthy. One cause was real: the executors came back to thousands of stale reads, and took over
+or while the exchange is healthy. A whole run on a busy machine had its worst window, 175 ms against a p99 of 133, nine
+seconds after the last fault. One cause was real: the executors came back to thousands of stale reads, and took over
 twice their usual CPU time for a second or two.
 
 ## Quotas that held up other chains

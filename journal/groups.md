@@ -50,6 +50,13 @@ Both pairs happened to give the kept design the calmer machine. On a calm one th
 saved p99 of 65 ms. `peak.toml` forms next to no groups, and showed no loss: a bundle p99 of 104 ms against 126, in one
 pair of 8 s.
 
+The whole 30 s, with the nodes on 21.9 cores and a saved p99 of 81 ms, aborted 12 of 147,000 valid bundles, within 102 ms.
+Orders on the held books had a p99 of 247 ms.
+
+Many of those orders waited twice: for the hold, and then for the report of a deciding leg that had waited with them and
+run first. Such legs now run after the transactions. In the model that takes the orders' p50 from 4 slots to 2. In one
+pair of 12 s runs their p50 fell from 101 to 69 ms and their p99 from 226 to 159, though the saved p99 also fell, from 86 to 71.
+
 **A wrong guess.** The model counts slots and not CPU time, and there the trial by sets was enough. On processes it
 lost, probably since its time made rounds longer, and longer rounds bring more legs. So a slot now has a budget of fuel for all its
 trials, about 2,000 runs of a trade. Legs past it wait for the next round.

@@ -116,6 +116,8 @@ type turn = wire.Slot
 
 const (
 	turnFirst turn = iota
+	// Deciding legs that waited for a key run after the transactions that did, which then need not wait for a report too.
+	turnUnblocked
 	// Legs that waited for a key take it after the calls that hold nothing, so those wait for one round only.
 	turnHolding
 	// Deciding legs run after the slot's new entries, which then need not wait for this slot's report.

@@ -109,6 +109,8 @@ func (c *Chain) wake(it *item) {
 	switch {
 	case it.stage == parked:
 		it.turn = turnDeciding
+	case it.stage == blocked && it.decider == c.cfg.Chain:
+		it.turn = turnUnblocked
 	case it.stage != voted && c.takesHolds(it):
 		it.turn = turnHolding
 	default:
