@@ -1,5 +1,7 @@
 package client
 
+import "slices"
+
 // Distrusts reports whether the client avoids a gateway for a forgery.
 func (c *Client) Distrusts(gateway int) bool {
 	c.mu.Lock()
@@ -20,4 +22,11 @@ func (c *Client) Throttles() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.links()[0].throttles) > 0
+}
+
+// KnowsDistances reports whether the client has measured each gateway often enough to tell whether it is far.
+func (c *Client) KnowsDistances() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(c.links(), func(l *link) bool { return l.trips < farTrips })
 }

@@ -51,6 +51,12 @@ func TestUsualGatewaysShareZipfTraffic(t *testing.T) {
 	require.InEpsilon(t, load[0], load[1], 0.1)
 }
 
+func TestDistancesAreKnownBeforeTheFirstRequest(t *testing.T) {
+	t.Parallel()
+	c := dial(t, newFakes(t, commits, commits), patient)
+	require.Eventually(t, c.KnowsDistances, 30*time.Second, 10*time.Millisecond)
+}
+
 func TestVia(t *testing.T) {
 	t.Parallel()
 	gateways := newFakes(t, commits, commits)
