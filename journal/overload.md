@@ -1,56 +1,96 @@
 # More load than the network can carry
 
-**Problem.** Past its capacity the network should keep finalizing at that capacity, and be quick again once the flood
-ends. All runs here were on a shared 32-core machine whose speed varied severalfold, so only neighbouring runs compare.
+**Problem.** Past its capacity the network should keep finalizing at that capacity, with short waits for what it takes
+and a quick refusal for the rest, and be quick again once the flood ends. All runs here were on a shared 32-core machine
+with other work on it, one run each. One program finalized from 79,000 to 103,000 a second within ten minutes, so
+rates compare well only within a run. The waits by stage changed tenfold, and those are what we went by.
 
-**A window at the gateway.** Once every save for 400 ms has been a target slower than the best seen, unsaved
-submissions are limited to the rate of saving times that delay. With a target of 100 ms a queue model kept all its
-goodput. Real processes did not: as the offered rate rose in steps, they finalized 76,000 small submissions a second at
-90,000 offered, and 57,000 at 110,000. `overload.toml` got 41,000.
+## The first window
 
-The wrong guess was that all added delay is a queue. On a saturated machine each hop also waits for a core, and no
-refusal shortens that. The window then narrows to its floor, and small batches cost more for each submission. So the
-target is now 400 ms (`1bb9129`). The open window, which was 64,000 at each gateway and let seconds of work in before
-it narrowed, now follows the rate. Reads are shed with submissions, and one chain may fill only three quarters of it.
+Unsaved submissions were limited to the rate of saving times a target delay. With 100 ms a queue model kept all its
+goodput, but `overload.toml` got 41,000 a second, so the target became 400 ms (`1bb9129`). We concluded that a saturated
+machine adds delay that no refusal takes away. That was half right: much of it was the cost of the flood itself. A first
+throttle in the client (`4503e18`) gained nothing and was taken back, probably because the queues below hid its effect.
 
-**A throttle in the client.** Refusing costs a gateway about 4 µs and the client about 5 (estimated from profiles),
-against some 300 for serving, but a flood has many. In `4503e18` a client sent an overloaded gateway only 1.5 requests for
-each answer, and refused the rest itself. It gained nothing, and was taken back.
+Reads kept the flood going: gateways asked the exchange's replicas again every 400 ms, and the last phase's reads had a
+p99 of 7 s. A chain that owes 256 overdue answers now gets no new reads, which made that 61 ms.
 
-The table is of 8 chains with the nodes pinned to 10 cores and the generator to 10 others. They finalized 22,000 to
-26,000 a second when offered little more than that. The flood was 128,000 a second for 10 s, between stretches of 8,000.
+## Five queues that the window could not see
 
-| | final a second in the flood | backlog 9 s after it (some 700 before) |
-|---|---|---|
-| 100 ms target | 17,300 | 6,700 |
-| 400 ms target (kept) | 19,800 | 530 |
-| the same, with the throttle | 18,000 | 1,500 |
+With that version a flood finalized 85,000 a second, but 43% of it was never sent, and it took 6 s to drain.
 
-That is about 85% of what can be sustained, short of the aim of 90%. Most of an accepted bundle's wait lay outside the
-gateway's own stages, where the window cannot see it. Our guess was that each message waited its turn for the gateway's
-core, so since `420493b` submissions that are all refused do not enter it. On the whole `overload.toml`, one run each,
-both with the throttle:
-
-| | final a second in the flood | backlog in the flood | p50 and p99 of transactions: first phase | last phase |
-|---|---|---|---|---|
-| every refusal through the core | 52,000 | 370,000 to 760,000 | 75, 206 ms | 133 ms, never |
-| refusals beside it (kept) | 47,000 | 200,000 to 300,000 | 86, 201 ms | 91, 544 ms |
-
-No node died, and all nodes' memory rose from 12 to 18 GB and then fell. The generator was short of CPU, and left a
-third of the first flood and half of the second unsent, which also lowers the backlog.
-
-**Reads kept the flood going.** The last phase's tail stayed at three times the first's. The clue was its reads, with a
-p99 of 7 s: the gateways still held tens of thousands of questions for the exchange, asked all three replicas again
-every 400 ms, and the replicas answered the old copies in turn, between slots. A chain that owes 256 overdue answers now
-gets no new reads. One run each, on a machine with other work:
-
-| | final a second in the flood | transactions' p99: first phase, last | reads' p99: first, last |
+| queue | how it showed, in a committed bundle's wait | change | afterwards |
 |---|---|---|---|
-| before | 53,000 | 106, 341 ms | 47, 7,363 ms |
-| with the limit (kept) | 61,500 | 99, 145 ms | 45, 61 ms |
+| the stream's buffers, full of what would be refused | client and transit: p50 908 ms | the client sends a quarter more than is served, and refuses the rest itself (`fdba35f`) | 101 ms |
+| the exchange, behind the point of saving | running: p99 3.2 s | a window for each chain, from saved to final (`5d07a4c`) | 1.2 to 2.7 s |
+| the same, in the flood's first second | served: p99 3.6 to 5.3 s | narrow at the first overflow, and open with 12,000, not 24,000 (`7e69921`) | 1.1 s; running 0.4 s |
+| the stream's reader, which took one message for each turn at the core | client and transit at 160,000 offered: p50 0.4 to 1.5 s, and few refusals | messages share an event while the core is slow (`3cbb933`) | 39 ms |
+| the generator | generator: p99 0.6 to 0.9 s, whenever its heap grew | it asks the client before it parses, and grows its heap beforehand (`531c851`) | 64 and 125 ms |
 
-**Left open.** The last phase was still slower than the first there. Lag is counted in slots,
-which stretch on a saturated machine, so a chain is shed later than it should be.
+The throttle alone made things no better (72,000 a second): the exchange then fell 5 s behind, since its lag is counted
+in slots, which took about 100 ms. A window needs no such unit. Only transactions count in a chain's window, so that a
+dead chain's bundles cannot fill a healthy one's. `chain_lagging` does not throttle the client, because two controllers
+in a row might swing (not tried).
+
+The client's mutex also stayed in its fair mode, which gave `Send` one turn for each message handled. A lock that goes to
+whoever is running (`1705906`) took served submissions' p50 from 902 to 486 ms at 160,000 offered.
+
+**The target.** It was changed every 4 s within one flood, that of the chains' windows between 200 and 400 ms:
+
+| target (ms) | 100 | 150 | 200 | 250 (kept), twice | 400 |
+|---|---|---|---|---|---|
+| final a second, about | 67,000 | 72,000 | 81,000 | 84,000 and 79,000 | 80,000 |
+| served, p50 (ms) | 180 to 270 | 260 to 360 | 280 to 440 | 330 to 420 | 600 to 1,090 |
+
+So the model's test allows 300 ms, where it allowed 450 with the old target and 150 at first. Going back to 150 would
+cost about a fifth of the goodput.
+
+**Wrong guesses.** Longer beats under overload (48 and 80 ms) gained nothing within a run. We blamed the reader's queue on
+the generator three times: collecting its heap more often, spinning for the client's lock, and twice as many clients
+each changed nothing or made it worse. These were a few lines each, and were not committed.
+
+**A hang.** In one flood the exchange fell over 5 s behind, so that its outcomes had to be asked for, and 1,104 saved
+submissions never got theirs. Each replica dropped some 36,000 questions. By our reading of the code it opened the same
+pages again for each message, so its answers came over 2 s from its peers', which is how long a gateway keeps one. Queued
+questions now share a search (`06f17cb`), which a test shows. The hang has not come back, but no chain has been that far
+behind in a flood since.
+
+## After the flood
+
+A gateway's beat kept the margin that it had learnt in the flood, which added 9 ms to ordering; it now follows the
+leader's clock. And each sequencer collected 16 cached pages of large slots every second, which the governor took for
+load: it went from 2 processors to 6. The cache now shrinks to 4 pages (`3b95210`). In one pair of runs the sequencers
+took 2.5 cores and 1.3 GB against 2.9 and 1.7; any effect on waits was lost in the noise.
+
+## Result
+
+`steps.toml` gives two rates to compare with ([method](../docs/benchmark.md#the-most-that-a-machine-can-carry)). Steps in
+one run were chosen over a search across runs, since the machine changes between those. The rate that is sustained is
+set by the exchange, and past it the other chains still grow, so the best rate is the stricter one. Each series is three
+runs of `overload.toml`, with the steps after the first.
+
+| commit | sustained; best | flood | of the best | served in it: p50, p99 (ms) | bundle p50: first, last phase | p99 |
+|---|---|---|---|---|---|---|
+| `531c851` | 75,000; 107,800 | 79,300 | 74% | 360, 1,249 | 56, 61 | 101, 118 |
+| | | 95,100 | 88% | 394, 1,415 | 50, 54 | 85, 94 |
+| | | 102,900 | 95% | 389, 1,179 | 54, 51 | 167, 86 |
+| `27949bf` | 75,000; 110,100 | 98,900 | 89.8% | 359, 1,264 | 48, 50 | 71, 75 |
+| | | 104,200 | 95% | 390, 1,388 | 53, 52 | 178, 111 |
+| | | 107,300 | 97% | 410, 1,102 | 54, 52 | 104, 80 |
+
+Nothing here changed between the two commits. Every submission was offered to the client, a refusal took 1 to 2 ms at
+the median and under 400 ms at p99, and the nodes' memory stayed under 17 GB.
+
+A lasting flood costs nothing: with 6 s at 160,000 and at 400,000 in turn, one run finalized 117,300, 120,400, 114,100
+and 119,600. What a flood of 10 s loses is its start. About 45,000 submissions are in flight when it ends, and count for
+the next phase, which is 4%. And its first seconds are slower, probably while the nodes' heaps and slots grow.
+
+The last phase is also slower without a flood: a bundle p99 of 91 ms against 77, in one run. After a flood it took 3% more
+CPU than the first, for a larger state and the storage nodes' scrub, which starts after 30 s.
+
+**Left open.** A client that is itself short of CPU, or has a thin link, queues up to `MaxPending`, and no gateway tells
+it to stop. The TypeScript client has no throttle. If a saturated network adds over 250 ms that is no queue, the window
+narrows to its floor.
 
 **Growth with time.** Heap profiles of each role at 2, 5 and 7 minutes of 2,000 submissions a second on 3 chains showed
 nothing that grew but the state and the buffers of links, which keep their size after a stall. Remembered ids stayed at
