@@ -17,8 +17,8 @@ import (
 //
 // A vote cast ahead is lost if its parent is never notarized. A liar who shows its block to just too few can so spoil
 // a depth of the honest leaders' views, up to its own next one. It is then no longer given the lead (terms.go). But
-// progress must not hang on blaming the right member. So once more views have lately been spoilt than there can be
-// liars, nobody votes ahead for long enough that every term comes round under plain Simplex.
+// progress must not hang on blaming the right member. So nobody votes ahead for a while after a spoilt view, and if
+// that goes on happening, for long enough that every term comes round under plain Simplex.
 
 const (
 	// maxDepth covers a round trip of 150 ms at the default interval. It must stay below viewsAhead.
@@ -51,28 +51,44 @@ func (e *Engine) depth() wire.View {
 // noteNullified blames a view's leader, unless votes may have been lost before it began.
 func (e *Engine) noteNullified(view wire.View) {
 	r, now := e.round(view), e.cfg.Now()
-	if !e.Wide() || view <= e.spentUntil {
-		return
-	}
-	if len(r.polls[wire.Notarize].votes) == 0 || e.wary() { // so nobody has voted ahead of it
+	votes := r.polls[wire.Notarize].votes
+	backed := slices.ContainsFunc(votes, func(v heardVote) bool { return v.Endorsement.Index != r.leader })
+	switch {
+	case !e.Wide() || (backed && view <= e.spentUntil):
+	case len(votes) == 0 || e.wary(): // so nobody has voted ahead of it
 		e.terms.incident(now, r.leader)
-		return
-	}
-	if r.leader == e.terms.leader {
-		e.terms.incident(now, r.leader)
-	} else { // the leader before may have shown this one a block that the others never saw
+	case r.leader != e.terms.leader && e.misbuilt(view): // the leader before may have shown it that parent
 		e.terms.incident(now, r.leader, e.terms.leader)
-	}
-	e.spentUntil = view + e.depth()
-	cycle := wire.View(e.committee.Size()) * e.term()
-	e.spoilt = append(slices.DeleteFunc(e.spoilt, func(old wire.View) bool { return old+cycle < view }), view)
-	if len(e.spoilt) > e.committee.Faults() {
-		e.waryUntil, e.spoilt = view+cycle, nil
+		e.spoilt(view)
+	default:
+		e.terms.incident(now, r.leader)
+		e.spoilt(view)
 	}
 }
 
+// misbuilt reports whether a view's proposal has another parent than the block notarized just before.
+func (e *Engine) misbuilt(view wire.View) bool {
+	parent, notarized := e.notarized(view - 1)
+	p := e.round(view).proposal
+	return notarized && p != nil && p.Block.Header.Parent != parent
+}
+
+// spoilt stops votes ahead. The pause doubles once more views have been spoilt than there can be liars, until all terms
+// have come round without one.
+func (e *Engine) spoilt(view wire.View) {
+	cycle := wire.View(e.committee.Size()) * e.term()
+	if view > e.waryUntil+cycle {
+		e.spoils = 0
+	}
+	pause := e.depth()
+	if e.spoils++; e.spoils > e.committee.Faults()+1 {
+		pause = min(2*e.waryFor, cycle)
+	}
+	e.spentUntil, e.waryUntil, e.waryFor = view+e.depth(), view+pause, pause
+}
+
 // wary reports whether this node casts no votes ahead.
-func (e *Engine) wary() bool { return e.view <= max(e.spentUntil, e.waryUntil) }
+func (e *Engine) wary() bool { return e.view <= e.waryUntil }
 
 // runAhead attends to each view that follows a block which this node has voted for, and still believes in.
 func (e *Engine) runAhead(now time.Time) {

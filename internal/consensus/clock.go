@@ -55,7 +55,9 @@ func (e *Engine) judgeClock(r *round, now time.Time) {
 	if !r.heldBack || r.leader != e.cfg.Self.Index {
 		return
 	}
-	if by := now.Sub(r.proposed.block.Header.Time.Std()) - e.leaders.reach; by > e.lead.at(now) {
+	by := now.Sub(r.proposed.block.Header.Time.Std()) - e.leaders.reach
+	// Without the first condition, false complaints would add up the usual time that votes take.
+	if now.Sub(r.proposedAt) > e.leaders.reach+e.interval() && by > e.lead.at(now) {
 		e.lead = lead{min(by, maxLead), now.Add(leadLife)}
 	}
 	e.metrics.earlyBlocks.Inc()

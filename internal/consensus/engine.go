@@ -74,9 +74,10 @@ type Engine struct {
 	terms      terms
 	lead       lead
 	grace      grace
-	measuredAt time.Time   // the distance between the sequencers
-	spoilt     []wire.View // nullified lately, though they had votes
-	waryUntil  wire.View
+	measuredAt time.Time // the distance between the sequencers
+	spoils     int       // views that were spoilt, since all terms last came round without one
+	waryUntil  wire.View // the last in which this node casts no votes ahead
+	waryFor    wire.View // the length of that pause
 	spentUntil wire.View // the last in which votes may have been cast ahead of a nullified view
 	join       joining
 	nonces     []uint64 // of the sequencers that wait for theirs to be in a slot, or zero

@@ -129,7 +129,10 @@ func TestFalseComplaintsAboutClocksDoNotAgeSlots(t *testing.T) {
 		}
 		return m
 	}
-	c.Run(3 * time.Second)
+	c.WorkTime = 3 * ms // for each sync, so that votes take longer than a round trip
+	c.Run(5 * time.Second)
 	require.Positive(t, c.metric(c.sequencers[1], "early_blocks_total"))
-	require.Less(t, c.Now().Sub(c.gateway.follower.Time().Std()), 30*ms)
+	head := c.gateway.follower.Head()
+	c.await(time.Second, "a slot", func() bool { return c.gateway.follower.Head() > head })
+	require.Less(t, c.Now().Sub(c.gateway.follower.Time().Std()), 2*c.Network.Params.SlotInterval())
 }
