@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -51,14 +50,13 @@ func (e *Engine) depth() wire.View {
 // noteNullified blames a view's leader, unless votes may have been lost before it began.
 func (e *Engine) noteNullified(view wire.View) {
 	r, now := e.round(view), e.cfg.Now()
-	votes := r.polls[wire.Notarize].votes
-	backed := slices.ContainsFunc(votes, func(v heardVote) bool { return v.Endorsement.Index != r.leader })
 	switch {
-	case !e.Wide() || (backed && view <= e.spentUntil):
-	case len(votes) == 0 || e.wary(): // so nobody has voted ahead of it
+	case !e.Wide() || view <= e.spentUntil:
+	case len(r.polls[wire.Notarize].votes) == 0 || e.wary(): // so nobody has voted ahead of it
 		e.terms.incident(now, r.leader)
 	case r.leader != e.terms.leader && e.misbuilt(view): // the leader before may have shown it that parent
-		e.terms.incident(now, r.leader, e.terms.leader)
+		e.terms.incident(now, e.terms.leader)
+		e.terms.blame[r.leader] += fullBlame / 3 // enough to rank it behind the blameless, in case it is the liar
 		e.spoilt(view)
 	default:
 		e.terms.incident(now, r.leader)

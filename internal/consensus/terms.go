@@ -18,7 +18,7 @@ const (
 	// A run of views may take slackTrips round trips more than its slots' intervals. The move of the lead and a full
 	// depth of votes take one each.
 	slackTrips = 3
-	// Each incident adds fullBlame to those who may have caused it, and takes a quarter from all.
+	// Each incident adds fullBlame to its likeliest cause, and takes a quarter from all.
 	fullBlame = 1 << 16
 	// forgiveAfter a time without any incident, terms return to their holders.
 	forgiveAfter = 10 * time.Minute
@@ -33,13 +33,11 @@ type terms struct {
 	behind time.Duration // how much longer than due its run has taken
 }
 
-func (t *terms) incident(now time.Time, suspects ...uint8) {
+func (t *terms) incident(now time.Time, member uint8) {
 	for i := range t.blame {
 		t.blame[i] -= t.blame[i] / 4
 	}
-	for _, member := range suspects {
-		t.blame[member] += fullBlame
-	}
+	t.blame[member] += fullBlame
 	t.blamedAt = now
 }
 

@@ -86,6 +86,7 @@ func TestLiarsAcrossRegionsSlowTheLogOnlyAtFirst(t *testing.T) {
 		"neighbours who show too few": {tooFew, []int{0, 1}},
 		"twins as holder and deputy":  {twins, []int{2, 5}},
 		"framers":                     {framer, []int{1, 3}},
+		"framers across":              {framer, []int{3, 6}},
 		"dawdlers":                    {dawdler, []int{1, 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
