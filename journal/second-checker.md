@@ -55,3 +55,26 @@ That would delay transactions on a hot counter for calls that have no effect. In
 explains a failure, also tries the provisional ones: a final state with the deciding legs and transactions that were
 ordered by then and committed later, but before the bundle's end. The same record then passes. With that leg's amount
 lowered to one that every state covers, it fails again.
+
+As first written, that also let any waiting transaction explain a failure, and a deciding leg in the slot of its own
+place, where it cannot have run. Both are out now, as are the states after the bundle's own outcome, which had always
+been allowed. A test has a record for the case above, and for four that look like it and must fail.
+
+## Under overload
+
+One checker offers about a thousand submissions a second at most, so it never met `overloaded`. More senders on its own
+chains would all have to be recorded and replayed. Instead `--crowd` runs the benchmark on four more chains, which
+fills the gateways, storage and CPU that all chains share. Its chains come first in the genesis: the benchmark refuses
+any other numbering. Two new faults make the checker's own chains lag and pass their quota. A quarter of its attempts
+now use `Stream`, as the Go client does, which it had left out altogether.
+
+A fresh list of the promises gave eight more checks. One of them failed at first, wrongly: it took a retired node's
+key for erased only if the file was gone, and the node overwrites it with a note. It now looks for the key itself in
+each file beside it.
+
+These ran on 12 cores of a busy machine, and broke no promise:
+
+| seed | flags | `overloaded` | `chain_lagging` | `over_quota` | outcomes |
+|---|---|---|---|---|---|
+| 351e9eda390f | `--rounds 2 --rate 500 --crowd 5000` | 6,051 | 14,030 | 5,681 | 35,076 |
+| dd2175048800 | `--rounds 2 --rate 1200` | 0 | 16,105 | 5,267 | 55,718 |

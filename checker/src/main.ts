@@ -3,8 +3,9 @@ import { mkdirSync, mkdtempSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
-import { judge, passes, report } from "./checks/judge.js";
+import { judge, passes, report, tally } from "./checks/judge.js";
 import { load, Recorder } from "./record.js";
+import { Crowd } from "./run/crowd.js";
 import { topology } from "./run/plan.js";
 import { run } from "./run/run.js";
 
@@ -13,6 +14,7 @@ const USAGE = `checker/check [flags]
   --seed TEXT         of the accounts, the load and the faults (default: a fresh one)
   --rounds N          how often to do every kind of fault, from 1 to 20 (default 3)
   --rate N            submissions a second, on average (default 300)
+  --crowd N           also send N a second, and at times 8 N, to four more chains (default: none)
   --topology HOSTS    print this seed's topology for these hosts, separated by commas, and do nothing else
   --genesis FILE      check a network that was made from that topology and runs elsewhere
   --seconds N         how long to load such a network (default 180)
@@ -24,6 +26,7 @@ const { values: flags } = parseArgs({
     seed: text,
     rounds: text,
     rate: text,
+    crowd: text,
     topology: text,
     genesis: text,
     seconds: text,
@@ -32,7 +35,7 @@ const { values: flags } = parseArgs({
   },
 });
 
-function count(name: "rounds" | "rate" | "seconds", otherwise: number, most: number): number {
+function count(name: "rounds" | "rate" | "crowd" | "seconds", otherwise: number, most: number): number {
   const value = Number(flags[name] ?? otherwise);
   if (!Number.isInteger(value) || value < 1 || value > most) throw new Error(`--${name} must be from 1 to ${most}`);
   return value;
@@ -41,7 +44,7 @@ function count(name: "rounds" | "rate" | "seconds", otherwise: number, most: num
 async function judgeFile(path: string): Promise<boolean> {
   const record = await load(path);
   const verdicts = judge(record);
-  console.log(report(verdicts));
+  console.log(`${report(verdicts)}\n\n${tally(record)}`);
   console.log(`\n${passes(verdicts) ? "PASSED" : "FAILED"}: seed ${record.setup[0]?.seed ?? ""}, record ${path}`);
   return passes(verdicts);
 }
@@ -52,11 +55,15 @@ async function main(): Promise<boolean> {
     throw new Error("--topology and --genesis need the same --seed, since it makes the accounts");
   }
   const seed = flags.seed ?? randomBytes(6).toString("hex");
+  const crowd = flags.crowd === undefined ? 0 : count("crowd", 0, 100_000);
   if (flags.help || flags.topology !== undefined) {
-    console.log(flags.topology === undefined ? USAGE : topology(seed, flags.topology.split(","), 7400));
+    const hosts = flags.topology?.split(",");
+    const crowded = hosts && crowd > 0 ? new Crowd("crowd", seed, crowd, 1).chains(hosts) : "";
+    console.log(hosts ? topology(seed, hosts, 7400, crowded) : USAGE);
     return true;
   }
   const sizes = {
+    crowd,
     rounds: count("rounds", 3, 20),
     rate: count("rate", 300, 10_000),
     seconds: count("seconds", 180, 3600),

@@ -21,6 +21,7 @@ export interface Setup {
   balance: number;
   deadline: number;
   reportAge: number;
+  patience: number;
   /** The checker started the nodes itself. */
   local: boolean;
 }
@@ -42,6 +43,11 @@ export interface Sent extends Draft {
   digest: string;
   /** Its expiry had passed long before it was signed. */
   stale?: boolean;
+  /** Its length without a memo, and when it expires. */
+  size: number;
+  expiry: number;
+  /** It was sent after the last fault, through this gateway alone, and nothing stands in its way. */
+  probe?: number;
 }
 
 export interface Place {
@@ -73,6 +79,9 @@ export interface Failure {
   status?: string;
   message: string;
   retryAfter?: boolean;
+  chain?: string;
+  /** The error's detail has the same code and advice as its headers. */
+  detailAgrees?: boolean;
 }
 interface Call {
   gateway: number;
@@ -84,6 +93,12 @@ export interface Attempt extends Call {
   /** The bytes were spoilt on purpose, and this is the refusal that they deserve. */
   flaw?: string;
   stages: Stage[];
+}
+/** One use of the method Stream. */
+export interface Tags {
+  /** The gateway ended it, without an error. */
+  whole: boolean;
+  tags: { id: string; ends: string[] }[];
 }
 export interface Lookup extends Call {
   id: string;
@@ -159,6 +174,8 @@ export interface Fault {
   /** What the manual says of the time from start to end, in which all the nodes were down. */
   expect: "progress" | "no saves" | "dead chains" | "nothing";
   chains?: string[];
+  /** The chains' bytes a second. */
+  quota?: number;
   start: number;
   end: number;
   startSlot: number;
@@ -173,6 +190,7 @@ export interface Exit {
   node: string;
   retired: boolean;
   status: string;
+  keptKey: boolean;
 }
 export interface Audit {
   exit: number;
@@ -184,6 +202,7 @@ export interface Entries {
   setup: Setup;
   sent: Sent;
   attempt: Attempt;
+  tags: Tags;
   lookup: Lookup;
   fetch: Fetch;
   read: Read;
@@ -222,7 +241,7 @@ export class Recorder {
 export async function load(path: string): Promise<Recording> {
   // prettier-ignore
   const recording: Recording = {
-    setup: [], sent: [], attempt: [], lookup: [], fetch: [], read: [], books: [], trial: [],
+    setup: [], sent: [], attempt: [], tags: [], lookup: [], fetch: [], read: [], books: [], trial: [],
     span: [], roots: [], status: [], proof: [], fault: [], exit: [], audit: [], end: [],
   };
   for await (const line of createInterface({ input: createReadStream(path) })) {

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { checks, judge, passes, report } from "../src/checks/judge.js";
-import type { Recording } from "../src/record.js";
+import type { Outcome, Recording, Sent } from "../src/record.js";
 import { must } from "../src/util.js";
 import { soundRecord } from "./sound.js";
 
@@ -44,7 +44,30 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
   errors_are_as_documented: [
     (r) => (must(attempt(r, "refused").error).retryAfter = false),
     (r) => (must(attempt(r, "junk").error).code = "oops"),
+    (r) => (must(attempt(r, "junk").error).detailAgrees = false),
   ],
+  shedding_spares_other_chains: [(r) => (must(attempt(r, "refused").error).chain = "exchange")],
+  refusals_end_with_their_cause: [(r) => (must(r.sent.find(({ id }) => id === "refused")).probe = 1)],
+  stream_ends_each_tag_once: [
+    (r) => r.tags[0]?.tags[0]?.ends.push("refused"),
+    (r) => r.tags[0]?.tags[0]?.ends.pop(),
+    (r) => (must(r.tags[0]?.tags[0]).id = "refused"),
+  ],
+  aborts_reach_every_chain: [(r) => history(r, "exchange").outcomes.pop()],
+  aborts_have_their_cause: [
+    (r) => (outcome(r, "payments", "unheld").culprit = "payments"),
+    (r) => (outcome(r, "payments", "overdrawn").culprit = "exchange"),
+    (r) => (outcome(r, "payments", "overdrawn").cause = "conflict"),
+    (r) => outcome(r, "payments", "stranded").slot--,
+  ],
+  quotas_bind: [
+    (r) => {
+      must(r.fault[2]).quota = 50;
+      r.attempt = r.attempt.filter(({ gateway }) => gateway === 0);
+    },
+  ],
+  nothing_expires_early: [(r) => r.sent.map((sent) => (sent.expiry = 200))],
+  retired_nodes_erase_their_keys: [(r) => (must(r.exit[0]).keptKey = true)],
   proofs_verify: [(r) => (must(r.proof[0]).rejected = "too few signatures")],
   log_passes_the_audit: [(r) => (must(r.audit[0]).exit = 6)],
   all_or_none: [
@@ -61,7 +84,7 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
   ],
   dead_chain_aborts_its_bundles: [
     (r) => outcome(r, "payments", "stranded").slot--,
-    (r) => Object.assign(must(r.fault[1]), { chains: ["exchange"], endSlot: 290 }),
+    (r) => Object.assign(must(r.fault[1]), { expect: "dead chains", chains: ["exchange"], endSlot: 290 }),
   ],
   contended_chain_holds_no_book: [(r) => (outcome(r, "exchange", "unheld").cause = "committed")],
   watch_leaves_nothing_out: [(r) => history(r, "payments").from++, (r) => history(r, "payments").until--],
@@ -120,6 +143,52 @@ for (const [check, ways] of Object.entries(doctors)) {
     }
   });
 }
+
+/** Ann pays 600 of her 670 away, and a bundle of hers for 500 fails. A payment to her overtakes both. */
+function withUnseenShortage(change: (first: Sent, ofFirst: Outcome) => unknown): Recording {
+  const record = soundRecord();
+  const add = (id: string, signer: string, amount: number, placed: number, slot: number, more = {}) => {
+    const call = { method: "transfer", signer, args: { to: signer === "ann" ? "ben" : "ann", amount } };
+    const legs = (signer === "ann" ? ["payments", "exchange"] : ["payments"]).map((chain) => ({ ...call, chain }));
+    record.sent.push({ id, legs, messages: [], decider: "payments", digest: "", size: 1, expiry: 0 });
+    const place = { slot: placed, batch: 0 };
+    history(record, "payments").outcomes.push({ id, chain: "payments", place, slot, cause: "committed", ...more });
+  };
+  add("refill", "ben", 900, 273, 273);
+  add("first", "ann", 600, 270, 275);
+  add("second", "ann", 500, 270, 275, { cause: "failed", code: "insufficient", culprit: "payments" });
+  change(must(record.sent.at(-2)), outcome(record, "payments", "first"));
+  return record;
+}
+
+test("a leg may fail for a deciding leg that is not final yet, and for nothing else that is not", () => {
+  const status = (change: Parameters<typeof withUnseenShortage>[0]) =>
+    statusOf(withUnseenShortage(change), "failed_bundles_have_a_failing_leg");
+  assert.equal(
+    status(() => undefined),
+    "holds",
+  );
+  assert.equal(
+    status((first) => (first.decider = null)),
+    "VIOLATED",
+    "a prepared leg",
+  );
+  assert.equal(
+    status((first) => first.legs.pop()),
+    "VIOLATED",
+    "a transaction that had to wait",
+  );
+  assert.equal(
+    status((_, first) => (first.cause = "timeout")),
+    "VIOLATED",
+    "a leg that was rolled back",
+  );
+  assert.equal(
+    status((_, first) => (first.place.slot = 273)),
+    "VIOLATED",
+    "a leg that had yet to run",
+  );
+});
 
 test("a promise without a case fails the run", () => {
   const record = { ...soundRecord(), roots: [] };

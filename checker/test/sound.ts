@@ -96,11 +96,31 @@ function fault(expect: Fault["expect"], start: number, end: number): Fault {
 }
 
 export function soundRecord(): Recording {
-  const unavailable = { code: "unavailable", status: "unavailable", message: "unavailable", retryAfter: true };
-  const malformed = { code: "malformed", status: "invalid_argument", message: "malformed", retryAfter: false };
+  const overQuota = {
+    code: "over_quota",
+    status: "resource_exhausted",
+    message: "over_quota",
+    chain: "payments",
+    retryAfter: true,
+    detailAgrees: true,
+  };
+  const malformed = {
+    code: "malformed",
+    status: "invalid_argument",
+    message: "malformed",
+    retryAfter: false,
+    detailAgrees: true,
+  };
   const expiry: Stage = { at: 6, id: "expired", stage: "expired", place: { slot: 0, batch: 0 }, outcomes: [] };
   const attempts = endings.flatMap((outcomes) => [attemptOf(outcomes, 0), attemptOf(outcomes, 1)]);
-  const genesis = { chains, accounts: ["operator", "ann", "ben"], balance: BALANCE, deadline: 200, reportAge: 80 };
+  const genesis = {
+    chains,
+    accounts: ["operator", "ann", "ben"],
+    balance: BALANCE,
+    deadline: 200,
+    reportAge: 80,
+    patience: 20,
+  };
   const roots: [number, string][] = [
     [0, "a"],
     [22, "b"],
@@ -111,13 +131,21 @@ export function soundRecord(): Recording {
   ];
   const record: Recording = {
     setup: [{ version: VERSION, seed: "", local: true, ...genesis }],
-    sent: Object.entries(drafts).map(([id, draft]) => ({ ...draft, id, digest: `bytes of ${id}` })),
+    sent: Object.entries(drafts).map(([id, draft]) => ({
+      ...draft,
+      id,
+      digest: `bytes of ${id}`,
+      size: 100,
+      expiry: 5,
+      ...(id === "paid" && { probe: 0 }),
+    })),
     attempt: [
       ...attempts,
-      { id: "refused", gateway: 0, start: 2, stages: [], error: unavailable },
+      { id: "refused", gateway: 0, start: 2, stages: [], error: overQuota },
       { id: "expired", gateway: 0, start: 5, stages: [expiry] },
       { id: "junk", gateway: 0, start: 5, flaw: "malformed", stages: [], error: malformed },
     ],
+    tags: [{ whole: true, tags: [{ id: "paid", ends: ["final"] }] }],
     lookup: [{ id: "paid", chain: "payments", gateway: 0, start: 300, stage: attempts[0]?.stages[1] }],
     fetch: (["at once", "storage down", "end"] as const).flatMap((when) =>
       endings.map(([outcome]) => {
@@ -132,8 +160,12 @@ export function soundRecord(): Recording {
     roots: [0, 1].map((executor) => ({ chain: "payments", executor, from: 0, until: 30, roots })),
     status: [{ at: 1, slot: 1, silent: [] }],
     proof: [{ of: "paid" }],
-    fault: [fault("no saves", 1, 3), fault("progress", 8, 15)],
-    exit: [{ node: "storage-4", retired: true, status: "3" }],
+    fault: [
+      fault("no saves", 1, 3),
+      fault("progress", 8, 15),
+      { ...fault("nothing", 1, 15), chains: ["payments"], quota: 200 },
+    ],
+    exit: [{ node: "storage-4", retired: true, status: "3", keptKey: false }],
     audit: [{ exit: 0, batches: 6, output: "" }],
     end: [{ slot: 300 }],
   };

@@ -55,6 +55,7 @@ export const historyChecks = {
       const place = outcomes[0]?.place.slot ?? 0;
       const cutOff = record.fault.some(
         (fault) =>
+          fault.expect === "dead chains" &&
           fault.chains?.some((chain) => chains.includes(chain)) &&
           place > fault.startSlot &&
           place + setup.deadline < fault.endSlot,
@@ -63,6 +64,35 @@ export const historyChecks = {
       if (!cutOff && timeouts.length === 0) continue;
       const inTime = outcomes.every((outcome) => !committed(outcome) && outcome.slot <= place + setup.deadline);
       expect(inTime && allSame(timeouts.map(({ slot, culprit }) => [slot, culprit])), id, outcomes);
+    }
+  },
+
+  aborts_reach_every_chain({ bundles }, expect) {
+    for (const { id, chains, outcomes } of bundles.filter(({ outcomes }) => !outcomes.every(committed))) {
+      expect(
+        chains.every((chain) => outcomes.some((outcome) => outcome.chain === chain)),
+        id,
+        outcomes,
+      );
+    }
+  },
+
+  /** As far as a client can tell: whether a chain was busy or lagging is not among what it is shown. */
+  aborts_have_their_cause({ stories, setup }, expect) {
+    const contended = setup.chains.filter((chain) => chain.contended).map(({ name }) => name);
+    for (const { id, chains, decider, outcomes } of stories) {
+      for (const outcome of outcomes.filter((outcome) => !committed(outcome))) {
+        const { cause, culprit = "", slot, place } = outcome;
+        const fits: Record<string, boolean> = {
+          failed: true,
+          busy: true,
+          lagging: true,
+          no_hold: chains.length > 1 && contended.includes(culprit) && culprit !== decider,
+          conflict: slot - place.slot >= setup.patience,
+          timeout: slot - place.slot >= setup.deadline,
+        };
+        expect(chains.includes(culprit) && fits[cause] === true, id, outcome, { chains, decider });
+      }
     }
   },
 

@@ -1,13 +1,16 @@
-import type { Recording } from "../record.js";
+import type { Failure, Recording } from "../record.js";
+import { groupBy } from "../util.js";
 import { type Check, Evidence } from "./evidence.js";
 import { faults_took_hold, processChecks } from "./faults.js";
 import { historyChecks } from "./histories.js";
 import { readChecks } from "./reads.js";
+import { refusalChecks } from "./refusals.js";
 import { replayChecks } from "./replay.js";
 import { submissionChecks } from "./submissions.js";
 
 export const checks = {
   ...submissionChecks,
+  ...refusalChecks,
   ...historyChecks,
   ...replayChecks,
   ...readChecks,
@@ -41,6 +44,26 @@ export function judge(record: Recording): Verdict[] {
     if (verdict.violations > 0) verdict.status = "VIOLATED";
     return verdict;
   });
+}
+
+/** Shows how hard the run pressed: what the users were refused with, and how their submissions ended. */
+export function tally(record: Recording): string {
+  const counts = (names: (string | undefined)[]) =>
+    [
+      ...groupBy(
+        names.filter((name) => name !== undefined),
+        String,
+      ),
+    ]
+      .map(([name, { length }]) => `${name}=${length}`)
+      .sort()
+      .join(" ");
+  const refusals = (calls: { error?: Failure }[]) => counts(calls.map(({ error }) => error?.code));
+  return [
+    `submissions refused: ${refusals(record.attempt.filter(({ flaw }) => !flaw))}`,
+    `reads refused: ${refusals(record.read)}`,
+    `outcomes: ${counts(new Evidence(record).stories.map(({ outcomes }) => outcomes[0]?.cause))}`,
+  ].join("\n");
 }
 
 export const passes = (verdicts: Verdict[]): boolean =>

@@ -60,21 +60,26 @@ function findFailures(evidence: Evidence, only: Set<string> | undefined, found: 
     const starting = groupBy(blamed, ({ outcome }) => String(outcome.place.slot - 1));
     const open = new Set<(typeof blamed)[number]>();
 
-    /** The final state in a slot, and then that with one more call on top that may have been provisional there. */
+    /**
+     * The final state in a slot, and then that with one more call on top that may have been provisional there: a
+     * deciding leg, which runs only in a slot after its place, or a transaction that comes after one.
+     */
     function* states(slot: number, until: Outcome): Generator<Model> {
       yield model;
       if (!only) return;
       const stacked = model.fork();
+      let decided = false;
       for (const later of history) {
         if (later.id === until.id || later.slot > until.slot) return;
         const story = evidence.story(later.id);
         if (!story || !committed(later) || later.place.slot > slot || later.slot <= slot) continue;
-        if (story.legs.length > 1 && story.decider !== name) continue;
+        if (story.legs.length > 1 ? story.decider !== name || later.place.slot === slot : !decided) continue;
+        decided = true;
         stacked.run(story, later.result).apply();
         yield stacked;
       }
     }
-    const look = (slot: number, over: boolean) => {
+    const look = (slot: number, next?: Outcome) => {
       for (const entry of open) {
         const { story, outcome } = entry;
         let [code, fails] = ["", false];
@@ -82,16 +87,17 @@ function findFailures(evidence: Evidence, only: Set<string> | undefined, found: 
           ({ code } = state.run(story));
           if ((fails = code !== "" && code === (outcome.code ?? code))) break;
         }
-        if (!fails && (!over || outcome.slot > slot)) continue;
+        // What became final after the bundle itself cannot have made it fail.
+        if (!fails && (next ? next.id !== story.id : outcome.slot > slot)) continue;
         found(fails, story.id, outcome, { modelled: code }, story.legs);
         open.delete(entry);
       }
     };
     return {
-      before: (next) => look(next.slot, false),
+      before: (next) => look(next.slot, next),
       after(slot) {
         for (const entry of starting.get(String(slot)) ?? []) open.add(entry);
-        look(slot, true);
+        look(slot);
       },
     };
   });

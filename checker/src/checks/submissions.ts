@@ -7,21 +7,6 @@ import { type Check, committed, type Evidence, placeKey, type Story, turnedAway 
 const isSaved = ({ stage }: Stage) => stage !== "expired";
 const told = (story: Story, stage: Stage["stage"]) => story.stages.some((s) => s.stage === stage);
 
-/** Docs/api.md's table of errors: each code's status, and whether it is worth a retry. */
-const ERRORS = new Map(
-  Object.entries({
-    invalid_argument: "malformed too_large wrong_network unknown_chain duplicate_chain bad_signature expiry_too_far",
-    unauthenticated: "unauthorized",
-    not_found: "not_found",
-    failed_precondition: "slot_too_old outcome_unknown abort_inferred",
-    resource_exhausted: "chain_lagging over_quota sender_overload overloaded storage_full",
-    unavailable: "unavailable slot_not_reached",
-  }).flatMap(([status, codes]) => {
-    const retry = status === "resource_exhausted" || status === "unavailable";
-    return codes.split(" ").map((code) => [code, { status, retry }] as const);
-  }),
-);
-
 function fetches({ record }: Evidence, when: Fetch["when"]): Map<string, Fetch[]> {
   const chosen = record.fetch.filter((fetch) => fetch.when === when);
   return groupBy(chosen, ({ id, place }) => placeKey(id, place));
@@ -113,33 +98,18 @@ export const submissionChecks = {
     }
   },
 
-  refused_is_never_ordered({ stories }, expect) {
-    for (const { id, attempts, stages, outcomes } of stories) {
-      if (attempts.length > 0 && attempts.every(turnedAway)) {
-        expect(outcomes.length === 0 && stages.length === 0, id, attempts, outcomes);
-      }
-    }
-  },
-
   expired_never_runs({ stories }, expect) {
     for (const story of stories.filter((story) => story.stale ?? told(story, "expired"))) {
       expect(story.outcomes.length === 0 && !told(story, "final"), story.id, story.stages, story.outcomes);
     }
   },
 
-  bad_input_is_refused({ record }, expect) {
-    for (const { id, flaw, stages, error } of record.attempt) {
-      const turnedAwayUnread = error && stages.length === 0 && (error.code === undefined || error.retryAfter);
-      if (flaw !== undefined && !turnedAwayUnread) expect(error?.code === flaw, `${id} is ${flaw}`, error ?? stages);
-    }
-  },
-
-  errors_are_as_documented({ record }, expect) {
-    for (const { error } of [...record.attempt, ...record.read, ...record.fetch, ...record.lookup]) {
-      if (error?.status === undefined) continue;
-      const documented = ERRORS.get(error.code ?? "");
-      const asDocumented = documented?.status === error.status && documented.retry === error.retryAfter;
-      expect(asDocumented && error.message.startsWith(error.code ?? ""), error.message, error);
+  stream_ends_each_tag_once(evidence, expect) {
+    for (const { whole, tags } of evidence.record.tags) {
+      for (const { id, ends } of tags.filter(({ ends }) => whole || ends.length > 0)) {
+        const ran = (evidence.story(id)?.outcomes.length ?? 0) > 0;
+        expect(ends.length === 1 && (ends[0] !== "final" || ran), id, ends);
+      }
     }
   },
 

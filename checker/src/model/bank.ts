@@ -33,7 +33,7 @@ export function withFlow(context: Context, chains: Chain[], header: Draft, flow:
   const { state, signer, chain } = context;
   const unused = header.messages.filter(({ from, to }) => from === chain.name || to === chain.name);
   const use = (end: "from" | "to", payment: Payment, ifOther: string) => {
-    const at = unused.findIndex((message) => message[end] === chains[payment.chain - 1]?.name);
+    const at = unused.findIndex((message) => message[end] === chains.find(({ id }) => id === payment.chain)?.name);
     const [message] = at < 0 ? [] : unused.splice(at, 1);
     if (!message) throw new Refusal("message_mismatch");
     if (message.data.to !== (payment.to ?? signer) || message.data.amount !== payment.amount)

@@ -9,6 +9,9 @@ import { askStatus } from "./observers.js";
 import { CHAINS } from "./plan.js";
 import type { Session } from "./session.js";
 
+/** Bytes a second: far less than the load brings, and the default. */
+const [LOW_QUOTA, USUAL_QUOTA] = [1000, 192 * 2 ** 20];
+
 type Action = "kill" | "pause" | "wipe" | "old disk";
 interface Outage {
   name: string;
@@ -87,6 +90,8 @@ export class Faults {
         return strike();
       },
       () => this.#replace(),
+      () => this.#slowChain(),
+      () => this.#lowQuota(),
     ];
     for (const kind of random.some(kinds)) {
       await sleep(random.between(500, 2500));
@@ -176,20 +181,61 @@ export class Faults {
     await inParallel(32, sample, ({ id, place }) => eventually(15, () => session.fetch(id, place, "storage down")));
   }
 
-  async #replace(): Promise<Fault> {
-    const { session } = this;
-    const [start, startSlot] = [now(), session.slot];
+  /** Lets a chain's executors run only in snatches, so that it lags and is shed but does not die. */
+  async #slowChain(): Promise<Fault> {
+    const random = this.#random;
+    const nodes = this.network.role(`executor:${random.pick(CHAINS.slice(0, 4)).name}`);
+    const stoppedMs = random.between(700, 3000);
+    const snatches = Math.ceil(8000 / stoppedMs);
+    return this.#during(
+      "slow chain",
+      "stutter",
+      nodes.map(({ seat }) => seat),
+      async (evidence) => {
+        for (let i = 0; i < snatches; i++) {
+          evidence[`they were stopped, ${i + 1}`] = await all(nodes, (node) => node.signal("SIGSTOP"));
+          await sleep(stoppedMs);
+          for (const node of nodes) node.signal("SIGCONT");
+          await sleep(random.between(5, 60));
+        }
+      },
+    );
+  }
+
+  async #lowQuota(): Promise<Fault> {
+    const { name } = must(CHAINS[0]);
+    const lasts = this.#random.between(4000, 7000);
+    await this.network.setQuota(name, LOW_QUOTA);
+    const fault = await this.#during("low quota", "set", [name], () => sleep(lasts));
+    await this.network.setQuota(name, USUAL_QUOTA);
+    return { ...fault, chains: [name], quota: LOW_QUOTA };
+  }
+
+  async #during(
+    name: string,
+    action: string,
+    nodes: string[],
+    work: (evidence: Fault["evidence"]) => Promise<unknown>,
+  ): Promise<Fault> {
+    const [start, startSlot] = [now(), this.session.slot];
     const evidence: Fault["evidence"] = {};
-    const nodes = [];
-    for (const role of this.#random.some(["sequencer", "storage", "executor", "gateway"], 2)) {
-      const old = this.#random.pick(this.network.role(role));
-      const { url, listed } = await this.network.replace(old);
-      if (role === "gateway") must(session.gateways[Number(old.seat.split(":")[1])]).url = url;
-      evidence[`the registry has the new key of ${old.seat}`] = listed;
-      nodes.push(old.seat);
-      await this.network.unready();
-    }
-    const times = { start, startSlot, end: now(), endSlot: session.slot };
-    return { name: "members", action: "replace", nodes, expect: "nothing", ...times, evidence, unready: [] };
+    await work(evidence);
+    const times = { start, startSlot, end: now(), endSlot: this.session.slot };
+    return { name, action, nodes, expect: "nothing", ...times, evidence, unready: [] };
+  }
+
+  #replace(): Promise<Fault> {
+    const { session } = this;
+    const nodes: string[] = [];
+    return this.#during("members", "replace", nodes, async (evidence) => {
+      for (const role of this.#random.some(["sequencer", "storage", "executor", "gateway"], 2)) {
+        const old = this.#random.pick(this.network.role(role));
+        const { url, listed } = await this.network.replace(old);
+        if (role === "gateway") must(session.gateways[Number(old.seat.split(":")[1])]).url = url;
+        evidence[`the registry has the new key of ${old.seat}`] = listed;
+        nodes.push(old.seat);
+        await this.network.unready();
+      }
+    });
   }
 }

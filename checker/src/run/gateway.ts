@@ -14,6 +14,33 @@ const ENVELOPE_BYTES = 5;
 interface ConnectError {
   code?: string;
   message?: string;
+  details?: { type: string; debug?: { code?: string; chain?: string; retryAfterMs?: number } }[];
+}
+
+export function envelope(request: object): Buffer {
+  const message = Buffer.from(JSON.stringify(request));
+  const whole = Buffer.concat([Buffer.alloc(ENVELOPE_BYTES), message]);
+  whole.writeUInt32BE(message.length, 1);
+  return whole;
+}
+
+/** Yields a stream's messages. The last is the protocol's own, and has the error if there is one. */
+export async function* unwrap<T>(chunks: AsyncIterable<unknown>): AsyncGenerator<{ last: boolean; body: T }> {
+  let pending = Buffer.alloc(0);
+  for await (const chunk of chunks) {
+    pending = Buffer.concat([pending, chunk as Buffer]);
+    while (pending.length >= ENVELOPE_BYTES && pending.length >= ENVELOPE_BYTES + pending.readUInt32BE(1)) {
+      const end = ENVELOPE_BYTES + pending.readUInt32BE(1);
+      const body = JSON.parse(pending.subarray(ENVELOPE_BYTES, end).toString()) as T;
+      yield { last: pending[0] === END_OF_STREAM, body };
+      pending = pending.subarray(end);
+    }
+  }
+}
+
+export function keyFor(url: string): { authorization?: string } {
+  const key = process.env.HARBORLINE_API_KEY;
+  return key && url.startsWith("https:") ? { authorization: `Bearer ${key}` } : {};
 }
 
 /** Protobuf's JSON leaves out zeros, and writes 64-bit integers as strings. */
@@ -55,9 +82,12 @@ export function stageOf({ progress: { id, stage, place, outcomes = [] } }: RawPr
   };
 }
 
-function failureOf({ code: status, message = "" }: ConnectError, headers: http.IncomingHttpHeaders): Failure {
+function failureOf({ code: status, message = "", details }: ConnectError, headers: http.IncomingHttpHeaders): Failure {
   const code = headers["harborline-code"]?.toString();
-  return { code, status, message, retryAfter: "retry-after" in headers };
+  const detail = details?.find(({ type }) => type === "harborline.v1.Refusal")?.debug;
+  const retryAfter = "retry-after" in headers;
+  const detailAgrees = detail?.code === code && (detail?.retryAfterMs ?? 0) > 0 === retryAfter;
+  return { code, status, message, retryAfter, chain: detail?.chain, detailAgrees };
 }
 
 const lost = (error: unknown): Failure => ({ message: String(error) });
@@ -72,8 +102,7 @@ export class Gateway {
 
   #post(method: string, type: string, body: Buffer, silenceMs: number): Promise<http.IncomingMessage> {
     const secure = this.url.startsWith("https:");
-    const key = process.env.HARBORLINE_API_KEY;
-    const headers = { "content-type": type, ...(key && secure ? { authorization: `Bearer ${key}` } : {}) };
+    const headers = { "content-type": type, ...keyFor(this.url) };
     const options = { method: "POST", headers, agent: secure ? agents.https : agents.http };
     return new Promise((resolve, reject) => {
       const url = `${this.url}/harborline.v1.GatewayService/${method}`;
@@ -100,27 +129,18 @@ export class Gateway {
 
   /** Yields each message of a server stream, and last its error if it has one. */
   async *stream<T>(method: string, request: object, silenceMs = 8000): AsyncGenerator<Reply<T>, void> {
-    const message = Buffer.from(JSON.stringify(request));
-    const envelope = Buffer.concat([Buffer.alloc(ENVELOPE_BYTES), message]);
-    envelope.writeUInt32BE(message.length, 1);
-    let pending = Buffer.alloc(0);
     let ended = false;
     try {
-      for await (const chunk of await this.#post(method, "application/connect+json", envelope, silenceMs)) {
-        pending = Buffer.concat([pending, chunk as Buffer]);
-        while (pending.length >= ENVELOPE_BYTES && pending.length >= ENVELOPE_BYTES + pending.readUInt32BE(1)) {
-          const end = ENVELOPE_BYTES + pending.readUInt32BE(1);
-          const body: unknown = JSON.parse(pending.subarray(ENVELOPE_BYTES, end).toString());
-          ended = pending[0] === END_OF_STREAM;
-          pending = pending.subarray(end);
-          if (!ended) {
-            yield { body: body as T };
-            continue;
-          }
-          const { error, metadata = {} } = body as { error?: ConnectError; metadata?: Record<string, string[]> };
-          const trailers = Object.entries(metadata).map(([name, values]) => [name.toLowerCase(), values] as const);
-          if (error) yield { error: failureOf(error, Object.fromEntries(trailers)) };
+      const response = await this.#post(method, "application/connect+json", envelope(request), silenceMs);
+      for await (const { last, body } of unwrap<T>(response)) {
+        ended = last;
+        if (!ended) {
+          yield { body };
+          continue;
         }
+        const { error, metadata = {} } = body as { error?: ConnectError; metadata?: Record<string, string[]> };
+        const trailers = Object.entries(metadata).map(([name, values]) => [name.toLowerCase(), values] as const);
+        if (error) yield { error: failureOf(error, Object.fromEntries(trailers)) };
       }
       if (!ended) throw new Error("the stream was cut short");
     } catch (error) {

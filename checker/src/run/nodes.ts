@@ -8,12 +8,13 @@ import { basename, join } from "node:path";
 import { fileURLToPath } from "node:url";
 import type { Exit } from "../record.js";
 import { eventually, must, range } from "../util.js";
+import type { Crowd } from "./crowd.js";
 import { topology } from "./plan.js";
 
 const PROGRAM = fileURLToPath(new URL("../../../../bin/harborline", import.meta.url));
 const HOST = "127.0.0.1";
 /** The first half is for the genesis, and the rest for successors. */
-const PORTS = 240;
+const PORTS = 280;
 
 /** Runs one command to its end. */
 export function harborline(args: string[], env = {}): Promise<{ exit: number; output: string; errors: string }> {
@@ -46,6 +47,7 @@ async function freePorts(): Promise<number> {
 export class Node {
   #process: ChildProcess | undefined;
   readonly #admin: string;
+  readonly #key: string;
   retired = false;
 
   constructor(
@@ -55,6 +57,13 @@ export class Node {
     private readonly onExit: (exit: Exit) => void,
   ) {
     this.#admin = must(/^admin = '(.*)'/m.exec(readFileSync(join(folder, "node.toml"), "utf8"))?.[1]);
+    this.#key = readFileSync(join(folder, "node.key"), "utf8").trim();
+  }
+
+  /** Under any name, and in its log too. */
+  #hasKey(): boolean {
+    const files = readdirSync(this.folder, { withFileTypes: true }).filter((entry) => entry.isFile());
+    return files.some(({ name }) => readFileSync(join(this.folder, name)).includes(this.#key));
   }
 
   get data(): string {
@@ -73,7 +82,12 @@ export class Node {
     this.#process = child.on("exit", (code, signal) => {
       if (this.#process !== child) return;
       this.#process = undefined;
-      this.onExit({ node: basename(this.folder), retired: this.retired, status: String(code ?? signal) });
+      this.onExit({
+        node: basename(this.folder),
+        retired: this.retired,
+        status: String(code ?? signal),
+        keptKey: this.#hasKey(),
+      });
     });
   }
 
@@ -116,16 +130,17 @@ export class LocalNetwork {
     this.genesis = join(folder, "net", "genesis.json");
   }
 
-  async start(seed: string): Promise<void> {
+  async start(seed: string, crowd?: Crowd): Promise<void> {
     await this.#run("keys", "new", "admin");
     const admin = await this.#run("keys", "show", "admin");
     const firstPort = await freePorts();
     this.#nextPort = firstPort + PORTS / 2;
-    writeFileSync(join(this.folder, "topology.toml"), topology(seed, [HOST], firstPort, admin));
+    writeFileSync(join(this.folder, "topology.toml"), topology(seed, [HOST], firstPort, crowd?.chains([HOST]), admin));
     await this.#run("init", join(this.folder, "topology.toml"), join(this.folder, "net"));
     const folders = join(this.folder, "net", "nodes");
     for (const name of readdirSync(folders).sort()) {
-      this.nodes.push(new Node(name.replaceAll("-", ":"), join(folders, name), this.onExit));
+      const seat = name.replace("-", ":").replace(/-(\d+)$/, ":$1");
+      this.nodes.push(new Node(seat, join(folders, name), this.onExit));
     }
     for (const node of this.nodes) node.start();
     const unready = await this.unready();
@@ -177,6 +192,21 @@ export class LocalNetwork {
     // A gateway that is behind, such as the one just retired, still lists the old key.
     const list = () => this.#run(role === "executor" ? "chain" : "member", "list", "--json", ...network);
     return { url, listed: await eventually(60, async () => (await list()).includes(must(key.split("@")[0]))) };
+  }
+
+  async setQuota(chain: string, bytesPerSecond: number): Promise<void> {
+    await this.#run("member", "list", "--save", "--genesis", this.genesis);
+    await this.#run(
+      "chain",
+      "set",
+      chain,
+      "--quota",
+      String(bytesPerSecond),
+      "--key",
+      "admin",
+      "--genesis",
+      this.genesis,
+    );
   }
 
   async stop(): Promise<void> {

@@ -1,16 +1,18 @@
 // The network that the load and the model are made for.
 import { createPrivateKey, sign } from "node:crypto";
 import { Key } from "@harborline/client";
-import type { App, Chain } from "../record.js";
+import type { App, Setup } from "../record.js";
 import { must, range, sha256 } from "../util.js";
 
 export const BALANCE = 1_000_000_000;
 
 const apps: App[] = ["payments", "points", "exchange", "cards"];
 
+/** Its number depends on what else the network has. */
+export type Chain = Omit<Setup["chains"][number], "id">;
+
 /** Eight, for the widest bundle. The second exchange is not contended, so that orders are also prepared legs. */
 export const CHAINS: Chain[] = [...apps, ...apps].map((app, i) => ({
-  id: i + 1,
   name: i < apps.length ? app : `${app}2`,
   app,
   contended: i === apps.indexOf("exchange"),
@@ -27,8 +29,8 @@ function quickKey(secret: Buffer): Key {
 /** The genesis accounts. The first is the exchanges' operator. */
 export const keysOf = (seed: string): Key[] => range(64).map((i) => quickKey(sha256(`${seed}/account/${i}`)));
 
-/** Deals each role's nodes out over the hosts. */
-export function topology(seed: string, hosts: string[], firstPort: number, admin?: string): string {
+/** Deals each role's nodes out over the hosts. The crowd's chains must be the first. */
+export function topology(seed: string, hosts: string[], firstPort: number, crowd = "", admin?: string): string {
   let next = 0;
   const nodes = (count: number) => JSON.stringify(range(count).map(() => must(hosts[next++ % hosts.length])));
   const accounts = JSON.stringify(keysOf(seed).map((key) => key.account));
@@ -39,6 +41,7 @@ export function topology(seed: string, hosts: string[], firstPort: number, admin
     `gateways = ${nodes(3)}`,
     `sequencers = ${nodes(7)}`,
     `storage = ${nodes(12)}`,
+    crowd,
     ...CHAINS.flatMap((chain) => [
       "\n[[chain]]",
       `name = "${chain.name}"`,

@@ -1,10 +1,11 @@
 // One run: load and faults, then a calm in which everything is asked for again.
 import { readFileSync } from "node:fs";
-import { basename } from "node:path";
+import { basename, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { HarborlineError } from "@harborline/client";
 import { now, type Recorder, VERSION } from "../record.js";
 import { eventually, groupBy, inParallel, must, range } from "../util.js";
+import { Crowd } from "./crowd.js";
 import { Faults } from "./faults.js";
 import { type RawProgress, stageOf } from "./gateway.js";
 import { harborline, LocalNetwork } from "./nodes.js";
@@ -18,6 +19,8 @@ export interface Options {
   folder: string;
   rate: number;
   rounds: number;
+  /** The submissions a second of other people's load, or 0. */
+  crowd: number;
   /** A network that runs elsewhere, and how long to load it. */
   genesis: string | undefined;
   seconds: number;
@@ -25,21 +28,25 @@ export interface Options {
 
 /** The longest wait for anything once the faults are over. */
 const PATIENCE_SECONDS = 120;
+const LONGEST_ROUND_SECONDS = 400;
 
 export async function run(options: Options, recorder: Recorder): Promise<void> {
+  const seconds = options.genesis === undefined ? options.rounds * LONGEST_ROUND_SECONDS : options.seconds + 60;
+  const crowd =
+    options.crowd > 0 ? new Crowd(join(options.folder, "crowd"), options.seed, options.crowd, seconds) : undefined;
   if (options.genesis !== undefined) {
-    return exercise(options, options.genesis, recorder, () => sleep(options.seconds * 1000));
+    return exercise(options, options.genesis, recorder, crowd, () => sleep(options.seconds * 1000));
   }
   const network = new LocalNetwork(options.folder, (exit) => recorder.add("exit", exit));
   try {
-    await network.start(options.seed);
-    await exercise(options, network.genesis, recorder, async (session) => {
+    await network.start(options.seed, crowd);
+    await exercise(options, network.genesis, recorder, crowd, async (session) => {
       const faults = new Faults(session, network);
       for (let round = 0; round < options.rounds && (await faults.round()); round++);
     });
     await eventually(60, () => !network.retired.some((node) => node.running));
     for (const { folder } of network.retired.filter((node) => node.running)) {
-      recorder.add("exit", { node: basename(folder), retired: true, status: "still running" });
+      recorder.add("exit", { node: basename(folder), retired: true, status: "still running", keptKey: true });
     }
   } finally {
     await network.stop();
@@ -50,24 +57,31 @@ async function exercise(
   { seed, rate, genesis: outside }: Options,
   genesis: string,
   recorder: Recorder,
+  crowd: Crowd | undefined,
   faults: (session: Session) => Promise<unknown>,
 ): Promise<void> {
   const session = new Session(seed, readFileSync(genesis, "utf8"), recorder);
   const keys = keysOf(seed);
   const accounts = keys.map(({ account }) => account);
-  const { deadline_slots: deadline, report_age_slots: reportAge } = session.params;
+  const { deadline_slots: deadline, report_age_slots: reportAge, patience_slots: patience } = session.params;
   const local = outside === undefined;
   recorder.add("setup", {
     version: VERSION,
     seed,
-    chains: CHAINS,
+    chains: CHAINS.map((chain) => ({ ...chain, id: session.idOf(chain.name) })),
     accounts,
     balance: BALANCE,
     deadline,
     reportAge,
+    patience,
     local,
   });
   await requireUnused(session, must(accounts[1]));
+
+  crowd?.start(genesis);
+  if (crowd && !(await eventually(PATIENCE_SECONDS, () => crowd.isSending(session)))) {
+    throw new Error("the crowd sends nothing: see crowd/bench.log beside the record");
+  }
 
   let [lastSlot, giveUpAt] = [Infinity, Infinity];
   const done = (until: number) => until >= lastSlot || now() > giveUpAt;
@@ -88,9 +102,12 @@ async function exercise(
   await faults(session);
   await sleep(2000);
 
+  if (crowd && !crowd.stop()) throw new Error("the crowd left early: see crowd/bench.log beside the record");
   console.error("the faults are over; asking for everything again");
   users.finish();
   await eventually(PATIENCE_SECONDS, () => users.tasks === 0);
+  const probes = Promise.all(session.gateways.map((gateway) => eventually(60, () => users.probe(gateway))));
+  await Promise.race([probes, sleep(PATIENCE_SECONDS * 1000)]);
   users.giveUp();
   await eventually(PATIENCE_SECONDS, () => users.tasks === 0);
   await askAgain(session, users);
@@ -149,6 +166,10 @@ async function verifyOne(session: Session): Promise<void> {
   const asks = {
     outcome: () => library.lookup(id, [chain]),
     data: () => library.fetch(id, place, chain),
+    span: async () => {
+      const spans = library.watch(chain, { from: place.slot, signal: AbortSignal.timeout(8000) });
+      for await (const { until } of spans) if (until >= place.slot) return;
+    },
     "state after": () => library.read([{ chain, name: "balance", args: { account: id } }], { verify: true }),
   };
   for (const [what, ask] of Object.entries(asks)) {
@@ -157,6 +178,7 @@ async function verifyOne(session: Session): Promise<void> {
       await ask();
       session.recorder.add("proof", { of });
     } catch (error) {
+      if (error instanceof DOMException && error.name === "TimeoutError") continue;
       if (!(error instanceof HarborlineError)) throw error;
       if (error.code === "unverified") session.recorder.add("proof", { of, rejected: error.message });
     }

@@ -13,7 +13,8 @@ interface RawRead {
 
 export class Session {
   readonly network: Network;
-  readonly params: { deadline_slots: number; report_age_slots: number };
+  readonly params: { deadline_slots: number; report_age_slots: number; patience_slots: number };
+  readonly #chains: { name: string }[];
   readonly gateways: Gateway[];
   /** For choices that depend on timing anyway, such as the gateway of a retry. */
   readonly random: Random;
@@ -31,8 +32,13 @@ export class Session {
   ) {
     this.network = Network.parse(genesis);
     this.params = (JSON.parse(genesis) as Pick<Session, "params">).params;
+    this.#chains = (JSON.parse(genesis) as { chains: { name: string }[] }).chains;
     this.gateways = this.network.gateways.map((url, index) => new Gateway(index, url));
     this.random = new Random(`${seed}/session`);
+  }
+
+  idOf(chain: string): number {
+    return this.#chains.findIndex(({ name }) => name === chain) + 1;
   }
 
   anyGateway(): Gateway {

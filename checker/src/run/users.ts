@@ -1,11 +1,13 @@
 // The load: users who submit, resend, send rubbish and read.
 import { setTimeout as sleep } from "node:timers/promises";
 import { HarborlineError, type Key, Network, Submission } from "@harborline/client";
-import type { Attempt, Draft } from "../record.js";
+import type { Attempt, Draft, Sent } from "../record.js";
 import { now } from "../record.js";
 import { must, Random, sha256 } from "../util.js";
 import { type Gateway, type RawProgress, stageOf } from "./gateway.js";
+import { CHAINS } from "./plan.js";
 import type { Session } from "./session.js";
+import { TagStream } from "./tags.js";
 import { Workload } from "./workload.js";
 
 /** Beyond this many unfinished tasks the load waits. */
@@ -16,6 +18,7 @@ export class Users {
   readonly #random: Random;
   readonly #keys: Map<string, Key>;
   readonly #otherNetwork: Network;
+  readonly #streams = new Map<Gateway, TagStream>();
   #state: "running" | "finishing" | "ended" = "running";
   tasks = 0;
 
@@ -25,7 +28,7 @@ export class Users {
   ) {
     this.#random = new Random(`${session.seed}/load`);
     this.#keys = new Map(keys.map((key) => [key.account, key]));
-    this.workload = new Workload(this.#random, [...this.#keys.keys()]);
+    this.workload = new Workload(this.#random, [...this.#keys.keys()], (chain) => session.idOf(chain));
     this.#otherNetwork = Network.parse(JSON.stringify({ ...(JSON.parse(session.genesis) as object), name: "other" }));
   }
 
@@ -49,6 +52,12 @@ export class Users {
 
   giveUp(): void {
     this.#state = "ended";
+  }
+
+  /** Reports whether a new bundle on every chain commits through this gateway. */
+  async probe(gateway: Gateway): Promise<boolean> {
+    const { id, bytes } = this.#sign(this.workload.probe(), 60_000, { probe: gateway.index });
+    return (await this.#pursue(id, must(CHAINS[0]).name, bytes, gateway, this.#random, true)) === "committed";
   }
 
   #wantsMore(): boolean {
@@ -78,6 +87,16 @@ export class Users {
     return Submission.build(network, { ...draft, expiry: new Date(Date.now() + lifeMs) }, ...keys);
   }
 
+  #sign(draft: Draft, lifeMs: number, marks: Partial<Sent>, memo?: Uint8Array): { id: string; bytes: Buffer } {
+    const expiry = now() + lifeMs;
+    const padded = { ...draft, legs: draft.legs.map((leg, i) => (i === 0 ? { ...leg, memo } : leg)) };
+    const submission = this.#build(padded, lifeMs);
+    const [{ id }, bytes] = [submission, Buffer.from(submission.toBytes())];
+    const [digest, size] = [sha256(bytes).toString("hex"), bytes.length - (memo?.length ?? 0)];
+    this.session.recorder.add("sent", { ...draft, id, digest, size, expiry, ...marks });
+    return { id, bytes };
+  }
+
   async #submit(draft: Draft, random: Random): Promise<void> {
     const { session } = this;
     const stale = random.chance(0.01);
@@ -86,11 +105,7 @@ export class Users {
     const memo = random.chance(0.005)
       ? new Uint8Array(random.between(1, 200_000)).fill(random.between(0, 255))
       : undefined;
-    const padded = { ...draft, legs: draft.legs.map((leg, i) => (i === 0 ? { ...leg, memo } : leg)) };
-    const submission = this.#build(padded, lifeMs);
-    const { id } = submission;
-    const bytes = Buffer.from(submission.toBytes());
-    session.recorder.add("sent", { ...draft, id, digest: sha256(bytes).toString("hex"), ...(stale && { stale }) });
+    const { id, bytes } = this.#sign(draft, lifeMs, stale ? { stale } : {}, memo);
 
     if (random.chance(0.01)) {
       // A copy with a wrong signature has the same id, and must not use it up.
@@ -109,12 +124,24 @@ export class Users {
   }
 
   /** Resends until there is an answer. While every attempt was refused it may give up, which tests the refusals. */
-  async #pursue(id: string, chain: string, bytes: Buffer, gateway: Gateway, random: Random): Promise<void> {
+  async #pursue(
+    id: string,
+    chain: string,
+    bytes: Buffer,
+    gateway: Gateway,
+    random: Random,
+    loyal = false,
+  ): Promise<string | undefined> {
     const { session } = this;
     const first = now();
     let mayBeOrdered = false;
-    for (let tries = 1; this.#state !== "ended"; tries++, gateway = random.pick(session.gateways)) {
-      const { stages, error } = await this.#attempt(id, bytes, gateway, random.pick(["Follow", "Follow", "Submit"]));
+    for (let tries = 1; this.#state !== "ended"; tries++, gateway = loyal ? gateway : random.pick(session.gateways)) {
+      const { stages, error } = await this.#attempt(
+        id,
+        bytes,
+        gateway,
+        random.pick(["Follow", "Follow", "Submit", "Stream"]),
+      );
       // A later copy is saved at its own place, and then gets the outcome and place of the first.
       const placed = stages.filter(({ stage }) => stage !== "expired");
       session.saved.push(...placed.map(({ place }) => ({ id, chain, place })));
@@ -125,15 +152,23 @@ export class Users {
         // A read straight after an outcome is the hardest case for freshness.
         if (random.chance(0.1)) await session.read([{ chain, name: "balance", args: { account: "0".repeat(64) } }]);
       }
-      if (last?.stage === "final" || last?.stage === "expired") return;
+      if (last?.stage === "final" || last?.stage === "expired") return last.outcomes[0]?.cause;
       mayBeOrdered ||= saved !== undefined || !error?.retryAfter;
-      if (!mayBeOrdered && random.chance(0.5)) return;
+      if (!mayBeOrdered && random.chance(0.5)) break;
       await sleep(random.between(50, Math.min(tries * 200, 1500)));
     }
+    return undefined;
   }
 
   async #attempt(id: string, bytes: Buffer, gateway: Gateway, method: string, flaw?: string): Promise<Attempt> {
     const attempt: Attempt = { id, gateway: gateway.index, start: now(), flaw, stages: [] };
+    if (method === "Stream") {
+      const { recorder } = this.session;
+      if (!this.#streams.get(gateway)?.open) this.#streams.set(gateway, new TagStream(gateway, recorder));
+      await must(this.#streams.get(gateway)).submit(attempt, bytes);
+      recorder.add("attempt", attempt);
+      return attempt;
+    }
     const early = method === "Submit" && this.session.random.chance(0.1);
     const request = { submission: bytes.toString("base64"), ...(early && { waitFor: "STAGE_SAVED" }) };
     const replies =

@@ -1,8 +1,8 @@
 // What users ask for. It follows from the seed alone, and takes no notice of outcomes, so much of it fails.
-import type { App, Chain, Draft, Leg, Query } from "../record.js";
+import type { App, Draft, Leg, Query } from "../record.js";
 import { firstMark } from "../model/exchange.js";
 import { must, type Random, range } from "../util.js";
-import { BALANCE, CHAINS } from "./plan.js";
+import { BALANCE, type Chain, CHAINS } from "./plan.js";
 
 /** More than any account has. */
 const FORTUNE = BALANCE * 1000;
@@ -20,19 +20,6 @@ const leg = (chain: Chain, signer: string, method: string, args: object): Leg =>
 });
 const alone = (only: Leg): Draft => ({ legs: [only], messages: [], decider: null });
 
-/** Adds a payment to two legs' flows, and its message to the header. */
-function pay(draft: Draft, from: Leg, to: Leg, amount: number, payee = to.signer): Draft {
-  const entry = (other: Leg, self: Leg) => ({
-    chain: must(CHAINS.find(({ name }) => name === other.chain)).id,
-    amount,
-    ...(payee === self.signer ? {} : { to: payee }),
-  });
-  from.args = { ...from.args, send: [entry(to, from)] };
-  to.args = { ...to.args, receive: [entry(from, to)] };
-  draft.messages.push({ from: from.chain, to: to.chain, data: { to: payee, amount } });
-  return draft;
-}
-
 export class Workload {
   /** These move most of what they have, so their balances are contended and often run out. */
   readonly #whales: string[];
@@ -43,6 +30,7 @@ export class Workload {
   constructor(
     private readonly random: Random,
     private readonly accounts: string[],
+    private readonly idOf: (chain: string) => number,
   ) {
     this.#whales = accounts.slice(1, 6);
     this.#users = accounts.slice(6);
@@ -62,6 +50,13 @@ export class Workload {
       [1, () => this.#spoilt()],
     ];
     return this.random.pick(mix.flatMap(([weight, make]) => range(weight).map(() => make)))();
+  }
+
+  /** A bundle on every chain that cannot fail. */
+  probe(): Draft {
+    const operator = must(this.accounts[0]);
+    const legs = CHAINS.map((chain) => leg(chain, operator, "transfer", { to: this.#user(), amount: 1 }));
+    return { legs, messages: [], decider: null };
   }
 
   /** Questions for one to eight chains. */
@@ -92,6 +87,19 @@ export class Workload {
     const seats = TABLES.flatMap((table) => this.#users.map((player) => ({ table, player })));
     const tables = TABLES.map((table) => ({ table }));
     return [...ask("balance", accounts), ...ask("card", cards), ...ask("table", tables), ...ask("seat", seats)];
+  }
+
+  /** Adds a payment to two legs' flows, and its message to the header. */
+  #pay(draft: Draft, from: Leg, to: Leg, amount: number, payee = to.signer): Draft {
+    const entry = (other: Leg, self: Leg) => ({
+      chain: this.idOf(other.chain),
+      amount,
+      ...(payee === self.signer ? {} : { to: payee }),
+    });
+    from.args = { ...from.args, send: [entry(to, from)] };
+    to.args = { ...to.args, receive: [entry(from, to)] };
+    draft.messages.push({ from: from.chain, to: to.chain, data: { to: payee, amount } });
+    return draft;
   }
 
   #user(): string {
@@ -191,7 +199,7 @@ export class Workload {
     const { who, amount } = this.#crowd();
     const legs = this.#width().map((chain) => leg(chain, who(), "send", {}));
     const draft = this.#bundle(legs);
-    legs.forEach((from, i) => pay(draft, from, must(legs[(i + 1) % legs.length]), amount()));
+    legs.forEach((from, i) => this.#pay(draft, from, must(legs[(i + 1) % legs.length]), amount()));
     return draft;
   }
 
@@ -207,7 +215,9 @@ export class Workload {
     const bank = leg(random.skewed(running("payments", "points")), signer, outwards ? "receive" : "send", {});
     const extra = random.chance(0.2) ? [this.#cardDeal()].filter(({ chain }) => chain !== call.chain) : [];
     const draft = this.#bundle(random.some([call, bank, ...extra]));
-    return outwards ? pay(draft, call, bank, random.between(1, 300)) : pay(draft, bank, call, random.between(1, 300));
+    return outwards
+      ? this.#pay(draft, call, bank, random.between(1, 300))
+      : this.#pay(draft, bank, call, random.between(1, 300));
   }
 
   /** A bundle with one leg that cannot succeed, while another would gain. */
@@ -218,10 +228,10 @@ export class Workload {
     const to = leg(must(target), this.#user(), "receive", {});
     const draft = this.#bundle([from, to]);
     const flaw = random.pick(["no funds", "no message", "no lock", "claims more"]);
-    pay(draft, from, to, flaw === "no funds" ? FORTUNE : 100);
+    this.#pay(draft, from, to, flaw === "no funds" ? FORTUNE : 100);
     if (flaw === "no message") draft.messages = [];
     if (flaw === "no lock") from.args = {};
-    if (flaw === "claims more") to.args = { receive: [{ chain: must(source).id, amount: 101 }] };
+    if (flaw === "claims more") to.args = { receive: [{ chain: this.idOf(from.chain), amount: 101 }] };
     return draft;
   }
 }
