@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -50,16 +51,21 @@ func (e *Engine) depth() wire.View {
 // noteNullified blames a view's leader, unless votes may have been lost before it began.
 func (e *Engine) noteNullified(view wire.View) {
 	r, now := e.round(view), e.cfg.Now()
-	switch {
-	case !e.Wide() || view <= e.spentUntil:
-	case len(r.polls[wire.Notarize].votes) == 0 || e.wary(): // so nobody has voted ahead of it
-		e.terms.incident(now, r.leader)
-	case r.leader != e.terms.leader && e.misbuilt(view): // the leader before may have shown it that parent
+	if !e.Wide() || view <= e.spentUntil {
+		return
+	}
+	// Votes are lost only if a block had a voter besides its leader, or if the leader was itself misled.
+	lost := slices.ContainsFunc(r.polls[wire.Notarize].votes, func(v heardVote) bool {
+		return v.Endorsement.Index != r.leader
+	})
+	if r.leader != e.terms.leader && e.misbuilt(view) { // the leader before may have shown it that parent
 		e.terms.incident(now, e.terms.leader)
 		e.terms.blame[r.leader] += fullBlame / 3 // enough to rank it behind the blameless, in case it is the liar
-		e.spoilt(view)
-	default:
+		lost = true
+	} else {
 		e.terms.incident(now, r.leader)
+	}
+	if lost && !e.wary() {
 		e.spoilt(view)
 	}
 }
