@@ -37,7 +37,7 @@ func (e *Engine) timely(view wire.View, r *round, now time.Time) bool {
 	if e.reached(now, r.proposed.state.Time.Std().Add(-ClockMargin)) {
 		return true
 	}
-	if !r.heldBack {
+	if !r.heldBack && r.leader != e.cfg.Self.Index {
 		r.heldBack = true
 		e.cfg.Send(&wire.HeldBack{View: view}, e.committee.Nodes[r.leader])
 	}

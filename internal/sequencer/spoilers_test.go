@@ -121,6 +121,17 @@ func TestFastClocksDoNotSlowTheLog(t *testing.T) {
 	require.Greater(t, c.slotsIn(2*time.Second), 190)
 }
 
+// It waits for its own clock before it votes for its own block, which is no sign that its clock is fast.
+func TestASlowClockIsNotTakenForAFastOne(t *testing.T) {
+	c := loaded(t)
+	slow := c.sequencers[0]
+	slow.Skew = -300 * ms
+	c.restart(slow)
+	c.awaitReady()
+	require.Positive(t, c.proposers(time.Second)[0])
+	require.Zero(t, c.metric(slow, "early_blocks_total"))
+}
+
 func TestFalseComplaintsAboutClocksDoNotAgeSlots(t *testing.T) {
 	c := loaded(t)
 	liar := c.sequencers[0]
