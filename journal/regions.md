@@ -42,7 +42,8 @@ quorum exceeds a slot interval. That is TCP's own least round trip, since pings 
 ## What the simulator could not show
 
 With 15 hops, real machines gave a hot p99 of 873 ms, a first second of up to 1.8 s, and 2.8 s after a region's return.
-We looked at each node's metrics second by second, and at the sockets with `ss`.
+We looked at each node's metrics second by second, and at the sockets with `ss`: first on one machine, with a program that
+delayed packets between network namespaces, and then on separate ones.
 
 | symptom | cause | change |
 |---|---|---|
@@ -56,7 +57,8 @@ We looked at each node's metrics second by second, and at the sockets with `ss`.
 | | a sequencer that was catching up voted to finalize, so it got terms, and could not propose | a term needs a recent vote for a block |
 | single chains standing still for a second, with a region lost or returning | a resend alone in its section makes the same section twice. Executors kept one push, and all three fetched the other, from storage nodes that were dead or busy with repairs | both are kept. Fetches without faults fell from 20 a second to none |
 
-**Wrong guess.** We had blamed the return on the gateway alone. It was one cause of three.
+**Wrong guess.** We had blamed the return on the gateway alone. It was one cause of three. With the first two
+fixed, the p99 after a return was still 893 and 1,546 ms for the two regions; with all three, 768 and 766.
 
 ## What remains is the machines
 

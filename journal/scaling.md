@@ -7,7 +7,7 @@ The most that we could get was 61 machines with 362 cores. Requests for 632 and 
 |---|---|---|
 | any run in parts | a part could not replay the chains or audit them, and had only its own p99 | parts meet, and the first checks all records as one |
 | four regions | the audit before the load took about a minute, one page after another | a used network is told by its roots |
-| four regions | for the first 3 s bundles took up to 2.7 s, and gateways refused 5,350 submissions. The stages showed storing and the client | far links ask for a 2 MB receive buffer at once, and a client's patience follows the distance to the gateways. Changed together: only the first second was slow, 1.1 and 1.8 s in two runs, with no refusal |
+| four regions | for the first 3 s bundles took up to 2.7 s, and gateways refused 5,350 submissions. The stages showed storing and the client | far links ask for a 2 MB receive buffer at once, and a client's patience follows the distance to the gateways. Changed together: only the first second was slow, 1.1 and 1.8 s in two runs, with no refusal. [regions.md](regions.md) has what cured that |
 | over 4 gateways, by arithmetic | the first of 400 chains has 15% of the traffic, and had one usual gateway | a busy chain has several, by signer, in both clients. The busiest of 14 gateways sent 5% more than the median |
 | 125 MB a second and more, by arithmetic | every storage node takes a quarter of all bytes | [storage-groups.md](storage-groups.md) |
 | 400 chains, sequencers on 2 cores | at only 12,500 a second their machines were 77% busy, two thirds of it outside the process. The p99 was 1,263 ms | larger machines |
