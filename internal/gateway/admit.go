@@ -15,8 +15,8 @@ const (
 	// at 160,000 a second, in about 200 MB.
 	maxFlights  = 320_000
 	maxWatchers = 2 * maxFlights
-	// strainLasts is how long senders are held to their shares after trouble. Holding a flood back ends the
-	// trouble, so without this the flood would return at once.
+	// strainLasts is how long a chain is held to its share after trouble, and its senders to a small allowance.
+	// Holding a flood back ends the trouble, so without this the flood would return at once.
 	strainLasts = 5 * time.Second
 	// chainShare is the part of the window that one strained chain may fill, so that its flood leaves others room.
 	chainShare = 0.75
@@ -44,6 +44,7 @@ type chainLoad struct {
 	unsaved       int
 	unsavedBytes  int
 	strainedUntil time.Time
+	allowance     admission.Allowance
 }
 
 // room is what the chain's own window has left.
@@ -133,10 +134,15 @@ func (a *admitter) publish() {
 		if chain.Behind() || chain.window.Congested() || a.window.Congested() {
 			chain.strainedUntil = now.Add(strainLasts)
 		}
-		if now.Before(chain.strainedUntil) {
+		strained := now.Before(chain.strainedUntil)
+		chain.allowance.Advance(now, strained, chain.Spare())
+		if allowed := chain.allowance.Weight(); allowed > 0 {
 			if p.chains == nil {
 				p.chains = make([]chainPolicy, len(a.chains))
 			}
+			p.chains[id].allowed = allowed
+		}
+		if strained {
 			a.strain(&p.chains[id], wire.ChainID(id))
 		}
 	}

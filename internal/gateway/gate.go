@@ -50,11 +50,12 @@ type policy struct {
 type chainPolicy struct {
 	shed             float64
 	room             atomic.Int64
+	allowed          int32          // to any sender; zero if there is no limit
 	slow             bool           // its own window sets its room, which says nothing of the gateway's
 	lagging, crowded *refusal.Error // crowded is nil unless the chain is strained
 }
 
-// strained returns the policy of a chain that, like its senders, is held to its share, or else nil.
+// strained returns the policy of a chain that is held to its share, or else nil.
 func (p *policy) strained(chain wire.ChainID) *chainPolicy {
 	if int(chain) < len(p.chains) && p.chains[chain].crowded != nil {
 		return &p.chains[chain]
@@ -108,11 +109,12 @@ func (t *gate) shed(id wire.ID, h *wire.Header) *refusal.Error {
 	return nil
 }
 
-// greedy reports whether one of a submission's senders has more than its share of a strained chain.
+// greedy reports whether one of a submission's senders has more than its share of a chain that limits them.
 func (t *gate) greedy(f *flight) bool {
-	if p := t.policy.Load(); p.chains != nil {
-		for i := range f.legs {
-			if leg := &f.legs[i]; p.strained(leg.chain) != nil && t.senders.Greedy(leg.claim) {
+	p := t.policy.Load()
+	for i := range f.legs {
+		if leg := &f.legs[i]; int(leg.chain) < len(p.chains) {
+			if allowed := p.chains[leg.chain].allowed; allowed > 0 && t.senders.Greedy(leg.claim, allowed) {
 				return true
 			}
 		}

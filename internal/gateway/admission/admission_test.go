@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -208,12 +209,45 @@ func TestOnlyAFloodingSenderIsGreedy(t *testing.T) {
 	}
 	for sender := range byte(200) {
 		s.Hold(claim(sender+1, 1))
-		require.False(t, s.Greedy(claim(sender+1, 1)))
+		require.False(t, s.Greedy(claim(sender+1, 1), strainedAllowance))
 	}
-	require.True(t, s.Greedy(claim(0, 1)))
-	require.False(t, s.Greedy(claim(0, 2)))
+	require.True(t, s.Greedy(claim(0, 1), strainedAllowance))
+	require.False(t, s.Greedy(claim(0, 2), strainedAllowance))
 	for range 900 {
 		s.Release(claim(0, 1))
 	}
-	require.False(t, s.Greedy(claim(0, 1)))
+	require.False(t, s.Greedy(claim(0, 1), strainedAllowance))
+}
+
+func TestNoSenderTakesAFloodsBlame(t *testing.T) {
+	s, keys := NewSenders(1, 0x9e3779b97f4a7c15), rand.NewChaCha8([32]byte{})
+	claim := func(bytes int) Claim {
+		var key sig.PublicKey
+		_, _ = keys.Read(key[:])
+		return s.Claim(&key, 1, bytes)
+	}
+	flood := claim(1 << 20)
+	s.Hold(flood)
+	require.True(t, s.Greedy(flood, strainedAllowance))
+	for range 200_000 {
+		require.False(t, s.Greedy(claim(200), strainedAllowance))
+	}
+}
+
+func TestAnAllowanceFollowsWhatItsChainHasToSpare(t *testing.T) {
+	var a Allowance
+	now := time.Unix(1, 0)
+	after := func(d time.Duration, strained bool, spare float64) int {
+		now = now.Add(d)
+		a.Advance(now, strained, spare)
+		return int(a.Weight())
+	}
+	require.Zero(t, after(time.Second, false, -1), "lag alone sets no limit")
+	require.Equal(t, strainedAllowance, after(time.Second, true, -1))
+	require.Equal(t, leastAllowance, after(time.Hour, true, -1))
+	require.Equal(t, strainedAllowance, after(time.Hour, true, 1))
+	require.Equal(t, strainedAllowance, after(time.Hour, false, 0))
+	require.Equal(t, strainedAllowance, after(-time.Hour, false, -1), "the clock was set back")
+	require.Equal(t, 2*strainedAllowance, after(doublesIn, false, 1))
+	require.Zero(t, after(time.Hour, false, 1))
 }

@@ -131,6 +131,11 @@ func (c *Chain) Lag() wire.Slot {
 	return c.slot - c.work[0].slot
 }
 
+// Spare is 1 with no lag, 0 at the most that a chain with no queue shows, and negative past that.
+func (c *Chain) Spare() float64 {
+	return 1 - float64(c.Lag())/float64(c.params.Heartbeat+reportSlots+c.Transit)
+}
+
 // Flagged repeats the newest header's flag.
 func (c *Chain) Flagged() bool { return c.flagged }
 

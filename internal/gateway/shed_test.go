@@ -1,0 +1,129 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	tick = 10 * time.Millisecond
+	// capacity is how many calls a slowChain runs in a tick.
+	capacity = 6
+)
+
+// slowChain gives chain 1 a fixed capacity: what its executors say is late by the work that they have been given.
+type slowChain struct {
+	*world
+	free    time.Duration // when they will have run it all
+	unsaved []*attempt
+}
+
+// atEachPace runs a test with the slots of a quick machine, and with those of a starved one.
+func atEachPace(t *testing.T, test func(*testing.T, *slowChain)) {
+	t.Parallel()
+	for name, stretch := range map[string]uint32{"quick slots": 1, "slow slots": wire.MaxStretch} {
+		t.Run(name, func(t *testing.T) {
+			if testing.Short() && stretch == 1 {
+				t.Skip("one pace is enough")
+			}
+			c := &slowChain{world: newWorld(t, func(g *wire.Genesis) {
+				g.Params.SlotMicros = stretch * wire.DefaultParams().SlotMicros
+			})}
+			c.Distance = func(from, to *sim.Node) time.Duration {
+				if from.ID.Chain == 1 && to.ID.Chain != 1 {
+					return max(c.free-c.Elapsed(), 0)
+				}
+				return 0
+			}
+			test(t, c)
+		})
+	}
+}
+
+// offer sends calls from one sender, or from many if that is nil.
+func (c *slowChain) offer(count int, sender *sig.Key) (attempts []*attempt) {
+	c.sender = sender
+	for range count {
+		attempts = append(attempts, c.send(add(1)))
+	}
+	c.unsaved = append(c.unsaved, attempts...)
+	return attempts
+}
+
+func (c *slowChain) runTick() {
+	c.Run(tick)
+	c.unsaved = slices.DeleteFunc(c.unsaved, func(a *attempt) bool {
+		if slices.Contains(a.stages(), gateway.Saved) {
+			c.free = max(c.free, c.Elapsed()) + tick/capacity
+		}
+		return len(a.updates) > 0
+	})
+}
+
+func TestASlowChainIsShedToItsCapacity(t *testing.T) {
+	atEachPace(t, func(t *testing.T, c *slowChain) {
+		const ticks = 800
+		var attempts []*attempt
+		for range ticks {
+			attempts = append(attempts, c.offer(capacity*10/6, nil)...)
+			c.runTick()
+		}
+		served, refused := split(attempts[len(attempts)/2:])
+		require.InEpsilon(t, capacity*ticks/2, len(served), 0.15)
+		require.Equal(t, refusal.ChainLagging, refused[0].Code)
+		c.commits(2*time.Second, served...)
+	})
+}
+
+// Nothing shows that a flood is too much until it has left a backlog, which is shed like any other. After that it must
+// cost its neighbours nothing, for however long it lasts.
+func TestOneSenderCannotCrowdOutItsChain(t *testing.T) {
+	atEachPace(t, func(t *testing.T, c *slowChain) {
+		const settled, ticks = 700, 2000
+		flooder := sig.NewKey(sig.Seed{1, 1})
+		var flood, neighbours []*attempt
+		for i := range ticks {
+			if i == settled {
+				flood, neighbours = nil, nil
+			}
+			flood, neighbours = append(flood, c.offer(3*capacity, flooder)...), append(neighbours, c.offer(1, nil)...)
+			c.runTick()
+		}
+		_, lost := split(neighbours)
+		require.Zero(t, len(lost), "of %d", len(neighbours))
+		c.commits(2*time.Second, neighbours...)
+		served, refused := split(flood)
+		require.Greater(t, len(served), (capacity-1)*(ticks-settled)*3/4, "the flood gets most of what is left")
+		require.Equal(t, refusal.SenderOverload, refused[len(refused)-1].Code)
+	})
+}
+
+func TestALargeSenderThatTheChainCanCarryIsFreedAfterTrouble(t *testing.T) {
+	w := newWorld(t)
+	w.isolate(w.Network.Executors(1), true)
+	w.stream(500*time.Millisecond, tick, add(1))
+	w.isolate(w.Network.Executors(1), false)
+	w.Run(3 * time.Second)
+	w.sender = sig.NewKey(sig.Seed{1, 1})
+	var refusals []int
+	for range 10 {
+		var burst []*attempt
+		for range 1000 {
+			burst = append(burst, w.send(add(1)))
+		}
+		w.Run(time.Second)
+		_, refused := split(burst)
+		refusals = append(refusals, len(refused))
+	}
+	require.Positive(t, refusals[0])
+	require.Equal(t, []int{0, 0, 0}, refusals[7:])
+}
