@@ -22,13 +22,17 @@ import (
 )
 
 var (
-	length    = flag.Duration("length", 4*time.Second, "how long each stream lasts")
+	length    = flag.Duration("length", 4*time.Second, "how long each stream lasts, at least")
 	smallRate = flag.Int("small", 2000, "submissions a second in the flood of small ones")
 	largeRate = flag.Int("large", 20, "submissions a second in the flood of large ones")
 )
 
-// capacity is how many calls of "toil" a chain runs in a second, on any machine.
-const capacity = 600
+const (
+	// capacity is the most calls of "toil" that a chain runs in a second, on any machine.
+	capacity = 600
+	// patience is how much longer streams go on for what a slow machine is late to show.
+	patience = time.Minute
+)
 
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "node" {
@@ -95,7 +99,11 @@ type stream struct {
 	draft         client.Draft
 	options       client.Options
 	gateway       int
+	until         client.Code // all streams go on until this one has had that error, and it must
 
+	client   *client.Client
+	keys     []*client.Key
+	sent     int
 	mu       sync.Mutex
 	ends     map[string]int  // by cause or error code
 	refusal  *client.Error   // the last
@@ -118,10 +126,16 @@ func executorsOf(net *localnet.Net, name string) []*localnet.Node {
 
 // run sends the streams side by side, and waits for every answer.
 func run(t *testing.T, net *localnet.Net, streams ...*stream) {
+	for _, s := range streams {
+		s.connect(t, net)
+	}
+	goOn := func(elapsed time.Duration) bool {
+		return elapsed < *length || (elapsed < *length+patience && slices.ContainsFunc(streams, (*stream).waiting))
+	}
 	errs := make([]error, len(streams))
 	var all sync.WaitGroup
 	for i, s := range streams {
-		all.Go(func() { errs[i] = s.send(net) })
+		all.Go(func() { errs[i] = s.send(net, goOn) })
 	}
 	all.Wait()
 	require.NoError(t, errors.Join(errs...))
@@ -133,26 +147,46 @@ func run(t *testing.T, net *localnet.Net, streams ...*stream) {
 			}
 			t.Logf("  p50 %v, p99 %v; commits by second %v", at(50), at(99), s.bySecond)
 		}
+		require.False(t, s.waiting(), "%s never had %s", s.name, s.until)
 	}
 }
 
-func (s *stream) send(net *localnet.Net) error {
+// connect does what would otherwise give one stream a head start on another.
+func (s *stream) connect(t *testing.T, net *localnet.Net) {
 	s.options.Gateways = []int{s.gateway}
-	c, err := client.New(net.Network, s.options)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	keys := make([]*client.Key, s.senders)
-	for i := range keys {
-		keys[i] = client.GenerateKey()
+	s.client = dial(t, net, s.options)
+	for range s.senders {
+		s.keys = append(s.keys, client.GenerateKey())
 	}
 	s.ends, s.bySecond = map[string]int{}, make([]int, *length/time.Second)
+}
+
+// dial returns a client that a gateway has answered.
+func dial(t *testing.T, net *localnet.Net, options client.Options) *client.Client {
+	c, err := client.New(net.Network, options)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = c.Close() })
+	require.Eventually(t, func() bool {
+		_, err := c.Status(t.Context())
+		return err == nil
+	}, patience, 10*time.Millisecond)
+	return c
+}
+
+func (s *stream) waiting() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.until != "" && s.ends[string(s.until)] == 0
+}
+
+func (s *stream) send(net *localnet.Net, goOn func(time.Duration) bool) error {
 	var pending sync.WaitGroup
-	began := time.Now()
-	for i := range s.count() {
-		due := time.Duration(i) * time.Second / time.Duration(s.rate)
-		submission, err := client.Build(net.Network, s.draft, keys[i%len(keys)])
+	for began := time.Now(); ; s.sent++ {
+		due := time.Duration(s.sent) * time.Second / time.Duration(s.rate)
+		if !goOn(due) {
+			break
+		}
+		submission, err := client.Build(net.Network, s.draft, s.keys[s.sent%s.senders])
 		if err != nil {
 			return err
 		}
@@ -162,15 +196,13 @@ func (s *stream) send(net *localnet.Net) error {
 			defer pending.Done()
 			s.end(due, time.Since(began), outcome, err)
 		}
-		if err := c.Send(submission, client.Watch{Final: end}); err != nil {
+		if err := s.client.Send(submission, client.Watch{Final: end}); err != nil {
 			end(nil, err)
 		}
 	}
 	pending.Wait()
 	return nil
 }
-
-func (s *stream) count() int { return int(float64(s.rate) * length.Seconds()) }
 
 func (s *stream) end(due, now time.Duration, outcome *client.Outcome, err error) {
 	s.mu.Lock()
@@ -192,5 +224,5 @@ func (s *stream) end(due, now time.Duration, outcome *client.Outcome, err error)
 
 func (s *stream) requireAllCommitted(t *testing.T) {
 	t.Helper()
-	require.Equal(t, map[string]int{client.Committed.String(): s.count()}, s.ends, s.name)
+	require.Equal(t, map[string]int{client.Committed.String(): s.sent}, s.ends, s.name)
 }

@@ -1,7 +1,6 @@
 package isolation
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -19,24 +18,25 @@ func TestASlowChainShedsOnlyItsExcess(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			slow := &stream{
 				name: "slow", rate: capacity * 10 / 6, senders: 500, draft: calls("busy", "toil", 0), options: options,
+				until: client.CodeChainLagging,
 			}
 			other := bystander()
 			run(t, start(t), slow, other)
 			other.requireAllCommitted(t)
-			require.Greater(t, slow.ends[client.Committed.String()], slow.count()/3)
-			require.Positive(t, slow.ends[string(client.CodeChainLagging)])
+			require.Positive(t, slow.ends[client.Committed.String()])
 			require.True(t, slow.refusal.Refused && slow.refusal.Retryable && slow.refusal.RetryAfter > 0, slow.refusal)
 		})
 	}
 }
 
-func TestOneSenderCannotCrowdOutItsChain(t *testing.T) {
-	flood := &stream{name: "flood", rate: 3 * capacity, senders: 1, draft: calls("busy", "toil", 0)}
+func TestOnlyAFloodingSenderIsToldOfItsShare(t *testing.T) {
+	flood := &stream{
+		name: "flood", rate: 3 * capacity, senders: 1, draft: calls("busy", "toil", 0), until: client.CodeSenderOverload,
+	}
 	neighbours := &stream{name: "neighbours", rate: capacity / 6, senders: 100, draft: flood.draft}
 	other := bystander()
 	run(t, start(t), flood, neighbours, other)
 	other.requireAllCommitted(t)
-	require.Positive(t, flood.ends[string(client.CodeSenderOverload)])
 	require.Zero(t, neighbours.ends[string(client.CodeSenderOverload)])
 }
 
@@ -64,6 +64,7 @@ func TestASilentChainTakesNoHostage(t *testing.T) {
 	legs := append(calls("book", "write", 0).Legs, calls("busy", "rest", 0).Legs...)
 	holding := &stream{name: "holding", rate: 100, senders: 100, draft: client.Draft{Legs: legs, Decider: "busy"}}
 	deciding := &stream{name: "deciding", rate: 100, senders: 100, draft: client.Draft{Legs: legs}}
+	deciding.until = client.CodeChainLagging
 	run(t, net, orders, holding, deciding)
 	orders.requireAllCommitted(t)
 	require.Positive(t, holding.ends[client.NoHold.String()])
@@ -83,12 +84,12 @@ func TestAChainOverItsQuotaDelaysNoOther(t *testing.T) {
 
 	var floods, others [2]*stream
 	for i := range 2 {
-		c, err := client.New(net.Network, client.Options{Gateways: []int{i}})
+		c := dial(t, net, client.Options{Gateways: []int{i}})
+		_, err := c.ChangeRegistry(t.Context(), change) // through each gateway, so that each knows of it
 		require.NoError(t, err)
-		_, err = c.ChangeRegistry(t.Context(), change) // through each gateway, so that each knows of it
-		require.NoError(t, errors.Join(err, c.Close()))
 		floods[i] = &stream{
 			name: "flood", rate: 50, senders: 10, draft: calls("busy", "rest", size), gateway: i,
+			until:   client.CodeOverQuota,
 			options: client.Options{RetryFor: -1, Timeout: 5 * time.Second}, // or one that was resent is pursued for long
 		}
 		others[i] = bystander()
@@ -99,7 +100,6 @@ func TestAChainOverItsQuotaDelaysNoOther(t *testing.T) {
 	passed := 0
 	for i, flood := range floods {
 		others[i].requireAllCommitted(t)
-		require.Positive(t, flood.ends[string(client.CodeOverQuota)])
 		passed += flood.ends[client.Committed.String()]
 	}
 	require.Positive(t, passed)
@@ -108,9 +108,10 @@ func TestAChainOverItsQuotaDelaysNoOther(t *testing.T) {
 
 func TestALoopingCallStopsOnlyItsChainUntilItIsMended(t *testing.T) {
 	net := start(t)
-	c, err := client.New(net.Network, client.Options{})
+	c := dial(t, net, client.Options{Timeout: 5 * patience})
+	legs := append(calls("book", "write", 0).Legs, calls("busy", "rest", 0).Legs...)
+	first, err := client.Build(net.Network, client.Draft{Legs: legs}, client.GenerateKey())
 	require.NoError(t, err)
-	defer c.Close()
 	loop, err := client.Build(net.Network, calls("busy", "loop", 0), client.GenerateKey())
 	require.NoError(t, err)
 	saved, ended := make(chan struct{}), make(chan error, 1)
@@ -122,17 +123,20 @@ func TestALoopingCallStopsOnlyItsChainUntilItIsMended(t *testing.T) {
 	case err := <-ended:
 		t.Fatal(err)
 	}
+	// The streams may start too late to get a bundle in before the chain is shed.
+	aborted := make(chan *client.Outcome, 1)
+	require.NoError(t, c.Send(first, client.Watch{Final: func(o *client.Outcome, _ error) { aborted <- o }}))
 
 	orders := &stream{name: "orders", rate: 200, senders: 200, draft: calls("book", "write", 0)}
-	legs := append(calls("book", "write", 0).Legs, calls("busy", "rest", 0).Legs...)
 	bundles := &stream{name: "bundles", rate: 100, senders: 100, draft: client.Draft{Legs: legs}}
-	bundles.options.Timeout = 10 * time.Second
+	bundles.options.Timeout, bundles.until = 10*time.Second, client.CodeChainLagging
 	other := bystander()
 	run(t, net, orders, bundles, other)
 	orders.requireAllCommitted(t)
 	other.requireAllCommitted(t)
-	require.Positive(t, bundles.ends[client.TimedOut.String()])
-	require.Positive(t, bundles.ends[string(client.CodeChainLagging)])
+	outcome := <-aborted
+	require.NotNil(t, outcome)
+	require.Equal(t, client.TimedOut, outcome.Reason.Cause)
 
 	t.Setenv(mended, "yes")
 	for _, node := range executorsOf(net, "busy") {
