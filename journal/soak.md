@@ -3,57 +3,85 @@
 **Question.** Does anything grow with time alone? The goal is no growth in latency or backlog, and memory that follows
 only the state's size.
 
-**Set-up.** One run of `workloads/soak.toml` at 510767f, with default settings, on 27 virtual machines with 102 cores
-in all and round trips of about 3 ms. The 120 executors shared five machines of 8 cores, one of which also ran a
-gateway. The generator ran in two parts, one beside a sequencer and a storage node. Each node's resident memory and
-metrics were read once a minute. Traffic went through a tunnel on the same cores, and the hosts were shared.
+There were three runs of `workloads/soak.toml`. The third meets the goal, and [Scaling](../docs/scaling.md#half-an-hour)
+has its figures and method. All ran on virtual machines whose hosts were shared. The first had 27 machines and 102 cores,
+and the other two the same 8 machines of 8 cores.
 
-## Latency and backlog
+| run, commit | exit | bundle median, minute 1 and 30 | p99 of the run | an executor with constant keys, MB | a storage node, MB |
+|---|---|---|---|---|---|
+| 1, 510767f | 1 | 77, 75 ms | 145 ms | 82 to 114 | 71 to 107 |
+| 2, 1681c5d | 0 | 55, 73 | 131 | 67 to 70 | 59 to 64 |
+| 3, a05e20e | 0 | 68, 58 | 107 | 67 to 70 | 57 to 61 |
 
-Neither grew. All 45 million submissions got the right outcome. Times are in milliseconds, for one minute each.
+Memory is resident, from minute 1 to minute 30. Other changes came between the runs, so compare latency within a row only.
 
-| minute | 1 | 5 | 10 | 15 | 20 | 25 | 30 | range of all 30 |
-|---|---|---|---|---|---|---|---|---|
-| bundle median | 77 | 74 | 73 | 75 | 77 | 73 | 75 | 71 to 79 |
-| bundle p99 | 149 | 144 | 134 | 132 | 135 | 151 | 148 | 124 to 180 |
-| transaction p99 | 87 | 85 | 82 | 79 | 81 | 91 | 87 | 74 to 101 |
-| backlog | 1,280 | 1,234 | 1,228 | 1,245 | 1,268 | 1,235 | 1,256 | 1,167 to 1,333 |
+## Executors
 
-Over the whole run the bundle p99 was 145 and `worst_window_ms` 328. The three slowest minutes, 18, 28 and 29, came
-just after the steps in memory below.
+The growth was Pebble's, and that of an index of 15 minutes of outcomes. [Checkpoints are now plain
+files](executor-checkpoints.md#plain-files-in-place-of-pebble), with the index on disk.
 
-## The run exited with 1
+In run 3 an executor with constant keys had 68.2 MB at minute 3 and 69.7 at minute 30. Heap profiles of run 2 showed
+nothing that grows, but they sample only every 512 KB. The list of files takes about 0.2 MB, by estimate; the rest was
+not traced. At minutes 15 to 18 and 26 to 28 the mean was up to 2 MB higher, and then fell again. We took that for walks
+over the state, whose parts made five times their size in garbage. They no longer do (1b0e3b2, after run 3).
 
-No check was broken, and 11 had cases. But `serial_replay` and `final_reads` could not be made. After the load the
-benchmark looks up aborted bundles on each of their chains, and one was answered with `not_found`. Executors keep
-outcomes for 15 minutes, so we expect this of any longer run, though we did not check that bundle's age. The benchmark
-would have to make those lookups during the load. It now asks only about the last 10 minutes; the soak has not been
-run again. The checks took 7 minutes and over 20 GB.
+**What an executor need not hold.** A quiet one had 45 MB of its own, of which 16 were room for the collector. In one
+run of 50 s, each chain's three replicas got different amounts:
 
-## Memory
+| least room | private MB of 40 replicas | their CPU seconds |
+|---|---|---|
+| 16 MiB | 2,160 | 142.5 |
+| 8 MiB, chosen | 1,859 | 142.2 |
+| 4 MiB | 1,720 | 145.3 |
 
-Resident MB, summed over each group. The program's 28 MB count once for each process. Keys are of all replicas.
+The state takes about 140 bytes a key in pages, and 10 to 20 in its index. The tree is over half of that. It cannot point
+into the table, since it runs a slot behind on another goroutine, so it was left alone.
 
-| minute | 1 | 5 | 10 | 14 | 16 | 20 | 25 | 27 | 30 |
-|---|---|---|---|---|---|---|---|---|---|
-| 7 sequencers | 1,060 | 1,091 | 1,087 | 1,101 | 1,088 | 1,099 | 1,101 | 1,130 | 1,121 |
-| 4 gateways | 630 | 628 | 617 | 632 | 630 | 639 | 643 | 641 | 635 |
-| 12 storage nodes | 852 | 1,037 | 1,131 | 1,171 | 1,181 | 1,230 | 1,269 | 1,290 | 1,286 |
-| 30 executors of the exchange and cards | 3,710 | 4,383 | 4,971 | 5,285 | 5,482 | 5,786 | 6,641 | 6,751 | 6,730 |
-| their keys, in millions | 6.5 | 8.9 | 11.3 | 12.9 | 13.7 | 15.1 | 16.7 | 17.4 | 18.3 |
-| 90 executors of payments and points, with 6.6 million keys throughout | 7,415 | 8,356 | 8,654 | 8,851 | 9,456 | 9,718 | 9,999 | 10,557 | 10,297 |
+**Wrong guess.** Heap profiles showed megabytes of socket addresses. They were a few samples of 32 bytes each, scaled up,
+and the heap did not grow.
 
-Sequencers and gateways are level. Goroutines (16,300 to 16,500), remembered ids (4.9 million) and open legs (about
-300) are too.
+## Storage nodes
 
-**Memory does not follow the state alone.** Executors whose keys did not change grew from 82 to 114 MB each.
+A small network on one machine grew in the same way: 15 MB a node in ten minutes, four fifths of it outside Go's heap.
+A loop that fed the index half an hour of entries, and read old ones as the scrub does, found two causes.
 
-- The index of outcomes grows for the 15 minutes that they are kept. On the exchange it was 4.6 MB at minute 2, 42 at
-  minute 17 and 43 at minute 27.
-- There are steps at minutes 15 and 26. Each checkpoint leaves a file in the store, and the open files of all nodes
-  rose from 17,000 to 48,000, fell to 22,000 at the first step, rose to 32,000 and fell again at the second. So we
-  suspect Pebble's compactions, and memory that is kept after them. That was not confirmed.
-- Storage nodes grew from 71 to 107 MB each, ever more slowly, with a level Go heap. Their index's cache and memtables
-  lie outside that heap and are bounded, which would fit.
+| the index's store | private MB after 3, 10 and 30 minutes | rewritten | CPU in 5 s, at the end |
+|---|---|---|---|
+| as it was: Pebble's levels, a cache of 8 MiB | 16, 25, 28 | 5,400 MB | 285 ms |
+| small levels, a cache of 4 MiB | 14, 20, 23 | 270 | 20 |
+| the same, with `MALLOC_ARENA_MAX=1` | 11, 12, 12 | 270 | 19 |
+| the same, built without cgo | 15, 14, 17 | 270 | 19 |
+| small levels, 2 MiB | 12, 14, 16 | 270 | 19 |
+| small levels, no cache: chosen | 8, 9, 9 | 270 | 34 |
 
-Half an hour does not show that the last two level off. That takes a run of some hours.
+- **The C library.** A plain `go build` uses cgo, and Pebble then takes its blocks from `malloc`. Each thread has an
+  arena, and each arena keeps what the cache once had in it. Releases are built without cgo, but a build from source
+  should not grow either, so blocks are left to the system's cache.
+- **Merges.** The index is flushed every 5 s, and Pebble merged every second flush into a level of up to 64 MiB. For
+  60 MB of index it wrote more than the node's shards come to. Now 16 flushes gather, and the first level has 4 MiB.
+
+## The scrub
+
+Run 2 passed, but its latency rose, and storage nodes went from 0.10 to 0.17 cores each. A profile of the idle network
+afterwards showed the scrub, which took 67 ms of each second in one piece. It read 8 MiB a second and paused for 30 s
+between passes, so it ran for a growing share of the time as the log grew. Two thirds went to looking records up in the
+index, which the missing cache had made dearer. It now reads 512 KiB a second, unless a pass would take over a week. In
+run 3 storage nodes took 0.11 cores at the start and 0.09 at the end.
+
+The machines' own speed varied by about a fifth in both runs, so the scrub need not have been all of that rise. Nor is
+the fall in run 3 the product's doing.
+
+The scrub also left all that it read in the system's cache: 12 GB on a machine with four nodes. It now drops it.
+
+## The benchmark
+
+Run 1 looked up aborts that were older than executors keep. It now asks about the last 10 minutes, and runs 2 and 3
+made every check. With one generator, so that no rows travel, the checks took 131 and 170 s in place of 7 minutes. Most of
+their work is the serial replay, in which one chain cannot be spread over cores. The record takes 350 bytes a
+submission, 16 GB in all, and the checks raise that to 24 or 25 GB. That was not reduced.
+
+## Left open
+
+A storage node's index is still [not archived](archive.md#left-open). It needs the slot in each request for shards, and
+pages that repair can change after they have moved. That is a second archive with its own repair, for a quarter of a
+percent of the bytes.
