@@ -1,7 +1,7 @@
 # What broke at each size
 
 The figures and fleets are in [docs/scaling.md](../docs/scaling.md), and [regions.md](regions.md) has more on distance.
-The most that we could get was 61 machines with 362 cores. Requests for 632 and 672 further cores were refused.
+The most that we could get was 61 machines with 362 cores, or 269 of 300 machines with one core each. Requests for 632 and 672 further cores were refused.
 
 | where | what broke, and how we knew | what changed |
 |---|---|---|
@@ -14,7 +14,7 @@ The most that we could get was 61 machines with 362 cores. Requests for 632 and 
 | 125,000 a second | each replica of the exchange sent 58 MB a second | [outcome-excerpts.md](outcome-excerpts.md) |
 | 20 million users | every generator derived all keys and made all genesis data before it started: 260 core-seconds | keys are derived on first use, and a network is recognized by its quietest chain (`58fdd0f`) |
 | 400 chains | a leader checks some 400 signatures for a slot, and did so on one core | up to six batches at once (`8fc4b29`); see below |
-| 400 chains, the first seconds | 6,000 reports were sent again to all sequencers, since admission took longer than the 40 ms that a new executor waits | it waits 128 ms until it has measured (`d56bbf9`) |
+| 400 chains, the first seconds | 6,000 reports were sent again to all sequencers, since admission took longer than the 40 ms that a new executor waits | it waits 128 ms until it has measured (`d56bbf9`). The effect on the first second is not measured |
 | saturated disks | storing took longer than executors keep a push. They read 55% of all sections from those disks, and with two groups 1,678 bundles aborted | a slow batch is pushed again (`38588cb`). Tested in simulation only |
 
 ## Where the time goes at 400 chains
@@ -56,6 +56,23 @@ The first second took 430 to 680 ms in all four and decides the p99, so the last
 instead of 360, and the exchange kept up. That left fewer machines for the rest. The third busiest chain had two replicas
 on machines that were 87 and 91% busy, fell behind, and had 2% of all submissions refused.
 
+## Width
+
+Nothing failed for the count alone: no limit on files, connections or members was reached, and 1,239 nodes were ready in
+11 s. What broke is the reconnection storm on small machines, and it is **not fixed**.
+
+A sequencer's process got a fifth of its core in one sample; the rest went to the tunnel, the kernel, our own sampling
+and the host. After all executors had restarted, slots paused for up to 14 s at 250 submissions a second, and 25 s at
+2,500. In the second run the median executor had also been told "busy" by storage 278 times, and the median sequencer had
+dropped 28 MB on its links. That run left 45% of its submissions refused or unanswered. The network answered every
+lookup about 85 s after the load had ended, and the checks passed.
+
+We did not isolate the cause. Handshakes alone would explain the first pause, if 2,400 of them take a millisecond each on
+a fifth of a core. The second run looks like feedback: links time out on a busy machine and are made again, and followers
+that fall behind move to another sequencer and have their slices sent again. Two things to try are a bound on handshakes
+at once that lets sequencers go first, and links between executors and storage that are made only when needed. On the
+earlier fleet, with sequencers on 4 cores, service was normal 4 s after a cut of 5 s between them and all other nodes.
+
 ## Every run at 200 and 400 chains
 
 | chains | users | a second | size | bundle median | p99 | remark |
@@ -76,4 +93,5 @@ on machines that were 87 and 91% busy, fell behind, and had 2% of all submission
 
 The four variants above came before the last. "Unchecked" runs had their network replaced by the next one's before the
 audit was over, so their checks failed on the wrong network's answers, and two more such runs gave no result. Every other
-run passed all checks.
+run passed all checks. All of them came before `53faa41`, `38588cb` and `d56bbf9`, and before nodes avoided BBR
+in one data centre.
