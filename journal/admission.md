@@ -42,10 +42,32 @@ The guess that a bound on waiting retries was enough was wrong. Nearly every req
 the gateway drew had already waited seconds in the client. Another chain's p99 stayed at 32 ms.
 
 One sender offering three times the capacity got about 500 a second. Its neighbours on the chain, with 100 a second,
-lost nothing, but share its queue: their p50 was 219 ms and their p99 591 ms.
+lost nothing after retries, but share its queue: their p50 was 219 ms and their p99 591 ms.
 
 Beside a flood of 20,000 small submissions a second on another chain, or of 200 a second of 255 KB, a quiet chain's p99
 was 26 and 36 ms, against 34 beside a trickle (10 s each, through the same gateway).
+
+## One sender's flood
+
+A test of that flood failed on starved cores, because its 4 s were over before the first backlog had drained. Runs of 30 s
+showed worse, which retries had hidden. A sender was held to 128 submissions until 5 s after the last trouble. The
+table gives the neighbours' calls that were refused in the simulator, with no retries, after the flood's first seconds.
+
+| limit on a sender | chain of 600 a second; slots of 16 and 48 ms | of 800 a second |
+|---|---|---|
+| 128, lifted at once: it comes back, or 128 alone keep the chain behind | 317 and 251 of 1,300 | 208 and 298 of 1,500 |
+| 128, and then growing while the chain has time to spare | 350 of 1,475 with the quick slots | none |
+| **the same, and shrinking to 32 while it has none** (`540a289`) | none | not run |
+
+Keeping the 128 for as long as it refuses anything was rejected on paper: one hiccup would then hold a large, harmless
+sender to it for good. On processes, in two runs of 30 s on 2 cores, the flood's own `chain_lagging` fell from 2,500 to 15
+and 0. In one of those, 3 calls of neighbours got `sender_overload`, which we put down to a counter shared with the flood
+(a chance of 0.6% a run). A sender now has two.
+
+**Left open.** Before the first trouble no sender has a limit, since nothing tells a flood from a burst that the chain can
+carry. What gets in until then must drain, and all the chain's senders are shed meanwhile. With one network on 2 cores the
+neighbours' retries outlasted that. With three networks on them they lost 45 to 68% of their calls in five runs of six,
+which ended 4 to 10 s in, as the backlog did.
 
 ## A chain with a fifth of its CPU time
 

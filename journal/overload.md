@@ -52,8 +52,22 @@ each changed nothing or made it worse. These were a few lines each, and were not
 **A hang.** In one flood the exchange fell over 5 s behind, so that its outcomes had to be asked for, and 1,104 saved
 submissions never got theirs. Each replica dropped some 36,000 questions. By our reading of the code it opened the same
 pages again for each message, so its answers came over 2 s from its peers', which is how long a gateway keeps one. Queued
-questions now share a search (`06f17cb`), which a test shows. The hang has not come back, but no chain has been that far
-behind in a flood since.
+questions now share a search (`06f17cb`).
+
+A pause alone did not bring the hang back, even with shedding taken out and 320,000 in flight: the replicas must also be
+short of CPU while they are asked. This did. One exchange chain gets small transactions, at 25,000 a second for 2 s,
+310,000 for 4 s and 200 for 54 s. Its executors are paused from second 2 to 12, and slowed from 14.5 to 58.5.
+
+| code | in flight in the pause | in flight at second 59 | unanswered 30 s later | questions that a replica dropped |
+|---|---|---|---|---|
+| without `06f17cb`, twice | 109,000; 78,000 | 106,000; 56,000 | 142; 15,630 | 3.0; 1.4 million |
+| nor the joining of polls (`9e1fe5d`) | 95,000 | 86,000 | 85,506 | 4.3 million |
+| with both, three times | 98,000; 121,000; 89,000 | 3, from second 16; 30; 18 on | 0 | 1,400 to 95,000 |
+
+With shedding taken out, and 320,000 to 360,000 in flight, today's code drained by second 36 in one run. In another it took
+to the end, and stood still for up to 4 s at a time. So answers can probably still miss each other, at three times the
+backlog that shedding allowed here. The benchmark's `no_hang` passed in all these runs, since the outcomes were there
+when it looked them up; the hang shows in `outcomes` and the timeline.
 
 ## After the flood
 
