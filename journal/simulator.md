@@ -58,6 +58,16 @@ A last sweep ran on 44 virtual machines with real signatures. Each machine ran i
 Seven were D: 5,040,167, 5,100,194, 5,320,711, 5,502,607, 5,523,364, 5,820,331 and 5,920,838. So was seed 7,000,312 at
 5aa4aee. Seed 5,523,081 was F, and 5,240,048 was H.
 
+With D, F and H fixed, on five virtual machines that each ran their own ranges of new seeds:
+
+| commit | signatures | seeds | slots | failed |
+|---|---|---|---|---|
+| 0ff1ae3 | real | 21,000, from 52,900,000 and four other starts | 2.4 million | 0 |
+| 0ff1ae3 | hashes | 129,949, from 52,910,000 and four others | 15.2 million | 0 |
+| a95e55d | real | 14,428, from 72,900,000 and four others | 1.7 million | 0 |
+
+D is rarer but not gone: seeds that are [forced into its set-up](slow-liars.md#measured) still find it.
+
 ## Bugs
 
 | found by | what went wrong | test |
@@ -91,7 +101,7 @@ A first try at D only lengthened a liar's penalty. On 294 seeds across regions w
 
 ## Planted bugs
 
-At b4556cd, with real signatures, all were caught in 7 minutes.
+At b4556cd, with real signatures, all were caught in 7 minutes. At 1c557c8 all were again, by the same checks.
 
 | bug | simulator, first seed to report it | real processes |
 |---|---|---|

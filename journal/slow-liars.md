@@ -15,8 +15,8 @@ votes of four of them, and found three causes.
 **Blame, and the better of holder and deputy** (`internal/consensus/terms.go`). Passing over a holder costs nothing, so
 it can be done on little evidence and for long. Skipping a leader in turn costs a view, and keeps its short penalties.
 
-**A spoilt view stops votes ahead only for the views that it can have spent.** The long pause stays as the last resort,
-after f + 1 spoilt views in one round of terms, so that progress never depends on blaming the right member.
+**A spoilt view stops votes ahead only for the views that it can have spent.** From the (f + 2)-th spoilt view on the
+pause doubles, up to a round of terms, so that progress never depends on blaming the right member.
 
 **A fast leader dates its blocks back** (`clock.go`), once a voter has complained and by as much as the quorum was
 late. The script has 201 slots in 2 s.
@@ -27,27 +27,45 @@ Seven sequencers in four regions 80 ms apart, slots of 10 ms, in simulated time,
 `TestLiarsAcrossRegionsSlowTheLogOnlyAtFirst`. Slots in the first, second and eighth 4 s of lying; 340 without liars.
 Seats 2 and 5 are holder and deputy of one term.
 
-| liars, seats | before | both among the f worst (5a98bf7) | both blamed twice (kept) |
-|---|---|---|---|
-| show too few, 0 and 1 | 75, 107, 79 | 74, 46, 330 | 74, 46, 331 |
-| show too few, 2 and 5 | 72, 30, 202 | 186, 268, 262 | 186, 268, 262 |
-| twins, 2 and 5 | 61, 73, 312 (41 just before) | 106, 340, 338 | 106, 340, 338 |
-| dawdle, 1 and 3 | 149, 138, 135 | 215, 319, 319 | 215, 319, 319 |
-| dawdle, 2 and 5 | 142, 138, 138 | 208, 274, 271 | 168, 248, 271 |
-| frame the next leader, 1 and 3 | 136, 42, 32 | 155, 319, 320 | 155, 319, 320 |
-| frame the next leader, 2 and 5 | 57, 48, 52 | 132, 82, **128** | 132, 82, 297 |
+| liars, seats | before | 5a98bf7 | a4d9bd0 | 7977fde | kept |
+|---|---|---|---|---|---|
+| show too few, 0 and 1 | 75, 107, 79 | 74, 46, 330 | 74, 46, 331 | 179, 331, 331 | 179, 331, 331 |
+| show too few, 2 and 5 | 72, 30, 202 | 186, 268, 262 | 186, 268, 262 | 231, 280, 280 | 242, 280, 280 |
+| twins, 2 and 5 | 61, 73, 312 (41 just before) | 106, 340, 338 | 106, 340, 338 | 126, 251, 324 | 126, 251, 324 |
+| dawdle, 2 and 5 | 142, 138, 138 | 208, 274, 271 | 168, 248, 271 | 168, 248, 271 | 168, 248, 271 |
+| frame the next leader, 1 and 3 | 136, 42, 32 | 155, 319, 320 | 155, 319, 320 | 155, 319, 320 | 155, 319, 320 |
+| frame the next leader, 2 and 5 | 57, 48, 52 | 132, 82, **128** | 132, 82, 297 | 132, 79, **62** | 132, 96, 292 |
 
-The last two columns differ in when leaders in turn stand in for a term. Two framers got two honest members blamed with
-them, and took turns at not being among the two worst. The worst of all 24 cases tried with the kept rule was two
-framers in seats 3 and 6: slow for 24 s, and 238 slots from then on.
+With the kept rules, each of the 20 pairs of lie and seats that we tried had about 260 slots or more in every 4 s from
+the twelfth second on. In the last two columns the liars that show too few
+vote once a term, since by then a member that never votes got no terms.
 
-In the whole simulator we forced 800 seeds across regions, mostly with round trips of 160 ms, each with a lying
-sequencer and hashes for signatures:
+What went wrong on the way:
 
-| | failed | seeds with a wait of 10 s or more | of 15 s or more |
-|---|---|---|---|
-| before | 3 | 58 | 10 |
-| after | 0 | 21 | 0 |
+- 5a98bf7 let leaders in turn stand in only if holder and deputy were both among the f worst. Two framers got two honest
+  members blamed with them, and took turns at not being among the worst.
+- a4d9bd0 blamed the leader before for any failed first view of a run, so a liar's honest deputy could have more blame than
+  the liar. It also went straight to the longest pause after f + 1 spoilt views, by when the liars had been passed over.
+- 7977fde blamed leaders of spent views in which only they had voted. But an honest leader whose vote is spent proposes
+  nothing.
+- We guessed that a member could defend itself, by never again voting ahead on a leader that had shown it a rival block.
+  It then proposed too late and was blamed for that, and two of five pairs of framers stayed under 100. We dropped it
+  without a commit.
+- The member with the slowest clock took its wait for its own block for a complaint, and dated its blocks back further.
+
+In the whole simulator we forced seeds across regions, mostly with round trips of 160 ms, each with a lying sequencer
+and hashes for signatures. By the odds of the draws, about 1 ordinary seed in 100 is like them.
+
+| | seeds | failed |
+|---|---|---|
+| before | 800 | 3 |
+| a4d9bd0, with the changes of the next hour | 4,772 | 2 |
+| kept, at 0ff1ae3 | 18,341 | 2 |
+
+Both that are left have two pairs of twins, a round trip of 160 ms and a storm of a few seconds. The log goes on, at 6 to
+9 slots a second, but the blame has not settled after 20 s: the member whose votes we read had seen each liar spoil
+several views, and still be given the lead. We think that members disagree on whom to blame, since each sees other
+blocks. They share no blame with each other.
 
 ## Not built
 
