@@ -78,3 +78,10 @@ These ran on 12 cores of a busy machine, and broke no promise:
 |---|---|---|---|---|---|
 | 351e9eda390f | `--rounds 2 --rate 500 --crowd 5000` | 6,051 | 14,030 | 5,681 | 35,076 |
 | dd2175048800 | `--rounds 2 --rate 1200` | 0 | 16,105 | 5,267 | 55,718 |
+| 7abd891d19bc | `--rounds 1 --crowd 10000` | 919 | 4,272 | 2,472 | 16,775 |
+| b256e157fdee | `--rounds 3 --crowd 3000`, at a95e55d | 1,864 | 15,316 | 8,581 | 59,372 |
+
+Seed 28898bc92e0c ran a95e55d on 10 virtual machines of 2 to 4 cores, for 230 s with `--rate 400 --crowd 6000`. It had 7
+power cuts: 4 of every node at once (one on slow disks, one 5 s after a restart), and one that also wiped a machine. It
+also had 4 partitions, 2 of them one-way; a pause; 5% of packets lost; and clocks 3 s ahead and behind. Its users were
+told `overloaded` 13,740 times, and 65,091 submissions were saved. All 39 checks that can be made from outside held.
