@@ -26,7 +26,6 @@ a third from one hour to the next, with the host's other work. So only alternati
 ## In turn with commit e8521c1
 
 Six runs of `peak.toml`, in this order, none with a violation. The first wait includes a 10 s warm-up load.
-[Performance](../docs/performance.md) has their other figures.
 
 | version | bundle final, p50 / p99 (ms) | cores: executors, gateways, sequencers, storage | waited for the host (s) |
 |---|---|---|---|
@@ -36,3 +35,18 @@ Six runs of `peak.toml`, in this order, none with a violation. The first wait in
 | e8521c1 | 58 / 84 | 9.4, 5.2, 3.5, 2.0 | 1.6 |
 | `first-working` | 80 / 137 | 12.1, 4.4, 3.9, 2.4 | 1.0 |
 | e8521c1 | 56 / 82 | 9.3, 5.2, 3.4, 2.0 | 1.8 |
+
+## In turn: 5aa4aee and a95e55d
+
+Six runs of `peak.toml`, in this order, none with a violation. The later commit has the new [beat](beat.md), later
+[pushes](executor-pushes.md) and [checkpoints in plain files](executor-checkpoints.md). Its waits include other
+workloads that ran after it: 2 to 5 minutes of them.
+
+| version | bundle final, p50 / p99 (ms) | hot p99 | saved p99 | cores | GB | waited for the host (s) |
+|---|---|---|---|---|---|---|
+| 5aa4aee | 58 / 89 | 100 | 50 | 20.2 | 13.7 | 6 |
+| a95e55d | 54 / 82 | 90 | 47 | 19.7 | 11.8 | 16 |
+| 5aa4aee | 58 / 85 | 92 | 48 | 20.1 | 13.8 | 3 |
+| a95e55d | 53 / 77 | 82 | 42 | 19.3 | 11.7 | 14 |
+| 5aa4aee | 64 / 122 | 137 | 67 | 21.0 | 13.9 | 23 |
+| a95e55d | 56 / 102 | 118 | 58 | 19.9 | 11.8 | 75 |

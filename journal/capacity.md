@@ -24,7 +24,7 @@ cache](cores-and-hosts.md) saved about 1.5 (an estimate from the parts). [Replic
 saved 4 to 10% of the executors' time. [Longer slots](slot-pace.md) save 1.4 cores and cost more latency than that is
 worth. [Pulling sections](executor-pushes.md), cached keys and a profile-guided build were all worse.
 
-**Saved in 40 ms** is missed by 6 to 8. A batch waits up to 16 ms for its beat, storing takes 7, ordering 6 and the client's
+**Saved in 40 ms** was then missed by 6 to 8. A batch waits up to 16 ms for its beat, storing takes 7, ordering 6 and the client's
 two ways 4, so the p99 has room for no missed slot, and a few in a hundred miss. Shorter slots did not help.
 
 **Not tried.** Checking eight signatures at once with AVX-512 is the largest step left, but we had no library for it, and

@@ -57,3 +57,10 @@ the rounds. The slowest bundles of the second `storage-loss` came in seconds 4 t
 
 `hot-chain-lags` ran three times at 510767f, and committed every valid bundle that was not exposed. Worst windows were
 106, 123 and 108 ms, recovery 903, 1,323 and 1,088 ms, and open legs at most 61, 63 and 57.
+
+## Three runs of each, at commit 1fd4399
+
+All limits held in every run; [Performance](../docs/performance.md#under-faults) has the figures. The host was calmer:
+the cores waited 6 to 33 s in each four minutes, against hundreds before. So this does not show that a starved machine
+would now pass. One change does bear on faults: a frozen or killed leader no longer leaves gateways
+[sealing early](beat.md) for half a minute.

@@ -109,3 +109,18 @@ narrows to its floor.
 **Growth with time.** Heap profiles of each role at 2, 5 and 7 minutes of 2,000 submissions a second on 3 chains showed
 nothing that grew but the state and the buffers of links, which keep their size after a stall. Remembered ids stayed at
 a minute's worth. The exchange's state was still growing, ever more slowly, probably as more users traded in more markets.
+
+## On a machine with no other work
+
+| commit | best of `steps.toml` | flood, three runs | bundle p99 (ms), first and last phase |
+|---|---|---|---|
+| 1fd4399 | 82,400 | 75,800; 68,600; 76,600 | 77 and 75; 89 and 126; 77 and 73 |
+| a95e55d | 79,400 | 77,300; 73,500; 70,200 | 81 and 74; 79 and 80; 110 and 80 |
+
+That machine kept up with about 60,000 a second and no more. In each series the lowest flood came while the cores
+waited longest for their host, and is under 90% of the best step.
+
+`four-times-peak` and `small-and-many` now report 49,900 and 77,500 a second, where 510767f had 78,800 and 90,900. The
+figure counts what is finalized at any time, for each second of load. The earlier version queued the excess (medians of
+13 and 5.5 s) and finished it after the load; this one refuses it (1.6 and 1.0 s). We take that to be most of the
+difference, but did not compare the two by phase, and these runs also waited 75 s for the host.
