@@ -122,5 +122,6 @@ waited longest for their host, and is under 90% of the best step.
 
 `four-times-peak` and `small-and-many` now report 49,900 and 77,500 a second, where 510767f had 78,800 and 90,900. The
 figure counts what is finalized at any time, for each second of load. The earlier version queued the excess (medians of
-13 and 5.5 s) and finished it after the load; this one refuses it (1.6 and 1.0 s). We take that to be most of the
-difference, but did not compare the two by phase, and these runs also waited 75 s for the host.
+13 and 5.5 s) and finished it after the load; this one refuses it (1.6 and 1.0 s). These runs also waited 75 s for
+the host. On a calmer one, 10 s of `four-times-peak` gave 79,200 with a bundle median of 0.8 s. Commit 5aa4aee then
+refused nothing, and finished it all with a median of 3.5 s and a p99 of 7 s, which is no higher a rate.
