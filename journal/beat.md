@@ -57,6 +57,11 @@ repeat within 1 ms on a quiet host. A p99 still follows single stalls. None of t
 | replicas share the checks of 3 entries, not 8 | 53.2, 72.7 | 21.6 |
 | replicas share no checks | 54.1, 73.2 | 22.2 |
 
+Fewer processors for each node were tried in the same way, on a host too busy for a clear answer: gateways, executors,
+or sequencers and storage saved 0.2, 0.2 and 0.5 cores in one run, and nothing in another. They stayed as they are. Reno
+in place of BBR on one machine gave a p99 of 94 and 117 ms against 95 and 122 in whole runs, which is within the noise.
+Near links leave BBR too, since one rule is simpler and [separate machines gained](scaling.md).
+
 **Wrong guesses.** That collections made the tail: they were near 3% of all samples of a stage and 7 to 31% of the
 slowest 3%, so they add to it and do not make it. That shorter slots would now win: at 13 ms the p99 was 131, 93 and 88
 and at 12 ms 114, 103 and 103, against 83 to 94 at 16, for 1 to 2 more cores.
