@@ -51,6 +51,13 @@ type None struct{}
 
 // Application is a chain's program. Once its calls and queries are declared it is safe for concurrent use.
 type Application struct {
+	*program
+	rules wire.Rules
+}
+
+// program is what an author declares. It is the same under all rules.
+type program struct {
+	under       [wire.NewestRules]Application
 	description Description
 	genesis     func(*Context, []byte) error
 	calls       map[string]binder
@@ -82,11 +89,15 @@ func (i *invocation[A, R]) run(ctx *Context) ([]byte, error) {
 
 // New starts an application. Its version must change whenever its behaviour does.
 func New(name string, version uint32) *Application {
-	a := &Application{
+	p := &program{
 		description: Description{Name: checkName(name), Version: version},
 		calls:       map[string]binder{},
 		queries:     map[string]binder{},
 	}
+	for i := range p.under {
+		p.under[i] = Application{p, wire.Rules(i + 1)}
+	}
+	a := &p.under[wire.NewestRules-1]
 	Query(a, DescribeQuery, "Lists the chain's calls and queries.", func(*View, None) (Description, error) {
 		return a.Describe(), nil
 	})

@@ -33,6 +33,7 @@ type View struct {
 	host  Host
 	chain ChainID
 	time  wire.Time
+	rules wire.Rules
 	fuel  int64  // what is left
 	doom  *Error // once set, the call has failed whatever it goes on to do
 }
@@ -44,6 +45,10 @@ func (v *View) view() *View { return v }
 
 // Chain is the chain's own id.
 func (v *View) Chain() ChainID { return v.chain }
+
+// Legacy reports whether the call is being replayed from a slot that release 0.1.0 ordered. Only code that ran in
+// such slots, and has changed without a new version of its application, has to ask.
+func (v *View) Legacy() bool { return v.rules.Legacy() }
 
 // Time is that of the latest slot that had anything for this chain. It never goes back.
 func (v *View) Time() time.Time { return v.time.Std().UTC() }

@@ -35,6 +35,7 @@ type Decoded struct {
 	body      body
 	err       *Error
 	maxResult int
+	rules     wire.Rules
 }
 
 // Result is what a run came to, apart from what it did to its Host.
@@ -46,17 +47,24 @@ type Result struct {
 	Panic  string // the value and stack of a panic. It differs between replicas, so it is only for logs.
 }
 
+// Under returns the application as it runs under a version of the network's rules. New gives the newest. The same
+// rules always give the same pointer.
+func (a *Application) Under(rules wire.Rules) *Application { return &a.under[rules-1] }
+
+// Rules are those under which it runs.
+func (a *Application) Rules() wire.Rules { return a.rules }
+
 // DecodeCall does the part of a call that needs no state. If that fails, so does the run.
 func (a *Application) DecodeCall(name string, args []byte) *Decoded {
-	return decode(a.calls[name], args, wire.MaxResultBytes)
+	return a.decode(a.calls[name], args, wire.MaxResultBytes)
 }
 
 // DecodeQuery is DecodeCall for a query.
 func (a *Application) DecodeQuery(name string, args []byte) *Decoded {
-	return decode(a.queries[name], args, wire.MaxAnswerBytes)
+	return a.decode(a.queries[name], args, wire.MaxAnswerBytes)
 }
 
-func decode(bind binder, args []byte, maxResult int) (d *Decoded) {
+func (a *Application) decode(bind binder, args []byte, maxResult int) (d *Decoded) {
 	if bind == nil {
 		return &Decoded{err: ErrUnknownMethod}
 	}
@@ -69,7 +77,7 @@ func decode(bind binder, args []byte, maxResult int) (d *Decoded) {
 	if err != nil {
 		return &Decoded{err: refusal(err)}
 	}
-	d.maxResult = maxResult
+	d.maxResult, d.rules = maxResult, a.rules
 	return d
 }
 
@@ -84,7 +92,7 @@ func (a *Application) RunGenesis(host Host, chain ChainID, data []byte) error {
 	build := Decoded{body: &invocation[[]byte, None]{args: data, method: func(ctx *Context, data []byte) (None, error) {
 		ctx.genesis = true
 		return None{}, a.genesis(ctx, data)
-	}}}
+	}}, rules: a.rules}
 	result := build.run(newContext(host, Invocation{Chain: chain}, math.MaxInt64))
 	switch {
 	case result.Panic != "":
@@ -111,6 +119,7 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 		return Result{Err: d.err}
 	}
 	fuel := ctx.fuel
+	ctx.rules = d.rules
 	defer func() {
 		if cause := recover(); cause != nil {
 			result = Result{Err: ErrPanic}

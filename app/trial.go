@@ -64,7 +64,7 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 	if t.Discover {
 		ctx.discovered = &tried.Sent
 	}
-	result := a.DecodeCall(t.Call, t.Args).run(ctx)
+	result := a.Under(view.rules).DecodeCall(t.Call, t.Args).run(ctx)
 	tried.Result, tried.Holds, tried.Fuel = result.Value, host.tables, result.Fuel
 	if result.Err != nil {
 		tried.Code, tried.Detail = result.Err.Code, result.Err.Detail

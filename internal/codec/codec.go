@@ -128,6 +128,13 @@ func (c *Coder) Version(current uint8) {
 	}
 }
 
+// VersionUpTo codes the version of a format of which every one from 1 to newest can be read.
+func (c *Coder) VersionUpTo(version *uint8, newest uint8) {
+	if Uint(c, version); *version == 0 || *version > newest {
+		c.Fail("format version %d, but this program reads versions 1 to %d", *version, newest)
+	}
+}
+
 // Fixed codes bytes whose length both sides know.
 func (c *Coder) Fixed(b []byte) {
 	if c.decoding {

@@ -81,7 +81,7 @@ func Start(
 	e.peers.byIndex = make([]peer, e.committee().Size())
 	e.reads.overdue = map[string]int{}
 	e.lookups.watchers = map[wire.ID]wire.MemberSet{}
-	e.inbox = newInbox(cfg, application, retrieval.NewFetcher(cfg), e.metrics, e.advance)
+	e.inbox = newInbox(cfg, e.origin.rules.App, retrieval.NewFetcher(cfg), e.metrics, e.advance)
 	var loaded *replica
 	var saved *checkpoint.Series
 	var err error

@@ -35,6 +35,9 @@ type Config struct {
 // ConfigFor reads a chain's configuration for a slot from the registry.
 func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application *app.Application) Config {
 	entry := n.ChainAt(chain, slot)
+	if application != nil {
+		application = application.Under(n.RulesAt(slot))
+	}
 	return Config{
 		Chain: chain, App: application, Params: n.Params,
 		Contended: entry.Contended, HoldsFor: entry.HoldsFor, Limits: DefaultLimits(),

@@ -48,8 +48,8 @@ func ParseGenesis(data []byte) (*Network, error) {
 
 // NewNetwork checks a genesis.
 func NewNetwork(g *Genesis) (*Network, error) {
-	if g.Version != GenesisVersion {
-		return nil, fmt.Errorf("genesis has version %d, but this program reads version %d", g.Version, GenesisVersion)
+	if g.Version == 0 || g.Version > GenesisVersion {
+		return nil, fmt.Errorf("genesis has version %d, but this program reads 1 to %d", g.Version, GenesisVersion)
 	}
 	if err := errors.Join(codec.Decode(codec.Encode(g), new(Genesis)), g.Params.check(), g.Admins.check()); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)

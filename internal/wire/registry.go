@@ -8,8 +8,8 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
-// GenesisVersion is the version of the genesis format.
-const GenesisVersion = 1
+// GenesisVersion is that of a new network's genesis. A network starts with the Rules of its genesis's version.
+const GenesisVersion = uint8(NewestRules)
 
 // Genesis founds a network. Its digest is the network's id, and it is all that a client has to trust.
 type Genesis struct {
@@ -155,14 +155,11 @@ const maxAddressBytes = 512
 
 // Code implements codec.Value.
 func (g *Genesis) Code(c *codec.Coder) {
-	c.Version(GenesisVersion)
+	c.VersionUpTo(&g.Version, GenesisVersion)
 	c.String(&g.Name, MaxNameBytes)
 	g.Params.Code(c)
 	g.Registry.Code(c)
 	g.Admins.Code(c)
-	if c.Decoding() {
-		g.Version = GenesisVersion
-	}
 }
 
 // Code implements codec.Value.
