@@ -86,10 +86,11 @@ export const uint = uintUpTo(Number.MAX_SAFE_INTEGER);
 export const uint32 = uintUpTo(2 ** 32 - 1);
 export const bool: Codec<boolean> = map(uintUpTo(1), Boolean, Number);
 
-export function version<const V extends number>(current: V): Codec<V> {
+/** The version of a format, from 1 up to the newest that this client knows. */
+export function version(newest: number): Codec<number> {
   const checked = (found: number) => {
-    if (found !== current) throw new Error(`the format has version ${found}, but this client reads version ${current}`);
-    return current;
+    if (found >= 1 && found <= newest) return found;
+    throw new Error(`the format has version ${found}, but this client reads up to version ${newest}`);
   };
   return map(uint, checked, checked);
 }

@@ -71,7 +71,7 @@ export const chain = struct({
 export const genesis = tagged(
   "genesis/1",
   struct({
-    version: version(1),
+    version: version(2), // of the rules that the network started with
     name: text(64),
     params: struct({
       deadline_slots: uint,
