@@ -92,6 +92,8 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 		// Its turn comes with its view.
 	case (view == e.view && !e.extendsLog(c.block.Header.Parent)) || e.resolve(c.hash) == nil:
 		e.fetch.lacking, e.again = true, e.again || c.invalid
+	case c.entry != nil && c.state.Outdated(): // a filler has no entry, and may have to finalize an old hand-over
+		r.verdict = rejected
 	case r.verdict == unchecked:
 		r.verdict = checking
 		e.host.Check(r.proposal, c.state, func(valid bool) {

@@ -9,6 +9,7 @@
 package follower
 
 import (
+	"errors"
 	"time"
 
 	"harborline.example/harborline/internal/node"
@@ -152,7 +153,16 @@ func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 			f.gapAt = f.head + 1
 			f.renew(true)
 		}
-	case p.Teach(f.cfg.Network) == nil && f.proven(p):
+	default:
+		f.verify(from, p)
+	}
+}
+
+func (f *Follower) verify(from wire.NodeID, p *wire.ProvenSlice) {
+	switch err := p.Teach(f.cfg.Network); {
+	case errors.Is(err, wire.ErrNewerRules):
+		f.cfg.Stop(err)
+	case err == nil && f.proven(p):
 		f.accept(from, p)
 	case from == f.Source():
 		f.move()

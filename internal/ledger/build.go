@@ -31,7 +31,7 @@ func (p *Pool) Build(
 
 // HasWork reports whether a block that follows parent at this time would order anything.
 func (p *Pool) HasWork(parent *State, at wire.Time) bool {
-	if p.bytes == 0 && len(p.changes) == 0 {
+	if p.bytes == 0 && len(p.changes) == 0 && !parent.Outdated() {
 		return false
 	}
 	d, _ := p.fill(parent, parent.View+1, at)
@@ -59,6 +59,10 @@ func (b *pendingBatch) usable() bool { return b.valid || b.deferred }
 
 func (p *Pool) fill(parent *State, view wire.View, at wire.Time) (*draft, *wire.Proposal) {
 	d, proposal := newDraft(parent, view, at), new(wire.Proposal)
+	if parent.Outdated() {
+		d.switchToNewest()
+		return d, proposal
+	}
 	for _, c := range p.changes {
 		_ = d.addChange(c.SignedChange) // one that does not fit waits, or is dropped by Advance
 	}

@@ -25,9 +25,14 @@ func (d *draft) addChange(c *wire.SignedChange) error {
 	if err := s.registry.Allows(c, s.Slot, s.Time); err != nil {
 		return err
 	}
+	d.amend(c)
+	return nil
+}
+
+func (d *draft) amend(c *wire.SignedChange) {
+	s := d.next
 	s.registry = s.registry.Amended(wire.Amendment{Slot: s.Slot, Change: c.Change})
 	s.ref, d.body.Changes = s.registry.Registry(), append(d.body.Changes, *c)
-	return nil
 }
 
 func (p *Pool) allows(c *wire.SignedChange) bool {

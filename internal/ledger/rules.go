@@ -64,8 +64,12 @@ func Apply(n *wire.Network, parent *State, block *wire.Block) (*Entry, *State, e
 	}
 	d := newDraft(parent, h.View, h.Time)
 	for i := range block.Body.Changes {
-		change := &block.Body.Changes[i]
-		if err := errors.Join(change.Verify(n), d.addChange(change)); err != nil {
+		if change := &block.Body.Changes[i]; change.Change.Rules != 0 {
+			err = d.addSwitch(change, &block.Body)
+		} else {
+			err = errors.Join(change.Verify(n), d.addChange(change))
+		}
+		if err != nil {
 			return nil, nil, fmt.Errorf("change %d: %w", i, err)
 		}
 	}

@@ -32,23 +32,40 @@ var (
 var hostAndPort = regexp.MustCompile(`^[!-~]+:[0-9]{1,5}$`)
 
 // The kinds of change.
-const changeOfChain, changeOfSeat, changeOfAdmins uint8 = 1, 2, 3
+const changeOfChain, changeOfSeat, changeOfAdmins, changeOfRules, changeOfSuspension uint8 = 1, 2, 3, 4, 5
 
-// Change has one of Chain, Seat and Admins. The first gives a chain a new entry in the registry, or registers it under
-// the next ChainID if its name is new.
+// Change has one of Chain, Seat, Admins, Suspension and Rules. The first gives a chain a new entry in the registry, or
+// registers it under the next ChainID if its name is new.
 type Change struct {
-	// Revision is 0 for a registration, and then counts the chain's changes. Those of seats and admins share one
-	// count, from 1. So a change applies at most once, and only to the entry that its signers saw.
+	// Revision is 0 for a registration, and then counts the chain's changes. Those of seats, admins and suspensions
+	// share one count, from 1. So a change applies at most once, and only to the entry that its signers saw.
 	Revision uint32 `json:"revision"`
 	// Expiry is the last slot time at which the log may admit it.
-	Expiry Time        `json:"expiry"`
-	Chain  Chain       `json:"chain,omitzero"`
-	Seat   *SeatChange `json:"seat,omitempty"`
-	Admins *Admins     `json:"admins,omitempty"`
+	Expiry     Time        `json:"expiry"`
+	Chain      Chain       `json:"chain,omitzero"`
+	Seat       *SeatChange `json:"seat,omitempty"`
+	Admins     *Admins     `json:"admins,omitempty"`
+	Suspension *Suspension `json:"suspension,omitempty"`
+	// Rules makes the change a switch to them. Only the sequencers make one, and it has no other field.
+	Rules Rules `json:"rules,omitempty"`
 }
 
-// OfChain reports whether it is a chain that changes.
-func (c *Change) OfChain() bool { return c.Seat == nil && c.Admins == nil }
+// OfChain reports whether it is a chain's entry that changes.
+func (c *Change) OfChain() bool { return c.kind() == changeOfChain }
+
+func (c *Change) kind() uint8 {
+	switch {
+	case c.Rules != 0:
+		return changeOfRules
+	case c.Suspension != nil:
+		return changeOfSuspension
+	case c.Admins != nil:
+		return changeOfAdmins
+	case c.Seat != nil:
+		return changeOfSeat
+	}
+	return changeOfChain
+}
 
 // Digest is what the owner and the admins sign.
 func (c *Change) Digest(n *Network) sig.Hash { return n.Digest("harborline/change/1", c) }
@@ -90,12 +107,18 @@ func (s *SignedChange) Verify(n *Network) error {
 // Allows holds a change to every rule but Verify, for the slot that would admit it and that slot's time.
 func (n *Network) Allows(s *SignedChange, slot Slot, now Time) error {
 	r, c := n.roster.Load(), &s.Change
+	if c.Rules != 0 {
+		return fmt.Errorf("%w: the sequencers switch the rules by themselves", ErrChange)
+	}
 	if c.Expiry < now {
 		return fmt.Errorf("%w: it has expired", ErrChange)
 	}
 	if !c.OfChain() {
 		if err := r.checkLineup(c); err != nil {
 			return fmt.Errorf("%w: %w", ErrChange, err)
+		}
+		if c.Suspension != nil {
+			return n.checkAdmins(s, "suspending or resuming a chain")
 		}
 		return n.checkAdmins(s, "a change of members")
 	}
@@ -229,12 +252,7 @@ func (n *Network) checkAdmins(s *SignedChange, what string) error {
 
 // Code implements codec.Value.
 func (c *Change) Code(coder *codec.Coder) {
-	kind := changeOfChain
-	if c.Admins != nil {
-		kind = changeOfAdmins
-	} else if c.Seat != nil {
-		kind = changeOfSeat
-	}
+	kind := c.kind()
 	codec.Uint(coder, &kind)
 	codec.Uint(coder, &c.Revision)
 	codec.Uint(coder, &c.Expiry)
@@ -251,6 +269,15 @@ func (c *Change) Code(coder *codec.Coder) {
 			c.Admins = new(Admins)
 		}
 		c.Admins.Code(coder)
+	case changeOfRules:
+		if codec.Uint(coder, &c.Rules); c.Rules == 0 {
+			coder.Fail("there are no rules of version 0")
+		}
+	case changeOfSuspension:
+		if coder.Decoding() {
+			c.Suspension = new(Suspension)
+		}
+		c.Suspension.Code(coder)
 	default:
 		coder.Fail("unknown kind of change")
 	}

@@ -81,6 +81,9 @@ func (n *Network) learnUpTo(proof *FinalHeader, list []Amendment) error {
 		return ErrRegistryGap
 	}
 	next := r.amended(list)
+	if err := next.lineup.rules.known(); err != nil {
+		return err
+	}
 	last := &next.amendments[len(next.amendments)-1]
 	if next.proof, last.Handover = proof, nil; next.lineup.epoch != r.lineup.epoch {
 		last.Handover = proof

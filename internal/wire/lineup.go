@@ -10,7 +10,8 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
-// MaxLineupChanges bounds the changes of seats and admins together. It keeps every view below 2^53, for JavaScript.
+// MaxLineupChanges bounds the changes of seats, admins and suspensions together. It keeps every view below 2^53, for
+// JavaScript.
 const MaxLineupChanges = 4096
 
 // ErrRetired stops a node whose key has lost its seat. Starting it again does not help.
@@ -30,12 +31,14 @@ func (c *SeatChange) ID() NodeID { return NodeID{Role: c.Role, Index: c.Index} }
 // Vacant reports whether nobody holds the seat. Anyone can sign for the zero key, so it stands for none.
 func (m Member) Vacant() bool { return m.Key == sig.PublicKey{} }
 
-// lineup is one revision of the part of the registry that belongs to no chain.
+// lineup is one revision of the part of the registry that no chain's owner has a say in.
 type lineup struct {
 	committees [RoleExecutor]*Committee // by role
 	groups     []*Committee             // of storage
 	gateways   []Gateway
 	admins     Admins
+	rules      Rules
+	suspended  []ChainID
 	// epoch counts the changes of a sequencer's key, and storageEpoch those of the storage nodes' keys or number.
 	epoch        Epoch
 	storageEpoch uint32
@@ -44,7 +47,7 @@ type lineup struct {
 }
 
 func firstLineup(g *Genesis) *lineup {
-	l := &lineup{gateways: g.Gateways, admins: g.Admins}
+	l := &lineup{gateways: g.Gateways, admins: g.Admins, rules: Rules(g.Version)}
 	var gateways []Member
 	for _, gateway := range g.Gateways {
 		gateways = append(gateways, gateway.Member)
@@ -98,36 +101,47 @@ func (l *lineup) everListed(key sig.PublicKey) (listed bool) {
 
 func (l *lineup) changed(c *Change, v version) *lineup {
 	next := *l
-	if next.version, next.before = v, l; c.Admins != nil {
+	next.version, next.before = v, l
+	switch c.kind() {
+	case changeOfRules: // it takes no revision, so that changes on their way stay valid
+		next.rules, next.revision = c.Rules, l.revision
+	case changeOfSuspension:
+		next.suspended = c.Suspension.applyTo(l.suspended)
+	case changeOfAdmins:
 		next.admins = *c.Admins
-		return &next
+	default:
+		next.seat(c.Seat)
 	}
-	s := c.Seat
+	return &next
+}
+
+func (l *lineup) seat(s *SeatChange) {
 	newKey := l.entry(s.ID()).Key != s.Key
-	next.committees[s.Role] = newCommittee(s.Role, 0, withItem(l.committees[s.Role].Members, s.Index, s.Member))
+	l.committees[s.Role] = newCommittee(s.Role, 0, withItem(l.committees[s.Role].Members, s.Index, s.Member))
 	switch {
 	case s.Role == RoleGateway:
-		next.gateways = withItem(l.gateways, s.Index, s.Gateway)
+		l.gateways = withItem(l.gateways, s.Index, s.Gateway)
 	case newKey && s.Role == RoleSequencer:
-		next.epoch++
+		l.epoch++
 	case newKey:
-		next.storageEpoch++
+		l.storageEpoch++
 	}
-	next.groups = groupsOf(next.committees[RoleStorage], uint8(len(l.groups)))
-	return &next
+	l.groups = groupsOf(l.committees[RoleStorage], uint8(len(l.groups)))
 }
 
 func withItem[T any](list []T, index uint8, item T) []T {
 	return slices.Concat(list[:index], []T{item}, list[min(int(index)+1, len(list)):])
 }
 
-// checkLineup holds a change of a seat or of the admins to every rule but the approvals.
+// checkLineup holds a change of a seat, the admins or a suspension to every rule but the approvals.
 func (r *roster) checkLineup(c *Change) error {
 	switch l := r.lineup; {
 	case c.Revision != l.revision+1:
 		return fmt.Errorf("it is revision %d of the members, who are at revision %d", c.Revision, l.revision)
 	case c.Revision > MaxLineupChanges:
 		return fmt.Errorf("the members have changed %d times, which is the limit", MaxLineupChanges)
+	case c.Suspension != nil:
+		return r.checkSuspension(c.Suspension)
 	case c.Admins == nil:
 		return r.checkSeat(c.Seat)
 	case len(c.Admins.Keys) == 0:
@@ -207,7 +221,7 @@ func (n *Network) EverListed(key sig.PublicKey) bool {
 	return r.lineup.everListed(key) || slices.ContainsFunc(r.chains, func(e *entry) bool { return e.everListed(key) })
 }
 
-// LineupRevision counts the changes of seats and admins.
+// LineupRevision counts the changes of seats, admins and suspensions.
 func (n *Network) LineupRevision() uint32 { return n.lineup().revision }
 
 // Admins returns those who approve changes.

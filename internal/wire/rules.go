@@ -1,5 +1,10 @@
 package wire
 
+import (
+	"errors"
+	"fmt"
+)
+
 // Rules numbers the versions of all that decides what a slot may hold and what its calls do. The log says which
 // version each slot has, so that old slots replay to the same roots for ever.
 type Rules uint8
@@ -14,5 +19,31 @@ const (
 // Legacy reports whether these are the LegacyRules. The zero value is not.
 func (r Rules) Legacy() bool { return r == LegacyRules }
 
-// RulesAt returns the rules of a slot. Those of slot 0 built the chains' first states.
-func (n *Network) RulesAt(Slot) Rules { return Rules(n.Genesis.Version) }
+// ErrNewerRules stops a program that is older than its network. Starting it again does not help.
+var ErrNewerRules = errors.New("this program is too old for the network: install a newer release")
+
+func (r Rules) known() error {
+	if r > NewestRules {
+		return fmt.Errorf("%w, which knows version %d of the rules; this one knows 1 to %d", ErrNewerRules, r, NewestRules)
+	}
+	return nil
+}
+
+// RulesAt returns the rules of a slot. Those of slot 0 built the chains' first states. Like any amendment, a switch
+// is in force from the slot after its own.
+func (n *Network) RulesAt(slot Slot) Rules { return n.lineup().at(slot).rules }
+
+// Rules returns those of the newest registry known. No later slot has older ones.
+func (n *Network) Rules() Rules { return n.lineup().rules }
+
+// AllowsSwitch is Allows for a change of the rules, which needs nobody's approval: a quorum's votes show that the
+// sequencers' programs know the new ones.
+func (n *Network) AllowsSwitch(s *SignedChange) error {
+	switch c := &s.Change; {
+	case c.Revision != 0 || c.Expiry != 0 || len(s.Approvals) > 0:
+		return fmt.Errorf("%w: a switch of the rules has no revision, expiry or approval", ErrChange)
+	case c.Rules <= n.Rules():
+		return fmt.Errorf("%w: the rules are at version %d already", ErrChange, n.Rules())
+	}
+	return s.Change.Rules.known()
+}
