@@ -71,9 +71,10 @@ func Start(
 	if application = versions.find(chain, chain.AppVersion); application == nil {
 		return nil, versions.lacks(chain, chain.AppVersion, "from its genesis")
 	}
+	first := resolve.ConfigFor(cfg.Network, cfg.Self.Chain, cfg.Network.Registered(cfg.Self.Chain), application)
 	e := &executor{
 		Config: cfg, metrics: newMetrics(cfg.Metrics),
-		origin:   origin{resolve.ConfigFor(cfg.Network, cfg.Self.Chain, 0, application), chain, genesis},
+		origin:   origin{first, chain, genesis},
 		rulebook: rulebook{program: versions},
 		reporter: reporter{pairs: sig.NewPairs(cfg.Key)},
 		clock:    logClock{started: cfg.Now()},
