@@ -46,6 +46,7 @@ func TestVectors(t *testing.T) {
 		"submissions": submissions, "commit": v.commit(bundle), "abort": v.abort(bundle), "absence": v.absence(bundle),
 		"reading": v.reading(), "span": v.span(bundle), "receipt": v.receipt(bundle), "sections": sectionVectors(),
 		"invalid_proofs": v.invalidProofs(), "signatures": v.signatures(), "registry": v.registry(),
+		"zero_signer": v.zeroSigner(bundle),
 	}, "", " ")
 	require.NoError(t, err)
 	if got = append(got, '\n'); *rewrite {
@@ -98,6 +99,16 @@ func (v vectors) submissions() (all []object, last *wire.Submission) {
 		require.NoError(v.t, codec.Decode(s.Bytes(), last))
 	}
 	return all, last
+}
+
+// zeroSigner is a transaction on chain 1 whose signature holds, but which no node takes, since anyone could have made it.
+func (v vectors) zeroSigner(like *wire.Submission) object {
+	s := wire.Submission{Header: like.Header, Legs: []wire.Leg{{Method: "ping"}}}
+	s.Header.Legs, s.Header.Decider, s.Header.Messages = []wire.LegRef{{Chain: 1, Digest: s.Legs[0].Digest()}}, 0, nil
+	section := s.AppendEntry(nil, 0)
+	require.True(v.t, s.Legs[0].Signer.Verify(sig.Hash(s.Header.ID()), s.Legs[0].Signature))
+	require.ErrorContains(v.t, wire.Entries(section)[0].Check(v.n, 1), "all zeros")
+	return object{"bytes": hexOf(&s), "section": hex.EncodeToString(section)}
 }
 
 func (v vectors) signed(chain wire.ChainID, statement wire.Statement) string {

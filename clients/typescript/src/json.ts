@@ -9,34 +9,74 @@ import { fromUtf8, toUtf8 } from "./codec.js";
 const marker = bytesToHex(randomBytes(16));
 const marked = new RegExp(`"${marker}(-?\\d+)"`, "g");
 const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+const stringOrBrace = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]/g;
+const strictUtf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
-/** Like JSON.parse, but an integer past 2^53 becomes a bigint. */
+/** Like JSON.parse, but an integer past 2^53 becomes a bigint. It throws at any other number that would be rounded. */
 export function parseJson(json: string): unknown {
-  if (!/\d{16}/.test(json)) return JSON.parse(json);
-  const guarded = json.replace(stringOrNumber, (token) =>
-    /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `"${marker}${token}"` : token,
-  );
+  const plain: unknown = JSON.parse(json);
+  if (!/[\d.]{16}|\d[eE][+-]?\d/.test(json)) return plain; // a double holds any 15 digits
+  const guarded = json.replace(stringOrNumber, (token) => {
+    if (token.startsWith('"')) return token;
+    if (/^-?\d+$/.test(token)) return Number.isSafeInteger(Number(token)) ? token : `"${marker}${token}"`;
+    if (digitsOf(token) === digitsOf(String(Number(token)))) return token;
+    throw new Error(`the number ${token.slice(0, 40)} would be rounded`);
+  });
+  if (guarded === json) return plain;
   return JSON.parse(guarded, (_, value: unknown) =>
     typeof value === "string" && value.startsWith(marker) ? BigInt(value.slice(marker.length)) : value,
   );
 }
 
-/** Like JSON.stringify, but a bigint is written as a number, and a Uint8Array in base64. */
+/** A number's significant digits. */
+const digitsOf = (number: string) => /[1-9](?:\d*[1-9])?/.exec(number.replace(/\.|[eE].*/g, ""))?.[0];
+
+/**
+ * Decodes arguments that another party wrote, and throws unless they have just one meaning. Decoders differ on a name
+ * that is repeated, in any case, and on text that is not Unicode.
+ */
+export function parseArguments(data: Uint8Array): unknown {
+  if (data.length === 0) return undefined;
+  const json = strictUtf8.decode(data);
+  const value = parseJson(json);
+  const objects: Set<string>[] = [];
+  for (const [token, quoted, colon] of json.matchAll(stringOrBrace)) {
+    if (token === "{") objects.push(new Set());
+    if (token === "}") objects.pop();
+    if (quoted === undefined) continue;
+    const text = JSON.parse(quoted) as string;
+    if (/\p{Surrogate}/u.test(text)) throw new Error("a string has half of a surrogate pair");
+    if (!colon) continue;
+    const [names, name] = [objects.at(-1), text.toUpperCase().toLowerCase()];
+    if (names?.has(name)) throw new Error(`the name ${quoted.slice(0, 80)} is repeated`);
+    names?.add(name);
+  }
+  return value;
+}
+
+/**
+ * Like JSON.stringify, but a bigint is written as a number, and a Uint8Array in base64. It throws at a number that
+ * would be written as another: NaN, an infinity, or an integer past 2^53, which needs a bigint.
+ */
 export function stringifyJson(value: unknown): string {
   const json = JSON.stringify(value, function (this: Record<string, unknown>, name, item: unknown) {
     const original = this[name]; // a Buffer has been through its toJSON already
     if (original instanceof Uint8Array) return base64Encode(original);
+    if (typeof item === "number" && !isExact(item)) throw new Error(`${item} is not exact: use a bigint past 2^53`);
     return typeof item === "bigint" ? `${marker}${item}` : item;
   });
   return json.replace(marked, "$1");
 }
+
+// From 10^21 on a number is written with an exponent, which no integer field takes.
+const isExact = (n: number) => Number.isFinite(n) && (Math.abs(n) <= Number.MAX_SAFE_INTEGER || Math.abs(n) >= 1e21);
 
 /** Encodes arguments or a message. A Uint8Array is taken to be encoded already. */
 export function toJsonBytes(value: unknown): Uint8Array {
   return value instanceof Uint8Array ? value : toUtf8(stringifyJson(value ?? {}));
 }
 
-/** Decodes what an application or another user wrote. Nothing gives undefined; what is not JSON stays bytes. */
+/** Decodes what an application wrote. Nothing gives undefined, and what parseJson refuses stays bytes. */
 export function fromJsonBytes(data: Uint8Array): unknown {
   try {
     return data.length === 0 ? undefined : parseJson(fromUtf8(data));

@@ -5,7 +5,7 @@ import { decode, type Decoded, encode, Reader } from "./codec.js";
 import { merkleHolds, verifyFast } from "./crypto.js";
 import { provesInvalid, sectionRoot } from "./erasure.js";
 import type { Network } from "./network.js";
-import { checkHeader, Submission } from "./submission.js";
+import { checkHeader, checkSigner, Submission } from "./submission.js";
 import { must } from "./verify.js";
 import * as wire from "./wire.js";
 
@@ -94,6 +94,7 @@ function entriesOf(section: Uint8Array): Entry[] {
 async function wellFormed(network: Network, { id, chain, header, leg }: Entry & { id: string; chain: number }) {
   try {
     checkHeader(network, header);
+    checkSigner(leg);
   } catch {
     return false;
   }

@@ -3,7 +3,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { decode, encode, fromUtf8, toUtf8 } from "./codec.js";
 import { type Key, verify } from "./crypto.js";
 import { checkingInput, refused } from "./errors.js";
-import { fromJsonBytes, toJsonBytes } from "./json.js";
+import { parseArguments, toJsonBytes } from "./json.js";
 import type { Network } from "./network.js";
 import * as wire from "./wire.js";
 
@@ -73,6 +73,7 @@ export class Submission {
     return checkingInput(() => {
       const body = decode(wire.submission, Uint8Array.from(data));
       checkHeader(network, body.header);
+      body.legs.forEach(checkSigner);
       const digests = body.legs.map((leg) => wire.unsignedLeg.digest(leg));
       if (digests.join() !== body.header.legs.map((leg) => leg.digest).join()) {
         throw new Error("the legs differ from their digests in the header");
@@ -105,15 +106,18 @@ export class Submission {
     return [...new Set(this.#body.legs.filter((leg) => isBlank(leg.signature)).map((leg) => leg.signer))];
   }
 
-  /** Shows all that a signature agrees to. Arguments are decoded; messages stay bytes. */
-  toDraft(): Required<Draft> {
+  /**
+   * Shows all that a signature agrees to. Messages stay bytes. Arguments are decoded, and it throws malformed if the
+   * chain might read them otherwise. With rawArgs they stay bytes too, and it never throws.
+   */
+  toDraft({ rawArgs = false } = {}): Required<Draft> {
     const { header, legs } = structuredClone(this.#body);
     const name = (chain = 0) => this.network.chain(chain).name;
     return {
       legs: legs.map(({ method, args, memo, signer }, i) => ({
         chain: name(header.legs[i]?.chain),
         method: fromUtf8(method),
-        args: fromJsonBytes(args),
+        args: rawArgs ? args : checkingInput(() => parseArguments(args)),
         memo,
         signer,
       })),
@@ -184,6 +188,11 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
     },
     legs: legs.map(({ leg }) => leg),
   };
+}
+
+/** Refuses the key of zeros. Anyone can sign for it, and an application finds it in an account that was never set. */
+export function checkSigner({ signer }: wire.Leg): void {
+  if (signer === wire.zeroHash) throw refused("malformed", "a leg's signer is all zeros");
 }
 
 /** Holds a header to the rules that need no leg. */

@@ -26,6 +26,16 @@ test("JSON keeps large integers, and leaves strings alone", () => {
   assert.equal(stringifyJson([Uint8Array.of(1), Buffer.from([1])]), '["AQ==","AQ=="]');
 });
 
+test("no number is rounded in silence", () => {
+  assert.deepEqual(parseJson("[1e+21,2.50,0.0,1E2,0.30000000000000004]"), [1e21, 2.5, 0, 100, 0.1 + 0.2]);
+  for (const json of ["9007199254740993.0", "9.007199254740993e15", "1e400", "1e-400", "0.12345678901234567891"]) {
+    assert.throws(() => parseJson(json), /rounded/, json);
+  }
+  for (const json of ["{18446744073709551615:1}", "018446744073709551615"]) assert.throws(() => parseJson(json));
+  for (const amount of [2 ** 53, -(2 ** 60), NaN, Infinity])
+    assert.throws(() => stringifyJson({ amount }), /not exact/);
+});
+
 test("a key does not show its secret", () => {
   const key = Key.generate();
   assert.equal(JSON.stringify(key), `{"account":"${key.account}"}`);

@@ -29,8 +29,8 @@ export async function startNetwork() {
     stdio: "inherit",
   });
   for (let tries = 1; ; tries++) {
-    const port = 10_000 + 200 * Math.floor(Math.random() * 100); // below the ports of outgoing connections
-    const up = spawn(program, ["up", "--dir", dir, "--port", String(port)]);
+    const drawn = 10_000 + 200 * Math.floor(Math.random() * 100); // below the ports of outgoing connections
+    const up = spawn(program, ["up", "--dir", dir, "--port", process.env.HARBORLINE_TEST_PORT ?? String(drawn)]);
     process.once("exit", () => up.kill("SIGINT")); // also if the tests crash
     const exited = once(up, "exit");
     let output = "";

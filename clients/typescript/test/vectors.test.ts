@@ -6,7 +6,7 @@ import { test } from "node:test";
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 
-import { decode } from "../src/codec.js";
+import { decode, toUtf8 } from "../src/codec.js";
 import { verify, verifyFast } from "../src/crypto.js";
 import { provesInvalid, sectionRoot } from "../src/erasure.js";
 import { Key, Network, parseJson, stringifyJson, Submission } from "../src/index.js";
@@ -33,6 +33,7 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
     id: string;
     bytes: string;
   }[];
+  zero_signer: { bytes: string; section: string };
   commit: Proof[];
   abort: Proof[];
   absence: string;
@@ -92,6 +93,41 @@ test("submissions", () => {
     assert.deepEqual(built.toBytes(), hexToBytes(bytes));
     assert.equal(Submission.build(network, built.toDraft()).id, id);
   }
+});
+
+test("the signer of all zeros, for whom anyone can sign", async () => {
+  const { bytes, section } = vectors.zero_signer;
+  assert.throws(() => Submission.parse(network, hexToBytes(bytes)), /malformed.*all zeros/);
+  const legs = [{ chain: "chain-1", method: "ping", signer: wire.zeroHash }];
+  assert.throws(() => Submission.build(network, { legs }), /malformed.*all zeros/);
+  assert.equal((await gather(network, new Map([[1, hexToBytes(section)]]))).size, 0);
+});
+
+test("a co-signer sees arguments as the chain will, or not at all", () => {
+  const offer = (args: string | Uint8Array) => {
+    const leg = { chain: "chain-1", method: "transfer", args: typeof args === "string" ? toUtf8(args) : args };
+    return Submission.build(network, { legs: [leg] }, Key.generate());
+  };
+  for (const args of [
+    '{"amount":1,"Amount":900000}',
+    '{"amount":1,"amount" :900000}',
+    '{"amount":1,"\\u0061mount":900000}',
+    '{"send":[{"to":"m"}],"send":[{"chain":2,"amount":500}]}',
+    '{"send":[{"stake":1,"\u017fta\u212ae":2}]}',
+    '{"amount":9007199254740993.0}',
+    '{"amount":1e400}',
+    '{"note":"\\ud800"}',
+    '{"amount":1}{"amount":2}',
+    Uint8Array.of(0x22, 0xff, 0x22),
+  ]) {
+    assert.throws(() => offer(args).toDraft(), { code: "malformed" }, String(args));
+    assert.deepEqual(
+      offer(args).toDraft({ rawArgs: true }).legs[0]?.args,
+      typeof args === "string" ? toUtf8(args) : args,
+    );
+  }
+  const shown = offer('{"a":{"a":"}","b":"a"},"b":[{"a":"\u{1f600}"},{"a":9007199254740993}]}').toDraft().legs[0]?.args;
+  assert.deepEqual(shown, { a: { a: "}", b: "a" }, b: [{ a: "\u{1f600}" }, { a: 9007199254740993n }] });
 });
 
 test("a commit", async () => {
