@@ -2,6 +2,8 @@ package archive
 
 import (
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -49,16 +51,22 @@ func newBucket(endpoint, region, name string, key aws.Credentials) *bucket {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		Retryer: aws.NopRetryer{}, // each caller has its own way to try again
-		// A copy is read back and compared, so hashing it on the way would add only cost.
+		// The SDK's own checksums go in a trailer, which not every server knows. So put gives a Content-MD5.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 	})}
 }
 
+// put sends a checksum, without which a bucket under Object Lock refuses an upload.
 func (b *bucket) put(ctx context.Context, name string, data *io.SectionReader) error {
-	_, err := b.client.PutObject(ctx,
-		&s3.PutObjectInput{Bucket: &b.name, Key: &name, Body: data, ContentLength: new(data.Size())},
-		s3.WithAPIOptions(signer.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	sum := md5.New()
+	if _, err := io.Copy(sum, io.NewSectionReader(data, 0, data.Size())); err != nil {
+		return err
+	}
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &b.name, Key: &name, Body: data, ContentLength: new(data.Size()),
+		ContentMD5: new(base64.StdEncoding.EncodeToString(sum.Sum(nil))),
+	}, s3.WithAPIOptions(signer.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 	return err
 }
 
