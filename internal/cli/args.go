@@ -34,7 +34,7 @@ func (n names) encodeArgs(schema *app.Schema, value any) (json.RawMessage, error
 		return nil, err
 	}
 	var data bytes.Buffer
-	if err := writeJSON(&data, value); err != nil {
+	if err := encodeJSON(&data, value); err != nil {
 		return nil, badInput("%w", err)
 	}
 	return bytes.TrimSpace(data.Bytes()), nil

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf16"
 	"unicode/utf8"
 )
 
@@ -22,7 +23,27 @@ func (in *Invocation) Print(value any, words func(w io.Writer)) error {
 	return err
 }
 
+// writeJSON writes a line of JSON in which whatever a terminal would act on or hide is escaped. In compact JSON
+// that can only be within a string, so the value stays the same.
 func writeJSON(w io.Writer, value any) error {
+	var plain, escaped bytes.Buffer
+	if err := encodeJSON(&plain, value); err != nil {
+		return err
+	}
+	for _, r := range plain.String() {
+		if unicode.IsPrint(r) || r == '\n' {
+			escaped.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&escaped, `\u%04x`, unit)
+		}
+	}
+	_, err := escaped.WriteTo(w)
+	return err
+}
+
+func encodeJSON(w io.Writer, value any) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(value)
