@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/durable"
 )
 
 // bytesPerSync spreads a copy's writes, so that they do not hold up a log on the same device.
@@ -35,27 +34,14 @@ func (f Folder) Put(name string, data *io.SectionReader) error {
 		return err
 	}
 	path := f.FS.PathJoin(f.Root, name)
-	if err := f.FS.MkdirAll(f.FS.PathDir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(f.FS, f.FS.PathDir(path), 0o700); err != nil {
 		return err
 	}
-	draft := path + ".draft"
-	file, err := f.FS.Create(draft, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	return durable.Replace(f.FS, path, func(file vfs.File) error {
+		spread := vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+		_, err := io.CopyBuffer(spread, data, make([]byte, bytesPerSync))
 		return err
-	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-	if _, err = io.CopyBuffer(file, data, make([]byte, bytesPerSync)); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, f.FS.Remove(draft))
-	}
-	err = f.FS.Rename(draft, path)
-	for range strings.Count(name, "/") + 1 {
-		path = f.FS.PathDir(path)
-		err = errors.Join(err, disklog.SyncDir(f.FS, path))
-	}
-	return err
+	})
 }
 
 // Get implements node.Archive.

@@ -14,28 +14,19 @@ import (
 	"golang.org/x/term"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/durable"
 )
 
 // createFile never replaces a file, and returns once this one is on disk.
 func createFile(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(durable.OS, filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	err := durable.CreateFile(path, data, 0o600)
 	if errors.Is(err, fs.ErrExist) {
 		return badInput("%s exists, and is left as it is", path)
-	} else if err != nil {
-		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return err
 }
 
 func seal(key *client.Key, passphrase string) ([]byte, error) {

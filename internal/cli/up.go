@@ -19,6 +19,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/sig"
@@ -102,7 +103,7 @@ func createLocal(dir string, port int) error {
 		return fmt.Errorf("%s is neither empty nor a network: name another folder with --dir", dir)
 	}
 	parent := filepath.Dir(filepath.Clean(dir))
-	if err := os.MkdirAll(parent, 0o755); err != nil {
+	if err := durable.MkdirAll(durable.OS, parent, 0o755); err != nil {
 		return err
 	}
 	draft, err := os.MkdirTemp(parent, ".harborline-new-")
@@ -134,14 +135,14 @@ func createLocal(dir string, port int) error {
 			return err
 		}
 	}
-	if err := os.WriteFile(localMarkPath(draft), []byte(network.ID.String()), 0o644); err != nil {
+	if err := durable.WriteFile(localMarkPath(draft), []byte(network.ID.String()), 0o644); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(draft, firstBundleFile), firstBundle, 0o644); err != nil {
+	if err := durable.WriteFile(filepath.Join(draft, firstBundleFile), firstBundle, 0o644); err != nil {
 		return err
 	}
 	_ = os.Remove(dir) // it is empty or missing
-	return os.Rename(draft, dir)
+	return durable.Rename(durable.OS, draft, filepath.Clean(dir))
 }
 
 func localChains(accounts []app.Account) (chains []layout.Chain, err error) {

@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/durable"
 )
 
 const (
@@ -48,7 +50,7 @@ type reader struct {
 }
 
 func openSegments(fs vfs.FS, dir string, archive *metered) (*segments, error) {
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(fs, dir, 0o700); err != nil {
 		return nil, err
 	}
 	names, err := fs.List(dir)
@@ -67,7 +69,7 @@ func openSegments(fs vfs.FS, dir string, archive *metered) (*segments, error) {
 		s.salts[Segment(segment)] = salt
 	}
 	err = s.catalog.open(fs, dir, archive != nil)
-	if err = errors.Join(err, SyncDir(fs, dir), SyncDir(fs, fs.PathDir(dir))); err != nil {
+	if err = errors.Join(err, durable.SyncDir(fs, dir)); err != nil {
 		s.close()
 		return nil, err
 	}
@@ -101,7 +103,7 @@ func (s *segments) create(segment Segment) (vfs.File, uint32, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	if err := SyncDir(s.fs, s.dir); err != nil {
+	if err := durable.SyncDir(s.fs, s.dir); err != nil {
 		return nil, 0, errors.Join(err, file.Close(), s.fs.Remove(s.path(segment, salt)))
 	}
 	s.mu.Lock()
@@ -218,7 +220,7 @@ func (s *segments) remove(segment Segment, went listing) error {
 		s.unlist(i)
 	}
 	s.mu.Unlock()
-	return errors.Join(s.fs.Remove(s.path(segment, salt)), SyncDir(s.fs, s.dir))
+	return errors.Join(s.fs.Remove(s.path(segment, salt)), durable.SyncDir(s.fs, s.dir))
 }
 
 func (s *segments) close() {

@@ -2,11 +2,11 @@ package layout
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -22,11 +22,7 @@ func SaveRegistry(dir string, network *wire.Network) error {
 	if saved == nil {
 		return nil
 	}
-	draft := filepath.Join(dir, fmt.Sprintf("%s.%d", wire.RegistryFile, os.Getpid()))
-	if err := writeFile(draft, saved, 0o644); err != nil {
-		return err
-	}
-	return os.Rename(draft, filepath.Join(dir, wire.RegistryFile))
+	return durable.WriteFile(filepath.Join(dir, wire.RegistryFile), saved, 0o644)
 }
 
 // LoadNetwork reads the genesis in dir, and the registry beside it if that is there and holds. It can be fetched again.

@@ -2,7 +2,6 @@ package layout
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -56,15 +56,15 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 		return nil, err
 	}
 	// This file comes last, and so marks a network that is whole.
-	return network, writeFile(filepath.Join(dir, GenesisFile), genesis, 0o644)
+	return network, durable.WriteFile(filepath.Join(dir, GenesisFile), genesis, 0o644)
 }
 
 // writeChainGenesis leaves a chain's genesis data for the executors that made their own folders.
 func writeChainGenesis(dir string, data []byte) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := durable.MkdirAll(durable.OS, dir, 0o755); err != nil {
 		return err
 	}
-	return writeFile(filepath.Join(dir, chainGenesisFile), data, 0o644)
+	return durable.WriteFile(filepath.Join(dir, chainGenesisFile), data, 0o644)
 }
 
 // NodeDir is a node's folder in a network's.
@@ -73,20 +73,3 @@ func NodeDir(dir string, network *wire.Network, id wire.NodeID) string {
 }
 
 func encodeGenesis(g *wire.Genesis) ([]byte, error) { return json.MarshalIndent(g, "", "  ") }
-
-// writeFile creates a file durably.
-func writeFile(path string, content []byte, mode os.FileMode) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(content)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}

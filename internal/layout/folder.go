@@ -10,6 +10,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -83,7 +84,8 @@ func Open(dir string) (f *Folder, err error) {
 		return nil, fmt.Errorf("%s is in use by another process: stop that one first", dir)
 	}
 	if err = f.claimData(); err == nil && next { // if a crash undoes this, the next start does it again
-		err = errors.Join(EraseKey(dir), os.Rename(filepath.Join(dir, nextKeyFile), filepath.Join(dir, keyFile)))
+		err = errors.Join(EraseKey(dir),
+			durable.Rename(durable.OS, filepath.Join(dir, nextKeyFile), filepath.Join(dir, keyFile)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
@@ -116,10 +118,10 @@ func (f *Folder) claimData() error {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && len(text) == 0) {
 		text, _ = json.Marshal(self)
-		if err := os.MkdirAll(dir, 0o700); err != nil {
+		if err := durable.MkdirAll(durable.OS, dir, 0o700); err != nil {
 			return err
 		}
-		return writeFile(path, text, 0o644)
+		return durable.WriteFile(path, text, 0o644)
 	}
 	var found owner
 	if err == nil {

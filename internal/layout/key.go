@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -17,11 +18,11 @@ const erasedKey = "This node's key lost its seat in the registry, and has been e
 
 // WriteKey stores a key where only its owner can read it.
 func WriteKey(path string, key *sig.Key) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(durable.OS, filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	text, _ := key.Seed().MarshalText()
-	return writeFile(path, append(text, '\n'), 0o600)
+	return durable.WriteFile(path, append(text, '\n'), 0o600)
 }
 
 // ReadKey reads what WriteKey stored. It refuses a file that others can get at.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -107,11 +108,11 @@ func (f *draftFolder) write(dir string) error {
 	if f.chainGenesis != nil {
 		files[chainGenesisFile] = f.chainGenesis
 	}
-	if err := os.MkdirAll(DataDir(dir), 0o700); err != nil {
+	if err := durable.MkdirAll(durable.OS, DataDir(dir), 0o700); err != nil {
 		return err
 	}
 	for name, content := range files {
-		if err := writeFile(filepath.Join(dir, name), content, 0o644); err != nil {
+		if err := durable.WriteFile(filepath.Join(dir, name), content, 0o644); err != nil {
 			return err
 		}
 	}

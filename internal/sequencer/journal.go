@@ -8,6 +8,7 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/consensus"
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
@@ -83,7 +84,7 @@ func (j *journal) takeMark() (bool, error) {
 	if err := j.log.Sync(); err != nil {
 		return false, err
 	}
-	return true, errors.Join(j.cfg.FS.Remove(path), disklog.SyncDir(j.cfg.FS, j.cfg.Dir))
+	return true, errors.Join(j.cfg.FS.Remove(path), durable.SyncDir(j.cfg.FS, j.cfg.Dir))
 }
 
 func (j *journal) append(r *consensus.Record, durable func()) {

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
@@ -89,7 +90,7 @@ func openPageFile(cfg node.Config) (*pageFile, pageNumber, error) {
 	}
 	f := &pageFile{n: cfg.Network, log: log, index: index, registry: newRegistryFile(cfg)}
 	info, err := index.Stat()
-	if err = errors.Join(err, f.registry.load(cfg.Network), index.Sync(), disklog.SyncDir(cfg.FS, dir)); err != nil {
+	if err = errors.Join(err, f.registry.load(cfg.Network), index.Sync(), durable.SyncDir(cfg.FS, dir)); err != nil {
 		return nil, 0, errors.Join(err, f.close())
 	}
 	return f, pageNumber(info.Size() / indexEntryBytes), nil

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/retrieval"
@@ -111,7 +112,7 @@ func (n *Node) claimNewDisk() error {
 	} else {
 		n.standing.rebuildTo = 1 // and so up to the newest slot, once that is known
 	}
-	return errors.Join(n.cfg.FS.Remove(mark), disklog.SyncDir(n.cfg.FS, n.cfg.Dir))
+	return errors.Join(n.cfg.FS.Remove(mark), durable.SyncDir(n.cfg.FS, n.cfg.Dir))
 }
 
 // Receive implements node.Core.

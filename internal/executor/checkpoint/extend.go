@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -68,5 +68,5 @@ func (a *Series) Extend(records []*Record) (*Series, error) {
 		w.records(records)
 		s.fences = w.index(prints(nil).with(s.name.number, records))
 	})
-	return &next, cmp.Or(err, disklog.SyncDir(a.fs, a.dir))
+	return &next, cmp.Or(err, durable.SyncDir(a.fs, a.dir))
 }

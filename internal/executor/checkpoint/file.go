@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/durable"
 )
 
 // A file is written once, and holds values in the order of their kinds:
@@ -108,19 +108,16 @@ type writer struct {
 
 // write makes a file's content durable, but not its name. The label must include f.
 func (d folder) write(f *file, label codec.Value, fill func(*writer)) (size int, err error) {
-	out, err := d.fs.Create(d.path(f.name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return 0, err
-	}
-	w := &writer{file: f, out: bufio.NewWriterSize(out, bufferBytes)}
-	fill(w)
-	tail := append(binary.BigEndian.AppendUint64(w.starts, f.offsets), w.encode(codec.Encode(label), 0)...)
-	tail = binary.BigEndian.AppendUint32(tail, uint32(len(w.block)))
-	_, _ = w.out.Write(tail)
-	if err = w.out.Flush(); err == nil {
-		err = out.Sync()
-	}
-	return int(f.offsets) + len(tail), errors.Join(err, out.Close())
+	err = durable.Write(d.fs, d.path(f.name), func(out vfs.File) error {
+		w := &writer{file: f, out: bufio.NewWriterSize(out, bufferBytes)}
+		fill(w)
+		tail := append(binary.BigEndian.AppendUint64(w.starts, f.offsets), w.encode(codec.Encode(label), 0)...)
+		tail = binary.BigEndian.AppendUint32(tail, uint32(len(w.block)))
+		_, _ = w.out.Write(tail)
+		size = int(f.offsets) + len(tail)
+		return w.out.Flush()
+	})
+	return size, err
 }
 
 func (w *writer) encode(data []byte, place uint32) []byte {

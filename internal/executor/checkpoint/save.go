@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/state"
 )
@@ -81,7 +81,7 @@ func (a *Series) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Seri
 	if err != nil {
 		return nil, 0, err
 	}
-	return &next, historyBytes + stateBytes, disklog.SyncDir(a.fs, a.dir)
+	return &next, historyBytes + stateBytes, durable.SyncDir(a.fs, a.dir)
 }
 
 // prune drops the history that is too old, and the files from before where history and state now begin.

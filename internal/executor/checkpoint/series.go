@@ -21,7 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -98,11 +98,11 @@ type Series struct {
 
 // New clears a folder, and starts a series at genesis. The owner names the network and the chain.
 func New(fs vfs.FS, dir string, owner sig.Hash, genesis Mark) (*Series, error) {
-	if err := errors.Join(fs.RemoveAll(dir), fs.MkdirAll(dir, 0o700)); err != nil {
+	if err := errors.Join(fs.RemoveAll(dir), durable.MkdirAll(fs, dir, 0o700)); err != nil {
 		return nil, err
 	}
 	first := manifest{owner: owner, stateFrom: 1, historyFrom: 1, onGenesis: true, Since: genesis}
-	return &Series{manifest: first, folder: folder{fs, dir}}, disklog.SyncDir(fs, fs.PathDir(dir))
+	return &Series{manifest: first, folder: folder{fs, dir}}, nil
 }
 
 // Open reads the newest checkpoint's description. It returns nil if there is none.
@@ -142,7 +142,7 @@ func Open(fs vfs.FS, dir string, owner sig.Hash) (*Series, error) {
 			a.obsolete = append(a.obsolete, n)
 		}
 	}
-	return a, errors.Join(disklog.SyncDir(fs, dir), a.sweep())
+	return a, errors.Join(durable.SyncDir(fs, dir), a.sweep())
 }
 
 // list returns the folder's files, and the newest segment that has both of its own.

@@ -1,0 +1,39 @@
+package durable
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// OS is the real file system. The functions of this file use it directly, since a vfs.FS cannot give a file a mode.
+var OS = vfs.Default
+
+// CreateFile creates a file durably. If the path is taken, the error wraps fs.ErrExist.
+func CreateFile(path string, data []byte, mode os.FileMode) error {
+	if err := writeNew(path, data, mode); err != nil {
+		return err
+	}
+	return SyncDir(OS, filepath.Dir(path))
+}
+
+// WriteFile creates or replaces a file durably. A crash leaves the old content or the new, and so do several
+// processes that write it at once.
+func WriteFile(path string, data []byte, mode os.FileMode) error {
+	draft := path + "." + rand.Text() + ".draft"
+	if err := writeNew(draft, data, mode); err != nil {
+		return err
+	}
+	return Rename(OS, draft, path)
+}
+
+func writeNew(path string, data []byte, mode os.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return finish(OS, path, file, err)
+}
