@@ -188,7 +188,7 @@ func (v vectors) registry() object {
 	}
 }
 
-// members hands over in slot 30 to the same sequencers but for seat 0, and then swaps the gateways and the admins.
+// members hands over in slot 30 to the same sequencers but for seat 0, and then makes every other kind of change.
 func (v vectors) members() object {
 	successor := sig.NewKey(sig.Seed{9})
 	seat := func(revision uint32, role wire.Role, index uint8, entry wire.Gateway) wire.Amendment {
@@ -200,6 +200,8 @@ func (v vectors) members() object {
 		seat(1, wire.RoleSequencer, 0, wire.Gateway{Member: wire.Member{Key: successor.Public()}}),
 		seat(2, wire.RoleGateway, uint8(v.n.Gateways().Size()), added), seat(3, wire.RoleGateway, 0, wire.Gateway{}),
 		{Slot: 33, Change: wire.Change{Revision: 4, Admins: &wire.Admins{Keys: []sig.PublicKey{{7}}, Threshold: 1}}},
+		{Slot: 34, Change: wire.Change{Rules: wire.NewestRules}},
+		{Slot: 35, Change: wire.Change{Revision: 5, Suspension: &wire.Suspension{Chain: 3, Suspended: true}}},
 	}}
 	last := wire.BlockHeader{Slot: 30, View: 31, Registry: v.n.Amended(p.Amendments[0]).Registry()}
 	p.Amendments[0].Handover = &wire.FinalHeader{Header: last, Finality: v.finality(&last)}

@@ -1,6 +1,6 @@
 import { decode, type Decoded, encode } from "./codec.js";
 import { verifyFast } from "./crypto.js";
-import { checkingInput, refused } from "./errors.js";
+import { checkingInput, HarborlineError, refused } from "./errors.js";
 import { parseJson } from "./json.js";
 import * as wire from "./wire.js";
 
@@ -85,6 +85,9 @@ export class Network {
       );
       if (digest !== registry.digest || epochOf(view) !== this.#epochs.length - 1) {
         throw new Error("the amendments do not lead to the header's registry");
+      }
+      if (news.some(({ change }) => (change.rules ?? 0) > wire.newestRules)) {
+        throw new HarborlineError("newer_rules", "this client is too old for the network: install a newer release");
       }
       for (const { slot, change } of news) {
         if (change.chain) this.#put(change.chain, slot);

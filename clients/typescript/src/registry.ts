@@ -1,7 +1,7 @@
 // Keeps a client's registry current. A gateway could hide a change, and go on with answers that retired keys have
 // signed. So an answer is judged only after two gateways, taken in turn, have lately been asked for news.
 
-import { unverified } from "./errors.js";
+import { HarborlineError, unverified } from "./errors.js";
 import type { Gateway } from "./gateways.js";
 import type { Network } from "./network.js";
 
@@ -26,9 +26,9 @@ export class Registry {
       { signal },
     );
     if (provenRegistry.length > 0) {
-      await this.network
-        .learn(provenRegistry)
-        .catch((cause: unknown) => Promise.reject(unverified(gateway.url, cause)));
+      await this.network.learn(provenRegistry).catch((cause: unknown) => {
+        throw cause instanceof HarborlineError ? cause : unverified(gateway.url, cause);
+      });
     }
     return Number(slot);
   }

@@ -24,6 +24,7 @@ export const maxSubmissionBytes = 256 << 10;
 export const maxLegs = 8;
 export const maxMessages = 32;
 export const maxMessageBytes = 1 << 10;
+export const newestRules = 2;
 const maxChains = 4096;
 const maxMembers = 255;
 const maxList = 1 << 20;
@@ -71,7 +72,7 @@ export const chain = struct({
 export const genesis = tagged(
   "genesis/1",
   struct({
-    version: version(2), // of the rules that the network started with
+    version: version(newestRules), // of the rules that the network started with
     name: text(64),
     params: struct({
       deadline_slots: uint,
@@ -94,6 +95,7 @@ export const genesis = tagged(
 export const zeroHash = "00".repeat(32);
 export const roles = { sequencer: 1, storage: 2, gateway: 3 };
 const seat = struct({ role: uintUpTo(roles.gateway), index: uint, entry: gateway });
+const suspension = struct({ chain: uint32, suspended: bool });
 
 /** A change has one of these, and its kind says which. */
 interface Change {
@@ -102,12 +104,18 @@ interface Change {
   chain?: Decoded<typeof chain>;
   seat?: Decoded<typeof seat>;
   admins?: Decoded<typeof admins>;
+  /** The version that the sequencers switch to. */
+  rules?: number;
+  suspension?: Decoded<typeof suspension>;
 }
 const changeHead = struct({ kind: uint, revision: uint32, expiry: uint64 });
 export const change = tagged<Change>("change/1", {
   write(out, value) {
-    changeHead.write(out, { ...value, kind: value.admins ? 3 : value.seat ? 2 : 1 });
-    if (value.admins) admins.write(out, value.admins);
+    const kind = value.suspension ? 5 : value.rules ? 4 : value.admins ? 3 : value.seat ? 2 : 1;
+    changeHead.write(out, { ...value, kind });
+    if (value.suspension) suspension.write(out, value.suspension);
+    else if (value.rules) uint.write(out, value.rules);
+    else if (value.admins) admins.write(out, value.admins);
     else if (value.seat) seat.write(out, value.seat);
     else if (value.chain) chain.write(out, value.chain);
   },
@@ -116,6 +124,8 @@ export const change = tagged<Change>("change/1", {
     if (kind === 1) return { ...head, chain: chain.read(input) };
     if (kind === 2) return { ...head, seat: seat.read(input) };
     if (kind === 3) return { ...head, admins: admins.read(input) };
+    if (kind === 4) return { ...head, rules: version(255).read(input) };
+    if (kind === 5) return { ...head, suspension: suspension.read(input) };
     throw new Error("unknown kind of change");
   },
 });
