@@ -42,6 +42,10 @@ type Draft struct {
 	Decider string
 	// Expiry is the last time at which it may be ordered. If zero, it is DefaultLifetime from now.
 	Expiry time.Time
+	// NotBefore is the first time at which it may be ordered. The later it is, the sooner the log can prove an abort
+	// while a chain is down. If zero, it is two seconds ago, unless both Expiry and Salt are set: such a Draft always
+	// gives the same id.
+	NotBefore time.Time
 	// Salt sets it apart from other submissions of the same calls. If zero, it is random.
 	Salt [8]byte
 }
@@ -72,10 +76,16 @@ func (s *Submission) fill(d Draft, keys []*Key) (err error) {
 	if d.Salt == [8]byte{} {
 		rand.Read(h.Salt[:])
 	}
+	repeatable := d.Salt != [8]byte{} && !d.Expiry.IsZero()
 	if d.Expiry.IsZero() {
 		d.Expiry = time.Now().Add(min(DefaultLifetime, s.network.Params.Lifetime()/2))
 	}
 	h.Expiry = wire.TimeOf(d.Expiry)
+	if !d.NotBefore.IsZero() {
+		h.NotBefore = wire.TimeOf(d.NotBefore)
+	} else if !repeatable {
+		h.NotBefore = min(defaultNotBefore(s.network), h.Expiry)
+	}
 	s.body.Legs = make([]wire.Leg, len(d.Legs))
 	for i, leg := range d.Legs {
 		if h.Legs[i].Chain, err = chainNamed(s.network, leg.Chain); err != nil {

@@ -40,6 +40,7 @@ const (
 	CodeOverloaded     = Code(refusal.Overloaded)
 	CodeUnavailable    = Code(refusal.Unavailable)
 	CodeStorageFull    = Code(refusal.StorageFull)
+	CodeNotYetValid    = Code(refusal.NotYetValid)
 	CodeSlotNotReached = Code(refusal.SlotNotReached)
 )
 

@@ -142,6 +142,13 @@ func (c *Client) refuse(r *request, e *Error, now time.Duration) {
 		chain, _ := c.network.ChainNamed(e.Chain) // zero stands for none
 		l.throttles.overloaded(r, chain, e, now)
 	}
+	if e.Code == CodeNotYetValid && e.Retryable && r.submission != nil && now+e.RetryAfter < r.deadline {
+		// This machine's clock may be ahead. The submission waits for its time, and later ones allow for the lead.
+		noteLogTime(c.network, r.submission.body.Header.NotBefore.Add(-e.RetryAfter))
+		r.rank++ // the gateway's clock may be the wrong one
+		c.reschedule(r, now+min(e.RetryAfter, maxBackoff))
+		return
+	}
 	if r.hearsay != nil {
 		c.fail(r, r.hearsay)
 		return

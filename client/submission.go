@@ -42,7 +42,7 @@ func checkSize(encoded []byte) error {
 }
 
 func (s *Submission) encode() error {
-	const headerRoom, legRoom, messageRoom = 64, 144, 8
+	const headerRoom, legRoom, messageRoom = 72, 144, 8
 	size := headerRoom
 	for _, leg := range s.body.Legs {
 		size += legRoom + len(leg.Method) + len(leg.Args) + len(leg.Memo)
@@ -117,6 +117,9 @@ func (s *Submission) Draft() Draft {
 	h := &s.body.Header
 	name := func(id ChainID) string { return s.network.Chain(id).Name }
 	d := Draft{Decider: NoDecider, Expiry: h.Expiry.Std(), Salt: h.Salt}
+	if h.NotBefore != 0 {
+		d.NotBefore = h.NotBefore.Std()
+	}
 	if h.Decider != 0 {
 		d.Decider = name(h.Decider)
 	}

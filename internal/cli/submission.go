@@ -38,6 +38,9 @@ func (in *Invocation) viewSubmission(s *client.Submission) submissionView {
 		ID: s.ID(), Messages: viewMessages(d.Messages), Unsigned: append([]client.PublicKey{}, s.Unsigned()...),
 		ValidFrom: d.Expiry.Add(-in.client.Network().Params.Lifetime()).UTC(), Expiry: d.Expiry.UTC(),
 	}
+	if d.NotBefore.After(v.ValidFrom) {
+		v.ValidFrom = d.NotBefore.UTC()
+	}
 	if d.Decider != client.NoDecider {
 		v.Decider = d.Decider
 	}

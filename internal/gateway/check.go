@@ -8,6 +8,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
+var errOldRules = refusal.New(refusal.Unavailable, "the log has not switched to this release's rules").After(retrySoon)
+
 // Checked is a submission that has been through Check.
 type Checked struct {
 	ID      wire.ID        // zero if the submission was not decoded
@@ -47,6 +49,12 @@ func (g *Gateway) checkOne(c *Checked, arrived time.Time, raw []byte) *refusal.E
 	}
 	if lifetime := g.net.Params.Lifetime(); s.Header.Expiry > wire.TimeOf(arrived).Add(lifetime+clockSlack) {
 		return refusal.New(refusal.ExpiryTooFar, "the expiry may be at most %v ahead", lifetime)
+	}
+	if s.Header.NotBefore != 0 && g.net.Rules().Legacy() { // under those rules it would end its section
+		return errOldRules
+	}
+	if early := s.Header.NotBefore.Std().Sub(arrived); early > 0 {
+		return refusal.New(refusal.NotYetValid, "the submission is valid only in %v", early).After(early)
 	}
 	if no := g.gate.shed(c.ID, &s.Header); no != nil {
 		return no

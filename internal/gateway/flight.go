@@ -50,7 +50,7 @@ type watcher struct {
 func newFlight(id wire.ID, s *wire.Submission, arrived time.Time, senders *admission.Senders) *flight {
 	f := &flight{id: id, expiry: s.Header.Expiry, arrived: arrived, body: s, legs: make([]leg, len(s.Legs))}
 	// Upper bounds of the encodings, without the parts whose size varies.
-	const fixed, perLeg, perMessage = 168, 36, 8
+	const fixed, perLeg, perMessage = 178, 36, 8
 	shared := fixed + perLeg*len(s.Legs)
 	for _, m := range s.Header.Messages {
 		shared += perMessage + len(m.Data)

@@ -128,9 +128,8 @@ func (l *lane) ordered(ordered *wire.OrderedBatch) {
 	l.metrics.saved.Add(float64(len(b.flights)))
 
 	place, waiting := wire.Place{Slot: l.newest.Slot, Batch: ordered.Index}, b.flights[:0]
-	latest := l.newest.Time.Add(l.net.Params.Lifetime())
 	for _, f := range b.flights {
-		if f.expiry > latest && len(f.watchers) > 0 {
+		if f.body.Header.ValidFrom(l.net.Params) > l.newest.Time && len(f.watchers) > 0 {
 			l.add(f) // its sender's clock is ahead of the slot's, so executors skip this entry
 			continue
 		}

@@ -43,6 +43,7 @@ const (
 	Overloaded     Code = "overloaded"       // the gateway has all the work that it can finish promptly
 	Unavailable    Code = "unavailable"      // too few of the nodes that the request needs are answering
 	StorageFull    Code = "storage_full"     // too many storage nodes have no room for a batch
+	NotYetValid    Code = "not_yet_valid"    // the submission's start time is still ahead
 	SlotNotReached Code = "slot_not_reached" // the slot is not final yet
 )
 

@@ -13,8 +13,10 @@ import (
 type Header struct {
 	Network sig.Hash
 	Expiry  Time // the last slot time at which it may take a place
-	Salt    [8]byte
-	Legs    []LegRef
+	// NotBefore, unless zero, is the first slot time at which it may take a place. A header that has it is of version 2.
+	NotBefore Time
+	Salt      [8]byte
+	Legs      []LegRef
 	// Decider is the chain whose leg runs last and holds nothing, or zero. A transaction has none.
 	Decider  ChainID
 	Messages []LegMessage
@@ -80,7 +82,12 @@ func (h *Header) LegOn(chain ChainID) int {
 
 // Live reports whether a slot with this time may order the submission.
 func (h *Header) Live(now Time, p Params) bool {
-	return now <= h.Expiry && h.Expiry <= now.Add(p.Lifetime())
+	return h.ValidFrom(p) <= now && now <= h.Expiry
+}
+
+// ValidFrom is the first slot time at which it may take a place.
+func (h *Header) ValidFrom(p Params) Time {
+	return max(h.NotBefore, h.Expiry-min(h.Expiry, Time(p.Lifetime().Microseconds())))
 }
 
 // Check holds the header to the rules that need no leg.
@@ -106,6 +113,9 @@ func (h *Header) checkForm(n *Network) error {
 	}
 	if len(h.Legs) == 0 {
 		return fmt.Errorf("%w: it has no leg", ErrShape)
+	}
+	if h.NotBefore > h.Expiry {
+		return fmt.Errorf("%w: it expires before it becomes valid", ErrShape)
 	}
 	for i, leg := range h.Legs {
 		if leg.Chain == Overview {
@@ -191,9 +201,18 @@ func Entries(section []byte) []Entry {
 
 // Code implements codec.Value.
 func (h *Header) Code(c *codec.Coder) {
-	c.Version(1)
+	version := uint8(1)
+	if h.NotBefore != 0 {
+		version = 2
+	}
+	c.VersionUpTo(&version, 2)
 	h.Network.Code(c)
 	codec.Uint(c, &h.Expiry)
+	if version == 2 {
+		if codec.Uint(c, &h.NotBefore); h.NotBefore == 0 {
+			c.Fail("a header of version 2 has no start time")
+		}
+	}
 	c.Fixed(h.Salt[:])
 	codec.List(c, &h.Legs, MaxLegs)
 	codec.Uint(c, &h.Decider)

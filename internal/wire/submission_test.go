@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -46,6 +47,7 @@ func TestCheckRefusesWhatIsNotWellFormed(t *testing.T) {
 		"two legs on one chain": {func(s *wire.Submission) { s.Header.Legs[0].Chain = 2 }, wire.ErrDuplicateChain},
 		"a foreign decider":     {func(s *wire.Submission) { s.Header.Decider = 3 }, wire.ErrShape},
 		"a message to nowhere":  {func(s *wire.Submission) { s.Header.Messages[0].To = 3 }, wire.ErrShape},
+		"a start after its end": {func(s *wire.Submission) { s.Header.NotBefore = 1001 }, wire.ErrShape},
 		"a missing leg":         {func(s *wire.Submission) { s.Legs = s.Legs[:1] }, wire.ErrShape},
 		"a changed leg":         {func(s *wire.Submission) { s.Legs[1].Memo = nil }, wire.ErrShape},
 	} {
@@ -73,4 +75,20 @@ func TestAQuorumNeedsDistinctMembers(t *testing.T) {
 	} {
 		require.ErrorIs(t, executors.Verify(digest, quorum), wire.ErrNoQuorum)
 	}
+}
+
+func TestAStartTimeIsSignedAndHasOneEncoding(t *testing.T) {
+	plain, timed := bundle().Header, bundle().Header
+	timed.NotBefore = 100
+	require.NotEqual(t, plain.ID(), timed.ID())
+	for now, live := range map[wire.Time]bool{99: false, 100: true, 1000: true, 1001: false} {
+		require.Equal(t, live, timed.Live(now, network.Params), "at %d", now)
+	}
+	encoded, decoded := codec.Encode(&timed), wire.Header{}
+	require.NoError(t, codec.Decode(encoded, &decoded))
+	require.Equal(t, timed, decoded)
+	const start = 1 + 32 + 2 // after the version, the network and the expiry
+	require.Equal(t, []byte{2, 100}, []byte{encoded[0], encoded[start]})
+	encoded[start] = 0
+	require.Error(t, codec.Decode(encoded, new(wire.Header)))
 }
