@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,9 @@ import (
 // spanPatience is how long a gateway may go without a span before the next one is tried. Even an idle network makes
 // several slots a second.
 const spanPatience = 3 * time.Second
+
+// maxSlotBytes bounds what a chain whose executors all lie can make a follower hold.
+const maxSlotBytes = 1 << 30
 
 // Span is every outcome that became final on a chain in the slots From to Until, which may be none.
 type Span struct {
@@ -56,20 +60,26 @@ func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[
 type follower struct {
 	c     *Client
 	chain ChainID
-	next  Slot
 	yield func(*Span, error) bool
+
+	// The next span begins at this page of this slot.
+	next Slot
+	page uint32
+	// gathered is the spans so far of a slot that takes several, and gatheredBytes the size of their data.
+	gathered      *Span
+	gatheredBytes int
 }
 
 // run returns nil if the caller's loop has ended.
 func (f *follower) run(ctx context.Context) error {
 	c := f.c
 	for rank, failures, refusals := 0, 0, 0; ; rank++ {
-		before, had, l := f.next, c.network.Registry().Changes, c.choice(c.routeTo(f.chain), rank)
+		before, page, had, l := f.next, f.page, c.network.Registry().Changes, c.choice(c.routeTo(f.chain), rank)
 		e := f.follow(ctx, l)
 		if l.outdated(ctx, e, had) {
 			continue
 		}
-		if f.next != before {
+		if f.next != before || f.page != page {
 			failures, refusals = 0, 0
 		}
 		switch {
@@ -102,8 +112,9 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 	defer context.AfterFunc(f.c.ctx, cancel)()
 	patience := time.AfterFunc(spanPatience, cancel)
 	defer patience.Stop()
-	stream, err := l.unary.Watch(ctx,
-		&pb.WatchRequest{Chain: f.c.Network().Chain(f.chain).Name, FromSlot: uint64(f.next), CanonicalOnly: true})
+	stream, err := l.unary.Watch(ctx, &pb.WatchRequest{
+		Chain: f.c.Network().Chain(f.chain).Name, FromSlot: uint64(f.next), FromPage: f.page, CanonicalOnly: true,
+	})
 	if err != nil {
 		return fromCall(err)
 	}
@@ -113,11 +124,11 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 			continue
 		}
 		patience.Stop()
-		span, err := verifySpan(f.c.Network(), f.chain, f.next, stream.Msg())
+		span, err := f.take(stream.Msg())
 		if err != nil {
 			return unverified(l, err)
 		}
-		if f.next = span.Until + 1; !f.yield(span, nil) {
+		if span != nil && !f.yield(span, nil) {
 			return nil
 		}
 		patience.Reset(spanPatience)
@@ -125,20 +136,29 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 	return fromCall(errors.Join(errors.New("the stream ended"), stream.Err()))
 }
 
-func verifySpan(n *Network, chain ChainID, from Slot, reply *pb.WatchResponse) (*Span, error) {
+// take verifies the next span and moves past it. It returns nil while a slot is incomplete, since callers resume by slot.
+func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
+	n, chain := f.c.Network(), f.chain
 	var signed wire.SignedSpan
 	if err := codec.Decode(reply.GetSignedSpan(), &signed); err != nil {
 		return nil, err
 	}
 	s := &signed.Statement
-	if s.Chain != chain || (from != 0 && s.From != from) || s.Until < s.From {
+	if s.Chain != chain || (f.next != 0 && s.From != f.next) || s.FromPage != f.page || !s.Advances() {
 		return nil, errors.New("the span is of another chain, or does not start where the last one ended")
 	}
 	if s.Outcomes != wire.SpanDigest(reply.GetData()) {
 		return nil, errors.New("the outcomes are not those of the span")
 	}
+	if f.gatheredBytes+len(reply.GetData()) > maxSlotBytes {
+		return nil, errors.New("one slot has over 1 GiB of outcomes")
+	}
 	slots, err := wire.SplitSpan(reply.GetData())
-	span := &Span{Chain: n.Chain(chain).Name, From: s.From, Until: s.Until}
+	if err = errors.Join(err, signed.Verify(n)); err != nil {
+		return nil, err
+	}
+	span := cmp.Or(f.gathered, &Span{Chain: n.Chain(chain).Name, From: s.From})
+	span.Until = s.Until
 	for _, slot := range slots {
 		for _, o := range slot.Outcomes {
 			outcome := ChainOutcome{
@@ -150,5 +170,10 @@ func verifySpan(n *Network, chain ChainID, from Slot, reply *pb.WatchResponse) (
 			span.Outcomes = append(span.Outcomes, outcome)
 		}
 	}
-	return span, errors.Join(err, signed.Verify(n))
+	if f.next, f.page = s.Until+1, s.NextPage; f.page > 0 {
+		f.gathered, f.gatheredBytes = span, f.gatheredBytes+len(reply.GetData())
+		return nil, nil
+	}
+	f.gathered, f.gatheredBytes = nil, 0
+	return span, nil
 }

@@ -18,8 +18,14 @@ import (
 
 // spanAt is a true span of one slot, with one outcome.
 func spanAt(chain wire.ChainID, slot wire.Slot) *pb.WatchResponse {
+	return signSpan(wire.Span{Chain: chain, From: slot, Until: slot})
+}
+
+// signSpan gives a span one outcome, in its first slot.
+func signSpan(span wire.Span) *pb.WatchResponse {
+	chain, slot := span.Chain, span.From
 	data := codec.Encode(&wire.SlotOutcomes{Slot: slot, Outcomes: wire.Outcomes{{ID: wire.ID{byte(slot)}}}})
-	span := wire.Span{Chain: chain, From: slot, Until: slot, Outcomes: wire.SpanDigest(data)}
+	span.Outcomes = wire.SpanDigest(data)
 	signed := wire.SignedSpan{Statement: span, Signatures: endorse(network.Executors(chain), span.Digest(network))}
 	return &pb.WatchResponse{SignedSpan: codec.Encode(&signed), Data: data}
 }
@@ -27,14 +33,14 @@ func spanAt(chain wire.ChainID, slot wire.Slot) *pb.WatchResponse {
 // spanGateway sends one span for each call, and hangs up.
 type spanGateway struct {
 	harborlinev1connect.UnimplementedGatewayServiceHandler
-	span func(wire.Slot) *pb.WatchResponse
+	span func(wire.Slot, uint32) *pb.WatchResponse
 }
 
 func (g spanGateway) Watch(_ context.Context, req *pb.WatchRequest, out *connect.ServerStream[pb.WatchResponse]) error {
-	return out.Send(g.span(wire.Slot(req.GetFromSlot())))
+	return out.Send(g.span(wire.Slot(req.GetFromSlot()), req.GetFromPage()))
 }
 
-func watchThrough(t *testing.T, gateways ...func(wire.Slot) *pb.WatchResponse) (slots []wire.Slot, _ error) {
+func watchThrough(t *testing.T, gateways ...func(wire.Slot, uint32) *pb.WatchResponse) (slots []wire.Slot, _ error) {
 	options := client.Options{URLs: map[int]string{}}
 	for i, span := range gateways {
 		_, handler := harborlinev1connect.NewGatewayServiceHandler(spanGateway{span: span})
@@ -52,7 +58,10 @@ func watchThrough(t *testing.T, gateways ...func(wire.Slot) *pb.WatchResponse) (
 		if err != nil {
 			return slots, err
 		}
-		if slots = append(slots, span.Outcomes[0].Slot); len(slots) == 3 {
+		for _, outcome := range span.Outcomes {
+			slots = append(slots, outcome.Slot)
+		}
+		if span.Until == 7 {
 			break
 		}
 	}
@@ -60,16 +69,16 @@ func watchThrough(t *testing.T, gateways ...func(wire.Slot) *pb.WatchResponse) (
 }
 
 func TestEventsResumeAndRejectForgedSpans(t *testing.T) {
-	honest := func(slot wire.Slot) *pb.WatchResponse { return spanAt(1, slot) }
-	for name, liar := range map[string]func(wire.Slot) *pb.WatchResponse{
-		"skips a slot":   func(slot wire.Slot) *pb.WatchResponse { return spanAt(1, slot+1) },
-		"repeats a slot": func(slot wire.Slot) *pb.WatchResponse { return spanAt(1, slot-1) },
-		"another chain":  func(slot wire.Slot) *pb.WatchResponse { return spanAt(2, slot) },
-		"drops outcomes": func(slot wire.Slot) *pb.WatchResponse {
-			return &pb.WatchResponse{SignedSpan: honest(slot).GetSignedSpan()}
+	honest := func(slot wire.Slot, _ uint32) *pb.WatchResponse { return spanAt(1, slot) }
+	for name, liar := range map[string]func(wire.Slot, uint32) *pb.WatchResponse{
+		"skips a slot":   func(slot wire.Slot, _ uint32) *pb.WatchResponse { return spanAt(1, slot+1) },
+		"repeats a slot": func(slot wire.Slot, _ uint32) *pb.WatchResponse { return spanAt(1, slot-1) },
+		"another chain":  func(slot wire.Slot, _ uint32) *pb.WatchResponse { return spanAt(2, slot) },
+		"drops outcomes": func(slot wire.Slot, _ uint32) *pb.WatchResponse {
+			return &pb.WatchResponse{SignedSpan: honest(slot, 0).GetSignedSpan()}
 		},
-		"false signature": func(slot wire.Slot) *pb.WatchResponse {
-			forged := honest(slot)
+		"false signature": func(slot wire.Slot, _ uint32) *pb.WatchResponse {
+			forged := honest(slot, 0)
 			forged.SignedSpan[len(forged.SignedSpan)-40]++
 			return forged
 		},
@@ -83,6 +92,22 @@ func TestEventsResumeAndRejectForgedSpans(t *testing.T) {
 			require.Empty(t, slots)
 		})
 	}
+}
+
+func TestEventsGatherASlotThatTakesSeveralSpans(t *testing.T) {
+	honest := func(slot wire.Slot, page uint32) *pb.WatchResponse {
+		if slot == 6 && page < 2 {
+			return signSpan(wire.Span{Chain: 1, From: 6, FromPage: page, Until: 5, NextPage: page + 1})
+		}
+		return signSpan(wire.Span{Chain: 1, From: slot, FromPage: page, Until: slot})
+	}
+	skipping := func(slot wire.Slot, page uint32) *pb.WatchResponse { return honest(slot, 2*page) }
+	slots, err := watchThrough(t, skipping, honest)
+	require.NoError(t, err)
+	require.Equal(t, []wire.Slot{5, 6, 6, 6, 7}, slots)
+	slots, err = watchThrough(t, skipping, skipping)
+	require.Equal(t, client.CodeUnverified, client.CodeOf(err))
+	require.Equal(t, []wire.Slot{5}, slots, "no part of a slot is passed on")
 }
 
 func (l live) events(t *testing.T) {

@@ -44,7 +44,8 @@ func TestVectors(t *testing.T) {
 	got, err := json.MarshalIndent(object{
 		"genesis": v.n.Genesis, "network_id": v.n.ID, "seeds": []client.Seed{alice.Seed(), bob.Seed()},
 		"submissions": submissions, "commit": v.commit(bundle), "abort": v.abort(bundle), "absence": v.absence(bundle),
-		"reading": v.reading(), "span": v.span(bundle), "receipt": v.receipt(bundle), "sections": sectionVectors(),
+		"reading": v.reading(), "span": v.span(bundle), "cut_spans": v.cutSpans(bundle),
+		"receipt": v.receipt(bundle), "sections": sectionVectors(),
 		"invalid_proofs": v.invalidProofs(), "signatures": v.signatures(), "registry": v.registry(),
 		"zero_signer": v.zeroSigner(bundle),
 	}, "", " ")
@@ -159,6 +160,19 @@ func (v vectors) span(s *wire.Submission) object {
 	data = codec.Append(data, &wire.SlotOutcomes{Slot: 300, Outcomes: wire.Outcomes{{}, committed(s)}})
 	span := wire.Span{Chain: 2, From: 100, Until: 400, Outcomes: wire.SpanDigest(data)}
 	return object{"signed_span": v.signed(2, &span), "data": hex.EncodeToString(data)}
+}
+
+// cutSpans are the slots 100 to 400 in three spans, since slot 300 takes several.
+func (v vectors) cutSpans(s *wire.Submission) (all []object) {
+	data := codec.Encode(&wire.SlotOutcomes{Slot: 300, Outcomes: wire.Outcomes{committed(s)}})
+	for _, span := range []wire.Span{
+		{From: 100, Until: 299, NextPage: 1}, {From: 300, FromPage: 1, Until: 299, NextPage: 2},
+		{From: 300, FromPage: 2, Until: 400},
+	} {
+		span.Chain, span.Outcomes = 2, wire.SpanDigest(data)
+		all = append(all, object{"signed_span": v.signed(2, &span), "data": hex.EncodeToString(data)})
+	}
+	return all
 }
 
 // finality makes a block final through a descendant.

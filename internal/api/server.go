@@ -52,7 +52,7 @@ type core interface {
 	Status(func(*gateway.Status)) gateway.Cancel
 	Newest(func(wire.Slot, *refusal.Error)) gateway.Cancel
 	Change(*wire.SignedChange, func(wire.Slot, *refusal.Error)) gateway.Cancel
-	Span(wire.ChainID, wire.Slot, func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel
+	Span(wire.ChainID, wire.Slot, uint32, func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel
 	Slice(wire.ChainID, wire.Slot, func(*wire.ProvenSlice, *refusal.Error)) gateway.Cancel
 	Pulse() *gateway.Pulse
 	Recent(limit int, matches func(*gateway.Finished) bool) []gateway.Finished

@@ -28,15 +28,15 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 		return connectError(no)
 	}
 	defer s.closeStream(caller)
-	for from := wire.Slot(req.GetFromSlot()); ; {
-		reply, err := s.nextSpan(ctx, chain, from, out)
+	for from, page := wire.Slot(req.GetFromSlot()), req.GetFromPage(); ; {
+		reply, err := s.nextSpan(ctx, chain, from, page, out)
 		if err == nil {
 			err = out.Send(s.showSpan(reply, req.GetCanonicalOnly()))
 		}
 		if err != nil {
 			return err
 		}
-		from = reply.Span.Statement.Until + 1
+		from, page = reply.Span.Statement.Until+1, reply.Span.Statement.NextPage
 	}
 }
 
@@ -63,11 +63,12 @@ func (s *service) closeStream(caller *access.Caller) {
 
 // nextSpan sends heartbeats while it waits.
 func (s *service) nextSpan(
-	ctx context.Context, chain wire.ChainID, from wire.Slot, out *connect.ServerStream[pb.WatchResponse],
+	ctx context.Context, chain wire.ChainID, from wire.Slot, page uint32,
+	out *connect.ServerStream[pb.WatchResponse],
 ) (*gateway.SpanReply, error) {
 	replies, refusals := make(chan *gateway.SpanReply, 1), make(chan *refusal.Error, 1)
 	cancel := s.start(func() gateway.Cancel {
-		return s.core.Span(chain, from, func(reply *gateway.SpanReply, r *refusal.Error) {
+		return s.core.Span(chain, from, page, func(reply *gateway.SpanReply, r *refusal.Error) {
 			if r != nil {
 				refusals <- r
 			} else {
@@ -96,7 +97,7 @@ func (s *service) showSpan(reply *gateway.SpanReply, canonicalOnly bool) *pb.Wat
 	span := &reply.Span.Statement
 	shown := &pb.WatchResponse{
 		FromSlot: uint64(span.From), UntilSlot: uint64(span.Until), SignedSpan: codec.Encode(&reply.Span),
-		Data: reply.Data,
+		NextPage: span.NextPage, Data: reply.Data,
 	}
 	if canonicalOnly {
 		return shown

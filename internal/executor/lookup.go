@@ -174,7 +174,7 @@ func (e *executor) look(group []*lookup, saved *checkpoint.Series, unsaved []*ch
 	for _, l := range group {
 		for i, w := range l.wanted {
 			// An id that is used up, with its outcome from before this replica's history, is left to the others.
-			if _, ok := missing[w.ID]; ok && l.asked && (!l.used[i] || l.time > w.Expiry) {
+			if _, ok := missing[w.ID]; ok && l.asked && !l.used[i] {
 				l.standings = append(l.standings, e.standing(w, l.time, saved.Since))
 			}
 		}

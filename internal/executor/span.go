@@ -81,12 +81,12 @@ func (e *executor) answerSpan(w waitingSpan) {
 	e.spans.working = true
 	e.Work(func() {
 		if since := saved.Since; since.Time != 0 && w.From <= since.Slot {
-			answer = &wire.SpanForgotten{From: w.From, Oldest: since.Slot + 1}
+			answer = &wire.SpanForgotten{From: w.From, FromPage: w.FromPage, Oldest: since.Slot + 1}
 			return
 		}
-		share := &wire.SpanShare{Span: wire.Span{Chain: e.Self.Chain, From: w.From}}
-		if share.Data, share.Span.Until, err = saved.Span(w.AskSpan, unsaved); err == nil {
-			share.Span.Outcomes = wire.SpanDigest(share.Data)
+		share := new(wire.SpanShare)
+		if share.Span, share.Data, err = saved.Span(w.AskSpan, unsaved); err == nil {
+			share.Span.Chain = e.Self.Chain
 			share.Signature, answer = e.Key.Sign(share.Span.Digest(network)), share
 		}
 	}, func() {

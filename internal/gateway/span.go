@@ -57,8 +57,9 @@ func newSpans(g *Gateway) *spans {
 	return s
 }
 
-// Span waits, however long it takes, for a span of a chain that starts at a slot, or at the next slot if that is zero.
-func (g *Gateway) Span(chain wire.ChainID, from wire.Slot, done func(*SpanReply, *refusal.Error)) Cancel {
+// Span waits, however long it takes, for a span of a chain that starts at a page of a slot, or at the next slot if that
+// is zero.
+func (g *Gateway) Span(chain wire.ChainID, from wire.Slot, page uint32, done func(*SpanReply, *refusal.Error)) Cancel {
 	s, no := g.spans, g.checkChain(chain)
 	if no == nil && g.follower == nil {
 		no = errStarting
@@ -71,15 +72,16 @@ func (g *Gateway) Span(chain wire.ChainID, from wire.Slot, done func(*SpanReply,
 		return nothingToCancel
 	}
 	if from == 0 {
-		from = g.newest.Slot + 1
+		from, page = g.newest.Slot+1, 0
 	}
-	q := s.find(chain, from)
+	q := s.find(chain, from, page)
 	if q == nil {
 		q = &spanQuery{
-			chain: chain, ask: wire.AskSpan{From: from}, shares: make([]spanShare, g.net.Executors(chain).Size()),
+			chain: chain, ask: wire.AskSpan{From: from, FromPage: page},
+			shares: make([]spanShare, g.net.Executors(chain).Size()),
 		}
 		s.open = append(s.open, q)
-		if reach := s.reach(chain); reach > from && reach-from >= catchUpSlots {
+		if reach := s.reach(chain); reach > from && reach-from >= catchUpSlots || page > 0 {
 			s.ask(q)
 		}
 		s.tick.set(spanPace)
@@ -94,9 +96,9 @@ func (g *Gateway) Span(chain wire.ChainID, from wire.Slot, done func(*SpanReply,
 	}
 }
 
-func (s *spans) find(chain wire.ChainID, from wire.Slot) *spanQuery {
+func (s *spans) find(chain wire.ChainID, from wire.Slot, page uint32) *spanQuery {
 	for _, q := range s.open {
-		if q.chain == chain && q.ask.From == from {
+		if q.chain == chain && q.ask.From == from && q.ask.FromPage == page {
 			return q
 		}
 	}
@@ -135,7 +137,7 @@ func (s *spans) ask(q *spanQuery) {
 }
 
 func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
-	q := s.find(from.Chain, m.Span.From)
+	q := s.find(from.Chain, m.Span.From, m.Span.FromPage)
 	if q == nil || m.Span.Chain != q.chain || q.shares[from.Index].checking {
 		return
 	}
@@ -166,7 +168,7 @@ func (s *spans) count(q *spanQuery, executor uint8, m *wire.SpanShare) {
 
 // forgotten refuses a span once too few executors are left to sign it.
 func (s *spans) forgotten(from wire.NodeID, m *wire.SpanForgotten) {
-	q := s.find(from.Chain, m.From)
+	q := s.find(from.Chain, m.From, m.FromPage)
 	if q != nil && q.forgot.Add(from.Index) && q.forgot.Count() > s.net.Executors(q.chain).Faults() {
 		no := refusal.New(refusal.SlotTooOld, "the executors keep outcomes from slot %d on", m.Oldest)
 		s.metrics.refused(no)

@@ -8,27 +8,36 @@ import (
 // The messages that carry a chain's outcomes to those who watch it. Their kinds are 100 to 109.
 var spanMessages = kinds{100: of[AskSpan], 101: of[SpanShare], 102: of[SpanForgotten]}
 
-// SpanBytes is where a span is cut: it ends with the slot in which its data reaches this size. Every executor
-// therefore cuts at the same slot.
-const SpanBytes = 256 << 10
+// A span ends with the slot in which its data reaches SpanBytes, or inside a slot with the page in which it reaches
+// SpanCutBytes. Every executor therefore cuts at the same place.
+const SpanBytes, SpanCutBytes = 256 << 10, 2 << 20
 
 // Span states all outcomes that became final on a chain in the slots From to Until. Unlike an Attestation it also
 // covers the slots that had none, so spans that join up prove that nothing was left out.
+//
+// A very large slot takes several spans. Each leaves out the first FromPage pages of the slot From, and adds the
+// first NextPage pages of the slot after Until. Until is then From-1 if the span completes no slot.
 type Span struct {
-	Chain       ChainID
-	From, Until Slot
-	Outcomes    sig.Hash // SpanDigest of the data
+	Chain              ChainID
+	From, Until        Slot
+	FromPage, NextPage uint32
+	Outcomes           sig.Hash // SpanDigest of the data
+}
+
+// Advances reports whether the span ends after it begins.
+func (s *Span) Advances() bool {
+	return s.Until >= s.From || (s.Until+1 == s.From && s.NextPage > s.FromPage)
 }
 
 // SignedSpan vouches for a span.
 type SignedSpan = Signed[Span, *Span]
 
 // Digest is what an executor signs.
-func (s *Span) Digest(n *Network) sig.Hash { return n.Digest("harborline/span/1", s) }
+func (s *Span) Digest(n *Network) sig.Hash { return n.Digest("harborline/span/2", s) }
 
 func (s *Span) subject() (ChainID, Slot) { return s.Chain, s.Until }
 
-// SlotOutcomes are the outcomes of one slot. A span's data is one of these for each slot that has any, in order.
+// SlotOutcomes are outcomes of one slot. A span's data is one of these for each page, in order.
 type SlotOutcomes struct {
 	Slot     Slot
 	Outcomes Outcomes
@@ -53,7 +62,10 @@ func SplitSpan(data []byte) (slots []SlotOutcomes, err error) {
 
 // AskSpan asks for the span of these slots, or for its start if it passes SpanBytes. The executor answers once it
 // has reached Until.
-type AskSpan struct{ From, Until Slot }
+type AskSpan struct {
+	From, Until Slot
+	FromPage    uint32
+}
 
 // SpanShare answers AskSpan.
 type SpanShare struct {
@@ -63,13 +75,18 @@ type SpanShare struct {
 }
 
 // SpanForgotten answers AskSpan if the executor keeps outcomes only from a later slot on.
-type SpanForgotten struct{ From, Oldest Slot }
+type SpanForgotten struct {
+	From, Oldest Slot
+	FromPage     uint32
+}
 
 // Code implements codec.Value.
 func (s *Span) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Chain)
 	codec.Uint(c, &s.From)
 	codec.Uint(c, &s.Until)
+	codec.Uint(c, &s.FromPage)
+	codec.Uint(c, &s.NextPage)
 	s.Outcomes.Code(c)
 }
 
@@ -83,6 +100,7 @@ func (s *SlotOutcomes) Code(c *codec.Coder) {
 func (a *AskSpan) Code(c *codec.Coder) {
 	codec.Uint(c, &a.From)
 	codec.Uint(c, &a.Until)
+	codec.Uint(c, &a.FromPage)
 }
 
 // Code implements codec.Value.
@@ -96,4 +114,5 @@ func (s *SpanShare) Code(c *codec.Coder) {
 func (s *SpanForgotten) Code(c *codec.Coder) {
 	codec.Uint(c, &s.From)
 	codec.Uint(c, &s.Oldest)
+	codec.Uint(c, &s.FromPage)
 }

@@ -34,7 +34,7 @@ func (a *Series) Run(until wire.Slot) (run []byte, err error) {
 
 // CheckRun decodes a peer's Run, and refuses it unless it leads up to a mark. It returns the records oldest first.
 func CheckRun(run []byte, upTo Mark) (records []*Record, err error) {
-	for len(run) > 0 {
+	for len(run) > 0 && len(records) < MaxRecords {
 		var r *Record
 		if r, run, err = decodeRecord(run); err != nil {
 			return nil, err

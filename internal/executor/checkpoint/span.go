@@ -6,23 +6,30 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Span returns the data of the span that answers ask, and its last slot. The series and the unsaved records must
+// Span returns the span that answers ask, without its chain, and its data. The series and the unsaved records must
 // together cover all the slots asked for.
-func (a *Series) Span(ask wire.AskSpan, unsaved []*Record) (data []byte, until wire.Slot, err error) {
-	until = ask.Until
+func (a *Series) Span(ask wire.AskSpan, unsaved []*Record) (span wire.Span, data []byte, err error) {
+	span = wire.Span{From: ask.From, FromPage: ask.FromPage, Until: ask.Until}
 	err = a.eachRecord(ask.From, unsaved, func(r *Record) bool {
-		if r.Slot > until {
+		if r.Slot > span.Until {
 			return false
 		}
-		for _, page := range r.Pages {
-			data = wire.AppendSpanSlot(data, r.Slot, page.Outcomes)
+		for i, page := range r.Pages {
+			if len(data) >= wire.SpanCutBytes {
+				span.Until, span.NextPage = r.Slot-1, uint32(i)
+				return false
+			}
+			if r.Slot > ask.From || uint32(i) >= ask.FromPage {
+				data = wire.AppendSpanSlot(data, r.Slot, page.Outcomes)
+			}
 		}
 		if len(data) >= wire.SpanBytes {
-			until = r.Slot
+			span.Until = r.Slot
 		}
-		return r.Slot < until
+		return r.Slot < span.Until
 	})
-	return data, until, err
+	span.Outcomes = wire.SpanDigest(data)
+	return span, data, err
 }
 
 // eachRecord visits the records from a slot on, until visit returns false.

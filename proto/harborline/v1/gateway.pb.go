@@ -1383,6 +1383,8 @@ type WatchRequest struct {
 	FromSlot uint64 `protobuf:"varint,2,opt,name=from_slot,json=fromSlot,proto3" json:"from_slot,omitempty"`
 	// Leave out the readable outcomes.
 	CanonicalOnly bool `protobuf:"varint,3,opt,name=canonical_only,json=canonicalOnly,proto3" json:"canonical_only,omitempty"`
+	// To resume inside a very large slot, give the last next_page.
+	FromPage      uint32 `protobuf:"varint,4,opt,name=from_page,json=fromPage,proto3" json:"from_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1440,13 @@ func (x *WatchRequest) GetCanonicalOnly() bool {
 	return false
 }
 
+func (x *WatchRequest) GetFromPage() uint32 {
+	if x != nil {
+		return x.FromPage
+	}
+	return 0
+}
+
 // WatchResponse is a span: every outcome that became final in some slots, which may be none. Each span starts where
 // the last one ended. An empty message is a heartbeat.
 type WatchResponse struct {
@@ -1448,8 +1457,11 @@ type WatchResponse struct {
 	Outcomes []*WatchResponse_Outcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Canonical: the slots and the digest of the data, signed by a quorum of the chain's executors.
 	SignedSpan []byte `protobuf:"bytes,4,opt,name=signed_span,json=signedSpan,proto3" json:"signed_span,omitempty"`
-	// Canonical: each slot that has outcomes, followed by them.
-	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// Canonical: for each page of outcomes, its slot followed by them.
+	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// Unless it is zero, the span also holds this many first pages of the slot after until_slot, which is too large for
+	// one message. The next span has the pages that follow.
+	NextPage      uint32 `protobuf:"varint,6,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1517,6 +1529,13 @@ func (x *WatchResponse) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *WatchResponse) GetNextPage() uint32 {
+	if x != nil {
+		return x.NextPage
+	}
+	return 0
 }
 
 type FetchRequest struct {
@@ -3051,11 +3070,12 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\fReadResponse\x12*\n" +
 	"\x05label\x18\x01 \x01(\x0e2\x14.harborline.v1.LabelR\x05label\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x122\n" +
-	"\breadings\x18\x03 \x03(\v2\x16.harborline.v1.ReadingR\breadings\"h\n" +
+	"\breadings\x18\x03 \x03(\v2\x16.harborline.v1.ReadingR\breadings\"\x85\x01\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12%\n" +
-	"\x0ecanonical_only\x18\x03 \x01(\bR\rcanonicalOnly\"\xc5\x03\n" +
+	"\x0ecanonical_only\x18\x03 \x01(\bR\rcanonicalOnly\x12\x1b\n" +
+	"\tfrom_page\x18\x04 \x01(\rR\bfromPage\"\xe2\x03\n" +
 	"\rWatchResponse\x12\x1b\n" +
 	"\tfrom_slot\x18\x01 \x01(\x04R\bfromSlot\x12\x1d\n" +
 	"\n" +
@@ -3063,7 +3083,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\boutcomes\x18\x03 \x03(\v2$.harborline.v1.WatchResponse.OutcomeR\boutcomes\x12\x1f\n" +
 	"\vsigned_span\x18\x04 \x01(\fR\n" +
 	"signedSpan\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\x1a\x80\x02\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1b\n" +
+	"\tnext_page\x18\x06 \x01(\rR\bnextPage\x1a\x80\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05place\x18\x02 \x01(\v2\x14.harborline.v1.PlaceR\x05place\x12\x12\n" +
