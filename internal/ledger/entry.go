@@ -54,7 +54,8 @@ func (d *draft) seal() *Entry {
 			t.lastSlice = s.Slot
 		}
 		leaves[id] = slice.Digest()
-		if len(t.unreported) > 0 && s.Slot-t.unreported[0] > d.n.Params.ReportAge {
+		late := len(t.unreported) > 0 && s.Slot-t.unreported[0] > d.n.Params.ReportAge
+		if late || d.n.Suspended(wire.ChainID(id)) {
 			lagging = append(lagging, wire.ChainID(id))
 		}
 	}

@@ -149,7 +149,7 @@ func TestApplyRefusesEachBrokenRule(t *testing.T) {
 
 func TestSlicesShowEachChainItsOwnPart(t *testing.T) {
 	l := newLog(t)
-	l.submit(l.certificate(wire.Lane{}, 0, 10, 1, 2))
+	l.submit(l.certificate(wire.Lane{}, 0, 2*leastLegBytes, 1, 2))
 	l.next()
 	l.next()
 	both, garbled := wire.Verdict{Chains: []wire.ChainID{1, 2}}, wire.Verdict{Chains: []wire.ChainID{3, 3, 0, 77}}

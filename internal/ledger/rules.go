@@ -19,17 +19,18 @@ const (
 
 // The ways in which a block can break the rules.
 var (
-	ErrOrder    = errors.New("the view or the time does not follow the parent's")
-	ErrSequence = errors.New("the batch does not extend its lane")
-	ErrLastSlot = errors.New("the batch has expired, or its last slot is too far ahead")
-	ErrStorage  = errors.New("the batch was certified by other storage nodes than the slot's")
-	ErrLanes    = errors.New("the gateway has too many lanes")
-	ErrQuota    = errors.New("the batch is over a quota")
-	ErrReport   = errors.New("the report is too old, or does not build on its chain's last")
-	ErrFull     = errors.New("the block is full")
-	ErrNonces   = errors.New("the nonces are not of known sequencers in their order")
-	ErrRegistry = errors.New("the parent's registry is not known")
-	ErrHeader   = errors.New("the header does not follow from the parent and the body")
+	ErrOrder     = errors.New("the view or the time does not follow the parent's")
+	ErrSequence  = errors.New("the batch does not extend its lane")
+	ErrLastSlot  = errors.New("the batch has expired, or its last slot is too far ahead")
+	ErrStorage   = errors.New("the batch was certified by other storage nodes than the slot's")
+	ErrLanes     = errors.New("the gateway has too many lanes")
+	ErrQuota     = errors.New("the batch is over a quota")
+	ErrReport    = errors.New("the report is too old, or does not build on its chain's last")
+	ErrSuspended = errors.New("the report is of a suspended chain")
+	ErrFull      = errors.New("the block is full")
+	ErrNonces    = errors.New("the nonces are not of known sequencers in their order")
+	ErrRegistry  = errors.New("the parent's registry is not known")
+	ErrHeader    = errors.New("the header does not follow from the parent and the body")
 )
 
 // draft is a block being built or checked. An add that fails changes nothing.
@@ -48,6 +49,11 @@ func newDraft(parent *State, view wire.View, at wire.Time) *draft {
 		topics: slices.Clone(parent.topics), quotas: parent.quotas.Clone(),
 	}
 	next.lanes = slices.DeleteFunc(slices.Clone(parent.lanes), func(l lane) bool { return l.until < next.Slot })
+	if next.Slot%creditPeriod(parent.registry.Params) == 0 {
+		for i := range next.topics {
+			next.topics[i].credit.lapse()
+		}
+	}
 	return &draft{n: parent.registry, parent: parent, next: next}
 }
 
@@ -106,8 +112,14 @@ func (d *draft) addReport(r *wire.Report) error {
 	if r.Prev != t.lastReport || r.Slot <= r.Prev || !inTime {
 		return ErrReport
 	}
+	if err := d.next.refuses(d.n, d.next.Slot, r); err != nil {
+		return err
+	}
 	if len(d.body.Reports) == wire.MaxBlockReports || d.reportsBytes+size > maxReportsBytes {
 		return ErrFull
+	}
+	if metered(d.n, d.next.Slot) {
+		t.credit.spend(r)
 	}
 	covered, _ := slices.BinarySearch(t.unreported, r.Slot+1)
 	t.lastReport, t.unreported = r.Slot, t.unreported[covered:]
@@ -142,7 +154,10 @@ func (d *draft) addBatch(batch wire.CertifiedBatch) error {
 	s.lanes[at].next, s.lanes[at].until = h.Sequence+1, max(s.lanes[at].until, h.LastSlot)
 	s.quotas.Charge(d.n, s.Time, h)
 	for _, section := range h.Sections {
-		s.topics[section.Chain].noteWork(s.Slot, params.ReportAge)
+		t := &s.topics[section.Chain]
+		if t.noteWork(s.Slot, params.ReportAge); !d.n.Rules().Legacy() {
+			t.credit.earn(section.Length)
+		}
 	}
 	d.body.Batches, d.batchBytes = append(d.body.Batches, batch), d.batchBytes+size
 	return nil

@@ -168,7 +168,7 @@ func (p *Pool) Relay(tip *State, view wire.View) (shares []wire.ReportShare) {
 	bytes := 0
 	for _, reports := range p.chains {
 		for _, r := range reports {
-			if p.outdated(tip, r.report) {
+			if p.outdated(tip, r.report) || tip.refuses(p.n, tip.Slot+1, r.report) != nil {
 				continue
 			}
 			for _, s := range r.shares {

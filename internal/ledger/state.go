@@ -2,9 +2,9 @@
 //
 // The rules are a pure function from a parent's State and a body to the next State, header and slices. They
 // guarantee that each lane is extended only from where the parent left it, that each chain's reports form one chain
-// and are at most ReportAge old, that quotas hold, and that slot times lie at least one interval apart. A leader
-// builds with the very code that voters check with. The rules assume that the signatures of the batches and reports
-// were checked, which is the Pool's job.
+// and are at most ReportAge old, that quotas hold for batches and for verdicts, and that slot times lie at least one
+// interval apart. A leader builds with the very code that voters check with. The rules assume that the signatures of
+// the batches and reports were checked, which is the Pool's job.
 package ledger
 
 import (
@@ -16,7 +16,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const stateVersion = 1
+// stateVersion 1 had no credit for verdicts.
+const stateVersion = 2
 
 // State is all that the rules remember after a block. It never changes once made, and its size does not depend on
 // the length of the log.
@@ -47,6 +48,7 @@ type topic struct {
 	// unreported lists the slots with work that no admitted report covers, ascending. Of those older than
 	// ReportAge it keeps one, since any report that can still be admitted covers them all.
 	unreported []wire.Slot
+	credit     verdictCredit
 }
 
 // Genesis is the state before slot 1.
@@ -105,7 +107,8 @@ func (s *State) laneCount(gateway uint8) (count int) {
 
 // Code implements codec.Value.
 func (s *State) Code(c *codec.Coder) {
-	c.Version(stateVersion)
+	version := uint8(stateVersion)
+	c.VersionUpTo(&version, stateVersion)
 	codec.Uint(c, &s.Slot)
 	codec.Uint(c, &s.View)
 	codec.Uint(c, &s.Time)
@@ -119,6 +122,9 @@ func (s *State) Code(c *codec.Coder) {
 		codec.Uint(c, &t.lastSlice)
 		codec.Uint(c, &t.lastReport)
 		codec.Uints(c, &t.unreported, wire.MaxList)
+		if version > 1 {
+			t.credit.Code(c)
+		}
 	})
 	s.quotas.Code(c)
 	s.ref.Code(c)
