@@ -36,6 +36,8 @@ type View struct {
 	rules wire.Rules
 	fuel  int64  // what is left
 	doom  *Error // once set, the call has failed whatever it goes on to do
+
+	readTime bool
 }
 
 // Reader is a *View or a *Context.
@@ -50,8 +52,13 @@ func (v *View) Chain() ChainID { return v.chain }
 // such slots, and has changed without a new version of its application, has to ask.
 func (v *View) Legacy() bool { return v.rules.Legacy() }
 
-// Time is that of the latest slot that had anything for this chain. It never goes back.
-func (v *View) Time() time.Time { return v.time.Std().UTC() }
+// Time is, for a call, that of the latest slot that had anything for this chain. A leg commits with the time at
+// which it said yes. Until then, calls with a later time wait for its keys, unless both only read a key or both only
+// Add and Take. So no call sees what was stored at a later time than its own.
+func (v *View) Time() time.Time {
+	v.readTime = true
+	return v.time.Std().UTC()
+}
 
 // Get returns a copy of a key's value, or nil if it has none.
 func (v *View) Get(key string) []byte { return bytes.Clone(v.get(key)) }

@@ -45,6 +45,8 @@ type Result struct {
 	Events []Event
 	Fuel   int64
 	Panic  string // the value and stack of a panic. It differs between replicas, so it is only for logs.
+
+	ReadTime bool // the run asked for View.Time
 }
 
 // Under returns the application as it runs under a version of the network's rules. New gives the newest. The same
@@ -129,7 +131,7 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 				result.Err = ctx.doom
 			}
 		}
-		result.Fuel, ctx.host = fuel-ctx.fuel, nil
+		result.Fuel, result.ReadTime, ctx.host = fuel-ctx.fuel, ctx.readTime, nil
 	}()
 	value, err := d.body.run(ctx)
 	switch {

@@ -94,7 +94,7 @@ func (n *Network) Add(name string, application *app.Application, genesis []byte,
 	return c
 }
 
-// Advance moves the time that later calls see. Nothing else moves it.
+// Advance moves the time that later calls, queries and dry runs see. Nothing else moves it.
 func (n *Network) Advance(d time.Duration) { n.now = n.now.Add(d) }
 
 func (c *Chain) requireSame(what string, first, second any) {
@@ -127,7 +127,7 @@ func (c *Chain) Ask(query string, args any) ([]byte, error) {
 	}
 	question := wire.Question{Query: query, Args: c.net.encode(args)}
 	for i, r := range c.replicas {
-		answers[i].value, answers[i].reason = resolve.Query(c.config, r.state, r.core.Time(), question)
+		answers[i].value, answers[i].reason = resolve.Query(c.config, r.state, c.net.now, question)
 	}
 	c.requireSame("the query "+query, answers[0], answers[1])
 	return answers[0].value, errorOf(answers[0].reason)

@@ -3,6 +3,7 @@ package apptest_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,6 +47,22 @@ func purchase(coins, seats *apptest.Chain, buyer app.Account) apptest.Bundle {
 		Legs:     []apptest.Leg{coins.Call(buyer, "pay", seats.ID), seats.Call(buyer, "buy", coins.ID)},
 		Messages: []app.Message{coins.Message(seats, 6)},
 	}
+}
+
+func TestQueriesAndDryRunsSeeTheAdvancedTime(t *testing.T) {
+	a := app.New("clock", 1)
+	app.Query(a, "now", "", func(v *app.View, _ app.None) (int64, error) { return v.Time().Unix(), nil })
+	app.Call(a, "tell", "", func(ctx *app.Context, _ app.None) (int64, error) { return ctx.Time().Unix(), nil })
+	net := apptest.New(t)
+	clock := net.Add("clock", a, nil)
+	require.Equal(t, apptest.Start.Unix(), apptest.Query[int64](clock, "now", nil))
+
+	net.Advance(time.Hour)
+	want := apptest.Start.Add(time.Hour).Unix()
+	require.Equal(t, want, apptest.Query[int64](clock, "now", nil))
+	tried := apptest.Query[app.Tried](clock, app.TryQuery, app.Trial{Signer: alice, Call: "tell"})
+	require.Equal(t, fmt.Sprint(want), string(tried.Result))
+	require.Equal(t, want, apptest.Result[int64](net.Submit(clock.Call(alice, "tell", nil)), 0))
 }
 
 func TestABundleLandsOnAllChainsOrNone(t *testing.T) {

@@ -79,6 +79,7 @@ type call struct {
 	item         *item
 	touches      []touch
 	passed       *cell // a counter that a transaction read or set ahead of its holders
+	readTime     bool
 
 	// Either of these ends the try, whatever the application does afterwards.
 	blockedOn *cell
@@ -121,10 +122,16 @@ func (c *call) touch(key string, mode Mode) *touch {
 }
 
 // mayPass reports whether the call may read or set a counter as if its holders came later. They have not seen its
-// value, so they can. It takes a transaction that is final at once, and that would not overtake its own sender.
+// value, so they can, unless one is outdated. It takes a transaction that is final at once, and that would not
+// overtake its own sender.
 func (c *call) mayPass(k *cell) bool {
-	return k.mode == Count && !c.item.isLeg() &&
-		!slices.ContainsFunc(k.holders, func(e lineEntry) bool { return e.item.signer == c.item.signer })
+	if k.mode != Count || c.item.isLeg() {
+		return false
+	}
+	now := c.chain.setting()
+	return !slices.ContainsFunc(k.holders, func(e lineEntry) bool {
+		return e.item.signer == c.item.signer || e.item.ran.outdated(now)
+	})
 }
 
 // unfit returns a held counter that the call has set to a value that its holders' changes might not fit, or nil.

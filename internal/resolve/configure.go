@@ -14,14 +14,14 @@ func (c *Chain) Configure(cfg Config) {
 	c.cfg = cfg
 }
 
-// application returns a version of the chain's application, or nil.
-func (c *Chain) application(version uint32) *app.Application {
-	if c.cfg.App.Version() == version {
-		return c.cfg.App
+// application returns the chain's application in a setting's version and under its rules, or nil.
+func (c *Chain) application(in setting) *app.Application {
+	if c.cfg.App.Version() == in.version {
+		return c.cfg.App.Under(in.rules)
 	}
 	for _, a := range c.cfg.Versions {
-		if a.Version() == version && a.Name() == c.cfg.App.Name() {
-			return a
+		if a.Version() == in.version && a.Name() == c.cfg.App.Name() {
+			return a.Under(in.rules)
 		}
 	}
 	return nil

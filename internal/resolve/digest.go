@@ -106,7 +106,7 @@ func (c *Chain) sum(tag string, v codec.Value) sig.Hash {
 func (c *Chain) hash(it *item) sig.Hash {
 	const long = 512
 	if len(it.room.bytes) < long {
-		return c.sum("harborline/short-item/1", it)
+		return c.sum("harborline/short-item/1", (*shortItem)(it))
 	}
 	if it.logHash == (sig.Hash{}) {
 		it.logHash = c.sum("harborline/item-entry/1", (*itemEntry)(it))
@@ -114,11 +114,19 @@ func (c *Chain) hash(it *item) sig.Hash {
 	return c.sum("harborline/item/1", (*hashedItem)(it))
 }
 
+type shortItem item
+
+func (it *shortItem) Code(c *codec.Coder) {
+	(*item)(it).Code(c)
+	it.ran.hashRules(c)
+}
+
 type hashedItem item
 
 func (it *hashedItem) Code(c *codec.Coder) {
 	it.logHash.Code(c)
 	(*item)(it).codeProgress(c)
+	it.ran.hashRules(c)
 }
 
 // slotOutcomes is a link in the chain of all outcomes and writes. A slot without outcomes has no writes.

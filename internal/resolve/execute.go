@@ -102,7 +102,7 @@ func (c *Chain) deferLeg(it *item) {
 func (c *Chain) invoke(it *item, in setting, host call) app.Result {
 	decoded := it.call
 	if it.call = nil; decoded == nil { // the last run may have changed its arguments
-		decoded = c.application(in.version).DecodeCall(it.method, it.args)
+		decoded = c.application(in).DecodeCall(it.method, it.args)
 	}
 	c.counts.Runs++
 	host.chain, host.item, host.touches = c, it, c.call.touches[:0]
@@ -110,6 +110,7 @@ func (c *Chain) invoke(it *item, in setting, host call) app.Result {
 	result := decoded.Run(&c.call, app.Invocation{
 		Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Scratch: &c.context,
 	})
+	c.call.readTime = result.ReadTime
 	if c.out.Panic == "" {
 		c.out.Panic = result.Panic
 	}
@@ -193,6 +194,7 @@ func (c *Chain) prepare(it *item, e effect) {
 	}
 	it.setEffect(e)
 	it.ran = c.setting()
+	it.ran.note(&c.call)
 	c.leaveLine(it)
 	c.keep(it, voted)
 	c.takeHolds(it)

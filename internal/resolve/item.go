@@ -63,14 +63,6 @@ type item struct {
 	logHash sig.Hash // of what the log said, once it is needed
 }
 
-// setting is what a run depends on besides its entry and the state.
-type setting struct {
-	time    wire.Time
-	version uint32 // of the application
-}
-
-func (c *Chain) setting() setting { return setting{c.time, c.cfg.App.Version()} }
-
 func (it *item) isLeg() bool { return it.chains != nil }
 
 func (it *item) refused() bool { return it.refusal.Cause != wire.Committed }

@@ -108,6 +108,9 @@ func (t *trial) attempt(from *scene, m *member) *scene {
 	if t.trialFuel += fuelPerRun + int(result.Fuel) + fuelPerStep*len(t.contested); result.Err != nil {
 		return nil
 	}
+	if m.setting.note(&t.call); m.setting.outdated(t.setting()) { // it may read the time in some scenes only
+		return nil
+	}
 	for i := range t.call.touches {
 		use := &t.call.touches[i]
 		if k := use.cell; k.excludes(use.mode) && slices.ContainsFunc(k.holders, t.isStranger) {

@@ -7,6 +7,9 @@
 // transaction within Deadline + ReportAge. It assumes that the log admits a report only while it is at most
 // ReportAge slots old and names its chain's last admitted report.
 //
+// No call becomes final ahead of a leg that it conflicts with and that read an earlier time, or ran in an older
+// version or under older rules. Slots under the legacy rules lack this guarantee.
+//
 // A call that has to wait is tried again only when something that it waits for has changed, so a slot costs
 // what changed in it. Stepping a slot with an empty slice and no timer changes nothing, and can be left out.
 package resolve
@@ -24,7 +27,7 @@ import (
 // Config is what a chain's results depend on, apart from its slices.
 type Config struct {
 	Chain     wire.ChainID
-	App       *app.Application
+	App       *app.Application   // under the slot's rules
 	Versions  []*app.Application // all that the program has; a leg in a group commits under the one that it ran in
 	Params    wire.Params
 	Contended bool           // as in wire.Chain

@@ -86,10 +86,9 @@ func (c *Chain) share(it *item, k *cell) bool {
 			c.dropHolds(m.item)
 		}
 	}
-	it.ran = c.setting()
 	c.leaveLine(it)
 	for _, m := range t.legs {
-		m.shared, m.effect, c.trials[m.item] = true, effect{touches: t.holdsOf(m)}, t
+		m.shared, m.ran, m.effect, c.trials[m.item] = true, m.setting, effect{touches: t.holdsOf(m)}, t
 		c.keep(m.item, voted)
 		c.takeHolds(m.item)
 	}
@@ -140,7 +139,7 @@ func (t *trial) enlistHolders() bool {
 			return false
 		case !t.holdsAnyKeyFor(holder.item): // its hold on a counter must not grow into more
 			return false
-		case holder.item.ran.version != t.cfg.App.Version():
+		case holder.item.ran.version != t.cfg.App.Version(), holder.item.ran.outdated(t.setting()):
 			return false
 		default:
 			t.enlist(holder.item, holder.item.ran)
@@ -193,7 +192,7 @@ func (t *trial) holdsOf(m *member) []touch {
 
 // rerun gives a leg of a group, which commits now, its effect on final state.
 func (c *Chain) rerun(it *item) {
-	if c.application(it.ran.version) == nil {
+	if c.application(it.ran) == nil {
 		c.failure = fmt.Errorf("%w: this program lacks version %d of the application", ErrUnrepeatable, it.ran.version)
 		return
 	}

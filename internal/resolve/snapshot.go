@@ -13,7 +13,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const snapshotVersion = 1
+// snapshotVersion 2 adds to version 1 the rules under which each item ran, and whether it read the time.
+const snapshotVersion = 2
 
 type snapshot struct {
 	progress
@@ -83,10 +84,21 @@ func (c *Chain) index(it *item) {
 }
 
 func (s *snapshot) Code(c *codec.Coder) {
-	c.Version(snapshotVersion)
+	version := uint8(snapshotVersion)
+	c.VersionUpTo(&version, snapshotVersion)
 	s.progress.Code(c)
 	codePointers(c, &s.unconfirmed)
 	codePointers(c, &s.items)
+	for _, it := range s.items {
+		switch {
+		case c.Failed():
+			return
+		case version == 1:
+			it.ran.rules = wire.LegacyRules
+		default:
+			it.ran.codeRules(c)
+		}
+	}
 }
 
 func codePointers[T any, P codec.Pointer[T]](c *codec.Coder, list *[]*T) {
@@ -107,6 +119,7 @@ func (p *progress) Code(c *codec.Coder) {
 	p.outcomes.Code(c)
 }
 
+// Code leaves out what setting.codeRules codes.
 func (it *item) Code(c *codec.Coder) {
 	(*itemEntry)(it).Code(c)
 	it.codeProgress(c)

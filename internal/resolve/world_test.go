@@ -78,6 +78,7 @@ type chain struct {
 	history       []final
 	copies        []resolve.Copy
 	stopped       error
+	lastRun       map[wire.ID]wildResult // the setting of each provisional result
 }
 
 func (c *chain) restore(slot wire.Slot) error {
@@ -118,6 +119,12 @@ func (c *chain) step(in resolve.Input) (*wire.Report, error) {
 	}
 	for i, outcome := range out.Outcomes {
 		c.history = append(c.history, final{outcome, in.Slot, out.Gateways[i]})
+	}
+	if c.lastRun == nil {
+		c.lastRun = map[wire.ID]wildResult{}
+	}
+	for _, p := range out.Provisional {
+		c.lastRun[p.ID] = wildResult{Version: c.config.App.Version(), Legacy: c.config.App.Rules().Legacy(), Time: out.Time}
 	}
 	c.copies = append(c.copies, out.Copies...)
 	return out.Report, nil
