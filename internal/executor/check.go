@@ -32,6 +32,7 @@ type parcel struct {
 	excused bool // its entries are only decoded, and the peers have yet to say that they are well formed
 	pieces  int  // of entries that are still to be checked
 	entries []resolve.Entry
+	legacy  int              // how many of them count in a slot with the legacy rules
 	app     *app.Application // decodes their calls
 
 	// Of a hint:
@@ -104,14 +105,16 @@ func (c *checker) startGroup() {
 	found := make([]struct {
 		root    sig.Hash
 		entries []resolve.Entry
+		legacy  int
 		excused bool
 	}, count)
 	c.cfg.Work(func() {
 		whole := make([][]resolve.Entry, count)
 		for i, p := range group {
 			f := &found[i]
+			f.entries, f.legacy = split(p.data)
 			// Only a push is excused. The peers may have been through a fetched section long ago.
-			if f.root, f.entries = p.root, split(p.data); p.root == (sig.Hash{}) {
+			if f.root = p.root; p.root == (sig.Hash{}) {
 				f.root = dispersal.SectionRoot(network.CodingFor(p.gateway), p.data)
 				f.excused = welcome && excusedFrom(f.root, len(f.entries), committee, c.cfg.Self.Index)
 			}
@@ -127,7 +130,7 @@ func (c *checker) startGroup() {
 			f := &found[i]
 			p.data, p.root, p.entries, p.app, p.coding, p.opened = nil, f.root, f.entries, application,
 				network.CodingFor(p.gateway), true
-			if p.excused = f.excused; !p.excused && len(p.entries) >= pieceEntries {
+			if p.legacy, p.excused = f.legacy, f.excused; !p.excused && len(p.entries) >= pieceEntries {
 				c.addPieces(p)
 			}
 			c.finish(p)
@@ -158,6 +161,11 @@ func pieceOf(entries []resolve.Entry) int {
 func (c *checker) finish(p *parcel) {
 	if p.checked() {
 		all := len(p.entries)
+		for _, e := range p.entries[:min(p.legacy, all)] {
+			if e.Entry == nil {
+				p.legacy--
+			}
+		}
 		p.entries = slices.DeleteFunc(p.entries, func(e resolve.Entry) bool { return e.Entry == nil })
 		if len(p.entries) < all {
 			c.metrics.malformed.Add(float64(all - len(p.entries)))
@@ -167,13 +175,13 @@ func (c *checker) finish(p *parcel) {
 	}
 }
 
-func split(section []byte) []resolve.Entry {
+func split(section []byte) (entries []resolve.Entry, legacy int) {
 	decoded := wire.Entries(section)
-	entries := make([]resolve.Entry, len(decoded))
+	entries = make([]resolve.Entry, len(decoded))
 	for i := range decoded {
 		entries[i].Entry = &decoded[i]
 	}
-	return entries
+	return entries, wire.LegacyCount(decoded)
 }
 
 // decode gives each entry its id and call, without checking it.

@@ -23,6 +23,8 @@ type fakeLog struct {
 	halted                bool
 	censored              wire.ChainID // its reports are not admitted
 	sharesSeen            int
+	registry              wire.RegistryRef
+	amendments            []wire.Amendment
 }
 
 type pooled struct {
@@ -57,6 +59,13 @@ func (l *fakeLog) head() wire.Slot { return wire.Slot(len(l.slots)) }
 
 func (l *fakeLog) order(h *wire.BatchHeader) {
 	l.batches, l.busyUntil = append(l.batches, h), l.head()+l.w.Network.Params.Deadline+20
+}
+
+// switchRules makes the next slot the last under the old rules.
+func (l *fakeLog) switchRules(rules wire.Rules) {
+	l.amendments = append(l.amendments, wire.Amendment{Slot: l.head() + 1, Change: wire.Change{Rules: rules}})
+	l.registry = l.w.Network.After(0).Amended(l.amendments...).Registry()
+	l.cut()
 }
 
 func (l *fakeLog) receive(self, from wire.NodeID, m wire.Message) {
@@ -148,6 +157,7 @@ func (l *fakeLog) cut() {
 	tree := merkle.New(leaves)
 	header := wire.BlockHeader{
 		Slot: slot, View: wire.View(slot), Time: wire.TimeOf(l.w.Now()), Topics: uint32(len(all)), Slices: tree.Root(),
+		Registry: l.registry,
 	}
 	var finality wire.Finality
 	ballot := wire.Ballot{Kind: wire.Finalize, View: header.View, Block: header.Hash()}.Digest(n)
@@ -158,6 +168,7 @@ func (l *fakeLog) cut() {
 	for topic, slice := range all {
 		proven = append(proven, &wire.ProvenSlice{
 			Header: header, Finality: finality, Topic: wire.ChainID(topic), Slice: slice, Proof: tree.Proof(topic),
+			Amendments: l.amendments,
 		})
 	}
 	l.slots = append(l.slots, proven)

@@ -88,9 +88,12 @@ func (e *executor) enter(slot wire.Slot) bool {
 	return true
 }
 
-// entriesAt finishes checking a parcel, with what only its slot tells: which chains exist, and which version of the
-// application decodes its calls. The executor must have entered that slot.
+// entriesAt finishes checking a parcel, with what only its slot tells: which formats and chains exist, and which
+// version of the application decodes its calls. The executor must have entered that slot.
 func (e *executor) entriesAt(slot wire.Slot, p *parcel) []resolve.Entry {
+	if e.Network.RulesAt(slot).Legacy() {
+		p.entries = p.entries[:p.legacy]
+	}
 	if p.app != e.inbox.app {
 		for i := range p.entries {
 			p.entries[i].Call = nil

@@ -58,6 +58,10 @@ func coinsFrom(balance, bonus uint64) *app.Application {
 		}
 		return app.None{}, nil
 	})
+	app.Call(a, "rules", "", func(ctx *app.Context, p payment) (bool, error) {
+		ctx.Set(fmt.Sprint("key", p.To), []byte(fmt.Sprint(ctx.Legacy())))
+		return ctx.Legacy(), nil
+	})
 	app.Query(a, "balance", "", func(v *app.View, p payment) (uint64, error) { return balances.Get(v, p.To), nil })
 	return a
 }
@@ -103,12 +107,15 @@ type told struct {
 	by          wire.Tally
 }
 
-func newWorld(t *testing.T, seed uint64, chains int) *world {
+func newWorld(t *testing.T, seed uint64, chains int, edits ...func(*wire.Genesis)) *world {
 	shape := sim.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Chains: chains, Executors: 3}
 	network := sim.NewNetwork(shape, func(g *wire.Genesis) {
 		g.Params.LifetimeSeconds = 20
 		for i := range g.Chains {
 			g.Chains[i].App, g.Chains[i].AppVersion, g.Chains[i].Genesis = "coins", 1, wire.ChainGenesisDigest(nil)
+		}
+		for _, edit := range edits {
+			edit(g)
 		}
 	})
 	w := &world{

@@ -42,6 +42,14 @@ type voteKey struct {
 }
 
 func newCluster(t *testing.T, seed uint64, sequencers int, change ...func(*wire.Genesis)) *cluster {
+	c := layOutCluster(t, seed, sequencers, change...)
+	c.start(c.Nodes()...)
+	c.awaitReady()
+	return c
+}
+
+// layOutCluster starts no node.
+func layOutCluster(t *testing.T, seed uint64, sequencers int, change ...func(*wire.Genesis)) *cluster {
 	n := sim.NewNetwork(sim.Shape{Sequencers: sequencers, Storage: 1, Gateways: 2, Chains: 2, Executors: 3}, change...)
 	c := &cluster{
 		World: sim.NewWorld(seed, n), t: t, seed: seed, liars: map[wire.NodeID]bool{},
@@ -60,8 +68,6 @@ func newCluster(t *testing.T, seed uint64, sequencers int, change ...func(*wire.
 	for _, id := range n.Executors(1).Nodes[:2] {
 		c.Add(id, newExecutor)
 	}
-	c.start(c.Nodes()...)
-	c.awaitReady()
 	return c
 }
 

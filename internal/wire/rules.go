@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Rules numbers the versions of all that decides what a slot may hold and what its calls do. The log says which
@@ -46,4 +47,22 @@ func (n *Network) AllowsSwitch(s *SignedChange) error {
 		return fmt.Errorf("%w: the rules are at version %d already", ErrChange, n.Rules())
 	}
 	return s.Change.Rules.known()
+}
+
+// LegacyCount is how many of a section's entries count under the LegacyRules. Release 0.1.0 could not decode a
+// header of version 2, so the first one ends the section, whether or not it is well formed.
+func LegacyCount(entries []Entry) int {
+	if at := slices.IndexFunc(entries, func(e Entry) bool { return e.Header.NotBefore != 0 }); at >= 0 {
+		return at
+	}
+	return len(entries)
+}
+
+// EntriesUnder splits a section as a slot with these rules does.
+func EntriesUnder(rules Rules, section []byte) []Entry {
+	entries := Entries(section)
+	if rules.Legacy() {
+		return entries[:LegacyCount(entries)]
+	}
+	return entries
 }

@@ -1,0 +1,103 @@
+package executor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+func newLegacyWorld(t *testing.T, chains int) *world {
+	t.Parallel()
+	return newWorld(t, 1, chains, func(g *wire.Genesis) { g.Version = uint8(wire.LegacyRules) })
+}
+
+// askRules returns a submission whose calls write one key, and answer whether they ran under the legacy rules.
+func (w *world) askRules(key uint32, chains ...wire.ChainID) *wire.Submission {
+	return w.sign("rules", payment{To: key}, chains...)
+}
+
+func (w *world) requireRanLegacy(want string, s *wire.Submission) {
+	w.t.Helper()
+	outcome := w.outcome(0, s)
+	require.Equal(w.t, wire.Reason{}, outcome.Reason)
+	require.Equal(w.t, want, string(outcome.Result))
+}
+
+// requireReplay has a replica that starts from nothing, and hears of no empty slot, reach the others' roots.
+func (w *world) requireReplay(chain wire.ChainID) {
+	w.t.Helper()
+	fresh := w.executor(chain, 2)
+	fresh.Wipe()
+	require.NoError(w.t, fresh.Start())
+	w.requireSameRoots(chain)
+}
+
+func TestALegThatIsOpenAtTheSwitchKeepsItsRules(t *testing.T) {
+	w := newLegacyWorld(t, 2)
+	before, open := w.askRules(1, 1), w.askRules(2, 1, 2)
+	w.log.censored = 2
+	w.submit(0, before, open)
+	w.requireRanLegacy("true", before)
+
+	w.log.switchRules(wire.NewestRules)
+	w.log.censored = 0
+	after := w.askRules(3, 1, 2)
+	w.submit(0, after)
+	w.requireRanLegacy("true", open)
+	w.requireRanLegacy("false", after)
+	w.requireReplay(1)
+}
+
+func TestATimerBeforeTheSwitchRunsUnderTheOldRulesWhenItIsHeardOfAfter(t *testing.T) {
+	w := newLegacyWorld(t, 2)
+	deaf := w.executor(1, 2)
+	w.log.censored = 2
+	holder := w.askRules(1, 1, 2)
+	w.submit(0, holder)
+	w.Run(time.Duration(w.Network.Params.Deadline-5) * 10 * time.Millisecond)
+	deaf.Kill()
+	waiter := w.askRules(1, 1)
+	w.submit(0, waiter)
+	require.Equal(t, wire.TimedOut, w.outcome(0, holder).Reason.Cause)
+	w.requireRanLegacy("true", waiter)
+
+	w.log.switchRules(wire.NewestRules)
+	require.NoError(t, deaf.Start())
+	w.requireSameRoots(1)
+	w.requireReplay(1)
+}
+
+func TestAHeaderOfVersion2EndsASectionOfALegacySlot(t *testing.T) {
+	for _, signed := range []bool{true, false} {
+		t.Run("", func(t *testing.T) {
+			w := newLegacyWorld(t, 1)
+			forged, first, dated, last := w.pay(1), w.pay(1), w.pay(1), w.pay(1)
+			forged.Legs[0].Signature[0]++
+			if dated.Header.NotBefore = 1; signed {
+				dated.Legs[0].Signature = user.Sign(dated.Header.ID())
+			}
+			w.submit(0, forged, first, dated, last)
+			w.outcome(0, first)
+			w.Run(time.Second)
+			require.Len(t, w.outcomes, 1)
+
+			w.log.switchRules(wire.NewestRules)
+			w.submit(0, forged, first, dated, last)
+			require.Greater(t, w.outcome(0, last).Place.Slot, w.log.amendments[0].Slot)
+			require.Equal(t, signed, w.outcomes[outcomeKey{0, 1, dated.Header.ID()}] != nil)
+			w.requireReplay(1)
+		})
+	}
+}
+
+func TestAnExecutorStopsAtRulesThatItDoesNotKnow(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	w.log.switchRules(wire.NewestRules + 1)
+	w.submit(0, w.pay(1))
+	w.Run(time.Second)
+	require.ErrorIs(t, w.executor(1, 0).Err, wire.ErrNewerRules)
+	require.Empty(t, w.outcomes)
+}
