@@ -9,7 +9,7 @@ const ERRORS = new Map(
     unauthenticated: "unauthorized",
     not_found: "not_found",
     failed_precondition: "slot_too_old outcome_unknown abort_inferred",
-    resource_exhausted: "chain_lagging over_quota sender_overload overloaded storage_full",
+    resource_exhausted: "chain_lagging over_quota sender_overload overloaded storage_full not_yet_valid",
     unavailable: "unavailable slot_not_reached",
   }).flatMap(([status, codes]) => {
     const retry = status === "resource_exhausted" || status === "unavailable";

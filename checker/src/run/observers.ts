@@ -15,14 +15,19 @@ export async function watch(
   chain: string,
   done: (until: number) => boolean,
 ): Promise<void> {
-  type Raw = { fromSlot: Slot; untilSlot: Slot; outcomes?: RawOutcome[] };
+  type Raw = { fromSlot: Slot; untilSlot: Slot; nextPage?: number; outcomes?: RawOutcome[] };
   for (let next = 1; !done(next - 1);) {
+    let parts: Raw[] = []; // a very large slot takes several
     for await (const { body, error } of session.anyGateway().stream<Raw>("Watch", { chain, fromSlot: next }, 3000)) {
       // Executors need not keep old slots, so the late observer settles for what they have.
       if (error?.code === "slot_too_old" && observer === "late") next = Math.ceil((next + session.slot) / 2);
-      if (body?.untilSlot) {
-        const [from, until] = [slotOf(body.fromSlot), slotOf(body.untilSlot)];
-        const outcomes = (body.outcomes ?? []).map((outcome) => outcomeOf({ ...outcome, chain }));
+      if (body?.fromSlot) parts.push(body);
+      if (body?.untilSlot && !body.nextPage) {
+        const [from, until] = [slotOf(parts[0]?.fromSlot), slotOf(body.untilSlot)];
+        const outcomes = parts
+          .flatMap((part) => part.outcomes ?? [])
+          .map((outcome) => outcomeOf({ ...outcome, chain }));
+        parts = [];
         session.recorder.add("span", { observer, chain, at: now(), asked: next, from, until, outcomes });
         next = until + 1;
       }

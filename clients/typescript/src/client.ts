@@ -1,10 +1,12 @@
 import type { DryRun, Outcome, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
+import { noteLogTime } from "./clock.js";
 import type { Key } from "./crypto.js";
 import { checkingInput, fromAttempt, HarborlineError, refused, unverified } from "./errors.js";
 import { byPreference, Gateway } from "./gateways.js";
 import { Stage } from "./gen/harborline/v1/gateway_pb.js";
 import { Network } from "./network.js";
 import type { CallOptions, ClientOptions, ReadOptions, SaveOptions, SubmitOptions, WatchOptions } from "./options.js";
+import { Cursor } from "./proof/cursor.js";
 import { type Attempt, pursue } from "./pursuit.js";
 import { planRead, slotOf } from "./read.js";
 import { Registry, registryPatienceMs } from "./registry.js";
@@ -160,13 +162,14 @@ export class Client {
     checkingInput(() => slotOf(from));
     await this.#know([chain], { signal });
     const { id } = this.network.chain(chain);
+    const cursor = new Cursor(from);
     yield* watch({
       gateways: byPreference(this.#gateways, { chain: id }, this.network.genesis.chains.length),
       chain,
-      next: from,
+      cursor,
       signal,
-      verify: (gateway, { signedSpan, data }, next) =>
-        this.#verified(gateway, () => this.#verifier.span(id, next, signedSpan, data)),
+      take: (gateway, { signedSpan, data }) =>
+        this.#verified(gateway, async () => cursor.take(await this.#verifier.span(id, signedSpan, data))),
     });
   }
 
@@ -205,9 +208,16 @@ export class Client {
     const chains = submission.chains.map((chain) => this.network.chain(chain).id);
     const lastRegistered = Math.max(...chains);
     const follow = async (attempt: Attempt) => {
-      for await (const news of this.#follow(attempt, submission, options)) {
-        const answer = news === "expired" ? news : attempt.callBack(() => hear(news));
-        if (answer !== undefined) return answer;
+      try {
+        for await (const news of this.#follow(attempt, submission, options)) {
+          const answer = news === "expired" ? news : attempt.callBack(() => hear(news));
+          if (answer !== undefined) return answer;
+        }
+      } catch (cause) {
+        const { code, retryAfterMs } = fromAttempt(cause);
+        if (code === "not_yet_valid")
+          noteLogTime(this.network, Number(submission.notBeforeMicros / 1000n) - retryAfterMs);
+        throw cause;
       }
       throw new Error("the stream ended early");
     };

@@ -73,3 +73,7 @@ export function fromAttempt(error: unknown): HarborlineError {
 function neverConnected(error: unknown): boolean {
   return error instanceof Error && (("code" in error && error.code === "ECONNREFUSED") || neverConnected(error.cause));
 }
+
+export function must(holds: unknown, otherwise: string): asserts holds {
+  if (!holds) throw new Error(otherwise);
+}

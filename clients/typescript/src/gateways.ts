@@ -8,7 +8,7 @@ import { RegistryService } from "./gen/harborline/v1/registry_pb.js";
 const failurePenaltyMs = 5_000;
 const forgeryPenaltyMs = 60_000;
 const firstBackoffMs = 20;
-const maxBackoffMs = 1_000;
+export const maxBackoffMs = 1_000;
 
 export class Gateway {
   readonly rpc: Client<typeof GatewayService>;

@@ -21,11 +21,14 @@ export class Network {
   readonly #epochs: { after: number; sequencers: Members }[];
   /** By seat. A vacant one has no URL. */
   readonly #gateways: string[];
+  /** The last slot that has the rules of release 0.1.0. */
+  #legacyUntil: number;
   #registry = { changes: 0, digest: wire.zeroHash };
 
   private constructor(readonly genesis: Genesis) {
     this.id = wire.genesis.digest(genesis);
     this.#epochs = [{ after: 0, sequencers: genesis.sequencers }];
+    this.#legacyUntil = genesis.version === 1 ? Infinity : -1;
     this.#gateways = genesis.gateways.map(({ url }) => url);
     for (const chain of genesis.chains) this.#put(chain, 0);
   }
@@ -67,6 +70,11 @@ export class Network {
     return this.#registry.changes;
   }
 
+  /** Reports whether a slot has the rules of release 0.1.0, as far as the changes have been learnt. */
+  isLegacy(slot: number): boolean {
+    return slot <= this.#legacyUntil;
+  }
+
   /** Takes on the registry of a final block, unless this one is as new. It throws if that is not proven. */
   async learn(provenRegistry: Uint8Array): Promise<void> {
     const { header, finality, amendments } = decode(wire.provenRegistry, provenRegistry);
@@ -91,6 +99,7 @@ export class Network {
       }
       for (const { slot, change } of news) {
         if (change.chain) this.#put(change.chain, slot);
+        if (change.rules) this.#legacyUntil = Math.min(this.#legacyUntil, slot);
         if (change.seat) this.#seat(change.seat, slot);
       }
       this.#registry = registry;

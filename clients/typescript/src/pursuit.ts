@@ -2,7 +2,7 @@
 // first verified answer wins. So a frozen gateway costs one wait, and a slow one loses no work.
 
 import { afterOrdering, fromAttempt, HarborlineError } from "./errors.js";
-import { backoffMs, type Gateway } from "./gateways.js";
+import { backoffMs, type Gateway, maxBackoffMs } from "./gateways.js";
 import type { Shedding } from "./shedding.js";
 
 /** Ends an attempt whose connection may hang for good, so that a new one is made. */
@@ -42,6 +42,7 @@ class Pursuit<T> {
   readonly #open = new Map<Gateway, AbortController>();
   #next?: ReturnType<typeof setTimeout>;
   #deadline?: ReturnType<typeof setTimeout>;
+  readonly #endsAt: number;
   #retryEnd?: number;
   /** Frees the place in which it waits to retry. */
   #held: (() => void) | undefined;
@@ -58,6 +59,7 @@ class Pursuit<T> {
     private readonly reject: (error: unknown) => void,
   ) {
     this.#idle = [...plan.gateways];
+    this.#endsAt = performance.now() + plan.timeoutMs;
   }
 
   start(): void {
@@ -129,6 +131,11 @@ class Pursuit<T> {
     this.#open.delete(gateway);
     this.#exposed ||= !error.refused;
     this.#lastError = error;
+    if (error.code === "not_yet_valid" && error.retryable && performance.now() + error.retryAfterMs < this.#endsAt) {
+      this.#idle.push(gateway); // last, since its clock may be the wrong one
+      this.#schedule(Math.min(error.retryAfterMs, maxBackoffMs));
+      return;
+    }
     if (this.#hearsay) {
       this.#fail(this.#hearsay);
       return;

@@ -2,11 +2,12 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 
 import type { Query } from "./answers.js";
 import { encode, toUtf8, uint } from "./codec.js";
+import { must } from "./errors.js";
 import type { ReadRequestSchema } from "./gen/harborline/v1/gateway_pb.js";
 import { toJsonBytes } from "./json.js";
 import type { Network } from "./network.js";
 import type { ReadOptions } from "./options.js";
-import { type Expectation, must } from "./verify.js";
+import type { Expectation } from "./verify.js";
 import * as wire from "./wire.js";
 
 type Request = MessageInitShape<typeof ReadRequestSchema>;

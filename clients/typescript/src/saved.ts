@@ -4,13 +4,16 @@ import type { Place } from "./answers.js";
 import { decode, type Decoded, encode, Reader } from "./codec.js";
 import { merkleHolds, verifyFast } from "./crypto.js";
 import { provesInvalid, sectionRoot } from "./erasure.js";
+import { must } from "./errors.js";
 import type { Network } from "./network.js";
 import { checkHeader, checkSigner, Submission } from "./submission.js";
-import { must } from "./verify.js";
 import * as wire from "./wire.js";
 
-/** The sections of one batch, by chain id. */
-export type Sections = Map<number, Uint8Array>;
+/** The sections of one batch. */
+export interface Sections {
+  slot: number;
+  byChain: Map<number, Uint8Array>;
+}
 
 /**
  * Returns the valid sections of these chains, or of all if there are none, that a final slot lists at the place. Each
@@ -31,7 +34,7 @@ export async function verifySections(
   const wanted = batch.header.sections.filter(
     ({ chain }) => chains.length === 0 || chains.includes(network.chain(chain).name),
   );
-  const sections: Sections = new Map();
+  const sections: Sections = { slot: place.slot, byChain: new Map() };
   for (const [i, ordered] of wanted.entries()) {
     const [given, { name }] = [reply.sections[i], network.chain(ordered.chain)];
     must(given, `the section of ${name} is withheld`);
@@ -44,7 +47,7 @@ export async function verifySections(
       ordered.length === given.data.length && ordered.root === sectionRoot(batch.header, given.data),
       `the section of ${name} is not the one that was ordered`,
     );
-    sections.set(ordered.chain, given.data);
+    sections.byChain.set(ordered.chain, given.data);
   }
   return sections;
 }
@@ -57,10 +60,14 @@ export interface Pieces {
 
 /** Gathers the entries of one id, or of all. Like executors it counts only those that are well formed. */
 export async function gather(network: Network, sections: Sections, wanted?: string): Promise<Map<string, Pieces>> {
-  const candidates = [...sections]
+  const candidates = [...sections.byChain]
     .sort(([a], [b]) => a - b)
     .flatMap(([chain, data]) =>
-      entriesOf(data).map((entry) => ({ ...entry, chain, id: wire.header.digest(entry.header) })),
+      entriesOf(data, network.isLegacy(sections.slot)).map((entry) => ({
+        ...entry,
+        chain,
+        id: wire.header.digest(entry.header),
+      })),
     )
     .filter(({ id }) => wanted === undefined || id === wanted);
   const valid = await Promise.all(candidates.map((candidate) => wellFormed(network, candidate)));
@@ -81,14 +88,16 @@ export function assemble(network: Network, { header, legs }: Pieces): Submission
 
 type Entry = Decoded<typeof wire.entry>;
 
-function entriesOf(section: Uint8Array): Entry[] {
+function entriesOf(section: Uint8Array, legacy: boolean): Entry[] {
   const entries = [];
   try {
     for (const input = new Reader(section); input.left > 0;) entries.push(wire.entry.read(input));
   } catch {
     // Nothing counts from the first entry on that does not decode.
   }
-  return entries;
+  // Release 0.1.0 could not decode a header that has a start time.
+  const unreadable = legacy ? entries.findIndex(({ header }) => header.notBefore !== 0n) : -1;
+  return unreadable < 0 ? entries : entries.slice(0, unreadable);
 }
 
 async function wellFormed(network: Network, { id, chain, header, leg }: Entry & { id: string; chain: number }) {

@@ -1,5 +1,6 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 
+import { defaultNotBeforeMs } from "./clock.js";
 import { decode, encode, fromUtf8, toUtf8 } from "./codec.js";
 import { type Key, verify } from "./crypto.js";
 import { checkingInput, refused } from "./errors.js";
@@ -35,6 +36,11 @@ export interface Draft {
   decider?: string | null;
   /** The last time at which it may be ordered. The default is a minute from now. */
   expiry?: Date;
+  /**
+   * The first time at which it may be ordered. The later it is, the sooner the log can prove an abort while a chain is
+   * down. The default is two seconds ago, or none if both expiry and salt are given: such a draft always has one id.
+   */
+  notBefore?: Date;
   /** Eight bytes that set it apart from other submissions of the same calls. The default is random. */
   salt?: Uint8Array;
 }
@@ -101,6 +107,11 @@ export class Submission {
     return this.#body.header.expiry;
   }
 
+  /** In microseconds since 1970, or zero. */
+  get notBeforeMicros(): bigint {
+    return this.#body.header.notBefore;
+  }
+
   /** The accounts that have yet to sign. */
   get unsigned(): string[] {
     return [...new Set(this.#body.legs.filter((leg) => isBlank(leg.signature)).map((leg) => leg.signer))];
@@ -124,6 +135,7 @@ export class Submission {
       messages: header.messages.map(({ from, to, data }) => ({ from: name(from), to: name(to), data })),
       decider: header.decider === 0 ? null : name(header.decider),
       expiry: new Date(Number(header.expiry / 1000n)),
+      notBefore: new Date(Number(header.notBefore / 1000n)),
       salt: header.salt,
     };
   }
@@ -175,12 +187,14 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
   const contended = draft.legs.find((leg) => legs.length > 1 && network.chain(leg.chain).contended);
   const { decider = contended?.chain ?? null, salt = randomBytes(8) } = draft;
   const lifetimeMs = Math.min(defaultLifetimeMs, network.genesis.params.lifetime_seconds * 500);
-  const expiry = BigInt(draft.expiry?.getTime() ?? Date.now() + lifetimeMs) * 1000n;
+  const expiryMs = draft.expiry?.getTime() ?? Date.now() + lifetimeMs;
+  const repeatable = draft.expiry && draft.salt;
+  const notBeforeMs = draft.notBefore?.getTime() ?? (repeatable ? 0 : Math.min(defaultNotBeforeMs(network), expiryMs));
   return {
     header: {
-      version: 1,
       network: network.id,
-      expiry,
+      expiry: BigInt(expiryMs) * 1000n,
+      notBefore: BigInt(notBeforeMs) * 1000n,
       salt,
       legs,
       decider: decider === null ? 0 : id(decider),
@@ -200,6 +214,7 @@ export function checkHeader(network: Network, header: wire.Header): void {
   if (header.network !== network.id) throw refused("wrong_network", "the submission was signed for another network");
   const chains = header.legs.map((leg) => network.chain(leg.chain).id);
   if (chains.length === 0) throw refused("malformed", "the submission has no leg");
+  if (header.notBefore > header.expiry) throw refused("malformed", "it expires before it becomes valid");
   if (new Set(chains).size < chains.length) throw refused("duplicate_chain", "two legs are on one chain");
   if (header.decider !== 0 && (chains.length === 1 || !chains.includes(header.decider))) {
     throw refused("malformed", "the deciding leg must be one of several legs");

@@ -1,10 +1,12 @@
 // Checks of what executors sign. Each takes canonical bytes only, and throws if they do not prove the answer.
 
-import type { ChainOutcome, Outcome, Reason, Snapshot, Span } from "./answers.js";
+import type { ChainOutcome, Outcome, Reason, Snapshot } from "./answers.js";
 import { decode, fromUtf8, Reader } from "./codec.js";
 import { merkleHolds } from "./crypto.js";
+import { must } from "./errors.js";
 import { fromJsonBytes } from "./json.js";
 import type { Network } from "./network.js";
+import type { Piece } from "./proof/cursor.js";
 import type { Submission } from "./submission.js";
 import * as wire from "./wire.js";
 
@@ -25,10 +27,6 @@ export interface Expectation {
   /** A final answer's slot lies within these. */
   least: number;
   most: number;
-}
-
-export function must(holds: unknown, otherwise: string): asserts holds {
-  if (!holds) throw new Error(otherwise);
 }
 
 export class Verifier {
@@ -96,26 +94,18 @@ export class Verifier {
     return { label: expected.provisional ? "provisional" : "final", slot, readings };
   }
 
-  /** The span must start at from, unless that is zero. */
-  async span(chain: number, from: number, encoded: Uint8Array, data: Uint8Array): Promise<Span> {
+  async span(chain: number, encoded: Uint8Array, data: Uint8Array): Promise<Piece> {
     const signed = decode(wire.signed(wire.span), encoded);
     const got = signed.statement;
     must(got.chain === chain, "the span is of another chain");
-    must(
-      (from === 0 || got.from === from) && got.from <= got.until,
-      "the span does not start where the last one ended",
-    );
     must(got.outcomes === wire.spanDigest(data), "the outcomes are not those of the span");
     await this.#checkSigned(wire.span, signed, got.until);
-    const outcomes: ChainOutcome[] = [];
+    const outcomes = [];
     for (const input = new Reader(data); input.left > 0;) {
-      const { slot, outcomes: list } = wire.slotOutcomes.read(input);
-      for (const outcome of list) {
-        const last = outcomes.at(-1);
-        outcomes.push(this.#show(outcome, chain, slot, last?.slot === slot ? last.index + 1 : 0));
-      }
+      const page = wire.slotOutcomes.read(input);
+      for (const outcome of page.outcomes) outcomes.push(this.#show(outcome, chain, page.slot));
     }
-    return { chain: this.network.chain(chain).name, from: got.from, until: got.until, outcomes };
+    return { ...got, chain: this.network.chain(chain).name, bytes: data.length, outcomes };
   }
 
   async #open(proof: OutcomeProof): Promise<Outcome["legs"][number]> {
@@ -124,7 +114,7 @@ export class Verifier {
     const { chain, slot, root, outcomes, count, first } = signed.statement;
     must(merkleHolds(outcomes, wire.outcome.digest(outcome), index, count, path), "the attestation lacks the outcome");
     await this.#checkSigned(wire.attestation, signed, slot);
-    return { ...this.#show(outcome, chain, slot, first + index), root };
+    return { ...this.#show(outcome, chain, slot), index: first + index, root };
   }
 
   async #checkSigned<T extends { chain: number }>(format: wire.Tagged<T>, signed: wire.Signed<T>, slot: number) {
@@ -139,14 +129,13 @@ export class Verifier {
     await check;
   }
 
-  #show(outcome: wire.Outcome, chain: number, slot: number, index: number): ChainOutcome {
+  #show(outcome: wire.Outcome, chain: number, slot: number): Omit<ChainOutcome, "index"> {
     return {
       id: outcome.id,
       chain: this.network.chain(chain).name,
       committed: outcome.reason.cause === 0,
       place: outcome.place,
       slot,
-      index,
       reason: reasonOf(outcome.reason),
       culprit: outcome.culprit === 0 ? undefined : this.network.chain(outcome.culprit).name,
       result: fromJsonBytes(outcome.result),

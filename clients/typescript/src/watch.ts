@@ -2,6 +2,7 @@ import type { Span } from "./answers.js";
 import { fromAttempt } from "./errors.js";
 import { backoffMs, type Gateway } from "./gateways.js";
 import type { WatchResponse } from "./gen/harborline/v1/gateway_pb.js";
+import type { Cursor } from "./proof/cursor.js";
 
 /** How long a gateway may go without a span before the next is tried. An idle network makes several slots a second. */
 const spanPatienceMs = 3_000;
@@ -10,24 +11,24 @@ export interface Subscription {
   /** By preference. */
   gateways: Gateway[];
   chain: string;
-  /** The first slot that has not been handed on, or zero for a gateway's next. */
-  next: number;
-  verify: (gateway: Gateway, reply: WatchResponse, from: number) => Promise<Span>;
+  cursor: Cursor;
+  /** Moves the cursor past a reply, and returns the span that it completes. */
+  take: (gateway: Gateway, reply: WatchResponse) => Promise<Span | undefined>;
   signal: AbortSignal | undefined;
 }
 
 /** Takes spans from one gateway after another, until each in turn has given an error that is not worth a retry. */
 export async function* watch(subscription: Subscription): AsyncGenerator<Span, never> {
-  const { gateways, signal } = subscription;
+  const { gateways, cursor, signal } = subscription;
   let [failures, refusals] = [0, 0];
   for (;;) {
     for (const gateway of gateways) {
       signal?.throwIfAborted();
-      const before = subscription.next;
+      const { slot, page } = cursor;
       const error = fromAttempt(yield* spansOf(gateway, subscription));
       signal?.throwIfAborted();
       gateway.blame(error);
-      if (subscription.next !== before) [failures, refusals] = [0, 0];
+      if (cursor.slot !== slot || cursor.page !== page) [failures, refusals] = [0, 0];
       refusals = error.retryable ? 0 : refusals + 1;
       if (refusals >= gateways.length) throw error;
       if (++failures >= gateways.length) await sleep(backoffMs(failures - gateways.length, error.retryAfterMs), signal);
@@ -42,13 +43,13 @@ async function* spansOf(gateway: Gateway, subscription: Subscription): AsyncGene
   let patience = setTimeout(hangUp, spanPatienceMs);
   subscription.signal?.addEventListener("abort", hangUp);
   try {
-    const request = { chain: subscription.chain, fromSlot: BigInt(subscription.next), canonicalOnly: true };
+    const { chain, cursor } = subscription;
+    const request = { chain, fromSlot: BigInt(cursor.slot), fromPage: cursor.page, canonicalOnly: true };
     for await (const reply of gateway.rpc.watch(request, { signal: control.signal })) {
       if (reply.signedSpan.length === 0) continue;
       clearTimeout(patience);
-      const span = await subscription.verify(gateway, reply, subscription.next);
-      subscription.next = span.until + 1;
-      yield span;
+      const span = await subscription.take(gateway, reply);
+      if (span) yield span;
       patience = setTimeout(hangUp, spanPatienceMs);
     }
     return new Error("the stream ended");

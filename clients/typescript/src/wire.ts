@@ -145,18 +145,29 @@ const registryRef: Codec<{ changes: number; digest: string }> = {
 
 // Submissions.
 
-export const header = tagged(
-  "submission/1",
-  struct({
-    version: version(1),
-    network: hex32,
-    expiry: uint64,
-    salt: fixed(8),
-    legs: list(struct({ chain: uint32, digest: hex32 }), maxLegs),
-    decider: uint32,
-    messages: list(struct({ from: uint32, to: uint32, data: bytes(maxMessageBytes) }), maxMessages),
-  }),
-);
+const headerStart = struct({ version: version(2), network: hex32, expiry: uint64 });
+const headerRest = struct({
+  salt: fixed(8),
+  legs: list(struct({ chain: uint32, digest: hex32 }), maxLegs),
+  decider: uint32,
+  messages: list(struct({ from: uint32, to: uint32, data: bytes(maxMessageBytes) }), maxMessages),
+});
+
+/** A header is of version 2 if it has a notBefore, and of version 1 if that is zero. */
+export type Header = { network: string; expiry: bigint; notBefore: bigint } & Decoded<typeof headerRest>;
+export const header = tagged<Header>("submission/1", {
+  write(out, value) {
+    headerStart.write(out, { ...value, version: value.notBefore === 0n ? 1 : 2 });
+    if (value.notBefore !== 0n) uint64.write(out, value.notBefore);
+    headerRest.write(out, value);
+  },
+  read(input) {
+    const { version, ...start } = headerStart.read(input);
+    const notBefore = version === 2 ? uint64.read(input) : 0n;
+    if (version === 2 && notBefore === 0n) throw new Error("a header of version 2 has no start time");
+    return { ...start, notBefore, ...headerRest.read(input) };
+  },
+});
 
 const call = { signer: hex32, method: name, args: bytes(maxSubmissionBytes), memo: bytes(maxSubmissionBytes) };
 export const unsignedLeg = tagged("leg/1", struct(call));
@@ -164,7 +175,6 @@ const leg = struct({ ...call, signature });
 export const submission = struct({ header, legs: list(leg, maxLegs) });
 export const entry = struct({ header, leg });
 
-export type Header = Decoded<typeof header>;
 export type Leg = Decoded<typeof leg>;
 export type Body = Decoded<typeof submission>;
 
@@ -228,7 +238,10 @@ export const reading = tagged(
     result: bytes(256 << 10),
   }),
 );
-export const span = tagged("span/1", struct({ chain: uint32, from: uint, until: uint, outcomes: hex32 }));
+export const span = tagged(
+  "span/2",
+  struct({ chain: uint32, from: uint, until: uint, fromPage: uint32, nextPage: uint32, outcomes: hex32 }),
+);
 
 export interface Signed<T> {
   statement: T;

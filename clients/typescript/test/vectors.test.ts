@@ -6,10 +6,11 @@ import { test } from "node:test";
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 
-import { decode, toUtf8 } from "../src/codec.js";
+import { decode, encode, toUtf8 } from "../src/codec.js";
 import { verify, verifyFast } from "../src/crypto.js";
 import { provesInvalid, sectionRoot } from "../src/erasure.js";
 import { Key, Network, parseJson, stringifyJson, Submission } from "../src/index.js";
+import { Cursor } from "../src/proof/cursor.js";
 import { planRead } from "../src/read.js";
 import { assemble, gather, verifySections } from "../src/saved.js";
 import { Verifier } from "../src/verify.js";
@@ -44,6 +45,7 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
   };
   reading: string;
   span: { signed_span: string; data: string };
+  cut_spans: { signed_span: string; data: string }[];
   receipt: { proven_slice: string; sections: Record<string, string> };
   sections: { needed: number; shards: number; length: number; root: string }[];
   invalid_proofs: { needed: number; shards: number; length: number; root: string; proof: string; holds: boolean }[];
@@ -100,7 +102,20 @@ test("the signer of all zeros, for whom anyone can sign", async () => {
   assert.throws(() => Submission.parse(network, hexToBytes(bytes)), /malformed.*all zeros/);
   const legs = [{ chain: "chain-1", method: "ping", signer: wire.zeroHash }];
   assert.throws(() => Submission.build(network, { legs }), /malformed.*all zeros/);
-  assert.equal((await gather(network, new Map([[1, hexToBytes(section)]]))).size, 0);
+  assert.equal((await gather(network, { slot: 7, byChain: new Map([[1, hexToBytes(section)]]) })).size, 0);
+});
+
+test("under the rules of 0.1.0 a section ends at the first header with a start time", async () => {
+  const found = async (version: number) => {
+    const network = Network.parse(stringifyJson({ ...(vectors.genesis as object), version }));
+    const entries = [0, 1, 0].map((start) => {
+      const draft = { legs: [{ chain: "chain-1", method: "ping" }], notBefore: new Date(start) };
+      const { header, legs } = decode(wire.submission, Submission.build(network, draft, Key.generate()).toBytes());
+      return encode(wire.entry, { header, leg: legs[0] ?? assert.fail() });
+    });
+    return (await gather(network, { slot: 7, byChain: new Map([[1, Buffer.concat(entries)]]) })).size;
+  };
+  assert.deepEqual([await found(1), await found(2)], [1, 3]);
 });
 
 test("a co-signer sees arguments as the chain will, or not at all", () => {
@@ -175,8 +190,8 @@ test("a reading", async () => {
 
 test("a span", async () => {
   const [signed, data] = [hexToBytes(vectors.span.signed_span), hexToBytes(vectors.span.data)];
-  const check = (chain = 2, from = 100) => verifier().span(chain, from, signed, data);
-  const { until, outcomes } = await check();
+  const check = async (chain = 2, from = 100) => new Cursor(from).take(await verifier().span(chain, signed, data));
+  const { until, outcomes = [] } = (await check()) ?? {};
   assert.equal(until, 400);
   assert.deepEqual(
     outcomes.map(({ slot, index }) => [slot, index]),
@@ -191,6 +206,22 @@ test("a span", async () => {
   await assert.rejects(check(2, 99), /does not start/);
   await rejectsEveryChange(signed, check);
   await rejectsEveryChange(data, check);
+});
+
+test("a slot that takes several spans is handed on whole", async () => {
+  const [first, second, third] = await Promise.all(
+    vectors.cut_spans.map(({ signed_span, data }) => verifier().span(2, hexToBytes(signed_span), hexToBytes(data))),
+  );
+  assert.ok(first && second && third);
+  const cursor = new Cursor(100);
+  assert.equal(cursor.take(first), undefined);
+  for (const wrong of [first, third]) assert.throws(() => cursor.take(wrong), /does not start/);
+  assert.throws(() => cursor.take({ ...second, nextPage: 1 }), /does not start/);
+  assert.throws(() => cursor.take({ ...second, bytes: 1 << 30 }), /over 1 GiB/);
+  assert.equal(cursor.take(second), undefined);
+  const { from, until, outcomes = [] } = cursor.take(third) ?? {};
+  assert.deepEqual([from, until, outcomes.map(({ index }) => index)], [100, 400, [0, 1, 2]]);
+  assert.throws(() => new Cursor(0).take(second), /does not start/);
 });
 
 test("a receipt", async () => {
@@ -223,10 +254,7 @@ test("a registry", async () => {
   const judge = new Verifier(amended);
   await judge.outcome(bundle.id, bundle.chains, proofs(vectors.abort));
   await assert.rejects(judge.absence(bundle, hexToBytes(vectors.absence)), /quorum/);
-  await assert.rejects(
-    judge.span(2, 100, hexToBytes(vectors.span.signed_span), hexToBytes(vectors.span.data)),
-    /quorum/,
-  );
+  await assert.rejects(judge.span(2, hexToBytes(vectors.span.signed_span), hexToBytes(vectors.span.data)), /quorum/);
   await assert.rejects(judge.snapshot(expectation(), [hexToBytes(vectors.reading)]), /quorum/);
 });
 

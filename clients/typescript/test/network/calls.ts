@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { noteLogTime } from "../../src/clock.js";
 import { Client, type Draft, Key, type Place, Submission } from "../../src/index.js";
 import { balances, type LocalNetwork, payTwice, rejectsWith } from "../support.js";
 
-export function testCalls({ client, alice, bob }: LocalNetwork): void {
+export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
   const amounts = async (of: Key, options = {}) =>
     (await client.read(balances(of), options)).readings.map(({ result }) => (result as { balance: number }).balance);
 
@@ -104,6 +105,7 @@ export function testCalls({ client, alice, bob }: LocalNetwork): void {
       ["malformed", { legs: [leg], decider: "points" }],
       ["malformed", { legs: [leg], messages: [{ from: "points", to: "cards", data: 1 }] }],
       ["malformed", { legs: [{ ...leg, signer: "alice" }] }],
+      ["malformed", { legs: [leg], notBefore: new Date(Date.now() + 86_400_000) }],
       ["unknown_chain", { legs: [{ ...leg, chain: "nowhere" }] }],
       ["duplicate_chain", { legs: [leg, leg] }],
       ["too_large", { legs: [{ ...leg, memo: new Uint8Array(256 << 10) }] }],
@@ -118,6 +120,24 @@ export function testCalls({ client, alice, bob }: LocalNetwork): void {
     await rejectsWith(new Client(client.network, { maxPending: 0 }).status(), "buffer_full");
     const [refusal] = (await client.read([{ chain: "points", name: "no-such-query" }], { verify: true })).readings;
     assert.equal(refusal?.reason?.cause, "failed");
+  });
+
+  test("a submission waits for its start, and later ones allow for a clock that is ahead", async () => {
+    const own = await Client.connect(genesis, { retryForMs: 0 });
+    const early = own.build({ ...payTwice(bob, 1, 1), notBefore: new Date(Date.now() + 1_500) }, alice);
+    assert.ok((await own.submit(early)).committed);
+    assert.ok(Date.now() >= early.toDraft().notBefore.getTime() - 500);
+    const never = own.build({ ...payTwice(bob, 1, 1), notBefore: new Date(Date.now() + 50_000) }, alice);
+    await rejectsWith(new Client(own.network, { timeoutMs: 10_000 }).submit(never), "not_yet_valid");
+
+    noteLogTime(own.network, Date.now() - 20_000);
+    assert.ok(
+      own
+        .build(payTwice(bob, 1, 1), alice)
+        .toDraft()
+        .notBefore.getTime() <=
+        Date.now() - 22_000,
+    );
   });
 
   test("a callback's error, or a signal, ends the wait", async () => {

@@ -1,0 +1,50 @@
+import type { ChainOutcome, Span } from "../answers.js";
+import { must } from "../errors.js";
+
+/** Bounds what a chain whose executors all lie can make a follower hold. */
+const maxSlotBytes = 1 << 30;
+
+/** A verified span as it was signed. It may begin and end inside a very large slot. */
+export interface Piece {
+  chain: string;
+  from: number;
+  /** If the piece completes no slot, this is from - 1. */
+  until: number;
+  /** It leaves out so many first pages of the slot from. */
+  fromPage: number;
+  /** It adds so many first pages of the slot after until. */
+  nextPage: number;
+  bytes: number;
+  outcomes: Omit<ChainOutcome, "index">[];
+}
+
+/** A follower's position in a chain's history. It joins pieces into spans of whole slots, with none left out. */
+export class Cursor {
+  /** The next piece begins at this page of the slot. */
+  page = 0;
+  #gathered: Span | undefined;
+  #bytes = 0;
+
+  /** Slot zero lets the first piece begin at any slot. */
+  constructor(public slot: number) {}
+
+  /** Moves past a piece, or throws and stays. It gives nothing while a slot is incomplete, since callers resume by slot. */
+  take(piece: Piece): Span | undefined {
+    const { chain, from, until, fromPage, nextPage } = piece;
+    const advances = until >= from || (until + 1 === from && nextPage > fromPage);
+    must(
+      (this.slot === 0 || from === this.slot) && fromPage === this.page && advances,
+      "the span does not start where the last one ended",
+    );
+    must(this.#bytes + piece.bytes <= maxSlotBytes, "one slot has over 1 GiB of outcomes");
+    [this.slot, this.page] = [until + 1, nextPage];
+    const span = this.#gathered ?? { chain, from, until, outcomes: [] };
+    span.until = until;
+    for (const outcome of piece.outcomes) {
+      const last = span.outcomes.at(-1);
+      span.outcomes.push({ ...outcome, index: last?.slot === outcome.slot ? last.index + 1 : 0 });
+    }
+    [this.#gathered, this.#bytes] = nextPage > 0 ? [span, this.#bytes + piece.bytes] : [undefined, 0];
+    return nextPage > 0 ? undefined : span;
+  }
+}
