@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
@@ -196,5 +197,25 @@ func (f *feed) findSlice(from wire.NodeID, ask *wire.AskSlice) {
 		if p != nil {
 			f.cfg.Send(&wire.FoundSlice{ProvenSlice: *f.prove(p.from(slot)[0], ask.Topic, ask.Changes)}, from)
 		}
+	})
+}
+
+// findSlices goes back as far as the slot's page does, so that one question costs at most one read.
+func (f *feed) findSlices(from wire.NodeID, ask *wire.AskSlices) {
+	if begins, ok := f.begins(ask.Topic); !ok || ask.Slot <= begins || ask.Slot > f.store.state.Slot {
+		return
+	}
+	f.store.with(from, ask.Slot, func(p *page) {
+		if p == nil {
+			return
+		}
+		found := new(wire.FoundSlices)
+		for slot, size := ask.Slot, 0; slot > p.base.Slot && size < wire.FoundSlicesBytes &&
+			len(found.Slices) < wire.MaxFoundSlices; {
+			slice := p.from(slot)[0].Prove(ask.Topic)
+			found.Slices = append(found.Slices, *slice)
+			slot, size = slice.Slice.Prev, size+len(codec.Encode(slice))
+		}
+		f.cfg.Send(found, from)
 	})
 }

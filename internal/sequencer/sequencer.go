@@ -99,7 +99,7 @@ func (s *sequencer) refuseIfFull(from wire.NodeID, m wire.Message) bool {
 		return false
 	}
 	switch m := m.(type) {
-	case *wire.Follow, *wire.Unfollow, *wire.AskSlice, *wire.AskTip, *wire.AskHistory:
+	case *wire.Follow, *wire.Unfollow, *wire.AskSlice, *wire.AskSlices, *wire.AskTip, *wire.AskHistory:
 		return false
 	case *wire.Certificate:
 		s.cfg.Send(&wire.StoreRefused{Root: m.Header.Root(), Cause: wire.StorageDiskFull}, from)
@@ -148,6 +148,8 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 		if m.Slot != 0 || s.Ready() {
 			s.feed.findSlice(from, m)
 		}
+	case *wire.AskSlices:
+		s.feed.findSlices(from, m)
 	case *wire.AskFitness:
 		if s.Ready() {
 			s.cfg.Send(&wire.Fitness{Request: m.Request}, from)

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"strings"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
@@ -21,9 +22,15 @@ const (
 	NoHold          // the leg needs a hold that its chain does not grant to this bundle's chains
 )
 
+// Disputed is never a chain's own cause. It sums up an abort for which the bundle's chains give different reasons.
+const Disputed Cause = 255
+
 var causeNames = [...]string{"committed", "failed", "timeout", "lagging", "conflict", "busy", "no_hold"}
 
 func (c Cause) String() string {
+	if c == Disputed {
+		return "disputed"
+	}
 	if int(c) >= len(causeNames) {
 		return fmt.Sprintf("cause_%d", uint8(c))
 	}
@@ -38,6 +45,11 @@ type Reason struct {
 	Cause  Cause
 	Name   string // the application's stable error code, if Cause is Failed
 	Detail string // for people
+}
+
+// Valid returns the reason without any bytes that are not text, which a lying chain may put in its verdict.
+func (r Reason) Valid() Reason {
+	return Reason{Cause: r.Cause, Name: strings.ToValidUTF8(r.Name, ""), Detail: strings.ToValidUTF8(r.Detail, "")}
 }
 
 // Verdict is one chain's answer to one bundle.
