@@ -60,7 +60,7 @@ type ReadOptions struct {
 	Provisional bool
 	// AtLeast or Exactly, if not zero, names the slot.
 	AtLeast, Exactly Slot
-	// Verify checks a final read against the signatures of a quorum of each chain's executors.
+	// Verify changes nothing, since every final read is verified.
 	Verify bool
 }
 
@@ -75,6 +75,7 @@ type Snapshot struct {
 type Reading struct {
 	Chain  string
 	Slot   Slot
+	Time   time.Time // that the query saw
 	Root   Hash
 	Reason Reason // not zero if the application refused the query
 	Result json.RawMessage

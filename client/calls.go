@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -97,21 +98,15 @@ func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome,
 	if len(ids) == 0 {
 		return nil, refused(CodeMalformed, "a lookup needs one of the submission's chains")
 	}
-	outcome, err := call(ctx, c, c.routeTo(ids[0]), func(ctx context.Context, l *link) (*Outcome, error) {
+	return call(ctx, c, c.routeTo(ids[0]), func(ctx context.Context, l *link) (*Outcome, error) {
 		return l.lookup(ctx, id, ids)
 	})
-	if err == nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.newestSlot = max(c.newestSlot, outcome.Slot)
-	}
-	return outcome, err
 }
 
 // lookup asks each chain in turn. One abort speaks for all.
 func (l *link) lookup(ctx context.Context, id ID, chains []ChainID) (*Outcome, error) {
 	c := l.c
-	var all outcomeClaim
+	var all proof.Claim
 	for i := 0; ; i++ {
 		reply, err := l.unary.Lookup(ctx, &pb.LookupRequest{Id: id.String(), Chain: c.network.Chain(chains[i]).Name})
 		if err != nil {
@@ -123,11 +118,13 @@ func (l *link) lookup(ctx context.Context, id ID, chains []ChainID) (*Outcome, e
 		} else if len(shown) == 0 {
 			return nil, newError(CodePending, "the id has a place, but no outcome yet")
 		}
-		all.outcomes, all.positions = append(all.outcomes, shown[0].GetProvenOutcome()),
-			append(all.positions, uint32(i))
-		all.attestations = append(all.attestations,
-			c.attested.verify(c.network, [][]byte{shown[0].GetSignedAttestation()})...)
-		outcome, err := all.verify(c.network, id, chains[:i+1])
+		judge, err := c.judge(reply.GetProgress().GetFinalHeader())
+		if err != nil {
+			return nil, unverified(l, err)
+		}
+		all.Outcomes, all.Positions = append(all.Outcomes, shown[0].GetProvenOutcome()), append(all.Positions, uint32(i))
+		all.Attestations = append(all.Attestations, judge.Attestations([][]byte{shown[0].GetSignedAttestation()})...)
+		outcome, err := verifyClaim(c.network, all, id, chains[:i+1])
 		if err != nil {
 			return nil, unverified(l, err)
 		}

@@ -1,7 +1,7 @@
 // Package client takes submissions to their final outcomes and reads chains, trusting only the genesis file.
 //
-// An outcome, an expiry and fetched data are handed over only once verified; so is a final read, on request. A
-// gateway is believed about refusals, saved and provisional news, roots and status. One that is dead, silent, makes
+// An outcome, an expiry, a final read and fetched data are handed over only once verified. A gateway is believed
+// about refusals, saved and provisional news, roots and status. One that is dead, silent, makes
 // no progress or fails verification is left, and the same bytes go to another, which is always safe.
 //
 // Submissions and reads share one stream to each gateway. A pending one costs an entry in a map and in a list, and
@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"harborline.example/harborline/internal/proof"
 )
 
 // Options adjust a Client. The zero value suits most uses.
@@ -46,7 +48,7 @@ type Client struct {
 	network  *Network
 	options  Options
 	fleet    atomic.Pointer[fleet]
-	attested attested
+	verifier *proof.Verifier
 	born     time.Time
 
 	ctx     context.Context // ends with Close
@@ -61,7 +63,6 @@ type Client struct {
 	spells       map[ChainID]*spell
 	lastTag      uint64
 	ended        []*request    // whose last callback is due when mu is released
-	newestSlot   Slot          // of any verified outcome
 	latency      time.Duration // smoothed, from sending an attempt to its commit
 	span         time.Duration // the median round trip to the gateways, which stands for that between the nodes
 	resends      float64       // the budget for resending what is overdue
@@ -83,6 +84,7 @@ func New(n *Network, options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<19)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 1<<30)
 	c := &Client{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1), resends: maxResends}
+	c.verifier = proof.NewVerifier(n)
 	c.mu.freed, c.spells = make(chan struct{}, 1), map[ChainID]*spell{}
 	for _, index := range options.Gateways {
 		if index < 0 || index >= n.Gateways().Size() || n.Gateway(uint8(index)).Vacant() {

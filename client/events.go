@@ -139,8 +139,9 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 // take verifies the next span and moves past it. It returns nil while a slot is incomplete, since callers resume by slot.
 func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
 	n, chain := f.c.Network(), f.chain
+	judge, err := f.c.judge(reply.GetFinalHeader())
 	var signed wire.SignedSpan
-	if err := codec.Decode(reply.GetSignedSpan(), &signed); err != nil {
+	if err := errors.Join(err, codec.Decode(reply.GetSignedSpan(), &signed)); err != nil {
 		return nil, err
 	}
 	s := &signed.Statement
@@ -154,7 +155,7 @@ func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
 		return nil, errors.New("one slot has over 1 GiB of outcomes")
 	}
 	slots, err := wire.SplitSpan(reply.GetData())
-	if err = errors.Join(err, signed.Verify(n)); err != nil {
+	if err = errors.Join(err, judge.Check(&signed)[0]); err != nil {
 		return nil, err
 	}
 	span := cmp.Or(f.gathered, &Span{Chain: n.Chain(chain).Name, From: s.From})

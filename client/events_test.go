@@ -23,11 +23,11 @@ func spanAt(chain wire.ChainID, slot wire.Slot) *pb.WatchResponse {
 
 // signSpan gives a span one outcome, in its first slot.
 func signSpan(span wire.Span) *pb.WatchResponse {
-	chain, slot := span.Chain, span.From
+	slot := span.From
 	data := codec.Encode(&wire.SlotOutcomes{Slot: slot, Outcomes: wire.Outcomes{{ID: wire.ID{byte(slot)}}}})
 	span.Outcomes = wire.SpanDigest(data)
-	signed := wire.SignedSpan{Statement: span, Signatures: endorse(network.Executors(chain), span.Digest(network))}
-	return &pb.WatchResponse{SignedSpan: codec.Encode(&signed), Data: data}
+	signed := wire.SignedSpan{Statement: span, Signatures: vouch(network, &span)}
+	return &pb.WatchResponse{SignedSpan: codec.Encode(&signed), Data: data, FinalHeader: present()}
 }
 
 // spanGateway sends one span for each call, and hangs up.
@@ -75,7 +75,10 @@ func TestEventsResumeAndRejectForgedSpans(t *testing.T) {
 		"repeats a slot": func(slot wire.Slot, _ uint32) *pb.WatchResponse { return spanAt(1, slot-1) },
 		"another chain":  func(slot wire.Slot, _ uint32) *pb.WatchResponse { return spanAt(2, slot) },
 		"drops outcomes": func(slot wire.Slot, _ uint32) *pb.WatchResponse {
-			return &pb.WatchResponse{SignedSpan: honest(slot, 0).GetSignedSpan()}
+			return &pb.WatchResponse{SignedSpan: honest(slot, 0).GetSignedSpan(), FinalHeader: present()}
+		},
+		"not final": func(slot wire.Slot, _ uint32) *pb.WatchResponse {
+			return signSpan(wire.Span{Chain: 1, From: slot, Until: finalSlot + 1})
 		},
 		"false signature": func(slot wire.Slot, _ uint32) *pb.WatchResponse {
 			forged := honest(slot, 0)

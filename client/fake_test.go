@@ -49,6 +49,26 @@ func endorse(committee *wire.Committee, digest sig.Hash) (quorum []wire.Endorsem
 	return quorum
 }
 
+// vouch has a quorum sign a statement, each as one of a different number.
+func vouch(n *wire.Network, s wire.Statement) (quorum []wire.TreeSignature) {
+	chain, _ := s.Subject()
+	for _, node := range n.Executors(chain).Nodes[:n.Executors(chain).Quorum] {
+		others := make([]sig.Hash, 3*node.Index)
+		quorum = append(quorum, n.SignAll(node.Index, sim.Key(node), append(others, s.Digest(n)))[len(others)])
+	}
+	return quorum
+}
+
+func finalHeader(n *wire.Network, slot wire.Slot, at time.Time) *wire.FinalHeader {
+	f := &wire.FinalHeader{Header: wire.BlockHeader{Slot: slot, View: wire.View(slot), Time: wire.TimeOf(at)}}
+	ballot := wire.Ballot{Kind: wire.Finalize, View: f.Header.View, Block: f.Header.Hash()}
+	f.Finality.Votes = endorse(n.Sequencers(), ballot.Digest(n))
+	return f
+}
+
+// present is the header that a fake gateway sends unless a behaviour sets another.
+func present() []byte { return codec.Encode(finalHeader(network, finalSlot, time.Now())) }
+
 // proof is an outcome as one chain's executors sign it.
 type proof struct {
 	wire.ProvenOutcome
@@ -59,7 +79,7 @@ func prove(chain wire.ChainID, slot wire.Slot, outcome wire.Outcome) *proof {
 	tree := wire.Outcomes{{ID: wire.ID{1}}, outcome}.Tree()
 	p := &proof{ProvenOutcome: wire.ProvenOutcome{Outcome: outcome, Index: 1, Proof: tree.Proof(1)}}
 	p.attestation.Statement = wire.Attestation{Chain: chain, Slot: slot, Outcomes: tree.Root(), Count: 2}
-	p.attestation.Signatures = endorse(network.Executors(chain), p.attestation.Statement.Digest(network))
+	p.attestation.Signatures = vouch(network, &p.attestation.Statement)
 	return p
 }
 
@@ -105,7 +125,7 @@ func refuses(code client.Code, retryAfter time.Duration) behaviour {
 }
 
 func signReading(r wire.Reading) *wire.SignedReading {
-	return &wire.SignedReading{Statement: r, Signatures: endorse(network.Executors(r.Chain), r.Digest(network))}
+	return &wire.SignedReading{Statement: r, Signatures: vouch(network, &r)}
 }
 
 // fakeGateway speaks the public API, and does what a test tells it. It holds every node's key.
@@ -164,7 +184,7 @@ func (g *fakeGateway) Stream(ctx context.Context, conn *connect.BidiStream[pb.St
 }
 
 func (g *fakeGateway) answer(req *pb.StreamRequest) *pb.StreamResponse {
-	m := &pb.StreamResponse{Pong: req.GetPing()}
+	m := &pb.StreamResponse{Pong: req.GetPing(), FinalHeader: present()}
 	for _, submit := range req.GetSubmits() {
 		var s wire.Submission
 		if codec.Decode(submit.GetSubmission(), &s) == nil {
@@ -178,7 +198,8 @@ func (g *fakeGateway) answer(req *pb.StreamRequest) *pb.StreamResponse {
 			chain, _ := network.ChainNamed(query.GetChain())
 			question := wire.Question{Query: query.GetName(), Args: query.GetRawArgs()}
 			r := signReading(wire.Reading{
-				Chain: chain, Slot: finalSlot, Question: question.Digest(), Result: []byte("100"),
+				Chain: chain, Slot: finalSlot, Time: wire.TimeOf(time.Now()), Question: question.Digest(),
+				Result: []byte("100"),
 			})
 			if g.editReading != nil {
 				g.editReading(i, r)
@@ -191,7 +212,7 @@ func (g *fakeGateway) answer(req *pb.StreamRequest) *pb.StreamResponse {
 }
 
 func (g *fakeGateway) Lookup(ctx context.Context, _ *pb.LookupRequest) (*pb.LookupResponse, error) {
-	return &pb.LookupResponse{Progress: &pb.Progress{Outcomes: []*pb.Outcome{{
+	return &pb.LookupResponse{Progress: &pb.Progress{FinalHeader: present(), Outcomes: []*pb.Outcome{{
 		ProvenOutcome: codec.Encode(&g.lookup.ProvenOutcome), SignedAttestation: codec.Encode(&g.lookup.attestation),
 	}}}}, g.thawed(ctx)
 }

@@ -60,7 +60,7 @@ func TestForgedOutcome(t *testing.T) {
 			p[1] = prove(2, finalSlot, wire.Outcome{Place: place})
 			return p
 		},
-		"two slots":      func(p []*proof) []*proof { p[1] = prove(2, finalSlot+1, p[1].Outcome); return p },
+		"two slots":      func(p []*proof) []*proof { p[1] = prove(2, finalSlot-1, p[1].Outcome); return p },
 		"half aborted":   func(p []*proof) []*proof { p[1] = prove(2, finalSlot, aborted(p[1])); return p },
 		"outsider abort": func(p []*proof) []*proof { return []*proof{prove(3, finalSlot, aborted(p[0]))} },
 		"unknown chain":  func(p []*proof) []*proof { p[0].attestation.Statement.Chain = 99; return p },
@@ -78,13 +78,34 @@ func TestForgedOutcome(t *testing.T) {
 	}
 }
 
+func TestForgedFinalHeader(t *testing.T) {
+	t.Parallel()
+	unsigned, unknown := finalHeader(network, finalSlot+1, time.Now()), finalHeader(network, finalSlot+1, time.Now())
+	unsigned.Finality.Votes[0].Signature[0] ^= 1
+	unknown.Header.Registry.Changes = 1
+	for name, header := range map[string][]byte{
+		"none": nil, "not signed": codec.Encode(unsigned), "of an unknown registry": codec.Encode(unknown),
+		"too old":            codec.Encode(finalHeader(network, finalSlot, time.Now().Add(-2*time.Minute))),
+		"before the outcome": codec.Encode(finalHeader(network, finalSlot-1, time.Now())),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := dial(t, newFakes(t, func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
+				commits(m, tag, s)
+				m.FinalHeader = header
+			}), patient)
+			_, err := c.Submit(t.Context(), build(t, "chain-1"))
+			requireError(t, err, client.CodeUnverified, false)
+		})
+	}
+}
+
 func TestForgedExpiry(t *testing.T) {
 	t.Parallel()
 	expires := func(edit func(*wire.Absence), signers int) behaviour {
 		return func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
 			a := wire.AbsenceOf(network, 1, s.Header.ID(), s.Header.Expiry)
 			edit(&a)
-			quorum := endorse(network.Executors(a.Chain), a.Digest(network))
+			quorum := vouch(network, &a)
 			signed := wire.SignedAbsence{Statement: a, Signatures: quorum[:signers]}
 			m.Expired = append(m.Expired, &pb.StreamResponse_Expired{Tag: tag, SignedAbsence: codec.Encode(&signed)})
 		}
@@ -115,6 +136,8 @@ func TestForgedBalance(t *testing.T) {
 		"another chain":    resigned(func(_ int, r *wire.Reading) { r.Chain = 5 }),
 		"provisional":      resigned(func(_ int, r *wire.Reading) { r.Provisional = true }),
 		"two slots":        resigned(func(i int, r *wire.Reading) { r.Slot += wire.Slot(i) }),
+		"long past":        resigned(func(_ int, r *wire.Reading) { r.Time = r.Time.Add(-2 * time.Minute) }),
+		"not final":        resigned(func(_ int, r *wire.Reading) { r.Slot++ }),
 		"stale":            resigned(func(_ int, r *wire.Reading) { r.Slot = finalSlot - 1 }),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -122,7 +145,7 @@ func TestForgedBalance(t *testing.T) {
 			gateways[0].editReading = forge
 			read := func(c *client.Client) (*client.Snapshot, error) {
 				mustCommit(t, c, build(t, "chain-1"))
-				return c.Read(t.Context(), client.ReadOptions{Verify: true},
+				return c.Read(t.Context(), client.ReadOptions{},
 					client.Query{Chain: "chain-1", Name: "balance"}, client.Query{Chain: "chain-2", Name: "balance"})
 			}
 			_, err := read(dial(t, gateways[:1], client.Options{}))

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -14,16 +15,9 @@ const maxReadBytes = 1 << 20
 
 // read is what a request for a Snapshot asks, and what the answer is held to.
 type read struct {
-	options   ReadOptions
-	message   *pb.ReadRequest
-	questions []question
-	floor     Slot // no final answer may be older
-	done      func(*Snapshot, error)
-}
-
-type question struct {
-	chain  ChainID
-	digest Hash
+	proof.Read
+	message *pb.ReadRequest
+	done    func(*Snapshot, error)
 }
 
 // Read asks one or several chains at one slot.
@@ -44,7 +38,11 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 	if err != nil {
 		return nil, err
 	}
-	r := &request{read: &read{options: options, message: message, floor: options.AtLeast, done: done}}
+	r := &request{read: &read{message: message, done: done}}
+	r.read.Provisional, r.read.AtLeast, r.read.Exactly = options.Provisional, options.AtLeast, options.Exactly
+	if message.State == nil {
+		r.read.AtLeast, r.read.Recent = c.verifier.Newest(), true
+	}
 	for _, query := range queries {
 		chain, err := chainNamed(c.network, query.Chain)
 		if err != nil {
@@ -58,7 +56,7 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 			return nil, refused(CodeMalformed, "a query's name is text of at most %d bytes", wire.MaxNameBytes)
 		}
 		asked := wire.Question{Query: query.Name, Args: slices.Clone(args)}
-		r.read.questions = append(r.read.questions, question{chain, asked.Digest()})
+		r.read.Questions = append(r.read.Questions, proof.Question{Chain: chain, Digest: asked.Digest()})
 		message.Queries = append(message.Queries,
 			&pb.Query{Chain: query.Chain, Name: query.Name, Arguments: &pb.Query_RawArgs{RawArgs: asked.Args}})
 		r.size += len(query.Chain) + len(query.Name) + len(args) + itemBytes
@@ -69,12 +67,12 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 	if r.size > maxReadBytes {
 		return nil, refused(CodeTooLarge, "a read's queries have at most %d bytes in all", maxReadBytes)
 	}
-	r.route = c.routeFor(r.read.questions[0].chain, uint16(rand.Uint32()))
+	r.route = c.routeFor(r.read.Questions[0].Chain, uint16(rand.Uint32()))
 	return r, c.admit(r)
 }
 
 func (o ReadOptions) message() (*pb.ReadRequest, error) {
-	message := &pb.ReadRequest{Sign: o.Verify}
+	message := new(pb.ReadRequest)
 	switch {
 	case o.Provisional && o != ReadOptions{Provisional: true}:
 		return nil, refused(CodeMalformed, "a provisional read has no chosen slot, and cannot be verified")

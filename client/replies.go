@@ -1,9 +1,11 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -40,9 +42,7 @@ func (l *link) handle(m *pb.StreamResponse) {
 			c.tellProvisional(r, news)
 		}
 	}
-	endings := c.verifyFinals(m, final)
-	endings = append(endings, c.verifyExpiries(m.GetExpired(), expired)...)
-	endings = append(endings, c.verifyAnswers(m.GetAnswered(), answered)...)
+	endings := c.verifyEndings(m, final, expired, answered)
 
 	c.mu.Lock()
 	defer c.unlock()
@@ -87,6 +87,11 @@ type ending struct {
 // conclude acts on an ending. One that holds counts even if its request has moved on meanwhile.
 func (l *link) conclude(e *ending, now time.Duration) {
 	c, r := l.c, e.request
+	if e.forgery != nil && r.link == l && r.known != c.network.Registry().Changes {
+		r.abandon() // the answer may have been signed just before a key was replaced
+		c.dispatch(r, now)
+		return
+	}
 	if e.forgery != nil {
 		l.forgedUntil = now + forgeryPenalty
 		if r.link != l {
@@ -116,7 +121,6 @@ func (l *link) conclude(e *ending, now time.Duration) {
 		c.finish(r, nil)
 	case e.outcome != nil:
 		l.progress(now)
-		c.newestSlot = max(c.newestSlot, e.outcome.Slot)
 		c.finish(r, nil)
 	default:
 		l.progress(now)
@@ -124,11 +128,26 @@ func (l *link) conclude(e *ending, now time.Duration) {
 	}
 }
 
-func (c *Client) verifyFinals(m *pb.StreamResponse, requests []*request) []ending {
-	if len(requests) == 0 {
+// verifyEndings takes the requests of a message's three kinds of ending.
+func (c *Client) verifyEndings(m *pb.StreamResponse, final, expired, answered []*request) (endings []ending) {
+	if len(final)+len(expired)+len(answered) == 0 {
 		return nil
 	}
-	attestations := c.attested.verify(c.network, m.GetSignedAttestations())
+	judge, err := c.judge(m.GetFinalHeader())
+	if err == nil {
+		endings = append(verifyFinals(judge, m, final), verifyExpiries(judge, m.GetExpired(), expired)...)
+		return append(endings, verifyAnswers(judge, m.GetAnswered(), answered)...)
+	}
+	for _, r := range slices.Concat(final, expired, answered) {
+		if r != nil {
+			endings = append(endings, ending{request: r, forgery: err})
+		}
+	}
+	return endings
+}
+
+func verifyFinals(judge *proof.Judge, m *pb.StreamResponse, requests []*request) []ending {
+	attestations := judge.Attestations(m.GetSignedAttestations())
 	endings := make([]ending, 0, len(requests))
 	for i, final := range m.GetFinal() {
 		r := requests[i]
@@ -136,8 +155,10 @@ func (c *Client) verifyFinals(m *pb.StreamResponse, requests []*request) []endin
 			continue
 		}
 		e := ending{request: r}
-		claim := outcomeClaim{final.GetProvenOutcomes(), final.GetAttestations(), attestations}
-		e.outcome, e.forgery = claim.verify(c.network, r.submission.id, r.submission.body.Header.Chains())
+		claim := proof.Claim{
+			Outcomes: final.GetProvenOutcomes(), Positions: final.GetAttestations(), Attestations: attestations,
+		}
+		e.outcome, e.forgery = verifyClaim(judge.Network, claim, r.submission.id, r.submission.body.Header.Chains())
 		if e.forgery == nil {
 			e.outcome.Timing = timingOf(final.GetTiming())
 		}
@@ -154,28 +175,29 @@ func timingOf(t *pb.Timing) Timing {
 	}
 }
 
-func (c *Client) verifyExpiries(items []*pb.StreamResponse_Expired, requests []*request) (endings []ending) {
+func verifyExpiries(judge *proof.Judge, items []*pb.StreamResponse_Expired, requests []*request) (endings []ending) {
 	for i, r := range requests {
 		if r != nil {
-			endings = append(endings,
-				ending{request: r, forgery: verifyAbsence(r.submission, items[i].GetSignedAbsence())})
+			fault := judge.Absence(r.submission.id, &r.submission.body.Header, items[i].GetSignedAbsence())
+			endings = append(endings, ending{request: r, forgery: fault})
 		}
 	}
 	return endings
 }
 
-func (c *Client) verifyAnswers(items []*pb.StreamResponse_Answered, requests []*request) (endings []ending) {
-	var batch quorums
+func verifyAnswers(judge *proof.Judge, items []*pb.StreamResponse_Answered, requests []*request) (endings []ending) {
+	var answers []proof.Answer
 	for i, r := range requests {
-		if r == nil {
-			continue
+		if r != nil {
+			endings = append(endings, ending{request: r})
+			answers = append(answers, proof.Answer{Read: &r.read.Read, Encoded: items[i].GetSignedReadings()})
 		}
-		e := ending{request: r}
-		e.snapshot, e.forgery = r.read.verify(c.network, items[i].GetSignedReadings(), &batch, len(endings))
-		endings = append(endings, e)
 	}
-	for _, owner := range batch.failed() {
-		endings[owner].forgery = wire.ErrNoQuorum
+	judge.Answers(answers)
+	for i, a := range answers {
+		if endings[i].forgery = a.Fault; a.Fault == nil {
+			endings[i].snapshot = snapshotOf(judge.Network, a.Readings, a.Read.Provisional)
+		}
 	}
 	return endings
 }

@@ -43,8 +43,9 @@ type attempt struct {
 	link  *link
 	tag   uint64
 	began time.Duration
-	sent  bool // its bytes may have left this process
-	saved bool // says the gateway
+	known uint32 // how many amendments the registry had then
+	sent  bool   // its bytes may have left this process
+	saved bool   // says the gateway
 }
 
 // admit starts a request. It never ends one, so that no callback runs on the caller's goroutine.
@@ -58,9 +59,6 @@ func (c *Client) admit(r *request) error {
 		return refused(CodeBufferFull, "too many submissions and reads are pending").after(firstBackoff)
 	}
 	now := c.now()
-	if r.read != nil && r.read.options.AtLeast == 0 && r.read.options.Exactly == 0 {
-		r.read.floor = c.newestSlot
-	}
 	if c.pending.count == 0 {
 		wake(c.woken)
 	}
@@ -92,7 +90,7 @@ func (c *Client) reschedule(r *request, due time.Duration) {
 // attach begins an attempt at r.link, and returns when it will be overdue.
 func (c *Client) attach(r *request, now time.Duration) time.Duration {
 	c.lastTag++
-	r.tag, r.began = c.lastTag, now
+	r.tag, r.began, r.known = c.lastTag, now, c.network.Registry().Changes
 	r.link.add(r)
 	return now + c.patience(r.link)<<min(r.overdue, maxDoublings)
 }

@@ -67,9 +67,9 @@ type traffic struct {
 
 func (r *request) appendChains(chains []ChainID) []ChainID {
 	if r.read != nil {
-		for _, q := range r.read.questions {
-			if !slices.Contains(chains, q.chain) {
-				chains = append(chains, q.chain)
+		for _, q := range r.read.Questions {
+			if !slices.Contains(chains, q.Chain) {
+				chains = append(chains, q.Chain)
 			}
 		}
 		return chains

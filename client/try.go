@@ -21,7 +21,7 @@ func (c *Client) Describe(ctx context.Context, chains ...string) ([]app.Descript
 
 // readAll makes a verified read, of exactly a slot unless that is 0, and decodes each answer.
 func readAll[T any](ctx context.Context, c *Client, slot Slot, queries []Query) ([]T, Slot, error) {
-	snapshot, err := c.Read(ctx, ReadOptions{Exactly: slot, Verify: true}, queries...)
+	snapshot, err := c.Read(ctx, ReadOptions{Exactly: slot}, queries...)
 	if err != nil {
 		return nil, 0, err
 	}

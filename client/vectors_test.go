@@ -24,6 +24,9 @@ const vectorsPath = "../clients/vectors.json"
 
 var rewrite = flag.Bool("rewrite", false, "write "+vectorsPath+" anew")
 
+// vectorTime is that of the final header, which is past the expiry of the submissions.
+var vectorTime = time.UnixMilli(1_800_000_001_000)
+
 type object = map[string]any
 
 func hexOf(v codec.Value) string { return hex.EncodeToString(codec.Encode(v)) }
@@ -44,6 +47,7 @@ func TestVectors(t *testing.T) {
 	got, err := json.MarshalIndent(object{
 		"genesis": v.n.Genesis, "network_id": v.n.ID, "seeds": []client.Seed{alice.Seed(), bob.Seed()},
 		"submissions": submissions, "commit": v.commit(bundle), "abort": v.abort(bundle), "absence": v.absence(bundle),
+		"final_header": hexOf(finalHeader(v.n, 400, vectorTime)), "final_time_ms": vectorTime.UnixMilli(),
 		"reading": v.reading(), "span": v.span(bundle), "cut_spans": v.cutSpans(bundle),
 		"receipt": v.receipt(bundle), "sections": sectionVectors(),
 		"invalid_proofs": v.invalidProofs(), "signatures": v.signatures(), "registry": v.registry(),
@@ -112,8 +116,8 @@ func (v vectors) zeroSigner(like *wire.Submission) object {
 	return object{"bytes": hexOf(&s), "section": hex.EncodeToString(section)}
 }
 
-func (v vectors) signed(chain wire.ChainID, statement wire.Statement) string {
-	quorum := endorse(v.n.Executors(chain), statement.Digest(v.n))
+func (v vectors) signed(statement wire.Statement) string {
+	quorum := vouch(v.n, statement)
 	return hexOf(statement) + hexOf(codec.Func(func(c *codec.Coder) { codec.List(c, &quorum, wire.MaxMembers) }))
 }
 
@@ -124,7 +128,7 @@ func (v vectors) proof(chain wire.ChainID, outcome wire.Outcome) object {
 	}
 	return object{
 		"proven_outcome":     hexOf(&wire.ProvenOutcome{Outcome: outcome, Index: 4, Proof: tree.Proof(4)}),
-		"signed_attestation": v.signed(chain, &attestation),
+		"signed_attestation": v.signed(&attestation),
 	}
 }
 
@@ -146,20 +150,22 @@ func (v vectors) abort(s *wire.Submission) []object {
 }
 
 func (v vectors) absence(s *wire.Submission) string {
-	return v.signed(2, new(wire.AbsenceOf(v.n, 2, s.Header.ID(), s.Header.Expiry)))
+	return v.signed(new(wire.AbsenceOf(v.n, 2, s.Header.ID(), s.Header.Expiry)))
 }
 
 func (v vectors) reading() string {
 	question := wire.Question{Query: "balance", Args: []byte(`{"of":1}`)}
-	return v.signed(1,
-		&wire.Reading{Chain: 1, Slot: 300, Root: sig.Hash{7}, Question: question.Digest(), Result: []byte("5")})
+	return v.signed(&wire.Reading{
+		Chain: 1, Slot: 300, Time: wire.TimeOf(vectorTime), Root: sig.Hash{7}, Question: question.Digest(),
+		Result: []byte("5"),
+	})
 }
 
 func (v vectors) span(s *wire.Submission) object {
 	data := codec.Encode(&wire.SlotOutcomes{Slot: 280, Outcomes: wire.Outcomes{{}}})
 	data = codec.Append(data, &wire.SlotOutcomes{Slot: 300, Outcomes: wire.Outcomes{{}, committed(s)}})
 	span := wire.Span{Chain: 2, From: 100, Until: 400, Outcomes: wire.SpanDigest(data)}
-	return object{"signed_span": v.signed(2, &span), "data": hex.EncodeToString(data)}
+	return object{"signed_span": v.signed(&span), "data": hex.EncodeToString(data)}
 }
 
 // cutSpans are the slots 100 to 400 in three spans, since slot 300 takes several.
@@ -170,7 +176,7 @@ func (v vectors) cutSpans(s *wire.Submission) (all []object) {
 		{From: 300, FromPage: 2, Until: 400},
 	} {
 		span.Chain, span.Outcomes = 2, wire.SpanDigest(data)
-		all = append(all, object{"signed_span": v.signed(2, &span), "data": hex.EncodeToString(data)})
+		all = append(all, object{"signed_span": v.signed(&span), "data": hex.EncodeToString(data)})
 	}
 	return all
 }

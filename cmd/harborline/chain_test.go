@@ -137,7 +137,7 @@ func (a author) requireHoldings(bought int) {
 	alice, err := layout.ReadKey(cli.LocalKeyPath(local, "alice"))
 	require.NoError(a.t, err)
 	account := map[string]any{"account": alice.Public()}
-	snapshot, err := c.Read(a.t.Context(), client.ReadOptions{Verify: true},
+	snapshot, err := c.Read(a.t.Context(), client.ReadOptions{},
 		client.Query{
 			Chain: "tickets", Name: "tickets", Args: map[string]any{"show": "gala", "account": alice.Public()},
 		},

@@ -108,6 +108,9 @@ func (s *service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadRespon
 		return nil, err
 	}
 	shown := &pb.ReadResponse{Label: pb.Label_LABEL_FINAL, Slot: uint64(reply.Slot)}
+	if req.GetSign() || req.GetCanonicalOnly() {
+		shown.FinalHeader = s.core.FinalHeader()
+	}
 	if reply.Provisional {
 		shown.Label = pb.Label_LABEL_PROVISIONAL
 	}
@@ -115,7 +118,7 @@ func (s *service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadRespon
 		if reading := &reply.Readings[i]; req.GetCanonicalOnly() {
 			shown.Readings = append(shown.Readings, &pb.Reading{SignedReading: codec.Encode(reading)})
 		} else {
-			shown.Readings = append(shown.Readings, s.showReading(reading))
+			shown.Readings = append(shown.Readings, s.showReading(reading, req.GetSign()))
 		}
 	}
 	return shown, nil

@@ -112,8 +112,7 @@ func (f *fakeCore) finish() {
 		Statement: wire.Attestation{Chain: 1, Slot: f.slot, Outcomes: tree.Root(), Count: uint32(len(outcomes))},
 	}
 	for _, node := range executors.Nodes[:executors.Quorum] {
-		signature := sim.Key(node).Sign(signed.Statement.Digest(network))
-		signed.Signatures = append(signed.Signatures, wire.Endorsement{Index: node.Index, Signature: signature})
+		signed.Signatures = append(signed.Signatures, network.Sign(node.Index, sim.Key(node), &signed.Statement))
 	}
 	for i, watch := range watchers {
 		proven := wire.ProvenOutcome{Outcome: outcomes[i], Index: uint32(i), Proof: tree.Proof(i)}
@@ -126,6 +125,8 @@ func (f *fakeCore) finish() {
 		})
 	}
 }
+
+func (*fakeCore) FinalHeader() []byte { return nil }
 
 var largeAnswer = bytes.Repeat([]byte{'1'}, wire.MaxAnswerBytes)
 

@@ -33,7 +33,7 @@ func parsePlace(p *pb.Place) (wire.Place, *refusal.Error) {
 }
 
 func (s *service) parseRead(req *pb.ReadRequest) (gateway.ReadRequest, *refusal.Error) {
-	read := gateway.ReadRequest{Sign: req.GetSign()}
+	var read gateway.ReadRequest
 	switch state := req.GetState().(type) {
 	case *pb.ReadRequest_AtLeastSlot:
 		read.Mode, read.Slot = gateway.ReadAtLeast, wire.Slot(state.AtLeastSlot)

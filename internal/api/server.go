@@ -43,6 +43,7 @@ const (
 // core is the part of a gateway.Gateway that is served.
 type core interface {
 	Check(arrived time.Time, raw [][]byte) []gateway.Checked
+	FinalHeader() []byte
 	Submit(*gateway.Checked, func(gateway.Update)) gateway.Cancel
 	Lookup(wire.ID, wire.ChainID, func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel
 	Read(gateway.ReadRequest, func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel

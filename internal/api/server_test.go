@@ -70,7 +70,8 @@ func TestJSON(t *testing.T) {
 
 	_, reply = f.post(t, "Read", `{"provisional": true, "queries": [{"chain": "chain-2", "args": {"n": 12000000}}]}`)
 	require.JSONEq(t, `{"label": "LABEL_PROVISIONAL", "readings": [
-		{"chain": "chain-2", "root": "`+client.Hash{}.String()+`", "result": {"n": 12000000}}]}`, reply)
+		{"chain": "chain-2", "root": "`+client.Hash{}.String()+`", "result": {"n": 12000000},
+		"time": "1970-01-01T00:00:00Z"}]}`, reply)
 
 	resp, reply := f.post(t, "Submit", submitJSON(transaction(t, "chain-2", 0)))
 	require.Equal(t, http.StatusTooManyRequests, resp.StatusCode)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/structpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
@@ -23,6 +24,9 @@ func (s *service) showProgress(u *gateway.Update) *pb.Progress {
 	p := &pb.Progress{Id: u.ID.String(), Stage: stages[u.Stage]}
 	if u.Timing != (gateway.Timing{}) {
 		p.Timing = showTiming(u.Timing)
+	}
+	if u.Stage.Last() {
+		p.FinalHeader = s.core.FinalHeader()
 	}
 	if u.Stage == gateway.Expired {
 		p.SignedAbsence = codec.Encode(u.Absence)
@@ -59,15 +63,16 @@ func showEvents(events []wire.Event) (shown []*pb.Event) {
 	return shown
 }
 
-func (s *service) showReading(signed *wire.SignedReading) *pb.Reading {
+func (s *service) showReading(signed *wire.SignedReading, withProof bool) *pb.Reading {
 	r := &signed.Statement
 	shown := &pb.Reading{
 		Chain: s.chainName(r.Chain), Slot: uint64(r.Slot), Root: r.Root.String(), Result: showJSON(r.Result),
 	}
+	shown.Time = timestamppb.New(r.Time.Std())
 	if r.Reason.Cause != wire.Committed {
 		shown.Reason = showReason(r.Reason)
 	}
-	if len(signed.Signatures) > 0 {
+	if withProof && !r.Provisional {
 		shown.SignedReading = codec.Encode(signed)
 	}
 	return shown

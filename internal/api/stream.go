@@ -258,6 +258,9 @@ func (st *stream) send(batch []news, pong uint64) error {
 	for {
 		var message *pb.StreamResponse
 		message, batch = pack(batch)
+		if len(message.Final)+len(message.Expired)+len(message.Answered) > 0 {
+			message.FinalHeader = st.core.FinalHeader()
+		}
 		st.told = st.network.Registry().Changes
 		message.Pong, pong, message.RegistryChanges = pong, 0, st.told
 		if err := st.conn.Send(message); err != nil || len(batch) == 0 {

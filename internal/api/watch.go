@@ -97,7 +97,7 @@ func (s *service) showSpan(reply *gateway.SpanReply, canonicalOnly bool) *pb.Wat
 	span := &reply.Span.Statement
 	shown := &pb.WatchResponse{
 		FromSlot: uint64(span.From), UntilSlot: uint64(span.Until), SignedSpan: codec.Encode(&reply.Span),
-		NextPage: span.NextPage, Data: reply.Data,
+		NextPage: span.NextPage, Data: reply.Data, FinalHeader: s.core.FinalHeader(),
 	}
 	if canonicalOnly {
 		return shown

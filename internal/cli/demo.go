@@ -108,7 +108,7 @@ func (d demo) bundle(price int64) (*client.Submission, error) {
 
 func (d demo) showBalances(ctx context.Context, label string) error {
 	alice := bank.Holder{Account: d.alice.Public()}
-	snapshot, err := d.client.Read(ctx, client.ReadOptions{Verify: true},
+	snapshot, err := d.client.Read(ctx, client.ReadOptions{},
 		client.Query{Chain: payments.Name, Name: bank.QueryBalance, Args: alice},
 		client.Query{Chain: exchange.Name, Name: exchange.QueryPositions, Args: alice})
 	if err != nil {

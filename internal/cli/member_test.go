@@ -209,7 +209,7 @@ func TestMembersChangeUnderLoad(t *testing.T) {
 	outcomes := stop()
 
 	holder := bank.Holder{Account: o.payer.Public()}
-	snapshot, err := c.Read(t.Context(), client.ReadOptions{Verify: true},
+	snapshot, err := c.Read(t.Context(), client.ReadOptions{},
 		client.Query{Chain: "left", Name: bank.QueryBalance, Args: holder},
 		client.Query{Chain: "right", Name: bank.QueryBalance, Args: holder})
 	require.NoError(t, err)

@@ -41,7 +41,6 @@ func readCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options.Verify = !options.Provisional
 		snapshot, err := in.client.Read(in.ctx, options, queries...)
 		if err != nil {
 			return err

@@ -213,7 +213,7 @@ func TestReads(t *testing.T) {
 	n := w.executor(1, 1)
 	read := func(slot wire.Slot, provisional bool) wire.Answer {
 		question := wire.Question{Query: "balance", Args: []byte(`{"To":1}`)}
-		m := &wire.AskReads{Reads: []wire.Read{{Slot: slot, Provisional: provisional, Sign: true, Question: question}}}
+		m := &wire.AskReads{Reads: []wire.Read{{Slot: slot, Provisional: provisional, Question: question}}}
 		return ask[*wire.Answers](w, n, m).Answers[0]
 	}
 	tx := w.sign("pay", payment{0, 1, 5}, 1)
@@ -227,7 +227,7 @@ func TestReads(t *testing.T) {
 	exact := read(final.Slot, false)
 	require.Equal(t, "1005", string(exact.Reading.Result))
 	require.Equal(t, final.Root, exact.Reading.Root)
-	require.True(t, w.signed(n.ID, exact.Reading.Digest(w.Network), exact.Signature))
+	require.True(t, w.signed(n.ID, &exact.Reading, exact.Signature))
 	future := w.log.head() + 5
 	require.Equal(t, "1005", string(read(future, false).Reading.Result), "a held write is not final")
 	require.GreaterOrEqual(t, w.log.head(), future)
@@ -278,7 +278,7 @@ func TestAbsenceIsSignedOnlyForWhatHistoryCovers(t *testing.T) {
 	w.Run(time.Second)
 	expired, absence := standing(lost), wire.AbsenceOf(w.Network, 1, lost.Header.ID(), lost.Header.Expiry)
 	require.Equal(t, wire.IDExpired, expired.State)
-	require.True(t, w.signed(n.ID, absence.Digest(w.Network), expired.Signature))
+	require.True(t, w.signed(n.ID, &absence, expired.Signature))
 	for range 17 { // enough checkpoints to prune
 		w.submit(0, w.pay(1))
 		w.Run(15 * time.Second)

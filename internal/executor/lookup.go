@@ -191,7 +191,7 @@ func (e *executor) standing(w wire.Wanted, now wire.Time, since checkpoint.Mark)
 	case since.Time != 0 && absence.From <= since.Time: // it may have taken a place before history begins
 		return wire.Standing{ID: w.ID, State: wire.IDForgotten}
 	default:
-		return wire.Standing{ID: w.ID, State: wire.IDExpired, Signature: e.Key.Sign(absence.Digest(e.Network))}
+		return wire.Standing{ID: w.ID, State: wire.IDExpired, Signature: e.Network.Sign(e.Self.Index, e.Key, &absence)}
 	}
 }
 

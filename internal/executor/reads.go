@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -62,11 +63,10 @@ func (w *waitingReads) firstAfter(slot wire.Slot) wire.Slot {
 type reply struct {
 	wire.Answer
 	gateway uint8
-	sign    bool
 }
 
 func (r *waitingRead) reply(status wire.ReadStatus) reply {
-	return reply{Answer: wire.Answer{Request: r.Request, Status: status}, gateway: r.gateway, sign: r.Sign}
+	return reply{Answer: wire.Answer{Request: r.Request, Status: status}, gateway: r.gateway}
 }
 
 func (e *executor) askReads(gateway uint8, reads []wire.Read) {
@@ -125,7 +125,6 @@ type query struct {
 	question wire.Question
 	source   resolve.State
 	rules    resolve.Config
-	now      wire.Time
 }
 
 func (e *executor) prepare(r *waitingRead) query {
@@ -138,15 +137,16 @@ func (e *executor) prepare(r *waitingRead) query {
 		return query{reply: r.reply(wire.ReadBusy)}
 	}
 	if r.Provisional {
-		q.source, q.now = e.chain.Provisional(&finalState{source: e.state}), e.chain.Time()
+		q.source, q.Reading.Time = e.chain.Provisional(&finalState{source: e.state}), max(e.time, e.chain.Time())
 		return q
 	}
 	view, kept := e.state.At(uint64(r.Slot))
-	mark, known := e.markAt(r.Slot)
+	from, until, known := e.periodOf(r.Slot)
 	if !kept || !known {
 		return query{reply: r.reply(wire.ReadTooOld)}
 	}
-	q.source, q.now = &finalState{source: view}, mark.Time
+	// The slot's time is the gateway's word. Within this period any time gives a true reading.
+	q.source, q.Reading.Time = &finalState{source: view}, min(max(r.Time, from), until)
 	return q
 }
 
@@ -165,9 +165,11 @@ func (e *executor) finishQueries(queries []query) {
 	}
 }
 
-// sendReplies sends one message to each gateway.
+// sendReplies signs the final readings together, and sends one message to each gateway.
 func (e *executor) sendReplies(replies []reply) {
 	var gateways wire.MemberSet
+	var final []*reply
+	var digests []sig.Hash
 	for i := range replies {
 		r := &replies[i]
 		if gateways.Add(r.gateway); r.Status != wire.ReadServed {
@@ -175,8 +177,13 @@ func (e *executor) sendReplies(replies []reply) {
 			continue
 		}
 		mark, _ := e.markAt(r.Reading.Slot)
-		if r.Reading.Root = mark.Root; r.sign {
-			r.Signature = e.Key.Sign(r.Reading.Digest(e.Network))
+		if r.Reading.Root = mark.Root; !r.Reading.Provisional {
+			final, digests = append(final, r), append(digests, r.Reading.Digest(e.Network))
+		}
+	}
+	if len(final) > 0 {
+		for i, signature := range e.Network.SignAll(e.Self.Index, e.Key, digests) {
+			final[i].Signature = signature
 		}
 	}
 	for gateway := range gateways.All() {

@@ -48,7 +48,7 @@ func (e *executor) cutPages(r *ranSlot) {
 // attest signs a page of outcomes. It is safe in a Work.
 func (e *executor) attest(page wire.Attestation) wire.Results {
 	page.Chain = e.Self.Chain
-	return wire.Results{Attestation: page, Signature: e.Key.Sign(page.Digest(e.Network))}
+	return wire.Results{Attestation: page, Signature: e.Network.Sign(e.Self.Index, e.Key, &page)}
 }
 
 // excerptOf signs an old page, and picks the outcomes of some ids from it. It is safe in a Work.

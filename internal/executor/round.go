@@ -74,12 +74,12 @@ func (w *queryWork) run() {
 		r.Question = q.question.Digest()
 		same := slices.IndexFunc(w.queries[:i], func(other query) bool {
 			return other.Reading.Question == r.Question && other.Reading.Slot == r.Slot &&
-				other.Reading.Provisional == r.Provisional
+				other.Reading.Time == r.Time && other.Reading.Provisional == r.Provisional
 		})
 		if same >= 0 {
 			*r = w.queries[same].Reading
 		} else {
-			r.Result, r.Reason = resolve.Query(q.rules, w, q.now, q.question)
+			r.Result, r.Reason = resolve.Query(q.rules, w, r.Time, q.question)
 		}
 	}
 	w.mu.Lock()

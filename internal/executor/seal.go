@@ -71,12 +71,24 @@ func (e *executor) sealed() wire.Slot {
 
 // markAt returns the last change of the root up to a slot, if that slot is sealed and recent.
 func (e *executor) markAt(slot wire.Slot) (checkpoint.Mark, bool) {
-	marks := e.sealer.marks
-	after := sort.Search(len(marks), func(i int) bool { return marks[i].Slot > slot })
+	marks, after := e.sealer.marks, e.sealer.marksUpTo(slot)
 	if after == 0 || slot > e.sealed() {
 		return checkpoint.Mark{}, false
 	}
 	return marks[after-1], true
+}
+
+// periodOf returns the times between which the state is known to have been as after a sealed and recent slot.
+func (e *executor) periodOf(slot wire.Slot) (from, until wire.Time, known bool) {
+	mark, known := e.markAt(slot)
+	if next := e.sealer.marksUpTo(slot); next < len(e.sealer.marks) {
+		return mark.Time, e.sealer.marks[next].Time, known
+	}
+	return mark.Time, max(mark.Time, e.time), known
+}
+
+func (s *sealer) marksUpTo(slot wire.Slot) int {
+	return sort.Search(len(s.marks), func(i int) bool { return s.marks[i].Slot > slot })
 }
 
 // sealable is how many of the waiting slots may have their roots. Nothing of a slot is told or saved before that.

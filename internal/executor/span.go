@@ -75,7 +75,7 @@ func (e *executor) serveSpans() {
 }
 
 func (e *executor) answerSpan(w waitingSpan) {
-	saved, unsaved, network := e.disk.series, slices.Clip(e.disk.records), e.Network
+	saved, unsaved := e.disk.series, slices.Clip(e.disk.records)
 	var answer wire.Message
 	var err error
 	e.spans.working = true
@@ -87,7 +87,7 @@ func (e *executor) answerSpan(w waitingSpan) {
 		share := new(wire.SpanShare)
 		if share.Span, share.Data, err = saved.Span(w.AskSpan, unsaved); err == nil {
 			share.Span.Chain = e.Self.Chain
-			share.Signature, answer = e.Key.Sign(share.Span.Digest(network)), share
+			share.Signature, answer = e.Network.Sign(e.Self.Index, e.Key, &share.Span), share
 		}
 	}, func() {
 		if e.spans.working = false; err == nil {

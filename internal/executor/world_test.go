@@ -164,7 +164,7 @@ func (w *world) hear(gateway uint8, from wire.NodeID, m wire.Message) {
 	}
 	outcomes := r.Open(&r.Attestation)
 	require.NotEmpty(w.t, outcomes)
-	require.True(w.t, w.signed(from, r.Attestation.Digest(w.Network), r.Signature))
+	require.True(w.t, w.signed(from, &r.Attestation, r.Signature))
 	for _, proven := range outcomes {
 		require.NoError(w.t, proven.Verify(&r.Attestation))
 		o := proven.Outcome
@@ -178,8 +178,8 @@ func (w *world) hear(gateway uint8, from wire.NodeID, m wire.Message) {
 	}
 }
 
-func (w *world) signed(by wire.NodeID, digest sig.Hash, signature sig.Signature) bool {
-	return w.Network.Executors(by.Chain).Key(by.Index).Verify(digest, signature)
+func (w *world) signed(by wire.NodeID, s wire.Statement, signature wire.TreeSignature) bool {
+	return signature.Holds(w.Network, w.Network.Executors(by.Chain).Key(by.Index), s)
 }
 
 func (w *world) executor(chain wire.ChainID, index uint8) *sim.Node {

@@ -41,8 +41,9 @@ type Options struct {
 	After wire.Slot // the caller has everything up to this slot
 	// EverySlot asks for news of each slot, also if its slice is empty.
 	EverySlot bool
-	// Deliver takes slices by ascending slot. Every slot that it skips had an empty slice. The slice's
-	// signatures may not have been checked, so they are not to be passed on.
+	// Signed has each slice's signatures checked, so that they can be passed on. Otherwise MACs stand in for them.
+	Signed bool
+	// Deliver takes slices by ascending slot. Every slot that it skips had an empty slice.
 	Deliver func(*wire.ProvenSlice)
 }
 

@@ -4,7 +4,7 @@ import "harborline.example/harborline/internal/wire"
 
 // proven reports whether a slice is its topic's in a final block.
 func (f *Follower) proven(p *wire.ProvenSlice) bool {
-	return (f.vouched(p) && p.InHeader()) || p.Verify(f.cfg.Network) == nil
+	return (!f.opts.Signed && f.vouched(p) && p.InHeader()) || p.Verify(f.cfg.Network) == nil
 }
 
 // vouched reports whether a quorum's MACs show that they voted to finalize the slice's very block.

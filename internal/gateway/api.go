@@ -99,10 +99,9 @@ type ReadRequest struct {
 	Questions []Question
 	Mode      ReadMode
 	Slot      wire.Slot
-	Sign      bool // have a quorum sign each final reading
 }
 
-// ReadReply has a reading for each question, in order. Their Signatures are empty unless they were asked for.
+// ReadReply has a reading for each question, in order. Only final ones have Signatures.
 type ReadReply struct {
 	Slot        wire.Slot // for a provisional read, the earliest of the readings' slots
 	Provisional bool

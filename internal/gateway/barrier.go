@@ -126,7 +126,7 @@ func (b *barrier) release() {
 				if read.passed != nil {
 					read.passed()
 				} else {
-					b.reads.ask(read, b.newest.Slot)
+					b.reads.ask(read, &b.newest)
 				}
 			}
 		}

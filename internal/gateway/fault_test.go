@@ -183,10 +183,10 @@ func TestLiarsAreOutvoted(t *testing.T) {
 			case *wire.Receipt:
 				m.Signature[0]++
 			case *wire.Results:
-				m.Signature[0]++
+				m.Signature.Signature[0]++
 			case *wire.Answers:
 				for i := range m.Answers {
-					m.Answers[i].Signature[0]++
+					m.Answers[i].Signature.Signature[0]++
 				}
 			}
 			return m
@@ -235,7 +235,7 @@ func TestLiarsAreOutvoted(t *testing.T) {
 			attempts := w.stream(200*time.Millisecond, 10*time.Millisecond, add(1), add(2))
 			w.commits(time.Second, attempts...)
 			w.requireTotal(0, 1, len(attempts))
-			reply, no := w.read(1, gateway.ReadRequest{Sign: true}, 1)
+			reply, no := w.read(1, gateway.ReadRequest{}, 1)
 			require.Nil(t, no)
 			require.NoError(t, reply.Readings[0].Verify(w.Network))
 			require.Positive(t, lies)
@@ -341,7 +341,7 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 		w := startWorld(t)
 		w.Conditions.Loss = 0.1
 		w.stream(500*time.Millisecond, 10*time.Millisecond, add(1), add(2))
-		_, no := w.read(0, gateway.ReadRequest{Sign: true}, 1, 2)
+		_, no := w.read(0, gateway.ReadRequest{}, 1, 2)
 		require.Nil(t, no)
 		w.status()
 		return w.Trace()

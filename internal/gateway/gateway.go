@@ -5,14 +5,16 @@
 // it in a batch; after that it keeps trying, in fresh lanes if need be, for as long as anyone is watching. An id
 // takes effect once however often it is ordered, so trying again is always safe.
 //
-// Check may be called from any goroutine. Every other method is an event, and answers through a
+// Check and FinalHeader may be called from any goroutine. Every other method is an event, and answers through a
 // callback, which may run before the method returns, must not block, and must not call the gateway.
 package gateway
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/node"
@@ -31,11 +33,12 @@ type Gateway struct {
 
 	follower    *follower.Follower // nil until the gateway has found the end of the log
 	newest      wire.BlockHeader
-	lag         time.Duration  // by which that came later than slots do at their best
-	lagAsked    time.Time      // when the barrier was last asked whether that lag is real
-	joiners     map[uint8]bool // the sequencers that have told us their newest slot
-	petitioners []*petitioner  // callers of Change
-	noted       uint32         // one more than the amendments that NoteRegistry has seen
+	finalHeader atomic.Pointer[[]byte] // newest with its proof, encoded
+	lag         time.Duration          // by which that came later than slots do at their best
+	lagAsked    time.Time              // when the barrier was last asked whether that lag is real
+	joiners     map[uint8]bool         // the sequencers that have told us their newest slot
+	petitioners []*petitioner          // callers of Change
+	noted       uint32                 // one more than the amendments that NoteRegistry has seen
 	wanted      []*sliceWant
 	pulse       *pulse
 
@@ -171,13 +174,13 @@ func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
 		return
 	}
 	if p.Header.Slot > g.newest.Slot {
-		g.newest = p.Header
+		g.reach(p)
 	}
 	if g.joiners[sequencer] = true; len(g.joiners) <= g.net.Sequencers().Faults() {
 		return
 	}
 	g.follower = follower.New(g.cfg, follower.Options{
-		Topic: wire.Overview, After: g.newest.Slot, EverySlot: true, Deliver: g.deliver,
+		Topic: wire.Overview, After: g.newest.Slot, EverySlot: true, Signed: true, Deliver: g.deliver,
 	})
 	g.lookups.joined = g.newest.Slot
 	g.admitter.observe(&wire.ProvenSlice{Header: g.newest})
@@ -187,17 +190,33 @@ func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
 func (g *Gateway) deliver(p *wire.ProvenSlice) {
 	g.NoteRegistry()
 	previous := g.newest.Time
-	g.newest = p.Header
+	g.reach(p)
 	g.noteDistance()
 	g.noteLag(previous)
 	g.admitter.observe(p)
 	g.batcher.ordered(p, previous)
 	g.lookups.observe(p)
 	g.pulse.ordered(p, g.cfg.Now())
+	g.outcomes.release()
 	g.barrier.release()
 	g.reads.advance()
 	g.admitter.publish()
 	g.expectSlot()
+}
+
+// reach makes a slice's slot the newest.
+func (g *Gateway) reach(p *wire.ProvenSlice) {
+	g.newest = p.Header
+	g.finalHeader.Store(new(codec.Encode(&wire.FinalHeader{Header: p.Header, Finality: p.Finality})))
+}
+
+// FinalHeader returns the newest slot's wire.FinalHeader, encoded, or nil before the gateway has one. No answer given
+// so far speaks of a later slot.
+func (g *Gateway) FinalHeader() []byte {
+	if encoded := g.finalHeader.Load(); encoded != nil {
+		return *encoded
+	}
+	return nil
 }
 
 // expectSlot tells the follower whether we know that a slot is due.

@@ -36,7 +36,7 @@ type inquiry struct {
 type version struct {
 	reading  *wire.Reading
 	from     wire.MemberSet
-	petition *petition // if the read wants signatures
+	petition *statementPetition // if the read is final
 }
 
 func (q *inquiry) chain() wire.ChainID { return q.read.Questions[q.index].Chain }
@@ -78,9 +78,8 @@ func (s *reads) post(q *inquiry, executor uint8) {
 	if len(box) == 0 {
 		s.receivers = append(s.receivers, to)
 	}
-	provisional := r.Mode == ReadProvisional
 	s.outbox[to] = append(box, wire.Read{
-		Request: q.request, Slot: r.Slot, Provisional: provisional, Sign: r.Sign && !provisional,
+		Request: q.request, Slot: r.Slot, Time: r.time, Provisional: r.Mode == ReadProvisional,
 		Question: r.Questions[q.index].Question,
 	})
 }
@@ -200,29 +199,25 @@ func (s *reads) count(q *inquiry, executor uint8, a *wire.Answer) {
 	}
 	v := q.versions[at]
 	v.from.Add(executor)
-	switch {
-	case q.read.Sign && q.read.Mode != ReadProvisional:
-		if v.petition == nil {
-			v.petition = &petition{
-				committee: s.net.ExecutorsAt(q.chain(), v.reading.Slot), digest: v.reading.Digest(s.net),
-				granted: func(quorum []wire.Endorsement) { s.settle(q, v, quorum) },
-			}
-		}
-		s.verifier.offer(v.petition, wire.Endorsement{Index: executor, Signature: a.Signature})
-	case v.from.Count() >= s.needed(q):
+	if q.read.Mode == ReadProvisional {
 		s.settle(q, v, nil)
+		return
 	}
+	if v.petition == nil {
+		v.petition = newStatementPetition(s.net, v.reading, func(quorum []wire.TreeSignature) { s.settle(q, v, quorum) })
+	}
+	s.verifier.offerStatement(v.petition, executor, a.Signature)
 	if len(q.versions) > 1 {
 		s.widen(q)
 	}
 }
 
 func sameReading(a, b *wire.Reading) bool {
-	return a.Slot == b.Slot && a.Root == b.Root && a.Question == b.Question && a.Reason == b.Reason &&
-		bytes.Equal(a.Result, b.Result)
+	return a.Slot == b.Slot && a.Time == b.Time && a.Root == b.Root && a.Question == b.Question &&
+		a.Reason == b.Reason && bytes.Equal(a.Result, b.Result)
 }
 
-func (s *reads) settle(q *inquiry, v *version, signatures []wire.Endorsement) {
+func (s *reads) settle(q *inquiry, v *version, signatures []wire.TreeSignature) {
 	if q.closed {
 		return
 	}

@@ -24,7 +24,7 @@ type attested struct {
 	statement wire.Attestation
 	opener    wire.NodeID
 	since     time.Time
-	petition  petition
+	petition  *statementPetition
 	signed    *wire.SignedAttestation // once a quorum has signed
 	heard     wire.MemberSet
 
@@ -54,6 +54,7 @@ type outcomes struct {
 	*Gateway
 	byStatement map[wire.Attestation]*attested
 	byAge       []*attested
+	early       []*attested         // signed, but of slots that we have not reached
 	entries     map[wire.NodeID]int // by opener
 	bytes       map[wire.NodeID]int // of offers
 	sweep       alarm
@@ -82,6 +83,9 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 	if a == nil {
 		a = o.add(from, r.Attestation)
 	}
+	if a.petition == nil || a.petition.committee != o.net.Executors(from.Chain) {
+		o.gatherSignatures(a)
+	}
 	// An executor repeats itself when it answers a copy or a question, which may be newer than our delivery.
 	if first := a.heard.Add(from.Index); first && slices.Equal(r.Indexes, a.delivered) {
 		return
@@ -90,27 +94,42 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 	o.bytes[from] += r.Bytes()
 	o.advance(a)
 	if a.signed == nil {
-		o.verifier.offer(&a.petition, wire.Endorsement{Index: from.Index, Signature: r.Signature})
+		o.verifier.offerStatement(a.petition, from.Index, r.Signature)
 	}
 }
 
 func (o *outcomes) add(from wire.NodeID, statement wire.Attestation) *attested {
 	a := &attested{statement: statement, opener: from, since: o.cfg.Now()}
-	a.petition = petition{committee: o.net.ExecutorsAt(from.Chain, statement.Slot), digest: statement.Digest(o.net)}
-	a.petition.granted = func(quorum []wire.Endorsement) {
-		a.signed = &wire.SignedAttestation{Statement: statement, Signatures: quorum}
-		o.advance(a)
-	}
 	o.byStatement[statement], o.byAge = a, append(o.byAge, a)
 	o.entries[from]++
 	o.sweep.set(attestedLife)
 	return a
 }
 
+// gatherSignatures starts the attestation's petition, or starts it again because its executors have changed.
+func (o *outcomes) gatherSignatures(a *attested) {
+	a.signed = nil
+	a.petition = newStatementPetition(o.net, &a.statement, func(quorum []wire.TreeSignature) {
+		a.signed = &wire.SignedAttestation{Statement: a.statement, Signatures: quorum}
+		if a.statement.Slot > o.newest.Slot {
+			o.early = append(o.early, a)
+		}
+		o.advance(a)
+	})
+}
+
+// release delivers what waited for the newest slot. A chain that lies may attest one that never comes.
+func (o *outcomes) release() {
+	o.early = slices.DeleteFunc(o.early, func(a *attested) bool {
+		o.advance(a)
+		return a.statement.Slot <= o.newest.Slot || o.byStatement[a.statement] != a
+	})
+}
+
 // advance takes the offers in turn. The first is opened while the quorum gathers, and counts against its sender until
 // it is delivered.
 func (o *outcomes) advance(a *attested) {
-	for len(a.offers) > 0 && !a.opening && (a.proven == nil || a.signed != nil) {
+	for len(a.offers) > 0 && !a.opening && (a.proven == nil || o.deliverable(a)) {
 		if a.proven == nil {
 			o.open(a)
 			continue
@@ -119,6 +138,10 @@ func (o *outcomes) advance(a *attested) {
 		a.proven, a.delivered = nil, a.offers[0].Indexes
 		o.dropOffers(a, func(other offer) bool { return slices.Equal(other.Indexes, a.delivered) })
 	}
+}
+
+func (o *outcomes) deliverable(a *attested) bool {
+	return a.signed != nil && a.statement.Slot <= o.newest.Slot
 }
 
 func (o *outcomes) open(a *attested) {

@@ -22,7 +22,7 @@ var errForgotten = refusal.New(refusal.OutcomeUnknown, "the submission expired t
 
 // absence is what a chain's executors have said of an id that is past its expiry.
 type absence struct {
-	petition
+	*statementPetition
 	forgot wire.MemberSet
 }
 
@@ -84,11 +84,11 @@ func (s *flights) unresolved(from wire.NodeID, standing *wire.Standing) {
 	if l == nil {
 		return
 	}
-	if l.absence == nil {
+	if l.absence == nil || l.absence.committee != s.net.Executors(l.chain) {
 		l.absence = s.newAbsence(f, l.chain)
 	}
 	if standing.State == wire.IDExpired {
-		s.verifier.offer(&l.absence.petition, wire.Endorsement{Index: from.Index, Signature: standing.Signature})
+		s.verifier.offerStatement(l.absence.statementPetition, from.Index, standing.Signature)
 		return
 	}
 	l.absence.forgot.Add(from.Index)
@@ -104,12 +104,10 @@ func mayYetAnswer(l leg) bool {
 // newAbsence ends the flight once one chain proves that it never saw the id: no copy committed, and none can.
 func (s *flights) newAbsence(f *flight, chain wire.ChainID) *absence {
 	statement := wire.AbsenceOf(s.net, chain, f.id, f.expiry)
-	granted := func(quorum []wire.Endorsement) {
+	granted := func(quorum []wire.TreeSignature) {
 		if !f.over {
 			s.tell(f, Update{Stage: Expired, Absence: &wire.SignedAbsence{Statement: statement, Signatures: quorum}})
 		}
 	}
-	return &absence{petition: petition{
-		committee: s.net.Executors(chain), digest: statement.Digest(s.net), granted: granted,
-	}}
+	return &absence{statementPetition: newStatementPetition(s.net, &statement, granted)}
 }

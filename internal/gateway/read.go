@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
@@ -31,6 +32,7 @@ type read struct {
 	done      func(*ReadReply, *refusal.Error) // nil once the caller has cancelled
 	passed    func()                           // if set, the read has no questions, and only waits for the barrier
 	began     time.Time
+	time      wire.Time // of Slot, once that is chosen
 	bytes     int
 	inquiries []inquiry
 	readings  []wire.SignedReading
@@ -144,12 +146,29 @@ func (s *reads) askIfReached(r *read) bool {
 	switch {
 	case r.Mode != ReadProvisional && r.Slot > s.newest.Slot:
 		return false
-	case r.Mode == ReadExactly:
-		s.ask(r, r.Slot)
+	case r.Mode == ReadExactly && r.Slot < s.newest.Slot:
+		s.askOfPast(r)
 	default:
-		s.ask(r, s.newest.Slot)
+		s.ask(r, &s.newest)
 	}
 	return true
+}
+
+// askOfPast first fetches the header of the read's slot, for its time.
+func (s *reads) askOfPast(r *read) {
+	if r.Slot == 0 {
+		s.ask(r, new(wire.BlockHeader))
+		return
+	}
+	var late node.Timer
+	cancel := s.Slice(wire.Overview, r.Slot, func(p *wire.ProvenSlice, _ *refusal.Error) {
+		late.Cancel()
+		s.ask(r, &p.Header)
+	})
+	late = s.cfg.After(requestLife, func() {
+		cancel()
+		s.finish(r, errNoSequencers)
+	})
 }
 
 func (s *reads) advance() {
@@ -171,12 +190,12 @@ func (g *Gateway) notReached(slot wire.Slot) *refusal.Error {
 }
 
 // ask puts a read's questions to the executors, for the state after a slot.
-func (s *reads) ask(r *read, slot wire.Slot) {
+func (s *reads) ask(r *read, slot *wire.BlockHeader) {
 	if r.done == nil {
 		s.finish(r, nil)
 		return
 	}
-	r.Slot, r.missing = slot, len(r.Questions)
+	r.Slot, r.time, r.missing = slot.Slot, slot.Time, len(r.Questions)
 	r.inquiries, r.readings = make([]inquiry, len(r.Questions)), make([]wire.SignedReading, len(r.Questions))
 	for i := range r.inquiries {
 		s.open(r, i)

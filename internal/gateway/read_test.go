@@ -39,8 +39,8 @@ func TestReadModes(t *testing.T) {
 		req  gateway.ReadRequest
 		want string
 	}{
-		{gateway.ReadRequest{Sign: true}, "1"},
-		{gateway.ReadRequest{Mode: gateway.ReadExactly, Slot: slot - 1, Sign: true}, "0"},
+		{gateway.ReadRequest{}, "1"},
+		{gateway.ReadRequest{Mode: gateway.ReadExactly, Slot: slot - 1}, "0"},
 		{gateway.ReadRequest{Mode: gateway.ReadExactly, Slot: slot}, "1"},
 		{gateway.ReadRequest{Mode: gateway.ReadAtLeast, Slot: slot + 3}, "1"},
 		{gateway.ReadRequest{Mode: gateway.ReadProvisional}, "1"},
@@ -54,7 +54,7 @@ func TestReadModes(t *testing.T) {
 			require.Equal(t, c.want, string(r.Statement.Result))
 			require.Equal(t, reply.Provisional, r.Statement.Provisional)
 			require.True(t, reply.Provisional || r.Statement.Slot == reply.Slot)
-			require.Equal(t, c.req.Sign, r.Verify(w.Network) == nil)
+			require.Equal(t, !reply.Provisional, r.Verify(w.Network) == nil)
 		}
 	}
 }

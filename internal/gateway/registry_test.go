@@ -203,7 +203,7 @@ func TestAReplacedKeyStopsCounting(t *testing.T) {
 	during := w.stream(100*time.Millisecond, 10*time.Millisecond, add(1), add(late))
 	w.revise(func(c *wire.Chain) { c.Executors[0].Key = key.Public() })
 	w.commits(5*time.Second, during...)
-	require.NoError(t, old.Verify(w.Network), "the old key still speaks for its own slots")
+	require.Equal(t, old.Signatures[0].Executor != 0, old.Verify(w.Network) == nil, "the old key speaks for old slots")
 
 	executors[1].Crash()
 	blocked := w.await(10*time.Second, w.send(add(1), add(late)))
@@ -216,7 +216,7 @@ func TestAReplacedKeyStopsCounting(t *testing.T) {
 	w.commits(5*time.Second, attempt)
 	signed := attempt.last().Outcomes[1].Attestation
 	require.Error(t, signed.Verify(stale))
-	signed.Signatures[0].Signature = executors[0].Key.Sign(signed.Statement.Digest(w.Network))
+	signed.Signatures[0] = w.Network.Sign(0, executors[0].Key, &signed.Statement)
 	require.NoError(t, signed.Verify(stale))
 	require.Error(t, signed.Verify(w.Network))
 	w.requireTotal(0, late, 12)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -40,7 +39,7 @@ type spanQuery struct {
 
 type spanShare struct {
 	span      wire.Span
-	signature sig.Signature
+	signature wire.TreeSignature
 	checking  bool // a newer one; any more are dropped meanwhile
 }
 
@@ -138,13 +137,14 @@ func (s *spans) ask(q *spanQuery) {
 
 func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
 	q := s.find(from.Chain, m.Span.From, m.Span.FromPage)
-	if q == nil || m.Span.Chain != q.chain || q.shares[from.Index].checking {
+	if q == nil || m.Span.Chain != q.chain || m.Span.Until > s.newest.Slot || q.shares[from.Index].checking {
 		return
 	}
 	q.shares[from.Index].checking = true
-	committee, digest, valid := s.net.ExecutorsAt(q.chain, m.Span.Until), m.Span.Digest(s.net), false
+	m.Signature.Executor = from.Index
+	key, valid := s.net.Executors(q.chain).Key(from.Index), false
 	s.cfg.Work(func() {
-		valid = wire.SpanDigest(m.Data) == m.Span.Outcomes && committee.Key(from.Index).Verify(digest, m.Signature)
+		valid = wire.SpanDigest(m.Data) == m.Span.Outcomes && m.Signature.Holds(s.net, key, &m.Span)
 	}, func() {
 		if q.shares[from.Index].checking = false; valid && !q.finished {
 			s.count(q, from.Index, m)
@@ -155,13 +155,13 @@ func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
 // count keeps only each executor's latest share, which may follow a late answer to an abandoned question.
 func (s *spans) count(q *spanQuery, executor uint8, m *wire.SpanShare) {
 	q.shares[executor] = spanShare{span: m.Span, signature: m.Signature}
-	var tally wire.Tally
-	for i, share := range q.shares {
+	var quorum []wire.TreeSignature
+	for _, share := range q.shares {
 		if share.span == m.Span {
-			tally.Add(wire.Endorsement{Index: uint8(i), Signature: share.signature})
+			quorum = append(quorum, share.signature)
 		}
 	}
-	if quorum := tally.Quorum(s.net.Executors(q.chain)); quorum != nil {
+	if len(quorum) == s.net.Executors(q.chain).Quorum {
 		s.finish(q, &SpanReply{Span: wire.SignedSpan{Statement: m.Span, Signatures: quorum}, Data: m.Data}, nil)
 	}
 }

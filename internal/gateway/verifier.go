@@ -12,10 +12,11 @@ const (
 	maxVerifiers = 8
 )
 
-// petition gathers a committee's signatures of one digest, until those of a quorum have been found valid.
+// petition gathers a committee's signatures, until those of a quorum have been found valid.
 type petition struct {
 	committee *wire.Committee
 	digest    sig.Hash
+	digests   []sig.Hash                      // if set, what each member has signed in place of digest
 	granted   func(quorum []wire.Endorsement) // called once
 
 	valid    wire.Tally
@@ -28,10 +29,33 @@ func (p *petition) has(member uint8) bool {
 	return p.valid.Has(member) || p.checking.Has(member) || p.offered.Has(member)
 }
 
+// statementPetition is a petition of a statement, by the current executors of its chain.
+type statementPetition struct {
+	petition
+	network    *wire.Network
+	signatures []wire.TreeSignature // by executor
+}
+
+func newStatementPetition(n *wire.Network, s wire.Statement, granted func([]wire.TreeSignature)) *statementPetition {
+	chain, _ := s.Subject()
+	executors := n.Executors(chain)
+	p := &statementPetition{network: n, signatures: make([]wire.TreeSignature, executors.Size())}
+	p.committee, p.digest, p.digests = executors, s.Digest(n), make([]sig.Hash, executors.Size())
+	p.granted = func(quorum []wire.Endorsement) {
+		signatures := make([]wire.TreeSignature, len(quorum))
+		for i, e := range quorum {
+			signatures[i] = p.signatures[e.Index]
+		}
+		granted(signatures)
+	}
+	return p
+}
+
 // verifier checks nodes' signatures beside the events. It checks no more than a quorum needs, and those that
 // come while it is busy share a batch. Each petition is queued at most once, so their owners bound the queue.
 type verifier struct {
 	env     node.Env
+	memo    sig.Memo
 	queue   []*petition
 	queued  int // signatures
 	running int
@@ -42,6 +66,17 @@ func (v *verifier) offer(p *petition, e wire.Endorsement) {
 		p.offered.Add(e)
 		v.enqueue(p)
 		v.run()
+	}
+}
+
+func (v *verifier) offerStatement(p *statementPetition, executor uint8, s wire.TreeSignature) {
+	if p.has(executor) {
+		return
+	}
+	if signed, ok := s.Signed(p.network, p.digest); ok {
+		s.Executor = executor
+		p.signatures[executor], p.digests[executor] = s, signed
+		v.offer(&p.petition, wire.Endorsement{Index: executor, Signature: s.Signature})
 	}
 }
 
@@ -61,13 +96,17 @@ func (v *verifier) run() {
 		for ; n < len(v.queue) && batch.Len() < verifyBatch; n++ {
 			p := v.queue[n]
 			for _, e := range p.checking {
-				batch.AddKnown(p.committee.Key(e.Index), p.digest, e.Signature)
+				digest := p.digest
+				if p.digests != nil {
+					digest = p.digests[e.Index]
+				}
+				batch.AddKnown(p.committee.Key(e.Index), digest, e.Signature)
 			}
 		}
 		taken := v.queue[:n]
 		v.queue, v.queued, v.running = v.queue[n:], v.queued-batch.Len(), v.running+1
 		var valid []bool
-		v.env.Work(func() { valid = batch.Verify() }, func() { v.settle(taken, valid) })
+		v.env.Work(func() { valid = v.memo.Verify(&batch) }, func() { v.settle(taken, valid) })
 	}
 }
 

@@ -125,6 +125,7 @@ func (w *world) sign(life time.Duration, calls ...call) *wire.Submission {
 type attempt struct {
 	updates []gateway.Update
 	cancel  gateway.Cancel
+	known   *wire.Network // the gateway's registry as of the last update
 }
 
 func (a *attempt) last() gateway.Update {
@@ -149,7 +150,9 @@ func (w *world) submitBytes(via int, raw []byte) *attempt {
 	a := new(attempt)
 	w.on(via, func(g *gateway.Gateway) {
 		checked := g.Check(w.Now(), [][]byte{raw})
-		a.cancel = g.Submit(&checked[0], func(u gateway.Update) { a.updates = append(a.updates, u) })
+		a.cancel = g.Submit(&checked[0], func(u gateway.Update) {
+			a.updates, a.known = append(a.updates, u), w.Node(w.Network.Gateways().Nodes[via]).Learnt().Clone()
+		})
 	})
 	return a
 }
@@ -172,7 +175,7 @@ func (w *world) await(limit time.Duration, a *attempt) gateway.Update {
 	require.IsIncreasing(w.t, a.stages())
 	u := a.last()
 	for _, o := range u.Outcomes {
-		require.NoError(w.t, o.Attestation.Verify(w.Network))
+		require.NoError(w.t, o.Attestation.Verify(a.known))
 		require.NoError(w.t, o.Verify(&o.Attestation.Statement))
 		require.Equal(w.t, u.ID, o.Outcome.ID)
 	}

@@ -9,12 +9,13 @@ import (
 
 // KnownKey is a public key that signs often, such as a node's. It keeps tables that make checks cheaper.
 type KnownKey struct {
+	public   PublicKey
 	expanded func() *ed25519.ExpandedPublicKey // nil, which fails every check, if the key is no curve point
 }
 
 // Know wraps a key. The tables are built on first use.
 func Know(key PublicKey) KnownKey {
-	return KnownKey{sync.OnceValue(func() *ed25519.ExpandedPublicKey {
+	return KnownKey{key, sync.OnceValue(func() *ed25519.ExpandedPublicKey {
 		expanded, _ := ed25519.NewExpandedPublicKey(key[:])
 		return expanded
 	})}
@@ -29,21 +30,25 @@ func (k KnownKey) Verify(digest Hash, signature Signature) bool {
 // Batch checks many signatures at about half the cost of checking each. The zero value is empty.
 type Batch struct{ claims []claim }
 
-type claim struct {
+type signed struct {
 	key       PublicKey
-	known     KnownKey // if set, stands for key
 	digest    Hash
 	signature Signature
 }
 
+type claim struct {
+	signed
+	known KnownKey // if set, stands for key
+}
+
 // Add queues a user's signature.
 func (b *Batch) Add(key PublicKey, digest Hash, signature Signature) {
-	b.claims = append(b.claims, claim{key: key, digest: digest, signature: signature})
+	b.claims = append(b.claims, claim{signed: signed{key, digest, signature}})
 }
 
 // AddKnown queues a node's signature.
 func (b *Batch) AddKnown(key KnownKey, digest Hash, signature Signature) {
-	b.claims = append(b.claims, claim{known: key, digest: digest, signature: signature})
+	b.claims = append(b.claims, claim{signed{key.public, digest, signature}, key})
 }
 
 // Len is the number of signatures queued.

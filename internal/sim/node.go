@@ -52,6 +52,9 @@ func (w *World) Add(id wire.NodeID, start node.Start) *Node {
 	return n
 }
 
+// Learnt is what a running node now knows of the registry.
+func (n *Node) Learnt() *wire.Network { return n.life.network }
+
 func (n *Node) String() string { return n.world.Network.Name(n.ID) }
 
 // Up reports whether the node is running, if perhaps paused.

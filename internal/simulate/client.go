@@ -199,7 +199,7 @@ type read struct {
 }
 
 func (r *run) drawRead() {
-	req := gateway.ReadRequest{Sign: r.Chance(0.3), Mode: pick(r,
+	req := gateway.ReadRequest{Mode: pick(r,
 		gateway.ReadFinal, gateway.ReadFinal, gateway.ReadFinal,
 		gateway.ReadAtLeast, gateway.ReadExactly, gateway.ReadProvisional)}
 	if req.Mode == gateway.ReadAtLeast || req.Mode == gateway.ReadExactly {
@@ -234,7 +234,7 @@ func (r *run) fits(req gateway.ReadRequest, reply *gateway.ReadReply) bool {
 	for i := 0; ok && i < len(reply.Readings); i++ {
 		reading := &reply.Readings[i]
 		ok = reading.Statement.Chain == req.Questions[i].Chain &&
-			(provisional || (reading.Statement.Slot == reply.Slot && (!req.Sign || reading.Verify(r.registry) == nil)))
+			(provisional || (reading.Statement.Slot == reply.Slot && reading.Verify(r.registry) == nil))
 	}
 	return ok
 }

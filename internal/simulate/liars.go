@@ -272,14 +272,14 @@ func (r *run) perjurer(seat wire.NodeID) {
 				absence := wire.AbsenceOf(n, seat.Chain, standing.ID, r.traffic.byID[standing.ID].Header.Expiry)
 				m.IDs[i] = wire.Standing{
 					ID: standing.ID, State: pick(r, wire.IDExpired, wire.IDForgotten),
-					Signature: key.Sign(absence.Digest(n)),
+					Signature: n.Sign(seat.Index, key, &absence),
 				}
 			}
 		case *wire.Answers:
 			for i := range m.Answers {
 				a := &m.Answers[i]
 				a.Status, a.Reading.Result = pick(r, wire.ReadServed, wire.ReadServed, wire.ReadTooOld), []byte("{}")
-				a.Signature = key.Sign(a.Reading.Digest(n))
+				a.Signature = n.Sign(seat.Index, key, &a.Reading)
 			}
 		case *wire.SignedRoot:
 			m.Root[0]++
@@ -313,7 +313,7 @@ func (r *run) perjureResults(seat wire.NodeID, m *wire.Results) {
 	if m.Outcomes = codec.Encode(&outcomes); r.Chance(0.5) {
 		tree := outcomes.Tree()
 		m.Excerpt, m.Attestation.Outcomes, m.Attestation.Count = outcomes.Excerpt(tree, all), tree.Root(), uint32(len(all))
-		m.Signature = sim.Key(seat).Sign(m.Attestation.Digest(r.Network))
+		m.Signature = r.Network.Sign(seat.Index, sim.Key(seat), &m.Attestation)
 	}
 }
 

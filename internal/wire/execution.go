@@ -23,7 +23,7 @@ const PushLife = 3 * time.Second
 // Results tells a gateway what a slot brought for submissions that came through it, or that it asked about.
 type Results struct {
 	Attestation Attestation
-	Signature   sig.Signature // zero if there are no outcomes
+	Signature   TreeSignature // zero if there are no outcomes
 	Excerpt                   // the attested outcomes that concern this gateway, which may be none
 	Provisional []Provisional // never beside an excerpt
 }
@@ -56,7 +56,7 @@ type Standing struct {
 	ID        ID
 	State     IDState
 	Place     Place         // if IDOpen
-	Signature sig.Signature // if IDExpired: of AbsenceOf
+	Signature TreeSignature // if IDExpired: of AbsenceOf
 }
 
 // IDState classifies a Standing.
@@ -78,8 +78,8 @@ type AskReads struct{ Reads []Read }
 type Read struct {
 	Request     uint64
 	Slot        Slot
+	Time        Time // of Slot. An executor hears only of the slots that concern its chain
 	Provisional bool
-	Sign        bool
 	Question    Question
 }
 
@@ -91,7 +91,7 @@ type Answer struct {
 	Request   uint64
 	Status    ReadStatus
 	Reading   Reading       // if ReadServed
-	Signature sig.Signature // if it was asked for
+	Signature TreeSignature // of a final reading
 }
 
 // ReadStatus says whether an executor served a read.
@@ -184,8 +184,8 @@ func (a *AskReads) Code(c *codec.Coder) { codec.List(c, &a.Reads, MaxList) }
 func (r *Read) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Request)
 	codec.Uint(c, &r.Slot)
+	codec.Uint(c, &r.Time)
 	c.Bool(&r.Provisional)
-	c.Bool(&r.Sign)
 	r.Question.Code(c)
 }
 
@@ -196,8 +196,9 @@ func (a *Answers) Code(c *codec.Coder) { codec.List(c, &a.Answers, MaxList) }
 func (a *Answer) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Request)
 	if codec.Uint(c, &a.Status); a.Status == ReadServed {
-		a.Reading.Code(c)
-		a.Signature.Code(c)
+		if a.Reading.Code(c); !a.Reading.Provisional {
+			a.Signature.Code(c)
+		}
 	}
 }
 

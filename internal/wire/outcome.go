@@ -2,7 +2,6 @@ package wire
 
 import (
 	"errors"
-	"math"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/merkle"
@@ -85,6 +84,7 @@ func (q *Question) Digest() sig.Hash { return sig.Digest("harborline/question/1"
 type Reading struct {
 	Chain       ChainID
 	Slot        Slot
+	Time        Time // that the query saw. The chain's state was the same then as after Slot
 	Provisional bool
 	Root        sig.Hash // the chain's state root for Slot
 	Question    sig.Hash
@@ -93,30 +93,16 @@ type Reading struct {
 }
 
 // Digest is what an executor signs.
-func (r *Reading) Digest(n *Network) sig.Hash { return n.Digest("harborline/reading/1", r) }
+func (r *Reading) Digest(n *Network) sig.Hash { return n.Digest("harborline/reading/2", r) }
 
-// Statement is something that a chain's executors sign for clients.
-type Statement interface {
-	codec.Value
-	Digest(n *Network) sig.Hash
-	// subject is the chain and the slot whose executors must sign it.
-	subject() (ChainID, Slot)
-}
+// Subject implements Statement.
+func (a *Attestation) Subject() (ChainID, Slot) { return a.Chain, a.Slot }
 
-func (a *Attestation) subject() (ChainID, Slot) { return a.Chain, a.Slot }
-func (r *Reading) subject() (ChainID, Slot)     { return r.Chain, r.Slot }
+// Subject implements Statement.
+func (r *Reading) Subject() (ChainID, Slot) { return r.Chain, r.Slot }
 
-// An absence speaks of no one slot, so the newest executors vouch for it.
-func (a *Absence) subject() (ChainID, Slot) { return a.Chain, math.MaxUint64 }
-
-// Signed is a statement with the signatures of a quorum of its chain's executors.
-type Signed[T any, P interface {
-	*T
-	Statement
-}] struct {
-	Statement  T
-	Signatures []Endorsement
-}
+// Subject implements Statement. An absence speaks of a time, and of no slot.
+func (a *Absence) Subject() (ChainID, Slot) { return a.Chain, 0 }
 
 type (
 	// SignedAttestation vouches for a slot's root and outcomes.
@@ -126,31 +112,6 @@ type (
 	// SignedReading vouches for a query's answer.
 	SignedReading = Signed[Reading, *Reading]
 )
-
-// Queue adds the signatures to a batch, or fails if they cannot be a quorum.
-func (s *Signed[T, P]) Queue(n *Network, batch *sig.Batch) error {
-	statement := P(&s.Statement)
-	chain, slot := statement.subject()
-	if !n.HasChain(chain) {
-		return ErrUnknownChain
-	}
-	return n.ExecutorsAt(chain, slot).Queue(batch, statement.Digest(n), s.Signatures)
-}
-
-// Verify checks the signatures.
-func (s *Signed[T, P]) Verify(n *Network) error {
-	var batch sig.Batch
-	if s.Queue(n, &batch) != nil || !batch.AllValid() {
-		return ErrNoQuorum
-	}
-	return nil
-}
-
-// Code implements codec.Value.
-func (s *Signed[T, P]) Code(c *codec.Coder) {
-	P(&s.Statement).Code(c)
-	codec.List(c, &s.Signatures, MaxMembers)
-}
 
 // ProvenOutcome is an outcome with its way up to an attestation, which many outcomes share.
 type ProvenOutcome struct {
@@ -214,6 +175,7 @@ func (q *Question) Code(c *codec.Coder) {
 func (r *Reading) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Chain)
 	codec.Uint(c, &r.Slot)
+	codec.Uint(c, &r.Time)
 	c.Bool(&r.Provisional)
 	r.Root.Code(c)
 	r.Question.Code(c)

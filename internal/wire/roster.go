@@ -228,7 +228,7 @@ func (n *Network) entryAt(id ChainID, slot Slot) *entry {
 // ChainAt returns a chain's entry as it is in force in a slot.
 func (n *Network) ChainAt(id ChainID, slot Slot) *Chain { return &n.entryAt(id, slot).Chain }
 
-// ExecutorsAt returns the executors whose signatures speak for a chain of a slot.
+// ExecutorsAt returns the executors who may sign a chain's report of a slot.
 func (n *Network) ExecutorsAt(id ChainID, slot Slot) *Committee { return n.entryAt(id, slot).committee }
 
 // Code implements codec.Value.

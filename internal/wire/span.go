@@ -35,7 +35,8 @@ type SignedSpan = Signed[Span, *Span]
 // Digest is what an executor signs.
 func (s *Span) Digest(n *Network) sig.Hash { return n.Digest("harborline/span/2", s) }
 
-func (s *Span) subject() (ChainID, Slot) { return s.Chain, s.Until }
+// Subject implements Statement.
+func (s *Span) Subject() (ChainID, Slot) { return s.Chain, s.Until }
 
 // SlotOutcomes are outcomes of one slot. A span's data is one of these for each page, in order.
 type SlotOutcomes struct {
@@ -70,7 +71,7 @@ type AskSpan struct {
 // SpanShare answers AskSpan.
 type SpanShare struct {
 	Span      Span
-	Signature sig.Signature
+	Signature TreeSignature
 	Data      []byte
 }
 

@@ -204,7 +204,7 @@ func (m *market) audit(ctx context.Context) (sum totals, _ error) {
 			client.Query{Chain: pair[0], Name: bank.QueryBalance, Args: holder},
 			client.Query{Chain: pair[1], Name: bank.QueryBalance, Args: holder})
 	}
-	snapshot, err := m.Read(ctx, client.ReadOptions{Verify: true}, queries...)
+	snapshot, err := m.Read(ctx, client.ReadOptions{}, queries...)
 	if err != nil {
 		return sum, err
 	}

@@ -636,6 +636,8 @@ type Progress struct {
 	// If expired. Canonical: the absence, signed by a quorum of one of its chains' executors.
 	SignedAbsence []byte  `protobuf:"bytes,6,opt,name=signed_absence,json=signedAbsence,proto3" json:"signed_absence,omitempty"`
 	Timing        *Timing `protobuf:"bytes,7,opt,name=timing,proto3" json:"timing,omitempty"`
+	// If final or expired. Canonical: the gateway's newest final header, by which to judge the proofs.
+	FinalHeader   []byte `protobuf:"bytes,14,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +717,13 @@ func (x *Progress) GetSignedAbsence() []byte {
 func (x *Progress) GetTiming() *Timing {
 	if x != nil {
 		return x.Timing
+	}
+	return nil
+}
+
+func (x *Progress) GetFinalHeader() []byte {
+	if x != nil {
+		return x.FinalHeader
 	}
 	return nil
 }
@@ -1113,7 +1122,7 @@ type ReadRequest struct {
 	//	*ReadRequest_AtLeastSlot
 	//	*ReadRequest_ExactlySlot
 	State isReadRequest_State `protobuf_oneof:"state"`
-	// Have a quorum of executors sign each final reading.
+	// Give each final reading's proof too.
 	Sign bool `protobuf:"varint,5,opt,name=sign,proto3" json:"sign,omitempty"`
 	// Give each reading as signed_reading alone, also if it has no signatures.
 	CanonicalOnly bool `protobuf:"varint,6,opt,name=canonical_only,json=canonicalOnly,proto3" json:"canonical_only,omitempty"`
@@ -1237,8 +1246,10 @@ type Reading struct {
 	// Set if the application refused the query.
 	Reason *Reason         `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Result *structpb.Value `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
-	// Canonical, if signatures were asked for.
+	// Canonical, if it was asked for.
 	SignedReading []byte `protobuf:"bytes,6,opt,name=signed_reading,json=signedReading,proto3" json:"signed_reading,omitempty"`
+	// The time that the query saw.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1315,12 +1326,21 @@ func (x *Reading) GetSignedReading() []byte {
 	return nil
 }
 
+func (x *Reading) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Label Label                  `protobuf:"varint,1,opt,name=label,proto3,enum=harborline.v1.Label" json:"label,omitempty"`
 	// Of all final readings, or the earliest of provisional ones.
-	Slot          uint64     `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	Readings      []*Reading `protobuf:"bytes,3,rep,name=readings,proto3" json:"readings,omitempty"`
+	Slot     uint64     `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	Readings []*Reading `protobuf:"bytes,3,rep,name=readings,proto3" json:"readings,omitempty"`
+	// Beside signed readings. Canonical: the gateway's newest final header, by which to judge them.
+	FinalHeader   []byte `protobuf:"bytes,14,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1372,6 +1392,13 @@ func (x *ReadResponse) GetSlot() uint64 {
 func (x *ReadResponse) GetReadings() []*Reading {
 	if x != nil {
 		return x.Readings
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetFinalHeader() []byte {
+	if x != nil {
+		return x.FinalHeader
 	}
 	return nil
 }
@@ -1459,6 +1486,8 @@ type WatchResponse struct {
 	SignedSpan []byte `protobuf:"bytes,4,opt,name=signed_span,json=signedSpan,proto3" json:"signed_span,omitempty"`
 	// Canonical: for each page of outcomes, its slot followed by them.
 	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// Canonical: the gateway's newest final header, by which to judge the span.
+	FinalHeader []byte `protobuf:"bytes,14,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
 	// Unless it is zero, the span also holds this many first pages of the slot after until_slot, which is too large for
 	// one message. The next span has the pages that follow.
 	NextPage      uint32 `protobuf:"varint,6,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
@@ -1527,6 +1556,13 @@ func (x *WatchResponse) GetSignedSpan() []byte {
 func (x *WatchResponse) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetFinalHeader() []byte {
+	if x != nil {
+		return x.FinalHeader
 	}
 	return nil
 }
@@ -2322,6 +2358,8 @@ type StreamResponse struct {
 	Expired            []*StreamResponse_Expired  `protobuf:"bytes,6,rep,name=expired,proto3" json:"expired,omitempty"`
 	Answered           []*StreamResponse_Answered `protobuf:"bytes,7,rep,name=answered,proto3" json:"answered,omitempty"`
 	Refused            []*StreamResponse_Refused  `protobuf:"bytes,8,rep,name=refused,proto3" json:"refused,omitempty"`
+	// Beside final, expired and answered. Canonical: the gateway's newest final header, by which to judge them.
+	FinalHeader []byte `protobuf:"bytes,14,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
 	// How many amendments the gateway's registry has. A client with fewer fetches them before it verifies the rest.
 	RegistryChanges uint32 `protobuf:"varint,15,opt,name=registry_changes,json=registryChanges,proto3" json:"registry_changes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -2410,6 +2448,13 @@ func (x *StreamResponse) GetAnswered() []*StreamResponse_Answered {
 func (x *StreamResponse) GetRefused() []*StreamResponse_Refused {
 	if x != nil {
 		return x.Refused
+	}
+	return nil
+}
+
+func (x *StreamResponse) GetFinalHeader() []byte {
+	if x != nil {
+		return x.FinalHeader
 	}
 	return nil
 }
@@ -2877,7 +2922,7 @@ func (x *StreamResponse_Expired) GetSignedAbsence() []byte {
 type StreamResponse_Answered struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	// Canonical. They have signatures if those were asked for.
+	// Canonical. Final ones have signatures.
 	SignedReadings [][]byte `protobuf:"bytes,2,rep,name=signed_readings,json=signedReadings,proto3" json:"signed_readings,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3019,7 +3064,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\fcertified_us\x18\x03 \x01(\rR\vcertifiedUs\x12\x19\n" +
 	"\bsaved_us\x18\x04 \x01(\rR\asavedUs\x12%\n" +
 	"\x0eprovisional_us\x18\x05 \x01(\rR\rprovisionalUs\x12\x19\n" +
-	"\bfinal_us\x18\x06 \x01(\rR\afinalUs\"\xbd\x02\n" +
+	"\bfinal_us\x18\x06 \x01(\rR\afinalUs\"\xe0\x02\n" +
 	"\bProgress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x14.harborline.v1.StageR\x05stage\x12*\n" +
@@ -3027,7 +3072,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\vprovisional\x18\x04 \x03(\v2\x1d.harborline.v1.ProvisionalLegR\vprovisional\x122\n" +
 	"\boutcomes\x18\x05 \x03(\v2\x16.harborline.v1.OutcomeR\boutcomes\x12%\n" +
 	"\x0esigned_absence\x18\x06 \x01(\fR\rsignedAbsence\x12-\n" +
-	"\x06timing\x18\a \x01(\v2\x15.harborline.v1.TimingR\x06timing\"`\n" +
+	"\x06timing\x18\a \x01(\v2\x15.harborline.v1.TimingR\x06timing\x12!\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"`\n" +
 	"\rSubmitRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +
@@ -3059,23 +3105,25 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\fexactly_slot\x18\x04 \x01(\x04H\x00R\vexactlySlot\x12\x12\n" +
 	"\x04sign\x18\x05 \x01(\bR\x04sign\x12%\n" +
 	"\x0ecanonical_only\x18\x06 \x01(\bR\rcanonicalOnlyB\a\n" +
-	"\x05state\"\xcd\x01\n" +
+	"\x05state\"\xfd\x01\n" +
 	"\aReading\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x12-\n" +
 	"\x06reason\x18\x04 \x01(\v2\x15.harborline.v1.ReasonR\x06reason\x12.\n" +
 	"\x06result\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x06result\x12%\n" +
-	"\x0esigned_reading\x18\x06 \x01(\fR\rsignedReading\"\x82\x01\n" +
+	"\x0esigned_reading\x18\x06 \x01(\fR\rsignedReading\x12.\n" +
+	"\x04time\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xa5\x01\n" +
 	"\fReadResponse\x12*\n" +
 	"\x05label\x18\x01 \x01(\x0e2\x14.harborline.v1.LabelR\x05label\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x122\n" +
-	"\breadings\x18\x03 \x03(\v2\x16.harborline.v1.ReadingR\breadings\"\x85\x01\n" +
+	"\breadings\x18\x03 \x03(\v2\x16.harborline.v1.ReadingR\breadings\x12!\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\x85\x01\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12%\n" +
 	"\x0ecanonical_only\x18\x03 \x01(\bR\rcanonicalOnly\x12\x1b\n" +
-	"\tfrom_page\x18\x04 \x01(\rR\bfromPage\"\xe2\x03\n" +
+	"\tfrom_page\x18\x04 \x01(\rR\bfromPage\"\x85\x04\n" +
 	"\rWatchResponse\x12\x1b\n" +
 	"\tfrom_slot\x18\x01 \x01(\x04R\bfromSlot\x12\x1d\n" +
 	"\n" +
@@ -3083,7 +3131,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\boutcomes\x18\x03 \x03(\v2$.harborline.v1.WatchResponse.OutcomeR\boutcomes\x12\x1f\n" +
 	"\vsigned_span\x18\x04 \x01(\fR\n" +
 	"signedSpan\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1b\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12!\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\x12\x1b\n" +
 	"\tnext_page\x18\x06 \x01(\rR\bnextPage\x1a\x80\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
@@ -3158,7 +3207,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\vprovisional\x18\x03 \x01(\bR\vprovisional\x1aN\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x124\n" +
-	"\arequest\x18\x02 \x01(\v2\x1a.harborline.v1.ReadRequestR\arequest\"\x9e\b\n" +
+	"\arequest\x18\x02 \x01(\v2\x1a.harborline.v1.ReadRequestR\arequest\"\xc1\b\n" +
 	"\x0eStreamResponse\x12\x12\n" +
 	"\x04pong\x18\x01 \x01(\x04R\x04pong\x129\n" +
 	"\x05saved\x18\x02 \x03(\v2#.harborline.v1.StreamResponse.SavedR\x05saved\x12K\n" +
@@ -3167,7 +3216,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05final\x18\x05 \x03(\v2#.harborline.v1.StreamResponse.FinalR\x05final\x12?\n" +
 	"\aexpired\x18\x06 \x03(\v2%.harborline.v1.StreamResponse.ExpiredR\aexpired\x12B\n" +
 	"\banswered\x18\a \x03(\v2&.harborline.v1.StreamResponse.AnsweredR\banswered\x12?\n" +
-	"\arefused\x18\b \x03(\v2%.harborline.v1.StreamResponse.RefusedR\arefused\x12)\n" +
+	"\arefused\x18\b \x03(\v2%.harborline.v1.StreamResponse.RefusedR\arefused\x12!\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\x12)\n" +
 	"\x10registry_changes\x18\x0f \x01(\rR\x0fregistryChanges\x1aC\n" +
 	"\x05Saved\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
@@ -3294,54 +3344,55 @@ var file_harborline_v1_gateway_proto_depIdxs = []int32{
 	16, // 16: harborline.v1.ReadRequest.queries:type_name -> harborline.v1.Query
 	4,  // 17: harborline.v1.Reading.reason:type_name -> harborline.v1.Reason
 	44, // 18: harborline.v1.Reading.result:type_name -> google.protobuf.Value
-	1,  // 19: harborline.v1.ReadResponse.label:type_name -> harborline.v1.Label
-	18, // 20: harborline.v1.ReadResponse.readings:type_name -> harborline.v1.Reading
-	35, // 21: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
-	3,  // 22: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
-	23, // 23: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
-	26, // 24: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
-	27, // 25: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
-	45, // 26: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	30, // 27: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
-	31, // 28: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
-	36, // 29: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
-	37, // 30: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
-	38, // 31: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
-	39, // 32: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
-	40, // 33: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
-	41, // 34: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
-	42, // 35: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
-	43, // 36: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
-	3,  // 37: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
-	4,  // 38: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
-	44, // 39: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
-	5,  // 40: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
-	17, // 41: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
-	8,  // 42: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
-	2,  // 43: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
-	10, // 44: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
-	12, // 45: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
-	33, // 46: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
-	14, // 47: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
-	17, // 48: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
-	20, // 49: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
-	22, // 50: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
-	25, // 51: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
-	29, // 52: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
-	11, // 53: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
-	13, // 54: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
-	34, // 55: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
-	15, // 56: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
-	19, // 57: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
-	21, // 58: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
-	24, // 59: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
-	28, // 60: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
-	32, // 61: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
-	53, // [53:62] is the sub-list for method output_type
-	44, // [44:53] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	45, // 19: harborline.v1.Reading.time:type_name -> google.protobuf.Timestamp
+	1,  // 20: harborline.v1.ReadResponse.label:type_name -> harborline.v1.Label
+	18, // 21: harborline.v1.ReadResponse.readings:type_name -> harborline.v1.Reading
+	35, // 22: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
+	3,  // 23: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
+	23, // 24: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
+	26, // 25: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
+	27, // 26: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
+	45, // 27: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	30, // 28: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
+	31, // 29: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
+	36, // 30: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
+	37, // 31: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
+	38, // 32: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
+	39, // 33: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
+	40, // 34: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
+	41, // 35: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
+	42, // 36: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
+	43, // 37: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
+	3,  // 38: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
+	4,  // 39: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
+	44, // 40: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
+	5,  // 41: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
+	17, // 42: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
+	8,  // 43: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
+	2,  // 44: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
+	10, // 45: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
+	12, // 46: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
+	33, // 47: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
+	14, // 48: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
+	17, // 49: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
+	20, // 50: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
+	22, // 51: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
+	25, // 52: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
+	29, // 53: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
+	11, // 54: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
+	13, // 55: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
+	34, // 56: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
+	15, // 57: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
+	19, // 58: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
+	21, // 59: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
+	24, // 60: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
+	28, // 61: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
+	32, // 62: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
+	54, // [54:63] is the sub-list for method output_type
+	45, // [45:54] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_harborline_v1_gateway_proto_init() }
