@@ -23,14 +23,10 @@
 package app
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"reflect"
-	"strings"
 
+	"harborline.example/harborline/app/internal/appjson"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -65,7 +61,7 @@ type program struct {
 }
 
 // binder decodes the arguments of a call or a query.
-type binder func(args []byte) (*Decoded, error)
+type binder func(mode appjson.Mode, args []byte) (*Decoded, error)
 
 // body is a call or a query with its arguments bound.
 type body interface {
@@ -84,7 +80,7 @@ func (i *invocation[A, R]) run(ctx *Context) ([]byte, error) {
 	if _, silent := any((*R)(nil)).(*None); err != nil || silent {
 		return nil, err
 	}
-	return encodeJSON(result)
+	return ctx.encodeJSON(result)
 }
 
 // New starts an application. Its version must change whenever its behaviour does.
@@ -115,8 +111,8 @@ func (a *Application) Version() uint32 { return a.description.Version }
 // has no signer, time or messages.
 func (a *Application) Genesis(build func(ctx *Context, data []byte) error) { a.genesis = build }
 
-// Call declares a call with arguments A and result R, both JSON. Unknown fields in the arguments are refused.
-// It panics if the name is taken.
+// Call declares a call with arguments A and result R, both JSON. The arguments must name known fields, each once
+// and in its exact case. It panics if the name is taken.
 func Call[A, R any](a *Application, name, doc string, run func(*Context, A) (R, error)) {
 	declare(a.calls, &a.description.Calls, name, doc, run)
 }
@@ -135,10 +131,9 @@ func declare[A, R any](table map[string]binder, list *[]Method, name, doc string
 	*list = append(*list, Method{
 		Name: name, Doc: doc, Args: schemaOf(reflect.TypeFor[A](), nil), Result: schemaOf(reflect.TypeFor[R](), nil),
 	})
-	reader := plainReaderOf(reflect.TypeFor[A](), nil)
-	table[name] = func(data []byte) (*Decoded, error) {
+	table[name] = func(mode appjson.Mode, data []byte) (*Decoded, error) {
 		i := &invocation[A, R]{method: run}
-		if err := reader.decode(data, &i.args); err != nil {
+		if err := mode.Decode(data, &i.args); err != nil {
 			return nil, ErrBadArguments.Withf("%v", err)
 		}
 		i.body = i
@@ -151,39 +146,4 @@ func checkName(name string) string {
 		panic(fmt.Sprintf("app: the name %q must have 1 to %d bytes", name, wire.MaxNameBytes))
 	}
 	return name
-}
-
-func encodeJSON(v any) ([]byte, error) {
-	data, err := json.Marshal(v)
-	if err != nil {
-		return nil, ErrFailed.Withf("a %T cannot be written as JSON", v)
-	}
-	return data, nil
-}
-
-// decodeJSON is strict, and takes no bytes as the zero value. Its errors end up in outcomes, so they are worded
-// here and not by the library, whose words may change with the Go version.
-func decodeJSON(data []byte, v any) error {
-	if len(data) == 0 {
-		return nil
-	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(v)
-	if err == nil {
-		if len(bytes.TrimLeft(data[decoder.InputOffset():], " \t\r\n")) > 0 {
-			return errors.New("there is more after the JSON value")
-		}
-		return nil
-	}
-	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return fmt.Errorf("field %q has the wrong type or is out of range", wrong.Field)
-	}
-	if field, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
-		return fmt.Errorf("unknown field %s", field)
-	}
-	if _, ok := errors.AsType[*json.SyntaxError](err); ok || errors.Is(err, io.ErrUnexpectedEOF) {
-		return errors.New("not valid JSON")
-	}
-	return errors.New("a value is not in the form that its field takes")
 }

@@ -147,7 +147,7 @@ func TestArgumentsAreStrict(t *testing.T) {
 	for args, detail := range map[string]string{
 		`{"txt":""}`:      `unknown field "txt"`,
 		`{"sizes":[200]}`: `field "sizes" has the wrong type or is out of range`,
-		`{"to":"xy"}`:     "a value is not in the form that its field takes",
+		`{"to":"xy"}`:     `field "to" is not in the form that it takes`,
 		`{} {}`:           "there is more after the JSON value",
 		`{"text":`:        "not valid JSON",
 	} {

@@ -191,20 +191,20 @@ func (c *Context) Receive(from ChainID) ([]byte, error) {
 
 // SendJSON is Send for the value as encoding/json writes it.
 func (c *Context) SendJSON(to ChainID, value any) error {
-	data, err := encodeJSON(value)
+	data, err := c.encodeJSON(value)
 	if err != nil {
 		return c.fail(refusal(err))
 	}
 	return c.Send(to, data)
 }
 
-// ReceiveJSON is Receive into the value that into points at. Unknown fields are refused.
+// ReceiveJSON is Receive into the value that into points at, by the rules for arguments.
 func (c *Context) ReceiveJSON(from ChainID, into any) error {
 	data, err := c.Receive(from)
 	if err != nil {
 		return err
 	}
-	if err := decodeJSON(data, into); err != nil {
+	if err := c.DecodeJSON(data, into); err != nil {
 		return c.fail(ErrMessages.Withf("the message from chain %d: %v", from, err))
 	}
 	return nil
@@ -231,7 +231,7 @@ func (c *Context) checkMessages() error {
 
 // Emit announces an event, as JSON, if the call commits. A call may emit 16 events of 1 KiB each.
 func (c *Context) Emit(name string, value any) {
-	data, err := encodeJSON(value)
+	data, err := c.encodeJSON(value)
 	if err != nil {
 		c.stop(refusal(err))
 	}

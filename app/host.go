@@ -75,7 +75,7 @@ func (a *Application) decode(bind binder, args []byte, maxResult int) (d *Decode
 			d = &Decoded{err: ErrPanic}
 		}
 	}()
-	d, err := bind(args)
+	d, err := bind(jsonMode(a.rules), args)
 	if err != nil {
 		return &Decoded{err: refusal(err)}
 	}

@@ -62,17 +62,17 @@ func (g *Genesis) Encode() ([]byte, error) {
 
 // decodeGenesis also reads the JSON as editors save it: over several lines, after a byte order mark, or with blank
 // lines after it. It returns the accounts' bytes too.
-func decodeGenesis(data []byte) (*Genesis, []byte, error) {
+func decodeGenesis(ctx *app.Context, data []byte) (*Genesis, []byte, error) {
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
-	header, decoder := genesisHeader{Genesis: new(Genesis)}, json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&header); err != nil {
+	header := genesisHeader{Genesis: new(Genesis)}
+	rest, err := ctx.DecodeJSONPrefix(data, &header)
+	if err != nil {
 		return nil, nil, fmt.Errorf("reading the data's JSON as UTF-8: %w", err)
 	} else if header.Version != genesisVersion {
 		return nil, nil, fmt.Errorf("the data has version %d, but this program reads %d",
 			header.Version, genesisVersion)
 	}
-	g, rest := header.Genesis, data[decoder.InputOffset():]
+	g := header.Genesis
 	if len(bytes.TrimSpace(rest)) == 0 {
 		return g, nil, nil
 	}
@@ -88,7 +88,7 @@ func decodeGenesis(data []byte) (*Genesis, []byte, error) {
 }
 
 func (e Extension) load(ctx *app.Context, data []byte) error {
-	g, accounts, err := decodeGenesis(data)
+	g, accounts, err := decodeGenesis(ctx, data)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"math/big"
 	"slices"
@@ -82,8 +81,10 @@ func newPool() *app.Application {
 }
 
 func genesis(ctx *app.Context, data []byte) error {
-	var g struct{ Pair []app.ChainID }
-	if json.Unmarshal(data, &g) != nil || len(g.Pair) != 2 || g.Pair[0] == g.Pair[1] {
+	var g struct {
+		Pair []app.ChainID `json:"pair"`
+	}
+	if ctx.DecodeJSON(data, &g) != nil || len(g.Pair) != 2 || g.Pair[0] == g.Pair[1] {
 		return errors.New(`the data must be {"pair": [CHAIN, CHAIN]}, with two chains' numbers`)
 	}
 	pair.Set(ctx, app.None{}, [2]app.ChainID(g.Pair))

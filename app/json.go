@@ -1,0 +1,38 @@
+package app
+
+import (
+	"fmt"
+	"strings"
+
+	"harborline.example/harborline/app/internal/appjson"
+	"harborline.example/harborline/internal/wire"
+)
+
+// DecodeJSON reads JSON, such as genesis data, into the value that into points at, by the rules for arguments. Use
+// it in place of encoding/json, whose results can change with the version of Go.
+func (v *View) DecodeJSON(data []byte, into any) error { return jsonMode(v.rules).Decode(data, into) }
+
+// DecodeJSONPrefix is DecodeJSON for a value that other bytes follow, which it returns.
+func (v *View) DecodeJSONPrefix(data []byte, into any) (rest []byte, err error) {
+	return jsonMode(v.rules).DecodePrefix(data, into)
+}
+
+func jsonMode(rules wire.Rules) appjson.Mode {
+	if rules.Legacy() {
+		return appjson.Legacy
+	}
+	return appjson.Strict
+}
+
+func (v *View) encodeJSON(value any) ([]byte, error) {
+	data, err := appjson.Encode(value)
+	switch {
+	case err == nil:
+		return data, nil
+	case v.Legacy():
+		// With GOEXPERIMENT=jsonv2, json.RawMessage is another name for jsontext.Value.
+		name := strings.ReplaceAll(fmt.Sprintf("%T", value), "jsontext.Value", "json.RawMessage")
+		return nil, ErrFailed.Withf("a %s cannot be written as JSON", name)
+	}
+	return nil, ErrFailed.Withf("a result, event or message cannot be written as JSON")
+}
