@@ -26,6 +26,7 @@ const (
 	CodeUnauthorized   = Code(refusal.Unauthorized)
 	CodeNotFound       = Code(refusal.NotFound)
 	CodeChangeRefused  = Code(refusal.ChangeRefused)
+	CodeChainSuspended = Code(refusal.ChainSuspended)
 	CodeSlotTooOld     = Code(refusal.SlotTooOld)
 	CodeOutcomeUnknown = Code(refusal.OutcomeUnknown)
 	// CodeAbortInferred is a gateway's word alone, since no executor is up to sign the abort. It is not Refused.
@@ -46,6 +47,7 @@ const (
 
 // The client's own findings.
 const (
+	CodeOutdated   Code = "outdated"    // the network has switched to rules that are newer than this library
 	CodeExpired    Code = "expired"     // executors have signed that it never took a place, and no longer can
 	CodePending    Code = "pending"     // the id has a place, but no outcome yet
 	CodeBufferFull Code = "buffer_full" // too much is pending in this client

@@ -99,7 +99,11 @@ func verifySections(n *Network, place Place, chains []ChainID, reply *pb.FetchRe
 	if slice.Header.Slot != place.Slot || at < 0 {
 		return nil, errors.New("the slice does not have the place")
 	}
-	return proveSections(&slice.Slice.Batches[at].Header, chains, reply.GetSections())
+	if n.Rules().Legacy() && slice.Header.Registry.Changes > n.Registry().Changes { // it may lack the switch
+		return nil, errors.New("the slot has a newer registry than the gateway proves")
+	}
+	valid, err := proveSections(&slice.Slice.Batches[at].Header, chains, reply.GetSections())
+	return valid.Under(n.RulesAt(place.Slot)), err
 }
 
 // proveSections returns the valid sections of these chains, or of all if there are none. Each of the others must be

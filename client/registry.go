@@ -11,7 +11,7 @@ import (
 )
 
 type (
-	// Change registers a chain, gives a chain or a seat a new entry, or replaces the admins.
+	// Change registers a chain, gives a chain or a seat a new entry, replaces the admins, or suspends a chain.
 	Change = wire.Change
 	// SignedChange is a Change with the approvals of its owner and the network's admins.
 	SignedChange = wire.SignedChange
@@ -19,6 +19,8 @@ type (
 	Upgrade = wire.Upgrade
 	// SeatChange is a sequencer's, storage node's or gateway's new entry.
 	SeatChange = wire.SeatChange
+	// Suspension shuts a chain out of the log, or lets it back in.
+	Suspension = wire.Suspension
 	// Admins is who approves changes.
 	Admins = wire.Admins
 	// Member is a node's entry in the registry.
@@ -57,7 +59,9 @@ func (l *link) refresh(ctx context.Context) (Slot, error) {
 	if err = codec.Decode(reply.GetProvenRegistry(), &proven); err == nil {
 		err = n.Learn(&proven)
 	}
-	if err != nil {
+	if errors.Is(err, wire.ErrNewerRules) { // which is proven, so the gateway is not at fault
+		return 0, &Error{Code: CodeOutdated, Message: err.Error()}
+	} else if err != nil {
 		return 0, unverified(l, err)
 	}
 	l.c.followGateways()

@@ -29,6 +29,7 @@ func chainCommand() *cobra.Command {
 	cmd.AddCommand(
 		chainNewCommand(), chainRunCommand(), chainListCommand(), chainRegisterCommand(), chainSetCommand(),
 		chainUpgradeCommand(), chainReplaceCommand(), chainNewExecutorCommand(),
+		chainSuspendCommand(), chainResumeCommand(),
 		signChangeCommand("chain", "tickets"), submitChangeCommand("chain", "tickets"),
 	)
 	return cmd
@@ -87,9 +88,10 @@ func paymentsChain(dir string) wire.ChainID {
 
 // listedChain is a chain as "chain list --json" shows it.
 type listedChain struct {
-	ID       wire.ChainID `json:"id"`
-	Revision uint32       `json:"revision"`
-	Running  uint32       `json:"running_version"`
+	ID        wire.ChainID `json:"id"`
+	Revision  uint32       `json:"revision"`
+	Running   uint32       `json:"running_version"`
+	Suspended bool         `json:"suspended,omitempty"`
 	wire.Chain
 }
 
@@ -106,7 +108,8 @@ func chainListCommand() *cobra.Command {
 		}
 		var chains []listedChain
 		for id, n := wire.ChainID(1), in.client.Network(); n.HasChain(id); id++ {
-			chains = append(chains, listedChain{id, n.Revision(id), n.Chain(id).VersionAt(slot), *n.Chain(id)})
+			chains = append(chains,
+				listedChain{id, n.Revision(id), n.Chain(id).VersionAt(slot), n.Suspended(id), *n.Chain(id)})
 		}
 		return in.Print(map[string]any{"slot": slot, "chains": chains}, func(w io.Writer) {
 			showChains(w, slot, chains)
@@ -126,6 +129,11 @@ func showChains(w io.Writer, slot wire.Slot, chains []listedChain) {
 			c.ID, c.Name, c.App, version, len(c.Executors), c.Contended, c.Revision)
 	}
 	_ = table.Flush() // w is a buffer
+	for _, c := range chains {
+		if c.Suspended {
+			fmt.Fprintf(w, "The admins have suspended %s.\n", c.Name)
+		}
+	}
 }
 
 // home is where executors' folders go.

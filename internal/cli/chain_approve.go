@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -160,8 +161,10 @@ func readChange(in *Invocation, path string) (*wire.SignedChange, error) {
 	} else if file.Network != n.ID {
 		return nil, badInput("%s is for another network, %s", path, file.Network)
 	}
-	if c := &file.Change; (c.Seat != nil && c.Admins != nil) || (!c.OfChain() && !reflect.ValueOf(c.Chain).IsZero()) {
-		return nil, badInput("%s: a change has just one of chain, seat and admins", path) // only one would be signed
+	c := &file.Change
+	parts := []bool{!reflect.ValueOf(c.Chain).IsZero(), c.Seat != nil, c.Admins != nil, c.Suspension != nil}
+	if len(slices.DeleteFunc(parts, func(has bool) bool { return !has })) > 1 || c.Rules != 0 { // only one would be signed
+		return nil, badInput("%s: a change has just one of chain, seat, admins and suspension", path)
 	}
 	change := &wire.SignedChange{Change: file.Change}
 	for key, text := range file.Approvals {

@@ -73,7 +73,7 @@ func exitOf(code client.Code) int {
 		return exitNotFound
 	case client.CodePending, client.CodeOutcomeUnknown:
 		return exitUnknown
-	case client.CodeChangeRefused:
+	case client.CodeChangeRefused, client.CodeChainSuspended:
 		return exitRefused
 	case client.CodeUnverified:
 		return exitUnverified

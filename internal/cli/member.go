@@ -84,9 +84,11 @@ func describeAdmins(a wire.Admins) string {
 	return fmt.Sprintf("changes need %d of the admins %v", a.Threshold, a.Keys)
 }
 
-// describeLineupChange says what a change of a seat or of the admins leads to.
+// describeLineupChange says what a change of a seat, the admins or a suspension leads to.
 func describeLineupChange(n *wire.Network, c *wire.Change) string {
 	switch seat := c.Seat; {
+	case c.Suspension != nil:
+		return describeSuspension(n, c.Suspension)
 	case c.Admins != nil:
 		return describeAdmins(*c.Admins)
 	case seat.Vacant():

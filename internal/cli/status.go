@@ -25,14 +25,15 @@ type groupView struct {
 
 type chainView struct {
 	groupView
-	LagSlots client.Slot `json:"lag_slots"`
-	Lagging  bool        `json:"lagging"`
-	Shed     float64     `json:"shed"`
+	LagSlots  client.Slot `json:"lag_slots"`
+	Lagging   bool        `json:"lagging"`
+	Shed      float64     `json:"shed"`
+	Suspended bool        `json:"suspended,omitempty"`
 }
 
 type statusView struct {
 	Network  string      `json:"network"`
-	Serving  bool        `json:"serving"` // every chain can take submissions
+	Serving  bool        `json:"serving"` // every chain that is not suspended can take submissions
 	Slot     client.Slot `json:"slot"`
 	Time     time.Time   `json:"time"`
 	Problems []string    `json:"problems"`
@@ -123,9 +124,12 @@ func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *stat
 	v.Roles = append(v.Roles, count("gateways", n.Gateways(), 1, "nothing can be sent"))
 	for _, c := range best.Chains {
 		if id, known := n.ChainNamed(c.Name); known {
-			executors := count(c.Name, n.Executors(id), n.Executors(id).Quorum,
-				c.Name+" is stopped and its bundles abort")
-			v.addChain(chainView{executors, c.LagSlots, c.Lagging, c.Shed})
+			needed := n.Executors(id).Quorum
+			if n.Suspended(id) {
+				needed = 0
+			}
+			executors := count(c.Name, n.Executors(id), needed, c.Name+" is stopped and its bundles abort")
+			v.addChain(chainView{executors, c.LagSlots, c.Lagging, c.Shed, n.Suspended(id)})
 		}
 	}
 	if !best.Ready && v.Serving {
@@ -135,7 +139,9 @@ func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *stat
 }
 
 func (v *statusView) addChain(c chainView) {
-	if v.Chains = append(v.Chains, c); c.Lagging {
+	if v.Chains = append(v.Chains, c); c.Suspended {
+		v.warn("The admins have suspended %s, so its submissions are refused.", c.Name)
+	} else if c.Lagging {
 		v.fault("%s is %d slots behind. New bundles that touch it abort until it catches up.", c.Name, c.LagSlots)
 	} else if c.Shed > 0 && c.Answering >= c.Needed {
 		v.warn("%s cannot keep up, so %.0f%% of its submissions are refused for now.", c.Name, max(100*c.Shed, 1))

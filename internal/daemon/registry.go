@@ -64,11 +64,15 @@ func refresh(ctx context.Context, network *wire.Network, gateway wire.NodeID) (w
 		return 0, err
 	}
 	defer c.Close()
-	return c.Refresh(ctx)
+	slot, err := c.Refresh(ctx)
+	if client.CodeOf(err) == client.CodeOutdated {
+		return 0, wire.ErrNewerRules
+	}
+	return slot, err
 }
 
 // seatWatch keeps a node's registry in its folder, and covers for the log where that cannot reach the node: when the
-// node has been retired, so that all have dropped its links, or has a next key that they already expect.
+// node has been retired or is too old, so that all have dropped its links, or has a next key that they already expect.
 type seatWatch struct {
 	folder *layout.Folder
 	host   *host.Host
@@ -81,7 +85,7 @@ type seatWatch struct {
 	lost  time.Time // when the seat was first seen to be another key's
 }
 
-// run returns when ctx ends, or with wire.ErrRetired.
+// run returns when ctx ends, or with wire.ErrRetired or wire.ErrNewerRules.
 func (w *seatWatch) run(ctx context.Context) error {
 	w.known, w.asked = w.folder.Network.Clone(), time.Now()
 	w.saved = w.known.Registry().Changes
@@ -94,7 +98,9 @@ func (w *seatWatch) run(ctx context.Context) error {
 		}
 		since := time.Since(w.asked)
 		if since >= askRarely || (since >= askSoon && (!w.host.Ready() || w.folder.HasNextKey())) {
-			w.ask(ctx)
+			if err := w.ask(ctx); errors.Is(err, wire.ErrNewerRules) { // after any other, another is asked next time
+				return err
+			}
 		}
 		if w.save(); w.retired() {
 			return wire.ErrRetired
@@ -102,11 +108,12 @@ func (w *seatWatch) run(ctx context.Context) error {
 	}
 }
 
-func (w *seatWatch) ask(ctx context.Context) {
+func (w *seatWatch) ask(ctx context.Context) (err error) {
 	gateways := w.known.Gateways().Held()
 	w.asked = time.Now()
-	w.slot, _ = refresh(ctx, w.known, gateways[rand.IntN(len(gateways))]) // another is asked next time
+	w.slot, err = refresh(ctx, w.known, gateways[rand.IntN(len(gateways))])
 	w.host.Teach(w.known)
+	return err
 }
 
 func (w *seatWatch) save() {

@@ -134,7 +134,7 @@ func (a *admitter) publish() {
 		if chain.Behind() || chain.window.Congested() || a.window.Congested() {
 			chain.strainedUntil = now.Add(strainLasts)
 		}
-		strained := now.Before(chain.strainedUntil)
+		strained := now.Before(chain.strainedUntil) || a.net.Suspended(wire.ChainID(id))
 		chain.allowance.Advance(now, strained, chain.Spare())
 		if allowed := chain.allowance.Weight(); allowed > 0 {
 			if p.chains == nil {
@@ -157,7 +157,9 @@ func (a *admitter) publish() {
 func (a *admitter) strain(p *chainPolicy, id wire.ChainID) {
 	name := a.net.Chain(id).Name
 	p.shed, p.crowded = a.chains[id].Shed(), errCrowded.On(name)
-	if p.shed > 0 {
+	if a.net.Suspended(id) {
+		p.shed, p.lagging = 1, errSuspended.On(name)
+	} else if p.shed > 0 {
 		p.lagging = errLagging.After(retrySoon + time.Duration(p.shed*float64(retrySoon))).On(name)
 	}
 	share, own := int(chainShare*float64(a.window.Limit()))-a.chains[id].unsaved, a.chains[id].room(&a.window)

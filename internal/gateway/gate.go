@@ -22,6 +22,7 @@ var (
 	errOverloaded  = refusal.New(refusal.Overloaded, "the gateway has all the work that it can take").After(retrySoon)
 	errCrowded     = refusal.New(refusal.Overloaded, "the chain has all the work that it can take").After(retrySoon)
 	errLagging     = refusal.New(refusal.ChainLagging, "the chain is behind, so its traffic is being shed")
+	errSuspended   = refusal.New(refusal.ChainSuspended, "the admins of the network have suspended the chain")
 	errGreedy      = refusal.New(refusal.SenderOverload, "the sender has too much in flight").After(retrySoon)
 	errQuota       = refusal.New(refusal.OverQuota, "the byte quota is used up").After(retrySoon)
 )

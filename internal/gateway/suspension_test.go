@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -50,4 +51,47 @@ func TestSafetyAChainsReportsAreHeldToItsQuota(t *testing.T) {
 		last = head
 	}
 	require.Less(t, shown, quota, "a chain put this many bytes into the log and into another chain's slices")
+}
+
+func (w *changing) suspension(suspended bool) wire.Change {
+	return wire.Change{
+		Revision: w.Network.LineupRevision() + 1, Suspension: &wire.Suspension{Chain: late, Suspended: suspended},
+	}
+}
+
+func TestTheAdminsAloneSuspendAndResumeAChain(t *testing.T) {
+	w := newChanging(t)
+	executors := w.register(stepping(1))
+	w.commits(5*time.Second, w.send(add(1), add(late)))
+	for _, n := range executors {
+		n.Pause()
+	}
+	open := w.send(add(1), add(late))
+	w.Run(100 * time.Millisecond)
+	_, no := w.propose(w.suspension(true), owner)
+	require.ErrorContains(t, no, "needs 1 of the admins")
+	_, no = w.propose(w.suspension(true), admin)
+	require.Nil(t, no)
+	for _, n := range executors {
+		n.Resume()
+	}
+
+	require.Equal(t, wire.TimedOut, w.await(10*time.Second, open).Outcomes[0].Outcome.Reason.Cause)
+	for _, a := range []*attempt{w.send(add(late)), w.send(add(1), add(late))} {
+		no = w.await(time.Second, a).Refusal
+		require.Equal(t, refusal.ChainSuspended, no.Code)
+		require.Equal(t, "late", no.Chain)
+		require.False(t, no.Retryable())
+	}
+	w.commits(time.Second, w.send(add(1), add(2)))
+	w.revise(func(c *wire.Chain) { c.Contended = true })
+	require.True(t, w.Network.Suspended(late), "no change of the owner's undoes it")
+	_, no = w.propose(w.suspension(false), owner)
+	require.NotNil(t, no)
+
+	_, no = w.propose(w.suspension(false), admin)
+	require.Nil(t, no)
+	w.Run(10 * time.Second)
+	w.commits(5*time.Second, w.send(add(1), add(late)))
+	w.requireTotal(0, late, 2)
 }

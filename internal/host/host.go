@@ -100,6 +100,9 @@ func (h *Host) Ready() (ready bool) {
 	return ready && h.links.Connected()
 }
 
+// Outdated reports whether a peer runs an older release. It may be called outside events.
+func (h *Host) Outdated(peer wire.NodeID) bool { return h.links.Outdated(peer) }
+
 // closePatience bounds a stop's wait for Works, since an application's query may never return.
 const closePatience = 15 * time.Second
 

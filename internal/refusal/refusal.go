@@ -26,8 +26,9 @@ const (
 	ExpiryTooFar   Code = "expiry_too_far"
 	Unauthorized   Code = "unauthorized" // the API key is missing or unknown
 	NotFound       Code = "not_found"
-	SlotTooOld     Code = "slot_too_old"   // the executors no longer keep that slot's state
-	ChangeRefused  Code = "change_refused" // the registry does not allow the change
+	SlotTooOld     Code = "slot_too_old"    // the executors no longer keep that slot's state
+	ChangeRefused  Code = "change_refused"  // the registry does not allow the change
+	ChainSuspended Code = "chain_suspended" // by the admins
 	// OutcomeUnknown says that a submission has expired, and that the executors no longer remember whether it ran.
 	OutcomeUnknown Code = "outcome_unknown"
 	// AbortInferred says that a saved bundle has aborted, by the gateway's own reading of the log: all its chains are

@@ -108,6 +108,7 @@ func (l *link) flush() {
 func (l *link) redial() {
 	for t := l.transport; t.ctx.Err() == nil; {
 		conn, err := t.dial(l.peer, &l.roundTrip)
+		t.noteDial(l.peer, err)
 		l.tried()
 		if l.conn = conn; err == nil {
 			l.flush()
@@ -178,12 +179,14 @@ func (t *Transport) dial(peer wire.NodeID, roundTrip *atomic.Int64) (*outbound, 
 	o := &outbound{Conn: socket, reader: newSocketReader(socket), roundTrip: roundTrip, least: time.Since(began)}
 	o.ctx, o.fail = context.WithCancel(t.ctx)
 	context.AfterFunc(o.ctx, func() { socket.Close() })
-	o.tls = tls.Client(o, t.tlsConfig(func(seat wire.NodeID, as listing) error {
+	config := t.tlsConfig(func(seat wire.NodeID, as listing) error {
 		if o.listed = as; seat != peer {
 			return errors.New("another node answers at its address")
 		}
 		return nil
-	}))
+	})
+	config.NextProtos = append(config.NextProtos, t.olderProtocols()...)
+	o.tls = tls.Client(o, config)
 	ctx, cancel := context.WithTimeout(o.ctx, handshakeTimeout)
 	defer cancel()
 	if err := o.tls.HandshakeContext(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"math/big"
+	"slices"
 
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -19,9 +20,6 @@ func newIdentity(key *sig.Key) (tls.Certificate, error) {
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}, err
 }
-
-// protocol names the version of the links and the network, so that a mismatch fails the handshake.
-func (t *Transport) protocol() string { return "harborline/1/" + t.Network.ID.String() }
 
 // listing is a peer's entry in the registry as a handshake found it.
 type listing struct {
@@ -56,6 +54,8 @@ func (t *Transport) tlsConfig(accept func(wire.NodeID, listing) error) *tls.Conf
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if state.NegotiatedProtocol == t.introduction() {
 				return nil
+			} else if slices.Contains(t.olderProtocols(), state.NegotiatedProtocol) {
+				return errOutdated
 			} else if state.NegotiatedProtocol != t.protocol() {
 				return errors.New("the peer speaks another version, or for another network")
 			}

@@ -50,6 +50,7 @@ type Transport struct {
 	frame   []byte
 
 	dialling atomic.Int32 // links in their first attempt to connect
+	outdated outdatedPeers
 
 	mu            sync.Mutex
 	links         map[wire.NodeID]*link
@@ -72,6 +73,9 @@ func New(cfg Config) (*Transport, error) {
 		sentBytes:    family.Counter("sent_bytes", "Bytes queued for other nodes."),
 		refused:      family.Counter("refused", "Connections that proved no key with business here."),
 		droppedBytes: family.Counter("dropped_bytes", "Bytes dropped because a link was full or down."),
+		outdated: outdatedPeers{
+			count: family.Gauge("outdated_peers", "Peers that run an older release."), seats: map[wire.NodeID]bool{},
+		},
 	}
 	if listener, ok := cfg.Listener.(syscall.Conn); ok {
 		if raw, err := listener.SyscallConn(); err == nil {

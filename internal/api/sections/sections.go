@@ -6,12 +6,27 @@ import (
 	"maps"
 	"slices"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
 // Sections are those of one batch, by chain.
 type Sections map[wire.ChainID][]byte
+
+// Under returns what counts of the sections in a slot with these rules.
+func (s Sections) Under(rules wire.Rules) Sections {
+	if !rules.Legacy() {
+		return s
+	}
+	cut := Sections{}
+	for chain, data := range s {
+		for _, entry := range wire.EntriesUnder(rules, data) {
+			cut[chain] = codec.Append(cut[chain], &entry)
+		}
+	}
+	return cut
+}
 
 // Found is a submission of which at least one leg was found.
 type Found struct {

@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Version is that of the links. Nodes of different versions do not speak to each other. But a node that dials also
+// offers the older ones, so that it can tell an outdated peer from one that is down.
+const Version = 2
+
+// warnEvery is the least pause between warnings of outdated peers.
+const warnEvery = 10 * time.Second
+
+var errOutdated = errors.New("the peer runs an older release")
+
+// protocolOf names a version of the links and the network, so that a mismatch fails the handshake.
+func (t *Transport) protocolOf(version int) string {
+	return fmt.Sprintf("harborline/%d/%s", version, t.Network.ID)
+}
+
+func (t *Transport) protocol() string { return t.protocolOf(Version) }
+
+func (t *Transport) olderProtocols() (names []string) {
+	for version := Version - 1; version > 0; version-- {
+		names = append(names, t.protocolOf(version))
+	}
+	return names
+}
+
+// outdatedPeers are those that answered their last dial with an older version.
+type outdatedPeers struct {
+	count prometheus.Gauge
+
+	mu     sync.Mutex
+	seats  map[wire.NodeID]bool
+	warned time.Time
+}
+
+// noteDial takes the outcome of each attempt to connect.
+func (t *Transport) noteDial(peer wire.NodeID, err error) {
+	o := &t.outdated
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if errors.Is(err, errOutdated) {
+		o.seats[peer] = true
+	} else {
+		delete(o.seats, peer)
+	}
+	if o.count.Set(float64(len(o.seats))); o.seats[peer] && time.Since(o.warned) >= warnEvery {
+		o.warned = time.Now()
+		t.Log.Warn("a peer runs an older release, and has no link to this node: restart it with this release, "+
+			"without waiting for others to be ready", "peer", t.Network.Name(peer), "outdated_peers", len(o.seats))
+	}
+}
+
+// Outdated reports whether a peer ran an older release when it was last dialled.
+func (t *Transport) Outdated(peer wire.NodeID) bool {
+	t.outdated.mu.Lock()
+	defer t.outdated.mu.Unlock()
+	return t.outdated.seats[peer]
+}

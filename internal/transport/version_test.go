@@ -1,0 +1,41 @@
+package transport_test
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestAPeerOfAnOlderReleaseIsKnownAsSuchUntilItIsUpgraded(t *testing.T) {
+	listener := listen(t, "127.0.0.1:0")
+	network := networkWithReceiverOn(listener)
+	key, template := ed25519.PrivateKey(sim.Key(receiver)[:]), &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	require.NoError(t, err)
+	old := tls.NewListener(listener, &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}},
+		NextProtos:   []string{"harborline/1/" + network.ID.String()}, ClientAuth: tls.RequireAnyClientCert,
+	})
+	from := open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0"))
+	conn, err := old.Accept()
+	require.NoError(t, err)
+	require.Error(t, conn.(*tls.Conn).Handshake())
+	require.NoError(t, conn.Close())
+	require.Eventually(t, func() bool { return from.Outdated(receiver) }, patience, time.Millisecond)
+	require.False(t, from.Outdated(wire.NodeID{Role: wire.RoleSequencer, Index: 2}), "that one is down")
+
+	open(t, network, sim.Key(receiver), listener)
+	require.Eventually(t, func() bool {
+		from.send(&wire.Hurry{})
+		return !from.Outdated(receiver)
+	}, patience, 10*time.Millisecond)
+}
