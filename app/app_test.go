@@ -14,13 +14,18 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
 )
 
 var alice = apptest.Account("alice")
 
 // run runs one function as a call on chain 1.
 func run(state resolve.Map, messages []app.Message, body func(*app.Context) error) app.Result {
-	a := app.New("test", 1)
+	return runUnder(wire.NewestRules, state, messages, body)
+}
+
+func runUnder(rules wire.Rules, state resolve.Map, messages []app.Message, body func(*app.Context) error) app.Result {
+	a := app.New("test", 1).Under(rules)
 	app.Call(a, "run", "", func(ctx *app.Context, _ app.None) (app.None, error) { return app.None{}, body(ctx) })
 	return a.DecodeCall("run", nil).Run(resolve.NewOverlay(state), app.Invocation{Chain: 1, Messages: messages})
 }
@@ -219,11 +224,21 @@ func TestStoredFormIsPinned(t *testing.T) {
 	table := app.NewTable[uint32, value]("t")
 	require.Equal(t, "t/\xac\x02", table.Key(300))
 	require.Equal(t, "c/"+string(alice[:]), app.NewCounters[app.Account]("c").Key(alice))
-	require.Nil(t, run(nil, nil, func(ctx *app.Context) error {
-		table.Set(ctx, 300, value{-2, []uint16{7}})
-		require.Equal(t, []byte{1, 3, 1, 7}, ctx.Get(table.Key(300)))
-		return nil
-	}).Err)
+	for rules, want := range map[wire.Rules][]byte{
+		wire.LegacyRules: {1, 3, 1, 7},
+		wire.NewestRules: {2, 0xca, 0x8d, 0x9d, 0x40, 3, 1, 7},
+	} {
+		require.Nil(t, runUnder(rules, nil, nil, func(ctx *app.Context) error {
+			table.Set(ctx, 300, value{-2, []uint16{7}})
+			require.Equal(t, want, ctx.Get(table.Key(300)))
+			return nil
+		}).Err)
+		require.Nil(t, run(resolve.Map{table.Key(300): want}, nil, func(ctx *app.Context) error {
+			got, _ := table.Get(ctx, 300)
+			require.Equal(t, value{-2, []uint16{7}}, got)
+			return nil
+		}).Err)
+	}
 }
 
 func TestBadDeclarationsPanic(t *testing.T) {

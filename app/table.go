@@ -1,6 +1,8 @@
 package app
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"reflect"
@@ -44,7 +46,11 @@ func (s keyspace[K]) Key(key K) string {
 type Counters[K any] struct{ keyspace[K] }
 
 // NewCounters declares counters. No other counters or table of the application may have the name.
-func NewCounters[K any](name string) Counters[K] { return Counters[K]{newKeyspace[K](name)} }
+func NewCounters[K any](name string) Counters[K] {
+	c := Counters[K]{newKeyspace[K](name)}
+	noteLayout(name, "counters by "+fieldsOf(reflect.TypeFor[K]()))
+	return c
+}
 
 // Get is View.Count.
 func (c Counters[K]) Get(r Reader, key K) uint64 { return r.view().Count(c.Key(key)) }
@@ -60,24 +66,35 @@ func (c Counters[K]) Take(ctx *Context, key K, amount uint64) error {
 }
 
 // Table is a named map in the state, with one key for each entry. K and V are built of booleans, integers,
-// strings, arrays, slices and structs with exported fields. They are stored compactly, by position and without
-// field names. Use None as K for a single value.
+// strings, arrays, slices and structs with exported fields. Use None as K for a single value.
+//
+// They are stored compactly, by position, so the order, types and names of their fields must never change. An
+// executor refuses a program in which they have. To rename a field, tag it `stored:"OldName"`.
 type Table[K, V any] struct {
 	keyspace[K]
-	value coder
+	value  coder
+	header []byte
 }
 
-// tableFormat starts each value, which also keeps it from being empty.
-const tableFormat = 1
+// A stored value starts with its format, which also keeps it from being empty. Then come the first bytes of the hash
+// of its table's layout, so that it is never read as another type.
+const (
+	tableFormat     = 2
+	layoutHashBytes = 4
+)
+
+// legacyHeader starts the values that were stored under the legacy rules.
+var legacyHeader = []byte{1}
 
 // NewTable declares a table. No other table or counters of the application may have the name. It panics if K or
 // V cannot be stored.
 func NewTable[K, V any](name string) Table[K, V] {
-	code := coderOf(reflect.TypeFor[V](), nil)
-	return Table[K, V]{newKeyspace[K](name), func(c *codec.Coder, v reflect.Value) {
-		c.Version(tableFormat)
-		code(c, v)
-	}}
+	t := Table[K, V]{keyspace: newKeyspace[K](name), value: coderOf(reflect.TypeFor[V](), nil)}
+	fields := "entries " + fieldsOf(reflect.TypeFor[V]()) + " by " + fieldsOf(reflect.TypeFor[K]())
+	hash := sha256.Sum256([]byte(fields))
+	t.header = append([]byte{tableFormat}, hash[:layoutHashBytes]...)
+	noteLayout(name, fields)
+	return t
 }
 
 // NewConstants declares a table that only genesis may write. Legs read it without holding anything, which a
@@ -86,16 +103,28 @@ func NewConstants[K, V any](name string) Table[K, V] { return NewTable[K, V](Con
 
 // Get returns a copy of an entry, or the zero value and false.
 func (t Table[K, V]) Get(r Reader, key K) (V, bool) {
-	data, value := r.view().get(t.Key(key)), new(V)
-	if data != nil && codec.Decode(data, bound[V]{t.value, value}) != nil {
-		r.view().stop(ErrWrongType)
+	view, value := r.view(), new(V)
+	data := view.get(t.Key(key))
+	if data == nil {
+		return *value, false
 	}
-	return *value, data != nil
+	body, ok := bytes.CutPrefix(data, legacyHeader)
+	if !ok && !view.Legacy() {
+		body, ok = bytes.CutPrefix(data, t.header)
+	}
+	if !ok || codec.Decode(body, bound[V]{t.value, value}) != nil {
+		view.stop(ErrWrongType)
+	}
+	return *value, true
 }
 
 // Set stores an entry.
 func (t Table[K, V]) Set(ctx *Context, key K, value V) {
-	ctx.set(t.Key(key), codec.Append(make([]byte, 0, 32), bound[V]{t.value, &value}))
+	header := t.header
+	if ctx.Legacy() {
+		header = legacyHeader
+	}
+	ctx.set(t.Key(key), codec.Append(append(make([]byte, 0, 32), header...), bound[V]{t.value, &value}))
 }
 
 // Delete removes an entry.

@@ -24,7 +24,8 @@ import (
 // state from the genesis data on standard input.
 //
 // Pass every version that the chain has run or will run, oldest first. The log says which one runs each slot, and
-// replaying it needs them all. The program exits with status 3 where it lacks one, or if its executor is replaced.
+// replaying it needs them all. The program exits with status 3 where it lacks one, if it has changed a table's layout,
+// or if its executor is replaced.
 func Main(first *app.Application, later ...*app.Application) {
 	versions := append([]*app.Application{first}, later...)
 	root := &cobra.Command{Use: filepath.Base(os.Args[0]), Short: "The executor of " + first.Name() + " chains"}
@@ -49,6 +50,9 @@ func checkCommand(first *app.Application) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			id, err := strconv.ParseUint(args[0], 10, 32)
 			if err != nil {
+				return err
+			}
+			if err := daemon.CheckLayouts(app.Layouts()); err != nil {
 				return err
 			}
 			data, err := io.ReadAll(cmd.InOrStdin())

@@ -43,6 +43,11 @@ func run(
 	defer folder.Close()
 	log = log.With("node", folder.Network.Name(folder.Self))
 
+	if folder.Self.Role == wire.RoleExecutor && len(versions) > 0 {
+		if err := guardTables(dir, app.Layouts(), upgradedUnchecked(folder.Network, folder.Self.Chain), log); err != nil {
+			return err
+		}
+	}
 	role, err := roleOf(folder, versions)
 	if err != nil {
 		return err

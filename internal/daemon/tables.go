@@ -1,0 +1,103 @@
+package daemon
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/wire"
+)
+
+// ErrLayout refuses a program that would read a table's entries as another type than they were stored as.
+var ErrLayout = errors.New("a table's layout must never change")
+
+const (
+	// tablesFile lies beside an executor's data, not in it: a snapshot brings back entries that were stored before.
+	tablesFile    = "tables.json"
+	tablesVersion = 1
+
+	layoutAdvice = "store a changed type under a new table name, " +
+		"or, if a field was only renamed, tag it `stored:\"OldName\"`"
+)
+
+// tableRecord has every table that an executor's programs have declared, also those that they have since dropped.
+type tableRecord struct {
+	Version int                 `json:"version"`
+	Tables  map[string][]string `json:"tables"` // the fields of each layout; only release 0.1.0 allowed several
+}
+
+// CheckLayouts refuses a program that gives one table two layouts.
+func CheckLayouts(layouts []app.Layout) error {
+	for i, later := range layouts {
+		for _, first := range layouts[:i] {
+			if first.Table == later.Table && first.Fields != later.Fields {
+				return fmt.Errorf("%w: %q has %s at %s, but %s at %s: %s", ErrLayout, first.Table,
+					first.Fields, first.Source, later.Fields, later.Source, layoutAdvice)
+			}
+		}
+	}
+	return nil
+}
+
+// guardTables holds a program's layouts to one another and to those of the folder's earlier programs, and then
+// records them. A chain that upgraded under release 0.1.0 may already have changed a layout, and must still replay,
+// so its first record takes the program as it is.
+func guardTables(dir string, layouts []app.Layout, upgradedUnchecked bool, log *slog.Logger) error {
+	path := filepath.Join(dir, tablesFile)
+	record, found, err := readTables(path)
+	if err != nil {
+		return err
+	}
+	var added []app.Layout
+	for _, l := range layouts {
+		if known := record.Tables[l.Table]; len(known) == 0 {
+			added = append(added, l)
+		} else if !slices.Contains(known, l.Fields) {
+			return fmt.Errorf("%w: %q has %s at %s, but had %s in this executor's earlier program: %s", ErrLayout,
+				l.Table, l.Fields, l.Source, known[len(known)-1], layoutAdvice)
+		}
+	}
+	if err := CheckLayouts(added); err != nil {
+		if found || !upgradedUnchecked {
+			return err
+		}
+		log.Warn("going on, since the chain upgraded under release 0.1.0", "problem", err)
+	}
+	if found && len(added) == 0 {
+		return nil
+	}
+	for _, l := range added {
+		if !slices.Contains(record.Tables[l.Table], l.Fields) {
+			record.Tables[l.Table] = append(record.Tables[l.Table], l.Fields)
+		}
+	}
+	text, _ := json.MarshalIndent(record, "", "  ")
+	return durable.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+func readTables(path string) (record tableRecord, found bool, err error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return tableRecord{tablesVersion, map[string][]string{}}, false, nil
+	} else if err != nil {
+		return record, false, err
+	}
+	if json.Unmarshal(text, &record) != nil || record.Version != tablesVersion || record.Tables == nil {
+		return record, false, fmt.Errorf("%s is damaged, or not of format %d: copy it from another executor of the chain",
+			path, tablesVersion)
+	}
+	return record, true, nil
+}
+
+// upgradedUnchecked reports whether a chain changed its version under release 0.1.0, which compared no layouts.
+func upgradedUnchecked(network *wire.Network, chain wire.ChainID) bool {
+	upgrades := network.Chain(chain).Upgrades
+	return len(upgrades) > 0 && network.RulesAt(upgrades[0].Slot).Legacy()
+}
