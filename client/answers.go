@@ -106,12 +106,14 @@ type Status struct {
 	InFlight int       // submissions that the gateway has accepted, and that are not final yet
 	Chains   []ChainStatus
 	Nodes    []NodeStatus
+	Outdated bool // the gateway runs an older release than this library
 }
 
 // NodeStatus says whether a node, such as "storage:4", answers the gateway.
 type NodeStatus struct {
 	Name      string
 	Answering bool
+	Outdated  bool // it runs an older release than the gateway, so the two have no link
 }
 
 // ChainStatus is how well a chain keeps up.

@@ -226,14 +226,15 @@ func status(ctx context.Context, l *link) (*Status, error) {
 	}
 	s := &Status{
 		Gateway: l.index, Ready: reply.GetReady(), Slot: Slot(reply.GetSlot()), Time: reply.GetTime().AsTime(),
-		InFlight: int(reply.GetInFlight()),
+		InFlight: int(reply.GetInFlight()), Outdated: reply.GetLinkVersion() < wire.LinkVersion,
 	}
 	for _, c := range reply.GetChains() {
 		s.Chains = append(s.Chains,
 			ChainStatus{Name: c.GetName(), LagSlots: Slot(c.GetLagSlots()), Lagging: c.GetLagging(), Shed: c.GetShed()})
 	}
 	for _, node := range reply.GetNodes() {
-		s.Nodes = append(s.Nodes, NodeStatus{Name: node.GetName(), Answering: node.GetAnswering()})
+		s.Nodes = append(s.Nodes,
+			NodeStatus{Name: node.GetName(), Answering: node.GetAnswering(), Outdated: node.GetOutdated()})
 	}
 	return s, nil
 }

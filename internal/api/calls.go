@@ -201,14 +201,16 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	}
 	reply := &pb.StatusResponse{
 		NetworkId: s.network.ID.String(), Ready: status.Ready, Slot: uint64(status.Slot),
-		Time: timestamppb.New(status.Time.Std()), InFlight: uint64(status.InFlight),
+		Time: timestamppb.New(status.Time.Std()), InFlight: uint64(status.InFlight), LinkVersion: wire.LinkVersion,
 	}
 	for _, c := range status.Chains {
 		reply.Chains = append(reply.Chains,
 			&pb.ChainStatus{Name: s.chainName(c.Chain), LagSlots: uint64(c.Lag), Lagging: c.Flagged, Shed: c.Shed})
 	}
 	for _, node := range status.Nodes {
-		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{Name: s.network.Name(node.Node), Answering: node.Answering})
+		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{
+			Name: s.network.Name(node.Node), Answering: node.Answering, Outdated: s.outdated(node.Node),
+		})
 	}
 	return reply, nil
 }

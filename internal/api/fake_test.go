@@ -44,7 +44,10 @@ func serveTo(t testing.TB, clients access.Settings) *fakeCore {
 	require.NoError(t, clients.Check())
 	var err error
 	f.server, err = newServer(f,
-		Config{network, f.do, clients, slog.New(slog.DiscardHandler), prometheus.NewRegistry()})
+		Config{
+			Network: network, Do: f.do, Clients: clients, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+			Outdated: func(wire.NodeID) bool { return false },
+		})
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

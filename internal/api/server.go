@@ -60,11 +60,12 @@ type core interface {
 }
 
 type service struct {
-	network *wire.Network
-	core    core
-	do      func(event func())
-	log     *slog.Logger
-	metrics *metrics
+	network  *wire.Network
+	core     core
+	do       func(event func())
+	outdated func(peer wire.NodeID) bool
+	log      *slog.Logger
+	metrics  *metrics
 
 	streams chan struct{} // one token for each Stream
 	// approving keeps the signatures of changes, which anyone may send, to one processor.
@@ -75,10 +76,12 @@ type service struct {
 type Config struct {
 	Network *wire.Network
 	// Do runs an event of the core, and returns when it has run.
-	Do      func(event func())
-	Clients access.Settings
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	Do func(event func())
+	// Outdated reports whether a peer runs an older release. It is called outside events.
+	Outdated func(peer wire.NodeID) bool
+	Clients  access.Settings
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // Server is a gateway's API. Shutdown ends the calls that are waiting, streams included.
@@ -101,7 +104,7 @@ func (s *Server) Serve(listener net.Listener) error {
 func newServer(c core, cfg Config) (*Server, error) {
 	n, log := cfg.Network, cfg.Log
 	s := &service{
-		network: n, core: c, do: cfg.Do, log: log, metrics: newMetrics(cfg.Metrics),
+		network: n, core: c, do: cfg.Do, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
 		streams: make(chan struct{}, maxStreams),
 	}
 	guard := access.New(cfg.Clients, cfg.Metrics, s.metrics.limited)

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -91,6 +92,10 @@ func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *stat
 		answering[n.Name(n.Gateways().Nodes[i])] = s != nil
 	}
 	v := &statusView{Network: n.Genesis.Name, Serving: true, Slot: best.Slot, Time: best.Time, Problems: []string{}}
+	if names := outdatedNodes(n, statuses); len(names) > 0 {
+		v.warn("An older release runs on %s. Nodes of different releases have no link, so restart all of them with "+
+			"the new one, without waiting for any to be ready.", someOf(names))
+	}
 	if age := now.Sub(best.Time); best.Slot == 0 {
 		v.fault("The gateway has seen no slot yet.")
 	} else if age > stalledAfter {
@@ -136,6 +141,24 @@ func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *stat
 		v.fault("gateway:%d is not ready to take submissions yet.", best.Gateway)
 	}
 	return v
+}
+
+// outdatedNodes lists the gateways of an older release, and the nodes that any other gateway has found to be.
+func outdatedNodes(n *client.Network, statuses []*client.Status) (names []string) {
+	for i, s := range statuses {
+		if s == nil {
+			continue
+		}
+		if s.Outdated {
+			names = append(names, n.Name(n.Gateways().Nodes[i]))
+		}
+		for _, node := range s.Nodes {
+			if node.Outdated && !slices.Contains(names, node.Name) {
+				names = append(names, node.Name)
+			}
+		}
+	}
+	return names
 }
 
 func (v *statusView) addChain(c chainView) {

@@ -134,9 +134,9 @@ func (s *reads) owesEnough(chain wire.ChainID) bool {
 }
 
 // stuck refuses a read of the newest final state of a chain that is far from it. Asking again and again would
-// only take time from the chain's catching up.
+// only take time from the chain's catching up. A suspended chain only seems stuck, since its reports are kept out.
 func (s *reads) stuck(r *read, chain wire.ChainID) *refusal.Error {
-	if r.Mode == ReadExactly || r.Mode == ReadProvisional || !s.admitter.chains[chain].Stuck() {
+	if r.Mode == ReadExactly || r.Mode == ReadProvisional || !s.admitter.chains[chain].Stuck() || s.net.Suspended(chain) {
 		return nil
 	}
 	return errLagging.After(2 * retrySoon).On(s.net.Chain(chain).Name)

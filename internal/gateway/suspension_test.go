@@ -84,6 +84,7 @@ func TestTheAdminsAloneSuspendAndResumeAChain(t *testing.T) {
 		require.False(t, no.Retryable())
 	}
 	w.commits(time.Second, w.send(add(1), add(2)))
+	w.requireTotal(0, late, 1)
 	w.revise(func(c *wire.Chain) { c.Contended = true })
 	require.True(t, w.Network.Suspended(late), "no change of the owner's undoes it")
 	_, no = w.propose(w.suspension(false), owner)

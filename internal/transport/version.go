@@ -11,9 +11,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Version is that of the links. Nodes of different versions do not speak to each other. But a node that dials also
-// offers the older ones, so that it can tell an outdated peer from one that is down.
-const Version = 2
+// Nodes of different wire.LinkVersion do not speak to each other. But a node that dials also offers the older ones, so
+// that it can tell an outdated peer from one that is down.
 
 // warnEvery is the least pause between warnings of outdated peers.
 const warnEvery = 10 * time.Second
@@ -25,10 +24,10 @@ func (t *Transport) protocolOf(version int) string {
 	return fmt.Sprintf("harborline/%d/%s", version, t.Network.ID)
 }
 
-func (t *Transport) protocol() string { return t.protocolOf(Version) }
+func (t *Transport) protocol() string { return t.protocolOf(wire.LinkVersion) }
 
 func (t *Transport) olderProtocols() (names []string) {
-	for version := Version - 1; version > 0; version-- {
+	for version := wire.LinkVersion - 1; version > 0; version-- {
 		names = append(names, t.protocolOf(version))
 	}
 	return names

@@ -17,6 +17,9 @@ const (
 	NewestRules Rules = 2
 )
 
+// LinkVersion is that of the messages between nodes. It goes up with the rules, and may do so without them.
+const LinkVersion = 2
+
 // Legacy reports whether these are the LegacyRules. The zero value is not.
 func (r Rules) Legacy() bool { return r == LegacyRules }
 

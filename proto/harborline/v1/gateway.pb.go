@@ -2130,9 +2130,11 @@ func (x *ChainStatus) GetShed() float64 {
 }
 
 type NodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Answering     bool                   `protobuf:"varint,2,opt,name=answering,proto3" json:"answering,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Answering bool                   `protobuf:"varint,2,opt,name=answering,proto3" json:"answering,omitempty"`
+	// It runs an older release than the gateway, so the two have no link.
+	Outdated      bool `protobuf:"varint,3,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2181,6 +2183,13 @@ func (x *NodeStatus) GetAnswering() bool {
 	return false
 }
 
+func (x *NodeStatus) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
+}
+
 type StatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NetworkId string                 `protobuf:"bytes,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
@@ -2188,9 +2197,11 @@ type StatusResponse struct {
 	Slot      uint64                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	Time      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
 	// Submissions accepted and not yet final.
-	InFlight      uint64         `protobuf:"varint,5,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
-	Chains        []*ChainStatus `protobuf:"bytes,6,rep,name=chains,proto3" json:"chains,omitempty"`
-	Nodes         []*NodeStatus  `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	InFlight uint64         `protobuf:"varint,5,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
+	Chains   []*ChainStatus `protobuf:"bytes,6,rep,name=chains,proto3" json:"chains,omitempty"`
+	Nodes    []*NodeStatus  `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The version of the gateway's links to other nodes. Release 0.1.0, whose version is 1, leaves it out.
+	LinkVersion   uint32 `protobuf:"varint,8,opt,name=link_version,json=linkVersion,proto3" json:"link_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2272,6 +2283,13 @@ func (x *StatusResponse) GetNodes() []*NodeStatus {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetLinkVersion() uint32 {
+	if x != nil {
+		return x.LinkVersion
+	}
+	return 0
 }
 
 // StreamRequest starts submissions and reads, each under a tag that is not in use on the stream.
@@ -3180,11 +3198,12 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tlag_slots\x18\x02 \x01(\x04R\blagSlots\x12\x18\n" +
 	"\alagging\x18\x03 \x01(\bR\alagging\x12\x12\n" +
-	"\x04shed\x18\x04 \x01(\x01R\x04shed\">\n" +
+	"\x04shed\x18\x04 \x01(\x01R\x04shed\"Z\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tanswering\x18\x02 \x01(\bR\tanswering\"\x8b\x02\n" +
+	"\tanswering\x18\x02 \x01(\bR\tanswering\x12\x1a\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xae\x02\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
@@ -3193,7 +3212,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1b\n" +
 	"\tin_flight\x18\x05 \x01(\x04R\binFlight\x122\n" +
 	"\x06chains\x18\x06 \x03(\v2\x1a.harborline.v1.ChainStatusR\x06chains\x12/\n" +
-	"\x05nodes\x18\a \x03(\v2\x19.harborline.v1.NodeStatusR\x05nodes\"\xe3\x02\n" +
+	"\x05nodes\x18\a \x03(\v2\x19.harborline.v1.NodeStatusR\x05nodes\x12!\n" +
+	"\flink_version\x18\b \x01(\rR\vlinkVersion\"\xe3\x02\n" +
 	"\rStreamRequest\x12=\n" +
 	"\asubmits\x18\x01 \x03(\v2#.harborline.v1.StreamRequest.SubmitR\asubmits\x127\n" +
 	"\x05reads\x18\x02 \x03(\v2!.harborline.v1.StreamRequest.ReadR\x05reads\x12\x18\n" +
