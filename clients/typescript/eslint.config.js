@@ -25,4 +25,15 @@ export default defineConfig(
       "no-restricted-globals": ["error", "Buffer", "process"],
     },
   },
+  {
+    files: ["src/proof/**"],
+    rules: {
+      "no-restricted-imports": [
+        "error",
+        { patterns: [{ group: ["node:*", "@connectrpc/*", "../gen/*"], message: "Proofs know of no transport." }] },
+      ],
+      "no-restricted-globals": ["error", "Buffer", "process", "fetch", "setTimeout", "performance"],
+      "no-restricted-properties": ["error", { object: "Date", property: "now" }],
+    },
+  },
 );

@@ -170,7 +170,7 @@ async function verifyOne(session: Session): Promise<void> {
       const spans = library.watch(chain, { from: place.slot, signal: AbortSignal.timeout(8000) });
       for await (const { until } of spans) if (until >= place.slot) return;
     },
-    "state after": () => library.read([{ chain, name: "balance", args: { account: id } }], { verify: true }),
+    "state after": () => library.read([{ chain, name: "balance", args: { account: id } }]),
   };
   for (const [what, ask] of Object.entries(asks)) {
     const of = `${what}: ${id}`;

@@ -64,6 +64,8 @@ export interface Query {
 export interface Reading {
   chain: string;
   slot: number;
+  /** The time that the query saw. */
+  time: Date;
   root: string;
   /** Set, in place of a result, if the application refused the query. */
   reason: Reason | undefined;

@@ -6,20 +6,29 @@ import { byPreference, Gateway } from "./gateways.js";
 import { Stage } from "./gen/harborline/v1/gateway_pb.js";
 import { Network } from "./network.js";
 import type { CallOptions, ClientOptions, ReadOptions, SaveOptions, SubmitOptions, WatchOptions } from "./options.js";
-import { Cursor } from "./proof/cursor.js";
-import { type Attempt, pursue } from "./pursuit.js";
+import { type Judge, RegistryBehind, Verifier } from "./proof/judge.js";
+import { type OutcomeProof, verifyAbsence, verifyOutcome } from "./proof/outcome.js";
+import { provisionalReadings, verifyReadings } from "./proof/read.js";
+import { assemble, gather, type Sections, verifySections } from "./proof/saved.js";
+import { Cursor, verifySpan } from "./proof/span.js";
+import { type Attempt as Pursued, pursue } from "./pursuit.js";
 import { planRead, slotOf } from "./read.js";
 import { Registry, registryPatienceMs } from "./registry.js";
-import { assemble, gather, type Sections, verifySections } from "./saved.js";
 import { Shedding } from "./shedding.js";
 import { type Draft, Submission } from "./submission.js";
 import { defaultTransport } from "./transport.js";
 import { dryRun, type Read } from "./try.js";
 import { placeOf, provisionalOf, rootsOf, statusOf } from "./unverified.js";
-import { Verifier } from "./verify.js";
 import { watch } from "./watch.js";
 
 const leastPatienceMs = 400;
+
+/** A gateway that was asked, with how many changes the registry had then. */
+interface Source {
+  gateway: Gateway;
+  known: number;
+}
+type Attempt = Pursued & Source;
 
 /** A stage of a submission. The place is verified only on request, and the legs never. */
 type News = { place: Place; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expired";
@@ -34,8 +43,6 @@ export class Client {
   readonly #registry: Registry;
   readonly #shedding = new Shedding();
   #pending = 0;
-  /** Of any verified outcome. */
-  #newestSlot = 0;
   /** The smoothed time to an answer. */
   #latencyMs = 0;
 
@@ -103,10 +110,13 @@ export class Client {
       queries.map(({ chain }) => chain),
       options,
     );
-    const [request, expected] = checkingInput(() => planRead(this.network, queries, options, this.#newestSlot));
-    return this.#call(queries[0]?.chain, options, async ({ gateway, signal }) => {
-      const encoded = (await gateway.rpc.read(request, { signal })).readings.map((reading) => reading.signedReading);
-      return this.#verified(gateway, () => this.#verifier.snapshot(expected, encoded));
+    const [request, expected] = checkingInput(() => planRead(this.network, queries, options, this.#verifier.newest));
+    return this.#call(queries[0]?.chain, options, async (attempt) => {
+      const { readings, finalHeader } = await attempt.gateway.rpc.read(request, { signal: attempt.signal });
+      const encoded = readings.map((reading) => reading.signedReading);
+      return options.provisional
+        ? this.#verified(attempt, () => provisionalReadings(this.network, expected, encoded))
+        : this.#judged(attempt, finalHeader, (judge) => verifyReadings(judge, expected, encoded));
     });
   }
 
@@ -124,17 +134,20 @@ export class Client {
   async lookup(id: string, chains: string[], options: CallOptions = {}): Promise<Outcome> {
     if (chains.length === 0) throw refused("malformed", "a lookup needs one of the submission's chains");
     await this.#know(chains, options);
-    return this.#call(chains[0], options, async ({ gateway, signal }) => {
-      const proofs = [];
+    return this.#call(chains[0], options, async (attempt) => {
+      const { gateway, signal } = attempt;
+      const proofs: OutcomeProof[] = [];
       for (let asked = 1; ; asked++) {
-        const [proof] =
-          (await gateway.rpc.lookup({ id, chain: chains[asked - 1] }, { signal })).progress?.outcomes ?? [];
+        const { progress } = await gateway.rpc.lookup({ id, chain: chains[asked - 1] }, { signal });
+        const proof = progress?.outcomes[0];
         if (!proof) {
           // After one chain's commit, the next has only to reach that slot.
           throw new HarborlineError("pending", "the id has a place, but no outcome yet", { retryAfterMs: asked - 1 });
         }
         proofs.push(proof);
-        const outcome = await this.#outcome(gateway, id.toLowerCase(), chains.slice(0, asked), proofs);
+        const outcome = await this.#judged(attempt, progress.finalHeader, (judge) =>
+          verifyOutcome(judge, id.toLowerCase(), chains.slice(0, asked), proofs),
+        );
         if (!outcome.committed || asked === chains.length) return outcome;
       }
     });
@@ -168,8 +181,13 @@ export class Client {
       chain,
       cursor,
       signal,
-      take: (gateway, { signedSpan, data }) =>
-        this.#verified(gateway, async () => cursor.take(await this.#verifier.span(id, signedSpan, data))),
+      taker: (gateway) => {
+        const source = { gateway, known: this.network.changes };
+        return ({ finalHeader, signedSpan, data }) =>
+          this.#judged(source, finalHeader, async (judge) =>
+            cursor.take(await verifySpan(judge, id, signedSpan, data)),
+          );
+      },
     });
   }
 
@@ -195,7 +213,7 @@ export class Client {
   }
 
   #reader({ signal }: CallOptions): Read {
-    return (queries, exactly) => this.read(queries, { signal, exactly, verify: true });
+    return (queries, exactly) => this.read(queries, { signal, exactly });
   }
 
   /** Passes each stage to hear, until that returns an answer. */
@@ -237,10 +255,14 @@ export class Client {
     for await (const { progress } of gateway.rpc.follow({ submission: submission.toBytes() }, { signal })) {
       attempt.heard();
       if (progress?.stage === Stage.EXPIRED) {
-        await this.#verified(gateway, () => this.#verifier.absence(submission, progress.signedAbsence));
+        await this.#judged(attempt, progress.finalHeader, (judge) =>
+          verifyAbsence(judge, submission, progress.signedAbsence),
+        );
         yield "expired";
       } else if (progress?.stage === Stage.FINAL) {
-        const outcome = await this.#outcome(gateway, submission.id, submission.chains, progress.outcomes);
+        const outcome = await this.#judged(attempt, progress.finalHeader, (judge) =>
+          verifyOutcome(judge, submission.id, submission.chains, progress.outcomes),
+        );
         yield { place: outcome.place, outcome };
       } else if (progress) {
         if (!saved && verifySaved) await this.#checkReceipt(attempt, submission, placeOf(progress.place));
@@ -274,30 +296,36 @@ export class Client {
     throw new HarborlineError("not_found", `batch ${place.batch} of slot ${place.slot} does not hold that submission`);
   }
 
-  async #sections({ gateway, signal }: Attempt, place: Place, chains: string[]): Promise<Sections> {
+  async #sections(attempt: Attempt, place: Place, chains: string[]): Promise<Sections> {
+    const { gateway, signal } = attempt;
     const reply = await gateway.rpc.fetch(
       { place: { slot: BigInt(place.slot), batch: place.batch }, chains },
       { signal },
     );
-    return this.#verified(gateway, () => verifySections(this.network, place, chains, reply));
+    return this.#verified(attempt, () => verifySections(this.network, place, chains, reply));
   }
 
-  async #outcome(gateway: Gateway, ...claim: Parameters<Verifier["outcome"]>): Promise<Outcome> {
-    const outcome = await this.#verified(gateway, () => this.#verifier.outcome(...claim));
-    this.#newestSlot = Math.max(this.#newestSlot, outcome.slot);
-    return outcome;
+  /** Verifies what executors have signed, by the final header that came with it. */
+  #judged<T>(source: Source, finalHeader: Uint8Array, check: (judge: Judge) => Promise<T>): Promise<T> {
+    return this.#verified(source, async () => check(await this.#verifier.judge(finalHeader, Date.now())));
   }
 
   /** An answer that does not hold gets a second look if the registry has changed, since new keys may have signed it. */
-  async #verified<T>(gateway: Gateway, check: () => Promise<T>): Promise<T> {
+  async #verified<T>(source: Source, check: () => T | Promise<T>): Promise<T> {
     await this.#registry.current(this.#gateways);
+    const { gateway } = source;
     const known = this.network.changes;
     try {
       return await check();
     } catch (cause) {
-      await this.#registry.learn(gateway, AbortSignal.timeout(registryPatienceMs)).catch(() => undefined);
-      if (this.network.changes === known) throw unverified(gateway.url, cause);
-      return this.#verified(gateway, check);
+      await this.#registry.learn(gateway, AbortSignal.timeout(registryPatienceMs)).catch((error: unknown) => {
+        // A gateway that broke before it could show its registry has not lied.
+        if (cause instanceof RegistryBehind || fromAttempt(error).code === "newer_rules") throw error;
+      });
+      if (this.network.changes !== known) return this.#verified(source, check);
+      if (known === source.known) throw unverified(gateway.url, cause);
+      // An honest answer may have been signed just before a key was replaced.
+      throw new HarborlineError("unavailable", "the registry changed during the call", { retryAfterMs: 1, cause });
     }
   }
 
@@ -308,7 +336,7 @@ export class Client {
   async #call<T>(
     chain: string | number | undefined,
     { signal }: CallOptions,
-    attempt: (attempt: Attempt) => Promise<T>,
+    ask: (attempt: Attempt) => Promise<T>,
     sender?: string, // of a submission
   ): Promise<T> {
     const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384 } = this.options;
@@ -321,6 +349,7 @@ export class Client {
     if (submits || !this.options.gateways) void this.#registry.current(this.#gateways);
     this.#pending++;
     try {
+      const attempt = (pursued: Pursued) => ask({ ...pursued, known: this.network.changes });
       const shedding = this.#shedding;
       const answer = await pursue({ gateways, attempt, submits, shedding, patienceMs, retryForMs, timeoutMs, signal });
       // An outage is no measure of a link, so a sample counts only up to the patience.

@@ -96,13 +96,18 @@ export function merkleRoot(leaves: string[]): string {
 
 /** Reports whether leaf stands at index among the count leaves under root. */
 export function merkleHolds(root: string, leaf: string, index: number, count: number, proof: string[]): boolean {
-  if (index >= count) return false;
+  return merkleClimb(leaf, index, count, proof) === root;
+}
+
+/** Returns the root to which a proof leads from a leaf, or undefined if the proof has the wrong shape. */
+export function merkleClimb(leaf: string, index: number, count: number, proof: string[]): string | undefined {
+  if (index >= count) return undefined;
   let used = 0;
   for (; count > 1; index = Math.floor(index / 2), count = Math.ceil(count / 2)) {
     if (index % 2 === 0 && index + 1 === count) continue;
     const sibling = proof[used++];
-    if (sibling === undefined) return false;
+    if (sibling === undefined) return undefined;
     leaf = index % 2 === 0 ? join(leaf, sibling) : join(sibling, leaf);
   }
-  return used === proof.length && leaf === root;
+  return used === proof.length ? leaf : undefined;
 }

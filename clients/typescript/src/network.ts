@@ -15,8 +15,6 @@ type Members = readonly { key: string }[];
 export class Network {
   readonly id: string;
   readonly #chains: Chain[] = [];
-  /** Each chain's entries with the slots that admitted them, oldest first. One is in force from the next slot. */
-  readonly #history = new Map<string, { admitted: number; executors: Members }[]>();
   /** Each committee of sequencers, with the last slot of the one before. */
   readonly #epochs: { after: number; sequencers: Members }[];
   /** By seat. A vacant one has no URL. */
@@ -30,7 +28,7 @@ export class Network {
     this.#epochs = [{ after: 0, sequencers: genesis.sequencers }];
     this.#legacyUntil = genesis.version === 1 ? Infinity : -1;
     this.#gateways = genesis.gateways.map(({ url }) => url);
-    for (const chain of genesis.chains) this.#put(chain, 0);
+    for (const chain of genesis.chains) this.#put(chain);
   }
 
   /** Reads the text of a genesis file. */
@@ -98,7 +96,7 @@ export class Network {
         throw new HarborlineError("newer_rules", "this client is too old for the network: install a newer release");
       }
       for (const { slot, change } of news) {
-        if (change.chain) this.#put(change.chain, slot);
+        if (change.chain) this.#put(change.chain);
         if (change.rules) this.#legacyUntil = Math.min(this.#legacyUntil, slot);
         if (change.seat) this.#seat(change.seat, slot);
       }
@@ -115,17 +113,9 @@ export class Network {
     }
   }
 
-  #put(chain: Omit<Chain, "id">, admitted: number): void {
+  #put(chain: Omit<Chain, "id">): void {
     const id = this.find(chain.name)?.id ?? this.#chains.length + 1;
     this.#chains[id - 1] = { ...chain, id };
-    this.#history.set(chain.name, [...(this.#history.get(chain.name) ?? []), { admitted, executors: chain.executors }]);
-  }
-
-  /** Throws unless a majority of those who are a chain's executors in a slot signed the digest. */
-  async checkExecutors(chain: number, slot: number, digest: string, signatures: wire.Quorum): Promise<void> {
-    const history = this.#history.get(this.chain(chain).name) ?? [];
-    const executors = history.findLast(({ admitted }, i) => admitted < slot || i === 0)?.executors ?? [];
-    await checkQuorum(executors, Math.floor(executors.length / 2) + 1, digest, signatures);
   }
 
   /** Throws unless a quorum of its slot's sequencers voted to finalize the block, or the last of these descendants. */

@@ -39,7 +39,7 @@ export interface SubmitOptions extends SaveOptions {
 
 /** By default a read is final, and no older than any outcome that any client was told before it began. */
 export interface ReadOptions extends CallOptions {
-  /** Check a final read against the signatures of a quorum of each chain's executors. */
+  /** Changes nothing, since every final read is verified. */
   verify?: boolean;
   /** Read each chain's newest state, with unresolved work. */
   provisional?: boolean;

@@ -7,7 +7,7 @@ import type { ReadRequestSchema } from "./gen/harborline/v1/gateway_pb.js";
 import { toJsonBytes } from "./json.js";
 import type { Network } from "./network.js";
 import type { ReadOptions } from "./options.js";
-import type { Expectation } from "./verify.js";
+import type { Expectation } from "./proof/read.js";
 import * as wire from "./wire.js";
 
 type Request = MessageInitShape<typeof ReadRequestSchema>;
@@ -35,7 +35,7 @@ export function planRead(
   const asked = queries.map((query) => ({ ...query, args: toJsonBytes(query.args) }));
   const request: Request = {
     queries: asked.map(({ chain, name, args }) => ({ chain, name, arguments: { case: "rawArgs", value: args } })),
-    sign: verify,
+    sign: !provisional,
     canonicalOnly: true,
   };
   if (provisional) request.state = { case: "provisional", value: true };
@@ -45,5 +45,6 @@ export function planRead(
     chain: network.chain(chain).id,
     digest: wire.question.digest({ query: toUtf8(name), args }),
   }));
-  return [request, { questions, provisional, verify, least: exactly ?? atLeast ?? seen, most: exactly ?? Infinity }];
+  const chosen = exactly ?? atLeast;
+  return [request, { questions, least: chosen ?? seen, most: exactly ?? Infinity, recent: chosen === undefined }];
 }

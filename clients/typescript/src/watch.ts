@@ -2,7 +2,7 @@ import type { Span } from "./answers.js";
 import { fromAttempt } from "./errors.js";
 import { backoffMs, type Gateway } from "./gateways.js";
 import type { WatchResponse } from "./gen/harborline/v1/gateway_pb.js";
-import type { Cursor } from "./proof/cursor.js";
+import type { Cursor } from "./proof/span.js";
 
 /** How long a gateway may go without a span before the next is tried. An idle network makes several slots a second. */
 const spanPatienceMs = 3_000;
@@ -12,8 +12,8 @@ export interface Subscription {
   gateways: Gateway[];
   chain: string;
   cursor: Cursor;
-  /** Moves the cursor past a reply, and returns the span that it completes. */
-  take: (gateway: Gateway, reply: WatchResponse) => Promise<Span | undefined>;
+  /** Returns what moves the cursor past each reply of a new stream, and gives the span that the reply completes. */
+  taker: (gateway: Gateway) => (reply: WatchResponse) => Promise<Span | undefined>;
   signal: AbortSignal | undefined;
 }
 
@@ -44,11 +44,12 @@ async function* spansOf(gateway: Gateway, subscription: Subscription): AsyncGene
   subscription.signal?.addEventListener("abort", hangUp);
   try {
     const { chain, cursor } = subscription;
+    const take = subscription.taker(gateway);
     const request = { chain, fromSlot: BigInt(cursor.slot), fromPage: cursor.page, canonicalOnly: true };
     for await (const reply of gateway.rpc.watch(request, { signal: control.signal })) {
       if (reply.signedSpan.length === 0) continue;
       clearTimeout(patience);
-      const span = await subscription.take(gateway, reply);
+      const span = await take(reply);
       if (span) yield span;
       patience = setTimeout(hangUp, spanPatienceMs);
     }

@@ -227,10 +227,11 @@ export const attestation = tagged(
 );
 export const absence = tagged("absence/1", struct({ chain: uint32, id: hex32, from: uint64, until: uint64 }));
 export const reading = tagged(
-  "reading/1",
+  "reading/2",
   struct({
     chain: uint32,
     slot: uint,
+    time: uint64,
     provisional: bool,
     root: hex32,
     question: hex32,
@@ -238,17 +239,23 @@ export const reading = tagged(
     result: bytes(256 << 10),
   }),
 );
+export type Reading = Decoded<typeof reading>;
 export const span = tagged(
   "span/2",
   struct({ chain: uint32, from: uint, until: uint, fromPage: uint32, nextPage: uint32, outcomes: hex32 }),
 );
 
+/** What an executor signs is the Merkle root of all the statements that it makes at once. */
+export const statements = tagged("statements/1", struct({ root: hex32, leaves: uint32 }));
+const treeSignature = struct({ executor: uintUpTo(255), leaf: uint32, leaves: uint32, proof, signature });
+export type TreeSignature = Decoded<typeof treeSignature>;
+
 export interface Signed<T> {
   statement: T;
-  signatures: Quorum;
+  signatures: TreeSignature[];
 }
 export const signed = <T>(statement: Codec<T>): Codec<Signed<T>> =>
-  struct<Signed<T>>({ statement, signatures: quorum });
+  struct<Signed<T>>({ statement, signatures: list(treeSignature, maxMembers) });
 
 // The log.
 
@@ -272,6 +279,7 @@ export const finalizeKind = 3;
 export const ballot = tagged("vote/1", struct({ kind: uint, view: uint64, block: hex32 }));
 const finality = struct({ descendants: list(blockHeader, maxList), votes: quorum });
 export type Finality = Decoded<typeof finality>;
+export const finalHeader = struct({ header: blockHeader, finality });
 
 const batchHeader = struct({
   gateway: uint,
@@ -316,8 +324,10 @@ export const slice = tagged(
   }),
 );
 
-const handover = list(struct({ header: blockHeader, finality }), 1); // an option is coded like a list of at most one
-const amendments = list(struct({ ...admitted, handover }), maxList);
+const handover = list(finalHeader, 1); // an option is coded like a list of at most one
+const amendment = struct({ ...admitted, handover });
+export type Amendment = Decoded<typeof amendment>;
+const amendments = list(amendment, maxList);
 const macs = list(struct({ index: uint, mac: fixed(16) }), maxMembers);
 export const provenSlice = struct({ header: blockHeader, finality, topic: uint32, slice, proof, amendments, macs });
 export const provenRegistry = struct({ header: blockHeader, finality, amendments });

@@ -8,12 +8,14 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 
 import { decode, encode, toUtf8 } from "../src/codec.js";
 import { verify, verifyFast } from "../src/crypto.js";
-import { provesInvalid, sectionRoot } from "../src/erasure.js";
+import { provesInvalid, sectionRoot } from "../src/proof/erasure.js";
 import { Key, Network, parseJson, stringifyJson, Submission } from "../src/index.js";
-import { Cursor } from "../src/proof/cursor.js";
+import { Verifier } from "../src/proof/judge.js";
+import { verifyAbsence, verifyOutcome } from "../src/proof/outcome.js";
+import { verifyReadings } from "../src/proof/read.js";
+import { assemble, gather, verifySections } from "../src/proof/saved.js";
+import { Cursor, verifySpan } from "../src/proof/span.js";
 import { planRead } from "../src/read.js";
-import { assemble, gather, verifySections } from "../src/saved.js";
-import { Verifier } from "../src/verify.js";
 import * as wire from "../src/wire.js";
 
 interface Proof {
@@ -35,6 +37,8 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
     bytes: string;
   }[];
   zero_signer: { bytes: string; section: string };
+  final_header: string;
+  final_time_ms: number;
   commit: Proof[];
   abort: Proof[];
   absence: string;
@@ -59,15 +63,16 @@ const [bundle, other] = [-1, 1].map((i) =>
 );
 assert.ok(bundle && other);
 const place = { slot: 7, batch: 1 };
-// Each check gets a verifier that remembers no signature.
-const verifier = () => new Verifier(network);
+const judgeOf = (known: Network, header = hexToBytes(vectors.final_header), laterMs = 0) =>
+  new Verifier(known).judge(header, vectors.final_time_ms + laterMs);
+const judge = await judgeOf(network);
 const proofs = (list: Proof[]) =>
   list.map((p) => ({
     provenOutcome: hexToBytes(p.proven_outcome),
     signedAttestation: hexToBytes(p.signed_attestation),
   }));
 const expectation = (options = {}, seen = 0, of = 1) =>
-  planRead(network, [{ chain: "chain-1", name: "balance", args: { of } }], { verify: true, ...options }, seen)[1];
+  planRead(network, [{ chain: "chain-1", name: "balance", args: { of } }], options, seen)[1];
 
 /** Changes each byte of a proof in turn. None may be free to change. */
 async function rejectsEveryChange(proof: Uint8Array, check: () => Promise<unknown>): Promise<void> {
@@ -145,9 +150,16 @@ test("a co-signer sees arguments as the chain will, or not at all", () => {
   assert.deepEqual(shown, { a: { a: "}", b: "a" }, b: [{ a: "\u{1f600}" }, { a: 9007199254740993n }] });
 });
 
+test("a final header", async () => {
+  const header = hexToBytes(vectors.final_header);
+  assert.equal((await judgeOf(network, header, 60_000)).slot, 400);
+  await assert.rejects(judgeOf(network, header, 60_001), /old by this computer's clock/);
+  await rejectsEveryChange(header, () => judgeOf(network, header));
+});
+
 test("a commit", async () => {
   const [commit, abort] = [proofs(vectors.commit), proofs(vectors.abort)];
-  const check = (list = commit, id = bundle.id) => verifier().outcome(id, bundle.chains, list);
+  const check = (list = commit, id = bundle.id) => verifyOutcome(judge, id, bundle.chains, list);
   const { committed, slot, legs } = await check();
   assert.deepEqual([committed, slot, legs[0]?.place, legs[0]?.index], [true, 300, place, 14]);
   assert.deepEqual(legs[1]?.result, { left: 9007199254740993n });
@@ -161,7 +173,7 @@ test("a commit", async () => {
 
 test("an abort", async () => {
   const abort = proofs(vectors.abort);
-  const check = (chains = bundle.chains) => verifier().outcome(bundle.id, chains, abort);
+  const check = (chains = bundle.chains) => verifyOutcome(judge, bundle.id, chains, abort);
   const { committed, reason, culprit } = await check();
   assert.deepEqual([committed, culprit], [false, "chain-3"]);
   assert.deepEqual(reason, { cause: "failed", code: "sold_out", detail: "none left\ufffd" });
@@ -173,14 +185,15 @@ test("an abort", async () => {
 
 test("an absence", async () => {
   const absence = hexToBytes(vectors.absence);
-  await rejectsEveryChange(absence, () => verifier().absence(bundle, absence));
-  await assert.rejects(verifier().absence(other, absence), /another/);
+  await rejectsEveryChange(absence, () => verifyAbsence(judge, bundle, absence));
+  await assert.rejects(verifyAbsence(judge, other, absence), /another/);
 });
 
 test("a reading", async () => {
   const reading = hexToBytes(vectors.reading);
-  const check = (...asked: Parameters<typeof expectation>) => verifier().snapshot(expectation(...asked), [reading]);
-  assert.equal((await check({ exactly: 300 })).readings[0]?.result, 5);
+  const check = (...asked: Parameters<typeof expectation>) => verifyReadings(judge, expectation(...asked), [reading]);
+  const [{ result, time } = assert.fail()] = (await check({ exactly: 300 })).readings;
+  assert.deepEqual([result, time.getTime()], [5, vectors.final_time_ms]);
   await assert.rejects(check({}, 0, 2), /another question/);
   for (const stale of [() => check({}, 301), () => check({ atLeast: 301 }), () => check({ exactly: 299 })]) {
     await assert.rejects(stale, /stale/);
@@ -190,7 +203,7 @@ test("a reading", async () => {
 
 test("a span", async () => {
   const [signed, data] = [hexToBytes(vectors.span.signed_span), hexToBytes(vectors.span.data)];
-  const check = async (chain = 2, from = 100) => new Cursor(from).take(await verifier().span(chain, signed, data));
+  const check = async (chain = 2, from = 100) => new Cursor(from).take(await verifySpan(judge, chain, signed, data));
   const { until, outcomes = [] } = (await check()) ?? {};
   assert.equal(until, 400);
   assert.deepEqual(
@@ -210,7 +223,7 @@ test("a span", async () => {
 
 test("a slot that takes several spans is handed on whole", async () => {
   const [first, second, third] = await Promise.all(
-    vectors.cut_spans.map(({ signed_span, data }) => verifier().span(2, hexToBytes(signed_span), hexToBytes(data))),
+    vectors.cut_spans.map(({ signed_span, data }) => verifySpan(judge, 2, hexToBytes(signed_span), hexToBytes(data))),
   );
   assert.ok(first && second && third);
   const cursor = new Cursor(100);
@@ -250,12 +263,15 @@ test("a registry", async () => {
   const amended = newNetwork();
   await Promise.all([amended.learn(proof), amended.learn(proof)]);
   assert.deepEqual([amended.changes, amended.chain("chain-4").id, amended.chains.length], [3, 4, 4]);
-  // The old executors speak for the slot that replaces one of them, but for no later one.
-  const judge = new Verifier(amended);
-  await judge.outcome(bundle.id, bundle.chains, proofs(vectors.abort));
-  await assert.rejects(judge.absence(bundle, hexToBytes(vectors.absence)), /quorum/);
-  await assert.rejects(judge.span(2, hexToBytes(vectors.span.signed_span), hexToBytes(vectors.span.data)), /quorum/);
-  await assert.rejects(judge.snapshot(expectation(), [hexToBytes(vectors.reading)]), /quorum/);
+  // The old executors speak for no slot, not even for those before one of them was replaced.
+  const judge = await judgeOf(amended);
+  await assert.rejects(verifyOutcome(judge, bundle.id, bundle.chains, proofs(vectors.commit)), /quorum/);
+  await assert.rejects(verifyAbsence(judge, bundle, hexToBytes(vectors.absence)), /quorum/);
+  await assert.rejects(
+    verifySpan(judge, 2, hexToBytes(vectors.span.signed_span), hexToBytes(vectors.span.data)),
+    /quorum/,
+  );
+  await assert.rejects(verifyReadings(judge, expectation(), [hexToBytes(vectors.reading)]), /quorum/);
 });
 
 test("changes of members", async () => {

@@ -19,10 +19,10 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
     assert.deepEqual(await client.submit(bundle), outcome);
     assert.deepEqual(await client.lookup(bundle.id, bundle.chains), outcome);
 
-    for (const options of [{}, { verify: true }, { atLeast: outcome.slot }, { provisional: true }]) {
+    for (const options of [{}, { atLeast: outcome.slot }, { provisional: true }]) {
       assert.deepEqual(await amounts(shop, options), [30, 5]);
     }
-    assert.deepEqual(await amounts(shop, { exactly: outcome.slot - 1, verify: true }), [0, 0]);
+    assert.deepEqual(await amounts(shop, { exactly: outcome.slot - 1 }), [0, 0]);
     assert.equal((await client.read(balances(shop), { provisional: true })).label, "provisional");
 
     assert.deepEqual((await client.fetch(bundle.id, outcome.place, "points")).toBytes(), bundle.toBytes());
@@ -118,7 +118,7 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
     await rejectsWith(client.read(balances(bob), { provisional: true, verify: true }), "malformed");
     await rejectsWith(client.read(balances(bob), { exactly: -1 }), "malformed");
     await rejectsWith(new Client(client.network, { maxPending: 0 }).status(), "buffer_full");
-    const [refusal] = (await client.read([{ chain: "points", name: "no-such-query" }], { verify: true })).readings;
+    const [refusal] = (await client.read([{ chain: "points", name: "no-such-query" }])).readings;
     assert.equal(refusal?.reason?.cause, "failed");
   });
 

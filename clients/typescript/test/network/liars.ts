@@ -11,6 +11,7 @@ import { merkleRoot } from "../../src/crypto.js";
 import { type Progress, type Section, Stage } from "../../src/gen/harborline/v1/gateway_pb.js";
 import { Client, Key } from "../../src/index.js";
 import * as wire from "../../src/wire.js";
+import { signAlone } from "../fake.js";
 import { balances, type Honest, type LocalNetwork, payTwice, proxy, rejectsWith } from "../support.js";
 
 export function testLiars({ client: { network }, dir, url, alice }: LocalNetwork): void {
@@ -68,8 +69,8 @@ export function testLiars({ client: { network }, dir, url, alice }: LocalNetwork
             outcomes: merkleRoot([wire.outcome.digest(outcome)]),
             count: 1,
           };
-          const signature = accomplice(chain).sign(wire.attestation.digest(statement, network.id));
-          const signatures = seats.map((index) => ({ index, signature }));
+          const digest = wire.attestation.digest(statement, network.id);
+          const signatures = seats.map((seat) => signAlone(accomplice(chain), seat, digest, network.id));
           return {
             ...shown,
             provenOutcome,
@@ -116,7 +117,7 @@ export function testLiars({ client: { network }, dir, url, alice }: LocalNetwork
       },
     }),
     async (client) => {
-      const { readings } = await client.read(balances(Key.generate()), { verify: true });
+      const { readings } = await client.read(balances(Key.generate()));
       assert.deepEqual(readings[0]?.result, { balance: 0 });
     },
   );

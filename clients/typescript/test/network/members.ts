@@ -14,7 +14,7 @@ export function testMembers({ client, alice, program, dir, genesis, url }: Local
 
   test("a gateway cannot hide a change, even from a client that has been idle", async (t) => {
     const idle = new Client(Network.parse(genesis), { gateways: [await proxy(t, url, () => ({})), url] });
-    const read = () => idle.read([{ chain: idle.network.chain(1).name, name: "_describe" }], { verify: true });
+    const read = () => idle.read([{ chain: idle.network.chain(1).name, name: "_describe" }]);
     await read();
     const known = idle.network.changes;
     member("set", "gateway:0", "--quota", "300000000");

@@ -19,7 +19,7 @@ const client = await Client.connect(${JSON.stringify(genesis)});
 const args = { to: Key.generate().account, amount: 30n };
 const legs = ["payments", "points"].map((chain) => ({ chain, method: "transfer", args }));
 const outcome = await client.submit(client.build({ legs }, Key.fromSeed("${seed}")), { verifySaved: true });
-const { readings } = await client.read([{ chain: "points", name: "balance", args: { account: args.to } }], { verify: true });
+const { readings } = await client.read([{ chain: "points", name: "balance", args: { account: args.to } }]);
 for await (const { outcomes } of client.watch("points", { from: outcome.slot })) {
   console.log(JSON.stringify([outcome.committed, readings[0]?.result, outcomes.some(({ id }) => id === outcome.id)]));
   break;

@@ -1,5 +1,9 @@
 import type { ChainOutcome, Span } from "../answers.js";
+import { decode, Reader } from "../codec.js";
 import { must } from "../errors.js";
+import * as wire from "../wire.js";
+import type { Judge } from "./judge.js";
+import { showOutcome } from "./show.js";
 
 /** Bounds what a chain whose executors all lie can make a follower hold. */
 const maxSlotBytes = 1 << 30;
@@ -16,6 +20,20 @@ export interface Piece {
   nextPage: number;
   bytes: number;
   outcomes: Omit<ChainOutcome, "index">[];
+}
+
+export async function verifySpan(judge: Judge, chain: number, encoded: Uint8Array, data: Uint8Array): Promise<Piece> {
+  const signed = decode(wire.signed(wire.span), encoded);
+  const got = signed.statement;
+  must(got.chain === chain, "the span is of another chain");
+  must(got.outcomes === wire.spanDigest(data), "the outcomes are not those of the span");
+  await judge.check(wire.span, signed, got.until);
+  const outcomes = [];
+  for (const input = new Reader(data); input.left > 0;) {
+    const page = wire.slotOutcomes.read(input);
+    for (const outcome of page.outcomes) outcomes.push(showOutcome(judge.network, outcome, chain, page.slot));
+  }
+  return { ...got, chain: judge.network.chain(chain).name, bytes: data.length, outcomes };
 }
 
 /** A follower's position in a chain's history. It joins pieces into spans of whole slots, with none left out. */

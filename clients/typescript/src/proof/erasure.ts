@@ -3,7 +3,7 @@
 
 import { concatBytes } from "@noble/hashes/utils.js";
 
-import { digest, merkleHolds, merkleRoot } from "./crypto.js";
+import { digest, merkleHolds, merkleRoot } from "../crypto.js";
 
 const modulus = 0x11d;
 

@@ -1,13 +1,13 @@
 // Checks of saved data: that a final slot lists a section, and that the section holds a submission's leg.
 
-import type { Place } from "./answers.js";
-import { decode, type Decoded, encode, Reader } from "./codec.js";
-import { merkleHolds, verifyFast } from "./crypto.js";
+import type { Place } from "../answers.js";
+import { decode, type Decoded, encode, Reader } from "../codec.js";
+import { merkleHolds, verifyFast } from "../crypto.js";
 import { provesInvalid, sectionRoot } from "./erasure.js";
-import { must } from "./errors.js";
-import type { Network } from "./network.js";
-import { checkHeader, checkSigner, Submission } from "./submission.js";
-import * as wire from "./wire.js";
+import { must } from "../errors.js";
+import type { Network } from "../network.js";
+import { checkHeader, checkSigner, Submission } from "../submission.js";
+import * as wire from "../wire.js";
 
 /** The sections of one batch. */
 export interface Sections {

@@ -1,0 +1,106 @@
+// This folder decides which of a gateway's answers a client may believe, as the Go package internal/proof does. It does
+// no input or output, and reads no clock. Each check takes canonical bytes, and throws if they do not prove the answer.
+//
+// Every answer comes with the gateway's newest final header. The header must be recent by the client's own clock, so
+// that a gateway cannot hide the replacement of a key for longer than maxAgeMs. Statements then count only with the
+// signatures of their chain's current executors, and only if they speak of no slot past that header.
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+
+import { decode } from "../codec.js";
+import { digest, merkleClimb, verifyFast } from "../crypto.js";
+import { must } from "../errors.js";
+import type { Network } from "../network.js";
+import * as wire from "../wire.js";
+
+/** How old the newest final header may be by the client's clock. */
+export const maxAgeMs = 60_000;
+const maxRemembered = 4096;
+
+/** An answer cannot be judged until the caller has learnt more of the registry. */
+export class RegistryBehind extends Error {}
+
+/** Shares the result of a check among the answers that need it, since one signature covers many. */
+class Memo<T> {
+  readonly #results = new Map<string, Promise<T>>();
+
+  /** The key must hold all that the result depends on. */
+  once(key: string, check: () => Promise<T>): Promise<T> {
+    let result = this.#results.get(key);
+    if (!result) {
+      if (this.#results.size >= maxRemembered) this.#results.clear();
+      this.#results.set(key, (result = check()));
+    }
+    return result;
+  }
+}
+
+/** Remembers what a client has verified. The caller keeps the network's registry up to date. */
+export class Verifier {
+  readonly #signatures = new Memo<boolean>();
+  readonly #headers = new Memo<void>();
+  #newest = { slot: 0, time: 0n };
+
+  constructor(private readonly network: Network) {}
+
+  /** The newest slot that has been proven final, or zero. */
+  get newest(): number {
+    return this.#newest.slot;
+  }
+
+  /** Returns the judge of the answers that came with a final header. One that is no news costs no check. */
+  async judge(finalHeader: Uint8Array, nowMs: number): Promise<Judge> {
+    const { network } = this;
+    const { header, finality } = decode(wire.finalHeader, finalHeader);
+    if (header.slot > this.newest) {
+      if (header.registry.changes > network.changes)
+        throw new RegistryBehind("it has not proven its header's registry");
+      const key = `${network.changes} ${digest("", finalHeader)}`;
+      await this.#headers.once(key, () => network.checkFinal(header, finality));
+      if (header.slot > this.newest) this.#newest = { slot: header.slot, time: header.time };
+    }
+    const judge = new Judge(network, this.newest, this.#newest.time, nowMs, this.#signatures);
+    judge.checkRecent(judge.time);
+    return judge;
+  }
+}
+
+/** Checks statements at one moment. */
+export class Judge {
+  constructor(
+    readonly network: Network,
+    /** The slot and the time of the newest final header. */
+    readonly slot: number,
+    readonly time: bigint,
+    private readonly nowMs: number,
+    private readonly signatures: Memo<boolean>,
+  ) {}
+
+  checkRecent(time: bigint): void {
+    const ageMs = this.nowMs - Number(time / 1000n);
+    must(
+      ageMs <= maxAgeMs,
+      `its slot is ${Math.round(ageMs / 1000)} s old by this computer's clock, and the limit is ${maxAgeMs / 1000} s: ` +
+        "the clock is ahead, the gateway is behind, or the network has stopped",
+    );
+  }
+
+  /** Throws unless a majority of its chain's current executors signed a statement, which speaks of slots up to last. */
+  async check<T extends { chain: number }>(format: wire.Tagged<T>, signed: wire.Signed<T>, last: number) {
+    must(last <= this.slot, "it speaks of a slot that is not final");
+    const { statement, signatures } = signed;
+    const { executors } = this.network.chain(statement.chain);
+    const stated = format.digest(statement, this.network.id);
+    const holds = async ({ executor, leaf, leaves, proof, signature }: wire.TreeSignature, i: number) => {
+      const [key, root] = [executors[executor]?.key, merkleClimb(stated, leaf, leaves, proof)];
+      if (!key || !root || executor <= (signatures[i - 1]?.executor ?? -1)) return false;
+      const tree = wire.statements.digest({ root, leaves }, this.network.id);
+      return this.signatures.once(key + tree + bytesToHex(signature), () => verifyFast(key, tree, signature));
+    };
+    const quorum = Math.floor(executors.length / 2) + 1;
+    must(
+      signatures.length === quorum && (await Promise.all(signatures.map(holds))).every(Boolean),
+      "the signatures are not a valid quorum",
+    );
+  }
+}
