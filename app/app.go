@@ -57,6 +57,7 @@ type program struct {
 	description Description
 	genesis     func(*Context, []byte) error
 	calls       map[string]binder
+	legacyCalls map[string]binder // nil if they are the same
 	queries     map[string]binder
 }
 
@@ -110,6 +111,10 @@ func (a *Application) Version() uint32 { return a.description.Version }
 // Genesis declares how the first state is built from a chain's genesis data. It is not metered, and its Context
 // has no signer, time or messages.
 func (a *Application) Genesis(build func(ctx *Context, data []byte) error) { a.genesis = build }
+
+// ReplayLegacyWith has the slots that release 0.1.0 ordered run the calls of old instead. Like View.Legacy, it is only
+// for code that has changed without a new version of its application: here by gaining a call, or other arguments.
+func (a *Application) ReplayLegacyWith(old *Application) { a.legacyCalls = old.calls }
 
 // Call declares a call with arguments A and result R, both JSON. The arguments must name known fields, each once
 // and in its exact case. It panics if the name is taken.

@@ -58,7 +58,11 @@ func (a *Application) Rules() wire.Rules { return a.rules }
 
 // DecodeCall does the part of a call that needs no state. If that fails, so does the run.
 func (a *Application) DecodeCall(name string, args []byte) *Decoded {
-	return a.decode(a.calls[name], args, wire.MaxResultBytes)
+	calls := a.calls
+	if a.rules.Legacy() && a.legacyCalls != nil {
+		calls = a.legacyCalls
+	}
+	return a.decode(calls[name], args, wire.MaxResultBytes)
 }
 
 // DecodeQuery is DecodeCall for a query.

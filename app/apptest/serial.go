@@ -42,3 +42,6 @@ func (s *Serial) Try(in app.Invocation, method string, args []byte) app.Result {
 func (s *Serial) Query(in app.Invocation, query string, args []byte) app.Result {
 	return s.application.DecodeQuery(query, args).Run(resolve.NewOverlay(s.state), in)
 }
+
+// Upgrade keeps the state, and runs later calls and queries with another version of the application.
+func (s *Serial) Upgrade(application *app.Application) { s.application = application }
