@@ -1,11 +1,12 @@
 // Package bank is the money that the example applications share: balances, and value that moves between chains.
 //
 // Value is never made or destroyed after genesis. A chain locks what it sends, and issues only what a chain that it
-// trusts has locked in the same bundle. So chains that trust one another must all be honest, and their trust must
-// be mutual. Any other chain can return no more than was sent to it, so it endangers only what it was given.
+// trusts has locked in the same bundle. So a chain that is trusted must be honest. Any other chain can return no more
+// than was sent to it, so it endangers only what it was given. Value can always go back the way that it came, and
+// QueryReturnable tells how much that is.
 //
-// Every call here touches only counters and constants. It therefore conflicts with nothing, and may be a prepared
-// leg even on a contended chain.
+// Every call here touches only counters and constants, so it may be a prepared leg even on a contended chain. It
+// waits only if a balance, or what an untrusted chain may return, is too low for all the open legs that take from it.
 package bank
 
 import (
@@ -19,6 +20,7 @@ import (
 var (
 	ErrUntrusted    = app.NewError("untrusted_chain", "that chain may return only what was sent to it")
 	ErrWrongPayment = app.NewError("wrong_payment", "the payment that arrived is not the one expected")
+	ErrClaimLimit   = app.NewError("claim_limit", "the leg receives too much at once")
 )
 
 // Balances holds what each account is free to spend.
@@ -34,6 +36,11 @@ var (
 
 // reserveBase lets a counter, which cannot be negative, show a chain that has received more than it sent.
 const reserveBase = 1 << 62
+
+// MaxClaim is the most that one leg may receive from trusted chains. A leg credits that before the sending leg has
+// run, so a key without funds can claim it. The claims of all the legs that a chain keeps open stay under 2^61. They
+// therefore cannot empty the reserve, nor fill a balance or any other counter that they are paid into.
+const MaxClaim = 100_000_000_000_000
 
 // Payment is an amount for an account on the same chain.
 type Payment struct {
@@ -78,19 +85,19 @@ func (f Flow) flow() Flow { return f }
 // Call declares a call that may also receive and send value.
 func Call[A Flowing, R any](a *app.Application, name, doc string, run func(*app.Context, A) (R, error)) {
 	app.Call(a, name, doc, func(ctx *app.Context, args A) (result R, err error) {
-		if err = each(ctx, args.flow().Receive, issue); err != nil {
+		if err = receive(ctx, args.flow().Receive); err != nil {
 			return result, err
 		}
 		if result, err = run(ctx, args); err != nil {
 			return result, err
 		}
-		return result, each(ctx, args.flow().Send, lock)
+		return result, send(ctx, args.flow().Send)
 	})
 }
 
-func each(ctx *app.Context, list []Remittance, do func(*app.Context, app.ChainID, Payment) error) error {
+func send(ctx *app.Context, list []Remittance) error {
 	for _, r := range list {
-		if err := do(ctx, r.Chain, r.payment(ctx.Signer())); err != nil {
+		if err := lock(ctx, r.Chain, r.payment(ctx.Signer())); err != nil {
 			return err
 		}
 	}
@@ -112,17 +119,42 @@ func lock(ctx *app.Context, to app.ChainID, p Payment) error {
 	return ctx.Send(to, p.encode())
 }
 
-func issue(ctx *app.Context, from app.ChainID, p Payment) error {
-	data, err := ctx.Receive(from)
-	if err != nil {
-		return err
+func receive(ctx *app.Context, list []Remittance) error {
+	claimed := uint64(0)
+	for _, r := range list {
+		p := r.payment(ctx.Signer())
+		data, err := ctx.Receive(r.Chain)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(data, p.encode()) {
+			return ErrWrongPayment
+		}
+		switch _, trusts := trusted.Get(ctx, r.Chain); {
+		case !trusts:
+			if escrow.Take(ctx, r.Chain, p.Amount) != nil {
+				return untrusted(ctx, r.Chain)
+			}
+		case p.Amount > MaxClaim-claimed && !ctx.Legacy():
+			return ErrClaimLimit.Withf("a leg may receive %d from trusted chains; use several bundles", MaxClaim)
+		default:
+			claimed += p.Amount
+		}
+		if err := issue(ctx, p); err != nil {
+			return err
+		}
 	}
-	if !bytes.Equal(data, p.encode()) {
-		return ErrWrongPayment
+	return nil
+}
+
+func untrusted(ctx *app.Context, chain app.ChainID) error {
+	if ctx.Legacy() {
+		return ErrUntrusted.Withf("chain %d may return only what was sent to it", chain)
 	}
-	if _, ok := trusted.Get(ctx, from); !ok && escrow.Take(ctx, from, p.Amount) != nil {
-		return ErrUntrusted.Withf("chain %d may return only what was sent to it", from)
-	}
+	return ErrUntrusted.Withf("chain %d may return only what was sent to it: see the query %s", chain, QueryReturnable)
+}
+
+func issue(ctx *app.Context, p Payment) error {
 	if err := reserve.Take(ctx, app.None{}, p.Amount); err != nil {
 		return err
 	}
@@ -160,11 +192,12 @@ func Pay(ctx *app.Context, p Payment) error {
 
 // Names of what every application with a bank has.
 const (
-	CallTransfer = "transfer"
-	CallSend     = "send"
-	CallReceive  = "receive"
-	QueryBalance = "balance"
-	QueryAudit   = "audit"
+	CallTransfer    = "transfer"
+	CallSend        = "send"
+	CallReceive     = "receive"
+	QueryBalance    = "balance"
+	QueryAudit      = "audit"
+	QueryReturnable = "returnable"
 )
 
 // Holder asks about one account.
@@ -175,6 +208,24 @@ type Holder struct {
 // Balance answers QueryBalance.
 type Balance struct {
 	Balance uint64 `json:"balance"`
+}
+
+// Counterpart asks about another chain.
+type Counterpart struct {
+	Chain app.ChainID `json:"chain"`
+}
+
+// Returnable answers QueryReturnable.
+type Returnable struct {
+	Amount  uint64 `json:"amount" doc:"the most that one leg can receive from that chain now"`
+	Trusted bool   `json:"trusted" doc:"if so, receiving does not use the amount up"`
+}
+
+func returnable(view *app.View, c Counterpart) (Returnable, error) {
+	if _, ok := trusted.Get(view, c.Chain); ok {
+		return Returnable{Amount: MaxClaim, Trusted: true}, nil
+	}
+	return Returnable{Amount: escrow.Get(view, c.Chain)}, nil
 }
 
 // Extension is what an application adds to its bank. Every part is optional.
@@ -201,6 +252,7 @@ func New(name string, version uint32, extension Extension) *app.Application {
 	app.Query(a, QueryBalance, "Returns what an account can spend.", func(view *app.View, h Holder) (Balance, error) {
 		return Balance{Balances.Get(view, h.Account)}, nil
 	})
+	app.Query(a, QueryReturnable, "Returns how much another chain can send to this one.", returnable)
 	app.Query(a, QueryAudit, "Adds up one page of the value on this chain.", extension.audit)
 	return a
 }
