@@ -6,8 +6,8 @@
 // each market's positions add up to zero.
 //
 // A market's book is a hot key. Its chain should be marked contended, so that a trade is its bundle's deciding leg.
-// The operator sets the marks, and its balance covers the deficits that they cause. There are no fees or funding
-// payments.
+// The operator sets the marks. No mark can leave a position in debt, since the market is closed out first. There are
+// no fees or funding payments.
 package exchange
 
 import (
@@ -26,6 +26,8 @@ const (
 	CallCancel     = "cancel"
 	CallLiquidate  = "liquidate"
 	CallSetMark    = "set_mark"
+	CallCollect    = "collect"
+	QueryLimits    = "limits"
 	QueryBook      = "book"
 	QueryPositions = "positions"
 )
@@ -62,6 +64,15 @@ var ErrNoOperator = errors.New("an exchange needs at least one account, as its o
 
 // New returns the application.
 func New() *app.Application {
+	a := newTrading()
+	app.Call(a, CallCollect, "Moves what a close-out left of the signer's position to its balance.", collect)
+	app.Query(a, QueryLimits, "Returns the marks past which a market would be closed out.", showLimits)
+	a.ReplayLegacyWith(newTrading())
+	return a
+}
+
+// newTrading declares what release 0.1.0 had too.
+func newTrading() *app.Application {
 	a := bank.New(Name, 1, bank.Extension{
 		Genesis: openMarkets, Places: 2 * Markets, AuditPlace: auditSide, AuditAccount: auditPositions,
 	})

@@ -14,6 +14,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/wire"
 )
 
 var (
@@ -28,10 +29,12 @@ type desk struct {
 	funds  uint64
 }
 
-func newDesk(t require.TestingT, funds uint64) *desk {
+func newDesk(t require.TestingT, funds uint64) *desk { return newDeskUnder(t, wire.NewestRules, funds) }
+
+func newDeskUnder(t require.TestingT, rules wire.Rules, funds uint64) *desk {
 	genesis, err := (&bank.Genesis{Accounts: everyone, Balance: funds}).Encode()
 	require.NoError(t, err)
-	serial, err := apptest.NewSerial(application, 1, genesis)
+	serial, err := apptest.NewSerial(application.Under(rules), 1, genesis)
 	require.NoError(t, err)
 	return &desk{t, serial, funds}
 }
@@ -182,7 +185,7 @@ func TestAMakersPositionDoesNotShowTheOrderOfItsFills(t *testing.T) {
 }
 
 func TestLiquidation(t *testing.T) {
-	for mark, want := range map[int64]struct{ reward, returned int64 }{940: {200, 200}, 850: {0, 0}} {
+	for mark, want := range map[int64]struct{ reward, returned int64 }{940: {200, 200}, 900: {0, 0}} {
 		d := newDesk(t, 10_000)
 		d.place(alice, limit(Buy, 1020, 10))
 		d.refuses(ErrNotOracle, bob, CallSetMark, Mark{Price: 1})
@@ -198,12 +201,13 @@ func TestLiquidation(t *testing.T) {
 	}
 }
 
-func TestTheOperatorCoversADeficitIfItCan(t *testing.T) {
+func TestTheOperatorCoversADeficitFromTheOldRulesIfItCan(t *testing.T) {
 	const deficit = 500
 	for left, reward := range map[uint64]int64{deficit: 0, deficit - 1: -deficit} {
-		d := newDesk(t, 10_000)
+		d := newDeskUnder(t, wire.LegacyRules, 10_000)
 		d.place(alice, limit(Buy, 1020, 10))
 		d.setMark(850)
+		d.serial.Upgrade(application)
 		drain := bank.Payment{To: alice, Amount: d.portfolio(operator).Balance - left}
 		require.Nil(t, d.try(operator, bank.CallTransfer, drain).Err)
 		require.Equal(t, reward, value[Liquidated](d, d.try(bob, CallLiquidate, Liquidation{Account: alice})).Reward)

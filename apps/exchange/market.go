@@ -9,16 +9,20 @@ import (
 )
 
 // getter is a view or a context.
-type getter interface{ Get(key string) []byte }
+type getter interface {
+	app.Reader
+	Get(key string) []byte
+}
 
 // market is all that every order reads. It is written only when the mark moves or a page comes or goes.
-// It is stored as the operator, then the mark, the newest page's id and the length of the bids' directory in 8 bytes
-// each, then both directories.
+// It is stored as the operator, the mark and the newest page's id in 8 bytes each, the session and the length of the
+// bids' directory in 4 each, and then both directories.
 type market struct {
 	ID       uint8
 	Mark     int64
 	Operator app.Account
 	NextPage uint64
+	Session  uint32              // goes up at each close-out
 	Pages    [Sell + 1]directory // by Side
 }
 
@@ -29,16 +33,17 @@ func loadMarket(state getter, id uint8) (*market, error) {
 	if b == nil {
 		return nil, ErrNoMarket
 	}
-	pages, bids := b[56:], binary.BigEndian.Uint64(b[48:])
+	pages, bids := b[56:], binary.BigEndian.Uint32(b[52:])
 	return &market{
 		ID: id, Operator: app.Account(b), Mark: int64(binary.BigEndian.Uint64(b[32:])),
-		NextPage: binary.BigEndian.Uint64(b[40:]), Pages: [...]directory{Buy: pages[:bids:bids], Sell: pages[bids:]},
+		NextPage: binary.BigEndian.Uint64(b[40:]), Session: binary.BigEndian.Uint32(b[48:]),
+		Pages: [...]directory{Buy: pages[:bids:bids], Sell: pages[bids:]},
 	}, nil
 }
 
 func (m *market) save(ctx *app.Context) {
 	header := append(make([]byte, 0, 56), m.Operator[:]...)
-	for _, field := range []uint64{uint64(m.Mark), m.NextPage, uint64(len(m.Pages[Buy]))} {
+	for _, field := range []uint64{uint64(m.Mark), m.NextPage, uint64(m.Session)<<32 | uint64(len(m.Pages[Buy]))} {
 		header = binary.BigEndian.AppendUint64(header, field)
 	}
 	ctx.Set(marketKey(m.ID), slices.Concat(header, []byte(m.Pages[Buy]), []byte(m.Pages[Sell])))
@@ -47,6 +52,8 @@ func (m *market) save(ctx *app.Context) {
 // initialMargin and maintenanceMargin are for one lot: a tenth and a twentieth of the mark price, rounded up.
 func (m *market) initialMargin() int64     { return (m.Mark + 9) / 10 }
 func (m *market) maintenanceMargin() int64 { return (m.Mark + 19) / 20 }
+
+func firstQuote(market uint8, side Side) int64 { return FirstMark(market) - side.sign()*OperatorSpread }
 
 func openMarkets(ctx *app.Context, g *bank.Genesis) error {
 	if len(g.Accounts) == 0 {
@@ -58,8 +65,11 @@ func openMarkets(ctx *app.Context, g *bank.Genesis) error {
 	}
 	for id := range uint8(Markets) {
 		m := &market{ID: id, Mark: FirstMark(id), Operator: operator}
+		if !ctx.Legacy() {
+			m.Session = 1
+		}
 		for _, side := range []Side{Buy, Sell} {
-			quote := resting{owner: operator, price: m.Mark - side.sign()*OperatorSpread, size: MaxSize}
+			quote := resting{owner: operator, price: firstQuote(id, side), size: MaxSize}
 			if _, err := m.rest(ctx, side, quote); err != nil {
 				return err
 			}
@@ -91,6 +101,9 @@ func setMark(ctx *app.Context, mark Mark) (app.None, error) {
 	}
 	if err := checkPrice(mark.Price); err != nil {
 		return app.None{}, err
+	}
+	if !ctx.Legacy() {
+		m.closeOutBefore(ctx, mark.Price)
 	}
 	m.Mark = mark.Price
 	m.save(ctx)

@@ -22,16 +22,36 @@ func positionKey(account app.Account, market uint8) string {
 	return string(append(append(append(make([]byte, 0, 48), "position/"...), account[:]...), market))
 }
 
-func loadPosition(state getter, account app.Account, market uint8) position {
-	b := state.Get(positionKey(account, market))
+// holding is a position as it was loaded. It is stored as its size and cash in 8 bytes each, and its session in 4.
+type holding struct {
+	position
+	owner     app.Account
+	stored    bool
+	closedOut bool // its session has ended, so its lots have turned into cash
+	stop      stop // at which it is counted
+}
+
+func (m *market) holding(state getter, account app.Account) holding {
+	b := state.Get(positionKey(account, m.ID))
+	h := holding{owner: account, stored: b != nil}
 	if b == nil {
-		return position{}
+		return h
 	}
-	return position{Size: int64(binary.BigEndian.Uint64(b)), Cash: int64(binary.BigEndian.Uint64(b[8:]))}
+	h.position = position{Size: int64(binary.BigEndian.Uint64(b)), Cash: int64(binary.BigEndian.Uint64(b[8:]))}
+	number := uint32(0)
+	if len(b) > 16 { // release 0.1.0 stored no session, and counted no stop
+		number = binary.BigEndian.Uint32(b[16:])
+		h.stop = m.stopOf(h.position, number)
+	}
+	if number != m.Session {
+		price, _ := closing.Get(state, session{m.ID, number})
+		h.position, h.closedOut = position{Cash: h.Cash + h.Size*price}, true
+	}
+	return h
 }
 
 func (p position) encode() []byte {
-	size := binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(p.Size))
+	size := binary.BigEndian.AppendUint64(make([]byte, 0, 20), uint64(p.Size))
 	return binary.BigEndian.AppendUint64(size, uint64(p.Cash))
 }
 
@@ -43,18 +63,24 @@ func (m *market) equity(p position) int64 { return p.Cash + p.Size*m.Mark }
 
 func (m *market) healthy(p position) bool { return m.equity(p) >= p.lots()*m.maintenanceMargin() }
 
-func (m *market) replace(ctx *app.Context, account app.Account, before, after position) error {
-	key := positionKey(account, m.ID)
+func (m *market) replace(ctx *app.Context, before holding, after position) error {
+	key, value := positionKey(before.owner, m.ID), after.encode()
+	if !ctx.Legacy() {
+		if err := moveStop(ctx, before.stop, m.stopOf(after, m.Session)); err != nil {
+			return err
+		}
+		value = binary.BigEndian.AppendUint32(value, m.Session)
+	}
 	if after == (position{}) {
-		if before == after {
+		if !before.stored {
 			return nil
 		}
 		ctx.Delete(key)
-		return held.Take(ctx, account, 1<<m.ID)
+		return held.Take(ctx, before.owner, 1<<m.ID)
 	}
-	ctx.Set(key, after.encode())
-	if before == (position{}) {
-		return held.Add(ctx, account, 1<<m.ID)
+	ctx.Set(key, value)
+	if !before.stored {
+		return held.Add(ctx, before.owner, 1<<m.ID)
 	}
 	return nil
 }
@@ -81,23 +107,23 @@ func (m *market) release(ctx *app.Context, account app.Account, p *position) err
 // fill trades lots of a resting order and returns their number. If its owner could not carry them, as after the mark
 // has moved, it refunds the whole order instead and returns zero.
 func (m *market) fill(ctx *app.Context, side Side, o resting, lots int64) (int64, error) {
-	before := loadPosition(ctx, o.owner, m.ID)
+	before := m.holding(ctx, o.owner)
 	after := before.plus(position{Size: side.sign() * lots, Cash: lots * (o.margin - side.sign()*o.price)})
-	if after.lots() > MaxSize || !m.healthy(after) {
+	if after.lots() > MaxSize || !m.healthy(after) || (m.staleQuote(side, o) && !ctx.Legacy()) {
 		return 0, o.refund(ctx)
 	}
 	// Also if the position grows, so that it comes out the same in whatever order a group's trades commit.
 	if err := m.release(ctx, o.owner, &after); err != nil {
 		return 0, err
 	}
-	return lots, m.replace(ctx, o.owner, before, after)
+	return lots, m.replace(ctx, before, after)
 }
 
 // take adds a trade to the signer's position and settles its margin with the signer's balance. A position that
 // grows or turns over needs its initial margin, and one that shrinks only its maintenance margin.
 func (m *market) take(ctx *app.Context, trade position) error {
 	signer := ctx.Signer()
-	before := loadPosition(ctx, signer, m.ID)
+	before := m.holding(ctx, signer)
 	after := before.plus(trade)
 	if after.lots() > MaxSize {
 		return ErrPositionLimit
@@ -115,7 +141,7 @@ func (m *market) take(ctx *app.Context, trade position) error {
 	if err := m.release(ctx, signer, &after); err != nil {
 		return err
 	}
-	return m.replace(ctx, signer, before, after)
+	return m.replace(ctx, before, after)
 }
 
 // Liquidation is the arguments of CallLiquidate.
@@ -127,7 +153,7 @@ type Liquidation struct {
 // Liquidated is the result of a liquidation.
 type Liquidated struct {
 	Size   int64 `json:"size" doc:"the lots taken over, at the mark price; negative if short"`
-	Reward int64 `json:"reward" doc:"half of the position's equity, or a deficit that the operator cannot cover"`
+	Reward int64 `json:"reward" doc:"half of the position's equity"`
 }
 
 func liquidate(ctx *app.Context, l Liquidation) (Liquidated, error) {
@@ -135,11 +161,15 @@ func liquidate(ctx *app.Context, l Liquidation) (Liquidated, error) {
 	if err != nil {
 		return Liquidated{}, err
 	}
-	p := loadPosition(ctx, l.Account, m.ID)
+	h := m.holding(ctx, l.Account)
+	if h.collectable() { // a close-out came first, so there is nothing to take over
+		return Liquidated{}, m.payOut(ctx, h)
+	}
+	p := h.position
 	if m.healthy(p) {
 		return Liquidated{}, ErrHealthy
 	}
-	if err := m.replace(ctx, l.Account, p, position{}); err != nil {
+	if err := m.replace(ctx, h, position{}); err != nil {
 		return Liquidated{}, err
 	}
 	returned := max(m.equity(p), 0) / 2
@@ -147,12 +177,8 @@ func liquidate(ctx *app.Context, l Liquidation) (Liquidated, error) {
 		return Liquidated{}, err
 	}
 	p.Cash -= returned
-	// Others may have withdrawn the deficit as profit, and nobody would take it over. The operator's mark caused it.
-	if deficit := -m.equity(p); deficit > 0 && bank.Balances.Get(ctx, m.Operator) >= uint64(deficit) {
-		if err := takeMargin(ctx, m.Operator, deficit); err != nil {
-			return Liquidated{}, err
-		}
-		p.Cash += deficit
+	if err := m.coverDeficit(ctx, &p); err != nil {
+		return Liquidated{}, err
 	}
 	return Liquidated{Size: p.Size, Reward: m.equity(p)}, m.take(ctx, p)
 }

@@ -40,7 +40,7 @@ type Portfolio struct {
 // Position is an account's stake in one market.
 type Position struct {
 	Market  uint8 `json:"market"`
-	Size    int64 `json:"size" doc:"in lots; negative if short"`
+	Size    int64 `json:"size" doc:"in lots; negative if short; zero if it was closed out"`
 	Equity  int64 `json:"equity" doc:"its margin and profit at the mark price"`
 	Healthy bool  `json:"healthy" doc:"false if it may be liquidated"`
 }
@@ -73,11 +73,11 @@ func (m *market) levels(view *app.View, side Side, depth int) []Level {
 	return levels
 }
 
-func positionsOf(view *app.View, account app.Account) iter.Seq2[uint8, position] {
-	return func(yield func(uint8, position) bool) {
+func positionsOf(view *app.View, account app.Account) iter.Seq2[*market, position] {
+	return func(yield func(*market, position) bool) {
 		for left := held.Get(view, account); left != 0; left &= left - 1 {
-			id := uint8(bits.TrailingZeros64(left))
-			if !yield(id, loadPosition(view, account, id)) {
+			m, _ := loadMarket(view, uint8(bits.TrailingZeros64(left))) // only a market that exists has positions
+			if !yield(m, m.holding(view, account).position) {
 				return
 			}
 		}
@@ -86,12 +86,8 @@ func positionsOf(view *app.View, account app.Account) iter.Seq2[uint8, position]
 
 func showPositions(view *app.View, h bank.Holder) (Portfolio, error) {
 	portfolio := Portfolio{Balance: bank.Balances.Get(view, h.Account), Positions: []Position{}}
-	for id, p := range positionsOf(view, h.Account) {
-		m, err := loadMarket(view, id)
-		if err != nil {
-			return Portfolio{}, err
-		}
-		portfolio.Positions = append(portfolio.Positions, Position{id, p.Size, m.equity(p), m.healthy(p)})
+	for m, p := range positionsOf(view, h.Account) {
+		portfolio.Positions = append(portfolio.Positions, Position{m.ID, p.Size, m.equity(p), m.healthy(p)})
 	}
 	return portfolio, nil
 }
@@ -99,9 +95,11 @@ func showPositions(view *app.View, h bank.Holder) (Portfolio, error) {
 // auditPositions counts cash and not equity: the lots' worth cancels out over a market, as Net shows.
 func auditPositions(view *app.View, account app.Account, into *bank.Tally) {
 	into.Count(0, 0) // for reading held
-	for id, p := range positionsOf(view, account) {
+	for m, p := range positionsOf(view, account) {
+		into.Count(0, len(m.Pages[Buy])+len(m.Pages[Sell])) // for reading the market
+		into.Count(0, 0)                                    // and perhaps a closing price
 		into.Count(p.Cash, 0)
-		into.CountNet(int(id), p.Size)
+		into.CountNet(int(m.ID), p.Size)
 	}
 }
 
