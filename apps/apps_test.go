@@ -2,6 +2,8 @@ package apps_test
 
 import (
 	"bytes"
+	"encoding/json"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +14,9 @@ import (
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/apps/exchange"
+	"harborline.example/harborline/apps/points"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
 )
 
 const funds = 1_000_000
@@ -110,6 +115,49 @@ func TestAStrangerReturnsOnlyWhatItWasSent(t *testing.T) {
 	require.Empty(t, w.HotKeys())
 }
 
+func TestValueCanGoBackTheWayItCame(t *testing.T) {
+	w := newWorld(t)
+	move := func(from, to *apptest.Chain, amount uint64) *apptest.Outcome {
+		return w.Run(pay(from, to, alice, bank.Payment{To: alice, Amount: amount}, bank.CallReceive,
+			receive(from, amount)))
+	}
+	returnable := func(from, to *apptest.Chain) bank.Returnable {
+		return apptest.Query[bank.Returnable](to, bank.QueryReturnable, bank.Counterpart{Chain: from.ID})
+	}
+	move(w.payments, w.stranger, 40).MustCommit()
+	move(w.points, w.stranger, 10).MustCommit()
+	move(w.stranger, w.payments, 50).MustFail(bank.ErrUntrusted)
+	for _, home := range []*apptest.Chain{w.payments, w.points} {
+		move(w.stranger, home, returnable(w.stranger, home).Amount).MustCommit()
+		require.Zero(t, returnable(w.stranger, home))
+		require.Equal(t, funds, balance(home, alice))
+	}
+	require.Equal(t, bank.Returnable{Amount: bank.MaxClaim, Trusted: true}, returnable(w.points, w.payments))
+}
+
+func TestALegsClaimsAreCappedTogether(t *testing.T) {
+	require.Less(t, resolve.DefaultLimits()[resolve.OpenLegs]*bank.MaxClaim, 1<<61)
+	genesis, err := apps.Genesis("points", []app.ChainID{2}, nil, 0)
+	require.NoError(t, err)
+	claim := func(rules wire.Rules, amounts ...uint64) *app.Error {
+		chain, err := apptest.NewSerial(points.New().Under(rules), 1, genesis)
+		require.NoError(t, err)
+		in, flow := app.Invocation{Chain: 1, Signer: alice}, bank.Flow{}
+		for _, amount := range amounts {
+			flow.Receive = append(flow.Receive, bank.Remittance{Chain: 2, Amount: amount})
+			in.Messages = append(in.Messages, bank.Message(2, 1, bank.Payment{To: alice, Amount: amount}))
+		}
+		args, err := json.Marshal(flow)
+		require.NoError(t, err)
+		return chain.Call(in, bank.CallReceive, args).Err
+	}
+	require.Nil(t, claim(wire.NewestRules, bank.MaxClaim-1, 1))
+	for _, amounts := range [][]uint64{{bank.MaxClaim + 1}, {bank.MaxClaim, 1}, {1, math.MaxUint64}} {
+		require.ErrorIs(t, claim(wire.NewestRules, amounts...), bank.ErrClaimLimit)
+	}
+	require.Nil(t, claim(wire.LegacyRules, 1<<61, 1))
+}
+
 func TestNobodyCanMint(t *testing.T) {
 	w := newWorld(t)
 	p := bank.Payment{To: alice, Amount: 5}
@@ -177,36 +225,30 @@ func TestBuyInsAndMovesShareOnlyCounters(t *testing.T) {
 		require.Equal(t, apptest.Count, hold.Mode, "%q", hold.Key)
 	}
 	// A move is made a leg here only so that the keys that it touches are recorded.
-	move := w.cards.Call(bob, cards.CallMove, cards.Move{Table: 3, BuyIn: cards.Stake})
+	move := w.cards.Call(bob, cards.CallMove, cards.Move{Table: 3, BuyIn: cards.TurnCost, Commitment: cards.Bytes32{1}})
 	w.Submit(move, w.payments.Call(bob, bank.CallSend, nil)).MustCommit()
 	require.Empty(t, w.HotKeys())
 }
 
-func TestARoundPaysItsHighestDraw(t *testing.T) {
-	w := newWorld(t)
-	move := func(player app.Account, m cards.Move) *apptest.Outcome {
-		return w.Submit(w.cards.Call(player, cards.CallMove, m))
+// One trader, long in one account and short in another, takes no risk. After a jump of the mark he would take the
+// winner's profit, and leave the loser's debt to the operator.
+func TestSafetyAHedgedTraderCannotDrainTheInsuranceFund(t *testing.T) {
+	w, long, short := newWorld(t), alice, bob
+	call := func(signer app.Account, method string, args any) {
+		w.Submit(w.exchange.Call(signer, method, args)).MustCommit()
 	}
-	move(alice, cards.Move{}).MustFail(cards.ErrNoChips)
-	move(alice, cards.Move{Table: cards.Tables, BuyIn: 10}).MustFail(cards.ErrNoTable)
-	move(alice, cards.Move{BuyIn: 10, Turn: 2}).MustFail(cards.ErrWrongTurn)
-	players := []app.Account{alice, bob}
-	for _, player := range players {
-		w.Submit(w.cards.Call(player, cards.CallBuyIn, cards.BuyIn{Amount: 100})).MustCommit()
-	}
-	var winner app.Account
-	best := uint8(0)
-	for turn := range uint64(cards.TurnsPerRound) {
-		drawn := apptest.Result[cards.Drawn](move(players[turn%2], cards.Move{Turn: turn + 1}), 0)
-		if drawn.Draw > best {
-			winner, best = players[turn%2], drawn.Draw
-		}
-	}
-	require.Equal(t, funds-100+60, balance(w.cards, winner))
-	require.Equal(t, cards.Table{Turns: 6, Pot: 140}, apptest.Query[cards.Table](w.cards, cards.QueryTable, cards.At{}))
-	w.Submit(w.cards.Call(bob, cards.CallCashOut, cards.BuyIn{Amount: 71})).MustFail(cards.ErrNoChips)
-	w.Submit(w.cards.Call(bob, cards.CallCashOut, cards.BuyIn{Amount: 70})).MustCommit()
-	require.Zero(t, apptest.Query[cards.Chips](w.cards, cards.QuerySeat, cards.Seat{Player: bob}).Chips)
+	order := exchange.Order{Ticket: exchange.Ticket{Side: exchange.Buy, Price: 1000}, Size: 9000}
+	call(long, exchange.CallOrder, order)
+	order.Side, order.FillOrKill = exchange.Sell, true
+	call(short, exchange.CallOrder, order)
+	call(operator, exchange.CallCancel, exchange.Ticket{Side: exchange.Buy, Price: 980}) // no stale quote plays a part
+	call(operator, exchange.CallCancel, exchange.Ticket{Side: exchange.Sell, Price: 1020})
+	fund := balance(w.exchange, operator)
+	call(operator, exchange.CallSetMark, exchange.Mark{Price: 1200})
+	call(long, exchange.CallLiquidate, exchange.Liquidation{Account: short})
+	call(long, exchange.CallCollect, exchange.InMarket{})
+	require.Equal(t, 2*funds, balance(w.exchange, long)+balance(w.exchange, short))
+	require.Equal(t, fund, balance(w.exchange, operator))
 }
 
 func TestBadGenesisIsRefused(t *testing.T) {

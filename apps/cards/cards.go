@@ -20,33 +20,50 @@ const (
 	CallBuyIn   = "buy_in"
 	CallCashOut = "cash_out"
 	CallMove    = "move"
+	CallReveal  = "reveal"
+	CallSettle  = "settle"
 	QueryCard   = "card"
 	QueryTable  = "table"
+	QueryRound  = "round"
 	QuerySeat   = "seat"
 )
 
 // Refusals.
 var (
-	ErrNotOwner   = app.NewError("not_owner", "the signer does not own the card")
-	ErrNotOffered = app.NewError("not_offered", "the card is not on offer at this price")
-	ErrNoTable    = app.NewError("no_such_table", "the chain has no such table")
-	ErrWrongTurn  = app.NewError("wrong_turn", "the table is at another turn")
-	ErrNoChips    = app.NewError("no_chips", "the signer has too few chips at this table")
+	ErrNotOwner    = app.NewError("not_owner", "the signer does not own the card")
+	ErrNotOffered  = app.NewError("not_offered", "the card is not on offer at this price")
+	ErrNoTable     = app.NewError("no_such_table", "the chain has no such table")
+	ErrWrongTurn   = app.NewError("wrong_turn", "the table is at another turn")
+	ErrNoChips     = app.NewError("no_chips", "the signer has too few chips at this table")
+	ErrNoRound     = app.NewError("no_such_round", "the round has not begun, or is over")
+	ErrNotFull     = app.NewError("round_not_full", "the round still has turns to be taken")
+	ErrWrongSecret = app.NewError("wrong_secret", "no turn of the round waits for this secret")
+	ErrTooEarly    = app.NewError("too_early", "the round's deadline has not passed")
 )
 
 // New returns the application.
 func New() *app.Application {
+	a := newShop()
+	app.Call(a, CallMove, "Takes a table's next turn: stakes chips and commits to a secret.", move)
+	app.Call(a, CallReveal, "Reveals a turn's secret. The round's last one deals the cards.", reveal)
+	app.Call(a, CallSettle, "Ends a round whose deadline has passed.", settle)
+	app.Query(a, QueryTable, "Returns the state of a table's game.", showTable)
+	app.Query(a, QueryRound, "Returns the turns and the deadline of a round that is not over.", showRound)
+	a.ReplayLegacyWith(newLegacy())
+	return a
+}
+
+// newShop declares all but the game.
+func newShop() *app.Application {
 	a := bank.New(Name, 1, bank.Extension{Places: Tables, AuditPlace: auditTable})
 	bank.Call(a, CallSell, "Hands a card to a buyer, for the payment that the leg receives.", sell)
 	app.Call(a, CallOffer, "Offers a card to anyone on this chain, or withdraws the offer.", offer)
 	bank.Call(a, CallBuy, "Buys a card that is on offer.", buy)
 	bank.Call(a, CallBuyIn, "Pays into a table's pot, for chips at the signer's seat.", buyIn)
 	bank.Call(a, CallCashOut, "Turns chips back into balance.", cashOut)
-	app.Call(a, CallMove, "Takes a table's next turn: stakes chips and draws.", move)
 	app.Query(a, QueryCard, "Returns a card's owner and asking price.", func(view *app.View, card Card) (Title, error) {
 		return titleOf(view, card), nil
 	})
-	app.Query(a, QueryTable, "Returns the state of a table's game.", showTable)
 	app.Query(a, QuerySeat, "Returns a player's chips at a table.", func(view *app.View, seat Seat) (Chips, error) {
 		return Chips{seats.Get(view, seat)}, nil
 	})

@@ -1,67 +1,151 @@
 package cards
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"slices"
+	"time"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/apps/bank"
 )
 
-// The game is high card. Each turn stakes chips and draws, and a round's highest draw, the earliest of equals, wins
-// the round's stakes. The draw follows from the moves so far, so it is no secret from a player who works it out.
-const (
-	Tables        = 10_000
-	TurnsPerRound = 6
-	Stake         = 10 // chips, for each turn
-	deckSize      = 52
-)
-
-// A pot is the sum of its table's seats and the round's stakes, so a Take from it never fails and never waits.
-var (
-	pots  = app.NewCounters[uint32]("pot")
-	seats = app.NewCounters[Seat]("seat")
-	games = app.NewTable[uint32, game]("table")
-)
-
-type game struct {
+// table takes turns for one round after another. Full rounds wait apart from it, so nobody can stall it.
+type table struct {
 	Turns  uint64 // taken since genesis
-	Seed   uint64
-	Leader app.Account
-	Best   uint8 // the leader's draw
+	Number uint64 // of the open round
+	Open   round
 }
 
-// Seat names a player's place at a table.
-type Seat struct {
-	Table  uint32      `json:"table"`
-	Player app.Account `json:"player"`
+var tables = app.NewTable[uint32, table]("play")
+
+// loadTable also reports whether the table is stored. If not, it goes on from any turns of release 0.1.0.
+func loadTable(r app.Reader, id uint32) (table, bool) {
+	if t, ok := tables.Get(r, id); ok {
+		return t, true
+	}
+	g, _ := games.Get(r, id)
+	return table{Turns: g.Turns, Number: 1}, false
 }
 
-// Chips answers QuerySeat.
-type Chips struct {
-	Chips uint64 `json:"chips"`
-}
-
-// BuyIn is the arguments of CallBuyIn and CallCashOut.
-type BuyIn struct {
-	Table  uint32 `json:"table"`
-	Amount uint64 `json:"amount"`
-	bank.Flow
+func (t *table) nextRound() {
+	t.Number++
+	t.Open = round{Seed: t.Open.Seed}
 }
 
 // Move is the arguments of CallMove.
 type Move struct {
-	Table uint32 `json:"table"`
-	Cut   uint8  `json:"cut" doc:"where the player cuts the deck"`
-	BuyIn uint64 `json:"buy_in,omitempty" doc:"chips to buy first"`
-	Turn  uint64 `json:"turn,omitempty" doc:"the only turn to take, counted from 1; the next one if missing"`
+	Table      uint32  `json:"table"`
+	Commitment Bytes32 `json:"commitment" doc:"the SHA-256 of the signer's 32 bytes and then 32 secret random ones"`
+	BuyIn      uint64  `json:"buy_in,omitempty" doc:"chips to buy first"`
+	Turn       uint64  `json:"turn,omitempty" doc:"the only turn to take, counted from 1; the next one if missing"`
+	Reveal     Bytes32 `json:"reveal,omitzero" doc:"a secret for the round before, or this one if the move fills it"`
 }
 
-// Drawn is the result of a move.
-type Drawn struct {
-	Turn uint64 `json:"turn"`
-	Draw uint8  `json:"draw" doc:"from 1 to 52"`
+// Moved is the result of a move.
+type Moved struct {
+	Turn  uint64 `json:"turn"`
+	Round uint64 `json:"round"`
+}
+
+func checkTurn(wanted, taken uint64) error {
+	if wanted != 0 && wanted != taken+1 {
+		return ErrWrongTurn.Withf("the table's next turn is %d", taken+1)
+	}
+	return nil
+}
+
+func move(ctx *app.Context, m Move) (Moved, error) {
+	if m.Commitment == (Bytes32{}) {
+		return Moved{}, app.ErrBadArguments.Withf("the commitment is missing")
+	}
+	if err := buyChips(ctx, m.Table, m.BuyIn); err != nil {
+		return Moved{}, err
+	}
+	if err := takeChips(ctx, m.Table, TurnCost); err != nil {
+		return Moved{}, err
+	}
+	t, stored := loadTable(ctx, m.Table)
+	if err := checkTurn(m.Turn, t.Turns); err != nil {
+		return Moved{}, err
+	}
+	if !stored {
+		if err := endLegacyRound(ctx, m.Table); err != nil {
+			return Moved{}, err
+		}
+	}
+	t.Turns++
+	moved := Moved{Turn: t.Turns, Round: t.Number}
+	t.Open.Turns = append(t.Open.Turns, turn{Player: ctx.Signer(), Commitment: m.Commitment})
+	t.Open.Seed = hash(t.Open.Seed, m.Commitment)
+	t.Open.Deadline = ctx.Time().Add(FillTime).UnixMilli()
+	if t.Open.full() {
+		id := RoundID{m.Table, t.Number}
+		t.Open.Deadline = ctx.Time().Add(RevealTime).UnixMilli()
+		rounds.Set(ctx, id, t.Open)
+		ctx.Emit("round_full", id)
+		t.nextRound()
+	}
+	tables.Set(ctx, m.Table, t)
+	if m.Reveal == (Bytes32{}) {
+		return moved, nil
+	}
+	for number := moved.Round - 1; number < t.Number; number++ { // the round before, and this one if it is now full
+		id := RoundID{m.Table, number}
+		r, _ := rounds.Get(ctx, id)
+		if _, err := r.reveal(ctx, id, m.Reveal); err != nil {
+			return Moved{}, err
+		}
+	}
+	return moved, nil
+}
+
+// Revelation is the arguments of CallReveal.
+type Revelation struct {
+	RoundID
+	Secret Bytes32 `json:"secret" doc:"send it only once a final answer shows that the round is full"`
+}
+
+// findRound returns a round that has begun and is not over.
+func findRound(r app.Reader, id RoundID) (round, error) {
+	if found, ok := rounds.Get(r, id); ok {
+		return found, nil
+	}
+	if t, _ := loadTable(r, id.Table); t.Number == id.Round && len(t.Open.Turns) > 0 {
+		return t.Open, nil
+	}
+	return round{}, ErrNoRound
+}
+
+func reveal(ctx *app.Context, v Revelation) (app.None, error) {
+	r, err := findRound(ctx, v.RoundID)
+	if err != nil {
+		return app.None{}, err
+	}
+	if !r.full() {
+		return app.None{}, ErrNotFull
+	}
+	opened, err := r.reveal(ctx, v.RoundID, v.Secret)
+	if err == nil && !opened {
+		err = ErrWrongSecret
+	}
+	return app.None{}, err
+}
+
+func settle(ctx *app.Context, id RoundID) (app.None, error) {
+	if id.Round == 0 {
+		return app.None{}, settleLegacyRound(ctx, id.Table)
+	}
+	r, err := findRound(ctx, id)
+	switch {
+	case err != nil:
+		return app.None{}, err
+	case ctx.Time().UnixMilli() < r.Deadline:
+		return app.None{}, ErrTooEarly
+	case r.full():
+		rounds.Delete(ctx, id)
+	default:
+		t, _ := loadTable(ctx, id.Table)
+		t.nextRound()
+		tables.Set(ctx, id.Table, t)
+	}
+	return app.None{}, r.abandon(ctx, id.Table)
 }
 
 // At asks about one table.
@@ -71,97 +155,34 @@ type At struct {
 
 // Table answers QueryTable.
 type Table struct {
-	Turns  uint64      `json:"turns" doc:"taken since genesis"`
-	Pot    uint64      `json:"pot" doc:"all seats' chips, and this round's stakes"`
-	Leader app.Account `json:"leader,omitzero"`
-	Best   uint8       `json:"best,omitempty" doc:"the leader's draw"`
-}
-
-func buyIn(ctx *app.Context, b BuyIn) (app.None, error) {
-	return app.None{}, buyChips(ctx, b.Table, b.Amount)
-}
-
-func buyChips(ctx *app.Context, table uint32, amount uint64) error {
-	if table >= Tables {
-		return ErrNoTable
-	}
-	if amount == 0 {
-		return nil
-	}
-	if err := bank.Spend(ctx, amount); err != nil {
-		return err
-	}
-	if err := pots.Add(ctx, table, amount); err != nil {
-		return err
-	}
-	return seats.Add(ctx, Seat{table, ctx.Signer()}, amount)
-}
-
-func takeChips(ctx *app.Context, table uint32, amount uint64) error {
-	if seats.Take(ctx, Seat{table, ctx.Signer()}, amount) != nil {
-		return ErrNoChips
-	}
-	return nil
-}
-
-func payOut(ctx *app.Context, table uint32, p bank.Payment) error {
-	if err := pots.Take(ctx, table, p.Amount); err != nil {
-		return err
-	}
-	return bank.Balances.Add(ctx, p.To, p.Amount)
-}
-
-func cashOut(ctx *app.Context, b BuyIn) (app.None, error) {
-	if err := takeChips(ctx, b.Table, b.Amount); err != nil {
-		return app.None{}, err
-	}
-	return app.None{}, payOut(ctx, b.Table, bank.Payment{To: ctx.Signer(), Amount: b.Amount})
-}
-
-func move(ctx *app.Context, m Move) (Drawn, error) {
-	if err := buyChips(ctx, m.Table, m.BuyIn); err != nil {
-		return Drawn{}, err
-	}
-	if err := takeChips(ctx, m.Table, Stake); err != nil {
-		return Drawn{}, err
-	}
-	g, _ := games.Get(ctx, m.Table)
-	if m.Turn != 0 && m.Turn != g.Turns+1 {
-		return Drawn{}, ErrWrongTurn.Withf("the table's next turn is %d", g.Turns+1)
-	}
-	drawn := g.play(ctx.Signer(), m.Cut)
-	if g.Turns%TurnsPerRound == 0 {
-		prize := bank.Payment{To: g.Leader, Amount: TurnsPerRound * Stake}
-		if err := payOut(ctx, m.Table, prize); err != nil {
-			return Drawn{}, err
-		}
-		ctx.Emit("payout", prize)
-		g.Leader, g.Best = app.Account{}, 0
-	}
-	games.Set(ctx, m.Table, g)
-	return drawn, nil
-}
-
-func (g *game) play(player app.Account, cut uint8) Drawn {
-	shuffle := sha256.Sum256(slices.Concat(binary.BigEndian.AppendUint64(nil, g.Seed), player[:], []byte{cut}))
-	g.Turns++
-	g.Seed = binary.BigEndian.Uint64(shuffle[:])
-	draw := uint8(g.Seed%deckSize) + 1
-	if draw > g.Best {
-		g.Leader, g.Best = player, draw
-	}
-	return Drawn{Turn: g.Turns, Draw: draw}
+	Turns uint64 `json:"turns" doc:"taken since genesis"`
+	Pot   uint64 `json:"pot" doc:"all seats' chips, and the stakes and bonds of rounds that are not over"`
+	Round uint64 `json:"round" doc:"the one that takes the next turn"`
 }
 
 func showTable(view *app.View, at At) (Table, error) {
 	if at.Table >= Tables {
 		return Table{}, ErrNoTable
 	}
-	g, _ := games.Get(view, at.Table)
-	return Table{Turns: g.Turns, Pot: pots.Get(view, at.Table), Leader: g.Leader, Best: g.Best}, nil
+	t, _ := loadTable(view, at.Table)
+	return Table{Turns: t.Turns, Pot: pots.Get(view, at.Table), Round: t.Number}, nil
 }
 
-// auditTable counts the pot alone, since chips are claims on it.
-func auditTable(view *app.View, table uint64, into *bank.Tally) {
-	into.Count(int64(pots.Get(view, uint32(table))), 0)
+// Round answers QueryRound.
+type Round struct {
+	Full     bool          `json:"full"`
+	Players  []app.Account `json:"players" doc:"by turn"`
+	Hidden   []app.Account `json:"hidden" doc:"those who have not revealed"`
+	Deadline time.Time     `json:"deadline" doc:"from when anyone may settle it"`
+}
+
+func showRound(view *app.View, id RoundID) (Round, error) {
+	r, err := findRound(view, id)
+	shown := Round{Full: r.full(), Deadline: time.UnixMilli(r.Deadline).UTC()}
+	for _, t := range r.Turns {
+		if shown.Players = append(shown.Players, t.Player); !t.revealed() {
+			shown.Hidden = append(shown.Hidden, t.Player)
+		}
+	}
+	return shown, err
 }

@@ -79,8 +79,8 @@ func (g *Generator) Plan(i uint64) *Plan {
 	var leg Leg
 	switch chain := g.anyChain.draw(&shared); {
 	case g.chains[chain].App == cards.Name:
-		move := cards.Move{Table: uint32(g.keysOf.draw(&own)), Cut: uint8(own.next()), BuyIn: cards.Stake}
-		leg = g.leg(chain, g.sender(chain, &own), cards.CallMove, move)
+		user := g.sender(chain, &own)
+		leg = g.leg(chain, user, cards.CallMove, g.move(user, &own))
 	case g.chains[chain].App != exchange.Name:
 		payment := bank.Payment{To: g.payee(chain, &own), Amount: drawAmount(&own)}
 		leg = g.leg(chain, g.sender(chain, &own), bank.CallTransfer, payment)
@@ -117,6 +117,16 @@ func (g *Generator) sender(chain int, r *random) int {
 func (g *Generator) payee(chain int, r *random) sig.PublicKey {
 	fixed := newRandom(g.config.Seed, streamPayee, uint64(chain*payees+g.keysOf.draw(r)))
 	return g.keys.public(g.members[chain].near(fixed.below(g.config.Users), &fixed))
+}
+
+// move takes a turn, and reveals if that fills the round. All players have the same secret, so the sixth move
+// opens all six turns, deals and pays, whichever moves came before it.
+func (g *Generator) move(user int, r *random) cards.Move {
+	secret := cards.Bytes32{1}
+	return cards.Move{
+		Table: uint32(g.keysOf.draw(r)), BuyIn: cards.TurnCost,
+		Commitment: cards.Commit(g.keys.public(user), secret), Reveal: secret,
+	}
 }
 
 // orderAt draws an order that is priced this many ticks past the mark, towards the other side.

@@ -7,7 +7,8 @@
 //   - Balances outlast billions of submissions from a single user.
 //   - A trade's limit reaches the operator's quotes of genesis, which are as deep.
 //   - A cancel succeeds even if its order is gone or has not come.
-//   - A move buys the chips that it stakes, and each sale is of a card that no other submission names.
+//   - A move buys the chips that it stakes, and can reveal for any other.
+//   - Each sale is of a card that no other submission names.
 //
 // Where a share cannot be met, such as that of bundles with more legs than there are chains, the nearest is used.
 package traffic
