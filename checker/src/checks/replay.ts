@@ -23,7 +23,7 @@ function replay(evidence: Evidence, visit: (chain: Chain, model: Model) => Visit
         const story = evidence.story(outcome.id);
         if (!story?.chains.includes(chain.name)) continue;
         before?.(outcome);
-        if (committed(outcome)) model.run(story, outcome.result).apply();
+        if (committed(outcome)) model.run(story).apply();
       }
       after?.(slot);
     }
@@ -38,7 +38,7 @@ function serialRun(evidence: Evidence, expect: Expect, chosen: (outcome: Outcome
     before(outcome) {
       const story = evidence.story(outcome.id);
       if (!story || !chosen(outcome, story.legs.length)) return;
-      const { code, result, events } = model.run(story, outcome.result);
+      const { code, result, events } = model.run(story);
       const said = committed(outcome) ? ["", resultOf(outcome.result), outcome.events ?? []] : [outcome.code, {}, []];
       const modelled = [code, resultOf(result), events];
       expect(isDeepStrictEqual(said, modelled), outcome.id, outcome, { modelled }, story.legs);
@@ -75,7 +75,7 @@ function findFailures(evidence: Evidence, only: Set<string> | undefined, found: 
         if (!story || !committed(later) || later.place.slot > slot || later.slot <= slot) continue;
         if (story.legs.length > 1 ? story.decider !== name || later.place.slot === slot : !decided) continue;
         decided = true;
-        stacked.run(story, later.result).apply();
+        stacked.run(story).apply();
         yield stacked;
       }
     }

@@ -1,17 +1,41 @@
-// From "cards" in docs/applications.md.
+// From "cards" in docs/applications.md. No run lasts until a round's deadline, so `settle` is left out.
+import { must, range, sha256 } from "../util.js";
 import { balance, bank } from "./bank.js";
 import { type Application, type Context, Refusal, type State } from "./state.js";
 
 const STAKE = 10;
+const BOND = 240;
+export const TURN_COST = STAKE + BOND;
 const TURNS_PER_ROUND = 6;
+const ZERO = "00".repeat(32);
+
+/** The SHA-256 of two values, all in hex. */
+export const hash = (first: string, second: string): string =>
+  sha256(Buffer.from(first + second, "hex")).toString("hex");
 
 interface Card {
   edition: string;
   number: number;
 }
+interface Turn {
+  player: string;
+  commitment: string;
+  secret?: string;
+}
 interface Round {
-  leader?: string;
-  best?: number;
+  turns: Turn[];
+  seed: string;
+}
+interface RoundId {
+  table: number;
+  round: number;
+}
+interface Move {
+  table: number;
+  commitment: string;
+  buy_in?: number;
+  turn?: number;
+  reveal?: string;
 }
 interface Chips {
   table: number;
@@ -32,27 +56,57 @@ function buyIn({ state, signer }: Context, { table, amount }: Chips): void {
   state.add(seat(table, signer), amount);
 }
 
-function move(context: Context, { table, buy_in = 0, turn: only }: { table: number; buy_in?: number; turn?: number }) {
+const roundKey = ({ table, round }: RoundId) => `round ${table} ${round}`;
+const roundOf = (state: State, id: RoundId) => state.get<Round | undefined>(roundKey(id), undefined);
+const turnsOf = (state: State, table: number) => state.get<number>(`turns ${table}`, 0);
+const openRound = (state: State, table: number) => Math.floor(turnsOf(state, table) / TURNS_PER_ROUND) + 1;
+
+function payOut(state: State, table: number, to: string, amount: number): void {
+  state.take(`pot ${table}`, amount);
+  state.add(balance(to), amount);
+}
+
+function deal({ turns, seed }: Round): number[] {
+  const last = turns.reduce((sofar, { secret }) => hash(sofar, must(secret)), seed);
+  const deck = range(52).map((i) => i + 1);
+  return turns.flatMap((_, i) => deck.splice(Buffer.from(last, "hex").readUInt32BE(4 * i) % deck.length, 1));
+}
+
+/** Returns the refusal, if the secret opens no turn. */
+function open({ state, events }: Context, id: RoundId, secret: string): string | undefined {
+  const round = roundOf(state, id);
+  if (!round) return "no_such_round";
+  if (round.turns.length < TURNS_PER_ROUND) return "round_not_full";
+  const opened = round.turns.filter((turn) => !turn.secret && turn.commitment === hash(turn.player, secret));
+  if (opened.length === 0) return "wrong_secret";
+  for (const { player } of opened) payOut(state, id.table, player, BOND);
+  const turns = round.turns.map((turn) => (opened.includes(turn) ? { ...turn, secret } : turn));
+  state.set(roundKey(id), { ...round, turns });
+  if (turns.some((turn) => !turn.secret)) return undefined;
+
+  state.set(roundKey(id), undefined);
+  const draws = deal({ ...round, turns });
+  const prize = { to: must(turns[draws.indexOf(Math.max(...draws))]).player, amount: STAKE * TURNS_PER_ROUND };
+  payOut(state, id.table, prize.to, prize.amount);
+  events.push({ name: "deal", data: { ...id, draws } }, { name: "payout", data: prize });
+  return undefined;
+}
+
+function move(context: Context, { table, commitment, buy_in = 0, turn: only, reveal }: Move) {
   const { state, signer } = context;
-  const turn = state.get<number>(`turns ${table}`, 0) + 1;
+  const [turn, id] = [turnsOf(state, table) + 1, { table, round: openRound(state, table) }];
   buyIn(context, { table, amount: buy_in });
-  state.take(seat(table, signer), STAKE, "no_chips");
+  state.take(seat(table, signer), TURN_COST, "no_chips");
   if (only !== undefined && only !== turn) throw new Refusal("wrong_turn");
   state.set(`turns ${table}`, turn);
 
-  const claimed = (context.claimed as { draw?: number } | undefined)?.draw ?? 1;
-  const draw = Math.min(Math.max(claimed, 1), 52);
-  let round = state.get<Round>(`round ${table}`, {});
-  if (draw > (round.best ?? 0)) round = { leader: signer, best: draw };
-  if (turn % TURNS_PER_ROUND === 0) {
-    const payout = { to: round.leader ?? signer, amount: STAKE * TURNS_PER_ROUND };
-    state.take(`pot ${table}`, payout.amount);
-    state.add(balance(payout.to), payout.amount);
-    context.events.push({ name: "payout", data: payout });
-    round = {};
-  }
-  state.set(`round ${table}`, round);
-  return { turn, draw };
+  const seed = hash(state.get(`seed ${table}`, ZERO), commitment);
+  const turns = [...(roundOf(state, id)?.turns ?? []), { player: signer, commitment }];
+  state.set(`seed ${table}`, seed);
+  state.set(roundKey(id), { turns, seed });
+  if (turns.length === TURNS_PER_ROUND) context.events.push({ name: "round_full", data: id });
+  if (reveal) for (const round of [id.round - 1, id.round]) open(context, { table, round }, reveal);
+  return { turn, round: id.round };
 }
 
 export const cards: Application = {
@@ -76,18 +130,21 @@ export const cards: Application = {
     buy_in: buyIn,
     cash_out({ state, signer }, { table, amount }: Chips) {
       state.take(seat(table, signer), amount, "no_chips");
-      state.take(`pot ${table}`, amount);
-      state.add(balance(signer), amount);
+      payOut(state, table, signer, amount);
     },
     move,
+    reveal(context, { secret, ...id }: RoundId & { secret: string }) {
+      const refusal = open(context, id, secret);
+      if (refusal) throw new Refusal(refusal);
+    },
   },
   queries: {
     ...bank.queries,
     card: titleOf,
     table: (state, { table }: { table: number }) => ({
-      turns: state.get(`turns ${table}`, 0),
+      turns: turnsOf(state, table),
       pot: state.get(`pot ${table}`, 0),
-      ...state.get<Round>(`round ${table}`, {}),
+      round: openRound(state, table),
     }),
     seat: (state, { table, player }: { table: number; player: string }) => ({
       chips: state.get(seat(table, player), 0),

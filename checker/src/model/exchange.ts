@@ -6,6 +6,7 @@ import { type Application, type Context, Refusal, State } from "./state.js";
 export const OPERATOR_BONUS = 1e15;
 const MARKETS = 20;
 const LARGEST_SIZE = 20_000_000_000;
+const HIGHEST_PRICE = 10_000_000;
 const OPERATOR_SPREAD = 20;
 
 export const firstMark = (market: number): number => 1000 + 50 * market;
@@ -19,11 +20,12 @@ interface Order {
   id?: number;
   fill_or_kill?: boolean;
 }
-type Resting = Order & { owner: string; marginPerLot: number };
+type Resting = Order & { owner: string; marginPerLot: number; fromGenesis?: boolean };
 
 const sign = (side: Side) => (side === "buy" ? 1 : -1);
 const markOf = (state: State, market: number) => state.get(`mark ${market}`, firstMark(market));
 const marginPerLot = (state: State, market: number) => Math.ceil(markOf(state, market) / 10);
+const tradersOf = (state: State, market: number) => state.get<string[]>(`traders ${market}`, []);
 const bookKey = (market: number, side: Side) => `book ${market} ${side}`;
 /** Best price first, and then oldest first. */
 const bookOf = (state: State, market: number, side: Side) => state.get<Resting[]>(bookKey(market, side), []);
@@ -52,8 +54,38 @@ class Position {
     return this.equity >= this.#maintenance;
   }
 
+  /** Whether a close-out has left it, and nothing has touched it since. */
+  get closedOut(): boolean {
+    return this.state.get<boolean>(`closed ${this.#key}`, false);
+  }
+
+  /** The furthest mark that it can bear, rounded towards the mark to ten significant bits. */
+  get stop(): number {
+    const long = this.size > 0;
+    const round = long ? Math.ceil : Math.floor;
+    const price = round(-this.state.get<number>(`cash ${this.#key}`, 0) / this.size);
+    const step = 2 ** Math.max(0, Math.abs(price).toString(2).length - 10);
+    return round(price / step) * step;
+  }
+
+  closeOut(price: number): void {
+    this.trade(-this.size, price);
+    this.state.set(`closed ${this.#key}`, true);
+  }
+
+  /** Pays out what a close-out left, and returns the amount. */
+  collect(): number {
+    if (!this.closedOut) return 0;
+    const { equity } = this;
+    this.release();
+    return equity;
+  }
+
   /** Lots are negative for a sale. */
   trade(lots: number, price: number, margin = 0): void {
+    const traders = tradersOf(this.state, this.market);
+    if (!traders.includes(this.account)) this.state.set(`traders ${this.market}`, [...traders, this.account]);
+    this.state.set(`closed ${this.#key}`, false);
     this.state.add(`size ${this.#key}`, lots);
     this.state.add(`cash ${this.#key}`, margin - lots * price);
   }
@@ -85,7 +117,7 @@ class Position {
   }
 }
 
-function rest(state: State, order: Order, owner: string): void {
+function rest(state: State, order: Omit<Resting, "owner" | "marginPerLot">, owner: string): void {
   const { market, side, price, size } = order;
   const margin = marginPerLot(state, market) + Math.max(0, sign(side) * (price - markOf(state, market)));
   state.take(balance(owner), margin * size);
@@ -95,8 +127,9 @@ function rest(state: State, order: Order, owner: string): void {
   state.set(bookKey(market, side), book.toSpliced(worse < 0 ? book.length : worse, 0, resting));
 }
 
-/** Fills a resting order, unless that would leave its owner unhealthy. */
+/** Fills a resting order, unless that would leave its owner unhealthy, or it is a quote that the mark has passed. */
 function fillResting(state: State, maker: Resting, lots: number): boolean {
+  if (maker.fromGenesis && sign(maker.side) * (maker.price - markOf(state, maker.market)) > 0) return false;
   const branch = new State(state);
   const position = new Position(branch, maker.owner, maker.market);
   position.trade(sign(maker.side) * lots, maker.price, maker.marginPerLot * lots);
@@ -144,18 +177,39 @@ function cancel({ state, signer }: Context, { market, side, price, id }: Order) 
 
 function liquidate({ state, signer }: Context, { market, account }: { market: number; account: string }) {
   const [victim, taker] = [new Position(state, account, market), new Position(state, signer, market)];
-  if (victim.healthy) throw new Refusal("healthy");
-  const operator = balance(state.get("operator", ""));
-  if (victim.equity < 0 && state.get<number>(operator, 0) >= -victim.equity) {
-    state.take(operator, -victim.equity);
-    victim.trade(0, 0, -victim.equity);
+  if (victim.closedOut) {
+    victim.collect();
+    return { size: 0, reward: 0 };
   }
+  if (victim.healthy) throw new Refusal("healthy");
   const { size, equity } = victim;
-  const reward = equity < 0 ? equity : Math.ceil(equity / 2);
+  const reward = Math.ceil(equity / 2);
   const cost = size * markOf(state, market) - reward;
   victim.take(-size, -cost);
   taker.take(size, cost);
   return { size, reward };
+}
+
+const openPositions = (state: State, market: number) =>
+  tradersOf(state, market)
+    .map((account) => new Position(state, account, market))
+    .filter(({ size }) => size !== 0);
+
+function limits(state: State, { market }: { market: number }) {
+  const stops = (side: Side) =>
+    openPositions(state, market).flatMap(({ size, stop }) => (sign(side) * size > 0 ? [stop] : []));
+  return { low: Math.max(1, ...stops("buy")), high: Math.min(HIGHEST_PRICE, ...stops("sell")) };
+}
+
+function setMark({ state, signer, events }: Context, { market, price: mark }: { market: number; price: number }) {
+  if (signer !== state.get("operator", "")) throw new Refusal("not_oracle");
+  const { low, high } = limits(state, { market });
+  const price = Math.min(Math.max(mark, low), high);
+  if (price !== mark) {
+    for (const position of openPositions(state, market)) position.closeOut(price);
+    events.push({ name: "close_out", data: { market, price } });
+  }
+  state.set(`mark ${market}`, mark);
 }
 
 function levelsOf(orders: Resting[], count: number) {
@@ -171,7 +225,7 @@ export function openExchange(state: State, operator: string): void {
   for (const market of range(MARKETS)) {
     for (const side of ["buy", "sell"] as const) {
       const price = firstMark(market) - sign(side) * OPERATOR_SPREAD;
-      rest(state, { market, side, price, size: LARGEST_SIZE }, operator);
+      rest(state, { market, side, price, size: LARGEST_SIZE, fromGenesis: true }, operator);
     }
   }
 }
@@ -182,13 +236,14 @@ export const exchange: Application = {
     order,
     cancel,
     liquidate,
-    set_mark({ state, signer }, { market, price }: { market: number; price: number }) {
-      if (signer !== state.get("operator", "")) throw new Refusal("not_oracle");
-      state.set(`mark ${market}`, price);
-    },
+    set_mark: setMark,
+    collect: ({ state, signer }, { market }: { market: number }) => ({
+      amount: new Position(state, signer, market).collect(),
+    }),
   },
   queries: {
     ...bank.queries,
+    limits,
     book: (state, { market, levels }: { market: number; levels: number }) => ({
       mark: markOf(state, market),
       bids: levelsOf(bookOf(state, market, "buy"), levels),
@@ -198,7 +253,7 @@ export const exchange: Application = {
       balance: state.get(balance(account), 0),
       positions: range(MARKETS)
         .map((market) => new Position(state, account, market))
-        .filter(({ size }) => size !== 0)
+        .filter(({ size, closedOut }) => size !== 0 || closedOut)
         .map(({ market, size, equity, healthy }) => ({ market, size, equity, healthy })),
     }),
   },

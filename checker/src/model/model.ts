@@ -36,10 +36,10 @@ export class Model {
   }
 
   /** Runs this chain's leg, and changes nothing until its effect is applied. */
-  run(draft: Draft, claimed?: unknown): Effect {
+  run(draft: Draft): Effect {
     const { chain } = this;
     const { signer, method, args } = must(draft.legs.find((leg) => leg.chain === chain.name));
-    const context = { state: new State(this.#state), chain, signer, events: [], claimed };
+    const context = { state: new State(this.#state), chain, signer, events: [] };
     const call = must(applications[chain.app].calls[method]);
     try {
       const result = withFlow(context, this.setup.chains, draft, args, () => call(context, args as never));

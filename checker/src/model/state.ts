@@ -41,8 +41,6 @@ export interface Context {
   chain: Chain;
   signer: string;
   events: unknown[];
-  /** The result that the network gave, for the one value that the manual leaves open: a card's draw. */
-  claimed: unknown;
 }
 
 export interface Application {

@@ -1,5 +1,6 @@
 // What users ask for. It follows from the seed alone, and takes no notice of outcomes, so much of it fails.
 import type { App, Draft, Leg, Query } from "../record.js";
+import { hash, TURN_COST } from "../model/cards.js";
 import { firstMark } from "../model/exchange.js";
 import { must, type Random, range } from "../util.js";
 import { BALANCE, type Chain, CHAINS } from "./plan.js";
@@ -7,9 +8,11 @@ import { BALANCE, type Chain, CHAINS } from "./plan.js";
 /** More than any account has. */
 const FORTUNE = BALANCE * 1000;
 const MARKETS = [0, 1, 7, 19];
-/** Its mark jumps far enough for liquidations. */
+/** Its mark jumps far enough for liquidations and close-outs. */
 const WILD_MARKET = 1;
 const TABLES = [0, 1, 2, 9999];
+/** Players share these, so that most rounds are dealt though nobody looks at outcomes. */
+const SECRETS = ["01", "02"].map((byte) => byte.repeat(32));
 
 const running = (...apps: App[]) => CHAINS.filter((chain) => apps.includes(chain.app));
 const leg = (chain: Chain, signer: string, method: string, args: object): Leg => ({
@@ -67,7 +70,11 @@ export class Workload {
       const table = random.skewed(TABLES);
       const choices: Record<string, object> =
         app === "exchange"
-          ? { positions: { account }, book: { market: random.skewed(MARKETS), levels: 8 } }
+          ? {
+              positions: { account },
+              book: { market: random.skewed(MARKETS), levels: 8 },
+              limits: { market: WILD_MARKET },
+            }
           : app === "cards"
             ? { balance: { account }, card: this.#card(), table: { table }, seat: { table, player: account } }
             : { balance: { account } };
@@ -142,6 +149,7 @@ export class Workload {
       const args = { market: WILD_MARKET, account: this.#user() };
       return { ...order, signer: must(this.#users.at(-1)), method: "liquidate", args };
     }
+    if (random.chance(0.03)) return { ...order, method: "collect", args: { market: WILD_MARKET } };
     if (random.chance(0.02)) return { ...order, args: { ...order.args, market: 20 } };
     const old = this.#resting.length > 10 && random.chance(0.3) ? this.#resting.pop() : undefined;
     if (old) {
@@ -179,8 +187,11 @@ export class Workload {
     if (random.chance(0.3)) {
       return leg(chain, random.pick(this.#collectors), "offer", { card: this.#card(), price: random.skewed([90, 0]) });
     }
-    const args = { table: random.skewed(TABLES), cut: random.between(0, 51), buy_in: random.pick([0, 10]) };
-    return leg(chain, this.#user(), "move", random.chance(0.03) ? { ...args, turn: 2 } : args);
+    const [table, player, secret] = [random.skewed(TABLES), this.#user(), random.pick(SECRETS)];
+    if (random.chance(0.15)) return leg(chain, player, "reveal", { table, round: random.between(1, 20), secret });
+    const args = { table, commitment: hash(player, secret), buy_in: random.skewed([TURN_COST, 0]) };
+    const more = random.chance(0.03) ? { turn: 2 } : random.pick([{}, { reveal: random.pick(SECRETS) }]);
+    return leg(chain, player, "move", { ...args, ...more });
   }
 
   #bundle(legs: Leg[]): Draft {
