@@ -100,9 +100,6 @@ func (w *richWorld) checkSerial(c *chain) error {
 				bytes.Equal(r.Value, f.Result) && reflect.DeepEqual(r.Events, f.Events)
 		}
 		result := run(ran.Legacy)
-		if !matches(result) && len(s.legs) == 1 && f.Place.Slot < w.switchAt && w.switchAt <= f.slot {
-			result = run(!ran.Legacy) // it may have run on either side of the switch
-		}
 		if !matches(result) {
 			return fmt.Errorf("%s %s ended as %+v %s, but serially as %w %s",
 				leg.Method, leg.Args, f.Reason, f.Result, result.Err, result.Value)
@@ -122,18 +119,32 @@ func (w *richWorld) checkSerial(c *chain) error {
 	return nil
 }
 
-// settingOf is that of a leg's last yes. A transaction's last run shows only in its result, and if that has no time,
-// the time of its place is a lower bound.
+// settingOf is that of a call's last run: a leg's last yes, a transaction's provisional run, or else its final slot.
 func (w *richWorld) settingOf(c *chain, f final) wildResult {
-	if len(w.all[f.ID].legs) > 1 {
+	if len(w.all[f.ID].legs) > 1 || w.confirmed(c, f.ID) {
 		return c.lastRun[f.ID]
 	}
 	ran := wildResult{Legacy: f.slot < w.switchAt}
 	if w.wild {
 		_ = json.Unmarshal(f.Result, &ran)
 	}
-	ran.Time = max(ran.Time, timeOf(f.Place.Slot))
+	ran.Time = f.time
 	return ran
+}
+
+// confirmed reports whether a transaction's last provisional run became final, because the run of the deciding leg
+// under it did.
+func (w *richWorld) confirmed(c *chain, id wire.ID) bool {
+	later := map[wire.ID]bool{}
+	for _, p := range slices.Backward(c.announced) {
+		if later[id] && p.Reason.Cause == wire.Committed && w.all[p.ID].header.Decider == c.config.Chain {
+			return !later[p.ID] && slices.ContainsFunc(c.history, func(f final) bool {
+				return f.ID == p.ID && f.Reason.Cause == wire.Committed
+			})
+		}
+		later[p.ID] = true
+	}
+	return false
 }
 
 // recorder notes how a call uses each key.

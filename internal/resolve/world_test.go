@@ -51,6 +51,7 @@ type final struct {
 	wire.Outcome
 	slot    wire.Slot
 	gateway uint8
+	time    wire.Time // the chain's, in that slot
 }
 
 // replica is a chain and what an executor would store for it.
@@ -79,6 +80,7 @@ type chain struct {
 	copies        []resolve.Copy
 	stopped       error
 	lastRun       map[wire.ID]wildResult // the setting of each provisional result
+	announced     []resolve.Provisional
 }
 
 func (c *chain) restore(slot wire.Slot) error {
@@ -118,11 +120,12 @@ func (c *chain) step(in resolve.Input) (*wire.Report, error) {
 		return nil, fmt.Errorf("slot %d: sparse stepping differs from dense:\n%+v\n%+v", in.Slot, want, out)
 	}
 	for i, outcome := range out.Outcomes {
-		c.history = append(c.history, final{outcome, in.Slot, out.Gateways[i]})
+		c.history = append(c.history, final{outcome, in.Slot, out.Gateways[i], out.Time})
 	}
 	if c.lastRun == nil {
 		c.lastRun = map[wire.ID]wildResult{}
 	}
+	c.announced = append(c.announced, out.Provisional...)
 	for _, p := range out.Provisional {
 		c.lastRun[p.ID] = wildResult{Version: c.config.App.Version(), Legacy: c.config.App.Rules().Legacy(), Time: out.Time}
 	}
