@@ -11,7 +11,7 @@ leak under the defaults was to be fixed. Options that were not chosen were rejec
 | `abort_inferred` is one gateway's word | it ended the call | [a second gateway is asked](inferred-aborts.md) |
 | `read --verify` | the command showed a gateway's word as "Final" by default | the flag is gone, and it always verifies |
 | a field that is left out is zero | a forgotten `market` traded on market 0 | descriptions list the required fields, and the command line refuses |
-| an exchange's deficit stays with the position | the other side could withdraw it as profit, and a liquidator would only lose | the operator's balance covers it |
+| an exchange's deficit stays with the position | the other side could withdraw it as profit, and a liquidator would only lose | the operator's balance covered it, which was a mistake: see [close-outs](close-out.md) |
 
 Following the manual showed two more. `chain run` killed a replaced executor before it could erase its key. And `status`
 called a network healthy under another network's genesis file.
@@ -32,12 +32,8 @@ network. If every gateway that a client reaches hides a change, it cannot know.
   resend the same bytes, and to sign anew only after an abort or an expiry.
 - **A trusted chain can issue value.** A cap for each pair of chains is what untrusted chains already get. It stops
   value from going round through a third chain, which the benchmark's bundles need.
-- **A deficit is covered at liquidation, and only if the operator has the funds.** Setting them aside at each move of the
-  mark needs the open interest, which is one more write for every trade.
-- **Card draws can be worked out.** Each cure needs more than one call for a move. Commit and reveal needs a deadline
-  against a player who withholds, and the serial replays do not know a call's time. A dealer with a secret is a service
-  that must run for anyone to play. The slot's time as a seed is the leader's to choose. Dropping the `cut` only turns
-  choosing a card into choosing a moment.
+- **A deficit at liquidation, and card draws that could be worked out,** were left here too. Both lost users' money, and
+  have been fixed since: see [close-outs](close-out.md) and [the deal](card-deal.md).
 
 ## The files in deploy/
 

@@ -12,6 +12,8 @@ traffic and drop a quarter of it.
   have empty books, so there are four.
 - **Cards.** A stock of cards from genesis runs out, and a resale depends on the sale before it. So each account has an
   endless edition, and a sale names the card with its own number. The state grows by a key for each sale.
+- **Moves.** A reveal depends on the moves before it. So all players share one secret, which each move tries: see
+  [the deal](card-deal.md).
 - **Failing legs.** An overdraft carried by the message would have the other legs add a huge amount to shared counters.
   So the messages stay ordinary, and only the culprit's arguments are wrong.
 - **Funding.** Funding 2 million users on 40 chains is 80 million accounts. Two random chains for each would let a few
