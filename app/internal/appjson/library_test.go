@@ -17,6 +17,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 	"unicode"
 
 	"github.com/stretchr/testify/require"
@@ -61,7 +62,7 @@ func requireWrittenAlike(t *testing.T, value any) {
 func requireReadAlike[T any](t *testing.T, data []byte, fresh func() T) {
 	want, got := fresh(), fresh()
 	wantErr, err := libraryDecode(data, &want), Legacy.Decode(data, &got)
-	require.Equal(t, fmt.Sprintf("%.256s", fmt.Sprint(wantErr)), fmt.Sprintf("%.256s", fmt.Sprint(err)), "%q", data)
+	require.Equal(t, fmt.Sprint(wantErr), fmt.Sprint(err), "%q", data)
 	if writable, _ := json.Marshal(want); writable != nil { // NaN is not equal to itself
 		require.Equal(t, want, got, "%q", data)
 	}
@@ -103,6 +104,7 @@ func TestLegacyModeIsTheLibrary(t *testing.T) {
 	for _, depth := range []int{legacyMaxDepth, legacyMaxDepth + 1} {
 		requireReadAlike(t, []byte(strings.Repeat("[", depth)+strings.Repeat("]", depth)), zero[any])
 	}
+	requireAllAlike(t, []byte(`{"`+strings.Repeat("\xff", 1000)+`":0}`))
 	require.Equal(t, libraryDecode([]byte("1"), 1), Legacy.Decode([]byte("1"), 1))
 }
 
@@ -122,6 +124,24 @@ func TestFloatsAreWrittenAsByTheLibrary(t *testing.T) {
 	for range 20_000 {
 		requireWrittenAlike(t, math.Float64frombits(r.Uint64()))
 		requireWrittenAlike(t, math.Float32frombits(r.Uint32()))
+	}
+}
+
+func TestOddValuesAreWrittenAsByTheLibrary(t *testing.T) {
+	type zeroer interface{ IsZero() bool }
+	type odd struct {
+		Part    Part   `json:",omitempty"`
+		Zeroer  zeroer `json:",omitzero"`
+		Writer  json.Marshaler
+		Letters map[*letter]int
+		Times   map[time.Time]int
+	}
+	for _, value := range []odd{
+		{}, {Zeroer: (*even)(nil)}, {Zeroer: new(even(1))}, {Zeroer: time.Time{}}, {Writer: raw{" [1, \"<\"]"}},
+		{Letters: map[*letter]int{nil: 1, new(letter('a')): 2}},
+		{Times: map[time.Time]int{time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC): 1}},
+	} {
+		requireWrittenAlike(t, value)
 	}
 }
 
