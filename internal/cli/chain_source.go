@@ -84,7 +84,7 @@ func checkGenesis(in *Invocation, program string, data []byte) error {
 	check := exec.CommandContext(in.ctx, program, "check", strconv.Itoa(in.client.Network().ChainCount()+1))
 	check.Stdin = bytes.NewReader(data)
 	if output, err := check.CombinedOutput(); err != nil {
-		return badInput("the chain cannot start from its genesis data, so it was not registered: %s",
+		return badInput("the chain could not start, so it was not registered: %s",
 			cmp.Or(strings.TrimPrefix(strings.TrimSpace(string(output)), "Error: "), err.Error()))
 	}
 	return nil
