@@ -21,7 +21,10 @@ const module = "harborline.example/harborline/"
 
 // layers go from the bottom up. A package may import only its own layer and those below.
 var layers = [][]string{
-	{"internal/codec", "internal/sig", "internal/merkle", "internal/kv", "internal/tomlfile", "internal/metric"},
+	{
+		"internal/codec", "internal/sig", "internal/merkle", "internal/kv", "internal/tomlfile", "internal/metric",
+		"internal/durable",
+	},
 	{"internal/wire", "internal/proof", "internal/refusal"},
 	{"internal/node", "app"},
 	{

@@ -27,8 +27,8 @@ func chainCommand() *cobra.Command {
 		Example: "  harborline chain new tickets\n  harborline chain run tickets",
 	}
 	cmd.AddCommand(
-		chainNewCommand(), chainRunCommand(), chainListCommand(), chainRegisterCommand(), chainSetCommand(),
-		chainUpgradeCommand(), chainReplaceCommand(), chainNewExecutorCommand(),
+		chainNewCommand(), chainUpdateCommand(), chainRunCommand(), chainListCommand(), chainRegisterCommand(),
+		chainSetCommand(), chainUpgradeCommand(), chainReplaceCommand(), chainNewExecutorCommand(),
 		chainSuspendCommand(), chainResumeCommand(),
 		signChangeCommand("chain", "tickets"), submitChangeCommand("chain", "tickets"),
 	)
@@ -74,6 +74,32 @@ func chainNewCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&checkout, "source", "", "build against this checkout of Harborline, not a copy")
 	return cmd
+}
+
+func chainUpdateCommand() *cobra.Command {
+	return Local(&cobra.Command{
+		Use:     "update [FOLDER]",
+		Short:   "Bring a chain's module up to this program's version of Harborline",
+		Example: "  harborline chain update tickets\n  (cd tickets && go test)",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(in *Invocation, args []string) error {
+		folder := "."
+		if len(args) > 0 {
+			folder = args[0]
+		}
+		checkout, err := scaffold.Update(folder, harborline.Source)
+		if err != nil {
+			return err
+		}
+		return in.Print(map[string]string{"module": folder, "checkout": checkout}, func(w io.Writer) {
+			with := "this program's source"
+			if checkout != "" {
+				with = "the checkout in " + safe(checkout) + ", which is yours to update"
+			}
+			fmt.Fprintf(w, "%s now builds with %s.\nRun its tests, build it, and restart its executors one at a time.\n",
+				safe(folder), with)
+		})
+	})
 }
 
 // paymentsChain is the number of the payments chain in the network in dir, or else in one that "up" would make.

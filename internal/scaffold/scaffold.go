@@ -1,4 +1,4 @@
-// Package scaffold makes the Go module of a new chain.
+// Package scaffold makes the Go module of a new chain, and updates one.
 //
 // The module builds wherever Go and Harborline's dependencies can be had. It takes Harborline itself from a copy
 // inside it, or from a checkout, by a replace directive.
@@ -49,6 +49,10 @@ func (m Module) Create(dir string) error {
 	if err != nil {
 		return err
 	}
+	return writeFiles(dir, files)
+}
+
+func writeFiles(dir string, files map[string][]byte) error {
 	for name, content := range files {
 		target := filepath.Join(dir, filepath.FromSlash(name))
 		if err := os.MkdirAll(filepath.Dir(target), 0o755); err != nil {
@@ -77,7 +81,7 @@ func (m Module) files() (map[string][]byte, error) {
 	}
 	if m.Checkout == "" {
 		values["Harborline"] = "./" + copyDir
-		if err := copySource(m.Source, files); err != nil {
+		if err := copySource(m.Source, copyDir, files); err != nil {
 			return nil, err
 		}
 	}
@@ -92,14 +96,14 @@ func (m Module) files() (map[string][]byte, error) {
 }
 
 // copySource leaves out the tests.
-func copySource(source fs.FS, files map[string][]byte) error {
+func copySource(source fs.FS, into string, files map[string][]byte) error {
 	return fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 		case entry.IsDir() && entry.Name() == "testdata":
 			return fs.SkipDir
 		case !entry.IsDir() && !strings.HasSuffix(name, "_test.go"):
-			files[path.Join(copyDir, name)], err = fs.ReadFile(source, name)
+			files[path.Join(into, name)], err = fs.ReadFile(source, name)
 		}
 		return err
 	})
