@@ -12,9 +12,11 @@ type Outcome struct {
 	Slot  Slot  // in which it became final
 	// Reason is zero if the submission committed.
 	Reason Reason
-	// Culprit is the chain that an abort is due to.
+	// Culprit is the chain that an abort is due to. No chain is believed about another: if they disagree, the reason
+	// is the log's, or that of a chain that blames itself. Failing both, the cause is Disputed, with no culprit.
 	Culprit string
-	// Legs has one entry for each chain of a commit, in the submission's order, and at least one for an abort.
+	// Legs has each chain's own word, in the submission's order. An abort lacks those of the chains that never got
+	// the bundle, or for which the log spoke.
 	Legs []LegOutcome
 	// Timing is the gateway's word, and zero in the answer to a Lookup.
 	Timing Timing
@@ -30,13 +32,15 @@ func (o *Outcome) Committed() bool { return o.Reason.Cause == Committed }
 
 // LegOutcome is what one chain's executors signed of an outcome.
 type LegOutcome struct {
-	Chain  string
-	Slot   Slot
-	Index  uint32 // its position in the chain's serial history within Slot
-	Root   Hash   // the chain's state root after Slot
-	Reason Reason
-	Result json.RawMessage
-	Events []Event
+	Chain   string
+	Slot    Slot
+	Index   uint32 // its position in the chain's serial history within Slot
+	Root    Hash   // the chain's state root after Slot
+	Place   Place
+	Reason  Reason
+	Culprit string // whom this chain blames for an abort
+	Result  json.RawMessage
+	Events  []Event
 }
 
 // Provisional says that a leg has run. Nobody vouches for it, and it may yet be rolled back.

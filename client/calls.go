@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -86,52 +85,6 @@ func callOnce[T any](
 		l.forgedUntil = c.now() + forgeryPenalty
 	}
 	return value, l, e
-}
-
-// Lookup returns the verified outcome of an id on the chains named, which must be among the submission's. Without
-// an outcome, the error has CodePending if the id has a place, and otherwise CodeNotFound.
-func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome, error) {
-	ids, err := c.chainsNamed(chains)
-	if err != nil {
-		return nil, err
-	}
-	if len(ids) == 0 {
-		return nil, refused(CodeMalformed, "a lookup needs one of the submission's chains")
-	}
-	return call(ctx, c, c.routeTo(ids[0]), func(ctx context.Context, l *link) (*Outcome, error) {
-		return l.lookup(ctx, id, ids)
-	})
-}
-
-// lookup asks each chain in turn. One abort speaks for all.
-func (l *link) lookup(ctx context.Context, id ID, chains []ChainID) (*Outcome, error) {
-	c := l.c
-	var all proof.Claim
-	for i := 0; ; i++ {
-		reply, err := l.unary.Lookup(ctx, &pb.LookupRequest{Id: id.String(), Chain: c.network.Chain(chains[i]).Name})
-		if err != nil {
-			return nil, err
-		}
-		shown := reply.GetProgress().GetOutcomes()
-		if len(shown) == 0 && i > 0 {
-			return nil, newError(CodePending, "a chain has yet to reach the slot of the commit").after(firstBackoff)
-		} else if len(shown) == 0 {
-			return nil, newError(CodePending, "the id has a place, but no outcome yet")
-		}
-		judge, err := c.judge(reply.GetProgress().GetFinalHeader())
-		if err != nil {
-			return nil, unverified(l, err)
-		}
-		all.Outcomes, all.Positions = append(all.Outcomes, shown[0].GetProvenOutcome()), append(all.Positions, uint32(i))
-		all.Attestations = append(all.Attestations, judge.Attestations([][]byte{shown[0].GetSignedAttestation()})...)
-		outcome, err := verifyClaim(c.network, all, id, chains[:i+1])
-		if err != nil {
-			return nil, unverified(l, err)
-		}
-		if !outcome.Committed() || i == len(chains)-1 {
-			return outcome, nil
-		}
-	}
 }
 
 func (c *Client) chainsNamed(names []string) (ids []ChainID, err error) {

@@ -49,6 +49,7 @@ type Client struct {
 	options  Options
 	fleet    atomic.Pointer[fleet]
 	verifier *proof.Verifier
+	log      logCache
 	born     time.Time
 
 	ctx     context.Context // ends with Close
@@ -84,7 +85,7 @@ func New(n *Network, options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<19)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 1<<30)
 	c := &Client{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1), resends: maxResends}
-	c.verifier = proof.NewVerifier(n)
+	c.verifier, c.log.turns = proof.NewVerifier(n), make(chan struct{}, logReadsAtOnce)
 	c.mu.freed, c.spells = make(chan struct{}, 1), map[ChainID]*spell{}
 	for _, index := range options.Gateways {
 		if index < 0 || index >= n.Gateways().Size() || n.Gateway(uint8(index)).Vacant() {

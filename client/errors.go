@@ -29,8 +29,6 @@ const (
 	CodeChainSuspended = Code(refusal.ChainSuspended)
 	CodeSlotTooOld     = Code(refusal.SlotTooOld)
 	CodeOutcomeUnknown = Code(refusal.OutcomeUnknown)
-	// CodeAbortInferred is a gateway's word alone, since no executor is up to sign the abort. It is not Refused.
-	CodeAbortInferred = Code(refusal.AbortInferred)
 )
 
 // States of the network, which outlasted the client's retries.
@@ -48,7 +46,7 @@ const (
 // The client's own findings.
 const (
 	CodeOutdated   Code = "outdated"    // the network has switched to rules that are newer than this library
-	CodeExpired    Code = "expired"     // executors have signed that it never took a place, and no longer can
+	CodeExpired    Code = "expired"     // it is proven that it did not commit, and no longer can
 	CodePending    Code = "pending"     // the id has a place, but no outcome yet
 	CodeBufferFull Code = "buffer_full" // too much is pending in this client
 	CodeTimeout    Code = "timeout"
@@ -60,9 +58,12 @@ const (
 type Error struct {
 	Code    Code
 	Message string
-	// Refused says that none of this call's attempts to send the submission can be ordered. Otherwise its fate
-	// is unknown: send the same bytes again, or look it up. It means nothing for a read.
+	// Refused says that the submission cannot take effect, so that signing its calls anew is safe: it never left this
+	// process, or its expiry is proven. Otherwise send the same bytes again. It means nothing for a read.
 	Refused bool
+	// Declined says that no gateway took the submission in this call, by their own word. That has no proof: a gateway
+	// that lies, or anyone else who has the bytes, can have it ordered until it expires. It is never set with Refused.
+	Declined bool
 	// Retryable says that the same request may succeed later, best after RetryAfter.
 	Retryable  bool
 	RetryAfter time.Duration
@@ -85,10 +86,16 @@ func CodeOf(err error) Code {
 	return ""
 }
 
-// IsRefused reports whether err says that no attempt to send a submission can be ordered.
+// IsRefused reports whether err says that a submission cannot take effect, so that signing its calls anew is safe.
 func IsRefused(err error) bool {
 	e, ok := errors.AsType[*Error](err)
 	return ok && e.Refused
+}
+
+// IsDeclined reports whether err is only the gateways' word that they did not take a submission.
+func IsDeclined(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Declined
 }
 
 func newError(code Code, format string, args ...any) *Error {

@@ -165,10 +165,9 @@ func TestAsksAnotherGatewayBeforeBelievingAnUnprovenFate(t *testing.T) {
 		_, err := c.Submit(t.Context(), build(t, "chain-1"), client.Via(0))
 		return err
 	}
-	for _, code := range []client.Code{client.CodeAbortInferred, client.CodeOutcomeUnknown} {
-		require.NoError(t, submit(refuses(code, 0), commits))
-		requireError(t, submit(refuses(code, 0), refuses(client.CodeChainLagging, time.Second)), code, false)
-	}
+	unknown := refuses(client.CodeOutcomeUnknown, 0)
+	require.NoError(t, submit(unknown, commits))
+	requireError(t, submit(unknown, unknown), client.CodeOutcomeUnknown, false)
 }
 
 func TestRefusedOrUnknown(t *testing.T) {
@@ -183,10 +182,9 @@ func TestRefusedOrUnknown(t *testing.T) {
 		_, err := c.Submit(t.Context(), build(t, "chain-1"))
 		return err
 	}
-	requireError(t, submit(newFakes(t, overloaded)), client.CodeOverloaded, true)
-	requireError(t, submit(newFakes(t, refuses(client.CodeExpiryTooFar, 0))), client.CodeExpiryTooFar, true)
+	requireDeclined(t, submit(newFakes(t, overloaded)), client.CodeOverloaded)
+	requireDeclined(t, submit(newFakes(t, refuses(client.CodeExpiryTooFar, 0))), client.CodeExpiryTooFar)
 	requireError(t, submit(newFakes(t, refuses(client.CodeOutcomeUnknown, 0))), client.CodeOutcomeUnknown, false)
-	requireError(t, submit(newFakes(t, refuses(client.CodeAbortInferred, 0))), client.CodeAbortInferred, false)
 	options.Slack, options.Timeout = 0, time.Minute
 	// The first gateway may yet have its copy ordered, whatever the second says.
 	requireError(t, submit(newFakes(t, swallows, refuses(client.CodeMalformed, 0))), client.CodeMalformed, false)
@@ -237,7 +235,7 @@ func requireHeldBack(t *testing.T, code client.Code, heldBack int64) {
 		resent := gateways[0].received.Load() - sent
 		return resent >= 0 && sent-int64(len(ends)) <= heldBack+resent
 	}, time.Minute, time.Millisecond, "all others are refused")
-	requireError(t, <-ends, code, true)
+	requireDeclined(t, <-ends, code)
 	require.NoError(t, c.Close())
 	var waited int64
 	for range sent - 1 {
@@ -256,7 +254,7 @@ func TestAnOutageCostsOneAttemptForEachSubmission(t *testing.T) {
 	const submissions = 10
 	for range submissions {
 		_, err := c.Submit(t.Context(), build(t, "chain-1"), client.Via(0)) // slow pings could move its usual gateway
-		requireError(t, err, client.CodeUnavailable, true)
+		requireDeclined(t, err, client.CodeUnavailable)
 	}
 	require.EqualValues(t, submissions, gateways[0].received.Load())
 	require.EqualValues(t, 1, gateways[1].received.Load(), "only the first tries both")

@@ -268,6 +268,13 @@ func requireError(t testing.TB, err error, code client.Code, refused bool) {
 	t.Helper()
 	require.Equal(t, code, client.CodeOf(err), "%v", err)
 	require.Equal(t, refused, client.IsRefused(err), "whether it was refused: %v", err)
+	require.False(t, client.IsDeclined(err), "%v", err)
+}
+
+func requireDeclined(t testing.TB, err error, code client.Code) {
+	t.Helper()
+	require.Equal(t, code, client.CodeOf(err), "%v", err)
+	require.True(t, client.IsDeclined(err) && !client.IsRefused(err), "a gateway's word proves nothing: %#v", err)
 }
 
 func bodyOf(t testing.TB, s *client.Submission) *wire.Submission {

@@ -52,9 +52,11 @@ func (c *Client) FetchBatch(ctx context.Context, place Place) (all []*Submission
 }
 
 func (c *Client) submissionOf(found *sections.Found) *Submission {
-	return &Submission{
+	s := &Submission{
 		network: c.network, body: found.Submission, id: found.ID, encoded: codec.Encode(&found.Submission),
 	}
+	s.abroad.Store(true)
+	return s
 }
 
 // fetch returns the sections of these chains, or of all if there are none.

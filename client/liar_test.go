@@ -99,25 +99,33 @@ func TestForgedFinalHeader(t *testing.T) {
 	}
 }
 
+func absenceOn(chain wire.ChainID, s *wire.Submission, edit func(*wire.Absence), signers int) []byte {
+	a := wire.AbsenceOf(network, chain, s.Header.ID(), s.Header.Expiry)
+	edit(&a)
+	return codec.Encode(&wire.SignedAbsence{Statement: a, Signatures: vouch(network, &a)[:signers]})
+}
+
+func unchanged(*wire.Absence) {}
+
 func TestForgedExpiry(t *testing.T) {
 	t.Parallel()
 	expires := func(edit func(*wire.Absence), signers int) behaviour {
 		return func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
-			a := wire.AbsenceOf(network, 1, s.Header.ID(), s.Header.Expiry)
-			edit(&a)
-			quorum := vouch(network, &a)
-			signed := wire.SignedAbsence{Statement: a, Signatures: quorum[:signers]}
-			m.Expired = append(m.Expired, &pb.StreamResponse_Expired{Tag: tag, SignedAbsence: codec.Encode(&signed)})
+			m.FinalHeader = codec.Encode(finalHeader(network, finalSlot+1, s.Header.Expiry.Std().Add(time.Second)))
+			m.Expired = append(m.Expired, &pb.StreamResponse_Expired{
+				Tag: tag, SignedAbsences: [][]byte{absenceOn(2, s, unchanged, 2), absenceOn(1, s, edit, signers)},
+			})
 		}
 	}
-	honest := newFakes(t, expires(func(*wire.Absence) {}, 2))
-	_, err := dial(t, honest, client.Options{}).Submit(t.Context(), build(t, "chain-1"))
+	honest := newFakes(t, expires(unchanged, 2))
+	_, err := dial(t, honest, client.Options{}).Submit(t.Context(), build(t, "chain-1", "chain-2"))
 	requireError(t, err, client.CodeExpired, true)
 
 	for name, lie := range map[string]behaviour{
-		"one signer":     expires(func(*wire.Absence) {}, 1),
+		"one signer":     expires(unchanged, 1),
 		"another id":     expires(func(a *wire.Absence) { a.ID[0] ^= 1 }, 2),
 		"another chain":  expires(func(a *wire.Absence) { a.Chain = 3 }, 2),
+		"a chain twice":  expires(func(a *wire.Absence) { a.Chain = 2 }, 2),
 		"a part of time": expires(func(a *wire.Absence) { a.From = a.From.Add(time.Second) }, 2),
 	} {
 		t.Run(name, func(t *testing.T) { requireCaught(t, lie) })

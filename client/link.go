@@ -249,6 +249,7 @@ func (l *link) nextMessage() (_ *pb.StreamRequest, full bool) {
 			message.Reads = append(message.Reads, &pb.StreamRequest_Read{Tag: r.tag, Request: r.read.message})
 			continue
 		}
+		r.submission.abroad.Store(true)
 		message.Submits = append(message.Submits,
 			&pb.StreamRequest_Submit{
 				Tag: r.tag, Submission: r.submission.encoded, Provisional: r.watch.Provisional != nil,

@@ -192,7 +192,7 @@ func (l live) badInput(t *testing.T) {
 	watch := client.Watch{Final: func(_ *client.Outcome, err error) { refusal <- err }}
 	require.NoError(t, l.c.Send(forged, watch, client.Via(0)))
 	mustCommit(t, l.c, l.build(t, draftOf(transfer(2, 1))), client.Via(0))
-	requireError(t, <-refusal, client.CodeBadSignature, true)
+	requireDeclined(t, <-refusal, client.CodeBadSignature)
 
 	late := draftOf(transfer(2, 1))
 	late.Expiry = time.Now().Add(-time.Second)

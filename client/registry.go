@@ -52,6 +52,9 @@ func (c *Client) Refresh(ctx context.Context) (Slot, error) {
 func (l *link) refresh(ctx context.Context) (Slot, error) {
 	n := l.c.network
 	reply, err := l.registry.Registry(ctx, &pb.RegistryRequest{KnownChanges: n.Registry().Changes})
+	if reply.GetTimeUs() != 0 {
+		noteLogTime(n, wire.Time(reply.GetTimeUs()))
+	}
 	if err != nil || len(reply.GetProvenRegistry()) == 0 {
 		return Slot(reply.GetSlot()), err
 	}

@@ -81,7 +81,10 @@ type ending struct {
 	request  *request
 	outcome  *Outcome
 	snapshot *Snapshot
+	timing   Timing
 	forgery  error // why it does not hold
+	// unsettled, if not nil, holds only if the log bears it out.
+	unsettled *proof.Ending
 }
 
 // conclude acts on an ending. One that holds counts even if its request has moved on meanwhile.
@@ -107,6 +110,10 @@ func (l *link) conclude(e *ending, now time.Duration) {
 	if r.finished {
 		return
 	}
+	if e.unsettled != nil {
+		l.readLog(*e, now)
+		return
+	}
 	if r.link == l {
 		if e.outcome != nil && e.outcome.Committed() {
 			c.latency += (now - r.began - c.latency) / 64
@@ -121,10 +128,11 @@ func (l *link) conclude(e *ending, now time.Duration) {
 		c.finish(r, nil)
 	case e.outcome != nil:
 		l.progress(now)
+		e.outcome.Timing = e.timing
 		c.finish(r, nil)
 	default:
 		l.progress(now)
-		c.finish(r, refused(CodeExpired, "the submission was not ordered before its expiry"))
+		c.finish(r, errExpired())
 	}
 }
 
@@ -135,7 +143,7 @@ func (c *Client) verifyEndings(m *pb.StreamResponse, final, expired, answered []
 	}
 	judge, err := c.judge(m.GetFinalHeader())
 	if err == nil {
-		endings = append(verifyFinals(judge, m, final), verifyExpiries(judge, m.GetExpired(), expired)...)
+		endings = append(c.verifyFinals(judge, m, final), c.verifyExpiries(judge, m.GetExpired(), expired)...)
 		return append(endings, verifyAnswers(judge, m.GetAnswered(), answered)...)
 	}
 	for _, r := range slices.Concat(final, expired, answered) {
@@ -146,25 +154,34 @@ func (c *Client) verifyEndings(m *pb.StreamResponse, final, expired, answered []
 	return endings
 }
 
-func verifyFinals(judge *proof.Judge, m *pb.StreamResponse, requests []*request) []ending {
+func (c *Client) verifyFinals(judge *proof.Judge, m *pb.StreamResponse, requests []*request) []ending {
 	attestations := judge.Attestations(m.GetSignedAttestations())
 	endings := make([]ending, 0, len(requests))
 	for i, final := range m.GetFinal() {
-		r := requests[i]
-		if r == nil {
-			continue
+		if r := requests[i]; r != nil {
+			claim := proof.Claim{
+				Outcomes: final.GetProvenOutcomes(), Positions: final.GetAttestations(), Attestations: attestations,
+			}
+			endings = append(endings, c.verifyClaim(judge, r, claimOf(claim, final), timingOf(final.GetTiming())))
 		}
-		e := ending{request: r}
-		claim := proof.Claim{
-			Outcomes: final.GetProvenOutcomes(), Positions: final.GetAttestations(), Attestations: attestations,
-		}
-		e.outcome, e.forgery = verifyClaim(judge.Network, claim, r.submission.id, r.submission.body.Header.Chains())
-		if e.forgery == nil {
-			e.outcome.Timing = timingOf(final.GetTiming())
-		}
-		endings = append(endings, e)
 	}
 	return endings
+}
+
+// verifyClaim does all that takes no further call.
+func (c *Client) verifyClaim(judge *proof.Judge, r *request, claim proof.Claim, timing Timing) ending {
+	s := r.submission
+	e := ending{request: r, timing: timing}
+	proven, err := judge.Ending(proof.SubjectOf(c.network, s.id, &s.body.Header), claim)
+	switch {
+	case err != nil:
+		e.forgery = err
+	case proven.NeedsLog():
+		e.unsettled = proven
+	default:
+		e.outcome, e.forgery = c.settle(c.ctx, s.id, proven)
+	}
+	return e
 }
 
 func timingOf(t *pb.Timing) Timing {
@@ -175,11 +192,12 @@ func timingOf(t *pb.Timing) Timing {
 	}
 }
 
-func verifyExpiries(judge *proof.Judge, items []*pb.StreamResponse_Expired, requests []*request) (endings []ending) {
+func (c *Client) verifyExpiries(
+	judge *proof.Judge, items []*pb.StreamResponse_Expired, requests []*request,
+) (endings []ending) {
 	for i, r := range requests {
 		if r != nil {
-			fault := judge.Absence(r.submission.id, &r.submission.body.Header, items[i].GetSignedAbsence())
-			endings = append(endings, ending{request: r, forgery: fault})
+			endings = append(endings, c.verifyClaim(judge, r, claimOf(proof.Claim{}, items[i]), Timing{}))
 		}
 	}
 	return endings

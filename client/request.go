@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +22,7 @@ type request struct {
 	overdue   int // attempts that were given up as too slow
 	forgeries int // answers that failed verification
 	refusals  int
-	hearsay   *Error        // a gateway's unproven word on its fate, while another is asked
+	unknowns  int           // answers that its outcome is unknown
 	retryEnd  time.Duration // zero before the first refusal
 	deadline  time.Duration
 	heldBack  *spell // in which it waits to retry
@@ -46,6 +47,8 @@ type attempt struct {
 	known uint32 // how many amendments the registry had then
 	sent  bool   // its bytes may have left this process
 	saved bool   // says the gateway
+	// stopReading is set while the log is read to verify its answer.
+	stopReading context.CancelFunc
 }
 
 // admit starts a request. It never ends one, so that no callback runs on the caller's goroutine.
@@ -107,6 +110,9 @@ func (c *Client) dispatch(r *request, now time.Duration) {
 
 // release ends an attempt that its gateway has answered.
 func (r *request) release() {
+	if r.stopReading != nil {
+		r.stopReading()
+	}
 	r.link.remove(r)
 	r.attempt = attempt{}
 }
@@ -147,17 +153,14 @@ func (c *Client) refuse(r *request, e *Error, now time.Duration) {
 		c.reschedule(r, now+min(e.RetryAfter, maxBackoff))
 		return
 	}
-	if r.hearsay != nil {
-		c.fail(r, r.hearsay)
-		return
-	}
-	if e.Code == CodeOutcomeUnknown || e.Code == CodeAbortInferred {
+	if e.Code == CodeOutcomeUnknown {
 		r.exposed = true
-		if other, _ := c.choose(r.route, r.rank+1, now); other != nil && other != l { // it may have a proof
-			r.hearsay = e
+		if r.unknowns++; r.unknowns < len(c.links()) { // another gateway may have a proof
 			c.move(r, now)
-			return
+		} else {
+			c.fail(r, e)
 		}
+		return
 	}
 	if e.ofGateway() {
 		l.refusingUntil = now + e.RetryAfter
@@ -191,7 +194,9 @@ func (c *Client) retry(r *request, e *Error, now time.Duration) {
 // fail ends a request with an error, which says whether any of its attempts may be ordered.
 func (c *Client) fail(r *request, e *Error) {
 	r.abandon()
-	e.Refused = r.submission != nil && !r.exposed
+	if e.Refused, e.Declined = false, false; r.submission != nil && !r.exposed {
+		r.submission.markTurnedAway(e)
+	}
 	c.finish(r, e)
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/json"
 	"slices"
+	"sync/atomic"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
@@ -15,6 +16,14 @@ type Submission struct {
 	body    wire.Submission
 	id      ID
 	encoded []byte
+	// abroad is set once anyone else may have it with all its signatures.
+	abroad atomic.Bool
+}
+
+// markTurnedAway completes the error of a call none of whose attempts was taken, as far as gateways say.
+func (s *Submission) markTurnedAway(e *Error) {
+	e.Declined = s.abroad.Load()
+	e.Refused = !e.Declined
 }
 
 // ParseSubmission reads what Submission.Bytes returned, for instance to co-sign it. It keeps data.
@@ -30,6 +39,7 @@ func ParseSubmission(n *Network, data []byte) (*Submission, error) {
 		return nil, badSubmission(err)
 	}
 	s.id = s.body.Header.ID()
+	s.abroad.Store(len(s.Unsigned()) == 0)
 	return s, nil
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 )
 
@@ -74,7 +75,11 @@ func (c *Client) send(s *Submission, w Watch, options []SendOption) (*request, e
 	} else if chosen != nil {
 		r.home = chosen
 	}
-	return r, c.admit(r)
+	err = c.admit(r)
+	if e, ok := errors.AsType[*Error](err); ok {
+		s.markTurnedAway(e)
+	}
+	return r, err
 }
 
 // Submit sends a submission and waits for its verified final outcome. If ctx ends first, its fate is unknown.

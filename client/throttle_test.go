@@ -47,7 +47,7 @@ func TestAFloodIsRefusedInTheClientUntilTheGatewayHasRoom(t *testing.T) {
 	c := dial(t, gateways, client.Options{Slack: time.Minute, RetryFor: -1})
 	require.NoError(t, c.Overloaded("chain-1"))
 	require.Equal(t, &client.Error{
-		Code: client.CodeOverloaded, Refused: true, Retryable: true, RetryAfter: time.Millisecond,
+		Code: client.CodeOverloaded, Declined: true, Retryable: true, RetryAfter: time.Millisecond,
 	}, floodUntilThrottled(t, c))
 	eventually(t, func() bool {
 		_ = floodUntilThrottled(t, c)

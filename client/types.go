@@ -52,6 +52,7 @@ const (
 	Conflict  = wire.Conflict
 	Busy      = wire.Busy
 	NoHold    = wire.NoHold
+	Disputed  = wire.Disputed
 )
 
 // Limits of a submission.

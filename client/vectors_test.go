@@ -51,6 +51,7 @@ func TestVectors(t *testing.T) {
 		"reading": v.reading(), "span": v.span(bundle), "cut_spans": v.cutSpans(bundle),
 		"receipt": v.receipt(bundle), "sections": sectionVectors(),
 		"invalid_proofs": v.invalidProofs(), "signatures": v.signatures(), "registry": v.registry(),
+		"log_proofs":  v.logProofs(),
 		"zero_signer": v.zeroSigner(bundle),
 	}, "", " ")
 	require.NoError(t, err)

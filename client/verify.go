@@ -1,39 +1,72 @@
 package client
 
 import (
+	"context"
 	"time"
 
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 // judge returns the judge of the answers that came with a gateway's final header.
 func (c *Client) judge(finalHeader []byte) (*proof.Judge, error) {
-	return c.verifier.Judge(finalHeader, time.Now())
+	judge, err := c.verifier.Judge(finalHeader, time.Now())
+	if err == nil {
+		noteLogTime(c.network, judge.Time)
+	}
+	return judge, err
 }
 
-// verifyClaim returns the outcome of an id on its chains, if the claim proves it.
-func verifyClaim(n *Network, claim proof.Claim, id ID, chains []ChainID) (*Outcome, error) {
-	legs, err := claim.Verify(id, chains)
-	if err != nil {
-		return nil, err
+// claimOf adds the words of the chains that signed no outcome.
+func claimOf(claim proof.Claim, m interface {
+	GetSignedAbsences() [][]byte
+	GetLogProofs() []*pb.LogProof
+},
+) proof.Claim {
+	claim.Absences = m.GetSignedAbsences()
+	for _, p := range m.GetLogProofs() {
+		claim.LogProofs = append(claim.LogProofs, wire.LogProof{
+			Chain: ChainID(p.GetChainId()), Until: Slot(p.GetUntilSlot()),
+			Copy: Place{Slot: Slot(p.GetCopy().GetSlot()), Batch: uint16(p.GetCopy().GetBatch())},
+		})
 	}
-	first := &legs[0].Outcome
-	outcome := &Outcome{
-		ID: id, Place: first.Place, Slot: legs[0].Attestation.Slot, Reason: first.Reason,
-		Legs: make([]LegOutcome, len(legs)),
-	}
-	if n.HasChain(first.Culprit) {
-		outcome.Culprit = n.Chain(first.Culprit).Name
-	}
-	for i := range legs {
-		o, a := &legs[i].Outcome, legs[i].Attestation
+	return claim
+}
+
+// settle finishes verifying an ending, and shows it. The outcome is nil if the submission has expired. An *Error says
+// that the log could not be read, and any other that the ending does not hold.
+func (c *Client) settle(ctx context.Context, id ID, e *proof.Ending) (*Outcome, error) {
+	n, outcome := c.network, &Outcome{ID: id, Legs: make([]LegOutcome, len(e.Legs))}
+	for i := range e.Legs {
+		o, a := &e.Legs[i].Outcome, e.Legs[i].Attestation
+		outcome.Place, outcome.Slot = o.Place, a.Slot
 		outcome.Legs[i] = LegOutcome{
-			Chain: n.Chain(a.Chain).Name, Slot: a.Slot, Root: a.Root, Index: a.First + legs[i].Index,
-			Reason: o.Reason, Result: o.Result, Events: o.Events,
+			Chain: n.Chain(a.Chain).Name, Slot: a.Slot, Root: a.Root, Index: a.First + e.Legs[i].Index,
+			Place: o.Place, Reason: o.Reason, Culprit: nameOf(n, o.Culprit), Result: o.Result, Events: o.Events,
 		}
 	}
+	if e.Committed {
+		return outcome, nil
+	}
+	abort, err := e.Settle(logReader{ctx, c})
+	if abort == nil {
+		return nil, err
+	}
+	outcome.Place, outcome.Slot = abort.Place, abort.Slot
+	outcome.Reason, outcome.Culprit = abort.Reason, nameOf(n, abort.Culprit)
 	return outcome, nil
+}
+
+func nameOf(n *Network, chain ChainID) string {
+	if !n.HasChain(chain) {
+		return ""
+	}
+	return n.Chain(chain).Name
+}
+
+func errExpired() *Error {
+	return refused(CodeExpired, "the submission has expired without taking effect")
 }
 
 // snapshotOf shows readings that have been verified.

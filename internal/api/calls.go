@@ -63,6 +63,9 @@ func (s *service) Follow(
 }
 
 func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.LookupResponse, error) {
+	if len(req.GetHeader()) > 0 {
+		return s.lookUpEnding(ctx, req.GetHeader())
+	}
 	id, r := parseID(req.GetId())
 	if r != nil {
 		return nil, connectError(r)

@@ -20,7 +20,7 @@ func statusOf(r *refusal.Error) connect.Code {
 		return connect.CodeNotFound
 	case refusal.Unauthorized:
 		return connect.CodeUnauthenticated
-	case refusal.ChainSuspended, refusal.SlotTooOld, refusal.OutcomeUnknown, refusal.AbortInferred:
+	case refusal.ChainSuspended, refusal.SlotTooOld, refusal.OutcomeUnknown:
 		return connect.CodeFailedPrecondition
 	case refusal.Unavailable, refusal.SlotNotReached:
 		return connect.CodeUnavailable

@@ -37,7 +37,7 @@ func (n *news) bytes() int {
 	if n.read != nil {
 		return answerBytes(n.read)
 	}
-	size := itemBytes
+	size := itemBytes * (1 + len(n.update.Absences))
 	for i := range n.update.Legs {
 		size += len(n.update.Legs[i].Result)
 	}
@@ -177,7 +177,9 @@ func (p *packer) add(n *news) {
 	case gateway.Final:
 		m.Final = append(m.Final, p.final(n.tag, u))
 	case gateway.Expired:
-		m.Expired = append(m.Expired, &pb.StreamResponse_Expired{Tag: n.tag, SignedAbsence: p.encode(u.Absence)})
+		expired := &pb.StreamResponse_Expired{Tag: n.tag}
+		expired.SignedAbsences, expired.LogProofs = showOtherWords(u)
+		m.Expired = append(m.Expired, expired)
 	case gateway.Refused:
 		m.Refused = append(m.Refused, &pb.StreamResponse_Refused{Tag: n.tag, Refusal: showRefusal(u.Refusal)})
 	}
@@ -185,6 +187,7 @@ func (p *packer) add(n *news) {
 
 func (p *packer) final(tag uint64, u *gateway.Update) *pb.StreamResponse_Final {
 	final := &pb.StreamResponse_Final{Tag: tag, Timing: showTiming(u.Timing)}
+	final.SignedAbsences, final.LogProofs = showOtherWords(u)
 	for i := range u.Outcomes {
 		outcome := &u.Outcomes[i]
 		at, packed := p.attestations[outcome.Attestation]

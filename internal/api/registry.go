@@ -16,6 +16,9 @@ func (s *service) Registry(ctx context.Context, req *pb.RegistryRequest) (*pb.Re
 		return nil, err
 	}
 	reply := &pb.RegistryResponse{Slot: uint64(slot)}
+	if final := new(wire.FinalHeader); codec.Decode(s.core.FinalHeader(), final) == nil {
+		reply.TimeUs = uint64(final.Header.Time)
+	}
 	if proven := s.network.Prove(req.GetKnownChanges()); proven != nil {
 		reply.ProvenRegistry = codec.Encode(proven)
 	}

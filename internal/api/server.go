@@ -46,6 +46,8 @@ type core interface {
 	FinalHeader() []byte
 	Submit(*gateway.Checked, func(gateway.Update)) gateway.Cancel
 	Lookup(wire.ID, wire.ChainID, func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel
+	Ending(*wire.Header, func(*gateway.Update, *refusal.Error)) gateway.Cancel
+	Slices(wire.ChainID, wire.Slot, func(*wire.FoundSlices, *refusal.Error)) gateway.Cancel
 	Read(gateway.ReadRequest, func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel
 	FetchSlot(wire.Slot, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
 	Fetch(wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel

@@ -28,9 +28,13 @@ func (s *service) showProgress(u *gateway.Update) *pb.Progress {
 	if u.Stage.Last() {
 		p.FinalHeader = s.core.FinalHeader()
 	}
-	if u.Stage == gateway.Expired {
-		p.SignedAbsence = codec.Encode(u.Absence)
+	if p.SignedAbsences, p.LogProofs = showOtherWords(u); u.Stage == gateway.Expired {
 		return p
+	}
+	if u.Abort != nil {
+		p.Reason, p.Culprit = showReason(u.Abort.Reason), s.chainName(u.Abort.Culprit)
+	} else if len(u.Outcomes) > 0 && u.Outcomes[0].Outcome.Reason.Cause == wire.Committed {
+		p.Reason = showReason(wire.Reason{})
 	}
 	p.Place = &pb.Place{Slot: uint64(u.Place.Slot), Batch: uint32(u.Place.Batch)}
 	for _, leg := range u.Legs {

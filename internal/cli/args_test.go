@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/sim"
 )
 
 type everything struct {
@@ -132,8 +133,16 @@ func TestBundleFilesMeanOneThingOrAreRefused(t *testing.T) {
 }
 
 func TestAnErrorOfSendingSaysWhetherItMayStillCommit(t *testing.T) {
-	exit := func(refused bool) int {
-		return failureOf(sendFailure(client.ID{}, &client.Error{Code: client.CodeUnavailable, Refused: refused})).exit
+	t.Setenv("TMPDIR", t.TempDir())
+	network := sim.NewNetwork(sim.SmallShape)
+	s, err := client.Build(network, client.Draft{Legs: []client.Leg{{Chain: "chain-1"}}}, client.GenerateKey())
+	require.NoError(t, err)
+	for exit, e := range map[int]*client.Error{exitRefused: {Refused: true}, exitDeclined: {Declined: true}, exitUnknown: {}} {
+		f := failureOf(sendFailure(s, e))
+		require.Equal(t, exit, f.exit)
+		require.Equal(t, exit == exitRefused, strings.Contains(f.Message, "building it again is safe"))
+		if exit != exitRefused {
+			require.FileExists(t, f.File)
+		}
 	}
-	require.Equal(t, []int{exitRefused, exitUnknown}, []int{exit(true), exit(false)})
 }

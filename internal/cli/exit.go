@@ -5,7 +5,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
+	"time"
 
 	"harborline.example/harborline/client"
 )
@@ -15,11 +17,12 @@ const (
 	exitFailed      = 1
 	exitBadInput    = 2 // nothing was sent
 	exitAborted     = 3 // it aborted or would, or a chain refused a query
-	exitRefused     = 4 // it was not ordered, and will not be
+	exitRefused     = 4 // it has had no effect, and cannot have any
 	exitUnknown     = 5 // it may yet commit
 	exitUnavailable = 6
 	exitNotFound    = 7
 	exitUnverified  = 8
+	exitDeclined    = 9 // the gateways say that they did not take it, which has no proof
 )
 
 // failure is an error with its exit code, as --json shows it.
@@ -28,6 +31,7 @@ type failure struct {
 	Message   string     `json:"message"`
 	Chain     string     `json:"chain,omitempty"`
 	ID        *client.ID `json:"id,omitempty"`
+	File      string     `json:"file,omitempty"` // has the signed submission, to send again
 	Retryable bool       `json:"retryable"`
 
 	exit int
@@ -85,18 +89,33 @@ func exitOf(code client.Code) int {
 }
 
 // sendFailure says what an error of Submit means for the submission, which matters more than its cause.
-func sendFailure(id client.ID, err error) error {
+func sendFailure(s *client.Submission, err error) error {
 	f := failureOf(err)
-	f.ID = &id
-	if client.IsRefused(err) {
-		f.exit, f.Message = exitRefused, f.Message+"\nIt was not ordered, and this attempt never will be."
-	} else if client.CodeOf(err) == client.CodeAbortInferred {
-		f.exit = exitUnknown
-		f.Message += "\nThat is the gateway's word. Once a chain is back, get a proof with: harborline lookup " +
-			id.String()
-	} else {
+	f.ID = new(s.ID())
+	switch {
+	case client.IsRefused(err):
+		f.exit, f.Message = exitRefused, f.Message+"\nIt has had no effect and cannot have any, so building it again is safe."
+		return f
+	case client.IsDeclined(err):
+		f.exit = exitDeclined
+		f.Message += "\nNo gateway says that it took it, but that has no proof: it can be ordered until " +
+			s.Draft().Expiry.UTC().Format(time.RFC3339) + ".\nBuilding it again could make it take effect twice."
+	default:
 		f.exit, f.Retryable = exitUnknown, false
-		f.Message += "\nIt may still commit, so do not build it again. Find out with: harborline lookup " + id.String()
+		f.Message += "\nIt may still commit, so do not build it again."
 	}
+	if f.File = keepSigned(s); f.File != "" {
+		f.Message += "\nSending the same bytes is safe, and gives a proven answer: harborline send " + f.File
+	}
+	f.Message += "\nTo only ask what became of it: harborline lookup " + f.ID.String()
 	return f
+}
+
+// keepSigned writes a submission to a temporary file, and returns its name or "".
+func keepSigned(s *client.Submission) string {
+	file, err := os.CreateTemp("", "harborline-*.json")
+	if err != nil || errors.Join(file.Close(), writeSigned(s, file.Name())) != nil {
+		return ""
+	}
+	return file.Name()
 }

@@ -40,14 +40,16 @@ func lookupCommand() *cobra.Command {
 	})
 }
 
-// lookup asks each chain apart, since an id does not tell its chains. One chain's outcome is that of all.
+// lookup asks each chain apart, since an id does not tell its chains. A commit needs the word of all those that were
+// named and know the id or, if none was named, of all that its header lists.
 func (in *Invocation) lookup(id client.ID, chains []string) (found *client.Outcome, err error) {
 	for _, chain := range chains {
 		if _, err := in.chainID(chain); err != nil {
 			return nil, err
 		}
 	}
-	if len(chains) == 0 {
+	named := len(chains) > 0
+	if !named {
 		chains = in.chainNames()
 	}
 	outcomes, errs := make([]*client.Outcome, len(chains)), make([]error, len(chains))
@@ -60,9 +62,19 @@ func (in *Invocation) lookup(id client.ID, chains []string) (found *client.Outco
 		})
 	}
 	_ = group.Wait()
+	for _, outcome := range outcomes {
+		if outcome != nil && !outcome.Committed() { // which is proven for all its chains
+			return outcome, nil
+		}
+	}
 	var silent []string
 	for i, outcome := range outcomes {
 		switch code := client.CodeOf(errs[i]); {
+		case outcome != nil && !named:
+			if found, errs[i] = in.confirmCommit(outcome); errs[i] == nil {
+				return found, nil
+			}
+			err = cmp.Or(err, errs[i])
 		case outcome != nil && found == nil:
 			found = outcome
 		case outcome != nil:
@@ -77,10 +89,28 @@ func (in *Invocation) lookup(id client.ID, chains []string) (found *client.Outco
 		return nil, cmp.Or(err, error(&client.Error{Code: client.CodeNotFound, Message: "no chain that was asked " +
 			"knows this id. It has not been ordered so far, or is older than the outcomes that executors keep"}))
 	}
-	if len(silent) > 0 && found.Committed() {
+	if len(silent) > 0 {
 		in.note("No outcome came from %s, so a leg may be missing below.", someOf(silent))
 	}
 	return found, nil
+}
+
+// confirmCommit reads a submission where one chain says that it committed, and asks all the chains that it has.
+func (in *Invocation) confirmCommit(said *client.Outcome) (*client.Outcome, error) {
+	s, err := in.client.Fetch(in.ctx, said.ID, said.Place, said.Legs[0].Chain)
+	if err != nil {
+		return nil, err
+	}
+	var chains []string
+	for _, leg := range s.Draft().Legs {
+		chains = append(chains, leg.Chain)
+	}
+	outcome, err := in.client.Lookup(in.ctx, said.ID, chains...)
+	if err != nil {
+		return nil, fmt.Errorf("%w\n%s says that it committed. To take that chain's word: harborline lookup %s %[2]s",
+			err, said.Legs[0].Chain, said.ID)
+	}
+	return outcome, nil
 }
 
 func fetchCommand() *cobra.Command {
@@ -125,12 +155,14 @@ func (in *Invocation) fetch(text string, place *client.Place) (*client.Submissio
 		return nil, err
 	}
 	if place.Slot == 0 {
-		outcome, err := in.lookup(id, nil)
+		outcome, err := in.lookup(id, in.chainNames()) // any chain's word will do, since the place is verified
 		if err != nil {
 			return nil, err
 		}
-		*place = outcome.Place
-		return in.client.Fetch(in.ctx, id, *place, outcome.Legs[0].Chain)
+		if *place = outcome.Place; len(outcome.Legs) > 0 {
+			*place = outcome.Legs[0].Place
+			return in.client.Fetch(in.ctx, id, *place, outcome.Legs[0].Chain)
+		}
 	}
 	batch, err := in.client.FetchBatch(in.ctx, *place)
 	for _, s := range batch {

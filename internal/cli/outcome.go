@@ -25,6 +25,7 @@ var causeWords = map[string]string{
 	client.Conflict.String(): "another bundle held a key for too long",
 	client.Busy.String():     "it has too much unresolved work",
 	client.NoHold.String():   "it holds no keys for these chains, so its leg must be the deciding one",
+	client.Disputed.String(): "its chains give different reasons, so none is believed",
 }
 
 func viewReason(chain string, r client.Reason) *reasonView {
@@ -100,7 +101,7 @@ func (in *Invocation) submit(s *client.Submission) error {
 	sent := time.Now()
 	outcome, err := in.client.Submit(in.ctx, s)
 	if err != nil {
-		return sendFailure(s.ID(), err)
+		return sendFailure(s, err)
 	}
 	return in.printOutcome(outcome, fmt.Sprintf(", after %d ms", time.Since(sent).Milliseconds()))
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
@@ -15,8 +16,7 @@ type Cancel func()
 type Stage uint8
 
 // The stages. A watcher hears Saved, then Provisional unless the outcome overtakes it, then Final. Refused may
-// come in place of all three. Expired, or the refusal OutcomeUnknown, may come in place of any, and the refusal
-// AbortInferred in place of Final.
+// come in place of all three. Expired, or the refusal OutcomeUnknown, may come in place of any.
 const (
 	Saved Stage = iota + 1
 	Provisional
@@ -38,10 +38,13 @@ type Update struct {
 	// Legs, if Provisional, has a result for each chain, or for those heard until one said no. It is one executor's
 	// word for each.
 	Legs []ProvisionalLeg
-	// Outcomes, if Final, has every chain's outcome of a commit in the header's order, or one chain's of an abort.
-	Outcomes []ChainOutcome
-	Absence  *wire.SignedAbsence // if Expired
-	Refusal  *refusal.Error      // if Refused
+	// If Final or Expired, each chain is in exactly one of these three lists, which are in the header's order. A commit
+	// has only Outcomes, and an expiry has none.
+	Outcomes  []ChainOutcome
+	Absences  []*wire.SignedAbsence
+	LogProofs []wire.LogProof
+	Abort     *proof.Abort   // sums them up, if Final and not committed
+	Refusal   *refusal.Error // if Refused
 }
 
 // Timing is how long after its arrival a submission reached each stage. Stages not reached, or skipped, are zero.

@@ -56,13 +56,17 @@ func (g *Gateway) checkOne(c *Checked, arrived time.Time, raw []byte) *refusal.E
 	if early := s.Header.NotBefore.Std().Sub(arrived); early > 0 {
 		return refusal.New(refusal.NotYetValid, "the submission is valid only in %v", early).After(early)
 	}
-	if no := g.gate.shed(c.ID, &s.Header); no != nil {
+	if no, mayBeSaved := g.gate.shed(c.ID, &s.Header); mayBeSaved {
+		c.flight = newPassiveFlight(g.net, c.ID, &s.Header, arrived)
+		c.flight.shed = no
+		return nil
+	} else if no != nil {
 		return no
 	}
 	if err := s.Check(g.net); err != nil {
 		return refusal.OfSubmission(err)
 	}
-	f := newFlight(c.ID, s, arrived, g.gate.senders)
+	f := newFlight(g.net, c.ID, s, arrived, g.gate.senders)
 	if no := g.gate.enter(f); no != nil {
 		return no
 	}

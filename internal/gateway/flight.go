@@ -5,18 +5,23 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
 
 // flight is an id on its way from its arrival to its last update.
 type flight struct {
-	id      wire.ID
-	expiry  wire.Time
-	arrived time.Time
-	size    int              // of its entries together
-	body    *wire.Submission // nil once it needs no batch
-	legs    []leg
+	id                wire.ID
+	validFrom, expiry wire.Time
+	decider           wire.ChainID
+	arrived           time.Time
+	size              int              // of its entries together
+	body              *wire.Submission // nil once it needs no batch
+	legs              []leg
+	// passive is set if it is never to be batched. It then has only a header's facts, and is charged to no sender.
+	passive bool
+	shed    *refusal.Error // what it gets unless it turns out to have been saved before
 
 	stage     Stage // the last one told
 	place     wire.Place
@@ -38,8 +43,10 @@ type leg struct {
 	signer      signerPrint
 	ran         bool
 	provisional ProvisionalLeg
-	outcome     ChainOutcome // its Attestation is nil until it is known
+	outcome     ChainOutcome    // its Attestation is nil until it is known
+	signers     *wire.Committee // of the outcome
 	absence     *absence
+	fromLog     *logWord
 }
 
 type watcher struct {
@@ -47,8 +54,20 @@ type watcher struct {
 	tell   func(Update)
 }
 
-func newFlight(id wire.ID, s *wire.Submission, arrived time.Time, senders *admission.Senders) *flight {
-	f := &flight{id: id, expiry: s.Header.Expiry, arrived: arrived, body: s, legs: make([]leg, len(s.Legs))}
+func newPassiveFlight(n *wire.Network, id wire.ID, h *wire.Header, arrived time.Time) *flight {
+	f := &flight{
+		id: id, validFrom: h.ValidFrom(n.Params), expiry: h.Expiry, decider: h.Decider, arrived: arrived,
+		legs: make([]leg, len(h.Legs)), passive: true,
+	}
+	for i := range f.legs {
+		f.legs[i].chain = h.Legs[i].Chain
+	}
+	return f
+}
+
+func newFlight(n *wire.Network, id wire.ID, s *wire.Submission, arrived time.Time, senders *admission.Senders) *flight {
+	f := newPassiveFlight(n, id, &s.Header, arrived)
+	f.body, f.passive = s, false
 	// Upper bounds of the encodings, without the parts whose size varies.
 	const fixed, perLeg, perMessage = 178, 36, 8
 	shared := fixed + perLeg*len(s.Legs)
@@ -65,6 +84,17 @@ func newFlight(id wire.ID, s *wire.Submission, arrived time.Time, senders *admis
 	}
 	return f
 }
+
+func (f *flight) subject() proof.Subject {
+	s := proof.Subject{ID: f.id, Decider: f.decider, From: f.validFrom, Expiry: f.expiry}
+	for i := range f.legs {
+		s.Chains = append(s.Chains, f.legs[i].chain)
+	}
+	return s
+}
+
+// merelyAsked reports whether nothing shows that the id has been ordered, or is on its way to be.
+func (f *flight) merelyAsked() bool { return f.passive && f.stage < Saved }
 
 func (f *flight) legOn(chain wire.ChainID) *leg {
 	for i := range f.legs {
@@ -130,8 +160,72 @@ func (g *Gateway) Submit(c *Checked, watch func(Update)) Cancel {
 	w := &f.submitter
 	*w = watcher{f, watch}
 	f.watchers, s.watching = append(f.room[:0], w), s.watching+1
-	g.batcher.lanes[f.class()].enqueue(f)
+	switch {
+	case f.shed != nil:
+		g.recalls.start(f)
+	case f.passive:
+		s.adopt(f, wire.Place{})
+	default:
+		g.batcher.lanes[f.class()].enqueue(f)
+	}
 	return func() { s.cancel(w) }
+}
+
+// Ending waits for the last update of the submission with this header, and does not send it. Unlike Lookup, it gives
+// the word of all its chains.
+func (g *Gateway) Ending(h *wire.Header, done func(*Update, *refusal.Error)) Cancel {
+	if err := h.Check(g.net); err != nil {
+		done(nil, refusal.OfSubmission(err))
+		return nothingToCancel
+	}
+	c, cancel := &Checked{ID: h.ID()}, Cancel(nil)
+	if c.flight = newPassiveFlight(g.net, c.ID, h, g.cfg.Now()); g.follower == nil {
+		c.Refusal = errStarting
+	}
+	deadline := g.cfg.After(fetchLife, func() {
+		silent := max(slices.IndexFunc(c.flight.submitter.flight.legs, leg.silent), 0)
+		cancel()
+		done(nil, errNoExecutors.On(g.net.Chain(h.Legs[silent].Chain).Name))
+	})
+	cancel = g.Submit(c, func(u Update) {
+		if u.Stage.Last() {
+			deadline.Cancel()
+			done(&u, u.Refusal)
+		}
+	})
+	return func() {
+		deadline.Cancel()
+		cancel()
+	}
+}
+
+// adopt follows a passive flight, which is saved at a place unless that is zero.
+func (s *flights) adopt(f *flight, place wire.Place) {
+	switch first := s.byID[f.id]; {
+	case f.over:
+		return
+	case first != nil:
+		s.join(first, f)
+		f = first
+	case len(s.byID) >= maxFlights:
+		s.refuse(f, errOverloaded)
+		return
+	default:
+		s.byID[f.id] = f
+		s.askAbout(f)
+	}
+	if place.Slot != 0 {
+		s.saved(f, place, s.cfg.Now())
+	}
+}
+
+// refuse ends a flight that has not been taken.
+func (s *flights) refuse(f *flight, no *refusal.Error) {
+	s.metrics.refused(no)
+	for _, w := range f.watchers {
+		w.tell(Update{ID: f.id, Stage: Refused, Refusal: no})
+	}
+	s.watching, f.watchers, f.body = s.watching-len(f.watchers), nil, nil
 }
 
 // accept takes a submission after the check of its signatures, which may have refused it.
@@ -139,7 +233,7 @@ func (s *flights) accept(f *flight, no *refusal.Error) {
 	first, expired := s.byID[f.id], f.expiry < s.newest.Time
 	switch {
 	case no != nil:
-	case first != nil:
+	case first != nil && !first.merelyAsked():
 		s.join(first, f)
 		return
 	case len(s.byID) >= maxFlights:
@@ -148,12 +242,12 @@ func (s *flights) accept(f *flight, no *refusal.Error) {
 		no = s.admitter.admit(f)
 	}
 	if no != nil {
-		s.metrics.refused(no)
-		for _, w := range f.watchers {
-			w.tell(Update{ID: f.id, Stage: Refused, Refusal: no})
-		}
-		s.watching, f.watchers, f.body = s.watching-len(f.watchers), nil, nil
+		s.refuse(f, no)
 		return
+	}
+	if first != nil {
+		s.join(f, first)
+		s.end(first)
 	}
 	s.byID[f.id] = f
 	for i := range f.legs {
@@ -180,7 +274,7 @@ func (s *flights) join(f, resend *flight) {
 			w.tell(Update{ID: f.id, Stage: Provisional, Place: f.place, Timing: f.timing, Legs: f.provisionalLegs()})
 		}
 	}
-	resend.body = nil
+	resend.body, resend.watchers = nil, nil
 }
 
 func (s *flights) cancel(w *watcher) {
@@ -203,14 +297,18 @@ func (s *flights) end(f *flight) {
 	if f.over {
 		return
 	}
-	delete(s.byID, f.id)
+	if s.byID[f.id] == f { // a shed one may not have come so far
+		delete(s.byID, f.id)
+	}
 	if f.running {
 		s.admitter.chains[f.legs[0].chain].running--
 	}
 	s.watching -= len(f.watchers)
 	f.over, f.watchers = true, nil
 	for i := range f.legs {
-		s.gate.senders.Release(f.legs[i].claim)
+		if !f.passive {
+			s.gate.senders.Release(f.legs[i].claim)
+		}
 		f.legs[i] = leg{chain: f.legs[i].chain, size: f.legs[i].size} // a poll may keep f a little longer
 	}
 }
@@ -261,35 +359,4 @@ func (s *flights) tellProvisional(f *flight, now time.Time) {
 		f.timing.Provisional = now.Sub(f.arrived)
 		s.tell(f, Update{Stage: Provisional, Legs: legs})
 	}
-}
-
-// resolved takes one chain's outcome. An abort on any chain is the bundle's, since a commit needs them all.
-func (s *flights) resolved(f *flight, o ChainOutcome, now time.Time) {
-	l := f.legOn(o.Attestation.Statement.Chain)
-	if l == nil {
-		return
-	}
-	l.outcome = o
-	s.saved(f, o.Outcome.Place, now) // the executors may be ahead of our own sequencer
-	committed := o.Outcome.Reason.Cause == wire.Committed
-	if committed && slices.ContainsFunc(f.legs, func(l leg) bool { return l.outcome.Attestation == nil }) {
-		return
-	}
-	outcomes := append(make([]ChainOutcome, 0, len(f.legs)), o)
-	if committed {
-		outcomes = outcomes[:len(f.legs)]
-		for i := range f.legs {
-			outcomes[i] = f.legs[i].outcome
-		}
-	}
-	f.place, f.timing.Final = o.Outcome.Place, now.Sub(f.arrived)
-	if committed {
-		s.toFinal.observe(f.timing.Final - f.timing.Saved)
-	}
-	if f.running {
-		s.admitter.chains[l.chain].window.Passed(now, 1, f.timing.Final-f.timing.Saved)
-	}
-	s.metrics.finished.Inc()
-	s.pulse.resolved(f, &o, now)
-	s.tell(f, Update{Stage: Final, Outcomes: outcomes})
 }

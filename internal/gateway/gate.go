@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -82,15 +81,20 @@ func (t *gate) shut(arrived time.Time) *refusal.Error {
 	return p.closed
 }
 
-// shed applies what can be decided from the header alone.
-func (t *gate) shed(id wire.ID, h *wire.Header) *refusal.Error {
+// shed applies what can be decided from the header alone. A bundle that is shed because a chain lags, or is
+// suspended, may be a resend of a saved one, which is owed its abort while that lasts.
+func (t *gate) shed(id wire.ID, h *wire.Header) (no *refusal.Error, mayBeSaved bool) {
+	no = t.shedLoad(id, h)
+	return no, no != nil && len(h.Legs) > 1 && (no.Code == refusal.ChainLagging || no.Code == refusal.ChainSuspended)
+}
+
+func (t *gate) shedLoad(id wire.ID, h *wire.Header) *refusal.Error {
 	p := t.policy.Load()
 	if p.chains == nil {
 		return nil
 	}
-	// What has expired goes in no batch, and any one healthy chain can say what became of it.
-	healthy := func(leg wire.LegRef) bool { return p.strained(leg.Chain) == nil }
-	if h.Expiry < p.slotTime && slices.ContainsFunc(h.Legs, healthy) {
+	// What has expired goes in no batch, and the log can speak for a bundle's chains.
+	if h.Expiry < p.slotTime && len(h.Legs) > 1 {
 		return nil
 	}
 	// One draw for all legs: a bundle is as likely to pass as a transaction on its worst chain.

@@ -1,8 +1,8 @@
 // Package gateway takes submissions from clients to their outcomes, and serves reads.
 //
 // A gateway keeps nothing on disk and trusts no single node. It says Saved only of a proven slot, and Final or
-// Expired only with the signatures of a quorum of a chain's executors. It refuses a submission only before putting
-// it in a batch; after that it keeps trying, in fresh lanes if need be, for as long as anyone is watching. An id
+// Expired only with the word of each of a submission's chains, or the log's in its place. It refuses a
+// submission only before putting it in a batch; after that it keeps trying, in fresh lanes if need be, for as long as anyone is watching. An id
 // takes effect once however often it is ordered, so trying again is always safe.
 //
 // Check and FinalHeader may be called from any goroutine. Every other method is an event, and answers through a
@@ -55,6 +55,9 @@ type Gateway struct {
 	probes   *probes
 	spans    *spans
 	inquests *inquests
+	recalls  *recalls
+	pages    *pages
+	sections *pastSections
 }
 
 // New starts a gateway.
@@ -69,6 +72,14 @@ func New(cfg node.Config) (*Gateway, error) {
 	g.lookups, g.barrier, g.reads = newLookups(g), newBarrier(g), newReads(g)
 	g.fetches, g.probes, g.spans = newFetches(g), newProbes(g), newSpans(g)
 	g.courier, g.inquests = newCourier(g), newInquests(g)
+	g.recalls = &recalls{Gateway: g}
+	g.pages = &pages{
+		cfg: cfg, nearest: func() uint8 { return g.follower.Source().Index }, read: g.metrics.inquestSlices.Add,
+		wants: map[wire.AskSlices]*pageWant{},
+	}
+	g.sections = &pastSections{
+		fetch: g.Fetch, kept: map[sectionKey]*pastSection{}, callers: map[sectionKey][]func(*pastSection){},
+	}
 	g.NoteRegistry()
 	g.admitter.publish()
 	g.seek()
@@ -105,6 +116,8 @@ func (g *Gateway) fromSequencer(from wire.NodeID, m wire.Message) {
 		} else {
 			g.foundSlice(&m.ProvenSlice)
 		}
+	case *wire.FoundSlices:
+		g.pages.receive(from.Index, m)
 	case *wire.StoreRefused:
 		g.batcher.sequencerFull[from.Index] = g.cfg.Now()
 		g.admitter.publish() // no slot may come to do so

@@ -1,114 +1,185 @@
 package gateway
 
 import (
-	"cmp"
+	"errors"
 	"slices"
+	"time"
 
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 )
 
-var errAborted = refusal.New(refusal.AbortInferred,
-	"the log shows that the bundle did not commit and no longer can, but none of its chains is up to sign that")
+const (
+	// reviewEvery is how often late bundles are looked at.
+	reviewEvery = 50 * time.Millisecond
+	// maxTried bounds the proofs that are tried for one leg, since a lying chain can name any number of places.
+	maxTried = wire.MaxLegs + 4
+)
 
-// inquests end the bundles that are past their deadline, and of whose chains none answers.
-//
-// A saved entry uses its id up, so every copy is resolved by that entry's deadline. An earlier copy may have committed
-// at any time in the id's period of validity, but only with a yes from each chain, and any one chain's slices show
-// them all. An inquest reads those slices from the deadline back to the start of the period.
-//
-// That can be tens of thousands. So there is one inquest at a time, which asks for one slice at a time, and serves
-// all the bundles that wait with a leg on its chain.
+// suspect is a bundle that is late, or of which only some chains have said that it did not commit.
+type suspect struct {
+	*flight
+	tried   []wire.LogProof // and found not to hold
+	lapsed  wire.Slot       // the first that was seen past the expiry
+	dueAt   time.Time       // when the next proof may be tried; zero until there is one
+	reading bool
+	allYes  bool // so only its chains can end it
+}
+
+// inquests find the log's proof of an abort, in place of the word of a chain that gives none. proof.Inquest has the
+// rule. Clients read the same slices, and judge them again.
 type inquests struct {
 	*Gateway
-	waiting []*flight // each flight at most once, so maxFlights bounds them
-	pause   alarm
-
-	// The open inquest, if there are suspects.
-	chain    wire.ChainID
-	suspects []*flight
-	yeses    map[wire.ID][]wire.ChainID
-	since    wire.Time
-	unask    Cancel
+	suspects []*suspect // each flight at most once, so maxFlights bounds them
+	next     alarm
+	hurried  time.Time
 }
 
 func newInquests(g *Gateway) *inquests {
-	s := &inquests{Gateway: g, unask: nothingToCancel}
-	s.pause = alarm{env: g.cfg.Env, event: s.open}
+	s := &inquests{Gateway: g}
+	s.next = alarm{env: g.cfg.Env, event: s.review}
 	return s
 }
 
-func (s *inquests) deadline(f *flight) wire.Slot { return f.place.Slot + s.net.Params.Deadline }
-
-// consider takes a flight that is being polled, and reports whether it has only now become a suspect. Its chains
-// then have a last moment in which to give their signed word.
-func (s *inquests) consider(f *flight) bool {
-	if f.suspected || len(f.legs) == 1 || f.stage < Saved || s.newest.Slot < s.deadline(f) {
-		return false
+// consider watches a flight from now on. A transaction has no verdicts, so the log cannot speak for it.
+func (s *inquests) consider(f *flight) {
+	if !f.suspected && len(f.legs) > 1 {
+		f.suspected, s.suspects = true, append(s.suspects, &suspect{flight: f})
+		s.next.set(reviewEvery)
 	}
-	f.suspected = true
-	s.cfg.After(mostAskPause, func() {
-		s.waiting = append(s.waiting, f)
-		s.pause.set(gatherFor)
-	})
-	return true
 }
 
-// settled reports whether a flight needs no inquest. One outcome that has not ended it is a commit.
-func settled(f *flight) bool {
-	return f.over || slices.ContainsFunc(f.legs, func(l leg) bool { return l.outcome.Attestation != nil })
-}
-
-// open begins the next inquest, unless someone still waits for the last.
-func (s *inquests) open() {
-	if s.suspects = slices.DeleteFunc(s.suspects, settled); len(s.suspects) > 0 {
-		s.pause.set(mostAskPause)
-		return
-	}
-	s.unask()
-	if s.waiting = slices.DeleteFunc(s.waiting, settled); len(s.waiting) == 0 {
-		s.waiting, s.suspects, s.yeses = nil, nil, nil
-		return
-	}
-	s.chain = slices.MinFunc(s.waiting[0].legs, func(a, b leg) int { // the quietest has the fewest slices
-		return cmp.Compare(s.lookups.lastWork[a.chain], s.lookups.lastWork[b.chain])
-	}).chain
-	s.yeses, s.since = map[wire.ID][]wire.ChainID{}, s.waiting[0].expiry
-	var last wire.Slot
-	s.waiting = slices.DeleteFunc(s.waiting, func(f *flight) bool {
-		if f.legOn(s.chain) == nil {
-			return false
-		}
-		s.suspects, s.yeses[f.id] = append(s.suspects, f), nil
-		s.since, last = min(s.since, wire.AbsenceOf(s.net, s.chain, f.id, f.expiry).From), max(last, s.deadline(f))
-		return true
-	})
-	s.unask = s.Slice(s.chain, last, s.read)
-	s.pause.set(mostAskPause)
-}
-
-func (s *inquests) read(p *wire.ProvenSlice, _ *refusal.Error) {
-	s.metrics.inquestSlices.Inc()
-	for _, report := range p.Slice.Reports {
-		for _, v := range report.Verdicts {
-			if yeses, wanted := s.yeses[v.ID]; wanted && v.Reason.Cause == wire.Committed &&
-				!slices.Contains(yeses, report.Chain) {
-				s.yeses[v.ID] = append(yeses, report.Chain)
-			}
-		}
-	}
-	if p.Slice.Prev != 0 && p.Header.Time >= s.since {
-		s.unask = s.Slice(s.chain, p.Slice.Prev, s.read)
-		return
-	}
+func (s *inquests) review() {
+	s.suspects = slices.DeleteFunc(s.suspects, func(f *suspect) bool { return f.over || f.allYes })
+	now, wanted := s.cfg.Now(), outcomeQuestions{}
 	for _, f := range s.suspects {
-		// With every yes in the log it has most likely committed, and only its chains can give the results.
-		if !settled(f) &&
-			slices.ContainsFunc(f.legs, func(l leg) bool { return !slices.Contains(s.yeses[f.id], l.chain) }) {
-			s.metrics.refused(errAborted)
-			s.flights.tell(f, Update{Stage: Refused, Refusal: errAborted})
+		if f.lapsed == 0 && s.newest.Time > f.expiry {
+			f.lapsed = s.newest.Slot
+		}
+		switch p, ok := s.nextProof(f); {
+		case !ok || f.reading:
+		case p.Until > s.newest.Slot:
+			s.hurry(now)
+		case f.dueAt.IsZero(): // its chains have a last moment in which to give their own word
+			f.dueAt = now.Add(s.reads.toAnswer.patience(0, 2*reviewEvery, mostAskPause))
+			wanted.add(f.flight, func(wire.ChainID) bool { return true })
+		case !now.Before(f.dueAt):
+			s.try(f, p)
 		}
 	}
-	s.suspects = nil
-	s.pause.ring()
+	wanted.send(s.Gateway)
+	if len(s.suspects) > 0 {
+		s.next.set(reviewEvery)
+	}
+}
+
+// hurry keeps slots from coming at the idle pace, as they would if no executor waits for the deadline.
+func (s *inquests) hurry(now time.Time) {
+	if now.Sub(s.batcher.slotAt) > wire.IdleInterval/2 && now.Sub(s.hurried) > wire.IdleInterval {
+		s.hurried = now
+		s.cfg.Send(&wire.Hurry{}, s.net.Sequencers().Nodes...)
+	}
+}
+
+// nextProof returns the earliest proof that is worth a try. A chain's word that the bundle committed is doubted only
+// once another chain's word, or the log's, is that it did not.
+func (s *inquests) nextProof(f *suspect) (best wire.LogProof, ok bool) {
+	denied := slices.ContainsFunc(f.legs, leg.denies)
+	for i := range f.legs {
+		l := &f.legs[i]
+		if l.denies() || (l.commits() && !denied) || f.triedOn(l.chain) >= maxTried {
+			continue
+		}
+		if p, found := s.proofFor(f, l.chain); found && (!ok || p.Until < best.Until) {
+			best, ok = p, true
+		}
+	}
+	return best, ok
+}
+
+func (f *suspect) triedOn(chain wire.ChainID) (count int) {
+	for _, p := range f.tried {
+		if p.Chain == chain {
+			count++
+		}
+	}
+	return count
+}
+
+// proofFor prefers a copy, at the earliest place that we or any chain know of, since that also shows the reason.
+func (s *inquests) proofFor(f *suspect, chain wire.ChainID) (best wire.LogProof, ok bool) {
+	deadline := s.net.Params.Deadline
+	offer := func(p wire.LogProof) {
+		if (!ok || p.Until < best.Until) && !slices.Contains(f.tried, p) {
+			best, ok = p, true
+		}
+	}
+	offerCopy := func(place wire.Place) {
+		if place.Slot != 0 && place.Slot <= s.newest.Slot {
+			offer(wire.LogProof{Chain: chain, Copy: place, Until: place.Slot + deadline})
+		}
+	}
+	offerCopy(f.place)
+	for i := range f.legs {
+		offerCopy(f.legs[i].outcome.Outcome.Place)
+	}
+	// This kind is read from the present backwards, so it is only for what has expired lately.
+	if !ok && f.lapsed != 0 && s.newest.Time < f.expiry.Add(s.net.Params.Lifetime()) {
+		offer(wire.LogProof{Chain: chain, Until: f.lapsed})
+		offer(wire.LogProof{Chain: chain, Until: f.lapsed + deadline})
+	}
+	return best, ok
+}
+
+func (s *inquests) try(f *suspect, p wire.LogProof) {
+	subject := f.subject()
+	q, err := proof.NewInquest(s.net, subject, p)
+	if f.reading = true; err != nil {
+		s.judged(f, p, proof.Word{}, err)
+		return
+	}
+	if p.Copy.Slot == 0 {
+		s.read(f, p, q, nil)
+		return
+	}
+	s.sections.get(p.Chain, p.Copy, func(section *pastSection) {
+		switch {
+		case section == nil:
+			s.putOff(f)
+		case !section.ids[f.id]:
+			s.judged(f, p, proof.Word{}, proof.ErrNoCopy)
+		default:
+			s.read(f, p, q, section.data)
+		}
+	})
+}
+
+func (s *inquests) read(f *suspect, p wire.LogProof, q *proof.Inquest, section []byte) {
+	switch {
+	case f.over:
+	case q.Next() == 0:
+		word, err := q.Conclude(section)
+		s.judged(f, p, word, err)
+	default:
+		s.pages.get(p.Chain, q.Next(), func(page *proof.Page) {
+			if page == nil {
+				s.putOff(f)
+				return
+			}
+			q.Read(page)
+			s.read(f, p, q, section)
+		})
+	}
+}
+
+func (s *inquests) putOff(f *suspect) { f.reading, f.dueAt = false, s.cfg.Now().Add(mostAskPause) }
+
+func (s *inquests) judged(f *suspect, p wire.LogProof, word proof.Word, err error) {
+	f.reading, f.allYes = false, errors.Is(err, proof.ErrAllYes)
+	if err != nil {
+		f.tried = append(f.tried, p)
+	} else if !f.over {
+		f.legOn(p.Chain).fromLog = &logWord{p, word}
+		s.flights.conclude(f.flight, s.cfg.Now())
+	}
 }

@@ -26,6 +26,7 @@ type lookupKey struct {
 // lookup is one question, shared by all who ask it meanwhile.
 type lookup struct {
 	lookupKey
+	expiry    wire.Time // if the first caller knew it, which saves executors a search
 	callers   []*caller
 	deadline  time.Time
 	standings map[uint8]LookupReply // by executor
@@ -62,7 +63,11 @@ func newLookups(g *Gateway) *lookups {
 // Lookup asks a chain about an id. It does not wait for an outcome. NotFound is as fresh as a final read: it
 // is never said of an id that had a place on the chain when the call was made.
 func (g *Gateway) Lookup(id wire.ID, chain wire.ChainID, done func(*LookupReply, *refusal.Error)) Cancel {
-	s, no := g.lookups, g.checkChain(chain)
+	return g.lookups.start(wire.Wanted{ID: id}, chain, done)
+}
+
+func (s *lookups) start(w wire.Wanted, chain wire.ChainID, done func(*LookupReply, *refusal.Error)) Cancel {
+	g, no := s.Gateway, s.checkChain(chain)
 	if no == nil && g.follower == nil {
 		no = errStarting
 	} else if no == nil && s.callers >= maxLookups {
@@ -73,10 +78,12 @@ func (g *Gateway) Lookup(id wire.ID, chain wire.ChainID, done func(*LookupReply,
 		done(nil, no)
 		return nothingToCancel
 	}
-	key := lookupKey{id, chain}
+	key := lookupKey{w.ID, chain}
 	l := s.byKey[key]
 	if l == nil {
-		l = &lookup{lookupKey: key, deadline: g.cfg.Now().Add(requestLife), standings: map[uint8]LookupReply{}}
+		l = &lookup{
+			lookupKey: key, expiry: w.Expiry, deadline: g.cfg.Now().Add(requestLife), standings: map[uint8]LookupReply{},
+		}
 		s.byKey[key], s.fresh = l, append(s.fresh, l)
 		s.flush.set(gatherFor)
 	}
@@ -106,7 +113,7 @@ func (s *lookups) ask(group []*lookup, tries int) {
 		case s.cfg.Now().After(l.deadline):
 			s.finish(l, nil, errNoExecutors.On(s.net.Chain(l.chain).Name))
 		default:
-			open, wanted[l.chain] = append(open, l), append(wanted[l.chain], wire.Wanted{ID: l.id})
+			open, wanted[l.chain] = append(open, l), append(wanted[l.chain], wire.Wanted{ID: l.id, Expiry: l.expiry})
 		}
 	}
 	if len(open) > 0 {

@@ -37,7 +37,7 @@ func newMetrics(cfg node.Config) *metrics {
 		reads:    family.Counter("reads", "Reads served."),
 		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
 		inquestSlices: family.Counter("inquest_slices",
-			"Slices read to infer the abort of bundles whose chains are all down."),
+			"Slices read to prove the abort of bundles with a chain that gives no word."),
 		resentStores:       family.Counter("resent_stores", "Shards of a batch sent to a storage node again."),
 		resentCertificates: family.Counter("resent_certificates", "Certificates sent to the sequencers again."),
 		stuckLanes:         family.Counter("stuck_lanes", "Lanes given up with batches in them."),

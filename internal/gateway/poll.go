@@ -18,16 +18,29 @@ const (
 	insistEvery = 4
 )
 
-var errForgotten = refusal.New(refusal.OutcomeUnknown, "the submission expired too long ago to say whether it ran")
+var errForgotten = refusal.New(refusal.OutcomeUnknown,
+	"it has expired, and the executors of one of its chains lack the history that says whether it ran").After(time.Second)
 
 // absence is what a chain's executors have said of an id that is past its expiry.
 type absence struct {
 	*statementPetition
 	forgot wire.MemberSet
+	signed *wire.SignedAbsence // once a quorum has signed
 }
 
 // outcomeQuestions gathers ids, to ask each chain's executors once.
 type outcomeQuestions map[wire.ChainID][]wire.Wanted
+
+// add asks about a flight on those of its chains that have not answered, and that are due.
+func (q outcomeQuestions) add(f *flight, due func(wire.ChainID) bool) (asked int) {
+	for i := range f.legs {
+		if l := &f.legs[i]; l.silent() && due(l.chain) {
+			q[l.chain] = append(q[l.chain], wire.Wanted{ID: f.id, Expiry: f.expiry})
+			asked++
+		}
+	}
+	return asked
+}
 
 func (q outcomeQuestions) send(g *Gateway) {
 	for _, chain := range slices.Sorted(maps.Keys(q)) {
@@ -35,7 +48,7 @@ func (q outcomeQuestions) send(g *Gateway) {
 	}
 }
 
-// askAbout follows a submission that is too late to be ordered. An earlier copy of it may have been.
+// askAbout follows a submission that goes in no batch. An earlier copy of it may have been ordered.
 func (s *flights) askAbout(f *flight) {
 	s.late = append(s.late, f)
 	s.askLate.set(gatherFor)
@@ -52,14 +65,10 @@ func (s *flights) poll(group []*flight, tries int) {
 	}
 	wanted := outcomeQuestions{}
 	for _, f := range group {
-		insist := s.inquests.consider(f) || tries%insistEvery == insistEvery-1
-		for i := range f.legs {
-			l := &f.legs[i]
-			if l.outcome.Attestation == nil && (insist || s.overdue(l.chain, f.place.Slot)) {
-				s.metrics.polls.Inc()
-				wanted[l.chain] = append(wanted[l.chain], wire.Wanted{ID: f.id, Expiry: f.expiry})
-			}
-		}
+		s.inquests.consider(f)
+		insist := tries%insistEvery == insistEvery-1 || (f.passive && tries == 0)
+		asked := wanted.add(f, func(chain wire.ChainID) bool { return insist || s.overdue(chain, f.place.Slot) })
+		s.metrics.polls.Add(float64(asked))
 	}
 	wanted.send(s.Gateway)
 	s.pollLater(group, tries)
@@ -81,7 +90,7 @@ func (s *flights) unresolved(from wire.NodeID, standing *wire.Standing) {
 		return
 	}
 	l := f.legOn(from.Chain)
-	if l == nil {
+	if l == nil || s.newest.Time <= f.expiry { // until then only a liar says either
 		return
 	}
 	if l.absence == nil || l.absence.committee != s.net.Executors(l.chain) {
@@ -92,22 +101,22 @@ func (s *flights) unresolved(from wire.NodeID, standing *wire.Standing) {
 		return
 	}
 	l.absence.forgot.Add(from.Index)
-	if !slices.ContainsFunc(f.legs, mayYetAnswer) {
+	if l.silent() && !slices.ContainsFunc(f.legs, mayYetAnswer) {
 		s.tell(f, Update{Stage: Refused, Refusal: errForgotten})
 	}
 }
 
 func mayYetAnswer(l leg) bool {
-	return l.outcome.Attestation == nil && (l.absence == nil || l.absence.forgot.Count() < l.absence.committee.Quorum)
+	return l.silent() && (l.absence == nil || l.absence.forgot.Count() < l.absence.committee.Quorum)
 }
 
-// newAbsence ends the flight once one chain proves that it never saw the id: no copy committed, and none can.
+// newAbsence gathers a chain's word that it never saw the id.
 func (s *flights) newAbsence(f *flight, chain wire.ChainID) *absence {
-	statement := wire.AbsenceOf(s.net, chain, f.id, f.expiry)
-	granted := func(quorum []wire.TreeSignature) {
-		if !f.over {
-			s.tell(f, Update{Stage: Expired, Absence: &wire.SignedAbsence{Statement: statement, Signatures: quorum}})
+	statement, a := wire.AbsenceOf(s.net, chain, f.id, f.expiry), new(absence)
+	a.statementPetition = newStatementPetition(s.net, &statement, func(quorum []wire.TreeSignature) {
+		if a.signed = (&wire.SignedAbsence{Statement: statement, Signatures: quorum}); !f.over {
+			s.conclude(f, s.cfg.Now())
 		}
-	}
-	return &absence{statementPetition: newStatementPetition(s.net, &statement, granted)}
+	})
+	return a
 }

@@ -156,9 +156,9 @@ func (p *pulse) ordered(overview *wire.ProvenSlice, now time.Time) {
 	second.Bytes += slot.Bytes
 }
 
-func (p *pulse) resolved(f *flight, o *ChainOutcome, now time.Time) {
+func (p *pulse) resolved(f *flight, slot wire.Slot, cause wire.Cause, now time.Time) {
 	done := p.finished.next()
-	done.ID, done.Slot, done.Cause = f.id, o.Attestation.Statement.Slot, o.Outcome.Reason.Cause
+	done.ID, done.Slot, done.Cause = f.id, slot, cause
 	done.Timing, done.legs = f.timing, len(f.legs)
 	for i := range f.legs {
 		done.chains[i], done.signers[i] = f.legs[i].chain, f.legs[i].signer

@@ -28,7 +28,7 @@ func TestBundleIsSavedThenProvisionalThenFinal(t *testing.T) {
 	require.IsIncreasing(t, []time.Duration{u.Timing.Sealed, u.Timing.Certified, u.Timing.Saved, u.Timing.Final})
 
 	u = w.await(time.Second, w.send(add(1), call{chain: 2, method: "fail"}))
-	require.Len(t, u.Outcomes, 1)
+	require.Len(t, u.Outcomes, 2)
 	require.Equal(t, wire.Failed, u.Outcomes[0].Outcome.Reason.Cause)
 	require.Equal(t, wire.ChainID(2), u.Outcomes[0].Outcome.Culprit)
 	w.requireTotal(1, 1, 1)
@@ -151,8 +151,8 @@ func TestExpiredComesWithAProofOfAbsence(t *testing.T) {
 		s := w.sign(life, add(1), add(2))
 		u := w.await(time.Second, w.submit(0, s))
 		require.Equal(t, gateway.Expired, u.Stage)
-		require.NoError(t, u.Absence.Verify(w.Network))
-		absence := u.Absence.Statement
+		require.NoError(t, u.Absences[0].Verify(w.Network))
+		absence := u.Absences[0].Statement
 		require.Equal(t, wire.AbsenceOf(w.Network, absence.Chain, u.ID, s.Header.Expiry), absence)
 	}
 }

@@ -33,6 +33,8 @@ type Claim struct {
 	Outcomes     [][]byte // each a wire.ProvenOutcome
 	Positions    []uint32 // for each outcome, in Attestations
 	Attestations []Attestation
+	Absences     [][]byte // each a wire.SignedAbsence
+	LogProofs    []wire.LogProof
 }
 
 // Leg is one chain's outcome, as its executors have signed it.
@@ -41,30 +43,98 @@ type Leg struct {
 	Attestation *wire.Attestation
 }
 
-// Verify holds the claim to an id on its chains: a commit needs them all, in order and in one slot; an abort any.
-func (c Claim) Verify(id wire.ID, chains []wire.ChainID) ([]Leg, error) {
-	count := len(c.Outcomes)
-	if count == 0 || count > len(chains) || count != len(c.Positions) {
-		return nil, errors.New("it has the wrong number of outcomes")
+// Ending is a claim whose signatures hold. Unless it is a commit, it proves nothing until Settle has succeeded.
+type Ending struct {
+	Legs      []Leg // the chains that signed an outcome
+	Committed bool
+
+	chains   []wire.ChainID
+	words    []Word
+	inquests []*Inquest
+}
+
+// Ending holds a claim to a submission. A commit needs the outcomes of all its chains, in order, in one slot and place.
+// Anything else needs one word for each chain: an abort, an absence or a proof from the log.
+func (j *Judge) Ending(s Subject, c Claim) (*Ending, error) {
+	if len(c.Outcomes)+len(c.Absences)+len(c.LogProofs) != len(s.Chains) || len(c.Outcomes) != len(c.Positions) {
+		return nil, errors.New("it does not have one word for each chain")
 	}
-	legs := make([]Leg, count)
-	for i := range legs {
-		l, first := &legs[i], &legs[0]
+	e := &Ending{Legs: make([]Leg, len(c.Outcomes)), chains: s.Chains}
+	for i := range e.Legs {
+		l, first := &e.Legs[i], &e.Legs[0]
 		if err := c.open(i, l); err != nil {
 			return nil, err
 		}
-		switch committed := l.Outcome.Reason.Cause == wire.Committed; {
-		case l.Outcome.ID != id || !slices.Contains(chains, l.Attestation.Chain):
-			return nil, errors.New("the outcome is of another submission or chain")
-		case committed != (first.Outcome.Reason.Cause == wire.Committed):
+		switch e.Committed = first.Outcome.Reason.Cause == wire.Committed; {
+		case l.Outcome.ID != s.ID:
+			return nil, errors.New("the outcome is of another submission")
+		case e.Committed != (l.Outcome.Reason.Cause == wire.Committed):
 			return nil, errors.New("it has both a commit and an abort")
-		case committed && (count != len(chains) || l.Attestation.Chain != chains[i]):
+		case !e.Committed:
+			e.words = append(e.words, WordOf(l.Attestation, &l.Outcome))
+		case len(e.Legs) != len(s.Chains) || l.Attestation.Chain != s.Chains[i]:
 			return nil, errors.New("a commit lacks the outcome of one of its chains")
-		case committed && (l.Attestation.Slot != first.Attestation.Slot || l.Outcome.Place != first.Outcome.Place):
+		case l.Attestation.Slot != first.Attestation.Slot || l.Outcome.Place != first.Outcome.Place:
 			return nil, errors.New("the chains committed in different slots or places")
 		}
 	}
-	return legs, nil
+	if e.Committed {
+		return e, nil
+	}
+	return e, j.otherWords(s, c, e)
+}
+
+func (j *Judge) otherWords(s Subject, c Claim, e *Ending) error {
+	for _, encoded := range c.Absences {
+		chain, err := j.absence(s, encoded)
+		if err != nil {
+			return err
+		}
+		e.words = append(e.words, Word{Chain: chain})
+	}
+	for _, p := range c.LogProofs {
+		q, err := NewInquest(j.Network, s, p)
+		switch {
+		case err != nil:
+			return err
+		case p.Until > j.Slot:
+			return ErrNotFinal
+		case p.Copy.Slot == 0 && j.Time <= s.Expiry:
+			return ErrEarly
+		}
+		e.words, e.inquests = append(e.words, Word{Chain: p.Chain}), append(e.inquests, q)
+	}
+	for i, chain := range s.Chains {
+		at := slices.IndexFunc(e.words[i:], func(w Word) bool { return w.Chain == chain })
+		if at < 0 {
+			return errors.New("it lacks the word of one of the chains")
+		}
+		e.words[i], e.words[i+at] = e.words[i+at], e.words[i]
+	}
+	return nil
+}
+
+// Log gives verified parts of the log.
+type Log interface {
+	// Page returns one that covers a chain's slot.
+	Page(wire.ChainID, wire.Slot) (*Page, error)
+	// Section returns a chain's section at a place, or nil if that is invalid.
+	Section(wire.ChainID, wire.Place) ([]byte, error)
+}
+
+// NeedsLog reports whether Settle will read the log.
+func (e *Ending) NeedsLog() bool { return len(e.inquests) > 0 }
+
+// Settle judges the proofs from the log, and sums up an ending that is no commit, as AbortOf does.
+func (e *Ending) Settle(log Log) (*Abort, error) {
+	for _, q := range e.inquests {
+		word, err := q.run(log)
+		if err != nil {
+			return nil, err
+		}
+		e.words[slices.Index(e.chains, word.Chain)] = word
+	}
+	return AbortOf(e.words), nil
 }
 
 func (c Claim) open(i int, into *Leg) error {
@@ -80,15 +150,18 @@ func (c Claim) open(i int, into *Leg) error {
 	return into.Verify(into.Attestation)
 }
 
-// Absence checks that one of a submission's chains never saw it in all its period of validity.
-func (j *Judge) Absence(id wire.ID, header *wire.Header, encoded []byte) error {
+// absence returns the chain that says it never saw a submission in all its period of validity.
+func (j *Judge) absence(s Subject, encoded []byte) (wire.ChainID, error) {
 	var signed wire.SignedAbsence
 	if err := codec.Decode(encoded, &signed); err != nil {
-		return err
+		return 0, err
 	}
-	chain := signed.Statement.Chain
-	if header.LegOn(chain) < 0 || signed.Statement != wire.AbsenceOf(j.Network, chain, id, header.Expiry) {
-		return errors.New("the absence is of another submission, chain or period")
+	switch chain := signed.Statement.Chain; {
+	case signed.Statement != wire.AbsenceOf(j.Network, chain, s.ID, s.Expiry):
+		return 0, errors.New("the absence is of another submission or period")
+	case j.Time <= s.Expiry:
+		return 0, errors.New("the submission has not expired")
+	default:
+		return chain, j.Check(&signed)[0]
 	}
-	return j.Check(&signed)[0]
 }

@@ -1,7 +1,7 @@
 // Package refusal is the error that a gateway gives a client. Its codes are part of the public API and never change.
 //
 // A refused submission was not ordered by that attempt, and never will be. That says nothing of other attempts with
-// the same bytes. The exceptions are OutcomeUnknown and AbortInferred.
+// the same bytes. The exception is OutcomeUnknown.
 package refusal
 
 import (
@@ -29,11 +29,8 @@ const (
 	SlotTooOld     Code = "slot_too_old"    // the executors no longer keep that slot's state
 	ChangeRefused  Code = "change_refused"  // the registry does not allow the change
 	ChainSuspended Code = "chain_suspended" // by the admins
-	// OutcomeUnknown says that a submission has expired, and that the executors no longer remember whether it ran.
+	// OutcomeUnknown says that a submission has expired, and that executors lack the history that says whether it ran.
 	OutcomeUnknown Code = "outcome_unknown"
-	// AbortInferred says that a saved bundle has aborted, by the gateway's own reading of the log: all its chains are
-	// down.
-	AbortInferred Code = "abort_inferred"
 )
 
 // States of the network. They come with a time after which to try again.

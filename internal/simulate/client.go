@@ -58,7 +58,7 @@ func (r *run) try(s *submission, c *call) {
 		cancel := g.Submit(&checked[0], func(u gateway.Update) {
 			inTurn := u.ID == s.id && u.Stage > stage && !stage.Last()
 			if u.Stage == gateway.Refused {
-				inTurn = (stage == 0) != (u.Refusal.Code == refusal.AbortInferred)
+				inTurn = stage == 0 || u.Refusal.Code == refusal.OutcomeUnknown
 			}
 			r.holds(trueAnswers, inTurn, "%s said stage %d of submission %d after stage %d (%v)",
 				m, u.Stage, s.plan.Number, stage, u.Refusal)
@@ -85,6 +85,10 @@ func (r *run) try(s *submission, c *call) {
 }
 
 func (r *run) hear(s *submission, c *call, u gateway.Update) {
+	if len(u.LogProofs) > 0 {
+		r.saw("outcome/proven by the log")
+		c.inferred = true
+	}
 	switch u.Stage {
 	case gateway.Saved:
 		r.holds(savedWhenFinal, u.Place.Slot > 0 && u.Place.Slot <= r.witness.head,
@@ -98,6 +102,9 @@ func (r *run) hear(s *submission, c *call, u gateway.Update) {
 			c.Provisional = min(c.Provisional, r.Elapsed())
 		}
 	case gateway.Final:
+		if len(u.Outcomes) == 0 {
+			return // the client goes on, for a chain's own word
+		}
 		for i := range u.Outcomes {
 			r.verify(s, &u.Outcomes[i])
 		}
@@ -110,19 +117,17 @@ func (r *run) hear(s *submission, c *call, u gateway.Update) {
 			r.After(r.Upto(pick(r, 0, time.Second)), func() { r.recall(s, u.Outcomes[0].Attestation.Statement.Chain) })
 		}
 	case gateway.Expired:
-		proof := u.Absence.Statement
-		// The gateway may not know yet that an executor has been replaced.
-		signed := u.Absence.Verify(r.registry) == nil || u.Absence.Verify(r.Network) == nil
-		r.holds(trueAnswers, signed && s.Header.LegOn(proof.Chain) >= 0 &&
-			proof == wire.AbsenceOf(r.Network, proof.Chain, s.id, s.Header.Expiry),
-			"submission %d was called expired without proof", s.plan.Number)
+		proven := len(u.Absences)+len(u.LogProofs) == len(s.Header.Legs)
+		for _, a := range u.Absences {
+			// The gateway may not know yet that an executor has been replaced.
+			proven = proven && (a.Verify(r.registry) == nil || a.Verify(r.Network) == nil) &&
+				a.Statement == wire.AbsenceOf(r.Network, a.Statement.Chain, s.id, s.Header.Expiry)
+		}
+		r.holds(trueAnswers, proven, "submission %d was called expired without proof", s.plan.Number)
 		r.saw("outcome/expired")
 		r.end(c, record.Expired)
 	case gateway.Refused:
-		if r.saw("refusal/" + string(u.Refusal.Code)); u.Refusal.Code == refusal.AbortInferred {
-			c.inferred = true // and the client goes on, for a proof
-			return
-		}
+		r.saw("refusal/" + string(u.Refusal.Code))
 		r.holds(trueAnswers, u.Refusal.Retryable(), "submission %d is valid, but got %v", s.plan.Number, u.Refusal)
 		c.shed = r.forged != 0 && u.Refusal.Code == refusal.ChainLagging &&
 			u.Refusal.Chain == r.Network.Chain(r.forged).Name
@@ -142,7 +147,11 @@ func (r *run) end(c *call, fate record.Fate) {
 func (r *run) verify(s *submission, o *gateway.ChainOutcome) {
 	statement := &o.Attestation.Statement
 	if !r.witness.verified[o.Attestation] {
-		r.witness.verified[o.Attestation] = o.Attestation.Verify(r.registry) == nil
+		// A gateway that is behind may not know yet that an executor has been replaced.
+		r.witness.verified[o.Attestation] = o.Attestation.Verify(r.registry) == nil ||
+			slices.ContainsFunc(r.gateways, func(m *machine) bool {
+				return m.Core != nil && o.Attestation.Verify(m.Learnt()) == nil
+			})
 	}
 	r.holds(trueAnswers, r.witness.verified[o.Attestation] && o.Verify(statement) == nil && o.Outcome.ID == s.id,
 		"the outcome of submission %d on chain %d has no valid proof", s.plan.Number, statement.Chain)

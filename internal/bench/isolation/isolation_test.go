@@ -24,7 +24,8 @@ func TestASlowChainShedsOnlyItsExcess(t *testing.T) {
 			run(t, start(t), slow, other)
 			other.requireAllCommitted(t)
 			require.Positive(t, slow.ends[client.Committed.String()])
-			require.True(t, slow.refusal.Refused && slow.refusal.Retryable && slow.refusal.RetryAfter > 0, slow.refusal)
+			require.True(t, (slow.refusal.Refused || slow.refusal.Declined) &&
+				slow.refusal.Retryable && slow.refusal.RetryAfter > 0, slow.refusal)
 		})
 	}
 }

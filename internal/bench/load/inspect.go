@@ -139,7 +139,10 @@ func (in Inspector) askEachChain(
 		}); err != nil {
 			return fmt.Errorf("looking up the aborted %s on %s: %w", s.ID, name, err)
 		}
-		rows = appendRows(rows, rec, outcome)
+		outcome.Legs = slices.DeleteFunc(outcome.Legs, func(leg client.LegOutcome) bool { return leg.Chain != name })
+		if len(outcome.Legs) > 0 {
+			rows = appendRows(rows, rec, outcome)
+		}
 	}
 	a := rec.Begin(s, record.Lookup, began)
 	a.Fate, a.Ended, a.Outcomes = record.Final, time.Since(start), rec.Outcomes.Add(rows...)

@@ -137,7 +137,9 @@ func (l *Load) send(
 
 // conclude records how an attempt ended.
 func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *client.Outcome, err error) {
-	a.Ended = now
+	if a.Ended = now; err == nil && len(outcome.Legs) == 0 { // the checks need the chains' own word, which is asked later
+		err = &client.Error{Code: "aborted_by_log"}
+	}
 	if err != nil {
 		a.Error = errorCode(rec, err)
 		switch code := client.CodeOf(err); {
@@ -147,7 +149,7 @@ func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *c
 			a.Fate = record.Absent
 		case code == client.CodePending:
 			a.Fate = record.Pending
-		case client.IsRefused(err):
+		case client.IsRefused(err) || client.IsDeclined(err):
 			a.Fate = record.Refused
 		}
 		return
@@ -161,11 +163,11 @@ func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *c
 }
 
 func appendRows(rows []record.Outcome, rec *record.Record, outcome *client.Outcome) []record.Outcome {
-	culprit, _ := rec.Network.ChainNamed(outcome.Culprit)
 	for _, leg := range outcome.Legs {
+		culprit, _ := rec.Network.ChainNamed(leg.Culprit)
 		chain, _ := rec.Network.ChainNamed(leg.Chain)
 		rows = append(rows, record.Outcome{
-			Chain: uint16(chain), Slot: leg.Slot, Index: leg.Index, Place: outcome.Place,
+			Chain: uint16(chain), Slot: leg.Slot, Index: leg.Index, Place: leg.Place,
 			Cause: leg.Reason.Cause, Failure: rec.Code(leg.Reason.Name), Culprit: uint16(culprit),
 			Effect: record.FingerprintOf(leg.Result, leg.Events...),
 		})

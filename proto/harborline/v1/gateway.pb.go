@@ -36,7 +36,7 @@ const (
 	Stage_STAGE_PROVISIONAL Stage = 2
 	// Committed or aborted.
 	Stage_STAGE_FINAL Stage = 3
-	// It never took a place, and no longer can.
+	// It is past its expiry, and did not commit.
 	Stage_STAGE_EXPIRED Stage = 4
 )
 
@@ -262,7 +262,7 @@ func (x *Place) GetBatch() uint32 {
 // Reason says how a call or a query ended.
 type Reason struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of committed, failed, timeout, lagging, conflict, busy and no_hold.
+	// One of committed, failed, timeout, lagging, conflict, busy and no_hold. A Progress may also say disputed.
 	Cause string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
 	// The application's stable error code, if the cause is failed.
 	Code          string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
@@ -624,6 +624,69 @@ func (x *Timing) GetFinalUs() uint32 {
 	return 0
 }
 
+// LogProof stands in for a chain that gives no word. It says where the log shows that a bundle did not commit there.
+type LogProof struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ChainId uint32                 `protobuf:"varint,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// Where the chain was given the bundle. It is not set if the proof rests on the expiry.
+	Copy *Place `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The slot from which to read the chain's slices backwards.
+	UntilSlot     uint64 `protobuf:"varint,3,opt,name=until_slot,json=untilSlot,proto3" json:"until_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogProof) Reset() {
+	*x = LogProof{}
+	mi := &file_harborline_v1_gateway_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogProof) ProtoMessage() {}
+
+func (x *LogProof) ProtoReflect() protoreflect.Message {
+	mi := &file_harborline_v1_gateway_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogProof.ProtoReflect.Descriptor instead.
+func (*LogProof) Descriptor() ([]byte, []int) {
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LogProof) GetChainId() uint32 {
+	if x != nil {
+		return x.ChainId
+	}
+	return 0
+}
+
+func (x *LogProof) GetCopy() *Place {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+func (x *LogProof) GetUntilSlot() uint64 {
+	if x != nil {
+		return x.UntilSlot
+	}
+	return 0
+}
+
 // Progress is how far a submission has come.
 type Progress struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -631,11 +694,16 @@ type Progress struct {
 	Stage       Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=harborline.v1.Stage" json:"stage,omitempty"`
 	Place       *Place                 `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
 	Provisional []*ProvisionalLeg      `protobuf:"bytes,4,rep,name=provisional,proto3" json:"provisional,omitempty"`
-	// If final: every chain's outcome of a commit, or one chain's of an abort.
+	// If final or expired, each chain is in one of outcomes, signed_absences and log_proofs. A commit has only outcomes.
 	Outcomes []*Outcome `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// If expired. Canonical: the absence, signed by a quorum of one of its chains' executors.
-	SignedAbsence []byte  `protobuf:"bytes,6,opt,name=signed_absence,json=signedAbsence,proto3" json:"signed_absence,omitempty"`
-	Timing        *Timing `protobuf:"bytes,7,opt,name=timing,proto3" json:"timing,omitempty"`
+	// Canonical: an absence, signed by a quorum of a chain's executors.
+	SignedAbsences [][]byte    `protobuf:"bytes,6,rep,name=signed_absences,json=signedAbsences,proto3" json:"signed_absences,omitempty"`
+	Timing         *Timing     `protobuf:"bytes,7,opt,name=timing,proto3" json:"timing,omitempty"`
+	LogProofs      []*LogProof `protobuf:"bytes,8,rep,name=log_proofs,json=logProofs,proto3" json:"log_proofs,omitempty"`
+	// If final: how it ended. An outcome's own reason is only its chain's word.
+	Reason *Reason `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The chain that an abort is due to, unless its reason is disputed.
+	Culprit string `protobuf:"bytes,10,opt,name=culprit,proto3" json:"culprit,omitempty"`
 	// If final or expired. Canonical: the gateway's newest final header, by which to judge the proofs.
 	FinalHeader   []byte `protobuf:"bytes,14,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -644,7 +712,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[7]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +724,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[7]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +737,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetId() string {
@@ -707,9 +775,9 @@ func (x *Progress) GetOutcomes() []*Outcome {
 	return nil
 }
 
-func (x *Progress) GetSignedAbsence() []byte {
+func (x *Progress) GetSignedAbsences() [][]byte {
 	if x != nil {
-		return x.SignedAbsence
+		return x.SignedAbsences
 	}
 	return nil
 }
@@ -719,6 +787,27 @@ func (x *Progress) GetTiming() *Timing {
 		return x.Timing
 	}
 	return nil
+}
+
+func (x *Progress) GetLogProofs() []*LogProof {
+	if x != nil {
+		return x.LogProofs
+	}
+	return nil
+}
+
+func (x *Progress) GetReason() *Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return nil
+}
+
+func (x *Progress) GetCulprit() string {
+	if x != nil {
+		return x.Culprit
+	}
+	return ""
 }
 
 func (x *Progress) GetFinalHeader() []byte {
@@ -740,7 +829,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[8]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +841,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[8]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +854,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitRequest) GetSubmission() []byte {
@@ -791,7 +880,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[9]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +892,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[9]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +905,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitResponse) GetProgress() *Progress {
@@ -836,7 +925,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[10]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +937,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[10]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +950,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FollowRequest) GetSubmission() []byte {
@@ -880,7 +969,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[11]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +981,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[11]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +994,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FollowResponse) GetProgress() *Progress {
@@ -919,14 +1008,17 @@ type LookupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Any of the submission's chains.
-	Chain         string `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Chain string `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	// Canonical, in place of id and chain: the submission's header. The call then waits up to 10 s for the word of all
+	// its chains.
+	Header        []byte `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[12]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1030,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[12]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1043,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupRequest) GetId() string {
@@ -968,9 +1060,16 @@ func (x *LookupRequest) GetChain() string {
 	return ""
 }
 
+func (x *LookupRequest) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
 type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Saved or final.
+	// Saved or final. For a header, final or expired.
 	Progress      *Progress `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -978,7 +1077,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[13]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1089,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[13]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1102,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookupResponse) GetProgress() *Progress {
@@ -1028,7 +1127,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[14]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1139,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[14]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1152,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Query) GetChain() string {
@@ -1132,7 +1231,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[15]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1243,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[15]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1256,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRequest) GetQueries() []*Query {
@@ -1256,7 +1355,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[16]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1367,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[16]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1380,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reading) GetChain() string {
@@ -1347,7 +1446,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[17]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1458,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[17]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1471,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadResponse) GetLabel() Label {
@@ -1418,7 +1517,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1529,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1542,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchRequest) GetChain() string {
@@ -1497,7 +1596,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1608,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1621,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchResponse) GetFromSlot() uint64 {
@@ -1589,7 +1688,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1700,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1713,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchRequest) GetPlace() *Place {
@@ -1658,7 +1757,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1769,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1782,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Section) GetChain() string {
@@ -1720,7 +1819,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1831,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1844,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchResponse) GetProvenSlice() []byte {
@@ -1769,6 +1868,104 @@ func (x *FetchResponse) GetSubmission() []byte {
 	return nil
 }
 
+type SlicesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chain         string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Slot          uint64                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlicesRequest) Reset() {
+	*x = SlicesRequest{}
+	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlicesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlicesRequest) ProtoMessage() {}
+
+func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
+func (*SlicesRequest) Descriptor() ([]byte, []int) {
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SlicesRequest) GetChain() string {
+	if x != nil {
+		return x.Chain
+	}
+	return ""
+}
+
+func (x *SlicesRequest) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+type SlicesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Canonical: a list of the chain's proven slices, newest first. The first is of that slot or a later one, each
+	// names the next as its previous, and the last names one before that slot.
+	ProvenSlices  []byte `protobuf:"bytes,1,opt,name=proven_slices,json=provenSlices,proto3" json:"proven_slices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlicesResponse) Reset() {
+	*x = SlicesResponse{}
+	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlicesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlicesResponse) ProtoMessage() {}
+
+func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
+func (*SlicesResponse) Descriptor() ([]byte, []int) {
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SlicesResponse) GetProvenSlices() []byte {
+	if x != nil {
+		return x.ProvenSlices
+	}
+	return nil
+}
+
 type RootsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Chain    string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
@@ -1781,7 +1978,7 @@ type RootsRequest struct {
 
 func (x *RootsRequest) Reset() {
 	*x = RootsRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1990,7 @@ func (x *RootsRequest) String() string {
 func (*RootsRequest) ProtoMessage() {}
 
 func (x *RootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +2003,7 @@ func (x *RootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootsRequest.ProtoReflect.Descriptor instead.
 func (*RootsRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RootsRequest) GetChain() string {
@@ -1840,7 +2037,7 @@ type SlotRoot struct {
 
 func (x *SlotRoot) Reset() {
 	*x = SlotRoot{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2049,7 @@ func (x *SlotRoot) String() string {
 func (*SlotRoot) ProtoMessage() {}
 
 func (x *SlotRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2062,7 @@ func (x *SlotRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRoot.ProtoReflect.Descriptor instead.
 func (*SlotRoot) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SlotRoot) GetSlot() uint64 {
@@ -1900,7 +2097,7 @@ type ExecutorRoots struct {
 
 func (x *ExecutorRoots) Reset() {
 	*x = ExecutorRoots{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2109,7 @@ func (x *ExecutorRoots) String() string {
 func (*ExecutorRoots) ProtoMessage() {}
 
 func (x *ExecutorRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2122,7 @@ func (x *ExecutorRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorRoots.ProtoReflect.Descriptor instead.
 func (*ExecutorRoots) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExecutorRoots) GetAnswered() bool {
@@ -1987,7 +2184,7 @@ type RootsResponse struct {
 
 func (x *RootsResponse) Reset() {
 	*x = RootsResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2196,7 @@ func (x *RootsResponse) String() string {
 func (*RootsResponse) ProtoMessage() {}
 
 func (x *RootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2209,7 @@ func (x *RootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootsResponse.ProtoReflect.Descriptor instead.
 func (*RootsResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RootsResponse) GetExecutors() []*ExecutorRoots {
@@ -2030,7 +2227,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2239,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2252,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 type ChainStatus struct {
@@ -2073,7 +2270,7 @@ type ChainStatus struct {
 
 func (x *ChainStatus) Reset() {
 	*x = ChainStatus{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2282,7 @@ func (x *ChainStatus) String() string {
 func (*ChainStatus) ProtoMessage() {}
 
 func (x *ChainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2295,7 @@ func (x *ChainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainStatus.ProtoReflect.Descriptor instead.
 func (*ChainStatus) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChainStatus) GetName() string {
@@ -2141,7 +2338,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2350,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2363,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2208,7 +2405,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2417,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2430,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StatusResponse) GetNetworkId() string {
@@ -2307,7 +2504,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2516,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2529,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamRequest) GetSubmits() []*StreamRequest_Submit {
@@ -2386,7 +2583,7 @@ type StreamResponse struct {
 
 func (x *StreamResponse) Reset() {
 	*x = StreamResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2595,7 @@ func (x *StreamResponse) String() string {
 func (*StreamResponse) ProtoMessage() {}
 
 func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2608,7 @@ func (x *StreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
 func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamResponse) GetPong() uint64 {
@@ -2501,7 +2698,7 @@ type WatchResponse_Outcome struct {
 
 func (x *WatchResponse_Outcome) Reset() {
 	*x = WatchResponse_Outcome{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2710,7 @@ func (x *WatchResponse_Outcome) String() string {
 func (*WatchResponse_Outcome) ProtoMessage() {}
 
 func (x *WatchResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2723,7 @@ func (x *WatchResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*WatchResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{19, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *WatchResponse_Outcome) GetId() string {
@@ -2591,7 +2788,7 @@ type StreamRequest_Submit struct {
 
 func (x *StreamRequest_Submit) Reset() {
 	*x = StreamRequest_Submit{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2800,7 @@ func (x *StreamRequest_Submit) String() string {
 func (*StreamRequest_Submit) ProtoMessage() {}
 
 func (x *StreamRequest_Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2813,7 @@ func (x *StreamRequest_Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest_Submit.ProtoReflect.Descriptor instead.
 func (*StreamRequest_Submit) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{31, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *StreamRequest_Submit) GetTag() uint64 {
@@ -2650,7 +2847,7 @@ type StreamRequest_Read struct {
 
 func (x *StreamRequest_Read) Reset() {
 	*x = StreamRequest_Read{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2859,7 @@ func (x *StreamRequest_Read) String() string {
 func (*StreamRequest_Read) ProtoMessage() {}
 
 func (x *StreamRequest_Read) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2872,7 @@ func (x *StreamRequest_Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest_Read.ProtoReflect.Descriptor instead.
 func (*StreamRequest_Read) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{31, 1}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34, 1}
 }
 
 func (x *StreamRequest_Read) GetTag() uint64 {
@@ -2703,7 +2900,7 @@ type StreamResponse_Saved struct {
 
 func (x *StreamResponse_Saved) Reset() {
 	*x = StreamResponse_Saved{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2912,7 @@ func (x *StreamResponse_Saved) String() string {
 func (*StreamResponse_Saved) ProtoMessage() {}
 
 func (x *StreamResponse_Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2925,7 @@ func (x *StreamResponse_Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Saved.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Saved) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *StreamResponse_Saved) GetTag() uint64 {
@@ -2765,7 +2962,7 @@ type StreamResponse_Provisional struct {
 
 func (x *StreamResponse_Provisional) Reset() {
 	*x = StreamResponse_Provisional{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2974,7 @@ func (x *StreamResponse_Provisional) String() string {
 func (*StreamResponse_Provisional) ProtoMessage() {}
 
 func (x *StreamResponse_Provisional) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2987,7 @@ func (x *StreamResponse_Provisional) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Provisional.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Provisional) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 1}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 1}
 }
 
 func (x *StreamResponse_Provisional) GetTag() uint64 {
@@ -2820,15 +3017,18 @@ type StreamResponse_Final struct {
 	// Canonical.
 	ProvenOutcomes [][]byte `protobuf:"bytes,2,rep,name=proven_outcomes,json=provenOutcomes,proto3" json:"proven_outcomes,omitempty"`
 	// For each outcome, a position in this message's signed_attestations.
-	Attestations  []uint32 `protobuf:"varint,3,rep,packed,name=attestations,proto3" json:"attestations,omitempty"`
-	Timing        *Timing  `protobuf:"bytes,4,opt,name=timing,proto3" json:"timing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Attestations []uint32 `protobuf:"varint,3,rep,packed,name=attestations,proto3" json:"attestations,omitempty"`
+	Timing       *Timing  `protobuf:"bytes,4,opt,name=timing,proto3" json:"timing,omitempty"`
+	// As in Progress.
+	SignedAbsences [][]byte    `protobuf:"bytes,5,rep,name=signed_absences,json=signedAbsences,proto3" json:"signed_absences,omitempty"`
+	LogProofs      []*LogProof `protobuf:"bytes,6,rep,name=log_proofs,json=logProofs,proto3" json:"log_proofs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamResponse_Final) Reset() {
 	*x = StreamResponse_Final{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +3040,7 @@ func (x *StreamResponse_Final) String() string {
 func (*StreamResponse_Final) ProtoMessage() {}
 
 func (x *StreamResponse_Final) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +3053,7 @@ func (x *StreamResponse_Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Final.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Final) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 2}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 2}
 }
 
 func (x *StreamResponse_Final) GetTag() uint64 {
@@ -2884,18 +3084,33 @@ func (x *StreamResponse_Final) GetTiming() *Timing {
 	return nil
 }
 
+func (x *StreamResponse_Final) GetSignedAbsences() [][]byte {
+	if x != nil {
+		return x.SignedAbsences
+	}
+	return nil
+}
+
+func (x *StreamResponse_Final) GetLogProofs() []*LogProof {
+	if x != nil {
+		return x.LogProofs
+	}
+	return nil
+}
+
 type StreamResponse_Expired struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	// Canonical.
-	SignedAbsence []byte `protobuf:"bytes,2,opt,name=signed_absence,json=signedAbsence,proto3" json:"signed_absence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in Progress.
+	SignedAbsences [][]byte    `protobuf:"bytes,2,rep,name=signed_absences,json=signedAbsences,proto3" json:"signed_absences,omitempty"`
+	LogProofs      []*LogProof `protobuf:"bytes,3,rep,name=log_proofs,json=logProofs,proto3" json:"log_proofs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamResponse_Expired) Reset() {
 	*x = StreamResponse_Expired{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3122,7 @@ func (x *StreamResponse_Expired) String() string {
 func (*StreamResponse_Expired) ProtoMessage() {}
 
 func (x *StreamResponse_Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3135,7 @@ func (x *StreamResponse_Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Expired.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Expired) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 3}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 3}
 }
 
 func (x *StreamResponse_Expired) GetTag() uint64 {
@@ -2930,9 +3145,16 @@ func (x *StreamResponse_Expired) GetTag() uint64 {
 	return 0
 }
 
-func (x *StreamResponse_Expired) GetSignedAbsence() []byte {
+func (x *StreamResponse_Expired) GetSignedAbsences() [][]byte {
 	if x != nil {
-		return x.SignedAbsence
+		return x.SignedAbsences
+	}
+	return nil
+}
+
+func (x *StreamResponse_Expired) GetLogProofs() []*LogProof {
+	if x != nil {
+		return x.LogProofs
 	}
 	return nil
 }
@@ -2948,7 +3170,7 @@ type StreamResponse_Answered struct {
 
 func (x *StreamResponse_Answered) Reset() {
 	*x = StreamResponse_Answered{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3182,7 @@ func (x *StreamResponse_Answered) String() string {
 func (*StreamResponse_Answered) ProtoMessage() {}
 
 func (x *StreamResponse_Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3195,7 @@ func (x *StreamResponse_Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Answered.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Answered) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 4}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 4}
 }
 
 func (x *StreamResponse_Answered) GetTag() uint64 {
@@ -3000,7 +3222,7 @@ type StreamResponse_Refused struct {
 
 func (x *StreamResponse_Refused) Reset() {
 	*x = StreamResponse_Refused{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3234,7 @@ func (x *StreamResponse_Refused) String() string {
 func (*StreamResponse_Refused) ProtoMessage() {}
 
 func (x *StreamResponse_Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3247,7 @@ func (x *StreamResponse_Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Refused.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Refused) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32, 5}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 5}
 }
 
 func (x *StreamResponse_Refused) GetTag() uint64 {
@@ -3082,15 +3304,25 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\fcertified_us\x18\x03 \x01(\rR\vcertifiedUs\x12\x19\n" +
 	"\bsaved_us\x18\x04 \x01(\rR\asavedUs\x12%\n" +
 	"\x0eprovisional_us\x18\x05 \x01(\rR\rprovisionalUs\x12\x19\n" +
-	"\bfinal_us\x18\x06 \x01(\rR\afinalUs\"\xe0\x02\n" +
+	"\bfinal_us\x18\x06 \x01(\rR\afinalUs\"n\n" +
+	"\bLogProof\x12\x19\n" +
+	"\bchain_id\x18\x01 \x01(\rR\achainId\x12(\n" +
+	"\x04copy\x18\x02 \x01(\v2\x14.harborline.v1.PlaceR\x04copy\x12\x1d\n" +
+	"\n" +
+	"until_slot\x18\x03 \x01(\x04R\tuntilSlot\"\xe3\x03\n" +
 	"\bProgress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x14.harborline.v1.StageR\x05stage\x12*\n" +
 	"\x05place\x18\x03 \x01(\v2\x14.harborline.v1.PlaceR\x05place\x12?\n" +
 	"\vprovisional\x18\x04 \x03(\v2\x1d.harborline.v1.ProvisionalLegR\vprovisional\x122\n" +
-	"\boutcomes\x18\x05 \x03(\v2\x16.harborline.v1.OutcomeR\boutcomes\x12%\n" +
-	"\x0esigned_absence\x18\x06 \x01(\fR\rsignedAbsence\x12-\n" +
-	"\x06timing\x18\a \x01(\v2\x15.harborline.v1.TimingR\x06timing\x12!\n" +
+	"\boutcomes\x18\x05 \x03(\v2\x16.harborline.v1.OutcomeR\boutcomes\x12'\n" +
+	"\x0fsigned_absences\x18\x06 \x03(\fR\x0esignedAbsences\x12-\n" +
+	"\x06timing\x18\a \x01(\v2\x15.harborline.v1.TimingR\x06timing\x126\n" +
+	"\n" +
+	"log_proofs\x18\b \x03(\v2\x17.harborline.v1.LogProofR\tlogProofs\x12-\n" +
+	"\x06reason\x18\t \x01(\v2\x15.harborline.v1.ReasonR\x06reason\x12\x18\n" +
+	"\aculprit\x18\n" +
+	" \x01(\tR\aculprit\x12!\n" +
 	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"`\n" +
 	"\rSubmitRequest\x12\x1e\n" +
 	"\n" +
@@ -3104,10 +3336,11 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"submission\x18\x01 \x01(\fR\n" +
 	"submission\"E\n" +
 	"\x0eFollowResponse\x123\n" +
-	"\bprogress\x18\x01 \x01(\v2\x17.harborline.v1.ProgressR\bprogress\"5\n" +
+	"\bprogress\x18\x01 \x01(\v2\x17.harborline.v1.ProgressR\bprogress\"M\n" +
 	"\rLookupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\tR\x05chain\"E\n" +
+	"\x05chain\x18\x02 \x01(\tR\x05chain\x12\x16\n" +
+	"\x06header\x18\x03 \x01(\fR\x06header\"E\n" +
 	"\x0eLookupResponse\x123\n" +
 	"\bprogress\x18\x01 \x01(\v2\x17.harborline.v1.ProgressR\bprogress\"\x89\x01\n" +
 	"\x05Query\x12\x14\n" +
@@ -3174,7 +3407,12 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\bsections\x18\x02 \x03(\v2\x16.harborline.v1.SectionR\bsections\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x03 \x01(\fR\n" +
-	"submission\"W\n" +
+	"submission\"9\n" +
+	"\rSlicesRequest\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\x04R\x04slot\"5\n" +
+	"\x0eSlicesResponse\x12#\n" +
+	"\rproven_slices\x18\x01 \x01(\fR\fprovenSlices\"W\n" +
 	"\fRootsRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12\x14\n" +
@@ -3227,7 +3465,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\vprovisional\x18\x03 \x01(\bR\vprovisional\x1aN\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x124\n" +
-	"\arequest\x18\x02 \x01(\v2\x1a.harborline.v1.ReadRequestR\arequest\"\xc1\b\n" +
+	"\arequest\x18\x02 \x01(\v2\x1a.harborline.v1.ReadRequestR\arequest\"\xdc\t\n" +
 	"\x0eStreamResponse\x12\x12\n" +
 	"\x04pong\x18\x01 \x01(\x04R\x04pong\x129\n" +
 	"\x05saved\x18\x02 \x03(\v2#.harborline.v1.StreamResponse.SavedR\x05saved\x12K\n" +
@@ -3246,15 +3484,20 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\vProvisional\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\rR\achainId\x12 \n" +
-	"\vprovisional\x18\x03 \x01(\fR\vprovisional\x1a\x95\x01\n" +
+	"\vprovisional\x18\x03 \x01(\fR\vprovisional\x1a\xf6\x01\n" +
 	"\x05Final\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12'\n" +
 	"\x0fproven_outcomes\x18\x02 \x03(\fR\x0eprovenOutcomes\x12\"\n" +
 	"\fattestations\x18\x03 \x03(\rR\fattestations\x12-\n" +
-	"\x06timing\x18\x04 \x01(\v2\x15.harborline.v1.TimingR\x06timing\x1aB\n" +
+	"\x06timing\x18\x04 \x01(\v2\x15.harborline.v1.TimingR\x06timing\x12'\n" +
+	"\x0fsigned_absences\x18\x05 \x03(\fR\x0esignedAbsences\x126\n" +
+	"\n" +
+	"log_proofs\x18\x06 \x03(\v2\x17.harborline.v1.LogProofR\tlogProofs\x1a|\n" +
 	"\aExpired\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
-	"\x0esigned_absence\x18\x02 \x01(\fR\rsignedAbsence\x1aE\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12'\n" +
+	"\x0fsigned_absences\x18\x02 \x03(\fR\x0esignedAbsences\x126\n" +
+	"\n" +
+	"log_proofs\x18\x03 \x03(\v2\x17.harborline.v1.LogProofR\tlogProofs\x1aE\n" +
 	"\bAnswered\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12'\n" +
 	"\x0fsigned_readings\x18\x02 \x03(\fR\x0esignedReadings\x1aM\n" +
@@ -3270,7 +3513,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05Label\x12\x15\n" +
 	"\x11LABEL_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vLABEL_FINAL\x10\x01\x12\x15\n" +
-	"\x11LABEL_PROVISIONAL\x10\x022\xa6\x05\n" +
+	"\x11LABEL_PROVISIONAL\x10\x022\xf2\x05\n" +
 	"\x0eGatewayService\x12J\n" +
 	"\x06Submit\x12\x1c.harborline.v1.SubmitRequest\x1a\x1d.harborline.v1.SubmitResponse\"\x03\x90\x02\x02\x12G\n" +
 	"\x06Follow\x12\x1c.harborline.v1.FollowRequest\x1a\x1d.harborline.v1.FollowResponse0\x01\x12I\n" +
@@ -3278,7 +3521,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x06Lookup\x12\x1c.harborline.v1.LookupRequest\x1a\x1d.harborline.v1.LookupResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\x04Read\x12\x1a.harborline.v1.ReadRequest\x1a\x1b.harborline.v1.ReadResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\x05Watch\x12\x1b.harborline.v1.WatchRequest\x1a\x1c.harborline.v1.WatchResponse0\x01\x12G\n" +
-	"\x05Fetch\x12\x1b.harborline.v1.FetchRequest\x1a\x1c.harborline.v1.FetchResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\x05Fetch\x12\x1b.harborline.v1.FetchRequest\x1a\x1c.harborline.v1.FetchResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\x06Slices\x12\x1c.harborline.v1.SlicesRequest\x1a\x1d.harborline.v1.SlicesResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\x05Roots\x12\x1b.harborline.v1.RootsRequest\x1a\x1c.harborline.v1.RootsResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\x06Status\x12\x1c.harborline.v1.StatusRequest\x1a\x1d.harborline.v1.StatusResponse\"\x03\x90\x02\x01B@Z>harborline.example/harborline/proto/harborline/v1;harborlinev1b\x06proto3"
 
@@ -3295,7 +3539,7 @@ func file_harborline_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_harborline_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_harborline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_harborline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_harborline_v1_gateway_proto_goTypes = []any{
 	(Stage)(0),                         // 0: harborline.v1.Stage
 	(Label)(0),                         // 1: harborline.v1.Label
@@ -3306,113 +3550,123 @@ var file_harborline_v1_gateway_proto_goTypes = []any{
 	(*Outcome)(nil),                    // 6: harborline.v1.Outcome
 	(*ProvisionalLeg)(nil),             // 7: harborline.v1.ProvisionalLeg
 	(*Timing)(nil),                     // 8: harborline.v1.Timing
-	(*Progress)(nil),                   // 9: harborline.v1.Progress
-	(*SubmitRequest)(nil),              // 10: harborline.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 11: harborline.v1.SubmitResponse
-	(*FollowRequest)(nil),              // 12: harborline.v1.FollowRequest
-	(*FollowResponse)(nil),             // 13: harborline.v1.FollowResponse
-	(*LookupRequest)(nil),              // 14: harborline.v1.LookupRequest
-	(*LookupResponse)(nil),             // 15: harborline.v1.LookupResponse
-	(*Query)(nil),                      // 16: harborline.v1.Query
-	(*ReadRequest)(nil),                // 17: harborline.v1.ReadRequest
-	(*Reading)(nil),                    // 18: harborline.v1.Reading
-	(*ReadResponse)(nil),               // 19: harborline.v1.ReadResponse
-	(*WatchRequest)(nil),               // 20: harborline.v1.WatchRequest
-	(*WatchResponse)(nil),              // 21: harborline.v1.WatchResponse
-	(*FetchRequest)(nil),               // 22: harborline.v1.FetchRequest
-	(*Section)(nil),                    // 23: harborline.v1.Section
-	(*FetchResponse)(nil),              // 24: harborline.v1.FetchResponse
-	(*RootsRequest)(nil),               // 25: harborline.v1.RootsRequest
-	(*SlotRoot)(nil),                   // 26: harborline.v1.SlotRoot
-	(*ExecutorRoots)(nil),              // 27: harborline.v1.ExecutorRoots
-	(*RootsResponse)(nil),              // 28: harborline.v1.RootsResponse
-	(*StatusRequest)(nil),              // 29: harborline.v1.StatusRequest
-	(*ChainStatus)(nil),                // 30: harborline.v1.ChainStatus
-	(*NodeStatus)(nil),                 // 31: harborline.v1.NodeStatus
-	(*StatusResponse)(nil),             // 32: harborline.v1.StatusResponse
-	(*StreamRequest)(nil),              // 33: harborline.v1.StreamRequest
-	(*StreamResponse)(nil),             // 34: harborline.v1.StreamResponse
-	(*WatchResponse_Outcome)(nil),      // 35: harborline.v1.WatchResponse.Outcome
-	(*StreamRequest_Submit)(nil),       // 36: harborline.v1.StreamRequest.Submit
-	(*StreamRequest_Read)(nil),         // 37: harborline.v1.StreamRequest.Read
-	(*StreamResponse_Saved)(nil),       // 38: harborline.v1.StreamResponse.Saved
-	(*StreamResponse_Provisional)(nil), // 39: harborline.v1.StreamResponse.Provisional
-	(*StreamResponse_Final)(nil),       // 40: harborline.v1.StreamResponse.Final
-	(*StreamResponse_Expired)(nil),     // 41: harborline.v1.StreamResponse.Expired
-	(*StreamResponse_Answered)(nil),    // 42: harborline.v1.StreamResponse.Answered
-	(*StreamResponse_Refused)(nil),     // 43: harborline.v1.StreamResponse.Refused
-	(*structpb.Value)(nil),             // 44: google.protobuf.Value
-	(*timestamppb.Timestamp)(nil),      // 45: google.protobuf.Timestamp
+	(*LogProof)(nil),                   // 9: harborline.v1.LogProof
+	(*Progress)(nil),                   // 10: harborline.v1.Progress
+	(*SubmitRequest)(nil),              // 11: harborline.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 12: harborline.v1.SubmitResponse
+	(*FollowRequest)(nil),              // 13: harborline.v1.FollowRequest
+	(*FollowResponse)(nil),             // 14: harborline.v1.FollowResponse
+	(*LookupRequest)(nil),              // 15: harborline.v1.LookupRequest
+	(*LookupResponse)(nil),             // 16: harborline.v1.LookupResponse
+	(*Query)(nil),                      // 17: harborline.v1.Query
+	(*ReadRequest)(nil),                // 18: harborline.v1.ReadRequest
+	(*Reading)(nil),                    // 19: harborline.v1.Reading
+	(*ReadResponse)(nil),               // 20: harborline.v1.ReadResponse
+	(*WatchRequest)(nil),               // 21: harborline.v1.WatchRequest
+	(*WatchResponse)(nil),              // 22: harborline.v1.WatchResponse
+	(*FetchRequest)(nil),               // 23: harborline.v1.FetchRequest
+	(*Section)(nil),                    // 24: harborline.v1.Section
+	(*FetchResponse)(nil),              // 25: harborline.v1.FetchResponse
+	(*SlicesRequest)(nil),              // 26: harborline.v1.SlicesRequest
+	(*SlicesResponse)(nil),             // 27: harborline.v1.SlicesResponse
+	(*RootsRequest)(nil),               // 28: harborline.v1.RootsRequest
+	(*SlotRoot)(nil),                   // 29: harborline.v1.SlotRoot
+	(*ExecutorRoots)(nil),              // 30: harborline.v1.ExecutorRoots
+	(*RootsResponse)(nil),              // 31: harborline.v1.RootsResponse
+	(*StatusRequest)(nil),              // 32: harborline.v1.StatusRequest
+	(*ChainStatus)(nil),                // 33: harborline.v1.ChainStatus
+	(*NodeStatus)(nil),                 // 34: harborline.v1.NodeStatus
+	(*StatusResponse)(nil),             // 35: harborline.v1.StatusResponse
+	(*StreamRequest)(nil),              // 36: harborline.v1.StreamRequest
+	(*StreamResponse)(nil),             // 37: harborline.v1.StreamResponse
+	(*WatchResponse_Outcome)(nil),      // 38: harborline.v1.WatchResponse.Outcome
+	(*StreamRequest_Submit)(nil),       // 39: harborline.v1.StreamRequest.Submit
+	(*StreamRequest_Read)(nil),         // 40: harborline.v1.StreamRequest.Read
+	(*StreamResponse_Saved)(nil),       // 41: harborline.v1.StreamResponse.Saved
+	(*StreamResponse_Provisional)(nil), // 42: harborline.v1.StreamResponse.Provisional
+	(*StreamResponse_Final)(nil),       // 43: harborline.v1.StreamResponse.Final
+	(*StreamResponse_Expired)(nil),     // 44: harborline.v1.StreamResponse.Expired
+	(*StreamResponse_Answered)(nil),    // 45: harborline.v1.StreamResponse.Answered
+	(*StreamResponse_Refused)(nil),     // 46: harborline.v1.StreamResponse.Refused
+	(*structpb.Value)(nil),             // 47: google.protobuf.Value
+	(*timestamppb.Timestamp)(nil),      // 48: google.protobuf.Timestamp
 }
 var file_harborline_v1_gateway_proto_depIdxs = []int32{
-	44, // 0: harborline.v1.Event.data:type_name -> google.protobuf.Value
+	47, // 0: harborline.v1.Event.data:type_name -> google.protobuf.Value
 	4,  // 1: harborline.v1.Outcome.reason:type_name -> harborline.v1.Reason
-	44, // 2: harborline.v1.Outcome.result:type_name -> google.protobuf.Value
+	47, // 2: harborline.v1.Outcome.result:type_name -> google.protobuf.Value
 	5,  // 3: harborline.v1.Outcome.events:type_name -> harborline.v1.Event
 	4,  // 4: harborline.v1.ProvisionalLeg.reason:type_name -> harborline.v1.Reason
-	44, // 5: harborline.v1.ProvisionalLeg.result:type_name -> google.protobuf.Value
-	0,  // 6: harborline.v1.Progress.stage:type_name -> harborline.v1.Stage
-	3,  // 7: harborline.v1.Progress.place:type_name -> harborline.v1.Place
-	7,  // 8: harborline.v1.Progress.provisional:type_name -> harborline.v1.ProvisionalLeg
-	6,  // 9: harborline.v1.Progress.outcomes:type_name -> harborline.v1.Outcome
-	8,  // 10: harborline.v1.Progress.timing:type_name -> harborline.v1.Timing
-	0,  // 11: harborline.v1.SubmitRequest.wait_for:type_name -> harborline.v1.Stage
-	9,  // 12: harborline.v1.SubmitResponse.progress:type_name -> harborline.v1.Progress
-	9,  // 13: harborline.v1.FollowResponse.progress:type_name -> harborline.v1.Progress
-	9,  // 14: harborline.v1.LookupResponse.progress:type_name -> harborline.v1.Progress
-	44, // 15: harborline.v1.Query.args:type_name -> google.protobuf.Value
-	16, // 16: harborline.v1.ReadRequest.queries:type_name -> harborline.v1.Query
-	4,  // 17: harborline.v1.Reading.reason:type_name -> harborline.v1.Reason
-	44, // 18: harborline.v1.Reading.result:type_name -> google.protobuf.Value
-	45, // 19: harborline.v1.Reading.time:type_name -> google.protobuf.Timestamp
-	1,  // 20: harborline.v1.ReadResponse.label:type_name -> harborline.v1.Label
-	18, // 21: harborline.v1.ReadResponse.readings:type_name -> harborline.v1.Reading
-	35, // 22: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
-	3,  // 23: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
-	23, // 24: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
-	26, // 25: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
-	27, // 26: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
-	45, // 27: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	30, // 28: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
-	31, // 29: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
-	36, // 30: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
-	37, // 31: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
-	38, // 32: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
-	39, // 33: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
-	40, // 34: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
-	41, // 35: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
-	42, // 36: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
-	43, // 37: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
-	3,  // 38: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
-	4,  // 39: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
-	44, // 40: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
-	5,  // 41: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
-	17, // 42: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
-	8,  // 43: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
-	2,  // 44: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
-	10, // 45: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
-	12, // 46: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
-	33, // 47: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
-	14, // 48: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
-	17, // 49: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
-	20, // 50: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
-	22, // 51: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
-	25, // 52: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
-	29, // 53: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
-	11, // 54: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
-	13, // 55: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
-	34, // 56: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
-	15, // 57: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
-	19, // 58: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
-	21, // 59: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
-	24, // 60: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
-	28, // 61: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
-	32, // 62: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
-	54, // [54:63] is the sub-list for method output_type
-	45, // [45:54] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	47, // 5: harborline.v1.ProvisionalLeg.result:type_name -> google.protobuf.Value
+	3,  // 6: harborline.v1.LogProof.copy:type_name -> harborline.v1.Place
+	0,  // 7: harborline.v1.Progress.stage:type_name -> harborline.v1.Stage
+	3,  // 8: harborline.v1.Progress.place:type_name -> harborline.v1.Place
+	7,  // 9: harborline.v1.Progress.provisional:type_name -> harborline.v1.ProvisionalLeg
+	6,  // 10: harborline.v1.Progress.outcomes:type_name -> harborline.v1.Outcome
+	8,  // 11: harborline.v1.Progress.timing:type_name -> harborline.v1.Timing
+	9,  // 12: harborline.v1.Progress.log_proofs:type_name -> harborline.v1.LogProof
+	4,  // 13: harborline.v1.Progress.reason:type_name -> harborline.v1.Reason
+	0,  // 14: harborline.v1.SubmitRequest.wait_for:type_name -> harborline.v1.Stage
+	10, // 15: harborline.v1.SubmitResponse.progress:type_name -> harborline.v1.Progress
+	10, // 16: harborline.v1.FollowResponse.progress:type_name -> harborline.v1.Progress
+	10, // 17: harborline.v1.LookupResponse.progress:type_name -> harborline.v1.Progress
+	47, // 18: harborline.v1.Query.args:type_name -> google.protobuf.Value
+	17, // 19: harborline.v1.ReadRequest.queries:type_name -> harborline.v1.Query
+	4,  // 20: harborline.v1.Reading.reason:type_name -> harborline.v1.Reason
+	47, // 21: harborline.v1.Reading.result:type_name -> google.protobuf.Value
+	48, // 22: harborline.v1.Reading.time:type_name -> google.protobuf.Timestamp
+	1,  // 23: harborline.v1.ReadResponse.label:type_name -> harborline.v1.Label
+	19, // 24: harborline.v1.ReadResponse.readings:type_name -> harborline.v1.Reading
+	38, // 25: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
+	3,  // 26: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
+	24, // 27: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
+	29, // 28: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
+	30, // 29: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
+	48, // 30: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	33, // 31: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
+	34, // 32: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
+	39, // 33: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
+	40, // 34: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
+	41, // 35: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
+	42, // 36: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
+	43, // 37: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
+	44, // 38: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
+	45, // 39: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
+	46, // 40: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
+	3,  // 41: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
+	4,  // 42: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
+	47, // 43: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
+	5,  // 44: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
+	18, // 45: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
+	8,  // 46: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
+	9,  // 47: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
+	9,  // 48: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
+	2,  // 49: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
+	11, // 50: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
+	13, // 51: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
+	36, // 52: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
+	15, // 53: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
+	18, // 54: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
+	21, // 55: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
+	23, // 56: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
+	26, // 57: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
+	28, // 58: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
+	32, // 59: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
+	12, // 60: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
+	14, // 61: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
+	37, // 62: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
+	16, // 63: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
+	20, // 64: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
+	22, // 65: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
+	25, // 66: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
+	27, // 67: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
+	31, // 68: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
+	35, // 69: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
+	60, // [60:70] is the sub-list for method output_type
+	50, // [50:60] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_harborline_v1_gateway_proto_init() }
@@ -3420,11 +3674,11 @@ func file_harborline_v1_gateway_proto_init() {
 	if File_harborline_v1_gateway_proto != nil {
 		return
 	}
-	file_harborline_v1_gateway_proto_msgTypes[14].OneofWrappers = []any{
+	file_harborline_v1_gateway_proto_msgTypes[15].OneofWrappers = []any{
 		(*Query_Args)(nil),
 		(*Query_RawArgs)(nil),
 	}
-	file_harborline_v1_gateway_proto_msgTypes[15].OneofWrappers = []any{
+	file_harborline_v1_gateway_proto_msgTypes[16].OneofWrappers = []any{
 		(*ReadRequest_Provisional)(nil),
 		(*ReadRequest_AtLeastSlot)(nil),
 		(*ReadRequest_ExactlySlot)(nil),
@@ -3435,7 +3689,7 @@ func file_harborline_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harborline_v1_gateway_proto_rawDesc), len(file_harborline_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -71,8 +71,10 @@ type RegistryResponse struct {
 	// Canonical: a final header, its proof, and the amendments that the caller lacks. Empty if it lacks none.
 	ProvenRegistry []byte `protobuf:"bytes,1,opt,name=proven_registry,json=provenRegistry,proto3" json:"proven_registry,omitempty"`
 	// The gateway's newest slot.
-	Slot          uint64             `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	Chains        []*RegisteredChain `protobuf:"bytes,3,rep,name=chains,proto3" json:"chains,omitempty"`
+	Slot   uint64             `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	Chains []*RegisteredChain `protobuf:"bytes,3,rep,name=chains,proto3" json:"chains,omitempty"`
+	// That slot's time in microseconds since 1970, by which a client can correct its clock.
+	TimeUs        uint64 `protobuf:"varint,4,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *RegistryResponse) GetChains() []*RegisteredChain {
 		return x.Chains
 	}
 	return nil
+}
+
+func (x *RegistryResponse) GetTimeUs() uint64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
 }
 
 type RegisteredChain struct {
@@ -301,11 +310,12 @@ const file_harborline_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"\x1charborline/v1/registry.proto\x12\rharborline.v1\"6\n" +
 	"\x0fRegistryRequest\x12#\n" +
-	"\rknown_changes\x18\x01 \x01(\rR\fknownChanges\"\x87\x01\n" +
+	"\rknown_changes\x18\x01 \x01(\rR\fknownChanges\"\xa0\x01\n" +
 	"\x10RegistryResponse\x12'\n" +
 	"\x0fproven_registry\x18\x01 \x01(\fR\x0eprovenRegistry\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x126\n" +
-	"\x06chains\x18\x03 \x03(\v2\x1e.harborline.v1.RegisteredChainR\x06chains\"\x86\x01\n" +
+	"\x06chains\x18\x03 \x03(\v2\x1e.harborline.v1.RegisteredChainR\x06chains\x12\x17\n" +
+	"\atime_us\x18\x04 \x01(\x04R\x06timeUs\"\x86\x01\n" +
 	"\x0fRegisteredChain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +

@@ -49,6 +49,8 @@ const (
 	GatewayServiceWatchProcedure = "/harborline.v1.GatewayService/Watch"
 	// GatewayServiceFetchProcedure is the fully-qualified name of the GatewayService's Fetch RPC.
 	GatewayServiceFetchProcedure = "/harborline.v1.GatewayService/Fetch"
+	// GatewayServiceSlicesProcedure is the fully-qualified name of the GatewayService's Slices RPC.
+	GatewayServiceSlicesProcedure = "/harborline.v1.GatewayService/Slices"
 	// GatewayServiceRootsProcedure is the fully-qualified name of the GatewayService's Roots RPC.
 	GatewayServiceRootsProcedure = "/harborline.v1.GatewayService/Roots"
 	// GatewayServiceStatusProcedure is the fully-qualified name of the GatewayService's Status RPC.
@@ -71,6 +73,8 @@ type GatewayServiceClient interface {
 	Watch(context.Context, *v1.WatchRequest) (*connect.ServerStreamForClient[v1.WatchResponse], error)
 	// Fetch rebuilds saved data from storage alone.
 	Fetch(context.Context, *v1.FetchRequest) (*v1.FetchResponse, error)
+	// Slices gives a page of what the log has shown a chain, by which to verify a LogProof.
+	Slices(context.Context, *v1.SlicesRequest) (*v1.SlicesResponse, error)
 	// Roots asks each of a chain's executors for its state roots.
 	Roots(context.Context, *v1.RootsRequest) (*v1.RootsResponse, error)
 	// Status is the network as this gateway sees it.
@@ -134,6 +138,13 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		slices: connect.NewClient[v1.SlicesRequest, v1.SlicesResponse](
+			httpClient,
+			baseURL+GatewayServiceSlicesProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("Slices")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		roots: connect.NewClient[v1.RootsRequest, v1.RootsResponse](
 			httpClient,
 			baseURL+GatewayServiceRootsProcedure,
@@ -160,6 +171,7 @@ type gatewayServiceClient struct {
 	read   *connect.Client[v1.ReadRequest, v1.ReadResponse]
 	watch  *connect.Client[v1.WatchRequest, v1.WatchResponse]
 	fetch  *connect.Client[v1.FetchRequest, v1.FetchResponse]
+	slices *connect.Client[v1.SlicesRequest, v1.SlicesResponse]
 	roots  *connect.Client[v1.RootsRequest, v1.RootsResponse]
 	status *connect.Client[v1.StatusRequest, v1.StatusResponse]
 }
@@ -215,6 +227,15 @@ func (c *gatewayServiceClient) Fetch(ctx context.Context, req *v1.FetchRequest) 
 	return nil, err
 }
 
+// Slices calls harborline.v1.GatewayService.Slices.
+func (c *gatewayServiceClient) Slices(ctx context.Context, req *v1.SlicesRequest) (*v1.SlicesResponse, error) {
+	response, err := c.slices.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Roots calls harborline.v1.GatewayService.Roots.
 func (c *gatewayServiceClient) Roots(ctx context.Context, req *v1.RootsRequest) (*v1.RootsResponse, error) {
 	response, err := c.roots.CallUnary(ctx, connect.NewRequest(req))
@@ -249,6 +270,8 @@ type GatewayServiceHandler interface {
 	Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.WatchResponse]) error
 	// Fetch rebuilds saved data from storage alone.
 	Fetch(context.Context, *v1.FetchRequest) (*v1.FetchResponse, error)
+	// Slices gives a page of what the log has shown a chain, by which to verify a LogProof.
+	Slices(context.Context, *v1.SlicesRequest) (*v1.SlicesResponse, error)
 	// Roots asks each of a chain's executors for its state roots.
 	Roots(context.Context, *v1.RootsRequest) (*v1.RootsResponse, error)
 	// Status is the network as this gateway sees it.
@@ -308,6 +331,13 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceSlicesHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceSlicesProcedure,
+		svc.Slices,
+		connect.WithSchema(gatewayServiceMethods.ByName("Slices")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceRootsHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceRootsProcedure,
 		svc.Roots,
@@ -338,6 +368,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceWatchHandler.ServeHTTP(w, r)
 		case GatewayServiceFetchProcedure:
 			gatewayServiceFetchHandler.ServeHTTP(w, r)
+		case GatewayServiceSlicesProcedure:
+			gatewayServiceSlicesHandler.ServeHTTP(w, r)
 		case GatewayServiceRootsProcedure:
 			gatewayServiceRootsHandler.ServeHTTP(w, r)
 		case GatewayServiceStatusProcedure:
@@ -377,6 +409,10 @@ func (UnimplementedGatewayServiceHandler) Watch(context.Context, *v1.WatchReques
 
 func (UnimplementedGatewayServiceHandler) Fetch(context.Context, *v1.FetchRequest) (*v1.FetchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harborline.v1.GatewayService.Fetch is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) Slices(context.Context, *v1.SlicesRequest) (*v1.SlicesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harborline.v1.GatewayService.Slices is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) Roots(context.Context, *v1.RootsRequest) (*v1.RootsResponse, error) {

@@ -1,0 +1,182 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+const (
+	// logReadsAtOnce bounds the calls for pages and sections.
+	logReadsAtOnce = 8
+	// logPatience is how long one gateway may take over either.
+	logPatience = 2 * time.Second
+	// What is kept of sections.
+	keptSections, keptSectionBytes = 1024, 32 << 20
+)
+
+// readLog verifies an ending that rests on the log, away from the stream. It runs with mu held. The request stays at
+// its gateway meanwhile, and moves on as usual if that fails, or if the log cannot be read.
+func (l *link) readLog(e ending, now time.Duration) {
+	c, r := l.c, e.request
+	if r.link != l || r.stopReading != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	r.stopReading = cancel
+	l.progress(now)
+	c.reschedule(r, r.deadline)
+	c.running.Go(func() {
+		e.outcome, e.forgery = c.settle(ctx, r.submission.id, e.unsettled)
+		c.mu.Lock()
+		defer c.unlock()
+		e.unsettled = nil
+		if _, unread := errors.AsType[*Error](e.forgery); ctx.Err() != nil {
+			return
+		} else if unread {
+			c.move(r, c.now())
+			return
+		}
+		l.conclude(&e, c.now())
+	})
+}
+
+// logCache shares what is read of the log among all the bundles that need it.
+type logCache struct {
+	reads singleflight.Group
+	turns chan struct{}
+
+	mu       sync.Mutex
+	pages    proof.Pages
+	sections map[sectionKey][]byte
+	bytes    int
+}
+
+type sectionKey struct {
+	chain ChainID
+	place Place
+}
+
+// logReader is a proof.Log.
+type logReader struct {
+	ctx context.Context
+	c   *Client
+}
+
+func (r logReader) Page(chain ChainID, slot Slot) (*proof.Page, error) {
+	n, cache := r.c.network, &r.c.log
+	find := func() (*proof.Page, bool) {
+		page := cache.pages.Find(chain, slot)
+		return page, page != nil
+	}
+	req := &pb.SlicesRequest{Chain: n.Chain(chain).Name, Slot: uint64(slot)}
+	return readOnce(r, fmt.Sprint("page ", chain, slot), slot, find, cache.pages.Add,
+		func(ctx context.Context, l *link) (page *proof.Page, _ error) {
+			reply, err := l.unary.Slices(ctx, req)
+			if err != nil {
+				return nil, err
+			}
+			found := new(wire.FoundSlices)
+			if err = codec.Decode(reply.GetProvenSlices(), found); err == nil {
+				page, err = proof.VerifyPage(n, chain, slot, found)
+			}
+			if err != nil {
+				return nil, unverified(l, err)
+			}
+			return page, nil
+		})
+}
+
+func (r logReader) Section(chain ChainID, place Place) ([]byte, error) {
+	n, cache, key := r.c.network, &r.c.log, sectionKey{chain, place}
+	find := func() ([]byte, bool) {
+		section, ok := cache.sections[key]
+		return section, ok
+	}
+	keep := func(section []byte) {
+		if cache.sections == nil || len(cache.sections) == keptSections || cache.bytes > keptSectionBytes {
+			cache.sections, cache.bytes = map[sectionKey][]byte{}, 0
+		}
+		cache.sections[key], cache.bytes = section, cache.bytes+len(section)
+	}
+	req := &pb.FetchRequest{
+		Place: &pb.Place{Slot: uint64(place.Slot), Batch: uint32(place.Batch)}, Chains: []string{n.Chain(chain).Name},
+	}
+	return readOnce(r, fmt.Sprint("section ", key), place.Slot, find, keep,
+		func(ctx context.Context, l *link) ([]byte, error) {
+			reply, err := l.unary.Fetch(ctx, req)
+			if err != nil {
+				return nil, err
+			}
+			valid, err := verifySections(n, place, []ChainID{chain}, reply)
+			if err != nil {
+				return nil, unverified(l, err)
+			}
+			return valid[chain], nil
+		})
+}
+
+// readOnce returns what find has, or else calls the gateways in turn, once for all who want the same. It calls find
+// and keep with the cache locked.
+func readOnce[T any](
+	r logReader, key string, slot Slot, find func() (T, bool), keep func(T), try unaryCall[T],
+) (value T, _ error) {
+	c, cache := r.c, &r.c.log
+	cached := func() (T, bool) {
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		return find()
+	}
+	if value, ok := cached(); ok {
+		return value, nil
+	}
+	read := func() (any, error) {
+		cache.turns <- struct{}{}
+		defer func() { <-cache.turns }()
+		if value, ok := cached(); ok {
+			return value, nil
+		}
+		links := c.links()
+		value, err := call(c.ctx, c, route{home: links[slot/wire.MaxFoundSlices%Slot(len(links))]}, try.atAnyGateway)
+		if err == nil {
+			cache.mu.Lock()
+			defer cache.mu.Unlock()
+			keep(value)
+		}
+		return value, err
+	}
+	select {
+	case result := <-cache.reads.DoChan(key, read):
+		if result.Err != nil {
+			return value, result.Err
+		}
+		value, _ = result.Val.(T)
+		return value, nil
+	case <-r.ctx.Done():
+		return value, r.ctx.Err()
+	}
+}
+
+// atAnyGateway takes any refusal or delay for that gateway's fault, so that one cannot keep the log from the client.
+func (try unaryCall[T]) atAnyGateway(ctx context.Context, l *link) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, logPatience+l.c.options.Slack)
+	defer cancel()
+	value, e := try.at(ctx, l)
+	switch {
+	case e == nil:
+		return value, nil
+	case e.Code == CodeUnverified:
+		return value, e
+	default:
+		return value, newError(CodeUnavailable, "the log cannot be read: %v", e).after(e.RetryAfter)
+	}
+}

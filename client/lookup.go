@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"harborline.example/harborline/internal/api/sections"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// Lookup returns the verified outcome of an id. The chains named must be among the submission's. A commit is their word
+// alone, so name all that matter. An abort is proven for all the submission's chains, which are read from storage.
+// Without an outcome, the error has CodePending if the id has a place, and otherwise CodeNotFound.
+func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome, error) {
+	ids, err := c.chainsNamed(chains)
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) == 0 {
+		return nil, refused(CodeMalformed, "a lookup needs one of the submission's chains")
+	}
+	outcome, err := call(ctx, c, c.routeTo(ids[0]), func(ctx context.Context, l *link) (*Outcome, error) {
+		return l.lookup(ctx, id, ids)
+	})
+	if err != nil || outcome.Committed() {
+		return outcome, err
+	}
+	return c.confirmAbort(ctx, id, outcome)
+}
+
+// lookup asks each chain in turn. It returns their commit, or the first abort, which is only that chain's word.
+func (l *link) lookup(ctx context.Context, id ID, chains []ChainID) (outcome *Outcome, _ error) {
+	var shown []*pb.Outcome
+	for i, chain := range chains {
+		reply, err := l.unary.Lookup(ctx, &pb.LookupRequest{Id: id.String(), Chain: l.c.network.Chain(chain).Name})
+		if err != nil {
+			return nil, err
+		}
+		p := reply.GetProgress()
+		if len(p.GetOutcomes()) == 0 && i > 0 {
+			return nil, newError(CodePending, "a chain has yet to reach the slot of the commit").after(firstBackoff)
+		} else if len(p.GetOutcomes()) == 0 {
+			return nil, newError(CodePending, "the id has a place, but no outcome yet")
+		}
+		own := &pb.Progress{FinalHeader: p.GetFinalHeader(), Outcomes: p.GetOutcomes()}
+		outcome, err = l.verifyProgress(ctx, proof.Subject{ID: id, Chains: chains[i : i+1]}, own)
+		if err != nil || !outcome.Committed() {
+			return outcome, err
+		}
+		if shown = append(shown, own.GetOutcomes()...); i > 0 && i == len(chains)-1 {
+			own.Outcomes = shown
+			return l.verifyProgress(ctx, proof.Subject{ID: id, Chains: chains}, own)
+		}
+	}
+	return outcome, nil
+}
+
+// confirmAbort finds the header where one chain says that the id aborted, and gets the word of its other chains.
+func (c *Client) confirmAbort(ctx context.Context, id ID, said *Outcome) (*Outcome, error) {
+	own := said.Legs[0]
+	chain, _ := c.network.ChainNamed(own.Chain)
+	section, err := logReader{ctx, c}.Section(chain, own.Place)
+	if err != nil {
+		return nil, err
+	}
+	found := sections.Sections{chain: section}.Find(c.network, id)
+	if found == nil {
+		e := newError(CodeUnverified, "the chain says that it aborted, but was not given it at the place that it names")
+		e.Chain = own.Chain
+		return nil, e
+	}
+	if len(found.Header.Legs) == 1 {
+		return said, nil
+	}
+	return c.ending(ctx, id, &found.Header)
+}
+
+// ending asks how the submission with this header ended on all its chains.
+func (c *Client) ending(ctx context.Context, id ID, header *wire.Header) (*Outcome, error) {
+	req := &pb.LookupRequest{Header: codec.Encode(header)}
+	return call(ctx, c, c.routeTo(header.LastChain()), func(ctx context.Context, l *link) (*Outcome, error) {
+		reply, err := l.unary.Lookup(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		return l.verifyProgress(ctx, proof.SubjectOf(c.network, id, header), reply.GetProgress())
+	})
+}
+
+func (l *link) verifyProgress(ctx context.Context, s proof.Subject, p *pb.Progress) (*Outcome, error) {
+	judge, err := l.c.judge(p.GetFinalHeader())
+	if err != nil {
+		return nil, unverified(l, err)
+	}
+	var claim proof.Claim
+	var attestations [][]byte
+	for i, o := range p.GetOutcomes()[:min(len(p.GetOutcomes()), MaxLegs+1)] {
+		claim.Outcomes, claim.Positions = append(claim.Outcomes, o.GetProvenOutcome()), append(claim.Positions, uint32(i))
+		attestations = append(attestations, o.GetSignedAttestation())
+	}
+	claim.Attestations = judge.Attestations(attestations)
+	ending, err := judge.Ending(s, claimOf(claim, p))
+	if err != nil {
+		return nil, unverified(l, err)
+	}
+	outcome, err := l.c.settle(ctx, s.ID, ending)
+	switch _, unread := errors.AsType[*Error](err); {
+	case unread || ctx.Err() != nil:
+		return outcome, err
+	case err != nil:
+		return nil, unverified(l, err)
+	case outcome == nil:
+		return nil, errExpired()
+	}
+	return outcome, nil
+}

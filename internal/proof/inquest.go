@@ -1,0 +1,172 @@
+package proof
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Why a LogProof does not hold.
+var (
+	ErrAllYes = errors.New("the log has a yes from each of the bundle's chains")
+	ErrEarly  = errors.New("the bundle may still commit after the slots of the proof")
+	ErrNoCopy = errors.New("the chain was not given the bundle at the place of the proof")
+)
+
+// Subject is what judging a submission's end takes of its header.
+type Subject struct {
+	ID           wire.ID
+	Chains       []wire.ChainID
+	Decider      wire.ChainID
+	From, Expiry wire.Time // its period of validity
+}
+
+// SubjectOf describes the submission with this id and header.
+func SubjectOf(n *wire.Network, id wire.ID, h *wire.Header) Subject {
+	return Subject{ID: id, Chains: h.Chains(), Decider: h.Decider, From: h.ValidFrom(n.Params), Expiry: h.Expiry}
+}
+
+// Inquest judges a LogProof. The caller gives it pages for as long as Next asks, and then concludes.
+//
+// A chain gives an id one place: that of the first entry that it gets within the period of validity. It commits a
+// bundle only if the log has a yes for that place from each of its chains by the place's deadline, and its own slices
+// show them all. So it never commits if no place has them all, up to the deadline of the latest place that it can have
+// given. That is a place where it got a copy or, after the expiry, the last at which it got anything in time.
+//
+// The copy must be in that chain's own section. One in another's shows nothing, since that chain may vote again.
+type Inquest struct {
+	n       *wire.Network
+	subject Subject
+	proof   wire.LogProof
+
+	next     wire.Slot
+	last     *wire.BlockHeader // the newest that was read
+	lastWork wire.Slot         // the last slot up to the expiry with a section for the chain
+	atCopy   *wire.BlockHeader
+	votes    []vote
+}
+
+// NewInquest fails if the proof cannot hold, whatever the log has.
+func NewInquest(n *wire.Network, s Subject, p wire.LogProof) (*Inquest, error) {
+	switch {
+	case len(s.Chains) < 2 || !slices.Contains(s.Chains, p.Chain):
+		return nil, errors.New("the proof is not for one of a bundle's chains")
+	case p.Until == 0 || p.Until < p.Copy.Slot || (p.Copy.Slot != 0 && p.Until-p.Copy.Slot != n.Params.Deadline):
+		return nil, errors.New("the proof does not end at its copy's deadline")
+	}
+	return &Inquest{n: n, subject: s, proof: p, next: p.Until}, nil
+}
+
+// Next is the slot that the next page must cover, or zero once all is read.
+func (q *Inquest) Next() wire.Slot { return q.next }
+
+// Read takes a page of the proof's chain. It ignores one that does not cover Next.
+func (q *Inquest) Read(page *Page) {
+	if !page.covers(q.proof.Chain, q.next) {
+		return
+	}
+	if q.last == nil {
+		q.last = new(page.newest().Header)
+	}
+	for i := range page.Found.Slices {
+		p := &page.Found.Slices[i]
+		if len(p.Slice.Batches) > 0 && p.Header.Time <= q.subject.Expiry && p.Header.Time >= q.subject.From {
+			q.lastWork = max(q.lastWork, p.Header.Slot)
+		}
+		if p.Header.Slot == q.proof.Copy.Slot {
+			q.atCopy = new(p.Header)
+		}
+	}
+	for _, v := range page.votes[q.subject.ID] {
+		if v.slot > v.Place.Slot && v.slot-v.Place.Slot <= q.n.Params.Deadline &&
+			slices.Equal(v.Chains, q.subject.Chains) && slices.Contains(v.Chains, v.chain) {
+			q.votes = append(q.votes, v)
+		}
+	}
+	if q.next = page.oldest().Slice.Prev; page.oldest().Header.Time <= q.subject.From {
+		q.next = 0
+	}
+}
+
+// Conclude returns the word that the log gives for the chain. If the proof has a copy, section must be the chain's
+// verified section at that place.
+func (q *Inquest) Conclude(section []byte) (Word, error) {
+	word := Word{Chain: q.proof.Chain, FromLog: true}
+	if q.next != 0 {
+		return word, ErrEarly
+	}
+	yeses := map[wire.Place][]wire.ChainID{}
+	for _, v := range q.votes {
+		if v.Reason.Cause == wire.Committed && !slices.Contains(yeses[v.Place], v.chain) {
+			if yeses[v.Place] = append(yeses[v.Place], v.chain); len(yeses[v.Place]) == len(q.subject.Chains) {
+				return word, ErrAllYes
+			}
+		}
+	}
+	switch {
+	case q.proof.Copy.Slot == 0:
+		if q.last.Time <= q.subject.Expiry || (q.lastWork != 0 && q.last.Slot < q.lastWork+q.n.Params.Deadline) {
+			return word, ErrEarly
+		}
+	case q.atCopy == nil || !HasCopy(q.n, q.subject, q.proof.Chain, q.atCopy, section):
+		return word, ErrNoCopy
+	default:
+		word.Abort = q.abort(yeses[q.proof.Copy])
+	}
+	return word, nil
+}
+
+// run reads all that the proof needs, and concludes.
+func (q *Inquest) run(log Log) (_ Word, err error) {
+	var section []byte
+	if q.proof.Copy.Slot != 0 {
+		if section, err = log.Section(q.proof.Chain, q.proof.Copy); err != nil {
+			return Word{}, err
+		}
+	}
+	for q.next != 0 {
+		page, err := log.Page(q.proof.Chain, q.next)
+		if err != nil {
+			return Word{}, err
+		}
+		q.Read(page)
+	}
+	return q.Conclude(section)
+}
+
+// HasCopy reports whether a chain's section in a slot gives it a submission. It makes the checks by which executors let
+// an entry use up its id.
+func HasCopy(n *wire.Network, s Subject, chain wire.ChainID, slot *wire.BlockHeader, section []byte) bool {
+	return slices.ContainsFunc(wire.EntriesUnder(n.RulesAt(slot.Slot), section), func(e wire.Entry) bool {
+		h := &e.Header
+		return h.Expiry == s.Expiry && h.ID() == s.ID && h.Live(slot.Time, n.Params) &&
+			int(h.LastChain()) <= n.ChainCountAt(slot.Slot) && e.Check(n, chain) == nil &&
+			e.Leg.Signer.Verify(s.ID, e.Leg.Signature)
+	})
+}
+
+// abort says how the copy ended, as its chains would.
+func (q *Inquest) abort(yeses []wire.ChainID) *Abort {
+	place, chains := q.proof.Copy, q.subject.Chains
+	for _, chain := range chains {
+		if slices.Contains(q.atCopy.Lagging, chain) {
+			return &Abort{Place: place, Slot: place.Slot, Reason: wire.Reason{Cause: wire.Lagging}, Culprit: chain}
+		}
+	}
+	noes := slices.DeleteFunc(slices.Clone(q.votes), func(v vote) bool {
+		return v.Place != place || v.Reason.Cause == wire.Committed
+	})
+	if len(noes) > 0 {
+		no := slices.MinFunc(noes, func(a, b vote) int { return cmp.Or(cmp.Compare(a.slot, b.slot), a.order-b.order) })
+		return &Abort{Place: place, Slot: no.slot, Reason: no.Reason.Valid(), Culprit: no.chain}
+	}
+	abort := &Abort{Place: place, Slot: q.proof.Until, Reason: wire.Reason{Cause: wire.TimedOut}}
+	// The deciding leg is awaited only once all the others have said yes.
+	at := slices.IndexFunc(chains, func(c wire.ChainID) bool { return c != q.subject.Decider && !slices.Contains(yeses, c) })
+	if abort.Culprit = q.subject.Decider; at >= 0 {
+		abort.Culprit = chains[at]
+	}
+	return abort
+}

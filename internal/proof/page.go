@@ -1,0 +1,92 @@
+package proof
+
+import (
+	"errors"
+	"slices"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Page is all that the log has shown one chain in a range of slots, verified. It never changes.
+type Page struct {
+	Found *wire.FoundSlices // newest first
+	votes map[wire.ID][]vote
+}
+
+// vote is a verdict in the log.
+type vote struct {
+	*wire.Verdict
+	chain wire.ChainID
+	slot  wire.Slot
+	order int // among the page's votes of that slot
+}
+
+// VerifyPage checks that slices are a chain's, are final, leave none out, and cover a slot.
+func VerifyPage(n *wire.Network, chain wire.ChainID, slot wire.Slot, found *wire.FoundSlices) (*Page, error) {
+	page := &Page{Found: found, votes: map[wire.ID][]vote{}}
+	if len(found.Slices) == 0 || !page.covers(chain, slot) {
+		return nil, errors.New("the slices are of another chain, or of other slots")
+	}
+	for i := range found.Slices {
+		p := &found.Slices[i]
+		var later *wire.ProvenSlice
+		if i > 0 {
+			later = &found.Slices[i-1]
+		}
+		if later != nil && (p.Topic != chain || p.Header.Slot != later.Slice.Prev) {
+			return nil, errors.New("a slice is left out")
+		}
+		// The parent of a final block is final, which saves checking most of a busy chain's signatures.
+		if later == nil || later.Header.Parent != p.Header.Hash() || !p.InHeader() {
+			if err := p.Verify(n); err != nil {
+				return nil, err
+			}
+		}
+		page.index(p)
+	}
+	return page, nil
+}
+
+func (page *Page) index(p *wire.ProvenSlice) {
+	order := 0
+	for _, report := range p.Slice.Reports {
+		for i := range report.Verdicts {
+			v := &report.Verdicts[i]
+			page.votes[v.ID] = append(page.votes[v.ID], vote{v, report.Chain, p.Header.Slot, order})
+			order++
+		}
+	}
+}
+
+func (page *Page) newest() *wire.ProvenSlice { return &page.Found.Slices[0] }
+func (page *Page) oldest() *wire.ProvenSlice { return &page.Found.Slices[len(page.Found.Slices)-1] }
+
+func (page *Page) covers(chain wire.ChainID, slot wire.Slot) bool {
+	return page.newest().Topic == chain && page.oldest().Slice.Prev < slot && slot <= page.newest().Header.Slot
+}
+
+// keptPages hold several deadlines of a few chains.
+const keptPages = 48
+
+// Pages keeps those that were used last, since all the bundles that one outage catches need the same ones. The zero
+// value is empty.
+type Pages struct{ kept []*Page }
+
+// Find returns a page that covers a chain's slot, or nil.
+func (c *Pages) Find(chain wire.ChainID, slot wire.Slot) *Page {
+	for i, page := range slices.Backward(c.kept) {
+		if page.covers(chain, slot) {
+			c.kept = append(slices.Delete(c.kept, i, i+1), page)
+			return page
+		}
+	}
+	return nil
+}
+
+// Add keeps a page, in place of the one that was used least lately.
+func (c *Pages) Add(page *Page) {
+	if len(c.kept) == keptPages {
+		c.kept = slices.Delete(c.kept, 0, 1)
+	}
+	c.kept = append(c.kept, page)
+}
