@@ -43,7 +43,7 @@ type ChainOutcome struct {
 // span's Until plus one.
 //
 // It moves between gateways by itself and outlasts any outage. It ends with one error: that of ctx, CodeClosed, or
-// what every gateway said, such as CodeSlotTooOld or CodeUnverified. Nothing piles up behind a slow loop.
+// what every gateway said, such as CodeUnverified. Nothing piles up behind a slow loop.
 func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[*Span, error] {
 	return func(yield func(*Span, error) bool) {
 		id, err := chainNamed(c.Network(), chain)

@@ -16,11 +16,14 @@ func withArchive(ctx context.Context, folder *layout.Folder, start node.Start) (
 	if settings == nil {
 		return start, nil
 	}
-	if self.Role != wire.RoleSequencer && self.Role != wire.RoleStorage {
-		return nil, fmt.Errorf("%s: archive: only sequencers and storage nodes have one; remove the table", path)
+	if self.Role == wire.RoleGateway {
+		return nil, fmt.Errorf("%s: archive: a gateway stores nothing; remove the table", path)
 	}
-	archiving, err := settings.Open(ctx, folder.Dir,
-		fmt.Sprintf("%x/%s-%d", folder.Network.ID[:8], self.Role, self.Index))
+	seat := fmt.Sprintf("%s-%d", self.Role, self.Index)
+	if self.Role == wire.RoleExecutor {
+		seat = fmt.Sprintf("chain-%d/%s", self.Chain, seat)
+	}
+	archiving, err := settings.Open(ctx, folder.Dir, fmt.Sprintf("%x/%s", folder.Network.ID[:8], seat))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -22,15 +22,19 @@ const (
 type Room struct {
 	cfg                     node.Config
 	reserve                 uint64
+	every                   time.Duration
 	tight, low, full, spent bool
 	lowGauge                prometheus.Gauge
 }
 
 // WatchRoom starts watching. The disk counts as full while it has less than reserve bytes free, which are left
 // for the writes that cannot be refused.
-func WatchRoom(cfg node.Config, reserve uint64) *Room {
+func WatchRoom(cfg node.Config, reserve uint64) *Room { return WatchRoomEvery(cfg, reserve, lookEvery) }
+
+// WatchRoomEvery is WatchRoom at a pace of the caller's.
+func WatchRoomEvery(cfg node.Config, reserve uint64, every time.Duration) *Room {
 	low := metric.Of(cfg.Metrics, "disk").Gauge("low", "1 while the disk is running out of room.")
-	r := &Room{cfg: cfg, reserve: reserve, lowGauge: low}
+	r := &Room{cfg: cfg, reserve: reserve, every: every, lowGauge: low}
 	r.note(cfg.FS.GetDiskUsage(cfg.Dir))
 	return r
 }
@@ -48,7 +52,7 @@ func (r *Room) look() {
 }
 
 func (r *Room) note(usage vfs.DiskUsage, err error) {
-	r.cfg.After(lookEvery, r.look)
+	r.cfg.After(r.every, r.look)
 	if err != nil { // a file system that cannot say still refuses the log's writes when it is full
 		usage = vfs.DiskUsage{AvailBytes: 1 << 62}
 	}

@@ -3,68 +3,116 @@ package executor
 import (
 	"time"
 
-	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/wire"
 )
 
 const (
-	// runPartBytes is the most in one wire.Records. Only a run with a very large slot takes several.
-	runPartBytes = 8 << 20
-	// A backfill moves to the next peer after a silence of runPatience. It rests for backfillRest once each peer has
-	// failed it twice in a row.
-	runPatience  = 2 * askEvery
-	backfillRest = time.Minute
+	// exportPartBytes is the most in one wire.Records. Only an export with a very large slot takes several.
+	exportPartBytes = 8 << 20
+	// A backfill moves to the next peer after a silence of recentPatience, or of oldPatience where the peer may have
+	// to read its archive. It rests for backfillRest once each peer has failed it twice in a row.
+	recentPatience, oldPatience = 2 * askEvery, 10 * time.Second
+	backfillRest                = time.Minute
+	// replayRest follows a replay that failed.
+	replayRest = 10 * time.Minute
 )
 
-// backfill fetches the outcomes and roots from before the series's history, which is short after a snapshot or
-// damage. It goes from the newest to the oldest, one run at a time, and checks each against the root after it.
+// backfill fills the gaps in history, which a snapshot or damage leaves. It asks the peers, from the newest record
+// to the oldest, and checks each against the root after it. While they cannot help, it replays the chain.
 type backfill struct {
 	peer     uint8
 	failures int
 	restedAt time.Time
 
+	upTo    history.Mark     // where the newest gap ends, once that has been read
 	asked   *wire.AskRecords // and not answered yet
-	run     []byte
+	export  []byte
 	working bool
-	upTo    checkpoint.Mark      // that run and checked lead to
-	checked []*checkpoint.Record // waiting for the disk
+
+	replay         *replay
+	replayedTo     wire.Slot // no replay has asked for a later slot
+	replayFailedAt time.Time
 }
 
-// backfilling reports whether history is short, and a peer may yet supply more of it.
-func (e *executor) backfilling() bool {
-	return e.disk.series.Short(e.retention()) && e.backfill.failures < 2*(e.committee().Size()-1)
+// lacksRecent reports whether a gap may hide the outcome of a submission that someone is still waiting for.
+func (e *executor) lacksRecent() bool {
+	c := e.past.store.Coverage()
+	return len(c.Gaps) > 0 && c.NewestGap().Time.Add(e.Network.Params.Lifetime()*3/2+10*time.Second) >= c.End.Time
 }
+
+func (e *executor) peersMayHelp() bool { return e.backfill.failures < 2*(e.committee().Size()-1) }
+
+// backfilling reports whether recent history is missing, and a peer may yet supply it.
+func (e *executor) backfilling() bool { return e.lacksRecent() && e.peersMayHelp() }
 
 // fillHistory takes a backfill's next step.
 func (e *executor) fillHistory() {
-	b, d := &e.backfill, &e.disk
-	if b.asked != nil || b.working || d.broken || d.saving || e.stopped || !d.series.Short(e.retention()) {
+	b, gaps := &e.backfill, e.past.store.Coverage().Gaps
+	missing := wire.Slot(0)
+	for _, g := range gaps {
+		missing += g.Until - g.After
+	}
+	if e.metrics.missingSlots.Set(float64(missing)); missing == 0 || e.stopped {
+		if b.upTo, b.failures = (history.Mark{}), 0; b.replay != nil {
+			b.replay.stop()
+		}
 		return
 	}
-	if b.upTo != d.series.Since {
-		b.upTo, b.run, b.checked, b.failures = d.series.Since, nil, nil, 0
-	}
 	switch {
-	case b.checked != nil:
-		e.extendHistory()
-	case e.backfilling() || e.Now().Sub(b.restedAt) >= backfillRest:
-		if b.peer == e.Self.Index {
-			e.nextPeer()
-		}
-		asked := &wire.AskRecords{Until: b.upTo.Slot, Offset: uint64(len(b.run))}
-		b.asked = asked
-		e.Send(asked, e.committee().Nodes[b.peer])
-		e.After(runPatience, func() {
-			if b.asked == asked {
-				e.failRun()
-			}
-		})
+	case b.asked != nil || b.working:
+	case e.past.room.Full():
+		b.failures = 2 * e.committee().Size() // so that nothing waits for the peers
+	case b.upTo.Slot != gaps[len(gaps)-1].Until:
+		e.findGapsEnd()
+	case e.peersMayHelp() || (e.committee().Size() > 1 && e.Now().Sub(b.restedAt) >= backfillRest):
+		e.askRecords()
+	default:
+		e.startReplay()
 	}
 }
 
-func (e *executor) failRun() {
+// findGapsEnd reads the root that the peers' records must lead to.
+func (e *executor) findGapsEnd() {
+	b, p := &e.backfill, e.past
+	var end history.Mark
+	var err error
+	b.working = true
+	e.Work(func() {
+		err = p.read(history.Run{}, history.Archive, func(v *history.View) (err error) {
+			if end, err = v.Since(); err == nil && end.Time == 0 { // the chain had run nothing by then
+				_, err = p.store.Add(history.Run{After: history.Mark{SlotRoot: wire.SlotRoot{Root: end.Root}}, Until: end})
+			}
+			return err
+		})
+	}, func() {
+		if b.working = false; err == nil {
+			b.upTo, b.export, b.failures = end, nil, 0
+			e.fillHistory()
+		}
+	})
+}
+
+func (e *executor) askRecords() {
 	b := &e.backfill
-	b.asked, b.run, b.failures, b.restedAt = nil, nil, b.failures+1, e.Now()
+	if b.peer == e.Self.Index {
+		e.nextPeer()
+	}
+	asked, patience := &wire.AskRecords{Until: b.upTo.Slot, Offset: uint64(len(b.export))}, oldPatience
+	if b.asked = asked; e.backfilling() {
+		patience = recentPatience
+	}
+	e.Send(asked, e.committee().Nodes[b.peer])
+	e.After(patience, func() {
+		if b.asked == asked {
+			e.failExport()
+		}
+	})
+}
+
+func (e *executor) failExport() {
+	b := &e.backfill
+	b.asked, b.export, b.failures, b.restedAt = nil, nil, b.failures+1, e.Now()
 	e.nextPeer()
 	e.fillHistory()
 }
@@ -74,62 +122,90 @@ func (e *executor) nextPeer() {
 }
 
 func (e *executor) takeRecords(from wire.NodeID, m *wire.Records) {
-	b := &e.backfill
+	b, p := &e.backfill, e.past
 	if b.asked == nil || from.Index != b.peer || m.AskRecords != *b.asked {
 		return
 	}
-	if len(m.Data) == 0 || (m.More && len(m.Data) != runPartBytes) || len(b.run)+len(m.Data) > maxUnvouchedBytes {
-		e.failRun()
+	if len(m.Data) == 0 || (m.More && len(m.Data) != exportPartBytes) || len(b.export)+len(m.Data) > maxUnvouchedBytes {
+		e.failExport()
 		return
 	}
-	if b.asked, b.run = nil, append(b.run, m.Data...); m.More {
+	if b.asked, b.export = nil, append(b.export, m.Data...); m.More {
 		e.fillHistory()
 		return
 	}
-	run, upTo := b.run, b.upTo
-	if len(run) < checkpoint.RunBytes { // it has no more, or it is stalling
+	export, upTo := b.export, b.upTo
+	if len(export) < history.ExportBytes { // it has no more, or it is stalling
 		e.nextPeer()
 	}
-	var records []*checkpoint.Record
-	var err error
-	b.run, b.working = nil, true
-	e.Work(func() { records, err = checkpoint.CheckRun(run, upTo) }, func() {
-		if b.working, b.checked = false, records; err != nil {
-			e.Log.Warn("a peer's history is of no use", "peer", from.Index, "error", err)
+	var run history.Run
+	var refused, unwritten error
+	b.export, b.working = nil, true
+	e.Work(func() {
+		if run, refused = history.CheckExport(export, upTo); refused == nil {
+			_, unwritten = p.store.Add(run)
+		}
+	}, func() {
+		switch b.working = false; {
+		case refused != nil:
+			e.Log.Warn("a peer's history is of no use", "peer", from.Index, "error", refused)
 			e.metrics.runsRefused.Inc()
-			e.failRun()
+			e.failExport()
+		case unwritten != nil: // the next chores try again
+			p.note(unwritten)
+		default:
+			e.metrics.backfilled.Add(float64(len(run.Records)))
+			p.merge()
+			e.fillHistory()
+		}
+	})
+}
+
+// serveRecords leaves a peer to ask again while the slots that it wants have not run.
+func (e *executor) serveRecords(to wire.NodeID, m *wire.AskRecords) {
+	p, unsaved, answer := &e.peers.byIndex[to.Index], e.disk.unsaved(), &wire.Records{AskRecords: *m}
+	if p.serving || m.Until > e.sealed() {
+		return
+	}
+	var export []byte
+	var err error
+	p.serving = true
+	e.Work(func() {
+		err = e.past.read(unsaved, history.Archive, func(v *history.View) (err error) {
+			export, err = v.Export(m.Until)
+			return err
+		})
+	}, func() {
+		if p.serving = false; err == nil {
+			export = export[min(m.Offset, uint64(len(export))):]
+			answer.Data, answer.More = export[:min(len(export), exportPartBytes)], len(export) > exportPartBytes
+			e.Send(answer, to)
+		}
+	})
+}
+
+// startReplay waits until the executor has caught up, which comes first, and so knows the registry of all those slots.
+func (e *executor) startReplay() {
+	b := &e.backfill
+	if b.replay != nil || e.behind() || e.rulebook.through <= b.upTo.Slot || e.Now().Sub(b.replayFailedAt) < replayRest {
+		return
+	}
+	e.Log.Info("no peer has the missing history, so the chain is being replayed beside its work", "until", b.upTo.Slot)
+	b.replayedTo = max(b.replayedTo, b.upTo.Slot)
+	b.replay = startReplay(e.past, e.origin, e.rulebook.program, e.inbox.fetcher, b.upTo, func(err error) {
+		if b.replay = nil; err != nil {
+			b.replayFailedAt = e.Now()
+			e.Log.Error("the missing history could not be replayed; that and the peers are tried again", "error", err)
 		}
 		e.fillHistory()
 	})
 }
 
-func (e *executor) extendHistory() {
-	d, saved, records := &e.disk, e.disk.series, e.backfill.checked
-	d.saving, e.backfill.checked = true, nil
-	e.write(func() (*checkpoint.Series, error) { return saved.Extend(records) }, func() {
-		e.metrics.backfilled.Add(float64(len(records)))
-	})
-}
-
-// serveRecords leaves a peer to ask again while the records that it wants are not saved yet.
-func (e *executor) serveRecords(to wire.NodeID, m *wire.AskRecords) {
-	p, saved, answer := &e.peers.byIndex[to.Index], e.disk.series, &wire.Records{AskRecords: *m}
-	if m.Until > saved.End().Slot && e.last.Slot > saved.End().Slot {
-		e.checkpoint()
-		return
+// hearSlice takes the answer to a replay's question, or to a probe.
+func (e *executor) hearSlice(from wire.NodeID, p *wire.ProvenSlice) {
+	if b := &e.backfill; p.Header.Slot > b.replayedTo {
+		e.hearNewest(from, p)
+	} else if b.replay != nil {
+		b.replay.slices.Receive(from, p)
 	}
-	if p.serving || e.disk.broken {
-		return
-	}
-	var run []byte
-	var err error
-	p.serving = true
-	e.Work(func() { run, err = saved.Run(min(m.Until, saved.End().Slot)) }, func() {
-		if p.serving = false; err == nil {
-			run = run[min(m.Offset, uint64(len(run))):]
-			answer.Data, answer.More = run[:min(len(run), runPartBytes)], len(run) > runPartBytes
-			e.Send(answer, to)
-		}
-		e.afterRead(saved, err)
-	})
 }

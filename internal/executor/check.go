@@ -160,19 +160,24 @@ func pieceOf(entries []resolve.Entry) int {
 
 func (c *checker) finish(p *parcel) {
 	if p.checked() {
-		all := len(p.entries)
-		for _, e := range p.entries[:min(p.legacy, all)] {
-			if e.Entry == nil {
-				p.legacy--
-			}
-		}
-		p.entries = slices.DeleteFunc(p.entries, func(e resolve.Entry) bool { return e.Entry == nil })
-		if len(p.entries) < all {
-			c.metrics.malformed.Add(float64(all - len(p.entries)))
+		if dropped := p.dropMalformed(); dropped > 0 {
+			c.metrics.malformed.Add(float64(dropped))
 		} else {
 			c.excuses.tell(p)
 		}
 	}
+}
+
+// dropMalformed removes the entries that their checks have cleared.
+func (p *parcel) dropMalformed() (dropped int) {
+	all := len(p.entries)
+	for _, e := range p.entries[:min(p.legacy, all)] {
+		if e.Entry == nil {
+			p.legacy--
+		}
+	}
+	p.entries = slices.DeleteFunc(p.entries, func(e resolve.Entry) bool { return e.Entry == nil })
+	return all - len(p.entries)
 }
 
 func split(section []byte) (entries []resolve.Entry, legacy int) {

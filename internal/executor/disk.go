@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
@@ -20,7 +23,7 @@ const (
 	saveEffort = 50_000
 	saveLatest = 12 * time.Second
 	// saveEarlyBytes in memory start a checkpoint at once, and maxUnsavedBytes stop slots from running until the
-	// disk has caught up. With recordOverhead that also keeps a checkpoint below checkpoint.MaxRecords.
+	// disk has caught up. A record counts for recordOverhead besides its outcomes.
 	saveEarlyBytes  = 48 << 20
 	maxUnsavedBytes = 256 << 20
 	recordOverhead  = 512
@@ -36,7 +39,8 @@ type disk struct {
 
 	changes      []state.Changes
 	ids          []resolve.IDChunk
-	records      []*checkpoint.Record // sealed and not in series; Works read them, so they are only appended to
+	records      []*history.Record // sealed and not saved; Works read them, so they are only appended to
+	after        history.Mark      // where those begin
 	unsavedBytes int
 	savedAt      time.Time
 	complainedAt time.Time
@@ -57,8 +61,10 @@ func (d *disk) note(changes state.Changes, ids []resolve.IDChunk) {
 
 func (d *disk) full() bool { return d.unsavedBytes > maxUnsavedBytes }
 
-// retention is how long outcomes are kept. The absence of an id can be shown for half a lifetime after its expiry.
-func (e *executor) retention() time.Duration { return e.Network.Params.Lifetime()*3/2 + 10*time.Second }
+// unsaved is the sealed records that history may lack.
+func (d *disk) unsaved() history.Run {
+	return history.Run{After: d.after, Records: slices.Clip(d.records)}
+}
 
 func ownerOf(network *wire.Network, chain wire.ChainID) sig.Hash {
 	return sig.Digest("harborline/executor-store/1", &network.ID,
@@ -68,7 +74,7 @@ func ownerOf(network *wire.Network, chain wire.ChainID) sig.Hash {
 // load reads the disk, in the first Work. A store that does not give its own root is thrown away.
 func (e *executor) load() (*replica, *checkpoint.Series, error) {
 	owner := ownerOf(e.Network, e.Self.Chain)
-	r, saved, err := e.restore(owner)
+	r, saved, err := e.origin.restore(e.FS, e.FS.PathJoin(e.Dir, storeName), owner)
 	if r != nil || errors.As(err, new(genesisError)) || errors.Is(err, checkpoint.ErrForeign) {
 		return r, saved, err
 	}
@@ -84,13 +90,13 @@ func (e *executor) load() (*replica, *checkpoint.Series, error) {
 }
 
 // restore returns nothing at all if the store is empty.
-func (e *executor) restore(owner sig.Hash) (r *replica, saved *checkpoint.Series, err error) {
-	if saved, err = checkpoint.Open(e.FS, e.FS.PathJoin(e.Dir, storeName), owner); saved == nil {
+func (o origin) restore(fs vfs.FS, dir string, owner sig.Hash) (r *replica, saved *checkpoint.Series, err error) {
+	if saved, err = checkpoint.Open(fs, dir, owner); saved == nil {
 		return nil, nil, err
 	}
 	parts, _ := saved.Parts()
 	read := func(i int) ([]byte, error) { return saved.Read(parts[i]) }
-	r, err = e.origin.fromParts(saved.End().SlotRoot, len(parts), read)
+	r, err = o.fromParts(saved.End().SlotRoot, len(parts), read)
 	return r, saved, err
 }
 
@@ -124,16 +130,30 @@ func (e *executor) checkpoint() {
 	c := e.capture()
 	e.sealer.whenSealed(func() {
 		saved, inUse, count, bytes := d.series, e.snapshotInUse(), len(d.records), e.complete(c)
+		run := d.unsaved()
 		var written int
 		e.write(func() (next *checkpoint.Series, err error) {
-			next, written, err = saved.Save(c, e.retention(), inUse)
+			next, written, err = e.save(saved, c, run, inUse)
 			return next, err
 		}, func() {
 			d.broken = d.broken && !c.Replaces
+			d.after = c.End
 			d.records, d.unsavedBytes = slices.Clone(d.records[count:]), d.unsavedBytes-bytes
 			e.metrics.savedBytes.Add(float64(written))
 		})
 	})
+}
+
+// save writes the records first, since a restart runs no slot again that a checkpoint has. It is safe in a Work.
+func (e *executor) save(
+	saved *checkpoint.Series, c *checkpoint.Checkpoint, records history.Run, inUse bool,
+) (next *checkpoint.Series, written int, err error) {
+	records.Until = c.End
+	added, err := e.past.store.Add(records)
+	if err == nil {
+		next, written, err = saved.Save(c, inUse)
+	}
+	return next, added + written, err
 }
 
 // write changes the series in a Work. It tries until the disk takes it, and the chain goes on from memory meanwhile.
@@ -162,8 +182,8 @@ func (e *executor) afterWrite(saved *checkpoint.Series) {
 	if d.unsavedBytes > saveEarlyBytes || d.due {
 		e.checkpoint()
 	}
+	e.past.merge()
 	e.fillHistory()
-	e.startLookups()
 	e.advance()
 }
 
@@ -190,13 +210,10 @@ func (e *executor) capture() *checkpoint.Checkpoint {
 	return c
 }
 
-// complete gives a checkpoint its root and records, just as its slot is sealed. It returns its share of unsavedBytes.
+// complete gives a checkpoint its root, just as its slot is sealed. It returns its share of unsavedBytes.
 func (e *executor) complete(c *checkpoint.Checkpoint) (bytes int) {
 	mark := e.sealer.marks[len(e.sealer.marks)-1]
 	c.End.Root, c.End.Time, c.Head.Link = mark.Root, mark.Time, e.sealer.link
-	if !c.Replaces {
-		c.Records = slices.Clip(e.disk.records)
-	}
 	for _, r := range e.disk.records {
 		bytes += recordOverhead + r.Bytes()
 	}
@@ -212,7 +229,10 @@ func (e *executor) Close() (err error) {
 	if e.replica != nil && !e.stopped && !d.saving && e.sealer.idle() && e.last.Slot > d.series.End().Slot {
 		c := e.capture()
 		e.complete(c)
-		_, _, err = d.series.Save(c, e.retention(), false)
+		_, _, err = e.save(d.series, c, d.unsaved(), false)
+	}
+	if e.past != nil {
+		err = errors.Join(err, e.past.store.Close())
 	}
 	if e.witness.slate != nil {
 		err = errors.Join(err, e.witness.slate.Close())

@@ -20,6 +20,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
@@ -48,6 +49,7 @@ type executor struct {
 	lookups  lookups
 	spans    spans
 	disk     disk
+	past     *past
 	witness  witness
 	peers    peers
 	transfer transfer
@@ -85,17 +87,22 @@ func Start(
 	e.inbox = newInbox(cfg, e.origin.rules.App, retrieval.NewFetcher(cfg), e.metrics, e.advance)
 	var loaded *replica
 	var saved *checkpoint.Series
+	var kept *past
 	var err error
 	e.Work(func() {
 		if loaded, saved, err = e.load(); err == nil {
 			err = e.witness.open(e)
+		}
+		if err == nil {
+			kept, err = openPast(cfg, ownerOf(cfg.Network, cfg.Self.Chain), saved, loaded.last, e.metrics.rebuilds)
 		}
 	}, func() {
 		if err != nil {
 			e.fail(err)
 			return
 		}
-		e.disk.series = saved
+		e.disk.series, e.past = saved, kept
+		e.past.start()
 		e.install(loaded)
 		e.follower = follower.New(cfg, follower.Options{Topic: cfg.Self.Chain, After: e.slot, Deliver: e.deliver})
 		e.probe()
@@ -112,8 +119,8 @@ func Start(
 
 // install goes on from a loaded state. Nothing of an earlier one may be waiting for its root.
 func (e *executor) install(r *replica) {
-	e.replica, e.slot = r, r.last.Slot
-	e.sealer.marks, e.sealer.link = []checkpoint.Mark{r.last}, r.commitment.link
+	e.replica, e.slot, e.disk.after = r, r.last.Slot, r.last
+	e.sealer.marks, e.sealer.link = []history.Mark{r.last}, r.commitment.link
 	clear(e.lookups.watchers)
 	e.metrics.counted = resolve.Stats{}
 	e.observe()
@@ -125,6 +132,7 @@ func (e *executor) chores() {
 	e.checkpointIfDue()
 	e.tellRoot()
 	e.lookForSnapshot()
+	e.past.merge()
 	e.fillHistory()
 	if !e.clock.known || e.behind() {
 		e.probe()
@@ -140,7 +148,7 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.ProvenSlice:
 		e.follower.Receive(from, m)
 	case *wire.FoundSlice:
-		e.hearNewest(from, &m.ProvenSlice)
+		e.hearSlice(from, &m.ProvenSlice)
 	case *wire.Shards:
 		e.inbox.fetcher.Receive(from, m)
 	default:

@@ -262,7 +262,7 @@ func TestReads(t *testing.T) {
 	require.Equal(t, wire.ReadTooOld, read(final.Slot, false).Status)
 }
 
-func TestAbsenceIsSignedOnlyForWhatHistoryCovers(t *testing.T) {
+func TestOutcomesAndAbsencesAreToldLongAfterTheExpiry(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10, 1)
 	n := w.executor(1, 0)
@@ -279,16 +279,20 @@ func TestAbsenceIsSignedOnlyForWhatHistoryCovers(t *testing.T) {
 	expired, absence := standing(lost), wire.AbsenceOf(w.Network, 1, lost.Header.ID(), lost.Header.Expiry)
 	require.Equal(t, wire.IDExpired, expired.State)
 	require.True(t, w.signed(n.ID, &absence, expired.Signature))
-	for range 17 { // enough checkpoints to prune
+	for range 17 { // so that the ids are long forgotten
 		w.submit(0, w.pay(1))
 		w.Run(15 * time.Second)
 	}
-	require.Equal(t, wire.IDForgotten, standing(ordered).State)
-	require.Positive(t, w.roots(n).Since)
-	n.Crash()
-	require.NoError(t, n.Start())
-	w.requireSameRoots(1)
-	require.Equal(t, wire.IDForgotten, standing(ordered).State)
+	for range 2 {
+		wanted := []wire.Wanted{{ID: ordered.Header.ID(), Expiry: ordered.Header.Expiry}}
+		require.Equal(t, w.outcome(0, ordered).attestation,
+			ask[*wire.Results](w, n, &wire.AskOutcomes{IDs: wanted}).Attestation)
+		require.Equal(t, wire.IDExpired, standing(lost).State)
+		require.Zero(t, w.roots(n).Since)
+		n.Crash()
+		require.NoError(t, n.Start())
+		w.requireSameRoots(1)
+	}
 }
 
 func TestFloodOfPushesIsBoundedForEachGateway(t *testing.T) {

@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -83,8 +84,8 @@ func (l *fakeLog) receive(self, from wire.NodeID, m wire.Message) {
 		}
 		l.serve(s)
 	case *wire.AskSlice:
-		if l.head() > 0 {
-			l.w.Node(self).Send(&wire.FoundSlice{ProvenSlice: *l.slots[l.head()-1][m.Topic]}, from)
+		if slot := cmp.Or(m.Slot, l.head()); slot > 0 && slot <= l.head() {
+			l.w.Node(self).Send(&wire.FoundSlice{ProvenSlice: *l.slots[slot-1][m.Topic]}, from)
 		}
 	case *wire.ReportShare:
 		l.sharesSeen++
@@ -158,6 +159,9 @@ func (l *fakeLog) cut() {
 	header := wire.BlockHeader{
 		Slot: slot, View: wire.View(slot), Time: wire.TimeOf(l.w.Now()), Topics: uint32(len(all)), Slices: tree.Root(),
 		Registry: l.registry,
+	}
+	if slot > 1 {
+		header.Parent = l.slots[slot-2][0].Header.Hash()
 	}
 	var finality wire.Finality
 	ballot := wire.Ballot{Kind: wire.Finalize, View: header.View, Block: header.Hash()}.Digest(n)

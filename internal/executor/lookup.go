@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -12,6 +12,7 @@ import (
 // What passes these limits gets no answer, and is asked again.
 const (
 	maxWaitingIDs   = 1 << 16
+	maxArchiveIDs   = 4096     // waiting for the archive
 	maxLookupIDs    = 4096     // of one message
 	maxLookupBytes  = 16 << 20 // of the results for one message
 	maxRootsLookups = 4        // at once
@@ -20,14 +21,20 @@ const (
 // joinWithin is how many of the newest lookups a new one may join.
 const joinWithin = 16
 
-// lookups answer questions about the past, in one Work at a time.
+// lookups answer questions about the past.
 type lookups struct {
 	// watchers are owed the outcome of an open id. Resolve bounds how many ids are open.
 	watchers map[wire.ID]wire.MemberSet
-	waiting  []*lookup
-	ids      int // in lookups that have not ended
-	working  bool
-	roots    int // running lookups of roots
+	// What needs the archive moves to a queue of its own, so that nothing else waits for it.
+	queues [history.Sources]lookupQueue
+	roots  int // running lookups of roots
+}
+
+// lookupQueue is served by one Work at a time.
+type lookupQueue struct {
+	waiting []*lookup
+	ids     int // in lookups that have not ended
+	working bool
 }
 
 // lookup is about ids that were not open after a slot.
@@ -41,22 +48,24 @@ type lookup struct {
 
 	results   []wire.Results
 	standings []wire.Standing
+	archived  *lookup // the part that needs the archive
 }
 
 // add joins a lookup to a like one that waits, since each one hashes all the outcomes of the pages that it finds.
-func (ls *lookups) add(l *lookup) {
-	for _, other := range slices.Backward(ls.waiting[max(len(ls.waiting)-joinWithin, 0):]) {
+func (q *lookupQueue) add(l *lookup) {
+	for _, other := range slices.Backward(q.waiting[max(len(q.waiting)-joinWithin, 0):]) {
 		if other.gateway == l.gateway && other.asked == l.asked && other.slot == l.slot && other.time == l.time &&
 			len(other.wanted)+len(l.wanted) <= maxLookupIDs {
 			other.wanted, other.used = append(other.wanted, l.wanted...), append(other.used, l.used...)
 			return
 		}
 	}
-	ls.waiting = append(ls.waiting, l)
+	q.waiting = append(q.waiting, l)
 }
 
 func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
 	l := &lookup{gateway: gateway, asked: asked, slot: e.slot, time: max(e.time, e.chain.Time())}
+	q := &e.lookups.queues[history.Disk]
 	var known []wire.Standing
 	for _, w := range ids {
 		used := w.Expiry != 0 && e.chain.Remembers(w.ID, w.Expiry)
@@ -68,9 +77,9 @@ func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
 		} else if !used && w.Expiry != 0 && l.time <= w.Expiry { // most questions to a replica that lags
 			known = append(known, wire.Standing{ID: w.ID, State: wire.IDUnseen})
 			e.follower.Doubt()
-		} else if len(l.wanted) < maxLookupIDs && e.lookups.ids < maxWaitingIDs {
+		} else if len(l.wanted) < maxLookupIDs && q.ids < maxWaitingIDs {
 			l.wanted, l.used = append(l.wanted, w), append(l.used, used)
-			e.lookups.ids++
+			q.ids++
 		} else {
 			e.metrics.lookupsDropped.Inc()
 		}
@@ -80,8 +89,8 @@ func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
 	}
 	if len(l.wanted) > 0 {
 		e.sealer.whenSealed(func() {
-			e.lookups.add(l)
-			e.startLookups()
+			q.add(l)
+			e.startLookups(history.Disk)
 		})
 	}
 }
@@ -116,44 +125,58 @@ func (e *executor) takeWatchers(out *resolve.Output) (owed map[uint32]wire.Membe
 	return owed
 }
 
-func (e *executor) startLookups() {
-	ls := &e.lookups
-	if ls.working || len(ls.waiting) == 0 || e.disk.broken {
+func (e *executor) startLookups(source history.Source) {
+	q := &e.lookups.queues[source]
+	if q.working || len(q.waiting) == 0 {
 		return
 	}
-	batch, saved, unsaved := ls.waiting, e.disk.series, slices.Clip(e.disk.records)
-	ls.waiting, ls.working = nil, true
+	batch, unsaved := q.waiting, e.disk.unsaved()
+	q.waiting, q.working = nil, true
 	for _, l := range batch {
 		l.asked = l.asked && !e.backfilling()
 	}
-	var err error
 	e.Work(func() {
 		// A page costs milliseconds to open, and a gateway that is owed much asks about the same ones in many messages.
 		slices.SortStableFunc(batch, func(a, b *lookup) int { return cmp.Compare(a.gateway, b.gateway) })
-		for first, end := 0, 1; end <= len(batch) && err == nil; end++ {
-			if end == len(batch) || batch[end].gateway != batch[first].gateway {
-				first, err = end, e.look(batch[first:end], saved, unsaved)
+		_ = e.past.read(unsaved, source, func(v *history.View) (err error) { // the gateway asks again
+			for first, end := 0, 1; end <= len(batch) && err == nil; end++ {
+				if end == len(batch) || batch[end].gateway != batch[first].gateway {
+					first, err = end, e.look(batch[first:end], v)
+				}
 			}
-		}
+			return err
+		})
 	}, func() {
 		for _, l := range batch {
-			for i := range l.results {
-				e.Send(&l.results[i], e.gateway(l.gateway))
-			}
-			if len(l.standings) > 0 {
-				e.Send(&wire.Unresolved{Slot: l.slot, IDs: l.standings}, e.gateway(l.gateway))
-			}
-			ls.ids -= len(l.wanted)
+			e.answerLookup(l)
+			q.ids -= len(l.wanted)
 		}
-		ls.working = false
-		e.afterRead(saved, err)
-		e.startLookups()
+		q.working = false
+		e.startLookups(history.Disk)
+		e.startLookups(history.Archive)
 	})
 }
 
-// look runs in a Work, for one gateway's lookups, and gives all their results to the first. The series and the records
-// together hold every outcome from saved.Since to each lookup's slot.
-func (e *executor) look(group []*lookup, saved *checkpoint.Series, unsaved []*checkpoint.Record) error {
+func (e *executor) answerLookup(l *lookup) {
+	for i := range l.results {
+		e.Send(&l.results[i], e.gateway(l.gateway))
+	}
+	if len(l.standings) > 0 {
+		e.Send(&wire.Unresolved{Slot: l.slot, IDs: l.standings}, e.gateway(l.gateway))
+	}
+	switch q := &e.lookups.queues[history.Archive]; {
+	case l.archived == nil:
+	case q.ids >= maxArchiveIDs:
+		e.metrics.lookupsDropped.Add(float64(len(l.archived.wanted)))
+	default:
+		q.ids += len(l.archived.wanted)
+		q.add(l.archived)
+	}
+}
+
+// look runs in a Work, for one gateway's lookups, and gives all their results to the first. But for its gaps, the view
+// has every outcome up to each lookup's slot.
+func (e *executor) look(group []*lookup, v *history.View) error {
 	var ids []wire.ID
 	wanted := map[wire.ID]bool{}
 	for _, l := range group {
@@ -163,7 +186,7 @@ func (e *executor) look(group []*lookup, saved *checkpoint.Series, unsaved []*ch
 			}
 		}
 	}
-	found, missing, err := saved.Find(ids, unsaved)
+	found, missing, err := v.Find(ids)
 	if err != nil {
 		return err
 	}
@@ -173,48 +196,64 @@ func (e *executor) look(group []*lookup, saved *checkpoint.Series, unsaved []*ch
 	}
 	for _, l := range group {
 		for i, w := range l.wanted {
-			// An id that is used up, with its outcome from before this replica's history, is left to the others.
-			if _, ok := missing[w.ID]; ok && l.asked && !l.used[i] {
-				l.standings = append(l.standings, e.standing(w, l.time, saved.Since))
+			switch missing[w.ID] {
+			case history.Archived:
+				if l.archived == nil {
+					l.archived = &lookup{gateway: l.gateway, asked: l.asked, slot: l.slot, time: l.time}
+				}
+				l.archived.wanted, l.archived.used = append(l.archived.wanted, w), append(l.archived.used, l.used[i])
+			case history.Absent:
+				// An id that is used up has its outcome in a gap, and is left to the other executors.
+				if l.asked && !l.used[i] {
+					l.standings = append(l.standings, e.standing(w, l.time, v.NewestGap()))
+				}
+			case history.Skipped:
 			}
 		}
 	}
 	return nil
 }
 
-// standing judges an id with no place or outcome after since, when a slot with the time now has run.
-func (e *executor) standing(w wire.Wanted, now wire.Time, since checkpoint.Mark) wire.Standing {
+// standing judges an id with no place, and no outcome past the newest gap, when a slot with the time now has run.
+func (e *executor) standing(w wire.Wanted, now wire.Time, gap history.Gap) wire.Standing {
 	absence := wire.AbsenceOf(e.Network, e.Self.Chain, w.ID, w.Expiry)
 	switch {
-	case w.Expiry == 0 || now <= w.Expiry:
+	case w.Expiry != 0 && now <= w.Expiry:
 		return wire.Standing{ID: w.ID, State: wire.IDUnseen}
-	case since.Time != 0 && absence.From <= since.Time: // it may have taken a place before history begins
+	case gap.Until != 0 && (w.Expiry == 0 || absence.From <= gap.Time):
 		return wire.Standing{ID: w.ID, State: wire.IDForgotten}
+	case w.Expiry == 0:
+		return wire.Standing{ID: w.ID, State: wire.IDUnseen}
 	default:
 		return wire.Standing{ID: w.ID, State: wire.IDExpired, Signature: e.Network.Sign(e.Self.Index, e.Key, &absence)}
 	}
 }
 
 func (e *executor) askRoots(from wire.NodeID, m *wire.AskRoots) {
-	saved, unsaved := e.disk.series, slices.Clip(e.disk.records)
+	unsaved := e.disk.unsaved()
 	answer := &wire.Roots{
-		Request: m.Request, Since: saved.Since.Slot, Head: e.sealed(),
+		Request: m.Request, Since: e.past.store.Coverage().NewestGap().Until, Head: e.sealed(),
 		OpenLegs: uint32(e.chain.Stats().OpenLegs), MostOpenLegs: uint32(e.mostOpenLegs), Outcomes: e.outcomes,
 	}
 	if m.Limit == 0 {
 		e.Send(answer, from)
 		return
 	}
-	if e.disk.broken || e.lookups.roots >= maxRootsLookups {
+	if e.lookups.roots >= maxRootsLookups {
 		e.metrics.lookupsDropped.Inc()
 		return
 	}
 	var err error
 	e.lookups.roots++
-	e.Work(func() { answer.Roots, err = saved.Roots(m.From, int(min(m.Limit, wire.MaxRoots)), unsaved) }, func() {
+	e.Work(func() {
+		err = e.past.read(unsaved, history.Archive, func(v *history.View) (err error) {
+			answer.Since = v.NewestGap().Until
+			answer.Roots, err = v.Roots(m.From, int(min(m.Limit, wire.MaxRoots)))
+			return err
+		})
+	}, func() {
 		if e.lookups.roots--; err == nil {
 			e.Send(answer, from)
 		}
-		e.afterRead(saved, err)
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 type metrics struct {
 	slot, savedSlot, queuedSlots, hintBytes, waitingReads, unsavedBytes prometheus.Gauge
-	overdueQueries                                                      prometheus.Gauge
+	overdueQueries, missingSlots                                        prometheus.Gauge
 	openLegs, waitingCalls, provisionalCalls, backlogBytes, keys, ids   prometheus.Gauge
 
 	pushed, fetched, invalid, pushesDropped, malformed, outcomes, runs, rollbacks, panics prometheus.Counter
@@ -29,6 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		slot:         family.Gauge("slot", "The newest slot that has run."),
 		savedSlot:    family.Gauge("saved_slot", "The slot of the newest checkpoint written since the start."),
+		missingSlots: family.Gauge("history_missing_slots", "Old slots whose outcomes have yet to be fetched or replayed."),
 		queuedSlots:  family.Gauge("queued_slots", "Delivered slots that wait to run."),
 		hintBytes:    family.Gauge("hint_bytes", "Pushed sections that wait for their slot."),
 		waitingReads: family.Gauge("waiting_reads", "Reads that wait for their slot."),
@@ -59,7 +60,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		resends:         family.Counter("report_resends", "Report shares sent to all sequencers."),
 		readsRefused:    family.Counter("reads_refused", "Reads answered as too old or busy."),
 		lookupsDropped:  family.Counter("lookups_dropped", "Questions about ids or roots that were over a limit."),
-		savedBytes:      family.Counter("saved_bytes", "Bytes of checkpoints."),
+		savedBytes:      family.Counter("saved_bytes", "Bytes of checkpoints and of new history."),
 		writesFailed:    family.Counter("writes_failed", "Tries at a checkpoint that the disk did not take."),
 		rebuilds:        family.Counter("rebuilds", "Times that the store was found damaged."),
 		dissents:        family.Counter("dissents", "Roots signed by a peer that differ from this replica's."),

@@ -156,6 +156,9 @@ func TestHistorySurvivesWipingEachReplicaInTurn(t *testing.T) {
 		ask[*wire.Unresolved](w, w.executor(1, 0), &wire.AskOutcomes{IDs: lost}).IDs[0].State)
 }
 
+// choresAndMore is time enough for an executor to notice a gap, and fill it.
+const choresAndMore = 4 * time.Second
+
 func TestDamagedStoreIsRebuilt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, 1)
@@ -165,8 +168,9 @@ func TestDamagedStoreIsRebuilt(t *testing.T) {
 	atStart.Kill()
 	w.forgeCheckpoint(atStart)
 	require.NoError(t, atStart.Start())
-	rot(running, ".history")
+	rot(running, ".log")
 	w.gateway(1).Send(&wire.AskOutcomes{IDs: []wire.Wanted{{ID: all[0].Header.ID()}}}, running.ID)
+	w.Run(choresAndMore)
 	w.requireSameRoots(1)
 	require.EqualValues(t, 1, w.metric(atStart, "rebuilds_total"))
 	require.EqualValues(t, 1, w.metric(running, "rebuilds_total"))
@@ -190,7 +194,7 @@ func (w *world) forgeCheckpoint(n *sim.Node) {
 	require.NoError(w.t, err)
 	_, _, err = saved.Save(&checkpoint.Checkpoint{
 		End: saved.End(), Head: image.Head, Walk: state.Changes{}.Add([]byte("forged"), []byte{1}),
-	}, time.Hour, false)
+	}, false)
 	require.NoError(w.t, err)
 }
 
@@ -316,7 +320,7 @@ func TestRottenFilesLeadToARebuild(t *testing.T) {
 	run(0)
 	run(0)
 	require.EqualValues(t, 50, w.metric(n, "outcomes_total"), "a clean stop leaves nothing to run again")
-	for _, suffix := range []string{".state", ".history"} {
+	for _, suffix := range []string{".state", ".history", "manifest"} {
 		rot(n, suffix)
 		run(1)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
@@ -18,7 +19,7 @@ type replica struct {
 	chain      *resolve.Chain
 	commitment *commitment // belongs to the sealer's Work
 	// last is the newest slot that was stepped. Its root is set only in a replica that was just built.
-	last      checkpoint.Mark
+	last      history.Mark
 	forgetIDs uint64
 	effort    uint64 // of all slots so far
 }
@@ -34,7 +35,7 @@ const (
 // commitment computes a chain's roots.
 type commitment struct {
 	tree          *state.Tree
-	mark          checkpoint.Mark // the last change of the root
+	mark          history.Mark // the last change of the root
 	content, link sig.Hash
 }
 
@@ -44,15 +45,15 @@ func contentOf(tree, chain sig.Hash) sig.Hash {
 }
 
 // add returns a slot's record, or nil if the slot changed nothing.
-func (c *commitment) add(out *resolve.Output, changes state.Changes) *checkpoint.Record {
+func (c *commitment) add(out *resolve.Output, changes state.Changes) *history.Record {
 	c.tree.Apply(changes)
 	content := contentOf(c.tree.Root(), out.Digest)
 	if content == c.content {
 		return nil
 	}
-	r := checkpoint.NewRecord(c.mark, out.Slot, content, out.Outcomes)
+	r := history.NewRecord(c.mark, out.Slot, content, out.Outcomes)
 	r.Tree = out.Tree
-	c.mark, c.content, c.link = checkpoint.Mark{SlotRoot: r.SlotRoot, Time: out.Time}, content, r.Link
+	c.mark, c.content, c.link = history.Mark{SlotRoot: r.SlotRoot, Time: out.Time}, content, r.Link
 	return r
 }
 
@@ -176,6 +177,6 @@ func newReplica(table *state.Table, chain *resolve.Chain, slot wire.Slot, link s
 		chain.Begin(c.tree.Root())
 	}
 	c.content = contentOf(c.tree.Root(), chain.Digest())
-	c.mark.Slot, c.mark.Root, c.mark.Time = slot, checkpoint.RootOf(c.content, link), chain.Time()
+	c.mark.Slot, c.mark.Root, c.mark.Time = slot, history.RootOf(c.content, link), chain.Time()
 	return &replica{state: state.New(table, uint64(slot)), chain: chain, commitment: c, last: c.mark}
 }

@@ -3,7 +3,7 @@ package executor
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -52,7 +52,7 @@ func (e *executor) attest(page wire.Attestation) wire.Results {
 }
 
 // excerptOf signs an old page, and picks the outcomes of some ids from it. It is safe in a Work.
-func (e *executor) excerptOf(page checkpoint.Found, ids map[wire.ID]bool) wire.Results {
+func (e *executor) excerptOf(page history.Found, ids map[wire.ID]bool) wire.Results {
 	var indexes []uint32
 	for i := range page.List {
 		if ids[page.List[i].ID] {

@@ -65,22 +65,29 @@ func (e *executor) noteRegistry(header *wire.BlockHeader) {
 	}
 }
 
-// rulesAt returns what is in force in a slot. Its App is nil if the program lacks that version.
+// require returns what is in force on a chain in a slot. If the program lacks that version, its App is nil.
+func (p program) require(n *wire.Network, id wire.ChainID, slot wire.Slot) (resolve.Config, error) {
+	chain := n.ChainAt(id, slot)
+	rules := resolve.ConfigFor(n, id, slot, p.find(chain, chain.VersionAt(slot)))
+	if rules.Versions = p; rules.App == nil {
+		since := chain.UpgradesUpTo(slot) // not empty, since Start found the first version
+		last := since[len(since)-1]
+		return rules, p.lacks(chain, last.Version, fmt.Sprintf("from slot %d", last.Slot))
+	}
+	return rules, nil
+}
+
+// rulesAt is require for the executor's own chain.
 func (e *executor) rulesAt(slot wire.Slot) resolve.Config {
-	chain := e.Network.ChainAt(e.Self.Chain, slot)
-	rules := resolve.ConfigFor(e.Network, e.Self.Chain, slot, e.rulebook.program.find(chain, chain.VersionAt(slot)))
-	rules.Versions = e.rulebook.program
+	rules, _ := e.rulebook.program.require(e.Network, e.Self.Chain, slot)
 	return rules
 }
 
 // enter sets the chain up for a slot, or stops the executor.
 func (e *executor) enter(slot wire.Slot) bool {
-	rules := e.rulesAt(slot)
-	if rules.App == nil {
-		chain := e.Network.ChainAt(e.Self.Chain, slot)
-		since := chain.UpgradesUpTo(slot) // not empty, since Start found the first version
-		last := since[len(since)-1]
-		e.fail(e.rulebook.program.lacks(chain, last.Version, fmt.Sprintf("from slot %d", last.Slot)))
+	rules, err := e.rulebook.program.require(e.Network, e.Self.Chain, slot)
+	if err != nil {
+		e.fail(err)
 		return false
 	}
 	e.chain.Configure(rules)
@@ -89,17 +96,17 @@ func (e *executor) enter(slot wire.Slot) bool {
 }
 
 // entriesAt finishes checking a parcel, with what only its slot tells: which formats and chains exist, and which
-// version of the application decodes its calls. The executor must have entered that slot.
-func (e *executor) entriesAt(slot wire.Slot, p *parcel) []resolve.Entry {
-	if e.Network.RulesAt(slot).Legacy() {
+// version of the application decodes its calls.
+func (p *parcel) entriesAt(n *wire.Network, slot wire.Slot, version *app.Application) []resolve.Entry {
+	if n.RulesAt(slot).Legacy() {
 		p.entries = p.entries[:p.legacy]
 	}
-	if p.app != e.inbox.app {
+	if p.app != version {
 		for i := range p.entries {
 			p.entries[i].Call = nil
 		}
 	}
-	last := wire.ChainID(e.Network.ChainCountAt(slot))
+	last := wire.ChainID(n.ChainCountAt(slot))
 	p.entries = slices.DeleteFunc(p.entries, func(entry resolve.Entry) bool { return entry.Header.LastChain() > last })
 	return p.entries
 }

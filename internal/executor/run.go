@@ -42,24 +42,31 @@ type queuedSlot struct {
 	bytes         int
 }
 
+// inputOf is a slot without its entries. It visits the chain's section of each of the input's batches.
+func inputOf(p *wire.ProvenSlice, chain wire.ChainID, visit func(*wire.OrderedBatch, wire.SectionRef)) resolve.Input {
+	in := resolve.Input{Slot: p.Header.Slot, Time: p.Header.Time, Lagging: p.Header.Lagging, Reports: p.Slice.Reports}
+	for i := range p.Slice.Batches {
+		batch := &p.Slice.Batches[i]
+		for _, ref := range batch.Header.Sections {
+			if ref.Chain == chain {
+				in.Batches = append(in.Batches, resolve.Batch{Index: batch.Index, Gateway: batch.Header.Lane.Gateway})
+				visit(batch, ref)
+			}
+		}
+	}
+	return in
+}
+
 func (e *executor) deliver(p *wire.ProvenSlice) {
 	e.noteRegistry(&p.Header)
 	if e.noteTime(p.Header.Time); e.age(p.Header.Time) > hintLateness {
 		e.probe()
 	}
-	q := &queuedSlot{Input: resolve.Input{
-		Slot: p.Header.Slot, Time: p.Header.Time, Lagging: p.Header.Lagging, Reports: p.Slice.Reports,
-	}}
-	for i := range p.Slice.Batches {
-		batch := &p.Slice.Batches[i]
-		for _, ref := range batch.Header.Sections {
-			if ref.Chain == e.Self.Chain {
-				q.Batches = append(q.Batches, resolve.Batch{Index: batch.Index, Gateway: batch.Header.Lane.Gateway})
-				q.sections = append(q.sections, e.inbox.newSection(batch, ref, e.clock.local(q.Time)))
-				q.bytes += int(ref.Length)
-			}
-		}
-	}
+	q := new(queuedSlot)
+	q.Input = inputOf(p, e.Self.Chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
+		q.sections = append(q.sections, e.inbox.newSection(batch, ref, e.clock.local(p.Header.Time)))
+		q.bytes += int(ref.Length)
+	})
 	e.noteAdmitted(q.Reports)
 	e.queue = append(e.queue, q)
 	if e.stale(q.Time) {
@@ -135,7 +142,7 @@ func (e *executor) runNext() bool {
 		}
 	}
 	for i, s := range q.sections {
-		q.Batches[i].Entries = e.entriesAt(q.Slot, s.parcel)
+		q.Batches[i].Entries = s.parcel.entriesAt(e.Network, q.Slot, e.inbox.app)
 	}
 	if len(q.Batches) > 0 || len(q.Reports) > 0 || timer == q.Slot {
 		e.step(q.Input, q.bytes, !e.stale(q.Time))

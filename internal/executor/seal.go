@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
@@ -23,9 +23,9 @@ const (
 type sealer struct {
 	waiting []*ranSlot
 	working []*ranSlot
-	backlog int               // the effort of both
-	marks   []checkpoint.Mark // the slots that changed the root, oldest first; never empty
-	link    sig.Hash          // of the newest mark
+	backlog int            // the effort of both
+	marks   []history.Mark // the slots that changed the root, oldest first; never empty
+	link    sig.Hash       // of the newest mark
 
 	provisional []wire.Provisional // for reuse
 }
@@ -39,7 +39,7 @@ type ranSlot struct {
 	watchers map[uint32]wire.MemberSet // by the index of an outcome
 	then     []func()                  // run once it and all before it are sealed
 
-	record  *checkpoint.Record // nil if it changed nothing
+	record  *history.Record // nil if it changed nothing
 	results []addressed
 }
 
@@ -70,10 +70,10 @@ func (e *executor) sealed() wire.Slot {
 }
 
 // markAt returns the last change of the root up to a slot, if that slot is sealed and recent.
-func (e *executor) markAt(slot wire.Slot) (checkpoint.Mark, bool) {
+func (e *executor) markAt(slot wire.Slot) (history.Mark, bool) {
 	marks, after := e.sealer.marks, e.sealer.marksUpTo(slot)
 	if after == 0 || slot > e.sealed() {
-		return checkpoint.Mark{}, false
+		return history.Mark{}, false
 	}
 	return marks[after-1], true
 }
@@ -152,7 +152,7 @@ func (e *executor) keep(r *ranSlot) {
 	if r.record == nil {
 		return
 	}
-	mark := checkpoint.Mark{SlotRoot: r.record.SlotRoot, Time: r.out.Time}
+	mark := history.Mark{SlotRoot: r.record.SlotRoot, Time: r.out.Time}
 	s.marks, s.link = append(s.marks[max(len(s.marks)+1-maxMarks, 0):], mark), r.record.Link
 	e.disk.records = append(e.disk.records, r.record)
 	e.disk.unsavedBytes += recordOverhead + r.record.Bytes()

@@ -1,9 +1,12 @@
 package executor
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
@@ -11,34 +14,39 @@ import (
 // maxWaitingSpans bounds each gateway's unanswered questions. One past it, or older than readPatience, is dropped.
 const maxWaitingSpans = 64
 
-// spans serve those who watch the chain. They are read from the records, in one Work at a time, so a chain that
-// nobody watches pays nothing.
+// spans serve those who watch the chain. They are read from the records, so a chain that nobody watches pays nothing.
+// One Work at a time reads the disk, and another the archive.
 type spans struct {
 	waiting []waitingSpan // oldest first
 	timer   node.Timer
-	working bool
+	working [history.Sources]bool
 }
 
 type waitingSpan struct {
 	wire.AskSpan
 	gateway wire.NodeID
 	since   time.Time
+	source  history.Source
 }
 
 func (e *executor) askSpan(from wire.NodeID, ask wire.AskSpan) {
+	e.awaitSpan(waitingSpan{ask, from, e.Now(), history.Disk})
+}
+
+func (e *executor) awaitSpan(span waitingSpan) {
 	count := 0
 	for _, w := range e.spans.waiting {
-		if w.gateway == from {
-			if count++; w.AskSpan == ask {
+		if w.gateway == span.gateway && w.source == span.source {
+			if count++; w.AskSpan == span.AskSpan {
 				return
 			}
 		}
 	}
-	if count >= maxWaitingSpans || ask.From > ask.Until {
+	if count >= maxWaitingSpans || span.From > span.Until {
 		e.metrics.lookupsDropped.Inc()
 		return
 	}
-	e.spans.waiting = append(e.spans.waiting, waitingSpan{ask, from, e.Now()})
+	e.spans.waiting = append(e.spans.waiting, span)
 }
 
 // firstAwaited is the first slot past this one that a read or a span waits for, or 0.
@@ -57,11 +65,13 @@ func (e *executor) serveSpans() {
 	if len(s.waiting) == 0 {
 		return
 	}
-	due := slices.IndexFunc(s.waiting, func(w waitingSpan) bool { return w.Until <= e.sealed() })
-	if due >= 0 && !s.working && !e.disk.broken {
-		w := s.waiting[due]
-		s.waiting = slices.Delete(s.waiting, due, due+1)
-		e.answerSpan(w)
+	for range history.Sources {
+		due := slices.IndexFunc(s.waiting, func(w waitingSpan) bool { return w.Until <= e.sealed() && !s.working[w.source] })
+		if due >= 0 {
+			w := s.waiting[due]
+			s.waiting = slices.Delete(s.waiting, due, due+1)
+			e.answerSpan(w)
+		}
 	}
 	if len(s.waiting) > 0 && s.timer == nil {
 		s.timer = e.After(readPatience, func() {
@@ -75,25 +85,27 @@ func (e *executor) serveSpans() {
 }
 
 func (e *executor) answerSpan(w waitingSpan) {
-	saved, unsaved := e.disk.series, slices.Clip(e.disk.records)
-	var answer wire.Message
+	s, unsaved, share := &e.spans, e.disk.unsaved(), new(wire.SpanShare)
 	var err error
-	e.spans.working = true
+	s.working[w.source] = true
 	e.Work(func() {
-		if since := saved.Since; since.Time != 0 && w.From <= since.Slot {
-			answer = &wire.SpanForgotten{From: w.From, FromPage: w.FromPage, Oldest: since.Slot + 1}
-			return
-		}
-		share := new(wire.SpanShare)
-		if share.Span, share.Data, err = saved.Span(w.AskSpan, unsaved); err == nil {
-			share.Span.Chain = e.Self.Chain
-			share.Signature, answer = e.Network.Sign(e.Self.Index, e.Key, &share.Span), share
-		}
+		err = e.past.read(unsaved, w.source, func(v *history.View) (err error) {
+			if share.Span, share.Data, err = v.Span(w.AskSpan); err == nil {
+				share.Span.Chain = e.Self.Chain
+				share.Signature = e.Network.Sign(e.Self.Index, e.Key, &share.Span)
+			}
+			return err
+		})
 	}, func() {
-		if e.spans.working = false; err == nil {
-			e.Send(answer, w.gateway)
+		switch s.working[w.source] = false; {
+		case err == nil:
+			e.Send(share, w.gateway)
+		case errors.Is(err, history.ErrIncomplete):
+			e.Send(&wire.SpanMissing{From: w.From, FromPage: w.FromPage}, w.gateway)
+		case errors.Is(err, disklog.ErrArchived):
+			w.source = history.Archive
+			e.awaitSpan(w)
 		}
-		e.afterRead(saved, err)
 		e.advance()
 	})
 }

@@ -157,8 +157,8 @@ func (g *Gateway) fromExecutor(from wire.NodeID, m wire.Message) {
 		g.probes.receive(from, m)
 	case *wire.SpanShare:
 		g.spans.receive(from, m)
-	case *wire.SpanForgotten:
-		g.spans.forgotten(from, m)
+	case *wire.SpanMissing:
+		g.spans.missing(from, m)
 	}
 }
 

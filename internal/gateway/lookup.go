@@ -18,6 +18,9 @@ const (
 
 var errNoExecutors = refusal.New(refusal.Unavailable, "too few of the chain's executors answer").After(2 * retrySoon)
 
+var errHistoryMissing = refusal.New(refusal.Unavailable,
+	"the chain's executors are still rebuilding its older history").After(time.Second)
+
 type lookupKey struct {
 	id    wire.ID
 	chain wire.ChainID
@@ -30,6 +33,7 @@ type lookup struct {
 	callers   []*caller
 	deadline  time.Time
 	standings map[uint8]LookupReply // by executor
+	lacking   wire.MemberSet        // executors whose history has a gap
 }
 
 // caller waits for a lookup.
@@ -110,6 +114,8 @@ func (s *lookups) ask(group []*lookup, tries int) {
 	for _, l := range group {
 		switch {
 		case s.byKey[l.lookupKey] != l:
+		case s.cfg.Now().After(l.deadline) && l.lacking.Count() > 0:
+			s.finish(l, nil, errHistoryMissing.On(s.net.Chain(l.chain).Name))
 		case s.cfg.Now().After(l.deadline):
 			s.finish(l, nil, errNoExecutors.On(s.net.Chain(l.chain).Name))
 		default:
@@ -126,6 +132,12 @@ func (s *lookups) ask(group []*lookup, tries int) {
 func (s *lookups) unresolved(from wire.NodeID, slot wire.Slot, standing *wire.Standing) {
 	l := s.byKey[lookupKey{standing.ID, from.Chain}]
 	if l == nil {
+		return
+	}
+	if standing.State == wire.IDForgotten {
+		if l.lacking.Add(from.Index); l.lacking.Count() > s.net.Executors(l.chain).Faults() {
+			s.finish(l, nil, errHistoryMissing.On(s.net.Chain(l.chain).Name))
+		}
 		return
 	}
 	reply := LookupReply{Open: standing.State == wire.IDOpen, Place: standing.Place, Slot: slot}
@@ -156,7 +168,7 @@ func (s *lookups) deny(l *lookup) {
 		return
 	}
 	slices.Sort(slots)
-	no := refusal.New(refusal.NotFound, "the chain remembers no such id up to slot %d", slots[spare]).
+	no := refusal.New(refusal.NotFound, "the chain has ordered no such id up to slot %d", slots[spare]).
 		On(s.net.Chain(l.chain).Name)
 	s.answer(l, nil, no, func(c *caller) bool { return c.passed && c.floor <= slots[spare] })
 }

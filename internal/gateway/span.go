@@ -33,7 +33,7 @@ type spanQuery struct {
 	asked    time.Time
 	tries    int
 	shares   []spanShare // by executor
-	forgot   wire.MemberSet
+	lacking  wire.MemberSet
 	finished bool
 }
 
@@ -166,13 +166,12 @@ func (s *spans) count(q *spanQuery, executor uint8, m *wire.SpanShare) {
 	}
 }
 
-// forgotten refuses a span once too few executors are left to sign it.
-func (s *spans) forgotten(from wire.NodeID, m *wire.SpanForgotten) {
+// missing refuses a span once too few executors are left to sign it.
+func (s *spans) missing(from wire.NodeID, m *wire.SpanMissing) {
 	q := s.find(from.Chain, m.From, m.FromPage)
-	if q != nil && q.forgot.Add(from.Index) && q.forgot.Count() > s.net.Executors(q.chain).Faults() {
-		no := refusal.New(refusal.SlotTooOld, "the executors keep outcomes from slot %d on", m.Oldest)
-		s.metrics.refused(no)
-		s.finish(q, nil, no.On(s.net.Chain(q.chain).Name))
+	if q != nil && q.lacking.Add(from.Index) && q.lacking.Count() > s.net.Executors(q.chain).Faults() {
+		s.metrics.refused(errHistoryMissing)
+		s.finish(q, nil, errHistoryMissing.On(s.net.Chain(q.chain).Name))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -19,10 +20,10 @@ func (w *world) span(via int, chain wire.ChainID, from wire.Slot) (*gateway.Span
 }
 
 // history reads a chain's outcomes from the first slot to the newest, checking each span as a client does.
-func (w *world) history(via int, chain wire.ChainID) (ids []wire.ID, spans int) {
+func (w *world) history(chain wire.ChainID) (ids []wire.ID, spans int) {
 	w.t.Helper()
 	for from, newest := wire.Slot(1), w.status().Slot; from <= newest; spans++ {
-		reply, no := w.span(via, chain, from)
+		reply, no := w.span(1, chain, from)
 		require.Nil(w.t, no)
 		span := reply.Span.Statement
 		require.NoError(w.t, reply.Span.Verify(w.Network))
@@ -56,9 +57,9 @@ func TestSpansHoldEachOutcomeOnceFromDiskAndMemory(t *testing.T) {
 	w.commits(time.Second, attempts...)
 
 	w.Node(w.Network.Executors(1).Nodes[0]).Isolated = true
-	ids, _ := w.history(1, 1)
+	ids, _ := w.history(1)
 	require.ElementsMatch(t, idsOf(attempts), ids)
-	ids, _ = w.history(1, 2)
+	ids, _ = w.history(2)
 	require.ElementsMatch(t, idsOf(attempts[:10]), ids)
 }
 
@@ -73,7 +74,7 @@ func TestALongHistoryComesInSeveralSpans(t *testing.T) {
 		w.commits(time.Second, attempts[len(attempts)-perSlot:]...)
 	}
 	w.Run(time.Second)
-	ids, spans := w.history(1, 1)
+	ids, spans := w.history(1)
 	require.Len(t, ids, len(attempts))
 	require.Greater(t, spans, 1)
 }
@@ -92,7 +93,7 @@ func TestWatchersShareASpanAndOutlastAnOutageAndALiar(t *testing.T) {
 			g.Receive(executor,
 				&wire.SpanShare{Span: wire.Span{Chain: 1, From: 1, Until: 9, Outcomes: wire.SpanDigest(nil)}})
 		}
-		g.Receive(w.Network.Executors(1).Nodes[0], &wire.SpanForgotten{From: 1, Oldest: 9})
+		g.Receive(w.Network.Executors(1).Nodes[0], &wire.SpanMissing{From: 1})
 	})
 	w.Run(5 * time.Second)
 	require.Empty(t, replies)
@@ -103,14 +104,47 @@ func TestWatchersShareASpanAndOutlastAnOutageAndALiar(t *testing.T) {
 	require.NoError(t, replies[0].Span.Verify(w.Network))
 }
 
-func TestASpanThatIsNoLongerKeptIsRefused(t *testing.T) {
+func TestOldOutcomesAreAnsweredAlsoAfterAllExecutorsLostThem(t *testing.T) {
 	w := newWorld(t, func(g *wire.Genesis) { g.Params.LifetimeSeconds = 4 })
-	for range 20 { // executors prune only after many checkpoints
-		w.commits(time.Second, w.submit(0, w.sign(2*time.Second, add(1))))
+	var attempts []*attempt
+	first := w.sign(2*time.Second, add(1))
+	for s := first; len(attempts) < 6; s = w.sign(2*time.Second, add(1)) {
+		attempts = append(attempts, w.submit(0, s))
+		w.commits(time.Second, attempts[len(attempts)-1])
 		w.Run(15 * time.Second)
 	}
+	lookup := func(id wire.ID) *refusal.Error {
+		_, no := ask(w, 1, func(g *gateway.Gateway, done func(*gateway.LookupReply, *refusal.Error)) {
+			g.Lookup(id, 1, done)
+		})
+		return no
+	}
+	requireAll := func() {
+		ids, _ := w.history(1)
+		require.Equal(t, idsOf(attempts), ids)
+		require.Nil(t, lookup(ids[0]))
+		require.Equal(t, refusal.NotFound, lookup(wire.ID{1}).Code)
+		w.commits(time.Second, w.submit(1, first))
+	}
+	requireAll()
+
+	// They keep their state, so only a replay brings history back. That needs the storage nodes.
+	w.isolate(w.Network.Storage(), true)
+	for _, id := range w.Network.Executors(1).Nodes {
+		n := w.Node(id)
+		n.Kill()
+		require.NoError(t, n.Disk.FS.RemoveAll(sim.Dir+"/history"))
+		require.NoError(t, n.Start())
+	}
+	w.Run(10 * time.Second)
 	_, no := w.span(0, 1, 1)
-	require.Equal(t, refusal.SlotTooOld, no.Code)
+	for _, no := range []*refusal.Error{no, lookup(first.Header.ID()), lookup(wire.ID{1})} {
+		require.Equal(t, refusal.Unavailable, no.Code)
+		require.ErrorContains(t, no, "still rebuilding")
+	}
 	_, no = w.span(0, 1, 0)
 	require.Nil(t, no)
+	w.isolate(w.Network.Storage(), false)
+	w.Run(20 * time.Second)
+	requireAll()
 }

@@ -18,7 +18,7 @@ type Settings struct {
 	// Clients are a gateway's terms. Once read, its paths start from the working directory.
 	Clients *access.Settings `toml:"clients,omitempty"`
 
-	// Archive is for sequencers and storage nodes.
+	// Archive is for sequencers, storage nodes and executors.
 	Archive *archive.Settings `toml:"archive,omitempty"`
 }
 

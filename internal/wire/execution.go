@@ -64,10 +64,10 @@ type IDState uint8
 
 // The states of an id without an outcome.
 const (
-	IDUnseen    IDState = iota // it has taken no place in the slots whose outcomes the executor keeps
+	IDUnseen    IDState = iota // it has taken no place
 	IDOpen                     // it has a place
 	IDExpired                  // it never took a place, and no longer can
-	IDForgotten                // it has expired, and the executor does not keep all of its period of validity
+	IDForgotten                // it may have taken one in old slots that the executor has yet to get back
 )
 
 // AskReads asks for readings.

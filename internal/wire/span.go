@@ -6,11 +6,16 @@ import (
 )
 
 // The messages that carry a chain's outcomes to those who watch it. Their kinds are 100 to 109.
-var spanMessages = kinds{100: of[AskSpan], 101: of[SpanShare], 102: of[SpanForgotten]}
+var spanMessages = kinds{100: of[AskSpan], 101: of[SpanShare], 102: of[SpanMissing]}
 
 // A span ends with the slot in which its data reaches SpanBytes, or inside a slot with the page in which it reaches
-// SpanCutBytes. Every executor therefore cuts at the same place.
-const SpanBytes, SpanCutBytes = 256 << 10, 2 << 20
+// SpanCutBytes. It also ends after SpanRecords slots that changed the root, so that one of a quiet chain does not take
+// long to read. Every executor therefore cuts at the same place.
+const (
+	SpanBytes    = 256 << 10
+	SpanCutBytes = 2 << 20
+	SpanRecords  = 4096
+)
 
 // Span states all outcomes that became final on a chain in the slots From to Until. Unlike an Attestation it also
 // covers the slots that had none, so spans that join up prove that nothing was left out.
@@ -75,10 +80,10 @@ type SpanShare struct {
 	Data      []byte
 }
 
-// SpanForgotten answers AskSpan if the executor keeps outcomes only from a later slot on.
-type SpanForgotten struct {
-	From, Oldest Slot
-	FromPage     uint32
+// SpanMissing answers AskSpan while the executor has yet to get those old outcomes back.
+type SpanMissing struct {
+	From     Slot
+	FromPage uint32
 }
 
 // Code implements codec.Value.
@@ -112,8 +117,7 @@ func (s *SpanShare) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (s *SpanForgotten) Code(c *codec.Coder) {
+func (s *SpanMissing) Code(c *codec.Coder) {
 	codec.Uint(c, &s.From)
-	codec.Uint(c, &s.Oldest)
 	codec.Uint(c, &s.FromPage)
 }

@@ -26,10 +26,10 @@ import (
 type kind uint8
 
 const (
-	kindRecord kind = iota // history: one for each slot that changed the root
+	kindRecord kind = iota // history, only of release 0.1.0: one for each slot that changed the root
 	kindIDs                // history: the ids that were used up
-	kindPrints             // history: a block of the index of this segment's outcomes, and of some before it
-	kindFences             // history: the first print of each block
+	kindPrints             // history, likewise: an index of those, which is no longer read
+	kindFences             // history, likewise
 	kindState              // state: changes, and a part of a walk
 	kindHead               // state: the rest of the chain
 	kindCount

@@ -1,66 +1,30 @@
 package checkpoint
 
 import (
-	"errors"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
 	"harborline.example/harborline/internal/wire"
 )
 
-// following is the checkpoint of the next second, with one slot for each list of ids.
-func following(a *Series, slots ...[]wire.ID) *Checkpoint {
+// following is the checkpoint of the next second, in which some ids were used up. They expire in the one after.
+func following(a *Series, ids ...wire.ID) *Checkpoint {
 	c := &Checkpoint{End: a.End(), Walk: state.Changes{}.Add([]byte("key"), []byte("value"))}
-	for _, ids := range slots {
-		outcomes := make(wire.Outcomes, len(ids))
-		for i := range ids {
-			outcomes[i].ID = ids[i]
-		}
-		r := NewRecord(c.End, c.End.Slot+1, sig.Hash{}, outcomes)
-		c.Records, c.End = append(c.Records, r), Mark{r.SlotRoot, a.End().Time + 1e6}
+	c.End.Slot++
+	c.Head.ForgetIDs = uint64(c.End.Slot)
+	for i, id := range ids {
+		c.IDs = append(c.IDs, resolve.IDChunk{Second: c.Head.ForgetIDs + 1, Offset: uint32(i), IDs: id[:16]})
 	}
 	return c
-}
-
-// A third of the ids share their first bits, so their prints fill several blocks.
-func TestEveryKeptOutcomeIsFoundWithFewPrintsInMemory(t *testing.T) {
-	const saves, kept, each = 4*indexEvery + 5, 2 * indexEvery, 300
-	fs := vfs.NewMem()
-	a, err := New(fs, "store", sig.Hash{}, Mark{})
-	require.NoError(t, err)
-	ids := make([]wire.ID, saves*each)
-	for i := range ids {
-		if ids[i] = idOf(i); i%3 == 0 {
-			copy(ids[i][:], "same")
-		}
-	}
-	for part := range slices.Chunk(ids, each) {
-		a, _, err = a.Save(following(a, part[:100], part[100:]), (kept-1)*time.Second, false)
-		require.NoError(t, err)
-		require.Less(t, len(a.recent), indexEvery*each)
-	}
-	reopened, err := Open(fs, "store", sig.Hash{})
-	require.NoError(t, err)
-	for _, a := range []*Series{a, reopened} {
-		found, missing, err := a.Find(ids, nil)
-		require.NoError(t, err)
-		require.Len(t, found, 2*kept)
-		require.Len(t, missing, (saves-kept)*each)
-		for i := 0; i < len(ids); i += 151 {
-			found, _, err = a.Find(ids[i:i+1], nil)
-			require.NoError(t, err)
-			require.Equal(t, i >= (saves-kept)*each, len(found) == 1, i)
-		}
-	}
 }
 
 // At each operation in turn the power is cut in a copy, and the disk fails in the original.
@@ -73,25 +37,23 @@ func TestInterruptedSavesLoseNothing(t *testing.T) {
 		}
 		cut = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
 		return errorfs.ErrInjected
-	})), "store", sig.Hash{}, Mark{})
+	})), "store", sig.Hash{}, history.Mark{})
 	require.NoError(t, err)
-	a, _, err = a.Save(following(a, nil), time.Second, false)
+	a, _, err = a.Save(following(a), false)
 	require.NoError(t, err)
 	failures := 0
 	for i := range 100 {
-		c := following(a, []wire.ID{idOf(i)})
-		if c.Replaces = i%7 == 6; c.Replaces {
-			c.Records = nil
-		}
+		c := following(a, idOf(i))
+		c.Replaces = i%7 == 6
 		left, cut = 1+i%17, nil
-		next, _, err := a.Save(c, time.Second, false)
+		next, _, err := a.Save(c, false)
 		if left = -1; err != nil {
 			failures++
 			after, err := Open(cut, "store", sig.Hash{})
 			require.NoError(t, err)
-			require.Contains(t, []Mark{a.End(), c.End}, after.End())
+			require.Contains(t, []history.Mark{a.End(), c.End}, after.End())
 			require.NoError(t, readAll(after))
-			next, _, err = a.Save(c, time.Second, false)
+			next, _, err = a.Save(c, false)
 			require.NoError(t, err)
 		}
 		a = next
@@ -103,15 +65,14 @@ func TestInterruptedSavesLoseNothing(t *testing.T) {
 func readAll(a *Series) error {
 	parts, _ := a.Parts()
 	_, err := Load(len(parts), func(i int) ([]byte, error) { return a.Read(parts[i]) }, genesis)
-	_, historyErr := a.Roots(0, wire.MaxRoots, nil)
-	return errors.Join(err, historyErr)
+	return err
 }
 
 func TestEveryDamagedByteIsNoticed(t *testing.T) {
 	fs := vfs.NewMem()
-	a, err := New(fs, "store", sig.Hash{}, Mark{})
+	a, err := New(fs, "store", sig.Hash{}, history.Mark{})
 	require.NoError(t, err)
-	a, _, err = a.Save(following(a, []wire.ID{{1}}, []wire.ID{{2}}), time.Hour, false)
+	a, _, err = a.Save(following(a, wire.ID{1}, wire.ID{2}), false)
 	require.NoError(t, err)
 	for _, n := range []name{a.states[0].name, a.segments[0].name} {
 		f, err := fs.OpenReadWrite(a.path(n), vfs.WriteCategoryUnspecified)

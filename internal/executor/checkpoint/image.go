@@ -15,7 +15,7 @@ import (
 // Head is what a checkpoint holds whole.
 type Head struct {
 	Chain     []byte   // resolve's snapshot
-	Link      sig.Hash // as in the newest Record
+	Link      sig.Hash // as in the newest history.Record
 	ForgetIDs uint64   // as in resolve.Output
 	Effort    uint64   // as in wire.Snapshot
 }

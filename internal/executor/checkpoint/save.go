@@ -4,10 +4,10 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"time"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/state"
 )
@@ -22,17 +22,14 @@ const (
 	// A file is deleted by the save after the one that made it obsolete, when reads that began before have ended. A
 	// reader of a snapshot can put that off for maxSpared saves.
 	maxSpared = 256
-	// extensions is how many numbers are left free before a segment that replaces all others, for Extend.
-	extensions = 1 << 32
 )
 
 // Checkpoint is what happened since the last one.
 type Checkpoint struct {
-	End     Mark
+	End     history.Mark
 	Head    Head
 	Changes []state.Changes // of each slot, in order
 	IDs     []resolve.IDChunk
-	Records []*Record
 
 	// Walk is the next part of a walk over the state at End.
 	Walk                 state.Changes
@@ -50,10 +47,9 @@ func (a *Series) WalkDue(liveBytes int) bool {
 	return stored > walkFactor*uint64(liveBytes)+partBytes || len(a.states) > walkSegments
 }
 
-// Save makes a checkpoint durable, and returns the series that has it and the bytes written. It keeps history for
-// at least retention, by the chain's time. With inUse it avoids deleting what earlier series refer to. After an
-// error it may be called again.
-func (a *Series) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Series, int, error) {
+// Save makes a checkpoint durable, and returns the series that has it and the bytes written. With inUse it avoids
+// deleting what earlier series refer to. After an error it may be called again.
+func (a *Series) Save(c *Checkpoint, inUse bool) (*Series, int, error) {
 	next, number := *a, a.stateFrom+uint64(len(a.states))
 	if next.spared++; !inUse || next.spared >= maxSpared {
 		if err := next.sweep(); err != nil {
@@ -61,8 +57,7 @@ func (a *Series) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Seri
 		}
 	}
 	if c.Replaces {
-		number += extensions
-		next.Since, next.historyFrom, next.recent = c.End, number, nil
+		next.historyFrom = number
 	}
 	if c.WalkBegins || c.Replaces {
 		next.walkFrom = number
@@ -70,8 +65,8 @@ func (a *Series) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Seri
 	if c.WalkEnds || c.Replaces {
 		next.stateFrom, next.onGenesis = next.walkFrom, false
 	}
-	next.forgetIDs, next.effort = c.Head.ForgetIDs, c.Head.Effort
-	next.prune(c.End, retention)
+	next.since, next.forgetIDs, next.effort = c.End, c.Head.ForgetIDs, c.Head.Effort
+	next.prune()
 
 	historyBytes, err := next.addHistory(number, c)
 	if err != nil {
@@ -84,16 +79,16 @@ func (a *Series) Save(c *Checkpoint, retention time.Duration, inUse bool) (*Seri
 	return &next, historyBytes + stateBytes, durable.SyncDir(a.fs, a.dir)
 }
 
-// prune drops the history that is too old, and the files from before where history and state now begin.
-func (a *Series) prune(now Mark, retention time.Duration) {
+// prune drops the ids that have expired, and the files from before where history and state now begin.
+func (a *Series) prune() {
 	a.obsolete = slices.Clip(a.obsolete)
 	for ; len(a.segments) > 0; a.segments = a.segments[1:] {
 		s := a.segments[0]
 		if s.name.number == a.historyFrom {
-			if s.end.Time.Add(retention) >= now.Time {
+			if s.idsUntil >= a.forgetIDs {
 				break
 			}
-			a.historyFrom, a.Since = a.historyFrom+1, s.end
+			a.historyFrom++
 		}
 		a.obsolete = append(a.obsolete, s.name)
 	}
@@ -112,27 +107,10 @@ func (a *Series) sweep() error {
 	return nil
 }
 
-func newSegment(number uint64, end Mark) *segment {
-	return &segment{file: file{name: name{number, historySuffix}}, end: end}
-}
-
 func (a *Series) addHistory(number uint64, c *Checkpoint) (int, error) {
-	s := newSegment(number, c.End)
-	a.segments, a.recent = append(slices.Clip(a.segments), s), a.recent.with(number, c.Records)
-	return a.write(&s.file, s, func(w *writer) {
-		w.records(c.Records)
-		if s.idsUntil = w.ids(c.IDs, c.Records); number%indexEvery == 0 {
-			s.fences, a.recent = w.index(a.recent), nil
-		}
-	})
-}
-
-func (w *writer) records(records []*Record) {
-	var buf []byte
-	for _, r := range records {
-		buf = codec.Append(buf[:0], r)
-		w.put(kindRecord, buf)
-	}
+	s := &segment{file: file{name: name{number, historySuffix}}, end: c.End}
+	a.segments = append(slices.Clip(a.segments), s)
+	return a.write(&s.file, s, func(w *writer) { s.idsUntil = w.ids(c.IDs) })
 }
 
 func (a *Series) addState(number uint64, c *Checkpoint) (int, error) {

@@ -1,10 +1,10 @@
-// Package checkpoint keeps an executor's checkpoints, and its recent outcomes and roots, in a folder.
+// Package checkpoint keeps an executor's checkpoints in a folder.
 //
-// Each checkpoint is a segment with what happened since the last: one file of history, and one of state. Files are
-// never changed or merged, only deleted whole, so nothing runs in the background and nothing is cached. Old changes
-// are made obsolete by a walk, which adds a part of the whole state to each segment: once a walk has ended, no
-// earlier segment's state is needed. Loading therefore reads a small multiple of the state's size, however long the
-// history. After a snapshot, history is extended backwards by segments that hold nothing else.
+// Each checkpoint is a segment with what happened since the last: one file of history, with the ids that were used
+// up, and one of state. Files are never changed or merged, only deleted whole, so nothing runs in the background and
+// nothing is cached. Ids go once they have expired. Old changes are made obsolete by a walk, which adds a part of the
+// whole state to each segment: once a walk has ended, no earlier segment's state is needed. Loading therefore reads a
+// small multiple of the state's size, however long the history.
 //
 // A checkpoint counts once both its files have their names, and the state's gets its name only when both are
 // synced. So a crash takes the series back to the last Save that returned, or forward to the one that was running.
@@ -22,8 +22,8 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
 )
 
 const formatVersion = 3
@@ -31,24 +31,11 @@ const formatVersion = 3
 // ErrForeign says that a store is sound, but not this chain's.
 var ErrForeign = errors.New("the store belongs to another chain or network; give this executor a folder of its own")
 
-// Mark is a chain's position after a slot.
-type Mark struct {
-	wire.SlotRoot
-	Time wire.Time // the chain's
-}
-
-// Code implements codec.Value.
-func (m *Mark) Code(c *codec.Coder) {
-	m.SlotRoot.Code(c)
-	codec.Uint(c, &m.Time)
-}
-
 // segment is a file of history.
 type segment struct {
 	file
-	end      Mark
+	end      history.Mark
 	idsUntil uint64 // the last second in which one of its ids expires
-	fences   prints // of its index, if it has one
 }
 
 // Code covers the file's label.
@@ -66,8 +53,8 @@ type manifest struct {
 	onGenesis   bool   // the state is a list of changes to the genesis state
 	forgetIDs   uint64
 	effort      uint64
-	// Since is where history begins: everything is kept that came in a later slot.
-	Since Mark
+	// since is where the segments' records begin. A Save keeps none, and so moves it to its own end.
+	since history.Mark
 }
 
 func (m *manifest) with(f *file) codec.Value {
@@ -75,7 +62,7 @@ func (m *manifest) with(f *file) codec.Value {
 		f.Code(c)
 		m.owner.Code(c)
 		c.Bool(&m.onGenesis)
-		m.Since.Code(c)
+		m.since.Code(c)
 		for _, n := range []*uint64{&m.stateFrom, &m.historyFrom, &m.forgetIDs, &m.effort} {
 			codec.Uint(c, n)
 		}
@@ -89,7 +76,6 @@ type Series struct {
 	// Both lists are numbered without gaps, and end with the newest checkpoint.
 	states   []*file    // since stateFrom
 	segments []*segment // since historyFrom
-	recent   prints     // of the segments after the last that has an index
 
 	walkFrom uint64 // the segment in which the present walk began
 	obsolete []name // files that only earlier series refer to
@@ -97,11 +83,11 @@ type Series struct {
 }
 
 // New clears a folder, and starts a series at genesis. The owner names the network and the chain.
-func New(fs vfs.FS, dir string, owner sig.Hash, genesis Mark) (*Series, error) {
+func New(fs vfs.FS, dir string, owner sig.Hash, genesis history.Mark) (*Series, error) {
 	if err := errors.Join(fs.RemoveAll(dir), durable.MkdirAll(fs, dir, 0o700)); err != nil {
 		return nil, err
 	}
-	first := manifest{owner: owner, stateFrom: 1, historyFrom: 1, onGenesis: true, Since: genesis}
+	first := manifest{owner: owner, stateFrom: 1, historyFrom: 1, onGenesis: true, since: genesis}
 	return &Series{manifest: first, folder: folder{fs, dir}}, nil
 }
 
@@ -129,13 +115,10 @@ func Open(fs vfs.FS, dir string, owner sig.Hash) (*Series, error) {
 		s := &segment{file: file{name: name{number, historySuffix}}}
 		a.segments, err = append(a.segments, s), r.label(&s.file, s)
 	}
-	if err == nil {
-		err = a.loadPrints(r)
-	}
 	if err != nil {
 		return nil, err
 	}
-	// What a Save or an Extend left unfinished goes now, since another may take its name.
+	// What a Save left unfinished goes now, since another may take its name.
 	for _, n := range names {
 		from := map[string]uint64{stateSuffix: a.stateFrom, historySuffix: a.historyFrom}[n.suffix]
 		if from == 0 || n.number < from || n.number > newest {
@@ -168,9 +151,9 @@ func (d folder) list() (names []name, newest uint64, err error) {
 func (d folder) reader() *reader { return &reader{folder: d} }
 
 // End is the position of the newest checkpoint.
-func (a *Series) End() Mark {
+func (a *Series) End() history.Mark {
 	if len(a.segments) == 0 {
-		return a.Since
+		return a.since
 	}
 	return a.segments[len(a.segments)-1].end
 }

@@ -1,6 +1,7 @@
-package checkpoint
+package history
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -17,6 +18,18 @@ const (
 	pageBytes    = 1 << 20
 )
 
+// Mark is a chain's position after a slot.
+type Mark struct {
+	wire.SlotRoot
+	Time wire.Time // the chain's
+}
+
+// Code implements codec.Value.
+func (m *Mark) Code(c *codec.Coder) {
+	m.SlotRoot.Code(c)
+	codec.Uint(c, &m.Time)
+}
+
 // Record is what is kept of a slot that changed the root. The root commits to all of it, and so to the root before
 // it: one root that a quorum signed vouches for every earlier record.
 type Record struct {
@@ -29,9 +42,8 @@ type Record struct {
 	// busy chain would otherwise hash a whole page for each, and both grow with its load.
 	Tree merkle.Tree
 
-	Link   sig.Hash  // commits to all but Content
-	ids    []shortID // of the outcomes, in order
-	prints prints    // sorted, and with index zero
+	Link sig.Hash // commits to all but Content
+	keys []key    // of the outcomes' ids, in order
 }
 
 // Page is a run of a slot's outcomes.
@@ -47,11 +59,7 @@ func RootOf(content, link sig.Hash) sig.Hash {
 
 // NewRecord describes a slot.
 func NewRecord(before Mark, slot wire.Slot, content sig.Hash, outcomes wire.Outcomes) *Record {
-	r := &Record{Content: content, Before: before, ids: appendIDs(nil, outcomes), prints: make(prints, len(outcomes))}
-	for i := range r.ids {
-		r.prints[i] = printOf(r.ids[i][:])
-	}
-	slices.Sort(r.prints)
+	r := &Record{Content: content, Before: before, keys: appendKeys(nil, outcomes)}
 	for first := 0; first < len(outcomes); {
 		count, bytes := 0, 0
 		for ; first+count < len(outcomes) && count < pageOutcomes && bytes < pageBytes; count++ {
@@ -64,6 +72,14 @@ func NewRecord(before Mark, slot wire.Slot, content sig.Hash, outcomes wire.Outc
 	r.Slot = slot
 	r.seal()
 	return r
+}
+
+func appendKeys(keys []key, outcomes wire.Outcomes) []key {
+	keys = slices.Grow(keys, len(outcomes))
+	for i := range outcomes {
+		keys = append(keys, keyOfID(&outcomes[i].ID))
+	}
+	return keys
 }
 
 // sizeOf is about the length of an outcome's encoding.
@@ -101,28 +117,44 @@ type Found struct {
 
 // Page returns a page, given the outcomes from its first on.
 func (r *Record) Page(index int, from wire.Outcomes) Found {
-	count := r.Pages[index].Count
-	f := Found{wire.Attestation{Slot: r.Slot, Root: r.Root, Count: count}, from[:count], r.Tree}
+	first := uint32(0)
 	for _, earlier := range r.Pages[:index] {
-		f.First += earlier.Count
+		first += earlier.Count
 	}
-	if r.Tree == nil {
-		f.Tree = f.List.Tree()
-	} else if len(r.Pages) > 1 {
-		f.Tree = merkle.New(r.Tree[0][f.First:][:count])
+	return pageOf(r.SlotRoot, first, from[:r.Pages[index].Count], r.Tree)
+}
+
+// pageOf takes the tree of all the slot's outcomes, or nil.
+func pageOf(root wire.SlotRoot, first uint32, list wire.Outcomes, all merkle.Tree) Found {
+	f := Found{wire.Attestation{Slot: root.Slot, Root: root.Root, Count: uint32(len(list)), First: first}, list, all}
+	if all == nil {
+		f.Tree = list.Tree()
+	} else if len(all[0]) > len(list) {
+		f.Tree = merkle.New(all[0][first:][:len(list)])
 	}
 	f.Outcomes = f.Tree.Root()
 	return f
 }
 
-// decodeRecord reads a record from the start of data, which it keeps, and returns the rest.
-func decodeRecord(data []byte) (*Record, []byte, error) {
+// DecodeRecord reads a record from the start of data, which it keeps, and returns the rest.
+func DecodeRecord(data []byte) (*Record, []byte, error) {
 	r := new(Record)
 	rest, err := codec.DecodePrefix(data, r)
-	if err == nil {
-		r.seal()
+	if err != nil {
+		return nil, nil, err
 	}
-	return r, rest, err
+	r.seal()
+	for _, page := range r.Pages {
+		var outcomes wire.Outcomes
+		if err := codec.Decode(page.Outcomes, &outcomes); err != nil {
+			return nil, nil, err
+		}
+		if len(outcomes) != int(page.Count) {
+			return nil, nil, fmt.Errorf("a page of slot %d does not have its %d outcomes", r.Slot, page.Count)
+		}
+		r.keys = appendKeys(r.keys, outcomes)
+	}
+	return r, rest, nil
 }
 
 // Code implements codec.Value.

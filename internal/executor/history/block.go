@@ -1,0 +1,147 @@
+package history
+
+import (
+	"errors"
+
+	"github.com/klauspost/compress/s2"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/merkle"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// The log has two kinds of entry, each named by its first byte. A block is pieces, compressed with S2: either some
+// records of at most one page, or one page of a larger record. A commit follows the blocks of one Add, and has their
+// number and the coverage with them. Blocks without a commit do not count.
+const (
+	tagBlock  = 1
+	tagCommit = 2
+	// blockBytes ends a block. A lookup reads one.
+	blockBytes = 64 << 10
+)
+
+// piece is one page of a record, or a record that has none.
+type piece struct {
+	wire.SlotRoot
+	content      sig.Hash
+	before       Mark
+	index, pages uint32 // of its page, and of the record
+	first        uint32 // how many outcomes come before its page
+	page         Page
+	tree         merkle.Tree // the record's, if that is in memory
+}
+
+// Code implements codec.Value.
+func (p *piece) Code(c *codec.Coder) {
+	p.before.Code(c)
+	p.SlotRoot.Code(c)
+	p.content.Code(c)
+	for _, n := range []*uint32{&p.index, &p.pages, &p.first} {
+		codec.Uint(c, n)
+	}
+	p.page.Code(c)
+}
+
+func (p *piece) key() key { return keyOfPage(p.Slot, p.index) }
+
+func (p *piece) outcomes() (list wire.Outcomes, err error) {
+	if p.pages > 0 {
+		err = codec.Decode(p.page.Outcomes, &list)
+	}
+	return list, err
+}
+
+func (r *Record) pieces() []piece {
+	list := make([]piece, max(len(r.Pages), 1))
+	first := uint32(0)
+	for i := range list {
+		list[i] = piece{
+			SlotRoot: r.SlotRoot, content: r.Content, before: r.Before, tree: r.Tree,
+			index: uint32(i), pages: uint32(len(r.Pages)), first: first,
+		}
+		if len(r.Pages) > 0 {
+			list[i].page, first = r.Pages[i], first+r.Pages[i].Count
+		}
+	}
+	return list
+}
+
+// block is one that has yet to be written.
+type block struct {
+	data []byte
+	keys []key
+}
+
+// packer cuts records into blocks.
+type packer struct {
+	blocks []block
+	raw    []byte
+	packed []byte
+	keys   []key
+	last   key
+}
+
+// add takes the record that follows the last one in the chain, unless cut came between.
+func (w *packer) add(r *Record) {
+	alone := len(r.Pages) > 1
+	if alone {
+		w.cut()
+	}
+	for _, p := range r.pieces() {
+		w.raw, w.last = codec.Append(w.raw, &p), p.key()
+		if w.keys = append(w.keys, r.keys[p.first:][:p.page.Count]...); alone || len(w.raw) >= blockBytes {
+			w.cut()
+		}
+	}
+}
+
+func (w *packer) cut() {
+	if len(w.raw) > 0 {
+		w.packed = s2.Encode(w.packed[:cap(w.packed)], w.raw)
+		w.blocks = append(w.blocks, block{append([]byte{tagBlock}, w.packed...), append(w.keys, w.last)})
+		w.raw, w.keys = w.raw[:0], nil
+	}
+}
+
+var errBlock = errors.New("the entry is not a block")
+
+func unpack(data []byte) (pieces []piece, err error) {
+	if len(data) == 0 || data[0] != tagBlock {
+		return nil, errBlock
+	}
+	for data, err = s2.Decode(nil, data[1:]); len(data) > 0 && err == nil; {
+		pieces = append(pieces, piece{})
+		data, err = codec.DecodePrefix(data, &pieces[len(pieces)-1])
+	}
+	return pieces, err
+}
+
+// keysIn returns what the index has of a stored block.
+func keysIn(data []byte) ([]key, error) {
+	pieces, err := unpack(data)
+	if err != nil || len(pieces) == 0 {
+		return nil, errBlock
+	}
+	keys := []key{pieces[len(pieces)-1].key()}
+	for i := range pieces {
+		outcomes, err := pieces[i].outcomes()
+		if err != nil {
+			return nil, err
+		}
+		keys = appendKeys(keys, outcomes)
+	}
+	return keys, nil
+}
+
+type commit struct {
+	blocks uint32
+	Coverage
+}
+
+// Code implements codec.Value.
+func (m *commit) Code(c *codec.Coder) {
+	c.Version(tagCommit)
+	codec.Uint(c, &m.blocks)
+	m.Coverage.Code(c)
+}

@@ -1,0 +1,134 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/wire"
+)
+
+// maxFindBytes of outcomes are read by one Find at most.
+const maxFindBytes = 32 << 20
+
+// Miss says why an id was not found.
+type Miss uint8
+
+// The zero Miss is that of an id that was found.
+const (
+	Absent   Miss = iota + 1 // it has no outcome, unless in a gap
+	Archived                 // it may have one that only a view of the Archive can read
+	Skipped                  // Find had read too much
+)
+
+// Find returns the pages with the outcomes of some ids, and the ids that it did not find.
+func (v *View) Find(ids []wire.ID) (found []Found, missing map[wire.ID]Miss, err error) {
+	s := search{missing: make(map[wire.ID]Miss, len(ids))}
+	for _, id := range ids {
+		s.missing[id] = Absent
+	}
+	if err := s.inMemory(ids, v.unsaved); err != nil {
+		return nil, nil, err
+	}
+	candidates := v.candidates(slices.DeleteFunc(slices.Clone(ids), func(id wire.ID) bool { return s.missing[id] == 0 }))
+	if err := v.indexError(); err != nil {
+		return nil, nil, err
+	}
+	var miss Miss // of the last block
+	for i, c := range candidates {
+		if i == 0 || c.at != candidates[i-1].at {
+			if miss, err = s.inBlock(v, c.at); err != nil {
+				return nil, nil, err
+			}
+		}
+		if s.missing[c.id] != 0 {
+			s.missing[c.id] = max(s.missing[c.id], miss)
+		}
+	}
+	return s.found, s.missing, nil
+}
+
+// candidate is a block that has an id, or one with the same key.
+type candidate struct {
+	id wire.ID
+	at disklog.Position
+}
+
+// candidates come newest first.
+func (v *View) candidates(ids []wire.ID) (list []candidate) {
+	slices.SortFunc(ids, func(a, b wire.ID) int { return cmp.Compare(keyOfID(&a), keyOfID(&b)) })
+	for _, c := range v.index.cursors {
+		for _, id := range ids {
+			k := keyOfID(&id)
+			for i := c.search(k); i < c.count && c.at(i).key == k; i++ {
+				if e := c.at(i); v.index.counts(e) {
+					list = append(list, candidate{id, e.at})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(list, func(a, b candidate) int { return cmp.Compare(b.at, a.at) })
+	return list
+}
+
+// search is one call of Find.
+type search struct {
+	missing map[wire.ID]Miss
+	found   []Found
+	bytes   int
+}
+
+func (s *search) inMemory(ids []wire.ID, records []*Record) error {
+	var filter [1 << 13]bool // spares most keys the map
+	wanted := make(map[key]bool, len(ids))
+	for i := range ids {
+		k := keyOfID(&ids[i])
+		wanted[k], filter[k%key(len(filter))] = true, true
+	}
+	isWanted := func(k key) bool { return filter[k%key(len(filter))] && wanted[k] }
+	for i := len(records) - 1; i >= 0 && len(s.missing) > 0; i-- {
+		r := records[i]
+		if !slices.ContainsFunc(r.keys, isWanted) {
+			continue
+		}
+		for _, p := range r.pieces() {
+			if slices.ContainsFunc(r.keys[p.first:][:p.page.Count], isWanted) {
+				if err := s.examine(&p); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// inBlock returns what can be said of the ids that it does not find.
+func (s *search) inBlock(v *View, at disklog.Position) (Miss, error) {
+	if s.bytes >= maxFindBytes {
+		return Skipped, nil
+	}
+	pieces, err := v.read(at)
+	if errors.Is(err, disklog.ErrArchived) {
+		return Archived, nil
+	}
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		err = s.examine(&pieces[i])
+	}
+	return Absent, err
+}
+
+func (s *search) examine(p *piece) error {
+	outcomes, err := p.outcomes()
+	if err != nil {
+		return err
+	}
+	before := len(s.missing)
+	for i := range outcomes {
+		delete(s.missing, outcomes[i].ID)
+	}
+	if s.bytes += len(p.page.Outcomes); len(s.missing) < before {
+		s.found = append(s.found, pageOf(p.SlotRoot, p.first, outcomes, p.tree))
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/wire"
+)
+
+// The index is a few tables, each a sorted list of entries that never changes. A table's file is a row of sectors:
+//
+//	| up to 255 entries, each a key: 8 and a position: 8 | CRC-32C: 4 |
+//
+// Nothing of a file is kept in memory. Ids are digests, so their keys are spread evenly, and interpolation finds one
+// in about three reads whatever the table's size.
+const (
+	entryBytes    = 16
+	sectorEntries = 255
+	sectorBytes   = sectorEntries*entryBytes + crc32.Size
+	// A search bisects after so many guesses, since senders can choose ids that are not spread evenly.
+	maxGuesses = 5
+)
+
+// key is a block's last slot and page, or else the start of an id, with the top bit set.
+type key uint64
+
+const (
+	firstIDKey key = 1 << 63
+	pageBits       = 20 // enough for wire.MaxList
+)
+
+func keyOfID(id *wire.ID) key { return key(binary.BigEndian.Uint64(id[:])) | firstIDKey }
+
+func keyOfPage(slot wire.Slot, page uint32) key {
+	return key(min(slot, firstIDKey.slot()-1))<<pageBits + key(min(page, 1<<pageBits-1))
+}
+
+func (k key) slot() wire.Slot { return wire.Slot(k >> pageBits) }
+
+// entry says which block has a key.
+type entry struct {
+	key key
+	at  disklog.Position
+}
+
+func byKey(a, b entry) int { return cmp.Compare(a.key, b.key) }
+
+// mergeEntries returns a new list.
+func mergeEntries(a, b []entry) []entry {
+	all := make([]entry, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if b[0].key < a[0].key {
+			all, b = append(all, b[0]), b[1:]
+		} else {
+			all, a = append(all, a[0]), a[1:]
+		}
+	}
+	return append(append(all, a...), b...)
+}
+
+// table is a file of the index, or the newest entries, which are in memory.
+type table struct {
+	number uint64
+	count  uint64
+	blocks uint64 // how many of the keys, from the first on, are of pages
+	last   key    // the highest of those
+
+	memory []entry
+	file   vfs.File
+	users  int // under Store.mu
+}
+
+func memoryTable(entries []entry) *table {
+	t := &table{count: uint64(len(entries)), memory: entries}
+	if blocks, _ := slices.BinarySearchFunc(entries, entry{key: firstIDKey}, byKey); blocks > 0 {
+		t.blocks, t.last = uint64(blocks), entries[blocks-1].key
+	}
+	return t
+}
+
+const tableSuffix = ".index"
+
+func (t *table) name() string { return fmt.Sprintf("%016x%s", t.number, tableSuffix) }
+
+// Code implements codec.Value.
+func (t *table) Code(c *codec.Coder) {
+	for _, n := range []*uint64{&t.number, &t.count, &t.blocks} {
+		codec.Uint(c, n)
+	}
+	codec.Uint(c, &t.last)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksum also covers where a sector belongs.
+func (t *table) checksum(sector uint64, data []byte) uint32 {
+	return crc32.Update(uint32(t.number<<20+t.count+sector), castagnoli, data)
+}
+
+// tableWriter fills a table whose count is known. Entries must come in order.
+type tableWriter struct {
+	*table
+	out     vfs.File
+	written uint64
+	buf     []byte
+}
+
+func (w *tableWriter) add(e entry) {
+	if e.key < firstIDKey {
+		w.blocks, w.last = w.blocks+1, e.key
+	}
+	w.buf = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.buf, uint64(e.key)), uint64(e.at))
+	sector, filled := w.written/sectorEntries, int(w.written%sectorEntries)+1
+	if w.written++; filled == sectorEntries || w.written == w.count {
+		w.buf = binary.BigEndian.AppendUint32(w.buf, w.checksum(sector, w.buf[len(w.buf)-filled*entryBytes:]))
+	}
+}
+
+// flush must come at the end of a sector.
+func (w *tableWriter) flush() error {
+	_, err := w.out.Write(w.buf)
+	w.buf = w.buf[:0]
+	return err
+}
+
+// cursor reads a table, and keeps the last sector. After an error it returns zeros.
+type cursor struct {
+	*table
+	first   uint64 // the number of entries[0]
+	entries []entry
+	raw     []byte
+	err     error
+}
+
+var errIndex = fmt.Errorf("%w: its index", ErrDamaged)
+
+func (c *cursor) at(i uint64) entry {
+	if c.memory != nil {
+		c.entries = c.memory
+	} else if c.err == nil && i-c.first >= uint64(len(c.entries)) {
+		c.err = c.load(i / sectorEntries)
+	}
+	if c.err != nil {
+		return entry{}
+	}
+	return c.entries[i-c.first]
+}
+
+func (c *cursor) load(sector uint64) error {
+	c.first = sector * sectorEntries
+	size := int(min(c.count-c.first, sectorEntries)) * entryBytes
+	c.raw, c.entries = slices.Grow(c.raw[:0], sectorBytes)[:size+crc32.Size], slices.Grow(c.entries[:0], sectorEntries)
+	n, err := c.file.ReadAt(c.raw, int64(sector)*sectorBytes)
+	if n < len(c.raw) && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	if n < len(c.raw) || binary.BigEndian.Uint32(c.raw[size:]) != c.checksum(sector, c.raw[:size]) {
+		return errIndex
+	}
+	for raw := c.raw[:size]; len(raw) > 0; raw = raw[entryBytes:] {
+		c.entries = append(c.entries,
+			entry{key(binary.BigEndian.Uint64(raw)), disklog.Position(binary.BigEndian.Uint64(raw[8:]))})
+	}
+	return nil
+}
+
+// search counts the entries below a key.
+func (c *cursor) search(k key) uint64 {
+	from, to, low, high := c.blocks, c.count, firstIDKey, ^key(0)
+	if k <= c.last {
+		from, to = 0, c.blocks
+	} else if k < firstIDKey {
+		return c.blocks
+	}
+	for guesses := 0; from < to; guesses++ {
+		guess := from + (to-from)/2
+		if k >= firstIDKey && guesses < maxGuesses {
+			guess = min(from+uint64(float64(k-low)/(float64(high-low)+1)*float64(to-from)), to-1)
+		}
+		if c.at(guess); c.err != nil {
+			break
+		}
+		switch below, _ := slices.BinarySearchFunc(c.entries, entry{key: k}, byKey); below {
+		case 0:
+			to, high = c.first, c.entries[0].key
+		case len(c.entries):
+			from, low = c.first+uint64(below), c.entries[below-1].key
+		default:
+			return c.first + uint64(below)
+		}
+	}
+	return from
+}

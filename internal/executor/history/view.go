@@ -1,0 +1,252 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+	"syscall"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/wire"
+)
+
+// index reads all tables of a state as one.
+type index struct {
+	*state
+	cursors []*cursor
+}
+
+func newIndex(st *state) index {
+	x := index{state: st}
+	for _, t := range append(slices.Clip(st.tables), memoryTable(st.recent)) {
+		x.cursors = append(x.cursors, &cursor{table: t})
+	}
+	return x
+}
+
+// failure must be asked before anything is made of what was read.
+func (x index) failure() (*table, error) {
+	for _, c := range x.cursors {
+		if c.err != nil {
+			return c.table, c.err
+		}
+	}
+	return nil, nil
+}
+
+// blocksFrom yields the blocks that end at or past a page, in order.
+func (x index) blocksFrom(from key) iter.Seq[entry] { return x.blocks(from, 1) }
+
+// blocksBefore yields the others, last first.
+func (x index) blocksBefore(to key) iter.Seq[entry] { return x.blocks(to, -1) }
+
+func (x index) blocks(from key, step int) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		next := make([]int, len(x.cursors))
+		for i, c := range x.cursors {
+			next[i] = int(c.search(from)) + min(step, 0)
+		}
+		for {
+			chosen, first := -1, entry{}
+			for i, c := range x.cursors {
+				if next[i] >= 0 && next[i] < int(c.blocks) {
+					if e := c.at(uint64(next[i])); chosen < 0 || byKey(e, first) == -step {
+						chosen, first = i, e
+					}
+				}
+			}
+			if _, err := x.failure(); chosen < 0 || err != nil || (x.counts(first) && !yield(first)) {
+				return
+			}
+			next[chosen] += step
+		}
+	}
+}
+
+// Source says where a view may read.
+type Source int
+
+// The sources. A view of the Disk never waits for the archive, and fails with disklog.ErrArchived instead.
+const (
+	Disk Source = iota
+	Archive
+	Sources // how many there are
+)
+
+// readAheadBytes are read from the archive at once by a scan, since a quiet chain's blocks are tiny.
+const readAheadBytes = 192 << 10
+
+// View reads a store as of one moment, together with the newest records, which are not in it yet. It serves one
+// goroutine, and must be closed.
+type View struct {
+	// Coverage is the store's, and reaches at least to where unsaved begins.
+	Coverage
+	store   *Store
+	index   index
+	source  Source
+	unsaved []*Record
+	ahead   map[disklog.Position][]byte
+}
+
+// View takes the records past some slot. Their Until is not used.
+func (s *Store) View(unsaved Run, source Source) *View {
+	st := s.acquire()
+	v := &View{Coverage: st.Coverage, store: s, index: newIndex(st), source: source}
+	if after := unsaved.After; after.Slot > st.End.Slot || st.End == (Mark{}) {
+		v.Coverage = st.with(after, after)
+		v.End = after
+	}
+	v.unsaved = unsaved.Records[sort.Search(len(unsaved.Records), func(i int) bool {
+		return unsaved.Records[i].Slot > v.End.Slot
+	}):]
+	return v
+}
+
+// Close ends the view.
+func (v *View) Close() { v.store.release(v.index.state) }
+
+// indexError tells the store of damage.
+func (v *View) indexError() error {
+	t, err := v.index.failure()
+	if errors.Is(err, errIndex) {
+		return errors.Join(err, v.store.loseTable(t))
+	}
+	return err
+}
+
+// read returns a block's pieces, and tells the store of damage.
+func (v *View) read(at disklog.Position) ([]piece, error) {
+	log, data := v.store.log.Reader, v.ahead[at]
+	if v.source == Archive {
+		log = v.store.log.WithArchive()
+	}
+	var err error
+	if data == nil {
+		data, err = log.Read(at)
+	}
+	if err != nil && !errors.Is(err, disklog.ErrCorrupt) && !errors.Is(err, disklog.ErrGone) &&
+		!errors.Is(err, syscall.EIO) {
+		return nil, err
+	}
+	var pieces []piece
+	if err == nil {
+		pieces, err = unpack(data)
+	}
+	if err != nil {
+		_, failed := v.store.Lose(at.Segment())
+		return nil, errors.Join(fmt.Errorf("%w: %w", ErrDamaged, err), failed)
+	}
+	return pieces, nil
+}
+
+// readAhead leaves any failure for read to meet.
+func (v *View) readAhead(at disklog.Position) {
+	if v.source != Archive || v.ahead[at] != nil || !v.store.log.Archived(at.Segment()) {
+		return
+	}
+	v.ahead = map[disklog.Position][]byte{}
+	_ = v.store.log.WithArchive().Replay(at, func(e disklog.Entry) bool {
+		v.ahead[e.At] = bytes.Clone(e.Data)
+		return e.Next-at < readAheadBytes
+	})
+}
+
+// scan visits the pieces from a page on, up to a slot, until visit returns false. It fails where it meets a gap.
+func (v *View) scan(from key, until wire.Slot, visit func(*piece) bool) (err error) {
+	if i := slices.IndexFunc(v.Gaps, func(g Gap) bool { return g.Until >= from.slot() }); i >= 0 &&
+		v.Gaps[i].After < until {
+		until, err = v.Gaps[i].After, ErrIncomplete
+	}
+	more := true
+	each := func(pieces []piece) bool {
+		for i := range pieces {
+			if p := &pieces[i]; p.Slot > until {
+				return false
+			} else if p.key() >= from {
+				if from, more = p.key()+1, visit(p); !more {
+					return false
+				}
+			}
+		}
+		return true
+	}
+	if from.slot() <= min(until, v.End.Slot) {
+		for e := range v.index.blocksFrom(from) {
+			if e.key < from { // a page that was stored twice
+				continue
+			}
+			v.readAhead(e.at)
+			if pieces, err := v.read(e.at); err != nil {
+				return err
+			} else if !each(pieces) {
+				break
+			}
+		}
+		if err := v.indexError(); err != nil {
+			return err
+		}
+	}
+	for i := 0; i < len(v.unsaved) && more && v.unsaved[i].Slot <= until; i++ {
+		if v.unsaved[i].Slot >= from.slot() {
+			each(v.unsaved[i].pieces())
+		}
+	}
+	if !more {
+		return nil
+	}
+	return err
+}
+
+// Span returns the span that answers ask, without its chain, and its data. The chain must have run all its slots.
+func (v *View) Span(ask wire.AskSpan) (span wire.Span, data []byte, err error) {
+	span = wire.Span{From: ask.From, FromPage: ask.FromPage, Until: ask.Until}
+	records := 0
+	err = v.scan(keyOfPage(ask.From, ask.FromPage), ask.Until, func(p *piece) bool {
+		if p.pages > 0 {
+			data = wire.AppendSpanSlot(data, p.Slot, p.page.Outcomes)
+		}
+		if p.index+1 < p.pages {
+			if len(data) >= wire.SpanCutBytes {
+				span.Until, span.NextPage = p.Slot-1, p.index+1
+			}
+			return span.NextPage == 0
+		}
+		if records++; len(data) >= wire.SpanBytes || records == wire.SpanRecords {
+			span.Until = p.Slot
+		}
+		return p.Slot < span.Until
+	})
+	span.Outcomes = wire.SpanDigest(data)
+	return span, data, err
+}
+
+// Since returns the chain's position where the newest gap ends, or at genesis. All later records are here.
+func (v *View) Since() (since Mark, err error) {
+	since, slot := v.End, v.NewestGap().Until
+	err = v.scan(keyOfPage(slot+1, 0), ^wire.Slot(0), func(p *piece) bool {
+		since = p.before
+		return false
+	})
+	since.Slot = slot
+	return since, err
+}
+
+// Roots lists up to limit changes of the root, from a slot on. The root at Since counts as the first change.
+func (v *View) Roots(from wire.Slot, limit int) (roots []wire.SlotRoot, err error) {
+	if from <= v.NewestGap().Until {
+		since, err := v.Since()
+		if roots, from = append(roots, since.SlotRoot), since.Slot+1; err != nil || limit == 1 {
+			return roots, err
+		}
+	}
+	err = v.scan(keyOfPage(from, 0), ^wire.Slot(0), func(p *piece) bool {
+		if p.index == 0 {
+			roots = append(roots, p.SlotRoot)
+		}
+		return len(roots) < limit
+	})
+	return roots, err
+}

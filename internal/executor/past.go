@@ -1,0 +1,108 @@
+package executor
+
+import (
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+)
+
+const (
+	historyName, historyIndexName = "history", "history-index"
+	// mergePause lies between the steps of a merge of the index, which may then take about a tenth of a core.
+	mergePause = 50 * time.Millisecond
+	// With less than historyReserve free on the disk, no gap is filled, so that checkpoints still fit.
+	historyReserve = 256 << 20
+)
+
+// past looks after the chain's history: its index, its way to the archive, and damage.
+type past struct {
+	cfg      node.Config
+	store    *history.Store
+	log      *disklog.Log
+	room     *disklog.Room
+	rebuilds prometheus.Counter
+	merging  bool
+}
+
+// openPast belongs in a Work. It takes over the records of a series that has any.
+func openPast(
+	cfg node.Config, owner sig.Hash, saved *checkpoint.Series, loaded history.Mark, rebuilds prometheus.Counter,
+) (p *past, err error) {
+	p = &past{cfg: cfg, rebuilds: rebuilds}
+	if p.log, err = disklog.OpenArchived(cfg, historyName, disklog.Options{}); err != nil {
+		return nil, err
+	}
+	if p.store, err = history.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, historyIndexName), p.log, owner); p.store == nil {
+		return nil, err
+	}
+	p.note(err)
+	// What fails here is a gap, and is filled like any other.
+	p.note(saved.MoveRecords(p.store))
+	_, err = p.store.Add(history.Run{After: loaded, Until: loaded})
+	p.note(err)
+	return p, nil
+}
+
+func (p *past) start() {
+	p.room = disklog.WatchRoomEvery(p.cfg, historyReserve, choresEvery)
+	disklog.NewArchiver(p.cfg, p.log, p.room, p)
+}
+
+// note takes the error of anything that was done with the store. It is safe in a Work.
+func (p *past) note(err error) {
+	switch {
+	case errors.Is(err, history.ErrDamaged):
+		p.rebuilds.Inc()
+		p.cfg.Log.Warn("part of the chain's history is lost, and is being got again", "error", err)
+	case err == nil, errors.Is(err, history.ErrIncomplete), errors.Is(err, disklog.ErrArchived),
+		errors.Is(err, disklog.ErrUnreachable): // the archive counts its own failures
+	default:
+		p.cfg.Log.Warn("the chain's history cannot be read or written", "error", err)
+	}
+}
+
+// read runs in a Work.
+func (p *past) read(unsaved history.Run, source history.Source, use func(*history.View) error) error {
+	view := p.store.View(unsaved, source)
+	defer view.Close()
+	err := use(view)
+	p.note(err)
+	return err
+}
+
+// merge goes on until the index needs no more of it, or the disk fails.
+func (p *past) merge() {
+	if p.merging || !p.store.MergeDue() {
+		return
+	}
+	p.merging = true
+	var err error
+	p.cfg.Work(func() { err = p.store.Merge() }, func() {
+		p.note(err)
+		p.cfg.After(mergePause, func() {
+			if p.merging = false; err == nil {
+				p.merge()
+			}
+		})
+	})
+}
+
+// Movable implements disklog.Owner.
+func (p *past) Movable(segment disklog.Segment) bool { return p.store.Movable(segment) }
+
+// Suspect implements disklog.Owner. The stretches are all of one segment.
+func (p *past) Suspect(damage []disklog.Stretch) {
+	p.cfg.Work(func() {
+		news, err := p.store.Lose(damage[0].From.Segment())
+		if p.note(err); news {
+			p.note(history.ErrDamaged)
+		}
+	}, func() {})
+}

@@ -1,0 +1,292 @@
+package executor
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/retrieval"
+	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	replayName = "replay"
+	// A replay runs about replayBytes of sections in one Work, and then rests restFactor times as long as that took.
+	// So it has at most a quarter of a core.
+	replayBytes = 1 << 20
+	restFactor  = 3
+	// pagePause spares the sequencers, when all executors replay at once: each reads about 1,000 slots a second.
+	pagePause = 50 * time.Millisecond
+	// A replay adds to history once it has runBytes, or has spent runEffort. It saves its state then, if it has
+	// spent ten times what that costs since it last did.
+	runBytes  = 1 << 20
+	runEffort = 500_000
+)
+
+// replay makes the records of old slots again, by running the chain from the log on a second replica. It only writes
+// to history: it signs nothing, and its failure does not stop the executor.
+type replay struct {
+	past    *past
+	fetcher *retrieval.Fetcher
+	slices  *follower.Pager
+	rerun   *rerun // belongs to the Work, while one runs
+	done    func(error)
+
+	queue   []*wire.ProvenSlice
+	wants   []*retrieval.Want
+	stopped bool
+}
+
+// startReplay runs the chain up to a root that is known to be right. done is its last event.
+func startReplay(
+	p *past, o origin, versions program, f *retrieval.Fetcher, until history.Mark, done func(error),
+) *replay {
+	cfg := p.cfg
+	cfg.Network = cfg.Network.Clone()
+	r := &replay{
+		past: p, fetcher: f, done: done, slices: follower.NewPager(p.cfg, cfg.Self.Chain, 0, 0),
+		rerun: &rerun{cfg: cfg, versions: versions, store: p.store, until: until},
+	}
+	r.work(func() error { return r.rerun.load(o) }, func() {
+		r.slices = follower.NewPager(p.cfg, cfg.Self.Chain, r.rerun.last.Slot, until.Slot)
+		r.next()
+	})
+	return r
+}
+
+// stop ends a replay that is no longer needed.
+func (r *replay) stop() {
+	if r.stopped {
+		return
+	}
+	r.stopped = true
+	for _, w := range r.wants {
+		w.Cancel()
+	}
+	if r.slices.Cancel() || len(r.wants) > 0 {
+		r.end(nil)
+	}
+}
+
+func (r *replay) end(err error) {
+	r.stopped = true
+	r.past.cfg.Work(func() {
+		if err == nil {
+			r.past.note(r.past.cfg.FS.RemoveAll(r.rerun.dir()))
+		}
+	}, func() { r.done(err) })
+}
+
+func (r *replay) work(work func() error, then func()) {
+	env := r.past.cfg.Env
+	began := env.Now()
+	var err error
+	env.Work(func() { err = work() }, func() {
+		if r.past.merge(); err != nil {
+			r.end(err)
+		} else {
+			env.After(min(restFactor*env.Now().Sub(began), time.Minute), then)
+		}
+	})
+}
+
+func (r *replay) next() {
+	switch env := r.past.cfg.Env; {
+	case r.stopped:
+		r.end(nil)
+	case r.past.room.Full():
+		env.After(choresEvery, r.next)
+	case len(r.queue) > 0:
+		r.fetch()
+	case r.slices.Head() < r.rerun.until.Slot:
+		r.slices.Next(func(page []*wire.ProvenSlice) {
+			r.queue = page
+			env.After(pagePause, r.next)
+		})
+	default:
+		r.work(r.rerun.finish, func() { r.end(nil) })
+	}
+}
+
+// oldSlot is a slot with its sections, which are nil if they are invalid.
+type oldSlot struct {
+	resolve.Input
+	sections [][]byte
+}
+
+// fetch gets the sections of the next queued slots, and runs them.
+func (r *replay) fetch() {
+	var slots []oldSlot
+	missing := 1
+	arrived := func() {
+		if missing--; missing == 0 {
+			r.wants = nil
+			r.work(func() error { return r.rerun.run(slots) }, r.next)
+		}
+	}
+	for bytes := 0; len(r.queue) > 0 && bytes < replayBytes; r.queue = r.queue[1:] {
+		var sections [][]byte
+		in := inputOf(r.queue[0], r.past.cfg.Self.Chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
+			at := len(sections)
+			sections, bytes, missing = append(sections, nil), bytes+int(ref.Length), missing+1
+			r.wants = append(r.wants, r.fetcher.Fetch(batch.Root, batch.Header.Coding, ref, func(data []byte) {
+				sections[at] = data
+				arrived()
+			}))
+		})
+		slots = append(slots, oldSlot{in, sections})
+	}
+	arrived()
+}
+
+// rerun is the second replica. Its methods belong in a Work.
+type rerun struct {
+	*replica
+	cfg      node.Config
+	versions program
+	store    *history.Store
+	until    history.Mark
+
+	// unconfirmed is not in history yet. A record goes there only once a report in the log has matched it, or the root
+	// at until, so that a program whose results have changed adds nothing.
+	unconfirmed history.Run
+	bytes       int
+	addedAt     uint64 // the effort when history was last added to
+
+	series   *checkpoint.Series
+	captured *checkpoint.Checkpoint // waits until history has all its records
+}
+
+func (r *rerun) dir() string { return r.cfg.FS.PathJoin(r.cfg.Dir, replayName) }
+
+// load goes on where an earlier process had come to, unless a gap lies before that.
+func (r *rerun) load(o origin) (err error) {
+	owner := ownerOf(r.cfg.Network, r.cfg.Self.Chain)
+	r.replica, r.series, _ = o.restore(r.cfg.FS, r.dir(), owner) // without it, the replay only takes longer
+	if r.replica == nil || r.last.Slot > r.until.Slot || !r.store.Coverage().Has(0, r.last.Slot) {
+		if r.replica, err = o.fromGenesis(); err != nil {
+			return err
+		}
+		r.series, err = checkpoint.New(r.cfg.FS, r.dir(), owner, r.last)
+	}
+	r.unconfirmed.After = r.last
+	return err
+}
+
+func (r *rerun) run(slots []oldSlot) error {
+	for _, s := range slots {
+		if err := r.runTimers(s.Slot - 1); err != nil {
+			return err
+		}
+		if err := r.step(s); err != nil {
+			return err
+		}
+	}
+	if r.bytes < runBytes && r.effort-r.addedAt < runEffort {
+		return nil
+	}
+	r.addedAt = r.effort
+	if err := r.confirm(); err != nil {
+		return err
+	}
+	return r.save()
+}
+
+func (r *rerun) runTimers(through wire.Slot) (err error) {
+	for timer := r.chain.NextTimer(); timer != 0 && timer <= through && err == nil; timer = r.chain.NextTimer() {
+		err = r.step(oldSlot{Input: resolve.Input{Slot: timer}})
+	}
+	return err
+}
+
+func (r *rerun) step(s oldSlot) error {
+	rules, err := r.versions.require(r.cfg.Network, r.cfg.Self.Chain, s.Slot)
+	if err != nil {
+		return err
+	}
+	r.chain.Configure(rules)
+	c, parcels, lists := checker{cfg: r.cfg}, make([]parcel, len(s.sections)), make([][]resolve.Entry, len(s.sections))
+	for i, data := range s.sections {
+		parcels[i].entries, parcels[i].legacy = split(data)
+		parcels[i].app, lists[i] = rules.App, parcels[i].entries
+	}
+	if len(lists) > 0 {
+		c.check(rules.App, lists...)
+	}
+	for i := range parcels {
+		parcels[i].dropMalformed()
+		s.Batches[i].Entries = parcels[i].entriesAt(r.cfg.Network, s.Slot, rules.App)
+		r.effort += effortPerEntry * uint64(len(s.Batches[i].Entries))
+	}
+	out, err := r.chain.Step(&finalState{source: r.state}, s.Input)
+	if err != nil {
+		return fmt.Errorf("slot %d: %w", s.Slot, err)
+	}
+	changes := changesOf(out.Writes)
+	r.state.Table().Apply(changes) // nothing reads its earlier states
+	r.last.Slot, r.effort, r.forgetIDs = s.Slot, r.effort+effortPerSlot, max(r.forgetIDs, out.ForgetIDs)
+	if record := r.commitment.add(out, changes); record != nil {
+		record.Tree = nil
+		r.unconfirmed.Records, r.bytes = append(r.unconfirmed.Records, record), r.bytes+recordOverhead+record.Bytes()
+	}
+	return nil
+}
+
+// confirm adds to history what the log has vouched for.
+func (r *rerun) confirm() error {
+	run := r.unconfirmed
+	count := slices.IndexFunc(run.Records, func(record *history.Record) bool { return record.Slot > r.chain.Confirmed() })
+	switch run.Until = r.commitment.mark; count {
+	case 0:
+		return nil
+	case -1:
+		count = len(run.Records)
+	default:
+		run.Until = run.Records[count].Before
+	}
+	rest := slices.Clone(run.Records[count:])
+	run.Records = run.Records[:count]
+	if _, err := r.store.Add(run); err != nil {
+		return err
+	}
+	r.unconfirmed, r.bytes = history.Run{After: run.Until, Records: rest}, 0
+	return nil
+}
+
+func (r *rerun) save() (err error) {
+	if c := r.captured; c != nil && c.End.Slot <= r.unconfirmed.After.Slot {
+		r.captured = nil
+		r.series, _, err = r.series.Save(c, false)
+		return err
+	}
+	table := r.state.Table()
+	cost := effortPerKey*(table.Len()+r.chain.Stats().IDs) + table.Bytes()/bytesPerEffort
+	if r.captured == nil && r.effort-r.series.Effort() > 10*uint64(cost) {
+		c := &checkpoint.Checkpoint{End: r.commitment.mark, IDs: r.chain.IDs(), Replaces: true, Head: checkpoint.Head{
+			Chain: r.chain.Snapshot(), Link: r.commitment.link, ForgetIDs: r.forgetIDs, Effort: r.effort,
+		}}
+		c.Walk, _ = table.Walk(new(state.Cursor), math.MaxInt)
+		c.End.Slot, r.captured = r.last.Slot, c
+	}
+	return nil
+}
+
+var errOtherPast = errors.New("this program does not run the chain's past as it was run")
+
+func (r *rerun) finish() (err error) {
+	if err = r.runTimers(r.until.Slot); err == nil && r.commitment.mark.Root != r.until.Root {
+		err = fmt.Errorf("%w: slot %d has the root %s", errOtherPast, r.until.Slot, r.until.Root)
+	}
+	if r.unconfirmed.Until = r.until; err == nil {
+		_, err = r.store.Add(r.unconfirmed)
+	}
+	return err
+}
