@@ -7,8 +7,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// notBeforeMargin is how far this machine's clock may be ahead of the log, unnoticed, without delaying a submission.
-const notBeforeMargin = 2 * time.Second
+// NotBeforeMargin is how far this machine's clock may be ahead of the log, unnoticed, without delaying a submission.
+const NotBeforeMargin = 2 * time.Second
 
 // clockLeads has, by network id, how far this machine's clock was last seen ahead of the log. It belongs to no Client,
 // since Build takes none.
@@ -20,5 +20,5 @@ func noteLogTime(n *Network, t wire.Time) { clockLeads.Store(n.ID, max(time.Sinc
 func defaultNotBefore(n *Network) wire.Time {
 	seen, _ := clockLeads.Load(n.ID)
 	lead, _ := seen.(time.Duration)
-	return wire.TimeOf(time.Now()).Add(-min(lead, n.Params.Lifetime()) - notBeforeMargin)
+	return wire.TimeOf(time.Now()).Add(-min(lead, n.Params.Lifetime()) - NotBeforeMargin)
 }

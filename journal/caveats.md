@@ -8,7 +8,7 @@ leak under the defaults was to be fixed. Options that were not chosen were rejec
 | destroy a retired sequencer's key | nobody would, and a client that starts from the genesis believes any past quorum | a node writes over its key file when a proven registry retires it. A marker stays, so that a restart still says why |
 | the TypeScript client accepts a replaced executor's key for 30 s | it had no bound for a client that had been idle, or had its own list of gateways. The Go client had the same hole, since only the gateway in use spoke | see below |
 | a withheld section looks like an invalid one | a fetched batch could lack submissions, without an error | the audit's proof of invalidity is demanded on every fetch. In Go that removed a second check |
-| `abort_inferred` is one gateway's word | it ended the call | [a second gateway is asked](inferred-aborts.md) |
+| `abort_inferred` is one gateway's word | it ended the call | [the log proves the abort](proven-aborts.md) |
 | `read --verify` | the command showed a gateway's word as "Final" by default | the flag is gone, and it always verifies |
 | a field that is left out is zero | a forgotten `market` traded on market 0 | descriptions list the required fields, and the command line refuses |
 | an exchange's deficit stays with the position | the other side could withdraw it as profit, and a liquidator would only lose | the operator's balance covered it, which was a mistake: see [close-outs](close-out.md) |

@@ -71,6 +71,8 @@ export interface Stage {
   stage: "saved" | "provisional" | "final" | "expired";
   place: Place;
   outcomes: Outcome[];
+  /** How many chains have an absence or a proof from the log in place of an outcome. */
+  otherWords?: number;
 }
 
 /** Without a code it is no refusal but a lost connection, which says nothing. */

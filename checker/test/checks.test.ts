@@ -31,7 +31,7 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
   outcomes_told_are_true: [
     (r) => (must(final(r, "overdrawn").outcomes[0]).cause = "committed"),
     (r) => final(r, "traded").outcomes.pop(),
-    (r) => (attempt(r, "traded").error = { code: "abort_inferred", message: "" }),
+    (r) => Object.assign(final(r, "traded"), { outcomes: [], otherWords: 2 }),
   ],
   stages_come_in_order: [(r) => attempt(r, "paid").stages.reverse()],
   lookups_agree: [

@@ -7,7 +7,7 @@ export type Expect = (holds: boolean, what: string, ...details: unknown[]) => vo
 export type Check = (evidence: Evidence, expect: Expect) => void;
 
 /** Refusals that speak of a submission which may well have been ordered. */
-const NOT_TURNED_AWAY = ["abort_inferred", "outcome_unknown"];
+const NOT_TURNED_AWAY = ["outcome_unknown"];
 
 export const turnedAway = ({ error }: Attempt): boolean =>
   error?.code !== undefined && !NOT_TURNED_AWAY.includes(error.code);

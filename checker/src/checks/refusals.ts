@@ -8,7 +8,7 @@ const ERRORS = new Map(
     invalid_argument: "malformed too_large wrong_network unknown_chain duplicate_chain bad_signature expiry_too_far",
     unauthenticated: "unauthorized",
     not_found: "not_found",
-    failed_precondition: "chain_suspended slot_too_old outcome_unknown abort_inferred",
+    failed_precondition: "chain_suspended slot_too_old outcome_unknown",
     resource_exhausted: "chain_lagging over_quota sender_overload overloaded storage_full not_yet_valid",
     unavailable: "unavailable slot_not_reached",
   }).flatMap(([status, codes]) => {

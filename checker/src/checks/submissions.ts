@@ -63,15 +63,14 @@ export const submissionChecks = {
 
   outcomes_told_are_true({ stories }, expect) {
     for (const story of stories) {
-      for (const { id, outcomes } of story.stages.filter(({ stage }) => stage === "final")) {
+      for (const { id, outcomes, otherWords = 0 } of story.stages.filter(({ stage }) => stage === "final")) {
         const whole = outcomes.some(committed)
           ? story.chains.every((chain) => outcomes.some((outcome) => outcome.chain === chain))
-          : outcomes.length > 0 && outcomes.every(({ culprit = "" }) => story.chains.includes(culprit));
+          : outcomes.length + otherWords === story.chains.length &&
+            !story.outcomes.some(committed) &&
+            outcomes.every(({ culprit = "" }) => story.chains.includes(culprit));
         const same = id === story.id && outcomes.every((outcome) => agrees(story, outcome));
         expect(whole && same, story.id, outcomes, story.outcomes);
-      }
-      if (story.attempts.some(({ error }) => error?.code === "abort_inferred")) {
-        expect(!story.outcomes.some(committed), `${story.id} was inferred to abort`, story.outcomes);
       }
     }
   },

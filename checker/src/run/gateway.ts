@@ -62,7 +62,14 @@ export interface RawOutcome {
   events?: unknown[];
 }
 export interface RawProgress {
-  progress: { id: string; stage: string; place?: RawPlace; outcomes?: RawOutcome[] };
+  progress: {
+    id: string;
+    stage: string;
+    place?: RawPlace;
+    outcomes?: RawOutcome[];
+    signedAbsences?: unknown[];
+    logProofs?: unknown[];
+  };
 }
 
 const placeOf = (place?: RawPlace): Place => ({ slot: slotOf(place?.slot), batch: place?.batch ?? 0 });
@@ -72,13 +79,15 @@ export function outcomeOf({ id = "", chain = "", place, slot, reason, culprit, r
   return { id, chain, place: placeOf(place), slot: slotOf(slot), cause, code: reason?.code, culprit, result, events };
 }
 
-export function stageOf({ progress: { id, stage, place, outcomes = [] } }: RawProgress): Stage {
+export function stageOf({ progress }: RawProgress): Stage {
+  const { id, stage, place, outcomes = [], signedAbsences = [], logProofs = [] } = progress;
   return {
     at: now(),
     id,
     stage: stage.replace("STAGE_", "").toLowerCase() as Stage["stage"],
     place: placeOf(place),
     outcomes: outcomes.map((outcome) => outcomeOf({ ...outcome, id, place })),
+    otherWords: signedAbsences.length + logProofs.length,
   };
 }
 

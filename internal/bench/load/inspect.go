@@ -241,7 +241,7 @@ func (in Inspector) readBack(ctx context.Context, rec *record.Record, place wire
 		switch data, found := stored[s.ID]; {
 		case !found:
 			s.Stored = record.Lost
-		case bytes.Equal(data, encode(in.Source, rec.Network, in.Source.Plan(s.Number), s.Expiry)):
+		case bytes.Equal(data, encode(in.Source, rec.Network, in.Source.Plan(s.Number), s)):
 			s.Stored = record.Intact
 		default:
 			s.Stored = record.Altered

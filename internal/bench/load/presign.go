@@ -88,7 +88,7 @@ func (l *Load) signChunk(first int, start time.Time, scratch []byte) (*presigned
 	p := new(presigned)
 	for i := range chunkRows {
 		plan := l.plan(first + i)
-		data := l.sign(first+i, plan, start)
+		data := l.sign(first+i, plan, time.Now(), start)
 		l.parse(&l.Record.Submissions[first+i], data) // for its id, by which a refused one is looked up
 		scratch = append(scratch, data...)
 		p.ends[i], p.resend[i] = uint32(len(scratch)), plan.Resend

@@ -16,9 +16,9 @@ import (
 var resendDelays = [...]time.Duration{0, 5 * time.Millisecond, 25 * time.Millisecond, 500 * time.Millisecond}
 
 // encode makes a submission's bytes, which are the same each time.
-func encode(source *traffic.Generator, network *client.Network, plan *traffic.Plan, expiry wire.Time) []byte {
+func encode(source *traffic.Generator, network *client.Network, plan *traffic.Plan, s *record.Submission) []byte {
 	const slack = 16
-	return codec.Append(make([]byte, 0, plan.Size+slack), source.Sign(plan, network.ID, expiry))
+	return codec.Append(make([]byte, 0, plan.Size+slack), source.Sign(plan, network.ID, s.NotBefore, s.Expiry))
 }
 
 func (l *Load) submissionDue(row int) record.Time { return l.schedule.Due(float64(l.part.number(row))) }
@@ -38,11 +38,12 @@ func (l *Load) plan(row int) *traffic.Plan {
 	return plan
 }
 
-// sign makes a planned row's bytes, for a load that starts no later than start.
-func (l *Load) sign(row int, plan *traffic.Plan, start time.Time) []byte {
+// sign makes a planned row's bytes, for a load that starts between two times.
+func (l *Load) sign(row int, plan *traffic.Plan, earliest, latest time.Time) []byte {
 	s := &l.Record.Submissions[row]
-	s.Expiry = wire.TimeOf(start.Add(s.Due + l.lifetime()))
-	return encode(l.source, l.Record.Network, plan, s.Expiry)
+	s.NotBefore = wire.TimeOf(earliest.Add(s.Due - client.NotBeforeMargin))
+	s.Expiry = wire.TimeOf(latest.Add(s.Due + l.lifetime()))
+	return encode(l.source, l.Record.Network, plan, s)
 }
 
 func (l *Load) prepareSubmission(row int, _ record.Time, late bool) sender {
@@ -59,7 +60,7 @@ func (l *Load) prepareSubmission(row int, _ record.Time, late bool) sender {
 	if late {
 		return nil
 	}
-	submission, resend := l.parse(s, l.sign(row, plan, l.start)), plan.Resend
+	submission, resend := l.parse(s, l.sign(row, plan, l.start, l.start)), plan.Resend
 	return func(c *client.Client) { l.offer(c, s, submission, resend) }
 }
 

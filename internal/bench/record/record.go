@@ -61,17 +61,18 @@ const (
 
 // Submission is one distinct submission, with what must become of it.
 type Submission struct {
-	Number   uint64 // in the traffic
-	ID       wire.ID
-	Expiry   wire.Time
-	Due      Time
-	Size     uint32
-	Attempts [purposes]Span
-	Chains   Chains
-	Culprit  uint16 // the chain whose leg must fail with Failure, or zero if it is valid
-	Failure  Code
-	Hot      bool
-	Stored   Stored
+	Number    uint64 // in the traffic
+	ID        wire.ID
+	NotBefore wire.Time
+	Expiry    wire.Time
+	Due       Time
+	Size      uint32
+	Attempts  [purposes]Span
+	Chains    Chains
+	Culprit   uint16 // the chain whose leg must fail with Failure, or zero if it is valid
+	Failure   Code
+	Hot       bool
+	Stored    Stored
 }
 
 // Planned makes the row of a submission that has not been signed yet.

@@ -17,10 +17,10 @@ func (g *Generator) drawSize(r *random) int {
 }
 
 // Sign pads and signs a plan. The same arguments always give the same bytes.
-func (g *Generator) Sign(plan *Plan, network sig.Hash, expiry wire.Time) *wire.Submission {
+func (g *Generator) Sign(plan *Plan, network sig.Hash, notBefore, expiry wire.Time) *wire.Submission {
 	s := &wire.Submission{
 		Header: wire.Header{
-			Network: network, Expiry: expiry, Legs: make([]wire.LegRef, len(plan.Legs)),
+			Network: network, NotBefore: notBefore, Expiry: expiry, Legs: make([]wire.LegRef, len(plan.Legs)),
 			Decider: plan.Decider, Messages: plan.Messages,
 		},
 		Legs: make([]wire.Leg, len(plan.Legs)),

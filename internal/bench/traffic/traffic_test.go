@@ -311,9 +311,9 @@ func TestSignedSubmissionsAreSoundAndOfTheirSize(t *testing.T) {
 	capped := 0
 	for i := range uint64(200) {
 		plan := g.Plan(i)
-		s := g.Sign(plan, sig.Hash{1}, 1e15)
+		s := g.Sign(plan, sig.Hash{1}, 9e14, 1e15)
 		data := codec.Encode(s)
-		require.Equal(t, data, codec.Encode(again.Sign(again.Plan(i), sig.Hash{1}, 1e15)))
+		require.Equal(t, data, codec.Encode(again.Sign(again.Plan(i), sig.Hash{1}, 9e14, 1e15)))
 		require.NoError(t, codec.Decode(data, new(wire.Submission)))
 		for j, leg := range s.Legs {
 			require.Equal(t, s.Header.Legs[j].Digest, leg.Digest())
@@ -356,7 +356,7 @@ func BenchmarkPlan(b *testing.B) {
 func BenchmarkPlanAndSign(b *testing.B) {
 	g := generator(b, nil)
 	for i := uint64(0); b.Loop(); i++ {
-		g.Sign(g.Plan(i), sig.Hash{}, 1)
+		g.Sign(g.Plan(i), sig.Hash{}, 0, 1)
 	}
 }
 
