@@ -74,7 +74,7 @@ func newTransport() *http.Transport {
 		DisableCompression: true, IdleConnTimeout: time.Minute, Protocols: new(http.Protocols),
 		DialContext: (&net.Dialer{Timeout: greetingTimeout}).DialContext,
 		HTTP2: &http.HTTP2Config{
-			MaxReadFrameSize: 1 << 20, MaxReceiveBufferPerStream: 8 << 20,
+			MaxReadFrameSize: 1 << 20, MaxReceiveBufferPerStream: 4<<20 - 1, // the most that it allows
 			SendPingTimeout: reconnectAfter, PingTimeout: reconnectAfter,
 		},
 	}

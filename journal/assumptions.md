@@ -32,6 +32,6 @@ mismatches have tests of their own.
 | | X25519 with a hostile key | a point of small order is an error, and the pair's secret is then random |
 | Connect | messages are bounded | there is no limit by default; every handler and client sets one, and the server takes no compression |
 | net/http | a read deadline does not end a call that waits | the server clears it once the body is read, and the write deadline after each reply |
-| | HTTP/2 windows of 8 MiB | the documentation allows under 4 MiB, but the code takes up to 2 GiB. A later Go could fall back to its default, which would cost only speed on far links |
+| | HTTP/2 windows | the documentation allows under 4 MiB. They were 8 MiB, which only the code allowed, and are now one byte under 4 |
 | S3 client | nothing comes from the environment | `s3.New` with explicit options, and a transport with no proxy or redirect |
 | | a missing object is `NoSuchKey` | on AWS only with `ListBucket`, as the manual says; otherwise the archive counts as unreachable, which is the safe side |

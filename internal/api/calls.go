@@ -89,23 +89,13 @@ func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lookup
 	return &pb.LookupResponse{Progress: s.showProgress(&u)}, nil
 }
 
-// read is the core's Read, held to maxAnswerBytes.
-func (s *service) read(req gateway.ReadRequest, done func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel {
-	return s.core.Read(req, func(reply *gateway.ReadReply, r *refusal.Error) {
-		if r == nil && answerBytes(reply) > maxAnswerBytes {
-			reply, r = nil, refusal.New(refusal.TooLarge, "the answers exceed %d bytes; ask for fewer", maxAnswerBytes)
-		}
-		done(reply, r)
-	})
-}
-
 func (s *service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {
-	read, r := s.parseRead(req)
+	read, r := s.parseRead(req, meterOf(ctx).lease)
 	if r != nil {
 		return nil, connectError(r)
 	}
 	reply, err := await(ctx, s, func(done func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel {
-		return s.read(read, done)
+		return s.core.Read(read, done)
 	})
 	if err != nil {
 		return nil, err
@@ -136,6 +126,11 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	chains := make([]wire.ChainID, len(req.GetChains()))
 	for i := 0; r == nil && i < len(chains); i++ {
 		chains[i], r = s.parseChain(req.GetChains()[i])
+	}
+	if lease := meterOf(ctx).lease; r == nil && !req.GetSlotOnly() {
+		if r = lease.Take(wire.MaxBatchBytes); r == nil {
+			defer lease.Free(wire.MaxBatchBytes) // the reply is charged next
+		}
 	}
 	if r != nil {
 		return nil, connectError(r)

@@ -3,12 +3,46 @@ package api
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
+	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/api/message"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
-// These methods complete the service as an explorer.Source.
+// explorerSource is the service as an explorer.Source. Its pages share their requests, so all count as one caller's.
+type explorerSource struct {
+	*service
+	caller *access.Caller
+}
+
+// callWithin makes a call from within the process.
+func callWithin[Request any, Reply proto.Message](
+	ctx context.Context, caller *access.Caller, method func(context.Context, Request) (Reply, error), req Request,
+) (Reply, error) {
+	m := &meter{lease: caller.Lease()}
+	defer m.lease.Close()
+	reply, err := method(context.WithValue(ctx, meterKey{}, m), req)
+	if err == nil {
+		message.Expand(reply)
+	}
+	return reply, err
+}
+
+func (e explorerSource) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {
+	return callWithin(ctx, e.caller, e.service.Read, req)
+}
+
+func (e explorerSource) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchResponse, error) {
+	return callWithin(ctx, e.caller, e.service.Fetch, req)
+}
+
+func (e explorerSource) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.LookupResponse, error) {
+	return callWithin(ctx, e.caller, e.service.Lookup, req)
+}
 
 func (s *service) Pulse() *gateway.Pulse {
 	pulse := new(gateway.Pulse) // a stopped host runs no event

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
@@ -20,6 +21,10 @@ const (
 	replyBytes = 512 << 10
 	// itemBytes is about what a piece of news, an outcome or a reading takes without its results.
 	itemBytes = 256
+	// leaseStep is how much an outbox takes beyond its need, so that most news takes nothing.
+	leaseStep = 32 << 10
+	// maxSpareNews is the longest queue whose memory is kept for the next.
+	maxSpareNews = 1024
 )
 
 // news is an answer to a read, or else an update.
@@ -61,18 +66,21 @@ func answerBytes(reply *gateway.ReadReply) (size int) {
 // outbox passes news from the core's events to a stream's writer.
 type outbox struct {
 	woken    chan struct{}
+	memory   *access.Lease
 	gauge    prometheus.Gauge
 	overflow func()
 
-	mu     sync.Mutex
-	queue  []news
-	bytes  int
-	ping   uint64
-	closed bool
+	mu      sync.Mutex
+	queue   []news
+	bytes   int
+	sending int // bytes that the writer has taken
+	leased  int
+	ping    uint64
+	closed  bool
 }
 
-func newOutbox(gauge prometheus.Gauge, overflow func()) *outbox {
-	return &outbox{woken: make(chan struct{}, 1), gauge: gauge, overflow: overflow}
+func newOutbox(memory *access.Lease, gauge prometheus.Gauge, overflow func()) *outbox {
+	return &outbox{woken: make(chan struct{}, 1), memory: memory, gauge: gauge, overflow: overflow}
 }
 
 func (o *outbox) wake() {
@@ -88,7 +96,7 @@ func (o *outbox) put(n news) {
 	defer o.mu.Unlock()
 	switch {
 	case o.closed:
-	case o.bytes+size > maxQueuedBytes:
+	case o.bytes+size > maxQueuedBytes || !o.lease(size):
 		o.closed = true
 		o.drain(nil)
 		o.overflow()
@@ -97,6 +105,33 @@ func (o *outbox) put(n news) {
 		o.gauge.Add(float64(size))
 		o.wake()
 	}
+}
+
+// lease reports whether the caller has memory for so many more bytes.
+func (o *outbox) lease(size int) bool {
+	lacking := o.sending + o.bytes + size - o.leased
+	if lacking <= 0 {
+		return true
+	}
+	if o.memory.Overdraw(lacking+leaseStep) != nil {
+		return false
+	}
+	o.leased += lacking + leaseStep
+	return true
+}
+
+// sent gives back the memory of the queue that was taken, and returns a spare one.
+func (o *outbox) sent(queue []news) (spare []news) {
+	o.mu.Lock()
+	o.sending = 0
+	o.memory.Free(o.leased - o.bytes)
+	o.leased = o.bytes
+	o.mu.Unlock()
+	if cap(queue) > maxSpareNews {
+		return nil
+	}
+	clear(queue)
+	return queue
 }
 
 func (o *outbox) pong(ping uint64) {
@@ -111,6 +146,7 @@ func (o *outbox) take(spare []news) (queue []news, pong uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	pong, o.ping = o.ping, 0
+	o.sending = o.bytes
 	return o.drain(spare), pong
 }
 

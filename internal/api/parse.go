@@ -2,7 +2,9 @@ package api
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
+	"slices"
 
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
@@ -32,8 +34,8 @@ func parsePlace(p *pb.Place) (wire.Place, *refusal.Error) {
 	return wire.Place{Slot: wire.Slot(p.GetSlot()), Batch: uint16(p.GetBatch())}, nil
 }
 
-func (s *service) parseRead(req *pb.ReadRequest) (gateway.ReadRequest, *refusal.Error) {
-	var read gateway.ReadRequest
+func (s *service) parseRead(req *pb.ReadRequest, memory gateway.Memory) (gateway.ReadRequest, *refusal.Error) {
+	read := gateway.ReadRequest{Memory: memory}
 	switch state := req.GetState().(type) {
 	case *pb.ReadRequest_AtLeastSlot:
 		read.Mode, read.Slot = gateway.ReadAtLeast, wire.Slot(state.AtLeastSlot)
@@ -66,14 +68,28 @@ func (s *service) parseQuery(query *pb.Query) (q gateway.Question, r *refusal.Er
 	case *pb.Query_RawArgs:
 		q.Args = args.RawArgs
 	case *pb.Query_Args:
+		value := args.Args.AsInterface()
+		if mayBeRounded(value) {
+			return q, refusal.New(refusal.Malformed,
+				"a number in args has reached 2^53, and may have been rounded: pass the arguments as raw_args")
+		}
 		var err error
-		if q.Args, err = json.Marshal(args.Args.AsInterface()); err != nil {
+		if q.Args, err = json.Marshal(value); err != nil {
 			return q, refusal.New(refusal.Malformed, "arguments: %v", err)
 		}
 	}
-	if len(q.Query) > wire.MaxNameBytes || len(q.Args) > wire.MaxQueryBytes {
-		return q, refusal.New(refusal.TooLarge,
-			"a query's name has at most %d bytes, and its arguments %d", wire.MaxNameBytes, wire.MaxQueryBytes)
+	return q, q.Check()
+}
+
+// mayBeRounded reports whether a decoded value has a number so large that its neighbours give the same float.
+func mayBeRounded(v any) bool {
+	switch v := v.(type) {
+	case map[string]any:
+		return slices.ContainsFunc(slices.Collect(maps.Values(v)), mayBeRounded)
+	case []any:
+		return slices.ContainsFunc(v, mayBeRounded)
+	case float64:
+		return math.Abs(v) >= 1<<53
 	}
-	return q, nil
+	return false
 }

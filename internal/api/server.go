@@ -2,7 +2,7 @@
 //
 // It decides nothing: it decodes requests, has submissions checked beside the core's events, and encodes the core's
 // answers. The core's callbacks only queue, so no client can hold it up. What one client can occupy is bounded by
-// the limits below, and by its quota in package access.
+// the limits below, and by its quota and its share of memory in package access.
 package api
 
 import (
@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/api/message"
 	"harborline.example/harborline/internal/explorer"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
@@ -28,15 +29,13 @@ import (
 const (
 	// maxRequestBytes is the largest message. A larger one ends its call.
 	maxRequestBytes = 2 << 20
-	// maxAnswerBytes bounds the results of one read. Past it, the read is refused.
-	maxAnswerBytes = 16 << 20
 	// maxCalls and maxStreams bound the calls in progress, and those of them that are Streams. More are refused.
 	maxCalls   = 16_384
 	maxStreams = 1024
 	// transferTimeout is how long a client may take to send a single request, or to take one reply.
 	transferTimeout = 10 * time.Second
-	// windowBytes lets one connection send 100 MB/s over a round trip of 80 ms.
-	windowBytes = 8 << 20
+	// windowBytes is the most that http.HTTP2Config allows. One connection can send 50 MB/s over a round trip of 80 ms.
+	windowBytes = 4<<20 - 1
 	frameBytes  = 1 << 20
 )
 
@@ -115,7 +114,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 		return nil, err
 	}
 	options := connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
+		message.Codecs(), connect.WithInterceptors(metering{}), connect.WithCompression("gzip", nil, nil))
 	reflector := grpcreflect.NewStaticReflector(
 		harborlinev1connect.GatewayServiceName, harborlinev1connect.RegistryServiceName)
 	mux := http.NewServeMux()
@@ -123,11 +122,12 @@ func newServer(c core, cfg Config) (*Server, error) {
 	mux.Handle(harborlinev1connect.NewRegistryServiceHandler(s, options))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
-	explorer.Mount(mux, n, s, s.metrics.limited.WithLabelValues("searches").Inc)
+	explorer.Mount(mux, n, explorerSource{s, guard.Internal("the explorer")},
+		s.metrics.limited.WithLabelValues("searches").Inc)
 
 	ctx, stop := context.WithCancel(context.Background())
 	server := &http.Server{
-		Handler:           limitTransfers(allowBrowsers(limitCallers(guard, s.limitCalls(mux)))),
+		Handler:           limitTransfers(allowBrowsers(limitCallers(guard, s.limitCalls(limitMemory(mux))))),
 		TLSConfig:         secure,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),

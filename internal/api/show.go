@@ -1,14 +1,12 @@
 package api
 
 import (
-	"bytes"
-	"encoding/json"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/structpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"harborline.example/harborline/internal/api/message"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/wire"
@@ -102,33 +100,4 @@ func showTiming(t gateway.Timing) *pb.Timing {
 }
 
 // showJSON returns an application's JSON as a value, or nil if it is empty or not JSON.
-func showJSON(data []byte) *structpb.Value {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.UseNumber()
-	var decoded any
-	if decoder.Decode(&decoded) != nil {
-		return nil
-	}
-	value, _ := structpb.NewValue(quoteLargeIntegers(decoded)) // nil for a number that no float can hold
-	return value
-}
-
-// quoteLargeIntegers turns the integers that a float would round into strings, so that no balance is shown wrong.
-func quoteLargeIntegers(v any) any {
-	switch v := v.(type) {
-	case map[string]any:
-		for key, item := range v {
-			v[key] = quoteLargeIntegers(item)
-		}
-	case []any:
-		for i, item := range v {
-			v[i] = quoteLargeIntegers(item)
-		}
-	case json.Number:
-		const exact = 1 << 53
-		if i, err := v.Int64(); !strings.ContainsAny(string(v), ".eE") && (err != nil || i > exact || i < -exact) {
-			return string(v)
-		}
-	}
-	return v
-}
+func showJSON(data []byte) *structpb.Value { return message.Value(data) }

@@ -40,6 +40,7 @@ type stream struct {
 	*service
 	conn   *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]
 	caller *access.Caller
+	memory *access.Lease
 	intake intake
 	outbox *outbox
 	// owed counts the requests that were read and whose last reply is not queued yet, and one for the reader.
@@ -59,8 +60,8 @@ func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.Stream
 	defer s.closeStream(caller)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	st := &stream{service: s, conn: conn, caller: caller, open: map[uint64]gateway.Cancel{}}
-	st.outbox = newOutbox(s.metrics.queuedBytes, func() { fail(connectError(s.full("unread replies"))) })
+	st := &stream{service: s, conn: conn, caller: caller, memory: meterOf(ctx).lease, open: map[uint64]gateway.Cancel{}}
+	st.outbox = newOutbox(st.memory, s.metrics.queuedBytes, func() { fail(connectError(s.full("unread replies"))) })
 	defer st.outbox.close()
 	st.intake.do = s.do
 	st.owed.Store(1)
@@ -147,7 +148,7 @@ func (st *stream) startReads(reads []*pb.StreamRequest_Read) {
 	parsed, refusals := make([]gateway.ReadRequest, len(reads)), make([]*refusal.Error, len(reads))
 	bytes := 0
 	for i, read := range reads {
-		parsed[i], refusals[i] = st.parseRead(read.GetRequest())
+		parsed[i], refusals[i] = st.parseRead(read.GetRequest(), st.memory)
 		bytes += itemBytes + proto.Size(read)
 	}
 	st.intake.enter(bytes, func() {
@@ -158,7 +159,7 @@ func (st *stream) startReads(reads []*pb.StreamRequest_Read) {
 				continue
 			}
 			st.begin(tag, func() gateway.Cancel {
-				return st.read(parsed[i], func(reply *gateway.ReadReply, r *refusal.Error) {
+				return st.core.Read(parsed[i], func(reply *gateway.ReadReply, r *refusal.Error) {
 					if r != nil {
 						st.end(refusedNews(tag, r))
 					} else {
@@ -243,7 +244,7 @@ func (st *stream) reply(ctx context.Context) error {
 		if err := st.send(batch, pong); err != nil || owed == 0 {
 			return err
 		}
-		clear(batch)
+		batch = st.outbox.sent(batch)
 		if idle = beatsLeft <= 0 && owed <= 1 && !st.allRead.Load(); idle {
 			beat.Reset(idleCheck)
 		} else {

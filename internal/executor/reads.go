@@ -21,6 +21,8 @@ const (
 	roundWorks = 6
 	workReads  = 24
 	leastReads = 4
+	// A Work stops once its answers have workAnswerBytes, and its other reads wait for a later round.
+	workAnswerBytes = 512 << 10
 )
 
 type waitingRead struct {
@@ -122,19 +124,19 @@ func (e *executor) serveReads() {
 // query is a read with the state that it sees, or with its refusal.
 type query struct {
 	reply
-	question wire.Question
-	source   resolve.State
-	rules    resolve.Config
+	asked  waitingRead
+	source resolve.State
+	rules  resolve.Config
 }
 
 func (e *executor) prepare(r *waitingRead) query {
-	q := query{reply: r.reply(wire.ReadServed), question: r.Question}
+	q := query{reply: r.reply(wire.ReadServed), asked: *r}
 	q.Reading = wire.Reading{Chain: e.Self.Chain, Slot: r.Slot, Provisional: r.Provisional}
 	if r.Provisional {
 		q.Reading.Slot = e.slot
 	}
 	if q.rules = e.rulesAt(q.Reading.Slot); q.rules.App == nil || e.reads.overdue[r.Question.Query] > 0 {
-		return query{reply: r.reply(wire.ReadBusy)}
+		return query{reply: r.reply(wire.ReadBusy), asked: *r}
 	}
 	if r.Provisional {
 		q.source, q.Reading.Time = e.chain.Provisional(&finalState{source: e.state}), max(e.time, e.chain.Time())
@@ -143,7 +145,7 @@ func (e *executor) prepare(r *waitingRead) query {
 	view, kept := e.state.At(uint64(r.Slot))
 	from, until, known := e.periodOf(r.Slot)
 	if !kept || !known {
-		return query{reply: r.reply(wire.ReadTooOld)}
+		return query{reply: r.reply(wire.ReadTooOld), asked: *r}
 	}
 	// The slot's time is the gateway's word. Within this period any time gives a true reading.
 	q.source, q.Reading.Time = &finalState{source: view}, min(max(r.Time, from), until)

@@ -30,6 +30,7 @@ type queryWork struct {
 	queries []query
 	watched int // started, when the watchdog last looked
 	culprit string
+	ran     int // queries, once the Work has returned
 
 	mu      sync.Mutex // the only lock of a core: an event can wait for it for one Get
 	started int        // queries
@@ -58,7 +59,7 @@ func (w *queryWork) cutOffIfStuck() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.cutOff = w.started > 0 && w.started == w.watched; w.cutOff {
-		w.culprit = w.queries[w.started-1].question.Query
+		w.culprit = w.queries[w.started-1].asked.Question.Query
 	}
 	w.watched = w.started
 	return w.cutOff
@@ -66,25 +67,34 @@ func (w *queryWork) cutOffIfStuck() bool {
 
 // run is the Work. Reads of one slot often repeat a question, and then share its answer.
 func (w *queryWork) run() {
-	for i := 0; i < len(w.queries) && w.startNext(); i++ {
-		q, r := &w.queries[i], &w.queries[i].Reading
+	for size := 0; w.ran < len(w.queries) && size < workAnswerBytes && w.startNext(); w.ran++ {
+		q, r := &w.queries[w.ran], &w.queries[w.ran].Reading
 		if q.Status != wire.ReadServed {
 			continue
 		}
-		r.Question = q.question.Digest()
-		same := slices.IndexFunc(w.queries[:i], func(other query) bool {
+		r.Question = q.asked.Question.Digest()
+		same := slices.IndexFunc(w.queries[:w.ran], func(other query) bool {
 			return other.Reading.Question == r.Question && other.Reading.Slot == r.Slot &&
 				other.Reading.Time == r.Time && other.Reading.Provisional == r.Provisional
 		})
 		if same >= 0 {
 			*r = w.queries[same].Reading
 		} else {
-			r.Result, r.Reason = resolve.Query(q.rules, w, r.Time, q.question)
+			r.Result, r.Reason = resolve.Query(q.rules, w, r.Time, q.asked.Question)
 		}
+		size += len(r.Result)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.started = 0 // so that a late event is not taken for a loop
+}
+
+// left returns the reads that the Work did not get to.
+func (w *queryWork) left() (reads []waitingRead) {
+	for i := w.ran; i < len(w.queries); i++ {
+		reads = append(reads, w.queries[i].asked)
+	}
+	return reads
 }
 
 func (e *executor) startRound(queries []query) {
@@ -99,7 +109,8 @@ func (e *executor) startRound(queries []query) {
 				return
 			}
 			r.running = slices.DeleteFunc(r.running, func(other *queryWork) bool { return other == w })
-			e.finishQueries(share)
+			e.reads.add(w.left())
+			e.finishQueries(share[:w.ran])
 			e.advance()
 		})
 	}

@@ -102,6 +102,7 @@ type ReadRequest struct {
 	Questions []Question
 	Mode      ReadMode
 	Slot      wire.Slot
+	Memory    Memory // nil if the read is charged to nobody
 }
 
 // ReadReply has a reading for each question, in order. Only final ones have Signatures.

@@ -49,8 +49,11 @@ func (s *reads) needed(q *inquiry) int {
 	return s.net.Executors(q.chain()).Quorum
 }
 
-func (s *reads) open(r *read, index int) {
+// openNext puts a read's next question in the outbox.
+func (s *reads) openNext(r *read) {
 	s.request++
+	index := len(r.inquiries)
+	r.inquiries = r.inquiries[:index+1]
 	q := &r.inquiries[index]
 	*q = inquiry{read: r, index: index, request: s.request}
 	s.byRequest[q.request], s.fresh = q, append(s.fresh, q)
@@ -58,7 +61,6 @@ func (s *reads) open(r *read, index int) {
 	for _, executor := range s.preferred[q.chain()][:s.needed(q)] {
 		s.post(q, executor)
 	}
-	s.courier.call()
 }
 
 func (s *reads) close(q *inquiry) {
@@ -195,7 +197,13 @@ func (s *reads) count(q *inquiry, executor uint8, a *wire.Answer) {
 			s.widen(q)
 			return
 		}
-		at, q.versions = len(q.versions), append(q.versions, &version{reading: &a.Reading})
+		if no := q.read.take(len(a.Reading.Result)); no != nil {
+			s.finish(q.read, no)
+			return
+		}
+		reading := a.Reading
+		reading.Result = bytes.Clone(reading.Result) // or it would keep its whole message in memory
+		at, q.versions = len(q.versions), append(q.versions, &version{reading: &reading})
 	}
 	v := q.versions[at]
 	v.from.Add(executor)
@@ -221,6 +229,11 @@ func (s *reads) settle(q *inquiry, v *version, signatures []wire.TreeSignature) 
 	if q.closed {
 		return
 	}
+	for _, other := range q.versions {
+		if other != v {
+			q.read.free(len(other.reading.Result))
+		}
+	}
 	s.close(q)
 	s.toAnswer.observe(s.cfg.Now().Sub(q.sent))
 	if q.widened { // those that were outrun or outvoted go to the back
@@ -235,7 +248,15 @@ func (s *reads) settle(q *inquiry, v *version, signatures []wire.TreeSignature) 
 	}
 	r := q.read
 	r.readings[q.index] = wire.SignedReading{Statement: *v.reading, Signatures: signatures}
-	if r.missing--; r.missing == 0 {
+	r.missing--
+	r.answered += len(v.reading.Result)
+	switch {
+	case r.answered > MaxAnswerBytes:
+		s.finish(r, errAnswersTooLarge)
+	case r.missing == 0 || r.done == nil:
 		s.finish(r, nil)
+	case len(r.inquiries) < len(r.Questions):
+		s.openNext(r)
+		s.flush.set(gatherFor)
 	}
 }

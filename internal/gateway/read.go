@@ -37,6 +37,8 @@ type read struct {
 	inquiries []inquiry
 	readings  []wire.SignedReading
 	missing   int
+	answered  int // bytes of the readings
+	held      int // of Memory
 	over      bool
 }
 
@@ -101,13 +103,12 @@ func (s *reads) check(r *read) *refusal.Error {
 	if len(r.Questions) == 0 || len(r.Questions) > MaxQuestions || r.Mode > ReadProvisional {
 		return refusal.New(refusal.Malformed, "a read needs a known mode and from 1 to %d questions", MaxQuestions)
 	}
-	for i, q := range r.Questions {
+	for _, q := range r.Questions {
 		if no := s.checkChain(q.Chain); no != nil {
 			return no
 		}
-		if len(q.Query) > wire.MaxNameBytes || len(q.Args) > wire.MaxQueryBytes {
-			return refusal.New(refusal.TooLarge, "question %d: a query's name may have %d bytes, and its arguments %d",
-				i, wire.MaxNameBytes, wire.MaxQueryBytes)
+		if no := q.Check(); no != nil {
+			return no
 		}
 		if no := s.stuck(r, q.Chain); no != nil {
 			return no
@@ -125,7 +126,7 @@ func (s *reads) check(r *read) *refusal.Error {
 	case s.admitter.window.Congested() && s.questions >= s.admitter.window.Limit()/readShare:
 		return errOverloaded
 	}
-	return nil
+	return r.take(len(r.Questions)*questionBytes + argumentCopies*r.bytes)
 }
 
 func (s *reads) owesEnough(chain wire.ChainID) bool {
@@ -196,10 +197,11 @@ func (s *reads) ask(r *read, slot *wire.BlockHeader) {
 		return
 	}
 	r.Slot, r.time, r.missing = slot.Slot, slot.Time, len(r.Questions)
-	r.inquiries, r.readings = make([]inquiry, len(r.Questions)), make([]wire.SignedReading, len(r.Questions))
-	for i := range r.inquiries {
-		s.open(r, i)
+	r.inquiries, r.readings = make([]inquiry, 0, len(r.Questions)), make([]wire.SignedReading, len(r.Questions))
+	for range min(len(r.Questions), askedAtOnce) {
+		s.openNext(r)
 	}
+	s.courier.call()
 }
 
 // finish ends a read, with its readings unless there is a refusal.
@@ -211,6 +213,7 @@ func (s *reads) finish(r *read, no *refusal.Error) {
 	for i := range r.inquiries {
 		s.close(&r.inquiries[i])
 	}
+	r.free(r.held)
 	switch {
 	case r.done == nil:
 	case no != nil:

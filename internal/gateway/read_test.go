@@ -215,13 +215,17 @@ func TestAReadThatEndsOnAStuckChainLeavesNothingOverdue(t *testing.T) {
 		return m
 	}
 	total := wire.Question{Query: "total"}
-	req := gateway.ReadRequest{Questions: slices.Repeat([]gateway.Question{{Chain: 1, Question: total}}, 300)}
+	req := gateway.ReadRequest{Questions: slices.Repeat([]gateway.Question{{Chain: 1, Question: total}}, 50)}
 	req.Questions = append(req.Questions, gateway.Question{Chain: 2, Question: total})
 	w.isolate(w.Network.Executors(2), true)
-	var refused *refusal.Error
-	w.on(0, func(g *gateway.Gateway) { g.Read(req, func(_ *gateway.ReadReply, no *refusal.Error) { refused = no }) })
+	var refused []refusal.Code
+	w.on(0, func(g *gateway.Gateway) {
+		for range 6 {
+			g.Read(req, func(_ *gateway.ReadReply, no *refusal.Error) { refused = append(refused, no.Code) })
+		}
+	})
 	w.stream(1500*time.Millisecond, 100*time.Millisecond, add(2))
-	require.Equal(t, refusal.ChainLagging, refused.Code)
+	require.Equal(t, slices.Repeat([]refusal.Code{refusal.ChainLagging}, 6), refused)
 	w.Filter = nil
 	w.requireTotal(0, 1, 0)
 }

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +32,9 @@ func counting() *app.Application {
 	app.Call(a, "fail", "Fails.", func(*app.Context, app.None) (app.None, error) { return app.None{}, app.ErrFailed })
 	app.Query(a, "total", "The count.", func(v *app.View, _ app.None) (uint64, error) {
 		return total.Get(v, app.None{}), nil
+	})
+	app.Query(a, "text", "So many letters.", func(_ *app.View, size uint32) (string, error) {
+		return strings.Repeat("a", int(size)), nil
 	})
 	return a
 }

@@ -37,6 +37,7 @@ type Guard struct {
 	limited  *prometheus.CounterVec
 	gauge    prometheus.Gauge
 	keyless  prometheus.Counter
+	memory   memory
 
 	mu          sync.Mutex
 	connections int
@@ -60,13 +61,17 @@ func New(s Settings, registry prometheus.Registerer, limited *prometheus.Counter
 	g := &Guard{
 		settings: s, keys: map[sig.Hash]*Caller{}, addresses: map[netip.Addr]*address{},
 		limited: limited, keyless: requests.WithLabelValues(""),
-		gauge: family.Gauge("connections", "Clients' open connections."),
+		gauge:  family.Gauge("connections", "Clients' open connections."),
+		memory: memory{gauge: family.Gauge("memory_bytes", "Memory that calls hold for their requests and replies.")},
 	}
 	for _, key := range s.Keys {
-		g.keys[key.SHA256] = newCaller("this API key", key.or(s.Quota), requests.WithLabelValues(key.Name), limited)
+		g.keys[key.SHA256] = g.newCaller("this API key", key.or(s.Quota), requests.WithLabelValues(key.Name))
 	}
 	return g
 }
+
+// Internal returns a caller for what the gateway asks of itself.
+func (g *Guard) Internal(name string) *Caller { return g.newCaller(name, g.settings.Quota, g.keyless) }
 
 // Identify returns the caller of a request that came through Listen. A key that is given has to be right, also
 // where none is required. A public request needs none.
@@ -119,7 +124,7 @@ func (g *Guard) connect(remote string) *address {
 		g.limited.WithLabelValues("connections").Inc()
 		return nil
 	case a == nil:
-		a = &address{Caller: newCaller("this address", g.settings.Quota, g.keyless, g.limited)}
+		a = &address{Caller: g.newCaller("this address", g.settings.Quota, g.keyless)}
 		g.addresses[ip] = a
 	case a.connections >= g.settings.ConnectionsPerAddress:
 		g.limited.WithLabelValues("connections of one address").Inc()

@@ -22,14 +22,16 @@ type Caller struct {
 	name    string
 	served  prometheus.Counter
 	limited *prometheus.CounterVec
+	memory  *memory
+	held    int // of memory, under its lock
 
 	mu              sync.Mutex // so that a request takes from both or from neither
 	requests, bytes *rate.Limiter
 }
 
-func newCaller(name string, q Quota, served prometheus.Counter, limited *prometheus.CounterVec) *Caller {
+func (g *Guard) newCaller(name string, q Quota, served prometheus.Counter) *Caller {
 	c := &Caller{
-		name: name, served: served, limited: limited,
+		name: name, served: served, limited: g.limited, memory: &g.memory,
 		requests: rate.NewLimiter(rate.Limit(q.RequestsPerSecond), q.RequestsPerSecond),
 		bytes:    rate.NewLimiter(rate.Limit(q.BytesPerSecond), max(q.BytesPerSecond, wire.MaxSubmissionBytes)),
 	}
