@@ -4,7 +4,7 @@ import { createReadStream, createWriteStream, type WriteStream } from "node:fs";
 import { createInterface } from "node:readline";
 import { finished } from "node:stream/promises";
 
-export const VERSION = 1;
+export const VERSION = 2;
 
 export type App = "payments" | "points" | "exchange" | "cards";
 export interface Chain {
@@ -71,8 +71,12 @@ export interface Stage {
   stage: "saved" | "provisional" | "final" | "expired";
   place: Place;
   outcomes: Outcome[];
-  /** How many chains have an absence or a proof from the log in place of an outcome. */
-  otherWords?: number;
+  /** How a final one says that the whole submission ended. */
+  cause?: string;
+  culprit?: string;
+  /** Of the chains that signed no outcome, how many signed an absence, and the ids of those for which the log spoke. */
+  absences?: number;
+  byLog?: number[];
 }
 
 /** Without a code it is no refusal but a lost connection, which says nothing. */
@@ -125,7 +129,7 @@ export interface Read extends Call {
   answer?: {
     label: string;
     slot: number;
-    readings: { chain: string; slot: number; root: string; code?: string; result?: unknown }[];
+    readings: { chain: string; slot: number; time: number; root: string; code?: string; result?: unknown }[];
   };
 }
 /** Every page of every chain's audit query, at one slot. */

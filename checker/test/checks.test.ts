@@ -31,7 +31,19 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
   outcomes_told_are_true: [
     (r) => (must(final(r, "overdrawn").outcomes[0]).cause = "committed"),
     (r) => final(r, "traded").outcomes.pop(),
-    (r) => Object.assign(final(r, "traded"), { outcomes: [], otherWords: 2 }),
+    (r) => Object.assign(final(r, "traded"), { outcomes: [], byLog: [1, 2], cause: "timeout", culprit: "exchange" }),
+    (r) => (final(r, "unfilled").culprit = "payments"),
+    (r) => (final(r, "unfilled").cause = "timeout"),
+  ],
+  every_chain_has_its_say: [
+    (r) => final(r, "unfilled").outcomes.pop(),
+    (r) => Object.assign(final(r, "stranded"), { outcomes: [outcome(r, "payments", "stranded")], byLog: [1] }),
+    (r) => (must(attempt(r, "expired").stages[0]).absences = 0),
+  ],
+  dead_chain_delays_no_answer: [(r) => attempts(r, "stranded").map(({ stages }) => (must(stages[1]).at = 451))],
+  reads_see_their_slots_time: [
+    (r) => must(answer(r, 0).readings[1]).time--,
+    (r) => Object.assign(must(answer(r, 0).readings[1]), { slot: 26, time: 24 }),
   ],
   stages_come_in_order: [(r) => attempt(r, "paid").stages.reverse()],
   lookups_agree: [
@@ -87,7 +99,11 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
     (r) => Object.assign(must(r.fault[1]), { expect: "dead chains", chains: ["exchange"], endSlot: 290 }),
   ],
   contended_chain_holds_no_book: [(r) => (outcome(r, "exchange", "unheld").cause = "committed")],
-  watch_leaves_nothing_out: [(r) => history(r, "payments").from++, (r) => history(r, "payments").until--],
+  watch_leaves_nothing_out: [
+    (r) => history(r, "payments").from++,
+    (r) => history(r, "payments").until--,
+    (r) => history(r, "payments", "late").until--,
+  ],
   history_never_changes: [(r) => history(r, "payments", "late").outcomes.pop()],
   same_roots: [
     (r) => (must(r.roots[0]?.roots[1])[1] = "c"),

@@ -66,9 +66,14 @@ const endings = [
 
 /** Slot n is at time n. */
 function attemptOf(outcomes: Outcome[], gateway: number): Attempt {
-  const { id, place, slot } = must(outcomes[0]);
+  const { id, place, slot, cause, culprit } = must(outcomes[0]);
   const saved: Stage = { at: place.slot, id, stage: "saved", place, outcomes: [] };
-  return { id, gateway, start: place.slot - 1, stages: [saved, { at: slot, id, stage: "final", place, outcomes }] };
+  return {
+    id,
+    gateway,
+    start: place.slot - 1,
+    stages: [saved, { at: slot, id, stage: "final", place, outcomes, cause, culprit }],
+  };
 }
 
 const spans = (observer: Span["observer"]) =>
@@ -86,7 +91,7 @@ function read(want: Read["want"], label = "LABEL_FINAL"): Read {
     { balance: 670 },
     { balance: 1060, positions: [{ market: 0, size: 2, equity: 200, healthy: true }] },
   ];
-  const readings = queries.map(({ chain }, i) => ({ chain, slot: 25, root: "b", result: results[i] }));
+  const readings = queries.map(({ chain }, i) => ({ chain, slot: 25, time: 25, root: "b", result: results[i] }));
   return { gateway: 0, start: 24, queries, want, answer: { label, slot: 25, readings } };
 }
 
@@ -111,7 +116,14 @@ export function soundRecord(): Recording {
     retryAfter: false,
     detailAgrees: true,
   };
-  const expiry: Stage = { at: 6, id: "expired", stage: "expired", place: { slot: 0, batch: 0 }, outcomes: [] };
+  const expiry: Stage = {
+    at: 6,
+    id: "expired",
+    stage: "expired",
+    place: { slot: 0, batch: 0 },
+    outcomes: [],
+    absences: 1,
+  };
   const attempts = endings.flatMap((outcomes) => [attemptOf(outcomes, 0), attemptOf(outcomes, 1)]);
   const genesis = {
     chains,
@@ -164,6 +176,7 @@ export function soundRecord(): Recording {
       fault("no saves", 1, 3),
       fault("progress", 8, 15),
       { ...fault("nothing", 1, 15), chains: ["payments"], quota: 200 },
+      { ...fault("dead chains", 8, 450), chains: ["exchange"], startSlot: 50 },
     ],
     exit: [{ node: "storage-4", retired: true, status: "3", keptKey: false }],
     audit: [{ exit: 0, batches: 6, output: "" }],

@@ -6,11 +6,9 @@ import { groupBy, must } from "../util.js";
 export type Expect = (holds: boolean, what: string, ...details: unknown[]) => void;
 export type Check = (evidence: Evidence, expect: Expect) => void;
 
-/** Refusals that speak of a submission which may well have been ordered. */
-const NOT_TURNED_AWAY = ["outcome_unknown"];
-
+/** Only outcome_unknown speaks of a submission that may well have been ordered. */
 export const turnedAway = ({ error }: Attempt): boolean =>
-  error?.code !== undefined && !NOT_TURNED_AWAY.includes(error.code);
+  error?.code !== undefined && error.code !== "outcome_unknown";
 export const committed = ({ cause }: Outcome): boolean => cause === "committed";
 export const placeKey = (id: string, { slot, batch }: Place): string => `${id} ${slot} ${batch}`;
 

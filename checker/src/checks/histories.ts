@@ -3,6 +3,9 @@ import { isDeepStrictEqual } from "node:util";
 import { groupBy, must } from "../util.js";
 import { type Check, committed } from "./evidence.js";
 
+/** Room for a gateway to prove an abort, and for a user to ask again. */
+const ANSWER_SLOTS = 150;
+
 const allSame = (values: unknown[]) => values.every((value) => isDeepStrictEqual(value, values[0]));
 
 export const historyChecks = {
@@ -67,6 +70,24 @@ export const historyChecks = {
     }
   },
 
+  /** A case is a bundle whose deadline passed well before its chain came back. */
+  dead_chain_delays_no_answer({ bundles, record, setup }, expect) {
+    for (const fault of record.fault.filter((fault) => fault.expect === "dead chains")) {
+      for (const { id, chains, stages } of bundles) {
+        const [saved] = stages.filter(({ stage }) => stage !== "expired");
+        if (!saved || !fault.chains?.some((chain) => chains.includes(chain))) continue;
+        if (saved.place.slot <= fault.startSlot || saved.place.slot + setup.deadline + ANSWER_SLOTS > fault.endSlot)
+          continue;
+        expect(
+          stages.some(({ stage, at }) => stage === "final" && at < fault.end),
+          id,
+          stages,
+          fault,
+        );
+      }
+    }
+  },
+
   aborts_reach_every_chain({ bundles }, expect) {
     for (const { id, chains, outcomes } of bundles.filter(({ outcomes }) => !outcomes.every(committed))) {
       expect(
@@ -113,7 +134,9 @@ export const historyChecks = {
     }
     const end = record.end[0]?.slot ?? Infinity;
     for (const [chain, { until }] of histories) {
-      if (until < end) expect(false, `the history of ${chain} ends at slot ${until}, before ${end}`);
+      // History is kept for good, so the late observer too must get all of it.
+      const again = record.span.findLast((span) => span.observer === "late" && span.chain === chain)?.until ?? 0;
+      if (Math.min(until, again) < end) expect(false, `the history of ${chain} ends before slot ${end}`, until, again);
     }
   },
 

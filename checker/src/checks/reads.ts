@@ -23,6 +23,16 @@ export const readChecks = {
     }
   },
 
+  /** A quiet chain must keep up with the others. */
+  reads_see_their_slots_time(evidence, expect) {
+    const readings = answered(evidence).flatMap(({ want, answer }) => (want.provisional ? [] : answer.readings));
+    for (const [i, reading] of readings.sort((a, b) => a.slot - b.slot).entries()) {
+      const before = readings[i - 1] ?? reading;
+      const follows = reading.slot === before.slot ? reading.time === before.time : reading.time >= before.time;
+      expect(follows && reading.time > 0, `a reading at slot ${reading.slot}`, before, reading);
+    }
+  },
+
   default_reads_are_fresh(evidence, expect) {
     const { attempt, span } = evidence.record;
     const news = [...attempt.flatMap(({ stages }) => stages), ...span]

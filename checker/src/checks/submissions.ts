@@ -63,14 +63,32 @@ export const submissionChecks = {
 
   outcomes_told_are_true({ stories }, expect) {
     for (const story of stories) {
-      for (const { id, outcomes, otherWords = 0 } of story.stages.filter(({ stage }) => stage === "final")) {
-        const whole = outcomes.some(committed)
-          ? story.chains.every((chain) => outcomes.some((outcome) => outcome.chain === chain))
-          : outcomes.length + otherWords === story.chains.length &&
-            !story.outcomes.some(committed) &&
-            outcomes.every(({ culprit = "" }) => story.chains.includes(culprit));
+      for (const stage of story.stages.filter(({ stage }) => stage === "final")) {
+        const { id, outcomes, cause, culprit, byLog } = stage;
         const same = id === story.id && outcomes.every((outcome) => agrees(story, outcome));
-        expect(whole && same, story.id, outcomes, story.outcomes);
+        // While chains are down, the log knows no more than that the bundle met a flag or its deadline.
+        const founded =
+          story.outcomes.some((outcome) => outcome.cause === cause && outcome.culprit === culprit) ||
+          (byLog !== undefined && (cause === "timeout" || cause === "lagging"));
+        const whole =
+          cause === "committed"
+            ? story.chains.every((chain) => outcomes.some((outcome) => outcome.chain === chain && committed(outcome)))
+            : story.chains.includes(culprit ?? "") && !story.outcomes.some(committed);
+        expect(same && founded && whole, story.id, stage, story.outcomes);
+      }
+    }
+  },
+
+  every_chain_has_its_say({ stories, setup }, expect) {
+    for (const { id, chains, stages } of stories) {
+      for (const ending of stages.filter(({ stage }) => stage === "final" || stage === "expired")) {
+        const { outcomes, absences = 0, byLog = [] } = ending;
+        const named = [
+          ...outcomes.map(({ chain }) => chain),
+          ...byLog.map((id) => setup.chains.find((c) => c.id === id)?.name),
+        ];
+        const unnamed = chains.filter((chain) => !named.includes(chain));
+        expect(named.length + absences === chains.length && unnamed.length === absences, id, ending);
       }
     }
   },

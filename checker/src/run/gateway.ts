@@ -61,16 +61,19 @@ export interface RawOutcome {
   result?: unknown;
   events?: unknown[];
 }
-export interface RawProgress {
-  progress: {
-    id: string;
-    stage: string;
-    place?: RawPlace;
-    outcomes?: RawOutcome[];
-    signedAbsences?: unknown[];
-    logProofs?: unknown[];
-  };
+export interface RawWords {
+  signedAbsences?: string[];
+  logProofs?: { chainId: number }[];
 }
+export interface RawProgress {
+  progress: RawWords &
+    Pick<RawOutcome, "place" | "reason" | "culprit"> & { id: string; stage: string; outcomes?: RawOutcome[] };
+}
+
+export const wordsOf = ({ signedAbsences, logProofs }: RawWords): Pick<Stage, "absences" | "byLog"> => ({
+  absences: signedAbsences?.length,
+  byLog: logProofs?.map(({ chainId }) => chainId),
+});
 
 const placeOf = (place?: RawPlace): Place => ({ slot: slotOf(place?.slot), batch: place?.batch ?? 0 });
 
@@ -80,14 +83,16 @@ export function outcomeOf({ id = "", chain = "", place, slot, reason, culprit, r
 }
 
 export function stageOf({ progress }: RawProgress): Stage {
-  const { id, stage, place, outcomes = [], signedAbsences = [], logProofs = [] } = progress;
+  const { id, stage, place, outcomes = [], reason, culprit } = progress;
   return {
     at: now(),
     id,
     stage: stage.replace("STAGE_", "").toLowerCase() as Stage["stage"],
     place: placeOf(place),
     outcomes: outcomes.map((outcome) => outcomeOf({ ...outcome, id, place })),
-    otherWords: signedAbsences.length + logProofs.length,
+    cause: reason?.cause,
+    culprit,
+    ...wordsOf(progress),
   };
 }
 

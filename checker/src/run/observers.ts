@@ -18,9 +18,7 @@ export async function watch(
   type Raw = { fromSlot: Slot; untilSlot: Slot; nextPage?: number; outcomes?: RawOutcome[] };
   for (let next = 1; !done(next - 1);) {
     let parts: Raw[] = []; // a very large slot takes several
-    for await (const { body, error } of session.anyGateway().stream<Raw>("Watch", { chain, fromSlot: next }, 3000)) {
-      // Executors need not keep old slots, so the late observer settles for what they have.
-      if (error?.code === "slot_too_old" && observer === "late") next = Math.ceil((next + session.slot) / 2);
+    for await (const { body } of session.anyGateway().stream<Raw>("Watch", { chain, fromSlot: next }, 3000)) {
       if (body?.fromSlot) parts.push(body);
       if (body?.untilSlot && !body.nextPage) {
         const [from, until] = [slotOf(parts[0]?.fromSlot), slotOf(body.untilSlot)];

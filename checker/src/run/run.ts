@@ -142,9 +142,7 @@ async function askAgain(session: Session, users: Users): Promise<void> {
   const saved = [...groupBy(session.saved, ({ id, place }) => `${id} ${place.slot} ${place.batch}`).values()];
   await inParallel(48, saved, ([first]) => insist(() => session.fetch(must(first).id, must(first).place, "end")));
 
-  // Executors remember outcomes for at least one lifetime, so ask about recent ones.
-  const recent = session.saved.filter(({ place }) => place.slot > session.slot - 20_000);
-  const sample = range(Math.min(2000, recent.length)).map(() => session.random.pick(recent));
+  const sample = range(Math.min(2000, session.saved.length)).map(() => session.random.pick(session.saved));
   await inParallel(32, sample, ({ id, chain }) =>
     insist(async () => {
       const [gateway, start] = [session.anyGateway(), now()];

@@ -8,7 +8,7 @@ import { Gateway, type Slot, slotOf } from "./gateway.js";
 interface RawRead {
   label?: string;
   slot: Slot;
-  readings?: { chain: string; slot: Slot; root: string; reason?: { code?: string }; result?: unknown }[];
+  readings?: { chain: string; slot: Slot; time?: string; root: string; reason?: { code?: string }; result?: unknown }[];
 }
 
 export class Session {
@@ -57,8 +57,8 @@ export class Session {
     const answer = body && {
       label: body.label ?? "",
       slot: slotOf(body.slot),
-      readings: (body.readings ?? []).map(({ chain, slot, root, reason, result }) => {
-        return { chain, slot: slotOf(slot), root, code: reason?.code, result };
+      readings: (body.readings ?? []).map(({ chain, slot, time = "", root, reason, result }) => {
+        return { chain, slot: slotOf(slot), time: Date.parse(time), root, code: reason?.code, result };
       }),
     };
     const read = { gateway: gateway.index, start, queries, want, answer, error };

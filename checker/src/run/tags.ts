@@ -1,7 +1,7 @@
 // The method Stream, as Connect JSON over HTTP/2. Its outcomes are canonical bytes, so they are only counted.
 import http2 from "node:http2";
 import { type Attempt, now, type Recorder, type Tags } from "../record.js";
-import { envelope, type Gateway, keyFor, type Slot, slotOf, unwrap } from "./gateway.js";
+import { envelope, type Gateway, keyFor, type RawWords, type Slot, slotOf, unwrap, wordsOf } from "./gateway.js";
 
 /** How long a stream takes new submissions. Then its side is closed, and another is opened. */
 const OPEN_MS = 1000;
@@ -16,7 +16,7 @@ interface Tagged {
 interface Raw {
   saved?: (Tagged & { slot: Slot; batch?: number })[];
   final?: Tagged[];
-  expired?: Tagged[];
+  expired?: (Tagged & RawWords)[];
   refused?: (Tagged & { refusal: { code: string; message: string; chain?: string; retryAfterMs?: number } })[];
   error?: unknown;
 }
@@ -83,9 +83,9 @@ export class TagStream {
       note(tag, "saved", ({ id, stages }) => stages.push({ at: now(), id, stage: "saved", place, outcomes: [] }));
     }
     for (const { tag } of final) note(tag, "final");
-    for (const { tag } of expired) {
-      const place = { slot: 0, batch: 0 };
-      note(tag, "expired", ({ id, stages }) => stages.push({ at: now(), id, stage: "expired", place, outcomes: [] }));
+    for (const { tag, ...words } of expired) {
+      const nowhere = { place: { slot: 0, batch: 0 }, outcomes: [], ...wordsOf(words) };
+      note(tag, "expired", ({ id, stages }) => stages.push({ at: now(), id, stage: "expired", ...nowhere }));
     }
     for (const { tag, refusal } of refused) {
       const { code, message, chain, retryAfterMs = 0 } = refusal;

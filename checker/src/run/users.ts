@@ -152,8 +152,9 @@ export class Users {
         // A read straight after an outcome is the hardest case for freshness.
         if (random.chance(0.1)) await session.read([{ chain, name: "balance", args: { account: "0".repeat(64) } }]);
       }
+      if (last?.byLog && last.stage === "final") await this.#verifyEnding(bytes);
       if (last?.stage === "final" || last?.stage === "expired") return last.outcomes[0]?.cause;
-      mayBeOrdered ||= saved !== undefined || !error?.retryAfter;
+      mayBeOrdered ||= saved !== undefined || !error?.retryAfter || error.code === "outcome_unknown";
       if (!mayBeOrdered && random.chance(0.5)) break;
       await sleep(random.between(50, Math.min(tries * 200, 1500)));
     }
@@ -186,6 +187,19 @@ export class Users {
     }
     this.session.recorder.add("attempt", attempt);
     return attempt;
+  }
+
+  /** Has the client library check an ending that rests on the log. */
+  async #verifyEnding(bytes: Buffer): Promise<void> {
+    const submission = Submission.parse(this.session.network, bytes);
+    const of = `an ending by the log: ${submission.id}`;
+    try {
+      await this.session.library().submit(submission);
+      this.session.recorder.add("proof", { of });
+    } catch (error) {
+      if (!(error instanceof HarborlineError)) throw error;
+      if (error.code === "unverified") this.session.recorder.add("proof", { of, rejected: error.message });
+    }
   }
 
   async #sendRubbish(draft: Draft, random: Random): Promise<void> {

@@ -7,7 +7,7 @@ export interface Place {
 }
 
 export interface Reason {
-  /** One of committed, failed, timeout, lagging, conflict, busy and no_hold. */
+  /** One of committed, failed, timeout, lagging, conflict, busy and no_hold, or for a whole bundle disputed. */
   cause: string;
   /** The application's stable error code, if the cause is failed. */
   code: string;
@@ -43,7 +43,11 @@ export interface ChainOutcome extends Ending {
 }
 
 export interface Outcome extends Ending {
-  /** One for each chain of a commit, in order, and at least one for an abort. Root is the state root after the slot. */
+  /**
+   * Each chain's own word, in order, with its state root after the slot. An abort lacks the chains that never got the
+   * bundle, or for which the log spoke. If they disagree, the outcome's reason is the log's, or that of a chain that
+   * blames itself. Failing both, its cause is disputed, with no culprit.
+   */
   legs: (ChainOutcome & { root: string })[];
 }
 

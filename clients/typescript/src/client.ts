@@ -1,34 +1,31 @@
 import type { DryRun, Outcome, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
+import { type Attempt, Caller } from "./caller.js";
 import { noteLogTime } from "./clock.js";
+import { encode } from "./codec.js";
 import type { Key } from "./crypto.js";
-import { checkingInput, fromAttempt, HarborlineError, refused, unverified } from "./errors.js";
-import { byPreference, Gateway } from "./gateways.js";
+import { Endings, expired } from "./endings.js";
+import {
+  checkingInput,
+  fromAttempt,
+  HarborlineError,
+  neverConnected,
+  refused,
+  turnedAway,
+  unverified,
+} from "./errors.js";
 import { Stage } from "./gen/harborline/v1/gateway_pb.js";
+import { fetchSections } from "./log.js";
 import { Network } from "./network.js";
 import type { CallOptions, ClientOptions, ReadOptions, SaveOptions, SubmitOptions, WatchOptions } from "./options.js";
-import { type Judge, RegistryBehind, Verifier } from "./proof/judge.js";
-import { type OutcomeProof, verifyAbsence, verifyOutcome } from "./proof/outcome.js";
 import { provisionalReadings, verifyReadings } from "./proof/read.js";
-import { assemble, gather, type Sections, verifySections } from "./proof/saved.js";
+import { assemble, gather } from "./proof/saved.js";
 import { Cursor, verifySpan } from "./proof/span.js";
-import { type Attempt as Pursued, pursue } from "./pursuit.js";
 import { planRead, slotOf } from "./read.js";
-import { Registry, registryPatienceMs } from "./registry.js";
-import { Shedding } from "./shedding.js";
 import { type Draft, Submission } from "./submission.js";
-import { defaultTransport } from "./transport.js";
 import { dryRun, type Read } from "./try.js";
 import { placeOf, provisionalOf, rootsOf, statusOf } from "./unverified.js";
 import { watch } from "./watch.js";
-
-const leastPatienceMs = 400;
-
-/** A gateway that was asked, with how many changes the registry had then. */
-interface Source {
-  gateway: Gateway;
-  known: number;
-}
-type Attempt = Pursued & Source;
+import * as wire from "./wire.js";
 
 /** A stage of a submission. The place is verified only on request, and the legs never. */
 type News = { place: Place; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expired";
@@ -38,31 +35,16 @@ type News = { place: Place; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expi
  * calls, so there is nothing to close.
  */
 export class Client {
-  #known: Gateway[] = [];
-  readonly #verifier: Verifier;
-  readonly #registry: Registry;
-  readonly #shedding = new Shedding();
-  #pending = 0;
-  /** The smoothed time to an answer. */
-  #latencyMs = 0;
+  readonly #caller: Caller;
+  readonly #endings: Endings;
 
   constructor(
     readonly network: Network,
-    private readonly options: ClientOptions = {},
+    options: ClientOptions = {},
   ) {
     if (options.gateways?.length === 0) throw refused("malformed", "a client needs a gateway");
-    this.#verifier = new Verifier(network);
-    this.#registry = new Registry(network);
-  }
-
-  /** Those of the options, or else of the registry as it is now. */
-  get #gateways(): Gateway[] {
-    const {
-      gateways = this.network.gateways,
-      transport = (url: string) => defaultTransport(url, this.options.apiKey),
-    } = this.options;
-    this.#known = gateways.map((url) => this.#known.find((g) => g.url === url) ?? new Gateway(url, transport(url)));
-    return this.#known;
+    this.#caller = new Caller(network, options);
+    this.#endings = new Endings(this.#caller);
   }
 
   /** Makes a client from the text of a genesis file, and learns the chains that were registered since. */
@@ -77,7 +59,7 @@ export class Client {
    * themselves, but build cannot.
    */
   async refresh(options: CallOptions = {}): Promise<number> {
-    return this.#call(undefined, options, ({ gateway, signal }) => this.#registry.learn(gateway, signal));
+    return this.#caller.call(undefined, options, ({ gateway, signal }) => this.#caller.registry.learn(gateway, signal));
   }
 
   /** Makes a submission, and signs the legs whose signers are among the keys. */
@@ -110,13 +92,13 @@ export class Client {
       queries.map(({ chain }) => chain),
       options,
     );
-    const [request, expected] = checkingInput(() => planRead(this.network, queries, options, this.#verifier.newest));
-    return this.#call(queries[0]?.chain, options, async (attempt) => {
+    const [request, expected] = checkingInput(() => planRead(this.network, queries, options, this.#caller.newestSlot));
+    return this.#caller.call(queries[0]?.chain, options, async (attempt) => {
       const { readings, finalHeader } = await attempt.gateway.rpc.read(request, { signal: attempt.signal });
       const encoded = readings.map((reading) => reading.signedReading);
       return options.provisional
-        ? this.#verified(attempt, () => provisionalReadings(this.network, expected, encoded))
-        : this.#judged(attempt, finalHeader, (judge) => verifyReadings(judge, expected, encoded));
+        ? this.#caller.verified(attempt, () => provisionalReadings(this.network, expected, encoded))
+        : this.#caller.judged(attempt, finalHeader, (judge) => verifyReadings(judge, expected, encoded));
     });
   }
 
@@ -130,40 +112,29 @@ export class Client {
     return dryRun(this.network, this.#reader(options), submission, true);
   }
 
-  /** Gives an id's verified outcome on these of its chains. Without one, it throws pending or not_found. */
+  /**
+   * Gives an id's verified outcome, or throws pending or not_found. A commit is the word of the chains that are named,
+   * so name all that matter. An abort is proven for all the submission's chains.
+   */
   async lookup(id: string, chains: string[], options: CallOptions = {}): Promise<Outcome> {
     if (chains.length === 0) throw refused("malformed", "a lookup needs one of the submission's chains");
     await this.#know(chains, options);
-    return this.#call(chains[0], options, async (attempt) => {
-      const { gateway, signal } = attempt;
-      const proofs: OutcomeProof[] = [];
-      for (let asked = 1; ; asked++) {
-        const { progress } = await gateway.rpc.lookup({ id, chain: chains[asked - 1] }, { signal });
-        const proof = progress?.outcomes[0];
-        if (!proof) {
-          // After one chain's commit, the next has only to reach that slot.
-          throw new HarborlineError("pending", "the id has a place, but no outcome yet", { retryAfterMs: asked - 1 });
-        }
-        proofs.push(proof);
-        const outcome = await this.#judged(attempt, progress.finalHeader, (judge) =>
-          verifyOutcome(judge, id.toLowerCase(), chains.slice(0, asked), proofs),
-        );
-        if (!outcome.committed || asked === chains.length) return outcome;
-      }
-    });
+    return this.#endings.lookup(id.toLowerCase(), chains, options);
   }
 
   /** Rebuilds a saved submission from storage, byte for byte, given its place and any one of its chains. */
   async fetch(id: string, place: Place, chain: string, options: CallOptions = {}): Promise<Submission> {
     checkingInput(() => slotOf(place.slot));
     await this.#know([chain], options);
-    return this.#call(chain, options, (attempt) => this.#fetch(attempt, id.toLowerCase(), place, [chain]));
+    return this.#caller.call(chain, options, (attempt) => this.#fetch(attempt, id.toLowerCase(), place, [chain]));
   }
 
   /** Gives every whole, well-formed submission of a saved batch. */
   async fetchBatch(place: Place, options: CallOptions = {}): Promise<Submission[]> {
     checkingInput(() => slotOf(place.slot));
-    const sections = await this.#call(undefined, options, (attempt) => this.#sections(attempt, place, []));
+    const sections = await this.#caller.call(undefined, options, (attempt) =>
+      fetchSections(this.#caller, attempt, place, []),
+    );
     return [...(await gather(this.network, sections)).values()].flatMap((found) => assemble(this.network, found) ?? []);
   }
 
@@ -177,14 +148,14 @@ export class Client {
     const { id } = this.network.chain(chain);
     const cursor = new Cursor(from);
     yield* watch({
-      gateways: byPreference(this.#gateways, { chain: id }, this.network.genesis.chains.length),
+      gateways: this.#caller.gatewaysFor({ chain: id }),
       chain,
       cursor,
       signal,
       taker: (gateway) => {
         const source = { gateway, known: this.network.changes };
         return ({ finalHeader, signedSpan, data }) =>
-          this.#judged(source, finalHeader, async (judge) =>
+          this.#caller.judged(source, finalHeader, async (judge) =>
             cursor.take(await verifySpan(judge, id, signedSpan, data)),
           );
       },
@@ -198,14 +169,14 @@ export class Client {
   async roots(chain: string, from: number, limit: number, options: CallOptions = {}): Promise<(Roots | undefined)[]> {
     const request = { chain, fromSlot: checkingInput(() => slotOf(from)), limit };
     await this.#know([chain], options);
-    return this.#call(chain, options, async ({ gateway, signal }) =>
+    return this.#caller.call(chain, options, async ({ gateway, signal }) =>
       (await gateway.rpc.roots(request, { signal })).executors.map(rootsOf),
     );
   }
 
   /** Asks a working gateway. Unverified. */
   async status(options: CallOptions = {}): Promise<Status> {
-    return this.#call(undefined, options, async ({ gateway, signal }) => {
+    return this.#caller.call(undefined, options, async ({ gateway, signal }) => {
       const reply = await gateway.rpc.status({}, { signal });
       if (reply.networkId !== this.network.id) throw unverified(gateway.url, "it serves another network");
       return statusOf(reply);
@@ -222,48 +193,43 @@ export class Client {
     options: SaveOptions,
     hear: (news: Exclude<News, "expired">) => T | undefined,
   ) {
-    if (submission.unsigned.length > 0) throw refused("bad_signature", `${submission.unsigned.join()} has yet to sign`);
-    const chains = submission.chains.map((chain) => this.network.chain(chain).id);
-    const lastRegistered = Math.max(...chains);
+    if (submission.unsigned.length > 0) {
+      throw turnedAway(
+        new HarborlineError("bad_signature", `${submission.unsigned.join()} has yet to sign`),
+        submission,
+      );
+    }
+    const { header } = submission.body;
     const follow = async (attempt: Attempt) => {
+      submission.copies++;
       try {
         for await (const news of this.#follow(attempt, submission, options)) {
           const answer = news === "expired" ? news : attempt.callBack(() => hear(news));
           if (answer !== undefined) return answer;
         }
       } catch (cause) {
+        if (!(cause instanceof HarborlineError) && neverConnected(cause)) submission.copies--;
         const { code, retryAfterMs } = fromAttempt(cause);
-        if (code === "not_yet_valid")
-          noteLogTime(this.network, Number(submission.notBeforeMicros / 1000n) - retryAfterMs);
+        if (code === "not_yet_valid") noteLogTime(this.network, header.notBefore - BigInt(retryAfterMs) * 1000n);
         throw cause;
       }
       throw new Error("the stream ended early");
     };
-    const answer = await this.#call(
-      lastRegistered,
-      options,
-      follow,
-      submission.signers[chains.indexOf(lastRegistered)],
-    );
-    if (answer === "expired") throw refused("expired", "it was never ordered, and no longer can be");
+    const lastRegistered = Math.max(...header.legs.map(({ chain }) => chain));
+    const answer = await this.#caller.call(lastRegistered, options, follow, submission);
+    if (answer === "expired") throw expired();
     return answer;
   }
 
   async *#follow(attempt: Attempt, submission: Submission, { verifySaved = false }: SaveOptions): AsyncGenerator<News> {
     const { gateway, signal } = attempt;
+    const request = { submission: encode(wire.submission, submission.body) };
     let saved: Place | undefined;
-    for await (const { progress } of gateway.rpc.follow({ submission: submission.toBytes() }, { signal })) {
+    for await (const { progress } of gateway.rpc.follow(request, { signal })) {
       attempt.heard();
-      if (progress?.stage === Stage.EXPIRED) {
-        await this.#judged(attempt, progress.finalHeader, (judge) =>
-          verifyAbsence(judge, submission, progress.signedAbsence),
-        );
-        yield "expired";
-      } else if (progress?.stage === Stage.FINAL) {
-        const outcome = await this.#judged(attempt, progress.finalHeader, (judge) =>
-          verifyOutcome(judge, submission.id, submission.chains, progress.outcomes),
-        );
-        yield { place: outcome.place, outcome };
+      if (progress?.stage === Stage.FINAL || progress?.stage === Stage.EXPIRED) {
+        const outcome = await this.#endings.verify(attempt, submission.body.header, progress);
+        yield outcome ? { place: outcome.place, outcome } : "expired";
       } else if (progress) {
         if (!saved && verifySaved) await this.#checkReceipt(attempt, submission, placeOf(progress.place));
         saved ??= placeOf(progress.place);
@@ -287,7 +253,7 @@ export class Client {
   }
 
   async #fetch(attempt: Attempt, id: string, place: Place, chains: string[]): Promise<Submission> {
-    const sections = await this.#sections(attempt, place, chains);
+    const sections = await fetchSections(this.#caller, attempt, place, chains);
     const found = (await gather(this.network, sections, id)).get(id);
     const all = found?.header.legs.map((leg) => this.network.chain(leg.chain).name) ?? [];
     if (all.length > chains.length) return this.#fetch(attempt, id, place, all);
@@ -296,67 +262,7 @@ export class Client {
     throw new HarborlineError("not_found", `batch ${place.batch} of slot ${place.slot} does not hold that submission`);
   }
 
-  async #sections(attempt: Attempt, place: Place, chains: string[]): Promise<Sections> {
-    const { gateway, signal } = attempt;
-    const reply = await gateway.rpc.fetch(
-      { place: { slot: BigInt(place.slot), batch: place.batch }, chains },
-      { signal },
-    );
-    return this.#verified(attempt, () => verifySections(this.network, place, chains, reply));
-  }
-
-  /** Verifies what executors have signed, by the final header that came with it. */
-  #judged<T>(source: Source, finalHeader: Uint8Array, check: (judge: Judge) => Promise<T>): Promise<T> {
-    return this.#verified(source, async () => check(await this.#verifier.judge(finalHeader, Date.now())));
-  }
-
-  /** An answer that does not hold gets a second look if the registry has changed, since new keys may have signed it. */
-  async #verified<T>(source: Source, check: () => T | Promise<T>): Promise<T> {
-    await this.#registry.current(this.#gateways);
-    const { gateway } = source;
-    const known = this.network.changes;
-    try {
-      return await check();
-    } catch (cause) {
-      await this.#registry.learn(gateway, AbortSignal.timeout(registryPatienceMs)).catch((error: unknown) => {
-        // A gateway that broke before it could show its registry has not lied.
-        if (cause instanceof RegistryBehind || fromAttempt(error).code === "newer_rules") throw error;
-      });
-      if (this.network.changes !== known) return this.#verified(source, check);
-      if (known === source.known) throw unverified(gateway.url, cause);
-      // An honest answer may have been signed just before a key was replaced.
-      throw new HarborlineError("unavailable", "the registry changed during the call", { retryAfterMs: 1, cause });
-    }
-  }
-
   async #know(chains: string[], options: CallOptions): Promise<void> {
     if (chains.some((chain) => !this.network.find(chain))) await this.refresh(options);
-  }
-
-  async #call<T>(
-    chain: string | number | undefined,
-    { signal }: CallOptions,
-    ask: (attempt: Attempt) => Promise<T>,
-    sender?: string, // of a submission
-  ): Promise<T> {
-    const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384 } = this.options;
-    const route = { chain: chain === undefined ? 0 : this.network.chain(chain).id, sender };
-    const gateways = byPreference(this.#gateways, route, this.network.genesis.chains.length);
-    if (this.#pending >= maxPending) throw refused("buffer_full", "too many calls are pending", { retryAfterMs: 20 });
-    const [began, patienceMs] = [performance.now(), Math.max(leastPatienceMs, 4 * this.#latencyMs)];
-    const submits = sender !== undefined;
-    // Asked now, the news is there when the outcome is. It is also how gateways that come and go are followed.
-    if (submits || !this.options.gateways) void this.#registry.current(this.#gateways);
-    this.#pending++;
-    try {
-      const attempt = (pursued: Pursued) => ask({ ...pursued, known: this.network.changes });
-      const shedding = this.#shedding;
-      const answer = await pursue({ gateways, attempt, submits, shedding, patienceMs, retryForMs, timeoutMs, signal });
-      // An outage is no measure of a link, so a sample counts only up to the patience.
-      this.#latencyMs += (Math.min(performance.now() - began, patienceMs) - this.#latencyMs) / 16;
-      return answer;
-    } finally {
-      this.#pending--;
-    }
   }
 }

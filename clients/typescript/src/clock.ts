@@ -9,7 +9,8 @@ const marginMs = 2_000;
 const leadsMs = new WeakMap<Network, number>();
 
 /** Takes a reading of the log's clock. It needs no proof, since it can only make notBefore earlier. */
-export function noteLogTime(network: Network, timeMs: number): void {
+export function noteLogTime(network: Network, micros: bigint): void {
+  const timeMs = Number(micros / 1000n);
   leadsMs.set(network, Math.min(Math.max(Date.now() - timeMs, 0), network.genesis.params.lifetime_seconds * 1000));
 }
 

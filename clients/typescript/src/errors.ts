@@ -16,13 +16,18 @@ export class HarborlineError extends Error {
   /** The chain that the error is due to, if any. */
   readonly chain: string | undefined;
   /**
-   * None of this call's attempts to send the submission can be ordered. If false, its fate is unknown: submit it
-   * again, or look it up.
+   * The submission cannot take effect, so signing its calls anew is safe: it never left this process, or its expiry is
+   * proven. Otherwise submit the same one again. It means nothing for a read.
    */
   refused = false;
+  /**
+   * No gateway took the submission in this call, by their own word. That has no proof: a gateway that lies, or anyone
+   * else who has the bytes, can have it ordered until it expires. It is never set with refused.
+   */
+  declined = false;
 
   constructor(
-    /** A gateway's stable code, or expired, pending, unverified, timeout or buffer_full. */
+    /** A gateway's stable code, or expired, pending, unverified, outdated, timeout or buffer_full. */
     readonly code: string,
     message: string,
     facts: Facts = {},
@@ -55,22 +60,24 @@ export function checkingInput<T>(step: () => T): T {
   }
 }
 
-// The codes that a gateway can give for a submission that was ordered.
-export const afterOrdering = ["outcome_unknown", "abort_inferred"];
+/** Completes the error of a call none of whose attempts was taken, as far as gateways say. */
+export function turnedAway(error: HarborlineError, submission?: { copies: number }): HarborlineError {
+  return Object.assign(error, { refused: submission?.copies === 0, declined: (submission?.copies ?? 0) > 0 });
+}
 
-/** Converts an attempt's error. Its refused says that this attempt left nothing that could be ordered. */
+/** Converts an attempt's error. Its declined says that this attempt left nothing to be ordered, if the gateway is honest. */
 export function fromAttempt(error: unknown): HarborlineError {
   if (error instanceof HarborlineError) return error;
   const [refusal] = ConnectError.from(error).findDetails(RefusalSchema);
   const converted = refusal
     ? new HarborlineError(refusal.code, refusal.message, { retryAfterMs: refusal.retryAfterMs, chain: refusal.chain })
     : new HarborlineError("unavailable", `no gateway answers: ${messageOf(error)}`, { retryAfterMs: 20, cause: error });
-  converted.refused = refusal ? !afterOrdering.includes(refusal.code) : neverConnected(error);
+  converted.declined = refusal ? refusal.code !== "outcome_unknown" : neverConnected(error);
   return converted;
 }
 
-// Only Node tells this apart from a connection that broke.
-function neverConnected(error: unknown): boolean {
+/** Only Node tells this apart from a connection that broke. */
+export function neverConnected(error: unknown): boolean {
   return error instanceof Error && (("code" in error && error.code === "ECONNREFUSED") || neverConnected(error.cause));
 }
 

@@ -15,6 +15,8 @@ type Members = readonly { key: string }[];
 export class Network {
   readonly id: string;
   readonly #chains: Chain[] = [];
+  /** The slot that registered each chain. */
+  readonly #registered: number[] = [];
   /** Each committee of sequencers, with the last slot of the one before. */
   readonly #epochs: { after: number; sequencers: Members }[];
   /** By seat. A vacant one has no URL. */
@@ -28,7 +30,7 @@ export class Network {
     this.#epochs = [{ after: 0, sequencers: genesis.sequencers }];
     this.#legacyUntil = genesis.version === 1 ? Infinity : -1;
     this.#gateways = genesis.gateways.map(({ url }) => url);
-    for (const chain of genesis.chains) this.#put(chain);
+    for (const chain of genesis.chains) this.#put(chain, 0);
   }
 
   /** Reads the text of a genesis file. */
@@ -68,6 +70,17 @@ export class Network {
     return this.#registry.changes;
   }
 
+  /** How many chains a slot has. Like any change, a registration is in force from the next slot. */
+  chainCountAt(slot: number): number {
+    return this.#registered.findLastIndex((registered) => registered < slot) + 1;
+  }
+
+  /** The first time at which a submission with this expiry may be ordered, unless it names a later one. */
+  lifetimeBefore(expiryMicros: bigint): bigint {
+    const start = expiryMicros - BigInt(this.genesis.params.lifetime_seconds) * 1_000_000n;
+    return start > 0n ? start : 0n;
+  }
+
   /** Reports whether a slot has the rules of release 0.1.0, as far as the changes have been learnt. */
   isLegacy(slot: number): boolean {
     return slot <= this.#legacyUntil;
@@ -93,10 +106,10 @@ export class Network {
         throw new Error("the amendments do not lead to the header's registry");
       }
       if (news.some(({ change }) => (change.rules ?? 0) > wire.newestRules)) {
-        throw new HarborlineError("newer_rules", "this client is too old for the network: install a newer release");
+        throw new HarborlineError("outdated", "this client is too old for the network: install a newer release");
       }
       for (const { slot, change } of news) {
-        if (change.chain) this.#put(change.chain);
+        if (change.chain) this.#put(change.chain, slot);
         if (change.rules) this.#legacyUntil = Math.min(this.#legacyUntil, slot);
         if (change.seat) this.#seat(change.seat, slot);
       }
@@ -113,9 +126,10 @@ export class Network {
     }
   }
 
-  #put(chain: Omit<Chain, "id">): void {
+  #put(chain: Omit<Chain, "id">, slot: number): void {
     const id = this.find(chain.name)?.id ?? this.#chains.length + 1;
     this.#chains[id - 1] = { ...chain, id };
+    this.#registered[id - 1] ??= slot;
   }
 
   /** Throws unless a quorum of its slot's sequencers voted to finalize the block, or the last of these descendants. */

@@ -1,7 +1,7 @@
 // One request's way to its answer. An attempt that is overdue stays open while the next gateway is tried, and the
 // first verified answer wins. So a frozen gateway costs one wait, and a slow one loses no work.
 
-import { afterOrdering, fromAttempt, HarborlineError } from "./errors.js";
+import { fromAttempt, HarborlineError, turnedAway } from "./errors.js";
 import { backoffMs, type Gateway, maxBackoffMs } from "./gateways.js";
 import type { Shedding } from "./shedding.js";
 
@@ -23,7 +23,7 @@ export interface Plan<T> {
   gateways: Gateway[];
   attempt: (attempt: Attempt) => Promise<T>;
   /** A submission that may be ordered already is pursued until the timeout, and not just for retryForMs. */
-  submits: boolean;
+  submission?: { copies: number } | undefined;
   shedding: Shedding;
   patienceMs: number;
   retryForMs: number;
@@ -36,7 +36,7 @@ export function pursue<T>(plan: Plan<T>): Promise<T> {
 }
 
 class Pursuit<T> {
-  /** The gateways that have no open attempt and have not lied, in the order in which they are to be tried. */
+  /** The gateways that have no open attempt and may still help, in the order in which they are to be tried. */
   readonly #idle: Gateway[];
   /** Oldest first. */
   readonly #open = new Map<Gateway, AbortController>();
@@ -48,8 +48,6 @@ class Pursuit<T> {
   #held: (() => void) | undefined;
   #failures = 0;
   #lastError?: HarborlineError;
-  /** A gateway's unproven word on a submission's fate, while another is asked for a proof. */
-  #hearsay?: HarborlineError;
   /** An attempt that has ended may be ordered. */
   #exposed = false;
 
@@ -129,27 +127,24 @@ class Pursuit<T> {
 
   #retry(gateway: Gateway, error: HarborlineError): void {
     this.#open.delete(gateway);
-    this.#exposed ||= !error.refused;
+    this.#exposed ||= !error.declined;
     this.#lastError = error;
     if (error.code === "not_yet_valid" && error.retryable && performance.now() + error.retryAfterMs < this.#endsAt) {
       this.#idle.push(gateway); // last, since its clock may be the wrong one
       this.#schedule(Math.min(error.retryAfterMs, maxBackoffMs));
       return;
     }
-    if (this.#hearsay) {
-      this.#fail(this.#hearsay);
-      return;
-    }
-    if (this.plan.submits && afterOrdering.includes(error.code) && this.#idle.length + this.#open.size > 0) {
-      this.#hearsay = error;
-      this.#schedule(0);
+    if (error.code === "outcome_unknown") {
+      // Another gateway may have a proof, so each is asked once.
+      if (this.#idle.length + this.#open.size > 0) this.#schedule(0);
+      else this.#fail(error);
       return;
     }
     const [blamed, lied] = [gateway.blame(error), error.code === "unverified"];
     if (!lied) this.#idle.splice(blamed ? this.#idle.length : 0, 0, gateway);
     const now = performance.now();
     this.#retryEnd ??= now + this.plan.retryForMs;
-    const persists = (this.plan.submits && this.#exposed) || this.#open.size > 0;
+    const persists = (this.plan.submission !== undefined && this.#exposed) || this.#open.size > 0;
     if (lied ? this.#idle.length + this.#open.size > 0 : blamed && ++this.#failures < this.plan.gateways.length) {
       this.#schedule(0);
     } else if (error.retryable && (persists || (now + error.retryAfterMs < this.#retryEnd && this.#hold(error, now)))) {
@@ -166,7 +161,7 @@ class Pursuit<T> {
   }
 
   #fail(error: HarborlineError): void {
-    error.refused = this.plan.submits && !this.#exposed && this.#open.size === 0;
+    turnedAway(error, this.#exposed || this.#open.size > 0 ? undefined : this.plan.submission);
     this.#end();
     this.reject(error);
   }

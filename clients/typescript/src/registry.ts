@@ -1,6 +1,7 @@
 // Keeps a client's registry current. A gateway could hide a change, and go on with answers that retired keys have
 // signed. So an answer is judged only after two gateways, taken in turn, have lately been asked for news.
 
+import { noteLogTime } from "./clock.js";
 import { HarborlineError, unverified } from "./errors.js";
 import type { Gateway } from "./gateways.js";
 import type { Network } from "./network.js";
@@ -21,10 +22,11 @@ export class Registry {
 
   /** Brings the network up to a gateway's registry, verified, and returns that gateway's newest slot. */
   async learn(gateway: Gateway, signal: AbortSignal): Promise<number> {
-    const { provenRegistry, slot } = await gateway.registry.registry(
+    const { provenRegistry, slot, timeUs } = await gateway.registry.registry(
       { knownChanges: this.network.changes },
       { signal },
     );
+    if (timeUs > 0n) noteLogTime(this.network, timeUs);
     if (provenRegistry.length > 0) {
       await this.network.learn(provenRegistry).catch((cause: unknown) => {
         throw cause instanceof HarborlineError ? cause : unverified(gateway.url, cause);

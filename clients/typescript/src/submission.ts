@@ -55,6 +55,8 @@ const isBlank = (signature: Uint8Array) => signature.every((byte) => byte === 0)
 export class Submission {
   /** The digest of its header. Signing does not change it. */
   readonly id: string;
+  /** @internal How often it may have left this process with all its signatures, or so that others can add the rest. */
+  copies = 0;
   readonly #body: wire.Body;
 
   private constructor(
@@ -84,12 +86,20 @@ export class Submission {
       if (digests.join() !== body.header.legs.map((leg) => leg.digest).join()) {
         throw new Error("the legs differ from their digests in the header");
       }
-      return new Submission(network, body);
+      const submission = new Submission(network, body);
+      if (submission.unsigned.length === 0) submission.copies++;
+      return submission;
     });
   }
 
   toBytes(): Uint8Array {
+    this.copies++;
     return encode(wire.submission, this.#body);
+  }
+
+  /** @internal */
+  get body(): Readonly<wire.Body> {
+    return this.#body;
   }
 
   /** The legs' chains, in order. */
@@ -105,11 +115,6 @@ export class Submission {
   /** In microseconds since 1970. */
   get expiryMicros(): bigint {
     return this.#body.header.expiry;
-  }
-
-  /** In microseconds since 1970, or zero. */
-  get notBeforeMicros(): bigint {
-    return this.#body.header.notBefore;
   }
 
   /** The accounts that have yet to sign. */
@@ -151,6 +156,7 @@ export class Submission {
     if (!this.unsigned.includes(account) || !verify(account, this.id, signature)) {
       throw refused("bad_signature", "this is not a signature that the submission lacks");
     }
+    this.copies++;
     this.#setSignature(account, Uint8Array.from(signature));
     return this;
   }

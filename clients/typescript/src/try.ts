@@ -3,7 +3,7 @@
 import { base64Decode } from "@bufbuild/protobuf/wire";
 
 import type { DryRun, Query, Snapshot, TriedLeg } from "./answers.js";
-import { decode, fromUtf8 } from "./codec.js";
+import { fromUtf8 } from "./codec.js";
 import { refused } from "./errors.js";
 import { stringifyJson } from "./json.js";
 import type { Network } from "./network.js";
@@ -21,7 +21,7 @@ type Tried = Partial<TriedLeg> & { sent?: { to: number; data: string | null }[] 
  * nothing changes.
  */
 export async function dryRun(network: Network, read: Read, submission: Submission, discover: boolean): Promise<DryRun> {
-  const body = decode(wire.submission, submission.toBytes());
+  const { body } = submission;
   let messages = discover ? [] : body.header.messages;
   let slot: number | undefined;
   for (let round = 0; round <= wire.maxMessages; round++) {

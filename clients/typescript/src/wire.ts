@@ -298,21 +298,14 @@ export const shardAnswer = struct({
   shards: list(struct({ index: uintUpTo(255), data: bytes(4 << 20), proof }), maxMembers),
 });
 
+const verdict = struct({ id: hex32, slot: uint64, batch: uint, chains: list(uint32, maxLegs), reason });
+export type Verdict = Decoded<typeof verdict>;
 const report = struct({
   chain: uint32,
   slot: uint64,
   prev: uint64,
   fingerprint: fixed(8),
-  verdicts: list(
-    struct({
-      id: hex32,
-      slot: uint64,
-      batch: uint,
-      chains: list(uint32, maxLegs),
-      reason,
-    }),
-    4096,
-  ),
+  verdicts: list(verdict, 4096),
 });
 
 export const slice = tagged(
@@ -330,4 +323,5 @@ export type Amendment = Decoded<typeof amendment>;
 const amendments = list(amendment, maxList);
 const macs = list(struct({ index: uint, mac: fixed(16) }), maxMembers);
 export const provenSlice = struct({ header: blockHeader, finality, topic: uint32, slice, proof, amendments, macs });
+export const foundSlices = list(provenSlice, 64);
 export const provenRegistry = struct({ header: blockHeader, finality, amendments });

@@ -115,7 +115,7 @@ export function dial(methods: Methods, provenRegistry: () => Uint8Array = () => 
   return new Client(Network.parse(genesis), { gateways: ["fake"], transport, timeoutMs: 20_000 });
 }
 
-type Progress = NonNullable<Awaited<ReturnType<NonNullable<Methods["submit"]>>>["progress"]>;
+export type Progress = NonNullable<Awaited<ReturnType<NonNullable<Methods["submit"]>>>["progress"]>;
 
 /** The method follow of a gateway that answers each submission with one message. */
 export function answering(answer: (id: string, header: wire.Header) => Progress): Methods {

@@ -28,7 +28,7 @@ for (const [name, seats] of Object.entries({ "one retired key and one liar": 1, 
     await client.refresh();
     await rejectsWith(client.read(fake.query), "unverified");
     assert.ok((await client.submit(fake.submissionOn(3))).committed);
-    await rejectsWith(client.submit(fake.submissionOn(1)), "unverified", false);
+    await rejectsWith(client.submit(fake.submissionOn(1)), "unverified", "unknown");
     await rejectsWith(client.read(fake.query, { exactly: 9 }), "unverified");
   });
 }
@@ -60,7 +60,7 @@ test("an answer that was signed just before a replacement is asked for again", a
     })),
     () => (asked === 0 ? new Uint8Array() : provenRegistry),
   );
-  await assert.rejects(client.submit(fake.submissionOn(1)), /unverified.*another submission or chain/);
+  await assert.rejects(client.submit(fake.submissionOn(1)), /unverified.*lacks the outcome of one of its chains/);
   assert.equal(asked, 2);
 });
 
@@ -99,6 +99,6 @@ test("a client that is older than the network's rules says so", async () => {
     commits(9, () => fake.finalHeader(present, { registry })),
     () => provenRegistry,
   );
-  await rejectsWith(client.refresh(), "newer_rules");
-  await rejectsWith(client.submit(fake.submissionOn(1)), "newer_rules", false);
+  await rejectsWith(client.refresh(), "outdated");
+  await rejectsWith(client.submit(fake.submissionOn(1)), "outdated", "unknown");
 });

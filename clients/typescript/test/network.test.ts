@@ -3,6 +3,7 @@
 import { after, describe } from "node:test";
 
 import { testCalls } from "./network/calls.js";
+import { testDeadChains } from "./network/dead.js";
 import { testExplorer } from "./network/explorer.js";
 import { testFailover } from "./network/failover.js";
 import { testLiars } from "./network/liars.js";
@@ -18,4 +19,5 @@ describe("failover", () => testFailover(net));
 describe("a lying gateway", () => testLiars(net));
 describe("the package", () => testPackage(net));
 describe("the explorer", () => testExplorer(net));
+describe("dead chains", () => testDeadChains(net));
 describe("changes of members", () => testMembers(net));

@@ -2,13 +2,14 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { type HarborlineError, refused } from "../src/errors.js";
+import { HarborlineError, refused } from "../src/errors.js";
 import { Gateway } from "../src/gateways.js";
 import { pursue } from "../src/pursuit.js";
 import { Shedding } from "../src/shedding.js";
 import { defaultTransport } from "../src/transport.js";
 
-const lagging = (chain: string) => refused("chain_lagging", "", { chain, retryAfterMs: 1 });
+const lagging = (chain: string) =>
+  Object.assign(new HarborlineError("chain_lagging", "", { chain, retryAfterMs: 1 }), { declined: true });
 
 /** Counts the places that are left, and leaves them free. */
 function places(shedding: Shedding, error: HarborlineError, now: number): number {
@@ -31,12 +32,13 @@ test("a request without a place gets its refusal at once, and an ended one frees
   const gateways = [new Gateway(url, defaultTransport(url, undefined))];
   const attempt = () => Promise.reject(lagging("a"));
   const times = { patienceMs: 60_000, retryForMs: 60_000, timeoutMs: 60_000 };
-  const send = (signal?: AbortSignal) => pursue({ gateways, attempt, submits: true, shedding, signal, ...times });
+  const send = (signal?: AbortSignal) =>
+    pursue({ gateways, attempt, submission: { copies: 1 }, shedding, signal, ...times });
 
   const waiting = send(control.signal);
   await sleep(0);
   for (let i = 1; i < 2048; i++) assert.ok(shedding.holdBack(lagging("a"), performance.now(), 60_000));
-  await assert.rejects(send(), { code: "chain_lagging", refused: true });
+  await assert.rejects(send(), { code: "chain_lagging", declined: true });
   control.abort();
   await assert.rejects(waiting, { name: "AbortError" });
   assert.ok(shedding.holdBack(lagging("a"), performance.now(), 60_000));

@@ -76,11 +76,16 @@ export function payTwice(to: Key, money: number | bigint, points: number | bigin
 export const balances = (of: Key) =>
   ["payments", "points"].map((chain) => ({ chain, name: "balance", args: { account: of.account } }));
 
-export async function rejectsWith(call: Promise<unknown>, code: string, refused?: boolean): Promise<void> {
+/** The fate, if given, is what the error must say of its submission. */
+export async function rejectsWith(
+  call: Promise<unknown>,
+  code: string,
+  fate?: "refused" | "declined" | "unknown",
+): Promise<void> {
   await assert.rejects(call, (error) => {
     assert.ok(error instanceof HarborlineError, String(error));
     assert.equal(error.code, code, error.message);
-    assert.equal(error.refused, refused ?? error.refused);
+    if (fate) assert.deepEqual([error.refused, error.declined], [fate === "refused", fate === "declined"]);
     return true;
   });
 }

@@ -11,7 +11,9 @@ import { verify, verifyFast } from "../src/crypto.js";
 import { provesInvalid, sectionRoot } from "../src/proof/erasure.js";
 import { Key, Network, parseJson, stringifyJson, Submission } from "../src/index.js";
 import { Verifier } from "../src/proof/judge.js";
-import { verifyAbsence, verifyOutcome } from "../src/proof/outcome.js";
+import { type Claim, verifyEnding, verifyLeg } from "../src/proof/ending.js";
+import type { Log } from "../src/proof/inquest.js";
+import { verifyPage } from "../src/proof/page.js";
 import { verifyReadings } from "../src/proof/read.js";
 import { assemble, gather, verifySections } from "../src/proof/saved.js";
 import { Cursor, verifySpan } from "../src/proof/span.js";
@@ -42,6 +44,22 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
   commit: Proof[];
   abort: Proof[];
   absence: string;
+  log_proofs: {
+    pages: string[];
+    section: string;
+    overview: string;
+    cases: {
+      submission: string;
+      absence_of_chain_3: string;
+      copy_slot: number;
+      copy_batch: number;
+      until_slot: number;
+      want: string;
+      culprit?: number;
+      slot?: number;
+      code?: string;
+    }[];
+  };
   registry: {
     proven_registry: string;
     first_change_digest: string;
@@ -71,6 +89,17 @@ const proofs = (list: Proof[]) =>
     provenOutcome: hexToBytes(p.proven_outcome),
     signedAttestation: hexToBytes(p.signed_attestation),
   }));
+const log: Log = {
+  page: (chain, slot) =>
+    Promise.any(vectors.log_proofs.pages.map((page) => verifyPage(network, chain, slot, hexToBytes(page)))),
+  section: (_, at) =>
+    verifySections(network, at, [], {
+      provenSlice: hexToBytes(vectors.log_proofs.overview),
+      sections: [{ data: hexToBytes(vectors.log_proofs.section), invalidProof: new Uint8Array() }],
+    }),
+};
+const ending = async (of: Submission, claim: Partial<Claim>, by = judge) =>
+  (await verifyEnding(by, of.body.header, { outcomes: [], signedAbsences: [], logProofs: [], ...claim }))(log);
 const expectation = (options = {}, seen = 0, of = 1) =>
   planRead(network, [{ chain: "chain-1", name: "balance", args: { of } }], options, seen)[1];
 
@@ -159,34 +188,54 @@ test("a final header", async () => {
 
 test("a commit", async () => {
   const [commit, abort] = [proofs(vectors.commit), proofs(vectors.abort)];
-  const check = (list = commit, id = bundle.id) => verifyOutcome(judge, id, bundle.chains, list);
-  const { committed, slot, legs } = await check();
+  const check = (outcomes = commit, of = bundle) => ending(of, { outcomes });
+  const { committed, slot, legs } = (await check()) ?? assert.fail();
   assert.deepEqual([committed, slot, legs[0]?.place, legs[0]?.index], [true, 300, place, 14]);
   assert.deepEqual(legs[1]?.result, { left: 9007199254740993n });
   assert.deepEqual(legs[1].events, [{ name: "paid", data: { amount: 3 } }]);
-  await assert.rejects(check([]), /no outcome/);
-  await assert.rejects(check(commit.slice(0, 1)), /lacks the outcome/);
+  await assert.rejects(check([]), /one word for each chain/);
+  await assert.rejects(check(commit.slice(0, 1)), /one word for each chain/);
   await assert.rejects(check([...commit.slice(0, 1), ...commit.slice(0, 1)]), /lacks the outcome/);
   await assert.rejects(check([...commit.slice(0, 1), ...abort]), /both a commit and an abort/);
-  await assert.rejects(check(commit, other.id), /another submission/);
+  await assert.rejects(check(commit, other), /another submission/);
 });
 
-test("an abort", async () => {
-  const abort = proofs(vectors.abort);
-  const check = (chains = bundle.chains) => verifyOutcome(judge, bundle.id, chains, abort);
+test("one chain's abort", async () => {
+  const [abort = assert.fail()] = proofs(vectors.abort);
+  const check = () => verifyLeg(judge, bundle.id, abort);
   const { committed, reason, culprit } = await check();
   assert.deepEqual([committed, culprit], [false, "chain-3"]);
   assert.deepEqual(reason, { cause: "failed", code: "sold_out", detail: "none left\ufffd" });
-  await assert.rejects(check(["chain-1"]), /another submission or chain/);
-  for (const part of abort.flatMap((proof) => [proof.provenOutcome, proof.signedAttestation])) {
-    await rejectsEveryChange(part, check);
-  }
+  await assert.rejects(ending(bundle, { outcomes: [abort] }), /one word for each chain/);
+  for (const part of [abort.provenOutcome, abort.signedAttestation]) await rejectsEveryChange(part, check);
 });
 
+const absences = () => ({ signedAbsences: [hexToBytes(vectors.absence), hexToBytes(vectors.absence)] });
+
 test("an absence", async () => {
-  const absence = hexToBytes(vectors.absence);
-  await rejectsEveryChange(absence, () => verifyAbsence(judge, bundle, absence));
-  await assert.rejects(verifyAbsence(judge, other, absence), /another/);
+  await assert.rejects(ending(bundle, absences()), /lacks the word/);
+  await assert.rejects(ending(other, absences()), /another submission/);
+});
+
+test("proofs from the log", async () => {
+  for (const vector of vectors.log_proofs.cases) {
+    const copy = vector.copy_slot > 0 ? { slot: vector.copy_slot, batch: vector.copy_batch } : undefined;
+    const absence = hexToBytes(vector.absence_of_chain_3);
+    const claim = { signedAbsences: [absence], logProofs: [{ chain: 2, copy, until: vector.until_slot }] };
+    const check = () => ending(Submission.parse(network, hexToBytes(vector.submission)), claim);
+    if (vector.want === "invalid") {
+      await assert.rejects(check, /a yes from each|not given the bundle|copy's deadline/);
+    } else if (vector.want === "expired") {
+      assert.equal(await check(), undefined);
+      await rejectsEveryChange(absence, check);
+    } else {
+      const { reason, culprit, slot } = (await check()) ?? assert.fail();
+      assert.deepEqual(
+        [reason.cause, reason.code, culprit, slot],
+        [vector.want, vector.code, `chain-${vector.culprit ?? 0}`, vector.slot],
+      );
+    }
+  }
 });
 
 test("a reading", async () => {
@@ -265,8 +314,8 @@ test("a registry", async () => {
   assert.deepEqual([amended.changes, amended.chain("chain-4").id, amended.chains.length], [3, 4, 4]);
   // The old executors speak for no slot, not even for those before one of them was replaced.
   const judge = await judgeOf(amended);
-  await assert.rejects(verifyOutcome(judge, bundle.id, bundle.chains, proofs(vectors.commit)), /quorum/);
-  await assert.rejects(verifyAbsence(judge, bundle, hexToBytes(vectors.absence)), /quorum/);
+  await assert.rejects(ending(bundle, { outcomes: proofs(vectors.commit) }, judge), /quorum/);
+  await assert.rejects(ending(bundle, absences(), judge), /quorum/);
   await assert.rejects(
     verifySpan(judge, 2, hexToBytes(vectors.span.signed_span), hexToBytes(vectors.span.data)),
     /quorum/,

@@ -18,7 +18,9 @@ export const maxAgeMs = 60_000;
 const maxRemembered = 4096;
 
 /** An answer cannot be judged until the caller has learnt more of the registry. */
-export class RegistryBehind extends Error {}
+export class RegistryBehind extends Error {
+  override readonly message = "it has not proven the registry of its header";
+}
 
 /** Shares the result of a check among the answers that need it, since one signature covers many. */
 class Memo<T> {
@@ -53,8 +55,7 @@ export class Verifier {
     const { network } = this;
     const { header, finality } = decode(wire.finalHeader, finalHeader);
     if (header.slot > this.newest) {
-      if (header.registry.changes > network.changes)
-        throw new RegistryBehind("it has not proven its header's registry");
+      if (header.registry.changes > network.changes) throw new RegistryBehind();
       const key = `${network.changes} ${digest("", finalHeader)}`;
       await this.#headers.once(key, () => network.checkFinal(header, finality));
       if (header.slot > this.newest) this.#newest = { slot: header.slot, time: header.time };

@@ -2,11 +2,12 @@
 
 import type { Place } from "../answers.js";
 import { decode, type Decoded, encode, Reader } from "../codec.js";
-import { merkleHolds, verifyFast } from "../crypto.js";
+import { verifyFast } from "../crypto.js";
 import { provesInvalid, sectionRoot } from "./erasure.js";
 import { must } from "../errors.js";
 import type { Network } from "../network.js";
 import { checkHeader, checkSigner, Submission } from "../submission.js";
+import { verifySlice } from "./page.js";
 import * as wire from "../wire.js";
 
 /** The sections of one batch. */
@@ -25,10 +26,9 @@ export async function verifySections(
   chains: string[],
   reply: { provenSlice: Uint8Array; sections: { data: Uint8Array; invalidProof: Uint8Array }[] },
 ): Promise<Sections> {
-  const { header, finality, topic, slice, proof } = decode(wire.provenSlice, reply.provenSlice);
-  must(merkleHolds(header.slices, wire.slice.digest(slice), topic, header.topics, proof), "the header lacks the slice");
-  await network.checkFinal(header, finality);
-  must(header.registry.changes <= network.changes, "the slot has a newer registry than the gateway proves");
+  const proven = decode(wire.provenSlice, reply.provenSlice);
+  await verifySlice(network, proven);
+  const { header, slice } = proven;
   const batch = slice.batches.find(({ index }) => index === place.batch);
   must(batch && header.slot === place.slot, "the slice does not have the place");
   const wanted = batch.header.sections.filter(

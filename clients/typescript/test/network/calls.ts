@@ -36,8 +36,10 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
 
   test("a failing leg aborts the bundle", async () => {
     const shop = Key.generate();
-    const { committed, culprit, reason } = await client.submit(client.build(payTwice(shop, 1, 2n ** 60n), alice));
-    assert.deepEqual([committed, culprit, reason.cause], [false, "points", "failed"]);
+    const outcome = await client.submit(client.build(payTwice(shop, 1, 2n ** 60n), alice));
+    const { id, committed, culprit, reason, legs } = outcome;
+    assert.deepEqual([committed, culprit, reason.cause, legs.length], [false, "points", "failed", 2]);
+    assert.deepEqual(await client.lookup(id, ["payments"]), outcome);
     assert.deepEqual(await amounts(shop), [0, 0]);
   });
 
@@ -59,7 +61,7 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
       alice,
     );
     assert.deepEqual([offer.unsigned, offer.toDraft().decider], [[bob.account], "exchange"]);
-    await rejectsWith(client.submit(offer), "bad_signature", true);
+    await rejectsWith(client.submit(offer), "bad_signature", "refused");
     assert.throws(() => offer.sign(Key.generate()), /bad_signature/);
     assert.throws(() => offer.addSignature(bob.account, alice.sign(offer.id)), /bad_signature/);
 
@@ -113,7 +115,11 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
       ["expired", { legs: [leg], expiry: new Date(Date.now() - 5_000) }],
     ];
     for (const [code, draft] of cases) {
-      await rejectsWith((async () => client.submit(client.build(draft, alice)))(), code, true);
+      await rejectsWith(
+        (async () => client.submit(client.build(draft, alice)))(),
+        code,
+        code === "expiry_too_far" ? "declined" : "refused",
+      );
     }
     await rejectsWith(client.read(balances(bob), { provisional: true, verify: true }), "malformed");
     await rejectsWith(client.read(balances(bob), { exactly: -1 }), "malformed");
@@ -130,7 +136,7 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
     const never = own.build({ ...payTwice(bob, 1, 1), notBefore: new Date(Date.now() + 50_000) }, alice);
     await rejectsWith(new Client(own.network, { timeoutMs: 10_000 }).submit(never), "not_yet_valid");
 
-    noteLogTime(own.network, Date.now() - 20_000);
+    noteLogTime(own.network, BigInt(Date.now() - 20_000) * 1000n);
     assert.ok(
       own
         .build(payTwice(bob, 1, 1), alice)

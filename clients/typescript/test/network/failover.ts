@@ -6,7 +6,7 @@ import { test, type TestContext } from "node:test";
 import { Code, ConnectError } from "@connectrpc/connect";
 
 import { RefusalSchema } from "../../src/gen/harborline/v1/gateway_pb.js";
-import { Client, type ClientOptions, Key } from "../../src/index.js";
+import { Client, type ClientOptions, Key, Submission } from "../../src/index.js";
 import { isPrivate } from "../../src/transport.js";
 import { balances, type LocalNetwork, payTwice, proxy, rejectsWith, serve } from "../support.js";
 
@@ -88,34 +88,41 @@ export function testFailover({ client: { network }, url, alice }: LocalNetwork):
     }));
     assert.ok((await through([busy]).submit(payment())).committed);
     refusals = Infinity;
-    await rejectsWith(through([busy], { retryForMs: 100 }).submit(payment()), "chain_lagging", true);
+    await rejectsWith(through([busy], { retryForMs: 100 }).submit(payment()), "chain_lagging", "declined");
   });
 
-  test("an unproven fate is believed only if another gateway has no proof", async (t) => {
-    const refusing = (code: string, retryAfterMs: number) =>
-      proxy(t, url, () => ({
-        follow: () => {
-          throw refusal(code, retryAfterMs);
-        },
-      }));
-    const [inferring, lagging] = [await refusing("abort_inferred", 0), await refusing("chain_lagging", 10)];
-    assert.ok((await through([inferring, url]).submit(payment())).committed);
-    await rejectsWith(through([inferring, lagging]).submit(payment()), "abort_inferred", false);
+  test("an outcome that one gateway cannot find is asked of another", async (t) => {
+    const ignorant = await proxy(t, url, () => ({
+      follow: () => {
+        throw refusal("outcome_unknown", 1_000);
+      },
+    }));
+    assert.ok((await through([ignorant, url]).submit(payment())).committed);
+    await rejectsWith(through([ignorant]).submit(payment()), "outcome_unknown", "unknown");
   });
 
-  test("refused is said only if no attempt can be ordered", async (t) => {
+  test("refused is said only if nobody else can have the submission ordered", async (t) => {
     const client = through([await deadGateway()], { retryForMs: 100 });
-    await rejectsWith(client.submit(client.build(payTwice(alice, 1, 1), alice)), "unavailable", true);
+    await rejectsWith(client.submit(client.build(payTwice(alice, 1, 1), alice)), "unavailable", "refused");
     await rejectsWith(client.read(balances(alice)), "unavailable");
 
     const frozen = await serve(t, () => undefined);
-    await rejectsWith(through([frozen], { timeoutMs: 100 }).submit(payment()), "timeout", false);
+    await rejectsWith(through([frozen], { timeoutMs: 100 }).submit(payment()), "timeout", "unknown");
     const refusing = await proxy(t, url, () => ({
       follow: () => {
         throw refusal("malformed", 0);
       },
     }));
-    await rejectsWith(through([frozen, refusing]).submit(payment()), "malformed", false);
+    await rejectsWith(through([frozen, refusing]).submit(payment()), "malformed", "unknown");
+
+    // A gateway that refuses has the bytes, and so may whoever is given them.
+    const [turnedAway, handedOver] = [payment(), payment()];
+    await rejectsWith(through([refusing]).submit(turnedAway), "malformed", "declined");
+    const parsed = Submission.parse(network, handedOver.toBytes());
+    const cutOff = through([await deadGateway()], { retryForMs: 100 }); // a server above may have the first one's port
+    for (const submission of [turnedAway, handedOver, parsed]) {
+      await rejectsWith(cutOff.submit(submission), "unavailable", "declined");
+    }
   });
 
   test("an API key goes along, but not in the clear or after a redirect", async (t) => {

@@ -19,7 +19,7 @@ export function testLiars({ client: { network }, dir, url, alice }: LocalNetwork
   const foundOut = (name: string, liar: Liar, call: (client: Client) => Promise<void>) =>
     void test(name, async (t) => {
       const gateway = await proxy(t, url, liar);
-      await rejectsWith(call(new Client(network, { gateways: [gateway] })), "unverified", false);
+      await rejectsWith(call(new Client(network, { gateways: [gateway] })), "unverified", "unknown");
       for (const gateways of [
         [gateway, url],
         [url, gateway],
@@ -99,7 +99,7 @@ export function testLiars({ client: { network }, dir, url, alice }: LocalNetwork
 
   foundOut(
     "calls a commit expired",
-    editing(Stage.FINAL, (progress) => (progress.stage = Stage.EXPIRED)),
+    editing(Stage.FINAL, (progress) => Object.assign(progress, { stage: Stage.EXPIRED, outcomes: [] })),
     commits,
   );
 

@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file harborline/v1/gateway.proto.
  */
 export const file_harborline_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChtoYXJib3JsaW5lL3YxL2dhdGV3YXkucHJvdG8SDWhhcmJvcmxpbmUudjEiTwoHUmVmdXNhbBIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSDQoFY2hhaW4YAyABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0iJAoFUGxhY2USDAoEc2xvdBgBIAEoBBINCgViYXRjaBgCIAEoDSI1CgZSZWFzb24SDQoFY2F1c2UYASABKAkSDAoEY29kZRgCIAEoCRIOCgZkZXRhaWwYAyABKAkiOwoFRXZlbnQSDAoEbmFtZRgBIAEoCRIkCgRkYXRhGAIgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlIuABCgdPdXRjb21lEg0KBWNoYWluGAEgASgJEgwKBHNsb3QYAiABKAQSJQoGcmVhc29uGAMgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SDwoHY3VscHJpdBgEIAEoCRImCgZyZXN1bHQYBSABKAsyFi5nb29nbGUucHJvdG9idWYuVmFsdWUSJAoGZXZlbnRzGAYgAygLMhQuaGFyYm9ybGluZS52MS5FdmVudBIWCg5wcm92ZW5fb3V0Y29tZRgHIAEoDBIaChJzaWduZWRfYXR0ZXN0YXRpb24YCCABKAwibgoOUHJvdmlzaW9uYWxMZWcSDQoFY2hhaW4YASABKAkSJQoGcmVhc29uGAIgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SJgoGcmVzdWx0GAMgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlIoIBCgZUaW1pbmcSEwoLYWNjZXB0ZWRfdXMYASABKA0SEQoJc2VhbGVkX3VzGAIgASgNEhQKDGNlcnRpZmllZF91cxgDIAEoDRIQCghzYXZlZF91cxgEIAEoDRIWCg5wcm92aXNpb25hbF91cxgFIAEoDRIQCghmaW5hbF91cxgGIAEoDSKTAgoIUHJvZ3Jlc3MSCgoCaWQYASABKAkSIwoFc3RhZ2UYAiABKA4yFC5oYXJib3JsaW5lLnYxLlN0YWdlEiMKBXBsYWNlGAMgASgLMhQuaGFyYm9ybGluZS52MS5QbGFjZRIyCgtwcm92aXNpb25hbBgEIAMoCzIdLmhhcmJvcmxpbmUudjEuUHJvdmlzaW9uYWxMZWcSKAoIb3V0Y29tZXMYBSADKAsyFi5oYXJib3JsaW5lLnYxLk91dGNvbWUSFgoOc2lnbmVkX2Fic2VuY2UYBiABKAwSJQoGdGltaW5nGAcgASgLMhUuaGFyYm9ybGluZS52MS5UaW1pbmcSFAoMZmluYWxfaGVhZGVyGA4gASgMIksKDVN1Ym1pdFJlcXVlc3QSEgoKc3VibWlzc2lvbhgBIAEoDBImCgh3YWl0X2ZvchgCIAEoDjIULmhhcmJvcmxpbmUudjEuU3RhZ2UiOwoOU3VibWl0UmVzcG9uc2USKQoIcHJvZ3Jlc3MYASABKAsyFy5oYXJib3JsaW5lLnYxLlByb2dyZXNzIiMKDUZvbGxvd1JlcXVlc3QSEgoKc3VibWlzc2lvbhgBIAEoDCI7Cg5Gb2xsb3dSZXNwb25zZRIpCghwcm9ncmVzcxgBIAEoCzIXLmhhcmJvcmxpbmUudjEuUHJvZ3Jlc3MiKgoNTG9va3VwUmVxdWVzdBIKCgJpZBgBIAEoCRINCgVjaGFpbhgCIAEoCSI7Cg5Mb29rdXBSZXNwb25zZRIpCghwcm9ncmVzcxgBIAEoCzIXLmhhcmJvcmxpbmUudjEuUHJvZ3Jlc3MibQoFUXVlcnkSDQoFY2hhaW4YASABKAkSDAoEbmFtZRgCIAEoCRImCgRhcmdzGAMgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlSAASEgoIcmF3X2FyZ3MYBCABKAxIAEILCglhcmd1bWVudHMiqwEKC1JlYWRSZXF1ZXN0EiUKB3F1ZXJpZXMYASADKAsyFC5oYXJib3JsaW5lLnYxLlF1ZXJ5EhUKC3Byb3Zpc2lvbmFsGAIgASgISAASFwoNYXRfbGVhc3Rfc2xvdBgDIAEoBEgAEhYKDGV4YWN0bHlfc2xvdBgEIAEoBEgAEgwKBHNpZ24YBSABKAgSFgoOY2Fub25pY2FsX29ubHkYBiABKAhCBwoFc3RhdGUixQEKB1JlYWRpbmcSDQoFY2hhaW4YASABKAkSDAoEc2xvdBgCIAEoBBIMCgRyb290GAMgASgJEiUKBnJlYXNvbhgEIAEoCzIVLmhhcmJvcmxpbmUudjEuUmVhc29uEiYKBnJlc3VsdBgFIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZRIWCg5zaWduZWRfcmVhZGluZxgGIAEoDBIoCgR0aW1lGAcgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCKBAQoMUmVhZFJlc3BvbnNlEiMKBWxhYmVsGAEgASgOMhQuaGFyYm9ybGluZS52MS5MYWJlbBIMCgRzbG90GAIgASgEEigKCHJlYWRpbmdzGAMgAygLMhYuaGFyYm9ybGluZS52MS5SZWFkaW5nEhQKDGZpbmFsX2hlYWRlchgOIAEoDCJbCgxXYXRjaFJlcXVlc3QSDQoFY2hhaW4YASABKAkSEQoJZnJvbV9zbG90GAIgASgEEhYKDmNhbm9uaWNhbF9vbmx5GAMgASgIEhEKCWZyb21fcGFnZRgEIAEoDSKLAwoNV2F0Y2hSZXNwb25zZRIRCglmcm9tX3Nsb3QYASABKAQSEgoKdW50aWxfc2xvdBgCIAEoBBI2CghvdXRjb21lcxgDIAMoCzIkLmhhcmJvcmxpbmUudjEuV2F0Y2hSZXNwb25zZS5PdXRjb21lEhMKC3NpZ25lZF9zcGFuGAQgASgMEgwKBGRhdGEYBSABKAwSFAoMZmluYWxfaGVhZGVyGA4gASgMEhEKCW5leHRfcGFnZRgGIAEoDRrOAQoHT3V0Y29tZRIKCgJpZBgBIAEoCRIjCgVwbGFjZRgCIAEoCzIULmhhcmJvcmxpbmUudjEuUGxhY2USDAoEc2xvdBgDIAEoBBIlCgZyZWFzb24YBCABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhIPCgdjdWxwcml0GAUgASgJEiYKBnJlc3VsdBgGIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZRIkCgZldmVudHMYByADKAsyFC5oYXJib3JsaW5lLnYxLkV2ZW50ImIKDEZldGNoUmVxdWVzdBIjCgVwbGFjZRgBIAEoCzIULmhhcmJvcmxpbmUudjEuUGxhY2USDgoGY2hhaW5zGAIgAygJEgoKAmlkGAMgASgJEhEKCXNsb3Rfb25seRgEIAEoCCI9CgdTZWN0aW9uEg0KBWNoYWluGAEgASgJEgwKBGRhdGEYAiABKAwSFQoNaW52YWxpZF9wcm9vZhgDIAEoDCJjCg1GZXRjaFJlc3BvbnNlEhQKDHByb3Zlbl9zbGljZRgBIAEoDBIoCghzZWN0aW9ucxgCIAMoCzIWLmhhcmJvcmxpbmUudjEuU2VjdGlvbhISCgpzdWJtaXNzaW9uGAMgASgMIj8KDFJvb3RzUmVxdWVzdBINCgVjaGFpbhgBIAEoCRIRCglmcm9tX3Nsb3QYAiABKAQSDQoFbGltaXQYAyABKA0iJgoIU2xvdFJvb3QSDAoEc2xvdBgBIAEoBBIMCgRyb290GAIgASgJIq0BCg1FeGVjdXRvclJvb3RzEhAKCGFuc3dlcmVkGAEgASgIEhIKCnNpbmNlX3Nsb3QYAiABKAQSEQoJaGVhZF9zbG90GAMgASgEEhEKCW9wZW5fbGVncxgEIAEoDRIWCg5tb3N0X29wZW5fbGVncxgFIAEoDRImCgVyb290cxgGIAMoCzIXLmhhcmJvcmxpbmUudjEuU2xvdFJvb3QSEAoIb3V0Y29tZXMYByABKAQiQAoNUm9vdHNSZXNwb25zZRIvCglleGVjdXRvcnMYASADKAsyHC5oYXJib3JsaW5lLnYxLkV4ZWN1dG9yUm9vdHMiDwoNU3RhdHVzUmVxdWVzdCJNCgtDaGFpblN0YXR1cxIMCgRuYW1lGAEgASgJEhEKCWxhZ19zbG90cxgCIAEoBBIPCgdsYWdnaW5nGAMgASgIEgwKBHNoZWQYBCABKAEiPwoKTm9kZVN0YXR1cxIMCgRuYW1lGAEgASgJEhEKCWFuc3dlcmluZxgCIAEoCBIQCghvdXRkYXRlZBgDIAEoCCLqAQoOU3RhdHVzUmVzcG9uc2USEgoKbmV0d29ya19pZBgBIAEoCRINCgVyZWFkeRgCIAEoCBIMCgRzbG90GAMgASgEEigKBHRpbWUYBCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhEKCWluX2ZsaWdodBgFIAEoBBIqCgZjaGFpbnMYBiADKAsyGi5oYXJib3JsaW5lLnYxLkNoYWluU3RhdHVzEigKBW5vZGVzGAcgAygLMhkuaGFyYm9ybGluZS52MS5Ob2RlU3RhdHVzEhQKDGxpbmtfdmVyc2lvbhgIIAEoDSKYAgoNU3RyZWFtUmVxdWVzdBI0CgdzdWJtaXRzGAEgAygLMiMuaGFyYm9ybGluZS52MS5TdHJlYW1SZXF1ZXN0LlN1Ym1pdBIwCgVyZWFkcxgCIAMoCzIhLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVxdWVzdC5SZWFkEg8KB2NhbmNlbHMYAyADKAQSDAoEcGluZxgEIAEoBBo+CgZTdWJtaXQSCwoDdGFnGAEgASgEEhIKCnN1Ym1pc3Npb24YAiABKAwSEwoLcHJvdmlzaW9uYWwYAyABKAgaQAoEUmVhZBILCgN0YWcYASABKAQSKwoHcmVxdWVzdBgCIAEoCzIaLmhhcmJvcmxpbmUudjEuUmVhZFJlcXVlc3QiwgYKDlN0cmVhbVJlc3BvbnNlEgwKBHBvbmcYASABKAQSMgoFc2F2ZWQYAiADKAsyIy5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLlNhdmVkEj4KC3Byb3Zpc2lvbmFsGAMgAygLMikuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5Qcm92aXNpb25hbBIbChNzaWduZWRfYXR0ZXN0YXRpb25zGAQgAygMEjIKBWZpbmFsGAUgAygLMiMuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5GaW5hbBI2CgdleHBpcmVkGAYgAygLMiUuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5FeHBpcmVkEjgKCGFuc3dlcmVkGAcgAygLMiYuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5BbnN3ZXJlZBI2CgdyZWZ1c2VkGAggAygLMiUuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5SZWZ1c2VkEhQKDGZpbmFsX2hlYWRlchgOIAEoDBIYChByZWdpc3RyeV9jaGFuZ2VzGA8gASgNGjEKBVNhdmVkEgsKA3RhZxgBIAEoBBIMCgRzbG90GAIgASgEEg0KBWJhdGNoGAMgASgNGkEKC1Byb3Zpc2lvbmFsEgsKA3RhZxgBIAEoBBIQCghjaGFpbl9pZBgCIAEoDRITCgtwcm92aXNpb25hbBgDIAEoDBpqCgVGaW5hbBILCgN0YWcYASABKAQSFwoPcHJvdmVuX291dGNvbWVzGAIgAygMEhQKDGF0dGVzdGF0aW9ucxgDIAMoDRIlCgZ0aW1pbmcYBCABKAsyFS5oYXJib3JsaW5lLnYxLlRpbWluZxouCgdFeHBpcmVkEgsKA3RhZxgBIAEoBBIWCg5zaWduZWRfYWJzZW5jZRgCIAEoDBowCghBbnN3ZXJlZBILCgN0YWcYASABKAQSFwoPc2lnbmVkX3JlYWRpbmdzGAIgAygMGj8KB1JlZnVzZWQSCwoDdGFnGAEgASgEEicKB3JlZnVzYWwYAiABKAsyFi5oYXJib3JsaW5lLnYxLlJlZnVzYWwqagoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABIPCgtTVEFHRV9TQVZFRBABEhUKEVNUQUdFX1BST1ZJU0lPTkFMEAISDwoLU1RBR0VfRklOQUwQAxIRCg1TVEFHRV9FWFBJUkVEEAQqRgoFTGFiZWwSFQoRTEFCRUxfVU5TUEVDSUZJRUQQABIPCgtMQUJFTF9GSU5BTBABEhUKEUxBQkVMX1BST1ZJU0lPTkFMEAIypgUKDkdhdGV3YXlTZXJ2aWNlEkoKBlN1Ym1pdBIcLmhhcmJvcmxpbmUudjEuU3VibWl0UmVxdWVzdBodLmhhcmJvcmxpbmUudjEuU3VibWl0UmVzcG9uc2UiA5ACAhJHCgZGb2xsb3cSHC5oYXJib3JsaW5lLnYxLkZvbGxvd1JlcXVlc3QaHS5oYXJib3JsaW5lLnYxLkZvbGxvd1Jlc3BvbnNlMAESSQoGU3RyZWFtEhwuaGFyYm9ybGluZS52MS5TdHJlYW1SZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZSgBMAESSgoGTG9va3VwEhwuaGFyYm9ybGluZS52MS5Mb29rdXBSZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5Mb29rdXBSZXNwb25zZSIDkAIBEkQKBFJlYWQSGi5oYXJib3JsaW5lLnYxLlJlYWRSZXF1ZXN0GhsuaGFyYm9ybGluZS52MS5SZWFkUmVzcG9uc2UiA5ACARJECgVXYXRjaBIbLmhhcmJvcmxpbmUudjEuV2F0Y2hSZXF1ZXN0GhwuaGFyYm9ybGluZS52MS5XYXRjaFJlc3BvbnNlMAESRwoFRmV0Y2gSGy5oYXJib3JsaW5lLnYxLkZldGNoUmVxdWVzdBocLmhhcmJvcmxpbmUudjEuRmV0Y2hSZXNwb25zZSIDkAIBEkcKBVJvb3RzEhsuaGFyYm9ybGluZS52MS5Sb290c1JlcXVlc3QaHC5oYXJib3JsaW5lLnYxLlJvb3RzUmVzcG9uc2UiA5ACARJKCgZTdGF0dXMSHC5oYXJib3JsaW5lLnYxLlN0YXR1c1JlcXVlc3QaHS5oYXJib3JsaW5lLnYxLlN0YXR1c1Jlc3BvbnNlIgOQAgFCQFo+aGFyYm9ybGluZS5leGFtcGxlL2hhcmJvcmxpbmUvcHJvdG8vaGFyYm9ybGluZS92MTtoYXJib3JsaW5ldjFiBnByb3RvMw", [file_google_protobuf_struct, file_google_protobuf_timestamp]);
+  fileDesc("ChtoYXJib3JsaW5lL3YxL2dhdGV3YXkucHJvdG8SDWhhcmJvcmxpbmUudjEiTwoHUmVmdXNhbBIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSDQoFY2hhaW4YAyABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0iJAoFUGxhY2USDAoEc2xvdBgBIAEoBBINCgViYXRjaBgCIAEoDSI1CgZSZWFzb24SDQoFY2F1c2UYASABKAkSDAoEY29kZRgCIAEoCRIOCgZkZXRhaWwYAyABKAkiOwoFRXZlbnQSDAoEbmFtZRgBIAEoCRIkCgRkYXRhGAIgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlIuABCgdPdXRjb21lEg0KBWNoYWluGAEgASgJEgwKBHNsb3QYAiABKAQSJQoGcmVhc29uGAMgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SDwoHY3VscHJpdBgEIAEoCRImCgZyZXN1bHQYBSABKAsyFi5nb29nbGUucHJvdG9idWYuVmFsdWUSJAoGZXZlbnRzGAYgAygLMhQuaGFyYm9ybGluZS52MS5FdmVudBIWCg5wcm92ZW5fb3V0Y29tZRgHIAEoDBIaChJzaWduZWRfYXR0ZXN0YXRpb24YCCABKAwibgoOUHJvdmlzaW9uYWxMZWcSDQoFY2hhaW4YASABKAkSJQoGcmVhc29uGAIgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SJgoGcmVzdWx0GAMgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlIoIBCgZUaW1pbmcSEwoLYWNjZXB0ZWRfdXMYASABKA0SEQoJc2VhbGVkX3VzGAIgASgNEhQKDGNlcnRpZmllZF91cxgDIAEoDRIQCghzYXZlZF91cxgEIAEoDRIWCg5wcm92aXNpb25hbF91cxgFIAEoDRIQCghmaW5hbF91cxgGIAEoDSJUCghMb2dQcm9vZhIQCghjaGFpbl9pZBgBIAEoDRIiCgRjb3B5GAIgASgLMhQuaGFyYm9ybGluZS52MS5QbGFjZRISCgp1bnRpbF9zbG90GAMgASgEIvkCCghQcm9ncmVzcxIKCgJpZBgBIAEoCRIjCgVzdGFnZRgCIAEoDjIULmhhcmJvcmxpbmUudjEuU3RhZ2USIwoFcGxhY2UYAyABKAsyFC5oYXJib3JsaW5lLnYxLlBsYWNlEjIKC3Byb3Zpc2lvbmFsGAQgAygLMh0uaGFyYm9ybGluZS52MS5Qcm92aXNpb25hbExlZxIoCghvdXRjb21lcxgFIAMoCzIWLmhhcmJvcmxpbmUudjEuT3V0Y29tZRIXCg9zaWduZWRfYWJzZW5jZXMYBiADKAwSJQoGdGltaW5nGAcgASgLMhUuaGFyYm9ybGluZS52MS5UaW1pbmcSKwoKbG9nX3Byb29mcxgIIAMoCzIXLmhhcmJvcmxpbmUudjEuTG9nUHJvb2YSJQoGcmVhc29uGAkgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SDwoHY3VscHJpdBgKIAEoCRIUCgxmaW5hbF9oZWFkZXIYDiABKAwiSwoNU3VibWl0UmVxdWVzdBISCgpzdWJtaXNzaW9uGAEgASgMEiYKCHdhaXRfZm9yGAIgASgOMhQuaGFyYm9ybGluZS52MS5TdGFnZSI7Cg5TdWJtaXRSZXNwb25zZRIpCghwcm9ncmVzcxgBIAEoCzIXLmhhcmJvcmxpbmUudjEuUHJvZ3Jlc3MiIwoNRm9sbG93UmVxdWVzdBISCgpzdWJtaXNzaW9uGAEgASgMIjsKDkZvbGxvd1Jlc3BvbnNlEikKCHByb2dyZXNzGAEgASgLMhcuaGFyYm9ybGluZS52MS5Qcm9ncmVzcyI6Cg1Mb29rdXBSZXF1ZXN0EgoKAmlkGAEgASgJEg0KBWNoYWluGAIgASgJEg4KBmhlYWRlchgDIAEoDCI7Cg5Mb29rdXBSZXNwb25zZRIpCghwcm9ncmVzcxgBIAEoCzIXLmhhcmJvcmxpbmUudjEuUHJvZ3Jlc3MibQoFUXVlcnkSDQoFY2hhaW4YASABKAkSDAoEbmFtZRgCIAEoCRImCgRhcmdzGAMgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlSAASEgoIcmF3X2FyZ3MYBCABKAxIAEILCglhcmd1bWVudHMiqwEKC1JlYWRSZXF1ZXN0EiUKB3F1ZXJpZXMYASADKAsyFC5oYXJib3JsaW5lLnYxLlF1ZXJ5EhUKC3Byb3Zpc2lvbmFsGAIgASgISAASFwoNYXRfbGVhc3Rfc2xvdBgDIAEoBEgAEhYKDGV4YWN0bHlfc2xvdBgEIAEoBEgAEgwKBHNpZ24YBSABKAgSFgoOY2Fub25pY2FsX29ubHkYBiABKAhCBwoFc3RhdGUixQEKB1JlYWRpbmcSDQoFY2hhaW4YASABKAkSDAoEc2xvdBgCIAEoBBIMCgRyb290GAMgASgJEiUKBnJlYXNvbhgEIAEoCzIVLmhhcmJvcmxpbmUudjEuUmVhc29uEiYKBnJlc3VsdBgFIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZRIWCg5zaWduZWRfcmVhZGluZxgGIAEoDBIoCgR0aW1lGAcgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCKBAQoMUmVhZFJlc3BvbnNlEiMKBWxhYmVsGAEgASgOMhQuaGFyYm9ybGluZS52MS5MYWJlbBIMCgRzbG90GAIgASgEEigKCHJlYWRpbmdzGAMgAygLMhYuaGFyYm9ybGluZS52MS5SZWFkaW5nEhQKDGZpbmFsX2hlYWRlchgOIAEoDCJbCgxXYXRjaFJlcXVlc3QSDQoFY2hhaW4YASABKAkSEQoJZnJvbV9zbG90GAIgASgEEhYKDmNhbm9uaWNhbF9vbmx5GAMgASgIEhEKCWZyb21fcGFnZRgEIAEoDSKLAwoNV2F0Y2hSZXNwb25zZRIRCglmcm9tX3Nsb3QYASABKAQSEgoKdW50aWxfc2xvdBgCIAEoBBI2CghvdXRjb21lcxgDIAMoCzIkLmhhcmJvcmxpbmUudjEuV2F0Y2hSZXNwb25zZS5PdXRjb21lEhMKC3NpZ25lZF9zcGFuGAQgASgMEgwKBGRhdGEYBSABKAwSFAoMZmluYWxfaGVhZGVyGA4gASgMEhEKCW5leHRfcGFnZRgGIAEoDRrOAQoHT3V0Y29tZRIKCgJpZBgBIAEoCRIjCgVwbGFjZRgCIAEoCzIULmhhcmJvcmxpbmUudjEuUGxhY2USDAoEc2xvdBgDIAEoBBIlCgZyZWFzb24YBCABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhIPCgdjdWxwcml0GAUgASgJEiYKBnJlc3VsdBgGIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZRIkCgZldmVudHMYByADKAsyFC5oYXJib3JsaW5lLnYxLkV2ZW50ImIKDEZldGNoUmVxdWVzdBIjCgVwbGFjZRgBIAEoCzIULmhhcmJvcmxpbmUudjEuUGxhY2USDgoGY2hhaW5zGAIgAygJEgoKAmlkGAMgASgJEhEKCXNsb3Rfb25seRgEIAEoCCI9CgdTZWN0aW9uEg0KBWNoYWluGAEgASgJEgwKBGRhdGEYAiABKAwSFQoNaW52YWxpZF9wcm9vZhgDIAEoDCJjCg1GZXRjaFJlc3BvbnNlEhQKDHByb3Zlbl9zbGljZRgBIAEoDBIoCghzZWN0aW9ucxgCIAMoCzIWLmhhcmJvcmxpbmUudjEuU2VjdGlvbhISCgpzdWJtaXNzaW9uGAMgASgMIiwKDVNsaWNlc1JlcXVlc3QSDQoFY2hhaW4YASABKAkSDAoEc2xvdBgCIAEoBCInCg5TbGljZXNSZXNwb25zZRIVCg1wcm92ZW5fc2xpY2VzGAEgASgMIj8KDFJvb3RzUmVxdWVzdBINCgVjaGFpbhgBIAEoCRIRCglmcm9tX3Nsb3QYAiABKAQSDQoFbGltaXQYAyABKA0iJgoIU2xvdFJvb3QSDAoEc2xvdBgBIAEoBBIMCgRyb290GAIgASgJIq0BCg1FeGVjdXRvclJvb3RzEhAKCGFuc3dlcmVkGAEgASgIEhIKCnNpbmNlX3Nsb3QYAiABKAQSEQoJaGVhZF9zbG90GAMgASgEEhEKCW9wZW5fbGVncxgEIAEoDRIWCg5tb3N0X29wZW5fbGVncxgFIAEoDRImCgVyb290cxgGIAMoCzIXLmhhcmJvcmxpbmUudjEuU2xvdFJvb3QSEAoIb3V0Y29tZXMYByABKAQiQAoNUm9vdHNSZXNwb25zZRIvCglleGVjdXRvcnMYASADKAsyHC5oYXJib3JsaW5lLnYxLkV4ZWN1dG9yUm9vdHMiDwoNU3RhdHVzUmVxdWVzdCJNCgtDaGFpblN0YXR1cxIMCgRuYW1lGAEgASgJEhEKCWxhZ19zbG90cxgCIAEoBBIPCgdsYWdnaW5nGAMgASgIEgwKBHNoZWQYBCABKAEiPwoKTm9kZVN0YXR1cxIMCgRuYW1lGAEgASgJEhEKCWFuc3dlcmluZxgCIAEoCBIQCghvdXRkYXRlZBgDIAEoCCLqAQoOU3RhdHVzUmVzcG9uc2USEgoKbmV0d29ya19pZBgBIAEoCRINCgVyZWFkeRgCIAEoCBIMCgRzbG90GAMgASgEEigKBHRpbWUYBCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhEKCWluX2ZsaWdodBgFIAEoBBIqCgZjaGFpbnMYBiADKAsyGi5oYXJib3JsaW5lLnYxLkNoYWluU3RhdHVzEigKBW5vZGVzGAcgAygLMhkuaGFyYm9ybGluZS52MS5Ob2RlU3RhdHVzEhQKDGxpbmtfdmVyc2lvbhgIIAEoDSKYAgoNU3RyZWFtUmVxdWVzdBI0CgdzdWJtaXRzGAEgAygLMiMuaGFyYm9ybGluZS52MS5TdHJlYW1SZXF1ZXN0LlN1Ym1pdBIwCgVyZWFkcxgCIAMoCzIhLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVxdWVzdC5SZWFkEg8KB2NhbmNlbHMYAyADKAQSDAoEcGluZxgEIAEoBBo+CgZTdWJtaXQSCwoDdGFnGAEgASgEEhIKCnN1Ym1pc3Npb24YAiABKAwSEwoLcHJvdmlzaW9uYWwYAyABKAgaQAoEUmVhZBILCgN0YWcYASABKAQSKwoHcmVxdWVzdBgCIAEoCzIaLmhhcmJvcmxpbmUudjEuUmVhZFJlcXVlc3QitwcKDlN0cmVhbVJlc3BvbnNlEgwKBHBvbmcYASABKAQSMgoFc2F2ZWQYAiADKAsyIy5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLlNhdmVkEj4KC3Byb3Zpc2lvbmFsGAMgAygLMikuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5Qcm92aXNpb25hbBIbChNzaWduZWRfYXR0ZXN0YXRpb25zGAQgAygMEjIKBWZpbmFsGAUgAygLMiMuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5GaW5hbBI2CgdleHBpcmVkGAYgAygLMiUuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5FeHBpcmVkEjgKCGFuc3dlcmVkGAcgAygLMiYuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5BbnN3ZXJlZBI2CgdyZWZ1c2VkGAggAygLMiUuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5SZWZ1c2VkEhQKDGZpbmFsX2hlYWRlchgOIAEoDBIYChByZWdpc3RyeV9jaGFuZ2VzGA8gASgNGjEKBVNhdmVkEgsKA3RhZxgBIAEoBBIMCgRzbG90GAIgASgEEg0KBWJhdGNoGAMgASgNGkEKC1Byb3Zpc2lvbmFsEgsKA3RhZxgBIAEoBBIQCghjaGFpbl9pZBgCIAEoDRITCgtwcm92aXNpb25hbBgDIAEoDBqwAQoFRmluYWwSCwoDdGFnGAEgASgEEhcKD3Byb3Zlbl9vdXRjb21lcxgCIAMoDBIUCgxhdHRlc3RhdGlvbnMYAyADKA0SJQoGdGltaW5nGAQgASgLMhUuaGFyYm9ybGluZS52MS5UaW1pbmcSFwoPc2lnbmVkX2Fic2VuY2VzGAUgAygMEisKCmxvZ19wcm9vZnMYBiADKAsyFy5oYXJib3JsaW5lLnYxLkxvZ1Byb29mGlwKB0V4cGlyZWQSCwoDdGFnGAEgASgEEhcKD3NpZ25lZF9hYnNlbmNlcxgCIAMoDBIrCgpsb2dfcHJvb2ZzGAMgAygLMhcuaGFyYm9ybGluZS52MS5Mb2dQcm9vZhowCghBbnN3ZXJlZBILCgN0YWcYASABKAQSFwoPc2lnbmVkX3JlYWRpbmdzGAIgAygMGj8KB1JlZnVzZWQSCwoDdGFnGAEgASgEEicKB3JlZnVzYWwYAiABKAsyFi5oYXJib3JsaW5lLnYxLlJlZnVzYWwqagoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABIPCgtTVEFHRV9TQVZFRBABEhUKEVNUQUdFX1BST1ZJU0lPTkFMEAISDwoLU1RBR0VfRklOQUwQAxIRCg1TVEFHRV9FWFBJUkVEEAQqRgoFTGFiZWwSFQoRTEFCRUxfVU5TUEVDSUZJRUQQABIPCgtMQUJFTF9GSU5BTBABEhUKEUxBQkVMX1BST1ZJU0lPTkFMEAIy8gUKDkdhdGV3YXlTZXJ2aWNlEkoKBlN1Ym1pdBIcLmhhcmJvcmxpbmUudjEuU3VibWl0UmVxdWVzdBodLmhhcmJvcmxpbmUudjEuU3VibWl0UmVzcG9uc2UiA5ACAhJHCgZGb2xsb3cSHC5oYXJib3JsaW5lLnYxLkZvbGxvd1JlcXVlc3QaHS5oYXJib3JsaW5lLnYxLkZvbGxvd1Jlc3BvbnNlMAESSQoGU3RyZWFtEhwuaGFyYm9ybGluZS52MS5TdHJlYW1SZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZSgBMAESSgoGTG9va3VwEhwuaGFyYm9ybGluZS52MS5Mb29rdXBSZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5Mb29rdXBSZXNwb25zZSIDkAIBEkQKBFJlYWQSGi5oYXJib3JsaW5lLnYxLlJlYWRSZXF1ZXN0GhsuaGFyYm9ybGluZS52MS5SZWFkUmVzcG9uc2UiA5ACARJECgVXYXRjaBIbLmhhcmJvcmxpbmUudjEuV2F0Y2hSZXF1ZXN0GhwuaGFyYm9ybGluZS52MS5XYXRjaFJlc3BvbnNlMAESRwoFRmV0Y2gSGy5oYXJib3JsaW5lLnYxLkZldGNoUmVxdWVzdBocLmhhcmJvcmxpbmUudjEuRmV0Y2hSZXNwb25zZSIDkAIBEkoKBlNsaWNlcxIcLmhhcmJvcmxpbmUudjEuU2xpY2VzUmVxdWVzdBodLmhhcmJvcmxpbmUudjEuU2xpY2VzUmVzcG9uc2UiA5ACARJHCgVSb290cxIbLmhhcmJvcmxpbmUudjEuUm9vdHNSZXF1ZXN0GhwuaGFyYm9ybGluZS52MS5Sb290c1Jlc3BvbnNlIgOQAgESSgoGU3RhdHVzEhwuaGFyYm9ybGluZS52MS5TdGF0dXNSZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5TdGF0dXNSZXNwb25zZSIDkAIBQkBaPmhhcmJvcmxpbmUuZXhhbXBsZS9oYXJib3JsaW5lL3Byb3RvL2hhcmJvcmxpbmUvdjE7aGFyYm9ybGluZXYxYgZwcm90bzM", [file_google_protobuf_struct, file_google_protobuf_timestamp]);
 
 /**
  * Refusal is the detail of every error that a gateway gives.
@@ -88,7 +88,7 @@ export const PlaceSchema: GenMessage<Place> = /*@__PURE__*/
  */
 export type Reason = Message<"harborline.v1.Reason"> & {
   /**
-   * One of committed, failed, timeout, lagging, conflict, busy and no_hold.
+   * One of committed, failed, timeout, lagging, conflict, busy and no_hold. A Progress may also say disputed.
    *
    * @generated from field: string cause = 1;
    */
@@ -270,6 +270,39 @@ export const TimingSchema: GenMessage<Timing> = /*@__PURE__*/
   messageDesc(file_harborline_v1_gateway, 6);
 
 /**
+ * LogProof stands in for a chain that gives no word. It says where the log shows that a bundle did not commit there.
+ *
+ * @generated from message harborline.v1.LogProof
+ */
+export type LogProof = Message<"harborline.v1.LogProof"> & {
+  /**
+   * @generated from field: uint32 chain_id = 1;
+   */
+  chainId: number;
+
+  /**
+   * Where the chain was given the bundle. It is not set if the proof rests on the expiry.
+   *
+   * @generated from field: harborline.v1.Place copy = 2;
+   */
+  copy?: Place | undefined;
+
+  /**
+   * The slot from which to read the chain's slices backwards.
+   *
+   * @generated from field: uint64 until_slot = 3;
+   */
+  untilSlot: bigint;
+};
+
+/**
+ * Describes the message harborline.v1.LogProof.
+ * Use `create(LogProofSchema)` to create a new message.
+ */
+export const LogProofSchema: GenMessage<LogProof> = /*@__PURE__*/
+  messageDesc(file_harborline_v1_gateway, 7);
+
+/**
  * Progress is how far a submission has come.
  *
  * @generated from message harborline.v1.Progress
@@ -296,23 +329,42 @@ export type Progress = Message<"harborline.v1.Progress"> & {
   provisional: ProvisionalLeg[];
 
   /**
-   * If final: every chain's outcome of a commit, or one chain's of an abort.
+   * If final or expired, each chain is in one of outcomes, signed_absences and log_proofs. A commit has only outcomes.
    *
    * @generated from field: repeated harborline.v1.Outcome outcomes = 5;
    */
   outcomes: Outcome[];
 
   /**
-   * If expired. Canonical: the absence, signed by a quorum of one of its chains' executors.
+   * Canonical: an absence, signed by a quorum of a chain's executors.
    *
-   * @generated from field: bytes signed_absence = 6;
+   * @generated from field: repeated bytes signed_absences = 6;
    */
-  signedAbsence: Uint8Array;
+  signedAbsences: Uint8Array[];
 
   /**
    * @generated from field: harborline.v1.Timing timing = 7;
    */
   timing?: Timing | undefined;
+
+  /**
+   * @generated from field: repeated harborline.v1.LogProof log_proofs = 8;
+   */
+  logProofs: LogProof[];
+
+  /**
+   * If final: how it ended. An outcome's own reason is only its chain's word.
+   *
+   * @generated from field: harborline.v1.Reason reason = 9;
+   */
+  reason?: Reason | undefined;
+
+  /**
+   * The chain that an abort is due to, unless its reason is disputed.
+   *
+   * @generated from field: string culprit = 10;
+   */
+  culprit: string;
 
   /**
    * If final or expired. Canonical: the gateway's newest final header, by which to judge the proofs.
@@ -327,7 +379,7 @@ export type Progress = Message<"harborline.v1.Progress"> & {
  * Use `create(ProgressSchema)` to create a new message.
  */
 export const ProgressSchema: GenMessage<Progress> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 7);
+  messageDesc(file_harborline_v1_gateway, 8);
 
 /**
  * @generated from message harborline.v1.SubmitRequest
@@ -353,7 +405,7 @@ export type SubmitRequest = Message<"harborline.v1.SubmitRequest"> & {
  * Use `create(SubmitRequestSchema)` to create a new message.
  */
 export const SubmitRequestSchema: GenMessage<SubmitRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 8);
+  messageDesc(file_harborline_v1_gateway, 9);
 
 /**
  * @generated from message harborline.v1.SubmitResponse
@@ -370,7 +422,7 @@ export type SubmitResponse = Message<"harborline.v1.SubmitResponse"> & {
  * Use `create(SubmitResponseSchema)` to create a new message.
  */
 export const SubmitResponseSchema: GenMessage<SubmitResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 9);
+  messageDesc(file_harborline_v1_gateway, 10);
 
 /**
  * @generated from message harborline.v1.FollowRequest
@@ -389,7 +441,7 @@ export type FollowRequest = Message<"harborline.v1.FollowRequest"> & {
  * Use `create(FollowRequestSchema)` to create a new message.
  */
 export const FollowRequestSchema: GenMessage<FollowRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 10);
+  messageDesc(file_harborline_v1_gateway, 11);
 
 /**
  * @generated from message harborline.v1.FollowResponse
@@ -406,7 +458,7 @@ export type FollowResponse = Message<"harborline.v1.FollowResponse"> & {
  * Use `create(FollowResponseSchema)` to create a new message.
  */
 export const FollowResponseSchema: GenMessage<FollowResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 11);
+  messageDesc(file_harborline_v1_gateway, 12);
 
 /**
  * @generated from message harborline.v1.LookupRequest
@@ -423,6 +475,14 @@ export type LookupRequest = Message<"harborline.v1.LookupRequest"> & {
    * @generated from field: string chain = 2;
    */
   chain: string;
+
+  /**
+   * Canonical, in place of id and chain: the submission's header. The call then waits up to 10 s for the word of all
+   * its chains.
+   *
+   * @generated from field: bytes header = 3;
+   */
+  header: Uint8Array;
 };
 
 /**
@@ -430,14 +490,14 @@ export type LookupRequest = Message<"harborline.v1.LookupRequest"> & {
  * Use `create(LookupRequestSchema)` to create a new message.
  */
 export const LookupRequestSchema: GenMessage<LookupRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 12);
+  messageDesc(file_harborline_v1_gateway, 13);
 
 /**
  * @generated from message harborline.v1.LookupResponse
  */
 export type LookupResponse = Message<"harborline.v1.LookupResponse"> & {
   /**
-   * Saved or final.
+   * Saved or final. For a header, final or expired.
    *
    * @generated from field: harborline.v1.Progress progress = 1;
    */
@@ -449,7 +509,7 @@ export type LookupResponse = Message<"harborline.v1.LookupResponse"> & {
  * Use `create(LookupResponseSchema)` to create a new message.
  */
 export const LookupResponseSchema: GenMessage<LookupResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 13);
+  messageDesc(file_harborline_v1_gateway, 14);
 
 /**
  * @generated from message harborline.v1.Query
@@ -490,7 +550,7 @@ export type Query = Message<"harborline.v1.Query"> & {
  * Use `create(QuerySchema)` to create a new message.
  */
 export const QuerySchema: GenMessage<Query> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 14);
+  messageDesc(file_harborline_v1_gateway, 15);
 
 /**
  * ReadRequest by default sees final state no older than any outcome that any client was told before it began.
@@ -548,7 +608,7 @@ export type ReadRequest = Message<"harborline.v1.ReadRequest"> & {
  * Use `create(ReadRequestSchema)` to create a new message.
  */
 export const ReadRequestSchema: GenMessage<ReadRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 15);
+  messageDesc(file_harborline_v1_gateway, 16);
 
 /**
  * @generated from message harborline.v1.Reading
@@ -601,7 +661,7 @@ export type Reading = Message<"harborline.v1.Reading"> & {
  * Use `create(ReadingSchema)` to create a new message.
  */
 export const ReadingSchema: GenMessage<Reading> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 16);
+  messageDesc(file_harborline_v1_gateway, 17);
 
 /**
  * @generated from message harborline.v1.ReadResponse
@@ -637,7 +697,7 @@ export type ReadResponse = Message<"harborline.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 17);
+  messageDesc(file_harborline_v1_gateway, 18);
 
 /**
  * @generated from message harborline.v1.WatchRequest
@@ -675,7 +735,7 @@ export type WatchRequest = Message<"harborline.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 18);
+  messageDesc(file_harborline_v1_gateway, 19);
 
 /**
  * WatchResponse is a span: every outcome that became final in some slots, which may be none. Each span starts where
@@ -736,7 +796,7 @@ export type WatchResponse = Message<"harborline.v1.WatchResponse"> & {
  * Use `create(WatchResponseSchema)` to create a new message.
  */
 export const WatchResponseSchema: GenMessage<WatchResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 19);
+  messageDesc(file_harborline_v1_gateway, 20);
 
 /**
  * @generated from message harborline.v1.WatchResponse.Outcome
@@ -787,7 +847,7 @@ export type WatchResponse_Outcome = Message<"harborline.v1.WatchResponse.Outcome
  * Use `create(WatchResponse_OutcomeSchema)` to create a new message.
  */
 export const WatchResponse_OutcomeSchema: GenMessage<WatchResponse_Outcome> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 19, 0);
+  messageDesc(file_harborline_v1_gateway, 20, 0);
 
 /**
  * @generated from message harborline.v1.FetchRequest
@@ -825,7 +885,7 @@ export type FetchRequest = Message<"harborline.v1.FetchRequest"> & {
  * Use `create(FetchRequestSchema)` to create a new message.
  */
 export const FetchRequestSchema: GenMessage<FetchRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 20);
+  messageDesc(file_harborline_v1_gateway, 21);
 
 /**
  * @generated from message harborline.v1.Section
@@ -856,7 +916,7 @@ export type Section = Message<"harborline.v1.Section"> & {
  * Use `create(SectionSchema)` to create a new message.
  */
 export const SectionSchema: GenMessage<Section> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 21);
+  messageDesc(file_harborline_v1_gateway, 22);
 
 /**
  * @generated from message harborline.v1.FetchResponse
@@ -887,7 +947,49 @@ export type FetchResponse = Message<"harborline.v1.FetchResponse"> & {
  * Use `create(FetchResponseSchema)` to create a new message.
  */
 export const FetchResponseSchema: GenMessage<FetchResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 22);
+  messageDesc(file_harborline_v1_gateway, 23);
+
+/**
+ * @generated from message harborline.v1.SlicesRequest
+ */
+export type SlicesRequest = Message<"harborline.v1.SlicesRequest"> & {
+  /**
+   * @generated from field: string chain = 1;
+   */
+  chain: string;
+
+  /**
+   * @generated from field: uint64 slot = 2;
+   */
+  slot: bigint;
+};
+
+/**
+ * Describes the message harborline.v1.SlicesRequest.
+ * Use `create(SlicesRequestSchema)` to create a new message.
+ */
+export const SlicesRequestSchema: GenMessage<SlicesRequest> = /*@__PURE__*/
+  messageDesc(file_harborline_v1_gateway, 24);
+
+/**
+ * @generated from message harborline.v1.SlicesResponse
+ */
+export type SlicesResponse = Message<"harborline.v1.SlicesResponse"> & {
+  /**
+   * Canonical: a list of the chain's proven slices, newest first. The first is of that slot or a later one, each
+   * names the next as its previous, and the last names one before that slot.
+   *
+   * @generated from field: bytes proven_slices = 1;
+   */
+  provenSlices: Uint8Array;
+};
+
+/**
+ * Describes the message harborline.v1.SlicesResponse.
+ * Use `create(SlicesResponseSchema)` to create a new message.
+ */
+export const SlicesResponseSchema: GenMessage<SlicesResponse> = /*@__PURE__*/
+  messageDesc(file_harborline_v1_gateway, 25);
 
 /**
  * @generated from message harborline.v1.RootsRequest
@@ -916,7 +1018,7 @@ export type RootsRequest = Message<"harborline.v1.RootsRequest"> & {
  * Use `create(RootsRequestSchema)` to create a new message.
  */
 export const RootsRequestSchema: GenMessage<RootsRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 23);
+  messageDesc(file_harborline_v1_gateway, 26);
 
 /**
  * @generated from message harborline.v1.SlotRoot
@@ -938,7 +1040,7 @@ export type SlotRoot = Message<"harborline.v1.SlotRoot"> & {
  * Use `create(SlotRootSchema)` to create a new message.
  */
 export const SlotRootSchema: GenMessage<SlotRoot> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 24);
+  messageDesc(file_harborline_v1_gateway, 27);
 
 /**
  * @generated from message harborline.v1.ExecutorRoots
@@ -991,7 +1093,7 @@ export type ExecutorRoots = Message<"harborline.v1.ExecutorRoots"> & {
  * Use `create(ExecutorRootsSchema)` to create a new message.
  */
 export const ExecutorRootsSchema: GenMessage<ExecutorRoots> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 25);
+  messageDesc(file_harborline_v1_gateway, 28);
 
 /**
  * @generated from message harborline.v1.RootsResponse
@@ -1010,7 +1112,7 @@ export type RootsResponse = Message<"harborline.v1.RootsResponse"> & {
  * Use `create(RootsResponseSchema)` to create a new message.
  */
 export const RootsResponseSchema: GenMessage<RootsResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 26);
+  messageDesc(file_harborline_v1_gateway, 29);
 
 /**
  * @generated from message harborline.v1.StatusRequest
@@ -1023,7 +1125,7 @@ export type StatusRequest = Message<"harborline.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 27);
+  messageDesc(file_harborline_v1_gateway, 30);
 
 /**
  * @generated from message harborline.v1.ChainStatus
@@ -1061,7 +1163,7 @@ export type ChainStatus = Message<"harborline.v1.ChainStatus"> & {
  * Use `create(ChainStatusSchema)` to create a new message.
  */
 export const ChainStatusSchema: GenMessage<ChainStatus> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 28);
+  messageDesc(file_harborline_v1_gateway, 31);
 
 /**
  * @generated from message harborline.v1.NodeStatus
@@ -1090,7 +1192,7 @@ export type NodeStatus = Message<"harborline.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 29);
+  messageDesc(file_harborline_v1_gateway, 32);
 
 /**
  * @generated from message harborline.v1.StatusResponse
@@ -1146,7 +1248,7 @@ export type StatusResponse = Message<"harborline.v1.StatusResponse"> & {
  * Use `create(StatusResponseSchema)` to create a new message.
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 30);
+  messageDesc(file_harborline_v1_gateway, 33);
 
 /**
  * StreamRequest starts submissions and reads, each under a tag that is not in use on the stream.
@@ -1184,7 +1286,7 @@ export type StreamRequest = Message<"harborline.v1.StreamRequest"> & {
  * Use `create(StreamRequestSchema)` to create a new message.
  */
 export const StreamRequestSchema: GenMessage<StreamRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 31);
+  messageDesc(file_harborline_v1_gateway, 34);
 
 /**
  * @generated from message harborline.v1.StreamRequest.Submit
@@ -1215,7 +1317,7 @@ export type StreamRequest_Submit = Message<"harborline.v1.StreamRequest.Submit">
  * Use `create(StreamRequest_SubmitSchema)` to create a new message.
  */
 export const StreamRequest_SubmitSchema: GenMessage<StreamRequest_Submit> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 31, 0);
+  messageDesc(file_harborline_v1_gateway, 34, 0);
 
 /**
  * @generated from message harborline.v1.StreamRequest.Read
@@ -1237,7 +1339,7 @@ export type StreamRequest_Read = Message<"harborline.v1.StreamRequest.Read"> & {
  * Use `create(StreamRequest_ReadSchema)` to create a new message.
  */
 export const StreamRequest_ReadSchema: GenMessage<StreamRequest_Read> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 31, 1);
+  messageDesc(file_harborline_v1_gateway, 34, 1);
 
 /**
  * StreamResponse is all that has happened since the last one, in the order of its fields. A tag ends with one
@@ -1308,7 +1410,7 @@ export type StreamResponse = Message<"harborline.v1.StreamResponse"> & {
  * Use `create(StreamResponseSchema)` to create a new message.
  */
 export const StreamResponseSchema: GenMessage<StreamResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 32);
+  messageDesc(file_harborline_v1_gateway, 35);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Saved
@@ -1335,7 +1437,7 @@ export type StreamResponse_Saved = Message<"harborline.v1.StreamResponse.Saved">
  * Use `create(StreamResponse_SavedSchema)` to create a new message.
  */
 export const StreamResponse_SavedSchema: GenMessage<StreamResponse_Saved> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 32, 0);
+  messageDesc(file_harborline_v1_gateway, 35, 0);
 
 /**
  * One for each leg.
@@ -1366,7 +1468,7 @@ export type StreamResponse_Provisional = Message<"harborline.v1.StreamResponse.P
  * Use `create(StreamResponse_ProvisionalSchema)` to create a new message.
  */
 export const StreamResponse_ProvisionalSchema: GenMessage<StreamResponse_Provisional> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 32, 1);
+  messageDesc(file_harborline_v1_gateway, 35, 1);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Final
@@ -1395,6 +1497,18 @@ export type StreamResponse_Final = Message<"harborline.v1.StreamResponse.Final">
    * @generated from field: harborline.v1.Timing timing = 4;
    */
   timing?: Timing | undefined;
+
+  /**
+   * As in Progress.
+   *
+   * @generated from field: repeated bytes signed_absences = 5;
+   */
+  signedAbsences: Uint8Array[];
+
+  /**
+   * @generated from field: repeated harborline.v1.LogProof log_proofs = 6;
+   */
+  logProofs: LogProof[];
 };
 
 /**
@@ -1402,7 +1516,7 @@ export type StreamResponse_Final = Message<"harborline.v1.StreamResponse.Final">
  * Use `create(StreamResponse_FinalSchema)` to create a new message.
  */
 export const StreamResponse_FinalSchema: GenMessage<StreamResponse_Final> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 32, 2);
+  messageDesc(file_harborline_v1_gateway, 35, 2);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Expired
@@ -1414,11 +1528,16 @@ export type StreamResponse_Expired = Message<"harborline.v1.StreamResponse.Expir
   tag: bigint;
 
   /**
-   * Canonical.
+   * As in Progress.
    *
-   * @generated from field: bytes signed_absence = 2;
+   * @generated from field: repeated bytes signed_absences = 2;
    */
-  signedAbsence: Uint8Array;
+  signedAbsences: Uint8Array[];
+
+  /**
+   * @generated from field: repeated harborline.v1.LogProof log_proofs = 3;
+   */
+  logProofs: LogProof[];
 };
 
 /**
@@ -1426,7 +1545,7 @@ export type StreamResponse_Expired = Message<"harborline.v1.StreamResponse.Expir
  * Use `create(StreamResponse_ExpiredSchema)` to create a new message.
  */
 export const StreamResponse_ExpiredSchema: GenMessage<StreamResponse_Expired> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 32, 3);
+  messageDesc(file_harborline_v1_gateway, 35, 3);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Answered
@@ -1450,7 +1569,7 @@ export type StreamResponse_Answered = Message<"harborline.v1.StreamResponse.Answ
  * Use `create(StreamResponse_AnsweredSchema)` to create a new message.
  */
 export const StreamResponse_AnsweredSchema: GenMessage<StreamResponse_Answered> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 32, 4);
+  messageDesc(file_harborline_v1_gateway, 35, 4);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Refused
@@ -1472,7 +1591,7 @@ export type StreamResponse_Refused = Message<"harborline.v1.StreamResponse.Refus
  * Use `create(StreamResponse_RefusedSchema)` to create a new message.
  */
 export const StreamResponse_RefusedSchema: GenMessage<StreamResponse_Refused> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 32, 5);
+  messageDesc(file_harborline_v1_gateway, 35, 5);
 
 /**
  * @generated from enum harborline.v1.Stage
@@ -1505,7 +1624,7 @@ export enum Stage {
   FINAL = 3,
 
   /**
-   * It never took a place, and no longer can.
+   * It is past its expiry, and did not commit.
    *
    * @generated from enum value: STAGE_EXPIRED = 4;
    */
@@ -1617,6 +1736,16 @@ export const GatewayService: GenService<{
     methodKind: "unary";
     input: typeof FetchRequestSchema;
     output: typeof FetchResponseSchema;
+  },
+  /**
+   * Slices gives a page of what the log has shown a chain, by which to verify a LogProof.
+   *
+   * @generated from rpc harborline.v1.GatewayService.Slices
+   */
+  slices: {
+    methodKind: "unary";
+    input: typeof SlicesRequestSchema;
+    output: typeof SlicesResponseSchema;
   },
   /**
    * Roots asks each of a chain's executors for its state roots.

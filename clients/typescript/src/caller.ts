@@ -1,0 +1,129 @@
+// Takes one request to the gateways, and holds its answer to the registry as it is now.
+
+import { noteLogTime } from "./clock.js";
+import { fromAttempt, HarborlineError, turnedAway, unverified } from "./errors.js";
+import { byPreference, Gateway, type Route } from "./gateways.js";
+import type { Network } from "./network.js";
+import type { CallOptions, ClientOptions } from "./options.js";
+import { type Judge, RegistryBehind, Verifier } from "./proof/judge.js";
+import { type Attempt as Pursued, pursue } from "./pursuit.js";
+import { Registry, registryPatienceMs } from "./registry.js";
+import { Shedding } from "./shedding.js";
+import type { Submission } from "./submission.js";
+import { defaultTransport } from "./transport.js";
+
+const leastPatienceMs = 400;
+
+/** A gateway that was asked, with how many changes the registry had then. */
+export interface Source {
+  gateway: Gateway;
+  known: number;
+}
+export type Attempt = Pursued & Source;
+
+export class Caller {
+  readonly registry: Registry;
+  readonly #verifier: Verifier;
+  readonly #shedding = new Shedding();
+  #known: Gateway[] = [];
+  #pending = 0;
+  /** The smoothed time to an answer. */
+  #latencyMs = 0;
+
+  constructor(
+    readonly network: Network,
+    private readonly options: ClientOptions,
+  ) {
+    this.#verifier = new Verifier(network);
+    this.registry = new Registry(network);
+  }
+
+  /** The newest slot that has been proven final. */
+  get newestSlot(): number {
+    return this.#verifier.newest;
+  }
+
+  /** Those of the options, or else of the registry as it is now. */
+  get #gateways(): Gateway[] {
+    const {
+      gateways = this.network.gateways,
+      transport = (url: string) => defaultTransport(url, this.options.apiKey),
+    } = this.options;
+    this.#known = gateways.map((url) => this.#known.find((g) => g.url === url) ?? new Gateway(url, transport(url)));
+    return this.#known;
+  }
+
+  gatewaysFor(route: Route): Gateway[] {
+    return byPreference(this.#gateways, route, this.network.genesis.chains.length);
+  }
+
+  /** Asks gateways until one gives an answer. The chain picks the first, together with the sender of a submission. */
+  async call<T>(
+    chain: string | number | undefined,
+    { signal }: CallOptions,
+    ask: (attempt: Attempt) => Promise<T>,
+    submission?: Submission,
+  ): Promise<T> {
+    const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384 } = this.options;
+    const { id = 0, name = "" } = chain === undefined ? {} : this.network.chain(chain);
+    const gateways = this.gatewaysFor({ chain: id, sender: submission?.signers[submission.chains.indexOf(name)] });
+    if (this.#pending >= maxPending) {
+      throw turnedAway(
+        new HarborlineError("buffer_full", "too many calls are pending", { retryAfterMs: 20 }),
+        submission,
+      );
+    }
+    const [began, patienceMs] = [performance.now(), Math.max(leastPatienceMs, 4 * this.#latencyMs)];
+    // Asked now, the news is there when the outcome is. It is also how gateways that come and go are followed.
+    if (submission ?? !this.options.gateways) void this.registry.current(this.#gateways);
+    this.#pending++;
+    try {
+      const attempt = (pursued: Pursued) => ask({ ...pursued, known: this.network.changes });
+      const shedding = this.#shedding;
+      const answer = await pursue({
+        gateways,
+        attempt,
+        submission,
+        shedding,
+        patienceMs,
+        retryForMs,
+        timeoutMs,
+        signal,
+      });
+      // An outage is no measure of a link, so a sample counts only up to the patience.
+      this.#latencyMs += (Math.min(performance.now() - began, patienceMs) - this.#latencyMs) / 16;
+      return answer;
+    } finally {
+      this.#pending--;
+    }
+  }
+
+  /** Verifies what executors have signed, by the final header that came with it. */
+  judged<T>(source: Source, finalHeader: Uint8Array, check: (judge: Judge) => Promise<T>): Promise<T> {
+    return this.verified(source, async () => {
+      const judge = await this.#verifier.judge(finalHeader, Date.now());
+      noteLogTime(this.network, judge.time);
+      return check(judge);
+    });
+  }
+
+  /** An answer that does not hold gets a second look if the registry has changed, since new keys may have signed it. */
+  async verified<T>(source: Source, check: () => T | Promise<T>): Promise<T> {
+    await this.registry.current(this.#gateways);
+    const { gateway } = source;
+    const known = this.network.changes;
+    try {
+      return await check();
+    } catch (cause) {
+      await this.registry.learn(gateway, AbortSignal.timeout(registryPatienceMs)).catch((error: unknown) => {
+        // A gateway that broke before it could show its registry has not lied.
+        const failure = Object.assign(fromAttempt(error), { declined: false });
+        if (cause instanceof RegistryBehind || failure.code === "outdated") throw failure;
+      });
+      if (this.network.changes !== known) return this.verified(source, check);
+      if (known === source.known) throw unverified(gateway.url, cause);
+      // An honest answer may have been signed just before a key was replaced.
+      throw new HarborlineError("unavailable", "the registry changed during the call", { retryAfterMs: 1, cause });
+    }
+  }
+}

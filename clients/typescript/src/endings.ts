@@ -1,0 +1,102 @@
+// Gets the proof of how a submission ended, reading the log where a chain is silent.
+
+import type { Outcome } from "./answers.js";
+import type { Attempt, Caller } from "./caller.js";
+import { encode } from "./codec.js";
+import { HarborlineError, must, refused, unverified } from "./errors.js";
+import type { Progress } from "./gen/harborline/v1/gateway_pb.js";
+import { LogReader } from "./log.js";
+import type { CallOptions } from "./options.js";
+import { commitOf, verifyEnding, verifyLeg } from "./proof/ending.js";
+import { gather } from "./proof/saved.js";
+import { placeOf } from "./unverified.js";
+import * as wire from "./wire.js";
+
+type Leg = Outcome["legs"][number];
+
+export const expired = (): HarborlineError => refused("expired", "the submission has expired without taking effect");
+
+export class Endings {
+  readonly #log: LogReader;
+
+  constructor(private readonly caller: Caller) {
+    this.#log = new LogReader(caller);
+  }
+
+  /** Returns the outcome that a gateway's last message proves, or undefined if it proves an expiry. */
+  async verify(attempt: Attempt, header: wire.Header, progress: Progress): Promise<Outcome | undefined> {
+    const logProofs = progress.logProofs.map(({ chainId, copy, untilSlot }) => ({
+      chain: chainId,
+      copy: copy?.slot ? placeOf(copy) : undefined,
+      until: Number(untilSlot),
+    }));
+    const claim = { ...progress, logProofs };
+    const settle = await this.caller.judged(attempt, progress.finalHeader, (judge) =>
+      verifyEnding(judge, header, claim),
+    );
+    return settle(this.#log).catch((cause: unknown) => {
+      if (!(cause instanceof HarborlineError)) throw unverified(attempt.gateway.url, cause);
+      if (!cause.retryable) throw new HarborlineError(cause.code, cause.message, { cause });
+      // The log could not be read, which says nothing of the claim.
+      throw new HarborlineError("unavailable", cause.message, { retryAfterMs: 20, cause });
+    });
+  }
+
+  /** A commit is the word of the chains that are named. An abort is proven for all the submission's chains. */
+  async lookup(id: string, chains: string[], options: CallOptions): Promise<Outcome> {
+    const said = await this.caller.call(chains[0], options, (attempt) => this.#ask(attempt, id, chains));
+    if ("legs" in said) return said;
+
+    const { network } = this.caller;
+    const section = await untilAborted(this.#log.section(network.chain(said.chain).id, said.place), options);
+    const header = (await gather(network, section, id)).get(id)?.header;
+    if (!header) {
+      const message = "the chain says that it aborted, but was not given it at the place that it names";
+      throw new HarborlineError("unverified", message, { chain: said.chain });
+    }
+    if (header.legs.length === 1) {
+      const { place, slot, reason, culprit } = said;
+      return { id, committed: false, place, slot, reason, culprit, legs: [said] };
+    }
+    const outcome = await this.caller.call(said.chain, options, async (attempt) => {
+      const { progress } = await attempt.gateway.rpc.lookup(
+        { header: encode(wire.header, header) },
+        { signal: attempt.signal },
+      );
+      if (!progress) throw unverified(attempt.gateway.url, "it is empty");
+      return this.verify(attempt, header, progress);
+    });
+    if (!outcome) throw expired();
+    return outcome;
+  }
+
+  /** Asks each chain in turn. It returns their commit, or the first abort, which is only that chain's word. */
+  async #ask(attempt: Attempt, id: string, chains: string[]): Promise<Outcome | Leg> {
+    const legs: Leg[] = [];
+    for (const chain of chains) {
+      const { progress } = await attempt.gateway.rpc.lookup({ id, chain }, { signal: attempt.signal });
+      const proof = progress?.outcomes[0];
+      // After one chain's commit, the next has only to reach that slot.
+      if (!proof)
+        throw new HarborlineError("pending", "the id has a place, but no outcome yet", { retryAfterMs: legs.length });
+      const leg = await this.caller.judged(attempt, progress.finalHeader, async (judge) => {
+        const leg = await verifyLeg(judge, id, proof);
+        must(leg.chain === chain, "the outcome is of another chain");
+        return leg;
+      });
+      if (!leg.committed) return leg;
+      legs.push(leg);
+    }
+    return this.caller.verified(attempt, () => commitOf(chains, legs));
+  }
+}
+
+/** Stops waiting for work that others may share. */
+function untilAborted<T>(work: Promise<T>, { signal }: CallOptions): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal?.reason as Error);
+    signal?.addEventListener("abort", abort);
+    if (signal?.aborted) abort();
+    void work.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));
+  });
+}

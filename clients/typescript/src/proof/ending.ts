@@ -1,0 +1,130 @@
+// How a submission ended. One chain's word proves nothing about another, so every ending needs them all.
+
+import type { Outcome } from "../answers.js";
+import { decode } from "../codec.js";
+import { merkleHolds } from "../crypto.js";
+import { must } from "../errors.js";
+import * as wire from "../wire.js";
+import { type Abort, checkLogProof, inquest, type Log, type LogProof } from "./inquest.js";
+import type { Judge } from "./judge.js";
+import { showOutcome } from "./show.js";
+
+type Leg = Outcome["legs"][number];
+
+export interface OutcomeProof {
+  provenOutcome: Uint8Array;
+  signedAttestation: Uint8Array;
+}
+
+/** A gateway's account of how a submission ended. */
+export interface Claim {
+  outcomes: OutcomeProof[];
+  signedAbsences: Uint8Array[];
+  logProofs: LogProof[];
+}
+
+/** Shows that a submission did not commit on one chain, and no longer can. */
+interface Word {
+  chain: string;
+  /** Missing if the word rests on the expiry. */
+  abort?: Abort | undefined;
+  fromLog?: boolean;
+}
+
+/** Gives the outcome, or undefined if the submission has expired. It reads the log only if the claim rests on it. */
+export type Settle = (log: Log) => Promise<Outcome | undefined>;
+
+/**
+ * Checks all that executors have signed of a claim, and returns the step that checks the rest. A commit needs the
+ * outcomes of all the chains. Anything else needs one word for each: an abort, an absence or a proof from the log.
+ */
+export async function verifyEnding(judge: Judge, header: wire.Header, claim: Claim): Promise<Settle> {
+  const { network } = judge;
+  const [id, chains] = [wire.header.digest(header), header.legs.map(({ chain }) => network.chain(chain).name)];
+  const { outcomes, signedAbsences, logProofs } = claim;
+  must(
+    outcomes.length + signedAbsences.length + logProofs.length === chains.length,
+    "it does not have one word for each chain",
+  );
+  const legs = await Promise.all(outcomes.map((proof) => verifyLeg(judge, id, proof)));
+  if (legs.some(({ committed }) => committed)) {
+    const commit = commitOf(chains, legs);
+    return () => Promise.resolve(commit);
+  }
+
+  const absent = await Promise.all(signedAbsences.map((encoded) => verifyAbsence(judge, id, header.expiry, encoded)));
+  const signed: Word[] = [...legs.map((leg) => ({ chain: leg.chain, abort: leg })), ...absent];
+  for (const proof of logProofs) checkLogProof(judge, header, proof);
+  const spoken = [...signed.map(({ chain }) => chain), ...logProofs.map(({ chain }) => network.chain(chain).name)];
+  must(
+    chains.every((chain) => spoken.includes(chain)),
+    "it lacks the word of one of the chains",
+  );
+
+  const inOrder = (a: { chain: string }, b: { chain: string }) => chains.indexOf(a.chain) - chains.indexOf(b.chain);
+  return async (log) => {
+    const words = [...signed];
+    for (const proof of logProofs) {
+      const abort = await inquest(network, header, proof, log);
+      words.push({ chain: network.chain(proof.chain).name, abort, fromLog: true });
+    }
+    const abort = abortOf(words.sort(inOrder));
+    if (!abort) return undefined;
+    const { place, slot, reason, culprit } = abort;
+    return { id, committed: false, place, slot, reason, culprit, legs: legs.sort(inOrder) };
+  };
+}
+
+/** Returns one chain's own word on an id. */
+export async function verifyLeg(judge: Judge, id: string, proof: OutcomeProof): Promise<Leg> {
+  const signed = decode(wire.signed(wire.attestation), proof.signedAttestation);
+  const { outcome, index, proof: path } = decode(wire.provenOutcome, proof.provenOutcome);
+  const { chain, slot, root, outcomes, count, first } = signed.statement;
+  must(merkleHolds(outcomes, wire.outcome.digest(outcome), index, count, path), "the attestation lacks the outcome");
+  must(outcome.id === id, "the outcome is of another submission");
+  await judge.check(wire.attestation, signed, slot);
+  return { ...showOutcome(judge.network, outcome, chain, slot), index: first + index, root };
+}
+
+/** Throws unless the legs are commits on these chains, in order, and of one slot and place. */
+export function commitOf(chains: string[], legs: Leg[]): Outcome {
+  const [first] = legs;
+  must(first, "it has no outcome");
+  const { id, place, slot, reason } = first;
+  for (const [i, leg] of legs.entries()) {
+    must(leg.committed, "it has both a commit and an abort");
+    must(legs.length === chains.length && leg.chain === chains[i], "a commit lacks the outcome of one of its chains");
+    must(
+      leg.slot === slot && leg.place.slot === place.slot && leg.place.batch === place.batch,
+      "the chains committed in different slots or places",
+    );
+  }
+  return { id, committed: true, place, slot, reason, culprit: undefined, legs };
+}
+
+/** Checks that a chain never saw an id in all its period of validity. */
+async function verifyAbsence(judge: Judge, id: string, expiry: bigint, encoded: Uint8Array): Promise<Word> {
+  const signed = decode(wire.signed(wire.absence), encoded);
+  const got = signed.statement;
+  must(
+    got.id === id && got.until === expiry && got.from === judge.network.lifetimeBefore(expiry),
+    "the absence is of another submission or period",
+  );
+  must(judge.time > expiry, "the submission has not expired");
+  await judge.check(wire.absence, signed, 0);
+  return { chain: judge.network.chain(got.chain).name };
+}
+
+/**
+ * Sums up the words of all a submission's chains. It gives undefined if the submission simply expired. If they differ,
+ * the reason is the log's, or else that of a chain that blames itself, or else it is disputed.
+ */
+function abortOf(words: Word[]): Abort | undefined {
+  const first = words.find(({ abort }) => abort)?.abort;
+  if (!first) return undefined;
+  const gist = (abort?: Abort) => JSON.stringify([abort?.reason, abort?.culprit]);
+  if (words.every(({ abort }) => gist(abort) === gist(first))) return first;
+  const believed =
+    words.find(({ abort, fromLog }) => abort && fromLog) ?? words.find(({ abort, chain }) => abort?.culprit === chain);
+  return believed?.abort ?? { ...first, reason: { cause: "disputed", code: "", detail: "" }, culprit: undefined };
+}

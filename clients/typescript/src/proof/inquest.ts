@@ -1,0 +1,121 @@
+// The log's word for a chain whose executors give none.
+//
+// A chain gives an id one place: that of the first entry that it gets within the period of validity. It commits a
+// bundle only if the log has a yes for that place from each of its chains by the place's deadline, and its own slices
+// show them all. So it never commits if no place has them all, up to the deadline of the latest place that it can have
+// given. That is a place where it got a copy or, after the expiry, the last at which it got anything in time.
+//
+// The copy must be in that chain's own section. One in another's shows nothing, since that chain may vote again.
+
+import type { Ending, Place } from "../answers.js";
+import { must } from "../errors.js";
+import type { Network } from "../network.js";
+import * as wire from "../wire.js";
+import type { Judge } from "./judge.js";
+import type { Page, Vote } from "./page.js";
+import { gather, type Sections } from "./saved.js";
+import { showReason } from "./show.js";
+
+/** Says where the log shows that a bundle did not commit on a chain. It is only a pointer. */
+export interface LogProof {
+  chain: number;
+  /** A place at which the chain was given the bundle. Without one, the proof rests on the expiry. */
+  copy?: Place | undefined;
+  /** The slot from which to read the chain's slices backwards. */
+  until: number;
+}
+
+/** Gives verified parts of the log. */
+export interface Log {
+  /** Returns one that covers a chain's slot. */
+  page(chain: number, slot: number): Promise<Page>;
+  section(chain: number, place: Place): Promise<Sections>;
+}
+
+export type Abort = Pick<Ending, "place" | "slot" | "reason" | "culprit">;
+
+const early = "the bundle may still commit after the slots of the proof";
+
+/** Throws if a proof cannot hold, whatever the log has. */
+export function checkLogProof(judge: Judge, header: wire.Header, { chain, copy, until }: LogProof): void {
+  const { legs, expiry } = header;
+  must(legs.length > 1 && legs.some((leg) => leg.chain === chain), "the proof is not for one of a bundle's chains");
+  must(
+    until > 0 && (!copy || until - copy.slot === judge.network.genesis.params.deadline_slots),
+    "the proof does not end at its copy's deadline",
+  );
+  must(until <= judge.slot, "it speaks of a slot that is not final");
+  must(copy ?? judge.time > expiry, early);
+}
+
+/** Throws unless the log bears a checked proof out. It returns how the copy ended, if the proof has one. */
+export async function inquest(
+  network: Network,
+  header: wire.Header,
+  proof: LogProof,
+  log: Log,
+): Promise<Abort | undefined> {
+  const [id, chains] = [wire.header.digest(header), header.legs.map(({ chain }) => chain)];
+  const deadline = network.genesis.params.deadline_slots;
+  const floor = network.lifetimeBefore(header.expiry);
+  const from = header.notBefore > floor ? header.notBefore : floor;
+  const { chain, copy } = proof;
+
+  const votes: Vote[] = [];
+  let newest: wire.BlockHeader | undefined;
+  let atCopy: wire.BlockHeader | undefined;
+  let lastWork = 0; // the last slot in the period of validity with a section for the chain
+  for (let next = proof.until; next > 0;) {
+    const page = await log.page(chain, next);
+    next = page.after;
+    for (const { header: block, hasWork } of page.slots) {
+      newest ??= block;
+      if (block.time <= from) next = 0;
+      if (!hasWork || block.time < from || block.time > header.expiry) continue;
+      lastWork = Math.max(lastWork, block.slot);
+      if (block.slot === copy?.slot) atCopy = block;
+    }
+    for (const vote of page.votes.get(id) ?? []) {
+      const age = BigInt(vote.slot) - vote.verdict.slot;
+      const inTime = age > 0 && age <= deadline;
+      if (inTime && vote.verdict.chains.join() === chains.join() && chains.includes(vote.chain)) votes.push(vote);
+    }
+  }
+
+  const yeses = new Map<string, Set<number>>();
+  for (const { verdict, chain } of votes.filter(({ verdict }) => verdict.reason.cause === 0)) {
+    const agreed = (yeses.get(keyOf(verdict)) ?? new Set()).add(chain);
+    must(agreed.size < chains.length, "the log has a yes from each of the bundle's chains");
+    yeses.set(keyOf(verdict), agreed);
+  }
+  if (!copy) {
+    must(newest && newest.time > header.expiry && (lastWork === 0 || newest.slot >= lastWork + deadline), early);
+    return undefined;
+  }
+  must(
+    atCopy &&
+      Math.max(...chains) <= network.chainCountAt(copy.slot) &&
+      (await gather(network, await log.section(chain, copy), id)).has(id),
+    "the chain was not given the bundle at the place of the proof",
+  );
+
+  // The copy ended as its chains would say.
+  const abort = (slot: number, reason: Abort["reason"], culprit: number) => ({
+    place: copy,
+    slot,
+    reason,
+    culprit: network.find(culprit)?.name,
+  });
+  const { lagging } = atCopy;
+  const flagged = chains.find((chain) => lagging.includes(chain));
+  if (flagged) return abort(copy.slot, { cause: "lagging", code: "", detail: "" }, flagged);
+  const [no] = votes
+    .filter(({ verdict }) => keyOf(verdict) === keyOf(copy) && verdict.reason.cause !== 0)
+    .sort((a, b) => a.slot - b.slot);
+  if (no) return abort(no.slot, showReason(no.verdict.reason), no.chain);
+  // The deciding leg is awaited only once all the others have said yes.
+  const silent = chains.find((chain) => chain !== header.decider && !yeses.get(keyOf(copy))?.has(chain));
+  return abort(proof.until, { cause: "timeout", code: "", detail: "" }, silent ?? header.decider);
+}
+
+const keyOf = ({ slot, batch }: { slot: number | bigint; batch: number }) => `${slot} ${batch}`;

@@ -1,0 +1,218 @@
+// What proves that a bundle did not commit. Chain 1 holds the money, and chain 3 is a third party's, which lies.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { encode, toUtf8 } from "../src/codec.js";
+import { merkleClimb } from "../src/crypto.js";
+import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
+import { Key, Submission } from "../src/index.js";
+import { sectionRoot } from "../src/proof/erasure.js";
+import * as wire from "../src/wire.js";
+import * as fake from "./fake.js";
+import { rejectsWith } from "./support.js";
+
+const [yes, failed, busy] = [0, 1, 5];
+const deadline = fake.network.genesis.params.deadline_slots;
+const present = 500;
+/** A slot takes 100 ms, and the present one is now. */
+const began = Date.now() - present * 100;
+const timeOf = (slot: number) => new Date(began + slot * 100);
+
+/** A bundle on chains 1 and 3 that is valid from slot 50, and by default has yet to expire. */
+function bundle(expirySlot = 2 * present): Submission {
+  const legs = [1, 3].map((id) => ({ chain: `chain-${id}`, method: "pay" }));
+  return Submission.build(fake.network, { legs, notBefore: timeOf(50), expiry: timeOf(expirySlot) }, Key.generate());
+}
+
+const abortOn = (chain: number, { id }: Submission, cause: number, culprit: number, slot = 100) =>
+  fake.prove(chain, slot + 1, id, { place: { slot, batch: 0 }, reason: fake.reason(cause), culprit });
+
+const absenceOn = (chain: number, { id, expiryMicros: until }: Submission) =>
+  fake.vouch(wire.absence, { chain, id, from: fake.network.lifetimeBefore(until), until });
+
+const saying = (progress: fake.Progress) =>
+  fake.answering(() => ({ stage: Stage.FINAL, finalHeader: fake.finalHeader(present), ...progress }));
+
+/** What one slot has for chain 1: a copy of the bundle, and verdicts on the copy of some slot. */
+interface Slot {
+  copy?: "true" | "badly signed";
+  votes?: [chain: number, cause: number, copySlot: number][];
+  lagging?: number[];
+}
+
+/** Serves chain 1's part of a log, two slices to a page. */
+function logOf({ id, body }: Submission, slots: Record<number, Slot>, hidden?: number) {
+  const sectionOf = (slot: number) => {
+    const [leg = assert.fail()] = body.legs;
+    const signature = slots[slot]?.copy === "true" ? leg.signature : new Uint8Array(64);
+    return encode(wire.entry, { header: body.header, leg: { ...leg, signature } });
+  };
+  const sliceOf = (slot: number) => {
+    const { copy, votes = [], lagging = [] } = slots[slot] ?? {};
+    const [coding, data] = [{ needed: 1, shards: 1 }, sectionOf(slot)];
+    const batch = {
+      ...{ gateway: 0, nonce: 0n, sequence: 0n, lastSlot: 0n, storageGroup: 0, storageEpoch: 0, ...coding },
+      sections: [{ chain: 1, length: data.length, root: sectionRoot(coding, data) }],
+    };
+    const slice = {
+      prev: Math.max(
+        0,
+        ...Object.keys(slots)
+          .map(Number)
+          .filter((other) => other < slot),
+      ),
+      batches: copy ? [{ index: 0, root: wire.zeroHash, header: batch, signers: [] }] : [],
+      reports: votes.map(([chain, cause, at]) => ({
+        ...{ chain, slot: 0n, prev: 0n, fingerprint: new Uint8Array(8) },
+        verdicts: [
+          { id, slot: BigInt(at), batch: 0, chains: [1, 3], reason: { ...fake.reason(cause), name: toUtf8("no") } },
+        ],
+      })),
+    };
+    const proof = [wire.zeroHash, wire.zeroHash];
+    const slices = merkleClimb(wire.slice.digest(slice), 1, 4, proof);
+    const final = fake.finalize({ slot, time: fake.micros(timeOf(slot).getTime()), topics: 4, slices, lagging });
+    return { ...final, topic: 1, slice, proof, amendments: [], macs: [] };
+  };
+  const asked: number[] = [];
+  const methods: fake.Methods = {
+    fetch: ({ place }) => ({
+      provenSlice: encode(wire.provenSlice, sliceOf(Number(place?.slot))),
+      sections: [{ data: sectionOf(Number(place?.slot)) }],
+    }),
+    slices({ slot }) {
+      asked.push(Number(slot));
+      const first = sliceOf(Number(slot));
+      const prev = first.slice.prev === hidden ? sliceOf(hidden).slice.prev : first.slice.prev;
+      return { provenSlices: encode(wire.foundSlices, prev > 0 ? [first, sliceOf(prev)] : [first]) };
+    },
+  };
+  return { ...methods, asked };
+}
+
+const byCopy = (slot: number, until = slot + deadline) => ({
+  chainId: 1,
+  copy: { slot: BigInt(slot) },
+  untilSlot: BigInt(until),
+});
+const byExpiry = (until: number) => ({ chainId: 1, untilSlot: BigInt(until) });
+
+test("one chain's word is no proof for the others", async () => {
+  const [live, past] = [bundle(), bundle(200)];
+  const lies: [Submission, fake.Progress, RegExp][] = [
+    [live, { outcomes: [abortOn(3, live, busy, 1)] }, /one word for each chain/],
+    [live, { outcomes: [abortOn(3, live, busy, 1), abortOn(3, live, busy, 1)] }, /lacks the word/],
+    [live, { outcomes: [abortOn(2, live, busy, 1), abortOn(3, live, busy, 1)] }, /lacks the word/],
+    [live, { outcomes: [fake.prove(1, 9, live.id), abortOn(3, live, busy, 1)] }, /a commit/],
+    [past, { stage: Stage.EXPIRED, signedAbsences: [absenceOn(3, past)] }, /one word for each chain/],
+    [past, { stage: Stage.EXPIRED, signedAbsences: [absenceOn(1, live), absenceOn(3, past)] }, /another submission/],
+    [live, { stage: Stage.EXPIRED, signedAbsences: [absenceOn(1, live), absenceOn(3, live)] }, /has not expired/],
+  ];
+  for (const [submission, lie, message] of lies) {
+    await assert.rejects(fake.dial(saying(lie)).submit(submission), { code: "unverified", refused: false, message });
+  }
+  const truth = saying({ stage: Stage.EXPIRED, signedAbsences: [absenceOn(3, past), absenceOn(1, past)] });
+  await rejectsWith(fake.dial(truth).submit(past), "expired", "refused");
+});
+
+test("no chain is believed about another's fault", async () => {
+  const s = bundle();
+  const told = async (...outcomes: ReturnType<typeof abortOn>[]) => {
+    const { reason, culprit, legs } = await fake.dial(saying({ outcomes })).submit(s);
+    assert.deepEqual(
+      legs.map(({ chain }) => chain),
+      s.chains,
+    );
+    return [reason.cause, culprit];
+  };
+  assert.deepEqual(await told(abortOn(3, s, busy, 3), abortOn(1, s, busy, 3)), ["busy", "chain-3"]);
+  assert.deepEqual(await told(abortOn(1, s, failed, 3), abortOn(3, s, busy, 3)), ["busy", "chain-3"]);
+  assert.deepEqual(await told(abortOn(1, s, failed, 3), abortOn(3, s, busy, 1)), ["disputed", undefined]);
+});
+
+test("the log speaks for a silent chain", async () => {
+  const s = bundle();
+  const cases: [Record<number, Slot>, unknown[]][] = [
+    [{ 100: { copy: "true" }, 102: { votes: [[3, yes, 100]] } }, ["timeout", "chain-1", 120]],
+    [
+      { 100: { copy: "true" }, 102: { votes: [[1, yes, 100]] }, 121: { votes: [[3, yes, 100]] } },
+      ["timeout", "chain-3", 120],
+    ],
+    [
+      { 100: { copy: "true" }, 102: { votes: [[3, failed, 100]] }, 103: { votes: [[1, busy, 100]] } },
+      ["failed", "chain-3", 102],
+    ],
+    [{ 100: { copy: "true", lagging: [1] } }, ["lagging", "chain-1", 100]],
+  ];
+  for (const [slots, want] of cases) {
+    const log = logOf(s, { 10: {}, 20: {}, 30: {}, 40: {}, ...slots });
+    const client = fake.dial({ ...log, ...saying({ outcomes: [abortOn(3, s, busy, 1)], logProofs: [byCopy(100)] }) });
+    for (const { committed, reason, culprit, slot } of await Promise.all([client.submit(s), client.submit(s)])) {
+      assert.deepEqual([committed, reason.cause, culprit, slot], [false, ...want]);
+    }
+    assert.equal(new Set(log.asked).size, log.asked.length, "a page is read once");
+    assert.ok(Math.min(...log.asked) >= 40, "nothing is read from before the bundle's start");
+  }
+
+  const past = bundle(200);
+  const claim = saying({ stage: Stage.EXPIRED, signedAbsences: [absenceOn(3, past)], logProofs: [byExpiry(201)] });
+  await rejectsWith(
+    fake.dial({ ...logOf(past, { 100: { copy: "true" } }), ...claim }).submit(past),
+    "expired",
+    "refused",
+  );
+});
+
+test("the log cannot be made to deny a bundle that committed, or that still may", async () => {
+  const committed: Record<number, Slot> = {
+    60: { copy: "true" },
+    61: { votes: [[1, yes, 60]] },
+    62: { votes: [[3, yes, 60]] },
+    100: { copy: "true" },
+  };
+  const [live, past] = [bundle(), bundle(200)];
+  const lies: [Submission, Record<number, Slot>, ReturnType<typeof byExpiry>, RegExp][] = [
+    [live, committed, byCopy(100), /a yes from each/],
+    [past, committed, byExpiry(201), /a yes from each/],
+    [live, { 100: { copy: "true" } }, byCopy(100, 110), /copy's deadline/],
+    [live, { 490: { copy: "true" } }, byCopy(490), /not final/],
+    [live, { 100: { copy: "true" } }, byCopy(90), /not given the bundle/],
+    [live, { 100: { copy: "badly signed" } }, byCopy(100), /not given the bundle/],
+    [live, { 45: { copy: "true" } }, byCopy(45), /not given the bundle/],
+    [live, {}, byExpiry(present), /may still commit/],
+    [past, {}, byExpiry(200), /may still commit/],
+    [past, { 199: { copy: "true" } }, byExpiry(201), /may still commit/],
+  ];
+  for (const [s, slots, proof, message] of lies) {
+    const client = fake.dial({
+      ...logOf(s, slots),
+      ...saying({ outcomes: [abortOn(3, s, busy, 1)], logProofs: [proof] }),
+    });
+    await assert.rejects(client.submit(s), { code: "unverified", refused: false, message });
+  }
+
+  const claim = saying({ outcomes: [abortOn(3, live, busy, 1)], logProofs: [byCopy(100)] });
+  const hiding = fake.dial({ ...logOf(live, committed, 61), ...claim });
+  await assert.rejects(hiding.submit(live), { code: "unverified", refused: false, message: /left out/ });
+});
+
+test("a lookup does not take one chain's word for an abort", async () => {
+  const s = bundle();
+  const lookup = (whole: fake.Progress, slot = 100) =>
+    fake
+      .dial({
+        ...logOf(s, { 100: { copy: "true" }, 110: { copy: "badly signed" } }),
+        lookup: ({ header }) => ({
+          progress: {
+            finalHeader: fake.finalHeader(present),
+            ...(header.length > 0 ? whole : { outcomes: [abortOn(1, s, busy, 1, slot)] }),
+          },
+        }),
+      })
+      .lookup(s.id, ["chain-1"]);
+  const both = { outcomes: [abortOn(1, s, busy, 1), abortOn(3, s, busy, 1)] };
+  assert.equal((await lookup(both)).legs.length, 2);
+  await assert.rejects(lookup({ outcomes: [abortOn(1, s, busy, 1)] }), /unverified.*one word for each chain/);
+  await assert.rejects(lookup(both, 110), { code: "unverified", chain: "chain-1" });
+});

@@ -1,0 +1,34 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Client, type Draft, Key } from "../../src/index.js";
+import { type LocalNetwork, rejectsWith } from "../support.js";
+
+export function testDeadChains({ genesis, alice, pidsOf }: LocalNetwork): void {
+  test("the log proves an abort and an expiry, as the chain does once it is back", async (t) => {
+    const client = await Client.connect(genesis);
+    const args = { to: Key.generate().account, amount: 1 };
+    const draft: Draft = { legs: ["payments", "cards"].map((chain) => ({ chain, method: "transfer", args })) };
+    const signal = (name: string) => pidsOf("cards").map((pid) => process.kill(pid, name));
+    t.after(() => signal("SIGCONT"));
+    signal("SIGSTOP");
+
+    const bundle = client.build(draft, alice);
+    const outcome = await client.submit(bundle);
+    const { committed, reason, culprit, legs } = outcome;
+    assert.deepEqual([committed, reason.cause, culprit], [false, "timeout", "cards"]);
+    assert.deepEqual(
+      legs.map(({ chain }) => chain),
+      ["payments"],
+    );
+    const other = await Client.connect(genesis);
+    assert.deepEqual(await other.submit(bundle), outcome);
+    assert.deepEqual(await other.lookup(bundle.id, ["payments"]), outcome);
+    const late = client.build({ ...draft, expiry: new Date(Date.now() - 1_000) }, alice);
+    await rejectsWith(client.submit(late), "expired", "refused");
+
+    signal("SIGCONT");
+    const own = await client.lookup(bundle.id, ["cards"]);
+    assert.deepEqual({ ...own, legs }, outcome);
+  });
+}
