@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -51,6 +52,15 @@ func TestARunChecksEveryPromiseAndLeavesNothing(t *testing.T) {
 		require.True(t, cases > 0 || name == "refused_no_effect", name)
 	}
 	require.Equal(t, r.SavedCount, r.Checked["saved_data"])
+	if runtime.GOOS == "linux" {
+		require.Len(t, r.Roles, 6)
+		for role, f := range r.Roles {
+			for _, count := range []float64{f.Wakeups, f.ReadCalls, f.WriteCalls, f.Allocations, f.AllocatedKB} {
+				require.Positive(t, count, "%s: %+v", role, f)
+			}
+			require.Equal(t, role != result.Generator, f.Messages > 0, role)
+		}
+	}
 	left, err := os.ReadDir(dir)
 	require.NoError(t, err)
 	require.Empty(t, left)

@@ -31,6 +31,7 @@ type localRun struct {
 	faults   *fault.Injector
 	meter    *meter
 	grown    map[string]int64 // bytes on disk by role, less those at the start
+	pids     map[string]int
 	exited   []*localnet.Node
 	profiled []string
 	profiles sync.WaitGroup
@@ -87,6 +88,10 @@ func (l *localRun) addDisks(sign int64) {
 func (l *localRun) measureDisks() { l.addDisks(+1) }
 
 func (l *localRun) beginLoad(ctx context.Context, start time.Time) {
+	l.pids = map[string]int{result.Generator: os.Getpid()}
+	for _, node := range l.net.Nodes {
+		l.pids[node.Name] = node.PID()
+	}
 	l.faults.Start(ctx, start)
 	l.meter = startMeter(l.net.Nodes, start, result.IntervalOf(l.workload.Duration()))
 	for _, name := range l.profiled {
@@ -158,6 +163,7 @@ func (l *localRun) noteExits() {
 // finish ends the network, so that the checks have the machine to themselves, and returns what was done to it.
 func (l *localRun) finish() []record.Outage {
 	l.profiles.Wait()
+	l.meter.wait()
 	l.fail(l.faults.Stop())
 	l.noteExits()
 	if l.KeepLogs {
@@ -172,6 +178,7 @@ func (l *localRun) addCost(r *result.Result) {
 		l.notes = append(l.notes, fmt.Sprintf("CPU and memory were not measured: %v", l.meter.err))
 	}
 	r.AddCost(l.workload.Duration(), l.meter.all, l.meter.roles, l.grown)
+	r.PIDs = l.pids
 	r.AddSamples(l.workload.Duration(), slices.Concat(l.meter.memory, l.meter.keys))
 }
 

@@ -18,10 +18,12 @@ const (
 	sampleInterval = 250 * time.Millisecond
 	// Asking executors for their metrics takes their time, so keys are counted only if intervals are this long.
 	leastKeysInterval = 10 * time.Second
-	metricsPatience   = time.Second
+	metricsPatience   = 2 * time.Second
+	// censusLead is how long before the load the first census begins, so that it is over by then.
+	censusLead = 80 * time.Millisecond
 )
 
-// meter adds up the CPU time and memory of the nodes and the generator. Read its results after stop.
+// meter adds up what the nodes and the generator use. Read its results after stop and wait.
 type meter struct {
 	all          result.Usage
 	roles        map[string]result.Usage
@@ -45,16 +47,19 @@ func startMeter(nodes []*localnet.Node, start time.Time, interval time.Duration)
 		processes = append(processes, &metered{role: node.ID.Role.String(), cpu: proc.CPUMeter{PID: node.PID}})
 	}
 	m.running.Go(func() {
-		m.wait(time.Until(start))
+		m.sleep(time.Until(start) - censusLead)
+		before := takeCensus(nodes)
+		m.sleep(time.Until(start))
 		for _, p := range processes {
 			p.cpu.Lap()
 		}
 		for more := true; more; m.sample(processes) {
-			more = m.wait(sampleInterval)
+			more = m.sleep(sampleInterval)
 		}
+		m.addCounts(takeCensus(nodes).since(before))
 	})
 	m.running.Go(func() {
-		for at := interval / 2; interval >= leastKeysInterval && m.wait(time.Until(start.Add(at))); at += interval {
+		for at := interval / 2; interval >= leastKeysInterval && m.sleep(time.Until(start.Add(at))); at += interval {
 			m.keys = append(m.keys, result.Sample{At: at, StateKeys: countKeys(nodes)})
 		}
 	})
@@ -77,7 +82,7 @@ func countKeys(nodes []*localnet.Node) (sum int) {
 	return sum
 }
 
-func (m *meter) wait(d time.Duration) bool {
+func (m *meter) sleep(d time.Duration) bool {
 	select {
 	case <-m.stopping:
 		return false
@@ -111,7 +116,17 @@ func (m *meter) sample(processes []*metered) {
 	m.memory = append(m.memory, sample)
 }
 
-func (m *meter) stop() {
-	close(m.stopping)
-	m.running.Wait()
+func (m *meter) addCounts(roles map[string]proc.Counts) {
+	for role, counts := range roles {
+		usage := m.roles[role]
+		usage.Counts = counts
+		if m.roles[role] = usage; role != result.Generator {
+			m.all.Add(counts, +1)
+		}
+	}
 }
+
+// stop does not wait for the last census, which a node under a fault holds up.
+func (m *meter) stop() { close(m.stopping) }
+
+func (m *meter) wait() { m.running.Wait() }

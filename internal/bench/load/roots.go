@@ -14,8 +14,7 @@ import (
 
 const rootsInterval = 2 * time.Second
 
-// RootWatch collects every replica's roots while the load runs, since a replica keeps only recent ones, and may
-// be killed or lose its disk.
+// RootWatch collects every replica's roots.
 type RootWatch struct {
 	client   *client.Client
 	start    time.Time
@@ -32,15 +31,20 @@ type replica struct {
 	next      wire.Slot // the first slot whose root has not been asked for
 }
 
-// WatchRoots starts collecting. healthy says which replicas are worth asking.
-func (in Inspector) WatchRoots(ctx context.Context, start time.Time, healthy func(wire.NodeID) bool) *RootWatch {
-	w := &RootWatch{client: in.Client, start: start, healthy: healthy}
-	ctx, w.stop = context.WithCancel(ctx)
+// WatchRoots asks nothing until Follow or Finish. healthy says which replicas are worth asking.
+func (in Inspector) WatchRoots(start time.Time, healthy func(wire.NodeID) bool) *RootWatch {
+	w := &RootWatch{client: in.Client, start: start, healthy: healthy, stop: func() {}}
 	for _, id := range in.Client.Network().Nodes() {
 		if id.Role == wire.RoleExecutor {
 			w.replicas = append(w.replicas, &replica{id: id})
 		}
 	}
+	return w
+}
+
+// Follow collects in the background, since a replica keeps only recent roots, and may be killed or lose its disk.
+func (w *RootWatch) Follow(ctx context.Context) {
+	ctx, w.stop = context.WithCancel(ctx)
 	for i, r := range w.replicas {
 		w.watchers.Go(func() {
 			// The questions are spread over the interval, so that they make no burst.
@@ -50,13 +54,12 @@ func (in Inspector) WatchRoots(ctx context.Context, start time.Time, healthy fun
 					return
 				case <-time.After(wait):
 				}
-				if healthy(r.id) {
-					_ = insist(ctx, start, func(ctx context.Context) error { return w.poll(ctx, r) }) // or next time
+				if w.healthy(r.id) {
+					_ = insist(ctx, w.start, func(ctx context.Context) error { return w.poll(ctx, r) }) // or next time
 				}
 			}
 		})
 	}
-	return w
 }
 
 // poll takes the roots that a replica has added since the last time.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -71,16 +72,33 @@ func Get(ctx context.Context, admin, path string) ([]byte, error) {
 	return io.ReadAll(response.Body)
 }
 
-// Gauge reads a node's metric that has no labels.
+// Gauge reads one of a node's metrics.
 func Gauge(ctx context.Context, admin, name string) (float64, error) {
-	page, err := Get(ctx, admin, "/metrics")
+	values, err := metrics(ctx, admin, name)
 	if err != nil {
 		return 0, err
 	}
+	return values[0], nil
+}
+
+// metrics reads those of a node's metrics that have these names. Of one with labels it returns the sum.
+func metrics(ctx context.Context, admin string, names ...string) ([]float64, error) {
+	page, err := Get(ctx, admin, "/metrics")
+	if err != nil {
+		return nil, err
+	}
+	values, found := make([]float64, len(names)), make([]bool, len(names))
 	for line := range strings.Lines(string(page)) {
-		if value, ok := strings.CutPrefix(line, name+" "); ok {
-			return strconv.ParseFloat(strings.TrimSpace(value), 64)
+		if i := slices.Index(names, line[:max(strings.IndexAny(line, " {"), 0)]); i >= 0 {
+			value, err := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndexByte(line, ' '):]), 64)
+			if err != nil {
+				return nil, err
+			}
+			values[i], found[i] = values[i]+value, true
 		}
 	}
-	return 0, fmt.Errorf("the node at %s has no metric %s", admin, name)
+	if i := slices.Index(found, false); i >= 0 {
+		return nil, fmt.Errorf("the node at %s has no metric %s", admin, names[i])
+	}
+	return values, nil
 }

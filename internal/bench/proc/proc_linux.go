@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -58,4 +59,30 @@ func Writing(pid int) ([]os.FileInfo, error) {
 		}
 	}
 	return files, err
+}
+
+// kernelCounts are the counts that /proc has. It gives context switches for each thread, and Go's threads do not end.
+func kernelCounts(pid int) (c Counts, err error) {
+	dir := fmt.Sprintf("/proc/%d", pid)
+	threads, err := os.ReadDir(filepath.Join(dir, "task"))
+	if err != nil {
+		return c, err
+	}
+	for _, thread := range threads {
+		if status, err := os.ReadFile(filepath.Join(dir, "task", thread.Name(), "status")); err == nil {
+			c.Wakeups += field(status, "voluntary_ctxt_switches")
+			c.Preemptions += field(status, "nonvoluntary_ctxt_switches")
+		}
+	}
+	calls, err := os.ReadFile(filepath.Join(dir, "io"))
+	c.ReadCalls, c.WriteCalls = field(calls, "syscr"), field(calls, "syscw")
+	return c, err
+}
+
+// field returns the number in the line "name: number", which is not the file's first.
+func field(file []byte, name string) int64 {
+	_, rest, _ := bytes.Cut(file, []byte("\n"+name+":"))
+	value, _, _ := bytes.Cut(rest, []byte("\n"))
+	number, _ := strconv.ParseInt(string(bytes.TrimSpace(value)), 10, 64)
+	return number
 }

@@ -19,3 +19,5 @@ func Stopped(int) (bool, error) { return false, errors.ErrUnsupported }
 
 // Writing needs Linux.
 func Writing(int) ([]os.FileInfo, error) { return nil, errors.ErrUnsupported }
+
+func kernelCounts(int) (Counts, error) { return Counts{}, errors.ErrUnsupported }

@@ -1,20 +1,29 @@
 package result
 
-import "time"
+import (
+	"time"
+
+	"harborline.example/harborline/internal/bench/proc"
+)
 
 // Usage is what processes used during the load.
 type Usage struct {
 	CPU      time.Duration
 	RSSBytes int64 // the highest sum at one time
+	proc.Counts
 }
 
-// Generator names the benchmark's own process among the roles.
-const Generator = "generator"
+// These stand among the roles.
+const (
+	Generator = "generator" // the benchmark's own process
+	AllNodes  = "all_nodes"
+)
 
 // Cost is what the nodes used. A run against a network that it did not start has none.
 type Cost struct {
 	Footprint
-	Roles map[string]Footprint `json:"roles"` // and the generator, which is not in the total
+	Roles map[string]Footprint `json:"roles"` // also AllNodes, and the Generator, which is not among them
+	PIDs  map[string]int       `json:"pids"`  // by name, as the load began, for reading a profile of the whole machine
 }
 
 // Footprint is what some processes used.
@@ -23,6 +32,15 @@ type Footprint struct {
 	CPUMicros          float64 `json:"cpu_us_per_submission"`
 	RSSMB              float64 `json:"rss_mb"`
 	StoredBytesPerByte float64 `json:"stored_bytes_per_byte"`
+
+	// These are for each submission.
+	Wakeups     float64 `json:"wakeups"`
+	Preemptions float64 `json:"preemptions"`
+	ReadCalls   float64 `json:"read_calls"`
+	WriteCalls  float64 `json:"write_calls"`
+	Allocations float64 `json:"allocations"`
+	AllocatedKB float64 `json:"allocated_kb"`
+	Messages    float64 `json:"link_messages"`
 }
 
 // AddCost takes in what all nodes and each role used over the load's length, and how each role's disks grew.
@@ -30,7 +48,10 @@ func (r *Result) AddCost(length time.Duration, all Usage, roles map[string]Usage
 	cost := func(u Usage, grown int64) Footprint {
 		c := Footprint{CPUCores: round(u.CPU.Seconds() / length.Seconds()), RSSMB: round(float64(u.RSSBytes) / 1e6)}
 		if r.served > 0 && r.savedBytes > 0 {
-			c.CPUMicros = round(float64(u.CPU.Microseconds()) / float64(r.served))
+			each := func(count int64) float64 { return round(float64(count) / float64(r.served)) }
+			c.CPUMicros, c.Wakeups, c.Preemptions = each(u.CPU.Microseconds()), each(u.Wakeups), each(u.Preemptions)
+			c.ReadCalls, c.WriteCalls, c.Messages = each(u.ReadCalls), each(u.WriteCalls), each(u.Messages)
+			c.Allocations, c.AllocatedKB = each(u.Allocations), each(u.AllocatedBytes/1000)
 			c.StoredBytesPerByte = round(float64(grown) / float64(r.savedBytes))
 		}
 		return c
@@ -42,4 +63,5 @@ func (r *Result) AddCost(length time.Duration, all Usage, roles map[string]Usage
 		allGrown += grown[role]
 	}
 	r.Footprint = cost(all, allGrown)
+	r.Roles[AllNodes] = r.Footprint
 }

@@ -33,14 +33,7 @@ func (r *Result) WriteTable(out io.Writer) error {
 		r.writeTimeline(w)
 	}
 	if r.Cost != nil {
-		fmt.Fprint(w, "\ncost\tcores\tµs a submission\tMB\tstored per byte\n")
-		for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
-			if role != Generator {
-				r.Roles[role].writeRow(w, role)
-			}
-		}
-		r.writeRow(w, "all nodes")
-		r.Roles[Generator].writeRow(w, Generator)
+		r.writeCost(w)
 	}
 	writeCounts(w, "outcome\tsubmissions", r.Outcomes)
 	writeCounts(w, "failed read\tcount", r.ReadErrors)
@@ -80,8 +73,22 @@ func (r *Result) writeVerdict(w io.Writer) error {
 	return err
 }
 
-func (f Footprint) writeRow(w io.Writer, name string) {
-	fmt.Fprintf(w, "  %s\t%.2f\t%.1f\t%.0f\t%.2f\n", name, f.CPUCores, f.CPUMicros, f.RSSMB, f.StoredBytesPerByte)
+func (c *Cost) writeCost(w io.Writer) {
+	last := []string{AllNodes, Generator}
+	roles := slices.DeleteFunc(slices.Sorted(maps.Keys(c.Roles)), func(r string) bool { return slices.Contains(last, r) })
+	roles = append(roles, last...)
+	fmt.Fprint(w, "\ncost\tcores\tMB\tstored per byte\n")
+	for _, role := range roles {
+		f := c.Roles[role]
+		fmt.Fprintf(w, "  %s\t%.2f\t%.0f\t%.2f\n", role, f.CPUCores, f.RSSMB, f.StoredBytesPerByte)
+	}
+	fmt.Fprint(w, "\nfor each submission\tµs\twakeups\tpreemptions\tread calls\twrite calls\tallocations\tKB allocated"+
+		"\tlink messages\n")
+	for _, role := range roles {
+		f := c.Roles[role]
+		fmt.Fprintf(w, "  %s\t%.1f\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f\t%.1f\t%.2f\n", role, f.CPUMicros, f.Wakeups,
+			f.Preemptions, f.ReadCalls, f.WriteCalls, f.Allocations, f.AllocatedKB, f.Messages)
+	}
 }
 
 func (s *Service) write(w io.Writer, title string) {

@@ -1,0 +1,50 @@
+package proc
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+)
+
+// Counts are how often a process has done what costs processor time. On a busy machine they are steadier than that time.
+type Counts struct {
+	Wakeups        int64 // times that one of its threads went to sleep
+	Preemptions    int64 // times that one had to give up its core
+	ReadCalls      int64 // system calls of the read family, on files and sockets
+	WriteCalls     int64
+	Allocations    int64
+	AllocatedBytes int64
+	Messages       int64 // sent on links
+}
+
+// Add adds times the other counts, so -1 subtracts them.
+func (c *Counts) Add(other Counts, times int64) {
+	c.Wakeups += times * other.Wakeups
+	c.Preemptions += times * other.Preemptions
+	c.ReadCalls += times * other.ReadCalls
+	c.WriteCalls += times * other.WriteCalls
+	c.Allocations += times * other.Allocations
+	c.AllocatedBytes += times * other.AllocatedBytes
+	c.Messages += times * other.Messages
+}
+
+// NodeCounts asks the kernel and a node's metrics what the node's process has done since it started.
+func NodeCounts(ctx context.Context, pid int, admin string) (Counts, error) {
+	c, unread := kernelCounts(pid)
+	values, err := metrics(ctx, admin,
+		"go_memstats_mallocs_total", "go_memstats_alloc_bytes_total", "harborline_link_sent_messages_total")
+	if err == nil {
+		c.Allocations, c.AllocatedBytes, c.Messages = int64(values[0]), int64(values[1]), int64(values[2])
+	}
+	return c, errors.Join(unread, err)
+}
+
+// OwnCounts is what this process has done since it started.
+func OwnCounts() (Counts, error) {
+	c, err := kernelCounts(os.Getpid())
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	c.Allocations, c.AllocatedBytes = int64(memory.Mallocs), int64(memory.TotalAlloc)
+	return c, err
+}
