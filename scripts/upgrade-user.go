@@ -32,7 +32,7 @@ import (
 
 var (
 	ctx    = context.Background()
-	chains = []string{"payments", "points", "exchange"}
+	chains = []string{"payments", "points", "exchange", "tickets"}
 	payee  = client.NewKey(client.Seed{1}).Public()
 )
 
@@ -205,7 +205,8 @@ func (u *user) verify() {
 	u.checkNotes(notes, sent, outcomes)
 	u.checkBalances(sent, outcomes)
 
-	switched, open := u.Network().Amendments()[0].Slot, map[string]int{}
+	amendments := u.Network().Amendments()
+	switched, open := amendments[len(amendments)-1].Slot, map[string]int{}
 	for _, o := range outcomes {
 		if o.Place.Slot < switched && o.Slot > switched {
 			open[o.Cause.String()]++
@@ -263,7 +264,7 @@ func (u *user) checkBalances(sent map[client.ID]*client.Submission, outcomes map
 			}
 		}
 	}
-	for _, chain := range chains {
+	for _, chain := range chains[:3] { // the script counts the tickets
 		query := client.Query{Chain: chain, Name: bank.QueryBalance, Args: bank.Holder{Account: payee}}
 		var has bank.Balance
 		must(0, must(u.Read(ctx, client.ReadOptions{}, query)).Readings[0].Decode(&has))
