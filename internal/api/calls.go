@@ -153,7 +153,7 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 		}
 	}
 	if req.GetId() != "" {
-		found := byChain.Find(s.network, id)
+		found := byChain.Under(s.network.RulesAt(place.Slot)).Find(s.network, id)
 		if found == nil || len(found.Missing) > 0 {
 			return nil, connectError(refusal.New(refusal.NotFound, "these sections do not hold all legs of that id"))
 		}

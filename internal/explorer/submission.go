@@ -117,7 +117,7 @@ func (e *explorer) fetch(
 		chain, _ := e.network.ChainNamed(section.GetChain())
 		fetched[chain] = section.GetData()
 	}
-	if found := fetched.Find(e.network, id); found != nil {
+	if found := fetched.Under(e.network.RulesAt(wire.Slot(place.GetSlot()))).Find(e.network, id); found != nil {
 		return found, nil
 	}
 	return nil, errors.New("the batch does not hold the submission that its chain's executors place there")
