@@ -39,7 +39,10 @@ var layers = [][]string{
 		"internal/archive", "internal/audit", "internal/sim",
 	},
 	{"internal/layout", "internal/daemon", "internal/localnet", "internal/scaffold", "executor"},
-	{"internal/bench", "internal/simulate", "internal/cli", "internal/tutorial", "internal/fixture", "cmd", "examples"},
+	{
+		"internal/bench", "internal/simulate", "internal/cli", "internal/tutorial", "internal/fixture", "cmd", "examples",
+		"scripts",
+	},
 }
 
 // cores are the packages that a seeded simulation runs.

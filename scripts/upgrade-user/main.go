@@ -1,6 +1,5 @@
-//go:build ignore
-
-// This is the user in scripts/upgrade, which builds it against both releases. It keeps what it is told in a folder.
+// Command upgrade-user is the user in scripts/upgrade, which builds it against both releases. It keeps what it is told
+// in a folder.
 //
 //	upgrade-user load NETWORK NOTES     pays from several accounts to one, until SIGTERM
 //	upgrade-user roots NETWORK NOTES    notes each chain's roots
