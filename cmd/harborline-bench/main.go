@@ -92,7 +92,7 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&options.KeepLogs, "keep-logs", false,
 		"keep each node's log and last metrics, also if the run passes")
 	flags.StringSliceVar(&options.Profiles, "profile", nil,
-		"save CPU profiles of these `nodes`, groups or \"generator\"")
+		"save CPU profiles of these `nodes`, groups, \"generator\" or, with perf, the whole \"machine\"")
 	flags.StringVar(&options.Genesis, "genesis", "", "use the running network with this genesis `file`")
 	flags.StringVar(&part, "part", "", "with --genesis, send only share `i/n` of the workload, from 1/n to n/n")
 	flags.StringVar(&options.Meet, "meet", "",

@@ -51,7 +51,7 @@ type Options struct {
 	Dir      string   // in which to make its folder; if empty, the system's temporary one
 	Out      string   // takes the logs and profiles
 	KeepLogs bool     // also of a run that passes
-	Profiles []string // nodes or groups, or result.Generator, whose CPU is profiled during the load
+	Profiles []string // nodes or groups, "generator" or "machine", whose CPU is profiled during the load
 }
 
 // run is one run's state.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime/pprof"
 	"slices"
@@ -21,29 +22,35 @@ import (
 	"harborline.example/harborline/internal/localnet"
 )
 
-const readyPatience = 5 * time.Minute
+const (
+	readyPatience = 5 * time.Minute
+	// machine names, among the profiles, one of all processes and the kernel. It covers up to longestPerf.
+	machine     = "machine"
+	longestPerf = 10 * time.Second
+)
 
 // localRun is the part of a run that needs the network to be its own: faults, costs, logs and profiles.
 type localRun struct {
 	*run
-	dir      string
-	net      *localnet.Net
-	faults   *fault.Injector
-	meter    *meter
-	grown    map[string]int64 // bytes on disk by role, less those at the start
-	pids     map[string]int
-	exited   []*localnet.Node
-	profiled []string
-	profiles sync.WaitGroup
+	dir       string
+	net       *localnet.Net
+	faults    *fault.Injector
+	meter     *meter
+	grown     map[string]int64 // bytes on disk by role, less those at the start
+	pids      map[string]int
+	exited    []*localnet.Node
+	profiled  []string
+	profiles  sync.WaitGroup
+	perfError error
 }
 
 // open starts the network. Call close whatever it returns.
 func (l *localRun) open(ctx context.Context) (err error) {
 	for _, name := range l.Profiles {
 		nodes := l.workload.Select(name)
-		if len(nodes) == 0 && name != result.Generator {
-			return fmt.Errorf("cannot profile %q: name a node or group such as gateway:0, or %s", name,
-				result.Generator)
+		if len(nodes) == 0 && name != result.Generator && name != machine {
+			return fmt.Errorf("cannot profile %q: name a node or group such as gateway:0, %s or %s", name,
+				result.Generator, machine)
 		}
 		l.profiled = append(l.profiled, nodes...)
 	}
@@ -107,6 +114,9 @@ func (l *localRun) beginLoad(ctx context.Context, start time.Time) {
 			return err
 		})
 	}
+	if slices.Contains(l.Profiles, machine) {
+		l.profiles.Go(func() { l.perfError = l.profileMachine(ctx, start) })
+	}
 	if slices.Contains(l.Profiles, result.Generator) {
 		l.profile(result.Generator, func(file *os.File) error {
 			if err := pprof.StartCPUProfile(file); err != nil {
@@ -132,6 +142,25 @@ func (l *localRun) profile(name string, take func(*os.File) error) {
 			l.log("no profile of %s: %v", name, err)
 		}
 	})
+}
+
+// profileMachine runs perf in the middle of the load.
+func (l *localRun) profileMachine(ctx context.Context, start time.Time) error {
+	if err := os.MkdirAll(l.outDir(), 0o755); err != nil {
+		return err
+	}
+	length := min(l.workload.Duration()/2, longestPerf)
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-time.After(time.Until(start) + (l.workload.Duration()-length)/2):
+	}
+	output, err := exec.CommandContext(ctx, "perf", "record", "--all-cpus", "-g", "--freq=499", "--no-buildid",
+		"--output", filepath.Join(l.outDir(), "perf.data"), "sleep", fmt.Sprint(length.Seconds())).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("no profile of the machine: %w: %s", err, output)
+	}
+	return nil
 }
 
 func (l *localRun) outDir() string { return cmp.Or(l.Out, l.dir+"-out") }
@@ -163,6 +192,7 @@ func (l *localRun) noteExits() {
 // finish ends the network, so that the checks have the machine to themselves, and returns what was done to it.
 func (l *localRun) finish() []record.Outage {
 	l.profiles.Wait()
+	l.fail(l.perfError)
 	l.meter.wait()
 	l.fail(l.faults.Stop())
 	l.noteExits()
