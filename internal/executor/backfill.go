@@ -87,7 +87,10 @@ func (e *executor) findGapsEnd() {
 		})
 	}, func() {
 		if b.working = false; err == nil {
-			b.upTo, b.export, b.failures = end, nil, 0
+			if end.Slot > b.upTo.Slot { // a new gap
+				b.failures = 0
+			}
+			b.upTo, b.export = end, nil
 			e.fillHistory()
 		}
 	})
@@ -135,9 +138,6 @@ func (e *executor) takeRecords(from wire.NodeID, m *wire.Records) {
 		return
 	}
 	export, upTo := b.export, b.upTo
-	if len(export) < history.ExportBytes { // it has no more, or it is stalling
-		e.nextPeer()
-	}
 	var run history.Run
 	var refused, unwritten error
 	b.export, b.working = nil, true
@@ -156,6 +156,13 @@ func (e *executor) takeRecords(from wire.NodeID, m *wire.Records) {
 		default:
 			e.metrics.backfilled.Add(float64(len(run.Records)))
 			p.merge()
+			// A short export that leaves the gap open is from a peer that has no more, or that is stalling.
+			if len(export) < history.ExportBytes && len(run.Records) < history.ExportRecords &&
+				run.After.Slot > 0 && p.store.Coverage().NewestGap().Until == run.After.Slot {
+				e.failExport()
+				return
+			}
+			b.failures = 0
 			e.fillHistory()
 		}
 	})

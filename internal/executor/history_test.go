@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -88,6 +89,27 @@ func TestHistoryThatNoPeerHasIsReplayedPastALyingSequencer(t *testing.T) {
 		require.Equal(t, wire.IDExpired, w.standingOf(n, wire.Wanted{ID: wire.ID{1}, Expiry: bundle.Header.Expiry}))
 	}
 	require.Positive(t, lies)
+}
+
+func TestAPeerThatTricklesRecordsDoesNotPutOffTheReplay(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 25, 1)
+	first := w.load(4*time.Second, 1)[0]
+	w.Run(time.Minute)
+	n := w.executor(1, 0)
+	w.executor(1, 1).Kill()
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if r, ok := m.(*wire.Records); ok {
+			_, rest, err := history.DecodeRecord(r.Data)
+			require.NoError(t, err)
+			return &wire.Records{AskRecords: r.AskRecords, Data: r.Data[:len(r.Data)-len(rest)]}
+		}
+		return m
+	}
+	w.loseHistory(n)
+	w.awaitHistory(n)
+	w.requireTold(n, first)
+	require.Positive(t, w.metric(n, "backfilled_slots_total"))
 }
 
 func TestAChangedProgramAddsNothingToHistory(t *testing.T) {

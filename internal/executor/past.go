@@ -46,7 +46,9 @@ func openPast(
 	// What fails here is a gap, and is filled like any other.
 	p.note(saved.MoveRecords(p.store))
 	_, err = p.store.Add(history.Run{After: loaded, Until: loaded})
-	p.note(err)
+	if p.note(err); len(p.store.Coverage().Gaps) == 0 {
+		p.note(cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, replayName)))
+	}
 	return p, nil
 }
 

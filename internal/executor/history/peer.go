@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// ExportBytes ends an export, and so do exportBlocks.
-	ExportBytes  = 4 << 20
-	exportBlocks = 4096
+	// ExportBytes ends an export. One of a quiet chain ends sooner, but not before it has ExportRecords.
+	ExportBytes   = 4 << 20
+	ExportRecords = 4096
 	// stepBlocks are read forwards at a time, by an export on its way back.
 	stepBlocks = 32
 )
@@ -26,7 +26,7 @@ func (v *View) Export(until wire.Slot) (data []byte, err error) {
 			floor = g.Until
 		}
 	}
-	for steps := 0; until > floor && len(data) < ExportBytes && steps < exportBlocks/stepBlocks; steps++ {
+	for steps, count := 0, 0; until > floor && len(data) < ExportBytes && min(steps*stepBlocks, count) < ExportRecords; {
 		after, blocks := floor, 0
 		for e := range v.index.blocksBefore(keyOfPage(until, 0)) {
 			if blocks++; blocks == stepBlocks {
@@ -49,7 +49,7 @@ func (v *View) Export(until wire.Slot) (data []byte, err error) {
 		for i := len(records) - 1; i >= 0 && len(data) < ExportBytes; i-- {
 			data = codec.Append(data, records[i])
 		}
-		until = after
+		until, steps, count = after, steps+1, count+len(records)
 	}
 	return data, nil
 }
