@@ -1,5 +1,7 @@
 # Executors save segments, not keys
 
+Outcomes and their index have since moved to [a store of their own](history.md). The rest stands.
+
 **Problem.** At peak the replicas together run about 80,000 calls a second, each of which writes a few keys, an outcome
 and a used id. As separate Pebble keys that is some 300,000 random inserts a second and their compactions: a core or
 more (estimated, not built). Saving the whole state now and then is cheap, but a restart would replay minutes of log.

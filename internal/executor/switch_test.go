@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -26,12 +27,24 @@ func (w *world) requireRanLegacy(want string, s *wire.Submission) {
 	require.Equal(w.t, want, string(outcome.Result))
 }
 
-// requireReplay has a replica that starts from nothing, and hears of no empty slot, reach the others' roots.
+// requireReplay has a replica that starts from nothing, and hears of no empty slot, reach the others' roots. Then it
+// loses its history, and must get the same from the log.
 func (w *world) requireReplay(chain wire.ChainID) {
 	w.t.Helper()
 	fresh := w.executor(chain, 2)
 	fresh.Wipe()
 	require.NoError(w.t, fresh.Start())
+	w.requireSameRoots(chain)
+
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Records); ok {
+			return nil
+		}
+		return m
+	}
+	w.loseHistory(fresh)
+	w.awaitHistory(fresh)
+	w.Filter = nil
 	w.requireSameRoots(chain)
 }
 

@@ -84,7 +84,7 @@ func (in Inspector) Used(ctx context.Context) (bool, error) {
 	return used.Load(), err
 }
 
-// recentAborts leaves a margin within the 15 minutes for which executors keep outcomes.
+// recentAborts bounds the lookups after a long run.
 const recentAborts = 10 * time.Minute
 
 // LookUp asks for the outcomes that the load did not get, so that each chain's history is complete. A client hears

@@ -13,7 +13,7 @@ export function accountPage(account, { slot, readings, skipped, recent }) {
       "div.heading",
       h("h1", "Account"),
       h("p.mono", account),
-      !recent && h("p.dim", "If you meant a submission: no chain that answers remembers this as an id."),
+      !recent && h("p.dim", "If you meant a submission: no chain that answers has ordered this id."),
     ),
     h(
       "div.columns",

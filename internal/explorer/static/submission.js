@@ -20,7 +20,7 @@ export function submissionPage(id, data) {
     return h(
       "div.stack",
       heading("Submission", id),
-      empty(`No chain remembers this id. Outcomes are kept for a limited time.${silent}`),
+      empty(`No chain has ordered this id.${silent}`),
     );
   }
   const { legs, place, reason, messages, timing } = data;
