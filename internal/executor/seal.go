@@ -84,7 +84,11 @@ func (e *executor) periodOf(slot wire.Slot) (from, until wire.Time, known bool) 
 	if next := e.sealer.marksUpTo(slot); next < len(e.sealer.marks) {
 		return mark.Time, e.sealer.marks[next].Time, known
 	}
-	return mark.Time, max(mark.Time, e.time), known
+	until = max(mark.Time, e.time)
+	if len(e.queue) > 0 && e.queue[0].Slot == e.slot+1 { // the empty slots before it were skipped, and have no time here
+		until = max(until, e.queue[0].Time)
+	}
+	return mark.Time, until, known
 }
 
 func (s *sealer) marksUpTo(slot wire.Slot) int {

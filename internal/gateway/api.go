@@ -16,7 +16,8 @@ type Cancel func()
 type Stage uint8
 
 // The stages. A watcher hears Saved, then Provisional unless the outcome overtakes it, then Final. Refused may
-// come in place of all three. Expired, or the refusal OutcomeUnknown, may come in place of any.
+// come in place of all three. Expired, or the refusal OutcomeUnknown, may come in place of any. An abort comes
+// without Saved if nothing shows that all its legs were ordered together.
 const (
 	Saved Stage = iota + 1
 	Provisional

@@ -27,6 +27,12 @@ func (l leg) denies() bool { return l.aborts() || l.absent() || l.fromLog != nil
 
 func (l leg) silent() bool { return !l.commits() && !l.denies() }
 
+// shows reports whether the leg's word is that its chain was given the submission at a place.
+func (l leg) shows(place wire.Place) bool {
+	return (l.outcome.Attestation != nil && l.outcome.Outcome.Place == place) ||
+		(l.fromLog != nil && l.fromLog.pointer.Copy == place)
+}
+
 // forgetRetired drops a word whose signers were replaced while it waited for the other chains. A poll gets it again.
 func (l *leg) forgetRetired(current *wire.Committee) {
 	if l.signers != current {
@@ -102,7 +108,10 @@ func (f *flight) denial() Update {
 }
 
 func (s *flights) finish(f *flight, u Update, place wire.Place, slot wire.Slot, now time.Time) {
-	s.saved(f, place, now) // the executors may be ahead of our own sequencer
+	// The executors may be ahead of our own sequencer. But one chain alone can name any place.
+	if !slices.ContainsFunc(f.legs, func(l leg) bool { return !l.shows(place) }) {
+		s.saved(f, place, now)
+	}
 	f.place, f.timing.Final = place, now.Sub(f.arrived)
 	cause := wire.Committed
 	if u.Abort != nil {

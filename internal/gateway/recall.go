@@ -23,7 +23,7 @@ type recalls struct {
 	open int
 }
 
-// recall is one search. It ends at the first place where the lagging chain was given the bundle.
+// recall is one search. It ends at the first place where all its chains were given the bundle.
 type recall struct {
 	*flight
 	chain   wire.ChainID // the one that lags most
@@ -72,14 +72,25 @@ func (s *recalls) start(f *flight) {
 	s.passed(r)
 }
 
-// check reads a place's section, since a chain's word does not show that the bundle is saved.
+// check reads a place's sections, since a chain's word does not show that the bundle is saved.
 func (s *recalls) check(r *recall, place wire.Place) {
 	if r.ended || place.Slot > s.newest.Slot+s.net.Params.Deadline {
 		s.passed(r)
 		return
 	}
-	s.sections.get(r.chain, place, func(section *pastSection) {
-		if !r.ended && section != nil && section.has(s.net, r.chain, r.subject()) {
+	others := slices.DeleteFunc(r.subject().Chains, func(chain wire.ChainID) bool { return chain == r.chain })
+	s.checkSections(r, place, append([]wire.ChainID{r.chain}, others...))
+}
+
+// checkSections needs every leg. If a lying gateway left one out, its chain has no word to give until it gets a copy.
+func (s *recalls) checkSections(r *recall, place wire.Place, chains []wire.ChainID) {
+	s.sections.get(chains[0], place, func(section *pastSection) {
+		switch {
+		case r.ended || section == nil || !section.has(s.net, chains[0], r.subject()):
+		case len(chains) > 1:
+			s.checkSections(r, place, chains[1:])
+			return
+		default:
 			r.ended = true
 			s.flights.adopt(r.flight, place)
 		}

@@ -97,9 +97,10 @@ func (q *Inquest) Conclude(section []byte) (Word, error) {
 	if q.next != 0 {
 		return word, ErrEarly
 	}
+	q.keepFirstVotes()
 	yeses := map[wire.Place][]wire.ChainID{}
 	for _, v := range q.votes {
-		if v.Reason.Cause == wire.Committed && !slices.Contains(yeses[v.Place], v.chain) {
+		if v.Reason.Cause == wire.Committed {
 			if yeses[v.Place] = append(yeses[v.Place], v.chain); len(yeses[v.Place]) == len(q.subject.Chains) {
 				return word, ErrAllYes
 			}
@@ -107,7 +108,8 @@ func (q *Inquest) Conclude(section []byte) (Word, error) {
 	}
 	switch {
 	case q.proof.Copy.Slot == 0:
-		if q.last.Time <= q.subject.Expiry || (q.lastWork != 0 && q.last.Slot < q.lastWork+q.n.Params.Deadline) {
+		// How far a page reaches past Until differs from reader to reader, and must not help.
+		if q.last.Time <= q.subject.Expiry || (q.lastWork != 0 && q.proof.Until < q.lastWork+q.n.Params.Deadline) {
 			return word, ErrEarly
 		}
 	case q.atCopy == nil || !HasCopy(q.n, q.subject, q.proof.Chain, q.atCopy, section):
@@ -116,6 +118,21 @@ func (q *Inquest) Conclude(section []byte) (Word, error) {
 		word.Abort = q.abort(yeses[q.proof.Copy])
 	}
 	return word, nil
+}
+
+// keepFirstVotes puts the votes in the log's order. Like the chains, it ignores all but a chain's first for a place.
+func (q *Inquest) keepFirstVotes() {
+	type voter struct {
+		place wire.Place
+		chain wire.ChainID
+	}
+	voted := map[voter]bool{}
+	slices.SortFunc(q.votes, func(a, b vote) int { return cmp.Or(cmp.Compare(a.slot, b.slot), a.order-b.order) })
+	q.votes = slices.DeleteFunc(q.votes, func(v vote) bool {
+		again := voted[voter{v.Place, v.chain}]
+		voted[voter{v.Place, v.chain}] = true
+		return again
+	})
 }
 
 // run reads all that the proof needs, and concludes.
@@ -155,12 +172,10 @@ func (q *Inquest) abort(yeses []wire.ChainID) *Abort {
 			return &Abort{Place: place, Slot: place.Slot, Reason: wire.Reason{Cause: wire.Lagging}, Culprit: chain}
 		}
 	}
-	noes := slices.DeleteFunc(slices.Clone(q.votes), func(v vote) bool {
-		return v.Place != place || v.Reason.Cause == wire.Committed
-	})
-	if len(noes) > 0 {
-		no := slices.MinFunc(noes, func(a, b vote) int { return cmp.Or(cmp.Compare(a.slot, b.slot), a.order-b.order) })
-		return &Abort{Place: place, Slot: no.slot, Reason: no.Reason.Valid(), Culprit: no.chain}
+	for _, v := range q.votes {
+		if v.Place == place && v.Reason.Cause != wire.Committed {
+			return &Abort{Place: place, Slot: v.slot, Reason: v.Reason.Valid(), Culprit: v.chain}
+		}
 	}
 	abort := &Abort{Place: place, Slot: q.proof.Until, Reason: wire.Reason{Cause: wire.TimedOut}}
 	// The deciding leg is awaited only once all the others have said yes.
