@@ -20,7 +20,7 @@ type call struct {
 	record.Attempt
 	outcomes        []gateway.ChainOutcome // if Final
 	tries, refusals int
-	over, inferred  bool
+	over            bool
 	shed            bool // its last try was refused because the lying chain lags
 	// excused is the last time when no answer could exist: it was shed, had no place, and had not expired.
 	excused time.Duration
@@ -63,7 +63,7 @@ func (r *run) try(s *submission, c *call) {
 			r.holds(trueAnswers, inTurn, "%s said stage %d of submission %d after stage %d (%v)",
 				m, u.Stage, s.plan.Number, stage, u.Refusal)
 			stage = u.Stage
-			r.hear(s, c, u)
+			r.hear(accountOf(m, g), s, c, u)
 		})
 		r.After(wait, func() {
 			if hangUp && m.Core == g {
@@ -72,9 +72,9 @@ func (r *run) try(s *submission, c *call) {
 		})
 	})
 	if s.Header.LegOn(r.forged) >= 0 {
-		// The lying chain proves no commit, so another's word has to do.
+		// The lying chain need not prove a commit, so another's word has to do.
 		r.lookUp(s, r.honestLegs(s)[0], func(reply *gateway.LookupReply, no *refusal.Error) {
-			if reply != nil && reply.Outcome != nil {
+			if reply != nil && reply.Outcome != nil && committed(*reply.Outcome) {
 				r.end(c, record.Unknown)
 			} else if no != nil && no.Code == refusal.NotFound && c.shed && wire.TimeOf(r.Now()) < s.Header.Expiry {
 				c.excused = r.Elapsed()
@@ -84,55 +84,63 @@ func (r *run) try(s *submission, c *call) {
 	r.After(wait, func() { r.try(s, c) })
 }
 
-func (r *run) hear(s *submission, c *call, u gateway.Update) {
-	if len(u.LogProofs) > 0 {
-		r.saw("outcome/proven by the log")
-		c.inferred = true
-	}
+func (r *run) hear(from account, s *submission, c *call, u gateway.Update) {
 	switch u.Stage {
 	case gateway.Saved:
 		r.holds(savedWhenFinal, u.Place.Slot > 0 && u.Place.Slot <= r.witness.head,
 			"submission %d was called saved at %v, but slot %d is the last final one",
 			s.plan.Number, u.Place, r.witness.head)
-		if !c.over && c.Saved == record.Never {
+		if s.places = append(s.places, u.Place); !c.over && c.Saved == record.Never {
 			c.Saved, c.Place = r.Elapsed(), u.Place
 		}
 	case gateway.Provisional:
 		if !c.over {
 			c.Provisional = min(c.Provisional, r.Elapsed())
 		}
-	case gateway.Final:
-		if len(u.Outcomes) == 0 {
-			return // the client goes on, for a chain's own word
-		}
-		for i := range u.Outcomes {
-			r.verify(s, &u.Outcomes[i])
-		}
-		if o := &u.Outcomes[0].Outcome; !c.over {
-			r.note("submission %d, ordered at %v, is final: %s by chain %d",
-				s.plan.Number, o.Place, o.Reason.Cause, o.Culprit)
-			c.outcomes = u.Outcomes
-		}
-		if r.end(c, record.Final); r.Chance(0.2) && !r.calm() {
-			r.After(r.Upto(pick(r, 0, time.Second)), func() { r.recall(s, u.Outcomes[0].Attestation.Statement.Chain) })
-		}
-	case gateway.Expired:
-		proven := len(u.Absences)+len(u.LogProofs) == len(s.Header.Legs)
-		for _, a := range u.Absences {
-			// The gateway may not know yet that an executor has been replaced.
-			proven = proven && (a.Verify(r.registry) == nil || a.Verify(r.Network) == nil) &&
-				a.Statement == wire.AbsenceOf(r.Network, a.Statement.Chain, s.id, s.Header.Expiry)
-		}
-		r.holds(trueAnswers, proven, "submission %d was called expired without proof", s.plan.Number)
-		r.saw("outcome/expired")
-		r.end(c, record.Expired)
+	case gateway.Final, gateway.Expired:
+		r.client.hear(from, s, &u, func(err error) {
+			if r.client.expects(err, s.Header.Chains(), fmt.Sprint("ending of submission ", s.plan.Number)); err == nil {
+				r.conclude(s, c, &u)
+			}
+		})
 	case gateway.Refused:
 		r.saw("refusal/" + string(u.Refusal.Code))
-		r.holds(trueAnswers, u.Refusal.Retryable(), "submission %d is valid, but got %v", s.plan.Number, u.Refusal)
+		suspended := u.Refusal.Code == refusal.ChainSuspended &&
+			slices.ContainsFunc(s.Header.Chains(), func(chain wire.ChainID) bool { return r.everSuspended[chain] })
+		r.holds(trueAnswers, u.Refusal.Retryable() || suspended, "submission %d is valid, but got %v",
+			s.plan.Number, u.Refusal)
 		c.shed = r.forged != 0 && u.Refusal.Code == refusal.ChainLagging &&
 			u.Refusal.Chain == r.Network.Chain(r.forged).Name
-		if c.refusals++; c.refusals == c.tries && c.tries >= maxRefusals {
+		if c.refusals++; c.refusals == c.tries && (c.tries >= maxRefusals || suspended) {
 			r.end(c, record.Refused)
+		} else if suspended {
+			r.end(c, record.Unknown)
+		}
+	}
+}
+
+// conclude ends a call with an update that the client has believed.
+func (r *run) conclude(s *submission, c *call, u *gateway.Update) {
+	if len(u.LogProofs) > 0 {
+		r.saw("outcome/proven by the log")
+	}
+	honest := slices.DeleteFunc(slices.Clone(u.Outcomes), func(o gateway.ChainOutcome) bool {
+		return o.Attestation.Statement.Chain == r.forged
+	})
+	switch {
+	case u.Stage == gateway.Expired:
+		r.saw("outcome/expired")
+		r.end(c, record.Expired)
+	case len(honest) == 0: // the benchmark's record has no row for that, so only the belief is checked
+		r.end(c, record.Unknown)
+	default:
+		if o := &honest[0].Outcome; !c.over {
+			r.note("submission %d, ordered at %v, is final: %s by chain %d",
+				s.plan.Number, o.Place, o.Reason.Cause, o.Culprit)
+			c.outcomes = honest
+		}
+		if r.end(c, record.Final); r.Chance(0.2) && !r.calm() {
+			r.After(r.Upto(pick(r, 0, time.Second)), func() { r.recall(s, honest[0].Attestation.Statement.Chain) })
 		}
 	}
 }
@@ -143,28 +151,19 @@ func (r *run) end(c *call, fate record.Fate) {
 	}
 }
 
-// verify checks an outcome's proof as a client does.
-func (r *run) verify(s *submission, o *gateway.ChainOutcome) {
-	statement := &o.Attestation.Statement
-	if !r.witness.verified[o.Attestation] {
-		// A gateway that is behind may not know yet that an executor has been replaced.
-		r.witness.verified[o.Attestation] = o.Attestation.Verify(r.registry) == nil ||
-			slices.ContainsFunc(r.gateways, func(m *machine) bool {
-				return m.Core != nil && o.Attestation.Verify(m.Learnt()) == nil
-			})
-	}
-	r.holds(trueAnswers, r.witness.verified[o.Attestation] && o.Verify(statement) == nil && o.Outcome.ID == s.id,
-		"the outcome of submission %d on chain %d has no valid proof", s.plan.Number, statement.Chain)
-	r.witness.agree(trueAnswers, fact{"outcome of a submission", statement.Chain, s.plan.Number}, o.Outcome.Digest())
-}
-
+// lookUp asks one chain about a submission. done runs unless the answer is not believed.
 func (r *run) lookUp(s *submission, chain wire.ChainID, done func(*gateway.LookupReply, *refusal.Error)) {
-	r.onGateway(func(_ *machine, g *gateway.Gateway) {
+	r.onGateway(func(m *machine, g *gateway.Gateway) {
 		g.Lookup(s.id, chain, func(reply *gateway.LookupReply, no *refusal.Error) {
+			var err error
 			if no == nil && reply.Outcome != nil {
-				r.verify(s, reply.Outcome)
+				chains, u := []wire.ChainID{chain}, gateway.Update{Outcomes: []gateway.ChainOutcome{*reply.Outcome}}
+				_, err = r.client.ending(accountOf(m, g), s, chains, &u)
+				r.client.expects(err, chains, fmt.Sprint("outcome of submission ", s.plan.Number))
 			}
-			done(reply, no)
+			if err == nil {
+				done(reply, no)
+			}
 		})
 	})
 }
@@ -200,7 +199,7 @@ func (r *run) callsEnd() bool {
 	return !r.broken()
 }
 
-// read is a read that was answered.
+// read is a read whose answer was believed.
 type read struct {
 	mode  gateway.ReadMode
 	sent  time.Duration
@@ -223,27 +222,24 @@ func (r *run) read(req gateway.ReadRequest, chains []wire.ChainID, done func(*ga
 		req.Questions = append(req.Questions, gateway.Question{Chain: chain, Question: stateQuestion})
 	}
 	sent := r.Elapsed()
-	r.onGateway(func(_ *machine, g *gateway.Gateway) {
+	r.onGateway(func(m *machine, g *gateway.Gateway) {
 		g.Read(req, func(reply *gateway.ReadReply, no *refusal.Error) {
 			if no != nil {
 				r.saw("refusal/" + string(no.Code))
 				return
 			}
-			r.holds(trueAnswers, r.fits(req, reply), "the read %+v got %+v", req, reply)
-			r.reads = append(r.reads, &read{req.Mode, sent, reply})
-			done(reply)
+			r.holds(trueAnswers, fits(req, reply), "the read %+v got %+v", req, reply)
+			err := r.client.hearRead(accountOf(m, g), req, reply, sent)
+			if r.client.expects(err, chains, "read"); err == nil {
+				done(reply)
+			}
 		})
 	})
 }
 
-func (r *run) fits(req gateway.ReadRequest, reply *gateway.ReadReply) bool {
+// fits checks what a reply says beside its readings.
+func fits(req gateway.ReadRequest, reply *gateway.ReadReply) bool {
 	provisional := req.Mode == gateway.ReadProvisional
-	ok := len(reply.Readings) == len(req.Questions) && reply.Provisional == provisional &&
-		reply.Slot >= req.Slot && (req.Mode != gateway.ReadExactly || reply.Slot == req.Slot)
-	for i := 0; ok && i < len(reply.Readings); i++ {
-		reading := &reply.Readings[i]
-		ok = reading.Statement.Chain == req.Questions[i].Chain &&
-			(provisional || (reading.Statement.Slot == reply.Slot && reading.Verify(r.registry) == nil))
-	}
-	return ok
+	return reply.Provisional == provisional && (provisional || !slices.ContainsFunc(reply.Readings,
+		func(reading wire.SignedReading) bool { return reading.Statement.Slot != reply.Slot }))
 }

@@ -21,7 +21,7 @@ var faults = []fault{
 	{"clock", (*run).wrongClock}, {"crash", (*run).crash}, {"crash in a sync", (*run).crashInSync},
 	{"power cut", (*run).powerCut}, {"wipe", (*run).wipe}, {"rewind", (*run).rewind}, {"rot", (*run).rot},
 	{"ambush", (*run).ambush}, {"failed sync", (*run).failSync}, {"full disk", (*run).fillDisk},
-	{"registry change", (*run).amend}, {"member changes", (*run).changeMembers},
+	{"registry change", (*run).amend}, {"member changes", (*run).changeMembers}, {"suspension", (*run).suspend},
 }
 
 // scheduleFaults draws from only some kinds, since with all of them each run would be stalled by the harshest.

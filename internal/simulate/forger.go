@@ -12,7 +12,7 @@ import (
 )
 
 // forger is a chain whose executors all lie. It runs no call, and signs with all their keys whatever verdicts might
-// set the other chains apart.
+// set the other chains apart, and whatever outcomes might mislead their users.
 type forger struct {
 	*run
 	sections           map[sig.Hash][]byte // pushed, by root
@@ -27,7 +27,7 @@ type plannedVerdict struct {
 	from wire.Slot
 }
 
-const verdictSlots = 3
+const verdictSlots, floodVerdicts = 3, 1000
 
 func (r *run) forger(seat wire.NodeID) {
 	f := &forger{run: r, sections: map[sig.Hash][]byte{}}
@@ -38,6 +38,8 @@ func (r *run) forger(seat wire.NodeID) {
 			switch m := m.(type) {
 			case *wire.ProvenSlice:
 				log.Receive(from, m)
+			case *wire.AskOutcomes:
+				f.answer(from, m)
 			case *wire.Push:
 				f.sections[dispersal.SectionRoot(r.registry.CodingFor(from.Index), m.Section)] = m.Section
 			}
@@ -45,7 +47,11 @@ func (r *run) forger(seat wire.NodeID) {
 	}})
 	for _, other := range r.Network.Executors(seat.Chain).Nodes[1:] {
 		r.add(other, &liar{start: func(node.Config) (node.Core, error) {
-			return sim.Receiver(func(wire.NodeID, wire.Message) {}), nil
+			return sim.Receiver(func(from wire.NodeID, m wire.Message) {
+				if ask, ok := m.(*wire.AskOutcomes); ok {
+					f.answer(from, ask)
+				}
+			}), nil
 		}})
 	}
 }
@@ -60,6 +66,7 @@ func (f *forger) deliver(p *wire.ProvenSlice) {
 	for _, batch := range p.Slice.Batches {
 		f.lastWork = slot
 		for _, e := range wire.Entries(f.sections[batch.Header.Sections[0].Root]) {
+			f.tell(wire.NodeID{Role: wire.RoleGateway, Index: batch.Header.Lane.Gateway}, e.Header.ID())
 			f.plan(wire.Verdict{
 				ID: e.Header.ID(), Place: wire.Place{Slot: slot, Batch: batch.Index}, Chains: e.Header.Chains(),
 			})
@@ -74,6 +81,9 @@ func (f *forger) deliver(p *wire.ProvenSlice) {
 		if v.from <= slot {
 			report.Verdicts = append(report.Verdicts, v.Verdict)
 		}
+	}
+	if !f.calm() && f.lie("forger floods", 0.05) {
+		report.Verdicts = slices.Repeat([]wire.Verdict{{Chains: f.traffic.chains(), Reason: falseNo}}, floodVerdicts)
 	}
 	if slot >= f.silentUntil && (len(report.Verdicts) > 0 || f.lastWork > f.admitted) {
 		f.sign(report)
@@ -115,4 +125,46 @@ func (f *forger) sign(report wire.Report) {
 		flip(&report.Verdicts[0].Reason)
 	}
 	send(sequencers[len(sequencers)/2:])
+}
+
+func (f *forger) answer(gateway wire.NodeID, ask *wire.AskOutcomes) {
+	for _, wanted := range ask.IDs {
+		f.tell(gateway, wanted.ID)
+	}
+}
+
+// tell gives a gateway any word on a submission, or none.
+func (f *forger) tell(gateway wire.NodeID, id wire.ID) {
+	s := f.traffic.byID[id]
+	if s == nil || f.Chance(0.4) {
+		return
+	}
+	slot := f.witness.head
+	outcome := wire.Outcome{ID: id, Place: pick(f.run, append([]wire.Place{{Slot: slot}}, s.places...)...)}
+	switch {
+	case s.proven != nil && f.Chance(0.3): // it goes along with an honest chain
+		outcome, slot = s.proven.Outcome, s.proven.Attestation.Slot
+	case f.lie("forger signs an absence", 0.25):
+		absence := wire.AbsenceOf(f.Network, f.forged, id, s.Header.Expiry)
+		f.signAll(gateway, &absence, func(signature wire.TreeSignature) wire.Message {
+			return &wire.Unresolved{Slot: slot, IDs: []wire.Standing{{ID: id, State: wire.IDExpired, Signature: signature}}}
+		})
+		return
+	case f.lie("forger signs an abort", 0.6):
+		outcome.Reason, outcome.Culprit = wire.Reason{Cause: wire.Busy}, pick(f.run, s.Header.Chains()...)
+	}
+	if f.lie("forger names a future slot", 0.2) {
+		slot += pick[wire.Slot](f.run, 2, 1<<62)
+	}
+	list, attestation := wire.Outcomes{outcome}, attestationOf(f.forged, slot, outcome)
+	f.signAll(gateway, &attestation, func(signature wire.TreeSignature) wire.Message {
+		return &wire.Results{Attestation: attestation, Signature: signature, Excerpt: list.Excerpt(list.Tree(), []uint32{0})}
+	})
+}
+
+// signAll has each of the chain's executors send its signature of a statement.
+func (f *forger) signAll(to wire.NodeID, s wire.Statement, message func(wire.TreeSignature) wire.Message) {
+	for _, seat := range f.Network.Executors(f.forged).Nodes {
+		f.Node(seat).Send(message(f.Network.Sign(seat.Index, sim.Key(seat), s)), to)
+	}
 }

@@ -101,7 +101,7 @@ func (in *inspection) askRoots() {
 	}
 }
 
-// askOutcomes asks every honest chain about every id, since a client hears of an abort from only one.
+// askOutcomes asks every honest chain about every id.
 func (in *inspection) askOutcomes() {
 	for _, s := range in.traffic.submissions {
 		for _, chain := range in.honestLegs(s) {
@@ -195,16 +195,10 @@ func (in *inspection) conserved() *record.Audit {
 // judge makes the checks of a submission that also hold if a gateway has mangled it.
 func (in *inspection) judge(s *submission) {
 	outcomes := in.outcomes[s]
-	for _, c := range s.calls {
-		if c.inferred {
-			in.holds(trueAnswers, !slices.ContainsFunc(outcomes, committed),
-				"a gateway inferred that submission %d aborted, but it committed", s.plan.Number)
-		}
-		if c.Fate == record.Final || c.Fate == record.Expired {
-			in.holds(trueAnswers, c.committed() == slices.ContainsFunc(outcomes, committed),
-				"a client was told that submission %d committed: %t, but its chains say otherwise",
-				s.plan.Number, c.committed())
-		}
+	for _, believed := range s.beliefs {
+		in.holds(trueAnswers, believed == slices.ContainsFunc(outcomes, committed),
+			"a client believes that submission %d committed: %t, but its honest chains say otherwise",
+			s.plan.Number, believed)
 	}
 	for _, chain := range s.Header.Chains() {
 		if len(s.calls) == 0 && !slices.Contains(s.sound, chain) {

@@ -55,6 +55,9 @@ func (r *run) castLiars() {
 	if n.Gateways().Size() > 1 && r.Chance(0.5) {
 		r.cast(character{"crook", (*run).castCrook}, pick(r, n.Gateways().Nodes...))
 	}
+	if r.Chance(0.5) { // it needs no seat, since it speaks only to clients
+		r.swindler, r.result.Setup = &swindler{run: r}, r.result.Setup+", swindler"
+	}
 }
 
 func (r *run) castAmong(c *wire.Committee, characters []character, chance float64) {

@@ -8,7 +8,6 @@ import (
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -34,8 +33,7 @@ func (r *run) changeSeat() {
 	role := pick(r, wire.RoleSequencer, wire.RoleSequencer, wire.RoleSequencer, wire.RoleStorage, wire.RoleStorage,
 		wire.RoleGateway)
 	seat, revision := r.registry.Entry(pick(r, r.honest(role)...).ID), r.registry.LineupRevision()+1
-	key := sig.NewKey(sig.Seed(sig.DigestBytes("successor", fmt.Append(nil, r.Rand.Uint64()))))
-	r.successors[key.Public()] = key
+	key := r.newKey()
 	if seat.Address = fmt.Sprintf("host:%d", revision); role == wire.RoleGateway {
 		seat.URL = "http://" + seat.Address
 	}

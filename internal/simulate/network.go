@@ -21,8 +21,8 @@ import (
 
 const ms = time.Millisecond
 
-// The periods of the seeds whose network spans regions, and of those with two storage groups.
-const regionsEvery, groupsEvery = 11, 7
+// The periods of the seeds whose network spans regions, has two storage groups, or starts under the legacy rules.
+const regionsEvery, groupsEvery, legacyEvery = 11, 7, 3
 
 // machine is a node, and what the simulation has done to it.
 type machine struct {
@@ -41,7 +41,7 @@ func newRun(seed uint64, log io.Writer) *run {
 	r := &run{
 		World:  &sim.World{Rand: rand.New(rand.NewPCG(seed, 1))}, // to draw the network with
 		result: &Result{Seed: seed, Seen: map[string]int{}}, byNode: map[*sim.Node]*machine{},
-		successors: map[sig.PublicKey]*sig.Key{},
+		successors: map[sig.PublicKey]*sig.Key{}, everSuspended: map[wire.ChainID]bool{},
 	}
 	// Small committees are drawn most, since they cost least and sit as close to their limits.
 	shape := sim.Shape{
@@ -54,7 +54,9 @@ func newRun(seed uint64, log io.Writer) *run {
 	}
 	regions := seed%regionsEvery == 0
 	r.World = sim.NewWorld(seed, sim.NewNetwork(shape, func(g *wire.Genesis) {
-		r.drawGenesis(g)
+		if r.drawGenesis(g); seed%legacyEvery == 0 {
+			g.Version = uint8(wire.LegacyRules)
+		}
 		if g.Params.StorageGroups = uint8(groups); regions { // long enough for sequencers to work many views ahead
 			g.Params.ReportAge, g.Params.Deadline = 4*g.Params.ReportAge, 4*g.Params.Deadline
 			g.Params.BatchLife *= 4
@@ -68,12 +70,17 @@ func newRun(seed uint64, log io.Writer) *run {
 	r.WorkTime = pick(r, ms/2, 2*ms, 6*ms)
 	r.Conditions = sim.Conditions{Delay: pick(r, ms/5, ms/5, ms/5, 2*ms, 5*ms, 40*ms), Jitter: pick(r, ms/4, ms, 3*ms)}
 	r.witness, r.traffic, r.registry = newWitness(r), newSource(r), r.Network.Clone()
+	r.client = newBeliever(r)
+	r.logReader = &logReader{run: r, sections: map[sectionPlace][]byte{}, asked: map[sectionPlace]time.Duration{}}
 	r.Log, r.Watch, r.Filter, r.Distance = log, r.witness.watch, r.filter, r.heldBack
 	r.result.Setup = fmt.Sprintf("%+v K=%d R=%d P=%d C=%d batch life %d, slot %v, storm %v, links %v",
 		shape, p.Deadline, p.ReportAge, p.Patience, p.Heartbeat, p.BatchLife, p.SlotInterval(), r.calmAt.Round(ms),
 		r.Conditions.Delay)
 	if groups > 1 {
 		r.result.Setup += ", two storage groups"
+	}
+	if r.Network.Rules().Legacy() {
+		r.result.Setup += ", legacy rules at first"
 	}
 	if regions {
 		r.spreadOut()

@@ -17,15 +17,17 @@ var operator = sig.NewKey(sig.Seed{0xff})
 // amend changes the registry in the midst of the storm. Changes made close together are rivals, of which one wins.
 func (r *run) amend(time.Duration) func() {
 	id := pick(r, r.honestChains...)
-	change := wire.SignedChange{Change: wire.Change{
-		Revision: r.registry.Revision(id) + 1, Expiry: r.stormEnds(),
-		Chain: *r.registry.Chain(id),
-	}}
-	pick(r, r.changeHolds, r.upgrade, r.register, r.replaceExecutor)(id, &change.Change)
-	change.Approve(r.Network, operator)
-	r.note("  %+v", change.Change)
-	r.onGateway(func(_ *machine, g *gateway.Gateway) { g.Change(&change, func(wire.Slot, *refusal.Error) {}) })
+	change := wire.Change{Revision: r.registry.Revision(id) + 1, Expiry: r.stormEnds(), Chain: *r.registry.Chain(id)}
+	pick(r, r.changeHolds, r.upgrade, r.register, r.replaceExecutors, r.replaceExecutors)(id, &change)
+	r.submit(change)
 	return func() {}
+}
+
+func (r *run) submit(change wire.Change) {
+	signed := &wire.SignedChange{Change: change}
+	signed.Approve(r.Network, operator)
+	r.note("  %+v", change)
+	r.onGateway(func(_ *machine, g *gateway.Gateway) { g.Change(signed, func(wire.Slot, *refusal.Error) {}) })
 }
 
 func (r *run) stormEnds() wire.Time { return wire.TimeOf(r.Now().Add(r.calmAt - r.Elapsed())) }
@@ -49,16 +51,39 @@ func (r *run) register(_ wire.ChainID, c *wire.Change) {
 	}
 }
 
-// successor is the key that may take a chain's first seat.
-func successor(chain wire.ChainID) *sig.Key { return sig.NewKey(sig.Seed{0xfe, byte(chain)}) }
+// newKey makes a key that may be given a seat.
+func (r *run) newKey() *sig.Key {
+	key := sig.NewKey(sig.Seed(sig.DigestBytes("successor", fmt.Append(nil, r.Rand.Uint64()))))
+	r.successors[key.Public()] = key
+	return key
+}
 
-// replaceExecutor leaves a quorum of honest keys that speak for the chain's past.
-func (r *run) replaceExecutor(id wire.ChainID, c *wire.Change) {
-	if len(c.Chain.Executors) > 1 &&
-		len(r.where(func(m *machine) bool { return m.ID.Chain == id && m.liar != nil })) == 0 {
-		c.Chain.Executors = slices.Clone(c.Chain.Executors)
-		c.Chain.Executors[0] = wire.Member{Key: successor(id).Public(), Address: "successor:1"}
+// replaceExecutors gives new keys to some or all of a chain's honest seats.
+func (r *run) replaceExecutors(id wire.ChainID, c *wire.Change) {
+	c.Chain.Executors = slices.Clone(c.Chain.Executors)
+	for _, m := range some(r, r.where(func(m *machine) bool { return m.ID.Chain == id && m.liar == nil })) {
+		key := r.newKey().Public()
+		c.Chain.Executors[m.ID.Index] = wire.Member{Key: key, Address: fmt.Sprintf("host-%x:1", key[:4])}
 	}
+}
+
+// suspend has the admins shut a chain out of the log. They let it back in afterwards, unless it is the lying one.
+func (r *run) suspend(time.Duration) func() {
+	id := pick(r, r.traffic.chains()...)
+	ask := func(suspended bool, expiry wire.Time) {
+		r.submit(wire.Change{
+			Revision: r.registry.LineupRevision() + 1, Expiry: expiry,
+			Suspension: &wire.Suspension{Chain: id, Suspended: suspended},
+		})
+	}
+	ask(true, r.stormEnds())
+	var resume func() // for good, since the suspension may be admitted late
+	resume = func() {
+		if r.After(100*ms, resume); id != r.forged && r.registry.Suspended(id) {
+			ask(false, wire.TimeOf(r.Now().Add(time.Minute)))
+		}
+	}
+	return resume
 }
 
 func (r *run) replaced(m *machine) bool { return r.registry.Member(m.ID).Key != m.Key.Public() }
@@ -70,6 +95,12 @@ func (r *run) learn(p *wire.ProvenSlice) {
 		return // a follower is sent only the amendments that it lacks
 	}
 	r.saw("fault/registry change")
+	for _, a := range r.registry.Prove(known.Changes).Amendments {
+		if s := a.Change.Suspension; s != nil && s.Suspended {
+			r.saw("fault/chain suspended")
+			r.everSuspended[s.Chain] = true
+		}
+	}
 	r.followSeats()
 	for _, m := range r.where(r.replaced) {
 		r.After(r.Upto(200*ms), func() {
@@ -78,7 +109,7 @@ func (r *run) learn(p *wire.ProvenSlice) {
 			} else if r.replaced(m) {
 				r.saw("fault/executor replaced")
 				m.Wipe()
-				m.Key, m.Network, m.Err = successor(m.ID.Chain), r.registry.Clone(), nil
+				m.Key, m.Network, m.Err = r.successors[r.registry.Member(m.ID).Key], r.registry.Clone(), nil
 				r.start(m)
 			}
 		})

@@ -27,10 +27,10 @@ const (
 	noConflictingVotes = "no_conflicting_votes" // by one honest key
 	durableBeforeSent  = "durable_before_sent"  // a vote or a receipt
 	oneLog             = "one_log"              // each slot has one block, and each batch one slot
-	logRules           = "log_rules"            // slots link up, are not post-dated, and admit no late report
+	logRules           = "log_rules"            // slots link up, are not post-dated, and admit no late report or flood
 	sameWord           = "same_word"            // honest replicas sign the same roots, outcomes and reports
 	savedWhenFinal     = "saved_when_final"     // a client hears "saved" only of a final slot
-	trueAnswers        = "true_answers"         // an answer has a valid proof, fits its request, and stays true
+	trueAnswers        = "true_answers"         // a client believes honest answers, and only true ones
 	malformedSkipped   = "malformed_skipped"    // a miscoded or badly signed entry has no outcome
 	noNeedlessStop     = "no_needless_stop"     // an honest node stops only for its disk, and never panics
 	progressReturns    = "progress_returns"     // once the faults have ended
@@ -71,20 +71,24 @@ func (r *Result) String() string {
 // run is one seed's world.
 type run struct {
 	*sim.World
-	result     *Result
-	machines   []*machine
-	byNode     map[*sim.Node]*machine
-	calmAt     time.Duration
-	weather    weather
-	witness    *witness
-	registry   *wire.Network              // as the log has amended it
-	successors map[sig.PublicKey]*sig.Key // the keys that may be given a seat
-	traffic    *source
-	reads      []*read
+	result        *Result
+	machines      []*machine
+	byNode        map[*sim.Node]*machine
+	calmAt        time.Duration
+	weather       weather
+	witness       *witness
+	registry      *wire.Network              // as the log has amended it
+	successors    map[sig.PublicKey]*sig.Key // the keys that may be given a seat
+	everSuspended map[wire.ChainID]bool
+	traffic       *source
+	reads         []*read // that a client believed
+	client        *believer
+	logReader     *logReader
 
 	honestChains []wire.ChainID
 	gateways     []*machine // the honest ones
 	crook        *crook     // nil unless a gateway lies
+	swindler     *swindler  // likewise
 	forged       wire.ChainID
 }
 

@@ -24,14 +24,16 @@ func expected() []string {
 	add("fault/", "loss", "duplication", "reordering", "partition", "delay", "dropped kind", "echo", "pause", "slow",
 		"clock", "crash", "ambush", "power cut", "dropped write", "torn write", "wipe", "rewind", "rot", "failed sync",
 		"full disk", "registry change", "executor replaced", "sequencer replaced", "sequencer has a new key",
-		"storage replaced")
+		"storage replaced", "chain suspended")
 	add("lie/", "twins propose two blocks", "censor", "post-dater", "misinformer", "dawdler", "discarder", "garbler",
 		"perjurer", "perjurer approves a section", "forger is late", "forger says no", "forger misnames a bundle",
-		"forger equivocates", "crook miscodes", "crook splits", "crook garbles", "crook replays", "crook smuggles")
+		"forger equivocates", "forger floods", "crook miscodes", "crook splits", "crook garbles", "crook replays",
+		"crook smuggles", "forger signs an abort", "forger signs an absence", "forger names a future slot", "swindler",
+		"swindler signs with retired keys")
 	add("outcome/", "committed", "committed by a deciding leg", "failed", "timeout", "lagging", "conflict", "no_hold",
-		"expired")
+		"expired", "proven by the log")
 	add("path/", "missed report", "lag flag", "leader skipped", "sequencer caught up",
-		"shards repaired", "lane given up")
+		"shards repaired", "lane given up", "swindler was believed")
 	add("checked/", noConflictingVotes, durableBeforeSent, oneLog, logRules, sameWord, savedWhenFinal, trueAnswers,
 		malformedSkipped, noNeedlessStop, sameTrace)
 	for c := range (check.Report{}).Checked {

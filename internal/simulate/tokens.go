@@ -3,6 +3,7 @@ package simulate
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"harborline.example/harborline/app"
 )
@@ -27,6 +28,7 @@ const (
 	opCount   op = "count"
 	opPeek    op = "peek"
 	opStir    op = "stir"
+	opStamp   op = "stamp"
 	opSend    op = "send"
 	opReceive op = "receive"
 	opRefuse  op = "refuse"
@@ -50,6 +52,7 @@ type state struct {
 var (
 	counters   = app.NewCounters[uint8]("counter")
 	register   = app.NewTable[uint8, uint64]("register")
+	stamps     = app.NewTable[app.None, stamp]("stamp")
 	errRefused = app.NewError("refused", "the call was made to fail")
 	// The two versions behave alike, so that one serial run can check a chain across its upgrade.
 	tokens, nextTokens = newTokens(1), newTokens(2)
@@ -68,7 +71,7 @@ func newTokens(version uint32) *app.Application {
 		func(ctx *app.Context, steps []step) ([]uint64, error) {
 			var seen []uint64
 			for _, s := range steps {
-				if err := s.take(ctx, &seen); err != nil {
+				if err := s.take(ctx, version, &seen); err != nil {
 					return nil, err
 				}
 			}
@@ -87,7 +90,7 @@ func newTokens(version uint32) *app.Application {
 	return a
 }
 
-func (s step) take(ctx *app.Context, seen *[]uint64) (err error) {
+func (s step) take(ctx *app.Context, version uint32, seen *[]uint64) (err error) {
 	switch s.Op {
 	case opAdd:
 		err = counters.Add(ctx, s.Key, s.Amount)
@@ -100,6 +103,10 @@ func (s step) take(ctx *app.Context, seen *[]uint64) (err error) {
 		if *seen = append(*seen, value); s.Op == opStir {
 			register.Set(ctx, s.Key, value*1_000_003+s.Amount)
 		}
+	case opStamp:
+		if stampGoesBack(ctx, version) {
+			*seen = append(*seen, math.MaxUint64)
+		}
 	case opSend:
 		err = ctx.Send(s.Chain, remittance(s.Amount))
 	case opReceive:
@@ -110,6 +117,24 @@ func (s step) take(ctx *app.Context, seen *[]uint64) (err error) {
 		panic("the call was made to panic")
 	}
 	return err
+}
+
+// stamp is the setting of the last call that left one.
+type stamp struct {
+	Time    int64
+	Version uint32
+}
+
+// stampGoesBack leaves a stamp, unless the rules are the legacy ones, and compares it with the last. It never holds in
+// a serial run, so it shows in the call's result. A refusal would only keep the leg out of its group.
+func stampGoesBack(ctx *app.Context, version uint32) bool {
+	last, found := stamps.Get(ctx, app.None{})
+	if ctx.Legacy() {
+		return found
+	}
+	now := stamp{ctx.Time().UnixMicro(), version}
+	stamps.Set(ctx, app.None{}, now)
+	return now.Time < last.Time || now.Version < last.Version
 }
 
 func remittance(amount uint64) []byte { return fmt.Append(nil, amount) }

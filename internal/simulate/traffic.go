@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/bench/traffic"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -19,6 +20,10 @@ type submission struct {
 	plan  *traffic.Plan
 	calls []*call // the first, and perhaps a copy
 
+	places  []wire.Place // at which it was called saved
+	beliefs []bool       // for each ending that a client believed, whether it was a commit
+	proven  *proof.Leg   // the last outcome on an honest chain that a client believed
+
 	// What a lying gateway did with it: ordered a copy, or one in which not all legs were sound and together.
 	replayed, mangled bool
 	// sound lists the chains for which a lying gateway made a well-formed entry.
@@ -29,6 +34,7 @@ type submission struct {
 type source struct {
 	*run
 	users       []*sig.Key
+	stamped     float64 // the share of calls that read the time in any case
 	submissions []*submission
 	byID        map[wire.ID]*submission
 }
@@ -36,7 +42,7 @@ type source struct {
 var stateQuestion = wire.Question{Query: queryState}
 
 func newSource(r *run) *source {
-	s := &source{run: r, byID: map[wire.ID]*submission{}}
+	s := &source{run: r, byID: map[wire.ID]*submission{}, stamped: pick(r, 0, 0, 0, 0.7)}
 	for user := range pick(r, 2, 5, 12) {
 		s.users = append(s.users, sig.NewKey(sig.Seed{byte(user)}))
 	}
@@ -72,6 +78,9 @@ func (r *run) scheduleTraffic() {
 
 // offer hands a submission to a client, to the lying gateway, or to both.
 func (r *run) offer(s *submission) {
+	if r.swindler != nil {
+		r.swindler.target(s)
+	}
 	if r.crook != nil && r.Chance(0.3) {
 		if r.crook.take(s); r.Chance(0.5) {
 			return
@@ -105,6 +114,9 @@ func (s *source) draw(bundle bool) *submission {
 		for s.Chance(0.4) {
 			steps[i] = append(steps[i], s.drawStep())
 		}
+		if s.Chance(s.stamped) {
+			steps[i] = append(steps[i], step{Op: opStamp})
+		}
 	}
 	if leg := s.Rand.IntN(len(chains)); s.Chance(0.1) && chains[leg] != s.forged {
 		flaw := pick(s.run, flaws...)
@@ -134,7 +146,7 @@ func (s *source) drawStep() step {
 	return pick(s.run,
 		step{Op: opStir, Key: s.key(registers), Amount: amount}, step{Op: opStir, Amount: amount},
 		step{Op: opPeek, Key: s.key(registers)}, step{Op: opCount, Key: s.key(purses)},
-		step{Op: pick(s.run, opAdd, opTake), Key: brim, Amount: amount})
+		step{Op: pick(s.run, opAdd, opTake), Key: brim, Amount: amount}, step{Op: opStamp})
 }
 
 func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step, life time.Duration) *submission {
@@ -142,6 +154,9 @@ func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step,
 	body := &wire.Submission{Header: wire.Header{
 		Network: s.Network.ID, Expiry: wire.TimeOf(s.Now().Add(life)), Decider: plan.Decider, Messages: plan.Messages,
 	}}
+	if s.Chance(0.2) || (!s.registry.Rules().Legacy() && s.Chance(0.7)) { // or else it is valid for the whole lifetime
+		body.Header.NotBefore = wire.TimeOf(s.Now().Add(-pick(s.run, 0, 2*time.Second)))
+	}
 	binary.BigEndian.PutUint64(body.Header.Salt[:], plan.Number)
 	for i, chain := range chains {
 		user := s.Rand.IntN(len(s.users))
@@ -149,6 +164,8 @@ func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step,
 		leg := wire.Leg{Signer: s.users[user].Public(), Method: callDo, Args: args}
 		if s.Chance(0.01) {
 			leg.Memo = make([]byte, 40<<10) // enough for a lane of its own
+		} else if chain == s.forged {
+			leg.Memo = make([]byte, 2<<10) // so that the log takes several verdicts on it
 		}
 		plan.Legs = append(plan.Legs,
 			traffic.Leg{Chain: chain, User: user, Signer: leg.Signer, Method: callDo, Args: args})

@@ -24,7 +24,11 @@ type witness struct {
 	voted    map[wire.NodeID]wire.View // the highest
 	complete map[wire.NodeID]wire.Slot // what each storage node last said that it holds
 	builtOn  map[fact]wire.Slot        // the first report that was built on each
-	verified map[*wire.SignedAttestation]bool
+
+	stored   map[sig.Hash]bool    // the batches that any gateway has sent to storage
+	offered  map[wire.ChainID]int // the bytes of each chain's sections in them
+	admitted map[fact]bool        // the reports in the log
+	verdicts map[wire.ChainID]int // in those
 }
 
 // fact is something that must have one value.
@@ -44,7 +48,8 @@ func newWitness(r *run) *witness {
 	return &witness{
 		run: r, headers: map[wire.Slot]wire.BlockHeader{}, facts: map[fact]sig.Hash{}, votes: map[vote]sig.Hash{},
 		voted: map[wire.NodeID]wire.View{}, complete: map[wire.NodeID]wire.Slot{}, builtOn: map[fact]wire.Slot{},
-		verified: map[*wire.SignedAttestation]bool{},
+		stored: map[sig.Hash]bool{}, offered: map[wire.ChainID]int{},
+		admitted: map[fact]bool{}, verdicts: map[wire.ChainID]int{},
 	}
 }
 
@@ -65,6 +70,8 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 		w.slice(m)
 	case *wire.FoundSlice:
 		w.slice(&m.ProvenSlice)
+	case *wire.Store:
+		w.store(&m.Header)
 	}
 	if sender.liar != nil {
 		return
@@ -130,6 +137,9 @@ func (w *witness) slice(p *wire.ProvenSlice) {
 	if _, known := w.headers[h.Slot]; !known {
 		w.newSlot(h)
 	}
+	if w.swindler != nil {
+		w.swindler.follow(p)
+	}
 	w.agree(oneLog, fact{what: "block of a slot", number: uint64(h.Slot)}, h.Hash())
 	for i := range p.Slice.Batches {
 		root := p.Slice.Batches[i].Root
@@ -143,7 +153,36 @@ func (w *witness) slice(p *wire.ProvenSlice) {
 	for _, r := range p.Slice.Reports {
 		w.holds(logRules, h.Slot <= r.Slot+w.Network.Params.ReportAge,
 			"slot %d admits chain %d's report for slot %d", h.Slot, r.Chain, r.Slot)
+		if r.Chain == p.Topic { // other chains see only some of its verdicts
+			w.meter(h.Slot, &r)
+		}
 	}
+	if len(p.Slice.Batches) > 0 && w.registry.RulesAt(h.Slot).Legacy() {
+		w.saw("path/work under the legacy rules")
+	}
+}
+
+func (w *witness) store(h *wire.BatchHeader) {
+	if root := h.Root(); !w.stored[root] {
+		w.stored[root] = true
+		for _, section := range h.Sections {
+			w.offered[section.Chain] += int(section.Length)
+		}
+	}
+}
+
+// meter holds a chain's verdicts to what was sent to it. They are free until all legs of the legacy rules have ended.
+func (w *witness) meter(slot wire.Slot, r *wire.Report) {
+	const bytesPerVerdict = 100 // less than any leg has
+	report, p := fact{chain: r.Chain, number: uint64(r.Slot)}, w.Network.Params
+	if w.admitted[report] || w.registry.RulesAt(slot-min(slot, p.Deadline+p.ReportAge+1)).Legacy() {
+		return
+	}
+	w.admitted[report] = true
+	w.verdicts[r.Chain] += len(r.Verdicts)
+	w.holds(logRules, w.verdicts[r.Chain]*bytesPerVerdict <= w.offered[r.Chain],
+		"up to slot %d the log has %d verdicts of chain %d, which was sent %d bytes",
+		slot, w.verdicts[r.Chain], r.Chain, w.offered[r.Chain])
 }
 
 func (w *witness) newSlot(h *wire.BlockHeader) {
