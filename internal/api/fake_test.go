@@ -31,6 +31,7 @@ type fakeCore struct {
 	open map[*gateway.Checked]func(gateway.Update)
 	slot wire.Slot
 
+	header []byte
 	url    string
 	server *Server
 }
@@ -40,7 +41,7 @@ func serve(t testing.TB) *fakeCore {
 }
 
 func serveTo(t testing.TB, clients access.Settings) *fakeCore {
-	f := &fakeCore{open: map[*gateway.Checked]func(gateway.Update){}}
+	f := &fakeCore{open: map[*gateway.Checked]func(gateway.Update){}, header: finalHeader()}
 	require.NoError(t, clients.Check())
 	var err error
 	f.server, err = newServer(f,
@@ -129,7 +130,19 @@ func (f *fakeCore) finish() {
 	}
 }
 
-func (*fakeCore) FinalHeader() []byte { return nil }
+func (f *fakeCore) FinalHeader() []byte { return f.header }
+
+// finalHeader is past every slot that a test reaches.
+func finalHeader() []byte {
+	final := wire.FinalHeader{Header: wire.BlockHeader{Slot: 1 << 20, View: 1 << 20, Time: wire.TimeOf(time.Now())}}
+	ballot := wire.Ballot{Kind: wire.Finalize, View: final.Header.View, Block: final.Header.Hash()}
+	sequencers := network.Sequencers()
+	for _, node := range sequencers.Nodes[:sequencers.Quorum] {
+		vote := wire.Endorsement{Index: node.Index, Signature: sim.Key(node).Sign(ballot.Digest(network))}
+		final.Finality.Votes = append(final.Finality.Votes, vote)
+	}
+	return codec.Encode(&final)
+}
 
 var largeAnswer = bytes.Repeat([]byte{'1'}, wire.MaxAnswerBytes)
 

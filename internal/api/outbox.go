@@ -24,7 +24,7 @@ const (
 	// leaseStep is how much an outbox takes beyond its need, so that most news takes nothing.
 	leaseStep = 32 << 10
 	// maxSpareNews is the longest queue whose memory is kept for the next.
-	maxSpareNews = 1024
+	maxSpareNews = 1 << 16
 )
 
 // news is an answer to a read, or else an update.
@@ -120,18 +120,19 @@ func (o *outbox) lease(size int) bool {
 	return true
 }
 
-// sent gives back the memory of the queue that was taken, and returns a spare one.
+// sent gives back the memory of the queue that was taken. While the stream is busy, the queue's room is kept as a
+// spare, and stays leased.
 func (o *outbox) sent(queue []news) (spare []news) {
-	o.mu.Lock()
-	o.sending = 0
-	o.memory.Free(o.leased - o.bytes)
-	o.leased = o.bytes
-	o.mu.Unlock()
-	if cap(queue) > maxSpareNews {
-		return nil
+	if len(queue) > 0 && cap(queue) <= maxSpareNews {
+		clear(queue)
+		spare = queue
 	}
-	clear(queue)
-	return queue
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	kept := min(o.leased, o.bytes+(cap(spare)+cap(o.queue))*itemBytes)
+	o.memory.Free(o.leased - kept)
+	o.sending, o.leased = 0, kept
+	return spare
 }
 
 func (o *outbox) pong(ping uint64) {
