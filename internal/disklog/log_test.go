@@ -29,6 +29,7 @@ type owner struct {
 }
 
 func (*owner) Receive(wire.NodeID, wire.Message) {}
+func (*owner) EndTurn() time.Time                { return time.Time{} }
 func (*owner) Ready() bool                       { return true }
 
 func startOwner(t require.TestingT, seed uint64, opts disklog.Options) (*sim.World, *sim.Node, *owner) {

@@ -204,6 +204,9 @@ func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 	}
 }
 
+// EndTurn implements node.Core.
+func (*executor) EndTurn() time.Time { return time.Time{} }
+
 // Ready implements node.Core.
 func (e *executor) Ready() bool {
 	return e.replica != nil && !e.stopped && !e.behind() && !e.disk.broken && !e.backfilling()

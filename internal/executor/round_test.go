@@ -42,6 +42,7 @@ func TestAQueryThatDoesNotReturnIsLeftBehind(t *testing.T) {
 		w.submit(0, tx)
 		w.outcome(0, tx)
 		took = w.Now().Sub(start)
+		w.Run(10 * time.Millisecond) // the refusal of the stuck query may be on its way
 		statuses = append(statuses, read("spin").Status, read("balance").Status)
 		seen = balances.Get(v, 1)
 	}

@@ -72,6 +72,7 @@ func noGenesis() ([]byte, error) { return nil, nil }
 type scripted func(from wire.NodeID, m wire.Message)
 
 func (s scripted) Receive(from wire.NodeID, m wire.Message) { s(from, m) }
+func (scripted) EndTurn() time.Time                         { return time.Time{} }
 func (scripted) Ready() bool                                { return true }
 func (scripted) Close() error                               { return nil }
 

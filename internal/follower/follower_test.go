@@ -15,8 +15,9 @@ import (
 
 type reader struct{ *follower.Follower }
 
-func (reader) Ready() bool  { return true }
-func (reader) Close() error { return nil }
+func (reader) EndTurn() time.Time { return time.Time{} }
+func (reader) Ready() bool        { return true }
+func (reader) Close() error       { return nil }
 
 func (r reader) Receive(from wire.NodeID, m wire.Message) {
 	if p, ok := m.(*wire.ProvenSlice); ok {

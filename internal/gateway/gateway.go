@@ -162,6 +162,9 @@ func (g *Gateway) fromExecutor(from wire.NodeID, m wire.Message) {
 	}
 }
 
+// EndTurn implements node.Core.
+func (*Gateway) EndTurn() time.Time { return time.Time{} }
+
 // Ready implements node.Core.
 func (g *Gateway) Ready() bool {
 	return g.follower != nil && g.cfg.Now().Sub(g.newest.Time.Std()) < readyWithin

@@ -6,13 +6,17 @@ import "time"
 
 type alarm struct{ timer *time.Timer }
 
-// newAlarm calls ring on a goroutine of its own after each expiry, and perhaps at other times.
-func newAlarm(ring func()) (*alarm, error) { return &alarm{time.AfterFunc(0, ring)}, nil }
+func newAlarm() (*alarm, error) { return &alarm{time.NewTimer(0)}, nil }
+
+// start calls ring on a goroutine of its own after each expiry, and perhaps at other times.
+func (a *alarm) start(ring func()) { a.timer = time.AfterFunc(0, ring) }
 
 // set replaces the time of the next expiry.
 func (a *alarm) set(d time.Duration) { a.timer.Reset(d) }
 
+func (a *alarm) clear() { a.timer.Stop() }
+
 func (a *alarm) close() error {
-	a.timer.Stop()
+	a.clear()
 	return nil
 }

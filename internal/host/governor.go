@@ -17,6 +17,8 @@ import (
 const (
 	// While there are events, the load is judged every reactEvery, and the heap every gcEvery.
 	reactEvery, gcEvery = 30 * time.Millisecond, 250 * time.Millisecond
+	// limitEvery is how often a node that wants more processors finds out how many it may have.
+	limitEvery = 10 * time.Second
 	// halfLife is how quickly a past peak is forgotten.
 	halfLife = 2 * time.Second
 	// The heap may grow by a second of allocation between collections, within these bounds, and by at least
@@ -33,7 +35,7 @@ const (
 	Serial = 0.5
 )
 
-// governor is run by the events themselves, so that a burst is seen at once and yet an idle node is not woken.
+// governor is run by the turns themselves, so that a burst is seen at once and yet an idle node is not woken.
 type governor struct {
 	procs           procsGovernor
 	gc              gcGovernor
@@ -47,7 +49,7 @@ func (h *Host) Govern(busyShare float64) {
 		now := time.Now()
 		h.governor = &governor{
 			procs: procsGovernor{
-				busyShare: busyShare, most: runtime.GOMAXPROCS(0), cores: peakRate{at: now, total: cpuSeconds()},
+				busyShare: busyShare, cores: peakRate{at: now, total: cpuSeconds()},
 			},
 			gc:       gcGovernor{percent: 100, allocation: peakRate{at: now}},
 			setProcs: os.Getenv("GOMAXPROCS") == "", setGC: os.Getenv("GOGC") == "",
@@ -55,11 +57,10 @@ func (h *Host) Govern(busyShare float64) {
 	})
 }
 
-func (g *governor) adjust() {
+func (g *governor) adjust(now time.Time) {
 	if g == nil {
 		return
 	}
-	now := time.Now()
 	if g.setProcs && now.Sub(g.procs.cores.at) > reactEvery {
 		g.procs.adjust()
 	}
@@ -86,13 +87,19 @@ func (r *peakRate) update(total float64) float64 {
 
 type procsGovernor struct {
 	busyShare float64
-	most      int
+	most      int // what Go would use by itself
+	mostAt    time.Time
 	cores     peakRate
 }
 
 func (g *procsGovernor) adjust() {
 	procs, want := float64(runtime.GOMAXPROCS(0)), g.cores.update(cpuSeconds())/g.busyShare
 	if want > procs+0.5 || want < 0.7*(procs-1) {
+		if g.most == 0 || (want > procs && time.Since(g.mostAt) > limitEvery) {
+			// Once GOMAXPROCS has been set, only this makes Go read the machine's or the container's limit again.
+			runtime.SetDefaultGOMAXPROCS()
+			g.most, g.mostAt = runtime.GOMAXPROCS(0), time.Now()
+		}
 		runtime.GOMAXPROCS(min(max(int(math.Ceil(want)), 1), g.most))
 	}
 }

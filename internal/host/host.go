@@ -1,8 +1,9 @@
 // Package host runs a core in a real process: it is the thin shell that owns the clock, the sockets, the
 // goroutines and the disk.
 //
-// An event runs under one lock, on whichever goroutine brought it, so none waits for a hand-over. That goroutine
-// then releases the lock and writes the event's messages itself.
+// A node works in turns (turn.go). Each takes all the messages, timers and finished work that are ready, runs their
+// handlers, calls the core's EndTurn, and writes once to each peer. Waking a process costs as much as four messages
+// do, so the host is built to wake as seldom as it can.
 package host
 
 import (
@@ -15,8 +16,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
@@ -29,12 +32,20 @@ const maxIdleWorkers = 32
 type Host struct {
 	links *transport.Transport
 	rand  *rand.Rand
+	alarm *alarm
+	turns prometheus.Counter
+	queue queue
 
-	mu       sync.Mutex
+	// turning is held during each turn, and guards the links and these fields.
+	turning  sync.Mutex
 	core     node.Core
 	stopped  bool
 	timers   timers
 	governor *governor // nil unless Govern was called
+	spare    []func()
+	inlined  time.Duration // the cost of this turn's inline work
+	polled   time.Time
+	alarmAt  time.Time
 
 	ended   chan struct{} // closed with stopped
 	failure error
@@ -44,18 +55,18 @@ type Host struct {
 
 // Start builds a core on the folder dir, and begins to deliver its messages.
 func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
-	links, err := transport.New(cfg)
-	if err != nil {
-		return nil, err
-	}
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	h := &Host{
-		links: links, rand: rand.New(rand.NewChaCha8(seed)),
-		ended: make(chan struct{}), idle: make(chan chan func(), maxIdleWorkers),
+		rand: rand.New(rand.NewChaCha8(seed)), ended: make(chan struct{}), idle: make(chan chan func(), maxIdleWorkers),
+		turns: metric.Of(cfg.Metrics, "host").Counter("turns", "Turns of the node's loop."),
 	}
-	if h.timers.alarm, err = newAlarm(h.ring); err != nil {
-		return nil, errors.Join(err, links.Close())
+	var err error
+	if h.links, err = transport.New(cfg, h); err != nil {
+		return nil, err
+	}
+	if h.alarm, err = newAlarm(); err != nil {
+		return nil, errors.Join(err, h.links.Close())
 	}
 	h.Do(func() {
 		h.core, err = start(node.Config{
@@ -67,13 +78,28 @@ func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
 		})
 		if err != nil {
 			h.Stop(err)
+			return
 		}
+		h.alarm.start(h.Wake)
+		h.links.Start()
 	})
 	if err != nil {
-		return nil, errors.Join(err, links.Close(), h.timers.alarm.close())
+		return nil, errors.Join(err, h.closeSockets())
 	}
-	go links.Serve(func(from wire.NodeID, m wire.Message) { h.Do(func() { h.core.Receive(from, m) }) }, h.Teach)
 	return h, nil
+}
+
+// closeSockets is called once the node has stopped, after which no turn touches them.
+func (h *Host) closeSockets() error {
+	h.awaitTurn()
+	return errors.Join(h.links.Close(), h.alarm.close())
+}
+
+// Receive implements transport.Loop.
+func (h *Host) Receive(from wire.NodeID, m wire.Message) {
+	if !h.stopped {
+		h.core.Receive(from, m)
+	}
 }
 
 // Teach tells the node of the changes of members that did not reach it through the log.
@@ -81,23 +107,10 @@ func (h *Host) Teach(known *wire.Network) {
 	h.Do(func() { node.Teach(h.core, h.links.Network, known) })
 }
 
-// Do runs an event and returns when it has run. Once the node has stopped it does nothing.
-func (h *Host) Do(event func()) {
-	h.mu.Lock()
-	if !h.stopped {
-		event()
-		h.timers.arm()
-		h.governor.adjust()
-	}
-	pending := h.links.TakePending()
-	h.mu.Unlock()
-	pending.Flush()
-}
-
 // Ready reports whether the core is, and its links are up.
 func (h *Host) Ready() (ready bool) {
-	h.Do(func() { ready = h.core.Ready() })
-	return ready && h.links.Connected()
+	h.Do(func() { ready = h.core.Ready() && h.links.Connected() })
+	return ready
 }
 
 // Outdated reports whether a peer runs an older release. It may be called outside events.
@@ -113,7 +126,7 @@ func (h *Host) Wait(ctx context.Context) error {
 		h.Do(func() { h.Stop(nil) })
 	case <-h.ended:
 	}
-	err := errors.Join(h.links.Close(), h.timers.alarm.close())
+	err := h.closeSockets()
 	if h.failure != nil {
 		return h.failure
 	}
@@ -127,8 +140,6 @@ func (h *Host) Wait(ctx context.Context) error {
 	case <-time.After(closePatience):
 		return errors.Join(err, errors.New("some work does not end, so the next start recovers as after a crash"))
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	return errors.Join(err, h.core.Close())
 }
 
@@ -140,8 +151,19 @@ func (h *Host) Rand() *rand.Rand { return h.rand }
 
 // Send implements node.Env.
 func (h *Host) Send(m wire.Message, to ...wire.NodeID) {
+	if wire.IsBulk(m) {
+		h.send(transport.Bulk, m, to)
+	} else {
+		h.send(transport.Prompt, m, to)
+	}
+}
+
+// SendLazy implements node.Env.
+func (h *Host) SendLazy(m wire.Message, to ...wire.NodeID) { h.send(transport.Lazy, m, to) }
+
+func (h *Host) send(class transport.Class, m wire.Message, to []wire.NodeID) {
 	if !h.stopped {
-		h.links.Send(m, to...)
+		h.links.Send(class, m, to...)
 	}
 }
 
@@ -164,7 +186,7 @@ func (h *Host) Work(work, done func()) {
 	h.working.Add(1)
 	job := func() {
 		work()
-		h.Do(done)
+		h.serve(done)
 		h.working.Done()
 	}
 	select {

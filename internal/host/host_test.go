@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"runtime"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
 )
@@ -19,6 +21,7 @@ import (
 type idleCore struct{}
 
 func (idleCore) Receive(wire.NodeID, wire.Message) {}
+func (idleCore) EndTurn() time.Time                { return time.Time{} }
 func (idleCore) Ready() bool                       { return true }
 func (idleCore) Close() error                      { return nil }
 
@@ -57,6 +60,50 @@ func TestTimersRunInOrderNeverEarlyAndNotOnceCancelled(t *testing.T) {
 	})
 	require.NoError(t, h.Wait(t.Context()))
 	require.Equal(t, []int{0, 5, 20}, ran)
+}
+
+// turnCounter notes how many events each of its turns had.
+type turnCounter struct {
+	idleCore
+	events   int
+	turns    []int
+	deadline time.Time
+	ended    func()
+}
+
+func (c *turnCounter) EndTurn() time.Time {
+	if c.events > 0 {
+		c.turns, c.events = append(c.turns, c.events), 0
+	}
+	if timing.Due(c.deadline, time.Now()) {
+		c.ended()
+	}
+	return c.deadline
+}
+
+func TestEventsThatAreReadyShareATurnAndADeadlineBringsAnother(t *testing.T) {
+	h, core := start(t, func(node.Config) {}), new(turnCounter)
+	h.Do(func() {
+		h.core, core.ended, core.deadline = core, func() { h.Stop(nil) }, time.Now().Add(time.Hour)
+		core.events++
+		for range 3 {
+			h.Compute(time.Microsecond, func() {}, func() {
+				core.events++
+				core.deadline = time.Now().Add(time.Millisecond).Round(0) // by the wall clock
+			})
+		}
+	})
+	require.NoError(t, h.Wait(t.Context()))
+	require.Equal(t, []int{1, 3}, core.turns)
+}
+
+func TestTheGovernorDoesNotTakeAnEarlierSettingForTheLimit(t *testing.T) {
+	runtime.SetDefaultGOMAXPROCS()
+	limit := runtime.GOMAXPROCS(1) // as an earlier host of the process may leave it
+	t.Cleanup(runtime.SetDefaultGOMAXPROCS)
+	busy := procsGovernor{busyShare: 1, cores: peakRate{at: time.Now(), peak: 1e6}}
+	busy.adjust()
+	require.Equal(t, limit, runtime.GOMAXPROCS(0))
 }
 
 func TestAnEventThatSchedulesItselfLetsOthersIn(t *testing.T) {

@@ -5,15 +5,14 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/timing"
 )
 
-// timers is a host's scheduled events, as a heap. They share one alarm, which is set when an event ends, so a
-// timeout that is replaced or cancelled wakes nobody. It is touched only under the host's lock.
+// timers is a host's scheduled events, as a heap. They share the host's alarm, which is set when a turn ends, so a
+// timeout that is replaced or cancelled wakes nobody.
 type timers struct {
 	queue []*timer
 	added uint64
-	alarm *alarm
-	armed time.Time // what the alarm is set to, or zero
 }
 
 type timer struct {
@@ -39,26 +38,20 @@ func (t *timer) Cancel() {
 	}
 }
 
-// ring runs the events that were due when it began, so that one that schedules itself lets messages in.
-func (h *Host) ring() {
-	q, now := &h.timers, time.Now()
-	due := func() bool { return len(q.queue) > 0 && !q.queue[0].at.After(now) }
-	for more := true; more; {
-		more = false
-		h.Do(func() {
-			if q.armed = (time.Time{}); due() {
-				heap.Pop(q).(*timer).event()
-			}
-			more = due()
-		})
+// runDue runs the events that were due when it began, so that one that schedules itself lets messages in.
+func (q *timers) runDue(stopped *bool) {
+	now, added := time.Now(), q.added
+	for !*stopped && timing.Due(q.next(), now) && q.queue[0].serial <= added {
+		heap.Pop(q).(*timer).event()
 	}
 }
 
-func (q *timers) arm() {
-	if len(q.queue) > 0 && !q.queue[0].at.Equal(q.armed) {
-		q.armed = q.queue[0].at
-		q.alarm.set(time.Until(q.armed))
+// next is when the first event is due, or zero.
+func (q *timers) next() time.Time {
+	if len(q.queue) == 0 {
+		return time.Time{}
 	}
+	return q.queue[0].at
 }
 
 func (q *timers) Len() int { return len(q.queue) }

@@ -1,7 +1,8 @@
 // Package node is the seam between a role's logic and the world.
 //
 // A role is a Core: a state machine with no clock, socket, goroutine or lock of its own. Its host calls it for
-// one event at a time, and it acts through an Env. There are two hosts: package host for real processes, and
+// one event at a time, and it acts through an Env. Events come in turns: all that are ready, and then EndTurn. What a
+// turn sends to a peer leaves together at its end. There are two hosts: package host for real processes, and
 // package sim, which runs whole networks from one seed. For a seed to replay, a core must not let map order
 // reach anything that it sends, stores or schedules.
 package node
@@ -25,6 +26,9 @@ type Core interface {
 	// Receive handles a message, which the core may keep. The sender's seat is authentic; the rest is not
 	// checked, not even whether its role may send such a message.
 	Receive(from wire.NodeID, m wire.Message)
+	// EndTurn follows the other events of a turn. Those should only record what has happened, and this should decide
+	// and send, once for them all. It returns when it needs the next turn even if nothing happens, or zero.
+	EndTurn() (deadline time.Time)
 	// Ready reports whether the node has caught up and is doing its job.
 	Ready() bool
 	// Close is the last call of a clean stop, made when no Work is running. A crash skips it.
@@ -56,20 +60,41 @@ type Env interface {
 	// Now reads the node's clock, which may differ from other nodes' clocks.
 	Now() time.Time
 	// Send encodes m at once and never blocks. It may be lost, delayed, repeated or overtaken, though a healthy
-	// link keeps order. A node does not send to itself: its own seat among to is passed over.
+	// link keeps order, apart from that between bulk messages (wire.IsBulk) and others.
+	// A node does not send to itself: its own seat among to is passed over.
 	Send(m wire.Message, to ...wire.NodeID)
+	// SendLazy is Send for a message that need not wake its receiver. It is read when the receiver next wakes,
+	// ahead of what woke it, and within its LazyDelay. It does not keep order with the messages of Send.
+	SendLazy(m wire.Message, to ...wire.NodeID)
 	// RoundTrip is the least time that the way to a peer and back has lately taken, so it has no queue in it. It is
 	// zero while there is no link. A peer can make it longer, so only speed may depend on it.
 	RoundTrip(peer wire.NodeID) time.Duration
 	// After schedules an event.
 	After(d time.Duration, event func()) Timer
-	// Work runs work beside the events, for disk access and heavy computing, and then done as an event. Works
+	// Work runs work beside the events, for what may block, and then done as an event. Works
 	// run in any order and in parallel, so work may touch only what no event touches meanwhile.
 	Work(work, done func())
+	// Compute is Work for what never blocks, and takes about cost. The host runs small ones between its turns, which
+	// saves waking a thread.
+	Compute(cost time.Duration, work, done func())
 	// Rand is the node's source of randomness, which differs on each start.
 	Rand() *rand.Rand
 	// Stop ends the node with an error that says why it cannot go on. Nothing is sent after it.
 	Stop(err error)
+}
+
+// LazyDelay is the longest that a lazy message waits for a role's next turn. An executor has use for one only when a
+// slot comes, which wakes it anyway. The other roles hear from many peers at almost the same moment.
+func LazyDelay(receiver wire.Role) time.Duration {
+	if receiver == wire.RoleExecutor {
+		return 100 * time.Millisecond
+	}
+	return time.Millisecond
+}
+
+// AlwaysLazy reports whether all messages from one role to another are lazy: executors answer each slot in a crowd.
+func AlwaysLazy(sender, receiver wire.Role) bool {
+	return sender == wire.RoleExecutor && (receiver == wire.RoleGateway || receiver == wire.RoleSequencer)
 }
 
 // Timer is a scheduled event.

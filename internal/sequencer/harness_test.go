@@ -188,8 +188,9 @@ func certify(n *wire.Network, h wire.BatchHeader) *wire.Certificate {
 
 type standIn struct{ follower *follower.Follower }
 
-func (standIn) Ready() bool  { return true }
-func (standIn) Close() error { return nil }
+func (standIn) EndTurn() time.Time { return time.Time{} }
+func (standIn) Ready() bool        { return true }
+func (standIn) Close() error       { return nil }
 
 func (s standIn) Receive(from wire.NodeID, m wire.Message) {
 	if p, ok := m.(*wire.ProvenSlice); ok {

@@ -11,6 +11,7 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"harborline.example/harborline/internal/consensus"
 	"harborline.example/harborline/internal/disklog"
@@ -88,6 +89,8 @@ func Start(cfg node.Config) (node.Core, error) {
 	s.engine.Start(newDisk)
 	return s, nil
 }
+
+func (*sequencer) EndTurn() time.Time { return time.Time{} }
 
 func (s *sequencer) Ready() bool { return s.engine.CaughtUp() && s.store.last != nil && !s.diskFull() }
 

@@ -78,6 +78,7 @@ func (n *Node) Start() error {
 	if n.Core = core; err != nil {
 		l.Stop(err)
 	}
+	l.endTurn()
 	return err
 }
 
@@ -120,31 +121,35 @@ func (n *Node) Resume() {
 		for _, event := range waiting {
 			l.run(event)
 		}
+		l.endTurn()
 	}
 }
 
-// Do runs an event on the node, unless it is down.
+// Do runs an event on the node and ends the turn, unless the node is down.
 func (n *Node) Do(event func()) {
-	if n.Up() {
-		n.life.run(event)
+	if l := n.life; l != nil {
+		l.run(event)
+		l.endTurn()
 	}
 }
 
 // Deliver hands the node a message, unless it is down. Like a transport, it never names a seat that the node's registry
 // has not reached, as after a restart. A removed gateway's message may have been queued before the removal, so it
 // arrives.
-func (n *Node) Deliver(from wire.NodeID, m wire.Message) {
-	n.Do(func() {
+func (n *Node) Deliver(from wire.NodeID, m wire.Message) { n.Do(n.receipt(from, m)) }
+
+func (n *Node) receipt(from wire.NodeID, m wire.Message) (event func()) {
+	return func() {
 		known := n.life.network
 		everSeated := from.Role == wire.RoleGateway && int(from.Index) < known.Gateways().Size()
 		if everSeated || known.HasChain(from.Chain) || (from.Chain == 0 && !known.Member(from).Vacant()) {
 			n.Core.Receive(from, m)
 		}
-	})
+	}
 }
 
 // Send sends a message in the node's name, whether or not it is up.
-func (n *Node) Send(m wire.Message, to ...wire.NodeID) { n.world.send(n, m, to) }
+func (n *Node) Send(m wire.Message, to ...wire.NodeID) { n.world.send(n, m, to, false) }
 
 func (n *Node) logger() *slog.Logger {
 	if n.world.Log == nil {
@@ -168,6 +173,7 @@ type life struct {
 	paused      bool
 	waiting     []func()
 	crashAtSync bool
+	turn
 }
 
 // knows reports whether the node would keep a link with another, as a transport does by its registry.
@@ -220,6 +226,12 @@ func (l *life) Send(m wire.Message, to ...wire.NodeID) {
 	}
 }
 
+func (l *life) SendLazy(m wire.Message, to ...wire.NodeID) {
+	if !l.over() {
+		l.node.world.send(l.node, m, to, true)
+	}
+}
+
 type timer struct{ event func() }
 
 func (t *timer) Cancel() { t.event = nil }
@@ -227,8 +239,11 @@ func (t *timer) Cancel() { t.event = nil }
 func (l *life) After(d time.Duration, event func()) node.Timer {
 	t := &timer{event}
 	l.node.world.After(d, func() {
-		l.run(func() {
-			if t.event != nil {
+		if t.event == nil {
+			return
+		}
+		l.wake(func() {
+			if t.event != nil { // an earlier event of the turn may have cancelled it
 				t.event()
 			}
 		})
@@ -242,6 +257,18 @@ func (l *life) Work(work, done func()) {
 	l.After(w.Upto(half), func() {
 		work()
 		l.After(w.Upto(half), done)
+	})
+}
+
+// Compute is as quick as inline work half of the time, and otherwise as slow as any Work.
+func (l *life) Compute(_ time.Duration, work, done func()) {
+	if l.node.WorkTime != 0 || l.node.world.Chance(0.5) {
+		l.Work(work, done)
+		return
+	}
+	l.After(0, func() {
+		work()
+		done()
 	})
 }
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"harborline.example/harborline/internal/wire"
@@ -11,6 +13,9 @@ type Receiver func(from wire.NodeID, m wire.Message)
 
 // Receive implements node.Core.
 func (r Receiver) Receive(from wire.NodeID, m wire.Message) { r(from, m) }
+
+// EndTurn implements node.Core.
+func (Receiver) EndTurn() time.Time { return time.Time{} }
 
 // Ready implements node.Core.
 func (Receiver) Ready() bool { return true }

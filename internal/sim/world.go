@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -54,8 +55,14 @@ type World struct {
 	serial  uint64
 	nodes   []*Node
 	seats   map[wire.NodeID][]*Node
-	arrival map[[2]*Node]time.Duration // of the last message on each link
+	arrival map[link]time.Duration // of the last message on each link
 	trace   hash.Hash64
+}
+
+// link is a way on which messages keep their order.
+type link struct {
+	from, to   *Node
+	lazy, bulk bool
 }
 
 // NewWorld returns a world without nodes, with the links and disks of a healthy data centre.
@@ -64,7 +71,7 @@ func NewWorld(seed uint64, network *wire.Network) *World {
 		Network: network, Rand: rand.New(rand.NewPCG(seed, 0)),
 		Conditions: Conditions{Delay: 200 * time.Microsecond, Jitter: 300 * time.Microsecond},
 		WorkTime:   time.Millisecond,
-		seats:      map[wire.NodeID][]*Node{}, arrival: map[[2]*Node]time.Duration{}, trace: fnv.New64a(),
+		seats:      map[wire.NodeID][]*Node{}, arrival: map[link]time.Duration{}, trace: fnv.New64a(),
 	}
 }
 
@@ -114,7 +121,7 @@ func (w *World) Upto(limit time.Duration) time.Duration {
 // Chance is true with probability p.
 func (w *World) Chance(p float64) bool { return p > 0 && w.Rand.Float64() < p }
 
-func (w *World) send(from *Node, m wire.Message, seats []wire.NodeID) {
+func (w *World) send(from *Node, m wire.Message, seats []wire.NodeID, lazy bool) {
 	if w.Watch != nil {
 		w.Watch(from, m)
 	}
@@ -126,16 +133,16 @@ func (w *World) send(from *Node, m wire.Message, seats []wire.NodeID) {
 			continue
 		}
 		for _, to := range w.seats[seat] {
-			w.transmit(from, to, data)
+			w.transmit(from, to, data, lazy)
 			if w.Chance(w.Conditions.Duplicate) {
 				w.Harm.Duplicated++
-				w.transmit(from, to, data)
+				w.transmit(from, to, data, lazy)
 			}
 		}
 	}
 }
 
-func (w *World) transmit(from, to *Node, data []byte) {
+func (w *World) transmit(from, to *Node, data []byte, lazy bool) {
 	if len(data) > wire.MaxFrameBytes {
 		panic(fmt.Sprintf("%s sent a message of %d bytes", from, len(data)))
 	}
@@ -156,14 +163,14 @@ func (w *World) transmit(from, to *Node, data []byte) {
 	if w.Distance != nil {
 		delay += w.Distance(from, to)
 	}
-	if link := [2]*Node{from, to}; w.Chance(w.Conditions.Reorder) {
+	if link := (link{from, to, lazy, wire.IsBulk(m)}); w.Chance(w.Conditions.Reorder) {
 		w.Harm.Reordered++
 		delay += w.Upto(20 * time.Millisecond)
 	} else {
 		w.arrival[link] = max(w.arrival[link], w.elapsed+delay)
 		delay = w.arrival[link] - w.elapsed
 	}
-	w.After(delay, func() { to.Deliver(from.ID, m) })
+	w.After(delay, func() { to.arrive(from.ID, m, lazy || node.AlwaysLazy(from.ID.Role, to.ID.Role)) })
 }
 
 func (w *World) delay(from, to wire.NodeID) time.Duration {

@@ -137,6 +137,9 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 	}
 }
 
+// EndTurn implements node.Core.
+func (*Node) EndTurn() time.Time { return time.Time{} }
+
 // Ready reports whether the node gives receipts.
 func (n *Node) Ready() bool { return n.standing.signing && !n.diskFull() }
 

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"io"
 	"testing"
 
 	"harborline.example/harborline/internal/codec/codectest"
@@ -13,9 +12,10 @@ func FuzzFrames(f *testing.F) {
 	message := wire.AppendMessage(nil, &wire.AskTip{})
 	// Under the race detector slices.Grow allocates twice.
 	codectest.FuzzAllowing(f, 2*trustedLength, func(_ testing.TB, data []byte) {
-		_, _ = readMessage(struct {
-			io.Reader
-			io.Writer
-		}{bytes.NewReader(data), io.Discard})
+		var frames frameReader
+		source := bytes.NewReader(data)
+		for frame, err := frames.next(source); err == nil; frame, err = frames.next(source) {
+			_, _ = wire.DecodeMessage(frame)
+		}
 	}, append([]byte{0, 0, 0, 0, 0, 0, 0, byte(len(message))}, message...))
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
@@ -30,35 +29,33 @@ func (t *Transport) introduction() string { return t.protocol() + "/registry" }
 
 // keepIntroducing runs on a sequencer, until Close.
 func (t *Transport) keepIntroducing() {
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-time.After(introduceEvery):
-		}
+	var under sync.Map // the peers that are being introduced to
+	for sleep(t.ctx, introduceEvery) {
 		if t.Network.LineupRevision() == 0 { // the genesis tells all
 			continue
 		}
-		var round sync.WaitGroup
-		for _, peer := range t.Network.Nodes() {
-			if peer != t.Self && !t.hasInbound(peer) {
-				round.Go(func() { _ = t.introduce(peer) }) // it is most likely down
+		t.loop.Post(func() {
+			for _, peer := range t.Network.Nodes() {
+				if l := t.links[linkID{peer, Prompt}]; peer == t.Self || (l != nil && l.newest != nil) {
+					continue
+				}
+				if _, begun := under.LoadOrStore(peer, true); !begun {
+					go func() {
+						defer under.Delete(peer)
+						_ = t.introduce(peer) // it is most likely down
+					}()
+				}
 			}
-		}
-		round.Wait()
+		})
 	}
 }
 
 func (t *Transport) introduce(peer wire.NodeID) error {
-	socket, err := t.dialSocket(peer)
+	socket, err := t.dialSocket(t.ctx, peer)
 	if err != nil {
 		return err
 	}
-	defer socket.Close()
-	defer context.AfterFunc(t.ctx, func() { socket.Close() })()
-	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return err
-	}
+	defer socket.abandon()
 	config := t.tlsConfig(func(wire.NodeID, listing) error { return nil })
 	config.NextProtos = []string{t.introduction()}
 	conn := tls.Client(socket, config)
@@ -75,12 +72,10 @@ func (t *Transport) introduce(peer wire.NodeID) error {
 	return err
 }
 
-// hearIntroduction gives adopt what it has learnt, and then opens the link whose lack brought the introduction about.
-func (t *Transport) hearIntroduction(socket net.Conn, conn *tls.Conn, adopt func(*wire.Network)) error {
-	t.admitIntroduction(socket)
-	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return err
-	}
+// hearIntroduction teaches the loop what it has learnt, and then opens the link whose lack brought it about.
+func (t *Transport) hearIntroduction(c *conn) error {
+	t.introductions.admit(c.Conn)
+	conn := c.tls
 	learnt := t.Network.Clone()
 	if err := binary.Write(conn, binary.BigEndian, learnt.Registry().Changes); err != nil {
 		return err
@@ -88,15 +83,15 @@ func (t *Transport) hearIntroduction(socket net.Conn, conn *tls.Conn, adopt func
 	if err := learnFrom(conn, learnt); err != nil {
 		return err
 	}
-	adopt(learnt)
+	t.loop.Teach(learnt)
 	if seat, ok := t.Network.Seat(keyOf(conn.ConnectionState())); ok && seat.Role == wire.RoleSequencer {
-		t.connect(seat)
+		t.loop.Post(func() { t.link(seat, Prompt).connect() })
 	}
 	return nil
 }
 
 func learnFrom(r io.Reader, n *wire.Network) error {
-	frame, err := readFrame(r)
+	frame, err := new(frameReader).next(r)
 	if err != nil || len(frame) == 0 {
 		return err
 	}
@@ -107,12 +102,18 @@ func learnFrom(r io.Reader, n *wire.Network) error {
 	return n.Learn(&registry)
 }
 
-func (t *Transport) admitIntroduction(socket net.Conn) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if oldest := t.introductions[0]; oldest != nil {
+// introductions are the latest connections that brought one, oldest first.
+type introductions struct {
+	mu      sync.Mutex
+	sockets [maxIntroductions]net.Conn
+}
+
+func (in *introductions) admit(socket net.Conn) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if oldest := in.sockets[0]; oldest != nil {
 		oldest.Close()
 	}
-	copy(t.introductions[:], t.introductions[1:])
-	t.introductions[maxIntroductions-1] = socket
+	copy(in.sockets[:], in.sockets[1:])
+	in.sockets[maxIntroductions-1] = socket
 }

@@ -38,8 +38,7 @@ func TestANewSequencerIntroducesItselfToANodeThatKnowsNothingOfIt(t *testing.T) 
 	successor := open(t, handedOver(t, stale, key, own), key, own)
 	node := open(t, stale, sim.Key(receiver), listener)
 	require.Eventually(t, func() bool { return stale.Member(sender).Key == key.Public() }, patience, time.Millisecond)
-	node.Send(&wire.Unfollow{}, sender)
-	node.TakePending().Flush()
+	node.sendTo(sender, &wire.Unfollow{})
 	require.Equal(t, delivery{receiver, &wire.Unfollow{}}, <-successor.inbox)
 }
 

@@ -12,33 +12,45 @@ import (
 // Go's sockets never block, so the runtime need not be told of calls on them. Telling it wakes its monitor
 // thread, which then polls every 20 µs: across many mostly idle nodes that costs more than the calls do.
 
-func readNow(fd uintptr, p []byte) (int, error)  { return transfer(syscall.SYS_READ, fd, p) }
-func writeNow(fd uintptr, p []byte) (int, error) { return transfer(syscall.SYS_WRITE, fd, p) }
+func readNow(fd int, p []byte) (int, error)  { return transfer(syscall.SYS_READ, fd, p) }
+func writeNow(fd int, p []byte) (int, error) { return transfer(syscall.SYS_WRITE, fd, p) }
 
-func transfer(call, fd uintptr, p []byte) (int, error) {
-	n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+func transfer(call uintptr, fd int, p []byte) (int, error) {
+	n, _, errno := syscall.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
 	if errno != 0 {
 		return 0, errno
 	}
 	return int(n), nil
 }
 
-// limitUnacknowledged applies ackTimeout. Pings cover a system that refuses it.
-func limitUnacknowledged(_, _ string, socket syscall.RawConn) error {
+// sharePorts puts off the choice of a local port until the peer is known. Otherwise each link from a bound address
+// takes a port for itself, and the search for one gets very slow once a host has used half of them.
+func sharePorts(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(ackTimeout.Milliseconds()))
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 	})
 }
 
-// leastRoundTrip is the least that TCP has seen in the last minutes, or zero if the system does not say.
-func leastRoundTrip(socket syscall.RawConn) (least time.Duration) {
-	_ = socket.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil &&
-			info.Min_rtt <= info.Rtt {
-			least = time.Duration(info.Min_rtt) * time.Microsecond
-		}
-	})
-	return least
+// tune sets a link's options. Only speed depends on them.
+func tune(fd int) {
+	// A peer that has taken nothing for this long has no use for what waits for it.
+	const stalledMillis = 10_000
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, stalledMillis)
+	avoidBBR(fd)
+}
+
+// inspect returns the least round trip that TCP has seen in the last minutes, or zero. It also reports whether the
+// peer's machine has left a second of retries unanswered. TCP would back off for as long as such an outage has lasted,
+// so a new connection gets through sooner. A peer that is only slow to read still answers.
+func inspect(fd int) (roundTrip time.Duration, vanished bool) {
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno == 0 && info.Min_rtt <= info.Rtt {
+		roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+	}
+	return roundTrip, max(info.Retransmits, info.Probes) >= 2 && info.Last_ack_recv >= 1000
 }
 
 // widenWindow lets the far peers of a listener send at full rate from the start. Left to itself, a connection's window
@@ -54,12 +66,9 @@ func widenWindow(listener syscall.RawConn) {
 
 // avoidBBR gives a link another congestion control. Every ten seconds BBR allows only four packets a round trip,
 // for 200 ms, which holds up every message behind them for most of a round trip. Any process may choose Reno.
-func avoidBBR(socket syscall.RawConn) {
-	_ = socket.Control(func(fd uintptr) {
-		name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-		if strings.HasPrefix(name, "bbr") &&
-			unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
-			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-		}
-	})
+func avoidBBR(fd int) {
+	name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	if strings.HasPrefix(name, "bbr") && unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
 }

@@ -7,20 +7,20 @@ import (
 	"time"
 )
 
-func readNow(fd uintptr, p []byte) (int, error) {
-	n, err := syscall.Read(int(fd), p)
+func readNow(fd int, p []byte) (int, error) {
+	n, err := syscall.Read(fd, p)
 	return max(n, 0), err
 }
 
-func writeNow(fd uintptr, p []byte) (int, error) {
-	n, err := syscall.Write(int(fd), p)
+func writeNow(fd int, p []byte) (int, error) {
+	n, err := syscall.Write(fd, p)
 	return max(n, 0), err
 }
 
-func limitUnacknowledged(string, string, syscall.RawConn) error { return nil }
+func sharePorts(string, string, syscall.RawConn) error { return nil }
 
-func leastRoundTrip(syscall.RawConn) time.Duration { return 0 }
+func tune(int) {}
+
+func inspect(int) (roundTrip time.Duration, vanished bool) { return 0, false }
 
 func widenWindow(syscall.RawConn) {}
-
-func avoidBBR(syscall.RawConn) {}

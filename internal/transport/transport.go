@@ -1,22 +1,20 @@
 // Package transport carries messages between nodes over TLS 1.3, each end proving its key from the registry.
 //
-// A node writes on the connections that it dialled, and reads those that its peers dialled. It dials every peer
-// when it starts, and they dial back, so that neither the first traffic nor a failover waits for a crowd of
-// handshakes. Sending never blocks: a message that cannot be delivered soon is dropped, and cores send again.
+// Two nodes have a link for each Class of message that they exchange. A link uses one connection for both directions,
+// which either end dials when it has something to send. The links of the main path are dialled at the start, so that
+// neither the first traffic nor a failover waits for a crowd of handshakes. Sending never blocks: a message that
+// cannot be delivered soon is dropped, and cores send again.
 //
-// On a connection each message is a frame: its length in four big-endian bytes, then its bytes. An empty frame
-// is a ping, which the receiver answers with one byte. Sequencers bring the registry to nodes that do not know them
-// (introduce.go).
+// A Transport belongs to its host's loop: its methods are called during turns, unless they say otherwise. Only
+// dialling and accepting have goroutines, which hand each connection to the loop once its peer is proven.
 package transport
 
 import (
 	"context"
 	"crypto/tls"
-	"encoding/binary"
+	"errors"
 	"log/slog"
 	"net"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,7 +25,18 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const lengthBytes = 4
+// Class picks one of the links to a peer. Messages keep their order only within a class.
+type Class uint8
+
+const (
+	// Prompt is for messages that something waits for.
+	Prompt Class = iota
+	// Lazy is for messages that need not wake their receiver.
+	Lazy
+	// Bulk is for history and repair, so that nothing else queues behind them.
+	Bulk
+	classes
+)
 
 // Config describes one node's end of the links.
 type Config struct {
@@ -39,36 +48,53 @@ type Config struct {
 	Metrics  prometheus.Registerer
 }
 
+// Loop is what a Transport needs of its host.
+type Loop interface {
+	// Receive takes a message, during Poll.
+	Receive(from wire.NodeID, m wire.Message)
+
+	// The rest are called from other goroutines.
+
+	// Post runs an event in a turn.
+	Post(event func())
+	// Wake asks for a turn that calls Poll.
+	Wake()
+	// Teach takes a copy of the Network that an introduction may have taught.
+	Teach(*wire.Network)
+}
+
 // Transport is one node's links.
 type Transport struct {
 	Config
+	loop     Loop
 	identity tls.Certificate
 	ctx      context.Context // ends with Close
 	cancel   context.CancelFunc
 
-	pending Pending
-	frame   []byte
+	links   map[linkID]*link
+	untried int // links that have yet to end their first attempt to connect
+	reader  reader
 
-	dialling atomic.Int32 // links in their first attempt to connect
-	outdated outdatedPeers
+	frames  []byte  // of this turn, each encoded once however many peers get it
+	dirty   []*link // with some of those to write
+	joined  []byte  // one link's small frames, on their way into TLS
+	records []byte  // what TLS has made of one link's frames
 
-	mu            sync.Mutex
-	links         map[wire.NodeID]*link
-	inbound       map[wire.NodeID]net.Conn   // the open ones
-	introductions [maxIntroductions]net.Conn // the latest, oldest first
+	introductions introductions
+	outdated      outdatedPeers
 
 	sentMessages, sentBytes, droppedBytes, refused prometheus.Counter
 }
 
-// New starts to dial. Nothing is received before Serve.
-func New(cfg Config) (*Transport, error) {
+// New returns a Transport that does nothing before Start.
+func New(cfg Config, loop Loop) (*Transport, error) {
 	identity, err := newIdentity(cfg.Key)
 	if err != nil {
 		return nil, err
 	}
 	family := metric.Of(cfg.Metrics, "link")
 	t := &Transport{
-		Config: cfg, identity: identity, links: map[wire.NodeID]*link{}, inbound: map[wire.NodeID]net.Conn{},
+		Config: cfg, loop: loop, identity: identity, links: map[linkID]*link{},
 		sentMessages: family.Counter("sent_messages", "Messages queued for other nodes."),
 		sentBytes:    family.Counter("sent_bytes", "Bytes queued for other nodes."),
 		refused:      family.Counter("refused", "Connections that proved no key with business here."),
@@ -77,78 +103,38 @@ func New(cfg Config) (*Transport, error) {
 			count: family.Gauge("outdated_peers", "Peers that run an older release."), seats: map[wire.NodeID]bool{},
 		},
 	}
+	if t.reader, err = newReader(cfg.Self.Role); err != nil {
+		return nil, err
+	}
 	if listener, ok := cfg.Listener.(syscall.Conn); ok {
 		if raw, err := listener.SyscallConn(); err == nil {
 			widenWindow(raw)
 		}
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	for _, id := range cfg.Network.Nodes() {
-		if arePeers(cfg.Self, id) {
-			t.connect(id)
-		}
-	}
-	if cfg.Self.Role == wire.RoleSequencer {
-		go t.keepIntroducing()
-	}
 	return t, nil
 }
 
-// Send queues m for other nodes. It goes out when the result of the next TakePending is flushed. Calls of Send and
-// TakePending must not overlap.
-func (t *Transport) Send(m wire.Message, to ...wire.NodeID) {
-	t.frame = wire.AppendMessage(append(t.frame[:0], make([]byte, lengthBytes)...), m)
-	size := len(t.frame) - lengthBytes
-	if size > wire.MaxFrameBytes {
-		t.Log.Error("dropped a message over the size limit", "bytes", size)
-		return
+// Start accepts connections, and dials the links of the main path.
+func (t *Transport) Start() {
+	t.reader.poller.start(t.loop.Wake)
+	go t.accept()
+	if t.Self.Role == wire.RoleSequencer {
+		go t.keepIntroducing()
 	}
-	binary.BigEndian.PutUint32(t.frame, uint32(size))
-	for _, peer := range to {
-		if peer == t.Self {
-			continue
+	for _, peer := range t.Network.Nodes() {
+		between := func(a, b wire.Role) bool {
+			return (t.Self.Role == a && peer.Role == b) || (t.Self.Role == b && peer.Role == a)
 		}
-		t.sentMessages.Inc()
-		t.sentBytes.Add(float64(len(t.frame)))
-		if l := t.link(peer); l.enqueue(t.frame) {
-			t.pending = append(t.pending, l)
+		// An executor turns to storage only for a section that was not pushed to it.
+		if arePeers(t.Self, peer) && !between(wire.RoleExecutor, wire.RoleStorage) {
+			t.link(peer, Prompt).connect()
+		}
+		if between(wire.RoleGateway, wire.RoleExecutor) {
+			t.link(peer, Lazy).connect()
 		}
 	}
-	t.frame = reusable(t.frame)
 }
-
-func (t *Transport) link(peer wire.NodeID) *link {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	l := t.links[peer]
-	if l == nil {
-		l = &link{transport: t, peer: peer}
-		l.tried = sync.OnceFunc(func() { t.dialling.Add(-1) })
-		t.links[peer] = l
-		t.dialling.Add(1)
-	}
-	return l
-}
-
-// connect dials a peer, unless the link is up or being dialled.
-func (t *Transport) connect(peer wire.NodeID) {
-	if l := t.link(peer); l.enqueue(nil) {
-		l.flush()
-	}
-}
-
-// RoundTrip is that of node.Env. Only a failure to connect shows that there is no link.
-func (t *Transport) RoundTrip(peer wire.NodeID) time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if l := t.links[peer]; l != nil {
-		return time.Duration(l.roundTrip.Load())
-	}
-	return 0
-}
-
-// Connected reports whether each peer has been dialled once, with or without success.
-func (t *Transport) Connected() bool { return t.dialling.Load() == 0 }
 
 // arePeers reports whether two nodes have any business with each other.
 func arePeers(a, b wire.NodeID) bool {
@@ -158,32 +144,63 @@ func arePeers(a, b wire.NodeID) bool {
 	return a != b && a.Chain == b.Chain && a.Role != wire.RoleGateway
 }
 
-// Pending is links with messages that nobody is writing yet.
-type Pending []*link
-
-// TakePending hands the caller the duty to flush what Send has queued.
-func (t *Transport) TakePending() Pending {
-	pending := t.pending
-	t.pending = nil
-	return pending
-}
-
-// Flush writes to the sockets without waiting for any. Writing on the caller's goroutine saves waking another.
-func (p Pending) Flush() {
-	for _, l := range p {
-		l.flush()
+// Send queues m for other nodes, until Flush.
+func (t *Transport) Send(class Class, m wire.Message, to ...wire.NodeID) {
+	start := len(t.frames)
+	t.frames = appendFrame(t.frames, m)
+	frame := t.frames[start:]
+	if len(frame) > lengthBytes+wire.MaxFrameBytes {
+		t.Log.Error("dropped a message over the size limit", "bytes", len(frame))
+		return
 	}
+	sent := 0
+	for _, peer := range to {
+		if peer == t.Self {
+			continue
+		}
+		l := t.link(peer, class)
+		if len(l.unwritten) == 0 {
+			t.dirty = append(t.dirty, l)
+		}
+		l.unwritten = append(l.unwritten, frame)
+		sent++
+	}
+	t.sentMessages.Add(float64(sent))
+	t.sentBytes.Add(float64(sent * len(frame)))
 }
 
-// Close ends every connection.
+// Flush writes what has been sent, with one system call for each link, and waits for none.
+func (t *Transport) Flush(now time.Time) {
+	for _, l := range t.dirty {
+		l.flush(now)
+	}
+	t.dirty, t.frames = t.dirty[:0], reusable(t.frames)
+}
+
+// RoundTrip is that of node.Env. Only a failure to connect shows that there is no link.
+func (t *Transport) RoundTrip(peer wire.NodeID) time.Duration {
+	if l := t.links[linkID{peer, Prompt}]; l != nil {
+		return l.roundTrip
+	}
+	return 0
+}
+
+// Connected reports whether each link has been dialled once, with or without success.
+func (t *Transport) Connected() bool { return t.untried == 0 }
+
+// Close ends every connection. No other call may overlap or follow it.
 func (t *Transport) Close() error {
 	t.cancel()
-	return t.Listener.Close()
+	for _, l := range t.links {
+		l.drop(l.dialled)
+		l.drop(l.accepted)
+	}
+	return errors.Join(t.Listener.Close(), t.reader.poller.close())
 }
 
 // reusable empties a buffer, or lets it go if it has grown too large to keep.
 func reusable(buf []byte) []byte {
-	const keepBytes = 2 << 20
+	const keepBytes = 8 << 20
 	if cap(buf) > keepBytes {
 		return nil
 	}

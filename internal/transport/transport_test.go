@@ -2,15 +2,20 @@ package transport_test
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/host"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/transport"
@@ -29,10 +34,13 @@ type delivery struct {
 	message wire.Message
 }
 
+// end is a node that only passes on what it receives.
 type end struct {
-	*transport.Transport
+	*host.Host
+	Network *wire.Network
 	inbox   chan delivery
 	metrics *prometheus.Registry
+	close   func()
 }
 
 func listen(t *testing.T, address string) net.Listener {
@@ -46,27 +54,34 @@ func networkWithReceiverOn(listener net.Listener) *wire.Network {
 }
 
 func open(t *testing.T, network *wire.Network, key *sig.Key, listener net.Listener) end {
-	e := end{inbox: make(chan delivery), metrics: prometheus.NewRegistry()}
+	e := end{Network: network, inbox: make(chan delivery, 1024), metrics: prometheus.NewRegistry()}
 	self, _ := network.Seat(key.Public())
+	ctx, cancel := context.WithCancel(t.Context())
 	var err error
-	e.Transport, err = transport.New(transport.Config{
+	e.Host, err = host.Start(transport.Config{
 		Network: network, Self: self, Key: key, Listener: listener, Log: slog.New(slog.DiscardHandler),
 		Metrics: e.metrics,
+	}, t.TempDir(), func(node.Config) (node.Core, error) {
+		return sim.Receiver(func(from wire.NodeID, m wire.Message) {
+			select {
+			case e.inbox <- delivery{from, m}:
+			case <-ctx.Done():
+			}
+		}), nil
 	})
 	require.NoError(t, err)
-	t.Cleanup(func() { e.Close() })
-	go e.Serve(func(from wire.NodeID, m wire.Message) {
-		select {
-		case e.inbox <- delivery{from, m}:
-		case <-t.Context().Done():
-		}
-	}, network.Adopt)
+	e.close = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(t, e.Wait(ctx))
+	})
+	t.Cleanup(e.close)
 	return e
 }
 
-func (e end) send(m wire.Message) {
-	e.Send(m, receiver)
-	e.TakePending().Flush()
+func (e end) send(m wire.Message) { e.sendTo(receiver, m) }
+
+func (e end) sendTo(peer wire.NodeID, m wire.Message) {
+	e.Post(func() { e.Send(m, peer) })
 }
 
 func (e end) hasDropped(t *testing.T) bool {
@@ -116,22 +131,85 @@ func TestALinkReturnsWithItsPeer(t *testing.T) {
 				return false
 			}
 		}, patience, 10*time.Millisecond)
-		require.NoError(t, to.Close())
+		to.close()
 		listener = listen(t, listener.Addr().String())
 	}
 	listener.Close()
 }
 
-func TestAPeerThatDoesNotReadCostsMessagesButBlocksNobody(t *testing.T) {
+// pair returns two ends with a working link.
+func pair(t *testing.T) (from, to end) {
 	listener := listen(t, "127.0.0.1:0")
 	network := networkWithReceiverOn(listener)
-	from := open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0"))
-	open(t, network, sim.Key(receiver), listener)
+	from, to = open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0")), open(t, network, sim.Key(receiver), listener)
+	from.send(&wire.Hurry{})
+	<-to.inbox
+	return from, to
+}
+
+// stall keeps an end from reading until the result is called.
+func (e end) stall(t *testing.T) (resume func()) {
+	stalled := make(chan struct{})
+	ctx, resume := context.WithCancel(t.Context())
+	go e.Post(func() {
+		close(stalled)
+		<-ctx.Done()
+	})
+	<-stalled
+	return resume
+}
+
+func TestAPeerThatDoesNotReadCostsMessagesButBlocksNobody(t *testing.T) {
+	from, to := pair(t)
+	to.stall(t)
 	big := &wire.Push{Section: make([]byte, wire.MaxBatchBytes)}
 	for range 40 {
-		from.send(big)
+		from.Do(func() { from.Send(big, receiver) })
 	}
 	require.True(t, from.hasDropped(t))
+}
+
+func TestAPeerThatPausesItsReadingLosesNothing(t *testing.T) {
+	t.Parallel()
+	from, to := pair(t)
+	resume := to.stall(t)
+	const count = 160
+	for i := range count { // the socket is full long before the last
+		from.send(&wire.Push{Section: bytes.Repeat([]byte{byte(i)}, 128<<10)})
+		time.Sleep(20 * time.Millisecond)
+	}
+	resume()
+	for i := range count {
+		require.EqualValues(t, i, (<-to.inbox).message.(*wire.Push).Section[0])
+	}
+	require.False(t, from.hasDropped(t))
+}
+
+func TestALinkServesBothDirectionsAndEveryClass(t *testing.T) {
+	from, to := pair(t) // nothing listens at the sender's address
+	for i := range uint64(20) {
+		from.Post(func() { from.SendLazy(&wire.AskTip{Request: i}, receiver) })
+		require.Equal(t, delivery{sender, &wire.AskTip{Request: i}}, <-to.inbox)
+		from.send(&wire.Shards{Request: i})
+		require.Equal(t, delivery{sender, &wire.Shards{Request: i}}, <-to.inbox)
+		to.sendTo(sender, &wire.Tip{Request: i})
+		require.Equal(t, delivery{receiver, &wire.Tip{Request: i}}, <-from.inbox)
+	}
+}
+
+func TestARefusedKeyPausesBetweenItsHandshakes(t *testing.T) {
+	listener := listen(t, "127.0.0.1:0")
+	network := networkWithReceiverOn(listener)
+	to := open(t, network, sim.Key(receiver), listener)
+	began := time.Now()
+	stranger := open(t, network, sig.GenerateKey(), listen(t, "127.0.0.1:0"))
+	for range 300 {
+		stranger.send(&wire.Hurry{})
+		time.Sleep(time.Millisecond)
+	}
+	require.Eventually(t, func() bool { return stranger.hasDropped(t) }, patience, time.Millisecond)
+	require.LessOrEqual(t, to.counted(t, "harborline_link_refused_total"), 1+10*time.Since(began).Seconds())
+	stranger.Do(func() { assert.Zero(t, stranger.RoundTrip(receiver)) })
 }
 
 func TestNothingIsSaidToTheWrongPeer(t *testing.T) {
@@ -174,10 +252,8 @@ func TestAnExecutorIsNotHeardByThoseOfAnotherChain(t *testing.T) {
 	stranger := open(t, network, sim.Key(foreign[0]), listen(t, "127.0.0.1:0"))
 	peer := open(t, network, sim.Key(own[1]), listen(t, "127.0.0.1:0"))
 	for i := range uint64(100) {
-		stranger.Send(&wire.Unfollow{}, own[0])
-		stranger.TakePending().Flush()
-		peer.Send(&wire.AskTip{Request: i}, own[0])
-		peer.TakePending().Flush()
+		stranger.sendTo(own[0], &wire.Unfollow{})
+		peer.sendTo(own[0], &wire.AskTip{Request: i})
 		require.Equal(t, delivery{own[1], &wire.AskTip{Request: i}}, <-to.inbox)
 	}
 }
@@ -200,8 +276,7 @@ func TestLinksFollowTheRegistry(t *testing.T) {
 		for heard, answered := 0, false; heard < 5 || !answered; {
 			old.send(&wire.AskSlice{Slot: 1})
 			next.send(&wire.AskSlice{Slot: 2})
-			to.Send(&wire.AskSlice{Slot: mark}, seat)
-			to.TakePending().Flush()
+			to.sendTo(seat, &wire.AskSlice{Slot: mark})
 			select {
 			case d := <-to.inbox:
 				if d.message.(*wire.AskSlice).Slot == mark {
@@ -217,6 +292,11 @@ func TestLinksFollowTheRegistry(t *testing.T) {
 		}
 	}
 	exchange(old, 1, 0)
-	to.Network.Adopt(amended)
-	exchange(next, 2, 1) // one may be in the middle of its delivery
+	to.Do(func() {
+		to.Network.Adopt(amended)
+		for len(to.inbox) > 0 {
+			<-to.inbox
+		}
+	})
+	exchange(next, 2, 0)
 }

@@ -59,7 +59,7 @@ func (t *Transport) noteDial(peer wire.NodeID, err error) {
 	}
 }
 
-// Outdated reports whether a peer ran an older release when it was last dialled.
+// Outdated reports whether a peer ran an older release when it was last dialled. Any goroutine may call it.
 func (t *Transport) Outdated(peer wire.NodeID) bool {
 	t.outdated.mu.Lock()
 	defer t.outdated.mu.Unlock()

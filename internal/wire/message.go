@@ -40,6 +40,16 @@ func AppendMessage(buf []byte, m Message) []byte {
 	return codec.Append(append(buf, kind), m)
 }
 
+// IsBulk reports whether a message carries history or repairs. Those have links of their own, so that nothing that a
+// slot waits for queues behind them.
+func IsBulk(m Message) bool {
+	switch m.(type) {
+	case *History, *Shards, *SnapshotPart, *Records, *FoundSlices:
+		return true
+	}
+	return false
+}
+
 // DecodeMessage reads a message, which aliases data.
 func DecodeMessage(data []byte) (Message, error) {
 	if len(data) == 0 || constructors[data[0]] == nil {

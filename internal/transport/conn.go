@@ -1,0 +1,116 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"syscall"
+	"time"
+)
+
+// recordBytes is the most that one TLS record holds. Smaller frames are joined, so that they share records.
+const recordBytes = 16 << 10
+
+// conn is a connection to a proven peer, and the net.Conn under its own TLS.
+//
+// During the handshake it passes calls on to Go's socket. Once the loop has adopted it, TLS reads from and writes to
+// memory, and the loop makes the system calls: one for all the records of a turn, where TLS would make one for each.
+type conn struct {
+	net.Conn
+	tls      *tls.Conn
+	listed   listing
+	greeting time.Duration // about a round trip
+	release  func() bool   // stops the Transport's end from closing Go's socket
+
+	link    *link // nil until the loop has adopted it
+	fd      int
+	closed  bool
+	checked time.Time
+
+	unread  []byte // from the socket, and not yet taken by TLS
+	frames  frameReader
+	backlog []byte // records for which the socket has had no room
+	sent    uint64
+}
+
+// Read gives TLS what has come. Running dry looks like a passed deadline, after which crypto/tls can read on.
+func (c *conn) Read(p []byte) (int, error) {
+	if c.link == nil {
+		return c.Conn.Read(p)
+	}
+	if len(c.unread) == 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+// Write takes TLS's records.
+func (c *conn) Write(p []byte) (int, error) {
+	if c.link == nil {
+		return c.Conn.Write(p)
+	}
+	t := c.link.transport
+	t.records = append(t.records, p...)
+	return len(p), nil
+}
+
+// write encrypts frames, and sends them as far as the socket takes them.
+func (c *conn) write(frames [][]byte) (err error) {
+	t := c.link.transport
+	encrypt := func(data []byte) {
+		if len(data) > 0 && err == nil {
+			_, err = c.tls.Write(data)
+		}
+	}
+	joined := t.joined[:0]
+	for _, frame := range frames {
+		switch {
+		case !t.fits(len(c.backlog)+len(t.records)+len(joined), frame):
+		case len(frames) > 1 && len(frame) < recordBytes:
+			joined = append(joined, frame...)
+		default:
+			encrypt(joined)
+			encrypt(frame)
+			joined = joined[:0]
+		}
+	}
+	encrypt(joined)
+	t.joined = reusable(joined)
+	return errors.Join(err, c.sendRecords())
+}
+
+// sendRecords sends what TLS has written, behind the backlog.
+func (c *conn) sendRecords() (err error) {
+	t := c.link.transport
+	rest := t.records
+	c.sent += uint64(len(rest))
+	if len(c.backlog) == 0 {
+		rest, err = c.send(rest)
+	}
+	c.backlog = append(c.backlog, rest...)
+	t.records = reusable(t.records)
+	return err
+}
+
+// sendBacklog is called when the socket may have room.
+func (c *conn) sendBacklog() (err error) {
+	c.backlog, err = c.send(c.backlog)
+	return err
+}
+
+// send returns what the socket has no room for. The poller then tells when it has.
+func (c *conn) send(data []byte) ([]byte, error) {
+	for len(data) > 0 {
+		n, err := writeNow(c.fd, data)
+		if errors.Is(err, syscall.EAGAIN) {
+			return data, nil
+		} else if err != nil {
+			return data, err
+		}
+		data = data[n:]
+	}
+	return nil, nil
+}

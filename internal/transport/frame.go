@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+)
+
+// On a connection each message is a frame: its length in four big-endian bytes, then its bytes.
+const lengthBytes = 4
+
+// trustedLength is as much as a frame's length alone can make a node allocate.
+const trustedLength = 1 << 20
+
+func appendFrame(buf []byte, m wire.Message) []byte {
+	start := len(buf)
+	buf = wire.AppendMessage(append(buf, make([]byte, lengthBytes)...), m)
+	binary.BigEndian.PutUint32(buf[start:], uint32(len(buf)-start-lengthBytes))
+	return buf
+}
+
+// frameReader reads frames from a source that may run dry in the middle of one.
+type frameReader struct {
+	length     [lengthBytes]byte
+	haveLength int
+	body       []byte // as far as it has been read
+}
+
+// next returns a frame's bytes, in memory of their own. After an error of the source, it can go on where it was.
+func (f *frameReader) next(source io.Reader) ([]byte, error) {
+	for f.haveLength < lengthBytes {
+		n, err := source.Read(f.length[f.haveLength:])
+		f.haveLength += n
+		if n == 0 {
+			return nil, err
+		}
+	}
+	size := int(binary.BigEndian.Uint32(f.length[:]))
+	if uint(size) > wire.MaxFrameBytes {
+		return nil, fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
+	}
+	for have := len(f.body); have < size; have = len(f.body) {
+		if have == cap(f.body) {
+			f.body = slices.Grow(f.body, min(size-have, max(have, trustedLength)))
+		}
+		n, err := source.Read(f.body[have:min(size, cap(f.body))])
+		f.body = f.body[:have+n]
+		if n == 0 {
+			return nil, err
+		}
+	}
+	frame := f.body
+	*f = frameReader{}
+	return frame, nil
+}

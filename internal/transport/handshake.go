@@ -1,0 +1,174 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// After the TLS handshake the dialler sends one byte, the link's class, and the other end returns it. In TLS 1.3 only
+// such an answer shows the dialler that its own key was accepted.
+
+const (
+	// TCP tries a lost connection request again only after a second, and so late would a link return after an
+	// outage. So another request is made beside it every connectEvery.
+	connectEvery   = 250 * time.Millisecond
+	connectTimeout = time.Second
+	// handshakeTimeout is long, since giving up on a peer that is short of CPU would only make it more work.
+	handshakeTimeout = 10 * time.Second
+	// maxStrangers bounds the connections whose key is not proven yet. Past it the oldest is closed, so that silent
+	// ones cannot keep a peer out.
+	maxStrangers = 4096
+)
+
+// connect returns the outcome of the first of its attempts that has one.
+func connect(ctx context.Context, attempt func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	type outcome struct {
+		socket net.Conn
+		err    error
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	for first := make(chan outcome); ; {
+		go func() {
+			socket, err := attempt(ctx)
+			select {
+			case first <- outcome{socket, err}:
+			case <-ctx.Done():
+				if err == nil {
+					socket.Close()
+				}
+			}
+		}()
+		select {
+		case o := <-first:
+			return o.socket, o.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(connectEvery):
+		}
+	}
+}
+
+func (t *Transport) dialSocket(ctx context.Context, peer wire.NodeID) (*conn, error) {
+	dialer := net.Dialer{Control: sharePorts}
+	if own, ok := t.Listener.Addr().(*net.TCPAddr); ok && !own.IP.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: own.IP}
+	}
+	socket, err := connect(ctx, func(ctx context.Context) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", t.Network.Member(peer).Address)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return t.newConn(socket), nil
+}
+
+func (t *Transport) newConn(socket net.Conn) *conn {
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // it fails only for a closed socket
+	return &conn{Conn: socket, release: context.AfterFunc(t.ctx, func() { socket.Close() })}
+}
+
+// abandon closes a connection that the loop has not been given.
+func (c *conn) abandon() {
+	c.release()
+	c.Close()
+}
+
+// dial gives up with ctx only until TCP has connected. From then on the peer may come to rely on the connection.
+func (t *Transport) dial(ctx context.Context, id linkID) (*conn, error) {
+	c, err := t.dialSocket(ctx, id.peer)
+	if err != nil {
+		return nil, err
+	}
+	config := t.tlsConfig(func(seat wire.NodeID, as listing) error {
+		if seat != id.peer {
+			return errors.New("another node answers at its address")
+		}
+		c.listed = as
+		return nil
+	})
+	config.NextProtos = append(config.NextProtos, t.olderProtocols()...)
+	c.tls = tls.Client(c, config)
+	greeting := []byte{byte(id.class)}
+	_, err = c.tls.Write(greeting)
+	if began := time.Now(); err == nil {
+		_, err = io.ReadFull(c.tls, greeting)
+		c.greeting = time.Since(began)
+	}
+	if err != nil {
+		c.abandon()
+		return nil, err
+	}
+	return c, nil
+}
+
+// accept takes connections until Close.
+func (t *Transport) accept() {
+	var dismiss [maxStrangers]context.CancelFunc // ends the handshakes of the latest connections
+	for turn := 0; t.ctx.Err() == nil; turn = (turn + 1) % maxStrangers {
+		socket, err := t.Listener.Accept()
+		if err == nil {
+			handshake, cancel := context.WithCancel(context.Background())
+			if dismiss[turn] != nil {
+				dismiss[turn]()
+			}
+			dismiss[turn] = cancel
+			go t.greet(handshake, t.newConn(socket))
+		} else if t.ctx.Err() == nil {
+			t.Log.Warn("cannot accept a connection", "error", err)
+			time.Sleep(redial.Least)
+		}
+	}
+}
+
+// greet finds out who has dialled, and hands the connection to the loop.
+func (t *Transport) greet(handshake context.Context, c *conn) {
+	var peer wire.NodeID
+	config := t.tlsConfig(func(seat wire.NodeID, as listing) error {
+		if !arePeers(t.Self, seat) {
+			return errors.New("its role has no business with this node")
+		}
+		peer, c.listed = seat, as
+		return nil
+	})
+	config.NextProtos = append(config.NextProtos, t.introduction())
+	c.tls = tls.Server(c, config)
+	began := time.Now()
+	err := c.tls.HandshakeContext(handshake)
+	c.greeting = time.Since(began)
+	if err == nil && c.tls.ConnectionState().NegotiatedProtocol == t.introduction() {
+		err = t.hearIntroduction(c)
+	} else if err == nil {
+		var class Class
+		if class, err = answerGreeting(c.tls); err == nil {
+			t.loop.Post(func() {
+				l := t.link(peer, class)
+				l.adopt(c, &l.accepted)
+			})
+			return
+		}
+	}
+	if err != nil {
+		t.refused.Inc()
+		t.Log.Debug("refused a connection", "from", c.RemoteAddr(), "error", err)
+	}
+	c.abandon()
+}
+
+func answerGreeting(c *tls.Conn) (Class, error) {
+	greeting := make([]byte, 1)
+	if _, err := io.ReadFull(c, greeting); err != nil {
+		return 0, err
+	}
+	if Class(greeting[0]) >= classes {
+		return 0, errors.New("it asks for an unknown class of link")
+	}
+	_, err := c.Write(greeting)
+	return Class(greeting[0]), err
+}

@@ -1,0 +1,155 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// readBytes is the most that one turn reads from one connection, so that none keeps the others waiting.
+const readBytes = 1 << 20
+
+// event says that something has changed on a connection's socket. It is not repeated if the socket is left as it is.
+type event struct {
+	fd int
+	// readable promises nothing. If ending is set too, only a read that finds nothing shows that nothing is left.
+	readable, ending bool
+}
+
+// reader finds the connections that have something for the loop.
+//
+// Lazy connections wake the loop only if they have been silent for the role's node.LazyDelay. While they are busy they
+// are read at each Poll, and the loop is asked for one that long after the last that found something. So a burst from
+// many peers costs a few wakeups, a lone message is not delayed, and a node that wakes anyway pays nothing.
+type reader struct {
+	poller *poller
+	conns  map[int]*conn // by descriptor
+	buffer []byte
+	events []event
+	unread []event // of connections that filled the buffer
+
+	lazyDelay time.Duration
+	lookBy    time.Time // zero while lazy connections can wake the loop
+}
+
+func newReader(role wire.Role) (reader, error) {
+	p, err := newPoller()
+	return reader{
+		poller: p, conns: map[int]*conn{}, buffer: make([]byte, readBytes), lazyDelay: node.LazyDelay(role),
+	}, err
+}
+
+// add takes a connection's socket away from Go's poller, which would wake the process for all that arrives.
+func (r *reader) add(l *link, c *conn) error {
+	defer c.Close()
+	c.release()
+	raw, err := c.Conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(closed, err); err != nil {
+		return err
+	}
+	tune(c.fd)
+	lazy := l.class == Lazy || node.AlwaysLazy(l.peer.Role, l.transport.Self.Role)
+	if err := r.poller.add(c.fd, lazy); err != nil {
+		return errors.Join(err, syscall.Close(c.fd))
+	}
+	c.link, r.conns[c.fd] = l, c
+	return nil
+}
+
+func (r *reader) remove(c *conn) {
+	r.poller.remove(c.fd)
+	delete(r.conns, c.fd)
+	c.closed, c.backlog = true, nil
+	_ = syscall.Close(c.fd) // the descriptor is gone whatever it returns
+}
+
+// Poll hands the loop the messages that have come, those of lazy connections first.
+func (t *Transport) Poll(now time.Time) {
+	r := &t.reader
+	prompt, lazyWoke := r.poller.prompt(r.unread)
+	events := r.events[:0]
+	if lazyWoke || !r.lookBy.IsZero() {
+		events = r.poller.lazy(events)
+		if lazyWoke || len(events) > 0 {
+			r.lookBy = now.Add(r.lazyDelay)
+		} else if !now.Before(r.lookBy) {
+			r.lookBy = time.Time{}
+			r.poller.wakeForLazy()
+		}
+	}
+	r.events, r.unread = append(events, prompt...), prompt[:0]
+	for _, e := range r.events {
+		c := r.conns[e.fd]
+		if c != nil && c.sendBacklog() != nil {
+			c.link.drop(c)
+		} else if c != nil && e.readable {
+			t.read(c, e.ending)
+		}
+	}
+}
+
+// PollBy is when Poll must be called even without a Wake, or zero.
+func (t *Transport) PollBy(now time.Time) time.Time {
+	if len(t.reader.unread) > 0 {
+		return now
+	}
+	return t.reader.lookBy
+}
+
+func (t *Transport) read(c *conn, ending bool) {
+	if c.closed {
+		return
+	}
+	r := &t.reader
+	n, err := readNow(c.fd, r.buffer)
+	if n == len(r.buffer) || (n > 0 && ending) {
+		r.unread = append(r.unread, event{fd: c.fd, readable: true, ending: ending})
+	}
+	c.unread = r.buffer[:n]
+	if errors.Is(err, syscall.EAGAIN) {
+		err = nil
+	} else if n == 0 && err == nil {
+		err = io.EOF
+	}
+	// TLS may have written an answer of its own.
+	err = errors.Join(err, t.deliver(c), c.sendRecords())
+	if errors.Is(err, codec.ErrMalformed) {
+		t.Log.Warn("a peer sent a malformed message", "peer", t.Network.Name(c.link.peer), "error", err)
+	}
+	if err != nil {
+		c.link.drop(c)
+	}
+}
+
+// deliver returns nil once TLS has run dry.
+func (t *Transport) deliver(c *conn) error {
+	for {
+		frame, err := c.frames.next(c.tls)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		m, err := wire.DecodeMessage(frame)
+		if err != nil {
+			return err
+		}
+		if !c.listed.stands(c.link.peer) {
+			return wire.ErrRetired
+		}
+		t.loop.Receive(c.link.peer, m)
+	}
+}
