@@ -30,8 +30,8 @@ const (
 	inspectPatience  = time.Minute
 	failedPatience   = 3 * time.Second
 	progressInterval = 2 * time.Second
-	// rootsKept leaves a margin within the 15 minutes for which executors keep their roots.
-	rootsKept = 5 * time.Minute
+	// rootsAtEnd is the longest run whose roots are all read after it has ended.
+	rootsAtEnd = 5 * time.Minute
 )
 
 // Options are a run's settings. None of them reaches the nodes.
@@ -145,7 +145,7 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 		return nil, errors.Join(append(b.failures, others.handIn(rec))...)
 	}
 	roots := inspector.WatchRoots(start, healthy)
-	if b.local == nil || len(b.workload.Faults) > 0 || b.workload.Duration() > rootsKept {
+	if b.local == nil || len(b.workload.Faults) > 0 || b.workload.Duration() > rootsAtEnd {
 		roots.Follow(ctx) // Otherwise it can wait until after the load, and stay out of the nodes' cost.
 	}
 	defer roots.Stop()

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// ExportBytes ends an export. One of a quiet chain ends sooner, but not before it has ExportRecords.
-	ExportBytes   = 4 << 20
+	// ExportBytes ends an export.
+	ExportBytes = 4 << 20
+	// ExportRecords are in one that ends sooner, as a quiet chain's does, unless the store has no more.
 	ExportRecords = 4096
 	// stepBlocks are read forwards at a time, by an export on its way back.
 	stepBlocks = 32
