@@ -74,7 +74,7 @@ func (in *Invocation) lookup(id client.ID, chains []string) (found *client.Outco
 			if found, errs[i] = in.confirmCommit(outcome); errs[i] == nil {
 				return found, nil
 			}
-			err = cmp.Or(err, errs[i])
+			err = errs[i]
 		case outcome != nil && found == nil:
 			found = outcome
 		case outcome != nil:
