@@ -104,6 +104,8 @@ func TestWhatWasOnceSentIsNeverCalledRefused(t *testing.T) {
 	requireDeclined(t, c.Send(sent, client.Watch{}), client.CodeClosed)
 	requireDeclined(t, c.Send(received, client.Watch{}), client.CodeClosed)
 	requireError(t, c.Send(unsent, client.Watch{}), client.CodeClosed, true)
+	require.NotEmpty(t, unsent.Bytes())
+	requireDeclined(t, c.Send(unsent, client.Watch{}), client.CodeClosed)
 }
 
 func TestAStartTimeIsAddedUnlessTheIDIsToBeRepeatable(t *testing.T) {

@@ -120,7 +120,12 @@ func (s *Submission) Unsigned() (signers []PublicKey) {
 func (s *Submission) ID() ID { return s.id }
 
 // Bytes is the canonical encoding, which the caller must not change.
-func (s *Submission) Bytes() []byte { return s.encoded }
+func (s *Submission) Bytes() []byte {
+	if len(s.Unsigned()) == 0 {
+		s.abroad.Store(true)
+	}
+	return s.encoded
+}
 
 // Draft shows all that a signature agrees to. Each leg's Args is a json.RawMessage.
 func (s *Submission) Draft() Draft {
