@@ -87,7 +87,7 @@ func (in *Invocation) lookup(id client.ID, chains []string) (found *client.Outco
 	}
 	if found == nil {
 		return nil, cmp.Or(err, error(&client.Error{Code: client.CodeNotFound, Message: "no chain that was asked " +
-			"knows this id. It has not been ordered so far, or is older than the outcomes that executors keep"}))
+			"knows this id. It has not been ordered so far"}))
 	}
 	if len(silent) > 0 {
 		in.note("No outcome came from %s, so a leg may be missing below.", someOf(silent))
