@@ -110,7 +110,9 @@ func (f *suspect) triedOn(chain wire.ChainID) (count int) {
 func (s *inquests) proofFor(f *suspect, chain wire.ChainID) (best wire.LogProof, ok bool) {
 	deadline := s.net.Params.Deadline
 	offer := func(p wire.LogProof) {
-		if (!ok || p.Until < best.Until) && !slices.Contains(f.tried, p) {
+		// The chains vote on the first copy. A later one of the same slot would show them all as silent.
+		earlier := p.Until < best.Until || (p.Until == best.Until && p.Copy.Batch < best.Copy.Batch)
+		if (!ok || earlier) && !slices.Contains(f.tried, p) {
 			best, ok = p, true
 		}
 	}
