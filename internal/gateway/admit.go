@@ -30,7 +30,8 @@ type admitter struct {
 	*Gateway
 	window admission.Window
 	quotas ledger.Quotas
-	chains []chainLoad // by ChainID
+	quoted *wire.Network // the registry that quotas last followed
+	chains []chainLoad   // by ChainID
 
 	unsaved      int
 	unsavedBytes [classes]int
@@ -54,7 +55,7 @@ func (c *chainLoad) room(saving *admission.Window) int {
 
 func newAdmitter(g *Gateway) *admitter {
 	overview := chainLoad{Chain: admission.NewChain(g.net.Params)}
-	return &admitter{Gateway: g, quotas: ledger.NewQuotas(g.net), chains: []chainLoad{overview}}
+	return &admitter{Gateway: g, quotas: ledger.NewQuotas(g.net), quoted: g.net.Clone(), chains: []chainLoad{overview}}
 }
 
 func (a *admitter) observe(p *wire.ProvenSlice) {

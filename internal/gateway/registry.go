@@ -31,7 +31,9 @@ func (g *Gateway) NoteRegistry() {
 		g.metrics.addChain(g.net.Chain(id).Name)
 		g.reads.addChain(id)
 	}
-	a.quotas.Grow(g.net)
+	now := g.net.Clone()
+	a.quotas.Amend(a.quoted, now)
+	a.quoted = now
 	g.probes.watched = slices.DeleteFunc(g.net.Nodes(), func(id wire.NodeID) bool {
 		return id.Role == wire.RoleGateway
 	})

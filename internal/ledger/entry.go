@@ -65,7 +65,9 @@ func (d *draft) seal() *Entry {
 		Topics: uint32(len(leaves)), Slices: e.tree.Root(), Body: d.body.Digest(), Registry: s.ref,
 	}}
 	s.topics = append(s.topics, make([]topic, s.registry.ChainCount()+1-len(s.topics))...)
-	s.quotas.Grow(s.registry)
+	if s.ref != d.parent.ref {
+		s.quotas.Amend(d.n, s.registry)
+	}
 	s.Hash, s.View = e.Block.Header.Hash(), max(s.View, s.registry.Epoch().Start())
 	return e
 }

@@ -45,8 +45,19 @@ func NewQuotas(n *wire.Network) Quotas {
 	return Quotas{make([]Bucket, n.ChainCount()), make([]Bucket, n.Gateways().Size())}
 }
 
-// Grow adds full buckets for the chains and gateways that were registered since.
-func (q *Quotas) Grow(n *wire.Network) {
+// Amend follows a change of the registry. It adds full buckets for new chains and gateways, and fills those whose
+// quota has changed: a debt is a time, and what took minutes to pay at the old rate would shut everyone out at the new.
+func (q *Quotas) Amend(old, n *wire.Network) {
+	for i := range min(len(q.chains), old.ChainCount()) {
+		if id := wire.ChainID(i + 1); old.Chain(id).Quota != n.Chain(id).Quota {
+			q.chains[i] = 0
+		}
+	}
+	for i := range min(len(q.gateways), old.Gateways().Size()) {
+		if old.Gateway(uint8(i)).Quota != n.Gateway(uint8(i)).Quota {
+			q.gateways[i] = 0
+		}
+	}
 	q.chains = append(q.chains, make([]Bucket, n.ChainCount()-len(q.chains))...)
 	q.gateways = append(q.gateways, make([]Bucket, n.Gateways().Size()-len(q.gateways))...)
 }
