@@ -70,14 +70,13 @@ export const historyChecks = {
     }
   },
 
-  /** A case is a bundle whose deadline passed well before its chain came back. */
-  dead_chain_delays_no_answer({ bundles, record, setup }, expect) {
+  /** A case is a bundle that timed out while one of its chains was dead, and well before that came back. */
+  dead_chain_delays_no_answer({ bundles, record }, expect) {
     for (const fault of record.fault.filter((fault) => fault.expect === "dead chains")) {
-      for (const { id, chains, stages } of bundles) {
-        const [saved] = stages.filter(({ stage }) => stage !== "expired");
-        if (!saved || !fault.chains?.some((chain) => chains.includes(chain))) continue;
-        if (saved.place.slot <= fault.startSlot || saved.place.slot + setup.deadline + ANSWER_SLOTS > fault.endSlot)
-          continue;
+      for (const { id, chains, stages, outcomes } of bundles) {
+        const slot = outcomes.find(({ cause }) => cause === "timeout")?.slot ?? 0;
+        if (slot <= fault.startSlot || slot + ANSWER_SLOTS > fault.endSlot) continue;
+        if (!fault.chains?.some((chain) => chains.includes(chain))) continue;
         expect(
           stages.some(({ stage, at }) => stage === "final" && at < fault.end),
           id,

@@ -146,7 +146,7 @@ export class Faults {
     await Promise.all([sleep(this.#random.between(500, 3000)), meanwhile?.()]);
     if (expect === "progress") await eventually(30, () => session.lastCommitted > start);
     if (expect === "dead chains") {
-      const beyond = startSlot + session.params.deadline_slots + 60;
+      const beyond = startSlot + session.params.deadline_slots + 220; // so that senders can hear of it
       evidence["it outlasted the deadline"] = await eventually(90, () => session.slot > beyond);
     }
     const [end, endSlot] = [now(), session.slot];

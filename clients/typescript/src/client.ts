@@ -28,7 +28,7 @@ import { watch } from "./watch.js";
 import * as wire from "./wire.js";
 
 /** A stage of a submission. The place is verified only on request, and the legs never. */
-type News = { place: Place; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expired";
+type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expired";
 
 /**
  * Takes submissions to their final outcomes and reads chains, trusting only the genesis file. It runs nothing between
@@ -71,7 +71,7 @@ export class Client {
   async submit(submission: Submission, options: SubmitOptions = {}): Promise<Outcome> {
     let { onSaved, onProvisional } = options;
     return this.#send(submission, options, ({ place, legs, outcome }) => {
-      onSaved?.(place);
+      if (place) onSaved?.(place);
       onSaved = undefined;
       if (legs) {
         onProvisional?.(legs);
@@ -81,9 +81,12 @@ export class Client {
     });
   }
 
-  /** Sends a submission and returns once it is saved. */
+  /** Sends a submission and returns once it is saved. If only an abort is proven first, it throws aborted. */
   async save(submission: Submission, options: SaveOptions = {}): Promise<Place> {
-    return this.#send(submission, options, ({ place }) => place);
+    return this.#send(submission, options, ({ place }) => {
+      if (!place) throw refused("aborted", "the submission has aborted, and its chains do not all name one place");
+      return place;
+    });
   }
 
   /** Asks one or several chains at one slot. */
@@ -229,7 +232,7 @@ export class Client {
       attempt.heard();
       if (progress?.stage === Stage.FINAL || progress?.stage === Stage.EXPIRED) {
         const outcome = await this.#endings.verify(attempt, submission.body.header, progress);
-        yield outcome ? { place: outcome.place, outcome } : "expired";
+        yield outcome ? { place: placeOfAll(outcome, submission), outcome } : "expired";
       } else if (progress) {
         if (!saved && verifySaved) await this.#checkReceipt(attempt, submission, placeOf(progress.place));
         saved ??= placeOf(progress.place);
@@ -265,4 +268,10 @@ export class Client {
   async #know(chains: string[], options: CallOptions): Promise<void> {
     if (chains.some((chain) => !this.network.find(chain))) await this.refresh(options);
   }
+}
+
+/** Outcomes prove that a submission was saved even if no gateway said so, but one chain alone can name any place. */
+function placeOfAll({ place, legs }: Outcome, { chains }: Submission): Place | undefined {
+  const agreed = legs.filter((leg) => leg.place.slot === place.slot && leg.place.batch === place.batch);
+  return agreed.length === chains.length ? place : undefined;
 }

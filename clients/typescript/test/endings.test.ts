@@ -131,6 +131,13 @@ test("no chain is believed about another's fault", async () => {
   assert.deepEqual(await told(abortOn(1, s, failed, 3), abortOn(3, s, busy, 1)), ["disputed", undefined]);
 });
 
+test("one chain cannot say that a bundle was saved", async () => {
+  const s = bundle(200);
+  const client = fake.dial(saying({ outcomes: [abortOn(3, s, busy, 3)], signedAbsences: [absenceOn(1, s)] }));
+  assert.equal((await client.submit(s, { onSaved: () => assert.fail("told") })).committed, false);
+  await rejectsWith(client.save(s), "aborted", "refused");
+});
+
 test("the log speaks for a silent chain", async () => {
   const s = bundle();
   const cases: [Record<number, Slot>, unknown[]][] = [
@@ -142,6 +149,19 @@ test("the log speaks for a silent chain", async () => {
     [
       { 100: { copy: "true" }, 102: { votes: [[3, failed, 100]] }, 103: { votes: [[1, busy, 100]] } },
       ["failed", "chain-3", 102],
+    ],
+    [
+      {
+        100: { copy: "true" },
+        101: {
+          votes: [
+            [1, yes, 100],
+            [3, busy, 100],
+            [3, yes, 100],
+          ],
+        },
+      },
+      ["busy", "chain-3", 101],
     ],
     [{ 100: { copy: "true", lagging: [1] } }, ["lagging", "chain-1", 100]],
   ];
@@ -174,6 +194,20 @@ test("the log cannot be made to deny a bundle that committed, or that still may"
   const [live, past] = [bundle(), bundle(200)];
   const lies: [Submission, Record<number, Slot>, ReturnType<typeof byExpiry>, RegExp][] = [
     [live, committed, byCopy(100), /a yes from each/],
+    [
+      live,
+      {
+        ...committed,
+        61: {
+          votes: [
+            [1, yes, 60],
+            [1, failed, 60],
+          ],
+        },
+      },
+      byCopy(100),
+      /a yes from each/,
+    ],
     [past, committed, byExpiry(201), /a yes from each/],
     [live, { 100: { copy: "true" } }, byCopy(100, 110), /copy's deadline/],
     [live, { 490: { copy: "true" } }, byCopy(490), /not final/],

@@ -17,11 +17,7 @@ export const isSettled = ({ legs }) => legs.every((leg) => leg.outcome || !leg.c
 export function submissionPage(id, data) {
   if (!data.found) {
     const silent = data.silent ? ` These did not answer: ${data.silent.join(", ")}.` : "";
-    return h(
-      "div.stack",
-      heading("Submission", id),
-      empty(`No chain has ordered this id.${silent}`),
-    );
+    return h("div.stack", heading("Submission", id), empty(`No chain has ordered this id.${silent}`));
   }
   const { legs, place, reason, messages, timing } = data;
   const committed = reason?.cause === "committed";

@@ -61,7 +61,7 @@ export async function inquest(
   const from = header.notBefore > floor ? header.notBefore : floor;
   const { chain, copy } = proof;
 
-  const votes: Vote[] = [];
+  const seen: Vote[] = [];
   let newest: wire.BlockHeader | undefined;
   let atCopy: wire.BlockHeader | undefined;
   let lastWork = 0; // the last slot in the period of validity with a section for the chain
@@ -78,10 +78,17 @@ export async function inquest(
     for (const vote of page.votes.get(id) ?? []) {
       const age = BigInt(vote.slot) - vote.verdict.slot;
       const inTime = age > 0 && age <= deadline;
-      if (inTime && vote.verdict.chains.join() === chains.join() && chains.includes(vote.chain)) votes.push(vote);
+      if (inTime && vote.verdict.chains.join() === chains.join() && chains.includes(vote.chain)) seen.push(vote);
     }
   }
 
+  // Like the chains, count only a chain's first verdict for a place.
+  const first = new Map<string, Vote>();
+  for (const vote of seen.sort((a, b) => a.slot - b.slot)) {
+    const voter = `${keyOf(vote.verdict)} ${vote.chain}`;
+    if (!first.has(voter)) first.set(voter, vote);
+  }
+  const votes = [...first.values()];
   const yeses = new Map<string, Set<number>>();
   for (const { verdict, chain } of votes.filter(({ verdict }) => verdict.reason.cause === 0)) {
     const agreed = (yeses.get(keyOf(verdict)) ?? new Set()).add(chain);
@@ -89,7 +96,7 @@ export async function inquest(
     yeses.set(keyOf(verdict), agreed);
   }
   if (!copy) {
-    must(newest && newest.time > header.expiry && (lastWork === 0 || newest.slot >= lastWork + deadline), early);
+    must(newest && newest.time > header.expiry && (lastWork === 0 || proof.until >= lastWork + deadline), early);
     return undefined;
   }
   must(
@@ -109,9 +116,7 @@ export async function inquest(
   const { lagging } = atCopy;
   const flagged = chains.find((chain) => lagging.includes(chain));
   if (flagged) return abort(copy.slot, { cause: "lagging", code: "", detail: "" }, flagged);
-  const [no] = votes
-    .filter(({ verdict }) => keyOf(verdict) === keyOf(copy) && verdict.reason.cause !== 0)
-    .sort((a, b) => a.slot - b.slot);
+  const no = votes.find(({ verdict }) => keyOf(verdict) === keyOf(copy) && verdict.reason.cause !== 0);
   if (no) return abort(no.slot, showReason(no.verdict.reason), no.chain);
   // The deciding leg is awaited only once all the others have said yes.
   const silent = chains.find((chain) => chain !== header.decider && !yeses.get(keyOf(copy))?.has(chain));
