@@ -23,7 +23,9 @@ type suspect struct {
 	lapsed  wire.Slot       // the first that was seen past the expiry
 	dueAt   time.Time       // when the next proof may be tried; zero until there is one
 	reading bool
-	allYes  bool // so only its chains can end it
+	found   wire.Place   // of a copy that only the log told of
+	passed  []wire.Place // the sections that a proof without a copy covers, newest first
+	allYes  bool         // so only its chains can end it
 }
 
 // inquests find the log's proof of an abort, in place of the word of a chain that gives none. proof.Inquest has the
@@ -121,6 +123,7 @@ func (s *inquests) proofFor(f *suspect, chain wire.ChainID) (best wire.LogProof,
 			offer(wire.LogProof{Chain: chain, Copy: place, Until: place.Slot + deadline})
 		}
 	}
+	offerCopy(f.found)
 	offerCopy(f.place)
 	for i := range f.legs {
 		offerCopy(f.legs[i].outcome.Outcome.Place)
@@ -140,7 +143,7 @@ func (s *inquests) try(f *suspect, p wire.LogProof) {
 		s.judged(f, p, proof.Word{}, err)
 		return
 	}
-	if p.Copy.Slot == 0 {
+	if f.passed = nil; p.Copy.Slot == 0 {
 		s.read(f, p, q, nil)
 		return
 	}
@@ -160,18 +163,55 @@ func (s *inquests) read(f *suspect, p wire.LogProof, q *proof.Inquest, section [
 	switch {
 	case f.over:
 	case q.Next() == 0:
-		word, err := q.Conclude(section)
-		s.judged(f, p, word, err)
+		if word, err := q.Conclude(section); err == nil && p.Copy.Slot == 0 && f.found.Slot == 0 {
+			s.seekCopy(f, p, word)
+		} else {
+			s.judged(f, p, word, err)
+		}
 	default:
 		s.pages.get(p.Chain, q.Next(), func(page *proof.Page) {
 			if page == nil {
 				s.putOff(f)
 				return
 			}
-			q.Read(page)
+			if q.Read(page); p.Copy.Slot == 0 {
+				f.noteSections(page)
+			}
 			s.read(f, p, q, section)
 		})
 	}
+}
+
+func (f *suspect) noteSections(page *proof.Page) {
+	for i := range page.Found.Slices {
+		p := &page.Found.Slices[i]
+		for _, batch := range slices.Backward(p.Slice.Batches) {
+			if p.Header.Time >= f.validFrom && p.Header.Time <= f.expiry && len(f.passed) < maxSearched {
+				f.passed = append(f.passed, wire.Place{Slot: p.Header.Slot, Batch: batch.Index})
+			}
+		}
+	}
+}
+
+// seekCopy reads the chain's last sections, oldest first, before a proof without a copy is used. A bundle that is in
+// one has aborted, and is better not called expired.
+func (s *inquests) seekCopy(f *suspect, p wire.LogProof, word proof.Word) {
+	if f.over || len(f.passed) == 0 {
+		s.judged(f, p, word, nil)
+		return
+	}
+	place := f.passed[len(f.passed)-1]
+	f.passed = f.passed[:len(f.passed)-1]
+	s.sections.get(p.Chain, place, func(section *pastSection) {
+		switch {
+		case section == nil:
+			s.putOff(f)
+		case section.has(s.net, p.Chain, f.subject()):
+			f.found, f.reading = place, false
+		default:
+			s.seekCopy(f, p, word)
+		}
+	})
 }
 
 func (s *inquests) putOff(f *suspect) { f.reading, f.dueAt = false, s.cfg.Now().Add(mostAskPause) }

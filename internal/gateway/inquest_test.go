@@ -262,3 +262,14 @@ func TestAnEndingIsGivenWithoutSendingAndDoesNotHoldUpTheSubmission(t *testing.T
 	require.Len(t, later.Outcomes, 2)
 	require.Zero(t, w.status().InFlight)
 }
+
+func TestWhatAbortedIsNotCalledExpiredWhileAllItsChainsAreDead(t *testing.T) {
+	w := newWorld(t)
+	w.isolateChains(true)
+	s := w.fresh(time.Second, add(1), add(2))
+	first := w.await(6*time.Second, w.submit(0, s))
+	w.Run(2 * time.Second)
+	late := w.await(time.Second, w.submit(1, s))
+	w.requireAbort(s, late, wire.TimedOut, 1)
+	require.Equal(t, first.Abort, late.Abort)
+}
