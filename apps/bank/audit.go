@@ -11,7 +11,8 @@ const auditBudget = app.MaxFuel * 3 / 4
 
 // Page asks for one page of an audit.
 type Page struct {
-	From uint64 `json:"from,omitempty" doc:"zero, or the last page's next"`
+	From  uint64 `json:"from,omitempty" doc:"zero, or the last page's next"`
+	Until uint64 `json:"until,omitempty" doc:"if set, the audit ends here, and another may begin with this as its from"`
 }
 
 // Tally is one page of an audit, or the sum of several. It covers the application's own places and the accounts of
@@ -65,7 +66,11 @@ func (e Extension) audit(view *app.View, page Page) (*Tally, error) {
 		tally.Locked = int64(reserve.Get(view, app.None{})) - reserveBase
 	}
 	var listed []byte
-	for item, end := page.From, e.Places+rosterSize.Get(view, app.None{}); item < end; item++ {
+	end := e.Places + rosterSize.Get(view, app.None{})
+	if page.Until > 0 {
+		end = min(end, page.Until)
+	}
+	for item := page.From; item < end; item++ {
 		if tally.fuel > auditBudget {
 			tally.Next = item
 			break

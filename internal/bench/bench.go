@@ -156,13 +156,17 @@ func (b *run) measure(ctx context.Context) (*result.Result, error) {
 			return nil, err
 		}
 	}
+	source := &preloaded{Generator: b.source}
 	if ctx.Err() == nil {
+		if !rec.Partial {
+			source.start()
+		}
 		b.inspect(ctx, inspector, rec, roots, start)
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	return b.judge(rec), nil
+	return b.judge(rec, source), nil
 }
 
 // guest reports whether another part does the checking.
@@ -233,7 +237,7 @@ func (b *run) inspect(
 	b.fail(unread)
 }
 
-func (b *run) judge(rec *record.Record) *result.Result {
+func (b *run) judge(rec *record.Record, source check.Source) *result.Result {
 	if b.local != nil {
 		rec.Outages = b.local.finish()
 	}
@@ -241,7 +245,7 @@ func (b *run) judge(rec *record.Record) *result.Result {
 	var r *result.Result
 	var summing sync.WaitGroup
 	summing.Go(func() { r = result.Summarize(b.workload, rec) })
-	report := check.Run(rec, b.source)
+	report := check.Run(rec, source)
 	summing.Wait()
 	r.AddChecks(report)
 	if b.local != nil {

@@ -86,8 +86,10 @@ func startPrepared(t *testing.T, w *workload.Workload) *localnet.Net {
 	require.Equal(t, []string{"192.0.2.1", "192.0.2.2", "192.0.2.1", "192.0.2.2"}, prepared.Gateways)
 	require.Len(t, prepared.Storage, 24)
 
+	other := prepared.Chains[1]
+	other.Name = "not-of-the-workload"
 	topology, err := localnet.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Executors: 3}.Scratch("test",
-		prepared.Chains)
+		append(prepared.Chains, other))
 	require.NoError(t, err)
 	net, err := localnet.Create(filepath.Join(dir, "network"), topology)
 	require.NoError(t, err)
@@ -146,4 +148,14 @@ func TestPartsShareAPreparedNetwork(t *testing.T) {
 	w.Users++
 	_, err = Run(t.Context(), w, Options{Genesis: net.GenesisPath})
 	require.ErrorContains(t, err, "does not have this workload's")
+}
+
+func TestTightAccountsAndRandomArrivalsPassEveryCheck(t *testing.T) {
+	w := tiny(t)
+	w.Traffic.TightShare, w.Traffic.RandomArrivals, w.Phases[0].Seconds = 0.5, true, 2
+	r, err := Run(t.Context(), w, Options{Genesis: startPrepared(t, w).GenesisPath})
+	require.NoError(t, err)
+	requirePassed(t, r)
+	require.Positive(t, r.Outcomes["tight:aborted:short_of_funds"])
+	require.Positive(t, r.Checked["serial_replay"])
 }

@@ -41,6 +41,7 @@ type localRun struct {
 	exited    []*localnet.Node
 	profiled  []string
 	profiles  sync.WaitGroup
+	removing  sync.WaitGroup
 	perfError error
 }
 
@@ -200,6 +201,9 @@ func (l *localRun) finish() []record.Outage {
 		l.fail(l.saveMetrics())
 	}
 	l.net.Kill()
+	for _, node := range l.net.Nodes {
+		l.removing.Go(func() { _ = os.RemoveAll(node.DataDir()) }) // close reports what is left
+	}
 	return l.faults.Outages()
 }
 
@@ -253,5 +257,6 @@ func (l *localRun) close(ctx context.Context, r *result.Result) (err error) {
 			}
 		}
 	}
+	l.removing.Wait()
 	return errors.Join(err, os.RemoveAll(l.dir))
 }

@@ -33,6 +33,7 @@ func newSource(w *workload.Workload) (*traffic.Generator, error) {
 		Exchange: w.Chains.Exchange, Cards: w.Chains.Cards, Payments: w.Chains.Payments, Points: w.Chains.Points,
 		BundleShare: t.BundleShare, Legs: t.Legs, HotShare: t.HotShare, CrossTradeShare: t.CrossTradeShare,
 		FailingShare: t.FailingShare, ResendShare: t.ResendShare, SizeMedian: t.SizeMedian, SizeP99: t.SizeP99,
+		TightShare: t.TightShare, RandomArrivals: t.RandomArrivals,
 	})
 }
 

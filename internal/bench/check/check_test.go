@@ -3,6 +3,7 @@ package check
 import (
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func newWorld(t *testing.T) *world {
 	source, err := traffic.New(traffic.Config{
 		Seed: 1, Users: 40, UserSkew: 1, KeySkew: 1.1, ChainSkew: 1, Exchange: 1, Cards: 1, Payments: 1, Points: 1,
 		BundleShare: 0.3, Legs: []float64{0.6, 0.3, 0.1}, HotShare: 0.3, FailingShare: 0.2, ResendShare: 0.2,
-		SizeMedian: 300, SizeP99: 400,
+		TightShare: 0.2, SizeMedian: 300, SizeP99: 400,
 	})
 	require.NoError(t, err)
 	network := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 4, Executors: 3})
@@ -71,10 +72,11 @@ func (w *world) plan() *record.Submission {
 func (w *world) submit(slot wire.Slot) {
 	s := w.plan()
 	plan, place := w.source.Plan(s.Number), wire.Place{Slot: slot}
+	commits := plan.Valid() || plan.Tight && w.models[plan.Culprit].Try(plan).Code == ""
 	var outcomes []record.Outcome
 	for _, chain := range s.Chains.List() {
 		o := record.Outcome{Chain: chain, Slot: slot, Place: place, Index: uint32(s.Number)}
-		if plan.Valid() {
+		if commits {
 			effect := w.models[chain].Apply(plan)
 			o.Effect = record.FingerprintOf(effect.Result, effect.Events...)
 		} else {
@@ -115,22 +117,33 @@ func (w *world) read(slot wire.Slot) {
 }
 
 func (w *world) audit() {
-	probes := make([][]record.Probe, len(w.models))
+	var mu sync.Mutex
 	w.Audit = new(record.Audit)
 	w.Audit.Accounts, w.Audit.Flaw = w.source.Audit(func(chain wire.ChainID, q wire.Question) ([]byte, error) {
 		result, answer := w.answer(chain, q, slots)
-		probes[chain] = append(probes[chain], record.Probe{Question: q, Answer: answer})
+		mu.Lock()
+		defer mu.Unlock()
+		w.Audit.Probes = append(w.Audit.Probes, record.Probe{Question: q, Answer: answer})
 		return result, nil
 	})
-	w.Audit.Probes = slices.Concat(probes...)
 }
 
 // find returns the first submission of a kind, with its first attempt.
 func (w *world) find(bundle, valid, resent bool) (*record.Submission, *record.Attempt) {
 	i := slices.IndexFunc(w.Submissions, func(s record.Submission) bool {
-		return s.Bundle() == bundle && (s.Culprit == 0) == valid && (w.Attempt(&s, record.Copy) != nil) == resent
+		return !s.Tight && s.Bundle() == bundle && (s.Culprit == 0) == valid &&
+			(w.Attempt(&s, record.Copy) != nil) == resent
 	})
 	return &w.Submissions[i], w.Attempt(&w.Submissions[i], record.First)
+}
+
+// tight returns the outcome of the last tight transaction with a cause.
+func (w *world) tight(cause wire.Cause) (*record.Submission, *record.Outcome) {
+	for i := len(w.Submissions) - 2; ; i-- { // the very last was refused
+		if s := &w.Submissions[i]; s.Tight && !s.Bundle() && w.Verdict(w.Resolved(s)).Cause == cause {
+			return s, w.Verdict(w.Resolved(s))
+		}
+	}
 }
 
 func (w *world) bundle() *record.Attempt {
@@ -188,6 +201,18 @@ var plantedFlaws = []struct {
 	{"a valid transaction fails", ExpectedOutcome, func(w *world) {
 		_, a := w.find(false, true, false)
 		w.Verdict(a).Cause = wire.Failed
+	}},
+	{"a tight one fails for another reason than its funds", ExpectedOutcome, func(w *world) {
+		_, o := w.tight(wire.Failed)
+		o.Failure = w.Code("other")
+	}},
+	{"a tight one spends what it lacks", SerialReplay, func(w *world) {
+		_, o := w.tight(wire.Failed)
+		o.Cause = wire.Committed
+	}},
+	{"a tight one fails though it has the funds", SerialReplay, func(w *world) {
+		s, o := w.tight(wire.Committed)
+		o.Cause, o.Culprit, o.Failure = wire.Failed, s.Culprit, s.Failure
 	}},
 	{"one leg aborts", AllOrNone, func(w *world) { w.secondLeg().Cause = wire.TimedOut }},
 	{"one leg is missing", AllOrNone, func(w *world) { w.bundle().Outcomes.Count-- }},

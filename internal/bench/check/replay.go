@@ -2,7 +2,9 @@ package check
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
+	"sync"
 
 	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/bench/traffic"
@@ -15,12 +17,14 @@ type history struct {
 	queries []query
 }
 
-// call is a committed leg.
+// call is a committed leg, or a tight transaction that found too little in its account. A bundle's leg fails when it is
+// prepared, which its outcome does not place in the order.
 type call struct {
 	slot       wire.Slot
 	effect     record.Fingerprint
 	index      uint32
 	submission uint32
+	failed     bool
 }
 
 // query is a final answer.
@@ -43,9 +47,12 @@ func histories(rec *record.Record, source Source) []*history {
 			continue
 		}
 		for o := range rec.Outcomes.In(a.Outcomes) {
-			if o.Cause == wire.Committed && slices.Contains(s.Chains.List(), o.Chain) {
+			failed := s.Tight && !s.Bundle() && o.Cause == wire.Failed && s.Expects(o)
+			if (o.Cause == wire.Committed || failed) && slices.Contains(s.Chains.List(), o.Chain) {
 				h := all[o.Chain-1]
-				h.calls = append(h.calls, call{slot: o.Slot, index: o.Index, effect: o.Effect, submission: uint32(i)})
+				h.calls = append(h.calls, call{
+					slot: o.Slot, index: o.Index, effect: o.Effect, submission: uint32(i), failed: failed,
+				})
 			}
 		}
 	}
@@ -74,6 +81,9 @@ func histories(rec *record.Record, source Source) []*history {
 // replay runs a chain's committed calls in the order in which they became final, and answers each final read
 // between the slots. The audit's reads cover every balance, so an effect that no client was told of shows too.
 func (c *checker) replay(source Source, chain wire.ChainID, h *history) {
+	if len(h.calls)+len(h.queries) == 0 {
+		return // It may be a chain that the source does not know.
+	}
 	name := c.chain(uint16(chain))
 	model, err := source.NewModel(chain)
 	if err != nil {
@@ -89,6 +99,13 @@ func (c *checker) replay(source Source, chain wire.ChainID, h *history) {
 			c.answer(model, name, queries[0])
 		}
 		s := &c.Submissions[next.submission]
+		if next.failed {
+			if c.breaks(SerialReplay, model.Try(source.Plan(s.Number)).Code == c.Text(s.Failure)) {
+				c.blame(SerialReplay, s, "failed on %s in slot %d with %s, but does not in a serial run",
+					name, next.slot, c.Text(s.Failure))
+			}
+			continue
+		}
 		effect := model.Apply(source.Plan(s.Number))
 		switch {
 		case c.breaks(SerialReplay, effect.Code == ""):
@@ -101,8 +118,23 @@ func (c *checker) replay(source Source, chain wire.ChainID, h *history) {
 			c.blame(SerialReplay, s, "shares number %d of slot %d on %s with another", next.index, next.slot, name)
 		}
 	}
-	for _, q := range queries {
-		c.answer(model, name, q)
+	c.answerAll(model, name, queries)
+}
+
+// answerAll answers side by side. The audit's queries read every account, which takes longer than the calls do.
+func (c *checker) answerAll(model *traffic.Model, chain string, queries []query) {
+	checkers := make([]checker, min(len(queries), runtime.GOMAXPROCS(0)))
+	var all sync.WaitGroup
+	for i := range checkers {
+		all.Go(func() {
+			for q := i; q < len(queries); q += len(checkers) {
+				checkers[i].answer(model, chain, queries[q])
+			}
+		})
+	}
+	all.Wait()
+	for i := range checkers {
+		c.merge(&checkers[i].Report)
 	}
 }
 

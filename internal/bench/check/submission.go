@@ -124,7 +124,8 @@ func (c *checker) expected(s *record.Submission, o *record.Outcome) {
 	}
 	want := "is valid"
 	if s.Culprit != 0 {
-		want = fmt.Sprintf("must fail on %s with %s", c.chain(s.Culprit), c.Text(s.Failure))
+		want = fmt.Sprintf("%s on %s with %s", map[bool]string{false: "must fail", true: "may fail only"}[s.Tight],
+			c.chain(s.Culprit), c.Text(s.Failure))
 	}
 	c.blame(ExpectedOutcome, s, "%s, but got %s", want, c.describe(c.Resolved(s)))
 }

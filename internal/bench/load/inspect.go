@@ -61,18 +61,18 @@ func (in Inspector) Reach(ctx context.Context) error {
 	})
 }
 
-// Used reports whether any chain has left its genesis state. Of each it asks the first replica that answers.
+// Used reports whether any of the workload's chains has left its genesis state. It asks the first replica that answers.
 func (in Inspector) Used(ctx context.Context) (bool, error) {
 	var used atomic.Bool
 	n, deadline := in.Client.Network(), time.Now().Add(in.Patience)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFetches)
-	for id := wire.ChainID(1); n.HasChain(id); id++ {
+	for _, chain := range in.Source.Chains() {
 		group.Go(func() error {
 			replica := -1
 			return insist(ctx, deadline, func(ctx context.Context) error {
-				replica = (replica + 1) % n.Executors(id).Size()
-				roots, err := in.Client.Roots(ctx, n.Chain(id).Name, replica, 0, 2)
+				replica = (replica + 1) % n.Executors(chain.ID).Size()
+				roots, err := in.Client.Roots(ctx, chain.Name, replica, 0, 2)
 				if err == nil && slices.ContainsFunc(roots.Roots, func(r wire.SlotRoot) bool { return r.Slot > 0 }) {
 					used.Store(true)
 				}

@@ -58,6 +58,8 @@ type Load struct {
 	part     Part
 	start    time.Time
 
+	submissionArrivals, readArrivals traffic.Arrivals
+
 	presigned []*presigned // by chunk; nil for those that are signed during the load
 
 	pending                       sync.WaitGroup
@@ -77,10 +79,12 @@ func New(w *workload.Workload, source *traffic.Generator, network *client.Networ
 		return nil, errors.Join(err, l.close())
 	}
 	count := l.schedule.Count()
+	reads := int(float64(count) * l.reads)
+	l.submissionArrivals, l.readArrivals = source.Arrivals(count, reads)
 	l.Record = &record.Record{
 		Network:     network,
 		Submissions: make([]record.Submission, part.rows(count)),
-		Reads:       make([]record.Read, part.rows(int(float64(count)*l.reads))),
+		Reads:       make([]record.Read, part.rows(reads)),
 	}
 	return l, nil
 }

@@ -21,10 +21,12 @@ func encode(source *traffic.Generator, network *client.Network, plan *traffic.Pl
 	return codec.Append(make([]byte, 0, plan.Size+slack), source.Sign(plan, network.ID, s.NotBefore, s.Expiry))
 }
 
-func (l *Load) submissionDue(row int) record.Time { return l.schedule.Due(float64(l.part.number(row))) }
+func (l *Load) submissionDue(row int) record.Time {
+	return l.schedule.Due(l.submissionArrivals.At(l.part.number(row)))
+}
 
 func (l *Load) readDue(row int) record.Time {
-	return l.schedule.Due((float64(l.part.number(row)) + 0.5) / l.reads)
+	return l.schedule.Due((l.readArrivals.At(l.part.number(row)) + 0.5) / l.reads)
 }
 
 func (l *Load) lifetime() time.Duration {

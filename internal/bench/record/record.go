@@ -71,6 +71,7 @@ type Submission struct {
 	Chains    Chains
 	Culprit   uint16 // the chain whose leg must fail with Failure, or zero if it is valid
 	Failure   Code
+	Tight     bool // it may also commit, if its account has the funds
 	Hot       bool
 	Stored    Stored
 }
@@ -79,6 +80,7 @@ type Submission struct {
 func (r *Record) Planned(plan *traffic.Plan, due Time) Submission {
 	s := Submission{
 		Number: plan.Number, Due: due, Hot: plan.Hot, Culprit: uint16(plan.Culprit), Failure: r.Code(plan.FailureCode),
+		Tight: plan.Tight,
 	}
 	for i, leg := range plan.Legs {
 		s.Chains[i] = uint16(leg.Chain)
@@ -101,12 +103,12 @@ func (c *Chains) List() []uint16 {
 // Bundle reports whether the submission has several legs.
 func (s *Submission) Bundle() bool { return s.Chains[1] != 0 }
 
-// Expects reports whether an outcome is the right one.
+// Expects reports whether an outcome is a right one.
 func (s *Submission) Expects(o *Outcome) bool {
-	if s.Culprit == 0 {
-		return o.Cause == wire.Committed
+	if o.Cause == wire.Committed {
+		return s.Culprit == 0 || s.Tight
 	}
-	return o.Cause == wire.Failed && o.Culprit == s.Culprit && o.Failure == s.Failure
+	return s.Culprit != 0 && o.Cause == wire.Failed && o.Culprit == s.Culprit && o.Failure == s.Failure
 }
 
 // Stored is what came of reading a submission back from storage.

@@ -131,6 +131,8 @@ func outcomeName(rec *record.Record, s *record.Submission, e experience) string 
 		return "unanswered:" + rec.Text(e.attempt.Error)
 	case e.outcome.Cause == wire.Committed:
 		return "committed"
+	case s.Expects(e.outcome) && s.Tight:
+		return "aborted:short_of_funds"
 	case s.Expects(e.outcome):
 		return "aborted:failed_as_planned"
 	default:

@@ -44,8 +44,8 @@ type Result struct {
 	Checked    map[string]int    `json:"checked"`
 	Broken     map[string]int    `json:"broken"`
 	Violations []check.Violation `json:"violations"`
-	// Failures are what else makes a run fail: a node that ended unasked, a fault that did not take hold, or a
-	// check that could not be made.
+	// Failures are what else makes a run fail: a node that ended unasked, a fault that did not take hold, a
+	// check that could not be made, or a phase that missed its bound.
 	Failures []string `json:"failures"`
 	Notes    []string `json:"notes"`
 
@@ -131,6 +131,7 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 		r.SlowestBundles = append(r.SlowestBundles, t.bundles.times(from, from+time.Second).Max)
 	}
 	sorting.Wait()
+	r.Failures = append(r.Failures, missedBounds(w, rec)...)
 
 	r.OfferedTPS = round(float64(len(rec.Submissions)) / length.Seconds())
 	r.FinalTPS = round(float64(r.served) / length.Seconds())
@@ -195,11 +196,14 @@ func (t *tally) submission(s *record.Submission) {
 		})
 		t.arrived[min(phase, len(t.arrived)-1)]++
 	}
+	outcome := outcomeName(t.rec, s, e)
+	if s.Tight {
+		outcome = "tight:" + outcome
+	}
 	if t.exposed(&s.Chains, s.Due, e.ended) {
-		t.Outcomes["exposed:"+outcomeName(t.rec, s, e)]++
+		t.Outcomes["exposed:"+outcome]++
 		return
 	}
-	outcome := outcomeName(t.rec, s, e)
 	t.Outcomes[outcome]++
 	t.breakdown.add(s, e, outcome)
 	t.saved.add(s.Due, between(s.Due, e.saved))

@@ -25,7 +25,9 @@ const (
 
 // play makes 40 seconds of 100 bundles a second. Every other one is on chain 1.
 func play(outages []record.Outage, wait func(s *record.Submission) time.Duration) *Result {
-	w := &workload.Workload{Name: "test", Phases: []workload.Phase{{Seconds: 10, Rate: 100}, {Seconds: 30, Rate: 100}}}
+	w := &workload.Workload{
+		Name: "test", Phases: []workload.Phase{{Seconds: 10, Rate: 100}, {Seconds: 30, Rate: 100, P99Under: 500}},
+	}
 	rec := &record.Record{
 		Network: sim.NewNetwork(sim.Shape{Sequencers: 7, Storage: 12, Gateways: 1, Chains: 3, Executors: 3}),
 		Outages: outages, Submissions: make([]record.Submission, 4000),
@@ -81,6 +83,23 @@ func TestAnEvenRun(t *testing.T) {
 	var table strings.Builder
 	require.NoError(t, r.WriteTable(&table))
 	require.Contains(t, table.String(), "PASSED")
+}
+
+func TestAPhasesBoundCountsExposedSubmissionsButNoOtherPhase(t *testing.T) {
+	slowFor := func(from time.Duration) *Result {
+		outage := down(wire.RoleSequencer, 0, 3, from, from+time.Second)
+		return play(outage, func(s *record.Submission) time.Duration {
+			if s.Due >= from && s.Due < from+time.Second {
+				return 600 * ms
+			}
+			return 20 * ms
+		})
+	}
+	require.Empty(t, slowFor(5*time.Second).Failures)
+	r := slowFor(15 * time.Second)
+	require.EqualValues(t, 20, r.BundleFinal.P99)
+	require.Len(t, r.Failures, 1)
+	require.Contains(t, r.Failures[0], "phase 2: the p99 of valid bundles is 600")
 }
 
 func TestWhatIsServedAndRefusedIsTimedApart(t *testing.T) {

@@ -14,8 +14,13 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// auditors is how many chains are audited at once.
-const auditors = 128
+const (
+	// auditors is how many chains are audited at once.
+	auditors = 128
+	// A page's answer takes a slot, so a chain is audited in stretches side by side: one for each stretchAccounts.
+	stretchAccounts = 50_000
+	maxStretches    = 8
+)
 
 // ErrNotConserved marks an audit that got all its answers and found them wrong.
 var ErrNotConserved = errors.New("value is not conserved")
@@ -25,7 +30,7 @@ type Ask func(chain wire.ChainID, question wire.Question) ([]byte, error)
 
 // Audit adds up every balance, pot, order and position on every chain, and fails with ErrNotConserved unless each
 // chain holds what it began with and was sent, and all that was sent has arrived. All of ask's answers must come
-// from one slot, or from a network at rest. It calls ask from several goroutines, but only one for each chain.
+// from one slot, or from a network at rest. It calls ask from several goroutines.
 // It returns how many accounts it examined.
 func (g *Generator) Audit(ask Ask) (int, error) {
 	tallies := make([]*bank.Tally, len(g.chains))
@@ -33,7 +38,7 @@ func (g *Generator) Audit(ask Ask) (int, error) {
 	group.SetLimit(auditors)
 	for i, chain := range g.chains {
 		group.Go(func() (err error) {
-			if tallies[i], err = tally(chain.ID, ask); err != nil {
+			if tallies[i], err = g.tally(chain.ID, stretchAccounts, ask); err != nil {
 				return fmt.Errorf("audit of %s: %w", chain.Name, err)
 			}
 			return nil
@@ -54,10 +59,34 @@ func (g *Generator) Audit(ask Ask) (int, error) {
 	return accounts, errors.Join(faults...)
 }
 
-func tally(chain wire.ChainID, ask Ask) (*bank.Tally, error) {
+func (g *Generator) tally(chain wire.ChainID, stretchAccounts int, ask Ask) (*bank.Tally, error) {
+	accounts := g.accountCount(chain)
+	stretches := make([]*bank.Tally, min(1+accounts/stretchAccounts, maxStretches))
+	var group errgroup.Group
+	for i := range stretches {
+		// The last has no end, since the application's own places come on top of the accounts.
+		page := bank.Page{From: uint64(accounts * i / len(stretches))}
+		if i < len(stretches)-1 {
+			page.Until = uint64(accounts * (i + 1) / len(stretches))
+		}
+		group.Go(func() (err error) {
+			stretches[i], err = tallyStretch(chain, page, ask)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
 	total := bank.NewTally()
-	for {
-		answer, err := ask(chain, wire.Question{Query: bank.QueryAudit, Args: encode(bank.Page{From: total.Next})})
+	for _, stretch := range stretches {
+		total.Merge(stretch)
+	}
+	return total, g.countTight(chain, ask, total)
+}
+
+func tallyStretch(chain wire.ChainID, next bank.Page, ask Ask) (*bank.Tally, error) {
+	for total := bank.NewTally(); ; next.From = total.Next {
+		answer, err := ask(chain, wire.Question{Query: bank.QueryAudit, Args: encode(next)})
 		if err != nil {
 			return nil, err
 		}

@@ -105,11 +105,15 @@ func (g *Generator) planBundle(plan *Plan, r *random) {
 		if p == payer {
 			continue
 		}
-		from, to, account := g.chains[payer.chain].ID, g.chains[p.chain].ID, g.keys.public(p.user)
+		from, to, signer := g.chains[payer.chain].ID, g.chains[p.chain].ID, g.keys.public(p.user)
+		account := g.recipient(signer, plan.Number, i)
 		p.buyer = payer.user
 		p.flow.Receive = []bank.Remittance{{Chain: from, Amount: p.amount}}
+		if account != signer {
+			p.flow.Receive[0].To = account
+		}
 		sent := bank.Remittance{Chain: to, Amount: p.amount}
-		if p.user != payer.user {
+		if account != signer || p.user != payer.user {
 			sent.To = account
 		}
 		payer.flow.Send = append(payer.flow.Send, sent)

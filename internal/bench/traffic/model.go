@@ -10,7 +10,7 @@ import (
 )
 
 // Model is one chain's state in a plain map, on which calls run one at a time with no holds.
-// It is not safe for concurrent use, but the models of different chains share nothing.
+// Only Query may be called concurrently, and the models of different chains share nothing.
 type Model struct {
 	chain  wire.ChainID
 	serial *apptest.Serial

@@ -21,6 +21,7 @@ type Plan struct {
 	// Culprit is the chain whose leg must fail with FailureCode. It is zero if the submission must commit.
 	Culprit     wire.ChainID
 	FailureCode string
+	Tight       bool // it spends from a nearly empty account on the Culprit, so it may also commit
 	Resend      bool // to be sent again through another gateway
 	Size        int  // of the encoded submission, unless it is larger without any padding
 }
@@ -72,7 +73,12 @@ func (g *Generator) Plan(i uint64) *Plan {
 	// A pair shares its kind and its chain, so that a cancel can find its order without a search.
 	pair, second := pairOf(i)
 	shared := newRandom(g.config.Seed, streamPair, pair)
-	if len(g.chains) > 1 && shared.chance(g.config.BundleShare) {
+	bundle := len(g.chains) > 1 && shared.chance(g.config.BundleShare)
+	if tight := newRandom(g.config.Seed, streamTight, pair); tight.chance(g.config.TightShare) {
+		g.planTight(plan, bundle, &own)
+		return plan
+	}
+	if bundle {
 		g.planBundle(plan, &own)
 		return plan
 	}
@@ -82,7 +88,7 @@ func (g *Generator) Plan(i uint64) *Plan {
 		user := g.sender(chain, &own)
 		leg = g.leg(chain, user, cards.CallMove, g.move(user, &own))
 	case g.chains[chain].App != exchange.Name:
-		payment := bank.Payment{To: g.payee(chain, &own), Amount: drawAmount(&own)}
+		payment := bank.Payment{To: g.recipient(g.payee(chain, &own), i, 0), Amount: drawAmount(&own)}
 		leg = g.leg(chain, g.sender(chain, &own), bank.CallTransfer, payment)
 	case !shared.chance(passiveShare):
 		leg = g.leg(chain, g.sender(chain, &own), exchange.CallOrder, g.takingOrder(&own))

@@ -16,6 +16,9 @@ const (
 	streamPadding
 	streamRead
 	streamPayee
+	streamTight
+	streamTightIncome
+	streamArrivals
 )
 
 // random is SplitMix64. It starts anywhere for the cost of a few multiplications, so that each submission can have

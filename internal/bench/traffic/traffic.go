@@ -44,10 +44,14 @@ type Config struct {
 	HotShare, CrossTradeShare         float64
 	FailingShare, ResendShare         float64
 	SizeMedian, SizeP99               int
+	TightShare                        float64
+	RandomArrivals                    bool
 }
 
 func (c *Config) check() error {
-	shares := append([]float64{c.BundleShare, c.HotShare, c.CrossTradeShare, c.FailingShare, c.ResendShare}, c.Legs...)
+	shares := append([]float64{
+		c.BundleShare, c.HotShare, c.CrossTradeShare, c.FailingShare, c.ResendShare, c.TightShare,
+	}, c.Legs...)
 	chains, skews := c.Exchange+c.Cards+c.Payments+c.Points, []float64{c.UserSkew, c.KeySkew, c.ChainSkew}
 	switch {
 	case c.Users < 1:
@@ -105,7 +109,7 @@ func New(c Config) (*Generator, error) {
 		return nil, err
 	}
 	return &Generator{
-		config: c, keys: keyring{c.Seed, make([]lazyKey, c.Users)}, chains: chains,
+		config: c, keys: keyring{c.Seed, make([]lazyKey, c.Users+tightAccounts)}, chains: chains,
 		members: allot(c.Users, len(chains), c.ChainSkew),
 		shapes:  newShapes(c, len(chains)),
 		users:   newZipf(0, c.Users, c.UserSkew), anyChain: newZipf(0, len(chains), c.ChainSkew),

@@ -86,6 +86,7 @@ func (w *Workload) check() error {
 		p.need(phase.Seconds > 0 && phase.Seconds <= maxSeconds, key+"seconds", phase.Seconds,
 			"a time above 0, up to a day")
 		p.within(key+"rate", phase.Rate, 0, maxOperations)
+		p.within(key+"p99_under_ms", phase.P99Under, 0, 1000*maxSeconds)
 	}
 	if err := errors.Join(p...); err != nil {
 		return err
@@ -106,6 +107,7 @@ func (t *Traffic) check() error {
 	p.within("cross_trade_share", t.CrossTradeShare, 0, 1)
 	p.within("failing_share", t.FailingShare, 0, 1)
 	p.within("resend_share", t.ResendShare, 0, 1)
+	p.within("tight_share", t.TightShare, 0, 1)
 	p.within("reads_per_write", t.ReadsPerWrite, 0, 1e6)
 	p.within("size_median", float64(t.SizeMedian), 1, wire.MaxSubmissionBytes)
 	p.need(t.SizeP99 >= t.SizeMedian, "size_p99", t.SizeP99, fmt.Sprintf("at least size_median, %d", t.SizeMedian))

@@ -21,7 +21,7 @@ type Stretch struct {
 	rate, slope float64 // the rate at From, and its change in a second
 }
 
-// Schedule says when each submission is due. They are evenly spaced at the rate of the moment.
+// Schedule says when the load reaches each number of submissions.
 type Schedule []Stretch
 
 // Schedule lays the phases end to end.

@@ -48,6 +48,8 @@ type Traffic struct {
 	SizeMedian      int       `toml:"size_median"`
 	SizeP99         int       `toml:"size_p99"`
 	ReadsPerWrite   float64   `toml:"reads_per_write"`
+	TightShare      float64   `toml:"tight_share"` // of submissions, sent by nearly empty accounts
+	RandomArrivals  bool      `toml:"random_arrivals"`
 
 	// The two skews may also be written in this table. Parse moves them to the Workload.
 	UserSkew *float64 `toml:"user_skew"`
@@ -59,6 +61,8 @@ type Phase struct {
 	Seconds Seconds `toml:"seconds"`
 	Rate    float64 `toml:"rate"` // submissions a second
 	Ramp    bool    `toml:"ramp"` // move to Rate linearly from the last phase's, or from zero
+	// P99Under bounds the p99 of valid transactions and of valid bundles, in milliseconds. Zero is no bound.
+	P99Under float64 `toml:"p99_under_ms"`
 }
 
 // Seconds is a time as the files write it.

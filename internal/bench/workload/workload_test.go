@@ -55,7 +55,9 @@ func TestChainsTakeTurns(t *testing.T) {
 }
 
 func TestScheduleFollowsRatesAndRamps(t *testing.T) {
-	w := Workload{Phases: []Phase{{2, 100, true}, {1, 0, false}, {1, 50, false}, {2, 0, true}}}
+	w := Workload{Phases: []Phase{
+		{Seconds: 2, Rate: 100, Ramp: true}, {Seconds: 1}, {Seconds: 1, Rate: 50}, {Seconds: 2, Ramp: true},
+	}}
 	s := w.Schedule()
 	require.Equal(t, 200, s.Count())
 	for n, want := range map[float64]time.Duration{
