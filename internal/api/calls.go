@@ -16,15 +16,22 @@ import (
 )
 
 // follow submits, and passes each stage to tell until that returns false or the last stage has come.
-func (s *service) follow(ctx context.Context, raw []byte, tell func(*pb.Progress) (more bool)) error {
+func (s *service) follow(ctx context.Context, raw []byte, provisional bool, tell func(*pb.Progress) (more bool)) error {
 	if no := spend(callerOf(ctx), 0, raw); no != nil {
 		return connectError(no)
 	}
-	checked := s.core.Check(time.Now(), [][]byte{raw})
 	updates := make(chan gateway.Update, gateway.Final) // room for every stage, since the core must not block
-	defer s.start(func() gateway.Cancel {
-		return s.core.Submit(&checked[0], func(u gateway.Update) { updates <- u })
-	})()
+	session := s.core.Open(callerOf(ctx), func(list []gateway.Update) {
+		for _, u := range list {
+			updates <- u
+		}
+	})
+	submit, refused := session.Check(time.Now(), []gateway.Submission{{Bytes: raw, Provisional: provisional}})
+	if submit == nil {
+		return connectError(refused[0].Refusal)
+	}
+	s.post(submit)
+	defer s.post(session.Close)
 	for {
 		select {
 		case u := <-updates:
@@ -42,7 +49,8 @@ func (s *service) follow(ctx context.Context, raw []byte, tell func(*pb.Progress
 
 func (s *service) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitResponse, error) {
 	reply := new(pb.SubmitResponse)
-	return reply, s.follow(ctx, req.GetSubmission(), func(p *pb.Progress) bool {
+	provisional := req.GetWaitFor() == pb.Stage_STAGE_PROVISIONAL
+	return reply, s.follow(ctx, req.GetSubmission(), provisional, func(p *pb.Progress) bool {
 		reply.Progress = p
 		return req.GetWaitFor() == pb.Stage_STAGE_UNSPECIFIED || p.GetStage() < req.GetWaitFor()
 	})
@@ -52,7 +60,7 @@ func (s *service) Follow(
 	ctx context.Context, req *pb.FollowRequest, out *connect.ServerStream[pb.FollowResponse],
 ) error {
 	var sendErr error
-	err := s.follow(ctx, req.GetSubmission(), func(p *pb.Progress) bool {
+	err := s.follow(ctx, req.GetSubmission(), true, func(p *pb.Progress) bool {
 		sendErr = out.Send(&pb.FollowResponse{Progress: p})
 		return sendErr == nil
 	})

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"sync"
@@ -28,7 +29,7 @@ type fakeCore struct {
 	core // Lookup, Fetch and Roots are tested on a real network
 
 	mu   sync.Mutex
-	open map[*gateway.Checked]func(gateway.Update)
+	open map[fakeTag]fakeSubmission
 	slot wire.Slot
 
 	header []byte
@@ -41,12 +42,12 @@ func serve(t testing.TB) *fakeCore {
 }
 
 func serveTo(t testing.TB, clients access.Settings) *fakeCore {
-	f := &fakeCore{open: map[*gateway.Checked]func(gateway.Update){}, header: finalHeader()}
+	f := &fakeCore{open: map[fakeTag]fakeSubmission{}, header: finalHeader()}
 	require.NoError(t, clients.Check())
 	var err error
 	f.server, err = newServer(f,
 		Config{
-			Network: network, Do: f.do, Clients: clients, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+			Network: network, Do: f.do, Post: f.do, Clients: clients, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 			Outdated: func(wire.NodeID) bool { return false },
 		})
 	require.NoError(t, err)
@@ -76,28 +77,73 @@ func (f *fakeCore) awaitOpen(t testing.TB, want int) {
 	}, 30*time.Second, time.Millisecond)
 }
 
-func (f *fakeCore) Check(_ time.Time, raw [][]byte) []gateway.Checked {
-	checked := make([]gateway.Checked, len(raw))
-	for i := range raw {
-		var s wire.Submission
-		if err := codec.Decode(raw[i], &s); err != nil {
-			checked[i].Refusal = refusal.New(refusal.Malformed, "%v \xff", err)
-		} else if checked[i].ID = s.Header.ID(); s.Header.Legs[0].Chain != 1 {
-			checked[i].Refusal = refusal.New(refusal.ChainLagging,
-				"behind").On("chain-2").After(1500 * time.Millisecond)
-		}
-	}
-	return checked
+// fakeSession refuses what is not for the first chain.
+type fakeSession struct {
+	core    *fakeCore
+	deliver func([]gateway.Update)
+	closed  bool
 }
 
-func (f *fakeCore) Submit(c *gateway.Checked, watch func(gateway.Update)) gateway.Cancel {
-	if c.Refusal != nil {
-		watch(gateway.Update{ID: c.ID, Stage: gateway.Refused, Refusal: c.Refusal})
-	} else {
-		f.open[c] = watch
-		watch(gateway.Update{ID: c.ID, Stage: gateway.Saved, Place: wire.Place{Slot: 1}})
+type fakeTag struct {
+	session *fakeSession
+	tag     uint64
+}
+
+type fakeSubmission struct {
+	id          wire.ID
+	provisional bool
+}
+
+func (f *fakeCore) Open(_ any, deliver func([]gateway.Update)) gateway.Session {
+	return &fakeSession{core: f, deliver: deliver}
+}
+
+func refusedUpdate(tag uint64, no *refusal.Error) gateway.Update {
+	return gateway.Update{Tag: tag, Stage: gateway.Refused, Refusal: no}
+}
+
+func (f *fakeSession) Check(_ time.Time, list []gateway.Submission) (submit func(), refused []gateway.Update) {
+	var passed []gateway.Submission
+	var ids []wire.ID
+	for _, one := range list {
+		var s wire.Submission
+		if err := codec.Decode(one.Bytes, &s); err != nil {
+			refused = append(refused, refusedUpdate(one.Tag, refusal.New(refusal.Malformed, "%v \xff", err)))
+		} else if s.Header.Legs[0].Chain != 1 {
+			no := refusal.New(refusal.ChainLagging, "behind").On("chain-2").After(1500 * time.Millisecond)
+			refused = append(refused, refusedUpdate(one.Tag, no))
+		} else {
+			passed, ids = append(passed, one), append(ids, s.Header.ID())
+		}
 	}
-	return func() { delete(f.open, c) }
+	if len(passed) == 0 {
+		return nil, refused
+	}
+	return func() {
+		for i := 0; i < len(passed) && !f.closed; i++ {
+			tag := passed[i].Tag
+			u := gateway.Update{Tag: tag, ID: ids[i], Stage: gateway.Saved, Place: wire.Place{Slot: 1}}
+			if _, taken := f.core.open[fakeTag{f, tag}]; taken {
+				u = refusedUpdate(tag, refusal.New(refusal.Malformed, "tag %d is in use", tag))
+			} else {
+				f.core.open[fakeTag{f, tag}] = fakeSubmission{ids[i], passed[i].Provisional}
+			}
+			f.deliver([]gateway.Update{u})
+		}
+	}, refused
+}
+
+func (f *fakeSession) Cancel(tags []uint64) int {
+	before := len(f.core.open)
+	for _, tag := range tags {
+		delete(f.core.open, fakeTag{f, tag})
+	}
+	return before - len(f.core.open)
+}
+
+func (f *fakeSession) Close() {
+	f.closed = true
+	maps.DeleteFunc(f.core.open, func(key fakeTag, _ fakeSubmission) bool { return key.session == f })
 }
 
 func (f *fakeCore) finish() {
@@ -105,9 +151,13 @@ func (f *fakeCore) finish() {
 	defer f.mu.Unlock()
 	var outcomes wire.Outcomes
 	var watchers []func(gateway.Update)
-	for c, watch := range f.open {
-		outcomes, watchers = append(outcomes, wire.Outcome{ID: c.ID, Result: []byte(`{"paid":5}`)}),
-			append(watchers, watch)
+	for key, s := range f.open {
+		outcomes = append(outcomes, wire.Outcome{ID: s.id, Result: []byte(`{"paid":5}`)})
+		watchers = append(watchers, func(u gateway.Update) {
+			if u.Tag = key.tag; s.provisional || u.Stage != gateway.Provisional {
+				key.session.deliver([]gateway.Update{u})
+			}
+		})
 	}
 	clear(f.open)
 	f.slot++

@@ -41,9 +41,8 @@ const (
 
 // core is the part of a gateway.Gateway that is served.
 type core interface {
-	Check(arrived time.Time, raw [][]byte) []gateway.Checked
+	Open(caller any, deliver func([]gateway.Update)) gateway.Session
 	FinalHeader() []byte
-	Submit(*gateway.Checked, func(gateway.Update)) gateway.Cancel
 	Lookup(wire.ID, wire.ChainID, func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel
 	Ending(*wire.Header, func(*gateway.Update, *refusal.Error)) gateway.Cancel
 	Slices(wire.ChainID, wire.Slot, func(*wire.FoundSlices, *refusal.Error)) gateway.Cancel
@@ -63,7 +62,7 @@ type core interface {
 type service struct {
 	network  *wire.Network
 	core     core
-	do       func(event func())
+	do, post func(event func())
 	outdated func(peer wire.NodeID) bool
 	log      *slog.Logger
 	metrics  *metrics
@@ -78,6 +77,8 @@ type Config struct {
 	Network *wire.Network
 	// Do runs an event of the core, and returns when it has run.
 	Do func(event func())
+	// Post has an event run soon, in the order of the calls.
+	Post func(event func())
 	// Outdated reports whether a peer runs an older release. It is called outside events.
 	Outdated func(peer wire.NodeID) bool
 	Clients  access.Settings
@@ -105,7 +106,7 @@ func (s *Server) Serve(listener net.Listener) error {
 func newServer(c core, cfg Config) (*Server, error) {
 	n, log := cfg.Network, cfg.Log
 	s := &service{
-		network: n, core: c, do: cfg.Do, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
+		network: n, core: c, do: cfg.Do, post: cfg.Post, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
 		streams: make(chan struct{}, maxStreams),
 	}
 	guard := access.New(cfg.Clients, cfg.Metrics, s.metrics.limited)

@@ -38,11 +38,12 @@ const (
 // came. The handler's own goroutine writes replies.
 type stream struct {
 	*service
-	conn   *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]
-	caller *access.Caller
-	memory *access.Lease
-	intake intake
-	outbox *outbox
+	conn    *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]
+	caller  *access.Caller
+	memory  *access.Lease
+	session gateway.Session
+	intake  intake
+	outbox  *outbox
 	// owed counts the requests that were read and whose last reply is not queued yet, and one for the reader.
 	owed atomic.Int64
 	// allRead says that the client has closed its side, so that owed counts requests alone.
@@ -63,7 +64,7 @@ func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.Stream
 	st := &stream{service: s, conn: conn, caller: caller, memory: meterOf(ctx).lease, open: map[uint64]gateway.Cancel{}}
 	st.outbox = newOutbox(st.memory, s.metrics.queuedBytes, func() { fail(connectError(s.full("unread replies"))) })
 	defer st.outbox.close()
-	st.intake.do = s.do
+	st.intake.do, st.session = s.do, s.core.Open(caller, st.tell)
 	st.owed.Store(1)
 	go func() {
 		if err := st.receive(ctx); err != nil {
@@ -110,38 +111,25 @@ func (st *stream) receive(ctx context.Context) error {
 }
 
 func (st *stream) submit(arrived time.Time, submits []*pb.StreamRequest_Submit) {
-	raw := make([][]byte, len(submits))
-	for i, submit := range submits {
-		raw[i] = submit.GetSubmission()
+	list, bytes := make([]gateway.Submission, len(submits)), 0
+	for i, one := range submits {
+		list[i] = gateway.Submission{Tag: one.GetTag(), Bytes: one.GetSubmission(), Provisional: one.GetProvisional()}
+		bytes += itemBytes + len(list[i].Bytes)
 	}
-	checked := st.core.Check(arrived, raw)
-	// Refusals need no event, and under overload the wait for one would keep the stream from being read.
-	passed, bytes := 0, 0
-	for i, c := range checked {
-		if c.Refusal != nil {
-			st.settle(refusedNews(submits[i].GetTag(), c.Refusal))
-			continue
+	submit, refused := st.session.Check(arrived, list)
+	st.tell(refused)
+	if submit != nil {
+		st.intake.enter(bytes, submit)
+	}
+}
+
+func (st *stream) tell(updates []gateway.Update) {
+	for _, u := range updates {
+		st.outbox.put(news{tag: u.Tag, update: u})
+		if u.Stage.Last() {
+			st.owed.Add(-1)
 		}
-		checked[passed], submits[passed] = c, submits[i]
-		passed, bytes = passed+1, bytes+itemBytes+len(raw[i])
 	}
-	if passed == 0 {
-		return
-	}
-	st.intake.enter(bytes, func() {
-		for i, submit := range submits[:passed] {
-			tag, provisional := submit.GetTag(), submit.GetProvisional()
-			st.begin(tag, func() gateway.Cancel {
-				return st.core.Submit(&checked[i], func(u gateway.Update) {
-					if u.Stage.Last() {
-						st.end(news{tag: tag, update: u})
-					} else if u.Stage == gateway.Saved || provisional {
-						st.outbox.put(news{tag: tag, update: u})
-					}
-				})
-			})
-		}
-	})
 }
 
 func (st *stream) startReads(reads []*pb.StreamRequest_Read) {
@@ -205,6 +193,7 @@ func (st *stream) settle(last news) {
 }
 
 func (st *stream) cancel(tags []uint64) {
+	st.owed.Add(-int64(st.session.Cancel(tags)))
 	for _, tag := range tags {
 		if cancel, open := st.open[tag]; open {
 			cancel()
@@ -218,6 +207,7 @@ func (st *stream) cancel(tags []uint64) {
 func (st *stream) cancelAll() {
 	st.cancel(slices.Collect(maps.Keys(st.open)))
 	st.open = nil
+	st.session.Close()
 }
 
 // reply writes until the stream fails, or the client has closed its side and has had all its answers.

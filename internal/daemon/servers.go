@@ -49,7 +49,7 @@ func startServers(
 		}()
 	}
 	if r.api != nil {
-		cfg := api.Config{Network: folder.Network, Do: h.Do, Outdated: h.Outdated, Log: log, Metrics: metrics}
+		cfg := api.Config{Network: folder.Network, Do: h.Do, Post: h.Post, Outdated: h.Outdated, Log: log, Metrics: metrics}
 		if folder.Settings.Clients != nil {
 			cfg.Clients = *folder.Settings.Clients
 		}

@@ -1,10 +1,7 @@
 package gateway
 
 import (
-	"time"
-
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -12,59 +9,23 @@ import (
 // more than once, or after the last callback. It does not withdraw a submission.
 type Cancel func()
 
-// Stage is how far a submission has come.
-type Stage uint8
-
-// The stages. A watcher hears Saved, then Provisional unless the outcome overtakes it, then Final. Refused may
-// come in place of all three. Expired, or the refusal OutcomeUnknown, may come in place of any. An abort comes
-// without Saved if nothing shows that all its legs were ordered together.
-const (
-	Saved Stage = iota + 1
-	Provisional
-	Final
-	Expired
-	Refused
+// What a session is told. Package update describes these.
+type (
+	Update         = update.Update
+	Stage          = update.Stage
+	Timing         = update.Timing
+	ProvisionalLeg = update.ProvisionalLeg
+	ChainOutcome   = update.ChainOutcome
 )
 
-// Last reports whether no update follows one of this stage.
-func (s Stage) Last() bool { return s >= Final }
-
-// Update is news of a submission. What it points to is shared and never changes, so it may be read outside events.
-type Update struct {
-	ID    wire.ID
-	Stage Stage
-	// Place is where this attempt was ordered, if Saved or Provisional, and where the id took its place, if Final.
-	Place  wire.Place
-	Timing Timing
-	// Legs, if Provisional, has a result for each chain, or for those heard until one said no. It is one executor's
-	// word for each.
-	Legs []ProvisionalLeg
-	// If Final or Expired, each chain is in exactly one of these three lists, which are in the header's order. A commit
-	// has only Outcomes, and an expiry has none.
-	Outcomes  []ChainOutcome
-	Absences  []*wire.SignedAbsence
-	LogProofs []wire.LogProof
-	Abort     *proof.Abort   // sums them up, if Final and not committed
-	Refusal   *refusal.Error // if Refused
-}
-
-// Timing is how long after its arrival a submission reached each stage. Stages not reached, or skipped, are zero.
-type Timing struct {
-	Accepted, Sealed, Certified, Saved, Provisional, Final time.Duration
-}
-
-// ProvisionalLeg is what a leg gave when it ran.
-type ProvisionalLeg struct {
-	Chain  wire.ChainID
-	Reason wire.Reason
-	Result []byte
-}
-
-// ChainOutcome is an outcome with its proof. All outcomes of one chain and slot point to the same attestation.
-type ChainOutcome struct {
-	wire.ProvenOutcome
-	Attestation *wire.SignedAttestation
-}
+// The stages of an Update.
+const (
+	Saved       = update.Saved
+	Provisional = update.Provisional
+	Final       = update.Final
+	Expired     = update.Expired
+	Refused     = update.Refused
+)
 
 // LookupReply is what a chain knows of an id.
 type LookupReply struct {

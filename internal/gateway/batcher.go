@@ -64,10 +64,8 @@ func (s *batcher) add(f *flight) {
 func (s *batcher) disperse(b *batch, sections []dispersal.Section) {
 	storage, now := s.storage(), s.cfg.Now()
 	s.storing[b.root], b.sections = b, sections
-	b.receipts = petition{
-		committee: storage, digest: wire.ReceiptDigest(s.net, b.root),
-		granted: func(quorum []wire.Endorsement) { s.certify(b, quorum) },
-	}
+	b.receipts = s.verifier.Collect(storage, wire.ReceiptDigest(s.net, b.root),
+		func(quorum []wire.Endorsement) { s.certify(b, quorum) })
 	b.storedAt, b.macs = make([]time.Time, storage.Size()), make([]sig.MACs, storage.Size())
 	if s.follower.Wide() {
 		s.cfg.Send(&wire.Announcement{BatchHeader: b.header}, s.net.Sequencers().Nodes...)
@@ -95,7 +93,7 @@ func (s *batcher) receive(seat uint8, r *wire.Receipt) {
 		}
 		s.courier.stored()
 		b.macs[from] = r.MACs.Trim(s.net.Sequencers().Size())
-		s.verifier.offer(&b.receipts, wire.Endorsement{Index: from, Signature: r.Signature})
+		b.receipts.Offer(wire.Endorsement{Index: from, Signature: r.Signature})
 	}
 }
 
@@ -202,7 +200,7 @@ func (s *batcher) resendStores(node uint8) {
 	pause := s.toCertify.patience(0, leastResendPause, mostResendPause)
 	for _, l := range s.lanes {
 		for _, b := range l.pending {
-			if int(node) >= len(b.stores) || b.receipts.has(node) || now.Sub(b.storedAt[node]) < pause {
+			if int(node) >= len(b.stores) || b.receipts.Has(node) || now.Sub(b.storedAt[node]) < pause {
 				continue
 			}
 			silent := now.Sub(link.active) >= s.toCertify.patience(link.probes, leastResendPause, mostResendPause)

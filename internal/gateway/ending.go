@@ -38,7 +38,7 @@ func (l *leg) forgetRetired(current *wire.Committee) {
 	if l.signers != current {
 		l.outcome = ChainOutcome{}
 	}
-	if l.absence != nil && l.absence.committee != current {
+	if l.absence != nil && l.absence.Committee() != current {
 		l.absence = nil
 	}
 }

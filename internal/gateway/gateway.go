@@ -17,7 +17,9 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/quorum"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -30,6 +32,8 @@ type Gateway struct {
 	net     *wire.Network
 	metrics *metrics
 	gate    gate
+	view    view.View
+	told    []*session // those with updates in this turn
 
 	follower    *follower.Follower // nil until the gateway has found the end of the log
 	newest      wire.BlockHeader
@@ -42,7 +46,7 @@ type Gateway struct {
 	wanted      []*sliceWant
 	pulse       *pulse
 
-	verifier *verifier
+	verifier *quorum.Verifier
 	admitter *admitter
 	batcher  *batcher
 	flights  *flights
@@ -67,7 +71,7 @@ func New(cfg node.Config) (*Gateway, error) {
 	}
 	g := &Gateway{cfg: cfg, net: cfg.Network, metrics: newMetrics(cfg), joiners: map[uint8]bool{}, pulse: newPulse()}
 	g.gate.senders = admission.NewSenders(wire.MaxChains, cfg.Rand().Uint64())
-	g.verifier = &verifier{env: cfg.Env}
+	g.verifier = quorum.NewVerifier(cfg.Env)
 	g.admitter, g.batcher, g.flights, g.outcomes = newAdmitter(g), newBatcher(g), newFlights(g), newOutcomes(g)
 	g.lookups, g.barrier, g.reads = newLookups(g), newBarrier(g), newReads(g)
 	g.fetches, g.probes, g.spans = newFetches(g), newProbes(g), newSpans(g)
@@ -163,7 +167,23 @@ func (g *Gateway) fromExecutor(from wire.NodeID, m wire.Message) {
 }
 
 // EndTurn implements node.Core.
-func (*Gateway) EndTurn() time.Time { return time.Time{} }
+func (g *Gateway) EndTurn() time.Time {
+	g.verifier.EndTurn()
+	g.deliverUpdates()
+	return time.Time{}
+}
+
+// refreshView is called once admission has heard of a slot.
+func (g *Gateway) refreshView() {
+	v := &g.view
+	v.Joined, v.Arrived = true, g.cfg.Now()
+	v.Interval, v.Overloaded = g.batcher.lanes[small].rhythm.interval, g.admitter.window.Congested()
+	v.RoundTrip, v.Wide = g.follower.Reach(), g.follower.Wide()
+	v.Nearest = g.follower.Source().Index
+	for id, c := range g.admitter.chains {
+		v.Chains[id] = view.Chain{Lag: c.Lag(), Flagged: c.Flagged(), Stuck: c.Stuck(), Shed: c.Shed()}
+	}
+}
 
 // Ready implements node.Core.
 func (g *Gateway) Ready() bool {
@@ -200,6 +220,7 @@ func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
 	})
 	g.lookups.joined = g.newest.Slot
 	g.admitter.observe(&wire.ProvenSlice{Header: g.newest})
+	g.refreshView()
 	g.admitter.publish()
 }
 
@@ -210,6 +231,7 @@ func (g *Gateway) deliver(p *wire.ProvenSlice) {
 	g.noteDistance()
 	g.noteLag(previous)
 	g.admitter.observe(p)
+	g.refreshView()
 	g.batcher.ordered(p, previous)
 	g.lookups.observe(p)
 	g.pulse.ordered(p, g.cfg.Now())
@@ -222,7 +244,7 @@ func (g *Gateway) deliver(p *wire.ProvenSlice) {
 
 // reach makes a slice's slot the newest.
 func (g *Gateway) reach(p *wire.ProvenSlice) {
-	g.newest = p.Header
+	g.newest, g.view.Header = p.Header, p.Header
 	g.finalHeader.Store(new(codec.Encode(&wire.FinalHeader{Header: p.Header, Finality: p.Finality})))
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/quorum"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
@@ -36,7 +37,7 @@ type inquiry struct {
 type version struct {
 	reading  *wire.Reading
 	from     wire.MemberSet
-	petition *statementPetition // if the read is final
+	petition *quorum.StatementCollector // if the read is final
 }
 
 func (q *inquiry) chain() wire.ChainID { return q.read.Questions[q.index].Chain }
@@ -212,9 +213,9 @@ func (s *reads) count(q *inquiry, executor uint8, a *wire.Answer) {
 		return
 	}
 	if v.petition == nil {
-		v.petition = newStatementPetition(s.net, v.reading, func(quorum []wire.TreeSignature) { s.settle(q, v, quorum) })
+		v.petition = s.verifier.CollectStatement(s.net, v.reading, func(quorum []wire.TreeSignature) { s.settle(q, v, quorum) })
 	}
-	s.verifier.offerStatement(v.petition, executor, a.Signature)
+	v.petition.Offer(executor, a.Signature)
 	if len(q.versions) > 1 {
 		s.widen(q)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/quorum"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -21,7 +22,7 @@ type batch struct {
 	sections []dispersal.Section // likewise
 	arena    *[]byte             // backs both
 	storedAt []time.Time         // when each was last sent
-	receipts petition
+	receipts *quorum.Collector
 	macs     []sig.MACs // that came with each node's receipt
 
 	certified   time.Time

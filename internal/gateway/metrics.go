@@ -67,7 +67,7 @@ func (m *metrics) addLevels(family metric.Family) {
 		return g.admitter.unsavedBytes[small] + g.admitter.unsavedBytes[large]
 	})
 	add("attestations", "Attestations held.", func(g *Gateway) int { return len(g.outcomes.byAge) })
-	add("signatures_queued", "Nodes' signatures to check.", func(g *Gateway) int { return g.verifier.queued })
+	add("signatures_queued", "Nodes' signatures to check.", func(g *Gateway) int { return g.verifier.Queued() })
 	add("questions", "Questions of unfinished reads.", func(g *Gateway) int { return g.reads.questions })
 	add("lookups", "Callers waiting for a lookup.", func(g *Gateway) int { return g.lookups.callers })
 	add("spans", "Callers waiting for a span.", func(g *Gateway) int { return g.spans.callers })

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/quorum"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -24,7 +25,7 @@ type attested struct {
 	statement wire.Attestation
 	opener    wire.NodeID
 	since     time.Time
-	petition  *statementPetition
+	petition  *quorum.StatementCollector
 	signed    *wire.SignedAttestation // once a quorum has signed
 	heard     wire.MemberSet
 
@@ -83,7 +84,7 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 	if a == nil {
 		a = o.add(from, r.Attestation)
 	}
-	if a.petition == nil || a.petition.committee != o.net.Executors(from.Chain) {
+	if a.petition == nil || a.petition.Committee() != o.net.Executors(from.Chain) {
 		o.gatherSignatures(a)
 	}
 	// An executor repeats itself when it answers a copy or a question, which may be newer than our delivery.
@@ -94,7 +95,7 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 	o.bytes[from] += r.Bytes()
 	o.advance(a)
 	if a.signed == nil {
-		o.verifier.offerStatement(a.petition, from.Index, r.Signature)
+		a.petition.Offer(from.Index, r.Signature)
 	}
 }
 
@@ -109,7 +110,7 @@ func (o *outcomes) add(from wire.NodeID, statement wire.Attestation) *attested {
 // gatherSignatures starts the attestation's petition, or starts it again because its executors have changed.
 func (o *outcomes) gatherSignatures(a *attested) {
 	a.signed = nil
-	a.petition = newStatementPetition(o.net, &a.statement, func(quorum []wire.TreeSignature) {
+	a.petition = o.verifier.CollectStatement(o.net, &a.statement, func(quorum []wire.TreeSignature) {
 		a.signed = &wire.SignedAttestation{Statement: a.statement, Signatures: quorum}
 		if a.statement.Slot > o.newest.Slot {
 			o.early = append(o.early, a)

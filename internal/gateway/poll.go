@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/quorum"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
@@ -23,7 +24,7 @@ var errForgotten = refusal.New(refusal.OutcomeUnknown,
 
 // absence is what a chain's executors have said of an id that is past its expiry.
 type absence struct {
-	*statementPetition
+	*quorum.StatementCollector
 	forgot wire.MemberSet
 	signed *wire.SignedAbsence // once a quorum has signed
 }
@@ -93,11 +94,11 @@ func (s *flights) unresolved(from wire.NodeID, standing *wire.Standing) {
 	if l == nil || s.newest.Time <= f.expiry { // until then only a liar says either
 		return
 	}
-	if l.absence == nil || l.absence.committee != s.net.Executors(l.chain) {
+	if l.absence == nil || l.absence.Committee() != s.net.Executors(l.chain) {
 		l.absence = s.newAbsence(f, l.chain)
 	}
 	if standing.State == wire.IDExpired {
-		s.verifier.offerStatement(l.absence.statementPetition, from.Index, standing.Signature)
+		l.absence.StatementCollector.Offer(from.Index, standing.Signature)
 		return
 	}
 	l.absence.forgot.Add(from.Index)
@@ -107,13 +108,13 @@ func (s *flights) unresolved(from wire.NodeID, standing *wire.Standing) {
 }
 
 func mayYetAnswer(l leg) bool {
-	return l.silent() && (l.absence == nil || l.absence.forgot.Count() < l.absence.committee.Quorum)
+	return l.silent() && (l.absence == nil || l.absence.forgot.Count() < l.absence.Committee().Quorum)
 }
 
 // newAbsence gathers a chain's word that it never saw the id.
 func (s *flights) newAbsence(f *flight, chain wire.ChainID) *absence {
 	statement, a := wire.AbsenceOf(s.net, chain, f.id, f.expiry), new(absence)
-	a.statementPetition = newStatementPetition(s.net, &statement, func(quorum []wire.TreeSignature) {
+	a.StatementCollector = s.verifier.CollectStatement(s.net, &statement, func(quorum []wire.TreeSignature) {
 		if a.signed = (&wire.SignedAbsence{Statement: statement, Signatures: quorum}); !f.over {
 			s.conclude(f, s.cfg.Now())
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
@@ -25,6 +26,7 @@ func (g *Gateway) NoteRegistry() {
 		return
 	}
 	g.noted = noted
+	g.view.Chains = append(g.view.Chains, make([]view.Chain, g.net.ChainCount()+1-len(g.view.Chains))...)
 	g.batcher.links = append(g.batcher.links, make([]storageLink, g.batcher.storage().Size()-len(g.batcher.links))...)
 	for id := wire.ChainID(len(a.chains)); g.net.HasChain(id); id++ {
 		a.chains = append(a.chains, chainLoad{Chain: admission.NewChain(g.net.Params)})

@@ -54,11 +54,13 @@ func (l *lane) schedule() {
 		l.due = now
 	}
 	l.timer.set(l.due.Sub(now))
+	l.view.NextSeal = l.due
 }
 
 // onBeat has the last signatures checked, and then seals.
 func (l *lane) onBeat() {
 	l.startChecks(1)
+	l.view.LastSeal, l.view.NextSeal = l.cfg.Now(), time.Time{}
 	l.barrier.hurry()
 	if l.awaited = len(l.checks); l.awaited == 0 {
 		l.sealOnBeat()

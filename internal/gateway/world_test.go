@@ -46,6 +46,8 @@ type world struct {
 	salt uint64
 	// sender, if set, signs every submission.
 	sender *sig.Key
+	caller string
+	plain  bool // provisional results are not asked for
 }
 
 func newWorld(t *testing.T, edits ...func(*wire.Genesis)) *world {
@@ -153,10 +155,16 @@ func (w *world) submit(via int, s *wire.Submission) *attempt {
 func (w *world) submitBytes(via int, raw []byte) *attempt {
 	a := new(attempt)
 	w.on(via, func(g *gateway.Gateway) {
-		checked := g.Check(w.Now(), [][]byte{raw})
-		a.cancel = g.Submit(&checked[0], func(u gateway.Update) {
-			a.updates, a.known = append(a.updates, u), w.Node(w.Network.Gateways().Nodes[via]).Learnt().Clone()
-		})
+		hear := func(updates []gateway.Update) {
+			a.updates, a.known = append(a.updates, updates...), w.Node(w.Network.Gateways().Nodes[via]).Learnt().Clone()
+		}
+		session := g.Open(w.caller, hear)
+		submit, refused := session.Check(w.Now(), []gateway.Submission{{Bytes: raw, Provisional: !w.plain}})
+		if a.cancel = session.Close; submit != nil {
+			submit()
+		} else {
+			hear(refused)
+		}
 	})
 	return a
 }

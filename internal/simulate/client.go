@@ -54,8 +54,7 @@ func (r *run) try(s *submission, c *call) {
 	hangUp, wait := r.Chance(0.5), 200*ms+r.Upto(time.Second)
 	r.onGateway(func(m *machine, g *gateway.Gateway) {
 		var stage gateway.Stage
-		checked := g.Check(r.Now().Add(m.Skew), [][]byte{codec.Encode(s.Submission)})
-		cancel := g.Submit(&checked[0], func(u gateway.Update) {
+		hear := func(u gateway.Update) {
 			inTurn := u.ID == s.id && u.Stage > stage && !stage.Last()
 			if u.Stage == gateway.Refused {
 				inTurn = stage == 0 || u.Refusal.Code == refusal.OutcomeUnknown
@@ -64,10 +63,22 @@ func (r *run) try(s *submission, c *call) {
 				m, u.Stage, s.plan.Number, stage, u.Refusal)
 			stage = u.Stage
 			r.hear(accountOf(m, g), s, c, u)
+		}
+		session := g.Open("", func(updates []gateway.Update) {
+			for _, u := range updates {
+				hear(u)
+			}
 		})
+		submit, refused := session.Check(r.Now().Add(m.Skew),
+			[]gateway.Submission{{Bytes: codec.Encode(s.Submission), Provisional: r.Chance(0.5)}})
+		if submit != nil {
+			submit()
+		} else {
+			hear(refused[0])
+		}
 		r.After(wait, func() {
 			if hangUp && m.Core == g {
-				m.Do(cancel)
+				m.Do(session.Close)
 			}
 		})
 	})

@@ -1,0 +1,40 @@
+// Package view has what all parts of a gateway know of the log and its chains.
+package view
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// View is written by the gateway's wiring, before any part hears of a slot. The parts only read it, during events.
+type View struct {
+	// Joined is set once the gateway has found the end of the log. Nothing else means anything before.
+	Joined bool
+	// Header is that of the newest final slot, and Arrived is when that came.
+	Header  wire.BlockHeader
+	Arrived time.Time
+	// Interval is the time between slots under load, which busy sequencers stretch.
+	Interval time.Duration
+	// RoundTrip is the time to the nearest quorum of sequencers and back.
+	RoundTrip time.Duration
+	// Wide is set if the sequencers are far apart.
+	Wide bool
+	// Nearest is the sequencer from which slots come.
+	Nearest uint8
+	// Overloaded is set while the gateway's window is narrowed.
+	Overloaded bool
+	// LastSeal is when the gateway last closed a batch. NextSeal is when it will again, or zero if it has nothing for
+	// one. It writes to the sequencers and executors after each, so other messages are cheapest then.
+	LastSeal, NextSeal time.Time
+	// Chains is indexed by wire.ChainID, and has every chain of the registry.
+	Chains []Chain
+}
+
+// Chain is how well a chain keeps up.
+type Chain struct {
+	Lag     wire.Slot // the age of its oldest work that no admitted report covers
+	Flagged bool      // by the newest header
+	Stuck   bool      // it is flagged or stands still, so it gets nothing new
+	Shed    float64   // the fraction of its submissions that is being refused
+}
