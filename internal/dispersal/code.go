@@ -123,6 +123,7 @@ type Section struct {
 	Data  []byte
 	// Spare is optional memory for the shards that are not in Data. Seal allocates if it is too small.
 	Spare []byte
+	Root  sig.Hash // set by Seal
 }
 
 // SpareBytes is the Spare that a section of up to this length needs, unless it is only a few bytes long.
@@ -142,9 +143,8 @@ func Seal(header *wire.BatchHeader, sections []Section) []wire.Store {
 	}
 	for i, section := range sections {
 		word := encode(header.Coding, section.Data, &section.Spare)
-		header.Sections[i] = wire.SectionRef{
-			Chain: section.Chain, Length: uint32(len(section.Data)), Root: word.tree.Root(),
-		}
+		sections[i].Root = word.tree.Root()
+		header.Sections[i] = wire.SectionRef{Chain: section.Chain, Length: uint32(len(section.Data)), Root: sections[i].Root}
 		for node := range stores {
 			stores[node].Shards[i] = word.shard(node)
 		}

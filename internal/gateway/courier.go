@@ -76,7 +76,12 @@ func (c *courier) leave() {
 	for _, section := range c.sections {
 		// A chain that is not moving would only pile the hints up.
 		if c.admitter.chains[section.Chain].Shed() < 1 {
-			c.cfg.Send(&wire.Push{Section: section.Data}, c.net.Executors(section.Chain).Nodes...)
+			push := wire.NewPush(wire.SectionRef{Root: section.Root}, len(wire.Entries(section.Data)), section.Data)
+			if push.Provisional = true; push.Large() {
+				c.cfg.Send(push, c.net.Executors(section.Chain).Nodes...)
+			} else {
+				c.cfg.SendLazy(push, c.net.Executors(section.Chain).Nodes...)
+			}
 		}
 	}
 	clear(c.sections)

@@ -68,6 +68,12 @@ type Committee struct {
 	keys   []sig.KnownKey
 }
 
+// Standby reports whether an executor's seat is outside the quorum of primaries, which normally answer for the chain.
+// The seats differ from chain to chain.
+func (c *Committee) Standby(index uint8) bool {
+	return (int(index)+int(c.Nodes[0].Chain))%c.Size() >= c.Quorum
+}
+
 // ErrNoQuorum says that signatures do not speak for their committee.
 var ErrNoQuorum = errors.New("the signatures are not a valid quorum")
 

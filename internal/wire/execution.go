@@ -10,12 +10,29 @@ import (
 // The messages between gateways and executors.
 var executionMessages = kinds{
 	40: of[Push], 41: of[Results], 42: of[AskOutcomes], 43: of[Unresolved],
-	44: of[AskReads], 45: of[Answers], 46: of[AskRoots], 47: of[Roots],
+	44: of[AskReads], 45: of[Answers], 46: of[AskRoots], 47: of[Roots], 39: of[TakeOver],
 }
 
-// Push hands an executor a section before it is ordered, so that it is checked by the time its slot is final.
-// It is only a hint: the executor codes the bytes again, and uses them if a slice names the root that results.
-type Push struct{ Section []byte }
+// Push hands an executor a section before it is ordered, so that it need not be fetched. It is only a hint: the
+// executor codes the bytes again, and uses them if a slice names the root that results.
+type Push struct {
+	Root        sig.Hash
+	Entries     uint32 // tells how long checking takes
+	Provisional bool   // asks this executor for provisional results
+	Section     []byte
+}
+
+// NewPush returns the push of a section with so many entries.
+func NewPush(ref SectionRef, entries int, section []byte) *Push {
+	return &Push{Root: ref.Root, Entries: uint32(entries), Section: section}
+}
+
+// Large reports whether a section is worth waking an executor for, so that it is checked before its slot comes. Other
+// pushes are sent lazily, and checked together with the rest of their slot.
+func (p *Push) Large() bool { return p.Entries >= 16 || len(p.Section) >= 64<<10 }
+
+// TakeOver tells a standby that a primary's results or reports are missing. Gateways and executors send it.
+type TakeOver struct{}
 
 // PushLife is how long an executor keeps a push for its slot.
 const PushLife = 3 * time.Second
@@ -132,7 +149,15 @@ type SlotRoot struct {
 }
 
 // Code implements codec.Value.
-func (p *Push) Code(c *codec.Coder) { c.Bytes(&p.Section, MaxBatchBytes) }
+func (p *Push) Code(c *codec.Coder) {
+	p.Root.Code(c)
+	codec.Uint(c, &p.Entries)
+	c.Bool(&p.Provisional)
+	c.Bytes(&p.Section, MaxBatchBytes)
+}
+
+// Code implements codec.Value.
+func (*TakeOver) Code(*codec.Coder) {}
 
 // Code implements codec.Value.
 func (r *Results) Code(c *codec.Coder) {
