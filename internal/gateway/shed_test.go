@@ -27,6 +27,20 @@ type slowChain struct {
 	unsaved []*attempt
 }
 
+// newSlowChain has slots that last stretch times as long as they do by default.
+func newSlowChain(t *testing.T, stretch uint32) *slowChain {
+	c := &slowChain{world: newWorld(t, func(g *wire.Genesis) {
+		g.Params.SlotMicros = stretch * wire.DefaultParams().SlotMicros
+	})}
+	c.Distance = func(from, to *sim.Node) time.Duration {
+		if from.ID.Chain == 1 && to.ID.Chain != 1 {
+			return max(c.free-c.Elapsed(), 0)
+		}
+		return 0
+	}
+	return c
+}
+
 // atEachPace runs a test with the slots of a quick machine, and with those of a starved one.
 func atEachPace(t *testing.T, test func(*testing.T, *slowChain)) {
 	t.Parallel()
@@ -35,16 +49,7 @@ func atEachPace(t *testing.T, test func(*testing.T, *slowChain)) {
 			if testing.Short() && stretch == 1 {
 				t.Skip("one pace is enough")
 			}
-			c := &slowChain{world: newWorld(t, func(g *wire.Genesis) {
-				g.Params.SlotMicros = stretch * wire.DefaultParams().SlotMicros
-			})}
-			c.Distance = func(from, to *sim.Node) time.Duration {
-				if from.ID.Chain == 1 && to.ID.Chain != 1 {
-					return max(c.free-c.Elapsed(), 0)
-				}
-				return 0
-			}
-			test(t, c)
+			test(t, newSlowChain(t, stretch))
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 )
 
 var (
-	length    = flag.Duration("length", 4*time.Second, "how long each stream lasts, at least")
+	length    = flag.Duration("length", 4*time.Second, "how long streams go on, once each has had the error it waits for")
 	smallRate = flag.Int("small", 2000, "submissions a second in the flood of small ones")
 	largeRate = flag.Int("large", 20, "submissions a second in the flood of large ones")
 )
@@ -99,16 +100,18 @@ type stream struct {
 	draft         client.Draft
 	options       client.Options
 	gateway       int
-	until         client.Code // all streams go on until this one has had that error, and it must
+	until         client.Code // the error that it must get
 
-	client   *client.Client
-	keys     []*client.Key
-	sent     int
-	mu       sync.Mutex
-	ends     map[string]int  // by cause or error code
-	refusal  *client.Error   // the last
-	waits    []time.Duration // of what was due in the second half and committed, once shedding has settled
-	bySecond []int           // commits
+	client    *client.Client
+	keys      []*client.Key
+	sent      int
+	mu        sync.Mutex
+	ends      map[string]int  // by cause or error code
+	refusal   *client.Error   // the last
+	waits     []time.Duration // of what was due in the second half and committed, once shedding has settled
+	committed []time.Duration // when each was due
+	shedFrom  time.Duration
+	bySecond  []int // commits
 }
 
 func calls(chain, method string, memo int) client.Draft {
@@ -129,8 +132,12 @@ func run(t *testing.T, net *localnet.Net, streams ...*stream) {
 	for _, s := range streams {
 		s.connect(t, net)
 	}
+	var shedFrom atomic.Int64 // the last time at which a stream was still waiting for its error
 	goOn := func(elapsed time.Duration) bool {
-		return elapsed < *length || (elapsed < *length+patience && slices.ContainsFunc(streams, (*stream).waiting))
+		if elapsed < patience && slices.ContainsFunc(streams, (*stream).waiting) {
+			shedFrom.Store(int64(elapsed))
+		}
+		return elapsed < time.Duration(shedFrom.Load())+*length
 	}
 	errs := make([]error, len(streams))
 	var all sync.WaitGroup
@@ -147,6 +154,7 @@ func run(t *testing.T, net *localnet.Net, streams ...*stream) {
 			}
 			t.Logf("  p50 %v, p99 %v; commits by second %v", at(50), at(99), s.bySecond)
 		}
+		s.shedFrom = time.Duration(shedFrom.Load())
 		require.False(t, s.waiting(), "%s never had %s", s.name, s.until)
 	}
 }
@@ -214,7 +222,7 @@ func (s *stream) end(due, now time.Duration, outcome *client.Outcome, err error)
 	if s.ends[outcome.Reason.Cause.String()]++; !outcome.Committed() {
 		return
 	}
-	if due >= *length/2 {
+	if s.committed = append(s.committed, due); due >= *length/2 {
 		s.waits = append(s.waits, now-due)
 	}
 	if second := int(now / time.Second); second < len(s.bySecond) {
@@ -225,4 +233,12 @@ func (s *stream) end(due, now time.Duration, outcome *client.Outcome, err error)
 func (s *stream) requireAllCommitted(t *testing.T) {
 	t.Helper()
 	require.Equal(t, map[string]int{client.Committed.String(): s.sent}, s.ends, s.name)
+}
+
+// requireServedWhileShed requires that over a share committed of what was due after the awaited errors had come.
+func (s *stream) requireServedWhileShed(t *testing.T, share float64) {
+	t.Helper()
+	sent := float64(s.sent) - s.shedFrom.Seconds()*float64(s.rate)
+	committed := slices.DeleteFunc(s.committed, func(due time.Duration) bool { return due < s.shedFrom })
+	require.Greater(t, float64(len(committed))/sent, share, s.name)
 }

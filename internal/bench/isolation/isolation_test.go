@@ -23,14 +23,14 @@ func TestASlowChainShedsOnlyItsExcess(t *testing.T) {
 			other := bystander()
 			run(t, start(t), slow, other)
 			other.requireAllCommitted(t)
-			require.Positive(t, slow.ends[client.Committed.String()])
+			slow.requireServedWhileShed(t, 1.0/3) // of which it can run six tenths
 			require.True(t, (slow.refusal.Refused || slow.refusal.Declined) &&
 				slow.refusal.Retryable && slow.refusal.RetryAfter > 0, slow.refusal)
 		})
 	}
 }
 
-func TestOnlyAFloodingSenderIsToldOfItsShare(t *testing.T) {
+func TestOneSenderCannotCrowdOutItsChain(t *testing.T) {
 	flood := &stream{
 		name: "flood", rate: 3 * capacity, senders: 1, draft: calls("busy", "toil", 0), until: client.CodeSenderOverload,
 	}
@@ -39,6 +39,7 @@ func TestOnlyAFloodingSenderIsToldOfItsShare(t *testing.T) {
 	run(t, start(t), flood, neighbours, other)
 	other.requireAllCommitted(t)
 	require.Zero(t, neighbours.ends[string(client.CodeSenderOverload)])
+	neighbours.requireServedWhileShed(t, 2.0/3)
 }
 
 func TestFloodsSpareOtherChains(t *testing.T) {
@@ -73,7 +74,7 @@ func TestASilentChainTakesNoHostage(t *testing.T) {
 	require.Equal(t, "busy", deciding.refusal.Chain)
 }
 
-func TestAChainOverItsQuotaDelaysNoOther(t *testing.T) {
+func TestAChainOverItsQuotaCostsNoOtherACommit(t *testing.T) {
 	const quota, size = 100_000, 200_000
 	net := start(t)
 	busy, _ := net.Network.ChainNamed("busy")
