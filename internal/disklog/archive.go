@@ -45,8 +45,8 @@ type copied struct {
 	name    string
 }
 
-func (s *segments) copyOf(segment Segment, salt uint32) copied {
-	return copied{s.archive, path.Join(s.fs.PathBase(s.dir), fileName(segment, salt))}
+func (s *segments) copyOf(segment Segment, id identity) copied {
+	return copied{s.archive, path.Join(s.fs.PathBase(s.dir), fileName(segment, id))}
 }
 
 func (c copied) ReadAt(buf []byte, offset int64) (int, error) {
@@ -78,7 +78,7 @@ func (l *Log) move(segment Segment) (size int64, damage []Stretch, err error) {
 	if damage, err = l.check(segment); err != nil {
 		return 0, nil, err
 	}
-	copied := s.copyOf(segment, r.salt)
+	copied := s.copyOf(segment, r.identity)
 	if err := s.archive.Put(copied.name, io.NewSectionReader(r, 0, size)); err != nil {
 		return 0, nil, err
 	}
@@ -96,7 +96,7 @@ func (l *Log) move(segment Segment) (size int64, damage []Stretch, err error) {
 	if size == 0 {
 		damage = []Stretch{segment.whole()}
 	}
-	return size, damage, s.remove(segment, listing{r.salt, size})
+	return size, damage, s.remove(segment, listing{r.identity, size})
 }
 
 func (s Segment) whole() Stretch { return Stretch{s.Start(), (s + 1).Start()} }

@@ -16,6 +16,8 @@ import (
 // number, so neither opening nor memory depends on how many there are. An entry is
 //
 //	salt: 4 | size: 8 | CRC-32C of those and the segment's number: 4
+//
+// The checksum starts from the segment's version, and so tells that too.
 const (
 	catalogName = "archived.v1"
 	entryBytes  = 16
@@ -28,7 +30,7 @@ type catalog struct {
 
 // listing is an entry. A segment that was dropped has no size.
 type listing struct {
-	salt uint32
+	identity
 	size int64
 }
 
@@ -64,16 +66,18 @@ func (c *catalog) get(segment Segment) (listing, error) {
 		return listing{}, fmt.Errorf("%w: reading the catalog: %s", ErrUnreachable, err.Error())
 	}
 	word := binary.LittleEndian.Uint32
-	if word(entry[12:]) != guard(formatVersion, Position(segment), entry[:12]) {
-		return listing{}, errUnlisted
+	for version := uint32(1); version <= formatVersion; version++ {
+		if word(entry[12:]) == guard(version, Position(segment), entry[:12]) {
+			return listing{identity{word(entry), version}, int64(binary.LittleEndian.Uint64(entry[4:]))}, nil
+		}
 	}
-	return listing{word(entry), int64(binary.LittleEndian.Uint64(entry[4:]))}, nil
+	return listing{}, errUnlisted
 }
 
 // set is durable when it returns. Calls must not overlap.
 func (c *catalog) set(segment Segment, l listing) error {
 	entry := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, l.salt), uint64(l.size))
-	entry = binary.LittleEndian.AppendUint32(entry, guard(formatVersion, Position(segment), entry))
+	entry = binary.LittleEndian.AppendUint32(entry, guard(max(l.version, 1), Position(segment), entry))
 	if _, err := c.file.WriteAt(entry, entryOffset(segment)); err != nil {
 		return err
 	}

@@ -9,10 +9,12 @@ import (
 	"harborline.example/harborline/internal/durable"
 )
 
+const fileVersion = 1
+
 // WriteFile replaces a small file durably. A crash leaves the old content or the new.
 func WriteFile(fs vfs.FS, path string, data []byte) error {
 	return durable.Replace(fs, path, func(file vfs.File) error {
-		_, err := file.Write(append(appendHeader(nil, formatVersion, 0, headerOf(data, 0)), data...))
+		_, err := file.Write(append(appendHeader(nil, fileVersion, 0, headerOf(data, 0)), data...))
 		return err
 	})
 }
@@ -28,7 +30,7 @@ func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	h, ok := parseHeader(raw, formatVersion, 0)
+	h, ok := parseHeader(raw, fileVersion, 0)
 	if !ok || int(h.length) != len(raw)-headerBytes || !h.matches(raw[headerBytes:]) {
 		return nil, fmt.Errorf("%w: %s", ErrCorrupt, path)
 	}

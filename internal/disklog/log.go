@@ -6,6 +6,9 @@
 // little old. A segment is never appended to after a restart, so the position of a record that was cut is never
 // given to another.
 //
+// A power cut can ruin the whole of a block that is being written, so no block with a synced record is written again:
+// each sync pads its records to the end of a block.
+//
 // After a failed write or sync nobody knows what the disk holds, so the log stays failed. A full disk is the
 // exception: the append does not happen, and may be tried again.
 //
@@ -25,10 +28,6 @@ import (
 
 // MaxRecordBytes is the length of the longest record.
 const MaxRecordBytes = 64 << 20
-
-// A log is written once and seldom read. So only its last cachedBytes stay in the system's cache, and appends reuse
-// that memory in place of taking ever more.
-const cachedBytes, uncacheEvery = 4 << 20, 1 << 20
 
 // DefaultSegmentBytes bounds the work of Open, which reads the last segment.
 const DefaultSegmentBytes = 64 << 20
@@ -71,7 +70,7 @@ type Options struct {
 	SegmentBytes int
 	// ZeroAhead is the most zeros to write past the end whenever the file grows. Syncs that stay within them
 	// change no metadata, which makes them quicker, but those bytes are written twice. So an append of
-	// over a quarter of this size, which would gain little, writes none.
+	// over an eighth of this size, which would gain little, writes none.
 	ZeroAhead int
 
 	archive *metered
@@ -85,15 +84,14 @@ type Log struct {
 	segments *segments
 	end      atomic.Uint64 // the Position past the last record
 
-	mu     sync.Mutex
-	file   vfs.File // the last segment, unless it is not open for appends
-	salt   uint32   // of the last segment
-	sealed bool     // the last segment needs no end mark
-	synced int64    // the durable length of the last segment
-	filled int64    // from the end up to here the file is zeros
-	stale  int64    // up to here it may hold parts of an append that found the disk full
-	buf    []byte
-	failed error
+	mu sync.Mutex
+	// writing is set while the host writes a group for the Writer. Nothing else may be written meanwhile.
+	writing bool
+	tail    *tail  // nil unless the last segment is open for appends
+	salt    uint32 // of the last segment
+	sealed  bool   // the last segment needs no end mark
+	buf     []byte
+	failed  error
 }
 
 // Open opens the log in dir, and creates dir if need be. All that it finds is durable once it returns.
@@ -111,7 +109,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
 	if archived > 0 && (len(all) == 0 || all[len(all)-1] < archived) {
 		l.end.Store(uint64((archived + 1).Start())) // the newest files are lost, and no number is used twice
 	} else if len(all) > 0 {
-		if err := l.findEnd(all[len(all)-1]); err != nil {
+		if err := l.recover(all[len(all)-1]); err != nil {
 			found.close()
 			return nil, fmt.Errorf("opening the log %s: %w", dir, err)
 		}
@@ -124,125 +122,6 @@ func (l *Log) End() Position { return Position(l.end.Load()) }
 
 // Segments lists the segments on the disk in order. All but the last are sealed, and never change.
 func (l *Log) Segments() []Segment { return l.segments.list() }
-
-// Append writes records next to each other, and returns the position of the first. Position.Next gives the
-// others. They can be read at once, but are durable only after Sync.
-func (l *Log) Append(records ...[]byte) (Position, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.failed != nil {
-		return 0, l.failed
-	}
-	total := 0
-	for _, record := range records {
-		if total += headerBytes + len(record); len(record) > MaxRecordBytes || total > maxAppendBytes {
-			return 0, fmt.Errorf("a record of %d bytes, or its group, is too long for the log", len(record))
-		}
-	}
-	if l.file == nil || l.End().offset() >= int64(l.opts.SegmentBytes) {
-		if err := l.roll(); err != nil {
-			return 0, err
-		}
-	}
-	first := l.End()
-	end, buf := first, l.buf[:0]
-	for _, record := range records {
-		buf = append(appendHeader(buf, l.salt, end, headerOf(record, l.synced)), record...)
-		end = end.Next(len(record))
-	}
-	if end.offset() > l.filled {
-		zeros := max(l.stale-end.offset(), 0)
-		if len(buf) <= l.opts.ZeroAhead/4 {
-			zeros = max(zeros, min(int64(l.opts.ZeroAhead), end.offset())) // a short log stays small
-		}
-		buf = append(buf, make([]byte, zeros)...)
-	}
-	if cap(buf) <= keptBufferBytes {
-		l.buf = buf
-	}
-	reach := first.offset() + int64(len(buf))
-	if _, err := l.file.WriteAt(buf, first.offset()); err != nil {
-		l.filled, l.stale = 0, max(l.stale, reach)
-		return 0, l.refuseOrFail(err)
-	}
-	l.filled = max(l.filled, reach)
-	l.end.Store(uint64(end))
-	return first, nil
-}
-
-const (
-	maxAppendBytes  = 1 << 30 // keeps offsets within 32 bits
-	keptBufferBytes = 8 << 20
-)
-
-// Sync makes every earlier append durable.
-func (l *Log) Sync() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.sync()
-}
-
-func (l *Log) sync() error {
-	if l.failed != nil || l.file == nil || l.synced == l.End().offset() {
-		return l.failed
-	}
-	if err := l.file.SyncData(); err != nil {
-		return l.fail(err)
-	}
-	if end := l.End().offset(); end/uncacheEvery > l.synced/uncacheEvery && end > cachedBytes {
-		uncache(l.file, end-cachedBytes)
-	}
-	l.synced = l.End().offset()
-	return nil
-}
-
-// Roll seals the last segment now, so that it can be dropped.
-func (l *Log) Roll() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.roll()
-}
-
-// roll seals the last segment and starts another. The end mark is durable before the new file exists, so a
-// segment that has a successor and no mark is damaged.
-func (l *Log) roll() error {
-	if err := l.sync(); err != nil {
-		return err
-	}
-	if !l.sealed {
-		if err := l.seal(); err != nil {
-			return err
-		}
-	}
-	next := l.End().Segment() + 1
-	file, salt, err := l.segments.create(next)
-	if err != nil {
-		return l.refuseOrFail(err)
-	}
-	l.file, l.salt, l.sealed, l.synced, l.filled, l.stale = file, salt, false, 0, 0, 0
-	l.end.Store(uint64(next.Start()))
-	return nil
-}
-
-func (l *Log) seal() (err error) {
-	end, file := l.End(), l.file
-	if l.file = nil; file == nil {
-		if file, err = l.segments.openForWriting(end.Segment()); err != nil {
-			return l.refuseOrFail(err)
-		}
-	}
-	defer file.Close()
-	mark := appendHeader(nil, l.salt, end, header{length: endMark, synced: uint32(end.offset())})
-	if _, err := file.WriteAt(mark, end.offset()); err != nil {
-		return l.refuseOrFail(err)
-	}
-	if err := file.SyncData(); err != nil {
-		return l.fail(err)
-	}
-	uncache(file, end.offset())
-	l.sealed = true
-	return nil
-}
 
 // IsFull reports whether an error says that the disk has no room.
 func IsFull(err error) bool {
@@ -288,15 +167,16 @@ func (l *Log) DropBefore(p Position) error {
 func (l *Log) Close() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.writing = false // the host has stopped, and the end mark cuts that group off
 	err := l.sync()
-	if l.file != nil && err != nil {
-		err = errors.Join(err, l.file.Close())
-	} else if l.file != nil {
+	if l.tail != nil && err != nil {
+		err = errors.Join(err, l.tail.Close())
+	} else if l.tail != nil {
 		if err = l.seal(); errors.Is(err, ErrFull) {
 			err = nil
 		}
 	}
-	l.file, l.failed = nil, errors.New("the log is closed")
+	l.tail, l.failed = nil, errors.New("the log is closed")
 	l.segments.close()
 	return err
 }

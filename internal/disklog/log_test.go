@@ -110,6 +110,32 @@ func TestCrashesKeepAPrefixWithAllThatWasSynced(t *testing.T) {
 	})
 }
 
+// The simulated disk may ruin a whole sector that a crash finds being written.
+func TestACrashInTheWritersNextGroupSparesAllThatItCalledDurable(t *testing.T) {
+	for seed := range uint64(300) {
+		w, n, o := startOwner(t, seed, disklog.Options{SegmentBytes: 20_000, ZeroAhead: int(seed%2) * 8192})
+		durable := map[disklog.Position][]byte{}
+		for round := range 3 {
+			for i := range 1 + w.Rand.IntN(8) {
+				record := bytes.Repeat([]byte{byte(round*8 + i + 1)}, w.Rand.IntN(1500))
+				n.Do(func() { o.writer.Append(record, func(at disklog.Position) { durable[at] = record }) })
+				w.Run(w.Upto(2 * w.WorkTime))
+			}
+			n.CrashAtSync()
+			n.Do(func() { o.writer.Append([]byte("last"), nil) })
+			w.Run(time.Second)
+			require.False(t, n.Up())
+			require.NoError(t, n.Start())
+			for at, record := range durable {
+				got, err := o.Read(at)
+				require.NoError(t, err, "seed %d", seed)
+				require.Equal(t, record, got)
+			}
+			require.NotContains(t, replay(t, o.Log, 0), "!", "seed %d", seed)
+		}
+	}
+}
+
 func TestRotInAnyByteCostsOneRecordAndIsReported(t *testing.T) {
 	records := []string{"first", "second", "third", "fourth"}
 	for offset := range int(disklog.Position(0).Next(len("second"))) {
@@ -128,7 +154,7 @@ func TestRotInAnyByteCostsOneRecordAndIsReported(t *testing.T) {
 }
 
 func TestReplayFromAPositionAndDrop(t *testing.T) {
-	_, _, o := startOwner(t, 1, disklog.Options{SegmentBytes: 30})
+	_, _, o := startOwner(t, 1, disklog.Options{SegmentBytes: 1000})
 	at := put(t, o.Log, "aa", "bb", "cc", "d1", "ee")
 	require.Equal(t, []string{"d1", "ee"}, replay(t, o.Log, at[3]))
 	part := make([]byte, 1)

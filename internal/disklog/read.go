@@ -9,8 +9,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Reader reads a log. The one that a Log embeds fails with ErrArchived where a segment has left the disk.
@@ -31,7 +29,7 @@ func (l Reader) Read(at Position) ([]byte, error) {
 		return nil, err
 	}
 	h, ok := parseHeader(raw, r.salt, at)
-	if !ok || h.length == endMark {
+	if !ok || !h.isRecord() {
 		return nil, l.corrupt(at)
 	}
 	payload := make([]byte, h.length)
@@ -56,7 +54,7 @@ func (l Reader) ReadGroup(at Position, count int) ([][]byte, error) {
 	w.size, w.err = r.size()
 	for i := range records {
 		h, ok := w.header(at)
-		if ok {
+		if ok && h.isRecord() {
 			records[i] = bytes.Clone(w.bytes(at.offset()+headerBytes, int64(h.length)))
 		}
 		if !ok || len(records[i]) != int(h.length) || !h.matches(records[i]) {
@@ -116,7 +114,8 @@ func (l Reader) Replay(from Position, visit func(Entry) bool) error {
 			limit = end.offset()
 		}
 		err := l.scan(max(from, segment.Start()), limit, windowBytes, func(e Entry, h header) bool {
-			more, reached = h.length == endMark || visit(e), e.At.offset()
+			reached = e.At.offset()
+			more = !h.isRecord() || visit(e) // damage has an empty header, or a record's
 			return more
 		})
 		l.log.segments.uncache(segment, min(reached, limit-cachedBytes))
@@ -153,51 +152,7 @@ func (l Reader) between(first, last Segment) iter.Seq[Segment] {
 	}
 }
 
-// findEnd cuts the torn tail: the first damage that no later record shows to have been durable, and all after it.
-func (l *Log) findEnd(last Segment) error {
-	var suspects []Position
-	var synced uint32
-	l.sealed = false
-	err := l.scan(last.Start(), math.MaxUint32, windowBytes, func(e Entry, h header) bool {
-		for len(suspects) > 0 && suspects[0].offset() < int64(h.synced) {
-			suspects = suspects[1:]
-		}
-		if synced = max(synced, h.synced); e.Damage != nil {
-			suspects = append(suspects, e.At)
-		} else if h.length == endMark {
-			l.sealed, suspects = true, []Position{e.At}
-		}
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	l.end.Store(uint64(suspects[0])) // a scan ends with the end mark or with damage
-	l.salt = l.segments.salts[last]
-	file, err := l.segments.openForWriting(last)
-	if err != nil {
-		return err
-	}
-	return errors.Join(resync(file, int64(synced), l.End().offset()), file.Close())
-}
-
-// resync makes a tail durable that can be read, but may not be on the disk. A sync is not enough: after one that
-// failed, Linux keeps the pages and counts them as clean. A disk without room for that can still be read.
-func resync(file vfs.File, from, to int64) error {
-	buf := make([]byte, min(max(to-from, 0), windowBytes))
-	for ; from < to; from += int64(len(buf)) {
-		buf = buf[:min(int64(len(buf)), to-from)]
-		if _, err := file.ReadAt(buf, from); err != nil {
-			return err
-		}
-		if _, err := file.WriteAt(buf, from); err != nil && !IsFull(err) {
-			return err
-		}
-	}
-	return file.SyncData()
-}
-
-// scan visits one segment's entries, its end mark too, from a position up to an offset.
+// scan visits one segment's entries, its marks too, from a position up to an offset.
 func (l Reader) scan(at Position, limit, step int64, visit func(Entry, header) bool) error {
 	r, err := l.log.segments.acquire(at.Segment(), l.fromArchive)
 	if err != nil {
@@ -275,6 +230,13 @@ func (w *window) entry(at Position) (Entry, header) {
 	}
 	if h.length == endMark {
 		return Entry{At: at, Next: at}, h
+	}
+	if h.length == padMark {
+		e := Entry{At: at, Next: at.Next(int(h.checksum))}
+		if e.Next.offset() > w.size {
+			return Entry{At: at, Next: e.Next, Damage: ErrCorrupt}, header{}
+		}
+		return e, h
 	}
 	e := Entry{At: at, Next: at.Next(int(h.length)), Data: w.bytes(at.offset()+headerBytes, int64(h.length))}
 	if len(e.Data) != int(h.length) || !h.matches(e.Data) {

@@ -12,9 +12,13 @@ import (
 //
 // The last word starts from the segment's random salt. It lets a reader find the next record after damage,
 // without being fooled by a payload that imitates one. A header whose length is endMark ends a segment.
+//
+// Since version 2, the records of each sync end with a header whose length is padMark. Its third word counts the
+// zeros that follow it, up to the end of a block.
 const (
 	headerBytes = 16
 	endMark     = math.MaxUint32
+	padMark     = endMark - 1
 )
 
 type header struct {
@@ -28,6 +32,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func headerOf(payload []byte, synced int64) header {
 	return header{uint32(len(payload)), uint32(synced), crc32.Checksum(payload, castagnoli)}
 }
+
+func (h header) isRecord() bool { return h.length <= MaxRecordBytes }
 
 func (h header) matches(payload []byte) bool {
 	return crc32.Checksum(payload, castagnoli) == h.checksum
@@ -53,6 +59,7 @@ func parseHeader(data []byte, salt uint32, at Position) (header, bool) {
 	}
 	word := binary.LittleEndian.Uint32
 	h, check := header{word(data), word(data[4:]), word(data[8:])}, word(data[12:])
-	plausible := check != 0 && (h.length <= MaxRecordBytes || h.length == endMark) && int64(h.synced) <= at.offset()
+	shaped := h.isRecord() || h.length == endMark || (h.length == padMark && h.checksum < diskBlockBytes)
+	plausible := check != 0 && shaped && int64(h.synced) <= at.offset()
 	return h, plausible && check == guard(salt, at, data[:12])
 }

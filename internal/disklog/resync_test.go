@@ -65,5 +65,7 @@ func TestWhatAFailedSyncLeftIsOnDiskAfterARestart(t *testing.T) {
 	l, err = disklog.Open(disk, "/log", disklog.Options{})
 	require.NoError(t, err)
 	require.Len(t, replay(t, l, 0), 3)
-	require.Len(t, disk.saved, int(l.End()-l.End().Segment().Start()))
+	for offset := range int64(l.End() - l.End().Segment().Start()) {
+		require.Contains(t, disk.saved, offset)
+	}
 }

@@ -20,10 +20,13 @@ const (
 	// bytes costs no more than rot elsewhere.
 	nameFormat    = "%010d-%08x.v%d" + nameSuffix
 	nameSuffix    = ".log"
-	formatVersion = 1
+	formatVersion = 2
 	// maxOpenSegments bounds the files kept open for reading. Past it, the one opened first is closed.
 	maxOpenSegments = 64
 )
+
+// identity is what a segment's name holds beside its number.
+type identity struct{ salt, version uint32 }
 
 // segments is the files of a log.
 type segments struct {
@@ -35,7 +38,7 @@ type segments struct {
 	removing sync.Mutex // held while a segment leaves the disk
 
 	mu      sync.Mutex
-	salts   map[Segment]uint32
+	onDisk  map[Segment]identity
 	readers []*reader // in the order that they were opened
 }
 
@@ -45,8 +48,8 @@ type reader struct {
 	file     vfs.File // nil if the segment is read from the archive
 	archived int64    // its size there
 	segment  Segment
-	salt     uint32
-	users    int
+	identity
+	users int
 }
 
 func openSegments(fs vfs.FS, dir string, archive *metered) (*segments, error) {
@@ -57,16 +60,17 @@ func openSegments(fs vfs.FS, dir string, archive *metered) (*segments, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &segments{fs: fs, dir: dir, archive: archive, salts: map[Segment]uint32{}}
+	s := &segments{fs: fs, dir: dir, archive: archive, onDisk: map[Segment]identity{}}
 	for _, name := range names {
 		if !strings.HasSuffix(name, nameSuffix) {
 			continue
 		}
 		var segment, salt, version uint32
-		if _, err := fmt.Sscanf(name, nameFormat, &segment, &salt, &version); err != nil || version != formatVersion {
-			return nil, fmt.Errorf("%s is not a segment of version %d, which this program reads", name, formatVersion)
+		_, err := fmt.Sscanf(name, nameFormat, &segment, &salt, &version)
+		if err != nil || version == 0 || version > formatVersion {
+			return nil, fmt.Errorf("%s is not a segment of version 1 to %d, which this program reads", name, formatVersion)
 		}
-		s.salts[Segment(segment)] = salt
+		s.onDisk[Segment(segment)] = identity{salt, version}
 	}
 	err = s.catalog.open(fs, dir, archive != nil)
 	if err = errors.Join(err, durable.SyncDir(fs, dir)); err != nil {
@@ -76,47 +80,48 @@ func openSegments(fs vfs.FS, dir string, archive *metered) (*segments, error) {
 	return s, nil
 }
 
-func fileName(segment Segment, salt uint32) string {
-	return fmt.Sprintf(nameFormat, uint32(segment), salt, formatVersion)
+func fileName(segment Segment, id identity) string {
+	return fmt.Sprintf(nameFormat, uint32(segment), id.salt, id.version)
 }
 
-func (s *segments) path(segment Segment, salt uint32) string {
-	return s.fs.PathJoin(s.dir, fileName(segment, salt))
+func (s *segments) path(segment Segment, id identity) string {
+	return s.fs.PathJoin(s.dir, fileName(segment, id))
 }
 
 func (s *segments) has(segment Segment) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, exists := s.salts[segment]
+	_, exists := s.onDisk[segment]
 	return exists
 }
 
 func (s *segments) list() []Segment {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Sorted(maps.Keys(s.salts))
+	return slices.Sorted(maps.Keys(s.onDisk))
 }
 
 func (s *segments) create(segment Segment) (vfs.File, uint32, error) {
-	salt := rand.Uint32() // nothing but checksums and names depend on it, so a seeded run still replays
-	file, err := s.fs.Create(s.path(segment, salt), vfs.WriteCategoryUnspecified)
+	// Nothing but checksums and names depend on the salt, so a seeded run still replays.
+	id := identity{rand.Uint32(), formatVersion}
+	file, err := s.fs.Create(s.path(segment, id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, 0, err
 	}
 	if err := durable.SyncDir(s.fs, s.dir); err != nil {
-		return nil, 0, errors.Join(err, file.Close(), s.fs.Remove(s.path(segment, salt)))
+		return nil, 0, errors.Join(err, file.Close(), s.fs.Remove(s.path(segment, id)))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.salts[segment] = salt
-	return file, salt, nil
+	s.onDisk[segment] = id
+	return file, id.salt, nil
 }
 
 func (s *segments) openForWriting(segment Segment) (vfs.File, error) {
 	s.mu.Lock()
-	salt := s.salts[segment]
+	id := s.onDisk[segment]
 	s.mu.Unlock()
-	return s.fs.OpenReadWrite(s.path(segment, salt), vfs.WriteCategoryUnspecified)
+	return s.fs.OpenReadWrite(s.path(segment, id), vfs.WriteCategoryUnspecified)
 }
 
 // acquire opens a segment for reading. The caller must release it.
@@ -131,7 +136,8 @@ func (s *segments) acquire(segment Segment, fromArchive bool) (*reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &reader{ReaderAt: s.copyOf(segment, l.salt), archived: l.size, segment: segment, salt: l.salt, users: 1}, nil
+	copied := s.copyOf(segment, l.identity)
+	return &reader{ReaderAt: copied, archived: l.size, segment: segment, identity: l.identity, users: 1}, nil
 }
 
 // acquireFile returns nothing at all if the segment is not on the disk.
@@ -144,18 +150,19 @@ func (s *segments) acquireFile(segment Segment) (*reader, error) {
 			return r, nil
 		}
 	}
-	salt, exists := s.salts[segment]
+	id, exists := s.onDisk[segment]
 	if !exists {
 		return nil, nil
 	}
-	file, err := s.fs.Open(s.path(segment, salt))
+	file, err := s.fs.Open(s.path(segment, id))
 	if err != nil {
 		return nil, err
 	}
+	disableReadAhead(file)
 	if len(s.readers) == maxOpenSegments {
 		s.unlist(0)
 	}
-	r := &reader{ReaderAt: file, file: file, segment: segment, salt: salt, users: 2} // the list, and the caller
+	r := &reader{ReaderAt: file, file: file, segment: segment, identity: id, users: 2} // the list, and the caller
 	s.readers = append(s.readers, r)
 	return r, nil
 }
@@ -214,13 +221,13 @@ func (s *segments) remove(segment Segment, went listing) error {
 		}
 	}
 	s.mu.Lock()
-	salt := s.salts[segment]
-	delete(s.salts, segment)
+	id := s.onDisk[segment]
+	delete(s.onDisk, segment)
 	if i := slices.IndexFunc(s.readers, func(r *reader) bool { return r.segment == segment }); i >= 0 {
 		s.unlist(i)
 	}
 	s.mu.Unlock()
-	return errors.Join(s.fs.Remove(s.path(segment, salt)), durable.SyncDir(s.fs, s.dir))
+	return errors.Join(s.fs.Remove(s.path(segment, id)), durable.SyncDir(s.fs, s.dir))
 }
 
 func (s *segments) close() {
@@ -229,7 +236,7 @@ func (s *segments) close() {
 	for len(s.readers) > 0 {
 		s.unlist(0)
 	}
-	if clear(s.salts); s.catalog.file != nil {
+	if clear(s.onDisk); s.catalog.file != nil {
 		_ = s.catalog.file.Close() // each write was synced
 	}
 }

@@ -14,9 +14,9 @@ const (
 	maxGroupBytes = 8 << 20
 )
 
-// Writer is the part of a core that appends to a log. While one group of records is being written and synced on
-// Env.Work, the next gathers. Callbacks are events, run in the order of the calls, and each is released by the
-// sync that backs it.
+// Writer is the part of a core that appends to a log. A turn's records leave as one group, and while that is being
+// written and synced, the next gathers. Callbacks are events, run in the order of the calls, and each is released by
+// the sync that backs it. Most groups need no thread; one that starts a segment or prepares more room takes a Work.
 //
 // On a full disk the records wait, and go on when there is room. Any other failure stops the node. The caller
 // bounds what waits, by way of PendingBytes.
@@ -44,7 +44,10 @@ func NewWriter(env node.Env, log *Log) *Writer { return &Writer{env: env, log: l
 func (w *Writer) Append(record []byte, durable func(at Position)) {
 	w.records, w.waiters = append(w.records, record), append(w.waiters, waiter{durable: durable})
 	w.bytes += len(record)
-	w.start()
+	if !w.busy && !w.paused {
+		w.busy = true
+		w.env.After(0, w.resume) // behind the turn's other events
+	}
 }
 
 // Barrier calls durable once every earlier record is durable: at once, if none is pending.
@@ -81,24 +84,36 @@ func (w *Writer) start() {
 		size += len(w.records[count])
 	}
 	group := w.records[:count:count]
-	var first Position
-	var err error
-	w.env.Work(func() {
-		if first, err = w.log.Append(group...); err == nil {
-			err = w.log.Sync()
-		}
-	}, func() {
-		switch w.full = errors.Is(err, ErrFull); {
-		case w.full:
-			w.env.After(RetryFullEvery, w.resume)
-		case err != nil:
-			w.env.Stop(err)
-		default:
-			w.syncs++
-			w.release(first, count)
-			w.resume()
+	started := w.log.startCommit(w.env, group, func(first Position, err error) {
+		if errors.Is(err, node.ErrWouldBlock) {
+			w.commitInWork(group)
+		} else {
+			w.finish(first, count, err)
 		}
 	})
+	if !started {
+		w.commitInWork(group)
+	}
+}
+
+func (w *Writer) commitInWork(group [][]byte) {
+	var first Position
+	var err error
+	w.env.Work(func() { first, err = w.log.commit(group) }, func() { w.finish(first, len(group), err) })
+}
+
+func (w *Writer) finish(first Position, count int, err error) {
+	w.full = errors.Is(err, ErrFull)
+	switch {
+	case w.full:
+		w.env.After(RetryFullEvery, w.resume)
+	case err != nil:
+		w.env.Stop(err)
+	default:
+		w.syncs++
+		w.release(first, count)
+		w.resume()
+	}
 }
 
 func (w *Writer) resume() {

@@ -41,6 +41,7 @@ type Host struct {
 	core     node.Core
 	stopped  bool
 	timers   timers
+	disk     disk
 	governor *governor // nil unless Govern was called
 	spare    []func()
 	inlined  time.Duration // the cost of this turn's inline work
@@ -92,7 +93,7 @@ func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
 // closeSockets is called once the node has stopped, after which no turn touches them.
 func (h *Host) closeSockets() error {
 	h.awaitTurn()
-	return errors.Join(h.links.Close(), h.alarm.close())
+	return errors.Join(h.links.Close(), h.alarm.close(), h.disk.close())
 }
 
 // Receive implements transport.Loop.

@@ -129,6 +129,7 @@ func (h *Host) turn() time.Time {
 		h.polled = began
 		h.links.Poll(began)
 	}
+	h.disk.reap(&h.stopped)
 	h.timers.runDue(&h.stopped)
 	var deadline time.Time
 	if !h.stopped {

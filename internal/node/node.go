@@ -8,6 +8,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -77,11 +78,18 @@ type Env interface {
 	// Compute is Work for what never blocks, and takes about cost. The host runs small ones between its turns, which
 	// saves waking a thread.
 	Compute(cost time.Duration, work, done func())
+	// WriteDirect writes whole blocks durably, without a thread that waits, and then runs done as an event. The file
+	// must be in direct mode and have those blocks, and data must be aligned and stay unchanged. After ErrWouldBlock
+	// the caller must do the whole write in a Work.
+	WriteDirect(file vfs.File, data []byte, offset int64, done func(error))
 	// Rand is the node's source of randomness, which differs on each start.
 	Rand() *rand.Rand
 	// Stop ends the node with an error that says why it cannot go on. Nothing is sent after it.
 	Stop(err error)
 }
+
+// ErrWouldBlock says that the system cannot do a write unless a thread waits for it.
+var ErrWouldBlock = errors.New("the write needs a thread")
 
 // LazyDelay is the longest that a lazy message waits for a role's next turn. An executor has use for one only when a
 // slot comes, which wakes it anyway. The other roles hear from many peers at almost the same moment.

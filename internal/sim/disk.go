@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -127,19 +128,26 @@ func (d *Disk) afterCrash(r *rand.Rand, harm *Harm) *Disk {
 			harm.Dropped++
 		default:
 			harm.Torn++
-			next.WriteFile(path, tear(r, synced, written))
+			next.WriteFile(path, tear(r, synced, written, strings.HasSuffix(path, ".log")))
 		}
 	}
 	return next
 }
 
-// tear mixes the sectors of two versions of a file, and cuts it at a length between theirs.
-func tear(r *rand.Rand, synced, written []byte) []byte {
+// tear mixes the sectors of two versions of a file, and cuts it at a length between theirs. With ruin, a sector that was
+// being written may also lose what it held before, which logs must bear.
+func tear(r *rand.Rand, synced, written []byte, ruin bool) []byte {
 	torn := make([]byte, len(synced)+r.IntN(len(written)-len(synced)+1))
 	copy(torn, synced)
 	for at := 0; at < len(torn); at += sectorBytes {
-		if r.IntN(4) > 0 {
-			copy(torn[at:min(at+sectorBytes, len(torn))], written[at:])
+		sector := torn[at:min(at+sectorBytes, len(torn))]
+		switch fate := r.IntN(8); {
+		case fate == 0 && ruin && !bytes.HasPrefix(written[at:], sector):
+			for i := range sector {
+				sector[i] = byte(r.Uint32())
+			}
+		case fate > 1:
+			copy(sector, written[at:])
 		}
 	}
 	return torn

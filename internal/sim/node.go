@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -270,6 +271,21 @@ func (l *life) Compute(_ time.Duration, work, done func()) {
 		work()
 		done()
 	})
+}
+
+// WriteDirect is sometimes refused, and always if the disk refuses the write: a real one has its blocks already.
+func (l *life) WriteDirect(file vfs.File, data []byte, offset int64, done func(error)) {
+	const refusalChance = 0.1
+	err := node.ErrWouldBlock
+	if l.node.world.Chance(refusalChance) {
+		l.After(0, func() { done(err) })
+		return
+	}
+	l.Work(func() {
+		if _, refused := file.WriteAt(slices.Clone(data), offset); refused == nil {
+			err = file.SyncData()
+		}
+	}, func() { done(err) })
 }
 
 func (l *life) Stop(err error) {

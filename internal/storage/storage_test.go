@@ -136,7 +136,7 @@ func TestOverheadAtThePeakShape(t *testing.T) {
 	for i := range r.nodes {
 		stored += int(uint32(r.core(i).log.End()))
 	}
-	require.InDelta(t, 3.23, float64(stored)/(7*sectionBytes), 0.02)
+	require.InDelta(t, 3.26, float64(stored)/(7*sectionBytes), 0.02)
 }
 
 func TestStartReadsOnlyTheRecentPast(t *testing.T) {
