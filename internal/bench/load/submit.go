@@ -8,18 +8,11 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/bench/traffic"
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 )
 
 // resendDelays put copies in the first one's slot, among its open legs, and after its outcome.
 var resendDelays = [...]time.Duration{0, 5 * time.Millisecond, 25 * time.Millisecond, 500 * time.Millisecond}
-
-// encode makes a submission's bytes, which are the same each time.
-func encode(source *traffic.Generator, network *client.Network, plan *traffic.Plan, s *record.Submission) []byte {
-	const slack = 16
-	return codec.Append(make([]byte, 0, plan.Size+slack), source.Sign(plan, network.ID, s.NotBefore, s.Expiry))
-}
 
 func (l *Load) submissionDue(row int) record.Time {
 	return l.schedule.Due(l.submissionArrivals.At(l.part.number(row)))
@@ -45,7 +38,7 @@ func (l *Load) sign(row int, plan *traffic.Plan, earliest, latest time.Time) []b
 	s := &l.Record.Submissions[row]
 	s.NotBefore = wire.TimeOf(earliest.Add(s.Due - client.NotBeforeMargin))
 	s.Expiry = wire.TimeOf(latest.Add(s.Due + l.lifetime()))
-	return encode(l.source, l.Record.Network, plan, s)
+	return l.source.Sign(plan, l.Record.Network.ID, s.NotBefore, s.Expiry)
 }
 
 func (l *Load) prepareSubmission(row int, _ record.Time, late bool) sender {

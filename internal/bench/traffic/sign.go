@@ -3,6 +3,8 @@ package traffic
 import (
 	"encoding/binary"
 	"math"
+	"slices"
+	"sync"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
@@ -16,8 +18,13 @@ func (g *Generator) drawSize(r *random) int {
 	return int(min(float64(g.config.SizeMedian)*math.Exp(g.sizeSigma*r.normal())+0.5, wire.MaxSubmissionBytes))
 }
 
-// Sign pads and signs a plan. The same arguments always give the same bytes.
-func (g *Generator) Sign(plan *Plan, network sig.Hash, notBefore, expiry wire.Time) *wire.Submission {
+// scratches hold a submission's padding until it is encoded.
+var scratches = sync.Pool{New: func() any { return new([]byte) }}
+
+// Sign pads, signs and encodes a plan. The same arguments always give the same bytes.
+func (g *Generator) Sign(plan *Plan, network sig.Hash, notBefore, expiry wire.Time) []byte {
+	scratch := scratches.Get().(*[]byte)
+	defer scratches.Put(scratch)
 	s := &wire.Submission{
 		Header: wire.Header{
 			Network: network, NotBefore: notBefore, Expiry: expiry, Legs: make([]wire.LegRef, len(plan.Legs)),
@@ -30,7 +37,7 @@ func (g *Generator) Sign(plan *Plan, network sig.Hash, notBefore, expiry wire.Ti
 		s.Header.Legs[i].Chain = leg.Chain
 		s.Legs[i] = wire.Leg{Signer: leg.Signer, Method: leg.Method, Args: leg.Args}
 	}
-	g.pad(s, plan)
+	size := g.pad(s, plan, scratch)
 	for i := range s.Legs {
 		s.Header.Legs[i].Digest = s.Legs[i].Digest()
 	}
@@ -43,16 +50,18 @@ func (g *Generator) Sign(plan *Plan, network sig.Hash, notBefore, expiry wire.Ti
 		key := g.keys.key(leg.User)
 		s.Legs[i].Signature = key.Sign(id)
 	}
-	return s
+	return codec.Append(make([]byte, 0, size), s)
 }
 
-// pad shares what the submission lacks of its size among the legs' memos. It may fall a byte short for each leg.
-func (g *Generator) pad(s *wire.Submission, plan *Plan) {
-	missing := plan.Size - len(codec.Append(make([]byte, 0, 384*len(s.Legs)), s))
+// pad shares what the submission lacks of its size among the legs' memos. It may fall a byte short for each leg
+// of the size that it returns.
+func (g *Generator) pad(s *wire.Submission, plan *Plan, scratch *[]byte) (size int) {
+	*scratch = codec.Append(slices.Grow((*scratch)[:0], plan.Size), s)
+	missing := plan.Size - len(*scratch)
 	if missing <= 0 {
-		return
+		return len(*scratch)
 	}
-	padding := make([]byte, missing)
+	padding := (*scratch)[:missing]
 	r := newRandom(g.config.Seed, streamPadding, plan.Number)
 	r.fill(padding)
 	for i := range s.Legs {
@@ -61,4 +70,5 @@ func (g *Generator) pad(s *wire.Submission, plan *Plan) {
 		length := share - (binary.PutUvarint(prefix[:], uint64(share)) - 1) // a longer memo has a longer prefix
 		s.Legs[i].Memo, padding = padding[:length:length], padding[share:]
 	}
+	return plan.Size
 }

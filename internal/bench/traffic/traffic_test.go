@@ -311,15 +311,14 @@ func TestSignedSubmissionsAreSoundAndOfTheirSize(t *testing.T) {
 	capped := 0
 	for i := range uint64(200) {
 		plan := g.Plan(i)
-		s := g.Sign(plan, sig.Hash{1}, 9e14, 1e15)
-		data := codec.Encode(s)
-		require.Equal(t, data, codec.Encode(again.Sign(again.Plan(i), sig.Hash{1}, 9e14, 1e15)))
-		require.NoError(t, codec.Decode(data, new(wire.Submission)))
+		data, s := g.Sign(plan, sig.Hash{1}, 9e14, 1e15), new(wire.Submission)
+		require.Equal(t, data, again.Sign(again.Plan(i), sig.Hash{1}, 9e14, 1e15))
+		require.NoError(t, codec.Decode(data, s))
 		for j, leg := range s.Legs {
 			require.Equal(t, s.Header.Legs[j].Digest, leg.Digest())
 			require.True(t, leg.Signer.Verify(s.Header.ID(), leg.Signature))
 		}
-		if s.Legs[0].Memo != nil {
+		if len(s.Legs[0].Memo) > 0 {
 			require.InDelta(t, plan.Size, len(data), float64(len(s.Legs)))
 		}
 		require.LessOrEqual(t, len(data), wire.MaxSubmissionBytes)
