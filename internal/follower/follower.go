@@ -59,6 +59,7 @@ type Follower struct {
 
 	wake      wire.Slot // wanted by the caller
 	expecting bool
+	lazy      bool
 	paused    bool
 	dropped   bool // a slice arrived while paused
 	gapAt     wire.Slot
@@ -104,11 +105,21 @@ func (f *Follower) Wake(slot wire.Slot) {
 
 // Expect says whether a delivery is due within a few slots, so that a longer silence is the sequencer's fault.
 func (f *Follower) Expect(due bool) {
+	due = due && !f.lazy
 	if due && !f.expecting {
 		f.heard = f.cfg.Now()
 	}
 	f.expecting = due
 	f.arm()
+}
+
+// SetLazy says whether slices may wait for the node's next turn, for up to its node.LazyDelay. A lazy follower expects
+// nothing, so it takes seconds to leave a silent sequencer.
+func (f *Follower) SetLazy(lazy bool) {
+	if lazy != f.lazy {
+		f.lazy, f.expecting = lazy, false
+		f.renew(false)
+	}
 }
 
 // Doubt says that someone expects a slice that has not come. After a silence, it is asked for at once: an idle
@@ -238,7 +249,7 @@ func (f *Follower) renew(restart bool) {
 	f.unacked, f.renewed = 0, f.cfg.Now()
 	f.cfg.Send(&wire.Follow{
 		Topic: f.opts.Topic, After: f.head, Restart: restart, Wake: wake, EverySlot: f.opts.EverySlot,
-		Changes: f.cfg.Network.Registry().Changes,
+		Lazy: f.lazy, Changes: f.cfg.Network.Registry().Changes,
 	}, f.Source())
 }
 

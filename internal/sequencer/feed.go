@@ -28,7 +28,7 @@ type feed struct {
 	entry   *ledger.Entry
 	topic   wire.ChainID
 	changes uint32 // that the receivers have
-	to      []wire.NodeID
+	to      []*subscription
 }
 
 type subscription struct {
@@ -169,16 +169,20 @@ func (f *feed) send(s *subscription, entry *ledger.Entry) {
 		f.flush()
 	}
 	f.changes, s.Changes = s.Changes, max(s.Changes, entry.Block.Header.Registry.Changes)
-	f.entry, f.topic, f.to = entry, s.Topic, append(f.to, s.node)
+	f.entry, f.topic, f.to = entry, s.Topic, append(f.to, s)
 	s.told, s.unacked = entry.Slot(), append(s.unacked, entry.Slot())
 }
 
 func (f *feed) flush() {
 	if len(f.to) > 0 {
 		p := f.prove(f.entry, f.topic, f.changes)
-		for _, to := range f.to {
-			p.MACs = f.macs.meantFor(to, p.Header.View)
-			f.cfg.Send(p, to)
+		for _, s := range f.to {
+			p.MACs = f.macs.meantFor(s.node, p.Header.View)
+			if s.Lazy {
+				f.cfg.SendLazy(p, s.node)
+			} else {
+				f.cfg.Send(p, s.node)
+			}
 		}
 		f.metrics.slices.Add(float64(len(f.to)))
 	}

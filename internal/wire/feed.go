@@ -28,6 +28,8 @@ type Follow struct {
 	Wake Slot
 	// EverySlot asks to hear of each new slot, as if Wake were always the next.
 	EverySlot bool
+	// Lazy asks for slices that do not wake the sender.
+	Lazy bool
 	// Changes is how many amendments of the registry the sender has. Further ones come with the first slice that
 	// needs them, which is sent even if it is empty.
 	Changes uint32
@@ -77,6 +79,7 @@ func (f *Follow) Code(c *codec.Coder) {
 	c.Bool(&f.Restart)
 	codec.Uint(c, &f.Wake)
 	c.Bool(&f.EverySlot)
+	c.Bool(&f.Lazy)
 	codec.Uint(c, &f.Changes)
 }
 
