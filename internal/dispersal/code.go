@@ -17,6 +17,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -32,11 +33,13 @@ const (
 	// maxCachedShards is the largest coding whose inverted matrices are cached: there is one for each choice of
 	// shards, which makes 495 for 4 of 12, and 8,008 for 6 of 16.
 	maxCachedShards = 16
+	// vectorBytes is the step of the library's fast loop. A remainder costs it more than a whole small section does.
+	vectorBytes = 64
 )
 
 var (
 	encoders sync.Map // wire.Coding to reedsolomon.Encoder
-	scratch  = sync.Pool{New: func() any { return new([]byte) }}
+	coders   = sync.Pool{New: func() any { return new(coder) }}
 )
 
 func encoder(coding wire.Coding) reedsolomon.Encoder {
@@ -78,31 +81,57 @@ type codeword struct {
 	tree   merkle.Tree
 }
 
-// encode codes a non-empty section. The shards alias it and *spare, which is grown to fit.
-func encode(coding wire.Coding, section []byte, spare *[]byte) codeword {
-	length := uint32(len(section))
-	size := ShardBytes(coding, length)
-	whole := len(section) / size
-	need := (int(coding.Shards) - whole) * size
-	*spare = slices.Grow((*spare)[:0], need)[:need]
-	clear((*spare)[copy(*spare, section[whole*size:]) : (int(coding.Needed)-whole)*size])
-	shards, leaves := make([][]byte, coding.Shards), make([]sig.Hash, coding.Shards)
-	for i := range shards {
-		if i < whole {
-			shards[i] = section[i*size:][:size:size]
-		} else {
-			shards[i] = (*spare)[(i-whole)*size:][:size:size]
-		}
-	}
-	must(encoder(coding).Encode(shards))
-	for i, shard := range shards {
-		leaves[i] = leaf(length, shard)
-	}
-	return codeword{shards, merkle.New(leaves)}
-}
-
 func (c codeword) shard(index int) wire.Shard {
 	return wire.Shard{Data: c.shards[index], Proof: c.tree.Proof(index)}
+}
+
+// coder is the memory for coding one section after another.
+type coder struct {
+	spare  []byte
+	shards [][]byte
+	leaves []sig.Hash
+	trees  merkle.Builder
+}
+
+func (c *coder) release() {
+	clear(c.shards)
+	coders.Put(c)
+}
+
+func wholeVectors(size int) int { return (size + vectorBytes - 1) / vectorBytes * vectorBytes }
+
+// encode codes a non-empty section. The shards alias it and *spare, which is grown to fit. The rest of the result is
+// valid until the next call.
+//
+// The library is given shards of whole vectors, so each data shard runs on into the next. That does no harm: each
+// byte of parity depends only on the bytes at its own offset, and the surplus is cut off.
+func (c *coder) encode(coding wire.Coding, section []byte, spare *[]byte) codeword {
+	length, needed := uint32(len(section)), int(coding.Needed)
+	size := ShardBytes(coding, length)
+	stride := wholeVectors(size)
+	inPlace := max(len(section)-(stride-size), 0) / size // the other data shards are copied, and padded
+	copied := (needed-inPlace)*size + stride - size
+	need := copied + (int(coding.Shards)-needed)*stride
+	*spare = slices.Grow((*spare)[:0], need)[:need]
+	rest, parity := (*spare)[:copied], (*spare)[copied:]
+	clear(rest[copy(rest, section[inPlace*size:]):])
+	c.shards, c.leaves = c.shards[:0], c.leaves[:0]
+	for i := range int(coding.Shards) {
+		switch {
+		case i < inPlace:
+			c.shards = append(c.shards, section[i*size:][:stride])
+		case i < needed:
+			c.shards = append(c.shards, rest[(i-inPlace)*size:][:stride])
+		default:
+			c.shards = append(c.shards, parity[(i-needed)*stride:][:stride])
+		}
+	}
+	must(encoder(coding).Encode(c.shards))
+	for i, shard := range c.shards {
+		c.shards[i] = shard[:size:size]
+		c.leaves = append(c.leaves, leaf(length, c.shards[i]))
+	}
+	return codeword{c.shards, c.trees.Build(c.leaves)}
 }
 
 // SectionRoot codes a section and returns its root, which covers its length too. Bytes whose root is that of a
@@ -112,9 +141,9 @@ func SectionRoot(coding wire.Coding, section []byte) sig.Hash {
 	if len(section) == 0 {
 		return sig.Hash{}
 	}
-	spare := scratch.Get().(*[]byte)
-	defer scratch.Put(spare)
-	return encode(coding, section, spare).tree.Root()
+	c := coders.Get().(*coder)
+	defer c.release()
+	return c.encode(coding, section, &c.spare).tree.Root()
 }
 
 // Section is one chain's part of a batch.
@@ -126,9 +155,10 @@ type Section struct {
 	Root  sig.Hash // set by Seal
 }
 
-// SpareBytes is the Spare that a section of up to this length needs, unless it is only a few bytes long.
+// SpareBytes is the Spare that a section of up to this length needs.
 func SpareBytes(coding wire.Coding, length int) int {
-	return (int(coding.Shards-coding.Needed) + 1) * ShardBytes(coding, uint32(length))
+	stride := wholeVectors(ShardBytes(coding, uint32(length)))
+	return (int(coding.Shards-coding.Needed)+1)*stride + (int(coding.Needed)+1)*max(vectorBytes, int(coding.Needed))
 }
 
 // Seal codes a batch. It fills in header.Sections, and returns a Store for each storage node, by index. The
@@ -141,12 +171,17 @@ func Seal(header *wire.BatchHeader, sections []Section) []wire.Store {
 	for node := range stores {
 		stores[node] = wire.Store{Header: *header, Shards: shards[node*len(sections):][:len(sections):len(sections)]}
 	}
+	proofs := make([]sig.Hash, 0, len(shards)*bits.Len8(header.Coding.Shards-1))
+	c := coders.Get().(*coder)
+	defer c.release()
 	for i, section := range sections {
-		word := encode(header.Coding, section.Data, &section.Spare)
+		word := c.encode(header.Coding, section.Data, &section.Spare)
 		sections[i].Root = word.tree.Root()
 		header.Sections[i] = wire.SectionRef{Chain: section.Chain, Length: uint32(len(section.Data)), Root: sections[i].Root}
 		for node := range stores {
-			stores[node].Shards[i] = word.shard(node)
+			start := len(proofs)
+			proofs = word.tree.AppendProof(proofs, node)
+			stores[node].Shards[i] = wire.Shard{Data: word.shards[node], Proof: slices.Clip(proofs[start:])}
 		}
 	}
 	return stores

@@ -2,8 +2,10 @@ package dispersal
 
 import (
 	"bytes"
+	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,7 +66,7 @@ func TestAnyEnoughShardsRebuildTheSectionAndEveryShard(t *testing.T) {
 func TestEveryChoiceOfShardsCallsAMiscodedSectionInvalid(t *testing.T) {
 	data := randomBytes(2, 1000)
 	spoiled := func(index int) [][]byte {
-		shards := encode(coding, bytes.Clone(data), new([]byte)).shards
+		shards := new(coder).encode(coding, bytes.Clone(data), new([]byte)).shards
 		shards[index][3] ^= 1
 		return shards
 	}
@@ -74,7 +76,7 @@ func TestEveryChoiceOfShardsCallsAMiscodedSectionInvalid(t *testing.T) {
 	}{
 		"a data shard":         {1000, spoiled(1)},
 		"a parity shard":       {1000, spoiled(11)},
-		"bytes in the padding": {998, encode(coding, data, new([]byte)).shards},
+		"bytes in the padding": {998, new(coder).encode(coding, data, new([]byte)).shards},
 	} {
 		ref, all := commit(c.length, c.shards)
 		require.NotEqual(t, ref.Root, SectionRoot(coding, data[:c.length]), name)
@@ -96,7 +98,7 @@ func TestEveryChoiceOfShardsCallsAMiscodedSectionInvalid(t *testing.T) {
 
 func TestForgedShardsAreNamedAndDecideNothing(t *testing.T) {
 	data := randomBytes(3, 777)
-	ref, all := commit(len(data), encode(coding, data, new([]byte)).shards)
+	ref, all := commit(len(data), new(coder).encode(coding, data, new([]byte)).shards)
 	garbled := wire.IndexedShard{Index: 0, Shard: wire.Shard{Data: randomBytes(4, 195), Proof: all[0].Proof}}
 	given := []wire.IndexedShard{garbled, all[4], {Index: 200, Shard: all[5].Shard}, all[7], all[9], {Index: 2}}
 	rebuilt := Rebuild(coding, ref, given)
@@ -132,9 +134,51 @@ func TestTheRootIsPinned(t *testing.T) {
 
 func BenchmarkRebuild(b *testing.B) {
 	data := randomBytes(1, 7000)
-	ref, all := commit(len(data), encode(coding, data, new([]byte)).shards)
+	ref, all := commit(len(data), new(coder).encode(coding, data, new([]byte)).shards)
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
 		Rebuild(coding, ref, all[6:10])
+	}
+}
+
+func BenchmarkSectionRoot(b *testing.B) {
+	for _, length := range []int{230, 2150, 14_300, 200_100} {
+		b.Run(fmt.Sprint(length), func(b *testing.B) {
+			data := randomBytes(1, length)
+			b.SetBytes(int64(length))
+			for b.Loop() {
+				SectionRoot(coding, data)
+			}
+		})
+	}
+}
+
+func BenchmarkSeal(b *testing.B) {
+	sections := make([]Section, 15)
+	for i := range sections {
+		sections[i] = Section{Chain: wire.ChainID(i + 1), Data: randomBytes(1, 2150)}
+		sections[i].Spare = make([]byte, SpareBytes(coding, 2150))
+	}
+	for b.Loop() {
+		Seal(&wire.BatchHeader{Coding: coding}, sections)
+	}
+}
+
+// The coder works on longer shards than it commits to, and reuses its memory. Neither may show.
+func TestEveryLengthIsCodedAsTheLibraryAloneWould(t *testing.T) {
+	for length := 1100; length > 0; length-- {
+		data := randomBytes(1, length)
+		shards, err := encoder(coding).Split(slices.Clone(data)[:length:length])
+		require.NoError(t, err)
+		require.NoError(t, encoder(coding).Encode(shards))
+		ref, all := commit(length, shards)
+		require.Equal(t, ref.Root, SectionRoot(coding, data))
+
+		spare := bytes.Repeat([]byte{0xff}, SpareBytes(coding, length))
+		stores := Seal(&wire.BatchHeader{Coding: coding}, []Section{{Chain: 1, Data: data, Spare: spare}})
+		for i, store := range stores {
+			require.Equal(t, all[i].Shard, store.Shards[0])
+		}
+		require.True(t, bytes.Contains(spare, shards[len(shards)-1]), "the spare memory is enough")
 	}
 }

@@ -20,7 +20,7 @@ func FuzzRebuild(f *testing.F) {
 			codec.List(c, shards, wire.MaxMembers)
 		}
 	}
-	ref, shards := commit(len(section), encode(small, section, new([]byte)).shards)
+	ref, shards := commit(len(section), new(coder).encode(small, section, new([]byte)).shards)
 	shards = shards[1:3]
 	require.Equal(f, section, Rebuild(small, ref, shards).Data)
 	codectest.Fuzz(f, func(t testing.TB, data []byte) {

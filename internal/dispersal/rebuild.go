@@ -84,9 +84,9 @@ func decode(coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard,
 	}
 	must(encoder(coding).ReconstructData(known))
 	section := padded[:ref.Length:ref.Length]
-	spare := scratch.Get().(*[]byte)
-	defer scratch.Put(spare)
-	word := encode(coding, section, spare)
+	c := coders.Get().(*coder)
+	defer c.release()
+	word := c.encode(coding, section, &c.spare)
 	if word.tree.Root() != ref.Root {
 		return nil
 	}

@@ -6,6 +6,8 @@ package merkle
 
 import (
 	"crypto/sha256"
+	"math/bits"
+	"slices"
 
 	"harborline.example/harborline/internal/sig"
 )
@@ -34,9 +36,19 @@ func parent(index int, own, sibling *sig.Hash) sig.Hash {
 }
 
 // New builds the tree over leaves, which it keeps.
-func New(leaves []sig.Hash) Tree {
-	tree := append(make(Tree, 0, 8), leaves)
-	inner := make([]sig.Hash, 0, len(leaves)+4)
+func New(leaves []sig.Hash) Tree { return new(Builder).Build(leaves) }
+
+// Builder builds one tree after another in the same memory.
+type Builder struct {
+	levels Tree
+	inner  []sig.Hash
+}
+
+// Build is New for a tree that is valid until the next call.
+func (b *Builder) Build(leaves []sig.Hash) Tree {
+	height := bits.Len(uint(len(leaves)))
+	tree := append(slices.Grow(b.levels[:0], height+1), leaves)
+	inner := slices.Grow(b.inner[:0], len(leaves)+height)
 	for level := leaves; len(level) > 1; {
 		start := len(inner)
 		for i := 0; i+1 < len(level); i += 2 {
@@ -48,6 +60,7 @@ func New(leaves []sig.Hash) Tree {
 		level = inner[start:]
 		tree = append(tree, level)
 	}
+	b.levels, b.inner = tree, inner
 	return tree
 }
 
@@ -60,8 +73,10 @@ func (t Tree) Root() sig.Hash {
 }
 
 // Proof lists the siblings on the way up from a leaf.
-func (t Tree) Proof(index int) []sig.Hash {
-	proof := make([]sig.Hash, 0, len(t)-1)
+func (t Tree) Proof(index int) []sig.Hash { return t.AppendProof(make([]sig.Hash, 0, len(t)-1), index) }
+
+// AppendProof adds a leaf's Proof to a list.
+func (t Tree) AppendProof(proof []sig.Hash, index int) []sig.Hash {
 	for _, level := range t {
 		if sibling := index ^ 1; sibling < len(level) {
 			proof = append(proof, level[sibling])
