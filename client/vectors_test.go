@@ -52,6 +52,7 @@ func TestVectors(t *testing.T) {
 		"receipt": v.receipt(bundle), "sections": sectionVectors(),
 		"invalid_proofs": v.invalidProofs(), "signatures": v.signatures(), "registry": v.registry(),
 		"log_proofs":  v.logProofs(),
+		"stream":      v.stream(bundle),
 		"zero_signer": v.zeroSigner(bundle),
 	}, "", " ")
 	require.NoError(t, err)

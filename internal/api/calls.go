@@ -78,7 +78,7 @@ func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lookup
 	if r != nil {
 		return nil, connectError(r)
 	}
-	chain, r := s.parseChain(req.GetChain())
+	chain, r := parseChain(s.network, req.GetChain())
 	if r != nil {
 		return nil, connectError(r)
 	}
@@ -98,7 +98,7 @@ func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lookup
 }
 
 func (s *service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {
-	read, r := s.parseRead(req, meterOf(ctx).lease)
+	read, r := parseRead(s.network, req, meterOf(ctx).lease)
 	if r != nil {
 		return nil, connectError(r)
 	}
@@ -133,7 +133,7 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	}
 	chains := make([]wire.ChainID, len(req.GetChains()))
 	for i := 0; r == nil && i < len(chains); i++ {
-		chains[i], r = s.parseChain(req.GetChains()[i])
+		chains[i], r = parseChain(s.network, req.GetChains()[i])
 	}
 	if lease := meterOf(ctx).lease; r == nil && !req.GetSlotOnly() {
 		if r = lease.Take(wire.MaxBatchBytes); r == nil {
@@ -171,7 +171,7 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 }
 
 func (s *service) Roots(ctx context.Context, req *pb.RootsRequest) (*pb.RootsResponse, error) {
-	chain, r := s.parseChain(req.GetChain())
+	chain, r := parseChain(s.network, req.GetChain())
 	if r != nil {
 		return nil, connectError(r)
 	}

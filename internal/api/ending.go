@@ -25,7 +25,7 @@ func (s *service) lookUpEnding(ctx context.Context, encoded []byte) (*pb.LookupR
 }
 
 func (s *service) Slices(ctx context.Context, req *pb.SlicesRequest) (*pb.SlicesResponse, error) {
-	chain, r := s.parseChain(req.GetChain())
+	chain, r := parseChain(s.network, req.GetChain())
 	if r != nil {
 		return nil, connectError(r)
 	}

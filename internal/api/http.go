@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
@@ -28,15 +29,19 @@ func allowBrowsers(next http.Handler) http.Handler {
 	})
 }
 
-// full counts a limit that was met, and returns the refusal for it.
-func (s *service) full(limit string) *refusal.Error {
-	s.metrics.limited.WithLabelValues(limit).Inc()
-	return refusal.New(refusal.Overloaded, "the gateway has reached its limit of %s",
-		limit).After(100 * time.Millisecond)
+// refuse answers a call that will not be served, in its own protocol.
+func refuse(w http.ResponseWriter, r *http.Request, no *refusal.Error) {
+	if offered, _ := frame.Offer(r); !offered {
+		_ = errorWriter.Write(w, r, connectError(no)) // it fails only if the client has gone
+	} else if socket, err := frame.Accept(w, r, transferTimeout); err == nil {
+		endSocket(socket, no)
+	}
 }
 
+var errorWriter = connect.NewErrorWriter()
+
 func (s *service) limitCalls(next http.Handler) http.Handler {
-	calls, errorWriter := make(chan struct{}, maxCalls), connect.NewErrorWriter()
+	calls := make(chan struct{}, maxCalls)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		select {
 		case calls <- struct{}{}:
@@ -44,7 +49,7 @@ func (s *service) limitCalls(next http.Handler) http.Handler {
 			defer func() { <-calls; s.metrics.calls.Dec() }()
 			next.ServeHTTP(w, r)
 		default:
-			_ = errorWriter.Write(w, r, connectError(s.full("calls"))) // it fails only if the client has gone
+			refuse(w, r, s.metrics.full("calls"))
 		}
 	})
 }
@@ -58,6 +63,7 @@ func limitTransfers(next http.Handler) http.Handler {
 		if !stream && r.ContentLength != 0 {
 			_ = control.SetReadDeadline(time.Now().Add(transferTimeout)) // a broken connection fails the read
 		}
+		w.Header().Set("X-Accel-Buffering", "no") // or nginx holds a Watch's messages back
 		next.ServeHTTP(&timedWriter{ResponseWriter: w, control: control}, r)
 	})
 }
@@ -83,3 +89,5 @@ func (w *timedWriter) Flush() {
 	w.armed = false
 	_ = w.control.SetWriteDeadline(time.Time{})
 }
+
+func (w *timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -29,7 +29,7 @@ var errRequestTooLarge = refusal.New(refusal.TooLarge, "a request message has at
 type meter struct {
 	io.ReadCloser
 	lease *access.Lease
-	// Of the present message. A call that is not a Stream has only one.
+	// Of the present message. A call that is not a stream has only one.
 	received, charged int
 }
 
@@ -40,10 +40,9 @@ func meterOf(ctx context.Context) *meter { return ctx.Value(meterKey{}).(*meter)
 
 // limitMemory gives each call a lease on its caller's share of memory.
 func limitMemory(next http.Handler) http.Handler {
-	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ContentLength > maxRequestBytes+envelopeBytes {
-			_ = errorWriter.Write(w, r, connectError(errRequestTooLarge)) // it fails only if the client has gone
+			refuse(w, r, errRequestTooLarge)
 			return
 		}
 		m := &meter{ReadCloser: r.Body, lease: callerOf(r.Context()).Lease()}

@@ -1,9 +1,12 @@
 package api
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/refusal"
 )
 
 type metrics struct {
@@ -15,10 +18,16 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	family := metric.Of(registry, "api")
 	return &metrics{
 		calls:       family.Gauge("calls", "Calls in progress."),
-		streams:     family.Gauge("streams", "Open bidirectional streams."),
+		streams:     family.Gauge("streams", "Open streams and Watches."),
 		openTags:    family.Gauge("open_tags", "Unanswered submissions and reads on all streams."),
 		queuedBytes: family.Gauge("queued_bytes", "Replies that wait for their streams' readers."),
 		limited: family.CounterBy("limit", "limited",
 			"Requests refused and streams ended, by the limit that they met."),
 	}
+}
+
+// full counts a limit that was met, and returns the refusal for it.
+func (m *metrics) full(limit string) *refusal.Error {
+	m.limited.WithLabelValues(limit).Inc()
+	return refusal.New(refusal.Overloaded, "the gateway has reached its limit of %s", limit).After(100 * time.Millisecond)
 }

@@ -3,14 +3,9 @@ package api
 import (
 	"sync"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"harborline.example/harborline/internal/api/access"
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
-	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 const (
@@ -27,27 +22,20 @@ const (
 	maxSpareNews = 1 << 16
 )
 
-// news is an answer to a read, or else an update.
+// news is an update, or else a tag with the answer to its read.
 type news struct {
-	tag    uint64
-	update gateway.Update
-	read   *gateway.ReadReply
+	gateway.Update
+	read *gateway.ReadReply
+	size int // about
 }
 
-func refusedNews(tag uint64, r *refusal.Error) news {
-	return news{tag: tag, update: gateway.Update{Stage: gateway.Refused, Refusal: r}}
-}
-
-func (n *news) bytes() int {
-	if n.read != nil {
-		return answerBytes(n.read)
+func updateBytes(u *gateway.Update) int {
+	size := itemBytes * (1 + len(u.Absences))
+	for i := range u.Legs {
+		size += len(u.Legs[i].Result)
 	}
-	size := itemBytes * (1 + len(n.update.Absences))
-	for i := range n.update.Legs {
-		size += len(n.update.Legs[i].Result)
-	}
-	for i := range n.update.Outcomes {
-		outcome := &n.update.Outcomes[i].Outcome
+	for i := range u.Outcomes {
+		outcome := &u.Outcomes[i].Outcome
 		size += itemBytes + len(outcome.Result)
 		for _, event := range outcome.Events {
 			size += len(event.Data)
@@ -56,18 +44,19 @@ func (n *news) bytes() int {
 	return size
 }
 
-func answerBytes(reply *gateway.ReadReply) (size int) {
-	for i := range reply.Readings {
-		size += itemBytes + len(reply.Readings[i].Statement.Result)
-	}
-	return size
+// batch is what the writer takes from an outbox at once.
+type batch struct {
+	news []news
+	pong uint64
+	open int  // requests whose last news is still to come
+	last bool // nothing follows
 }
 
-// outbox passes news from the core's events to a stream's writer.
+// outbox passes news from the core's events to a stream's writer, and counts what is still owed.
 type outbox struct {
 	woken    chan struct{}
 	memory   *access.Lease
-	gauge    prometheus.Gauge
+	metrics  *metrics
 	overflow func()
 
 	mu      sync.Mutex
@@ -76,34 +65,81 @@ type outbox struct {
 	sending int // bytes that the writer has taken
 	leased  int
 	ping    uint64
+	open    int
+	allRead bool
 	closed  bool
+
+	counted struct{ bytes, open int } // in the metrics
 }
 
-func newOutbox(memory *access.Lease, gauge prometheus.Gauge, overflow func()) *outbox {
-	return &outbox{woken: make(chan struct{}, 1), memory: memory, gauge: gauge, overflow: overflow}
+func newOutbox(memory *access.Lease, m *metrics, overflow func()) *outbox {
+	return &outbox{woken: make(chan struct{}, 1), memory: memory, metrics: m, overflow: overflow}
 }
 
-func (o *outbox) wake() {
-	select {
-	case o.woken <- struct{}{}:
-	default:
+// expect counts requests that were read, or cancelled if negative, and takes a ping if it is not zero.
+func (o *outbox) expect(requests int, ping uint64) {
+	o.mu.Lock()
+	defer o.unlock()
+	if ping != 0 {
+		o.ping = ping
 	}
+	// The first request wakes the writer of an idle stream, so that heartbeats begin.
+	if ping != 0 || o.open == 0 {
+		o.wake()
+	}
+	o.open += requests
+}
+
+// expectNoMore says that the client has closed its side.
+func (o *outbox) expectNoMore() {
+	o.mu.Lock()
+	defer o.unlock()
+	o.allRead = true
+	o.wake()
+}
+
+func (o *outbox) putUpdates(updates []gateway.Update) {
+	if len(updates) == 0 {
+		return
+	}
+	o.mu.Lock()
+	defer o.unlock()
+	for i := range updates {
+		u := &updates[i]
+		if o.put(news{Update: *u, size: updateBytes(u)}); u.Stage.Last() {
+			o.open--
+		}
+	}
+	o.wake()
+}
+
+// putAnswer ends a tag with a refusal, or else with the answer to its read.
+func (o *outbox) putAnswer(tag uint64, read *gateway.ReadReply, no *refusal.Error) {
+	n := news{Update: gateway.Update{Tag: tag}, size: itemBytes}
+	if no != nil {
+		n.Stage, n.Refusal = gateway.Refused, no
+	} else {
+		n.read = read
+		for i := range read.Readings {
+			n.size += itemBytes + len(read.Readings[i].Statement.Result)
+		}
+	}
+	o.mu.Lock()
+	defer o.unlock()
+	o.put(n)
+	o.open--
+	o.wake()
 }
 
 func (o *outbox) put(n news) {
-	size := n.bytes()
-	o.mu.Lock()
-	defer o.mu.Unlock()
 	switch {
 	case o.closed:
-	case o.bytes+size > maxQueuedBytes || !o.lease(size):
-		o.closed = true
-		o.drain(nil)
+	case o.bytes+n.size > maxQueuedBytes || !o.lease(n.size):
+		o.closed, o.queue = true, nil
 		o.overflow()
 	default:
-		o.queue, o.bytes = append(o.queue, n), o.bytes+size
-		o.gauge.Add(float64(size))
-		o.wake()
+		o.queue = append(o.queue, n)
+		o.bytes += n.size
 	}
 }
 
@@ -120,6 +156,16 @@ func (o *outbox) lease(size int) bool {
 	return true
 }
 
+// take empties the outbox, which goes on with spare's memory.
+func (o *outbox) take(spare []news) batch {
+	o.mu.Lock()
+	defer o.unlock()
+	b := batch{news: o.queue, pong: o.ping, open: o.open, last: o.allRead && o.open == 0 && !o.closed}
+	o.queue, o.ping = spare[:0], 0
+	o.sending, o.bytes = o.bytes, 0
+	return b
+}
+
 // sent gives back the memory of the queue that was taken. While the stream is busy, the queue's room is kept as a
 // spare, and stays leased.
 func (o *outbox) sent(queue []news) (spare []news) {
@@ -128,113 +174,36 @@ func (o *outbox) sent(queue []news) (spare []news) {
 		spare = queue
 	}
 	o.mu.Lock()
-	defer o.mu.Unlock()
-	kept := min(o.leased, o.bytes+(cap(spare)+cap(o.queue))*itemBytes)
-	o.memory.Free(o.leased - kept)
-	o.sending, o.leased = 0, kept
+	defer o.unlock()
+	if kept := o.bytes + (cap(spare)+cap(o.queue))*itemBytes; kept < o.leased {
+		o.memory.Free(o.leased - kept)
+		o.leased = kept
+	}
+	o.sending = 0
 	return spare
-}
-
-func (o *outbox) pong(ping uint64) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.ping = ping
-	o.wake()
-}
-
-// take returns the queue and the ping to answer, and goes on with spare's memory.
-func (o *outbox) take(spare []news) (queue []news, pong uint64) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	pong, o.ping = o.ping, 0
-	o.sending = o.bytes
-	return o.drain(spare), pong
 }
 
 func (o *outbox) close() {
 	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.closed = true
-	o.drain(nil)
+	defer o.unlock()
+	o.closed, o.queue = true, nil
 }
 
-func (o *outbox) drain(spare []news) (queue []news) {
-	o.gauge.Sub(float64(o.bytes))
-	queue, o.queue, o.bytes = o.queue, spare[:0], 0
-	return queue
-}
-
-// packer builds one message.
-type packer struct {
-	message      *pb.StreamResponse
-	attestations map[*wire.SignedAttestation]uint32
-	encoded      []byte // backs all of the message's canonical bytes
-}
-
-// pack makes a message of the start of batch, and returns the rest.
-func pack(batch []news) (*pb.StreamResponse, []news) {
-	count, size := 0, 0
-	for ; count < len(batch) && size < replyBytes; count++ {
-		size += batch[count].bytes()
-	}
-	p := packer{new(pb.StreamResponse), map[*wire.SignedAttestation]uint32{}, make([]byte, 0, size/2)}
-	for i := range count {
-		p.add(&batch[i])
-	}
-	return p.message, batch[count:]
-}
-
-func (p *packer) encode(v codec.Value) []byte {
-	start := len(p.encoded)
-	p.encoded = codec.Append(p.encoded, v)
-	return p.encoded[start:]
-}
-
-func (p *packer) add(n *news) {
-	m, u := p.message, &n.update
-	if n.read != nil {
-		answered := &pb.StreamResponse_Answered{Tag: n.tag}
-		for i := range n.read.Readings {
-			answered.SignedReadings = append(answered.SignedReadings, p.encode(&n.read.Readings[i]))
-		}
-		m.Answered = append(m.Answered, answered)
-		return
-	}
-	switch u.Stage {
-	case gateway.Saved:
-		m.Saved = append(m.Saved,
-			&pb.StreamResponse_Saved{Tag: n.tag, Slot: uint64(u.Place.Slot), Batch: uint32(u.Place.Batch)})
-	case gateway.Provisional:
-		for _, leg := range u.Legs {
-			m.Provisional = append(m.Provisional, &pb.StreamResponse_Provisional{
-				Tag: n.tag, ChainId: uint32(leg.Chain),
-				Provisional: p.encode(&wire.Provisional{ID: u.ID, Reason: leg.Reason, Result: leg.Result}),
-			})
-		}
-	case gateway.Final:
-		m.Final = append(m.Final, p.final(n.tag, u))
-	case gateway.Expired:
-		expired := &pb.StreamResponse_Expired{Tag: n.tag}
-		expired.SignedAbsences, expired.LogProofs = showOtherWords(u)
-		m.Expired = append(m.Expired, expired)
-	case gateway.Refused:
-		m.Refused = append(m.Refused, &pb.StreamResponse_Refused{Tag: n.tag, Refusal: showRefusal(u.Refusal)})
+func (o *outbox) wake() {
+	select {
+	case o.woken <- struct{}{}:
+	default:
 	}
 }
 
-func (p *packer) final(tag uint64, u *gateway.Update) *pb.StreamResponse_Final {
-	final := &pb.StreamResponse_Final{Tag: tag, Timing: showTiming(u.Timing)}
-	final.SignedAbsences, final.LogProofs = showOtherWords(u)
-	for i := range u.Outcomes {
-		outcome := &u.Outcomes[i]
-		at, packed := p.attestations[outcome.Attestation]
-		if !packed {
-			at = uint32(len(p.message.SignedAttestations))
-			p.attestations[outcome.Attestation] = at
-			p.message.SignedAttestations = append(p.message.SignedAttestations, p.encode(outcome.Attestation))
-		}
-		final.ProvenOutcomes = append(final.ProvenOutcomes, p.encode(&outcome.ProvenOutcome))
-		final.Attestations = append(final.Attestations, at)
+// unlock brings the metrics up to date, and releases mu.
+func (o *outbox) unlock() {
+	bytes, open := o.bytes, o.open
+	if o.closed {
+		bytes, open = 0, 0
 	}
-	return final
+	o.metrics.queuedBytes.Add(float64(bytes - o.counted.bytes))
+	o.metrics.openTags.Add(float64(open - o.counted.open))
+	o.counted.bytes, o.counted.open = bytes, open
+	o.mu.Unlock()
 }

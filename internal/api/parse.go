@@ -12,8 +12,8 @@ import (
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
-func (s *service) parseChain(name string) (wire.ChainID, *refusal.Error) {
-	chain, ok := s.network.ChainNamed(name)
+func parseChain(n *wire.Network, name string) (wire.ChainID, *refusal.Error) {
+	chain, ok := n.ChainNamed(name)
 	if !ok {
 		return 0, refusal.New(refusal.UnknownChain, "the network has no chain named %.64q", name)
 	}
@@ -34,7 +34,7 @@ func parsePlace(p *pb.Place) (wire.Place, *refusal.Error) {
 	return wire.Place{Slot: wire.Slot(p.GetSlot()), Batch: uint16(p.GetBatch())}, nil
 }
 
-func (s *service) parseRead(req *pb.ReadRequest, memory gateway.Memory) (gateway.ReadRequest, *refusal.Error) {
+func parseRead(n *wire.Network, req *pb.ReadRequest, memory gateway.Memory) (gateway.ReadRequest, *refusal.Error) {
 	read := gateway.ReadRequest{Memory: memory}
 	switch state := req.GetState().(type) {
 	case *pb.ReadRequest_AtLeastSlot:
@@ -50,7 +50,7 @@ func (s *service) parseRead(req *pb.ReadRequest, memory gateway.Memory) (gateway
 		return read, refusal.New(refusal.Malformed, "a read has 1 to %d queries, not %d", gateway.MaxQuestions, count)
 	}
 	for _, query := range req.GetQueries() {
-		question, r := s.parseQuery(query)
+		question, r := parseQuery(n, query)
 		if r != nil {
 			return read, r
 		}
@@ -59,8 +59,8 @@ func (s *service) parseRead(req *pb.ReadRequest, memory gateway.Memory) (gateway
 	return read, nil
 }
 
-func (s *service) parseQuery(query *pb.Query) (q gateway.Question, r *refusal.Error) {
-	if q.Chain, r = s.parseChain(query.GetChain()); r != nil {
+func parseQuery(n *wire.Network, query *pb.Query) (q gateway.Question, r *refusal.Error) {
+	if q.Chain, r = parseChain(n, query.GetChain()); r != nil {
 		return q, r
 	}
 	q.Query, q.Args = query.GetName(), []byte("{}")

@@ -1,4 +1,5 @@
-// Package api serves a gateway's core to clients over Connect, gRPC and gRPC-Web, on HTTP/1.1 and HTTP/2.
+// Package api serves a gateway's core to clients over Connect, gRPC and gRPC-Web, on HTTP/1.1 and HTTP/2, and
+// over the WebSocket of package frame.
 //
 // It decides nothing: it decodes requests, has submissions checked beside the core's events, and encodes the core's
 // answers. The core's callbacks only queue, so no client can hold it up. What one client can occupy is bounded by
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/api/message"
 	"harborline.example/harborline/internal/explorer"
 	"harborline.example/harborline/internal/gateway"
@@ -28,8 +30,8 @@ import (
 
 const (
 	// maxRequestBytes is the largest message. A larger one ends its call.
-	maxRequestBytes = 2 << 20
-	// maxCalls and maxStreams bound the calls in progress, and those of them that are Streams. More are refused.
+	maxRequestBytes = frame.MaxRequestBytes
+	// maxCalls and maxStreams bound the calls in progress, and those of them that are streams or Watches.
 	maxCalls   = 16_384
 	maxStreams = 1024
 	// transferTimeout is how long a client may take to send a single request, or to take one reply.
@@ -67,7 +69,7 @@ type service struct {
 	log      *slog.Logger
 	metrics  *metrics
 
-	streams chan struct{} // one token for each Stream
+	streams streams
 	// approving keeps the signatures of changes, which anyone may send, to one processor.
 	approving sync.Mutex
 }
@@ -86,10 +88,11 @@ type Config struct {
 	Metrics  prometheus.Registerer
 }
 
-// Server is a gateway's API. Shutdown ends the calls that are waiting, streams included.
+// Server is a gateway's API.
 type Server struct {
-	*http.Server
+	http  *http.Server
 	guard *access.Guard
+	stop  context.CancelFunc
 }
 
 // NewServer returns a server that is ready to Serve. It fails only on a certificate that cannot be loaded.
@@ -97,18 +100,24 @@ func NewServer(core *gateway.Gateway, cfg Config) (*Server, error) { return newS
 
 // Serve serves the connections for which there is room, over TLS if there is a certificate.
 func (s *Server) Serve(listener net.Listener) error {
-	if s.TLSConfig != nil {
-		return s.ServeTLS(s.guard.Listen(listener), "", "")
+	if s.http.TLSConfig != nil {
+		return s.http.ServeTLS(s.guard.Listen(listener), "", "")
 	}
-	return s.Server.Serve(s.guard.Listen(listener))
+	return s.http.Serve(s.guard.Listen(listener))
+}
+
+// Close ends all calls and connections. Clients send what was open again, to another gateway.
+func (s *Server) Close() error {
+	s.stop() // the HTTP server has let go of the WebSockets
+	return s.http.Close()
 }
 
 func newServer(c core, cfg Config) (*Server, error) {
 	n, log := cfg.Network, cfg.Log
 	s := &service{
 		network: n, core: c, do: cfg.Do, post: cfg.Post, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
-		streams: make(chan struct{}, maxStreams),
 	}
+	s.streams = streams{metrics: s.metrics, held: map[*access.Caller][]*place{}}
 	guard := access.New(cfg.Clients, cfg.Metrics, s.metrics.limited)
 	secure, err := cfg.Clients.TLS(log, cfg.Metrics)
 	if err != nil {
@@ -123,6 +132,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 	mux.Handle(harborlinev1connect.NewRegistryServiceHandler(s, options))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+	mux.HandleFunc("GET "+frame.Path, s.serveSocket)
 	explorer.Mount(mux, n, explorerSource{s, guard.Internal("the explorer")},
 		s.metrics.limited.WithLabelValues("searches").Inc)
 
@@ -145,8 +155,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(secure != nil)
 	server.Protocols.SetUnencryptedHTTP2(secure == nil)
-	server.RegisterOnShutdown(stop)
-	return &Server{server, guard}, nil
+	return &Server{server, guard, stop}, nil
 }
 
 // start runs an event that starts something in the core. It returns the function that ends the caller's interest.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"encoding/base64"
 	"fmt"
 	"io"
@@ -182,7 +181,7 @@ func TestHeartbeatsGoOnForTheLastTagOfAClosedStream(t *testing.T) {
 	require.NoError(t, stream.Send(&pb.StreamRequest{Submits: []*pb.StreamRequest_Submit{only}}))
 	require.NoError(t, stream.CloseRequest())
 	defer time.AfterFunc(time.Minute, f.finish).Stop() // which ends a stream that has fallen silent
-	for range 2 * lingerBeats {
+	for range 2 * linger / heartbeat {
 		_, err := stream.Receive()
 		require.NoError(t, err)
 	}
@@ -226,16 +225,14 @@ func TestStreamsAreLimited(t *testing.T) {
 	require.ErrorContains(t, open(f.grpc(t)), "limit of streams")
 }
 
-func TestShutdownEndsWaitingCalls(t *testing.T) {
+func TestCloseEndsWaitingCalls(t *testing.T) {
 	f := serve(t)
 	c, err := client.New(network, client.Options{URLs: map[int]string{0: f.url}})
 	require.NoError(t, err)
 	defer c.Close()
 	require.NoError(t, c.Send(transaction(t, "chain-1", 0), client.Watch{}))
 	f.awaitOpen(t, 1)
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	require.NoError(t, f.server.Shutdown(ctx))
+	require.NoError(t, f.server.Close())
 	f.awaitOpen(t, 0)
 }
 

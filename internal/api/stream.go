@@ -1,261 +1,275 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"maps"
-	"slices"
-	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
-	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 const (
-	// maxOpenTags bounds one stream's unanswered requests: six seconds of 40,000 a second. More are refused.
-	maxOpenTags = 1 << 18
-	// eventItems is how many of a message's requests enter the core together, in about half a millisecond.
-	eventItems = 2048
-	// pace is the least time between replies that are not full, so that a busy stream shares each one's cost.
+	// maxOpenReads bounds one stream's unanswered reads. More are refused.
+	maxOpenReads = 1 << 18
+	// maxPostedBytes bounds the requests that wait for the core, counting itemBytes for each. At that many the stream
+	// is not read until the core has taken them.
+	maxPostedBytes = 1 << 20
+	// pace is the least time between replies while several requests are open, so that they share each reply's cost.
 	pace = 2 * time.Millisecond
-	// heartbeat is the longest silence on a stream that has open tags, or that was used within lingerBeats of them.
-	heartbeat   = 40 * time.Millisecond
-	lingerBeats = 25
+	// heartbeat is the longest silence on a stream that has open tags, or that was used within the last linger.
+	heartbeat, linger = 40 * time.Millisecond, time.Second
 	// idleCheck is how soon an idle stream is told of a change to the registry. A client must not depend for that on
 	// the gateway that it uses, which might hide the change and go on with answers signed by retired keys.
 	idleCheck = 500 * time.Millisecond
+	// keepAlive is the longest silence on an idle stream. Proxies commonly cut one off after a minute.
+	keepAlive = 20 * time.Second
 )
 
-// stream is one Stream call. One goroutine reads requests and hands them to the core, in the order in which they
-// came. The handler's own goroutine writes replies.
+// carrier is a protocol that a stream runs over.
+type carrier interface {
+	// receive returns the next message, or io.EOF if the client has closed its side and waits for its answers.
+	receive() (*request, error)
+	// send writes one message.
+	send(*reply) error
+}
+
+// request is one message from a client.
+type request struct {
+	ping    uint64
+	submits []gateway.Submission
+	reads   []taggedRead
+	cancels []uint64
+}
+
+type taggedRead struct {
+	tag uint64
+	gateway.ReadRequest
+	fault *refusal.Error // why it is refused unasked
+}
+
+// reply is one message to a client.
+type reply struct {
+	changes     uint32 // of the registry
+	pong        uint64
+	finalHeader []byte // if any of the news needs it
+	news        []news
+}
+
+// stream serves many submissions and reads at once. One goroutine hands requests to the core, in the order in which
+// they came, and another writes replies.
 type stream struct {
 	*service
-	conn    *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]
+	carrier
 	caller  *access.Caller
-	memory  *access.Lease
 	session gateway.Session
-	intake  intake
 	outbox  *outbox
-	// owed counts the requests that were read and whose last reply is not queued yet, and one for the reader.
-	owed atomic.Int64
-	// allRead says that the client has closed its side, so that owed counts requests alone.
-	allRead atomic.Bool
-	told    uint32 // the registry's changes, as of the last reply
+	posted  int // bytes, since the reader last waited for the core
 
-	open map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
+	reads map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
 }
 
-func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]) error {
-	caller := callerOf(ctx)
-	if no := s.openStream(caller); no != nil {
-		return connectError(no)
+// serveStream returns nil once the client has closed its side and has had all its answers. If the gateway ends the
+// stream, the error is a *refusal.Error. The caller must then make the carrier's receive return.
+func (s *service) serveStream(ctx context.Context, c carrier) error {
+	ctx, end, no := s.streams.open(ctx, callerOf(ctx))
+	if no != nil {
+		return no
 	}
-	defer s.closeStream(caller)
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	st := &stream{service: s, conn: conn, caller: caller, memory: meterOf(ctx).lease, open: map[uint64]gateway.Cancel{}}
-	st.outbox = newOutbox(st.memory, s.metrics.queuedBytes, func() { fail(connectError(s.full("unread replies"))) })
+	defer end(nil)
+	st := &stream{service: s, carrier: c, caller: callerOf(ctx), reads: map[uint64]gateway.Cancel{}}
+	st.outbox = newOutbox(meterOf(ctx).lease, s.metrics, func() { end(s.metrics.full("unread replies")) })
 	defer st.outbox.close()
-	st.intake.do, st.session = s.do, s.core.Open(caller, st.tell)
-	st.owed.Store(1)
+	st.session = s.core.Open(st.caller, st.outbox.putUpdates)
 	go func() {
-		if err := st.receive(ctx); err != nil {
-			fail(err)
+		if err := st.read(ctx); errors.Is(err, io.EOF) {
+			st.outbox.expectNoMore()
+		} else {
+			end(err)
 		}
 	}()
-	// The writer may be held up by its reader for a while yet, and the core should not work for it meanwhile.
-	context.AfterFunc(ctx, func() { st.do(st.cancelAll) })
-	return cmp.Or(st.reply(ctx), context.Cause(ctx))
+	// The writer may be held up by its client for a while yet, and the core should not work for it meanwhile.
+	context.AfterFunc(ctx, func() { s.post(st.cancelAll) })
+	return st.write(ctx)
 }
 
-func (st *stream) receive(ctx context.Context) error {
+func (st *stream) read(ctx context.Context) error {
 	for ctx.Err() == nil {
-		req, err := st.conn.Receive()
-		if errors.Is(err, io.EOF) {
-			st.allRead.Store(true)
-			st.owed.Add(-1)
-			st.outbox.wake()
-			return nil
-		} else if err != nil {
+		req, err := st.receive()
+		if err != nil {
 			return err
 		}
-		if req.GetPing() != 0 {
-			st.outbox.pong(req.GetPing())
-		}
-		items := len(req.GetSubmits()) + len(req.GetReads())
-		if st.owed.Add(int64(items)); items == 0 && !st.caller.Spend(1, 0) {
+		items := len(req.submits) + len(req.reads)
+		st.outbox.expect(items, req.ping)
+		if items == 0 && !st.caller.Spend(1, 0) {
 			time.Sleep(pace) // pings and cancels cannot be refused, so they are slowed
 		}
-		arrived := time.Now()
-		reads := afford(st, req.GetReads(), func(*pb.StreamRequest_Read) []byte { return nil })
-		for reads := range slices.Chunk(reads, eventItems) {
-			st.startReads(reads)
-		}
-		submits := afford(st, req.GetSubmits(), (*pb.StreamRequest_Submit).GetSubmission)
-		for submits := range slices.Chunk(submits, eventItems) {
-			st.submit(arrived, submits)
-		}
-		for tags := range slices.Chunk(req.GetCancels(), eventItems) {
-			st.intake.enter(len(tags)*itemBytes, func() { st.cancel(tags) })
-		}
+		st.enter(req)
 	}
 	return nil
 }
 
-func (st *stream) submit(arrived time.Time, submits []*pb.StreamRequest_Submit) {
-	list, bytes := make([]gateway.Submission, len(submits)), 0
-	for i, one := range submits {
-		list[i] = gateway.Submission{Tag: one.GetTag(), Bytes: one.GetSubmission(), Provisional: one.GetProvisional()}
-		bytes += itemBytes + len(list[i].Bytes)
+// enter hands a message to the core, as one event. Refusals need none, so they do not wait for an overloaded core.
+func (st *stream) enter(req *request) {
+	arrived, bytes := time.Now(), st.afford(req)
+	submit, refused := st.session.Check(arrived, req.submits)
+	st.outbox.putUpdates(refused)
+	if submit == nil && len(req.reads)+len(req.cancels) == 0 {
+		return
 	}
-	submit, refused := st.session.Check(arrived, list)
-	st.tell(refused)
-	if submit != nil {
-		st.intake.enter(bytes, submit)
+	reads, cancels := req.reads, req.cancels
+	event := func() {
+		for i := range reads {
+			st.startRead(&reads[i])
+		}
+		if submit != nil {
+			submit()
+		}
+		st.cancel(cancels)
 	}
+	if st.posted += bytes + (len(req.submits)+len(reads)+len(cancels))*itemBytes; st.posted < maxPostedBytes {
+		st.post(event)
+		return
+	}
+	st.do(event)
+	st.posted = 0
 }
 
-func (st *stream) tell(updates []gateway.Update) {
-	for _, u := range updates {
-		st.outbox.put(news{tag: u.Tag, update: u})
-		if u.Stage.Last() {
-			st.owed.Add(-1)
+// afford refuses the requests for which the caller has no quota left, and takes them out. It returns the bytes that
+// all had.
+func (st *stream) afford(req *request) int {
+	submitted, asked := 0, 0
+	for _, s := range req.submits {
+		submitted += len(s.Bytes)
+	}
+	for _, r := range req.reads {
+		for _, q := range r.Questions {
+			asked += itemBytes + len(q.Query) + len(q.Args)
 		}
 	}
-}
-
-func (st *stream) startReads(reads []*pb.StreamRequest_Read) {
-	parsed, refusals := make([]gateway.ReadRequest, len(reads)), make([]*refusal.Error, len(reads))
-	bytes := 0
-	for i, read := range reads {
-		parsed[i], refusals[i] = st.parseRead(read.GetRequest(), st.memory)
-		bytes += itemBytes + proto.Size(read)
+	if st.caller.Spend(len(req.submits)+len(req.reads), submitted) {
+		return submitted + asked
 	}
-	st.intake.enter(bytes, func() {
-		for i, read := range reads {
-			tag := read.GetTag()
-			if refusals[i] != nil {
-				st.settle(refusedNews(tag, refusals[i]))
-				continue
-			}
-			st.begin(tag, func() gateway.Cancel {
-				return st.core.Read(parsed[i], func(reply *gateway.ReadReply, r *refusal.Error) {
-					if r != nil {
-						st.end(refusedNews(tag, r))
-					} else {
-						st.end(news{tag: tag, read: reply})
-					}
-				})
-			})
+	submits, reads := req.submits[:0], req.reads[:0]
+	for _, r := range req.reads {
+		if no := spend(st.caller, 1, nil); no != nil {
+			st.outbox.putAnswer(r.tag, nil, no)
+		} else {
+			reads = append(reads, r)
 		}
-	})
+	}
+	for _, s := range req.submits {
+		if no := spend(st.caller, 1, s.Bytes); no != nil {
+			st.outbox.putAnswer(s.Tag, nil, no)
+		} else {
+			submits = append(submits, s)
+		}
+	}
+	req.submits, req.reads = submits, reads
+	return submitted + asked
 }
 
-// begin opens a tag and starts its request, which may end before start returns.
-func (st *stream) begin(tag uint64, start func() gateway.Cancel) {
-	if st.open == nil {
-		return
-	}
-	if _, taken := st.open[tag]; taken {
-		st.settle(refusedNews(tag, refusal.New(refusal.Malformed, "tag %d is in use", tag)))
-		return
-	}
-	if len(st.open) >= maxOpenTags {
-		st.settle(refusedNews(tag, st.full("requests on one stream")))
-		return
-	}
-	st.open[tag] = nil
-	st.metrics.openTags.Inc()
-	cancel := start()
-	if _, stillOpen := st.open[tag]; stillOpen {
-		st.open[tag] = cancel
-	}
-}
+// startRead, cancel and cancelAll run in events.
 
-// end closes an open tag with its last reply.
-func (st *stream) end(last news) {
-	delete(st.open, last.tag)
-	st.metrics.openTags.Dec()
-	st.settle(last)
-}
-
-func (st *stream) settle(last news) {
-	st.outbox.put(last)
-	st.owed.Add(-1)
+func (st *stream) startRead(r *taggedRead) {
+	tag := r.tag
+	switch _, taken := st.reads[tag]; {
+	case st.reads == nil:
+	case r.fault != nil:
+		st.outbox.putAnswer(tag, nil, r.fault)
+	case taken:
+		st.outbox.putAnswer(tag, nil, refusal.New(refusal.Malformed, "tag %d is in use", tag))
+	case len(st.reads) >= maxOpenReads:
+		st.outbox.putAnswer(tag, nil, st.metrics.full("requests on one stream"))
+	default:
+		answered := false
+		cancel := st.core.Read(r.ReadRequest, func(reply *gateway.ReadReply, no *refusal.Error) {
+			answered = true
+			delete(st.reads, tag)
+			st.outbox.putAnswer(tag, reply, no)
+		})
+		if !answered {
+			st.reads[tag] = cancel
+		}
+	}
 }
 
 func (st *stream) cancel(tags []uint64) {
-	st.owed.Add(-int64(st.session.Cancel(tags)))
+	if len(tags) == 0 || st.reads == nil {
+		return
+	}
+	cancelled := st.session.Cancel(tags)
 	for _, tag := range tags {
-		if cancel, open := st.open[tag]; open {
+		if cancel, open := st.reads[tag]; open {
 			cancel()
-			delete(st.open, tag)
-			st.metrics.openTags.Dec()
-			st.owed.Add(-1)
+			delete(st.reads, tag)
+			cancelled++
 		}
 	}
+	st.outbox.expect(-cancelled, 0)
 }
 
 func (st *stream) cancelAll() {
-	st.cancel(slices.Collect(maps.Keys(st.open)))
-	st.open = nil
+	for _, cancel := range st.reads {
+		cancel()
+	}
+	st.reads = nil
 	st.session.Close()
 }
 
-// reply writes until the stream fails, or the client has closed its side and has had all its answers.
-func (st *stream) reply(ctx context.Context) error {
-	beat := time.NewTimer(heartbeat)
-	defer beat.Stop()
-	var batch []news
-	for beatsLeft, idle := lingerBeats, false; ; {
+// write sends news as it comes, and heartbeats.
+func (st *stream) write(ctx context.Context) error {
+	timer := time.NewTimer(heartbeat)
+	defer timer.Stop()
+	var batch batch
+	var told uint32
+	var sent time.Time
+	for used, idle := time.Now(), false; ; {
 		select {
 		case <-st.outbox.woken:
-			beatsLeft = lingerBeats
-		case <-beat.C:
-			if idle && st.told == st.network.Registry().Changes {
-				beat.Reset(idleCheck)
+			used = time.Now()
+		case <-timer.C:
+			if idle && told == st.network.Registry().Changes && time.Since(sent) < keepAlive {
+				timer.Reset(idleCheck)
 				continue
 			}
-			beatsLeft--
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		began, owed := time.Now(), st.owed.Load()
-		var pong uint64
-		batch, pong = st.outbox.take(batch)
-		if err := st.send(batch, pong); err != nil || owed == 0 {
+		sent, batch = time.Now(), st.outbox.take(batch.news)
+		var err error
+		if told, err = st.sendAll(batch); err != nil || batch.last {
 			return err
 		}
-		batch = st.outbox.sent(batch)
-		if idle = beatsLeft <= 0 && owed <= 1 && !st.allRead.Load(); idle {
-			beat.Reset(idleCheck)
+		batch.news = st.outbox.sent(batch.news)
+		if idle = batch.open == 0 && sent.Sub(used) > linger; idle {
+			timer.Reset(idleCheck)
 		} else {
-			beat.Reset(heartbeat)
+			timer.Reset(heartbeat)
 		}
-		time.Sleep(pace - time.Since(began))
+		if batch.open > 1 {
+			time.Sleep(pace - time.Since(sent))
+		}
 	}
 }
 
-// send writes at least one message.
-func (st *stream) send(batch []news, pong uint64) error {
-	for {
-		var message *pb.StreamResponse
-		message, batch = pack(batch)
-		if len(message.Final)+len(message.Expired)+len(message.Answered) > 0 {
-			message.FinalHeader = st.core.FinalHeader()
+// sendAll writes at least one message, and returns the registry's changes as the last one gave them.
+func (st *stream) sendAll(b batch) (changes uint32, _ error) {
+	for r, rest := (reply{pong: b.pong}), b.news; ; r = (reply{}) {
+		count, judged := 0, false
+		for size := 0; count < len(rest) && size < replyBytes; count++ {
+			n := &rest[count]
+			size += n.size
+			judged = judged || n.read != nil || n.Stage == gateway.Final || n.Stage == gateway.Expired
 		}
-		st.told = st.network.Registry().Changes
-		message.Pong, pong, message.RegistryChanges = pong, 0, st.told
-		if err := st.conn.Send(message); err != nil || len(batch) == 0 {
-			return err
+		if r.news, rest = rest[:count], rest[count:]; judged {
+			r.finalHeader = st.core.FinalHeader()
+		}
+		r.changes = st.network.Registry().Changes // after the header, which must not have more
+		if err := st.send(&r); err != nil || len(rest) == 0 {
+			return r.changes, err
 		}
 	}
 }

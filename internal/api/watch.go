@@ -2,11 +2,11 @@ package api
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
@@ -19,46 +19,27 @@ const watchHeartbeat = time.Second
 
 // Watch asks for a span only once the last one is written, so a slow reader holds one span and falls behind alone.
 func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.ServerStream[pb.WatchResponse]) error {
-	chain, r := s.parseChain(req.GetChain())
+	chain, r := parseChain(s.network, req.GetChain())
 	if r != nil {
 		return connectError(r)
 	}
-	caller := callerOf(ctx)
-	if no := s.openStream(caller); no != nil {
+	ctx, end, no := s.streams.open(ctx, callerOf(ctx))
+	if no != nil {
 		return connectError(no)
 	}
-	defer s.closeStream(caller)
+	defer end(nil)
 	for from, page := wire.Slot(req.GetFromSlot()), req.GetFromPage(); ; {
 		reply, err := s.nextSpan(ctx, chain, from, page, out)
 		if err == nil {
 			err = out.Send(s.showSpan(reply, req.GetCanonicalOnly()))
 		}
-		if err != nil {
+		if no, displaced := errors.AsType[*refusal.Error](context.Cause(ctx)); displaced {
+			return connectError(no)
+		} else if err != nil {
 			return err
 		}
 		from, page = reply.Span.Statement.Until+1, reply.Span.Statement.NextPage
 	}
-}
-
-// openStream takes the room for one more Watch or Stream, or says why there is none.
-func (s *service) openStream(caller *access.Caller) *refusal.Error {
-	if no := caller.Streams.Take(); no != nil {
-		return no
-	}
-	select {
-	case s.streams <- struct{}{}:
-		s.metrics.streams.Inc()
-		return nil
-	default:
-		caller.Streams.Free()
-		return s.full("streams")
-	}
-}
-
-func (s *service) closeStream(caller *access.Caller) {
-	caller.Streams.Free()
-	<-s.streams
-	s.metrics.streams.Dec()
 }
 
 // nextSpan sends heartbeats while it waits.

@@ -56,32 +56,54 @@ type Ending struct {
 // Ending holds a claim to a submission. A commit needs the outcomes of all its chains, in order, in one slot and place.
 // Anything else needs one word for each chain: an abort, an absence or a proof from the log.
 func (j *Judge) Ending(s Subject, c Claim) (*Ending, error) {
-	if len(c.Outcomes)+len(c.Absences)+len(c.LogProofs) != len(s.Chains) || len(c.Outcomes) != len(c.Positions) {
-		return nil, errors.New("it does not have one word for each chain")
+	if len(c.Outcomes) > len(s.Chains) || len(c.Outcomes) != len(c.Positions) {
+		return nil, errWords
 	}
-	e := &Ending{Legs: make([]Leg, len(c.Outcomes)), chains: s.Chains}
-	for i := range e.Legs {
-		l, first := &e.Legs[i], &e.Legs[0]
-		if err := c.open(i, l); err != nil {
+	legs := make([]Leg, len(c.Outcomes))
+	for i := range legs {
+		if err := c.open(i, &legs[i]); err != nil {
 			return nil, err
 		}
+	}
+	e, err := j.Weigh(s, legs, c.Absences, c.LogProofs)
+	if err != nil {
+		return nil, err
+	}
+	return &e, nil
+}
+
+var errWords = errors.New("it does not have one word for each chain")
+
+// Weigh is Ending for outcomes that are proven already. It keeps legs.
+func (j *Judge) Weigh(s Subject, legs []Leg, absences [][]byte, proofs []wire.LogProof) (Ending, error) {
+	e := Ending{Legs: legs, chains: s.Chains}
+	if len(legs)+len(absences)+len(proofs) != len(s.Chains) {
+		return e, errWords
+	}
+	err := e.takeLegs(s)
+	if err == nil && !e.Committed {
+		err = j.otherWords(s, Claim{Absences: absences, LogProofs: proofs}, &e)
+	}
+	return e, err
+}
+
+func (e *Ending) takeLegs(s Subject) error {
+	for i := range e.Legs {
+		l, first := &e.Legs[i], &e.Legs[0]
 		switch e.Committed = first.Outcome.Reason.Cause == wire.Committed; {
 		case l.Outcome.ID != s.ID:
-			return nil, errors.New("the outcome is of another submission")
+			return errors.New("the outcome is of another submission")
 		case e.Committed != (l.Outcome.Reason.Cause == wire.Committed):
-			return nil, errors.New("it has both a commit and an abort")
+			return errors.New("it has both a commit and an abort")
 		case !e.Committed:
 			e.words = append(e.words, WordOf(l.Attestation, &l.Outcome))
 		case len(e.Legs) != len(s.Chains) || l.Attestation.Chain != s.Chains[i]:
-			return nil, errors.New("a commit lacks the outcome of one of its chains")
+			return errors.New("a commit lacks the outcome of one of its chains")
 		case l.Attestation.Slot != first.Attestation.Slot || l.Outcome.Place != first.Outcome.Place:
-			return nil, errors.New("the chains committed in different slots or places")
+			return errors.New("the chains committed in different slots or places")
 		}
 	}
-	if e.Committed {
-		return e, nil
-	}
-	return e, j.otherWords(s, c, e)
+	return nil
 }
 
 func (j *Judge) otherWords(s Subject, c Claim, e *Ending) error {

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -47,8 +48,8 @@ type Guard struct {
 
 type address struct {
 	*Caller
-	connections int
-	idleSince   time.Time
+	connections, calls int
+	idleSince          time.Time
 }
 
 // New returns a guard for settings that have passed Check. It counts what it refuses in limited, by the limit's name.
@@ -73,24 +74,54 @@ func New(s Settings, registry prometheus.Registerer, limited *prometheus.Counter
 // Internal returns a caller for what the gateway asks of itself.
 func (g *Guard) Internal(name string) *Caller { return g.newCaller(name, g.settings.Quota, g.keyless) }
 
-// Identify returns the caller of a request that came through Listen. A key that is given has to be right, also
-// where none is required. A public request needs none.
-func (g *Guard) Identify(r *http.Request, public bool) (*Caller, *refusal.Error) {
+// Identify returns the caller of a request that came through Listen, and a function to call when the request has ended.
+// A key that is given has to be right, also where none is required. A public request needs none.
+func (g *Guard) Identify(r *http.Request, public bool) (_ *Caller, done func(), _ *refusal.Error) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if strings.EqualFold(scheme, "Bearer") && len(g.keys) > 0 {
 		if caller := g.keys[sha256.Sum256([]byte(strings.TrimSpace(secret)))]; caller != nil {
-			return caller, nil
+			return caller, func() {}, nil
 		}
-		return nil, g.unauthorized("this gateway does not know the API key")
+		return nil, nil, g.unauthorized("this gateway does not know the API key")
 	} else if g.settings.RequireKey && !public {
-		return nil, g.unauthorized("this gateway takes only calls with an API key")
+		return nil, nil, g.unauthorized("this gateway takes only calls with an API key")
 	}
+	ip := g.origin(r)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if a := g.addresses[addressOf(r.RemoteAddr)]; a != nil {
-		return a.Caller, nil
+	a := g.entry(ip)
+	if a == nil {
+		g.limited.WithLabelValues("addresses").Inc()
+		return nil, nil, refusal.New(refusal.Overloaded, "the gateway has too many callers").After(retryAfter)
 	}
-	return nil, refusal.New(refusal.Unavailable, "the connection is closed")
+	a.calls++
+	return a.Caller, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		a.calls--
+		a.idleSince = time.Now()
+	}, nil
+}
+
+// origin is the address that a request comes from. Each trusted proxy is believed about the hop before it, which it
+// has appended to X-Forwarded-For.
+func (g *Guard) origin(r *http.Request) netip.Addr {
+	ip := ipOf(r.RemoteAddr)
+	if !g.trusts(ip) {
+		return ip
+	}
+	for _, hop := range slices.Backward(strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")) {
+		before := ipOf(strings.TrimSpace(hop))
+		if !g.trusts(ip) || !before.IsValid() {
+			break
+		}
+		ip = before
+	}
+	return ip
+}
+
+func (g *Guard) trusts(ip netip.Addr) bool {
+	return slices.ContainsFunc(g.settings.TrustedProxies, func(p netip.Prefix) bool { return p.Contains(ip) })
 }
 
 func (g *Guard) unauthorized(message string) *refusal.Error {
@@ -98,35 +129,46 @@ func (g *Guard) unauthorized(message string) *refusal.Error {
 	return refusal.New(refusal.Unauthorized, "%s", message)
 }
 
-func addressOf(remote string) netip.Addr {
-	parsed, _ := netip.ParseAddrPort(remote) // what is not IP counts as one address
-	ip := parsed.Addr().Unmap()
-	if network, err := ip.Prefix(64); err == nil {
-		return network.Addr()
+// ipOf takes an address with or without a port. All that is not IP counts as one address.
+func ipOf(text string) netip.Addr {
+	if withPort, err := netip.ParseAddrPort(text); err == nil {
+		return withPort.Addr().Unmap()
 	}
-	return ip
+	ip, _ := netip.ParseAddr(text)
+	return ip.Unmap()
+}
+
+// entry returns that of an address, or nil if it has none and there is no room. It is called with mu held.
+func (g *Guard) entry(ip netip.Addr) *address {
+	if now := time.Now(); now.Sub(g.swept) > forgetAfter {
+		g.swept = now
+		maps.DeleteFunc(g.addresses, func(_ netip.Addr, a *address) bool {
+			return a.connections+a.calls == 0 && now.Sub(a.idleSince) > forgetAfter
+		})
+	}
+	if network, err := ip.Prefix(64); err == nil {
+		ip = network.Addr()
+	}
+	if g.addresses[ip] == nil && len(g.addresses) < g.connections+maxIdleAddresses {
+		g.addresses[ip] = &address{Caller: g.newCaller("this address", g.settings.Quota, g.keyless)}
+	}
+	return g.addresses[ip]
 }
 
 // connect returns the entry that now counts the connection, or nil if there is no room for it.
 func (g *Guard) connect(remote string) *address {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if now := time.Now(); now.Sub(g.swept) > forgetAfter {
-		g.swept = now
-		maps.DeleteFunc(g.addresses, func(_ netip.Addr, a *address) bool {
-			return a.connections == 0 && now.Sub(a.idleSince) > forgetAfter
-		})
+	ip := ipOf(remote)
+	var a *address
+	if g.connections < g.settings.Connections {
+		a = g.entry(ip)
 	}
-	ip := addressOf(remote)
-	a := g.addresses[ip]
 	switch {
-	case g.connections >= g.settings.Connections, a == nil && len(g.addresses) >= g.connections+maxIdleAddresses:
+	case a == nil:
 		g.limited.WithLabelValues("connections").Inc()
 		return nil
-	case a == nil:
-		a = &address{Caller: g.newCaller("this address", g.settings.Quota, g.keyless)}
-		g.addresses[ip] = a
-	case a.connections >= g.settings.ConnectionsPerAddress:
+	case a.connections >= g.settings.ConnectionsPerAddress && !g.trusts(ip):
 		g.limited.WithLabelValues("connections of one address").Inc()
 		return nil
 	}

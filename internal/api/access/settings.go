@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/netip"
 	"regexp"
 
 	"harborline.example/harborline/internal/sig"
@@ -21,6 +22,8 @@ type Settings struct {
 	// Connections bounds all that are open, and ConnectionsPerAddress those of one address.
 	Connections           int `toml:"connections,omitempty"`
 	ConnectionsPerAddress int `toml:"connections_per_address,omitempty"`
+	// TrustedProxies are the networks whose X-Forwarded-For header is believed. ConnectionsPerAddress spares them.
+	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty"`
 	// Quota is that of each address whose calls have no key, and the default for keys.
 	Quota
 	Keys []Key `toml:"key,omitempty"`

@@ -1,0 +1,83 @@
+// Package frame is the stream between a client and a gateway: its two kinds of message, in the canonical encoding,
+// and the WebSocket that carries them. docs/api.md describes it for other clients.
+package frame
+
+import (
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Limits of a Request. One that is past any ends its stream.
+const (
+	MaxRequestBytes = 2 << 20
+	// MaxItems bounds its submissions, its reads and its cancels, each.
+	MaxItems = 4096
+	// MaxQuestions bounds those of all its reads together.
+	MaxQuestions = 16_384
+)
+
+// Request is what a client sends. A tag names a submission or a read until its last reply, or until it is cancelled.
+type Request struct {
+	Ping    uint64 // if not zero, comes back as Reply.Pong
+	Submits []Submit
+	Reads   []Read
+	Cancels []uint64 // tags of no more interest. This withdraws no submission
+}
+
+// Submit is an encoded submission.
+type Submit struct {
+	Tag         uint64
+	Provisional bool // its provisional results are wanted
+	Submission  []byte
+}
+
+// Mode chooses the state that a read sees.
+type Mode uint8
+
+// The modes. AtLeast and Exactly go with a slot.
+const (
+	Final Mode = iota
+	AtLeast
+	Exactly
+	Newest // provisional
+)
+
+// Read asks questions of one state.
+type Read struct {
+	Tag       uint64
+	Mode      Mode
+	Slot      wire.Slot
+	Questions []Question
+}
+
+// Question is a query of a chain.
+type Question struct {
+	Chain wire.ChainID
+	wire.Question
+}
+
+// Code implements codec.Value. It leaves the limits of one submission or question to the gateway, whose refusal ends
+// that tag alone.
+func (r *Request) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Ping)
+	codec.Each(c, &r.Submits, MaxItems, func(c *codec.Coder, s *Submit) {
+		codec.Uint(c, &s.Tag)
+		c.Bool(&s.Provisional)
+		c.Bytes(&s.Submission, MaxRequestBytes)
+	})
+	questionsLeft := MaxQuestions
+	codec.Each(c, &r.Reads, MaxItems, func(c *codec.Coder, read *Read) {
+		codec.Uint(c, &read.Tag)
+		if codec.Uint(c, &read.Mode); read.Mode > Newest {
+			c.Fail("there is no mode %d", read.Mode)
+		}
+		codec.Uint(c, &read.Slot)
+		codec.Each(c, &read.Questions, questionsLeft, func(c *codec.Coder, q *Question) {
+			codec.Uint(c, &q.Chain)
+			c.String(&q.Query, MaxRequestBytes)
+			c.Bytes(&q.Args, MaxRequestBytes)
+		})
+		questionsLeft -= len(read.Questions)
+	})
+	codec.Uints(c, &r.Cancels, MaxItems)
+}

@@ -1,0 +1,160 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+)
+
+// A frame's items take at most decodedPerByte for each of its bytes, and mostDecodedBytes in all.
+const decodedPerByte, mostDecodedBytes = 64, 4 << 20
+
+var readModes = [...]gateway.ReadMode{
+	frame.Final: gateway.ReadFinal, frame.AtLeast: gateway.ReadAtLeast, frame.Exactly: gateway.ReadExactly,
+	frame.Newest: gateway.ReadProvisional,
+}
+
+// serveSocket serves a stream over a WebSocket.
+func (s *service) serveSocket(w http.ResponseWriter, r *http.Request) {
+	if offered, _ := frame.Offer(r); !offered {
+		http.Error(w, frame.ErrNoUpgrade.Error(), http.StatusUpgradeRequired)
+		return
+	}
+	socket, err := frame.Accept(w, r, transferTimeout)
+	if err != nil {
+		return // which has answered
+	}
+	err = s.serveStream(r.Context(), &socketCarrier{socket: socket, meter: meterOf(r.Context())})
+	if no, refused := errors.AsType[*refusal.Error](err); refused {
+		endSocket(socket, no)
+	}
+	socket.Break()
+}
+
+// endSocket tells the client why its stream ends. A browser would show neither an HTTP status nor a body.
+func endSocket(socket *frame.Socket, no *refusal.Error) {
+	_ = socket.Send(&frame.Reply{End: (*frame.Refusal)(no)}) // it fails only if the client has gone
+	socket.Close()
+}
+
+// socketCarrier is the carrier of package frame.
+type socketCarrier struct {
+	socket *frame.Socket
+	meter  *meter
+
+	builder     frame.Builder
+	finalHeader []byte // the last that was sent
+}
+
+func (c *socketCarrier) receive() (req *request, _ error) {
+	c.meter.nextMessage()
+	err := c.socket.Receive(frame.MaxRequestBytes,
+		func(bytes int) error { return c.charge(bytes * requestCopies) },
+		func(message []byte) error {
+			if err := c.charge(min(len(message)*decodedPerByte, mostDecodedBytes)); err != nil {
+				return err
+			}
+			var decoded frame.Request
+			if err := codec.Decode(message, &decoded); err != nil {
+				return refusal.New(refusal.Malformed, "%v", err)
+			}
+			req = c.adopt(&decoded)
+			return nil
+		})
+	switch _, refused := errors.AsType[*refusal.Error](err); {
+	case err == nil || refused:
+		return req, err
+	case errors.Is(err, frame.ErrTooLarge):
+		return nil, errRequestTooLarge
+	}
+	return nil, fmt.Errorf("the socket is closed: %v", err) //nolint:errorlint // a socket has no half to close with io.EOF
+}
+
+func (c *socketCarrier) charge(bytes int) error {
+	if no := c.meter.charge(bytes); no != nil {
+		return no
+	}
+	return nil
+}
+
+// adopt copies what the core keeps out of a frame. Otherwise one small submission could hold a whole frame's memory,
+// which no limit would count.
+func (c *socketCarrier) adopt(f *frame.Request) *request {
+	req := &request{
+		ping: f.Ping, cancels: f.Cancels,
+		submits: make([]gateway.Submission, len(f.Submits)), reads: make([]taggedRead, len(f.Reads)),
+	}
+	for i, s := range f.Submits {
+		req.submits[i] = gateway.Submission{Tag: s.Tag, Bytes: bytes.Clone(s.Submission), Provisional: s.Provisional}
+	}
+	for i, r := range f.Reads {
+		read := gateway.ReadRequest{
+			Mode: readModes[r.Mode], Slot: r.Slot, Memory: c.meter.lease, Questions: make([]gateway.Question, len(r.Questions)),
+		}
+		for k, q := range r.Questions {
+			q.Args = bytes.Clone(q.Args)
+			read.Questions[k] = gateway.Question{Chain: q.Chain, Question: q.Question}
+		}
+		req.reads[i] = taggedRead{tag: r.Tag, ReadRequest: read}
+	}
+	return req
+}
+
+func (c *socketCarrier) send(r *reply) error {
+	b := &c.builder
+	defer b.Reset()
+	b.Changes, b.Pong = r.changes, r.pong
+	if r.finalHeader != nil && !bytes.Equal(r.finalHeader, c.finalHeader) {
+		b.FinalHeader, c.finalHeader = r.finalHeader, r.finalHeader
+	}
+	for i := range r.news {
+		addNews(b, &r.news[i])
+	}
+	if len(r.news) == 0 {
+		defer func() { c.builder = frame.Builder{} }() // an idle stream keeps no memory
+	}
+	return c.socket.Send(b.Finish())
+}
+
+func addNews(b *frame.Builder, n *news) {
+	if n.read != nil {
+		b.Answers = append(b.Answers, frame.Answer{Tag: n.Tag, Readings: encodeReadings(n.read)})
+		return
+	}
+	switch n.Stage {
+	case gateway.Saved:
+		b.Save(n.Tag, n.Place)
+	case gateway.Provisional:
+		for _, leg := range n.Legs {
+			b.Provisional = append(b.Provisional,
+				frame.Provisional{Tag: n.Tag, Chain: leg.Chain, Reason: leg.Reason, Result: leg.Result})
+		}
+	case gateway.Final, gateway.Expired:
+		ending := b.Conclude(n.Tag, frame.Timing(n.Timing))
+		ending.LogProofs = n.LogProofs
+		for _, absence := range n.Absences {
+			ending.Absences = append(ending.Absences, codec.Encode(absence))
+		}
+		for i := range n.Outcomes {
+			b.Prove(n.Outcomes[i].Attestation, &n.Outcomes[i].ProvenOutcome)
+		}
+	case gateway.Refused:
+		b.Refuse(n.Tag, n.Refusal)
+	}
+}
+
+func encodeReadings(read *gateway.ReadReply) [][]byte {
+	const signedBytes = 768 // about what a reading takes without its result
+	encoded := make([][]byte, len(read.Readings))
+	for i := range read.Readings {
+		r := &read.Readings[i]
+		encoded[i] = codec.Append(make([]byte, 0, signedBytes+len(r.Statement.Result)), r)
+	}
+	return encoded
+}
