@@ -212,7 +212,7 @@ func (e *executor) capture() *checkpoint.Checkpoint {
 
 // complete gives a checkpoint its root, just as its slot is sealed. It returns its share of unsavedBytes.
 func (e *executor) complete(c *checkpoint.Checkpoint) (bytes int) {
-	mark := e.sealer.marks[len(e.sealer.marks)-1]
+	mark := e.sealer.marks[len(e.sealer.marks)-1].Mark
 	c.End.Root, c.End.Time, c.Head.Link = mark.Root, mark.Time, e.sealer.link
 	for _, r := range e.disk.records {
 		bytes += recordOverhead + r.Bytes()

@@ -20,7 +20,6 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/checkpoint"
-	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
@@ -120,7 +119,7 @@ func Start(
 // install goes on from a loaded state. Nothing of an earlier one may be waiting for its root.
 func (e *executor) install(r *replica) {
 	e.replica, e.slot, e.disk.after = r, r.last.Slot, r.last
-	e.sealer.marks, e.sealer.link = []history.Mark{r.last}, r.commitment.link
+	e.sealer.marks, e.sealer.link = []timedMark{{Mark: r.last}}, r.commitment.link
 	clear(e.lookups.watchers)
 	e.metrics.counted = resolve.Stats{}
 	e.observe()

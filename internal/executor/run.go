@@ -191,7 +191,9 @@ func (e *executor) step(in resolve.Input, bytes int, fresh bool) {
 	e.slot, e.last.Slot = in.Slot, in.Slot
 	e.effort, e.forgetIDs = e.effort+uint64(effort), max(e.forgetIDs, out.ForgetIDs)
 	e.disk.note(changes, out.NewIDs)
-	e.sealer.add(&ranSlot{out: out, changes: changes, effort: effort, fresh: fresh, watchers: e.takeWatchers(out)})
+	e.sealer.add(&ranSlot{
+		out: out, time: in.Time, changes: changes, effort: effort, fresh: fresh, watchers: e.takeWatchers(out),
+	})
 	if fresh {
 		e.answerCopies(out.Copies)
 	}

@@ -23,16 +23,24 @@ const (
 type sealer struct {
 	waiting []*ranSlot
 	working []*ranSlot
-	backlog int            // the effort of both
-	marks   []history.Mark // the slots that changed the root, oldest first; never empty
-	link    sig.Hash       // of the newest mark
+	backlog int         // the effort of both
+	marks   []timedMark // the slots that changed the root, oldest first; never empty
+	link    sig.Hash    // of the newest mark
 
 	provisional []wire.Provisional // for reuse
+}
+
+// timedMark adds the time of a mark's slot, or zero if the slot was skipped. The mark's own time is the chain's, which
+// stands still in a slot that has only a timer.
+type timedMark struct {
+	history.Mark
+	slotTime wire.Time
 }
 
 // ranSlot is a slot that has run and has no root yet.
 type ranSlot struct {
 	out      *resolve.Output
+	time     wire.Time // zero if the slot was skipped
 	changes  state.Changes
 	effort   int
 	fresh    bool
@@ -75,14 +83,14 @@ func (e *executor) markAt(slot wire.Slot) (history.Mark, bool) {
 	if after == 0 || slot > e.sealed() {
 		return history.Mark{}, false
 	}
-	return marks[after-1], true
+	return marks[after-1].Mark, true
 }
 
 // periodOf returns the times between which the state is known to have been as after a sealed and recent slot.
 func (e *executor) periodOf(slot wire.Slot) (from, until wire.Time, known bool) {
 	mark, known := e.markAt(slot)
 	if next := e.sealer.marksUpTo(slot); next < len(e.sealer.marks) {
-		return mark.Time, e.sealer.marks[next].Time, known
+		return mark.Time, max(e.sealer.marks[next].Time, e.sealer.marks[next].slotTime), known
 	}
 	until = max(mark.Time, e.time)
 	if len(e.queue) > 0 && e.queue[0].Slot == e.slot+1 { // the empty slots before it were skipped, and have no time here
@@ -156,7 +164,7 @@ func (e *executor) keep(r *ranSlot) {
 	if r.record == nil {
 		return
 	}
-	mark := history.Mark{SlotRoot: r.record.SlotRoot, Time: r.out.Time}
+	mark := timedMark{history.Mark{SlotRoot: r.record.SlotRoot, Time: r.out.Time}, r.time}
 	s.marks, s.link = append(s.marks[max(len(s.marks)+1-maxMarks, 0):], mark), r.record.Link
 	e.disk.records = append(e.disk.records, r.record)
 	e.disk.unsavedBytes += recordOverhead + r.record.Bytes()
