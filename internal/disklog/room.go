@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	lookEvery = 250 * time.Millisecond
+	// Each look takes a thread, so a disk with more than roomyBytes to spare is looked at roomyPause times as seldom.
+	lookEvery              = 250 * time.Millisecond
+	roomyBytes, roomyPause = 16 << 30, 8
 	// With less than one part in tightShare of the disk free, every sealed segment goes to the archive. With less
 	// than one in lowShare, or lowReserves times the reserve, the node warns.
 	tightShare, lowShare = 5, 10
@@ -20,11 +22,11 @@ const (
 
 // Room is the part of a core that watches the disk's free space.
 type Room struct {
-	cfg                     node.Config
-	reserve                 uint64
-	every                   time.Duration
-	tight, low, full, spent bool
-	lowGauge                prometheus.Gauge
+	cfg              node.Config
+	reserve, free    uint64
+	every            time.Duration
+	tight, low, full bool
+	lowGauge         prometheus.Gauge
 }
 
 // WatchRoom starts watching. The disk counts as full while it has less than reserve bytes free, which are left
@@ -43,7 +45,10 @@ func WatchRoomEvery(cfg node.Config, reserve uint64, every time.Duration) *Room 
 func (r *Room) Full() bool { return r.full }
 
 // Spent reports whether half of the reserve is gone too, so that the node should write nothing that can wait.
-func (r *Room) Spent() bool { return r.spent }
+func (r *Room) Spent() bool { return r.free < r.reserve/2 }
+
+// Free is the bytes that were free at the last look.
+func (r *Room) Free() uint64 { return r.free }
 
 func (r *Room) look() {
 	var usage vfs.DiskUsage
@@ -52,9 +57,14 @@ func (r *Room) look() {
 }
 
 func (r *Room) note(usage vfs.DiskUsage, err error) {
-	r.cfg.After(r.every, r.look)
 	if err != nil { // a file system that cannot say still refuses the log's writes when it is full
 		usage = vfs.DiskUsage{AvailBytes: 1 << 62}
+	}
+	r.free = usage.AvailBytes
+	if err == nil && r.free > r.reserve+roomyBytes {
+		r.cfg.After(roomyPause*r.every, r.look)
+	} else {
+		r.cfg.After(r.every, r.look)
 	}
 	free, lowAt := usage.AvailBytes, max(usage.TotalBytes/lowShare, lowReserves*r.reserve)
 	// Each state ends a little later than it began, so that a disk at the edge does not fill the node's log.
@@ -69,8 +79,9 @@ func (r *Room) note(usage vfs.DiskUsage, err error) {
 		r.cfg.Log.Warn("the disk is filling up; add room, or see that [archive] in node.toml is set and works",
 			"free_bytes", free, "full_at_bytes", r.reserve)
 	}
-	r.tight, r.low, r.full = free < max(usage.TotalBytes/tightShare, 2*lowAt), low, full
-	if r.spent = free < r.reserve/2; low {
+	r.tight = free < max(usage.TotalBytes/tightShare, 2*lowAt)
+	r.low, r.full = low, full
+	if low {
 		r.lowGauge.Set(1)
 	} else {
 		r.lowGauge.Set(0)

@@ -1,7 +1,8 @@
 // Package kv is an ordered store for data that can be recomputed, such as an index.
 //
-// Writing never waits for the disk. A crash takes the store back to the end of some earlier batch, never to the
-// middle of one, and never to before the last Flush. A Slate is for a few bytes, where a store would cost too much.
+// Writing waits for no sync, but it may wait for room on a full disk. A crash takes the store back to the end of some
+// earlier batch, never to the middle of one, and never to before the last Flush. A Slate is for a few bytes,
+// where a store would cost too much.
 package kv
 
 // Store is safe for concurrent use.

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,9 +30,31 @@ const (
 
 // OpenPebble opens a store in dir. It keeps no write-ahead log: Pebble flushes whole memtables in order, and a
 // batch is never split between two, which gives just the guarantee that Store states.
+//
+// Opening for writes needs room. So on a full disk a store is opened for reading, and again at its first write.
 func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (Store, error) {
+	s := &pebbleStore{fs: waitingFS{fs, log}, dir: dir}
+	if err := s.open(!s.fs.hasRoom(dir)); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+type pebbleStore struct {
+	fs  waitingFS
+	dir string
+
+	mu       sync.RWMutex // held for writing while db is replaced
+	db       *pebble.DB   // nil after that has failed
+	readOnly atomic.Bool
+}
+
+var errClosed = errors.New("the store could not be opened for writing")
+
+func (s *pebbleStore) open(readOnly bool) (err error) {
+	log := s.fs.log
 	options := &pebble.Options{
-		FS: fs, DisableWAL: true, Logger: pebbleLog{log},
+		FS: s.fs, ReadOnly: readOnly, DisableWAL: true, Logger: pebbleLog{log},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize:       memTableBytes, MemTableStopWritesThreshold: 4, CacheSize: cacheBytes,
 		MaxOpenFiles: maxOpenFiles, LBaseMaxBytes: baseLevelBytes,
@@ -47,28 +71,55 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (Store, error) {
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = firstFileBytes << (level / 2)
 	}
-	db, err := pebble.Open(dir, options)
-	if err != nil {
-		return nil, fmt.Errorf("opening the store %s: %w", dir, err)
+	if s.db, err = pebble.Open(s.dir, options); err != nil {
+		return fmt.Errorf("opening the store %s: %w", s.dir, err)
 	}
-	return pebbleStore{db}, nil
+	s.readOnly.Store(readOnly)
+	return nil
 }
 
-// backOff slows down the retries of a failed flush, as on a full disk, which Pebble would make without a pause.
+// makeWritable waits for room if the store is open only for reading.
+func (s *pebbleStore) makeWritable() error {
+	if !s.readOnly.Load() {
+		return nil
+	}
+	_ = s.fs.retry(s.needRoom) // it ends only with room
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.db == nil:
+		return errClosed
+	case s.readOnly.Load():
+		return errors.Join(s.db.Close(), s.open(false))
+	}
+	return nil
+}
+
+func (s *pebbleStore) needRoom() error {
+	if s.fs.hasRoom(s.dir) {
+		return nil
+	}
+	return fmt.Errorf("writing the store %s: %w", s.dir, syscall.ENOSPC)
+}
+
+// backOff slows down the retries of a failed flush, which Pebble would make without a pause.
 func backOff(log *slog.Logger) func(error) {
 	const pause, logEvery = 100 * time.Millisecond, 600
 	var failures atomic.Uint64
 	return func(err error) {
 		if failures.Add(1)%logEvery == 1 {
-			log.Error("a store cannot write, and keeps trying; check the disk's room", "error", err)
+			log.Error("a store cannot write, and keeps trying; check the disk", "error", err)
 		}
 		time.Sleep(pause)
 	}
 }
 
-type pebbleStore struct{ db *pebble.DB }
-
-func (s pebbleStore) Get(key []byte) ([]byte, error) {
+func (s *pebbleStore) Get(key []byte) ([]byte, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.db == nil {
+		return nil, errClosed
+	}
 	value, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -78,7 +129,12 @@ func (s pebbleStore) Get(key []byte) ([]byte, error) {
 	return append([]byte{}, value...), closer.Close()
 }
 
-func (s pebbleStore) Scan(low, high []byte, visit func(key, value []byte) bool) error {
+func (s *pebbleStore) Scan(low, high []byte, visit func(key, value []byte) bool) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.db == nil {
+		return errClosed
+	}
 	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high})
 	if err != nil {
 		return err
@@ -92,18 +148,40 @@ func (s pebbleStore) Scan(low, high []byte, visit func(key, value []byte) bool) 
 	return iter.Close()
 }
 
-func (s pebbleStore) NewBatch() Batch { return pebbleBatch{s.db.NewBatch()} }
-func (s pebbleStore) Flush() error    { return s.db.Flush() }
-func (s pebbleStore) Close() error    { return errors.Join(s.db.Flush(), s.db.Close()) }
+func (s *pebbleStore) NewBatch() Batch { return pebbleBatch{s, new(pebble.Batch)} }
+
+func (s *pebbleStore) Flush() error {
+	if s.readOnly.Load() {
+		return nil
+	}
+	return s.db.Flush()
+}
+
+// Close does not wait for room. On a full disk it fails, and leaves the store as a crash would.
+func (s *pebbleStore) Close() error {
+	if s.db == nil {
+		return nil
+	}
+	if err := s.needRoom(); err != nil && !s.readOnly.Load() {
+		return err
+	}
+	return errors.Join(s.Flush(), s.db.Close())
+}
 
 // pebbleBatch ignores the errors of writes, which only an indexed batch can return.
-type pebbleBatch struct{ batch *pebble.Batch }
+type pebbleBatch struct {
+	store *pebbleStore
+	batch *pebble.Batch
+}
 
 func (b pebbleBatch) Set(key, value []byte)        { _ = b.batch.Set(key, value, nil) }
 func (b pebbleBatch) Delete(key []byte)            { _ = b.batch.Delete(key, nil) }
 func (b pebbleBatch) DeleteRange(low, high []byte) { _ = b.batch.DeleteRange(low, high, nil) }
 func (b pebbleBatch) Commit() error {
-	return errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close())
+	if err := b.store.makeWritable(); err != nil {
+		return err
+	}
+	return b.store.db.Apply(b.batch, pebble.NoSync)
 }
 
 type pebbleLog struct{ log *slog.Logger }

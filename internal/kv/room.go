@@ -1,0 +1,77 @@
+package kv
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// MinRoomBytes of the disk must be free for a store to begin writing.
+	MinRoomBytes = 8 << 20
+	// retryFullEvery is how often a full disk is tried again.
+	retryFullEvery = 250 * time.Millisecond
+)
+
+// waitingFS has writes to a full disk wait for room. Pebble panics if some of its writes fail.
+type waitingFS struct {
+	vfs.FS
+	log *slog.Logger
+}
+
+func (fs waitingFS) hasRoom(dir string) bool {
+	usage, err := fs.GetDiskUsage(dir)
+	return err != nil || usage.AvailBytes >= MinRoomBytes
+}
+
+// retry repeats an operation for as long as it finds the disk full.
+func (fs waitingFS) retry(operation func() error) error {
+	for tries := 0; ; tries++ {
+		err := operation()
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return err
+		}
+		if tries == 0 {
+			fs.log.Warn("a store waits for room on the disk", "error", err)
+		}
+		time.Sleep(retryFullEvery)
+	}
+}
+
+func (fs waitingFS) MkdirAll(dir string, mode os.FileMode) error {
+	return fs.retry(func() error { return fs.FS.MkdirAll(dir, mode) })
+}
+
+func (fs waitingFS) Rename(from, to string) error {
+	return fs.retry(func() error { return fs.FS.Rename(from, to) })
+}
+
+func (fs waitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	var file vfs.File
+	err := fs.retry(func() (err error) {
+		file, err = fs.FS.Create(name, category)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return waitingFile{file, fs}, nil
+}
+
+type waitingFile struct {
+	vfs.File
+	fs waitingFS
+}
+
+func (f waitingFile) Write(data []byte) (written int, err error) {
+	err = f.fs.retry(func() error {
+		n, err := f.File.Write(data[written:])
+		written += n
+		return err
+	})
+	return written, err
+}
