@@ -123,6 +123,21 @@ func (l *Log) End() Position { return Position(l.end.Load()) }
 // Segments lists the segments on the disk in order. All but the last are sealed, and never change.
 func (l *Log) Segments() []Segment { return l.segments.list() }
 
+// Sparse reports whether a segment has reached its size, and these many bytes are under half of it. Small syncs leave
+// such segments, since each takes a whole block.
+func (l *Log) Sparse(segment Segment, bytes uint64) bool {
+	if 2*bytes >= uint64(l.opts.SegmentBytes) {
+		return false
+	}
+	r, err := l.segments.acquire(segment, false)
+	if err != nil {
+		return false
+	}
+	defer l.segments.release(r)
+	size, err := r.size()
+	return err == nil && size >= int64(l.opts.SegmentBytes)
+}
+
 // IsFull reports whether an error says that the disk has no room.
 func IsFull(err error) bool {
 	return errors.Is(err, ErrFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)

@@ -92,9 +92,10 @@ type Env interface {
 var ErrWouldBlock = errors.New("the write needs a thread")
 
 // LazyDelay is the longest that a lazy message waits for a role's next turn. An executor has use for one only when a
-// slot comes, which wakes it anyway. The other roles hear from many peers at almost the same moment.
+// slot comes, which wakes it anyway, and a storage node is in no hurry for slots. The other roles hear from many
+// peers at almost the same moment.
 func LazyDelay(receiver wire.Role) time.Duration {
-	if receiver == wire.RoleExecutor {
+	if receiver == wire.RoleExecutor || receiver == wire.RoleStorage {
 		return 100 * time.Millisecond
 	}
 	return time.Millisecond

@@ -28,6 +28,7 @@ const (
 type intake struct {
 	recent map[sig.Hash]*batch
 	inLog  []*batch               // in the log's order; a superset of recent
+	fresh  []*batch               // the gateways' batches of this turn
 	shares [wire.MaxMembers]share // by gateway
 }
 
@@ -40,8 +41,9 @@ type share struct{ batches, bytes, unwritten int }
 
 type batch struct {
 	label
-	at    disklog.Position // zero until the record is durable
-	asked bool             // its gateway waits for a receipt
+	at      disklog.Position // zero until the record is durable
+	asked   bool             // its gateway waits for a receipt
+	receipt *wire.Receipt    // or nil; it must not leave the node while at is zero
 }
 
 func (b *batch) location() location { return location{b.at, b.contents} }
@@ -90,7 +92,9 @@ func (n *Node) store(from wire.NodeID, m *wire.Store) {
 		if record == nil {
 			n.refuse(from, root, wire.StorageMalformed)
 		} else if !n.answerAgain(root) {
-			n.gather(from.Index)
+			n.gathering.add(from.Index, n.cfg.Now())
+			n.writer.Pause(true) // until the turn ends
+			n.intake.fresh = append(n.intake.fresh, b)
 			n.keep(b, record, func() { share.unwritten -= size })
 			return
 		}
@@ -160,7 +164,7 @@ func (n *Node) answerAgain(root sig.Hash) bool {
 	return b != nil
 }
 
-// answer is the only place where a receipt is signed.
+// answer is the only place where a receipt is sent.
 func (n *Node) answer(b *batch) {
 	switch gateway := gatewayID(b.Gateway); {
 	case !b.asked:
@@ -172,15 +176,33 @@ func (n *Node) answer(b *batch) {
 		n.refuse(gateway, b.Root, wire.StorageCatchingUp)
 	default:
 		b.asked = false
-		digest := wire.ReceiptDigest(n.cfg.Network, b.Root)
-		macs := n.cfg.Network.Sequencers().Vouch(n.pairs, digest)
 		to := []wire.NodeID{gateway}
 		if n.follower.Wide() {
 			to = append(to, n.follower.Source())
 		}
-		n.cfg.Send(&wire.Receipt{Root: b.Root, Signature: n.cfg.Key.Sign(digest), MACs: macs}, to...)
+		if b.receipt == nil {
+			b.receipt = n.sign(b.Root)
+		}
+		n.cfg.Send(b.receipt, to...)
+		b.receipt = nil // the sequencers, whom its MACs are for, may change before it is asked for again
 		n.metrics.receipts.Inc()
 	}
+}
+
+func (n *Node) sign(root sig.Hash) *wire.Receipt {
+	digest := wire.ReceiptDigest(n.cfg.Network, root)
+	macs := n.cfg.Network.Sequencers().Vouch(n.pairs, digest)
+	return &wire.Receipt{Root: root, Signature: n.cfg.Key.Sign(digest), MACs: macs}
+}
+
+// signAhead makes the receipts of this turn's batches while they wait for the disk.
+func (n *Node) signAhead() {
+	for _, b := range n.intake.fresh {
+		if b.asked && n.standing.signing {
+			b.receipt = n.sign(b.Root)
+		}
+	}
+	n.intake.fresh = n.intake.fresh[:0]
 }
 
 func (n *Node) refuse(gateway wire.NodeID, root sig.Hash, cause wire.StorageCause) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -30,6 +31,7 @@ type books struct {
 
 	running   *round
 	again     bool
+	awaited   bool // a gateway has asked about a slot that is not settled
 	flushed   time.Time
 	unflushed bool // batches or debts
 
@@ -100,22 +102,33 @@ func (n *Node) adopt(d debt) *batch {
 	return b
 }
 
+// calm reports whether nothing waits for the next round.
+func (n *Node) calm() bool {
+	k := &n.books
+	return n.standing.signing && k.checkpoint.Missed == 0 && len(k.unread) == 0 && n.upkeep.emptied == 0 &&
+		!k.awaited
+}
+
 // settle starts a round, or has one follow the one that is running.
 func (n *Node) settle() {
 	k := &n.books
 	if k.again = k.running != nil; k.again {
 		return
 	}
+	if n.room.Free() < 2*kv.MinRoomBytes { // the index would wait for room, and keep the node from stopping
+		return
+	}
 	if k.broken {
 		n.replaceIndex()
 		return
 	}
+	k.awaited = false
 	r := n.plan()
 	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+len(r.unread)+r.doubts > 0 || r.emptied != 0 ||
 		k.checkpoint.scanning()
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
-	r.flush = r.emptied != 0 || (!n.writer.Full() && (since >= flushIdleEvery || (k.unflushed && since >= flushEvery)))
+	r.flush = r.emptied != 0 || (!n.writer.Full() && (since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second)))
 	if !changes && !r.flush && r.load == nil && r.head == k.checkpoint.Head && r.from == k.checkpoint.From {
 		return
 	}

@@ -75,7 +75,6 @@ func (n *Node) foundLoss(slot wire.Slot) {
 func (n *Node) judge() {
 	s, k := &n.standing, &n.books
 	behind := n.follower.Head() < s.target
-	n.follower.Expect(behind)
 	damaged := k.broken || k.checkpoint.scanning() || len(k.damages) > 0 ||
 		(k.running != nil && len(k.running.damages) > 0)
 	if s.rebuildTo != 0 {
@@ -83,6 +82,8 @@ func (n *Node) judge() {
 	}
 	was := s.signing
 	s.signing = s.placed && !behind && !damaged && k.doubts == 0 && k.checkpoint.Lost == 0 && k.complete >= s.rebuildTo
+	n.follower.SetLazy(s.signing) // a node that signs needs no slot promptly
+	n.follower.Expect(behind)
 	if s.signing && !was {
 		if s.rebuildTo != 0 {
 			n.cfg.Log.Info("the lost shards are rebuilt; signing again", "slot", s.rebuildTo)
@@ -106,7 +107,7 @@ func (n *Node) lacking() wire.StorageCause {
 
 func (n *Node) tellHoldings() {
 	n.standing.peers[n.position] = peer{n.books.complete, n.cfg.Now()}
-	n.cfg.Send(&wire.Holdings{Complete: n.books.complete}, n.cfg.Network.Group(n.group).Nodes...)
+	n.cfg.SendLazy(&wire.Holdings{Complete: n.books.complete}, n.cfg.Network.Group(n.group).Nodes...)
 }
 
 func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {

@@ -28,13 +28,17 @@ import (
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
 const (
+	// Chores are done at a tick. It waits up to tickSlack for a turn that comes anyway, so it wakes no busy node.
 	tickEvery      = 250 * time.Millisecond
+	tickSlack      = 25 * time.Millisecond
 	ticksPerSecond = int(time.Second / tickEvery)
-	zeroAhead      = 512 << 10
+	// zeroAhead speeds up the syncs of groups up to 64 KB, which is a third of a slot at the peak.
+	zeroAhead = 512 << 10
 )
 
 // Node is a storage node's core.
@@ -61,8 +65,9 @@ type Node struct {
 	repairs   repairs
 	upkeep    upkeep
 
-	ticks int
-	heads [4 * ticksPerSecond]wire.Slot // at the latest ticks, newest first
+	ticks  int
+	tickAt time.Time
+	heads  [4 * ticksPerSecond]wire.Slot // at the latest ticks, newest first
 }
 
 // Start builds a storage node from its disk.
@@ -95,7 +100,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	})
 	n.pace()
 	n.askNewest()
-	node.Every(cfg.Env, tickEvery, n.tick)
+	n.tickAt = cfg.Now().Add(tickEvery)
 	return n, nil
 }
 
@@ -131,6 +136,8 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.AskFitness:
 		if n.Ready() && n.books.complete >= m.Slot {
 			n.cfg.Send(&wire.Fitness{Request: m.Request}, from)
+		} else {
+			n.books.awaited = true
 		}
 	case *wire.Holdings:
 		n.hearHoldings(from, m)
@@ -138,7 +145,17 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 }
 
 // EndTurn implements node.Core.
-func (*Node) EndTurn() time.Time { return time.Time{} }
+func (n *Node) EndTurn() time.Time {
+	now := n.cfg.Now()
+	if wait := n.tickAt.Sub(now); wait <= 0 || wait > tickEvery { // the clock may have been set back
+		n.tickAt = now.Add(tickEvery + max(min(wait, 0), -2*tickSlack))
+		n.tick()
+	}
+	gatherUntil := n.gathering.endTurn(now, n.cfg.Network.Params.SlotInterval())
+	n.writer.Pause(!gatherUntil.IsZero())
+	n.signAhead()
+	return timing.Earliest(gatherUntil, n.tickAt.Add(tickSlack))
+}
 
 // Ready reports whether the node gives receipts.
 func (n *Node) Ready() bool { return n.standing.signing && !n.diskFull() }
@@ -158,7 +175,10 @@ func (n *Node) tick() {
 	n.askNewest()
 	n.pace()
 	n.reviewRepairs()
-	n.settle()
+	// A round takes a thread, so a calm node has one a second, just before it tells its holdings.
+	if !n.calm() || (n.ticks+1)%ticksPerSecond == 0 {
+		n.settle()
+	}
 	if n.ticks%ticksPerSecond == 0 {
 		n.tellHoldings()
 		if n.diskFull() { // so that gateways refuse a submission before it has to wait

@@ -248,6 +248,26 @@ func TestASlotsBatchesShareASyncAndALoneOneDoesNotWait(t *testing.T) {
 	require.InDelta(t, slots, r.metric(0, "syncs_total"), 3)
 
 	r.send(r.seal(100), 0)
-	require.True(t, r.RunUntil(time.Second, func() bool { return len(r.core(0).intake.inLog) > 2*slots }))
-	require.Nil(t, r.core(0).gathering.timer)
+	require.True(t, r.RunUntil(time.Second, func() bool {
+		in := &r.core(0).intake
+		return len(in.inLog) > 2*slots && len(in.fresh) == 0 // and so its turn has ended
+	}))
+	require.Zero(t, r.core(0).gathering.since)
+}
+
+func TestThePaddingOfSmallSyncsIsFreed(t *testing.T) {
+	r := newRigWith(t, 1, func(cfg node.Config) (node.Core, error) {
+		cfg.Archiving.SegmentBytes = 64 << 10
+		return Start(cfg)
+	})
+	for range 600 {
+		r.send(r.seal(40))
+		r.Run(slotEvery)
+	}
+	r.Run(4 * flushEvery)
+	require.Positive(t, r.metric(0, "freed_segments_total"))
+	log := r.core(0).log
+	held := (len(log.Segments())-1)*(64<<10) + int(uint32(log.End()))
+	require.Less(t, held, int(uint32(r.core(1).log.End()))*3/4, "than a node whose segment is not full yet")
+	r.readBack(0, 1, 2, 3)
 }

@@ -14,8 +14,8 @@ const (
 	// The scrub reads leastScrubBytes a second, or as much more as a pass within a week takes. It never ends on a busy
 	// node, and shares a processor with live batches, so a step must be short: this takes about 4 ms.
 	leastScrubBytes = 512 << 10
-	// A segment is compacted once one part in wasteShare of it is batches that were never ordered. The last one
-	// is sealed for that if they have minWasteBytes.
+	// A segment is compacted once one part in wasteShare of it is batches that were never ordered, or half of it is
+	// padding. The last one is sealed for that if such batches have minWasteBytes.
 	wasteShare    = 16
 	minWasteBytes = 128 << 10
 )
@@ -58,7 +58,7 @@ func (x *index) wasteful(log *disklog.Log) (disklog.Segment, error) {
 	for _, segment := range onDisk {
 		u := usages[segment]
 		due := segment < settled || (segment == last && u.Dead >= minWasteBytes)
-		if due && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead) {
+		if due && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live)) {
 			return segment, err
 		}
 	}
