@@ -33,6 +33,10 @@ const (
 	// Otherwise a liar could keep a follower as far behind as it found it.
 	behindAfter = 500 * time.Millisecond
 	gainWithin  = time.Second
+	// renewEvery keeps a subscription from lapsing, even if one renewal is lost.
+	renewEvery = 2 * time.Second
+	// A timer that is further off than farOff is left early, since more slices are likely to come before it fires.
+	farOff = 400 * time.Millisecond
 )
 
 // Options say what to follow.
@@ -56,6 +60,9 @@ type Follower struct {
 	source int
 	head   wire.Slot
 	time   wire.Time
+	gap    time.Duration // between slots, on average since the delivery before
+
+	rotation rotation
 
 	wake      wire.Slot // wanted by the caller
 	expecting bool
@@ -114,11 +121,12 @@ func (f *Follower) Expect(due bool) {
 }
 
 // SetLazy says whether slices may wait for the node's next turn, for up to its node.LazyDelay. A lazy follower expects
-// nothing, so it takes seconds to leave a silent sequencer.
+// nothing, so it takes up to two seconds to leave a silent sequencer.
 func (f *Follower) SetLazy(lazy bool) {
 	if lazy != f.lazy {
 		f.lazy, f.expecting = lazy, false
 		f.renew(false)
+		f.arm()
 	}
 }
 
@@ -189,18 +197,21 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	}
 	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
 	f.patience = max(f.patience-f.patience/16, minPatience+2*(params.IntervalOf(gap)-params.SlotInterval()))
+	f.gap = gap
+	f.rotation.note(&p.Header, now)
 	f.unacked++
 	f.settleRivalry(from)
 	age := now.Sub(f.time.Std())
 	f.leastAge = min(f.leastAge, age)
 	f.opts.Deliver(p)
+	f.arm()
 	switch {
 	case f.paused:
 		f.leastAge, f.pacedAt = unknownAge, time.Time{} // the delay is the caller's own
 	case age-f.leastAge > staleAfter+2*f.reach || !f.gains(now, age):
 		f.move()
 	case f.goesNearer(now):
-	case f.unacked >= wire.FollowWindow/4 || now.Sub(f.renewed) >= probeEvery:
+	case f.unacked >= wire.FollowWindow/2 || now.Sub(f.renewed) >= renewEvery:
 		f.renew(false)
 	case wasProbed && f.wake > f.head: // the probe took the place of the caller's wish
 		f.renew(false)
@@ -257,28 +268,28 @@ func (f *Follower) renew(restart bool) {
 func (f *Follower) due() time.Time {
 	switch {
 	case f.expecting && f.probed:
-		return f.heard.Add(f.patience + f.reach)
+		return f.heard.Add(f.patience*3/4 + f.reach)
 	case f.expecting:
-		return f.heard.Add((f.patience + f.reach) / 2)
+		return f.heard.Add(f.patience*3/4 + f.reach/2)
 	case f.probed:
 		return f.heard.Add(idlePatience + f.reach)
-	case f.opts.Topic != wire.Overview:
+	case f.opts.Topic != wire.Overview && !f.lazy:
 		return f.heard.Add(probeChainEvery)
 	default:
 		return f.heard.Add(probeEvery)
 	}
 }
 
-// arm keeps one timer that fires no later than due.
+// arm keeps one timer that fires no later than due. It is moved before it fires in vain, which would cost a wakeup.
 func (f *Follower) arm() {
-	due := f.due()
+	due, now := f.due(), f.cfg.Now()
 	if f.timer != nil {
-		if !due.Before(f.timerAt) {
+		if due.Equal(f.timerAt) || (due.After(f.timerAt) && f.timerAt.Sub(now) > farOff) {
 			return
 		}
 		f.timer.Cancel()
 	}
-	f.timerAt, f.timer = due, f.cfg.After(due.Sub(f.cfg.Now()), f.check)
+	f.timerAt, f.timer = due, f.cfg.After(due.Sub(now), f.check)
 }
 
 func (f *Follower) check() {

@@ -2,6 +2,7 @@ package sig
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/subtle"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
@@ -58,7 +59,9 @@ func (p *Pairs) secret(peer PublicKey) *Hash {
 
 // mac is a keyed hash. Its input has a fixed length and its output is cut, so it cannot be extended.
 func (p *Pairs) mac(peer PublicKey, digest *Hash) MAC {
-	sum := Digest("harborline/mac/1", p.secret(peer), digest)
+	const tag = "harborline/mac/1\x00"
+	input := make([]byte, 0, len(tag)+2*len(digest)) // on the stack, unlike the arguments of Digest
+	sum := sha256.Sum256(append(append(append(input, tag...), p.secret(peer)[:]...), digest[:]...))
 	return MAC(sum[:macBytes])
 }
 

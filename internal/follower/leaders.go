@@ -1,0 +1,63 @@
+package follower
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// nextLeaders get a certificate: one may have proposed already, and the next may miss it by a moment.
+	nextLeaders = 3
+	// freshSlots is for how many intervals after its arrival a slot tells who leads next.
+	freshSlots = 2
+)
+
+// rotation tells from delivered headers whether the sequencers simply lead in turn. Only speed depends on it.
+type rotation struct {
+	view    wire.View // of the last slot delivered
+	arrived time.Time
+	// skipped counts the views that made no slot, and skippedBy is the view in which that was last seen to grow.
+	skipped, skippedBy wire.View
+}
+
+func (r *rotation) note(h *wire.BlockHeader, now time.Time) {
+	r.view, r.arrived = h.View, now
+	if skipped := h.View - wire.View(h.Slot); skipped != r.skipped {
+		r.skipped, r.skippedBy = skipped, h.View
+	}
+}
+
+// inTurn reports whether every sequencer has lately led in its turn, and the last slot is fresh.
+func (f *Follower) inTurn() bool {
+	r, size := &f.rotation, wire.View(f.cfg.Network.Sequencers().Size())
+	return !f.Wide() && r.view > r.skippedBy+2*size &&
+		f.cfg.Now().Sub(r.arrived) < freshSlots*f.cfg.Network.Params.SlotInterval()
+}
+
+func (f *Follower) leaderIn(views int) wire.NodeID {
+	return f.sequencer(int((f.rotation.view + wire.View(views)) % wire.View(f.cfg.Network.Sequencers().Size())))
+}
+
+// Leader is where a new report share should go: to the next leader if that is known, and otherwise to Source.
+// Either passes it on if another leads. Resends go to all sequencers.
+func (f *Follower) Leader() wire.NodeID {
+	if f.inTurn() {
+		return f.leaderIn(1)
+	}
+	return f.Source()
+}
+
+// Leaders is where a new certificate should go: to the next few leaders while slots come at full pace, and otherwise
+// to all sequencers, since those that know of no work give a leader more time. Resends go to all.
+func (f *Follower) Leaders() []wire.NodeID {
+	all := f.cfg.Network.Sequencers().Nodes
+	if len(all) <= nextLeaders || !f.inTurn() || f.gap >= freshSlots*f.cfg.Network.Params.SlotInterval() {
+		return all
+	}
+	leaders := make([]wire.NodeID, nextLeaders)
+	for i := range leaders {
+		leaders[i] = f.leaderIn(1 + i)
+	}
+	return leaders
+}
