@@ -106,6 +106,9 @@ func (b *believer) hear(from account, s *submission, u *gateway.Update, done fun
 		}
 		if err == nil {
 			s.beliefs = append(s.beliefs, e.Committed)
+			for _, absence := range u.Absences {
+				s.absent = append(s.absent, absence.Statement.Chain)
+			}
 		}
 		done(err)
 	}

@@ -195,6 +195,11 @@ func (in *inspection) conserved() *record.Audit {
 // judge makes the checks of a submission that also hold if a gateway has mangled it.
 func (in *inspection) judge(s *submission) {
 	outcomes := in.outcomes[s]
+	for _, o := range outcomes {
+		chain := o.Attestation.Statement.Chain
+		in.holds(trueAnswers, !slices.Contains(s.absent, chain),
+			"submission %d has an outcome on chain %d, which signed its absence", s.plan.Number, chain)
+	}
 	for _, believed := range s.beliefs {
 		in.holds(trueAnswers, believed == slices.ContainsFunc(outcomes, committed),
 			"a client believes that submission %d committed: %t, but its honest chains say otherwise",

@@ -20,9 +20,10 @@ type submission struct {
 	plan  *traffic.Plan
 	calls []*call // the first, and perhaps a copy
 
-	places  []wire.Place // at which it was called saved
-	beliefs []bool       // for each ending that a client believed, whether it was a commit
-	proven  *proof.Leg   // the last outcome on an honest chain that a client believed
+	places  []wire.Place   // at which it was called saved
+	beliefs []bool         // for each ending that a client believed, whether it was a commit
+	absent  []wire.ChainID // the chains that a client believed never to have given it a place
+	proven  *proof.Leg     // the last outcome on an honest chain that a client believed
 
 	// What a lying gateway did with it: ordered a copy, or one in which not all legs were sound and together.
 	replayed, mangled bool

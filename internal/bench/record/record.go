@@ -130,7 +130,7 @@ const (
 	Unknown Fate = iota // the client gave up, or was still waiting
 	Final
 	Refused
-	Expired // the id took no place, and no longer can
+	Expired // it did not commit before its expiry
 	Absent  // a lookup found that the id has taken no place so far
 	Pending // a lookup found that it has a place, but no outcome
 )
