@@ -114,6 +114,39 @@ At b4556cd, with real signatures, all were caught in 7 minutes. At 1c557c8 all w
 | apply a copy twice | 15: `true_answers` | `serial_replay` |
 | show a held write as final | 13: `final_reads` | `final_reads` |
 
+## False answers
+
+A review of 0.1.0 found false answers that 165,000 seeds had missed. No chain lied to gateways, no gateway lied to
+clients, at most one executor of a chain was replaced, and the simulated client had checks of its own. Now the client
+runs `internal/proof` with a registry that only gateways teach it, and all that it believes is held to the honest chains.
+
+- **The gateway that lies to clients has no seat.** It makes up claims and hands them to the client, which is far
+  cheaper than bending a core. Of 253,000 such claims 2,700 were believed, and all of those were true aborts.
+- **A hidden replacement fools a new client for a minute, by design.** So that lie is told to a client whose clock is
+  just past the limit.
+- **Work under the legacy rules needs the fast build.** Today's sequencers switch in their first block, and a hook in
+  the ledger was not worth it. The overlay puts the switch off by up to 2.5 s. A first try counted slots, and made
+  voters refuse the last old block.
+- **Time going back shows in a call's result.** A refusal would only have kept the leg out of its group.
+
+The first 600 seeds found five faults, all in code that was written to fix the review's:
+
+| what went wrong | test |
+|---|---|
+| A lying chain's abort, with the honest chains' absences, made a gateway say "saved" of any place | the planted `saved-on-one-chains-word` |
+| A reading had the time 0 while its chain waited for its first section, so the client blamed an honest gateway | the planted `reading-without-time` |
+| A proof from the log held or not by how far its reader's page reached | `TestAProofHoldsOrFailsHoweverFarItsPageReaches` |
+| The log's proof counted a yes after the same chain's no, so an abort had no proof | `TestOnlyAChainsFirstVerdictForAPlaceCounts` |
+| A shed resend was taken for saved at a place with only some of its legs, and had no answer before its expiry | sweeps only: about 1 seed in 100 |
+
+Then 3 of 3,253 seeds from 8,100,001 broke `refused_no_effect`, and the check was out of date: the log may prove the
+expiry of a bundle that a silent chain aborts later. It now allows that abort, and each signed absence is held to its
+own chain. After that none failed of 4,391 seeds from 8,200,001 with hashes, or of 961 from 8,300,001 with signatures.
+
+Ten new planted bugs were each caught within 47 seeds: the time going back, free verdicts, the keys of the named slot,
+a header of any age, an unproven registry, a slot from the future, one chain speaking for another, the abort of one
+copy taken for the id's, and the two above.
+
 ## Faults that others shipped
 
 | report | our test |

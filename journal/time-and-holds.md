@@ -13,7 +13,7 @@ The others were reasoned, and not built.
 | option | why not |
 |---|---|
 | run a group's leg again with the time of its commit | its trial tried only the time of its yes, so it could fail after saying yes |
-| let nothing pass or join a holder of an earlier slot | groups across slots are what lets a hot book take legs, and the bundled applications never read the time |
+| let nothing pass or join a holder of an earlier slot | groups across slots are what lets a hot book take legs, and the exchange never reads the time |
 | hold the time like a key | every call that reads it would wait for every such leg, whatever their keys |
 | **note whether a leg read the time** | chosen: it costs a flag, and only applications that read the time wait |
 
@@ -25,7 +25,8 @@ A leg may read the time in some orders of its group only. So the flag covers eve
 as soon as a leg of an earlier time reads it.
 
 **What it costs.** In an application whose legs read the time, a group takes in only legs that run in one slot, and a
-transaction that reads a held counter waits for a round.
+transaction that reads a held counter waits for a round. Other calls pay for the flag alone: in four alternating runs
+of `BenchmarkTraffic/peak` on a busy host, a call took 6.6 to 7.9 µs before and 7.4 to 7.7 after.
 
 ## Stored form
 

@@ -139,7 +139,8 @@ func (r *run) conclude(s *submission, c *call, u *gateway.Update) {
 		return o.Attestation.Statement.Chain == r.forged
 	})
 	switch {
-	case u.Stage == gateway.Expired:
+	// The benchmark's record leaves the lying chain out, and would take a bundle with one other for a transaction.
+	case u.Stage == gateway.Expired && (len(u.LogProofs) == 0 || len(r.honestLegs(s)) > 1):
 		r.saw("outcome/expired")
 		r.end(c, record.Expired)
 	case len(honest) == 0: // the benchmark's record has no row for that, so only the belief is checked
