@@ -122,9 +122,9 @@ func (l *Log) prepare(records [][]byte) error {
 func (l *Log) frame(records [][]byte, padded bool, zeros int64) []byte {
 	size, buf := framedBytes(records), l.buf
 	if need := size + headerBytes + diskBlockBytes + int(zeros); need > keptBufferBytes {
-		buf = alignedBuffer(need)
+		buf = alignedBuffer(need, false)
 	} else if need > cap(buf) {
-		l.buf = alignedBuffer(need + need/4)
+		l.buf = alignedBuffer(need+need/4, l.tail.direct && !inMemory(l.tail))
 		buf = l.buf
 	}
 	at := l.End()

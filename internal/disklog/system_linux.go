@@ -38,3 +38,10 @@ func setDirect(file vfs.File, direct bool) error {
 func allocate(file vfs.File, offset, length int64) error {
 	return unix.Fallocate(int(file.Fd()), 0, offset, length)
 }
+
+// useHugePages asks for them for some memory, which holds only zeros. Only speed depends on it.
+func useHugePages(memory []byte) {
+	if unix.Madvise(memory, unix.MADV_HUGEPAGE) == nil {
+		_ = unix.Madvise(memory, unix.MADV_DONTNEED) // drops the small pages that it may have
+	}
+}

@@ -13,3 +13,4 @@ func disableReadAhead(vfs.File)             {}
 func suitsDirect(vfs.File) bool             { return false }
 func setDirect(vfs.File, bool) error        { return errors.ErrUnsupported }
 func allocate(vfs.File, int64, int64) error { return errors.ErrUnsupported }
+func useHugePages([]byte)                   {}

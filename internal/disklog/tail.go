@@ -116,8 +116,18 @@ func trim(file vfs.File, length int64) {
 func roundUp(n, unit int64) int64 { return (n + unit - 1) / unit * unit }
 
 // alignedBuffer returns an empty slice with at least this capacity, which starts at the start of a block of memory.
-func alignedBuffer(capacity int) []byte {
-	buf := make([]byte, capacity+diskBlockBytes)
-	skip := -uintptr(unsafe.Pointer(&buf[0])) % diskBlockBytes
-	return buf[skip:skip]
+// A large one for direct writes asks for huge pages, which the disk gets in one piece, and not one for each 4 KiB.
+func alignedBuffer(capacity int, direct bool) []byte {
+	const hugePageBytes, hugeFromBytes = 2 << 20, 64 << 10
+	unit := int64(diskBlockBytes)
+	if direct && capacity >= hugeFromBytes {
+		unit = hugePageBytes
+	}
+	size := roundUp(int64(capacity), unit)
+	buf := make([]byte, size+unit)
+	buf = buf[-uintptr(unsafe.Pointer(&buf[0]))%uintptr(unit):][:size:size]
+	if unit == hugePageBytes {
+		useHugePages(buf)
+	}
+	return buf[:0]
 }
