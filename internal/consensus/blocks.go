@@ -198,7 +198,6 @@ func (e *Engine) Adopt(slots []wire.FinalBlock) {
 	if d := e.finalized; d != nil && e.isNews(d) {
 		e.decide(d)
 	}
-	e.Step()
 }
 
 // Stored says that the slots up to a view are safe outside the journal.

@@ -20,6 +20,7 @@ import (
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -83,9 +84,8 @@ type Engine struct {
 	nonces     []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
 	fetch      fetching
 
-	stepping, again bool
-	alarm           node.Timer
-	alarmAt         time.Time
+	again    bool      // the step has made another possible
+	deadline time.Time // the first moment that the step waits for
 }
 
 // New returns an engine that continues after a slot; last is nil at genesis. The caller gives the journal to
@@ -121,17 +121,13 @@ func (e *Engine) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Views:
 		e.onViews(from, m)
 	}
-	e.Step()
 }
 
-// Step does whatever has become possible. The host calls it when the pool has gained something.
-func (e *Engine) Step() {
-	if e.again = true; e.stepping {
-		return
-	}
-	for e.stepping = true; e.again; {
-		e.again = false
+// EndTurn does whatever the turn's events have made possible, and returns when time alone may allow more.
+func (e *Engine) EndTurn() (deadline time.Time) {
+	for e.again = true; e.again; {
 		now := e.cfg.Now()
+		e.again, e.deadline = false, time.Time{}
 		e.fetch.lacking = false
 		e.commitFinalized()
 		e.tryFallback(now)
@@ -139,25 +135,16 @@ func (e *Engine) Step() {
 		e.fetchMissing(now)
 		e.secure()
 	}
-	e.stepping = false
+	return e.deadline
 }
 
-// reached reports whether a moment has come, and otherwise sees to it that Step runs then.
+// reached reports whether a moment has come, and otherwise asks for a turn then.
 func (e *Engine) reached(now, moment time.Time) bool {
-	if !now.Before(moment) {
-		return true
+	if now.Before(moment) {
+		e.deadline = timing.Earliest(e.deadline, moment)
+		return false
 	}
-	if e.alarm != nil {
-		if !moment.Before(e.alarmAt) {
-			return false
-		}
-		e.alarm.Cancel()
-	}
-	e.alarmAt, e.alarm = moment, e.cfg.After(moment.Sub(now), func() {
-		e.alarm = nil
-		e.Step()
-	})
-	return false
+	return true
 }
 
 // Final is the state after the last slot.

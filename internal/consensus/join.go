@@ -77,7 +77,7 @@ func (e *Engine) Start(newDisk bool) {
 	e.join.started, e.join.progressed, e.entered = now, now, now
 	e.nonces[e.cfg.Self.Index] = e.join.nonce
 	e.persist(func() {})
-	e.Step()
+	e.commitFinalized()
 }
 
 // recall takes a vote of this key that came back from a peer, with a signature that holds. If the journal lacks

@@ -97,10 +97,10 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 	case r.verdict == unchecked:
 		r.verdict = checking
 		e.host.Check(r.proposal, c.state, func(valid bool) {
-			if o.verdict = rejected; valid {
+			o.verdict, e.again = rejected, true
+			if valid {
 				o.verdict = accepted
 			}
-			e.Step()
 		})
 	case r.verdict != accepted:
 	case c.state.Time > wire.TimeOf(now.Add(ClockMargin+maxTimeout)):

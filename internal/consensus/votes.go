@@ -130,7 +130,6 @@ func (e *Engine) gate(v *wire.Vote) {
 		}
 		e.cfg.Send(v, e.committee.Nodes...)
 		e.release(p)
-		e.Step()
 	})
 }
 
@@ -179,6 +178,9 @@ func (e *Engine) onVote(from wire.NodeID, v *wire.Vote) {
 func (e *Engine) count(p *poll, v heardVote) {
 	if p.has(v.Endorsement.Index) {
 		return
+	}
+	if p.votes == nil {
+		p.votes = make([]heardVote, 0, e.committee.Size())
 	}
 	p.votes, p.grew = append(p.votes, v), e.cfg.Now()
 	if p.decision != nil || len(p.votes) < e.committee.Quorum || v.Ballot.View.Epoch() != e.epoch() {

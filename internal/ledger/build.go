@@ -3,11 +3,16 @@ package ledger
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
 // unforeseenChecks bounds the Checks that Build runs itself, to a few milliseconds. The rest waits for a later block.
 const unforeseenChecks = 4
+
+// maxReceiptMACBytes bounds the receipts' MACs in a proposal. Voters check the signatures of any further batches that
+// they were not sent.
+const maxReceiptMACBytes = 1 << 20
 
 // Build makes the block that follows parent. The time must lie at least one interval past the parent's, and the
 // nonces must be in order.
@@ -23,6 +28,8 @@ func (p *Pool) Build(
 		}
 	}
 	d, proposal := p.fill(parent, view, at)
+	macBytes := wire.QuorumOf(p.n.Storage().Size()) * p.n.Sequencers().Size() * len(sig.MAC{}) // of a batch, at most
+	proposal.ReceiptMACs = proposal.ReceiptMACs[:min(len(proposal.ReceiptMACs), maxReceiptMACBytes/macBytes)]
 	d.body.Nonces, d.body.Next = nonces, next
 	entry := d.seal()
 	proposal.Block = entry.Block
@@ -135,7 +142,9 @@ func laneSources(d *draft, proposal *wire.Proposal, batches []*pendingBatch) (la
 			if d.addBatch(wire.CertifiedBatch{Header: rest[0].Header, Signers: rest[0].signers}) != nil {
 				return false
 			}
-			proposal.Receipts, rest = append(proposal.Receipts, rest[0].Receipts), rest[1:]
+			proposal.Receipts = append(proposal.Receipts, rest[0].Receipts)
+			proposal.ReceiptMACs = append(proposal.ReceiptMACs, rest[0].MACs)
+			rest = rest[1:]
 			return true
 		})
 	}

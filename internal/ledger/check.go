@@ -19,6 +19,9 @@ type Check struct {
 	swept  bool // no forged certificate is left in the pool
 }
 
+// Len is the number of signatures.
+func (c *Check) Len() int { return c.batch.Len() }
+
 // Run verifies the signatures.
 func (c *Check) Run() {
 	if c.batch.Len() > 0 {
@@ -142,7 +145,12 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, err
 		if !slices.Equal(signers, signersOf(proposal.Receipts[i])) {
 			return nil, wire.ErrNoQuorum
 		}
-		if err := group.Queue(batch, wire.ReceiptDigest(p.n, root), proposal.Receipts[i]); err != nil {
+		digest := wire.ReceiptDigest(p.n, root)
+		if i < len(proposal.ReceiptMACs) &&
+			group.Vouched(p.pairs, p.self, digest, proposal.Receipts[i], proposal.ReceiptMACs[i]) {
+			continue
+		}
+		if err := group.Queue(batch, digest, proposal.Receipts[i]); err != nil {
 			return nil, err
 		}
 	}

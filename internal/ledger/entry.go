@@ -74,7 +74,7 @@ func (d *draft) seal() *Entry {
 
 // cut divides the body among the topics.
 func (d *draft) cut() []wire.Slice {
-	all := make([]wire.Slice, len(d.next.topics))
+	all, verdicts := d.roomForSlices()
 	overview := &all[wire.Overview]
 	for i := range d.body.Batches {
 		h := &d.body.Batches[i].Header
@@ -93,9 +93,9 @@ func (d *draft) cut() []wire.Slice {
 		all[r.Chain].Reports = append(all[r.Chain].Reports, bare)
 		for _, verdict := range r.Verdicts {
 			for j, id := range verdict.Chains {
-				// A bundle's header may name any number, so an honest report may too.
-				if d.n.HasChain(id) && !slices.Contains(verdict.Chains[:j], id) {
-					show(&all[id], bare, verdict)
+				if d.shows(verdict.Chains, j) {
+					verdicts[id] = append(verdicts[id], verdict)
+					show(&all[id], bare, verdicts[id])
 				}
 			}
 		}
@@ -103,10 +103,68 @@ func (d *draft) cut() []wire.Slice {
 	return all
 }
 
-func show(slice *wire.Slice, bare wire.Report, verdict wire.Verdict) {
+// shows reports whether a verdict goes to the chain at a place in its list. A bundle's header may name any number, so
+// an honest report may too.
+func (d *draft) shows(chains []wire.ChainID, at int) bool {
+	return d.n.HasChain(chains[at]) && !slices.Contains(chains[:at], chains[at])
+}
+
+// show adds the last of a chain's verdicts to its slice, whose reports share the memory of that list.
+func show(slice *wire.Slice, bare wire.Report, verdicts []wire.Verdict) {
 	last := len(slice.Reports) - 1
 	if last < 0 || slice.Reports[last].Chain != bare.Chain || slice.Reports[last].Slot != bare.Slot {
 		slice.Reports, last = append(slice.Reports, bare), last+1
 	}
-	slice.Reports[last].Verdicts = append(slice.Reports[last].Verdicts, verdict)
+	first := len(verdicts) - 1 - len(slice.Reports[last].Verdicts)
+	slice.Reports[last].Verdicts = slices.Clip(verdicts[first:])
+}
+
+// roomForSlices returns an empty slice and an empty list of verdicts for each topic, with room for all that cut adds.
+func (d *draft) roomForSlices() ([]wire.Slice, [][]wire.Verdict) {
+	topics := len(d.next.topics)
+	batches, reports, verdicts := make([]int, topics), make([]int, topics), make([]int, topics)
+	batches[wire.Overview], reports[wire.Overview] = len(d.body.Batches), len(d.body.Reports)
+	for i := range d.body.Batches {
+		for _, section := range d.body.Batches[i].Header.Sections {
+			batches[section.Chain]++
+		}
+	}
+	counted := make([]int, topics) // the last report, from 1, that counts for each
+	for i, r := range d.body.Reports {
+		reports[r.Chain]++
+		counted[r.Chain] = i + 1
+		for k := range r.Verdicts {
+			for j, id := range r.Verdicts[k].Chains {
+				if !d.shows(r.Verdicts[k].Chains, j) {
+					continue
+				}
+				verdicts[id]++
+				if counted[id] != i+1 {
+					reports[id]++
+					counted[id] = i + 1
+				}
+			}
+		}
+	}
+	all := make([]wire.Slice, topics)
+	batchLists, reportLists := carve[wire.OrderedBatch](batches), carve[wire.Report](reports)
+	for id := range all {
+		all[id].Batches, all[id].Reports = batchLists[id], reportLists[id]
+	}
+	return all, carve[wire.Verdict](verdicts)
+}
+
+// carve makes empty lists of these capacities out of one array.
+func carve[T any](capacities []int) [][]T {
+	total := 0
+	for _, capacity := range capacities {
+		total += capacity
+	}
+	array, lists := make([]T, total), make([][]T, len(capacities))
+	for i, capacity := range capacities {
+		if capacity > 0 {
+			lists[i], array = array[:0:capacity], array[capacity:]
+		}
+	}
+	return lists
 }

@@ -164,6 +164,10 @@ func (p *Pool) AddCertificate(from wire.NodeID, cert *wire.Certificate) error {
 	if len(cert.Receipts) != p.n.Group(h.Coding.Group).Quorum {
 		return ErrInvalid
 	}
+	cert.MACs = cert.MACs[:min(len(cert.MACs), len(cert.Receipts))] // a proposal passes them on
+	for i, macs := range cert.MACs {
+		cert.MACs[i] = macs[:min(len(macs), p.n.Sequencers().Size()*len(sig.MAC{}))]
+	}
 	b := &pendingBatch{Certificate: cert}
 	if !p.insert(b) {
 		return ErrNoRoom

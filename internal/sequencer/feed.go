@@ -11,8 +11,13 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// subscriptionLife is how long a subscription lasts without a Follow.
-const subscriptionLife = 5 * time.Second
+const (
+	// subscriptionLife is how long a subscription lasts without a Follow.
+	subscriptionLife = 5 * time.Second
+	// Lazy followers get their slices together, with the first slot after leastLazyPause: at full pace one write in four
+	// slots. If no slot comes, they get them after mostLazyPause.
+	leastLazyPause, mostLazyPause = 56 * time.Millisecond, 80 * time.Millisecond
+)
 
 // feed serves slices to followers. Each seat has at most one subscription, which holds no data: a slow reader is
 // served from the store when it comes to it.
@@ -24,11 +29,16 @@ type feed struct {
 	quiet   quiet
 	subs    []*subscription // by topic, so that one proof serves a topic's followers
 
+	grown      bool // the log has, in this turn
+	lazyOwed   bool // it has since lazyServed
+	lazyServed time.Time
+
 	// The slice that is about to be sent, and to whom.
 	entry   *ledger.Entry
 	topic   wire.ChainID
 	changes uint32 // that the receivers have
 	to      []*subscription
+	macList []wire.VoteMAC // room for one receiver's MACs
 }
 
 type subscription struct {
@@ -99,15 +109,39 @@ func (f *feed) end(over func(*subscription) bool) {
 	})
 }
 
-// publish tells the followers of a new slot.
+// publish tells the followers of a new slot, apart from the lazy.
 func (f *feed) publish() {
 	lapsed := f.cfg.Now().Add(-subscriptionLife)
 	f.end(func(s *subscription) bool { return s.renewed.Before(lapsed) })
+	f.metrics.followers.Set(float64(len(f.subs)))
+	f.serveAll(func(s *subscription) bool { return !s.Lazy || s.Wake > s.told })
+	f.grown, f.lazyOwed = true, slices.ContainsFunc(f.subs, func(s *subscription) bool { return s.Lazy })
+}
+
+// endTurn serves the lazy followers, if it is their time.
+func (f *feed) endTurn(now time.Time) (deadline time.Time) {
+	lazyPause := mostLazyPause
+	if f.grown {
+		f.grown, lazyPause = false, leastLazyPause
+	}
+	if !f.lazyOwed {
+		return time.Time{}
+	}
+	if now.Sub(f.lazyServed).Abs() < lazyPause {
+		return f.lazyServed.Add(mostLazyPause)
+	}
+	f.serveAll(func(s *subscription) bool { return s.Lazy })
+	f.lazyOwed, f.lazyServed = false, now
+	return time.Time{}
+}
+
+func (f *feed) serveAll(chosen func(*subscription) bool) {
 	for _, s := range f.subs {
-		f.serve(s)
+		if chosen(s) {
+			f.serve(s)
+		}
 	}
 	f.flush()
-	f.metrics.followers.Set(float64(len(f.subs)))
 }
 
 func (s *subscription) hasRoom() bool { return len(s.unacked) < wire.FollowWindow }
@@ -177,7 +211,8 @@ func (f *feed) flush() {
 	if len(f.to) > 0 {
 		p := f.prove(f.entry, f.topic, f.changes)
 		for _, s := range f.to {
-			p.MACs = f.macs.meantFor(s.node, p.Header.View)
+			f.macList = f.macs.meantFor(f.macList[:0], s.node, p.Header.View)
+			p.MACs = f.macList
 			if s.Lazy {
 				f.cfg.SendLazy(p, s.node)
 			} else {

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,6 +32,7 @@ type journal struct {
 	log     *disklog.Log
 	writer  *disklog.Writer
 	spans   []span // one for each segment with a durable record, in order
+	encoded []byte // room to encode a record in
 }
 
 type span struct {
@@ -93,7 +95,8 @@ func (j *journal) append(r *consensus.Record, durable func()) {
 		j.cfg.Stop(errDiskStuck)
 	default:
 		began, view := j.cfg.Now(), r.View
-		j.writer.Append(codec.Encode(r), func(at disklog.Position) {
+		j.encoded = codec.Append(j.encoded[:0], r)
+		j.writer.Append(bytes.Clone(j.encoded), func(at disklog.Position) {
 			j.metrics.syncSeconds.Observe(j.cfg.Now().Sub(began).Seconds())
 			j.wrote(at, view)
 			durable()

@@ -51,8 +51,8 @@ func (m *macs) announce(b wire.Ballot) {
 
 func (m *macs) keep(member uint8, v *wire.VoteMACs) { m.recent[member][v.View%recentViews] = v }
 
-// meantFor returns the MACs of a view's finalization for one node.
-func (m *macs) meantFor(id wire.NodeID, view wire.View) (list []wire.VoteMAC) {
+// meantFor appends the MACs of a view's finalization for one node.
+func (m *macs) meantFor(list []wire.VoteMAC, id wire.NodeID, view wire.View) []wire.VoteMAC {
 	at, listed := m.position[id]
 	for member := range m.recent {
 		v := m.recent[member][view%recentViews]

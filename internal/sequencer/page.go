@@ -107,7 +107,7 @@ func (f *pageFile) write(pages []*page) (positions []disklog.Position, err error
 		}
 		records := [][]byte{codec.Encode(p.base)}
 		for _, entry := range p.entries {
-			records = append(records, codec.Encode(storedSlot(&entry.FinalBlock)))
+			records = append(records, codec.Append(make([]byte, 0, entry.Bytes()), storedSlot(&entry.FinalBlock)))
 		}
 		if positions[i], err = f.log.Append(records...); err != nil {
 			return nil, err

@@ -18,22 +18,20 @@ import (
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
-
-// relaysPerSlot is how often in one slot interval gathered shares may go to the coming leader.
-const relaysPerSlot = 10
 
 // maxChecks batches of signatures are checked at once. With 400 chains and 30 gateways a leader has about 700
 // signatures in each slot, which would take one core longer than the slot.
 const maxChecks = 6
 
+// signatureCost is about what checking one signature of a batch takes.
+const signatureCost = 20 * time.Microsecond
+
 // reserveBytes of the disk are left for what is under way when it fills up. That is less than a storage node
 // leaves, so on a shared disk batches are refused first, and open bundles still resolve.
 const reserveBytes = 64 << 20
-
-// everyView stands for the view of a relay that goes to all leaders.
-const everyView = ^wire.View(0)
 
 type sequencer struct {
 	cfg     node.Config
@@ -45,10 +43,9 @@ type sequencer struct {
 	engine  *consensus.Engine
 	feed    *feed
 	history *history
+	relay   relay
 
-	receipts []wire.SeatReceipt // to be relayed; the pool takes each only once
-	checks   int                // that are running
-	relaying bool
+	checks int // of the pool's signatures, that are running
 }
 
 // Start is the sequencer's node.Start.
@@ -64,6 +61,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg, pairs)}
 	s.feed.quiet.byTopic = map[wire.ChainID]*silence{}
 	s.history = &history{cfg: cfg, metrics: s.metrics, store: s.store, engine: s.engine}
+	s.relay = relay{cfg: cfg, pool: s.pool, engine: s.engine}
 	var newDisk bool
 	if s.journal, newDisk, err = openJournal(cfg, s.metrics, s.engine.Restore); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the journal: %w", err), s.store.close())
@@ -90,7 +88,12 @@ func Start(cfg node.Config) (node.Core, error) {
 	return s, nil
 }
 
-func (*sequencer) EndTurn() time.Time { return time.Time{} }
+func (s *sequencer) EndTurn() time.Time {
+	deadline := s.engine.EndTurn()
+	s.checkPool()
+	now := s.cfg.Now()
+	return timing.Earliest(deadline, s.feed.endTurn(now), s.relay.endTurn(now))
+}
 
 func (s *sequencer) Ready() bool { return s.engine.CaughtUp() && s.store.last != nil && !s.diskFull() }
 
@@ -123,28 +126,22 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Certificate:
 		s.admitted(s.pool.AddCertificate(from, m))
-		s.checkPool()
 	case *wire.Announcement:
 		s.admitted(s.pool.Announce(from, &m.BatchHeader))
 	case *wire.Receipt:
-		if r := (wire.SeatReceipt{Seat: from.Index, Receipt: *m}); from.Role == wire.RoleStorage && s.pool.AddReceipt(&r) {
-			r.MACs = r.MACs.Trim(s.cfg.Network.Sequencers().Size())
-			s.receipts = append(s.receipts, r)
-			s.checkPool()
-			s.Turned()
+		r := wire.SeatReceipt{Seat: from.Index, Receipt: *m}
+		if from.Role == wire.RoleStorage && s.pool.AddReceipt(&r) {
+			s.relay.addReceipt(r)
 		}
 	case *wire.ReportShare:
 		s.admitted(s.pool.AddShare(from, m))
-		s.checkPool()
-		s.Turned()
+		s.relay.owed = true
 	case *wire.SignedChange:
 		s.admitted(s.pool.AddChange(from, m))
-		s.engine.Step()
 	case *wire.Follow:
 		s.feed.follow(from, m)
 	case *wire.Hurry:
 		s.engine.Hurry()
-		s.engine.Step()
 	case *wire.Unfollow:
 		s.feed.unfollow(from)
 	case *wire.AskSlice:
@@ -170,12 +167,10 @@ func (s *sequencer) receiveFromPeer(from wire.NodeID, m wire.Message) {
 		for i := range m.Shares {
 			s.admitted(s.pool.AddShare(from, &m.Shares[i]))
 		}
-		s.checkPool()
 	case *wire.RelayedReceipts:
 		for i := range m.Receipts {
 			s.pool.AddReceipt(&m.Receipts[i])
 		}
-		s.checkPool()
 	case *wire.VoteMACs:
 		s.feed.macs.keep(from.Index, m)
 	case *wire.AskHistory:
@@ -204,11 +199,9 @@ func (s *sequencer) checkPool() {
 			return
 		}
 		s.checks++
-		s.cfg.Work(check.Run, func() {
+		s.cfg.Compute(time.Duration(check.Len())*signatureCost, check.Run, func() {
 			check.Settle()
 			s.checks--
-			s.checkPool()
-			s.engine.Step()
 		})
 	}
 }
@@ -224,7 +217,7 @@ func (s *sequencer) Check(p *wire.Proposal, after *ledger.State, done func(valid
 		return
 	}
 	var valid bool
-	s.cfg.Work(func() { valid = batch.AllValid() }, func() { done(valid) })
+	s.cfg.Compute(time.Duration(batch.Len())*signatureCost, func() { valid = batch.AllValid() }, func() { done(valid) })
 }
 
 // Commit implements consensus.Host.
@@ -249,34 +242,5 @@ func (s *sequencer) Finalizing(b wire.Ballot) { s.feed.macs.announce(b) }
 // Fetch implements consensus.Host.
 func (s *sequencer) Fetch(peer wire.NodeID) { s.history.catchUp(peer) }
 
-// Turned implements consensus.Host. It sends the coming leader the shares that it lacks, after a moment in which
-// more can gather. Far apart, the lead may move while they travel, so they go to everyone, once, as
-// receipts do.
-func (s *sequencer) Turned() {
-	if s.relaying || s.pool.Bytes()+len(s.receipts) == 0 {
-		return
-	}
-	s.relaying = true
-	interval := s.cfg.Network.Params.SlotInterval()
-	pause := interval / relaysPerSlot
-	if _, _, tip := s.engine.Coming(); s.cfg.Now().Sub(tip.Time.Std()) > interval*3/4 && !s.engine.Wide() {
-		pause /= 4 // the block is nearly due
-	}
-	s.cfg.After(pause, func() {
-		if len(s.receipts) > 0 {
-			s.cfg.Send(&wire.RelayedReceipts{Receipts: s.receipts}, s.cfg.Network.Sequencers().Nodes...)
-			s.receipts = s.receipts[:0]
-		}
-		view, leader, tip := s.engine.Coming()
-		to := []wire.NodeID{leader}
-		if s.relaying = false; s.engine.Wide() {
-			view, to = everyView, s.cfg.Network.Sequencers().Nodes
-		} else if leader == s.cfg.Self {
-			s.checkPool()
-			return
-		}
-		if shares := s.pool.Relay(tip, view); len(shares) > 0 {
-			s.cfg.Send(&wire.RelayedShares{Shares: shares}, to...)
-		}
-	})
-}
+// Turned implements consensus.Host.
+func (s *sequencer) Turned() { s.relay.owed = true }

@@ -66,6 +66,7 @@ type Proposal struct {
 	Receipts     [][]Endorsement // a quorum for each batch
 	Endorsements [][]Endorsement // a quorum for each report
 	MACs         [][]sig.MACs    // that came with Endorsements
+	ReceiptMACs  [][]sig.MACs    // that came with Receipts, for the voters that were sent no certificate
 }
 
 // Vote is a signed ballot.
@@ -133,6 +134,8 @@ type RelayedReceipts struct{ Receipts []SeatReceipt }
 
 func codeQuorum(c *codec.Coder, quorum *[]Endorsement) { codec.List(c, quorum, MaxMembers) }
 
+func codeQuorumMACs(c *codec.Coder, macs *[]sig.MACs) { codec.List(c, macs, MaxMembers) }
+
 // Code implements codec.Value.
 func (n *Nonce) Code(c *codec.Coder) {
 	codec.Uint(c, &n.Sequencer)
@@ -167,7 +170,8 @@ func (p *Proposal) Code(c *codec.Coder) {
 	p.Block.Code(c)
 	codec.Each(c, &p.Receipts, MaxBlockBatches, codeQuorum)
 	codec.Each(c, &p.Endorsements, MaxBlockReports, codeQuorum)
-	codec.Each(c, &p.MACs, MaxBlockReports, func(c *codec.Coder, macs *[]sig.MACs) { codec.List(c, macs, MaxMembers) })
+	codec.Each(c, &p.MACs, MaxBlockReports, codeQuorumMACs)
+	codec.Each(c, &p.ReceiptMACs, MaxBlockBatches, codeQuorumMACs)
 }
 
 // Code implements codec.Value.
