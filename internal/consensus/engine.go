@@ -43,11 +43,25 @@ type Host interface {
 	Turned()
 }
 
+// Pool is what waits for a block.
+type Pool interface {
+	// Build makes the block that follows parent.
+	Build(
+		parent *ledger.State, view wire.View, at wire.Time, nonces []wire.Nonce, next wire.Succession,
+	) (*wire.Proposal, *ledger.Entry, *ledger.State)
+	// HasWork reports whether that block would order anything.
+	HasWork(parent *ledger.State, at wire.Time) bool
+	// HasBatch reports whether it could order a batch of a gateway.
+	HasBatch(parent *ledger.State, gateway uint8) bool
+	// AwaitsShare reports whether a report of parent's slot has come, and lacks its quorum.
+	AwaitsShare(parent *ledger.State) bool
+}
+
 // Engine is one sequencer's part in consensus.
 type Engine struct {
 	cfg       node.Config
 	host      Host
-	pool      *ledger.Pool
+	pool      Pool
 	committee *wire.Committee // of the next slot
 	seated    bool            // this key is in it
 	metrics   *metrics
@@ -90,7 +104,7 @@ type Engine struct {
 
 // New returns an engine that continues after a slot; last is nil at genesis. The caller gives the journal to
 // Restore, and then calls Start.
-func New(cfg node.Config, host Host, pool *ledger.Pool, last *ledger.Entry, after *ledger.State) *Engine {
+func New(cfg node.Config, host Host, pool Pool, last *ledger.Entry, after *ledger.State) *Engine {
 	committee := cfg.Network.Sequencers()
 	e := &Engine{
 		cfg: cfg, host: host, pool: pool, committee: committee, metrics: newMetrics(cfg.Metrics),

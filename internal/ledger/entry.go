@@ -24,10 +24,10 @@ func (e *Entry) Bytes() int {
 	size := headerBytes*(1+len(e.Finality.Descendants)) + voteBytes*len(e.Finality.Votes)
 	size += len(e.Block.Body.Changes) * 2 * wire.MaxChangeBytes
 	for i := range e.Block.Body.Batches {
-		size += batchBytes(&e.Block.Body.Batches[i].Header)
+		size += BatchBytes(&e.Block.Body.Batches[i].Header)
 	}
 	for i := range e.Block.Body.Reports {
-		size += reportBytes(&e.Block.Body.Reports[i])
+		size += ReportBytes(&e.Block.Body.Reports[i])
 	}
 	return size
 }
@@ -42,8 +42,9 @@ func (e *Entry) Prove(id wire.ChainID) *wire.ProvenSlice {
 	}
 }
 
-// seal ends the draft, and completes d.next.
-func (d *draft) seal() *Entry {
+// Seal ends the draft, and returns its block and the state after that.
+func (d *Draft) Seal(nonces []wire.Nonce, next wire.Succession) (*Entry, *State) {
+	d.body.Nonces, d.body.Next = nonces, next
 	s := d.next
 	e := &Entry{slices: d.cut()}
 	leaves := make([]sig.Hash, len(e.slices))
@@ -69,11 +70,11 @@ func (d *draft) seal() *Entry {
 		s.quotas.Amend(d.n, s.registry)
 	}
 	s.Hash, s.View = e.Block.Header.Hash(), max(s.View, s.registry.Epoch().Start())
-	return e
+	return e, s
 }
 
 // cut divides the body among the topics.
-func (d *draft) cut() []wire.Slice {
+func (d *Draft) cut() []wire.Slice {
 	all, verdicts := d.roomForSlices()
 	overview := &all[wire.Overview]
 	for i := range d.body.Batches {
@@ -105,7 +106,7 @@ func (d *draft) cut() []wire.Slice {
 
 // shows reports whether a verdict goes to the chain at a place in its list. A bundle's header may name any number, so
 // an honest report may too.
-func (d *draft) shows(chains []wire.ChainID, at int) bool {
+func (d *Draft) shows(chains []wire.ChainID, at int) bool {
 	return d.n.HasChain(chains[at]) && !slices.Contains(chains[:at], chains[at])
 }
 
@@ -120,7 +121,7 @@ func show(slice *wire.Slice, bare wire.Report, verdicts []wire.Verdict) {
 }
 
 // roomForSlices returns an empty slice and an empty list of verdicts for each topic, with room for all that cut adds.
-func (d *draft) roomForSlices() ([]wire.Slice, [][]wire.Verdict) {
+func (d *Draft) roomForSlices() ([]wire.Slice, [][]wire.Verdict) {
 	topics := len(d.next.topics)
 	batches, reports, verdicts := make([]int, topics), make([]int, topics), make([]int, topics)
 	batches[wire.Overview], reports[wire.Overview] = len(d.body.Batches), len(d.body.Reports)

@@ -14,7 +14,7 @@ const (
 	// A body's two parts have separate budgets, so that batches never keep reports out. Either holds its largest
 	// item, and a proposal with its signatures stays far below wire.MaxFrameBytes.
 	maxBatchesBytes = 2 << 20
-	maxReportsBytes = 4 << 20
+	MaxReportsBytes = 4 << 20
 )
 
 // The ways in which a block can break the rules.
@@ -33,8 +33,8 @@ var (
 	ErrHeader    = errors.New("the header does not follow from the parent and the body")
 )
 
-// draft is a block being built or checked. An add that fails changes nothing.
-type draft struct {
+// Draft is a block being built or checked. An add that fails changes nothing.
+type Draft struct {
 	n                        *wire.Network // the registry in force
 	parent                   *State
 	next                     *State
@@ -42,7 +42,8 @@ type draft struct {
 	batchBytes, reportsBytes int
 }
 
-func newDraft(parent *State, view wire.View, at wire.Time) *draft {
+// NewDraft begins the block after parent, which must have its registry.
+func NewDraft(parent *State, view wire.View, at wire.Time) *Draft {
 	next := &State{
 		Slot: parent.Slot + 1, View: view, Time: at,
 		ref: parent.ref, registry: parent.registry,
@@ -54,7 +55,7 @@ func newDraft(parent *State, view wire.View, at wire.Time) *draft {
 			next.topics[i].credit.lapse()
 		}
 	}
-	return &draft{n: parent.registry, parent: parent, next: next}
+	return &Draft{n: parent.registry, parent: parent, next: next}
 }
 
 // Apply checks a block against its parent. If that was decoded, n must have learnt its registry.
@@ -68,54 +69,63 @@ func Apply(n *wire.Network, parent *State, block *wire.Block) (*Entry, *State, e
 	if err != nil {
 		return nil, nil, err
 	}
-	d := newDraft(parent, h.View, h.Time)
+	d := NewDraft(parent, h.View, h.Time)
 	for i := range block.Body.Changes {
 		if change := &block.Body.Changes[i]; change.Change.Rules != 0 {
 			err = d.addSwitch(change, &block.Body)
 		} else {
-			err = errors.Join(change.Verify(n), d.addChange(change))
+			err = errors.Join(change.Verify(n), d.AddChange(change))
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("change %d: %w", i, err)
 		}
 	}
 	for i := range block.Body.Reports {
-		if err := d.addReport(&block.Body.Reports[i]); err != nil {
+		if err := d.AddReport(&block.Body.Reports[i]); err != nil {
 			return nil, nil, fmt.Errorf("report %d: %w", i, err)
 		}
 	}
 	for i := range block.Body.Batches {
-		if err := d.addBatch(block.Body.Batches[i]); err != nil {
+		if err := d.AddBatch(block.Body.Batches[i]); err != nil {
 			return nil, nil, fmt.Errorf("batch %d: %w", i, err)
 		}
 	}
 	for i, nonce := range block.Body.Nonces {
-		if int(nonce.Sequencer) >= n.Sequencers().Size() || (i > 0 && nonce.Sequencer <= d.body.Nonces[i-1].Sequencer) {
+		if int(nonce.Sequencer) >= n.Sequencers().Size() ||
+			(i > 0 && nonce.Sequencer <= block.Body.Nonces[i-1].Sequencer) {
 			return nil, nil, ErrNonces
 		}
-		d.body.Nonces = append(d.body.Nonces, nonce)
 	}
-	d.body.Next = block.Body.Next
-	entry := d.seal()
-	if d.next.Hash != h.Hash() {
+	entry, next := d.Seal(block.Body.Nonces, block.Body.Next)
+	if next.Hash != h.Hash() {
 		return nil, nil, ErrHeader
 	}
-	return entry, d.next, nil
+	return entry, next, nil
 }
 
-func (d *draft) addReport(r *wire.Report) error {
+// Slot is the one that the block is for.
+func (d *Draft) Slot() wire.Slot { return d.next.Slot }
+
+// NextSequence is the number of the batch that would extend a lane.
+func (d *Draft) NextSequence(id wire.Lane) uint64 { return d.next.NextSequence(id) }
+
+// Empty reports whether the block orders nothing so far.
+func (d *Draft) Empty() bool { return len(d.body.Batches)+len(d.body.Reports)+len(d.body.Changes) == 0 }
+
+// AddReport admits a report that builds on its chain's last.
+func (d *Draft) AddReport(r *wire.Report) error {
 	if !d.n.HasChain(r.Chain) {
 		return ErrReport
 	}
-	t, size := &d.next.topics[r.Chain], reportBytes(r)
+	t, size := &d.next.topics[r.Chain], ReportBytes(r)
 	inTime := r.Slot < d.next.Slot && d.next.Slot-r.Slot <= d.n.Params.ReportAge
 	if r.Prev != t.lastReport || r.Slot <= r.Prev || !inTime {
 		return ErrReport
 	}
-	if err := d.next.refuses(d.n, d.next.Slot, r); err != nil {
+	if err := d.next.Refuses(d.n, d.next.Slot, r); err != nil {
 		return err
 	}
-	if len(d.body.Reports) == wire.MaxBlockReports || d.reportsBytes+size > maxReportsBytes {
+	if len(d.body.Reports) == wire.MaxBlockReports || d.reportsBytes+size > MaxReportsBytes {
 		return ErrFull
 	}
 	if metered(d.n, d.next.Slot) {
@@ -127,17 +137,18 @@ func (d *draft) addReport(r *wire.Report) error {
 	return nil
 }
 
-func (d *draft) addBatch(batch wire.CertifiedBatch) error {
+// AddBatch orders a batch that extends its lane.
+func (d *Draft) AddBatch(batch wire.CertifiedBatch) error {
 	h := &batch.Header
 	if err := h.Check(d.n); err != nil {
 		return err
 	}
-	s, params, size := d.next, d.n.Params, batchBytes(h)
+	s, params, size := d.next, d.n.Params, BatchBytes(h)
 	at, known := s.findLane(h.Lane)
 	switch {
 	case h.StorageEpoch != d.n.StorageEpoch():
 		return ErrStorage
-	case h.Sequence != s.nextSequence(h.Lane):
+	case h.Sequence != s.NextSequence(h.Lane):
 		return ErrSequence
 	case h.LastSlot < s.Slot || h.LastSlot > s.Slot+params.BatchLife:
 		return ErrLastSlot
@@ -174,14 +185,35 @@ func (t *topic) noteWork(slot, reportAge wire.Slot) {
 	t.unreported = append(slices.Clip(work), slot) // the parent shares the array
 }
 
-// batchBytes and reportBytes are upper bounds on the encoded sizes, cheaper than encoding.
-func batchBytes(h *wire.BatchHeader) int { return 44 + int(h.Coding.Shards) + 42*len(h.Sections) }
+// BatchBytes bounds the encoded size of a header, more cheaply than encoding it.
+func BatchBytes(h *wire.BatchHeader) int { return 44 + int(h.Coding.Shards) + 42*len(h.Sections) }
 
-func reportBytes(r *wire.Report) int {
+// ReportBytes is BatchBytes for a report.
+func ReportBytes(r *wire.Report) int {
 	size := 32 + len(r.Fingerprint)
 	for i := range r.Verdicts {
 		v := &r.Verdicts[i]
 		size += 52 + 5*len(v.Chains) + len(v.Reason.Name) + len(v.Reason.Detail)
 	}
 	return size
+}
+
+// AddChange judges a change by the registry that those before it in the block have left. The rest of the block goes
+// by the parent's. A hand-over is its block's last change, so that its header proves just that registry.
+func (d *Draft) AddChange(c *wire.SignedChange) error {
+	s := d.next
+	if len(d.body.Changes) == wire.MaxBlockChanges || s.registry.Epoch() != d.n.Epoch() {
+		return ErrFull
+	}
+	if err := s.registry.Allows(c, s.Slot, s.Time); err != nil {
+		return err
+	}
+	d.amend(c)
+	return nil
+}
+
+func (d *Draft) amend(c *wire.SignedChange) {
+	s := d.next
+	s.registry = s.registry.Amended(wire.Amendment{Slot: s.Slot, Change: c.Change})
+	s.ref, d.body.Changes = s.registry.Registry(), append(d.body.Changes, *c)
 }

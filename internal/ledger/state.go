@@ -1,10 +1,10 @@
-// Package ledger holds the rules for what a block may contain, and the pool from which leaders fill blocks.
+// Package ledger holds the rules for what a block may contain.
 //
 // The rules are a pure function from a parent's State and a body to the next State, header and slices. They
 // guarantee that each lane is extended only from where the parent left it, that each chain's reports form one chain
 // and are at most ReportAge old, that quotas hold for batches and for verdicts, and that slot times lie at least one
 // interval apart. A leader builds with the very code that voters check with. The rules assume that the signatures of
-// the batches and reports were checked, which is the Pool's job.
+// the batches and reports were checked, which is the job of the sequencer's pool.
 package ledger
 
 import (
@@ -31,7 +31,7 @@ type State struct {
 	// registry is what ref names. It is not stored, so a decoded state lacks it.
 	registry *wire.Network
 
-	lanes  []lane  // in the order of compareLanes
+	lanes  []lane  // in the order of CompareLanes
 	topics []topic // the overview, then the chains
 	quotas Quotas
 }
@@ -75,6 +75,9 @@ func (s *State) withRegistry(n *wire.Network) (*State, error) {
 // LastSlice is the last slot in which a topic's slice was not empty.
 func (s *State) LastSlice(id wire.ChainID) wire.Slot { return s.topics[id].lastSlice }
 
+// LastReport is the slot of a chain's newest admitted report.
+func (s *State) LastReport(id wire.ChainID) wire.Slot { return s.topics[id].lastReport }
+
 // Busy reports whether a chain owes a report on which a bundle may depend, so that slots are needed at full pace.
 func (s *State) Busy(n *wire.Network) bool {
 	return slices.ContainsFunc(s.topics, func(t topic) bool {
@@ -82,15 +85,17 @@ func (s *State) Busy(n *wire.Network) bool {
 	})
 }
 
-func compareLanes(a, b wire.Lane) int {
+// CompareLanes orders lanes by gateway, then nonce.
+func CompareLanes(a, b wire.Lane) int {
 	return cmp.Or(cmp.Compare(a.Gateway, b.Gateway), cmp.Compare(a.Nonce, b.Nonce))
 }
 
 func (s *State) findLane(id wire.Lane) (int, bool) {
-	return slices.BinarySearchFunc(s.lanes, id, func(l lane, id wire.Lane) int { return compareLanes(l.id, id) })
+	return slices.BinarySearchFunc(s.lanes, id, func(l lane, id wire.Lane) int { return CompareLanes(l.id, id) })
 }
 
-func (s *State) nextSequence(id wire.Lane) uint64 {
+// NextSequence is the number of the batch that would extend a lane.
+func (s *State) NextSequence(id wire.Lane) uint64 {
 	if at, found := s.findLane(id); found {
 		return s.lanes[at].next
 	}

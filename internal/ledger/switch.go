@@ -17,12 +17,13 @@ var ErrSwitch = errors.New("the block that switches the rules must order nothing
 // that leads to such a state, and votes to notarize none.
 func (s *State) Outdated() bool { return s.registry.Rules() < wire.NewestRules }
 
-func (d *draft) switchToNewest() {
+// SwitchToNewest makes the block the one that switches the rules.
+func (d *Draft) SwitchToNewest() {
 	d.amend(&wire.SignedChange{Change: wire.Change{Rules: wire.NewestRules}})
 }
 
 // addSwitch takes a change of the rules out of a body.
-func (d *draft) addSwitch(c *wire.SignedChange, body *wire.Body) error {
+func (d *Draft) addSwitch(c *wire.SignedChange, body *wire.Body) error {
 	if err := d.n.AllowsSwitch(c); err != nil {
 		return err
 	}

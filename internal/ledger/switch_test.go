@@ -1,28 +1,31 @@
-package ledger
+package ledger_test
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/sequencer/pool"
+	"harborline.example/harborline/internal/sequencer/pool/pooltest"
 	"harborline.example/harborline/internal/wire"
 )
 
 func legacy(g *wire.Genesis) { g.Version = uint8(wire.LegacyRules) }
 
 func TestAnOutdatedLogSwitchesBeforeItOrdersAnything(t *testing.T) {
-	l := newLog(t, legacy)
-	require.True(t, l.pool.HasWork(l.state, l.nextTime()))
-	l.submit(l.certificate(wire.Lane{}, 0, 10, 1))
+	l := pooltest.New(t, legacy)
+	require.True(t, l.Pool.HasWork(l.State, l.NextTime()))
+	l.Submit(l.Certificate(wire.Lane{}, 0, 10, 1))
 	require.Equal(t, wire.Body{Changes: []wire.SignedChange{{Change: wire.Change{Rules: wire.NewestRules}}}},
-		l.next().Block.Body)
+		l.Next().Block.Body)
 
-	l.n = l.state.registry
-	require.Equal(t, wire.LegacyRules, l.n.RulesAt(1))
-	require.Equal(t, wire.NewestRules, l.n.RulesAt(2))
-	require.Equal(t, wire.LegacyRules, l.n.After(0).Rules())
-	require.Zero(t, l.n.LineupRevision(), "a change of members that was signed before still fits")
-	body := l.next().Block.Body
+	l.Network = l.State.Registry()
+	require.Equal(t, wire.LegacyRules, l.Network.RulesAt(1))
+	require.Equal(t, wire.NewestRules, l.Network.RulesAt(2))
+	require.Equal(t, wire.LegacyRules, l.Network.After(0).Rules())
+	require.Zero(t, l.Network.LineupRevision(), "a change of members that was signed before still fits")
+	body := l.Next().Block.Body
 	require.Len(t, body.Batches, 1)
 	require.Empty(t, body.Changes)
 }
@@ -30,35 +33,35 @@ func TestAnOutdatedLogSwitchesBeforeItOrdersAnything(t *testing.T) {
 func TestApplyRefusesEachFalseSwitch(t *testing.T) {
 	for name, c := range map[string]struct {
 		want  error
-		spoil func(*log, *wire.Body)
+		spoil func(*pooltest.Log, *wire.Body)
 	}{
-		"the same rules": {wire.ErrChange, func(_ *log, b *wire.Body) { b.Changes[0].Change.Rules-- }},
-		"unknown rules":  {wire.ErrNewerRules, func(_ *log, b *wire.Body) { b.Changes[0].Change.Rules++ }},
-		"a revision":     {wire.ErrChange, func(_ *log, b *wire.Body) { b.Changes[0].Change.Revision++ }},
-		"twice":          {ErrSwitch, func(_ *log, b *wire.Body) { b.Changes = append(b.Changes, b.Changes...) }},
-		"with a batch": {ErrSwitch, func(l *log, b *wire.Body) {
-			b.Batches = []wire.CertifiedBatch{{Header: l.certificate(wire.Lane{}, 0, 10, 1).Header}}
+		"the same rules": {wire.ErrChange, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Rules-- }},
+		"unknown rules":  {wire.ErrNewerRules, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Rules++ }},
+		"a revision":     {wire.ErrChange, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Revision++ }},
+		"twice":          {ledger.ErrSwitch, func(_ *pooltest.Log, b *wire.Body) { b.Changes = append(b.Changes, b.Changes...) }},
+		"with a batch": {ledger.ErrSwitch, func(l *pooltest.Log, b *wire.Body) {
+			b.Batches = []wire.CertifiedBatch{{Header: l.Certificate(wire.Lane{}, 0, 10, 1).Header}}
 		}},
 	} {
-		l := newLog(t, legacy)
-		parent := l.state
-		block := l.next().Block
+		l := pooltest.New(t, legacy)
+		parent := l.State
+		block := l.Next().Block
 		c.spoil(l, &block.Body)
-		_, _, err := Apply(l.n, parent, &block)
+		_, _, err := ledger.Apply(l.Network, parent, &block)
 		require.ErrorIs(t, err, c.want, name)
 	}
 }
 
 func TestRulesNeverFallAndNoGatewaySwitchesThem(t *testing.T) {
-	l := newLog(t)
+	l := pooltest.New(t)
 	back := wire.SignedChange{Change: wire.Change{Rules: wire.LegacyRules}}
-	parent := l.state
-	block := l.next().Block
+	parent := l.State
+	block := l.Next().Block
 	block.Body.Changes = []wire.SignedChange{back}
-	_, _, err := Apply(l.n, parent, &block)
+	_, _, err := ledger.Apply(l.Network, parent, &block)
 	require.ErrorIs(t, err, wire.ErrChange)
 
-	l = newLog(t, legacy)
+	l = pooltest.New(t, legacy)
 	forth := wire.SignedChange{Change: wire.Change{Rules: wire.NewestRules, Expiry: 1 << 62}}
-	require.ErrorIs(t, l.pool.AddChange(l.n.Gateways().Nodes[0], &forth), ErrInvalid)
+	require.ErrorIs(t, l.Pool.AddChange(l.Network.Gateways().Nodes[0], &forth), pool.ErrInvalid)
 }

@@ -44,8 +44,8 @@ func metered(n *wire.Network, slot wire.Slot) bool {
 	return !n.RulesAt(slot - min(slot, creditPeriod(n.Params))).Legacy()
 }
 
-// refuses returns why a chain may not have a report in a slot, whatever it builds on, or nil. n is that slot's registry.
-func (s *State) refuses(n *wire.Network, slot wire.Slot, r *wire.Report) error {
+// Refuses returns why a chain may not have a report in a slot, whatever it builds on, or nil. n is that slot's registry.
+func (s *State) Refuses(n *wire.Network, slot wire.Slot, r *wire.Report) error {
 	switch {
 	case n.Suspended(r.Chain):
 		return ErrSuspended

@@ -1,4 +1,4 @@
-package ledger
+package ledger_test
 
 import (
 	"testing"
@@ -7,50 +7,52 @@ import (
 	"pgregory.net/rapid"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/sequencer/pool/pooltest"
 	"harborline.example/harborline/internal/wire"
 )
 
 func TestNoBundlesEntryIsSmallerThanWhatEarnsAVerdict(t *testing.T) {
 	least := wire.Entry{Header: wire.Header{Legs: make([]wire.LegRef, 2)}}
-	require.GreaterOrEqual(t, len(codec.Encode(&least)), leastLegBytes)
+	require.GreaterOrEqual(t, len(codec.Encode(&least)), ledger.LeastLegBytes)
 }
 
 // admits reports whether the next block takes a report of chain 1 with so many verdicts.
-func (l *log) admits(verdicts int) bool {
-	l.report(wire.Report{
-		Chain: 1, Slot: l.state.Slot, Prev: l.state.topics[1].lastReport, Verdicts: make([]wire.Verdict, verdicts),
+func admits(l *pooltest.Log, verdicts int) bool {
+	l.Report(wire.Report{
+		Chain: 1, Slot: l.State.Slot, Prev: l.State.LastReport(1), Verdicts: make([]wire.Verdict, verdicts),
 	})
-	return len(l.next().Block.Body.Reports) == 1
+	return len(l.Next().Block.Body.Reports) == 1
 }
 
 func TestVerdictsNeedEntriesThatWereOrderedLately(t *testing.T) {
-	l := newLog(t)
-	l.submit(l.certificate(wire.Lane{}, 0, 5*leastLegBytes, 1))
-	l.next()
-	require.False(t, l.admits(6))
-	require.Empty(t, l.pool.Relay(l.state, 1))
-	require.True(t, l.admits(3))
-	require.False(t, l.admits(3))
-	require.True(t, l.admits(1))
-	for range 2 * creditPeriod(l.n.Params) {
-		l.next()
+	l := pooltest.New(t)
+	l.Submit(l.Certificate(wire.Lane{}, 0, 5*ledger.LeastLegBytes, 1))
+	l.Next()
+	require.False(t, admits(l, 6))
+	require.Empty(t, l.Pool.Relay(l.State, 1))
+	require.True(t, admits(l, 3))
+	require.False(t, admits(l, 3))
+	require.True(t, admits(l, 1))
+	for range 2 * ledger.CreditPeriod(l.Network.Params) {
+		l.Next()
 	}
-	require.False(t, l.admits(1), "the last one has lapsed")
-	require.True(t, l.admits(0))
+	require.False(t, admits(l, 1), "the last one has lapsed")
+	require.True(t, admits(l, 0))
 
-	parent := l.state
-	require.True(t, l.admits(0))
-	block := wire.Block{Header: wire.BlockHeader{View: l.state.View, Time: l.state.Time}}
+	parent := l.State
+	require.True(t, admits(l, 0))
+	block := wire.Block{Header: wire.BlockHeader{View: l.State.View, Time: l.State.Time}}
 	block.Body.Reports = []wire.Report{{Chain: 2, Slot: parent.Slot, Verdicts: make([]wire.Verdict, 1)}}
-	_, _, err := Apply(l.n, parent, &block)
-	require.ErrorIs(t, err, ErrVerdicts)
+	_, _, err := ledger.Apply(l.Network, parent, &block)
+	require.ErrorIs(t, err, ledger.ErrVerdicts)
 }
 
 // Each entry's verdict comes at any time that the rules of resolution allow, or never. Those of legacy slots count.
 func TestAnHonestChainNeverLacksCredit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		l := newLog(t, func(g *wire.Genesis) { g.Version = rapid.Uint8Range(1, 2).Draw(t, "rules") })
-		latest := int(l.n.Params.Deadline + l.n.Params.ReportAge)
+		l := pooltest.New(t, func(g *wire.Genesis) { g.Version = rapid.Uint8Range(1, 2).Draw(t, "rules") })
+		latest := int(l.Network.Params.Deadline + l.Network.Params.ReportAge)
 		due := map[wire.Slot]int{}
 		order := func(slot wire.Slot) int {
 			entries := rapid.IntRange(0, 3).Draw(t, "entries")
@@ -59,16 +61,16 @@ func TestAnHonestChainNeverLacksCredit(t *testing.T) {
 			}
 			return entries
 		}
-		if l.next(); l.n.RulesAt(0).Legacy() {
+		if l.Next(); l.Network.RulesAt(0).Legacy() {
 			order(1)
-			l.n = l.state.registry
+			l.Network = l.State.Registry()
 		}
 		for range 4 * latest {
-			slot := l.state.Slot + 1
+			slot := l.State.Slot + 1
 			if entries := order(slot); entries > 0 {
-				l.submit(l.certificate(wire.Lane{Nonce: uint64(slot)}, 0, uint32(entries*leastLegBytes), 1))
+				l.Submit(l.Certificate(wire.Lane{Nonce: uint64(slot)}, 0, uint32(entries*ledger.LeastLegBytes), 1))
 			}
-			require.True(t, l.admits(due[slot]), "slot %d", slot)
+			require.True(t, admits(l, due[slot]), "slot %d", slot)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/sequencer/pool"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -37,14 +38,14 @@ func TestBaitedVotesAheadCannotStopTheLog(t *testing.T) {
 	}
 	c.Run(3 * time.Second)
 	tip := c.stateAfter(c.gateway.headers[len(c.gateway.headers)-1].Hash())
-	pool := ledger.NewPool(c.Network, tip, baiter, sig.NewPairs(sim.Key(liar.ID)))
+	baits := pool.New(c.Network, tip, baiter, sig.NewPairs(sim.Key(liar.ID)))
 	stuck := c.gateway.ordered
 
 	resumed := c.RunUntil(time.Minute, func() bool {
 		view := wire.View(c.metric(c.sequencers[2], "view"))
 		if next := view + 1; next%7 == baiter && next > baited {
 			baited = next
-			bait, _, _ = pool.Build(tip, next, wire.TimeOf(c.Now()), nil, wire.InTurn)
+			bait, _, _ = baits.Build(tip, next, wire.TimeOf(c.Now()), nil, wire.InTurn)
 			leads := map[wire.View]bool{(next + 1) % 7: true}
 			for _, holder := range []wire.View{next / term, next/term + 1} {
 				if holder %= 7; holder <= baiter {

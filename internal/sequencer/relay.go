@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/consensus"
-	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sequencer/pool"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -20,7 +20,7 @@ const (
 // they travel, so they go to everyone, once, as receipts do.
 type relay struct {
 	cfg    node.Config
-	pool   *ledger.Pool
+	pool   *pool.Pool
 	engine *consensus.Engine
 
 	owed     bool               // something has come, or the coming leader may have changed

@@ -17,6 +17,7 @@ import (
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sequencer/pool"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
@@ -39,7 +40,7 @@ type sequencer struct {
 	journal *journal
 	store   *store
 	room    *disklog.Room
-	pool    *ledger.Pool
+	pool    *pool.Pool
 	engine  *consensus.Engine
 	feed    *feed
 	history *history
@@ -56,7 +57,7 @@ func Start(cfg node.Config) (node.Core, error) {
 		return nil, fmt.Errorf("opening the slots: %w", err)
 	}
 	pairs := sig.NewPairs(cfg.Key)
-	s.pool = ledger.NewPool(cfg.Network, s.store.state, cfg.Self.Index, pairs)
+	s.pool = pool.New(cfg.Network, s.store.state, cfg.Self.Index, pairs)
 	s.engine = consensus.New(cfg, s, s.pool, s.store.last, s.store.state)
 	s.feed = &feed{cfg: cfg, metrics: s.metrics, store: s.store, macs: newMACs(cfg, pairs)}
 	s.feed.quiet.byTopic = map[wire.ChainID]*silence{}

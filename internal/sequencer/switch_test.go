@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/sequencer/pool"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -65,7 +66,7 @@ func TestNoNewBlockIsNotarizedUnderOldRules(t *testing.T) {
 func TestABlockThatAnOldReleaseNotarizedBecomesFinalBeforeTheSwitch(t *testing.T) {
 	c := newOutdated(t)
 	genesis := ledger.Genesis(c.Network)
-	proposal, _, _ := ledger.NewPool(c.Network, genesis, 0, nil).Build(genesis, 1, wire.TimeOf(c.Now()), nil, wire.InTurn)
+	proposal, _, _ := pool.New(c.Network, genesis, 0, nil).Build(genesis, 1, wire.TimeOf(c.Now()), nil, wire.InTurn)
 	old := unswitched(proposal.Block)
 	notarized := wire.Decision{Ballot: wire.Ballot{Kind: wire.Notarize, View: 1, Block: old.Header.Hash()}}
 	for _, id := range c.Network.Sequencers().Nodes[:3] {

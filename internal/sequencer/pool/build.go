@@ -1,8 +1,9 @@
-package ledger
+package pool
 
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -17,8 +18,8 @@ const maxReceiptMACBytes = 1 << 20
 // Build makes the block that follows parent. The time must lie at least one interval past the parent's, and the
 // nonces must be in order.
 func (p *Pool) Build(
-	parent *State, view wire.View, at wire.Time, nonces []wire.Nonce, next wire.Succession,
-) (*wire.Proposal, *Entry, *State) {
+	parent *ledger.State, view wire.View, at wire.Time, nonces []wire.Nonce, next wire.Succession,
+) (*wire.Proposal, *ledger.Entry, *ledger.State) {
 	if p.Lead(parent) { // the lead came unforeseen
 		for range unforeseenChecks {
 			if check := p.NextCheck(); check != nil {
@@ -30,30 +31,29 @@ func (p *Pool) Build(
 	d, proposal := p.fill(parent, view, at)
 	macBytes := wire.QuorumOf(p.n.Storage().Size()) * p.n.Sequencers().Size() * len(sig.MAC{}) // of a batch, at most
 	proposal.ReceiptMACs = proposal.ReceiptMACs[:min(len(proposal.ReceiptMACs), maxReceiptMACBytes/macBytes)]
-	d.body.Nonces, d.body.Next = nonces, next
-	entry := d.seal()
+	entry, after := d.Seal(nonces, next)
 	proposal.Block = entry.Block
-	return proposal, entry, d.next
+	return proposal, entry, after
 }
 
 // HasWork reports whether a block that follows parent at this time would order anything.
-func (p *Pool) HasWork(parent *State, at wire.Time) bool {
+func (p *Pool) HasWork(parent *ledger.State, at wire.Time) bool {
 	if p.bytes == 0 && len(p.changes) == 0 && !parent.Outdated() {
 		return false
 	}
 	d, _ := p.fill(parent, parent.View+1, at)
-	return len(d.body.Batches)+len(d.body.Reports)+len(d.body.Changes) > 0
+	return !d.Empty()
 }
 
 // HasBatch reports whether a gateway has a checked batch here that parent has not ordered.
-func (p *Pool) HasBatch(parent *State, gateway uint8) bool {
+func (p *Pool) HasBatch(parent *ledger.State, gateway uint8) bool {
 	return int(gateway) < len(p.gateways) && slices.ContainsFunc(p.gateways[gateway], func(b *pendingBatch) bool {
-		return b.usable() && b.Header.Sequence >= parent.nextSequence(b.Header.Lane)
+		return b.usable() && b.Header.Sequence >= parent.NextSequence(b.Header.Lane)
 	})
 }
 
 // AwaitsShare reports whether a report of parent's slot has come, and lacks its quorum.
-func (p *Pool) AwaitsShare(parent *State) bool {
+func (p *Pool) AwaitsShare(parent *ledger.State) bool {
 	return slices.ContainsFunc(p.chains, func(reports []*pendingReport) bool {
 		last := len(reports) - 1
 		return last >= 0 && reports[last].report.Slot == parent.Slot &&
@@ -64,27 +64,27 @@ func (p *Pool) AwaitsShare(parent *State) bool {
 // usable lets a voter count on a deferred batch. Build leaves none deferred that it could use.
 func (b *pendingBatch) usable() bool { return b.valid || b.deferred }
 
-func (p *Pool) fill(parent *State, view wire.View, at wire.Time) (*draft, *wire.Proposal) {
-	d, proposal := newDraft(parent, view, at), new(wire.Proposal)
+func (p *Pool) fill(parent *ledger.State, view wire.View, at wire.Time) (*ledger.Draft, *wire.Proposal) {
+	d, proposal := ledger.NewDraft(parent, view, at), new(wire.Proposal)
 	if parent.Outdated() {
-		d.switchToNewest()
+		d.SwitchToNewest()
 		return d, proposal
 	}
 	for _, c := range p.changes {
-		_ = d.addChange(c.SignedChange) // one that does not fit waits, or is dropped by Advance
+		_ = d.AddChange(c.SignedChange) // one that does not fit waits, or is dropped by Advance
 	}
 	var chains, gateways []source
 	for _, reports := range p.chains {
 		if len(reports) > 0 {
-			chains = append(chains, p.reportSource(d, proposal, reports))
+			chains = append(chains, reportSource(parent.Registry(), d, proposal, reports))
 		}
 	}
 	for _, batches := range p.gateways {
 		if len(batches) > 0 {
-			gateways = append(gateways, inTurns(laneSources(d, proposal, batches), d.next.Slot))
+			gateways = append(gateways, inTurns(laneSources(d, proposal, batches), d.Slot()))
 		}
 	}
-	for _, next := range []source{inTurns(chains, d.next.Slot), inTurns(gateways, d.next.Slot)} {
+	for _, next := range []source{inTurns(chains, d.Slot()), inTurns(gateways, d.Slot())} {
 		for more := true; more; {
 			more = next()
 		}
@@ -113,12 +113,12 @@ func inTurns(sources []source, slot wire.Slot) source {
 	}
 }
 
-func (p *Pool) reportSource(d *draft, proposal *wire.Proposal, reports []*pendingReport) source {
+func reportSource(n *wire.Network, d *ledger.Draft, proposal *wire.Proposal, reports []*pendingReport) source {
 	return func() bool {
 		for len(reports) > 0 {
 			r := reports[0]
 			reports = reports[1:]
-			if quorum := r.quorumIn(d.n); quorum != nil && d.addReport(r.report) == nil {
+			if quorum := r.quorumIn(n); quorum != nil && d.AddReport(r.report) == nil {
 				proposal.Endorsements, proposal.MACs = append(proposal.Endorsements, quorum),
 					append(proposal.MACs, r.macsOf(quorum))
 				return true
@@ -129,9 +129,9 @@ func (p *Pool) reportSource(d *draft, proposal *wire.Proposal, reports []*pendin
 }
 
 // laneSources returns a source for each lane whose next batch is among these.
-func laneSources(d *draft, proposal *wire.Proposal, batches []*pendingBatch) (lanes []source) {
+func laneSources(d *ledger.Draft, proposal *wire.Proposal, batches []*pendingBatch) (lanes []source) {
 	for i, head := range batches {
-		if head.Header.Sequence != d.next.nextSequence(head.Header.Lane) {
+		if head.Header.Sequence != d.NextSequence(head.Header.Lane) {
 			continue
 		}
 		rest := batches[i:]
@@ -139,7 +139,7 @@ func laneSources(d *draft, proposal *wire.Proposal, batches []*pendingBatch) (la
 			if len(rest) == 0 || rest[0].Header.Lane != head.Header.Lane || !rest[0].usable() {
 				return false
 			}
-			if d.addBatch(wire.CertifiedBatch{Header: rest[0].Header, Signers: rest[0].signers}) != nil {
+			if d.AddBatch(wire.CertifiedBatch{Header: rest[0].Header, Signers: rest[0].signers}) != nil {
 				return false
 			}
 			proposal.Receipts = append(proposal.Receipts, rest[0].Receipts)

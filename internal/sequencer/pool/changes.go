@@ -1,4 +1,4 @@
-package ledger
+package pool
 
 import (
 	"slices"
@@ -13,26 +13,6 @@ const maxGatewayChanges = 16
 type pendingChange struct {
 	*wire.SignedChange
 	from wire.NodeID
-}
-
-// addChange judges a change by the registry that those before it in the block have left. The rest of the block goes
-// by the parent's. A hand-over is its block's last change, so that its header proves just that registry.
-func (d *draft) addChange(c *wire.SignedChange) error {
-	s := d.next
-	if len(d.body.Changes) == wire.MaxBlockChanges || s.registry.Epoch() != d.n.Epoch() {
-		return ErrFull
-	}
-	if err := s.registry.Allows(c, s.Slot, s.Time); err != nil {
-		return err
-	}
-	d.amend(c)
-	return nil
-}
-
-func (d *draft) amend(c *wire.SignedChange) {
-	s := d.next
-	s.registry = s.registry.Amended(wire.Amendment{Slot: s.Slot, Change: c.Change})
-	s.ref, d.body.Changes = s.registry.Registry(), append(d.body.Changes, *c)
 }
 
 func (p *Pool) allows(c *wire.SignedChange) bool {

@@ -1,8 +1,9 @@
-package ledger
+package pool
 
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -38,10 +39,10 @@ func (c *Check) Settle() {
 
 // Lead says that this node is to build on tip, so that NextCheck takes the certificates that it had put off. It
 // reports whether there were any.
-func (p *Pool) Lead(tip *State) (found bool) {
+func (p *Pool) Lead(tip *ledger.State) (found bool) {
 	for _, batches := range p.gateways {
 		for _, b := range batches {
-			if b.deferred && b.Header.Sequence >= tip.nextSequence(b.Header.Lane) {
+			if b.deferred && b.Header.Sequence >= tip.NextSequence(b.Header.Lane) {
 				b.deferred, p.uncheckedBatches, found = false, append(p.uncheckedBatches, b), true
 			}
 		}
@@ -124,7 +125,7 @@ func (p *Pool) checkReport(c *Check, r *pendingReport) {
 
 // Unchecked returns the signatures that a proposal needs beyond those that the pool has checked or that
 // MACs vouch for. Its block must have passed Apply, which gave the state after it.
-func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, error) {
+func (p *Pool) Unchecked(proposal *wire.Proposal, after *ledger.State) (*sig.Batch, error) {
 	body, batch := &proposal.Block.Body, new(sig.Batch)
 	if len(proposal.Receipts) != len(body.Batches) || len(proposal.Endorsements) != len(body.Reports) {
 		return nil, wire.ErrNoQuorum
@@ -138,7 +139,7 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, err
 				continue
 			}
 		}
-		group := after.registry.GroupAt(h.Coding.Group, after.Slot)
+		group := after.Registry().GroupAt(h.Coding.Group, after.Slot)
 		if p.vouchedBy(root, signers, group) {
 			continue
 		}
@@ -157,10 +158,10 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *State) (*sig.Batch, err
 	for i := range body.Reports {
 		r := &body.Reports[i]
 		digest := r.Digest(p.n)
-		if pending := p.findReport(r, digest); pending != nil && pending.quorumIn(after.registry) != nil {
+		if pending := p.findReport(r, digest); pending != nil && pending.quorumIn(after.Registry()) != nil {
 			continue
 		}
-		executors := after.registry.ExecutorsAt(r.Chain, r.Slot)
+		executors := after.Registry().ExecutorsAt(r.Chain, r.Slot)
 		if i < len(proposal.MACs) &&
 			executors.Vouched(p.pairs, p.self, digest, proposal.Endorsements[i], proposal.MACs[i]) {
 			continue

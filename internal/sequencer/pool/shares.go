@@ -1,9 +1,10 @@
-package ledger
+package pool
 
 import (
 	"cmp"
 	"slices"
 
+	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -65,8 +66,8 @@ func (p *Pool) findReport(r *wire.Report, digest sig.Hash) *pendingReport {
 }
 
 // outdated reports whether no block after s can admit r.
-func (p *Pool) outdated(s *State, r *wire.Report) bool {
-	return r.Prev < s.topics[r.Chain].lastReport || r.Slot+p.n.Params.ReportAge <= s.Slot
+func (p *Pool) outdated(s *ledger.State, r *wire.Report) bool {
+	return r.Prev < s.LastReport(r.Chain) || r.Slot+p.n.Params.ReportAge <= s.Slot
 }
 
 // AddShare takes a share from the executor that signed it, or from a sequencer that relays it.
@@ -80,7 +81,7 @@ func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
 	tried := slices.ContainsFunc(p.chains[r.Chain][first:end], func(version *pendingReport) bool {
 		return slices.ContainsFunc(version.shares, func(s *share) bool { return s.account == a })
 	})
-	bytes := reportBytes(r) + shareOverhead + p.n.Sequencers().Size()*len(sig.MAC{})
+	bytes := ledger.ReportBytes(r) + shareOverhead + p.n.Sequencers().Size()*len(sig.MAC{})
 	switch {
 	case from != a.signer && from.Role != wire.RoleSequencer:
 		return ErrInvalid
@@ -164,15 +165,15 @@ func (p *Pool) dropReports(chain int) {
 
 // Relay returns the shares that came straight from executors, that a block after tip could use, and that it has
 // not returned for this view before.
-func (p *Pool) Relay(tip *State, view wire.View) (shares []wire.ReportShare) {
+func (p *Pool) Relay(tip *ledger.State, view wire.View) (shares []wire.ReportShare) {
 	bytes := 0
 	for _, reports := range p.chains {
 		for _, r := range reports {
-			if p.outdated(tip, r.report) || tip.refuses(p.n, tip.Slot+1, r.report) != nil {
+			if p.outdated(tip, r.report) || tip.Refuses(p.n, tip.Slot+1, r.report) != nil {
 				continue
 			}
 			for _, s := range r.shares {
-				if s.direct() && !s.forged && s.relayedFor != view && s.relays < maxRelays && bytes < maxReportsBytes {
+				if s.direct() && !s.forged && s.relayedFor != view && s.relays < maxRelays && bytes < ledger.MaxReportsBytes {
 					s.relayedFor, s.relays, bytes = view, s.relays+1, bytes+r.bytes
 					shares = append(shares,
 						wire.ReportShare{Report: *r.report, Endorsement: s.Endorsement, MACs: s.macs})

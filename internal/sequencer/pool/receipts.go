@@ -1,4 +1,4 @@
-package ledger
+package pool
 
 import (
 	"slices"

@@ -1,10 +1,12 @@
-package ledger
+// Package pool holds what waits for a block, checks its signatures, and fills a leader's blocks from it.
+package pool
 
 import (
 	"cmp"
 	"errors"
 	"slices"
 
+	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -41,7 +43,7 @@ type Pool struct {
 	self     uint8
 	pairs    *sig.Pairs
 	n        *wire.Network // the registry after final
-	final    *State
+	final    *ledger.State
 	gateways [][]*pendingBatch  // each by lane and sequence
 	chains   [][]*pendingReport // by ChainID, each by slot
 	changes  []pendingChange    // by arrival
@@ -69,8 +71,8 @@ type pendingBatch struct {
 	deferred       bool // so its signatures wait until this node leads
 }
 
-// NewPool returns an empty pool for the blocks after final.
-func NewPool(n *wire.Network, final *State, self uint8, pairs *sig.Pairs) *Pool {
+// New returns an empty pool for the blocks after final.
+func New(n *wire.Network, final *ledger.State, self uint8, pairs *sig.Pairs) *Pool {
 	n = n.After(final.Slot)
 	return &Pool{
 		self: self, pairs: pairs, n: n, final: final, used: map[account]int{}, forged: map[wire.NodeID]int{},
@@ -98,7 +100,7 @@ func (p *Pool) gatewayOf(h *wire.BatchHeader) wire.NodeID {
 }
 
 func (b *pendingBatch) bytes() int {
-	size := batchBytes(&b.Header) + endorsementBytes*len(b.Receipts)
+	size := ledger.BatchBytes(&b.Header) + endorsementBytes*len(b.Receipts)
 	for _, macs := range b.MACs {
 		size += len(macs)
 	}
@@ -110,12 +112,12 @@ func (p *Pool) findBatch(lane wire.Lane, sequence uint64) (int, bool) {
 		return 0, false
 	}
 	return slices.BinarySearchFunc(p.gateways[lane.Gateway], lane, func(b *pendingBatch, lane wire.Lane) int {
-		return cmp.Or(compareLanes(b.Header.Lane, lane), cmp.Compare(b.Header.Sequence, sequence))
+		return cmp.Or(ledger.CompareLanes(b.Header.Lane, lane), cmp.Compare(b.Header.Sequence, sequence))
 	})
 }
 
 func (p *Pool) obsolete(h *wire.BatchHeader) bool {
-	return h.LastSlot <= p.final.Slot || h.Sequence < p.final.nextSequence(h.Lane) ||
+	return h.LastSlot <= p.final.Slot || h.Sequence < p.final.NextSequence(h.Lane) ||
 		h.StorageEpoch < p.n.StorageEpoch() || p.n.Member(p.gatewayOf(h)).Vacant()
 }
 
@@ -141,7 +143,7 @@ func (p *Pool) wants(from wire.NodeID, h *wire.BatchHeader) (bool, error) {
 // insert adds a wanted batch, and reports whether its gateway had room for it.
 func (p *Pool) insert(b *pendingBatch) bool {
 	h, room := &b.Header, maxGatewayBytes
-	if h.Sequence == p.final.nextSequence(h.Lane) {
+	if h.Sequence == p.final.NextSequence(h.Lane) {
 		room *= 2
 	}
 	from := p.gatewayOf(h)
@@ -201,9 +203,9 @@ func (p *Pool) dropBatches() {
 }
 
 // Advance drops what can no longer be ordered after a new final state.
-func (p *Pool) Advance(final *State) {
-	p.final, p.n = final, final.registry
-	p.chains = append(p.chains, make([][]*pendingReport, len(final.topics)-len(p.chains))...)
+func (p *Pool) Advance(final *ledger.State) {
+	p.final, p.n = final, final.Registry()
+	p.chains = append(p.chains, make([][]*pendingReport, p.n.ChainCount()+1-len(p.chains))...)
 	p.gateways = append(p.gateways, make([][]*pendingBatch, p.n.Gateways().Size()-len(p.gateways))...)
 	p.dropChanges()
 	p.dropBatches()

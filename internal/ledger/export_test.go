@@ -1,0 +1,11 @@
+package ledger
+
+import "harborline.example/harborline/internal/wire"
+
+const LeastLegBytes = leastLegBytes
+
+var CreditPeriod = creditPeriod
+
+func (s *State) Lanes() []lane { return s.lanes }
+
+func (s *State) Unreported(id wire.ChainID) []wire.Slot { return s.topics[id].unreported }
