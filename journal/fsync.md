@@ -27,7 +27,7 @@ lower that.
 
 Direct I/O was tried later, with 12 writers of 110 KB every 8 ms: 0.50 to 0.61 cores, against 0.65 to 0.72 with zeros
 ahead and 0.8 for plain appends. That is too little for what it risks, since fresh shards are read through the page
-cache, which the kernel does not keep strictly in step with direct writes.
+cache, which the kernel does not keep strictly in step with direct writes. They were taken later, [without the thread](direct-writes.md).
 
 ## One sync a slot
 

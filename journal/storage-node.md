@@ -58,3 +58,21 @@ passed recoding check makes their proofs moot; by arithmetic that saves a quarte
 
 The new-disk mark was claimed by removing it and looking at the error. Pebble's `errorfs`, which the simulator
 uses, reports success for a missing file, so wiped nodes took themselves for new. The tests of an old disk caught it.
+
+## Coding a section
+
+The format fixes the hashing: 130 blocks of SHA-256 for a section of 2 KB. The coding library took shards in steps of
+64 bytes, and spent 32 calls on the remainder. It is now given overlapping shards of whole steps, in reused memory. The
+better of two runs each, on a busy machine, in µs:
+
+| section | 230 B | 2 KB | 14 KB | 200 KB | `Seal`, 15 of 2 KB |
+|---|---|---|---|---|---|
+| before | 7.7 | 11.8 | 36.5 | 425 | 172, with 258 allocations |
+| after | 4.1 | 8.0 | 32.2 | 387 | 135, with 19 |
+
+SHA-256 is now 83% of it. One allocation a section is left, inside the library.
+
+## A start on a full disk
+
+Pebble writes a manifest when it opens, and panics if it cannot. A file of spare room, deleted in need, could be taken by
+any other process on the disk. So the index opens read-only there, and again at its first write. Later writes wait for room.

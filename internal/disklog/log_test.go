@@ -212,6 +212,24 @@ func TestWriterWaitsOutAFullDiskAndKeepsOrder(t *testing.T) {
 	require.Zero(t, o.writer.PendingBytes())
 }
 
+func TestASlowDiskGetsLargerGroupsAndNoQueue(t *testing.T) {
+	const count, syncTime = 1000, 10 * time.Millisecond // at most, and half of that on average
+	w, n, o := startOwner(t, 1, disklog.Options{ZeroAhead: 8192})
+	n.WorkTime = syncTime
+	var waits []time.Duration
+	for range count {
+		began := w.Elapsed()
+		n.Do(func() {
+			o.writer.Append([]byte("record"), func(disklog.Position) { waits = append(waits, w.Elapsed()-began) })
+		})
+		w.Run(time.Millisecond)
+	}
+	w.Run(2 * syncTime)
+	require.Len(t, waits, count)
+	require.LessOrEqual(t, slices.Max(waits), 2*syncTime)
+	require.Less(t, o.writer.Syncs(), count/4)
+}
+
 func TestReadsRunBesideAppendsOnARealDisk(t *testing.T) {
 	l, err := disklog.Open(vfs.Default, t.TempDir(), disklog.Options{SegmentBytes: 1})
 	require.NoError(t, err)
