@@ -22,9 +22,9 @@ func TestPushWithTheRootOfAnotherCodingIsNotTheSection(t *testing.T) {
 		return m
 	}
 	section := w.pay(1).AppendEntry(nil, 0)
-	w.gateway(0).Send(&wire.Push{Section: section}, w.Network.Executors(1).Nodes...)
 	header := &wire.BatchHeader{Coding: w.Network.CodingFor(0)}
 	dispersal.Seal(header, []dispersal.Section{{Chain: 1, Data: section}})
+	w.gateway(0).Send(wire.NewPush(header.Sections[0], 1, section), w.Network.Executors(1).Nodes...)
 	header.Coding.Shards--
 	w.log.order(header)
 	w.Run(time.Second)

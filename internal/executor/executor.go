@@ -1,60 +1,91 @@
-// Package executor is the node that computes one chain from the log. It is a pipeline:
+// Package executor is the node that computes one chain from the log. This package only joins its parts:
 //
-//	follower -> inbox -> resolve -> seal -> series
-//	slices      sections, calls,    root,   checkpoints,
-//	            checked   report    results history
+//	follower -> ingest    -> run                  -> recovery
+//	slices      sections,    calls and reports,      checkpoints, history,
+//	            checked      then roots and results  snapshots
 //
-// Only resolve runs among the events; signatures, the state tree, queries and the disk go through Env.Work. Each
-// stage's queue is bounded, and a full one holds up the stage before it, down to pausing the follower.
+// Handlers record, and EndTurn moves every part as far as it can go. Each part's queue is bounded, and a full one holds
+// up the part before it, down to pausing the follower. Only the calls must run among the events. Package standby says
+// when a replica may leave checks and answers to its peers.
 //
 // What an executor signs is a function of the log alone. Pushes, timing, restarts and snapshots decide only when it
 // signs, and which slots with empty slices it hears of. So it signs without waiting for its disk, and after a crash
-// at worst signs the same bytes again. It trusts the sequencers' and the storage nodes' quorums, and a quorum of its
-// own chain's executors for a snapshot or for a section's signatures. It trusts no gateway and no single peer, and
+// at worst signs the same statements again. It trusts the sequencers' and the storage nodes' quorums, and a quorum of
+// its own chain's executors for a snapshot or for a section's signatures. It trusts no gateway and no single peer, and
 // checks its own disk.
 package executor
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/ingest"
+	"harborline.example/harborline/internal/executor/recovery"
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/executor/run"
+	"harborline.example/harborline/internal/executor/standby"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/retrieval"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
-// choresEvery is the pace of checkpoints, and of whatever else is retried slowly.
-const choresEvery = 3 * time.Second
+// Why an executor stops. Starting the same program again does not help.
+var (
+	ErrVersion    = replica.ErrVersion
+	ErrUnfaithful = run.ErrUnfaithful
+	ErrOutvoted   = recovery.ErrOutvoted
+	ErrReplaced   = fmt.Errorf("%w: the chain's owner has replaced this executor", wire.ErrRetired)
+)
+
+// maxQueuedSlots pauses the follower, until half of them have run.
+const maxQueuedSlots = 512
 
 type executor struct {
 	node.Config
-	origin   origin
-	rulebook rulebook
-	metrics  *metrics
+	env     *stoppable
+	program replica.Program
+	clock   *run.Clock
+	duty    *standby.Duty
+	fetcher *retrieval.Fetcher
+	inbox   *ingest.Inbox
+	outbox  *run.Outbox
+	results *run.Results
 
-	*replica // nil until the disk has been read
+	// These are nil until the disk has been read.
+	keeper   *recovery.Keeper
+	witness  *run.Witness
+	runner   *run.Runner
 	follower *follower.Follower
-	inbox    *inbox
+	reporter *run.Reporter
 
-	progress
-	sealer   sealer
-	reporter reporter
-	reads    waitingReads
-	lookups  lookups
-	spans    spans
-	disk     disk
-	past     *past
-	witness  witness
-	peers    peers
-	transfer transfer
-	backfill backfill
-	clock    logClock
-	stopped  bool
+	metrics queryMetrics
+	reads   waitingReads
+	lookups lookups
+	spans   spans
+
+	// through is the newest slot whose header has been seen. What is in force in later ones is not known.
+	through wire.Slot
+	changes uint32 // of the registry when it was last looked at
+	// withholding says that results and reports are kept back. It follows the duty at the start of EndTurn.
+	withholding bool
+}
+
+// stoppable remembers that some part has stopped the node.
+type stoppable struct {
+	node.Env
+	stopped bool
+}
+
+func (s *stoppable) Stop(err error) {
+	if !s.stopped {
+		s.stopped = true
+		s.Env.Stop(err)
+	}
 }
 
 // Start builds the executor of the seat cfg.Self. genesis returns the chain's genesis data, and is
@@ -67,89 +98,90 @@ func Start(
 	if cfg.Self.Role != wire.RoleExecutor || !cfg.Network.HasChain(cfg.Self.Chain) {
 		return nil, fmt.Errorf("the seat %+v is not an executor's", cfg.Self)
 	}
-	chain := cfg.Network.Chain(cfg.Self.Chain)
-	versions := append(program{application}, others...)
-	if application = versions.find(chain, chain.AppVersion); application == nil {
-		return nil, versions.lacks(chain, chain.AppVersion, "from its genesis")
+	chain, program := cfg.Network.Chain(cfg.Self.Chain), append(replica.Program{application}, others...)
+	first := program.Find(chain, chain.AppVersion)
+	if first == nil {
+		return nil, program.Lacks(chain, chain.AppVersion, "from its genesis")
 	}
-	first := resolve.ConfigFor(cfg.Network, cfg.Self.Chain, cfg.Network.Registered(cfg.Self.Chain), application)
+	rules := resolve.ConfigFor(cfg.Network, cfg.Self.Chain, cfg.Network.Registered(cfg.Self.Chain), first)
+	env := &stoppable{Env: cfg.Env}
+	cfg.Env = env
 	e := &executor{
-		Config: cfg, metrics: newMetrics(cfg.Metrics),
-		origin:   origin{first, chain, genesis},
-		rulebook: rulebook{program: versions},
-		reporter: reporter{pairs: sig.NewPairs(cfg.Key)},
-		clock:    logClock{started: cfg.Now()},
+		Config: cfg, env: env, program: program, clock: run.NewClock(cfg), duty: standby.New(cfg),
+		fetcher: retrieval.NewFetcher(cfg), outbox: run.NewOutbox(cfg), metrics: newQueryMetrics(cfg.Metrics),
 	}
-	e.peers.byIndex = make([]peer, e.committee().Size())
+	e.inbox = ingest.New(cfg, rules.App, e.fetcher, e.duty)
+	e.results = run.NewResults(cfg, e.outbox)
 	e.reads.overdue = map[string]int{}
 	e.lookups.watchers = map[wire.ID]wire.MemberSet{}
-	e.inbox = newInbox(cfg, e.origin.rules.App, retrieval.NewFetcher(cfg), e.metrics, e.advance)
-	var loaded *replica
-	var saved *checkpoint.Series
-	var kept *past
-	var err error
-	e.Work(func() {
-		if loaded, saved, err = e.load(); err == nil {
-			err = e.witness.open(e)
-		}
-		if err == nil {
-			kept, err = openPast(cfg, ownerOf(cfg.Network, cfg.Self.Chain), saved, loaded.last, e.metrics.rebuilds)
-		}
-	}, func() {
-		if err != nil {
-			e.fail(err)
-			return
-		}
-		e.disk.series, e.past = saved, kept
-		e.past.start()
-		e.install(loaded)
-		e.follower = follower.New(cfg, follower.Options{Topic: cfg.Self.Chain, After: e.slot, Deliver: e.deliver})
-		e.probe()
-		e.fillHistory()
-		// The offset keeps the executors of one machine from writing at the same moment.
-		e.After(time.Duration(e.Rand().Int64N(int64(choresEvery))), func() {
-			node.Every(e, choresEvery, e.chores)
-			e.chores()
-		})
-		e.advance()
-	})
+	e.open(replica.Origin{Rules: rules, Entry: chain, Data: genesis})
 	return e, nil
 }
 
-// install goes on from a loaded state. Nothing of an earlier one may be waiting for its root.
-func (e *executor) install(r *replica) {
-	e.replica, e.slot, e.disk.after = r, r.last.Slot, r.last
-	e.sealer.marks, e.sealer.link = []timedMark{{Mark: r.last}}, r.commitment.link
-	clear(e.lookups.watchers)
-	e.metrics.counted = resolve.Stats{}
-	e.observe()
-	e.reporter.newest = e.slot
-	e.armResend(minResend) // it may have unconfirmed reports
+// open reads the disk, and then starts following the log.
+func (e *executor) open(origin replica.Origin) {
+	var keeper *recovery.Keeper
+	var loaded *replica.Replica
+	var witness *run.Witness
+	var err error
+	e.Work(func() {
+		keeper, loaded, err = recovery.Open(e.Config, origin, e.program)
+		if err == nil {
+			witness, err = run.OpenWitness(e.Config)
+		}
+	}, func() {
+		e.keeper, e.witness = keeper, witness
+		if err != nil {
+			e.Stop(err)
+			return
+		}
+		e.runner = run.NewRunner(e.Config, e.program, e.inbox, e.clock, witness, e)
+		e.follower = follower.New(e.Config, follower.Options{Topic: e.Self.Chain, After: loaded.Last.Slot, Deliver: e.deliver})
+		e.reporter = run.NewReporter(e.Config, e.follower)
+		e.install(loaded)
+		keeper.Start(e.runner, e.fetcher)
+		e.clock.Probe()
+		// The offset keeps the executors of one machine from writing at the same moment.
+		e.After(time.Duration(e.Rand().Int64N(int64(recovery.ChoresEvery))), func() {
+			node.Every(e, recovery.ChoresEvery, e.chores)
+			e.chores()
+		})
+	})
 }
 
-func (e *executor) chores() {
-	e.checkpointIfDue()
-	e.tellRoot()
-	e.lookForSnapshot()
-	e.past.merge()
-	e.fillHistory()
-	if !e.clock.known || e.behind() {
-		e.probe()
+// install goes on from a loaded state.
+func (e *executor) install(r *replica.Replica) {
+	e.runner.Install(r)
+	e.reporter.Resume(r.Last.Slot, false)
+	clear(e.lookups.watchers)
+	if e.follower.Head() < r.Last.Slot {
+		e.follower.Skip(r.Last.Slot)
 	}
 }
 
+func (e *executor) chores() {
+	e.keeper.Chores()
+	if !e.clock.Known() || e.runner.Behind() {
+		e.clock.Probe()
+	}
+}
+
+func (e *executor) running() bool { return e.runner != nil && !e.env.stopped }
+
 // Receive implements node.Core.
 func (e *executor) Receive(from wire.NodeID, m wire.Message) {
-	if e.replica == nil || e.stopped {
+	if !e.running() {
 		return
 	}
 	switch m := m.(type) {
 	case *wire.ProvenSlice:
 		e.follower.Receive(from, m)
 	case *wire.FoundSlice:
-		e.hearSlice(from, &m.ProvenSlice)
+		if !e.keeper.TakeSlice(from, &m.ProvenSlice) {
+			e.clock.Receive(from, &m.ProvenSlice)
+		}
 	case *wire.Shards:
-		e.inbox.fetcher.Receive(from, m)
+		e.fetcher.Receive(from, m)
 	default:
 		if from.Role == wire.RoleGateway {
 			e.fromGateway(from, m)
@@ -162,7 +194,12 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Push:
-		e.inbox.push(from.Index, m.Section)
+		e.inbox.Push(from.Index, m)
+		if m.Provisional {
+			e.results.AskProvisional(from.Index)
+		}
+	case *wire.TakeOver:
+		e.duty.TakeOver()
 	case *wire.AskOutcomes:
 		e.askOutcomes(from.Index, m.IDs, true)
 	case *wire.AskReads:
@@ -172,55 +209,178 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 	case *wire.AskSpan:
 		e.askSpan(from, *m)
 	}
-	e.advance()
 }
 
 func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
-	case *wire.SignedRoot:
-		e.vouch(from.Index, m)
-		e.hearRoot(from.Index, m)
 	case *wire.WellFormed:
-		if e.inbox.excuses.hear(from.Index, m.Root) {
-			e.advance()
-		}
-	case *wire.AskSignedRoot:
-		if mark, ok := e.markAt(m.Slot); ok {
-			e.Send(e.signRoot(wire.SlotRoot{Slot: m.Slot, Root: mark.Root}), from)
-		}
-	case *wire.AskSnapshot:
-		e.offerSnapshot(from)
-	case *wire.AskSnapshotPart:
-		e.servePart(from, m)
-	case *wire.Snapshot:
-		e.considerSnapshot(from, m)
-	case *wire.SnapshotPart:
-		e.takePart(from, m)
-	case *wire.AskRecords:
-		e.serveRecords(from, m)
-	case *wire.Records:
-		e.takeRecords(from, m)
+		e.duty.Hear(from.Index, m)
+	case *wire.TakeOver:
+		e.duty.TakeOver()
+	default:
+		e.keeper.Receive(from, m)
 	}
 }
 
-// EndTurn implements node.Core.
-func (*executor) EndTurn() time.Time { return time.Time{} }
+func (e *executor) deliver(p *wire.ProvenSlice) {
+	e.noteRegistry(&p.Header)
+	e.clock.Delivered(p.Header.Time)
+	e.inbox.Add(p, e.clock.Local(p.Header.Time))
+	e.reporter.Delivered(p.Slice.Reports)
+	if e.clock.Stale(p.Header.Time) {
+		e.keeper.SeekSnapshot()
+	}
+}
+
+// noteRegistry follows a verified header, whose registry the network has learnt.
+func (e *executor) noteRegistry(header *wire.BlockHeader) {
+	e.through = max(e.through, header.Slot)
+	if header.Registry.Changes <= e.changes {
+		return
+	}
+	e.changes = header.Registry.Changes
+	if e.Network.Member(e.Self).Key != e.Key.Public() {
+		e.Stop(ErrReplaced)
+		return
+	}
+	chain := e.Network.Chain(e.Self.Chain)
+	for _, u := range chain.Upgrades {
+		if u.Slot > e.runner.Ran() && e.program.Find(chain, u.Version) == nil {
+			e.Log.Warn("this program lacks a coming version, and will stop there", "version", u.Version, "slot", u.Slot)
+		}
+	}
+}
+
+// SlotRan implements run.Observer. The report does not wait for the root.
+func (e *executor) SlotRan(s *run.Slot) {
+	if s.Report != nil && !e.withholding {
+		e.reporter.Send(s.Report, s.Fresh && s.Slot >= e.witness.Slot())
+	}
+	s.Watchers = e.takeWatchers(s.Output)
+	if s.Fresh && !e.withholding {
+		e.answerCopies(s.Copies)
+	}
+}
+
+// SlotFinal implements run.Observer.
+func (e *executor) SlotFinal(s *run.Slot) {
+	e.keeper.Keep(s.Changes, s.NewIDs, s.Record)
+	if e.withholding {
+		e.results.Withhold(s)
+	} else {
+		e.results.Send(s)
+	}
+}
+
+// EndTurn implements node.Core. A quiet chain's slot takes three turns in one wakeup: its sections are checked after
+// the first, it runs and reports in the second, and its root and results follow in the third.
+func (e *executor) EndTurn() time.Time {
+	if !e.running() {
+		return time.Time{}
+	}
+	now := e.Now()
+	e.duty.Review(now, e.inbox.WaitsSince())
+	e.followDuty()
+	fetchAt := e.inbox.EndTurn(now, e.checkMode())
+	more, err := e.runSlots(now)
+	if err != nil {
+		e.Stop(err)
+		return time.Time{}
+	}
+	if e.inbox.CanWiden() {
+		more = now
+	}
+	e.runner.Finalize(e.keeper.Holds())
+	e.resendReports(now)
+	e.serveReads()
+	e.serveSpans()
+	e.outbox.EndTurn()
+	e.keeper.EndTurn(now)
+	e.steerFollower(now)
+	return timing.Earliest(more, fetchAt, e.reporter.Due(), e.duty.EndTurn(now, e.inbox.WaitsSince()))
+}
+
+// followDuty catches up on what was kept back, when a standby takes over.
+func (e *executor) followDuty() {
+	if e.withholding && !e.duty.Resting() {
+		e.results.Release()
+		e.reporter.Resume(e.runner.Ran(), true)
+	}
+	e.withholding = e.duty.Resting()
+}
+
+func (e *executor) runSlots(now time.Time) (deadline time.Time, err error) {
+	if len(e.reads.running) > 0 {
+		return time.Time{}, nil
+	}
+	if snapshot := e.keeper.Snapshot(); snapshot != nil {
+		e.install(snapshot)
+	}
+	if e.keeper.Holds() {
+		return time.Time{}, nil
+	}
+	return e.runner.Run(now)
+}
+
+// unhurried reports whether this is a standby at rest, and no question waits for a slot that has not run.
+func (e *executor) unhurried() bool { return e.withholding && e.firstAwaited(e.runner.Ran()) == 0 }
+
+func (e *executor) checkMode() ingest.Mode {
+	switch {
+	case e.unhurried():
+		return ingest.Vouched
+	case e.withholding || e.runner.Behind():
+		return ingest.Ordered
+	default:
+		return ingest.Ahead
+	}
+}
+
+// resendReports also calls the standbys, since what the log lacks may be the other primary's share.
+func (e *executor) resendReports(now time.Time) {
+	switch {
+	case !timing.Due(e.reporter.Due(), now):
+	case e.withholding:
+		e.reporter.Resend(nil)
+	case e.runner.OwesWitness() || (e.inbox.Len() > 0 && e.runner.Behind()):
+		e.reporter.Postpone()
+	case e.reporter.Resend(e.runner.Replica().Chain.Unconfirmed()):
+		e.duty.CallStandbys()
+	}
+}
+
+// steerFollower asks for the slots that a timer or a question needs, and says whether one is due.
+func (e *executor) steerFollower(now time.Time) {
+	f, queued := e.follower, e.inbox.Len()
+	if queued >= maxQueuedSlots {
+		f.Pause(true)
+	} else if queued <= maxQueuedSlots/2 {
+		f.Pause(false)
+	}
+	f.SetLazy(e.unhurried())
+	// Only a newer slot can show that there is nothing more to run.
+	if queued == 0 && (e.runner.Behind() || (e.runner.Replaying() && !e.runner.Idle())) {
+		f.Wake(f.Head() + 1)
+	}
+	timer, asked := e.runner.Replica().Chain.NextTimer(), e.firstAwaited(f.Head())
+	if timer > f.Head() && (asked == 0 || timer < asked) {
+		f.Wake(timer)
+	} else {
+		f.Wake(asked)
+	}
+	f.Expect(timer != 0 || asked != 0 || e.inbox.AwaitsOrder(now))
+}
 
 // Ready implements node.Core.
-func (e *executor) Ready() bool {
-	return e.replica != nil && !e.stopped && !e.behind() && !e.disk.broken && !e.backfilling()
-}
+func (e *executor) Ready() bool { return e.running() && !e.runner.Behind() && e.keeper.Whole() }
 
-func (e *executor) committee() *wire.Committee { return e.Network.Executors(e.Self.Chain) }
-
-// gateway does not ask the registry, which after a start may be older than the checkpoint that names the gateway.
-func (*executor) gateway(index uint8) wire.NodeID {
-	return wire.NodeID{Role: wire.RoleGateway, Index: index}
-}
-
-func (e *executor) fail(err error) {
-	if !e.stopped {
-		e.stopped = true
-		e.Stop(err)
+// Close implements node.Core.
+func (e *executor) Close() (err error) {
+	if e.keeper != nil {
+		err = e.keeper.Close(e.running())
 	}
+	if e.witness != nil {
+		err = errors.Join(err, e.witness.Close())
+	}
+	return err
 }

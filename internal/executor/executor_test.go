@@ -112,7 +112,6 @@ func TestMiscodedSectionIsEmptyEvenIfPushed(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	hidden := w.pay(1)
 	section := hidden.AppendEntry(nil, 0)
-	w.gateway(0).Send(&wire.Push{Section: section}, w.Network.Executors(1).Nodes[:2]...)
 	w.orderMiscoded(section)
 	next := w.pay(1)
 	w.submit(0, next)

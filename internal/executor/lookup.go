@@ -64,12 +64,12 @@ func (q *lookupQueue) add(l *lookup) {
 }
 
 func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
-	l := &lookup{gateway: gateway, asked: asked, slot: e.slot, time: max(e.time, e.chain.Time())}
+	l := &lookup{gateway: gateway, asked: asked, slot: e.runner.Ran(), time: e.runner.Time()}
 	q := &e.lookups.queues[history.Disk]
 	var known []wire.Standing
 	for _, w := range ids {
-		used := w.Expiry != 0 && e.chain.Remembers(w.ID, w.Expiry)
-		if place, ok := e.chain.Open(w.ID); ok {
+		used := w.Expiry != 0 && e.runner.Replica().Chain.Remembers(w.ID, w.Expiry)
+		if place, ok := e.runner.Replica().Chain.Open(w.ID); ok {
 			watchers := e.lookups.watchers[w.ID]
 			watchers.Add(gateway)
 			e.lookups.watchers[w.ID] = watchers
@@ -85,10 +85,10 @@ func (e *executor) askOutcomes(gateway uint8, ids []wire.Wanted, asked bool) {
 		}
 	}
 	if asked && len(known) > 0 {
-		e.Send(&wire.Unresolved{Slot: e.slot, IDs: known}, e.gateway(gateway))
+		e.Send(&wire.Unresolved{Slot: e.runner.Ran(), IDs: known}, e.gateway(gateway))
 	}
 	if len(l.wanted) > 0 {
-		e.sealer.whenSealed(func() {
+		e.runner.WhenFinal(func() {
 			q.add(l)
 			e.startLookups(history.Disk)
 		})
@@ -130,15 +130,15 @@ func (e *executor) startLookups(source history.Source) {
 	if q.working || len(q.waiting) == 0 {
 		return
 	}
-	batch, unsaved := q.waiting, e.disk.unsaved()
+	batch, unsaved := q.waiting, e.keeper.Unsaved()
 	q.waiting, q.working = nil, true
 	for _, l := range batch {
-		l.asked = l.asked && !e.backfilling()
+		l.asked = l.asked && !e.keeper.Backfilling()
 	}
 	e.Work(func() {
 		// A page costs milliseconds to open, and a gateway that is owed much asks about the same ones in many messages.
 		slices.SortStableFunc(batch, func(a, b *lookup) int { return cmp.Compare(a.gateway, b.gateway) })
-		_ = e.past.read(unsaved, source, func(v *history.View) (err error) { // the gateway asks again
+		_ = e.keeper.ReadHistory(unsaved, source, func(v *history.View) (err error) { // the gateway asks again
 			for first, end := 0, 1; end <= len(batch) && err == nil; end++ {
 				if end == len(batch) || batch[end].gateway != batch[first].gateway {
 					first, err = end, e.look(batch[first:end], v)
@@ -230,10 +230,11 @@ func (e *executor) standing(w wire.Wanted, now wire.Time, gap history.Gap) wire.
 }
 
 func (e *executor) askRoots(from wire.NodeID, m *wire.AskRoots) {
-	unsaved := e.disk.unsaved()
+	unsaved := e.keeper.Unsaved()
+	most, outcomes := e.runner.Totals()
 	answer := &wire.Roots{
-		Request: m.Request, Since: e.past.store.Coverage().NewestGap().Until, Head: e.sealed(),
-		OpenLegs: uint32(e.chain.Stats().OpenLegs), MostOpenLegs: uint32(e.mostOpenLegs), Outcomes: e.outcomes,
+		Request: m.Request, Since: e.keeper.HistorySince(), Head: e.runner.Final(),
+		OpenLegs: uint32(e.runner.Replica().Chain.Stats().OpenLegs), MostOpenLegs: uint32(most), Outcomes: outcomes,
 	}
 	if m.Limit == 0 {
 		e.Send(answer, from)
@@ -246,7 +247,7 @@ func (e *executor) askRoots(from wire.NodeID, m *wire.AskRoots) {
 	var err error
 	e.lookups.roots++
 	e.Work(func() {
-		err = e.past.read(unsaved, history.Archive, func(v *history.View) (err error) {
+		err = e.keeper.ReadHistory(unsaved, history.Archive, func(v *history.View) (err error) {
 			answer.Since = v.NewestGap().Until
 			answer.Roots, err = v.Roots(m.From, int(min(m.Limit, wire.MaxRoots)))
 			return err
@@ -256,4 +257,22 @@ func (e *executor) askRoots(from wire.NodeID, m *wire.AskRoots) {
 			e.Send(answer, from)
 		}
 	})
+}
+
+// excerptOf signs an old page, and picks the outcomes of some ids from it. It is safe in a Work.
+func (e *executor) excerptOf(page history.Found, ids map[wire.ID]bool) wire.Results {
+	var indexes []uint32
+	for i := range page.List {
+		if ids[page.List[i].ID] {
+			indexes = append(indexes, uint32(i))
+		}
+	}
+	page.Chain = e.Self.Chain
+	signature := e.Network.Sign(e.Self.Index, e.Key, &page.Attestation)
+	return wire.Results{Attestation: page.Attestation, Signature: signature, Excerpt: page.List.Excerpt(page.Tree, indexes)}
+}
+
+// gateway does not ask the registry, which after a start may be older than the checkpoint that names the gateway.
+func (*executor) gateway(index uint8) wire.NodeID {
+	return wire.NodeID{Role: wire.RoleGateway, Index: index}
 }

@@ -6,6 +6,10 @@ import (
 	"sort"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
@@ -73,12 +77,12 @@ func (r *waitingRead) reply(status wire.ReadStatus) reply {
 
 func (e *executor) askReads(gateway uint8, reads []wire.Read) {
 	w, now := &e.reads, e.Now()
-	catchingUp := len(e.queue) > 0 && e.behind()
+	catchingUp := e.inbox.Len() > 0 && e.runner.Behind()
 	var refused []reply
 	taken := make([]waitingRead, 0, len(reads))
 	for _, read := range reads {
 		r := waitingRead{read, gateway, now}
-		if len(w.list)+len(taken) >= maxWaitingReads || (catchingUp && (r.Provisional || r.Slot > e.slot)) {
+		if len(w.list)+len(taken) >= maxWaitingReads || (catchingUp && (r.Provisional || r.Slot > e.runner.Ran())) {
 			refused = append(refused, r.reply(wire.ReadBusy))
 		} else {
 			taken = append(taken, r)
@@ -99,14 +103,13 @@ func (e *executor) expireReads() {
 		return late
 	})
 	e.sendReplies(refused)
-	e.advance()
 }
 
 // serveReads starts a round of the reads whose slots have their roots. The state stands still during a round, which
 // lets its queries run in parallel. Rounds are short and slots run between them, so reads cannot starve the chain.
 func (e *executor) serveReads() {
 	w := &e.reads
-	if due := w.after(e.sealed()); due > 0 && len(w.running) == 0 && e.slot <= e.rulebook.through {
+	if due := w.after(e.runner.Final()); due > 0 && len(w.running) == 0 && e.runner.Ran() <= e.through {
 		round := make([]query, min(due, roundWorks*workReads))
 		for i := range round {
 			round[i] = e.prepare(&w.list[i])
@@ -133,22 +136,23 @@ func (e *executor) prepare(r *waitingRead) query {
 	q := query{reply: r.reply(wire.ReadServed), asked: *r}
 	q.Reading = wire.Reading{Chain: e.Self.Chain, Slot: r.Slot, Provisional: r.Provisional}
 	if r.Provisional {
-		q.Reading.Slot = e.slot
+		q.Reading.Slot = e.runner.Ran()
 	}
-	if q.rules = e.rulesAt(q.Reading.Slot); q.rules.App == nil || e.reads.overdue[r.Question.Query] > 0 {
+	q.rules, _ = e.program.Require(e.Network, e.Self.Chain, q.Reading.Slot)
+	if q.rules.App == nil || e.reads.overdue[r.Question.Query] > 0 {
 		return query{reply: r.reply(wire.ReadBusy), asked: *r}
 	}
 	if r.Provisional {
-		q.source, q.Reading.Time = e.chain.Provisional(&finalState{source: e.state}), max(e.time, e.chain.Time())
+		q.source, q.Reading.Time = e.runner.Replica().Chain.Provisional(replica.Reader(e.runner.Replica().State)), e.runner.Time()
 		return q
 	}
-	view, kept := e.state.At(uint64(r.Slot))
-	from, until, known := e.periodOf(r.Slot)
+	view, kept := e.runner.Replica().State.At(uint64(r.Slot))
+	from, until, known := e.runner.PeriodOf(r.Slot)
 	if !kept || !known {
 		return query{reply: r.reply(wire.ReadTooOld), asked: *r}
 	}
 	// The slot's time is the gateway's word. Within this period any time gives a true reading.
-	q.source, q.Reading.Time = &finalState{source: view}, min(max(r.Time, from), until)
+	q.source, q.Reading.Time = replica.Reader(view), min(max(r.Time, from), until)
 	return q
 }
 
@@ -156,14 +160,14 @@ func (e *executor) prepare(r *waitingRead) query {
 func (e *executor) finishQueries(queries []query) {
 	var now, later []reply
 	for i := range queries {
-		if r := queries[i].reply; r.Reading.Slot <= e.sealed() {
+		if r := queries[i].reply; r.Reading.Slot <= e.runner.Final() {
 			now = append(now, r)
 		} else {
 			later = append(later, r)
 		}
 	}
 	if e.sendReplies(now); len(later) > 0 {
-		e.sealer.whenSealed(func() { e.sendReplies(later) })
+		e.runner.WhenFinal(func() { e.sendReplies(later) })
 	}
 }
 
@@ -178,7 +182,7 @@ func (e *executor) sendReplies(replies []reply) {
 			e.metrics.readsRefused.Inc()
 			continue
 		}
-		mark, _ := e.markAt(r.Reading.Slot)
+		mark, _ := e.runner.MarkAt(r.Reading.Slot)
 		if r.Reading.Root = mark.Root; !r.Reading.Provisional {
 			final, digests = append(final, r), append(digests, r.Reading.Digest(e.Network))
 		}
@@ -196,5 +200,21 @@ func (e *executor) sendReplies(replies []reply) {
 			}
 		}
 		e.Send(&m, e.gateway(gateway))
+	}
+}
+
+type queryMetrics struct {
+	waitingReads, overdueQueries prometheus.Gauge
+	readsRefused, lookupsDropped prometheus.Counter
+}
+
+func newQueryMetrics(registerer prometheus.Registerer) queryMetrics {
+	family := metric.Of(registerer, "executor")
+	return queryMetrics{
+		waitingReads: family.Gauge("waiting_reads", "Reads that wait for their slot."),
+		overdueQueries: family.Gauge("overdue_queries",
+			"Queries that were given up and have not returned. Their names are refused."),
+		readsRefused:   family.Counter("reads_refused", "Reads answered as too old or busy."),
+		lookupsDropped: family.Counter("lookups_dropped", "Questions about ids or roots that were over a limit."),
 	}
 }

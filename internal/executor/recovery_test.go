@@ -14,6 +14,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/recovery"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sim"
@@ -185,7 +186,7 @@ func TestDamagedStoreIsRebuilt(t *testing.T) {
 
 // forgeCheckpoint adds one that is well formed, but has a key too many.
 func (w *world) forgeCheckpoint(n *sim.Node) {
-	owner := executor.OwnerOf(w.Network, n.ID.Chain)
+	owner := recovery.OwnerOf(w.Network, n.ID.Chain)
 	saved, err := checkpoint.Open(n.Disk.FS, n.Disk.FS.PathJoin(sim.Dir, "chain"), owner)
 	require.NoError(w.t, err)
 	parts, _ := saved.Parts()

@@ -111,7 +111,6 @@ func (e *executor) startRound(queries []query) {
 			r.running = slices.DeleteFunc(r.running, func(other *queryWork) bool { return other == w })
 			e.reads.add(w.left())
 			e.finishQueries(share[:w.ran])
-			e.advance()
 		})
 	}
 	if r.watchdog == nil {
@@ -141,6 +140,5 @@ func (e *executor) watchRound() {
 	}
 	if len(refused) > 0 {
 		e.sendReplies(refused)
-		e.advance()
 	}
 }

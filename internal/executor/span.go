@@ -66,7 +66,7 @@ func (e *executor) serveSpans() {
 		return
 	}
 	for range history.Sources {
-		due := slices.IndexFunc(s.waiting, func(w waitingSpan) bool { return w.Until <= e.sealed() && !s.working[w.source] })
+		due := slices.IndexFunc(s.waiting, func(w waitingSpan) bool { return w.Until <= e.runner.Final() && !s.working[w.source] })
 		if due >= 0 {
 			w := s.waiting[due]
 			s.waiting = slices.Delete(s.waiting, due, due+1)
@@ -79,17 +79,16 @@ func (e *executor) serveSpans() {
 			s.waiting = slices.DeleteFunc(s.waiting, func(w waitingSpan) bool {
 				return e.Now().Sub(w.since) >= readPatience
 			})
-			e.advance()
 		})
 	}
 }
 
 func (e *executor) answerSpan(w waitingSpan) {
-	s, unsaved, share := &e.spans, e.disk.unsaved(), new(wire.SpanShare)
+	s, unsaved, share := &e.spans, e.keeper.Unsaved(), new(wire.SpanShare)
 	var err error
 	s.working[w.source] = true
 	e.Work(func() {
-		err = e.past.read(unsaved, w.source, func(v *history.View) (err error) {
+		err = e.keeper.ReadHistory(unsaved, w.source, func(v *history.View) (err error) {
 			if share.Span, share.Data, err = v.Span(w.AskSpan); err == nil {
 				share.Span.Chain = e.Self.Chain
 				share.Signature = e.Network.Sign(e.Self.Index, e.Key, &share.Span)
@@ -106,6 +105,5 @@ func (e *executor) answerSpan(w waitingSpan) {
 			w.source = history.Archive
 			e.awaitSpan(w)
 		}
-		e.advance()
 	})
 }

@@ -91,6 +91,8 @@ type world struct {
 	shards map[wire.SectionName][]wire.Shard
 	apps   map[wire.NodeID]*app.Application
 
+	provisional bool // pushes ask for such results
+
 	salt     uint64
 	heard    []heard
 	outcomes map[outcomeKey]*told
@@ -248,7 +250,9 @@ func (w *world) submit(gateway uint8, submissions ...*wire.Submission) {
 			w.shards[name] = append(w.shards[name], store.Shards[i])
 		}
 		if w.push {
-			w.gateway(gateway).Send(&wire.Push{Section: section.Data}, w.Network.Executors(section.Chain).Nodes...)
+			push := wire.NewPush(header.Sections[i], len(wire.Entries(section.Data)), section.Data)
+			push.Provisional = w.provisional
+			w.gateway(gateway).Send(push, w.Network.Executors(section.Chain).Nodes...)
 		}
 	}
 	w.After(5*time.Millisecond, func() { w.log.order(header) })
@@ -336,7 +340,8 @@ func (w *world) metric(n *sim.Node, name string) float64 {
 	panic(fmt.Sprintf("no metric %s", name))
 }
 
-// orderMiscoded orders a section of chain 1 whose data shards are right, but whose last shard is not.
+// orderMiscoded orders a section of chain 1 whose data shards are right, but whose last shard is not. Two replicas
+// get a push that claims its root.
 func (w *world) orderMiscoded(section []byte) {
 	header := &wire.BatchHeader{Coding: w.Network.CodingFor(0)}
 	var shards []wire.Shard
@@ -357,5 +362,6 @@ func (w *world) orderMiscoded(section []byte) {
 		require.True(w.t, dispersal.CheckShard(header.Coding, header.Sections[0], uint8(i), shards[i]))
 	}
 	w.shards[wire.SectionName{Batch: header.Root(), Chain: 1}] = shards
+	w.gateway(0).Send(wire.NewPush(header.Sections[0], 1, section), w.Network.Executors(1).Nodes[:2]...)
 	w.log.order(header)
 }

@@ -95,7 +95,8 @@ func (c *crook) smuggle(s *submission) {
 			list := sections(body)
 			for i := range list {
 				list[i].Data = slices.Repeat(list[i].Data, copies)
-				c.machine.Send(&wire.Push{Section: list[i].Data}, c.Network.Executors(list[i].Chain).Nodes...)
+				root := dispersal.SectionRoot(c.Network.CodingFor(c.machine.ID.Index), list[i].Data)
+				c.machine.Send(&wire.Push{Root: root, Section: list[i].Data}, c.Network.Executors(list[i].Chain).Nodes...)
 			}
 			c.order("smuggles", list, nil)
 		}
@@ -155,8 +156,9 @@ func (c *crook) order(lie string, list []dispersal.Section, tamper func(*wire.Ba
 		stores[i].Header = header
 		c.machine.Send(&stores[i], to)
 	}
-	for _, section := range list {
-		c.machine.Send(&wire.Push{Section: section.Data}, some(c.run, n.Executors(section.Chain).Nodes)...)
+	for i, section := range list[:min(len(list), len(header.Sections))] {
+		push := wire.NewPush(header.Sections[i], c.Rand.IntN(40), section.Data)
+		c.machine.Send(push, some(c.run, n.Executors(section.Chain).Nodes)...)
 	}
 }
 

@@ -25,8 +25,11 @@ func RootDigest(n *Network, chain ChainID, root SlotRoot) sig.Hash {
 	}))
 }
 
-// WellFormed says that the sender has itself checked every entry of the section with this root, and all are.
-type WellFormed struct{ Root sig.Hash }
+// WellFormed says that the sender has itself checked every entry of the sections with these roots, and all are.
+type WellFormed struct{ Roots []sig.Hash }
+
+// MaxWellFormed is the most roots in one WellFormed.
+const MaxWellFormed = 256
 
 // AskSignedRoot asks for the SignedRoot of a slot. An executor that does not have that root stays silent.
 type AskSignedRoot struct{ Slot Slot }
@@ -91,7 +94,7 @@ func (r *SignedRoot) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (w *WellFormed) Code(c *codec.Coder) { w.Root.Code(c) }
+func (w *WellFormed) Code(c *codec.Coder) { codec.List(c, &w.Roots, MaxWellFormed) }
 
 // Code implements codec.Value.
 func (a *AskSignedRoot) Code(c *codec.Coder) { codec.Uint(c, &a.Slot) }

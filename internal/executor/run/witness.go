@@ -1,4 +1,4 @@
-package executor
+package run
 
 import (
 	"encoding/binary"
@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -22,31 +23,33 @@ const (
 	witnessBytes   = 1 + 8 + len(sig.Hash{}) + 8
 )
 
-// witness keeps the digest of the newest slot that has been answered for, through a crash of the process.
+// Witness keeps the digest of the newest slot that has been answered for, through a crash of the process.
 //
 // The log vouches for a chain only up to its last report, and a checkpoint is older still. A program that was changed
 // under its version, as it must be to mend a call that loops, could otherwise give the calls since then other outcomes.
-type witness struct {
-	slate *kv.Slate // written by the sealer's Work
+type Witness struct {
+	slate *kv.Slate // written along with the roots
 	// What an earlier process had come to. Until the replay is there too, no report is sent.
 	slot   wire.Slot
 	digest sig.Hash
 }
 
-func (w *witness) open(e *executor) error {
-	slate, b, err := kv.OpenSlate(e.FS, e.FS.PathJoin(e.Dir, witnessName), witnessBytes)
-	if w.slate = slate; err != nil {
-		return err
+// OpenWitness reads the disk, so it belongs in a Work.
+func OpenWitness(cfg node.Config) (*Witness, error) {
+	slate, b, err := kv.OpenSlate(cfg.FS, cfg.FS.PathJoin(cfg.Dir, witnessName), witnessBytes)
+	if err != nil {
+		return nil, err
 	}
+	w := &Witness{slate: slate}
 	body, sum := b[:witnessBytes-8], binary.BigEndian.Uint64(b[witnessBytes-8:])
 	if body[0] == witnessVersion && sum == xxhash.Sum64(body) {
 		w.slot, w.digest = wire.Slot(binary.BigEndian.Uint64(body[1:])), sig.Hash(body[9:])
 	}
-	return nil
+	return w, nil
 }
 
 // note comes before anything of the slot is told.
-func (w *witness) note(slot wire.Slot, digest sig.Hash) error {
+func (w *Witness) note(slot wire.Slot, digest sig.Hash) error {
 	if slot <= w.slot {
 		return nil
 	}
@@ -55,14 +58,13 @@ func (w *witness) note(slot wire.Slot, digest sig.Hash) error {
 	return w.slate.Write(binary.BigEndian.AppendUint64(b, xxhash.Sum64(b)))
 }
 
-// owesWitness reports whether the replay has yet to reach the witness.
-func (e *executor) owesWitness() bool { return e.slot < e.witness.slot }
-
-// checkWitness is told that the chain has run every slot through this one, before the executor moves there.
-func (e *executor) checkWitness(through wire.Slot) bool {
-	if w := &e.witness; e.owesWitness() && through >= w.slot && e.chain.Digest() != w.digest {
-		e.fail(fmt.Errorf("%w, up to slot %d; start it with a program that runs those calls as the last one did, "+
-			"or, if the chain's other executors are running, with an empty data folder", ErrUnfaithful, w.slot))
-	}
-	return !e.stopped
+func (w *Witness) mismatch() error {
+	return fmt.Errorf("%w, up to slot %d; start it with a program that runs those calls as the last one did, "+
+		"or, if the chain's other executors are running, with an empty data folder", ErrUnfaithful, w.slot)
 }
+
+// Slot is the newest that an earlier process had answered for.
+func (w *Witness) Slot() wire.Slot { return w.slot }
+
+// Close closes the file.
+func (w *Witness) Close() error { return w.slate.Close() }

@@ -1,4 +1,4 @@
-package executor
+package recovery
 
 import (
 	"errors"
@@ -53,7 +53,7 @@ func openPast(
 }
 
 func (p *past) start() {
-	p.room = disklog.WatchRoomEvery(p.cfg, historyReserve, choresEvery)
+	p.room = disklog.WatchRoomEvery(p.cfg, historyReserve, ChoresEvery)
 	disklog.NewArchiver(p.cfg, p.log, p.room, p)
 }
 

@@ -1,4 +1,4 @@
-package executor
+package recovery
 
 import (
 	"errors"
@@ -9,6 +9,8 @@ import (
 
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/executor/ingest"
+	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
@@ -47,7 +49,7 @@ type replay struct {
 
 // startReplay runs the chain up to a root that is known to be right. done is its last event.
 func startReplay(
-	p *past, o origin, versions program, f *retrieval.Fetcher, until history.Mark, done func(error),
+	p *past, o replica.Origin, versions replica.Program, f *retrieval.Fetcher, until history.Mark, done func(error),
 ) *replay {
 	cfg := p.cfg
 	cfg.Network = cfg.Network.Clone()
@@ -56,7 +58,7 @@ func startReplay(
 		rerun: &rerun{cfg: cfg, versions: versions, store: p.store, until: until},
 	}
 	r.work(func() error { return r.rerun.load(o) }, func() {
-		r.slices = follower.NewPager(p.cfg, cfg.Self.Chain, r.rerun.last.Slot, until.Slot)
+		r.slices = follower.NewPager(p.cfg, cfg.Self.Chain, r.rerun.Last.Slot, until.Slot)
 		r.next()
 	})
 	return r
@@ -103,7 +105,7 @@ func (r *replay) next() {
 	case r.stopped:
 		r.end(nil)
 	case r.past.room.Full():
-		env.After(choresEvery, r.next)
+		env.After(ChoresEvery, r.next)
 	case len(r.queue) > 0:
 		r.fetch()
 	case r.slices.Head() < r.rerun.until.Slot:
@@ -134,7 +136,7 @@ func (r *replay) fetch() {
 	}
 	for bytes := 0; len(r.queue) > 0 && bytes < replayBytes; r.queue = r.queue[1:] {
 		var sections [][]byte
-		in := inputOf(r.queue[0], r.past.cfg.Self.Chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
+		in := ingest.InputOf(r.queue[0], r.past.cfg.Self.Chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
 			at := len(sections)
 			sections, bytes, missing = append(sections, nil), bytes+int(ref.Length), missing+1
 			r.wants = append(r.wants, r.fetcher.Fetch(batch.Root, batch.Header.Coding, ref, func(data []byte) {
@@ -149,9 +151,9 @@ func (r *replay) fetch() {
 
 // rerun is the second replica. Its methods belong in a Work.
 type rerun struct {
-	*replica
+	*replica.Replica
 	cfg      node.Config
-	versions program
+	versions replica.Program
 	store    *history.Store
 	until    history.Mark
 
@@ -168,16 +170,16 @@ type rerun struct {
 func (r *rerun) dir() string { return r.cfg.FS.PathJoin(r.cfg.Dir, replayName) }
 
 // load goes on where an earlier process had come to, unless a gap lies before that.
-func (r *rerun) load(o origin) (err error) {
-	owner := ownerOf(r.cfg.Network, r.cfg.Self.Chain)
-	r.replica, r.series, _ = o.restore(r.cfg.FS, r.dir(), owner) // without it, the replay only takes longer
-	if r.replica == nil || r.last.Slot > r.until.Slot || !r.store.Coverage().Has(0, r.last.Slot) {
-		if r.replica, err = o.fromGenesis(); err != nil {
+func (r *rerun) load(o replica.Origin) (err error) {
+	owner := OwnerOf(r.cfg.Network, r.cfg.Self.Chain)
+	r.Replica, r.series, _ = restore(o, r.cfg.FS, r.dir(), owner) // without it, the replay only takes longer
+	if r.Replica == nil || r.Last.Slot > r.until.Slot || !r.store.Coverage().Has(0, r.Last.Slot) {
+		if r.Replica, err = o.FromGenesis(); err != nil {
 			return err
 		}
-		r.series, err = checkpoint.New(r.cfg.FS, r.dir(), owner, r.last)
+		r.series, err = checkpoint.New(r.cfg.FS, r.dir(), owner, r.Last)
 	}
-	r.unconfirmed.After = r.last
+	r.unconfirmed.After = r.Last
 	return err
 }
 
@@ -190,10 +192,10 @@ func (r *rerun) run(slots []oldSlot) error {
 			return err
 		}
 	}
-	if r.bytes < runBytes && r.effort-r.addedAt < runEffort {
+	if r.bytes < runBytes && r.Effort-r.addedAt < runEffort {
 		return nil
 	}
-	r.addedAt = r.effort
+	r.addedAt = r.Effort
 	if err := r.confirm(); err != nil {
 		return err
 	}
@@ -201,39 +203,27 @@ func (r *rerun) run(slots []oldSlot) error {
 }
 
 func (r *rerun) runTimers(through wire.Slot) (err error) {
-	for timer := r.chain.NextTimer(); timer != 0 && timer <= through && err == nil; timer = r.chain.NextTimer() {
+	for timer := r.Chain.NextTimer(); timer != 0 && timer <= through && err == nil; timer = r.Chain.NextTimer() {
 		err = r.step(oldSlot{Input: resolve.Input{Slot: timer}})
 	}
 	return err
 }
 
 func (r *rerun) step(s oldSlot) error {
-	rules, err := r.versions.require(r.cfg.Network, r.cfg.Self.Chain, s.Slot)
+	rules, err := r.versions.Require(r.cfg.Network, r.cfg.Self.Chain, s.Slot)
 	if err != nil {
 		return err
 	}
-	r.chain.Configure(rules)
-	c, parcels, lists := checker{cfg: r.cfg}, make([]parcel, len(s.sections)), make([][]resolve.Entry, len(s.sections))
-	for i, data := range s.sections {
-		parcels[i].entries, parcels[i].legacy = split(data)
-		parcels[i].app, lists[i] = rules.App, parcels[i].entries
+	r.Chain.Configure(rules)
+	for i, entries := range ingest.Entries(r.cfg.Network, r.cfg.Self.Chain, s.Slot, rules.App, s.sections) {
+		s.Batches[i].Entries = entries
 	}
-	if len(lists) > 0 {
-		c.check(rules.App, lists...)
-	}
-	for i := range parcels {
-		parcels[i].dropMalformed()
-		s.Batches[i].Entries = parcels[i].entriesAt(r.cfg.Network, s.Slot, rules.App)
-		r.effort += effortPerEntry * uint64(len(s.Batches[i].Entries))
-	}
-	out, err := r.chain.Step(&finalState{source: r.state}, s.Input)
+	out, changes, _, err := r.Step(s.Input, 0)
 	if err != nil {
-		return fmt.Errorf("slot %d: %w", s.Slot, err)
+		return err
 	}
-	changes := changesOf(out.Writes)
-	r.state.Table().Apply(changes) // nothing reads its earlier states
-	r.last.Slot, r.effort, r.forgetIDs = s.Slot, r.effort+effortPerSlot, max(r.forgetIDs, out.ForgetIDs)
-	if record := r.commitment.add(out, changes); record != nil {
+	r.State.Table().Apply(changes) // nothing reads its earlier states
+	if record := r.Commitment.Add(out, changes); record != nil {
 		record.Tree = nil
 		r.unconfirmed.Records, r.bytes = append(r.unconfirmed.Records, record), r.bytes+recordOverhead+record.Bytes()
 	}
@@ -243,8 +233,8 @@ func (r *rerun) step(s oldSlot) error {
 // confirm adds to history what the log has vouched for.
 func (r *rerun) confirm() error {
 	run := r.unconfirmed
-	count := slices.IndexFunc(run.Records, func(record *history.Record) bool { return record.Slot > r.chain.Confirmed() })
-	switch run.Until = r.commitment.mark; count {
+	count := slices.IndexFunc(run.Records, func(record *history.Record) bool { return record.Slot > r.Chain.Confirmed() })
+	switch run.Until = r.Commitment.Mark; count {
 	case 0:
 		return nil
 	case -1:
@@ -267,14 +257,14 @@ func (r *rerun) save() (err error) {
 		r.series, _, err = r.series.Save(c, false)
 		return err
 	}
-	table := r.state.Table()
-	cost := effortPerKey*(table.Len()+r.chain.Stats().IDs) + table.Bytes()/bytesPerEffort
-	if r.captured == nil && r.effort-r.series.Effort() > 10*uint64(cost) {
-		c := &checkpoint.Checkpoint{End: r.commitment.mark, IDs: r.chain.IDs(), Replaces: true, Head: checkpoint.Head{
-			Chain: r.chain.Snapshot(), Link: r.commitment.link, ForgetIDs: r.forgetIDs, Effort: r.effort,
+	table := r.State.Table()
+	cost := replica.LoadEffort(table.Len()+r.Chain.Stats().IDs, uint64(table.Bytes()))
+	if r.captured == nil && r.Effort-r.series.Effort() > 10*cost {
+		c := &checkpoint.Checkpoint{End: r.Commitment.Mark, IDs: r.Chain.IDs(), Replaces: true, Head: checkpoint.Head{
+			Chain: r.Chain.Snapshot(), Link: r.Commitment.Link, ForgetIDs: r.ForgetIDs, Effort: r.Effort,
 		}}
 		c.Walk, _ = table.Walk(new(state.Cursor), math.MaxInt)
-		c.End.Slot, r.captured = r.last.Slot, c
+		c.End.Slot, r.captured = r.Last.Slot, c
 	}
 	return nil
 }
@@ -282,7 +272,7 @@ func (r *rerun) save() (err error) {
 var errOtherPast = errors.New("this program does not run the chain's past as it was run")
 
 func (r *rerun) finish() (err error) {
-	if err = r.runTimers(r.until.Slot); err == nil && r.commitment.mark.Root != r.until.Root {
+	if err = r.runTimers(r.until.Slot); err == nil && r.Commitment.Mark.Root != r.until.Root {
 		err = fmt.Errorf("%w: slot %d has the root %s", errOtherPast, r.until.Slot, r.until.Root)
 	}
 	if r.unconfirmed.Until = r.until; err == nil {

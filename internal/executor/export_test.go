@@ -1,3 +1,0 @@
-package executor
-
-var OwnerOf = ownerOf

@@ -1,0 +1,286 @@
+package ingest
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxChecks is how many checks run at once. Half of them are kept for ordered sections.
+	maxChecks = 8
+	// One check takes sections until they pass groupCost, by when a larger group would save little. A section with
+	// pieceEntries or more is only split there, so that all its pieces can be checked at once.
+	groupCost    = 3 * time.Millisecond
+	pieceEntries = 256
+	// What an entry costs to check, or only to decode, and a kilobyte to code and hash.
+	checkCost, decodeCost, kilobyteCost = 30 * time.Microsecond, 3 * time.Microsecond, 3 * time.Microsecond
+)
+
+// body is the bytes of a section on their way to checked entries.
+type body struct {
+	data   []byte // until it is opened
+	root   sig.Hash
+	pushed bool        // so its root is only a claim until it is opened
+	coding wire.Coding // of a push
+	guess  int         // at the number of entries
+
+	started bool
+	vouched bool // its entries are only decoded
+	opened  bool // it has been coded and split
+	wrong   bool // its bytes have another root
+	pieces  int  // of entries that are still to be checked
+	contents
+}
+
+// contents is a section's entries.
+type contents struct {
+	entries []resolve.Entry
+	legacy  int              // how many of them count in a slot with the legacy rules
+	app     *app.Application // decodes their calls
+}
+
+func (b *body) ready() bool { return b.opened && !b.wrong && b.pieces == 0 }
+
+func (b *body) cost() time.Duration {
+	each := checkCost
+	if b.vouched {
+		each = decodeCost
+	}
+	return time.Duration(b.guess)*each + time.Duration(len(b.data)>>10)*kilobyteCost
+}
+
+// piece is some of a body's entries.
+type piece struct {
+	body    *body
+	entries []resolve.Entry
+}
+
+// checker codes, splits and checks bodies, in the order that they were added.
+type checker struct {
+	cfg   node.Config
+	app   *app.Application // the version that ran last
+	peers Peers
+
+	waiting     []*body
+	waitingCost time.Duration
+	pieces      []piece
+	running     int
+
+	malformed, spared prometheus.Counter
+}
+
+func newChecker(cfg node.Config, first *app.Application, peers Peers, family metric.Family) checker {
+	return checker{
+		cfg: cfg, app: first, peers: peers,
+		malformed: family.Counter("malformed_entries", "Entries that were not well formed."),
+		spared:    family.Counter("vouched_entries", "Entries that a quorum of peers checked in this replica's place."),
+	}
+}
+
+func (c *checker) add(b *body) {
+	b.started = true
+	c.waiting = append(c.waiting, b)
+	c.waitingCost += b.cost()
+}
+
+func (c *checker) hasRoomAhead() bool {
+	return c.running+len(c.pieces)+int(c.waitingCost/groupCost) < maxChecks/2
+}
+
+func (c *checker) start() {
+	for ; c.running < maxChecks && len(c.pieces)+len(c.waiting) > 0; c.running++ {
+		if len(c.pieces) > 0 {
+			c.startPiece()
+		} else {
+			c.startGroup()
+		}
+	}
+}
+
+func (c *checker) startPiece() {
+	next := c.pieces[0]
+	c.pieces = slices.Delete(c.pieces, 0, 1)
+	c.cfg.Compute(time.Duration(len(next.entries))*checkCost, func() {
+		check(c.cfg.Network, c.cfg.Self.Chain, next.body.app, next.entries)
+	}, func() {
+		c.running--
+		next.body.pieces--
+		c.finish(next.body)
+	})
+}
+
+func (c *checker) startGroup() {
+	var count int
+	var cost time.Duration
+	for ; count < len(c.waiting) && cost < groupCost; count++ {
+		cost += c.waiting[count].cost()
+	}
+	// The work has copies, since events read the bodies meanwhile.
+	type job struct {
+		body
+		into *body
+	}
+	group := make([]job, count)
+	for i, b := range c.waiting[:count] {
+		group[i] = job{*b, b}
+	}
+	c.waiting = slices.Delete(c.waiting, 0, count)
+	c.waitingCost -= cost
+	version := c.app
+	c.cfg.Compute(cost, func() {
+		whole := make([][]resolve.Entry, 0, count)
+		for i := range group {
+			if b := &group[i].body; b.open(version) && len(b.entries) < pieceEntries {
+				whole = append(whole, b.entries)
+			}
+		}
+		check(c.cfg.Network, c.cfg.Self.Chain, version, whole...)
+	}, func() {
+		c.running--
+		for i := range group {
+			b := group[i].into
+			*b = group[i].body
+			if !b.vouched && len(b.entries) >= pieceEntries {
+				c.addPieces(b)
+			}
+			c.finish(b)
+		}
+	})
+}
+
+// open holds the bytes to their root and splits them. It reports whether the entries have yet to be checked.
+func (b *body) open(version *app.Application) (unchecked bool) {
+	data := b.data
+	b.data, b.opened = nil, true
+	b.wrong = b.pushed && dispersal.SectionRoot(b.coding, data) != b.root
+	if b.wrong {
+		return false
+	}
+	b.contents = split(data, version)
+	if b.vouched {
+		for i := range b.entries {
+			e := &b.entries[i]
+			e.ID, e.Call = e.Header.ID(), version.DecodeCall(e.Leg.Method, e.Leg.Args)
+		}
+	}
+	return !b.vouched
+}
+
+// addPieces cuts equal pieces, since a short group of signatures is dear.
+func (c *checker) addPieces(b *body) {
+	count := len(b.entries)/pieceEntries + 1
+	for entries := range slices.Chunk(b.entries, (len(b.entries)+count-1)/count) {
+		c.pieces = append(c.pieces, piece{b, entries})
+		b.pieces++
+	}
+}
+
+func (c *checker) finish(b *body) {
+	if !b.ready() {
+		return
+	}
+	switch dropped := b.dropMalformed(); {
+	case b.vouched:
+		c.spared.Add(float64(len(b.entries)))
+	case dropped > 0:
+		c.malformed.Add(float64(dropped))
+	default:
+		c.peers.Checked(b.root, len(b.entries))
+	}
+}
+
+// Entries checks the sections of a slot at once, and returns the entries that count in it. It belongs in a Work.
+func Entries(
+	n *wire.Network, chain wire.ChainID, slot wire.Slot, version *app.Application, sections [][]byte,
+) [][]resolve.Entry {
+	all, lists := make([]contents, len(sections)), make([][]resolve.Entry, len(sections))
+	for i, data := range sections {
+		all[i] = split(data, version)
+		lists[i] = all[i].entries
+	}
+	check(n, chain, version, lists...)
+	for i := range all {
+		all[i].dropMalformed()
+		lists[i] = all[i].entriesAt(n, slot, version)
+	}
+	return lists
+}
+
+func split(section []byte, version *app.Application) contents {
+	decoded := wire.Entries(section)
+	entries := make([]resolve.Entry, len(decoded))
+	for i := range decoded {
+		entries[i].Entry = &decoded[i]
+	}
+	return contents{entries, wire.LegacyCount(decoded), version}
+}
+
+// check gives each well-formed entry its id and decoded call, and clears the others.
+func check(n *wire.Network, chain wire.ChainID, version *app.Application, lists ...[]resolve.Entry) {
+	count := 0
+	for _, entries := range lists {
+		count += len(entries)
+	}
+	var batch sig.Batch
+	signed := make([]*resolve.Entry, 0, count)
+	for _, entries := range lists {
+		for i := range entries {
+			e := &entries[i]
+			if e.Check(n, chain) != nil {
+				e.Entry = nil
+				continue
+			}
+			e.ID = e.Header.ID()
+			batch.Add(e.Leg.Signer, e.ID, e.Leg.Signature)
+			signed = append(signed, e)
+		}
+	}
+	if len(signed) == 0 {
+		return
+	}
+	for i, valid := range batch.Verify() {
+		if e := signed[i]; valid {
+			e.Call = version.DecodeCall(e.Leg.Method, e.Leg.Args)
+		} else {
+			e.Entry = nil
+		}
+	}
+}
+
+// dropMalformed removes the entries that check has cleared.
+func (c *contents) dropMalformed() (dropped int) {
+	all := len(c.entries)
+	for _, e := range c.entries[:min(c.legacy, all)] {
+		if e.Entry == nil {
+			c.legacy--
+		}
+	}
+	c.entries = slices.DeleteFunc(c.entries, func(e resolve.Entry) bool { return e.Entry == nil })
+	return all - len(c.entries)
+}
+
+// entriesAt finishes the check with what only the slot tells: which formats and chains exist, and which version of
+// the application decodes the calls.
+func (c *contents) entriesAt(n *wire.Network, slot wire.Slot, version *app.Application) []resolve.Entry {
+	entries := c.entries
+	if n.RulesAt(slot).Legacy() {
+		entries = entries[:c.legacy]
+	}
+	if c.app != version {
+		for i := range entries {
+			entries[i].Call = nil
+		}
+	}
+	last := wire.ChainID(n.ChainCountAt(slot))
+	return slices.DeleteFunc(entries, func(e resolve.Entry) bool { return e.Header.LastChain() > last })
+}

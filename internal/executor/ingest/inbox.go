@@ -1,0 +1,299 @@
+// Package ingest turns the slices that the log delivers into slots of checked entries.
+//
+// A section comes from its gateway's push, or else from storage. Either way its bytes count only if they give the
+// ordered root. Its entries are checked here, unless a quorum of peers has vouched for that root.
+package ingest
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/retrieval"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// Sections are gathered for the oldest queued slots, until they pass one of these. That is over a second of
+	// the busiest chain's peak traffic, which covers a round trip to storage at many times its rate.
+	windowBytes    = 32 << 20
+	windowSections = 1024
+	// pushWait is how long an ordered section waits for its push. A push has a head start of a certificate and a
+	// round of consensus, so one that is not here by then is most likely lost. A section does not wait at all if its
+	// slot, or the last push, is older than recent.
+	pushWait = 3 * time.Millisecond
+	recent   = time.Second
+	// orderWithin is how long after a push its slot counts as due.
+	orderWithin = 300 * time.Millisecond
+	// backlogSlots is the length of queue from which no CPU time goes to pushes that are not ordered yet.
+	backlogSlots = 4
+	// typicalEntryBytes estimates the entries of a fetched section. It errs on the small side.
+	typicalEntryBytes = 256
+)
+
+// Peers is what the inbox shares with the chain's other executors.
+type Peers interface {
+	// Vouched reports whether a quorum has found every entry of a section well formed.
+	Vouched(root sig.Hash) bool
+	// Checked is told of each section in which this replica has found so.
+	Checked(root sig.Hash, entries int)
+}
+
+// Mode says how eagerly the inbox checks sections.
+type Mode uint8
+
+// The modes.
+const (
+	Ahead   Mode = iota // ordered sections, and large pushes while there is CPU time to spare
+	Ordered             // only ordered sections
+	Vouched             // none: it waits until the peers have vouched for them
+)
+
+// Inbox is the queue of delivered slots.
+type Inbox struct {
+	cfg     node.Config
+	fetcher *retrieval.Fetcher
+	peers   Peers
+	pushes  pushes
+	checker checker
+
+	queue []*slot
+	// The window is the oldest slots, whose sections are being gathered.
+	window struct{ slots, bytes, sections int }
+	// open has the window's sections that are not known to be right yet, oldest first.
+	open       []*section
+	waitsSince time.Time
+
+	pushed, fetched, invalid prometheus.Counter
+	queued                   prometheus.Gauge
+}
+
+type slot struct {
+	resolve.Input // its batches get their entries when it is taken
+	sections      []section
+	bytes         int
+	happened      time.Time // by the local clock, like every time here
+}
+
+// section is an ordered section.
+type section struct {
+	batch   sig.Hash
+	coding  wire.Coding
+	gateway uint8
+	ref     wire.SectionRef
+	came    time.Time
+	fetchAt time.Time
+
+	body    *body
+	fetch   *retrieval.Want
+	misled  bool // a push had other bytes than it claimed, so no further one is tried
+	dropped bool // with its slot
+}
+
+// New returns an empty inbox. first is the version of the application that decodes calls until a slot is taken.
+func New(cfg node.Config, first *app.Application, fetcher *retrieval.Fetcher, peers Peers) *Inbox {
+	family := metric.Of(cfg.Metrics, "executor")
+	return &Inbox{
+		cfg: cfg, fetcher: fetcher, peers: peers, pushes: newPushes(family), checker: newChecker(cfg, first, peers, family),
+		pushed:  family.Counter("sections_pushed", "Ordered sections that a push supplied."),
+		fetched: family.Counter("sections_fetched", "Ordered sections that came from storage."),
+		invalid: family.Counter("sections_invalid", "Ordered sections that failed the recoding check."),
+		queued:  family.Gauge("queued_slots", "Delivered slots that wait to run."),
+	}
+}
+
+// InputOf is a slot without its entries. It visits the chain's section of each of the input's batches.
+func InputOf(p *wire.ProvenSlice, chain wire.ChainID, visit func(*wire.OrderedBatch, wire.SectionRef)) resolve.Input {
+	in := resolve.Input{Slot: p.Header.Slot, Time: p.Header.Time, Lagging: p.Header.Lagging, Reports: p.Slice.Reports}
+	in.Batches = make([]resolve.Batch, 0, len(p.Slice.Batches))
+	for i := range p.Slice.Batches {
+		batch := &p.Slice.Batches[i]
+		for _, ref := range batch.Header.Sections {
+			if ref.Chain == chain {
+				in.Batches = append(in.Batches, resolve.Batch{Index: batch.Index, Gateway: batch.Header.Lane.Gateway})
+				visit(batch, ref)
+			}
+		}
+	}
+	return in
+}
+
+// Push keeps a gateway's push for its slot.
+func (in *Inbox) Push(gateway uint8, m *wire.Push) {
+	in.pushes.add(gateway, in.cfg.Network.CodingFor(gateway), m, in.cfg.Now())
+}
+
+// Add queues a delivered slice, whose slot happened at a time by the local clock.
+func (in *Inbox) Add(p *wire.ProvenSlice, happened time.Time) {
+	now := in.cfg.Now()
+	fetchAt := now
+	if now.Sub(in.pushes.last) < recent && now.Sub(happened) < recent {
+		fetchAt = now.Add(pushWait)
+	}
+	s := &slot{happened: happened, sections: make([]section, 0, len(p.Slice.Batches))}
+	s.Input = InputOf(p, in.cfg.Self.Chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
+		s.bytes += int(ref.Length)
+		s.sections = append(s.sections, section{
+			batch: batch.Root, coding: batch.Header.Coding, gateway: batch.Header.Lane.Gateway, ref: ref,
+			came: now, fetchAt: fetchAt,
+		})
+	})
+	in.queue = append(in.queue, s)
+	in.queued.Set(float64(len(in.queue)))
+}
+
+// Len is the number of queued slots.
+func (in *Inbox) Len() int { return len(in.queue) }
+
+// Next returns the oldest queued slot, or nil. It has its entries only after Fill.
+func (in *Inbox) Next() *resolve.Input {
+	if len(in.queue) == 0 {
+		return nil
+	}
+	return &in.queue[0].Input
+}
+
+// Fill gives the oldest slot its entries, for a version of the application, if they are all checked.
+func (in *Inbox) Fill(version *app.Application) (bytes int, ready bool) {
+	in.checker.app = version
+	s := in.queue[0]
+	for i := range s.sections {
+		if b := s.sections[i].body; b == nil || !b.ready() {
+			return 0, false
+		}
+	}
+	for i := range s.sections {
+		b := s.sections[i].body
+		s.Batches[i].Entries = b.entriesAt(in.cfg.Network, s.Slot, version)
+		if b.pushed {
+			in.pushed.Inc()
+		}
+	}
+	return s.bytes, true
+}
+
+// Pop removes the oldest slot, which has run or is no longer needed.
+func (in *Inbox) Pop() {
+	s := in.queue[0]
+	in.queue[0] = nil
+	in.queue = in.queue[1:]
+	in.queued.Set(float64(len(in.queue)))
+	if in.window.slots > 0 {
+		in.window.slots--
+		in.window.bytes -= s.bytes
+		in.window.sections -= len(s.sections)
+	}
+	for i := range s.sections {
+		s.sections[i].dropped = true
+		s.sections[i].cancelFetch()
+	}
+	in.pushes.expire(s.happened)
+}
+
+func (s *section) cancelFetch() {
+	if s.fetch != nil {
+		s.fetch.Cancel()
+		s.fetch = nil
+	}
+}
+
+// AwaitsOrder reports whether a recent push has yet to show up in a slot.
+func (in *Inbox) AwaitsOrder(now time.Time) bool {
+	return len(in.pushes.byName) > 0 && now.Sub(in.pushes.last) < orderWithin
+}
+
+// WaitsSince is when the oldest section came that waits for the peers, or zero.
+func (in *Inbox) WaitsSince() time.Time { return in.waitsSince }
+
+// EndTurn finds the bytes of the window's sections, and starts their checks. All that one turn finds is checked
+// together, since a signature costs several times more alone than in a group.
+func (in *Inbox) EndTurn(now time.Time, mode Mode) (deadline time.Time) {
+	in.widen()
+	in.waitsSince = time.Time{}
+	open := in.open[:0]
+	for _, s := range in.open {
+		if s.dropped || (s.body != nil && s.body.opened && !s.body.wrong) {
+			continue
+		}
+		open = append(open, s)
+		deadline = timing.Earliest(deadline, in.find(s, now))
+		if s.body != nil && !s.body.started {
+			in.start(s, mode)
+		}
+	}
+	clear(in.open[len(open):])
+	in.open = open
+	for mode == Ahead && len(in.queue) < backlogSlots && in.checker.hasRoomAhead() {
+		b := in.pushes.nextLarge()
+		if b == nil {
+			break
+		}
+		in.checker.add(b)
+	}
+	in.checker.start()
+	return deadline
+}
+
+// CanWiden reports whether the window has room for a further queued slot, as it may after Pop. EndTurn takes that in.
+func (in *Inbox) CanWiden() bool {
+	w := &in.window
+	return w.slots < len(in.queue) && w.bytes < windowBytes && w.sections < windowSections
+}
+
+func (in *Inbox) widen() {
+	for w := &in.window; in.CanWiden(); w.slots++ {
+		s := in.queue[w.slots]
+		w.bytes += s.bytes
+		w.sections += len(s.sections)
+		for i := range s.sections {
+			in.open = append(in.open, &s.sections[i])
+		}
+	}
+}
+
+// find gives a section its push, or fetches it. If it is too early for that, it returns when to look again.
+func (in *Inbox) find(s *section, now time.Time) (deadline time.Time) {
+	if s.body == nil && !s.misled {
+		s.body = in.pushes.take(s.gateway, s.coding, s.ref)
+	}
+	if s.body != nil && s.body.wrong {
+		s.body, s.misled = nil, true
+	}
+	switch {
+	case s.body != nil:
+		s.cancelFetch()
+	case s.fetch != nil:
+	case !s.misled && now.Before(s.fetchAt):
+		return s.fetchAt
+	default:
+		s.fetch = in.fetcher.Fetch(s.batch, s.coding, s.ref, func(data []byte) { in.takeFetched(s, data) })
+	}
+	return time.Time{}
+}
+
+// takeFetched is given nil for an invalid section, which counts as empty.
+func (in *Inbox) takeFetched(s *section, data []byte) {
+	s.fetch = nil
+	s.body = &body{data: data, root: s.ref.Root, guess: len(data)/typicalEntryBytes + 1}
+	if data == nil {
+		s.body.started, s.body.opened = true, true
+		in.invalid.Inc()
+	} else {
+		in.fetched.Inc()
+	}
+}
+
+func (in *Inbox) start(s *section, mode Mode) {
+	s.body.vouched = in.peers.Vouched(s.ref.Root)
+	if s.body.vouched || mode != Vouched {
+		in.checker.add(s.body)
+	} else if in.waitsSince.IsZero() {
+		in.waitsSince = s.came
+	}
+}

@@ -1,0 +1,124 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// maxPushedBytes bounds one gateway's pushes that wait for their slot. Further ones are dropped, since the older ones
+// are needed first. Each counts pushOverhead besides its length.
+const (
+	maxPushedBytes = 32 << 20
+	pushOverhead   = 512
+)
+
+// pushName includes the gateway, so one that lies spoils only its own sections.
+type pushName struct {
+	root    sig.Hash
+	length  uint32
+	coding  wire.Coding // under another, a root proves nothing
+	gateway uint8
+}
+
+type push struct {
+	name    pushName
+	body    *body // nil once it has left the cache
+	arrived time.Time
+	// A resend can make two batches with the same section. Those of one name form a queue, oldest first.
+	next, last *push // last is set in the oldest
+}
+
+// pushes is the cache of sections that wait for their slot.
+type pushes struct {
+	byName map[pushName]*push
+	byAge  []*push // some have left
+	large  []*push // to be checked ahead; some have left
+	bytes  [wire.MaxMembers]int
+	last   time.Time
+
+	held    prometheus.Gauge
+	dropped prometheus.Counter
+}
+
+func newPushes(family metric.Family) pushes {
+	return pushes{
+		byName:  map[pushName]*push{},
+		held:    family.Gauge("hint_bytes", "Pushed sections that wait for their slot."),
+		dropped: family.Counter("pushes_dropped", "Pushes that did not fit, were repeated or were never ordered."),
+	}
+}
+
+func (c *pushes) add(gateway uint8, coding wire.Coding, m *wire.Push, now time.Time) {
+	if len(m.Section) == 0 || c.bytes[gateway]+len(m.Section) > maxPushedBytes {
+		c.dropped.Inc()
+		return
+	}
+	name := pushName{m.Root, uint32(len(m.Section)), coding, gateway}
+	b := &body{data: m.Section, root: m.Root, pushed: true, coding: coding, guess: int(min(m.Entries, name.length))}
+	p := &push{name: name, body: b, arrived: now}
+	if oldest := c.byName[name]; oldest != nil {
+		oldest.last.next = p
+		oldest.last = p
+	} else {
+		c.byName[name], p.last = p, p
+	}
+	c.last = now
+	c.byAge = append(c.byAge, p)
+	if m.Large() {
+		c.large = append(c.large, p)
+	}
+	c.bytes[gateway] += len(m.Section) + pushOverhead
+	c.held.Add(float64(len(m.Section)))
+}
+
+// take removes a push that claims to be an ordered section, and returns its body or nil.
+func (c *pushes) take(gateway uint8, coding wire.Coding, ref wire.SectionRef) *body {
+	return c.remove(pushName{ref.Root, ref.Length, coding, gateway})
+}
+
+// remove takes out the oldest push of a name.
+func (c *pushes) remove(name pushName) *body {
+	p := c.byName[name]
+	if p == nil {
+		return nil
+	}
+	if p.next == nil {
+		delete(c.byName, name)
+	} else {
+		c.byName[name], p.next.last = p.next, p.last
+	}
+	c.bytes[name.gateway] -= int(name.length) + pushOverhead
+	c.held.Sub(float64(name.length))
+	b := p.body
+	p.body = nil
+	return b
+}
+
+// nextLarge returns the oldest large push that nothing has been done with, or nil.
+func (c *pushes) nextLarge() (b *body) {
+	for b == nil && len(c.large) > 0 {
+		b, c.large = c.large[0].body, c.large[1:]
+	}
+	return b
+}
+
+// expire drops the pushes that a slot has left far behind.
+func (c *pushes) expire(happened time.Time) {
+	for len(c.byAge) > 0 && (c.byAge[0].body == nil || happened.Sub(c.byAge[0].arrived) > wire.PushLife) {
+		oldest := c.byAge[0]
+		if oldest.body == nil {
+			c.byAge = c.byAge[1:]
+			continue
+		}
+		c.remove(oldest.name)
+		c.dropped.Inc()
+	}
+	for len(c.large) > 0 && c.large[0].body == nil {
+		c.large = c.large[1:]
+	}
+}

@@ -1,0 +1,215 @@
+package recovery
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/retrieval"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// exportPartBytes is the most in one wire.Records. Only an export with a very large slot takes several.
+	exportPartBytes = 8 << 20
+	// A backfill moves to the next peer after a silence of recentPatience, or of oldPatience where the peer may have
+	// to read its archive. It rests for backfillRest once each peer has failed it twice in a row.
+	recentPatience, oldPatience = 2 * askEvery, 10 * time.Second
+	backfillRest                = time.Minute
+	// replayRest follows a replay that failed.
+	replayRest = 10 * time.Minute
+)
+
+// backfill fills the gaps in history, which a snapshot or damage leaves. It asks the peers, from the newest record
+// to the oldest, and checks each against the root after it. While they cannot help, it replays the chain.
+type backfill struct {
+	cfg     node.Config
+	chain   Chain
+	past    *past
+	origin  replica.Origin
+	program replica.Program
+	fetcher *retrieval.Fetcher
+	metrics *metrics
+
+	peer     uint8
+	failures int
+	restedAt time.Time
+
+	upTo    history.Mark     // where the newest gap ends, once that has been read
+	asked   *wire.AskRecords // and not answered yet
+	export  []byte
+	working bool
+
+	replay         *replay
+	replayedTo     wire.Slot // no replay has asked for a later slot
+	replayFailedAt time.Time
+}
+
+// lacksRecent reports whether a gap may hide the outcome of a submission that someone is still waiting for.
+func (b *backfill) lacksRecent() bool {
+	c := b.past.store.Coverage()
+	return len(c.Gaps) > 0 && c.NewestGap().Time.Add(b.cfg.Network.Params.Lifetime()*3/2+10*time.Second) >= c.End.Time
+}
+
+func (b *backfill) peersMayHelp() bool { return b.failures < 2*(committee(b.cfg).Size()-1) }
+
+// backfilling reports whether recent history is missing, and a peer may yet supply it.
+func (b *backfill) backfilling() bool { return b.lacksRecent() && b.peersMayHelp() }
+
+// fill takes a backfill's next step.
+func (b *backfill) fill() {
+	gaps := b.past.store.Coverage().Gaps
+	missing := wire.Slot(0)
+	for _, g := range gaps {
+		missing += g.Until - g.After
+	}
+	b.metrics.missingSlots.Set(float64(missing))
+	if missing == 0 {
+		b.upTo, b.failures = (history.Mark{}), 0
+		if b.replay != nil {
+			b.replay.stop()
+		}
+		return
+	}
+	switch {
+	case b.asked != nil || b.working:
+	case b.past.room.Full():
+		b.failures = 2 * committee(b.cfg).Size() // so that nothing waits for the peers
+	case b.upTo.Slot != gaps[len(gaps)-1].Until:
+		b.findGapsEnd()
+	case b.peersMayHelp() || (committee(b.cfg).Size() > 1 && b.cfg.Now().Sub(b.restedAt) >= backfillRest):
+		b.askRecords()
+	default:
+		b.startReplay()
+	}
+}
+
+// findGapsEnd reads the root that the peers' records must lead to.
+func (b *backfill) findGapsEnd() {
+	p := b.past
+	var end history.Mark
+	var err error
+	b.working = true
+	b.cfg.Work(func() {
+		err = p.read(history.Run{}, history.Archive, func(v *history.View) (err error) {
+			end, err = v.Since()
+			if err == nil && end.Time == 0 { // the chain had run nothing by then
+				_, err = p.store.Add(history.Run{After: history.Mark{SlotRoot: wire.SlotRoot{Root: end.Root}}, Until: end})
+			}
+			return err
+		})
+	}, func() {
+		b.working = false
+		if err == nil {
+			if end.Slot > b.upTo.Slot { // a new gap
+				b.failures = 0
+			}
+			b.upTo, b.export = end, nil
+			b.fill()
+		}
+	})
+}
+
+func (b *backfill) askRecords() {
+	if b.peer == b.cfg.Self.Index {
+		b.nextPeer()
+	}
+	asked, patience := &wire.AskRecords{Until: b.upTo.Slot, Offset: uint64(len(b.export))}, oldPatience
+	b.asked = asked
+	if b.backfilling() {
+		patience = recentPatience
+	}
+	b.cfg.Send(asked, committee(b.cfg).Nodes[b.peer])
+	b.cfg.After(patience, func() {
+		if b.asked == asked {
+			b.failExport()
+		}
+	})
+}
+
+func (b *backfill) failExport() {
+	b.asked, b.export = nil, nil
+	b.failures, b.restedAt = b.failures+1, b.cfg.Now()
+	b.nextPeer()
+	b.fill()
+}
+
+func (b *backfill) nextPeer() {
+	b.peer = uint8((int(b.peer) + 1) % committee(b.cfg).Size())
+}
+
+func (b *backfill) takeRecords(from wire.NodeID, m *wire.Records) {
+	p := b.past
+	if b.asked == nil || from.Index != b.peer || m.AskRecords != *b.asked {
+		return
+	}
+	if len(m.Data) == 0 || (m.More && len(m.Data) != exportPartBytes) || len(b.export)+len(m.Data) > maxUnvouchedBytes {
+		b.failExport()
+		return
+	}
+	b.asked, b.export = nil, append(b.export, m.Data...)
+	if m.More {
+		b.fill()
+		return
+	}
+	export, upTo := b.export, b.upTo
+	var run history.Run
+	var refused, unwritten error
+	b.export, b.working = nil, true
+	b.cfg.Work(func() {
+		run, refused = history.CheckExport(export, upTo)
+		if refused == nil {
+			_, unwritten = p.store.Add(run)
+		}
+	}, func() {
+		b.working = false
+		switch {
+		case refused != nil:
+			b.cfg.Log.Warn("a peer's history is of no use", "peer", from.Index, "error", refused)
+			b.metrics.runsRefused.Inc()
+			b.failExport()
+		case unwritten != nil: // the next chores try again
+			p.note(unwritten)
+		default:
+			b.metrics.backfilled.Add(float64(len(run.Records)))
+			p.merge()
+			// A short export that leaves the gap open is from a peer that has no more, or that is stalling.
+			if len(export) < history.ExportBytes && len(run.Records) < history.ExportRecords &&
+				run.After.Slot > 0 && p.store.Coverage().NewestGap().Until == run.After.Slot {
+				b.failExport()
+				return
+			}
+			b.failures = 0
+			b.fill()
+		}
+	})
+}
+
+// startReplay waits until the executor has caught up, which comes first, and so knows the registry of all those slots.
+func (b *backfill) startReplay() {
+	if b.replay != nil || b.chain.Behind() || b.chain.Final() <= b.upTo.Slot || b.cfg.Now().Sub(b.replayFailedAt) < replayRest {
+		return
+	}
+	b.cfg.Log.Info("no peer has the missing history, so the chain is being replayed beside its work", "until", b.upTo.Slot)
+	b.replayedTo = max(b.replayedTo, b.upTo.Slot)
+	b.replay = startReplay(b.past, b.origin, b.program, b.fetcher, b.upTo, func(err error) {
+		b.replay = nil
+		if err != nil {
+			b.replayFailedAt = b.cfg.Now()
+			b.cfg.Log.Error("the missing history could not be replayed; that and the peers are tried again", "error", err)
+		}
+		b.fill()
+	})
+}
+
+// takeSlice reports whether a slice is old enough to answer a replay's question.
+func (b *backfill) takeSlice(from wire.NodeID, p *wire.ProvenSlice) bool {
+	if p.Header.Slot > b.replayedTo {
+		return false
+	}
+	if b.replay != nil {
+		b.replay.slices.Receive(from, p)
+	}
+	return true
+}

@@ -1,0 +1,105 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A changing root is told to the peers every compareEvery, and one that stands still every repeatEvery.
+const compareEvery, repeatEvery = 800 * time.Millisecond, 30 * time.Second
+
+// ErrOutvoted is why an executor stops when a quorum of its peers has other roots.
+var ErrOutvoted = errors.New("this replica's root is outvoted")
+
+// comparer exchanges final roots with the chain's other executors.
+type comparer struct {
+	cfg     node.Config
+	chain   Chain
+	metrics *metrics
+	peers   []peerRoots // by seat
+	told    *wire.SignedRoot
+	toldAt  time.Time
+}
+
+type peerRoots struct {
+	pending *wire.SignedRoot // for a slot that is not final here yet
+	dissent *wire.SignedRoot // its last root that could be compared, if that differed
+}
+
+func signRoot(cfg node.Config, root wire.SlotRoot) *wire.SignedRoot {
+	return &wire.SignedRoot{SlotRoot: root, Signature: cfg.Key.Sign(wire.RootDigest(cfg.Network, cfg.Self.Chain, root))}
+}
+
+func signedBy(cfg node.Config, index uint8, m *wire.SignedRoot) bool {
+	return committee(cfg).Key(index).Verify(wire.RootDigest(cfg.Network, cfg.Self.Chain, m.SlotRoot), m.Signature)
+}
+
+// tell sends the newest root if that is due. It has no deadline: the chores give it a turn on an idle chain.
+func (c *comparer) tell(now time.Time) {
+	since := now.Sub(c.toldAt).Abs()
+	if since < compareEvery {
+		return
+	}
+	if newest, _ := c.chain.Newest(); c.told == nil || c.told.SlotRoot != newest.SlotRoot {
+		c.told = signRoot(c.cfg, newest.SlotRoot)
+	} else if since < repeatEvery {
+		return
+	}
+	c.toldAt = now
+	c.cfg.SendLazy(c.told, committee(c.cfg).Nodes...)
+}
+
+func (c *comparer) endTurn(now time.Time) {
+	c.tell(now)
+	for i := range c.peers {
+		c.compare(uint8(i))
+	}
+}
+
+// hearRoot keeps a peer's oldest root that cannot be compared yet, so that a replica that lags still gets to one.
+func (c *comparer) hearRoot(index uint8, m *wire.SignedRoot) {
+	c.compare(index)
+	if p := &c.peers[index]; p.pending == nil || m.Slot < p.pending.Slot {
+		p.pending = m
+	}
+}
+
+// compare stops the executor once a quorum differs from it: one of those is correct. A root commits to all
+// outcomes so far, so they need not have spoken of the same slot.
+func (c *comparer) compare(index uint8) {
+	p := &c.peers[index]
+	theirs := p.pending
+	if theirs == nil || theirs.Slot > c.chain.Final() {
+		return
+	}
+	p.pending = nil
+	mine, ok := c.chain.MarkAt(theirs.Slot)
+	if ok && mine.Root == theirs.Root {
+		p.dissent = nil
+	}
+	if !ok || mine.Root == theirs.Root || !signedBy(c.cfg, index, theirs) {
+		return
+	}
+	if p.dissent == nil {
+		c.cfg.Log.Warn("a peer has another root",
+			"peer", index, "slot", theirs.Slot, "theirs", theirs.Root, "mine", mine.Root)
+	}
+	p.dissent = theirs
+	c.metrics.dissents.Inc()
+	var against []string
+	for i, p := range c.peers {
+		if p.dissent != nil {
+			against = append(against,
+				fmt.Sprintf("executor %d signed %s for slot %d", i, p.dissent.Root, p.dissent.Slot))
+		}
+	}
+	if len(against) >= committee(c.cfg).Quorum {
+		c.cfg.Stop(fmt.Errorf("%w: %s; %s", ErrOutvoted, strings.Join(against, ", "), replica.DivergedAdvice))
+	}
+}

@@ -1,0 +1,79 @@
+package recovery
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/wire"
+)
+
+// offerLife is how long an offered snapshot stays on disk after its last use.
+const offerLife = 10 * time.Second
+
+// offer serves one peer with snapshots and history.
+type offer struct {
+	disk    *disk
+	to      wire.NodeID
+	series  *checkpoint.Series
+	parts   []checkpoint.Part
+	reading int  // parts
+	serving bool // records are being read
+}
+
+func (o *offer) offerSnapshot() {
+	d := o.disk
+	parts, bytes := d.series.Parts()
+	if len(parts) == 0 || d.broken {
+		return
+	}
+	o.series, o.parts = d.series, parts
+	d.cfg.Send(&wire.Snapshot{
+		Slot: o.series.End().Slot, Parts: uint32(len(parts)), Bytes: bytes, Effort: o.series.Effort(),
+		LoadEffort: replica.LoadEffort(d.chain.Replica().State.Table().Len(), bytes),
+	}, o.to)
+}
+
+func (o *offer) servePart(m *wire.AskSnapshotPart) {
+	if int(m.Index) >= len(o.parts) || o.series.End().Slot != m.Slot || o.reading >= partsInFlight {
+		return
+	}
+	d, answer := o.disk, &wire.SnapshotPart{AskSnapshotPart: *m}
+	saved, part := o.series, o.parts[m.Index]
+	d.keepUntil = d.cfg.Now().Add(offerLife)
+	o.reading++
+	var err error
+	d.cfg.Work(func() { answer.Data, err = saved.Read(part) }, func() {
+		o.reading--
+		if err == nil {
+			d.cfg.Send(answer, o.to)
+		}
+		d.afterRead(saved, err)
+	})
+}
+
+// serveRecords leaves a peer to ask again while the slots that it wants are not final.
+func (o *offer) serveRecords(m *wire.AskRecords) {
+	d := o.disk
+	if o.serving || m.Until > d.chain.Final() {
+		return
+	}
+	unsaved := d.unsaved()
+	var export []byte
+	var err error
+	o.serving = true
+	d.cfg.Work(func() {
+		err = d.past.read(unsaved, history.Archive, func(v *history.View) (err error) {
+			export, err = v.Export(m.Until)
+			return err
+		})
+	}, func() {
+		o.serving = false
+		if err == nil {
+			export = export[min(m.Offset, uint64(len(export))):]
+			data := export[:min(len(export), exportPartBytes)]
+			d.cfg.Send(&wire.Records{AskRecords: *m, Data: data, More: len(data) < len(export)}, o.to)
+		}
+	})
+}

@@ -1,0 +1,111 @@
+// Package replica is a copy of a chain: its state, its unresolved work and its root, and how one is built.
+package replica
+
+import (
+	"fmt"
+
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/state"
+)
+
+// DivergedAdvice ends the error of a replica whose results differ from the chain's.
+const DivergedAdvice = "check that the application is deterministic and the same on all replicas, " +
+	"then start this executor with an empty data folder"
+
+// Replica is everything that the log determines.
+type Replica struct {
+	State      *state.State
+	Chain      *resolve.Chain
+	Commitment *Commitment // belongs to whatever computes the roots
+	// Last is the newest slot that was stepped. Its root is set only in a replica that was just built.
+	Last      history.Mark
+	ForgetIDs uint64
+	Effort    uint64 // of all slots so far
+}
+
+// Effort is an estimate of CPU time in microseconds. It bounds how far calls run ahead of their roots, and decides when
+// to save and whether to fetch a snapshot.
+const (
+	effortPerSlot  = 150
+	effortPerEntry = 40
+	effortPerWrite = 6
+	effortPerKey   = 2   // loaded
+	bytesPerEffort = 200 // fetched or written, and hashed
+)
+
+// LoadEffort estimates what it takes to save or load a state.
+func LoadEffort(keys int, bytes uint64) uint64 {
+	return effortPerKey*uint64(keys) + bytes/bytesPerEffort
+}
+
+// Step runs a slot whose sections have so many bytes. The caller applies the changes to State before the next.
+func (r *Replica) Step(in resolve.Input, bytes int) (_ *resolve.Output, _ state.Changes, effort int, _ error) {
+	out, err := r.Chain.Step(Reader(r.State), in)
+	if err != nil {
+		return nil, nil, 0, fmt.Errorf("slot %d: %w", in.Slot, err)
+	}
+	changes := changesOf(out.Writes)
+	effort = effortPerSlot + effortPerWrite*len(out.Writes) + (bytes+len(changes))/bytesPerEffort
+	for i := range in.Batches {
+		effort += effortPerEntry * len(in.Batches[i].Entries)
+	}
+	r.Last.Slot = in.Slot
+	r.Effort += uint64(effort)
+	r.ForgetIDs = max(r.ForgetIDs, out.ForgetIDs)
+	return out, changes, effort, nil
+}
+
+// Commitment computes a chain's roots.
+type Commitment struct {
+	Mark    history.Mark // the last change of the root
+	Link    sig.Hash     // from that root to the earlier ones
+	tree    *state.Tree
+	content sig.Hash
+}
+
+// contentOf commits to a chain's final state, and to all else that resolve keeps.
+func contentOf(tree, chain sig.Hash) sig.Hash {
+	return sig.Digest("harborline/chain-content/1", &tree, &chain)
+}
+
+// Add returns a slot's record, or nil if the slot changed nothing.
+func (c *Commitment) Add(out *resolve.Output, changes state.Changes) *history.Record {
+	c.tree.Apply(changes)
+	content := contentOf(c.tree.Root(), out.Digest)
+	if content == c.content {
+		return nil
+	}
+	r := history.NewRecord(c.Mark, out.Slot, content, out.Outcomes)
+	r.Tree = out.Tree
+	c.Mark = history.Mark{SlotRoot: r.SlotRoot, Time: out.Time}
+	c.content, c.Link = content, r.Link
+	return r
+}
+
+func changesOf(writes []resolve.Write) state.Changes {
+	size := 0
+	for _, w := range writes {
+		size += len(w.Key) + len(w.Value) + 4
+	}
+	changes, key := make(state.Changes, 0, size), make([]byte, 0, 64)
+	for _, w := range writes {
+		key = append(key[:0], w.Key...)
+		changes = changes.Add(key, w.Value)
+	}
+	return changes
+}
+
+// Reader shows a state, a view or a table to resolve. It is for one goroutine.
+func Reader(source interface{ Get(key []byte) []byte }) resolve.State { return &reader{source: source} }
+
+type reader struct {
+	source interface{ Get(key []byte) []byte }
+	key    []byte
+}
+
+func (f *reader) Get(key string) []byte {
+	f.key = append(f.key[:0], key...)
+	return f.source.Get(f.key)
+}

@@ -1,0 +1,79 @@
+package run
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+type metrics struct {
+	slot, openLegs, waitingCalls, provisionalCalls, backlogBytes, keys, ids prometheus.Gauge
+	outcomes, runs, rollbacks, conflicts, panics                            prometheus.Counter
+	refusals                                                                *prometheus.CounterVec
+
+	counted      resolve.Stats // what the counters have been told
+	mostOpenLegs int
+	outcomeCount uint64
+	panicLogged  time.Time
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	family := metric.Of(registerer, "executor")
+	return metrics{
+		slot:             family.Gauge("slot", "The newest slot that has run."),
+		openLegs:         family.Gauge("open_legs", "Legs of unresolved bundles."),
+		waitingCalls:     family.Gauge("waiting_calls", "Calls that wait for a key or their sender."),
+		provisionalCalls: family.Gauge("provisional_calls", "Unconfirmed deciding legs and the calls after them."),
+		backlogBytes:     family.Gauge("backlog_bytes", "Arguments and effects of unresolved work."),
+		keys:             family.Gauge("keys", "Keys in the final state."),
+		ids:              family.Gauge("remembered_ids", "Ids that are used up and not yet forgotten."),
+		outcomes:         family.Counter("outcomes", "Submissions that became final."),
+		runs:             family.Counter("runs", "Runs of calls, repeats included."),
+		rollbacks:        family.Counter("rollbacks", "Missed reports, after which unconfirmed work ran again."),
+		conflicts:        family.Counter("conflicts", "Calls that failed since they waited too long for a key."),
+		panics:           family.Counter("panics", "Slots in which the application panicked."),
+		refusals:         family.CounterBy("limit", "refusals", "Calls that met a limit."),
+	}
+}
+
+// count follows each step. It logs at most one panic a second, since any user may be able to cause them.
+func (m *metrics) count(cfg node.Config, out *resolve.Output) {
+	m.outcomeCount += uint64(len(out.Outcomes))
+	m.outcomes.Add(float64(len(out.Outcomes)))
+	if out.Panic == "" {
+		return
+	}
+	m.panics.Inc()
+	if cfg.Now().Sub(m.panicLogged) >= time.Second {
+		m.panicLogged = cfg.Now()
+		cfg.Log.Warn("the application panicked, which failed its call", "slot", out.Slot, "panic", out.Panic)
+	}
+}
+
+// observe records the chain's figures, once for all the steps of a turn.
+func (m *metrics) observe(r *replica.Replica, slot wire.Slot) {
+	s := r.Chain.Stats()
+	m.mostOpenLegs = max(m.mostOpenLegs, s.OpenLegs)
+	m.slot.Set(float64(slot))
+	m.openLegs.Set(float64(s.OpenLegs))
+	m.waitingCalls.Set(float64(s.Waiting))
+	m.provisionalCalls.Set(float64(s.Provisional))
+	m.backlogBytes.Set(float64(s.BacklogBytes))
+	m.ids.Set(float64(s.IDs))
+	m.keys.Set(float64(r.State.Table().Len()))
+	m.runs.Add(float64(s.Runs - m.counted.Runs))
+	m.rollbacks.Add(float64(s.Rollbacks - m.counted.Rollbacks))
+	m.conflicts.Add(float64(s.Conflicts - m.counted.Conflicts))
+	for limit, count := range s.Refusals {
+		if more := count - m.counted.Refusals[limit]; more > 0 {
+			m.refusals.WithLabelValues(resolve.Limit(limit).String()).Add(float64(more))
+		}
+	}
+	m.counted = s
+}

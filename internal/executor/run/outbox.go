@@ -1,0 +1,62 @@
+package run
+
+import (
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Outbox holds a turn's answers to gateways, so that all their statements share one signature.
+type Outbox struct {
+	cfg      node.Config
+	digests  []sig.Hash
+	blanks   []blank
+	messages []addressed
+}
+
+// blank is a place for the signature of one of the digests.
+type blank struct {
+	into   *wire.TreeSignature
+	digest int
+}
+
+type addressed struct {
+	message wire.Message
+	to      wire.NodeID
+}
+
+// NewOutbox returns an empty outbox.
+func NewOutbox(cfg node.Config) *Outbox { return &Outbox{cfg: cfg} }
+
+// Sign has a statement's signature filled in before the turn's messages leave.
+func (o *Outbox) Sign(digest sig.Hash, into *wire.TreeSignature) {
+	if len(o.digests) == 0 || o.digests[len(o.digests)-1] != digest {
+		o.digests = append(o.digests, digest)
+	}
+	o.blanks = append(o.blanks, blank{into, len(o.digests) - 1})
+}
+
+// Send queues a message, which must not change until the end of the turn.
+func (o *Outbox) Send(m wire.Message, to ...wire.NodeID) {
+	for _, id := range to {
+		o.messages = append(o.messages, addressed{m, id})
+	}
+}
+
+// EndTurn signs and sends.
+func (o *Outbox) EndTurn() {
+	if len(o.digests) > 0 {
+		signatures := o.cfg.Network.SignAll(o.cfg.Self.Index, o.cfg.Key, o.digests)
+		for _, b := range o.blanks {
+			*b.into = signatures[b.digest]
+		}
+	}
+	for _, m := range o.messages {
+		o.cfg.Send(m.message, m.to)
+	}
+	clear(o.blanks)
+	clear(o.messages)
+	o.digests = o.digests[:0]
+	o.blanks = o.blanks[:0]
+	o.messages = o.messages[:0]
+}

@@ -1,0 +1,161 @@
+package run
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A share goes to every sequencer once it has waited twice as long as admission has lately taken, within these
+// bounds. The wait then doubles with each resend, up to a quarter of ReportAge at full pace: with more, every report
+// could miss the log, and only an admitted one shortens the wait again.
+const (
+	minResend = 40 * time.Millisecond
+	maxResend = 320 * time.Millisecond
+	// firstUsual stands in until a report has been admitted, and errs on the long side. In a large network every
+	// executor would otherwise send its first reports to all sequencers, just as load begins.
+	firstUsual = 64 * time.Millisecond
+)
+
+// Log is what a reporter knows of the sequencers. A follower is one.
+type Log interface {
+	Head() wire.Slot
+	Source() wire.NodeID
+	Reach() time.Duration
+}
+
+// Reporter gets the chain's reports into the log.
+type Reporter struct {
+	cfg   node.Config
+	log   Log
+	pairs *sig.Pairs
+
+	admitted wire.Slot // of the chain's newest report in a delivered slice, which may not have run yet
+	newest   wire.Slot // no report of this replica is later
+	sent     []sentShare
+	usual    timing.Estimate // from sending to admission
+	failures int             // resends since the last admission
+	due      time.Time       // of the next resend
+
+	resends prometheus.Counter
+}
+
+type sentShare struct {
+	*wire.ReportShare
+	at time.Time
+}
+
+// NewReporter returns a reporter with nothing to send.
+func NewReporter(cfg node.Config, log Log) *Reporter {
+	return &Reporter{
+		cfg: cfg, log: log, pairs: sig.NewPairs(cfg.Key),
+		resends: metric.Of(cfg.Metrics, "executor").Counter("report_resends", "Report shares sent to all sequencers."),
+	}
+}
+
+// Resume is called when the replica may have unconfirmed reports up to a slot that have not been sent. They are resent
+// after a pause, or at once if they are urgent.
+func (r *Reporter) Resume(through wire.Slot, urgent bool) {
+	r.newest, r.due = through, r.cfg.Now()
+	if !urgent {
+		r.due = r.due.Add(minResend)
+	}
+}
+
+// admissible reports whether the log may still take a report, as far as it has been delivered.
+func (r *Reporter) admissible(report *wire.Report) bool {
+	return report.Slot > r.admitted && report.Slot+r.cfg.Network.Params.ReportAge > r.log.Head()
+}
+
+// Send sends a new report's share. One that is not fresh is left to the resends, by when the log has most likely
+// overtaken it; but after an outage a stale slot can be the newest.
+func (r *Reporter) Send(report *wire.Report, fresh bool) {
+	r.newest = report.Slot
+	if !r.admissible(report) {
+		return
+	}
+	timeout := r.timeout()
+	if r.due.IsZero() {
+		r.due = r.cfg.Now().Add(timeout)
+	}
+	switch {
+	case !fresh:
+	case r.usual.Mean() > timeout: // its age leaves no time for a relay
+		r.cfg.Send(r.shareOf(report), r.cfg.Network.Sequencers().Nodes...)
+	default:
+		r.cfg.Send(r.shareOf(report), r.log.Source())
+	}
+}
+
+func (r *Reporter) timeout() time.Duration {
+	p := &r.cfg.Network.Params
+	most := min(max(time.Duration(p.ReportAge)*p.SlotInterval(), minResend)/4, maxResend)
+	// Admission takes two round trips, also before usual has learnt that.
+	least := max(2*cmp.Or(r.usual.Mean(), firstUsual), 4*r.log.Reach(), minResend)
+	return timing.Backoff{Least: least, Most: most}.Pause(r.failures)
+}
+
+func (r *Reporter) shareOf(report *wire.Report) *wire.ReportShare {
+	if at := slices.IndexFunc(r.sent, func(s sentShare) bool { return s.Report.Slot == report.Slot }); at >= 0 {
+		return r.sent[at].ReportShare
+	}
+	digest := report.Digest(r.cfg.Network)
+	share := &wire.ReportShare{
+		Report: *report, Endorsement: wire.Endorsement{Index: r.cfg.Self.Index, Signature: r.cfg.Key.Sign(digest)},
+		MACs: r.cfg.Network.Sequencers().Vouch(r.pairs, digest),
+	}
+	r.sent = append(r.sent, sentShare{share, r.cfg.Now()})
+	return share
+}
+
+// Delivered takes the reports of a delivered slice.
+func (r *Reporter) Delivered(reports []wire.Report) {
+	before := r.admitted
+	for i := range reports {
+		if reports[i].Chain == r.cfg.Self.Chain {
+			r.admitted, r.failures = reports[i].Slot, 0
+		}
+	}
+	r.sent = slices.DeleteFunc(r.sent, func(s sentShare) bool {
+		if s.Report.Slot <= r.admitted {
+			r.usual.Observe(min(r.cfg.Now().Sub(s.at), maxResend))
+		}
+		return !r.admissible(&s.Report)
+	})
+	if r.newest <= r.admitted {
+		r.due = time.Time{}
+	} else if r.admitted > before && len(r.sent) > 0 {
+		r.due = r.sent[0].at.Add(r.timeout())
+	}
+}
+
+// Due is when Resend should be called, or zero.
+func (r *Reporter) Due() time.Time { return r.due }
+
+// Postpone moves the resend, for a replica that is in no state to make it.
+func (r *Reporter) Postpone() { r.due = r.cfg.Now().Add(r.timeout()) }
+
+// Resend sends all admissible reports to every sequencer, since each needs the one before it. It reports whether
+// there were any.
+func (r *Reporter) Resend(unconfirmed []*wire.Report) bool {
+	r.due = time.Time{}
+	waiting := slices.DeleteFunc(unconfirmed, func(report *wire.Report) bool { return !r.admissible(report) })
+	if len(waiting) == 0 {
+		return false
+	}
+	for _, report := range waiting {
+		r.cfg.Send(r.shareOf(report), r.cfg.Network.Sequencers().Nodes...)
+		r.resends.Inc()
+	}
+	r.failures++
+	r.Postpone()
+	return true
+}

@@ -1,0 +1,165 @@
+package run
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxBacklog is the effort at which slots stop running until earlier ones have their roots: some 20,000 small
+	// calls. Reports then stop too, which shows the gateways that the chain lags.
+	maxBacklog = 1_000_000
+	// Roots are computed for slots of about pieceCost at a time, so that the first answers do not wait for the last.
+	pieceCost = 5 * time.Millisecond
+	// What a root costs for each slot, each write and each outcome.
+	slotCost, writeCost, outcomeCost = 10 * time.Microsecond, 4 * time.Microsecond, time.Microsecond
+	// maxMarks is how many changes of the root stay in memory, for reads and for peers: over a minute's.
+	maxMarks = 8192
+)
+
+// roots are computed beside the events, one piece at a time and in the order of the slots.
+type roots struct {
+	slots   []*Slot // between the two cursors
+	working bool
+	backlog int         // the effort of slots
+	marks   []timedMark // the final slots that changed the root, oldest first; never empty
+	link    sig.Hash    // of the newest mark
+}
+
+// timedMark adds the time of a mark's slot, or zero if the slot was skipped. The mark's own time is the chain's, which
+// stands still in a slot that has only a timer.
+type timedMark struct {
+	history.Mark
+	slotTime wire.Time
+}
+
+// Final is the final cursor.
+func (r *Runner) Final() wire.Slot {
+	if r.Idle() {
+		return r.run
+	}
+	return r.roots.slots[0].Slot - 1
+}
+
+// Idle reports whether the two cursors are equal.
+func (r *Runner) Idle() bool { return len(r.roots.slots) == 0 }
+
+// WhenFinal runs an event just as the slots that have run so far are final.
+func (r *Runner) WhenFinal(event func()) {
+	if r.Idle() {
+		event()
+		return
+	}
+	last := r.roots.slots[len(r.roots.slots)-1]
+	last.then = append(last.then, event)
+}
+
+// Newest returns the last final change of the root, and its link to the earlier ones.
+func (r *Runner) Newest() (history.Mark, sig.Hash) {
+	return r.roots.marks[len(r.roots.marks)-1].Mark, r.roots.link
+}
+
+// MarkAt returns the last change of the root up to a slot, if that slot is final and recent.
+func (r *Runner) MarkAt(slot wire.Slot) (history.Mark, bool) {
+	count := r.roots.marksUpTo(slot)
+	if count == 0 || slot > r.Final() {
+		return history.Mark{}, false
+	}
+	return r.roots.marks[count-1].Mark, true
+}
+
+// PeriodOf returns the times between which the state is known to have been as after a final and recent slot.
+func (r *Runner) PeriodOf(slot wire.Slot) (from, until wire.Time, known bool) {
+	mark, known := r.MarkAt(slot)
+	if next := r.roots.marksUpTo(slot); next < len(r.roots.marks) {
+		return mark.Time, max(r.roots.marks[next].Time, r.roots.marks[next].slotTime), known
+	}
+	until = max(mark.Time, r.time)
+	// The empty slots before the next were skipped, and have no time here.
+	if next := r.queue.Next(); next != nil && next.Slot == r.run+1 {
+		until = max(until, next.Time)
+	}
+	return mark.Time, until, known
+}
+
+func (r *roots) marksUpTo(slot wire.Slot) int {
+	if r.marks[len(r.marks)-1].Slot <= slot {
+		return len(r.marks)
+	}
+	return sort.Search(len(r.marks), func(i int) bool { return r.marks[i].Slot > slot })
+}
+
+// trusted is how many of the slots that have run may become final.
+//
+// A slot from before this start may have been answered for by another program. So it waits until the report that
+// covers it has come back in the log and matched, or the replay has matched the witness and read the log to its end.
+// If running has stopped and no slot is left that is safe, it cannot wait.
+func (r *Runner) trusted(stalled bool) int {
+	slots := r.roots.slots
+	if !r.Replaying() && !r.OwesWitness() {
+		return len(slots)
+	}
+	count := sort.Search(len(slots), func(i int) bool { return slots[i].Slot > r.replica.Chain.Confirmed() })
+	if count == 0 && (stalled || r.roots.backlog >= maxBacklog) {
+		return len(slots)
+	}
+	return count
+}
+
+// Finalize starts on the next roots. stalled says that no more slots will run until these are final.
+func (r *Runner) Finalize(stalled bool) {
+	if r.roots.working || r.Idle() {
+		return
+	}
+	var count int
+	var cost time.Duration
+	for most := r.trusted(stalled); count < most && cost < pieceCost; count++ {
+		s := r.roots.slots[count]
+		cost += slotCost + time.Duration(len(s.Writes))*writeCost + time.Duration(len(s.Outcomes))*outcomeCost +
+			time.Duration(len(s.Changes)) // a nanosecond a byte
+	}
+	if count == 0 {
+		return
+	}
+	r.roots.working = true
+	piece, commitment := slices.Clone(r.roots.slots[:count]), r.replica.Commitment
+	var err error
+	r.cfg.Compute(cost, func() {
+		for _, s := range piece {
+			s.Record = commitment.Add(s.Output, s.Changes)
+		}
+		err = r.witness.note(piece[count-1].Slot, piece[count-1].Digest)
+	}, func() {
+		if err != nil {
+			r.cfg.Stop(fmt.Errorf("writing the chain's store: %w", err))
+			return
+		}
+		for _, s := range piece {
+			r.finish(s)
+		}
+		r.roots.working = false
+	})
+}
+
+// finish moves the final cursor over the oldest slot.
+func (r *Runner) finish(s *Slot) {
+	roots := &r.roots
+	if s.Record != nil {
+		kept := roots.marks[max(len(roots.marks)+1-maxMarks, 0):]
+		roots.marks = append(kept, timedMark{history.Mark{SlotRoot: s.Record.SlotRoot, Time: s.Time}, s.slotTime})
+		roots.link = s.Record.Link
+	}
+	roots.slots[0] = nil
+	roots.slots = roots.slots[1:]
+	roots.backlog -= s.effort
+	r.observer.SlotFinal(s)
+	for _, event := range s.then {
+		event()
+	}
+}

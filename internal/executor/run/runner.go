@@ -1,0 +1,202 @@
+// Package run takes a chain through the log: it runs each slot's calls, computes its root, and tells of it.
+package run
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/wire"
+)
+
+// turnEffort is how much may run before other events get a turn.
+const turnEffort = 50_000
+
+// Queue is the delivered slots that have yet to run.
+type Queue interface {
+	// Next returns the oldest, or nil.
+	Next() *resolve.Input
+	// Fill gives it its entries, if they are ready, and returns the size of its sections.
+	Fill(version *app.Application) (bytes int, ready bool)
+	Pop()
+}
+
+// Slot is a slot that has run.
+type Slot struct {
+	*resolve.Output
+	Changes state.Changes
+	// Fresh says that gateways may still be waiting to hear of it unasked.
+	Fresh bool
+	// Watchers are the gateways that have asked for its outcomes, by the index of an outcome.
+	Watchers map[uint32]wire.MemberSet
+	// Record is set once the slot is final, unless it changed nothing.
+	Record *history.Record
+
+	slotTime wire.Time // zero if the slot was skipped
+	effort   int
+	then     []func() // run once it is final
+}
+
+// Observer is told of each slot twice, in order: when it has run, and when it is final.
+type Observer interface {
+	SlotRan(*Slot)
+	SlotFinal(*Slot)
+}
+
+// Runner keeps a replica and two cursors, with final <= run.
+//
+//   - run is the newest slot whose state is known. Only reports and provisional answers may depend on it.
+//   - final is the newest slot that the log has made final and whose root is known. All else that is told or stored
+//     depends on this one.
+//
+// Only final slots are queued, so the two differ only while roots are being computed. Both also pass the slots in which
+// nothing happened.
+type Runner struct {
+	cfg      node.Config
+	program  replica.Program
+	queue    Queue
+	clock    *Clock
+	witness  *Witness
+	observer Observer
+	metrics  metrics
+
+	replica *replica.Replica
+	run     wire.Slot
+	time    wire.Time // of the last delivered slot that has run; no later slot has an earlier one
+	roots   roots
+}
+
+// NewRunner returns a runner that has no replica yet.
+func NewRunner(
+	cfg node.Config, program replica.Program, queue Queue, clock *Clock, witness *Witness, observer Observer,
+) *Runner {
+	return &Runner{
+		cfg: cfg, program: program, queue: queue, clock: clock, witness: witness, observer: observer,
+		metrics: newMetrics(cfg.Metrics),
+	}
+}
+
+// Install goes on from a loaded state. The runner must be Idle.
+func (r *Runner) Install(loaded *replica.Replica) {
+	if !r.Idle() {
+		panic("a replica was replaced while its roots were being computed")
+	}
+	for next := r.queue.Next(); next != nil && next.Slot <= loaded.Last.Slot; next = r.queue.Next() {
+		r.queue.Pop()
+	}
+	if r.replica != nil { // a snapshot; after a start, only the log tells how old the state is
+		r.time = loaded.Last.Time
+	}
+	r.replica, r.run = loaded, loaded.Last.Slot
+	r.roots.marks, r.roots.link = []timedMark{{Mark: loaded.Last}}, loaded.Commitment.Link
+	r.metrics.counted = resolve.Stats{}
+	r.metrics.observe(loaded, r.run)
+}
+
+// Replica is the state after the slot Ran.
+func (r *Runner) Replica() *replica.Replica { return r.replica }
+
+// Ran is the run cursor.
+func (r *Runner) Ran() wire.Slot { return r.run }
+
+// Time is the newest time that the state is known to hold for.
+func (r *Runner) Time() wire.Time { return max(r.time, r.replica.Chain.Time()) }
+
+// Totals returns the most legs that have been open at once, and the number of outcomes, since the start.
+func (r *Runner) Totals() (mostOpenLegs int, outcomes uint64) {
+	return r.metrics.mostOpenLegs, r.metrics.outcomeCount
+}
+
+// Behind reports whether the next slot to run, or else the newest that has, is stale.
+func (r *Runner) Behind() bool {
+	if next := r.queue.Next(); next != nil {
+		return r.clock.Stale(next.Time)
+	}
+	return r.clock.Stale(r.time)
+}
+
+// Replaying reports whether every slot that has run is from before the start.
+func (r *Runner) Replaying() bool { return r.clock.beforeStart(r.time) }
+
+// OwesWitness reports whether the replay has yet to reach what an earlier process had answered for.
+func (r *Runner) OwesWitness() bool { return r.run < r.witness.slot }
+
+// Run runs the slots that are ready. If it stops only to let other events in, it asks for a turn at once.
+func (r *Runner) Run(now time.Time) (deadline time.Time, err error) {
+	from, effort := r.run, r.replica.Effort
+	for more := true; more && r.queue.Next() != nil && r.roots.backlog < maxBacklog; {
+		if r.replica.Effort-effort > turnEffort {
+			deadline = now
+			break
+		}
+		more, err = r.runNext()
+	}
+	if r.run != from {
+		r.metrics.observe(r.replica, r.run)
+	}
+	return deadline, err
+}
+
+// runNext steps the next timer or else the oldest queued slot. It returns false if that lacks a section.
+func (r *Runner) runNext() (ran bool, err error) {
+	chain, next := r.replica.Chain, r.queue.Next()
+	timer := chain.NextTimer()
+	slot := min(next.Slot, cmp.Or(timer, next.Slot))
+	if err := r.moveTo(slot - 1); err != nil {
+		return false, err
+	}
+	rules, err := r.program.Require(r.cfg.Network, r.cfg.Self.Chain, slot)
+	if err != nil {
+		return false, err
+	}
+	chain.Configure(rules)
+	if slot < next.Slot {
+		err = r.step(resolve.Input{Slot: slot}, 0, next.Time)
+		return err == nil, err
+	}
+	bytes, ready := r.queue.Fill(rules.App)
+	switch {
+	case !ready:
+		return false, nil
+	case len(next.Batches) > 0 || len(next.Reports) > 0 || timer == slot:
+		err = r.step(*next, bytes, next.Time)
+	default:
+		err = r.moveTo(slot)
+	}
+	r.time = next.Time
+	r.queue.Pop()
+	return err == nil, err
+}
+
+// moveTo advances the run cursor to a slot up to which the chain has run.
+func (r *Runner) moveTo(slot wire.Slot) error {
+	if w := r.witness; r.OwesWitness() && slot >= w.slot && r.replica.Chain.Digest() != w.digest {
+		return w.mismatch()
+	}
+	r.run = max(r.run, slot)
+	return nil
+}
+
+// step runs a slot that is no later than a time.
+func (r *Runner) step(in resolve.Input, bytes int, latest wire.Time) error {
+	out, changes, effort, err := r.replica.Step(in, bytes)
+	if err != nil {
+		return fmt.Errorf("%w; %s", err, replica.DivergedAdvice)
+	}
+	if err := r.moveTo(in.Slot); err != nil {
+		return err
+	}
+	r.replica.State.Apply(uint64(in.Slot), changes)
+	s := &Slot{Output: out, Changes: changes, Fresh: !r.clock.Stale(latest), slotTime: in.Time, effort: effort}
+	r.roots.slots = append(r.roots.slots, s)
+	r.roots.backlog += effort
+	r.metrics.count(r.cfg, out)
+	r.observer.SlotRan(s)
+	return nil
+}

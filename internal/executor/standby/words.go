@@ -1,0 +1,107 @@
+package standby
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// A primary vouches in bulk: at a turn that comes vouchEvery after its last word, or once vouchEntries have
+	// gathered, which bounds what a takeover has to catch up on. It wakes for this only after vouchLatest.
+	vouchEvery, vouchLatest = 60 * time.Millisecond, 110 * time.Millisecond
+	vouchEntries            = 64
+	// keptRoots of each peer are remembered at least, and twice as many at most: more than a window of sections.
+	keptRoots = 2048
+)
+
+// words is what replicas tell each other of the sections that they have checked.
+//
+// A replica takes a section's entries as well formed once a quorum of its peers has said so of its root. One of those
+// is correct, a correct replica says so only after checking every entry itself, and the answer depends on the bytes
+// alone.
+type words struct {
+	cfg node.Config
+
+	committee *wire.Committee // whose members said what is in heard
+	standbys  []wire.NodeID
+	heard     []recentRoots // by seat, so that a flood from one evicts nobody else's
+
+	untold        wire.WellFormed
+	untoldEntries int
+	toldAt        time.Time
+}
+
+type recentRoots struct{ newer, older map[sig.Hash]bool }
+
+func (r *recentRoots) add(root sig.Hash) {
+	if r.newer == nil || len(r.newer) >= keptRoots {
+		r.newer, r.older = map[sig.Hash]bool{}, r.newer
+	}
+	r.newer[root] = true
+}
+
+// peers returns the chain's present committee, and forgets what an earlier one said: the liars of two may be a quorum.
+func (w *words) peers() *wire.Committee {
+	present := w.cfg.Network.Executors(w.cfg.Self.Chain)
+	if present != w.committee {
+		w.committee, w.heard = present, make([]recentRoots, present.Size())
+		w.standbys = nil
+		for _, id := range present.Nodes {
+			if present.Standby(id.Index) {
+				w.standbys = append(w.standbys, id)
+			}
+		}
+	}
+	return present
+}
+
+// Hear takes a peer's word.
+func (w *words) Hear(seat uint8, m *wire.WellFormed) {
+	if int(seat) < w.peers().Size() {
+		for _, root := range m.Roots {
+			w.heard[seat].add(root)
+		}
+	}
+}
+
+// Vouched reports whether a quorum of peers has found every entry of a section well formed.
+func (w *words) Vouched(root sig.Hash) bool {
+	missing := w.peers().Quorum
+	for i := range w.heard {
+		if w.heard[i].newer[root] || w.heard[i].older[root] {
+			missing--
+		}
+	}
+	return missing <= 0
+}
+
+func (w *words) note(root sig.Hash, entries int) {
+	if len(w.standbys) == 0 {
+		return
+	}
+	w.untold.Roots = append(w.untold.Roots, root)
+	w.untoldEntries += entries
+	if len(w.untold.Roots) == wire.MaxWellFormed {
+		w.send(w.cfg.Now())
+	}
+}
+
+func (w *words) tell(now time.Time) (deadline time.Time) {
+	if len(w.untold.Roots) == 0 {
+		return time.Time{}
+	}
+	if w.untoldEntries < vouchEntries && now.Sub(w.toldAt).Abs() < vouchEvery {
+		return w.toldAt.Add(vouchLatest)
+	}
+	w.send(now)
+	return time.Time{}
+}
+
+func (w *words) send(now time.Time) {
+	w.cfg.SendLazy(&w.untold, w.standbys...)
+	w.untold.Roots = w.untold.Roots[:0]
+	w.untoldEntries, w.toldAt = 0, now
+}

@@ -1,0 +1,161 @@
+package executor_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// restingWorld returns chain 1's primaries and its standby, which has gone to rest.
+func restingWorld(t *testing.T, seed uint64, chains int) (w *world, first, second, standby *sim.Node) {
+	w = newWorld(t, seed, chains)
+	require.True(t, w.Network.Executors(1).Standby(1))
+	w.load(500*time.Millisecond, 10)
+	standby = w.executor(1, 1)
+	require.EqualValues(t, 1, w.metric(standby, "resting"))
+	return w, w.executor(1, 0), w.executor(1, 2), standby
+}
+
+// await does a gateway's part: it calls the standbys once an outcome has had too few signatures for 20 ms. It returns
+// how long the outcome took.
+func (w *world) await(s *wire.Submission) time.Duration {
+	began, key := w.Now(), outcomeKey{0, 1, s.Header.ID()}
+	w.submit(0, s)
+	require.True(w.t, w.RunUntil(time.Second, func() bool { return w.outcomes[key] != nil }))
+	if !w.RunUntil(20*time.Millisecond, func() bool { return len(w.outcomes[key].by) >= 2 }) {
+		w.gateway(0).Send(&wire.TakeOver{}, w.Network.Executors(1).Nodes...)
+	}
+	w.outcome(0, s)
+	return w.Now().Sub(began)
+}
+
+func TestAStandbyRunsEveryCallButChecksAndSendsNothing(t *testing.T) {
+	t.Parallel()
+	w, primary, _, standby := restingWorld(t, 1, 2)
+	w.Run(time.Second)
+	outcomes, vouched := w.metric(standby, "outcomes_total"), w.metric(standby, "vouched_entries_total")
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		switch m.(type) {
+		case *wire.Results, *wire.ReportShare:
+			require.NotEqual(t, standby, from)
+		}
+		return m
+	}
+	for _, s := range w.load(time.Second, 10) {
+		w.outcome(0, s)
+	}
+	w.requireSameRoots(1)
+	require.Equal(t, w.metric(primary, "outcomes_total"), w.metric(standby, "outcomes_total"))
+	require.Equal(t, w.metric(standby, "outcomes_total")-outcomes, w.metric(standby, "vouched_entries_total")-vouched)
+	require.Zero(t, w.metric(standby, "takeovers_total")+w.metric(standby, "sections_fetched_total"))
+	require.Zero(t, w.metric(primary, "vouched_entries_total"))
+}
+
+func TestOnePeersWordPassesNoForgery(t *testing.T) {
+	t.Parallel()
+	w, liar, honest, standby := restingWorld(t, 2, 1)
+	const rounds = 4
+	for range rounds {
+		w.load(2*time.Second, 10)
+		require.EqualValues(t, 1, w.metric(standby, "resting"))
+		var batch []*wire.Submission
+		var section []byte
+		for i := range 10 {
+			if batch = append(batch, w.pay(1)); i == 7 {
+				batch[i].Legs[0].Signature[0]++
+			}
+			section = batch[i].AppendEntry(section, 0)
+		}
+		root := dispersal.SectionRoot(w.Network.CodingFor(0), section)
+		liar.Send(&wire.WellFormed{Roots: []sig.Hash{root, root}}, standby.ID, honest.ID)
+		w.submit(0, batch...)
+		w.outcome(0, batch[9])
+	}
+	w.requireSameRoots(1)
+	require.EqualValues(t, rounds, w.metric(honest, "malformed_entries_total"))
+	require.EqualValues(t, rounds, w.metric(standby, "malformed_entries_total"))
+}
+
+func TestAFailedPrimaryIsWaitedForOnlyOnce(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{200 * time.Millisecond, time.Hour} {
+		w, late, _, standby := restingWorld(t, 3, 1)
+		w.Distance = func(from, to *sim.Node) time.Duration {
+			if from == late && to.ID.Role != wire.RoleSequencer {
+				return delay
+			}
+			return 0
+		}
+		require.Less(t, w.await(w.pay(1)), 60*time.Millisecond)
+		for range 200 {
+			require.Less(t, w.await(w.pay(1)), 30*time.Millisecond)
+		}
+		require.EqualValues(t, 1, w.metric(standby, "takeovers_total"))
+		if delay < time.Second {
+			w.Distance = nil
+			w.load(time.Second, 10)
+			require.EqualValues(t, 1, w.metric(standby, "resting"))
+		}
+	}
+}
+
+func TestAPrimaryThatOnlyVouchesIsTrustedLessAndLess(t *testing.T) {
+	t.Parallel()
+	w, mute, _, standby := restingWorld(t, 4, 1)
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if _, results := m.(*wire.Results); results && from == mute {
+			return nil
+		}
+		return m
+	}
+	for began := w.Now(); w.Now().Sub(began) < 15*time.Second; {
+		require.Less(t, w.await(w.pay(1)), 60*time.Millisecond)
+	}
+	require.LessOrEqual(t, w.metric(standby, "takeovers_total"), 6.0)
+}
+
+func TestAPrimaryCallsTheStandbyForAMissingReport(t *testing.T) {
+	t.Parallel()
+	w, dead, _, _ := restingWorld(t, 5, 2)
+	dead.Kill()
+	bundle, began := w.sign("pay", payment{0, 1, 0}, 1, 2), w.Now()
+	w.submit(0, bundle)
+	require.Equal(t, wire.Committed, w.outcome(0, bundle).Reason.Cause)
+	require.Less(t, w.Now().Sub(began), 90*time.Millisecond, "30 ms are usual")
+}
+
+func TestNoStandbyRestsAcrossRegions(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	standby := w.executor(1, 1)
+	w.Apart = func(a, b wire.NodeID) time.Duration {
+		if a.Role == b.Role && (a == standby.ID || b == standby.ID) {
+			return 10 * time.Millisecond
+		}
+		return 0
+	}
+	w.load(2*time.Second, 10)
+	require.Zero(t, w.metric(standby, "resting")+w.metric(standby, "takeovers_total"))
+}
+
+func TestProvisionalResultsComeOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	for _, asked := range []bool{false, true} {
+		w := newWorld(t, 7, 2)
+		w.provisional = asked
+		bundle := w.pay(1, 2)
+		w.submit(0, bundle)
+		w.outcome(0, bundle)
+		require.Equal(t, asked, slices.ContainsFunc(w.heard, func(h heard) bool {
+			results, ok := h.m.(*wire.Results)
+			return ok && len(results.Provisional) > 0
+		}))
+	}
+}
