@@ -19,12 +19,11 @@ func (g *Gateway) noteLag(previous wire.Time) {
 	if last := g.batcher.slotAt; !last.IsZero() {
 		g.lag = max(g.lag+g.cfg.Now().Sub(last)-g.newest.Time.Std().Sub(previous.Std()), 0)
 	}
-	if g.behind() && g.cfg.Now().Sub(g.lagAsked).Abs() >= mostRoundPause {
+	if g.behind() && g.cfg.Now().Sub(g.lagAsked).Abs() >= longestDelay {
 		g.lagAsked = g.cfg.Now()
-		g.barrier.hold(&read{passed: func() {
+		g.Barrier(func() {
 			g.lag, g.lagAsked = 0, time.Time{}
 			g.admitter.publish()
-		}})
-		g.barrier.hurry()
+		})
 	}
 }

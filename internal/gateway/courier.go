@@ -50,15 +50,6 @@ func (c *courier) push(sections []dispersal.Section) {
 // stored is told of each receipt.
 func (c *courier) stored() {
 	if c.early {
-		if c.early = false; !c.barrier.holdsReads() {
-			c.hurry()
-		}
-	}
-}
-
-// released is told that the barrier has let reads through.
-func (c *courier) released() {
-	if l := c.batcher.lanes[small]; l.awaited == 0 && l.coding == 0 && !c.early {
 		c.hurry()
 	}
 }
@@ -72,7 +63,6 @@ func (c *courier) hurry() {
 
 func (c *courier) leave() {
 	c.left, c.early = c.cfg.Now(), false
-	c.reads.flush.ring() // first, since an executor checks a section before it takes the next message
 	for _, section := range c.sections {
 		// A chain that is not moving would only pile the hints up.
 		if c.admitter.chains[section.Chain].Shed() < 1 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/gateway/recent"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 )
@@ -123,6 +124,10 @@ func (s *flights) finish(f *flight, u Update, place wire.Place, slot wire.Slot, 
 		s.admitter.chains[f.legs[0].chain].window.Passed(now, 1, f.timing.Final-f.timing.Saved)
 	}
 	s.metrics.finished.Inc()
-	s.pulse.resolved(f, slot, cause, now)
+	legs := make([]recent.Leg, 0, wire.MaxLegs)
+	for i := range f.legs {
+		legs = append(legs, recent.Leg{Chain: f.legs[i].chain, Signer: f.legs[i].signer})
+	}
+	s.Finished(f.id, slot, cause, f.timing, legs, now)
 	s.tell(f, u)
 }

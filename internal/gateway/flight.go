@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/gateway/recent"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
@@ -40,7 +41,7 @@ type leg struct {
 	chain       wire.ChainID
 	size        int
 	claim       admission.Claim
-	signer      signerPrint
+	signer      recent.Print
 	ran         bool
 	provisional ProvisionalLeg
 	outcome     ChainOutcome    // its Attestation is nil until it is known
@@ -78,7 +79,7 @@ func newFlight(n *wire.Network, id wire.ID, s *wire.Submission, arrived time.Tim
 		l, chain := &s.Legs[i], s.Header.Legs[i].Chain
 		size := shared + len(l.Method) + len(l.Args) + len(l.Memo)
 		f.legs[i] = leg{
-			chain: chain, size: size, claim: senders.Claim(&l.Signer, chain, size), signer: printOf(&l.Signer),
+			chain: chain, size: size, claim: senders.Claim(&l.Signer, chain, size), signer: recent.PrintOf(&l.Signer),
 		}
 		f.size += size
 	}
@@ -171,6 +172,11 @@ func (g *Gateway) Submit(c *Checked, watch func(Update)) Cancel {
 	return func() { s.cancel(w) }
 }
 
+// endingLife is how long Ending waits.
+const endingLife = 10 * time.Second
+
+var errNoExecutors = refusal.New(refusal.Unavailable, "too few of the chain's executors answer").After(2 * retrySoon)
+
 // Ending waits for the last update of the submission with this header, and does not send it. Unlike Lookup, it gives
 // the word of all its chains.
 func (g *Gateway) Ending(h *wire.Header, done func(*Update, *refusal.Error)) Cancel {
@@ -182,7 +188,7 @@ func (g *Gateway) Ending(h *wire.Header, done func(*Update, *refusal.Error)) Can
 	if c.flight = newPassiveFlight(g.net, c.ID, h, g.cfg.Now()); g.follower == nil {
 		c.Refusal = errStarting
 	}
-	deadline := g.cfg.After(fetchLife, func() {
+	deadline := g.cfg.After(endingLife, func() {
 		silent := max(slices.IndexFunc(c.flight.submitter.flight.legs, leg.silent), 0)
 		cancel()
 		done(nil, errNoExecutors.On(g.net.Chain(h.Legs[silent].Chain).Name))

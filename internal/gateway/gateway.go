@@ -16,18 +16,23 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/gateway/admin"
 	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/gateway/query"
+	"harborline.example/harborline/internal/gateway/recent"
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/quorum"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
-// readyWithin is how old the newest slot may be for the gateway to count as caught up.
-const readyWithin = 3 * time.Second
-
 // Gateway is a node.Core.
 type Gateway struct {
+	*queries
+	*admins
+	*history
+
 	cfg     node.Config
 	net     *wire.Network
 	metrics *metrics
@@ -41,27 +46,16 @@ type Gateway struct {
 	lag         time.Duration          // by which that came later than slots do at their best
 	lagAsked    time.Time              // when the barrier was last asked whether that lag is real
 	joiners     map[uint8]bool         // the sequencers that have told us their newest slot
-	petitioners []*petitioner          // callers of Change
 	noted       uint32                 // one more than the amendments that NoteRegistry has seen
-	wanted      []*sliceWant
-	pulse       *pulse
 
 	verifier *quorum.Verifier
 	admitter *admitter
 	batcher  *batcher
 	flights  *flights
 	outcomes *outcomes
-	lookups  *lookups
-	barrier  *barrier
-	reads    *reads
 	courier  *courier
-	fetches  *fetches
-	probes   *probes
-	spans    *spans
 	inquests *inquests
 	recalls  *recalls
-	pages    *pages
-	sections *pastSections
 }
 
 // New starts a gateway.
@@ -69,21 +63,15 @@ func New(cfg node.Config) (*Gateway, error) {
 	if cfg.Self.Role != wire.RoleGateway {
 		return nil, fmt.Errorf("%s is not a gateway's seat", cfg.Network.Name(cfg.Self))
 	}
-	g := &Gateway{cfg: cfg, net: cfg.Network, metrics: newMetrics(cfg), joiners: map[uint8]bool{}, pulse: newPulse()}
+	g := &Gateway{cfg: cfg, net: cfg.Network, metrics: newMetrics(cfg), joiners: map[uint8]bool{}}
 	g.gate.senders = admission.NewSenders(wire.MaxChains, cfg.Rand().Uint64())
 	g.verifier = quorum.NewVerifier(cfg.Env)
 	g.admitter, g.batcher, g.flights, g.outcomes = newAdmitter(g), newBatcher(g), newFlights(g), newOutcomes(g)
-	g.lookups, g.barrier, g.reads = newLookups(g), newBarrier(g), newReads(g)
-	g.fetches, g.probes, g.spans = newFetches(g), newProbes(g), newSpans(g)
+	g.queries = query.New(cfg, &g.view, g.verifier, g.metrics.refused)
+	g.admins = admin.New(cfg, &g.view, func() int { return len(g.flights.byID) }, g.metrics.refused)
+	g.history = recent.New(cfg.Now)
 	g.courier, g.inquests = newCourier(g), newInquests(g)
 	g.recalls = &recalls{Gateway: g}
-	g.pages = &pages{
-		cfg: cfg, nearest: func() uint8 { return g.follower.Source().Index }, read: g.metrics.inquestSlices.Add,
-		wants: map[wire.AskSlices]*pageWant{},
-	}
-	g.sections = &pastSections{
-		fetch: g.Fetch, kept: map[sectionKey]*pastSection{}, callers: map[sectionKey][]func(*pastSection){},
-	}
 	g.NoteRegistry()
 	g.admitter.publish()
 	g.seek()
@@ -92,10 +80,8 @@ func New(cfg node.Config) (*Gateway, error) {
 
 // Receive implements node.Core.
 func (g *Gateway) Receive(from wire.NodeID, m wire.Message) {
-	g.probes.hear(from)
-	if m, ok := m.(*wire.Fitness); ok {
-		g.hearFitness(from, m)
-	}
+	g.admins.Receive(from, m)
+	g.queries.Receive(from, m)
 	switch from.Role {
 	case wire.RoleSequencer:
 		g.fromSequencer(from, m)
@@ -117,11 +103,7 @@ func (g *Gateway) fromSequencer(from wire.NodeID, m wire.Message) {
 	case *wire.FoundSlice:
 		if g.follower == nil {
 			g.join(from.Index, &m.ProvenSlice)
-		} else {
-			g.foundSlice(&m.ProvenSlice)
 		}
-	case *wire.FoundSlices:
-		g.pages.receive(from.Index, m)
 	case *wire.StoreRefused:
 		g.batcher.sequencerFull[from.Index] = g.cfg.Now()
 		g.admitter.publish() // no slot may come to do so
@@ -130,7 +112,9 @@ func (g *Gateway) fromSequencer(from wire.NodeID, m wire.Message) {
 			g.batcher.clocked(from, m.Time)
 		}
 	case *wire.Tip:
-		g.barrier.receive(from.Index, m)
+		if g.follower != nil {
+			g.expectSlot()
+		}
 	}
 }
 
@@ -140,8 +124,6 @@ func (g *Gateway) fromStorage(from wire.NodeID, m wire.Message) {
 		g.batcher.receive(from.Index, m)
 	case *wire.StoreRefused:
 		g.batcher.refused(from.Index, m)
-	case *wire.Shards:
-		g.fetches.fetcher.Receive(from, m)
 	}
 }
 
@@ -153,24 +135,17 @@ func (g *Gateway) fromExecutor(from wire.NodeID, m wire.Message) {
 	case *wire.Unresolved:
 		for i := range m.IDs {
 			g.flights.unresolved(from, &m.IDs[i])
-			g.lookups.unresolved(from, m.Slot, &m.IDs[i])
 		}
-	case *wire.Answers:
-		g.reads.receive(from, m)
-	case *wire.Roots:
-		g.probes.receive(from, m)
-	case *wire.SpanShare:
-		g.spans.receive(from, m)
-	case *wire.SpanMissing:
-		g.spans.missing(from, m)
 	}
 }
 
 // EndTurn implements node.Core.
 func (g *Gateway) EndTurn() time.Time {
+	now := g.cfg.Now()
+	deadline := timing.Earliest(g.queries.EndTurn(now), g.admins.EndTurn(now))
 	g.verifier.EndTurn()
 	g.deliverUpdates()
-	return time.Time{}
+	return deadline
 }
 
 // refreshView is called once admission has heard of a slot.
@@ -187,7 +162,7 @@ func (g *Gateway) refreshView() {
 
 // Ready implements node.Core.
 func (g *Gateway) Ready() bool {
-	return g.follower != nil && g.cfg.Now().Sub(g.newest.Time.Std()) < readyWithin
+	return g.view.Ready(g.cfg.Now())
 }
 
 // Close implements node.Core.
@@ -218,9 +193,9 @@ func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
 	g.follower = follower.New(g.cfg, follower.Options{
 		Topic: wire.Overview, After: g.newest.Slot, EverySlot: true, Signed: true, Deliver: g.deliver,
 	})
-	g.lookups.joined = g.newest.Slot
 	g.admitter.observe(&wire.ProvenSlice{Header: g.newest})
 	g.refreshView()
+	g.Slot(&wire.ProvenSlice{Header: g.newest})
 	g.admitter.publish()
 }
 
@@ -233,11 +208,9 @@ func (g *Gateway) deliver(p *wire.ProvenSlice) {
 	g.admitter.observe(p)
 	g.refreshView()
 	g.batcher.ordered(p, previous)
-	g.lookups.observe(p)
-	g.pulse.ordered(p, g.cfg.Now())
+	g.Ordered(p, g.cfg.Now())
 	g.outcomes.release()
-	g.barrier.release()
-	g.reads.advance()
+	g.Slot(p)
 	g.admitter.publish()
 	g.expectSlot()
 }
@@ -258,6 +231,6 @@ func (g *Gateway) FinalHeader() []byte {
 }
 
 // expectSlot tells the follower whether we know that a slot is due.
-func (g *Gateway) expectSlot() { g.follower.Expect(g.batcher.awaitsSlot() || g.barrier.awaitsSlot()) }
+func (g *Gateway) expectSlot() { g.follower.Expect(g.batcher.awaitsSlot() || g.AwaitsSlot()) }
 
 func nothingToCancel() {}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 )
@@ -23,9 +24,8 @@ type suspect struct {
 	lapsed  wire.Slot       // the first that was seen past the expiry
 	dueAt   time.Time       // when the next proof may be tried; zero until there is one
 	reading bool
-	found   wire.Place   // of a copy that only the log told of
-	passed  []wire.Place // the sections that a proof without a copy covers, newest first
-	allYes  bool         // so only its chains can end it
+	found   wire.Place // of a copy that only the log told of
+	allYes  bool       // so only its chains can end it
 }
 
 // inquests find the log's proof of an abort, in place of the word of a chain that gives none. proof.Inquest has the
@@ -63,7 +63,7 @@ func (s *inquests) review() {
 		case p.Until > s.newest.Slot:
 			s.hurry(now)
 		case f.dueAt.IsZero(): // its chains have a last moment in which to give their own word
-			f.dueAt = now.Add(s.reads.toAnswer.patience(0, 2*reviewEvery, mostAskPause))
+			f.dueAt = now.Add(max(2*reviewEvery, 2*s.view.RoundTrip))
 			wanted.add(f.flight, func(wire.ChainID) bool { return true })
 		case !now.Before(f.dueAt):
 			s.try(f, p)
@@ -137,91 +137,19 @@ func (s *inquests) proofFor(f *suspect, chain wire.ChainID) (best wire.LogProof,
 }
 
 func (s *inquests) try(f *suspect, p wire.LogProof) {
-	subject := f.subject()
-	q, err := proof.NewInquest(s.net, subject, p)
-	if f.reading = true; err != nil {
-		s.judged(f, p, proof.Word{}, err)
-		return
-	}
-	if f.passed = nil; p.Copy.Slot == 0 {
-		s.read(f, p, q, nil)
-		return
-	}
-	s.sections.get(p.Chain, p.Copy, func(section *pastSection) {
+	f.reading = true
+	s.Prove(f.subject(), p, func(proven query.Proven, err error) {
+		f.reading, f.allYes = false, errors.Is(err, proof.ErrAllYes)
 		switch {
-		case section == nil:
-			s.putOff(f)
-		case !section.ids[f.id]:
-			s.judged(f, p, proof.Word{}, proof.ErrNoCopy)
-		default:
-			s.read(f, p, q, section.data)
+		case errors.Is(err, query.ErrLater):
+			f.dueAt = s.cfg.Now().Add(longestDelay)
+		case err != nil:
+			f.tried = append(f.tried, p)
+		case proven.Copy.Slot != 0 && f.found.Slot == 0:
+			f.found = proven.Copy
+		case !f.over:
+			f.legOn(p.Chain).fromLog = &logWord{p, proven.Word}
+			s.flights.conclude(f.flight, s.cfg.Now())
 		}
 	})
-}
-
-func (s *inquests) read(f *suspect, p wire.LogProof, q *proof.Inquest, section []byte) {
-	switch {
-	case f.over:
-	case q.Next() == 0:
-		if word, err := q.Conclude(section); err == nil && p.Copy.Slot == 0 && f.found.Slot == 0 {
-			s.seekCopy(f, p, word)
-		} else {
-			s.judged(f, p, word, err)
-		}
-	default:
-		s.pages.get(p.Chain, q.Next(), func(page *proof.Page) {
-			if page == nil {
-				s.putOff(f)
-				return
-			}
-			if q.Read(page); p.Copy.Slot == 0 {
-				f.noteSections(page)
-			}
-			s.read(f, p, q, section)
-		})
-	}
-}
-
-func (f *suspect) noteSections(page *proof.Page) {
-	for i := range page.Found.Slices {
-		p := &page.Found.Slices[i]
-		for _, batch := range slices.Backward(p.Slice.Batches) {
-			if p.Header.Time >= f.validFrom && p.Header.Time <= f.expiry && len(f.passed) < maxSearched {
-				f.passed = append(f.passed, wire.Place{Slot: p.Header.Slot, Batch: batch.Index})
-			}
-		}
-	}
-}
-
-// seekCopy reads the chain's last sections, oldest first, before a proof without a copy is used. A bundle that is in
-// one has aborted, and is better not called expired.
-func (s *inquests) seekCopy(f *suspect, p wire.LogProof, word proof.Word) {
-	if f.over || len(f.passed) == 0 {
-		s.judged(f, p, word, nil)
-		return
-	}
-	place := f.passed[len(f.passed)-1]
-	f.passed = f.passed[:len(f.passed)-1]
-	s.sections.get(p.Chain, place, func(section *pastSection) {
-		switch {
-		case section == nil:
-			s.putOff(f)
-		case section.has(s.net, p.Chain, f.subject()):
-			f.found, f.reading = place, false
-		default:
-			s.seekCopy(f, p, word)
-		}
-	})
-}
-
-func (s *inquests) putOff(f *suspect) { f.reading, f.dueAt = false, s.cfg.Now().Add(mostAskPause) }
-
-func (s *inquests) judged(f *suspect, p wire.LogProof, word proof.Word, err error) {
-	f.reading, f.allYes = false, errors.Is(err, proof.ErrAllYes)
-	if err != nil {
-		f.tried = append(f.tried, p)
-	} else if !f.over {
-		f.legOn(p.Chain).fromLog = &logWord{p, word}
-		s.flights.conclude(f.flight, s.cfg.Now())
-	}
 }

@@ -13,7 +13,7 @@ type metrics struct {
 	refusals    *prometheus.CounterVec
 	batchBytes  prometheus.Histogram
 
-	saved, finished, reads, polls, inquestSlices                 prometheus.Counter
+	saved, finished, polls                                       prometheus.Counter
 	resentStores, resentCertificates, stuckLanes, droppedResults prometheus.Counter
 
 	levels    []level
@@ -32,12 +32,9 @@ func newMetrics(cfg node.Config) *metrics {
 		refusals: family.CounterBy("code", "refusals", "Requests refused."),
 		batchBytes: family.Histogram("batch_bytes", "Sizes of sealed batches.",
 			prometheus.ExponentialBuckets(1<<10, 4, 7)),
-		saved:    family.Counter("saved", "Submissions ordered."),
-		finished: family.Counter("final", "Submissions followed to their outcomes."),
-		reads:    family.Counter("reads", "Reads served."),
-		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
-		inquestSlices: family.Counter("inquest_slices",
-			"Slices read to prove the abort of bundles with a chain that gives no word."),
+		saved:              family.Counter("saved", "Submissions ordered."),
+		finished:           family.Counter("final", "Submissions followed to their outcomes."),
+		polls:              family.Counter("polls", "Legs whose outcomes had to be asked for."),
 		resentStores:       family.Counter("resent_stores", "Shards of a batch sent to a storage node again."),
 		resentCertificates: family.Counter("resent_certificates", "Certificates sent to the sequencers again."),
 		stuckLanes:         family.Counter("stuck_lanes", "Lanes given up with batches in them."),
@@ -68,13 +65,6 @@ func (m *metrics) addLevels(family metric.Family) {
 	})
 	add("attestations", "Attestations held.", func(g *Gateway) int { return len(g.outcomes.byAge) })
 	add("signatures_queued", "Nodes' signatures to check.", func(g *Gateway) int { return g.verifier.Queued() })
-	add("questions", "Questions of unfinished reads.", func(g *Gateway) int { return g.reads.questions })
-	add("lookups", "Callers waiting for a lookup.", func(g *Gateway) int { return g.lookups.callers })
-	add("spans", "Callers waiting for a span.", func(g *Gateway) int { return g.spans.callers })
-	add("fetches", "Batches being read back.", func(g *Gateway) int { return len(g.fetches.open) })
-	add("probes", "Callers waiting for roots or the status.", func(g *Gateway) int {
-		return len(g.probes.roots) + len(g.probes.callers)
-	})
 }
 
 // refused is safe for concurrent use.

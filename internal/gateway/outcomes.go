@@ -185,10 +185,7 @@ func (o *outcomes) deliver(signed *wire.SignedAttestation, list []wire.ProvenOut
 		if f := o.flights.byID[id]; f != nil {
 			o.flights.resolved(f, proven, now)
 		}
-		if asked := o.lookups.byKey[lookupKey{id, signed.Statement.Chain}]; asked != nil {
-			outcome := proven
-			o.lookups.finish(asked, &LookupReply{Outcome: &outcome}, nil)
-		}
+		o.Outcome(proven)
 	}
 }
 

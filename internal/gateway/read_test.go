@@ -177,7 +177,7 @@ func TestReadsOfAStuckChainAreRefusedWithoutAskingIt(t *testing.T) {
 	require.Nil(t, no)
 }
 
-func TestAChainThatOwesManyAnswersGetsNoNewReads(t *testing.T) {
+func TestAChainThatDoesNotAnswerHoldsUpOnlyItsOwnReads(t *testing.T) {
 	w := newWorld(t)
 	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
 		if _, ok := m.(*wire.Answers); ok && from.ID.Chain == 1 {
@@ -185,24 +185,31 @@ func TestAChainThatOwesManyAnswersGetsNoNewReads(t *testing.T) {
 		}
 		return m
 	}
-	served := 0
+	served, refused := map[string]int{}, map[string]int{}
 	req := gateway.ReadRequest{Questions: []gateway.Question{{Chain: 1, Question: wire.Question{Query: "total"}}}}
-	w.on(0, func(g *gateway.Gateway) {
-		for range 300 {
-			g.Read(req, func(_ *gateway.ReadReply, no *refusal.Error) {
-				require.Nil(t, no)
-				served++
-			})
-		}
-	})
+	flood := func(caller string, count int) {
+		w.on(0, func(g *gateway.Gateway) {
+			for req.Caller = caller; count > 0; count-- {
+				g.Read(req, func(_ *gateway.ReadReply, no *refusal.Error) {
+					if no == nil {
+						served[caller]++
+						return
+					}
+					require.Equal(t, []any{refusal.Overloaded, "chain-1"}, []any{no.Code, no.Chain})
+					refused[caller]++
+				})
+			}
+		})
+	}
+	flood("greedy", wire.MaxOpenReads)
+	flood("modest", 300)
+	require.Equal(t, map[string]int{"greedy": wire.MaxOpenReads / 2}, refused)
 	w.Run(time.Second)
-	_, no := w.read(0, gateway.ReadRequest{}, 1)
-	require.Equal(t, []any{refusal.Overloaded, "chain-1"}, []any{no.Code, no.Chain})
 	w.requireTotal(0, 2, 0)
 
 	w.Filter = nil
 	w.Run(time.Second)
-	require.Equal(t, 300, served)
+	require.Equal(t, map[string]int{"greedy": wire.MaxOpenReads / 2, "modest": 300}, served)
 	w.requireTotal(0, 1, 0)
 }
 

@@ -61,7 +61,6 @@ func (l *lane) schedule() {
 func (l *lane) onBeat() {
 	l.startChecks(1)
 	l.view.LastSeal, l.view.NextSeal = l.cfg.Now(), time.Time{}
-	l.barrier.hurry()
 	if l.awaited = len(l.checks); l.awaited == 0 {
 		l.sealOnBeat()
 	}

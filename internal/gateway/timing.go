@@ -14,6 +14,9 @@ type delay struct {
 	least time.Duration
 }
 
+// gatherFor is how long a request waits for others to share a message with.
+const gatherFor = time.Millisecond
+
 // longestDelay caps each sample: an outage is no measure of a link, and must not slow the recovery from it.
 const longestDelay = 400 * time.Millisecond
 
@@ -37,7 +40,6 @@ func (d *delay) patience(tries int, least, most time.Duration) time.Duration {
 func (g *Gateway) noteDistance() {
 	trip := g.follower.Reach()
 	g.batcher.toCertify.least, g.batcher.toOrder.least, g.flights.toFinal.least = trip, 3*trip/2, 3*trip
-	g.barrier.toQuorum.least, g.reads.toAnswer.least = trip, trip
 	transit := min(wire.Slot(2*trip/g.net.Params.SlotInterval()), g.net.Params.ReportAge/4)
 	for i := range g.admitter.chains {
 		g.admitter.chains[i].Transit = transit

@@ -87,15 +87,22 @@ const (
 	IDForgotten                // it may have taken one in old slots that the executor has yet to get back
 )
 
+// MaxOpenReads is the most reads that a gateway has open on one chain.
+const MaxOpenReads = 8192
+
 // AskReads asks for readings.
 type AskReads struct{ Reads []Read }
 
 // Read asks for one reading. The executor answers once it has reached Slot: a final read from the state after
 // exactly that slot, a provisional one from its newest state.
 type Read struct {
-	Request     uint64
-	Slot        Slot
-	Time        Time // of Slot. An executor hears only of the slots that concern its chain
+	Request uint64
+	Caller  uint64 // the same for all reads of one of the gateway's callers
+	Slot    Slot
+	Time    Time // of Slot. An executor hears only of the slots that concern its chain
+	// Ahead says that Slot had not come yet, so there is no Time. The read is answered only if that slot changes the
+	// chain's root. Otherwise the gateway asks again.
+	Ahead       bool
 	Provisional bool
 	Question    Question
 }
@@ -208,8 +215,10 @@ func (a *AskReads) Code(c *codec.Coder) { codec.List(c, &a.Reads, MaxList) }
 // Code implements codec.Value.
 func (r *Read) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Request)
+	codec.Uint(c, &r.Caller)
 	codec.Uint(c, &r.Slot)
 	codec.Uint(c, &r.Time)
+	c.Bool(&r.Ahead)
 	c.Bool(&r.Provisional)
 	r.Question.Code(c)
 }

@@ -31,6 +31,14 @@ type View struct {
 	Chains []Chain
 }
 
+// readyWithin is how old the newest slot may be for the gateway to count as caught up.
+const readyWithin = 3 * time.Second
+
+// Ready reports whether the gateway has caught up with the log.
+func (v *View) Ready(now time.Time) bool {
+	return v.Joined && now.Sub(v.Header.Time.Std()) < readyWithin
+}
+
 // Chain is how well a chain keeps up.
 type Chain struct {
 	Lag     wire.Slot // the age of its oldest work that no admitted report covers

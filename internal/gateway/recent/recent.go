@@ -1,4 +1,5 @@
-package gateway
+// Package recent keeps the last slots and submissions that a gateway saw, for the explorer to show.
+package recent
 
 import (
 	"encoding/binary"
@@ -7,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -46,24 +48,25 @@ type Finished struct {
 	ID     wire.ID
 	Slot   wire.Slot
 	Cause  wire.Cause
-	Timing Timing
+	Timing update.Timing
 
 	legs    int
 	chains  [wire.MaxLegs]wire.ChainID
-	signers [wire.MaxLegs]signerPrint
+	signers [wire.MaxLegs]Print
 }
 
-// signerPrint is the start of a key: enough to find an account's submissions, at a quarter of the size.
-type signerPrint uint64
+// Print is the start of a key: enough to find an account's submissions, at a quarter of the size.
+type Print uint64
 
-func printOf(key *sig.PublicKey) signerPrint { return signerPrint(binary.LittleEndian.Uint64(key[:])) }
+// PrintOf shortens a key.
+func PrintOf(key *sig.PublicKey) Print { return Print(binary.LittleEndian.Uint64(key[:])) }
 
 // Chains lists the legs' chains.
 func (f *Finished) Chains() []wire.ChainID { return f.chains[:f.legs] }
 
 // SignedBy reports whether a key signed one of the legs.
 func (f *Finished) SignedBy(key *sig.PublicKey) bool {
-	return slices.Contains(f.signers[:f.legs], printOf(key))
+	return slices.Contains(f.signers[:f.legs], PrintOf(key))
 }
 
 // Latencies is a histogram with eight buckets to each doubling, from 64 µs to two minutes.
@@ -124,18 +127,26 @@ func (r *ring[T]) backward() iter.Seq[*T] {
 	}
 }
 
-// pulse costs a few stores for each slot and submission, and holds no pointer for the collector to follow.
-type pulse struct {
+// Leg is what is kept of a finished submission's leg.
+type Leg struct {
+	Chain  wire.ChainID
+	Signer Print
+}
+
+// Log costs a few stores for each slot and submission, and holds no pointer for the collector to follow.
+type Log struct {
+	now      func() time.Time
 	slots    ring[SlotPulse]
 	finished ring[Finished]
 	seconds  [pulseSeconds]Second // by Unix, modulo their number
 }
 
-func newPulse() *pulse {
-	return &pulse{slots: newRing[SlotPulse](pulseSlots), finished: newRing[Finished](pulseFinished)}
+// New returns an empty log.
+func New(now func() time.Time) *Log {
+	return &Log{now: now, slots: newRing[SlotPulse](pulseSlots), finished: newRing[Finished](pulseFinished)}
 }
 
-func (p *pulse) second(now time.Time) *Second {
+func (p *Log) second(now time.Time) *Second {
 	s := &p.seconds[uint64(now.Unix())%pulseSeconds]
 	if s.Unix != now.Unix() {
 		*s = Second{Unix: now.Unix()}
@@ -143,7 +154,8 @@ func (p *pulse) second(now time.Time) *Second {
 	return s
 }
 
-func (p *pulse) ordered(overview *wire.ProvenSlice, now time.Time) {
+// Ordered takes a slot's overview.
+func (p *Log) Ordered(overview *wire.ProvenSlice, now time.Time) {
 	slice, slot, second := &overview.Slice, p.slots.next(), p.second(now)
 	*slot = SlotPulse{
 		Slot: overview.Header.Slot, Time: overview.Header.Time, Batches: len(slice.Batches),
@@ -156,36 +168,36 @@ func (p *pulse) ordered(overview *wire.ProvenSlice, now time.Time) {
 	second.Bytes += slot.Bytes
 }
 
-func (p *pulse) resolved(f *flight, slot wire.Slot, cause wire.Cause, now time.Time) {
+// Finished takes a submission that has its outcome.
+func (p *Log) Finished(id wire.ID, slot wire.Slot, cause wire.Cause, timing update.Timing, legs []Leg, now time.Time) {
 	done := p.finished.next()
-	done.ID, done.Slot, done.Cause = f.id, slot, cause
-	done.Timing, done.legs = f.timing, len(f.legs)
-	for i := range f.legs {
-		done.chains[i], done.signers[i] = f.legs[i].chain, f.legs[i].signer
+	*done = Finished{ID: id, Slot: slot, Cause: cause, Timing: timing, legs: len(legs)}
+	for i, leg := range legs {
+		done.chains[i], done.signers[i] = leg.Chain, leg.Signer
 	}
-	if second := p.second(now); len(f.legs) > 1 {
-		second.Bundles.observe(f.timing.Final)
+	if second := p.second(now); len(legs) > 1 {
+		second.Bundles.observe(timing.Final)
 	} else {
-		second.Transactions.observe(f.timing.Final)
+		second.Transactions.observe(timing.Final)
 	}
 }
 
 // Pulse returns a copy of the recent past.
-func (g *Gateway) Pulse() *Pulse {
-	p := &Pulse{Seconds: make([]Second, pulseSeconds)}
-	for slot := range g.pulse.slots.backward() {
-		p.Slots = append(p.Slots, *slot)
+func (p *Log) Pulse() *Pulse {
+	pulse := &Pulse{Seconds: make([]Second, pulseSeconds)}
+	for slot := range p.slots.backward() {
+		pulse.Slots = append(pulse.Slots, *slot)
 	}
-	slices.Reverse(p.Slots)
-	for i := range p.Seconds {
-		p.Seconds[i] = *g.pulse.second(g.cfg.Now().Add(time.Duration(i+1-pulseSeconds) * time.Second))
+	slices.Reverse(pulse.Slots)
+	for i := range pulse.Seconds {
+		pulse.Seconds[i] = *p.second(p.now().Add(time.Duration(i+1-pulseSeconds) * time.Second))
 	}
-	return p
+	return pulse
 }
 
 // Recent returns up to limit of the last finished submissions that match, newest first.
-func (g *Gateway) Recent(limit int, matches func(*Finished) bool) (found []Finished) {
-	for f := range g.pulse.finished.backward() {
+func (p *Log) Recent(limit int, matches func(*Finished) bool) (found []Finished) {
+	for f := range p.finished.backward() {
 		if len(found) == limit {
 			break
 		}

@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/gateway/view"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxProbes bounds the callers waiting for roots, and those waiting for the status.
+	maxProbes = 1024
+	// Executors are asked for their roots three times.
+	rootsPause, rootsLife = 500 * time.Millisecond, 3 * rootsPause
+	// A node is answering if it was heard within answeringFor. Silent ones are probed at most once in probeEvery.
+	answeringFor = 2 * time.Second
+	probeEvery   = answeringFor / 2
+	probeWait    = 300 * time.Millisecond
+)
+
+// Status is the network as this gateway sees it.
+type Status struct {
+	Ready    bool
+	Slot     wire.Slot
+	Time     wire.Time
+	InFlight int // submissions accepted and not yet final
+	Chains   []ChainStatus
+	Nodes    []NodeStatus // sequencers, storage nodes and executors
+}
+
+// ChainStatus says how well a chain keeps up.
+type ChainStatus struct {
+	Chain   wire.ChainID
+	Lag     wire.Slot // the age of its oldest work that no admitted report covers
+	Flagged bool      // by the newest slot's header
+	Shed    float64   // the share of its submissions being refused
+}
+
+// NodeStatus says whether a node answers.
+type NodeStatus struct {
+	Node      wire.NodeID
+	Answering bool
+}
+
+// rootsQuery is a call of Roots.
+type rootsQuery struct {
+	chain   wire.ChainID
+	ask     wire.AskRoots
+	answers []*wire.Roots
+	done    func([]*wire.Roots, *refusal.Error)
+}
+
+// Roots asks each of a chain's executors for up to limit roots from a slot on. A silent one's entry is nil.
+func (s *Service) Roots(
+	chain wire.ChainID, from wire.Slot, limit uint32, done func([]*wire.Roots, *refusal.Error),
+) ask.Cancel {
+	no := errOverloaded
+	if !s.cfg.Network.HasChain(chain) {
+		no = refusal.New(refusal.UnknownChain, "there is no chain %d", chain)
+	} else if s.roots.Len() < maxProbes {
+		s.request++
+		q := &rootsQuery{
+			chain: chain, ask: wire.AskRoots{Request: s.request, From: from, Limit: min(limit, wire.MaxRoots)},
+			answers: make([]*wire.Roots, s.cfg.Network.Executors(chain).Size()), done: done,
+		}
+		s.roots.Open(s.request, q, s.cfg.Now())
+		return func() { s.roots.Close(q.ask.Request) }
+	}
+	s.refused(no)
+	done(nil, no)
+	return ask.NothingToCancel
+}
+
+func (s *Service) askRoots(_ uint64, q *rootsQuery, _ int) {
+	for i, to := range s.cfg.Network.Executors(q.chain).Nodes {
+		if q.answers[i] == nil {
+			s.cfg.Send(&q.ask, to)
+		}
+	}
+}
+
+func (s *Service) hearRoots(from wire.NodeID, m *wire.Roots) {
+	q := s.roots.Get(m.Request)
+	if q == nil || from.Role != wire.RoleExecutor || q.chain != from.Chain {
+		return
+	}
+	if q.answers[from.Index] = m; !slices.Contains(q.answers, nil) {
+		s.roots.Close(m.Request)
+		q.done(q.answers, nil)
+	}
+}
+
+// probe knows which nodes answer.
+type probe struct {
+	cfg      node.Config
+	view     *view.View
+	inFlight func() int
+
+	heard       map[wire.NodeID]time.Time
+	began, ends time.Time            // of the last probe; ends is zero once it has
+	silent      map[wire.NodeID]bool // those that it waits for
+	callers     ask.Callers[*Status]
+}
+
+// Status answers at once if every node was heard or probed lately, and otherwise after a probe, within half a second.
+func (s *Service) Status(done func(*Status)) ask.Cancel {
+	p := &s.probe
+	if now := s.cfg.Now(); now.Sub(p.began) >= probeEvery {
+		p.begin(now)
+	}
+	if len(p.silent) == 0 || p.callers.Len() >= maxProbes {
+		done(p.status())
+		return ask.NothingToCancel
+	}
+	return p.callers.Add(func(status *Status, _ *refusal.Error) { done(status) }, func() {})
+}
+
+func (p *probe) watched() []wire.NodeID {
+	return slices.DeleteFunc(p.cfg.Network.Nodes(), func(id wire.NodeID) bool { return id.Role == wire.RoleGateway })
+}
+
+// begin asks each node that has been silent for the least that it will answer.
+func (p *probe) begin(now time.Time) {
+	p.began, p.ends = now, now.Add(probeWait)
+	p.silent = map[wire.NodeID]bool{}
+	questions := map[wire.Role]wire.Message{
+		wire.RoleSequencer: &wire.AskTip{}, wire.RoleStorage: &wire.AskShards{}, wire.RoleExecutor: &wire.AskRoots{},
+	}
+	for _, id := range p.watched() {
+		if now.Sub(p.heard[id]) >= probeEvery/2 {
+			p.silent[id] = true
+			p.cfg.Send(questions[id.Role], id)
+		}
+	}
+}
+
+func (p *probe) hear(from wire.NodeID) {
+	p.heard[from] = p.cfg.Now()
+	delete(p.silent, from)
+}
+
+func (p *probe) endTurn(now time.Time) {
+	if !p.ends.IsZero() && (len(p.silent) == 0 || timing.Due(p.ends, now)) {
+		p.ends, p.silent = time.Time{}, nil
+		p.callers.Answer(p.status(), nil)
+	}
+}
+
+func (p *probe) status() *Status {
+	v, now := p.view, p.cfg.Now()
+	status := &Status{Ready: v.Ready(now), Slot: v.Header.Slot, Time: v.Header.Time, InFlight: p.inFlight()}
+	for id := 1; id < len(v.Chains); id++ {
+		c := &v.Chains[id]
+		status.Chains = append(status.Chains, ChainStatus{wire.ChainID(id), c.Lag, c.Flagged, c.Shed})
+	}
+	for _, id := range p.watched() {
+		status.Nodes = append(status.Nodes, NodeStatus{Node: id, Answering: now.Sub(p.heard[id]) < answeringFor})
+	}
+	return status
+}

@@ -1,0 +1,141 @@
+package query
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/retrieval"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxFetches bounds the memory that callers take, at so many batches.
+	maxFetches = 112
+	fetchLife  = 10 * time.Second
+)
+
+// FetchReply is a saved batch as storage gives it back.
+type FetchReply struct {
+	Slice    *wire.ProvenSlice  // the overview of the place's slot
+	Batch    *wire.OrderedBatch // within Slice
+	Sections []Section          // by ascending chain
+}
+
+// Section is one chain's part of a batch, which wire.Entries splits. Data is nil if the section is invalid.
+type Section struct {
+	Chain wire.ChainID
+	Data  []byte
+	Proof []wire.IndexedShard // that it is invalid
+}
+
+// fetch is a batch being read back.
+type fetch struct {
+	place    wire.Place
+	chains   []wire.ChainID
+	slotOnly bool
+	done     func(*FetchReply, *refusal.Error)
+
+	reply   FetchReply
+	unask   ask.Cancel // the slice
+	wants   []*retrieval.Want
+	missing int
+}
+
+type fetches struct {
+	*base
+	slices  *pastSlices
+	fetcher *retrieval.Fetcher
+	open    *ask.Table[*fetch, struct{}]
+}
+
+func newFetches(b *base, past *pastSlices) *fetches {
+	s := &fetches{base: b, slices: past, fetcher: retrieval.NewFetcher(b.cfg)}
+	s.open = ask.NewTable(ask.Policy[*fetch, struct{}]{
+		GiveUp: func(f *fetch, _ struct{}) { s.finish(f, errNoData) }, Life: fetchLife,
+	})
+	return s
+}
+
+// Fetch rebuilds the batch at a place from storage alone: the sections of these chains, or all if there are none.
+func (s *Service) Fetch(place wire.Place, chains []wire.ChainID, done func(*FetchReply, *refusal.Error)) ask.Cancel {
+	return s.fetches.admit(&fetch{place: place, chains: chains, done: done})
+}
+
+// FetchSlot is Fetch for a slot's overview alone.
+func (s *Service) FetchSlot(slot wire.Slot, done func(*FetchReply, *refusal.Error)) ask.Cancel {
+	return s.fetches.admit(&fetch{place: wire.Place{Slot: slot}, slotOnly: true, done: done})
+}
+
+// admit bounds callers' fetches. The gateway's own have a bound of their own, so callers cannot keep them out.
+func (s *fetches) admit(f *fetch) ask.Cancel {
+	if s.open.Len() >= maxFetches {
+		return refuse(s.base, f.done, errOverloaded)
+	}
+	return s.start(f)
+}
+
+func (s *fetches) start(f *fetch) ask.Cancel {
+	switch no := s.check(f.chains...); {
+	case no != nil:
+		return refuse(s.base, f.done, no)
+	case f.place.Slot == 0:
+		return refuse(s.base, f.done, refusal.New(refusal.NotFound, "slots are numbered from 1"))
+	case f.place.Slot > s.newest()+s.net.Params.Deadline: // a nearer one may be known to another gateway
+		return refuse(s.base, f.done, s.notReached(f.place.Slot))
+	}
+	s.open.Open(f, struct{}{}, s.cfg.Now())
+	f.unask = s.slices.get(wire.Overview, f.place.Slot, func(p *wire.ProvenSlice, _ *refusal.Error) {
+		if f.reply.Slice = p; f.slotOnly {
+			s.finish(f, nil)
+		} else {
+			s.rebuild(f)
+		}
+	})
+	return func() { s.close(f) }
+}
+
+func (s *fetches) rebuild(f *fetch) {
+	batches := f.reply.Slice.Slice.Batches
+	at := slices.IndexFunc(batches, func(b wire.OrderedBatch) bool { return b.Index == f.place.Batch })
+	if at < 0 {
+		s.finish(f, refusal.New(refusal.NotFound, "slot %d has no batch %d", f.place.Slot, f.place.Batch))
+		return
+	}
+	f.reply.Batch = &batches[at]
+	for _, ref := range f.reply.Batch.Header.Sections {
+		if len(f.chains) > 0 && !slices.Contains(f.chains, ref.Chain) {
+			continue
+		}
+		i := len(f.reply.Sections)
+		f.reply.Sections, f.missing = append(f.reply.Sections, Section{Chain: ref.Chain}), f.missing+1
+		b := f.reply.Batch
+		f.wants = append(f.wants,
+			s.fetcher.FetchProven(b.Root, b.Header.Coding, ref, func(data []byte, proof []wire.IndexedShard) {
+				f.reply.Sections[i].Data, f.reply.Sections[i].Proof = data, proof
+				if f.missing--; f.missing == 0 {
+					s.finish(f, nil)
+				}
+			}))
+	}
+	if f.missing == 0 {
+		s.finish(f, refusal.New(refusal.NotFound, "the batch has no section for those chains"))
+	}
+}
+
+func (s *fetches) finish(f *fetch, no *refusal.Error) {
+	if s.close(f); no != nil {
+		refuse(s.base, f.done, no)
+	} else {
+		f.done(&f.reply, nil)
+	}
+}
+
+func (s *fetches) close(f *fetch) {
+	s.open.Close(f)
+	f.unask()
+	for _, want := range f.wants {
+		want.Cancel()
+	}
+}

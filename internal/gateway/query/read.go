@@ -1,0 +1,384 @@
+package query
+
+import (
+	"cmp"
+	"encoding/binary"
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// MaxQuestions is the most questions in one read.
+	MaxQuestions = 1024
+	// MaxAnswerBytes bounds the results of one read.
+	MaxAnswerBytes = 16 << 20
+	// askedAtOnce is how many of a read's questions executors have at a time. The next is asked when one is answered,
+	// so a read that turns out too large, or is cancelled, has made them produce at most MaxAnswerBytes in vain.
+	askedAtOnce = MaxAnswerBytes / wire.MaxAnswerBytes
+	// questionBytes and argumentCopies are what a read takes of its caller's memory, beside its answers.
+	questionBytes, argumentCopies = 4 << 10, 4
+)
+
+var (
+	errAnswersTooLarge = refusal.New(refusal.TooLarge, "the answers exceed %d bytes; ask for fewer", MaxAnswerBytes)
+	errTooManyReads    = refusal.New(refusal.Overloaded, "the chain has all the reads that it can take").After(retrySoon)
+	errStuck           = refusal.New(refusal.ChainLagging, "the chain is too far behind to be read").After(2 * retrySoon)
+)
+
+// ReadMode says which state a read sees.
+type ReadMode uint8
+
+// The modes of a read.
+const (
+	// ReadFinal sees final state no older than any outcome that any client was told before the read began.
+	ReadFinal ReadMode = iota
+	// ReadAtLeast sees the final state after some slot at or past ReadRequest.Slot.
+	ReadAtLeast
+	// ReadExactly sees the final state after ReadRequest.Slot.
+	ReadExactly
+	// ReadProvisional sees one executor's newest state for each question, unresolved bundles included.
+	ReadProvisional
+)
+
+// Question is a query of a chain.
+type Question struct {
+	Chain wire.ChainID
+	wire.Question
+}
+
+// Check refuses a question that is past a limit.
+func (q *Question) Check() *refusal.Error {
+	switch {
+	case len(q.Query) > wire.MaxNameBytes:
+		return refusal.New(refusal.Malformed, "a query's name has at most %d bytes", wire.MaxNameBytes)
+	case len(q.Args) > wire.MaxQueryBytes:
+		return refusal.New(refusal.TooLarge, "a query's arguments have at most %d bytes", wire.MaxQueryBytes)
+	}
+	return nil
+}
+
+// Memory is a caller's share of the gateway's memory. A read takes from it as it grows, and gives all back as it ends.
+type Memory interface {
+	Take(bytes int) *refusal.Error
+	Free(bytes int)
+}
+
+// ReadRequest asks questions of one or more chains. Final answers are all for the same slot.
+type ReadRequest struct {
+	Questions []Question
+	Mode      ReadMode
+	Slot      wire.Slot
+	Caller    string // gateways and executors share out what they can do among callers
+	Memory    Memory // nil if the read is charged to nobody
+}
+
+// ReadReply has a reading for each question, in order. Only final ones have Signatures.
+type ReadReply struct {
+	Slot        wire.Slot // for a provisional read, the earliest of the readings' slots
+	Provisional bool
+	Readings    []wire.SignedReading
+}
+
+// read is a ReadRequest being served.
+type read struct {
+	ReadRequest
+	done     func(*ReadReply, *refusal.Error) // nil once it is over
+	caller   uint64                           // stands for Caller among executors
+	admitted int                              // questions that have room in the budget
+	held     int                              // of Memory
+	fresh    bool                             // it does not wait for the barrier
+	unwait   ask.Cancel                       // stops the wait for a past slot's header
+
+	attempt
+}
+
+// attempt is a read's questions as they are asked about one slot.
+type attempt struct {
+	slot  wire.Slot
+	ahead bool      // the slot has not come yet
+	time  wire.Time // of the slot, once it has come
+	view  wire.View
+
+	inquiries []inquiry // those that have been opened; nil before the first attempt
+	readings  []wire.SignedReading
+	missing   int
+	answered  int // bytes of the readings
+}
+
+func (r *read) take(bytes int) *refusal.Error {
+	if r.Memory == nil {
+		return nil
+	}
+	no := r.Memory.Take(bytes)
+	if no == nil {
+		r.held += bytes
+	}
+	return no
+}
+
+func (r *read) free(bytes int) {
+	if r.Memory != nil {
+		r.Memory.Free(bytes)
+		r.held -= bytes
+	}
+}
+
+// reads admits reads and picks their slots.
+//
+// A final read's questions leave beside its round of the barrier, and not after it. If the round then shows that
+// their slot may have been too old, they are asked again. Where sequencers are far apart that would be the rule, so
+// there the round goes first.
+type reads struct {
+	*base
+	barrier  *barrier
+	slices   *pastSlices
+	readings *readings
+	budget   *budget
+	salt     []byte // keeps a caller from choosing a name that executors take for another's
+	served   prometheus.Counter
+
+	held    *ask.Table[*read, struct{}] // those that wait for a slot, or for a past slot's header
+	early   []*read                     // for a slot that has not come
+	waiting []*read                     // for the pace
+	ahead   []*read                     // asked about the next slot
+	late    time.Time                   // when those stop waiting for it
+}
+
+func newReads(b *base, barrier *barrier, past *pastSlices, readings *readings, family metric.Family) *reads {
+	s := &reads{
+		base: b, barrier: barrier, slices: past, readings: readings, budget: newBudget(wire.MaxOpenReads),
+		salt:   binary.BigEndian.AppendUint64(nil, b.cfg.Rand().Uint64()),
+		served: family.Counter("reads", "Reads served."),
+	}
+	s.held = ask.NewTable(ask.Policy[*read, struct{}]{GiveUp: s.giveUp, Life: questionLife})
+	readings.progress, readings.fail = s.advance, s.finish
+	return s
+}
+
+// Read answers questions.
+func (s *Service) Read(req ReadRequest, done func(*ReadReply, *refusal.Error)) ask.Cancel {
+	return s.reads.begin(&read{ReadRequest: req, done: done, fresh: req.Mode != ReadFinal, unwait: ask.NothingToCancel})
+}
+
+func (s *reads) begin(r *read) ask.Cancel {
+	if no := s.admit(r); no != nil {
+		s.finish(r, no)
+		return ask.NothingToCancel
+	}
+	name := fnv.New64a()
+	name.Write(s.salt)
+	name.Write([]byte(r.Caller))
+	r.caller = name.Sum64()
+	switch {
+	case r.Mode == ReadFinal:
+		s.barrier.hold(func(floor wire.View, ok bool) { s.passed(r, floor, ok) })
+		if !s.view.Wide {
+			s.waiting = append(s.waiting, r)
+		}
+	case r.Mode != ReadProvisional && r.Slot > s.newest():
+		s.early = append(s.early, r)
+		s.held.Open(r, struct{}{}, s.cfg.Now())
+	default:
+		s.waiting = append(s.waiting, r)
+	}
+	return func() { s.close(r) }
+}
+
+func (s *reads) admit(r *read) *refusal.Error {
+	if len(r.Questions) == 0 || len(r.Questions) > MaxQuestions || r.Mode > ReadProvisional {
+		return refusal.New(refusal.Malformed, "a read needs a known mode and from 1 to %d questions", MaxQuestions)
+	}
+	bytes := 0
+	for i := range r.Questions {
+		q := &r.Questions[i]
+		if no := cmp.Or(q.Check(), s.check(q.Chain)); no != nil {
+			return no
+		}
+		if no := s.stuck(r, q.Chain); no != nil {
+			return no
+		}
+		if !s.budget.take(holder{q.Chain, r.Caller}) {
+			return s.on(q.Chain, errTooManyReads)
+		}
+		r.admitted++
+		bytes += questionBytes + argumentCopies*len(q.Args)
+	}
+	return r.take(bytes)
+}
+
+// stuck refuses a read of the newest final state of a chain that is far from it. A suspended chain only seems stuck,
+// since its reports are kept out.
+func (b *base) stuck(r *read, chain wire.ChainID) *refusal.Error {
+	if r.Mode == ReadExactly || r.Mode == ReadProvisional || !b.view.Chains[chain].Stuck || b.net.Suspended(chain) {
+		return nil
+	}
+	return b.on(chain, errStuck)
+}
+
+// start asks the reads that waited for the pace.
+func (s *reads) start(ahead bool, late time.Time) {
+	for _, r := range s.waiting {
+		switch {
+		case r.done == nil:
+		case r.Mode == ReadExactly:
+			s.askExactly(r)
+		case ahead:
+			s.ask(r, attempt{slot: s.newest() + 1, ahead: true})
+			s.ahead, s.late = append(s.ahead, r), late
+		default:
+			s.askAbout(r, &s.view.Header)
+		}
+	}
+	clear(s.waiting)
+	s.waiting = s.waiting[:0]
+}
+
+// askExactly first fetches the header of a past slot, for its time.
+func (s *reads) askExactly(r *read) {
+	switch r.Slot {
+	case s.newest():
+		s.askAbout(r, &s.view.Header)
+	case 0:
+		s.askAbout(r, new(wire.BlockHeader))
+	default:
+		s.held.Open(r, struct{}{}, s.cfg.Now())
+		r.unwait = s.slices.get(wire.Overview, r.Slot, func(p *wire.ProvenSlice, _ *refusal.Error) {
+			s.held.Close(r)
+			s.askAbout(r, &p.Header)
+		})
+	}
+}
+
+func (s *reads) askAbout(r *read, h *wire.BlockHeader) {
+	s.ask(r, attempt{slot: h.Slot, time: h.Time, view: h.View})
+}
+
+// ask begins an attempt, in place of any earlier one.
+func (s *reads) ask(r *read, a attempt) {
+	s.readings.closeAll(r)
+	r.free(r.answered)
+	r.attempt, r.missing = a, len(r.Questions)
+	r.inquiries = make([]inquiry, 0, r.missing)
+	r.readings = make([]wire.SignedReading, r.missing)
+	for range min(r.missing, askedAtOnce) {
+		s.readings.openNext(r)
+	}
+}
+
+// passed is told the result of a final read's round of the barrier.
+func (s *reads) passed(r *read, floor wire.View, ok bool) {
+	r.fresh = ok
+	switch {
+	case r.done == nil:
+	case !ok:
+		s.finish(r, errNoSequencers)
+	case r.inquiries == nil, !r.ahead && (r.view < floor || r.view.Epoch() != s.view.Header.View.Epoch()):
+		s.askAbout(r, &s.view.Header)
+	default:
+		s.advance(r)
+	}
+}
+
+// slot is told that the view has a new slot.
+func (s *reads) slot() {
+	h := &s.view.Header
+	for _, r := range s.ahead {
+		switch {
+		case r.done == nil || !r.ahead:
+		case r.slot != h.Slot:
+			s.askAbout(r, h)
+		default:
+			r.ahead, r.time, r.view = false, h.Time, h.View
+			s.readings.slotCame(r)
+			s.advance(r)
+		}
+	}
+	clear(s.ahead)
+	s.ahead, s.late = s.ahead[:0], time.Time{}
+	s.early = slices.DeleteFunc(s.early, func(r *read) bool {
+		if r.done != nil && r.Slot <= h.Slot {
+			s.held.Close(r)
+			s.waiting = append(s.waiting, r)
+		}
+		return r.done == nil || r.Slot <= h.Slot
+	})
+}
+
+// EndTurn asks about the newest slot in place of a next one that is late. A read that has not passed the barrier by
+// then goes on waiting, since that slot is likely to be on its way.
+func (s *reads) EndTurn(now time.Time) {
+	if timing.Due(s.late, now) {
+		s.ahead = slices.DeleteFunc(s.ahead, func(r *read) bool {
+			if r.done != nil && r.fresh {
+				s.askAbout(r, &s.view.Header)
+			}
+			return r.done == nil || r.fresh
+		})
+		if s.late = now.Add(s.view.Interval / 2); len(s.ahead) == 0 {
+			s.late = time.Time{}
+		}
+	}
+	s.held.EndTurn(now)
+	s.readings.endTurn(now)
+}
+
+// Deadline implements part.
+func (s *reads) Deadline() time.Time {
+	return timing.Earliest(s.late, s.held.Deadline(), s.readings.asked.Deadline())
+}
+
+func (s *reads) giveUp(r *read, _ struct{}) {
+	if r.Slot > s.newest() {
+		s.finish(r, s.notReached(r.Slot))
+	} else {
+		s.finish(r, errNoSequencers)
+	}
+}
+
+// advance ends a read that lacks nothing.
+func (s *reads) advance(r *read) {
+	if r.missing == 0 && r.fresh && !r.ahead {
+		s.finish(r, nil)
+	}
+}
+
+// finish ends a read, with its readings unless there is a refusal.
+func (s *reads) finish(r *read, no *refusal.Error) {
+	done := r.done
+	switch s.close(r); {
+	case done == nil:
+	case no != nil:
+		refuse(s.base, done, no)
+	default:
+		reply := &ReadReply{Slot: r.readings[0].Statement.Slot, Provisional: r.Mode == ReadProvisional, Readings: r.readings}
+		for i := range r.readings {
+			reply.Slot = min(reply.Slot, r.readings[i].Statement.Slot)
+		}
+		s.served.Inc()
+		done(reply, nil)
+	}
+}
+
+func (s *reads) close(r *read) {
+	if r.done == nil {
+		return
+	}
+	r.done = nil
+	r.unwait()
+	s.held.Close(r)
+	s.readings.closeAll(r)
+	for i := range r.admitted {
+		s.budget.free(holder{r.Questions[i].Chain, r.Caller})
+	}
+	r.free(r.held)
+	r.Questions = nil // lists may keep the read for a while, and its memory is no longer paid for
+}

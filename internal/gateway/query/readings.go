@@ -1,0 +1,289 @@
+package query
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/quorum"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxAskedReads keeps one AskReads far below wire.MaxFrameBytes.
+	maxAskedReads = 1024
+	// A question that was asked ahead may reach an executor just after the slot did, and then lies unread. So it is
+	// asked again, promptly, if its answer takes twice the usual time after the slot, and at least leastNudge.
+	leastNudge = 4 * time.Millisecond
+)
+
+// inquiry is one question of a read, put to a chain's executors.
+type inquiry struct {
+	read    *read
+	index   int
+	chain   wire.ChainID
+	request uint64
+	since   time.Time // when it could first be answered
+	closed  bool
+	widened bool
+
+	prompted         time.Time      // when asked was last cleared
+	asked            wire.MemberSet // promptly
+	answered, tooOld wire.MemberSet
+	versions         []*version
+}
+
+// version is one of the readings that executors gave. Honest ones all give the same.
+type version struct {
+	reading    wire.Reading
+	from       wire.MemberSet
+	signatures *quorum.StatementCollector // if the read is final
+}
+
+// readings gets the answer to each question from a quorum of its chain's executors.
+type readings struct {
+	*base
+	verifier  *quorum.Verifier
+	executors *preference
+	progress  func(*read) // is told of each reading
+	fail      func(*read, *refusal.Error)
+
+	request  uint64
+	asked    *ask.Table[uint64, *inquiry]
+	toAnswer timing.Estimate
+
+	boxes  map[address]*wire.AskReads
+	filled []address // in a fixed order
+}
+
+type address struct {
+	to   wire.NodeID
+	lazy bool
+}
+
+func newReadings(b *base, verifier *quorum.Verifier, executors *preference) *readings {
+	s := &readings{
+		base: b, verifier: verifier, executors: executors, request: b.cfg.Rand().Uint64() >> 16,
+		boxes: map[address]*wire.AskReads{},
+	}
+	s.asked = ask.NewTable(ask.Policy[uint64, *inquiry]{
+		Send: s.send, Life: questionLife,
+		Pause:  func(try int) time.Duration { return s.toAnswer.Timeout(readPause.Above(2*b.view.RoundTrip), try) },
+		GiveUp: func(_ uint64, q *inquiry) { s.fail(q.read, s.on(q.chain, errNoExecutors)) },
+	})
+	return s
+}
+
+// needed is how many executors must agree. Provisional state differs between honest ones, so one speaks for it.
+func (s *readings) needed(q *inquiry) int {
+	if q.read.Mode == ReadProvisional {
+		return 1
+	}
+	return s.net.Executors(q.chain).Quorum
+}
+
+// openNext asks the next question of a read.
+func (s *readings) openNext(r *read) {
+	s.request++
+	index := len(r.inquiries)
+	r.inquiries = r.inquiries[:index+1]
+	q := &r.inquiries[index]
+	*q = inquiry{read: r, index: index, chain: r.Questions[index].Chain, request: s.request, since: s.cfg.Now()}
+	s.asked.Open(q.request, q, q.since)
+}
+
+func (s *readings) closeAll(r *read) {
+	for i := range r.inquiries {
+		s.close(&r.inquiries[i], nil)
+	}
+}
+
+// close frees all of an inquiry's versions but the one to keep.
+func (s *readings) close(q *inquiry, keep *version) {
+	for _, v := range q.versions {
+		if v != keep {
+			q.read.free(len(v.reading.Result))
+		}
+	}
+	q.closed, q.versions = true, nil
+	s.asked.Close(q.request)
+}
+
+func (s *readings) send(_ uint64, q *inquiry, _ int) {
+	first, now := s.executors.of(q.chain)[:s.needed(q)], s.cfg.Now()
+	switch no := s.stuck(q.read, q.chain); {
+	case no != nil:
+		s.fail(q.read, no)
+	case q.read.ahead:
+		// A chain without work in the last two slots is unlikely to be woken by the next.
+		if q.prompted.IsZero() && s.lastWork[q.chain]+1 >= s.newest() {
+			for _, executor := range first {
+				s.post(q, executor, true)
+			}
+			q.prompted = now
+		}
+	case q.asked.Count() == 0:
+		q.prompted = now
+		s.prompt(q, first)
+	default:
+		// An executor that has been asked is more likely behind than deaf, so it is seldom asked again.
+		if now.Sub(q.prompted) >= readPause.Most {
+			q.prompted, q.asked = now, wire.MemberSet{}
+		}
+		s.widen(q)
+	}
+}
+
+// slotCame is told that the slot which a read asked about ahead has arrived. Chains that it wakes get time to answer.
+func (s *readings) slotCame(r *read) {
+	now := s.cfg.Now()
+	for i := range r.inquiries {
+		q, at := &r.inquiries[i], now
+		if q.since = now; !q.prompted.IsZero() && s.lastWork[q.chain] == r.slot {
+			at = now.Add(max(leastNudge, 2*s.toAnswer.Mean()))
+		}
+		s.asked.Restart(q.request, at)
+	}
+}
+
+// widen asks all of the chain's executors that have not been asked.
+func (s *readings) widen(q *inquiry) {
+	if !q.read.ahead {
+		q.widened = true
+		s.prompt(q, s.executors.of(q.chain))
+	}
+}
+
+func (s *readings) prompt(q *inquiry, executors []uint8) {
+	for _, executor := range executors {
+		if q.asked.Add(executor) && !q.answered.Has(executor) {
+			s.post(q, executor, false)
+		}
+	}
+}
+
+func (s *readings) post(q *inquiry, executor uint8, lazy bool) {
+	r, at := q.read, address{s.net.Executors(q.chain).Nodes[executor], lazy}
+	box := s.boxes[at]
+	if box == nil {
+		box = new(wire.AskReads)
+		s.boxes[at] = box
+	}
+	if len(box.Reads) == 0 {
+		s.filled = append(s.filled, at)
+	}
+	box.Reads = append(box.Reads, wire.Read{
+		Request: q.request, Caller: r.caller, Slot: r.slot, Time: r.time, Ahead: r.ahead,
+		Provisional: r.Mode == ReadProvisional, Question: r.Questions[q.index].Question,
+	})
+}
+
+func (s *readings) endTurn(now time.Time) {
+	s.asked.EndTurn(now)
+	for _, at := range s.filled {
+		box, send := s.boxes[at], s.cfg.Send
+		if at.lazy {
+			send = s.cfg.SendLazy
+		}
+		all := box.Reads
+		for box.Reads = range slices.Chunk(all, maxAskedReads) {
+			send(box, at.to)
+		}
+		clear(all)
+		box.Reads = all[:0]
+	}
+	s.filled = s.filled[:0]
+}
+
+func (s *readings) receive(from wire.NodeID, m *wire.Answers) {
+	for i := range m.Answers {
+		a := &m.Answers[i]
+		switch q := s.asked.Get(a.Request); {
+		case q == nil || q.chain != from.Chain || q.answered.Has(from.Index):
+		case a.Status == wire.ReadServed && q.fits(&a.Reading):
+			q.answered.Add(from.Index)
+			s.count(q, from.Index, a)
+		case a.Status == wire.ReadTooOld:
+			q.answered.Add(from.Index)
+			s.tooOld(q, from.Index)
+		default:
+			s.widen(q)
+		}
+	}
+}
+
+func (q *inquiry) fits(r *wire.Reading) bool {
+	provisional := q.read.Mode == ReadProvisional
+	return r.Chain == q.chain && r.Provisional == provisional &&
+		(r.Slot == q.read.slot || (provisional && r.Slot > q.read.slot))
+}
+
+func (s *readings) tooOld(q *inquiry, executor uint8) {
+	q.tooOld.Add(executor)
+	switch {
+	case s.net.Executors(q.chain).Size()-q.tooOld.Count() >= s.needed(q):
+		s.widen(q)
+	case q.read.Mode == ReadExactly:
+		s.fail(q.read, s.on(q.chain, refusal.New(refusal.SlotTooOld, "the state of slot %d is no longer kept", q.read.slot)))
+	default:
+		s.fail(q.read, errStarting) // it is our newest slot that is old
+	}
+}
+
+func (s *readings) count(q *inquiry, executor uint8, a *wire.Answer) {
+	at := slices.IndexFunc(q.versions, func(v *version) bool { return sameReading(&v.reading, &a.Reading) })
+	if at < 0 {
+		if a.Reading.Question != q.read.Questions[q.index].Digest() {
+			s.widen(q)
+			return
+		}
+		if no := q.read.take(len(a.Reading.Result)); no != nil {
+			s.fail(q.read, no)
+			return
+		}
+		at, q.versions = len(q.versions), append(q.versions, &version{reading: a.Reading})
+		q.versions[at].reading.Result = bytes.Clone(a.Reading.Result) // or it would keep its whole message in memory
+	}
+	v := q.versions[at]
+	if v.from.Add(executor); q.read.Mode == ReadProvisional {
+		s.settle(q, v, nil)
+		return
+	}
+	if v.signatures == nil {
+		v.signatures = s.verifier.CollectStatement(s.net, &v.reading, func(all []wire.TreeSignature) { s.settle(q, v, all) })
+	}
+	if v.signatures.Offer(executor, a.Signature); len(q.versions) > 1 {
+		s.widen(q)
+	}
+}
+
+func sameReading(a, b *wire.Reading) bool {
+	return a.Slot == b.Slot && a.Time == b.Time && a.Root == b.Root && a.Question == b.Question &&
+		a.Reason == b.Reason && bytes.Equal(a.Result, b.Result)
+}
+
+func (s *readings) settle(q *inquiry, v *version, signatures []wire.TreeSignature) {
+	if q.closed {
+		return
+	}
+	s.close(q, v)
+	if q.widened {
+		s.executors.helped(q.chain, v.from)
+	} else if !q.read.ahead { // an answer that needed no second try cannot teach a long wait
+		s.toAnswer.Observe(min(s.cfg.Now().Sub(q.since), longestSample))
+	}
+	r := q.read
+	r.readings[q.index] = wire.SignedReading{Statement: v.reading, Signatures: signatures}
+	r.missing--
+	switch r.answered += len(v.reading.Result); {
+	case r.answered > MaxAnswerBytes:
+		s.fail(r, errAnswersTooLarge)
+	case len(r.inquiries) < len(r.Questions):
+		s.openNext(r)
+	default:
+		s.progress(r)
+	}
+}

@@ -1,0 +1,174 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// pagesAtOnce are asked for. The others wait their turn, so a long read cannot keep a short one waiting.
+	pagesAtOnce = 8
+	// maxPageCallers bounds the callers of Slices that wait.
+	maxPageCallers = 1024
+)
+
+// pastSlices reads single slices from the sequencers. Its callers limit how many they want, and for how long.
+type pastSlices struct {
+	*base
+	asked *ask.Table[wire.AskSlice, *ask.Callers[*wire.ProvenSlice]]
+}
+
+func newPastSlices(b *base) *pastSlices {
+	return &pastSlices{b, ask.NewTable(ask.Policy[wire.AskSlice, *ask.Callers[*wire.ProvenSlice]]{
+		Send:  func(m wire.AskSlice, _ *ask.Callers[*wire.ProvenSlice], try int) { b.cfg.Send(&m, b.sequencer(try)) },
+		Pause: b.pause(sequencerPause),
+	})}
+}
+
+// Slice waits, however long it takes, for a topic's slice of a final slot.
+func (s *Service) Slice(topic wire.ChainID, slot wire.Slot, done func(*wire.ProvenSlice, *refusal.Error)) ask.Cancel {
+	if no := s.check(); no != nil {
+		return refuse(s.base, done, no)
+	}
+	return s.slices.get(topic, slot, done)
+}
+
+func (s *pastSlices) get(topic wire.ChainID, slot wire.Slot, done func(*wire.ProvenSlice, *refusal.Error)) ask.Cancel {
+	key := wire.AskSlice{Topic: topic, Slot: slot}
+	callers := s.asked.Get(key)
+	if callers == nil {
+		callers = new(ask.Callers[*wire.ProvenSlice])
+		s.asked.Open(key, callers, s.cfg.Now())
+	}
+	return callers.Add(done, func() {
+		if callers.Len() == 0 {
+			s.asked.Close(key)
+		}
+	})
+}
+
+func (s *pastSlices) receive(p *wire.ProvenSlice) {
+	key := wire.AskSlice{Topic: p.Topic, Slot: p.Header.Slot}
+	if callers := s.asked.Get(key); callers != nil && p.Verify(s.net) == nil {
+		s.asked.Close(key)
+		callers.Answer(p, nil)
+	}
+}
+
+// pages reads chains' past slices from the sequencers, many at a time.
+type pages struct {
+	*base
+	read prometheus.Counter
+
+	kept    proof.Pages
+	callers map[wire.AskSlices][]func(*proof.Page)
+	waiting []wire.AskSlices                           // not asked for yet
+	asked   *ask.Table[wire.AskSlices, map[uint8]bool] // with the sequencers that owe an answer
+	outside int                                        // callers of Slices
+}
+
+func newPages(b *base, family metric.Family) *pages {
+	s := &pages{base: b, callers: map[wire.AskSlices][]func(*proof.Page){}}
+	s.read = family.Counter("inquest_slices", "Slices read to prove the abort of bundles with a chain that gives no word.")
+	s.asked = ask.NewTable(ask.Policy[wire.AskSlices, map[uint8]bool]{Send: s.send, Pause: b.pause(sequencerPause)})
+	return s
+}
+
+// Slices returns a page of a chain's slices that covers a final slot.
+func (s *Service) Slices(chain wire.ChainID, slot wire.Slot, done func(*wire.FoundSlices, *refusal.Error)) ask.Cancel {
+	switch no := s.check(chain); {
+	case no != nil:
+		return refuse(s.base, done, no)
+	case slot <= s.net.Registered(chain):
+		return refuse(s.base, done, refusal.New(refusal.NotFound, "the chain has no slice of slot %d", slot))
+	case slot > s.newest():
+		return refuse(s.base, done, s.notReached(slot))
+	case s.pages.outside >= maxPageCallers:
+		return refuse(s.base, done, errOverloaded)
+	}
+	s.pages.outside++
+	s.pages.get(chain, slot, func(page *proof.Page) {
+		switch s.pages.outside--; {
+		case done == nil:
+		case page == nil:
+			refuse(s.base, done, errNoData)
+		default:
+			done(page.Found, nil)
+		}
+	})
+	return func() { done = nil }
+}
+
+// get calls done with a page that covers a slot, or with nil if no sequencer gives one.
+func (s *pages) get(chain wire.ChainID, slot wire.Slot, done func(*proof.Page)) {
+	if page := s.kept.Find(chain, slot); page != nil {
+		done(page)
+		return
+	}
+	key := wire.AskSlices{Topic: chain, Slot: slot}
+	if s.callers[key] = append(s.callers[key], done); len(s.callers[key]) == 1 {
+		s.waiting = append(s.waiting, key)
+		s.advance()
+	}
+}
+
+func (s *pages) advance() {
+	for len(s.waiting) > 0 && s.asked.Len() < pagesAtOnce {
+		key := s.waiting[0]
+		s.waiting = slices.Delete(s.waiting, 0, 1)
+		if page := s.kept.Find(key.Topic, key.Slot); page != nil {
+			s.finish(key, page)
+		} else {
+			s.asked.Open(key, map[uint8]bool{}, s.cfg.Now())
+		}
+	}
+}
+
+// send tries each sequencer twice.
+func (s *pages) send(key wire.AskSlices, owing map[uint8]bool, try int) {
+	if try == 2*s.net.Sequencers().Size() {
+		s.finish(key, nil)
+		s.advance()
+		return
+	}
+	to := s.sequencer(try)
+	owing[to.Index] = true
+	s.cfg.Send(&key, to)
+}
+
+func (s *pages) receive(from uint8, found *wire.FoundSlices) {
+	if len(found.Slices) == 0 {
+		return
+	}
+	key := wire.AskSlices{Topic: found.Slices[0].Topic, Slot: found.Slices[0].Header.Slot}
+	owing := s.asked.Get(key)
+	if !owing[from] {
+		return
+	}
+	delete(owing, from)
+	var page *proof.Page
+	s.cfg.Work(func() { page, _ = proof.VerifyPage(s.net, key.Topic, key.Slot, found) }, func() {
+		if page != nil && s.asked.Get(key) != nil {
+			s.read.Add(float64(len(found.Slices)))
+			s.kept.Add(page)
+			s.finish(key, page)
+			s.advance()
+		}
+	})
+}
+
+func (s *pages) finish(key wire.AskSlices, page *proof.Page) {
+	callers := s.callers[key]
+	delete(s.callers, key)
+	s.asked.Close(key)
+	for _, done := range callers {
+		done(page)
+	}
+}

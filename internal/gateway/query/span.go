@@ -1,0 +1,178 @@
+package query
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// maxSpanCallers bounds the callers waiting for a span. More are refused.
+	maxSpanCallers = 4096
+	// Spans at the end of the log are asked for together, every spanPace. All who keep up with a chain then get the
+	// same span and want the same one next, so their number costs the executors nothing.
+	spanPace = 50 * time.Millisecond
+	// catchUpSlots is how far behind a caller must be to skip that wait.
+	catchUpSlots = 16
+	// What it costs to check an executor's share of a span.
+	shareCost, shareCostPerByte = 60 * time.Microsecond, time.Nanosecond
+)
+
+// SpanReply is a span with its data, which wire.SplitSpan decodes. It is shared, and never changes.
+type SpanReply struct {
+	Span wire.SignedSpan
+	Data []byte
+}
+
+type spanKey struct {
+	chain wire.ChainID
+	from  wire.Slot
+	page  uint32
+}
+
+// span is a chain's span from one slot on, shared by all who want it meanwhile.
+type span struct {
+	spanKey
+	until   wire.Slot // fixed by the first try, so that the answers to all tries agree
+	callers ask.Callers[*SpanReply]
+	shares  []spanShare // by executor
+	lacking wire.MemberSet
+	widened bool
+}
+
+type spanShare struct {
+	span      wire.Span
+	signature wire.TreeSignature
+	checking  bool // a newer one; any more are dropped meanwhile
+}
+
+type spans struct {
+	*base
+	executors *preference
+	asked     *ask.Table[spanKey, *span]
+	callers   int
+}
+
+func newSpans(b *base, executors *preference) *spans {
+	s := &spans{base: b, executors: executors}
+	s.asked = ask.NewTable(ask.Policy[spanKey, *span]{Send: s.send, Pause: b.pause(historyPause)})
+	return s
+}
+
+// Span waits, however long it takes, for a span of a chain that starts at a page of a slot, or at the next slot if that
+// is zero.
+func (s *Service) Span(
+	chain wire.ChainID, from wire.Slot, page uint32, done func(*SpanReply, *refusal.Error),
+) ask.Cancel {
+	if no := s.check(chain); no != nil {
+		return refuse(s.base, done, no)
+	}
+	if s.spans.callers >= maxSpanCallers {
+		return refuse(s.base, done, errOverloaded)
+	}
+	if from == 0 {
+		from, page = s.newest()+1, 0
+	}
+	return s.spans.start(spanKey{chain, from, page}, done)
+}
+
+func (s *spans) start(key spanKey, done func(*SpanReply, *refusal.Error)) ask.Cancel {
+	q := s.asked.Get(key)
+	if q == nil {
+		q = &span{spanKey: key, shares: make([]spanShare, s.net.Executors(key.chain).Size())}
+		at := s.nextPace()
+		if reach := s.reach(key.chain); key.page > 0 || (reach > key.from && reach-key.from >= catchUpSlots) {
+			at = s.cfg.Now()
+		}
+		s.asked.Open(key, q, at)
+	}
+	s.callers++
+	return q.callers.Add(done, func() {
+		if s.callers--; q.callers.Len() == 0 {
+			s.asked.Close(key)
+		}
+	})
+}
+
+func (s *spans) nextPace() time.Time {
+	now := s.cfg.Now()
+	return now.Add(spanPace - time.Duration(now.UnixNano())%spanPace)
+}
+
+// reach is the newest slot that a chain can be asked about without waiting for its backlog.
+func (s *spans) reach(chain wire.ChainID) wire.Slot {
+	if lag := s.view.Chains[chain].Lag; lag > 0 {
+		return s.newest() - min(lag+1, s.newest())
+	}
+	return s.newest()
+}
+
+func (s *spans) send(key spanKey, q *span, try int) {
+	if try == 0 {
+		if q.until = s.reach(q.chain); q.until < q.from {
+			s.asked.Restart(key, s.nextPace())
+			return
+		}
+	}
+	committee, executors := s.net.Executors(q.chain), s.executors.of(q.chain)
+	if q.widened = try > 0; !q.widened {
+		executors = executors[:committee.Quorum]
+	}
+	for _, executor := range executors {
+		s.cfg.Send(&wire.AskSpan{From: q.from, Until: q.until, FromPage: q.page}, committee.Nodes[executor])
+	}
+}
+
+func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
+	q := s.asked.Get(spanKey{from.Chain, m.Span.From, m.Span.FromPage})
+	if q == nil || m.Span.Chain != q.chain || m.Span.Until > s.newest() || q.shares[from.Index].checking {
+		return
+	}
+	q.shares[from.Index].checking = true
+	m.Signature.Executor = from.Index
+	key, valid := s.net.Executors(q.chain).Key(from.Index), false
+	s.cfg.Compute(shareCost+time.Duration(len(m.Data))*shareCostPerByte, func() {
+		valid = wire.SpanDigest(m.Data) == m.Span.Outcomes && m.Signature.Holds(s.net, key, &m.Span)
+	}, func() {
+		if q.shares[from.Index].checking = false; valid && s.asked.Get(q.spanKey) == q {
+			s.count(q, from.Index, m)
+		}
+	})
+}
+
+// count keeps only each executor's latest share, which may follow a late answer to an abandoned question.
+func (s *spans) count(q *span, executor uint8, m *wire.SpanShare) {
+	q.shares[executor] = spanShare{span: m.Span, signature: m.Signature}
+	var signatures []wire.TreeSignature
+	var signers wire.MemberSet
+	for i, share := range q.shares {
+		if share.span == m.Span {
+			signatures = append(signatures, share.signature)
+			signers.Add(uint8(i))
+		}
+	}
+	if len(signatures) < s.net.Executors(q.chain).Quorum {
+		return
+	}
+	if q.widened {
+		s.executors.helped(q.chain, signers)
+	}
+	s.finish(q, &SpanReply{Span: wire.SignedSpan{Statement: m.Span, Signatures: signatures}, Data: m.Data}, nil)
+}
+
+// missing refuses a span once too few executors are left to sign it.
+func (s *spans) missing(from wire.NodeID, m *wire.SpanMissing) {
+	q := s.asked.Get(spanKey{from.Chain, m.From, m.FromPage})
+	if q != nil && q.lacking.Add(from.Index) && q.lacking.Count() > s.net.Executors(q.chain).Faults() {
+		s.refused(errHistoryMissing)
+		s.finish(q, nil, s.on(q.chain, errHistoryMissing))
+	}
+}
+
+func (s *spans) finish(q *span, reply *SpanReply, no *refusal.Error) {
+	s.asked.Close(q.spanKey)
+	s.callers -= q.callers.Len()
+	q.callers.Answer(reply, no)
+}
