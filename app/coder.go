@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
 
 	"harborline.example/harborline/internal/codec"
 )
@@ -12,13 +13,48 @@ import (
 // coder codes an addressable value of one type, in either direction. It is put together once for each table.
 type coder func(*codec.Coder, reflect.Value)
 
-// bound makes a codec.Value of a coder and a variable.
-type bound[T any] struct {
-	code  coder
-	value *T
+// typeCoder codes values of one type. Reflection needs them on the heap, so each passes through a reused variable.
+type typeCoder[T any] struct{ variables *sync.Pool }
+
+// variable is a codec.Value that holds a T. It is zero while it is in the pool.
+type variable[T any] struct {
+	value     T
+	reflected reflect.Value
+	code      coder
 }
 
-func (b bound[T]) Code(c *codec.Coder) { b.code(c, reflect.ValueOf(b.value).Elem()) }
+func (v *variable[T]) Code(c *codec.Coder) { v.code(c, v.reflected) }
+
+func newTypeCoder[T any]() typeCoder[T] {
+	code := coderOf(reflect.TypeFor[T](), nil)
+	return typeCoder[T]{&sync.Pool{New: func() any {
+		v := &variable[T]{code: code}
+		v.reflected = reflect.ValueOf(&v.value).Elem()
+		return v
+	}}}
+}
+
+func (t typeCoder[T]) append(buf []byte, value T) []byte {
+	v := t.variables.Get().(*variable[T])
+	v.value = value
+	buf = codec.Append(buf, v)
+	t.release(v)
+	return buf
+}
+
+func (t typeCoder[T]) decode(data []byte) (T, error) {
+	v := t.variables.Get().(*variable[T])
+	err := codec.Decode(data, v)
+	value := v.value
+	t.release(v)
+	return value, err
+}
+
+func (t typeCoder[T]) release(v *variable[T]) {
+	var zero T
+	v.value = zero
+	t.variables.Put(v)
+}
 
 // coderOf panics for a type without one exact encoding. within lists the types that enclose t.
 func coderOf(t reflect.Type, within []reflect.Type) coder {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/harborline/internal/slab"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -38,6 +39,15 @@ type View struct {
 	doom  *Error // once set, the call has failed whatever it goes on to do
 
 	readTime bool
+	memory   *memory
+}
+
+// memory is what one run passes on to the next, so that its keys and small values take no allocation each.
+type memory struct {
+	keys   slab.Strings
+	values slab.Of[byte] // those that the host gets, and may keep for a while
+	copies slab.Of[byte] // those that the application gets
+	buf    []byte        // valid until the next use
 }
 
 // Reader is a *View or a *Context.
@@ -61,7 +71,10 @@ func (v *View) Time() time.Time {
 }
 
 // Get returns a copy of a key's value, or nil if it has none.
-func (v *View) Get(key string) []byte { return bytes.Clone(v.get(key)) }
+func (v *View) Get(key string) []byte { return v.memory.copies.Clone(v.get(key)) }
+
+// AppendValue adds a key's value to buf. With a buffer on the stack, it is Get without an allocation.
+func (v *View) AppendValue(buf []byte, key string) []byte { return append(buf, v.get(key)...) }
 
 // Count reads a counter. Unlike Add and Take, it may have to wait for the legs that are changing the counter.
 func (v *View) Count(key string) uint64 {
@@ -125,7 +138,7 @@ type Context struct {
 func (c *Context) Signer() Account { return c.signer }
 
 // Set stores a copy of a value. An empty one deletes the key.
-func (c *Context) Set(key string, value []byte) { c.set(key, bytes.Clone(value)) }
+func (c *Context) Set(key string, value []byte) { c.set(key, c.memory.values.Clone(value)) }
 
 // Delete removes a key.
 func (c *Context) Delete(key string) { c.set(key, nil) }
@@ -136,9 +149,6 @@ func (c *Context) set(key string, value []byte) {
 	}
 	c.accessToWrite(key)
 	c.burn(FuelPerByteSaved * len(value))
-	if len(value) == 0 {
-		value = nil
-	}
 	c.host.Set(key, value)
 }
 
@@ -241,17 +251,24 @@ func (c *Context) Emit(name string, value any) {
 	c.events = append(c.events, Event{Name: clip(name, wire.MaxNameBytes), Data: data})
 }
 
+// CounterBytes is the length of a stored counter.
+const CounterBytes = 8
+
 // EncodeCounter is how a counter is stored: eight bytes, big-endian, or nothing for zero.
-func EncodeCounter(count uint64) []byte {
+func EncodeCounter(count uint64) []byte { return EncodeCounterIn(make([]byte, CounterBytes), count) }
+
+// EncodeCounterIn is EncodeCounter in CounterBytes of the caller's memory.
+func EncodeCounterIn(room []byte, count uint64) []byte {
 	if count == 0 {
 		return nil
 	}
-	return binary.BigEndian.AppendUint64(make([]byte, 0, 8), count)
+	binary.BigEndian.PutUint64(room, count)
+	return room
 }
 
 // DecodeCounter reads a stored value, and reports whether it is a counter.
 func DecodeCounter(value []byte) (uint64, bool) {
-	if len(value) != 8 {
+	if len(value) != CounterBytes {
 		return 0, len(value) == 0
 	}
 	count := binary.BigEndian.Uint64(value)

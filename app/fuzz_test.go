@@ -1,10 +1,8 @@
 package app
 
 import (
-	"reflect"
 	"testing"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/codec/codectest"
 )
 
@@ -18,7 +16,7 @@ func FuzzStoredValue(f *testing.F) {
 		Owners [2]Account
 	}
 	type value struct{ Rows [][]row }
-	code := coderOf(reflect.TypeFor[value](), nil)
-	codectest.Fuzz(f, func(_ testing.TB, data []byte) { _ = codec.Decode(data, bound[value]{code, new(value)}) },
-		codec.Encode(bound[value]{code, codectest.Filled(new(value))}))
+	code := newTypeCoder[value]()
+	codectest.Fuzz(f, func(_ testing.TB, data []byte) { _, _ = code.decode(data) },
+		code.append(nil, *codectest.Filled(new(value))))
 }

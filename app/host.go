@@ -114,8 +114,13 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 	if ctx == nil {
 		ctx = new(Context)
 	}
+	kept := ctx.memory
+	if kept == nil {
+		kept = new(memory)
+	}
 	*ctx = Context{
-		View: View{host: host, chain: in.Chain, time: in.Time, fuel: fuel}, signer: in.Signer, messages: in.Messages,
+		View:   View{host: host, chain: in.Chain, time: in.Time, fuel: fuel, memory: kept},
+		signer: in.Signer, messages: in.Messages,
 	}
 	return ctx
 }

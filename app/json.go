@@ -25,10 +25,12 @@ func jsonMode(rules wire.Rules) appjson.Mode {
 }
 
 func (v *View) encodeJSON(value any) ([]byte, error) {
-	data, err := appjson.Encode(value)
+	m := v.memory
+	data, err := appjson.Append(m.buf[:0], value)
 	switch {
 	case err == nil:
-		return data, nil
+		m.buf = data
+		return m.values.Clone(data), nil
 	case v.Legacy():
 		// With GOEXPERIMENT=jsonv2, json.RawMessage is another name for jsontext.Value.
 		name := strings.ReplaceAll(fmt.Sprintf("%T", value), "jsontext.Value", "json.RawMessage")

@@ -7,39 +7,46 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
-
-	"harborline.example/harborline/internal/codec"
 )
 
 // keyspace makes the keys of one table: its name, a slash, and the encoding of a K.
 type keyspace[K any] struct {
 	prefix string
-	code   coder
+	code   typeCoder[K]
 }
 
 func newKeyspace[K any](name string) keyspace[K] {
 	if strings.Contains(checkName(name), "/") {
 		panic(fmt.Sprintf("app: the name %q must not contain a slash", name))
 	}
-	return keyspace[K]{prefix: name + "/", code: coderOf(reflect.TypeFor[K](), nil)}
+	return keyspace[K]{prefix: name + "/", code: newTypeCoder[K]()}
 }
 
 // Key is where an entry is stored.
-func (s keyspace[K]) Key(key K) string {
-	var room [MaxKeyBytes / 2]byte
+func (s keyspace[K]) Key(key K) string { return string(s.appendKey(nil, key)) }
+
+// keyIn is Key in a run's memory.
+func (s keyspace[K]) keyIn(v *View, key K) string {
+	m := v.memory
+	m.buf = s.appendKey(m.buf[:0], key)
+	return m.keys.Of(m.buf)
+}
+
+func (s keyspace[K]) appendKey(buf []byte, key K) []byte {
+	buf = append(buf, s.prefix...)
 	switch plain := any(key).(type) { // the commonest keys, without reflection
 	case Account:
-		return s.prefix + string(plain[:])
+		return append(buf, plain[:]...)
 	case None:
-		return s.prefix
+		return buf
 	case ChainID:
-		return string(binary.AppendUvarint(append(room[:0], s.prefix...), uint64(plain)))
+		return binary.AppendUvarint(buf, uint64(plain))
 	case uint32:
-		return string(binary.AppendUvarint(append(room[:0], s.prefix...), uint64(plain)))
+		return binary.AppendUvarint(buf, uint64(plain))
 	case uint64:
-		return string(binary.AppendUvarint(append(room[:0], s.prefix...), plain))
+		return binary.AppendUvarint(buf, plain)
 	}
-	return string(codec.Append(append(make([]byte, 0, 64), s.prefix...), bound[K]{s.code, new(key)}))
+	return s.code.append(buf, key)
 }
 
 // Counters is a named family of counters, such as balances by account. K is as for a Table.
@@ -53,16 +60,19 @@ func NewCounters[K any](name string) Counters[K] {
 }
 
 // Get is View.Count.
-func (c Counters[K]) Get(r Reader, key K) uint64 { return r.view().Count(c.Key(key)) }
+func (c Counters[K]) Get(r Reader, key K) uint64 {
+	view := r.view()
+	return view.Count(c.keyIn(view, key))
+}
 
 // Add is Context.Add.
 func (c Counters[K]) Add(ctx *Context, key K, amount uint64) error {
-	return ctx.Add(c.Key(key), amount)
+	return ctx.Add(c.keyIn(&ctx.View, key), amount)
 }
 
 // Take is Context.Take.
 func (c Counters[K]) Take(ctx *Context, key K, amount uint64) error {
-	return ctx.Take(c.Key(key), amount)
+	return ctx.Take(c.keyIn(&ctx.View, key), amount)
 }
 
 // Table is a named map in the state, with one key for each entry. K and V are built of booleans, integers,
@@ -72,7 +82,7 @@ func (c Counters[K]) Take(ctx *Context, key K, amount uint64) error {
 // executor refuses a program in which they have. To rename a field, tag it `stored:"OldName"`.
 type Table[K, V any] struct {
 	keyspace[K]
-	value  coder
+	value  typeCoder[V]
 	header []byte
 }
 
@@ -89,7 +99,7 @@ var legacyHeader = []byte{1}
 // NewTable declares a table. No other table or counters of the application may have the name. It panics if K or
 // V cannot be stored.
 func NewTable[K, V any](name string) Table[K, V] {
-	t := Table[K, V]{keyspace: newKeyspace[K](name), value: coderOf(reflect.TypeFor[V](), nil)}
+	t := Table[K, V]{keyspace: newKeyspace[K](name), value: newTypeCoder[V]()}
 	fields := "entries " + fieldsOf(reflect.TypeFor[V]()) + " by " + fieldsOf(reflect.TypeFor[K]())
 	hash := sha256.Sum256([]byte(fields))
 	t.header = append([]byte{tableFormat}, hash[:layoutHashBytes]...)
@@ -103,19 +113,21 @@ func NewConstants[K, V any](name string) Table[K, V] { return NewTable[K, V](Con
 
 // Get returns a copy of an entry, or the zero value and false.
 func (t Table[K, V]) Get(r Reader, key K) (V, bool) {
-	view, value := r.view(), new(V)
-	data := view.get(t.Key(key))
+	view := r.view()
+	data := view.get(t.keyIn(view, key))
 	if data == nil {
-		return *value, false
+		var zero V
+		return zero, false
 	}
 	body, ok := bytes.CutPrefix(data, legacyHeader)
 	if !ok && !view.Legacy() {
 		body, ok = bytes.CutPrefix(data, t.header)
 	}
-	if !ok || codec.Decode(body, bound[V]{t.value, value}) != nil {
+	value, err := t.value.decode(body)
+	if !ok || err != nil {
 		view.stop(ErrWrongType)
 	}
-	return *value, true
+	return value, true
 }
 
 // Set stores an entry.
@@ -124,8 +136,10 @@ func (t Table[K, V]) Set(ctx *Context, key K, value V) {
 	if ctx.Legacy() {
 		header = legacyHeader
 	}
-	ctx.set(t.Key(key), codec.Append(append(make([]byte, 0, 32), header...), bound[V]{t.value, &value}))
+	at, m := t.keyIn(&ctx.View, key), ctx.memory
+	m.buf = t.value.append(append(m.buf[:0], header...), value)
+	ctx.Set(at, m.buf)
 }
 
 // Delete removes an entry.
-func (t Table[K, V]) Delete(ctx *Context, key K) { ctx.Delete(t.Key(key)) }
+func (t Table[K, V]) Delete(ctx *Context, key K) { ctx.Delete(t.keyIn(&ctx.View, key)) }

@@ -11,7 +11,8 @@ package bank
 
 import (
 	"bytes"
-	"fmt"
+	"encoding/hex"
+	"strconv"
 
 	"harborline.example/harborline/app"
 )
@@ -67,7 +68,8 @@ func Message(from, to app.ChainID, payment Payment) app.Message {
 }
 
 func (p Payment) encode() []byte {
-	return fmt.Appendf(make([]byte, 0, 104), `{"to":"%x","amount":%d}`, p.To[:], p.Amount)
+	text := hex.AppendEncode(append(make([]byte, 0, 104), `{"to":"`...), p.To[:])
+	return append(strconv.AppendUint(append(text, `","amount":`...), p.Amount, 10), '}')
 }
 
 func (r Remittance) payment(signer app.Account) Payment {

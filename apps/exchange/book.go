@@ -92,8 +92,11 @@ func (m *market) pageKey(id uint64) string {
 	return string(binary.AppendUvarint(append(append(make([]byte, 0, 16), "page/"...), m.ID), id))
 }
 
-func (m *market) load(state getter, side Side, index int) page {
-	return state.Get(m.pageKey(m.Pages[side].id(index)))
+// pageRoom holds a page with one order too many, as it is before it splits.
+type pageRoom [(pageOrders + 1) * restingBytes]byte
+
+func (m *market) load(state *app.View, side Side, index int, room *pageRoom) page {
+	return state.AppendValue(room[:0], m.pageKey(m.Pages[side].id(index)))
 }
 
 // store writes a page back, or drops it from the market if it is empty.
@@ -125,7 +128,7 @@ func (m *market) rest(ctx *app.Context, side Side, o resting) (bool, error) {
 	}
 	rank := side.rank(o.price)
 	index := m.Pages[side].from(rank + 1)
-	p := m.load(ctx, side, index)
+	p := m.load(&ctx.View, side, index, new(pageRoom))
 	p = p.insert(sort.Search(p.count(), func(i int) bool { return side.rank(p.price(i)) > rank }), o)
 	if p.count() > pageOrders {
 		if m.Pages[side].count() == maxPages {
@@ -145,7 +148,7 @@ func (m *market) rest(ctx *app.Context, side Side, o resting) (bool, error) {
 // instead would let anyone close a market by filling it with bad prices.
 func (m *market) evict(ctx *app.Context, side Side, index int) (bool, error) {
 	for worst := m.Pages[side].count() - 1; worst > index; worst-- {
-		p := m.load(ctx, side, worst)
+		p := m.load(&ctx.View, side, worst, new(pageRoom))
 		if p.hasOrderOf(m.Operator) {
 			continue
 		}
@@ -168,7 +171,7 @@ func (o resting) refund(ctx *app.Context) error {
 func (m *market) withdraw(ctx *app.Context, side Side, price int64, id uint64) (int64, error) {
 	pages, rank := m.Pages[side], side.rank(price)
 	for index := pages.from(rank); index < pages.count(); index++ {
-		p := m.load(ctx, side, index)
+		p := m.load(&ctx.View, side, index, new(pageRoom))
 		for i := range p.count() {
 			if p.price(i) != price {
 				continue

@@ -133,11 +133,11 @@ type Collected struct {
 }
 
 func collect(ctx *app.Context, in InMarket) (Collected, error) {
-	m, err := loadMarket(ctx, in.Market)
+	m, err := loadMarket(&ctx.View, in.Market)
 	if err != nil {
 		return Collected{}, err
 	}
-	h := m.holding(ctx, ctx.Signer())
+	h := m.holding(&ctx.View, ctx.Signer())
 	if !h.collectable() {
 		return Collected{}, nil
 	}

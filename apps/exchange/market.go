@@ -8,12 +8,6 @@ import (
 	"harborline.example/harborline/apps/bank"
 )
 
-// getter is a view or a context.
-type getter interface {
-	app.Reader
-	Get(key string) []byte
-}
-
 // market is all that every order reads. It is written only when the mark moves or a page comes or goes.
 // It is stored as the operator, the mark and the newest page's id in 8 bytes each, the session and the length of the
 // bids' directory in 4 each, and then both directories.
@@ -26,15 +20,21 @@ type market struct {
 	Pages    [Sell + 1]directory // by Side
 }
 
-func marketKey(id uint8) string { return string(append([]byte("market/"), id)) }
+// marketKeys has the key of each id.
+var marketKeys = func() (keys [1 << 8]string) {
+	for id := range keys {
+		keys[id] = string(append([]byte("market/"), byte(id)))
+	}
+	return keys
+}()
 
-func loadMarket(state getter, id uint8) (*market, error) {
-	b := state.Get(marketKey(id))
+func loadMarket(state *app.View, id uint8) (market, error) {
+	b := state.Get(marketKeys[id])
 	if b == nil {
-		return nil, ErrNoMarket
+		return market{}, ErrNoMarket
 	}
 	pages, bids := b[56:], binary.BigEndian.Uint32(b[52:])
-	return &market{
+	return market{
 		ID: id, Operator: app.Account(b), Mark: int64(binary.BigEndian.Uint64(b[32:])),
 		NextPage: binary.BigEndian.Uint64(b[40:]), Session: binary.BigEndian.Uint32(b[48:]),
 		Pages: [...]directory{Buy: pages[:bids:bids], Sell: pages[bids:]},
@@ -46,7 +46,7 @@ func (m *market) save(ctx *app.Context) {
 	for _, field := range []uint64{uint64(m.Mark), m.NextPage, uint64(m.Session)<<32 | uint64(len(m.Pages[Buy]))} {
 		header = binary.BigEndian.AppendUint64(header, field)
 	}
-	ctx.Set(marketKey(m.ID), slices.Concat(header, []byte(m.Pages[Buy]), []byte(m.Pages[Sell])))
+	ctx.Set(marketKeys[m.ID], slices.Concat(header, []byte(m.Pages[Buy]), []byte(m.Pages[Sell])))
 }
 
 // initialMargin and maintenanceMargin are for one lot: a tenth and a twentieth of the mark price, rounded up.
@@ -92,7 +92,7 @@ func checkPrice(price int64) error {
 }
 
 func setMark(ctx *app.Context, mark Mark) (app.None, error) {
-	m, err := loadMarket(ctx, mark.Market)
+	m, err := loadMarket(&ctx.View, mark.Market)
 	if err != nil {
 		return app.None{}, err
 	}

@@ -74,14 +74,14 @@ type Cancelled struct {
 	Gone bool  `json:"gone" doc:"the order was not in the book"`
 }
 
-func (t Ticket) open(ctx *app.Context) (*market, error) {
+func (t Ticket) open(ctx *app.Context) (market, error) {
 	if t.Side == 0 {
-		return nil, app.ErrBadArguments.Withf("the side is missing")
+		return market{}, app.ErrBadArguments.Withf("the side is missing")
 	}
 	if err := checkPrice(t.Price); err != nil {
-		return nil, err
+		return market{}, err
 	}
-	return loadMarket(ctx, t.Market)
+	return loadMarket(&ctx.View, t.Market)
 }
 
 func cancel(ctx *app.Context, t Ticket) (Cancelled, error) {
@@ -130,7 +130,7 @@ func (m *market) match(ctx *app.Context, o *Order) (placed Placed, matches int, 
 	side := o.Side.opposite()
 	wants := func() bool { return placed.Filled < o.Size && matches < MaxMatches }
 	for wants() && len(m.Pages[side]) > 0 {
-		p, before := m.load(ctx, side, 0), matches
+		p, before := m.load(&ctx.View, side, 0, new(pageRoom)), matches
 		for wants() && len(p) > 0 && side.rank(p.price(0)) <= side.rank(o.Price) {
 			maker := p.at(0)
 			lots, err := m.fill(ctx, side, maker, min(maker.size, o.Size-placed.Filled))

@@ -26,14 +26,16 @@ func positionKey(account app.Account, market uint8) string {
 type holding struct {
 	position
 	owner     app.Account
+	key       string
 	stored    bool
 	closedOut bool // its session has ended, so its lots have turned into cash
 	stop      stop // at which it is counted
 }
 
-func (m *market) holding(state getter, account app.Account) holding {
-	b := state.Get(positionKey(account, m.ID))
-	h := holding{owner: account, stored: b != nil}
+func (m *market) holding(state *app.View, account app.Account) holding {
+	key := positionKey(account, m.ID)
+	b := state.Get(key)
+	h := holding{owner: account, key: key, stored: b != nil}
 	if b == nil {
 		return h
 	}
@@ -64,7 +66,7 @@ func (m *market) equity(p position) int64 { return p.Cash + p.Size*m.Mark }
 func (m *market) healthy(p position) bool { return m.equity(p) >= p.lots()*m.maintenanceMargin() }
 
 func (m *market) replace(ctx *app.Context, before holding, after position) error {
-	key, value := positionKey(before.owner, m.ID), after.encode()
+	key, value := before.key, after.encode()
 	if !ctx.Legacy() {
 		if err := moveStop(ctx, before.stop, m.stopOf(after, m.Session)); err != nil {
 			return err
@@ -107,7 +109,7 @@ func (m *market) release(ctx *app.Context, account app.Account, p *position) err
 // fill trades lots of a resting order and returns their number. If its owner could not carry them, as after the mark
 // has moved, it refunds the whole order instead and returns zero.
 func (m *market) fill(ctx *app.Context, side Side, o resting, lots int64) (int64, error) {
-	before := m.holding(ctx, o.owner)
+	before := m.holding(&ctx.View, o.owner)
 	after := before.plus(position{Size: side.sign() * lots, Cash: lots * (o.margin - side.sign()*o.price)})
 	if after.lots() > MaxSize || !m.healthy(after) || (m.staleQuote(side, o) && !ctx.Legacy()) {
 		return 0, o.refund(ctx)
@@ -123,7 +125,7 @@ func (m *market) fill(ctx *app.Context, side Side, o resting, lots int64) (int64
 // grows or turns over needs its initial margin, and one that shrinks only its maintenance margin.
 func (m *market) take(ctx *app.Context, trade position) error {
 	signer := ctx.Signer()
-	before := m.holding(ctx, signer)
+	before := m.holding(&ctx.View, signer)
 	after := before.plus(trade)
 	if after.lots() > MaxSize {
 		return ErrPositionLimit
@@ -157,11 +159,11 @@ type Liquidated struct {
 }
 
 func liquidate(ctx *app.Context, l Liquidation) (Liquidated, error) {
-	m, err := loadMarket(ctx, l.Market)
+	m, err := loadMarket(&ctx.View, l.Market)
 	if err != nil {
 		return Liquidated{}, err
 	}
-	h := m.holding(ctx, l.Account)
+	h := m.holding(&ctx.View, l.Account)
 	if h.collectable() { // a close-out came first, so there is nothing to take over
 		return Liquidated{}, m.payOut(ctx, h)
 	}

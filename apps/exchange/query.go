@@ -57,7 +57,7 @@ func showBook(view *app.View, d Depth) (Book, error) {
 func (m *market) levels(view *app.View, side Side, depth int) []Level {
 	levels := []Level{}
 	for index := range m.Pages[side].count() {
-		p := m.load(view, side, index)
+		p := m.load(view, side, index, new(pageRoom))
 		for i := range p.count() {
 			o := p.at(i)
 			if len(levels) == 0 || levels[len(levels)-1].Price != o.price {
@@ -77,7 +77,7 @@ func positionsOf(view *app.View, account app.Account) iter.Seq2[*market, positio
 	return func(yield func(*market, position) bool) {
 		for left := held.Get(view, account); left != 0; left &= left - 1 {
 			m, _ := loadMarket(view, uint8(bits.TrailingZeros64(left))) // only a market that exists has positions
-			if !yield(m, m.holding(view, account).position) {
+			if !yield(&m, m.holding(view, account).position) {
 				return
 			}
 		}
@@ -108,7 +108,7 @@ func auditSide(view *app.View, place uint64, into *bank.Tally) {
 	m, _ := loadMarket(view, uint8(place/2)) // there are two places for each market
 	side := Buy + Side(place%2)
 	for index := range m.Pages[side].count() {
-		p, margin := m.load(view, side, index), int64(0)
+		p, margin := m.load(view, side, index, new(pageRoom)), int64(0)
 		for i := range p.count() {
 			margin += p.at(i).margin * p.at(i).size
 		}

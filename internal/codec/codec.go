@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash"
 	"sync"
 )
 
@@ -24,30 +25,65 @@ type Coder struct {
 	buf      []byte
 	decoding bool
 	err      error
+	sink     hash.Hash // if set, it takes the buffer from time to time, and long byte strings without a copy
+	names    *names
 }
 
-var coders = sync.Pool{New: func() any { return new(Coder) }}
+// names holds short strings that were decoded lately. Most are the few names of calls, events and refusals.
+type names [32]string
 
-func run(state Coder, v Value) Coder {
+const maxNameBytes = 32
+
+func (n *names) of(text []byte) string {
+	if len(text) == 0 || len(text) > maxNameBytes {
+		return string(text)
+	}
+	name := &n[(len(text)+3*int(text[0])+int(text[len(text)-1]))%len(n)]
+	if *name != string(text) {
+		*name = string(text)
+	}
+	return *name
+}
+
+var coders = sync.Pool{New: func() any { return &Coder{names: new(names)} }}
+
+func run(buf []byte, decoding bool, v Value) ([]byte, error) {
 	c := coders.Get().(*Coder)
-	*c = state
+	c.buf, c.decoding = buf, decoding
 	v.Code(c)
-	state, *c = *c, Coder{}
+	buf, err := c.buf, c.err
+	c.buf, c.err = nil, nil
 	coders.Put(c)
-	return state
+	return buf, err
 }
 
 // Append adds v's encoding to buf.
-func Append(buf []byte, v Value) []byte { return run(Coder{buf: buf}, v).buf }
+func Append(buf []byte, v Value) []byte {
+	buf, _ = run(buf, false, v) // only decoding fails
+	return buf
+}
+
+// A Stream hands its buffer to the hash before a byte string of longBytes, or once it has streamBytes.
+const longBytes, streamBytes = 256, 4 << 10
+
+// Stream hashes encodings without building them whole. The zero value is ready.
+type Stream struct{ coder Coder }
+
+// Write gives a hash the prefix, a zero byte and the values' encodings.
+func (s *Stream) Write(sink hash.Hash, prefix string, values ...Value) {
+	c := &s.coder
+	c.sink, c.buf = sink, append(append(c.buf[:0], prefix...), 0)
+	for _, v := range values {
+		v.Code(c)
+	}
+	sink.Write(c.buf)
+}
 
 // Encode returns v's encoding.
 func Encode(v Value) []byte { return Append(nil, v) }
 
 // DecodePrefix fills the zero value v from the start of data, and returns the rest.
-func DecodePrefix(data []byte, v Value) ([]byte, error) {
-	c := run(Coder{buf: data, decoding: true}, v)
-	return c.buf, c.err
-}
+func DecodePrefix(data []byte, v Value) ([]byte, error) { return run(data, true, v) }
 
 // Decode fills the zero value v from all of data.
 func Decode(data []byte, v Value) error {
@@ -96,6 +132,10 @@ type Unsigned interface {
 func Uint[T Unsigned](c *Coder, v *T) {
 	if !c.decoding {
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	if len(c.buf) > 0 && c.buf[0] < 0x80 {
+		*v, c.buf = T(c.buf[0]), c.buf[1:]
 		return
 	}
 	x, n := binary.Uvarint(c.buf)
@@ -156,6 +196,10 @@ func (c *Coder) length(n, limit int) int {
 // Bytes codes a byte string. Like every limit here, limit binds the decoder only. Empty decodes as nil.
 func (c *Coder) Bytes(b *[]byte, limit int) {
 	switch n := c.length(len(*b), limit); {
+	case c.sink != nil && (n >= longBytes || len(c.buf) >= streamBytes):
+		c.sink.Write(c.buf)
+		c.sink.Write(*b)
+		c.buf = c.buf[:0]
 	case !c.decoding:
 		c.buf = append(c.buf, *b...)
 	case n > 0:
@@ -166,13 +210,14 @@ func (c *Coder) Bytes(b *[]byte, limit int) {
 // String codes a string of at most limit bytes.
 func (c *Coder) String(s *string, limit int) {
 	if n := c.length(len(*s), limit); c.decoding {
-		*s = string(c.take(n))
+		*s = c.names.of(c.take(n))
 	} else {
 		c.buf = append(c.buf, *s...)
 	}
 }
 
-// Each codes a list of at most limit items, each of which must take at least one byte.
+// Each codes a list of at most limit items, each of which must take at least one byte. It decodes into the list's
+// spare capacity, if the list is empty and has any.
 func Each[T any](c *Coder, list *[]T, limit int, code func(*Coder, *T)) {
 	n := c.length(len(*list), limit)
 	if !c.decoding {
@@ -185,7 +230,10 @@ func Each[T any](c *Coder, list *[]T, limit int, code func(*Coder, *T)) {
 		return
 	}
 	const upFront = 256 // further room has to be earned by items that decode
-	items := make([]T, 0, min(n, upFront, len(c.buf)))
+	items := *list
+	if len(items) > 0 || cap(items) == 0 {
+		items = make([]T, 0, min(n, upFront, len(c.buf)))
+	}
 	for i := 0; i < n && c.err == nil; i++ {
 		var zero T
 		items = append(items, zero)

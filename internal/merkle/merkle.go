@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/slab"
 )
 
 // MaxProof is the length of the longest proof that decoders accept.
@@ -37,6 +38,13 @@ func parent(index int, own, sibling *sig.Hash) sig.Hash {
 
 // New builds the tree over leaves, which it keeps.
 func New(leaves []sig.Hash) Tree { return new(Builder).Build(leaves) }
+
+// NewIn is New with its memory from slabs.
+func NewIn(leaves []sig.Hash, levels *slab.Of[[]sig.Hash], inner *slab.Of[sig.Hash]) Tree {
+	height := bits.Len(uint(len(leaves)))
+	b := Builder{levels.Make(height + 1), inner.Make(len(leaves) + height)}
+	return b.Build(leaves)
+}
 
 // Builder builds one tree after another in the same memory.
 type Builder struct {

@@ -110,7 +110,7 @@ func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 			if it.shared {
 				c.rerun(it)
 			}
-			slideUnder(&it.effect)
+			c.slideUnder(&it.effect)
 		}
 	default:
 		c.ready.removeAt(it.turn, it)
@@ -133,7 +133,7 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 			if t := &e.touches[i]; t.written {
 				c.keys.write(t.cell, t.value)
 			} else if t.changes() {
-				c.keys.write(t.cell, t.apply(c.keys.read(t.cell)))
+				c.keys.write(t.cell, t.apply(c.keys.read(t.cell), &c.slabs.counters))
 			}
 		}
 	}
@@ -197,7 +197,7 @@ func (c *Chain) report() *wire.Report {
 	if len(c.verdicts) == 0 && !heartbeat {
 		return nil
 	}
-	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: handOver(&c.verdicts)}
+	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: handOver(&c.verdicts, nil)}
 	copy(r.Fingerprint[:], c.digest[:])
 	c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
 	c.updateDigest()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/slab"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -41,7 +42,7 @@ type touch struct {
 func (t *touch) changes() bool { return t.written || t.delta != 0 }
 
 // apply gives the key's value after the call. The checks in Change keep a counter in range.
-func (t *touch) apply(before []byte) []byte {
+func (t *touch) apply(before []byte, room *slab.Of[byte]) []byte {
 	switch {
 	case t.written:
 		return t.value
@@ -49,7 +50,7 @@ func (t *touch) apply(before []byte) []byte {
 		return before
 	}
 	count, _ := app.DecodeCounter(before)
-	return app.EncodeCounter(count + uint64(t.delta))
+	return app.EncodeCounterIn(room.Make(app.CounterBytes), count+uint64(t.delta))
 }
 
 // basis is the state that a run starts from.
@@ -156,7 +157,7 @@ func (c *call) Get(key string) []byte {
 	if t.written {
 		return t.value
 	}
-	return t.apply(c.chain.value(t.cell, c.sees))
+	return t.apply(c.chain.value(t.cell, c.sees), &c.chain.slabs.counters)
 }
 
 // Set implements app.Host.

@@ -4,7 +4,9 @@ import (
 	"fmt"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/slab"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -49,10 +51,23 @@ type Chain struct {
 	trials    map[*item]*trial // by leg: the last that it passed
 	trialFuel int
 	spare     []*item
-	encoded   []byte
+	hasher    sig.Hasher
+	slabs     slabs
 
 	counts  Stats
 	failure error
+}
+
+// slabs give a slot its counters, and a quiet slot the lists of its Output, with few allocations. Writes have none,
+// since a chunk would keep their values, which can be large.
+type slabs struct {
+	counters    slab.Of[byte]
+	outcomes    slab.Of[wire.Outcome]
+	gateways    slab.Of[uint8]
+	provisional slab.Of[Provisional]
+	ids         slab.Of[IDChunk]
+	hashes      slab.Of[sig.Hash]
+	levels      slab.Of[[]sig.Hash]
 }
 
 // progress is the chain's scalar state.
@@ -144,10 +159,14 @@ func (c *Chain) begin(final State, in *Input) {
 
 func (c *Chain) finish() *Output {
 	out := c.out
-	out.Writes, out.NewIDs = c.keys.flush(), c.ids.flush()
-	out.Outcomes, out.Gateways, out.Provisional = handOver(&c.ended), handOver(&c.endedFor), handOver(&c.announced)
-	if out.Tree = out.Outcomes.Tree(); len(out.Outcomes) > 0 {
-		c.outcomes = c.sum("harborline/outcomes/1", (*slotOutcomes)(c))
+	out.Writes = c.keys.flush()
+	out.NewIDs = c.ids.flush(&c.slabs.ids)
+	out.Outcomes = handOver(&c.ended, &c.slabs.outcomes)
+	out.Gateways = handOver(&c.endedFor, &c.slabs.gateways)
+	out.Provisional = handOver(&c.announced, &c.slabs.provisional)
+	out.Tree = c.treeOf(out.Outcomes)
+	if len(out.Outcomes) > 0 {
+		c.outcomes = c.hasher.Digest("harborline/outcomes/1", (*slotOutcomes)(c))
 	}
 	c.updateDigest()
 	out.Report = c.report()
@@ -157,9 +176,18 @@ func (c *Chain) finish() *Output {
 	return out
 }
 
+// treeOf is Outcomes.Tree in the chain's slabs.
+func (c *Chain) treeOf(outcomes wire.Outcomes) merkle.Tree {
+	leaves := c.slabs.hashes.Make(len(outcomes))
+	for i := range outcomes {
+		leaves[i] = outcomes[i].Digest()
+	}
+	return merkle.NewIn(leaves, &c.slabs.levels, &c.slabs.hashes)
+}
+
 // handOver empties a list that is reused from slot to slot, and returns a copy of what it had.
-func handOver[T any](list *[]T) []T {
-	kept := append([]T(nil), *list...)
+func handOver[T any](list *[]T, room *slab.Of[T]) []T {
+	kept := room.Clone(*list)
 	clear(*list)
 	*list = (*list)[:0]
 	return kept

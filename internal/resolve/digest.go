@@ -21,6 +21,7 @@ type hashTrie struct {
 	shift  uint      // of the digit that top goes by
 	prefix uint64    // the digits above that one
 	sum    sig.Hash
+	spare  []*trieNode // empty ones, for reuse
 }
 
 type trieNode struct {
@@ -33,10 +34,11 @@ type trieNode struct {
 // set maps a key to a hash, or with the zero hash removes it.
 func (t *hashTrie) set(key uint64, sum sig.Hash) {
 	if t.top == nil {
-		*t = hashTrie{top: new(trieNode), prefix: key >> trieBits}
+		t.top = t.newNode()
+		t.shift, t.prefix = 0, key>>trieBits
 	}
 	for key>>t.shift>>trieBits != t.prefix {
-		parent, digit := new(trieNode), t.prefix%trieFanOut
+		parent, digit := t.newNode(), t.prefix%trieFanOut
 		parent.children[digit], parent.stale = t.top, 1<<digit
 		t.top, t.shift, t.prefix = parent, t.shift+trieBits, t.prefix>>trieBits
 	}
@@ -44,7 +46,7 @@ func (t *hashTrie) set(key uint64, sum sig.Hash) {
 	for shift := t.shift; shift > 0; shift -= trieBits {
 		digit := key >> shift % trieFanOut
 		if n.stale |= 1 << digit; n.children[digit] == nil {
-			n.children[digit] = new(trieNode)
+			n.children[digit] = t.newNode()
 		}
 		n = n.children[digit]
 	}
@@ -55,24 +57,45 @@ func (t *hashTrie) root() sig.Hash {
 	if t.top == nil || t.top.stale == 0 {
 		return t.sum
 	}
-	t.sum = t.top.sum()
+	t.sum = t.sumOf(t.top)
 	for t.shift > 0 && bits.OnesCount8(t.top.filled) == 1 {
-		digit := bits.TrailingZeros8(t.top.filled)
-		t.top, t.shift, t.prefix = t.top.children[digit], t.shift-trieBits, t.prefix<<trieBits|uint64(digit)
+		old, digit := t.top, bits.TrailingZeros8(t.top.filled)
+		t.top = old.children[digit]
+		t.shift, t.prefix = t.shift-trieBits, t.prefix<<trieBits|uint64(digit)
+		t.release(old)
 	}
 	if t.top.filled == 0 {
+		t.release(t.top)
 		t.top = nil
 	}
 	return t.sum
 }
 
-func (n *trieNode) sum() sig.Hash {
+func (t *hashTrie) newNode() *trieNode {
+	last := len(t.spare) - 1
+	if last < 0 {
+		return new(trieNode)
+	}
+	n := t.spare[last]
+	t.spare = t.spare[:last]
+	return n
+}
+
+func (t *hashTrie) release(n *trieNode) {
+	if n != nil && len(t.spare) < maxSpare/trieFanOut {
+		*n = trieNode{}
+		t.spare = append(t.spare, n)
+	}
+}
+
+func (t *hashTrie) sumOf(n *trieNode) sig.Hash {
 	for ; n.stale != 0; n.stale &= n.stale - 1 {
 		i := bits.TrailingZeros8(n.stale)
 		if n.children[i] != nil {
-			n.sums[i] = n.children[i].sum()
+			n.sums[i] = t.sumOf(n.children[i])
 		}
 		if n.filled |= 1 << i; n.sums[i] == (sig.Hash{}) {
+			t.release(n.children[i])
 			n.filled, n.children[i] = n.filled&^(1<<i), nil
 		}
 	}
@@ -96,22 +119,16 @@ func (c *Chain) markDirty(it *item) {
 	}
 }
 
-// sum is sig.Digest in a buffer of the chain's own, which is warmer than a pooled one.
-func (c *Chain) sum(tag string, v codec.Value) sig.Hash {
-	c.encoded = codec.Append(append(append(c.encoded[:0], tag...), 0), v)
-	return sha256.Sum256(c.encoded)
-}
-
 // hash covers all that a snapshot holds of an item. Long arguments and messages are hashed only once.
 func (c *Chain) hash(it *item) sig.Hash {
 	const long = 512
 	if len(it.room.bytes) < long {
-		return c.sum("harborline/short-item/1", (*shortItem)(it))
+		return c.hasher.Digest("harborline/short-item/1", (*shortItem)(it))
 	}
 	if it.logHash == (sig.Hash{}) {
-		it.logHash = c.sum("harborline/item-entry/1", (*itemEntry)(it))
+		it.logHash = c.hasher.Digest("harborline/item-entry/1", (*itemEntry)(it))
 	}
-	return c.sum("harborline/item/1", (*hashedItem)(it))
+	return c.hasher.Digest("harborline/item/1", (*hashedItem)(it))
 }
 
 type shortItem item
@@ -167,5 +184,5 @@ func (c *Chain) updateDigest() {
 	}
 	clear(c.dirty)
 	c.dirty = c.dirty[:0]
-	c.digest = c.sum("harborline/resolution/1", (*summary)(c))
+	c.digest = c.hasher.Digest("harborline/resolution/1", (*summary)(c))
 }

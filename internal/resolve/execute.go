@@ -165,7 +165,7 @@ func (c *Chain) accept(it *item, e effect) {
 	switch {
 	case !it.isLeg() && c.independent(it, &e):
 		c.leaveLine(it)
-		slideUnder(&e)
+		c.slideUnder(&e)
 		c.conclude(it, &e, e.reason, c.cfg.Chain)
 	case c.call.passed != nil: // on the stack, it could become final after a holder
 		c.waitForKey(it, blocked, c.call.passed, Read)

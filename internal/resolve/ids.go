@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/slab"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -110,9 +111,10 @@ func (b *idBucket) chunkFrom(offset int) IDChunk {
 }
 
 // flush hashes the ids that were added since the last time, and returns them.
-func (s *idSet) flush() (added []IDChunk) {
-	for _, b := range s.grown {
-		added = append(added, b.chunkFrom(b.flushed))
+func (s *idSet) flush(room *slab.Of[IDChunk]) []IDChunk {
+	added := room.Make(len(s.grown))
+	for i, b := range s.grown {
+		added[i] = b.chunkFrom(b.flushed)
 		b.running.Write(b.ids[b.flushed:])
 		b.flushed = len(b.ids)
 		s.hashes.set(b.second, sig.Hash(b.running.Sum(s.sum[:0])))
@@ -146,7 +148,7 @@ func (s *idSet) restore(chunks []IDChunk) error {
 			}
 		}
 	}
-	s.flush()
+	s.flush(nil)
 	return nil
 }
 

@@ -1,12 +1,14 @@
 package resolve
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+)
 
 const (
 	// maxLooseCells is how many cells that were only read may pile up in a slot before they are dropped.
 	maxLooseCells = 1 << 14
 	// maxSpare is how many unused cells, and how many items, are kept for reuse.
-	maxSpare = 4096
+	maxSpare = 8192
 )
 
 // cell is all that the chain knows of one key, so that a use of the key takes a single look-up. It lasts until the

@@ -124,7 +124,7 @@ func (t *trial) attempt(from *scene, m *member) *scene {
 	}
 	for i, k := range t.contested {
 		if k.run == t.counts.Runs && t.call.touches[k.at].changes() {
-			binary.BigEndian.PutUint32(values[4*i:], t.valueID(t.call.touches[k.at].apply(valueAt(i))))
+			binary.BigEndian.PutUint32(values[4*i:], t.valueID(t.call.touches[k.at].apply(valueAt(i), nil)))
 		}
 	}
 	return t.sceneOf(values)

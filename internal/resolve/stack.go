@@ -88,7 +88,7 @@ func (c *Chain) cover(it *item) {
 		if k := t.cell; t.written {
 			k.top = t.value
 		} else if t.changes() {
-			k.top = t.apply(c.tentative(k))
+			k.top = t.apply(c.tentative(k), &c.slabs.counters)
 		}
 		t.cell.note(t, 1)
 	}
@@ -126,10 +126,10 @@ func (c *Chain) promote(leg *item, reason wire.Reason) {
 
 // slideUnder accounts for an effect that becomes final while others are stacked: an independent transaction's, or
 // a holder's. Items that ran before a holder have been confirmed with it, and later ones could only share its keys.
-func slideUnder(e *effect) {
+func (c *Chain) slideUnder(e *effect) {
 	for i := range e.touches {
 		if t := &e.touches[i]; t.cell.changers > 0 {
-			t.cell.top = t.apply(t.cell.top)
+			t.cell.top = t.apply(t.cell.top, &c.slabs.counters)
 		}
 	}
 }

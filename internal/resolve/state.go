@@ -105,11 +105,11 @@ func (p provisional) Get(key string) []byte {
 		return value
 	}
 	if k.mode != Exclusive {
-		return (&touch{delta: k.net}).apply(value)
+		return (&touch{delta: k.net}).apply(value, nil)
 	}
 	for _, t := range k.holders[0].item.effect.touches {
 		if t.cell == k {
-			return t.apply(value)
+			return t.apply(value, nil)
 		}
 	}
 	return value

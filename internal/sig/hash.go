@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"hash"
 	"sync"
 
 	"harborline.example/harborline/internal/codec"
@@ -14,17 +15,31 @@ import (
 // Hash is a SHA-256 digest.
 type Hash [sha256.Size]byte
 
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
+// Hasher makes one Digest after another in the same memory. The zero value is ready.
+type Hasher struct {
+	sha    hash.Hash
+	stream codec.Stream
+	sum    Hash
+}
+
+// Digest is the package's Digest.
+func (h *Hasher) Digest(tag string, values ...codec.Value) Hash {
+	if h.sha == nil {
+		h.sha = sha256.New()
+	}
+	h.sha.Reset()
+	h.stream.Write(h.sha, tag, values...)
+	h.sha.Sum(h.sum[:0])
+	return h.sum
+}
+
+var hashers = sync.Pool{New: func() any { return new(Hasher) }}
 
 // Digest hashes tag, a zero byte and the values' encodings. A tag names one format and its version.
 func Digest(tag string, values ...codec.Value) Hash {
-	buf := scratch.Get().(*[]byte)
-	defer scratch.Put(buf)
-	*buf = append(append((*buf)[:0], tag...), 0)
-	for _, v := range values {
-		*buf = codec.Append(*buf, v)
-	}
-	return sha256.Sum256(*buf)
+	h := hashers.Get().(*Hasher)
+	defer hashers.Put(h)
+	return h.Digest(tag, values...)
 }
 
 // DigestBytes is Digest for data that is already encoded. It does not copy the data.

@@ -10,8 +10,9 @@ package state
 
 import (
 	"bytes"
-	"slices"
 	"sort"
+
+	"harborline.example/harborline/internal/slab"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 type State struct {
 	table     *Table
 	scratch   Changes
+	befores   slab.Of[byte]
+	cells     slab.Of[cell]
 	undos     []undo // by ascending slot
 	undoBytes int
 	oldest    uint64 // the first slot that can be viewed
@@ -64,7 +67,7 @@ func (s *State) Get(key []byte) []byte { return s.table.Get(key) }
 // Apply makes a slot's changes.
 func (s *State) Apply(slot uint64, changes Changes) {
 	if count := changes.count(); count > 0 {
-		u, before := undo{slot: slot, cells: make([]cell, cellsFor(count))}, s.scratch[:0]
+		u, before := undo{slot: slot, cells: s.cells.Make(cellsFor(count))}, s.scratch[:0]
 		for key, value := range changes.All() {
 			hash := s.table.hash(key)
 			at, old := s.table.find(hash, key)
@@ -72,7 +75,7 @@ func (s *State) Apply(slot uint64, changes Changes) {
 			before = before.Add(key, old.value())
 			s.table.put(hash, at, old, key, value)
 		}
-		u.before, s.scratch = slices.Clone(before), before
+		u.before, s.scratch = s.befores.Clone(before), before
 		s.undos, s.undoBytes = append(s.undos, u), s.undoBytes+u.size()
 	}
 	for len(s.undos) > 0 && (s.undos[0].slot+ViewSlots <= slot || s.undoBytes > maxUndoBytes) {

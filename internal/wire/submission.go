@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
@@ -186,17 +187,68 @@ func (s *Submission) AppendEntry(section []byte, leg int) []byte {
 
 // Entries splits a section. Nothing counts from the first entry on that does not decode.
 func Entries(section []byte) []Entry {
-	const typicalBytes, upFront = 1 << 10, 256
-	entries := make([]Entry, 0, min(len(section)/typicalBytes+1, upFront))
+	s := splitters.Get().(*splitter)
+	defer splitters.Put(s)
 	for len(section) > 0 {
-		entries = append(entries, Entry{})
-		rest, err := codec.DecodePrefix(section, &entries[len(entries)-1])
-		if err != nil {
-			return entries[:len(entries)-1]
-		}
-		section = rest
+		section = s.add(section)
 	}
+	return s.take()
+}
+
+// splitter gathers entries in memory that it reuses, so that a section takes three allocations, of exact sizes.
+type splitter struct {
+	entries  []Entry // of whose lists only the lengths count
+	legs     []LegRef
+	messages []LegMessage
+
+	next        Entry
+	legRoom     [MaxLegs]LegRef
+	messageRoom [MaxMessages]LegMessage
+}
+
+var splitters = sync.Pool{New: func() any { return new(splitter) }}
+
+// add returns the bytes after the first entry, or none if that does not decode.
+func (s *splitter) add(section []byte) []byte {
+	s.next = Entry{Header: Header{Legs: s.legRoom[:0], Messages: s.messageRoom[:0]}}
+	rest, err := codec.DecodePrefix(section, &s.next)
+	if err == nil {
+		s.entries = append(s.entries, s.next)
+		s.legs = append(s.legs, s.next.Header.Legs...)
+		s.messages = append(s.messages, s.next.Header.Messages...)
+	}
+	clear(s.next.Header.Messages)
+	return rest
+}
+
+// take returns the entries, and lets go of their section.
+func (s *splitter) take() []Entry {
+	entries, legs, messages := drain(&s.entries), drain(&s.legs), drain(&s.messages)
+	for i := range entries {
+		h := &entries[i].Header
+		h.Legs = cut(&legs, len(h.Legs))
+		h.Messages = cut(&messages, len(h.Messages))
+	}
+	s.next = Entry{}
 	return entries
+}
+
+// drain empties a list, and returns a copy of what it had.
+func drain[T any](list *[]T) []T {
+	copied := append([]T{}, *list...)
+	clear(*list)
+	*list = (*list)[:0]
+	return copied
+}
+
+// cut takes n items off the front of a list. None are nil, as in a decoded value.
+func cut[T any](list *[]T, n int) []T {
+	if n == 0 {
+		return nil
+	}
+	front := (*list)[:n:n]
+	*list = (*list)[n:]
+	return front
 }
 
 // Code implements codec.Value.

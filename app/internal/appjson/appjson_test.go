@@ -135,6 +135,22 @@ func FuzzStrict(f *testing.F) {
 	})
 }
 
+func TestLiteralBytesAreCountedAsOneByOne(t *testing.T) {
+	for pair := range 1 << 16 {
+		for _, at := range []int{0, 3, 7, 15, 17} {
+			text := []byte("0123456789abcdefghi")
+			text[at], text[at+1] = byte(pair), byte(pair>>8)
+			want := 0
+			for want < len(text) && literal[text[want]] {
+				want++
+			}
+			if got := literalLength(text); got != want {
+				t.Fatalf("%q has %d, not %d", text, want, got)
+			}
+		}
+	}
+}
+
 func BenchmarkStrict(b *testing.B) { benchmark(b, Strict.Decode, Encode) }
 
 func benchmark(b *testing.B, decode func([]byte, any) error, encode func(any) ([]byte, error)) {

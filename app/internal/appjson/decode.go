@@ -85,7 +85,11 @@ func (d *decoder) token() []byte {
 	if c == '{' || c == '[' {
 		return nil
 	}
-	_ = d.scan(0) // it passed before
+	if c == '"' {
+		_, _ = d.scanString() // it passed before
+	} else {
+		_ = d.scan(0) // likewise
+	}
 	return d.data[start:d.at:d.at]
 }
 

@@ -1,7 +1,6 @@
 package appjson
 
 import (
-	"bytes"
 	"cmp"
 	"encoding"
 	"encoding/base64"
@@ -20,16 +19,17 @@ import (
 var errUnwritable = errors.New("the value cannot be written as JSON")
 
 // Encode writes a value as JSON, in the same bytes under all rules.
-func Encode(value any) ([]byte, error) {
+func Encode(value any) ([]byte, error) { return Append(nil, value) }
+
+// Append is Encode onto the end of buf. A value's own methods may use buf meanwhile.
+func Append(buf []byte, value any) ([]byte, error) {
 	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
 	*e = encoder{out: e.out[:0]}
-	var data []byte
-	err := errUnwritable
-	if e.dynamic(reflect.ValueOf(value)) {
-		data, err = bytes.Clone(e.out), nil
+	if !e.dynamic(reflect.ValueOf(value)) {
+		return nil, errUnwritable
 	}
-	encoders.Put(e)
-	return data, err
+	return append(buf, e.out...), nil
 }
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}

@@ -2,8 +2,10 @@ package appjson
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -127,9 +129,10 @@ func (s *scanner) scanObject(depth int) error {
 		}
 	}
 	names := s.names[outer:]
-	defer clear(names)
 	s.names = s.names[:outer]
-	return s.checkNames(names)
+	err := s.checkNames(names)
+	clear(names)
+	return err
 }
 
 // checkNames refuses an object's names if one is repeated. It may change them.
@@ -180,13 +183,20 @@ var literal = func() (is [256]bool) {
 }()
 
 // literalLength counts such bytes at the start of text.
-func literalLength(text []byte) int {
-	for i, c := range text {
-		if !literal[c] {
-			return i
+func literalLength(text []byte) (n int) {
+	const ones, tops = 0x0101010101010101, 0x8080808080808080
+	// Eight bytes at a time. A subtraction sets the top bit of a byte that is too low, and can spoil only later ones.
+	for ; n+8 <= len(text); n += 8 {
+		word := binary.LittleEndian.Uint64(text[n:])
+		quotes, slashes := word^('"'*ones), word^('\\'*ones)
+		if others := (word | (word - ' '*ones) | (quotes - ones) | (slashes - ones)) & tops; others != 0 {
+			return n + bits.TrailingZeros64(others)/8
 		}
 	}
-	return len(text)
+	for n < len(text) && literal[text[n]] {
+		n++
+	}
+	return n
 }
 
 // scanString passes a string, and reports whether it has only literal bytes.

@@ -18,14 +18,19 @@ type shortID [16]byte
 // ids returns the last second in which one of them expires.
 func (w *writer) ids(chunks []resolve.IDChunk) (until uint64) {
 	var part []byte
+	var run resolve.IDChunk
 	slices.SortFunc(chunks, byPlace)
 	for len(chunks) > 0 {
-		run := chunks[0] // and those that follow it: the chunks of one second have no gaps
-		run.IDs = slices.Clip(run.IDs)
-		for chunks = chunks[1:]; len(chunks) > 0 && chunks[0].Second == run.Second && len(run.IDs) < partBytes; {
-			run.IDs, chunks = append(run.IDs, chunks[0].IDs...), chunks[1:]
+		count, size := 1, len(chunks[0].IDs) // the chunks of one second have no gaps
+		for ; count < len(chunks) && chunks[count].Second == chunks[0].Second && size < partBytes; count++ {
+			size += len(chunks[count].IDs)
 		}
-		until, run.IDs = run.Second, pack(run.IDs)
+		run.Second, run.Offset = chunks[0].Second, chunks[0].Offset
+		run.IDs = slices.Grow(run.IDs[:0], size+size/len(shortID{}))
+		for _, chunk := range chunks[:count] {
+			run.IDs = pack(run.IDs, chunk.IDs)
+		}
+		until, chunks = run.Second, chunks[count:]
 		if part = codec.Append(part, &run); len(part) >= partBytes || len(chunks) == 0 {
 			w.put(kindIDs, part)
 			part = part[:0]
@@ -34,8 +39,7 @@ func (w *writer) ids(chunks []resolve.IDChunk) (until uint64) {
 	return until
 }
 
-func pack(ids []byte) []byte {
-	packed := make([]byte, 0, len(ids)+len(ids)/len(shortID{}))
+func pack(packed, ids []byte) []byte {
 	for id := range slices.Chunk(ids, len(shortID{})) {
 		packed = append(append(packed, 0), id...)
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// partBytes is the size at which a value is cut, so that each can travel as one part of a snapshot.
 	partBytes = 1 << 20
+	// usualChangeBytes is room for the change that takes a value past that size.
+	usualChangeBytes = 4 << 10
 	// A walk is due once the stored state is walkFactor times the live one, or spans walkSegments. It then adds
 	// one byte written to every walkFactor-1.
 	walkFactor   = 4
@@ -130,7 +132,11 @@ func (a *Series) addState(number uint64, c *Checkpoint) (int, error) {
 }
 
 func (w *writer) state(c *Checkpoint) {
-	var part state.Changes
+	size := len(c.Walk)
+	for _, changes := range c.Changes {
+		size += len(changes)
+	}
+	part := make(state.Changes, 0, min(size, partBytes+usualChangeBytes))
 	add := func(key, value []byte) bool {
 		if part = part.Add(key, value); len(part) >= partBytes {
 			w.put(kindState, part)

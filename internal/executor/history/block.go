@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -52,8 +53,11 @@ func (p *piece) outcomes() (list wire.Outcomes, err error) {
 	return list, err
 }
 
-func (r *Record) pieces() []piece {
-	list := make([]piece, max(len(r.Pages), 1))
+func (r *Record) pieces() []piece { return r.piecesIn(nil) }
+
+func (r *Record) piecesIn(room []piece) []piece {
+	count := max(len(r.Pages), 1)
+	list := slices.Grow(room[:0], count)[:count]
 	first := uint32(0)
 	for i := range list {
 		list[i] = piece{
@@ -80,6 +84,18 @@ type packer struct {
 	packed []byte
 	keys   []key
 	last   key
+	pieces []piece // for reuse
+}
+
+// newPacker has room for the largest block of these records, unless one page is larger than a block.
+func newPacker(records []*Record) *packer {
+	const pieceBytes = 160 // at most, without its outcomes
+	size := 0
+	for _, r := range records {
+		size += pieceBytes + r.Bytes()
+	}
+	size = min(size, 2*blockBytes)
+	return &packer{raw: make([]byte, 0, size), packed: make([]byte, 0, s2.MaxEncodedLen(size))}
 }
 
 // add takes the record that follows the last one in the chain, unless cut came between.
@@ -88,8 +104,10 @@ func (w *packer) add(r *Record) {
 	if alone {
 		w.cut()
 	}
-	for _, p := range r.pieces() {
-		w.raw, w.last = codec.Append(w.raw, &p), p.key()
+	w.pieces = r.piecesIn(w.pieces)
+	for i := range w.pieces {
+		p := &w.pieces[i]
+		w.raw, w.last = codec.Append(w.raw, p), p.key()
 		if w.keys = append(w.keys, r.keys[p.first:][:p.page.Count]...); alone || len(w.raw) >= blockBytes {
 			w.cut()
 		}
@@ -99,8 +117,8 @@ func (w *packer) add(r *Record) {
 func (w *packer) cut() {
 	if len(w.raw) > 0 {
 		w.packed = s2.Encode(w.packed[:cap(w.packed)], w.raw)
-		w.blocks = append(w.blocks, block{append([]byte{tagBlock}, w.packed...), append(w.keys, w.last)})
-		w.raw, w.keys = w.raw[:0], nil
+		w.blocks = append(w.blocks, block{append([]byte{tagBlock}, w.packed...), slices.Concat(w.keys, []key{w.last})})
+		w.raw, w.keys = w.raw[:0], w.keys[:0]
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math/bits"
 	"slices"
 	"syscall"
 
@@ -54,6 +55,33 @@ type entry struct {
 }
 
 func byKey(a, b entry) int { return cmp.Compare(a.key, b.key) }
+
+// sortEntries returns a new list. The keys of ids are spread evenly, so dealing them out by their first bits leaves
+// little to compare.
+func sortEntries(entries []entry) []entry {
+	shift := 64 - bits.Len(uint(len(entries)))
+	ends := make([]uint32, 1<<(64-shift))
+	for _, e := range entries {
+		ends[e.key>>shift]++
+	}
+	var total uint32
+	for i, count := range ends {
+		ends[i], total = total, total+count // where it starts, until its entries are in
+	}
+	sorted := make([]entry, len(entries))
+	for _, e := range entries {
+		sorted[ends[e.key>>shift]] = e
+		ends[e.key>>shift]++
+	}
+	var start uint32
+	for _, end := range ends {
+		if end-start > 1 {
+			slices.SortFunc(sorted[start:end], byKey)
+		}
+		start = end
+	}
+	return sorted
+}
 
 // mergeEntries returns a new list.
 func mergeEntries(a, b []entry) []entry {

@@ -53,13 +53,16 @@ type Page struct {
 }
 
 // RootOf is a chain's root. At genesis the link is zero.
-func RootOf(content, link sig.Hash) sig.Hash {
-	return sig.Digest("harborline/chain-root/2", &content, &link)
+func RootOf(content, link sig.Hash) sig.Hash { return rootOf(&content, &link) }
+
+func rootOf(content, link *sig.Hash) sig.Hash {
+	return sig.Digest("harborline/chain-root/2", content, link)
 }
 
 // NewRecord describes a slot.
 func NewRecord(before Mark, slot wire.Slot, content sig.Hash, outcomes wire.Outcomes) *Record {
-	r := &Record{Content: content, Before: before, keys: appendKeys(nil, outcomes)}
+	r := &Record{Content: content, Before: before}
+	r.keys = appendKeys(nil, outcomes)
 	for first := 0; first < len(outcomes); {
 		count, bytes := 0, 0
 		for ; first+count < len(outcomes) && count < pageOutcomes && bytes < pageBytes; count++ {
@@ -97,7 +100,7 @@ func (r *Record) seal() {
 		r.Before.Slot = 0 // only at genesis does a chain have no time
 	}
 	r.Link = sig.Digest("harborline/record/1", (*linked)(r))
-	r.Root = RootOf(r.Content, r.Link)
+	r.Root = rootOf(&r.Content, &r.Link)
 }
 
 // Bytes is the size of the record's outcomes.

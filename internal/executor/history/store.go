@@ -297,7 +297,7 @@ func (s *Store) Add(run Run) (written int, err error) {
 }
 
 func (s *Store) append(next *state, run Run) (written int, err error) {
-	var w packer
+	w := newPacker(run.Records)
 	count := 0
 	for _, r := range run.Records {
 		if next.Has(r.Slot-1, r.Slot) {
@@ -324,8 +324,7 @@ func (s *Store) append(next *state, run Run) (written int, err error) {
 		}
 		blocks = blocks[len(group):]
 	}
-	slices.SortFunc(added, byKey)
-	next.Coverage, next.recent = m.Coverage, mergeEntries(next.recent, added)
+	next.Coverage, next.recent = m.Coverage, mergeEntries(next.recent, sortEntries(added))
 	return written, s.log.Sync()
 }
 
