@@ -151,7 +151,7 @@ func (e *Engine) commitFinalized() {
 func (e *Engine) commit(c *candidate, by *wire.Decision) {
 	e.final, e.finalized = c, by
 	e.raiseFloor(by.Ballot.View)
-	e.grace.slotted(&c.block.Body, e.cfg.Now())
+	e.pace.grace.slotted(c.block, e.cfg.Now())
 	e.host.Commit(c.entry, c.state)
 	if len(c.block.Body.Changes) > 0 { // it may name a slot close ahead, as an upgrade does
 		e.Hurry()
@@ -161,7 +161,7 @@ func (e *Engine) commit(c *candidate, by *wire.Decision) {
 			e.nonces[nonce.Sequencer] = 0
 		}
 		if !e.join.signing && nonce == (wire.Nonce{Sequencer: e.cfg.Self.Index, Value: e.join.nonce}) {
-			e.join.abstains = e.floor + e.depth()
+			e.join.abstains = e.floor + e.pace.depth()
 			e.startSigning()
 		}
 	}

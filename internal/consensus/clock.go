@@ -33,32 +33,26 @@ func (l lead) at(now time.Time) time.Duration {
 }
 
 // timely reports whether a block's time has come, and otherwise tells its leader.
-func (e *Engine) timely(view wire.View, r *round, now time.Time) bool {
-	if e.reached(now, r.proposed.state.Time.Std().Add(-ClockMargin)) {
+func (p *pacemaker) timely(view wire.View, r *round, now time.Time) bool {
+	if p.reached(now, r.proposed.state.Time.Std().Add(-ClockMargin)) {
 		return true
 	}
-	if !r.heldBack && r.leader != e.cfg.Self.Index {
+	if !r.heldBack && r.leader != p.cfg.Self.Index {
 		r.heldBack = true
-		e.cfg.Send(&wire.HeldBack{View: view}, e.committee.Nodes[r.leader])
+		p.cfg.Send(&wire.HeldBack{View: view}, p.committee.Nodes[r.leader])
 	}
 	return false
 }
 
-func (e *Engine) onHeldBack(m *wire.HeldBack) {
-	if r := e.rounds[m.View]; r != nil && r.leader == e.cfg.Self.Index {
-		r.heldBack = true
-	}
-}
-
 // judgeClock follows the notarization of a view. The block's time was acceptable about a round trip ago.
-func (e *Engine) judgeClock(r *round, now time.Time) {
-	if !r.heldBack || r.leader != e.cfg.Self.Index {
+func (p *pacemaker) judgeClock(r *round, now time.Time) {
+	if !r.heldBack || r.leader != p.cfg.Self.Index {
 		return
 	}
-	by := now.Sub(r.proposed.block.Header.Time.Std()) - e.leaders.reach
+	by := now.Sub(r.proposed.block.Header.Time.Std()) - p.leaders.reach
 	// Without the first condition, false complaints would add up the usual time that votes take.
-	if now.Sub(r.proposedAt) > e.leaders.reach+e.interval() && by > e.lead.at(now) {
-		e.lead = lead{min(by, maxLead), now.Add(leadLife)}
+	if now.Sub(r.proposedAt) > p.leaders.reach+p.interval() && by > p.lead.at(now) {
+		p.lead = lead{min(by, maxLead), now.Add(leadLife)}
 	}
-	e.metrics.earlyBlocks.Inc()
+	p.metrics.earlyBlocks.Inc()
 }

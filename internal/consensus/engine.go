@@ -8,10 +8,10 @@
 // 3f+1 sequencers lie.
 //
 // It departs from the paper in these ways. Decisions and blocks are fetched when they are missed, instead of being
-// broadcast. Proposals are not signed, since links are authenticated, so they need not wait for a disk. Leaders
-// that are silent or slow are skipped (leaders.go), blocks are paced (pace.go), every start begins without signing
-// (join.go), and sequencers that are far apart work on several views at once (ahead.go, terms.go). The committee
-// changes between runs of the protocol, never within one (handover.go).
+// broadcast. Proposals are not signed, since links are authenticated, so they need not wait for a disk. Every start
+// begins without signing (join.go), sequencers that are far apart work on several views at once (ahead.go), and the
+// committee changes between runs of the protocol, never within one (handover.go). All that only speed depends on, such
+// as pacing blocks and skipping leaders, is the pacemaker's.
 package consensus
 
 import (
@@ -20,7 +20,6 @@ import (
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -79,27 +78,14 @@ type Engine struct {
 	// adopted are slots that came as history, and are neither in the journal nor stored yet.
 	adopted []*ledger.Entry
 
-	view         wire.View // one past the highest decided
-	entered      time.Time
-	needed       time.Duration // the interval that the machines need, which may be under the least
-	hurriedUntil wire.Slot
-	urgentSince  time.Time // zero while nothing calls for a block
+	view   wire.View // one past the highest decided
+	pace   pacemaker
+	join   joining
+	nonces []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
+	fetch  fetching
 
-	leaders    leaders
-	terms      terms
-	lead       lead
-	grace      grace
-	measuredAt time.Time // the distance between the sequencers
-	spoils     int       // views that were spoilt, since all terms last came round without one
-	waryUntil  wire.View // the last in which this node casts no votes ahead
-	waryFor    wire.View // the length of that pause
-	spentUntil wire.View // the last in which votes may have been cast ahead of a nullified view
-	join       joining
-	nonces     []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
-	fetch      fetching
-
-	again    bool      // the step has made another possible
-	deadline time.Time // the first moment that the step waits for
+	again bool // the step has made another possible
+	alarm
 }
 
 // New returns an engine that continues after a slot; last is nil at genesis. The caller gives the journal to
@@ -110,7 +96,11 @@ func New(cfg node.Config, host Host, pool Pool, last *ledger.Entry, after *ledge
 		cfg: cfg, host: host, pool: pool, committee: committee, metrics: newMetrics(cfg.Metrics),
 		final: &candidate{hash: after.Hash, state: after}, floor: after.View, view: after.View + 1,
 		rounds: map[wire.View]*round{}, blocks: map[sig.Hash]*candidate{},
-		leaders: newLeaders(committee), nonces: make([]uint64, committee.Size()),
+		nonces: make([]uint64, committee.Size()),
+	}
+	e.pace = pacemaker{
+		alarm: &e.alarm, cfg: cfg, pool: pool, committee: committee, metrics: e.metrics,
+		view: e.view, leaders: newLeaders(committee),
 	}
 	e.seat()
 	e.metrics.epoch.Set(float64(e.epoch()))
@@ -152,15 +142,6 @@ func (e *Engine) EndTurn() (deadline time.Time) {
 	return e.deadline
 }
 
-// reached reports whether a moment has come, and otherwise asks for a turn then.
-func (e *Engine) reached(now, moment time.Time) bool {
-	if now.Before(moment) {
-		e.deadline = timing.Earliest(e.deadline, moment)
-		return false
-	}
-	return true
-}
-
 // Final is the state after the last slot.
 func (e *Engine) Final() *ledger.State { return e.final.state }
 
@@ -174,7 +155,7 @@ func (e *Engine) CaughtUp() bool {
 func (e *Engine) Tip() (wire.View, bool) { return max(e.tip, e.floor), e.join.signing && e.seated }
 
 // Timeout is how long a peer may take to answer.
-func (e *Engine) Timeout() time.Duration { return e.leaders.timeout() }
+func (e *Engine) Timeout() time.Duration { return e.pace.leaders.timeout() }
 
 // Coming returns the next view whose block is yet to be built, its leader, and the state that it is likely to follow.
 func (e *Engine) Coming() (wire.View, wire.NodeID, *ledger.State) {
@@ -185,33 +166,33 @@ func (e *Engine) Coming() (wire.View, wire.NodeID, *ledger.State) {
 	if r := e.round(view); r.proposed != nil && r.proposed.state != nil {
 		view, tip = view+1, r.proposed.state
 	}
-	for e.skips(e.leaders.of(view), now) {
+	for e.pace.skips(e.pace.leaders.of(view), now) {
 		view++
 	}
-	return view, e.committee.Nodes[e.leaders.of(view)], tip
+	return view, e.committee.Nodes[e.pace.leaders.of(view)], tip
 }
 
-func (e *Engine) skips(member uint8, now time.Time) bool {
-	return member != e.cfg.Self.Index && e.leaders.skips(member, e.view, now)
-}
+// Wide reports whether the sequencers are further apart than their slots.
+func (e *Engine) Wide() bool { return e.pace.wide() }
+
+// Hurry keeps the full pace for as long as a deadline may run, which the log alone does not show.
+func (e *Engine) Hurry() { e.pace.hurriedUntil = e.Final().Slot + e.cfg.Network.Params.Deadline }
 
 func (e *Engine) enter(view wire.View) {
 	if view <= e.view {
 		return
 	}
-	e.view, e.entered = view, e.cfg.Now()
-	e.leaders.heardFrom(e.cfg.Self.Index, view, e.entered)
+	e.view = view
+	e.pace.enter(view)
 	e.metrics.view.Set(float64(view))
-	e.measure()
 	e.metrics.leader.Set(float64(e.round(view).leader))
-	e.metrics.timeout.Set(e.Timeout().Seconds())
 	e.host.Turned()
 }
 
 func (e *Engine) raiseFloor(view wire.View) {
 	if view > e.floor {
 		e.floor, e.join.progressed = view, e.cfg.Now()
-		e.leaders.finalized()
+		e.pace.leaders.finalized()
 		e.enter(view + 1)
 	}
 }

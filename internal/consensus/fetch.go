@@ -51,7 +51,7 @@ func (e *Engine) Peer() wire.NodeID {
 	size, now := e.committee.Size(), e.cfg.Now()
 	for try := range 2 * size {
 		e.fetch.peer = uint8((int(e.fetch.peer) + 1) % size)
-		if e.fetch.peer != e.cfg.Self.Index && (try >= size || !e.leaders.silent(e.fetch.peer, e.view, now)) {
+		if e.fetch.peer != e.cfg.Self.Index && (try >= size || !e.pace.leaders.silent(e.fetch.peer, e.view, now)) {
 			break
 		}
 	}

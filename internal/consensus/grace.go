@@ -22,43 +22,44 @@ const (
 )
 
 type grace struct {
-	finalAt time.Time              // of the last slot
+	slot    wire.Slot // the last
+	finalAt time.Time
 	ordered [wire.MaxMembers]uint8 // by gateway: a bit for each of the last slots
 }
 
-func (g *grace) slotted(body *wire.Body, now time.Time) {
+func (g *grace) slotted(block *wire.Block, now time.Time) {
 	for gateway := range g.ordered {
 		g.ordered[gateway] <<= 1
 	}
-	for i := range body.Batches {
-		g.ordered[body.Batches[i].Header.Lane.Gateway] |= 1
+	for i := range block.Body.Batches {
+		g.ordered[block.Body.Batches[i].Header.Lane.Gateway] |= 1
 	}
-	g.finalAt = now
+	g.slot, g.finalAt = block.Header.Slot, now
 }
 
 // graceOver reports whether a block that was due at a moment has nothing more to wait for. Far apart, too much is
 // always on its way.
-func (e *Engine) graceOver(parent *candidate, due, now time.Time) bool {
-	sixteenth := min(e.interval(), mostGraced) / 16
-	if parent.state.View+1 < e.view {
-		due = latest(due, e.entered) // a leader that a timeout made is still checking the certificates
+func (p *pacemaker) graceOver(parent *candidate, due, now time.Time) bool {
+	sixteenth := min(p.interval(), mostGraced) / 16
+	if parent.state.View+1 < p.view {
+		due = latest(due, p.entered) // a leader that a timeout made is still checking the certificates
 	}
 	end := due.Add(graceShare * sixteenth)
 	switch {
-	case e.Wide() || parent.block == nil:
+	case p.wide() || parent.block == nil:
 		return true
-	case e.awaitsBatch(parent) || e.pool.AwaitsShare(parent.state):
+	case p.awaitsBatch(parent) || p.pool.AwaitsShare(parent.state):
 	case len(parent.block.Body.Batches)+len(parent.block.Body.Reports) == 0:
 		return true
-	case parent == e.final:
-		end = earliest(end, e.grace.finalAt.Add(reportShare*sixteenth))
+	case parent.state.Slot == p.grace.slot:
+		end = earliest(end, p.grace.finalAt.Add(reportShare*sixteenth))
 	}
-	return e.reached(now, end)
+	return p.reached(now, end)
 }
 
-func (e *Engine) awaitsBatch(parent *candidate) bool {
-	for gateway, slots := range e.grace.ordered {
-		if bits.OnesCount8(slots) >= steadyOf && !e.pool.HasBatch(parent.state, uint8(gateway)) {
+func (p *pacemaker) awaitsBatch(parent *candidate) bool {
+	for gateway, slots := range p.grace.ordered {
+		if bits.OnesCount8(slots) >= steadyOf && !p.pool.HasBatch(parent.state, uint8(gateway)) {
 			return true
 		}
 	}

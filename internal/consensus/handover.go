@@ -66,8 +66,8 @@ func (e *Engine) handOver() {
 	e.persist(func() {})
 	for i, member := range e.committee.Members {
 		if member.Key != old.Members[i].Key {
-			e.terms.blame[i] = 0
-			e.leaders.members[i], e.nonces[i] = standing{}, 0 // silent, so its views are skipped until it votes
+			e.pace.replaced(i)
+			e.nonces[i] = 0
 		}
 	}
 	if !e.join.signing {

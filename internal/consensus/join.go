@@ -74,7 +74,8 @@ func (e *Engine) Start(newDisk bool) {
 	e.join.trusted = e.join.trusted || newDisk
 	e.join.nonce, e.join.answers = max(e.cfg.Rand().Uint64(), 1), make([]answer, e.committee.Size())
 	e.join.answers[e.cfg.Self.Index] = answeredJoining
-	e.join.started, e.join.progressed, e.entered = now, now, now
+	e.join.started, e.join.progressed = now, now
+	e.pace.entered = now
 	e.nonces[e.cfg.Self.Index] = e.join.nonce
 	e.persist(func() {})
 	e.commitFinalized()
@@ -121,10 +122,8 @@ func (e *Engine) tryFallback(now time.Time) {
 
 func (e *Engine) startSigning() {
 	e.join.signing, e.join.trusted, e.record.Joined = true, true, true
-	e.nonces[e.cfg.Self.Index], e.entered, e.again = 0, e.cfg.Now(), true
-	for _, peer := range e.committee.Nodes {
-		e.leaders.heardFrom(peer.Index, e.view-1, e.entered)
-	}
+	e.nonces[e.cfg.Self.Index], e.again = 0, true
+	e.pace.joined()
 	e.metrics.signing.Set(1)
 	e.persist(func() {})
 }

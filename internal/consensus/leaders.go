@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func newLeaders(c *wire.Committee) leaders {
 func (l *leaders) of(view wire.View) uint8 { return uint8(view % wire.View(len(l.members))) }
 
 func (l *leaders) timeout() time.Duration {
-	return min((minTimeout+max(2*l.median, l.reach))<<l.backoff, maxTimeout)
+	return timing.Backoff{Least: minTimeout + max(2*l.median, l.reach), Most: maxTimeout}.Pause(l.backoff)
 }
 
 func (l *leaders) measured(length time.Duration) {

@@ -56,63 +56,63 @@ func (t *terms) led(member uint8, late, reach time.Duration, now time.Time) {
 }
 
 // term is how many views a term has.
-func (e *Engine) term() wire.View {
-	return min(max(wire.View(e.cfg.Network.Params.ReportAge/depthsPerReportAge), 1), maxDepth)
+func (p *pacemaker) term() wire.View {
+	return min(max(wire.View(p.cfg.Network.Params.ReportAge/depthsPerReportAge), 1), maxDepth)
 }
 
-func (e *Engine) successor(view wire.View, by wire.Succession) uint8 {
+func (p *pacemaker) successor(view wire.View, by wire.Succession) uint8 {
 	switch by {
 	case wire.ToHolder:
-		return e.leaders.of(view / e.term())
+		return p.leaders.of(view / p.term())
 	case wire.ToDeputy: // across the committee, since neighbours tend to fail together
-		return e.leaders.of(view/e.term() + wire.View(e.committee.Size()/2))
+		return p.leaders.of(view/p.term() + wire.View(p.committee.Size()/2))
 	case wire.OneTurnOn:
-		return e.leaders.of(view + 1)
+		return p.leaders.of(view + 1)
 	default:
-		return e.leaders.of(view)
+		return p.leaders.of(view)
 	}
 }
 
-func (e *Engine) mayLead(member uint8, view wire.View) bool {
+func (p *pacemaker) mayLead(member uint8, view wire.View) bool {
 	for by := range wire.Successions {
-		if member == e.successor(view, by) {
+		if member == p.successor(view, by) {
 			return true
 		}
 	}
 	return false
 }
 
-func (e *Engine) leaderAfter(parent *candidate, view wire.View) uint8 {
+func (p *pacemaker) leaderAfter(parent *candidate, view wire.View) uint8 {
 	if parent.block == nil || parent.block.Header.View+1 != view {
-		return e.leaders.of(view)
+		return p.leaders.of(view)
 	}
-	return e.successor(view, parent.block.Body.Next)
+	return p.successor(view, parent.block.Body.Next)
 }
 
 // succession chooses who leads a view that follows this node's block. Leaders in turn take a hop for each view, so they
 // stand in only if holder and deputy have both been blamed more than once.
-func (e *Engine) succession(view wire.View) wire.Succession {
-	if !e.Wide() {
+func (p *pacemaker) succession(view wire.View) wire.Succession {
+	if !p.wide() {
 		return wire.InTurn
 	}
-	now := e.cfg.Now()
+	now := p.cfg.Now()
 	blame := func(member uint8) int {
 		switch {
-		case member == e.cfg.Self.Index:
+		case member == p.cfg.Self.Index:
 			return 0
-		case e.leaders.silent(member, e.view, now) || e.terms.backed[member]+2*e.term() < e.view:
+		case p.leaders.silent(member, p.view, now) || p.terms.backed[member]+2*p.term() < p.view:
 			return 8 * fullBlame // more than incidents add up to
 		}
-		return e.terms.blame[member]
+		return p.terms.blame[member]
 	}
 	better := func(a, b wire.Succession) wire.Succession {
-		if blame(e.successor(view, b)) < blame(e.successor(view, a)) {
+		if blame(p.successor(view, b)) < blame(p.successor(view, a)) {
 			return b
 		}
 		return a
 	}
 	by := better(wire.ToHolder, wire.ToDeputy)
-	if blame(e.successor(view, by)) > fullBlame {
+	if blame(p.successor(view, by)) > fullBlame {
 		return better(wire.InTurn, wire.OneTurnOn)
 	}
 	return by

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/ledger"
@@ -19,7 +20,7 @@ const (
 
 func (e *Engine) onProposal(from wire.NodeID, p *wire.Proposal) {
 	view := p.Block.Header.View
-	if !e.mayLead(from.Index, view) || view <= e.Final().View || e.tooFar(from, view) {
+	if !e.pace.mayLead(from.Index, view) || view <= e.Final().View || e.tooFar(from, view) {
 		return
 	}
 	if o := e.round(view).offerOf(from.Index); o.proposal == nil {
@@ -42,12 +43,12 @@ func (e *Engine) runView(now time.Time) {
 func (e *Engine) attend(view wire.View, parent *candidate, now time.Time) *round {
 	r := e.round(view)
 	if parent != nil && r.polls[wire.Notarize].own == nil {
-		r.expect(e.leaderAfter(parent, view))
+		r.expect(e.pace.leaderAfter(parent, view))
 	}
 	if r.proposal == nil || r.due.IsZero() {
-		r.due = e.entered
+		r.due = e.pace.entered
 		if parent != nil {
-			e.pace(view, r, parent, now)
+			e.schedule(view, r, parent, now)
 		}
 	}
 	if r.proposal != nil && e.join.signing && e.votesIn(view) && r.polls[wire.Notarize].own == nil {
@@ -56,10 +57,20 @@ func (e *Engine) attend(view wire.View, parent *candidate, now time.Time) *round
 	return r
 }
 
+// schedule notes when a view's block is due, and proposes it then if that falls to this node.
+func (e *Engine) schedule(view wire.View, r *round, parent *candidate, now time.Time) {
+	owed := handedOver(parent.state, e.view) || slices.Max(e.nonces) != 0
+	at := e.pace.schedule(r, parent, owed, now)
+	leads := r.leader == e.cfg.Self.Index && e.votesIn(view)
+	if leads && r.proposal == nil && r.polls[wire.Notarize].own == nil && e.pace.proposes(r, parent, now) {
+		e.propose(view, r, parent, at)
+	}
+}
+
 func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Time) {
 	proposal, entry, state := e.build(view, parent, at)
 	e.cfg.Send(proposal, e.committee.Nodes...)
-	e.tellClock(&proposal.Block)
+	e.pace.tellClock(&proposal.Block)
 	c := &candidate{block: &proposal.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}
 	if entry == nil {
 		c.hash = c.block.Header.Hash()
@@ -79,7 +90,7 @@ func (e *Engine) build(view wire.View, parent *candidate, at wire.Time) (*wire.P
 			nonces = append(nonces, wire.Nonce{Sequencer: uint8(i), Value: value})
 		}
 	}
-	return e.pool.Build(parent.state, view, at, nonces, e.succession(view+1))
+	return e.pool.Build(parent.state, view, at, nonces, e.pace.succession(view+1))
 }
 
 // consider takes a view's proposal as far towards a vote as it can go.
@@ -105,43 +116,18 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 	case r.verdict != accepted:
 	case c.state.Time > wire.TimeOf(now.Add(ClockMargin+maxTimeout)):
 		r.verdict = rejected
-	case e.timely(view, r, now):
+	case e.pace.timely(view, r, now):
 		e.cast(wire.Ballot{Kind: wire.Notarize, View: view, Block: c.hash})
 	}
 }
 
 // watch votes to nullify the current view once it is not worth waiting for.
 func (e *Engine) watch(r *round, now time.Time) {
-	timeout, notarize := e.Timeout(), &r.polls[wire.Notarize]
-	reason := ""
-	switch {
-	case r.verdict == rejected:
-		reason, r.blamed = "invalid", true
-	case r.proposal == nil && e.skips(r.leader, now):
-		reason = "skipped"
-	case e.orphaned(r):
-		reason = "orphaned"
-	case len(r.polls[wire.Nullify].votes) > e.committee.Faults():
-		// Too few are left to finalize the view.
-		reason, r.blamed = "followed", now.Sub(r.due) > timeout/2
-	case r.proposal == nil:
-		if e.reached(now, r.due.Add(timeout)) {
-			reason, r.blamed = "timeout", true
-		}
-	case r.verdict == checking || (notarize.own != nil && notarize.released.IsZero()):
-		// A busy processor or disk is no fault of the leader's, and would hold up the vote to nullify just as long.
-	case e.reached(now, latest(r.proposedAt, notarize.grew, e.entered).Add(2*timeout+min(e.leaders.voting, 2*timeout))):
-		// While votes trickle in, or if they were slow last time, the voters are slow and the leader is not.
-		reason, r.blamed = "timeout", true
-	}
+	reason, blamed := e.pace.givesUp(r, e.orphaned(r), now)
 	if reason == "" {
 		return
 	}
-	if r.blamed {
-		// A view in which votes may be spent fails under any leader and any timeout.
-		if e.view > e.spentUntil {
-			e.leaders.timedOut(r.leader, now)
-		}
+	if blamed {
 		e.stopAbstaining()
 	}
 	e.metrics.nullified.WithLabelValues(reason).Inc()
@@ -149,24 +135,8 @@ func (e *Engine) watch(r *round, now time.Time) {
 	e.cast(wire.Ballot{Kind: wire.Nullify, View: e.view})
 }
 
-// judgeNotarized learns from a view that was notarized how long views take, and how its leader did.
-func (e *Engine) judgeNotarized(view wire.View) {
-	r, now := e.round(view), e.cfg.Now()
-	if r.proposal == nil || r.due.IsZero() {
-		return
-	}
-	late := max(r.proposedAt.Sub(r.due), 0)
-	e.leaders.voting = now.Sub(latest(r.proposedAt, e.entered))
-	e.leaders.measured(e.leaders.voting + late)
-	e.adaptInterval()
-	if r.polls[wire.Nullify].decision == nil {
-		e.leaders.led(r.leader, late, now)
-	}
-	if e.judgeClock(r, now); e.Wide() {
-		late = now.Sub(latest(e.entered, e.urgentSince)) - r.pause
-		if e.wary() {
-			late -= e.leaders.reach
-		}
-		e.terms.led(r.leader, late, e.leaders.reach, now)
+func (e *Engine) onHeldBack(m *wire.HeldBack) {
+	if r := e.rounds[m.View]; r != nil && r.leader == e.cfg.Self.Index {
+		r.heldBack = true
 	}
 }

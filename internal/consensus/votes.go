@@ -42,7 +42,6 @@ type round struct {
 	*offer                    // the leader's
 	offers   map[uint8]*offer // by member, of the few who may lead the view
 	due      time.Time        // when the proposal was expected
-	blamed   bool             // the leader seemed at fault
 	pause    time.Duration    // that its block was to leave after its parent
 	heldBack bool             // a vote had to wait for the block's time
 	prompts  int              // how many of those who voted to finalize were asked for the notarization
@@ -85,7 +84,7 @@ func (e *Engine) round(view wire.View) *round {
 	r := e.rounds[view]
 	if r == nil {
 		r = &round{offers: map[uint8]*offer{}}
-		r.expect(e.leaders.of(view))
+		r.expect(e.pace.leaders.of(view))
 		e.rounds[view] = r
 	}
 	return r
@@ -166,10 +165,7 @@ func (e *Engine) onVote(from wire.NodeID, v *wire.Vote) {
 	if v.Endorsement.Index != from.Index || e.tooFar(from, view) {
 		return
 	}
-	e.leaders.heardFrom(from.Index, view, e.cfg.Now())
-	if v.Ballot.Kind == wire.Notarize {
-		e.terms.backed[from.Index] = max(e.terms.backed[from.Index], view)
-	}
+	e.pace.heard(from.Index, v.Ballot)
 	if view > e.Final().View {
 		e.count(&e.round(view).polls[v.Ballot.Kind], heardVote{Vote: v})
 	}
@@ -232,7 +228,7 @@ func (e *Engine) decide(d *wire.Decision) {
 		e.recall(&wire.Vote{Ballot: b, Endorsement: d.Votes[at]})
 	}
 	if b.Kind == wire.Notarize {
-		e.judgeNotarized(b.View)
+		e.pace.notarized(e.round(b.View), e.cfg.Now())
 	}
 	e.note(d)
 	if b.Kind == wire.Notarize {
@@ -245,7 +241,7 @@ func (e *Engine) note(d *wire.Decision) {
 	b := d.Ballot
 	e.round(b.View).polls[b.Kind].decision = d
 	if b.Kind == wire.Nullify {
-		e.noteNullified(b.View)
+		e.pace.nullified(b.View, e.round(b.View), e.misbuilt(b.View))
 	}
 	if b.Kind == wire.Finalize {
 		at, _ := slices.BinarySearchFunc(e.waiting, b.View, func(d *wire.Decision, view wire.View) int {

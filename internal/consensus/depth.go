@@ -1,0 +1,83 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// A vote cast ahead is lost if its parent is never notarized. A liar who shows its block to just too few can so spoil
+// a depth of the honest leaders' views, up to its own next one. It is then no longer given the lead (terms.go). But
+// progress must not hang on blaming the right member. So nobody votes ahead for a while after a spoilt view, and if
+// that goes on happening, for long enough that every term comes round under plain Simplex.
+
+const (
+	// maxDepth covers a round trip of 150 ms at the default interval. It must stay below viewsAhead.
+	maxDepth = 10
+	// A report ages by about twice the depth on its way into a block, and then may meet three terms of liars.
+	depthsPerReportAge = 8
+	measureEvery       = 250 * time.Millisecond
+)
+
+// wide reports whether the sequencers are further apart than their slots.
+func (p *pacemaker) wide() bool { return p.leaders.reach > p.cfg.Network.Params.SlotInterval() }
+
+func (p *pacemaker) measure() {
+	if now := p.cfg.Now(); now.Sub(p.measuredAt).Abs() >= measureEvery {
+		if reach := p.cfg.Reach(p.committee); reach > 0 {
+			p.measuredAt, p.leaders.reach = now, reach
+			p.metrics.reach.Set(reach.Seconds())
+		}
+	}
+}
+
+// depth is how many views past the current one this node votes in.
+func (p *pacemaker) depth() wire.View {
+	if !p.wide() {
+		return 0
+	}
+	return p.term()
+}
+
+// nullified blames a view's leader, unless votes may have been lost before it began. misbuilt says that its block
+// had the wrong parent.
+func (p *pacemaker) nullified(view wire.View, r *round, misbuilt bool) {
+	now := p.cfg.Now()
+	if !p.wide() || view <= p.spentUntil {
+		return
+	}
+	// Votes are lost only if a block had a voter besides its leader, or if the leader was itself misled.
+	lost := slices.ContainsFunc(r.polls[wire.Notarize].votes, func(v heardVote) bool {
+		return v.Endorsement.Index != r.leader
+	})
+	if r.leader != p.terms.leader && misbuilt { // the leader before may have shown it that parent
+		p.terms.incident(now, p.terms.leader)
+		p.terms.blame[r.leader] += fullBlame / 3 // enough to rank it behind the blameless, in case it is the liar
+		lost = true
+	} else {
+		p.terms.incident(now, r.leader)
+	}
+	if lost && !p.wary() {
+		p.spoilt(view)
+	}
+}
+
+// spoilt stops votes ahead. The pause doubles once more views have been spoilt than there can be liars, until all terms
+// have come round without one.
+func (p *pacemaker) spoilt(view wire.View) {
+	cycle := wire.View(p.committee.Size()) * p.term()
+	if view > p.waryUntil+cycle {
+		p.spoils = 0
+	}
+	pause := p.depth()
+	p.spoils++
+	if p.spoils > p.committee.Faults()+1 {
+		pause = min(2*p.waryFor, cycle)
+	}
+	p.spentUntil = view + p.depth()
+	p.waryUntil, p.waryFor = view+pause, pause
+}
+
+// wary reports whether this node casts no votes ahead.
+func (p *pacemaker) wary() bool { return p.view <= p.waryUntil }

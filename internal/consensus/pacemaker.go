@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// pacemaker makes every choice that only speed depends on: when a block is due (pace.go, grace.go, clock.go), who leads
+// (terms.go), how long a leader is waited for (leaders.go), and how far votes run ahead (depth.go). It has no way to the
+// engine, and signs nothing. Whatever it answers, the log stays safe, provided that depth is no less than in
+// this key's earlier life (join.go).
+type pacemaker struct {
+	*alarm
+	cfg       node.Config
+	pool      Pool
+	committee *wire.Committee // only for its seats, which never change
+	metrics   *metrics
+
+	view    wire.View // the engine's
+	entered time.Time
+
+	needed       time.Duration // the interval that the machines need, which may be under the least
+	hurriedUntil wire.Slot
+	urgentSince  time.Time // zero while nothing calls for a block
+
+	leaders leaders
+	terms   terms
+	lead    lead
+	grace   grace
+
+	measuredAt time.Time // the distance between the sequencers
+	spoils     int       // views that were spoilt, since all terms last came round without one
+	waryUntil  wire.View // the last in which this node casts no votes ahead
+	waryFor    wire.View // the length of that pause
+	spentUntil wire.View // the last in which votes may have been cast ahead of a nullified view
+}
+
+// alarm is the first moment that a step of the engine waits for.
+type alarm struct{ deadline time.Time }
+
+// reached reports whether a moment has come, and otherwise asks for a turn then.
+func (a *alarm) reached(now, moment time.Time) bool {
+	if now.Before(moment) {
+		a.deadline = timing.Earliest(a.deadline, moment)
+		return false
+	}
+	return true
+}
+
+func (p *pacemaker) enter(view wire.View) {
+	p.view, p.entered = view, p.cfg.Now()
+	p.leaders.heardFrom(p.cfg.Self.Index, view, p.entered)
+	p.measure()
+	p.metrics.timeout.Set(p.leaders.timeout().Seconds())
+}
+
+// joined gives every member a fresh start when this node begins to sign.
+func (p *pacemaker) joined() {
+	p.entered = p.cfg.Now()
+	for _, peer := range p.committee.Nodes {
+		p.leaders.heardFrom(peer.Index, p.view-1, p.entered)
+	}
+}
+
+// replaced forgets a member whose key has changed. It is then silent, so its views are skipped until it votes.
+func (p *pacemaker) replaced(member int) {
+	p.terms.blame[member], p.leaders.members[member] = 0, standing{}
+}
+
+func (p *pacemaker) heard(member uint8, b wire.Ballot) {
+	p.leaders.heardFrom(member, b.View, p.cfg.Now())
+	if b.Kind == wire.Notarize {
+		p.terms.backed[member] = max(p.terms.backed[member], b.View)
+	}
+}
+
+func (p *pacemaker) skips(member uint8, now time.Time) bool {
+	return member != p.cfg.Self.Index && p.leaders.skips(member, p.view, now)
+}
+
+// givesUp returns why the current view is not worth waiting for, or "" if it is, and whether its leader seems at fault.
+func (p *pacemaker) givesUp(r *round, orphaned bool, now time.Time) (reason string, blamed bool) {
+	timeout, notarize := p.leaders.timeout(), &r.polls[wire.Notarize]
+	switch {
+	case r.verdict == rejected:
+		reason, blamed = "invalid", true
+	case r.proposal == nil && p.skips(r.leader, now):
+		reason = "skipped"
+	case orphaned:
+		reason = "orphaned"
+	case len(r.polls[wire.Nullify].votes) > p.committee.Faults():
+		// Too few are left to finalize the view.
+		reason, blamed = "followed", now.Sub(r.due) > timeout/2
+	case r.proposal == nil:
+		if p.reached(now, r.due.Add(timeout)) {
+			reason, blamed = "timeout", true
+		}
+	case r.verdict == checking || (notarize.own != nil && notarize.released.IsZero()):
+		// A busy processor or disk is no fault of the leader's, and would hold up the vote to nullify just as long.
+	case p.reached(now, latest(r.proposedAt, notarize.grew, p.entered).Add(2*timeout+min(p.leaders.voting, 2*timeout))):
+		// While votes trickle in, or if they were slow last time, the voters are slow and the leader is not.
+		reason, blamed = "timeout", true
+	}
+	// A view in which votes may be spent fails under any leader and any timeout.
+	if blamed && p.view > p.spentUntil {
+		p.leaders.timedOut(r.leader, now)
+	}
+	return reason, blamed
+}
+
+// notarized learns from a view that was notarized how long views take, and how its leader did.
+func (p *pacemaker) notarized(r *round, now time.Time) {
+	if r.proposal == nil || r.due.IsZero() {
+		return
+	}
+	late := max(r.proposedAt.Sub(r.due), 0)
+	p.leaders.voting = now.Sub(latest(r.proposedAt, p.entered))
+	p.leaders.measured(p.leaders.voting + late)
+	p.adaptInterval()
+	if r.polls[wire.Nullify].decision == nil {
+		p.leaders.led(r.leader, late, now)
+	}
+	p.judgeClock(r, now)
+	if p.wide() {
+		late = now.Sub(latest(p.entered, p.urgentSince)) - r.pause
+		if p.wary() {
+			late -= p.leaders.reach
+		}
+		p.terms.led(r.leader, late, p.leaders.reach, now)
+	}
+}
