@@ -70,6 +70,7 @@ func Apply(n *wire.Network, parent *State, block *wire.Block) (*Entry, *State, e
 		return nil, nil, err
 	}
 	d := NewDraft(parent, h.View, h.Time)
+	d.body.Reports = slices.Grow(d.body.Reports, len(block.Body.Reports))
 	for i := range block.Body.Changes {
 		if change := &block.Body.Changes[i]; change.Change.Rules != 0 {
 			err = d.addSwitch(change, &block.Body)

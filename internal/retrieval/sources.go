@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -14,10 +15,12 @@ const (
 	firstPatience = 50 * time.Millisecond
 	minPatience   = 10 * time.Millisecond
 	maxPatience   = 2 * time.Second
-	// A suspect is tried again after probeAfter, doubled for each strike past the first: 6.4 s at most.
-	probeAfter = 100 * time.Millisecond
+	// maxStrikes are enough for the longest pause before a probe.
 	maxStrikes = 7
 )
+
+// probePause is how long after a strike a suspect is tried again.
+var probePause = timing.Backoff{Least: 100 * time.Millisecond, Most: 6400 * time.Millisecond}
 
 // source is what a Fetcher remembers of a storage node.
 type source struct {
@@ -45,7 +48,7 @@ func (s *source) suspect(now time.Time) {
 
 func (s *source) strike(now time.Time, strikes int) {
 	s.strikes = min(strikes, maxStrikes)
-	s.probeAt = now.Add(probeAfter << (s.strikes - 1))
+	s.probeAt = now.Add(probePause.Pause(s.strikes - 1))
 }
 
 type sources []*source

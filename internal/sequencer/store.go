@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// The cache holds up to cachedPages while old slots are being read, and then shrinks to recentPages: four seconds
+	// The cache holds up to cachedPages while old slots are being read, and then shrinks to recentPages: two seconds
 	// at full pace. Pages are most of what a collection has to scan.
-	cachedPages, recentPages = 16, 4
+	cachedPages, recentPages = 16, 2
 	// maxUnwrittenPages is how far a stuck disk may fall behind before the node stops.
 	maxUnwrittenPages = 256
 	// maxReads pages are read at once from the disk, and maxArchiveReads from the archive.
