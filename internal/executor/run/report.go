@@ -28,7 +28,7 @@ const (
 // Log is what a reporter knows of the sequencers. A follower is one.
 type Log interface {
 	Head() wire.Slot
-	Source() wire.NodeID
+	Leader() wire.NodeID
 	Reach() time.Duration
 }
 
@@ -91,7 +91,7 @@ func (r *Reporter) Send(report *wire.Report, fresh bool) {
 	case r.usual.Mean() > timeout: // its age leaves no time for a relay
 		r.cfg.Send(r.shareOf(report), r.cfg.Network.Sequencers().Nodes...)
 	default:
-		r.cfg.Send(r.shareOf(report), r.log.Source())
+		r.cfg.Send(r.shareOf(report), r.log.Leader())
 	}
 }
 
