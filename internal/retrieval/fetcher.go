@@ -13,6 +13,7 @@ import (
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -23,10 +24,10 @@ const (
 	wantOverhead   = 1 << 10
 	// groupBytes ends a group: the wants that go to the same nodes in one message each, or to one Work.
 	groupBytes = 512 << 10
-	// A want that no node could serve gives up its room and rests, for twice as long each time.
-	firstRest = 10 * time.Millisecond
-	maxRest   = 500 * time.Millisecond
 )
+
+// A want that no node could serve gives up its room and rests.
+var restPause = timing.Backoff{Least: 10 * time.Millisecond, Most: 500 * time.Millisecond}
 
 // Fetcher is the part of a core that gets sections from the storage nodes. It never gives up on a want, and a want
 // that cannot be served does not hold up others. The caller bounds how many wants it has open.
@@ -55,7 +56,7 @@ type Want struct {
 	coding  wire.Coding
 	ref     wire.SectionRef
 	done    func(data []byte, hold []wire.IndexedShard) // nil once the want has ended
-	rest    time.Duration
+	rests   int
 	attempt *attempt // nil unless in flight
 }
 
@@ -216,8 +217,8 @@ func inGroups(wants []*Want, handle func([]*Want)) {
 
 func (f *Fetcher) restAndRetry(w *Want) {
 	f.ground(w)
-	w.rest = min(max(2*w.rest, firstRest), maxRest)
-	f.cfg.After(w.rest, func() { f.enqueue(w) })
+	f.cfg.After(restPause.Pause(w.rests), func() { f.enqueue(w) })
+	w.rests++
 }
 
 type rebuildJob struct {
