@@ -12,7 +12,7 @@ const (
 	// A leader has minTimeout and twice the median length of recent views, or a round trip if that is more. The
 	// constant covers the hiccups of a loaded machine.
 	// The median, unlike a mean, cannot be pushed up by a minority of slow leaders.
-	minTimeout   = 50 * time.Millisecond
+	minTimeout   = 36 * time.Millisecond
 	maxTimeout   = 4 * time.Second
 	firstGuess   = 50 * time.Millisecond
 	measuredOver = 15 // views
@@ -73,6 +73,7 @@ func (l *leaders) finalized() { l.timeouts, l.backoff = 0, max(l.backoff-1, 0) }
 // timedOut penalizes a leader. More timeouts in a row than there can be faulty leaders show the timeout to be short.
 func (l *leaders) timedOut(member uint8, now time.Time) {
 	l.members[member].penalize(now)
+	l.members[member].wasLate = true
 	if l.timeouts++; l.timeouts > l.faults && l.timeout() < maxTimeout {
 		l.backoff++
 	}

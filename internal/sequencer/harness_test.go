@@ -245,7 +245,7 @@ func (g *gateway) send() {
 		Sections: []wire.SectionRef{{Chain: 1, Length: 100}, {Chain: 2, Length: 100}},
 	})
 	g.pending, g.sent = append(g.pending, cert), g.sent+1
-	g.cfg.Send(cert, n.Sequencers().Nodes...)
+	g.cfg.Send(cert, g.follower.Leaders()...)
 }
 
 func (g *gateway) Receive(from wire.NodeID, m wire.Message) {
@@ -257,7 +257,7 @@ func (g *gateway) Receive(from wire.NodeID, m wire.Message) {
 	g.standIn.Receive(from, m)
 }
 
-// newExecutor reports on each slot with a batch, to the one sequencer that it follows.
+// newExecutor reports on each slot with a batch, once and to one sequencer.
 func newExecutor(cfg node.Config) (node.Core, error) {
 	e := new(standIn)
 	var prev wire.Slot
@@ -268,7 +268,7 @@ func newExecutor(cfg node.Config) (node.Core, error) {
 		report := wire.Report{Chain: cfg.Self.Chain, Slot: p.Header.Slot, Prev: prev}
 		prev = report.Slot
 		endorsement := wire.Endorsement{Index: cfg.Self.Index, Signature: cfg.Key.Sign(report.Digest(cfg.Network))}
-		cfg.Send(&wire.ReportShare{Report: report, Endorsement: endorsement}, e.follower.Source())
+		cfg.Send(&wire.ReportShare{Report: report, Endorsement: endorsement}, e.follower.Leader())
 	}})
 	return e, nil
 }

@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -126,4 +127,21 @@ func TestSharesAreRelayedOncePerViewAndCheckedUpToAQuorum(t *testing.T) {
 		require.Empty(t, l.Pool.Relay(l.State, view))
 	}
 	require.Empty(t, l.Pool.Relay(l.State, pool.MaxRelays+1))
+}
+
+func TestAVoterThatWasSentNoCertificateTakesItsMACsFromTheProposal(t *testing.T) {
+	l := pooltest.New(t)
+	cert := vouchedCertificate(l)
+	cert.MACs[0][2*len(sig.MAC{})]++ // it fails sequencer 2
+	size := len(cert.MACs[0])
+	cert.MACs = append(cert.MACs, make(sig.MACs, 1<<20))
+	cert.MACs[0] = append(cert.MACs[0], cert.MACs[1]...)
+	l.Submit(cert)
+	proposal, _, after := l.Pool.Build(l.State, l.State.View+1, l.NextTime(), nil, wire.InTurn)
+	require.Len(t, slices.Concat(proposal.ReceiptMACs[0]...), size, "a gateway cannot swell a proposal")
+	for voter, want := range map[uint8]int{1: 0, 2: 1} {
+		batch, err := pooltest.PoolOf(l.Network, l.State, voter).Unchecked(proposal, after)
+		require.NoError(t, err)
+		require.Equal(t, want, batch.Len())
+	}
 }
