@@ -22,6 +22,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/ingest"
+	"harborline.example/harborline/internal/executor/query"
 	"harborline.example/harborline/internal/executor/recovery"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
@@ -62,11 +63,7 @@ type executor struct {
 	runner   *run.Runner
 	follower *follower.Follower
 	reporter *run.Reporter
-
-	metrics queryMetrics
-	reads   waitingReads
-	lookups lookups
-	spans   spans
+	queries  *query.Service
 
 	// through is the newest slot whose header has been seen. What is in force in later ones is not known.
 	through wire.Slot
@@ -108,12 +105,10 @@ func Start(
 	cfg.Env = env
 	e := &executor{
 		Config: cfg, env: env, program: program, clock: run.NewClock(cfg), duty: standby.New(cfg),
-		fetcher: retrieval.NewFetcher(cfg), outbox: run.NewOutbox(cfg), metrics: newQueryMetrics(cfg.Metrics),
+		fetcher: retrieval.NewFetcher(cfg), outbox: run.NewOutbox(cfg),
 	}
 	e.inbox = ingest.New(cfg, rules.App, e.fetcher, e.duty)
 	e.results = run.NewResults(cfg, e.outbox)
-	e.reads.overdue = map[string]int{}
-	e.lookups.watchers = map[wire.ID]wire.MemberSet{}
 	e.open(replica.Origin{Rules: rules, Entry: chain, Data: genesis})
 	return e, nil
 }
@@ -138,6 +133,7 @@ func (e *executor) open(origin replica.Origin) {
 		e.runner = run.NewRunner(e.Config, e.program, e.inbox, e.clock, witness, e)
 		e.follower = follower.New(e.Config, follower.Options{Topic: e.Self.Chain, After: loaded.Last.Slot, Deliver: e.deliver})
 		e.reporter = run.NewReporter(e.Config, e.follower)
+		e.queries = query.New(e.Config, answerable{e.runner, keeper, e}, e.outbox)
 		e.install(loaded)
 		keeper.Start(e.runner, e.fetcher)
 		e.clock.Probe()
@@ -153,7 +149,7 @@ func (e *executor) open(origin replica.Origin) {
 func (e *executor) install(r *replica.Replica) {
 	e.runner.Install(r)
 	e.reporter.Resume(r.Last.Slot, false)
-	clear(e.lookups.watchers)
+	e.queries.ForgetWatchers()
 	if e.follower.Head() < r.Last.Slot {
 		e.follower.Skip(r.Last.Slot)
 	}
@@ -200,14 +196,8 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 		}
 	case *wire.TakeOver:
 		e.duty.TakeOver()
-	case *wire.AskOutcomes:
-		e.askOutcomes(from.Index, m.IDs, true)
-	case *wire.AskReads:
-		e.askReads(from.Index, m.Reads)
-	case *wire.AskRoots:
-		e.askRoots(from, m)
-	case *wire.AskSpan:
-		e.askSpan(from, *m)
+	default:
+		e.queries.Receive(from, m)
 	}
 }
 
@@ -256,9 +246,9 @@ func (e *executor) SlotRan(s *run.Slot) {
 	if s.Report != nil && !e.withholding {
 		e.reporter.Send(s.Report, s.Fresh && s.Slot >= e.witness.Slot())
 	}
-	s.Watchers = e.takeWatchers(s.Output)
+	s.Watchers = e.queries.TakeWatchers(s.Output)
 	if s.Fresh && !e.withholding {
-		e.answerCopies(s.Copies)
+		e.queries.Copies(s.Copies)
 	}
 }
 
@@ -292,12 +282,13 @@ func (e *executor) EndTurn() time.Time {
 	}
 	e.runner.Finalize(e.keeper.Holds())
 	e.resendReports(now)
-	e.serveReads()
-	e.serveSpans()
-	e.outbox.EndTurn()
+	answerAt := e.queries.EndTurn(now)
+	if !e.queries.AnswersSoon() {
+		e.outbox.EndTurn()
+	}
 	e.keeper.EndTurn(now)
 	e.steerFollower(now)
-	return timing.Earliest(more, fetchAt, e.reporter.Due(), e.duty.EndTurn(now, e.inbox.WaitsSince()))
+	return timing.Earliest(more, fetchAt, answerAt, e.reporter.Due(), e.duty.EndTurn(now, e.inbox.WaitsSince()))
 }
 
 // followDuty catches up on what was kept back, when a standby takes over.
@@ -310,7 +301,7 @@ func (e *executor) followDuty() {
 }
 
 func (e *executor) runSlots(now time.Time) (deadline time.Time, err error) {
-	if len(e.reads.running) > 0 {
+	if e.queries.HoldsState() {
 		return time.Time{}, nil
 	}
 	if snapshot := e.keeper.Snapshot(); snapshot != nil {
@@ -323,7 +314,7 @@ func (e *executor) runSlots(now time.Time) (deadline time.Time, err error) {
 }
 
 // unhurried reports whether this is a standby at rest, and no question waits for a slot that has not run.
-func (e *executor) unhurried() bool { return e.withholding && e.firstAwaited(e.runner.Ran()) == 0 }
+func (e *executor) unhurried() bool { return e.withholding && e.queries.Awaited(e.runner.Ran()) == 0 }
 
 func (e *executor) checkMode() ingest.Mode {
 	switch {
@@ -362,7 +353,7 @@ func (e *executor) steerFollower(now time.Time) {
 	if queued == 0 && (e.runner.Behind() || (e.runner.Replaying() && !e.runner.Idle())) {
 		f.Wake(f.Head() + 1)
 	}
-	timer, asked := e.runner.Replica().Chain.NextTimer(), e.firstAwaited(f.Head())
+	timer, asked := e.runner.Replica().Chain.NextTimer(), e.queries.Awaited(f.Head())
 	if timer > f.Head() && (asked == 0 || timer < asked) {
 		f.Wake(timer)
 	} else {

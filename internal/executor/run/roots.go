@@ -74,6 +74,16 @@ func (r *Runner) MarkAt(slot wire.Slot) (history.Mark, bool) {
 	return r.roots.marks[count-1].Mark, true
 }
 
+// TimeOf returns the time of a final and recent slot, if that was delivered and changed the root.
+func (r *Runner) TimeOf(slot wire.Slot) (wire.Time, bool) {
+	count := r.roots.marksUpTo(slot)
+	if count == 0 {
+		return 0, false
+	}
+	mark := &r.roots.marks[count-1]
+	return mark.slotTime, mark.Slot == slot && mark.slotTime != 0
+}
+
 // PeriodOf returns the times between which the state is known to have been as after a final and recent slot.
 func (r *Runner) PeriodOf(slot wire.Slot) (from, until wire.Time, known bool) {
 	mark, known := r.MarkAt(slot)

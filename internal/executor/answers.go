@@ -1,0 +1,54 @@
+package executor
+
+import (
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/executor/query"
+	"harborline.example/harborline/internal/executor/recovery"
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/executor/run"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+// answerable shows the executor's parts as a query.Replica.
+type answerable struct {
+	*run.Runner
+	keeper *recovery.Keeper
+	e      *executor
+}
+
+func (a answerable) CatchingUp() bool      { return a.e.inbox.Len() > 0 && a.Behind() }
+func (a answerable) Readable() bool        { return a.Ran() <= a.e.through }
+func (a answerable) Chain() *resolve.Chain { return a.Replica().Chain }
+func (a answerable) Doubt()                { a.e.follower.Doubt() }
+func (a answerable) Backfilling() bool     { return a.keeper.Backfilling() }
+
+func (a answerable) rulesAt(slot wire.Slot) resolve.Config {
+	rules, _ := a.e.program.Require(a.e.Network, a.e.Self.Chain, slot) // without an application, reads are refused
+	return rules
+}
+
+// FinalState takes the gateway's word for the slot's time. Within the state's period any time gives a true reading.
+func (a answerable) FinalState(slot wire.Slot, time wire.Time) (query.State, bool) {
+	view, kept := a.Replica().State.At(uint64(slot))
+	from, until, known := a.PeriodOf(slot)
+	return query.State{Rules: a.rulesAt(slot), State: replica.Reader(view), Time: min(max(time, from), until)}, kept && known
+}
+
+func (a answerable) ProvisionalState() query.State {
+	state := a.Chain().Provisional(replica.Reader(a.Replica().State))
+	return query.State{Rules: a.rulesAt(a.Ran()), State: state, Time: a.Time()}
+}
+
+func (a answerable) History(source history.Source) func(func(*history.View) error) error {
+	unsaved := a.keeper.Unsaved()
+	return func(use func(*history.View) error) error { return a.keeper.ReadHistory(unsaved, source, use) }
+}
+
+func (a answerable) Progress() wire.Roots {
+	most, outcomes := a.Totals()
+	return wire.Roots{
+		Since: a.keeper.HistorySince(), Head: a.Final(), OpenLegs: uint32(a.Chain().Stats().OpenLegs),
+		MostOpenLegs: uint32(most), Outcomes: outcomes,
+	}
+}

@@ -1,0 +1,138 @@
+// Package query answers gateways' questions to an executor: reads, lookups, spans and roots.
+//
+// Anyone can cause these, so none may take the time in which the chain runs. Each kind has a bounded queue, one Work at
+// a time, and at most half of that Work's time. Reads are charged by what they cost, to the caller that made them.
+package query
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// patience is how long a read or a span may wait. Its gateway has asked again by then, or given up.
+const patience = 2 * time.Second
+
+// Replica is the chain as far as questions need it.
+type Replica interface {
+	// Ran is the newest slot that has run, and Final the newest that has its root.
+	Ran() wire.Slot
+	Final() wire.Slot
+	// Time is the newest that the state after Ran is known to hold for.
+	Time() wire.Time
+	// WhenFinal runs an event once the slots that have run so far are final.
+	WhenFinal(event func())
+	// MarkAt returns the last change of the root up to a final and recent slot.
+	MarkAt(wire.Slot) (history.Mark, bool)
+	// TimeOf returns the time of a final slot, if that changed the root.
+	TimeOf(wire.Slot) (wire.Time, bool)
+
+	// CatchingUp reports whether stale slots wait to run.
+	CatchingUp() bool
+	// Readable reports whether the rules of all slots that have run are known.
+	Readable() bool
+	// FinalState is the state after a final slot. Its time is the nearest to the given one at which that state held.
+	FinalState(wire.Slot, wire.Time) (_ State, kept bool)
+	ProvisionalState() State
+
+	// Chain is the bundles' state after Ran.
+	Chain() *resolve.Chain
+	// Doubt says that a gateway expects a slot that has not come.
+	Doubt()
+	// History returns a function, for a Work, that shows the records of all slots that are final now.
+	History(history.Source) func(use func(*history.View) error) error
+	// Backfilling reports whether missing history is on its way.
+	Backfilling() bool
+	// Progress is an answer to AskRoots, without roots.
+	Progress() wire.Roots
+}
+
+// State is what a query runs on. It is valid until the next slot runs.
+type State struct {
+	Rules resolve.Config // without an application if the program lacks it
+	resolve.State
+	Time wire.Time
+}
+
+// Outbox signs all statements of a turn at once, and then sends the messages that hold them.
+type Outbox interface {
+	Sign(digest sig.Hash, into *wire.TreeSignature)
+	Send(m wire.Message, to ...wire.NodeID)
+}
+
+// Service is the part of an executor that answers questions.
+type Service struct {
+	reads   reads
+	lookups lookups
+	spans   spans
+}
+
+// base is what all parts of the service are given.
+type base struct {
+	node.Config
+	replica Replica
+	outbox  Outbox
+	dropped prometheus.Counter
+}
+
+// New returns a service. It does not use the replica before the first question.
+func New(cfg node.Config, replica Replica, outbox Outbox) *Service {
+	family := metric.Of(cfg.Metrics, "executor")
+	b := &base{cfg, replica, outbox, family.Counter("lookups_dropped", "Questions about ids or roots that were over a limit.")}
+	return &Service{reads: newReads(b, family), lookups: newLookups(b), spans: spans{base: b}}
+}
+
+// Receive takes a gateway's message, and passes over those that are no questions.
+func (s *Service) Receive(from wire.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.AskReads:
+		s.reads.ask(from.Index, m.Reads)
+	case *wire.AskOutcomes:
+		s.lookups.ask(from.Index, m.IDs, true)
+	case *wire.AskRoots:
+		s.lookups.askRoots(from, m)
+	case *wire.AskSpan:
+		s.spans.ask(waitingSpan{*m, from, s.spans.Now(), history.Disk})
+	}
+}
+
+// EndTurn follows the turn's slots, and comes before its signature. It returns when it must be called again.
+func (s *Service) EndTurn(now time.Time) time.Time {
+	return timing.Earliest(s.reads.endTurn(now), s.lookups.endTurn(now), s.spans.endTurn(now))
+}
+
+// HoldsState reports whether queries are running, so that no slot may.
+func (s *Service) HoldsState() bool { return s.reads.round != nil }
+
+// AnswersSoon reports whether a few light queries are running. The turn's signature should wait for their readings.
+func (s *Service) AnswersSoon() bool { return s.reads.round != nil && s.reads.round.brief }
+
+// Awaited is the first slot past this one that a question waits for, or 0. A read that was asked ahead waits only if
+// its slot comes anyway.
+func (s *Service) Awaited(after wire.Slot) (first wire.Slot) {
+	consider := func(slot wire.Slot) {
+		if slot > after && (first == 0 || slot < first) {
+			first = slot
+		}
+	}
+	for _, r := range s.reads.early {
+		if !r.Ahead {
+			consider(r.Slot)
+		}
+	}
+	for i := range s.spans.waiting {
+		consider(s.spans.waiting[i].Until)
+	}
+	return first
+}
+
+// gateway does not ask the registry, which after a start may be older than the checkpoint that names the gateway.
+func gateway(index uint8) wire.NodeID { return wire.NodeID{Role: wire.RoleGateway, Index: index} }

@@ -1,0 +1,314 @@
+package query
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// read is a wire.Read that has not been answered.
+type read struct {
+	wire.Read
+	gateway uint8
+	since   time.Time
+}
+
+type readKey struct {
+	gateway uint8
+	request uint64
+}
+
+// caller is one of a gateway's callers. It is forgotten once it has no reads and its whole allowance.
+type caller struct {
+	allowance
+	key readKey // with Caller in place of the request
+	due []*read // whose slots are final, oldest first
+}
+
+// reads queues each caller's reads, and serves the callers that have used least first.
+type reads struct {
+	*base
+	open      map[readKey]*read
+	byGateway map[uint8]int
+	early     []*read // whose slots are not final
+	callers   []*caller
+	byKey     map[readKey]*caller
+	sweep     time.Time // when old reads are next looked for
+
+	round   *round
+	overdue map[string]int // rounds that were cut off, by the name of their query
+
+	waitingGauge, overdueGauge prometheus.Gauge
+	refused                    prometheus.Counter
+}
+
+func newReads(b *base, family metric.Family) reads {
+	return reads{
+		base: b, open: map[readKey]*read{}, byGateway: map[uint8]int{}, byKey: map[readKey]*caller{},
+		overdue:      map[string]int{},
+		waitingGauge: family.Gauge("waiting_reads", "Reads that wait for their slot or their turn."),
+		overdueGauge: family.Gauge("overdue_queries", "Queries that were given up and have not returned. Their names are refused."),
+		refused:      family.Counter("reads_refused", "Reads answered as too old or busy."),
+	}
+}
+
+func (s *reads) ask(gateway uint8, asked []wire.Read) {
+	now, catchingUp, made := s.Now(), s.replica.CatchingUp(), make([]read, len(asked))
+	var refused []answer
+	for i := range asked {
+		r, key := &made[i], readKey{gateway, asked[i].Request}
+		*r = read{asked[i], gateway, now}
+		switch first := s.open[key]; {
+		case first != nil: // the gateway has asked again, and may know the slot's time by now
+			if first.Ahead && !r.Ahead {
+				first.Ahead, first.Time = false, r.Time
+			}
+		case s.byGateway[gateway] >= wire.MaxOpenReads || (catchingUp && (r.Provisional || r.Slot > s.replica.Ran())):
+			refused = append(refused, r.refusal(wire.ReadBusy))
+		default:
+			s.open[key] = r
+			s.byGateway[gateway]++
+			s.early = append(s.early, r)
+		}
+	}
+	s.send(refused)
+}
+
+func (s *reads) close(r *read) {
+	delete(s.open, readKey{r.gateway, r.Request})
+	s.byGateway[r.gateway]--
+}
+
+func (s *reads) endTurn(now time.Time) (deadline time.Time) {
+	if s.round != nil {
+		deadline = s.watchRound(now)
+	}
+	if timing.Due(s.sweep, now) {
+		s.refuseOld(now)
+	}
+	if s.round == nil && len(s.open) > 0 && s.replica.Readable() {
+		s.queueDue()
+		deadline = s.startRound(now)
+	}
+	if s.waitingGauge.Set(float64(len(s.open))); len(s.open) == 0 {
+		s.sweep = time.Time{}
+	} else if s.sweep.IsZero() {
+		s.sweep = now.Add(patience / 4)
+	}
+	return timing.Earliest(deadline, s.sweep)
+}
+
+// queueDue gives the reads whose slots are final to their callers.
+func (s *reads) queueDue() {
+	final := s.replica.Final()
+	s.early = slices.DeleteFunc(s.early, func(r *read) bool {
+		if r.Slot > final {
+			return false
+		}
+		if r.Ahead {
+			time, known := s.replica.TimeOf(r.Slot)
+			if !known {
+				s.close(r)
+				return true
+			}
+			r.Ahead, r.Time = false, time
+		}
+		key := readKey{r.gateway, r.Caller}
+		c := s.byKey[key]
+		if c == nil {
+			c = &caller{key: key}
+			s.byKey[key], s.callers = c, append(s.callers, c)
+		}
+		c.due = append(c.due, r)
+		return true
+	})
+}
+
+func (s *reads) refuseOld(now time.Time) {
+	var refused []answer
+	old := func(r *read) bool {
+		if now.Sub(r.since) < patience {
+			return false
+		}
+		s.close(r)
+		refused = append(refused, r.refusal(wire.ReadBusy))
+		return true
+	}
+	s.early, s.sweep = slices.DeleteFunc(s.early, old), time.Time{}
+	for _, c := range s.callers {
+		c.due = slices.DeleteFunc(c.due, old)
+	}
+	s.send(refused)
+}
+
+// startRound takes the reads of callers that are not in debt. If there are none, it returns when there will be.
+func (s *reads) startRound(now time.Time) (deadline time.Time) {
+	s.callers = slices.DeleteFunc(s.callers, func(c *caller) bool {
+		idle := len(c.due) == 0 && now.Sub(c.until) >= burst
+		if idle {
+			delete(s.byKey, c.key)
+		}
+		return idle
+	})
+	slices.SortStableFunc(s.callers, func(a, b *caller) int { return a.until.Compare(b.until) })
+	var queries []query
+	light := true
+	for _, c := range s.callers {
+		count := min(len(c.due), roundReads-len(queries))
+		switch {
+		case count == 0:
+		case c.inDebt(now):
+			deadline = timing.Earliest(deadline, c.until)
+		default:
+			light = light && now.Sub(c.until) >= burst/2
+			for _, r := range c.due[:count] {
+				queries = append(queries, s.prepare(c, r))
+			}
+			c.due = slices.Delete(c.due, 0, count)
+		}
+	}
+	if len(queries) == 0 {
+		return deadline
+	}
+	r := &round{queries: queries, began: now, checkAt: now.Add(roundTime), brief: light && len(queries) <= briefReads}
+	s.round = r
+	s.Work(r.run, func() { s.endRound(r) })
+	return r.checkAt
+}
+
+func (s *reads) prepare(c *caller, r *read) query {
+	q := query{caller: c, asked: r, answer: r.refusal(wire.ReadServed)}
+	slot, kept := r.Slot, true
+	if r.Provisional {
+		slot, q.state = s.replica.Ran(), s.replica.ProvisionalState()
+	} else {
+		q.state, kept = s.replica.FinalState(slot, r.Time)
+	}
+	switch {
+	case !kept:
+		q.Status = wire.ReadTooOld
+	case q.state.Rules.App == nil || s.overdue[r.Question.Query] > 0:
+		q.Status = wire.ReadBusy
+	default:
+		q.Reading = wire.Reading{Chain: s.Self.Chain, Slot: slot, Time: q.state.Time, Provisional: r.Provisional}
+	}
+	return q
+}
+
+// watchRound first tells a round that has had its time to start no more queries. If one query then goes on for
+// stuckAfter, it cuts the round off.
+func (s *reads) watchRound(now time.Time) (deadline time.Time) {
+	r := s.round
+	if now.Before(r.checkAt) {
+		return r.checkAt
+	}
+	if r.brief = false; !r.stop() {
+		r.checkAt = now.Add(stuckAfter)
+		return r.checkAt
+	}
+	s.Log.Warn("a query has not returned, so those of its name are refused until it does", "query", r.culprit)
+	s.overdue[r.culprit]++
+	s.overdueGauge.Inc()
+	refused := make([]answer, len(r.queries))
+	for i := range r.queries {
+		s.close(r.queries[i].asked)
+		refused[i] = r.queries[i].asked.refusal(wire.ReadBusy)
+	}
+	s.send(refused)
+	s.round = nil
+	return now // slots have waited
+}
+
+// endRound charges for the queries that ran, answers them, and puts the others back.
+func (s *reads) endRound(r *round) {
+	if r.cutOff {
+		s.overdue[r.culprit]--
+		s.overdueGauge.Dec()
+		return
+	}
+	s.round = nil
+	s.charge(r)
+	for left := r.queries[r.ran:]; len(left) > 0; {
+		c, back := left[0].caller, make([]*read, 0, len(left))
+		for ; len(left) > 0 && left[0].caller == c; left = left[1:] {
+			back = append(back, left[0].asked)
+		}
+		c.due = append(back, c.due...)
+	}
+	var now, later []answer // a provisional reading's slot may not have its root yet
+	for i := range r.queries[:r.ran] {
+		q := &r.queries[i]
+		if s.close(q.asked); q.Reading.Slot <= s.replica.Final() {
+			now = append(now, q.answer)
+		} else {
+			later = append(later, q.answer)
+		}
+	}
+	if s.send(now); len(later) > 0 {
+		s.replica.WhenFinal(func() { s.send(later) })
+	}
+}
+
+// charge divides one allowance among the callers that are using theirs up. A round that had to be stopped is charged
+// by the clock, since a query can take long without fuel.
+func (s *reads) charge(r *round) {
+	now, scale := s.Now(), 1.0
+	if r.stopped && r.cost > 0 {
+		scale = max(scale, float64(now.Sub(r.began))/float64(r.cost))
+	}
+	heavy := 0
+	for _, c := range s.callers {
+		if len(c.due) > 0 && c.inDebt(now) {
+			heavy++
+		}
+	}
+	for i := range r.queries[:r.ran] {
+		q := &r.queries[i]
+		q.caller.charge(now, time.Duration(float64(q.cost)*scale)*time.Duration(heavy+1))
+	}
+}
+
+// answer is a wire.Answer and the gateway that gets it.
+type answer struct {
+	wire.Answer
+	gateway uint8
+}
+
+func (r *read) refusal(status wire.ReadStatus) answer {
+	return answer{wire.Answer{Request: r.Request, Status: status}, r.gateway}
+}
+
+// send gives each gateway one message.
+func (s *reads) send(answers []answer) {
+	var gateways wire.MemberSet
+	for i := range answers {
+		gateways.Add(answers[i].gateway)
+	}
+	all := make([]wire.Answer, 0, len(answers)) // never grows, since the outbox points into it
+	for index := range gateways.All() {
+		first := len(all)
+		for i := range answers {
+			if answers[i].gateway == index {
+				all = append(all, answers[i].Answer)
+				s.complete(&all[len(all)-1])
+			}
+		}
+		s.outbox.Send(&wire.Answers{Answers: all[first:]}, gateway(index))
+	}
+}
+
+func (s *reads) complete(a *wire.Answer) {
+	if a.Status != wire.ReadServed {
+		s.refused.Inc()
+		return
+	}
+	mark, _ := s.replica.MarkAt(a.Reading.Slot)
+	if a.Reading.Root = mark.Root; !a.Reading.Provisional {
+		s.outbox.Sign(a.Reading.Digest(s.Network), &a.Signature)
+	}
+}

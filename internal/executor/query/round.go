@@ -1,0 +1,116 @@
+package query
+
+import (
+	"sync"
+	"time"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// A round has up to roundReads. It starts no more of them once they have cost roundCost, or it has taken roundTime.
+	roundReads           = 128
+	roundCost, roundTime = time.Millisecond, 3 * time.Millisecond
+	// briefReads is the most reads that a slot's outcomes wait for.
+	briefReads = 48
+	// What a query costs by itself, for each unit of fuel, and for each byte of its question and answer. The last also
+	// keeps a round's answers within a frame.
+	queryCost, fuelCost, byteCost = 3 * time.Microsecond, time.Nanosecond, 8 * time.Nanosecond
+	// stuckAfter is many times what a query takes that uses up its fuel.
+	stuckAfter = 100 * time.Millisecond
+)
+
+// query is a read with the state that it sees, or with its refusal.
+type query struct {
+	answer
+	asked  *read
+	caller *caller
+	state  State
+	cost   time.Duration
+}
+
+// round is a Work that runs queries while the state stands still. Slots go first between rounds, so a slot waits for
+// at most roundTime and one query.
+//
+// Fuel does not end a loop that leaves the state alone, and Go cannot end a goroutine. So a round whose query does not
+// return is cut off from the state and left to itself. Until it returns, queries of that name are refused, which
+// bounds how many such Works there can be.
+type round struct {
+	queries        []query
+	began, checkAt time.Time
+	brief          bool
+	culprit        string
+
+	// The Work sets these.
+	ran  int
+	cost time.Duration
+
+	mu      sync.Mutex // the only lock of a core: an event can wait for it for one Get
+	running *query
+	watched *query // running, at the last call of stop
+	stopped bool
+	cutOff  bool
+}
+
+// Get implements resolve.State for the running query.
+func (r *round) Get(key string) []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.cutOff {
+		return nil
+	}
+	value := r.running.state.Get(key)
+	r.running.cost += time.Duration(app.FuelPerAccess+len(key)+len(value)) * fuelCost
+	return value
+}
+
+// stop keeps further queries from starting. If the same one is running as at the last call, it cuts that off.
+func (r *round) stop() (cutOff bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.cutOff = r.running != nil && r.running == r.watched; r.cutOff {
+		r.culprit = r.running.asked.Question.Query
+	}
+	r.stopped, r.watched = true, r.running
+	return r.cutOff
+}
+
+// next returns the query to run, or nil. The first always runs.
+func (r *round) next() *query {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.running = nil
+	if r.ran < len(r.queries) && r.cost < roundCost && (!r.stopped || r.ran == 0) {
+		r.running = &r.queries[r.ran]
+	}
+	return r.running
+}
+
+// run is the Work. Reads of one slot often repeat a question, and then share its answer.
+func (r *round) run() {
+	for q := r.next(); q != nil; q = r.next() {
+		if reading := &q.Reading; q.Status == wire.ReadServed {
+			reading.Question = q.asked.Question.Digest()
+			if same := r.earlier(reading); same != nil {
+				*reading = *same
+			} else {
+				reading.Result, reading.Reason = resolve.Query(q.state.Rules, r, reading.Time, q.asked.Question)
+			}
+			q.cost += queryCost + time.Duration(len(q.asked.Question.Args)+len(reading.Result))*byteCost
+		}
+		r.ran++
+		r.cost += q.cost
+	}
+}
+
+func (r *round) earlier(like *wire.Reading) *wire.Reading {
+	for i := range r.ran {
+		if other := &r.queries[i].Reading; other.Question == like.Question && other.Slot == like.Slot &&
+			other.Time == like.Time && other.Provisional == like.Provisional {
+			return other
+		}
+	}
+	return nil
+}
