@@ -217,6 +217,7 @@ func (e *executor) deliver(p *wire.ProvenSlice) {
 	e.clock.Delivered(p.Header.Time)
 	e.inbox.Add(p, e.clock.Local(p.Header.Time))
 	e.reporter.Delivered(p.Slice.Reports)
+	e.duty.Delivered(p.Slice.Reports)
 	if e.clock.Stale(p.Header.Time) {
 		e.keeper.SeekSnapshot()
 	}
@@ -244,7 +245,11 @@ func (e *executor) noteRegistry(header *wire.BlockHeader) {
 // SlotRan implements run.Observer. The report does not wait for the root.
 func (e *executor) SlotRan(s *run.Slot) {
 	if s.Report != nil && !e.withholding {
-		e.reporter.Send(s.Report, s.Fresh && s.Slot >= e.witness.Slot())
+		fresh := s.Fresh && s.Slot >= e.witness.Slot()
+		e.reporter.Send(s.Report, fresh)
+		if fresh {
+			e.duty.Reported(s.Slot)
+		}
 	}
 	s.Watchers = e.queries.TakeWatchers(s.Output)
 	if s.Fresh && !e.withholding {
@@ -327,7 +332,6 @@ func (e *executor) checkMode() ingest.Mode {
 	}
 }
 
-// resendReports also calls the standbys, since what the log lacks may be the other primary's share.
 func (e *executor) resendReports(now time.Time) {
 	switch {
 	case !timing.Due(e.reporter.Due(), now):
@@ -335,8 +339,8 @@ func (e *executor) resendReports(now time.Time) {
 		e.reporter.Resend(nil)
 	case e.runner.OwesWitness() || (e.inbox.Len() > 0 && e.runner.Behind()):
 		e.reporter.Postpone()
-	case e.reporter.Resend(e.runner.Replica().Chain.Unconfirmed()):
-		e.duty.CallStandbys()
+	default:
+		e.reporter.Resend(e.runner.Replica().Chain.Unconfirmed())
 	}
 }
 
@@ -348,7 +352,7 @@ func (e *executor) steerFollower(now time.Time) {
 	} else if queued <= maxQueuedSlots/2 {
 		f.Pause(false)
 	}
-	f.SetLazy(e.unhurried())
+	f.SetLazy(e.unhurried() && !e.inbox.Unheard(now))
 	// Only a newer slot can show that there is nothing more to run.
 	if queued == 0 && (e.runner.Behind() || (e.runner.Replaying() && !e.runner.Idle())) {
 		f.Wake(f.Head() + 1)

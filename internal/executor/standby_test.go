@@ -118,7 +118,7 @@ func TestAPrimaryThatOnlyVouchesIsTrustedLessAndLess(t *testing.T) {
 	for began := w.Now(); w.Now().Sub(began) < 15*time.Second; {
 		require.Less(t, w.await(w.pay(1)), 60*time.Millisecond)
 	}
-	require.LessOrEqual(t, w.metric(standby, "takeovers_total"), 6.0)
+	require.LessOrEqual(t, w.metric(standby, "takeovers_total"), 8.0, "each rest is twice as far off")
 }
 
 func TestAPrimaryCallsTheStandbyForAMissingReport(t *testing.T) {
@@ -158,4 +158,16 @@ func TestProvisionalResultsComeOnlyOnRequest(t *testing.T) {
 			return ok && len(results.Provisional) > 0
 		}))
 	}
+}
+
+func TestAStandbyAtRestLeavesADeadSequencer(t *testing.T) {
+	t.Parallel()
+	w, primary, _, standby := restingWorld(t, 8, 1)
+	for _, s := range w.log.follows {
+		if s.executor == standby.ID {
+			w.Node(s.sequencer).Kill()
+		}
+	}
+	w.load(600*time.Millisecond, 10)
+	require.InDelta(t, w.metric(primary, "outcomes_total"), w.metric(standby, "outcomes_total"), 100)
 }

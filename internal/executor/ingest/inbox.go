@@ -67,8 +67,9 @@ type Inbox struct {
 	// The window is the oldest slots, whose sections are being gathered.
 	window struct{ slots, bytes, sections int }
 	// open has the window's sections that are not known to be right yet, oldest first.
-	open       []*section
-	waitsSince time.Time
+	open        []*section
+	waitsSince  time.Time
+	pushedSince time.Time // the first push after the last slot
 
 	pushed, fetched, invalid prometheus.Counter
 	queued                   prometheus.Gauge
@@ -127,6 +128,9 @@ func InputOf(p *wire.ProvenSlice, chain wire.ChainID, visit func(*wire.OrderedBa
 // Push keeps a gateway's push for its slot.
 func (in *Inbox) Push(gateway uint8, m *wire.Push) {
 	in.pushes.add(gateway, in.cfg.Network.CodingFor(gateway), m, in.cfg.Now())
+	if in.pushedSince.IsZero() {
+		in.pushedSince = in.pushes.last
+	}
 }
 
 // Add queues a delivered slice, whose slot happened at a time by the local clock.
@@ -144,7 +148,7 @@ func (in *Inbox) Add(p *wire.ProvenSlice, happened time.Time) {
 			came: now, fetchAt: fetchAt,
 		})
 	})
-	in.queue = append(in.queue, s)
+	in.queue, in.pushedSince = append(in.queue, s), time.Time{}
 	in.queued.Set(float64(len(in.queue)))
 }
 
@@ -206,6 +210,11 @@ func (s *section) cancelFetch() {
 // AwaitsOrder reports whether a recent push has yet to show up in a slot.
 func (in *Inbox) AwaitsOrder(now time.Time) bool {
 	return len(in.pushes.byName) > 0 && now.Sub(in.pushes.last) < orderWithin
+}
+
+// Unheard reports whether pushes have kept coming for a while, and no slot has.
+func (in *Inbox) Unheard(now time.Time) bool {
+	return in.AwaitsOrder(now) && !in.pushedSince.IsZero() && now.Sub(in.pushedSince) > orderWithin
 }
 
 // WaitsSince is when the oldest section came that waits for the peers, or zero.

@@ -143,13 +143,12 @@ func (r *Reporter) Due() time.Time { return r.due }
 // Postpone moves the resend, for a replica that is in no state to make it.
 func (r *Reporter) Postpone() { r.due = r.cfg.Now().Add(r.timeout()) }
 
-// Resend sends all admissible reports to every sequencer, since each needs the one before it. It reports whether
-// there were any.
-func (r *Reporter) Resend(unconfirmed []*wire.Report) bool {
+// Resend sends all admissible reports to every sequencer, since each needs the one before it.
+func (r *Reporter) Resend(unconfirmed []*wire.Report) {
 	r.due = time.Time{}
 	waiting := slices.DeleteFunc(unconfirmed, func(report *wire.Report) bool { return !r.admissible(report) })
 	if len(waiting) == 0 {
-		return false
+		return
 	}
 	for _, report := range waiting {
 		r.cfg.Send(r.shareOf(report), r.cfg.Network.Sequencers().Nodes...)
@@ -157,5 +156,4 @@ func (r *Reporter) Resend(unconfirmed []*wire.Report) bool {
 	}
 	r.failures++
 	r.Postpone()
-	return true
 }

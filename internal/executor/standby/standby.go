@@ -24,7 +24,7 @@ const (
 	// that is nearly too slow does not make it flap.
 	wordTimeout, wordInTime = 250 * time.Millisecond, 150 * time.Millisecond
 	// relapse is how soon after going to rest a takeover counts as the same trouble.
-	relapse = 250 * time.Millisecond
+	relapse = 150 * time.Millisecond
 	// With a peer further away than nearby, the first answers to reach a gateway may be the standby's, so it never
 	// rests.
 	nearby = 5 * time.Millisecond
@@ -32,12 +32,13 @@ const (
 
 // service is the least time that a takeover lasts. It doubles with each relapse: a primary that vouches and does not
 // answer can be found out only by resting.
-var service = timing.Backoff{Least: 250 * time.Millisecond, Most: 32 * time.Second}
+var service = timing.Backoff{Least: 100 * time.Millisecond, Most: 32 * time.Second}
 
 // Duty is one replica's part in this, whether its seat is a primary's or a standby's.
 type Duty struct {
 	cfg node.Config
 	words
+	reports reportWatch
 
 	resting    bool
 	restedAt   time.Time
@@ -109,9 +110,29 @@ func (d *Duty) Review(now, waitsSince time.Time) {
 	}
 }
 
-// EndTurn sends a primary's word, if it is due. waitsSince is as in Review.
+// EndTurn sends a primary's word, and its call for the standbys, if they are due. waitsSince is as in Review.
 func (d *Duty) EndTurn(now, waitsSince time.Time) (deadline time.Time) {
-	return timing.Earliest(d.tell(now), wordDue(waitsSince))
+	if timing.Due(d.reports.due(), now) {
+		d.reports.called = true
+		d.cfg.Send(&wire.TakeOver{}, d.standbys...)
+	}
+	return timing.Earliest(d.tell(now), d.reports.due(), wordDue(waitsSince))
+}
+
+// Reported is told of each report that this replica sends as soon as its slot has run.
+func (d *Duty) Reported(slot wire.Slot) {
+	if !d.peers().Standby(d.cfg.Self.Index) {
+		d.reports.sent(slot, d.cfg.Now())
+	}
+}
+
+// Delivered takes the reports of a delivered slice.
+func (d *Duty) Delivered(reports []wire.Report) {
+	for i := range reports {
+		if reports[i].Chain == d.cfg.Self.Chain {
+			d.reports.admitted(reports[i].Slot, d.cfg.Now())
+		}
+	}
 }
 
 func wordDue(waitsSince time.Time) time.Time {
@@ -128,11 +149,4 @@ func (d *Duty) peersAreNear() bool {
 		}
 	}
 	return true
-}
-
-// CallStandbys asks the chain's standbys to take over.
-func (d *Duty) CallStandbys() {
-	if !d.peers().Standby(d.cfg.Self.Index) {
-		d.cfg.Send(&wire.TakeOver{}, d.standbys...)
-	}
 }

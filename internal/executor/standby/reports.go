@@ -1,0 +1,51 @@
+package standby
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// A primary calls the standbys once its report has waited a quarter longer than the slowest recent one, within these
+// bounds. A multiple of the mean would call them all the time on a busy machine, just when their savings count most.
+// The slowest is forgotten by 1/forgetting with each report.
+const (
+	leastReportWait, mostReportWait = 40 * time.Millisecond, 500 * time.Millisecond
+	forgetting                      = 128
+)
+
+// reportWatch is a primary's watch for the other primaries' shares, which it can see only by their reports' admission.
+type reportWatch struct {
+	waiting []sentReport // oldest first
+	newest  wire.Slot    // admitted
+	slowest time.Duration
+	called  bool // since the last admission
+}
+
+type sentReport struct {
+	slot wire.Slot
+	at   time.Time
+}
+
+func (w *reportWatch) sent(slot wire.Slot, now time.Time) {
+	// After a call the list would otherwise grow for as long as the chain's reports are missed.
+	if !w.called && slot > w.newest {
+		w.waiting = append(w.waiting, sentReport{slot, now})
+	}
+}
+
+func (w *reportWatch) admitted(slot wire.Slot, now time.Time) {
+	w.newest, w.called = slot, false
+	for ; len(w.waiting) > 0 && w.waiting[0].slot <= slot; w.waiting = w.waiting[1:] {
+		took := min(now.Sub(w.waiting[0].at), mostReportWait)
+		w.slowest = max(w.slowest-w.slowest/forgetting, took)
+	}
+}
+
+// due is when to call the standbys, or zero.
+func (w *reportWatch) due() time.Time {
+	if w.called || len(w.waiting) == 0 {
+		return time.Time{}
+	}
+	return w.waiting[0].at.Add(min(max(w.slowest*5/4, leastReportWait), mostReportWait))
+}
