@@ -11,7 +11,6 @@ import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -309,31 +308,6 @@ func TestOverdrawnQuotaBlocksNoLane(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestFloodingSenderIsHeldToItsShareAfterTrouble(t *testing.T) {
-	w := newWorld(t)
-	flood := func() (refused []*refusal.Error) {
-		w.sender = sig.NewKey(sig.Seed{1, 1})
-		var attempts []*attempt
-		for range 200 {
-			attempts = append(attempts, w.send(add(1)))
-		}
-		w.sender = nil
-		w.Run(2 * w.Network.Params.SlotInterval())
-		accepted, refused := split(attempts)
-		w.commits(time.Second, append(accepted, w.send(add(1)))...)
-		return refused
-	}
-	require.Empty(t, flood())
-
-	w.isolate(w.Network.Executors(1), true)
-	w.stream(500*time.Millisecond, 10*time.Millisecond, add(1))
-	w.isolate(w.Network.Executors(1), false)
-	w.Run(3 * time.Second)
-	refused := flood()
-	require.NotEmpty(t, refused)
-	require.Equal(t, refusal.SenderOverload, refused[0].Code)
 }
 
 func TestOneSeedGivesOneRun(t *testing.T) {

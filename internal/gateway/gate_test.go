@@ -16,12 +16,12 @@ func TestAFloodedChainLeavesOthersRoomInTheWindow(t *testing.T) {
 	w.commits(time.Second, w.send(add(1)))
 	w.Distance = func(from, to *sim.Node) time.Duration {
 		if from.ID.Role == wire.RoleGateway && to.ID.Role == wire.RoleStorage {
-			return 600 * time.Millisecond
+			return 850 * time.Millisecond
 		}
 		return 0
 	}
 	var flood, others []*attempt
-	for range 250 {
+	for range 320 {
 		for range 40 {
 			flood = append(flood, w.send(add(1)))
 		}

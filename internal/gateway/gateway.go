@@ -1,12 +1,19 @@
 // Package gateway takes submissions from clients to their outcomes, and serves reads.
 //
 // A gateway keeps nothing on disk and trusts no single node. It says Saved only of a proven slot, and Final or
-// Expired only with the word of each of a submission's chains, or the log's in its place. It refuses a
-// submission only before putting it in a batch; after that it keeps trying, in fresh lanes if need be, for as long as anyone is watching. An id
-// takes effect once however often it is ordered, so trying again is always safe.
+// Expired only with the word of each of a submission's chains, or the log's in its place.
 //
-// Check and FinalHeader may be called from any goroutine. Every other method is an event, and answers through a
-// callback, which may run before the method returns, must not block, and must not call the gateway.
+// This package only follows the log and wires the parts, which are packages of their own:
+//
+//	admission  decides which submissions are taken
+//	batching   checks their signatures, and takes them through storage into the log
+//	pending    follows each to its outcome, and tells its session
+//	query      answers reads and other questions
+//	admin      changes the registry, and asks the nodes how they are
+//	recent     keeps the recent past for the explorer
+//
+// Open, Session.Check and FinalHeader may be called from any goroutine. Every other method is an event, and answers
+// through a callback, which may run before the method returns, must not block, and must not call the gateway.
 package gateway
 
 import (
@@ -18,13 +25,33 @@ import (
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/gateway/admin"
 	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/gateway/batching"
+	"harborline.example/harborline/internal/gateway/pending"
 	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/gateway/recent"
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/quorum"
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
+)
+
+// seekEvery is how often a gateway that has not joined asks for the newest slot.
+const seekEvery = 100 * time.Millisecond
+
+var (
+	errStarting    = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(2 * seekEvery)
+	errStorageFull = refusal.New(refusal.StorageFull, "too many storage nodes have full disks").After(time.Second)
+	errLogFull     = refusal.New(refusal.StorageFull, "too many sequencers have full disks").After(time.Second)
+)
+
+// The parts whose methods are the gateway's own.
+type (
+	queries = query.Service
+	admins  = admin.Service
+	history = recent.Log
 )
 
 // Gateway is a node.Core.
@@ -32,30 +59,22 @@ type Gateway struct {
 	*queries
 	*admins
 	*history
+	admission *admission.Control
+	batcher   *batching.Batcher
+	pending   *pending.Table
+	verifier  *quorum.Verifier
 
 	cfg     node.Config
 	net     *wire.Network
-	metrics *metrics
-	gate    gate
 	view    view.View
-	told    []*session // those with updates in this turn
+	metrics *metrics
 
-	follower    *follower.Follower // nil until the gateway has found the end of the log
-	newest      wire.BlockHeader
-	finalHeader atomic.Pointer[[]byte] // newest with its proof, encoded
-	lag         time.Duration          // by which that came later than slots do at their best
-	lagAsked    time.Time              // when the barrier was last asked whether that lag is real
-	joiners     map[uint8]bool         // the sequencers that have told us their newest slot
-	noted       uint32                 // one more than the amendments that NoteRegistry has seen
-
-	verifier *quorum.Verifier
-	admitter *admitter
-	batcher  *batcher
-	flights  *flights
-	outcomes *outcomes
-	courier  *courier
-	inquests *inquests
-	recalls  *recalls
+	follower    *follower.Follower     // nil until the gateway has joined
+	joiners     wire.MemberSet         // the sequencers that have told us their newest slot
+	nextSeek    time.Time              // zero once it has joined
+	finalHeader atomic.Pointer[[]byte] // the view's header with its proof, encoded
+	lateness    lateness
+	noted       uint32 // one more than the amendments that NoteRegistry has seen
 }
 
 // New starts a gateway.
@@ -63,162 +82,147 @@ func New(cfg node.Config) (*Gateway, error) {
 	if cfg.Self.Role != wire.RoleGateway {
 		return nil, fmt.Errorf("%s is not a gateway's seat", cfg.Network.Name(cfg.Self))
 	}
-	g := &Gateway{cfg: cfg, net: cfg.Network, metrics: newMetrics(cfg), joiners: map[uint8]bool{}}
-	g.gate.senders = admission.NewSenders(wire.MaxChains, cfg.Rand().Uint64())
+	g := &Gateway{cfg: cfg, net: cfg.Network, metrics: newMetrics(cfg), nextSeek: cfg.Now()}
+	g.view.Interval = g.net.Params.SlotInterval()
 	g.verifier = quorum.NewVerifier(cfg.Env)
-	g.admitter, g.batcher, g.flights, g.outcomes = newAdmitter(g), newBatcher(g), newFlights(g), newOutcomes(g)
-	g.queries = query.New(cfg, &g.view, g.verifier, g.metrics.refused)
-	g.admins = admin.New(cfg, &g.view, func() int { return len(g.flights.byID) }, g.metrics.refused)
 	g.history = recent.New(cfg.Now)
-	g.courier, g.inquests = newCourier(g), newInquests(g)
-	g.recalls = &recalls{Gateway: g}
+	g.queries = query.New(cfg, &g.view, g.verifier, g.metrics.refused)
+	g.admission = admission.New(g.net, cfg.Self.Index, &g.view)
+	g.pending = pending.New(pending.Config{
+		Config: cfg, View: &g.view, Verifier: g.verifier, Admission: g.admission, Log: g.queries, Recent: g.history,
+		Batch: func(s *batching.Submission) { g.batcher.Add(s) }, Closed: g.closed, Refused: g.metrics.refused,
+	})
+	g.batcher = batching.New(cfg, &g.view, g.verifier, g.pending, func() []wire.NodeID { return g.follower.Leaders() })
+	g.admins = admin.New(cfg, &g.view, func() int { return g.pending.Counts().Submissions }, g.metrics.refused)
 	g.NoteRegistry()
-	g.admitter.publish()
-	g.seek()
 	return g, nil
 }
 
-// Receive implements node.Core.
+// NoteRegistry gives each part its state for the chains and nodes that are new. It follows at once whenever the
+// network has learnt something, so no event sees one without it.
+func (g *Gateway) NoteRegistry() {
+	noted := g.net.Registry().Changes + 1
+	if g.noted == noted {
+		return
+	}
+	g.noted = noted
+	g.view.Chains = append(g.view.Chains, make([]view.Chain, g.net.ChainCount()+1-len(g.view.Chains))...)
+	g.admission.NoteRegistry()
+	g.batcher.NoteRegistry()
+	g.metrics.addChains(g.net)
+}
+
+// Receive implements node.Core. Each part picks its own messages.
 func (g *Gateway) Receive(from wire.NodeID, m wire.Message) {
 	g.admins.Receive(from, m)
+	if !g.view.Joined {
+		if found, ok := m.(*wire.FoundSlice); ok && from.Role == wire.RoleSequencer {
+			g.join(from.Index, &found.ProvenSlice)
+		}
+		return
+	}
+	if p, ok := m.(*wire.ProvenSlice); ok && from.Role == wire.RoleSequencer {
+		g.follower.Receive(from, p)
+		g.NoteRegistry() // a forged slice may come with true amendments
+		return
+	}
+	g.batcher.Receive(from, m)
+	g.pending.Receive(from, m)
 	g.queries.Receive(from, m)
-	switch from.Role {
-	case wire.RoleSequencer:
-		g.fromSequencer(from, m)
-	case wire.RoleStorage:
-		g.fromStorage(from, m)
-	case wire.RoleExecutor:
-		g.fromExecutor(from, m)
-	case wire.RoleGateway:
-	}
 }
 
-func (g *Gateway) fromSequencer(from wire.NodeID, m wire.Message) {
-	switch m := m.(type) {
-	case *wire.ProvenSlice:
-		if g.follower != nil {
-			g.follower.Receive(from, m)
-			g.NoteRegistry() // a forged slice may come with true amendments
-		}
-	case *wire.FoundSlice:
-		if g.follower == nil {
-			g.join(from.Index, &m.ProvenSlice)
-		}
-	case *wire.StoreRefused:
-		g.batcher.sequencerFull[from.Index] = g.cfg.Now()
-		g.admitter.publish() // no slot may come to do so
-	case *wire.Clock:
-		if g.follower != nil {
-			g.batcher.clocked(from, m.Time)
-		}
-	case *wire.Tip:
-		if g.follower != nil {
-			g.expectSlot()
-		}
-	}
-}
-
-func (g *Gateway) fromStorage(from wire.NodeID, m wire.Message) {
-	switch m := m.(type) {
-	case *wire.Receipt:
-		g.batcher.receive(from.Index, m)
-	case *wire.StoreRefused:
-		g.batcher.refused(from.Index, m)
-	}
-}
-
-func (g *Gateway) fromExecutor(from wire.NodeID, m wire.Message) {
-	switch m := m.(type) {
-	case *wire.Results:
-		g.flights.provisional(from.Chain, m.Provisional)
-		g.outcomes.receive(from, m)
-	case *wire.Unresolved:
-		for i := range m.IDs {
-			g.flights.unresolved(from, &m.IDs[i])
-		}
-	}
-}
-
-// EndTurn implements node.Core.
+// EndTurn implements node.Core. Batches go first, since they have a slot to catch.
 func (g *Gateway) EndTurn() time.Time {
 	now := g.cfg.Now()
-	deadline := timing.Earliest(g.queries.EndTurn(now), g.admins.EndTurn(now))
-	g.verifier.EndTurn()
-	g.deliverUpdates()
-	return deadline
-}
-
-// refreshView is called once admission has heard of a slot.
-func (g *Gateway) refreshView() {
-	v := &g.view
-	v.Joined, v.Arrived = true, g.cfg.Now()
-	v.Interval, v.Overloaded = g.batcher.lanes[small].rhythm.interval, g.admitter.window.Congested()
-	v.RoundTrip, v.Wide = g.follower.Reach(), g.follower.Wide()
-	v.Nearest = g.follower.Source().Index
-	for id, c := range g.admitter.chains {
-		v.Chains[id] = view.Chain{Lag: c.Lag(), Flagged: c.Flagged(), Stuck: c.Stuck(), Shed: c.Shed()}
+	if timing.Due(g.nextSeek, now) {
+		g.cfg.Send(&wire.AskSlice{Topic: wire.Overview, Changes: g.net.Registry().Changes}, g.net.Sequencers().Nodes...)
+		g.nextSeek = now.Add(seekEvery)
 	}
+	batches := g.batcher.EndTurn(now)
+	g.pending.EndTurn(now)
+	questions := g.queries.EndTurn(now)
+	changes := g.admins.EndTurn(now)
+	g.verifier.EndTurn()
+	g.pending.Deliver()
+	if g.view.Joined {
+		g.follower.Expect(g.batcher.AwaitsSlot() || g.AwaitsSlot())
+	}
+	return timing.Earliest(g.nextSeek, batches, questions, changes, g.pending.Deadline())
 }
 
 // Ready implements node.Core.
-func (g *Gateway) Ready() bool {
-	return g.view.Ready(g.cfg.Now())
-}
+func (g *Gateway) Ready() bool { return g.view.Ready(g.cfg.Now()) }
 
 // Close implements node.Core.
 func (g *Gateway) Close() error { return nil }
 
-// seek asks for the newest slot until the gateway has joined. It needs no history, and reads none.
-func (g *Gateway) seek() {
-	if g.follower == nil {
-		g.cfg.Send(&wire.AskSlice{Topic: wire.Overview, Changes: g.net.Registry().Changes}, g.net.Sequencers().Nodes...)
-		g.cfg.After(retrySoon/2, g.seek)
-	}
-}
-
-// join starts from the newest of enough answers that one of them is honest.
+// join starts from the newest of enough answers that one of them is honest. A gateway needs no history, and reads none.
 func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
 	if p.Topic != wire.Overview || p.Teach(g.net) != nil {
 		return
 	}
-	if g.NoteRegistry(); p.Verify(g.net) != nil {
+	g.NoteRegistry()
+	if p.Verify(g.net) != nil {
 		return
 	}
-	if p.Header.Slot > g.newest.Slot {
+	if p.Header.Slot > g.view.Header.Slot {
 		g.reach(p)
 	}
-	if g.joiners[sequencer] = true; len(g.joiners) <= g.net.Sequencers().Faults() {
+	g.joiners.Add(sequencer)
+	if g.joiners.Count() <= g.net.Sequencers().Faults() {
 		return
 	}
 	g.follower = follower.New(g.cfg, follower.Options{
-		Topic: wire.Overview, After: g.newest.Slot, EverySlot: true, Signed: true, Deliver: g.deliver,
+		Topic: wire.Overview, After: g.view.Header.Slot, EverySlot: true, Signed: true, Deliver: g.deliver,
 	})
-	g.admitter.observe(&wire.ProvenSlice{Header: g.newest})
-	g.refreshView()
-	g.Slot(&wire.ProvenSlice{Header: g.newest})
-	g.admitter.publish()
+	g.view.Joined, g.nextSeek = true, time.Time{}
+	g.observe(&wire.ProvenSlice{Header: g.view.Header})
 }
 
 func (g *Gateway) deliver(p *wire.ProvenSlice) {
 	g.NoteRegistry()
-	previous := g.newest.Time
 	g.reach(p)
-	g.noteDistance()
-	g.noteLag(previous)
-	g.admitter.observe(p)
-	g.refreshView()
-	g.batcher.ordered(p, previous)
-	g.Ordered(p, g.cfg.Now())
-	g.outcomes.release()
-	g.Slot(p)
-	g.admitter.publish()
-	g.expectSlot()
+	g.observe(p)
+	g.Ordered(p, g.view.Arrived)
+	if g.lateness.observe(p.Header.Time, g.view.Arrived) {
+		g.Barrier(g.lateness.reset)
+	}
 }
 
 // reach makes a slice's slot the newest.
 func (g *Gateway) reach(p *wire.ProvenSlice) {
-	g.newest, g.view.Header = p.Header, p.Header
+	g.view.Header = p.Header
 	g.finalHeader.Store(new(codec.Encode(&wire.FinalHeader{Header: p.Header, Finality: p.Finality})))
+}
+
+// observe brings the view up to date with the newest slot, and then tells the parts.
+func (g *Gateway) observe(p *wire.ProvenSlice) {
+	v := &g.view
+	v.Arrived, v.Interval = g.cfg.Now(), g.batcher.Interval()
+	v.RoundTrip, v.Wide = g.follower.Reach(), g.follower.Wide()
+	v.Nearest = g.follower.Source().Index
+	g.admission.Observe(p, v.Arrived)
+	v.Overloaded = g.admission.Overloaded()
+	for id := 1; id < len(v.Chains); id++ {
+		v.Chains[id] = g.admission.Health(wire.ChainID(id))
+	}
+	g.batcher.Observe(p)
+	g.pending.NoteSlot()
+	g.Slot(p)
+	g.metrics.observe(v, g.admission, g.pending.Counts(), g.verifier.Queued())
+}
+
+// closed returns the refusal of all submissions, if they could not be saved.
+func (g *Gateway) closed(now time.Time) *refusal.Error {
+	switch {
+	case !g.view.Joined || g.lateness.behind():
+		return errStarting
+	case g.batcher.StorageFull(now):
+		return errStorageFull
+	case g.batcher.SequencersFull(now):
+		return errLogFull
+	}
+	return nil
 }
 
 // FinalHeader returns the newest slot's wire.FinalHeader, encoded, or nil before the gateway has one. No answer given
@@ -230,7 +234,23 @@ func (g *Gateway) FinalHeader() []byte {
 	return nil
 }
 
-// expectSlot tells the follower whether we know that a slot is due.
-func (g *Gateway) expectSlot() { g.follower.Expect(g.batcher.awaitsSlot() || g.AwaitsSlot()) }
+// Open starts a session, and may be called from any goroutine. Any comparable value names a caller, whose sessions have
+// one share of each window between them. Deliver is called at the end of each turn that has updates. It must not block,
+// call the gateway or keep the slice.
+func (g *Gateway) Open(caller any, deliver func([]Update)) Session {
+	return g.pending.Open(caller, deliver)
+}
 
-func nothingToCancel() {}
+// Ending waits for the last update of the submission with this header, and does not send it. Unlike Lookup, it gives
+// the word of all its chains.
+func (g *Gateway) Ending(h *wire.Header, done func(*Update, *refusal.Error)) Cancel {
+	switch err := h.Check(g.net); {
+	case err != nil:
+		done(nil, refusal.OfSubmission(err))
+	case !g.view.Joined:
+		done(nil, errStarting)
+	default:
+		return g.pending.Ending(h, done)
+	}
+	return ask.NothingToCancel
+}

@@ -171,6 +171,7 @@ func TestTheLogProvesNoAbortOfACopyOfWhatCommittedLongBefore(t *testing.T) {
 	w.commits(time.Second, w.stream(8*time.Second, 100*time.Millisecond, add(1), add(2))...)
 	w.isolateChains(true)
 	other := w.sign(time.Minute, add(1), add(2))
+	w.send(add(1)) // an idle lane seals at once, and the next two then share a batch
 	again, aborted := w.submit(0, s), w.submit(0, other)
 	u := w.await(6*time.Second, aborted)
 	w.requireAbort(other, u, wire.TimedOut, 1)

@@ -3,79 +3,66 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/gateway/pending"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
 )
 
+// metrics has the refusals of all parts, and the gauges that are set once a slot.
 type metrics struct {
+	refusals                                           *prometheus.CounterVec
+	slot, inFlight, watchers, attestations, signatures prometheus.Gauge
+	unsaved, unsavedLimit, unsavedBytes                prometheus.Gauge
+
 	lags, sheds *prometheus.GaugeVec
-	refusals    *prometheus.CounterVec
-	batchBytes  prometheus.Histogram
-
-	saved, finished, polls                                       prometheus.Counter
-	resentStores, resentCertificates, stuckLanes, droppedResults prometheus.Counter
-
-	levels    []level
-	lag, shed []prometheus.Gauge // by chain, from 0
+	chains      []chainMetrics // from chain 1
 }
 
-// level is a gauge that is read from the gateway's state.
-type level struct {
-	gauge prometheus.Gauge
-	read  func(*Gateway) int
-}
+type chainMetrics struct{ lag, shed prometheus.Gauge }
 
 func newMetrics(cfg node.Config) *metrics {
 	family := metric.Of(cfg.Metrics, "gateway")
-	m := &metrics{
-		refusals: family.CounterBy("code", "refusals", "Requests refused."),
-		batchBytes: family.Histogram("batch_bytes", "Sizes of sealed batches.",
-			prometheus.ExponentialBuckets(1<<10, 4, 7)),
-		saved:              family.Counter("saved", "Submissions ordered."),
-		finished:           family.Counter("final", "Submissions followed to their outcomes."),
-		polls:              family.Counter("polls", "Legs whose outcomes had to be asked for."),
-		resentStores:       family.Counter("resent_stores", "Shards of a batch sent to a storage node again."),
-		resentCertificates: family.Counter("resent_certificates", "Certificates sent to the sequencers again."),
-		stuckLanes:         family.Counter("stuck_lanes", "Lanes given up with batches in them."),
-		droppedResults: family.Counter("dropped_results",
-			"Results dropped since their executor has too many held."),
+	return &metrics{
+		refusals:     family.CounterBy("code", "refusals", "Requests refused."),
+		slot:         family.Gauge("slot", "The newest slot."),
+		inFlight:     family.Gauge("in_flight", "Submissions being followed."),
+		watchers:     family.Gauge("watchers", "Callers waiting for submissions."),
+		attestations: family.Gauge("attestations", "Attestations held."),
+		signatures:   family.Gauge("signatures_queued", "Nodes' signatures to check."),
+		unsaved:      family.Gauge("unsaved", "Cost of the submissions that are accepted and not yet ordered."),
+		unsavedLimit: family.Gauge("unsaved_limit", "The gateway's window for that."),
+		unsavedBytes: family.Gauge("unsaved_bytes", "Their bytes."),
+		lags:         family.GaugeBy("chain", "chain_lag_slots", "Age of a chain's oldest work that no report covers."),
+		sheds:        family.GaugeBy("chain", "chain_shed_share", "Share of a chain's submissions being refused."),
 	}
-	m.addLevels(family)
-	m.lags = family.GaugeBy("chain", "chain_lag_slots", "Age of a chain's oldest work that no report covers.")
-	m.sheds = family.GaugeBy("chain", "chain_shed_share", "Share of a chain's submissions being refused.")
-	return m
 }
 
-func (m *metrics) addChain(name string) {
-	m.lag, m.shed = append(m.lag, m.lags.WithLabelValues(name)), append(m.shed, m.sheds.WithLabelValues(name))
-}
-
-func (m *metrics) addLevels(family metric.Family) {
-	add := func(name, help string, read func(*Gateway) int) {
-		m.levels = append(m.levels, level{family.Gauge(name, help), read})
+func (m *metrics) addChains(n *wire.Network) {
+	for id := wire.ChainID(len(m.chains) + 1); n.HasChain(id); id++ {
+		name := n.Chain(id).Name
+		m.chains = append(m.chains, chainMetrics{m.lags.WithLabelValues(name), m.sheds.WithLabelValues(name)})
 	}
-	add("slot", "The newest slot.", func(g *Gateway) int { return int(g.newest.Slot) })
-	add("in_flight", "Submissions being followed.", func(g *Gateway) int { return len(g.flights.byID) })
-	add("watchers", "Callers waiting for submissions.", func(g *Gateway) int { return g.flights.watching })
-	add("unsaved", "Submissions accepted and not yet ordered.", func(g *Gateway) int { return g.admitter.unsaved })
-	add("unsaved_limit", "The most that may be.", func(g *Gateway) int { return g.admitter.window.Limit() })
-	add("unsaved_bytes", "Their bytes.", func(g *Gateway) int {
-		return g.admitter.unsavedBytes[small] + g.admitter.unsavedBytes[large]
-	})
-	add("attestations", "Attestations held.", func(g *Gateway) int { return len(g.outcomes.byAge) })
-	add("signatures_queued", "Nodes' signatures to check.", func(g *Gateway) int { return g.verifier.Queued() })
 }
 
 // refused is safe for concurrent use.
 func (m *metrics) refused(no *refusal.Error) { m.refusals.WithLabelValues(string(no.Code)).Inc() }
 
-func (m *metrics) observe(g *Gateway) {
-	for _, l := range m.levels {
-		l.gauge.Set(float64(l.read(g)))
-	}
-	for i, chain := range g.admitter.chains[1:] {
-		m.lag[i].Set(float64(chain.Lag()))
-		m.shed[i].Set(chain.Shed())
+func (m *metrics) observe(v *view.View, control *admission.Control, counts pending.Counts, signatures int) {
+	cost, bytes, limit := control.Unsaved()
+	m.slot.Set(float64(v.Header.Slot))
+	m.inFlight.Set(float64(counts.Submissions))
+	m.watchers.Set(float64(counts.Watchers))
+	m.attestations.Set(float64(counts.Attestations))
+	m.signatures.Set(float64(signatures))
+	m.unsaved.Set(float64(cost))
+	m.unsavedLimit.Set(float64(limit))
+	m.unsavedBytes.Set(float64(bytes))
+	for i, chain := range v.Chains[1:] {
+		m.chains[i].lag.Set(float64(chain.Lag))
+		m.chains[i].shed.Set(chain.Shed)
 	}
 }

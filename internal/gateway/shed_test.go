@@ -104,7 +104,7 @@ func TestOneSenderCannotCrowdOutItsChain(t *testing.T) {
 			c.runTick()
 		}
 		_, lost := split(neighbours)
-		require.Zero(t, len(lost), "of %d", len(neighbours))
+		require.Empty(t, lost, "of %d", len(neighbours))
 		c.commits(2*time.Second, neighbours...)
 		served, refused := split(flood)
 		require.Greater(t, len(served), (capacity-1)*(ticks-settled)*3/4, "the flood gets most of what is left")
@@ -113,14 +113,15 @@ func TestOneSenderCannotCrowdOutItsChain(t *testing.T) {
 }
 
 func TestALargeSenderThatTheChainCanCarryIsFreedAfterTrouble(t *testing.T) {
-	w := newWorld(t)
-	w.isolate(w.Network.Executors(1), true)
-	w.stream(500*time.Millisecond, tick, add(1))
-	w.isolate(w.Network.Executors(1), false)
-	w.Run(3 * time.Second)
-	w.sender = sig.NewKey(sig.Seed{1, 1})
+	c, sender := newSlowChain(t, 1), sig.NewKey(sig.Seed{1, 1})
+	for range 300 {
+		c.offer(2*capacity, sender)
+		c.runTick()
+	}
+	w := c.world
+	w.Distance = nil
 	var refusals []int
-	for range 10 {
+	for range 6 {
 		var burst []*attempt
 		for range 1000 {
 			burst = append(burst, w.send(add(1)))
@@ -130,5 +131,27 @@ func TestALargeSenderThatTheChainCanCarryIsFreedAfterTrouble(t *testing.T) {
 		refusals = append(refusals, len(refused))
 	}
 	require.Positive(t, refusals[0])
-	require.Equal(t, []int{0, 0, 0}, refusals[7:])
+	require.Equal(t, []int{0, 0, 0}, refusals[3:])
+}
+
+// Cancelling withdraws no submission, so it must not give the room back.
+func TestACallerThatHangsUpStillPaysForItsWork(t *testing.T) {
+	c := newSlowChain(t, 1)
+	var flood, neighbours []*attempt
+	for i := range 900 {
+		c.caller = "flood"
+		flood = append(flood, c.offer(2*capacity, nil)...)
+		c.caller = "neighbour"
+		if sent := c.offer(1, nil); i >= 600 {
+			neighbours = append(neighbours, sent...)
+		}
+		c.runTick()
+		flood = slices.DeleteFunc(flood, func(a *attempt) bool {
+			if len(a.updates) > 0 {
+				c.on(0, func(*gateway.Gateway) { a.cancel() })
+			}
+			return len(a.updates) > 0
+		})
+	}
+	require.Less(t, c.longestWait(neighbours), time.Second)
 }

@@ -175,21 +175,33 @@ func TestCancelledSubmissionGoesOnAndLeavesNothing(t *testing.T) {
 }
 
 func TestOverloadIsRefusedBeforeSignaturesAreChecked(t *testing.T) {
-	w := newWorld(t)
-	large := codec.Encode(w.sign(time.Minute, call{1, "add", 250 << 10}))
+	w := newWorld(t, func(g *wire.Genesis) { g.Chains[0].Quota = 1 << 30 })
 	forged := w.sign(time.Minute, call{1, "add", 250 << 10})
 	forged.Legs[0].Signature[0]++
-	small := [][]byte{codec.Encode(w.sign(time.Minute, add(1)))}
+	list := slices.Repeat([]gateway.Submission{{Bytes: codec.Encode(forged)}}, 600)
+	for i := range list {
+		list[i].Tag = uint64(i)
+	}
+	codes := map[refusal.Code]int{}
+	count := func(updates []gateway.Update) {
+		for _, u := range updates {
+			codes[u.Refusal.Code]++
+		}
+	}
 	w.on(0, func(g *gateway.Gateway) {
-		checked := g.Check(w.Now(), append(slices.Repeat([][]byte{large}, 200), codec.Encode(forged)))
-		require.Nil(t, checked[0].Refusal)
-		require.Equal(t, refusal.Overloaded, checked[200].Refusal.Code)
-		require.True(t, checked[200].Refusal.Retryable())
-		require.Nil(t, g.Check(w.Now(), small)[0].Refusal, "large submissions have their own budget")
-		require.Equal(t, refusal.Overloaded, g.Check(w.Now().Add(-2*time.Second), small)[0].Refusal.Code)
+		submit, refused := g.Open("flood", count).Check(w.Now(), list)
+		require.NotEmpty(t, refused, "what waits for a turn is bounded")
+		count(refused)
+		submit()
 	})
-	w.Run(time.Second) // none of them was submitted, and their room comes back
-	w.commits(time.Second, w.send(call{1, "add", 250 << 10}))
+	other := w.send(call{1, "add", 250 << 10})
+	w.on(0, func(g *gateway.Gateway) {
+		submit, _ := g.Open("late", count).Check(w.Now().Add(-2*time.Second), list[:1])
+		submit()
+	})
+	w.commits(time.Second, other)
+	require.Less(t, codes[refusal.BadSignature], 100)
+	require.Equal(t, 601, codes[refusal.BadSignature]+codes[refusal.Overloaded]+codes[refusal.SenderOverload])
 }
 
 func TestFullSequencersGiveAClearRefusal(t *testing.T) {

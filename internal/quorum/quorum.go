@@ -37,7 +37,8 @@ func (v *Verifier) Queued() int { return v.queued }
 
 // EndTurn starts the checks. While one runs, signatures wait for it or for a full group.
 func (v *Verifier) EndTurn() {
-	for v.queued > 0 && (v.running == 0 || (v.queued >= groupSize && v.running < maxChecks)) {
+	idle := v.running == 0
+	for v.queued > 0 && v.running < maxChecks && (idle || v.queued >= groupSize) {
 		var batch sig.Batch
 		count := 0
 		for ; count < len(v.queue) && batch.Len() < groupSize; count++ {

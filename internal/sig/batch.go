@@ -51,6 +51,9 @@ func (b *Batch) AddKnown(key KnownKey, digest Hash, signature Signature) {
 	b.claims = append(b.claims, claim{signed{key.public, digest, signature}, key})
 }
 
+// Grow makes room for so many more signatures.
+func (b *Batch) Grow(n int) { b.claims = slices.Grow(b.claims, n) }
+
 // Len is the number of signatures queued.
 func (b *Batch) Len() int { return len(b.claims) }
 

@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,17 +46,33 @@ func FuzzGenesisFile(f *testing.F) {
 }
 
 func FuzzSubmission(f *testing.F) {
-	f.Add(codec.Encode(bundle()))
+	whole := codec.Encode(bundle())
+	f.Add(append(slices.Clone(whole), 0))
+	for i := range whole {
+		changed := slices.Clone(whole)
+		changed[i] ^= 1
+		f.Add(changed)
+		f.Add(whole[:i+1])
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var s wire.Submission
+		var raw wire.RawSubmission
+		splitErr := new(wire.Splitter).Split(network, data, &raw)
 		if codec.Decode(data, &s) != nil {
+			require.Error(t, splitErr)
 			return
 		}
 		require.Equal(t, data, codec.Encode(&s))
+		require.Equal(t, s.Header.ID(), raw.ID)
 		if s.Check(network) != nil {
+			require.Error(t, splitErr)
 			return
 		}
+		require.NoError(t, splitErr)
 		for i, ref := range s.Header.Legs {
+			require.Equal(t, s.AppendEntry(nil, i), raw.AppendEntry(nil, i))
+			require.Equal(t, s.Legs[i].Signer, *raw.Legs[i].Signer())
+			require.Equal(t, s.Legs[i].Signature, raw.Legs[i].Signature())
 			entries := wire.Entries(s.AppendEntry(nil, i))
 			require.Len(t, entries, 1)
 			require.NoError(t, entries[0].Check(network, ref.Chain))

@@ -10,6 +10,8 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
+const submissionTag, legTag = "harborline/submission/1", "harborline/leg/1"
+
 // Header is the part of a submission that every one of its chains receives.
 type Header struct {
 	Network sig.Hash
@@ -65,7 +67,7 @@ var (
 )
 
 // ID names the submission. Each leg's signer signs it.
-func (h *Header) ID() ID { return sig.Digest("harborline/submission/1", h) }
+func (h *Header) ID() ID { return sig.Digest(submissionTag, h) }
 
 // Chains lists the legs' chains in the header's order.
 func (h *Header) Chains() []ChainID {
@@ -138,25 +140,36 @@ func (h *Header) checkForm(n *Network) error {
 }
 
 // Digest commits to all of a leg but its signature.
-func (l *Leg) Digest() sig.Hash { return sig.Digest("harborline/leg/1", (*unsignedLeg)(l)) }
+func (l *Leg) Digest() sig.Hash { return sig.Digest(legTag, (*unsignedLeg)(l)) }
 
 // Check holds a submission to every rule but its signatures and its expiry.
 func (s *Submission) Check(n *Network) error {
 	if err := s.Header.Check(n); err != nil {
 		return err
 	}
-	if len(s.Legs) != len(s.Header.Legs) {
-		return fmt.Errorf("%w: the header lists %d legs, but %d follow", ErrShape, len(s.Header.Legs), len(s.Legs))
+	if err := s.Header.checkLegCount(len(s.Legs)); err != nil {
+		return err
 	}
 	for i := range s.Legs {
-		if s.Legs[i].Digest() != s.Header.Legs[i].Digest {
-			return fmt.Errorf("%w: leg %d differs from its digest in the header", ErrShape, i)
-		}
-		if err := s.Legs[i].checkSigner(); err != nil {
+		if err := s.Header.checkLeg(i, &s.Legs[i], s.Legs[i].Digest()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (h *Header) checkLegCount(count int) error {
+	if count != len(h.Legs) {
+		return fmt.Errorf("%w: the header lists %d legs, but %d follow", ErrShape, len(h.Legs), count)
+	}
+	return nil
+}
+
+func (h *Header) checkLeg(i int, l *Leg, digest sig.Hash) error {
+	if digest != h.Legs[i].Digest {
+		return fmt.Errorf("%w: leg %d differs from its digest in the header", ErrShape, i)
+	}
+	return l.checkSigner()
 }
 
 // Check holds an entry in a chain's section to every rule but its signature, and those that depend on the slot

@@ -1,253 +1,267 @@
 package admission
 
 import (
+	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
+	"harborline.example/harborline/internal/gateway/view"
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
-// plant is a chain that works through its slots at a fixed rate, and the log between it and the controller.
-type plant struct {
-	*Chain
-	slot     wire.Slot
-	offered  float64 // bytes a slot
-	capacity float64
+const (
+	slot      = 16 * time.Millisecond
+	perSecond = int(time.Second / slot)
+	plenty    = 1 << 30
+)
 
-	left    map[wire.Slot]float64 // work not done yet
-	reached wire.Slot
-	reports map[wire.Slot]wire.Slot // by the slot that holds them
+// model is some gateways in front of a log and of chain 1. Both serve in order of arrival, at a fixed rate.
+type model struct {
+	params   wire.Params
+	now      time.Time
+	view     view.View
+	gateways []*Control
+
+	saves, runs int           // in a slot
+	latency     time.Duration // of saving, without a queue
+	unsaved     []job
+	saved       []job
+	ran         wire.Slot
+	reportedAt  wire.Slot
+	reported    wire.Slot
+	keys        uint64
 }
 
-const orderSlots, admitSlots = 3, 2
+type job struct {
+	from           *source
+	claims         []Claim
+	arrived, saved time.Time
+	slot           wire.Slot
+}
 
-func newPlant(capacity float64) *plant {
-	return &plant{
-		Chain: NewChain(wire.DefaultParams()), offered: 100_000, capacity: capacity,
-		left: map[wire.Slot]float64{}, reports: map[wire.Slot]wire.Slot{},
+// source offers transactions in each slot.
+type source struct {
+	count, gateway, bytes int
+	caller                Caller
+	key                   uint64 // zero for a new one each time
+
+	served  int
+	longest time.Duration
+	refused map[refusal.Code]int
+}
+
+func newModel(gateways int) *model {
+	n := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
+		g.Params, g.Chains[0].Quota, g.Gateways[0].Quota = wire.DefaultParams(), 1<<40, 1<<40
+	})
+	m := &model{params: n.Params, now: time.Unix(1e9, 0), saves: plenty, runs: plenty, latency: slot}
+	m.view.Interval = slot
+	for range gateways {
+		m.gateways = append(m.gateways, New(n, 0, &m.view))
+	}
+	return m
+}
+
+// run starts the sources' counts afresh.
+func (m *model) run(d time.Duration, sources ...*source) {
+	for _, s := range sources {
+		s.served, s.longest, s.refused = 0, 0, map[refusal.Code]int{}
+	}
+	for range d / slot {
+		for _, s := range sources {
+			for range s.count {
+				m.offer(s)
+			}
+		}
+		m.now = m.now.Add(slot)
+		m.nextSlot()
 	}
 }
 
-type summary struct {
-	done, leastShed, mostShed float64
-	mostLag                   wire.Slot
-}
-
-func (p *plant) run(slots int) summary {
-	s := summary{leastShed: 1}
-	for range slots {
-		p.slot++
-		if bytes := uint32(p.left[p.slot]); bytes > 0 {
-			p.Ordered(p.slot, bytes)
-		}
-		if covered, ok := p.reports[p.slot]; ok && p.slot-covered <= p.params.ReportAge {
-			p.Reported(p.slot, covered)
-		}
-		flagged := len(p.work) > 0 && p.slot-p.work[0].slot > p.params.ReportAge
-		p.Advance(p.slot, wire.Time(p.slot)*wire.Time(p.params.SlotMicros), flagged)
-		p.left[p.slot+orderSlots] = p.offered * (1 - p.Shed())
-		s.done += p.execute() / float64(slots)
-		s.leastShed, s.mostShed = min(s.leastShed, p.Shed()), max(s.mostShed, p.Shed())
-		s.mostLag = max(s.mostLag, p.Lag())
+func (m *model) offer(s *source) {
+	var key sig.PublicKey
+	if binary.LittleEndian.PutUint64(key[8:], s.key); s.key == 0 {
+		m.keys++
+		binary.LittleEndian.PutUint64(key[:], m.keys)
 	}
-	return s
+	c, claims := m.gateways[s.gateway], []Claim{NewClaim(s.caller, &key, 1, s.bytes)}
+	no := c.Closed(m.now, m.now)
+	if no == nil {
+		no = c.Stop(1)
+	}
+	if no == nil {
+		no = c.Admit(claims, true, m.now)
+	}
+	if no != nil {
+		s.refused[no.Code]++
+		return
+	}
+	m.unsaved = append(m.unsaved, job{from: s, claims: claims, arrived: m.now})
 }
 
-func (p *plant) execute() float64 {
-	budget := p.capacity
-	for budget > 0 && p.reached < p.slot {
-		next := p.reached + 1
-		spent := min(budget, p.left[next])
-		if budget, p.left[next] = budget-spent, p.left[next]-spent; p.left[next] > 0 {
-			break
-		}
-		if p.reached = next; next%p.params.Heartbeat == 0 {
-			p.reports[p.slot+admitSlots] = next
+func (m *model) nextSlot() {
+	for i := 0; i < m.runs && len(m.saved) > 0; i++ {
+		j := m.saved[0]
+		m.saved = m.saved[1:]
+		m.gateways[j.from.gateway].Finished(j.claims[0], j.saved, m.now)
+		j.from.served, j.from.longest = j.from.served+1, max(j.from.longest, m.now.Sub(j.arrived))
+	}
+	if m.ran = m.view.Header.Slot; len(m.saved) > 0 {
+		m.ran = m.saved[0].slot - 1
+	}
+	p := &wire.ProvenSlice{Header: wire.BlockHeader{Slot: m.view.Header.Slot + 1, Time: wire.TimeOf(m.now)}}
+	for i := 0; i < m.saves && len(m.unsaved) > 0 && m.now.Sub(m.unsaved[0].arrived) >= m.latency; i++ {
+		j := m.unsaved[0]
+		j.saved, j.slot = m.now, p.Header.Slot
+		m.unsaved, m.saved = m.unsaved[1:], append(m.saved, j)
+		m.gateways[j.from.gateway].Saved(j.claims, j.arrived, m.now)
+		if i == 0 {
+			p.Slice.Batches = []wire.OrderedBatch{{Header: wire.BatchHeader{Sections: []wire.SectionRef{{Chain: 1}}}}}
 		}
 	}
-	return p.capacity - budget
+	if m.runs > 0 && m.ran > m.reported && p.Header.Slot >= m.reportedAt+m.params.Heartbeat {
+		m.reported, m.reportedAt = m.ran, p.Header.Slot
+		p.Slice.Reports = []wire.Report{{Chain: 1, Slot: m.ran}}
+	}
+	if m.gateways[0].Health(1).Lag >= m.params.ReportAge {
+		p.Header.Lagging = []wire.ChainID{1}
+	}
+	m.view.Header = p.Header
+	for _, c := range m.gateways {
+		c.Observe(p, m.now)
+	}
 }
 
-func TestSlowChainCarriesWhatItCanWithoutFlapping(t *testing.T) {
-	for _, share := range []float64{0.9, 0.6, 0.4, 0.2, 0.1, 0.05} {
-		t.Run(fmt.Sprint(share), func(t *testing.T) {
-			p := newPlant(300_000)
-			require.Zero(t, p.run(300).mostShed)
-			p.capacity = share * p.offered
-			p.run(int(40/(1-share)+40/share) + 150) // a lag of 40 slots has to build up, and then to drain
-			s := p.run(2000)
-			t.Logf("%+v", s)
-			require.Greater(t, s.done, 0.97*p.capacity)
-			require.Less(t, s.mostLag, p.params.ReportAge*3/4)
-			require.InDelta(t, 1-share, s.leastShed, 0.15)
-			require.InDelta(t, 1-share, s.mostShed, 0.15)
+func TestOverloadKeepsGoodputAndShortWaits(t *testing.T) {
+	for _, latency := range []time.Duration{slot, 240 * time.Millisecond} { // as on a machine with no core to spare
+		m := newModel(1)
+		m.saves, m.latency = 400, latency
+		flood := &source{count: 1000}
+		m.run(4*time.Second, flood)
+		require.Less(t, flood.longest, 1200*time.Millisecond, "before the window has narrowed")
+		m.run(16*time.Second, flood)
+		require.Equal(t, 400*1000, flood.served)
+		require.Less(t, flood.longest, 300*time.Millisecond+slot, "to be saved, and a slot to run")
 
-			p.capacity = 300_000
-			p.run(120)
-			require.Zero(t, p.run(100).mostShed)
+		m.run(2*time.Second, &source{count: 100})
+		require.False(t, m.gateways[0].Overloaded())
+	}
+}
+
+func TestABurstIsAbsorbed(t *testing.T) {
+	const peak = 100 // 6,250 a second at each gateway
+	for name, warm := range map[string]time.Duration{"from idle": 0, "from peak": 2 * time.Second} {
+		for _, slow := range []string{"log", "chain"} {
+			m := newModel(1)
+			if slow == "log" {
+				m.saves = 5 * peak / 2
+			} else {
+				m.runs = 5 * peak / 2
+			}
+			m.run(warm, &source{count: peak, bytes: 2100})
+			burst, after := &source{count: 3 * peak, bytes: 2100}, &source{count: peak, bytes: 2100}
+			m.run(2*time.Second, burst)
+			m.run(time.Second, after)
+			require.Empty(t, burst.refused, "%s, with a slow %s", name, slow)
+			require.Empty(t, after.refused)
+		}
+	}
+}
+
+func TestHiccupRefusesNothingButAnOutageDoes(t *testing.T) {
+	m, s := newModel(1), &source{count: 100}
+	for _, step := range []struct {
+		saves, runs int
+		lasts       time.Duration
+	}{{400, 400, time.Second}, {0, 400, 900 * time.Millisecond}, {400, 400, time.Second},
+		{400, 0, harmlessPause}, {400, 400, time.Second}} {
+		m.saves, m.runs = step.saves, step.runs
+		m.run(step.lasts, s)
+		require.Empty(t, s.refused)
+	}
+	m.saves = 0
+	m.run(10*time.Second, s)
+	require.Greater(t, s.refused[refusal.Unavailable], 100*perSecond*17/2)
+	m.saves = 400
+	m.run(time.Second, s)
+	m.run(time.Second, s)
+	require.Empty(t, s.refused)
+}
+
+func TestASlowChainCarriesWhatItCanAndStarvesNoGateway(t *testing.T) {
+	for _, capacity := range []int{4, 40, 400} {
+		for _, excess := range []int{2, 5, 20} {
+			t.Run(fmt.Sprint(capacity, " a slot, offered ", excess, " times"), func(t *testing.T) {
+				m := newModel(4)
+				m.runs = capacity
+				var sources []*source
+				for i := range m.gateways {
+					sources = append(sources, &source{count: capacity * excess / 4, gateway: i})
+				}
+				m.run(20*time.Second, sources...)
+				m.run(8*time.Second, sources...)
+				total := 0
+				for _, s := range sources {
+					total += s.served
+					t.Log(s.served, s.longest, s.refused)
+					require.Greater(t, s.served, capacity*500/4/2)
+					require.Less(t, s.longest, time.Second)
+				}
+				require.Equal(t, capacity*500, total)
+			})
+		}
+	}
+}
+
+func TestACutOffChainIsRefusedSoonAndServedAgainSoon(t *testing.T) {
+	m, s := newModel(1), &source{count: 100}
+	m.run(time.Second, s)
+	m.runs = 0
+	m.run(30*slot, s)
+	m.run(time.Minute, s)
+	require.Equal(t, map[refusal.Code]int{refusal.ChainLagging: 100 * 3750}, s.refused)
+	require.Equal(t, 1.0, m.gateways[0].Health(1).Shed)
+	require.LessOrEqual(t, len(m.gateways[0].chains[1].work), int(m.params.ReportAge)+1)
+	m.runs = 300
+	m.run(time.Second, s)
+	m.run(time.Second, s)
+	require.Empty(t, s.refused)
+}
+
+func TestAFloodTakesNothingFromThoseWhoWantLess(t *testing.T) {
+	for name, c := range map[string]struct{ flood, neighbour source }{
+		"one key":                         {source{key: 1}, source{}},
+		"free keys":                       {source{caller: 1}, source{key: 1}},
+		"large, with free keys":           {source{caller: 1, bytes: 100 << 10}, source{key: 1}},
+		"free keys at another gateway":    {source{gateway: 1}, source{key: 1}},
+		"the neighbour's key, by forging": {source{caller: 1, key: 1}, source{key: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(2)
+			m.runs, c.flood.count, c.neighbour.count = 20, 60, 2
+			m.run(8*time.Second, &c.flood, &c.neighbour)
+			m.run(16*time.Second, &c.flood, &c.neighbour)
+			require.Empty(t, c.neighbour.refused)
+			require.Less(t, c.neighbour.longest, 500*time.Millisecond)
+			require.InEpsilon(t, 18*1000, c.flood.served, 0.02, "the flood gets what is left")
+			require.Equal(t, c.flood.key != 0, c.flood.refused[refusal.SenderOverload] > 0)
 		})
 	}
 }
 
-func TestCutOffChainIsRefusedSoonAndServedAgainSoon(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		p := newPlant(300_000)
-		p.run(rapid.IntRange(100, 120).Draw(t, "before"))
-		p.capacity = 0
-		p.run(40)
-		require.Equal(t, 1.0, p.run(rapid.IntRange(1, 1500).Draw(t, "outage")).leastShed)
-		require.LessOrEqual(t, len(p.work), int(p.params.ReportAge)+1)
-		p.capacity = 300_000
-		p.run(100)
-		require.Zero(t, p.run(100).mostShed)
-	})
-}
-
-func TestBriefPauseOfAChainShedsNothing(t *testing.T) {
-	for phase := range 10 {
-		p := newPlant(300_000)
-		p.run(100 + phase)
-		p.capacity = 0
-		require.Zero(t, p.run(int(harmlessPause/p.params.SlotInterval())).mostShed)
-		p.capacity = 300_000
-		require.Zero(t, p.run(200).mostShed)
+func TestCallersThatFloodGetEqualShares(t *testing.T) {
+	m := newModel(1)
+	m.runs = 60
+	sources := []*source{{count: 200, caller: 1}, {count: 40, caller: 2}, {count: 40, caller: 3, key: 1}}
+	m.run(8*time.Second, sources...)
+	m.run(8*time.Second, sources...)
+	for _, s := range sources {
+		require.InEpsilon(t, 20*500, s.served, 0.2)
 	}
-}
-
-// pipe is a first-come first-served path to the log with a fixed rate, behind a Window.
-type pipe struct {
-	Window
-	now     time.Time
-	queue   []time.Time
-	latency time.Duration
-}
-
-// run offers and serves so many submissions every 10 ms.
-func (p *pipe) run(d time.Duration, offered, capacity int) (saved, refused int, longest time.Duration) {
-	const step = 10 * time.Millisecond
-	for range d / step {
-		p.now = p.now.Add(step)
-		taken := min(offered, max(p.Limit()-len(p.queue), 0))
-		if p.Stalled() {
-			taken = 0
-		}
-		for range taken {
-			p.queue = append(p.queue, p.now)
-		}
-		n := 0
-		for n < min(capacity, len(p.queue)) && p.now.Sub(p.queue[n]) >= p.latency {
-			n++
-		}
-		if n > 0 {
-			longest = max(longest, p.now.Sub(p.queue[0]))
-			p.Passed(p.now, n, p.now.Sub(p.queue[0]))
-			p.queue = p.queue[n:]
-		}
-		saved, refused = saved+n, refused+offered-taken
-		p.Advance(p.now, len(p.queue), taken < offered)
-	}
-	return saved, refused, longest
-}
-
-func warmPipe() *pipe {
-	p := &pipe{now: time.Unix(1e9, 0), latency: 20 * time.Millisecond}
-	p.run(time.Second, 100, 400)
-	return p
-}
-
-func TestOverloadKeepsGoodputAndShortWaits(t *testing.T) {
-	p := warmPipe()
-	p.run(4*time.Second, 1000, 400)
-	saved, _, longest := p.run(70*time.Second, 1000, 400)
-	require.Equal(t, 400*7000, saved)
-	require.Less(t, longest, 300*time.Millisecond)
-
-	p.run(2*time.Second, 100, 400)
-	require.False(t, p.Congested())
-}
-
-func TestAFloodBuildsNoLongQueueBeforeTheWindowNarrows(t *testing.T) {
-	p := warmPipe()
-	saved, _, longest := p.run(4*time.Second, 1000, 300)
-	require.Greater(t, saved, 300*395)
-	require.Less(t, longest, 450*time.Millisecond)
-}
-
-func TestDelayThatIsNoQueueCostsNoGoodput(t *testing.T) {
-	p := warmPipe()
-	p.latency = 250 * time.Millisecond // as on a machine with no core to spare
-	p.run(4*time.Second, 1000, 400)
-	saved, _, _ := p.run(10*time.Second, 1000, 400)
-	require.Equal(t, 400*1000, saved)
-}
-
-func TestHiccupRefusesNothingButAnOutageDoes(t *testing.T) {
-	p := warmPipe()
-	_, during, _ := p.run(250*time.Millisecond, 100, 0)
-	_, after, _ := p.run(time.Second, 100, 400)
-	require.Zero(t, during+after)
-
-	p.run(1200*time.Millisecond, 100, 0)
-	require.True(t, p.Stalled())
-	p.run(10*time.Second, 100, 0)
-	p.run(time.Second, 100, 400)
-	_, refused, _ := p.run(time.Second, 100, 400)
-	require.Zero(t, refused)
-}
-
-func TestOnlyAFloodingSenderIsGreedy(t *testing.T) {
-	s := NewSenders(2, 0x9e3779b97f4a7c15)
-	claim := func(sender byte, chain wire.ChainID) Claim { return s.Claim(&sig.PublicKey{sender, 7}, chain, 200) }
-	for range 1000 {
-		s.Hold(claim(0, 1))
-	}
-	for sender := range byte(200) {
-		s.Hold(claim(sender+1, 1))
-		require.False(t, s.Greedy(claim(sender+1, 1), strainedAllowance))
-	}
-	require.True(t, s.Greedy(claim(0, 1), strainedAllowance))
-	require.False(t, s.Greedy(claim(0, 2), strainedAllowance))
-	for range 900 {
-		s.Release(claim(0, 1))
-	}
-	require.False(t, s.Greedy(claim(0, 1), strainedAllowance))
-}
-
-func TestNoSenderTakesAFloodsBlame(t *testing.T) {
-	s, keys := NewSenders(1, 0x9e3779b97f4a7c15), rand.NewChaCha8([32]byte{})
-	claim := func(bytes int) Claim {
-		var key sig.PublicKey
-		_, _ = keys.Read(key[:])
-		return s.Claim(&key, 1, bytes)
-	}
-	flood := claim(1 << 20)
-	s.Hold(flood)
-	require.True(t, s.Greedy(flood, strainedAllowance))
-	for range 200_000 {
-		require.False(t, s.Greedy(claim(200), strainedAllowance))
-	}
-}
-
-func TestAnAllowanceFollowsWhatItsChainHasToSpare(t *testing.T) {
-	var a Allowance
-	now := time.Unix(1, 0)
-	after := func(d time.Duration, strained bool, spare float64) int {
-		now = now.Add(d)
-		a.Advance(now, strained, spare)
-		return int(a.Weight())
-	}
-	require.Zero(t, after(time.Second, false, -1), "lag alone sets no limit")
-	require.Equal(t, strainedAllowance, after(time.Second, true, -1))
-	require.Equal(t, leastAllowance, after(time.Hour, true, -1))
-	require.Equal(t, strainedAllowance, after(time.Hour, true, 1))
-	require.Equal(t, strainedAllowance, after(time.Hour, false, 0))
-	require.Equal(t, strainedAllowance, after(-time.Hour, false, -1), "the clock was set back")
-	require.Equal(t, 2*strainedAllowance, after(doublesIn, false, 1))
-	require.Zero(t, after(time.Hour, false, 1))
 }

@@ -3,140 +3,135 @@ package admission
 import (
 	"math"
 	"time"
+
+	"harborline.example/harborline/internal/timing"
 )
 
-const (
-	// MaxUnsaved is the widest window: 400 ms at 160,000 submissions a second.
-	MaxUnsaved = 64_000
-	// leastUnsaved keeps batches full enough to be cheap. Much of the network's cost is per slot, so a narrower
-	// window would lose throughput and gain no speed.
-	leastUnsaved = 2048
-	// leastOpen is the window of a gateway that has been idle: room to start at 50,000 a second. All of it reaches
-	// the chains at once when a flood begins.
-	leastOpen = 12_000
-	// A window narrows once everything has been slowBy later than it can be, for congestedAfter.
-	slowBy, congestedAfter = 400 * time.Millisecond, 400 * time.Millisecond
-	// queueTarget is the delay, past the network's own, that a narrowed window lets build up. Less would leave
-	// machines idle, or make batches so small that each submission costs more.
-	queueTarget = 250 * time.Millisecond
-	// calmAfter is how long a narrowed window must refuse nothing before it opens again.
-	calmAfter = time.Second
-	// stalledAfter is how long work may wait with nothing being saved before more is pointless.
-	stalledAfter = time.Second
-	// The rate is judged every rateSpan, and has followed a steep rise after learnsIn.
-	rateSpan, learnsIn = 200 * time.Millisecond, 800 * time.Millisecond
-	// baseSpan is how long the least delay is remembered, so that a network that has moved apart is not taken
-	// for an overloaded one for ever.
-	baseSpan = 30 * time.Second
-)
+// window limits the work in one stage. It is open until all the work that leaves it for sampleSpan is late. It then
+// narrows to what leaves in the stage's own delay and queueTarget, and follows that rate for as long as there is a
+// queue. Without a queue it widens until it is open again.
+//
+// A limit on work answers to a refusal at once. A measured wait does so only after the wait, which would make it swing.
+type window struct {
+	windowParams
+	shares
+	// base is the stage's delay without a queue. Work also counts for the time before, until it reaches the stage.
+	base, before time.Duration
 
-// Window limits the submissions in one stage. A gateway has one for those that it has accepted and not yet saved, and
-// one for each chain's that are saved and not yet final. The zero value is open.
-type Window struct {
-	base, nextBase time.Duration // the least delay seen in this span and the last; in this one alone
-	baseSince      time.Time
+	delay  timing.Estimate
+	rate   float64 // the cost that leaves in a second
+	sample sample
 
-	delay     time.Duration // smoothed
-	rate      float64       // passed a second
-	passed    int           // since rateSince
-	rateSince time.Time
-
-	slowSince  time.Time // zero if the last to pass was not slow
-	moved      time.Time // when something last passed, or there was no work
-	refused    time.Time
-	overflowed time.Time
-	learning   bool // the rate is still partly that from before the overflow, which says nothing of the capacity
-	waiting    bool
-	congested  bool
-	stalled    bool
+	narrowed float64   // the limit, or zero if the window is open
+	queued   bool      // it is narrowed, and all work of the last sample waited in a queue
+	adjusted time.Time // when adjust last ran
+	cut      time.Time // when late work last narrowed it
+	full     time.Time // when it last refused something
 }
 
-// Passed notes that count submissions have left the stage, the longest of them after this delay.
-func (w *Window) Passed(now time.Time, count int, delay time.Duration) {
-	w.moved, w.stalled = now, false
-	w.learnBase(now, max(delay, 1))
-	w.passed, w.delay = w.passed+count, w.delay+(delay-w.delay)/4
-	if span := now.Sub(w.rateSince); span >= rateSpan {
-		// The rate falls slowly, since a window that follows every dip causes the next one.
-		change := float64(w.passed)/span.Seconds() - w.rate
-		w.rate += max(change/2, change/8)
-		w.passed, w.rateSince = 0, now
-	}
-	switch {
-	case delay <= w.base+slowBy:
-		w.slowSince = time.Time{}
-	case w.slowSince.IsZero():
-		w.slowSince = now
-	case now.Sub(w.slowSince) >= congestedAfter && !w.congested:
-		w.congested, w.refused = true, now
-	}
+// sample is the work that has left since a moment.
+type sample struct {
+	since time.Time
+	cost  int
+	least time.Duration // of the delays
 }
 
-func (w *Window) learnBase(now time.Time, delay time.Duration) {
-	// A congested gateway sees only its own queue, which must not become the norm.
-	if now.Sub(w.baseSince) >= baseSpan && !w.congested {
-		w.base, w.nextBase, w.baseSince = w.nextBase, 0, now
+func newWindow(params windowParams) window { return window{windowParams: params, shares: newShares()} }
+
+func (w *window) limit() int {
+	if w.narrowed > 0 {
+		return int(w.narrowed)
 	}
-	for _, least := range []*time.Duration{&w.base, &w.nextBase} {
-		if *least == 0 || delay < *least {
-			*least = delay
-		}
-	}
+	return w.openLimit()
 }
 
-// Advance tells the window the time, how much is in it, and whether it or the stage before has been full since the
-// last call.
-func (w *Window) Advance(now time.Time, waiting int, refused bool) {
-	if !w.waiting {
-		w.moved = now
-	}
-	if w.waiting = waiting > 0; refused {
-		w.refused = now
-	}
-	// Delays would show the same, but only after a second in which more has piled up.
-	if refused && !w.congested && waiting > w.worth(queueTarget, leastUnsaved) {
-		w.congested, w.overflowed = true, now
-	}
-	w.learning = now.Sub(w.overflowed) < learnsIn
-	w.stalled = w.waiting && now.Sub(w.moved) >= stalledAfter+w.base
-	if w.congested && now.Sub(w.refused) >= calmAfter {
-		w.congested, w.slowSince = false, time.Time{}
-	}
+func (w *window) openLimit() int {
+	return min(max(int(w.rate*(w.before+w.base+openWait).Seconds()), w.leastOpen), w.mostOpen)
 }
 
-// Limit is how many submissions may be unsaved.
-func (w *Window) Limit() int {
-	least := leastOpen
-	if w.congested && !w.learning {
-		least = leastUnsaved
-	}
-	return min(w.worth(w.MaxWait(), least), MaxUnsaved)
+// narrowLimit lets even a lone sender, which gets less than all of it, fill the delay without a queue.
+func (w *window) narrowLimit() float64 {
+	worth := w.rate * ((w.before+w.base)*(memberFactor+1)/memberFactor + queueTarget).Seconds()
+	return min(max(worth+slackRoots*math.Sqrt(worth), float64(w.least)), float64(w.mostOpen))
 }
 
-// worth is how many pass in the least delay and so much more.
-func (w *Window) worth(wait time.Duration, least int) int {
-	return max(int(w.rate*(w.base+wait).Seconds()), least)
-}
-
-// LimitBehind is how many submissions may be in this stage and the one before it together. Counting them from the
-// start keeps those on their way from overfilling this one.
-func (w *Window) LimitBehind(first *Window) int {
-	if !w.congested {
-		return math.MaxInt32
-	}
-	return w.worth(first.delay+queueTarget, leastUnsaved)
-}
-
-// MaxWait is how long a submission may queue: in the server before it is checked, and again before it is saved.
-func (w *Window) MaxWait() time.Duration {
-	if w.congested {
+// wait is how long a submission may have queued in the server, before it came to the window.
+func (w *window) wait() time.Duration {
+	if w.queued {
 		return queueTarget
 	}
-	return stalledAfter
+	return openWait
 }
 
-// Congested reports whether the window is narrowed.
-func (w *Window) Congested() bool { return w.congested }
+// crowded reports whether more is offered than fits. If not, a delay is not of this gateway's making.
+func (w *window) crowded(now time.Time) bool {
+	return now.Sub(w.full) < calmAfter || w.held > w.limit()
+}
 
-// Stalled reports whether nothing has been saved for so long that storage or the sequencers must be out.
-func (w *Window) Stalled() bool { return w.stalled }
+func (w *window) judge(c charge, now time.Time) verdict {
+	v := w.shares.judge(c, w.limit())
+	if v != fits {
+		w.full = now
+	}
+	return v
+}
+
+// passed notes that work has left the stage, after a delay.
+func (w *window) passed(cost int, delay time.Duration, now time.Time) {
+	w.delay.Observe(delay)
+	s, late := &w.sample, w.base+w.lateBy
+	if w.queued { // that much is meant
+		late += queueTarget
+	}
+	// What left before work was late shows the demand, and only what leaves after it shows the capacity.
+	if s.since.IsZero() || now.Before(s.since) || (!w.queued && delay > late && s.least <= late) {
+		*s = sample{since: now, least: delay}
+	}
+	s.cost, s.least = s.cost+cost, min(s.least, delay)
+	span := now.Sub(s.since)
+	if span < sampleSpan {
+		return
+	}
+	if rate := float64(s.cost) / span.Seconds(); s.least > late {
+		w.narrow(rate, s.least, now)
+	} else {
+		w.rate += max((rate-w.rate)/2, (rate-w.rate)/4) // a window that follows every dip causes the next one
+	}
+	w.queued = w.narrowed > 0 && s.least > w.base+queueTarget/2 && w.crowded(now)
+	*s = sample{since: now, least: delay}
+}
+
+// narrow takes a sample in which all work was late.
+func (w *window) narrow(rate float64, delay time.Duration, now time.Time) {
+	switch {
+	case w.narrowed == 0:
+		w.rate = rate
+		if float64(w.held) <= w.narrowLimit() { // a few late submissions of a quiet chain are no queue
+			return
+		}
+	case now.Add(-delay).After(w.cut):
+		// This work was let in under the present limit, which turns over once in a delay. A sample can show more, since
+		// the work of several gateways leaves in clumps.
+		w.rate = min(rate, w.narrowed/delay.Seconds())
+	default:
+		return
+	}
+	w.narrowed = w.narrowLimit()
+	w.cut, w.full = now, now
+}
+
+// adjust is called for each slot.
+func (w *window) adjust(now time.Time) {
+	elapsed := min(max(now.Sub(w.adjusted), 0), doublesIn)
+	w.adjusted = now
+	w.queued = w.queued && w.crowded(now)
+	switch {
+	case w.narrowed == 0:
+	case w.queued: // it falls more slowly than work leaves, so there is always room for those who have little
+		w.narrowed = max(w.narrowLimit(), w.narrowed-w.rate*elapsed.Seconds()/memberFactor)
+	case w.narrowed < float64(w.openLimit()):
+		w.narrowed *= math.Exp2(float64(elapsed) / float64(doublesIn))
+	default:
+		w.narrowed = 0
+	}
+}

@@ -24,9 +24,6 @@ type View struct {
 	Nearest uint8
 	// Overloaded is set while the gateway's window is narrowed.
 	Overloaded bool
-	// LastSeal is when the gateway last closed a batch. NextSeal is when it will again, or zero if it has nothing for
-	// one. It writes to the sequencers and executors after each, so other messages are cheapest then.
-	LastSeal, NextSeal time.Time
 	// Chains is indexed by wire.ChainID, and has every chain of the registry.
 	Chains []Chain
 }

@@ -1,10 +1,11 @@
-package gateway
+package pending
 
 import (
 	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/gateway/recent"
+	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 )
@@ -16,10 +17,10 @@ type logWord struct {
 }
 
 func (l leg) commits() bool {
-	return l.outcome.Attestation != nil && l.outcome.Outcome.Reason.Cause == wire.Committed
+	return l.outcome != nil && l.outcome.Outcome.Reason.Cause == wire.Committed
 }
 
-func (l leg) aborts() bool { return l.outcome.Attestation != nil && !l.commits() }
+func (l leg) aborts() bool { return l.outcome != nil && !l.commits() }
 
 func (l leg) absent() bool { return l.absence != nil && l.absence.signed != nil }
 
@@ -28,57 +29,76 @@ func (l leg) denies() bool { return l.aborts() || l.absent() || l.fromLog != nil
 
 func (l leg) silent() bool { return !l.commits() && !l.denies() }
 
+func (l leg) mayYetAnswer() bool {
+	return l.silent() && (l.absence == nil || l.absence.forgot.Count() < l.absence.Committee().Quorum)
+}
+
 // shows reports whether the leg's word is that its chain was given the submission at a place.
 func (l leg) shows(place wire.Place) bool {
-	return (l.outcome.Attestation != nil && l.outcome.Outcome.Place == place) ||
-		(l.fromLog != nil && l.fromLog.pointer.Copy == place)
+	return (l.outcome != nil && l.outcome.Outcome.Place == place) || (l.fromLog != nil && l.fromLog.pointer.Copy == place)
 }
 
 // forgetRetired drops a word whose signers were replaced while it waited for the other chains. A poll gets it again.
 func (l *leg) forgetRetired(current *wire.Committee) {
 	if l.signers != current {
-		l.outcome = ChainOutcome{}
+		l.outcome = nil
 	}
 	if l.absence != nil && l.absence.Committee() != current {
 		l.absence = nil
 	}
 }
 
-// resolved takes one chain's outcome.
-func (s *flights) resolved(f *flight, o ChainOutcome, now time.Time) {
-	if l := f.legOn(o.Attestation.Statement.Chain); l != nil {
-		l.outcome, l.signers = o, s.net.Executors(l.chain)
-		s.conclude(f, now)
+// resolved takes proven outcomes of one chain. Flights keep pointers into the list.
+func (t *Table) resolved(list []update.ChainOutcome) {
+	now, chain := t.cfg.Now(), list[0].Attestation.Statement.Chain
+	signers := t.cfg.Network.Executors(chain)
+	for i := range list {
+		o := &list[i]
+		t.cfg.Log.Outcome(*o)
+		f := t.byID[o.Outcome.ID]
+		if f == nil {
+			continue
+		}
+		l := f.legOn(chain)
+		if l == nil {
+			continue
+		}
+		l.outcome, l.signers = o, signers
+		if !f.bundle() && l.commits() { // the usual case needs no list of its own
+			t.commit(f, list[i:i+1:i+1], now)
+		} else {
+			t.conclude(f, now)
+		}
 	}
 }
 
 // conclude ends a flight once all its chains agree whether it committed. No chain's word counts for another.
-func (s *flights) conclude(f *flight, now time.Time) {
+func (t *Table) conclude(f *flight, now time.Time) {
 	for i := range f.legs {
-		f.legs[i].forgetRetired(s.net.Executors(f.legs[i].chain))
+		f.legs[i].forgetRetired(t.cfg.Network.Executors(f.legs[i].chain))
 	}
 	switch {
 	case f.committed():
-		u := Update{Stage: Final, Outcomes: make([]ChainOutcome, len(f.legs))}
+		outcomes := make([]update.ChainOutcome, len(f.legs))
 		for i := range f.legs {
-			u.Outcomes[i] = f.legs[i].outcome
+			outcomes[i] = *f.legs[i].outcome
 		}
-		s.finish(f, u, u.Outcomes[0].Outcome.Place, u.Outcomes[0].Attestation.Statement.Slot, now)
+		t.commit(f, outcomes, now)
 	case !slices.ContainsFunc(f.legs, leg.denies):
 	case slices.ContainsFunc(f.legs, func(l leg) bool { return !l.denies() }):
-		s.inquests.consider(f)
+		t.suspect(f)
 	default:
 		if u := f.denial(); u.Abort == nil {
-			s.tell(f, u)
+			t.tell(f, &u)
 		} else {
-			s.finish(f, u, u.Abort.Place, u.Abort.Slot, now)
+			t.finish(f, &u, u.Abort.Place, u.Abort.Slot, now)
 		}
 	}
 }
 
 // committed holds the chains to one place and slot, as clients do.
 func (f *flight) committed() bool {
-	first := &f.legs[0].outcome
+	first := f.legs[0].outcome
 	for i := range f.legs {
 		if l := &f.legs[i]; !l.commits() || l.outcome.Outcome.Place != first.Outcome.Place ||
 			l.outcome.Attestation.Statement.Slot != first.Attestation.Statement.Slot {
@@ -88,13 +108,18 @@ func (f *flight) committed() bool {
 	return true
 }
 
+func (t *Table) commit(f *flight, outcomes []update.ChainOutcome, now time.Time) {
+	u := update.Update{Stage: update.Final, Outcomes: outcomes}
+	t.finish(f, &u, outcomes[0].Outcome.Place, outcomes[0].Attestation.Statement.Slot, now)
+}
+
 // denial gathers one word for each chain.
-func (f *flight) denial() Update {
-	u, words := Update{Stage: Final}, make([]proof.Word, len(f.legs))
+func (f *flight) denial() update.Update {
+	u, words := update.Update{Stage: update.Final}, make([]proof.Word, len(f.legs))
 	for i := range f.legs {
 		switch l := &f.legs[i]; {
 		case l.aborts():
-			u.Outcomes = append(u.Outcomes, l.outcome)
+			u.Outcomes = append(u.Outcomes, *l.outcome)
 			words[i] = proof.WordOf(&l.outcome.Attestation.Statement, &l.outcome.Outcome)
 		case l.absent():
 			u.Absences, words[i] = append(u.Absences, l.absence.signed), proof.Word{Chain: l.chain}
@@ -102,32 +127,34 @@ func (f *flight) denial() Update {
 			u.LogProofs, words[i] = append(u.LogProofs, l.fromLog.pointer), l.fromLog.word
 		}
 	}
-	if u.Abort = proof.AbortOf(words); u.Abort == nil {
-		u.Stage = Expired
+	u.Abort = proof.AbortOf(words)
+	if u.Abort == nil {
+		u.Stage = update.Expired
 	}
 	return u
 }
 
-func (s *flights) finish(f *flight, u Update, place wire.Place, slot wire.Slot, now time.Time) {
+func (t *Table) finish(f *flight, u *update.Update, place wire.Place, slot wire.Slot, now time.Time) {
 	// The executors may be ahead of our own sequencer. But one chain alone can name any place.
 	if !slices.ContainsFunc(f.legs, func(l leg) bool { return !l.shows(place) }) {
-		s.saved(f, place, now)
+		t.saved(f, place, now)
 	}
 	f.place, f.timing.Final = place, now.Sub(f.arrived)
 	cause := wire.Committed
 	if u.Abort != nil {
 		cause = u.Abort.Reason.Cause
 	} else {
-		s.toFinal.observe(f.timing.Final - f.timing.Saved)
+		t.toFinal.Observe(min(f.timing.Final-f.timing.Saved, longestSample))
 	}
-	if f.running {
-		s.admitter.chains[f.legs[0].chain].window.Passed(now, 1, f.timing.Final-f.timing.Saved)
+	if f.holds == running {
+		t.cfg.Admission.Finished(f.claims[0], f.orderedAt, now)
+		f.holds = nothing
 	}
-	s.metrics.finished.Inc()
-	legs := make([]recent.Leg, 0, wire.MaxLegs)
+	t.metrics.finished.Inc()
+	t.legs = t.legs[:0]
 	for i := range f.legs {
-		legs = append(legs, recent.Leg{Chain: f.legs[i].chain, Signer: f.legs[i].signer})
+		t.legs = append(t.legs, recent.Leg{Chain: f.legs[i].chain, Signer: f.legs[i].signer})
 	}
-	s.Finished(f.id, slot, cause, f.timing, legs, now)
-	s.tell(f, u)
+	t.cfg.Recent.Finished(f.ID, slot, cause, f.timing, t.legs, now)
+	t.tell(f, u)
 }

@@ -1,0 +1,177 @@
+// Package batching takes submissions through the check of their signatures, into batches, through storage and into
+// the log. It tries for as long as its Owner wants a submission.
+package batching
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/gateway/view"
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/quorum"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Submission is a well-formed submission. Its RawSubmission must not change while the batcher has it.
+type Submission struct {
+	wire.RawSubmission
+	Size        int  // of its entries together
+	Provisional bool // a client wants its provisional results
+	Handle      any  // the Owner's
+}
+
+// Owner is told what becomes of submissions.
+type Owner interface {
+	// Checked gives the first leg whose signature does not hold, or -1. It reports whether to batch the submission.
+	Checked(s *Submission, badLeg int) bool
+	// Ordered hands back a batch of the newest slot. It returns those to batch again.
+	Ordered(list []*Submission, o Order) (again []*Submission)
+	// Abandoned hands back a submission whose batch can no longer be ordered. It reports whether to batch it again.
+	Abandoned(s *Submission) bool
+	// Quickest names the executor to ask for a chain's provisional results.
+	Quickest(wire.ChainID) uint8
+}
+
+// Order is where a batch was ordered, and when it passed each stage.
+type Order struct {
+	Place                    wire.Place
+	Sealed, Certified, Saved time.Time
+}
+
+// Batcher is a gateway's two lanes. A lane is ordered in sequence, so large submissions get one of their own.
+type Batcher struct {
+	cfg      node.Config
+	view     *view.View
+	verifier *quorum.Verifier
+	owner    Owner
+	leaders  func() []wire.NodeID
+	metrics  metrics
+
+	lanes    [2]*lane // small, large
+	schedule schedule
+	storing  map[sig.Hash]*batch // by root: those that are coded, and have no certificate
+
+	group         uint8                      // of storage
+	links         []storageLink              // by position in the group
+	sequencerFull [wire.MaxMembers]time.Time // when each last refused a certificate for lack of room
+
+	toCertify, toOrder timing.Estimate
+	nextResend         time.Time // zero if no batch is pending
+}
+
+type metrics struct {
+	batchBytes                                   prometheus.Histogram
+	resentStores, resentCertificates, stuckLanes prometheus.Counter
+}
+
+// New returns an idle batcher. Leaders names the sequencers to which a new certificate goes.
+func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, owner Owner, leaders func() []wire.NodeID) *Batcher {
+	family := metric.Of(cfg.Metrics, "gateway")
+	b := &Batcher{
+		cfg: cfg, view: v, verifier: verifier, owner: owner, leaders: leaders, storing: map[sig.Hash]*batch{},
+		group:    cfg.Network.CodingFor(cfg.Self.Index).Group,
+		schedule: schedule{interval: cfg.Network.Params.SlotInterval(), offsets: map[uint8]time.Duration{}},
+		metrics: metrics{
+			batchBytes: family.Histogram("batch_bytes", "Sizes of sealed batches.",
+				prometheus.ExponentialBuckets(1<<10, 4, 7)),
+			resentStores:       family.Counter("resent_stores", "Shards of a batch sent to a storage node again."),
+			resentCertificates: family.Counter("resent_certificates", "Certificates sent to the sequencers again."),
+			stuckLanes:         family.Counter("stuck_lanes", "Lanes given up with batches in them."),
+		},
+	}
+	for i := range b.lanes {
+		b.lanes[i] = &lane{checks: checker{env: cfg.Env}}
+		b.renew(b.lanes[i])
+	}
+	b.NoteRegistry()
+	return b
+}
+
+// NoteRegistry must follow each change of the registry.
+func (b *Batcher) NoteRegistry() {
+	b.links = append(b.links, make([]storageLink, b.storage().Size()-len(b.links))...)
+}
+
+// storage is the group that keeps this gateway's batches.
+func (b *Batcher) storage() *wire.Committee { return b.cfg.Network.Group(b.group) }
+
+// Add takes a submission whose signatures are not checked yet.
+func (b *Batcher) Add(s *Submission) {
+	l := b.lanes[0]
+	if s.Size > largeBytes {
+		l = b.lanes[1]
+	}
+	l.checks.add(s)
+}
+
+// Receive takes the messages of storage nodes and sequencers that concern batches.
+func (b *Batcher) Receive(from wire.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Receipt:
+		if from.Role == wire.RoleStorage {
+			b.receipt(from.Index, m)
+		}
+	case *wire.StoreRefused:
+		b.refused(from, m)
+	case *wire.Clock:
+		if from.Role == wire.RoleSequencer {
+			b.clocked(from, m.Time)
+		}
+	}
+}
+
+func (b *Batcher) clocked(leader wire.NodeID, reading wire.Time) {
+	way := b.cfg.RoundTrip(leader) // of the reading here, and of a certificate there
+	if b.view.Wide {
+		way /= 2 // the leader gets the receipts when we do
+	}
+	b.schedule.setOffset(leader.Index, reading.Std().Sub(b.cfg.Now())+way, b.cfg.Network.Sequencers().Size())
+}
+
+// Observe takes each slot's overview.
+func (b *Batcher) Observe(p *wire.ProvenSlice) {
+	b.schedule.slotAt(p.Header.Time, b.cfg.Network.Params)
+	for _, l := range b.lanes {
+		for i := range p.Slice.Batches {
+			if ordered := &p.Slice.Batches[i]; ordered.Header.Lane == l.id {
+				b.ordered(l, ordered)
+			}
+		}
+		b.startOverIfStuck(l)
+	}
+}
+
+// EndTurn checks, seals and resends what is due.
+func (b *Batcher) EndTurn(now time.Time) (deadline time.Time) {
+	for _, l := range b.lanes {
+		deadline = timing.Earliest(deadline, b.advance(l, now))
+	}
+	if timing.Due(b.nextResend, now) {
+		b.nextResend = time.Time{}
+		b.resend(now)
+	}
+	switch {
+	case len(b.lanes[0].pending)+len(b.lanes[1].pending) == 0:
+		b.nextResend = time.Time{}
+	case b.nextResend.IsZero():
+		b.nextResend = now.Add(resendEvery)
+	}
+	return timing.Earliest(deadline, b.nextResend)
+}
+
+// Interval is the time between slots under load.
+func (b *Batcher) Interval() time.Duration { return b.schedule.interval }
+
+// AwaitsSlot reports whether a batch could be in the next slot.
+func (b *Batcher) AwaitsSlot() bool {
+	for _, l := range b.lanes {
+		if len(l.pending) > 0 && l.pending[0].certificate != nil {
+			return true
+		}
+	}
+	return false
+}

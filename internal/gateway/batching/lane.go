@@ -1,0 +1,245 @@
+package batching
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/quorum"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// lane is one class of submissions on its way. It outlives the wire.Lane that it currently uses.
+type lane struct {
+	id         wire.Lane
+	next       uint64    // the sequence number of the next batch
+	knownUntil wire.Slot // the sequencers remember id up to this slot; 0 until they have ordered a batch of it
+
+	checks    checker
+	open      []*Submission // checked
+	openBytes int
+	pending   []*batch // by sequence
+
+	// due is when to seal, or zero. Once that has come the lane is closing, until it has seen awaited more checks end.
+	due, lastDue time.Time
+	closing      bool
+	awaited      int
+	storing      storingTime
+}
+
+// batch is a sealed batch that is not ordered yet.
+type batch struct {
+	header wire.BatchHeader // without its sections until it is coded
+	root   sig.Hash
+	list   []*Submission
+	gone   bool // ordered, or given up
+
+	due, sealed time.Time
+	coded       *coded      // until it is certified
+	storedAt    []time.Time // when each storage node was last sent its shards
+	receipts    *quorum.Collector
+	macs        []sig.MACs // that came with each node's receipt
+
+	certified   time.Time
+	certificate *wire.Certificate
+	offeredAt   time.Time // when that was last sent
+	offers      int
+}
+
+// coded is a batch's sections and shards. Its memory is most of what a gateway would allocate, so it is used again.
+type coded struct {
+	arena    []byte
+	parts    []part // by wire.ChainID
+	sections []dispersal.Section
+	stores   []wire.Store // by storage node
+}
+
+// part sums up one chain's entries in a batch.
+type part struct {
+	bytes, entries int
+	provisional    bool
+	section        int // its index
+}
+
+var codedPool = sync.Pool{New: func() any { return new(coded) }}
+
+func (b *Batcher) renew(l *lane) {
+	l.id = wire.Lane{Gateway: b.cfg.Self.Index, Nonce: b.cfg.Rand().Uint64()}
+	l.next, l.knownUntil = 0, 0
+}
+
+// advance returns the lane's deadline. A busy lane seals once a slot, since more batches would cost signatures and be
+// ordered no sooner. An idle one seals at once.
+func (b *Batcher) advance(l *lane, now time.Time) time.Time {
+	for c := l.checks.finished(); c != nil; c = l.checks.finished() {
+		b.takeChecked(l, c)
+		l.awaited = max(l.awaited-1, 0)
+	}
+	for {
+		if l.closing && l.awaited == 0 {
+			if len(l.open) > 0 && len(l.pending) < maxTimedBatches {
+				b.seal(l, l.lastDue)
+			}
+			l.closing = false
+		}
+		if l.closing || len(l.open)+len(l.checks.waiting)+len(l.checks.running) == 0 {
+			l.checks.startDue(b.schedule.interval)
+			return time.Time{}
+		}
+		if l.due.IsZero() || l.due.Sub(now) > 2*b.schedule.interval { // or the clock was set back
+			l.due = b.schedule.sealAfter(now, l.lastDue, l.storing.lead)
+		}
+		if l.checks.startDue(l.due.Sub(now)); now.Before(l.due) {
+			return l.due
+		}
+		l.lastDue, l.due = l.due, time.Time{}
+		l.closing, l.awaited = true, len(l.checks.running)
+	}
+}
+
+func (b *Batcher) takeChecked(l *lane, c *check) {
+	valid := c.valid
+	for _, s := range c.list {
+		badLeg := slices.Index(valid[:len(s.Legs)], false)
+		valid = valid[len(s.Legs):]
+		if b.owner.Checked(s, badLeg) {
+			b.enter(l, s)
+		}
+	}
+}
+
+// enter puts a checked submission in the open batch.
+func (b *Batcher) enter(l *lane, s *Submission) {
+	l.open, l.openBytes = append(l.open, s), l.openBytes+s.Size
+	if l.openBytes >= fullBatchBytes {
+		b.seal(l, b.cfg.Now())
+	}
+}
+
+func (b *Batcher) seal(l *lane, due time.Time) {
+	n, slot := b.cfg.Network, b.view.Header.Slot
+	if len(l.pending) == 0 && l.next > 0 && slot+n.Params.BatchLife/2 > l.knownUntil {
+		b.renew(l) // the sequencers may forget the lane before this batch reaches them
+	}
+	header := wire.BatchHeader{
+		Lane: l.id, Sequence: l.next, LastSlot: slot + n.Params.BatchLife,
+		Coding: n.CodingFor(b.cfg.Self.Index), StorageEpoch: n.StorageEpoch(),
+	}
+	sealed := &batch{header: header, list: l.open, due: due, sealed: b.cfg.Now()}
+	b.metrics.batchBytes.Observe(float64(l.openBytes))
+	l.next, l.pending = l.next+1, append(l.pending, sealed)
+
+	// The work may outlast the batch, whose submissions are then no longer ours. So it gets its own list.
+	list := make([]wire.RawSubmission, len(l.open))
+	c := codedPool.Get().(*coded)
+	c.parts = append(c.parts[:0], make([]part, n.ChainCount()+1)...)
+	cost := time.Duration(l.openBytes) * byteCost
+	for i, s := range l.open {
+		list[i] = s.RawSubmission
+		for j, leg := range s.Legs {
+			p := &c.parts[leg.Chain]
+			if p.entries == 0 {
+				cost += sectionCost
+			}
+			p.bytes, p.entries = p.bytes+s.EntryBytes(j), p.entries+1
+			p.provisional = p.provisional || s.Provisional
+		}
+	}
+	l.open, l.openBytes = make([]*Submission, 0, len(list)+len(list)/4), 0
+	b.cfg.Compute(cost, func() { c.code(&header, list) }, func() {
+		if !sealed.gone && header.StorageEpoch == n.StorageEpoch() {
+			sealed.header, sealed.coded = header, c
+			b.disperse(sealed)
+		}
+	})
+}
+
+// code copies each entry into its chain's section, keeping their order, and fills in the header's sections.
+func (c *coded) code(header *wire.BatchHeader, list []wire.RawSubmission) {
+	total := 0
+	for _, p := range c.parts {
+		total += p.bytes + dispersal.SpareBytes(header.Coding, p.bytes)
+	}
+	c.arena, c.sections = slices.Grow(c.arena[:0], total), c.sections[:0]
+	free := c.arena[:total]
+	take := func(n int) (taken []byte) {
+		taken, free = free[:0:n], free[n:]
+		return taken
+	}
+	for chain := range c.parts {
+		if p := &c.parts[chain]; p.entries > 0 {
+			p.section = len(c.sections)
+			c.sections = append(c.sections, dispersal.Section{
+				Chain: wire.ChainID(chain), Data: take(p.bytes), Spare: take(dispersal.SpareBytes(header.Coding, p.bytes)),
+			})
+		}
+	}
+	for i := range list {
+		for j, leg := range list[i].Legs {
+			section := &c.sections[c.parts[leg.Chain].section]
+			section.Data = list[i].AppendEntry(section.Data, j)
+		}
+	}
+	c.stores = dispersal.Seal(header, c.sections)
+}
+
+// ordered takes a batch of a lane from the newest slot. The log keeps a lane's order, so it is the first pending.
+func (b *Batcher) ordered(l *lane, ordered *wire.OrderedBatch) {
+	if len(l.pending) == 0 || l.pending[0].root != ordered.Root {
+		return
+	}
+	first, now := l.pending[0], b.cfg.Now()
+	l.pending[0], l.pending = nil, l.pending[1:]
+	l.knownUntil = max(l.knownUntil, first.header.LastSlot)
+	b.retire(first)
+	if first.certificate == nil { // the sequencers had its receipts first
+		first.certified = now
+	}
+	observeUnlessOutage(&b.toOrder, now.Sub(first.certified))
+	if first.offers == 1 {
+		l.storing.observe(first.certified.Sub(first.due), b.schedule.interval, b.view.Wide)
+	}
+	place := wire.Place{Slot: b.view.Header.Slot, Batch: ordered.Index}
+	for _, s := range b.owner.Ordered(first.list, Order{place, first.sealed, first.certified, now}) {
+		b.enter(l, s)
+	}
+}
+
+func (b *Batcher) retire(gone *batch) {
+	gone.gone = true
+	b.endStoring(gone)
+}
+
+// startOverIfStuck batches everything again, in the same order and in a fresh lane, if the lane's next batch can no
+// longer be ordered. That would hold up all behind it.
+func (b *Batcher) startOverIfStuck(l *lane) {
+	if len(l.pending) == 0 {
+		return
+	}
+	n, newest, first := b.cfg.Network, &b.view.Header, &l.pending[0].header
+	switch {
+	case newest.Slot >= first.LastSlot || (l.knownUntil > 0 && newest.Slot > l.knownUntil):
+		b.cfg.Log.Info("a lane is stuck, so its submissions are batched again", "batches", len(l.pending))
+		b.metrics.stuckLanes.Inc()
+	case first.StorageEpoch != n.StorageEpoch() && newest.Registry == n.Registry():
+		// The log has moved on to other storage nodes.
+	default:
+		return
+	}
+	var again []*Submission
+	for _, stuck := range l.pending {
+		b.retire(stuck)
+		again = append(again, stuck.list...)
+	}
+	again = append(again, l.open...)
+	l.pending = nil
+	l.open, l.openBytes = nil, 0
+	b.renew(l)
+	for _, s := range again {
+		if b.owner.Abandoned(s) {
+			b.enter(l, s)
+		}
+	}
+}

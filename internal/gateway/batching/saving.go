@@ -1,0 +1,203 @@
+package batching
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// This file takes a coded batch to storage, and its certificate to the sequencers.
+
+// storageLink is what we know of the way to one storage node.
+type storageLink struct {
+	reached time.Time // the latest sending of a batch that the node has answered
+	active  time.Time // its last receipt, or our last probe
+	probes  int       // since its last receipt
+	full    time.Time // when it last said that its disk is full; zero after a receipt
+}
+
+func (b *Batcher) disperse(batch *batch) {
+	n, storage, now := b.cfg.Network, b.storage(), b.cfg.Now()
+	batch.root = batch.header.Root()
+	b.storing[batch.root] = batch
+	batch.receipts = b.verifier.Collect(storage, wire.ReceiptDigest(n, batch.root),
+		func(receipts []wire.Endorsement) { b.certify(batch, receipts) })
+	batch.storedAt, batch.macs = make([]time.Time, storage.Size()), make([]sig.MACs, storage.Size())
+	if b.view.Wide {
+		b.cfg.Send(&wire.Announcement{BatchHeader: batch.header}, n.Sequencers().Nodes...)
+	}
+	for i, to := range storage.Nodes {
+		b.cfg.Send(&batch.coded.stores[i], to)
+		batch.storedAt[i] = now
+	}
+	b.push(batch)
+}
+
+// push hands executors their sections ahead of the slot. Only a large one is worth waking them for.
+func (b *Batcher) push(batch *batch) {
+	for i, section := range batch.coded.sections {
+		if b.view.Chains[section.Chain].Stuck { // it would only pile them up
+			continue
+		}
+		part, executors := batch.coded.parts[section.Chain], b.cfg.Network.Executors(section.Chain).Nodes
+		push := wire.NewPush(batch.header.Sections[i], part.entries, section.Data)
+		send := b.cfg.SendLazy
+		if push.Large() {
+			send = b.cfg.Send
+		}
+		if !part.provisional {
+			send(push, executors...)
+			continue
+		}
+		asked := b.owner.Quickest(section.Chain)
+		for _, to := range executors {
+			own := *push
+			own.Provisional = to.Index == asked
+			send(&own, to)
+		}
+	}
+}
+
+func (b *Batcher) receipt(seat uint8, r *wire.Receipt) {
+	group, from := b.cfg.Network.Params.Position(seat)
+	if group != b.group {
+		return
+	}
+	link := &b.links[from]
+	*link = storageLink{reached: link.reached, active: b.cfg.Now()}
+	if batch := b.storing[r.Root]; batch != nil && int(from) < len(batch.storedAt) {
+		if batch.storedAt[from].After(link.reached) {
+			link.reached = batch.storedAt[from]
+		}
+		batch.macs[from] = r.MACs.Trim(b.cfg.Network.Sequencers().Size())
+		batch.receipts.Offer(wire.Endorsement{Index: from, Signature: r.Signature})
+	}
+}
+
+// refused notes a full disk. Whatever the cause, a storage node is then probed like a silent one.
+func (b *Batcher) refused(from wire.NodeID, r *wire.StoreRefused) {
+	if from.Role == wire.RoleSequencer {
+		b.sequencerFull[from.Index] = b.cfg.Now()
+	} else if from.Role == wire.RoleStorage && r.Cause == wire.StorageDiskFull {
+		if group, position := b.cfg.Network.Params.Position(from.Index); group == b.group {
+			b.links[position].full = b.cfg.Now()
+		}
+	}
+}
+
+// StorageFull reports whether too many disks are full for any batch to be certified.
+func (b *Batcher) StorageFull(now time.Time) bool {
+	room := len(b.links)
+	for i := range b.links {
+		if now.Sub(b.links[i].full) < fullLasts {
+			room--
+		}
+	}
+	return room < b.storage().Quorum
+}
+
+// SequencersFull reports whether too many disks are full for any batch to be ordered.
+func (b *Batcher) SequencersFull(now time.Time) bool {
+	sequencers := b.cfg.Network.Sequencers()
+	room := sequencers.Size()
+	for _, at := range b.sequencerFull[:room] {
+		if at.After(b.view.Arrived) && now.Sub(at) < fullLasts {
+			room--
+		}
+	}
+	return room < sequencers.Quorum
+}
+
+func (b *Batcher) certify(batch *batch, receipts []wire.Endorsement) {
+	if batch.gone {
+		return
+	}
+	batch.certified = b.cfg.Now()
+	batch.certificate = &wire.Certificate{Header: batch.header, Receipts: receipts, MACs: make([]sig.MACs, len(receipts))}
+	for i, receipt := range receipts {
+		batch.certificate.MACs[i] = batch.macs[receipt.Index]
+	}
+	took := batch.certified.Sub(batch.sealed)
+	observeUnlessOutage(&b.toCertify, took)
+	b.offer(batch, b.leaders())
+	// Its pushes may not last until its slot, and executors would then read from a storage that is slow already.
+	if took > wire.PushLife*2/3 {
+		b.push(batch)
+	}
+	b.endStoring(batch) // the nodes that missed it repair themselves
+}
+
+func (b *Batcher) endStoring(batch *batch) {
+	if batch.coded != nil {
+		delete(b.storing, batch.root)
+		batch.coded.stores = nil
+		codedPool.Put(batch.coded)
+		batch.coded = nil
+	}
+}
+
+func (b *Batcher) offer(batch *batch, to []wire.NodeID) {
+	b.cfg.Send(batch.certificate, to...)
+	batch.offeredAt, batch.offers = b.cfg.Now(), batch.offers+1
+}
+
+// observeUnlessOutage keeps what piled up during an outage from slowing the recovery.
+func observeUnlessOutage(e *timing.Estimate, took time.Duration) {
+	if took < mostResendPause {
+		e.Observe(took)
+	}
+}
+
+func (b *Batcher) resend(now time.Time) {
+	for i := range b.links {
+		b.resendStores(uint8(i), now)
+	}
+	for _, l := range b.lanes {
+		b.resendCertificates(l, now)
+	}
+}
+
+// resendStores sends a node again what it has passed over, since a link keeps order. A node that has gone silent
+// gets only the oldest batch, as a probe: its receipt then shows that the others were lost.
+func (b *Batcher) resendStores(node uint8, now time.Time) {
+	link, budget := &b.links[node], resendBytes
+	backoff := resendPause.Above(2 * b.view.RoundTrip)
+	pause := b.toCertify.Timeout(backoff, 0)
+	for _, l := range b.lanes {
+		for _, batch := range l.pending {
+			if batch.coded == nil || int(node) >= len(batch.storedAt) || batch.receipts.Has(node) ||
+				now.Sub(batch.storedAt[node]) < pause {
+				continue
+			}
+			silent := now.Sub(link.active) >= b.toCertify.Timeout(backoff, link.probes)
+			if passed := batch.storedAt[node].Before(link.reached); budget <= 0 || (!passed && !silent) {
+				continue
+			}
+			if silent {
+				link.active, link.probes = now, link.probes+1
+			}
+			b.cfg.Send(&batch.coded.stores[node], b.storage().Nodes[node])
+			batch.storedAt[node] = now
+			budget -= int(batch.header.Length()) / int(batch.header.Coding.Needed)
+			b.metrics.resentStores.Inc()
+		}
+	}
+}
+
+// resendCertificates repeats those that could have been ordered by now. While no slots come, only the first is.
+func (b *Batcher) resendCertificates(l *lane, now time.Time) {
+	backoff, budget := resendPause.Above(3*b.view.RoundTrip), resendCertificates
+	for i, batch := range l.pending {
+		if batch.certificate == nil || budget == 0 {
+			return
+		}
+		due := now.Sub(batch.offeredAt) >= b.toOrder.Timeout(backoff, batch.offers-1)
+		if due && (i == 0 || b.view.Arrived.Sub(batch.offeredAt) >= b.toOrder.Timeout(backoff, 0)) {
+			b.offer(batch, b.cfg.Network.Sequencers().Nodes)
+			budget--
+			b.metrics.resentCertificates.Inc()
+		}
+	}
+}

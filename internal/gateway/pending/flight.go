@@ -1,0 +1,134 @@
+package pending
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/gateway/batching"
+	"harborline.example/harborline/internal/gateway/recent"
+	"harborline.example/harborline/internal/gateway/update"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/wire"
+)
+
+// flight is a submission on its way from its arrival to its last update.
+type flight struct {
+	batching.Submission
+	validFrom, expiry wire.Time
+	decider           wire.ChainID
+	arrived           time.Time
+	legs              []leg
+	claims            []admission.Claim
+
+	batched   bool // the batcher has it
+	passive   bool // it is never to be batched, and has only a header's facts
+	listed    bool // in the table, by its id
+	over      bool // it has had its last update, or nobody is left to tell
+	suspected bool // it is, or has been, the subject of an inquest
+	holds     holding
+	orderedIn wire.Slot // by this gateway
+	orderedAt time.Time
+
+	stage    update.Stage // the last one told
+	place    wire.Place
+	timing   update.Timing
+	watchers []watcher
+
+	// Most flights have one leg and one watcher, and so take one allocation.
+	inline struct {
+		raw     [1]wire.RawLeg
+		leg     [1]leg
+		claim   [1]admission.Claim
+		watcher [1]watcher
+	}
+}
+
+// holding says in which windows a flight's claims count.
+type holding uint8
+
+const (
+	nothing holding = iota
+	unsaved         // the gateway's and its chains'
+	running         // its chain's. Only a transaction that is not over has this
+)
+
+// leg is what is known of one chain's part. Each pointer is nil until there is such word.
+type leg struct {
+	chain       wire.ChainID
+	signer      recent.Print
+	provisional *update.ProvisionalLeg
+	outcome     *update.ChainOutcome
+	signers     *wire.Committee // of the outcome
+	absence     *absence
+	fromLog     *logWord
+}
+
+// watcher is a tag of a session.
+type watcher struct {
+	session     *Session
+	tag         uint64
+	provisional bool
+}
+
+func (w watcher) tell(f *flight, u *update.Update) {
+	u.Tag, u.ID = w.tag, f.ID
+	u.Place, u.Timing = f.place, f.timing
+	w.session.put(u)
+}
+
+// describe gives a new flight its header's facts.
+func (f *flight) describe(h *wire.Header, params wire.Params, arrived time.Time) {
+	f.Handle, f.arrived = f, arrived
+	f.validFrom, f.expiry = h.ValidFrom(params), h.Expiry
+	f.decider = h.Decider
+	f.legs, f.claims = f.inline.leg[:], f.inline.claim[:0]
+	if len(h.Legs) > 1 {
+		f.legs, f.claims = make([]leg, len(h.Legs)), make([]admission.Claim, 0, len(h.Legs))
+	}
+	for i := range f.legs {
+		f.legs[i].chain = h.Legs[i].Chain
+	}
+	f.watchers = f.inline.watcher[:0]
+}
+
+// dropBytes lets go of the client's message.
+func (f *flight) dropBytes() {
+	f.Header, f.Legs = nil, nil
+	f.inline.raw[0], f.batched = wire.RawLeg{}, false
+}
+
+func (f *flight) bundle() bool { return len(f.legs) > 1 }
+
+// merelyAsked reports whether nothing shows that the id has been ordered, or is on its way to be.
+func (f *flight) merelyAsked() bool { return f.passive && f.stage < update.Saved }
+
+func (f *flight) subject() proof.Subject {
+	s := proof.Subject{ID: f.ID, Decider: f.decider, From: f.validFrom, Expiry: f.expiry}
+	for i := range f.legs {
+		s.Chains = append(s.Chains, f.legs[i].chain)
+	}
+	return s
+}
+
+func (f *flight) legOn(chain wire.ChainID) *leg {
+	for i := range f.legs {
+		if f.legs[i].chain == chain {
+			return &f.legs[i]
+		}
+	}
+	return nil
+}
+
+// provisionalLegs returns nil unless every leg has run, or one has said no.
+func (f *flight) provisionalLegs() (legs []update.ProvisionalLeg) {
+	no := false
+	for i := range f.legs {
+		if p := f.legs[i].provisional; p != nil {
+			legs, no = append(legs, *p), no || p.Reason.Cause != wire.Committed
+		}
+	}
+	if len(legs) < len(f.legs) && !no {
+		return nil
+	}
+	return legs
+}

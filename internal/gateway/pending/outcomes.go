@@ -1,0 +1,250 @@
+package pending
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/gateway/update"
+	"harborline.example/harborline/internal/gateway/view"
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/quorum"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// outcomes turns executors' Results into proven outcomes.
+type outcomes struct {
+	cfg      node.Config
+	view     *view.View
+	verifier *quorum.Verifier
+	deliver  func([]update.ChainOutcome)
+	dropped  prometheus.Counter
+
+	byStatement map[wire.Attestation]*attested
+	byAge       []*attested
+	waiting     []*attested // for their primaries, oldest first
+	early       []*attested // signed, but of slots that we have not reached
+	chains      map[wire.ChainID]*replicas
+	gap         timing.Estimate // from an attestation's first signature to its quorum
+}
+
+// replicas is what we know of a chain's executors.
+type replicas struct {
+	quickest uint8 // the first to be heard of the newest attestation
+	tookOver time.Time
+	held     [wire.MaxMembers]struct{ attestations, bytes int32 }
+}
+
+// attested is one slot's outcomes on one chain, on their way to being proven. It stays for a while afterwards, to
+// recognize the executors that were not needed.
+type attested struct {
+	statement wire.Attestation
+	replicas  *replicas
+	opener    uint8
+	since     time.Time
+	collector *quorum.StatementCollector
+	signed    *wire.SignedAttestation // once a quorum has signed
+	heard     wire.MemberSet
+
+	// Excerpts may differ, since each executor adds what it was asked for, and a liar may leave outcomes out.
+	offers    []offer // not delivered yet
+	opening   bool
+	proven    []wire.ProvenOutcome // of the first offer
+	delivered []uint32             // the indexes of the latest delivery
+}
+
+type offer struct {
+	*wire.Excerpt
+	from uint8
+}
+
+func (a *attested) offersOf(executor uint8) (count int) {
+	for _, offer := range a.offers {
+		if offer.from == executor {
+			count++
+		}
+	}
+	return count
+}
+
+func (a *attested) dropOffers(done func(offer) bool) {
+	a.offers = slices.DeleteFunc(a.offers, func(offer offer) bool {
+		if !done(offer) {
+			return false
+		}
+		a.replicas.held[offer.from].bytes -= int32(offer.Bytes())
+		return true
+	})
+}
+
+func newOutcomes(cfg node.Config, v *view.View, verifier *quorum.Verifier, deliver func([]update.ChainOutcome)) *outcomes {
+	return &outcomes{
+		cfg: cfg, view: v, verifier: verifier, deliver: deliver,
+		byStatement: map[wire.Attestation]*attested{}, chains: map[wire.ChainID]*replicas{},
+		dropped: metric.Of(cfg.Metrics, "gateway").Counter("dropped_results",
+			"Results dropped since their executor has too many held."),
+	}
+}
+
+func (o *outcomes) replicasOf(chain wire.ChainID) *replicas {
+	r := o.chains[chain]
+	if r == nil {
+		r = new(replicas)
+		for o.cfg.Network.Executors(chain).Standby(r.quickest) {
+			r.quickest++
+		}
+		o.chains[chain] = r
+	}
+	return r
+}
+
+func (o *outcomes) quickest(chain wire.ChainID) uint8 { return o.replicasOf(chain).quickest }
+
+func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
+	if len(r.Indexes) == 0 || r.Attestation.Chain != from.Chain {
+		return
+	}
+	a, chain := o.byStatement[r.Attestation], o.replicasOf(from.Chain)
+	held := &chain.held[from.Index]
+	// An excerpt keeps its whole message in memory, so provisional results must come in one of their own.
+	if (a == nil && held.attestations >= maxAttested) || (a != nil && a.offersOf(from.Index) >= maxOffers) ||
+		int(held.bytes)+r.Bytes() > maxAttestedBytes || len(r.Provisional) > 0 {
+		o.dropped.Inc()
+		return
+	}
+	if a == nil {
+		a = &attested{statement: r.Attestation, replicas: chain, opener: from.Index, since: o.cfg.Now()}
+		o.byStatement[a.statement] = a
+		o.byAge, o.waiting = append(o.byAge, a), append(o.waiting, a)
+		held.attestations++
+	}
+	if a.collector == nil || a.collector.Committee() != o.cfg.Network.Executors(from.Chain) {
+		o.collect(a)
+	}
+	// An executor repeats itself when it answers a copy or a question, which may be newer than our delivery.
+	if first := a.heard.Add(from.Index); first && slices.Equal(r.Indexes, a.delivered) {
+		return
+	}
+	a.offers = append(a.offers, offer{&r.Excerpt, from.Index})
+	held.bytes += int32(r.Bytes())
+	o.advance(a)
+	if a.signed == nil {
+		a.collector.Offer(from.Index, r.Signature)
+	}
+}
+
+// collect begins to gather an attestation's signatures, or begins again because its executors have changed.
+func (o *outcomes) collect(a *attested) {
+	a.signed = nil
+	a.collector = o.verifier.CollectStatement(o.cfg.Network, &a.statement, func(signatures []wire.TreeSignature) {
+		a.signed = &wire.SignedAttestation{Statement: a.statement, Signatures: signatures}
+		a.replicas.quickest = a.opener
+		o.gap.Observe(min(o.cfg.Now().Sub(a.since), o.takeOverAfter()/2))
+		if a.statement.Slot > o.view.Header.Slot {
+			o.early = append(o.early, a)
+		}
+		o.advance(a)
+	})
+}
+
+// release delivers what waited for the newest slot. A chain that lies may attest one that never comes.
+func (o *outcomes) release() {
+	for _, a := range o.early {
+		o.advance(a)
+	}
+	o.early = slices.DeleteFunc(o.early, func(a *attested) bool {
+		return a.statement.Slot <= o.view.Header.Slot || o.byStatement[a.statement] != a
+	})
+}
+
+// advance takes the offers in turn. The first is opened while the quorum gathers, and counts against its sender until
+// it is delivered.
+func (o *outcomes) advance(a *attested) {
+	for len(a.offers) > 0 && !a.opening {
+		if a.proven == nil {
+			o.open(a)
+			continue
+		}
+		if a.signed == nil || a.statement.Slot > o.view.Header.Slot {
+			return
+		}
+		list := make([]update.ChainOutcome, len(a.proven))
+		for i := range list {
+			list[i] = update.ChainOutcome{ProvenOutcome: a.proven[i], Attestation: a.signed}
+		}
+		a.proven, a.delivered = nil, a.offers[0].Indexes
+		a.dropOffers(func(other offer) bool { return slices.Equal(other.Indexes, a.delivered) })
+		o.deliver(list)
+	}
+}
+
+func (o *outcomes) open(a *attested) {
+	first := a.offers[0]
+	cost := time.Duration(first.Bytes()) * openCost
+	if cost <= openAtOnce {
+		a.opened(first, first.Open(&a.statement))
+		return
+	}
+	var proven []wire.ProvenOutcome
+	a.opening = true
+	o.cfg.Compute(cost, func() { proven = first.Open(&a.statement) }, func() {
+		a.opening = false
+		a.opened(first, proven)
+		o.advance(a)
+	})
+}
+
+func (a *attested) opened(first offer, proven []wire.ProvenOutcome) {
+	if len(proven) == 0 {
+		a.dropOffers(func(other offer) bool { return other == first })
+	} else if len(a.offers) > 0 && a.offers[0] == first { // it may have been forgotten meanwhile
+		a.proven = proven
+	}
+}
+
+func (o *outcomes) takeOverAfter() time.Duration {
+	return min(max(leastTakeOver, takeOverFactor*o.gap.Mean()), longestSample)
+}
+
+// endTurn calls on standbys, and forgets old attestations. Those need no deadline, since slots keep coming.
+func (o *outcomes) endTurn(now time.Time) {
+	for len(o.byAge) > 0 && now.Sub(o.byAge[0].since) >= attestedLife {
+		a := o.byAge[0]
+		o.byAge[0], o.byAge = nil, o.byAge[1:]
+		a.dropOffers(func(offer) bool { return true })
+		a.replicas.held[a.opener].attestations--
+		delete(o.byStatement, a.statement)
+	}
+	for ; len(o.waiting) > 0; o.waiting = o.waiting[1:] {
+		if a := o.waiting[0]; a.signed == nil {
+			if now.Before(o.deadline()) {
+				return
+			}
+			o.callStandbys(a, now)
+		}
+		o.waiting[0] = nil
+	}
+}
+
+func (o *outcomes) deadline() time.Time {
+	if len(o.waiting) == 0 {
+		return time.Time{}
+	}
+	return o.waiting[0].since.Add(o.takeOverAfter())
+}
+
+func (o *outcomes) callStandbys(a *attested, now time.Time) {
+	if now.Sub(a.replicas.tookOver).Abs() < leastTakeOver {
+		return
+	}
+	a.replicas.tookOver = now
+	executors := a.collector.Committee()
+	for _, to := range executors.Nodes {
+		if executors.Standby(to.Index) && !a.heard.Has(to.Index) {
+			o.cfg.Send(&wire.TakeOver{}, to)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package pending
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Bounds.
+const (
+	// maxFlights bounds the submissions being followed, and maxWatchers the callers waiting for them: two seconds at
+	// 160,000 a second, in about 200 MB.
+	maxFlights  = 320_000
+	maxWatchers = 2 * maxFlights
+	// maxOpenTags bounds one session's unanswered submissions: six seconds of 40,000 a second.
+	maxOpenTags = 1 << 18
+	// maxIntake bounds the cost of what waits for a turn. More could not fit in the gateway's window.
+	maxIntake = admission.MaxUnsaved
+	// maxSpareUpdates is the longest list of a turn's updates whose memory a session keeps for the next.
+	maxSpareUpdates = 1024
+	// What one executor may have us hold. Past that its results are dropped.
+	maxAttested      = 8192
+	maxAttestedBytes = 2 * wire.MaxFrameBytes
+	maxOffers        = 64 // under one attestation
+	// maxTried bounds the log's proofs that are tried for one leg, since a lying chain can name any number of places.
+	maxTried = wire.MaxLegs + 4
+)
+
+// Times.
+const (
+	// clockSlack is how far a client's clock may be ahead of the gateway's.
+	clockSlack = time.Second
+	// attestedLife is how long an attestation waits for its quorum. A poll brings it back if it is still wanted.
+	attestedLife = 2 * time.Second
+	// An attestation waits for its primaries for takeOverFactor times their usual gap, and at least leastTakeOver.
+	leastTakeOver, takeOverFactor = 20 * time.Millisecond, 4
+	// openCost is about what opening an excerpt takes for each byte. Up to openAtOnce, it is done in the same event.
+	openCost, openAtOnce = 5 * time.Nanosecond, 100 * time.Microsecond
+	// longestSample caps a measured wait: an outage is no measure of a chain, and must not slow the recovery from it.
+	longestSample = 400 * time.Millisecond
+	// gatherFor is how long a question waits for others to share a message with.
+	gatherFor = time.Millisecond
+	// A chain that has not reached a submission would only be slowed by questions, so it gets one poll in insistEvery,
+	// in case it is the reports that are held up.
+	insistEvery = 4
+	// reviewEvery is how often late bundles are looked at, and logRetry the pause after the log could not be read.
+	reviewEvery, logRetry = 50 * time.Millisecond, 400 * time.Millisecond
+	// endingLife is how long Ending waits for the chains.
+	endingLife = 10 * time.Second
+)
+
+// pollPause is long, since executors send outcomes unasked and polls only mend losses.
+var pollPause = timing.Backoff{Least: 150 * time.Millisecond, Most: time.Second}

@@ -1,0 +1,427 @@
+// Package pending follows submissions from a client's session to their last update.
+//
+// It refuses a submission only before that is in a batch. After that it keeps trying for as long as anyone watches. An
+// id takes effect once however often it is ordered, so trying again is always safe.
+package pending
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/gateway/batching"
+	"harborline.example/harborline/internal/gateway/query"
+	"harborline.example/harborline/internal/gateway/recent"
+	"harborline.example/harborline/internal/gateway/update"
+	"harborline.example/harborline/internal/gateway/view"
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/quorum"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Log reads the past. Package query describes the methods.
+type Log interface {
+	Prove(s proof.Subject, p wire.LogProof, done func(query.Proven, error))
+	FindSaved(s proof.Subject, lagging wire.ChainID, ask []wire.ChainID, searchLog bool, done func(wire.Place)) bool
+	Outcome(update.ChainOutcome)
+}
+
+// Config is what a Table needs.
+type Config struct {
+	node.Config
+	View      *view.View
+	Verifier  *quorum.Verifier
+	Admission *admission.Control
+	Log       Log
+	Recent    *recent.Log
+	// Batch starts a submission on its way. The Table is the batcher's Owner.
+	Batch func(*batching.Submission)
+	// Closed returns the refusal of all submissions, if there is one.
+	Closed func(now time.Time) *refusal.Error
+	// Refused counts a refusal, and is safe for concurrent use.
+	Refused func(*refusal.Error)
+}
+
+// Table is the submissions that a gateway follows.
+type Table struct {
+	cfg     Config
+	metrics metrics
+	// intake is the cost that sessions may still hand in before the next turn. It is all that other goroutines touch.
+	intake atomic.Int64
+
+	byID     map[wire.ID]*flight // those whose signatures hold, or that are only asked about
+	watching int
+	told     []*Session // those with updates in this turn
+
+	outcomes *outcomes
+	toFinal  timing.Estimate // from saved
+	polls    polls
+	inquests inquests
+	legs     []recent.Leg // scratch
+}
+
+type metrics struct{ saved, finished, polls prometheus.Counter }
+
+// New returns an empty table.
+func New(cfg Config) *Table {
+	family := metric.Of(cfg.Metrics, "gateway")
+	t := &Table{cfg: cfg, byID: map[wire.ID]*flight{}, metrics: metrics{
+		saved:    family.Counter("saved", "Submissions ordered."),
+		finished: family.Counter("final", "Submissions followed to their outcomes."),
+		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
+	}}
+	t.outcomes = newOutcomes(cfg.Config, cfg.View, cfg.Verifier, t.resolved)
+	t.intake.Store(maxIntake)
+	return t
+}
+
+// Counts is how much a table holds.
+type Counts struct{ Submissions, Watchers, Attestations int }
+
+// Counts returns them.
+func (t *Table) Counts() Counts { return Counts{len(t.byID), t.watching, len(t.outcomes.byAge)} }
+
+// Receive takes executors' messages about submissions.
+func (t *Table) Receive(from wire.NodeID, m wire.Message) {
+	if from.Role != wire.RoleExecutor {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Results:
+		t.provisional(from.Chain, m.Provisional)
+		t.outcomes.receive(from, m)
+	case *wire.Unresolved:
+		for i := range m.IDs {
+			t.unresolved(from, &m.IDs[i])
+		}
+	}
+}
+
+// NoteSlot follows each new slot.
+func (t *Table) NoteSlot() { t.outcomes.release() }
+
+// EndTurn asks for what is late.
+func (t *Table) EndTurn(now time.Time) {
+	t.intake.Store(maxIntake)
+	asked := questions{}
+	t.poll(now, &asked)
+	t.review(now, &asked)
+	asked.send(&t.cfg.Config)
+	t.outcomes.endTurn(now)
+}
+
+// Deadline is when EndTurn has work again. It is asked last in a turn, since the Log's answers may move it.
+func (t *Table) Deadline() time.Time {
+	return timing.Earliest(t.polls.next, t.inquests.next, t.outcomes.deadline())
+}
+
+// Deliver gives each session its updates of this turn.
+func (t *Table) Deliver() {
+	for _, s := range t.told {
+		s.flush()
+	}
+	clear(t.told)
+	t.told = t.told[:0]
+}
+
+// admit takes a watched flight in, or refuses it.
+func (t *Table) admit(f *flight, now time.Time) {
+	f.timing.Accepted = now.Sub(f.arrived)
+	expired := f.expiry < t.cfg.View.Header.Time
+	stop := t.stopOf(f)
+	if expired && f.bundle() { // it goes in no batch, and the log can speak for its chains
+		stop = nil
+	}
+	no := stop
+	if no == nil {
+		no = t.cfg.Admission.Admit(f.claims, !expired, now)
+	}
+	switch first := t.resent(f, no); {
+	case no == nil:
+		f.holds, f.batched = unsaved, true
+		t.cfg.Batch(&f.Submission)
+	case first != nil:
+		t.join(first, f)
+	case stop != nil && f.bundle():
+		t.recall(f, stop)
+	default:
+		t.refuse(f, no)
+	}
+}
+
+// resent returns the flight that a refused submission may join, since following that costs nothing.
+func (t *Table) resent(f *flight, no *refusal.Error) *flight {
+	if no == nil {
+		return nil
+	}
+	if first := t.byID[f.ID]; first != nil && !first.merelyAsked() {
+		return first
+	}
+	return nil
+}
+
+func (t *Table) stopOf(f *flight) *refusal.Error {
+	for i := range f.legs {
+		if no := t.cfg.Admission.Stop(f.legs[i].chain); no != nil {
+			return no
+		}
+	}
+	return nil
+}
+
+// recall finds out whether a bundle for a stopped chain was saved before, perhaps by another gateway. If so it needs no
+// batch, and its sender is owed the outcome.
+func (t *Table) recall(f *flight, no *refusal.Error) {
+	f.dropBytes()
+	f.passive = true
+	subject := f.subject()
+	stopped := func(chain wire.ChainID) bool { return t.cfg.Admission.Stop(chain) != nil }
+	lagging := subject.Chains[slices.IndexFunc(subject.Chains, stopped)]
+	ask := slices.DeleteFunc(slices.Clone(subject.Chains), stopped)
+	started := t.cfg.Log.FindSaved(subject, lagging, ask, true, func(place wire.Place) {
+		if place.Slot == 0 {
+			t.refuse(f, no)
+		} else {
+			t.adopt(f, place)
+		}
+	})
+	if !started {
+		t.refuse(f, admission.ErrOverloaded.On(no.Chain))
+	}
+}
+
+// adopt follows a passive flight, which is saved at a place unless that is zero.
+func (t *Table) adopt(f *flight, place wire.Place) {
+	switch first := t.byID[f.ID]; {
+	case f.over:
+		return
+	case first != nil:
+		t.join(first, f)
+		f = first
+	case len(t.byID) >= maxFlights:
+		t.refuse(f, admission.ErrOverloaded)
+		return
+	default:
+		t.list(f)
+		t.askAbout(f)
+	}
+	if place.Slot != 0 {
+		t.saved(f, place, t.cfg.Now())
+	}
+}
+
+func (t *Table) list(f *flight) { t.byID[f.ID], f.listed = f, true }
+
+// Checked implements batching.Owner.
+func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
+	f, first := s.Handle.(*flight), t.byID[s.ID]
+	switch {
+	case badLeg >= 0:
+		name := t.cfg.Network.Chain(f.legs[badLeg].chain).Name
+		t.refuse(f, refusal.New(refusal.BadSignature, "the signature of leg %d does not hold", badLeg).On(name))
+		return false
+	case first != nil && !first.merelyAsked():
+		t.join(first, f)
+		return false
+	case len(t.byID) >= maxFlights:
+		t.refuse(f, admission.ErrOverloaded)
+		return false
+	case first != nil:
+		t.join(f, first)
+	}
+	t.list(f)
+	return t.stillLive(f)
+}
+
+// stillLive takes a flight that has expired out of batching. An earlier copy of it may have been ordered.
+func (t *Table) stillLive(f *flight) bool {
+	if f.expiry >= t.cfg.View.Header.Time {
+		return true
+	}
+	t.unbatch(f)
+	t.askAbout(f)
+	t.dropIfUnwatched(f)
+	return false
+}
+
+// unbatch is for a flight that the batcher has given back for good.
+func (t *Table) unbatch(f *flight) {
+	if f.holds == unsaved {
+		t.cfg.Admission.Withdraw(f.claims)
+		f.holds = nothing
+	}
+	f.dropBytes()
+}
+
+// Abandoned implements batching.Owner.
+func (t *Table) Abandoned(s *batching.Submission) bool {
+	f := s.Handle.(*flight)
+	if len(f.watchers) > 0 {
+		return t.stillLive(f)
+	}
+	t.unbatch(f)
+	t.end(f)
+	return false
+}
+
+// Ordered implements batching.Owner.
+func (t *Table) Ordered(list []*batching.Submission, o batching.Order) (again []*batching.Submission) {
+	t.metrics.saved.Add(float64(len(list)))
+	waiting := make([]*flight, 0, len(list))
+	for _, s := range list {
+		f := s.Handle.(*flight)
+		if f.validFrom > t.cfg.View.Header.Time && len(f.watchers) > 0 {
+			again = append(again, s) // its sender's clock is ahead of the slot's, so executors skip this entry
+			continue
+		}
+		f.timing.Sealed, f.timing.Certified = o.Sealed.Sub(f.arrived), o.Certified.Sub(f.arrived)
+		if !t.stillLive(f) { // executors skip this entry, so it is no place to be saved in
+			continue
+		}
+		t.cfg.Admission.Saved(f.claims, f.arrived, o.Saved)
+		f.holds, f.orderedIn = running, o.Place.Slot
+		f.orderedAt = o.Saved
+		if f.bundle() || f.over {
+			t.releaseWhenRun(f, o.Saved)
+		}
+		f.dropBytes()
+		t.saved(f, o.Place, o.Saved)
+		t.dropIfUnwatched(f)
+		waiting = append(waiting, f)
+	}
+	t.pollLater(waiting, 0, o.Saved)
+	return again
+}
+
+func (t *Table) releaseWhenRun(f *flight, now time.Time) {
+	for _, claim := range f.claims {
+		t.cfg.Admission.ReleaseWhenRun(claim, f.orderedIn, f.orderedAt, now)
+	}
+	f.holds = nothing
+}
+
+// Quickest implements batching.Owner.
+func (t *Table) Quickest(chain wire.ChainID) uint8 { return t.outcomes.quickest(chain) }
+
+// refuse ends a flight that is in no batch.
+func (t *Table) refuse(f *flight, no *refusal.Error) {
+	t.cfg.Refused(no)
+	t.unbatch(f)
+	t.tell(f, &update.Update{Stage: update.Refused, Refusal: no})
+}
+
+// join moves a flight's watchers to another of the same id, and ends it. It must be in no batch.
+func (t *Table) join(f, from *flight) {
+	for _, w := range from.watchers {
+		t.watch(f, w)
+		if f.stage >= update.Saved {
+			w.tell(f, &update.Update{Stage: update.Saved})
+		}
+		if f.stage == update.Provisional && w.provisional {
+			w.tell(f, &update.Update{Stage: update.Provisional, Legs: f.provisionalLegs()})
+		}
+	}
+	t.watching -= len(from.watchers)
+	from.watchers = nil
+	t.unbatch(from)
+	t.end(from)
+}
+
+func (t *Table) watch(f *flight, w watcher) {
+	w.session.open[w.tag] = watch{f, len(f.watchers)}
+	f.watchers = append(f.watchers, w)
+	t.watching++
+}
+
+// unwatch fills the gap with the last watcher, so it takes no longer when there are many.
+func (t *Table) unwatch(w watch) {
+	f := w.flight
+	gone, last := f.watchers[w.index], f.watchers[len(f.watchers)-1]
+	f.watchers[w.index], last.session.open[last.tag] = last, w
+	f.watchers = f.watchers[:len(f.watchers)-1]
+	delete(gone.session.open, gone.tag)
+	t.watching--
+	t.dropIfUnwatched(f)
+}
+
+// dropIfUnwatched keeps a flight that is in a batch or on its way to one, so that a resend joins it and does not become
+// a copy.
+func (t *Table) dropIfUnwatched(f *flight) {
+	if len(f.watchers) == 0 && !f.batched {
+		t.end(f)
+	}
+}
+
+// end forgets a flight. If it is in a batch, that goes on.
+func (t *Table) end(f *flight) {
+	if f.over {
+		return
+	}
+	if f.listed {
+		delete(t.byID, f.ID)
+	}
+	if f.holds == running {
+		t.releaseWhenRun(f, t.cfg.Now())
+	}
+	for _, w := range f.watchers {
+		delete(w.session.open, w.tag)
+	}
+	t.watching -= len(f.watchers)
+	f.over, f.watchers = true, nil
+	f.inline.watcher[0] = watcher{}
+	for i := range f.legs {
+		f.legs[i] = leg{chain: f.legs[i].chain} // a poll may keep f a little longer
+	}
+}
+
+func (t *Table) tell(f *flight, u *update.Update) {
+	f.stage = u.Stage
+	for _, w := range f.watchers {
+		if u.Stage != update.Provisional || w.provisional {
+			w.tell(f, u)
+		}
+	}
+	if u.Stage.Last() {
+		t.end(f)
+	}
+}
+
+func (t *Table) saved(f *flight, place wire.Place, now time.Time) {
+	if f.over || f.stage >= update.Saved {
+		return
+	}
+	f.place, f.timing.Saved = place, now.Sub(f.arrived)
+	t.tell(f, &update.Update{Stage: update.Saved})
+	t.tellProvisional(f)
+}
+
+func (t *Table) provisional(chain wire.ChainID, results []wire.Provisional) {
+	for i := range results {
+		r := &results[i]
+		f := t.byID[r.ID]
+		if f == nil || !f.Provisional {
+			continue
+		}
+		if l := f.legOn(chain); l != nil && l.provisional == nil {
+			l.provisional = &update.ProvisionalLeg{Chain: chain, Reason: r.Reason, Result: r.Result}
+			t.tellProvisional(f)
+		}
+	}
+}
+
+func (t *Table) tellProvisional(f *flight) {
+	if f.stage != update.Saved || !f.Provisional {
+		return
+	}
+	if legs := f.provisionalLegs(); legs != nil {
+		f.timing.Provisional = t.cfg.Now().Sub(f.arrived)
+		t.tell(f, &update.Update{Stage: update.Provisional, Legs: legs})
+	}
+}

@@ -1,0 +1,208 @@
+package pending
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/gateway/recent"
+	"harborline.example/harborline/internal/gateway/update"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+var (
+	errOldRules = refusal.New(refusal.Unavailable, "the log has not switched to this release's rules").
+			After(200 * time.Millisecond)
+	errSilent = refusal.New(refusal.Unavailable, "too few of the chain's executors answer").After(400 * time.Millisecond)
+)
+
+// Submission is an encoded submission, under a tag that no open submission of its session has.
+type Submission struct {
+	Tag         uint64
+	Bytes       []byte // the gateway keeps them, so they must not change
+	Provisional bool   // its provisional results are wanted
+}
+
+// Session implements gateway.Session.
+type Session struct {
+	table   *Table
+	caller  admission.Caller
+	deliver func([]update.Update)
+
+	open    map[uint64]watch // by tag; nil once it is closed
+	updates []update.Update  // of this turn
+}
+
+// watch says where a tag's watcher is.
+type watch struct {
+	flight *flight
+	index  int
+}
+
+// Open starts a session. It is safe for concurrent use.
+func (t *Table) Open(caller any, deliver func([]update.Update)) *Session {
+	return &Session{table: t, caller: admission.CallerOf(caller), deliver: deliver, open: map[uint64]watch{}}
+}
+
+type tagged struct {
+	tag    uint64
+	flight *flight
+}
+
+var splitters = sync.Pool{New: func() any { return new(wire.Splitter) }}
+
+// Check does all the work on submissions that needs no state, so that it stays out of the turns.
+func (s *Session) Check(arrived time.Time, list []Submission) (submit func(), refused []update.Update) {
+	splitter := splitters.Get().(*wire.Splitter)
+	passed := make([]tagged, 0, len(list))
+	for _, one := range list {
+		f, id, no := s.check(splitter, arrived, one)
+		if no != nil {
+			s.table.cfg.Refused(no)
+			refused = append(refused, update.Update{Tag: one.Tag, ID: id, Stage: update.Refused, Refusal: no})
+		} else {
+			passed = append(passed, tagged{one.Tag, f})
+		}
+	}
+	*splitter = wire.Splitter{}
+	splitters.Put(splitter)
+	if len(passed) == 0 {
+		return nil, refused
+	}
+	return func() { s.submit(arrived, passed) }, refused
+}
+
+func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submission) (*flight, wire.ID, *refusal.Error) {
+	if len(one.Bytes) > wire.MaxSubmissionBytes {
+		return nil, wire.ID{}, refusal.New(refusal.TooLarge, "the submission has %d bytes, and the limit is %d",
+			len(one.Bytes), wire.MaxSubmissionBytes)
+	}
+	if s.table.intake.Add(-int64(admission.Cost(len(one.Bytes)))) < 0 {
+		return nil, wire.ID{}, admission.ErrOverloaded
+	}
+	n, f := s.table.cfg.Network, new(flight)
+	f.Legs, f.Provisional = f.inline.raw[:0], one.Provisional
+	if err := splitter.Split(n, one.Bytes, &f.RawSubmission); err != nil {
+		return nil, f.ID, refusal.OfSubmission(err)
+	}
+	if no := checkTimes(n, &splitter.Header, arrived); no != nil {
+		return nil, f.ID, no
+	}
+	f.describe(&splitter.Header, n.Params, arrived)
+	for i, leg := range f.Legs {
+		f.Size += f.EntryBytes(i)
+		f.claims = append(f.claims, admission.NewClaim(s.caller, leg.Signer(), leg.Chain, f.EntryBytes(i)))
+		f.legs[i].signer = recent.PrintOf(leg.Signer())
+	}
+	return f, f.ID, nil
+}
+
+func checkTimes(n *wire.Network, h *wire.Header, arrived time.Time) *refusal.Error {
+	switch lifetime := n.Params.Lifetime(); {
+	case h.Expiry > wire.TimeOf(arrived).Add(lifetime+clockSlack):
+		return refusal.New(refusal.ExpiryTooFar, "the expiry may be at most %v ahead", lifetime)
+	case h.NotBefore != 0 && n.Rules().Legacy(): // under those rules it would end its section
+		return errOldRules
+	}
+	if early := h.NotBefore.Std().Sub(arrived); early > 0 {
+		return refusal.New(refusal.NotYetValid, "the submission is valid only in %v", early).After(early)
+	}
+	return nil
+}
+
+func (s *Session) submit(arrived time.Time, list []tagged) {
+	if s.open == nil {
+		return
+	}
+	t, now := s.table, s.table.cfg.Now()
+	closed := cmp.Or(t.cfg.Closed(now), t.cfg.Admission.Closed(arrived, now))
+	for _, one := range list {
+		if no := cmp.Or(s.checkTag(one.tag), closed); no != nil {
+			t.cfg.Refused(no)
+			s.put(&update.Update{Tag: one.tag, ID: one.flight.ID, Stage: update.Refused, Refusal: no})
+			continue
+		}
+		t.watch(one.flight, watcher{s, one.tag, one.flight.Provisional})
+		t.admit(one.flight, now)
+	}
+}
+
+func (s *Session) checkTag(tag uint64) *refusal.Error {
+	if _, taken := s.open[tag]; taken {
+		return refusal.New(refusal.Malformed, "tag %d is in use", tag)
+	}
+	if len(s.open) >= maxOpenTags || s.table.watching >= maxWatchers {
+		return admission.ErrOverloaded
+	}
+	return nil
+}
+
+// Cancel ends the interest in those of some tags that are open, and returns their number.
+func (s *Session) Cancel(tags []uint64) (count int) {
+	for _, tag := range tags {
+		if w, open := s.open[tag]; open {
+			s.table.unwatch(w)
+			count++
+		}
+	}
+	return count
+}
+
+// Close cancels all tags, for good.
+func (s *Session) Close() {
+	s.Cancel(slices.Sorted(maps.Keys(s.open)))
+	s.open = nil
+}
+
+func (s *Session) put(u *update.Update) {
+	if len(s.updates) == 0 {
+		s.table.told = append(s.table.told, s)
+	}
+	s.updates = append(s.updates, *u)
+}
+
+func (s *Session) flush() {
+	if s.open != nil {
+		s.deliver(s.updates)
+	}
+	if clear(s.updates); cap(s.updates) > maxSpareUpdates {
+		s.updates = nil
+	}
+	s.updates = s.updates[:0]
+}
+
+// Ending waits for the last update of the submission with a well-formed header, and does not send it. It returns the
+// event that ends the wait.
+func (t *Table) Ending(h *wire.Header, done func(*update.Update, *refusal.Error)) (cancel func()) {
+	var deadline interface{ Cancel() }
+	s := t.Open(nil, func(updates []update.Update) {
+		if u := updates[len(updates)-1]; u.Stage.Last() {
+			deadline.Cancel()
+			done(&u, u.Refusal)
+		}
+	})
+	if no := s.checkTag(0); no != nil {
+		done(nil, no)
+		return func() {}
+	}
+	deadline = t.cfg.After(endingLife, func() {
+		if w, open := s.open[0]; open { // or else its last update comes at the end of this turn
+			silent := w.flight.legs[max(slices.IndexFunc(w.flight.legs, leg.silent), 0)].chain
+			s.Close()
+			done(nil, errSilent.On(t.cfg.Network.Chain(silent).Name))
+		}
+	})
+	f := &flight{passive: true}
+	f.ID = h.ID()
+	f.describe(h, t.cfg.Network.Params, t.cfg.Now())
+	t.watch(f, watcher{session: s})
+	t.adopt(f, wire.Place{})
+	return func() {
+		deadline.Cancel()
+		s.Close()
+	}
+}
