@@ -69,7 +69,8 @@ type service struct {
 	log      *slog.Logger
 	metrics  *metrics
 
-	streams streams
+	streams  streams
+	watchers watchBudget
 	// approving keeps the signatures of changes, which anyone may send, to one processor.
 	approving sync.Mutex
 }
@@ -117,6 +118,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 	s := &service{
 		network: n, core: c, do: cfg.Do, post: cfg.Post, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
 	}
+	s.watchers = newWatchBudget()
 	s.streams = streams{metrics: s.metrics, held: map[*access.Caller][]*place{}}
 	guard := access.New(cfg.Clients, cfg.Metrics, s.metrics.limited)
 	secure, err := cfg.Clients.TLS(log, cfg.Metrics)

@@ -18,6 +18,7 @@ import (
 const watchHeartbeat = time.Second
 
 // Watch asks for a span only once the last one is written, so a slow reader holds one span and falls behind alone.
+// All watchers together are held to the watchBudget.
 func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.ServerStream[pb.WatchResponse]) error {
 	chain, r := parseChain(s.network, req.GetChain())
 	if r != nil {
@@ -28,8 +29,12 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 		return connectError(no)
 	}
 	defer end(nil)
+	heartbeat := func() error { return out.Send(new(pb.WatchResponse)) }
 	for from, page := wire.Slot(req.GetFromSlot()), req.GetFromPage(); ; {
-		reply, err := s.nextSpan(ctx, chain, from, page, out)
+		reply, err := s.nextSpan(ctx, chain, from, page, heartbeat)
+		if err == nil {
+			err = s.watchers.wait(ctx, callerOf(ctx), len(reply.Data), !req.GetCanonicalOnly(), heartbeat)
+		}
 		if err == nil {
 			err = out.Send(s.showSpan(reply, req.GetCanonicalOnly()))
 		}
@@ -44,34 +49,25 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 
 // nextSpan sends heartbeats while it waits.
 func (s *service) nextSpan(
-	ctx context.Context, chain wire.ChainID, from wire.Slot, page uint32,
-	out *connect.ServerStream[pb.WatchResponse],
+	ctx context.Context, chain wire.ChainID, from wire.Slot, page uint32, heartbeat func() error,
 ) (*gateway.SpanReply, error) {
-	replies, refusals := make(chan *gateway.SpanReply, 1), make(chan *refusal.Error, 1)
+	var reply *gateway.SpanReply
+	answered := make(chan *refusal.Error, 1)
 	cancel := s.start(func() gateway.Cancel {
-		return s.core.Span(chain, from, page, func(reply *gateway.SpanReply, r *refusal.Error) {
-			if r != nil {
-				refusals <- r
-			} else {
-				replies <- reply
-			}
+		return s.core.Span(chain, from, page, func(span *gateway.SpanReply, no *refusal.Error) {
+			reply = span
+			answered <- no
 		})
 	})
-	var err error
-	for err == nil {
-		select {
-		case reply := <-replies:
-			return reply, nil
-		case r := <-refusals:
-			return nil, connectError(r)
-		case <-time.After(watchHeartbeat):
-			err = out.Send(new(pb.WatchResponse))
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
+	no, err := receive(ctx, answered, heartbeat)
+	switch {
+	case err != nil:
+		cancel()
+		return nil, err
+	case no != nil:
+		return nil, connectError(no)
 	}
-	cancel()
-	return nil, err
+	return reply, nil
 }
 
 func (s *service) showSpan(reply *gateway.SpanReply, canonicalOnly bool) *pb.WatchResponse {

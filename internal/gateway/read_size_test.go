@@ -14,7 +14,12 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-type memory struct{ held, limit int }
+type memory struct {
+	caller      string
+	held, limit int
+}
+
+func (m *memory) Caller() string { return m.caller }
 
 func (m *memory) Take(bytes int) *refusal.Error {
 	if m.held+bytes > m.limit {

@@ -189,7 +189,7 @@ func TestAChainThatDoesNotAnswerHoldsUpOnlyItsOwnReads(t *testing.T) {
 	req := gateway.ReadRequest{Questions: []gateway.Question{{Chain: 1, Question: wire.Question{Query: "total"}}}}
 	flood := func(caller string, count int) {
 		w.on(0, func(g *gateway.Gateway) {
-			for req.Caller = caller; count > 0; count-- {
+			for req.Memory = (&memory{caller: caller, limit: 1 << 30}); count > 0; count-- {
 				g.Read(req, func(_ *gateway.ReadReply, no *refusal.Error) {
 					if no == nil {
 						served[caller]++

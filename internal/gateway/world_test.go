@@ -33,6 +33,12 @@ func counting() *app.Application {
 	app.Query(a, "total", "The count.", func(v *app.View, _ app.None) (uint64, error) {
 		return total.Get(v, app.None{}), nil
 	})
+	app.Query(a, "scan", "Reads the count so many times.", func(v *app.View, times uint32) (bool, error) {
+		for range times {
+			total.Get(v, app.None{})
+		}
+		return true, nil
+	})
 	app.Query(a, "text", "So many letters.", func(_ *app.View, size uint32) (string, error) {
 		return strings.Repeat("a", int(size)), nil
 	})

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,6 +40,7 @@ type Guard struct {
 	gauge    prometheus.Gauge
 	keyless  prometheus.Counter
 	memory   memory
+	callers  atomic.Uint64 // ever made
 
 	mu          sync.Mutex
 	connections int

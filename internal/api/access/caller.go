@@ -1,6 +1,7 @@
 package access
 
 import (
+	"strconv"
 	"sync"
 	"time"
 
@@ -18,7 +19,10 @@ const retryAfter = 100 * time.Millisecond
 type Caller struct {
 	// Calls and Streams count those in progress.
 	Calls, Streams Places
+	// WatchTurn holds a token while none of its watchers waits to send a large span.
+	WatchTurn chan struct{}
 
+	id      string // no other caller has had it
 	name    string
 	served  prometheus.Counter
 	limited *prometheus.CounterVec
@@ -35,6 +39,9 @@ func (g *Guard) newCaller(name string, q Quota, served prometheus.Counter) *Call
 		requests: rate.NewLimiter(rate.Limit(q.RequestsPerSecond), q.RequestsPerSecond),
 		bytes:    rate.NewLimiter(rate.Limit(q.BytesPerSecond), max(q.BytesPerSecond, wire.MaxSubmissionBytes)),
 	}
+	c.id = strconv.FormatUint(g.callers.Add(1), 10)
+	c.WatchTurn = make(chan struct{}, 1)
+	c.WatchTurn <- struct{}{}
 	c.Calls = Places{c, "calls", make(chan struct{}, q.Calls)}
 	c.Streams = Places{c, "streams", make(chan struct{}, q.Streams)}
 	return c

@@ -39,6 +39,9 @@ type Lease struct {
 // Lease starts a lease of nothing.
 func (c *Caller) Lease() *Lease { return &Lease{caller: c} }
 
+// Caller tells the lease's caller from all others.
+func (l *Lease) Caller() string { return l.caller.id }
+
 // Take takes bytes that are about to be allocated, or says why they may not be.
 func (l *Lease) Take(bytes int) *refusal.Error { return l.take(bytes, 0) }
 

@@ -68,6 +68,8 @@ func (q *Question) Check() *refusal.Error {
 
 // Memory is a caller's share of the gateway's memory. A read takes from it as it grows, and gives all back as it ends.
 type Memory interface {
+	// Caller says whose it is. Gateways and executors share out what they can do among callers.
+	Caller() string
 	Take(bytes int) *refusal.Error
 	Free(bytes int)
 }
@@ -77,7 +79,6 @@ type ReadRequest struct {
 	Questions []Question
 	Mode      ReadMode
 	Slot      wire.Slot
-	Caller    string // gateways and executors share out what they can do among callers
 	Memory    Memory // nil if the read is charged to nobody
 }
 
@@ -92,11 +93,12 @@ type ReadReply struct {
 type read struct {
 	ReadRequest
 	done     func(*ReadReply, *refusal.Error) // nil once it is over
-	caller   uint64                           // stands for Caller among executors
-	admitted int                              // questions that have room in the budget
-	held     int                              // of Memory
-	fresh    bool                             // it does not wait for the barrier
-	unwait   ask.Cancel                       // stops the wait for a past slot's header
+	caller   string
+	alias    uint64     // stands for the caller among executors
+	admitted int        // questions that have room in the budget
+	held     int        // of Memory
+	fresh    bool       // it does not wait for the barrier
+	unwait   ask.Cancel // stops the wait for a past slot's header
 
 	attempt
 }
@@ -170,14 +172,17 @@ func (s *Service) Read(req ReadRequest, done func(*ReadReply, *refusal.Error)) a
 }
 
 func (s *reads) begin(r *read) ask.Cancel {
+	if r.Memory != nil {
+		r.caller = r.Memory.Caller()
+	}
 	if no := s.admit(r); no != nil {
 		s.finish(r, no)
 		return ask.NothingToCancel
 	}
 	name := fnv.New64a()
 	name.Write(s.salt)
-	name.Write([]byte(r.Caller))
-	r.caller = name.Sum64()
+	name.Write([]byte(r.caller))
+	r.alias = name.Sum64()
 	switch {
 	case r.Mode == ReadFinal:
 		s.barrier.hold(func(floor wire.View, ok bool) { s.passed(r, floor, ok) })
@@ -206,7 +211,7 @@ func (s *reads) admit(r *read) *refusal.Error {
 		if no := s.stuck(r, q.Chain); no != nil {
 			return no
 		}
-		if !s.budget.take(holder{q.Chain, r.Caller}) {
+		if !s.budget.take(holder{q.Chain, r.caller}) {
 			return s.on(q.Chain, errTooManyReads)
 		}
 		r.admitted++
@@ -377,7 +382,7 @@ func (s *reads) close(r *read) {
 	s.held.Close(r)
 	s.readings.closeAll(r)
 	for i := range r.admitted {
-		s.budget.free(holder{r.Questions[i].Chain, r.Caller})
+		s.budget.free(holder{r.Questions[i].Chain, r.caller})
 	}
 	r.free(r.held)
 	r.Questions = nil // lists may keep the read for a while, and its memory is no longer paid for

@@ -54,6 +54,7 @@ type readings struct {
 	request  uint64
 	asked    *ask.Table[uint64, *inquiry]
 	toAnswer timing.Estimate
+	heard    map[wire.NodeID]time.Time // when each executor last served a read
 
 	boxes  map[address]*wire.AskReads
 	filled []address // in a fixed order
@@ -67,7 +68,7 @@ type address struct {
 func newReadings(b *base, verifier *quorum.Verifier, executors *preference) *readings {
 	s := &readings{
 		base: b, verifier: verifier, executors: executors, request: b.cfg.Rand().Uint64() >> 16,
-		boxes: map[address]*wire.AskReads{},
+		heard: map[wire.NodeID]time.Time{}, boxes: map[address]*wire.AskReads{},
 	}
 	s.asked = ask.NewTable(ask.Policy[uint64, *inquiry]{
 		Send: s.send, Life: questionLife,
@@ -176,7 +177,7 @@ func (s *readings) post(q *inquiry, executor uint8, lazy bool) {
 		s.filled = append(s.filled, at)
 	}
 	box.Reads = append(box.Reads, wire.Read{
-		Request: q.request, Caller: r.caller, Slot: r.slot, Time: r.time, Ahead: r.ahead,
+		Request: q.request, Caller: r.alias, Slot: r.slot, Time: r.time, Ahead: r.ahead,
 		Provisional: r.Mode == ReadProvisional, Question: r.Questions[q.index].Question,
 	})
 }
@@ -204,6 +205,7 @@ func (s *readings) receive(from wire.NodeID, m *wire.Answers) {
 		switch q := s.asked.Get(a.Request); {
 		case q == nil || q.chain != from.Chain || q.answered.Has(from.Index):
 		case a.Status == wire.ReadServed && q.fits(&a.Reading):
+			s.heard[from] = s.cfg.Now()
 			q.answered.Add(from.Index)
 			s.count(q, from.Index, a)
 		case a.Status == wire.ReadTooOld:
@@ -265,16 +267,28 @@ func sameReading(a, b *wire.Reading) bool {
 		a.Reason == b.Reason && bytes.Equal(a.Result, b.Result)
 }
 
+// blame has those asked last that were outvoted, or have served nothing meanwhile. One that is only slow with this
+// question may be making its caller wait for its allowance, which must not change whom other callers' reads go to.
+func (s *readings) blame(q *inquiry, v *version) {
+	helpers := v.from
+	for i, id := range s.net.Executors(q.chain).Nodes {
+		if !q.answered.Has(uint8(i)) && s.heard[id].After(q.since) {
+			helpers.Add(uint8(i))
+		}
+	}
+	s.executors.helped(q.chain, helpers)
+}
+
 func (s *readings) settle(q *inquiry, v *version, signatures []wire.TreeSignature) {
 	if q.closed {
 		return
 	}
-	s.close(q, v)
 	if q.widened {
-		s.executors.helped(q.chain, v.from)
+		s.blame(q, v)
 	} else if !q.read.ahead { // an answer that needed no second try cannot teach a long wait
 		s.toAnswer.Observe(min(s.cfg.Now().Sub(q.since), longestSample))
 	}
+	s.close(q, v)
 	r := q.read
 	r.readings[q.index] = wire.SignedReading{Statement: v.reading, Signatures: signatures}
 	r.missing--

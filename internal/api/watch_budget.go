@@ -1,0 +1,70 @@
+package api
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"harborline.example/harborline/internal/api/access"
+)
+
+const (
+	// Watchers may use a third of the processors, and at most two.
+	watchShare, mostWatchCores = 1.0 / 3, 2
+	// watchBurst is the processor time that they can save up.
+	watchBurst = 100 * time.Millisecond
+	// What it costs to send a span, each byte of its data, and each byte if its outcomes are shown too.
+	spanCost, sentByteCost, shownByteCost = 30 * time.Microsecond, 4 * time.Nanosecond, 200 * time.Nanosecond
+	// A span that costs at most lightSpan is that of a watcher who keeps up, and does not wait for its caller's others.
+	lightSpan = time.Millisecond
+)
+
+// watchBudget is the processor time that all of a gateway's watchers share. Each caller has one place in its queue, so
+// callers take turns however many watchers they have.
+type watchBudget struct{ micros *rate.Limiter }
+
+func newWatchBudget() watchBudget {
+	cores := min(float64(runtime.NumCPU())*watchShare, mostWatchCores)
+	return watchBudget{rate.NewLimiter(rate.Limit(cores*1e6), int(watchBurst.Microseconds()))}
+}
+
+// wait returns once a span may be sent. Meanwhile it calls heartbeat, whose error ends the wait.
+func (b watchBudget) wait(ctx context.Context, caller *access.Caller, bytes int, shown bool, heartbeat func() error) error {
+	cost := spanCost + time.Duration(bytes)*sentByteCost
+	if shown {
+		cost += time.Duration(bytes) * shownByteCost
+	}
+	if cost > lightSpan {
+		if _, err := receive(ctx, caller.WatchTurn, heartbeat); err != nil {
+			return err
+		}
+		defer func() { caller.WatchTurn <- struct{}{} }()
+	}
+	for ; cost > 0; cost -= watchBurst {
+		delay := b.micros.ReserveN(time.Now(), int(min(cost, watchBurst).Microseconds())).Delay()
+		if delay == 0 {
+			continue
+		}
+		if _, err := receive(ctx, time.After(delay), heartbeat); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receive waits for a value, and calls heartbeat after each watchHeartbeat without one.
+func receive[T any](ctx context.Context, from <-chan T, heartbeat func() error) (value T, err error) {
+	for err == nil {
+		select {
+		case value = <-from:
+			return value, nil
+		case <-time.After(watchHeartbeat):
+			err = heartbeat()
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return value, err
+}

@@ -1,0 +1,132 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// reader makes final reads of one chain through the first gateway, and keeps the longest wait.
+type reader struct {
+	w       *world
+	chain   wire.ChainID
+	open    int
+	longest time.Duration
+}
+
+func (r *reader) read() {
+	began := r.w.Elapsed()
+	req := gateway.ReadRequest{Questions: []gateway.Question{{Chain: r.chain, Question: wire.Question{Query: "total"}}}}
+	r.open++
+	r.w.on(0, func(g *gateway.Gateway) {
+		g.Read(req, func(_ *gateway.ReadReply, no *refusal.Error) {
+			require.Nil(r.w.t, no)
+			r.open--
+			r.longest = max(r.longest, r.w.Elapsed()-began)
+		})
+	})
+}
+
+// beside reads in each tick for a while, beside submissions to chain 2, and returns the longest waits of both.
+func (r *reader) beside(d time.Duration) (write, read time.Duration) {
+	var attempts []*attempt
+	for r.longest = 0; d > 0; d -= tick {
+		attempts = append(attempts, r.w.send(add(2)))
+		r.read()
+		r.w.Run(tick)
+	}
+	write = r.w.longestWait(attempts)
+	require.True(r.w.t, r.w.RunUntil(time.Second, func() bool { return r.open == 0 }))
+	return write, r.longest
+}
+
+func TestReadsOfABusyChainWakeNoExecutorAndNeedNoSignatureOfTheirOwn(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	r := &reader{w: w, chain: 2}
+	r.beside(time.Second)
+	asked := map[bool]int{}
+	signed := map[[64]byte]bool{}
+	var answers [][64]byte
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.AskReads:
+			asked[m.Reads[0].Ahead]++
+		case *wire.Results:
+			signed[m.Signature.Signature] = true
+		case *wire.Answers:
+			answers = append(answers, m.Answers[0].Signature.Signature)
+		}
+		return m
+	}
+	_, longest := r.beside(2 * time.Second)
+	require.Less(t, 10*asked[false], asked[true], "few are asked promptly")
+	alone := 0
+	for _, signature := range answers {
+		if !signed[signature] {
+			alone++
+		}
+	}
+	require.Less(t, 10*alone, len(answers), "nearly all share the signature of a slot's outcomes")
+	require.Less(t, longest, 30*time.Millisecond)
+
+	r.chain = 1 // which no slot wakes
+	_, longest = r.beside(time.Second)
+	require.Less(t, longest, 30*time.Millisecond)
+}
+
+func TestALoneReadOfAnIdleNetworkWaitsForNoSlot(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	r := &reader{w: w, chain: 1}
+	for range 20 {
+		r.read()
+		w.Run(137 * time.Millisecond)
+	}
+	require.Zero(t, r.open)
+	require.Less(t, r.longest, w.Network.Params.SlotInterval()/2)
+}
+
+func TestHeavyReadsDelayNoOtherCaller(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	r := &reader{w: w, chain: 2}
+	r.beside(time.Second)
+	writeAlone, readAlone := r.beside(time.Second)
+
+	const scanCost = 4 * time.Millisecond // nearly all its fuel
+	scans, mostAtOnce := map[wire.NodeID]int{}, 0
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if answers, ok := m.(*wire.Answers); ok {
+			before := scans[from.ID]
+			for _, a := range answers.Answers {
+				if string(a.Reading.Result) == "true" {
+					scans[from.ID]++
+				}
+			}
+			mostAtOnce = max(mostAtOnce, scans[from.ID]-before)
+		}
+		return m
+	}
+	for caller := range 4 {
+		req := gateway.ReadRequest{Memory: &memory{caller: fmt.Sprint(caller), limit: 1 << 30}}
+		for i := range gateway.MaxQuestions {
+			question := wire.Question{Query: "scan", Args: fmt.Append(nil, 15_000+i)}
+			req.Questions = append(req.Questions, gateway.Question{Chain: 2, Question: question})
+		}
+		w.on(0, func(g *gateway.Gateway) { g.Read(req, func(*gateway.ReadReply, *refusal.Error) {}) })
+	}
+	began := w.Elapsed()
+	write, read := r.beside(time.Second)
+	require.LessOrEqual(t, write, 2*writeAlone)
+	require.LessOrEqual(t, read, 2*readAlone)
+	require.LessOrEqual(t, mostAtOnce, 1, "a slot waits for one heavy query at most")
+	require.NotEmpty(t, scans)
+	for _, count := range scans {
+		require.Less(t, time.Duration(count)*scanCost, (w.Elapsed()-began)*2/3, "they get about half of the time")
+	}
+}
