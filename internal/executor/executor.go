@@ -68,6 +68,7 @@ type executor struct {
 	// through is the newest slot whose header has been seen. What is in force in later ones is not known.
 	through wire.Slot
 	changes uint32 // of the registry when it was last looked at
+	inRow   bool   // the last slice had batches, and followed another within two slots
 	// withholding says that results and reports are kept back. It follows the duty at the start of EndTurn.
 	withholding bool
 }
@@ -214,6 +215,7 @@ func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 
 func (e *executor) deliver(p *wire.ProvenSlice) {
 	e.noteRegistry(&p.Header)
+	e.inRow = len(p.Slice.Batches) > 0 && p.Slice.Prev+2 >= p.Header.Slot
 	e.clock.Delivered(p.Header.Time)
 	e.inbox.Add(p, e.clock.Local(p.Header.Time))
 	e.reporter.Delivered(p.Slice.Reports)
@@ -358,7 +360,9 @@ func (e *executor) steerFollower(now time.Time) {
 		f.Wake(f.Head() + 1)
 	}
 	timer, asked := e.runner.Replica().Chain.NextTimer(), e.queries.Awaited(f.Head())
-	if timer > f.Head() && (asked == 0 || timer < asked) {
+	// Asking costs a message. While slices come in a row, the next will pass the timer anyway, or else the follower
+	// probes after a short silence. A standby at rest can wait for either.
+	if !e.inRow && !e.withholding && timer > f.Head() && (asked == 0 || timer < asked) {
 		f.Wake(timer)
 	} else {
 		f.Wake(asked)
