@@ -17,7 +17,7 @@ import (
 const (
 	// While there are events, the load is judged every reactEvery, and the heap every gcEvery.
 	reactEvery, gcEvery = 30 * time.Millisecond, 250 * time.Millisecond
-	// limitEvery is how often a node that wants more processors finds out how many it may have.
+	// limitEvery is how often a node finds out how much memory it may have, and how many processors if it wants more.
 	limitEvery = 10 * time.Second
 	// halfLife is how quickly a past peak is forgotten.
 	halfLife = 2 * time.Second
@@ -37,13 +37,13 @@ const (
 
 // governor is run by the turns themselves, so that a burst is seen at once and yet an idle node is not woken.
 type governor struct {
-	procs           procsGovernor
-	gc              gcGovernor
-	setProcs, setGC bool
+	procs    procsGovernor
+	gc       gcGovernor
+	setProcs bool
 }
 
 // Govern adjusts the runtime from now on, for a Parallel or Serial node. It leaves alone what the
-// environment sets with GOMAXPROCS or GOGC. Only one host of a process may govern.
+// environment sets with GOMAXPROCS or GOGC, and keeps within GOMEMLIMIT. Only one host of a process may govern.
 func (h *Host) Govern(busyShare float64) {
 	h.Do(func() {
 		now := time.Now()
@@ -51,9 +51,12 @@ func (h *Host) Govern(busyShare float64) {
 			procs: procsGovernor{
 				busyShare: busyShare, cores: peakRate{at: now, total: cpuSeconds()},
 			},
-			gc:       gcGovernor{percent: 100, allocation: peakRate{at: now}},
-			setProcs: os.Getenv("GOMAXPROCS") == "", setGC: os.Getenv("GOGC") == "",
+			gc: gcGovernor{
+				setPercent: os.Getenv("GOGC") == "", percent: 100, allocation: peakRate{at: now}, memory: newMemoryGovernor(),
+			},
+			setProcs: os.Getenv("GOMAXPROCS") == "",
 		}
+		h.governor.gc.memory.adjust(now, 0) // loading a state can take long, and makes no turn
 	})
 }
 
@@ -64,7 +67,7 @@ func (g *governor) adjust(now time.Time) {
 	if g.setProcs && now.Sub(g.procs.cores.at) > reactEvery {
 		g.procs.adjust()
 	}
-	if g.setGC && now.Sub(g.gc.allocation.at) > gcEvery {
+	if now.Sub(g.gc.allocation.at) > gcEvery {
 		g.gc.adjust()
 	}
 }
@@ -111,7 +114,9 @@ func cpuSeconds() float64 {
 }
 
 type gcGovernor struct {
+	setPercent bool
 	percent    float64
+	memory     memoryGovernor
 	allocation peakRate
 }
 
@@ -121,7 +126,8 @@ func (g *gcGovernor) adjust() {
 	metrics.Read(samples)
 	headroom := min(max(g.allocation.update(float64(samples[0].Value.Uint64())), minHeadroom), maxHeadroom)
 	want := max(100*headroom/max(float64(samples[1].Value.Uint64()), leastLive), minGCPercent)
-	if math.Abs(want-g.percent) > g.percent/4 {
+	g.memory.adjust(g.allocation.at, int64(samples[1].Value.Uint64()))
+	if g.setPercent && math.Abs(want-g.percent) > g.percent/4 {
 		g.percent = want
 		debug.SetGCPercent(int(want))
 	}

@@ -16,7 +16,13 @@ func hugePage(owner *arena) []byte {
 		return make([]byte, hugeBytes)
 	}
 	_ = unix.Madvise(region, unix.MADV_HUGEPAGE) // only a hint
-	runtime.AddCleanup(owner, func(region []byte) { _ = unix.Munmap(region) }, region)
+	mapped.Add(hugeBytes)
+	runtime.AddCleanup(owner, unmap, region)
 	skip := -uintptr(unsafe.Pointer(&region[0])) % hugeBytes // the rest is never touched, and so costs nothing
 	return region[skip:][:hugeBytes:hugeBytes]
+}
+
+func unmap(region []byte) {
+	_ = unix.Munmap(region) // it cannot fail for a whole mapping
+	mapped.Add(-hugeBytes)
 }

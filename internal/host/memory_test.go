@@ -1,0 +1,52 @@
+package host
+
+import (
+	"math"
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/state"
+)
+
+func TestTheHeapGetsWhatTheStateLeavesOfTheLimit(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	const mib = 1 << 20
+	now, container := time.Now(), int64(512*mib)
+	g := memoryGovernor{asked: math.MaxInt64, outer: func() int64 { return container }}
+	limitWith := func(live int64) int64 {
+		now = now.Add(2 * limitEvery)
+		g.adjust(now, live)
+		return debug.SetMemoryLimit(-1)
+	}
+	require.EqualValues(t, 512*mib, limitWith(0))
+
+	table := state.NewTable()
+	for key := range byte(255) {
+		table.Set([]byte{key}, make([]byte, 120<<10))
+	}
+	if runtime.GOOS == "linux" {
+		require.InDelta(t, 30*mib, state.MappedBytes(), 4*mib)
+	}
+	require.Equal(t, 512*mib-state.MappedBytes(), limitWith(0))
+
+	container = 256 * mib
+	require.Equal(t, 256*mib-state.MappedBytes(), limitWith(0), "a container can be resized")
+	g.asked = 128 * mib
+	require.Equal(t, 128*mib-state.MappedBytes(), limitWith(0), "GOMEMLIMIT counts the state too")
+	require.Greater(t, limitWith(200*mib), int64(240*mib), "the collector would never rest")
+
+	runtime.KeepAlive(table)
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return state.MappedBytes() == 0
+	}, time.Minute, time.Millisecond)
+}
+
+func TestEveryMachineHasALimit(t *testing.T) {
+	require.Greater(t, outerLimit(), int64(64<<20))
+	require.Less(t, outerLimit(), int64(1<<50))
+}
