@@ -83,7 +83,7 @@ func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lookup
 		return nil, connectError(r)
 	}
 	reply, err := await(ctx, s, func(done func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel {
-		return s.core.Lookup(id, chain, done)
+		return s.core.Lookup(meterOf(ctx).lease.Caller(), id, chain, done)
 	})
 	if err != nil {
 		return nil, err

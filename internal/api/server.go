@@ -45,7 +45,7 @@ const (
 type core interface {
 	Open(caller any, deliver func([]gateway.Update)) gateway.Session
 	FinalHeader() []byte
-	Lookup(wire.ID, wire.ChainID, func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel
+	Lookup(string, wire.ID, wire.ChainID, func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel
 	Ending(*wire.Header, func(*gateway.Update, *refusal.Error)) gateway.Cancel
 	Slices(wire.ChainID, wire.Slot, func(*wire.FoundSlices, *refusal.Error)) gateway.Cancel
 	Read(gateway.ReadRequest, func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel

@@ -33,7 +33,7 @@ func TestFinalIDIsNeverNotFound(t *testing.T) {
 			}
 			lookUp := func() (*gateway.LookupReply, *refusal.Error) {
 				return ask(w, 1, func(g *gateway.Gateway, done func(*gateway.LookupReply, *refusal.Error)) {
-					g.Lookup(s.Header.ID(), 1, done)
+					g.Lookup("", s.Header.ID(), 1, done)
 				})
 			}
 			_, no := lookUp()

@@ -116,7 +116,7 @@ func TestLookupFetchAndRoots(t *testing.T) {
 	s := w.sign(time.Minute, call{1, "add", 3000}, add(2))
 	lookup := func() (*gateway.LookupReply, *refusal.Error) {
 		return ask(w, 1, func(g *gateway.Gateway, done func(*gateway.LookupReply, *refusal.Error)) {
-			g.Lookup(s.Header.ID(), 2, done)
+			g.Lookup("", s.Header.ID(), 2, done)
 		})
 	}
 	_, no := lookup()

@@ -115,7 +115,7 @@ func TestOldOutcomesAreAnsweredAlsoAfterAllExecutorsLostThem(t *testing.T) {
 	}
 	lookup := func(id wire.ID) *refusal.Error {
 		_, no := ask(w, 1, func(g *gateway.Gateway, done func(*gateway.LookupReply, *refusal.Error)) {
-			g.Lookup(id, 1, done)
+			g.Lookup("", id, 1, done)
 		})
 		return no
 	}

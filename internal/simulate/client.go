@@ -166,7 +166,7 @@ func (r *run) end(c *call, fate record.Fate) {
 // lookUp asks one chain about a submission. done runs unless the answer is not believed.
 func (r *run) lookUp(s *submission, chain wire.ChainID, done func(*gateway.LookupReply, *refusal.Error)) {
 	r.onGateway(func(m *machine, g *gateway.Gateway) {
-		g.Lookup(s.id, chain, func(reply *gateway.LookupReply, no *refusal.Error) {
+		g.Lookup("", s.id, chain, func(reply *gateway.LookupReply, no *refusal.Error) {
 			var err error
 			if no == nil && reply.Outcome != nil {
 				chains, u := []wire.ChainID{chain}, gateway.Update{Outcomes: []gateway.ChainOutcome{*reply.Outcome}}

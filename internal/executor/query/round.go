@@ -11,7 +11,7 @@ import (
 
 const (
 	// A round has up to roundReads. It starts no more of them once they have cost roundCost, or it has taken roundTime.
-	roundReads           = 128
+	roundReads           = 256
 	roundCost, roundTime = time.Millisecond, 3 * time.Millisecond
 	// briefReads is the most reads that a slot's outcomes wait for.
 	briefReads = 48

@@ -54,7 +54,7 @@ func (s *spans) endTurn(now time.Time) (deadline time.Time) {
 		return time.Time{}
 	}
 	deadline = s.waiting[0].since.Add(patience)
-	for source := range history.Source(history.Sources) {
+	for source := range history.Sources {
 		due := s.next(source)
 		if due < 0 {
 			continue

@@ -62,8 +62,10 @@ func newLookups(b *base, barrier *barrier) *lookups {
 
 // Lookup asks a chain about an id. It does not wait for an outcome. NotFound is as fresh as a final read: it
 // is never said of an id that had a place on the chain when the call was made.
-func (s *Service) Lookup(id wire.ID, chain wire.ChainID, done func(*LookupReply, *refusal.Error)) ask.Cancel {
-	return s.lookups.start("", wire.Wanted{ID: id}, chain, done)
+func (s *Service) Lookup(
+	caller string, id wire.ID, chain wire.ChainID, done func(*LookupReply, *refusal.Error),
+) ask.Cancel {
+	return s.lookups.start(caller, wire.Wanted{ID: id}, chain, done)
 }
 
 // Outcome takes each proven outcome that the gateway gets, since that is how executors answer a lookup.

@@ -69,9 +69,10 @@ type pages struct {
 
 	kept    proof.Pages
 	callers map[wire.AskSlices][]func(*proof.Page)
-	waiting []wire.AskSlices                           // not asked for yet
-	asked   *ask.Table[wire.AskSlices, map[uint8]bool] // with the sequencers that owe an answer
-	outside int                                        // callers of Slices
+	// Pages that have not been asked for yet. Those that the gateway itself needs go first.
+	own, others []wire.AskSlices
+	asked       *ask.Table[wire.AskSlices, map[uint8]bool] // with the sequencers that owe an answer
+	outside     int                                        // callers of Slices
 }
 
 func newPages(b *base, family metric.Family) *pages {
@@ -94,7 +95,7 @@ func (s *Service) Slices(chain wire.ChainID, slot wire.Slot, done func(*wire.Fou
 		return refuse(s.base, done, errOverloaded)
 	}
 	s.pages.outside++
-	s.pages.get(chain, slot, func(page *proof.Page) {
+	s.pages.await(&s.pages.others, chain, slot, func(page *proof.Page) {
 		switch s.pages.outside--; {
 		case done == nil:
 		case page == nil:
@@ -108,24 +109,33 @@ func (s *Service) Slices(chain wire.ChainID, slot wire.Slot, done func(*wire.Fou
 
 // get calls done with a page that covers a slot, or with nil if no sequencer gives one.
 func (s *pages) get(chain wire.ChainID, slot wire.Slot, done func(*proof.Page)) {
+	s.await(&s.own, chain, slot, done)
+}
+
+func (s *pages) await(queue *[]wire.AskSlices, chain wire.ChainID, slot wire.Slot, done func(*proof.Page)) {
 	if page := s.kept.Find(chain, slot); page != nil {
 		done(page)
 		return
 	}
 	key := wire.AskSlices{Topic: chain, Slot: slot}
-	if s.callers[key] = append(s.callers[key], done); len(s.callers[key]) == 1 {
-		s.waiting = append(s.waiting, key)
+	s.callers[key] = append(s.callers[key], done)
+	if s.asked.Get(key) == nil && !slices.Contains(*queue, key) {
+		*queue = append(*queue, key)
 		s.advance()
 	}
 }
 
 func (s *pages) advance() {
-	for len(s.waiting) > 0 && s.asked.Len() < pagesAtOnce {
-		key := s.waiting[0]
-		s.waiting = slices.Delete(s.waiting, 0, 1)
+	for len(s.own)+len(s.others) > 0 && s.asked.Len() < pagesAtOnce {
+		queue := &s.own
+		if len(s.own) == 0 {
+			queue = &s.others
+		}
+		key := (*queue)[0]
+		*queue = slices.Delete(*queue, 0, 1)
 		if page := s.kept.Find(key.Topic, key.Slot); page != nil {
 			s.finish(key, page)
-		} else {
+		} else if s.asked.Get(key) == nil && len(s.callers[key]) > 0 { // it may have been in both queues
 			s.asked.Open(key, map[uint8]bool{}, s.cfg.Now())
 		}
 	}
