@@ -4,8 +4,9 @@
 // about refusals, saved and provisional news, roots and status. One that is dead, silent, makes
 // no progress or fails verification is left, and the same bytes go to another, which is always safe.
 //
-// Submissions and reads share one stream to each gateway. A pending one costs an entry in a map and in a list, and
-// no goroutine or timer.
+// Submissions and reads share one stream to each gateway. A pending one costs an entry in a map and in a heap, and
+// no goroutine or timer. The dispatcher decides where each goes and when, a connection moves one gateway's frames, the
+// verifier checks answers, and the caller makes the unary calls.
 package client
 
 import (
@@ -14,9 +15,9 @@ import (
 	"crypto/tls"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/proof"
 )
 
@@ -34,39 +35,27 @@ type Options struct {
 	// RetryFor bounds how long retryable refusals are retried. The default is 3 s; negative means never. A
 	// submission that may already be ordered is pursued until Timeout.
 	RetryFor time.Duration
-	// Slack lengthens every wait for a gateway before the client turns to another, for links that pause for a while.
-	Slack time.Duration
 	// Timeout bounds the wait for a final outcome or any other answer. The default is 90 s.
 	Timeout time.Duration
 	// MaxPending and MaxPendingBytes bound the unanswered submissions and reads. Past them, new ones are refused
 	// with CodeBufferFull. The defaults are 1<<19 and 1 GiB.
 	MaxPending, MaxPendingBytes int
+
+	dial frame.Dialer // replaces TCP, in tests
 }
 
 // Client is safe for concurrent use.
 type Client struct {
-	network  *Network
-	options  Options
-	fleet    atomic.Pointer[fleet]
-	verifier *proof.Verifier
-	log      logCache
-	born     time.Time
+	network    *Network
+	options    Options
+	dispatcher *dispatcher
+	caller     *caller
+	registry   *registry
+	verifier   *verifier
 
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	woken   chan struct{} // tells supervise that there is work
-
-	// mu guards what follows, and the changing fields of links and requests. No callback runs under it.
-	mu           bargingLock
-	pending      schedule
-	pendingBytes int
-	spells       map[ChainID]*spell
-	lastTag      uint64
-	ended        []*request    // whose last callback is due when mu is released
-	latency      time.Duration // smoothed, from sending an attempt to its commit
-	span         time.Duration // the median round trip to the gateways, which stands for that between the nodes
-	resends      float64       // the budget for resending what is overdue
 }
 
 // Open makes a client from a genesis file.
@@ -84,17 +73,19 @@ func New(n *Network, options Options) (*Client, error) {
 	options.Timeout = cmp.Or(options.Timeout, 90*time.Second)
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<19)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 1<<30)
-	c := &Client{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1), resends: maxResends}
-	c.verifier, c.log.turns = proof.NewVerifier(n), make(chan struct{}, logReadsAtOnce)
-	c.mu.freed, c.spells = make(chan struct{}, 1), map[ChainID]*spell{}
 	for _, index := range options.Gateways {
 		if index < 0 || index >= n.Gateways().Size() || n.Gateway(uint8(index)).Vacant() {
 			return nil, fmt.Errorf("the network has no gateway %d", index)
 		}
 	}
+	c := &Client{network: n, options: options}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.dispatcher = newDispatcher(n, &c.options)
+	c.registry = &registry{network: n, allowFor: c.dispatcher.allowFor, learnt: c.followGateways}
+	c.caller = &caller{ctx: c.ctx, dispatcher: c.dispatcher, registry: c.registry}
+	c.verifier = &verifier{Verifier: proof.NewVerifier(n), network: n, log: newLogCache(n, c.caller)}
 	c.followGateways()
-	c.running.Go(c.supervise)
+	c.running.Go(c.keepTime)
 	return c, nil
 }
 
@@ -103,37 +94,45 @@ func (c *Client) Network() *Network { return c.network }
 
 // Close ends all that is pending with CodeClosed. A callback must not call it.
 func (c *Client) Close() error {
-	c.mu.Lock()
+	c.dispatcher.close()
 	c.stop()
-	for _, r := range c.pending.all() {
-		c.fail(r, errClosed())
-	}
-	c.unlock()
 	c.running.Wait()
-	for _, l := range c.links() {
-		l.transport.CloseIdleConnections()
+	for _, l := range c.dispatcher.fleet().links {
+		l.closeIdleConnections()
 	}
 	return nil
 }
 
 func errClosed() *Error { return refused(CodeClosed, "the client is closed") }
 
-// now reads a clock that never steps, and is never zero.
-func (c *Client) now() time.Duration { return time.Since(c.born) + 1 }
-
-// unlock releases mu, and makes the last callbacks of the requests that ended under it.
-func (c *Client) unlock() {
-	ended := c.ended
-	c.ended = nil
-	c.mu.Unlock()
-	for _, r := range ended {
-		r.tellEnd()
+// keepTime runs the dispatcher's steps. It has no timer while nothing is pending.
+func (c *Client) keepTime() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-c.dispatcher.woken:
+		case <-c.ctx.Done():
+			return
+		}
+		if sleep, busy := c.dispatcher.step(); busy {
+			timer.Reset(sleep)
+		} else {
+			timer.Stop()
+		}
 	}
 }
 
-func wake(ch chan<- struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
-	}
+// followGateways connects to the gateways that the registry has gained, and leaves those that it has lost or moved.
+func (c *Client) followGateways() {
+	c.dispatcher.follow(func(index int, url string) *link {
+		l := newLink(c.ctx, index, newEndpoint(url, &c.options))
+		conn := &connection{link: l, dispatcher: c.dispatcher, registry: c.registry}
+		conn.replies = replies{link: l, dispatcher: c.dispatcher, verifier: c.verifier, running: &c.running}
+		c.running.Go(conn.run)
+		return l
+	})
 }
+
+func (c *Client) routeTo(chain ChainID) route { return c.dispatcher.fleet().routeFor(chain, 0) }

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/refusal"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -146,6 +147,10 @@ func unverified(l *link, cause error) *Error {
 func fromRefusal(r *pb.Refusal) *Error {
 	e := &Error{Code: Code(r.GetCode()), Message: r.GetMessage(), Chain: r.GetChain()}
 	return e.after(time.Duration(r.GetRetryAfterMs()) * time.Millisecond)
+}
+
+func fromFrame(r *frame.Refusal) *Error {
+	return (&Error{Code: Code(r.Code), Message: r.Message, Chain: r.Chain}).after(r.RetryAfter)
 }
 
 // fromCall converts the error of a unary call.

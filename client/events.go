@@ -48,7 +48,9 @@ func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[
 	return func(yield func(*Span, error) bool) {
 		id, err := chainNamed(c.Network(), chain)
 		if err == nil {
-			err = (&follower{c: c, chain: id, next: from, yield: yield}).run(ctx)
+			f := &follower{verifier: c.verifier, allowFor: c.dispatcher.allowFor, chain: id, next: from, yield: yield}
+			f.failover = failover{distrustful: true, persistent: true}
+			err = c.caller.pursue(ctx, c.routeTo(id), &f.failover, f.follow)
 		}
 		if err != nil {
 			yield(nil, err)
@@ -58,9 +60,12 @@ func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[
 
 // follower is one run of Events.
 type follower struct {
-	c     *Client
-	chain ChainID
-	yield func(*Span, error) bool
+	verifier *verifier
+	allowFor func(*link, time.Duration) time.Duration
+	failover failover
+	stalls   int // gateways in a row that gave no span in time, perhaps because it was large and the link slow
+	chain    ChainID
+	yield    func(*Span, error) bool
 
 	// The next span begins at this page of this slot.
 	next Slot
@@ -70,50 +75,15 @@ type follower struct {
 	gatheredBytes int
 }
 
-// run returns nil if the caller's loop has ended.
-func (f *follower) run(ctx context.Context) error {
-	c := f.c
-	for rank, failures, refusals := 0, 0, 0; ; rank++ {
-		before, page, had, l := f.next, f.page, c.network.Registry().Changes, c.choice(c.routeTo(f.chain), rank)
-		e := f.follow(ctx, l)
-		if l.outdated(ctx, e, had) {
-			continue
-		}
-		if f.next != before || f.page != page {
-			failures, refusals = 0, 0
-		}
-		switch {
-		case e == nil:
-			return nil
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case c.ctx.Err() != nil:
-			return errClosed()
-		case e.Retryable:
-			refusals = 0
-		default:
-			if refusals++; refusals >= len(c.links()) {
-				return e
-			}
-		}
-		if failures++; failures >= len(c.links()) {
-			select {
-			case <-time.After(backoff(failures-len(c.links()), e.RetryAfter)):
-			case <-ctx.Done():
-			}
-		}
-	}
-}
-
 // follow passes on one gateway's spans. It returns nil if the caller's loop has ended.
 func (f *follower) follow(ctx context.Context, l *link) *Error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(f.c.ctx, cancel)()
-	patience := time.AfterFunc(spanPatience, cancel)
+	limit := f.allowFor(l, spanPatience) << min(f.stalls, maxDoublings/2)
+	patience := time.AfterFunc(limit, cancel)
 	defer patience.Stop()
-	stream, err := l.unary.Watch(ctx, &pb.WatchRequest{
-		Chain: f.c.Network().Chain(f.chain).Name, FromSlot: uint64(f.next), FromPage: f.page, CanonicalOnly: true,
+	stream, err := l.watcher.Watch(ctx, &pb.WatchRequest{
+		Chain: f.verifier.network.Chain(f.chain).Name, FromSlot: uint64(f.next), FromPage: f.page, CanonicalOnly: true,
 	})
 	if err != nil {
 		return fromCall(err)
@@ -128,18 +98,23 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 		if err != nil {
 			return unverified(l, err)
 		}
+		f.failover.progress()
+		f.stalls = 0
 		if span != nil && !f.yield(span, nil) {
 			return nil
 		}
-		patience.Reset(spanPatience)
+		patience.Reset(limit)
+	}
+	if ctx.Err() != nil {
+		f.stalls++
 	}
 	return fromCall(errors.Join(errors.New("the stream ended"), stream.Err()))
 }
 
 // take verifies the next span and moves past it. It returns nil while a slot is incomplete, since callers resume by slot.
 func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
-	n, chain := f.c.Network(), f.chain
-	judge, err := f.c.judge(reply.GetFinalHeader())
+	n, chain := f.verifier.network, f.chain
+	judge, err := f.verifier.judge(reply.GetFinalHeader())
 	var signed wire.SignedSpan
 	if err := errors.Join(err, codec.Decode(reply.GetSignedSpan(), &signed)); err != nil {
 		return nil, err

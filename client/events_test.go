@@ -2,9 +2,8 @@ package client_test
 
 import (
 	"context"
-	"net/http"
-	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -44,14 +43,9 @@ func watchThrough(t *testing.T, gateways ...func(wire.Slot, uint32) *pb.WatchRes
 	options := client.Options{URLs: map[int]string{}}
 	for i, span := range gateways {
 		_, handler := harborlinev1connect.NewGatewayServiceHandler(spanGateway{span: span})
-		server := httptest.NewUnstartedServer(handler)
-		server.Config.Protocols = new(http.Protocols)
-		server.Config.Protocols.SetUnencryptedHTTP2(true)
-		server.Start()
-		t.Cleanup(server.Close)
-		options.URLs[i] = server.URL
+		options.URLs[i] = servePipes(t, handler).url
 	}
-	c, err := client.New(network, options)
+	c, err := client.New(network, options.Dialling(dialPipe))
 	require.NoError(t, err)
 	defer c.Close()
 	for span, err := range c.Events(t.Context(), "chain-1", 5) {
@@ -86,7 +80,7 @@ func TestEventsResumeAndRejectForgedSpans(t *testing.T) {
 			return forged
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		run(t, name, func(t *testing.T) {
 			slots, err := watchThrough(t, liar, honest)
 			require.NoError(t, err)
 			require.Equal(t, []wire.Slot{5, 6, 7}, slots)
@@ -98,19 +92,21 @@ func TestEventsResumeAndRejectForgedSpans(t *testing.T) {
 }
 
 func TestEventsGatherASlotThatTakesSeveralSpans(t *testing.T) {
-	honest := func(slot wire.Slot, page uint32) *pb.WatchResponse {
-		if slot == 6 && page < 2 {
-			return signSpan(wire.Span{Chain: 1, From: 6, FromPage: page, Until: 5, NextPage: page + 1})
+	synctest.Test(t, func(t *testing.T) {
+		honest := func(slot wire.Slot, page uint32) *pb.WatchResponse {
+			if slot == 6 && page < 2 {
+				return signSpan(wire.Span{Chain: 1, From: 6, FromPage: page, Until: 5, NextPage: page + 1})
+			}
+			return signSpan(wire.Span{Chain: 1, From: slot, FromPage: page, Until: slot})
 		}
-		return signSpan(wire.Span{Chain: 1, From: slot, FromPage: page, Until: slot})
-	}
-	skipping := func(slot wire.Slot, page uint32) *pb.WatchResponse { return honest(slot, 2*page) }
-	slots, err := watchThrough(t, skipping, honest)
-	require.NoError(t, err)
-	require.Equal(t, []wire.Slot{5, 6, 6, 6, 7}, slots)
-	slots, err = watchThrough(t, skipping, skipping)
-	require.Equal(t, client.CodeUnverified, client.CodeOf(err))
-	require.Equal(t, []wire.Slot{5}, slots, "no part of a slot is passed on")
+		skipping := func(slot wire.Slot, page uint32) *pb.WatchResponse { return honest(slot, 2*page) }
+		slots, err := watchThrough(t, skipping, honest)
+		require.NoError(t, err)
+		require.Equal(t, []wire.Slot{5, 6, 6, 6, 7}, slots)
+		slots, err = watchThrough(t, skipping, skipping)
+		require.Equal(t, client.CodeUnverified, client.CodeOf(err))
+		require.Equal(t, []wire.Slot{5}, slots, "no part of a slot is passed on")
+	})
 }
 
 func (l live) events(t *testing.T) {

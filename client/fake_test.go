@@ -1,20 +1,21 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
-	"net/http/httptest"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -69,21 +70,21 @@ func finalHeader(n *wire.Network, slot wire.Slot, at time.Time) *wire.FinalHeade
 // present is the header that a fake gateway sends unless a behaviour sets another.
 func present() []byte { return codec.Encode(finalHeader(network, finalSlot, time.Now())) }
 
-// proof is an outcome as one chain's executors sign it.
-type proof struct {
+// signedOutcome is an outcome as one chain's executors sign it.
+type signedOutcome struct {
 	wire.ProvenOutcome
 	attestation wire.SignedAttestation
 }
 
-func prove(chain wire.ChainID, slot wire.Slot, outcome wire.Outcome) *proof {
+func prove(chain wire.ChainID, slot wire.Slot, outcome wire.Outcome) *signedOutcome {
 	tree := wire.Outcomes{{ID: wire.ID{1}}, outcome}.Tree()
-	p := &proof{ProvenOutcome: wire.ProvenOutcome{Outcome: outcome, Index: 1, Proof: tree.Proof(1)}}
+	p := &signedOutcome{ProvenOutcome: wire.ProvenOutcome{Outcome: outcome, Index: 1, Proof: tree.Proof(1)}}
 	p.attestation.Statement = wire.Attestation{Chain: chain, Slot: slot, Outcomes: tree.Root(), Count: 2}
 	p.attestation.Signatures = vouch(network, &p.attestation.Statement)
 	return p
 }
 
-func commitOf(s *wire.Submission) (proofs []*proof) {
+func commitOf(s *wire.Submission) (proofs []*signedOutcome) {
 	for _, chain := range s.Header.Chains() {
 		proofs = append(proofs,
 			prove(chain, finalSlot, wire.Outcome{ID: s.Header.ID(), Place: place, Result: []byte("1")}))
@@ -91,36 +92,36 @@ func commitOf(s *wire.Submission) (proofs []*proof) {
 	return proofs
 }
 
-func addFinal(m *pb.StreamResponse, tag uint64, proofs []*proof) {
-	final := &pb.StreamResponse_Final{Tag: tag}
+// addFinal adds an ending with a group for each outcome, and returns it.
+func addFinal(m *frame.Reply, tag uint64, proofs []*signedOutcome) *frame.Ending {
+	ending := frame.Ending{Tag: tag}
 	for _, p := range proofs {
-		final.ProvenOutcomes = append(final.ProvenOutcomes, codec.Encode(&p.ProvenOutcome))
-		final.Attestations = append(final.Attestations, uint32(len(m.SignedAttestations)))
-		m.SignedAttestations = append(m.SignedAttestations, codec.Encode(&p.attestation))
+		ending.Outcomes = append(ending.Outcomes, frame.OutcomeRef{Group: uint32(len(m.Groups))})
+		m.Groups = append(m.Groups, proof.Group{
+			Attestation: p.attestation, Outcomes: []proof.Indexed{{Index: p.Index, Outcome: p.Outcome}}, Proof: p.Proof,
+		})
 	}
-	m.Final = append(m.Final, final)
+	m.Timings, m.Endings = []frame.Timing{{}}, append(m.Endings, ending)
+	return &m.Endings[len(m.Endings)-1]
 }
 
 // behaviour is how a fake gateway answers a submission.
-type behaviour func(m *pb.StreamResponse, tag uint64, s *wire.Submission)
+type behaviour func(m *frame.Reply, tag uint64, s *wire.Submission)
 
-func commits(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
-	m.Saved = append(m.Saved, &pb.StreamResponse_Saved{Tag: tag, Slot: uint64(place.Slot), Batch: uint32(place.Batch)})
+func commits(m *frame.Reply, tag uint64, s *wire.Submission) {
+	m.Saved = append(m.Saved, frame.Saved{Place: place, Tags: []uint64{tag}})
 	for _, chain := range s.Header.Chains() {
-		m.Provisional = append(m.Provisional, &pb.StreamResponse_Provisional{
-			Tag: tag, ChainId: uint32(chain), Provisional: codec.Encode(&wire.Provisional{Result: []byte("1")}),
-		})
+		m.Provisional = append(m.Provisional, frame.Provisional{Tag: tag, Chain: chain, Result: []byte("1")})
 	}
 	addFinal(m, tag, commitOf(s))
 }
 
-func swallows(*pb.StreamResponse, uint64, *wire.Submission) {}
+func swallows(*frame.Reply, uint64, *wire.Submission) {}
 
 func refuses(code client.Code, retryAfter time.Duration) behaviour {
-	return func(m *pb.StreamResponse, tag uint64, _ *wire.Submission) {
-		m.Refused = append(m.Refused, &pb.StreamResponse_Refused{
-			Tag: tag, Refusal: &pb.Refusal{Code: string(code), RetryAfterMs: uint32(retryAfter.Milliseconds())},
-		})
+	return func(m *frame.Reply, tag uint64, _ *wire.Submission) {
+		no := frame.Refusal{Code: refusal.Code(code), RetryAfter: retryAfter}
+		m.Refused = append(m.Refused, frame.Refused{Refusal: no, Tags: []uint64{tag}})
 	}
 }
 
@@ -131,23 +132,20 @@ func signReading(r wire.Reading) *wire.SignedReading {
 // fakeGateway speaks the public API, and does what a test tells it. It holds every node's key.
 type fakeGateway struct {
 	harborlinev1connect.UnimplementedGatewayServiceHandler
-	server    *httptest.Server
+	server    *pipeServer
 	behaviour atomic.Pointer[behaviour]
 	received  atomic.Int64 // submissions
+	frames    atomic.Int64
 	frozen    atomic.Bool
 
 	// These are set before a client connects.
+	header      func() []byte
 	editReading func(i int, r *wire.SignedReading)
-	lookup      *proof
+	lookup      *signedOutcome
 	fetched     *pb.FetchResponse
 }
 
 func (g *fakeGateway) set(b behaviour) { g.behaviour.Store(&b) }
-
-func (g *fakeGateway) kill() {
-	g.server.Listener.Close()
-	g.server.CloseClientConnections()
-}
 
 func (g *fakeGateway) thawed(ctx context.Context) error {
 	for g.frozen.Load() && ctx.Err() == nil {
@@ -156,57 +154,59 @@ func (g *fakeGateway) thawed(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (g *fakeGateway) Stream(ctx context.Context, conn *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]) error {
-	var mu sync.Mutex
-	send := func(m *pb.StreamResponse) error {
-		mu.Lock()
-		defer mu.Unlock()
-		return errors.Join(g.thawed(ctx), conn.Send(m))
+func (g *fakeGateway) serveStream(w http.ResponseWriter, r *http.Request) {
+	socket, err := frame.Accept(w, r, 0)
+	if err != nil {
+		return
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var heartbeats sync.WaitGroup
-	defer heartbeats.Wait()
+	defer socket.Break()
+	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	heartbeats.Go(func() {
-		for send(&pb.StreamResponse{}) == nil {
-			time.Sleep(20 * time.Millisecond)
+	replies := make(chan *frame.Reply, 1<<10)
+	go func() {
+		defer cancel()
+		for err := error(nil); err == nil; {
+			err = socket.Receive(frame.MaxRequestBytes, nil, func(message []byte) error {
+				var req frame.Request
+				err := errors.Join(g.thawed(ctx), codec.Decode(bytes.Clone(message), &req))
+				replies <- g.answer(&req)
+				return err
+			})
 		}
-	})
-	for {
-		req, err := conn.Receive()
-		if err != nil {
-			return err
+	}()
+	for err == nil {
+		reply := new(frame.Reply)
+		select {
+		case reply = <-replies:
+		case <-time.After(40 * time.Millisecond):
 		}
-		if err := send(g.answer(req)); err != nil {
-			return err
-		}
+		err = errors.Join(g.thawed(ctx), socket.Send(reply))
 	}
 }
 
-func (g *fakeGateway) answer(req *pb.StreamRequest) *pb.StreamResponse {
-	m := &pb.StreamResponse{Pong: req.GetPing(), FinalHeader: present()}
-	for _, submit := range req.GetSubmits() {
+func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
+	g.frames.Add(1)
+	m := &frame.Reply{Pong: req.Ping, FinalHeader: g.header()}
+	for _, submit := range req.Submits {
 		var s wire.Submission
-		if codec.Decode(submit.GetSubmission(), &s) == nil {
+		if codec.Decode(submit.Submission, &s) == nil {
 			g.received.Add(1)
-			(*g.behaviour.Load())(m, submit.GetTag(), &s)
+			(*g.behaviour.Load())(m, submit.Tag, &s)
 		}
 	}
-	for _, read := range req.GetReads() {
-		answered := &pb.StreamResponse_Answered{Tag: read.GetTag()}
-		for i, query := range read.GetRequest().GetQueries() {
-			chain, _ := network.ChainNamed(query.GetChain())
-			question := wire.Question{Query: query.GetName(), Args: query.GetRawArgs()}
+	for _, read := range req.Reads {
+		answer := frame.Answer{Tag: read.Tag}
+		for i, question := range read.Questions {
 			r := signReading(wire.Reading{
-				Chain: chain, Slot: finalSlot, Time: wire.TimeOf(time.Now()), Question: question.Digest(),
+				Chain: question.Chain, Slot: finalSlot, Time: wire.TimeOf(time.Now()), Question: question.Digest(),
 				Result: []byte("100"),
 			})
 			if g.editReading != nil {
 				g.editReading(i, r)
 			}
-			answered.SignedReadings = append(answered.SignedReadings, codec.Encode(r))
+			answer.Readings = append(answer.Readings, codec.Encode(r))
 		}
-		m.Answered = append(m.Answered, answered)
+		m.Answers = append(m.Answers, answer)
 	}
 	return m
 }
@@ -221,31 +221,31 @@ func (g *fakeGateway) Fetch(context.Context, *pb.FetchRequest) (*pb.FetchRespons
 	return g.fetched, nil
 }
 
-func newFakes(t testing.TB, behaviours ...behaviour) (gateways []*fakeGateway) {
+func (g *fakeGateway) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+	return &pb.StatusResponse{NetworkId: network.ID.String(), Ready: true, LinkVersion: wire.LinkVersion}, nil
+}
+
+// newFakes must be called within synctest.Test.
+func newFakes(t *testing.T, behaviours ...behaviour) (gateways []*fakeGateway) {
 	for _, b := range behaviours {
-		g := new(fakeGateway)
+		g := &fakeGateway{header: present}
 		g.set(b)
-		_, handler := harborlinev1connect.NewGatewayServiceHandler(g)
-		g.server = httptest.NewUnstartedServer(handler)
-		g.server.Config.Protocols = new(http.Protocols)
-		g.server.Config.Protocols.SetUnencryptedHTTP2(true)
-		g.server.Start()
-		t.Cleanup(g.server.Close)
+		mux := http.NewServeMux()
+		mux.Handle(harborlinev1connect.NewGatewayServiceHandler(g))
+		mux.HandleFunc(frame.Path, g.serveStream)
+		g.server = servePipes(t, mux)
 		gateways = append(gateways, g)
 	}
 	return gateways
 }
 
-// patient keeps a busy machine from looking like a silent gateway, in tests that are not about silence.
-var patient = client.Options{Slack: time.Minute}
-
 // dial makes a client of the fakes alone. The first is the usual gateway of "chain-1".
 func dial(t testing.TB, gateways []*fakeGateway, options client.Options) *client.Client {
 	options.URLs = map[int]string{}
 	for i, g := range gateways {
-		options.Gateways, options.URLs[i] = append(options.Gateways, i), g.server.URL
+		options.Gateways, options.URLs[i] = append(options.Gateways, i), g.server.url
 	}
-	c, err := client.New(network, options)
+	c, err := client.New(network, options.Dialling(dialPipe))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
 	return c

@@ -74,9 +74,9 @@ func (c *Client) fetch(ctx context.Context, place Place, chains []ChainID) (sect
 func fetchVerified[T any](
 	ctx context.Context, c *Client, req *pb.FetchRequest, verify func(*pb.FetchResponse) (T, error),
 ) (T, error) {
-	links := c.links()
+	links := c.dispatcher.fleet().links
 	home := links[(req.GetPlace().GetSlot()+uint64(req.GetPlace().GetBatch()))%uint64(len(links))]
-	return call(ctx, c, route{home: home}, func(ctx context.Context, l *link) (found T, _ error) {
+	return call(ctx, c.caller, route{home: home}, func(ctx context.Context, l *link) (found T, _ error) {
 		reply, err := l.unary.Fetch(ctx, req)
 		if err != nil {
 			return found, err

@@ -3,15 +3,16 @@ package client_test
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
-	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 // replacing returns the registry in which the first so many executors of chain 1 got new keys, in slots 100, 200...
@@ -29,7 +30,7 @@ func replacing(seats int) *wire.Network {
 }
 
 func dialWith(t *testing.T, n *wire.Network, g *fakeGateway) *client.Client {
-	c, err := client.New(n, client.Options{Slack: time.Minute, Gateways: []int{0}, URLs: map[int]string{0: g.server.URL}})
+	c, err := client.New(n, client.Options{Gateways: []int{0}, URLs: map[int]string{0: g.server.url}}.Dialling(dialPipe))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
 	return c
@@ -39,15 +40,15 @@ func dialWith(t *testing.T, n *wire.Network, g *fakeGateway) *client.Client {
 // liar. With all three replaced, no present executor lies at all. They date their statement back to slot 9.
 func TestSafetyRetiredKeysCannotAnswerForANewSubmission(t *testing.T) {
 	for name, seats := range map[string]int{"one retired key and one liar": 1, "retired keys alone": 3} {
-		t.Run(name, func(t *testing.T) {
+		run(t, name, func(t *testing.T) {
 			n := replacing(seats)
 			// Control: the same keys are refused for a present slot.
 			late := prove(1, 1_000_000, wire.Outcome{}).attestation
 			require.Error(t, late.Verify(n))
 
 			const newest = 1_000_000
-			honest := func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
-				addFinal(m, tag, []*proof{prove(3, newest, wire.Outcome{ID: s.Header.ID(), Place: place})})
+			honest := func(m *frame.Reply, tag uint64, s *wire.Submission) {
+				addFinal(m, tag, []*signedOutcome{prove(3, newest, wire.Outcome{ID: s.Header.ID(), Place: place})})
 				m.FinalHeader = codec.Encode(finalHeader(network, newest, time.Now()))
 			}
 			gateway := newFakes(t, honest)[0]
@@ -59,7 +60,7 @@ func TestSafetyRetiredKeysCannotAnswerForANewSubmission(t *testing.T) {
 			requireError(t, err, client.CodeUnverified, false)
 		})
 	}
-	t.Run("a verified read by a new client", func(t *testing.T) {
+	run(t, "a verified read by a new client", func(t *testing.T) {
 		c := dialWith(t, replacing(3), newFakes(t, commits)[0])
 		snapshot, err := c.Read(t.Context(), client.ReadOptions{},
 			client.Query{Chain: "chain-1", Name: "balance"})
@@ -69,16 +70,18 @@ func TestSafetyRetiredKeysCannotAnswerForANewSubmission(t *testing.T) {
 
 // Chain 9 is a third party's. It signs one outcome for a slot in the far future, which both gateways relay.
 func TestSafetyOneChainCannotBreakAClientsReadsOfOthers(t *testing.T) {
-	future := func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
-		addFinal(m, tag, []*proof{prove(9, 1<<62, wire.Outcome{ID: s.Header.ID(), Place: place})})
-	}
-	c := dial(t, newFakes(t, future, future), patient)
-	read := func() error {
-		_, err := c.Read(t.Context(), client.ReadOptions{}, client.Query{Chain: "chain-1", Name: "balance"})
-		return err
-	}
-	require.NoError(t, read())
-	_, err := c.Submit(t.Context(), build(t, "chain-9"))
-	requireError(t, err, client.CodeUnverified, false)
-	require.NoError(t, read())
+	synctest.Test(t, func(t *testing.T) {
+		future := func(m *frame.Reply, tag uint64, s *wire.Submission) {
+			addFinal(m, tag, []*signedOutcome{prove(9, 1<<62, wire.Outcome{ID: s.Header.ID(), Place: place})})
+		}
+		c := dial(t, newFakes(t, future, future), client.Options{})
+		read := func() error {
+			_, err := c.Read(t.Context(), client.ReadOptions{}, client.Query{Chain: "chain-1", Name: "balance"})
+			return err
+		}
+		require.NoError(t, read())
+		_, err := c.Submit(t.Context(), build(t, "chain-9"))
+		requireError(t, err, client.CodeUnverified, false)
+		require.NoError(t, read())
+	})
 }

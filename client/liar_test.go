@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/dispersal"
 	"harborline.example/harborline/internal/merkle"
@@ -19,13 +21,13 @@ import (
 
 // requireCaught checks that a lie is never believed, and that its teller is left for an honest gateway.
 func requireCaught(t *testing.T, lie behaviour) {
-	alone := dial(t, newFakes(t, lie), patient)
+	alone := dial(t, newFakes(t, lie), client.Options{})
 	_, err := alone.Submit(t.Context(), build(t, "chain-1", "chain-2"))
 	requireError(t, err, client.CodeUnverified, false)
 	require.True(t, alone.Distrusts(0), "one lie is enough")
 
 	var asked sync.Map
-	noted := func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
+	noted := func(m *frame.Reply, tag uint64, s *wire.Submission) {
 		asked.Store(s.Header.ID(), true)
 		lie(m, tag, s)
 	}
@@ -35,10 +37,8 @@ func requireCaught(t *testing.T, lie behaviour) {
 		require.JSONEq(t, "1", string(outcome.Legs[0].Result))
 		return outcome.ID
 	}
-	// On a busy machine the honest gateway may answer before the lie has arrived.
-	for began := time.Now(); !c.Distrusts(0); commit() {
-		require.Less(t, time.Since(began), 30*time.Second, "the liar is still trusted")
-	}
+	commit()
+	require.True(t, c.Distrusts(0))
 	for range 2 {
 		_, wasAsked := asked.Load(commit())
 		require.False(t, wasAsked)
@@ -46,32 +46,31 @@ func requireCaught(t *testing.T, lie behaviour) {
 }
 
 func TestForgedOutcome(t *testing.T) {
-	t.Parallel()
-	aborted := func(p *proof) wire.Outcome {
+	aborted := func(p *signedOutcome) wire.Outcome {
 		return wire.Outcome{ID: p.Outcome.ID, Place: place, Reason: wire.Reason{Cause: wire.Failed}}
 	}
-	for name, forge := range map[string]func(p []*proof) []*proof{
-		"no outcome":     func([]*proof) []*proof { return nil },
-		"one chain only": func(p []*proof) []*proof { return p[:1] },
-		"a chain twice":  func(p []*proof) []*proof { return []*proof{p[0], p[0]} },
-		"another result": func(p []*proof) []*proof { p[0].Outcome.Result = []byte("2"); return p },
-		"made-up abort":  func(p []*proof) []*proof { p[0].Outcome = aborted(p[0]); return p[:1] },
-		"another id": func(p []*proof) []*proof {
+	for name, forge := range map[string]func(p []*signedOutcome) []*signedOutcome{
+		"no outcome":     func([]*signedOutcome) []*signedOutcome { return nil },
+		"one chain only": func(p []*signedOutcome) []*signedOutcome { return p[:1] },
+		"a chain twice":  func(p []*signedOutcome) []*signedOutcome { return []*signedOutcome{p[0], p[0]} },
+		"another result": func(p []*signedOutcome) []*signedOutcome { p[0].Outcome.Result = []byte("2"); return p },
+		"made-up abort":  func(p []*signedOutcome) []*signedOutcome { p[0].Outcome = aborted(p[0]); return p[:1] },
+		"another id": func(p []*signedOutcome) []*signedOutcome {
 			p[1] = prove(2, finalSlot, wire.Outcome{Place: place})
 			return p
 		},
-		"two slots":      func(p []*proof) []*proof { p[1] = prove(2, finalSlot-1, p[1].Outcome); return p },
-		"half aborted":   func(p []*proof) []*proof { p[1] = prove(2, finalSlot, aborted(p[1])); return p },
-		"outsider abort": func(p []*proof) []*proof { return []*proof{prove(3, finalSlot, aborted(p[0]))} },
-		"unknown chain":  func(p []*proof) []*proof { p[0].attestation.Statement.Chain = 99; return p },
-		"bad signature":  func(p []*proof) []*proof { p[1].attestation.Signatures[1].Signature[0] ^= 1; return p },
-		"one signer": func(p []*proof) []*proof {
+		"two slots":      func(p []*signedOutcome) []*signedOutcome { p[1] = prove(2, finalSlot-1, p[1].Outcome); return p },
+		"half aborted":   func(p []*signedOutcome) []*signedOutcome { p[1] = prove(2, finalSlot, aborted(p[1])); return p },
+		"outsider abort": func(p []*signedOutcome) []*signedOutcome { return []*signedOutcome{prove(3, finalSlot, aborted(p[0]))} },
+		"unknown chain":  func(p []*signedOutcome) []*signedOutcome { p[0].attestation.Statement.Chain = 99; return p },
+		"bad signature":  func(p []*signedOutcome) []*signedOutcome { p[1].attestation.Signatures[1].Signature[0] ^= 1; return p },
+		"one signer": func(p []*signedOutcome) []*signedOutcome {
 			p[0].attestation.Signatures[1] = p[0].attestation.Signatures[0]
 			return p
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			requireCaught(t, func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
+		run(t, name, func(t *testing.T) {
+			requireCaught(t, func(m *frame.Reply, tag uint64, s *wire.Submission) {
 				addFinal(m, tag, forge(commitOf(s)))
 			})
 		})
@@ -79,20 +78,24 @@ func TestForgedOutcome(t *testing.T) {
 }
 
 func TestForgedFinalHeader(t *testing.T) {
-	t.Parallel()
-	unsigned, unknown := finalHeader(network, finalSlot+1, time.Now()), finalHeader(network, finalSlot+1, time.Now())
-	unsigned.Finality.Votes[0].Signature[0] ^= 1
-	unknown.Header.Registry.Changes = 1
-	for name, header := range map[string][]byte{
-		"none": nil, "not signed": codec.Encode(unsigned), "of an unknown registry": codec.Encode(unknown),
-		"too old":            codec.Encode(finalHeader(network, finalSlot, time.Now().Add(-2*time.Minute))),
-		"before the outcome": codec.Encode(finalHeader(network, finalSlot-1, time.Now())),
+	for name, forge := range map[string]func(*wire.FinalHeader) *wire.FinalHeader{
+		"none":                   func(*wire.FinalHeader) *wire.FinalHeader { return nil },
+		"not signed":             func(h *wire.FinalHeader) *wire.FinalHeader { h.Finality.Votes[0].Signature[0] ^= 1; return h },
+		"of an unknown registry": func(h *wire.FinalHeader) *wire.FinalHeader { h.Header.Registry.Changes = 1; return h },
+		"too old": func(*wire.FinalHeader) *wire.FinalHeader {
+			return finalHeader(network, finalSlot, time.Now().Add(-2*time.Minute))
+		},
+		"before the outcome": func(*wire.FinalHeader) *wire.FinalHeader { return finalHeader(network, finalSlot-1, time.Now()) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := dial(t, newFakes(t, func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
-				commits(m, tag, s)
-				m.FinalHeader = header
-			}), patient)
+		run(t, name, func(t *testing.T) {
+			gateways := newFakes(t, commits)
+			gateways[0].header = func() []byte {
+				if forged := forge(finalHeader(network, finalSlot+1, time.Now())); forged != nil {
+					return codec.Encode(forged)
+				}
+				return nil
+			}
+			c := dial(t, gateways, client.Options{})
 			_, err := c.Submit(t.Context(), build(t, "chain-1"))
 			requireError(t, err, client.CodeUnverified, false)
 		})
@@ -108,18 +111,17 @@ func absenceOn(chain wire.ChainID, s *wire.Submission, edit func(*wire.Absence),
 func unchanged(*wire.Absence) {}
 
 func TestForgedExpiry(t *testing.T) {
-	t.Parallel()
 	expires := func(edit func(*wire.Absence), signers int) behaviour {
-		return func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
+		return func(m *frame.Reply, tag uint64, s *wire.Submission) {
 			m.FinalHeader = codec.Encode(finalHeader(network, finalSlot+1, s.Header.Expiry.Std().Add(time.Second)))
-			m.Expired = append(m.Expired, &pb.StreamResponse_Expired{
-				Tag: tag, SignedAbsences: [][]byte{absenceOn(2, s, unchanged, 2), absenceOn(1, s, edit, signers)},
-			})
+			addFinal(m, tag, nil).Absences = [][]byte{absenceOn(2, s, unchanged, 2), absenceOn(1, s, edit, signers)}
 		}
 	}
-	honest := newFakes(t, expires(unchanged, 2))
-	_, err := dial(t, honest, client.Options{}).Submit(t.Context(), build(t, "chain-1", "chain-2"))
-	requireError(t, err, client.CodeExpired, true)
+	run(t, "honest", func(t *testing.T) {
+		honest := newFakes(t, expires(unchanged, 2))
+		_, err := dial(t, honest, client.Options{}).Submit(t.Context(), build(t, "chain-1", "chain-2"))
+		requireError(t, err, client.CodeExpired, true)
+	})
 
 	for name, lie := range map[string]behaviour{
 		"one signer":     expires(unchanged, 1),
@@ -128,12 +130,11 @@ func TestForgedExpiry(t *testing.T) {
 		"a chain twice":  expires(func(a *wire.Absence) { a.Chain = 2 }, 2),
 		"a part of time": expires(func(a *wire.Absence) { a.From = a.From.Add(time.Second) }, 2),
 	} {
-		t.Run(name, func(t *testing.T) { requireCaught(t, lie) })
+		run(t, name, func(t *testing.T) { requireCaught(t, lie) })
 	}
 }
 
 func TestForgedBalance(t *testing.T) {
-	t.Parallel()
 	resigned := func(edit func(i int, r *wire.Reading)) func(int, *wire.SignedReading) {
 		return func(i int, r *wire.SignedReading) { edit(i, &r.Statement); *r = *signReading(r.Statement) }
 	}
@@ -148,7 +149,7 @@ func TestForgedBalance(t *testing.T) {
 		"not final":        resigned(func(_ int, r *wire.Reading) { r.Slot++ }),
 		"stale":            resigned(func(_ int, r *wire.Reading) { r.Slot = finalSlot - 1 }),
 	} {
-		t.Run(name, func(t *testing.T) {
+		run(t, name, func(t *testing.T) {
 			gateways := newFakes(t, commits, commits)
 			gateways[0].editReading = forge
 			read := func(c *client.Client) (*client.Snapshot, error) {
@@ -169,14 +170,15 @@ func TestForgedBalance(t *testing.T) {
 }
 
 func TestForgedLookup(t *testing.T) {
-	t.Parallel()
-	s, gateways := build(t, "chain-1"), newFakes(t, commits, commits)
-	gateways[0].lookup, gateways[1].lookup = commitOf(bodyOf(t, build(t, "chain-1")))[0], commitOf(bodyOf(t, s))[0]
-	_, err := dial(t, gateways[:1], patient).Lookup(t.Context(), s.ID(), "chain-1")
-	requireError(t, err, client.CodeUnverified, false)
-	outcome, err := dial(t, gateways, patient).Lookup(t.Context(), s.ID(), "chain-1")
-	require.NoError(t, err)
-	require.Equal(t, s.ID(), outcome.ID)
+	synctest.Test(t, func(t *testing.T) {
+		s, gateways := build(t, "chain-1"), newFakes(t, commits, commits)
+		gateways[0].lookup, gateways[1].lookup = commitOf(bodyOf(t, build(t, "chain-1")))[0], commitOf(bodyOf(t, s))[0]
+		_, err := dial(t, gateways[:1], client.Options{}).Lookup(t.Context(), s.ID(), "chain-1")
+		requireError(t, err, client.CodeUnverified, false)
+		outcome, err := dial(t, gateways, client.Options{}).Lookup(t.Context(), s.ID(), "chain-1")
+		require.NoError(t, err)
+		require.Equal(t, s.ID(), outcome.ID)
+	})
 }
 
 // orderedAt makes up a final slot whose batch has one section, for the first chain.
@@ -196,34 +198,35 @@ func orderedAt(at client.Place, section []byte) *wire.ProvenSlice {
 }
 
 func TestForgedReceipt(t *testing.T) {
-	t.Parallel()
-	s := build(t, "chain-1")
-	section, other := bodyOf(t, s).AppendEntry(nil, 0), bodyOf(t, build(t, "chain-1")).AppendEntry(nil, 0)
-	fetch := func(slice *wire.ProvenSlice, data []byte) (*client.Submission, error) {
-		gateways := newFakes(t, commits)
-		gateways[0].fetched = &pb.FetchResponse{
-			ProvenSlice: codec.Encode(slice), Sections: []*pb.Section{{Chain: "chain-1", Data: data}},
+	synctest.Test(t, func(t *testing.T) {
+		s := build(t, "chain-1")
+		section, other := bodyOf(t, s).AppendEntry(nil, 0), bodyOf(t, build(t, "chain-1")).AppendEntry(nil, 0)
+		fetch := func(slice *wire.ProvenSlice, data []byte) (*client.Submission, error) {
+			gateways := newFakes(t, commits)
+			gateways[0].fetched = &pb.FetchResponse{
+				ProvenSlice: codec.Encode(slice), Sections: []*pb.Section{{Chain: "chain-1", Data: data}},
+			}
+			return dial(t, gateways, client.Options{}).Fetch(t.Context(), s.ID(), place, "chain-1")
 		}
-		return dial(t, gateways, client.Options{}).Fetch(t.Context(), s.ID(), place, "chain-1")
-	}
-	garbled := bytes.Clone(section)
-	garbled[len(garbled)-1] ^= 1
-	garbled = append(garbled, section...)
-	fetched, err := fetch(orderedAt(place, garbled), garbled)
-	require.NoError(t, err)
-	require.Equal(t, s.Bytes(), fetched.Bytes(), "a copy with a bad signature is passed over")
+		garbled := bytes.Clone(section)
+		garbled[len(garbled)-1] ^= 1
+		garbled = append(garbled, section...)
+		fetched, err := fetch(orderedAt(place, garbled), garbled)
+		require.NoError(t, err)
+		require.Equal(t, s.Bytes(), fetched.Bytes(), "a copy with a bad signature is passed over")
 
-	notFinal, swapped := orderedAt(place, section), orderedAt(place, other)
-	notFinal.Finality.Votes[0].Signature[0] ^= 1
-	swapped.Slice = orderedAt(place, section).Slice
-	for name, slice := range map[string]*wire.ProvenSlice{
-		"not final": notFinal, "another slice": swapped, "another section": orderedAt(place, other),
-		"another slot":  orderedAt(client.Place{Slot: place.Slot + 1, Batch: place.Batch}, section),
-		"another batch": orderedAt(client.Place{Slot: place.Slot}, section),
-	} {
-		_, err := fetch(slice, section)
-		require.Equal(t, client.CodeUnverified, client.CodeOf(err), name)
-	}
-	_, err = fetch(orderedAt(place, other), other)
-	requireError(t, err, client.CodeNotFound, false)
+		notFinal, swapped := orderedAt(place, section), orderedAt(place, other)
+		notFinal.Finality.Votes[0].Signature[0] ^= 1
+		swapped.Slice = orderedAt(place, section).Slice
+		for name, slice := range map[string]*wire.ProvenSlice{
+			"not final": notFinal, "another slice": swapped, "another section": orderedAt(place, other),
+			"another slot":  orderedAt(client.Place{Slot: place.Slot + 1, Batch: place.Batch}, section),
+			"another batch": orderedAt(client.Place{Slot: place.Slot}, section),
+		} {
+			_, err := fetch(slice, section)
+			require.Equal(t, client.CodeUnverified, client.CodeOf(err), name)
+		}
+		_, err = fetch(orderedAt(place, other), other)
+		requireError(t, err, client.CodeNotFound, false)
+	})
 }

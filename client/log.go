@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -24,41 +23,21 @@ const (
 	keptSections, keptSectionBytes = 1024, 32 << 20
 )
 
-// readLog verifies an ending that rests on the log, away from the stream. It runs with mu held. The request stays at
-// its gateway meanwhile, and moves on as usual if that fails, or if the log cannot be read.
-func (l *link) readLog(e ending, now time.Duration) {
-	c, r := l.c, e.request
-	if r.link != l || r.stopReading != nil {
-		return
-	}
-	ctx, cancel := context.WithCancel(c.ctx)
-	r.stopReading = cancel
-	l.progress(now)
-	c.reschedule(r, r.deadline)
-	c.running.Go(func() {
-		e.outcome, e.forgery = c.settle(ctx, r.submission.id, e.unsettled)
-		c.mu.Lock()
-		defer c.unlock()
-		e.unsettled = nil
-		if _, unread := errors.AsType[*Error](e.forgery); ctx.Err() != nil {
-			return
-		} else if unread {
-			c.move(r, c.now())
-			return
-		}
-		l.conclude(&e, c.now())
-	})
-}
-
 // logCache shares what is read of the log among all the bundles that need it.
 type logCache struct {
-	reads singleflight.Group
-	turns chan struct{}
+	network *Network
+	caller  *caller
+	reads   singleflight.Group
+	turns   chan struct{}
 
 	mu       sync.Mutex
 	pages    proof.Pages
 	sections map[sectionKey][]byte
 	bytes    int
+}
+
+func newLogCache(n *Network, c *caller) *logCache {
+	return &logCache{network: n, caller: c, turns: make(chan struct{}, logReadsAtOnce)}
 }
 
 type sectionKey struct {
@@ -68,12 +47,12 @@ type sectionKey struct {
 
 // logReader is a proof.Log.
 type logReader struct {
-	ctx context.Context
-	c   *Client
+	ctx   context.Context
+	cache *logCache
 }
 
 func (r logReader) Page(chain ChainID, slot Slot) (*proof.Page, error) {
-	n, cache := r.c.network, &r.c.log
+	n, cache := r.cache.network, r.cache
 	find := func() (*proof.Page, bool) {
 		page := cache.pages.Find(chain, slot)
 		return page, page != nil
@@ -97,7 +76,7 @@ func (r logReader) Page(chain ChainID, slot Slot) (*proof.Page, error) {
 }
 
 func (r logReader) Section(chain ChainID, place Place) ([]byte, error) {
-	n, cache, key := r.c.network, &r.c.log, sectionKey{chain, place}
+	n, cache, key := r.cache.network, r.cache, sectionKey{chain, place}
 	find := func() ([]byte, bool) {
 		section, ok := cache.sections[key]
 		return section, ok
@@ -130,7 +109,7 @@ func (r logReader) Section(chain ChainID, place Place) ([]byte, error) {
 func readOnce[T any](
 	r logReader, key string, slot Slot, find func() (T, bool), keep func(T), try unaryCall[T],
 ) (value T, _ error) {
-	c, cache := r.c, &r.c.log
+	c, cache := r.cache.caller, r.cache
 	cached := func() (T, bool) {
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
@@ -145,8 +124,10 @@ func readOnce[T any](
 		if value, ok := cached(); ok {
 			return value, nil
 		}
-		links := c.links()
-		value, err := call(c.ctx, c, route{home: links[slot/wire.MaxFoundSlices%Slot(len(links))]}, try.atAnyGateway)
+		links := c.dispatcher.fleet().links
+		home := links[slot/wire.MaxFoundSlices%Slot(len(links))]
+		// No gateway is to keep the log from the client, by a refusal or a delay.
+		value, err := callWithin(c.ctx, c, route{home: home}, &failover{distrustful: true}, logPatience, try.orUnavailable)
 		if err == nil {
 			cache.mu.Lock()
 			defer cache.mu.Unlock()
@@ -166,10 +147,8 @@ func readOnce[T any](
 	}
 }
 
-// atAnyGateway takes any refusal or delay for that gateway's fault, so that one cannot keep the log from the client.
-func (try unaryCall[T]) atAnyGateway(ctx context.Context, l *link) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, logPatience+l.c.options.Slack)
-	defer cancel()
+// orUnavailable passes no refusal on, which would seem to be about the submission.
+func (try unaryCall[T]) orUnavailable(ctx context.Context, l *link) (T, error) {
 	value, e := try.at(ctx, l)
 	switch {
 	case e == nil:

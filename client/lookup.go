@@ -22,8 +22,8 @@ func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome,
 	if len(ids) == 0 {
 		return nil, refused(CodeMalformed, "a lookup needs one of the submission's chains")
 	}
-	outcome, err := call(ctx, c, c.routeTo(ids[0]), func(ctx context.Context, l *link) (*Outcome, error) {
-		return l.lookup(ctx, id, ids)
+	outcome, err := call(ctx, c.caller, c.routeTo(ids[0]), func(ctx context.Context, l *link) (*Outcome, error) {
+		return c.verifier.lookup(ctx, l, id, ids)
 	})
 	if err != nil || outcome.Committed() {
 		return outcome, err
@@ -32,10 +32,10 @@ func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome,
 }
 
 // lookup asks each chain in turn. It returns their commit, or the first abort, which is only that chain's word.
-func (l *link) lookup(ctx context.Context, id ID, chains []ChainID) (outcome *Outcome, _ error) {
+func (v *verifier) lookup(ctx context.Context, l *link, id ID, chains []ChainID) (outcome *Outcome, _ error) {
 	var shown []*pb.Outcome
 	for i, chain := range chains {
-		reply, err := l.unary.Lookup(ctx, &pb.LookupRequest{Id: id.String(), Chain: l.c.network.Chain(chain).Name})
+		reply, err := l.unary.Lookup(ctx, &pb.LookupRequest{Id: id.String(), Chain: v.network.Chain(chain).Name})
 		if err != nil {
 			return nil, err
 		}
@@ -46,13 +46,13 @@ func (l *link) lookup(ctx context.Context, id ID, chains []ChainID) (outcome *Ou
 			return nil, newError(CodePending, "the id has a place, but no outcome yet")
 		}
 		own := &pb.Progress{FinalHeader: p.GetFinalHeader(), Outcomes: p.GetOutcomes()}
-		outcome, err = l.verifyProgress(ctx, proof.Subject{ID: id, Chains: chains[i : i+1]}, own)
+		outcome, err = v.verifyProgress(ctx, l, proof.Subject{ID: id, Chains: chains[i : i+1]}, own)
 		if err != nil || !outcome.Committed() {
 			return outcome, err
 		}
 		if shown = append(shown, own.GetOutcomes()...); i > 0 && i == len(chains)-1 {
 			own.Outcomes = shown
-			return l.verifyProgress(ctx, proof.Subject{ID: id, Chains: chains}, own)
+			return v.verifyProgress(ctx, l, proof.Subject{ID: id, Chains: chains}, own)
 		}
 	}
 	return outcome, nil
@@ -62,7 +62,7 @@ func (l *link) lookup(ctx context.Context, id ID, chains []ChainID) (outcome *Ou
 func (c *Client) confirmAbort(ctx context.Context, id ID, said *Outcome) (*Outcome, error) {
 	own := said.Legs[0]
 	chain, _ := c.network.ChainNamed(own.Chain)
-	section, err := logReader{ctx, c}.Section(chain, own.Place)
+	section, err := logReader{ctx, c.verifier.log}.Section(chain, own.Place)
 	if err != nil {
 		return nil, err
 	}
@@ -81,17 +81,17 @@ func (c *Client) confirmAbort(ctx context.Context, id ID, said *Outcome) (*Outco
 // ending asks how the submission with this header ended on all its chains.
 func (c *Client) ending(ctx context.Context, id ID, header *wire.Header) (*Outcome, error) {
 	req := &pb.LookupRequest{Header: codec.Encode(header)}
-	return call(ctx, c, c.routeTo(header.LastChain()), func(ctx context.Context, l *link) (*Outcome, error) {
+	return call(ctx, c.caller, c.routeTo(header.LastChain()), func(ctx context.Context, l *link) (*Outcome, error) {
 		reply, err := l.unary.Lookup(ctx, req)
 		if err != nil {
 			return nil, err
 		}
-		return l.verifyProgress(ctx, proof.SubjectOf(c.network, id, header), reply.GetProgress())
+		return c.verifier.verifyProgress(ctx, l, proof.SubjectOf(c.network, id, header), reply.GetProgress())
 	})
 }
 
-func (l *link) verifyProgress(ctx context.Context, s proof.Subject, p *pb.Progress) (*Outcome, error) {
-	judge, err := l.c.judge(p.GetFinalHeader())
+func (v *verifier) verifyProgress(ctx context.Context, l *link, s proof.Subject, p *pb.Progress) (*Outcome, error) {
+	judge, err := v.judge(p.GetFinalHeader())
 	if err != nil {
 		return nil, unverified(l, err)
 	}
@@ -106,7 +106,7 @@ func (l *link) verifyProgress(ctx context.Context, s proof.Subject, p *pb.Progre
 	if err != nil {
 		return nil, unverified(l, err)
 	}
-	outcome, err := l.c.settle(ctx, s.ID, ending)
+	outcome, err := v.settle(ctx, s.ID, ending, Timing{})
 	switch _, unread := errors.AsType[*Error](err); {
 	case unread || ctx.Err() != nil:
 		return outcome, err

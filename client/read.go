@@ -5,19 +5,19 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
-	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
-// maxReadBytes bounds one read's queries, so that they fit a message.
-const maxReadBytes = 1 << 20
+// One read's queries have at most maxReadBytes and maxQueries, so that they fit a frame that is nearly full.
+const maxReadBytes, maxQueries = 1 << 20, 1024
 
 // read is what a request for a Snapshot asks, and what the answer is held to.
 type read struct {
 	proof.Read
-	message *pb.ReadRequest
-	done    func(*Snapshot, error)
+	frame frame.Read // but for its tag
+	done  func(*Snapshot, error)
 }
 
 // Read asks one or several chains at one slot.
@@ -34,13 +34,17 @@ func (c *Client) StartRead(options ReadOptions, queries []Query, done func(*Snap
 }
 
 func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snapshot, error)) (*request, error) {
-	message, err := options.message()
+	mode, slot, err := options.mode()
 	if err != nil {
 		return nil, err
 	}
-	r := &request{read: &read{message: message, done: done}}
-	r.read.Provisional, r.read.AtLeast, r.read.Exactly = options.Provisional, options.AtLeast, options.Exactly
-	if message.State == nil {
+	if len(queries) == 0 || len(queries) > maxQueries {
+		return nil, refused(CodeMalformed, "a read has 1 to %d queries, not %d", maxQueries, len(queries))
+	}
+	r := &request{read: &read{frame: frame.Read{Mode: mode, Slot: slot}, done: done}}
+	r.chains = r.chainRoom[:0]
+	r.read.Read = proof.Read{Provisional: options.Provisional, AtLeast: options.AtLeast, Exactly: options.Exactly}
+	if mode == frame.Final {
 		r.read.AtLeast, r.read.Recent = c.verifier.Newest(), true
 	}
 	for _, query := range queries {
@@ -57,33 +61,34 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 		}
 		asked := wire.Question{Query: query.Name, Args: slices.Clone(args)}
 		r.read.Questions = append(r.read.Questions, proof.Question{Chain: chain, Digest: asked.Digest()})
-		message.Queries = append(message.Queries,
-			&pb.Query{Chain: query.Chain, Name: query.Name, Arguments: &pb.Query_RawArgs{RawArgs: asked.Args}})
-		r.size += len(query.Chain) + len(query.Name) + len(args) + itemBytes
-	}
-	if len(queries) == 0 {
-		return nil, refused(CodeMalformed, "a read needs a query")
+		r.read.frame.Questions = append(r.read.frame.Questions, frame.Question{Chain: chain, Question: asked})
+		r.size += len(query.Name) + len(args) + itemBytes
+		if !slices.Contains(r.chains, chain) {
+			r.chains = append(r.chains, chain)
+		}
 	}
 	if r.size > maxReadBytes {
 		return nil, refused(CodeTooLarge, "a read's queries have at most %d bytes in all", maxReadBytes)
 	}
-	r.route = c.routeFor(r.read.Questions[0].Chain, uint16(rand.Uint32()))
-	return r, c.admit(r)
+	r.route = c.dispatcher.fleet().routeFor(r.chains[0], uint16(rand.Uint32()))
+	if e := c.dispatcher.admit(r); e != nil {
+		return nil, e
+	}
+	return r, nil
 }
 
-func (o ReadOptions) message() (*pb.ReadRequest, error) {
-	message := new(pb.ReadRequest)
+func (o ReadOptions) mode() (frame.Mode, Slot, error) {
 	switch {
 	case o.Provisional && o != ReadOptions{Provisional: true}:
-		return nil, refused(CodeMalformed, "a provisional read has no chosen slot, and cannot be verified")
+		return 0, 0, refused(CodeMalformed, "a provisional read has no chosen slot, and cannot be verified")
 	case o.AtLeast != 0 && o.Exactly != 0:
-		return nil, refused(CodeMalformed, "a read is of at least a slot or of exactly one, not both")
+		return 0, 0, refused(CodeMalformed, "a read is of at least a slot or of exactly one, not both")
 	case o.Provisional:
-		message.State = &pb.ReadRequest_Provisional{Provisional: true}
+		return frame.Newest, 0, nil
 	case o.AtLeast != 0:
-		message.State = &pb.ReadRequest_AtLeastSlot{AtLeastSlot: uint64(o.AtLeast)}
+		return frame.AtLeast, o.AtLeast, nil
 	case o.Exactly != 0:
-		message.State = &pb.ReadRequest_ExactlySlot{ExactlySlot: uint64(o.Exactly)}
+		return frame.Exactly, o.Exactly, nil
 	}
-	return message, nil
+	return frame.Final, 0, nil
 }

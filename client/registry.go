@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"harborline.example/harborline/internal/api/amend"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -27,75 +28,62 @@ type (
 	Member = wire.Member
 )
 
-// registryPatience bounds how long a stream's replies wait for the registry that they need.
+// registryPatience bounds how long a near gateway's replies wait for the registry that they need.
 const registryPatience = 2 * time.Second
+
+// registry keeps the client's Network up to the gateways'.
+type registry struct {
+	network  *Network
+	allowFor func(*link, time.Duration) time.Duration
+	learnt   func() // is called whenever the network may have changed
+}
 
 // Refresh brings the client's Network up to a gateway's registry, verified, and returns that gateway's newest slot.
 // The client also does so by itself soon after each change, so this is needed only before naming a chain that is
 // not in the genesis file, right after Open.
 func (c *Client) Refresh(ctx context.Context) (Slot, error) {
-	slot, err := call(ctx, c, c.routeTo(0), func(ctx context.Context, l *link) (Slot, error) { return l.refresh(ctx) })
-	if CodeOf(err) != CodeUnauthorized {
-		return slot, err
-	}
-	// A gateway that refuses the stream counts as down, but gives its registry without an API key.
-	for _, l := range c.links() {
-		bounded, cancel := context.WithTimeout(ctx, min(callTimeout, c.options.Timeout))
-		slot, failure := l.refresh(bounded)
-		if cancel(); failure == nil {
-			return slot, nil
-		}
-	}
-	return 0, err
+	return call(ctx, c.caller, c.routeTo(0), c.registry.refresh)
 }
 
-func (l *link) refresh(ctx context.Context) (Slot, error) {
-	n := l.c.network
-	reply, err := l.registry.Registry(ctx, &pb.RegistryRequest{KnownChanges: n.Registry().Changes})
+func (r *registry) refresh(ctx context.Context, l *link) (Slot, error) {
+	reply, err := amend.From(ctx, l.registry, r.network)
 	if reply.GetTimeUs() != 0 {
-		noteLogTime(n, wire.Time(reply.GetTimeUs()))
+		noteLogTime(r.network, wire.Time(reply.GetTimeUs()))
 	}
-	if err != nil || len(reply.GetProvenRegistry()) == 0 {
-		return Slot(reply.GetSlot()), err
-	}
-	var proven wire.ProvenRegistry
-	if err = codec.Decode(reply.GetProvenRegistry(), &proven); err == nil {
-		err = n.Learn(&proven)
-	}
-	if errors.Is(err, wire.ErrNewerRules) { // which is proven, so the gateway is not at fault
+	switch {
+	case errors.Is(err, wire.ErrNewerRules):
 		return 0, &Error{Code: CodeOutdated, Message: err.Error()}
-	} else if err != nil {
+	case errors.Is(err, amend.ErrUnproven):
 		return 0, unverified(l, err)
 	}
-	l.c.followGateways()
-	return Slot(reply.GetSlot()), nil
+	r.learnt()
+	return Slot(reply.GetSlot()), err
+}
+
+func (r *registry) refreshSoon(ctx context.Context, l *link) error {
+	ctx, cancel := context.WithTimeout(ctx, r.allowFor(l, registryPatience))
+	defer cancel()
+	_, err := r.refresh(ctx, l)
+	return err
 }
 
 // keepUp learns the registry that a gateway says it has, since what it sends may be signed by new keys.
-func (l *link) keepUp(ctx context.Context, changes uint32) error {
-	if changes <= l.c.network.Registry().Changes {
-		l.c.followGateways() // another client of the same Network may have learnt it
+func (r *registry) keepUp(ctx context.Context, l *link, changes uint32) error {
+	if changes <= r.network.Registry().Changes {
+		r.learnt() // another client of the same Network may have
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, registryPatience)
-	defer cancel()
-	_, err := l.refresh(ctx)
-	if err == nil && changes > l.c.network.Registry().Changes {
+	err := r.refreshSoon(ctx, l)
+	if err == nil && changes > r.network.Registry().Changes {
 		err = unverified(l, errors.New("it cannot prove the registry that it claims"))
 	}
 	return err
 }
 
-// outdated reports whether an answer may have failed verification only because the client had just so many
-// amendments. If so, it has more now.
-func (l *link) outdated(ctx context.Context, e *Error, had uint32) bool {
-	if e == nil || e.Code != CodeUnverified {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, registryPatience)
-	defer cancel()
-	_, _ = l.refresh(ctx) // the gateway is in doubt already
-	return l.c.network.Registry().Changes > had
+// grows asks a gateway, and reports whether the registry then has more amendments than it had.
+func (r *registry) grows(ctx context.Context, l *link, had uint32) bool {
+	_ = r.refreshSoon(ctx, l) // the gateway is in doubt already
+	return r.network.Registry().Changes > had
 }
 
 // ChangeRegistry sends a change, and returns the slot that admitted it, verified. It is in force from the next.
@@ -104,13 +92,13 @@ func (c *Client) ChangeRegistry(ctx context.Context, change *SignedChange) (Slot
 	req := &pb.ChangeRegistryRequest{SignedChange: codec.Encode(change)}
 	way := c.routeTo(0)
 	if seat := change.Change.Seat; seat != nil && seat.Role == wire.RoleGateway && int(seat.Index) == way.home.index {
-		way.home = c.choice(way, 1) // a gateway does not give up its own seat
+		way.home = c.dispatcher.fleet().choice(way, 1) // a gateway does not give up its own seat
 	}
-	return call(ctx, c, way, func(ctx context.Context, l *link) (Slot, error) {
+	return call(ctx, c.caller, way, func(ctx context.Context, l *link) (Slot, error) {
 		if _, err := l.registry.ChangeRegistry(ctx, req); err != nil {
 			return 0, err
 		}
-		if _, err := l.refresh(ctx); err != nil {
+		if _, err := c.registry.refresh(ctx, l); err != nil {
 			return 0, err
 		}
 		if slot := c.network.Admitted(&change.Change); slot != 0 {

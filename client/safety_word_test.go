@@ -2,17 +2,19 @@ package client_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
-func abortOn(chain wire.ChainID, s *wire.Submission, cause wire.Cause, culprit wire.ChainID) *proof {
+func abortOn(chain wire.ChainID, s *wire.Submission, cause wire.Cause, culprit wire.ChainID) *signedOutcome {
 	return prove(chain, finalSlot,
 		wire.Outcome{ID: s.Header.ID(), Place: place, Reason: wire.Reason{Cause: cause}, Culprit: culprit})
 }
@@ -20,12 +22,12 @@ func abortOn(chain wire.ChainID, s *wire.Submission, cause wire.Cause, culprit w
 // Chain 9 is a third party's, and chain 1 holds the money.
 func TestSafetyOneChainsWordIsNoProofForTheOthers(t *testing.T) {
 	absent := func(late bool, chains ...wire.ChainID) behaviour {
-		return func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
-			expired := &pb.StreamResponse_Expired{Tag: tag}
+		return func(m *frame.Reply, tag uint64, s *wire.Submission) {
+			expired := addFinal(m, tag, nil)
 			for _, chain := range chains {
-				expired.SignedAbsences = append(expired.SignedAbsences, absenceOn(chain, s, unchanged, 2))
+				expired.Absences = append(expired.Absences, absenceOn(chain, s, unchanged, 2))
 			}
-			if m.Expired = append(m.Expired, expired); late {
+			if late {
 				m.FinalHeader = codec.Encode(finalHeader(network, finalSlot, s.Header.Expiry.Std().Add(time.Second)))
 			}
 		}
@@ -34,25 +36,23 @@ func TestSafetyOneChainsWordIsNoProofForTheOthers(t *testing.T) {
 		"expired before its expiry":               absent(false, 9),
 		"expired before its expiry, by all":       absent(false, 1, 9),
 		"expired after its expiry, by that chain": absent(true, 9),
-		"aborted, and blamed on the honest chain": func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
-			addFinal(m, tag, []*proof{abortOn(9, s, wire.Busy, 1)})
+		"aborted, and blamed on the honest chain": func(m *frame.Reply, tag uint64, s *wire.Submission) {
+			addFinal(m, tag, []*signedOutcome{abortOn(9, s, wire.Busy, 1)})
 		},
-		"aborted, twice": func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
-			addFinal(m, tag, []*proof{abortOn(9, s, wire.Busy, 1), abortOn(9, s, wire.Busy, 1)})
+		"aborted, twice": func(m *frame.Reply, tag uint64, s *wire.Submission) {
+			addFinal(m, tag, []*signedOutcome{abortOn(9, s, wire.Busy, 1), abortOn(9, s, wire.Busy, 1)})
 		},
-		"aborted, with a proof from slots to come": func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
-			addFinal(m, tag, []*proof{abortOn(9, s, wire.Busy, 1)})
-			m.Final[0].LogProofs = []*pb.LogProof{{
-				ChainId: 1, Copy: &pb.Place{Slot: uint64(place.Slot)}, UntilSlot: uint64(place.Slot + network.Params.Deadline),
-			}}
+		"aborted, with a proof from slots to come": func(m *frame.Reply, tag uint64, s *wire.Submission) {
+			addFinal(m, tag, []*signedOutcome{abortOn(9, s, wire.Busy, 1)})
+			m.Endings[0].LogProofs = []wire.LogProof{{Chain: 1, Copy: place, Until: place.Slot + network.Params.Deadline}}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			_, err := dial(t, newFakes(t, lie), patient).Submit(t.Context(), build(t, "chain-1", "chain-9"))
+		run(t, name, func(t *testing.T) {
+			_, err := dial(t, newFakes(t, lie), client.Options{}).Submit(t.Context(), build(t, "chain-1", "chain-9"))
 			requireError(t, err, client.CodeUnverified, false)
 		})
 	}
-	t.Run("aborted, in a lookup", func(t *testing.T) {
+	run(t, "aborted, in a lookup", func(t *testing.T) {
 		s, gateways := build(t, "chain-9", "chain-1"), newFakes(t, commits)
 		body := bodyOf(t, s)
 		section := body.AppendEntry(nil, 1)
@@ -60,7 +60,7 @@ func TestSafetyOneChainsWordIsNoProofForTheOthers(t *testing.T) {
 		gateways[0].fetched = &pb.FetchResponse{
 			ProvenSlice: codec.Encode(orderedAt(place, section)), Sections: []*pb.Section{{Data: section}},
 		}
-		_, err := dial(t, gateways, patient).Lookup(t.Context(), s.ID(), "chain-1")
+		_, err := dial(t, gateways, client.Options{}).Lookup(t.Context(), s.ID(), "chain-1")
 		require.ErrorContains(t, err, "one word for each chain")
 	})
 }
@@ -79,13 +79,13 @@ func TestNoChainIsBelievedAboutAnother(t *testing.T) {
 		"one blames itself": {account{wire.Busy, 1}, account{wire.Failed, 1}, client.Failed, "chain-1"},
 		"each the other":    {account{wire.Busy, 1}, account{wire.TimedOut, 9}, client.Disputed, ""},
 	} {
-		t.Run(name, func(t *testing.T) {
-			gateways := newFakes(t, func(m *pb.StreamResponse, tag uint64, s *wire.Submission) {
-				addFinal(m, tag, []*proof{
+		run(t, name, func(t *testing.T) {
+			gateways := newFakes(t, func(m *frame.Reply, tag uint64, s *wire.Submission) {
+				addFinal(m, tag, []*signedOutcome{
 					abortOn(9, s, c.first.cause, c.first.culprit), abortOn(1, s, c.second.cause, c.second.culprit),
 				})
 			})
-			outcome, err := dial(t, gateways, patient).Submit(t.Context(), build(t, "chain-9", "chain-1"))
+			outcome, err := dial(t, gateways, client.Options{}).Submit(t.Context(), build(t, "chain-9", "chain-1"))
 			require.NoError(t, err)
 			require.Equal(t, []any{c.cause, c.culprit}, []any{outcome.Reason.Cause, outcome.Culprit})
 			require.Equal(t, c.first.cause, outcome.Legs[0].Reason.Cause)
@@ -94,18 +94,20 @@ func TestNoChainIsBelievedAboutAnother(t *testing.T) {
 }
 
 func TestWhatWasOnceSentIsNeverCalledRefused(t *testing.T) {
-	c := dial(t, newFakes(t, refuses(client.CodeExpiryTooFar, 0)), patient)
-	sent, unsent := build(t, "chain-1"), build(t, "chain-1")
-	received, err := client.ParseSubmission(network, build(t, "chain-1").Bytes())
-	require.NoError(t, err)
-	_, err = c.Submit(t.Context(), sent)
-	requireDeclined(t, err, client.CodeExpiryTooFar)
-	require.NoError(t, c.Close())
-	requireDeclined(t, c.Send(sent, client.Watch{}), client.CodeClosed)
-	requireDeclined(t, c.Send(received, client.Watch{}), client.CodeClosed)
-	requireError(t, c.Send(unsent, client.Watch{}), client.CodeClosed, true)
-	require.NotEmpty(t, unsent.Bytes())
-	requireDeclined(t, c.Send(unsent, client.Watch{}), client.CodeClosed)
+	synctest.Test(t, func(t *testing.T) {
+		c := dial(t, newFakes(t, refuses(client.CodeExpiryTooFar, 0)), client.Options{})
+		sent, unsent := build(t, "chain-1"), build(t, "chain-1")
+		received, err := client.ParseSubmission(network, build(t, "chain-1").Bytes())
+		require.NoError(t, err)
+		_, err = c.Submit(t.Context(), sent)
+		requireDeclined(t, err, client.CodeExpiryTooFar)
+		require.NoError(t, c.Close())
+		requireDeclined(t, c.Send(sent, client.Watch{}), client.CodeClosed)
+		requireDeclined(t, c.Send(received, client.Watch{}), client.CodeClosed)
+		requireError(t, c.Send(unsent, client.Watch{}), client.CodeClosed, true)
+		require.NotEmpty(t, unsent.Bytes())
+		requireDeclined(t, c.Send(unsent, client.Watch{}), client.CodeClosed)
+	})
 }
 
 func TestAStartTimeIsAddedUnlessTheIDIsToBeRepeatable(t *testing.T) {
@@ -126,10 +128,13 @@ func TestAStartTimeIsAddedUnlessTheIDIsToBeRepeatable(t *testing.T) {
 }
 
 func TestASubmissionThatIsNotValidYetWaits(t *testing.T) {
-	gateways := newFakes(t, refuses(client.CodeNotYetValid, 10*time.Millisecond))
-	c, ended := dial(t, gateways, client.Options{RetryFor: -1, Slack: time.Minute}), make(chan error, 1)
-	require.NoError(t, c.Send(build(t, "chain-1"), client.Watch{Final: func(_ *client.Outcome, err error) { ended <- err }}))
-	eventually(t, func() bool { return gateways[0].received.Load() > 3 })
-	gateways[0].set(commits)
-	require.NoError(t, <-ended)
+	synctest.Test(t, func(t *testing.T) {
+		gateways := newFakes(t, refuses(client.CodeNotYetValid, 10*time.Millisecond))
+		c, ended := dial(t, gateways, client.Options{RetryFor: -1}), make(chan error, 1)
+		require.NoError(t, c.Send(build(t, "chain-1"), client.Watch{Final: func(_ *client.Outcome, err error) { ended <- err }}))
+		time.Sleep(50 * time.Millisecond)
+		require.Greater(t, gateways[0].received.Load(), int64(3))
+		gateways[0].set(commits)
+		require.NoError(t, <-ended)
+	})
 }

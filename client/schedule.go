@@ -1,67 +1,52 @@
 package client
 
 import (
-	"slices"
+	"container/heap"
 	"time"
 )
 
-// wheelTicks is one turn of a schedule's wheel. A request that is due later is passed over once in each turn.
-const wheelTicks = 1024
+// schedule holds the pending requests, with the one that is due first at its head.
+type schedule []*request
 
-// schedule holds requests by the tick in which they are due. Adding and removing take constant time, which matters
-// since nearly every request ends long before it is due.
-type schedule struct {
-	wheel [wheelTicks]*request
-	next  time.Duration // the number of the first tick that is not over
-	count int
-}
-
-// entry is a request's place in the list of one tick.
+// entry is a request's place in a schedule.
 type entry struct {
-	due   time.Duration // when supervise looks at it next
-	later *request
-	from  **request // what points to it
+	due      time.Duration // zero if it is in none
+	position int
 }
 
-func (s *schedule) add(r *request, due time.Duration) {
-	r.due = due
-	link := &s.wheel[max(due/tick, s.next)%wheelTicks]
-	if r.later, r.from = *link, link; r.later != nil {
-		r.later.from = &r.later
+// set adds or moves a request.
+func (s *schedule) set(r *request, due time.Duration) {
+	known := r.due != 0
+	if r.due = due; known {
+		heap.Fix(s, r.position)
+	} else {
+		heap.Push(s, r)
 	}
-	*link = r
-	s.count++
 }
 
 func (s *schedule) remove(r *request) {
-	if *r.from = r.later; r.later != nil {
-		r.later.from = r.from
-	}
+	heap.Remove(s, r.position)
 	r.entry = entry{}
-	s.count--
 }
 
-// overdue lists the requests of the ticks that have ended since the last call, oldest first. They stay in the
-// schedule, and the caller has to move or remove each.
-func (s *schedule) overdue(now time.Duration) (due []*request) {
-	end := now / tick
-	for s.next = max(s.next, end-wheelTicks); s.next < end; s.next++ {
-		first := len(due)
-		for r := s.wheel[s.next%wheelTicks]; r != nil; r = r.later {
-			if r.due <= now {
-				due = append(due, r)
-			}
-		}
-		slices.Reverse(due[first:])
-	}
-	return due
+func (s *schedule) Len() int           { return len(*s) }
+func (s *schedule) Less(i, j int) bool { return (*s)[i].due < (*s)[j].due }
+
+func (s *schedule) Swap(i, j int) {
+	list := *s
+	list[i], list[j] = list[j], list[i]
+	list[i].position, list[j].position = i, j
 }
 
-func (s *schedule) all() (requests []*request) {
-	for _, r := range s.wheel {
-		for ; r != nil; r = r.later {
-			requests = append(requests, r)
-		}
-	}
-	return requests
+func (s *schedule) Push(x any) {
+	r := x.(*request)
+	r.position, *s = len(*s), append(*s, r)
+}
+
+func (s *schedule) Pop() any {
+	last := len(*s) - 1
+	r := (*s)[last]
+	(*s)[last] = nil
+	*s = (*s)[:last]
+	return r
 }

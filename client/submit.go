@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 )
 
@@ -37,7 +36,7 @@ func (c *Client) routeOf(s *Submission) route {
 			chain, sender = leg.Chain, binary.LittleEndian.Uint16(s.body.Legs[i].Signer[:])
 		}
 	}
-	return c.routeFor(chain, sender)
+	return c.dispatcher.fleet().routeFor(chain, sender)
 }
 
 // via returns the link that options name, or nil.
@@ -46,7 +45,7 @@ func (c *Client) via(options []SendOption) (*link, error) {
 		return nil, nil
 	}
 	index := options[len(options)-1].gateway
-	links := c.links()
+	links := c.dispatcher.fleet().links
 	at := slices.IndexFunc(links, func(l *link) bool { return l.index == index })
 	if at < 0 {
 		return nil, refused(CodeMalformed, "gateway %d is not one of this client's", index)
@@ -75,11 +74,15 @@ func (c *Client) send(s *Submission, w Watch, options []SendOption) (*request, e
 	} else if chosen != nil {
 		r.home = chosen
 	}
-	err = c.admit(r)
-	if e, ok := errors.AsType[*Error](err); ok {
-		s.markTurnedAway(e)
+	r.chains = r.chainRoom[:0]
+	for _, leg := range s.body.Header.Legs {
+		r.chains = append(r.chains, leg.Chain)
 	}
-	return r, err
+	if e := c.dispatcher.admit(r); e != nil {
+		s.markTurnedAway(e)
+		return nil, e
+	}
+	return r, nil
 }
 
 // Submit sends a submission and waits for its verified final outcome. If ctx ends first, its fate is unknown.
@@ -103,11 +106,7 @@ func wait[T any](ctx context.Context, c *Client, start func(done func(*T, error)
 	select {
 	case err = <-ended:
 	case <-ctx.Done():
-		c.mu.Lock()
-		if !r.finished {
-			c.finish(r, ctx.Err())
-		}
-		c.unlock()
+		c.dispatcher.cancel(r, ctx.Err())
 		err = <-ended
 	}
 	return value, err

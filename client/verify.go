@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/proof"
@@ -9,21 +11,24 @@ import (
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
+// verifier checks gateways' answers.
+type verifier struct {
+	*proof.Verifier
+	network *Network
+	log     *logCache
+}
+
 // judge returns the judge of the answers that came with a gateway's final header.
-func (c *Client) judge(finalHeader []byte) (*proof.Judge, error) {
-	judge, err := c.verifier.Judge(finalHeader, time.Now())
+func (v *verifier) judge(finalHeader []byte) (*proof.Judge, error) {
+	judge, err := v.Judge(finalHeader, time.Now())
 	if err == nil {
-		noteLogTime(c.network, judge.Time)
+		noteLogTime(v.network, judge.Time)
 	}
 	return judge, err
 }
 
 // claimOf adds the words of the chains that signed no outcome.
-func claimOf(claim proof.Claim, m interface {
-	GetSignedAbsences() [][]byte
-	GetLogProofs() []*pb.LogProof
-},
-) proof.Claim {
+func claimOf(claim proof.Claim, m *pb.Progress) proof.Claim {
 	claim.Absences = m.GetSignedAbsences()
 	for _, p := range m.GetLogProofs() {
 		claim.LogProofs = append(claim.LogProofs, wire.LogProof{
@@ -36,26 +41,36 @@ func claimOf(claim proof.Claim, m interface {
 
 // settle finishes verifying an ending, and shows it. The outcome is nil if the submission has expired. An *Error says
 // that the log could not be read, and any other that the ending does not hold.
-func (c *Client) settle(ctx context.Context, id ID, e *proof.Ending) (*Outcome, error) {
-	n, outcome := c.network, &Outcome{ID: id, Legs: make([]LegOutcome, len(e.Legs))}
+func (v *verifier) settle(ctx context.Context, id ID, e *proof.Ending, timing Timing) (*Outcome, error) {
+	n, outcome := v.network, &Outcome{ID: id, Timing: timing, Legs: make([]LegOutcome, len(e.Legs))}
 	for i := range e.Legs {
 		o, a := &e.Legs[i].Outcome, e.Legs[i].Attestation
 		outcome.Place, outcome.Slot = o.Place, a.Slot
 		outcome.Legs[i] = LegOutcome{
 			Chain: n.Chain(a.Chain).Name, Slot: a.Slot, Root: a.Root, Index: a.First + e.Legs[i].Index,
-			Place: o.Place, Reason: o.Reason, Culprit: nameOf(n, o.Culprit), Result: o.Result, Events: o.Events,
+			Place: o.Place, Reason: o.Reason, Culprit: nameOf(n, o.Culprit), Result: bytes.Clone(o.Result),
 		}
+		outcome.Legs[i].Events = copyEvents(o.Events)
 	}
 	if e.Committed {
 		return outcome, nil
 	}
-	abort, err := e.Settle(logReader{ctx, c})
+	abort, err := e.Settle(logReader{ctx, v.log})
 	if abort == nil {
 		return nil, err
 	}
 	outcome.Place, outcome.Slot = abort.Place, abort.Slot
 	outcome.Reason, outcome.Culprit = abort.Reason, nameOf(n, abort.Culprit)
 	return outcome, nil
+}
+
+// copyEvents, like the other copies here, keeps an answer that the caller holds on to from holding its whole frame.
+func copyEvents(events []Event) []Event {
+	events = slices.Clone(events)
+	for i := range events {
+		events[i].Data = bytes.Clone(events[i].Data)
+	}
+	return events
 }
 
 func nameOf(n *Network, chain ChainID) string {
@@ -79,7 +94,7 @@ func snapshotOf(n *Network, readings []wire.SignedReading, provisional bool) *Sn
 		snapshot.Slot = min(snapshot.Slot, r.Slot)
 		snapshot.Readings[i] = Reading{
 			Chain: n.Chain(r.Chain).Name, Slot: r.Slot, Time: r.Time.Std(), Root: r.Root, Reason: r.Reason,
-			Result: r.Result,
+			Result: bytes.Clone(r.Result),
 		}
 	}
 	return snapshot

@@ -32,6 +32,8 @@ const (
 type carrier interface {
 	// receive returns the next message, or io.EOF if the client has closed its side and waits for its answers.
 	receive() (*request, error)
+	// receiving reports whether a message is on its way in, as far as is known. Any goroutine may call it.
+	receiving() bool
 	// send writes one message.
 	send(*reply) error
 }
@@ -231,7 +233,9 @@ func (st *stream) write(ctx context.Context) error {
 		case <-st.outbox.woken:
 			used = time.Now()
 		case <-timer.C:
-			if idle && told == st.network.Registry().Changes && time.Since(sent) < keepAlive {
+			if st.receiving() {
+				used = time.Now() // so that a client on a slow link hears heartbeats
+			} else if idle && told == st.network.Registry().Changes && time.Since(sent) < keepAlive {
 				timer.Reset(idleCheck)
 				continue
 			}

@@ -57,6 +57,8 @@ func (c *connectCarrier) receive() (_ *request, err error) {
 	return req, nil
 }
 
+func (c *connectCarrier) receiving() bool { return false }
+
 func (c *connectCarrier) send(r *reply) error {
 	m := &pb.StreamResponse{Pong: r.pong, FinalHeader: r.finalHeader, RegistryChanges: r.changes}
 	attestations := map[*wire.SignedAttestation]uint32{}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/codec"
@@ -47,6 +48,7 @@ func endSocket(socket *frame.Socket, no *refusal.Error) {
 type socketCarrier struct {
 	socket *frame.Socket
 	meter  *meter
+	midway atomic.Bool // through a message
 
 	builder     frame.Builder
 	finalHeader []byte // the last that was sent
@@ -54,8 +56,12 @@ type socketCarrier struct {
 
 func (c *socketCarrier) receive() (req *request, _ error) {
 	c.meter.nextMessage()
+	defer c.midway.Store(false)
 	err := c.socket.Receive(frame.MaxRequestBytes,
-		func(bytes int) error { return c.charge(bytes * requestCopies) },
+		func(bytes int) error {
+			c.midway.Store(true)
+			return c.charge(bytes * requestCopies)
+		},
 		func(message []byte) error {
 			if err := c.charge(min(len(message)*decodedPerByte, mostDecodedBytes)); err != nil {
 				return err
@@ -75,6 +81,8 @@ func (c *socketCarrier) receive() (req *request, _ error) {
 	}
 	return nil, fmt.Errorf("the socket is closed: %v", err) //nolint:errorlint // a socket has no half to close with io.EOF
 }
+
+func (c *socketCarrier) receiving() bool { return c.midway.Load() }
 
 func (c *socketCarrier) charge(bytes int) error {
 	if no := c.meter.charge(bytes); no != nil {

@@ -7,22 +7,30 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
-	"harborline.example/harborline/client"
+	"connectrpc.com/connect"
+
+	"harborline.example/harborline/internal/api/amend"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
 const (
-	// A node asks a gateway for the registry this often: when it is not ready or awaits a new key, and otherwise.
-	askSoon, askRarely = 2 * time.Second, 30 * time.Second
-	watchEvery         = time.Second
-	askTimeout         = 3 * time.Second
+	watchEvery = time.Second
+	askTimeout = 10 * time.Second
 	// handoverPatience is how long a retired sequencer stays for peers that may lack the proof of its hand-over.
 	handoverPatience = 10 * time.Second
 )
+
+// askPause is the time between a node's requests for the registry. It grows from the least while the node is not ready,
+// stays there while it awaits a new key, and is otherwise the most.
+var askPause = timing.Backoff{Least: 2 * time.Second, Most: 30 * time.Second}
 
 // open opens a node's folder. A node that the genesis does not list needs the registry to know its seat, before it can
 // have any link, so at its first start it asks the gateways as a client does.
@@ -54,21 +62,19 @@ func open(ctx context.Context, dir string) (*layout.Folder, error) {
 
 // refresh teaches network a gateway's registry, and returns the newest slot that the gateway claims.
 func refresh(ctx context.Context, network *wire.Network, gateway wire.NodeID) (wire.Slot, error) {
-	c, err := client.New(network, client.Options{
-		Gateways: []int{int(gateway.Index)}, Timeout: askTimeout, RetryFor: -1,
-		// A gateway's certificate may come from a private authority. Nothing secret is sent, and the registry proves
-		// itself.
-		TLS: &tls.Config{InsecureSkipVerify: true},
-	})
-	if err != nil {
-		return 0, err
-	}
-	defer c.Close()
-	slot, err := c.Refresh(ctx)
-	if client.CodeOf(err) == client.CodeOutdated {
-		return 0, wire.ErrNewerRules
-	}
-	return slot, err
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	service := harborlinev1connect.NewRegistryServiceClient(registryClient, network.Gateway(gateway.Index).URL,
+		connect.WithReadMaxBytes(frame.MaxReplyBytes))
+	reply, err := amend.From(ctx, service, network)
+	return wire.Slot(reply.GetSlot()), err
+}
+
+// registryClient keeps no connection and follows no redirect. A gateway's certificate may come from a private
+// authority: nothing secret is sent, and the registry proves itself.
+var registryClient = &http.Client{
+	Transport:     &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 
 // seatWatch keeps a node's registry in its folder, and covers for the log where that cannot reach the node: when the
@@ -78,11 +84,12 @@ type seatWatch struct {
 	host   *host.Host
 	log    *slog.Logger
 
-	known *wire.Network // what the core and the gateways have taught
-	saved uint32
-	slot  wire.Slot // that a gateway last claimed
-	asked time.Time
-	lost  time.Time // when the seat was first seen to be another key's
+	known  *wire.Network // what the core and the gateways have taught
+	saved  uint32
+	slot   wire.Slot // that a gateway last claimed
+	asked  time.Time
+	inVain int       // requests since the node was last ready
+	lost   time.Time // when the seat was first seen to be another key's
 }
 
 // run returns when ctx ends, or with wire.ErrRetired or wire.ErrNewerRules.
@@ -96,8 +103,7 @@ func (w *seatWatch) run(ctx context.Context) error {
 			return nil
 		case <-tick:
 		}
-		since := time.Since(w.asked)
-		if since >= askRarely || (since >= askSoon && (!w.host.Ready() || w.folder.HasNextKey())) {
+		if time.Since(w.asked) >= w.pause() {
 			if err := w.ask(ctx); errors.Is(err, wire.ErrNewerRules) { // after any other, another is asked next time
 				return err
 			}
@@ -108,9 +114,21 @@ func (w *seatWatch) run(ctx context.Context) error {
 	}
 }
 
+func (w *seatWatch) pause() time.Duration {
+	switch {
+	case w.folder.HasNextKey() || !w.lost.IsZero():
+		return askPause.Least
+	case w.host.Ready():
+		w.inVain = 0
+		return askPause.Most
+	}
+	return askPause.Pause(w.inVain)
+}
+
 func (w *seatWatch) ask(ctx context.Context) (err error) {
 	gateways := w.known.Gateways().Held()
 	w.asked = time.Now()
+	w.inVain++
 	w.slot, err = refresh(ctx, w.known, gateways[rand.IntN(len(gateways))])
 	w.host.Teach(w.known)
 	return err

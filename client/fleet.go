@@ -7,6 +7,47 @@ import (
 	"time"
 )
 
+// fleet is the gateways in use. It is replaced whole when the registry's gateways change, or which are near.
+type fleet struct {
+	revision uint32 // of the members
+	links    []*link
+	homes    [][]*link // by ChainID: the usual gateways of each chain in the genesis
+}
+
+// usual returns the gateways that are near enough to be some chain's.
+func (f *fleet) usual() []*link { return f.homes[0] }
+
+// follow brings the fleet up to the registry, with connect for each new gateway. If the registry lists none that the
+// options allow, nothing changes.
+func (d *dispatcher) follow(connect func(index int, url string) *link) {
+	if f := d.fleet(); len(f.links) > 0 && f.revision == d.network.LineupRevision() {
+		return
+	}
+	d.lock()
+	defer d.unlock()
+	n, old := d.network.Clone(), d.fleet()
+	next := &fleet{revision: n.LineupRevision()}
+	for _, id := range n.Gateways().Held() {
+		index := int(id.Index)
+		url := cmp.Or(d.options.URLs[index], n.Gateway(id.Index).URL)
+		if at := slices.IndexFunc(old.links, func(l *link) bool { return l.index == index && l.url == url }); at >= 0 {
+			next.links = append(next.links, old.links[at])
+		} else if !d.closed && (len(d.options.Gateways) == 0 || slices.Contains(d.options.Gateways, index)) {
+			next.links = append(next.links, connect(index, url))
+		}
+	}
+	if len(next.links) == 0 {
+		next.links = old.links
+	}
+	next.homes = spread(len(n.Genesis.Chains), near(next.links))
+	d.current.Store(next)
+	for _, l := range old.links {
+		if !slices.Contains(next.links, l) {
+			l.retire()
+		}
+	}
+}
+
 // route orders the gateways for a request.
 type route struct {
 	home  *link
@@ -55,22 +96,19 @@ func near(links []*link) []*link {
 }
 
 // rehome runs with mu held, when a gateway has turned out to be nearer than was known.
-func (c *Client) rehome() {
-	f := *c.fleet.Load()
+func (d *dispatcher) rehome() {
+	f := *d.fleet()
 	byDistance := func(a, b *link) int { return cmp.Compare(a.leastTrip, b.leastTrip) }
-	c.span = slices.SortedFunc(slices.Values(f.links), byDistance)[len(f.links)/2].leastTrip
+	d.span = slices.SortedFunc(slices.Values(f.links), byDistance)[len(f.links)/2].leastTrip
 	if usual := near(f.links); !slices.Equal(usual, f.usual()) {
 		f.homes = spread(len(f.homes)-1, usual)
-		c.fleet.Store(&f)
+		d.current.Store(&f)
 	}
 }
 
-func (c *Client) routeTo(chain ChainID) route { return c.routeFor(chain, 0) }
-
 // routeFor keeps each sender at one of a chain's usual gateways, so that its calls stay in order. It deals the chains
 // that were registered later out in turn.
-func (c *Client) routeFor(chain ChainID, sender uint16) route {
-	f := c.fleet.Load()
+func (f *fleet) routeFor(chain ChainID, sender uint16) route {
 	if int(chain) >= len(f.homes) {
 		return route{home: f.usual()[int(chain)%len(f.usual())], chain: chain}
 	}
@@ -78,8 +116,8 @@ func (c *Client) routeFor(chain ChainID, sender uint16) route {
 }
 
 // choice returns a route's gateways by preference, from rank 0. Its home may have left the registry.
-func (c *Client) choice(r route, rank int) *link {
-	links := c.links()
+func (f *fleet) choice(r route, rank int) *link {
+	links := f.links
 	n, home := len(links), slices.Index(links, r.home)
 	if home < 0 {
 		home = int(r.chain) % n
@@ -91,12 +129,12 @@ func (c *Client) choice(r route, rank int) *link {
 }
 
 // choose returns the route's first gateway in the best condition, counting from a rank. It returns nil if none is
-// connected.
-func (c *Client) choose(r route, from int, now time.Duration) (best *link, rank int) {
+// connected. It is called with the dispatcher's mutex held.
+func (f *fleet) choose(r route, from int, now time.Duration) (best *link, rank int) {
 	bestCondition := down
-	for i := from; i < from+len(c.links()) && bestCondition < sound; i++ {
-		if l := c.choice(r, i); l.condition(now) > bestCondition {
-			best, rank, bestCondition = l, i%len(c.links()), l.condition(now)
+	for i := from; i < from+len(f.links) && bestCondition < sound; i++ {
+		if l := f.choice(r, i); l.condition(now) > bestCondition {
+			best, rank, bestCondition = l, i%len(f.links), l.condition(now)
 		}
 	}
 	return best, rank

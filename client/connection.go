@@ -1,0 +1,127 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/timing"
+)
+
+// pace is the least time between frames while several requests are open, so that they share each frame's cost, here
+// and at the gateway. A lone request does not wait.
+const pace = 2 * time.Millisecond
+
+// greetingPatience bounds the wait for a new connection's first reply. It doubles for a gateway that has missed it.
+var greetingPatience = timing.Backoff{Least: 2 * time.Second, Most: 16 * time.Second}
+
+// connection keeps a stream to one gateway open. One goroutine connects and receives, and another sends.
+type connection struct {
+	link       *link
+	dispatcher *dispatcher
+	registry   *registry
+	replies    replies
+}
+
+// run returns once the link is retired, or the client closes.
+func (c *connection) run() {
+	l, tried := c.link, sync.OnceFunc(func() { close(c.link.tried) })
+	for failures, missed := 0, 0; ; failures++ {
+		began := time.Now()
+		err := c.serve(greetingPatience.Pause(missed), tried)
+		if greeted := l.socket.Swap(nil) != nil; greeted && time.Since(began) > reconnectAfter {
+			failures = 0
+		} else if !greeted && errors.Is(err, errSilent) {
+			missed++
+		}
+		answersCalls := refusalIn(err) != nil || errors.Is(err, frame.ErrNoUpgrade)
+		c.dispatcher.disconnected(l, err, answersCalls)
+		if tried(); !answersCalls {
+			l.closeIdleConnections()
+		}
+		select {
+		case <-time.After(backoff(failures, 0) / 2):
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+// serve runs one stream, and returns why it ended. It holds requests back until the gateway has answered a ping, so
+// that those meant for a dead gateway are known not to have been sent.
+func (c *connection) serve(patience time.Duration, greeted func()) error {
+	l := c.link
+	ctx, hangUp := context.WithCancelCause(l.ctx)
+	defer hangUp(nil)
+	greeting := time.AfterFunc(patience, func() { hangUp(errSilent) })
+	defer greeting.Stop()
+	socket, err := l.openStream(ctx)
+	if err != nil {
+		hangUp(err)
+		return context.Cause(ctx)
+	}
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	defer socket.Break()
+	_ = socket.Send(&frame.Request{Ping: c.dispatcher.connecting(l, hangUp)}) // Receive tells of a failure
+	c.replies.finalHeader = nil
+	for first := true; err == nil; first = false {
+		var reply frame.Reply
+		err = socket.Receive(frame.MaxReplyBytes, nil,
+			func(message []byte) error { return codec.Decode(bytes.Clone(message), &reply) })
+		if err == nil && reply.End != nil {
+			err = fromFrame(reply.End)
+		}
+		if err == nil {
+			greeting.Stop()
+			err = c.handle(ctx, &reply)
+		}
+		if err == nil && first {
+			l.socket.Store(socket)
+			greeted()
+			sending.Go(func() { hangUp(c.send(ctx, socket)) })
+		}
+	}
+	hangUp(err)
+	return context.Cause(ctx)
+}
+
+func (c *connection) handle(ctx context.Context, reply *frame.Reply) error {
+	c.link.handling.Store(true)
+	defer c.link.handling.Store(false)
+	err := c.registry.keepUp(ctx, c.link, reply.Changes)
+	if err == nil {
+		c.replies.handle(reply)
+	}
+	return err
+}
+
+// send writes until the stream fails.
+func (c *connection) send(ctx context.Context, socket *frame.Socket) error {
+	var f frame.Request
+	for {
+		began := time.Now()
+		busy, more := c.dispatcher.fill(c.link, &f)
+		requests := len(f.Submits) + len(f.Reads) + len(f.Cancels)
+		if requests > 0 || f.Ping != 0 {
+			if err := socket.Send(&f); err != nil {
+				return err
+			}
+		}
+		if more {
+			continue
+		}
+		if busy && requests > 0 {
+			time.Sleep(pace - time.Since(began))
+		}
+		select {
+		case <-c.link.woken:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,334 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/harborline/internal/timing"
+)
+
+const (
+	// An attempt is overdue after leastPatience and patientTrips round trips, or some multiple of the usual time to
+	// commit, up to maxPatience. Its bytes are allowed the time that they take at slowBytesPerSecond.
+	leastPatience, maxPatience = 400 * time.Millisecond, 10 * time.Second
+	patientTrips               = 8
+	slowBytesPerSecond         = 128 << 10
+	// leastSleep keeps the retries of a flood from waking the client one by one.
+	leastSleep = 5 * time.Millisecond
+)
+
+// dispatcher takes each pending request to its end: it chooses the gateways, and decides when to try another. It does
+// no input or output and verifies nothing. A request is in the schedule from admit to finish, and at one link or none.
+type dispatcher struct {
+	network *Network
+	options *Options
+	born    time.Time
+	current atomic.Pointer[fleet]
+	woken   chan struct{} // says that step is due sooner than it last said
+
+	// mu guards what follows, and the changing fields of links and requests. No callback runs under it. The methods
+	// that take the time as an argument are called with it held.
+	mu           sync.Mutex
+	closed       bool
+	pending      schedule
+	pendingBytes int
+	lastTag      uint64
+	budget       retryBudget
+	ended        []*request      // whose last callback is due when mu is released
+	latency      timing.Estimate // from sending an attempt to its commit
+	span         time.Duration   // the median round trip to the gateways, which stands for that between the nodes
+	nextStep     time.Duration   // zero for never
+	nextCheck    time.Duration   // of the gateways' health; zero while none is expected to speak
+}
+
+func newDispatcher(n *Network, options *Options) *dispatcher {
+	d := &dispatcher{network: n, options: options, born: time.Now(), woken: make(chan struct{}, 1)}
+	d.budget.spent = map[cause]float64{}
+	d.current.Store(new(fleet))
+	return d
+}
+
+func (d *dispatcher) fleet() *fleet { return d.current.Load() }
+
+// lock takes mu, and reads a clock that never steps and is never zero.
+func (d *dispatcher) lock() (now time.Duration) {
+	d.mu.Lock()
+	return time.Since(d.born) + 1
+}
+
+// unlock releases mu, and makes the last callbacks of the requests that ended under it.
+func (d *dispatcher) unlock() {
+	ended := d.ended
+	d.ended = nil
+	d.mu.Unlock()
+	for _, r := range ended {
+		r.tellEnd()
+	}
+}
+
+// admit starts a request. It never ends one, so that no callback runs on the caller's goroutine.
+func (d *dispatcher) admit(r *request) *Error {
+	now := d.lock()
+	defer d.unlock()
+	if d.closed {
+		return errClosed()
+	}
+	if len(d.pending) >= d.options.MaxPending || d.pendingBytes+r.size > d.options.MaxPendingBytes {
+		return refused(CodeBufferFull, "too many submissions and reads are pending").after(firstBackoff)
+	}
+	r.deadline = now + d.options.Timeout
+	if l, rank := d.fleet().choose(r.route, 0, now); l == nil {
+		d.schedule(r, now)
+	} else if e := l.pauses.find(r.read != nil, r.chains, now); e == nil {
+		d.attach(r, l, rank, now)
+	} else if wait, again := d.afterFailure(&r.failover, e, now); again {
+		d.schedule(r, now+wait)
+	} else {
+		return new(*e)
+	}
+	d.pendingBytes += r.size
+	return nil
+}
+
+// wouldRefuse returns what admit would say of a submission that meets a pause, or nil.
+func (d *dispatcher) wouldRefuse(r route, chains []ChainID) *Error {
+	now := d.lock()
+	defer d.unlock()
+	l, _ := d.fleet().choose(r, 0, now)
+	if l == nil {
+		return nil
+	}
+	e := l.pauses.find(false, chains, now)
+	if e == nil || (e.RetryAfter <= d.options.RetryFor && d.budget.balance(d.causeOf(e), now) >= 1) {
+		return nil
+	}
+	own := *e
+	own.Refused = true
+	return &own
+}
+
+// cancel ends a request with an error, unless it has ended.
+func (d *dispatcher) cancel(r *request, err error) {
+	d.lock()
+	defer d.unlock()
+	if !r.finished {
+		d.finish(r, err)
+	}
+}
+
+func (d *dispatcher) close() {
+	d.lock()
+	defer d.unlock()
+	for d.closed = true; len(d.pending) > 0; {
+		d.fail(d.pending[len(d.pending)-1], errClosed())
+	}
+}
+
+func (d *dispatcher) schedule(r *request, due time.Duration) {
+	d.pending.set(r, min(due, r.deadline))
+	d.stepBy(r.due)
+}
+
+func (d *dispatcher) stepBy(due time.Duration) {
+	if d.nextStep == 0 || due+leastSleep < d.nextStep {
+		d.nextStep = due
+		wake(d.woken)
+	}
+}
+
+// expectSpeech has the gateways' health checked from now on.
+func (d *dispatcher) expectSpeech(now time.Duration) {
+	if d.nextCheck == 0 {
+		d.nextCheck = now + checkEvery
+		d.stepBy(d.nextCheck)
+	}
+}
+
+func (d *dispatcher) newTag() uint64 {
+	d.lastTag++
+	return d.lastTag
+}
+
+// attach begins an attempt.
+func (d *dispatcher) attach(r *request, l *link, rank int, now time.Duration) {
+	r.attempt, r.rank = attempt{link: l, tag: d.newTag(), began: now, known: d.network.Registry().Changes}, rank
+	l.add(r)
+	d.schedule(r, now+d.patienceFor(r))
+	d.expectSpeech(now)
+}
+
+// patience is how long a gateway may take over a small request.
+func (d *dispatcher) patience(l *link) time.Duration {
+	return min(max(leastPatience+patientTrips*max(l.roundTrip.Mean(), d.span), 4*d.latency.Mean()), maxPatience)
+}
+
+func (d *dispatcher) patienceFor(r *request) time.Duration {
+	return (d.patience(r.link) + time.Duration(r.size)*time.Second/slowBytesPerSecond) << min(r.overdue, maxDoublings)
+}
+
+// dispatch begins a new attempt at the best gateway from r.rank on.
+func (d *dispatcher) dispatch(r *request, now time.Duration) {
+	if l, rank := d.fleet().choose(r.route, r.rank, now); l != nil {
+		d.attach(r, l, rank, now)
+	} else {
+		d.retry(r, unreachable(r.home.failure), now)
+	}
+}
+
+// move resends a request through the next gateway.
+func (d *dispatcher) move(r *request, now time.Duration) {
+	r.abandon()
+	r.rank++
+	d.dispatch(r, now)
+}
+
+// leave moves a gateway's requests to others, in the order in which they were sent.
+func (d *dispatcher) leave(l *link, now time.Duration) {
+	for _, tag := range slices.Sorted(maps.Keys(l.attempts)) {
+		d.move(l.attempts[tag], now)
+	}
+	l.starvedSince, l.suspected = 0, 0
+}
+
+// refuse handles a gateway's refusal of r's attempt.
+func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
+	l := r.link
+	if e.Code == CodeOverloaded && e.Retryable {
+		l.pauses.begin(traffic{r.read != nil, d.causeOf(e).chain}, e, r.began, now)
+	}
+	if r.release(); l.submissions == 0 {
+		l.starvedSince = 0
+	}
+	if e.Code == CodeNotYetValid && e.Retryable && r.submission != nil && now+e.RetryAfter < r.deadline {
+		// This machine's clock may be ahead. The submission waits for its time, and later ones allow for the lead.
+		noteLogTime(d.network, r.submission.body.Header.NotBefore.Add(-e.RetryAfter))
+		r.rank++ // the gateway's clock may be the wrong one
+		d.schedule(r, now+min(e.RetryAfter, maxBackoff))
+		return
+	}
+	if e.Code == CodeOutcomeUnknown {
+		r.expose()
+	}
+	l.blame(e, now)
+	d.retry(r, e, now)
+}
+
+// retry follows a failed attempt with another, at once or later, or ends the request with its error.
+func (d *dispatcher) retry(r *request, e *Error, now time.Duration) {
+	switch wait, again := d.afterFailure(&r.failover, e, now); {
+	case !again:
+		d.fail(r, e)
+	case wait == 0:
+		d.dispatch(r, now)
+	default:
+		d.schedule(r, now+wait)
+	}
+}
+
+// afterFailure is failover.next within the retry budget, which a request pays once.
+func (d *dispatcher) afterFailure(f *failover, e *Error, now time.Duration) (wait time.Duration, again bool) {
+	links := d.fleet().links
+	wait, again = f.next(e, prospects{
+		gateways: len(links), retryFor: min(d.options.RetryFor, d.options.Timeout),
+		willing: slices.ContainsFunc(links, func(l *link) bool { return l.connected && now >= l.refusingUntil }),
+	}, now)
+	if again && wait > 0 && f.retries == 1 && !f.persistent && (e.ofGateway() || e.shed()) {
+		again = d.budget.spend(d.causeOf(e), now)
+	}
+	return wait, again
+}
+
+func (d *dispatcher) causeOf(e *Error) cause {
+	if e.ofGateway() {
+		return outage
+	}
+	chain, _ := d.network.ChainNamed(e.Chain) // zero stands for none
+	return shedding(chain)
+}
+
+// fail ends a request with a copy of an error, which says whether any of its attempts may be ordered.
+func (d *dispatcher) fail(r *request, e *Error) {
+	r.abandon()
+	own := *e
+	if own.Refused, own.Declined = false, false; r.submission != nil && !r.exposed() {
+		r.submission.markTurnedAway(&own)
+	}
+	d.finish(r, &own)
+}
+
+func (d *dispatcher) finish(r *request, err error) {
+	r.abandon()
+	r.finished, r.err = true, err
+	d.pendingBytes -= r.size
+	d.pending.remove(r)
+	d.ended = append(d.ended, r)
+}
+
+// step does what has come due. It returns how long nothing more will, or false if nothing is pending.
+func (d *dispatcher) step() (sleep time.Duration, busy bool) {
+	now := d.lock()
+	defer d.unlock()
+	d.nextStep = now // so that nothing here wakes the caller
+	if d.nextCheck != 0 && now >= d.nextCheck {
+		d.checkHealth(now)
+	}
+	for len(d.pending) > 0 && d.pending[0].due <= now {
+		d.revisit(d.pending[0], now)
+	}
+	if d.nextStep = d.nextCheck; len(d.pending) > 0 && (d.nextStep == 0 || d.pending[0].due < d.nextStep) {
+		d.nextStep = d.pending[0].due
+	}
+	return max(d.nextStep-now, leastSleep), d.nextStep != 0
+}
+
+// revisit handles a request whose time has come. It leaves the request ended, or due later.
+func (d *dispatcher) revisit(r *request, now time.Duration) {
+	p := d.network.Params
+	switch resolved := r.began + time.Duration(p.Deadline+p.ReportAge)*p.SlotInterval(); {
+	case now >= r.deadline:
+		d.fail(r, newError(CodeTimeout, "no answer within %v", d.options.Timeout).after(firstBackoff))
+	case r.link == nil:
+		d.dispatch(r, now)
+	case r.saved && now < resolved+d.patienceFor(r): // what is saved is final within so many slots
+		d.schedule(r, resolved+d.patienceFor(r))
+	case now < r.began+d.patienceFor(r): // the network has grown slower meanwhile
+		d.schedule(r, r.began+d.patienceFor(r))
+	case r.link.downloading && now < r.began+maxPatience<<min(r.overdue, maxDoublings):
+		d.schedule(r, now+d.patience(r.link))
+	case d.budget.spend(overdue, now):
+		r.overdue++
+		d.move(r, now)
+	default:
+		d.schedule(r, now+d.patience(r.link))
+	}
+}
+
+// checkHealth judges each gateway, and leaves those that are in a worse condition than another.
+func (d *dispatcher) checkHealth(now time.Duration) {
+	f := d.fleet()
+	d.nextCheck = 0
+	var progressed time.Duration
+	for _, l := range f.links {
+		progressed = max(progressed, l.progressed)
+	}
+	for _, l := range f.links {
+		l.judgeSilence()
+		l.judgeProgress(d.patience(l), progressed, now)
+		// A gateway that seems far may only have been busy.
+		if now >= l.nextPing && (l.expected() || l.leastTrip > farBy) {
+			wake(l.woken)
+		}
+	}
+	for _, l := range f.links {
+		if best, _ := f.choose(route{home: l}, 0, now); best != nil && best != l {
+			d.leave(l, now)
+			l.cancelCalls()
+		}
+		if l.expected() {
+			d.nextCheck = now + checkEvery
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+func TestAnAPIKeyIsNotSentInTheClear(t *testing.T) {
+	dialled := errors.New("dialled")
+	options := &Options{APIKey: "secret", dial: func(context.Context, string, string) (net.Conn, error) {
+		return nil, dialled
+	}}
+	for url, sent := range map[string]bool{
+		"http://gateway.test": false, "https://gateway.test": true, "http://[::1]:7400": true,
+	} {
+		e := newEndpoint(url, options)
+		_, ofCall := e.unary.Status(t.Context(), new(pb.StatusRequest))
+		_, ofStream := e.openStream(t.Context())
+		for _, err := range []error{ofCall, ofStream} {
+			require.Equal(t, sent, errors.Is(err, dialled), url)
+			require.Equal(t, !sent, CodeOf(err) == CodeUnauthorized, url)
+		}
+	}
+}

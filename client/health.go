@@ -1,0 +1,127 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"harborline.example/harborline/internal/timing"
+)
+
+const (
+	// checkEvery is how often the gateways' health is judged, while any has work.
+	checkEvery = 25 * time.Millisecond
+	// leastSilence is how long a gateway with work may say nothing: over three of its heartbeats.
+	leastSilence = 150 * time.Millisecond
+	// reconnectAfter is the further silence after which a connection is replaced, since TCP's own retries grow slow.
+	reconnectAfter = 3 * time.Second
+	pingEvery      = 200 * time.Millisecond
+	// longestTrip bounds a sample of the round trip, and so what a gateway gains by holding a pong back.
+	longestTrip = 2 * time.Second
+	// forgeryPenalty is how long a gateway is avoided after an answer that failed verification.
+	forgeryPenalty = time.Minute
+)
+
+// stallPenalty is how long a gateway is avoided for making no progress.
+var stallPenalty = timing.Backoff{Least: time.Second, Most: 8 * time.Second}
+
+var errSilent = errors.New("the gateway is silent")
+
+// condition ranks gateways.
+type condition int
+
+const (
+	down    condition = iota // not connected
+	forged                   // it has lately failed verification
+	silent                   // connected, but not heard from
+	stalled                  // it has lately made no progress while others did
+	sound
+)
+
+// health is what the client knows of a gateway.
+type health struct {
+	connected bool
+	failure   error // why the last connection ended
+
+	// quiet counts checks, not time, so that a pause of this process is not taken for the gateway's.
+	quiet     time.Duration
+	isSilent  bool
+	hiccup    time.Duration // the longest recent silence that turned out to be nothing
+	roundTrip timing.Estimate
+	leastTrip time.Duration // zero until measured
+	trips     int           // how often it was
+	nextPing  time.Duration
+
+	progressed   time.Duration // when it last gave a verified outcome
+	starvedSince time.Duration // when it was first given a submission after that, or zero
+	suspected    time.Duration // since when others have done better, or zero
+	stalls       int           // in a row
+	stalledUntil time.Duration
+	forgedUntil  time.Duration
+
+	refusingUntil time.Duration // it has said that it is unavailable, and to come back then
+}
+
+func (h *health) condition(now time.Duration) condition {
+	switch {
+	case !h.connected:
+		return down
+	case now < h.forgedUntil:
+		return forged
+	case h.isSilent:
+		return silent
+	case now < h.stalledUntil:
+		return stalled
+	}
+	return sound
+}
+
+func (h *health) silenceLimit() time.Duration { return leastSilence + 2*h.roundTrip.Mean() + h.hiccup }
+
+// hear notes that bytes have come.
+func (h *health) hear() {
+	if h.isSilent && h.quiet < time.Second {
+		h.hiccup = max(h.hiccup, h.quiet-leastSilence/2)
+	}
+	h.isSilent, h.quiet = false, 0
+}
+
+// measure takes a round trip. The first few follow each other at once, so that the first requests need not find out
+// which gateways are far.
+func (h *health) measure(trip time.Duration) {
+	trip = min(max(trip, 1), longestTrip)
+	if !h.isSilent || h.trips == 0 {
+		h.roundTrip.Observe(trip)
+	}
+	h.leastTrip = min(cmp.Or(h.leastTrip, trip), trip)
+	h.hiccup -= h.hiccup / 8
+	if h.trips++; h.trips < farTrips {
+		h.nextPing = 0
+	}
+}
+
+// waitInVain notes a time in which the gateway should have spoken, and reports whether to replace the connection.
+func (h *health) waitInVain(d time.Duration) (hopeless bool) {
+	h.quiet += d
+	h.isSilent = h.quiet > h.silenceLimit()
+	return h.quiet > reconnectAfter+h.silenceLimit()
+}
+
+func (h *health) progress(now time.Duration) {
+	h.progressed, h.stalls = now, 0
+	h.starvedSince, h.suspected = 0, 0
+}
+
+// judgeProgress finds a gateway that talks but gets nothing done. It takes another's progress meanwhile to show
+// that the fault is not the network's, and some more time to rule out that the network has only just recovered.
+func (h *health) judgeProgress(patience, lastProgressOfAny, now time.Duration) {
+	switch {
+	case h.starvedSince == 0 || now-h.starvedSince < patience:
+	case h.suspected == 0 && lastProgressOfAny > h.starvedSince+patience/2:
+		h.suspected = now
+	case h.suspected != 0 && now-h.suspected > h.silenceLimit():
+		h.stalledUntil = now + stallPenalty.Pause(h.stalls)
+		h.starvedSince, h.suspected = 0, 0
+		h.stalls++
+	}
+}

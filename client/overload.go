@@ -1,0 +1,124 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Under overload the client has two rules. It backs off: a gateway that says "overloaded" gets no such traffic until
+// its retry-after has passed. And retries have a budget, so that they add little to the load that caused them.
+
+// Overloaded returns the error that Send would most likely return now for a submission on these chains, because its
+// gateway is overloaded, or else nil. A sender in a flood saves building and signing what would be refused.
+func (c *Client) Overloaded(chains ...string) error {
+	ids := make([]ChainID, 0, MaxLegs)
+	for _, name := range chains {
+		id, err := chainNamed(c.network, name)
+		if err != nil {
+			return err
+		}
+		ids = append(ids, id)
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	route := c.dispatcher.fleet().routeFor(slices.Max(ids), uint16(rand.Uint32()))
+	if e := c.dispatcher.wouldRefuse(route, ids); e != nil {
+		return e
+	}
+	return nil
+}
+
+// traffic is a gateway's reads or submissions, for one chain or, if that is zero, for all.
+type traffic struct {
+	reads bool
+	chain ChainID
+}
+
+// pauses has the traffic that one gateway has refused as overloaded. The client refuses it in the gateway's place, so a
+// flood neither waits in the stream's buffers nor takes the gateway's time.
+type pauses struct {
+	byTraffic map[traffic]*pause
+	until     time.Duration // when the last one ends
+}
+
+type pause struct {
+	refusal Error
+	until   time.Duration
+}
+
+// begin takes the refusal of an attempt that began at some time. One that was on its way before the last pause ended
+// says nothing new.
+func (p *pauses) begin(t traffic, e *Error, began, now time.Duration) {
+	if last := p.byTraffic[t]; last != nil && began < last.until {
+		return
+	}
+	if p.byTraffic == nil {
+		p.byTraffic = map[traffic]*pause{}
+	}
+	until := now + min(e.RetryAfter, maxBackoff)
+	p.byTraffic[t], p.until = &pause{*e, until}, max(p.until, until)
+}
+
+// find returns the refusal that stands for traffic on these chains, or nil. It is not to be changed.
+func (p *pauses) find(reads bool, chains []ChainID, now time.Duration) *Error {
+	if now >= p.until {
+		return nil
+	}
+	if all := p.byTraffic[traffic{reads, 0}]; all != nil && now < all.until {
+		return &all.refusal
+	}
+	for _, chain := range chains {
+		if one := p.byTraffic[traffic{reads, chain}]; one != nil && now < one.until {
+			return &one.refusal
+		}
+	}
+	return nil
+}
+
+// A retry budget gains so much in a second, and for each answer. So a client that sends little retries everything.
+const retriesPerSecond, retriesPerAnswer = 100, 0.05
+
+// cause is why a request is retried. Each has its own account, so that one chain's trouble costs the others nothing.
+type cause struct {
+	most  float64 // that its account holds
+	chain ChainID
+}
+
+var (
+	// overdue is small, so that a network that is slow everywhere does not get its load twice.
+	overdue = cause{most: 256}
+	// outage is what may wait one out. That competes with new traffic afterwards, so it must drain within a second.
+	outage = cause{most: 8192}
+)
+
+// shedding rides out a short time of it at any rate. The chain is zero for that of the gateways.
+func shedding(chain ChainID) cause { return cause{2048, chain} }
+
+// retryBudget bounds how many requests are retried.
+type retryBudget struct {
+	answers float64
+	// spent has, for each account, how much of all the gains so far it has spent or had no room for.
+	spent map[cause]float64
+}
+
+func (b *retryBudget) gains(now time.Duration) float64 {
+	return now.Seconds()*retriesPerSecond + b.answers*retriesPerAnswer
+}
+
+func (b *retryBudget) balance(c cause, now time.Duration) float64 {
+	if spent, used := b.spent[c]; used {
+		return min(b.gains(now)-spent, c.most)
+	}
+	return c.most
+}
+
+// spend takes one retry, and reports whether there was one.
+func (b *retryBudget) spend(c cause, now time.Duration) bool {
+	balance := b.balance(c, now)
+	if balance >= 1 {
+		b.spent[c] = b.gains(now) - (balance - 1)
+	}
+	return balance >= 1
+}

@@ -1,0 +1,214 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/api/frame"
+)
+
+// This file has what the dispatcher gives to connections, and takes from them.
+
+const (
+	// frameBytes is the size at which a frame is full, counting itemBytes for each request and question.
+	frameBytes = 512 << 10
+	itemBytes  = 48
+)
+
+// fill moves what waits for a gateway into a frame, whose lists it reuses. It reports whether several requests are
+// open, and whether more is waiting.
+func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
+	now := d.lock()
+	defer d.unlock()
+	clear(f.Submits)
+	clear(f.Reads)
+	*f = frame.Request{Submits: f.Submits[:0], Reads: f.Reads[:0]}
+	if now >= l.nextPing {
+		f.Ping, l.nextPing = uint64(now), now+pingEvery
+	}
+	taken := 0
+	for size := 0; taken < min(len(l.unsent), frame.MaxItems) && size < frameBytes; taken++ {
+		r := l.attempts[l.unsent[taken]]
+		if r == nil {
+			continue
+		}
+		if e := l.pauses.find(r.read != nil, r.chains, now); e != nil {
+			r.began = 0 // so that it begins no pause of its own
+			d.refuse(r, e, now)
+			continue
+		}
+		r.sent, size = true, size+r.size+itemBytes
+		if r.read != nil {
+			f.Reads = append(f.Reads, r.read.frame)
+			f.Reads[len(f.Reads)-1].Tag = r.tag
+			continue
+		}
+		r.submission.abroad.Store(true)
+		f.Submits = append(f.Submits,
+			frame.Submit{Tag: r.tag, Submission: r.submission.encoded, Provisional: r.watch.Provisional != nil})
+	}
+	l.unsent = l.unsent[:copy(l.unsent, l.unsent[taken:])]
+	cancels := min(len(l.cancels), frame.MaxItems)
+	f.Cancels, l.cancels = l.cancels[:cancels:cancels], l.cancels[cancels:]
+	return len(l.attempts) > 1, len(l.unsent)+len(l.cancels) > 0
+}
+
+// addressees are the requests that a reply's items speak of, in their order. That of an attempt that has ended is nil.
+type addressees struct{ saved, provisional, endings, answers []*request }
+
+// hear notes a reply, and finds its addressees.
+func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
+	now := d.lock()
+	defer d.unlock()
+	if sent := time.Duration(reply.Pong); sent > 0 && sent <= now {
+		least := l.leastTrip
+		if l.measure(now - sent); l.leastTrip != least || l.trips == farTrips {
+			d.rehome()
+		}
+		if l.nextPing == 0 {
+			wake(l.woken)
+		}
+	}
+	if socket := l.socket.Load(); socket != nil {
+		l.received, l.downloading = socket.Received(), false
+	}
+	l.hear()
+	l.connected = true
+	for _, saved := range reply.Saved {
+		for _, tag := range saved.Tags {
+			r := l.find(tag, false)
+			if to.saved = append(to.saved, r); r != nil {
+				r.saved = true
+				r.expose()
+			}
+		}
+	}
+	for i := range reply.Provisional {
+		to.provisional = append(to.provisional, l.find(reply.Provisional[i].Tag, false))
+	}
+	for i := range reply.Endings {
+		to.endings = append(to.endings, l.find(reply.Endings[i].Tag, false))
+	}
+	for i := range reply.Answers {
+		to.answers = append(to.answers, l.find(reply.Answers[i].Tag, true))
+	}
+	// The refusals are acted on here, since they need no verifying.
+	for _, refused := range reply.Refused {
+		e := fromFrame(&refused.Refusal)
+		for _, tag := range refused.Tags {
+			if r := l.attempts[tag]; r != nil {
+				d.refuse(r, e, now)
+			}
+		}
+	}
+}
+
+// reset empties the lists, and keeps their memory.
+func (a *addressees) reset() {
+	for _, list := range [...]*[]*request{&a.saved, &a.provisional, &a.endings, &a.answers} {
+		clear(*list)
+		*list = (*list)[:0]
+	}
+}
+
+// verdict is a gateway's last word on a request, once checked. With no outcome, snapshot or forgery, it is an expiry.
+type verdict struct {
+	request  *request
+	outcome  *Outcome
+	snapshot *Snapshot
+	forgery  error // why it does not hold
+}
+
+// conclude acts on verdicts. One that holds counts even if its request has moved on meanwhile.
+func (d *dispatcher) conclude(l *link, verdicts []verdict) {
+	now := d.lock()
+	defer d.unlock()
+	d.ended = slices.Grow(d.ended, len(verdicts))
+	var commits, waited time.Duration
+	for _, v := range verdicts {
+		r := v.request
+		if v.forgery != nil {
+			d.reject(l, r, v.forgery, now)
+			continue
+		}
+		if r.finished {
+			continue
+		}
+		if r.link == l {
+			if v.outcome != nil && v.outcome.Committed() {
+				commits++
+				waited += now - r.began
+			}
+			r.release()
+		}
+		d.budget.answers++
+		if r.outcome, r.snapshot = v.outcome, v.snapshot; v.snapshot == nil {
+			l.progress(now)
+		}
+		if v.outcome == nil && v.snapshot == nil {
+			d.finish(r, errExpired())
+		} else {
+			d.finish(r, nil)
+		}
+	}
+	if commits > 0 {
+		d.latency.Observe(waited / commits)
+	}
+}
+
+func (d *dispatcher) reject(l *link, r *request, forgery error, now time.Duration) {
+	if r.link == l && r.known != d.network.Registry().Changes {
+		r.abandon() // the answer may have been signed just before a key was replaced
+		d.dispatch(r, now)
+		return
+	}
+	e := unverified(l, forgery)
+	if l.blame(e, now); r.link == l {
+		r.abandon()
+		d.retry(r, e, now)
+	}
+}
+
+// awaitLog keeps a request at its gateway while the log is read to verify the answer. It returns a context that ends
+// with that attempt, or nil if there is nothing to wait for.
+func (d *dispatcher) awaitLog(l *link, r *request) context.Context {
+	now := d.lock()
+	defer d.unlock()
+	if r.link != l || r.stopReading != nil {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	r.stopReading = cancel
+	l.progress(now)
+	d.schedule(r, r.deadline)
+	return ctx
+}
+
+// logUnread moves a request on, unless the attempt with that context has ended.
+func (d *dispatcher) logUnread(ctx context.Context, r *request) {
+	now := d.lock()
+	defer d.unlock()
+	if ctx.Err() == nil {
+		d.move(r, now)
+	}
+}
+
+// connecting takes the function that ends a link's new connection.
+func (d *dispatcher) connecting(l *link, hangUp context.CancelCauseFunc) (ping uint64) {
+	now := d.lock()
+	defer d.unlock()
+	l.hangUp, l.nextPing = hangUp, now+pingEvery
+	return uint64(now)
+}
+
+// disconnected moves a gateway's requests on. Its unary calls go too, unless it is only the stream that it refuses.
+func (d *dispatcher) disconnected(l *link, why error, answersCalls bool) {
+	now := d.lock()
+	defer d.unlock()
+	l.connected, l.failure = false, why
+	d.leave(l, now)
+	if l.unsent, l.cancels = nil, nil; !answersCalls {
+		l.cancelCalls()
+	}
+}

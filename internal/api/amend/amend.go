@@ -1,0 +1,35 @@
+// Package amend brings a Network up to a gateway's registry, for clients and for nodes that the log cannot reach.
+package amend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
+)
+
+// ErrUnproven says that the gateway's registry does not hold.
+var ErrUnproven = errors.New("its registry is not proven")
+
+// From teaches n the amendments that it lacks, with one request. The rest of the reply is the gateway's word. The error
+// is that of the call, or ErrUnproven, or wire.ErrNewerRules, which is proven.
+func From(
+	ctx context.Context, gateway harborlinev1connect.RegistryServiceClient, n *wire.Network,
+) (*pb.RegistryResponse, error) {
+	reply, err := gateway.Registry(ctx, &pb.RegistryRequest{KnownChanges: n.Registry().Changes})
+	if err != nil || len(reply.GetProvenRegistry()) == 0 {
+		return reply, err
+	}
+	var proven wire.ProvenRegistry
+	if err = codec.Decode(reply.GetProvenRegistry(), &proven); err == nil {
+		err = n.Learn(&proven)
+	}
+	if err != nil && !errors.Is(err, wire.ErrNewerRules) {
+		err = fmt.Errorf("%w: %w", ErrUnproven, err)
+	}
+	return reply, err
+}
