@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// Under overload the client has two rules. It backs off: a gateway that says "overloaded" gets no such traffic until
-// its retry-after has passed. And retries have a budget, so that they add little to the load that caused them.
+// Under overload the client has two rules. It backs off: a gateway that says "overloaded" gets no such traffic for a
+// moment. And retries have a budget, so that they add little to the load that caused them.
+
+// longestPause is that moment. It is long beside the time that a refusal takes to come back, so that little is sent in
+// vain, and short beside the work that a full gateway holds, so that the gateway does not run dry.
+const longestPause = 40 * time.Millisecond
 
 // Overloaded returns the error that Send would most likely return now for a submission on these chains, because its
 // gateway is overloaded, or else nil. A sender in a flood saves building and signing what would be refused.
@@ -57,7 +61,7 @@ func (p *pauses) begin(t traffic, e *Error, began, now time.Duration) {
 	if p.byTraffic == nil {
 		p.byTraffic = map[traffic]*pause{}
 	}
-	until := now + min(e.RetryAfter, maxBackoff)
+	until := now + min(e.RetryAfter, longestPause)
 	p.byTraffic[t], p.until = &pause{*e, until}, max(p.until, until)
 }
 

@@ -27,7 +27,7 @@ func crowded(code client.Code, named string, retryAfter time.Duration) behaviour
 	}
 }
 
-func TestAnOverloadedGatewayIsLeftAloneUntilItsRetryAfter(t *testing.T) {
+func TestAnOverloadedGatewayIsLeftAloneForAMoment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateways := newFakes(t, crowded(client.CodeOverloaded, "", overloadPause))
 		c := dial(t, gateways, client.Options{RetryFor: -1})
@@ -45,7 +45,7 @@ func TestAnOverloadedGatewayIsLeftAloneUntilItsRetryAfter(t *testing.T) {
 		require.EqualValues(t, 1, gateways[0].received.Load())
 
 		gateways[0].set(commits)
-		time.Sleep(overloadPause)
+		time.Sleep(40 * time.Millisecond)
 		require.NoError(t, sendAll(t, c, 200, "chain-1")())
 	})
 }

@@ -113,7 +113,7 @@ func (v vectors) zeroSigner(like *wire.Submission) object {
 	s := wire.Submission{Header: like.Header, Legs: []wire.Leg{{Method: "ping"}}}
 	s.Header.Legs, s.Header.Decider, s.Header.Messages = []wire.LegRef{{Chain: 1, Digest: s.Legs[0].Digest()}}, 0, nil
 	section := s.AppendEntry(nil, 0)
-	require.True(v.t, s.Legs[0].Signer.Verify(sig.Hash(s.Header.ID()), s.Legs[0].Signature))
+	require.True(v.t, s.Legs[0].Signer.Verify(s.Header.ID(), s.Legs[0].Signature))
 	require.ErrorContains(v.t, wire.Entries(section)[0].Check(v.n, 1), "all zeros")
 	return object{"bytes": hexOf(&s), "section": hex.EncodeToString(section)}
 }
