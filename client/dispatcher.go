@@ -228,14 +228,15 @@ func (d *dispatcher) retry(r *request, e *Error, now time.Duration) {
 	}
 }
 
-// afterFailure is failover.next within the retry budget, which a request pays once.
+// afterFailure is failover.next within the retry budget. A request pays for each retry of shed load, which adds to
+// that load, but only once for waiting out an outage.
 func (d *dispatcher) afterFailure(f *failover, e *Error, now time.Duration) (wait time.Duration, again bool) {
 	links := d.fleet().links
 	wait, again = f.next(e, prospects{
 		gateways: len(links), retryFor: min(d.options.RetryFor, d.options.Timeout),
 		willing: slices.ContainsFunc(links, func(l *link) bool { return l.connected && now >= l.refusingUntil }),
 	}, now)
-	if again && wait > 0 && f.retries == 1 && !f.persistent && (e.ofGateway() || e.shed()) {
+	if again && wait > 0 && !f.persistent && (e.shed() || (e.ofGateway() && f.retries == 1)) {
 		again = d.budget.spend(d.causeOf(e), now)
 	}
 	return wait, again

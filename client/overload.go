@@ -98,9 +98,9 @@ var (
 )
 
 // shedding rides out a short time of it at any rate. The chain is zero for that of the gateways.
-func shedding(chain ChainID) cause { return cause{2048, chain} }
+func shedding(chain ChainID) cause { return cause{4096, chain} }
 
-// retryBudget bounds how many requests are retried.
+// retryBudget bounds the retries.
 type retryBudget struct {
 	answers float64
 	// spent has, for each account, how much of all the gains so far it has spent or had no room for.

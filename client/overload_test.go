@@ -104,7 +104,7 @@ func TestAFloodKeepsAGatewayBusyAndOffersItLittleMore(t *testing.T) {
 
 func TestRetriesHaveABudget(t *testing.T) {
 	for code, budget := range map[client.Code]int64{
-		client.CodeChainLagging: 2048, client.CodeOverloaded: 2048, client.CodeUnavailable: 8192,
+		client.CodeChainLagging: 4096, client.CodeOverloaded: 4096, client.CodeUnavailable: 8192,
 	} {
 		run(t, string(code), func(t *testing.T) {
 			c := dial(t, newFakes(t, refuses(code, 30*time.Second)), client.Options{RetryFor: time.Hour})
@@ -136,7 +136,7 @@ func TestOneChainsRetriesLeaveAnothersBudgetAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateways := newFakes(t, crowded(client.CodeChainLagging, "chain-1", time.Second))
 		c, s := dial(t, gateways, client.Options{}), build(t, "chain-1")
-		for range 4096 {
+		for range 2 * 4096 {
 			require.NoError(t, c.Send(s, client.Watch{}))
 		}
 		settle()
