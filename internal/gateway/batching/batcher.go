@@ -32,8 +32,8 @@ type Owner interface {
 	Ordered(list []*Submission, o Order) (again []*Submission)
 	// Abandoned hands back a submission whose batch can no longer be ordered. It reports whether to batch it again.
 	Abandoned(s *Submission) bool
-	// Quickest names the executor to ask for a chain's provisional results.
-	Quickest(wire.ChainID) uint8
+	// Answering returns a chain's executor that was last the quickest, and whether its standbys answer too.
+	Answering(wire.ChainID) (quickest uint8, standbys bool)
 }
 
 // Order is where a batch was ordered, and when it passed each stage.
@@ -58,6 +58,8 @@ type Batcher struct {
 	group         uint8                      // of storage
 	links         []storageLink              // by position in the group
 	sequencerFull [wire.MaxMembers]time.Time // when each last refused a certificate for lack of room
+
+	recipients [2][]wire.NodeID // scratch
 
 	toCertify, toOrder timing.Estimate
 	nextResend         time.Time // zero if no batch is pending

@@ -35,28 +35,42 @@ func (b *Batcher) disperse(batch *batch) {
 	b.push(batch)
 }
 
-// push hands executors their sections ahead of the slot. Only a large one is worth waking them for.
+// push hands executors their sections ahead of the slot. Only a large one is worth waking them for, and only those
+// whose answers are awaited.
 func (b *Batcher) push(batch *batch) {
 	for i, section := range batch.coded.sections {
 		if b.view.Chains[section.Chain].Stuck { // it would only pile them up
 			continue
 		}
-		part, executors := batch.coded.parts[section.Chain], b.cfg.Network.Executors(section.Chain).Nodes
+		part, executors := batch.coded.parts[section.Chain], b.cfg.Network.Executors(section.Chain)
 		push := wire.NewPush(batch.header.Sections[i], part.entries, section.Data)
-		send := b.cfg.SendLazy
-		if push.Large() {
-			send = b.cfg.Send
+		quickest, standbys := b.owner.Answering(section.Chain)
+		prompt, lazy := b.recipients[0][:0], b.recipients[1][:0]
+		for _, to := range executors.Nodes {
+			switch wake := push.Large() && (standbys || !executors.Standby(to.Index)); {
+			case part.provisional && to.Index == quickest:
+				asking := *push
+				asking.Provisional = true
+				b.sendPush(&asking, wake, to)
+			case wake:
+				prompt = append(prompt, to)
+			default:
+				lazy = append(lazy, to)
+			}
 		}
-		if !part.provisional {
-			send(push, executors...)
-			continue
-		}
-		asked := b.owner.Quickest(section.Chain)
-		for _, to := range executors {
-			own := *push
-			own.Provisional = to.Index == asked
-			send(&own, to)
-		}
+		b.sendPush(push, true, prompt...)
+		b.sendPush(push, false, lazy...)
+		b.recipients = [2][]wire.NodeID{prompt, lazy}
+	}
+}
+
+func (b *Batcher) sendPush(push *wire.Push, wake bool, to ...wire.NodeID) {
+	switch {
+	case len(to) == 0:
+	case wake:
+		b.cfg.Send(push, to...)
+	default:
+		b.cfg.SendLazy(push, to...)
 	}
 }
 

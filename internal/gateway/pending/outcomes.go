@@ -33,9 +33,10 @@ type outcomes struct {
 
 // replicas is what we know of a chain's executors.
 type replicas struct {
-	quickest uint8 // the first to be heard of the newest attestation
-	tookOver time.Time
-	held     [wire.MaxMembers]struct{ attestations, bytes int32 }
+	quickest     uint8     // the first to be heard of the newest attestation
+	tookOver     time.Time // when we last called on the standbys
+	standbyHeard time.Time
+	held         [wire.MaxMembers]struct{ attestations, bytes int32 }
 }
 
 // attested is one slot's outcomes on one chain, on their way to being proven. It stays for a while afterwards, to
@@ -101,13 +102,14 @@ func (o *outcomes) replicasOf(chain wire.ChainID) *replicas {
 	return r
 }
 
-func (o *outcomes) quickest(chain wire.ChainID) uint8 { return o.replicasOf(chain).quickest }
-
 func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 	if len(r.Indexes) == 0 || r.Attestation.Chain != from.Chain {
 		return
 	}
 	a, chain := o.byStatement[r.Attestation], o.replicasOf(from.Chain)
+	if o.cfg.Network.Executors(from.Chain).Standby(from.Index) {
+		chain.standbyHeard = o.view.Arrived
+	}
 	held := &chain.held[from.Index]
 	// An excerpt keeps its whole message in memory, so provisional results must come in one of their own.
 	if (a == nil && held.attestations >= maxAttested) || (a != nil && a.offersOf(from.Index) >= maxOffers) ||

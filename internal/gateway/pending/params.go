@@ -36,6 +36,8 @@ const (
 	attestedLife = 2 * time.Second
 	// An attestation waits for its primaries for takeOverFactor times their usual gap, and at least leastTakeOver.
 	leastTakeOver, takeOverFactor = 20 * time.Millisecond, 4
+	// standbyAnswers is how long after its last results a standby counts as having taken over.
+	standbyAnswers = time.Second
 	// openCost is about what opening an excerpt takes for each byte. Up to openAtOnce, it is done in the same event.
 	openCost, openAtOnce = 5 * time.Nanosecond, 100 * time.Microsecond
 	// longestSample caps a measured wait: an outage is no measure of a chain, and must not slow the recovery from it.

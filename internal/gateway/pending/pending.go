@@ -307,8 +307,11 @@ func (t *Table) releaseWhenRun(f *flight, now time.Time) {
 	f.holds = nothing
 }
 
-// Quickest implements batching.Owner.
-func (t *Table) Quickest(chain wire.ChainID) uint8 { return t.outcomes.quickest(chain) }
+// Answering implements batching.Owner.
+func (t *Table) Answering(chain wire.ChainID) (quickest uint8, standbys bool) {
+	r := t.outcomes.replicasOf(chain)
+	return r.quickest, t.cfg.View.Arrived.Sub(r.standbyHeard) < standbyAnswers
+}
 
 // refuse ends a flight that is in no batch.
 func (t *Table) refuse(f *flight, no *refusal.Error) {
