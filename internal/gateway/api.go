@@ -23,10 +23,8 @@ type Session interface {
 	Close()
 }
 
-// What the gateway's methods take and give. The parts describe these.
+// Submission and the following types are what the gateway's methods take and give. The parts describe them.
 type (
-	Cancel = ask.Cancel
-
 	Submission     = pending.Submission
 	Update         = update.Update
 	Stage          = update.Stage
@@ -45,6 +43,7 @@ type (
 	SpanReply   = query.SpanReply
 
 	Status = admin.Status
+	Cancel = ask.Cancel
 
 	Pulse     = recent.Pulse
 	Finished  = recent.Finished

@@ -274,3 +274,13 @@ func TestWhatAbortedIsNotCalledExpiredWhileAllItsChainsAreDead(t *testing.T) {
 	w.requireAbort(s, late, wire.TimedOut, 1)
 	require.Equal(t, first.Abort, late.Abort)
 }
+
+func TestAResendWhileAllChainsAreDeadHearsTheFirstCopysReason(t *testing.T) {
+	w := newWorld(t)
+	s := w.fresh(time.Minute, call{chain: 1, method: "fail"}, add(2))
+	first := w.await(time.Second, w.submit(0, s))
+	w.isolateChains(true)
+	again := w.await(6*time.Second, w.submit(1, s))
+	w.requireAbort(s, again, wire.Failed, 1)
+	require.Equal(t, first.Place, again.Place)
+}

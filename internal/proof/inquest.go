@@ -120,6 +120,18 @@ func (q *Inquest) Conclude(section []byte) (Word, error) {
 	return word, nil
 }
 
+// EarlierCopy returns the first place before the proof's copy that a verdict names, or zero. The chains know the bundle
+// by its first copy, so a proof of that one gives their reason. Only a proof shows that the place is true.
+func (q *Inquest) EarlierCopy() (first wire.Place) {
+	for _, v := range q.votes {
+		if limit := cmp.Or(first, q.proof.Copy); cmp.Or(
+			cmp.Compare(v.Place.Slot, limit.Slot), cmp.Compare(v.Place.Batch, limit.Batch)) < 0 {
+			first = v.Place
+		}
+	}
+	return first
+}
+
 // keepFirstVotes puts the votes in the log's order. Like the chains, it ignores all but a chain's first for a place.
 func (q *Inquest) keepFirstVotes() {
 	type voter struct {

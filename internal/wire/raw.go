@@ -49,7 +49,7 @@ func (n *legCount) Code(c *codec.Coder) { codec.Uint(c, n) }
 // Split accepts what decoding and Submission.Check accept. It appends to into.Legs, and sets into.ID as soon as the
 // header has been read.
 func (s *Splitter) Split(n *Network, data []byte, into *RawSubmission) error {
-	s.Header = Header{}
+	s.Header = Header{Legs: s.Header.Legs[:0]}
 	rest, err := codec.DecodePrefix(data, &s.Header)
 	if err != nil {
 		return err

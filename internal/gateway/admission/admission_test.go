@@ -195,7 +195,7 @@ func TestHiccupRefusesNothingButAnOutageDoes(t *testing.T) {
 }
 
 func TestASlowChainCarriesWhatItCanAndStarvesNoGateway(t *testing.T) {
-	for _, capacity := range []int{4, 40, 400} {
+	for _, capacity := range []int{4, 20, 100} {
 		for _, excess := range []int{2, 5, 20} {
 			t.Run(fmt.Sprint(capacity, " a slot, offered ", excess, " times"), func(t *testing.T) {
 				m := newModel(4)

@@ -68,7 +68,6 @@ func (s *Session) Check(arrived time.Time, list []Submission) (submit func(), re
 			passed = append(passed, tagged{one.Tag, f})
 		}
 	}
-	*splitter = wire.Splitter{}
 	splitters.Put(splitter)
 	if len(passed) == 0 {
 		return nil, refused

@@ -24,8 +24,8 @@ var ErrLater = errors.New("too few sequencers or storage nodes answer")
 // Proven is what the log says in place of a chain.
 type Proven struct {
 	Word proof.Word
-	// Copy is set if a proof without a copy holds but the chain was given the bundle there. That
-	// bundle has aborted, and is better not called expired.
+	// Copy is set if the log shows a copy that the proof passes over. The bundle has aborted there, and is better not
+	// called expired, or timed out at a later place.
 	Copy wire.Place
 }
 
@@ -88,7 +88,7 @@ func (t *trial) read(data []byte) {
 // seekCopy reads the sections that were passed, oldest first.
 func (t *trial) seekCopy(word proof.Word) {
 	if len(t.passed) == 0 {
-		t.done(Proven{Word: word}, nil)
+		t.done(Proven{Word: word, Copy: t.EarlierCopy()}, nil)
 		return
 	}
 	place := t.passed[len(t.passed)-1]

@@ -41,7 +41,7 @@ func TestBusyLaneSealsOnceASlotAndJustInTime(t *testing.T) {
 	}
 }
 
-func TestTheBeatIsAsGoodAfterHiccupsAndBesideWrongClocks(t *testing.T) {
+func TestSealingIsAsTimelyAfterHiccupsAndBesideWrongClocks(t *testing.T) {
 	const interval = 15 * time.Millisecond
 	w := newWorld(t, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })
 	typicalOrdering := func() time.Duration {
