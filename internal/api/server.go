@@ -55,7 +55,7 @@ type core interface {
 	Status(func(*gateway.Status)) gateway.Cancel
 	Newest(func(wire.Slot, *refusal.Error)) gateway.Cancel
 	Change(*wire.SignedChange, func(wire.Slot, *refusal.Error)) gateway.Cancel
-	Span(wire.ChainID, wire.Slot, uint32, func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel
+	Span(gateway.SpanRequest, func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel
 	Slice(wire.ChainID, wire.Slot, func(*wire.ProvenSlice, *refusal.Error)) gateway.Cancel
 	Pulse() *gateway.Pulse
 	Recent(limit int, matches func(*gateway.Finished) bool) []gateway.Finished
@@ -70,7 +70,7 @@ type service struct {
 	metrics  *metrics
 
 	streams  streams
-	watchers watchBudget
+	watchers *watchBudget
 	// approving keeps the signatures of changes, which anyone may send, to one processor.
 	approving sync.Mutex
 }

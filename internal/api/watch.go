@@ -30,10 +30,12 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 	}
 	defer end(nil)
 	heartbeat := func() error { return out.Send(new(pb.WatchResponse)) }
-	for from, page := wire.Slot(req.GetFromSlot()), req.GetFromPage(); ; {
-		reply, err := s.nextSpan(ctx, chain, from, page, heartbeat)
+	shown := !req.GetCanonicalOnly()
+	next := gateway.SpanRequest{Chain: chain, From: wire.Slot(req.GetFromSlot()), Page: req.GetFromPage(), Short: shown}
+	for {
+		reply, err := s.nextSpan(ctx, next, heartbeat)
 		if err == nil {
-			err = s.watchers.wait(ctx, callerOf(ctx), len(reply.Data), !req.GetCanonicalOnly(), heartbeat)
+			err = s.watchers.wait(ctx, callerOf(ctx), len(reply.Data), shown, heartbeat)
 		}
 		if err == nil {
 			err = out.Send(s.showSpan(reply, req.GetCanonicalOnly()))
@@ -43,18 +45,19 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 		} else if err != nil {
 			return err
 		}
-		from, page = reply.Span.Statement.Until+1, reply.Span.Statement.NextPage
+		next.From, next.Page = reply.Span.Statement.Until+1, reply.Span.Statement.NextPage
+		next.Short = shown && s.watchers.busy() // so that no span keeps a scarce processor for long
 	}
 }
 
 // nextSpan sends heartbeats while it waits.
 func (s *service) nextSpan(
-	ctx context.Context, chain wire.ChainID, from wire.Slot, page uint32, heartbeat func() error,
+	ctx context.Context, req gateway.SpanRequest, heartbeat func() error,
 ) (*gateway.SpanReply, error) {
 	var reply *gateway.SpanReply
 	answered := make(chan *refusal.Error, 1)
 	cancel := s.start(func() gateway.Cancel {
-		return s.core.Span(chain, from, page, func(span *gateway.SpanReply, no *refusal.Error) {
+		return s.core.Span(req, func(span *gateway.SpanReply, no *refusal.Error) {
 			reply = span
 			answered <- no
 		})

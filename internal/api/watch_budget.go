@@ -3,9 +3,8 @@ package api
 import (
 	"context"
 	"runtime"
+	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"harborline.example/harborline/internal/api/access"
 )
@@ -13,8 +12,8 @@ import (
 const (
 	// Watchers may use a third of the processors, and at most two.
 	watchShare, mostWatchCores = 1.0 / 3, 2
-	// watchBurst is the processor time that they can save up.
-	watchBurst = 100 * time.Millisecond
+	// watchBurst is how far they may run ahead of that.
+	watchBurst = 5 * time.Millisecond
 	// What it costs to send a span, each byte of its data, and each byte if its outcomes are shown too.
 	spanCost, sentByteCost, shownByteCost = 30 * time.Microsecond, 4 * time.Nanosecond, 200 * time.Nanosecond
 	// A span that costs at most lightSpan is that of a watcher who keeps up, and does not wait for its caller's others.
@@ -23,15 +22,32 @@ const (
 
 // watchBudget is the processor time that all of a gateway's watchers share. Each caller has one place in its queue, so
 // callers take turns however many watchers they have.
-type watchBudget struct{ micros *rate.Limiter }
+type watchBudget struct {
+	cores float64
 
-func newWatchBudget() watchBudget {
-	cores := min(float64(runtime.NumCPU())*watchShare, mostWatchCores)
-	return watchBudget{rate.NewLimiter(rate.Limit(cores*1e6), int(watchBurst.Microseconds()))}
+	mu   sync.Mutex
+	next time.Time // when the spans so far are paid for
 }
 
+func newWatchBudget() *watchBudget {
+	return &watchBudget{cores: min(float64(runtime.NumCPU())*watchShare, mostWatchCores)}
+}
+
+// reserve charges for a span, and returns how long it has to wait.
+func (b *watchBudget) reserve(cost time.Duration) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	wait := max(b.next.Sub(now), 0)
+	b.next = now.Add(wait + time.Duration(float64(cost)/b.cores))
+	return wait - watchBurst
+}
+
+// busy reports whether a span would have to wait.
+func (b *watchBudget) busy() bool { return b.reserve(0) > 0 }
+
 // wait returns once a span may be sent. Meanwhile it calls heartbeat, whose error ends the wait.
-func (b watchBudget) wait(ctx context.Context, caller *access.Caller, bytes int, shown bool, heartbeat func() error) error {
+func (b *watchBudget) wait(ctx context.Context, caller *access.Caller, bytes int, shown bool, heartbeat func() error) error {
 	cost := spanCost + time.Duration(bytes)*sentByteCost
 	if shown {
 		cost += time.Duration(bytes) * shownByteCost
@@ -42,14 +58,9 @@ func (b watchBudget) wait(ctx context.Context, caller *access.Caller, bytes int,
 		}
 		defer func() { caller.WatchTurn <- struct{}{} }()
 	}
-	for ; cost > 0; cost -= watchBurst {
-		delay := b.micros.ReserveN(time.Now(), int(min(cost, watchBurst).Microseconds())).Delay()
-		if delay == 0 {
-			continue
-		}
-		if _, err := receive(ctx, time.After(delay), heartbeat); err != nil {
-			return err
-		}
+	if delay := b.reserve(cost); delay > 0 {
+		_, err := receive(ctx, time.After(delay), heartbeat)
+		return err
 	}
 	return nil
 }

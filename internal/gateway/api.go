@@ -40,6 +40,7 @@ type (
 	LookupReply = query.LookupReply
 	FetchReply  = query.FetchReply
 	Section     = query.Section
+	SpanRequest = query.SpanRequest
 	SpanReply   = query.SpanReply
 
 	Status = admin.Status

@@ -39,7 +39,7 @@ func TestSafetyEventsGetPastALargeSlot(t *testing.T) {
 	seen, cuts := map[wire.ID]int{}, 0
 	for from, page, last := wire.Slot(1), uint32(0), w.status().Slot; from <= last; {
 		reply, no := ask(w.world, 0, func(g *gateway.Gateway, done func(*gateway.SpanReply, *refusal.Error)) {
-			g.Span(late, from, page, done)
+			g.Span(gateway.SpanRequest{Chain: late, From: from, Page: page}, done)
 		})
 		require.Nil(t, no)
 		slots, err := wire.SplitSpan(reply.Data)

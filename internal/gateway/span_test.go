@@ -15,7 +15,7 @@ import (
 func (w *world) span(via int, chain wire.ChainID, from wire.Slot) (*gateway.SpanReply, *refusal.Error) {
 	w.t.Helper()
 	return ask(w, via, func(g *gateway.Gateway, done func(*gateway.SpanReply, *refusal.Error)) {
-		g.Span(chain, from, 0, done)
+		g.Span(gateway.SpanRequest{Chain: chain, From: from}, done)
 	})
 }
 
@@ -85,9 +85,9 @@ func TestWatchersShareASpanAndOutlastAnOutageAndALiar(t *testing.T) {
 	var replies []*gateway.SpanReply
 	w.on(0, func(g *gateway.Gateway) {
 		take := func(r *gateway.SpanReply, _ *refusal.Error) { replies = append(replies, r) }
-		g.Span(1, 1, 0, take)
-		g.Span(1, 1, 0, take)
-		g.Span(1, 1, 0, take)()
+		g.Span(gateway.SpanRequest{Chain: 1, From: 1}, take)
+		g.Span(gateway.SpanRequest{Chain: 1, From: 1}, take)
+		g.Span(gateway.SpanRequest{Chain: 1, From: 1}, take)()
 		// Two executors' seats claim the same span, but neither signed it.
 		for _, executor := range w.Network.Executors(1).Nodes[:2] {
 			g.Receive(executor,

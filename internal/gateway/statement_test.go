@@ -57,7 +57,7 @@ func TestSafetyOutcomesOutliveTheReplacementOfExecutors(t *testing.T) {
 			w, _, from := setUp(t, c.replace, c.crash)
 			answered := false
 			w.on(1, func(g *gateway.Gateway) {
-				g.Span(late, from, 0, func(reply *gateway.SpanReply, no *refusal.Error) {
+				g.Span(gateway.SpanRequest{Chain: late, From: from}, func(reply *gateway.SpanReply, no *refusal.Error) {
 					answered = no == nil && reply.Span.Verify(w.Network) == nil
 				})
 			})

@@ -15,6 +15,8 @@ const (
 	SpanBytes    = 256 << 10
 	SpanCutBytes = 2 << 20
 	SpanRecords  = 4096
+	// ShortSpanBytes takes a gateway a few milliseconds to show as JSON.
+	ShortSpanBytes = 16 << 10
 )
 
 // Span states all outcomes that became final on a chain in the slots From to Until. Unlike an Attestation it also
@@ -71,6 +73,7 @@ func SplitSpan(data []byte) (slots []SlotOutcomes, err error) {
 type AskSpan struct {
 	From, Until Slot
 	FromPage    uint32
+	Short       bool // ShortSpanBytes stands in for SpanBytes
 }
 
 // SpanShare answers AskSpan.
@@ -107,6 +110,7 @@ func (a *AskSpan) Code(c *codec.Coder) {
 	codec.Uint(c, &a.From)
 	codec.Uint(c, &a.Until)
 	codec.Uint(c, &a.FromPage)
+	c.Bool(&a.Short)
 }
 
 // Code implements codec.Value.

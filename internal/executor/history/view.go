@@ -203,7 +203,10 @@ func (v *View) scan(from key, until wire.Slot, visit func(*piece) bool) (err err
 // Span returns the span that answers ask, without its chain, and its data. The chain must have run all its slots.
 func (v *View) Span(ask wire.AskSpan) (span wire.Span, data []byte, err error) {
 	span = wire.Span{From: ask.From, FromPage: ask.FromPage, Until: ask.Until}
-	records := 0
+	records, enough := 0, wire.SpanBytes
+	if ask.Short {
+		enough = wire.ShortSpanBytes
+	}
 	err = v.scan(keyOfPage(ask.From, ask.FromPage), ask.Until, func(p *piece) bool {
 		if p.pages > 0 {
 			data = wire.AppendSpanSlot(data, p.Slot, p.page.Outcomes)
@@ -214,7 +217,7 @@ func (v *View) Span(ask wire.AskSpan) (span wire.Span, data []byte, err error) {
 			}
 			return span.NextPage == 0
 		}
-		if records++; len(data) >= wire.SpanBytes || records == wire.SpanRecords {
+		if records++; len(data) >= enough || records == wire.SpanRecords {
 			span.Until = p.Slot
 		}
 		return p.Slot < span.Until

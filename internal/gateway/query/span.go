@@ -20,6 +20,14 @@ const (
 	shareCost, shareCostPerByte = 60 * time.Microsecond, time.Nanosecond
 )
 
+// SpanRequest asks for a span of a chain that starts at a page of a slot, or at the next slot if From is zero.
+type SpanRequest struct {
+	Chain wire.ChainID
+	From  wire.Slot
+	Page  uint32
+	Short bool // is a wish: of the callers that share a span, the first decides
+}
+
 // SpanReply is a span with its data, which wire.SplitSpan decodes. It is shared, and never changes.
 type SpanReply struct {
 	Span wire.SignedSpan
@@ -35,11 +43,11 @@ type spanKey struct {
 // span is a chain's span from one slot on, shared by all who want it meanwhile.
 type span struct {
 	spanKey
-	until   wire.Slot // fixed by the first try, so that the answers to all tries agree
-	callers ask.Callers[*SpanReply]
-	shares  []spanShare // by executor
-	lacking wire.MemberSet
-	widened bool
+	until          wire.Slot // fixed by the first try, so that the answers to all tries agree
+	callers        ask.Callers[*SpanReply]
+	shares         []spanShare // by executor
+	lacking        wire.MemberSet
+	short, widened bool
 }
 
 type spanShare struct {
@@ -61,27 +69,24 @@ func newSpans(b *base, executors *preference) *spans {
 	return s
 }
 
-// Span waits, however long it takes, for a span of a chain that starts at a page of a slot, or at the next slot if that
-// is zero.
-func (s *Service) Span(
-	chain wire.ChainID, from wire.Slot, page uint32, done func(*SpanReply, *refusal.Error),
-) ask.Cancel {
-	if no := s.check(chain); no != nil {
+// Span waits for a span, however long it takes.
+func (s *Service) Span(req SpanRequest, done func(*SpanReply, *refusal.Error)) ask.Cancel {
+	if no := s.check(req.Chain); no != nil {
 		return refuse(s.base, done, no)
 	}
 	if s.spans.callers >= maxSpanCallers {
 		return refuse(s.base, done, errOverloaded)
 	}
-	if from == 0 {
-		from, page = s.newest()+1, 0
+	if req.From == 0 {
+		req.From, req.Page = s.newest()+1, 0
 	}
-	return s.spans.start(spanKey{chain, from, page}, done)
+	return s.spans.start(spanKey{req.Chain, req.From, req.Page}, req.Short, done)
 }
 
-func (s *spans) start(key spanKey, done func(*SpanReply, *refusal.Error)) ask.Cancel {
+func (s *spans) start(key spanKey, short bool, done func(*SpanReply, *refusal.Error)) ask.Cancel {
 	q := s.asked.Get(key)
 	if q == nil {
-		q = &span{spanKey: key, shares: make([]spanShare, s.net.Executors(key.chain).Size())}
+		q = &span{spanKey: key, short: short, shares: make([]spanShare, s.net.Executors(key.chain).Size())}
 		at := s.nextPace()
 		if reach := s.reach(key.chain); key.page > 0 || (reach > key.from && reach-key.from >= catchUpSlots) {
 			at = s.cfg.Now()
@@ -121,7 +126,7 @@ func (s *spans) send(key spanKey, q *span, try int) {
 		executors = executors[:committee.Quorum]
 	}
 	for _, executor := range executors {
-		s.cfg.Send(&wire.AskSpan{From: q.from, Until: q.until, FromPage: q.page}, committee.Nodes[executor])
+		s.cfg.Send(&wire.AskSpan{From: q.from, Until: q.until, FromPage: q.page, Short: q.short}, committee.Nodes[executor])
 	}
 }
 

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestWatchersShareTheirBudgetByCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, began := &watchBudget{cores: 0.5}, time.Now()
+		watch := func(watchers int) <-chan time.Duration {
+			caller, sent := &access.Caller{WatchTurn: make(chan struct{}, 1)}, make(chan time.Duration, watchers)
+			caller.WatchTurn <- struct{}{}
+			for range watchers {
+				go func() {
+					if b.wait(t.Context(), caller, wire.SpanBytes, true, func() error { return nil }) == nil {
+						sent <- time.Since(began)
+					}
+				}()
+			}
+			synctest.Wait()
+			return sent
+		}
+		each := 2 * wire.SpanBytes * shownByteCost
+		crowd, lone := watch(100), watch(1)
+		require.True(t, b.busy())
+		require.Less(t, <-lone, 3*each, "it waits for two of the crowd's spans at most")
+		var last time.Duration
+		for range 100 {
+			last = max(last, <-crowd)
+		}
+		require.InEpsilon(t, 100*each, last, 0.05, "they take half a core, and no less")
+	})
+}
