@@ -5,7 +5,8 @@
 
 **What we built.**
 - A proposal is not signed, so it leaves before any fsync. The wait for a leader then has no disk in it.
-- That wait is 50 ms plus twice the median length of the last 15 views. We chose the median over a mean with a
+- That wait is 36 ms ([at first 50](sequencer-cpu.md)) plus twice the median length of the last 15 views.
+  We chose the median over a mean with a
   variance term because two slow leaders in seven can push a mean up without limit (reasoned, not measured).
 - A member with no vote for three views and one timeout is skipped at once, and is taken back with its next vote.
   One that votes but proposes late or never is skipped for 0.5 s, doubling to 16 s. At most f are skipped.

@@ -11,10 +11,10 @@ import (
 const (
 	// MaxLanes is how many lanes the log remembers for one gateway. A further one waits until one is forgotten.
 	MaxLanes = 256
-	// A body's two parts have separate budgets, so that batches never keep reports out. Either holds its largest
-	// item, and a proposal with its signatures stays far below wire.MaxFrameBytes.
-	maxBatchesBytes = 2 << 20
+	// MaxReportsBytes is a budget apart from the batches', so that those never keep reports out. Either holds its
+	// largest item, and a proposal with its signatures stays far below wire.MaxFrameBytes.
 	MaxReportsBytes = 4 << 20
+	maxBatchesBytes = 2 << 20
 )
 
 // The ways in which a block can break the rules.
