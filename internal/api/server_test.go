@@ -209,20 +209,21 @@ func TestSlowReaderIsDisconnected(t *testing.T) {
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err), err)
 }
 
+func openStream(t *testing.T, service harborlinev1connect.GatewayServiceClient) error {
+	stream, err := service.Stream(t.Context())
+	require.NoError(t, err)
+	_ = stream.Send(&pb.StreamRequest{Ping: 1}) // Receive tells of a failure
+	_, err = stream.Receive()
+	return err
+}
+
 func TestStreamsAreLimited(t *testing.T) {
 	f := serve(t)
-	open := func(service harborlinev1connect.GatewayServiceClient) error {
-		stream, err := service.Stream(t.Context())
-		require.NoError(t, err)
-		_ = stream.Send(&pb.StreamRequest{Ping: 1}) // Receive tells of a failure
-		_, err = stream.Receive()
-		return err
-	}
 	service := f.grpc(t)
 	for range maxStreams {
-		require.NoError(t, open(service))
+		require.NoError(t, openStream(t, service))
 	}
-	require.ErrorContains(t, open(f.grpc(t)), "limit of streams")
+	require.ErrorContains(t, openStream(t, f.grpc(t)), "limit of streams")
 }
 
 func TestCloseEndsWaitingCalls(t *testing.T) {
