@@ -49,6 +49,12 @@ func (q *queue) take(spare []func()) (events []func(), woken bool) {
 	return events, woken
 }
 
+func (q *queue) pending() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.events) > 0
+}
+
 // more reports whether anything waits. If not, the caller's duty has ended.
 func (q *queue) more() bool {
 	q.mu.Lock()
@@ -137,7 +143,9 @@ func (h *Host) turn() time.Time {
 	}
 	h.links.Flush(began)
 	now := time.Now()
-	h.wakeAt(timing.Earliest(deadline, h.timers.next(), h.links.PollBy(now)), now)
+	if !h.queue.pending() { // or else the next turn follows at once, and may have another deadline
+		h.wakeAt(timing.Earliest(deadline, h.timers.next(), h.links.PollBy(now)), now)
+	}
 	h.governor.adjust(now)
 	h.turns.Inc()
 	return began
