@@ -13,10 +13,10 @@ import (
 const (
 	// exportPartBytes is the most in one wire.Records. Only an export with a very large slot takes several.
 	exportPartBytes = 8 << 20
-	// A backfill moves to the next peer after a silence of recentPatience, or of oldPatience where the peer may have
+	// A backfill moves to the next peer after a silence of recentTimeout, or of oldTimeout where the peer may have
 	// to read its archive. It rests for backfillRest once each peer has failed it twice in a row.
-	recentPatience, oldPatience = 2 * askEvery, 10 * time.Second
-	backfillRest                = time.Minute
+	recentTimeout, oldTimeout = 2 * askEvery, 10 * time.Second
+	backfillRest              = time.Minute
 	// replayRest follows a replay that failed.
 	replayRest = 10 * time.Minute
 )
@@ -115,13 +115,13 @@ func (b *backfill) askRecords() {
 	if b.peer == b.cfg.Self.Index {
 		b.nextPeer()
 	}
-	asked, patience := &wire.AskRecords{Until: b.upTo.Slot, Offset: uint64(len(b.export))}, oldPatience
+	asked, timeout := &wire.AskRecords{Until: b.upTo.Slot, Offset: uint64(len(b.export))}, oldTimeout
 	b.asked = asked
 	if b.backfilling() {
-		patience = recentPatience
+		timeout = recentTimeout
 	}
 	b.cfg.Send(asked, committee(b.cfg).Nodes[b.peer])
-	b.cfg.After(patience, func() {
+	b.cfg.After(timeout, func() {
 		if b.asked == asked {
 			b.failExport()
 		}

@@ -46,7 +46,8 @@ func openPast(
 	// What fails here is a gap, and is filled like any other.
 	p.note(saved.MoveRecords(p.store))
 	_, err = p.store.Add(history.Run{After: loaded, Until: loaded})
-	if p.note(err); len(p.store.Coverage().Gaps) == 0 {
+	p.note(err)
+	if len(p.store.Coverage().Gaps) == 0 {
 		p.note(cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, replayName)))
 	}
 	return p, nil
@@ -89,7 +90,8 @@ func (p *past) merge() {
 	p.cfg.Work(func() { err = p.store.Merge() }, func() {
 		p.note(err)
 		p.cfg.After(mergePause, func() {
-			if p.merging = false; err == nil {
+			p.merging = false
+			if err == nil {
 				p.merge()
 			}
 		})
@@ -103,7 +105,8 @@ func (p *past) Movable(segment disklog.Segment) bool { return p.store.Movable(se
 func (p *past) Suspect(damage []disklog.Stretch) {
 	p.cfg.Work(func() {
 		news, err := p.store.Lose(damage[0].From.Segment())
-		if p.note(err); news {
+		p.note(err)
+		if news {
 			p.note(history.ErrDamaged)
 		}
 	}, func() {})

@@ -92,7 +92,8 @@ func (r *replay) work(work func() error, then func()) {
 	began := env.Now()
 	var err error
 	env.Work(func() { err = work() }, func() {
-		if r.past.merge(); err != nil {
+		r.past.merge()
+		if err != nil {
 			r.end(err)
 		} else {
 			env.After(min(restFactor*env.Now().Sub(began), time.Minute), then)
@@ -129,7 +130,8 @@ func (r *replay) fetch() {
 	var slots []oldSlot
 	missing := 1
 	arrived := func() {
-		if missing--; missing == 0 {
+		missing--
+		if missing == 0 {
 			r.wants = nil
 			r.work(func() error { return r.rerun.run(slots) }, r.next)
 		}
@@ -138,7 +140,9 @@ func (r *replay) fetch() {
 		var sections [][]byte
 		in := ingest.InputOf(r.queue[0], r.past.cfg.Self.Chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
 			at := len(sections)
-			sections, bytes, missing = append(sections, nil), bytes+int(ref.Length), missing+1
+			sections = append(sections, nil)
+			bytes += int(ref.Length)
+			missing++
 			r.wants = append(r.wants, r.fetcher.Fetch(batch.Root, batch.Header.Coding, ref, func(data []byte) {
 				sections[at] = data
 				arrived()
@@ -234,7 +238,8 @@ func (r *rerun) step(s oldSlot) error {
 func (r *rerun) confirm() error {
 	run := r.unconfirmed
 	count := slices.IndexFunc(run.Records, func(record *history.Record) bool { return record.Slot > r.Chain.Confirmed() })
-	switch run.Until = r.Commitment.Mark; count {
+	run.Until = r.Commitment.Mark
+	switch count {
 	case 0:
 		return nil
 	case -1:
@@ -275,7 +280,8 @@ func (r *rerun) finish() (err error) {
 	if err = r.runTimers(r.until.Slot); err == nil && r.Commitment.Mark.Root != r.until.Root {
 		err = fmt.Errorf("%w: slot %d has the root %s", errOtherPast, r.until.Slot, r.until.Root)
 	}
-	if r.unconfirmed.Until = r.until; err == nil {
+	r.unconfirmed.Until = r.until
+	if err == nil {
 		_, err = r.store.Add(r.unconfirmed)
 	}
 	return err

@@ -187,7 +187,8 @@ func (t *transfer) loadParts(d *download) {
 			}
 		}
 	}, func() {
-		for d.loading = false; d.loaded < end; d.loaded++ {
+		d.loading = false
+		for ; d.loaded < end; d.loaded++ {
 			delete(d.parts, d.loaded)
 		}
 		switch {

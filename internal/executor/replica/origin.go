@@ -56,7 +56,8 @@ func (o Origin) GenesisTable() (*state.Table, error) {
 		err = fmt.Errorf("its digest is %s, but the registry has %s", wire.ChainGenesisDigest(data), o.Entry.Genesis)
 	}
 	host := &genesisHost{table: state.NewTable()}
-	if host.Overlay = resolve.NewOverlay(resolve.Map(nil)); err == nil {
+	host.Overlay = resolve.NewOverlay(resolve.Map(nil))
+	if err == nil {
 		err = o.Rules.App.RunGenesis(host, o.Rules.Chain, data)
 	}
 	if err != nil {

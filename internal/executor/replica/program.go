@@ -39,7 +39,8 @@ func (p Program) Lacks(chain *wire.Chain, version uint32, when string) error {
 func (p Program) Require(n *wire.Network, id wire.ChainID, slot wire.Slot) (resolve.Config, error) {
 	chain := n.ChainAt(id, slot)
 	rules := resolve.ConfigFor(n, id, slot, p.Find(chain, chain.VersionAt(slot)))
-	if rules.Versions = p; rules.App == nil {
+	rules.Versions = p
+	if rules.App == nil {
 		since := chain.UpgradesUpTo(slot) // not empty, since the executor has started with the first version
 		last := since[len(since)-1]
 		return rules, p.Lacks(chain, last.Version, fmt.Sprintf("from slot %d", last.Slot))
