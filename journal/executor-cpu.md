@@ -19,10 +19,12 @@ Nothing else passes 3% but allocation, which is 8% and spread over all of these.
 54 µs on a call. At that price all replicas would need 4.4 cores. The rest is paid by the slot: a replica of a quiet chain
 wakes about four times in each, with cold caches, for one or two calls.
 
-## Chosen: two replicas check a section for three
+## Chosen then: two replicas check a section for three
+
+A [standby](standby.md) has since replaced this.
 
 A section's root picks a quorum of replicas, which check its digests and signatures and tell the others. An excused
-replica still codes the section again. `internal/executor/excuse.go` has the argument: a quorum includes a correct
+replica still codes the section again. The argument: a quorum includes a correct
 replica, and an excused one that hears less checks the section itself. The gateway's own check cannot be one of the two,
 since a gateway and an executor may lie together.
 

@@ -46,3 +46,6 @@ The variants below [took turns within one run](beat.md#measuring-within-one-run)
 Reads travel with them, and so take 1.6 ms longer. We had expected small checks to cost CPU, and they did not. A replica
 that lags still uses its pushes, which are cheaper than shards, but only in log order. Each gateway has its own 32 MB,
 so a flood from one evicts nobody else's.
+
+**Since then.** Waking an executor for a push cost more than the check. Only pushes of 16 entries or 64 KiB now do so, and
+the rest are [checked with their slot](standby.md).
