@@ -17,6 +17,7 @@ export default defineConfig(
   },
   {
     files: ["src/**"],
+    ignores: ["src/platform/node.ts"],
     rules: {
       "no-restricted-imports": [
         "error",

@@ -5,12 +5,11 @@ import { fromAttempt, HarborlineError, turnedAway, unverified } from "./errors.j
 import { byPreference, Gateway, type Route } from "./gateways.js";
 import type { Network } from "./network.js";
 import type { CallOptions, ClientOptions } from "./options.js";
+import { RetryBudget, type Traffic } from "./overload.js";
 import { type Judge, RegistryBehind, Verifier } from "./proof/judge.js";
-import { type Attempt as Pursued, pursue } from "./pursuit.js";
+import { type Attempt, pursue } from "./pursuit.js";
 import { Registry, registryPatienceMs } from "./registry.js";
-import { Shedding } from "./shedding.js";
 import type { Submission } from "./submission.js";
-import { defaultTransport } from "./transport.js";
 
 const leastPatienceMs = 400;
 
@@ -19,14 +18,17 @@ export interface Source {
   gateway: Gateway;
   known: number;
 }
-export type Attempt = Pursued & Source;
+export type { Attempt };
 
 export class Caller {
   readonly registry: Registry;
   readonly #verifier: Verifier;
-  readonly #shedding = new Shedding();
+  readonly #budget = new RetryBudget();
   #known: Gateway[] = [];
+  /** How many changes the registry had when the gateways were listed. */
+  #listedAt = -1;
   #pending = 0;
+  #pendingBytes = 0;
   /** The smoothed time to an answer. */
   #latencyMs = 0;
 
@@ -45,11 +47,12 @@ export class Caller {
 
   /** Those of the options, or else of the registry as it is now. */
   get #gateways(): Gateway[] {
-    const {
-      gateways = this.network.gateways,
-      transport = (url: string) => defaultTransport(url, this.options.apiKey),
-    } = this.options;
-    this.#known = gateways.map((url) => this.#known.find((g) => g.url === url) ?? new Gateway(url, transport(url)));
+    const { network, options } = this;
+    if (this.#listedAt === network.changes) return this.#known;
+    this.#known = (options.gateways ?? network.gateways).map(
+      (url) => this.#known.find((known) => known.url === url) ?? new Gateway(url, network, options),
+    );
+    this.#listedAt = network.changes;
     return this.#known;
   }
 
@@ -62,12 +65,12 @@ export class Caller {
     chain: string | number | undefined,
     { signal }: CallOptions,
     ask: (attempt: Attempt) => Promise<T>,
-    submission?: Submission,
+    { submission, traffic, bytes = 0 }: { submission?: Submission; traffic?: Traffic; bytes?: number } = {},
   ): Promise<T> {
-    const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384 } = this.options;
+    const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384, maxPendingBytes = 1 << 30 } = this.options;
     const { id = 0, name = "" } = chain === undefined ? {} : this.network.chain(chain);
     const gateways = this.gatewaysFor({ chain: id, sender: submission?.signers[submission.chains.indexOf(name)] });
-    if (this.#pending >= maxPending) {
+    if (this.#pending >= maxPending || this.#pendingBytes + bytes > maxPendingBytes) {
       throw turnedAway(
         new HarborlineError("buffer_full", "too many calls are pending", { retryAfterMs: 20 }),
         submission,
@@ -77,14 +80,15 @@ export class Caller {
     // Asked now, the news is there when the outcome is. It is also how gateways that come and go are followed.
     if (submission ?? !this.options.gateways) void this.registry.current(this.#gateways);
     this.#pending++;
+    this.#pendingBytes += bytes;
     try {
-      const attempt = (pursued: Pursued) => ask({ ...pursued, known: this.network.changes });
-      const shedding = this.#shedding;
       const answer = await pursue({
         gateways,
-        attempt,
+        attempt: ask,
         submission,
-        shedding,
+        traffic,
+        network: this.network,
+        budget: this.#budget,
         patienceMs,
         retryForMs,
         timeoutMs,
@@ -95,6 +99,7 @@ export class Caller {
       return answer;
     } finally {
       this.#pending--;
+      this.#pendingBytes -= bytes;
     }
   }
 

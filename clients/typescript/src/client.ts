@@ -1,19 +1,18 @@
 import type { DryRun, Outcome, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
 import { type Attempt, Caller } from "./caller.js";
 import { noteLogTime } from "./clock.js";
-import { encode } from "./codec.js";
 import type { Key } from "./crypto.js";
 import { Endings, expired } from "./endings.js";
 import {
   checkingInput,
   fromAttempt,
   HarborlineError,
-  neverConnected,
+  neverSent,
   refused,
   turnedAway,
+  Unsent,
   unverified,
 } from "./errors.js";
-import { Stage } from "./gen/harborline/v1/gateway_pb.js";
 import { fetchSections } from "./log.js";
 import { Network } from "./network.js";
 import type { CallOptions, ClientOptions, ReadOptions, SaveOptions, SubmitOptions, WatchOptions } from "./options.js";
@@ -21,22 +20,24 @@ import { provisionalReadings, verifyReadings } from "./proof/read.js";
 import { assemble, gather } from "./proof/saved.js";
 import { Cursor, verifySpan } from "./proof/span.js";
 import { planRead, slotOf } from "./read.js";
+import { maxAskBytes, sizeOf } from "./stream/connection.js";
 import { type Draft, Submission } from "./submission.js";
 import { dryRun, type Read } from "./try.js";
-import { placeOf, provisionalOf, rootsOf, statusOf } from "./unverified.js";
+import { rootsOf, statusOf } from "./unverified.js";
 import { watch } from "./watch.js";
-import * as wire from "./wire.js";
 
 /** A stage of a submission. The place is verified only on request, and the legs never. */
-type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outcome } | "expired";
+type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outcome };
 
 /**
- * Takes submissions to their final outcomes and reads chains, trusting only the genesis file. It runs nothing between
- * calls, so there is nothing to close.
+ * Takes submissions to their final outcomes and reads chains, trusting only the genesis file. Its streams close when
+ * they are idle and keep no process alive, so there is nothing to close.
  */
 export class Client {
   readonly #caller: Caller;
   readonly #endings: Endings;
+  /** Settles once the last submission has its signatures, so that none overtakes another. */
+  #signed: Promise<unknown> = Promise.resolve();
 
   constructor(
     readonly network: Network,
@@ -91,18 +92,18 @@ export class Client {
 
   /** Asks one or several chains at one slot. */
   async read(queries: Query[], options: ReadOptions = {}): Promise<Snapshot> {
-    await this.#know(
-      queries.map(({ chain }) => chain),
-      options,
-    );
+    const chains = queries.map(({ chain }) => chain);
+    await this.#know(chains, options);
     const [request, expected] = checkingInput(() => planRead(this.network, queries, options, this.#caller.newestSlot));
-    return this.#caller.call(queries[0]?.chain, options, async (attempt) => {
-      const { readings, finalHeader } = await attempt.gateway.rpc.read(request, { signal: attempt.signal });
-      const encoded = readings.map((reading) => reading.signedReading);
+    const bytes = sizeOf(request);
+    if (bytes > maxAskBytes) throw refused("too_large", `the read has ${bytes} bytes, and the limit is ${maxAskBytes}`);
+    const ask = async (attempt: Attempt) => {
+      const { readings, finalHeader } = await attempt.gateway.carrier.read(request, attempt);
       return options.provisional
-        ? this.#caller.verified(attempt, () => provisionalReadings(this.network, expected, encoded))
-        : this.#caller.judged(attempt, finalHeader, (judge) => verifyReadings(judge, expected, encoded));
-    });
+        ? this.#caller.verified(attempt, () => provisionalReadings(this.network, expected, readings))
+        : this.#caller.judged(attempt, finalHeader, (judge) => verifyReadings(judge, expected, readings));
+    };
+    return this.#caller.call(chains[0], options, ask, { traffic: { kind: "reads", chains }, bytes });
   }
 
   /** Runs a submission's legs with no effect, verified. It need not be signed. */
@@ -177,11 +178,13 @@ export class Client {
     );
   }
 
-  /** Asks a working gateway. Unverified. */
+  /** Asks a working gateway, which is one whose stream can be opened too. Unverified. */
   async status(options: CallOptions = {}): Promise<Status> {
-    return this.#caller.call(undefined, options, async ({ gateway, signal }) => {
+    return this.#caller.call(undefined, options, async (attempt) => {
+      const { gateway, signal } = attempt;
       const reply = await gateway.rpc.status({}, { signal });
       if (reply.networkId !== this.network.id) throw unverified(gateway.url, "it serves another network");
+      await gateway.carrier.probe(attempt);
       return statusOf(reply);
     });
   }
@@ -191,57 +194,65 @@ export class Client {
   }
 
   /** Passes each stage to hear, until that returns an answer. */
-  async #send<T>(
-    submission: Submission,
-    options: SaveOptions,
-    hear: (news: Exclude<News, "expired">) => T | undefined,
-  ) {
+  async #send<T>(submission: Submission, options: SubmitOptions, hear: (news: News) => T | undefined) {
     if (submission.unsigned.length > 0) {
       throw turnedAway(
         new HarborlineError("bad_signature", `${submission.unsigned.join()} has yet to sign`),
         submission,
       );
     }
-    const { header } = submission.body;
+    const { header, chains, size: bytes } = submission;
     const follow = async (attempt: Attempt) => {
       submission.copies++;
       try {
-        for await (const news of this.#follow(attempt, submission, options)) {
-          const answer = news === "expired" ? news : attempt.callBack(() => hear(news));
-          if (answer !== undefined) return answer;
-        }
+        return await this.#follow(attempt, submission, options, hear);
       } catch (cause) {
-        if (!(cause instanceof HarborlineError) && neverConnected(cause)) submission.copies--;
+        if (neverSent(cause)) submission.copies--;
         const { code, retryAfterMs } = fromAttempt(cause);
         if (code === "not_yet_valid") noteLogTime(this.network, header.notBefore - BigInt(retryAfterMs) * 1000n);
         throw cause;
       }
-      throw new Error("the stream ended early");
     };
     const lastRegistered = Math.max(...header.legs.map(({ chain }) => chain));
-    const answer = await this.#caller.call(lastRegistered, options, follow, submission);
+    const traffic = { kind: "submissions", chains } as const;
+    const answer = await this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes });
     if (answer === "expired") throw expired();
     return answer;
   }
 
-  async *#follow(attempt: Attempt, submission: Submission, { verifySaved = false }: SaveOptions): AsyncGenerator<News> {
-    const { gateway, signal } = attempt;
-    const request = { submission: encode(wire.submission, submission.body) };
-    let saved: Place | undefined;
-    for await (const { progress } of gateway.rpc.follow(request, { signal })) {
+  async #follow<T>(
+    attempt: Attempt,
+    submission: Submission,
+    { verifySaved = false, onProvisional }: SubmitOptions,
+    hear: (news: News) => T | undefined,
+  ): Promise<T | "expired"> {
+    await this.#sign(submission);
+    if (attempt.isOver) throw new Unsent("timeout", "the attempt is over");
+    const next = attempt.gateway.carrier.follow(submission, onProvisional !== undefined, attempt);
+    for (let saved: Place | undefined; ;) {
+      const report = await next();
       attempt.heard();
-      if (progress?.stage === Stage.FINAL || progress?.stage === Stage.EXPIRED) {
-        const outcome = await this.#endings.verify(attempt, submission.body.header, progress);
-        yield outcome ? { place: placeOfAll(outcome, submission), outcome } : "expired";
-      } else if (progress) {
-        if (!saved && verifySaved) await this.#checkReceipt(attempt, submission, placeOf(progress.place));
-        saved ??= placeOf(progress.place);
-        yield {
-          place: saved,
-          legs: progress.stage === Stage.PROVISIONAL ? progress.provisional.map(provisionalOf) : undefined,
-        };
+      let news: News;
+      if (report.kind === "ending") {
+        const outcome = await this.#endings.verify(attempt, submission, report);
+        if (!outcome) return "expired";
+        news = { place: placeOfAll(outcome, submission), outcome };
+      } else if (report.kind === "saved") {
+        if (saved) continue;
+        if (verifySaved) await this.#checkReceipt(attempt, submission, report.place);
+        saved = report.place;
+        news = { place: saved };
+      } else {
+        news = { place: saved, legs: report.legs };
       }
+      const answer = attempt.callBack(() => hear(news));
+      if (answer !== undefined) return answer;
     }
+  }
+
+  #sign(submission: Submission): Promise<unknown> {
+    const [before, own] = [this.#signed, submission.finishSigning().catch(() => undefined)]; // encoded signs the rest
+    return (this.#signed = own.then(() => before));
   }
 
   async #checkReceipt(attempt: Attempt, submission: Submission, place: Place): Promise<void> {
@@ -271,7 +282,7 @@ export class Client {
 }
 
 /** Outcomes prove that a submission was saved even if no gateway said so, but one chain alone can name any place. */
-function placeOfAll({ place, legs }: Outcome, { chains }: Submission): Place | undefined {
+function placeOfAll({ place, legs }: Outcome, { header }: Submission): Place | undefined {
   const agreed = legs.filter((leg) => leg.place.slot === place.slot && leg.place.batch === place.batch);
-  return agreed.length === chains.length ? place : undefined;
+  return agreed.length === header.legs.length ? place : undefined;
 }

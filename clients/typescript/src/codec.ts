@@ -1,10 +1,8 @@
 // The canonical encoding. Integers are minimal unsigned varints; byte strings and lists carry their length first.
 // Each value has exactly one encoding, and decoding refuses any other. Decoded byte strings alias the input.
 
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-
 export interface Codec<T> {
-  write(out: Uint8Array[], value: T): void;
+  write(out: Writer, value: T): void;
   read(input: Reader): T;
 }
 
@@ -18,22 +16,74 @@ export class Reader {
     return this.data.length - this.#at;
   }
 
+  byte(): number {
+    const byte = this.data[this.#at++];
+    if (byte === undefined) throw new Error("the encoding is cut short");
+    return byte;
+  }
+
   take(length: number): Uint8Array {
     if (length > this.left) throw new Error("the encoding is cut short");
     return this.data.subarray(this.#at, (this.#at += length));
   }
 }
 
-export function encode<T>(codec: Codec<T>, value: NoInfer<T>): Uint8Array {
-  const out: Uint8Array[] = [];
-  codec.write(out, value);
-  const all = new Uint8Array(out.reduce((length, part) => length + part.length, 0));
-  let at = 0;
-  for (const part of out) {
-    all.set(part, at);
-    at += part.length;
+export class Writer {
+  #data = new Uint8Array(4096);
+  #length = 0;
+
+  byte(byte: number): void {
+    if (this.#length === this.#data.length) this.#grow(1);
+    this.#data[this.#length++] = byte;
   }
-  return all;
+
+  put(bytes: Uint8Array): void {
+    if (this.#length + bytes.length > this.#data.length) this.#grow(bytes.length);
+    this.#data.set(bytes, this.#length);
+    this.#length += bytes.length;
+  }
+
+  /** Takes so many bytes, in hex. */
+  putHex(hex: string, length: number): void {
+    if (typeof hex !== "string" || hex.length !== 2 * length) throw new Error(`want ${2 * length} hex digits`);
+    for (let at = 0; at < hex.length; at += 2) {
+      const byte = ((hexValues[hex.charCodeAt(at)] ?? -1) << 4) | (hexValues[hex.charCodeAt(at + 1)] ?? -1);
+      if (byte < 0) throw new Error(`want ${2 * length} hex digits`);
+      this.byte(byte);
+    }
+  }
+
+  /** What has been written. It is valid until the next write. */
+  view(): Uint8Array {
+    return this.#data.subarray(0, this.#length);
+  }
+
+  reset(): this {
+    this.#length = 0;
+    return this;
+  }
+
+  #grow(more: number): void {
+    const data = new Uint8Array(Math.max(this.#length + more, 2 * this.#data.length));
+    data.set(this.view());
+    this.#data = data;
+  }
+}
+
+const hexValues = Int8Array.from({ length: 128 }, (_, code) => {
+  const value = parseInt(String.fromCharCode(code), 16);
+  return Number.isNaN(value) ? -1 : value;
+});
+
+const shared = new Writer();
+
+/** Empties and returns the one writer that all encodings share. So no codec may encode or hash while it writes. */
+export const scratch = (): Writer => shared.reset();
+
+export function encode<T>(codec: Codec<T>, value: NoInfer<T>): Uint8Array {
+  const out = scratch();
+  codec.write(out, value);
+  return out.view().slice();
 }
 
 export function decode<T>(codec: Codec<T>, data: Uint8Array): T {
@@ -48,38 +98,53 @@ export function map<A, B>(codec: Codec<A>, from: (coded: A) => B, to: (value: B)
   return { write: (out, value) => codec.write(out, to(value)), read: (input) => from(codec.read(input)) };
 }
 
+const maxSafe = BigInt(Number.MAX_SAFE_INTEGER);
+
 /** Any 64-bit integer. */
 export const uint64: Codec<bigint> = {
   write(out, given: bigint | number) {
     let value = BigInt(given); // parsed JSON has a number wherever one fits
     if (BigInt.asUintN(64, value) !== value) throw new Error(`${value} is not an unsigned 64-bit integer`);
-    const digits = [];
-    for (; value >= 0x80n; value >>= 7n) digits.push(Number(value & 0x7fn) | 0x80);
-    out.push(Uint8Array.of(...digits, Number(value)));
+    for (; value > maxSafe; value >>= 7n) out.byte(Number(value & 0x7fn) | 0x80);
+    uint.write(out, Number(value));
   },
   read(input) {
-    for (let value = 0n, shift = 0n; shift < 64n; shift += 7n) {
-      const [digit = 0] = input.take(1);
-      value |= BigInt(digit & 0x7f) << shift;
-      if (digit >= 0x80) continue;
-      if ((digit > 0 || shift === 0n) && value >> 64n === 0n) return value;
-      break;
+    // The first 49 bits fit a number.
+    let low = 0;
+    for (let scale = 1; scale < 2 ** 49; scale *= 0x80) {
+      const digit = input.byte();
+      low += (digit & 0x7f) * scale;
+      if (digit === 0 && scale > 1) throw new Error("an integer is padded");
+      if (digit < 0x80) return BigInt(low);
     }
-    throw new Error("an integer is padded or out of range");
+    const high = highBits.read(input);
+    if (high === 0) throw new Error("an integer is padded");
+    return (BigInt(high) << 49n) | BigInt(low);
   },
 };
 
 export function uintUpTo(limit: number): Codec<number> {
-  const checked = (value: number) => {
-    if (value > limit) throw new Error(`${value} is over the limit of ${limit}`);
-    return value;
+  return {
+    write(out, value) {
+      if (value > limit) throw new Error(`${value} is over the limit of ${limit}`);
+      if (!Number.isInteger(value) || value < 0) throw new Error(`${value} is not an unsigned integer`);
+      for (; value >= 0x80; value = Math.floor(value / 0x80)) out.byte((value & 0x7f) | 0x80);
+      out.byte(value);
+    },
+    read(input) {
+      for (let value = 0, scale = 1; scale < 2 ** 56; scale *= 0x80) {
+        const digit = input.byte();
+        value += (digit & 0x7f) * scale;
+        if (value > limit) throw new Error(`${value} is over the limit of ${limit}`);
+        if (digit === 0 && scale > 1) break;
+        if (digit < 0x80) return value;
+      }
+      throw new Error("an integer is padded or out of range");
+    },
   };
-  return map(
-    uint64,
-    (coded) => checked(Number(coded)),
-    (value) => BigInt(checked(value)),
-  );
 }
+
+const highBits = uintUpTo(2 ** (64 - 49) - 1);
 
 /** An integer that the network keeps far below 2^53, such as a slot. */
 export const uint = uintUpTo(Number.MAX_SAFE_INTEGER);
@@ -99,23 +164,40 @@ export function fixed(length: number): Codec<Uint8Array> {
   return {
     write(out, value) {
       if (value.length !== length) throw new Error(`want ${length} bytes, got ${value.length}`);
-      out.push(value);
+      out.put(value);
     },
     read: (input) => input.take(length),
   };
 }
 
-/** A digest or a public key, held as lowercase hex so that it can be compared and used as a key. */
-export const hex32: Codec<string> = map(fixed(32), bytesToHex, hexToBytes);
+const hexDigits = "0123456789abcdef";
+const hexCodes = new Array<number>(64).fill(0);
 
-export function bytes(limit: number): Codec<Uint8Array> {
+/** A digest or a public key, held as lowercase hex so that it can be compared and used as a key. */
+export const hex32: Codec<string> = {
+  write: (out, value) => out.putHex(value, 32),
+  read(input) {
+    for (let at = 0; at < 64; at += 2) {
+      const byte = input.byte();
+      hexCodes[at] = hexDigits.charCodeAt(byte >> 4);
+      hexCodes[at + 1] = hexDigits.charCodeAt(byte & 15);
+    }
+    return String.fromCharCode(...hexCodes);
+  },
+};
+
+export function bytes(limit: number, least = 0): Codec<Uint8Array> {
   const length = uintUpTo(limit);
   return {
     write(out, value) {
       length.write(out, value.length);
-      out.push(value);
+      out.put(value);
     },
-    read: (input) => input.take(length.read(input)),
+    read(input) {
+      const value = input.take(length.read(input));
+      if (value.length < least) throw new Error("the encoding is cut short");
+      return value;
+    },
   };
 }
 
@@ -146,13 +228,14 @@ export function list<T>(item: Codec<T>, limit: number): Codec<T[]> {
 /** Codes the fields in the order in which they are written. */
 export function struct<T extends object>(fields: { [K in keyof T]: Codec<T[K]> }): Codec<T> {
   const names = Object.keys(fields) as (keyof T)[];
+  const parts = names.map((name) => ({ name, codec: fields[name] }));
   return {
     write(out, value) {
-      for (const name of names) fields[name].write(out, value[name]);
+      for (const { name, codec } of parts) codec.write(out, value[name]);
     },
     read(input) {
       const value = {} as T;
-      for (const name of names) value[name] = fields[name].read(input);
+      for (const { name, codec } of parts) value[name] = codec.read(input);
       return value;
     },
   };

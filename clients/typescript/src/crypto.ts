@@ -1,25 +1,28 @@
+import { platform } from "#platform";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 
-import { toUtf8 } from "./codec.js";
+import { encode, hex32, scratch, toUtf8 } from "./codec.js";
+import type { Signer } from "./platform/platform.js";
 
 /** SHA-256 of a tag, a zero byte and the data, in hex. */
 export function digest(tag: string, ...parts: Uint8Array[]): string {
-  const hash = sha256.create().update(toUtf8(`${tag}\0`));
-  for (const part of parts) hash.update(part);
-  return bytesToHex(hash.digest());
+  const out = scratch();
+  for (const part of [toUtf8(`${tag}\0`), ...parts]) out.put(part);
+  return platform.sha256(out.view());
 }
 
 /** An Ed25519 private key. Printing or serializing it shows only the public half. */
 export class Key {
   readonly #seed: Uint8Array;
+  readonly #signer: Signer;
   /** The public key in hex, as applications take it. */
   readonly account: string;
 
   private constructor(seed: Uint8Array) {
     this.#seed = seed;
-    this.account = bytesToHex(ed25519.getPublicKey(seed));
+    this.#signer = platform.signer(seed);
+    this.account = bytesToHex(this.#signer.publicKey);
   }
 
   static generate(): Key {
@@ -41,7 +44,12 @@ export class Key {
 
   /** Signs a digest, such as a submission's id. */
   sign(digest: string): Uint8Array {
-    return ed25519.sign(hexToBytes(digest), this.#seed);
+    return this.#signer.sign(hexToBytes(digest));
+  }
+
+  /** @internal Is sign on another thread. */
+  signAsync(digest: string): Promise<Uint8Array> {
+    return this.#signer.signAsync(encode(hex32, digest));
   }
 }
 
@@ -80,7 +88,13 @@ export async function verifyFast(account: string, digest: string, signature: Uin
   return verify(account, digest, signature);
 }
 
-const join = (left: string, right: string) => bytesToHex(sha256(hexToBytes(`01${left}${right}`)));
+function join(left: string, right: string): string {
+  const out = scratch();
+  out.byte(1);
+  hex32.write(out, left);
+  hex32.write(out, right);
+  return platform.sha256(out.view());
+}
 
 /** The root over a list that is not empty. Neighbours are hashed in pairs, and an odd last node moves up unchanged. */
 export function merkleRoot(leaves: string[]): string {
@@ -101,13 +115,30 @@ export function merkleHolds(root: string, leaf: string, index: number, count: nu
 
 /** Returns the root to which a proof leads from a leaf, or undefined if the proof has the wrong shape. */
 export function merkleClimb(leaf: string, index: number, count: number, proof: string[]): string | undefined {
-  if (index >= count) return undefined;
-  let used = 0;
-  for (; count > 1; index = Math.floor(index / 2), count = Math.ceil(count / 2)) {
-    if (index % 2 === 0 && index + 1 === count) continue;
-    const sibling = proof[used++];
-    if (sibling === undefined) return undefined;
-    leaf = index % 2 === 0 ? join(leaf, sibling) : join(sibling, leaf);
+  return merkleClimbAll([{ index, hash: leaf }], count, proof);
+}
+
+/** Is merkleClimb for leaves in strictly ascending order. Their one proof has the siblings that they do not give. */
+export function merkleClimbAll(
+  leaves: { index: number; hash: string }[],
+  count: number,
+  proof: string[],
+): string | undefined {
+  if (leaves.some(({ index }, i) => index >= count || index <= (leaves[i - 1]?.index ?? -1))) return undefined;
+  let [level, used] = [leaves, 0];
+  for (; count > 1; count = Math.ceil(count / 2)) {
+    const above = [];
+    for (let i = 0, node; (node = level[i]); i++) {
+      const isLeft = node.index % 2 === 0;
+      let { hash } = node;
+      if (!isLeft || node.index + 1 < count) {
+        const sibling = isLeft && level[i + 1]?.index === node.index + 1 ? level[++i]?.hash : proof[used++];
+        if (sibling === undefined) return undefined;
+        hash = isLeft ? join(hash, sibling) : join(sibling, hash);
+      }
+      above.push({ index: Math.floor(node.index / 2), hash });
+    }
+    level = above;
   }
-  return used === proof.length ? leaf : undefined;
+  return used === proof.length ? level[0]?.hash : undefined;
 }

@@ -2,14 +2,13 @@
 
 import type { Outcome } from "./answers.js";
 import type { Attempt, Caller } from "./caller.js";
+import { type Ending, endingOf } from "./carrier.js";
 import { encode } from "./codec.js";
 import { HarborlineError, must, refused, unverified } from "./errors.js";
-import type { Progress } from "./gen/harborline/v1/gateway_pb.js";
 import { LogReader } from "./log.js";
 import type { CallOptions } from "./options.js";
-import { commitOf, verifyEnding, verifyLeg } from "./proof/ending.js";
+import { commitOf, type Subject, verifyEnding, verifyLeg } from "./proof/ending.js";
 import { gather } from "./proof/saved.js";
-import { placeOf } from "./unverified.js";
 import * as wire from "./wire.js";
 
 type Leg = Outcome["legs"][number];
@@ -24,16 +23,8 @@ export class Endings {
   }
 
   /** Returns the outcome that a gateway's last message proves, or undefined if it proves an expiry. */
-  async verify(attempt: Attempt, header: wire.Header, progress: Progress): Promise<Outcome | undefined> {
-    const logProofs = progress.logProofs.map(({ chainId, copy, untilSlot }) => ({
-      chain: chainId,
-      copy: copy?.slot ? placeOf(copy) : undefined,
-      until: Number(untilSlot),
-    }));
-    const claim = { ...progress, logProofs };
-    const settle = await this.caller.judged(attempt, progress.finalHeader, (judge) =>
-      verifyEnding(judge, header, claim),
-    );
+  async verify(attempt: Attempt, subject: Subject, { claim, finalHeader }: Ending): Promise<Outcome | undefined> {
+    const settle = await this.caller.judged(attempt, finalHeader, (judge) => verifyEnding(judge, subject, claim));
     return settle(this.#log).catch((cause: unknown) => {
       if (!(cause instanceof HarborlineError)) throw unverified(attempt.gateway.url, cause);
       if (!cause.retryable) throw new HarborlineError(cause.code, cause.message, { cause });
@@ -64,7 +55,7 @@ export class Endings {
         { signal: attempt.signal },
       );
       if (!progress) throw unverified(attempt.gateway.url, "it is empty");
-      return this.verify(attempt, header, progress);
+      return this.verify(attempt, { id, header }, endingOf(progress));
     });
     if (!outcome) throw expired();
     return outcome;

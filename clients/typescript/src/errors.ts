@@ -42,6 +42,11 @@ export class HarborlineError extends Error {
   }
 }
 
+/** Ends an attempt whose request never left this process. */
+export class Unsent extends HarborlineError {
+  override declined = true;
+}
+
 export function refused(code: string, message: string, facts?: Facts): HarborlineError {
   return Object.assign(new HarborlineError(code, message, facts), { refused: true });
 }
@@ -76,8 +81,12 @@ export function fromAttempt(error: unknown): HarborlineError {
   return converted;
 }
 
-/** Only Node tells this apart from a connection that broke. */
-export function neverConnected(error: unknown): boolean {
+/** Reports whether an attempt's request is known not to have left this process. */
+export const neverSent = (error: unknown): boolean =>
+  error instanceof HarborlineError ? error instanceof Unsent : neverConnected(error);
+
+/** Only Node tells this apart from a call whose connection broke. */
+function neverConnected(error: unknown): boolean {
   return error instanceof Error && (("code" in error && error.code === "ECONNREFUSED") || neverConnected(error.cause));
 }
 

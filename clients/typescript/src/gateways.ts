@@ -1,26 +1,48 @@
-import { type Client, createClient, type Transport } from "@connectrpc/connect";
+import { type Client, createClient } from "@connectrpc/connect";
 
+import { Calls, type Carrier } from "./carrier.js";
 import type { HarborlineError } from "./errors.js";
 import { GatewayService } from "./gen/harborline/v1/gateway_pb.js";
 import { RegistryService } from "./gen/harborline/v1/registry_pb.js";
+import type { Network } from "./network.js";
+import type { ClientOptions } from "./options.js";
+import { Pauses } from "./overload.js";
+import { Stream } from "./stream/stream.js";
+import { defaultTransport } from "./transport.js";
 
 // How long a gateway is avoided after it broke or was outrun, and after a forgery.
 const failurePenaltyMs = 5_000;
 const forgeryPenaltyMs = 60_000;
-const firstBackoffMs = 20;
-export const maxBackoffMs = 1_000;
+/** How long a gateway with work may say nothing: over three of its heartbeats. */
+const silenceMs = 150;
 
 export class Gateway {
   readonly rpc: Client<typeof GatewayService>;
   readonly registry: Client<typeof RegistryService>;
+  readonly carrier: Carrier;
+  readonly pauses = new Pauses();
   #avoidUntil = 0;
+  #heardAt = -Infinity;
 
   constructor(
     readonly url: string,
-    transport: Transport,
+    network: Network,
+    options: Pick<ClientOptions, "transport" | "apiKey">,
   ) {
+    const transport = options.transport?.(url) ?? defaultTransport(url, options.apiKey);
     this.rpc = createClient(GatewayService, transport);
     this.registry = createClient(RegistryService, transport);
+    this.carrier = options.transport
+      ? new Calls(network, this.rpc)
+      : new Stream(url, options.apiKey, () => this.hear());
+  }
+
+  hear(): void {
+    this.#heardAt = performance.now();
+  }
+
+  isSilent(now: number): boolean {
+    return now - this.#heardAt > silenceMs;
   }
 
   /** How much longer it is avoided. */
@@ -57,6 +79,16 @@ const mostShare = 0.25;
  */
 export function usualGateway({ chain, sender = "0000" }: Route, chains: number, gateways: number): number {
   if (chain === 0 || chain > chains) return chain % gateways;
+  const homes = homesOf(chain, chains, gateways);
+  return homes[parseInt(sender.slice(2, 4) + sender.slice(0, 2), 16) % homes.length] ?? 0;
+}
+
+const knownHomes = new Map<string, number[]>();
+
+function homesOf(chain: number, chains: number, gateways: number): number[] {
+  const key = `${chain} ${chains} ${gateways}`;
+  const known = knownHomes.get(key);
+  if (known) return known;
   let total = 0;
   for (let id = 1; id <= chains; id++) total += 1 / id;
   const load = new Array<number>(gateways).fill(0);
@@ -69,16 +101,12 @@ export function usualGateway({ chain, sender = "0000" }: Route, chains: number, 
       return lightest;
     });
   }
-  return homes[parseInt(sender.slice(2, 4) + sender.slice(0, 2), 16) % homes.length] ?? 0;
+  knownHomes.set(key, homes);
+  return homes;
 }
 
 /** Orders gateways for a route: its usual one first, and those that are avoided last. */
 export function byPreference(gateways: Gateway[], route: Route, chains: number): Gateway[] {
   const [usual, now] = [usualGateway(route, chains, gateways.length), performance.now()];
   return [...gateways.slice(usual), ...gateways.slice(0, usual)].sort((a, b) => a.penalty(now) - b.penalty(now));
-}
-
-/** How long to wait after some failures: no less than the gateway asked, and spread over half as much again. */
-export function backoffMs(failures: number, retryAfterMs: number): number {
-  return Math.max(retryAfterMs, Math.min(firstBackoffMs * 2 ** failures, maxBackoffMs)) * (1 + Math.random() / 2);
 }

@@ -14,6 +14,10 @@ const strictUtf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
 /** Like JSON.parse, but an integer past 2^53 becomes a bigint. It throws at any other number that would be rounded. */
 export function parseJson(json: string): unknown {
+  return parseWith(json, BigInt);
+}
+
+function parseWith(json: string, large: (digits: string) => unknown): unknown {
   const plain: unknown = JSON.parse(json);
   if (!/[\d.]{16}|\d[eE][+-]?\d/.test(json)) return plain; // a double holds any 15 digits
   const guarded = json.replace(stringOrNumber, (token) => {
@@ -24,7 +28,7 @@ export function parseJson(json: string): unknown {
   });
   if (guarded === json) return plain;
   return JSON.parse(guarded, (_, value: unknown) =>
-    typeof value === "string" && value.startsWith(marker) ? BigInt(value.slice(marker.length)) : value,
+    typeof value === "string" && value.startsWith(marker) ? large(value.slice(marker.length)) : value,
   );
 }
 
@@ -77,9 +81,9 @@ export function toJsonBytes(value: unknown): Uint8Array {
 }
 
 /** Decodes what an application wrote. Nothing gives undefined, and what parseJson refuses stays bytes. */
-export function fromJsonBytes(data: Uint8Array): unknown {
+export function fromJsonBytes(data: Uint8Array, large: (digits: string) => unknown = BigInt): unknown {
   try {
-    return data.length === 0 ? undefined : parseJson(fromUtf8(data));
+    return data.length === 0 ? undefined : parseWith(fromUtf8(data), large);
   } catch {
     return data;
   }

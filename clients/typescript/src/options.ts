@@ -14,9 +14,14 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** The most calls that may be unanswered; 16,384 by default. More are refused with buffer_full. */
   maxPending?: number;
+  /** The same for their bytes; 1 GiB by default. */
+  maxPendingBytes?: number;
   /** Goes to every gateway that is used, but only over TLS or loopback. A page's visitors can read its key. */
   apiKey?: string;
-  /** Replaces the transport, which by default is Connect over fetch. It then has to add any API key itself. */
+  /**
+   * Replaces the transport, which by default is Connect over fetch. It then has to add any API key itself. It also
+   * takes the place of the stream, which is several times faster.
+   */
   transport?: (url: string) => Transport;
 }
 

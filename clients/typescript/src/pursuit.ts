@@ -1,21 +1,63 @@
 // One request's way to its answer. An attempt that is overdue stays open while the next gateway is tried, and the
 // first verified answer wins. So a frozen gateway costs one wait, and a slow one loses no work.
 
+import type { Life } from "./carrier.js";
 import { fromAttempt, HarborlineError, turnedAway } from "./errors.js";
-import { backoffMs, type Gateway, maxBackoffMs } from "./gateways.js";
-import type { Shedding } from "./shedding.js";
+import type { Gateway } from "./gateways.js";
+import { accountOf, backoffMs, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
 
 /** Ends an attempt whose connection may hang for good, so that a new one is made. */
 const attemptLifeMs = 15_000;
 const maxPatienceMs = 10_000;
 
-export interface Attempt {
-  gateway: Gateway;
-  signal: AbortSignal;
-  /** Notes news of a submission: it may be ordered, and this gateway has earned some more time. */
-  heard: () => void;
+/** A request's time at one gateway. */
+export class Attempt implements Life {
+  readonly began = performance.now();
+  #control: AbortController | undefined;
+  #cancel: (() => void) | undefined;
+  #over = false;
+
+  constructor(
+    readonly gateway: Gateway,
+    /** How many changes the registry had when it began. */
+    readonly known: number,
+    /** Notes news of a submission: it may be ordered, and this gateway has earned some more time. */
+    readonly heard: () => void,
+    private readonly giveUp: (error: unknown) => void,
+  ) {}
+
+  get isOver(): boolean {
+    return this.#over;
+  }
+
+  get signal(): AbortSignal {
+    this.#control ??= new AbortController();
+    if (this.#over) this.#control.abort();
+    return this.#control.signal;
+  }
+
+  onEnd(cancel: () => void): void {
+    if (this.#over) cancel();
+    else this.#cancel = cancel;
+  }
+
   /** Runs the caller's code, unless the attempt is over. If that throws, the request ends with its error. */
-  callBack: <R>(callback: () => R) => R;
+  callBack<R>(callback: () => R): R {
+    if (this.#over) throw new Error("the attempt is over");
+    try {
+      return callback();
+    } catch (error) {
+      this.giveUp(error);
+      throw error;
+    }
+  }
+
+  end(): void {
+    if (this.#over) return;
+    this.#over = true;
+    this.#control?.abort();
+    this.#cancel?.();
+  }
 }
 
 export interface Plan<T> {
@@ -24,7 +66,10 @@ export interface Plan<T> {
   attempt: (attempt: Attempt) => Promise<T>;
   /** A submission that may be ordered already is pursued until the timeout, and not just for retryForMs. */
   submission?: { copies: number } | undefined;
-  shedding: Shedding;
+  /** Set for a submission or a read. */
+  traffic?: Traffic | undefined;
+  network: { changes: number };
+  budget: RetryBudget;
   patienceMs: number;
   retryForMs: number;
   timeoutMs: number;
@@ -39,13 +84,16 @@ class Pursuit<T> {
   /** The gateways that have no open attempt and may still help, in the order in which they are to be tried. */
   readonly #idle: Gateway[];
   /** Oldest first. */
-  readonly #open = new Map<Gateway, AbortController>();
-  #next?: ReturnType<typeof setTimeout>;
-  #deadline?: ReturnType<typeof setTimeout>;
+  readonly #open: Attempt[] = [];
+  /** One timer serves all that may fall due. Most requests end before it first fires. */
+  #timer?: ReturnType<typeof setTimeout>;
+  #timerAt = Infinity;
+  #launchAt = Infinity;
+  /** The next attempt is due to nothing but the time that the last one has taken. */
+  #impatient = false;
   readonly #endsAt: number;
   #retryEnd?: number;
-  /** Frees the place in which it waits to retry. */
-  #held: (() => void) | undefined;
+  #inOutage = false;
   #failures = 0;
   #lastError?: HarborlineError;
   /** An attempt that has ended may be ordered. */
@@ -61,72 +109,97 @@ class Pursuit<T> {
   }
 
   start(): void {
-    const { signal, timeoutMs } = this.plan;
+    const { signal } = this.plan;
     signal?.throwIfAborted();
     signal?.addEventListener("abort", this.#abort);
-    this.#deadline = setTimeout(() => {
-      const facts = { retryAfterMs: 1, cause: this.#lastError };
-      this.#fail(new HarborlineError("timeout", `no answer within ${timeoutMs} ms`, facts));
-    }, timeoutMs);
     this.#launch();
   }
 
-  #schedule(ms: number): void {
-    clearTimeout(this.#next);
-    this.#next = setTimeout(() => this.#launch(), ms);
+  #schedule(ms: number, impatient = false): void {
+    const now = performance.now();
+    this.#launchAt = now + ms;
+    this.#impatient = impatient;
+    this.#arm(now);
   }
 
-  #release(): void {
-    this.#held?.();
-    this.#held = undefined;
+  #arm(now: number): void {
+    const oldest = this.#open[0]?.began ?? Infinity;
+    const at = Math.min(this.#launchAt, this.#endsAt, oldest + attemptLifeMs);
+    if (at >= this.#timerAt) return;
+    clearTimeout(this.#timer);
+    this.#timerAt = at;
+    this.#timer = setTimeout(() => this.#wake(), Math.ceil(at - now));
+  }
+
+  #wake(): void {
+    const now = performance.now();
+    const [oldest] = this.#open;
+    this.#timerAt = Infinity;
+    if (now >= this.#endsAt) {
+      const facts = { retryAfterMs: 1, cause: this.#lastError };
+      this.#fail(new HarborlineError("timeout", `no answer within ${this.plan.timeoutMs} ms`, facts));
+    } else if (oldest && now >= oldest.began + attemptLifeMs) {
+      this.#retry(oldest, fromAttempt(new Error(`${oldest.gateway.url} took too long`)));
+    } else if (now < this.#launchAt) {
+      this.#arm(now);
+    } else if (this.#idle.length === 0 || (this.#impatient && !this.#takeSecondAttempt(now))) {
+      this.#schedule(this.plan.patienceMs, true);
+    } else {
+      this.#launch();
+    }
+  }
+
+  /** Leaving gateways that are silent adds no load, so it costs nothing. */
+  #takeSecondAttempt(now: number): boolean {
+    return this.#open.every(({ gateway }) => gateway.isSilent(now)) || this.plan.budget.spend(overdue, now);
   }
 
   #launch(): void {
-    this.#release();
+    const { patienceMs, network, traffic } = this.plan;
     const gateway = this.#idle.shift();
-    if (!gateway) return;
-    this.#schedule(Math.min(this.plan.patienceMs * 2 ** this.#open.size, maxPatienceMs));
-    const control = new AbortController();
-    const life = setTimeout(() => control.abort(), attemptLifeMs);
-    const isOpen = () => this.#open.get(gateway) === control;
+    if (!gateway) {
+      this.#schedule(patienceMs);
+      return;
+    }
     let told = false;
     const heard = () => {
-      if (isOpen() && !told) this.#schedule(2 * this.plan.patienceMs);
+      if (this.#open.includes(attempt) && !told) this.#schedule(2 * patienceMs, true);
       this.#exposed = told = true;
     };
-    const callBack = <R>(callback: () => R): R => {
-      control.signal.throwIfAborted();
-      try {
-        return callback();
-      } catch (error) {
-        this.#end();
-        this.reject(error);
-        throw error;
-      }
-    };
-    this.#open.set(gateway, control);
-    void (async () => {
-      try {
-        const value = await this.plan.attempt({ gateway, signal: control.signal, heard, callBack });
-        if (isOpen()) this.#succeed(gateway, value);
-      } catch (error) {
-        if (isOpen()) this.#retry(gateway, fromAttempt(error));
-      } finally {
-        clearTimeout(life);
-        control.abort();
-      }
-    })();
+    const attempt = new Attempt(gateway, network.changes, heard, this.#giveUp);
+    this.#open.push(attempt);
+    this.#schedule(Math.min(patienceMs * 2 ** (this.#open.length - 1), maxPatienceMs), true);
+    const paused = traffic && gateway.pauses.find(traffic, attempt.began);
+    if (paused) {
+      this.#retry(attempt, paused);
+      return;
+    }
+    this.plan.attempt(attempt).then(
+      (value) => this.#succeed(attempt, value),
+      (cause: unknown) => {
+        if (!this.#open.includes(attempt)) return;
+        const error = fromAttempt(cause);
+        if (traffic && error.code === "overloaded")
+          gateway.pauses.begin(traffic, error, attempt.began, performance.now());
+        this.#retry(attempt, error);
+      },
+    );
   }
 
-  #succeed(winner: Gateway, value: T): void {
-    const gateways = [...this.#open.keys()];
-    for (const outrun of gateways.slice(0, gateways.indexOf(winner))) outrun.avoid();
+  #succeed(winner: Attempt, value: T): void {
+    const at = this.#open.indexOf(winner);
+    if (at < 0) return;
+    for (const outrun of this.#open.slice(0, at)) outrun.gateway.avoid();
+    winner.gateway.hear();
+    this.plan.budget.noteAnswer();
     this.#end();
     this.resolve(value);
   }
 
-  #retry(gateway: Gateway, error: HarborlineError): void {
-    this.#open.delete(gateway);
+  #retry(attempt: Attempt, error: HarborlineError): void {
+    const { gateway } = attempt;
+    this.#open.splice(this.#open.indexOf(attempt), 1);
+    attempt.end();
     this.#exposed ||= !error.declined;
     this.#lastError = error;
     if (error.code === "not_yet_valid" && error.retryable && performance.now() + error.retryAfterMs < this.#endsAt) {
@@ -136,7 +209,7 @@ class Pursuit<T> {
     }
     if (error.code === "outcome_unknown") {
       // Another gateway may have a proof, so each is asked once.
-      if (this.#idle.length + this.#open.size > 0) this.#schedule(0);
+      if (this.#idle.length + this.#open.length > 0) this.#schedule(0);
       else this.#fail(error);
       return;
     }
@@ -144,40 +217,42 @@ class Pursuit<T> {
     if (!lied) this.#idle.splice(blamed ? this.#idle.length : 0, 0, gateway);
     const now = performance.now();
     this.#retryEnd ??= now + this.plan.retryForMs;
-    const persists = (this.plan.submission !== undefined && this.#exposed) || this.#open.size > 0;
-    if (lied ? this.#idle.length + this.#open.size > 0 : blamed && ++this.#failures < this.plan.gateways.length) {
+    const persists = (this.plan.submission !== undefined && this.#exposed) || this.#open.length > 0;
+    if (lied ? this.#idle.length + this.#open.length > 0 : blamed && ++this.#failures < this.plan.gateways.length) {
       this.#schedule(0);
-    } else if (error.retryable && (persists || (now + error.retryAfterMs < this.#retryEnd && this.#hold(error, now)))) {
+    } else if (
+      error.retryable &&
+      (persists || (now + error.retryAfterMs < this.#retryEnd && this.#takeRetry(error, now)))
+    ) {
       this.#schedule(backoffMs(this.#failures++, error.retryAfterMs));
     } else {
       this.#fail(error);
     }
   }
 
-  #hold(error: HarborlineError, now: number): boolean {
-    this.#release();
-    this.#held = this.plan.shedding.holdBack(error, now, this.plan.retryForMs);
-    return this.#held !== undefined;
+  /** A request pays for each retry of shed load, which adds to that load, but only once for waiting out an outage. */
+  #takeRetry(error: HarborlineError, now: number): boolean {
+    const account = accountOf(error);
+    if (!account || (account === outage && this.#inOutage)) return true;
+    this.#inOutage ||= account === outage;
+    return this.plan.budget.spend(account, now);
   }
 
   #fail(error: HarborlineError): void {
-    turnedAway(error, this.#exposed || this.#open.size > 0 ? undefined : this.plan.submission);
-    this.#end();
-    this.reject(error);
+    turnedAway(error, this.#exposed || this.#open.length > 0 ? undefined : this.plan.submission);
+    this.#giveUp(error);
   }
 
-  readonly #abort = () => {
+  readonly #giveUp = (error: unknown) => {
     this.#end();
-    this.reject(this.plan.signal?.reason);
+    this.reject(error);
   };
 
+  readonly #abort = () => this.#giveUp(this.plan.signal?.reason);
+
   #end(): void {
-    this.#release();
-    clearTimeout(this.#next);
-    clearTimeout(this.#deadline);
+    clearTimeout(this.#timer);
     this.plan.signal?.removeEventListener("abort", this.#abort);
-    const controls = [...this.#open.values()];
-    this.#open.clear();
-    for (const control of controls) control.abort();
+    for (const attempt of this.#open.splice(0)) attempt.end();
   }
 }

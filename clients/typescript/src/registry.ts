@@ -36,14 +36,14 @@ export class Registry {
   }
 
   /** Asks for news if that is due. It never fails. */
-  async current(gateways: Gateway[]): Promise<void> {
+  current(gateways: Gateway[]): Promise<unknown> {
     if (performance.now() - this.#askedAt > freshForMs) {
       this.#askedAt = performance.now();
       const first = this.#turn++ % gateways.length;
       const next = [...gateways.slice(first), ...gateways.slice(0, first)].slice(0, 2);
       this.#asked = Promise.all(next.map((gateway) => this.#ask(gateway)));
     }
-    await this.#asked;
+    return this.#asked;
   }
 
   #ask(gateway: Gateway): Promise<void> {

@@ -1,7 +1,7 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 
 import { defaultNotBeforeMs } from "./clock.js";
-import { decode, encode, fromUtf8, toUtf8 } from "./codec.js";
+import { decode, encode, fromUtf8, Reader, toUtf8 } from "./codec.js";
 import { type Key, verify } from "./crypto.js";
 import { checkingInput, refused } from "./errors.js";
 import { parseArguments, toJsonBytes } from "./json.js";
@@ -46,6 +46,8 @@ export interface Draft {
 }
 
 const defaultLifetimeMs = 60_000;
+const noMemo = new Uint8Array();
+const blank = new Uint8Array(64);
 const isBlank = (signature: Uint8Array) => signature.every((byte) => byte === 0);
 
 /**
@@ -57,36 +59,43 @@ export class Submission {
   readonly id: string;
   /** @internal How often it may have left this process with all its signatures, or so that others can add the rest. */
   copies = 0;
+  readonly #encoded: Uint8Array;
+  /** Its byte strings are parts of #encoded, so a signature is written to both at once. */
   readonly #body: wire.Body;
+  /** The keys that have agreed, but whose signatures nobody has needed yet. Sending has them made on another thread. */
+  #owing: Key[] = [];
 
   private constructor(
     private readonly network: Network,
-    body: wire.Body,
+    encoded: Uint8Array,
   ) {
-    this.id = wire.header.digest(body.header);
-    this.#body = body;
+    checkSize("the submission", encoded.length, wire.maxSubmissionBytes);
+    this.#encoded = encoded;
+    this.#body = decode(wire.submission, encoded);
+    checkHeader(network, this.#body.header);
+    this.#body.legs.forEach(checkSigner);
+    this.id = wire.header.digest(this.#body.header);
   }
 
   /** Makes a submission, and signs the legs whose signers are among the keys. Other signers add theirs with sign. */
   static build(network: Network, draft: Draft, ...keys: Key[]): Submission {
-    const encoded = checkingInput(() => encode(wire.submission, bodyOf(network, draft, keys[0])));
-    const submission = Submission.parse(network, encoded);
-    submission.#sign(keys);
-    return submission;
+    return checkingInput(() => {
+      const submission = new Submission(network, encode(wire.submission, bodyOf(network, draft, keys[0])));
+      submission.#sign(keys);
+      return submission;
+    });
   }
 
   /** Reads what toBytes returned, for instance to co-sign it. */
   static parse(network: Network, data: Uint8Array): Submission {
     checkSize("the submission", data.length, wire.maxSubmissionBytes);
     return checkingInput(() => {
-      const body = decode(wire.submission, Uint8Array.from(data));
-      checkHeader(network, body.header);
-      body.legs.forEach(checkSigner);
+      const submission = new Submission(network, new Uint8Array(data));
+      const body = submission.#body;
       const digests = body.legs.map((leg) => wire.unsignedLeg.digest(leg));
       if (digests.join() !== body.header.legs.map((leg) => leg.digest).join()) {
         throw new Error("the legs differ from their digests in the header");
       }
-      const submission = new Submission(network, body);
       if (submission.unsigned.length === 0) submission.copies++;
       return submission;
     });
@@ -94,12 +103,37 @@ export class Submission {
 
   toBytes(): Uint8Array {
     this.copies++;
-    return encode(wire.submission, this.#body);
+    return this.encoded.slice();
+  }
+
+  /** @internal It is not to be changed. */
+  get encoded(): Uint8Array {
+    for (const key of this.#owing.splice(0)) this.#setSignature(key.account, key.sign(this.id));
+    return this.#encoded;
   }
 
   /** @internal */
+  get size(): number {
+    return this.#encoded.length;
+  }
+
+  /** @internal */
+  get header(): Readonly<wire.Header> {
+    return this.#body.header;
+  }
+
+  /** @internal Its signatures may be missing. */
   get body(): Readonly<wire.Body> {
     return this.#body;
+  }
+
+  /** @internal Makes the signatures that are owed, away from this thread. */
+  async finishSigning(): Promise<void> {
+    for (const key of [...this.#owing]) {
+      const signature = await key.signAsync(this.id);
+      if (this.#owing.includes(key)) this.#setSignature(key.account, signature);
+      this.#owing = this.#owing.filter((other) => other !== key);
+    }
   }
 
   /** The legs' chains, in order. */
@@ -119,7 +153,8 @@ export class Submission {
 
   /** The accounts that have yet to sign. */
   get unsigned(): string[] {
-    return [...new Set(this.#body.legs.filter((leg) => isBlank(leg.signature)).map((leg) => leg.signer))];
+    const lacks = (leg: wire.Leg) => !this.#owing.some((key) => key.account === leg.signer) && isBlank(leg.signature);
+    return [...new Set(this.#body.legs.filter(lacks).map((leg) => leg.signer))];
   }
 
   /**
@@ -157,19 +192,27 @@ export class Submission {
       throw refused("bad_signature", "this is not a signature that the submission lacks");
     }
     this.copies++;
-    this.#setSignature(account, Uint8Array.from(signature));
+    this.#setSignature(account, signature);
     return this;
   }
 
   #sign(keys: Key[]): boolean {
     const signers = keys.filter((key) => this.#body.legs.some((leg) => leg.signer === key.account));
-    for (const key of signers) this.#setSignature(key.account, key.sign(this.id));
+    this.#owing.push(...signers);
     return signers.length > 0;
   }
 
   #setSignature(account: string, signature: Uint8Array): void {
-    for (const leg of this.#body.legs) if (leg.signer === account) leg.signature = signature;
+    for (const leg of this.#body.legs) if (leg.signer === account) leg.signature.set(signature);
   }
+}
+
+let salts = new Reader(new Uint8Array());
+
+/** Salts are drawn many at a time, since each draw has a fixed cost. */
+function newSalt(): Uint8Array {
+  if (salts.left === 0) salts = new Reader(randomBytes(8 * 128));
+  return salts.take(8);
 }
 
 function checkSize(what: string, length: number, limit: number): void {
@@ -179,9 +222,9 @@ function checkSize(what: string, length: number, limit: number): void {
 function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
   if (draft.legs.length > wire.maxLegs) throw new Error(`a bundle has at most ${wire.maxLegs} legs`);
   const id = (chain: string) => network.chain(chain).id;
-  const legs = draft.legs.map(({ chain, method, args, memo = new Uint8Array(), signer = firstKey?.account }) => {
+  const legs = draft.legs.map(({ chain, method, args, memo = noMemo, signer = firstKey?.account }) => {
     if (signer === undefined) throw new Error(`the leg on ${chain} has no signer`);
-    const leg = { signer, method: toUtf8(method), args: toJsonBytes(args), memo, signature: new Uint8Array(64) };
+    const leg = { signer, method: toUtf8(method), args: toJsonBytes(args), memo, signature: blank };
     checkSize(`the leg on ${chain}`, leg.args.length + memo.length, wire.maxSubmissionBytes);
     return { leg, chain: id(chain), digest: wire.unsignedLeg.digest(leg) };
   });
@@ -191,7 +234,7 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
     return message;
   });
   const contended = draft.legs.find((leg) => legs.length > 1 && network.chain(leg.chain).contended);
-  const { decider = contended?.chain ?? null, salt = randomBytes(8) } = draft;
+  const { decider = contended?.chain ?? null, salt = newSalt() } = draft;
   const lifetimeMs = Math.min(defaultLifetimeMs, network.genesis.params.lifetime_seconds * 500);
   const expiryMs = draft.expiry?.getTime() ?? Date.now() + lifetimeMs;
   const repeatable = draft.expiry && draft.salt;

@@ -9,11 +9,16 @@ export function isPrivate(url: string): boolean {
   return protocol === "https:" || /^(localhost|\[::1\]|127(\.\d+){3})$/.test(hostname);
 }
 
+export const keyInTheClear = (url: string) => ({
+  code: "unauthorized",
+  message: `${url} has no TLS, so the API key is not sent to it`,
+});
+
 /** Connect over fetch. It follows no redirect, so that a gateway cannot send the client, or its key, elsewhere. */
 export function defaultTransport(baseUrl: string, apiKey?: string): Transport {
   const authorize: Interceptor = (next) => (request) => {
     if (!isPrivate(request.url)) {
-      const value = { code: "unauthorized", message: `${baseUrl} has no TLS, so the API key is not sent to it` };
+      const value = keyInTheClear(baseUrl);
       throw new ConnectError(value.message, Code.Unauthenticated, {}, [{ desc: RefusalSchema, value }]);
     }
     request.header.set("Authorization", `Bearer ${apiKey?.trim() ?? ""}`);

@@ -1,7 +1,8 @@
 import type { Span } from "./answers.js";
 import { fromAttempt } from "./errors.js";
-import { backoffMs, type Gateway } from "./gateways.js";
+import type { Gateway } from "./gateways.js";
 import type { WatchResponse } from "./gen/harborline/v1/gateway_pb.js";
+import { backoffMs } from "./overload.js";
 import type { Cursor } from "./proof/span.js";
 
 /** How long a gateway may go without a span before the next is tried. An idle network makes several slots a second. */

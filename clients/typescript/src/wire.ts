@@ -1,17 +1,20 @@
 // What is hashed and signed, field for field as in the Go package internal/wire. clients/vectors.json holds both to
 // the same bytes.
 
+import { platform } from "#platform";
+
 import {
   bool,
   bytes,
   type Codec,
   type Decoded,
-  encode,
   fixed,
   hex32,
   list,
+  scratch,
   struct,
   text,
+  toUtf8,
   uint,
   uint32,
   uint64,
@@ -42,10 +45,16 @@ export interface Tagged<T> extends Codec<T> {
 }
 
 function tagged<T>(tag: string, codec: Codec<T>): Tagged<T> {
-  const prefix = (network?: string) => (network === undefined ? [] : [encode(hex32, network)]);
+  const prefix = toUtf8(`harborline/${tag}\0`);
   return {
     ...codec,
-    digest: (value, network) => digest(`harborline/${tag}`, ...prefix(network), encode(codec, value)),
+    digest(value, network) {
+      const out = scratch();
+      out.put(prefix);
+      if (network !== undefined) hex32.write(out, network);
+      codec.write(out, value);
+      return platform.sha256(out.view());
+    },
   };
 }
 
@@ -157,15 +166,16 @@ const headerRest = struct({
 export type Header = { network: string; expiry: bigint; notBefore: bigint } & Decoded<typeof headerRest>;
 export const header = tagged<Header>("submission/1", {
   write(out, value) {
-    headerStart.write(out, { ...value, version: value.notBefore === 0n ? 1 : 2 });
+    headerStart.write(out, { version: value.notBefore === 0n ? 1 : 2, network: value.network, expiry: value.expiry });
     if (value.notBefore !== 0n) uint64.write(out, value.notBefore);
     headerRest.write(out, value);
   },
   read(input) {
-    const { version, ...start } = headerStart.read(input);
+    const { version, network, expiry } = headerStart.read(input);
     const notBefore = version === 2 ? uint64.read(input) : 0n;
     if (version === 2 && notBefore === 0n) throw new Error("a header of version 2 has no start time");
-    return { ...start, notBefore, ...headerRest.read(input) };
+    const { salt, legs, decider, messages } = headerRest.read(input);
+    return { network, expiry, notBefore, salt, legs, decider, messages };
   },
 });
 
@@ -180,22 +190,23 @@ export type Body = Decoded<typeof submission>;
 
 // What executors sign.
 
-const place = struct({ slot: uint, batch: uintUpTo(0xffff) });
+export const place = struct({ slot: uint, batch: uintUpTo(0xffff) });
 const explanation = struct({ name, detail: bytes(256) });
 const nothing = new Uint8Array();
 
 export type Reason = { cause: number } & Decoded<typeof explanation>;
-const reason: Codec<Reason> = {
+export const reason: Codec<Reason> = {
   write(out, value) {
     uint.write(out, value.cause);
     if (value.cause !== 0) explanation.write(out, value);
   },
   read(input) {
     const cause = uint.read(input);
-    return { cause, ...(cause === 0 ? { name: nothing, detail: nothing } : explanation.read(input)) };
+    return cause === 0 ? { cause, name: nothing, detail: nothing } : { cause, ...explanation.read(input) };
   },
 };
 
+export const result = bytes(1 << 10);
 export const outcome = tagged(
   "outcome/1",
   struct({
@@ -203,7 +214,7 @@ export const outcome = tagged(
     place,
     reason,
     culprit: uint32,
-    result: bytes(1 << 10),
+    result,
     events: list(struct({ name, data: bytes(1 << 10) }), 16),
   }),
 );
@@ -256,6 +267,14 @@ export interface Signed<T> {
 }
 export const signed = <T>(statement: Codec<T>): Codec<Signed<T>> =>
   struct<Signed<T>>({ statement, signatures: list(treeSignature, maxMembers) });
+
+/** Some of the outcomes that one attestation covers, by ascending index, with one Merkle proof for them all. */
+export const group = struct({
+  attestation: signed(attestation),
+  outcomes: list(struct({ index: uint32, outcome }), maxList),
+  proof: list(hex32, maxList),
+});
+export type Group = Decoded<typeof group>;
 
 // The log.
 

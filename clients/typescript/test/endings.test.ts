@@ -3,14 +3,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { encode, toUtf8 } from "../src/codec.js";
+import { decode, encode, toUtf8 } from "../src/codec.js";
 import { merkleClimb } from "../src/crypto.js";
 import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
-import { Key, Submission } from "../src/index.js";
+import { Client, Key, Submission } from "../src/index.js";
 import { sectionRoot } from "../src/proof/erasure.js";
 import * as wire from "../src/wire.js";
 import * as fake from "./fake.js";
-import { rejectsWith } from "./support.js";
+import { rejectsWith, serveMethods } from "./support.js";
 
 const [yes, failed, busy] = [0, 1, 5];
 const deadline = fake.network.genesis.params.deadline_slots;
@@ -42,7 +42,8 @@ interface Slot {
 }
 
 /** Serves chain 1's part of a log, two slices to a page. */
-function logOf({ id, body }: Submission, slots: Record<number, Slot>, hidden?: number) {
+function logOf({ id, encoded }: Submission, slots: Record<number, Slot>, hidden?: number) {
+  const body = decode(wire.submission, encoded);
   const sectionOf = (slot: number) => {
     const [leg = assert.fail()] = body.legs;
     const signature = slots[slot]?.copy === "true" ? leg.signature : new Uint8Array(64);
@@ -131,11 +132,26 @@ test("no chain is believed about another's fault", async () => {
   assert.deepEqual(await told(abortOn(1, s, failed, 3), abortOn(3, s, busy, 1)), ["disputed", undefined]);
 });
 
-test("one chain cannot say that a bundle was saved", async () => {
+test("an abort says that a bundle was saved only at a place that all its chains name", async (t) => {
   const s = bundle(200);
-  const client = fake.dial(saying({ outcomes: [abortOn(3, s, busy, 3)], signedAbsences: [absenceOn(1, s)] }));
-  assert.equal((await client.submit(s, { onSaved: () => assert.fail("told") })).committed, false);
-  await rejectsWith(client.save(s), "aborted", "refused");
+  const lie = abortOn(3, s, busy, 3, 90);
+  const cases: [fake.Progress, number[]][] = [
+    [{ outcomes: [lie], signedAbsences: [absenceOn(1, s)] }, []],
+    [{ outcomes: [abortOn(1, s, busy, 3), lie] }, []],
+    [{ outcomes: [lie], logProofs: [byCopy(100)] }, []],
+    [{ outcomes: [abortOn(1, s, busy, 3), abortOn(3, s, busy, 3)] }, [100]],
+  ];
+  for (const [progress, want] of cases) {
+    const methods = { ...logOf(s, { 100: { copy: "true" } }), ...saying(progress) };
+    const streaming = new Client(fake.network, { gateways: [await serveMethods(t, fake.network, methods)] });
+    for (const client of [fake.dial(methods), streaming]) {
+      const told: number[] = [];
+      assert.equal((await client.submit(s, { onSaved: ({ slot }) => told.push(slot) })).committed, false);
+      assert.deepEqual(told, want);
+      if (want.length > 0) assert.equal((await client.save(s)).slot, want[0]);
+      else await rejectsWith(client.save(s), "aborted", "refused");
+    }
+  }
 });
 
 test("the log speaks for a silent chain", async () => {

@@ -9,12 +9,14 @@ import { testFailover } from "./network/failover.js";
 import { testLiars } from "./network/liars.js";
 import { testMembers } from "./network/members.js";
 import { testPackage } from "./network/package.js";
+import { testStream } from "./network/stream.js";
 import { startNetwork } from "./support.js";
 
 const net = await startNetwork();
 after(net.stop);
 
 describe("calls", () => testCalls(net));
+describe("the stream", () => testStream(net));
 describe("failover", () => testFailover(net));
 describe("a lying gateway", () => testLiars(net));
 describe("the package", () => testPackage(net));

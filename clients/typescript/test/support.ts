@@ -2,19 +2,20 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { createServer, type RequestListener } from "node:http";
-import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 
-import { createClient, type ServiceImpl } from "@connectrpc/connect";
+import { createClient, createRouterTransport, type ConnectRouter, type ServiceImpl } from "@connectrpc/connect";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
 import { createConnectTransport } from "@connectrpc/connect-web";
 
 import { GatewayService } from "../src/gen/harborline/v1/gateway_pb.js";
-import { Client, type Draft, HarborlineError, Key } from "../src/index.js";
+import { Client, type Draft, HarborlineError, Key, type Network } from "../src/index.js";
+import { bridge, serve } from "./bridge.js";
+
+export { serve };
 
 export const packageDir = fileURLToPath(new URL("../..", import.meta.url));
 
@@ -90,22 +91,15 @@ export async function rejectsWith(
   });
 }
 
-/** Serves on loopback until the test ends, and returns the URL. */
-export async function serve(t: TestContext, listener: RequestListener): Promise<string> {
-  const server = createServer(listener).listen(0, "127.0.0.1");
-  await once(server, "listening");
-  t.after(() => {
-    server.closeAllConnections();
-    server.close();
-  });
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-}
-
 type Methods = ServiceImpl<typeof GatewayService>;
 export type Honest = ReturnType<typeof createClient<typeof GatewayService>>;
 
 /** Stands in front of a real gateway, and passes on the calls that it has no method for, but hides the registry. */
-export function proxy(t: TestContext, url: string, own: (honest: Honest) => Partial<Methods>): Promise<string> {
+export function proxy(
+  t: TestContext,
+  { url, client }: Pick<LocalNetwork, "url" | "client">,
+  own: (honest: Honest) => Partial<Methods>,
+): Promise<string> {
   const honest = createClient(GatewayService, createConnectTransport({ baseUrl: url, useBinaryFormat: true }));
   const passed: Partial<Methods> = {
     follow: (request) => honest.follow(request),
@@ -113,8 +107,12 @@ export function proxy(t: TestContext, url: string, own: (honest: Honest) => Part
     read: (request) => honest.read(request),
     fetch: (request) => honest.fetch(request),
   };
-  return serve(
-    t,
-    connectNodeAdapter({ routes: (router) => router.service(GatewayService, { ...passed, ...own(honest) }) }),
-  );
+  return serveMethods(t, client.network, { ...passed, ...own(honest) });
+}
+
+/** Serves a gateway's methods, and a stream that is made of them. */
+export function serveMethods(t: TestContext, network: Network, methods: Partial<Methods>): Promise<string> {
+  const routes = (router: ConnectRouter) => void router.service(GatewayService, methods);
+  const rpc = createClient(GatewayService, createRouterTransport(routes));
+  return serve(t, connectNodeAdapter({ routes }), (socket) => bridge(socket, network, rpc));
 }

@@ -6,8 +6,10 @@ import { test } from "node:test";
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 
+import { platform as web } from "../src/platform/web.js";
 import { decode, encode, toUtf8 } from "../src/codec.js";
-import { verify, verifyFast } from "../src/crypto.js";
+import { platform as node } from "../src/platform/node.js";
+import { merkleClimbAll, verify, verifyFast } from "../src/crypto.js";
 import { provesInvalid, sectionRoot } from "../src/proof/erasure.js";
 import { Key, Network, parseJson, stringifyJson, Submission } from "../src/index.js";
 import { Verifier } from "../src/proof/judge.js";
@@ -18,6 +20,8 @@ import { verifyReadings } from "../src/proof/read.js";
 import { assemble, gather, verifySections } from "../src/proof/saved.js";
 import { Cursor, verifySpan } from "../src/proof/span.js";
 import { planRead } from "../src/read.js";
+import { claimOf } from "../src/stream/connection.js";
+import * as frames from "../src/stream/frames.js";
 import * as wire from "../src/wire.js";
 
 interface Proof {
@@ -65,6 +69,7 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
     first_change_digest: string;
     members: Record<"proven_registry" | "by_retired_committee" | "with_retired_key", string>;
   };
+  stream: Record<"request" | "reply" | "end", string>;
   reading: string;
   span: { signed_span: string; data: string };
   cut_spans: { signed_span: string; data: string }[];
@@ -99,7 +104,7 @@ const log: Log = {
     }),
 };
 const ending = async (of: Submission, claim: Partial<Claim>, by = judge) =>
-  (await verifyEnding(by, of.body.header, { outcomes: [], signedAbsences: [], logProofs: [], ...claim }))(log);
+  (await verifyEnding(by, of, { outcomes: [], signedAbsences: [], logProofs: [], ...claim }))(log);
 const expectation = (options = {}, seen = 0, of = 1) =>
   planRead(network, [{ chain: "chain-1", name: "balance", args: { of } }], options, seen)[1];
 
@@ -362,4 +367,48 @@ test("signatures", async () => {
     assert.equal(verify(key, digest, hexToBytes(signature)), valid);
     assert.equal(await verifyFast(key, digest, hexToBytes(signature)), valid);
   }
+});
+
+test("both platforms hash and sign alike", async () => {
+  for (const seed of vectors.seeds.map(hexToBytes)) {
+    const [a, b] = [node.signer(seed), web.signer(seed)];
+    assert.equal(node.sha256(seed), web.sha256(seed));
+    assert.deepEqual(Uint8Array.from(a.publicKey), b.publicKey);
+    for (const signature of [a.sign(seed), await a.signAsync(seed), await b.signAsync(seed)]) {
+      assert.deepEqual(Uint8Array.from(signature), b.sign(seed));
+    }
+  }
+});
+
+test("the stream's frames", async () => {
+  const [request, options] = [hexToBytes(vectors.stream.request), { atLeast: 300 }];
+  const [read, expected] = planRead(network, [{ chain: "chain-1", name: "balance", args: { of: 1 } }], options, 0);
+  const submits = [{ tag: 1, provisional: true, submission: bundle.toBytes() }];
+  assert.deepEqual(
+    encode(frames.request, { ping: 77, submits, reads: [{ tag: 5, ...read }], cancels: [9, 2 ** 40] }),
+    request,
+  );
+  assert.equal(decode(frames.reply, hexToBytes(vectors.stream.end)).end[0]?.code, "unauthorized");
+
+  const encoded = hexToBytes(vectors.stream.reply);
+  const reply = decode(frames.reply, encoded);
+  assert.deepEqual(encode(frames.reply, reply), encoded);
+  const ended = (tag: number, of = reply) =>
+    ending(bundle, claimOf(of, of.endings.find((e) => e.tag === tag) ?? assert.fail()));
+  for (const tag of [1, 300])
+    assert.deepEqual(
+      (await ended(tag))?.legs.map(({ index }) => index),
+      [14, 14],
+    );
+  await assert.rejects(ended(2), /one word for each chain/);
+  assert.equal((await verifyReadings(judge, expected, reply.answers[0]?.readings ?? [])).slot, 300);
+
+  const [shared = assert.fail(), ...others] = reply.groups;
+  const group = encode(wire.group, shared);
+  await rejectsEveryChange(group, async () => ended(1, { ...reply, groups: [decode(wire.group, group), ...others] }));
+  const leaves = shared.outcomes.map(({ index, outcome }) => ({ index, hash: wire.outcome.digest(outcome) }));
+  for (const wrong of [[], leaves.toReversed(), [...leaves, ...leaves.slice(-1)], leaves.slice(1)]) {
+    assert.equal(merkleClimbAll(wrong, 11, shared.proof), undefined);
+  }
+  assert.equal(merkleClimbAll(leaves, 11, [...shared.proof, wire.zeroHash]), undefined);
 });

@@ -2,7 +2,6 @@
 
 import type { Outcome } from "../answers.js";
 import { decode } from "../codec.js";
-import { merkleHolds } from "../crypto.js";
 import { must } from "../errors.js";
 import * as wire from "../wire.js";
 import { type Abort, checkLogProof, inquest, type Log, type LogProof } from "./inquest.js";
@@ -11,9 +10,18 @@ import { showOutcome } from "./show.js";
 
 type Leg = Outcome["legs"][number];
 
-export interface OutcomeProof {
-  provenOutcome: Uint8Array;
-  signedAttestation: Uint8Array;
+/** An outcome as the stream gives it, or as a call does. */
+export type OutcomeProof = Grouped | { provenOutcome: Uint8Array; signedAttestation: Uint8Array };
+
+interface Grouped {
+  group: wire.Group;
+  position: number;
+}
+
+/** A submission's header, with its digest. */
+export interface Subject {
+  id: string;
+  header: wire.Header;
 }
 
 /** A gateway's account of how a submission ended. */
@@ -38,9 +46,9 @@ export type Settle = (log: Log) => Promise<Outcome | undefined>;
  * Checks all that executors have signed of a claim, and returns the step that checks the rest. A commit needs the
  * outcomes of all the chains. Anything else needs one word for each: an abort, an absence or a proof from the log.
  */
-export async function verifyEnding(judge: Judge, header: wire.Header, claim: Claim): Promise<Settle> {
+export async function verifyEnding(judge: Judge, { id, header }: Subject, claim: Claim): Promise<Settle> {
   const { network } = judge;
-  const [id, chains] = [wire.header.digest(header), header.legs.map(({ chain }) => network.chain(chain).name)];
+  const chains = header.legs.map(({ chain }) => network.chain(chain).name);
   const { outcomes, signedAbsences, logProofs } = claim;
   must(
     outcomes.length + signedAbsences.length + logProofs.length === chains.length,
@@ -77,13 +85,18 @@ export async function verifyEnding(judge: Judge, header: wire.Header, claim: Cla
 
 /** Returns one chain's own word on an id. */
 export async function verifyLeg(judge: Judge, id: string, proof: OutcomeProof): Promise<Leg> {
-  const signed = decode(wire.signed(wire.attestation), proof.signedAttestation);
-  const { outcome, index, proof: path } = decode(wire.provenOutcome, proof.provenOutcome);
-  const { chain, slot, root, outcomes, count, first } = signed.statement;
-  must(merkleHolds(outcomes, wire.outcome.digest(outcome), index, count, path), "the attestation lacks the outcome");
-  must(outcome.id === id, "the outcome is of another submission");
-  await judge.check(wire.attestation, signed, slot);
-  return { ...showOutcome(judge.network, outcome, chain, slot), index: first + index, root };
+  const { group, position } = "group" in proof ? proof : groupOfOne(proof);
+  const found = group.outcomes[position];
+  must(found?.outcome.id === id, "the outcome is of another submission");
+  await judge.checkGroup(group);
+  const { chain, slot, root, first } = group.attestation.statement;
+  return Object.assign(showOutcome(judge.network, found.outcome, chain, slot), { index: first + found.index, root });
+}
+
+export function groupOfOne(given: Exclude<OutcomeProof, Grouped>): Grouped {
+  const attestation = decode(wire.signed(wire.attestation), given.signedAttestation);
+  const { outcome, index, proof } = decode(wire.provenOutcome, given.provenOutcome);
+  return { group: { attestation, outcomes: [{ index, outcome }], proof }, position: 0 };
 }
 
 /** Throws unless the legs are commits on these chains, in order, and of one slot and place. */

@@ -8,7 +8,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 
 import { decode } from "../codec.js";
-import { digest, merkleClimb, verifyFast } from "../crypto.js";
+import { digest, merkleClimb, merkleClimbAll, verifyFast } from "../crypto.js";
 import { must } from "../errors.js";
 import type { Network } from "../network.js";
 import * as wire from "../wire.js";
@@ -41,6 +41,8 @@ class Memo<T> {
 export class Verifier {
   readonly #signatures = new Memo<boolean>();
   readonly #headers = new Memo<void>();
+  /** All the answers of one reply come with the same bytes. */
+  #last?: { finalHeader: Uint8Array; changes: number; taken: Promise<void> };
   #newest = { slot: 0, time: 0n };
 
   constructor(private readonly network: Network) {}
@@ -52,6 +54,17 @@ export class Verifier {
 
   /** Returns the judge of the answers that came with a final header. One that is no news costs no check. */
   async judge(finalHeader: Uint8Array, nowMs: number): Promise<Judge> {
+    const { changes } = this.network;
+    if (this.#last?.finalHeader !== finalHeader || this.#last.changes !== changes) {
+      this.#last = { finalHeader, changes, taken: this.#take(finalHeader) };
+    }
+    await this.#last.taken;
+    const judge = new Judge(this.network, this.newest, this.#newest.time, nowMs, this.#signatures);
+    judge.checkRecent(judge.time);
+    return judge;
+  }
+
+  async #take(finalHeader: Uint8Array): Promise<void> {
     const { network } = this;
     const { header, finality } = decode(wire.finalHeader, finalHeader);
     if (header.slot > this.newest) {
@@ -60,11 +73,11 @@ export class Verifier {
       await this.#headers.once(key, () => network.checkFinal(header, finality));
       if (header.slot > this.newest) this.#newest = { slot: header.slot, time: header.time };
     }
-    const judge = new Judge(network, this.newest, this.#newest.time, nowMs, this.#signatures);
-    judge.checkRecent(judge.time);
-    return judge;
   }
 }
+
+/** The check of each group, which its endings share, with the registry and the final slot that it went by. */
+const groupChecks = new WeakMap<wire.Group, { network: Network; changes: number; slot: number; done: Promise<void> }>();
 
 /** Checks statements at one moment. */
 export class Judge {
@@ -84,6 +97,24 @@ export class Judge {
       `its slot is ${Math.round(ageMs / 1000)} s old by this computer's clock, and the limit is ${maxAgeMs / 1000} s: ` +
         "the clock is ahead, the gateway is behind, or the network has stopped",
     );
+  }
+
+  /** Throws unless a group's attestation holds, and covers its outcomes. */
+  checkGroup(group: wire.Group): Promise<void> {
+    const { network, slot } = this;
+    const earlier = groupChecks.get(group);
+    if (earlier?.network === network && earlier.changes === network.changes && earlier.slot === slot)
+      return earlier.done;
+    const done = this.#checkGroup(group);
+    groupChecks.set(group, { network, changes: network.changes, slot, done });
+    return done;
+  }
+
+  async #checkGroup({ attestation, outcomes, proof }: wire.Group): Promise<void> {
+    const { statement } = attestation;
+    const leaves = outcomes.map(({ index, outcome }) => ({ index, hash: wire.outcome.digest(outcome) }));
+    must(merkleClimbAll(leaves, statement.count, proof) === statement.outcomes, "the attestation lacks the outcome");
+    await this.check(wire.attestation, attestation, statement.slot);
   }
 
   /** Throws unless a majority of its chain's current executors signed a statement, which speaks of slots up to last. */

@@ -18,6 +18,7 @@ export interface Expectation {
 }
 
 type Signed = wire.Signed<wire.Reading>;
+const signedReading = wire.signed(wire.reading);
 
 export async function verifyReadings(judge: Judge, expected: Expectation, encoded: Uint8Array[]): Promise<Snapshot> {
   const all = open(expected, encoded);
@@ -40,7 +41,7 @@ export function provisionalReadings(network: Network, expected: Expectation, enc
 function open({ questions }: Expectation, encoded: Uint8Array[]): Signed[] {
   must(encoded.length === questions.length, "it has the wrong number of readings");
   return encoded.map((data, i) => {
-    const signed = decode(wire.signed(wire.reading), data);
+    const signed = decode(signedReading, data);
     const { chain, question } = signed.statement;
     must(chain === questions[i]?.chain && question === questions[i].digest, "a reading answers another question");
     return signed;

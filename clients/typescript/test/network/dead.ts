@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
-import { Client, type Draft, Key } from "../../src/index.js";
+import { Client, type Draft, HarborlineError, Key, type Outcome } from "../../src/index.js";
 import { type LocalNetwork, rejectsWith } from "../support.js";
 
 export function testDeadChains({ genesis, alice, pidsOf }: LocalNetwork): void {
@@ -28,7 +29,13 @@ export function testDeadChains({ genesis, alice, pidsOf }: LocalNetwork): void {
     await rejectsWith(client.submit(late), "expired", "refused");
 
     signal("SIGCONT");
-    const own = await client.lookup(bundle.id, ["cards"]);
+    // While the chain catches up, it may have the bundle's place but not its deadline.
+    const caughtUp = (): Promise<Outcome> =>
+      client.lookup(bundle.id, ["cards"]).catch((error: unknown) => {
+        if (error instanceof HarborlineError && error.code === "pending") return setTimeout(20).then(caughtUp);
+        throw error;
+      });
+    const own = await caughtUp();
     assert.deepEqual({ ...own, legs }, outcome);
   });
 }

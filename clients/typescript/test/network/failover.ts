@@ -22,14 +22,19 @@ async function deadGateway(): Promise<string> {
   return `http://127.0.0.1:${port}`;
 }
 
-export function testFailover({ client: { network }, url, alice }: LocalNetwork): void {
+export function testFailover(net: LocalNetwork): void {
+  const {
+    client: { network },
+    url,
+    alice,
+  } = net;
   const through = (gateways: string[], options: ClientOptions = {}) => new Client(network, { gateways, ...options });
   // The first chain's usual gateway is the first one.
   const chain = network.chain(1).name;
   const payment = (shop = Key.generate()) =>
     through([url]).build({ legs: [{ chain, method: "transfer", args: { to: shop.account, amount: 1 } }] }, alice);
   const afterSaved = (t: TestContext, then: () => Promise<unknown>) =>
-    proxy(t, url, (honest) => ({
+    proxy(t, net, (honest) => ({
       async *follow(request) {
         for await (const reply of honest.follow(request)) {
           yield reply;
@@ -63,7 +68,7 @@ export function testFailover({ client: { network }, url, alice }: LocalNetwork):
   });
 
   test("an event stream leaves a frozen gateway, and resumes after a broken one", async (t) => {
-    const brief = await proxy(t, url, (honest) => ({
+    const brief = await proxy(t, net, (honest) => ({
       async *watch(request, { signal }) {
         for await (const reply of honest.watch(request, { signal })) {
           yield reply;
@@ -80,7 +85,7 @@ export function testFailover({ client: { network }, url, alice }: LocalNetwork):
 
   test("a retryable refusal is retried, for a while", async (t) => {
     let refusals = 2;
-    const busy = await proxy(t, url, (honest) => ({
+    const busy = await proxy(t, net, (honest) => ({
       follow: (request) => {
         if (refusals-- > 0) throw refusal("chain_lagging", 10);
         return honest.follow(request);
@@ -92,7 +97,7 @@ export function testFailover({ client: { network }, url, alice }: LocalNetwork):
   });
 
   test("an outcome that one gateway cannot find is asked of another", async (t) => {
-    const ignorant = await proxy(t, url, () => ({
+    const ignorant = await proxy(t, net, () => ({
       follow: () => {
         throw refusal("outcome_unknown", 1_000);
       },
@@ -108,7 +113,7 @@ export function testFailover({ client: { network }, url, alice }: LocalNetwork):
 
     const frozen = await serve(t, () => undefined);
     await rejectsWith(through([frozen], { timeoutMs: 100 }).submit(payment()), "timeout", "unknown");
-    const refusing = await proxy(t, url, () => ({
+    const refusing = await proxy(t, net, () => ({
       follow: () => {
         throw refusal("malformed", 0);
       },

@@ -14,11 +14,17 @@ import * as wire from "../../src/wire.js";
 import { signAlone } from "../fake.js";
 import { balances, type Honest, type LocalNetwork, payTwice, proxy, rejectsWith } from "../support.js";
 
-export function testLiars({ client: { network }, dir, url, alice }: LocalNetwork): void {
+export function testLiars(net: LocalNetwork): void {
+  const {
+    client: { network },
+    dir,
+    url,
+    alice,
+  } = net;
   type Liar = Parameters<typeof proxy>[2];
   const foundOut = (name: string, liar: Liar, call: (client: Client) => Promise<void>) =>
     void test(name, async (t) => {
-      const gateway = await proxy(t, url, liar);
+      const gateway = await proxy(t, net, liar);
       await rejectsWith(call(new Client(network, { gateways: [gateway] })), "unverified", "unknown");
       for (const gateways of [
         [gateway, url],

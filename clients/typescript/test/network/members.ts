@@ -7,13 +7,14 @@ import { setTimeout } from "node:timers/promises";
 import { Client, Key, Network } from "../../src/index.js";
 import { type LocalNetwork, payTwice, proxy, serve } from "../support.js";
 
-export function testMembers({ client, alice, program, dir, genesis, url }: LocalNetwork): void {
+export function testMembers(net: LocalNetwork): void {
+  const { client, alice, program, dir, genesis, url } = net;
   const member = (...args: string[]) =>
     execFileSync(program, ["member", ...args, "--dir", dir], { encoding: "utf8" }).trim();
   const pay = () => client.submit(client.build(payTwice(Key.generate(), 1, 1), alice), { verifySaved: true });
 
   test("a gateway cannot hide a change, even from a client that has been idle", async (t) => {
-    const idle = new Client(Network.parse(genesis), { gateways: [await proxy(t, url, () => ({})), url] });
+    const idle = new Client(Network.parse(genesis), { gateways: [await proxy(t, net, () => ({})), url] });
     const read = () => idle.read([{ chain: idle.network.chain(1).name, name: "_describe" }]);
     await read();
     const known = idle.network.changes;

@@ -1,0 +1,93 @@
+// How submissions and reads reach a gateway: on its stream, or as calls of a transport that the program has given.
+
+import type { Client } from "@connectrpc/connect";
+
+import type { Place, ProvisionalLeg } from "./answers.js";
+import { type GatewayService, type Progress, type ReadRequest, Stage } from "./gen/harborline/v1/gateway_pb.js";
+import type { Network } from "./network.js";
+import type { Claim } from "./proof/ending.js";
+import { modes, type Read } from "./stream/frames.js";
+import type { Submission } from "./submission.js";
+import { placeOf, provisionalOf } from "./unverified.js";
+
+/** The life of an attempt. A signal costs more than the rest of a small request, so it is made only if it is read. */
+export interface Life {
+  readonly signal: AbortSignal;
+  /** Sets the one thing to do when the attempt is over. */
+  onEnd(cancel: () => void): void;
+}
+
+export interface Ending {
+  kind: "ending";
+  claim: Claim;
+  finalHeader: Uint8Array;
+}
+
+/** A gateway's word on a submission. */
+export type Report = { kind: "saved"; place: Place } | { kind: "provisional"; legs: ProvisionalLeg[] } | Ending;
+
+export interface Answer {
+  readings: Uint8Array[];
+  finalHeader: Uint8Array;
+}
+
+export interface Carrier {
+  /** Sends a submission, and returns what waits for its next report. */
+  follow(submission: Submission, provisional: boolean, life: Life): () => Promise<Report>;
+  read(read: Read, life: Life): Promise<Answer>;
+  /** Throws if requests could not get through, although other calls do. */
+  probe(life: Life): Promise<void>;
+}
+
+export function endingOf({ outcomes, signedAbsences, logProofs, finalHeader }: Progress): Ending {
+  const pointers = logProofs.map(({ chainId, copy, untilSlot }) => ({
+    chain: chainId,
+    copy: copy?.slot ? placeOf(copy) : undefined,
+    until: Number(untilSlot),
+  }));
+  return { kind: "ending", claim: { outcomes, signedAbsences, logProofs: pointers }, finalHeader };
+}
+
+/** Makes one call for each request. */
+export class Calls implements Carrier {
+  constructor(
+    private readonly network: Network,
+    private readonly rpc: Client<typeof GatewayService>,
+  ) {}
+
+  follow(submission: Submission, _: boolean, { signal }: Life): () => Promise<Report> {
+    const reports = reportsOf(this.rpc.follow({ submission: submission.encoded }, { signal }));
+    return async () => (await reports.next()).value;
+  }
+
+  async read({ mode, slot, questions }: Read, { signal }: Life): Promise<Answer> {
+    const queries = questions.map(({ chain, query, args }) => ({
+      chain: this.network.chain(chain).name,
+      name: query,
+      arguments: { case: "rawArgs" as const, value: args },
+    }));
+    const states: Record<number, ReadRequest["state"]> = {
+      [modes.atLeast]: { case: "atLeastSlot", value: BigInt(slot) },
+      [modes.exactly]: { case: "exactlySlot", value: BigInt(slot) },
+      [modes.provisional]: { case: "provisional", value: true },
+    };
+    const request = { queries, state: states[mode], sign: mode !== modes.provisional, canonicalOnly: true };
+    const { readings, finalHeader } = await this.rpc.read(request, { signal });
+    return { readings: readings.map(({ signedReading }) => signedReading), finalHeader };
+  }
+
+  probe(): Promise<void> {
+    return Promise.resolve();
+  }
+}
+
+async function* reportsOf(replies: AsyncIterable<{ progress?: Progress }>): AsyncGenerator<Report, never> {
+  for await (const { progress } of replies) {
+    if (!progress) continue;
+    const { stage, place, provisional } = progress;
+    if (stage === Stage.FINAL || stage === Stage.EXPIRED) yield endingOf(progress);
+    else yield { kind: "saved", place: placeOf(place) };
+    if (stage === Stage.PROVISIONAL) yield { kind: "provisional", legs: provisional.map(provisionalOf) };
+  }
+  throw new Error("the stream ended early");
+}

@@ -1,0 +1,48 @@
+// Node's own WebSocket is missing before version 22, and cannot let the process end while it is open. So this uses ws.
+
+import { createPrivateKey, createPublicKey, hash, sign } from "node:crypto";
+import { promisify } from "node:util";
+
+import { WebSocket } from "ws";
+
+import { maxReplyBytes, noUpgrade, pkcs8, type Platform } from "./platform.js";
+
+const signInPool = promisify(sign);
+
+export const platform: Platform = {
+  sha256: (data) => hash("sha256", data, "hex"),
+
+  signer(seed) {
+    const key = createPrivateKey({ key: Buffer.from(pkcs8(seed)), format: "der", type: "pkcs8" });
+    return {
+      publicKey: Buffer.from(createPublicKey(key).export({ format: "jwk" }).x ?? "", "base64url"),
+      sign: (message) => new Uint8Array(sign(null, message, key)),
+      signAsync: (message) => signInPool(null, message, key),
+    };
+  },
+
+  soon: (task) => void setImmediate(task),
+
+  every(ms, task) {
+    const timer = setInterval(task, ms).unref();
+    return () => clearInterval(timer);
+  },
+
+  connect(url, protocols, events) {
+    const socket = new WebSocket(url, protocols, { perMessageDeflate: false, maxPayload: maxReplyBytes });
+    socket.on("upgrade", (response) => response.socket.unref());
+    socket.on("unexpected-response", (_, { statusCode = 0 }) => {
+      // A proxy whose gateway is down answers with a server's error.
+      events.closed(`${statusCode < 500 ? noUpgrade : "the gateway is down"} (HTTP status ${statusCode})`);
+    });
+    socket.on("open", () => events.opened());
+    socket.on("message", (data: Buffer) => events.received(new Uint8Array(data.buffer, data.byteOffset, data.length)));
+    socket.on("error", ({ message }) => events.closed(message));
+    socket.on("close", () => events.closed("the stream broke"));
+    return {
+      send: (message) => socket.send(message),
+      backlog: () => socket.bufferedAmount,
+      close: () => socket.terminate(),
+    };
+  },
+};

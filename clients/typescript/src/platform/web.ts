@@ -1,0 +1,58 @@
+// A browser's own cryptography is all asynchronous, so what must answer at once is left to noble.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+
+import { noUpgrade, pkcs8, type Platform } from "./platform.js";
+
+export const platform: Platform = {
+  sha256: (data) => bytesToHex(sha256(data)),
+
+  signer(seed) {
+    let key: Promise<CryptoKey> | undefined;
+    return {
+      publicKey: ed25519.getPublicKey(seed),
+      sign: (message) => ed25519.sign(message, seed),
+      async signAsync(message) {
+        try {
+          key ??= crypto.subtle.importKey("pkcs8", pkcs8(seed), "Ed25519", false, ["sign"]);
+          return new Uint8Array(await crypto.subtle.sign("Ed25519", await key, message.slice()));
+        } catch {
+          return ed25519.sign(message, seed); // an old browser, or a page that is not a secure context
+        }
+      },
+    };
+  },
+
+  soon(task) {
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = () => {
+      port1.close();
+      task();
+    };
+    port2.postMessage(null);
+  },
+
+  every(ms, task) {
+    const timer = setInterval(task, ms);
+    return () => clearInterval(timer);
+  },
+
+  connect(url, protocols, events) {
+    const socket = new WebSocket(url, protocols);
+    let why = `the gateway is down, or ${noUpgrade}`; // a browser does not tell a page which
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => {
+      why = "the stream broke";
+      events.opened();
+    };
+    socket.onmessage = ({ data }) => events.received(new Uint8Array(data instanceof ArrayBuffer ? data : []));
+    socket.onclose = () => events.closed(why);
+    return {
+      send: (message) => socket.send(message),
+      backlog: () => socket.bufferedAmount,
+      close: () => socket.close(),
+    };
+  },
+};

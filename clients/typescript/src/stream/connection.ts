@@ -1,0 +1,221 @@
+// One WebSocket to a gateway, with the requests that are open on it. It verifies nothing and retries nothing.
+
+import { platform } from "#platform";
+import { bytesToHex } from "@noble/hashes/utils.js";
+
+import { decode, encode, toUtf8 } from "../codec.js";
+import { messageOf, must } from "../errors.js";
+import type { Socket } from "../platform/platform.js";
+import type { Claim } from "../proof/ending.js";
+import * as frames from "./frames.js";
+
+/** A frame leaves once it has this much, so that the gateway works on a burst while the rest is being signed. */
+const frameItems = 64;
+const frameBytes = 256 << 10;
+/** The largest request, which has a frame to itself but for cancels. */
+export const maxAskBytes = frames.maxRequestBytes - (64 << 10);
+/** Past this, requests wait here, where they can still be cancelled. */
+const maxBacklogBytes = 8 << 20;
+/** Past this, the gateway is left to answer in vain. */
+const maxCancels = frames.maxItems;
+/** A connection is closed after so many checks without a request, or with requests but no reply. */
+const checkEveryMs = 1_000;
+const idleChecks = 10;
+const silentChecks = 10;
+
+export type Ask = { submission: Uint8Array; provisional: boolean } | frames.Read;
+
+/** A request ends with any of these but the first two. */
+export type News =
+  | { kind: "saved"; place: frames.Reply["saved"][number]["place"] }
+  | { kind: "provisional"; leg: frames.Reply["provisional"][number] }
+  | { kind: "ending"; claim: Claim; finalHeader: Uint8Array }
+  | { kind: "answer"; readings: Uint8Array[]; finalHeader: Uint8Array }
+  | { kind: "refused"; refusal: frames.Refusal }
+  | { kind: "lost"; refusal: frames.Refusal; sent: boolean };
+
+export interface ConnectionEvents {
+  heard(): void;
+  /** Without a refusal, the client had no more use for it. */
+  closed(refusal?: frames.Refusal): void;
+}
+
+export class Connection {
+  readonly #socket: Socket;
+  readonly #stopChecks: () => void;
+  readonly #listeners = new Map<number, (news: News) => void>();
+  /** In the order in which they were asked. */
+  readonly #unsent = new Map<number, Ask>();
+  #unsentBytes = 0;
+  #cancels: number[] = [];
+  #lastTag = 0;
+  #flushDue = false;
+  /** Requests wait for a first reply, so that those meant for a dead gateway are known not to have been sent. */
+  #state: "greeting" | "open" | "closed" = "greeting";
+  #finalHeader: Uint8Array = new Uint8Array();
+  #idle = 0;
+  #silent = 0;
+
+  constructor(
+    private readonly url: string,
+    apiKey: string | undefined,
+    private readonly events: ConnectionEvents,
+  ) {
+    const protocols = apiKey ? [frames.protocol, `key.${bytesToHex(toUtf8(apiKey))}`] : [frames.protocol];
+    this.#socket = platform.connect(streamUrl(url), protocols, {
+      opened: () => this.#socket.send(encode(frames.request, { ping: 1, submits: [], reads: [], cancels: [] })),
+      received: (message) => this.#receive(message),
+      closed: (why) => this.#break(why),
+    });
+    this.#stopChecks = platform.every(checkEveryMs, () => this.#check());
+  }
+
+  /** Sends a request soon, and returns its tag. A lone one leaves at once. */
+  ask(ask: Ask, listener: (news: News) => void): number {
+    const tag = ++this.#lastTag;
+    this.#listeners.set(tag, listener);
+    this.#unsent.set(tag, ask);
+    this.#unsentBytes += sizeOf(ask);
+    this.#idle = 0;
+    if (this.#listeners.size === 1 || this.#unsent.size >= frameItems || this.#unsentBytes >= frameBytes) this.#flush();
+    else this.#flushSoon();
+    return tag;
+  }
+
+  /** Ends a request unless it has ended. That withdraws no submission that was sent. */
+  cancel(tag: number): void {
+    if (!this.#listeners.delete(tag)) return;
+    const ask = this.#unsent.get(tag);
+    if (ask) {
+      this.#unsent.delete(tag);
+      this.#unsentBytes -= sizeOf(ask);
+    } else if (this.#cancels.length < maxCancels) {
+      this.#cancels.push(tag);
+      this.#flushSoon();
+    }
+    // An upgrade that hangs would keep the process alive.
+    if (this.#state === "greeting" && this.#listeners.size === 0) this.#close();
+  }
+
+  #flushSoon(): void {
+    if (this.#flushDue) return;
+    this.#flushDue = true;
+    platform.soon(() => {
+      this.#flushDue = false;
+      this.#flush();
+    });
+  }
+
+  #flush(): void {
+    if (this.#state !== "open") return;
+    while (this.#unsent.size + this.#cancels.length > 0 && this.#socket.backlog() < maxBacklogBytes) {
+      this.#socket.send(encode(frames.request, this.#takeFrame()));
+    }
+  }
+
+  #takeFrame(): frames.Request {
+    const frame: frames.Request = { ping: 0, submits: [], reads: [], cancels: this.#cancels };
+    const rest = this.#unsentBytes - frameBytes;
+    this.#cancels = [];
+    for (const [tag, ask] of this.#unsent) {
+      const items = frame.submits.length + frame.reads.length;
+      if (items === frameItems || (items > 0 && this.#unsentBytes - sizeOf(ask) < rest)) break;
+      if ("submission" in ask) frame.submits.push({ tag, provisional: ask.provisional, submission: ask.submission });
+      else frame.reads.push({ tag, mode: ask.mode, slot: ask.slot, questions: ask.questions });
+      this.#unsent.delete(tag);
+      this.#unsentBytes -= sizeOf(ask);
+    }
+    return frame;
+  }
+
+  #receive(message: Uint8Array): void {
+    if (this.#state === "closed") return;
+    try {
+      const reply = decode(frames.reply, message);
+      this.#deliver(reply);
+      if (reply.end[0]) {
+        this.#close(reply.end[0]);
+        return;
+      }
+    } catch (error) {
+      const message = `the answer of ${this.url} does not hold: ${messageOf(error)}`;
+      this.#close({ code: "unverified", message, chain: "", retryAfterMs: 0 });
+      return;
+    }
+    this.#state = "open";
+    this.#silent = 0;
+    this.events.heard();
+    this.#flush();
+  }
+
+  #deliver(reply: frames.Reply): void {
+    if (reply.finalHeader.length > 0) this.#finalHeader = reply.finalHeader;
+    const finalHeader = this.#finalHeader;
+    for (const { place, tags } of reply.saved) for (const tag of tags) this.#tell(tag, { kind: "saved", place });
+    for (const leg of reply.provisional) this.#tell(leg.tag, { kind: "provisional", leg });
+    for (const ending of reply.endings) {
+      this.#end(ending.tag, { kind: "ending", claim: claimOf(reply, ending), finalHeader });
+    }
+    for (const { tag, readings } of reply.answers) this.#end(tag, { kind: "answer", readings, finalHeader });
+    for (const { refusal, tags } of reply.refused) for (const tag of tags) this.#end(tag, { kind: "refused", refusal });
+  }
+
+  #tell(tag: number, news: News): void {
+    must(!this.#unsent.has(tag), "it answers a request that was not sent");
+    this.#listeners.get(tag)?.(news);
+  }
+
+  #end(tag: number, news: News): void {
+    this.#tell(tag, news);
+    this.#listeners.delete(tag);
+  }
+
+  /** It counts checks, not time, so that a pause of this process is not taken for the gateway's. */
+  #check(): void {
+    if (this.#listeners.size > 0) this.#silent++;
+    else this.#idle++;
+    if (this.#silent > silentChecks) this.#break("it is silent");
+    else if (this.#idle > idleChecks) this.#close();
+  }
+
+  #break(why: string): void {
+    this.#close(unreachable(this.url, why));
+  }
+
+  #close(refusal?: frames.Refusal): void {
+    if (this.#state === "closed") return;
+    this.#state = "closed";
+    this.#stopChecks();
+    this.#socket.close();
+    this.events.closed(refusal);
+    if (!refusal) return;
+    for (const [tag, listener] of this.#listeners) listener({ kind: "lost", refusal, sent: !this.#unsent.has(tag) });
+    this.#listeners.clear();
+  }
+}
+
+export function unreachable(url: string, why: string): frames.Refusal {
+  return { code: "unavailable", message: `no gateway answers: ${url}: ${why}`, chain: "", retryAfterMs: 20 };
+}
+
+export function claimOf({ groups }: frames.Reply, ending: frames.Reply["endings"][number]): Claim {
+  return {
+    outcomes: ending.outcomes.map(({ group: at, position }) => {
+      const group = groups[at];
+      must(group, "an ending names an outcome that is not there");
+      return { group, position };
+    }),
+    signedAbsences: ending.absences,
+    logProofs: ending.logProofs.map(({ chain, copy, until }) => ({ chain, copy: copy.slot ? copy : undefined, until })),
+  };
+}
+
+/** A page may give a URL that is relative to its own. */
+function streamUrl(url: string): string {
+  const page = "location" in globalThis ? location.href : undefined;
+  return new URL(`${url.replace(/\/$/, "")}/stream`, page).href.replace(/^http/, "ws");
+}
+
+/** A question counts with the longest name, which also keeps a frame under its limit on questions. */
+export const sizeOf = (ask: Ask): number =>
+  "submission" in ask ? ask.submission.length : ask.questions.reduce((size, { args }) => size + 80 + args.length, 0);

@@ -1,0 +1,133 @@
+// A gateway's stream. It connects when it has a request, and turns each request's news into its reports.
+
+import type { ProvisionalLeg } from "../answers.js";
+import type { Answer, Carrier, Life, Report } from "../carrier.js";
+import { HarborlineError, messageOf, Unsent, unverified } from "../errors.js";
+import { fromJsonBytes } from "../json.js";
+import { backoffMs } from "../overload.js";
+import { showReason } from "../proof/show.js";
+import type { Submission } from "../submission.js";
+import { isPrivate, keyInTheClear } from "../transport.js";
+import { type Ask, Connection, type News, unreachable } from "./connection.js";
+import { modes, type Read, type Refusal } from "./frames.js";
+
+export class Stream implements Carrier {
+  #connection: Connection | undefined;
+  /** Why the last connection ended, which requests are told until it is time to connect again. */
+  #down: { refusal: Refusal; until: number } | undefined;
+  #failures = 0;
+
+  constructor(
+    private readonly url: string,
+    private readonly apiKey: string | undefined,
+    private readonly heard: () => void,
+  ) {}
+
+  follow(submission: Submission, provisional: boolean, life: Life): () => Promise<Report> {
+    const inbox = new Inbox<Report>();
+    // Each stage is passed on once, so that a gateway cannot fill the inbox.
+    let saved = false;
+    let legs = provisional ? new Map<number, ProvisionalLeg>() : undefined;
+    this.#ask({ submission: submission.encoded, provisional }, life, inbox, (news) => {
+      if (news.kind === "ending") inbox.put(news);
+      else if (news.kind === "saved") {
+        if (!saved) inbox.put({ kind: "saved", place: { ...news.place } });
+        saved = true;
+      } else if (news.kind === "provisional") {
+        const at = submission.header.legs.findIndex(({ chain }) => chain === news.leg.chain);
+        const [chain, { reason, result }] = [submission.chains[at], news.leg];
+        if (chain) legs?.set(at, { chain, reason: showReason(reason), result: fromJsonBytes(result, String) });
+        if (!saved || legs?.size !== submission.chains.length) return;
+        inbox.put({ kind: "provisional", legs: [...legs].sort(([a], [b]) => a - b).map(([, leg]) => leg) });
+        legs = undefined;
+      } else inbox.fail(this.#errorOf(news));
+    });
+    return () => inbox.take();
+  }
+
+  read(read: Read, life: Life): Promise<Answer> {
+    const inbox = new Inbox<Answer>();
+    this.#ask(read, life, inbox, (news) => {
+      if (news.kind === "answer") inbox.put(news);
+      else inbox.fail(this.#errorOf(news));
+    });
+    return inbox.take();
+  }
+
+  /** Sends a read without questions. Any reply to it will do, even a refusal. */
+  probe(life: Life): Promise<void> {
+    const inbox = new Inbox<undefined>();
+    this.#ask({ mode: modes.provisional, slot: 0, questions: [] }, life, inbox, (news) => {
+      if (news.kind === "lost") inbox.fail(this.#errorOf(news));
+      else inbox.put(undefined);
+    });
+    return inbox.take();
+  }
+
+  #ask(ask: Ask, life: Life, inbox: { fail(error: Error): void }, listener: (news: News) => void): void {
+    const connection = this.#connection ?? this.#connect();
+    if (!(connection instanceof Connection)) {
+      listener({ kind: "lost", refusal: connection, sent: false });
+      return;
+    }
+    const tag = connection.ask(ask, listener);
+    life.onEnd(() => {
+      connection.cancel(tag);
+      inbox.fail(over);
+    });
+  }
+
+  #connect(): Connection | Refusal {
+    if (this.#down && performance.now() < this.#down.until) return this.#down.refusal;
+    const began = performance.now();
+    const closed = (refusal?: Refusal) => {
+      const now = performance.now();
+      this.#connection = undefined;
+      if (now - began > steadyAfterMs) this.#failures = 0;
+      this.#down = refusal && { refusal, until: now + backoffMs(this.#failures++, 0) / 2 };
+    };
+    try {
+      if (this.apiKey && !isPrivate(this.url)) return { ...keyInTheClear(this.url), chain: "", retryAfterMs: 0 };
+      return (this.#connection = new Connection(this.url, this.apiKey?.trim(), { heard: this.heard, closed }));
+    } catch (error) {
+      return unreachable(this.url, messageOf(error)); // a bad URL, or one that the page may not use
+    }
+  }
+
+  #errorOf(news: News): HarborlineError {
+    if (news.kind !== "refused" && news.kind !== "lost") return unverified(this.url, "it is of the wrong kind");
+    const { code, message, ...facts } = news.refusal;
+    if (news.kind === "lost" && !news.sent) return new Unsent(code, message, facts);
+    const declined = news.kind === "refused" && code !== "outcome_unknown";
+    return Object.assign(new HarborlineError(code, message, facts), { declined });
+  }
+}
+
+/** A connection that has lasted this long is replaced at once. */
+const steadyAfterMs = 3_000;
+const over = new Error("the attempt is over");
+
+/** A queue with one reader. The first failure follows all that was put. */
+class Inbox<T> {
+  readonly #items: T[] = [];
+  #failure: Error | undefined;
+  #reader: { resolve(item: T): void; reject(error: Error): void } | undefined;
+
+  put(item: T): void {
+    if (this.#reader) this.#reader.resolve(item);
+    else if (!this.#failure) this.#items.push(item);
+    this.#reader = undefined;
+  }
+
+  fail(error: Error): void {
+    this.#failure ??= error;
+    this.#reader?.reject(error);
+    this.#reader = undefined;
+  }
+
+  take(): Promise<T> {
+    if (this.#items.length > 0) return Promise.resolve(this.#items.shift() as T);
+    if (this.#failure) return Promise.reject(this.#failure);
+    return new Promise((resolve, reject) => (this.#reader = { resolve, reject }));
+  }
+}

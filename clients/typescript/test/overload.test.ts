@@ -1,0 +1,76 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { HarborlineError, Unsent } from "../src/errors.js";
+import { Gateway } from "../src/gateways.js";
+import { type Account, accountOf, overdue, Pauses, RetryBudget, type Traffic } from "../src/overload.js";
+import { pursue } from "../src/pursuit.js";
+import * as fake from "./fake.js";
+import { rejectsWith } from "./support.js";
+
+const refusal = (code: string, chain?: string, retryAfterMs = 1) =>
+  Object.assign(new HarborlineError(code, "", { chain, retryAfterMs }), { declined: true });
+const on = (...chains: string[]): Traffic => ({ kind: "submissions", chains });
+
+function drain(budget: RetryBudget, account: Account, now: number): number {
+  let spent = 0;
+  while (budget.spend(account, now)) spent++;
+  return spent;
+}
+
+test("each cause of retries has an account, which time and answers fill again", () => {
+  const budget = new RetryBudget();
+  const accounts = [refusal("chain_lagging", "a"), refusal("overloaded", "b"), refusal("unavailable")].map(
+    (error) => accountOf(error) ?? assert.fail(),
+  );
+  const drained = (now: number) => [...accounts, overdue].map((account) => drain(budget, account, now));
+  assert.deepEqual(drained(0), [4096, 4096, 8192, 256]);
+  assert.deepEqual(drained(1_000), [100, 100, 100, 100]);
+  for (let i = 0; i < 200; i++) budget.noteAnswer();
+  assert.deepEqual(drained(1_000), [10, 10, 10, 10]);
+  assert.deepEqual(drained(1_000_000), [4096, 4096, 8192, 256]);
+});
+
+test("a pause stops only the traffic that was refused, for its retry-after or 40 ms", () => {
+  const pauses = new Pauses();
+  const paused = (now: number) =>
+    [on("a"), on("b"), on("b", "a"), { ...on("a"), kind: "reads" as const }].map((t) => !!pauses.find(t, now));
+  pauses.begin(on("a"), refusal("overloaded", "a", 30), 0, 80);
+  assert.deepEqual(paused(109), [true, false, true, false]);
+  pauses.begin(on("a"), refusal("overloaded", "a", 100), 5, 100); // it was on its way already
+  assert.deepEqual(paused(110), [false, false, false, false]);
+  pauses.begin(on("a"), refusal("overloaded", undefined, 60_000), 200, 200);
+  assert.deepEqual(paused(239), [true, true, true, false]);
+  assert.ok(pauses.find(on("a"), 239) instanceof Unsent);
+  assert.deepEqual(paused(240), [false, false, false, false]);
+});
+
+/** Sends requests to a gateway that refuses them all, with a budget of so many retries. */
+function refusing(error: () => HarborlineError, retries: number) {
+  const budget = Object.assign(new RetryBudget(), { spend: () => retries-- > 0 });
+  const gateways = [new Gateway("http://127.0.0.1:1", fake.network, {})];
+  const times = { patienceMs: 60_000, retryForMs: 60_000, timeoutMs: 60_000 };
+  const gateway = {
+    asked: 0,
+    send(copies: number) {
+      const attempt = () => (gateway.asked++, Promise.reject(error()));
+      const request = { attempt, submission: { copies }, traffic: on("a"), signal: undefined };
+      return pursue({ gateways, network: fake.network, budget, ...request, ...times });
+    },
+  };
+  return gateway;
+}
+
+test("each retry of shed load is paid for, and a request without a retry gets its refusal", async () => {
+  const gateway = refusing(() => refusal("over_quota", "a"), 2);
+  await rejectsWith(gateway.send(1), "over_quota", "declined");
+  assert.equal(gateway.asked, 3);
+});
+
+test("an overloaded gateway is sent nothing more", async (t) => {
+  t.mock.method(performance, "now", () => 1);
+  const gateway = refusing(() => refusal("overloaded", undefined, 1_000), 0);
+  await rejectsWith(gateway.send(1), "overloaded", "declined");
+  await rejectsWith(gateway.send(0), "overloaded", "refused");
+  assert.equal(gateway.asked, 1);
+});
