@@ -25,7 +25,8 @@ from run to run, so the counts say more. Steps that were built together were not
 - A follower's timer is moved before it fires. It asks after 30 ms of silence and leaves after 60; asking after 20 caught
   healthy slots.
 - A slot's slices are cut into three arrays, and memory holds two seconds of slots in place of four.
-- A leader is waited for 36 ms plus two typical views, in place of 50.
+- A leader is waited for 36 ms plus two typical views, in place of 50. With one leader killed and one frozen, the longest
+  gap was 95 ms in one run and 70 in another, both on an overloaded machine.
 
 **Syncs.** A slot has two on each sequencer, one before each vote, and safety needs both. The block and the decisions ride in
 those records, the proposal waits for neither, and the store is synced once in 64 slots, off the path.
@@ -38,6 +39,10 @@ those records, the proposal waits for neither, and the store is synced once in 6
 | reads, wakeups, TLS and links | | 0.41 |
 | signatures: 56 votes in groups of 4, the leader's 116, and 14 made | 186 | 0.29 |
 | memory, digests, disk, logic | | 0.47 |
+
+**A wrong guess.** That the usual resend would do for a certificate that missed its three leaders. Its successors then pass
+their own leaders while they wait for it, and need a resend or a rotation in their turn. A gateway now gives a certificate to all once
+two of the three have led without it.
 
 **Lost.** Holding back a vote that a decision had already overtaken, to send it with the next. The count of messages hardly
 moved: seven syncs on one disk end almost together, so few votes are overtaken.

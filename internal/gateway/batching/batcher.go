@@ -144,6 +144,7 @@ func (b *Batcher) Observe(p *wire.ProvenSlice) {
 			}
 		}
 		b.startOverIfStuck(l)
+		b.widenOffers(l, p.Header.Slot)
 	}
 }
 

@@ -46,6 +46,8 @@ type batch struct {
 	certificate *wire.Certificate
 	offeredAt   time.Time // when that was last sent
 	offers      int
+	// widenAt is the slot after which the certificate goes to all sequencers, or zero if it has gone to them.
+	widenAt wire.Slot
 }
 
 // coded is a batch's sections and shards. Its memory is most of what a gateway would allocate, so it is used again.

@@ -135,7 +135,11 @@ func (b *Batcher) certify(batch *batch, receipts []wire.Endorsement) {
 	}
 	took := batch.certified.Sub(batch.sealed)
 	observeUnlessOutage(&b.toCertify, took)
-	b.offer(batch, b.leaders())
+	leaders := b.leaders()
+	b.offer(batch, leaders)
+	if len(leaders) < b.cfg.Network.Sequencers().Size() {
+		batch.widenAt = b.view.Header.Slot + wire.Slot(len(leaders)) - 1
+	}
 	// Its pushes may not last until its slot, and executors would then read from a storage that is slow already.
 	if took > wire.PushLife*2/3 {
 		b.push(batch)
@@ -155,6 +159,17 @@ func (b *Batcher) endStoring(batch *batch) {
 func (b *Batcher) offer(batch *batch, to []wire.NodeID) {
 	b.cfg.Send(batch.certificate, to...)
 	batch.offeredAt, batch.offers = b.cfg.Now(), batch.offers+1
+}
+
+// widenOffers gives all sequencers the certificates that have only one of their leaders left. While one is missing, its
+// successors pass their leaders too, so each would otherwise wait for a resend or a rotation.
+func (b *Batcher) widenOffers(l *lane, slot wire.Slot) {
+	for _, batch := range l.pending {
+		if batch.widenAt != 0 && slot >= batch.widenAt {
+			batch.widenAt = 0
+			b.cfg.Send(batch.certificate, b.cfg.Network.Sequencers().Nodes...)
+		}
+	}
 }
 
 // observeUnlessOutage keeps what piled up during an outage from slowing the recovery.

@@ -1,0 +1,30 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// Its successors miss their leaders too while it is missing. None should have to wait for a resend.
+func TestALaneRecoversFromACertificateThatMissedItsLeaders(t *testing.T) {
+	w := newWorld(t)
+	attempts := w.stream(time.Second, 2*time.Millisecond, add(1))
+	const leaders = 3
+	lost := 0
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Certificate); ok && lost < leaders {
+			lost++
+			return nil
+		}
+		return m
+	}
+	attempts = append(attempts, w.stream(time.Second, 2*time.Millisecond, add(1))...)
+	require.Equal(t, leaders, lost)
+	require.Zero(t, w.metric("resent_certificates_total"))
+	w.commits(100*time.Millisecond, attempts...)
+}
