@@ -2,6 +2,7 @@ package resolve_test
 
 import (
 	"runtime"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,6 +33,7 @@ type path struct {
 	state *state.State
 	tree  *state.Tree
 	key   []byte
+	frame []byte
 
 	series  *checkpoint.Series
 	store   *history.Store
@@ -121,7 +123,8 @@ func (p *path) Get(key string) []byte {
 }
 
 func (p *path) check(section []byte) []resolve.Entry {
-	decoded := wire.Entries(section)
+	p.frame = append(p.frame[:0], section...) // as a link would, which brings it into the cache
+	decoded := wire.Entries(p.frame)
 	entries := make([]resolve.Entry, len(decoded))
 	for i := range decoded {
 		e := &decoded[i]
@@ -161,6 +164,12 @@ func (p *path) save() {
 	p.next, p.unsaved = checkpoint.Checkpoint{End: p.next.End}, history.Run{After: p.next.End}
 }
 
+func cpuTime(tb testing.TB) int64 {
+	var own syscall.Rusage
+	require.NoError(tb, syscall.Getrusage(syscall.RUSAGE_SELF, &own))
+	return own.Utime.Nano() + own.Stime.Nano()
+}
+
 // BenchmarkPath times a call from its section to its checkpoint, on chains with 200,000 to 400,000 accounts. Give it
 // a count, such as -benchtime 100000x, since making the traffic takes longer than running it.
 func BenchmarkPath(b *testing.B) {
@@ -182,11 +191,13 @@ func BenchmarkPath(b *testing.B) {
 			runtime.GC()
 			b.ReportAllocs()
 			b.ResetTimer()
+			start := cpuTime(b)
 			for i, section := range sections {
 				if p.step(wire.Slot(i+1), section); (i+1)%c.saveEach == 0 {
 					p.save()
 				}
 			}
+			b.ReportMetric(float64(cpuTime(b)-start)/float64(b.N), "cpu-ns/op")
 			b.StopTimer()
 			b.Log("root", p.next.End.Root)
 		})

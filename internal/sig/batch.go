@@ -57,12 +57,19 @@ func (b *Batch) Grow(n int) { b.claims = slices.Grow(b.claims, n) }
 // Len is the number of signatures queued.
 func (b *Batch) Len() int { return len(b.claims) }
 
+// minBatch is where a batch starts to gain. One of two takes longer than two checks, and allocates 8 KB.
+const minBatch = 3
+
 var verifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
 // Verify says which signatures hold, in the order that they were added.
 func (b *Batch) Verify() []bool {
-	if len(b.claims) == 1 {
-		return []bool{b.claims[0].verify()}
+	if len(b.claims) < minBatch {
+		valid := make([]bool, len(b.claims))
+		for i := range b.claims {
+			valid[i] = b.claims[i].verify()
+		}
+		return valid
 	}
 	v := verifiers.Get().(*ed25519.BatchVerifier)
 	defer verifiers.Put(v)
