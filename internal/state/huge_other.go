@@ -2,4 +2,4 @@
 
 package state
 
-func hugePage(*arena) []byte { return make([]byte, hugeBytes) }
+func hugePage[T any](*T) []byte { return make([]byte, hugeBytes) }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"hash/maphash"
 	"iter"
+	"runtime"
+	"unsafe"
 )
 
 // shardBits splits the index, so that growing it never stops the chain for more than a millisecond or so.
@@ -14,6 +16,7 @@ const shardBits = 6
 type Table struct {
 	seed    maphash.Seed
 	shards  [1 << shardBits]shard
+	room    *cellPage // from which the next large shard gets its cells
 	records arena
 	count   int
 	bytes   int
@@ -22,8 +25,15 @@ type Table struct {
 // shard is an open-addressed index with linear probing. Its length is a power of two.
 type shard struct {
 	cells []cell
+	page  *cellPage // keeps the cells mapped, if they are not on the heap
 	used  int
 }
+
+// cellPage is a huge page of cells. Shards grow at about the same time, so they also leave a page together, which is
+// then unmapped.
+type cellPage struct{ free []cell }
+
+const pageCells = hugeBytes / int(unsafe.Sizeof(cell{}))
 
 type cell struct {
 	hash uint32
@@ -137,18 +147,33 @@ func (t *Table) put(hash uint64, at int, old record, key, value []byte) {
 	if old != nil {
 		t.records.release(oldRef)
 	} else if s.used++; 4*s.used > 3*len(s.cells) {
-		s.grow()
+		t.grow(s)
 	}
 }
 
-func (s *shard) grow() {
-	cells := make([]cell, 2*len(s.cells))
+func (t *Table) grow(s *shard) {
+	cells, page := t.newCells(2 * len(s.cells))
 	for _, c := range s.cells {
 		if c.ref != 0 {
 			place(cells, c)
 		}
 	}
-	s.cells = cells
+	runtime.KeepAlive(s.page)
+	s.cells, s.page = cells, page
+}
+
+// newCells uses huge pages once the shards together fill one.
+func (t *Table) newCells(count int) ([]cell, *cellPage) {
+	if count<<shardBits < pageCells || count > pageCells {
+		return make([]cell, count), nil
+	}
+	if t.room == nil || len(t.room.free) < count {
+		t.room = new(cellPage)
+		t.room.free = unsafe.Slice((*cell)(unsafe.Pointer(&hugePage(t.room)[0])), pageCells)
+	}
+	cells := t.room.free[:count:count]
+	t.room.free = t.room.free[count:]
+	return cells, t.room
 }
 
 // place puts a cell at the first free spot of its probe.
