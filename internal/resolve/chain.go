@@ -53,6 +53,7 @@ type Chain struct {
 	spare     []*item
 	hasher    sig.Hasher
 	slabs     slabs
+	guesser   guesser
 
 	counts  Stats
 	failure error
@@ -119,6 +120,9 @@ func (c *Chain) Step(final State, in Input) (*Output, error) {
 		c.lastWork = c.slot
 		batch := &in.Batches[i]
 		for j := range batch.Entries {
+			if j%prefetchEntries == 0 {
+				c.guesser.prefetch(final, batch.Entries[j:min(j+prefetchEntries, len(batch.Entries))])
+			}
 			c.admit(&batch.Entries[j], batch, in.Lagging)
 		}
 	}

@@ -111,6 +111,7 @@ func (c *Chain) invoke(it *item, in setting, host call) app.Result {
 		Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Scratch: &c.context,
 	})
 	c.call.readTime = result.ReadTime
+	c.guesser.learn(it, c.call.touches)
 	if c.out.Panic == "" {
 		c.out.Panic = result.Panic
 	}

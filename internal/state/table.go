@@ -61,6 +61,40 @@ func (t *Table) Get(key []byte) []byte {
 	return r.value()
 }
 
+// PrefetchKeys is how many keys Prefetch takes.
+const PrefetchKeys = 16
+
+// Prefetch brings the keys' records into the cache. The processor waits for all of them at once, where each Get
+// would wait for its own. It returns a byte of what it read, so that the compiler keeps the reads.
+func (t *Table) Prefetch(keys [][]byte) (read byte) {
+	var homes [PrefetchKeys]*cell
+	var hashes [PrefetchKeys]uint64
+	for i, key := range keys {
+		hashes[i] = t.hash(key)
+		cells := t.shardOf(hashes[i]).cells
+		homes[i] = &cells[int(uint32(hashes[i]))&(len(cells)-1)]
+	}
+	for _, home := range homes[:len(keys)] {
+		read += byte(home.ref)
+	}
+	var refs [PrefetchKeys]ref
+	for i, hash := range hashes[:len(keys)] {
+		cells := t.shardOf(hash).cells
+		at, mask := int(uint32(hash)), len(cells)-1
+		for cells[at&mask].ref != 0 && cells[at&mask].hash != uint32(hash) {
+			at++
+		}
+		refs[i] = cells[at&mask].ref
+	}
+	for _, r := range refs[:len(keys)] {
+		if r != 0 {
+			space := t.records.at(r)
+			read += space[0] + space[min(len(space), lineBytes)-1]
+		}
+	}
+	return read
+}
+
 // Set stores a copy of value. An empty one deletes the key.
 func (t *Table) Set(key, value []byte) {
 	hash := t.hash(key)

@@ -109,3 +109,10 @@ func (f *reader) Get(key string) []byte {
 	f.key = append(f.key[:0], key...)
 	return f.source.Get(f.key)
 }
+
+// Prefetch implements resolve.Prefetcher.
+func (f *reader) Prefetch(keys [][]byte) {
+	if s, ok := f.source.(*state.State); ok {
+		f.key = append(f.key[:0], s.Table().Prefetch(keys))
+	}
+}

@@ -1,0 +1,34 @@
+package resolve
+
+import "strings"
+
+// Prefetcher is a State that can be told of up to 16 keys that may soon be read. No result depends on it.
+type Prefetcher interface{ Prefetch(keys [][]byte) }
+
+const prefetchEntries = 16
+
+// guesser guesses the key that a call will read: its signer's, in the table in which the last call read its own.
+type guesser struct {
+	prefix string
+	keys   [prefetchEntries][]byte
+}
+
+func (g *guesser) learn(it *item, touches []touch) {
+	for i := range touches {
+		if prefix, own := strings.CutSuffix(touches[i].key, string(it.signer[:])); own {
+			g.prefix = prefix
+			return
+		}
+	}
+}
+
+func (g *guesser) prefetch(final State, entries []Entry) {
+	p, ok := final.(Prefetcher)
+	if !ok || g.prefix == "" || len(entries) < 2 {
+		return
+	}
+	for i := range entries {
+		g.keys[i] = append(append(g.keys[i][:0], g.prefix...), entries[i].Leg.Signer[:]...)
+	}
+	p.Prefetch(g.keys[:len(entries)])
+}
