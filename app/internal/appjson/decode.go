@@ -64,6 +64,9 @@ type decoder struct {
 }
 
 func (d *decoder) decode(pointer reflect.Value) error {
+	if done, err := d.flat(pointer); done {
+		return err
+	}
 	if d.lenient && d.peek() == 0 && d.at == len(d.data) {
 		return errLegacyForm
 	}
