@@ -196,7 +196,7 @@ func (c *Context) Receive(from ChainID) ([]byte, error) {
 	if !ok {
 		return nil, c.fail(ErrMessages.Withf("the header lists no further message from chain %d", from))
 	}
-	return bytes.Clone(data), nil
+	return c.memory.copies.Clone(data), nil
 }
 
 // SendJSON is Send for the value as encoding/json writes it.

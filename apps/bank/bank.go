@@ -64,11 +64,14 @@ type Flow struct {
 
 // Message is what a bundle's header must list for a payment between chains.
 func Message(from, to app.ChainID, payment Payment) app.Message {
-	return app.Message{From: from, To: to, Data: payment.encode()}
+	return app.Message{From: from, To: to, Data: payment.encode(new(paymentText))}
 }
 
-func (p Payment) encode() []byte {
-	text := hex.AppendEncode(append(make([]byte, 0, 104), `{"to":"`...), p.To[:])
+// paymentText holds the longest payment in JSON.
+type paymentText [104]byte
+
+func (p Payment) encode(room *paymentText) []byte {
+	text := hex.AppendEncode(append(room[:0], `{"to":"`...), p.To[:])
 	return append(strconv.AppendUint(append(text, `","amount":`...), p.Amount, 10), '}')
 }
 
@@ -118,7 +121,7 @@ func lock(ctx *app.Context, to app.ChainID, p Payment) error {
 			return err
 		}
 	}
-	return ctx.Send(to, p.encode())
+	return ctx.Send(to, p.encode(new(paymentText)))
 }
 
 func receive(ctx *app.Context, list []Remittance) error {
@@ -129,7 +132,7 @@ func receive(ctx *app.Context, list []Remittance) error {
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(data, p.encode()) {
+		if !bytes.Equal(data, p.encode(new(paymentText))) {
 			return ErrWrongPayment
 		}
 		switch _, trusts := trusted.Get(ctx, r.Chain); {

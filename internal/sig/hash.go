@@ -52,6 +52,12 @@ func DigestBytes(tag string, data []byte) (sum Hash) {
 	return sum
 }
 
+// DigestHashes is Digest for two hashes, which it keeps off the heap.
+func DigestHashes(tag string, first, second Hash) Hash {
+	data := append(append(make([]byte, 0, 4*sha256.Size), tag...), 0)
+	return sha256.Sum256(append(append(data, first[:]...), second[:]...))
+}
+
 // Code implements codec.Value.
 func (h *Hash) Code(c *codec.Coder) { c.Fixed(h[:]) }
 

@@ -53,10 +53,8 @@ type Page struct {
 }
 
 // RootOf is a chain's root. At genesis the link is zero.
-func RootOf(content, link sig.Hash) sig.Hash { return rootOf(&content, &link) }
-
-func rootOf(content, link *sig.Hash) sig.Hash {
-	return sig.Digest("harborline/chain-root/2", content, link)
+func RootOf(content, link sig.Hash) sig.Hash {
+	return sig.DigestHashes("harborline/chain-root/2", content, link)
 }
 
 // NewRecord describes a slot.
@@ -100,7 +98,7 @@ func (r *Record) seal() {
 		r.Before.Slot = 0 // only at genesis does a chain have no time
 	}
 	r.Link = sig.Digest("harborline/record/1", (*linked)(r))
-	r.Root = rootOf(&r.Content, &r.Link)
+	r.Root = RootOf(r.Content, r.Link)
 }
 
 // Bytes is the size of the record's outcomes.

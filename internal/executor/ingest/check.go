@@ -232,6 +232,7 @@ func check(n *wire.Network, chain wire.ChainID, version *app.Application, lists 
 		count += len(entries)
 	}
 	var batch sig.Batch
+	batch.Grow(count)
 	signed := make([]*resolve.Entry, 0, count)
 	for _, entries := range lists {
 		for i := range entries {

@@ -23,6 +23,8 @@ type Replica struct {
 	Last      history.Mark
 	ForgetIDs uint64
 	Effort    uint64 // of all slots so far
+
+	final reader // of State, for the calls
 }
 
 // Effort is an estimate of CPU time in microseconds. It bounds how far calls run ahead of their roots, and decides when
@@ -42,7 +44,8 @@ func LoadEffort(keys int, bytes uint64) uint64 {
 
 // Step runs a slot whose sections have so many bytes. The caller applies the changes to State before the next.
 func (r *Replica) Step(in resolve.Input, bytes int) (_ *resolve.Output, _ state.Changes, effort int, _ error) {
-	out, err := r.Chain.Step(Reader(r.State), in)
+	r.final.source = r.State
+	out, err := r.Chain.Step(&r.final, in)
 	if err != nil {
 		return nil, nil, 0, fmt.Errorf("slot %d: %w", in.Slot, err)
 	}
@@ -67,7 +70,7 @@ type Commitment struct {
 
 // contentOf commits to a chain's final state, and to all else that resolve keeps.
 func contentOf(tree, chain sig.Hash) sig.Hash {
-	return sig.Digest("harborline/chain-content/1", &tree, &chain)
+	return sig.DigestHashes("harborline/chain-content/1", tree, chain)
 }
 
 // Add returns a slot's record, or nil if the slot changed nothing.
