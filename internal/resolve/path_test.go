@@ -123,7 +123,7 @@ func (p *path) Get(key string) []byte {
 }
 
 // Prefetch implements resolve.Prefetcher.
-func (p *path) Prefetch(keys [][]byte) { p.key = append(p.key[:0], p.state.Table().Prefetch(keys)) }
+func (p *path) Prefetch(keys [][]byte) { p.state.Table().Prefetch(keys) }
 
 func (p *path) check(section []byte) []resolve.Entry {
 	p.frame = append(p.frame[:0], section...) // as a link would, which brings it into the cache

@@ -2,9 +2,10 @@ package resolve
 
 import "strings"
 
-// Prefetcher is a State that can be told of up to 16 keys that may soon be read. No result depends on it.
+// Prefetcher is a State that can be told of keys that may soon be read. It must not keep them. No result depends on it.
 type Prefetcher interface{ Prefetch(keys [][]byte) }
 
+// prefetchEntries is how many calls are guessed for at once.
 const prefetchEntries = 16
 
 // guesser guesses the key that a call will read: its signer's, in the table in which the last call read its own.

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"runtime"
+	"slices"
 	"unsafe"
 )
 
@@ -61,14 +62,23 @@ func (t *Table) Get(key []byte) []byte {
 	return r.value()
 }
 
-// PrefetchKeys is how many keys Prefetch takes.
-const PrefetchKeys = 16
+// prefetchKeys is about how many reads a processor can wait for at once.
+const prefetchKeys = 16
 
-// Prefetch brings the keys' records into the cache. The processor waits for all of them at once, where each Get
-// would wait for its own. It returns a byte of what it read, so that the compiler keeps the reads.
-func (t *Table) Prefetch(keys [][]byte) (read byte) {
-	var homes [PrefetchKeys]*cell
-	var hashes [PrefetchKeys]uint64
+// Prefetch brings the keys' records into the cache. The processor waits for many at once, where each Get would wait
+// for its own.
+func (t *Table) Prefetch(keys [][]byte) {
+	for group := range slices.Chunk(keys, prefetchKeys) {
+		t.prefetch(group)
+	}
+}
+
+// prefetch returns a sum of what it read, or the compiler would drop the reads.
+//
+//go:noinline
+func (t *Table) prefetch(keys [][]byte) (read byte) {
+	var homes [prefetchKeys]*cell
+	var hashes [prefetchKeys]uint64
 	for i, key := range keys {
 		hashes[i] = t.hash(key)
 		cells := t.shardOf(hashes[i]).cells
@@ -77,7 +87,7 @@ func (t *Table) Prefetch(keys [][]byte) (read byte) {
 	for _, home := range homes[:len(keys)] {
 		read += byte(home.ref)
 	}
-	var refs [PrefetchKeys]ref
+	var refs [prefetchKeys]ref
 	for i, hash := range hashes[:len(keys)] {
 		cells := t.shardOf(hash).cells
 		at, mask := int(uint32(hash)), len(cells)-1

@@ -116,6 +116,6 @@ func (f *reader) Get(key string) []byte {
 // Prefetch implements resolve.Prefetcher.
 func (f *reader) Prefetch(keys [][]byte) {
 	if s, ok := f.source.(*state.State); ok {
-		f.key = append(f.key[:0], s.Table().Prefetch(keys))
+		s.Table().Prefetch(keys)
 	}
 }
