@@ -50,6 +50,13 @@ func inspect(fd int) (roundTrip time.Duration, vanished bool) {
 	if errno == 0 && info.Min_rtt <= info.Rtt {
 		roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
 	}
+	if roundTrip > 10*time.Millisecond && info.Total_retrans > 0 {
+		// BBR does not take loss for congestion. The host may not allow it.
+		if name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {
+			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		}
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	}
 	return roundTrip, max(info.Retransmits, info.Probes) >= 2 && info.Last_ack_recv >= 1000
 }
 
