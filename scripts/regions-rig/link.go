@@ -64,14 +64,21 @@ func (l load) send() error {
 		if at >= 0 {
 			binary.BigEndian.PutUint64(body, uint64(time.Now().UnixNano()))
 		}
-		var m wire.Message = &wire.Results{Provisional: []wire.Provisional{{Result: body}}}
-		if l.data {
-			m = &wire.Push{Section: body}
-		}
-		h.Do(func() { h.Send(m, receiver) })
+		h.Do(func() { h.Send(l.message(body), receiver) })
 	}
 	time.Sleep(warmUp / 2)
 	return nil
+}
+
+func (l load) message(body []byte) wire.Message {
+	if l.data {
+		return &wire.Push{Section: body}
+	}
+	m := new(wire.Results)
+	for part := range slices.Chunk(body, 1000) {
+		m.Provisional = append(m.Provisional, wire.Provisional{Result: part})
+	}
+	return m
 }
 
 // receive prints the messages' delays. One that has not come counts as infinite.
