@@ -21,12 +21,14 @@ type conn struct {
 	tls      *tls.Conn
 	listed   listing
 	greeting time.Duration // about a round trip
+	extra    bool          // it only carries pieces for a striped link
 	release  func() bool   // stops the Transport's end from closing Go's socket
 
 	link    *link // nil until the loop has adopted it
 	fd      int
 	closed  bool
 	checked time.Time
+	resent  uint32 // packets, as of the last inspection
 
 	unread  []byte // from the socket, and not yet taken by TLS
 	frames  frameReader
@@ -58,7 +60,7 @@ func (c *conn) Write(p []byte) (int, error) {
 }
 
 // write encrypts frames, and sends them as far as the socket takes them.
-func (c *conn) write(frames [][]byte) (err error) {
+func (c *conn) write(frames []outgoing) (err error) {
 	t := c.link.transport
 	encrypt := func(data []byte) {
 		if len(data) > 0 && err == nil {
@@ -66,8 +68,8 @@ func (c *conn) write(frames [][]byte) (err error) {
 		}
 	}
 	joined := t.joined[:0]
-	for _, frame := range frames {
-		switch {
+	for _, f := range frames {
+		switch frame := f.frame; {
 		case !t.fits(len(c.backlog)+len(t.records)+len(joined), frame):
 		case len(frames) > 1 && len(frame) < recordBytes:
 			joined = append(joined, frame...)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -23,8 +24,15 @@ func appendFrame(buf []byte, m wire.Message) []byte {
 	return buf
 }
 
+// outgoing is a frame that waits for the end of its turn.
+type outgoing struct {
+	frame  []byte
+	urgent bool // see package stripe
+}
+
 // frameReader reads frames from a source that may run dry in the middle of one.
 type frameReader struct {
+	limit      uint // of a frame's length, if less than wire.MaxFrameBytes
 	length     [lengthBytes]byte
 	haveLength int
 	body       []byte // as far as it has been read
@@ -40,7 +48,7 @@ func (f *frameReader) next(source io.Reader) ([]byte, error) {
 		}
 	}
 	size := int(binary.BigEndian.Uint32(f.length[:]))
-	if uint(size) > wire.MaxFrameBytes {
+	if uint(size) > cmp.Or(f.limit, wire.MaxFrameBytes) {
 		return nil, fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
 	}
 	for have := len(f.body); have < size; have = len(f.body) {
@@ -54,6 +62,6 @@ func (f *frameReader) next(source io.Reader) ([]byte, error) {
 		}
 	}
 	frame := f.body
-	*f = frameReader{}
+	*f = frameReader{limit: f.limit}
 	return frame, nil
 }

@@ -8,11 +8,15 @@ import (
 	"net"
 	"time"
 
+	"harborline.example/harborline/internal/transport/stripe"
 	"harborline.example/harborline/internal/wire"
 )
 
 // After the TLS handshake the dialler sends one byte, the link's class, and the other end returns it. In TLS 1.3 only
 // such an answer shows the dialler that its own key was accepted.
+
+// extraBit is set in that byte for a connection that is added to a striped link.
+const extraBit = 0x80
 
 const (
 	// TCP tries a lost connection request again only after a second, and so late would a link return after an
@@ -56,7 +60,7 @@ func connect(ctx context.Context, attempt func(context.Context) (net.Conn, error
 }
 
 func (t *Transport) dialSocket(ctx context.Context, peer wire.NodeID) (*conn, error) {
-	dialer := net.Dialer{Control: sharePorts}
+	dialer := net.Dialer{Control: tuneDialler}
 	if own, ok := t.Listener.Addr().(*net.TCPAddr); ok && !own.IP.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: own.IP}
 	}
@@ -81,7 +85,7 @@ func (c *conn) abandon() {
 }
 
 // dial gives up with ctx only until TCP has connected. From then on the peer may come to rely on the connection.
-func (t *Transport) dial(ctx context.Context, id linkID) (*conn, error) {
+func (t *Transport) dial(ctx context.Context, id linkID, extra bool) (*conn, error) {
 	c, err := t.dialSocket(ctx, id.peer)
 	if err != nil {
 		return nil, err
@@ -96,6 +100,10 @@ func (t *Transport) dial(ctx context.Context, id linkID) (*conn, error) {
 	config.NextProtos = append(config.NextProtos, t.olderProtocols()...)
 	c.tls = tls.Client(c, config)
 	greeting := []byte{byte(id.class)}
+	if extra {
+		c.markExtra()
+		greeting[0] |= extraBit
+	}
 	_, err = c.tls.Write(greeting)
 	if began := time.Now(); err == nil {
 		_, err = io.ReadFull(c.tls, greeting)
@@ -146,10 +154,13 @@ func (t *Transport) greet(handshake context.Context, c *conn) {
 		err = t.hearIntroduction(c)
 	} else if err == nil {
 		var class Class
-		if class, err = answerGreeting(c.tls); err == nil {
+		if class, err = answerGreeting(c); err == nil {
 			t.loop.Post(func() {
-				l := t.link(peer, class)
-				l.adopt(c, &l.accepted)
+				if l := t.link(peer, class); c.extra {
+					l.adoptExtra(c)
+				} else {
+					l.adopt(c, &l.accepted)
+				}
 			})
 			return
 		}
@@ -161,14 +172,20 @@ func (t *Transport) greet(handshake context.Context, c *conn) {
 	c.abandon()
 }
 
-func answerGreeting(c *tls.Conn) (Class, error) {
+func answerGreeting(c *conn) (Class, error) {
 	greeting := make([]byte, 1)
-	if _, err := io.ReadFull(c, greeting); err != nil {
+	if _, err := io.ReadFull(c.tls, greeting); err != nil {
 		return 0, err
 	}
-	if Class(greeting[0]) >= classes {
+	class := Class(greeting[0] &^ extraBit)
+	if class >= classes {
 		return 0, errors.New("it asks for an unknown class of link")
 	}
-	_, err := c.Write(greeting)
-	return Class(greeting[0]), err
+	if greeting[0]&extraBit != 0 {
+		c.markExtra()
+	}
+	_, err := c.tls.Write(greeting)
+	return class, err
 }
+
+func (c *conn) markExtra() { c.extra, c.frames.limit = true, stripe.MaxPieceBytes }

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/transport/stripe"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -38,8 +40,13 @@ type link struct {
 	newest            *conn // one of those, or nil if there is neither
 	roundTrip         time.Duration
 
-	unwritten [][]byte // frames of this turn
-	waiting   []byte   // frames that wait for a connection
+	unwritten []outgoing // frames of this turn
+	waiting   []byte     // frames that wait for a connection
+
+	stripedUntil time.Time
+	striping     *striping // nil while all is written to newest, and while that is nil
+	inbound      []*conn   // the extra connections of the peer's striping
+	pieces       stripe.Receiver
 
 	stopDialling context.CancelFunc // nil unless an attempt is under way or waits for its time
 	tried        bool
@@ -63,20 +70,34 @@ func (l *link) flush(now time.Time) {
 		l.drop(l.newest)
 	}
 	if c := l.newest; c != nil {
-		l.write(c, l.unwritten)
+		l.send(now)
 		if c.sent > keyBytes {
 			l.dial()
 		}
 	} else {
-		for _, frame := range l.unwritten {
-			if l.transport.fits(len(l.waiting), frame) {
-				l.waiting = append(l.waiting, frame...)
+		for _, f := range l.unwritten {
+			if l.transport.fits(len(l.waiting), f.frame) {
+				l.waiting = append(l.waiting, f.frame...)
 			}
 		}
 		l.dial()
 	}
 	clear(l.unwritten)
 	l.unwritten = l.unwritten[:0]
+}
+
+// send needs a connection.
+func (l *link) send(now time.Time) {
+	if lossy := now.Before(l.stripedUntil); lossy && l.striping == nil {
+		l.striping = newStriping(l)
+	} else if !lossy && l.striping != nil && l.striping.Queued() == 0 {
+		l.striping.stop()
+	}
+	if l.striping != nil {
+		l.striping.send(l.unwritten, now)
+	} else {
+		l.write(l.newest, l.unwritten)
+	}
 }
 
 // fits reports whether a frame may join a queue of so many bytes, and counts it as dropped if not.
@@ -97,14 +118,34 @@ func (l *link) check(c *conn, now time.Time) bool {
 		return true
 	}
 	c.checked = now
-	roundTrip, vanished := inspect(c.fd)
-	if roundTrip > 0 {
-		l.roundTrip = roundTrip
+	state := l.inspect(c, now)
+	if state.roundTrip > 0 {
+		l.roundTrip = state.roundTrip
 	}
-	return !vanished
+	return !state.vanished
 }
 
-func (l *link) write(c *conn, frames [][]byte) {
+// socketState is what TCP knows of a connection. It is zero on systems that do not tell.
+type socketState struct {
+	roundTrip    time.Duration // the least of the last minutes, or zero
+	resent       uint32        // packets, in all
+	window, room int           // bytes: the congestion window, and what it would let out now
+	// vanished says that the peer's machine has left a second of retries unanswered. TCP would back off for as long as
+	// such an outage has lasted, so a new connection gets through sooner. A peer that is only slow to read still answers.
+	vanished bool
+}
+
+// inspect asks TCP about one of the link's connections, and notes loss on a far path.
+func (l *link) inspect(c *conn, now time.Time) socketState {
+	state := l.transport.inspect(c.fd)
+	if state.resent != c.resent && state.roundTrip >= farRoundTrip {
+		l.stripedUntil = now.Add(lossMemory)
+	}
+	c.resent = state.resent
+	return state
+}
+
+func (l *link) write(c *conn, frames []outgoing) {
 	if c.write(frames) != nil {
 		l.drop(c)
 	}
@@ -131,7 +172,7 @@ func (l *link) dial() {
 			return
 		}
 		began := time.Now()
-		c, err := t.dial(ctx, l.linkID)
+		c, err := t.dial(ctx, l.linkID, false)
 		t.loop.Post(func() {
 			if err == nil {
 				l.adopt(c, &l.dialled)
@@ -190,7 +231,7 @@ func (l *link) adopt(c *conn, place **conn) {
 	l.check(c, time.Now())
 	if waiting := l.waiting; len(waiting) > 0 {
 		l.waiting = nil
-		l.write(c, [][]byte{waiting})
+		l.write(c, []outgoing{{frame: waiting}})
 	}
 	t.read(c, false) // TLS may have read past the greeting
 }
@@ -202,9 +243,20 @@ func (l *link) drop(c *conn) {
 	}
 	l.transport.droppedBytes.Add(float64(len(c.backlog)))
 	l.transport.reader.remove(c)
-	if l.dialled == c {
+	same := func(other *conn) bool { return other == c }
+	switch c {
+	case l.dialled:
 		l.dialled, l.newest = nil, l.accepted
-	} else {
+	case l.accepted:
 		l.accepted, l.newest = nil, l.dialled
+	default:
+		if l.inbound = slices.DeleteFunc(l.inbound, same); l.striping != nil {
+			l.striping.extras = slices.DeleteFunc(l.striping.extras, same)
+		}
+	}
+	if l.newest == nil { // the packets that an outage took say nothing of the path
+		if l.stripedUntil = (time.Time{}); l.striping != nil {
+			l.striping.stop()
+		}
 	}
 }

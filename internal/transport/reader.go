@@ -12,6 +12,8 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/transport/stripe"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -101,12 +103,12 @@ func (t *Transport) Poll(now time.Time) {
 	}
 }
 
-// PollBy is when Poll must be called even without a Wake, or zero.
+// PollBy is when Poll and Flush must be called even without a Wake, or zero.
 func (t *Transport) PollBy(now time.Time) time.Time {
 	if len(t.reader.unread) > 0 {
 		return now
 	}
-	return t.reader.lookBy
+	return timing.Earliest(t.reader.lookBy, t.dealAt)
 }
 
 func (t *Transport) read(c *conn, ending bool) {
@@ -143,13 +145,21 @@ func (t *Transport) deliver(c *conn) error {
 		} else if err != nil {
 			return err
 		}
-		m, err := wire.DecodeMessage(frame)
-		if err != nil {
-			return err
-		}
 		if !c.listed.stands(c.link.peer) {
 			return wire.ErrRetired
 		}
-		t.loop.Receive(c.link.peer, m)
+		messages := [][]byte{frame}
+		if len(frame) > 0 && frame[0] == stripe.Kind {
+			if messages, err = c.link.pieces.Take(frame, time.Now()); err != nil {
+				return err
+			}
+		}
+		for _, message := range messages {
+			m, err := wire.DecodeMessage(message)
+			if err != nil {
+				return err
+			}
+			t.loop.Receive(c.link.peer, m)
+		}
 	}
 }

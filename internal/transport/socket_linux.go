@@ -23,10 +23,11 @@ func transfer(call uintptr, fd int, p []byte) (int, error) {
 	return int(n), nil
 }
 
-// sharePorts puts off the choice of a local port until the peer is known. Otherwise each link from a bound address
+// tuneDialler puts off the choice of a local port until the peer is known. Otherwise each link from a bound address
 // takes a port for itself, and the search for one gets very slow once a host has used half of them.
-func sharePorts(_, _ string, socket syscall.RawConn) error {
+func tuneDialler(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(fd uintptr) {
+		avoidBBR(int(fd))
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 	})
 }
@@ -36,36 +37,36 @@ func tune(fd int) {
 	// A peer that has taken nothing for this long has no use for what waits for it.
 	const stalledMillis = 10_000
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, stalledMillis)
-	avoidBBR(fd)
 }
 
-// inspect returns the least round trip that TCP has seen in the last minutes, or zero. It also reports whether the
-// peer's machine has left a second of retries unanswered. TCP would back off for as long as such an outage has lasted,
-// so a new connection gets through sooner. A peer that is only slow to read still answers.
-func inspect(fd int) (roundTrip time.Duration, vanished bool) {
+func inspect(fd int) (state socketState) {
 	var info unix.TCPInfo
 	size := uint32(unix.SizeofTCPInfo)
 	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-	if errno == 0 && info.Min_rtt <= info.Rtt {
-		roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+	if errno != 0 {
+		return state
 	}
-	if roundTrip > 10*time.Millisecond && info.Total_retrans > 0 {
-		// BBR does not take loss for congestion. The host may not allow it.
-		if name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {
-			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		}
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	if info.Min_rtt <= info.Rtt {
+		state.roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
 	}
-	return roundTrip, max(info.Retransmits, info.Probes) >= 2 && info.Last_ack_recv >= 1000
+	if info.Notsent_bytes == 0 {
+		inFlight := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans) // tcp_packets_in_flight
+		state.room = (int(info.Snd_cwnd) - inFlight) * int(info.Snd_mss)
+		state.window = int(info.Snd_cwnd) * int(info.Snd_mss)
+	}
+	state.resent = info.Total_retrans
+	state.vanished = max(info.Retransmits, info.Probes) >= 2 && info.Last_ack_recv >= 1000
+	return state
 }
 
-// widenWindow lets the far peers of a listener send at full rate from the start. Left to itself, a connection's window
+// tuneListener lets the far peers of a listener send at full rate from the start. Left to itself, a connection's window
 // begins at 64 KB and takes several round trips to grow. Asking for a low-water mark enlarges the buffer that
 // connections inherit without ending its growth, as SO_RCVBUF would. It takes no memory until it is filled.
-func widenWindow(listener syscall.RawConn) {
+func tuneListener(listener syscall.RawConn) {
 	const windowBytes = 2 << 20
 	_ = listener.Control(func(fd uintptr) {
+		avoidBBR(int(fd))
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, windowBytes)
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
 	})
@@ -73,6 +74,7 @@ func widenWindow(listener syscall.RawConn) {
 
 // avoidBBR gives a link another congestion control. Every ten seconds BBR allows only four packets a round trip,
 // for 200 ms, which holds up every message behind them for most of a round trip. Any process may choose Reno.
+// It must come before the connection: a socket that has once run BBR goes on spreading each burst over a round trip.
 func avoidBBR(fd int) {
 	name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	if strings.HasPrefix(name, "bbr") && unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {

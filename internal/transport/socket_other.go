@@ -2,10 +2,7 @@
 
 package transport
 
-import (
-	"syscall"
-	"time"
-)
+import "syscall"
 
 func readNow(fd int, p []byte) (int, error) {
 	n, err := syscall.Read(fd, p)
@@ -17,10 +14,10 @@ func writeNow(fd int, p []byte) (int, error) {
 	return max(n, 0), err
 }
 
-func sharePorts(string, string, syscall.RawConn) error { return nil }
+func tuneDialler(string, string, syscall.RawConn) error { return nil }
 
 func tune(int) {}
 
-func inspect(int) (roundTrip time.Duration, vanished bool) { return 0, false }
+func inspect(int) socketState { return socketState{} }
 
-func widenWindow(syscall.RawConn) {}
+func tuneListener(syscall.RawConn) {}

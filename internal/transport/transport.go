@@ -3,7 +3,8 @@
 // Two nodes have a link for each Class of message that they exchange. A link uses one connection for both directions,
 // which either end dials when it has something to send. The links of the main path are dialled at the start, so that
 // neither the first traffic nor a failover waits for a crowd of handshakes. Sending never blocks: a message that
-// cannot be delivered soon is dropped, and cores send again.
+// cannot be delivered soon is dropped, and cores send again. A far link that loses packets adds connections (package
+// stripe).
 //
 // A Transport belongs to its host's loop: its methods are called during turns, unless they say otherwise. Only
 // dialling and accepting have goroutines, which hand each connection to the loop once its peer is proven.
@@ -22,6 +23,7 @@ import (
 
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -72,6 +74,7 @@ type Transport struct {
 	cancel   context.CancelFunc
 
 	links   map[linkID]*link
+	inspect func(fd int) socketState
 	untried int // links that have yet to end their first attempt to connect
 	reader  reader
 
@@ -80,10 +83,14 @@ type Transport struct {
 	joined  []byte  // one link's small frames, on their way into TLS
 	records []byte  // what TLS has made of one link's frames
 
+	full   []*link   // striped, with messages that wait for room
+	dealAt time.Time // when those look again, or zero
+
 	introductions introductions
 	outdated      outdatedPeers
 
 	sentMessages, sentBytes, droppedBytes, refused prometheus.Counter
+	striped                                        prometheus.Gauge
 }
 
 // New returns a Transport that does nothing before Start.
@@ -94,11 +101,12 @@ func New(cfg Config, loop Loop) (*Transport, error) {
 	}
 	family := metric.Of(cfg.Metrics, "link")
 	t := &Transport{
-		Config: cfg, loop: loop, identity: identity, links: map[linkID]*link{},
+		Config: cfg, loop: loop, identity: identity, links: map[linkID]*link{}, inspect: inspect,
 		sentMessages: family.Counter("sent_messages", "Messages queued for other nodes."),
 		sentBytes:    family.Counter("sent_bytes", "Bytes queued for other nodes."),
 		refused:      family.Counter("refused", "Connections that proved no key with business here."),
 		droppedBytes: family.Counter("dropped_bytes", "Bytes dropped because a link was full or down."),
+		striped:      family.Gauge("striped", "Far links that lose packets, and so use several connections."),
 		outdated: outdatedPeers{
 			count: family.Gauge("outdated_peers", "Peers that run an older release."), seats: map[wire.NodeID]bool{},
 		},
@@ -108,7 +116,7 @@ func New(cfg Config, loop Loop) (*Transport, error) {
 	}
 	if listener, ok := cfg.Listener.(syscall.Conn); ok {
 		if raw, err := listener.SyscallConn(); err == nil {
-			widenWindow(raw)
+			tuneListener(raw)
 		}
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -153,7 +161,7 @@ func (t *Transport) Send(class Class, m wire.Message, to ...wire.NodeID) {
 		t.Log.Error("dropped a message over the size limit", "bytes", len(frame))
 		return
 	}
-	sent := 0
+	out, sent := outgoing{frame, isUrgent(class, m, len(frame))}, 0
 	for _, peer := range to {
 		if peer == t.Self {
 			continue
@@ -162,7 +170,7 @@ func (t *Transport) Send(class Class, m wire.Message, to ...wire.NodeID) {
 		if len(l.unwritten) == 0 {
 			t.dirty = append(t.dirty, l)
 		}
-		l.unwritten = append(l.unwritten, frame)
+		l.unwritten = append(l.unwritten, out)
 		sent++
 	}
 	t.sentMessages.Add(float64(sent))
@@ -171,6 +179,10 @@ func (t *Transport) Send(class Class, m wire.Message, to ...wire.NodeID) {
 
 // Flush writes what has been sent, with one system call for each link, and waits for none.
 func (t *Transport) Flush(now time.Time) {
+	if timing.Due(t.dealAt, now) {
+		t.dirty = append(t.dirty, t.full...)
+		t.full, t.dealAt = t.full[:0], time.Time{}
+	}
 	for _, l := range t.dirty {
 		l.flush(now)
 	}
@@ -194,6 +206,9 @@ func (t *Transport) Close() error {
 	for _, l := range t.links {
 		l.drop(l.dialled)
 		l.drop(l.accepted)
+		for len(l.inbound) > 0 {
+			l.drop(l.inbound[0])
+		}
 	}
 	return errors.Join(t.Listener.Close(), t.reader.poller.close())
 }

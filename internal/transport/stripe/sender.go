@@ -1,0 +1,140 @@
+package stripe
+
+import "time"
+
+// writesPerWindow is how many writes it takes to fill a window. A kernel that paces its packets, as under the queueing
+// discipline fq, needs most of a round trip for a whole one.
+const writesPerWindow = 4
+
+// Conn is one of a link's connections.
+type Conn interface {
+	// Room is how many bytes its congestion window would let out now, and the size of that window.
+	Room() (room, window int)
+	// Put sends frames, which it does not keep.
+	Put(frames []byte)
+}
+
+// Sender deals one link's messages to its connections. What no window has room for waits here, and not in a socket, so
+// that urgent messages can pass it and stale ones can be dropped.
+type Sender struct {
+	stream       uint32
+	patience     time.Duration
+	urgent, rest queue
+	next         int // the connection whose turn it is
+	buffer       []byte
+}
+
+// NewSender returns a Sender whose messages wait at most patience for their first piece to leave. Its stream must
+// differ from that of the link's last Sender.
+func NewSender(stream uint32, patience time.Duration) *Sender {
+	return &Sender{stream: stream, patience: patience}
+}
+
+// Add queues a copy of a message.
+func (s *Sender) Add(message []byte, urgent bool, now time.Time) {
+	q := &s.rest
+	if urgent {
+		q = &s.urgent
+	}
+	q.push(cut(header{stream: s.stream, key: key{urgent, q.added}}, message), now)
+}
+
+// Queued is how many bytes wait.
+func (s *Sender) Queued() int { return s.urgent.bytes + s.rest.bytes }
+
+// DropStale drops the messages that have waited too long, and returns their bytes.
+func (s *Sender) DropStale(now time.Time) int {
+	return s.urgent.dropBefore(now.Add(-s.patience)) + s.rest.dropBefore(now.Add(-s.patience))
+}
+
+// Deal sends what the connections have room for. It reports whether each urgent piece that left did so twice. Second
+// copies never wait, so they end when the path is full.
+func (s *Sender) Deal(conns []Conn) (twice bool) {
+	var copies queue
+	tried := s.deal(&s.urgent, conns, len(conns), &copies)
+	s.deal(&copies, conns, len(conns)-tried, nil)
+	if s.urgent.bytes == 0 {
+		s.deal(&s.rest, conns, writesPerWindow*len(conns), nil)
+	}
+	return copies.bytes == 0
+}
+
+// deal tries up to limit connections in turn, and returns how many it has tried. Taking turns keeps few packets under
+// way on each, so that one loss delays few others.
+func (s *Sender) deal(q *queue, conns []Conn, limit int, copies *queue) (tried int) {
+	for full := 0; tried < limit && full < len(conns) && q.bytes > 0; tried++ {
+		s.next = (s.next + 1) % len(conns)
+		c := conns[s.next]
+		room, window := c.Room()
+		room = min(room, max(window/writesPerWindow, 2*frameBytes))
+		s.buffer = s.buffer[:0]
+		for frames := q.take(room); len(frames) > 0; frames = q.take(room - len(s.buffer)) {
+			s.buffer = append(s.buffer, frames...)
+			if copies != nil {
+				copies.push(frames, time.Time{})
+			}
+		}
+		if len(s.buffer) == 0 {
+			full++
+		} else {
+			full = 0
+			c.Put(s.buffer)
+		}
+	}
+	return tried
+}
+
+// queue is messages, oldest first.
+type queue struct {
+	messages []queued
+	begun    bool // part of the first has left
+	bytes    int
+	added    uint64
+}
+
+type queued struct {
+	frames []byte
+	since  time.Time
+}
+
+func (q *queue) push(frames []byte, now time.Time) {
+	q.messages = append(q.messages, queued{frames, now})
+	q.bytes += len(frames)
+	q.added++
+}
+
+// take returns as many of the first message's pieces as fit.
+func (q *queue) take(room int) []byte {
+	if len(q.messages) == 0 {
+		return nil
+	}
+	frames := q.messages[0].frames
+	if len(frames) <= room {
+		q.messages[0] = queued{}
+		q.messages, q.begun = q.messages[1:], false
+	} else if frames = frames[:max(room, 0)/frameBytes*frameBytes]; len(frames) > 0 {
+		q.messages[0].frames, q.begun = q.messages[0].frames[len(frames):], true
+	}
+	q.bytes -= len(frames)
+	return frames
+}
+
+// dropBefore spares a message that has begun to leave. Otherwise a full link would carry only parts of messages.
+func (q *queue) dropBefore(limit time.Time) (bytes int) {
+	stale := 0
+	if q.begun {
+		stale = 1
+	}
+	for stale < len(q.messages) && q.messages[stale].since.Before(limit) {
+		bytes += len(q.messages[stale].frames)
+		stale++
+	}
+	if q.begun {
+		stale--
+		q.messages[stale] = q.messages[0]
+	}
+	clear(q.messages[:stale])
+	q.messages = q.messages[stale:]
+	q.bytes -= bytes
+	return bytes
+}
