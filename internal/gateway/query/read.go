@@ -152,7 +152,6 @@ type reads struct {
 	early   []*read                     // for a slot that has not come
 	waiting []*read                     // for the pace
 	ahead   []*read                     // asked about the next slot
-	late    time.Time                   // when those stop waiting for it
 }
 
 func newReads(b *base, barrier *barrier, past *pastSlices, readings *readings, family metric.Family) *reads {
@@ -230,7 +229,7 @@ func (b *base) stuck(r *read, chain wire.ChainID) *refusal.Error {
 }
 
 // start asks the reads that waited for the pace.
-func (s *reads) start(ahead bool, late time.Time) {
+func (s *reads) start(ahead bool) {
 	for _, r := range s.waiting {
 		switch {
 		case r.done == nil:
@@ -238,7 +237,7 @@ func (s *reads) start(ahead bool, late time.Time) {
 			s.askExactly(r)
 		case ahead:
 			s.ask(r, attempt{slot: s.newest() + 1, ahead: true})
-			s.ahead, s.late = append(s.ahead, r), late
+			s.ahead = append(s.ahead, r)
 		default:
 			s.askAbout(r, &s.view.Header)
 		}
@@ -308,7 +307,7 @@ func (s *reads) slot() {
 		}
 	}
 	clear(s.ahead)
-	s.ahead, s.late = s.ahead[:0], time.Time{}
+	s.ahead = s.ahead[:0]
 	s.early = slices.DeleteFunc(s.early, func(r *read) bool {
 		if r.done != nil && r.Slot <= h.Slot {
 			s.held.Close(r)
@@ -318,27 +317,26 @@ func (s *reads) slot() {
 	})
 }
 
-// EndTurn asks about the newest slot in place of a next one that is late. A read that has not passed the barrier by
-// then goes on waiting, since that slot is likely to be on its way.
-func (s *reads) EndTurn(now time.Time) {
-	if timing.Due(s.late, now) {
-		s.ahead = slices.DeleteFunc(s.ahead, func(r *read) bool {
-			if r.done != nil && r.fresh {
-				s.askAbout(r, &s.view.Header)
-			}
-			return r.done == nil || r.fresh
-		})
-		if s.late = now.Add(s.view.Interval / 2); len(s.ahead) == 0 {
-			s.late = time.Time{}
+// stopWaiting asks about the newest slot in place of a next one that is late. A read that has not passed the barrier
+// goes on waiting, since that slot is likely to be on its way.
+func (s *reads) stopWaiting() {
+	s.ahead = slices.DeleteFunc(s.ahead, func(r *read) bool {
+		if r.done != nil && r.fresh {
+			s.askAbout(r, &s.view.Header)
 		}
-	}
+		return r.done == nil || r.fresh
+	})
+}
+
+// EndTurn implements part.
+func (s *reads) EndTurn(now time.Time) {
 	s.held.EndTurn(now)
 	s.readings.endTurn(now)
 }
 
 // Deadline implements part.
 func (s *reads) Deadline() time.Time {
-	return timing.Earliest(s.late, s.held.Deadline(), s.readings.asked.Deadline())
+	return timing.Earliest(s.held.Deadline(), s.readings.asked.Deadline())
 }
 
 func (s *reads) giveUp(r *read, _ struct{}) {
