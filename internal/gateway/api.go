@@ -23,15 +23,20 @@ type Session interface {
 	Close()
 }
 
-// Submission and the following types are what the gateway's methods take and give. The parts describe them.
+// Submission is what a session takes.
+type Submission = pending.Submission
+
+// Update and its fields' types are what a session is told. Package update describes them.
 type (
-	Submission     = pending.Submission
 	Update         = update.Update
 	Stage          = update.Stage
 	Timing         = update.Timing
 	ProvisionalLeg = update.ProvisionalLeg
 	ChainOutcome   = update.ChainOutcome
+)
 
+// ReadMode and the following types are what the other methods take and give. The parts describe them.
+type (
 	ReadMode    = query.ReadMode
 	Question    = query.Question
 	Memory      = query.Memory

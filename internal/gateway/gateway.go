@@ -143,6 +143,7 @@ func (g *Gateway) EndTurn() time.Time {
 	questions := g.queries.EndTurn(now)
 	changes := g.admins.EndTurn(now)
 	g.verifier.EndTurn()
+	g.admission.EndTurn(now)
 	g.pending.Deliver()
 	if g.view.Joined {
 		g.follower.Expect(g.batcher.AwaitsSlot() || g.AwaitsSlot())

@@ -22,9 +22,10 @@ const (
 
 // Verifier checks signatures for its collectors. Each is queued at most once, so their owners bound the queue.
 type Verifier struct {
-	env     node.Env
-	memo    sig.Memo // one signature of an executor covers all its statements of a turn
-	queue   []*Collector
+	env  node.Env
+	memo sig.Memo // one signature of an executor covers all its statements of a turn
+	// Readings have the second queue. A flood of reads must not keep receipts and outcomes waiting.
+	queues  [2][]*Collector
 	queued  int // signatures
 	running int
 }
@@ -40,12 +41,15 @@ func (v *Verifier) EndTurn() {
 	idle := v.running == 0
 	for v.queued > 0 && v.running < maxChecks && (idle || v.queued >= groupSize) {
 		var batch sig.Batch
-		count := 0
-		for ; count < len(v.queue) && batch.Len() < groupSize; count++ {
-			v.queue[count].addTo(&batch)
+		var taken []*Collector
+		for i, queue := range v.queues {
+			count := 0
+			for ; count < len(queue) && batch.Len() < groupSize; count++ {
+				queue[count].addTo(&batch)
+			}
+			taken, v.queues[i] = append(taken, queue[:count]...), queue[count:]
+			clear(queue[:count])
 		}
-		taken := v.queue[:count]
-		v.queue = v.queue[count:]
 		v.queued -= batch.Len()
 		v.running++
 		var valid []bool
@@ -61,7 +65,6 @@ func (v *Verifier) settle(taken []*Collector, valid []bool) {
 		c.settle(valid[:count])
 		valid = valid[count:]
 	}
-	clear(taken)
 }
 
 // Collector gathers a committee's signatures of one digest.
@@ -71,6 +74,7 @@ type Collector struct {
 	digest    sig.Hash
 	digests   []sig.Hash // if set, what each member has signed in place of digest
 	done      func([]wire.Endorsement)
+	queue     int
 
 	// A member is in at most one of these.
 	offered, checking, valid wire.Tally
@@ -104,7 +108,7 @@ func (c *Collector) enqueue() {
 		return
 	}
 	c.checking, c.offered = c.offered[:need:need], c.offered[need:]
-	c.verifier.queue = append(c.verifier.queue, c)
+	c.verifier.queues[c.queue] = append(c.verifier.queues[c.queue], c)
 	c.verifier.queued += need
 }
 
@@ -150,6 +154,9 @@ func (v *Verifier) CollectStatement(
 			verifier: v, committee: executors, digest: s.Digest(n), digests: make([]sig.Hash, executors.Size()),
 		},
 		network: n, signatures: make([]wire.TreeSignature, executors.Size()),
+	}
+	if _, reading := s.(*wire.Reading); reading {
+		c.queue = 1
 	}
 	c.done = func(quorum []wire.Endorsement) {
 		signatures := make([]wire.TreeSignature, len(quorum))

@@ -40,8 +40,8 @@ type Caller uint64
 // CallerOf gives equal names the same Caller.
 func CallerOf(name any) Caller { return Caller(maphash.Comparable(seed, name)) }
 
-// Cost is what so many bytes of a submission count for in a window.
-func Cost(bytes int) int { return 1 + bytes/costBytes }
+// costOf is what so many bytes of a submission count for in a window.
+func costOf(bytes int) int { return 1 + bytes/costBytes }
 
 // Claim is what one leg takes of the gateway's window and of its chain's.
 type Claim struct {
@@ -58,10 +58,10 @@ func NewClaim(caller Caller, signer *sig.PublicKey, chain wire.ChainID, bytes in
 }
 
 func (c Claim) atGateway() charge {
-	return charge{c.caller, uint64(c.caller) + uint64(c.chain), Cost(int(c.bytes))}
+	return charge{c.caller, uint64(c.caller) + uint64(c.chain), costOf(int(c.bytes))}
 }
 
-func (c Claim) atChain() charge { return charge{c.caller, c.sender, Cost(int(c.bytes))} }
+func (c Claim) atChain() charge { return charge{c.caller, c.sender, costOf(int(c.bytes))} }
 
 // Control applies the rules. The claims that Admit takes come back either through Withdraw, or through Saved and then
 // Finished or ReleaseWhenRun.
@@ -70,6 +70,7 @@ type Control struct {
 	self uint8
 	view *view.View
 
+	gate         gate
 	window       window
 	unsavedBytes int
 	moved        time.Time // when something was last saved, or nothing was unsaved
@@ -84,6 +85,7 @@ func New(n *wire.Network, gateway uint8, v *view.View) *Control {
 		net: n, self: gateway, view: v, window: newWindow(gatewayWindow), chains: []*chain{nil},
 		quotas: ledger.NewQuotas(n), quoted: n.Clone(),
 	}
+	c.gate.intake.Store(MaxUnsaved)
 	c.NoteRegistry()
 	return c
 }
@@ -260,8 +262,10 @@ func (c *Control) Health(id wire.ChainID) view.Chain {
 	return health
 }
 
-// Overloaded reports whether work queues in the gateway's window.
-func (c *Control) Overloaded() bool { return c.window.queued }
+// Overloaded reports whether work queues in the gateway's window. A flood fills that before any of it is late.
+func (c *Control) Overloaded() bool {
+	return c.window.queued || c.window.held > gatewayWindow.leastOpen/2
+}
 
 // Queued reports whether work queues in a chain's window.
 func (c *Control) Queued(id wire.ChainID) bool { return c.chains[id].window.queued }

@@ -92,6 +92,9 @@ func (m *model) offer(s *source) {
 	}
 	c, claims := m.gateways[s.gateway], []Claim{NewClaim(s.caller, &key, 1, s.bytes)}
 	no := c.Closed(m.now, m.now)
+	if no == nil && !c.MayEnter(s.caller, s.bytes) {
+		no = ErrOverloaded
+	}
 	if no == nil {
 		no = c.Stop(1)
 	}
@@ -135,6 +138,7 @@ func (m *model) nextSlot() {
 	m.view.Header = p.Header
 	for _, c := range m.gateways {
 		c.Observe(p, m.now)
+		c.EndTurn(m.now)
 	}
 }
 

@@ -44,6 +44,8 @@ const (
 	slackRoots = 4
 	// memberFactor is how many times its caller's free room one sender or chain may hold. Alone it gets 8/9.
 	memberFactor = 8
+	// A caller with the gateway's limit divided by gatedDivisor is refused without waiting for a turn.
+	gatedDivisor = 32
 
 	// stalledAfter is how long work may wait with nothing being saved before more is pointless.
 	stalledAfter = time.Second

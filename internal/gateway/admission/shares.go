@@ -35,18 +35,23 @@ func (s *shares) judge(c charge, limit int) verdict {
 	if s.held+c.cost <= limit/2 {
 		return fits
 	}
-	caller, member, callers := s.callers[c.caller], s.members[c.member], len(s.callers)
-	if caller == 0 {
-		callers++
-	}
-	room := max(limit-s.held, limit/callers-caller)
-	switch {
+	caller, member := s.callers[c.caller], s.members[c.member]
+	switch room := s.room(caller, limit); {
 	case room > 0 && (member == 0 || member+c.cost <= memberFactor*room):
 		return fits
 	case member > 1 && member*memberFactor > caller:
 		return memberFull
 	}
 	return callerFull
+}
+
+// room is what is left for a caller that holds so much.
+func (s *shares) room(held, limit int) int {
+	callers := len(s.callers)
+	if held == 0 {
+		callers++
+	}
+	return max(limit-s.held, limit/callers-held)
 }
 
 func (s *shares) add(c charge) {

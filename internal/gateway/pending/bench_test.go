@@ -68,6 +68,7 @@ func BenchmarkSlot(b *testing.B) {
 		table.Deliver()
 		table.resolved(outcomes)
 		table.EndTurn(now)
+		table.cfg.Admission.EndTurn(now)
 		table.Deliver()
 		batch, inTurns = batch[:0], inTurns+time.Since(now)
 	}

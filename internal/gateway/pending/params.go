@@ -3,7 +3,6 @@ package pending
 import (
 	"time"
 
-	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
@@ -16,8 +15,6 @@ const (
 	maxWatchers = 2 * maxFlights
 	// maxOpenTags bounds one session's unanswered submissions: six seconds of 40,000 a second.
 	maxOpenTags = 1 << 18
-	// maxIntake bounds the cost of what waits for a turn. More could not fit in the gateway's window.
-	maxIntake = admission.MaxUnsaved
 	// maxSpareUpdates is the longest list of a turn's updates whose memory a session keeps for the next.
 	maxSpareUpdates = 1024
 	// What one executor may have us hold. Past that its results are dropped.

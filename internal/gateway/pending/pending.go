@@ -6,7 +6,6 @@ package pending
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -53,8 +52,6 @@ type Config struct {
 type Table struct {
 	cfg     Config
 	metrics metrics
-	// intake is the cost that sessions may still hand in before the next turn. It is all that other goroutines touch.
-	intake atomic.Int64
 
 	byID     map[wire.ID]*flight // those whose signatures hold, or that are only asked about
 	watching int
@@ -78,7 +75,6 @@ func New(cfg Config) *Table {
 		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
 	}}
 	t.outcomes = newOutcomes(cfg.Config, cfg.View, cfg.Verifier, t.resolved)
-	t.intake.Store(maxIntake)
 	return t
 }
 
@@ -109,7 +105,6 @@ func (t *Table) NoteSlot() { t.outcomes.release() }
 
 // EndTurn asks for what is late.
 func (t *Table) EndTurn(now time.Time) {
-	t.intake.Store(maxIntake)
 	asked := questions{}
 	t.poll(now, &asked)
 	t.review(now, &asked)

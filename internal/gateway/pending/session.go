@@ -80,7 +80,7 @@ func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submissi
 		return nil, wire.ID{}, refusal.New(refusal.TooLarge, "the submission has %d bytes, and the limit is %d",
 			len(one.Bytes), wire.MaxSubmissionBytes)
 	}
-	if s.table.intake.Add(-int64(admission.Cost(len(one.Bytes)))) < 0 {
+	if !s.table.cfg.Admission.MayEnter(s.caller, len(one.Bytes)) {
 		return nil, wire.ID{}, admission.ErrOverloaded
 	}
 	n, f := s.table.cfg.Network, new(flight)

@@ -24,6 +24,9 @@ const (
 	// askedAtOnce is how many of a read's questions executors have at a time. The next is asked when one is answered,
 	// so a read that turns out too large, or is cancelled, has made them produce at most MaxAnswerBytes in vain.
 	askedAtOnce = MaxAnswerBytes / wire.MaxAnswerBytes
+	// overloadedQuestions may be open while submissions queue in the gateway, since reads share its turns with them. A
+	// caller may always have one read on each chain.
+	overloadedQuestions = 512
 	// questionBytes and argumentCopies are what a read takes of its caller's memory, beside its answers.
 	questionBytes, argumentCopies = 4 << 10, 4
 )
@@ -198,6 +201,11 @@ func (s *reads) begin(r *read) ask.Cancel {
 }
 
 func (s *reads) admit(r *read) *refusal.Error {
+	if s.view.Overloaded && s.budget.total() >= overloadedQuestions && slices.ContainsFunc(r.Questions, func(q Question) bool {
+		return s.budget.held[holder{q.Chain, r.caller}] > 0
+	}) {
+		return errOverloaded
+	}
 	if len(r.Questions) == 0 || len(r.Questions) > MaxQuestions || r.Mode > ReadProvisional {
 		return refusal.New(refusal.Malformed, "a read needs a known mode and from 1 to %d questions", MaxQuestions)
 	}

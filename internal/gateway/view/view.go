@@ -22,7 +22,7 @@ type View struct {
 	Wide bool
 	// Nearest is the sequencer from which slots come.
 	Nearest uint8
-	// Overloaded is set while the gateway's window is narrowed.
+	// Overloaded is set while submissions queue in the gateway's window.
 	Overloaded bool
 	// Chains is indexed by wire.ChainID, and has every chain of the registry.
 	Chains []Chain
