@@ -82,7 +82,7 @@ func (d *dispatcher) admit(r *request) *Error {
 	r.deadline = now + d.options.Timeout
 	if l, rank := d.fleet().choose(r.route, 0, now); l == nil {
 		d.schedule(r, now)
-	} else if e := l.pauses.find(r.read != nil, r.chains, now); e == nil {
+	} else if e := l.pauses.stopping(r, now); e == nil {
 		d.attach(r, l, rank, now)
 	} else if wait, again := d.afterFailure(&r.failover, e, now); again {
 		d.schedule(r, now+wait)
@@ -196,7 +196,7 @@ func (d *dispatcher) leave(l *link, now time.Duration) {
 // refuse handles a gateway's refusal of r's attempt.
 func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 	l := r.link
-	if e.Code == CodeOverloaded && e.Retryable {
+	if e.Retryable && (e.Code == CodeOverloaded || (e.Code == CodeChainLagging && r.submission != nil)) {
 		l.pauses.begin(traffic{r.read != nil, d.causeOf(e).chain}, e, r.began, now)
 	}
 	if r.release(); l.submissions == 0 {

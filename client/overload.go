@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// Under overload the client has two rules. It backs off: a gateway that says "overloaded" gets no such traffic for a
-// moment. And retries have a budget, so that they add little to the load that caused them.
+// Under overload the client has two rules. It backs off: a gateway that says that it or a chain is full gets no such
+// traffic for a moment. And retries have a budget, so that they add little to the load that caused them.
 
 // longestPause is that moment. It is long beside the time that a refusal takes to come back, so that little is sent in
 // vain, and short beside the work that a full gateway holds, so that the gateway does not run dry.
@@ -40,7 +40,7 @@ type traffic struct {
 	chain ChainID
 }
 
-// pauses has the traffic that one gateway has refused as overloaded. The client refuses it in the gateway's place, so a
+// pauses has the traffic that one gateway has refused for lack of room. The client refuses it in the gateway's place, so a
 // flood neither waits in the stream's buffers nor takes the gateway's time.
 type pauses struct {
 	byTraffic map[traffic]*pause
@@ -63,6 +63,16 @@ func (p *pauses) begin(t traffic, e *Error, began, now time.Duration) {
 	}
 	until := now + min(e.RetryAfter, longestPause)
 	p.byTraffic[t], p.until = &pause{*e, until}, max(p.until, until)
+}
+
+// stopping is find for a request. A submission that may be ordered already is never stopped, and one that was sent in an
+// earlier call is not for a lagging chain, since the gateway may have its outcome.
+func (p *pauses) stopping(r *request, now time.Duration) *Error {
+	e := p.find(r.read != nil, r.chains, now)
+	if e == nil || r.exposed() || (r.resend && e.Code == CodeChainLagging) {
+		return nil
+	}
+	return e
 }
 
 // find returns the refusal that stands for traffic on these chains, or nil. It is not to be changed.

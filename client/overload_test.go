@@ -137,13 +137,27 @@ func TestOneChainsRetriesLeaveAnothersBudgetAlone(t *testing.T) {
 		gateways := newFakes(t, crowded(client.CodeChainLagging, "chain-1", time.Second))
 		c, s := dial(t, gateways, client.Options{}), build(t, "chain-1")
 		for range 2 * 4096 {
-			require.NoError(t, c.Send(s, client.Watch{}))
+			_ = c.Send(s, client.Watch{}) // half are refused
 		}
 		settle()
 		gateways[0].set(crowded(client.CodeChainLagging, "chain-2", overloadPause))
+		time.Sleep(overloadPause)
 		wait := sendAll(t, c, 20, "chain-1")
 		settle()
 		gateways[0].set(commits)
 		require.NoError(t, wait())
+	})
+}
+
+func TestALaggingChainIsPausedButForResends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := newFakes(t, commits)
+		c, earlier := dial(t, gateways, client.Options{RetryFor: -1}), build(t, "chain-1")
+		mustCommit(t, c, earlier)
+		gateways[0].set(crowded(client.CodeChainLagging, "chain-1", overloadPause))
+		require.Error(t, sendAll(t, c, 1, "chain-1")())
+		gateways[0].set(commits)
+		requireError(t, c.Send(build(t, "chain-1"), client.Watch{}), client.CodeChainLagging, true)
+		mustCommit(t, c, earlier)
 	})
 }

@@ -19,6 +19,7 @@ type request struct {
 
 	attempt
 	failover
+	resend   bool // the submission was sent in an earlier call
 	finished bool
 	overdue  int // attempts that were given up as too slow
 	deadline time.Duration

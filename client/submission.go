@@ -18,6 +18,8 @@ type Submission struct {
 	encoded []byte
 	// abroad is set once anyone else may have it with all its signatures.
 	abroad atomic.Bool
+	// sent is set once a client has sent it.
+	sent atomic.Bool
 }
 
 // markTurnedAway completes the error of a call none of whose attempts was taken, as far as gateways say.

@@ -67,7 +67,7 @@ func (c *Client) send(s *Submission, w Watch, options []SendOption) (*request, e
 	if missing := s.Unsigned(); len(missing) > 0 {
 		return nil, refused(CodeBadSignature, "%s has not signed", missing[0])
 	}
-	r := &request{submission: s, watch: w, size: len(s.encoded), route: c.routeOf(s)}
+	r := &request{submission: s, watch: w, size: len(s.encoded), route: c.routeOf(s), resend: s.sent.Load()}
 	chosen, err := c.via(options)
 	if err != nil {
 		return nil, err

@@ -33,7 +33,7 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 		if r == nil {
 			continue
 		}
-		if e := l.pauses.find(r.read != nil, r.chains, now); e != nil {
+		if e := l.pauses.stopping(r, now); e != nil {
 			r.began = 0 // so that it begins no pause of its own
 			d.refuse(r, e, now)
 			continue
@@ -45,6 +45,7 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 			continue
 		}
 		r.submission.abroad.Store(true)
+		r.submission.sent.Store(true)
 		f.Submits = append(f.Submits,
 			frame.Submit{Tag: r.tag, Submission: r.submission.encoded, Provisional: r.watch.Provisional != nil})
 	}
