@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/internal/api/access"
@@ -14,9 +15,9 @@ import (
 const (
 	// maxOpenReads bounds one stream's unanswered reads. More are refused.
 	maxOpenReads = 1 << 18
-	// maxPostedBytes bounds the requests that wait for the core, counting itemBytes for each. At that many the stream
-	// is not read until the core has taken them.
-	maxPostedBytes = 1 << 20
+	// maxPostedBytes bounds the reads and cancels that wait for the core. Past it, reads are refused. The session bounds
+	// the submissions.
+	maxPostedBytes = 4 << 20
 	// pace is the least time between replies while several requests are open, so that they share each reply's cost.
 	pace = 2 * time.Millisecond
 	// heartbeat is the longest silence on a stream that has open tags, or that was used within the last linger.
@@ -68,7 +69,8 @@ type stream struct {
 	caller  *access.Caller
 	session gateway.Session
 	outbox  *outbox
-	posted  int // bytes, since the reader last waited for the core
+	memory  *access.Lease
+	posted  atomic.Int64 // bytes
 
 	reads map[uint64]gateway.Cancel // by tag; touched only in events, and nil once the stream has ended
 }
@@ -82,7 +84,8 @@ func (s *service) serveStream(ctx context.Context, c carrier) error {
 	}
 	defer end(nil)
 	st := &stream{service: s, carrier: c, caller: callerOf(ctx), reads: map[uint64]gateway.Cancel{}}
-	st.outbox = newOutbox(meterOf(ctx).lease, s.metrics, func() { end(s.metrics.full("unread replies")) })
+	st.memory = meterOf(ctx).lease
+	st.outbox = newOutbox(st.memory, s.metrics, func() { end(s.metrics.full("unread replies")) })
 	defer st.outbox.close()
 	st.session = s.core.Open(st.caller, st.outbox.putUpdates)
 	go func() {
@@ -113,16 +116,27 @@ func (st *stream) read(ctx context.Context) error {
 	return nil
 }
 
-// enter hands a message to the core, as one event. Refusals need none, so they do not wait for an overloaded core.
+// enter hands a message to the core, as one event. It refuses what a slow core has no room for, and does not wait:
+// requests would then queue unread, where no window of the gateway sees them.
 func (st *stream) enter(req *request) {
-	arrived, bytes := time.Now(), st.afford(req)
-	submit, refused := st.session.Check(arrived, req.submits)
+	st.afford(req)
+	submit, refused := st.session.Check(time.Now(), req.submits)
 	st.outbox.putUpdates(refused)
-	if submit == nil && len(req.reads)+len(req.cancels) == 0 {
+	reads, cancels, post := req.reads, req.cancels, st.post
+	bytes := postedBytes(reads, cancels)
+	if no := st.hold(bytes); no != nil {
+		for i := range reads {
+			st.outbox.putAnswer(reads[i].tag, nil, no)
+		}
+		if reads, bytes = nil, 0; len(cancels) > 0 {
+			post = st.do // these cannot be refused
+		}
+	}
+	if submit == nil && len(reads)+len(cancels) == 0 {
 		return
 	}
-	reads, cancels := req.reads, req.cancels
-	event := func() {
+	post(func() {
+		st.release(bytes)
 		for i := range reads {
 			st.startRead(&reads[i])
 		}
@@ -130,29 +144,52 @@ func (st *stream) enter(req *request) {
 			submit()
 		}
 		st.cancel(cancels)
-	}
-	if st.posted += bytes + (len(req.submits)+len(reads)+len(cancels))*itemBytes; st.posted < maxPostedBytes {
-		st.post(event)
-		return
-	}
-	st.do(event)
-	st.posted = 0
+	})
 }
 
-// afford refuses the requests for which the caller has no quota left, and takes them out. It returns the bytes that
-// all had.
-func (st *stream) afford(req *request) int {
-	submitted, asked := 0, 0
-	for _, s := range req.submits {
-		submitted += len(s.Bytes)
+func postedBytes(reads []taggedRead, cancels []uint64) int {
+	bytes := len(reads) * itemBytes
+	if len(cancels) > 0 {
+		bytes += itemBytes + 8*len(cancels)
 	}
-	for _, r := range req.reads {
-		for _, q := range r.Questions {
-			asked += itemBytes + len(q.Query) + len(q.Args)
+	for i := range reads {
+		for _, q := range reads[i].Questions {
+			bytes += itemBytes/4 + len(q.Query) + len(q.Args)
 		}
 	}
-	if st.caller.Spend(len(req.submits)+len(req.reads), submitted) {
-		return submitted + asked
+	return bytes
+}
+
+// hold takes room for what waits for the core, until release. The first message always fits the stream's limit.
+func (st *stream) hold(bytes int) *refusal.Error {
+	if bytes == 0 {
+		return nil
+	}
+	if st.posted.Load() >= maxPostedBytes {
+		return st.metrics.full("reads that wait on one stream")
+	}
+	no := st.memory.Take(bytes)
+	if no == nil {
+		st.posted.Add(int64(bytes))
+	}
+	return no
+}
+
+func (st *stream) release(bytes int) {
+	if bytes > 0 {
+		st.posted.Add(-int64(bytes))
+		st.memory.Free(bytes)
+	}
+}
+
+// afford refuses the requests for which the caller has no quota left, and takes them out.
+func (st *stream) afford(req *request) {
+	bytes := 0
+	for _, s := range req.submits {
+		bytes += len(s.Bytes)
+	}
+	if st.caller.Spend(len(req.submits)+len(req.reads), bytes) {
+		return
 	}
 	submits, reads := req.submits[:0], req.reads[:0]
 	for _, r := range req.reads {
@@ -170,7 +207,6 @@ func (st *stream) afford(req *request) int {
 		}
 	}
 	req.submits, req.reads = submits, reads
-	return submitted + asked
 }
 
 // startRead, cancel and cancelAll run in events.
