@@ -47,8 +47,8 @@ chain's 0.033, 0.009 and 0.030.
 ### Who notices a failed primary
 
 A standby's own view is 0.1 s old, and a liar can tell it one thing and gateways another. So those who need the answer
-call it: a gateway that has one signature and no second, and a primary whose report is not admitted. Its own wait of
-0.25 s for the peers' word is only the last resort. It keeps half a second of results, so that it can answer for slots
+call it: a gateway that has one signature and no second, and a primary whose report is not admitted. Its own watch,
+for one peer's word coming 0.25 s after the other's, is only the last resort. It keeps half a second of results, so that it can answer for slots
 that it has already run.
 
 In the simulator a dead, slow or mute primary costs a transaction under 60 ms in all, once. On real processes at 15,000
@@ -60,6 +60,10 @@ once gave 237. Two later seconds, near the restarts, had over 580 ms on every ch
 admission, and a takeover lasted 0.25 s and doubled if the next came within 0.25 s. On a starved machine that kept nearly all
 standbys serving (2.2 of 8.1 cores), just when their saving counts most. Now the call waits a quarter longer than the slowest
 recent report, and a takeover starts at 0.1 s. The next run had the figures above, but was also less starved.
+
+That watch first counted from the slot's arrival. With `one-exchange.toml` at 80,000 a second both primaries lagged by 0.8 s,
+so the standby never rested, and took as much as they did (2.7 cores each; 65,000 final a second). It could not have
+brought an answer sooner. Now it waits for primaries that lag alike.
 
 **Cost.** A primary that vouches for sections and withholds its answers is found out only by resting. Each try delays a
 slot by 20 to 60 ms, at intervals that double up to 32 s. Any gateway can keep a standby serving, which costs what every replica cost before.

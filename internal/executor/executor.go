@@ -276,7 +276,7 @@ func (e *executor) EndTurn() time.Time {
 		return time.Time{}
 	}
 	now := e.Now()
-	e.duty.Review(now, e.inbox.WaitsSince())
+	e.duty.Review(now)
 	e.followDuty()
 	fetchAt := e.inbox.EndTurn(now, e.checkMode())
 	more, err := e.runSlots(now)
@@ -295,7 +295,7 @@ func (e *executor) EndTurn() time.Time {
 	}
 	e.keeper.EndTurn(now)
 	e.steerFollower(now)
-	return timing.Earliest(more, fetchAt, answerAt, e.reporter.Due(), e.duty.EndTurn(now, e.inbox.WaitsSince()))
+	return timing.Earliest(more, fetchAt, answerAt, e.reporter.Due(), e.duty.EndTurn(now, e.inbox.Unvouched()))
 }
 
 // followDuty catches up on what was kept back, when a standby takes over.

@@ -171,3 +171,24 @@ func TestAStandbyAtRestLeavesADeadSequencer(t *testing.T) {
 	w.load(600*time.Millisecond, 10)
 	require.InDelta(t, w.metric(primary, "outcomes_total"), w.metric(standby, "outcomes_total"), 100)
 }
+
+// A third replica at work would not make the answers come sooner, and would take CPU time from a machine that lacks it.
+func TestAStandbyRestsWhileBothPrimariesLagAlike(t *testing.T) {
+	t.Parallel()
+	w, first, second, standby := restingWorld(t, 9, 1)
+	var lag time.Duration
+	w.Distance = func(from, to *sim.Node) time.Duration {
+		if (from == first || from == second) && to == standby {
+			return lag
+		}
+		return 0
+	}
+	for ; lag < 600*time.Millisecond; lag += 20 * time.Millisecond {
+		w.load(100*time.Millisecond, 10)
+	}
+	require.Zero(t, w.metric(standby, "takeovers_total"))
+	w.gateway(0).Send(&wire.TakeOver{}, standby.ID)
+	w.load(3*time.Second, 10)
+	require.EqualValues(t, 1, w.metric(standby, "takeovers_total"))
+	require.EqualValues(t, 1, w.metric(standby, "resting"))
+}

@@ -68,7 +68,7 @@ type Inbox struct {
 	window struct{ slots, bytes, sections int }
 	// open has the window's sections that are not known to be right yet, oldest first.
 	open        []*section
-	waitsSince  time.Time
+	unvouched   sig.Hash
 	pushedSince time.Time // the first push after the last slot
 
 	pushed, fetched, invalid prometheus.Counter
@@ -88,7 +88,6 @@ type section struct {
 	coding  wire.Coding
 	gateway uint8
 	ref     wire.SectionRef
-	came    time.Time
 	fetchAt time.Time
 
 	body    *body
@@ -145,7 +144,7 @@ func (in *Inbox) Add(p *wire.ProvenSlice, happened time.Time) {
 		s.bytes += int(ref.Length)
 		s.sections = append(s.sections, section{
 			batch: batch.Root, coding: batch.Header.Coding, gateway: batch.Header.Lane.Gateway, ref: ref,
-			came: now, fetchAt: fetchAt,
+			fetchAt: fetchAt,
 		})
 	})
 	in.queue, in.pushedSince = append(in.queue, s), time.Time{}
@@ -217,14 +216,14 @@ func (in *Inbox) Unheard(now time.Time) bool {
 	return in.AwaitsOrder(now) && !in.pushedSince.IsZero() && now.Sub(in.pushedSince) > orderWithin
 }
 
-// WaitsSince is when the oldest section came that waits for the peers, or zero.
-func (in *Inbox) WaitsSince() time.Time { return in.waitsSince }
+// Unvouched is the root of the oldest section that waits for the peers, or zero.
+func (in *Inbox) Unvouched() sig.Hash { return in.unvouched }
 
 // EndTurn finds the bytes of the window's sections, and starts their checks. All that one turn finds is checked
 // together, since a signature costs several times more alone than in a group.
 func (in *Inbox) EndTurn(now time.Time, mode Mode) (deadline time.Time) {
 	in.widen()
-	in.waitsSince = time.Time{}
+	in.unvouched = sig.Hash{}
 	open := in.open[:0]
 	for _, s := range in.open {
 		if s.dropped || (s.body != nil && s.body.opened && !s.body.wrong) {
@@ -302,7 +301,7 @@ func (in *Inbox) start(s *section, mode Mode) {
 	s.body.vouched = in.peers.Vouched(s.ref.Root)
 	if s.body.vouched || mode != Vouched {
 		in.checker.add(s.body)
-	} else if in.waitsSince.IsZero() {
-		in.waitsSince = s.came
+	} else if in.unvouched == (sig.Hash{}) {
+		in.unvouched = s.ref.Root
 	}
 }

@@ -19,10 +19,13 @@ import (
 )
 
 const (
-	// wordTimeout is how long a standby at rest lets a section wait for the primaries' word. They may hold it back
-	// for vouchLatest. It goes to rest only once a word has come within wordInTime, which is less, so that a primary
+	// A standby at rest takes over once one primary's word for a section is wordTimeout later than another's. They may
+	// hold it back for vouchLatest. It goes to rest only if they are within wordInTime, which is less, so that a primary
 	// that is nearly too slow does not make it flap.
 	wordTimeout, wordInTime = 250 * time.Millisecond, 150 * time.Millisecond
+	// Primaries that lag alike are waited for, since a third replica would not bring their answers sooner. But nobody
+	// vouches for a section with a malformed entry, so that wait ends after silenceTimeout.
+	silenceTimeout = time.Second
 	// relapse is how soon after going to rest a takeover counts as the same trouble.
 	relapse = 150 * time.Millisecond
 	// With a peer further away than nearby, the first answers to reach a gateway may be the standby's, so it never
@@ -44,12 +47,25 @@ type Duty struct {
 	restedAt   time.Time
 	serveUntil time.Time
 	relapses   int
-	// sample is a section that a serving standby has checked, by which it sees whether the primaries keep up.
-	sample    sig.Hash
-	sampledAt time.Time
+	// watched shows a standby whether the primaries keep up. At rest it is the oldest section that waits for them, and
+	// otherwise one that the standby has checked.
+	watched watched
 
 	atRest    prometheus.Gauge
 	takeovers prometheus.Counter
+}
+
+type watched struct {
+	root    sig.Hash
+	since   time.Time // zero if no section is watched
+	unheard time.Time // the last turn at which no primary had vouched for it
+}
+
+func watch(root sig.Hash, now time.Time) watched {
+	if root == (sig.Hash{}) {
+		return watched{}
+	}
+	return watched{root, now, now}
 }
 
 // New returns the duty of a replica that has just started. A standby serves until it has seen the primaries at work.
@@ -69,8 +85,8 @@ func (d *Duty) Resting() bool { return d.resting }
 func (d *Duty) Checked(root sig.Hash, entries int) {
 	if !d.peers().Standby(d.cfg.Self.Index) {
 		d.note(root, entries)
-	} else if d.sampledAt.IsZero() {
-		d.sample, d.sampledAt = root, d.cfg.Now()
+	} else if d.watched.since.IsZero() && !d.resting {
+		d.watched = watch(root, d.cfg.Now())
 	}
 }
 
@@ -86,23 +102,33 @@ func (d *Duty) TakeOver() {
 		d.relapses = 0
 	}
 	d.resting, d.serveUntil = false, now.Add(service.Pause(d.relapses))
+	d.watched = watched{}
 	d.atRest.Set(0)
 	d.takeovers.Inc()
 }
 
-// Review decides whether to rest in this turn. waitsSince is when the oldest section came that lacks the primaries'
-// word, or zero.
-func (d *Duty) Review(now, waitsSince time.Time) {
-	switch {
+// Review decides whether to rest in this turn.
+func (d *Duty) Review(now time.Time) {
+	if !d.peers().Standby(d.cfg.Self.Index) { // the committee may have changed
+		d.TakeOver()
+		return
+	}
+	w := &d.watched
+	if w.since.IsZero() {
+		return
+	}
+	if d.count(w.root) == 0 && now.Sub(w.since) < silenceTimeout {
+		w.unheard = now
+	}
+	switch skew := now.Sub(w.unheard); {
 	case d.resting:
-		if timing.Due(wordDue(waitsSince), now) || !d.peers().Standby(d.cfg.Self.Index) {
+		if !d.Vouched(w.root) && skew >= wordTimeout {
 			d.TakeOver()
 		}
-	case d.sampledAt.IsZero():
-	case now.Sub(d.sampledAt) > wordInTime:
-		d.sampledAt = time.Time{}
-	case d.Vouched(d.sample):
-		d.sampledAt = time.Time{}
+	case skew > wordInTime:
+		*w = watched{}
+	case d.Vouched(w.root):
+		*w = watched{}
 		if !now.Before(d.serveUntil) && d.peersAreNear() {
 			d.resting, d.restedAt = true, now
 			d.atRest.Set(1)
@@ -110,13 +136,20 @@ func (d *Duty) Review(now, waitsSince time.Time) {
 	}
 }
 
-// EndTurn sends a primary's word, and its call for the standbys, if they are due. waitsSince is as in Review.
-func (d *Duty) EndTurn(now, waitsSince time.Time) (deadline time.Time) {
+// EndTurn sends a primary's word, and its call for the standbys, if they are due. unvouched is the root of the oldest
+// section that waits for the primaries' word, or zero.
+func (d *Duty) EndTurn(now time.Time, unvouched sig.Hash) (deadline time.Time) {
+	if d.resting && unvouched != d.watched.root {
+		d.watched = watch(unvouched, now)
+	}
+	if d.resting && !d.watched.since.IsZero() {
+		deadline = d.watched.unheard.Add(wordTimeout)
+	}
 	if timing.Due(d.reports.due(), now) {
 		d.reports.called = true
 		d.cfg.Send(&wire.TakeOver{}, d.standbys...)
 	}
-	return timing.Earliest(d.tell(now), d.reports.due(), wordDue(waitsSince))
+	return timing.Earliest(d.tell(now), d.reports.due(), deadline)
 }
 
 // Reported is told of each report that this replica sends as soon as its slot has run.
@@ -133,13 +166,6 @@ func (d *Duty) Delivered(reports []wire.Report) {
 			d.reports.admitted(reports[i].Slot, d.cfg.Now())
 		}
 	}
-}
-
-func wordDue(waitsSince time.Time) time.Time {
-	if waitsSince.IsZero() {
-		return waitsSince
-	}
-	return waitsSince.Add(wordTimeout)
 }
 
 func (d *Duty) peersAreNear() bool {

@@ -68,14 +68,17 @@ func (w *words) Hear(seat uint8, m *wire.WellFormed) {
 }
 
 // Vouched reports whether a quorum of peers has found every entry of a section well formed.
-func (w *words) Vouched(root sig.Hash) bool {
-	missing := w.peers().Quorum
+func (w *words) Vouched(root sig.Hash) bool { return w.count(root) >= w.peers().Quorum }
+
+// count is how many peers have vouched for a section.
+func (w *words) count(root sig.Hash) (peers int) {
+	w.peers()
 	for i := range w.heard {
 		if w.heard[i].newer[root] || w.heard[i].older[root] {
-			missing--
+			peers++
 		}
 	}
-	return missing <= 0
+	return peers
 }
 
 func (w *words) note(root sig.Hash, entries int) {
