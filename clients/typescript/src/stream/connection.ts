@@ -212,7 +212,7 @@ export function claimOf({ groups }: frames.Reply, ending: frames.Reply["endings"
 
 /** A page may give a URL that is relative to its own. */
 function streamUrl(url: string): string {
-  const page = "location" in globalThis ? location.href : undefined;
+  const page = (globalThis as { location?: Location }).location?.href;
   return new URL(`${url.replace(/\/$/, "")}/stream`, page).href.replace(/^http/, "ws");
 }
 

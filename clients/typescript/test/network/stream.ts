@@ -1,16 +1,19 @@
 import assert from "node:assert/strict";
 import { request } from "node:http";
+import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 
+import { build } from "esbuild";
 import { WebSocket } from "ws";
 
 import { Client, Key, type ProvisionalLeg } from "../../src/index.js";
 import { protocol } from "../../src/stream/frames.js";
 import { defaultTransport } from "../../src/transport.js";
 import { replyWith } from "../bridge.js";
-import { balances, type LocalNetwork, payTwice, rejectsWith, serve } from "../support.js";
+import { needsBrowser, openPage } from "../browser.js";
+import { balances, type LocalNetwork, packageDir, payTwice, rejectsWith, serve } from "../support.js";
 
-export function testStream({ client: { network }, url, alice }: LocalNetwork): void {
+export function testStream({ client: { network }, url, alice, genesis }: LocalNetwork): void {
   const through = (gateway: string, options = {}) =>
     new Client(network, { gateways: [gateway], retryForMs: 100, ...options });
   const pay = (client: Client, to = Key.generate()) => client.submit(client.build(payTwice(to, 1, 1), alice));
@@ -20,7 +23,7 @@ export function testStream({ client: { network }, url, alice }: LocalNetwork): v
     serve(
       t,
       (incoming, response) => {
-        const headers = { "content-type": incoming.headers["content-type"] ?? "" };
+        const headers = { ...incoming.headers, connection: "close", upgrade: "" };
         const passed = request(`${url}${incoming.url ?? ""}`, { method: incoming.method, headers }, (answer) => {
           answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers));
         });
@@ -29,14 +32,35 @@ export function testStream({ client: { network }, url, alice }: LocalNetwork): v
       onStream,
     );
 
+  const passUpgrade = (near: WebSocket) => {
+    const far = new WebSocket(`${url}/stream`, protocol).on("message", (data) => near.send(data));
+    near.pause();
+    far.on("open", () => near.resume());
+    near.on("message", (data) => far.send(data)).on("close", () => far.close());
+  };
+
+  test("a page works through a proxy, and is told of one that passes no upgrades", needsBrowser, async (t) => {
+    const entryPoints = [join(packageDir, "dist/src/index.js")];
+    const { outputFiles } = await build({ entryPoints, bundle: true, globalName: "harborline", write: false });
+    const page = await openPage(t, []);
+    await page.goto(await serve(t, (_, response) => response.end()));
+    await page.addScriptTag({ content: outputFiles[0]?.text });
+    const payThrough = (gateway: string) =>
+      page.evaluate<string>(`(async ({ Client, Key }) => {
+        const client = await Client.connect(${JSON.stringify(genesis)}, { gateways: ["${gateway}"], retryForMs: 100 });
+        const pay = () => client.build(${JSON.stringify(payTwice(alice, 1, 1))}, Key.fromSeed("${alice.exportSeed()}"));
+        const outcomes = await Promise.all(Array.from({ length: 100 }, () => client.submit(pay())));
+        return [...new Set(outcomes.map(({ reason }) => reason.cause))].join();
+      })(harborline)`);
+    assert.equal(await payThrough(await plainProxy(t, passUpgrade)), "committed");
+    await assert.rejects(payThrough(await plainProxy(t)), /unavailable.*WebSocket.*proxy/);
+  });
+
   test("many requests share one stream through a proxy, in the order in which they were made", async (t) => {
     let streams = 0;
     const gateway = await plainProxy(t, (near) => {
-      const far = new WebSocket(`${url}/stream`, protocol).on("message", (data) => near.send(data));
       streams++;
-      near.pause();
-      far.on("open", () => near.resume());
-      near.on("message", (data) => far.send(data)).on("close", () => far.close());
+      passUpgrade(near);
     });
     const [client, shop] = [through(gateway), Key.generate()];
     const legs = [{ chain: "payments", method: "transfer", args: { to: shop.account, amount: 1 } }];
