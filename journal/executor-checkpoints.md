@@ -8,7 +8,7 @@ more (estimated, not built). Saving the whole state now and then is cheap, but a
 
 **Choice.** Every three seconds, one segment with the merged changes, the new ids and a record for each slot. The first
 base is the genesis data, which is never copied. When the stored changes pass four times the live state, later
-checkpoints each carry 2 MB of a walk over it, and then the older ones are deleted. A peer's snapshot is the same parts,
+checkpoints each carry a part of a walk over it (2 MB, or half their changes), and then the older ones are deleted. A peer's snapshot is the same parts,
 read the same way.
 
 A call takes about 100 bytes on disk. Most of that does not compress: 32 bytes of id in the outcome, 8 in the index, and

@@ -60,7 +60,7 @@ programs differed by 0.6%.
 
 Not built:
 
-- **Eight signatures at once with AVX-512.** I estimate 5 µs a check in place of 15 to 45, for gateways too, which is the
+- **[Eight signatures at once with AVX-512](signature-checks.md).** I estimate 5 µs a check in place of 15 to 45, for gateways too, which is the
   largest gain left. No library that we could use has it, and roots should not depend on curve arithmetic of our own.
 - **Updating the tree only every few slots**, with a hash of the changes in between: about 3%, by estimate, and each
   snapshot would need the old values too.

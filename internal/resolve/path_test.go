@@ -173,7 +173,7 @@ func cpuTime(tb testing.TB) int64 {
 	return own.Utime.Nano() + own.Stime.Nano()
 }
 
-// BenchmarkPath times a call from its section to its checkpoint, on chains with 200,000 to 400,000 accounts. Give it
+// BenchmarkPath times a call from its section to its checkpoint, with half a million users on four chains. Give it
 // a count, such as -benchtime 100000x, since making the traffic takes longer than running it.
 func BenchmarkPath(b *testing.B) {
 	config := peakTraffic()
