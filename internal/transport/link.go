@@ -128,6 +128,7 @@ func (l *link) check(c *conn, now time.Time) bool {
 // socketState is what TCP knows of a connection. It is zero on systems that do not tell.
 type socketState struct {
 	roundTrip    time.Duration // the least of the last minutes, or zero
+	queueing     time.Duration // how much longer it has lately taken
 	resent       uint32        // packets, in all
 	window, room int           // bytes: the congestion window, and what it would let out now
 	// vanished says that the peer's machine has left a second of retries unanswered. TCP would back off for as long as

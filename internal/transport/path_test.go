@@ -147,6 +147,13 @@ func TestAFullLinkAddsConnectionsUpToItsLimitAndDropsWhatIsStale(t *testing.T) {
 	require.Len(t, p.link.striping.extras, maxExtras)
 }
 
+func TestNoConnectionsAreAddedToAPathWithAQueue(t *testing.T) {
+	p := newTestPath(t, 80*time.Millisecond)
+	p.state.resent, p.state.queueing = 1, 2*mostQueueing
+	p.exchange(&wire.Hurry{})
+	require.Zero(t, p.link.striping.dialling+len(p.link.striping.extras))
+}
+
 func TestAVanishedPeerIsRedialled(t *testing.T) {
 	for _, striped := range []bool{false, true} {
 		p := newTestPath(t, 80*time.Millisecond)

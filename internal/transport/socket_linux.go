@@ -49,6 +49,7 @@ func inspect(fd int) (state socketState) {
 	}
 	if info.Min_rtt <= info.Rtt {
 		state.roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+		state.queueing = time.Duration(info.Rtt-info.Min_rtt) * time.Microsecond
 	}
 	if info.Notsent_bytes == 0 {
 		inFlight := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans) // tcp_packets_in_flight

@@ -21,6 +21,10 @@ const (
 	maxExtras     = 31
 	maxBulkExtras = 7
 
+	// mostQueueing is how far the round trip may exceed its least for connections to be added. Past it the path or a
+	// machine is full, and handshakes would only add to its load. A delayed acknowledgement takes 40 ms.
+	mostQueueing = 60 * time.Millisecond
+
 	// staleAfter is how long a message may wait for room. By then its core has sent it again, or has no use for it.
 	staleAfter     = time.Second
 	bulkStaleAfter = 10 * time.Second
@@ -28,14 +32,16 @@ const (
 	dealEvery = 4 * time.Millisecond
 
 	// The largest messages that are sent twice. Shards and sections are most of all bytes, and quorums hide their delays.
-	urgentBytes        = 64 << 10
-	urgentPayloadBytes = 4 << 10
+	urgentBytes     = 64 << 10
+	urgentPushBytes = 4 << 10
 )
 
 func isUrgent(class Class, m wire.Message, bytes int) bool {
 	switch m.(type) {
-	case *wire.Store, *wire.Push:
-		return bytes <= urgentPayloadBytes
+	case *wire.Store: // a gateway takes those that a later one has passed in the queue for lost
+		return false
+	case *wire.Push:
+		return bytes <= urgentPushBytes
 	}
 	return class != Bulk && bytes <= urgentBytes
 }
@@ -95,7 +101,11 @@ func (s *striping) grow(more int, now time.Time) {
 		return
 	}
 	l, t := s.link, s.link.transport
-	s.dialling, s.growAt = min(more, s.limit-len(s.extras)), now.Add(redial.Most/2)
+	s.growAt = now.Add(checkEvery)
+	if l.inspect(l.newest, now).queueing > mostQueueing {
+		return
+	}
+	s.dialling = min(more, s.limit-len(s.extras))
 	for range s.dialling {
 		go func() {
 			c, err := t.dial(s.ctx, l.linkID, true)
