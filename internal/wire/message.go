@@ -43,7 +43,11 @@ func AppendMessage(buf []byte, m Message) []byte {
 // IsBulk reports whether a message carries history or repairs. Those have links of their own, so that nothing that a
 // slot waits for queues behind them.
 func IsBulk(m Message) bool {
-	switch m.(type) {
+	switch m := m.(type) {
+	case *Views: // a few blocks fill a gap that a vote waits for
+		return len(m.Blocks) > 4
+	case *SpanShare: // a short one is most likely for a live watcher
+		return len(m.Data) > ShortSpanBytes
 	case *History, *Shards, *SnapshotPart, *Records, *FoundSlices:
 		return true
 	}
