@@ -20,3 +20,35 @@ average near 100, so only the direction is certain):
 
 **Open.** Running calls and read rounds exclude each other, which [shows on a slow machine](executor-cpu.md). Views that
 stay valid while slots run would lift that, at the price of a versioned table.
+
+## Budgets
+
+**Problem.** A round was 144 queries whatever they cost. One read of 1,024 `audit` queries stalled a chain for 2 s, and four
+callers got half of its submissions refused (measured on 0.1.0, and not again). Three limits in the gateway followed the
+load of submissions, and none knew what a query costs or who had asked.
+
+**Choice.** A round is one Work, and ends at a cost of 1 ms by fuel and bytes. It also ends after 3 ms by the clock, since
+a query can be slow without fuel. The gateway names each read's caller, and the executor serves first those that have
+used least. Callers in debt share half of the time. One bound a chain, of which a caller gets at most half, replaces the
+gateway's limits. A limit on one read's fuel was left out: a heavy read is only slow, and fails only if it outlasts the 1,024 slots that
+executors keep.
+
+On running processes, four callers with 1,024 `audit` queries each over 20,000 accounts took the p99 of 300 payments a second
+from 25 to 49 ms, and none was refused (one run).
+
+The price is that a chain's queries get half a core of each replica, where they could take six.
+
+**What failed.** Heavy readers still made others wait 84 ms in place of 22, in the simulator. An executor that made a
+heavy caller wait looked dead to the gateway, which sent everyone's reads to the standby. Now only one that was outvoted,
+or has served nothing at all meanwhile, is asked last. And those four readers were told after 5 s that too few executors
+answer, so a question is no longer given up while others of its read are being answered.
+
+**Watchers** cost the gateway's processor, by showing outcomes as JSON. They share a third of its cores, and callers take
+turns. On a gateway with one core and 300 payments a second, one run each:
+
+| | payments' p99 |
+|---|---|
+| no watchers | 26 ms |
+| 100 that resume, in 0.1.0 (not measured again) | 9.7 s, and most were refused |
+| with the budget, which could be saved up for 100 ms | 122 ms |
+| with 5 ms, and spans of 16 KiB while it is in use | 40 ms |

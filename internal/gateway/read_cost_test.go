@@ -99,25 +99,21 @@ func TestHeavyReadsDelayNoOtherCaller(t *testing.T) {
 	writeAlone, readAlone := r.beside(time.Second)
 
 	const scanCost = 4 * time.Millisecond // nearly all its fuel
-	scans, mostAtOnce := map[wire.NodeID]int{}, 0
+	made, mostAtOnce := map[wire.NodeID]int{}, 0
 	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
 		if answers, ok := m.(*wire.Answers); ok {
-			before := scans[from.ID]
+			before := made[from.ID]
 			for _, a := range answers.Answers {
 				if string(a.Reading.Result) == "true" {
-					scans[from.ID]++
+					made[from.ID]++
 				}
 			}
-			mostAtOnce = max(mostAtOnce, scans[from.ID]-before)
+			mostAtOnce = max(mostAtOnce, made[from.ID]-before)
 		}
 		return m
 	}
 	for caller := range 4 {
-		req := gateway.ReadRequest{Memory: &memory{caller: fmt.Sprint(caller), limit: 1 << 30}}
-		for i := range gateway.MaxQuestions {
-			question := wire.Question{Query: "scan", Args: fmt.Append(nil, 15_000+i)}
-			req.Questions = append(req.Questions, gateway.Question{Chain: 2, Question: question})
-		}
+		req := scans(fmt.Sprint(caller), gateway.MaxQuestions)
 		w.on(0, func(g *gateway.Gateway) { g.Read(req, func(*gateway.ReadReply, *refusal.Error) {}) })
 	}
 	began := w.Elapsed()
@@ -125,8 +121,35 @@ func TestHeavyReadsDelayNoOtherCaller(t *testing.T) {
 	require.LessOrEqual(t, write, 2*writeAlone)
 	require.LessOrEqual(t, read, 2*readAlone)
 	require.LessOrEqual(t, mostAtOnce, 1, "a slot waits for one heavy query at most")
-	require.NotEmpty(t, scans)
-	for _, count := range scans {
+	require.NotEmpty(t, made)
+	for _, count := range made {
 		require.Less(t, time.Duration(count)*scanCost, (w.Elapsed()-began)*2/3, "they get about half of the time")
 	}
+}
+
+func TestHeavyReadsThatWaitTheirTurnAreAnswered(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	const callers = 8
+	answered, began := 0, w.Elapsed()
+	for caller := range callers {
+		req := scans(fmt.Sprint(caller), 64)
+		w.on(0, func(g *gateway.Gateway) {
+			g.Read(req, func(_ *gateway.ReadReply, no *refusal.Error) {
+				require.Nil(t, no)
+				answered++
+			})
+		})
+	}
+	require.True(t, w.RunUntil(15*time.Second, func() bool { return answered == callers }))
+	require.Greater(t, w.Elapsed()-began, 3*time.Second, "which is how long a silent chain is waited for")
+}
+
+// scans is a read of chain 2 whose queries each use nearly all their fuel.
+func scans(caller string, count int) gateway.ReadRequest {
+	req := gateway.ReadRequest{Memory: &memory{caller: caller, limit: 1 << 30}}
+	for i := range count {
+		question := wire.Question{Query: "scan", Args: fmt.Append(nil, 15_000+i)}
+		req.Questions = append(req.Questions, gateway.Question{Chain: 2, Question: question})
+	}
+	return req
 }

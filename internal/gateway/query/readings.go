@@ -20,6 +20,9 @@ const (
 	leastNudge = 4 * time.Millisecond
 )
 
+var errOutrun = refusal.New(refusal.Unavailable,
+	"the read's slot is no longer kept: the gateway is behind, or the queries take too long").After(retrySoon)
+
 // inquiry is one question of a read, put to a chain's executors.
 type inquiry struct {
 	read    *read
@@ -27,6 +30,7 @@ type inquiry struct {
 	chain   wire.ChainID
 	request uint64
 	since   time.Time // when it could first be answered
+	settled time.Time
 	closed  bool
 	widened bool
 
@@ -73,9 +77,21 @@ func newReadings(b *base, verifier *quorum.Verifier, executors *preference) *rea
 	s.asked = ask.NewTable(ask.Policy[uint64, *inquiry]{
 		Send: s.send, Life: questionLife,
 		Pause:  func(try int) time.Duration { return s.toAnswer.Timeout(readPause.Above(2*b.view.RoundTrip), try) },
-		GiveUp: func(_ uint64, q *inquiry) { s.fail(q.read, s.on(q.chain, errNoExecutors)) },
+		GiveUp: s.giveUp,
 	})
 	return s
+}
+
+// giveUp spares a read that still gets answers from the chain, since its caller's allowance may be what holds it up.
+func (s *readings) giveUp(request uint64, q *inquiry) {
+	now := s.cfg.Now()
+	if slices.ContainsFunc(q.read.inquiries, func(other inquiry) bool {
+		return other.chain == q.chain && now.Sub(other.settled) < questionLife
+	}) {
+		s.asked.Open(request, q, now)
+	} else {
+		s.fail(q.read, s.on(q.chain, errNoExecutors))
+	}
 }
 
 // needed is how many executors must agree. Provisional state differs between honest ones, so one speaks for it.
@@ -231,7 +247,7 @@ func (s *readings) tooOld(q *inquiry, executor uint8) {
 	case q.read.Mode == ReadExactly:
 		s.fail(q.read, s.on(q.chain, refusal.New(refusal.SlotTooOld, "the state of slot %d is no longer kept", q.read.slot)))
 	default:
-		s.fail(q.read, errStarting) // it is our newest slot that is old
+		s.fail(q.read, s.on(q.chain, errOutrun))
 	}
 }
 
@@ -289,6 +305,7 @@ func (s *readings) settle(q *inquiry, v *version, signatures []wire.TreeSignatur
 		s.toAnswer.Observe(min(s.cfg.Now().Sub(q.since), longestSample))
 	}
 	s.close(q, v)
+	q.settled = s.cfg.Now()
 	r := q.read
 	r.readings[q.index] = wire.SignedReading{Statement: v.reading, Signatures: signatures}
 	r.missing--
