@@ -63,7 +63,10 @@ recent report, and a takeover starts at 0.1 s. The next run had the figures abov
 
 That watch first counted from the slot's arrival. With `one-exchange.toml` at 80,000 a second both primaries lagged by 0.8 s,
 so the standby never rested, and took as much as they did (2.7 cores each; 65,000 final a second). It could not have
-brought an answer sooner. Now it waits for primaries that lag alike.
+brought an answer sooner. Now it waits for primaries that lag alike, which the simulator confirms. The next run finished
+73,000 a second, but its standby still served most of the time (2.75 cores, beside 3.1), and I did not find who called it.
+Gateways are the likely callers. A primary's loop took 0.68 of a core there, 0.51 of it in calls, and rounds of reads stop
+the calls for some of the rest. So that chain was near its serial limit.
 
 **Cost.** A primary that vouches for sections and withholds its answers is found out only by resting. Each try delays a
 slot by 20 to 60 ms, at intervals that double up to 32 s. Any gateway can keep a standby serving, which costs what every replica cost before.
