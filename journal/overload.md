@@ -1,5 +1,7 @@
 # More load than the network can carry
 
+The gateway's controllers that this page describes have since been [replaced by three rules](gateway.md).
+
 **Problem.** Past its capacity the network should keep finalizing at that capacity, with short waits for what it takes
 and a quick refusal for the rest, and be quick again once the flood ends. All runs here were on a shared 32-core machine
 with other work on it, one run each. One program finalized from 79,000 to 103,000 a second within ten minutes, so

@@ -23,37 +23,31 @@ type Session interface {
 	Close()
 }
 
-// Submission is what a session takes.
-type Submission = pending.Submission
-
-// Update and its fields' types are what a session is told. Package update describes them.
+// The gateway's methods take and give these types.
+//
+//nolint:revive // the parts describe them
 type (
+	Submission     = pending.Submission
 	Update         = update.Update
 	Stage          = update.Stage
 	Timing         = update.Timing
 	ProvisionalLeg = update.ProvisionalLeg
 	ChainOutcome   = update.ChainOutcome
-)
-
-// ReadMode and the following types are what the other methods take and give. The parts describe them.
-type (
-	ReadMode    = query.ReadMode
-	Question    = query.Question
-	Memory      = query.Memory
-	ReadRequest = query.ReadRequest
-	ReadReply   = query.ReadReply
-	LookupReply = query.LookupReply
-	FetchReply  = query.FetchReply
-	Section     = query.Section
-	SpanRequest = query.SpanRequest
-	SpanReply   = query.SpanReply
-
-	Status = admin.Status
-	Cancel = ask.Cancel
-
-	Pulse     = recent.Pulse
-	Finished  = recent.Finished
-	Latencies = recent.Latencies
+	ReadMode       = query.ReadMode
+	Question       = query.Question
+	Memory         = query.Memory
+	ReadRequest    = query.ReadRequest
+	ReadReply      = query.ReadReply
+	LookupReply    = query.LookupReply
+	FetchReply     = query.FetchReply
+	Section        = query.Section
+	SpanRequest    = query.SpanRequest
+	SpanReply      = query.SpanReply
+	Status         = admin.Status
+	Cancel         = ask.Cancel
+	Pulse          = recent.Pulse
+	Finished       = recent.Finished
+	Latencies      = recent.Latencies
 )
 
 // The stages of an Update.
