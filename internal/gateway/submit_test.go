@@ -223,3 +223,47 @@ func TestFullSequencersGiveAClearRefusal(t *testing.T) {
 	w.Run(3 * time.Second)
 	w.commits(time.Second, w.send(add(1)))
 }
+
+func TestProvisionalResultsComeOnlyOnRequestAndFromOneExecutor(t *testing.T) {
+	w := newWorld(t)
+	senders := map[wire.NodeID]bool{}
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if r, ok := m.(*wire.Results); ok && len(r.Provisional) > 0 {
+			senders[from.ID] = true
+		}
+		return m
+	}
+	w.plain = true
+	a := w.send(add(1), add(2))
+	w.commits(time.Second, a)
+	require.Equal(t, []gateway.Stage{gateway.Saved, gateway.Final}, a.stages())
+	require.Empty(t, senders)
+
+	w.plain = false
+	w.commits(time.Second, w.send(add(1), add(2)))
+	require.Len(t, senders, 2, "one for each chain")
+}
+
+func TestATagInUseIsRefusedAndACancelLeavesTheOtherTagsOfItsID(t *testing.T) {
+	w := newWorld(t)
+	raw, stages := codec.Encode(w.sign(time.Minute, add(1), add(2))), map[uint64][]gateway.Stage{}
+	var session gateway.Session
+	w.on(0, func(g *gateway.Gateway) {
+		session = g.Open(nil, func(updates []gateway.Update) {
+			for _, u := range updates {
+				stages[u.Tag] = append(stages[u.Tag], u.Stage)
+			}
+		})
+		submit, _ := session.Check(w.Now(), []gateway.Submission{
+			{Tag: 1, Bytes: raw}, {Tag: 2, Bytes: raw}, {Tag: 3, Bytes: raw}, {Tag: 2, Bytes: raw},
+		})
+		submit()
+	})
+	require.True(t, w.RunUntil(time.Second, func() bool { return len(stages[1]) > 0 }))
+	w.on(0, func(*gateway.Gateway) { require.Equal(t, 2, session.Cancel([]uint64{1, 9, 3, 1})) })
+	w.Run(time.Second)
+	require.Equal(t, map[uint64][]gateway.Stage{
+		1: {gateway.Saved}, 2: {gateway.Refused, gateway.Saved, gateway.Final}, 3: {gateway.Saved},
+	}, stages)
+	require.Zero(t, w.metric("watchers"))
+}

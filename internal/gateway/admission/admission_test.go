@@ -269,3 +269,15 @@ func TestCallersThatFloodGetEqualShares(t *testing.T) {
 		require.InEpsilon(t, 20*500, s.served, 0.2)
 	}
 }
+
+func TestOnlyAFloodingCallerIsRefusedBeforeItsTurn(t *testing.T) {
+	m := newModel(1)
+	m.saves = 400
+	m.run(4*time.Second, &source{count: 1000, caller: 1})
+	c, entered := m.gateways[0], 0
+	for c.MayEnter(1, 0) {
+		entered++
+	}
+	require.Equal(t, c.window.limit()-c.window.held, entered)
+	require.True(t, c.MayEnter(2, 0))
+}
