@@ -6,8 +6,10 @@ import { type HarborlineError, Unsent } from "./errors.js";
 
 const firstBackoffMs = 20;
 export const maxBackoffMs = 1_000;
-/** A longer pause would leave the gateway idle. */
-const maxPauseMs = 40;
+// A pause lasts so many times what its refusal took to come, so that little is sent in vain, but no longer than the
+// retry-after. A gateway that refuses promptly has a short queue, and the least pause does not let that run dry.
+const pauseTrips = 4;
+const leastPauseMs = 40;
 
 /** How long to wait after some failures: no less than the gateway asked, and spread over half as much again. */
 export function backoffMs(failures: number, retryAfterMs: number): number {
@@ -21,7 +23,7 @@ export interface Traffic {
 }
 
 /**
- * The traffic that one gateway has refused as overloaded. The client refuses it in the gateway's place, so a flood
+ * The traffic that one gateway has refused for lack of room. The client refuses it in the gateway's place, so a flood
  * neither waits in the stream's buffers nor takes the gateway's time.
  */
 export class Pauses {
@@ -29,13 +31,14 @@ export class Pauses {
   readonly #pauses = new Map<string, { refusal: HarborlineError; until: number }>();
   #until = 0;
 
-  /** Takes the refusal of an attempt. One that was on its way before the last pause ended says nothing new. */
-  begin({ kind, chains }: Traffic, refusal: HarborlineError, began: number, now: number): void {
+  /** Takes the error of an attempt, which came so long after that began. */
+  extend({ kind, chains }: Traffic, refusal: HarborlineError, tookMs: number, now: number): void {
+    if (refusal.code !== "overloaded" && (refusal.code !== "chain_lagging" || kind === "reads")) return;
     const { chain = "" } = refusal;
     if (chain !== "" && !chains.includes(chain)) return;
     const key = `${kind} ${chain}`;
-    if (began < (this.#pauses.get(key)?.until ?? 0)) return;
-    const until = now + Math.min(refusal.retryAfterMs, maxPauseMs);
+    const until = now + Math.min(Math.max(leastPauseMs, pauseTrips * tookMs), refusal.retryAfterMs, maxBackoffMs);
+    if (until <= (this.#pauses.get(key)?.until ?? 0)) return;
     this.#pauses.set(key, { refusal, until });
     this.#until = Math.max(this.#until, until);
   }

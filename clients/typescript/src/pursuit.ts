@@ -98,6 +98,7 @@ class Pursuit<T> {
   #lastError?: HarborlineError;
   /** An attempt that has ended may be ordered. */
   #exposed = false;
+  readonly #isResend: boolean;
 
   constructor(
     private readonly plan: Plan<T>,
@@ -105,6 +106,7 @@ class Pursuit<T> {
     private readonly reject: (error: unknown) => void,
   ) {
     this.#idle = [...plan.gateways];
+    this.#isResend = (plan.submission?.copies ?? 0) > 0;
     this.#endsAt = performance.now() + plan.timeoutMs;
   }
 
@@ -169,7 +171,7 @@ class Pursuit<T> {
     const attempt = new Attempt(gateway, network.changes, heard, this.#giveUp);
     this.#open.push(attempt);
     this.#schedule(Math.min(patienceMs * 2 ** (this.#open.length - 1), maxPatienceMs), true);
-    const paused = traffic && gateway.pauses.find(traffic, attempt.began);
+    const paused = this.#pauseFor(attempt);
     if (paused) {
       this.#retry(attempt, paused);
       return;
@@ -179,11 +181,19 @@ class Pursuit<T> {
       (cause: unknown) => {
         if (!this.#open.includes(attempt)) return;
         const error = fromAttempt(cause);
-        if (traffic && error.code === "overloaded")
-          gateway.pauses.begin(traffic, error, attempt.began, performance.now());
+        const now = performance.now();
+        if (traffic) gateway.pauses.extend(traffic, error, now - attempt.began, now);
         this.#retry(attempt, error);
       },
     );
+  }
+
+  /** No pause stops a submission that may be ordered. Nor does lag stop a resend, whose outcome the gateway may have. */
+  #pauseFor({ gateway, began }: Attempt): HarborlineError | undefined {
+    const { traffic, submission } = this.plan;
+    if (!traffic || (submission && (this.#exposed || this.#open.length > 1))) return undefined;
+    const refusal = gateway.pauses.find(traffic, began);
+    return this.#isResend && refusal?.code === "chain_lagging" ? undefined : refusal;
   }
 
   #succeed(winner: Attempt, value: T): void {

@@ -31,18 +31,21 @@ test("each cause of retries has an account, which time and answers fill again", 
   assert.deepEqual(drained(1_000_000), [4096, 4096, 8192, 256]);
 });
 
-test("a pause stops only the traffic that was refused, for its retry-after or 40 ms", () => {
+test("a pause stops only the traffic that was refused, for longer if the refusal was slow", () => {
   const pauses = new Pauses();
   const paused = (now: number) =>
     [on("a"), on("b"), on("b", "a"), { ...on("a"), kind: "reads" as const }].map((t) => !!pauses.find(t, now));
-  pauses.begin(on("a"), refusal("overloaded", "a", 30), 0, 80);
-  assert.deepEqual(paused(109), [true, false, true, false]);
-  pauses.begin(on("a"), refusal("overloaded", "a", 100), 5, 100); // it was on its way already
-  assert.deepEqual(paused(110), [false, false, false, false]);
-  pauses.begin(on("a"), refusal("overloaded", undefined, 60_000), 200, 200);
-  assert.deepEqual(paused(239), [true, true, true, false]);
-  assert.ok(pauses.find(on("a"), 239) instanceof Unsent);
-  assert.deepEqual(paused(240), [false, false, false, false]);
+  pauses.extend(on("a"), refusal("overloaded", "a", 100), 1, 0);
+  assert.deepEqual(paused(39), [true, false, true, false]);
+  assert.deepEqual(paused(40), [false, false, false, false]);
+  pauses.extend(on("a"), refusal("overloaded", undefined, 100), 20, 200);
+  pauses.extend(on("a"), refusal("overloaded", undefined, 100), 1, 201); // which does not shorten it
+  assert.deepEqual(paused(279), [true, true, true, false]);
+  assert.ok(pauses.find(on("a"), 279) instanceof Unsent);
+  assert.deepEqual(paused(280), [false, false, false, false]);
+  pauses.extend(on("b"), refusal("chain_lagging", "b", 100), 500, 300);
+  assert.deepEqual(paused(399), [false, true, true, false]);
+  assert.deepEqual(paused(400), [false, false, false, false]);
 });
 
 /** Sends requests to a gateway that refuses them all, with a budget of so many retries. */
@@ -73,4 +76,11 @@ test("an overloaded gateway is sent nothing more", async (t) => {
   await rejectsWith(gateway.send(1), "overloaded", "declined");
   await rejectsWith(gateway.send(0), "overloaded", "refused");
   assert.equal(gateway.asked, 1);
+});
+
+test("a lagging chain is still asked about a submission that was sent before", async (t) => {
+  t.mock.method(performance, "now", () => 1);
+  const gateway = refusing(() => refusal("chain_lagging", "a", 1_000), 0);
+  for (const copies of [1, 0, 1]) await rejectsWith(gateway.send(copies), "chain_lagging");
+  assert.equal(gateway.asked, 2);
 });
