@@ -86,3 +86,5 @@ a second the network then finalized 2,000 to 10,000 a second.
 
 The last run had 17.5 of the machine's 32 cores. Its waits are twice those of [the earlier rules](overload.md) on a free
 machine, and have to be measured again on one.
+
+`hot-chain-lags.toml`, cut to 20 s, refused 59,552 submissions, all for the exchange, and none of the other 418,000.
