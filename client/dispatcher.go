@@ -193,11 +193,11 @@ func (d *dispatcher) leave(l *link, now time.Duration) {
 	l.starvedSince, l.suspected = 0, 0
 }
 
-// refuse handles a gateway's refusal of r's attempt.
+// refuse handles a gateway's refusal of r's attempt, or that of a pause if it was not sent.
 func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 	l := r.link
-	if e.Retryable && (e.Code == CodeOverloaded || (e.Code == CodeChainLagging && r.submission != nil)) {
-		l.pauses.begin(traffic{r.read != nil, d.causeOf(e).chain}, e, r.began, now)
+	if r.sent && e.Retryable && (e.Code == CodeOverloaded || (e.Code == CodeChainLagging && r.submission != nil)) {
+		l.pauses.extend(traffic{r.read != nil, d.causeOf(e).chain}, e, now-r.began, now)
 	}
 	if r.release(); l.submissions == 0 {
 		l.starvedSince = 0

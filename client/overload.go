@@ -9,9 +9,9 @@ import (
 // Under overload the client has two rules. It backs off: a gateway that says that it or a chain is full gets no such
 // traffic for a moment. And retries have a budget, so that they add little to the load that caused them.
 
-// longestPause is that moment. It is long beside the time that a refusal takes to come back, so that little is sent in
-// vain, and short beside the work that a full gateway holds, so that the gateway does not run dry.
-const longestPause = 40 * time.Millisecond
+// That moment is pauseTrips times what the refusal took to come, so that little is sent in vain, but no longer than its
+// retry-after. A gateway that refuses promptly has a short queue, and leastPause does not let that run dry.
+const leastPause, pauseTrips = 40 * time.Millisecond, 4
 
 // Overloaded returns the error that Send would most likely return now for a submission on these chains, because its
 // gateway is overloaded, or else nil. A sender in a flood saves building and signing what would be refused.
@@ -43,26 +43,24 @@ type traffic struct {
 // pauses has the traffic that one gateway has refused for lack of room. The client refuses it in the gateway's place, so a
 // flood neither waits in the stream's buffers nor takes the gateway's time.
 type pauses struct {
-	byTraffic map[traffic]*pause
+	byTraffic map[traffic]pause
 	until     time.Duration // when the last one ends
 }
 
 type pause struct {
-	refusal Error
+	refusal *Error
 	until   time.Duration
 }
 
-// begin takes the refusal of an attempt that began at some time. One that was on its way before the last pause ended
-// says nothing new.
-func (p *pauses) begin(t traffic, e *Error, began, now time.Duration) {
-	if last := p.byTraffic[t]; last != nil && began < last.until {
-		return
-	}
+// extend takes a refusal that came so long after its attempt began.
+func (p *pauses) extend(t traffic, e *Error, took, now time.Duration) {
+	until := now + min(max(leastPause, pauseTrips*took), e.RetryAfter, maxBackoff)
 	if p.byTraffic == nil {
-		p.byTraffic = map[traffic]*pause{}
+		p.byTraffic = map[traffic]pause{}
 	}
-	until := now + min(e.RetryAfter, longestPause)
-	p.byTraffic[t], p.until = &pause{*e, until}, max(p.until, until)
+	if until > p.byTraffic[t].until {
+		p.byTraffic[t], p.until = pause{e, until}, max(p.until, until)
+	}
 }
 
 // stopping is find for a request. A submission that may be ordered already is never stopped, and one that was sent in an
@@ -80,12 +78,12 @@ func (p *pauses) find(reads bool, chains []ChainID, now time.Duration) *Error {
 	if now >= p.until {
 		return nil
 	}
-	if all := p.byTraffic[traffic{reads, 0}]; all != nil && now < all.until {
-		return &all.refusal
+	if all := p.byTraffic[traffic{reads, 0}]; now < all.until {
+		return all.refusal
 	}
 	for _, chain := range chains {
-		if one := p.byTraffic[traffic{reads, chain}]; one != nil && now < one.until {
-			return &one.refusal
+		if one := p.byTraffic[traffic{reads, chain}]; now < one.until {
+			return one.refusal
 		}
 	}
 	return nil

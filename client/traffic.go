@@ -34,7 +34,6 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 			continue
 		}
 		if e := l.pauses.stopping(r, now); e != nil {
-			r.began = 0 // so that it begins no pause of its own
 			d.refuse(r, e, now)
 			continue
 		}
