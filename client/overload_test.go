@@ -161,3 +161,17 @@ func TestALaggingChainIsPausedButForResends(t *testing.T) {
 		mustCommit(t, c, earlier)
 	})
 }
+
+func TestALateRefusalBeginsALongerPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := dial(t, newFakes(t, func(m *frame.Reply, tag uint64, s *wire.Submission) {
+			time.Sleep(20 * time.Millisecond)
+			refuses(client.CodeOverloaded, overloadPause)(m, tag, s)
+		}), client.Options{RetryFor: -1})
+		require.Error(t, sendAll(t, c, 1, "chain-1")())
+		time.Sleep(79 * time.Millisecond)
+		require.Error(t, c.Overloaded("chain-1"))
+		time.Sleep(time.Millisecond)
+		require.NoError(t, c.Overloaded("chain-1"))
+	})
+}

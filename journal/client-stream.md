@@ -64,7 +64,7 @@ in a stall. The frames and the rebuilt client were not measured apart.
 ## The client under overload
 
 The client had a credit throttle, three limits on what might wait for a retry, and a budget for resends. It now backs
-off for 40 ms when a gateway says that it is full, and has one kind of retry budget. In a model in which four times the
+off for a moment when a gateway says that it is full, and has one kind of retry budget. In a model in which four times the
 capacity is offered, the gateway stays busy and is sent under a quarter more than it serves.
 
 - **A pause as long as the retry-after**, 200 ms, came first ("Rebuild the Go client on the WebSocket stream"). At
@@ -74,5 +74,22 @@ capacity is offered, the gateway stays busy and is sent under a quarter more tha
   six tenths of its load served 20% and 33% of what was new, with a median of 1.1 s or more. Paying for each retry gave 0.4 to 0.5 s.
 - **A stream's reader used to wait for a slow core**, after each MiB. A flood of 400,000 a second then waited 4 s at the
   median between client and gateway with the new client, and 7.6 s with the old one. The reader now refuses instead.
+- **A fixed pause of 40 ms** ("Pause an overloaded gateway for 40 ms, not for its retry-after") was shorter than a flooded
+  gateway took to refuse, so it was still sent nearly everything. The pause now lasts four times what the refusal took,
+  from 40 ms up to the retry-after, and each refusal extends it.
 
-The hand-written lock went with the rebuild: a reply takes the mutex twice, and nothing is verified under it.
+Each row is one flood of 6 s at 400,000 small submissions a second. The machine had a load of 40 to 80 from other work,
+and the gateway was being rebuilt meanwhile. Only the first two rows had the same nodes, and the last one's gateways also
+had new bounds on reads. So the rows show a direction, and not what each step gave.
+
+| client | final a second in the flood | served: p50, p99 | sent to gateways, of 2.4 million |
+|---|---|---|---|
+| the old one | 8,600 | 7.2 s, 11.6 s | not counted |
+| rebuilt, with a pause of 40 ms | 15,400 | 3.1 s, 11.3 s | not counted |
+| and a reader that never waits | 19,500 | 1.5 s, 11.1 s | about 2 million, with retries |
+| and a pause that follows the refusals' delay | 40,100 | 1.3 s, 2.3 s | about 0.7 million |
+
+**Left open.** In the last run over half of what was sent was still refused. None of these ran on a calm machine.
+
+The hand-written lock went with the rebuild: a reply takes the mutex twice, and nothing is verified under it. Sampled
+once a second in a flood, the wait for it was mostly under 1 ms, and at most 25 ms.
