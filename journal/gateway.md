@@ -88,3 +88,9 @@ The last run had 17.5 of the machine's 32 cores. Its waits are twice those of [t
 machine, and have to be measured again on one.
 
 `hot-chain-lags.toml`, cut to 20 s, refused 59,552 submissions, all for the exchange, and none of the other 418,000.
+`wide.toml`, cut to 5 s, refused nothing.
+
+**Not reached.** Of a burst of 62,500 a second at 2 KB for 2 s, 19% was refused. The busy machine finalized only 33,000 a
+second in it, so the queue passed the open window. Most of the wait was before the certificate: 51 ms at the median until a
+turn took a submission, 147 until its seal and 311 in storing. Whether the gateway lacked processors, or paid for the growth
+of its heap, is not known.
