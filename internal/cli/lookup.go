@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -40,18 +41,28 @@ func lookupCommand() *cobra.Command {
 	})
 }
 
-// lookup asks each chain apart, since an id does not tell its chains. A commit needs the word of all those that were
-// named and know the id or, if none was named, of all that its header lists.
-func (in *Invocation) lookup(id client.ID, chains []string) (found *client.Outcome, err error) {
-	for _, chain := range chains {
+// lookup gives an id's outcome. A commit needs the word of each of the submission's chains or, if chains are named, of
+// those among them.
+func (in *Invocation) lookup(id client.ID, named []string) (*client.Outcome, error) {
+	for _, chain := range named {
 		if _, err := in.chainID(chain); err != nil {
 			return nil, err
 		}
 	}
-	named := len(chains) > 0
-	if !named {
-		chains = in.chainNames()
+	if len(named) == 1 {
+		return in.search(id, named, anyWord)
+	} else if len(named) == 0 {
+		named = in.chainNames()
 	}
+	return in.search(id, named, func(said *client.Outcome) (*client.Outcome, error) { return in.confirmCommit(said, named) })
+}
+
+func anyWord(said *client.Outcome) (*client.Outcome, error) { return said, nil }
+
+// search asks each chain apart, since an id does not tell its chains. One chain's commit counts if confirm bears it out.
+func (in *Invocation) search(
+	id client.ID, chains []string, confirm func(*client.Outcome) (*client.Outcome, error),
+) (_ *client.Outcome, err error) {
 	outcomes, errs := make([]*client.Outcome, len(chains)), make([]error, len(chains))
 	var group errgroup.Group
 	group.SetLimit(maxLookups)
@@ -67,50 +78,39 @@ func (in *Invocation) lookup(id client.ID, chains []string) (found *client.Outco
 			return outcome, nil
 		}
 	}
-	var silent []string
 	for i, outcome := range outcomes {
 		switch code := client.CodeOf(errs[i]); {
-		case outcome != nil && !named:
-			if found, errs[i] = in.confirmCommit(outcome); errs[i] == nil {
-				return found, nil
-			}
-			err = errs[i]
-		case outcome != nil && found == nil:
-			found = outcome
 		case outcome != nil:
-			found.Legs = append(found.Legs, outcome.Legs...)
+			if outcome, err = confirm(outcome); err == nil {
+				return outcome, nil
+			}
 		case code == client.CodePending:
-			err, silent = errs[i], append(silent, chains[i])
+			err = errs[i]
 		case code != client.CodeNotFound:
-			err, silent = cmp.Or(err, errs[i]), append(silent, chains[i])
+			err = cmp.Or(err, errs[i])
 		}
 	}
-	if found == nil {
-		return nil, cmp.Or(err, error(&client.Error{Code: client.CodeNotFound, Message: "no chain that was asked " +
-			"knows this id. It has not been ordered so far"}))
-	}
-	if len(silent) > 0 {
-		in.note("No outcome came from %s, so a leg may be missing below.", someOf(silent))
-	}
-	return found, nil
+	return nil, cmp.Or(err, error(&client.Error{Code: client.CodeNotFound, Message: "no chain that was asked " +
+		"knows this id. It has not been ordered so far"}))
 }
 
-// confirmCommit reads a submission where one chain says that it committed, and asks all the chains that it has.
-func (in *Invocation) confirmCommit(said *client.Outcome) (*client.Outcome, error) {
+// confirmCommit reads a submission where one chain says that it committed, and asks those of some chains that it has.
+func (in *Invocation) confirmCommit(said *client.Outcome, among []string) (*client.Outcome, error) {
 	s, err := in.client.Fetch(in.ctx, said.ID, said.Place, said.Legs[0].Chain)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		var chains []string
+		for _, leg := range s.Draft().Legs {
+			if slices.Contains(among, leg.Chain) {
+				chains = append(chains, leg.Chain)
+			}
+		}
+		var outcome *client.Outcome
+		if outcome, err = in.client.Lookup(in.ctx, said.ID, chains...); err == nil {
+			return outcome, nil
+		}
 	}
-	var chains []string
-	for _, leg := range s.Draft().Legs {
-		chains = append(chains, leg.Chain)
-	}
-	outcome, err := in.client.Lookup(in.ctx, said.ID, chains...)
-	if err != nil {
-		return nil, fmt.Errorf("%w\n%s says that it committed. To take that chain's word: harborline lookup %s %[2]s",
-			err, said.Legs[0].Chain, said.ID)
-	}
-	return outcome, nil
+	return nil, fmt.Errorf("%w\n%s says that it committed. To take that chain's word: harborline lookup %s %[2]s",
+		err, said.Legs[0].Chain, said.ID)
 }
 
 func fetchCommand() *cobra.Command {
@@ -155,7 +155,7 @@ func (in *Invocation) fetch(text string, place *client.Place) (*client.Submissio
 		return nil, err
 	}
 	if place.Slot == 0 {
-		outcome, err := in.lookup(id, in.chainNames()) // any chain's word will do, since the place is verified
+		outcome, err := in.search(id, in.chainNames(), anyWord) // which will do, since the place is verified
 		if err != nil {
 			return nil, err
 		}

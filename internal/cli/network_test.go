@@ -171,15 +171,22 @@ func outageSteps(u *user, net *localnet.Net) {
 	}
 	net.Node("storage:4").Kill()
 	eventually(0, "No answer from storage:4. Work goes on, and 2 more may fail.")
+	u.write("both.toml", "signer = 'alice'\n"+fmt.Sprintf(
+		"[[legs]]\nchain = 'points'\n%s[[legs]]\nchain = 'cards'\n%[1]s", "call = 'transfer'\nargs = {to = 'bob', amount = 1}\n"))
+	both := runJSON[outcomeView](u, 0, "bundle both.toml").ID.String()
+	require.Len(u, runJSON[outcomeView](u, 0, "lookup "+both+" payments points cards").Legs, 2)
 	net.Node("executor:cards:0").Kill()
 	net.Node("executor:cards:1").Kill()
 	eventually(exitUnavailable, "That leaves 1 of the 2 needed, so cards is stopped")
+	u.run(0, "lookup "+both+" points", "Committed")
+	code, stdout, _ := u.try("lookup " + both + " points cards --timeout 1s")
+	require.NotZero(u, code, "one chain's word is not that of both: %s", stdout)
 
 	u.run(0, "call points transfer to=bob amount=1 --from alice --out late.json")
 	for _, name := range []string{"sequencer:0", "sequencer:1", "sequencer:2"} {
 		net.Node(name).Kill()
 	}
-	code, stdout, _ := u.try("send late.json --timeout 1s --json")
+	code, stdout, _ = u.try("send late.json --timeout 1s --json")
 	require.Contains(u, []int{exitUnknown, exitDeclined}, code, stdout) // by whether the gateway has noticed
 	require.Contains(u, stdout, `"id":`)
 	eventually(exitUnavailable, "nothing can be ordered")
