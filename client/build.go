@@ -57,7 +57,9 @@ func Build(n *Network, d Draft, keys ...*Key) (*Submission, error) {
 		return nil, err
 	}
 	if err := s.body.Header.Check(n); err != nil {
-		return nil, badSubmission(err)
+		e := badSubmission(err)
+		e.Refused = true
+		return nil, e
 	}
 	s.id = s.body.Header.ID()
 	s.signLegs(keys)
@@ -77,6 +79,7 @@ func (s *Submission) fill(d Draft, keys []*Key) (err error) {
 		rand.Read(h.Salt[:])
 	}
 	repeatable := d.Salt != [8]byte{} && !d.Expiry.IsZero()
+	s.abroad.Store(repeatable) // an earlier Build may have given this id
 	if d.Expiry.IsZero() {
 		d.Expiry = time.Now().Add(min(DefaultLifetime, s.network.Params.Lifetime()/2))
 	}

@@ -37,12 +37,12 @@ func TestCoSigning(t *testing.T) {
 	received, err := client.ParseSubmission(network, offer.Bytes())
 	require.NoError(t, err)
 	require.Equal(t, json.RawMessage(`{"amount":5}`), received.Draft().Legs[0].Args)
-	requireError(t, received.Sign(client.GenerateKey()), client.CodeBadSignature, true)
+	requireError(t, received.Sign(client.GenerateKey()), client.CodeBadSignature, false)
 	require.NoError(t, received.Sign(bob))
 	require.Empty(t, received.Unsigned())
 	require.Equal(t, offer.ID(), received.ID())
 
-	requireError(t, offer.AddSignature(bob.Public(), alice.Sign(offer.ID())), client.CodeBadSignature, true)
+	requireError(t, offer.AddSignature(bob.Public(), alice.Sign(offer.ID())), client.CodeBadSignature, false)
 	require.NoError(t, offer.AddSignature(bob.Public(), bob.Sign(offer.ID())))
 	require.Equal(t, received.Bytes(), offer.Bytes())
 }

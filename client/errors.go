@@ -128,7 +128,7 @@ func (e *Error) shed() bool {
 
 func badSubmission(err error) *Error {
 	no := refusal.OfSubmission(err)
-	return refused(Code(no.Code), "%s", no.Message)
+	return newError(Code(no.Code), "%s", no.Message)
 }
 
 func unreachable(cause error) *Error {
@@ -145,11 +145,17 @@ func unverified(l *link, cause error) *Error {
 }
 
 func fromRefusal(r *pb.Refusal) *Error {
-	e := &Error{Code: Code(r.GetCode()), Message: r.GetMessage(), Chain: r.GetChain()}
-	return e.after(time.Duration(r.GetRetryAfterMs()) * time.Millisecond)
+	return fromFrame(&frame.Refusal{
+		Code: refusal.Code(r.GetCode()), Message: r.GetMessage(), Chain: r.GetChain(),
+		RetryAfter: time.Duration(r.GetRetryAfterMs()) * time.Millisecond,
+	})
 }
 
+// fromFrame converts a gateway's refusal, which cannot have a code that stands for a proof.
 func fromFrame(r *frame.Refusal) *Error {
+	if Code(r.Code) == CodeExpired {
+		return newError(CodeUnverified, "a gateway says that the submission has expired, and gives no proof")
+	}
 	return (&Error{Code: Code(r.Code), Message: r.Message, Chain: r.Chain}).after(r.RetryAfter)
 }
 

@@ -16,15 +16,17 @@ type Submission struct {
 	body    wire.Submission
 	id      ID
 	encoded []byte
-	// abroad is set once anyone else may have it with all its signatures.
+	// abroad is set once the same id may exist outside this value, where others can complete it and have it ordered.
 	abroad atomic.Bool
+	// calls counts the calls of Send that have not been turned away.
+	calls atomic.Int32
 	// sent is set once a client has sent it.
 	sent atomic.Bool
 }
 
-// markTurnedAway completes the error of a call none of whose attempts was taken, as far as gateways say.
+// markTurnedAway ends a call none of whose attempts was taken, as far as gateways say, and completes its error.
 func (s *Submission) markTurnedAway(e *Error) {
-	e.Declined = s.abroad.Load()
+	e.Declined = s.calls.Add(-1) > 0 || s.abroad.Load()
 	e.Refused = !e.Declined
 }
 
@@ -41,14 +43,13 @@ func ParseSubmission(n *Network, data []byte) (*Submission, error) {
 		return nil, badSubmission(err)
 	}
 	s.id = s.body.Header.ID()
-	s.abroad.Store(len(s.Unsigned()) == 0)
+	s.abroad.Store(true)
 	return s, nil
 }
 
-func checkSize(encoded []byte) error {
+func checkSize(encoded []byte) *Error {
 	if len(encoded) > MaxSubmissionBytes {
-		return refused(CodeTooLarge, "the submission has %d bytes, and the limit is %d",
-			len(encoded), MaxSubmissionBytes)
+		return newError(CodeTooLarge, "the submission has %d bytes, and the limit is %d", len(encoded), MaxSubmissionBytes)
 	}
 	return nil
 }
@@ -64,6 +65,7 @@ func (s *Submission) encode() error {
 	}
 	s.encoded = codec.Append(make([]byte, 0, size), &s.body)
 	if err := checkSize(s.encoded); err != nil {
+		err.Refused = true
 		return err
 	}
 	// Decoding again makes the body alias the encoding, so that the caller may reuse the Draft's buffers.
@@ -90,7 +92,7 @@ func (s *Submission) signLegs(keys []*Key) (signed int) {
 // Sign signs the legs whose signers are among keys. The signature covers the whole bundle, so read Draft first.
 func (s *Submission) Sign(keys ...*Key) error {
 	if s.signLegs(keys) == 0 {
-		return refused(CodeBadSignature, "no leg has one of these keys as its signer")
+		return newError(CodeBadSignature, "no leg has one of these keys as its signer")
 	}
 	return s.encode()
 }
@@ -98,8 +100,9 @@ func (s *Submission) Sign(keys ...*Key) error {
 // AddSignature takes a signature of the ID that was made elsewhere.
 func (s *Submission) AddSignature(signer PublicKey, signature Signature) error {
 	if !slices.Contains(s.Unsigned(), signer) || !signer.Verify(s.id, signature) {
-		return refused(CodeBadSignature, "this is not a signature that the submission lacks")
+		return newError(CodeBadSignature, "this is not a signature that the submission lacks")
 	}
+	s.abroad.Store(true)
 	for i := range s.body.Legs {
 		if leg := &s.body.Legs[i]; leg.Signer == signer {
 			leg.Signature = signature
@@ -123,9 +126,7 @@ func (s *Submission) ID() ID { return s.id }
 
 // Bytes is the canonical encoding, which the caller must not change.
 func (s *Submission) Bytes() []byte {
-	if len(s.Unsigned()) == 0 {
-		s.abroad.Store(true)
-	}
+	s.abroad.Store(true)
 	return s.encoded
 }
 

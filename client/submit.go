@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 )
 
@@ -61,11 +62,20 @@ func (c *Client) Send(s *Submission, w Watch, options ...SendOption) error {
 }
 
 func (c *Client) send(s *Submission, w Watch, options []SendOption) (*request, error) {
+	s.calls.Add(1)
+	r, err := c.start(s, w, options)
+	if e, ok := errors.AsType[*Error](err); ok {
+		s.markTurnedAway(e)
+	}
+	return r, err
+}
+
+func (c *Client) start(s *Submission, w Watch, options []SendOption) (*request, error) {
 	if s.network.ID != c.network.ID {
-		return nil, refused(CodeWrongNetwork, "the submission was built for another network")
+		return nil, newError(CodeWrongNetwork, "the submission was built for another network")
 	}
 	if missing := s.Unsigned(); len(missing) > 0 {
-		return nil, refused(CodeBadSignature, "%s has not signed", missing[0])
+		return nil, newError(CodeBadSignature, "%s has not signed", missing[0])
 	}
 	r := &request{submission: s, watch: w, size: len(s.encoded), route: c.routeOf(s), resend: s.sent.Load()}
 	chosen, err := c.via(options)
@@ -79,7 +89,6 @@ func (c *Client) send(s *Submission, w Watch, options []SendOption) (*request, e
 		r.chains = append(r.chains, leg.Chain)
 	}
 	if e := c.dispatcher.admit(r); e != nil {
-		s.markTurnedAway(e)
 		return nil, e
 	}
 	return r, nil

@@ -215,9 +215,14 @@ export class Client {
     };
     const lastRegistered = Math.max(...header.legs.map(({ chain }) => chain));
     const traffic = { kind: "submissions", chains } as const;
-    const answer = await this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes });
-    if (answer === "expired") throw expired();
-    return answer;
+    submission.calls++;
+    try {
+      const answer = await this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes });
+      if (answer === "expired") throw expired();
+      return answer;
+    } finally {
+      submission.calls--;
+    }
   }
 
   async #follow<T>(

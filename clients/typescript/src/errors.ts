@@ -65,9 +65,26 @@ export function checkingInput<T>(step: () => T): T {
   }
 }
 
+/** Runs a step whose failure says nothing of what became of a submission, which others may have. */
+export function checkingReceived<T>(step: () => T): T {
+  try {
+    return checkingInput(step);
+  } catch (error) {
+    throw Object.assign(error as HarborlineError, { refused: false });
+  }
+}
+
 /** Completes the error of a call none of whose attempts was taken, as far as gateways say. */
-export function turnedAway(error: HarborlineError, submission?: { copies: number }): HarborlineError {
-  return Object.assign(error, { refused: submission?.copies === 0, declined: (submission?.copies ?? 0) > 0 });
+export function turnedAway(error: HarborlineError, submission?: { copies: number; calls?: number }): HarborlineError {
+  const abroad = submission !== undefined && (submission.copies > 0 || (submission.calls ?? 0) > 1);
+  return Object.assign(error, { refused: submission !== undefined && !abroad, declined: abroad });
+}
+
+/** Converts a gateway's refusal, which cannot have a code that stands for a proof. */
+export function fromRefusal(code: string, message: string, facts: Facts): HarborlineError {
+  return code === "expired" || code === "aborted"
+    ? new HarborlineError("unverified", `a gateway says that the submission has ${code}, and gives no proof`)
+    : new HarborlineError(code, message, facts);
 }
 
 /** Converts an attempt's error. Its declined says that this attempt left nothing to be ordered, if the gateway is honest. */
@@ -75,7 +92,7 @@ export function fromAttempt(error: unknown): HarborlineError {
   if (error instanceof HarborlineError) return error;
   const [refusal] = ConnectError.from(error).findDetails(RefusalSchema);
   const converted = refusal
-    ? new HarborlineError(refusal.code, refusal.message, { retryAfterMs: refusal.retryAfterMs, chain: refusal.chain })
+    ? fromRefusal(refusal.code, refusal.message, { retryAfterMs: refusal.retryAfterMs, chain: refusal.chain })
     : new HarborlineError("unavailable", `no gateway answers: ${messageOf(error)}`, { retryAfterMs: 20, cause: error });
   converted.declined = refusal ? refusal.code !== "outcome_unknown" : neverConnected(error);
   return converted;

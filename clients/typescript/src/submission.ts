@@ -3,7 +3,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { defaultNotBeforeMs } from "./clock.js";
 import { decode, encode, fromUtf8, Reader, toUtf8 } from "./codec.js";
 import { type Key, verify } from "./crypto.js";
-import { checkingInput, refused } from "./errors.js";
+import { checkingInput, checkingReceived, HarborlineError, refused } from "./errors.js";
 import { parseArguments, toJsonBytes } from "./json.js";
 import type { Network } from "./network.js";
 import * as wire from "./wire.js";
@@ -59,6 +59,8 @@ export class Submission {
   readonly id: string;
   /** @internal How often it may have left this process with all its signatures, or so that others can add the rest. */
   copies = 0;
+  /** @internal The calls that are sending it now. */
+  calls = 0;
   readonly #encoded: Uint8Array;
   /** Its byte strings are parts of #encoded, so a signature is written to both at once. */
   readonly #body: wire.Body;
@@ -82,21 +84,22 @@ export class Submission {
     return checkingInput(() => {
       const submission = new Submission(network, encode(wire.submission, bodyOf(network, draft, keys[0])));
       submission.#sign(keys);
+      if (draft.expiry && draft.salt) submission.copies++; // an earlier build may have given this id
       return submission;
     });
   }
 
   /** Reads what toBytes returned, for instance to co-sign it. */
   static parse(network: Network, data: Uint8Array): Submission {
-    checkSize("the submission", data.length, wire.maxSubmissionBytes);
-    return checkingInput(() => {
+    return checkingReceived(() => {
+      checkSize("the submission", data.length, wire.maxSubmissionBytes);
       const submission = new Submission(network, new Uint8Array(data));
       const body = submission.#body;
       const digests = body.legs.map((leg) => wire.unsignedLeg.digest(leg));
       if (digests.join() !== body.header.legs.map((leg) => leg.digest).join()) {
         throw new Error("the legs differ from their digests in the header");
       }
-      if (submission.unsigned.length === 0) submission.copies++;
+      submission.copies++;
       return submission;
     });
   }
@@ -182,14 +185,14 @@ export class Submission {
 
   /** Signs the legs whose signers are among the keys. A signature covers the whole bundle, so read toDraft first. */
   sign(...keys: Key[]): this {
-    if (!this.#sign(keys)) throw refused("bad_signature", "no leg has one of these keys as its signer");
+    if (!this.#sign(keys)) throw new HarborlineError("bad_signature", "no leg has one of these keys as its signer");
     return this;
   }
 
   /** Takes a signature of the id that was made elsewhere. */
   addSignature(account: string, signature: Uint8Array): this {
     if (!this.unsigned.includes(account) || !verify(account, this.id, signature)) {
-      throw refused("bad_signature", "this is not a signature that the submission lacks");
+      throw new HarborlineError("bad_signature", "this is not a signature that the submission lacks");
     }
     this.copies++;
     this.#setSignature(account, signature);

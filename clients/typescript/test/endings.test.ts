@@ -3,9 +3,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { Code, ConnectError } from "@connectrpc/connect";
+
 import { decode, encode, toUtf8 } from "../src/codec.js";
 import { merkleClimb } from "../src/crypto.js";
-import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
+import { RefusalSchema, Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, Key, Submission } from "../src/index.js";
 import { sectionRoot } from "../src/proof/erasure.js";
 import * as wire from "../src/wire.js";
@@ -265,4 +267,36 @@ test("a lookup does not take one chain's word for an abort", async () => {
   assert.equal((await lookup(both)).legs.length, 2);
   await assert.rejects(lookup({ outcomes: [abortOn(1, s, busy, 1)] }), /unverified.*one word for each chain/);
   await assert.rejects(lookup(both, 110), { code: "unverified", chain: "chain-1" });
+});
+
+test("a gateway that merely says expired or aborted is not believed", async (t) => {
+  for (const code of ["expired", "aborted"]) {
+    const follow = () => {
+      throw new ConnectError(code, Code.FailedPrecondition, undefined, [{ desc: RefusalSchema, value: { code } }]);
+    };
+    await rejectsWith(fake.dial({ follow }).submit(bundle()), "unverified", "declined");
+    const url = await serveMethods(t, fake.network, { follow });
+    await rejectsWith(new Client(fake.network, { gateways: [url] }).submit(bundle()), "unverified", "declined");
+  }
+});
+
+test("what others can still order is never called refused", async () => {
+  const [alice, bob] = [Key.generate(), Key.generate()];
+  const client = new Client(fake.network, { gateways: ["no url"], retryForMs: 0 });
+  const leg = (id: number, { account }: Key) => ({ chain: `chain-${id}`, method: "pay", signer: account });
+  await rejectsWith(client.submit(bundle()), "unavailable", "refused");
+
+  const offer = Submission.build(fake.network, { legs: [leg(1, alice), leg(3, bob)] }, alice).toBytes();
+  await rejectsWith(client.submit(Submission.parse(fake.network, offer).sign(bob)), "unavailable", "declined");
+  assert.throws(() => Submission.parse(fake.network, offer.subarray(1)), { refused: false });
+
+  const repeatable = { legs: [leg(1, alice)], expiry: timeOf(2 * present), salt: new Uint8Array(8).fill(1) };
+  await rejectsWith(client.submit(client.build(repeatable, alice)), "unavailable", "declined");
+
+  const [s, stop] = [bundle(), new AbortController()];
+  const patient = new Client(fake.network, { gateways: ["no url"], retryForMs: 60_000 });
+  const waiting = patient.submit(s, { signal: stop.signal });
+  await rejectsWith(client.submit(s), "unavailable", "declined");
+  stop.abort();
+  await assert.rejects(waiting);
 });

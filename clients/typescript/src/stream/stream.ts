@@ -2,7 +2,7 @@
 
 import type { ProvisionalLeg } from "../answers.js";
 import type { Answer, Carrier, Life, Report } from "../carrier.js";
-import { HarborlineError, messageOf, Unsent, unverified } from "../errors.js";
+import { fromRefusal, type HarborlineError, messageOf, Unsent, unverified } from "../errors.js";
 import { fromJsonBytes } from "../json.js";
 import { backoffMs } from "../overload.js";
 import { showReason } from "../proof/show.js";
@@ -97,9 +97,10 @@ export class Stream implements Carrier {
   #errorOf(news: News): HarborlineError {
     if (news.kind !== "refused" && news.kind !== "lost") return unverified(this.url, "it is of the wrong kind");
     const { code, message, ...facts } = news.refusal;
-    if (news.kind === "lost" && !news.sent) return new Unsent(code, message, facts);
+    const error = fromRefusal(code, message, facts);
+    if (news.kind === "lost" && !news.sent) return new Unsent(error.code, error.message, facts);
     const declined = news.kind === "refused" && code !== "outcome_unknown";
-    return Object.assign(new HarborlineError(code, message, facts), { declined });
+    return Object.assign(error, { declined });
   }
 }
 
