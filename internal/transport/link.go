@@ -43,8 +43,10 @@ type link struct {
 	unwritten []outgoing // frames of this turn
 	waiting   []byte     // frames that wait for a connection
 
+	far          bool // by TCP's own measure
+	queueing     time.Duration
 	stripedUntil time.Time
-	striping     *striping // nil while all is written to newest, and while that is nil
+	striping     *striping // nil unless the link is far, and has a connection
 	inbound      []*conn   // the extra connections of the peer's striping
 	pieces       stripe.Receiver
 
@@ -88,15 +90,21 @@ func (l *link) flush(now time.Time) {
 
 // send needs a connection.
 func (l *link) send(now time.Time) {
-	if lossy := now.Before(l.stripedUntil); lossy && l.striping == nil {
-		l.striping = newStriping(l)
-	} else if !lossy && l.striping != nil && l.striping.Queued() == 0 {
+	if l.striping != nil && l.striping.ended(now) {
 		l.striping.stop()
 	}
+	l.prepare(now)
 	if l.striping != nil {
 		l.striping.send(l.unwritten, now)
 	} else {
 		l.write(l.newest, l.unwritten)
+	}
+}
+
+// prepare gives a far link its striping.
+func (l *link) prepare(now time.Time) {
+	if l.striping == nil && l.far {
+		l.striping = newStriping(l, now)
 	}
 }
 
@@ -114,13 +122,13 @@ func (l *link) check(c *conn, now time.Time) bool {
 	if !c.listed.stands(l.peer) {
 		return false
 	}
-	if now.Sub(c.checked) < checkEvery {
+	if since := now.Sub(c.checked); since < farCheckEvery || (since < checkEvery && !l.far) {
 		return true
 	}
 	c.checked = now
 	state := l.inspect(c, now)
 	if state.roundTrip > 0 {
-		l.roundTrip = state.roundTrip
+		l.roundTrip, l.queueing, l.far = state.roundTrip, state.queueing, state.roundTrip >= farRoundTrip
 	}
 	return !state.vanished
 }
@@ -230,6 +238,7 @@ func (l *link) adopt(c *conn, place **conn) {
 	l.roundTrip = c.greeting
 	l.endAttempt(nil)
 	l.check(c, time.Now())
+	l.prepare(time.Now())
 	if waiting := l.waiting; len(waiting) > 0 {
 		l.waiting = nil
 		l.write(c, []outgoing{{frame: waiting}})

@@ -44,11 +44,11 @@ func newTestPath(t *testing.T, roundTrip time.Duration) *testPath {
 			var err error
 			listeners[i], err = net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
-			g.Sequencers[i].Address = listeners[i].Addr().String()
+			g.Storage[i].Address = listeners[i].Addr().String()
 		}
 	})
 	open := func(index int) *testEnd {
-		e, self := &testEnd{events: make(chan func(), 1024)}, network.Sequencers().Nodes[index]
+		e, self := &testEnd{events: make(chan func(), 1024)}, network.Storage().Nodes[index]
 		var err error
 		e.Transport, err = New(Config{
 			Network: network, Self: self, Key: sim.Key(self), Listener: listeners[index],
@@ -65,6 +65,7 @@ func newTestPath(t *testing.T, roundTrip time.Duration) *testPath {
 	}
 	p.from, p.to = open(0), open(1)
 	p.from.inspect = func(int) socketState { return p.state }
+	p.to.inspect = func(int) socketState { return socketState{} }
 	p.link = p.from.link(p.to.Self, Prompt)
 	p.exchange(&wire.Hurry{})
 	return p
@@ -97,8 +98,10 @@ func (p *testPath) exchange(messages ...wire.Message) []wire.Message {
 func (p *testPath) stripe() {
 	p.state.resent++
 	p.exchange(&wire.Hurry{})
-	p.runUntil(func() bool { return len(p.link.striping.extras) == 2 && len(p.inbound()) == 2 })
+	p.runUntil(func() bool { return len(p.link.striping.extras) >= leastExtras && len(p.inbound()) >= leastExtras })
 }
+
+func (p *testPath) striped() bool { return p.link.striping != nil && p.link.striping.sender != nil }
 
 func (p *testPath) inbound() []*conn { return p.to.link(p.from.Self, Prompt).inbound }
 
@@ -107,13 +110,24 @@ func TestOnlyAFarLinkThatLosesPacketsIsStriped(t *testing.T) {
 	near.state.resent++
 	for _, p := range []*testPath{near, far} {
 		p.exchange(&wire.Hurry{})
-		require.Nil(t, p.link.striping)
+		require.False(t, p.striped())
 	}
 	far.stripe()
 	far.now = far.now.Add(2 * lossMemory)
 	far.exchange(&wire.Hurry{})
-	require.Nil(t, far.link.striping)
+	require.False(t, far.striped())
 	far.runUntil(func() bool { return len(far.inbound()) == 0 })
+}
+
+func TestABusyFarLinkHasItsConnectionsBeforeTheFirstLoss(t *testing.T) {
+	p := newTestPath(t, 80*time.Millisecond)
+	p.runUntil(func() bool {
+		p.exchange(&wire.Push{Section: make([]byte, 1<<20)})
+		return len(p.link.striping.extras) == maxIdleExtras
+	})
+	for _, c := range p.link.striping.extras {
+		require.Zero(t, c.sent)
+	}
 }
 
 func TestAStripedLinkDeliversEachMessageOnce(t *testing.T) {
@@ -141,7 +155,7 @@ func TestAFullLinkAddsConnectionsUpToItsLimitAndDropsWhatIsStale(t *testing.T) {
 	})
 	require.False(t, p.from.PollBy(p.now).IsZero())
 	p.now = p.now.Add(2 * staleAfter)
-	p.runUntil(func() bool { return p.link.striping.Queued() == 0 })
+	p.runUntil(func() bool { return p.link.striping.sender.Queued() == 0 })
 	p.state.room = 20_000
 	require.Equal(t, []wire.Message{&wire.Unfollow{}}, p.exchange(&wire.Unfollow{}))
 	require.Len(t, p.link.striping.extras, maxExtras)

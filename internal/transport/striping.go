@@ -20,10 +20,19 @@ const (
 	// second at 1% loss, and 20 at 0.1%. A bulk link has fewer, and so takes less of a path that is full.
 	maxExtras     = 31
 	maxBulkExtras = 7
+	// A striped link has at least leastExtras, and has more than maxIdleExtras only if it has lacked room. Until a packet
+	// is lost they are dialled one at a time.
+	leastExtras, maxIdleExtras = 2, 9
+	// packetsPerConn is what a connection is counted on to carry in a round trip. A new one's window is 10, and at 1% loss
+	// it averages 12.
+	packetsPerConn = 8
+	reviewEvery    = 200 * time.Millisecond
+	// farCheckEvery stands in for checkEvery, so that a loss is noticed soon after the window has shrunk.
+	farCheckEvery = 20 * time.Millisecond
 
 	// mostQueueing is how far the round trip may exceed its least for connections to be added. Past it the path or a
 	// machine is full, and handshakes would only add to its load. A delayed acknowledgement takes 40 ms.
-	mostQueueing = 60 * time.Millisecond
+	mostQueueing = 80 * time.Millisecond
 
 	// staleAfter is how long a message may wait for room. By then its core has sent it again, or has no use for it.
 	staleAfter     = time.Second
@@ -46,67 +55,121 @@ func isUrgent(class Class, m wire.Message, bytes int) bool {
 	return class != Bulk && bytes <= urgentBytes
 }
 
-// striping is the sending side of a link that is far and loses packets. It writes to the link's own connection and to
-// extra ones, which it dials as it runs out of room, and which carry pieces in one direction only.
+// striping is the sending side of a far link. It keeps extra connections in proportion to the link's traffic, which
+// carry pieces in one direction only. They stand idle until a packet is lost, since dialling them only then would
+// take a second in which the link cannot carry its load.
 type striping struct {
-	*stripe.Sender
 	link   *link
+	sender *stripe.Sender // nil while no packets are lost
 	extras []*conn
-	limit  int
 	conns  []stripe.Conn // memory for deal
 
-	ctx      context.Context // ends with stop
+	// Since the last review: about how many packets striping needs, and whether any lacked room.
+	reviewed time.Time
+	packets  int
+	cramped  bool
+
+	ctx      context.Context // of the dialling; ends with stop
 	cancel   context.CancelFunc
 	dialling int
-	growAt   time.Time
 }
 
-func newStriping(l *link) *striping {
-	limit, patience := maxExtras, staleAfter
-	if l.class == Bulk {
-		limit, patience = maxBulkExtras, bulkStaleAfter
-	}
-	s := &striping{Sender: stripe.NewSender(rand.Uint32(), patience), link: l, limit: limit}
+func newStriping(l *link, now time.Time) *striping {
+	s := &striping{link: l, reviewed: now}
 	s.ctx, s.cancel = context.WithCancel(l.transport.ctx)
-	l.transport.striped.Inc()
+	// Every slot waits for these, and they are few. So they are ready for a load that comes all at once.
+	if from, to := l.transport.Self.Role, l.peer.Role; l.class == Prompt &&
+		((from == wire.RoleSequencer && to == from) || (from == wire.RoleGateway && to == wire.RoleStorage)) {
+		s.dial(maxIdleExtras)
+	}
 	return s
 }
 
 func (s *striping) send(frames []outgoing, now time.Time) {
-	t := s.link.transport
-	t.droppedBytes.Add(float64(s.DropStale(now)))
+	l := s.link
+	if s.sender == nil && now.Before(l.stripedUntil) {
+		patience := staleAfter
+		if l.class == Bulk {
+			patience = bulkStaleAfter
+		}
+		s.sender = stripe.NewSender(rand.Uint32(), patience)
+		l.transport.striped.Inc()
+		s.dial(leastExtras)
+	}
+	s.count(frames)
+	if now.Sub(s.reviewed) >= reviewEvery {
+		s.review(now)
+	}
+	if s.sender == nil {
+		l.write(l.newest, frames)
+	} else {
+		s.deal(frames, now)
+	}
+}
+
+// ended reports whether the link has been striped, and need be no longer.
+func (s *striping) ended(now time.Time) bool {
+	return s.sender != nil && s.sender.Queued() == 0 && !now.Before(s.link.stripedUntil)
+}
+
+func (s *striping) count(frames []outgoing) {
+	var urgent, rest int
 	for _, f := range frames {
-		if t.fits(s.Queued(), f.frame) {
-			s.Add(f.frame[lengthBytes:], f.urgent, now)
+		if f.urgent {
+			urgent += len(f.frame)
+		} else {
+			rest += len(f.frame)
+		}
+	}
+	packets := func(bytes int) int { return (bytes + stripe.MaxPieceBytes - 1) / stripe.MaxPieceBytes }
+	s.packets += 2*packets(urgent) + packets(rest)
+}
+
+// review dials the connections that the latest traffic calls for.
+func (s *striping) review(now time.Time) {
+	l := s.link
+	wanted := int(float64(s.packets) * l.roundTrip.Seconds() / now.Sub(s.reviewed).Seconds() / packetsPerConn)
+	switch {
+	case s.sender == nil:
+		wanted = min(wanted, len(s.extras)+1, maxIdleExtras)
+	case s.cramped:
+		wanted = max(wanted, len(s.extras)+2)
+	default:
+		wanted = max(min(wanted, maxIdleExtras), leastExtras)
+	}
+	s.reviewed, s.packets, s.cramped = now, 0, false
+	s.dial(wanted)
+}
+
+func (s *striping) deal(frames []outgoing, now time.Time) {
+	t := s.link.transport
+	t.droppedBytes.Add(float64(s.sender.DropStale(now)))
+	for _, f := range frames {
+		if t.fits(s.sender.Queued(), f.frame) {
+			s.sender.Add(f.frame[lengthBytes:], f.urgent, now)
 		}
 	}
 	s.conns = append(s.conns[:0], s.link.newest)
 	for _, c := range s.extras {
 		s.conns = append(s.conns, c)
 	}
-	twice := s.Deal(s.conns)
-	switch {
-	case s.ctx.Err() != nil: // the link's own connection has failed
-	case s.Queued() > 0:
+	twice := s.sender.Deal(s.conns)
+	if s.sender.Queued() > 0 {
 		t.awaitRoom(s.link, now)
-		s.grow(max(len(s.conns), 3), now)
-	case !twice:
-		s.grow(2, now)
 	}
+	s.cramped = s.cramped || !twice || s.sender.Queued() > 0
 }
 
-// grow dials more connections, unless some are on their way.
-func (s *striping) grow(more int, now time.Time) {
-	if s.dialling > 0 || now.Before(s.growAt) {
-		return
-	}
+// dial brings the extra connections up to so many.
+func (s *striping) dial(wanted int) {
 	l, t := s.link, s.link.transport
-	s.growAt = now.Add(checkEvery)
-	if l.inspect(l.newest, now).queueing > mostQueueing {
+	if wanted = min(wanted, maxExtras); l.class == Bulk {
+		wanted = min(wanted, maxBulkExtras)
+	}
+	if l.queueing > mostQueueing {
 		return
 	}
-	s.dialling = min(more, s.limit-len(s.extras))
-	for range s.dialling {
+	for ; len(s.extras)+s.dialling < wanted; s.dialling++ {
 		go func() {
 			c, err := t.dial(s.ctx, l.linkID, true)
 			t.loop.Post(func() {
@@ -126,8 +189,10 @@ func (s *striping) grow(more int, now time.Time) {
 func (s *striping) stop() {
 	t := s.link.transport
 	s.cancel()
-	t.striped.Dec()
-	t.droppedBytes.Add(float64(s.Queued()))
+	if s.sender != nil {
+		t.striped.Dec()
+		t.droppedBytes.Add(float64(s.sender.Queued()))
+	}
 	for len(s.extras) > 0 {
 		s.link.drop(s.extras[0])
 	}

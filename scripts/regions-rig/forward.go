@@ -3,8 +3,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +15,8 @@ import (
 const (
 	regions = 4
 	mtu     = 1500
+	// tick is how often packets are moved. Waking for each would cost more than the nodes do.
+	tick = time.Millisecond
 	// routerQueue is the longest that a packet waits for a region's limited line. Later ones are dropped.
 	routerQueue = 20 * time.Millisecond
 )
@@ -22,30 +26,32 @@ type packet struct {
 	due   time.Time
 }
 
+// region is a device, and the packets on their way to it.
+type region struct {
+	device int
+	line   chan packet
+	next   packet    // taken from the line, and not yet due
+	free   time.Time // when the line has carried all earlier packets
+}
+
 // forward carries IPv4 packets between the devices region0, region1 and so on, until one fails. Region R has the
 // address 10.77.0.R+1. It does the job of tc's netem, which many kernels lack.
 func forward(delay time.Duration, loss, bytesPerSecond float64) error {
-	var devices [regions]int
-	var lines [regions]chan packet
-	for r := range regions {
-		var err error
-		if devices[r], err = openTUN(fmt.Sprint("region", r)); err != nil {
+	var all [regions]region
+	for r := range all {
+		device, err := openTUN(fmt.Sprint("region", r))
+		if err != nil {
 			return err
 		}
-		lines[r] = make(chan packet, 1<<16)
+		all[r] = region{device: device, line: make(chan packet, 1<<16)}
 	}
 	failed := make(chan error)
-	for r, device := range devices {
-		go deliver(lines[r], device, bytesPerSecond)
+	for r := range all {
 		go func() {
-			for {
-				bytes := make([]byte, mtu)
-				n, err := unix.Read(device, bytes)
-				if err != nil && err != unix.EINTR {
+			for ; ; time.Sleep(tick) {
+				all[r].deliver(bytesPerSecond)
+				if err := collect(all[r].device, &all, time.Now().Add(delay-tick), loss); err != nil {
 					failed <- err
-				}
-				if to := int(bytes[19]) - 1; n >= 20 && bytes[0]>>4 == 4 && to >= 0 && to < regions && rand.Float64() >= loss {
-					lines[to] <- packet{bytes[:n], time.Now().Add(delay)}
 				}
 			}
 		}()
@@ -53,24 +59,48 @@ func forward(delay time.Duration, loss, bytesPerSecond float64) error {
 	return <-failed
 }
 
-func deliver(line <-chan packet, device int, bytesPerSecond float64) {
-	var free time.Time // when the line has carried all earlier packets
-	for p := range line {
-		if bytesPerSecond > 0 {
-			if free.Sub(p.due) > routerQueue {
-				continue
-			} else if free.After(p.due) {
-				p.due = free
-			}
-			free = p.due.Add(time.Duration(float64(len(p.bytes)) / bytesPerSecond * float64(time.Second)))
+// collect puts what a device has sent on the lines.
+func collect(device int, all *[regions]region, due time.Time, loss float64) error {
+	for bytes := make([]byte, mtu); ; {
+		n, err := unix.Read(device, bytes)
+		if errors.Is(err, unix.EAGAIN) {
+			return nil
+		} else if err != nil {
+			return err
 		}
-		time.Sleep(time.Until(p.due))
-		_, _ = unix.Write(device, p.bytes) // a device that is down loses the packet
+		if to := int(bytes[19]) - 1; n >= 20 && bytes[0]>>4 == 4 && to >= 0 && to < regions && rand.Float64() >= loss {
+			select {
+			case all[to].line <- packet{slices.Clone(bytes[:n]), due}:
+			default:
+			}
+		}
+	}
+}
+
+// deliver writes the packets that are due.
+func (r *region) deliver(bytesPerSecond float64) {
+	for now := time.Now(); !r.next.due.After(now); {
+		if r.next.bytes != nil {
+			_, _ = unix.Write(r.device, r.next.bytes) // a device that is down loses the packet
+		}
+		if r.next = (packet{}); len(r.line) == 0 {
+			return
+		}
+		p := <-r.line
+		if bytesPerSecond > 0 {
+			if r.free.Sub(p.due) > routerQueue {
+				continue
+			} else if r.free.After(p.due) {
+				p.due = r.free
+			}
+			r.free = p.due.Add(time.Duration(float64(len(p.bytes)) / bytesPerSecond * float64(time.Second)))
+		}
+		r.next = p
 	}
 }
 
 func openTUN(name string) (int, error) {
-	device, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	device, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return 0, fmt.Errorf("/dev/net/tun: %w", err)
 	}
