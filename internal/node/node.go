@@ -62,7 +62,7 @@ type Env interface {
 	Now() time.Time
 	// Send encodes m at once and never blocks. It may be lost, delayed, repeated or overtaken, though a healthy
 	// link keeps order, apart from that between bulk messages (wire.IsBulk) and others. A far link that loses packets
-	// keeps it among small messages, and delays shards, sections and bulk messages by up to a few round trips.
+	// keeps it only among small messages, and not between sequencers.
 	// A node does not send to itself: its own seat among to is passed over.
 	Send(m wire.Message, to ...wire.NodeID)
 	// SendLazy is Send for a message that need not wake its receiver. It is read when the receiver next wakes,

@@ -61,6 +61,8 @@ func (t *Transport) link(peer wire.NodeID, class Class) *link {
 	l := t.links[id]
 	if l == nil {
 		l = &link{linkID: id, transport: t}
+		// Sequencers write so often that a loss on both copies' connections would often hold up their votes.
+		l.pieces.AnyOrder = t.Self.Role == wire.RoleSequencer && peer.Role == wire.RoleSequencer
 		t.links[id] = l
 		t.untried++
 	}

@@ -22,11 +22,13 @@ const (
 	maxBulkExtras = 7
 	// A striped link has at least leastExtras, and has more than maxIdleExtras only if it has lacked room. Until a packet
 	// is lost they are dialled one at a time.
-	leastExtras, maxIdleExtras = 2, 9
+	leastExtras, maxIdleExtras = 2, 15
 	// packetsPerConn is what a connection is counted on to carry in a round trip. A new one's window is 10, and at 1% loss
 	// it averages 12.
 	packetsPerConn = 8
-	reviewEvery    = 200 * time.Millisecond
+	// usualConns take turns even with the lightest traffic, and twice as many more as it needs.
+	usualConns  = 4
+	reviewEvery = 200 * time.Millisecond
 	// farCheckEvery stands in for checkEvery, so that a loss is noticed soon after the window has shrunk.
 	farCheckEvery = 20 * time.Millisecond
 
@@ -68,6 +70,7 @@ type striping struct {
 	reviewed time.Time
 	packets  int
 	cramped  bool
+	needed   int // connections, as of that review
 
 	ctx      context.Context // of the dialling; ends with stop
 	cancel   context.CancelFunc
@@ -129,6 +132,7 @@ func (s *striping) count(frames []outgoing) {
 func (s *striping) review(now time.Time) {
 	l := s.link
 	wanted := int(float64(s.packets) * l.roundTrip.Seconds() / now.Sub(s.reviewed).Seconds() / packetsPerConn)
+	s.needed = wanted
 	switch {
 	case s.sender == nil:
 		wanted = min(wanted, len(s.extras)+1, maxIdleExtras)
@@ -153,7 +157,7 @@ func (s *striping) deal(frames []outgoing, now time.Time) {
 	for _, c := range s.extras {
 		s.conns = append(s.conns, c)
 	}
-	twice := s.sender.Deal(s.conns)
+	twice := s.sender.Deal(s.conns, usualConns+2*s.needed)
 	if s.sender.Queued() > 0 {
 		t.awaitRoom(s.link, now)
 	}

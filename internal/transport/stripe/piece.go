@@ -3,7 +3,7 @@
 // On such a path one connection fails in two ways. Each loss halves its window, which limits it to about 0.2 MB a
 // second at 80 ms and 1% loss. And each loss holds up all that follows for a round trip or more. So a Sender cuts
 // messages into pieces, and writes each to a connection whose window has room for it now. Urgent messages go first,
-// go twice by different connections, and keep their order. Others go once, and overtake each other.
+// go twice by different connections, and can keep their order. Others go once, and overtake each other.
 //
 // Every connection obeys its own congestion control. Nothing here reads a clock or a socket.
 package stripe

@@ -20,6 +20,9 @@ const (
 
 // Receiver joins one link's pieces into messages, and delivers each at most once. The zero value is ready.
 type Receiver struct {
+	// AnyOrder lets urgent messages overtake each other too.
+	AnyOrder bool
+
 	stream  uint32
 	next    uint64 // the first urgent message that is neither delivered nor given up
 	held    map[key]*partial
@@ -31,6 +34,8 @@ type partial struct {
 	header
 	parts  map[uint32][]byte
 	latest time.Time // when a part last came
+	// delivered is set in an urgent message that has overtaken another. It stays, so that its copy is recognized.
+	delivered bool
 }
 
 func (p *partial) whole() bool { return p != nil && len(p.parts) == p.pieces() }
@@ -42,7 +47,7 @@ func (r *Receiver) Take(piece []byte, now time.Time) (ready [][]byte, err error)
 		return ready, err
 	}
 	if r.held == nil || h.stream != r.stream {
-		*r = Receiver{stream: h.stream, held: map[key]*partial{}}
+		*r = Receiver{AnyOrder: r.AnyOrder, stream: h.stream, held: map[key]*partial{}}
 	} else if r.pieces == maxHeldPieces {
 		r.held, r.pieces = map[key]*partial{}, 0
 	}
@@ -61,28 +66,37 @@ func (r *Receiver) Take(piece []byte, now time.Time) (ready [][]byte, err error)
 		p.parts[h.index], p.latest = part, now
 		r.pieces++
 	}
-	if !h.urgent && p.whole() {
-		ready = append(ready, r.join(p))
+	if p.whole() && !h.urgent {
+		ready = r.finish(p, ready)
+	} else if p.whole() && r.AnyOrder {
+		ready = p.deliver(ready)
 	}
 	if !now.Before(r.sweepAt) {
 		ready = r.sweep(now, ready)
 	}
 	for ; r.held[key{true, r.next}].whole(); r.next++ {
-		ready = append(ready, r.join(r.held[key{true, r.next}]))
+		ready = r.finish(r.held[key{true, r.next}], ready)
 	}
 	return ready, nil
 }
 
-func (r *Receiver) join(p *partial) []byte {
+func (r *Receiver) finish(p *partial, ready [][]byte) [][]byte {
 	r.forget(p)
-	if len(p.parts) == 1 {
-		return p.parts[0]
+	return p.deliver(ready)
+}
+
+func (p *partial) deliver(ready [][]byte) [][]byte {
+	if p.delivered {
+		return ready
+	}
+	if p.delivered = true; len(p.parts) == 1 {
+		return append(ready, p.parts[0])
 	}
 	message := make([]byte, 0, p.size)
 	for index := range uint32(len(p.parts)) {
 		message = append(message, p.parts[index]...)
 	}
-	return message
+	return append(ready, message)
 }
 
 func (r *Receiver) forget(p *partial) {
@@ -108,7 +122,7 @@ func (r *Receiver) sweep(now time.Time, ready [][]byte) [][]byte {
 	}
 	for _, number := range slices.Sorted(maps.Keys(passed)) {
 		if p := passed[number]; p.whole() {
-			ready = append(ready, r.join(p))
+			ready = r.finish(p, ready)
 		} else {
 			r.forget(p)
 		}

@@ -20,7 +20,7 @@ type Sender struct {
 	stream       uint32
 	patience     time.Duration
 	urgent, rest queue
-	next         int // the connection whose turn it is
+	last         int // the connection that was tried last
 	buffer       []byte
 }
 
@@ -49,7 +49,13 @@ func (s *Sender) DropStale(now time.Time) int {
 
 // Deal sends what the connections have room for. It reports whether each urgent piece that left did so twice. Second
 // copies never wait, so they end when the path is full.
-func (s *Sender) Deal(conns []Conn) (twice bool) {
+//
+// Connections past the first usual ones get only what those have no room for. Light traffic would wear their windows
+// down, since TCP shrinks a window for each loss and enlarges it only when it is full.
+func (s *Sender) Deal(conns []Conn, usual int) (twice bool) {
+	if s.last+1 >= usual {
+		s.last = -1
+	}
 	var copies queue
 	tried := s.deal(&s.urgent, conns, len(conns), &copies)
 	s.deal(&copies, conns, len(conns)-tried, nil)
@@ -63,8 +69,8 @@ func (s *Sender) Deal(conns []Conn) (twice bool) {
 // way on each, so that one loss delays few others.
 func (s *Sender) deal(q *queue, conns []Conn, limit int, copies *queue) (tried int) {
 	for full := 0; tried < limit && full < len(conns) && q.bytes > 0; tried++ {
-		s.next = (s.next + 1) % len(conns)
-		c := conns[s.next]
+		s.last = (s.last + 1) % len(conns)
+		c := conns[s.last]
 		room, window := c.Room()
 		room = min(room, max(window/writesPerWindow, 2*frameBytes))
 		s.buffer = s.buffer[:0]

@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -42,6 +43,7 @@ type path struct {
 	*Sender
 	t         *testing.T
 	pipes     []*pipe
+	usual     int
 	receiver  Receiver
 	now       time.Time
 	delivered [][]byte
@@ -63,7 +65,7 @@ func (p *path) send(urgent bool, messages ...[]byte) (twice bool) {
 	for _, c := range p.pipes {
 		conns = append(conns, c)
 	}
-	twice = p.Deal(conns)
+	twice = p.Deal(conns, cmp.Or(p.usual, len(conns)))
 	for _, c := range p.pipes {
 		require.LessOrEqual(p.t, c.used, c.window)
 	}
@@ -125,6 +127,19 @@ func TestNoUrgentMessageWaitsForOneStalledConnection(t *testing.T) {
 	}
 }
 
+func TestSpareConnectionsAreLeftAloneUntilTheyAreNeeded(t *testing.T) {
+	p := newPath(t, 8, 10)
+	p.usual = 4
+	for i := range 20 {
+		p.send(true, message(i, 10))
+	}
+	for _, spare := range p.pipes[5:] {
+		require.Zero(t, spare.used)
+	}
+	p.send(false, message(0, 60*partBytes))
+	require.Zero(t, p.Queued())
+}
+
 func TestAFullPathSendsUrgentMessagesFirstAndOnce(t *testing.T) {
 	p := newPath(t, 2, 1)
 	p.send(false, message(0, 100*partBytes))
@@ -160,6 +175,19 @@ func TestALostUrgentMessageHoldsUpOthersOnlyForAWhile(t *testing.T) {
 	p.send(true, message(2, 10))
 	p.arrive(p.pipes...)
 	require.Equal(t, [][]byte{message(1, 10), message(2, 10)}, p.delivered)
+	require.Empty(t, p.receiver.held)
+}
+
+func TestInAnyOrderAMessageWaitsForNoOtherAndStillArrivesOnce(t *testing.T) {
+	p := newPath(t, 4, 10)
+	p.receiver.AnyOrder = true
+	first, second := message(0, 10), message(1, 10)
+	p.send(true, first)
+	p.send(true, second)
+	p.arrive(p.pipes[3])
+	require.Equal(t, [][]byte{second}, p.delivered)
+	p.arrive(p.pipes...)
+	require.Equal(t, [][]byte{second, first}, p.delivered)
 	require.Empty(t, p.receiver.held)
 }
 
