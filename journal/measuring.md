@@ -54,6 +54,8 @@ audit asks for their balances apart.
 
 The first check replayed every tight failure at its outcome's place in the order, and 85 of about 11,000 did not fail there.
 With transactions alone, two runs had no such case. A bundle's leg fails when it is prepared, which may be before its
-outcome. So a tight bundle's failure is checked for its chain and code only, and its commit by the replay as any other.
+outcome, and the account can be paid in between. So the replay requires that the leg fails at some point from the slot that
+ordered it to its outcome. In two runs at 2,500 a second, 49 of 1,991 such legs did not fail at their outcome, and all did
+within that range.
 
 A phase's bound counts exposed submissions. Exposure lasts until recovery, so a slow recovery would otherwise excuse itself.

@@ -214,6 +214,26 @@ var plantedFlaws = []struct {
 		s, o := w.tight(wire.Committed)
 		o.Cause, o.Culprit, o.Failure = wire.Failed, s.Culprit, s.Failure
 	}},
+	{"a tight bundle fails though it has the funds", SerialReplay, func(w *world) {
+		w.Reads, w.Audit = nil, nil
+		for {
+			s := w.plan()
+			if plan := w.source.Plan(s.Number); !s.Tight || !s.Bundle() || w.models[plan.Culprit].Try(plan).Code != "" {
+				w.Begin(s, record.First, 0).Fate = record.Refused
+				continue
+			}
+			var outcomes []record.Outcome
+			for _, chain := range s.Chains.List() {
+				outcomes = append(outcomes, record.Outcome{
+					Chain: chain, Slot: slots + 2, Place: wire.Place{Slot: slots + 1},
+					Cause: wire.Failed, Culprit: s.Culprit, Failure: s.Failure,
+				})
+			}
+			a := w.Begin(s, record.First, 0)
+			a.Fate, a.Outcomes = record.Final, w.Outcomes.Add(outcomes...)
+			return
+		}
+	}},
 	{"one leg aborts", AllOrNone, func(w *world) { w.secondLeg().Cause = wire.TimedOut }},
 	{"one leg is missing", AllOrNone, func(w *world) { w.bundle().Outcomes.Count-- }},
 	{"a copy runs again", AtMostOnce, func(w *world) {

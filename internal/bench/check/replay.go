@@ -17,9 +17,9 @@ type history struct {
 	queries []query
 }
 
-// call is a committed leg, or a tight transaction that found too little in its account. A bundle's leg fails when it is
-// prepared, which its outcome does not place in the order.
+// call is a committed leg, or a tight one that found too little in its account.
 type call struct {
+	ordered    wire.Slot
 	slot       wire.Slot
 	effect     record.Fingerprint
 	index      uint32
@@ -47,11 +47,11 @@ func histories(rec *record.Record, source Source) []*history {
 			continue
 		}
 		for o := range rec.Outcomes.In(a.Outcomes) {
-			failed := s.Tight && !s.Bundle() && o.Cause == wire.Failed && s.Expects(o)
+			failed := s.Tight && o.Chain == s.Culprit && o.Cause == wire.Failed && s.Expects(o)
 			if (o.Cause == wire.Committed || failed) && slices.Contains(s.Chains.List(), o.Chain) {
 				h := all[o.Chain-1]
 				h.calls = append(h.calls, call{
-					slot: o.Slot, index: o.Index, effect: o.Effect, submission: uint32(i), failed: failed,
+					ordered: o.Place.Slot, slot: o.Slot, index: o.Index, effect: o.Effect, submission: uint32(i), failed: failed,
 				})
 			}
 		}
@@ -93,20 +93,24 @@ func (c *checker) replay(source Source, chain wire.ChainID, h *history) {
 	order := func(a, b call) int { return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.index, b.index)) }
 	slices.SortFunc(h.calls, order)
 	slices.SortStableFunc(h.queries, func(a, b query) int { return cmp.Compare(a.answer.Slot, b.answer.Slot) })
-	queries := h.queries
+	queries, shortfalls := h.queries, c.shortfallsOf(h, source, model)
 	for i, next := range h.calls {
 		for ; len(queries) > 0 && queries[0].answer.Slot < next.slot; queries = queries[1:] {
 			c.answer(model, name, queries[0])
 		}
 		s := &c.Submissions[next.submission]
+		shortfalls.reach(next.slot)
 		if next.failed {
-			if c.breaks(SerialReplay, model.Try(source.Plan(s.Number)).Code == c.Text(s.Failure)) {
+			if c.breaks(SerialReplay, shortfalls.end(s)) {
 				c.blame(SerialReplay, s, "failed on %s in slot %d with %s, but does not in a serial run",
 					name, next.slot, c.Text(s.Failure))
 			}
 			continue
 		}
 		effect := model.Apply(source.Plan(s.Number))
+		if s.Tight { // nothing else takes from a tight account
+			shortfalls.retry()
+		}
 		switch {
 		case c.breaks(SerialReplay, effect.Code == ""):
 			c.blame(SerialReplay, s, "committed on %s in slot %d, but fails there with %s in a serial run",
