@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -88,6 +89,7 @@ type seatWatch struct {
 	saved  uint32
 	slot   wire.Slot // that a gateway last claimed
 	asked  time.Time
+	turn   int       // of the gateways
 	inVain int       // requests since the node was last ready
 	lost   time.Time // when the seat was first seen to be another key's
 }
@@ -95,7 +97,7 @@ type seatWatch struct {
 // run returns when ctx ends, or with wire.ErrRetired or wire.ErrNewerRules.
 func (w *seatWatch) run(ctx context.Context) error {
 	w.known, w.asked = w.folder.Network.Clone(), time.Now()
-	w.saved = w.known.Registry().Changes
+	w.saved, w.turn = w.known.Registry().Changes, rand.IntN(wire.MaxMembers)
 	defer w.save()
 	for tick := time.Tick(watchEvery); ; {
 		select {
@@ -126,12 +128,20 @@ func (w *seatWatch) pause() time.Duration {
 }
 
 func (w *seatWatch) ask(ctx context.Context) (err error) {
-	gateways := w.known.Gateways().Held()
 	w.asked = time.Now()
 	w.inVain++
-	w.slot, err = refresh(ctx, w.known, gateways[rand.IntN(len(gateways))])
+	w.slot, err = refresh(ctx, w.known, w.nextGateway())
 	w.host.Teach(w.known)
 	return err
+}
+
+// nextGateway takes them in turn, since any may be down, retired or lying. A gateway can learn nothing from itself.
+func (w *seatWatch) nextGateway() wire.NodeID {
+	others := slices.DeleteFunc(slices.Clone(w.known.Gateways().Held()), func(g wire.NodeID) bool { return g == w.folder.Self })
+	if w.turn++; len(others) == 0 {
+		return w.folder.Self
+	}
+	return others[w.turn%len(others)]
 }
 
 func (w *seatWatch) save() {
