@@ -24,9 +24,16 @@ var faults = []fault{
 	{"registry change", (*run).amend}, {"member changes", (*run).changeMembers}, {"suspension", (*run).suspend},
 }
 
+var dropFaults = []fault{{"lost blocks", (*run).loseBlocks}, {"registry change in lost blocks", (*run).amendAndLose}}
+
 // scheduleFaults draws from only some kinds, since with all of them each run would be stalled by the harshest.
 func (r *run) scheduleFaults() {
 	kinds := shuffled(r, faults)[:pick(r, 2, 4, 8, len(faults))]
+	if r.drops.alone {
+		kinds = dropFaults
+	} else if r.Chance(0.4) {
+		kinds = append(kinds, dropFaults...)
+	}
 	for range pick(r, 3, 6, 12, 24) {
 		f, at := pick(r, kinds...), 50*ms+r.Upto(r.calmAt-100*ms)
 		lasts := min(r.Upto(pick(r, 50*ms, 400*ms, 2*time.Second, r.calmAt/2)), r.calmAt-at-ms)
@@ -95,8 +102,11 @@ func (r *run) filter(from, to *sim.Node, m wire.Message) wire.Message {
 	if l := r.byNode[from].liar; l != nil && l.says != nil {
 		if m = l.says(from, to, m); m == nil {
 			return nil
+		} else if p, changed := m.(*wire.Proposal); changed {
+			r.log.propose(p)
 		}
 	}
+	r.log.overhear(to.ID, m)
 	r.weather.delayed = 0
 	for _, l := range r.weather.links {
 		if !l.hits(from, to, m) {
@@ -162,7 +172,7 @@ func (r *run) echo(time.Duration) func() {
 	return r.weather.add(&link{
 		name: "echo", hits: func(_, _ *sim.Node, _ wire.Message) bool { return r.Chance(0.05) },
 		also: func(from, to *sim.Node, m wire.Message) {
-			again, _ := wire.DecodeMessage(wire.AppendMessage(nil, m)) // it has been decoded before
+			again := copyOf(m)
 			r.After(r.Upto(r.calmAt-r.Elapsed()), func() { to.Deliver(from.ID, again) })
 		},
 	})

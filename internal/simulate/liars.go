@@ -38,6 +38,10 @@ var (
 // castLiars gives each committee up to as many liars as it bears.
 func (r *run) castLiars() {
 	n := r.Network
+	if r.drops.alone {
+		r.honestChains = r.traffic.chains()
+		return
+	}
 	r.castAmong(n.Sequencers(), sequencerLiars, 0.45)
 	for group := range n.Params.StorageGroups {
 		r.castAmong(n.Group(group), storageLiars, 0.4)

@@ -21,8 +21,9 @@ import (
 
 const ms = time.Millisecond
 
-// The periods of the seeds whose network spans regions, has two storage groups, or starts under the legacy rules.
-const regionsEvery, groupsEvery, legacyEvery = 11, 7, 3
+// The periods of the seeds whose network spans regions, has two storage groups, starts under the legacy rules, or
+// suffers nothing but dropped blocks.
+const regionsEvery, groupsEvery, legacyEvery, dropsEvery = 11, 7, 3, 10
 
 // machine is a node, and what the simulation has done to it.
 type machine struct {
@@ -34,7 +35,8 @@ type machine struct {
 	lives []*prometheus.Registry
 	// diskFailed says that an operation has failed since its start, which is a cause to stop.
 	diskFailed bool
-	loss       *loss // the latest, if its disk was ever wiped, rewound or rotten
+	loss       *loss         // the latest, if its disk was ever wiped, rewound or rotten
+	audited    wire.SlotRoot // of its latest checkpoint
 }
 
 func newRun(seed uint64, log io.Writer) *run {
@@ -53,6 +55,8 @@ func newRun(seed uint64, log io.Writer) *run {
 		groups, shape.Storage = 2, 2*min(shape.Storage, 7)+int(seed%2)
 	}
 	regions := seed%regionsEvery == 0
+	r.drops = &drops{run: r, alone: seed%dropsEvery == 0, fates: map[wire.View]*fate{}}
+	regions = regions || (r.drops.alone && r.Chance(0.3))
 	r.World = sim.NewWorld(seed, sim.NewNetwork(shape, func(g *wire.Genesis) {
 		if r.drawGenesis(g); seed%legacyEvery == 0 {
 			g.Version = uint8(wire.LegacyRules)
@@ -60,6 +64,10 @@ func newRun(seed uint64, log io.Writer) *run {
 		if g.Params.StorageGroups = uint8(groups); regions { // long enough for sequencers to work many views ahead
 			g.Params.ReportAge, g.Params.Deadline = 4*g.Params.ReportAge, 4*g.Params.Deadline
 			g.Params.BatchLife *= 4
+		}
+		if usual := wire.DefaultParams(); r.drops.alone {
+			g.Params.ReportAge, g.Params.Deadline, g.Params.BatchLife = usual.ReportAge, usual.Deadline, usual.BatchLife
+			g.Params.SlotMicros = max(g.Params.SlotMicros, usual.SlotMicros)
 		}
 	}))
 	p := r.Network.Params
@@ -70,7 +78,7 @@ func newRun(seed uint64, log io.Writer) *run {
 	r.WorkTime = pick(r, ms/2, 2*ms, 6*ms)
 	r.Conditions = sim.Conditions{Delay: pick(r, ms/5, ms/5, ms/5, 2*ms, 5*ms, 40*ms), Jitter: pick(r, ms/4, ms, 3*ms)}
 	r.witness, r.traffic, r.registry = newWitness(r), newSource(r), r.Network.Clone()
-	r.client = newBeliever(r)
+	r.client, r.log = newBeliever(r), newFinalLog(r)
 	r.logReader = &logReader{run: r, sections: map[sectionPlace][]byte{}, asked: map[sectionPlace]time.Duration{}}
 	r.Log, r.Watch, r.Filter, r.Distance = log, r.witness.watch, r.filter, r.heldBack
 	r.result.Setup = fmt.Sprintf("%+v K=%d R=%d P=%d C=%d batch life %d, slot %v, storm %v, links %v",
@@ -81,6 +89,9 @@ func newRun(seed uint64, log io.Writer) *run {
 	}
 	if r.Network.Rules().Legacy() {
 		r.result.Setup += ", legacy rules at first"
+	}
+	if r.drops.alone {
+		r.result.Setup += ", only dropped blocks"
 	}
 	if regions {
 		r.spreadOut()
@@ -133,7 +144,7 @@ func production(cfg node.Config) (node.Core, error) {
 	case wire.RoleGateway:
 		return gateway.New(cfg)
 	default:
-		return executor.Start(cfg, tokens, func() ([]byte, error) { return nil, nil }, nextTokens)
+		return executor.Start(cfg, tokens, noGenesisData, nextTokens)
 	}
 }
 

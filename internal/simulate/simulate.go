@@ -29,6 +29,9 @@ const (
 	oneLog             = "one_log"              // each slot has one block, and each batch one slot
 	logRules           = "log_rules"            // slots link up, are not post-dated, and admit no late report or flood
 	sameWord           = "same_word"            // honest replicas sign the same roots, outcomes and reports
+	sameAsTwin         = "same_as_twin"         // and the same as an executor that never runs ahead
+	onlyFinal          = "only_final"           // what an executor tells or stores, but for reports and provisional answers
+	dropsAbortNothing  = "drops_abort_nothing"  // dropped blocks alone make no report miss the log
 	savedWhenFinal     = "saved_when_final"     // a client hears "saved" only of a final slot
 	trueAnswers        = "true_answers"         // a client believes honest answers, and only true ones
 	malformedSkipped   = "malformed_skipped"    // a miscoded or badly signed entry has no outcome
@@ -77,6 +80,8 @@ type run struct {
 	calmAt        time.Duration
 	weather       weather
 	witness       *witness
+	log           *finalLog
+	drops         *drops
 	registry      *wire.Network              // as the log has amended it
 	successors    map[sig.PublicKey]*sig.Key // the keys that may be given a seat
 	everSuspended map[wire.ChainID]bool
@@ -106,6 +111,7 @@ func Run(seed uint64, log io.Writer) (result *Result) {
 	r.scheduleTraffic()
 	r.scheduleFaults()
 	r.supervise()
+	r.auditCheckpoints()
 	r.RunUntil(r.calmAt, r.broken)
 	r.note("calm")
 	if r.recovers() {

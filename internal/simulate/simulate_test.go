@@ -32,8 +32,10 @@ func expected() []string {
 		"swindler signs with retired keys")
 	add("outcome/", "committed", "committed by a deciding leg", "failed", "timeout", "lagging", "conflict", "no_hold",
 		"expired", "proven by the log")
-	add("path/", "missed report", "lag flag", "leader skipped", "sequencer caught up",
+	add("path/", "checkpoint", "missed report", "lag flag", "leader skipped", "sequencer caught up",
 		"shards repaired", "lane given up", "swindler was believed")
+	add("drop/", "its votes are lost", "its leader withholds it", "its leader dies", "amendment", "upgrade")
+	add("checked/", sameAsTwin, onlyFinal, dropsAbortNothing)
 	add("checked/", noConflictingVotes, durableBeforeSent, oneLog, logRules, sameWord, savedWhenFinal, trueAnswers,
 		malformedSkipped, noNeedlessStop, sameTrace)
 	for c := range (check.Report{}).Checked {

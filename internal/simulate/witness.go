@@ -72,9 +72,14 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 		w.slice(&m.ProvenSlice)
 	case *wire.Store:
 		w.store(&m.Header)
+	case *wire.Proposal:
+		w.log.propose(m)
 	}
 	if sender.liar != nil {
 		return
+	}
+	if from.ID.Role == wire.RoleExecutor {
+		w.log.twin(chain).watch(sender, m)
 	}
 	switch m := m.(type) {
 	case *wire.Vote:
@@ -136,6 +141,7 @@ func (w *witness) slice(p *wire.ProvenSlice) {
 	w.learn(p)
 	if _, known := w.headers[h.Slot]; !known {
 		w.newSlot(h)
+		w.log.finalize(h.Slot, h.Hash())
 	}
 	if w.swindler != nil {
 		w.swindler.follow(p)

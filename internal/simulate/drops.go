@@ -1,0 +1,107 @@
+package simulate
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// drops makes proposed blocks lose, and counts those that did.
+type drops struct {
+	*run
+	// alone says that the run has no other harm, and the usual deadlines. Then no bundle may abort for lateness.
+	alone bool
+	fates map[wire.View]*fate
+}
+
+// fate is what happens to the block of a view.
+type fate struct {
+	name    string     // empty if it is left alone
+	reaches []*machine // the sequencers that get the block, which are too few. If nil, all do, and its votes are lost
+}
+
+// loseBlocks picks on blocks that order something, and most of all on those that amend the registry.
+func (r *run) loseBlocks(time.Duration) func() {
+	rate := pick(r, 0.05, 0.15, 0.4)
+	return r.weather.add(&link{name: "lost block", drops: true, hits: func(from, to *sim.Node, m wire.Message) bool {
+		switch m := m.(type) {
+		case *wire.Proposal:
+			f := r.drops.fateOf(r.byNode[from], &m.Block, rate)
+			return f.reaches != nil && !among(f.reaches, to)
+		case *wire.Vote:
+			f := r.drops.fates[m.Ballot.View]
+			return f != nil && f.name != "" && f.reaches == nil && m.Ballot.Kind == wire.Notarize
+		}
+		return false
+	}})
+}
+
+func (d *drops) fateOf(leader *machine, b *wire.Block, rate float64) *fate {
+	if f := d.fates[b.Header.View]; f != nil {
+		return f
+	}
+	f := new(fate)
+	d.fates[b.Header.View] = f
+	if len(b.Body.Changes) > 0 {
+		rate = 0.6
+	} else if len(b.Body.Batches)+len(b.Body.Reports) == 0 {
+		rate /= 4
+	}
+	if !d.Chance(rate) {
+		return f
+	}
+	f.name = pick(d.run, "its votes are lost", "its votes are lost", "its leader withholds it", "its leader dies")
+	d.note("  the block of slot %d in view %d: %s", b.Header.Slot, b.Header.View, f.name)
+	if f.name != "its votes are lost" {
+		others := d.where(func(m *machine) bool { return m.ID.Role == wire.RoleSequencer && m.ID != leader.ID })
+		f.reaches = append(shuffled(d.run, others)[:d.Rand.IntN(d.Network.Sequencers().Quorum-1)], leader)
+	}
+	if f.name == "its leader dies" {
+		d.After(d.Upto(ms), leader.Crash)
+		d.After(ms+d.Upto(min(300*ms, max(d.calmAt-d.Elapsed(), 0))), func() { d.start(leader) })
+	}
+	return f
+}
+
+// amendAndLose changes the registry while blocks are lost. The change may expire before a block with it wins.
+func (r *run) amendAndLose(lasts time.Duration) func() {
+	id := pick(r, r.honestChains...)
+	change := wire.Change{
+		Revision: r.registry.Revision(id) + 1, Chain: *r.registry.Chain(id),
+		Expiry: min(r.stormEnds(), wire.TimeOf(r.Now().Add(pick(r, 100*ms, 400*ms, time.Minute)))),
+	}
+	pick(r, r.changeHolds, r.changeHolds, r.upgrade, r.upgrade, r.register)(id, &change)
+	r.submit(change)
+	return r.loseBlocks(lasts)
+}
+
+// count takes a block whose slot has gone to another.
+func (d *drops) count(_ sig.Hash, b *wire.Block) {
+	d.saw("drop/block")
+	if f := d.fates[b.Header.View]; f != nil && f.name != "" {
+		d.saw("drop/" + f.name)
+	}
+	for _, signed := range b.Body.Changes {
+		if d.saw("drop/amendment"); len(signed.Change.Chain.Upgrades) > 0 {
+			d.saw("drop/upgrade")
+		}
+	}
+}
+
+// judge takes what a final slot brought on a chain.
+func (d *drops) judge(chain wire.ChainID, out *resolve.Output, stats resolve.Stats) {
+	if !d.alone {
+		return
+	}
+	d.holds(dropsAbortNothing, stats.Rollbacks == 0, "a report of chain %d has missed the log by slot %d", chain, out.Slot)
+	late := slices.IndexFunc(out.Outcomes, func(o wire.Outcome) bool {
+		return o.Reason.Cause == wire.TimedOut || o.Reason.Cause == wire.Lagging
+	})
+	if late >= 0 {
+		d.fail(dropsAbortNothing, "slot %d of chain %d has the outcome %+v", out.Slot, chain, out.Outcomes[late])
+	}
+}

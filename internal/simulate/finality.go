@@ -1,0 +1,89 @@
+package simulate
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/recovery"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// This file holds what an honest executor tells and stores to its twin. Only reports and provisional answers may
+// depend on a slot that is not final.
+
+func (t *twin) watch(from *machine, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.SignedRoot:
+		t.checkRoot(from, "a signed root", m.Slot, m.Root)
+	case *wire.Results:
+		if len(m.Outcomes) > 0 {
+			t.checkAttestation(from, &m.Attestation)
+		}
+	case *wire.Answers:
+		for i := range m.Answers {
+			if a := &m.Answers[i]; a.Status == wire.ReadServed && !a.Reading.Provisional {
+				t.checkRoot(from, "a final reading", a.Reading.Slot, a.Reading.Root)
+			}
+		}
+	case *wire.Roots:
+		t.isFinal(from, "its roots", m.Head)
+		for _, root := range m.Roots {
+			t.checkRoot(from, "a listed root", root.Slot, root.Root)
+		}
+	case *wire.Unresolved:
+		t.isFinal(from, "a lookup's answer", m.Slot)
+		for _, s := range m.IDs {
+			t.holds(onlyFinal, s.State != wire.IDOpen || slices.Contains(t.places[s.ID], s.Place),
+				"%s says that %s is open at %v, which is not its place in a final slot", from, s.ID, s.Place)
+		}
+	case *wire.Snapshot:
+		t.isFinal(from, "a snapshot", m.Slot)
+	}
+}
+
+func (t *twin) isFinal(from *machine, what string, slot wire.Slot) bool {
+	t.holds(onlyFinal, slot <= t.state.Slot, "%s has %s of slot %d, but the last final one is %d",
+		from, what, slot, t.state.Slot)
+	return slot <= t.state.Slot
+}
+
+func (t *twin) checkRoot(from *machine, what string, slot wire.Slot, root sig.Hash) {
+	if t.isFinal(from, what, slot) {
+		t.holds(sameAsTwin, root == t.rootAt(slot), "%s has %s of slot %d with the root %s, and the twin %s",
+			from, what, slot, root, t.rootAt(slot))
+	}
+}
+
+// checkAttestation needs only the root, which commits to the slot's outcomes, and that the slot had any.
+func (t *twin) checkAttestation(from *machine, a *wire.Attestation) {
+	if t.checkRoot(from, "outcomes", a.Slot, a.Root); a.Slot <= t.state.Slot {
+		record := t.records[a.Slot]
+		t.holds(sameAsTwin, record != nil && (len(record.Pages) > 1 || record.Tree.Root() == a.Outcomes),
+			"%s has other outcomes than the twin in slot %d", from, a.Slot)
+	}
+}
+
+// auditCheckpoints loads each new checkpoint of an honest executor. The executor itself would only discard a wrong one.
+func (r *run) auditCheckpoints() {
+	r.After(200*ms, r.auditCheckpoints)
+	for _, m := range r.honest(wire.RoleExecutor) {
+		dir := m.Disk.FS.PathJoin(sim.Dir, "chain")
+		if _, err := m.Disk.FS.Stat(dir); err != nil {
+			continue
+		}
+		series, err := checkpoint.Open(m.Disk.FS, dir, recovery.OwnerOf(r.Network, m.ID.Chain))
+		if err != nil || series == nil || series.End().SlotRoot == m.audited {
+			continue
+		}
+		m.audited = series.End().SlotRoot
+		if parts, _ := series.Parts(); len(parts) > 0 {
+			t := r.log.twin(m.ID.Chain)
+			t.checkRoot(m, "a checkpoint", m.audited.Slot, m.audited.Root)
+			_, err = t.origin.FromParts(m.audited, len(parts), func(i int) ([]byte, error) { return series.Read(parts[i]) })
+			r.holds(onlyFinal, err == nil, "the checkpoint of %s is not the state of its slot: %v", m, err)
+			r.saw("path/checkpoint")
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package simulate
+
+import (
+	"slices"
+	"sort"
+
+	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/executor/ingest"
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// program is what every executor runs.
+var program = replica.Program{tokens, nextTokens}
+
+func noGenesisData() ([]byte, error) { return nil, nil }
+
+// finalLog rebuilds the log from the messages that pass, and has a twin run each honest chain on it.
+type finalLog struct {
+	*run
+	state     *ledger.State // after the newest final block
+	proposed  map[sig.Hash]*wire.Block
+	undecided map[wire.Slot][]sig.Hash         // the proposed blocks past state
+	shards    map[sig.Hash][]wire.IndexedShard // that storage nodes were sent, by their section's root
+	twins     map[wire.ChainID]*twin
+}
+
+func newFinalLog(r *run) *finalLog {
+	return &finalLog{
+		run: r, state: ledger.Genesis(r.Network), proposed: map[sig.Hash]*wire.Block{},
+		undecided: map[wire.Slot][]sig.Hash{}, shards: map[sig.Hash][]wire.IndexedShard{}, twins: map[wire.ChainID]*twin{},
+	}
+}
+
+// overhear takes a message as its receiver would get it.
+func (l *finalLog) overhear(to wire.NodeID, m wire.Message) {
+	if store, ok := m.(*wire.Store); ok && len(store.Shards) == len(store.Header.Sections) {
+		_, index := l.Network.Params.Position(to.Index)
+		for i, section := range store.Header.Sections {
+			l.shards[section.Root] = append(l.shards[section.Root], wire.IndexedShard{Index: index, Shard: store.Shards[i]})
+		}
+	}
+}
+
+func (l *finalLog) propose(p *wire.Proposal) {
+	if hash, slot := p.Block.Header.Hash(), p.Block.Header.Slot; l.proposed[hash] == nil && slot > l.state.Slot {
+		l.proposed[hash], l.undecided[slot] = &copyOf(p).Block, append(l.undecided[slot], hash)
+	}
+}
+
+func copyOf[M wire.Message](m M) M {
+	again, _ := wire.DecodeMessage(wire.AppendMessage(nil, m)) // the world fails on a message that does not decode
+	return again.(M)
+}
+
+// finalize runs a final block, after those of its ancestors that are new.
+func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
+	if slot <= l.state.Slot || l.broken() {
+		return
+	}
+	block := l.proposed[hash]
+	if block == nil {
+		l.fail(oneLog, "nobody proposed the block of slot %d", slot)
+		return
+	}
+	l.finalize(slot-1, block.Header.Parent)
+	entry, next, err := ledger.Apply(l.state.Registry(), l.state, block)
+	if l.holds(logRules, err == nil, "slot %d: %v", slot, err); err != nil {
+		return
+	}
+	l.state = next
+	for _, rival := range l.undecided[slot] {
+		if rival != hash {
+			l.drops.count(rival, l.proposed[rival])
+		}
+		delete(l.proposed, rival)
+	}
+	delete(l.undecided, slot)
+	for _, chain := range l.honestChains {
+		l.twin(chain).follow(entry)
+	}
+}
+
+func (l *finalLog) twin(chain wire.ChainID) *twin {
+	if l.twins[chain] == nil {
+		origin := replica.Origin{
+			Rules: resolve.ConfigFor(l.Network, chain, 0, tokens), Entry: l.Network.Chain(chain), Data: noGenesisData,
+		}
+		start, _ := origin.FromGenesis() // the executors would stop as well
+		l.twins[chain] = &twin{
+			finalLog: l, chain: chain, origin: origin, replica: start, roots: []wire.SlotRoot{start.Last.SlotRoot},
+			records: map[wire.Slot]*history.Record{}, reports: map[wire.Slot]*wire.Report{}, places: map[wire.ID][]wire.Place{},
+		}
+	}
+	return l.twins[chain]
+}
+
+// twin is an executor that never runs ahead, restarts or trusts a peer. It runs each slot at the moment when the first
+// node is told that it is final, with sections that it rebuilds from their shards. So no honest executor can know more.
+type twin struct {
+	*finalLog
+	chain   wire.ChainID
+	origin  replica.Origin
+	replica *replica.Replica
+
+	roots   []wire.SlotRoot // at genesis, and after each slot that changed it
+	records map[wire.Slot]*history.Record
+	reports map[wire.Slot]*wire.Report
+	places  map[wire.ID][]wire.Place // of all well-formed entries
+}
+
+func (t *twin) follow(entry *ledger.Entry) {
+	slot, registry := entry.Slot(), t.state.Registry()
+	for i := range entry.Block.Body.Reports {
+		if admitted := &entry.Block.Body.Reports[i]; admitted.Chain == t.chain {
+			t.holds(sameAsTwin, t.made(admitted), "slot %d admits %+v, but the twin's report is %+v",
+				slot, admitted, t.reports[admitted.Slot])
+		}
+	}
+	if t.broken() || (!entry.Touches(t.chain) && t.replica.Chain.NextTimer() != slot) {
+		return
+	}
+	rules, _ := program.Require(registry, t.chain, slot) // it has every version
+	t.replica.Chain.Configure(rules)
+	var sections [][]byte
+	in := ingest.InputOf(entry.Prove(t.chain), t.chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
+		sections = append(sections, dispersal.Rebuild(batch.Header.Coding, ref, slices.Clone(t.shards[ref.Root])).Data)
+	})
+	for i, entries := range ingest.Entries(registry, t.chain, slot, rules.App, sections) {
+		in.Batches[i].Entries = entries
+		for _, e := range entries {
+			t.places[e.ID] = append(t.places[e.ID], wire.Place{Slot: slot, Batch: in.Batches[i].Index})
+		}
+	}
+	out, changes, _, err := t.replica.Step(in, 0)
+	if err != nil {
+		t.fail(sameAsTwin, "the twin of chain %d stops: %v", t.chain, err)
+		return
+	}
+	t.replica.State.Table().Apply(changes)
+	if record := t.replica.Commitment.Add(out, changes); record != nil {
+		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record
+	}
+	t.reports[slot] = out.Report
+	t.drops.judge(t.chain, out, t.replica.Chain.Stats())
+}
+
+func (t *twin) made(r *wire.Report) bool {
+	own := t.reports[r.Slot]
+	return own != nil && own.Digest(t.Network) == r.Digest(t.Network)
+}
+
+func (t *twin) rootAt(slot wire.Slot) sig.Hash {
+	return t.roots[sort.Search(len(t.roots), func(i int) bool { return t.roots[i].Slot > slot })-1].Root
+}
