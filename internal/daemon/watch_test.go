@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,23 +96,31 @@ func metricNames(t *testing.T) map[string]bool {
 			freeAddress(t), admin, freeAddress(t), optionalSettings(t, dir, role))
 		require.NoError(t, os.WriteFile(layout.SettingsPath(dir), []byte(settings), 0o600))
 		require.NoError(t, os.WriteFile(filepath.Join(dir, layout.GenesisFile), encoded, 0o600))
-		for _, name := range describeNode(t, dir, admin) {
+		for _, name := range describeNode(t, role, dir, admin) {
 			names[name] = true
 		}
 	}
 	return names
 }
 
-func describeNode(t *testing.T, dir, admin string) (names []string) {
+func describeNode(t *testing.T, role wire.Role, dir, admin string) []string {
 	ctx, stop := context.WithCancel(t.Context())
 	registry, ended := prometheus.NewRegistry(), make(chan error, 1)
 	go func() { ended <- run(ctx, dir, slog.New(slog.DiscardHandler), registry, nil) }()
 	require.Eventually(t, func() bool {
+		// An executor has some of its metrics only once it has read its disk.
+		if role == wire.RoleExecutor && !slices.Contains(described(registry), "harborline_executor_open_legs") {
+			return len(ended) > 0
+		}
 		conn, err := net.Dial("tcp", admin)
 		return len(ended) > 0 || (err == nil && conn.Close() == nil)
 	}, time.Minute, 10*time.Millisecond)
 	stop()
 	require.NoError(t, <-ended)
+	return described(registry)
+}
+
+func described(registry *prometheus.Registry) (names []string) {
 	descriptions := make(chan *prometheus.Desc, 4096)
 	registry.Describe(descriptions)
 	close(descriptions)
