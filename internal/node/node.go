@@ -129,6 +129,9 @@ type Config struct {
 	// OpenStore opens or creates a store in Dir.
 	OpenStore func(name string) (kv.Store, error)
 	Archiving Archiving
+	// RunAhead and Watchdog are for executors. Watchdog may be nil.
+	RunAhead RunAhead
+	Watchdog Watchdog
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer

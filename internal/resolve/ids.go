@@ -36,6 +36,10 @@ type idBucket struct {
 	table   []uint32 // open addressing: an id's index plus one, or 0
 	running hash.Hash
 	flushed int // bytes of ids
+
+	// In a fork: the bucket that has the earlier ids, and how many those are.
+	parent    *idBucket
+	inherited int
 }
 
 func newIDSet() idSet { return idSet{seed: maphash.MakeSeed()} }
@@ -50,7 +54,11 @@ func (s *idSet) search(second uint64) (int, bool) {
 
 func (s *idSet) has(id wire.ID, expiry wire.Time) bool {
 	at, found := s.search(secondOf(expiry))
-	return found && *s.buckets[at].cell(s.seed, id[:idBytes]) != 0
+	return found && s.buckets[at].has(s.seed, id[:idBytes])
+}
+
+func (b *idBucket) has(seed maphash.Seed, id []byte) bool {
+	return b != nil && ((b.table != nil && *b.cell(seed, id) != 0) || b.parent.has(seed, id))
 }
 
 // add reports whether the id is new.
@@ -76,8 +84,11 @@ func (s *idSet) bucket(second uint64) *idBucket {
 }
 
 func (s *idSet) insert(b *idBucket, id []byte) bool {
+	if b.table == nil { // most buckets of a fork never need one
+		b.table = make([]uint32, 16)
+	}
 	cell := b.cell(s.seed, id)
-	if *cell != 0 {
+	if *cell != 0 || b.parent.has(s.seed, id) {
 		return false
 	}
 	if b.flushed == len(b.ids) {
@@ -130,7 +141,7 @@ func (s *idSet) forget(now wire.Time) {
 	}
 	expired, _ := s.search(secondOf(now))
 	for _, b := range s.buckets[:expired] {
-		s.count -= b.len()
+		s.count -= b.len() + b.inherited
 		s.hashes.set(b.second, sig.Hash{})
 	}
 	s.buckets = slices.Delete(s.buckets, 0, expired)

@@ -72,10 +72,12 @@ func (r *replica) step(in resolve.Input) (*resolve.Output, error) {
 	return out, err
 }
 
-// chain runs twice: dense is stepped in every slot, and sparse only when it must be, and may be restored.
+// chain runs three times: dense is stepped in every slot, sparse only when it must be, and may be restored, and a fork of
+// dense is stepped just before it.
 type chain struct {
 	config        resolve.Config
 	dense, sparse replica
+	fork          *resolve.Chain
 	history       []final
 	copies        []resolve.Copy
 	stopped       error
@@ -101,11 +103,25 @@ func (c *chain) restore(slot wire.Slot) error {
 	return nil
 }
 
+func (c *chain) stepFork(in resolve.Input) (_ *resolve.Output, err error) {
+	if c.fork == nil || in.Slot%13 == 0 {
+		if c.fork, err = c.dense.Fork(); err != nil {
+			return nil, err
+		}
+	}
+	c.fork.Configure(c.config)
+	return c.fork.Step(c.dense.state, in)
+}
+
 func (c *chain) step(in resolve.Input) (*wire.Report, error) {
+	ahead, aheadErr := c.stepFork(in)
 	out, err := c.dense.step(in)
 	if err != nil {
 		c.stopped = err
 		return nil, nil
+	}
+	if aheadErr != nil || ahead.Digest != out.Digest || !reflect.DeepEqual(ahead.Report, out.Report) {
+		return nil, errors.Join(aheadErr, fmt.Errorf("slot %d: a fork differs from its chain", in.Slot))
 	}
 	want := &resolve.Output{Digest: c.sparse.Digest()}
 	if len(in.Reports)+len(in.Batches) > 0 || c.sparse.NextTimer() == in.Slot {
