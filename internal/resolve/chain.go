@@ -57,6 +57,7 @@ type Chain struct {
 
 	counts  Stats
 	failure error
+	giveUp  func() bool // of a fork
 }
 
 // slabs give a slot its counters, and a quiet slot the lists of its Output, with few allocations. Writes have none,

@@ -100,6 +100,9 @@ func (c *Chain) deferLeg(it *item) {
 
 // invoke runs an item's call. What it did to its host is left in c.call.
 func (c *Chain) invoke(it *item, in setting, host call) app.Result {
+	if c.giveUp != nil && c.giveUp() {
+		panic(errGivenUp)
+	}
 	decoded := it.call
 	if it.call = nil; decoded == nil { // the last run may have changed its arguments
 		decoded = c.application(in).DecodeCall(it.method, it.args)

@@ -1,8 +1,12 @@
 package resolve
 
 import (
+	"errors"
+	"fmt"
 	"hash"
 )
+
+var errGivenUp = errors.New("the slot was given up")
 
 // Fork returns a chain that goes on from where c is, and whose steps change nothing of c. Its cost follows the
 // unresolved work and the seconds for which ids are remembered, but neither the state nor the number of those ids.
@@ -26,6 +30,18 @@ func (c *Chain) Fork() (*Chain, error) {
 	}
 	fork.updateDigest()
 	return fork, nil
+}
+
+// Try is Step for a slice that may be forged, and so break what Step assumes of the log. It fails where Step would
+// panic, and also as soon as giveUp, which is asked before each call, says so.
+func (c *Chain) Try(final State, in Input, giveUp func() bool) (_ *Output, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("slot %d: %v", in.Slot, cause)
+		}
+	}()
+	c.giveUp = giveUp
+	return c.Step(final, in)
 }
 
 func (t *hashTrie) clone() hashTrie {

@@ -110,7 +110,7 @@ func (c *chain) stepFork(in resolve.Input) (_ *resolve.Output, err error) {
 		}
 	}
 	c.fork.Configure(c.config)
-	return c.fork.Step(c.dense.state, in)
+	return c.fork.Try(c.dense.state, in, nil)
 }
 
 func (c *chain) step(in resolve.Input) (*wire.Report, error) {
