@@ -15,6 +15,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/ledger"
@@ -36,6 +37,8 @@ type Host interface {
 	Commit(entry *ledger.Entry, after *ledger.State)
 	// Fetch says that a peer may have further slots, which are to be given to Adopt.
 	Fetch(peer wire.NodeID)
+	// Backing says that Branch has changed. The vote behind that is not on disk yet.
+	Backing()
 	// Finalizing says that a vote to finalize is on disk, and about to be sent.
 	Finalizing(b wire.Ballot)
 	// Turned says that Coming may have changed.
@@ -74,7 +77,8 @@ type Engine struct {
 
 	rounds map[wire.View]*round // all past final
 	blocks map[sig.Hash]*candidate
-	record Record // for the journal, with the next vote
+	backed sig.Hash // the last block that this node found fit for its vote
+	record Record   // for the journal, with the next vote
 	// adopted are slots that came as history, and are neither in the journal nor stored yet.
 	adopted []*ledger.Entry
 
@@ -170,6 +174,20 @@ func (e *Engine) Coming() (wire.View, wire.NodeID, *ledger.State) {
 		view++
 	}
 	return view, e.committee.Nodes[e.pace.leaders.of(view)], tip
+}
+
+// Branch returns the blocks from the one after the last slot up to the last that this node found fit for its vote. They
+// obey the rules and their signatures hold, but they may yet be dropped.
+func (e *Engine) Branch() (branch []*ledger.Entry) {
+	for hash := e.backed; hash != e.Final().Hash; {
+		c := e.blocks[hash]
+		if c == nil || c.entry == nil {
+			return nil
+		}
+		branch, hash = append(branch, c.entry), c.block.Header.Parent
+	}
+	slices.Reverse(branch)
+	return branch
 }
 
 // Wide reports whether the sequencers are further apart than their slots.

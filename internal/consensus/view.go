@@ -118,6 +118,8 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 		r.verdict = rejected
 	case e.pace.timely(view, r, now):
 		e.cast(wire.Ballot{Kind: wire.Notarize, View: view, Block: c.hash})
+		e.backed = c.hash
+		e.host.Backing()
 	}
 }
 

@@ -218,7 +218,7 @@ func (e *executor) deliver(p *wire.ProvenSlice) {
 	e.inRow = len(p.Slice.Batches) > 0 && p.Slice.Prev+2 >= p.Header.Slot
 	e.clock.Delivered(p.Header.Time)
 	e.inbox.Add(p, e.clock.Local(p.Header.Time))
-	e.reporter.Delivered(p.Slice.Reports)
+	e.reporter.Delivered(p)
 	e.duty.Delivered(p.Slice.Reports)
 	if e.clock.Stale(p.Header.Time) {
 		e.keeper.SeekSnapshot()

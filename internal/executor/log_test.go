@@ -89,7 +89,7 @@ func (l *fakeLog) receive(self, from wire.NodeID, m wire.Message) {
 		}
 	case *wire.ReportShare:
 		l.sharesSeen++
-		digest := m.Report.Digest(l.w.Network)
+		digest := m.Digest(l.w.Network)
 		same := func(p *pooled) bool { return p.digest == digest }
 		if !slices.ContainsFunc(l.shares, same) {
 			l.shares = append(l.shares, &pooled{report: m.Report, digest: digest})

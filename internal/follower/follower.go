@@ -49,11 +49,17 @@ type Options struct {
 	Signed bool
 	// Deliver takes slices by ascending slot. Every slot that it skips had an empty slice.
 	Deliver func(*wire.ProvenSlice)
+	// Show takes hints, after SetAhead: the slices of consecutive proposed blocks past Head, empty ones included, and
+	// none with an amendment. Drop withdraws those past a slot, before the hint or delivery that contradicts them. So a
+	// delivery confirms every hint up to its slot that still stands.
+	Show func(*wire.ProvenSlice)
+	Drop func(after wire.Slot)
 }
 
 // Follower is a part of a core.
 type Follower struct {
 	nearness
+	hints
 	cfg    node.Config
 	opts   Options
 	pairs  *sig.Pairs
@@ -155,7 +161,8 @@ func (f *Follower) Pause(paused bool) {
 
 // Skip continues after a later slot, for a caller that got its state from elsewhere.
 func (f *Follower) Skip(after wire.Slot) {
-	f.head, f.time = after, 0
+	f.withdraw(0)
+	f.head, f.time, f.headHash = after, 0, sig.Hash{}
 	f.subscribe()
 }
 
@@ -195,6 +202,7 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	if f.expecting && f.wake > p.Header.Slot && gap > wire.IdleInterval*3/4 {
 		f.cfg.Send(&wire.Hurry{}, f.cfg.Network.Sequencers().Nodes...)
 	}
+	f.settleHints(&p.Header)
 	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
 	f.patience = max(f.patience-f.patience/16, minPatience+2*(params.IntervalOf(gap)-params.SlotInterval()))
 	f.gap = gap
@@ -208,7 +216,7 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	switch {
 	case f.paused:
 		f.leastAge, f.pacedAt = unknownAge, time.Time{} // the delay is the caller's own
-	case age-f.leastAge > staleAfter+2*f.reach || !f.gains(now, age):
+	case age-f.leastAge > staleAfter+2*f.reach || !f.gains(now, age) || f.drops > mostDropCost:
 		f.move()
 	case f.goesNearer(now):
 	case f.unacked >= wire.FollowWindow/2 || now.Sub(f.renewed) >= renewEvery:
@@ -243,7 +251,7 @@ func (f *Follower) move() {
 
 func (f *Follower) subscribe() {
 	f.heard, f.probed, f.leastAge, f.gapAt = f.cfg.Now(), true, unknownAge, 0
-	f.pacedAt = time.Time{}
+	f.pacedAt, f.drops = time.Time{}, 0
 	f.renew(true)
 	f.arm()
 }
@@ -260,7 +268,7 @@ func (f *Follower) renew(restart bool) {
 	f.unacked, f.renewed = 0, f.cfg.Now()
 	f.cfg.Send(&wire.Follow{
 		Topic: f.opts.Topic, After: f.head, Restart: restart, Wake: wake, EverySlot: f.opts.EverySlot,
-		Lazy: f.lazy, Changes: f.cfg.Network.Registry().Changes,
+		Lazy: f.lazy, Ahead: f.ahead, Changes: f.cfg.Network.Registry().Changes,
 	}, f.Source())
 }
 

@@ -11,12 +11,16 @@ import (
 // Entry is a valid block with what is derived from it. Only Finality is ever set later.
 type Entry struct {
 	wire.FinalBlock
+	hash   sig.Hash
 	slices []wire.Slice
 	tree   merkle.Tree
 }
 
 // Slot is the entry's place in the log.
 func (e *Entry) Slot() wire.Slot { return e.Block.Header.Slot }
+
+// Hash names the entry's block.
+func (e *Entry) Hash() sig.Hash { return e.hash }
 
 // Bytes bounds the encoded size of the entry's block and proof.
 func (e *Entry) Bytes() int {
@@ -70,6 +74,8 @@ func (d *Draft) Seal(nonces []wire.Nonce, next wire.Succession) (*Entry, *State)
 		s.quotas.Amend(d.n, s.registry)
 	}
 	s.Hash, s.View = e.Block.Header.Hash(), max(s.View, s.registry.Epoch().Start())
+	e.hash = s.Hash
+	d.mark(e)
 	return e, s
 }
 

@@ -16,7 +16,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// stateVersion 1 had no credit for verdicts.
+// stateVersion 1 had no credit for verdicts, and no marks.
 const stateVersion = 2
 
 // State is all that the rules remember after a block. It never changes once made, and its size does not depend on
@@ -49,6 +49,7 @@ type topic struct {
 	// ReportAge it keeps one, since any report that can still be admitted covers them all.
 	unreported []wire.Slot
 	credit     verdictCredit
+	marks      marks
 }
 
 // Genesis is the state before slot 1.
@@ -129,6 +130,7 @@ func (s *State) Code(c *codec.Coder) {
 		codec.Uints(c, &t.unreported, wire.MaxList)
 		if version > 1 {
 			t.credit.Code(c)
+			t.marks.Code(c)
 		}
 	})
 	s.quotas.Code(c)

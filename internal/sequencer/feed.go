@@ -48,7 +48,8 @@ type subscription struct {
 	scanned wire.Slot   // every slice up to here that is not empty has been sent
 	told    wire.Slot   // the last slot sent
 	unacked []wire.Slot // sent past Follow.After
-	reading bool        // waits for a page
+	shown   shown
+	reading bool // waits for a page
 	ended   bool
 }
 
@@ -162,7 +163,8 @@ func (f *feed) serve(s *subscription) {
 	}
 	s.scanned = max(s.scanned, head.Slot)
 	amended := s.Changes < head.Registry().Registry().Changes // links and stores cannot wait for the topic's next slice
-	if head.Slot > s.told && s.hasRoom() && (s.EverySlot || amended || (s.Wake > s.told && s.Wake <= head.Slot)) {
+	due := func(slot wire.Slot) bool { return s.told < slot && slot <= head.Slot }
+	if head.Slot > s.told && s.hasRoom() && (s.EverySlot || amended || due(s.Wake) || due(s.shown.slot)) {
 		f.send(s, f.store.last)
 	}
 }

@@ -9,7 +9,7 @@ import (
 type metrics struct {
 	slot, lagging, poolBytes, followers, unwrittenPages              prometheus.Gauge
 	batches, reports, slices, pageReads, fetchedSlots, repairedPages prometheus.Counter
-	scrubPasses                                                      prometheus.Counter
+	scrubPasses, proposed                                            prometheus.Counter
 	diskFull                                                         prometheus.Gauge
 	refused                                                          *prometheus.CounterVec
 	syncSeconds                                                      prometheus.Histogram
@@ -26,6 +26,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		batches:        family.Counter("batches", "Batches ordered."),
 		reports:        family.Counter("reports", "Reports admitted."),
 		slices:         family.Counter("slices_sent", "Slices sent to followers."),
+		proposed:       family.Counter("proposed_slices_sent", "Slices of blocks that were not final yet, sent to followers."),
 		pageReads:      family.Counter("page_reads", "Pages of slots read from disk."),
 		fetchedSlots:   family.Counter("fetched_slots", "Slots taken from peers to catch up."),
 		repairedPages:  family.Counter("repaired_pages", "Damaged pages fetched again from peers."),

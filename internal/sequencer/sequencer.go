@@ -46,7 +46,8 @@ type sequencer struct {
 	history *history
 	relay   relay
 
-	checks int // of the pool's signatures, that are running
+	checks int  // of the pool's signatures, that are running
+	toShow bool // the log, the blocks past it or a follower's wishes have changed in this turn
 }
 
 // Start is the sequencer's node.Start.
@@ -91,6 +92,10 @@ func Start(cfg node.Config) (node.Core, error) {
 
 func (s *sequencer) EndTurn() time.Time {
 	deadline := s.engine.EndTurn()
+	if s.toShow && s.feed.runsAhead() {
+		s.feed.show(s.engine.Branch())
+	}
+	s.toShow = false
 	s.checkPool()
 	now := s.cfg.Now()
 	return timing.Earliest(deadline, s.feed.endTurn(now), s.relay.endTurn(now))
@@ -141,6 +146,7 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 		s.admitted(s.pool.AddChange(from, m))
 	case *wire.Follow:
 		s.feed.follow(from, m)
+		s.toShow = s.toShow || m.Ahead
 	case *wire.Hurry:
 		s.engine.Hurry()
 	case *wire.Unfollow:
@@ -229,6 +235,7 @@ func (s *sequencer) Commit(entry *ledger.Entry, after *ledger.State) {
 	}
 	s.store.append(entry, after)
 	s.feed.publish()
+	s.toShow = true
 	s.pool.Advance(after)
 	s.metrics.slot.Set(float64(after.Slot))
 	s.metrics.poolBytes.Set(float64(s.pool.Bytes()))
@@ -236,6 +243,9 @@ func (s *sequencer) Commit(entry *ledger.Entry, after *ledger.State) {
 	s.metrics.batches.Add(float64(len(entry.Block.Body.Batches)))
 	s.metrics.reports.Add(float64(len(entry.Block.Body.Reports)))
 }
+
+// Backing implements consensus.Host.
+func (s *sequencer) Backing() { s.toShow = true }
 
 // Finalizing implements consensus.Host.
 func (s *sequencer) Finalizing(b wire.Ballot) { s.feed.macs.announce(b) }

@@ -65,6 +65,7 @@ type Proposal struct {
 	Block        Block
 	Receipts     [][]Endorsement // a quorum for each batch
 	Endorsements [][]Endorsement // a quorum for each report
+	Bases        []Basis         // on which each quorum signed
 	MACs         [][]sig.MACs    // that came with Endorsements
 	ReceiptMACs  [][]sig.MACs    // that came with Receipts, for the voters that were sent no certificate
 }
@@ -170,6 +171,7 @@ func (p *Proposal) Code(c *codec.Coder) {
 	p.Block.Code(c)
 	codec.Each(c, &p.Receipts, MaxBlockBatches, codeQuorum)
 	codec.Each(c, &p.Endorsements, MaxBlockReports, codeQuorum)
+	codec.List(c, &p.Bases, MaxBlockReports)
 	codec.Each(c, &p.MACs, MaxBlockReports, codeQuorumMACs)
 	codec.Each(c, &p.ReceiptMACs, MaxBlockBatches, codeQuorumMACs)
 }

@@ -11,6 +11,7 @@ var feedMessages = kinds{
 	1: of[Follow], 2: of[Unfollow], 3: of[ProvenSlice], 4: of[AskSlice], 5: of[FoundSlice],
 	6: of[AskTip], 7: of[Tip], 8: of[Certificate], 9: of[ReportShare], 10: of[SignedChange],
 	17: of[Clock], 18: of[Announcement], 19: of[Hurry], 11: of[AskSlices], 12: of[FoundSlices],
+	13: of[ProposedSlice],
 }
 
 // FollowWindow is how many slices past Follow.After a sequencer sends before it waits for the next Follow.
@@ -30,10 +31,15 @@ type Follow struct {
 	EverySlot bool
 	// Lazy asks for slices that do not wake the sender.
 	Lazy bool
+	// Ahead asks also for a ProposedSlice of each block that the sequencer votes for.
+	Ahead bool
 	// Changes is how many amendments of the registry the sender has. Further ones come with the first slice that
 	// needs them, which is sent even if it is empty.
 	Changes uint32
 }
+
+// ProposedSlice is the slice of a block that may yet be dropped. It has no Finality.
+type ProposedSlice struct{ ProvenSlice }
 
 // Unfollow ends the sender's subscription.
 type Unfollow struct{}
@@ -80,6 +86,7 @@ func (f *Follow) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Wake)
 	c.Bool(&f.EverySlot)
 	c.Bool(&f.Lazy)
+	c.Bool(&f.Ahead)
 	codec.Uint(c, &f.Changes)
 }
 

@@ -71,12 +71,13 @@ type Report struct {
 	Verdicts    []Verdict
 }
 
-// Digest is what the chain's executors sign.
+// Digest is what the chain's executors sign for a final slot. See also DigestOn.
 func (r *Report) Digest(n *Network) sig.Hash { return n.Digest("harborline/report/1", r) }
 
 // ReportShare is one executor's signature of a report, on its way to the sequencers.
 type ReportShare struct {
 	Report      Report
+	Basis       Basis
 	Endorsement Endorsement
 	MACs        sig.MACs // of the same digest, for the sequencers
 }
@@ -109,6 +110,7 @@ func (r *Report) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (s *ReportShare) Code(c *codec.Coder) {
 	s.Report.Code(c)
+	s.Basis.Code(c)
 	s.Endorsement.Code(c)
 	s.MACs.Code(c)
 }

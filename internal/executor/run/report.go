@@ -3,6 +3,7 @@ package run
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,6 +42,7 @@ type Reporter struct {
 	admitted wire.Slot // of the chain's newest report in a delivered slice, which may not have run yet
 	newest   wire.Slot // no report of this replica is later
 	sent     []sentShare
+	blocks   []block         // delivered with a slice, as far back as an admissible report may rest on them
 	usual    timing.Estimate // from sending to admission
 	failures int             // resends since the last admission
 	due      time.Time       // of the next resend
@@ -51,6 +53,11 @@ type Reporter struct {
 type sentShare struct {
 	*wire.ReportShare
 	at time.Time
+}
+
+type block struct {
+	slot wire.Slot
+	hash sig.Hash
 }
 
 // NewReporter returns a reporter with nothing to send.
@@ -75,23 +82,54 @@ func (r *Reporter) admissible(report *wire.Report) bool {
 	return report.Slot > r.admitted && report.Slot+r.cfg.Network.Params.ReportAge > r.log.Head()
 }
 
-// Send sends a new report's share. One that is not fresh is left to the resends, by when the log has most likely
-// overtaken it; but after an outage a stale slot can be the newest.
+// Send sends the share of a new report of a final slot. One that is not fresh is left to the resends, by when the log has
+// most likely overtaken it; but after an outage a stale slot can be the newest.
 func (r *Reporter) Send(report *wire.Report, fresh bool) {
 	r.newest = report.Slot
 	if !r.admissible(report) {
 		return
 	}
-	timeout := r.timeout()
 	if r.due.IsZero() {
-		r.due = r.cfg.Now().Add(timeout)
+		r.due = r.cfg.Now().Add(r.timeout())
 	}
-	switch {
-	case !fresh:
-	case r.usual.Mean() > timeout: // its age leaves no time for a relay
-		r.cfg.Send(r.shareOf(report), r.cfg.Network.Sequencers().Nodes...)
+	if !fresh {
+		return
+	}
+	// It names its basis if it can, to match the share of a peer that ran ahead.
+	var basis wire.Basis
+	if at := r.blocksUpTo(report.Slot); at > 0 {
+		basis = r.cfg.Network.BasisAt(report.Slot, r.blocks[at-1].hash)
+	}
+	r.sendOnce(report, basis)
+}
+
+// SendAhead sends the share of a report of a slot that may not be final. block is the last with a slice that has run, or
+// zero if that is not known. The share is not resent: Send follows once the slot is final.
+func (r *Reporter) SendAhead(report *wire.Report, block sig.Hash) {
+	if block != (sig.Hash{}) && r.admissible(report) {
+		r.sendOnce(report, r.cfg.Network.BasisAt(report.Slot, block))
+	}
+}
+
+// LastBlock is the last that was delivered with a slice, or zero.
+func (r *Reporter) LastBlock() sig.Hash {
+	if len(r.blocks) == 0 {
+		return sig.Hash{}
+	}
+	return r.blocks[len(r.blocks)-1].hash
+}
+
+func (r *Reporter) blocksUpTo(slot wire.Slot) int {
+	return sort.Search(len(r.blocks), func(i int) bool { return r.blocks[i].slot > slot })
+}
+
+func (r *Reporter) sendOnce(report *wire.Report, basis wire.Basis) {
+	switch share, isNew := r.shareOf(report, basis); {
+	case !isNew:
+	case r.usual.Mean() > r.timeout(): // its age leaves no time for a relay
+		r.cfg.Send(share, r.cfg.Network.Sequencers().Nodes...)
 	default:
-		r.cfg.Send(r.shareOf(report), r.log.Leader())
+		r.cfg.Send(share, r.log.Leader())
 	}
 }
 
@@ -103,22 +141,25 @@ func (r *Reporter) timeout() time.Duration {
 	return timing.Backoff{Least: least, Most: most}.Pause(r.failures)
 }
 
-func (r *Reporter) shareOf(report *wire.Report) *wire.ReportShare {
-	if at := slices.IndexFunc(r.sent, func(s sentShare) bool { return s.Report.Slot == report.Slot }); at >= 0 {
-		return r.sent[at].ReportShare
+func (r *Reporter) shareOf(report *wire.Report, basis wire.Basis) (share *wire.ReportShare, isNew bool) {
+	at := slices.IndexFunc(r.sent, func(s sentShare) bool { return s.Report.Slot == report.Slot && s.Basis == basis })
+	if at >= 0 {
+		return r.sent[at].ReportShare, false
 	}
-	digest := report.Digest(r.cfg.Network)
-	share := &wire.ReportShare{
-		Report: *report, Endorsement: wire.Endorsement{Index: r.cfg.Self.Index, Signature: r.cfg.Key.Sign(digest)},
-		MACs: r.cfg.Network.Sequencers().Vouch(r.pairs, digest),
+	digest := report.DigestOn(r.cfg.Network, basis)
+	share = &wire.ReportShare{
+		Report: *report, Basis: basis,
+		Endorsement: wire.Endorsement{Index: r.cfg.Self.Index, Signature: r.cfg.Key.Sign(digest)},
+		MACs:        r.cfg.Network.Sequencers().Vouch(r.pairs, digest),
 	}
 	r.sent = append(r.sent, sentShare{share, r.cfg.Now()})
-	return share
+	return share, true
 }
 
-// Delivered takes the reports of a delivered slice.
-func (r *Reporter) Delivered(reports []wire.Report) {
-	before := r.admitted
+// Delivered takes each final slice.
+func (r *Reporter) Delivered(p *wire.ProvenSlice) {
+	r.noteBlock(p)
+	before, reports := r.admitted, p.Slice.Reports
 	for i := range reports {
 		if reports[i].Chain == r.cfg.Self.Chain {
 			r.admitted, r.failures = reports[i].Slot, 0
@@ -137,13 +178,26 @@ func (r *Reporter) Delivered(reports []wire.Report) {
 	}
 }
 
+func (r *Reporter) noteBlock(p *wire.ProvenSlice) {
+	if len(r.blocks) > 0 && r.blocks[len(r.blocks)-1].slot != p.Slice.Prev {
+		r.blocks = nil // the follower has skipped some
+	}
+	if p.Slice.Empty() {
+		return
+	}
+	slot := p.Header.Slot
+	tooOld := max(r.admitted, slot-min(slot, r.cfg.Network.Params.ReportAge))
+	r.blocks = append(slices.Delete(r.blocks, 0, max(r.blocksUpTo(tooOld)-1, 0)), block{slot, p.Header.Hash()})
+}
+
 // Due is when Resend should be called, or zero.
 func (r *Reporter) Due() time.Time { return r.due }
 
 // Postpone moves the resend, for a replica that is in no state to make it.
 func (r *Reporter) Postpone() { r.due = r.cfg.Now().Add(r.timeout()) }
 
-// Resend sends all admissible reports to every sequencer, since each needs the one before it.
+// Resend sends all admissible reports to every sequencer, since each needs the one before it. They must be of final
+// slots. They go on the final basis, on which all replicas meet, whatever each was shown or has forgotten.
 func (r *Reporter) Resend(unconfirmed []*wire.Report) {
 	r.due = time.Time{}
 	waiting := slices.DeleteFunc(unconfirmed, func(report *wire.Report) bool { return !r.admissible(report) })
@@ -151,7 +205,8 @@ func (r *Reporter) Resend(unconfirmed []*wire.Report) {
 		return
 	}
 	for _, report := range waiting {
-		r.cfg.Send(r.shareOf(report), r.cfg.Network.Sequencers().Nodes...)
+		share, _ := r.shareOf(report, wire.Basis{})
+		r.cfg.Send(share, r.cfg.Network.Sequencers().Nodes...)
 		r.resends.Inc()
 	}
 	r.failures++

@@ -76,7 +76,7 @@ func (p *Pool) fill(parent *ledger.State, view wire.View, at wire.Time) (*ledger
 	var chains, gateways []source
 	for _, reports := range p.chains {
 		if len(reports) > 0 {
-			chains = append(chains, reportSource(parent.Registry(), d, proposal, reports))
+			chains = append(chains, reportSource(parent, d, proposal, reports))
 		}
 	}
 	for _, batches := range p.gateways {
@@ -113,14 +113,19 @@ func inTurns(sources []source, slot wire.Slot) source {
 	}
 }
 
-func reportSource(n *wire.Network, d *ledger.Draft, proposal *wire.Proposal, reports []*pendingReport) source {
+func reportSource(parent *ledger.State, d *ledger.Draft, proposal *wire.Proposal, reports []*pendingReport) source {
 	return func() bool {
 		for len(reports) > 0 {
 			r := reports[0]
 			reports = reports[1:]
-			if quorum := r.quorumIn(n); quorum != nil && d.AddReport(r.report) == nil {
-				proposal.Endorsements, proposal.MACs = append(proposal.Endorsements, quorum),
-					append(proposal.MACs, r.macsOf(quorum))
+			quorum := r.quorumIn(parent.Registry())
+			if quorum == nil || !parent.Gives(r.report, r.basis) {
+				continue
+			}
+			if d.AddReport(r.report) == nil {
+				proposal.Endorsements = append(proposal.Endorsements, quorum)
+				proposal.Bases = append(proposal.Bases, r.basis)
+				proposal.MACs = append(proposal.MACs, r.macsOf(quorum))
 				return true
 			}
 		}

@@ -127,7 +127,8 @@ func (p *Pool) checkReport(c *Check, r *pendingReport) {
 // MACs vouch for. Its block must have passed Apply, which gave the state after it.
 func (p *Pool) Unchecked(proposal *wire.Proposal, after *ledger.State) (*sig.Batch, error) {
 	body, batch := &proposal.Block.Body, new(sig.Batch)
-	if len(proposal.Receipts) != len(body.Batches) || len(proposal.Endorsements) != len(body.Reports) {
+	if len(proposal.Receipts) != len(body.Batches) || len(proposal.Endorsements) != len(body.Reports) ||
+		len(proposal.Bases) != len(body.Reports) {
 		return nil, wire.ErrNoQuorum
 	}
 	for i := range body.Batches {
@@ -157,7 +158,10 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *ledger.State) (*sig.Bat
 	}
 	for i := range body.Reports {
 		r := &body.Reports[i]
-		digest := r.Digest(p.n)
+		if !after.Gives(r, proposal.Bases[i]) {
+			return nil, ErrBasis
+		}
+		digest := r.DigestOn(p.n, proposal.Bases[i])
 		if pending := p.findReport(r, digest); pending != nil && pending.quorumIn(after.Registry()) != nil {
 			continue
 		}

@@ -19,7 +19,8 @@ const (
 	maxGatewayBytes = 8 << 20
 	// maxExecutorBytes holds two of the largest reports. It applies to each way by which an executor's shares come.
 	maxExecutorBytes = 4 << 20
-	// maxRelayBytes bounds all the shares that came through one sequencer.
+	// maxRelayBytes bounds all the shares that came through one sequencer. Those on the final basis may use as much
+	// again of both, so that shares on dropped blocks cannot keep them out.
 	maxRelayBytes = 64 << 20
 	// A sender that has passed on more than maxForgeries bad signatures is refused, and one slot forgives a few.
 	maxForgeries, forgivenPerSlot = 256, 4
@@ -33,6 +34,9 @@ var (
 	ErrNoRoom  = errors.New("no room")
 	ErrForger  = errors.New("too many bad signatures")
 )
+
+// ErrBasis is a proposal's fault.
+var ErrBasis = errors.New("a report was made on blocks that are not the proposal's ancestors")
 
 // Pool holds the certificates and report shares that no final block has yet. It checks each signature once, and
 // only if a block could use it.

@@ -12,13 +12,17 @@ import (
 const (
 	// maxRelays is to how many leaders a share is passed. After that its executor's resending has to do.
 	maxRelays = 4
+	// maxBases is on how many bases, besides the final one, a sender may give an executor's share for one slot.
+	maxBases = 3
 	// shareOverhead stands for the memory that even an empty report takes.
 	shareOverhead = 256
 )
 
-// pendingReport is one version of a chain's report for a slot. A liar's version sits beside the honest one.
+// pendingReport is one version of a chain's report for a slot, on one basis. A liar's version sits beside the honest
+// one, and one on a dropped block beside its correction.
 type pendingReport struct {
 	report *wire.Report
+	basis  wire.Basis
 	digest sig.Hash
 	// committee checks its shares. It is a guess for a slot that is not final here, since keys may change by then.
 	committee       *wire.Committee
@@ -28,8 +32,8 @@ type pendingReport struct {
 	queued, dropped bool
 }
 
-// share is a signature as one sender gave it. A sender has one try for each executor and slot, so a forgery takes
-// no place from the true signature, which comes another way.
+// share is a signature as one sender gave it. A sender has one try for each executor, slot and basis, so a forgery
+// takes no place from the true signature, which comes another way.
 type share struct {
 	wire.Endorsement
 	macs       sig.MACs
@@ -70,6 +74,25 @@ func (p *Pool) outdated(s *ledger.State, r *wire.Report) bool {
 	return r.Prev < s.LastReport(r.Chain) || r.Slot+p.n.Params.ReportAge <= s.Slot
 }
 
+// refuted reports whether the final log gives a report another basis than it was signed on.
+func (p *Pool) refuted(r *wire.Report, basis wire.Basis) bool {
+	return r.Slot <= p.final.Slot && !p.final.Gives(r, basis)
+}
+
+// tries reports whether an account has a share on a basis among the versions of a report, and on how many bases other
+// than the final one it has.
+func tries(versions []*pendingReport, a account, basis wire.Basis) (tried bool, bases int) {
+	for _, version := range versions {
+		if slices.ContainsFunc(version.shares, func(s *share) bool { return s.account == a }) {
+			tried = tried || version.basis == basis
+			if !version.basis.Final() {
+				bases++
+			}
+		}
+	}
+	return tried, bases
+}
+
 // AddShare takes a share from the executor that signed it, or from a sequencer that relays it.
 func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
 	r := &in.Report
@@ -78,28 +101,31 @@ func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
 	}
 	a := account{sender: from, signer: p.n.Executors(r.Chain).Nodes[in.Endorsement.Index]}
 	first, end := p.reportsAt(r.Chain, r.Slot)
-	tried := slices.ContainsFunc(p.chains[r.Chain][first:end], func(version *pendingReport) bool {
-		return slices.ContainsFunc(version.shares, func(s *share) bool { return s.account == a })
-	})
+	tried, bases := tries(p.chains[r.Chain][first:end], a, in.Basis)
+	rooms := 1
+	if in.Basis.Final() {
+		bases, rooms = 0, 2
+	}
 	bytes := ledger.ReportBytes(r) + shareOverhead + p.n.Sequencers().Size()*len(sig.MAC{})
 	switch {
 	case from != a.signer && from.Role != wire.RoleSequencer:
 		return ErrInvalid
 	case r.Slot > p.final.Slot+p.n.Params.ReportAge:
 		return ErrTooFar
-	case tried || p.outdated(p.final, r):
+	case tried || p.outdated(p.final, r) || p.refuted(r, in.Basis):
 		return nil
 	case p.forged[from] > maxForgeries:
 		return ErrForger
-	case p.used[a]+bytes > maxExecutorBytes || p.used[account{sender: from}]+bytes > maxRelayBytes:
+	case bases >= maxBases || p.used[a]+bytes > rooms*maxExecutorBytes ||
+		p.used[account{sender: from}]+bytes > rooms*maxRelayBytes:
 		return ErrNoRoom
 	}
-	digest := r.Digest(p.n)
+	digest := in.Digest(p.n)
 	version := p.findReport(r, digest)
 	if version == nil {
 		own := *r // r may lie in a long list, which a pointer into it would keep alive
 		version = &pendingReport{
-			report: &own, digest: digest, committee: p.n.ExecutorsAt(r.Chain, r.Slot), bytes: bytes,
+			report: &own, basis: in.Basis, digest: digest, committee: p.n.ExecutorsAt(r.Chain, r.Slot), bytes: bytes,
 		}
 		p.chains[r.Chain] = slices.Insert(p.chains[r.Chain], end, version)
 	}
@@ -154,7 +180,8 @@ func (r *pendingReport) macsOf(quorum []wire.Endorsement) []sig.MACs {
 
 func (p *Pool) dropReports(chain int) {
 	p.chains[chain] = slices.DeleteFunc(p.chains[chain], func(r *pendingReport) bool {
-		if r.dropped = p.outdated(p.final, r.report) || !r.guessedRight(p.n); r.dropped {
+		r.dropped = p.outdated(p.final, r.report) || p.refuted(r.report, r.basis) || !r.guessedRight(p.n)
+		if r.dropped {
 			for _, s := range r.shares {
 				p.charge(s.account, -r.bytes)
 			}
@@ -176,7 +203,7 @@ func (p *Pool) Relay(tip *ledger.State, view wire.View) (shares []wire.ReportSha
 				if s.direct() && !s.forged && s.relayedFor != view && s.relays < maxRelays && bytes < ledger.MaxReportsBytes {
 					s.relayedFor, s.relays, bytes = view, s.relays+1, bytes+r.bytes
 					shares = append(shares,
-						wire.ReportShare{Report: *r.report, Endorsement: s.Endorsement, MACs: s.macs})
+						wire.ReportShare{Report: *r.report, Basis: r.basis, Endorsement: s.Endorsement, MACs: s.macs})
 				}
 			}
 		}
