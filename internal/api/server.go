@@ -109,7 +109,8 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // Close ends all calls and connections. Clients send what was open again, to another gateway.
 func (s *Server) Close() error {
-	s.stop() // the HTTP server has let go of the WebSockets
+	// The HTTP server has let go of the WebSockets. They end last, or other calls would have time to answer "canceled".
+	defer s.stop()
 	return s.http.Close()
 }
 
