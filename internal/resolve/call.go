@@ -59,6 +59,7 @@ type basis uint8
 const (
 	tentativeState basis = iota // final state with the stack on top; the only one in which holds count
 	supposedState               // that, after the legs that a trial has placed
+	rehearsedState              // that, as if all holders committed, and with room in every counter
 	finalState
 )
 
@@ -66,6 +67,8 @@ func (c *Chain) value(k *cell, in basis) []byte {
 	switch {
 	case in == finalState:
 		return c.keys.read(k)
+	case in == rehearsedState:
+		return k.afterHolders(c.tentative(k))
 	case k.supposed:
 		return k.value
 	}
@@ -81,6 +84,7 @@ type call struct {
 	touches      []touch
 	passed       *cell // a counter that a transaction read or set ahead of its holders
 	readTime     bool
+	sawHeld      bool // a rehearsal read or set a key whose holders exclude that
 
 	// Either of these ends the try, whatever the application does afterwards.
 	blockedOn *cell
@@ -110,6 +114,8 @@ func (c *call) touch(key string, mode Mode) *touch {
 			c.block(k, mode)
 		}
 		c.passed = k
+	} else if c.sees == rehearsedState && mode != Count && k.excludes(mode) {
+		c.sawHeld = true
 	}
 	if run := c.chain.counts.Runs; k.run != run {
 		k.run, k.at = run, len(c.touches)
@@ -157,7 +163,15 @@ func (c *call) Get(key string) []byte {
 	if t.written {
 		return t.value
 	}
-	return t.apply(c.chain.value(t.cell, c.sees), &c.chain.slabs.counters)
+	value := c.chain.value(t.cell, c.sees)
+	if c.sees == rehearsedState && t.delta != 0 {
+		changed, err := changeCounter(value, t.delta)
+		if err != nil { // there was no room after all, and the call must not see an impossible value
+			c.block(t.cell, Read)
+		}
+		return changed
+	}
+	return t.apply(value, &c.chain.slabs.counters)
 }
 
 // Set implements app.Host.
@@ -176,12 +190,20 @@ func (c *call) Change(key string, delta int64) *app.Error {
 		return err
 	}
 	stored, ok := app.DecodeCounter(c.chain.value(t.cell, c.sees))
-	if !ok {
+	if !ok && c.sees != rehearsedState {
 		return app.ErrWrongType
 	}
 	count, others := int64(stored)+t.delta, reserve{}
-	if c.sees == tentativeState {
+	switch {
+	case c.sees == rehearsedState && delta < 0: // the most that the call's own changes so far allow
+		count = app.MaxCounter + t.delta - t.peak
+	case c.sees == rehearsedState: // and the least
+		count = t.delta - t.dip
+	case c.sees == tentativeState:
 		others = t.cell.reserve
+		if !t.cell.holders.hasOlder(c.item) && !c.chain.legacy() {
+			others.gains = 0 // or a stream of later bundles could keep a Take waiting
+		}
 	}
 	switch {
 	case -delta > count+others.gains:

@@ -136,6 +136,7 @@ type shortItem item
 func (it *shortItem) Code(c *codec.Coder) {
 	(*item)(it).Code(c)
 	it.ran.hashRules(c)
+	it.hashStanding(c)
 }
 
 type hashedItem item
@@ -144,6 +145,7 @@ func (it *hashedItem) Code(c *codec.Coder) {
 	it.logHash.Code(c)
 	(*item)(it).codeProgress(c)
 	it.ran.hashRules(c)
+	it.hashStanding(c)
 }
 
 // slotOutcomes is a link in the chain of all outcomes and writes. A slot without outcomes has no writes.

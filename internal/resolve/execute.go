@@ -62,20 +62,30 @@ func (c *Chain) dismiss(it *item) {
 
 // try takes a ready item as far as it can go in this slot.
 func (c *Chain) try(it *item) {
+	it.dropClaims()
 	switch {
 	case it.refused():
 		c.refuse(it, it.refusal)
 	case it.decider == c.cfg.Chain && !c.mayDecide(it):
 		c.leaveLine(it) // so that a silent counterpart delays nothing else of this sender's
 		c.keep(it, parked)
-	case c.senders[it.signer].hasOlder(it):
-		c.wait(it, behind)
-	case it.isLeg() && c.reportFull():
-		if c.wait(it, deferred) {
-			c.deferLeg(it)
-		}
 	default:
+		c.start(it)
+	}
+}
+
+// start runs an item, unless it must wait for its sender or for room in a report.
+func (c *Chain) start(it *item) {
+	if len(c.keys.loose) > maxLooseCells {
+		c.keys.sweep()
+	}
+	if c.waitForSender(it) {
+		return
+	}
+	if !it.isLeg() || !c.reportFull() {
 		c.run(it)
+	} else if c.wait(it, deferred) {
+		c.deferLeg(it)
 	}
 }
 
@@ -122,9 +132,6 @@ func (c *Chain) invoke(it *item, in setting, host call) app.Result {
 }
 
 func (c *Chain) run(it *item) {
-	if len(c.keys.loose) > maxLooseCells {
-		c.keys.sweep()
-	}
 	onlyCounters := c.takesHolds(it) && !c.holdsAnyKeyFor(it)
 	result, host := c.invoke(it, c.setting(), call{onlyCounters: onlyCounters}), &c.call
 	switch {
@@ -152,6 +159,7 @@ func (c *Chain) run(it *item) {
 // refuse fails a call in a way that needs no place in the serial order.
 func (c *Chain) refuse(it *item, reason wire.Reason) {
 	c.leaveLine(it)
+	it.dropClaims()
 	switch {
 	case !it.isLeg():
 		c.record(it, reason, c.cfg.Chain)
@@ -186,7 +194,7 @@ func (c *Chain) accept(it *item, e effect) {
 
 func (c *Chain) prepare(it *item, e effect) {
 	for i := range e.touches {
-		if t := &e.touches[i]; t.cell.waiters.hasOlder(it) {
+		if t := &e.touches[i]; c.yields(it, t) {
 			c.waitForKey(it, yielding, t.cell, t.mode)
 			return
 		}

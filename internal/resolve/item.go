@@ -15,7 +15,7 @@ type stage uint8
 const (
 	ready    stage = iota // to be tried in this slot; no item is left so between slots
 	parked                // a deciding leg without the others' verdicts, or without the time
-	behind                // an older call of its sender is waiting
+	behind                // it depends on a waiting call of its sender
 	blocked               // it waits for the holders of a key
 	yielding              // it would hold a key that an older call waits for
 	deferred              // the slot's report was full
@@ -46,12 +46,13 @@ type item struct {
 	key       string    // if blocked or yielding
 	rival     bool      // it waits to have key to itself, and counts toward LegsPerKey
 	due       wire.Slot // when it is tried again in any case, or 0
-	waited    wire.Slot // for younger holders, before since
-	since     wire.Slot // from when it has been blocked by a younger holder, or 0
+	waited    wire.Slot // in waits that have a limit, before since
+	since     wire.Slot // when such a wait began, or 0
 	stackedAt uint64    // its order among the stacked
 	ran       setting   // in which it took its holds
 	shared    bool      // it is in a group, so its effect only lists its holds
 	effect    effect
+	standing
 
 	// Nothing below is part of the chain's state.
 	call    *app.Decoded

@@ -17,7 +17,7 @@ const (
 	WaitingCalls                    // on the chain
 	CallsPerSender                  // waiting
 	CallsPerKey                     // waiting
-	LegsPerKey                      // waiting to hold one key
+	LegsPerKey                      // waiting to hold one key; see queueFactor
 	LegsPerGroup                    // that hold a key together though they conflict; further ones wait
 	TrialFuel                       // that all trials of groups burn in one slot; further legs wait
 	ProvisionalCalls                // deciding legs not yet confirmed, and the transactions that depend on them

@@ -1,6 +1,7 @@
 package resolve_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -227,7 +228,7 @@ func (s *schedule) honest() []*chain {
 func (s *schedule) check() error {
 	errs := []error{s.checkAgreement()}
 	for _, c := range s.honest() {
-		if err := errors.Join(c.stopped, s.checkOutcomes(c), s.checkSerial(c)); err != nil {
+		if err := errors.Join(c.stopped, s.checkOutcomes(c), s.checkSerial(c), s.checkSenderOrder(c)); err != nil {
 			errs = append(errs, fmt.Errorf("chain %d: %w", c.config.Chain, err))
 		}
 	}
@@ -332,6 +333,51 @@ func (s *schedule) checkSerial(c *chain) error {
 	return nil
 }
 
+// uses is how a script that commits uses each key, unless that depends on what it reads.
+func (s script) uses() (modes map[int]resolve.Mode, onlyCounters bool) {
+	modes, onlyCounters = map[int]resolve.Mode{}, true
+	for _, o := range s.Ops {
+		mode := map[string]resolve.Mode{"get": resolve.Read, "add": resolve.Count, "take": resolve.Count}[o.Do]
+		if o.Do == "hop" {
+			return nil, false
+		}
+		onlyCounters = onlyCounters && mode == resolve.Count
+		if before, used := modes[o.Key]; mode == 0 || (used && before != mode) {
+			mode = resolve.Exclusive
+		}
+		modes[o.Key] = mode
+	}
+	return modes, onlyCounters
+}
+
+// checkSenderOrder requires that a sender's transactions commit in log order if both read or set keys, or if they
+// conflict on one.
+func (s *schedule) checkSenderOrder(c *chain) error {
+	commits := map[byte][]final{}
+	for _, f := range c.history {
+		sub := s.all[f.ID]
+		if f.Reason.Cause != wire.Committed || len(sub.scripts) > 1 {
+			continue
+		}
+		modes, onlyCounters := sub.scripts[c.config.Chain].uses()
+		for _, ahead := range commits[sub.sender] {
+			if cmp.Or(cmp.Compare(ahead.Place.Slot, f.Place.Slot), cmp.Compare(ahead.Place.Batch, f.Place.Batch)) < 0 {
+				continue
+			}
+			others, othersCount := s.all[ahead.ID].scripts[c.config.Chain].uses()
+			depends := !onlyCounters && !othersCount
+			for key, mode := range modes {
+				depends = depends || (others[key] != 0 && (others[key] != mode || mode == resolve.Exclusive))
+			}
+			if depends {
+				return fmt.Errorf("%+v overtook %+v", s.all[ahead.ID].scripts, sub.scripts)
+			}
+		}
+		commits[sub.sender] = append(commits[sub.sender], f)
+	}
+	return nil
+}
+
 func TestRandomSchedulesKeepThePromises(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) { require.NoError(t, newSchedule(rapid.Uint64().Draw(t, "seed")).run()) })
@@ -340,7 +386,7 @@ func TestRandomSchedulesKeepThePromises(t *testing.T) {
 func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 	t.Parallel()
 	seen := map[string]uint64{}
-	for seed := range uint64(60) {
+	for seed := range uint64(80) {
 		s := newSchedule(seed)
 		require.NoError(t, s.run(), "seed %d", seed)
 		for _, c := range s.honest() {

@@ -89,7 +89,9 @@ func TestLegsShareACounter(t *testing.T) {
 	s.expect(never, wire.Failed, 1)
 	require.EqualValues(t, 2, s.expect(stuck, wire.TimedOut, 201).Culprit)
 	s.expect(maybe, wire.Committed, 201)
-	require.EqualValues(t, 5, s.first().Stats().Runs-1, "the waiting call ran again only when a holder resolved")
+	const rehearsals = 2 // one for each wait
+	require.EqualValues(t, 4+2+rehearsals, s.first().Stats().Runs,
+		"the waiting call ran again only when a holder resolved")
 }
 
 func TestOverflowWaitsForHolders(t *testing.T) {
@@ -126,8 +128,9 @@ func TestARecoveredBlockStillEndsTheRun(t *testing.T) {
 	s.bundle(2, 2, set(1, 1))
 	careless := s.tx(3)
 	careless.scripts[1] = script{Ops: []op{get(0), get(1)}, Careless: true}
+	const rehearsals = 2 // one for each wait
 	s.run(2)
-	require.EqualValues(t, 4, s.first().Stats().Runs, "it waited for the first key, not for the last")
+	require.EqualValues(t, 4+rehearsals, s.first().Stats().Runs, "it waited for the first key, not for the last")
 	s.run(199)
 	require.JSONEq(t, `"[1 9]"`, string(s.expect(careless, wire.Committed, 201).Result))
 }
@@ -160,13 +163,14 @@ func TestOnlyABlockedCallStallsItsSender(t *testing.T) {
 	s.cutOff = 2
 	s.bundle(1, 2, set(0, 1))
 	s.send(1, 1, legs{1: {set(1, 1)}, 2: nil})
-	free, blocked, behind, stranger := s.tx(1, set(1, 2)), s.tx(1, get(0)), s.tx(1, add(2, 1)), s.tx(2, add(2, 1))
+	free, blocked, behind, stranger := s.tx(1, set(1, 2)), s.tx(1, get(0)), s.tx(1, get(2)), s.tx(2, get(2))
 	s.run(201)
 	s.expect(free, wire.Committed, 1)
 	s.expect(stranger, wire.Committed, 1)
 	s.expect(blocked, wire.Committed, 201)
 	s.expect(behind, wire.Committed, 201)
-	require.EqualValues(t, 6, s.first().Stats().Runs)
+	const rehearsals = 2
+	require.EqualValues(t, 6+rehearsals, s.first().Stats().Runs)
 }
 
 func TestNewLegsYieldToAWaitingCall(t *testing.T) {
@@ -218,7 +222,7 @@ func TestADeadChainsHoldOnACounterDelaysNobodyForLong(t *testing.T) {
 	s.cutOff = 2
 	s.bundle(1, 2, take(0, 5), add(0, 20))
 	reads, sets := s.tx(2, get(0)), s.tx(3, set(0, 6))
-	undercuts, needsGain, behind := s.tx(4, set(0, 4)), s.tx(5, take(0, 10)), s.tx(5, add(1, 1))
+	undercuts, needsGain, behind := s.tx(4, set(0, 4)), s.tx(5, take(0, 10)), s.tx(5, take(0, 1))
 	deciding, yields := s.send(6, 1, legs{1: {get(0)}, 3: nil}), s.bundle(7, 3, add(0, 1))
 	s.run(50)
 	require.JSONEq(t, `"[9]"`, string(s.expect(reads, wire.Committed, 1).Result))

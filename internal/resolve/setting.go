@@ -17,6 +17,8 @@ func (c *Chain) setting() setting {
 	return setting{time: c.time, version: c.cfg.App.Version(), rules: c.cfg.App.Rules()}
 }
 
+func (c *Chain) legacy() bool { return c.cfg.App.Rules().Legacy() }
+
 // note takes account of a run in this setting.
 func (s *setting) note(run *call) { s.readTime = s.readTime || (run.readTime && !s.rules.Legacy()) }
 

@@ -13,7 +13,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// snapshotVersion 2 adds to version 1 the rules under which each item ran, and whether it read the time.
+// snapshotVersion 2 adds to version 1 the rules under which each item ran, whether it read the time, and its standing.
 const snapshotVersion = 2
 
 type snapshot struct {
@@ -97,6 +97,7 @@ func (s *snapshot) Code(c *codec.Coder) {
 			it.ran.rules = wire.LegacyRules
 		default:
 			it.ran.codeRules(c)
+			it.standing.Code(c)
 		}
 	}
 }
@@ -119,7 +120,7 @@ func (p *progress) Code(c *codec.Coder) {
 	p.outcomes.Code(c)
 }
 
-// Code leaves out what setting.codeRules codes.
+// Code leaves out what version 2 adds.
 func (it *item) Code(c *codec.Coder) {
 	(*itemEntry)(it).Code(c)
 	it.codeProgress(c)

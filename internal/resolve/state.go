@@ -101,6 +101,11 @@ func (p provisional) Get(key string) []byte {
 	if k.changers == 0 {
 		value = p.final.Get(key)
 	}
+	return k.afterHolders(value)
+}
+
+// afterHolders is what a key's value becomes if all its holders commit, but for those in groups.
+func (k *cell) afterHolders(value []byte) []byte {
 	if len(k.holders) == 0 {
 		return value
 	}

@@ -44,6 +44,8 @@ type market struct {
 	configs []resolve.Config // by chain, from 0
 	chains  []replica
 	slot    wire.Slot
+	delay   wire.Slot    // of every report
+	cutOff  wire.ChainID // its reports are lost
 	mail    map[wire.Slot][]*wire.Report
 	plans   []*traffic.Plan // by number, which an id starts with
 	ended   func(wire.ChainID, *traffic.Plan, *wire.Outcome)
@@ -55,7 +57,7 @@ type market struct {
 func newMarket(tb testing.TB, config traffic.Config) *market {
 	source, err := traffic.New(config)
 	require.NoError(tb, err)
-	m := &market{tb: tb, source: source, mail: map[wire.Slot][]*wire.Report{}}
+	m := &market{tb: tb, source: source, delay: reportDelay, mail: map[wire.Slot][]*wire.Report{}}
 	for _, chain := range source.Chains() {
 		application, err := apps.Named(chain.App)
 		require.NoError(tb, err)
@@ -79,6 +81,9 @@ func (m *market) inputs(submissions int) []resolve.Input {
 	now := wire.Time(1e15 + m.slot*trafficSlotMicros)
 	inputs := slices.Repeat([]resolve.Input{{Slot: m.slot, Time: now}}, len(m.chains))
 	for _, r := range m.mail[m.slot] {
+		if r.Prev != m.chains[r.Chain-1].Confirmed() { // it was built on one that was lost
+			continue
+		}
 		for i := range inputs {
 			chain, shown := wire.ChainID(i+1), *r
 			shown.Verdicts = nil
@@ -135,8 +140,8 @@ func (m *market) step(submissions int) {
 		if err != nil {
 			m.tb.Fatal(err)
 		}
-		if r.state.Apply(out.Writes); out.Report != nil {
-			m.mail[m.slot+reportDelay] = append(m.mail[m.slot+reportDelay], out.Report)
+		if r.state.Apply(out.Writes); out.Report != nil && out.Report.Chain != m.cutOff {
+			m.mail[m.slot+m.delay] = append(m.mail[m.slot+m.delay], out.Report)
 		}
 		for j := 0; j < len(out.Outcomes) && m.ended != nil; j++ {
 			m.ended(wire.ChainID(i+1), m.plans[binary.BigEndian.Uint64(out.Outcomes[j].ID[:])], &out.Outcomes[j])

@@ -5,6 +5,7 @@ import "harborline.example/harborline/internal/wire"
 var (
 	outOfPatience = wire.Reason{Cause: wire.Conflict, Detail: "it waited too long for a key that another bundle holds"}
 	outOfTime     = wire.Reason{Cause: wire.Conflict, Detail: "a key that it needs was held until its deadline"}
+	behindTooLong = wire.Reason{Cause: wire.Conflict, Detail: "it waited too long for an earlier call of its sender"}
 )
 
 // wait sets an item aside, in its sender's line, unless a limit or its deadline makes it fail instead.
@@ -33,33 +34,87 @@ func (c *Chain) wait(it *item, s stage) bool {
 
 // waitForKey sets aside an item that is blocked by a key's holders, or yields to its waiters.
 func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
+	longest := c.longestWait(it)
 	// Every other wait is for something older, so only one for a younger holder can be part of a deadlock.
 	// And a contended chain holds counters for any chain, which must not be able to keep a call waiting for long.
-	impatient := s == blocked && (k.holders.hasYounger(it) || (c.cfg.Contended && k.mode == Count))
+	if s == blocked && (k.holders.hasYounger(it) || (c.cfg.Contended && k.mode == Count)) {
+		longest = c.cfg.Params.Patience
+	}
 	rival := c.takesHolds(it) && (wanted == Exclusive || (len(k.holders) > 0 && k.mode == Exclusive))
 	switch {
-	case impatient && it.waited >= c.cfg.Params.Patience:
+	case it.waited >= longest:
 		c.counts.Conflicts++
 		c.refuse(it, outOfPatience)
-	case rival && c.reached(LegsPerKey, k.rivals):
+	case rival && c.reached(LegsPerKey, k.rivals/c.queueFactor(it)):
 		c.refuse(it, c.busy(LegsPerKey))
 	case c.reached(CallsPerKey, len(k.waiters)):
 		c.refuse(it, c.busy(CallsPerKey))
 	default:
 		if rival && c.cfg.Contended {
 			c.standAside(it, s)
-		} else if !c.wait(it, s) {
-			return
+		} else {
+			if !c.legacy() {
+				c.rehearse(it)
+			}
+			if !c.wait(it, s) {
+				return
+			}
 		}
 		it.key, it.rival = k.key, rival
 		c.joinWaiters(it)
-		due := c.endOfWait(it)
-		if impatient {
-			it.since = c.slot
-			due = min(due, c.slot+c.cfg.Params.Patience-it.waited)
-		}
-		c.setTimer(it, due)
+		c.limitWait(it, longest)
 	}
+}
+
+// untilDeadline is the longest wait of a call that only its deadline ends.
+const untilDeadline = ^wire.Slot(0)
+
+// longestWait is how long an item may wait in all, for keys and for its sender. While a leg waits, its bundle holds
+// keys on other chains, and the legs that wait for those hold more. Unless such waits are cut short, a queue that has
+// once formed makes holds longer, and so feeds itself. The limit is above Patience, so that a deadlock ends only the
+// older of its bundles.
+func (c *Chain) longestWait(it *item) wire.Slot {
+	if !it.isLeg() || c.legacy() {
+		return untilDeadline
+	}
+	p := c.cfg.Params
+	longest := p.Patience + (p.Patience+1)/2
+	if lastTurn := p.Deadline - p.ReportAge; c.holdsAlone(it) && lastTurn > longest+p.Patience {
+		return lastTurn - p.Patience // after that, the deciding leg might miss its turn
+	}
+	return longest
+}
+
+// holdsAlone reports whether a leg is the only one of its bundle that takes holds. Its wait then prolongs no hold.
+func (c *Chain) holdsAlone(it *item) bool {
+	return len(it.chains) == 2 && it.decider != 0 && it.decider != c.cfg.Chain
+}
+
+// queueFactor widens LegsPerKey for a leg that may wait about so many times as long as others.
+func (c *Chain) queueFactor(it *item) int {
+	if c.holdsAlone(it) && !c.legacy() {
+		return 4
+	}
+	return 1
+}
+
+// limitWait has an item that was just set aside tried again when it can wait no longer.
+func (c *Chain) limitWait(it *item, longest wire.Slot) {
+	due := c.endOfWait(it)
+	if longest != untilDeadline {
+		it.since = c.slot
+		due = min(due, c.slot+longest-it.waited)
+	}
+	c.setTimer(it, due)
+}
+
+// yields reports whether a leg must let a key's waiters go first, since its hold would keep them waiting. An Add is
+// in no Take's way. And a leg that can wait no longer goes ahead, since it has nothing else to wait for.
+func (c *Chain) yields(it *item, t *touch) bool {
+	if !t.cell.waiters.hasOlder(it) || it.waited >= c.longestWait(it) {
+		return false
+	}
+	return c.legacy() || t.mode != Count || t.dip < 0 || !t.cell.waiters[0].item.countsOn(t.key)
 }
 
 // standAside sets a leg aside outside its sender's line, as a deciding leg is until its turn. Otherwise a busy
@@ -151,23 +206,4 @@ func (c *Chain) wakeYielders(k *cell) {
 		c.wake(k.waiters[0].item)
 	}
 	c.tidy(k)
-}
-
-func (c *Chain) joinLine(it *item) {
-	it.inLine = true
-	c.waiting++
-	c.senders.add(it.signer, it)
-}
-
-// leaveLine lets the sender's next call have its turn.
-func (c *Chain) leaveLine(it *item) {
-	if !it.inLine {
-		return
-	}
-	it.inLine = false
-	c.waiting--
-	c.senders.remove(it.signer, it)
-	if rest := c.senders[it.signer]; len(rest) > 0 && rest[0].item.stage == behind {
-		c.wake(rest[0].item)
-	}
 }

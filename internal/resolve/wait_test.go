@@ -1,0 +1,133 @@
+package resolve_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+// longestWait is a leg's, with the default parameters.
+const longestWait = 30
+
+// A dead chain's bundle holds 5 of the 9 in key 0, and all of key 3.
+func TestACallWaitsOnlyForItsSendersCallsThatItDependsOn(t *testing.T) {
+	const room = app.MaxCounter - firstCount
+	short := take(0, 6)
+	for name, c := range map[string]struct {
+		slow, later []op
+		waits       bool
+	}{
+		"other counters":                   {[]op{short}, []op{take(1, 1), add(2, 1)}, false},
+		"other keys":                       {[]op{short}, []op{get(1), set(2, 1)}, false},
+		"adds to the short counter":        {[]op{short}, []op{add(0, 1)}, false},
+		"takes from the short counter":     {[]op{short}, []op{take(0, 1)}, true},
+		"room for both":                    {[]op{short, take(1, 4)}, []op{take(1, 5)}, false},
+		"room for one":                     {[]op{short, take(1, 5)}, []op{take(1, 5)}, true},
+		"room for one Add":                 {[]op{short, add(1, room)}, []op{add(1, 1)}, true},
+		"spends what the slow one adds":    {[]op{short, add(1, 5)}, []op{take(1, firstCount+1)}, true},
+		"reads what the slow one adds":     {[]op{short, add(1, 5)}, []op{get(1)}, true},
+		"counts past a blocked read":       {[]op{get(3), set(1, 1)}, []op{take(2, 1)}, false},
+		"adds to what the slow one sets":   {[]op{get(3), set(1, 1)}, []op{add(1, 1)}, true},
+		"both use more than counters":      {[]op{get(3)}, []op{get(1)}, true},
+		"fails, but may be paid meanwhile": {[]op{get(3)}, []op{take(1, firstCount+1)}, true},
+		"the slow one's keys are unknown":  {[]op{short, add(1, 1), get(1)}, []op{add(2, 1)}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			s.cutOff = 2
+			s.bundle(1, 2, take(0, 5), set(3, 1))
+			slow, later := s.tx(1, c.slow...), s.tx(1, c.later...)
+			s.run(1)
+			require.NoError(t, s.chains[1].restore(s.slot))
+			_, open := s.first().Open(later.id)
+			require.Equal(t, c.waits, open)
+			s.run(200)
+			history := s.chains[1].history
+			require.Len(t, history, 3)
+			require.Equal(t, c.waits, history[1].ID == slow.id)
+		})
+	}
+}
+
+func TestACallGoesOnOnceTheCallThatItDependsOnHas(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 2
+	s.bundle(2, 2, take(0, 5))
+	s.bundle(3, 3, take(1, 5))
+	s.tx(1, take(0, 5))
+	s.tx(1, take(1, 4), take(1, 4))
+	last := s.tx(1, take(1, 1))
+	s.run(2)
+	s.expect(last, wire.Committed, 2)
+}
+
+func TestAPaymentDoesNotYieldToItsPayeesWaitingCall(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 2
+	s.bundle(1, 2, take(0, 5))
+	spends, pays := s.tx(1, take(0, 6)), s.bundle(2, 3, add(0, 2))
+	s.run(2)
+	s.expect(pays, wire.Committed, 2)
+	s.expect(spends, wire.Committed, 2)
+}
+
+func TestATakeDoesNotWaitForTheGainsOfLaterBundles(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 2
+	s.send(1, 0, legs{1: {add(0, 5)}, 3: {take(0, 100)}})
+	spends := s.tx(2, take(0, firstCount+1))
+	s.bundle(3, 2, add(0, 5))
+	s.run(2)
+	s.expect(spends, wire.Failed, 2)
+}
+
+func TestALegsWaitIsBounded(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 2
+	s.bundle(1, 2, take(0, 5), take(1, 5))
+	blocked, waiter := s.bundle(2, 3, take(0, 5)), s.tx(3, take(1, 5))
+	behind, yields := s.bundle(3, 3, take(1, 1)), s.bundle(4, 3, take(1, 1))
+	s.run(201)
+	s.expect(blocked, wire.Conflict, 2+longestWait)
+	s.expect(behind, wire.Conflict, 2+longestWait)
+	s.expect(yields, wire.Committed, 2+longestWait)
+	s.expect(waiter, wire.Committed, 201)
+}
+
+// Each of 64 callers sends its next bundle when the last has ended. One contended chain decides, and the other holds
+// a key for two bundles at a time.
+func TestBundlesThroughTwoContendedChainsWaitTheirTurn(t *testing.T) {
+	s := newStory(t, limit(resolve.LegsPerGroup, 2), func(c *resolve.Config) {
+		c.Contended, c.HoldsFor = true, []wire.ChainID{1, 2}
+	})
+	const inFlight = 64
+	for range 300 {
+		for s.made < len(s.chains[1].history)+inFlight {
+			s.send(1, 2, legs{1: {set(0, 1)}, 2: {set(0, 1)}})
+		}
+		s.run(1)
+	}
+	history := s.chains[1].history
+	require.Greater(t, len(history), 290)
+	require.False(t, slices.ContainsFunc(history, func(f final) bool { return f.Reason.Cause != wire.Committed }))
+}
+
+func TestAnOverfullQueueGrantsNoHoldTooLateToBeDecided(t *testing.T) {
+	s := newStory(t, limit(resolve.LegsPerGroup, 1))
+	for range 400 {
+		s.send(byte(s.slot), 2, legs{1: {set(0, 1)}, 2: nil})
+		s.send(byte(s.slot), 2, legs{1: {set(0, 1)}, 2: nil})
+		s.run(1)
+	}
+	causes := map[wire.Cause]int{}
+	for _, f := range s.chains[1].history {
+		causes[f.Reason.Cause]++
+	}
+	require.Zero(t, causes[wire.TimedOut])
+	require.Greater(t, causes[wire.Committed], 190, "one in each round of two slots")
+}
