@@ -55,6 +55,9 @@ func run(
 	if role.start, err = withArchive(ctx, folder, role.start); err != nil {
 		return err
 	}
+	ended := make(chan struct{})
+	defer close(ended)
+	role.start = withRunAhead(folder.Settings.RunAhead, newWatchdog(ended, log), role.start)
 	listener, err := listen(folder, "listen", folder.Settings.Listen)
 	if err != nil {
 		return err

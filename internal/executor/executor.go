@@ -3,16 +3,21 @@
 //	follower -> ingest    -> run                  -> recovery
 //	slices      sections,    calls and reports,      checkpoints, history,
 //	            checked      then roots and results  snapshots
+//	proposed                 ahead
+//	slices                   calls and reports only
 //
 // Handlers record, and EndTurn moves every part as far as it can go. Each part's queue is bounded, and a full one holds
 // up the part before it, down to pausing the follower. Only the calls must run among the events. Package standby says
 // when a replica may leave checks and answers to its peers.
 //
-// What an executor signs is a function of the log alone. Pushes, timing, restarts and snapshots decide only when it
-// signs, and which slots with empty slices it hears of. So it signs without waiting for its disk, and after a crash
-// at worst signs the same statements again. It trusts the sequencers' and the storage nodes' quorums, and a quorum of
-// its own chain's executors for a snapshot or for a section's signatures. It trusts no gateway and no single peer, and
-// checks its own disk.
+// An executor has two cursors. The replica follows only final slots, and all that is stored or told to a gateway comes
+// from it. Package ahead runs proposed slots on a fork, from which come only reports that name their basis.
+//
+// So what an executor signs is a function of the final log, or of a basis that the statement names. Pushes, proposals,
+// timing, restarts and snapshots decide only when it signs, and which slots with empty slices it hears of. It therefore
+// signs without waiting for its disk, and after a crash at worst signs the same statements again. It trusts the
+// sequencers' and the storage nodes' quorums, and a quorum of its own chain's executors for a snapshot or for a
+// section's signatures. It trusts no gateway, no proposal and no single peer, and checks its own disk.
 package executor
 
 import (
@@ -21,6 +26,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/executor/ahead"
 	"harborline.example/harborline/internal/executor/ingest"
 	"harborline.example/harborline/internal/executor/query"
 	"harborline.example/harborline/internal/executor/recovery"
@@ -43,8 +49,12 @@ var (
 	ErrReplaced   = fmt.Errorf("%w: the chain's owner has replaced this executor", wire.ErrRetired)
 )
 
-// maxQueuedSlots pauses the follower, until half of them have run.
-const maxQueuedSlots = 512
+const (
+	// maxQueuedSlots pauses the follower, until half of them have run.
+	maxQueuedSlots = 512
+	// backlogSlots is how many final slots must wait for proposed ones to get no time.
+	backlogSlots = 4
+)
 
 type executor struct {
 	node.Config
@@ -61,6 +71,8 @@ type executor struct {
 	keeper   *recovery.Keeper
 	witness  *run.Witness
 	runner   *run.Runner
+	guard    *ahead.Guard
+	ahead    *ahead.Runner
 	follower *follower.Follower
 	reporter *run.Reporter
 	queries  *query.Service
@@ -119,21 +131,30 @@ func (e *executor) open(origin replica.Origin) {
 	var keeper *recovery.Keeper
 	var loaded *replica.Replica
 	var witness *run.Witness
+	var guard *ahead.Guard
 	var err error
 	e.Work(func() {
 		keeper, loaded, err = recovery.Open(e.Config, origin, e.program)
 		if err == nil {
 			witness, err = run.OpenWitness(e.Config)
 		}
+		if err == nil {
+			guard, err = ahead.OpenGuard(e.Config)
+		}
 	}, func() {
 		e.keeper, e.witness = keeper, witness
+		e.guard = guard
 		if err != nil {
 			e.Stop(err)
 			return
 		}
 		e.runner = run.NewRunner(e.Config, e.program, e.inbox, e.clock, witness, e)
-		e.follower = follower.New(e.Config, follower.Options{Topic: e.Self.Chain, After: loaded.Last.Slot, Deliver: e.deliver})
+		e.follower = follower.New(e.Config, follower.Options{
+			Topic: e.Self.Chain, After: loaded.Last.Slot, Deliver: e.deliver,
+			Show: func(p *wire.ProvenSlice) { e.ahead.Show(p) }, Drop: func(after wire.Slot) { e.ahead.Drop(after) },
+		})
 		e.reporter = run.NewReporter(e.Config, e.follower)
+		e.ahead = ahead.New(e.Config, e.program, e.inbox, e.runner, e.reporter, guard)
 		e.queries = query.New(e.Config, answerable{e.runner, keeper, e}, e.outbox)
 		e.install(loaded)
 		keeper.Start(e.runner, e.fetcher)
@@ -149,6 +170,7 @@ func (e *executor) open(origin replica.Origin) {
 // install goes on from a loaded state.
 func (e *executor) install(r *replica.Replica) {
 	e.runner.Install(r)
+	e.ahead.Discard()
 	e.reporter.Resume(r.Last.Slot, false)
 	e.queries.ForgetWatchers()
 	if e.follower.Head() < r.Last.Slot {
@@ -173,6 +195,8 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.ProvenSlice:
 		e.follower.Receive(from, m)
+	case *wire.ProposedSlice:
+		e.follower.ReceiveProposed(from, m)
 	case *wire.FoundSlice:
 		if !e.keeper.TakeSlice(from, &m.ProvenSlice) {
 			e.clock.Receive(from, &m.ProvenSlice)
@@ -219,6 +243,7 @@ func (e *executor) deliver(p *wire.ProvenSlice) {
 	e.clock.Delivered(p.Header.Time)
 	e.inbox.Add(p, e.clock.Local(p.Header.Time))
 	e.reporter.Delivered(p)
+	e.ahead.Delivered(p)
 	e.duty.Delivered(p.Slice.Reports)
 	if e.clock.Stale(p.Header.Time) {
 		e.keeper.SeekSnapshot()
@@ -278,6 +303,9 @@ func (e *executor) EndTurn() time.Time {
 	now := e.Now()
 	e.duty.Review(now)
 	e.followDuty()
+	if e.mayRunAhead() {
+		e.ahead.Prepare()
+	}
 	fetchAt := e.inbox.EndTurn(now, e.checkMode())
 	more, err := e.runSlots(now)
 	if err != nil {
@@ -287,6 +315,7 @@ func (e *executor) EndTurn() time.Time {
 	if e.inbox.CanWiden() {
 		more = now
 	}
+	aheadAt := e.runAhead()
 	e.runner.Finalize(e.keeper.Holds())
 	e.resendReports(now)
 	answerAt := e.queries.EndTurn(now)
@@ -295,7 +324,7 @@ func (e *executor) EndTurn() time.Time {
 	}
 	e.keeper.EndTurn(now)
 	e.steerFollower(now)
-	return timing.Earliest(more, fetchAt, answerAt, e.reporter.Due(), e.duty.EndTurn(now, e.inbox.Unvouched()))
+	return timing.Earliest(more, aheadAt, fetchAt, answerAt, e.reporter.Due(), e.duty.EndTurn(now, e.inbox.Unvouched()))
 }
 
 // followDuty catches up on what was kept back, when a standby takes over.
@@ -320,6 +349,25 @@ func (e *executor) runSlots(now time.Time) (deadline time.Time, err error) {
 	return e.runner.Run(now)
 }
 
+// wantsProposals reports whether this replica should be shown proposed slices.
+func (e *executor) wantsProposals() bool {
+	if e.RunAhead == node.NeverAhead || e.withholding || e.runner.Behind() || e.runner.OwesWitness() {
+		return false
+	}
+	return e.RunAhead == node.AlwaysAhead || e.follower.Wide()
+}
+
+func (e *executor) mayRunAhead() bool { return e.wantsProposals() && e.inbox.Len() < backlogSlots }
+
+// runAhead comes after the final slots have had their turn.
+func (e *executor) runAhead() (deadline time.Time) {
+	e.ahead.Settle()
+	if !e.mayRunAhead() {
+		return time.Time{}
+	}
+	return e.ahead.Run()
+}
+
 // unhurried reports whether this is a standby at rest, and no question waits for a slot that has not run.
 func (e *executor) unhurried() bool { return e.withholding && e.queries.Awaited(e.runner.Ran()) == 0 }
 
@@ -330,7 +378,7 @@ func (e *executor) checkMode() ingest.Mode {
 	case e.withholding || e.runner.Behind():
 		return ingest.Ordered
 	default:
-		return ingest.Ahead
+		return ingest.Eager
 	}
 }
 
@@ -354,6 +402,7 @@ func (e *executor) steerFollower(now time.Time) {
 	} else if queued <= maxQueuedSlots/2 {
 		f.Pause(false)
 	}
+	f.SetAhead(e.wantsProposals())
 	f.SetLazy(e.unhurried() && !e.inbox.Unheard(now))
 	// Only a newer slot can show that there is nothing more to run.
 	if queued == 0 && (e.runner.Behind() || (e.runner.Replaying() && !e.runner.Idle())) {
@@ -380,6 +429,9 @@ func (e *executor) Close() (err error) {
 	}
 	if e.witness != nil {
 		err = errors.Join(err, e.witness.Close())
+	}
+	if e.guard != nil {
+		err = errors.Join(err, e.guard.Close())
 	}
 	return err
 }

@@ -40,6 +40,7 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 			continue
 		}
 		if folder.genesis = genesis; id.Role == wire.RoleExecutor {
+			folder.settings.RunAhead = t.RunAhead
 			folder.chainGenesis = t.Chains[id.Chain-1].Genesis
 			if folder.chainGenesis == nil {
 				folder.chainGenesis = []byte{} // empty data needs its file too

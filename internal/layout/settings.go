@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/archive"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/tomlfile"
 )
 
@@ -17,6 +18,8 @@ type Settings struct {
 	Admin  string `toml:"admin" comment:"The address for metrics and health. On loopback it serves profiles too."`
 	// Clients are a gateway's terms. Once read, its paths start from the working directory.
 	Clients *access.Settings `toml:"clients,omitempty"`
+	// RunAhead is for executors.
+	RunAhead node.RunAhead `toml:"run_ahead,omitempty" comment:"When to run proposed blocks: auto, always or never."`
 
 	// Archive is for sequencers, storage nodes and executors.
 	Archive *archive.Settings `toml:"archive,omitempty"`
@@ -36,7 +39,12 @@ func ReadSettings(dir string) (s Settings, err error) {
 // SettingsPath is the file of a node's settings.
 func SettingsPath(dir string) string { return filepath.Join(dir, settingsFile) }
 
+var errRunAhead = errors.New(`run_ahead: give "auto", "always" or "never"`)
+
 func (s *Settings) check(dir string) error {
+	if !s.RunAhead.Valid() {
+		return errRunAhead
+	}
 	if s.Archive != nil {
 		if err := s.Archive.Check(); err != nil {
 			return err

@@ -25,6 +25,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/tomlfile"
 	"harborline.example/harborline/internal/wire"
@@ -51,6 +52,8 @@ type Topology struct {
 	StorageGroups uint8 `toml:"storage_groups,omitempty"`
 	// SlotMicros, if set, replaces the default of wire.Params.
 	SlotMicros uint32 `toml:"slot_micros,omitempty"`
+	// RunAhead, if set, goes into the settings of each executor whose folder is made from the topology.
+	RunAhead node.RunAhead `toml:"run_ahead,omitempty"`
 }
 
 // Chain is one chain of a topology.
@@ -103,6 +106,8 @@ func (t *Topology) check() error {
 		return errors.New("first_port: give a port from 1 to 65535")
 	case t.SlotMicros != 0 && (t.SlotMicros < 1000 || t.SlotMicros > 1_000_000):
 		return errors.New("slot_micros: give 1000 to 1000000 microseconds")
+	case !t.RunAhead.Valid():
+		return errRunAhead
 	case t.StorageGroups > 1 && int(t.StorageGroups) > min(len(t.Storage), len(t.Gateways)):
 		return errors.New("storage_groups: give at most as many as there are storage nodes, and as there are gateways")
 	case len(t.GatewayURLs) > 0 && len(t.GatewayURLs) != len(t.Gateways):

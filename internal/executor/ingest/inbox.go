@@ -50,7 +50,7 @@ type Mode uint8
 
 // The modes.
 const (
-	Ahead   Mode = iota // ordered sections, and large pushes while there is CPU time to spare
+	Eager   Mode = iota // ordered sections, and large pushes while there is CPU time to spare
 	Ordered             // only ordered sections
 	Vouched             // none: it waits until the peers have vouched for them
 )
@@ -237,7 +237,7 @@ func (in *Inbox) EndTurn(now time.Time, mode Mode) (deadline time.Time) {
 	}
 	clear(in.open[len(open):])
 	in.open = open
-	for mode == Ahead && len(in.queue) < backlogSlots && in.checker.hasRoomAhead() {
+	for mode == Eager && len(in.queue) < backlogSlots && in.checker.hasRoomAhead() {
 		b := in.pushes.nextLarge()
 		if b == nil {
 			break

@@ -81,6 +81,14 @@ func (c *pushes) take(gateway uint8, coding wire.Coding, ref wire.SectionRef) *b
 	return c.remove(pushName{ref.Root, ref.Length, coding, gateway})
 }
 
+// peek is take, but leaves the push for its final slot.
+func (c *pushes) peek(name pushName) *body {
+	if p := c.byName[name]; p != nil {
+		return p.body
+	}
+	return nil
+}
+
 // remove takes out the oldest push of a name.
 func (c *pushes) remove(name pushName) *body {
 	p := c.byName[name]
@@ -102,7 +110,10 @@ func (c *pushes) remove(name pushName) *body {
 // nextLarge returns the oldest large push that nothing has been done with, or nil.
 func (c *pushes) nextLarge() (b *body) {
 	for b == nil && len(c.large) > 0 {
-		b, c.large = c.large[0].body, c.large[1:]
+		if next := c.large[0].body; next != nil && !next.started {
+			b = next
+		}
+		c.large = c.large[1:]
 	}
 	return b
 }

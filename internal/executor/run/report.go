@@ -111,6 +111,11 @@ func (r *Reporter) SendAhead(report *wire.Report, block sig.Hash) {
 	}
 }
 
+// Withdraw forgets the shares of the slots after one, whose blocks were dropped. One that recurs is sent again.
+func (r *Reporter) Withdraw(after wire.Slot) {
+	r.sent = slices.DeleteFunc(r.sent, func(s sentShare) bool { return s.Report.Slot > after })
+}
+
 // LastBlock is the last that was delivered with a slice, or zero.
 func (r *Reporter) LastBlock() sig.Hash {
 	if len(r.blocks) == 0 {

@@ -1,0 +1,67 @@
+package daemon
+
+import (
+	"log/slog"
+	"os"
+	"runtime/pprof"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/harborline/internal/node"
+)
+
+// withRunAhead gives a core what an executor needs to run proposed blocks.
+func withRunAhead(when node.RunAhead, w *watchdog, start node.Start) node.Start {
+	return func(cfg node.Config) (node.Core, error) {
+		cfg.RunAhead, cfg.Watchdog = when, w.watch
+		return start(cfg)
+	}
+}
+
+// A step is stuck once stuckLooks looks in a row have found it running. Counting looks, and not time, spares a process
+// that was paused.
+const (
+	lookEvery  = time.Second
+	stuckLooks = 4
+)
+
+// watchdog ends the process if a step of its node does not return.
+type watchdog struct {
+	stuck func()
+
+	steps   atomic.Uint64 // odd during a step
+	looking sync.Once
+	done    <-chan struct{}
+}
+
+func newWatchdog(done <-chan struct{}, log *slog.Logger) *watchdog {
+	return &watchdog{done: done, stuck: func() {
+		log.Error("a call in a proposed block does not return; after a restart this executor follows only final blocks for a while")
+		_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) // it shows where
+		os.Exit(1)
+	}}
+}
+
+// watch is a node.Watchdog.
+func (w *watchdog) watch(step func()) {
+	w.looking.Do(func() { go w.look() })
+	w.steps.Add(1)
+	step()
+	w.steps.Add(1)
+}
+
+func (w *watchdog) look() {
+	var last uint64
+	for tick, looks := time.Tick(lookEvery), 0; looks < stuckLooks; looks++ {
+		select {
+		case <-w.done:
+			return
+		case <-tick:
+		}
+		if steps := w.steps.Load(); steps != last || steps%2 == 0 {
+			last, looks = steps, 0
+		}
+	}
+	w.stuck()
+}

@@ -1,0 +1,134 @@
+package ahead
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// fork is the chain as it would be if the proposed slices were final.
+type fork struct {
+	chain   *resolve.Chain
+	state   overlay
+	run     wire.Slot // the newest slot whose state is known
+	stepped wire.Slot // the newest that had a non-empty slice or a timer
+	block   sig.Hash  // of the newest non-empty slice, or zero if that is not known
+}
+
+func newFork(from *replica.Replica, run wire.Slot, block sig.Hash) (*fork, error) {
+	chain, err := from.Chain.Fork()
+	if err != nil {
+		return nil, err
+	}
+	state := overlay{base: replica.Reader(from.State), values: map[string]written{}}
+	return &fork{chain: chain, state: state, run: run, stepped: from.Last.Slot, block: block}, nil
+}
+
+// runThrough steps the timers before a hint's slot, and then that slot if there is anything in it.
+func (r *Runner) runThrough(h *hint, by time.Time) error {
+	for f := r.fork; f.run < h.Slot; {
+		slot, timer := h.Slot, f.chain.NextTimer()
+		if timer != 0 {
+			slot = min(slot, timer)
+		}
+		rules, err := r.program.Require(r.cfg.Network, r.cfg.Self.Chain, slot)
+		if err != nil {
+			return err
+		}
+		f.chain.Configure(rules)
+		switch {
+		case slot == h.Slot && h.block != sig.Hash{}:
+			f.block = h.block
+			err = r.step(r.inbox.Lend(&h.Proposed, rules.App), by)
+		case slot == timer:
+			err = r.step(resolve.Input{Slot: slot}, by)
+		}
+		if err != nil {
+			return err
+		}
+		f.run = slot
+	}
+	return nil
+}
+
+func (r *Runner) step(in resolve.Input, by time.Time) error {
+	f := r.fork
+	var out *resolve.Output
+	err := r.guard.run(in.Slot, func() (err error) {
+		out, err = f.chain.Try(&f.state, in, func() bool { return r.cfg.Now().After(by) })
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	f.stepped = in.Slot
+	f.state.apply(in.Slot, out.Writes)
+	r.slots.Inc()
+	if out.Report != nil {
+		r.reports.Inc()
+		r.reporter.SendAhead(out.Report, f.block)
+	}
+	return nil
+}
+
+// overlay is the replica's state with the writes of later slots on top.
+type overlay struct {
+	base   resolve.State
+	values map[string]written
+	slots  []slotWrites // oldest first
+	bytes  int
+}
+
+// written is a key's newest value, and the slot that wrote it.
+type written struct {
+	value []byte
+	slot  wire.Slot
+}
+
+type slotWrites struct {
+	slot   wire.Slot
+	writes []resolve.Write
+}
+
+// Get implements resolve.State.
+func (o *overlay) Get(key string) []byte {
+	if w, ok := o.values[key]; ok {
+		return w.value
+	}
+	return o.base.Get(key)
+}
+
+// Prefetch implements resolve.Prefetcher.
+func (o *overlay) Prefetch(keys [][]byte) {
+	if p, ok := o.base.(resolve.Prefetcher); ok {
+		p.Prefetch(keys)
+	}
+}
+
+func (o *overlay) apply(slot wire.Slot, writes []resolve.Write) {
+	for _, w := range writes {
+		if len(w.Value) == 0 { // as in the replica's table
+			w.Value = nil
+		}
+		o.values[w.Key] = written{w.Value, slot}
+		o.bytes += len(w.Key) + len(w.Value)
+	}
+	o.slots = append(o.slots, slotWrites{slot, writes})
+}
+
+// settle forgets the writes up to a slot, which the base now has.
+func (o *overlay) settle(through wire.Slot) {
+	for len(o.slots) > 0 && o.slots[0].slot <= through {
+		for _, w := range o.slots[0].writes {
+			if o.values[w.Key].slot <= through {
+				delete(o.values, w.Key)
+			}
+			o.bytes -= len(w.Key) + len(w.Value)
+		}
+		o.slots[0] = slotWrites{}
+		o.slots = o.slots[1:]
+	}
+}

@@ -1,0 +1,68 @@
+package ahead
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// The mark is a slot and its complement. Anything else, such as zeros or a torn write, marks nothing.
+const (
+	markName  = "running-ahead"
+	markBytes = 16
+)
+
+// cautionSlots is how far past a marked slot only final blocks are followed: about a minute under load. Whoever forged
+// that slot could otherwise end the process again as soon as it is back.
+const cautionSlots = 4096
+
+var errStuck = errors.New("the slot did not end")
+
+// Guard keeps a proposed call that never returns, or that ends the process, from doing so again. Go cannot end a call,
+// so a watchdog restarts the executor. A mark on the disk tells the next process which slot was running.
+type Guard struct {
+	slate    *kv.Slate
+	watchdog node.Watchdog
+	until    wire.Slot // no slot runs ahead before this one is final
+	mark     [markBytes]byte
+}
+
+// OpenGuard reads the disk, so it belongs in a Work.
+func OpenGuard(cfg node.Config) (*Guard, error) {
+	slate, mark, err := kv.OpenSlate(cfg.FS, cfg.FS.PathJoin(cfg.Dir, markName), markBytes)
+	if err != nil {
+		return nil, err
+	}
+	g := &Guard{slate: slate, watchdog: cfg.Watchdog}
+	if g.watchdog == nil {
+		g.watchdog = func(step func()) { step() }
+	}
+	if slot := binary.BigEndian.Uint64(mark); slot == ^binary.BigEndian.Uint64(mark[8:]) {
+		g.until = wire.Slot(slot) + cautionSlots
+	}
+	return g, nil
+}
+
+func (g *Guard) allows(final wire.Slot) bool { return final >= g.until }
+
+// run runs a proposed slot's step while the mark names it.
+func (g *Guard) run(slot wire.Slot, step func() error) error {
+	if err := g.write(uint64(slot), ^uint64(slot)); err != nil {
+		return err
+	}
+	err := errStuck
+	g.watchdog(func() { err = errors.Join(step(), g.write(0, 0)) })
+	return err
+}
+
+func (g *Guard) write(slot, check uint64) error {
+	binary.BigEndian.PutUint64(g.mark[:], slot)
+	binary.BigEndian.PutUint64(g.mark[8:], check)
+	return g.slate.Write(g.mark[:])
+}
+
+// Close closes the file.
+func (g *Guard) Close() error { return g.slate.Close() }
