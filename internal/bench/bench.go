@@ -34,7 +34,7 @@ const (
 	rootsAtEnd = 5 * time.Minute
 )
 
-// Options are a run's settings. None of them reaches the nodes.
+// Options are a run's settings.
 type Options struct {
 	Progress io.Writer // or nil
 	// ReadBack bounds the time spent on reading saved data back. Zero reads all of it.
@@ -52,6 +52,9 @@ type Options struct {
 	Out      string   // takes the logs and profiles
 	KeepLogs bool     // also of a run that passes
 	Profiles []string // nodes or groups, "generator" or "machine", whose CPU is profiled during the load
+	// SlotMicros and RunAhead, if set, go into its topology.
+	SlotMicros uint32
+	RunAhead   string
 }
 
 // run is one run's state.

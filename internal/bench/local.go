@@ -20,6 +20,7 @@ import (
 	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/bench/result"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/node"
 )
 
 const (
@@ -61,6 +62,10 @@ func (l *localRun) open(ctx context.Context) (err error) {
 	}
 	topology, err := shape.Scratch("bench", chains)
 	if err != nil {
+		return err
+	}
+	topology.SlotMicros, topology.RunAhead = l.SlotMicros, node.RunAhead(l.RunAhead)
+	if err := topology.Check(); err != nil {
 		return err
 	}
 	if l.dir, err = os.MkdirTemp(l.Dir, "harborline-bench-"); err != nil {

@@ -84,7 +84,7 @@ func ReadTopology(path string) (*Topology, error) {
 	if err := tomlfile.Read(path, t); err != nil {
 		return nil, err
 	}
-	if err := t.check(); err != nil {
+	if err := t.Check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	for i := range t.Chains {
@@ -98,7 +98,8 @@ func ReadTopology(path string) (*Topology, error) {
 	return t, nil
 }
 
-func (t *Topology) check() error {
+// Check refuses the keys that are wrong in themselves, apart from those of chains.
+func (t *Topology) Check() error {
 	switch {
 	case t.Name == "" || len(t.Name) > wire.MaxNameBytes:
 		return fmt.Errorf("name: give the network a name of 1 to %d bytes", wire.MaxNameBytes)

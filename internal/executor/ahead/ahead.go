@@ -176,6 +176,8 @@ func (r *Runner) Settle() {
 	case r.fork == nil:
 	case stepped > r.fork.stepped: // overtaken
 		r.Discard()
+	case r.fork.changes != r.cfg.Network.Registry().Changes:
+		r.Discard()
 	default:
 		r.fork.state.settle(stepped)
 	}
@@ -220,7 +222,7 @@ func (r *Runner) mayFork(now time.Time) bool {
 
 func (r *Runner) startFork(began time.Time) {
 	var err error
-	if r.fork, err = newFork(r.final.Replica(), r.final.Ran(), r.reporter.LastBlock()); err != nil {
+	if r.fork, err = r.newFork(); err != nil {
 		r.fail(r.hints[0], err)
 	}
 	r.forks.Inc()

@@ -16,15 +16,22 @@ type fork struct {
 	run     wire.Slot // the newest slot whose state is known
 	stepped wire.Slot // the newest that had a non-empty slice or a timer
 	block   sig.Hash  // of the newest non-empty slice, or zero if that is not known
+	// changes counts the amendments that were known when the fork began. Forged hints can hide a later one, so the
+	// fork ends when the node learns of it.
+	changes uint32
 }
 
-func newFork(from *replica.Replica, run wire.Slot, block sig.Hash) (*fork, error) {
+func (r *Runner) newFork() (*fork, error) {
+	from := r.final.Replica()
 	chain, err := from.Chain.Fork()
 	if err != nil {
 		return nil, err
 	}
-	state := overlay{base: replica.Reader(from.State), values: map[string]written{}}
-	return &fork{chain: chain, state: state, run: run, stepped: from.Last.Slot, block: block}, nil
+	return &fork{
+		chain: chain, state: overlay{base: replica.Reader(from.State), values: map[string]written{}},
+		run: r.final.Ran(), stepped: from.Last.Slot,
+		block: r.reporter.LastBlock(), changes: r.cfg.Network.Registry().Changes,
+	}, nil
 }
 
 // runThrough steps the timers before a hint's slot, and then that slot if there is anything in it.
