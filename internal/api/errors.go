@@ -1,9 +1,12 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -32,8 +35,10 @@ func statusOf(r *refusal.Error) connect.Code {
 	}
 }
 
-func connectError(r *refusal.Error) error {
-	err := connect.NewError(statusOf(r), r)
+func connectError(r *refusal.Error) error { return errorWith(statusOf(r), r) }
+
+func errorWith(status connect.Code, r *refusal.Error) error {
+	err := connect.NewError(status, r)
 	err.Meta().Set(codeHeader, string(r.Code))
 	if r.Retryable() {
 		err.Meta().Set("Retry-After", strconv.Itoa(int(math.Ceil(r.RetryAfter.Seconds()))))
@@ -42,6 +47,39 @@ func connectError(r *refusal.Error) error {
 		err.AddDetail(detail)
 	}
 	return err
+}
+
+// coding gives a code to the error of a call that its context has ended.
+type coding struct{}
+
+func (coding) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		reply, err := next(ctx, req)
+		return reply, withCode(ctx, err)
+	}
+}
+
+func (coding) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+func (coding) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		return withCode(ctx, next(ctx, conn))
+	}
+}
+
+func withCode(ctx context.Context, err error) error {
+	if _, coded := errors.AsType[*refusal.Error](err); coded || err == nil || ctx.Err() == nil {
+		return err
+	}
+	// The caller's own timeout has passed, or it has gone. It keeps the status that its protocol promises for that.
+	status := connect.CodeCanceled
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		status = connect.CodeDeadlineExceeded
+	}
+	no := refusal.New(refusal.Unavailable, "the call ended before its answer came; a submission may still commit")
+	return errorWith(status, no.After(100*time.Millisecond))
 }
 
 func showRefusal(r *refusal.Error) *pb.Refusal {

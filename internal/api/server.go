@@ -127,7 +127,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 		return nil, err
 	}
 	options := connect.WithHandlerOptions(
-		message.Codecs(), connect.WithInterceptors(metering{}), connect.WithCompression("gzip", nil, nil))
+		message.Codecs(), connect.WithInterceptors(coding{}, metering{}), connect.WithCompression("gzip", nil, nil))
 	reflector := grpcreflect.NewStaticReflector(
 		harborlinev1connect.GatewayServiceName, harborlinev1connect.RegistryServiceName)
 	mux := http.NewServeMux()
