@@ -34,7 +34,7 @@ func (l lead) at(now time.Time) time.Duration {
 
 // timely reports whether a block's time has come, and otherwise tells its leader.
 func (p *pacemaker) timely(view wire.View, r *round, now time.Time) bool {
-	if p.reached(now, r.proposed.state.Time.Std().Add(-ClockMargin)) {
+	if p.reached(now, p.clock.moment(r.proposed.state.Time).Add(-ClockMargin)) {
 		return true
 	}
 	if !r.heldBack && r.leader != p.cfg.Self.Index {
@@ -49,7 +49,7 @@ func (p *pacemaker) judgeClock(r *round, now time.Time) {
 	if !r.heldBack || r.leader != p.cfg.Self.Index {
 		return
 	}
-	by := now.Sub(r.proposed.block.Header.Time.Std()) - p.leaders.reach
+	by := now.Sub(p.clock.moment(r.proposed.block.Header.Time)) - p.leaders.reach
 	// Without the first condition, false complaints would add up the usual time that votes take.
 	if now.Sub(r.proposedAt) > p.leaders.reach+p.interval() && by > p.lead.at(now) {
 		p.lead = lead{min(by, maxLead), now.Add(leadLife)}

@@ -104,7 +104,7 @@ func New(cfg node.Config, host Host, pool Pool, last *ledger.Entry, after *ledge
 	}
 	e.pace = pacemaker{
 		alarm: &e.alarm, cfg: cfg, pool: pool, committee: committee, metrics: e.metrics,
-		view: e.view, leaders: newLeaders(committee),
+		view: e.view, leaders: newLeaders(committee), clock: steadyClock{cfg: cfg, ignored: e.metrics.clockJump},
 	}
 	e.seat()
 	e.metrics.epoch.Set(float64(e.epoch()))
@@ -138,6 +138,7 @@ func (e *Engine) EndTurn() (deadline time.Time) {
 		e.again, e.deadline = false, time.Time{}
 		e.fetch.lacking = false
 		e.commitFinalized()
+		e.pace.clock.tick(now, e.Final().Time)
 		e.tryFallback(now)
 		e.runView(now)
 		e.fetchMissing(now)

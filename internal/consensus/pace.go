@@ -41,7 +41,7 @@ func (p *pacemaker) schedule(r *round, parent *candidate, owed bool, now time.Ti
 	at := parent.state.Time.Add(pause)
 	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
 	// Far apart, each move of the lead makes a block late. It then keeps the phase, by which gateways seal.
-	if late := now.Sub(at.Std()) - lead; p.wide() && late > 0 {
+	if late := now.Sub(p.clock.moment(at)) - lead; p.wide() && late > 0 {
 		at = at.Add(late.Truncate(pause))
 	} else if late > pause/2 {
 		at = at.Add(late)
@@ -63,7 +63,7 @@ func (p *pacemaker) schedule(r *round, parent *candidate, owed bool, now time.Ti
 
 // proposes reports whether the moment has come for this node's block, which is scheduled.
 func (p *pacemaker) proposes(r *round, parent *candidate, now time.Time) bool {
-	due := earliest(parent.state.Time.Add(r.pause+p.lead.at(now)).Std(), r.due)
+	due := earliest(p.clock.moment(parent.state.Time).Add(r.pause+p.lead.at(now)), r.due)
 	return p.reached(now, due) && p.graceOver(parent, due, now)
 }
 
@@ -78,7 +78,7 @@ func (p *pacemaker) tellClock(block *wire.Block) {
 	}
 	if len(gateways) > 0 {
 		now := p.cfg.Now()
-		p.cfg.Send(&wire.Clock{Time: max(block.Header.Time, wire.TimeOf(now.Add(-p.lead.at(now))))}, gateways...)
+		p.cfg.Send(&wire.Clock{Time: max(block.Header.Time, p.clock.time(now.Add(-p.lead.at(now))))}, gateways...)
 	}
 }
 

@@ -26,6 +26,7 @@ type pacemaker struct {
 	hurriedUntil wire.Slot
 	urgentSince  time.Time // zero while nothing calls for a block
 
+	clock   steadyClock
 	leaders leaders
 	terms   terms
 	lead    lead

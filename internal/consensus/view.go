@@ -114,7 +114,7 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 			}
 		})
 	case r.verdict != accepted:
-	case c.state.Time > wire.TimeOf(now.Add(ClockMargin+maxTimeout)):
+	case c.state.Time > e.pace.clock.time(now.Add(ClockMargin+maxTimeout)):
 		r.verdict = rejected
 	case e.pace.timely(view, r, now):
 		e.cast(wire.Ballot{Kind: wire.Notarize, View: view, Block: c.hash})

@@ -41,6 +41,7 @@ type Host struct {
 	core     node.Core
 	stopped  bool
 	timers   timers
+	clocks   clocks
 	disk     disk
 	governor *governor // nil unless Govern was called
 	spare    []func()

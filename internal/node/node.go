@@ -60,6 +60,8 @@ type Start func(Config) (Core, error)
 type Env interface {
 	// Now reads the node's clock, which may differ from other nodes' clocks.
 	Now() time.Time
+	// Clocks reads the machine's clocks, for a core that must notice when the wall clock is set.
+	Clocks() Clocks
 	// Send encodes m at once and never blocks. It may be lost, delayed, repeated or overtaken, though a healthy
 	// link keeps order, apart from that between bulk messages (wire.IsBulk) and others. A far link that loses packets
 	// keeps it only among small messages, and not between sequencers.
@@ -87,6 +89,15 @@ type Env interface {
 	Rand() *rand.Rand
 	// Stop ends the node with an error that says why it cannot go on. Nothing is sent after it.
 	Stop(err error)
+}
+
+// Clocks is a reading of a machine's clocks.
+type Clocks struct {
+	Wall time.Time
+	// Uptime cannot be set, and goes on while the machine sleeps.
+	Uptime time.Duration
+	// Boot is one word. Uptimes can be compared only while it stays the same.
+	Boot string
 }
 
 // ErrWouldBlock says that the system cannot do a write unless a thread waits for it.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,6 +34,7 @@ type Node struct {
 	Network *wire.Network
 
 	Skew     time.Duration // added to its clock
+	Jump     time.Duration // added to its wall clock alone, as when that is set
 	WorkTime time.Duration // if set, takes the place of the world's
 	Isolated bool          // no message leaves or reaches it
 	// Archiving is given to the core when it starts.
@@ -43,6 +45,7 @@ type Node struct {
 	world *World
 	start node.Start
 	life  *life
+	boots int
 }
 
 // Add puts a node with a new disk on a seat, and does not start it. Several on one seat are twins: they share a
@@ -87,7 +90,10 @@ func (n *Node) Start() error {
 func (n *Node) Kill() { n.end(n.Disk.afterKill(n.world.Rand)) }
 
 // Crash cuts the power: unsynced writes are dropped or torn.
-func (n *Node) Crash() { n.end(n.Disk.afterCrash(n.world.Rand, &n.world.Harm)) }
+func (n *Node) Crash() {
+	n.boots++
+	n.end(n.Disk.afterCrash(n.world.Rand, &n.world.Harm))
+}
 
 func (n *Node) end(survivor *Disk) { n.life, n.Core, n.Disk = nil, nil, survivor }
 
@@ -212,6 +218,10 @@ func (l *life) beforeDiskOp(op errorfs.Op) error {
 
 func (l *life) Now() time.Time   { return l.node.world.Now().Add(l.node.Skew) }
 func (l *life) Rand() *rand.Rand { return l.rand }
+
+func (l *life) Clocks() node.Clocks {
+	return node.Clocks{Wall: l.Now().Add(l.node.Jump), Uptime: l.Now().Sub(Epoch), Boot: strconv.Itoa(l.node.boots)}
+}
 
 func (l *life) RoundTrip(peer wire.NodeID) time.Duration {
 	w := l.node.world

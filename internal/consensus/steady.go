@@ -1,0 +1,114 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// smallStep is the largest step of the wall clock that is followed at once.
+	smallStep = ClockMargin / 2
+	// longestDoubt is how long any step must last to be followed. ntpd waits as long before it steps a clock.
+	longestDoubt = 5 * time.Minute
+	// clockFile, in the data folder, keeps a steadyClock for as long as the machine stays up. So it is never synced.
+	clockFile = "clock"
+)
+
+// steadyClock is the time by which a sequencer dates blocks and judges their dates. A slot's time never goes back, so a
+// wall clock that jumps ahead and returns would stop the log for as long as the jump was large. This clock therefore
+// runs with the machine's uptime, and follows a step of the wall clock only if
+//
+//   - the step brings it nearer to the last slot's time, which a quorum has accepted, or
+//   - the step has lasted for as long as it is large, or for longestDoubt.
+//
+// After the machine has booted there is only the wall clock to go by.
+type steadyClock struct {
+	cfg     node.Config
+	ignored prometheus.Gauge
+
+	booted time.Time // when the uptime was zero, by this clock; zero before the first tick
+	saved  time.Time // booted, as in the file
+
+	step      time.Duration // of the wall clock, while it is not followed
+	steppedAt time.Duration // the uptime then
+
+	at, reading time.Time // the last tick, by Env.Now and by this clock
+}
+
+// time converts a moment of Env.Now.
+func (c *steadyClock) time(moment time.Time) wire.Time {
+	return wire.TimeOf(c.reading.Add(moment.Sub(c.at)))
+}
+
+// moment converts to a moment of Env.Now.
+func (c *steadyClock) moment(t wire.Time) time.Time { return c.at.Add(t.Std().Sub(c.reading)) }
+
+// tick reads the machine's clocks. last is the time of the last slot.
+func (c *steadyClock) tick(now time.Time, last wire.Time) {
+	m := c.cfg.Clocks()
+	if c.booted.IsZero() {
+		c.restore(m, last)
+	}
+	steady := c.booted.Add(m.Uptime)
+	step := m.Wall.Sub(steady)
+	if (step - c.step).Abs() > smallStep {
+		c.step, c.steppedAt = step, m.Uptime
+		if step.Abs() > smallStep {
+			c.cfg.Log.Warn("this machine's clock has jumped; slots keep the earlier time unless the jump lasts", "by", step)
+		}
+	}
+	nearer := m.Wall.Sub(last.Std()).Abs() < steady.Sub(last.Std()).Abs()
+	if step.Abs() <= smallStep || nearer || m.Uptime-c.steppedAt >= min(step.Abs(), longestDoubt) {
+		if step.Abs() > smallStep {
+			c.cfg.Log.Warn("following the jump of this machine's clock", "by", step)
+		}
+		c.booted, c.step = c.booted.Add(step), 0
+	}
+	c.at, c.reading = now, c.booted.Add(m.Uptime)
+	c.ignored.Set(c.step.Seconds())
+	if c.booted.Sub(c.saved).Abs() > smallStep {
+		c.saved = c.booted
+		if err := c.save(m.Boot); err != nil {
+			c.cfg.Log.Warn("cannot keep the clock, so the next start will trust the machine's", "error", err)
+		}
+	}
+}
+
+// restore goes on with the clock of an earlier run, if the machine has been up since.
+func (c *steadyClock) restore(m node.Clocks, last wire.Time) {
+	c.booted = m.Wall.Add(-m.Uptime)
+	file, err := c.cfg.FS.Open(c.cfg.FS.PathJoin(c.cfg.Dir, clockFile))
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	var boot string
+	var booted wire.Time
+	// The boot comes last, so that a file that is cut short does not match.
+	if _, err := fmt.Fscan(io.LimitReader(file, 256), &booted, &boot); err != nil || boot != m.Boot {
+		return
+	}
+	// A step while the node was down may have come right after the last slot.
+	c.step, c.steppedAt = c.booted.Sub(booted.Std()), min(last.Std().Sub(booted.Std()), m.Uptime)
+	c.booted, c.saved = booted.Std(), booted.Std()
+	if c.step.Abs() > smallStep {
+		c.cfg.Log.Warn("this machine's clock has jumped since the last run", "by", c.step)
+	}
+}
+
+func (c *steadyClock) save(boot string) error {
+	file, err := c.cfg.FS.Create(c.cfg.FS.PathJoin(c.cfg.Dir, clockFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(file, int64(wire.TimeOf(c.booted)), boot)
+	return errors.Join(err, file.Close())
+}

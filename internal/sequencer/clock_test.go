@@ -1,0 +1,115 @@
+package sequencer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+)
+
+func (c *cluster) jump(by time.Duration) {
+	for _, n := range c.sequencers {
+		n.Jump = by
+	}
+}
+
+// requireTime runs for a second, in which slots must come at full pace, and be dated so far from the true time.
+func (c *cluster) requireTime(t *testing.T, ahead time.Duration) {
+	t.Helper()
+	require.Greater(t, c.slotsIn(time.Second), 85)
+	require.WithinDuration(t, c.Now().Add(ahead), c.gateway.follower.Time().Std(), 100*ms)
+}
+
+func (c *cluster) restartAll(end func(*sim.Node), after time.Duration) {
+	for _, n := range c.sequencers {
+		end(n)
+	}
+	c.Run(after)
+	c.start(c.sequencers...)
+	c.awaitReady()
+	c.Run(2 * time.Second)
+}
+
+func TestClocksThatJumpAndReturnLeaveTheLogAlone(t *testing.T) {
+	for _, by := range []time.Duration{8 * time.Hour, 10 * time.Second, -10 * time.Second, -8 * time.Hour} {
+		t.Run(by.String(), func(t *testing.T) {
+			c := loaded(t)
+			c.jump(by)
+			for range 3 {
+				c.requireTime(t, 0)
+			}
+			require.InDelta(t, by.Seconds(), c.metric(c.sequencers[0], "clock_jump_seconds"), 0.001)
+			c.jump(0)
+			c.requireTime(t, 0)
+			require.Zero(t, c.metric(c.sequencers[0], "clock_jump_seconds"))
+		})
+	}
+}
+
+func TestARestartDoesNotLetAJumpIn(t *testing.T) {
+	c := loaded(t)
+	c.jump(8 * time.Hour)
+	c.restartAll((*sim.Node).Kill, time.Second)
+	c.requireTime(t, 0)
+	c.jump(0)
+	c.requireTime(t, 0)
+}
+
+func TestAJumpThatLastsIsFollowed(t *testing.T) {
+	c := loaded(t)
+	c.jump(4 * time.Second)
+	c.Run(2 * time.Second)
+	c.requireTime(t, 0)
+	c.Run(2 * time.Second)
+	c.requireTime(t, 4*time.Second)
+}
+
+func TestALargeJumpIsFollowedAfterFiveMinutes(t *testing.T) {
+	c := loaded(t)
+	c.jump(8 * time.Hour)
+	c.restartAll((*sim.Node).Kill, 4*time.Minute+50*time.Second)
+	c.requireTime(t, 0)
+	c.Run(10 * time.Second)
+	c.requireTime(t, 8*time.Hour)
+}
+
+// Otherwise what expired during the outage would run.
+func TestTheFirstSlotAfterAnOutageHasThePresentTime(t *testing.T) {
+	for name, end := range map[string]func(*sim.Node){"kill": (*sim.Node).Kill, "power cut": (*sim.Node).Crash} {
+		t.Run(name, func(t *testing.T) {
+			c := loaded(t)
+			for _, n := range c.sequencers {
+				end(n)
+			}
+			stopped := c.Now()
+			c.Run(time.Minute)
+			back := c.Now()
+			c.start(c.sequencers...)
+			for range 2000 {
+				c.Run(ms)
+				at := c.gateway.follower.Time().Std()
+				require.False(t, at.After(stopped.Add(100*ms)) && at.Before(back.Add(-100*ms)), "a slot is dated %v", at)
+			}
+			c.requireTime(t, 0)
+		})
+	}
+}
+
+func TestAClockThatIsPutRightIsFollowedAtOnce(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(wrong.String(), func(t *testing.T) {
+			c := loaded(t)
+			n := c.sequencers[1]
+			n.Crash()
+			n.Jump = wrong
+			c.start(n)
+			c.Run(2 * time.Second)
+			n.Jump = 0
+			c.Run(2 * time.Second)
+			require.Zero(t, c.metric(n, "clock_jump_seconds"))
+			c.requireTime(t, 0)
+		})
+	}
+}
