@@ -64,7 +64,13 @@ func newTestPath(t *testing.T, roundTrip time.Duration) *testPath {
 		return e
 	}
 	p.from, p.to = open(0), open(1)
-	p.from.inspect = func(int) socketState { return p.state }
+	p.from.inspect = func(fd int) socketState {
+		state := p.state
+		if p.from.reader.conns[fd].extra {
+			state.resent = 0
+		}
+		return state
+	}
 	p.to.inspect = func(int) socketState { return socketState{} }
 	p.link = p.from.link(p.to.Self, Prompt)
 	p.exchange(&wire.Hurry{})
@@ -102,6 +108,17 @@ func (p *testPath) stripe() {
 }
 
 func (p *testPath) striped() bool { return p.link.striping != nil && p.link.striping.sender != nil }
+
+func (p *testPath) stripedLinks() float64 {
+	families, err := p.from.Metrics.(*prometheus.Registry).Gather()
+	require.NoError(p.t, err)
+	for _, family := range families {
+		if family.GetName() == "harborline_link_striped" {
+			return family.Metric[0].Gauge.GetValue()
+		}
+	}
+	return -1
+}
 
 func (p *testPath) inbound() []*conn { return p.to.link(p.from.Self, Prompt).inbound }
 
@@ -154,8 +171,10 @@ func TestAFullLinkAddsConnectionsUpToItsLimitAndDropsWhatIsStale(t *testing.T) {
 		return len(p.link.striping.extras) == maxExtras && len(p.inbound()) == maxExtras
 	})
 	require.False(t, p.from.PollBy(p.now).IsZero())
-	p.now = p.now.Add(2 * staleAfter)
-	p.runUntil(func() bool { return p.link.striping.sender.Queued() == 0 })
+	p.from.Flush(p.now)
+	p.now = p.now.Add(10 * time.Second)
+	p.from.Flush(p.now)
+	require.Zero(t, p.link.striping.sender.Queued())
 	p.state.room = 20_000
 	require.Equal(t, []wire.Message{&wire.Unfollow{}}, p.exchange(&wire.Unfollow{}))
 	require.Len(t, p.link.striping.extras, maxExtras)
@@ -180,6 +199,7 @@ func TestAVanishedPeerIsRedialled(t *testing.T) {
 			return socketState{vanished: slices.ContainsFunc(old, func(c *conn) bool { return !c.closed && c.fd == fd })}
 		}
 		require.Equal(t, []wire.Message{&wire.Unfollow{}}, p.exchange(&wire.Unfollow{}))
+		require.Zero(t, p.stripedLinks())
 		for _, c := range old {
 			require.True(t, c.closed)
 		}

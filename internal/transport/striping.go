@@ -36,9 +36,6 @@ const (
 	// machine is full, and handshakes would only add to its load. A delayed acknowledgement takes 40 ms.
 	mostQueueing = 80 * time.Millisecond
 
-	// staleAfter is how long a message may wait for room. By then its core has sent it again, or has no use for it.
-	staleAfter     = time.Second
-	bulkStaleAfter = 10 * time.Second
 	// dealEvery is how often waiting messages look for room, since acknowledgements wake nobody.
 	dealEvery = 4 * time.Millisecond
 
@@ -91,11 +88,7 @@ func newStriping(l *link, now time.Time) *striping {
 func (s *striping) send(frames []outgoing, now time.Time) {
 	l := s.link
 	if s.sender == nil && now.Before(l.stripedUntil) {
-		patience := staleAfter
-		if l.class == Bulk {
-			patience = bulkStaleAfter
-		}
-		s.sender = stripe.NewSender(rand.Uint32(), patience)
+		s.sender = stripe.NewSender(rand.Uint32())
 		l.transport.striped.Inc()
 		s.dial(leastExtras)
 	}
@@ -136,6 +129,8 @@ func (s *striping) review(now time.Time) {
 	switch {
 	case s.sender == nil:
 		wanted = min(wanted, len(s.extras)+1, maxIdleExtras)
+	case s.sender.Congested():
+		wanted = leastExtras
 	case s.cramped:
 		wanted = max(wanted, len(s.extras)+2)
 	default:
@@ -197,10 +192,10 @@ func (s *striping) stop() {
 		t.striped.Dec()
 		t.droppedBytes.Add(float64(s.sender.Queued()))
 	}
-	for len(s.extras) > 0 {
-		s.link.drop(s.extras[0])
-	}
 	s.link.striping = nil
+	for _, c := range s.extras {
+		s.link.drop(c)
+	}
 }
 
 // Room implements stripe.Conn.

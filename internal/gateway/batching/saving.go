@@ -193,7 +193,10 @@ func (b *Batcher) resend(now time.Time) {
 func (b *Batcher) resendStores(node uint8, now time.Time) {
 	link, budget := &b.links[node], resendBytes
 	backoff := resendPause.Above(2 * b.view.RoundTrip)
-	pause := b.toCertify.Timeout(backoff, 0)
+	pause, reached := b.toCertify.Timeout(backoff, 0), link.reached
+	if b.view.Wide { // a far link lets shards overtake one of which TCP is sending a packet again
+		reached = reached.Add(-2 * b.view.RoundTrip)
+	}
 	for _, l := range b.lanes {
 		for _, batch := range l.pending {
 			if batch.coded == nil || int(node) >= len(batch.storedAt) || batch.receipts.Has(node) ||
@@ -201,7 +204,7 @@ func (b *Batcher) resendStores(node uint8, now time.Time) {
 				continue
 			}
 			silent := now.Sub(link.active) >= b.toCertify.Timeout(backoff, link.probes)
-			if passed := batch.storedAt[node].Before(link.reached); budget <= 0 || (!passed && !silent) {
+			if passed := batch.storedAt[node].Before(reached); budget <= 0 || (!passed && !silent) {
 				continue
 			}
 			if silent {

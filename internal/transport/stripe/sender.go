@@ -6,6 +6,10 @@ import "time"
 // discipline fq, needs most of a round trip for a whole one.
 const writesPerWindow = 4
 
+// A message is dropped if its first piece has waited this long. An urgent one has been sent again by then. The others
+// outlast the queue of a gateway's narrowest window: if each link dropped other batches, none would reach a quorum.
+const urgentStaleAfter, staleAfter = time.Second, 5 * time.Second
+
 // Conn is one of a link's connections.
 type Conn interface {
 	// Room is how many bytes its congestion window would let out now, and the size of that window.
@@ -18,17 +22,20 @@ type Conn interface {
 // that urgent messages can pass it and stale ones can be dropped.
 type Sender struct {
 	stream       uint32
-	patience     time.Duration
+	share        share
 	urgent, rest queue
 	last         int // the connection that was tried last
 	buffer       []byte
 }
 
-// NewSender returns a Sender whose messages wait at most patience for their first piece to leave. Its stream must
-// differ from that of the link's last Sender.
-func NewSender(stream uint32, patience time.Duration) *Sender {
-	return &Sender{stream: stream, patience: patience}
-}
+// NewSender returns a Sender, whose stream must differ from that of the link's last one.
+func NewSender(stream uint32) *Sender { return &Sender{stream: stream} }
+
+// Lost counts packets that a connection has had to send again.
+func (s *Sender) Lost(packets int) { s.share.lost += packets }
+
+// Congested reports whether so many are lost that more connections would do harm.
+func (s *Sender) Congested() bool { return s.share.conns > 0 }
 
 // Add queues a copy of a message.
 func (s *Sender) Add(message []byte, urgent bool, now time.Time) {
@@ -44,7 +51,7 @@ func (s *Sender) Queued() int { return s.urgent.bytes + s.rest.bytes }
 
 // DropStale drops the messages that have waited too long, and returns their bytes.
 func (s *Sender) DropStale(now time.Time) int {
-	return s.urgent.dropBefore(now.Add(-s.patience)) + s.rest.dropBefore(now.Add(-s.patience))
+	return s.urgent.dropBefore(now.Add(-urgentStaleAfter)) + s.rest.dropBefore(now.Add(-staleAfter))
 }
 
 // Deal sends what the connections have room for. It reports whether each urgent piece that left did so twice. Second
@@ -58,7 +65,14 @@ func (s *Sender) Deal(conns []Conn, usual int) (twice bool) {
 	}
 	var copies queue
 	tried := s.deal(&s.urgent, conns, len(conns), &copies)
-	s.deal(&copies, conns, len(conns)-tried, nil)
+	if !s.share.least() {
+		s.deal(&copies, conns, len(conns)-tried, nil)
+	}
+	if s.share.review(len(conns)); s.Congested() {
+		// These are the last to be used for urgent messages, whose turns go on where they were.
+		conns = conns[len(conns)-s.share.conns:]
+		defer func(last int) { s.last = last }(s.last)
+	}
 	if s.urgent.bytes == 0 {
 		s.deal(&s.rest, conns, writesPerWindow*len(conns), nil)
 	}
@@ -84,6 +98,7 @@ func (s *Sender) deal(q *queue, conns []Conn, limit int, copies *queue) (tried i
 			full++
 		} else {
 			full = 0
+			s.share.sent += (len(s.buffer) + frameBytes - 1) / frameBytes
 			c.Put(s.buffer)
 		}
 	}

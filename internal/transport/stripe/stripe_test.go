@@ -50,7 +50,7 @@ type path struct {
 }
 
 func newPath(t *testing.T, conns, piecesEach int) *path {
-	p := &path{Sender: NewSender(1, time.Second), t: t, now: epoch}
+	p := &path{Sender: NewSender(1), t: t, now: epoch}
 	for range conns {
 		p.pipes = append(p.pipes, &pipe{window: piecesEach * frameBytes})
 	}
@@ -140,6 +140,24 @@ func TestSpareConnectionsAreLeftAloneUntilTheyAreNeeded(t *testing.T) {
 	require.Zero(t, p.Queued())
 }
 
+func TestHeavyLossLeavesLargeMessagesOneConnectionUntilItEnds(t *testing.T) {
+	p := newPath(t, 16, 10)
+	busy := func(percentLost int) (conns int) {
+		for range 100 {
+			p.Lost(percentLost)
+			p.send(false, message(0, 100*partBytes))
+			conns = len(slices.DeleteFunc(slices.Clone(p.pipes), func(c *pipe) bool { return c.used == 0 }))
+			p.arrive(p.pipes...)
+		}
+		return conns
+	}
+	require.Greater(t, busy(1), 9)
+	require.Equal(t, 1, busy(10))
+	require.False(t, p.send(true, message(1, 10)))
+	require.Greater(t, busy(0), 4)
+	require.Equal(t, 16, busy(0))
+}
+
 func TestAFullPathSendsUrgentMessagesFirstAndOnce(t *testing.T) {
 	p := newPath(t, 2, 1)
 	p.send(false, message(0, 100*partBytes))
@@ -153,13 +171,13 @@ func TestAFullPathSendsUrgentMessagesFirstAndOnce(t *testing.T) {
 
 func TestAnOverloadedPathHasAShortQueueAndCarriesWholeMessages(t *testing.T) {
 	p := newPath(t, 2, 2)
-	const ticks, tick, pieces = 1000, 10 * time.Millisecond, 10
+	const ticks, tick, pieces = 2000, 10 * time.Millisecond, 10
 	for i := range ticks {
 		p.now = p.now.Add(tick)
 		p.DropStale(p.now)
 		p.send(false, message(i, pieces*partBytes))
 		p.arrive(p.pipes...)
-		require.LessOrEqual(t, p.Queued(), int(time.Second/tick+2)*pieces*frameBytes)
+		require.LessOrEqual(t, p.Queued(), int(staleAfter/tick+2)*pieces*frameBytes)
 	}
 	require.Len(t, p.delivered, ticks*4/pieces)
 }
@@ -194,7 +212,7 @@ func TestInAnyOrderAMessageWaitsForNoOtherAndStillArrivesOnce(t *testing.T) {
 func TestANewSenderIsHeardAtOnce(t *testing.T) {
 	p := newPath(t, 2, 10)
 	for stream := range 3 {
-		p.Sender = NewSender(uint32(stream), time.Second)
+		p.Sender = NewSender(uint32(stream))
 		p.send(true, message(stream, 10))
 		p.arrive(p.pipes...)
 		require.Len(t, p.delivered, stream+1)
