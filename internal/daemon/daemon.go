@@ -68,7 +68,7 @@ func run(
 	if err != nil {
 		return err
 	}
-	h.Govern(role.busyShare)
+	h.Govern()
 	host.PreferShortTurns(role.turn)
 	ctx, stop := context.WithCancel(ctx)
 	watch, retired := &seatWatch{folder: folder, host: h, log: log}, make(chan error, 1)

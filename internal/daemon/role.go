@@ -9,7 +9,6 @@ import (
 	"harborline.example/harborline/internal/api"
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sequencer"
@@ -19,8 +18,7 @@ import (
 
 // role is what sets one kind of node apart.
 type role struct {
-	start     node.Start
-	busyShare float64
+	start node.Start
 	// turn, unless zero, is about as long as the node works at a time. On a shared machine it then gets ahead of
 	// the executors, which all wake at once.
 	turn time.Duration
@@ -31,9 +29,9 @@ type role struct {
 func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 	switch folder.Self.Role {
 	case wire.RoleSequencer:
-		return role{start: sequencer.Start, busyShare: host.Serial, turn: 100 * time.Microsecond}, nil
+		return role{start: sequencer.Start, turn: 100 * time.Microsecond}, nil
 	case wire.RoleStorage:
-		return role{start: storage.Start, busyShare: host.Serial, turn: 300 * time.Microsecond}, nil
+		return role{start: storage.Start, turn: 300 * time.Microsecond}, nil
 	case wire.RoleGateway:
 		return gatewayRole(), nil
 	default:
@@ -44,7 +42,7 @@ func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 			}
 			versions = append(versions, application)
 		}
-		return role{busyShare: host.Parallel, start: func(cfg node.Config) (node.Core, error) {
+		return role{start: func(cfg node.Config) (node.Core, error) {
 			return executor.Start(cfg, versions[0], folder.ChainGenesis, versions[1:]...)
 		}}, nil
 	}
@@ -53,7 +51,7 @@ func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 func gatewayRole() role {
 	var core *gateway.Gateway
 	return role{
-		busyShare: host.Parallel, turn: 500 * time.Microsecond,
+		turn: 500 * time.Microsecond,
 		start: func(cfg node.Config) (_ node.Core, err error) {
 			core, err = gateway.New(cfg)
 			return core, err

@@ -27,13 +27,9 @@ const (
 	minGCPercent             = 20
 )
 
-// How busy a node's processors may be before it gets another.
-const (
-	// Parallel is for a node whose work comes in a burst for each slot, and can be spread.
-	Parallel = 0.3
-	// Serial is for one that mostly handles small messages in turn, which costs a third less on one processor.
-	Serial = 0.5
-)
+// A node gets enough processors to keep each under targetLoad busy. It gets more only past fullLoad, since every further
+// one makes its goroutines wake more threads: a gateway at peak takes a quarter more CPU time on five than on one.
+const targetLoad, fullLoad = 0.7, 0.85
 
 // governor is run by the turns themselves, so that a burst is seen at once and yet an idle node is not woken.
 type governor struct {
@@ -42,15 +38,13 @@ type governor struct {
 	setProcs bool
 }
 
-// Govern adjusts the runtime from now on, for a Parallel or Serial node. It leaves alone what the
+// Govern adjusts the runtime from now on. It leaves alone what the
 // environment sets with GOMAXPROCS or GOGC, and keeps within GOMEMLIMIT. Only one host of a process may govern.
-func (h *Host) Govern(busyShare float64) {
+func (h *Host) Govern() {
 	h.Do(func() {
 		now := time.Now()
 		h.governor = &governor{
-			procs: procsGovernor{
-				busyShare: busyShare, cores: peakRate{at: now, total: cpuSeconds()},
-			},
+			procs: procsGovernor{cores: peakRate{at: now, total: cpuSeconds()}},
 			gc: gcGovernor{
 				setPercent: os.Getenv("GOGC") == "", percent: 100, allocation: peakRate{at: now}, memory: newMemoryGovernor(),
 			},
@@ -89,15 +83,14 @@ func (r *peakRate) update(total float64) float64 {
 // Either governor's change stops the world for a moment, so neither makes small ones.
 
 type procsGovernor struct {
-	busyShare float64
-	most      int // what Go would use by itself
-	mostAt    time.Time
-	cores     peakRate
+	most   int // what Go would use by itself
+	mostAt time.Time
+	cores  peakRate
 }
 
 func (g *procsGovernor) adjust() {
-	procs, want := float64(runtime.GOMAXPROCS(0)), g.cores.update(cpuSeconds())/g.busyShare
-	if want > procs+0.5 || want < 0.7*(procs-1) {
+	procs, used := float64(runtime.GOMAXPROCS(0)), g.cores.update(cpuSeconds())
+	if want := used / targetLoad; used > fullLoad*procs || want < min(procs-1, 0.8*procs) {
 		if g.most == 0 || (want > procs && time.Since(g.mostAt) > limitEvery) {
 			// Once GOMAXPROCS has been set, only this makes Go read the machine's or the container's limit again.
 			runtime.SetDefaultGOMAXPROCS()

@@ -101,7 +101,7 @@ func TestTheGovernorDoesNotTakeAnEarlierSettingForTheLimit(t *testing.T) {
 	runtime.SetDefaultGOMAXPROCS()
 	limit := runtime.GOMAXPROCS(1) // as an earlier host of the process may leave it
 	t.Cleanup(runtime.SetDefaultGOMAXPROCS)
-	busy := procsGovernor{busyShare: 1, cores: peakRate{at: time.Now(), peak: 1e6}}
+	busy := procsGovernor{cores: peakRate{at: time.Now(), peak: 1e6}}
 	busy.adjust()
 	require.Equal(t, limit, runtime.GOMAXPROCS(0))
 }
