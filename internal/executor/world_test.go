@@ -91,7 +91,8 @@ type world struct {
 	shards map[wire.SectionName][]wire.Shard
 	apps   map[wire.NodeID]*app.Application
 
-	provisional bool // pushes ask for such results
+	configure   func(*node.Config) // of each executor that starts
+	provisional bool               // pushes ask for such results
 
 	salt     uint64
 	heard    []heard
@@ -142,6 +143,9 @@ func (w *world) start(cfg node.Config) (node.Core, error) {
 		return scripted(func(from wire.NodeID, m wire.Message) { w.serveShards(cfg, from, m.(*wire.AskShards)) }), nil
 	case wire.RoleGateway:
 		return scripted(func(from wire.NodeID, m wire.Message) { w.hear(cfg.Self.Index, from, m) }), nil
+	}
+	if w.configure != nil {
+		w.configure(&cfg)
 	}
 	if w.apps[cfg.Self] == nil {
 		w.apps[cfg.Self] = coins(0)
