@@ -25,13 +25,13 @@ func region(id wire.NodeID) int {
 }
 
 // newRegions returns a network in four regions that has been idle for a while.
-func newRegions(t *testing.T) *world {
+func newRegions(t *testing.T, edits ...func(*wire.Genesis)) *world {
 	t.Helper()
-	w := newWorld(t, func(g *wire.Genesis) {
+	w := newWorld(t, append([]func(*wire.Genesis){func(g *wire.Genesis) {
 		grow(&g.Sequencers, wire.RoleSequencer, 7)
 		grow(&g.Storage, wire.RoleStorage, 12)
 		g.Params.SlotMicros = wire.DefaultParams().SlotMicros
-	})
+	}}, edits...)...)
 	w.Apart = func(a, b wire.NodeID) time.Duration {
 		if region(a) == region(b) {
 			return 0
@@ -47,15 +47,19 @@ func newRegions(t *testing.T) *world {
 func (w *world) bundles(d time.Duration, decider wire.ChainID) (attempts []*attempt) {
 	const every = 13 * time.Millisecond
 	for range d / every {
-		s := w.sign(time.Minute, add(1), add(2))
-		s.Header.Decider = decider
-		for i := range s.Legs {
-			s.Legs[i].Signature = w.sender.Sign(s.Header.ID())
-		}
-		attempts = append(attempts, w.submit(0, s))
+		attempts = append(attempts, w.submit(0, w.decidedBy(decider, add(1), add(2))))
 		w.Run(every)
 	}
 	return attempts
+}
+
+func (w *world) decidedBy(decider wire.ChainID, calls ...call) *wire.Submission {
+	s := w.sign(time.Minute, calls...)
+	s.Header.Decider = decider
+	for i := range s.Legs {
+		s.Legs[i].Signature = w.sender.Sign(s.Header.ID())
+	}
+	return s
 }
 
 // slowest is the longest time that any of them takes to commit.

@@ -22,12 +22,19 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// counting is an application with one counter, which "add" raises, "fail" does not, and "total" reads.
+// counting is an application with one counter, which "add" raises, "fail" does not, and "total" reads. Every
+// "trade" depends on the one before.
 func counting() *app.Application {
 	total := app.NewCounters[app.None]("total")
 	a := app.New("counting", 1)
 	app.Call(a, "add", "Adds one.", func(ctx *app.Context, _ app.None) (app.None, error) {
 		return app.None{}, total.Add(ctx, app.None{}, 1)
+	})
+	book := app.NewTable[app.None, uint64]("book")
+	app.Call(a, "trade", "Changes the one book.", func(ctx *app.Context, _ app.None) (app.None, error) {
+		trades, _ := book.Get(ctx, app.None{})
+		book.Set(ctx, app.None{}, trades+1)
+		return app.None{}, nil
 	})
 	app.Call(a, "fail", "Fails.", func(*app.Context, app.None) (app.None, error) { return app.None{}, app.ErrFailed })
 	app.Query(a, "total", "The count.", func(v *app.View, _ app.None) (uint64, error) {
