@@ -46,9 +46,8 @@ type sequencer struct {
 	history *history
 	relay   relay
 
-	awaited []awaited
-	checks  int  // of the pool's signatures, that are running
-	toShow  bool // the log, the blocks past it or a follower's wishes have changed in this turn
+	checks int  // of the pool's signatures, that are running
+	toShow bool // the log, the blocks past it or a follower's wishes have changed in this turn
 }
 
 // Start is the sequencer's node.Start.
@@ -92,11 +91,7 @@ func Start(cfg node.Config) (node.Core, error) {
 }
 
 func (s *sequencer) EndTurn() time.Time {
-	s.checkAwaited()
 	deadline := s.engine.EndTurn()
-	if len(s.awaited) > 0 {
-		deadline = timing.Earliest(deadline, s.awaited[0].until)
-	}
 	if s.toShow && s.feed.runsAhead() {
 		s.feed.show(s.engine.Branch())
 	}
@@ -138,9 +133,7 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Certificate:
 		s.admitted(s.pool.AddCertificate(from, m))
 	case *wire.Announcement:
-		// Receipts reach the voters a round trip after the gateway sent this.
-		wait := (s.cfg.Reach(s.cfg.Network.Sequencers())-s.cfg.RoundTrip(from))/2 + storingTime
-		s.admitted(s.pool.Announce(from, &m.BatchHeader, wire.TimeOf(s.cfg.Now().Add(wait))))
+		s.admitted(s.pool.Announce(from, &m.BatchHeader))
 	case *wire.Receipt:
 		r := wire.SeatReceipt{Seat: from.Index, Receipt: *m}
 		if from.Role == wire.RoleStorage && s.pool.AddReceipt(&r) {
@@ -225,38 +218,7 @@ func (s *sequencer) Persist(r *consensus.Record, durable func()) { s.journal.app
 
 // Check implements consensus.Host.
 func (s *sequencer) Check(p *wire.Proposal, after *ledger.State, done func(valid bool)) {
-	s.check(awaited{p, after, done, s.cfg.Now().Add(s.engine.Timeout())})
-}
-
-// storingTime is about what a storage node and a relay add to a receipt's way.
-const storingTime = 2 * time.Millisecond
-
-// awaited is a proposal whose receipts are on their way.
-type awaited struct {
-	proposal *wire.Proposal
-	after    *ledger.State
-	done     func(valid bool)
-	until    time.Time
-}
-
-func (s *sequencer) checkAwaited() {
-	list := s.awaited
-	s.awaited = nil
-	for _, a := range list {
-		s.check(a)
-	}
-}
-
-func (s *sequencer) check(a awaited) {
-	done := a.done
-	batch, err := s.pool.Unchecked(a.proposal, a.after)
-	if errors.Is(err, pool.ErrAwaited) {
-		if s.cfg.Now().Before(a.until) {
-			s.awaited = append(s.awaited, a)
-			return
-		}
-		s.pool.Missed(a.proposal)
-	}
+	batch, err := s.pool.Unchecked(p, after)
 	if err != nil || batch.Len() == 0 {
 		done(err == nil)
 		return

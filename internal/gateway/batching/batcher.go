@@ -129,7 +129,7 @@ func (b *Batcher) Receive(from wire.NodeID, m wire.Message) {
 func (b *Batcher) clocked(leader wire.NodeID, reading wire.Time) {
 	way := b.cfg.RoundTrip(leader) // of the reading here, and of a certificate there
 	if b.view.Wide {
-		way = way/2 - b.view.RoundTrip/2 // the leader proposes a hop before the receipts come
+		way /= 2 // the leader gets the receipts when we do
 	}
 	b.schedule.setOffset(leader.Index, reading.Std().Sub(b.cfg.Now())+way, b.cfg.Network.Sequencers().Size())
 }

@@ -79,8 +79,8 @@ func (p *Pool) fill(parent *ledger.State, view wire.View, at wire.Time) (*ledger
 			chains = append(chains, reportSource(parent, d, proposal, reports))
 		}
 	}
-	for gateway := range p.gateways {
-		if batches := p.withEarly(gateway, at); len(batches) > 0 {
+	for _, batches := range p.gateways {
+		if len(batches) > 0 {
 			gateways = append(gateways, inTurns(laneSources(d, proposal, batches), d.Slot()))
 		}
 	}

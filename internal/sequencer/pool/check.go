@@ -144,9 +144,6 @@ func (p *Pool) Unchecked(proposal *wire.Proposal, after *ledger.State) (*sig.Bat
 		if p.vouchedBy(root, signers, group) {
 			continue
 		}
-		if len(proposal.Receipts[i]) == 0 {
-			return nil, ErrAwaited
-		}
 		if !slices.Equal(signers, signersOf(proposal.Receipts[i])) {
 			return nil, wire.ErrNoQuorum
 		}

@@ -56,7 +56,6 @@ type Pool struct {
 	forged   map[wire.NodeID]int
 
 	announced [wire.MaxMembers][]*announced // by gateway
-	records   [wire.MaxMembers]record
 	byRoot    map[sig.Hash]*announced
 
 	uncheckedAnnounced []*announced

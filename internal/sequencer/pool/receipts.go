@@ -22,11 +22,10 @@ type announced struct {
 	vouched          wire.MemberSet // the storage nodes whose MACs hold, each of which has one try
 	unchecked, valid wire.Tally
 	queued           bool
-	due              wire.Time // from when it may be proposed early
 }
 
 // Announce takes the header of a batch that its gateway has begun to store.
-func (p *Pool) Announce(from wire.NodeID, h *wire.BatchHeader, due wire.Time) error {
+func (p *Pool) Announce(from wire.NodeID, h *wire.BatchHeader) error {
 	if wanted, err := p.wants(from, h); !wanted {
 		return err
 	}
@@ -34,7 +33,7 @@ func (p *Pool) Announce(from wire.NodeID, h *wire.BatchHeader, due wire.Time) er
 		return ErrNoRoom
 	}
 	if root := h.Root(); p.byRoot[root] == nil {
-		a := &announced{header: *h, due: due, root: root, digest: wire.ReceiptDigest(p.n, root)}
+		a := &announced{header: *h, root: root, digest: wire.ReceiptDigest(p.n, root)}
 		p.byRoot[root], p.announced[from.Index] = a, append(p.announced[from.Index], a)
 	}
 	return nil
@@ -115,7 +114,6 @@ func (p *Pool) dropAnnounced() {
 		p.announced[gateway] = slices.DeleteFunc(p.announced[gateway], func(a *announced) bool {
 			obsolete := p.obsolete(&a.header)
 			if obsolete {
-				p.judge(a)
 				delete(p.byRoot, a.root)
 			}
 			return obsolete
