@@ -60,10 +60,10 @@ var mixedKinds = []struct {
 	calls   []call
 	p99     time.Duration
 }{
-	{"transaction", 0, []call{add(2)}, time.Second},
-	{"transaction on the hot chain", 0, []call{{chain: 1, method: "trade"}}, time.Second},
-	{"bundle", 0, []call{add(1), add(2)}, time.Second},
-	{"bundle with a deciding leg", 1, []call{{chain: 1, method: "trade"}, add(2)}, time.Second},
+	{"transaction", 0, []call{add(2)}, 310 * time.Millisecond},
+	{"transaction on the hot chain", 0, []call{{chain: 1, method: "trade"}}, 380 * time.Millisecond},
+	{"bundle", 0, []call{add(1), add(2)}, 410 * time.Millisecond},
+	{"bundle with a deciding leg", 1, []call{{chain: 1, method: "trade"}, add(2)}, 500 * time.Millisecond},
 }
 
 func newFourGateways(t *testing.T) *world {
@@ -133,7 +133,7 @@ func TestWaitsOfMixedTrafficWhileTheLeadersRegionIsLost(t *testing.T) {
 			})
 		}
 	}
-	w.requireWaits(w.mix(5*time.Second, 0, 2, 3), 5*hop)
+	w.requireWaits(w.mix(5*time.Second, 0, 2, 3), 4*hop)
 	require.Positive(t, w.Harm.Lost)
 }
 
@@ -148,7 +148,7 @@ func TestWaitsOfMixedTrafficWhileShardsAreLate(t *testing.T) {
 		}
 		return m
 	}
-	w.requireWaits(w.mix(3*time.Second, 0, 1, 2, 3), hop/2)
+	w.requireWaits(w.mix(3*time.Second, 0, 1, 2, 3), 0)
 }
 
 func TestWaitsOfMixedTrafficWhileAGatewayFails(t *testing.T) {
