@@ -155,7 +155,6 @@ func (e *executor) open(origin replica.Origin) {
 		})
 		e.reporter = run.NewReporter(e.Config, e.follower)
 		e.ahead = ahead.New(e.Config, e.program, e.inbox, e.runner, e.reporter, guard)
-		e.ahead.Tell = e.results.SendAhead
 		e.queries = query.New(e.Config, answerable{e.runner, keeper, e}, e.outbox)
 		e.install(loaded)
 		keeper.Start(e.runner, e.fetcher)

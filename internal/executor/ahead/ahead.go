@@ -19,7 +19,6 @@ import (
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -62,8 +61,6 @@ type Runner struct {
 	final    Final
 	reporter Reporter
 	guard    *Guard
-	// Tell signs and sends a proposed slot's outcomes.
-	Tell func(*resolve.Output, wire.Basis)
 
 	hints      []*hint // by ascending slot; those that have been delivered stay until the replica has run them
 	fork       *fork   // or nil

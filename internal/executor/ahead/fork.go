@@ -74,9 +74,6 @@ func (r *Runner) step(in resolve.Input, by time.Time) error {
 	f.stepped = in.Slot
 	f.state.apply(in.Slot, out.Writes)
 	r.slots.Inc()
-	if len(out.Outcomes) > 0 && f.block != (sig.Hash{}) {
-		r.Tell(out, r.cfg.Network.BasisAt(in.Slot, f.block))
-	}
 	if out.Report != nil {
 		r.reports.Inc()
 		r.reporter.SendAhead(out.Report, f.block)

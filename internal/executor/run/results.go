@@ -4,10 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -50,16 +47,6 @@ func (r *Results) Send(s *Slot) {
 		r.sendProvisional(s)
 	}
 	r.sendOutcomes(s, s.Fresh)
-}
-
-// SendAhead sends the outcomes of a proposed slot, with its basis in place of the root.
-//
-// It is a PROTOTYPE for measuring, and NOT SAFE: gateways hold such outcomes until their slot is final, but neither
-// they nor clients compare the basis with the final log's.
-func (r *Results) SendAhead(out *resolve.Output, basis wire.Basis) {
-	record := history.NewRecord(history.Mark{}, out.Slot, sig.Digest("harborline/basis/1", &basis), out.Outcomes)
-	record.Tree = out.Tree
-	r.sendOutcomes(&Slot{Output: out, Record: record}, true)
 }
 
 // Withhold is Send for a standby at rest. Only the gateways that have asked for an outcome are told now.
