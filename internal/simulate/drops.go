@@ -13,9 +13,12 @@ import (
 // drops makes proposed blocks lose, and counts those that did.
 type drops struct {
 	*run
-	// alone says that the run has no other harm, and the usual deadlines. Then no bundle may abort for lateness.
+	// alone says that the run has no other harm, and the usual deadlines. Then no report may miss the log.
 	alone bool
-	fates map[wire.View]*fate
+	// uncontended says that its calls also use only counters. No queue for a key then lasts until a bundle's deadline.
+	uncontended bool
+	shown       map[sig.Hash]bool // the blocks that an honest sequencer has shown to an executor
+	fates       map[wire.View]*fate
 }
 
 // fate is what happens to the block of a view.
@@ -80,10 +83,12 @@ func (r *run) amendAndLose(lasts time.Duration) func() {
 }
 
 // count takes a block whose slot has gone to another.
-func (d *drops) count(_ sig.Hash, b *wire.Block) {
-	d.saw("drop/block")
-	if f := d.fates[b.Header.View]; f != nil && f.name != "" {
-		d.saw("drop/" + f.name)
+func (d *drops) count(hash sig.Hash, b *wire.Block) {
+	if d.saw("drop/block"); d.shown[hash] {
+		d.saw("drop/shown")
+		if f := d.fates[b.Header.View]; f != nil && f.name != "" {
+			d.saw("drop/shown, and " + f.name)
+		}
 	}
 	for _, signed := range b.Body.Changes {
 		if d.saw("drop/amendment"); len(signed.Change.Chain.Upgrades) > 0 {
@@ -93,13 +98,13 @@ func (d *drops) count(_ sig.Hash, b *wire.Block) {
 }
 
 // judge takes what a final slot brought on a chain.
-func (d *drops) judge(chain wire.ChainID, out *resolve.Output, stats resolve.Stats) {
+func (d *drops) judge(chain wire.ChainID, out *resolve.Output, missedReports uint64) {
 	if !d.alone {
 		return
 	}
-	d.holds(dropsAbortNothing, stats.Rollbacks == 0, "a report of chain %d has missed the log by slot %d", chain, out.Slot)
+	d.holds(dropsAbortNothing, missedReports == 0, "a report of chain %d has missed the log by slot %d", chain, out.Slot)
 	late := slices.IndexFunc(out.Outcomes, func(o wire.Outcome) bool {
-		return o.Reason.Cause == wire.TimedOut || o.Reason.Cause == wire.Lagging
+		return (o.Reason.Cause == wire.TimedOut && d.uncontended) || o.Reason.Cause == wire.Lagging
 	})
 	if late >= 0 {
 		d.fail(dropsAbortNothing, "slot %d of chain %d has the outcome %+v", out.Slot, chain, out.Outcomes[late])

@@ -24,7 +24,10 @@ var faults = []fault{
 	{"registry change", (*run).amend}, {"member changes", (*run).changeMembers}, {"suspension", (*run).suspend},
 }
 
-var dropFaults = []fault{{"lost blocks", (*run).loseBlocks}, {"registry change in lost blocks", (*run).amendAndLose}}
+var dropFaults = []fault{
+	{"lost blocks", (*run).loseBlocks}, {"registry change in lost blocks", (*run).amendAndLose},
+	{"forged proposals", (*run).forgeHints},
+}
 
 // scheduleFaults draws from only some kinds, since with all of them each run would be stalled by the harshest.
 func (r *run) scheduleFaults() {
@@ -157,7 +160,8 @@ func ofKind(kind wire.Message) func(_, _ *sim.Node, m wire.Message) bool {
 func (r *run) dropKind(time.Duration) func() {
 	kind := pick[wire.Message](r, new(wire.Vote), new(wire.Vote), new(wire.Vote), new(wire.Proposal), new(wire.Views),
 		new(wire.History), new(wire.ReportShare), new(wire.ReportShare), new(wire.Certificate), new(wire.ProvenSlice),
-		new(wire.Follow), new(wire.Store), new(wire.Receipt), new(wire.Shards), new(wire.Results))
+		new(wire.Follow), new(wire.Store), new(wire.Receipt), new(wire.Shards), new(wire.Results),
+		new(wire.ProposedSlice))
 	isKind, spared := ofKind(kind), shuffled(r, r.machines)[:r.Rand.IntN(len(r.machines))]
 	ballot := pick(r, wire.Notarize, wire.Nullify, wire.Finalize)
 	r.note("  %T (if a vote, of kind %d), but not to %v", kind, ballot, spared)

@@ -43,6 +43,31 @@ func (t *twin) watch(from *machine, m wire.Message) {
 	}
 }
 
+// checkShare holds a report to the twin's, once it is known whether the log gives its basis.
+func (t *twin) checkShare(s *wire.ReportShare) {
+	switch r := &s.Report; {
+	case r.Slot > t.state.Slot:
+		t.holds(onlyFinal, !s.Basis.Final(), "chain %d's report of slot %d, which is not final, names no basis", r.Chain, r.Slot)
+		t.saw("path/report made ahead")
+		t.early = append(t.early, s)
+	case t.broken():
+	case s.Basis.Final() || s.Basis == t.bases[r.Slot]:
+		t.holds(sameAsTwin, t.made(r), "an honest executor signs %+v on the log's own basis, but the twin's report is %+v",
+			r, t.reports[r.Slot])
+	default:
+		t.saw("drop/report")
+	}
+}
+
+func (t *twin) checkEarlyShares() {
+	t.early = slices.DeleteFunc(t.early, func(s *wire.ReportShare) bool {
+		if s.Report.Slot <= t.state.Slot {
+			t.checkShare(s)
+		}
+		return s.Report.Slot <= t.state.Slot
+	})
+}
+
 func (t *twin) isFinal(from *machine, what string, slot wire.Slot) bool {
 	t.holds(onlyFinal, slot <= t.state.Slot, "%s has %s of slot %d, but the last final one is %d",
 		from, what, slot, t.state.Slot)

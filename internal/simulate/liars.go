@@ -30,6 +30,7 @@ var (
 	sequencerLiars = []character{
 		{"twins", (*run).twins}, {"twins", (*run).twins}, {"censor", (*run).censor},
 		{"post-dater", (*run).postDater}, {"misinformer", (*run).misinformer}, {"dawdler", (*run).dawdler},
+		{"fabricator", (*run).fabricator}, {"launderer", (*run).launderer},
 	}
 	storageLiars  = []character{{"discarder", (*run).discarder}, {"garbler", (*run).garbler}}
 	executorLiars = []character{{"perjurer", (*run).perjurer}}
@@ -40,6 +41,7 @@ func (r *run) castLiars() {
 	n := r.Network
 	if r.drops.alone {
 		r.honestChains = r.traffic.chains()
+		r.castAmong(n.Sequencers(), []character{{"launderer", (*run).launderer}}, 0.5)
 		return
 	}
 	r.castAmong(n.Sequencers(), sequencerLiars, 0.45)
@@ -271,7 +273,7 @@ func (r *run) perjurer(seat wire.NodeID) {
 			for i := range m.Report.Verdicts {
 				flip(&m.Report.Verdicts[i].Reason)
 			}
-			m.Endorsement.Signature = key.Sign(m.Report.Digest(n))
+			m.Endorsement.Signature = key.Sign(m.Digest(n))
 		case *wire.Results:
 			r.perjureResults(seat, m)
 		case *wire.Unresolved:

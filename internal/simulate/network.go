@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sequencer"
@@ -55,7 +55,7 @@ func newRun(seed uint64, log io.Writer) *run {
 		groups, shape.Storage = 2, 2*min(shape.Storage, 7)+int(seed%2)
 	}
 	regions := seed%regionsEvery == 0
-	r.drops = &drops{run: r, alone: seed%dropsEvery == 0, fates: map[wire.View]*fate{}}
+	r.drops = &drops{run: r, alone: seed%dropsEvery == 0, fates: map[wire.View]*fate{}, shown: map[sig.Hash]bool{}}
 	regions = regions || (r.drops.alone && r.Chance(0.3))
 	r.World = sim.NewWorld(seed, sim.NewNetwork(shape, func(g *wire.Genesis) {
 		if r.drawGenesis(g); seed%legacyEvery == 0 {
@@ -90,7 +90,8 @@ func newRun(seed uint64, log io.Writer) *run {
 	if r.Network.Rules().Legacy() {
 		r.result.Setup += ", legacy rules at first"
 	}
-	if r.drops.alone {
+	if r.drawRunAhead(); r.drops.alone {
+		r.drops.uncontended = r.Chance(0.5)
 		r.result.Setup += ", only dropped blocks"
 	}
 	if regions {
@@ -135,7 +136,7 @@ func (r *run) drawGenesis(g *wire.Genesis) {
 	}
 }
 
-func production(cfg node.Config) (node.Core, error) {
+func (r *run) production(cfg node.Config) (node.Core, error) {
 	switch cfg.Self.Role {
 	case wire.RoleSequencer:
 		return sequencer.Start(cfg)
@@ -144,12 +145,12 @@ func production(cfg node.Config) (node.Core, error) {
 	case wire.RoleGateway:
 		return gateway.New(cfg)
 	default:
-		return executor.Start(cfg, tokens, noGenesisData, nextTokens)
+		return r.startExecutor(cfg)
 	}
 }
 
 func (r *run) add(id wire.NodeID, l *liar) *machine {
-	m, start := &machine{liar: l}, production
+	m, start := &machine{liar: l}, r.production
 	if l != nil && l.start != nil {
 		start = l.start
 	}
@@ -198,7 +199,7 @@ func (r *run) honest(role wire.Role) []*machine {
 func (r *run) start(m *machine) {
 	if m.Err != nil && m.liar == nil {
 		rotten := m.loss != nil && m.loss.rot
-		r.holds(noNeedlessStop, m.diskFailed || rotten || r.replaced(m), "%v", m.Err)
+		r.holds(noNeedlessStop, m.diskFailed || rotten || r.replaced(m) || errors.Is(m.Err, errStuck), "%v", m.Err)
 		if r.note("%v", m.Err); rotten && !m.diskFailed && !r.replaced(m) {
 			r.saw("path/stopped for rot")
 			r.loseDisk(m, m.Wipe) // as its error advises
@@ -248,6 +249,9 @@ var paths = map[string]string{
 	"harborline_storage_repaired_batches_total": "shards repaired",
 	"harborline_executor_snapshots_total":       "snapshot adopted",
 	"harborline_gateway_stuck_lanes_total":      "lane given up",
+	"harborline_executor_ahead_slots_total":     "slot run ahead",
+	"harborline_executor_ahead_undos_total":     "undo",
+	"harborline_executor_ahead_failures_total":  "proposed slot given up",
 }
 
 // tally adds to the result what the world and the cores have counted.

@@ -11,12 +11,14 @@
 package simulate
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"runtime/debug"
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -82,6 +84,8 @@ type run struct {
 	witness       *witness
 	log           *finalLog
 	drops         *drops
+	runAhead      []node.RunAhead            // the settings that executors may start with
+	invented      int                        // submissions, for forged proposals
 	registry      *wire.Network              // as the log has amended it
 	successors    map[sig.PublicKey]*sig.Key // the keys that may be given a seat
 	everSuspended map[wire.ChainID]bool
@@ -98,14 +102,36 @@ type run struct {
 }
 
 // Run simulates one seed. log, unless it is nil, takes the faults and the nodes' logs.
-func Run(seed uint64, log io.Writer) (result *Result) {
+func Run(seed uint64, log io.Writer) *Result {
 	r := newRun(seed, log)
-	defer func() {
-		if cause := recover(); cause != nil {
-			r.fail(noNeedlessStop, "panic: %v\n%s", cause, debug.Stack())
-		}
-		r.result.Trace, result = r.Trace(), r.result
+	if err := contain(r.play); err != nil {
+		r.fail(noNeedlessStop, "%v", err)
+	}
+	r.result.Trace = r.Trace()
+	return r.result
+}
+
+var errStuck = errors.New("a call did not return")
+
+// contain runs f on a goroutine of its own, and returns its panic. A call of the application that stands for an endless
+// loop ends that goroutine, which gives errStuck.
+func contain(f func()) error {
+	ended := make(chan error)
+	go func() {
+		err := errStuck
+		defer func() {
+			if cause := recover(); cause != nil {
+				err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+			}
+			ended <- err
+		}()
+		f()
+		err = nil
 	}()
+	return <-ended
+}
+
+func (r *run) play() {
 	r.castLiars()
 	r.addNodes()
 	r.scheduleTraffic()
@@ -118,7 +144,6 @@ func Run(seed uint64, log io.Writer) (result *Result) {
 		r.inspect()
 	}
 	r.tally()
-	return r.result
 }
 
 func (r *run) recovers() bool {

@@ -34,7 +34,13 @@ func expected() []string {
 		"expired", "proven by the log")
 	add("path/", "checkpoint", "missed report", "lag flag", "leader skipped", "sequencer caught up",
 		"shards repaired", "lane given up", "swindler was believed")
-	add("drop/", "its votes are lost", "its leader withholds it", "its leader dies", "amendment", "upgrade")
+	add("drop/", "shown, and its votes are lost", "shown, and its leader withholds it", "shown, and its leader dies",
+		"amendment", "upgrade", "report")
+	add("path/", "slot run ahead", "report made ahead", "undo", "proposed slot given up", "restart for a stuck call")
+	add("lie/", "launderer", "made-up branch", "a true slice after a forged one", "a slice that its header does not have")
+	for _, lie := range falsehoods {
+		add("lie/", lie.name)
+	}
 	add("checked/", sameAsTwin, onlyFinal, dropsAbortNothing)
 	add("checked/", noConflictingVotes, durableBeforeSent, oneLog, logRules, sameWord, savedWhenFinal, trueAnswers,
 		malformedSkipped, noNeedlessStop, sameTrace)

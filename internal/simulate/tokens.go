@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 
 	"harborline.example/harborline/app"
 )
@@ -33,6 +34,7 @@ const (
 	opReceive op = "receive"
 	opRefuse  op = "refuse"
 	opPanic   op = "panic"
+	opHang    op = "hang"
 )
 
 // step is one thing that a call does.
@@ -115,6 +117,8 @@ func (s step) take(ctx *app.Context, version uint32, seen *[]uint64) (err error)
 		err = errRefused
 	case opPanic:
 		panic("the call was made to panic")
+	case opHang:
+		runtime.Goexit() // see contain
 	}
 	return err
 }

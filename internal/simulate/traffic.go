@@ -112,10 +112,10 @@ func (s *source) draw(bundle bool) *submission {
 			plan.Messages = append(plan.Messages, wire.LegMessage{From: chains[0], To: chain, Data: remittance(amount)})
 		}
 		steps[i] = append(steps[i], step{Op: opAdd, Key: s.key(purses), Amount: amount})
-		for s.Chance(0.4) {
+		for !s.drops.uncontended && s.Chance(0.4) {
 			steps[i] = append(steps[i], s.drawStep())
 		}
-		if s.Chance(s.stamped) {
+		if !s.drops.uncontended && s.Chance(s.stamped) {
 			steps[i] = append(steps[i], step{Op: opStamp})
 		}
 	}
@@ -125,6 +125,14 @@ func (s *source) draw(bundle bool) *submission {
 	}
 	return s.sign(plan, chains, steps,
 		pick(s.run, 60*ms, time.Second, 4*time.Second, time.Minute, time.Minute, time.Minute))
+}
+
+// invent makes a transaction that is no part of the traffic, so that not even a lying gateway orders it.
+func (s *source) invent(chain wire.ChainID, steps []step) *submission {
+	made := s.sign(new(traffic.Plan), []wire.ChainID{chain}, [][]step{steps}, time.Minute)
+	s.submissions = s.submissions[:len(s.submissions)-1]
+	delete(s.byID, made.id)
+	return made
 }
 
 // flaws are steps that fail in any state.

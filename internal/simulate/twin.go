@@ -82,7 +82,25 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 	delete(l.undecided, slot)
 	for _, chain := range l.honestChains {
 		l.twin(chain).follow(entry)
+		l.twin(chain).checkEarlyShares()
 	}
+}
+
+// stateAfter returns the state after the last final block or one of its proposed descendants, or else nil.
+func (l *finalLog) stateAfter(hash sig.Hash) *ledger.State {
+	if hash == l.state.Hash {
+		return l.state
+	}
+	block := l.proposed[hash]
+	if block == nil {
+		return nil
+	}
+	parent := l.stateAfter(block.Header.Parent)
+	if parent == nil {
+		return nil
+	}
+	_, state, _ := ledger.Apply(parent.Registry(), parent, block)
+	return state
 }
 
 func (l *finalLog) twin(chain wire.ChainID) *twin {
@@ -94,6 +112,7 @@ func (l *finalLog) twin(chain wire.ChainID) *twin {
 		l.twins[chain] = &twin{
 			finalLog: l, chain: chain, origin: origin, replica: start, roots: []wire.SlotRoot{start.Last.SlotRoot},
 			records: map[wire.Slot]*history.Record{}, reports: map[wire.Slot]*wire.Report{}, places: map[wire.ID][]wire.Place{},
+			bases: make([]wire.Basis, 1),
 		}
 	}
 	return l.twins[chain]
@@ -111,10 +130,18 @@ type twin struct {
 	records map[wire.Slot]*history.Record
 	reports map[wire.Slot]*wire.Report
 	places  map[wire.ID][]wire.Place // of all well-formed entries
+	bases   []wire.Basis             // by slot
+	early   []*wire.ReportShare      // of slots that are not final yet
+	missed  uint64                   // reports
 }
 
 func (t *twin) follow(entry *ledger.Entry) {
 	slot, registry := entry.Slot(), t.state.Registry()
+	basis := wire.Basis{Block: t.bases[slot-1].Block, Changes: entry.Block.Header.Registry.Changes}
+	if entry.Touches(t.chain) {
+		basis.Block = entry.Block.Header.Hash()
+	}
+	t.bases = append(t.bases, basis)
 	for i := range entry.Block.Body.Reports {
 		if admitted := &entry.Block.Body.Reports[i]; admitted.Chain == t.chain {
 			t.holds(sameAsTwin, t.made(admitted), "slot %d admits %+v, but the twin's report is %+v",
@@ -146,7 +173,10 @@ func (t *twin) follow(entry *ledger.Entry) {
 		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record
 	}
 	t.reports[slot] = out.Report
-	t.drops.judge(t.chain, out, t.replica.Chain.Stats())
+	for ; t.missed < t.replica.Chain.Stats().Rollbacks; t.missed++ {
+		t.saw("path/missed report")
+	}
+	t.drops.judge(t.chain, out, t.missed)
 }
 
 func (t *twin) made(r *wire.Report) bool {

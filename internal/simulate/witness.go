@@ -1,6 +1,8 @@
 package simulate
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/consensus"
@@ -23,12 +25,16 @@ type witness struct {
 	votes    map[vote]sig.Hash
 	voted    map[wire.NodeID]wire.View // the highest
 	complete map[wire.NodeID]wire.Slot // what each storage node last said that it holds
-	builtOn  map[fact]wire.Slot        // the first report that was built on each
 
 	stored   map[sig.Hash]bool    // the batches that any gateway has sent to storage
 	offered  map[wire.ChainID]int // the bytes of each chain's sections in them
 	admitted map[fact]bool        // the reports in the log
 	verdicts map[wire.ChainID]int // in those
+
+	// What liars build on.
+	lastStored map[wire.ChainID]*wire.BatchHeader
+	lastShare  map[wire.ChainID]*wire.ReportShare // with verdicts
+	signed     []*signedReport
 }
 
 // fact is something that must have one value.
@@ -47,9 +53,10 @@ type vote struct {
 func newWitness(r *run) *witness {
 	return &witness{
 		run: r, headers: map[wire.Slot]wire.BlockHeader{}, facts: map[fact]sig.Hash{}, votes: map[vote]sig.Hash{},
-		voted: map[wire.NodeID]wire.View{}, complete: map[wire.NodeID]wire.Slot{}, builtOn: map[fact]wire.Slot{},
+		voted: map[wire.NodeID]wire.View{}, complete: map[wire.NodeID]wire.Slot{},
 		stored: map[sig.Hash]bool{}, offered: map[wire.ChainID]int{},
 		admitted: map[fact]bool{}, verdicts: map[wire.ChainID]int{},
+		lastStored: map[wire.ChainID]*wire.BatchHeader{}, lastShare: map[wire.ChainID]*wire.ReportShare{},
 	}
 }
 
@@ -101,17 +108,37 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 			w.agree(sameWord, fact{"attestation of a slot", chain, uint64(a.Slot)}, a.Digest(w.Network))
 		}
 	case *wire.ReportShare:
-		w.report(&m.Report)
+		w.report(m)
+	case *wire.ProposedSlice:
+		w.drops.shown[m.Header.Hash()] = true
 	}
 }
 
-func (w *witness) report(r *wire.Report) {
-	w.agree(sameWord, fact{"report of a slot", r.Chain, uint64(r.Slot)}, r.Digest(w.Network))
-	base := fact{chain: r.Chain, number: uint64(r.Prev)}
-	if first, known := w.builtOn[base]; known && r.Slot > first {
-		w.saw("path/missed report")
+func (w *witness) report(share *wire.ReportShare) {
+	share = copyOf(share)
+	r, digest := &share.Report, share.Digest(w.Network)
+	w.agree(sameWord, fact{fmt.Sprint("report on the basis ", share.Basis), r.Chain, uint64(r.Slot)}, digest)
+	w.log.twin(r.Chain).checkShare(share)
+	if len(r.Verdicts) > 0 {
+		w.lastShare[r.Chain] = share
 	}
-	w.builtOn[base] = max(w.builtOn[base], r.Slot)
+	if !share.Basis.Final() {
+		w.collect(share)
+	}
+}
+
+// collect keeps the signatures of the reports that the log could still take.
+func (w *witness) collect(share *wire.ReportShare) {
+	w.signed = slices.DeleteFunc(w.signed, func(s *signedReport) bool {
+		return s.Report.Slot+w.Network.Params.ReportAge < w.head || s.Report.Prev < w.log.state.LastReport(s.Report.Chain)
+	})
+	at := slices.IndexFunc(w.signed, func(s *signedReport) bool {
+		return s.Report.Chain == share.Report.Chain && s.Report.Slot == share.Report.Slot && s.Basis == share.Basis
+	})
+	if at < 0 {
+		at, w.signed = len(w.signed), append(w.signed, &signedReport{ReportShare: share})
+	}
+	w.signed[at].signatures.Add(share.Endorsement)
 }
 
 func (w *witness) durable(m *machine, what string, content []byte) {
@@ -173,6 +200,7 @@ func (w *witness) store(h *wire.BatchHeader) {
 		w.stored[root] = true
 		for _, section := range h.Sections {
 			w.offered[section.Chain] += int(section.Length)
+			w.lastStored[section.Chain] = &wire.BatchHeader{Lane: h.Lane, Coding: h.Coding, Sections: []wire.SectionRef{section}}
 		}
 	}
 }

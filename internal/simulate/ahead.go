@@ -1,0 +1,34 @@
+package simulate
+
+import (
+	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/node"
+)
+
+// drawRunAhead chooses from what each start of an executor draws its setting.
+func (r *run) drawRunAhead() {
+	settings := []struct {
+		name string
+		list []node.RunAhead
+	}{
+		{"never", []node.RunAhead{node.NeverAhead}}, {"across regions", []node.RunAhead{node.AutoAhead}},
+		{"mixed", []node.RunAhead{node.AutoAhead, node.NeverAhead, node.AlwaysAhead, node.AlwaysAhead}},
+		{"always", []node.RunAhead{node.AlwaysAhead}},
+	}
+	drawn := settings[pick(r, 0, 1, 1, 2, 2, 3, 3, 3)]
+	r.runAhead = drawn.list
+	r.result.Setup += ", ahead " + drawn.name
+}
+
+func (r *run) startExecutor(cfg node.Config) (node.Core, error) {
+	cfg.RunAhead = pick(r, r.runAhead...)
+	cfg.Watchdog = func(step func()) {
+		if r.invented == 0 { // only a made-up call can be stuck
+			step()
+		} else if err := contain(step); err != nil {
+			r.saw("path/restart for a stuck call")
+			cfg.Stop(err)
+		}
+	}
+	return executor.Start(cfg, tokens, noGenesisData, nextTokens)
+}
