@@ -51,9 +51,19 @@ network that already loses packets. Other jobs shared the machine. All valid bun
 | | 0.1% | 3,000 | 476, 695 | 169 |
 | and any order between sequencers | 1% | 3,000 | 511, 1,113 | 287 |
 | and 15 spare connections that light traffic leaves alone; Reno | 1% | 3,000 | 501, 999 | 350 |
-| and the share of connections, below | 0.1% | 12,000 | 547, 1,145, set by the first 2 s; then about 800 | 217 |
+| and a first form of the share of connections, below | 0 | 3,000 | 457, 665 | 169 |
+| | 1% | 3,000 | 497, 859 | 227 |
+| | 0.1% | 12,000 | 547, 1,145, set by the first 2 s; then about 800 | 217 |
+| BBR in place of all that | 1% | 3,000 | 832, 1,882 | 853 |
 
 At 25,000 a second and 0.1%, half was served. We did not find out whether the links or the machine were the limit.
+
+These runs had 18 cores or more. With 9 cores at 1%, striping gave 1,620 and 6,132 ms and some refusals, and BBR 1,039
+and 2,798. Copies and their acknowledgements double the packets, which a starved machine cannot afford.
+
+**A full line is not solved.** With each region's line held to 80 Mbit/s, a little less than 3,000 a second need, 16% of
+the load was served, with one connection and with striping alike. Gateways refused the rest, but had by then admitted
+seconds of work, which they kept sending again, and the log stood still for seconds at a time. We did not isolate the cause.
 
 ## Wrong guesses
 
@@ -64,5 +74,6 @@ At 25,000 a second and 0.1%, half was served. We did not find out whether the li
   packet, and views timed out meanwhile. On a starved machine late acknowledgements also looked like small windows, and
   thousands of handshakes starved it further. So none is dialled while the round trip shows a queue.
 - **That each connection's congestion control protects a full line.** A connection never sends less than two packets a
-  round trip, and a region has over a thousand. So a link that loses over 4% halves the connections that its large
-  messages may use, and at the last one stops sending copies.
+  round trip, and a region has over a thousand. So a link that loses over 5% halves the connections that its large
+  messages may use, and at the last one stops sending copies. That did not cure the full line above. Judged over 200
+  packets it also took 1% for a full line, and the median for 53 KB was 2,714 ms. Over 1,000 it is 120.

@@ -1,13 +1,13 @@
 package stripe
 
-// A path is taken to be full if mostLost of samplePackets are lost: 4%, which 1% of random loss shows once in a
-// thousand samples.
-const samplePackets, mostLost = 200, 8
+// A path is taken to be full if mostLost of samplePackets are lost. A smaller sample would mistake the packets
+// that one timeout sends again for that.
+const samplePackets, mostLost = 1000, 50
 
 // share is how many connections may carry messages that are not urgent.
 //
 // However full the path, each connection sends two packets a round trip, so many of them would drown it, and the urgent
-// messages with it. Their number therefore behaves like a window: it halves while the loss is heavy, and grows by one.
+// messages with it. Their number therefore behaves like a window: it halves while the loss is heavy, and grows again after.
 type share struct {
 	conns      int // zero for all
 	sent, lost int // packets of this sample
@@ -23,7 +23,7 @@ func (s *share) review(all int) {
 	case s.lost >= mostLost:
 		*s = share{conns: max(s.conns/2, 1)}
 	case s.sent >= samplePackets && s.conns > 0 && s.lost < mostLost/2:
-		*s = share{conns: s.conns + 1}
+		*s = share{conns: s.conns + 1 + s.conns/2}
 	case s.sent >= samplePackets:
 		*s = share{conns: s.conns}
 	}

@@ -143,9 +143,18 @@ func TestSpareConnectionsAreLeftAloneUntilTheyAreNeeded(t *testing.T) {
 func TestHeavyLossLeavesLargeMessagesOneConnectionUntilItEnds(t *testing.T) {
 	p := newPath(t, 16, 10)
 	busy := func(percentLost int) (conns int) {
-		for range 100 {
-			p.Lost(percentLost)
-			p.send(false, message(0, 100*partBytes))
+		for pieces := 0; pieces < 10*samplePackets; {
+			if p.Queued() < 100*frameBytes {
+				p.Add(message(0, 100*partBytes), false, p.now)
+			}
+			p.send(false)
+			for _, c := range p.pipes {
+				for range c.pieces {
+					if pieces++; pieces%100 < percentLost {
+						p.Lost(1)
+					}
+				}
+			}
 			conns = len(slices.DeleteFunc(slices.Clone(p.pipes), func(c *pipe) bool { return c.used == 0 }))
 			p.arrive(p.pipes...)
 		}
@@ -154,7 +163,6 @@ func TestHeavyLossLeavesLargeMessagesOneConnectionUntilItEnds(t *testing.T) {
 	require.Greater(t, busy(1), 9)
 	require.Equal(t, 1, busy(10))
 	require.False(t, p.send(true, message(1, 10)))
-	require.Greater(t, busy(0), 4)
 	require.Equal(t, 16, busy(0))
 }
 
