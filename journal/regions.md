@@ -80,9 +80,8 @@ nothing clear, and longer terms would give a censor more time, so both stay as t
 
 ## Not built
 
-- **Executors that report on a notarized block** would save two hops. The report would have to name its block, also for
-  a slot in which only a timer ran and the executor saw no header. And an executor can undo a slot only by loading a
-  checkpoint, so a liar that gets one block notarized and then dropped would stop every chain for seconds.
+- **Executors that report on a notarized block** would have saved two hops. They now [run ahead](running-ahead.md) on a
+  proposed one, which saves four.
 - **Finality after one round of seven votes** would save three. A node that has voted for a block could then no longer
   nullify on a timeout, and would sometimes need a second vote, on which the argument for voting ahead fails. It would
   also stop helping whenever one sequencer is down.
