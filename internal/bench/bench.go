@@ -52,8 +52,9 @@ type Options struct {
 	Out      string   // takes the logs and profiles
 	KeepLogs bool     // also of a run that passes
 	Profiles []string // nodes or groups, "generator" or "machine", whose CPU is profiled during the load
-	// SlotMicros and RunAhead, if set, go into its topology.
+	// SlotMicros, BatchSlots and RunAhead, if set, go into its topology.
 	SlotMicros uint32
+	BatchSlots uint8
 	RunAhead   string
 }
 

@@ -65,6 +65,7 @@ func (l *localRun) open(ctx context.Context) (err error) {
 		return err
 	}
 	topology.SlotMicros, topology.RunAhead = l.SlotMicros, node.RunAhead(l.RunAhead)
+	topology.BatchSlots = l.BatchSlots
 	if err := topology.Check(); err != nil {
 		return err
 	}

@@ -8,13 +8,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
 )
 
-// withRunAhead gives a core what an executor needs to run proposed blocks.
-func withRunAhead(when node.RunAhead, w *watchdog, start node.Start) node.Start {
+// withSettings gives a core its operator's settings, and the watchdog that an executor needs to run proposed blocks.
+func withSettings(s layout.Settings, w *watchdog, start node.Start) node.Start {
 	return func(cfg node.Config) (node.Core, error) {
-		cfg.RunAhead, cfg.Watchdog = when, w.watch
+		cfg.RunAhead, cfg.Watchdog = s.RunAhead, w.watch
+		cfg.BatchSlots = s.BatchSlots
 		return start(cfg)
 	}
 }

@@ -57,7 +57,7 @@ func run(
 	}
 	ended := make(chan struct{})
 	defer close(ended)
-	role.start = withRunAhead(folder.Settings.RunAhead, newWatchdog(ended, log), role.start)
+	role.start = withSettings(folder.Settings, newWatchdog(ended, log), role.start)
 	listener, err := listen(folder, "listen", folder.Settings.Listen)
 	if err != nil {
 		return err

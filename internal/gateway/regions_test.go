@@ -75,10 +75,10 @@ func (w *world) slowest(attempts []*attempt) time.Duration {
 	return waits[len(waits)-1]
 }
 
-// A bundle takes 2 hops to be certified at the leader, 3 to be final, 4 for each round of reports, and 1 for its
+// A bundle takes 2 hops to be certified at the leader, 2 for each round of reports, 3 to be final, and 1 for its
 // outcome. Each of its waits for a proposal is an interval, or a hop while the lead moves. That holds from the first.
 func TestHopsOfABundleAcrossRegions(t *testing.T) {
-	for decider, hops := range []time.Duration{10, 14} {
+	for decider, hops := range []time.Duration{8, 10} {
 		t.Run(fmt.Sprint(int(hops), " hops"), func(t *testing.T) {
 			w := newRegions(t)
 			first, later := w.bundles(time.Second, wire.ChainID(decider)), w.bundles(time.Second, wire.ChainID(decider))
@@ -108,7 +108,7 @@ func TestARegionIsLostAndReturnsAtTheCostOfAFewHops(t *testing.T) {
 			isolate(false)
 			attempts = append(attempts, w.bundles(time.Second, 1)...)
 			require.Positive(t, w.Harm.Lost)
-			require.Less(t, w.slowest(attempts), 24*hop)
+			require.Less(t, w.slowest(attempts), 20*hop)
 			w.awaitReady()
 		})
 	}
@@ -127,7 +127,7 @@ func TestForgedReceiptsDoNotCostTheHopThatRelayingSaves(t *testing.T) {
 		}
 		return m
 	}
-	require.Less(t, w.slowest(w.bundles(time.Second, 0)), 13*hop)
+	require.Less(t, w.slowest(w.bundles(time.Second, 0)), 11*hop)
 }
 
 func TestAGatewayThatReturnsTakesNothingUntilItHasCaughtUp(t *testing.T) {
@@ -185,7 +185,7 @@ func TestASequencerThatIsCatchingUpGetsNoTerm(t *testing.T) {
 		}
 		return m
 	}
-	require.Less(t, w.slowest(w.bundles(3*time.Second, 0)), 13*hop)
+	require.Less(t, w.slowest(w.bundles(3*time.Second, 0)), 11*hop)
 	require.Positive(t, votes)
 }
 

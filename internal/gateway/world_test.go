@@ -61,6 +61,8 @@ type world struct {
 	sender *sig.Key
 	caller string
 	plain  bool // provisional results are not asked for
+	// batchSlots is given to a gateway when it starts.
+	batchSlots uint8
 }
 
 func newWorld(t *testing.T, edits ...func(*wire.Genesis)) *world {
@@ -82,7 +84,10 @@ func startWorld(t *testing.T, edits ...func(*wire.Genesis)) *world {
 	starts := map[wire.Role]node.Start{
 		wire.RoleSequencer: sequencer.Start,
 		wire.RoleStorage:   storage.Start,
-		wire.RoleGateway:   func(cfg node.Config) (node.Core, error) { return gateway.New(cfg) },
+		wire.RoleGateway: func(cfg node.Config) (node.Core, error) {
+			cfg.BatchSlots = w.batchSlots
+			return gateway.New(cfg)
+		},
 		wire.RoleExecutor: func(cfg node.Config) (node.Core, error) {
 			return executor.Start(cfg, counting(), func() ([]byte, error) { return nil, nil })
 		},

@@ -39,6 +39,9 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 		if !ours {
 			continue
 		}
+		if id.Role == wire.RoleGateway {
+			folder.settings.BatchSlots = t.BatchSlots
+		}
 		if folder.genesis = genesis; id.Role == wire.RoleExecutor {
 			folder.settings.RunAhead = t.RunAhead
 			folder.chainGenesis = t.Chains[id.Chain-1].Genesis

@@ -57,6 +57,22 @@ func TestEachFolderOpensAsItsNode(t *testing.T) {
 	}
 }
 
+func TestShorterSlotsLeaveDeadlinesAsLong(t *testing.T) {
+	nodes, network, err := create(t, "slot_micros = 4000\nbatch_slots = 4\n"+topology)
+	require.NoError(t, err)
+	want := wire.DefaultParams()
+	want.SlotMicros = 4000
+	want.Deadline, want.ReportAge, want.Patience, want.Heartbeat, want.BatchLife = 800, 320, 80, 40, 2000
+	require.Equal(t, want, network.Params)
+	settings, err := layout.ReadSettings(filepath.Join(nodes, "gateway-0"))
+	require.NoError(t, err)
+	require.EqualValues(t, 4, settings.BatchSlots)
+
+	_, network, err = create(t, "slot_micros = 1000000\n"+topology)
+	require.NoError(t, err)
+	require.Equal(t, wire.DefaultParams().ReportAge, network.Params.ReportAge)
+}
+
 func TestAChainMayHaveNoGenesisData(t *testing.T) {
 	dir, hosts := t.TempDir(), []string{"a"}
 	network, err := layout.Create(dir, &layout.Topology{

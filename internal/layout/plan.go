@@ -32,7 +32,7 @@ func newPlan(t *Topology) (_ *plan, err error) {
 		g.Admins.Threshold = uint8(len(t.Admins)/2 + 1)
 	}
 	g.Params.StorageGroups = cmp.Or(t.StorageGroups, g.Params.StorageGroups)
-	g.Params.SlotMicros = cmp.Or(t.SlotMicros, g.Params.SlotMicros)
+	g.Params = g.Params.WithInterval(cmp.Or(t.SlotMicros, g.Params.SlotMicros))
 	if err := p.addGateways(); err != nil {
 		return nil, err
 	}

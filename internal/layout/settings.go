@@ -20,6 +20,8 @@ type Settings struct {
 	Clients *access.Settings `toml:"clients,omitempty"`
 	// RunAhead is for executors.
 	RunAhead node.RunAhead `toml:"run_ahead,omitempty" comment:"When to run proposed blocks: auto, always or never."`
+	// BatchSlots is for gateways.
+	BatchSlots uint8 `toml:"batch_slots,omitempty" comment:"A busy gateway seals a batch once in so many slots."`
 
 	// Archive is for sequencers, storage nodes and executors.
 	Archive *archive.Settings `toml:"archive,omitempty"`
@@ -41,7 +43,14 @@ func SettingsPath(dir string) string { return filepath.Join(dir, settingsFile) }
 
 var errRunAhead = errors.New(`run_ahead: give "auto", "always" or "never"`)
 
+const maxBatchSlots = 8
+
+var errBatchSlots = fmt.Errorf("batch_slots: give 1 to %d", maxBatchSlots)
+
 func (s *Settings) check(dir string) error {
+	if s.BatchSlots > maxBatchSlots {
+		return errBatchSlots
+	}
 	if !s.RunAhead.Valid() {
 		return errRunAhead
 	}

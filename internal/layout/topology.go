@@ -54,6 +54,8 @@ type Topology struct {
 	SlotMicros uint32 `toml:"slot_micros,omitempty"`
 	// RunAhead, if set, goes into the settings of each executor whose folder is made from the topology.
 	RunAhead node.RunAhead `toml:"run_ahead,omitempty"`
+	// BatchSlots likewise goes into the settings of each gateway.
+	BatchSlots uint8 `toml:"batch_slots,omitempty"`
 }
 
 // Chain is one chain of a topology.
@@ -107,6 +109,8 @@ func (t *Topology) Check() error {
 		return errors.New("first_port: give a port from 1 to 65535")
 	case t.SlotMicros != 0 && (t.SlotMicros < 1000 || t.SlotMicros > 1_000_000):
 		return errors.New("slot_micros: give 1000 to 1000000 microseconds")
+	case t.BatchSlots > maxBatchSlots:
+		return errBatchSlots
 	case !t.RunAhead.Valid():
 		return errRunAhead
 	case t.StorageGroups > 1 && int(t.StorageGroups) > min(len(t.Storage), len(t.Gateways)):

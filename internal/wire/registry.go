@@ -55,6 +55,22 @@ func DefaultParams() Params {
 	}
 }
 
+// WithInterval returns the parameters for another least time between slots. If that is shorter, every number of slots
+// grows so that it lasts as long as before. If it is longer they stay, since a report still takes some slots to land.
+func (p Params) WithInterval(micros uint32) Params {
+	if micros < p.SlotMicros {
+		for _, slots := range p.slotCounts() {
+			*slots = *slots * Slot(p.SlotMicros) / Slot(micros)
+		}
+	}
+	p.SlotMicros = micros
+	return p
+}
+
+func (p *Params) slotCounts() []*Slot {
+	return []*Slot{&p.Deadline, &p.ReportAge, &p.Patience, &p.Heartbeat, &p.BatchLife}
+}
+
 // IdleInterval is the time between slots while nothing is open or pending.
 const IdleInterval = 250 * time.Millisecond
 
@@ -164,7 +180,7 @@ func (g *Genesis) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (p *Params) Code(c *codec.Coder) {
-	for _, slots := range []*Slot{&p.Deadline, &p.ReportAge, &p.Patience, &p.Heartbeat, &p.BatchLife} {
+	for _, slots := range p.slotCounts() {
 		codec.Uint(c, slots)
 	}
 	codec.Uint(c, &p.SlotMicros)

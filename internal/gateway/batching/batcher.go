@@ -75,8 +75,11 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, owner Owner, 
 	family := metric.Of(cfg.Metrics, "gateway")
 	b := &Batcher{
 		cfg: cfg, view: v, verifier: verifier, owner: owner, leaders: leaders, storing: map[sig.Hash]*batch{},
-		group:    cfg.Network.CodingFor(cfg.Self.Index).Group,
-		schedule: schedule{interval: cfg.Network.Params.SlotInterval(), offsets: map[uint8]time.Duration{}},
+		group: cfg.Network.CodingFor(cfg.Self.Index).Group,
+		schedule: schedule{
+			every: wire.Slot(max(cfg.BatchSlots, 1)), interval: cfg.Network.Params.SlotInterval(),
+			offsets: map[uint8]time.Duration{},
+		},
 		metrics: metrics{
 			batchBytes: family.Histogram("batch_bytes", "Sizes of sealed batches.",
 				prometheus.ExponentialBuckets(1<<10, 4, 7)),
@@ -136,7 +139,7 @@ func (b *Batcher) clocked(leader wire.NodeID, reading wire.Time) {
 
 // Observe takes each slot's overview.
 func (b *Batcher) Observe(p *wire.ProvenSlice) {
-	b.schedule.slotAt(p.Header.Time, b.cfg.Network.Params)
+	b.schedule.slotAt(p.Header.Slot, p.Header.Time, b.cfg.Network.Params)
 	for _, l := range b.lanes {
 		for i := range p.Slice.Batches {
 			if ordered := &p.Slice.Batches[i]; ordered.Header.Lane == l.id {

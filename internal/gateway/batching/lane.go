@@ -87,10 +87,10 @@ func (b *Batcher) advance(l *lane, now time.Time) time.Time {
 			l.closing = false
 		}
 		if l.closing || len(l.open)+len(l.checks.waiting)+len(l.checks.running) == 0 {
-			l.checks.startDue(b.schedule.interval)
+			l.checks.startDue(b.schedule.period())
 			return time.Time{}
 		}
-		if l.due.IsZero() || l.due.Sub(now) > 2*b.schedule.interval { // or the clock was set back
+		if l.due.IsZero() || l.due.Sub(now) > 2*b.schedule.period() { // or the clock was set back
 			l.due = b.schedule.sealAfter(now, l.lastDue, l.storing.lead)
 		}
 		if l.checks.startDue(l.due.Sub(now)); now.Before(l.due) {

@@ -14,7 +14,9 @@ import (
 // Slots under load are an interval apart, so the newest one's time gives the phase of the next. A seal is ahead of that
 // by the time to store a batch, and the time to hand its certificate over.
 type schedule struct {
+	every     wire.Slot // batches are for the slots that are multiples of this
 	newest    wire.Time
+	past      wire.Slot        // how far the newest slot is past such a one
 	interval  time.Duration    // the median of intervals, since busy sequencers stretch it
 	intervals [5]time.Duration // before the latest slots
 
@@ -24,13 +26,17 @@ type schedule struct {
 	offset  time.Duration
 }
 
-func (s *schedule) slotAt(t wire.Time, params wire.Params) {
+func (s *schedule) slotAt(slot wire.Slot, t wire.Time, params wire.Params) {
+	s.past = slot % s.every
 	copy(s.intervals[:], s.intervals[1:])
 	s.intervals[len(s.intervals)-1] = params.IntervalOf(t.Std().Sub(s.newest.Std()))
 	sorted := s.intervals
 	slices.Sort(sorted[:])
 	s.newest, s.interval = t, cmp.Or(sorted[len(sorted)/2], s.interval)
 }
+
+// period is the time between the seals of a busy lane.
+func (s *schedule) period() time.Duration { return time.Duration(s.every) * s.interval }
 
 func (s *schedule) setOffset(seat uint8, offset time.Duration, seats int) {
 	s.offsets[seat] = offset
@@ -49,14 +55,15 @@ func (s *schedule) setOffset(seat uint8, offset time.Duration, seats int) {
 // sealAfter returns when a lane should seal next, given when it last did and how long storing takes. It needs no new
 // slot, so seals go on while slots do not.
 func (s *schedule) sealAfter(now, last time.Time, storing time.Duration) time.Time {
-	since := now.Sub(last)
-	if since < 0 || since >= 2*s.interval {
+	since, period := now.Sub(last), s.period()
+	if since < 0 || since >= 2*period {
 		return now
 	}
 	// The phase may have moved a little since the last seal, which must not make that one come twice.
-	from := last.Add(max(since, s.interval/2))
-	past := from.Add(storing+s.offset).Sub(s.newest.Std()) % s.interval
-	return from.Add(s.interval - (past+s.interval)%s.interval)
+	from := last.Add(max(since, period/2))
+	aimed := s.newest.Std().Add(-time.Duration(s.past) * s.interval)
+	past := from.Add(storing+s.offset).Sub(aimed) % period
+	return from.Add(period - (past+period)%period)
 }
 
 // storingTime learns the time from when a batch is due until it has its certificate.
