@@ -14,7 +14,7 @@ from untrusted chains need none, since their escrow bounds them.
 | a cap on `Add` for every application | it cannot tell a claim from a funded amount, so it would break programs with large units. Nor would it help a `Take` from a small stock. `bank.Call` gives the cap to any author, and the manual tells the others |
 
 **Left.** An untrusted chain's escrow has no room to spare. A false claim on all of it makes that chain's other payments
-wait until the claim's bundle aborts. Only running the receiving leg after the sender's yes would stop that, and a
+wait until the claim's bundle aborts, or [they do](waiting.md). Only running the receiving leg after the sender's yes would stop that, and a
 contended sender, such as a pool, has to run last itself.
 
 **One-way trust.** A user could not withdraw 50 from the tutorial's chain to `payments`, since 10 had come from `points`.
