@@ -3,7 +3,6 @@ package daemon
 import (
 	"log/slog"
 	"os"
-	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +39,6 @@ type watchdog struct {
 func newWatchdog(done <-chan struct{}, log *slog.Logger) *watchdog {
 	return &watchdog{done: done, stuck: func() {
 		log.Error("a call in a proposed block does not return; after a restart this executor follows only final blocks for a while")
-		_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) // it shows where
 		os.Exit(1)
 	}}
 }
