@@ -80,12 +80,11 @@ nothing clear, and longer terms would give a censor more time, so both stay as t
 
 ## Not built
 
-- **Executors that report on a notarized block** would have saved two hops. They now [run ahead](running-ahead.md) on a
-  proposed one, which saves four.
+Executors have since come to [run ahead](running-ahead.md), and proposing a batch before it is certified was [tried](basis.md).
+
 - **Finality after one round of seven votes** would save three. A node that has voted for a block could then no longer
   nullify on a timeout, and would sometimes need a second vote, on which the argument for voting ahead fails. It would
   also stop helping whenever one sequencer is down.
-- **Proposing a batch before it is certified** would save one more, and let any gateway spoil views.
 - **Fixed terms with dead leaders' views nullified in advance.** A sequencer that lost its disk could then have nullified
   a view far past the block that lets it sign again, and finalize it in its next life.
 

@@ -3,6 +3,7 @@
 **Problem.** A chain ran a slot only once it was final, so a bundle with a deciding leg waited for consensus three times
 in a row: 14 hops, and a p99 of 700 ms across [four regions](regions.md). If executors run a block when it is proposed and
 report at once, it waits once. But a proposed block can be dropped or forged, and a chain changed its state in place.
+[basis.md](basis.md) has the log's side.
 
 ## Undo
 

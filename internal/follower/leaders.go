@@ -46,7 +46,7 @@ func (f *Follower) leaderIn(views int) wire.NodeID {
 // Either passes it on if another leads. Resends go to all sequencers.
 func (f *Follower) Leader() wire.NodeID {
 	if f.inTurn() && f.cfg.Network.ChainCount() <= mostDirectChains {
-		return f.leaderIn(1)
+		return f.leaderIn(1 + len(f.shown)) // the leaders of the hints have proposed already
 	}
 	return f.Source()
 }

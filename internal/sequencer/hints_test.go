@@ -102,6 +102,22 @@ func TestEverySliceIsShownBeforeItIsFinalOnlyToThoseWhoAsk(t *testing.T) {
 	require.Zero(t, w.missed+w.lost, "a chain that was idle")
 }
 
+func TestAReportOnAHintGoesStraightToTheNextLeader(t *testing.T) {
+	c := loaded(t)
+	w := c.watch()
+	c.Run(time.Second)
+	for range 7 {
+		c.await(time.Second, "no hint to be open", func() bool { return len(w.hints) == 0 })
+		c.await(time.Second, "a hint", func() bool { return len(w.hints) > 0 })
+		next := w.hints[len(w.hints)-1].View + 1
+		if leader := w.follower.Leader(); leader != w.follower.Source() {
+			require.EqualValues(t, next%7, leader.Index)
+			return
+		}
+	}
+	t.Fatal("every report would be relayed")
+}
+
 func TestHintsGoOnAfterOneIsLost(t *testing.T) {
 	c, w := watched(t)
 	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
@@ -119,7 +135,7 @@ func TestHintsGoOnAfterOneIsLost(t *testing.T) {
 func TestDroppedBlocksAreWithdrawnAndTheirHonestSourceIsKept(t *testing.T) {
 	c, w := watched(t)
 	source, until := w.follower.Source(), c.Elapsed()+100*ms
-	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+	c.tamper = func(_, to *sim.Node, m wire.Message) wire.Message {
 		if _, proposal := m.(*wire.Proposal); proposal && to.ID != source && c.Elapsed() < until {
 			return nil
 		} else if _, views := m.(*wire.Views); views && c.Elapsed() < until+400*ms {
