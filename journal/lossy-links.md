@@ -58,7 +58,8 @@ network that already loses packets. Other jobs shared the machine. All valid bun
 | one connection, as before | 0 | 3,000 | 463, 677 | 170 |
 | BBR in place of striping | 1% | 3,000 | 832, 1,882 | 853 |
 
-At 25,000 a second and 0.1%, before the spare connections, half was served. We did not find out whether the links or the machine were the limit.
+At 25,000 a second and 0.1%, 68% was served and the rest refused, with a longest slot gap of 355 ms.
+We did not find out whether the links or the machine were the limit.
 
 These runs had 18 cores or more. With 9 cores at 1%, striping gave 1,620 and 6,132 ms and some refusals, and BBR 1,039
 and 2,798. Copies and their acknowledgements double the packets, which a starved machine cannot afford.
