@@ -76,10 +76,23 @@ In the simulator (`TestHopsOfABundleAcrossRegions` and the same for a transactio
 | **running ahead, outcomes once final** | 262, 299 | 357, 396 | 448, 485 |
 | and outcomes signed ahead ("Prototype outcomes that are signed ahead, to measure them") | 218, 258 | 314, 356 | 408, 444 |
 
-Signing ahead saves its hop, 40 ms. The prototype is not safe: it names the basis, but nobody checks it. To be safe, a client
-must hold the final header of that very slot, with five signatures, for each outcome. That is a new proof for the gateway, the
-API, both clients and the checker, and such an outcome has no state root, since the fork computes none. It was removed.
-It is the next hop to take if 450 ms must be reached.
+On real processes (`scripts/regions network 0 3000 8`: one busy machine, 8 chains, 3,000 a second, no loss), one run
+each, in turn; p50 and p99 in ms:
+
+| design | transactions | bundles | those on the hot chain |
+|---|---|---|---|
+| `run_ahead = "never"` | 281, 447 | 455, 660 | 626, 680 |
+| **running ahead, outcomes once final** | 277, 374 | 380, 503 | 467, 531 |
+| and outcomes signed ahead | 236, 333 | 340, 464 | 426, 487 |
+
+An earlier run of the second, while the machine was busier, had a p99 of 622 for bundles. In it, each of the six executors
+that we looked at made one fork, and undid nothing.
+
+Signing ahead saves its hop, 40 ms, and still misses the goal of 450. The prototype is not safe: it names the basis, but
+nobody checks it. To be safe, a client must hold the final header of that very slot, with five signatures, for each
+outcome. That is a new proof for the gateway, the API, both clients and the checker, and such an outcome has no state
+root, since the fork computes none. It was removed. The hot chain's limit of 530 ms has no margin without it, so it is the
+next hop to take.
 
 The root is not computed ahead either. The tree would need an undo of its own, to save the calls, the root and one
 signature after finality: under a millisecond on a quiet chain and a few on the busiest, by the runner's cost estimates.
