@@ -110,7 +110,10 @@ type Status struct {
 	InFlight int       // submissions that the gateway has accepted, and that are not final yet
 	Chains   []ChainStatus
 	Nodes    []NodeStatus
-	Outdated bool // the gateway runs an older release than this library
+	Outdated bool   // the gateway runs an older release than this library
+	Closed   *Error // why the gateway now refuses all submissions, or nil
+	// Clock is when the gateway answered, by its own clock. Received is when the answer came, by this machine's.
+	Clock, Received time.Time
 }
 
 // NodeStatus says whether a node, such as "storage:4", answers the gateway.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/wire"
@@ -104,6 +105,13 @@ func (c *Client) status(ctx context.Context, l *link) (*Status, error) {
 	s := &Status{
 		Gateway: l.index, Ready: reply.GetReady(), Slot: Slot(reply.GetSlot()), Time: reply.GetTime().AsTime(),
 		InFlight: int(reply.GetInFlight()), Outdated: reply.GetLinkVersion() < wire.LinkVersion,
+		Received: time.Now(),
+	}
+	if s.Clock = s.Received; reply.GetClock() != nil {
+		s.Clock = reply.GetClock().AsTime()
+	}
+	if reply.GetClosed() != nil {
+		s.Closed = fromRefusal(reply.GetClosed())
 	}
 	lost := c.dispatcher.streamFailure(ctx, l)
 	if (errors.Is(lost, frame.ErrNoUpgrade) || errors.Is(lost, errSilent)) && !s.Outdated {

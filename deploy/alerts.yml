@@ -56,6 +56,14 @@ groups:
           summary: No slot has become final for over a minute.
           runbook: docs/runbooks.md#orderingstalled
 
+      - alert: WrongClock
+        expr: harborline_sequencer_clock_jump_seconds != 0 or harborline_sequencer_clock_lead_seconds < -3 or (harborline_sequencer_clock_lead_seconds > 3 and harborline_ready == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanize }} s off."
+          runbook: docs/runbooks.md#wrongclock
+
       - alert: LeadersMissed
         expr: >
           quantile(0.5, sum by (instance) (rate(harborline_sequencer_nullify_votes_total[5m]))

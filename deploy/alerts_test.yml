@@ -44,6 +44,13 @@ tests:
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="OrderingStalled",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'harborline_sequencer_clock_jump_seconds{instance="sequencer:0"}', values: 0x20 28800x20}
+      - {series: 'harborline_sequencer_clock_lead_seconds{instance="sequencer:1"}', values: 0.01x20 -60x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="WrongClock"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="WrongClock",alertstate="firing"})', exp_samples: [{value: 2}]}
+  - interval: 1m
+    input_series:
       - {series: 'harborline_sequencer_view{instance="sequencer:0"}', values: 0+700x41}
       - {series: 'harborline_sequencer_nullify_votes_total{instance="sequencer:0",reason="timeout"}', values: 0+1x20 100+100x20}
     promql_expr_test:

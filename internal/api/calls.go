@@ -208,6 +208,10 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	reply := &pb.StatusResponse{
 		NetworkId: s.network.ID.String(), Ready: status.Ready, Slot: uint64(status.Slot),
 		Time: timestamppb.New(status.Time.Std()), InFlight: uint64(status.InFlight), LinkVersion: wire.LinkVersion,
+		Clock: timestamppb.Now(),
+	}
+	if status.Closed != nil {
+		reply.Closed = showRefusal(status.Closed)
 	}
 	for _, c := range status.Chains {
 		reply.Chains = append(reply.Chains,

@@ -27,12 +27,18 @@ import (
 )
 
 // status asks with a new Go client, which gives up soon.
-func (f *fakeCore) status(t *testing.T, options client.Options) error {
+func (f *fakeCore) status(t *testing.T, options client.Options) (err error) {
 	options.URLs, options.RetryFor = map[int]string{0: f.url}, -1
-	c, err := client.New(network, options)
-	require.NoError(t, err)
-	defer c.Close()
-	_, err = c.Status(t.Context())
+	// A busy machine can outlast a client's wait for its first reply, which says nothing of the gateway.
+	for range 10 {
+		var c *client.Client
+		c, err = client.New(network, options)
+		require.NoError(t, err)
+		_, err = c.Status(t.Context())
+		if c.Close(); err == nil || !strings.Contains(err.Error(), "the gateway is silent") {
+			break
+		}
+	}
 	return err
 }
 

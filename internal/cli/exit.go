@@ -25,6 +25,12 @@ const (
 	exitDeclined    = 9 // the gateways say that they did not take it, which has no proof
 )
 
+// Guesses at a cause, for when nothing better is known.
+const (
+	hintNotRunning   = "\nIs the network running? A local one is started with: harborline up"
+	hintWrongGenesis = "\nEither the gateways lie, or the genesis file is not this network's."
+)
+
 // failure is an error with its exit code, as --json shows it.
 type failure struct {
 	Code      string     `json:"code"`
@@ -51,6 +57,8 @@ func failureOf(err error) *failure {
 	f := &failure{Code: "failed", exit: exitFailed}
 	if own, ok := errors.AsType[*failure](err); ok {
 		*f = *own
+		f.Message = err.Error()
+		return f // which has its hint already
 	} else if e, ok := errors.AsType[*client.Error](err); ok {
 		f = &failure{Code: string(e.Code), Chain: e.Chain, Retryable: e.Retryable, exit: exitOf(e.Code)}
 	} else if errors.Is(err, context.Canceled) {
@@ -59,9 +67,9 @@ func failureOf(err error) *failure {
 	if f.Message = err.Error(); strings.Contains(f.Message, x509.UnknownAuthorityError{}.Error()) {
 		f.Message += "\nTo trust a private authority, name its PEM file in $" + envCA + "."
 	} else if f.Code == string(client.CodeUnavailable) && f.Chain == "" {
-		f.Message += "\nIs the network running? A local one is started with: harborline up"
+		f.Message += hintNotRunning
 	} else if f.Code == string(client.CodeUnverified) {
-		f.Message += "\nEither the gateways lie, or the genesis file is not this network's."
+		f.Message += hintWrongGenesis
 	} else if f.Code == string(client.CodeUnauthorized) {
 		f.Message += "\nThe key is taken from $" + envAPIKey + "."
 	}

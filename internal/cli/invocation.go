@@ -88,7 +88,7 @@ func Online(cmd *cobra.Command, run func(in *Invocation, args []string) error) *
 		if err := in.connect(); err != nil {
 			return err
 		}
-		return run(in, args)
+		return in.explain(run(in, args))
 	})
 	cmd.MarkFlagsMutuallyExclusive("dir", "genesis")
 	return cmd

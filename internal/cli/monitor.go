@@ -54,6 +54,11 @@ var symptoms = []struct {
 	{func(m nodeMetrics) bool { return m.diskFull() }, "No new data is taken by %s: the disk is full."},
 	{func(m nodeMetrics) bool { return m["disk_low"] > 0 && !m.diskFull() }, "The disk of %s is running out of room."},
 	{func(m nodeMetrics) bool { return m != nil && m["ready"] == 0 && !m.diskFull() }, "Still catching up: %s."},
+	{
+		func(m nodeMetrics) bool { return m["sequencer_clock_jump_seconds"] != 0 },
+		"The clock of %s has jumped. Put it right: slots will follow a jump that lasts.",
+	},
+	{nodeMetrics.wrongClock, "The clock of %s is seconds or more from the other sequencers'. Put it right."},
 	{func(m nodeMetrics) bool { return m["storage_lost_batches"] > 0 }, "Lost shards are being rebuilt by %s."},
 	{
 		func(m nodeMetrics) bool { return m["executor_dissents_total"] > 0 },
@@ -62,6 +67,12 @@ var symptoms = []struct {
 }
 
 func (m nodeMetrics) diskFull() bool { return m["storage_disk_full"]+m["sequencer_disk_full"] > 0 }
+
+// wrongClock leaves out a sequencer to which slots seem old because it is catching up.
+func (m nodeMetrics) wrongClock() bool {
+	lead := time.Duration(m["sequencer_clock_lead_seconds"] * float64(time.Second))
+	return lead < -stalledAfter || (lead > stalledAfter && m["ready"] == 1)
+}
 
 // examine adds what the nodes say of themselves. A node that could not be asked has nil metrics.
 func (v *statusView) examine(n *client.Network, ids []wire.NodeID, all []nodeMetrics) {

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -13,9 +16,6 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/wire"
 )
-
-// stalledAfter is many times the gap between idle slots, and leaves room for clocks that differ.
-const stalledAfter = 5 * time.Second
 
 type groupView struct {
 	Name      string `json:"name"`
@@ -40,6 +40,8 @@ type statusView struct {
 	Problems []string    `json:"problems"`
 	Roles    []groupView `json:"roles"`
 	Chains   []chainView `json:"chains"`
+
+	faults []string // those problems that stop something
 }
 
 func statusCommand() *cobra.Command {
@@ -51,15 +53,9 @@ func statusCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}, func(in *Invocation, _ []string) error {
 		n := in.client.Network().Clone()
-		statuses, errs := make([]*client.Status, n.Gateways().Size()), make([]error, n.Gateways().Size())
-		var asking sync.WaitGroup
-		for i := range statuses {
-			asking.Go(func() { statuses[i], errs[i] = in.client.Status(in.ctx, client.Via(i)) })
-		}
-		asking.Wait()
-		v := diagnose(n, statuses, time.Now())
-		if v == nil {
-			return errs[n.Gateways().Held()[0].Index]
+		v, err := in.askStatus(in.ctx, n)
+		if err != nil {
+			return err
 		}
 		if ids := n.Nodes(); askNodes {
 			v.examine(n, ids, readAllMetrics(in.ctx, n, ids))
@@ -73,8 +69,50 @@ func statusCommand() *cobra.Command {
 	return cmd
 }
 
+// askStatus asks every gateway, and fails if none answers.
+func (in *Invocation) askStatus(ctx context.Context, n *client.Network) (*statusView, error) {
+	statuses, errs := make([]*client.Status, n.Gateways().Size()), make([]error, n.Gateways().Size())
+	var asking sync.WaitGroup
+	for i := range statuses {
+		asking.Go(func() { statuses[i], errs[i] = in.client.Status(ctx, client.Via(i)) })
+	}
+	asking.Wait()
+	if v := diagnose(n, statuses); v != nil {
+		return v, nil
+	}
+	return nil, errs[n.Gateways().Held()[0].Index]
+}
+
+// explain adds what status finds to an error that is only a symptom.
+func (in *Invocation) explain(err error) error {
+	const patience = 2 * time.Second
+	if err == nil {
+		return nil
+	}
+	f := failureOf(err)
+	if !slices.Contains(symptomCodes, client.Code(f.Code)) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(in.ctx, min(patience, in.timeout))
+	defer cancel()
+	v, _ := in.askStatus(ctx, in.client.Network().Clone())
+	if v == nil || v.Serving {
+		return err
+	}
+	f.Message = strings.NewReplacer(hintNotRunning, "", hintWrongGenesis, "").Replace(f.Message)
+	for _, fault := range v.faults {
+		f.Message += "\nLikely cause: " + fault
+	}
+	return f
+}
+
+var symptomCodes = []client.Code{
+	client.CodeTimeout, client.CodeUnavailable, client.CodeUnverified, client.CodeExpired, client.CodeNotYetValid,
+	client.CodeExpiryTooFar,
+}
+
 // diagnose goes by the gateway that is furthest on. A silent one has a nil status; if all have, so is the result.
-func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *statusView {
+func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 	var best *client.Status
 	answering := map[string]bool{}
 	for _, s := range statuses {
@@ -85,22 +123,22 @@ func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *stat
 	if best == nil {
 		return nil
 	}
-	for _, node := range best.Nodes {
-		answering[node.Name] = node.Answering
-	}
 	for i, s := range statuses {
-		answering[n.Name(n.Gateways().Nodes[i])] = s != nil
+		if answering[n.Name(n.Gateways().Nodes[i])] = s != nil; s != nil {
+			for _, node := range s.Nodes {
+				answering[node.Name] = answering[node.Name] || node.Answering
+			}
+		}
 	}
 	v := &statusView{Network: n.Genesis.Name, Serving: true, Slot: best.Slot, Time: best.Time, Problems: []string{}}
 	if names := outdatedNodes(n, statuses); len(names) > 0 {
 		v.warn("An older release runs on %s. Nodes of different releases have no link, so restart all of them with "+
 			"the new one, without waiting for any to be ready.", someOf(names))
 	}
-	if age := now.Sub(best.Time); best.Slot == 0 {
+	if best.Slot == 0 {
 		v.fault("The gateway has seen no slot yet.")
-	} else if age > stalledAfter {
-		v.fault("The newest slot is %s old: nothing is being ordered, or this machine's clock is wrong.",
-			age.Round(time.Second))
+	} else {
+		v.checkClocks(n, statuses, best)
 	}
 	count := func(name string, c *wire.Committee, needed int, otherwise string) groupView {
 		var silent []string
@@ -137,10 +175,43 @@ func diagnose(n *client.Network, statuses []*client.Status, now time.Time) *stat
 			v.addChain(chainView{executors, c.LagSlots, c.Lagging, c.Shed, n.Suspended(id)})
 		}
 	}
-	if !best.Ready && v.Serving {
-		v.fault("gateway:%d is not ready to take submissions yet.", best.Gateway)
-	}
+	v.checkGateways(n, statuses)
+	v.checkLinks(n, statuses, answering)
 	return v
+}
+
+// checkGateways names those that answer, and yet take no submissions.
+func (v *statusView) checkGateways(n *client.Network, statuses []*client.Status) {
+	say, closed := v.fault, map[string][]string{}
+	for i, s := range statuses {
+		if s != nil && s.Closed == nil {
+			say = v.warn
+		} else if s != nil {
+			closed[s.Closed.Message] = append(closed[s.Closed.Message], n.Name(n.Gateways().Nodes[i]))
+		}
+	}
+	for _, why := range slices.Sorted(maps.Keys(closed)) {
+		say("All submissions are refused by %s: %s.", someOf(closed[why]), why)
+	}
+}
+
+// checkLinks names the gateways that do not hear from nodes that others do.
+func (v *statusView) checkLinks(n *client.Network, statuses []*client.Status, answering map[string]bool) {
+	for i, s := range statuses {
+		if s == nil {
+			continue
+		}
+		var unheard []string
+		for _, node := range s.Nodes {
+			if !node.Answering && answering[node.Name] {
+				unheard = append(unheard, node.Name)
+			}
+		}
+		if len(unheard) > 0 {
+			v.warn("%s does not hear from %s, though another gateway does. Check their addresses and firewalls.",
+				n.Name(n.Gateways().Nodes[i]), someOf(unheard))
+		}
+	}
 }
 
 // outdatedNodes lists the gateways of an older release, and the nodes that any other gateway has found to be.
@@ -178,6 +249,7 @@ func (v *statusView) warn(format string, args ...any) {
 func (v *statusView) fault(format string, args ...any) {
 	v.Serving = false
 	v.warn(format, args...)
+	v.faults = append(v.faults, v.Problems[len(v.Problems)-1])
 }
 
 func (v *statusView) write(w io.Writer) {

@@ -104,7 +104,7 @@ func New(cfg node.Config, host Host, pool Pool, last *ledger.Entry, after *ledge
 	}
 	e.pace = pacemaker{
 		alarm: &e.alarm, cfg: cfg, pool: pool, committee: committee, metrics: e.metrics,
-		view: e.view, leaders: newLeaders(committee), clock: steadyClock{cfg: cfg, ignored: e.metrics.clockJump},
+		view: e.view, leaders: newLeaders(committee), clock: steadyClock{cfg: cfg, metrics: e.metrics},
 	}
 	e.seat()
 	e.metrics.epoch.Set(float64(e.epoch()))

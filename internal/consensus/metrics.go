@@ -7,9 +7,10 @@ import (
 )
 
 type metrics struct {
-	view, leader, timeout, reach, interval, signing, epoch, clockJump prometheus.Gauge
-	fetches, fallbacks, earlyBlocks                                   prometheus.Counter
-	nullified                                                         *prometheus.CounterVec
+	view, leader, timeout, reach, interval, signing, epoch prometheus.Gauge
+	clockJump, clockLead                                   prometheus.Gauge
+	fetches, fallbacks, earlyBlocks                        prometheus.Counter
+	nullified                                              *prometheus.CounterVec
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -24,6 +25,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			"The time between slots under load. It grows while votes are slow."),
 		signing:     family.Gauge("signing", "1 once the node has joined and votes."),
 		clockJump:   family.Gauge("clock_jump_seconds", "A jump of the machine's clock that slots do not follow yet."),
+		clockLead:   family.Gauge("clock_lead_seconds", "How old the last slot seemed when it came."),
 		fetches:     family.Counter("view_fetches", "Requests for missed decisions and blocks."),
 		fallbacks:   family.Counter("fallback_joins", "Starts at which too few were signing to confirm the nonce."),
 		earlyBlocks: family.Counter("early_blocks", "Own blocks whose time was too far ahead of a voter's clock."),

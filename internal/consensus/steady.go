@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
@@ -32,7 +31,7 @@ const (
 // After the machine has booted there is only the wall clock to go by.
 type steadyClock struct {
 	cfg     node.Config
-	ignored prometheus.Gauge
+	metrics *metrics
 
 	booted time.Time // when the uptime was zero, by this clock; zero before the first tick
 	saved  time.Time // booted, as in the file
@@ -41,6 +40,7 @@ type steadyClock struct {
 	steppedAt time.Duration // the uptime then
 
 	at, reading time.Time // the last tick, by Env.Now and by this clock
+	last        wire.Time // of the last slot then
 }
 
 // time converts a moment of Env.Now.
@@ -73,7 +73,11 @@ func (c *steadyClock) tick(now time.Time, last wire.Time) {
 		c.booted, c.step = c.booted.Add(step), 0
 	}
 	c.at, c.reading = now, c.booted.Add(m.Uptime)
-	c.ignored.Set(c.step.Seconds())
+	c.metrics.clockJump.Set(c.step.Seconds())
+	if last != c.last {
+		c.last = last
+		c.metrics.clockLead.Set(c.reading.Sub(last.Std()).Seconds())
+	}
 	if c.booted.Sub(c.saved).Abs() > smallStep {
 		c.saved = c.booted
 		if err := c.save(m.Boot); err != nil {
@@ -84,7 +88,7 @@ func (c *steadyClock) tick(now time.Time, last wire.Time) {
 
 // restore goes on with the clock of an earlier run, if the machine has been up since.
 func (c *steadyClock) restore(m node.Clocks, last wire.Time) {
-	c.booted = m.Wall.Add(-m.Uptime)
+	c.booted, c.last = m.Wall.Add(-m.Uptime), last
 	file, err := c.cfg.FS.Open(c.cfg.FS.PathJoin(c.cfg.Dir, clockFile))
 	if err != nil {
 		return

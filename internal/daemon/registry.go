@@ -33,9 +33,21 @@ const (
 // stays there while it awaits a new key, and is otherwise the most.
 var askPause = timing.Backoff{Least: 2 * time.Second, Most: 30 * time.Second}
 
-// open opens a node's folder. A node that the genesis does not list needs the registry to know its seat, before it can
-// have any link, so at its first start it asks the gateways as a client does.
+// open opens the folder of a node that is not running.
 func open(ctx context.Context, dir string) (*layout.Folder, error) {
+	folder, err := openSeated(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := refuseCopy(ctx, folder); err != nil {
+		return nil, errors.Join(err, folder.Close())
+	}
+	return folder, nil
+}
+
+// openSeated opens a node's folder. A node that the genesis does not list needs the registry to know its seat, before it can
+// have any link, so at its first start it asks the gateways as a client does.
+func openSeated(ctx context.Context, dir string) (*layout.Folder, error) {
 	folder, err := layout.Open(dir)
 	if !errors.Is(err, layout.ErrUnseated) {
 		return folder, err
@@ -55,6 +67,7 @@ func open(ctx context.Context, dir string) (*layout.Folder, error) {
 			return folder, err
 		}
 	}
+	err = fmt.Errorf("%w (has it been admitted, and is %s this network's?)", err, layout.GenesisFile)
 	if failure := errors.Join(failures...); failure != nil {
 		return nil, fmt.Errorf("%w, as far as it could be fetched: %w", err, failure)
 	}
@@ -99,6 +112,7 @@ func (w *seatWatch) run(ctx context.Context) error {
 	w.known, w.asked = w.folder.Network.Clone(), time.Now()
 	w.saved, w.turn = w.known.Registry().Changes, rand.IntN(wire.MaxMembers)
 	defer w.save()
+	defer time.AfterFunc(addressCheckAfter, func() { checkAddress(ctx, w.folder, w.log) }).Stop()
 	for tick := time.Tick(watchEvery); ; {
 		select {
 		case <-ctx.Done():

@@ -151,6 +151,15 @@ func (g *Gateway) EndTurn() time.Time {
 	return timing.Earliest(g.nextSeek, batches, questions, changes, g.pending.Deadline())
 }
 
+// Status says how the gateway and the nodes that it asks are.
+func (g *Gateway) Status(done func(*Status)) Cancel {
+	return g.admins.Status(func(shared *Status) {
+		status := *shared
+		status.Closed = g.closed(g.cfg.Now())
+		done(&status)
+	})
+}
+
 // Ready implements node.Core.
 func (g *Gateway) Ready() bool { return g.view.Ready(g.cfg.Now()) }
 

@@ -92,7 +92,7 @@ func (t *Transport) dial(ctx context.Context, id linkID, extra bool) (*conn, err
 	}
 	config := t.tlsConfig(func(seat wire.NodeID, as listing) error {
 		if seat != id.peer {
-			return errors.New("another node answers at its address")
+			return errOtherNode
 		}
 		c.listed = as
 		return nil
@@ -139,7 +139,9 @@ func (t *Transport) accept() {
 func (t *Transport) greet(handshake context.Context, c *conn) {
 	var peer wire.NodeID
 	config := t.tlsConfig(func(seat wire.NodeID, as listing) error {
-		if !arePeers(t.Self, seat) {
+		if seat == t.Self {
+			return errOwnKey
+		} else if !arePeers(t.Self, seat) {
 			return errors.New("its role has no business with this node")
 		}
 		peer, c.listed = seat, as
@@ -165,7 +167,7 @@ func (t *Transport) greet(handshake context.Context, c *conn) {
 			return
 		}
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errOwnKey) { // which is DialSelf
 		t.refused.Inc()
 		t.Log.Debug("refused a connection", "from", c.RemoteAddr(), "error", err)
 	}

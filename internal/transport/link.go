@@ -210,6 +210,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 func (l *link) failed(began time.Time, err error) {
 	t := l.transport
 	t.Log.Debug("cannot reach a peer", "peer", t.Network.Name(l.peer), "error", err)
+	t.warnOfMistake(l.peer, err)
 	t.droppedBytes.Add(float64(len(l.waiting)))
 	l.waiting, l.roundTrip = nil, 0
 	l.redialAt = began.Add(redial.Pause(l.failures))

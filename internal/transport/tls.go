@@ -63,7 +63,7 @@ func (t *Transport) tlsConfig(accept func(wire.NodeID, listing) error) *tls.Conf
 			if seat, ok := n.Seat(keyOf(state)); ok {
 				return accept(seat, listing{t.Network, n.Member(seat), n.Registry().Changes})
 			}
-			return errors.New("the peer's key is not in the registry")
+			return errUnknownKey
 		},
 	}
 }

@@ -88,6 +88,7 @@ type Transport struct {
 
 	introductions introductions
 	outdated      outdatedPeers
+	warned        time.Time // of a mistake
 
 	sentMessages, sentBytes, droppedBytes, refused prometheus.Counter
 	striped                                        prometheus.Gauge

@@ -14,7 +14,7 @@ import (
 // Nodes of different wire.LinkVersion do not speak to each other. But a node that dials also offers the older ones, so
 // that it can tell an outdated peer from one that is down.
 
-// warnEvery is the least pause between warnings of outdated peers.
+// warnEvery is the least pause between warnings of one kind.
 const warnEvery = 10 * time.Second
 
 var errOutdated = errors.New("the peer runs an older release")

@@ -25,6 +25,7 @@ const (
 
 // Status is the network as this gateway sees it.
 type Status struct {
+	Closed   *refusal.Error // why the gateway refuses all submissions, or nil
 	Ready    bool
 	Slot     wire.Slot
 	Time     wire.Time

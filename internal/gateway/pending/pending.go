@@ -6,6 +6,7 @@ package pending
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -52,6 +53,7 @@ type Config struct {
 type Table struct {
 	cfg     Config
 	metrics metrics
+	logTime atomic.Uint64 // of the newest slot, for Check
 
 	byID     map[wire.ID]*flight // those whose signatures hold, or that are only asked about
 	watching int
@@ -101,7 +103,10 @@ func (t *Table) Receive(from wire.NodeID, m wire.Message) {
 }
 
 // NoteSlot follows each new slot.
-func (t *Table) NoteSlot() { t.outcomes.release() }
+func (t *Table) NoteSlot() {
+	t.logTime.Store(uint64(t.cfg.View.Header.Time))
+	t.outcomes.release()
+}
 
 // EndTurn asks for what is late.
 func (t *Table) EndTurn(now time.Time) {

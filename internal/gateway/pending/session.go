@@ -88,7 +88,9 @@ func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submissi
 	if err := splitter.Split(n, one.Bytes, &f.RawSubmission); err != nil {
 		return nil, f.ID, refusal.OfSubmission(err)
 	}
-	if no := checkTimes(n, &splitter.Header, arrived); no != nil {
+	// It is at least as late as the log says, so a gateway whose clock is behind still serves.
+	now := max(wire.TimeOf(arrived), wire.Time(s.table.logTime.Load()))
+	if no := checkTimes(n, &splitter.Header, now); no != nil {
 		return nil, f.ID, no
 	}
 	f.describe(&splitter.Header, n.Params, arrived)
@@ -100,14 +102,14 @@ func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submissi
 	return f, f.ID, nil
 }
 
-func checkTimes(n *wire.Network, h *wire.Header, arrived time.Time) *refusal.Error {
+func checkTimes(n *wire.Network, h *wire.Header, now wire.Time) *refusal.Error {
 	switch lifetime := n.Params.Lifetime(); {
-	case h.Expiry > wire.TimeOf(arrived).Add(lifetime+clockSlack):
+	case h.Expiry > now.Add(lifetime+clockSlack):
 		return refusal.New(refusal.ExpiryTooFar, "the expiry may be at most %v ahead", lifetime)
 	case h.NotBefore != 0 && n.Rules().Legacy(): // under those rules it would end its section
 		return errOldRules
 	}
-	if early := h.NotBefore.Std().Sub(arrived); early > 0 {
+	if early := h.NotBefore.Std().Sub(now.Std()); early > 0 {
 		return refusal.New(refusal.NotYetValid, "the submission is valid only in %v", early).After(early)
 	}
 	return nil

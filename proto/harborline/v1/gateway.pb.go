@@ -2398,7 +2398,11 @@ type StatusResponse struct {
 	Chains   []*ChainStatus `protobuf:"bytes,6,rep,name=chains,proto3" json:"chains,omitempty"`
 	Nodes    []*NodeStatus  `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The version of the gateway's links to other nodes. Release 0.1.0, whose version is 1, leaves it out.
-	LinkVersion   uint32 `protobuf:"varint,8,opt,name=link_version,json=linkVersion,proto3" json:"link_version,omitempty"`
+	LinkVersion uint32 `protobuf:"varint,8,opt,name=link_version,json=linkVersion,proto3" json:"link_version,omitempty"`
+	// The time by the gateway's own clock.
+	Clock *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=clock,proto3" json:"clock,omitempty"`
+	// Why the gateway now refuses all submissions, if it does.
+	Closed        *Refusal `protobuf:"bytes,10,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2487,6 +2491,20 @@ func (x *StatusResponse) GetLinkVersion() uint32 {
 		return x.LinkVersion
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetClock() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetClosed() *Refusal {
+	if x != nil {
+		return x.Closed
+	}
+	return nil
 }
 
 // StreamRequest starts submissions and reads, each under a tag that is not in use on the stream.
@@ -3441,7 +3459,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tanswering\x18\x02 \x01(\bR\tanswering\x12\x1a\n" +
-	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xae\x02\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated\"\x90\x03\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
@@ -3451,7 +3469,10 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\tin_flight\x18\x05 \x01(\x04R\binFlight\x122\n" +
 	"\x06chains\x18\x06 \x03(\v2\x1a.harborline.v1.ChainStatusR\x06chains\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.harborline.v1.NodeStatusR\x05nodes\x12!\n" +
-	"\flink_version\x18\b \x01(\rR\vlinkVersion\"\xe3\x02\n" +
+	"\flink_version\x18\b \x01(\rR\vlinkVersion\x120\n" +
+	"\x05clock\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12.\n" +
+	"\x06closed\x18\n" +
+	" \x01(\v2\x16.harborline.v1.RefusalR\x06closed\"\xe3\x02\n" +
 	"\rStreamRequest\x12=\n" +
 	"\asubmits\x18\x01 \x03(\v2#.harborline.v1.StreamRequest.SubmitR\asubmits\x127\n" +
 	"\x05reads\x18\x02 \x03(\v2!.harborline.v1.StreamRequest.ReadR\x05reads\x12\x18\n" +
@@ -3625,48 +3646,50 @@ var file_harborline_v1_gateway_proto_depIdxs = []int32{
 	48, // 30: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	33, // 31: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
 	34, // 32: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
-	39, // 33: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
-	40, // 34: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
-	41, // 35: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
-	42, // 36: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
-	43, // 37: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
-	44, // 38: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
-	45, // 39: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
-	46, // 40: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
-	3,  // 41: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
-	4,  // 42: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
-	47, // 43: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
-	5,  // 44: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
-	18, // 45: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
-	8,  // 46: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
-	9,  // 47: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
-	9,  // 48: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
-	2,  // 49: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
-	11, // 50: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
-	13, // 51: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
-	36, // 52: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
-	15, // 53: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
-	18, // 54: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
-	21, // 55: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
-	23, // 56: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
-	26, // 57: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
-	28, // 58: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
-	32, // 59: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
-	12, // 60: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
-	14, // 61: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
-	37, // 62: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
-	16, // 63: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
-	20, // 64: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
-	22, // 65: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
-	25, // 66: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
-	27, // 67: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
-	31, // 68: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
-	35, // 69: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
-	60, // [60:70] is the sub-list for method output_type
-	50, // [50:60] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	48, // 33: harborline.v1.StatusResponse.clock:type_name -> google.protobuf.Timestamp
+	2,  // 34: harborline.v1.StatusResponse.closed:type_name -> harborline.v1.Refusal
+	39, // 35: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
+	40, // 36: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
+	41, // 37: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
+	42, // 38: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
+	43, // 39: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
+	44, // 40: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
+	45, // 41: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
+	46, // 42: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
+	3,  // 43: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
+	4,  // 44: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
+	47, // 45: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
+	5,  // 46: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
+	18, // 47: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
+	8,  // 48: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
+	9,  // 49: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
+	9,  // 50: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
+	2,  // 51: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
+	11, // 52: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
+	13, // 53: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
+	36, // 54: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
+	15, // 55: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
+	18, // 56: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
+	21, // 57: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
+	23, // 58: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
+	26, // 59: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
+	28, // 60: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
+	32, // 61: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
+	12, // 62: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
+	14, // 63: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
+	37, // 64: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
+	16, // 65: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
+	20, // 66: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
+	22, // 67: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
+	25, // 68: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
+	27, // 69: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
+	31, // 70: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
+	35, // 71: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
+	62, // [62:72] is the sub-list for method output_type
+	52, // [52:62] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_harborline_v1_gateway_proto_init() }

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/sim"
+)
+
+func TestStatusNamesTheCause(t *testing.T) {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Chains: 1, Executors: 3})
+	type statuses = []*client.Status
+	each := func(change func(*client.Status)) func(statuses) {
+		return func(all statuses) { change(all[0]); change(all[1]) }
+	}
+	full := &client.Error{Code: client.CodeStorageFull, Message: "the disks are full"}
+	for _, c := range []struct {
+		change  func(statuses)
+		serving bool
+		says    string
+	}{
+		{func(statuses) {}, true, ""},
+		{each(func(s *client.Status) { s.Time = s.Time.Add(8 * time.Hour) }), false, "dated 8h0m0s in the future"},
+		{each(func(s *client.Status) { s.Time = s.Time.Add(-time.Minute) }), false, "1m0s old: nothing is being ordered"},
+		{each(func(s *client.Status) { s.Received = s.Received.Add(time.Hour) }), false, "machine's clock is 1h0m0s ahead"},
+		{each(func(s *client.Status) { s.Received = s.Received.Add(-time.Hour) }), false, "machine's clock is 1h0m0s behind"},
+		{func(all statuses) { all[1].Clock = all[1].Clock.Add(-time.Hour) }, true, "clock of gateway:1 is 1h0m0s behind"},
+		{each(func(s *client.Status) { s.Clock = s.Clock.Add(time.Hour) }), false, "clock of gateway:0 is 1h0m0s ahead"},
+		{func(all statuses) { all[0].Closed = full }, true, "refused by gateway:0: the disks are full"},
+		{each(func(s *client.Status) { s.Closed = full }), false, "refused by gateway:0, gateway:1: the disks are full"},
+		{func(all statuses) { all[0].Nodes[0].Answering = false }, true, "gateway:0 does not hear from"},
+		{ // an answer that is slow says nothing of the clocks
+			func(all statuses) {
+				all[1].Clock, all[1].Received = sim.Epoch.Add(time.Minute), sim.Epoch.Add(time.Minute)
+			},
+			true, "",
+		},
+	} {
+		var all statuses
+		for i := range 2 {
+			s := &client.Status{Gateway: i, Ready: true, Slot: 9, Time: sim.Epoch, Clock: sim.Epoch, Received: sim.Epoch}
+			for _, id := range n.Nodes() {
+				s.Nodes = append(s.Nodes, client.NodeStatus{Name: n.Name(id), Answering: true})
+			}
+			all = append(all, s)
+		}
+		c.change(all)
+		v := diagnose(n, all)
+		require.Equal(t, c.serving, v.Serving, c.says)
+		require.Equal(t, c.says == "", len(v.Problems) == 0, v.Problems)
+		require.Contains(t, strings.Join(v.Problems, "\n"), c.says)
+	}
+}

@@ -1,0 +1,62 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+	"time"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// What only an operator can put right is logged as a warning. A peer that is merely down is not.
+
+var (
+	errOtherNode  = errors.New("another node answers at its address")
+	errUnknownKey = errors.New("the peer's key is not in the registry")
+	errOwnKey     = errors.New("the peer has this node's key")
+)
+
+// warnOfMistake takes the error of a failed attempt to connect.
+func (t *Transport) warnOfMistake(peer wire.NodeID, err error) {
+	var cause string
+	dns, unresolved := errors.AsType[*net.DNSError](err)
+	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
+	switch {
+	case errors.Is(err, errOtherNode), errors.Is(err, errUnknownKey):
+		cause = "another node answers at its address, or this node's registry is out of date"
+	case unresolved && dns.IsNotFound:
+		cause = "its host's name is not known"
+	case notTLS:
+		cause = "another program answers at its address"
+	case strings.HasSuffix(err.Error(), "no application protocol"): // crypto/tls has no type for a peer's alert
+		cause = "the node at its address has another genesis file, or runs a newer release"
+	}
+	if cause != "" && time.Since(t.warned) >= warnEvery {
+		t.warned = time.Now()
+		t.Log.Warn("no link to a peer: "+cause, "peer", t.Network.Name(peer), "address", t.Network.Member(peer).Address)
+	}
+}
+
+// DialSelf returns nil if a process proves a node's key at the address that the registry has for the node.
+func DialSelf(ctx context.Context, network *wire.Network, self wire.NodeID, key *sig.Key) error {
+	identity, err := newIdentity(key)
+	if err != nil {
+		return err
+	}
+	t := &Transport{Config: Config{Network: network}, identity: identity}
+	dialer := tls.Dialer{Config: t.tlsConfig(func(seat wire.NodeID, _ listing) error {
+		if seat != self {
+			return errOtherNode
+		}
+		return nil
+	})}
+	socket, err := dialer.DialContext(ctx, "tcp", network.Member(self).Address)
+	if err == nil {
+		socket.Close()
+	}
+	return err
+}
