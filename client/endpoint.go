@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/socket"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
@@ -55,7 +56,8 @@ func (e *endpoint) dial(ctx context.Context, network, address string) (net.Conn,
 	if e.options.dial != nil {
 		return e.options.dial(ctx, network, address)
 	}
-	return new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	return socket.Quiet(conn), err
 }
 
 // openStream returns a socket that breaks when ctx ends.

@@ -22,7 +22,7 @@ const module = "harborline.example/harborline/"
 // layers go from the bottom up. A package may import only its own layer and those below.
 var layers = [][]string{
 	{
-		"internal/codec", "internal/sig", "internal/merkle", "internal/kv", "internal/tomlfile", "internal/metric", "internal/timing",
+		"internal/codec", "internal/sig", "internal/merkle", "internal/kv", "internal/tomlfile", "internal/metric", "internal/timing", "internal/socket",
 		"internal/durable", "internal/slab",
 	},
 	{"internal/wire", "internal/proof", "internal/refusal"},

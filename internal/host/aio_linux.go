@@ -38,7 +38,7 @@ type aioEvent struct {
 const maxWrites = 4
 
 // aio has the kernel do direct writes while no thread waits for them. It uses io_submit, which unlike io_uring is
-// allowed in containers. The calls are raw for the reason given in package transport.
+// allowed in containers. The calls are raw for the reason given in package socket.
 type aio struct {
 	context uintptr
 	eventFD uint32

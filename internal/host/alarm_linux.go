@@ -37,7 +37,7 @@ func (a *alarm) start(ring func()) {
 	}()
 }
 
-// set replaces the time of the next expiry. The call is raw for the reason given in package transport.
+// set replaces the time of the next expiry. The call is raw for the reason given in package socket.
 func (a *alarm) set(d time.Duration) { a.setTime(max(d, 1)) }
 
 func (a *alarm) clear() { a.setTime(0) }

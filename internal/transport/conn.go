@@ -7,6 +7,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"harborline.example/harborline/internal/socket"
 )
 
 // recordBytes is the most that one TLS record holds. Smaller frames are joined, so that they share records.
@@ -106,7 +108,7 @@ func (c *conn) sendBacklog() (err error) {
 // send returns what the socket has no room for. The poller then tells when it has.
 func (c *conn) send(data []byte) ([]byte, error) {
 	for len(data) > 0 {
-		n, err := writeNow(c.fd, data)
+		n, err := socket.Write(c.fd, data)
 		if errors.Is(err, syscall.EAGAIN) {
 			return data, nil
 		} else if err != nil {

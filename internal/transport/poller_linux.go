@@ -39,7 +39,7 @@ func (p *poller) watchLazySet(op int) error {
 	return control(p.promptSet, op, p.lazySet, unix.EPOLLIN|unix.EPOLLONESHOT)
 }
 
-// control and wait make raw calls, for the reason given in socket_linux.go.
+// control and wait make raw calls, for the reason given in package socket.
 func control(set, op, fd int, events uint32) error {
 	e := unix.EpollEvent{Events: events, Fd: int32(fd)}
 	_, _, errno := unix.RawSyscall6(

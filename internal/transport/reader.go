@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/socket"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/transport/stripe"
 	"harborline.example/harborline/internal/wire"
@@ -116,7 +117,7 @@ func (t *Transport) read(c *conn, ending bool) {
 		return
 	}
 	r := &t.reader
-	n, err := readNow(c.fd, r.buffer)
+	n, err := socket.Read(c.fd, r.buffer)
 	if n == len(r.buffer) || (n > 0 && ending) {
 		r.unread = append(r.unread, event{fd: c.fd, readable: true, ending: ending})
 	}

@@ -9,20 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Go's sockets never block, so the runtime need not be told of calls on them. Telling it wakes its monitor
-// thread, which then polls every 20 µs: across many mostly idle nodes that costs more than the calls do.
-
-func readNow(fd int, p []byte) (int, error)  { return transfer(syscall.SYS_READ, fd, p) }
-func writeNow(fd int, p []byte) (int, error) { return transfer(syscall.SYS_WRITE, fd, p) }
-
-func transfer(call uintptr, fd int, p []byte) (int, error) {
-	n, _, errno := syscall.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
-}
-
 // tuneDialler puts off the choice of a local port until the peer is known. Otherwise each link from a bound address
 // takes a port for itself, and the search for one gets very slow once a host has used half of them.
 func tuneDialler(_, _ string, socket syscall.RawConn) error {

@@ -3,6 +3,8 @@ package access
 import (
 	"net"
 	"sync"
+
+	"harborline.example/harborline/internal/socket"
 )
 
 // Listen returns a listener that closes at once the connections for which there is no room.
@@ -20,7 +22,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if a := l.guard.connect(conn.RemoteAddr().String()); a != nil {
-			return &countedConn{conn, sync.OnceFunc(func() { l.guard.disconnect(a) })}, nil
+			return &countedConn{socket.Quiet(conn), sync.OnceFunc(func() { l.guard.disconnect(a) })}, nil
 		}
 		conn.Close()
 	}
@@ -38,7 +40,7 @@ func (c *countedConn) Close() error {
 
 // CloseWrite lets an HTTP server get its last reply out before a request that it did not read resets the connection.
 func (c *countedConn) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+	if tcp, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		return tcp.CloseWrite()
 	}
 	return nil
