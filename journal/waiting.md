@@ -42,6 +42,16 @@ this traffic does not need its rule. That stays for a sender with a call that re
 overdue, and get a healthy chain's bundles refused. The price is that a leg behind a slow chain's hold now aborts as
 `conflict`, where it might have committed seconds later. Transactions hold nothing, and still wait until the deadline.
 
+## A second queue, in the sequencers
+
+With these rules `tight-accounts.toml` passed eight times in eight. But in two of those runs the bundles' p99 stayed at about
+172 ms for good, against 62 before the cut. In the one examined, one chain's reports were all 110 ms late, which is seven slots.
+
+A share goes to the next leader, who passed it on to four more. A report needs the one before it. So once a chain was a
+rotation behind, each leader had just one report that it could use: its own from its last turn. Resends never fired, since
+their timeout follows the usual delay. A share is now passed to a whole rotation. `TestReportsCatchUpAfterOneWasLate` stayed
+exactly seven slots behind before that.
+
 ## What depends on what
 
 A blocked call stops at its first held key, so its other keys are unknown. It is therefore rehearsed on provisional state,

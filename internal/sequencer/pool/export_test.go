@@ -1,5 +1,5 @@
 package pool
 
-const MaxForgeries, MaxRelays = maxForgeries, maxRelays
+const MaxForgeries = maxForgeries
 
 func (p *Pool) Accounts() map[account]int { return p.used }

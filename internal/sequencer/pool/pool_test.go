@@ -122,11 +122,12 @@ func TestSharesAreRelayedOncePerViewAndCheckedUpToAQuorum(t *testing.T) {
 	l.Next()
 	l.Report(wire.Report{Chain: 1, Slot: 1})
 	require.Equal(t, 2, l.Check())
-	for view := wire.View(1); view <= pool.MaxRelays; view++ {
+	rotation := wire.View(l.Network.Sequencers().Size())
+	for view := wire.View(1); view <= rotation; view++ {
 		require.Len(t, l.Pool.Relay(l.State, view), 3)
 		require.Empty(t, l.Pool.Relay(l.State, view))
 	}
-	require.Empty(t, l.Pool.Relay(l.State, pool.MaxRelays+1))
+	require.Empty(t, l.Pool.Relay(l.State, rotation+1))
 }
 
 func TestAVoterThatWasSentNoCertificateTakesItsMACsFromTheProposal(t *testing.T) {

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxRelays is to how many leaders a share is passed. After that its executor's resending has to do.
-	maxRelays = 4
 	// maxBases is on how many bases, besides the final one, a sender may give an executor's share for one slot.
 	maxBases = 3
 	// shareOverhead stands for the memory that even an empty report takes.
@@ -192,8 +190,11 @@ func (p *Pool) dropReports(chain int) {
 
 // Relay returns the shares that came straight from executors, that a block after tip could use, and that it has
 // not returned for this view before.
+//
+// A share is passed to a whole rotation of leaders, and after that its executor's resending has to do. With fewer, a chain
+// whose reports had once fallen a rotation behind would stay there: each leader would have only the one that it was sent.
 func (p *Pool) Relay(tip *ledger.State, view wire.View) (shares []wire.ReportShare) {
-	bytes := 0
+	bytes, maxRelays := 0, p.n.Sequencers().Size()
 	for _, reports := range p.chains {
 		for _, r := range reports {
 			if p.outdated(tip, r.report) || tip.Refuses(p.n, tip.Slot+1, r.report) != nil {
