@@ -24,9 +24,12 @@ const (
 	wantOverhead   = 1 << 10
 	// groupBytes ends a group: the wants that go to the same nodes in one message each, or to one Work.
 	groupBytes = 512 << 10
+	// While the nodes each owe fullRequests answers, wants wait until they fill a group, or for gatherFor. So the slower
+	// the answers, the fewer the requests.
+	fullRequests, gatherFor = 2, 250 * time.Millisecond
 )
 
-// A want that no node could serve gives up its room and rests.
+// A want that no node could serve rests.
 var restPause = timing.Backoff{Least: 10 * time.Millisecond, Most: 500 * time.Millisecond}
 
 // Fetcher is the part of a core that gets sections from the storage nodes. It never gives up on a want, and a want
@@ -39,10 +42,12 @@ type Fetcher struct {
 	next     uint64 // numbers the requests
 	turn     int
 
-	waiting []*Want // for room, oldest first
-	touched []*Want // in flight, and changed since the last step
-	flight  int
-	stepDue bool
+	waiting  []*Want // for room, oldest first
+	touched  []*Want // in flight, and changed since the last step
+	flight   int
+	stepDue  bool
+	gather   node.Timer // set while wants wait for more to join them
+	gathered bool       // they have waited long enough
 
 	flightBytes, waitingWants prometheus.Gauge
 	fetchedBytes              prometheus.Counter
@@ -63,12 +68,14 @@ type Want struct {
 // attempt is one pass of a want over the storage nodes.
 type attempt struct {
 	asked      wire.MemberSet
-	awaited    int // answers that are relied on
-	spare      int // how many more than needed to ask, after a silence
+	given      wire.MemberSet // the nodes whose shards it has had
+	awaited    int            // answers that are relied on
+	spare      int            // how many more than needed to ask, after a silence
 	shards     []wire.IndexedShard
 	from       []*source // who sent each shard; nil once it is known to be sound
 	touched    bool
 	rebuilding bool
+	resting    bool
 }
 
 // NewFetcher returns a fetcher. A core has at most one, and passes it every wire.Shards.
@@ -163,7 +170,7 @@ func (f *Fetcher) stepSoon() {
 
 func (f *Fetcher) step() {
 	f.noteSources()
-	for len(f.waiting) > 0 && f.flight < maxFlightBytes {
+	for starts := f.mayStart(); starts && len(f.waiting) > 0 && f.flight < maxFlightBytes; {
 		w := f.waiting[0]
 		if f.waiting[0], f.waiting = nil, f.waiting[1:]; w.done != nil {
 			w.attempt = new(attempt)
@@ -174,14 +181,14 @@ func (f *Fetcher) step() {
 	var short, enough []*Want
 	for _, w := range f.touched {
 		a := w.attempt
-		if a == nil {
+		if a == nil || !a.touched { // a want is listed again if it has begun another attempt
 			continue
 		}
 		switch a.touched = false; {
 		case a.rebuilding:
 		case len(a.shards) >= int(w.coding.Needed):
 			enough = append(enough, w)
-		case len(a.shards)+a.awaited < int(w.coding.Needed):
+		case len(a.shards)+a.awaited < int(w.coding.Needed) && !a.resting:
 			short = append(short, w)
 		}
 	}
@@ -192,6 +199,28 @@ func (f *Fetcher) step() {
 	}
 	f.flightBytes.Set(float64(f.flight))
 	f.waitingWants.Set(float64(len(f.waiting)))
+}
+
+// mayStart reports whether the waiting wants are worth their requests now, and otherwise makes sure of a later step.
+func (f *Fetcher) mayStart() bool {
+	if len(f.waiting) == 0 || f.flight >= maxFlightBytes {
+		return false
+	}
+	coding := f.waiting[0].coding
+	if f.gathered || groupOf(f.waiting) < len(f.waiting) || !f.sources[coding.Group].full(int(coding.Needed)) {
+		if f.gather != nil {
+			f.gather.Cancel()
+		}
+		f.gather, f.gathered = nil, false
+		return true
+	}
+	if f.gather == nil {
+		f.gather = f.cfg.After(gatherFor, func() {
+			f.gather, f.gathered = nil, true
+			f.stepSoon()
+		})
+	}
+	return false
 }
 
 func byStorageGroup(wants []*Want) (lists [][]*Want) {
@@ -206,18 +235,33 @@ func byStorageGroup(wants []*Want) (lists [][]*Want) {
 
 func inGroups(wants []*Want, handle func([]*Want)) {
 	for len(wants) > 0 {
-		n := 0
-		for size := 0; n < min(len(wants), wire.MaxAskedSections) && size < groupBytes; n++ {
-			size += int(wants[n].ref.Length)
-		}
+		n := groupOf(wants)
 		handle(wants[:n])
 		wants = wants[n:]
 	}
 }
 
+// groupOf is how many of the first wants make a group.
+func groupOf(wants []*Want) (n int) {
+	for size := 0; n < min(len(wants), wire.MaxAskedSections) && size < groupBytes; n++ {
+		size += int(wants[n].ref.Length)
+	}
+	return n
+}
+
+// restAndRetry follows an attempt that has nobody left to ask. While no other want needs its room, it stays open for
+// late answers.
 func (f *Fetcher) restAndRetry(w *Want) {
-	f.ground(w)
-	f.cfg.After(restPause.Pause(w.rests), func() { f.enqueue(w) })
+	a := w.attempt
+	if a.resting = true; f.flight >= maxFlightBytes/2 {
+		f.ground(w)
+	}
+	f.cfg.After(restPause.Pause(w.rests), func() {
+		if a.resting = false; !a.rebuilding {
+			f.ground(w)
+			f.enqueue(w)
+		}
+	})
 	w.rests++
 }
 

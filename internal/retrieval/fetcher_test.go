@@ -169,6 +169,23 @@ func TestUnservedWantsBlockNothingAndNeverGiveUp(t *testing.T) {
 	require.Zero(t, r.fetcher.flight)
 }
 
+// The wants come one by one, as they do for an executor that follows the log.
+func TestSlowAnswersAreUsedAndLeadToFewerRequests(t *testing.T) {
+	r := newRig(t)
+	r.Conditions = sim.Conditions{Delay: 1500 * time.Millisecond}
+	for range 100 {
+		r.want(1, 500)
+		r.Run(20 * time.Millisecond)
+	}
+	took, requests := r.drain(), 0
+	for _, asked := range r.asked {
+		requests += asked
+	}
+	t.Log(took, requests)
+	require.Less(t, took, 4*time.Second)
+	require.Less(t, requests, 100*int(coding.Needed), "as many as with prompt answers")
+}
+
 func TestCatchingUpOverSlowAndLossyLinks(t *testing.T) {
 	r := newRig(t)
 	r.Conditions = sim.Conditions{Delay: 40 * time.Millisecond, Jitter: 2 * time.Millisecond}

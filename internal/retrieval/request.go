@@ -80,6 +80,7 @@ func (f *Fetcher) send(r *request) {
 	}
 	id := m.Request
 	f.requests[id], r.sent = r, f.cfg.Now()
+	r.source.unanswered++
 	if r.source.owed += r.bytes; r.probe {
 		r.source.suspect(r.sent) // until it answers
 	}
@@ -89,9 +90,17 @@ func (f *Fetcher) send(r *request) {
 		r.source.suspect(f.cfg.Now())
 		f.setbacks.WithLabelValues("silent").Inc()
 		f.release(r)
-		r.timer = f.cfg.After(forgetAfter, func() { delete(f.requests, id) })
+		r.timer = f.cfg.After(forgetAfter, func() { f.forget(id) })
 	})
 	f.cfg.Send(m, r.source.id)
+}
+
+func (f *Fetcher) forget(id uint64) {
+	f.requests[id].source.unanswered--
+	delete(f.requests, id)
+	if len(f.waiting) > 0 {
+		f.stepSoon()
+	}
 }
 
 // release stops waiting for a request.
@@ -114,7 +123,7 @@ func (f *Fetcher) Receive(from wire.NodeID, m *wire.Shards) {
 	if r == nil || r.source.id != from {
 		return
 	}
-	delete(f.requests, m.Request)
+	f.forget(m.Request)
 	r.timer.Cancel()
 	f.release(r)
 	now, s := f.cfg.Now(), r.source
@@ -140,7 +149,7 @@ func (f *Fetcher) Receive(from wire.NodeID, m *wire.Shards) {
 	}
 }
 
-// take adds shards to an attempt that is still on, and reports whether their number and size are right.
+// take adds shards to the want's attempt, also if an earlier one asked for them. It reports whether their number and size are right.
 func (f *Fetcher) take(s *source, to ask, shards []wire.IndexedShard) bool {
 	size := dispersal.ShardBytes(to.want.coding, to.want.ref.Length)
 	for i, shard := range shards {
@@ -148,7 +157,8 @@ func (f *Fetcher) take(s *source, to ask, shards []wire.IndexedShard) bool {
 			return false
 		}
 	}
-	if a := to.attempt; to.want.attempt == a {
+	if a := to.want.attempt; a != nil && a.given.Add(s.index) {
+		a.asked.Add(s.index)
 		for _, shard := range shards {
 			a.shards, a.from = append(a.shards, shard), append(a.from, s)
 		}

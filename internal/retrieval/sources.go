@@ -24,12 +24,13 @@ var probePause = timing.Backoff{Least: 100 * time.Millisecond, Most: 6400 * time
 
 // source is what a Fetcher remembers of a storage node.
 type source struct {
-	id        wire.NodeID
-	index     uint8         // in its storage group
-	roundTrip time.Duration // smoothed; zero until measured
-	owed      int           // bytes of sections asked of it and not yet answered
-	strikes   int           // above zero it is a suspect, and is relied on only for want of others
-	probeAt   time.Time
+	id         wire.NodeID
+	index      uint8         // in its storage group
+	roundTrip  time.Duration // smoothed; zero until measured
+	owed       int           // bytes of sections asked of it and not yet answered
+	unanswered int           // requests, overdue or not
+	strikes    int           // above zero it is a suspect, and is relied on only for want of others
+	probeAt    time.Time
 }
 
 func (s *source) measure(roundTrip time.Duration) {
@@ -67,6 +68,16 @@ func (all sources) patience(link time.Duration) time.Duration {
 	}
 	slices.Sort(measured)
 	return min(minPatience+max(2*measured[(len(measured)-1)/2], link), maxPatience)
+}
+
+// full reports whether too few nodes are free to serve another want.
+func (all sources) full(needed int) bool {
+	for _, s := range all {
+		if s.unanswered < fullRequests {
+			needed--
+		}
+	}
+	return needed > 0
 }
 
 // ranked puts the trusted before the suspects and the idle before the busy. Ties go by turns.
