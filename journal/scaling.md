@@ -59,7 +59,7 @@ on machines that were 87 and 91% busy, fell behind, and had 2% of all submission
 ## Width
 
 Nothing failed for the count alone: no limit on files, connections or members was reached, and 1,239 nodes were ready in
-11 s. What broke is the reconnection storm on small machines, and it is **not fixed**.
+11 s. What broke is the reconnection storm on small machines. It was [later cured on one machine](#many-nodes-on-three-cores), and not tried on a fleet again.
 
 A sequencer's process got a fifth of its core in one sample; the rest went to the tunnel, the kernel, our own sampling
 and the host. After all executors had restarted, slots paused for up to 14 s at 250 submissions a second, and 25 s at
@@ -72,6 +72,34 @@ a fifth of a core. The second run looks like feedback: links time out on a busy 
 that fall behind move to another sequencer and have their slices sent again. Two things to try are a bound on handshakes
 at once that lets sequencers go first, and links between executors and storage that are made only when needed. On the
 earlier fleet, with sequencers on 4 cores, service was normal 4 s after a cut of 5 s between them and all other nodes.
+
+### Many nodes on three cores
+
+Release 0.1.0 had 12 of 323 nodes ready after 133 s (an earlier measurement). Most of that was the search for a port for
+each link, and nodes that built a whole client because they were not ready. With those gone, and executors dialling storage
+only on demand, `scripts/crowded-start` gave these times, in one run on a busy host:
+
+| | ready after |
+|---|---|
+| 100 chains from cold | 15.6 s |
+| 60 chains from cold | 7.1 s |
+| their executors, killed and started at once | 5.2 s |
+
+What is left has no large part. In the first 11 s, packages' initialisation took 22% of the CPU time, Go's monitor thread
+15%, handshakes 11% and opening the folder 7%. So we added no bound on handshakes, and no priority for sequencers.
+
+Under 200 submissions a second, one storm remained. Returning executors asked storage for each missed section by itself,
+found the answers late, dropped them, and asked all twelve nodes again, until their queues were full. Now wants gather
+into one request while every node owes two answers, and a late answer still counts. With 60 chains, one run each:
+
+| | before | after |
+|---|---|---|
+| setbacks for each section fetched | 43 | 10 |
+| reads that storage refused as busy | 12,874 | 0 |
+| submissions refused, of 4,800 | 1,154 | 65 |
+| the longest wait for an outcome | 17.8 s | 15.2 s |
+
+Doubling the wait for an answer after each silence was not built, since it would slow the recovery from a partition by seconds.
 
 ## Every run at 200 and 400 chains
 

@@ -180,7 +180,7 @@ func outageSteps(u *user, net *localnet.Net) {
 	eventually(exitUnavailable, "That leaves 1 of the 2 needed, so cards is stopped")
 	code, _, stderr := u.try("describe cards --timeout 3s")
 	require.NotZero(u, code)
-	require.Contains(u, stderr, "Likely cause: No answer from executor:cards:0, executor:cards:1.")
+	require.Contains(u, stderr, "Status reports: No answer from executor:cards:0, executor:cards:1.")
 	u.run(0, "lookup "+both+" points", "Committed")
 	code, stdout, _ := u.try("lookup " + both + " points cards --timeout 1s")
 	require.NotZero(u, code, "one chain's word is not that of both: %s", stdout)

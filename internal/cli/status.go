@@ -101,7 +101,7 @@ func (in *Invocation) explain(err error) error {
 	}
 	f.Message = strings.NewReplacer(hintNotRunning, "", hintWrongGenesis, "").Replace(f.Message)
 	for _, fault := range v.faults {
-		f.Message += "\nLikely cause: " + fault
+		f.Message += "\nStatus reports: " + fault
 	}
 	return f
 }
