@@ -48,6 +48,19 @@ each move of the lead to another region pauses proposals for a hop. Shorter slot
 often, so the p99 stays. Twice the depth and term wins 9 ms for twice the slots, which is not worth it. Longer terms alone would
 let two lying leaders keep a report out for its whole age.
 
+A trace of each proposal showed that about a third of all batches missed their slot by a millisecond or two. A gateway timed its seal
+by its own receipts, while the leader's pass through a relay first. Sealing 3 ms earlier cut the p99 until the proposal from 124 to 112 ms,
+and a deciding bundle's only from 484 to 481, since a bundle that meets a move of the lead waits for the same block either way.
+
+On real processes (`scripts/regions network 0 3000 25`, on a busy machine, one run each) the p99 in ms was:
+
+| | transactions | bundles | those on the hot chain |
+|---|---|---|---|
+| running ahead | 370 | 501 | 515 |
+| and sealing 3 ms earlier | 375 | 501 | 508 |
+
+That difference is within the noise. A third run, during which the machine stalled twice, gave 857 for bundles.
+
 ## Proposing a batch while its receipts are on their way
 
 "Propose a batch while its receipts are on their way" built it, and the next commit removed it. A block lists each batch's signers,

@@ -116,6 +116,7 @@ func TestWaitsOfMixedTrafficAcrossRegions(t *testing.T) {
 	}
 	toSeal.log(t, "until sealed")
 	s.toProposal.log(t, "from then until proposed")
+	require.Less(t, s.toProposal.at(80), 2*hop+hop/4, "only a move of the lead may make a batch miss its slot")
 	s.toReport.log(t, "from a proposal to its report's")
 	toSaved.log(t, "until saved")
 }

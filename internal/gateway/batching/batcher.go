@@ -132,7 +132,7 @@ func (b *Batcher) Receive(from wire.NodeID, m wire.Message) {
 func (b *Batcher) clocked(leader wire.NodeID, reading wire.Time) {
 	way := b.cfg.RoundTrip(leader) // of the reading here, and of a certificate there
 	if b.view.Wide {
-		way /= 2 // the leader gets the receipts when we do
+		way = way/2 + relayTime // the leader gets the receipts just after we do
 	}
 	b.schedule.setOffset(leader.Index, reading.Std().Sub(b.cfg.Now())+way, b.cfg.Network.Sequencers().Size())
 }

@@ -37,6 +37,8 @@ const (
 	// The margin over the median is at most an interval divided by this. A leader waits a little for slower batches, and
 	// sealing earlier would make storage sync while the sequencers do. Far apart, a leader does not wait.
 	nearMarginDivisor, farMarginDivisor = 8, 2
+	// relayTime is what a near sequencer's relay and the leader's check add to the way of receipts, far apart.
+	relayTime = 3 * time.Millisecond
 )
 
 // Resends.
