@@ -147,6 +147,56 @@ Ten new planted bugs were each caught within 47 seeds: the time going back, free
 a header of any age, an unproven registry, a slot from the future, one chain speaking for another, the abort of one
 copy taken for the id's, and the two above.
 
+## Running ahead
+
+An executor that runs proposed blocks may sign several reports for one slot, so "all honest replicas say the same" no
+longer covers it. Two replicas that were shown the same dropped block would also agree with each other.
+
+- **The twin has no seat.** A production executor with running ahead turned off would share its seat's subscription,
+  lag, crash and adopt its peers' snapshots. The twin instead rebuilds the log from the proposals that pass, and
+  sections from their shards. It runs a slot when the first node is told that it is final, so anything that an executor
+  says of a later slot is a violation at once. It shares `ledger`, `ingest` and `resolve` with the executors, and works
+  out each basis by itself. It takes 3% of a sweep's CPU time.
+- **All sequencers may forge proposals at once, and all replicas get the same forgery.** One lying source seldom has a
+  quorum of a chain's executors, and without a quorum a wrong report never tests the log.
+- **Checkpoints are loaded as they appear.** An executor throws away one that does not give its root, and replays. So a
+  checkpoint of a dropped slot would otherwise cost only time, and go unseen.
+- **A call that never returns ends its goroutine.** We first let the lying gateway replay such a made-up call. It then
+  ended a sweep's worker, and the sweep reported 298 of 300 seeds and no failure. Each seed now has its own goroutine.
+
+Our first rule for runs with nothing but dropped blocks was that no bundle times out. Ten of the first 240 or so broke
+it, before any executor ran ahead. In the three that we read, bundles had queued for the same few keys for over K - R
+slots, after which a deciding leg may no longer start. So that rule holds only for traffic on counters. In all such
+runs no report may miss the log, which is the way in which a drop could abort a bundle.
+
+| planted bug | first seed to report it |
+|---|---|
+| any basis is admitted | 13: `same_as_twin` |
+| only voters ignore the basis, and a leader lies | 132: `same_as_twin` |
+| the basis leaves out amendments | 3: `log_rules` |
+| a report on a proposal names no basis | 4: `only_final` |
+| a true slot may follow a dropped one | 20: `same_word` |
+| a proposed slice need not be in its header | 254: `same_as_twin`; that lie is now told more often |
+| no undo | 18: `same_as_twin` |
+| pool and executors keep one share for each slot | 20: `drops_abort_nothing` |
+| a proposal is taken for final | 6: `only_final` |
+| proposed writes reach the final state | 4: `same_as_twin` |
+| outcomes, a lookup or a checkpoint come from a proposal | 4, 52 and 6: `only_final` |
+| the restart witness comes from a proposal | 51: `no_needless_stop` |
+| a forged verdict stops the executor | 4: `no_needless_stop` |
+| a proposal moves the clock | 20: `only_a_hint` |
+| an undo copies all ids | the simulator has no clock for work; `TestAForkCopiesNoIDs` fails |
+
+Two were missed in 500 seeds at first. A moved clock is mended by the next probe and aborts nothing, so it needed a
+check of its own. And a pool that keeps one share for each slot aborted nothing by itself: resends go to all sequencers,
+and most of those never had the stale share. The planted bug now has the executors keep one share as well.
+
+Seed 3,042,591 at 526b076 never ended, and took 88 GB. It was the simulator's old fault again: a node now resends its
+votes at the end of its first turn, and was crashed for them without end. A node's 2,001st start now fails the run.
+
+A seed of the fast build costs 0.4 core-seconds on a busy host. Its profile is flat, with allocation at 21%, the checks
+of messages at 10% and their delivery at 10%, so we left it.
+
 ## Faults that others shipped
 
 | report | our test |

@@ -38,7 +38,9 @@ func plantCommand() *cobra.Command {
 			}
 			for _, bug := range bugs {
 				fmt.Fprintln(cmd.OutOrStdout(), bug.Name)
-				if try("simulator", bug.Simulate); bench && bug.Workload != "" {
+				if bug.Test != "" {
+					try("test", bug.RunTest)
+				} else if try("simulator", bug.Simulate); bench && bug.Workload != "" {
 					try("benchmark", bug.Bench)
 				} else if bench {
 					fmt.Fprintf(cmd.OutOrStdout(), "  benchmark: not run, since %s\n", bug.WhyNoWorkload)

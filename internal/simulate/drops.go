@@ -97,6 +97,18 @@ func (d *drops) count(hash sig.Hash, b *wire.Block) {
 	}
 }
 
+// checkReady sees that no proposal has moved an executor's clock. Only a long pause of the log can put it behind.
+func (d *drops) checkReady(m *machine) {
+	const shortPause = time.Second
+	w := d.witness
+	if !d.alone || m.Core == nil || max(w.longestPause, d.Now().Sub(w.headers[w.head].Time.Std())) > shortPause {
+		return
+	}
+	ready := m.ready()
+	d.holds(onlyAHint, ready || !m.wasReady, "%s is no longer ready", m)
+	m.wasReady = ready
+}
+
 // judge takes what a final slot brought on a chain.
 func (d *drops) judge(chain wire.ChainID, out *resolve.Output, missedReports uint64) {
 	if !d.alone {

@@ -191,7 +191,7 @@ func (r *run) ambush(time.Duration) func() {
 		hits: func(from, _ *sim.Node, m wire.Message) bool {
 			switch m.(type) {
 			case *wire.Vote, *wire.Proposal, *wire.Receipt, *wire.ReportShare:
-				return among(victims, from) && r.Chance(0.03) && from.Core != nil
+				return among(victims, from) && r.Chance(0.03) && r.byNode[from].startedAt < r.Elapsed()
 			}
 			return false
 		},

@@ -142,7 +142,7 @@ func (f *fabricator) falsify(p *wire.ProposedSlice) {
 		f.saw("lie/" + lie.name)
 		lie.tell(f, p)
 	}
-	if !f.lie("a slice that its header does not have", 0.1) {
+	if !f.lie("a slice that its header does not have", 0.25) {
 		seal(p)
 	}
 }

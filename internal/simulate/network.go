@@ -25,6 +25,9 @@ const ms = time.Millisecond
 // suffers nothing but dropped blocks.
 const regionsEvery, groupsEvery, legacyEvery, dropsEvery = 11, 7, 3, 10
 
+// maxLives ends a run in which a node restarts without end, before that has taken all memory.
+const maxLives = 2000
+
 // machine is a node, and what the simulation has done to it.
 type machine struct {
 	*sim.Node
@@ -32,7 +35,9 @@ type machine struct {
 	// learnt is the registry of its latest start.
 	learnt *wire.Network
 	// lives has the metrics of each start.
-	lives []*prometheus.Registry
+	lives     []*prometheus.Registry
+	startedAt time.Duration
+	wasReady  bool // since then
 	// diskFailed says that an operation has failed since its start, which is a cause to stop.
 	diskFailed bool
 	loss       *loss         // the latest, if its disk was ever wiped, rewound or rotten
@@ -143,6 +148,7 @@ func (r *run) production(cfg node.Config) (node.Core, error) {
 	case wire.RoleStorage:
 		return storage.Start(cfg)
 	case wire.RoleGateway:
+		cfg.BatchSlots = pick[uint8](r, 1, 1, 1, 2, 4)
 		return gateway.New(cfg)
 	default:
 		return r.startExecutor(cfg)
@@ -157,6 +163,8 @@ func (r *run) add(id wire.NodeID, l *liar) *machine {
 	m.Node = r.Add(id, func(cfg node.Config) (node.Core, error) {
 		m.lives, m.diskFailed = append(m.lives, m.Metrics), false
 		m.learnt = cfg.Network
+		m.startedAt, m.wasReady = r.Elapsed(), false
+		r.holds(progressReturns, len(m.lives) <= maxLives, "%s has started %d times", m, len(m.lives))
 		return start(cfg)
 	})
 	r.machines, r.byNode[m.Node] = append(r.machines, m), m

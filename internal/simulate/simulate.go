@@ -34,6 +34,7 @@ const (
 	sameAsTwin         = "same_as_twin"         // and the same as an executor that never runs ahead
 	onlyFinal          = "only_final"           // what an executor tells or stores, but for reports and provisional answers
 	dropsAbortNothing  = "drops_abort_nothing"  // dropped blocks alone make no report miss the log
+	onlyAHint          = "only_a_hint"          // nor does an executor take itself to be behind for them
 	savedWhenFinal     = "saved_when_final"     // a client hears "saved" only of a final slot
 	trueAnswers        = "true_answers"         // a client believes honest answers, and only true ones
 	malformedSkipped   = "malformed_skipped"    // a miscoded or badly signed entry has no outcome

@@ -23,7 +23,7 @@ func noGenesisData() ([]byte, error) { return nil, nil }
 type finalLog struct {
 	*run
 	state     *ledger.State // after the newest final block
-	proposed  map[sig.Hash]*wire.Block
+	proposed  map[sig.Hash]*wire.Proposal
 	undecided map[wire.Slot][]sig.Hash         // the proposed blocks past state
 	shards    map[sig.Hash][]wire.IndexedShard // that storage nodes were sent, by their section's root
 	twins     map[wire.ChainID]*twin
@@ -31,7 +31,7 @@ type finalLog struct {
 
 func newFinalLog(r *run) *finalLog {
 	return &finalLog{
-		run: r, state: ledger.Genesis(r.Network), proposed: map[sig.Hash]*wire.Block{},
+		run: r, state: ledger.Genesis(r.Network), proposed: map[sig.Hash]*wire.Proposal{},
 		undecided: map[wire.Slot][]sig.Hash{}, shards: map[sig.Hash][]wire.IndexedShard{}, twins: map[wire.ChainID]*twin{},
 	}
 }
@@ -48,7 +48,7 @@ func (l *finalLog) overhear(to wire.NodeID, m wire.Message) {
 
 func (l *finalLog) propose(p *wire.Proposal) {
 	if hash, slot := p.Block.Header.Hash(), p.Block.Header.Slot; l.proposed[hash] == nil && slot > l.state.Slot {
-		l.proposed[hash], l.undecided[slot] = &copyOf(p).Block, append(l.undecided[slot], hash)
+		l.proposed[hash], l.undecided[slot] = copyOf(p), append(l.undecided[slot], hash)
 	}
 }
 
@@ -62,11 +62,12 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 	if slot <= l.state.Slot || l.broken() {
 		return
 	}
-	block := l.proposed[hash]
-	if block == nil {
+	proposal := l.proposed[hash]
+	if proposal == nil {
 		l.fail(oneLog, "nobody proposed the block of slot %d", slot)
 		return
 	}
+	block := &proposal.Block
 	l.finalize(slot-1, block.Header.Parent)
 	entry, next, err := ledger.Apply(l.state.Registry(), l.state, block)
 	if l.holds(logRules, err == nil, "slot %d: %v", slot, err); err != nil {
@@ -75,13 +76,13 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 	l.state = next
 	for _, rival := range l.undecided[slot] {
 		if rival != hash {
-			l.drops.count(rival, l.proposed[rival])
+			l.drops.count(rival, &l.proposed[rival].Block)
 		}
 		delete(l.proposed, rival)
 	}
 	delete(l.undecided, slot)
 	for _, chain := range l.honestChains {
-		l.twin(chain).follow(entry)
+		l.twin(chain).follow(entry, proposal.Bases)
 		l.twin(chain).checkEarlyShares()
 	}
 }
@@ -91,10 +92,10 @@ func (l *finalLog) stateAfter(hash sig.Hash) *ledger.State {
 	if hash == l.state.Hash {
 		return l.state
 	}
-	block := l.proposed[hash]
-	if block == nil {
+	if l.proposed[hash] == nil {
 		return nil
 	}
+	block := &l.proposed[hash].Block
 	parent := l.stateAfter(block.Header.Parent)
 	if parent == nil {
 		return nil
@@ -135,7 +136,8 @@ type twin struct {
 	missed  uint64                   // reports
 }
 
-func (t *twin) follow(entry *ledger.Entry) {
+// follow takes the next slot, and the bases on which its reports were signed.
+func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 	slot, registry := entry.Slot(), t.state.Registry()
 	basis := wire.Basis{Block: t.bases[slot-1].Block, Changes: entry.Block.Header.Registry.Changes}
 	if entry.Touches(t.chain) {
@@ -146,6 +148,8 @@ func (t *twin) follow(entry *ledger.Entry) {
 		if admitted := &entry.Block.Body.Reports[i]; admitted.Chain == t.chain {
 			t.holds(sameAsTwin, t.made(admitted), "slot %d admits %+v, but the twin's report is %+v",
 				slot, admitted, t.reports[admitted.Slot])
+			t.holds(logRules, signedOn[i].Final() || signedOn[i] == t.bases[admitted.Slot],
+				"slot %d admits chain %d's report on %v, but the log gives %v", slot, t.chain, signedOn[i], t.bases[admitted.Slot])
 		}
 	}
 	if t.broken() || (!entry.Touches(t.chain) && t.replica.Chain.NextTimer() != slot) {

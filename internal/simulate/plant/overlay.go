@@ -53,7 +53,7 @@ func FastEdits() ([]Edit, error) {
 	return file.Edits, err
 }
 
-// BuildFast writes a simulator with FastEdits to program. Nothing else is ever built with them.
+// BuildFast writes a simulator with FastEdits to program. Only simulators are ever built with them.
 func BuildFast(ctx context.Context, root, program string) error {
 	edits, err := FastEdits()
 	if err != nil {
@@ -64,31 +64,34 @@ func BuildFast(ctx context.Context, root, program string) error {
 
 // build writes an edited command to program.
 func build(ctx context.Context, root string, edits []Edit, command, program string) error {
+	if out, err := goWith(ctx, root, edits, "build", "-o", program, "./cmd/"+command); err != nil {
+		return fmt.Errorf("building %s: %w\n%s", command, err, out)
+	}
+	return nil
+}
+
+// goWith runs a command of the Go tool on the edited source, and returns its output.
+func goWith(ctx context.Context, root string, edits []Edit, verb string, args ...string) ([]byte, error) {
 	files, err := Apply(root, edits)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	dir, err := os.MkdirTemp("", "harborline-overlay-")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer os.RemoveAll(dir)
 	replace := map[string]string{}
 	for file, source := range files {
 		replace[file] = filepath.Join(dir, fmt.Sprintf("%d.go", len(replace)))
 		if err := os.WriteFile(replace[file], []byte(source), 0o600); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	overlay := filepath.Join(dir, "overlay.json")
 	list, err := json.Marshal(map[string]any{"Replace": replace})
 	if err := errors.Join(err, os.WriteFile(overlay, list, 0o600)); err != nil {
-		return err
+		return nil, err
 	}
-	out, err := exec.CommandContext(ctx, "go", "build", "-C", root, "-overlay", overlay, "-o", program,
-		"./cmd/"+command).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("building %s: %w\n%s", command, err, out)
-	}
-	return nil
+	return exec.CommandContext(ctx, "go", append([]string{verb, "-C", root, "-overlay", overlay}, args...)...).CombinedOutput()
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	_ "embed" // for the bugs
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -21,8 +22,11 @@ import (
 //go:embed bugs.toml
 var bugsFile []byte
 
+//go:embed ahead.toml
+var aheadFile []byte
+
 // maxSeeds is how many seeds the simulator gets to catch a bug.
-const maxSeeds = 200
+const maxSeeds = 500
 
 // baseWorkload ends within its traffic table, so that a bug may add keys to that as well as faults.
 const baseWorkload = `
@@ -39,7 +43,10 @@ failing_share = 0.2
 type Bug struct {
 	Name string `toml:"name"`
 	Edit
+	Also   []Edit   `toml:"also"` // further edits that the bug takes
 	Checks []string `toml:"checks"`
+	// Test is set for a bug that the simulator cannot see. It names a package, and Checks then names tests of it.
+	Test string `toml:"test"`
 	// Lies are edits of other files that make real nodes tell the lie which the bug lets through.
 	Lies []Edit `toml:"lie"`
 	// Workload completes the one that shows the bug on real processes, unless WhyNoWorkload says that none can.
@@ -49,16 +56,36 @@ type Bug struct {
 
 // Bugs lists them all.
 func Bugs() ([]Bug, error) {
-	var file struct {
+	var file, ahead struct {
 		Bugs []Bug `toml:"bug"`
 	}
-	err := tomlfile.Decode("bugs.toml", bugsFile, &file)
-	return file.Bugs, err
+	err := errors.Join(tomlfile.Decode("bugs.toml", bugsFile, &file), tomlfile.Decode("ahead.toml", aheadFile, &ahead))
+	for i := range ahead.Bugs {
+		ahead.Bugs[i].WhyNoWorkload = "no workload forges a proposal, or drops a chosen block"
+	}
+	return append(file.Bugs, ahead.Bugs...), err
+}
+
+// Edits lists all that the bug changes.
+func (b *Bug) Edits() []Edit { return append([]Edit{b.Edit}, b.Also...) }
+
+// RunTest is Simulate for a bug that has a Test.
+func (b *Bug) RunTest(ctx context.Context, root, _ string) (string, error) {
+	names := strings.Join(b.Checks, "|")
+	out, err := goWith(ctx, root, b.Edits(), "test", "-run", "^("+names+")$", b.Test)
+	if found := regexp.MustCompile(`--- FAIL: (` + names + `) `).FindSubmatch(out); found != nil {
+		return fmt.Sprintf("%s failed", found[1]), nil
+	}
+	return "", errors.Join(fmt.Errorf("none of %v failed:\n%s", b.Checks, out), err)
 }
 
 // Simulate returns what the simulator says of the bug, or an error if it misses it. dir takes the build.
 func (b *Bug) Simulate(ctx context.Context, root, dir string) (string, error) {
-	out, err := run(ctx, root, dir, []Edit{b.Edit}, "harborline-sim",
+	fast, err := FastEdits()
+	if err != nil {
+		return "", err
+	}
+	out, err := run(ctx, root, dir, append(b.Edits(), fast...), "harborline-sim",
 		"sweep", "--seeds", fmt.Sprint(maxSeeds), "--until", strings.Join(b.Checks, ","))
 	if err != nil {
 		return "", err
@@ -77,7 +104,7 @@ func (b *Bug) Bench(ctx context.Context, root, dir string) (string, error) {
 	if err := os.WriteFile(workload, []byte(baseWorkload+b.Workload), 0o600); err != nil {
 		return "", err
 	}
-	out, err := run(ctx, root, dir, append([]Edit{b.Edit}, b.Lies...), "harborline-bench",
+	out, err := run(ctx, root, dir, append(b.Edits(), b.Lies...), "harborline-bench",
 		"run", workload, "--json", "--dir", dir)
 	if err != nil {
 		return "", err

@@ -14,7 +14,7 @@ func TestEveryBugStillFitsItsFile(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, bugs)
 	for _, bug := range bugs {
-		_, err := plant.Apply("../../..", append(bug.Lies, bug.Edit))
+		_, err := plant.Apply("../../..", append(bug.Edits(), bug.Lies...))
 		require.NoError(t, err, bug.Name)
 		require.NotEqual(t, bug.Workload == "", bug.WhyNoWorkload == "", bug.Name)
 	}
