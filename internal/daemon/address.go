@@ -23,8 +23,8 @@ func refuseCopy(ctx context.Context, f *layout.Folder) error {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	if transport.DialSelf(ctx, f.Network, f.Self, f.Key) == nil {
-		return fmt.Errorf("%s is running already at %s, from another copy of %s: stop that one first",
-			f.Network.Name(f.Self), f.Network.Member(f.Self).Address, f.Dir)
+		return fmt.Errorf("%s is running already at %s, from a copy of this folder: stop that one first",
+			f.Network.Name(f.Self), f.Network.Member(f.Self).Address)
 	}
 	return nil
 }
