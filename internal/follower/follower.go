@@ -69,6 +69,7 @@ type Follower struct {
 	gap    time.Duration // between slots, on average since the delivery before
 
 	rotation rotation
+	repeats  repeats
 
 	wake      wire.Slot // wanted by the caller
 	expecting bool
@@ -168,10 +169,14 @@ func (f *Follower) Skip(after wire.Slot) {
 
 // Receive takes a ProvenSlice message from any node.
 func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
-	if from.Role != wire.RoleSequencer || p.Topic != f.opts.Topic || p.Header.Slot <= f.head {
+	if from.Role != wire.RoleSequencer || p.Topic != f.opts.Topic {
 		return
 	}
 	switch {
+	case p.Header.Slot <= f.head:
+		if f.cfg.Now().Sub(f.time.Std()) > farBehind {
+			f.repeats.note()
+		}
 	case f.paused && f.unacked >= wire.FollowWindow:
 		f.dropped = true
 	case p.Slice.Prev > f.head ||
@@ -211,12 +216,16 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	f.settleRivalry(from)
 	age := now.Sub(f.time.Std())
 	f.leastAge = min(f.leastAge, age)
+	if age < behindAfter {
+		f.repeats = repeats{}
+	}
+	staying := now.Sub(f.repeats.movedAt).Abs() < f.repeats.stay()
 	f.opts.Deliver(p)
 	f.arm()
 	switch {
 	case f.paused:
 		f.leastAge, f.pacedAt = unknownAge, time.Time{} // the delay is the caller's own
-	case age-f.leastAge > staleAfter+2*f.reach || !f.gains(now, age) || f.drops > mostDropCost:
+	case !staying && (age-f.leastAge > staleAfter+2*f.reach || !f.gains(now, age) || f.drops > mostDropCost):
 		f.move()
 	case f.goesNearer(now):
 	case f.unacked >= wire.FollowWindow/2 || now.Sub(f.renewed) >= renewEvery:
@@ -240,6 +249,7 @@ func (f *Follower) gains(now time.Time, age time.Duration) bool {
 const unknownAge = time.Duration(1 << 62)
 
 func (f *Follower) move() {
+	f.repeats.moved(f.cfg.Now())
 	f.leave()
 	// A random step keeps the replicas of a chain from gathering on the one sequencer after a dead one.
 	if n := f.cfg.Network.Sequencers().Size(); n > 1 {
@@ -276,11 +286,11 @@ func (f *Follower) renew(restart bool) {
 func (f *Follower) due() time.Time {
 	switch {
 	case f.expecting && f.probed:
-		return f.heard.Add(f.patience*3/4 + f.reach)
+		return f.heard.Add(f.patience*3/4 + f.reach + f.repeats.stay()/4)
 	case f.expecting:
 		return f.heard.Add(f.patience*3/4 + f.reach/2)
 	case f.probed:
-		return f.heard.Add(idlePatience + f.reach)
+		return f.heard.Add(idlePatience + f.reach + f.repeats.stay()/4)
 	case f.opts.Topic != wire.Overview && !f.lazy:
 		return f.heard.Add(probeChainEvery)
 	default:

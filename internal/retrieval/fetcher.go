@@ -18,10 +18,8 @@ import (
 )
 
 const (
-	// maxFlightBytes bounds the sections being fetched at once; later wants wait their turn. It allows 200 MB/s
-	// over a round trip of 80 ms. Each want counts for wantOverhead more, which bounds their number.
-	maxFlightBytes = 16 << 20
-	wantOverhead   = 1 << 10
+	// Each want counts in the window for wantOverhead more than its bytes, which bounds their number.
+	wantOverhead = 1 << 10
 	// groupBytes ends a group: the wants that go to the same nodes in one message each, or to one Work.
 	groupBytes = 512 << 10
 	// While the nodes each owe fullRequests answers, wants wait until they fill a group, or for gatherFor. So the slower
@@ -29,7 +27,10 @@ const (
 	fullRequests, gatherFor = 2, 250 * time.Millisecond
 )
 
-// A want that no node could serve rests.
+// A want that no node could serve rests. After its first promptRests it goes to the front of the queue, since
+// later slots wait for it.
+const promptRests = 3
+
 var restPause = timing.Backoff{Least: 10 * time.Millisecond, Most: 500 * time.Millisecond}
 
 // Fetcher is the part of a core that gets sections from the storage nodes. It never gives up on a want, and a want
@@ -48,6 +49,9 @@ type Fetcher struct {
 	stepDue  bool
 	gather   node.Timer // set while wants wait for more to join them
 	gathered bool       // they have waited long enough
+	window   window     // zero until the first step
+	paused   bool
+	fetched  uint64
 
 	flightBytes, waitingWants prometheus.Gauge
 	fetchedBytes              prometheus.Counter
@@ -67,6 +71,7 @@ type Want struct {
 
 // attempt is one pass of a want over the storage nodes.
 type attempt struct {
+	began      time.Time
 	asked      wire.MemberSet
 	given      wire.MemberSet // the nodes whose shards it has had
 	awaited    int            // answers that are relied on
@@ -136,6 +141,20 @@ func (w *Want) Cancel() {
 	w.fetcher.ground(w)
 }
 
+// Unserved reports whether the want has been to all the storage nodes in vain, and is not merely waiting its turn.
+func (w *Want) Unserved() bool { return w.done != nil && w.rests > 0 }
+
+// Pause stops or resumes the start of further wants, to leave the link to something else.
+func (f *Fetcher) Pause(paused bool) {
+	if f.paused && !paused {
+		f.stepSoon()
+	}
+	f.paused = paused
+}
+
+// Fetched is the bytes of all the sections that it has handed over.
+func (f *Fetcher) Fetched() uint64 { return f.fetched }
+
 func (w *Want) cost() int { return int(w.ref.Length) + wantOverhead }
 
 func (f *Fetcher) enqueue(w *Want) {
@@ -170,10 +189,13 @@ func (f *Fetcher) stepSoon() {
 
 func (f *Fetcher) step() {
 	f.noteSources()
-	for starts := f.mayStart(); starts && len(f.waiting) > 0 && f.flight < maxFlightBytes; {
+	if f.window.bytes == 0 {
+		f.window = newWindow(f.cfg.Reach(f.cfg.Network.Storage()))
+	}
+	for starts := f.mayStart(); starts && len(f.waiting) > 0 && f.flight < f.window.bytes; {
 		w := f.waiting[0]
 		if f.waiting[0], f.waiting = nil, f.waiting[1:]; w.done != nil {
-			w.attempt = new(attempt)
+			w.attempt = &attempt{began: f.cfg.Now()}
 			f.flight += w.cost()
 			f.touch(w)
 		}
@@ -203,7 +225,7 @@ func (f *Fetcher) step() {
 
 // mayStart reports whether the waiting wants are worth their requests now, and otherwise makes sure of a later step.
 func (f *Fetcher) mayStart() bool {
-	if len(f.waiting) == 0 || f.flight >= maxFlightBytes {
+	if len(f.waiting) == 0 || f.flight >= f.window.bytes || f.paused {
 		return false
 	}
 	coding := f.waiting[0].coding
@@ -253,14 +275,23 @@ func groupOf(wants []*Want) (n int) {
 // late answers.
 func (f *Fetcher) restAndRetry(w *Want) {
 	a := w.attempt
-	if a.resting = true; f.flight >= maxFlightBytes/2 {
+	if a.spare > 0 { // the answers may be stuck in a link that has become slow
+		f.window.shrink(w.cost())
+	}
+	if a.resting = true; f.flight >= f.window.bytes/2 {
 		f.ground(w)
 	}
 	f.cfg.After(restPause.Pause(w.rests), func() {
-		if a.resting = false; !a.rebuilding {
-			f.ground(w)
-			f.enqueue(w)
+		if a.resting = false; a.rebuilding {
+			return
 		}
+		f.ground(w)
+		if w.rests > promptRests {
+			f.enqueue(w)
+			return
+		}
+		f.waiting = slices.Insert(f.waiting, 0, w)
+		f.stepSoon()
 	})
 	w.rests++
 }
@@ -304,6 +335,10 @@ func (f *Fetcher) conclude(job *rebuildJob) {
 		f.caughtLying(a.from[i])
 	}
 	if job.rebuilt.Settled {
+		if a.spare == 0 {
+			f.window.observe(w.cost(), f.cfg.Now().Sub(a.began), len(f.waiting) > 0 && !f.paused)
+		}
+		f.fetched += uint64(w.ref.Length)
 		done := w.done
 		w.Cancel()
 		f.fetchedBytes.Add(float64(w.ref.Length))

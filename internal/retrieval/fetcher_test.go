@@ -198,3 +198,34 @@ func TestCatchingUpOverSlowAndLossyLinks(t *testing.T) {
 	r.want(300, 10_000)
 	r.drain()
 }
+
+func TestANarrowLinkCarriesLittleTwice(t *testing.T) {
+	const total = 24 << 20
+	for _, size := range []int{20_000, 2 << 20} {
+		for _, delay := range []time.Duration{200 * time.Microsecond, 40 * time.Millisecond} {
+			for _, bandwidth := range []int{125_000, 2_500_000} {
+				r := newRig(t)
+				n := r.Node(network.Executors(1).Nodes[0])
+				r.Conditions.Delay, n.Bandwidth, r.conduct[3] = delay, bandwidth, silent
+				r.want(total/size, size)
+				require.True(t, r.RunUntil(time.Hour, func() bool { return r.open == 0 }))
+				took := r.Elapsed().Seconds()
+				r.Run(time.Hour)
+				t.Logf("sections of %d, %s, %d a second: %.2f times the bytes, %.2f times the time",
+					size, delay, bandwidth, float64(n.Received)/total, took*float64(bandwidth)/total)
+				require.Less(t, n.Received, 2*total)
+				require.Less(t, took, 1+2*total/float64(bandwidth))
+			}
+		}
+	}
+}
+
+func TestLargeWantsGoOnSoonAfterAnOutage(t *testing.T) {
+	r := newRig(t)
+	n := r.Node(network.Executors(1).Nodes[0])
+	n.Isolated = true
+	r.want(20, 1<<20)
+	r.Run(30 * time.Second)
+	n.Isolated = false
+	require.Less(t, r.drain(), time.Second)
+}

@@ -1,6 +1,8 @@
 package retrieval
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/dispersal"
@@ -8,20 +10,24 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// forgetAfter is how long an overdue request is remembered, so that a late answer is still used and measured.
-const forgetAfter = 2 * maxPatience
+// An overdue request counts as unanswered for writeOffAfter. It is remembered for forgetAfter more, and 16 times what
+// it was waited for, so that a late answer is still used and measured.
+const writeOffAfter, forgetAfter = 2 * maxPatience, 10 * time.Second
 
 // request is an AskShards that has not been answered.
 type request struct {
-	source *source
-	asks   []ask
-	bytes  int
-	sent   time.Time
-	timer  node.Timer
+	source   *source
+	asks     []ask
+	bytes    int
+	flight   int // of the fetcher when it was sent: about what crosses the link before its answer is whole
+	sent     time.Time
+	pingedAt time.Time // its node, last
+	timer    node.Timer
 	// relied says that the attempts count on the answer. They never count on a probe, nor on an overdue answer.
-	relied  bool
-	probe   bool
-	overdue bool
+	relied     bool
+	probe      bool
+	overdue    bool
+	writtenOff bool
 }
 
 type ask struct {
@@ -78,28 +84,70 @@ func (f *Fetcher) send(r *request) {
 	for i, a := range r.asks {
 		m.Sections[i] = wire.SectionName{Batch: a.want.batch, Chain: a.want.ref.Chain}
 	}
-	id := m.Request
-	f.requests[id], r.sent = r, f.cfg.Now()
+	f.requests[m.Request] = r
+	r.sent, r.flight = f.cfg.Now(), f.flight
 	r.source.unanswered++
 	if r.source.owed += r.bytes; r.probe {
 		r.source.suspect(r.sent) // until it answers
 	}
-	sources := f.sources[r.asks[0].want.coding.Group]
-	r.timer = f.cfg.After(sources.patience(f.cfg.RoundTrip(r.source.id)), func() {
-		r.overdue = true
-		r.source.suspect(f.cfg.Now())
-		f.setbacks.WithLabelValues("silent").Inc()
-		f.release(r)
-		r.timer = f.cfg.After(forgetAfter, func() { f.forget(id) })
-	})
+	f.await(m.Request, r)
 	f.cfg.Send(m, r.source.id)
 }
 
-func (f *Fetcher) forget(id uint64) {
-	f.requests[id].source.unanswered--
-	delete(f.requests, id)
+// await gives up on a request once it is overdue. Waiting cannot tell a slow link from a dead node, so it allows for
+// the bytes in flight only while the node answers pings, which do not queue behind its shards.
+func (f *Fetcher) await(id uint64, r *request) {
+	sources, now, s := f.sources[r.asks[0].want.coding.Group], f.cfg.Now(), r.source
+	patience, waited := sources.patience(f.cfg.RoundTrip(s.id)), now.Sub(r.sent).Abs()
+	left := patience + sources.transferTime(r.flight) - waited
+	dead := s.heardAt.Before(r.pingedAt) && now.Sub(r.pingedAt) >= patience
+	if left > 0 && !dead {
+		if waited >= patience && !s.heardAt.Before(r.pingedAt) {
+			f.ping(r, now)
+		}
+		r.timer = f.cfg.After(min(left, patience), func() { f.await(id, r) })
+		return
+	}
+	if !r.pingedAt.IsZero() && !dead {
+		s.perMiB = min(4*cmp.Or(s.perMiB, firstPerMiB), maxPerMiB)
+	}
+	r.overdue = true
+	s.suspect(now)
+	f.setbacks.WithLabelValues("silent").Inc()
+	f.release(r)
+	r.timer = f.cfg.After(writeOffAfter, func() {
+		f.writeOff(r)
+		r.timer = f.cfg.After(forgetAfter+16*waited, func() { delete(f.requests, id) })
+	})
+}
+
+// writeOff stops counting a request among its node's unanswered ones.
+func (f *Fetcher) writeOff(r *request) {
+	if !r.writtenOff {
+		r.writtenOff = true
+		r.source.unanswered--
+	}
 	if len(f.waiting) > 0 {
 		f.stepSoon()
+	}
+}
+
+// ping asks a request's node for nothing, unless that was just done. Its number is the time, in microseconds.
+func (f *Fetcher) ping(r *request, now time.Time) {
+	s := r.source
+	if now.Sub(s.pingedAt).Abs() >= minPatience {
+		s.pingedAt = now
+		f.cfg.Send(&wire.AskShards{Request: uint64(now.UnixMicro())}, s.id)
+	}
+	r.pingedAt = s.pingedAt
+}
+
+func (f *Fetcher) takePong(from wire.NodeID, sent time.Time) {
+	now := f.cfg.Now()
+	for _, s := range slices.Concat(f.sources...) {
+		if took := now.Sub(sent); s.id == from && took >= 0 && took < forgetAfter {
+			s.heardAt, s.roundTrip = now, max(s.roundTrip, took)
+		}
 	}
 }
 
@@ -120,14 +168,19 @@ func (f *Fetcher) release(r *request) {
 // Receive takes a Shards message from any node.
 func (f *Fetcher) Receive(from wire.NodeID, m *wire.Shards) {
 	r := f.requests[m.Request]
+	if r == nil && len(m.Answers) == 0 {
+		f.takePong(from, time.UnixMicro(int64(m.Request)))
+	}
 	if r == nil || r.source.id != from {
 		return
 	}
-	f.forget(m.Request)
+	delete(f.requests, m.Request)
+	f.writeOff(r)
 	r.timer.Cancel()
 	f.release(r)
 	now, s := f.cfg.Now(), r.source
-	s.measure(now.Sub(r.sent))
+	s.heardAt = now
+	s.measure(now.Sub(r.sent), r.flight)
 	if len(m.Answers) != len(r.asks) {
 		f.caughtLying(s)
 		return

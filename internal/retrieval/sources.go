@@ -11,10 +11,12 @@ import (
 
 const (
 	// Patience is how long a request may go unanswered before others are asked too. It follows the measured
-	// round trip, within these bounds.
+	// round trip, within these bounds. The time that the bytes in flight need comes on top, and has no bound.
 	firstPatience = 50 * time.Millisecond
 	minPatience   = 10 * time.Millisecond
 	maxPatience   = 2 * time.Second
+	// firstPerMiB is assumed of a link that is not measured. A live node that is overdue makes that longer, up to maxPerMiB.
+	firstPerMiB, maxPerMiB = time.Second, time.Minute
 	// maxStrikes are enough for the longest pause before a probe.
 	maxStrikes = 7
 )
@@ -24,16 +26,23 @@ var probePause = timing.Backoff{Least: 100 * time.Millisecond, Most: 6400 * time
 
 // source is what a Fetcher remembers of a storage node.
 type source struct {
-	id         wire.NodeID
-	index      uint8         // in its storage group
-	roundTrip  time.Duration // smoothed; zero until measured
-	owed       int           // bytes of sections asked of it and not yet answered
-	unanswered int           // requests, overdue or not
-	strikes    int           // above zero it is a suspect, and is relied on only for want of others
-	probeAt    time.Time
+	id                wire.NodeID
+	index             uint8         // in its storage group
+	roundTrip         time.Duration // smoothed; zero until measured
+	perMiB            time.Duration // what its last large answer took, for each MiB in flight; zero until measured
+	owed              int           // bytes of sections asked of it and not yet answered
+	unanswered        int           // requests, overdue or not
+	strikes           int           // above zero it is a suspect, and is relied on only for want of others
+	probeAt           time.Time
+	pingedAt, heardAt time.Time
 }
 
-func (s *source) measure(roundTrip time.Duration) {
+func (s *source) measure(roundTrip time.Duration, flight int) {
+	// With little in flight the time is mostly the round trip, and so only an upper bound.
+	perMiB := max(roundTrip/time.Duration(flight>>10+1)<<10, 1)
+	if flight >= minFlightBytes || perMiB < cmp.Or(s.perMiB, firstPerMiB) {
+		s.perMiB = perMiB
+	}
 	if s.roundTrip == 0 {
 		s.roundTrip = roundTrip
 	}
@@ -54,20 +63,34 @@ func (s *source) strike(now time.Time, strikes int) {
 
 type sources []*source
 
-// patience follows the median, which a few slow or lying nodes cannot move. It is never under the link's own round
-// trip.
-func (all sources) patience(link time.Duration) time.Duration {
+// median is of the nodes that have a measurement, or zero. A few slow or lying nodes cannot move it.
+func (all sources) median(of func(*source) time.Duration) time.Duration {
 	measured := make([]time.Duration, 0, 16)
 	for _, s := range all {
-		if s.roundTrip > 0 {
-			measured = append(measured, s.roundTrip)
+		if of(s) > 0 {
+			measured = append(measured, of(s))
 		}
 	}
 	if len(measured) == 0 {
-		return firstPatience + link
+		return 0
 	}
 	slices.Sort(measured)
-	return min(minPatience+max(2*measured[(len(measured)-1)/2], link), maxPatience)
+	return measured[(len(measured)-1)/2]
+}
+
+// patience is never under the link's own round trip.
+func (all sources) patience(link time.Duration) time.Duration {
+	usual := all.median(func(s *source) time.Duration { return s.roundTrip })
+	if usual == 0 {
+		return firstPatience + link
+	}
+	return min(minPatience+max(2*usual, link), maxPatience)
+}
+
+// transferTime is twice what so many bytes in flight should take.
+func (all sources) transferTime(flight int) time.Duration {
+	perMiB := cmp.Or(all.median(func(s *source) time.Duration { return s.perMiB }), firstPerMiB)
+	return 2 * (perMiB >> 10) * time.Duration(flight>>10)
 }
 
 // full reports whether too few nodes are free to serve another want.

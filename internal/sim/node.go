@@ -37,15 +37,18 @@ type Node struct {
 	Jump     time.Duration // added to its wall clock alone, as when that is set
 	WorkTime time.Duration // if set, takes the place of the world's
 	Isolated bool          // no message leaves or reaches it
+	// Bandwidth limits the bytes a second that reach it, unless it is zero. Received counts them.
+	Bandwidth, Received int
 	// Archiving is given to the core when it starts.
 	Archiving node.Archiving
 	// DiskFault can fail any file operation.
 	DiskFault func(errorfs.Op) error
 
-	world *World
-	start node.Start
-	life  *life
-	boots int
+	world    *World
+	start    node.Start
+	life     *life
+	boots    int
+	downlink downlink
 }
 
 // Add puts a node with a new disk on a seat, and does not start it. Several on one seat are twins: they share a

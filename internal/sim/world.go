@@ -163,14 +163,17 @@ func (w *World) transmit(from, to *Node, data []byte, lazy bool) {
 	if w.Distance != nil {
 		delay += w.Distance(from, to)
 	}
-	if link := (link{from, to, lazy, wire.IsBulk(m)}); w.Chance(w.Conditions.Reorder) {
+	link := link{from, to, lazy, wire.IsBulk(m)}
+	if w.Chance(w.Conditions.Reorder) {
 		w.Harm.Reordered++
 		delay += w.Upto(20 * time.Millisecond)
 	} else {
 		w.arrival[link] = max(w.arrival[link], w.elapsed+delay)
 		delay = w.arrival[link] - w.elapsed
 	}
-	w.After(delay, func() { to.arrive(from.ID, m, lazy || node.AlwaysLazy(from.ID.Role, to.ID.Role)) })
+	w.After(delay, func() {
+		w.receive(link, len(data), func() { to.arrive(from.ID, m, lazy || node.AlwaysLazy(from.ID.Role, to.ID.Role)) })
+	})
 }
 
 func (w *World) delay(from, to wire.NodeID) time.Duration {

@@ -35,8 +35,6 @@ type repairs struct {
 
 	paidUntil time.Time // the budget is spent up to here
 	waking    bool
-	// When a repair last finished, and the latest start among those that have.
-	finished, finishedStart time.Time
 }
 
 type repair struct {
@@ -157,7 +155,6 @@ func later(a, b time.Time) time.Time {
 func (n *Node) finishRepair(job *repair) {
 	r := &n.repairs
 	r.end(job)
-	r.finished, r.finishedStart = n.cfg.Now(), later(r.finishedStart, job.started)
 	if n.adopt(job.debt) == nil {
 		b := &batch{label: label{Root: job.root, contents: contents{Slot: job.slot, Signed: job.lost}}}
 		n.keep(b, encodeRecord(&b.label, job.header.Sections, job.pieces), func() {
@@ -184,14 +181,14 @@ func (r *repairs) end(job *repair) {
 }
 
 // reviewRepairs ends the repairs that are needless or in the way, and asks for the headers that others lack. An
-// old repair is stuck, and not just on a slow link, if a later one has finished or none does.
+// old repair is stuck, and not just on a slow link, if it has no header or no node could serve one of its sections.
 func (n *Node) reviewRepairs() {
 	r, now := &n.repairs, n.cfg.Now()
 	blocked := r.crowded() && len(r.queue) > 0
 	var slots []wire.Slot
 	for _, job := range slices.Clone(r.active) {
 		stuck := now.Sub(job.started) > stuckAfter &&
-			(job.started.Before(r.finishedStart) || now.Sub(r.finished) > stuckAfter)
+			(job.header == nil || slices.ContainsFunc(job.wants, (*retrieval.Want).Unserved))
 		if n.adopt(job.debt) != nil || (blocked && stuck) {
 			r.end(job)
 		} else if job.header == nil && n.standing.placed {

@@ -217,3 +217,19 @@ func TestWorkResumesAfterALongTimeBelowQuorumAndARestartOfAll(t *testing.T) {
 	require.NotZero(t, b.slot)
 	r.readBack(0, 1, 2, 3)
 }
+
+func TestRepairOverANarrowLinkFetchesLittleTwice(t *testing.T) {
+	r := newRig(t, 1)
+	const batches, size, bandwidth = 160, 256 << 10, 2_500_000 // more than is repaired at once
+	for range batches {
+		r.send(r.seal(size), span(0, 9)...)
+		r.Run(10 * time.Millisecond)
+	}
+	r.Run(200 * time.Millisecond)
+	n := r.nodes[0]
+	n.Wipe()
+	n.Bandwidth, n.Received = bandwidth, 0
+	require.NoError(t, n.Start())
+	r.awaitReady(time.Second*batches*size/bandwidth*3/2, 0)
+	require.Less(t, n.Received, batches*size*5/4)
+}

@@ -48,7 +48,9 @@ func IsBulk(m Message) bool {
 		return len(m.Blocks) > 4
 	case *SpanShare: // a short one is most likely for a live watcher
 		return len(m.Data) > ShortSpanBytes
-	case *History, *Shards, *SnapshotPart, *Records, *FoundSlices:
+	case *Shards: // an empty one answers a ping
+		return len(m.Answers) > 0
+	case *History, *SnapshotPart, *Records, *FoundSlices:
 		return true
 	}
 	return false

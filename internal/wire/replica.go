@@ -48,6 +48,7 @@ type Snapshot struct {
 }
 
 // AskSnapshotPart asks for one part of an offered snapshot, which stays on offer while it is being asked for.
+// An Index past the last is a marker. Its answer has no Data, and follows the parts that were asked for before it.
 type AskSnapshotPart struct {
 	Slot  Slot
 	Index uint32
@@ -60,10 +61,11 @@ type SnapshotPart struct {
 }
 
 // AskRecords asks for the records of the slots up to Until, newest first. The executor picks how many, and Offset is
-// how many bytes of those the asker has.
+// how many bytes of those the asker has. It wants Length more.
 type AskRecords struct {
 	Until  Slot
 	Offset uint64
+	Length uint32
 }
 
 // Records answers AskRecords. It has no Data if the executor keeps nothing that old. Each record commits to the
@@ -71,13 +73,14 @@ type AskRecords struct {
 type Records struct {
 	AskRecords
 	Data []byte
-	More bool // Data ends in the middle of a record
+	More bool // the executor picked more than this
 }
 
 // Code implements codec.Value.
 func (a *AskRecords) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Until)
 	codec.Uint(c, &a.Offset)
+	codec.Uint(c, &a.Length)
 }
 
 // Code implements codec.Value.

@@ -7,16 +7,21 @@ import (
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/retrieval"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
 const (
-	// exportPartBytes is the most in one wire.Records. Only an export with a very large slot takes several.
-	exportPartBytes = 8 << 20
+	// An export comes in pieces, whose length follows the link so that each takes about pieceTime and a round trip.
+	minPieceBytes, firstPieceBytes, maxPieceBytes = 4 << 10, 64 << 10, 8 << 20
+	pieceTime                                     = 200 * time.Millisecond
 	// A backfill moves to the next peer after a silence of recentTimeout, or of oldTimeout where the peer may have
-	// to read its archive. It rests for backfillRest once each peer has failed it twice in a row.
-	recentTimeout, oldTimeout = 2 * askEvery, 10 * time.Second
+	// to read its archive; both grow with what pieces take. It rests for backfillRest once each peer has failed it
+	// twice in a row.
+	recentTimeout, oldTimeout = time.Second, 10 * time.Second
 	backfillRest              = time.Minute
+	// It also moves on from a peer whose export has taken firstAllowance, which then doubles in case the link is slow.
+	firstAllowance, maxAllowance = 30 * time.Second, time.Hour
 	// replayRest follows a replay that failed.
 	replayRest = 10 * time.Minute
 )
@@ -35,6 +40,11 @@ type backfill struct {
 	peer     uint8
 	failures int
 	restedAt time.Time
+
+	length           int             // of the next piece
+	took             timing.Estimate // for a piece
+	allowance        time.Duration
+	beganAt, askedAt time.Time // of the export, and of the piece
 
 	upTo    history.Mark     // where the newest gap ends, once that has been read
 	asked   *wire.AskRecords // and not answered yet
@@ -115,17 +125,39 @@ func (b *backfill) askRecords() {
 	if b.peer == b.cfg.Self.Index {
 		b.nextPeer()
 	}
-	asked, timeout := &wire.AskRecords{Until: b.upTo.Slot, Offset: uint64(len(b.export))}, oldTimeout
-	b.asked = asked
+	asked := &wire.AskRecords{Until: b.upTo.Slot, Offset: uint64(len(b.export)), Length: uint32(b.length)}
+	b.asked, b.askedAt = asked, b.cfg.Now()
+	if asked.Offset == 0 {
+		b.beganAt = b.askedAt
+	}
+	peer, timeout := committee(b.cfg).Nodes[b.peer], oldTimeout
 	if b.backfilling() {
 		timeout = recentTimeout
 	}
-	b.cfg.Send(asked, committee(b.cfg).Nodes[b.peer])
-	b.cfg.After(timeout, func() {
+	b.cfg.Send(asked, peer)
+	b.cfg.After(timeout+2*(min(b.took.Mean(), oldTimeout)+b.cfg.RoundTrip(peer)), func() {
 		if b.asked == asked {
+			b.length = max(min(b.length, firstPieceBytes)/2, minPieceBytes)
 			b.failExport()
 		}
 	})
+}
+
+// askNextPiece follows a piece that was not the last.
+func (b *backfill) askNextPiece() {
+	now := b.cfg.Now()
+	took := now.Sub(b.askedAt)
+	b.took.Observe(took)
+	if target := pieceTime + 2*b.cfg.RoundTrip(committee(b.cfg).Nodes[b.peer]); took < target {
+		b.length = min(2*b.length, maxPieceBytes)
+	} else if took > 2*target {
+		b.length = max(b.length/2, minPieceBytes)
+	}
+	if now.Sub(b.beganAt) > b.allowance {
+		b.allowance, b.export = min(2*b.allowance, maxAllowance), nil
+		b.nextPeer()
+	}
+	b.fill()
 }
 
 func (b *backfill) failExport() {
@@ -144,13 +176,13 @@ func (b *backfill) takeRecords(from wire.NodeID, m *wire.Records) {
 	if b.asked == nil || from.Index != b.peer || m.AskRecords != *b.asked {
 		return
 	}
-	if len(m.Data) == 0 || (m.More && len(m.Data) != exportPartBytes) || len(b.export)+len(m.Data) > maxUnvouchedBytes {
+	if len(m.Data) == 0 || (m.More && len(m.Data) != int(m.Length)) || len(b.export)+len(m.Data) > maxUnvouchedBytes {
 		b.failExport()
 		return
 	}
 	b.asked, b.export = nil, append(b.export, m.Data...)
 	if m.More {
-		b.fill()
+		b.askNextPiece()
 		return
 	}
 	export, upTo := b.export, b.upTo

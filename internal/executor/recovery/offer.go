@@ -20,6 +20,11 @@ type offer struct {
 	parts   []checkpoint.Part
 	reading int  // parts
 	serving bool // records are being read
+
+	// The export that the peer is fetching piece by piece.
+	export      []byte
+	exportUntil wire.Slot
+	exportUsed  bool // since the last chores
 }
 
 func (o *offer) offerSnapshot() {
@@ -36,12 +41,18 @@ func (o *offer) offerSnapshot() {
 }
 
 func (o *offer) servePart(m *wire.AskSnapshotPart) {
-	if int(m.Index) >= len(o.parts) || o.series.End().Slot != m.Slot || o.reading >= partsInFlight {
+	if o.series == nil || o.series.End().Slot != m.Slot || o.reading >= partsInFlight {
 		return
 	}
 	d, answer := o.disk, &wire.SnapshotPart{AskSnapshotPart: *m}
-	saved, part := o.series, o.parts[m.Index]
 	d.keepUntil = d.cfg.Now().Add(offerLife)
+	if int(m.Index) >= len(o.parts) {
+		if o.reading == 0 {
+			d.cfg.Send(answer, o.to)
+		}
+		return
+	}
+	saved, part := o.series, o.parts[m.Index]
 	o.reading++
 	var err error
 	d.cfg.Work(func() { answer.Data, err = saved.Read(part) }, func() {
@@ -59,6 +70,10 @@ func (o *offer) serveRecords(m *wire.AskRecords) {
 	if o.serving || m.Until > d.chain.Final() {
 		return
 	}
+	if m.Until == o.exportUntil && m.Offset > 0 && o.export != nil {
+		o.sendPiece(m)
+		return
+	}
 	unsaved := d.unsaved()
 	var export []byte
 	var err error
@@ -71,9 +86,23 @@ func (o *offer) serveRecords(m *wire.AskRecords) {
 	}, func() {
 		o.serving = false
 		if err == nil {
-			export = export[min(m.Offset, uint64(len(export))):]
-			data := export[:min(len(export), exportPartBytes)]
-			d.cfg.Send(&wire.Records{AskRecords: *m, Data: data, More: len(data) < len(export)}, o.to)
+			o.export, o.exportUntil = export, m.Until
+			o.sendPiece(m)
 		}
 	})
+}
+
+func (o *offer) sendPiece(m *wire.AskRecords) {
+	rest := o.export[min(m.Offset, uint64(len(o.export))):]
+	data := rest[:min(len(rest), int(m.Length), maxPieceBytes)]
+	o.exportUsed = true
+	o.disk.cfg.Send(&wire.Records{AskRecords: *m, Data: data, More: len(data) < len(rest)}, o.to)
+}
+
+// forgetExport frees an export that has not been asked for since the last call.
+func (o *offer) forgetExport() {
+	if !o.exportUsed {
+		o.export = nil
+	}
+	o.exportUsed = false
 }

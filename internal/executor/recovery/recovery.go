@@ -61,8 +61,11 @@ func Open(cfg node.Config, origin replica.Origin, program replica.Program) (*Kee
 	k := &Keeper{
 		cfg:      cfg,
 		disk:     disk{cfg: cfg, past: past, metrics: m, series: saved, after: loaded.Last},
-		transfer: transfer{cfg: cfg, origin: origin, metrics: m, sources: make([]source, len(seats))},
-		backfill: backfill{cfg: cfg, past: past, origin: origin, program: program, metrics: m},
+		transfer: transfer{cfg: cfg, origin: origin, metrics: m, patience: firstPatience, sources: make([]source, len(seats))},
+		backfill: backfill{
+			cfg: cfg, past: past, origin: origin, program: program, metrics: m,
+			length: firstPieceBytes, allowance: firstAllowance,
+		},
 		comparer: comparer{cfg: cfg, metrics: m, peers: make([]peerRoots, len(seats))},
 	}
 	for _, seat := range seats {
@@ -75,7 +78,7 @@ func Open(cfg node.Config, origin replica.Origin, program replica.Program) (*Kee
 func (k *Keeper) Start(chain Chain, fetcher *retrieval.Fetcher) {
 	k.disk.chain, k.transfer.chain = chain, chain
 	k.backfill.chain, k.comparer.chain = chain, chain
-	k.backfill.fetcher = fetcher
+	k.backfill.fetcher, k.transfer.fetcher = fetcher, fetcher
 	k.disk.past.start()
 	k.backfill.fill()
 }
@@ -144,6 +147,9 @@ func (k *Keeper) Chores() {
 	k.disk.review()
 	k.transfer.look()
 	k.tendHistory()
+	for i := range k.offers {
+		k.offers[i].forgetExport()
+	}
 }
 
 func (k *Keeper) tendHistory() {
@@ -156,6 +162,7 @@ func (k *Keeper) EndTurn(now time.Time) {
 	if k.transfer.loaded == nil {
 		k.disk.saveIfDue(k.tendHistory)
 	}
+	k.transfer.fetcher.Pause(k.transfer.needsLink())
 	k.comparer.endTurn(now)
 }
 

@@ -1,12 +1,14 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -16,23 +18,38 @@ const (
 	// maxUnvouchedBytes bounds what a lying peer can make an executor hold. A larger snapshot is fetched only if an
 	// honest peer's is known to be as large.
 	maxUnvouchedBytes = 2 << 30
-	// partsInFlight are asked for or being loaded at once. Only those are in memory beside the state.
-	partsInFlight = 8
-	// A transfer asks again for what is missing every askEvery, and ends after maxSilences of them in a row
-	// without progress.
-	askEvery    = 500 * time.Millisecond
-	maxSilences = 8
-	// shunFor is how long a peer's offers are passed over after one failed.
+	// Up to partsInFlight are asked for or being loaded at once, and only those are in memory beside the state. On a
+	// link where a part takes longer than a tick, leastPartsInFlight are.
+	partsInFlight, leastPartsInFlight = 8, 2
+	// tickEvery is the pace at which a download is looked after.
+	tickEvery = 500 * time.Millisecond
+	// A download ends after firstPatience ticks without a part, or four times the most that a part has taken. That
+	// doubles each time, and counts eight times over while the link may be what is slow.
+	firstPatience, maxPatience = 12, 1200
+	// The log has the link for one tick after firstTurn of them, and then at doubling intervals of up to maxTurnGap.
+	firstTurn, maxTurnGap = 4, 64
+	// The log outpaces a download if one turn brings more than outpaceTicks of the download did.
+	outpaceTicks = 8
+	// usualPartBytes is how much may have crossed the link without showing as a part.
+	usualPartBytes = 1 << 20
+	// shunFor is how long a peer's offers are passed over after one failed, and four times what that took.
 	shunFor = 10 * time.Second
 )
 
-// transfer fetches a peer's snapshot while the executor goes on with the log, so a peer that lies delays nothing.
+// transfer fetches a peer's snapshot. The log's sections would be fetched in vain meanwhile, so they get only short
+// turns on the link. But if a turn shows that the peer leaves most of the link unused, they are held back no longer.
+// So a peer that stalls from the start delays the log by two seconds.
 type transfer struct {
 	cfg     node.Config
 	chain   Chain
 	origin  replica.Origin
+	fetcher *retrieval.Fetcher
 	metrics *metrics
 	sources []source // by seat
+
+	patience int // ticks
+	// bytesPerMicro is the rate of the last download, or zero.
+	bytesPerMicro float64
 
 	askedAt time.Time
 	active  *download
@@ -40,8 +57,8 @@ type transfer struct {
 }
 
 type source struct {
-	shunnedAt time.Time // when its snapshot last failed
-	bytes     uint64    // of the snapshot that it last offered
+	shunnedUntil time.Time
+	bytes        uint64 // of the snapshot that it last offered
 }
 
 type download struct {
@@ -55,11 +72,26 @@ type download struct {
 	parts        map[uint32][]byte // here, and not yet loaded
 	next, loaded uint32            // parts asked for, and in the image
 	bytes        uint64
-	silences     int
+	window       uint32 // parts
+	// marker numbers the markers. The parts before marked were asked for ahead of the first with this number.
+	marker, marked uint32
+	markerPassed   bool // one was answered since the last part
+
+	began    time.Time
+	ticks    int // that were spent waiting for the peer
+	silences int // ticks since the last part
+	turn     logTurn
+}
+
+// logTurn is the log's last turn on the link.
+type logTurn struct {
+	tick       int
+	downloaded uint64 // bytes, when it began
+	toOutpace  uint64 // what the fetcher's count must pass
 }
 
 func (t *transfer) look() {
-	if t.active == nil && t.chain.Behind() && t.cfg.Now().Sub(t.askedAt) >= 2*askEvery {
+	if t.active == nil && t.chain.Behind() && t.cfg.Now().Sub(t.askedAt) >= 2*tickEvery {
 		t.askedAt = t.cfg.Now()
 		t.cfg.Send(&wire.AskSnapshot{}, committee(t.cfg).Nodes...)
 	}
@@ -67,18 +99,51 @@ func (t *transfer) look() {
 
 func (t *transfer) consider(from wire.NodeID, m *wire.Snapshot) {
 	t.sources[from.Index].bytes = m.Bytes
-	effort := t.chain.Replica().Effort
-	quicker := m.Slot > t.chain.Ran() && m.Effort > effort+minSaving && m.Effort-effort-minSaving > m.LoadEffort
-	if t.active != nil || t.loaded != nil || !quicker || !t.chain.Behind() ||
+	if t.active != nil || t.loaded != nil || !t.quicker(m) || !t.chain.Behind() ||
 		!t.plausible(m.Bytes) || m.Parts == 0 ||
-		t.cfg.Now().Sub(t.sources[from.Index].shunnedAt) < shunFor {
+		t.cfg.Now().Before(t.sources[from.Index].shunnedUntil) {
 		return
 	}
 	t.active = &download{
 		from: from, offer: *m, claims: make([]*wire.SignedRoot, committee(t.cfg).Size()),
 		image: checkpoint.NewImage(t.origin.GenesisTable), parts: map[uint32][]byte{},
+		window: leastPartsInFlight, began: t.cfg.Now(),
 	}
-	t.retry(t.active)
+	t.tick(t.active)
+}
+
+// quicker reports whether a snapshot would save time. It counts the link as it was in the last download, or a replica
+// behind a slow one would follow each snapshot with another, for the slots that passed meanwhile.
+func (t *transfer) quicker(m *wire.Snapshot) bool {
+	cost := float64(m.LoadEffort)
+	if t.bytesPerMicro > 0 {
+		cost = max(cost, float64(m.Bytes)/t.bytesPerMicro)
+	}
+	return m.Slot > t.chain.Ran() && float64(m.Effort) > float64(t.chain.Replica().Effort)+minSaving+cost
+}
+
+// needsLink reports whether the log's sections should wait.
+func (t *transfer) needsLink() bool {
+	d := t.active
+	if d == nil {
+		return t.loaded != nil
+	}
+	logsTurn := d.ticks == d.turn.tick && !d.loading
+	return !logsTurn && !t.outpaced(d)
+}
+
+func (t *transfer) outpaced(d *download) bool {
+	return d.turn.tick > 0 && t.fetcher.Fetched() > d.turn.toOutpace
+}
+
+// countTick counts a tick of waiting, and gives the log its turn if that is due.
+func (t *transfer) countTick(d *download) {
+	d.ticks++
+	d.silences++
+	if gap := d.ticks - d.turn.tick; gap > min(max(d.turn.tick, firstTurn), maxTurnGap) {
+		lately := (d.bytes - d.turn.downloaded) * outpaceTicks / uint64(gap)
+		d.turn = logTurn{tick: d.ticks, downloaded: d.bytes, toOutpace: t.fetcher.Fetched() + lately + usualPartBytes}
+	}
 }
 
 // plausible reports whether a snapshot is small, or more peers offer as much than can be lying.
@@ -92,36 +157,49 @@ func (t *transfer) plausible(bytes uint64) bool {
 	return bytes <= maxUnvouchedBytes || vouching > committee(t.cfg).Faults()
 }
 
-func (t *transfer) retry(d *download) {
+// tick asks for no part again, since a slow link cannot be told from a loss by waiting. It sends a marker instead.
+func (t *transfer) tick(d *download) {
 	if t.active != d {
-		return
-	}
-	d.silences++
-	if d.loading {
-		d.silences = 0
-	} else if d.silences > maxSilences {
-		t.abandon(d, errors.New("its parts, or a quorum's signatures of its root, did not come"))
 		return
 	}
 	if d.offer.Slot <= t.chain.Ran() {
 		t.active = nil
 		return
 	}
+	linkHasRoom := d.root == nil || d.markerPassed || t.outpaced(d)
+	if d.silences >= 8*t.patience || (d.silences >= t.patience && linkHasRoom) {
+		t.patience = min(2*t.patience, maxPatience)
+		t.abandon(d, errors.New("its parts, or a quorum's signatures of its root, did not come"))
+		return
+	}
 	if d.root == nil {
 		t.cfg.Send(&wire.AskSignedRoot{Slot: d.offer.Slot}, committee(t.cfg).Nodes...)
+	} else if d.silences > 0 || d.loading { // it also keeps the snapshot on offer
+		d.marked = cmp.Or(d.marked, d.next)
+		t.cfg.Send(&wire.AskSnapshotPart{Slot: d.offer.Slot, Index: d.offer.Parts + d.marker}, d.from)
 	}
-	for i := d.loaded; i < d.next; i++ {
+	if !d.loading {
+		t.countTick(d)
+	}
+	t.cfg.After(tickEvery, func() { t.tick(d) })
+}
+
+// askAgain follows a marker's answer. The parts that it has overtaken are lost.
+func (t *transfer) askAgain(d *download) {
+	for i := d.loaded; i < d.marked; i++ {
 		if d.parts[i] == nil {
 			t.cfg.Send(&wire.AskSnapshotPart{Slot: d.offer.Slot, Index: i}, d.from)
 		}
 	}
-	t.cfg.After(askEvery, func() { t.retry(d) })
+	d.marker, d.marked = d.marker+1, 0
+	d.markerPassed = true
 }
 
 func (t *transfer) abandon(d *download, why error) {
 	t.cfg.Log.Warn("a peer's snapshot is of no use", "peer", d.from.Index, "slot", d.offer.Slot, "error", why)
 	t.metrics.snapshotsFailed.Inc()
-	t.active, t.sources[d.from.Index].shunnedAt = nil, t.cfg.Now()
+	now := t.cfg.Now()
+	t.active, t.sources[d.from.Index].shunnedUntil = nil, now.Add(shunFor+4*now.Sub(d.began))
 }
 
 // vouch counts a peer's root toward the one that the download must have.
@@ -144,15 +222,21 @@ func (t *transfer) vouch(index uint8, m *wire.SignedRoot) {
 }
 
 func (t *transfer) askParts(d *download) {
-	for ; d.next < min(d.offer.Parts, d.loaded+partsInFlight); d.next++ {
+	for ; d.next < min(d.offer.Parts, d.loaded+d.window); d.next++ {
 		t.cfg.Send(&wire.AskSnapshotPart{Slot: d.offer.Slot, Index: d.next}, d.from)
 	}
 }
 
 func (t *transfer) takePart(from wire.NodeID, m *wire.SnapshotPart) {
 	d := t.active
-	if d == nil || from != d.from || m.Slot != d.offer.Slot ||
-		m.Index < d.loaded || m.Index >= d.next || d.parts[m.Index] != nil {
+	if d == nil || from != d.from || m.Slot != d.offer.Slot {
+		return
+	}
+	if m.Index == d.offer.Parts+d.marker {
+		t.askAgain(d)
+		return
+	}
+	if m.Index < d.loaded || m.Index >= d.next || d.parts[m.Index] != nil {
 		return
 	}
 	d.bytes += uint64(len(m.Data))
@@ -160,7 +244,14 @@ func (t *transfer) takePart(from wire.NodeID, m *wire.SnapshotPart) {
 		t.abandon(d, errors.New("its parts are not of the size that was offered"))
 		return
 	}
-	d.parts[m.Index], d.silences = m.Data, 0
+	if d.silences == 0 {
+		d.window = min(d.window+1, partsInFlight)
+	} else if d.silences > 1 {
+		d.window = leastPartsInFlight
+	}
+	t.patience = min(max(t.patience, 4*d.silences), maxPatience)
+	d.parts[m.Index] = m.Data
+	d.silences, d.markerPassed = 0, false
 	t.loadParts(d)
 }
 
@@ -197,6 +288,7 @@ func (t *transfer) loadParts(d *download) {
 			t.abandon(d, err)
 		case loaded != nil:
 			t.active, t.loaded = nil, loaded
+			t.bytesPerMicro = float64(d.bytes) / float64(max(t.cfg.Now().Sub(d.began).Microseconds(), 1))
 		default:
 			t.askParts(d)
 			t.loadParts(d)
