@@ -32,6 +32,7 @@ require (
 require (
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/coder/websocket v1.8.15
+	github.com/dustin/go-humanize v1.0.1
 )
 
 require (

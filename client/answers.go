@@ -129,4 +129,6 @@ type ChainStatus struct {
 	LagSlots Slot    // the age of its oldest work that no admitted report covers
 	Lagging  bool    // flagged by the log: its new bundles abort
 	Shed     float64 // the share of its submissions that the gateway refuses
+	// The size of its state and the limit on that, by its executors' word. Zero if they have not told it.
+	StateBytes, StateLimit uint64
 }

@@ -118,8 +118,10 @@ func (c *Client) status(ctx context.Context, l *link) (*Status, error) {
 		return nil, newError(CodeUnavailable, "gateway %d takes calls but no stream: %v", l.index, lost).after(maxBackoff)
 	}
 	for _, c := range reply.GetChains() {
-		s.Chains = append(s.Chains,
-			ChainStatus{Name: c.GetName(), LagSlots: Slot(c.GetLagSlots()), Lagging: c.GetLagging(), Shed: c.GetShed()})
+		s.Chains = append(s.Chains, ChainStatus{
+			Name: c.GetName(), LagSlots: Slot(c.GetLagSlots()), Lagging: c.GetLagging(), Shed: c.GetShed(),
+			StateBytes: c.GetStateBytes(), StateLimit: c.GetStateLimitBytes(),
+		})
 	}
 	for _, node := range reply.GetNodes() {
 		s.Nodes = append(s.Nodes,

@@ -52,6 +52,7 @@ const (
 	Conflict  = wire.Conflict
 	Busy      = wire.Busy
 	NoHold    = wire.NoHold
+	StateFull = wire.StateFull
 	Disputed  = wire.Disputed
 )
 

@@ -194,6 +194,7 @@ func (v vectors) finality(header *wire.BlockHeader) wire.Finality {
 func (v vectors) registry() object {
 	added := *v.n.Chain(3)
 	added.Name, added.Upgrades = "chain-4", []wire.Upgrade{{Slot: 900, Version: 2}}
+	added.StateLimit = 5 << 30
 	added.Executors = []wire.Member{{Key: sig.PublicKey{4}, Address: "executor.example:1"}}
 	p := wire.ProvenRegistry{Amendments: []wire.Amendment{{Slot: 20, Change: wire.Change{Expiry: 5, Chain: added}}}}
 	for chain := range wire.ChainID(2) {

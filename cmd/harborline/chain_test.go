@@ -203,6 +203,13 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	require.Contains(t, a.run(3, "bundle buy.toml"), "sold_out")
 	a.requireHoldings(2)
 
+	a.run(2, "chain set tickets --key bob --state-limit 13GiB")
+	a.run(0, "chain set tickets --key bob --state-limit 1")
+	require.Contains(t, a.run(0, "status"), "harborline chain set tickets --state-limit")
+	chain.await("nears its limit")
+	a.run(0, "chain set tickets --key bob --state-limit 3GiB")
+	require.NotContains(t, a.run(0, "status"), "--state-limit")
+
 	a.run(0, "chain set tickets --key bob --key operator --quota 1000000 --owner operator")
 	a.run(0, "chain upgrade tickets 2")
 	chain.await("runs tickets version 2 from slot")

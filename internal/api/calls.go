@@ -214,8 +214,10 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 		reply.Closed = showRefusal(status.Closed)
 	}
 	for _, c := range status.Chains {
-		reply.Chains = append(reply.Chains,
-			&pb.ChainStatus{Name: s.chainName(c.Chain), LagSlots: uint64(c.Lag), Lagging: c.Flagged, Shed: c.Shed})
+		reply.Chains = append(reply.Chains, &pb.ChainStatus{
+			Name: s.chainName(c.Chain), LagSlots: uint64(c.Lag), Lagging: c.Flagged, Shed: c.Shed,
+			StateBytes: c.State.Bytes, StateLimitBytes: c.State.Limit,
+		})
 	}
 	for _, node := range status.Nodes {
 		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -24,11 +25,12 @@ const (
 
 // settings is the flags for what an owner may set.
 type settings struct {
-	flags     *pflag.FlagSet
-	contended bool
-	holdsFor  []string
-	quota     uint64
-	owner     string
+	flags      *pflag.FlagSet
+	contended  bool
+	holdsFor   []string
+	quota      uint64
+	stateLimit string
+	owner      string
 }
 
 func (s *settings) addFlags(cmd *cobra.Command) {
@@ -36,12 +38,14 @@ func (s *settings) addFlags(cmd *cobra.Command) {
 	s.flags.BoolVar(&s.contended, "contended", false, "the chain has hot keys, so its leg decides its bundles")
 	s.flags.StringSliceVar(&s.holdsFor, "holds-for", nil, "the chains for which a contended chain holds any key")
 	s.flags.Uint64Var(&s.quota, "quota", wire.DefaultChainQuota, "bytes a second; changing it needs the admins")
+	s.flags.StringVar(&s.stateLimit, "state-limit", "",
+		"the most state that calls may grow it to, such as 8GiB (at first 2GiB, or twice what it starts with)")
 	s.flags.StringVar(&s.owner, "owner", "",
 		"who signs its later changes, by name or account (at first, the first --key)")
 }
 
 func (s *settings) given() bool {
-	return slices.ContainsFunc([]string{"contended", "holds-for", "quota", "owner"}, s.flags.Changed)
+	return slices.ContainsFunc([]string{"contended", "holds-for", "quota", "state-limit", "owner"}, s.flags.Changed)
 }
 
 // apply sets those that were given.
@@ -51,6 +55,13 @@ func (s *settings) apply(in *Invocation, chain *wire.Chain) (err error) {
 	}
 	if s.flags.Changed("quota") {
 		chain.Quota = s.quota
+	}
+	if s.flags.Changed("state-limit") {
+		chain.StateLimit, err = humanize.ParseBytes(s.stateLimit)
+		if err != nil || chain.StateLimit == 0 || chain.StateLimit > wire.MaxStateLimit {
+			return badInput("--state-limit needs a size such as 500MiB or 8GiB, of at most %s, and not %q",
+				humanize.IBytes(wire.MaxStateLimit), s.stateLimit)
+		}
 	}
 	if s.flags.Changed("holds-for") {
 		chain.HoldsFor = make([]wire.ChainID, len(s.holdsFor))
@@ -171,11 +182,12 @@ func chainSetCommand() *cobra.Command {
 		Use:   "set NAME",
 		Short: "Change a chain's settings",
 		Example: "  harborline chain set tickets --contended --holds-for payments,points\n" +
+			"  harborline chain set tickets --state-limit 8GiB\n" +
 			"  harborline chain set tickets --owner bob",
 		Args: cobra.ExactArgs(1),
 	}, func(in *Invocation, r *revision, _ []string) error {
 		if !s.given() {
-			return badInput("say what to set: --contended, --holds-for, --quota or --owner")
+			return badInput("say what to set: --contended, --holds-for, --quota, --state-limit or --owner")
 		}
 		if err := s.apply(in, &r.chain); err != nil {
 			return err

@@ -20,12 +20,13 @@ type reasonView struct {
 }
 
 var causeWords = map[string]string{
-	client.TimedOut.String(): "it gave no verdict in time",
-	client.Lagging.String():  "it is too far behind to take bundles",
-	client.Conflict.String(): "another bundle held a key for too long",
-	client.Busy.String():     "it has too much unresolved work",
-	client.NoHold.String():   "it holds no keys for these chains, so its leg must be the deciding one",
-	client.Disputed.String(): "its chains give different reasons, so none is believed",
+	client.TimedOut.String():  "it gave no verdict in time",
+	client.Lagging.String():   "it is too far behind to take bundles",
+	client.Conflict.String():  "another bundle held a key for too long",
+	client.Busy.String():      "it has too much unresolved work",
+	client.NoHold.String():    "it holds no keys for these chains, so its leg must be the deciding one",
+	client.StateFull.String(): "its state is at its limit",
+	client.Disputed.String():  "its chains give different reasons, so none is believed",
 }
 
 func viewReason(chain string, r client.Reason) *reasonView {

@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/client"
@@ -26,10 +27,12 @@ type groupView struct {
 
 type chainView struct {
 	groupView
-	LagSlots  client.Slot `json:"lag_slots"`
-	Lagging   bool        `json:"lagging"`
-	Shed      float64     `json:"shed"`
-	Suspended bool        `json:"suspended,omitempty"`
+	LagSlots   client.Slot `json:"lag_slots"`
+	Lagging    bool        `json:"lagging"`
+	Shed       float64     `json:"shed"`
+	Suspended  bool        `json:"suspended,omitempty"`
+	StateBytes uint64      `json:"state_bytes"`
+	StateLimit uint64      `json:"state_limit_bytes"`
 }
 
 type statusView struct {
@@ -172,7 +175,7 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 				needed = 0
 			}
 			executors := count(c.Name, n.Executors(id), needed, c.Name+" is stopped and its bundles abort")
-			v.addChain(chainView{executors, c.LagSlots, c.Lagging, c.Shed, n.Suspended(id)})
+			v.addChain(chainView{executors, c.LagSlots, c.Lagging, c.Shed, n.Suspended(id), c.StateBytes, c.StateLimit})
 		}
 	}
 	v.checkGateways(n, statuses)
@@ -239,6 +242,11 @@ func (v *statusView) addChain(c chainView) {
 		v.fault("%s is %d slots behind. New bundles that touch it abort until it catches up.", c.Name, c.LagSlots)
 	} else if c.Shed > 0 && c.Answering >= c.Needed {
 		v.warn("%s cannot keep up, so %.0f%% of its submissions are refused for now.", c.Name, max(100*c.Shed, 1))
+	}
+	if (wire.StateUsage{Bytes: c.StateBytes, Limit: c.StateLimit}).Nearing() {
+		v.warn("The state of %s is %s, and calls that would take it past %s abort. Its owner can raise that with "+
+			"\"harborline chain set %[1]s --state-limit SIZE\".",
+			c.Name, humanize.IBytes(c.StateBytes), humanize.IBytes(c.StateLimit))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/api"
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sequencer"
@@ -43,6 +44,7 @@ func roleOf(folder *layout.Folder, versions []*app.Application) (role, error) {
 			versions = append(versions, application)
 		}
 		return role{start: func(cfg node.Config) (node.Core, error) {
+			cfg.Memory = host.UsableMemory()
 			return executor.Start(cfg, versions[0], folder.ChainGenesis, versions[1:]...)
 		}}, nil
 	}

@@ -49,6 +49,6 @@ func (a answerable) Progress() wire.Roots {
 	most, outcomes := a.Totals()
 	return wire.Roots{
 		Since: a.keeper.HistorySince(), Head: a.Final(), OpenLegs: uint32(a.Chain().Stats().OpenLegs),
-		MostOpenLegs: uint32(most), Outcomes: outcomes,
+		MostOpenLegs: uint32(most), Outcomes: outcomes, State: a.Chain().StateUsage(),
 	}
 }

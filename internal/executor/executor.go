@@ -66,6 +66,7 @@ type executor struct {
 	inbox   *ingest.Inbox
 	outbox  *run.Outbox
 	results *run.Results
+	room    *run.Room
 
 	// These are nil until the disk has been read.
 	keeper   *recovery.Keeper
@@ -118,7 +119,7 @@ func Start(
 	cfg.Env = env
 	e := &executor{
 		Config: cfg, env: env, program: program, clock: run.NewClock(cfg), duty: standby.New(cfg),
-		fetcher: retrieval.NewFetcher(cfg), outbox: run.NewOutbox(cfg),
+		fetcher: retrieval.NewFetcher(cfg), outbox: run.NewOutbox(cfg), room: run.NewRoom(cfg),
 	}
 	e.inbox = ingest.New(cfg, rules.App, e.fetcher, e.duty)
 	e.results = run.NewResults(cfg, e.outbox)
@@ -180,6 +181,7 @@ func (e *executor) install(r *replica.Replica) {
 
 func (e *executor) chores() {
 	e.keeper.Chores()
+	e.room.Review(e.runner.Replica().Chain.StateUsage())
 	if !e.clock.Known() || e.runner.Behind() {
 		e.clock.Probe()
 	}

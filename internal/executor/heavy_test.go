@@ -2,6 +2,7 @@ package executor_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 func TestCallsThatWriteMuchWaitForTheirRootsAndAreAnsweredInPieces(t *testing.T) {
 	t.Parallel()
 	const slots, writes = 30, 10_000
-	w := newWorld(t, 1, 1)
+	w := newWorld(t, 1, 1, func(g *wire.Genesis) { g.Version = uint8(wire.LegacyRules) }) // which pace no writes
 	w.executor(1, 1).Kill()
 	w.executor(1, 2).Kill()
 	n, writing := w.executor(1, 0), coins(0)
@@ -48,4 +49,44 @@ func TestCallsThatWriteMuchWaitForTheirRootsAndAreAnsweredInPieces(t *testing.T)
 	}
 	require.InDelta(t, 15, mostAhead, 5, "about a second's roots")
 	require.LessOrEqual(t, mostAtOnce, 2)
+}
+
+func TestAHeavyWriterIsShedAndItsChainStaysPrompt(t *testing.T) {
+	t.Parallel()
+	const writes = 14_000
+	w := newWorld(t, 1, 1)
+	w.executor(1, 2).Kill()
+	for index := range uint8(2) {
+		n, writing := w.executor(1, index), coins(0)
+		app.Call(writing, "write", "", func(ctx *app.Context, p payment) (app.None, error) {
+			for i := range writes {
+				ctx.Set(fmt.Sprint(i), fmt.Append(nil, p.Amount))
+			}
+			return app.None{}, nil
+		})
+		n.Kill()
+		w.apps[n.ID], n.WorkTime = writing, 100*time.Millisecond
+		require.NoError(t, n.Start())
+	}
+	w.Run(2 * time.Second)
+
+	var heavy, light []*wire.Submission
+	for round := range 150 {
+		for range 8 {
+			heavy = append(heavy, w.sign("write", payment{Amount: uint64(len(heavy))}, 1))
+		}
+		light = append(light, w.sign("pay", payment{}, 1))
+		w.submit(0, append(slices.Clone(heavy[8*round:]), light[round])...)
+		w.Run(20 * time.Millisecond)
+		require.GreaterOrEqual(t, len(w.outcomes), 9*(round-50), "all is final within a second")
+	}
+	for _, s := range light {
+		require.Equal(t, wire.Committed, w.outcome(0, s).Reason.Cause)
+	}
+	causes := map[wire.Cause]int{}
+	for _, s := range heavy {
+		causes[w.outcome(0, s).Reason.Cause]++
+	}
+	require.InDelta(t, 20, causes[wire.Committed], 2)
+	require.Equal(t, len(heavy), causes[wire.Committed]+causes[wire.Busy])
 }

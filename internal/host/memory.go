@@ -28,10 +28,13 @@ var askedLimit = debug.SetMemoryLimit(-1)
 
 func newMemoryGovernor() memoryGovernor { return memoryGovernor{asked: askedLimit, outer: outerLimit} }
 
-// outerLimit is the usable memory of the container or the machine, whichever has less.
+// UsableMemory is how many bytes the process may fill.
+func UsableMemory() uint64 { return uint64(outerLimit()) }
+
+// outerLimit is the usable memory of the process, the container or the machine, whichever has least.
 func outerLimit() int64 {
 	least := uint64(math.MaxInt64)
-	for _, provider := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
+	for _, provider := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem, dataLimit} {
 		if limit, err := provider(); err == nil && limit > 0 { // otherwise there is none, or none to be known
 			least = min(least, limit)
 		}

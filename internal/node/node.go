@@ -143,6 +143,8 @@ type Config struct {
 	// RunAhead and Watchdog are for executors. Watchdog may be nil.
 	RunAhead RunAhead
 	Watchdog Watchdog
+	// Memory is the bytes that the process may use, or zero if that is not known.
+	Memory uint64
 	// BatchSlots is once in how many slots a busy gateway seals a batch. Zero stands for 1.
 	BatchSlots uint8
 

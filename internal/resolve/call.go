@@ -80,6 +80,8 @@ type call struct {
 	chain        *Chain
 	sees         basis
 	onlyCounters bool // the chain grants this leg no other hold
+	onlyLight    bool // it ends once it has written much
+	weight       int  // of its writes
 	item         *item
 	touches      []touch
 	passed       *cell // a counter that a transaction read or set ahead of its holders
@@ -101,7 +103,7 @@ func (c *call) block(k *cell, wanted Mode) {
 
 // touch records a use. The touch is valid until the next one.
 func (c *call) touch(key string, mode Mode) *touch {
-	if c.blockedOn != nil || c.denied {
+	if c.blockedOn != nil || c.denied || c.tooHeavy() {
 		c.halt()
 	}
 	if c.onlyCounters && mode != Count {
@@ -177,6 +179,7 @@ func (c *call) Get(key string) []byte {
 // Set implements app.Host.
 func (c *call) Set(key string, value []byte) {
 	t := c.touch(key, Exclusive)
+	c.weigh(len(value))
 	*t = touch{key: t.key, cell: t.cell, mode: Exclusive, written: true, value: value}
 }
 
@@ -184,6 +187,7 @@ func (c *call) Set(key string, value []byte) {
 // otherwise waits.
 func (c *call) Change(key string, delta int64) *app.Error {
 	t := c.touch(key, Count)
+	c.weigh(0)
 	if t.written {
 		var err *app.Error
 		t.value, err = changeCounter(t.value, delta)

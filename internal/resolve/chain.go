@@ -17,6 +17,7 @@ type Chain struct {
 
 	// The state proper, which snapshots hold and the digest covers.
 	progress
+	growth      growth
 	items       map[wire.ID]*item // all without an outcome
 	unconfirmed []ownReport
 	ids         idSet
@@ -119,6 +120,7 @@ func (c *Chain) Step(final State, in Input) (*Output, error) {
 	c.tryReady(turnHolding)
 	for i := range in.Batches {
 		c.lastWork = c.slot
+		c.boundGrowth()
 		batch := &in.Batches[i]
 		for j := range batch.Entries {
 			if j%prefetchEntries == 0 {

@@ -173,6 +173,9 @@ func (c *summary) Code(coder *codec.Coder) {
 	items.Code(coder)
 	ids.Code(coder)
 	codec.Each(coder, &c.unconfirmed, maxStored, func(coder *codec.Coder, r *ownReport) { r.hash.Code(coder) })
+	if c.growth.inForce() {
+		c.growth.Code(coder)
+	}
 }
 
 func (c *Chain) updateDigest() {

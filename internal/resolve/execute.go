@@ -133,10 +133,13 @@ func (c *Chain) invoke(it *item, in setting, host call) app.Result {
 
 func (c *Chain) run(it *item) {
 	onlyCounters := c.takesHolds(it) && !c.holdsAnyKeyFor(it)
-	result, host := c.invoke(it, c.setting(), call{onlyCounters: onlyCounters}), &c.call
+	result, host := c.invoke(it, c.setting(), call{onlyLight: c.onlyLight(), onlyCounters: onlyCounters}), &c.call
 	switch {
 	case host.denied:
 		c.refuse(it, holdDenied)
+	case host.tooHeavy():
+		c.counts.TooHeavy++
+		c.refuse(it, tooHeavy)
 	case host.blockedOn != nil:
 		k, wanted := host.blockedOn, host.wanted
 		if !c.takesHolds(it) || onlyCounters || !k.excludes(wanted) || !c.share(it, k) {
@@ -151,7 +154,10 @@ func (c *Chain) run(it *item) {
 		c.accept(it, effect{reason: reasonOf(result.Err), touches: host.touches})
 	case host.passed != nil && host.unfit() != nil:
 		c.waitForKey(it, blocked, host.unfit(), Exclusive)
+	case c.overfills(host):
+		c.refuse(it, c.stateFull())
 	default:
+		c.payFor(host)
 		c.accept(it, effect{result: result.Value, events: result.Events, touches: host.touches})
 	}
 }

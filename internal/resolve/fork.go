@@ -18,6 +18,7 @@ func (c *Chain) Fork() (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
+	fork.keys.stateBytes = c.keys.stateBytes
 	fork.ids = idSet{seed: c.ids.seed, hashes: c.ids.hashes.clone(), count: c.ids.count}
 	buckets := make([]idBucket, len(c.ids.buckets))
 	for i, b := range c.ids.buckets {

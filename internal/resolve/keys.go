@@ -42,6 +42,8 @@ type keyTable struct {
 	loose   []*cell // those that may have to be unloaded or dropped
 	spare   *cell
 	spares  int
+
+	stateBytes int64 // of final state with this slot's writes, as its limit counts them
 }
 
 func newKeyTable() keyTable { return keyTable{seed: maphash.MakeSeed(), buckets: make([]*cell, 32)} }
@@ -111,6 +113,7 @@ func (t *keyTable) read(k *cell) []byte {
 }
 
 func (t *keyTable) write(k *cell, value []byte) {
+	t.stateBytes += stateBytes(k.key, value) - stateBytes(k.key, t.read(k))
 	if k.final, k.loaded = value, true; !k.written {
 		k.written, t.written = true, append(t.written, k)
 	}

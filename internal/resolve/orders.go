@@ -102,10 +102,12 @@ func (t *trial) attempt(from *scene, m *member) *scene {
 		k.supposition = supposition{true, valueAt(i)}
 	}
 	result := t.invoke(m.item, m.setting, call{sees: supposedState})
+	// A leg that writes much, or too much, waits for a run of its own.
+	outsize := m.item == t.newcomer && t.growth.inForce() && (t.call.weight > lightWeight || t.overfills(&t.call))
 	for _, k := range t.contested {
 		k.supposition = supposition{}
 	}
-	if t.trialFuel += fuelPerRun + int(result.Fuel) + fuelPerStep*len(t.contested); result.Err != nil {
+	if t.trialFuel += fuelPerRun + int(result.Fuel) + fuelPerStep*len(t.contested); result.Err != nil || outsize {
 		return nil
 	}
 	if m.setting.note(&t.call); m.setting.outdated(t.setting()) { // it may read the time in some scenes only

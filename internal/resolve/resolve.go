@@ -26,13 +26,14 @@ import (
 
 // Config is what a chain's results depend on, apart from its slices.
 type Config struct {
-	Chain     wire.ChainID
-	App       *app.Application   // under the slot's rules
-	Versions  []*app.Application // all that the program has; a leg in a group commits under the one that it ran in
-	Params    wire.Params
-	Contended bool           // as in wire.Chain
-	HoldsFor  []wire.ChainID // as in wire.Chain
-	Limits    Limits
+	Chain      wire.ChainID
+	App        *app.Application   // under the slot's rules
+	Versions   []*app.Application // all that the program has; a leg in a group commits under the one that it ran in
+	Params     wire.Params
+	Contended  bool           // as in wire.Chain
+	HoldsFor   []wire.ChainID // as in wire.Chain
+	StateLimit uint64         // as in wire.Chain
+	Limits     Limits
 }
 
 // ConfigFor reads a chain's configuration for a slot from the registry.
@@ -43,7 +44,7 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 	}
 	return Config{
 		Chain: chain, App: application, Params: n.Params,
-		Contended: entry.Contended, HoldsFor: entry.HoldsFor, Limits: DefaultLimits(),
+		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: DefaultLimits(),
 	}
 }
 
@@ -150,11 +151,12 @@ type Stats struct {
 	HeldKeys     int
 	IDs          int
 
-	Runs       uint64 // of calls, repeats included
-	Rollbacks  uint64
-	Conflicts  uint64             // calls that waited too long for a key
-	SharedLegs uint64             // that joined the holders of a key
-	Refusals   [LimitCount]uint64 // by Limit
+	Runs                uint64 // of calls, repeats included
+	Rollbacks           uint64
+	Conflicts           uint64             // calls that waited too long for a key
+	StateFull, TooHeavy uint64             // calls refused for what they write
+	SharedLegs          uint64             // that joined the holders of a key
+	Refusals            [LimitCount]uint64 // by Limit
 }
 
 var (

@@ -13,11 +13,13 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// snapshotVersion 2 adds to version 1 the rules under which each item ran, whether it read the time, and its standing.
+// snapshotVersion 2 adds to version 1 the bounds on growth,
+// the rules under which each item ran, whether it read the time, and its standing.
 const snapshotVersion = 2
 
 type snapshot struct {
 	progress
+	growth      growth
 	unconfirmed []*wire.Report
 	items       []*item // by position
 }
@@ -26,7 +28,9 @@ func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
 
 // Snapshot encodes the chain, but for its remembered ids. Its cost follows the unresolved work.
 func (c *Chain) Snapshot() []byte {
-	return codec.Encode(&snapshot{c.progress, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition)})
+	return codec.Encode(&snapshot{
+		c.progress, c.growth, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition),
+	})
 }
 
 // Restore rebuilds the chain as it was after a slot. Its Digest is computed from the content alone, so a snapshot
@@ -38,6 +42,7 @@ func Restore(cfg Config, slot wire.Slot, encoded []byte, ids []IDChunk) (*Chain,
 		return nil, fmt.Errorf("snapshot of unresolved work: %w", err)
 	}
 	c.slot, c.progress, c.uncovered = slot, s.progress, true
+	c.growth = s.growth
 	for _, r := range s.unconfirmed {
 		c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
 	}
@@ -87,6 +92,9 @@ func (s *snapshot) Code(c *codec.Coder) {
 	version := uint8(snapshotVersion)
 	c.VersionUpTo(&version, snapshotVersion)
 	s.progress.Code(c)
+	if version > 1 {
+		s.growth.Code(c)
+	}
 	codePointers(c, &s.unconfirmed)
 	codePointers(c, &s.items)
 	for _, it := range s.items {

@@ -93,7 +93,7 @@ func (a *arena) allocate(class uint8) ref {
 	size, last := classBytes[class], len(a.pages)-1
 	if last < 0 || len(a.pages[last])+size > cap(a.pages[last]) {
 		if last++; last+1 >= 1<<(32-offsetBits) {
-			panic("state: the chain has outgrown 32 GB")
+			panic("state: the chain has outgrown 32 GB") // wire.MaxStateLimit is set well below this
 		}
 		a.pages = append(a.pages, a.newPage(size))
 	}

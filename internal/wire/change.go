@@ -34,6 +34,9 @@ var hostAndPort = regexp.MustCompile(`^[!-~]+:[0-9]{1,5}$`)
 // The kinds of change.
 const changeOfChain, changeOfSeat, changeOfAdmins, changeOfRules, changeOfSuspension uint8 = 1, 2, 3, 4, 5
 
+// changeOfLimitedChain is a changeOfChain that is followed by a limit on state.
+const changeOfLimitedChain uint8 = 6
+
 // Change has one of Chain, Seat, Admins, Suspension and Rules. The first gives a chain a new entry in the registry, or
 // registers it under the next ChainID if its name is new.
 type Change struct {
@@ -51,7 +54,7 @@ type Change struct {
 }
 
 // OfChain reports whether it is a chain's entry that changes.
-func (c *Change) OfChain() bool { return c.kind() == changeOfChain }
+func (c *Change) OfChain() bool { return c.kind() == changeOfChain || c.kind() == changeOfLimitedChain }
 
 func (c *Change) kind() uint8 {
 	switch {
@@ -63,6 +66,8 @@ func (c *Change) kind() uint8 {
 		return changeOfAdmins
 	case c.Seat != nil:
 		return changeOfSeat
+	case c.Chain.StateLimit != 0:
+		return changeOfLimitedChain
 	}
 	return changeOfChain
 }
@@ -176,7 +181,7 @@ func (r *roster) checkEntry(old *entry, chain *Chain) error {
 		}
 		last = u
 	}
-	return nil
+	return r.checkStateLimit(chain)
 }
 
 // checkSuccession keeps the past as it was: nothing may change that a slot up to this one depended on.
@@ -259,6 +264,11 @@ func (c *Change) Code(coder *codec.Coder) {
 	switch kind {
 	case changeOfChain:
 		c.Chain.Code(coder)
+	case changeOfLimitedChain:
+		c.Chain.Code(coder)
+		if codec.Uint(coder, &c.Chain.StateLimit); c.Chain.StateLimit == 0 {
+			coder.Fail("a limit on state is not zero")
+		}
 	case changeOfSeat:
 		if coder.Decoding() {
 			c.Seat = new(SeatChange)

@@ -87,6 +87,8 @@ func TestWhatTheRegistryAllows(t *testing.T) {
 		"no such chain":      {fresh(func(c *wire.Change) { c.Revision = 1 }), all, wire.ErrChange},
 		"a replay":           {n.Amendments()[1].Change, all, wire.ErrChange},
 		"a setting":          {edit(contend), alone, nil},
+		"a limit on state":   {edit(func(c *wire.Chain) { c.StateLimit = wire.MaxStateLimit }), alone, nil},
+		"too high a limit":   {edit(func(c *wire.Chain) { c.StateLimit = wire.MaxStateLimit + 1 }), all, wire.ErrChange},
 		"the admins alone":   {edit(contend), all[1:], wire.ErrApproval},
 		"a taking of ownership": {
 			edit(func(c *wire.Chain) { c.Owner = firstAdmin.Public() }), all[1:], wire.ErrApproval,

@@ -146,6 +146,7 @@ type Roots struct {
 	OpenLegs     uint32
 	MostOpenLegs uint32 // since the executor started
 	Outcomes     uint64 // likewise
+	State        StateUsage
 	Roots        []SlotRoot
 }
 
@@ -251,6 +252,8 @@ func (r *Roots) Code(c *codec.Coder) {
 	codec.Uint(c, &r.OpenLegs)
 	codec.Uint(c, &r.MostOpenLegs)
 	codec.Uint(c, &r.Outcomes)
+	codec.Uint(c, &r.State.Bytes)
+	codec.Uint(c, &r.State.Limit)
 	codec.List(c, &r.Roots, MaxRoots)
 }
 

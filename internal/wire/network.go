@@ -92,6 +92,9 @@ func (n *Network) seatMembers() error {
 		if r.named(chain.Name) != nil {
 			return fmt.Errorf("the chain name %q must be unique", chain.Name)
 		}
+		if chain.StateLimit != 0 {
+			return fmt.Errorf("the limit on the state of %s can be set only once the network runs", chain.Name)
+		}
 		if err := r.checkEntry(nil, &chain); err != nil {
 			return err
 		}

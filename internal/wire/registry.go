@@ -128,6 +128,8 @@ type Chain struct {
 	// Owner signs the chain's changes. Without one, the admins do.
 	Owner    sig.PublicKey `json:"owner,omitzero"`
 	Upgrades []Upgrade     `json:"upgrades,omitempty"` // past and coming, by ascending slot
+	// StateLimit is in bytes, or zero for the default. Only a change can state one, and it is the Change that codes it.
+	StateLimit uint64 `json:"state_limit_bytes,omitempty"`
 }
 
 // Upgrade says that a chain runs a version of its application from a slot on.

@@ -20,12 +20,13 @@ const (
 	Conflict        // a call waited too long for a held key
 	Busy            // a limit on open or waiting work was reached
 	NoHold          // the leg needs a hold that its chain does not grant to this bundle's chains
+	StateFull       // the call would take the chain's state past its limit
 )
 
 // Disputed is never a chain's own cause. It sums up an abort for which the bundle's chains give different reasons.
 const Disputed Cause = 255
 
-var causeNames = [...]string{"committed", "failed", "timeout", "lagging", "conflict", "busy", "no_hold"}
+var causeNames = [...]string{"committed", "failed", "timeout", "lagging", "conflict", "busy", "no_hold", "state_full"}
 
 func (c Cause) String() string {
 	if c == Disputed {

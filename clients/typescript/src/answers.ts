@@ -7,7 +7,7 @@ export interface Place {
 }
 
 export interface Reason {
-  /** One of committed, failed, timeout, lagging, conflict, busy and no_hold, or for a whole bundle disputed. */
+  /** One of committed, failed, timeout, lagging, conflict, busy, no_hold and state_full, or for a bundle disputed. */
   cause: string;
   /** The application's stable error code, if the cause is failed. */
   code: string;
@@ -132,6 +132,6 @@ export interface Status {
   slot: number;
   /** Submissions that the gateway has accepted, and that are not final yet. */
   inFlight: number;
-  chains: { name: string; lagSlots: number; lagging: boolean; shed: number }[];
+  chains: { name: string; lagSlots: number; lagging: boolean; shed: number; stateBytes: number; stateLimit: number }[];
   nodes: { name: string; answering: boolean }[];
 }

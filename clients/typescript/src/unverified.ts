@@ -23,7 +23,14 @@ export function statusOf({ ready, slot, inFlight, chains, nodes }: pb.StatusResp
     ready,
     slot: Number(slot),
     inFlight: Number(inFlight),
-    chains: chains.map(({ name, lagSlots, lagging, shed }) => ({ name, lagSlots: Number(lagSlots), lagging, shed })),
+    chains: chains.map(({ name, lagSlots, lagging, shed, stateBytes, stateLimitBytes }) => ({
+      name,
+      lagSlots: Number(lagSlots),
+      lagging,
+      shed,
+      stateBytes: Number(stateBytes),
+      stateLimit: Number(stateLimitBytes),
+    })),
     nodes: nodes.map(({ name, answering }) => ({ name, answering })),
   };
 }

@@ -111,6 +111,8 @@ interface Change {
   revision: number;
   expiry: bigint;
   chain?: Decoded<typeof chain>;
+  /** The limit on that chain's state, in bytes, unless it has the default. */
+  stateLimit?: bigint;
   seat?: Decoded<typeof seat>;
   admins?: Decoded<typeof admins>;
   /** The version that the sequencers switch to. */
@@ -120,13 +122,14 @@ interface Change {
 const changeHead = struct({ kind: uint, revision: uint32, expiry: uint64 });
 export const change = tagged<Change>("change/1", {
   write(out, value) {
-    const kind = value.suspension ? 5 : value.rules ? 4 : value.admins ? 3 : value.seat ? 2 : 1;
+    const kind = value.suspension ? 5 : value.rules ? 4 : value.admins ? 3 : value.seat ? 2 : value.stateLimit ? 6 : 1;
     changeHead.write(out, { ...value, kind });
     if (value.suspension) suspension.write(out, value.suspension);
     else if (value.rules) uint.write(out, value.rules);
     else if (value.admins) admins.write(out, value.admins);
     else if (value.seat) seat.write(out, value.seat);
     else if (value.chain) chain.write(out, value.chain);
+    if (value.stateLimit) uint64.write(out, value.stateLimit);
   },
   read(input) {
     const { kind, ...head } = changeHead.read(input);
@@ -135,6 +138,7 @@ export const change = tagged<Change>("change/1", {
     if (kind === 3) return { ...head, admins: admins.read(input) };
     if (kind === 4) return { ...head, rules: version(255).read(input) };
     if (kind === 5) return { ...head, suspension: suspension.read(input) };
+    if (kind === 6) return { ...head, chain: chain.read(input), stateLimit: uint64.read(input) };
     throw new Error("unknown kind of change");
   },
 });

@@ -109,6 +109,7 @@ func newReplica(table *state.Table, chain *resolve.Chain, slot wire.Slot, link s
 	if table.Bytes() > tidyBytes {
 		debug.FreeOSMemory()
 	}
+	chain.SetStateSize(table.Len(), table.Bytes())
 	if slot == 0 {
 		chain.Begin(c.tree.Root())
 	}

@@ -71,9 +71,15 @@ func (m *metrics) observe(r *replica.Replica, slot wire.Slot) {
 	m.rollbacks.Add(float64(s.Rollbacks - m.counted.Rollbacks))
 	m.conflicts.Add(float64(s.Conflicts - m.counted.Conflicts))
 	for limit, count := range s.Refusals {
-		if more := count - m.counted.Refusals[limit]; more > 0 {
-			m.refusals.WithLabelValues(resolve.Limit(limit).String()).Add(float64(more))
-		}
+		m.refused(resolve.Limit(limit).String(), count-m.counted.Refusals[limit])
 	}
+	m.refused("state_bytes", s.StateFull-m.counted.StateFull)
+	m.refused("heavy_writes", s.TooHeavy-m.counted.TooHeavy)
 	m.counted = s
+}
+
+func (m *metrics) refused(limit string, calls uint64) {
+	if calls > 0 {
+		m.refusals.WithLabelValues(limit).Add(float64(calls))
+	}
 }

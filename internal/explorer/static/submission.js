@@ -9,6 +9,7 @@ const causes = {
   conflict: "waited too long for a key that another bundle held",
   busy: "had too much open work",
   no_hold: "holds no keys for this bundle's other chains",
+  state_full: "was at the limit of its state",
 };
 
 /** Reports whether there is nothing left to wait for. A chain that lacks its leg never gives an outcome. */

@@ -53,7 +53,9 @@ type change struct {
 func New(cfg node.Config, v *view.View, inFlight func() int, refused func(*refusal.Error)) *Service {
 	s := &Service{cfg: cfg, view: v, refused: refused, request: cfg.Rand().Uint64() >> 1}
 	s.waiting = metric.Of(cfg.Metrics, "gateway").Gauge("probes", "Callers waiting for roots or the status.").Set
-	s.probe = probe{cfg: cfg, view: v, inFlight: inFlight, heard: map[wire.NodeID]time.Time{}}
+	s.probe = probe{
+		cfg: cfg, view: v, inFlight: inFlight, heard: map[wire.NodeID]time.Time{}, usages: map[wire.NodeID]usage{},
+	}
 	s.changes = ask.NewTable(ask.Policy[uint64, *change]{
 		Send: s.tryChange, Pause: func(int) time.Duration { return changePause },
 	})

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	answeringFor = 2 * time.Second
 	probeEvery   = answeringFor / 2
 	probeWait    = 300 * time.Millisecond
+	// An executor is asked for the size of its state at most once in usageEvery.
+	usageEvery = 10 * time.Second
 )
 
 // Status is the network as this gateway sees it.
@@ -37,9 +40,10 @@ type Status struct {
 // ChainStatus says how well a chain keeps up.
 type ChainStatus struct {
 	Chain   wire.ChainID
-	Lag     wire.Slot // the age of its oldest work that no admitted report covers
-	Flagged bool      // by the newest slot's header
-	Shed    float64   // the share of its submissions being refused
+	Lag     wire.Slot       // the age of its oldest work that no admitted report covers
+	Flagged bool            // by the newest slot's header
+	Shed    float64         // the share of its submissions being refused
+	State   wire.StateUsage // zero unless an executor has told it
 }
 
 // NodeStatus says whether a node answers.
@@ -86,6 +90,7 @@ func (s *Service) askRoots(_ uint64, q *rootsQuery, _ int) {
 }
 
 func (s *Service) hearRoots(from wire.NodeID, m *wire.Roots) {
+	s.probe.hearUsage(from, m.State)
 	q := s.roots.Get(m.Request)
 	if q == nil || from.Role != wire.RoleExecutor || q.chain != from.Chain {
 		return
@@ -103,9 +108,16 @@ type probe struct {
 	inFlight func() int
 
 	heard       map[wire.NodeID]time.Time
+	usages      map[wire.NodeID]usage
 	began, ends time.Time            // of the last probe; ends is zero once it has
 	silent      map[wire.NodeID]bool // those that it waits for
 	callers     ask.Callers[*Status]
+}
+
+// usage is what an executor last told of its state.
+type usage struct {
+	wire.StateUsage
+	at time.Time
 }
 
 // Status answers at once if every node was heard or probed lately, and otherwise after a probe, within half a second.
@@ -133,7 +145,7 @@ func (p *probe) begin(now time.Time) {
 		wire.RoleSequencer: &wire.AskTip{}, wire.RoleStorage: &wire.AskShards{}, wire.RoleExecutor: &wire.AskRoots{},
 	}
 	for _, id := range p.watched() {
-		if now.Sub(p.heard[id]) >= probeEvery/2 {
+		if now.Sub(p.heard[id]) >= probeEvery/2 || p.lacksUsage(id) {
 			p.silent[id] = true
 			p.cfg.Send(questions[id.Role], id)
 		}
@@ -142,7 +154,33 @@ func (p *probe) begin(now time.Time) {
 
 func (p *probe) hear(from wire.NodeID) {
 	p.heard[from] = p.cfg.Now()
+	if len(p.silent) > 0 && !p.lacksUsage(from) {
+		delete(p.silent, from)
+	}
+}
+
+func (p *probe) lacksUsage(id wire.NodeID) bool {
+	return id.Role == wire.RoleExecutor && p.cfg.Now().Sub(p.usages[id].at) >= usageEvery
+}
+
+func (p *probe) hearUsage(from wire.NodeID, told wire.StateUsage) {
+	p.usages[from] = usage{told, p.cfg.Now()}
 	delete(p.silent, from)
+}
+
+// usageOf is the median of what a chain's executors have lately told.
+func (p *probe) usageOf(chain wire.ChainID) wire.StateUsage {
+	var told []wire.StateUsage
+	for _, id := range p.cfg.Network.Executors(chain).Nodes {
+		if u := p.usages[id]; p.cfg.Now().Sub(u.at) < 2*usageEvery {
+			told = append(told, u.StateUsage)
+		}
+	}
+	if len(told) == 0 {
+		return wire.StateUsage{}
+	}
+	slices.SortFunc(told, func(a, b wire.StateUsage) int { return cmp.Compare(a.Bytes, b.Bytes) })
+	return p.cfg.Network.StateUsageOf(chain, told[len(told)/2])
 }
 
 func (p *probe) endTurn(now time.Time) {
@@ -157,7 +195,8 @@ func (p *probe) status() *Status {
 	status := &Status{Ready: v.Ready(now), Slot: v.Header.Slot, Time: v.Header.Time, InFlight: p.inFlight()}
 	for id := 1; id < len(v.Chains); id++ {
 		c := &v.Chains[id]
-		status.Chains = append(status.Chains, ChainStatus{wire.ChainID(id), c.Lag, c.Flagged, c.Shed})
+		status.Chains = append(status.Chains,
+			ChainStatus{wire.ChainID(id), c.Lag, c.Flagged, c.Shed, p.usageOf(wire.ChainID(id))})
 	}
 	for _, id := range p.watched() {
 		status.Nodes = append(status.Nodes, NodeStatus{Node: id, Answering: now.Sub(p.heard[id]) < answeringFor})

@@ -262,7 +262,8 @@ func (x *Place) GetBatch() uint32 {
 // Reason says how a call or a query ended.
 type Reason struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of committed, failed, timeout, lagging, conflict, busy and no_hold. A Progress may also say disputed.
+	// One of committed, failed, timeout, lagging, conflict, busy, no_hold and state_full.
+	// A Progress may also say disputed.
 	Cause string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
 	// The application's stable error code, if the cause is failed.
 	Code          string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
@@ -2263,9 +2264,12 @@ type ChainStatus struct {
 	// Flagged by the log: its new bundles abort.
 	Lagging bool `protobuf:"varint,3,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// The share of its submissions being refused.
-	Shed          float64 `protobuf:"fixed64,4,opt,name=shed,proto3" json:"shed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shed float64 `protobuf:"fixed64,4,opt,name=shed,proto3" json:"shed,omitempty"`
+	// The size of its state and the limit on that, by its executors' word. Zero if they have not told it.
+	StateBytes      uint64 `protobuf:"varint,5,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	StateLimitBytes uint64 `protobuf:"varint,6,opt,name=state_limit_bytes,json=stateLimitBytes,proto3" json:"state_limit_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChainStatus) Reset() {
@@ -2322,6 +2326,20 @@ func (x *ChainStatus) GetLagging() bool {
 func (x *ChainStatus) GetShed() float64 {
 	if x != nil {
 		return x.Shed
+	}
+	return 0
+}
+
+func (x *ChainStatus) GetStateBytes() uint64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *ChainStatus) GetStateLimitBytes() uint64 {
+	if x != nil {
+		return x.StateLimitBytes
 	}
 	return 0
 }
@@ -3449,12 +3467,15 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\boutcomes\x18\a \x01(\x04R\boutcomes\"K\n" +
 	"\rRootsResponse\x12:\n" +
 	"\texecutors\x18\x01 \x03(\v2\x1c.harborline.v1.ExecutorRootsR\texecutors\"\x0f\n" +
-	"\rStatusRequest\"l\n" +
+	"\rStatusRequest\"\xb9\x01\n" +
 	"\vChainStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tlag_slots\x18\x02 \x01(\x04R\blagSlots\x12\x18\n" +
 	"\alagging\x18\x03 \x01(\bR\alagging\x12\x12\n" +
-	"\x04shed\x18\x04 \x01(\x01R\x04shed\"Z\n" +
+	"\x04shed\x18\x04 \x01(\x01R\x04shed\x12\x1f\n" +
+	"\vstate_bytes\x18\x05 \x01(\x04R\n" +
+	"stateBytes\x12*\n" +
+	"\x11state_limit_bytes\x18\x06 \x01(\x04R\x0fstateLimitBytes\"Z\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +

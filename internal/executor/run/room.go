@@ -1,0 +1,59 @@
+package run
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// An executor needs memoryPerState times its state, since it holds it twice while it loads or copies all of it, and
+	// memoryBeside for its queues and unresolved work.
+	memoryPerState, memoryBeside = 2, 1 << 30
+	warnEvery                    = 10 * time.Minute
+)
+
+// Room warns of a state that nears its limit, and of a limit that the machine's memory would not hold.
+type Room struct {
+	cfg                  node.Config
+	bytes, limit, needed prometheus.Gauge
+	reviewedLimit        uint64
+	warnedAt             time.Time
+}
+
+// NewRoom returns a Room that has reviewed nothing.
+func NewRoom(cfg node.Config) *Room {
+	family := metric.Of(cfg.Metrics, "executor")
+	family.Gauge("memory_bytes", "Memory that the process may use, or 0 if that is not known.").Set(float64(cfg.Memory))
+	return &Room{
+		cfg:    cfg,
+		bytes:  family.Gauge("state_bytes", "The final state, as its limit counts it."),
+		limit:  family.Gauge("state_limit_bytes", "Past this, calls that would grow the state abort."),
+		needed: family.Gauge("needed_memory_bytes", "Memory that the process needs once the state is at its limit."),
+	}
+}
+
+// Review is called every few seconds.
+func (r *Room) Review(told wire.StateUsage) {
+	usage := r.cfg.Network.StateUsageOf(r.cfg.Self.Chain, told)
+	usage.Limit = cmp.Or(usage.Limit, wire.DefaultStateLimitFor(usage.Bytes)) // what the first call will set
+	needed := memoryPerState*usage.Limit + memoryBeside
+	r.bytes.Set(float64(usage.Bytes))
+	r.limit.Set(float64(usage.Limit))
+	r.needed.Set(float64(needed))
+	if usage.Limit != r.reviewedLimit && r.cfg.Memory > 0 && needed > r.cfg.Memory {
+		r.cfg.Log.Warn("the chain's state could outgrow this executor's memory; add some, or lower the limit with "+
+			"harborline chain set --state-limit", "limit", usage.Limit, "needs", needed, "has", r.cfg.Memory)
+	}
+	r.reviewedLimit = usage.Limit
+	if now := r.cfg.Now(); usage.Nearing() && now.Sub(r.warnedAt).Abs() >= warnEvery {
+		r.warnedAt = now
+		r.cfg.Log.Warn("the chain's state nears its limit, where calls that grow it abort; raise that with "+
+			"harborline chain set --state-limit", "bytes", usage.Bytes, "limit", usage.Limit)
+	}
+}

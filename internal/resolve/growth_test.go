@@ -1,0 +1,114 @@
+package resolve_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+// put gives Count keys, from Key on, values of a Size.
+type put struct{ Key, Size, Count int }
+
+// entryBytes is what a key of three digits with a value of 100 bytes counts for.
+const entryBytes = 3 + 100 + wire.StateBytesPerKey
+
+func storing() *app.Application {
+	a := app.New("storing", 1)
+	app.Call(a, "put", "", func(ctx *app.Context, p put) (app.None, error) {
+		defer func() { _ = recover() }() // which must not get it past a limit
+		for i := range max(p.Count, 1) {
+			ctx.Set(fmt.Sprintf("%03d", p.Key+i), make([]byte, p.Size))
+		}
+		return app.None{}, nil
+	})
+	return a
+}
+
+func (l *lone) limitState(bytes uint64) {
+	l.config.StateLimit = bytes
+	l.replica.Configure(l.config)
+}
+
+func (l *lone) requirePut(want wire.Cause, p put) {
+	l.t.Helper()
+	l.order(false, 1, "put", p)
+	require.Equal(l.t, want.String(), l.outcomes[len(l.outcomes)-1].Reason.Cause.String())
+}
+
+func TestAFullChainRefusesOnlyGrowth(t *testing.T) {
+	l := newLone(t, storing(), resolve.Map{})
+	l.limitState(3 * entryBytes)
+	l.requirePut(wire.Committed, put{Key: 0, Size: 100, Count: 3})
+	l.requirePut(wire.StateFull, put{Key: 3, Size: 1})
+	l.requirePut(wire.StateFull, put{Key: 0, Size: 101})
+	l.requirePut(wire.Committed, put{Key: 0, Size: 100})
+	require.Len(t, l.replica.state, 3)
+
+	l.limitState(entryBytes) // below what it holds
+	l.requirePut(wire.Committed, put{Key: 1, Size: 100})
+	l.requirePut(wire.Committed, put{Key: 1})
+	l.requirePut(wire.StateFull, put{Key: 1, Size: 100})
+	l.limitState(3 * entryBytes)
+	l.requirePut(wire.Committed, put{Key: 1, Size: 100})
+	require.EqualValues(t, 3*entryBytes, l.replica.StateUsage().Bytes)
+}
+
+func TestALegThatSaidYesCommitsPastTheLimit(t *testing.T) {
+	l := newLone(t, storing(), resolve.Map{})
+	l.limitState(entryBytes)
+	early := l.order(true, 2, "put", put{Key: 7, Size: 100})
+	l.requirePut(wire.Committed, put{Key: 0, Size: 100})
+	l.order(true, 3, "put", put{Key: 8, Size: 100})
+	l.order(true, 4, "put", put{Key: 7, Size: 100}) // would join the first in a group
+	l.yes(early)
+	l.step(resolve.Input{})
+	causes := map[wire.Cause]int{}
+	for _, o := range l.outcomes {
+		causes[o.Reason.Cause]++
+	}
+	require.Equal(t, map[wire.Cause]int{wire.Committed: 2, wire.StateFull: 1}, causes)
+	require.EqualValues(t, 2*entryBytes, l.replica.StateUsage().Bytes)
+	require.Zero(t, l.replica.Stats().SharedLegs)
+}
+
+func TestAnUpgradedChainGetsRoomAboveWhatItHolds(t *testing.T) {
+	const held = 3 * wire.DefaultStateLimit / 2
+	l := newLone(t, storing().Under(wire.LegacyRules), resolve.Map{})
+	l.replica.SetStateSize(0, held-entryBytes)
+	l.requirePut(wire.Committed, put{Key: 0, Size: 100})
+	require.Zero(t, l.replica.StateUsage().Limit)
+
+	l.config.App = storing()
+	l.replica.Configure(l.config)
+	l.requirePut(wire.Committed, put{Key: 1, Size: 100})
+	l.restore()
+	l.requirePut(wire.Committed, put{Key: 2, Size: 100})
+	require.EqualValues(t, 2*held, l.replica.StateUsage().Limit)
+}
+
+func TestCallsThatWriteMuchArePacedAcrossRestarts(t *testing.T) {
+	l := newLone(t, storing(), resolve.Map{})
+	heavy := put{Size: 1, Count: 14_000} // 168 ms of the chain's time, in slots of 100 ms
+	for range 3 {
+		l.requirePut(wire.Committed, heavy)
+	}
+	for range 30 {
+		l.order(false, 1, "put", heavy)
+		l.restore()
+	}
+	require.InDelta(t, 12, len(l.outcomes)-l.committed(), 2)
+}
+
+func (l *lone) committed() (count int) {
+	for _, o := range l.outcomes {
+		if o.Reason.Cause == wire.Committed {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,47 @@
+package wire
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// A chain's state counts the bytes of each key and value, and StateBytesPerKey for their place in the index and the
+// Merkle tree.
+const (
+	StateBytesPerKey  = 64
+	DefaultStateLimit = 2 << 30
+	// MaxStateLimit fits an executor's table of 32 GiB even if its records fill only 40% of their pages, the least that
+	// they can.
+	MaxStateLimit = 12 << 30
+	// StateWarningShare of the limit is where executors and the status begin to warn.
+	StateWarningShare = 0.8
+)
+
+// DefaultStateLimitFor is the limit of a chain whose entry states none, given what it held when the limit came into
+// force. It leaves room to a chain that was upgraded, or whose genesis is large.
+func DefaultStateLimitFor(held uint64) uint64 {
+	return max(DefaultStateLimit, min(2*held, MaxStateLimit), held+held/8)
+}
+
+// StateUsage is a chain's state and its limit, in bytes. The limit is zero while there is none.
+type StateUsage struct{ Bytes, Limit uint64 }
+
+// Nearing reports whether it is time to warn.
+func (u StateUsage) Nearing() bool {
+	return u.Limit > 0 && float64(u.Bytes) >= StateWarningShare*float64(u.Limit)
+}
+
+// StateUsageOf takes an executor's figures, and the registry's limit if that states one.
+func (n *Network) StateUsageOf(id ChainID, told StateUsage) StateUsage {
+	return StateUsage{told.Bytes, cmp.Or(n.Chain(id).StateLimit, told.Limit)}
+}
+
+func (r *roster) checkStateLimit(chain *Chain) error {
+	switch {
+	case chain.StateLimit > MaxStateLimit:
+		return fmt.Errorf("a limit on state can be at most %d GiB", MaxStateLimit>>30)
+	case chain.StateLimit > 0 && r.lineup.rules.Legacy():
+		return fmt.Errorf("version %d of the rules has no limit on state", LegacyRules)
+	}
+	return nil
+}
