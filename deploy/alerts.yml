@@ -117,6 +117,22 @@ groups:
           summary: "{{ $labels.instance }} has found stored data damaged."
           runbook: docs/runbooks.md#datadamaged
 
+      - alert: StateNearLimit
+        expr: harborline_executor_state_bytes >= 0.8 * (harborline_executor_state_limit_bytes > 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The chain of {{ $labels.instance }} holds over four fifths of its limit on state."
+          runbook: docs/runbooks.md#statenearlimit
+
+      - alert: StateLimitOverMemory
+        expr: harborline_executor_needed_memory_bytes > (harborline_executor_memory_bytes > 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} would run out of memory before its chain's state reached its limit."
+          runbook: docs/runbooks.md#statelimitovermemory
+
       - alert: DiskFillingUp
         expr: >
           harborline_disk_free_bytes{role!="gateway"} < harborline_disk_size_bytes / 10

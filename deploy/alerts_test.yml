@@ -91,6 +91,20 @@ tests:
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="DataDamaged",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'harborline_executor_state_bytes{instance="executor:payments:0"}', values: 700x20 1100x20}
+      - {series: 'harborline_executor_state_limit_bytes{instance="executor:payments:0"}', values: 1000x41}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="StateNearLimit"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="StateNearLimit",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_executor_needed_memory_bytes{instance="executor:payments:0"}', values: 700x20 1100x20}
+      - {series: 'harborline_executor_memory_bytes{instance="executor:payments:0"}', values: 1000x41}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="StateLimitOverMemory"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="StateLimitOverMemory",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'harborline_disk_free_bytes{instance="storage:0",role="storage"}', values: 900x20 890-10x20}
       - {series: 'harborline_disk_size_bytes{instance="storage:0",role="storage"}', values: 1000x41}
     promql_expr_test:
