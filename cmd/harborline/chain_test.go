@@ -206,7 +206,6 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	a.run(2, "chain set tickets --key bob --state-limit 13GiB")
 	a.run(0, "chain set tickets --key bob --state-limit 1")
 	require.Contains(t, a.run(0, "status"), "harborline chain set tickets --state-limit")
-	chain.await("nears its limit")
 	a.run(0, "chain set tickets --key bob --state-limit 3GiB")
 	require.NotContains(t, a.run(0, "status"), "--state-limit")
 

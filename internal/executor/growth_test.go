@@ -3,12 +3,14 @@ package executor_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -59,4 +61,43 @@ func checkpointBytes(t *testing.T, n *sim.Node) (total int64) {
 		total += info.Size()
 	}
 	return total
+}
+
+func TestAnExecutorWarnsOfItsLimitAndItsMemoryAndRefusesAlikeAfterARestart(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	w.executor(1, 2).Kill()
+	var log strings.Builder
+	w.Log = &log
+	n := w.Add(w.executor(1, 2).ID, func(cfg node.Config) (node.Core, error) {
+		cfg.Memory = 2 << 30
+		return w.start(cfg)
+	})
+	require.NoError(t, n.Start())
+	w.Run(choresAndMore)
+	require.Contains(t, log.String(), "could outgrow this executor's memory")
+	require.NotContains(t, log.String(), "nears its limit")
+
+	held := w.metric(n, "state_bytes")
+	change := wire.Change{Revision: 1, Chain: *w.Network.Chain(1)}
+	change.Chain.StateLimit = uint64(held * (accounts + 1.5) / accounts) // room for one more account
+	w.log.amend(change)
+	pay := func(to uint32) wire.Cause {
+		s := w.sign("pay", payment{0, to, 1}, 1)
+		w.submit(0, s)
+		return w.outcome(0, s).Reason.Cause
+	}
+	require.Equal(t, wire.Committed, pay(accounts))
+	w.Run(15 * time.Second)
+	require.Contains(t, log.String(), "nears its limit")
+	require.Greater(t, w.metric(n, "state_bytes"), held)
+
+	w.executor(1, 0).Crash()
+	require.NoError(t, w.executor(1, 0).Start())
+	w.Run(time.Second)
+	require.Equal(t, wire.StateFull, pay(accounts+1))
+	require.Equal(t, wire.Committed, pay(1))
+	w.Run(3 * time.Second)
+	require.Equal(t, w.roots(w.executor(1, 1)).State, w.roots(w.executor(1, 0)).State)
+	require.True(t, w.executor(1, 0).Up())
 }

@@ -63,8 +63,10 @@ func (l *fakeLog) order(h *wire.BatchHeader) {
 }
 
 // switchRules makes the next slot the last under the old rules.
-func (l *fakeLog) switchRules(rules wire.Rules) {
-	l.amendments = append(l.amendments, wire.Amendment{Slot: l.head() + 1, Change: wire.Change{Rules: rules}})
+func (l *fakeLog) switchRules(rules wire.Rules) { l.amend(wire.Change{Rules: rules}) }
+
+func (l *fakeLog) amend(change wire.Change) {
+	l.amendments = append(l.amendments, wire.Amendment{Slot: l.head() + 1, Change: change})
 	l.registry = l.w.Network.After(0).Amended(l.amendments...).Registry()
 	l.cut()
 }
