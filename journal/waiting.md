@@ -50,7 +50,8 @@ With these rules `tight-accounts.toml` passed eight times in eight. But in two o
 A share goes to the next leader, who passed it on to four more. A report needs the one before it. So once a chain was a
 rotation behind, each leader had just one report that it could use: its own from its last turn. Resends never fired, since
 their timeout follows the usual delay. A share is now passed to a whole rotation. `TestReportsCatchUpAfterOneWasLate` stayed
-exactly seven slots behind before that.
+exactly seven slots behind before that. Six more runs passed. Five had a bundle p99 of 63 to 71 ms, and one of 109, in which
+saving was slow too. With the exchange cut off for 6 s, the other bundles' p99 was 58 ms, against 66 before (one run).
 
 ## What depends on what
 
