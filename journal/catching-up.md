@@ -18,7 +18,7 @@ than four seconds of the snapshot did, the peer is stalling, and the log is held
 
 | | before | after |
 |---|---|---|
-| real processes, 20 Mbit/s, one run each | not in 60 s; 133 MB | 10 s; 19 MB |
+| real processes, 20 Mbit/s, one run each | not in 60 s; 133 MB | 9.3 s; 17 MB |
 | simulated, 12.5 MB to fetch and live traffic, at 1,000, 20 and 1 Mbit/s | | 1.02, 1.15 and 1.6 times the bytes needed |
 | simulated, 24 MB of sections, at 1 and 20 Mbit/s, near and far | | 1.02 to 1.27 times |
 
