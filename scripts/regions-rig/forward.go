@@ -35,7 +35,7 @@ type region struct {
 }
 
 // forward carries IPv4 packets between the devices region0, region1 and so on, until one fails. Region R has the
-// address 10.77.0.R+1. It does the job of tc's netem, which many kernels lack.
+// address 192.0.2.R+1. It does the job of tc's netem, which many kernels lack.
 func forward(delay time.Duration, loss, bytesPerSecond float64) error {
 	var all [regions]region
 	for r := range all {

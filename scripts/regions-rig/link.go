@@ -39,7 +39,7 @@ type load struct {
 func start(self wire.NodeID, core sim.Receiver) (*host.Host, error) {
 	network := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) {
 		for i := range g.Sequencers {
-			g.Sequencers[i].Address = fmt.Sprintf("10.77.0.%d:24000", i+1)
+			g.Sequencers[i].Address = fmt.Sprintf("192.0.2.%d:24000", i+1)
 		}
 	})
 	listener, err := net.Listen("tcp", network.Member(self).Address)
