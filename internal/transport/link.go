@@ -151,7 +151,7 @@ func (l *link) inspect(c *conn, now time.Time) socketState {
 	state := l.transport.inspect(c.fd)
 	if state.resent != c.resent && state.roundTrip >= farRoundTrip {
 		l.stripedUntil = now.Add(lossMemory)
-		if s := l.striping; s != nil && s.sender != nil {
+		if s := l.striping; s != nil && s.lossy {
 			s.sender.Lost(int(state.resent - c.resent))
 		}
 	}

@@ -107,7 +107,7 @@ func (p *testPath) stripe() {
 	p.runUntil(func() bool { return len(p.link.striping.extras) >= leastExtras && len(p.inbound()) >= leastExtras })
 }
 
-func (p *testPath) striped() bool { return p.link.striping != nil && p.link.striping.sender != nil }
+func (p *testPath) striped() bool { return p.link.striping != nil && p.link.striping.lossy }
 
 func (p *testPath) stripedLinks() float64 {
 	families, err := p.from.Metrics.(*prometheus.Registry).Gather()
@@ -138,6 +138,7 @@ func TestOnlyAFarLinkThatLosesPacketsIsStriped(t *testing.T) {
 
 func TestABusyFarLinkHasItsConnectionsBeforeTheFirstLoss(t *testing.T) {
 	p := newTestPath(t, 80*time.Millisecond)
+	p.state.room = 2 << 20
 	p.runUntil(func() bool {
 		p.exchange(&wire.Push{Section: make([]byte, 1<<20)})
 		return len(p.link.striping.extras) == maxIdleExtras
@@ -145,6 +146,34 @@ func TestABusyFarLinkHasItsConnectionsBeforeTheFirstLoss(t *testing.T) {
 	for _, c := range p.link.striping.extras {
 		require.Zero(t, c.sent)
 	}
+}
+
+func TestWhatAFarLinksWindowHasNoRoomForTakesItsOtherConnections(t *testing.T) {
+	p := newTestPath(t, 80*time.Millisecond)
+	p.link.striping.dial(4)
+	p.runUntil(func() bool { return len(p.link.striping.extras) == 4 && len(p.inbound()) == 4 })
+	extras := slices.Clone(p.link.striping.extras)
+	used := func() (n int) {
+		for _, c := range extras {
+			if c.sent > 0 {
+				n++
+			}
+		}
+		return n
+	}
+	section := func(size int) wire.Message { return &wire.Push{Section: bytes.Repeat([]byte{byte(size)}, size)} }
+
+	fitting := []wire.Message{&wire.AskTip{Request: 1}, section(15_000), &wire.AskTip{Request: 2}}
+	require.Equal(t, fitting, p.exchange(fitting...))
+	require.Zero(t, used())
+
+	large := []wire.Message{&wire.AskTip{Request: 3}, section(40_000), section(15_001), &wire.AskTip{Request: 4}}
+	require.ElementsMatch(t, large, p.exchange(large...))
+	require.Equal(t, 2, used())
+
+	p.state.room = 0 // nothing waits for room, or is dropped, on a path that loses nothing
+	require.ElementsMatch(t, large, p.exchange(large...))
+	require.False(t, p.striped())
 }
 
 func TestAStripedLinkDeliversEachMessageOnce(t *testing.T) {

@@ -55,13 +55,14 @@ func isUrgent(class Class, m wire.Message, bytes int) bool {
 }
 
 // striping is the sending side of a far link. It keeps extra connections in proportion to the link's traffic, which
-// carry pieces in one direction only. They stand idle until a packet is lost, since dialling them only then would
-// take a second in which the link cannot carry its load.
+// carry pieces in one direction only. Until a packet is lost they take only what the link's own connection has no room
+// for, as when load starts. Dialling them only then would take a second in which the link cannot carry its load.
 type striping struct {
 	link   *link
-	sender *stripe.Sender // nil while no packets are lost
+	sender *stripe.Sender
+	lossy  bool // all messages are dealt
 	extras []*conn
-	conns  []stripe.Conn // memory for deal
+	conns  []stripe.Conn // memory for all
 
 	// Since the last review: about how many packets striping needs, and whether any lacked room.
 	reviewed time.Time
@@ -75,7 +76,7 @@ type striping struct {
 }
 
 func newStriping(l *link, now time.Time) *striping {
-	s := &striping{link: l, reviewed: now}
+	s := &striping{link: l, sender: stripe.NewSender(rand.Uint32()), reviewed: now}
 	s.ctx, s.cancel = context.WithCancel(l.transport.ctx)
 	// Every slot waits for these, and they are few. So they are ready for a load that comes all at once.
 	if from, to := l.transport.Self.Role, l.peer.Role; l.class == Prompt &&
@@ -87,8 +88,8 @@ func newStriping(l *link, now time.Time) *striping {
 
 func (s *striping) send(frames []outgoing, now time.Time) {
 	l := s.link
-	if s.sender == nil && now.Before(l.stripedUntil) {
-		s.sender = stripe.NewSender(rand.Uint32())
+	if !s.lossy && now.Before(l.stripedUntil) {
+		s.lossy = true
 		l.transport.striped.Inc()
 		s.dial(leastExtras)
 	}
@@ -96,8 +97,8 @@ func (s *striping) send(frames []outgoing, now time.Time) {
 	if now.Sub(s.reviewed) >= reviewEvery {
 		s.review(now)
 	}
-	if s.sender == nil {
-		l.write(l.newest, frames)
+	if !s.lossy {
+		s.spill(frames)
 	} else {
 		s.deal(frames, now)
 	}
@@ -105,7 +106,7 @@ func (s *striping) send(frames []outgoing, now time.Time) {
 
 // ended reports whether the link has been striped, and need be no longer.
 func (s *striping) ended(now time.Time) bool {
-	return s.sender != nil && s.sender.Queued() == 0 && !now.Before(s.link.stripedUntil)
+	return s.lossy && s.sender.Queued() == 0 && !now.Before(s.link.stripedUntil)
 }
 
 func (s *striping) count(frames []outgoing) {
@@ -127,7 +128,7 @@ func (s *striping) review(now time.Time) {
 	wanted := int(float64(s.packets) * l.roundTrip.Seconds() / now.Sub(s.reviewed).Seconds() / packetsPerConn)
 	s.needed = wanted
 	switch {
-	case s.sender == nil:
+	case !s.lossy:
 		wanted = min(wanted, len(s.extras)+1, maxIdleExtras)
 	case s.sender.Congested():
 		wanted = leastExtras
@@ -140,6 +141,36 @@ func (s *striping) review(now time.Time) {
 	s.dial(wanted)
 }
 
+// all returns the link's own connection, and then the extra ones.
+func (s *striping) all() []stripe.Conn {
+	s.conns = append(s.conns[:0], s.link.newest)
+	for _, c := range s.extras {
+		s.conns = append(s.conns, c)
+	}
+	return s.conns
+}
+
+// spill writes to the link's own connection, and spreads the large messages that its window has no room for. From idle,
+// TCP needs five round trips to reach a gateway's rate at peak, and every batch of that time would wait.
+func (s *striping) spill(frames []outgoing) {
+	l, own := s.link, s.link.newest
+	if l.class == Bulk || len(s.extras) == 0 {
+		l.write(own, frames)
+		return
+	}
+	for i := 0; i < len(frames) && !own.closed; i++ {
+		if f := frames[i]; !f.urgent && len(f.frame) > stripe.MaxPieceBytes {
+			own.put(frames[:i])
+			frames, i = frames[i:], 0
+			if room, _ := own.Room(); len(f.frame) > room && !own.closed {
+				s.sender.Spread(f.frame[lengthBytes:], s.all())
+				frames, i = frames[1:], -1
+			}
+		}
+	}
+	own.put(frames)
+}
+
 func (s *striping) deal(frames []outgoing, now time.Time) {
 	t := s.link.transport
 	t.droppedBytes.Add(float64(s.sender.DropStale(now)))
@@ -148,11 +179,7 @@ func (s *striping) deal(frames []outgoing, now time.Time) {
 			s.sender.Add(f.frame[lengthBytes:], f.urgent, now)
 		}
 	}
-	s.conns = append(s.conns[:0], s.link.newest)
-	for _, c := range s.extras {
-		s.conns = append(s.conns, c)
-	}
-	twice := s.sender.Deal(s.conns, usualConns+2*s.needed)
+	twice := s.sender.Deal(s.all(), usualConns+2*s.needed)
 	if s.sender.Queued() > 0 {
 		t.awaitRoom(s.link, now)
 	}
@@ -188,7 +215,7 @@ func (s *striping) dial(wanted int) {
 func (s *striping) stop() {
 	t := s.link.transport
 	s.cancel()
-	if s.sender != nil {
+	if s.lossy {
 		t.striped.Dec()
 		t.droppedBytes.Add(float64(s.sender.Queued()))
 	}
@@ -216,7 +243,13 @@ func (c *conn) Room() (room, window int) {
 }
 
 // Put implements stripe.Conn.
-func (c *conn) Put(frames []byte) { c.link.write(c, []outgoing{{frame: frames}}) }
+func (c *conn) Put(frames []byte) { c.put([]outgoing{{frame: frames}}) }
+
+func (c *conn) put(frames []outgoing) {
+	if len(frames) > 0 && !c.closed {
+		c.link.write(c, frames)
+	}
+}
 
 // awaitRoom has a link flushed again soon.
 func (t *Transport) awaitRoom(l *link, now time.Time) {

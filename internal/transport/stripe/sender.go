@@ -6,6 +6,9 @@ import "time"
 // discipline fq, needs most of a round trip for a whole one.
 const writesPerWindow = 4
 
+// restartBytes fits the window of a connection that has been idle. TCP cuts it to ten packets only at the next write.
+const restartBytes = 10 * frameBytes
+
 // A message is dropped if its first piece has waited this long. An urgent one has been sent again by then. The others
 // outlast the queue of a gateway's narrowest window: if each link dropped other batches, none would reach a quorum.
 const urgentStaleAfter, staleAfter = time.Second, 5 * time.Second
@@ -44,6 +47,25 @@ func (s *Sender) Add(message []byte, urgent bool, now time.Time) {
 		q = &s.urgent
 	}
 	q.push(cut(header{stream: s.stream, key: key{urgent, q.added}}, message), now)
+}
+
+// Spread sends a message at once, on a path that loses nothing but whose first connection has too small a window as yet.
+// That one gets all that it has room for, so that its window grows, and also what the others have no room for.
+// Nothing may be queued.
+func (s *Sender) Spread(message []byte, conns []Conn) {
+	s.Add(message, false, time.Time{})
+	for i := 0; i < len(conns) && s.rest.bytes > 0; i++ {
+		room, _ := conns[i].Room()
+		if i > 0 {
+			room = min(room, restartBytes)
+		}
+		if frames := s.rest.take(room); len(frames) > 0 {
+			conns[i].Put(frames)
+		}
+	}
+	if s.rest.bytes > 0 {
+		conns[0].Put(s.rest.take(s.rest.bytes))
+	}
 }
 
 // Queued is how many bytes wait.
