@@ -123,7 +123,7 @@ func (d *dispatcher) afterCall(l *link, f *failover, e *Error) (wait time.Durati
 func (d *dispatcher) allowFor(l *link, wait time.Duration) time.Duration {
 	d.lock()
 	defer d.unlock()
-	return wait + patientTrips*l.roundTrip.Mean()
+	return wait + patientTrips*l.roundTrip.Mean() + l.slack
 }
 
 // streamFailure waits for the first try to open a gateway's stream, and returns why it has none now, or nil.

@@ -35,6 +35,8 @@ type Options struct {
 	// RetryFor bounds how long retryable refusals are retried. The default is 3 s; negative means never. A
 	// submission that may already be ordered is pursued until Timeout.
 	RetryFor time.Duration
+	// Slack lengthens every wait for a gateway before the client turns to another, for links that pause for a while.
+	Slack time.Duration
 	// Timeout bounds the wait for a final outcome or any other answer. The default is 90 s.
 	Timeout time.Duration
 	// MaxPending and MaxPendingBytes bound the unanswered submissions and reads. Past them, new ones are refused
@@ -128,6 +130,7 @@ func (c *Client) keepTime() {
 func (c *Client) followGateways() {
 	c.dispatcher.follow(func(index int, url string) *link {
 		l := newLink(c.ctx, index, newEndpoint(url, &c.options))
+		l.slack = c.options.Slack
 		conn := &connection{link: l, dispatcher: c.dispatcher, registry: c.registry}
 		conn.replies = replies{link: l, dispatcher: c.dispatcher, verifier: c.verifier, running: &c.running}
 		c.running.Go(conn.run)

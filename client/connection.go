@@ -32,7 +32,7 @@ func (c *connection) run() {
 	l, tried := c.link, sync.OnceFunc(func() { close(c.link.tried) })
 	for failures, missed := 0, 0; ; failures++ {
 		began := time.Now()
-		err := c.serve(greetingPatience.Pause(missed), tried)
+		err := c.serve(greetingPatience.Pause(missed)+l.slack, tried)
 		if greeted := l.socket.Swap(nil) != nil; greeted && time.Since(began) > reconnectAfter {
 			failures = 0
 		} else if !greeted && errors.Is(err, errSilent) {

@@ -162,7 +162,8 @@ func (d *dispatcher) attach(r *request, l *link, rank int, now time.Duration) {
 
 // patience is how long a gateway may take over a small request.
 func (d *dispatcher) patience(l *link) time.Duration {
-	return min(max(leastPatience+patientTrips*max(l.roundTrip.Mean(), d.span), 4*d.latency.Mean()), maxPatience)
+	usual := max(leastPatience+patientTrips*max(l.roundTrip.Mean(), d.span), 4*d.latency.Mean())
+	return min(usual, maxPatience) + l.slack
 }
 
 func (d *dispatcher) patienceFor(r *request) time.Duration {

@@ -108,7 +108,7 @@ func TestLeavesAFrozenGatewayAndReturns(t *testing.T) {
 		began = time.Now()
 		_, err := c.Lookup(t.Context(), s.ID(), "chain-1")
 		require.NoError(t, err)
-		require.Less(t, time.Since(began), 400*time.Millisecond, "one false alarm has made it more client.Options{}")
+		require.Less(t, time.Since(began), 400*time.Millisecond, "one false alarm has made it more patient")
 	})
 }
 
@@ -120,6 +120,18 @@ func TestLeavesAGatewayThatSwallows(t *testing.T) {
 		require.NoError(t, sendAll(t, c, 600, "chain-1")())
 		require.EqualValues(t, 600, gateways[0].received.Load())
 		require.Less(t, time.Since(began), time.Second)
+	})
+}
+
+func TestSlackKeepsAClientWithAGatewayThatPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := newFakes(t, commits, commits)
+		c := dial(t, gateways, client.Options{Slack: 10 * time.Second})
+		settle()
+		gateways[0].frozen.Store(true)
+		time.AfterFunc(5*time.Second, func() { gateways[0].frozen.Store(false) })
+		mustCommit(t, c, build(t, "chain-1"))
+		require.Zero(t, gateways[1].received.Load())
 	})
 }
 

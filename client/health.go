@@ -43,6 +43,8 @@ type health struct {
 	connected bool
 	failure   error // why the last connection ended
 
+	slack time.Duration // Options.Slack
+
 	// quiet counts checks, not time, so that a pause of this process is not taken for the gateway's.
 	quiet     time.Duration
 	isSilent  bool
@@ -76,7 +78,9 @@ func (h *health) condition(now time.Duration) condition {
 	return sound
 }
 
-func (h *health) silenceLimit() time.Duration { return leastSilence + 2*h.roundTrip.Mean() + h.hiccup }
+func (h *health) silenceLimit() time.Duration {
+	return leastSilence + 2*h.roundTrip.Mean() + h.hiccup + h.slack
+}
 
 // hear notes that bytes have come.
 func (h *health) hear() {
