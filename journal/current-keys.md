@@ -27,9 +27,16 @@ the Merkle root of a round's readings, and gateways and clients remember signatu
 reads are gone, which removes a mode from the gateway.
 
 **Time in readings.** An executor hears only of the slots that concern its chain, so it does not know the time of the slot
-that a read names. Following every slot would wake 120 executors 62 times a second. So the gateway states the time, the
-executor keeps it within the period in which the root stood, and the reading says which time it saw. Whatever time a lying
-gateway picks, the reading is true.
+that a read names. Following every slot would wake 120 executors 62 times a second. So the gateway states the time, and
+the reading says which time it saw. The executor takes the gateway's word if it knows that the root stood at that time, so
+the reading is true even if the gateway lies. Otherwise it asks the sequencers for the slot's header.
+
+At first it moved such a time into the period that it knew. That was wrong whenever a timer changed the root in a slot that
+the executor had skipped, since it then knows neither where one period ends nor where the next begins. Two patches covered
+delivered timer slots, and the rest was put down to catching up, until the checker saw a reading 26 ms early on a chain
+under no fault. Executors also skip a timer's slot while slices come in a row. Widening the period to the next delivered slot would
+need no message, but a lying gateway could then show a bundle as open past its deadline. A header costs a round trip and five
+signature checks, only for reads next to such a slot, or before a loaded state has run one. `read_time_test.go` has the cases.
 
 **A race that is left.** An answer signed just before a replacement may reach a client just after it. The client sends the
 request again without blaming the gateway, if its registry grew during the attempt.

@@ -28,16 +28,15 @@ func (a answerable) rulesAt(slot wire.Slot) resolve.Config {
 	return rules
 }
 
-// FinalState takes the gateway's word for the slot's time. Within the state's period any time gives a true reading.
-func (a answerable) FinalState(slot wire.Slot, time wire.Time) (query.State, bool) {
+func (a answerable) FinalState(slot wire.Slot) (query.State, bool) {
 	view, kept := a.Replica().State.At(uint64(slot))
-	from, until, known := a.PeriodOf(slot)
-	return query.State{Rules: a.rulesAt(slot), State: replica.Reader(view), Time: min(max(time, from), until)}, kept && known
+	_, known := a.MarkAt(slot)
+	return query.State{Rules: a.rulesAt(slot), State: replica.Reader(view)}, kept && known
 }
 
 func (a answerable) ProvisionalState() query.State {
 	state := a.Chain().Provisional(replica.Reader(a.Replica().State))
-	return query.State{Rules: a.rulesAt(a.Ran()), State: state, Time: a.Time()}
+	return query.State{Rules: a.rulesAt(a.Ran()), State: state}
 }
 
 func (a answerable) History(source history.Source) func(func(*history.View) error) error {

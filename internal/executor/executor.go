@@ -200,7 +200,8 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.ProposedSlice:
 		e.follower.ReceiveProposed(from, m)
 	case *wire.FoundSlice:
-		if !e.keeper.TakeSlice(from, &m.ProvenSlice) {
+		forRead := e.queries.TakeSlice(from, &m.ProvenSlice)
+		if !e.keeper.TakeSlice(from, &m.ProvenSlice) && !forRead {
 			e.clock.Receive(from, &m.ProvenSlice)
 		}
 	case *wire.Shards:

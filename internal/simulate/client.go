@@ -241,6 +241,11 @@ func (r *run) read(req gateway.ReadRequest, chains []wire.ChainID, done func(*ga
 				return
 			}
 			r.holds(trueAnswers, fits(req, reply), "the read %+v got %+v", req, reply)
+			for i := range reply.Readings {
+				seen, slots := reply.Readings[i].Statement.Time, r.witness.headers[reply.Slot].Time
+				r.holds(trueAnswers, reply.Provisional || seen == slots,
+					"a read of slot %d, whose time is %d, saw %d", reply.Slot, slots, seen)
+			}
 			err := r.client.hearRead(accountOf(m, g), req, reply, sent)
 			if r.client.expects(err, chains, "read"); err == nil {
 				done(reply)

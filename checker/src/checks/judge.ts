@@ -19,12 +19,7 @@ export const checks = {
 } satisfies Record<string, Check>;
 
 /** These rest on knowing just when which nodes were down. */
-const LOCAL_ONLY = [
-  ...Object.keys(processChecks),
-  "saved_outlasts_storage_nodes",
-  "dead_chain_delays_no_answer",
-  "reads_see_their_slots_time",
-];
+const LOCAL_ONLY = [...Object.keys(processChecks), "saved_outlasts_storage_nodes", "dead_chain_delays_no_answer"];
 const EXAMPLES = 3;
 
 export interface Verdict {

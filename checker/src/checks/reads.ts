@@ -23,27 +23,13 @@ export const readChecks = {
     }
   },
 
-  /** Executors that have had to catch up may give an earlier time, but never a later one. */
+  /** A quiet chain must keep up with the others. */
   reads_see_their_slots_time(evidence, expect) {
-    const { record, setup } = evidence;
-    const caughtUp = ({ chain, slot }: { chain: string; slot: number }) =>
-      record.fault.some(
-        ({ nodes, startSlot, endSlot }) =>
-          nodes.some((node) => node.startsWith(`executor:${chain}:`)) &&
-          slot > startSlot - setup.deadline &&
-          slot < endSlot + setup.deadline,
-      );
-    const readings = answered(evidence)
-      .flatMap(({ want, answer }) => (want.provisional ? [] : answer.readings))
-      .sort((a, b) => a.slot - b.slot);
-    const exact = readings.filter((reading) => !caughtUp(reading));
-    let next = 0;
-    for (const reading of readings) {
-      while ((exact[next]?.slot ?? Infinity) < reading.slot) next++;
-      const [before, after] = [exact[next - 1], exact[next]];
-      const notLate = reading.time > 0 && reading.time <= (after?.time ?? Infinity);
-      const notEarly = caughtUp(reading) || (reading.time === after?.time && reading.time >= (before?.time ?? 0));
-      expect(notLate && notEarly, `a reading at slot ${reading.slot}`, before, reading, after);
+    const readings = answered(evidence).flatMap(({ want, answer }) => (want.provisional ? [] : answer.readings));
+    for (const [i, reading] of readings.sort((a, b) => a.slot - b.slot).entries()) {
+      const before = readings[i - 1] ?? reading;
+      const follows = reading.slot === before.slot ? reading.time === before.time : reading.time >= before.time;
+      expect(follows && reading.time > 0, `a reading at slot ${reading.slot}`, before, reading);
     }
   },
 

@@ -32,15 +32,17 @@ type Replica interface {
 	WhenFinal(event func())
 	// MarkAt returns the last change of the root up to a final and recent slot.
 	MarkAt(wire.Slot) (history.Mark, bool)
-	// TimeOf returns the time of a final slot, if that changed the root.
+	// TimeOf returns the time of a final slot, if that changed the root and its time is known.
 	TimeOf(wire.Slot) (wire.Time, bool)
+	// HeldAt reports whether the state after a final slot is known to have been the chain's at a time.
+	HeldAt(wire.Slot, wire.Time) bool
 
 	// CatchingUp reports whether stale slots wait to run.
 	CatchingUp() bool
 	// Readable reports whether the rules of all slots that have run are known.
 	Readable() bool
-	// FinalState is the state after a final slot. Its time is the nearest to the given one at which that state held.
-	FinalState(wire.Slot, wire.Time) (_ State, kept bool)
+	// FinalState is the state after a final slot.
+	FinalState(wire.Slot) (_ State, kept bool)
 	ProvisionalState() State
 
 	// Chain is the bundles' state after Ran.
@@ -59,7 +61,6 @@ type Replica interface {
 type State struct {
 	Rules resolve.Config // without an application if the program lacks it
 	resolve.State
-	Time wire.Time
 }
 
 // Outbox signs all statements of a turn at once, and then sends the messages that hold them.
@@ -102,6 +103,11 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.AskSpan:
 		s.spans.ask(waitingSpan{*m, from, s.spans.Now(), history.Disk})
 	}
+}
+
+// TakeSlice takes a sequencer's answer, and reports whether a read asked for it.
+func (s *Service) TakeSlice(from wire.NodeID, p *wire.ProvenSlice) bool {
+	return from.Role == wire.RoleSequencer && s.reads.dates.take(p)
 }
 
 // EndTurn follows the turn's slots, and comes before its signature. It returns when it must be called again.

@@ -35,7 +35,8 @@ type reads struct {
 	*base
 	open      map[readKey]*read
 	byGateway map[uint8]int
-	early     []*read // whose slots are not final
+	early     []*read // whose slots are not final, or wait for their time
+	dates     dates
 	callers   []*caller
 	byKey     map[readKey]*caller
 	sweep     time.Time // when old reads are next looked for
@@ -49,7 +50,7 @@ type reads struct {
 
 func newReads(b *base, family metric.Family) reads {
 	return reads{
-		base: b, open: map[readKey]*read{}, byGateway: map[uint8]int{}, byKey: map[readKey]*caller{},
+		base: b, dates: newDates(b.Config), open: map[readKey]*read{}, byGateway: map[uint8]int{}, byKey: map[readKey]*caller{},
 		overdue:      map[string]int{},
 		waitingGauge: family.Gauge("waiting_reads", "Reads that wait for their slot or their turn."),
 		overdueGauge: family.Gauge("overdue_queries", "Queries that were given up and have not returned. Their names are refused."),
@@ -92,8 +93,8 @@ func (s *reads) endTurn(now time.Time) (deadline time.Time) {
 		s.refuseOld(now)
 	}
 	if s.round == nil && len(s.open) > 0 && s.replica.Readable() {
-		s.queueDue()
-		deadline = s.startRound(now)
+		again := s.queueDue(now)
+		deadline = timing.Earliest(again, s.startRound(now))
 	}
 	if s.waitingGauge.Set(float64(len(s.open))); len(s.open) == 0 {
 		s.sweep = time.Time{}
@@ -103,8 +104,8 @@ func (s *reads) endTurn(now time.Time) (deadline time.Time) {
 	return timing.Earliest(deadline, s.sweep)
 }
 
-// queueDue gives the reads whose slots are final to their callers.
-func (s *reads) queueDue() {
+// queueDue gives the reads whose slots are final to their callers. It returns when to ask again for a slot's time.
+func (s *reads) queueDue(now time.Time) (deadline time.Time) {
 	final := s.replica.Final()
 	s.early = slices.DeleteFunc(s.early, func(r *read) bool {
 		if r.Slot > final {
@@ -117,6 +118,13 @@ func (s *reads) queueDue() {
 				return true
 			}
 			r.Ahead, r.Time = false, time
+		} else if s.inDoubt(r) {
+			time, again := s.dates.of(r, now)
+			if !again.IsZero() {
+				deadline = timing.Earliest(deadline, again)
+				return false
+			}
+			r.Time = time
 		}
 		key := readKey{r.gateway, r.Caller}
 		c := s.byKey[key]
@@ -127,6 +135,17 @@ func (s *reads) queueDue() {
 		c.due = append(c.due, r)
 		return true
 	})
+	return deadline
+}
+
+// inDoubt reports whether the gateway's word for a slot's time cannot be taken. It can if the state held at that time,
+// since the reading is then true even if the gateway lies.
+func (s *reads) inDoubt(r *read) bool {
+	if r.Provisional || s.replica.HeldAt(r.Slot, r.Time) {
+		return false
+	}
+	_, kept := s.replica.FinalState(r.Slot)
+	return kept
 }
 
 func (s *reads) refuseOld(now time.Time) {
@@ -183,11 +202,11 @@ func (s *reads) startRound(now time.Time) (deadline time.Time) {
 
 func (s *reads) prepare(c *caller, r *read) query {
 	q := query{caller: c, asked: r, answer: r.refusal(wire.ReadServed)}
-	slot, kept := r.Slot, true
+	slot, time, kept := r.Slot, r.Time, true
 	if r.Provisional {
-		slot, q.state = s.replica.Ran(), s.replica.ProvisionalState()
+		slot, time, q.state = s.replica.Ran(), s.replica.Time(), s.replica.ProvisionalState()
 	} else {
-		q.state, kept = s.replica.FinalState(slot, r.Time)
+		q.state, kept = s.replica.FinalState(slot)
 	}
 	switch {
 	case !kept:
@@ -195,7 +214,7 @@ func (s *reads) prepare(c *caller, r *read) query {
 	case q.state.Rules.App == nil || s.overdue[r.Question.Query] > 0:
 		q.Status = wire.ReadBusy
 	default:
-		q.Reading = wire.Reading{Chain: s.Self.Chain, Slot: slot, Time: q.state.Time, Provisional: r.Provisional}
+		q.Reading = wire.Reading{Chain: s.Self.Chain, Slot: slot, Time: time, Provisional: r.Provisional}
 	}
 	return q
 }

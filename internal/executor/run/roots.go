@@ -32,11 +32,14 @@ type roots struct {
 	link    sig.Hash    // of the newest mark
 }
 
-// timedMark adds the time of a mark's slot, or zero if the slot was skipped. The mark's own time is the chain's, which
-// stands still in a slot that has only a timer.
+// bounds are what is known of a slot's time: the times of the delivered slots around it, or twice its own if it was
+// delivered. A timer can change the root in a skipped slot, and the chain's own time then stands still.
+type bounds struct{ earliest, latest wire.Time }
+
+// timedMark is a mark with the bounds of its slot. A loaded mark has none until a later slot has run.
 type timedMark struct {
 	history.Mark
-	slotTime wire.Time
+	bounds
 }
 
 // Final is the final cursor.
@@ -74,28 +77,32 @@ func (r *Runner) MarkAt(slot wire.Slot) (history.Mark, bool) {
 	return r.roots.marks[count-1].Mark, true
 }
 
-// TimeOf returns the time of a final and recent slot, if that was delivered and changed the root.
+// TimeOf returns the time of a final and recent slot, if that changed the root and its time is known.
 func (r *Runner) TimeOf(slot wire.Slot) (wire.Time, bool) {
 	count := r.roots.marksUpTo(slot)
 	if count == 0 {
 		return 0, false
 	}
 	mark := &r.roots.marks[count-1]
-	return mark.slotTime, mark.Slot == slot && mark.slotTime != 0
+	return mark.latest, mark.Slot == slot && mark.latest != 0 && mark.earliest == mark.latest
 }
 
-// PeriodOf returns the times between which the state is known to have been as after a final and recent slot.
-func (r *Runner) PeriodOf(slot wire.Slot) (from, until wire.Time, known bool) {
-	mark, known := r.MarkAt(slot)
-	if next := r.roots.marksUpTo(slot); next < len(r.roots.marks) {
-		return mark.Time, max(r.roots.marks[next].Time, r.roots.marks[next].slotTime), known
+// HeldAt reports whether the state after a final and recent slot is known to have been the chain's at a time.
+func (r *Runner) HeldAt(slot wire.Slot, at wire.Time) bool {
+	marks, count := r.roots.marks, r.roots.marksUpTo(slot)
+	if count == 0 || marks[count-1].latest == 0 || at < marks[count-1].latest {
+		return false
 	}
-	until = max(mark.Time, r.time)
-	// The empty slots before the next were skipped, and have no time here.
-	if next := r.queue.Next(); next != nil && next.Slot == r.run+1 {
-		until = max(until, next.Time)
+	switch next := r.queue.Next(); {
+	case count < len(marks):
+		return at <= marks[count].earliest
+	case !r.Idle():
+		return at <= r.roots.slots[0].earliest
+	case next != nil && next.Slot == r.run+1:
+		return at <= next.Time
+	default:
+		return at <= r.time
 	}
-	return mark.Time, until, known
 }
 
 func (r *roots) marksUpTo(slot wire.Slot) int {
@@ -162,7 +169,7 @@ func (r *Runner) finish(s *Slot) {
 	roots := &r.roots
 	if s.Record != nil {
 		kept := roots.marks[max(len(roots.marks)+1-maxMarks, 0):]
-		roots.marks = append(kept, timedMark{history.Mark{SlotRoot: s.Record.SlotRoot, Time: s.Time}, s.slotTime})
+		roots.marks = append(kept, timedMark{history.Mark{SlotRoot: s.Record.SlotRoot, Time: s.Time}, s.bounds})
 		roots.link = s.Record.Link
 	}
 	roots.slots[0] = nil

@@ -38,9 +38,9 @@ type Slot struct {
 	// Record is set once the slot is final, unless it changed nothing.
 	Record *history.Record
 
-	slotTime wire.Time // zero if the slot was skipped
-	effort   int
-	then     []func() // run once it is final
+	bounds
+	effort int
+	then   []func() // run once it is final
 }
 
 // Observer is told of each slot twice, in order: when it has run, and when it is final.
@@ -156,8 +156,11 @@ func (r *Runner) runNext() (ran bool, err error) {
 		return false, err
 	}
 	chain.Configure(rules)
+	if loaded := &r.roots.marks[0]; loaded.latest == 0 {
+		loaded.latest = next.Time
+	}
 	if slot < next.Slot {
-		err = r.step(resolve.Input{Slot: slot}, 0, next.Time)
+		err = r.step(resolve.Input{Slot: slot}, 0, bounds{r.time, next.Time})
 		return err == nil, err
 	}
 	bytes, ready := r.queue.Fill(rules.App)
@@ -165,7 +168,7 @@ func (r *Runner) runNext() (ran bool, err error) {
 	case !ready:
 		return false, nil
 	case len(next.Batches) > 0 || len(next.Reports) > 0 || timer == slot:
-		err = r.step(*next, bytes, next.Time)
+		err = r.step(*next, bytes, bounds{next.Time, next.Time})
 	default:
 		err = r.moveTo(slot)
 	}
@@ -183,8 +186,8 @@ func (r *Runner) moveTo(slot wire.Slot) error {
 	return nil
 }
 
-// step runs a slot that is no later than a time.
-func (r *Runner) step(in resolve.Input, bytes int, latest wire.Time) error {
+// step runs a slot.
+func (r *Runner) step(in resolve.Input, bytes int, when bounds) error {
 	out, changes, effort, err := r.replica.Step(in, bytes)
 	if err != nil {
 		return fmt.Errorf("%w; %s", err, replica.DivergedAdvice)
@@ -193,7 +196,7 @@ func (r *Runner) step(in resolve.Input, bytes int, latest wire.Time) error {
 		return err
 	}
 	r.replica.State.Apply(uint64(in.Slot), changes)
-	s := &Slot{Output: out, Changes: changes, Fresh: !r.clock.Stale(latest), slotTime: in.Time, effort: effort}
+	s := &Slot{Output: out, Changes: changes, Fresh: !r.clock.Stale(when.latest), bounds: when, effort: effort}
 	r.roots.slots = append(r.roots.slots, s)
 	r.roots.backlog += effort
 	r.metrics.count(r.cfg, out)
