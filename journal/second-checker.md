@@ -85,3 +85,10 @@ Seed 28898bc92e0c ran a95e55d on 10 virtual machines of 2 to 4 cores, for 230 s 
 power cuts: 4 of every node at once (one on slow disks, one 5 s after a restart), and one that also wiped a machine. It
 also had 4 partitions, 2 of them one-way; a pause; 5% of packets lost; and clocks 3 s ahead and behind. Its users were
 told `overloaded` 13,740 times, and 65,091 submissions were saved. All 39 checks that can be made from outside held.
+
+## A starved checker
+
+At a load average over 100, `dead_chain_delays_no_answer` failed for 4 of 53 bundles. The checker's own process was the
+late one: its attempts started in bunches a second apart, and plain commits seemed to take the same 1.7 s through all three
+gateways. Its users hung up and resent twice within the 150 slots that the check allows. The allowance is unchanged, but
+slots that pass while the checker is stalled no longer count towards it, and the chain stays dead for that much longer.

@@ -186,6 +186,8 @@ export interface Fault {
   end: number;
   startSlot: number;
   endSlot: number;
+  /** How many of the slots past a dead chain's deadline went by while the checker itself was stalled. */
+  missedSlots?: number;
   /** Observations which show that it took hold. */
   evidence: Record<string, boolean>;
   /** Nodes that were not ready long after it ended. */

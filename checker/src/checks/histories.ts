@@ -75,7 +75,7 @@ export const historyChecks = {
     for (const fault of record.fault.filter((fault) => fault.expect === "dead chains")) {
       for (const { id, chains, stages, outcomes } of bundles) {
         const slot = outcomes.find(({ cause }) => cause === "timeout")?.slot ?? 0;
-        if (slot <= fault.startSlot || slot + ANSWER_SLOTS > fault.endSlot) continue;
+        if (slot <= fault.startSlot || slot + ANSWER_SLOTS + (fault.missedSlots ?? 0) > fault.endSlot) continue;
         if (!fault.chains?.some((chain) => chains.includes(chain))) continue;
         expect(
           stages.some(({ stage, at }) => stage === "final" && at < fault.end),

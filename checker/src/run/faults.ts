@@ -11,6 +11,10 @@ import type { Session } from "./session.js";
 
 /** Bytes a second: far less than the load brings, and the default. */
 const [LOW_QUOTA, USUAL_QUOTA] = [1000, 192 * 2 ** 20];
+/** How long a dead chain stays dead past the deadline. */
+const HEARING_SLOTS = 220;
+/** A poll that should take 100 ms shows a stall from here on. */
+const STALL_MS = 250;
 
 type Action = "kill" | "pause" | "wipe" | "old disk";
 interface Outage {
@@ -145,9 +149,10 @@ export class Faults {
     const startSlot = Math.max(before, session.slot);
     await Promise.all([sleep(this.#random.between(500, 3000)), meanwhile?.()]);
     if (expect === "progress") await eventually(30, () => session.lastCommitted > start);
+    let missedSlots: number | undefined;
     if (expect === "dead chains") {
-      const beyond = startSlot + session.params.deadline_slots + 220; // so that senders can hear of it
-      evidence["it outlasted the deadline"] = await eventually(90, () => session.slot > beyond);
+      missedSlots = await this.#outlast(startSlot + session.params.deadline_slots);
+      evidence["it outlasted the deadline"] = missedSlots !== undefined;
     }
     const [end, endSlot] = [now(), session.slot];
 
@@ -156,7 +161,26 @@ export class Faults {
       else node.start();
     }
     const seats = nodes.map(({ seat }) => seat);
-    return { name, action, nodes: seats, expect, chains, start, end, startSlot, endSlot, evidence, unready: [] };
+    const times = { start, end, startSlot, endSlot, missedSlots };
+    return { name, action, nodes: seats, expect, chains, ...times, evidence, unready: [] };
+  }
+
+  /**
+   * Waits until senders can have heard of a deadline. They run in this process, and neither ask nor listen while it is
+   * stalled. So the slots of that time do not count, and are returned.
+   */
+  async #outlast(deadline: number): Promise<number | undefined> {
+    const { session } = this;
+    if (!(await eventually(90, () => session.slot > deadline))) return undefined;
+    const began = now();
+    let [last, stalled, missed] = [began, 0, 0];
+    const outlasted = await eventually(120, () => {
+      stalled += Math.max(0, now() - last - STALL_MS);
+      last = now();
+      missed = stalled && Math.round(((session.slot - deadline) * stalled) / (last - began));
+      return session.slot - missed > deadline + HEARING_SLOTS;
+    });
+    return outlasted ? missed : undefined;
   }
 
   /** Copies each disk as it is at one moment, and lets the nodes get ahead of the copies. */
