@@ -44,7 +44,7 @@ func (h *Host) Govern() {
 	h.Do(func() {
 		now := time.Now()
 		h.governor = &governor{
-			procs: procsGovernor{cores: peakRate{at: now, total: cpuSeconds()}},
+			procs: procsGovernor{cores: peakRate{at: now, total: cpuSeconds() + h.computeDelay().Seconds()}},
 			gc: gcGovernor{
 				setPercent: os.Getenv("GOGC") == "", percent: 100, allocation: peakRate{at: now}, memory: newMemoryGovernor(),
 			},
@@ -54,12 +54,13 @@ func (h *Host) Govern() {
 	})
 }
 
-func (g *governor) adjust(now time.Time) {
+// adjust takes how long all Compute so far has been delayed.
+func (g *governor) adjust(now time.Time, delayed time.Duration) {
 	if g == nil {
 		return
 	}
 	if g.setProcs && now.Sub(g.procs.cores.at) > reactEvery {
-		g.procs.adjust()
+		g.procs.adjust(cpuSeconds() + delayed.Seconds())
 	}
 	if now.Sub(g.gc.allocation.at) > gcEvery {
 		g.gc.adjust()
@@ -88,9 +89,12 @@ type procsGovernor struct {
 	cores  peakRate
 }
 
-func (g *procsGovernor) adjust() {
-	procs, used := float64(runtime.GOMAXPROCS(0)), g.cores.update(cpuSeconds())
-	if want := used / targetLoad; used > fullLoad*procs || want < min(procs-1, 0.8*procs) {
+// adjust takes the seconds of processors that the node has wanted so far: those that it used, and those for which its
+// work waited. Use alone would hide a need. On a busy machine the system gives a thread only part of a core, so a node
+// whose queue is growing would seem to have processors to spare.
+func (g *procsGovernor) adjust(wanted float64) {
+	procs, load := float64(runtime.GOMAXPROCS(0)), g.cores.update(wanted)
+	if want := load / targetLoad; load > fullLoad*procs || want < min(procs-1, 0.8*procs) {
 		if g.most == 0 || (want > procs && time.Since(g.mostAt) > limitEvery) {
 			// Once GOMAXPROCS has been set, only this makes Go read the machine's or the container's limit again.
 			runtime.SetDefaultGOMAXPROCS()

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,6 +54,7 @@ type Host struct {
 	failure error
 	working sync.WaitGroup
 	idle    chan chan func()
+	delayed atomic.Int64 // see computeDelay
 }
 
 // Start builds a core on the folder dir, and begins to deliver its messages.

@@ -146,7 +146,7 @@ func (h *Host) turn() time.Time {
 	if !h.queue.pending() { // or else the next turn follows at once, and may have another deadline
 		h.wakeAt(timing.Earliest(deadline, h.timers.next(), h.links.PollBy(now)), now)
 	}
-	h.governor.adjust(now)
+	h.governor.adjust(now, h.computeDelay())
 	h.turns.Inc()
 	return began
 }
@@ -168,7 +168,11 @@ func (h *Host) wakeAt(deadline, now time.Time) {
 // Compute implements node.Env. Inline work has the next turn, so this turn's messages do not wait for it.
 func (h *Host) Compute(cost time.Duration, work, done func()) {
 	if h.inlined+cost > inlineBudget {
-		h.Work(work, done)
+		due := time.Now().Add(cost)
+		h.Work(func() {
+			work()
+			h.delayed.Add(int64(max(time.Since(due), 0)))
+		}, done)
 		return
 	}
 	h.inlined += cost
@@ -177,3 +181,6 @@ func (h *Host) Compute(cost time.Duration, work, done func()) {
 		done()
 	})
 }
+
+// computeDelay is how much longer than their cost all Computes on other goroutines have taken.
+func (h *Host) computeDelay() time.Duration { return time.Duration(h.delayed.Load()) }
