@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
@@ -22,6 +23,44 @@ func appendFrame(buf []byte, m wire.Message) []byte {
 	buf = wire.AppendMessage(append(buf, make([]byte, lengthBytes)...), m)
 	binary.BigEndian.PutUint32(buf[start:], uint32(len(buf)-start-lengthBytes))
 	return buf
+}
+
+// A chunk takes frames until it has chunkBytes.
+const chunkBytes = 1 << 20
+
+// spareChunks is a pool, so that the collector takes what a burst has left behind.
+var spareChunks = sync.Pool{New: func() any { return new([]byte) }}
+
+// frameStore holds one turn's frames. A long turn takes further chunks. One buffer would be copied into fresh pages
+// each time it grew, which makes the turn longer, and so the next one's frames more.
+type frameStore struct {
+	first   []byte
+	further []*[]byte
+}
+
+// add encodes a message. The frame is valid until reset.
+func (s *frameStore) add(m wire.Message) []byte {
+	chunk := &s.first
+	if len(s.further) > 0 {
+		chunk = s.further[len(s.further)-1]
+	}
+	if len(*chunk) >= chunkBytes {
+		chunk = spareChunks.Get().(*[]byte)
+		*chunk = slices.Grow(*chunk, chunkBytes+chunkBytes/2)
+		s.further = append(s.further, chunk)
+	}
+	start := len(*chunk)
+	*chunk = appendFrame(*chunk, m)
+	return (*chunk)[start:]
+}
+
+func (s *frameStore) reset() {
+	for _, chunk := range s.further {
+		*chunk = reusable(*chunk)
+		spareChunks.Put(chunk)
+	}
+	clear(s.further)
+	s.first, s.further = reusable(s.first), s.further[:0]
 }
 
 // outgoing is a frame that waits for the end of its turn.

@@ -78,10 +78,10 @@ type Transport struct {
 	untried int // links that have yet to end their first attempt to connect
 	reader  reader
 
-	frames  []byte  // of this turn, each encoded once however many peers get it
-	dirty   []*link // with some of those to write
-	joined  []byte  // one link's small frames, on their way into TLS
-	records []byte  // what TLS has made of one link's frames
+	frames  frameStore // of this turn, each encoded once however many peers get it
+	dirty   []*link    // with some of those to write
+	joined  []byte     // one link's small frames, on their way into TLS
+	records []byte     // what TLS has made of one link's frames
 
 	full   []*link   // striped, with messages that wait for room
 	dealAt time.Time // when those look again, or zero
@@ -155,9 +155,7 @@ func arePeers(a, b wire.NodeID) bool {
 
 // Send queues m for other nodes, until Flush.
 func (t *Transport) Send(class Class, m wire.Message, to ...wire.NodeID) {
-	start := len(t.frames)
-	t.frames = appendFrame(t.frames, m)
-	frame := t.frames[start:]
+	frame := t.frames.add(m)
 	if len(frame) > lengthBytes+wire.MaxFrameBytes {
 		t.Log.Error("dropped a message over the size limit", "bytes", len(frame))
 		return
@@ -187,7 +185,8 @@ func (t *Transport) Flush(now time.Time) {
 	for _, l := range t.dirty {
 		l.flush(now)
 	}
-	t.dirty, t.frames = t.dirty[:0], reusable(t.frames)
+	t.dirty = t.dirty[:0]
+	t.frames.reset()
 }
 
 // RoundTrip is that of node.Env. Only a failure to connect shows that there is no link.
