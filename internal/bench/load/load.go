@@ -28,8 +28,9 @@ const (
 	prepareAhead = 100 * time.Millisecond
 	chunkRows    = 32
 	chunksAhead  = 1024
-	// A stream has a client for each clientRate a second, which is about what one took on a saturated machine.
-	clientRate = 100_000
+	// A stream has a client for each clientRate a second. On a saturated machine the threads of one wait for its lock,
+	// whose holder has lost its core, and at twice this rate it fell half a second behind.
+	clientRate = 40_000
 	maxClients = 8
 	// It has a goroutine that sends for each senderRate a second, since on such a machine one gets only part of a core.
 	senderRate = 30_000
