@@ -15,14 +15,19 @@ const (
 	votesPerInterval = 3
 	// The interval moves by the least one in so many views, so that gateways can follow it.
 	stepsPerInterval = 32
+	// Once votes alone take a whole interval it grows urgentSteps at a time, since a queue builds up meanwhile.
+	urgentSteps = 6
 )
 
 // adaptInterval follows the median time that votes take beyond the network's own delay.
 func (p *pacemaker) adaptInterval() {
 	least := p.cfg.Network.Params.SlotInterval()
-	step := least / stepsPerInterval
-	if p.wide() || votesPerInterval*(p.leaders.voting-p.leaders.reach) < p.needed {
+	step, voting := least/stepsPerInterval, p.leaders.voting-p.leaders.reach
+	switch {
+	case p.wide() || votesPerInterval*voting < p.needed:
 		step = -step
+	case voting > p.needed:
+		step *= urgentSteps
 	}
 	// The room below the least interval keeps a few slow views from showing.
 	p.needed = min(max(p.needed+step, least*3/4), wire.MaxStretch*least)
