@@ -61,6 +61,7 @@ type executor struct {
 	env     *stoppable
 	program replica.Program
 	clock   *run.Clock
+	stretch run.Stretch
 	duty    *standby.Duty
 	fetcher *retrieval.Fetcher
 	inbox   *ingest.Inbox
@@ -247,7 +248,8 @@ func (e *executor) deliver(p *wire.ProvenSlice) {
 	e.inbox.Add(p, e.clock.Local(p.Header.Time))
 	e.reporter.Delivered(p)
 	e.ahead.Delivered(p)
-	e.duty.Delivered(p.Slice.Reports)
+	e.stretch.Delivered(&p.Header, e.Network.Params)
+	e.duty.Delivered(p.Slice.Reports, e.stretch.Get())
 	if e.clock.Stale(p.Header.Time) {
 		e.keeper.SeekSnapshot()
 	}
@@ -380,6 +382,8 @@ func (e *executor) checkMode() ingest.Mode {
 		return ingest.Vouched
 	case e.withholding || e.runner.Behind():
 		return ingest.Ordered
+	case e.stretch.Get() > e.Network.Params.SlotInterval()/4:
+		return ingest.Thrifty
 	default:
 		return ingest.Eager
 	}

@@ -89,6 +89,12 @@ func (p Params) IntervalOf(gap time.Duration) time.Duration {
 	return gap
 }
 
+// StretchOf is by how much the interval that a gap shows is longer than the least. It tells every node that machines
+// are short of CPU time.
+func (p Params) StretchOf(gap time.Duration) time.Duration {
+	return p.IntervalOf(gap) - p.SlotInterval()
+}
+
 // Lifetime is LifetimeSeconds as a duration.
 func (p Params) Lifetime() time.Duration { return time.Duration(p.LifetimeSeconds) * time.Second }
 

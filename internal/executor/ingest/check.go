@@ -20,8 +20,10 @@ const (
 	maxChecks = 8
 	// One check takes sections until they pass groupCost, by when a larger group would save little. A section with
 	// pieceEntries or more is only split there, so that all its pieces can be checked at once.
-	groupCost    = 3 * time.Millisecond
-	pieceEntries = 256
+	groupCost    = 6 * time.Millisecond
+	pieceEntries = 512
+	// From cheapGroup signatures on, each costs within a tenth of what it does in the largest groups.
+	cheapGroup = 128
 	// What an entry costs to check, or only to decode, and a kilobyte to code and hash.
 	checkCost, decodeCost, kilobyteCost = 30 * time.Microsecond, 3 * time.Microsecond, 3 * time.Microsecond
 )

@@ -51,6 +51,7 @@ type Mode uint8
 // The modes.
 const (
 	Eager   Mode = iota // ordered sections, and large pushes while there is CPU time to spare
+	Thrifty             // ordered sections, and pushes that are a cheap group by themselves
 	Ordered             // only ordered sections
 	Vouched             // none: it waits until the peers have vouched for them
 )
@@ -237,15 +238,24 @@ func (in *Inbox) EndTurn(now time.Time, mode Mode) (deadline time.Time) {
 	}
 	clear(in.open[len(open):])
 	in.open = open
-	for mode == Eager && len(in.queue) < backlogSlots && in.checker.hasRoomAhead() {
-		b := in.pushes.nextLarge()
-		if b == nil {
-			break
-		}
-		in.checker.add(b)
+	if mode == Eager || mode == Thrifty {
+		in.checkAhead(mode)
 	}
 	in.checker.start()
 	return deadline
+}
+
+// checkAhead takes pushes that are not ordered yet. One that it passes over is checked with the rest of its slot.
+func (in *Inbox) checkAhead(mode Mode) {
+	for len(in.queue) < backlogSlots && in.checker.hasRoomAhead() {
+		b := in.pushes.nextLarge()
+		if b == nil {
+			return
+		}
+		if mode == Eager || b.guess >= cheapGroup {
+			in.checker.add(b)
+		}
+	}
 }
 
 // CanWiden reports whether the window has room for a further queued slot, as it may after Pop. EndTurn takes that in.

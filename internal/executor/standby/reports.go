@@ -8,10 +8,12 @@ import (
 
 // A primary calls the standbys once its report has waited a quarter longer than the slowest recent one, within these
 // bounds. A multiple of the mean would call them all the time on a busy machine, just when their savings count most.
-// The slowest is forgotten by 1/forgetting with each report.
+// The slowest is forgotten by 1/forgetting with each report. It is learnt only after the fact, so the least wait also
+// grows by stretchFactor times the slots' stretch, which shows at once that all machines are slow.
 const (
 	leastReportWait, mostReportWait = 40 * time.Millisecond, 500 * time.Millisecond
 	forgetting                      = 128
+	stretchFactor                   = 10
 )
 
 // reportWatch is a primary's watch for the other primaries' shares, which it can see only by their reports' admission.
@@ -19,7 +21,8 @@ type reportWatch struct {
 	waiting []sentReport // oldest first
 	newest  wire.Slot    // admitted
 	slowest time.Duration
-	called  bool // since the last admission
+	stretch time.Duration // of slots
+	called  bool          // since the last admission
 }
 
 type sentReport struct {
@@ -47,5 +50,5 @@ func (w *reportWatch) due() time.Time {
 	if w.called || len(w.waiting) == 0 {
 		return time.Time{}
 	}
-	return w.waiting[0].at.Add(min(max(w.slowest*5/4, leastReportWait), mostReportWait))
+	return w.waiting[0].at.Add(min(max(w.slowest*5/4, leastReportWait+stretchFactor*w.stretch), mostReportWait))
 }

@@ -159,8 +159,9 @@ func (d *Duty) Reported(slot wire.Slot) {
 	}
 }
 
-// Delivered takes the reports of a delivered slice.
-func (d *Duty) Delivered(reports []wire.Report) {
+// Delivered takes the reports of a delivered slice, and by how much slots are stretched.
+func (d *Duty) Delivered(reports []wire.Report, stretch time.Duration) {
+	d.reports.stretch = stretch
 	for i := range reports {
 		if reports[i].Chain == d.cfg.Self.Chain {
 			d.reports.admitted(reports[i].Slot, d.cfg.Now())

@@ -208,7 +208,8 @@ func (a *attested) opened(first offer, proven []wire.ProvenOutcome) {
 }
 
 func (o *outcomes) takeOverAfter() time.Duration {
-	return min(max(leastTakeOver, takeOverFactor*o.gap.Mean()), longestSample)
+	least := leastTakeOver + stretchFactor*o.cfg.Network.Params.StretchOf(o.view.Interval)
+	return min(max(least, takeOverFactor*o.gap.Mean()), longestSample)
 }
 
 // endTurn calls on standbys, and forgets old attestations. Those need no deadline, since slots keep coming.

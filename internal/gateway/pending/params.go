@@ -33,6 +33,8 @@ const (
 	attestedLife = 2 * time.Second
 	// An attestation waits for its primaries for takeOverFactor times their usual gap, and at least leastTakeOver.
 	leastTakeOver, takeOverFactor = 20 * time.Millisecond, 4
+	// That grows by stretchFactor times the slots' stretch: on busy machines a standby's work would slow everyone.
+	stretchFactor = 8
 	// standbyAnswers is how long after its last results a standby counts as having taken over.
 	standbyAnswers = time.Second
 	// openCost is about what opening an excerpt takes for each byte. Up to openAtOnce, it is done in the same event.
@@ -44,6 +46,8 @@ const (
 	// A chain that has not reached a submission would only be slowed by questions, so it gets one poll in insistEvery,
 	// in case it is the reports that are held up.
 	insistEvery = 4
+	// While slots are stretched, outcomes are late rather than lost, and a poll waits this many times the stretch.
+	pollStretchFactor = 24
 	// reviewEvery is how often late bundles are looked at, and logRetry the pause after the log could not be read.
 	reviewEvery, logRetry = 50 * time.Millisecond, 400 * time.Millisecond
 	// endingLife is how long Ending waits for the chains.
