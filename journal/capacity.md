@@ -1,4 +1,60 @@
-# Why peak takes 20 cores, and four times the peak does not fit
+# What limits capacity
+
+## After the rebuild of the main path
+
+**Problem.** A burst of 62,500 a second at 2 KB for 2 s was partly refused, and during it the network finalized less than
+at peak. At saturation, cores were idle.
+
+All figures are single runs of 7 to 10 s on 32 vCPUs, beside builds and tests at idle priority, with load averages of 50 to
+110. Those cost about a fifth, so the figures show causes and understate capacity. Each step includes those above it.
+
+| step | the burst: refused of 125,000; final a second | other effects |
+|---|---|---|
+| before | 68,000; 15,700. In another run none; 46,900 | peak: 13.6 cores, bundle p99 80 ms |
+| the governor counts the time that work waits | 786; 44,400 | peak: 13.4 cores, p99 98. Idle cores at saturation fell from about 4.5 to 2.5, in runs of different traffic |
+| standbys and checks ahead heed the slots' stretch | not run | peak: 12.9 cores, p99 80. Takeovers fell from 255 to 136 at 90,000 small a second, and from 652 to 393 at 200 chains. CPU time moved by 1% at most |
+| a turn's frames in chunks | none; 51,100, with a bundle p99 of 654 ms | 75,000 a second at 2 KB: from 27,000 refused to none, and gateways from 87 to 76 µs a submission |
+| the interval grows faster, and polls wait longer | not run | bundle p99 at 200 chains from 528 to 379 ms, and at 90,000 small from 904 to 596. Polls fell from 90,000 to 55,000 |
+
+**The governor** judged by CPU time used. In the burst a gateway's two threads ran for 1.2 cores and waited for 0.45 more
+(by `schedstat`), so it never reached the 1.7 at which it would get a third, while its queue grew. Four fixed processors
+did not cure the burst by themselves: 43,700 were refused.
+
+**The frames** of a turn shared one buffer, which was dropped once it passed 8 MB. So each long turn grew it again in fresh
+pages, which made the next turn longer. That was 0.77 of the 2.4 cores in the gateways' loops.
+
+**The generator** fell 0.5 s behind at 90,000 a second on one client, and 12 ms on three.
+
+**A flood** of 400,000 a second for 6 s, in turn and beside heavier tests, had 44,000 final a second before these steps
+and 63,000 after. The whole of `overload.toml` had 90,600 before them beside the lighter ones. Its memory came back to
+where it began, and its last phase had the median of its first, but one pause of 2 s that I did not explain.
+
+**Wrong guess.** I expected larger groups of signatures to matter. Executors already paid about what gateways do in groups
+of 256. Checking small pushes with their slot, in groups of up to 512, gained 2% of executors' time at most.
+
+### What is left
+
+| µs of all nodes for a submission | small, at 82,000 a second | 2 KB, at 70,000 | 200 chains, at 25,000 |
+|---|---|---|---|
+| signatures | 88 | 82 | 154 |
+| moving messages | 57 | 69 | 323 |
+| calls, queries and logic | 57 | 55 | 147 |
+| hashing and coding | 33 | 54 | 83 |
+| memory | 33 | 37 | 104 |
+| disks | 11 | 14 | 24 |
+| in all | 279 | 311 | 835 |
+
+The first and last columns are from before the last three steps. Nodes get about 24 cores, so 110,000 small submissions a
+second allow 218 µs, and 85,000 at 2 KB allow 282. A short queue needs perhaps a tenth less. Neither was sustained here.
+
+- Three checks of each signature, and three replicas' calls and hashes, are about 150 µs of a small submission. No
+  schedule changes that. Only a faster [kernel for signatures](signature-checks.md) or a cheaper root would.
+- Moving messages is mostly paid once a slot. With full stretch, and half of the reads refused, it was 32 µs and the total
+  216, at 100,000 a second. But a bundle then takes over 200 ms without any queue.
+- At 200 chains the first second, in which 600 processes touch their memory, sets the p99 of a short run. Later
+  seconds had a p99 of 154 to 229 ms over all submissions.
+
+## Release 0.1.0
 
 **Problem.** The goals were 10 cores at peak, 100,000 submissions of 2 KB a second, and 160,000 small ones. All three are
 missed; [the figures](../docs/performance.md) say by how much. These profiles of the whole machine show why. Each is 5 s of
