@@ -47,6 +47,7 @@ func TestLongLinksCauseFewResends(t *testing.T) {
 }
 
 func TestBlackoutEndsWithoutAStorm(t *testing.T) {
+	t.Parallel()
 	for name, layer := range map[string]func(*wire.Network) *wire.Committee{
 		"storage": (*wire.Network).Storage, "sequencers": (*wire.Network).Sequencers,
 	} {
@@ -175,6 +176,7 @@ func TestALiarCannotHaveUncountedExcerptsKept(t *testing.T) {
 }
 
 func TestLiarsAreOutvoted(t *testing.T) {
+	t.Parallel()
 	garble := func(b []byte) []byte { return append(slices.Clone(b), '0') }
 	for name, lie := range map[string]func(wire.Message) wire.Message{
 		"signatures": func(m wire.Message) wire.Message {
@@ -287,6 +289,7 @@ func TestQuotaIsRefusedBeforeItBlocksTheLane(t *testing.T) {
 
 // Neither gateway can see what the other has accepted, so together they overdraw the chain's quota.
 func TestOverdrawnQuotaBlocksNoLane(t *testing.T) {
+	t.Parallel()
 	for _, quota := range []uint64{1, 10_000, 100_000} {
 		t.Run(fmt.Sprint(quota), func(t *testing.T) {
 			w := newWorld(t, func(g *wire.Genesis) { g.Chains[0].Quota = quota })

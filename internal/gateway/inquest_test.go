@@ -103,6 +103,7 @@ func (w *world) savedAt(a *attempt) wire.Place {
 }
 
 func TestAnyGatewayProvesAnAbortWithinASecondOfTheDeadline(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		dead   []wire.ChainID
 		resend wire.Slot // so many slots after it was saved

@@ -14,6 +14,7 @@ import (
 
 // A client that is told "not found" may pay again, so executors that are running the log anew must not cause that.
 func TestFinalIDIsNeverNotFound(t *testing.T) {
+	t.Parallel()
 	for name, gatewayTrails := range map[string]bool{"executors trail": false, "the gateway trails too": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

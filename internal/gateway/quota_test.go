@@ -11,6 +11,7 @@ import (
 
 // A gateway that has restarted knows of no debt, and the sequencers would hold up its lane with every chain in it.
 func TestRaisingAQuotaEndsTheDebtOfTheOldOne(t *testing.T) {
+	t.Parallel()
 	for name, restart := range map[string]bool{"at a gateway that saw the debt": false, "after a restart": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newChanging(t)

@@ -78,6 +78,7 @@ func (w *world) slowest(attempts []*attempt) time.Duration {
 // A bundle takes 2 hops to be certified at the leader, 2 for each round of reports, 3 to be final, and 1 for its
 // outcome. Each of its waits for a proposal is an interval, or a hop while the lead moves. That holds from the first.
 func TestHopsOfABundleAcrossRegions(t *testing.T) {
+	t.Parallel()
 	for decider, hops := range []time.Duration{8, 10} {
 		t.Run(fmt.Sprint(int(hops), " hops"), func(t *testing.T) {
 			w := newRegions(t)
@@ -89,6 +90,7 @@ func TestHopsOfABundleAcrossRegions(t *testing.T) {
 
 // Regions 1 and 3 have two sequencers and one. Each is cut off while it leads.
 func TestARegionIsLostAndReturnsAtTheCostOfAFewHops(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []int{1, 3} {
 		t.Run(fmt.Sprint("region ", lost), func(t *testing.T) {
 			w := newRegions(t)

@@ -48,6 +48,7 @@ func (w *world) tally(attempts []*attempt) (ends map[string]int, median time.Dur
 // A key that owns nothing claims to receive half of the bank's reserve, or the most that a leg may. The sending leg
 // decides, so its no comes late.
 func TestSafetyUnfundedClaimsDoNotStopOtherUsersBundles(t *testing.T) {
+	t.Parallel()
 	const half = 1<<61 + 1<<40
 	for _, c := range []struct {
 		perTick int
@@ -76,6 +77,7 @@ func TestSafetyUnfundedClaimsDoNotStopOtherUsersBundles(t *testing.T) {
 // With a leg on a chain that gives no verdict, one claim stays open until its deadline. It is paid to one of the
 // depositors, so that it shares a balance with them as well as the reserve.
 func TestSafetyOneUnfundedClaimDoesNotFailExchangeDeposits(t *testing.T) {
+	t.Parallel()
 	for _, amount := range []uint64{0, bank.MaxClaim, 1 << 62} {
 		t.Run(fmt.Sprint("claim ", amount), func(t *testing.T) {
 			w, pauper := newBankWorld(t), sig.NewKey(sig.Seed{0xbb})

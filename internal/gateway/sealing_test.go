@@ -13,6 +13,7 @@ import (
 
 // A timer with the slots' period, but not their phase, makes a certificate wait half an interval on average.
 func TestBusyLaneSealsOnceASlotAndJustInTime(t *testing.T) {
+	t.Parallel()
 	const interval = 15 * time.Millisecond
 	for _, skew := range []time.Duration{0, -40 * time.Millisecond, 67 * time.Millisecond} {
 		t.Run(fmt.Sprint("clock off by ", skew), func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 )
 
 func TestSafetyOutcomesOutliveTheReplacementOfExecutors(t *testing.T) {
+	t.Parallel()
 	setUp := func(t *testing.T, replace int, crash bool) (*changing, *wire.Submission, wire.Slot) {
 		w := newChanging(t)
 		executors := w.register(stepping(1))

@@ -105,6 +105,7 @@ func (w *world) requireWaits(byKind [][]*attempt, slack time.Duration) {
 
 // With -v this prints where the time goes.
 func TestWaitsOfMixedTrafficAcrossRegions(t *testing.T) {
+	skipIfShort(t)
 	w := newFourGateways(t)
 	w.mix(time.Second, 0, 1, 2, 3)
 	s := w.watchStages()
@@ -122,6 +123,7 @@ func TestWaitsOfMixedTrafficAcrossRegions(t *testing.T) {
 }
 
 func TestWaitsOfMixedTrafficWhileTheLeadersRegionIsLost(t *testing.T) {
+	skipIfShort(t)
 	w := newFourGateways(t)
 	w.mix(time.Second, 0, 2, 3)
 	w.Watch = func(from *sim.Node, m wire.Message) {
@@ -140,6 +142,7 @@ func TestWaitsOfMixedTrafficWhileTheLeadersRegionIsLost(t *testing.T) {
 
 // One batch's bad luck must not hold up the others.
 func TestWaitsOfMixedTrafficWhileShardsAreLate(t *testing.T) {
+	skipIfShort(t)
 	w := newFourGateways(t)
 	w.mix(time.Second, 0, 1, 2, 3)
 	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
@@ -153,6 +156,7 @@ func TestWaitsOfMixedTrafficWhileShardsAreLate(t *testing.T) {
 }
 
 func TestWaitsOfMixedTrafficWhileAGatewayFails(t *testing.T) {
+	skipIfShort(t)
 	w := newFourGateways(t)
 	w.mix(2*time.Second, 0, 1, 2, 3)
 	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
@@ -163,4 +167,10 @@ func TestWaitsOfMixedTrafficWhileAGatewayFails(t *testing.T) {
 	}
 	w.submit(1, w.sign(time.Minute, add(2)))
 	w.requireWaits(w.mix(3*time.Second, 0, 2, 3), 0)
+}
+
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
 }

@@ -106,7 +106,9 @@ func TestTheScrubMendsAPageThatNobodyReads(t *testing.T) {
 }
 
 func TestAQuietChainsFollowerPassesOverEmptyPages(t *testing.T) {
-	t.Parallel()
+	if t.Parallel(); testing.Short() {
+		t.Skip("it runs for half a simulated hour")
+	}
 	c := newCluster(t, 1, 1)
 	for range 3 {
 		c.gateway.send()

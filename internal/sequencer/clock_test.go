@@ -67,6 +67,9 @@ func TestAJumpThatLastsIsFollowed(t *testing.T) {
 }
 
 func TestALargeJumpIsFollowedAfterFiveMinutes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs for five simulated minutes")
+	}
 	c := loaded(t)
 	c.jump(8 * time.Hour)
 	c.restartAll((*sim.Node).Kill, 4*time.Minute+50*time.Second)

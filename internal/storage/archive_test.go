@@ -67,6 +67,7 @@ func TestTheNewestSegmentsStayUntilTheDiskIsTight(t *testing.T) {
 }
 
 func TestABadArchiveCostsOnlyTime(t *testing.T) {
+	t.Parallel()
 	for name, set := range map[string]func(*sim.Archive, bool){
 		"down":  func(a *sim.Archive, bad bool) { a.Down = bad },
 		"lying": func(a *sim.Archive, bad bool) { a.Lying = bad },

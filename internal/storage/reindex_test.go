@@ -53,6 +53,7 @@ func newFrailRig(t *testing.T) (*rig, *frailIndex) {
 }
 
 func TestADamagedIndexIsMadeAgainWithoutFetching(t *testing.T) {
+	t.Parallel()
 	for name, damage := range map[string]func(*rig, *frailIndex){
 		"found by a read": func(r *rig, index *frailIndex) {
 			index.rotten = true
@@ -106,6 +107,7 @@ func TestADamagedIndexIsMadeAgainWithoutFetching(t *testing.T) {
 }
 
 func TestANewIndexStillKnowsWhatIsOwed(t *testing.T) {
+	t.Parallel()
 	r, index := newFrailRig(t)
 	r.load(time.Second)
 	r.nodes[0].Kill()
@@ -122,6 +124,7 @@ func TestANewIndexStillKnowsWhatIsOwed(t *testing.T) {
 }
 
 func TestAnIndexThatKeepsFailingStopsTheNode(t *testing.T) {
+	t.Parallel()
 	r, index := newFrailRig(t)
 	r.load(time.Second)
 	index.cursed = true

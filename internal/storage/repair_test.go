@@ -27,6 +27,7 @@ func (r *rig) cutRepair(i int) {
 }
 
 func TestALostDiskIsRebuiltBeforeSigning(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*sim.Node, *sim.Disk){
 		"wiped":   func(n *sim.Node, _ *sim.Disk) { n.Wipe() },
 		"rewound": func(n *sim.Node, old *sim.Disk) { n.Rewind(old) },
@@ -64,6 +65,7 @@ func TestALostDiskIsRebuiltBeforeSigning(t *testing.T) {
 }
 
 func TestANodeThatWasOnlyDownSignsWhileItRepairs(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	r.load(500 * time.Millisecond)
 	r.nodes[0].Crash()
@@ -79,6 +81,7 @@ func TestANodeThatWasOnlyDownSignsWhileItRepairs(t *testing.T) {
 }
 
 func TestAStoreThatIsALittleLateIsNotFetched(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	for range 10 {
 		b := r.send(r.seal(1000), span(1, 12)...)
@@ -93,6 +96,7 @@ func TestAStoreThatIsALittleLateIsNotFetched(t *testing.T) {
 }
 
 func TestRepairKeepsToItsBudget(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	const batches, size = 24, 1 << 20
 	for range batches {
@@ -110,6 +114,7 @@ func TestRepairKeepsToItsBudget(t *testing.T) {
 }
 
 func TestStuckBatchesBlockNeitherOtherRepairsNorARestart(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	r.nodes[0].Kill()
 	stuck := map[sig.Hash]bool{}
@@ -158,6 +163,7 @@ func miscode(b *sent) {
 }
 
 func TestAnInvalidSectionStaysInvalidWhenEveryDiskIsReplaced(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	b := r.seal(1000)
 	miscode(b)
@@ -177,6 +183,7 @@ func TestAnInvalidSectionStaysInvalidWhenEveryDiskIsReplaced(t *testing.T) {
 }
 
 func TestRotIsMended(t *testing.T) {
+	t.Parallel()
 	for name, notice := range map[string]func(*rig){
 		"by the scrub": func(r *rig) { r.Run(disklog.ScrubPause) },
 		"by a read":    func(r *rig) { require.Equal(t, wire.StorageCatchingUp, r.ask(0, r.sent[0]).Cause) },
@@ -199,6 +206,7 @@ func TestRotIsMended(t *testing.T) {
 }
 
 func TestWorkResumesAfterALongTimeBelowQuorumAndARestartOfAll(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	r.load(500 * time.Millisecond)
 	for _, n := range r.nodes[:4] {
@@ -219,6 +227,7 @@ func TestWorkResumesAfterALongTimeBelowQuorumAndARestartOfAll(t *testing.T) {
 }
 
 func TestRepairOverANarrowLinkFetchesLittleTwice(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	const batches, size, bandwidth = 160, 256 << 10, 2_500_000 // more than is repaired at once
 	for range batches {

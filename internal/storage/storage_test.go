@@ -17,6 +17,7 @@ import (
 )
 
 func TestStoresAreCheckedSignedAndServed(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	good, large := r.send(r.seal(1000, 1)), r.send(r.seal(2*inlineCheckBytes))
 	garbled, early, expired := r.seal(100), r.seal(100), r.seal(100)
@@ -45,6 +46,7 @@ func TestStoresAreCheckedSignedAndServed(t *testing.T) {
 }
 
 func TestAResentStoreIsSignedAgainButStoredOnce(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	b := r.send(r.seal(1000), 0, 0)
 	r.Run(100 * time.Millisecond)
@@ -56,6 +58,7 @@ func TestAResentStoreIsSignedAgainButStoredOnce(t *testing.T) {
 }
 
 func TestWhatWasSignedSurvivesAPowerCutOfAllNodes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	for round := range 5 {
 		r.load(time.Second)
@@ -78,6 +81,7 @@ func TestWhatWasSignedSurvivesAPowerCutOfAllNodes(t *testing.T) {
 }
 
 func TestNoReceiptWithoutASync(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	r.load(200 * time.Millisecond)
 	r.nodes[0].CrashAtSync()
@@ -90,6 +94,7 @@ func TestNoReceiptWithoutASync(t *testing.T) {
 }
 
 func TestAFullDiskRefusesAndResumes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	r.load(200 * time.Millisecond)
 	r.nodes[0].DiskFault = sim.Failing(errorfs.OpFileWriteAt, syscall.ENOSPC)
@@ -107,6 +112,7 @@ func TestAFullDiskRefusesAndResumes(t *testing.T) {
 }
 
 func TestBatchesThatWereNeverOrderedAreRemoved(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	r.load(500 * time.Millisecond)
 	orphan := r.send(r.seal(1<<20), 0, 1)
@@ -128,6 +134,7 @@ func TestBatchesThatWereNeverOrderedAreRemoved(t *testing.T) {
 }
 
 func TestOverheadAtThePeakShape(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	const sectionBytes = 7001
 	r.send(r.seal(sectionBytes, sectionBytes, sectionBytes, sectionBytes, sectionBytes, sectionBytes, sectionBytes))
@@ -140,6 +147,7 @@ func TestOverheadAtThePeakShape(t *testing.T) {
 }
 
 func TestStartReadsOnlyTheRecentPast(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	r.load(flushEvery + time.Second)
 	r.nodes[0].Crash()
@@ -192,6 +200,7 @@ func randomFaults(t *testing.T, seed uint64) uint64 {
 }
 
 func TestRandomFaultsHealAndReplay(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		if trace := randomFaults(t, seed); seed == 0 {
 			require.Equal(t, trace, randomFaults(t, seed))
@@ -200,6 +209,7 @@ func TestRandomFaultsHealAndReplay(t *testing.T) {
 }
 
 func TestRecordsSurviveTheirEncodingAndGarbageIsRefused(t *testing.T) {
+	t.Parallel()
 	pieces := []piece{{{Index: 3, Shard: wire.Shard{Data: []byte("shard"), Proof: make([]sig.Hash, 1)}}}}
 	l := label{Root: sig.Hash{1}, LastSlot: 500, Gateway: 2}
 	record := encodeRecord(&l, []wire.SectionRef{{Chain: 7}}, pieces)
@@ -220,6 +230,7 @@ func TestRecordsSurviveTheirEncodingAndGarbageIsRefused(t *testing.T) {
 }
 
 func TestAQuietNodeFreesWhatWasNeverOrdered(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	r.load(500 * time.Millisecond)
 	r.send(r.seal(1<<20), 0)
@@ -229,6 +240,7 @@ func TestAQuietNodeFreesWhatWasNeverOrdered(t *testing.T) {
 }
 
 func TestASlotsBatchesShareASyncAndALoneOneDoesNotWait(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	other := r.Add(gatewayID(1), func(node.Config) (node.Core, error) { return sim.Receiver(r.collect), nil })
 	require.NoError(t, other.Start())
@@ -256,6 +268,7 @@ func TestASlotsBatchesShareASyncAndALoneOneDoesNotWait(t *testing.T) {
 }
 
 func TestThePaddingOfSmallSyncsIsFreed(t *testing.T) {
+	t.Parallel()
 	r := newRigWith(t, 1, func(cfg node.Config) (node.Core, error) {
 		cfg.Archiving.SegmentBytes = 64 << 10
 		return Start(cfg)

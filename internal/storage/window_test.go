@@ -9,6 +9,7 @@ import (
 
 // An idle node hears of empty slots only once a second, and more than a batch's life of them may pass meanwhile.
 func TestABatchFromBeyondTheWindowMakesAnIdleNodeLookForNewSlots(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1)
 	r.awaitReady(time.Second, 0)
 	r.Run(time.Second)
