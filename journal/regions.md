@@ -2,7 +2,8 @@
 
 **Problem.** With regions 80 ms apart, a hop is 40 ms, and a hot-chain bundle may take 750 ms: under 19 hops with all
 processing. Counting them on the first design gave 28 in the worst case, and the simulator agreed.
-[docs/scaling.md](../docs/scaling.md#four-regions) has today's figures and the fleets.
+[docs/scaling.md](../docs/scaling.md#four-regions) has today's figures. Up to [the last runs](#every-run-with-packets-of-1500-bytes), this is the design of release 0.1.0,
+measured with packets of 60 KB.
 
 ## Hops
 
@@ -77,6 +78,60 @@ On the small fleet the sequencers' machines were 67 to 80% busy and the gateways
 that carried and delayed their packets. A bundle passes through such a machine at every hop, and relaying receipts loads
 them further, which ate most of the hop that it saves. With room, it saves its 36 ms. Longer terms and fewer relays gained
 nothing clear, and longer terms would give a censor more time, so both stay as they were.
+
+## Every run with packets of 1,500 bytes
+
+43 virtual machines, as in [docs/scaling.md](../docs/scaling.md#four-regions), whose default was BBR. Builds:
+
+- A is "Record running ahead on real processes across regions".
+- B is "Ask storage less often when its answers are slow", with the change of C.
+- C is "Spread large messages that a far link's window has no room for".
+- D is C with the change of "Have gateways' far links to the first chains ready for a sudden load".
+
+Runs marked * had 2 million users, and the others 200,000. Times are median and p99 in ms. Every valid bundle committed unless a row says otherwise.
+
+| build | gateways | load | condition | bundles | hot | transactions | worst 5 s |
+|---|---|---|---|---|---|---|---|
+| 0.1.0 | 8 | peak, 15 s* | | 482, 743 | 657, 854 | 292, 509 | 849 |
+| A | 8 | peak, 15 s* | | 401, 590 | 489, 689 | 294, 475 | 686 |
+| B | 4 | peak, 15 s | | 398, 593 | 482, 680 | 294, 453 | 670 |
+| C | 4 | peak, 60 s* | 2.8% refused: see below | 419 | 539 | 305 | |
+| C | 8 | peak, 60 s* | | 387, 517 | 474, 555 | 283, 395 | 799 |
+| C | 8 | peak, 60 s* | † | 386, 516 | 474, 533 | 283, 396 | 676 |
+| D | 8 | peak, 15 s | | 388, 529 | 478, 558 | 284, 398 | 552 |
+| D | 8 | peak, 60 s* | | 388, 521 | 478, 533 | 284, 396 | 543 |
+| D | 8 | peak, 60 s* | | 392, 531 | 485, 545 | 287, 402 | 545 |
+| 0.1.0 | 8 | 3,000 | 0.1% loss | 693, 1,370 | 867, 1,446 | 375, 934 | 1,428 |
+| A | 8 | 3,000 | 0.1% loss | 380, 505 | 469, 514 | 277, 368 | 510 |
+| C | 4 | 3,000 | 0.1% loss | 376, 500 | 465, 508 | 274, 366 | 505 |
+| C | 4 | 3,000 | 0.1% loss | 375, 496 | 461, 504 | 273, 360 | 502 |
+| B | 8 | peak, 15 s | 0.1% loss | 404, 746 | 497, 861 | 295, 574 | 857 |
+| 0.1.0 | 4 | 3,000 | 1% loss: 21% committed, and the log stood for 13 s | | | | |
+| C | 4 | 3,000 | 1% loss | 399, 581 | 480, 609 | 281, 415 | 600 |
+| C | 4 | 3,000 | 1% loss | 402, 607 | 480, 682 | 284, 425 | 681 |
+| C | 4 | 3,000 | 1% loss | 403, 601 | 483, 636 | 285, 419 | 630 |
+| 0.1.0 | 8 | peak, 16 s | a region lost, its clients moving | 513, 1,111 | 672, 1,244 | 304, 821 | 1,357 |
+| A | 8 | peak, 16 s | the same; 1% refused † | 466, 4,170 | 513 | 324, 3,445 | |
+| B | 8 | peak, 16 s | the same | 420, 1,080 | 494, 1,129 | 303, 930 | 1,226 |
+| C | 8 | peak, 16 s | a region lost, no clients in it | 398, 1,013 | 488, 1,035 | 292, 627 | 1,203, from the first 3 s, before the cut |
+| D | 8 | peak, 16 s | the same | 394, 714 | 483, 817 | 289, 464 | 827 |
+| A | 8 | peak, 16 s | three leaders killed † | 396, 748 | 483, 801 | 289, 538 | 770 |
+| C | 4 | peak, 16 s | two leaders killed | 399, 677 | 483, 765 | 291, 528 | 762 |
+| D | 4 | 3,000 | 27 Mbit/s between each two regions: 37% committed, after 23 s at the median, and the log stood for 11 s. The cause is unknown | | | | |
+
+† We started the next network before this run's checks had ended, so they failed and say nothing. The other runs passed theirs.
+Most looked up only 10 aborted bundles, since 445 seemed to take 20 s across regions.
+
+A lost region had two sequencers, and was cut off for 8 or 11 s. The lead comes to it about once a second, so the cut was not timed to a term.
+A leader was killed as soon as its metrics said that it led.
+
+- **A window that is too small is as bad as a loss.** With a region lost, the other gateways take a third more, and need all nine
+  storage nodes. Storing then had a p99 of 1,078 ms, while each link had 15 idle connections. With large messages spread over them, it had 109.
+- **The first second.** We guessed that spreading would cure it too, and its slowest bundle stayed at 770 to 907 ms. Sections for the busiest
+  chains had no connections to spread over. With those dialled ahead it was 613 to 670.
+- **Four gateways** each sent about 650 Mbit/s by the sizing rule. From the 12th second one's host took over a core from it, it lost packets, and
+  it stayed slow for half a minute. With eight that did not happen.
+- **What is left when a region is lost** is the clients': their part had a p99 of 609 ms, and no stage in the nodes had over 213.
 
 ## Not built
 
