@@ -3,6 +3,9 @@
 **Problem.** On real processes, all clocks were set 8 h ahead for 3 s. Slots took that time, and since a slot's time never
 goes back, nothing committed until 8 h had passed. `status` said healthy, since it looked only for a slot that was too old.
 
+**A cost.** A test that fakes the passing of time by stepping only the wall clock now meets this doubt: after a step of two
+minutes, clients on that clock refuse every answer as stale for two minutes. Such a test must step the uptime too.
+
 ## Options
 
 Only the last was built.

@@ -60,7 +60,7 @@ the rounds. The slowest bundles of the second `storage-loss` came in seconds 4 t
 
 ## Three runs of each, at commit 1fd4399
 
-All limits held in every run; [Performance](../docs/performance.md#under-faults) has the figures. The host was calmer:
+All limits held in every run; [the figures of 0.1.0](first-release.md#under-faults) has the figures. The host was calmer:
 the cores waited 6 to 33 s in each four minutes, against hundreds before. So this does not show that a starved machine
 would now pass. One change does bear on faults: a frozen or killed leader no longer leaves gateways
 [sealing early](beat.md) for half a minute.
