@@ -46,8 +46,10 @@ socket wakes. With raw calls there too (package `socket`), 33 are left.
   workload. No promise broke, but `leader-changes` had a worst window of 528 ms, `storage-loss` and `every-layer` refused 8%
   and 3%, `blackout` took 40 s to recover, and `hot-chain-lags` had 360 ms and a recovery of 4 s. The manual's fault runs are
   the next series, at "Keep the Go client's Slack, which the manual of 0.1.0 offers".
-- In that series a whole `one-exchange` had a p99 of 599 ms, and refused 0.4% of its orders and 17,000 reads. Runs of 10 s after
-  the governor began to count waiting work refused nothing. Their first second is still slower than 0.1.0's (180 to 205 ms
-  against 152), and the whole 30 s were not run again.
-- The manual's `small-and-many`, `wide` and 90,000 a second are from before the work on capacity. In that series 75,000 a
-  second, as the first load on a new machine, finalized only 23,000.
+- **One exchange got slower.** In that series a whole `one-exchange` had a p99 of 599 ms, and refused 0.4% of its orders and
+  17,000 reads. With the final code it had 494 on a calm host, where 0.1.0 had 121. Three runs of 10 s in turn gave 137 to 153
+  against 118 to 127, and about 65 against 90 after their first second. So the loss comes later in the run.
+- Before the work on capacity, runs of 7 s were full at 98,000 to 101,000 small submissions a second and at 70,000 of 2 KB,
+  and `wide` had a p99 of 601 ms. 75,000 a second, as the first load on a new machine, finalized only 23,000.
+- The final `overload` lost 450 CPU-seconds to its host. Whether the work on capacity helped or hurt it is not known:
+  a whole run before it, on another machine, finalized 90,600 a second.
