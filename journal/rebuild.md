@@ -48,7 +48,9 @@ socket wakes. With raw calls there too (package `socket`), 33 are left.
   the next series, at "Keep the Go client's Slack, which the manual of 0.1.0 offers".
 - **One exchange got slower.** In that series a whole `one-exchange` had a p99 of 599 ms, and refused 0.4% of its orders and
   17,000 reads. With the final code it had 494 on a calm host, where 0.1.0 had 121. Three runs of 10 s in turn gave 137 to 153
-  against 118 to 127, and about 65 against 90 after their first second. So the loss comes later in the run.
+  against 118 to 127, and about 65 against 90 after their first second. So the loss comes later in the run. On another machine,
+  whose host was busy, a whole run refused 19%, and 14 s with 12 processors for every node had waits of 260 to 640 ms. That does
+  not settle whether the governor gives the exchange too few.
 - Before the work on capacity, runs of 7 s were full at 98,000 to 101,000 small submissions a second and at 70,000 of 2 KB,
   and `wide` had a p99 of 601 ms. 75,000 a second, as the first load on a new machine, finalized only 23,000.
 - The final `overload` lost 450 CPU-seconds to its host. Whether the work on capacity helped or hurt it is not known:
