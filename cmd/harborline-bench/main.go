@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -139,7 +140,8 @@ func parseShare(options *bench.Options, part, startAt string) (err error) {
 }
 
 func prepareCommand() *cobra.Command {
-	var fleet bench.Fleet
+	fleet := bench.Fleet{ChainHosts: map[string][]string{}}
+	var chainHosts []string
 	cmd := &cobra.Command{
 		Use:   "prepare WORKLOAD.toml FOLDER",
 		Short: "Write a workload's chain genesis files, and a topology for harborline init",
@@ -148,6 +150,13 @@ func prepareCommand() *cobra.Command {
 			w, err := workload.Load(args[0])
 			if err != nil {
 				return err
+			}
+			for _, entry := range chainHosts {
+				chain, hosts, _ := strings.Cut(entry, "=")
+				if hosts == "" {
+					return fmt.Errorf("--chain-hosts is %q: give a chain and its hosts, as in exchange-0=a,b,c", entry)
+				}
+				fleet.ChainHosts[chain] = strings.Split(hosts, ",")
 			}
 			if err := bench.Prepare(w, args[1], fleet); err != nil {
 				return err
@@ -159,7 +168,14 @@ func prepareCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringSliceVar(&fleet.Hosts, "hosts", []string{"127.0.0.1"},
-		"machines to which the nodes are dealt in turn")
+		"machines to which the nodes are dealt in turn, unless their role has its own")
+	cmd.Flags().StringSliceVar(&fleet.SequencerHosts, "sequencer-hosts", nil, "machines for the sequencers")
+	cmd.Flags().StringSliceVar(&fleet.StorageHosts, "storage-hosts", nil, "machines for the storage nodes")
+	cmd.Flags().StringSliceVar(&fleet.GatewayHosts, "gateway-hosts", nil, "machines for the gateways")
+	cmd.Flags().StringSliceVar(&fleet.ExecutorHosts, "executor-hosts", nil,
+		"machines for the executors, which each get about the same load")
+	cmd.Flags().StringArrayVar(&chainHosts, "chain-hosts", nil,
+		"`CHAIN=HOST,...` for one chain's executors; may be repeated")
 	cmd.Flags().Uint8Var(&fleet.Gateways, "gateways", workload.Gateways, "how many gateways")
 	cmd.Flags().Uint8Var(&fleet.StorageGroups, "storage-groups", 1, "how many groups of 12 storage nodes")
 	return cmd

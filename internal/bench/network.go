@@ -60,25 +60,13 @@ func chainsOf(source *traffic.Generator) ([]layout.Chain, error) {
 // TopologyFile is the file in Prepare's folder from which a network is made.
 const TopologyFile = "topology.toml"
 
-// Fleet is where a prepared network runs, and the size of the layers that grow with its load.
-type Fleet struct {
-	Hosts                   []string
-	Gateways, StorageGroups uint8
-}
-
-// Prepare writes a workload's chain genesis files and a topology that deals its nodes to the hosts in turn.
+// Prepare writes a workload's chain genesis files and a topology that places its nodes on a fleet.
 func Prepare(w *workload.Workload, dir string, fleet Fleet) error {
-	hosts, shape := fleet.Hosts, shape
-	shape.Gateways, shape.Storage = int(fleet.Gateways), int(fleet.StorageGroups)*shape.Storage
-	switch {
-	case len(hosts) == 0:
-		return errors.New("name at least one host")
-	case fleet.StorageGroups == 0 || fleet.StorageGroups > fleet.Gateways || shape.Storage > wire.MaxMembers:
-		return fmt.Errorf("give 1 to %d storage groups, and at least as many gateways",
-			wire.MaxMembers/workload.StorageNodes)
-	}
 	source, err := newSource(w)
 	if err != nil {
+		return err
+	}
+	if err := fleet.check(source); err != nil {
 		return err
 	}
 	chains, err := chainsOf(source)
@@ -95,13 +83,7 @@ func Prepare(w *workload.Workload, dir string, fleet Fleet) error {
 			return err
 		}
 	}
-	turn := -1
-	placed := shape.Place(w.Name, chains, func() string {
-		turn++
-		return hosts[turn%len(hosts)]
-	})
-	placed.StorageGroups = fleet.StorageGroups
-	topology, err := toml.Marshal(placed)
+	topology, err := toml.Marshal(fleet.place(w, source, chains))
 	if err != nil {
 		return err
 	}
