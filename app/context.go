@@ -47,7 +47,8 @@ type memory struct {
 	keys   slab.Strings
 	values slab.Of[byte] // those that the host gets, and may keep for a while
 	copies slab.Of[byte] // those that the application gets
-	buf    []byte        // valid until the next use
+	events slab.Of[Event]
+	buf    []byte // valid until the next use
 }
 
 // Reader is a *View or a *Context.
@@ -129,6 +130,7 @@ type Context struct {
 	messages []Message
 	handled  uint64 // a bit for each message that was sent or received
 	events   []Event
+	emitted  int // the bytes of their data
 	genesis  bool
 
 	discovered *[]TrialMessage // in a trial that takes whatever is sent
@@ -237,18 +239,6 @@ func (c *Context) checkMessages() error {
 		}
 	}
 	return nil
-}
-
-// Emit announces an event, as JSON, if the call commits. A call may emit 16 events of 1 KiB each.
-func (c *Context) Emit(name string, value any) {
-	data, err := c.encodeJSON(value)
-	if err != nil {
-		c.stop(refusal(err))
-	}
-	if len(c.events) == wire.MaxEvents || len(name) > wire.MaxNameBytes || len(data) > wire.MaxEventBytes {
-		c.stop(ErrTooLarge.Withf("a call may emit %d events of %d bytes", wire.MaxEvents, wire.MaxEventBytes))
-	}
-	c.events = append(c.events, Event{Name: clip(name, wire.MaxNameBytes), Data: data})
 }
 
 // CounterBytes is the length of a stored counter.

@@ -121,6 +121,7 @@ func lock(ctx *app.Context, to app.ChainID, p Payment) error {
 			return err
 		}
 	}
+	Announce(ctx, EventSend, Remittance{Chain: to, To: p.To, Amount: p.Amount})
 	return ctx.Send(to, p.encode(new(paymentText)))
 }
 
@@ -148,6 +149,7 @@ func receive(ctx *app.Context, list []Remittance) error {
 		if err := issue(ctx, p); err != nil {
 			return err
 		}
+		Announce(ctx, EventReceive, Remittance{Chain: r.Chain, To: p.To, Amount: p.Amount})
 	}
 	return nil
 }
@@ -184,7 +186,7 @@ func CheckRecipient(to app.Account) error {
 	return nil
 }
 
-// Pay moves value from the signer's balance to another.
+// Pay moves value from the signer's balance to another, with an EventTransfer.
 func Pay(ctx *app.Context, p Payment) error {
 	if err := CheckRecipient(p.To); err != nil {
 		return err
@@ -192,6 +194,7 @@ func Pay(ctx *app.Context, p Payment) error {
 	if err := Spend(ctx, p.Amount); err != nil {
 		return err
 	}
+	Announce(ctx, EventTransfer, p)
 	return Balances.Add(ctx, p.To, p.Amount)
 }
 

@@ -28,6 +28,17 @@ const (
 	QuerySeat   = "seat"
 )
 
+// The events, besides those of package bank, with the types of their data.
+const (
+	EventHandover  = "handover"   // Handover
+	EventBuyIn     = "buy_in"     // BuyIn
+	EventCashOut   = "cash_out"   // BuyIn
+	EventRoundFull = "round_full" // RoundID
+	EventBond      = "bond"       // bank.Payment
+	EventDeal      = "deal"       // Deal
+	EventPayout    = "payout"     // bank.Payment
+)
+
 // Refusals.
 var (
 	ErrNotOwner    = app.NewError("not_owner", "the signer does not own the card")
@@ -111,10 +122,17 @@ type Purchase struct {
 	bank.Flow
 }
 
+// Handover is a card with its new owner.
+type Handover struct {
+	Card Card        `json:"card"`
+	To   app.Account `json:"to"`
+}
+
 func sell(ctx *app.Context, s Sale) (app.None, error) {
 	if err := bank.CheckRecipient(s.Buyer); err != nil {
 		return app.None{}, err
 	}
+	bank.Announce(ctx, EventHandover, Handover{s.Card, s.Buyer})
 	return app.None{}, retitle(ctx, s.Card, Title{Owner: s.Buyer})
 }
 
@@ -136,5 +154,6 @@ func buy(ctx *app.Context, p Purchase) (app.None, error) {
 		return app.None{}, ErrNotOffered
 	}
 	titles.Set(ctx, p.Card, Title{Owner: ctx.Signer()})
+	bank.Announce(ctx, EventHandover, Handover{p.Card, ctx.Signer()})
 	return app.None{}, bank.Pay(ctx, bank.Payment{To: title.Owner, Amount: p.Price})
 }

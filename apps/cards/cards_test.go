@@ -95,8 +95,9 @@ func (r *room) gains() (gains []int) {
 
 func (r *room) draws(result app.Result) []int {
 	var deal Deal
-	require.Equal(r.t, "deal", result.Events[0].Name)
-	require.NoError(r.t, json.Unmarshal(result.Events[0].Data, &deal))
+	event := result.Events[len(result.Events)-2] // the payout follows it
+	require.Equal(r.t, "deal", event.Name)
+	require.NoError(r.t, json.Unmarshal(event.Data, &deal))
 	return deal.Draws
 }
 
@@ -205,7 +206,15 @@ func TestAMoveCanRevealForTheRoundBefore(t *testing.T) {
 	r.fill()
 	for i := range r.players {
 		events := r.call(i, CallMove, Move{BuyIn: TurnCost, Commitment: Bytes32{9}, Reveal: secretOf(i)}).Events
-		require.Equal(t, i == TurnsPerRound-1, len(events) > 0)
+		var names []string
+		for _, event := range events {
+			names = append(names, event.Name)
+		}
+		if i < TurnsPerRound-1 {
+			require.Equal(t, []string{"buy_in", "bond"}, names)
+		} else {
+			require.Equal(t, []string{"buy_in", "round_full", "bond", "deal", "payout"}, names)
+		}
 	}
 	r.refuses(ErrNoRound, CallSettle, RoundID{Round: 1})
 }

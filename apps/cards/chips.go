@@ -49,6 +49,7 @@ func buyChips(ctx *app.Context, table uint32, amount uint64) error {
 	if err := pots.Add(ctx, table, amount); err != nil {
 		return err
 	}
+	bank.Announce(ctx, EventBuyIn, BuyIn{Table: table, Amount: amount})
 	return seats.Add(ctx, Seat{table, ctx.Signer()}, amount)
 }
 
@@ -70,6 +71,7 @@ func cashOut(ctx *app.Context, b BuyIn) (app.None, error) {
 	if err := takeChips(ctx, b.Table, b.Amount); err != nil {
 		return app.None{}, err
 	}
+	bank.Announce(ctx, EventCashOut, BuyIn{Table: b.Table, Amount: b.Amount})
 	return app.None{}, payOut(ctx, b.Table, bank.Payment{To: ctx.Signer(), Amount: b.Amount})
 }
 

@@ -88,9 +88,11 @@ func (r *round) reveal(ctx *app.Context, id RoundID, secret Bytes32) (opened boo
 	for i := range r.Turns {
 		if t := &r.Turns[i]; !t.revealed() && t.Commitment == Commit(t.Player, secret) {
 			t.Secret, opened = secret[:], true
-			if err := payOut(ctx, id.Table, bank.Payment{To: t.Player, Amount: Bond}); err != nil {
+			bond := bank.Payment{To: t.Player, Amount: Bond}
+			if err := payOut(ctx, id.Table, bond); err != nil {
 				return false, err
 			}
+			ctx.Emit(EventBond, bond)
 		}
 	}
 	switch {
@@ -102,7 +104,7 @@ func (r *round) reveal(ctx *app.Context, id RoundID, secret Bytes32) (opened boo
 	}
 	rounds.Delete(ctx, id)
 	draws := r.deal()
-	ctx.Emit("deal", Deal{id, draws})
+	ctx.Emit(EventDeal, Deal{id, draws})
 	winner := r.Turns[slices.Index(draws, slices.Max(draws))]
 	return true, award(ctx, id.Table, bank.Payment{To: winner.Player, Amount: prize})
 }
@@ -111,7 +113,7 @@ func (r *round) revealers() []turn {
 	return slices.DeleteFunc(slices.Clone(r.Turns), func(t turn) bool { return !t.revealed() })
 }
 
-// Deal is the event "deal".
+// Deal is the data of EventDeal.
 type Deal struct {
 	RoundID
 	Draws []int `json:"draws"` // by turn, from 1 to 52
@@ -155,6 +157,6 @@ func award(ctx *app.Context, table uint32, p bank.Payment) error {
 	if err := payOut(ctx, table, p); err != nil {
 		return err
 	}
-	ctx.Emit("payout", p)
+	ctx.Emit(EventPayout, p)
 	return nil
 }

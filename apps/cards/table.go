@@ -79,7 +79,7 @@ func move(ctx *app.Context, m Move) (Moved, error) {
 		id := RoundID{m.Table, t.Number}
 		t.Open.Deadline = ctx.Time().Add(RevealTime).UnixMilli()
 		rounds.Set(ctx, id, t.Open)
-		ctx.Emit("round_full", id)
+		ctx.Emit(EventRoundFull, id)
 		t.nextRound()
 	}
 	tables.Set(ctx, m.Table, t)

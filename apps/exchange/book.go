@@ -153,7 +153,7 @@ func (m *market) evict(ctx *app.Context, side Side, index int) (bool, error) {
 			continue
 		}
 		for i := range p.count() {
-			if err := p.at(i).refund(ctx); err != nil {
+			if err := m.drop(ctx, side, p.at(i)); err != nil {
 				return false, err
 			}
 		}

@@ -92,7 +92,7 @@ func (m *market) reach(r app.Reader, price int64) int64 {
 	return price
 }
 
-// CloseOut is the event "close_out".
+// CloseOut is the data of EventCloseOut.
 type CloseOut struct {
 	Market uint8 `json:"market"`
 	Price  int64 `json:"price"`
@@ -103,7 +103,7 @@ func (m *market) closeOutBefore(ctx *app.Context, mark int64) {
 	m.noteLegacyMark(ctx)
 	if price := m.reach(ctx, mark); price != mark {
 		closing.Set(ctx, session{m.ID, m.Session}, price)
-		ctx.Emit("close_out", CloseOut{m.ID, price})
+		ctx.Emit(EventCloseOut, CloseOut{m.ID, price})
 		m.Session++
 	}
 }
@@ -150,6 +150,9 @@ func (h holding) collectable() bool { return h.closedOut && h.Cash >= 0 }
 func (m *market) payOut(ctx *app.Context, h holding) error {
 	if err := m.replace(ctx, h, position{}); err != nil {
 		return err
+	}
+	if h.Cash > 0 {
+		ctx.Emit(EventPayout, bank.Payment{To: h.owner, Amount: uint64(h.Cash)})
 	}
 	return bank.Balances.Add(ctx, h.owner, uint64(h.Cash))
 }

@@ -27,10 +27,10 @@ func (s Side) sign() int64 { return int64(s.opposite()) - int64(s) }
 // rank orders this side's prices, the best lowest.
 func (s Side) rank(price int64) int64 { return -s.sign() * price }
 
+var sideNames = [...]string{Buy: "buy", Sell: "sell"}
+
 // MarshalText implements encoding.TextMarshaler.
-func (s Side) MarshalText() ([]byte, error) {
-	return []byte([...]string{Buy: "buy", Sell: "sell"}[s]), nil
-}
+func (s Side) MarshalText() ([]byte, error) { return []byte(sideNames[s]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Side) UnmarshalText(text []byte) error {

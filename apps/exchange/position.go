@@ -112,12 +112,13 @@ func (m *market) fill(ctx *app.Context, side Side, o resting, lots int64) (int64
 	before := m.holding(&ctx.View, o.owner)
 	after := before.plus(position{Size: side.sign() * lots, Cash: lots * (o.margin - side.sign()*o.price)})
 	if after.lots() > MaxSize || !m.healthy(after) || (m.staleQuote(side, o) && !ctx.Legacy()) {
-		return 0, o.refund(ctx)
+		return 0, m.drop(ctx, side, o)
 	}
 	// Also if the position grows, so that it comes out the same in whatever order a group's trades commit.
 	if err := m.release(ctx, o.owner, &after); err != nil {
 		return 0, err
 	}
+	m.announce(ctx, EventFill, side, o, lots)
 	return lots, m.replace(ctx, before, after)
 }
 
@@ -182,5 +183,7 @@ func liquidate(ctx *app.Context, l Liquidation) (Liquidated, error) {
 	if err := m.coverDeficit(ctx, &p); err != nil {
 		return Liquidated{}, err
 	}
-	return Liquidated{Size: p.Size, Reward: m.equity(p)}, m.take(ctx, p)
+	taken := Liquidated{Size: p.Size, Reward: m.equity(p)}
+	bank.Announce(ctx, EventLiquidation, TakenOver{l, taken})
+	return taken, m.take(ctx, p)
 }

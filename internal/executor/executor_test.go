@@ -319,12 +319,12 @@ func TestSlotWithMoreOutcomesThanAFrame(t *testing.T) {
 	w := newWorld(t, 12, 1)
 	w.executor(1, 2).Kill()
 	var all []*wire.Submission
-	for range wire.MaxFrameBytes/(wire.MaxEvents*wire.MaxEventBytes) + 1 {
+	for range wire.MaxFrameBytes/(noisyEvents*wire.MaxEventBytes) + 1 {
 		all = append(all, w.sign("shout", payment{}, 1))
 	}
 	w.submit(0, all...)
 	for _, s := range all {
-		require.Len(t, w.outcome(0, s).Events, wire.MaxEvents)
+		require.Len(t, w.outcome(0, s).Events, noisyEvents)
 	}
 	last := all[len(all)-1]
 	page := w.outcome(0, last).attestation

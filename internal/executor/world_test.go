@@ -25,6 +25,8 @@ const accounts = 50
 
 var balances = app.NewCounters[uint32]("balance")
 
+const noisyEvents = 16
+
 var noise = strings.Repeat("x", wire.MaxEventBytes-2)
 
 type payment struct {
@@ -53,7 +55,7 @@ func coinsFrom(balance, bonus uint64) *app.Application {
 	})
 	app.Call(a, "panic", "", func(*app.Context, payment) (app.None, error) { panic("on purpose") })
 	app.Call(a, "shout", "", func(ctx *app.Context, _ payment) (app.None, error) {
-		for range wire.MaxEvents {
+		for range noisyEvents {
 			ctx.Emit("noise", noise)
 		}
 		return app.None{}, nil

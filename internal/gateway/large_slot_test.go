@@ -18,7 +18,7 @@ import (
 func TestSafetyEventsGetPastALargeSlot(t *testing.T) {
 	loud := app.New("loud", 1)
 	app.Call(loud, "add", "", func(ctx *app.Context, _ app.None) (app.None, error) {
-		for range wire.MaxEvents {
+		for range 16 {
 			ctx.Emit("e", strings.Repeat("x", 1000))
 		}
 		return app.None{}, nil

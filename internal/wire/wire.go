@@ -56,8 +56,9 @@ const (
 	MaxNameBytes       = 64      // a chain, method, query or error code
 	MaxDetailBytes     = 256     // an error's text for people
 	MaxResultBytes     = 1 << 10 // what one call returns
-	MaxEvents          = 16      // of one call
+	MaxEvents          = 128     // of one call
 	MaxEventBytes      = 1 << 10
+	MaxAllEventBytes   = 32 << 10  // of one call's events together
 	MaxQueryBytes      = 4 << 10   // a query's arguments
 	MaxAnswerBytes     = 256 << 10 // what one query returns
 	MaxBatchBytes      = 4 << 20   // all sections of a batch together

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding"
 	"encoding/base64"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"strings"
 	"sync"
 	"unicode/utf8"
+
+	"harborline.example/harborline/internal/sig"
 )
 
 var errUnwritable = errors.New("the value cannot be written as JSON")
@@ -93,6 +96,10 @@ func (e *encoder) value(p *plan, v reflect.Value, quoted bool) bool {
 }
 
 func (e *encoder) byMethod(how form, v reflect.Value) bool {
+	if account, ok := reflect.TypeAssert[sig.PublicKey](v); ok { // most events have one, so it is spared its method's allocations
+		e.out = hex.AppendEncode(append(e.out, '"'), account[:])
+		return e.write(`"`)
+	}
 	if how == asText {
 		text, err := v.Interface().(encoding.TextMarshaler).MarshalText()
 		e.out = appendString(e.out, text)

@@ -16,9 +16,10 @@ export const balance = (account: string): string => `balance ${account}`;
 
 export const bank: Application = {
   calls: {
-    transfer({ state, signer }, { to, amount }: { to: string; amount: number }) {
+    transfer({ state, signer, events }, { to, amount }: { to: string; amount: number }) {
       state.take(balance(signer), amount);
       state.add(balance(to), amount);
+      events.push({ name: "transfer", data: { to, amount } });
     },
     send: () => undefined,
     receive: () => undefined,
@@ -30,7 +31,7 @@ export const bank: Application = {
 
 /** Credits what a leg receives, does its work, and takes what it sends. It must use exactly the header's messages. */
 export function withFlow(context: Context, chains: Chain[], header: Draft, flow: Flow, work: () => unknown): unknown {
-  const { state, signer, chain } = context;
+  const { state, signer, chain, events } = context;
   const unused = header.messages.filter(({ from, to }) => from === chain.name || to === chain.name);
   const use = (end: "from" | "to", payment: Payment, ifOther: string) => {
     const at = unused.findIndex((message) => message[end] === chains.find(({ id }) => id === payment.chain)?.name);
@@ -38,6 +39,7 @@ export function withFlow(context: Context, chains: Chain[], header: Draft, flow:
     if (!message) throw new Refusal("message_mismatch");
     if (message.data.to !== (payment.to ?? signer) || message.data.amount !== payment.amount)
       throw new Refusal(ifOther);
+    events.push({ name: end === "from" ? "receive" : "send", data: { chain: payment.chain, ...message.data } });
   };
 
   for (const payment of flow.receive ?? []) {

@@ -50,10 +50,11 @@ function requireOwner({ state, signer }: Context, card: Card): void {
   if (titleOf(state, card).owner !== signer) throw new Refusal("not_owner");
 }
 
-function buyIn({ state, signer }: Context, { table, amount }: Chips): void {
+function buyIn({ state, signer, events }: Context, { table, amount }: Chips): void {
   state.take(balance(signer), amount);
   state.add(`pot ${table}`, amount);
   state.add(seat(table, signer), amount);
+  if (amount > 0) events.push({ name: "buy_in", data: { table, amount } });
 }
 
 const roundKey = ({ table, round }: RoundId) => `round ${table} ${round}`;
@@ -79,7 +80,10 @@ function open({ state, events }: Context, id: RoundId, secret: string): string |
   if (round.turns.length < TURNS_PER_ROUND) return "round_not_full";
   const opened = round.turns.filter((turn) => !turn.secret && turn.commitment === hash(turn.player, secret));
   if (opened.length === 0) return "wrong_secret";
-  for (const { player } of opened) payOut(state, id.table, player, BOND);
+  for (const { player } of opened) {
+    payOut(state, id.table, player, BOND);
+    events.push({ name: "bond", data: { to: player, amount: BOND } });
+  }
   const turns = round.turns.map((turn) => (opened.includes(turn) ? { ...turn, secret } : turn));
   state.set(roundKey(id), { ...round, turns });
   if (turns.some((turn) => !turn.secret)) return undefined;
@@ -115,22 +119,28 @@ export const cards: Application = {
     sell(context, { card, buyer }: { card: Card; buyer: string }) {
       requireOwner(context, card);
       context.state.set(cardKey(card), { owner: buyer, price: 0 });
+      context.events.push({ name: "handover", data: { card, to: buyer } });
     },
     offer(context, { card, price }: { card: Card; price: number }) {
       requireOwner(context, card);
       context.state.set(cardKey(card), { owner: context.signer, price });
     },
-    buy({ state, signer }, { card, price }: { card: Card; price: number }) {
+    buy({ state, signer, events }, { card, price }: { card: Card; price: number }) {
       const title = titleOf(state, card);
       if (title.price === 0 || title.price !== price) throw new Refusal("not_offered");
       state.take(balance(signer), price);
       state.add(balance(title.owner), price);
       state.set(cardKey(card), { owner: signer, price: 0 });
+      events.push(
+        { name: "handover", data: { card, to: signer } },
+        { name: "transfer", data: { to: title.owner, amount: price } },
+      );
     },
     buy_in: buyIn,
-    cash_out({ state, signer }, { table, amount }: Chips) {
+    cash_out({ state, signer, events }, { table, amount }: Chips) {
       state.take(seat(table, signer), amount, "no_chips");
       payOut(state, table, signer, amount);
+      events.push({ name: "cash_out", data: { table, amount } });
     },
     move,
     reveal(context, { secret, ...id }: RoundId & { secret: string }) {

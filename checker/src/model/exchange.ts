@@ -141,7 +141,20 @@ function fillResting(state: State, maker: Resting, lots: number): boolean {
 
 const refund = (state: State, order: Resting) => state.add(balance(order.owner), order.marginPerLot * order.size);
 
-function order({ state, signer }: Context, taker: Order) {
+const eventOf = (name: string, { market, owner, side, price, id }: Resting, size: number) => ({
+  name,
+  data: { market, maker: owner, side, price, size, ...(id ? { id } : {}) },
+});
+
+/** Pays out what a close-out left of a position. */
+function collect({ state, events }: Context, to: string, market: number): number {
+  const position = new Position(state, to, market);
+  const amount = position.collect();
+  if (amount > 0) events.push({ name: "payout", data: { to, amount } });
+  return amount;
+}
+
+function order({ state, signer, events }: Context, taker: Order) {
   const { market, side } = taker;
   if (market >= MARKETS) throw new Refusal("no_such_market");
   const other = side === "buy" ? "sell" : "buy";
@@ -152,8 +165,10 @@ function order({ state, signer }: Context, taker: Order) {
     if (lots === 0) return [maker];
     if (!fillResting(state, maker, lots)) {
       refund(state, maker);
+      events.push(eventOf("drop", maker, maker.size));
       return [];
     }
+    events.push(eventOf("fill", maker, lots));
     filled += lots;
     cost += lots * maker.price;
     return lots < maker.size ? [{ ...maker, size: maker.size - lots }] : [];
@@ -175,10 +190,11 @@ function cancel({ state, signer }: Context, { market, side, price, id }: Order) 
   return { size: found.size, gone: false };
 }
 
-function liquidate({ state, signer }: Context, { market, account }: { market: number; account: string }) {
+function liquidate(context: Context, { market, account }: { market: number; account: string }) {
+  const { state, signer, events } = context;
   const [victim, taker] = [new Position(state, account, market), new Position(state, signer, market)];
   if (victim.closedOut) {
-    victim.collect();
+    collect(context, account, market);
     return { size: 0, reward: 0 };
   }
   if (victim.healthy) throw new Refusal("healthy");
@@ -187,6 +203,7 @@ function liquidate({ state, signer }: Context, { market, account }: { market: nu
   const cost = size * markOf(state, market) - reward;
   victim.take(-size, -cost);
   taker.take(size, cost);
+  events.push({ name: "liquidation", data: { market, account, size, reward } });
   return { size, reward };
 }
 
@@ -237,9 +254,7 @@ export const exchange: Application = {
     cancel,
     liquidate,
     set_mark: setMark,
-    collect: ({ state, signer }, { market }: { market: number }) => ({
-      amount: new Position(state, signer, market).collect(),
-    }),
+    collect: (context, { market }: { market: number }) => ({ amount: collect(context, context.signer, market) }),
   },
   queries: {
     ...bank.queries,
