@@ -31,11 +31,11 @@ const maxIdleWorkers = 32
 
 // Host is a running node. It is its core's node.Env.
 type Host struct {
-	links *transport.Transport
-	rand  *rand.Rand
-	alarm *alarm
-	turns prometheus.Counter
-	queue queue
+	links       *transport.Transport
+	rand        *rand.Rand
+	alarm       *alarm
+	turns, busy prometheus.Counter
+	queue       queue
 
 	// turning is held during each turn, and guards the links and these fields.
 	turning  sync.Mutex
@@ -64,6 +64,7 @@ func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
 	h := &Host{
 		rand: rand.New(rand.NewChaCha8(seed)), ended: make(chan struct{}), idle: make(chan chan func(), maxIdleWorkers),
 		turns: metric.Of(cfg.Metrics, "host").Counter("turns", "Turns of the node's loop."),
+		busy:  metric.Of(cfg.Metrics, "host").Counter("busy_seconds", "Time in turns. A node is full when that is all its time."),
 	}
 	var err error
 	if h.links, err = transport.New(cfg, h); err != nil {

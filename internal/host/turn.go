@@ -148,6 +148,7 @@ func (h *Host) turn() time.Time {
 	}
 	h.governor.adjust(now, h.computeDelay())
 	h.turns.Inc()
+	h.busy.Add(now.Sub(began).Seconds())
 	return began
 }
 

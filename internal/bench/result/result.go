@@ -63,6 +63,7 @@ type Service struct {
 	HotBundleFinal Times   `json:"hot_bundle_final_ms"`
 	FourLegFinal   Times   `json:"four_leg_final_ms"`
 	BundleStages   []Stage `json:"bundle_stages_ms"`
+	TxStages       []Stage `json:"tx_stages_ms"`
 	// Served and Refused are of the submissions that had that fate, which the others hide if much is refused.
 	Served  Times `json:"served_ms"`
 	Refused Times `json:"refused_ms"`
@@ -73,18 +74,6 @@ type Phase struct {
 	Seconds    float64 `json:"seconds"`
 	OfferedTPS float64 `json:"offered_tps"`
 	Service
-}
-
-// Stage is one part of the wait of the valid bundles that committed.
-type Stage struct {
-	Name string `json:"name"`
-	Times
-}
-
-// stageNames are the stretches between a bundle being due, being sent, each of record.Attempt's milestones, and
-// its client holding the outcome. The last also has the way to the gateway, and any attempts that it gave up.
-var stageNames = [...]string{
-	"generator", "admission", "batching", "storing", "ordering", "running", "resolving", "client_and_transit",
 }
 
 // Fault is what was done to one node.
@@ -138,7 +127,7 @@ func Summarize(w *workload.Workload, rec *record.Record) *Result {
 	r.SavedMBs = round(float64(r.savedBytes) / 1e6 / length.Seconds())
 	r.ValidBundlesCommitted = 1
 	if valid := len(t.bundles.due); valid > 0 {
-		r.ValidBundlesCommitted = float64(len(t.stages[0].due)) / float64(valid)
+		r.ValidBundlesCommitted = float64(len(t.bundleStages[0].due)) / float64(valid)
 	}
 	r.Recovery, r.MostOpenLegs = t.recovery, t.mostOpenLegs(rec.OpenLegs)
 	r.LongestSlotGap = longestSlotGap(rec, length)
@@ -170,7 +159,7 @@ type tally struct {
 
 	all, saved, transactions, reads, bundles, hot, fourLegs series
 	finals, refusals                                        series
-	stages                                                  [len(stageNames)]series
+	bundleStages, txStages                                  stages
 	arrived                                                 []int // right outcomes, by phase
 }
 
@@ -218,6 +207,7 @@ func (t *tally) submission(s *record.Submission) {
 		t.bundle(s, e)
 	default:
 		t.transactions.add(s.Due, between(s.Due, e.final))
+		t.txStages.add(s, e)
 	}
 }
 
@@ -231,18 +221,7 @@ func (t *tally) bundle(s *record.Submission, e experience) {
 	if len(s.Chains.List()) == 4 {
 		t.fourLegs.add(s.Due, wait)
 	}
-	if e.final == record.Never {
-		return
-	}
-	reached := between(s.Due, e.attempt.Sent)
-	sent := reached
-	t.stages[0].add(s.Due, sent)
-	for i, micros := range e.attempt.Milestones {
-		next := max(reached, sent+Millis(micros)/1000)
-		t.stages[1+i].add(s.Due, next-reached)
-		reached = next
-	}
-	t.stages[len(t.stages)-1].add(s.Due, max(wait-reached, 0))
+	t.bundleStages.add(s, e)
 }
 
 func (t *tally) read(r *record.Read) {
@@ -268,9 +247,8 @@ func (t *tally) fill(sorting *sync.WaitGroup, into *Service, from, until record.
 	} {
 		sorting.Go(func() { *times = waits.times(from, until) })
 	}
-	for i, name := range stageNames {
-		into.BundleStages = append(into.BundleStages, Stage{name, t.stages[i].times(from, until)})
-	}
+	into.BundleStages = t.bundleStages.times(sorting, from, until)
+	into.TxStages = t.txStages.times(sorting, from, until)
 }
 
 func longestSlotGap(rec *record.Record, length time.Duration) Millis {

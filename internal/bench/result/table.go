@@ -22,6 +22,7 @@ func (r *Result) WriteTable(out io.Writer) error {
 	}
 	r.writeBreakdown(w)
 	writeTimes(w, "a bundle's wait by stage (ms)", slices.Clone(r.BundleStages))
+	writeTimes(w, "a transaction's wait by stage (ms)", slices.Clone(r.TxStages))
 	fmt.Fprintf(w, "\nvalid bundles committed\t%.3f%%\nworst 5 s of bundles, p99 (ms)\t%v\n",
 		100*r.ValidBundlesCommitted, r.WorstWindow)
 	fmt.Fprintf(w, "longest slot gap (ms)\t%v\nrecovery (ms)\t%v\n", r.LongestSlotGap, r.Recovery)
