@@ -58,9 +58,6 @@ type route struct {
 // farTrips to tell, since the first includes making the connection, and any may meet a busy machine.
 const farBy, farTrips = 20 * time.Millisecond, 3
 
-// mostShare is the largest share of the traffic that one chain is assumed to have.
-const mostShare = 0.25
-
 // spread gives each chain its usual gateways: the least loaded so far, if a chain's traffic is in inverse proportion
 // to its position in the registry. A chain has one, unless it would be more than one gateway's share. All clients
 // with the same gateways agree, which keeps sections few.
@@ -72,7 +69,7 @@ func spread(chains int, links []*link) [][]*link {
 	homes, load := make([][]*link, chains+1), make([]float64, len(links))
 	homes[0] = links
 	for chain := 1; chain <= chains; chain++ {
-		pieces := math.Ceil(float64(len(links)) * min(1/total, mostShare) / float64(chain))
+		pieces := math.Ceil(float64(len(links)) / total / float64(chain))
 		for range int(pieces) {
 			lightest := slices.Index(load, slices.Min(load))
 			homes[chain] = append(homes[chain], links[lightest])

@@ -16,8 +16,8 @@ func linksAt(trips ...time.Duration) (links []*link) {
 }
 
 func TestOnlyABusyChainHasSeveralUsualGateways(t *testing.T) {
-	for _, chains := range []int{1, 4, 40} {
-		require.Len(t, spread(chains, linksAt(0, 0, 0, 0))[1], 1)
+	for chains, gateways := range map[int]int{1: 4, 4: 2, 40: 1} {
+		require.Len(t, spread(chains, linksAt(0, 0, 0, 0))[1], gateways)
 	}
 	homes, load := spread(400, linksAt(make([]time.Duration, 32)...)), make([]float64, 32)
 	for chain := 1; chain <= 400; chain++ {

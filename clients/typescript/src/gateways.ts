@@ -69,9 +69,6 @@ export interface Route {
   sender?: string;
 }
 
-/** The largest share of the traffic that one chain is assumed to have. */
-const mostShare = 0.25;
-
 /**
  * Gives a route's usual gateway, as the Go client does, among so many and with so many chains in the genesis. A chain
  * gets the least loaded so far, if its traffic is in inverse proportion to its id, and several if it would be more than
@@ -94,7 +91,7 @@ function homesOf(chain: number, chains: number, gateways: number): number[] {
   const load = new Array<number>(gateways).fill(0);
   let homes: number[] = [];
   for (let id = 1; id <= chain; id++) {
-    const pieces = Math.ceil((gateways * Math.min(1 / total, mostShare)) / id);
+    const pieces = Math.ceil(gateways / total / id);
     homes = Array.from({ length: pieces }, () => {
       const lightest = load.indexOf(Math.min(...load));
       load[lightest] = (load[lightest] ?? 0) + 1 / id / pieces;
