@@ -56,6 +56,7 @@ type program struct {
 	under       [wire.NewestRules]Application
 	description Description
 	genesis     func(*Context, []byte) error
+	migration   []MigrationStep
 	calls       map[string]binder
 	legacyCalls map[string]binder // nil if they are the same
 	queries     map[string]binder

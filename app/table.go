@@ -107,8 +107,8 @@ func NewTable[K, V any](name string) Table[K, V] {
 	return t
 }
 
-// NewConstants declares a table that only genesis may write. Legs read it without holding anything, which a
-// contended chain allows even for bundles whose chains it holds no keys for.
+// NewConstants declares a table that only genesis and migrations may write. Legs read it without holding anything,
+// which a contended chain allows even for bundles whose chains it holds no keys for.
 func NewConstants[K, V any](name string) Table[K, V] { return NewTable[K, V](ConstantPrefix + name) }
 
 // Get returns a copy of an entry, or the zero value and false.

@@ -111,7 +111,11 @@ import (
 
 func main() {
 	next := newApp(2)
-	app.Query(next, "motto", "", func(*app.View, app.None) (string, error) { return "encore", nil })
+	app.Migrate(next, func(ctx *app.Context) error {
+		ctx.Set("=motto", []byte("encore"))
+		return nil // migrated
+	})
+	app.Query(next, "motto", "", func(v *app.View, _ app.None) (string, error) { return string(v.Get("=motto")), nil })
 	app.Query(next, "crash", "", func(*app.View, app.None) (app.None, error) { os.Exit(9); return app.None{}, nil })
 	app.Query(next, "stare", "", func(*app.View, app.None) (app.None, error) { return <-make(chan app.None), nil })
 	app.Call(next, "spin", "", func(*app.Context, app.None) (app.None, error) { select {} })
@@ -210,12 +214,19 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	require.NotContains(t, a.run(0, "status"), "--state-limit")
 
 	a.run(0, "chain set tickets --key bob --key operator --quota 1000000 --owner operator")
+	require.Contains(t, a.run(4, "chain upgrade tickets 2"), "lacks version 2")
+	restart := func(main string) {
+		a.write("tickets/main.go", main)
+		chain = a.start("chain run tickets")
+		chain.await("is ready")
+	}
+	require.NoError(t, chain.Process.Signal(os.Interrupt))
+	require.NoError(t, chain.Wait())
+	restart(strings.Replace(secondVersion, "return nil // migrated", "return app.ErrFailed", 1))
 	a.run(0, "chain upgrade tickets 2")
-	chain.await("runs tickets version 2 from slot")
+	chain.await("migration failed: version 2, step 1")
 	require.Error(t, chain.Wait())
-	a.write("tickets/main.go", secondVersion)
-	chain = a.start("chain run tickets")
-	chain.await("is ready")
+	restart(secondVersion)
 	require.Contains(t, a.run(0, "read tickets motto"), "encore")
 	a.requireHoldings(2)
 
@@ -223,7 +234,7 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	require.Contains(t, a.run(3, "call tickets fall --from bob"), "panic")
 	chain.await("stage fright\n  main.main.func")
 	require.Error(t, a.command("read tickets stare --timeout 1s").Run())
-	chain.await("is still running here:\n  main.main.func3")
+	chain.await("is still running here:\n  main.main.func4")
 	require.Contains(t, a.run(3, "call tickets fall --from bob"), "panic")
 	require.Error(t, a.command("read tickets crash --timeout 1s").Run())
 	chain.await("Starting it again")
@@ -231,7 +242,7 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	a.requireHoldings(2)
 	a.run(5, "call tickets spin --from bob --timeout 1s")
 	a.run(0, "call payments transfer to=bob amount=1 --from carol")
-	chain.await("is still running here:\n  main.main.func4")
+	chain.await("is still running here:\n  main.main.func5")
 	require.NoError(t, chain.Process.Signal(os.Interrupt))
 	require.NoError(t, chain.Wait())
 

@@ -16,12 +16,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const (
-	localExecutors = 3
-	// upgradeLead is how many slots ahead an upgrade is set unless it names one: enough for the change to be admitted
-	// at full pace, and five seconds on an idle network.
-	upgradeLead = 20
-)
+const localExecutors = 3
 
 // settings is the flags for what an owner may set.
 type settings struct {
@@ -206,11 +201,11 @@ func chainUpgradeCommand() *cobra.Command {
 		Short: "Run another version of a chain's application from a slot on",
 		Long: "Run another version of a chain's application from a slot on. First restart its executors " +
 			"with a program " +
-			"that has both\nversions. This replaces any upgrade that is still to come, so naming the running version " +
-			"withdraws that.",
+			"that has both\nversions, or it is refused. This replaces any upgrade that is still to come, so naming the " +
+			"running version withdraws that.",
 		Example: "  harborline chain upgrade tickets 2\n  harborline chain upgrade tickets 2 --slot 5000000",
 		Args:    cobra.ExactArgs(2),
-	}, func(_ *Invocation, r *revision, args []string) error {
+	}, func(in *Invocation, r *revision, args []string) error {
 		version, err := strconv.ParseUint(args[0], 10, 32)
 		next := wire.Upgrade{Slot: wire.Slot(slot), Version: uint32(version)}
 		past := r.chain.UpgradesUpTo(r.slot)
@@ -224,15 +219,15 @@ func chainUpgradeCommand() *cobra.Command {
 			return r.done()
 		case slot == 0 && cmd.Flags().Changed("out"):
 			return badInput("name a --slot far enough past %d to gather the signatures", r.slot)
-		case slot == 0:
-			next.Slot = r.slot + upgradeLead
+		case slot == 0: // time enough to ask the executors, also if one is down, and to admit the change
+			next.Slot = r.slot + in.client.Network().Params.Deadline
 		case next.Slot <= r.slot:
 			return badInput("slot %d has passed: the newest is %d", slot, r.slot)
 		}
 		r.chain.Upgrades = append(past, next)
 		return r.done()
 	})
-	cmd.Flags().Uint64Var(&slot, "slot", 0, fmt.Sprintf("its first slot (default %d ahead)", upgradeLead))
+	cmd.Flags().Uint64Var(&slot, "slot", 0, "its first slot (default a few seconds ahead)")
 	return cmd
 }
 

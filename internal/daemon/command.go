@@ -54,7 +54,7 @@ func ExitStatus(err error) int {
 	switch {
 	case err == nil:
 		return 0
-	case errors.Is(err, executor.ErrVersion), errors.Is(err, ErrLayout),
+	case errors.Is(err, executor.ErrVersion), errors.Is(err, executor.ErrMigration), errors.Is(err, ErrLayout),
 		errors.Is(err, wire.ErrRetired), errors.Is(err, wire.ErrNewerRules):
 		return ExitForGood
 	}

@@ -44,6 +44,7 @@ import (
 // Why an executor stops. Starting the same program again does not help.
 var (
 	ErrVersion    = replica.ErrVersion
+	ErrMigration  = resolve.ErrMigration
 	ErrUnfaithful = run.ErrUnfaithful
 	ErrOutvoted   = recovery.ErrOutvoted
 	ErrReplaced   = fmt.Errorf("%w: the chain's owner has replaced this executor", wire.ErrRetired)
@@ -225,6 +226,8 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 		}
 	case *wire.TakeOver:
 		e.duty.TakeOver()
+	case *wire.AskVersions:
+		e.Send(&wire.Versions{Request: m.Request, Versions: e.program.Versions(e.Network.Chain(e.Self.Chain))}, from)
 	default:
 		e.queries.Receive(from, m)
 	}
@@ -401,6 +404,13 @@ func (e *executor) resendReports(now time.Time) {
 	}
 }
 
+// nextStep is the slot of the next timer or upgrade, or 0. Waiting for a slot keeps the network at full pace, so an
+// upgrade counts only once it is as near as a timer can be.
+func (e *executor) nextStep() wire.Slot {
+	near := e.Network.Chain(e.Self.Chain).UpgradesUpTo(e.follower.Head() + e.Network.Params.Deadline)
+	return e.runner.Replica().Chain.NextStep(near)
+}
+
 // steerFollower asks for the slots that a timer or a question needs, and says whether one is due.
 func (e *executor) steerFollower(now time.Time) {
 	f, queued := e.follower, e.inbox.Len()
@@ -415,7 +425,7 @@ func (e *executor) steerFollower(now time.Time) {
 	if queued == 0 && (e.runner.Behind() || (e.runner.Replaying() && !e.runner.Idle())) {
 		f.Wake(f.Head() + 1)
 	}
-	timer, asked := e.runner.Replica().Chain.NextTimer(), e.queries.Awaited(f.Head())
+	timer, asked := e.nextStep(), e.queries.Awaited(f.Head())
 	// Asking costs a message. While slices come in a row, the next will pass the timer anyway, or else the follower
 	// probes after a short silence. A standby at rest can wait for either.
 	if !e.inRow && !e.withholding && timer > f.Head() && (asked == 0 || timer < asked) {

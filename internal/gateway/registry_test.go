@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -227,13 +228,13 @@ func TestAnUpgradeTakesEffectInItsSlotOnEveryPath(t *testing.T) {
 	executors := w.register(stepping(1), stepping(100))
 	executors[2].Kill()
 	w.versions[executors[2]] = []*app.Application{stepping(1)}
-	w.ready(executors[2])
 	w.commits(time.Second, w.send(add(1), add(late)))
-	at := w.status().Slot + 60
+	at := w.status().Slot + 260 // the gateway waits a while for the executor that is down
 	w.revise(func(c *wire.Chain) { c.Upgrades = []wire.Upgrade{{Slot: at, Version: 100}} })
+	w.ready(executors[2])
 
 	// A deciding leg that is ordered and decoded before the upgrade, and gets its turn after it.
-	w.RunUntil(time.Second, func() bool { return w.metric("slot") >= float64(at-20) })
+	w.RunUntil(time.Minute, func() bool { return w.metric("slot") >= float64(at-20) })
 	w.isolate(w.Network.Executors(1), true)
 	s := w.sign(time.Minute, add(1), add(late))
 	s.Header.Decider = late
@@ -258,6 +259,65 @@ func TestAnUpgradeTakesEffectInItsSlotOnEveryPath(t *testing.T) {
 	require.ErrorContains(t, executors[2].Err, fmt.Sprintf("version 100 from slot %d", at))
 	w.versions[executors[2]] = w.versions[executors[0]]
 	w.ready(executors[2])
+	w.requireReplay(late, executors...)
+}
+
+func TestAnUpgradeIsRefusedUnlessTheExecutorsCanRunIt(t *testing.T) {
+	w := newChanging(t)
+	executors := w.register(stepping(1), stepping(2))
+	refusalOf := func(version uint32) *refusal.Error {
+		chain := *w.Network.Chain(late)
+		chain.Upgrades = []wire.Upgrade{{Slot: w.status().Slot + 1000, Version: version}}
+		_, no := w.propose(wire.Change{Revision: w.Network.Revision(late) + 1, Chain: chain}, owner)
+		return no
+	}
+	require.ErrorContains(t, refusalOf(3), "executor:late:0 lacks version 3, and has only [1 2]")
+
+	executors[1].Kill()
+	w.versions[executors[1]] = []*app.Application{stepping(1)}
+	w.ready(executors[1])
+	require.ErrorContains(t, refusalOf(2), "executor:late:1 lacks version 2")
+
+	executors[1].Kill()
+	executors[2].Kill()
+	require.ErrorContains(t, refusalOf(2), "executor:late:1, executor:late:2 did not answer")
+
+	w.ready(executors[2])
+	require.Nil(t, refusalOf(2))
+
+	// An upgrade that the registry has does not hold up other changes, nor its own withdrawal.
+	executors[2].Kill()
+	w.revise(func(c *wire.Chain) { c.Contended = true })
+	w.revise(func(c *wire.Chain) { c.Upgrades = nil })
+}
+
+func TestAQuietChainMigratesThroughRestartsAndReplays(t *testing.T) {
+	const entries = 30_000
+	old, first, next := app.NewCounters[uint32]("old"), stepping(1), stepping(2)
+	first.Genesis(func(ctx *app.Context, _ []byte) (err error) {
+		for key := range uint32(entries) {
+			err = cmp.Or(err, old.Add(ctx, key, 1))
+		}
+		return err
+	})
+	app.MigrateCounters(next, old, func(ctx *app.Context, key uint32, count uint64) error {
+		return cmp.Or(old.Take(ctx, key, count), ctx.Add("total/", count))
+	})
+	w := newChanging(t)
+	executors := w.register(first, next)
+	at := w.status().Slot + 100
+	w.revise(func(c *wire.Chain) { c.Upgrades = []wire.Upgrade{{Slot: at, Version: 2}} })
+	reach := func(slot wire.Slot) {
+		require.True(t, w.RunUntil(5*time.Second, func() bool { return w.metric("slot") >= float64(slot) }))
+	}
+	reach(at + 22)
+	require.Equal(t, wire.Busy, w.await(time.Second, w.send(add(late))).Outcomes[0].Outcome.Reason.Cause)
+	executors[0].Crash()
+	w.ready(executors[0])
+	reach(at + 45)
+	w.Run(time.Second)
+	w.commits(time.Second, w.send(add(1), add(late)))
+	w.requireTotal(0, late, entries+2)
 	w.requireReplay(late, executors...)
 }
 

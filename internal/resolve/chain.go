@@ -18,6 +18,7 @@ type Chain struct {
 	// The state proper, which snapshots hold and the digest covers.
 	progress
 	growth      growth
+	migration   migration
 	items       map[wire.ID]*item // all without an outcome
 	unconfirmed []ownReport
 	ids         idSet
@@ -100,7 +101,7 @@ func (c *Chain) Begin(root sig.Hash) {
 }
 
 // Step runs one slot on the final state as the last Step left it. It must be called for each slot with a non-empty
-// slice and each that NextTimer names, in order. After an error the chain is of no further use.
+// slice and each that NextStep names, in order. After an error the chain is of no further use.
 func (c *Chain) Step(final State, in Input) (*Output, error) {
 	timer := c.NextTimer()
 	if in.Slot <= c.slot || (timer != 0 && timer < in.Slot) {
@@ -117,6 +118,9 @@ func (c *Chain) Step(final State, in Input) (*Output, error) {
 		return nil, c.failure
 	}
 	c.fireTimers()
+	if err := c.migrate(); err != nil {
+		return nil, err
+	}
 	c.tryReady(turnHolding)
 	for i := range in.Batches {
 		c.lastWork = c.slot
@@ -172,7 +176,7 @@ func (c *Chain) finish() *Output {
 	out.Gateways = handOver(&c.endedFor, &c.slabs.gateways)
 	out.Provisional = handOver(&c.announced, &c.slabs.provisional)
 	out.Tree = c.treeOf(out.Outcomes)
-	if len(out.Outcomes) > 0 {
+	if len(out.Outcomes) > 0 || len(out.Writes) > 0 {
 		c.outcomes = c.hasher.Digest("harborline/outcomes/1", (*slotOutcomes)(c))
 	}
 	c.updateDigest()
@@ -219,6 +223,9 @@ func (c *Chain) NextTimer() (next wire.Slot) {
 		if next == 0 || slot < next {
 			next = slot
 		}
+	}
+	if c.migration.active() {
+		return c.slot + 1
 	}
 	p := c.cfg.Params
 	if len(c.unconfirmed) > 0 {

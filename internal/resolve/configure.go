@@ -1,6 +1,9 @@
 package resolve
 
-import "harborline.example/harborline/app"
+import (
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/wire"
+)
 
 // Configure sets what is in force from the next Step on. Chain, Params and Limits must stay as they were.
 //
@@ -12,6 +15,17 @@ func (c *Chain) Configure(cfg Config) {
 		}
 	}
 	c.cfg = cfg
+}
+
+// NextStep is NextTimer, or the slot of one of the chain's upgrades if that comes first. A migration may begin there.
+func (c *Chain) NextStep(upgrades []wire.Upgrade) wire.Slot {
+	next := c.NextTimer()
+	for _, u := range upgrades {
+		if u.Slot > c.slot && (next == 0 || u.Slot < next) {
+			next = u.Slot
+		}
+	}
+	return next
 }
 
 // application returns the chain's application in a setting's version and under its rules, or nil.

@@ -148,7 +148,7 @@ func (it *hashedItem) Code(c *codec.Coder) {
 	it.hashStanding(c)
 }
 
-// slotOutcomes is a link in the chain of all outcomes and writes. A slot without outcomes has no writes.
+// slotOutcomes is a link in the chain of all outcomes and writes. Only a migration writes without outcomes.
 type slotOutcomes Chain
 
 func (c *slotOutcomes) Code(coder *codec.Coder) {
@@ -175,6 +175,9 @@ func (c *summary) Code(coder *codec.Coder) {
 	codec.Each(coder, &c.unconfirmed, maxStored, func(coder *codec.Coder, r *ownReport) { r.hash.Code(coder) })
 	if c.growth.inForce() {
 		c.growth.Code(coder)
+	}
+	if c.migration.active() {
+		c.migration.Code(coder)
 	}
 }
 

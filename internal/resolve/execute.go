@@ -74,10 +74,14 @@ func (c *Chain) try(it *item) {
 	}
 }
 
-// start runs an item, unless it must wait for its sender or for room in a report.
+// start runs an item, unless it must wait for a migration, for its sender or for room in a report.
 func (c *Chain) start(it *item) {
 	if len(c.keys.loose) > maxLooseCells {
 		c.keys.sweep()
+	}
+	if c.migration.active() {
+		c.awaitMigration(it)
+		return
 	}
 	if c.waitForSender(it) {
 		return

@@ -18,7 +18,7 @@ const (
 	behind                // it depends on a waiting call of its sender
 	blocked               // it waits for the holders of a key
 	yielding              // it would hold a key that an older call waits for
-	deferred              // the slot's report was full
+	deferred              // the slot's report was full, or the state is being migrated
 	voted                 // a leg that has run and holds its keys, or has said no
 	stacked               // a deciding leg that said yes, or a transaction that depends on the stack
 	done

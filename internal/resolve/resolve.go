@@ -29,6 +29,7 @@ type Config struct {
 	Chain      wire.ChainID
 	App        *app.Application   // under the slot's rules
 	Versions   []*app.Application // all that the program has; a leg in a group commits under the one that it ran in
+	Upgraded   wire.Slot          // in which the chain changed to App's version, or 0 if it started with it
 	Params     wire.Params
 	Contended  bool           // as in wire.Chain
 	HoldsFor   []wire.ChainID // as in wire.Chain
@@ -42,8 +43,12 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 	if application != nil {
 		application = application.Under(n.RulesAt(slot))
 	}
+	var upgraded wire.Slot
+	if past := entry.UpgradesUpTo(slot); len(past) > 0 {
+		upgraded = past[len(past)-1].Slot
+	}
 	return Config{
-		Chain: chain, App: application, Params: n.Params,
+		Chain: chain, App: application, Upgraded: upgraded, Params: n.Params,
 		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: DefaultLimits(),
 	}
 }

@@ -13,13 +13,14 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// snapshotVersion 2 adds to version 1 the bounds on growth,
+// snapshotVersion 2 adds to version 1 the bounds on growth, a migration's progress,
 // the rules under which each item ran, whether it read the time, and its standing.
 const snapshotVersion = 2
 
 type snapshot struct {
 	progress
 	growth      growth
+	migration   migration
 	unconfirmed []*wire.Report
 	items       []*item // by position
 }
@@ -29,7 +30,7 @@ func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
 // Snapshot encodes the chain, but for its remembered ids. Its cost follows the unresolved work.
 func (c *Chain) Snapshot() []byte {
 	return codec.Encode(&snapshot{
-		c.progress, c.growth, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition),
+		c.progress, c.growth, c.migration, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition),
 	})
 }
 
@@ -42,7 +43,7 @@ func Restore(cfg Config, slot wire.Slot, encoded []byte, ids []IDChunk) (*Chain,
 		return nil, fmt.Errorf("snapshot of unresolved work: %w", err)
 	}
 	c.slot, c.progress, c.uncovered = slot, s.progress, true
-	c.growth = s.growth
+	c.growth, c.migration = s.growth, s.migration
 	for _, r := range s.unconfirmed {
 		c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
 	}
@@ -94,6 +95,7 @@ func (s *snapshot) Code(c *codec.Coder) {
 	s.progress.Code(c)
 	if version > 1 {
 		s.growth.Code(c)
+		s.migration.Code(c)
 	}
 	codePointers(c, &s.unconfirmed)
 	codePointers(c, &s.items)

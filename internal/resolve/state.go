@@ -76,6 +76,9 @@ func Genesis(application *app.Application, chain wire.ChainID, data []byte) ([]W
 
 // Query answers a question from a final or provisional state, whose chain's time is now. It touches no Chain.
 func Query(cfg Config, state State, now wire.Time, q wire.Question) ([]byte, wire.Reason) {
+	if refusal := migrationRefusal(cfg, state, q.Query); refusal != nil {
+		return nil, reasonOf(refusal)
+	}
 	result := cfg.App.DecodeQuery(q.Query, q.Args).Run(NewOverlay(state), app.Invocation{Chain: cfg.Chain, Time: now})
 	return result.Value, reasonOf(result.Err)
 }

@@ -36,7 +36,8 @@ func (r *run) inspect() {
 				return
 			}
 		}
-		if in.reachedAll(r.witness.lastBatch) {
+		migrating := func(s wire.SignedReading) bool { return in.refusedForMigration(&s.Statement) }
+		if in.reachedAll(r.witness.lastBatch) && !slices.ContainsFunc(in.audit.Readings, migrating) {
 			in.check()
 			return
 		}
@@ -154,6 +155,9 @@ func (in *inspection) check() {
 		var answers []record.Answer
 		for _, signed := range read.reply.Readings {
 			reading := signed.Statement
+			if in.refusedForMigration(&reading) {
+				continue
+			}
 			answers = append(answers, record.Answer{
 				Chain: uint16(reading.Chain), Slot: reading.Slot, Provisional: reading.Provisional,
 				Result: record.FingerprintOf(reading.Result),
@@ -169,6 +173,11 @@ func (in *inspection) check() {
 	for _, v := range report.Violations {
 		in.fail(v.Check.String(), "%s", v.Detail)
 	}
+}
+
+// refusedForMigration reports whether a reading rightly has no result, since its chain was migrating in its slot.
+func (in *inspection) refusedForMigration(reading *wire.Reading) bool {
+	return reading.Reason.Name == app.ErrMigrating.Code && in.log.twin(reading.Chain).migrating[reading.Slot]
 }
 
 // conserved adds up all purses. A chain that lies can pay what it does not have, so then there is no audit.

@@ -54,6 +54,7 @@ type state struct {
 var (
 	counters   = app.NewCounters[uint8]("counter")
 	register   = app.NewTable[uint8, uint64]("register")
+	moved      = app.NewTable[uint8, uint64]("moved") // the registers of version 2
 	stamps     = app.NewTable[app.None, stamp]("stamp")
 	errRefused = app.NewError("refused", "the call was made to fail")
 	// The two versions behave alike, so that one serial run can check a chain across its upgrade.
@@ -85,11 +86,37 @@ func newTokens(version uint32) *app.Application {
 			s.Counters[key] = counters.Get(view, uint8(key))
 		}
 		for key := range s.Registers {
-			s.Registers[key], _ = register.Get(view, uint8(key))
+			s.Registers[key], _ = registersOf(version).Get(view, uint8(key))
 		}
 		return s, nil
 	})
+	if version > 1 {
+		migrateTokens(a)
+	}
 	return a
+}
+
+func registersOf(version uint32) app.Table[uint8, uint64] {
+	if version > 1 {
+		return moved
+	}
+	return register
+}
+
+// migrateTokens moves the registers to another table, and rewrites the counters. It reads so much that each counter
+// takes a slot.
+func migrateTokens(a *app.Application) {
+	app.MigrateCounters(a, counters, func(ctx *app.Context, key uint8, count uint64) error {
+		for range app.MaxFuel / app.FuelPerAccess / 8 {
+			counters.Get(ctx, key)
+		}
+		return errors.Join(counters.Take(ctx, key, count), counters.Add(ctx, key, count))
+	})
+	app.MigrateTable(a, register, func(ctx *app.Context, key uint8, value uint64) error {
+		register.Delete(ctx, key)
+		moved.Set(ctx, key, value)
+		return nil
+	})
 }
 
 func (s step) take(ctx *app.Context, version uint32, seen *[]uint64) (err error) {
@@ -101,9 +128,9 @@ func (s step) take(ctx *app.Context, version uint32, seen *[]uint64) (err error)
 	case opCount:
 		*seen = append(*seen, counters.Get(ctx, s.Key))
 	case opPeek, opStir:
-		value, _ := register.Get(ctx, s.Key)
+		value, _ := registersOf(version).Get(ctx, s.Key)
 		if *seen = append(*seen, value); s.Op == opStir {
-			register.Set(ctx, s.Key, value*1_000_003+s.Amount)
+			registersOf(version).Set(ctx, s.Key, value*1_000_003+s.Amount)
 		}
 	case opStamp:
 		if stampGoesBack(ctx, version) {

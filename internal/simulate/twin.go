@@ -113,7 +113,7 @@ func (l *finalLog) twin(chain wire.ChainID) *twin {
 		l.twins[chain] = &twin{
 			finalLog: l, chain: chain, origin: origin, replica: start, roots: []wire.SlotRoot{start.Last.SlotRoot},
 			records: map[wire.Slot]*history.Record{}, reports: map[wire.Slot]*wire.Report{}, places: map[wire.ID][]wire.Place{},
-			bases: make([]wire.Basis, 1),
+			bases: make([]wire.Basis, 1), migrating: map[wire.Slot]bool{},
 		}
 	}
 	return l.twins[chain]
@@ -134,6 +134,8 @@ type twin struct {
 	bases   []wire.Basis             // by slot
 	early   []*wire.ReportShare      // of slots that are not final yet
 	missed  uint64                   // reports
+
+	migrating map[wire.Slot]bool // after the slot
 }
 
 // follow takes the next slot, and the bases on which its reports were signed.
@@ -152,7 +154,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 				"slot %d admits chain %d's report on %v, but the log gives %v", slot, t.chain, signedOn[i], t.bases[admitted.Slot])
 		}
 	}
-	if t.broken() || (!entry.Touches(t.chain) && t.replica.Chain.NextTimer() != slot) {
+	if t.broken() || (!entry.Touches(t.chain) && t.replica.Chain.NextStep(registry.Chain(t.chain).Upgrades) != slot) {
 		return
 	}
 	rules, _ := program.Require(registry, t.chain, slot) // it has every version
@@ -177,6 +179,10 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record
 	}
 	t.reports[slot] = out.Report
+	if t.replica.Chain.Migrating() {
+		t.migrating[slot] = true
+		t.saw("path/migration")
+	}
 	for ; t.missed < t.replica.Chain.Stats().Rollbacks; t.missed++ {
 		t.saw("path/missed report")
 	}

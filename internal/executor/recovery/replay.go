@@ -207,7 +207,8 @@ func (r *rerun) run(slots []oldSlot) error {
 }
 
 func (r *rerun) runTimers(through wire.Slot) (err error) {
-	for timer := r.Chain.NextTimer(); timer != 0 && timer <= through && err == nil; timer = r.Chain.NextTimer() {
+	upgrades := r.cfg.Network.Chain(r.cfg.Self.Chain).Upgrades
+	for timer := r.Chain.NextStep(upgrades); timer != 0 && timer <= through && err == nil; timer = r.Chain.NextStep(upgrades) {
 		err = r.step(oldSlot{Input: resolve.Input{Slot: timer}})
 	}
 	return err

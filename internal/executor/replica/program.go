@@ -25,6 +25,16 @@ func (p Program) Find(chain *wire.Chain, version uint32) *app.Application {
 	return nil
 }
 
+// Versions lists those of a chain's application, as far as a message can.
+func (p Program) Versions(chain *wire.Chain) (versions []uint32) {
+	for _, a := range p {
+		if a.Name() == chain.App {
+			versions = append(versions, a.Version())
+		}
+	}
+	return versions[max(len(versions)-wire.MaxVersions, 0):]
+}
+
 // Lacks is the error for a version that Find does not find.
 func (p Program) Lacks(chain *wire.Chain, version uint32, when string) error {
 	var has []string
@@ -41,9 +51,7 @@ func (p Program) Require(n *wire.Network, id wire.ChainID, slot wire.Slot) (reso
 	rules := resolve.ConfigFor(n, id, slot, p.Find(chain, chain.VersionAt(slot)))
 	rules.Versions = p
 	if rules.App == nil {
-		since := chain.UpgradesUpTo(slot) // not empty, since the executor has started with the first version
-		last := since[len(since)-1]
-		return rules, p.Lacks(chain, last.Version, fmt.Sprintf("from slot %d", last.Slot))
+		return rules, p.Lacks(chain, chain.VersionAt(slot), fmt.Sprintf("from slot %d", rules.Upgraded))
 	}
 	return rules, nil
 }

@@ -113,6 +113,16 @@ func (f *reader) Get(key string) []byte {
 	return f.source.Get(f.key)
 }
 
+// Keys implements resolve.Lister for a State. It reads all of that.
+func (f *reader) Keys(prefix string) (keys []string) {
+	for key := range f.source.(*state.State).Table().All() {
+		if len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix {
+			keys = append(keys, string(key))
+		}
+	}
+	return keys
+}
+
 // Prefetch implements resolve.Prefetcher.
 func (f *reader) Prefetch(keys [][]byte) {
 	if s, ok := f.source.(*state.State); ok {

@@ -3,6 +3,7 @@ package run
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 
 // turnEffort is how much may run before other events get a turn.
 const turnEffort = 50_000
+
+const migrationAdvice = "make that step succeed, with no change to what the migration has done so far, " +
+	"and start the executors with the new program under the same version"
 
 // Queue is the delivered slots that have yet to run.
 type Queue interface {
@@ -146,7 +150,7 @@ func (r *Runner) Run(now time.Time) (deadline time.Time, err error) {
 // runNext steps the next timer or else the oldest queued slot. It returns false if that lacks a section.
 func (r *Runner) runNext() (ran bool, err error) {
 	chain, next := r.replica.Chain, r.queue.Next()
-	timer := chain.NextTimer()
+	timer := chain.NextStep(r.cfg.Network.Chain(r.cfg.Self.Chain).Upgrades)
 	slot := min(next.Slot, cmp.Or(timer, next.Slot))
 	if err := r.moveTo(slot - 1); err != nil {
 		return false, err
@@ -189,7 +193,9 @@ func (r *Runner) moveTo(slot wire.Slot) error {
 // step runs a slot.
 func (r *Runner) step(in resolve.Input, bytes int, when bounds) error {
 	out, changes, effort, err := r.replica.Step(in, bytes)
-	if err != nil {
+	if errors.Is(err, resolve.ErrMigration) {
+		return fmt.Errorf("%w; %s", err, migrationAdvice)
+	} else if err != nil {
 		return fmt.Errorf("%w; %s", err, replica.DivergedAdvice)
 	}
 	if err := r.moveTo(in.Slot); err != nil {

@@ -45,8 +45,9 @@ type Service struct {
 // change is a call of Change.
 type change struct {
 	*wire.SignedChange
-	done    func(wire.Slot, *refusal.Error)
-	fitness *fitness // if it is of a seat
+	done     func(wire.Slot, *refusal.Error)
+	fitness  *fitness      // if it is of a seat
+	versions *versionCheck // if it is an upgrade
 }
 
 // New returns a service. inFlight counts the gateway's open submissions, and refused is told of each refusal.
@@ -73,6 +74,10 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Fitness:
 		if c := s.changes.Get(m.Request); c != nil && c.fitness != nil {
 			c.fitness.hear(from)
+		}
+	case *wire.Versions:
+		if c := s.changes.Get(m.Request); c != nil && c.versions != nil {
+			c.versions.hear(from, m)
 		}
 	case *wire.Roots:
 		s.hearRoots(from, m)
@@ -112,6 +117,7 @@ func (s *Service) Change(signed *wire.SignedChange, done func(wire.Slot, *refusa
 			question := wire.AskFitness{Request: request, Slot: s.view.Header.Slot}
 			c.fitness = &fitness{cfg: s.cfg, seat: seat, ask: question, began: s.cfg.Now()}
 		}
+		c.versions = newVersionCheck(s.cfg, request, &signed.Change)
 		s.changes.Open(request, c, s.cfg.Now())
 		return func() { s.changes.Close(request) }
 	}
@@ -128,6 +134,8 @@ func (s *Service) tryChange(request uint64, c *change, _ int) {
 	ready, err := true, n.Allows(c.SignedChange, newest.Slot+1, newest.Time)
 	if err == nil && c.fitness != nil {
 		ready, err = c.fitness.check()
+	} else if err == nil && c.versions != nil {
+		ready, err = c.versions.check()
 	}
 	if err != nil {
 		s.changes.Close(request)

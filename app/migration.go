@@ -1,0 +1,60 @@
+package app
+
+import (
+	"strings"
+)
+
+// ErrMigrating is what queries and dry runs get while the chain's state is being migrated.
+var ErrMigrating = NewError("migrating", "the chain is migrating its state")
+
+// Migrate adds a step to the migration that runs whenever a chain changes to this version of the application.
+//
+// The steps run in the order that they were added, once the legs that said yes to the earlier version have resolved,
+// and before any call of this one. A step is like a call with no signer or messages, but it may write constants, and
+// nobody hears its events. If it fails, the chain's executors stop until they get a program in which it succeeds.
+func Migrate(a *Application, step func(*Context) error) {
+	a.migration = append(a.migration, MigrationStep{run: func(ctx *Context, _ string) error { return step(ctx) }})
+}
+
+// MigrateTable is Migrate for a step that visits each entry of a table, in the order of the keys' stored bytes. Every
+// visit has the fuel of a call, and a large table takes many slots. A visit may change or delete the entries of this
+// table, but add entries only to others.
+func MigrateTable[K, V any](a *Application, table Table[K, V], visit func(ctx *Context, key K, value V) error) {
+	table.walk(a, func(ctx *Context, key K) error {
+		value, _ := table.Get(ctx, key)
+		return visit(ctx, key, value)
+	})
+}
+
+// MigrateCounters is MigrateTable for the counters that are not zero.
+func MigrateCounters[K any](a *Application, counters Counters[K], visit func(ctx *Context, key K, count uint64) error) {
+	counters.walk(a, func(ctx *Context, key K) error { return visit(ctx, key, counters.Get(ctx, key)) })
+}
+
+func (s keyspace[K]) walk(a *Application, visit func(*Context, K) error) {
+	a.migration = append(a.migration, MigrationStep{Prefix: s.prefix, run: func(ctx *Context, stored string) error {
+		key, err := s.code.decode([]byte(strings.TrimPrefix(stored, s.prefix)))
+		if err != nil {
+			return ErrWrongType.Withf("the key is not of the table's type")
+		}
+		return visit(ctx, key)
+	}})
+}
+
+// MigrationStep is one step of a migration, for a Host. An application never sees it.
+type MigrationStep struct {
+	Prefix string // of the keys that it visits; empty if it runs once
+	run    func(ctx *Context, key string) error
+}
+
+// Migration lists the steps in order. The caller must not change them.
+func (a *Application) Migration() []MigrationStep { return a.migration }
+
+// RunMigration runs a step, for one key if it has a prefix.
+func (a *Application) RunMigration(host Host, in Invocation, step MigrationStep, key string) Result {
+	visit := Decoded{body: &invocation[string, None]{args: key, method: func(ctx *Context, key string) (None, error) {
+		ctx.genesis = true
+		return None{}, step.run(ctx, key)
+	}}, rules: a.rules}
+	return visit.Run(host, in)
+}

@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// versionsPatience is how long an executor that is up may take to answer.
+const versionsPatience = time.Second
+
+// versionCheck holds an upgrade back until the chain's executors have said that they can run it. Like fitness, it guards
+// against a mistake: an executor stops at the first slot whose version it lacks.
+type versionCheck struct {
+	cfg     node.Config
+	chain   wire.ChainID
+	wanted  []uint32
+	ask     wire.AskVersions
+	began   time.Time
+	answers map[wire.NodeID][]uint32
+}
+
+// newVersionCheck returns nil unless the change adds an upgrade to a chain that the registry has.
+func newVersionCheck(cfg node.Config, request uint64, change *wire.Change) *versionCheck {
+	chain, listed := cfg.Network.ChainNamed(change.Chain.Name)
+	if !change.OfChain() || !listed {
+		return nil
+	}
+	var wanted []uint32
+	for _, upgrade := range change.Chain.Upgrades {
+		if !slices.Contains(cfg.Network.Chain(chain).Upgrades, upgrade) {
+			wanted = append(wanted, upgrade.Version)
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	return &versionCheck{
+		cfg: cfg, chain: chain, wanted: wanted, ask: wire.AskVersions{Request: request}, began: cfg.Now(),
+		answers: map[wire.NodeID][]uint32{},
+	}
+}
+
+func (v *versionCheck) hear(from wire.NodeID, m *wire.Versions) {
+	if from.Role == wire.RoleExecutor && from.Chain == v.chain {
+		v.answers[from] = m.Versions
+	}
+}
+
+// check asks those that have not answered. It reports whether the change may go to the sequencers, or else why it
+// never will. Executors that are down are passed over, as long as the others are a quorum.
+func (v *versionCheck) check() (bool, error) {
+	n := v.cfg.Network
+	executors := n.Executors(v.chain)
+	var silent []string
+	for _, id := range executors.Nodes {
+		has, answered := v.answers[id]
+		if !answered {
+			v.cfg.Send(&v.ask, id)
+			silent = append(silent, n.Name(id))
+			continue
+		}
+		for _, version := range v.wanted {
+			if !slices.Contains(has, version) {
+				return false, fmt.Errorf("the program of %s lacks version %d, and has only %v: "+
+					"first restart every executor with a program that has it", n.Name(id), version, has)
+			}
+		}
+	}
+	late := v.cfg.Now().Sub(v.began) >= versionsPatience
+	if late && len(v.answers) < executors.Quorum {
+		return false, fmt.Errorf("%d of the chain's executors must be running and have version %d, but %s did not answer",
+			executors.Quorum, v.wanted[0], strings.Join(silent, ", "))
+	}
+	return late || len(silent) == 0, nil
+}

@@ -1,0 +1,270 @@
+package resolve
+
+import (
+	"container/heap"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A migration begins in the slot of an upgrade, and from then on no call starts. The legs that have said yes resolve
+// under the old version. Then each slot runs the migration's steps for a bounded amount of fuel, straight on final state.
+// So a migration meets no hold, and no call sees a state that is partly migrated.
+
+// migrationFuel is how much a slot's steps may have burnt before another starts: some 2,000 small accesses.
+const migrationFuel = app.MaxFuel / 8
+
+// migrationKey has a value while a migration lasts, so that a query can tell from the state of any slot. No application
+// can use a key so long.
+var migrationKey = strings.Repeat("\x00", app.MaxKeyBytes+1)
+
+var (
+	// ErrMigration says that a step of a migration failed. It does so on every replica, so none has got past it.
+	ErrMigration = errors.New("the application's migration failed")
+	errNoListing = errors.New("a migration needs a state that lists its keys")
+)
+
+// Lister is a State whose keys a migration can visit.
+type Lister interface {
+	// Keys returns those with a prefix, in any order.
+	Keys(prefix string) []string
+}
+
+// Keys implements Lister.
+func (m Map) Keys(prefix string) (keys []string) {
+	for key := range m {
+		if strings.HasPrefix(key, prefix) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// migration is how far the state has been migrated. It is zero if there is nothing to do.
+type migration struct {
+	versions []uint32  // whose migrations have yet to end; the first is running
+	since    wire.Slot // when calls stopped
+	step     uint32
+	after    string // the last key that the step visited
+	visits   uint64 // of the step
+
+	// left has at least the keys that the step has yet to visit, or is nil. It follows from the state, since a step
+	// cannot add to them, and so is in no snapshot.
+	left *keyHeap
+}
+
+func (m *migration) active() bool { return len(m.versions) > 0 }
+
+func (m *migration) Code(c *codec.Coder) {
+	if codec.Uints(c, &m.versions, wire.MaxUpgrades); m.active() {
+		codec.Uint(c, &m.since)
+		codec.Uint(c, &m.step)
+		c.String(&m.after, app.MaxKeyBytes)
+		codec.Uint(c, &m.visits)
+	}
+}
+
+// Migrating reports whether a migration has begun and not ended.
+func (c *Chain) Migrating() bool { return c.migration.active() }
+
+// migrationRefusal is why a query cannot be answered from a state, or nil.
+func migrationRefusal(cfg Config, state State, query string) *app.Error {
+	if cfg.Upgraded == 0 || query == app.DescribeQuery {
+		return nil
+	}
+	if progress := state.Get(migrationKey); progress != nil {
+		return app.ErrMigrating.Withf("%s", progress)
+	}
+	return nil
+}
+
+// migrate does a slot's part of a migration. It comes after the slot's verdicts, and before its calls.
+func (c *Chain) migrate() error {
+	m := &c.migration
+	if c.slot == c.cfg.Upgraded && len(c.cfg.App.Migration()) > 0 {
+		if !m.active() {
+			m.since = c.slot
+		}
+		m.versions = append(m.versions, c.cfg.App.Version())
+	}
+	if !m.active() {
+		return nil
+	}
+	if !c.mayStillCommit() {
+		if err := c.runMigration(); err != nil {
+			return err
+		}
+	}
+	if m.active() {
+		c.keys.write(c.keys.get(migrationKey), fmt.Appendf(nil,
+			"the chain is migrating its state to version %d: step %d has visited %d entries", m.versions[0], m.step+1, m.visits))
+		return nil
+	}
+	c.keys.write(c.keys.get(migrationKey), nil)
+	*m = migration{}
+	for _, e := range slices.Clone(c.timers) {
+		if e.item.stage == deferred {
+			c.wake(e.item)
+		}
+	}
+	return nil
+}
+
+// mayStillCommit reports whether any call has run and may yet take effect.
+func (c *Chain) mayStillCommit() bool {
+	return len(c.stack) > 0 || slices.ContainsFunc(c.legs, func(e lineEntry) bool {
+		return e.item.stage == voted && e.item.effect.reason.Cause == wire.Committed
+	})
+}
+
+// awaitMigration has a call sit out a short migration. A longer one refuses it.
+func (c *Chain) awaitMigration(it *item) {
+	due := c.migration.since + c.cfg.Params.Patience
+	if c.slot >= due {
+		c.refuse(it, wire.Reason{Cause: wire.Busy, Detail: app.ErrMigrating.Detail})
+	} else if c.wait(it, deferred) {
+		c.setTimer(it, min(due, c.endOfWait(it)))
+	}
+}
+
+func (c *Chain) runMigration() error {
+	m, host := &c.migration, &migrationHost{keys: &c.keys, final: c.keys.base, constants: NewOverlay(c.keys.base)}
+	c.keys.base = host.constants // calls read constants from there, and not from cells
+	for fuel := int64(0); m.active() && fuel < migrationFuel; {
+		version := c.application(setting{version: m.versions[0], rules: c.cfg.App.Rules()})
+		if version == nil {
+			return fmt.Errorf("%w: this program lacks version %d", ErrMigration, m.versions[0])
+		}
+		steps := version.Migration()
+		if int(m.step) >= len(steps) {
+			m.versions, m.step = m.versions[1:], 0
+			continue
+		}
+		step := steps[m.step]
+		key, found, err := m.nextKey(step, host)
+		if err != nil {
+			return err
+		}
+		if !found {
+			m.step, m.after, m.visits, m.left = m.step+1, "", 0, nil
+			continue
+		}
+		host.prefix, host.visited = step.Prefix, key
+		result := version.RunMigration(host, app.Invocation{Chain: c.cfg.Chain, Time: c.time, Scratch: &c.context}, step, key)
+		if err := host.failure(result); err != nil {
+			return fmt.Errorf("%w: version %d, step %d%s: %w", ErrMigration, m.versions[0], m.step+1, atKey(key), err)
+		}
+		m.after, m.visits, fuel = key, m.visits+1, fuel+result.Fuel
+	}
+	return nil
+}
+
+func atKey(key string) string {
+	if key == "" {
+		return ""
+	}
+	return fmt.Sprintf(", at the key %q", key)
+}
+
+// nextKey returns what a step visits next. One without a prefix has one visit, to no key.
+func (m *migration) nextKey(step app.MigrationStep, host *migrationHost) (key string, found bool, _ error) {
+	if step.Prefix == "" {
+		return "", m.visits == 0, nil
+	}
+	if m.left == nil {
+		keys, err := host.list(step.Prefix)
+		if err != nil {
+			return "", false, err
+		}
+		m.left = new(keyHeap(slices.DeleteFunc(keys, func(key string) bool { return key <= m.after })))
+		heap.Init(m.left)
+	}
+	for m.left.Len() > 0 {
+		if key := heap.Pop(m.left).(string); key > m.after && host.Get(key) != nil {
+			return key, true, nil
+		}
+	}
+	return "", false, nil
+}
+
+// migrationHost is the app.Host of a slot's steps. Nothing is ever undone, since a failure ends the chain.
+type migrationHost struct {
+	keys      *keyTable
+	final     State
+	constants *Overlay
+
+	prefix, visited string // of the running visit
+	added           string // a key that it added to those which its step visits
+}
+
+// list may name a key twice, or one that has no value any more.
+func (h *migrationHost) list(prefix string) ([]string, error) {
+	lister, ok := h.final.(Lister)
+	if !ok {
+		return nil, errNoListing
+	}
+	keys := lister.Keys(prefix)
+	for _, k := range h.keys.written {
+		if strings.HasPrefix(k.key, prefix) {
+			keys = append(keys, k.key)
+		}
+	}
+	return keys, nil
+}
+
+// Get implements app.Host.
+func (h *migrationHost) Get(key string) []byte { return h.keys.read(h.keys.get(key)) }
+
+// Set implements app.Host.
+func (h *migrationHost) Set(key string, value []byte) {
+	if len(value) == 0 {
+		value = nil
+	} else if h.prefix != "" && strings.HasPrefix(key, h.prefix) && key != h.visited && h.Get(key) == nil {
+		h.added = key
+	}
+	h.keys.write(h.keys.get(key), value)
+	if app.IsConstant(key) {
+		h.constants.Set(key, value)
+	}
+}
+
+// Change implements app.Host.
+func (h *migrationHost) Change(key string, delta int64) *app.Error {
+	value, err := changeCounter(h.Get(key), delta)
+	if err == nil {
+		h.Set(key, value)
+	}
+	return err
+}
+
+func (h *migrationHost) failure(result app.Result) error {
+	switch {
+	case result.Panic != "":
+		return fmt.Errorf("%w: %s", result.Err, result.Panic)
+	case result.Err != nil:
+		return result.Err
+	case h.added != "":
+		return fmt.Errorf("it added %q to the table that it visits; store new entries under another table name", h.added)
+	}
+	return nil
+}
+
+// keyHeap gives keys in ascending order. Sorting millions at once would stop the chain for seconds.
+type keyHeap []string
+
+func (h *keyHeap) Len() int           { return len(*h) }
+func (h *keyHeap) Less(i, j int) bool { return (*h)[i] < (*h)[j] }
+func (h *keyHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *keyHeap) Push(key any)       { *h = append(*h, key.(string)) }
+
+func (h *keyHeap) Pop() any {
+	last := len(*h) - 1
+	key := (*h)[last]
+	*h = slices.Delete(*h, last, last+1)
+	return key
+}

@@ -1,0 +1,190 @@
+package resolve_test
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+var (
+	oldNotes = app.NewTable[uint32, uint64]("note")
+	newNotes = app.NewTable[uint32, string]("note2")
+	unit     = app.NewConstants[app.None, string]("unit")
+)
+
+// notes keeps numbers in version 1, and from version 2 on the same as text with a unit.
+func notes(version uint32) *app.Application {
+	a := app.New("notes", version)
+	app.Call(a, "write", "", func(ctx *app.Context, key uint32) (app.None, error) {
+		if version == 1 {
+			oldNotes.Set(ctx, key, 7)
+		} else {
+			suffix, _ := unit.Get(ctx, app.None{})
+			newNotes.Set(ctx, key, "8"+suffix)
+		}
+		return app.None{}, nil
+	})
+	app.Query(a, "read", "", func(v *app.View, key uint32) (string, error) {
+		text, _ := newNotes.Get(v, key)
+		return text, nil
+	})
+	if version == 2 {
+		app.Migrate(a, func(ctx *app.Context) error {
+			unit.Set(ctx, app.None{}, "kg")
+			return nil
+		})
+		app.MigrateTable(a, oldNotes, func(ctx *app.Context, key uint32, value uint64) error {
+			suffix, _ := unit.Get(ctx, app.None{})
+			oldNotes.Delete(ctx, key)
+			newNotes.Set(ctx, key, fmt.Sprint(value, suffix))
+			return ctx.Add("visits", 1)
+		})
+	}
+	return a
+}
+
+func newNotebook(t *testing.T, entries uint32) *lone {
+	first, state := notes(1), resolve.Map{}
+	first.Genesis(func(ctx *app.Context, _ []byte) error {
+		for key := range entries {
+			oldNotes.Set(ctx, key, uint64(key))
+		}
+		return nil
+	})
+	writes, err := resolve.Genesis(first, 1, nil)
+	require.NoError(t, err)
+	state.Apply(writes)
+	return newLone(t, first, state)
+}
+
+// upgrade takes effect in the next slot.
+func (l *lone) upgrade(next *app.Application) {
+	l.config.Versions = append(l.config.Versions, l.config.App)
+	l.config.App, l.config.Upgraded = next, l.slot+1
+	l.replica.Configure(l.config)
+}
+
+func (l *lone) finishMigration() (slots int) {
+	for ; slots == 0 || l.replica.Migrating(); slots++ {
+		l.step(resolve.Input{})
+	}
+	return slots
+}
+
+func (l *lone) ask(query, args string) (string, wire.Reason) {
+	answer, reason := resolve.Query(l.config, l.replica.state, 0, wire.Question{Query: query, Args: []byte(args)})
+	return string(answer), reason
+}
+
+func (l *lone) requireNote(key int, want string) {
+	l.t.Helper()
+	answer, reason := l.ask("read", fmt.Sprint(key))
+	require.Zero(l.t, reason)
+	require.Equal(l.t, `"`+want+`"`, answer)
+}
+
+func TestAMigrationIsBoundedAndTheSameAfterEveryRestart(t *testing.T) {
+	const entries = 5000
+	steady, restarted := newNotebook(t, entries), newNotebook(t, entries)
+	steady.upgrade(notes(2))
+	restarted.upgrade(notes(2))
+	for visited := uint64(0); visited == 0 || steady.replica.Migrating(); visited = steady.count("visits") {
+		steady.step(resolve.Input{})
+		restarted.step(resolve.Input{})
+		restarted.restore()
+		require.Equal(t, steady.replica.Digest(), restarted.replica.Digest())
+		require.Less(t, steady.count("visits")-visited, uint64(500))
+	}
+	require.True(t, maps.EqualFunc(steady.replica.state, restarted.replica.state, func(a, b []byte) bool {
+		return string(a) == string(b)
+	}))
+	require.EqualValues(t, entries, steady.count("visits"))
+	require.Len(t, steady.replica.state, entries+2, "the notes, the unit and the count")
+	steady.requireNote(4999, "4999kg")
+	require.Zero(t, steady.replica.NextTimer())
+}
+
+func TestAMigrationWaitsForOpenLegsAndCallsWaitForIt(t *testing.T) {
+	l := newNotebook(t, 3)
+	open := l.order(true, 1, "write", 9)
+	l.upgrade(notes(2))
+	l.order(false, 2, "write", 1)
+	l.restore()
+	require.Empty(t, l.outcomes)
+	require.Zero(t, l.count("visits"))
+	_, reason := l.ask("read", "1")
+	require.Equal(t, app.ErrMigrating.Code, reason.Name)
+	_, reason = l.ask(app.DescribeQuery, "{}")
+	require.Zero(t, reason)
+
+	l.yes(open) // in one slot the leg commits, its entry is migrated, and the call sees the new constant
+	require.Len(t, l.outcomes, 2)
+	l.requireNote(9, "7kg")
+	l.requireNote(1, "8kg")
+	l.requireNote(2, "2kg")
+}
+
+func TestALongMigrationRefusesCallsAsBusy(t *testing.T) {
+	l := newNotebook(t, 20_000)
+	l.upgrade(notes(2))
+	l.order(false, 1, "write", 1)
+	for range l.config.Params.Patience {
+		require.Empty(t, l.outcomes)
+		l.step(resolve.Input{})
+	}
+	l.order(false, 2, "write", 2)
+	l.order(true, 3, "write", 3)
+	l.finishMigration()
+	require.Len(t, l.outcomes, 3)
+	for _, o := range l.outcomes {
+		require.Equal(t, wire.Busy, o.Reason.Cause)
+	}
+	l.requireNote(1, "1kg")
+}
+
+func TestMigrationsOfTwoUpgradesRunInOrder(t *testing.T) {
+	l, third := newNotebook(t, 2000), notes(3)
+	app.MigrateTable(third, newNotes, func(ctx *app.Context, key uint32, text string) error {
+		newNotes.Set(ctx, key, text+"!")
+		return nil
+	})
+	l.upgrade(notes(2))
+	l.step(resolve.Input{})
+	l.upgrade(third)
+	l.step(resolve.Input{})
+	l.restore()
+	l.finishMigration()
+	for key := range 2000 {
+		l.requireNote(key, fmt.Sprint(key, "kg!"))
+	}
+}
+
+func TestAFailedStepStopsTheChainAndSaysWhere(t *testing.T) {
+	for want, visit := range map[string]func(*app.Context, uint32, uint64) error{
+		"unlucky":      func(*app.Context, uint32, uint64) error { return errUnlucky },
+		"stage fright": func(*app.Context, uint32, uint64) error { panic("stage fright") },
+		"out_of_fuel": func(ctx *app.Context, _ uint32, _ uint64) error {
+			for {
+				ctx.Get("key")
+			}
+		},
+		"to the table that it visits": func(ctx *app.Context, key uint32, _ uint64) error {
+			oldNotes.Set(ctx, key+10, 1)
+			return nil
+		},
+	} {
+		l, next := newNotebook(t, 3), notes(3)
+		app.MigrateTable(next, oldNotes, visit)
+		l.upgrade(next)
+		_, err := l.replica.step(resolve.Input{Slot: 1})
+		require.ErrorIs(t, err, resolve.ErrMigration)
+		require.ErrorContains(t, err, `version 3, step 1, at the key "note/\x00"`)
+		require.ErrorContains(t, err, want)
+	}
+}

@@ -1,0 +1,24 @@
+package wire
+
+import "harborline.example/harborline/internal/codec"
+
+// AskVersions asks an executor which versions of its chain's application its program has.
+type AskVersions struct{ Request uint64 }
+
+// Versions answers AskVersions.
+type Versions struct {
+	Request  uint64
+	Versions []uint32
+}
+
+// MaxVersions is the most that a chain can ever run.
+const MaxVersions = MaxUpgrades + 1
+
+// Code implements codec.Value.
+func (a *AskVersions) Code(c *codec.Coder) { codec.Uint(c, &a.Request) }
+
+// Code implements codec.Value.
+func (v *Versions) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Request)
+	codec.Uints(c, &v.Versions, MaxVersions)
+}
