@@ -25,7 +25,7 @@ import (
 //
 // Pass every version that the chain has run or will run, oldest first. The log says which one runs each slot, and
 // replaying it needs them all. The program exits with status 3 where it lacks one, if it has changed a table's layout,
-// or if its executor is replaced.
+// if a migration fails, or if its executor is replaced.
 func Main(first *app.Application, later ...*app.Application) {
 	versions := append([]*app.Application{first}, later...)
 	root := &cobra.Command{Use: filepath.Base(os.Args[0]), Short: "The executor of " + first.Name() + " chains"}

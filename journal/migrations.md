@@ -1,0 +1,41 @@
+# Migrating a chain's state
+
+**Problem.** An author who built a lending chain from the manual could change a table only because version 1 happened to
+index every loan, could not give a new constant a value, and could not test an upgrade. `chain upgrade` to a version that
+no executor had was admitted, and stopped the chain. The options below were reasoned, and only the last of each was built.
+
+## When the steps run
+
+| option | costs |
+|---|---|
+| convert an entry when it is read | every read may become a write, which changes what legs hold; old entries stay for good |
+| steps as calls, beside the users' | each call must cope with both layouts, and a step waits for holds; constants have no holds, so a leg in a group could commit with another value than it tried |
+| all at once in the upgrade's slot | unbounded: the chain lags, and open legs commit old layouts afterwards |
+| stop calls, let open legs resolve, then bounded steps | calls are refused while a long one lasts |
+
+We stop the calls. Those of the first 20 slots wait, so a constant or a few thousand entries go unnoticed.
+
+- **Progress is in the snapshot and the digest,** so restarts and peers' snapshots go on from the same key. A reserved key
+  in the state says that a migration lasts, since a query of a past slot has only that slot's state.
+- **Every upgrade's slot is stepped,** like a timer. Otherwise a quiet chain would answer queries of the new version from
+  the old state. Waiting for a slot keeps the network at full pace, so executors wait only once it is 200 slots away.
+- **A fork runs no walk,** since it cannot list its state. Reports are made from final slots meanwhile.
+
+## Finding a table's keys
+
+State is a hash table with a random seed, under a trie of hashed keys. An ordered index would slow every write, and a
+list kept by the table would be a hot key. So a walk lists its table's keys once, and takes them from a heap. That list is
+no part of the state: a visit cannot add to its own table, so a restarted executor makes the same list from the last key.
+
+## A step that fails
+
+The executors exit, as they stop at a call that loops, and the author mends the step under the same version. A "failed"
+state in the chain, left by a further upgrade, would hand that version a half-migrated state. Rolling back would need a
+copy of all that the migration wrote.
+
+## Refusing a version
+
+The log cannot know what programs have, so the gateway asks, as it does before a seat is replaced. One answer that lacks
+the version refuses, since that upgrade would cost the chain its spare executor. A lying executor can therefore block an
+upgrade until its owner stops or replaces it. Waiting a second for a silent one outlasts the old lead of 20 slots, so
+the default is now 200.
