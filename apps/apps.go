@@ -48,3 +48,17 @@ func Genesis(name string, trusted []app.ChainID, accounts []app.Account, balance
 	}
 	return (&bank.Genesis{Trusted: trusted, Accounts: accounts, Balance: balance}).Encode()
 }
+
+// Catalog is this package as a value, for code that must not import it.
+type Catalog struct{}
+
+// Named is the function of that name.
+func (Catalog) Named(name string) (*app.Application, error) { return Named(name) }
+
+// Genesis is the function of that name.
+func (Catalog) Genesis(name string, trusted []app.ChainID, accounts []app.Account, balance uint64) ([]byte, error) {
+	return Genesis(name, trusted, accounts, balance)
+}
+
+// IsLocal is bank.IsLocal.
+func (Catalog) IsLocal(genesis []byte) bool { return bank.IsLocal(genesis) }

@@ -19,7 +19,7 @@ import (
 	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
@@ -27,7 +27,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	daemon.RunIfChild()
+	roles.RunIfChild()
 	os.Exit(m.Run())
 }
 

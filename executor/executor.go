@@ -30,7 +30,7 @@ func Main(first *app.Application, later ...*app.Application) {
 	versions := append([]*app.Application{first}, later...)
 	root := &cobra.Command{Use: filepath.Base(os.Args[0]), Short: "The executor of " + first.Name() + " chains"}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(daemon.Command(versions...), &cobra.Command{
+	root.AddCommand(daemon.Command(daemon.Chain(versions...)), &cobra.Command{
 		Use: "versions", Short: "Describe the versions that this program carries, as JSON", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			var all []app.Description

@@ -20,13 +20,13 @@ import (
 	"harborline.example/harborline/internal/bench/fault"
 	"harborline.example/harborline/internal/bench/load"
 	"harborline.example/harborline/internal/bench/workload"
-	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/roles"
 )
 
 var errFailed = errors.New("the run failed: see its violations and failures")
 
 func main() {
-	daemon.RunIfChild()
+	roles.RunIfChild()
 	// A closed pipe, as after "| head", must not end the program before it has removed its data.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)

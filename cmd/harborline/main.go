@@ -11,13 +11,14 @@ import (
 
 	"harborline.example/harborline/internal/cli"
 	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/roles"
 )
 
 // version is set by scripts/release.
 var version = "development"
 
 func main() {
-	daemon.RunIfChild() // a node has exit statuses of its own
+	roles.RunIfChild() // a node has exit statuses of its own
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	code := cli.Execute(ctx, rootCommand(), os.Args[1:])
 	stop()
@@ -33,6 +34,6 @@ func rootCommand() *cobra.Command {
 	}
 	root.SetOut(os.Stdout)
 	root.AddCommand(cli.Commands()...)
-	root.AddCommand(daemon.Command())
+	root.AddCommand(daemon.Command(roles.All))
 	return root
 }

@@ -21,7 +21,7 @@ import (
 	"harborline.example/harborline/internal/archive"
 	"harborline.example/harborline/internal/audit"
 	"harborline.example/harborline/internal/cli"
-	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
@@ -30,7 +30,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	daemon.RunIfChild()
+	roles.RunIfChild()
 	os.Exit(m.Run())
 }
 

@@ -12,17 +12,18 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"harborline.example/harborline/apps"
 	"harborline.example/harborline/internal/bench/load"
 	"harborline.example/harborline/internal/bench/result"
 	"harborline.example/harborline/internal/bench/workload"
-	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
 func TestMain(m *testing.M) {
-	daemon.RunIfChild()
+	roles.RunIfChild()
 	os.Exit(m.Run())
 }
 
@@ -81,7 +82,7 @@ func TestAnInterruptedRunLeavesNothing(t *testing.T) {
 func startPrepared(t *testing.T, w *workload.Workload) *localnet.Net {
 	dir := t.TempDir()
 	require.NoError(t, Prepare(w, dir, Fleet{Hosts: []string{"192.0.2.1", "192.0.2.2"}, Gateways: 4, StorageGroups: 2}))
-	prepared, err := layout.ReadTopology(filepath.Join(dir, TopologyFile))
+	prepared, err := layout.ReadTopology(filepath.Join(dir, TopologyFile), apps.Catalog{})
 	require.NoError(t, err)
 	require.Equal(t, []string{"192.0.2.1", "192.0.2.2", "192.0.2.1", "192.0.2.2"}, prepared.Gateways)
 	require.Len(t, prepared.Storage, 24)

@@ -12,13 +12,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
 func TestMain(m *testing.M) {
-	daemon.RunIfChild()
+	roles.RunIfChild()
 	os.Exit(m.Run())
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/harborline/apps"
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
@@ -22,7 +23,7 @@ func initCommand() *cobra.Command {
 		Example: "  harborline init topology.toml net",
 		Args:    cobra.ExactArgs(2),
 	}, func(in *Invocation, args []string) error {
-		topology, err := layout.ReadTopology(args[0])
+		topology, err := layout.ReadTopology(args[0], apps.Catalog{})
 		if err != nil {
 			return err
 		}

@@ -8,16 +8,15 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/wire"
 )
 
-// Command is the "node" command, which package localnet expects of every program that uses it. versions is as for
-// Run.
-func Command(versions ...*app.Application) *cobra.Command {
+// Command is the "node" command, which package localnet expects of every program that uses it.
+func Command(roles Roles) *cobra.Command {
 	var supervised, verbose bool
 	cmd := &cobra.Command{
 		Use:     "node FOLDER",
@@ -38,7 +37,12 @@ func Command(versions ...*app.Application) *cobra.Command {
 			if verbose {
 				options.Level = slog.LevelDebug
 			}
-			return Run(ctx, args[0], slog.New(slog.NewTextHandler(os.Stderr, options)), versions...)
+			log := slog.New(slog.NewTextHandler(os.Stderr, options))
+			for {
+				if err := Run(ctx, args[0], log, prometheus.NewRegistry(), roles); !errors.Is(err, errNextKey) {
+					return err
+				}
+			}
 		},
 	}
 	cmd.Flags().BoolVar(&supervised, "supervised", false, "exit when standard input closes")
@@ -59,15 +63,4 @@ func ExitStatus(err error) int {
 		return ExitForGood
 	}
 	return 1
-}
-
-// RunIfChild runs a node and exits, if package localnet started this process. A program without Command, such as
-// a test, calls it first of all.
-func RunIfChild() {
-	if len(os.Args) < 2 || os.Args[1] != "node" {
-		return
-	}
-	cmd := Command()
-	cmd.SetArgs(os.Args[2:])
-	os.Exit(ExitStatus(cmd.Execute()))
 }

@@ -13,29 +13,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/transport"
 	"harborline.example/harborline/internal/wire"
 )
 
-// Run runs the node in a folder until ctx ends, or the node has to stop. An executor runs these versions of an
-// application or, if there are none, one that comes with Harborline.
-func Run(ctx context.Context, dir string, log *slog.Logger, versions ...*app.Application) error {
-	for {
-		if err := run(ctx, dir, log, prometheus.NewRegistry(), versions); !errors.Is(err, errNextKey) {
-			return err
-		}
-	}
-}
-
 // errNextKey ends a run after which the folder's next key may have the seat.
 var errNextKey = errors.New("the node has a next key")
 
-func run(
-	ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.Registry, versions []*app.Application,
-) error {
+// Run runs the node in a folder until ctx ends, the node has to stop, or its key is replaced.
+func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.Registry, roles Roles) error {
 	folder, err := open(ctx, dir)
 	if err != nil {
 		return err
@@ -43,33 +31,28 @@ func run(
 	defer folder.Close()
 	log = log.With("node", folder.Network.Name(folder.Self))
 
-	if folder.Self.Role == wire.RoleExecutor && len(versions) > 0 {
-		if err := guardTables(dir, app.Layouts(), upgradedUnchecked(folder.Network, folder.Self.Chain), log); err != nil {
-			return err
-		}
-	}
-	role, err := roleOf(folder, versions)
+	role, err := roles(folder, log)
 	if err != nil {
 		return err
 	}
-	if role.start, err = withArchive(ctx, folder, role.start); err != nil {
+	if role.Start, err = withArchive(ctx, folder, role.Start); err != nil {
 		return err
 	}
 	ended := make(chan struct{})
 	defer close(ended)
-	role.start = withSettings(folder.Settings, newWatchdog(ended, log), role.start)
+	role.Start = withSettings(folder.Settings, newWatchdog(ended, log), role.Start)
 	listener, err := listen(folder, "listen", folder.Settings.Listen)
 	if err != nil {
 		return err
 	}
 	h, err := host.Start(transport.Config{
 		Network: folder.Network, Self: folder.Self, Key: folder.Key, Listener: listener, Log: log, Metrics: metrics,
-	}, layout.DataDir(dir), role.start)
+	}, layout.DataDir(dir), role.Start)
 	if err != nil {
 		return err
 	}
 	h.Govern()
-	host.PreferShortTurns(role.turn)
+	host.PreferShortTurns(role.Turn)
 	ctx, stop := context.WithCancel(ctx)
 	watch, retired := &seatWatch{folder: folder, host: h, log: log}, make(chan error, 1)
 	go func() {

@@ -14,7 +14,6 @@ import (
 	"connectrpc.com/connect"
 
 	"harborline.example/harborline/internal/api/amend"
-	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/timing"
@@ -25,6 +24,8 @@ import (
 const (
 	watchEvery = time.Second
 	askTimeout = 10 * time.Second
+	// maxRegistryBytes leaves room for the proofs beside the changes.
+	maxRegistryBytes = 2 * wire.MaxHistoryBytes
 	// handoverPatience is how long a retired sequencer stays for peers that may lack the proof of its hand-over.
 	handoverPatience = 10 * time.Second
 )
@@ -79,7 +80,7 @@ func refresh(ctx context.Context, network *wire.Network, gateway wire.NodeID) (w
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	service := harborlinev1connect.NewRegistryServiceClient(registryClient, network.Gateway(gateway.Index).URL,
-		connect.WithReadMaxBytes(frame.MaxReplyBytes))
+		connect.WithReadMaxBytes(maxRegistryBytes))
 	reply, err := amend.From(ctx, service, network)
 	return wire.Slot(reply.GetSlot()), err
 }

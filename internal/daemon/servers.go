@@ -9,12 +9,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"harborline.example/harborline/internal/api"
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
 )
 
-type server interface {
+// Server is what a node serves on one of its addresses.
+type Server interface {
 	Serve(net.Listener) error
 	Close() error
 }
@@ -32,15 +32,15 @@ func listen(folder *layout.Folder, key, address string) (net.Listener, error) {
 // startServers starts a gateway's API and then the admin server, so that a node that says it is ready takes calls.
 // A server that fails stops the node. Whatever the error, call stop in the end.
 func startServers(
-	folder *layout.Folder, r role, h *host.Host, log *slog.Logger, metrics *prometheus.Registry,
+	folder *layout.Folder, r Role, h *host.Host, log *slog.Logger, metrics *prometheus.Registry,
 ) (stop func(), _ error) {
-	var started []server
+	var started []Server
 	stop = func() {
 		for _, s := range started {
 			s.Close()
 		}
 	}
-	serve := func(s server, listener net.Listener) {
+	serve := func(s Server, listener net.Listener) {
 		started = append(started, s)
 		go func() {
 			if err := s.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -48,12 +48,8 @@ func startServers(
 			}
 		}()
 	}
-	if r.api != nil {
-		cfg := api.Config{Network: folder.Network, Do: h.Do, Post: h.Post, Outdated: h.Outdated, Log: log, Metrics: metrics}
-		if folder.Settings.Clients != nil {
-			cfg.Clients = *folder.Settings.Clients
-		}
-		public, err := r.api(cfg)
+	if r.API != nil {
+		public, err := r.API(h, log, metrics)
 		if err != nil {
 			return stop, fmt.Errorf("%s: [clients] %w", layout.SettingsPath(folder.Dir), err)
 		}

@@ -11,7 +11,6 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"math/rand/v2"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/transport"
@@ -77,9 +75,6 @@ func Start(cfg transport.Config, dir string, start node.Start) (*Host, error) {
 		h.core, err = start(node.Config{
 			Env: h, Self: cfg.Self, Key: cfg.Key, Network: cfg.Network, Log: cfg.Log, Metrics: cfg.Metrics,
 			FS: vfs.Default, Dir: dir,
-			OpenStore: func(name string) (kv.Store, error) {
-				return kv.OpenPebble(vfs.Default, filepath.Join(dir, name), cfg.Log)
-			},
 		})
 		if err != nil {
 			h.Stop(err)

@@ -5,6 +5,9 @@
 // where a store would cost too much.
 package kv
 
+// MinRoomBytes of the disk must be free for a store to begin writing.
+const MinRoomBytes = 8 << 20
+
 // Store is safe for concurrent use.
 type Store interface {
 	// Get returns a copy of a key's value, or nil if there is none.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/apps"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/sig"
@@ -33,7 +34,7 @@ func create(t *testing.T, text string) (string, *wire.Network, error) {
 	require.NoError(t,
 		os.WriteFile(filepath.Join(dir, "local.genesis"), bank.MarkLocal([]byte(`{"version":1}`)), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "net.toml"), []byte(text), 0o600))
-	read, err := layout.ReadTopology(filepath.Join(dir, "net.toml"))
+	read, err := layout.ReadTopology(filepath.Join(dir, "net.toml"), apps.Catalog{})
 	if err != nil {
 		return "", nil, err
 	}

@@ -23,8 +23,6 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/apps"
-	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/tomlfile"
@@ -80,8 +78,15 @@ type Chain struct {
 // DefaultFirstPort serves where a topology names none.
 const DefaultFirstPort = 7400
 
+// Bundled is the applications that come with Harborline. Package apps has them, which a chain's program does not link.
+type Bundled interface {
+	Named(name string) (*app.Application, error)
+	Genesis(name string, trusted []app.ChainID, accounts []app.Account, balance uint64) ([]byte, error)
+	IsLocal(genesis []byte) bool
+}
+
 // ReadTopology reads and checks a topology file, and fills in its chains' genesis data.
-func ReadTopology(path string) (*Topology, error) {
+func ReadTopology(path string, apps Bundled) (*Topology, error) {
 	t := &Topology{FirstPort: DefaultFirstPort}
 	if err := tomlfile.Read(path, t); err != nil {
 		return nil, err
@@ -90,7 +95,7 @@ func ReadTopology(path string) (*Topology, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	for i := range t.Chains {
-		if err := t.complete(&t.Chains[i], filepath.Dir(path)); err != nil {
+		if err := t.complete(&t.Chains[i], filepath.Dir(path), apps); err != nil {
 			return nil, fmt.Errorf("%s: chain %q: %w", path, t.Chains[i].Name, err)
 		}
 	}
@@ -139,7 +144,7 @@ func distinct(key string, list []sig.PublicKey) error {
 }
 
 // complete checks a chain, and reads or makes its genesis data.
-func (t *Topology) complete(chain *Chain, dir string) (err error) {
+func (t *Topology) complete(chain *Chain, dir string, apps Bundled) (err error) {
 	bundled, notBundled := apps.Named(chain.App)
 	if notBundled == nil {
 		chain.AppVersion = cmp.Or(chain.AppVersion, bundled.Version())
@@ -156,20 +161,20 @@ func (t *Topology) complete(chain *Chain, dir string) (err error) {
 	case (chain.GenesisFile == "") == (chain.Accounts == nil):
 		return errors.New("genesis, accounts: set one of them: a file of genesis data, or the accounts to fund")
 	case chain.GenesisFile == "":
-		return t.fund(chain)
+		return t.fund(chain, apps)
 	case chain.Balance != 0:
 		return errors.New("balance: the genesis file sets the balances: remove it")
 	}
 	if chain.Genesis, err = os.ReadFile(beside(dir, chain.GenesisFile)); err != nil {
 		return fmt.Errorf("genesis: %w: give a path from the topology's folder", err)
-	} else if bank.IsLocal(chain.Genesis) {
+	} else if apps.IsLocal(chain.Genesis) {
 		return errors.New(
 			"genesis: this data funds a local network's accounts and faucet: set accounts and balance instead")
 	}
 	return nil
 }
 
-func (t *Topology) fund(chain *Chain) (err error) {
+func (t *Topology) fund(chain *Chain, apps Bundled) (err error) {
 	if err := distinct("accounts", chain.Accounts); err != nil {
 		return err
 	}

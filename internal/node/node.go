@@ -137,7 +137,7 @@ type Config struct {
 
 	FS  vfs.FS
 	Dir string // the core's own folder on FS, which exists
-	// OpenStore opens or creates a store in Dir.
+	// OpenStore opens or creates a store in Dir. It is for storage nodes.
 	OpenStore func(name string) (kv.Store, error)
 	Archiving Archiving
 	// RunAhead and Watchdog are for executors. Watchdog may be nil.

@@ -70,11 +70,10 @@ func (l *lone) upgrade(next *app.Application) {
 	l.replica.Configure(l.config)
 }
 
-func (l *lone) finishMigration() (slots int) {
-	for ; slots == 0 || l.replica.Migrating(); slots++ {
+func (l *lone) finishMigration() {
+	for l.replica.Migrating() {
 		l.step(resolve.Input{})
 	}
-	return slots
 }
 
 func (l *lone) ask(query, args string) (string, wire.Reason) {

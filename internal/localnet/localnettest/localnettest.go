@@ -1,4 +1,4 @@
-// Package localnettest runs a network for the length of a test. The test's TestMain must call daemon.RunIfChild.
+// Package localnettest runs a network for the length of a test. The test's TestMain must call roles.RunIfChild.
 package localnettest
 
 import (

@@ -1,4 +1,5 @@
-package kv
+// Package pebblekv is a kv.Store on Pebble.
+package pebblekv
 
 import (
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/kv"
 )
 
 // A store takes a few hundred kilobytes of random keys between flushes, and is seldom read. Pebble's defaults suit
@@ -28,11 +31,11 @@ const (
 	firstFileBytes  = 2 << 20 // files double at every second level
 )
 
-// OpenPebble opens a store in dir. It keeps no write-ahead log: Pebble flushes whole memtables in order, and a
-// batch is never split between two, which gives just the guarantee that Store states.
+// Open opens a store in dir. It keeps no write-ahead log: Pebble flushes whole memtables in order, and a
+// batch is never split between two, which gives just the guarantee that kv.Store states.
 //
 // Opening for writes needs room. So on a full disk a store is opened for reading, and again at its first write.
-func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (Store, error) {
+func Open(fs vfs.FS, dir string, log *slog.Logger) (kv.Store, error) {
 	s := &pebbleStore{fs: waitingFS{fs, log}, dir: dir}
 	if err := s.open(!s.fs.hasRoom(dir)); err != nil {
 		return nil, err
@@ -148,7 +151,7 @@ func (s *pebbleStore) Scan(low, high []byte, visit func(key, value []byte) bool)
 	return iter.Close()
 }
 
-func (s *pebbleStore) NewBatch() Batch { return pebbleBatch{s, new(pebble.Batch)} }
+func (s *pebbleStore) NewBatch() kv.Batch { return pebbleBatch{s, new(pebble.Batch)} }
 
 func (s *pebbleStore) Flush() error {
 	if s.readOnly.Load() {

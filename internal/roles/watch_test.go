@@ -1,4 +1,4 @@
-package daemon
+package roles
 
 import (
 	"context"
@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/apps"
+	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/wire"
 )
@@ -106,7 +107,7 @@ func metricNames(t *testing.T) map[string]bool {
 func describeNode(t *testing.T, role wire.Role, dir, admin string) []string {
 	ctx, stop := context.WithCancel(t.Context())
 	registry, ended := prometheus.NewRegistry(), make(chan error, 1)
-	go func() { ended <- run(ctx, dir, slog.New(slog.DiscardHandler), registry, nil) }()
+	go func() { ended <- daemon.Run(ctx, dir, slog.New(slog.DiscardHandler), registry, All) }()
 	require.Eventually(t, func() bool {
 		// An executor has some of its metrics only once it has read its disk.
 		if role == wire.RoleExecutor && !slices.Contains(described(registry), "harborline_executor_open_legs") {

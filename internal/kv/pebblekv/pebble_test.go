@@ -1,4 +1,4 @@
-package kv
+package pebblekv
 
 import (
 	"bytes"
@@ -12,18 +12,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/kv"
 )
 
 const keysPerBatch = 20
 
-func open(t *testing.T, fs vfs.FS) Store {
-	s, err := OpenPebble(fs, "store", slog.New(slog.DiscardHandler))
+func open(t *testing.T, fs vfs.FS) kv.Store {
+	s, err := Open(fs, "store", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return s
 }
 
 // commit writes the batch with this number, which counts from 1. Its keys lie all over the store.
-func commit(s Store, number uint32) error {
+func commit(s kv.Store, number uint32) error {
 	b := s.NewBatch()
 	value := bytes.Repeat(binary.BigEndian.AppendUint32(nil, number), 250)
 	for i := range byte(keysPerBatch) {
@@ -33,7 +35,7 @@ func commit(s Store, number uint32) error {
 }
 
 // batches requires that the store has some first batches whole and nothing else, and returns their number.
-func batches(t *testing.T, s Store) (last uint32) {
+func batches(t *testing.T, s kv.Store) (last uint32) {
 	keys := 0
 	require.NoError(t, s.Scan(nil, nil, func(key, value []byte) bool {
 		require.Equal(t, key[1:], value[:4])

@@ -1,4 +1,4 @@
-package kv
+package pebblekv
 
 import (
 	"errors"
@@ -8,14 +8,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/kv"
 )
 
-const (
-	// MinRoomBytes of the disk must be free for a store to begin writing.
-	MinRoomBytes = 8 << 20
-	// retryFullEvery is how often a full disk is tried again.
-	retryFullEvery = 250 * time.Millisecond
-)
+// retryFullEvery is how often a full disk is tried again.
+const retryFullEvery = 250 * time.Millisecond
 
 // waitingFS has writes to a full disk wait for room. Pebble panics if some of its writes fail.
 type waitingFS struct {
@@ -25,7 +23,7 @@ type waitingFS struct {
 
 func (fs waitingFS) hasRoom(dir string) bool {
 	usage, err := fs.GetDiskUsage(dir)
-	return err != nil || usage.AvailBytes >= MinRoomBytes
+	return err != nil || usage.AvailBytes >= kv.MinRoomBytes
 }
 
 // retry repeats an operation for as long as it finds the disk full.

@@ -1,0 +1,78 @@
+// Package roles has every kind of node, for the harborline program. A chain's own program does without it.
+package roles
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/harborline/apps"
+	"harborline.example/harborline/internal/api"
+	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/host"
+	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/kv/pebblekv"
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/storage"
+	"harborline.example/harborline/internal/wire"
+)
+
+// All is a daemon.Roles. Its executors run the applications that come with Harborline.
+func All(folder *layout.Folder, _ *slog.Logger) (daemon.Role, error) {
+	switch folder.Self.Role {
+	case wire.RoleSequencer:
+		return daemon.Role{Start: sequencer.Start, Turn: 100 * time.Microsecond}, nil
+	case wire.RoleStorage:
+		return daemon.Role{Start: startStorage, Turn: 300 * time.Microsecond}, nil
+	case wire.RoleGateway:
+		return gatewayRole(folder), nil
+	}
+	application, err := apps.Named(folder.Network.Chain(folder.Self.Chain).App)
+	if err != nil {
+		return daemon.Role{}, fmt.Errorf("%w, or start this folder with the chain's own program", err)
+	}
+	return daemon.Executor(folder, application), nil
+}
+
+func startStorage(cfg node.Config) (node.Core, error) {
+	cfg.OpenStore = func(name string) (kv.Store, error) {
+		return pebblekv.Open(cfg.FS, filepath.Join(cfg.Dir, name), cfg.Log)
+	}
+	return storage.Start(cfg)
+}
+
+func gatewayRole(folder *layout.Folder) daemon.Role {
+	var core *gateway.Gateway
+	return daemon.Role{
+		Turn: 500 * time.Microsecond,
+		Start: func(cfg node.Config) (_ node.Core, err error) {
+			core, err = gateway.New(cfg)
+			return core, err
+		},
+		API: func(h *host.Host, log *slog.Logger, metrics *prometheus.Registry) (daemon.Server, error) {
+			cfg := api.Config{Network: folder.Network, Do: h.Do, Post: h.Post, Outdated: h.Outdated, Log: log, Metrics: metrics}
+			if folder.Settings.Clients != nil {
+				cfg.Clients = *folder.Settings.Clients
+			}
+			return api.NewServer(core, cfg)
+		},
+	}
+}
+
+// RunIfChild runs a node and exits, if package localnet started this process. A program without daemon.Command, such
+// as a test, calls it first of all.
+func RunIfChild() {
+	if len(os.Args) < 2 || os.Args[1] != "node" {
+		return
+	}
+	cmd := daemon.Command(All)
+	cmd.SetArgs(os.Args[2:])
+	os.Exit(daemon.ExitStatus(cmd.Execute()))
+}
