@@ -19,10 +19,10 @@ import (
 	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/wire"
 )
 

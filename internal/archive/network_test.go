@@ -21,10 +21,10 @@ import (
 	"harborline.example/harborline/internal/archive"
 	"harborline.example/harborline/internal/audit"
 	"harborline.example/harborline/internal/cli"
-	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )

@@ -16,10 +16,10 @@ import (
 	"harborline.example/harborline/internal/bench/load"
 	"harborline.example/harborline/internal/bench/result"
 	"harborline.example/harborline/internal/bench/workload"
-	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/roles"
 )
 
 func TestMain(m *testing.M) {

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/roles"
 )
 
 func TestMain(m *testing.M) {

@@ -13,6 +13,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"text/template"
 
@@ -95,16 +96,47 @@ func (m Module) files() (map[string][]byte, error) {
 	return files, nil
 }
 
-// copySource leaves out the tests.
+// copySource takes the public packages, and the internal ones that they need.
 func copySource(source fs.FS, into string, files map[string][]byte) error {
-	return fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-		case entry.IsDir() && entry.Name() == "testdata":
+	var dirs []string
+	err := fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
+		if name == "internal" {
 			return fs.SkipDir
-		case !entry.IsDir() && !strings.HasSuffix(name, "_test.go"):
-			files[path.Join(into, name)], err = fs.ReadFile(source, name)
+		} else if err == nil && entry.IsDir() {
+			dirs = append(dirs, name)
 		}
 		return err
 	})
+	for i := 0; i < len(dirs) && err == nil; i++ {
+		var imported []string
+		imported, err = copyPackage(source, dirs[i], into, files)
+		for _, dir := range imported {
+			if !slices.Contains(dirs, dir) {
+				dirs = append(dirs, dir)
+			}
+		}
+	}
+	return err
 }
+
+// copyPackage returns the folders of Harborline that the package imports.
+func copyPackage(source fs.FS, dir, into string, files map[string][]byte) (imported []string, _ error) {
+	entries, err := fs.ReadDir(source, dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {
+		name := path.Join(dir, entry.Name())
+		text, err := fs.ReadFile(source, name)
+		if err != nil {
+			return nil, err
+		}
+		files[path.Join(into, name)] = text
+		for _, match := range importLine.FindAllSubmatch(text, -1) {
+			imported = append(imported, string(match[1]))
+		}
+	}
+	return imported, nil
+}
+
+var importLine = regexp.MustCompile(`(?m)^(?:import |\t)(?:\w+ )?"` + regexp.QuoteMeta(modulePath) + `/(.+)"`)
