@@ -35,7 +35,7 @@ type LegOutcome struct {
 	Chain   string
 	Slot    Slot
 	Index   uint32 // its position in the chain's serial history within Slot
-	Root    Hash   // the chain's state root after Slot
+	Root    Hash   // the chain's state root after Slot; zero if the outcome was signed ahead, as across regions
 	Place   Place
 	Reason  Reason
 	Culprit string // whom this chain blames for an abort

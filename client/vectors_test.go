@@ -52,6 +52,7 @@ func TestVectors(t *testing.T) {
 		"receipt": v.receipt(bundle), "sections": sectionVectors(),
 		"invalid_proofs": v.invalidProofs(), "signatures": v.signatures(), "registry": v.registry(),
 		"log_proofs":  v.logProofs(),
+		"ahead":       v.ahead(bundle),
 		"stream":      v.stream(bundle),
 		"zero_signer": v.zeroSigner(bundle),
 	}, "", " ")
@@ -131,6 +132,30 @@ func (v vectors) proof(chain wire.ChainID, outcome wire.Outcome) object {
 	return object{
 		"proven_outcome":     hexOf(&wire.ProvenOutcome{Outcome: outcome, Index: 4, Proof: tree.Proof(4)}),
 		"signed_attestation": v.signed(&attestation),
+	}
+}
+
+// ahead is a commit on chain 2 that was signed ahead: with the proof of its block, and with proofs that do not do.
+func (v vectors) ahead(s *wire.Submission) object {
+	block, rival := wire.BlockHeader{Slot: 300, View: 300}, wire.BlockHeader{Slot: 300, View: 301}
+	with := func(slot wire.Slot, header, voted *wire.BlockHeader, holds bool) object {
+		signed := wire.SignedAttestation{
+			Statement: wire.Attestation{
+				Chain: 2, Slot: slot, Block: block.Hash(), Outcomes: wire.Outcomes{committed(s)}.Tree().Root(), Count: 1,
+			},
+			Final: &wire.FinalHeader{Header: *header, Finality: v.finality(voted)},
+		}
+		if header != voted {
+			signed.Final.Finality.Descendants[0].Parent = header.Hash()
+		}
+		signed.Signatures = vouch(v.n, &signed.Statement)
+		require.Equal(v.t, holds, signed.Verify(v.n) == nil)
+		return object{"proven_outcome": hexOf(&wire.ProvenOutcome{Outcome: committed(s)}), "signed_attestation": hexOf(&signed)}
+	}
+	return object{
+		"holds":   with(300, &block, &block, true),
+		"dropped": with(300, &rival, &rival, false), "not_final": with(300, &block, &rival, false),
+		"other_slot": with(299, &block, &block, false),
 	}
 }
 

@@ -4,14 +4,14 @@
 //	slices      sections,    calls and reports,      checkpoints, history,
 //	            checked      then roots and results  snapshots
 //	proposed                 ahead
-//	slices                   calls and reports only
+//	slices                   calls, reports and outcomes
 //
 // Handlers record, and EndTurn moves every part as far as it can go. Each part's queue is bounded, and a full one holds
 // up the part before it, down to pausing the follower. Only the calls must run among the events. Package standby says
 // when a replica may leave checks and answers to its peers.
 //
-// An executor has two cursors. The replica follows only final slots, and all that is stored or told to a gateway comes
-// from it. Package ahead runs proposed slots on a fork, from which come only reports that name their basis.
+// An executor has two cursors. The replica follows only final slots, and all that is stored or read comes from it.
+// Package ahead runs proposed slots on a fork, from which come only reports and outcomes that name their basis.
 //
 // So what an executor signs is a function of the final log, or of a basis that the statement names. Pushes, proposals,
 // timing, restarts and snapshots decide only when it signs, and which slots with empty slices it hears of. It therefore
@@ -157,7 +157,7 @@ func (e *executor) open(origin replica.Origin) {
 			Show: func(p *wire.ProvenSlice) { e.ahead.Show(p) }, Drop: func(after wire.Slot) { e.ahead.Drop(after) },
 		})
 		e.reporter = run.NewReporter(e.Config, e.follower)
-		e.ahead = ahead.New(e.Config, e.program, e.inbox, e.runner, e.reporter, guard)
+		e.ahead = ahead.New(e.Config, e.program, e.inbox, e.runner, e.reporter, e.results, guard)
 		e.queries = query.New(e.Config, answerable{e.runner, keeper, e}, e.outbox)
 		e.install(loaded)
 		keeper.Start(e.runner, e.fetcher)
@@ -279,6 +279,10 @@ func (e *executor) noteRegistry(header *wire.BlockHeader) {
 
 // SlotRan implements run.Observer. The report does not wait for the root.
 func (e *executor) SlotRan(s *run.Slot) {
+	if err := e.ahead.Confirm(s.Output); err != nil {
+		e.Stop(err)
+		return
+	}
 	if s.Report != nil && !e.withholding {
 		fresh := s.Fresh && s.Slot >= e.witness.Slot()
 		e.reporter.Send(s.Report, fresh)

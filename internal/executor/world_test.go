@@ -176,6 +176,9 @@ func (w *world) hear(gateway uint8, from wire.NodeID, m wire.Message) {
 	require.True(w.t, w.signed(from, &r.Attestation, r.Signature))
 	for _, proven := range outcomes {
 		require.NoError(w.t, proven.Verify(&r.Attestation))
+		if r.Attestation.Ahead() { // it says nothing until its block is final
+			continue
+		}
 		o := proven.Outcome
 		key := outcomeKey{gateway, from.Chain, o.ID}
 		if w.outcomes[key] == nil {

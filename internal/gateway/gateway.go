@@ -201,8 +201,8 @@ func (g *Gateway) deliver(p *wire.ProvenSlice) {
 
 // reach makes a slice's slot the newest.
 func (g *Gateway) reach(p *wire.ProvenSlice) {
-	g.view.Header = p.Header
-	g.finalHeader.Store(new(codec.Encode(&wire.FinalHeader{Header: p.Header, Finality: p.Finality})))
+	g.view.Header, g.view.Final = p.Header, &wire.FinalHeader{Header: p.Header, Finality: p.Finality}
+	g.finalHeader.Store(new(codec.Encode(g.view.Final)))
 }
 
 // observe brings the view up to date with the newest slot, and then tells the parts.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A transaction takes 2 hops to be certified at the leader, 3 to be final, and 1 for its outcome.
+// A transaction takes 2 hops to be certified at the leader, and 3 to be final. Its outcome is there by then.
 func TestHopsOfATransactionAcrossRegions(t *testing.T) {
 	w := newRegions(t)
 	var attempts []*attempt
@@ -15,5 +15,5 @@ func TestHopsOfATransactionAcrossRegions(t *testing.T) {
 		attempts = append(attempts, w.submit(0, w.sign(time.Minute, add(1))))
 		w.Run(13 * time.Millisecond)
 	}
-	require.Less(t, w.slowest(attempts), (6+2)*hop)
+	require.Less(t, w.slowest(attempts), (5+2)*hop)
 }

@@ -75,11 +75,11 @@ func (w *world) slowest(attempts []*attempt) time.Duration {
 	return waits[len(waits)-1]
 }
 
-// A bundle takes 2 hops to be certified at the leader, 2 for each round of reports, 3 to be final, and 1 for its
-// outcome. Each of its waits for a proposal is an interval, or a hop while the lead moves. That holds from the first.
+// A bundle takes 2 hops to be certified at the leader, 2 for each round of reports, and 3 to be final. Each of its
+// waits for a proposal is an interval, or a hop while the lead moves. That holds from the first.
 func TestHopsOfABundleAcrossRegions(t *testing.T) {
 	t.Parallel()
-	for decider, hops := range []time.Duration{8, 10} {
+	for decider, hops := range []time.Duration{7, 9} {
 		t.Run(fmt.Sprint(int(hops), " hops"), func(t *testing.T) {
 			w := newRegions(t)
 			first, later := w.bundles(time.Second, wire.ChainID(decider)), w.bundles(time.Second, wire.ChainID(decider))
@@ -129,7 +129,7 @@ func TestForgedReceiptsDoNotCostTheHopThatRelayingSaves(t *testing.T) {
 		}
 		return m
 	}
-	require.Less(t, w.slowest(w.bundles(time.Second, 0)), 11*hop)
+	require.Less(t, w.slowest(w.bundles(time.Second, 0)), 10*hop)
 }
 
 func TestAGatewayThatReturnsTakesNothingUntilItHasCaughtUp(t *testing.T) {
@@ -187,7 +187,7 @@ func TestASequencerThatIsCatchingUpGetsNoTerm(t *testing.T) {
 		}
 		return m
 	}
-	require.Less(t, w.slowest(w.bundles(3*time.Second, 0)), 11*hop)
+	require.Less(t, w.slowest(w.bundles(3*time.Second, 0)), 10*hop)
 	require.Positive(t, votes)
 }
 
@@ -218,4 +218,45 @@ func TestAClockThatJumpsUnderSteadyReadsClosesNoGatewayForLong(t *testing.T) {
 		read(2 * time.Second)
 	}
 	w.commits(20*hop, w.send(add(1)))
+}
+
+// Every replica signs the outcomes of a block, but the votes for it are lost.
+func TestOutcomesOfADroppedBlockAreNotRelayed(t *testing.T) {
+	w := newRegions(t)
+	var dropped wire.BlockHeader
+	var signers wire.MemberSet
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Proposal:
+			if dropped.Slot == 0 && len(m.Block.Body.Batches) > 0 {
+				dropped = m.Block.Header
+			}
+		case *wire.Vote:
+			if m.Ballot.Kind == wire.Notarize && dropped.Slot != 0 && m.Ballot.View-dropped.View <= 10 { // or its descendants
+				return nil
+			}
+		case *wire.Results:
+			if m.Attestation.Block == dropped.Hash() {
+				signers.Add(from.ID.Index)
+			}
+		}
+		return m
+	}
+	a := w.submit(0, w.sign(time.Minute, add(1)))
+	w.commits(3*time.Second, a)
+	require.GreaterOrEqual(t, signers.Count(), 2)
+	signed := a.last().Outcomes[0].Attestation
+	require.NotEqual(t, dropped.Hash(), signed.Statement.Block)
+	require.NoError(t, signed.Verify(w.Network))
+}
+
+func TestOutcomesComeWhenOnlyOneReplicaSignsAhead(t *testing.T) {
+	w := newRegions(t)
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if r, ok := m.(*wire.Results); ok && (from.ID.Index == 2 || (from.ID.Index == 1 && r.Attestation.Ahead())) {
+			return nil
+		}
+		return m
+	}
+	require.Less(t, w.slowest(w.bundles(time.Second, 0)), 11*hop)
 }

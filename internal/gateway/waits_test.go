@@ -60,10 +60,10 @@ var mixedKinds = []struct {
 	calls   []call
 	p99     time.Duration
 }{
-	{"transaction", 0, []call{add(2)}, 310 * time.Millisecond},
-	{"transaction on the hot chain", 0, []call{{chain: 1, method: "trade"}}, 380 * time.Millisecond},
-	{"bundle", 0, []call{add(1), add(2)}, 410 * time.Millisecond},
-	{"bundle with a deciding leg", 1, []call{{chain: 1, method: "trade"}, add(2)}, 500 * time.Millisecond},
+	{"transaction", 0, []call{add(2)}, 270 * time.Millisecond},
+	{"transaction on the hot chain", 0, []call{{chain: 1, method: "trade"}}, 340 * time.Millisecond},
+	{"bundle", 0, []call{add(1), add(2)}, 370 * time.Millisecond},
+	{"bundle with a deciding leg", 1, []call{{chain: 1, method: "trade"}, add(2)}, 460 * time.Millisecond},
 }
 
 func newFourGateways(t *testing.T) *world {

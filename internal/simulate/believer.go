@@ -81,6 +81,11 @@ func (b *believer) ending(from account, s *submission, chains []wire.ChainID, u 
 	for i := range e.Legs {
 		chain, slot := e.Legs[i].Attestation.Subject()
 		b.holds(trueAnswers, slot <= b.witness.head, "a client believes chain %d about slot %d", chain, slot)
+		if a := e.Legs[i].Attestation; a.Ahead() {
+			final := b.witness.headers[slot]
+			b.holds(trueAnswers, a.Block == final.Hash(), "a client believes outcomes of a block that is not slot %d", slot)
+			b.saw("outcome/signed ahead")
+		}
 		if chain != b.forged {
 			b.witness.agree(trueAnswers, fact{"outcome of a submission", chain, s.plan.Number}, e.Legs[i].Outcome.Digest())
 			s.proven = &e.Legs[i]

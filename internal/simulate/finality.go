@@ -10,15 +10,17 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// This file holds what an honest executor tells and stores to its twin. Only reports and provisional answers may
-// depend on a slot that is not final.
+// This file holds what an honest executor tells and stores to its twin. Only provisional answers, and reports and
+// outcomes that name their basis, may depend on a slot that is not final.
 
 func (t *twin) watch(from *machine, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.SignedRoot:
 		t.checkRoot(from, "a signed root", m.Slot, m.Root)
 	case *wire.Results:
-		if len(m.Outcomes) > 0 {
+		if m.Attestation.Ahead() {
+			t.checkAhead(m.Attestation)
+		} else if len(m.Outcomes) > 0 {
 			t.checkAttestation(from, &m.Attestation)
 		}
 	case *wire.Answers:
@@ -59,7 +61,28 @@ func (t *twin) checkShare(s *wire.ReportShare) {
 	}
 }
 
-func (t *twin) checkEarlyShares() {
+// checkAhead holds outcomes that were signed ahead to the twin's, once it is known whether their block is final.
+func (t *twin) checkAhead(a wire.Attestation) {
+	switch {
+	case a.Slot > t.state.Slot:
+		t.saw("path/outcomes signed ahead")
+		t.earlyOutcomes = append(t.earlyOutcomes, a)
+	case t.broken():
+	case a.Block == t.bases[a.Slot].Block:
+		t.checkOutcomes(&a)
+	default:
+		t.saw("drop/outcomes")
+	}
+}
+
+// checkEarly follows each final slot.
+func (t *twin) checkEarly() {
+	t.earlyOutcomes = slices.DeleteFunc(t.earlyOutcomes, func(a wire.Attestation) bool {
+		if a.Slot <= t.state.Slot {
+			t.checkAhead(a)
+		}
+		return a.Slot <= t.state.Slot
+	})
 	t.early = slices.DeleteFunc(t.early, func(s *wire.ReportShare) bool {
 		if s.Report.Slot <= t.state.Slot {
 			t.checkShare(s)
@@ -84,10 +107,14 @@ func (t *twin) checkRoot(from *machine, what string, slot wire.Slot, root sig.Ha
 // checkAttestation needs only the root, which commits to the slot's outcomes, and that the slot had any.
 func (t *twin) checkAttestation(from *machine, a *wire.Attestation) {
 	if t.checkRoot(from, "outcomes", a.Slot, a.Root); a.Slot <= t.state.Slot {
-		record := t.records[a.Slot]
-		t.holds(sameAsTwin, record != nil && (len(record.Pages) > 1 || record.Tree.Root() == a.Outcomes),
-			"%s has other outcomes than the twin in slot %d", from, a.Slot)
+		t.checkOutcomes(a)
 	}
+}
+
+func (t *twin) checkOutcomes(a *wire.Attestation) {
+	record := t.records[a.Slot]
+	t.holds(sameAsTwin, record != nil && (len(record.Pages) > 1 || record.Tree.Root() == a.Outcomes),
+		"an honest executor of chain %d has other outcomes than the twin in slot %d", t.chain, a.Slot)
 }
 
 // auditCheckpoints loads each new checkpoint of an honest executor. The executor itself would only discard a wrong one.

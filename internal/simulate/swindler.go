@@ -16,7 +16,8 @@ import (
 // been replaced. It makes up answers, of which a client may believe only those that happen to be true.
 type swindler struct {
 	*run
-	eras []era // the last is the present
+	eras  []era // the last is the present
+	ahead map[wire.Attestation]*overheard
 }
 
 // era is a registry, and the newest final header that has it.
@@ -27,6 +28,7 @@ type era struct {
 
 // follow takes each new slot.
 func (w *swindler) follow(p *wire.ProvenSlice) {
+	w.passOffDropped(p)
 	if p.Header.Registry != w.registry.Registry() {
 		return
 	}

@@ -83,7 +83,7 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 	delete(l.undecided, slot)
 	for _, chain := range l.honestChains {
 		l.twin(chain).follow(entry, proposal.Bases)
-		l.twin(chain).checkEarlyShares()
+		l.twin(chain).checkEarly()
 	}
 }
 
@@ -135,7 +135,8 @@ type twin struct {
 	early   []*wire.ReportShare      // of slots that are not final yet
 	missed  uint64                   // reports
 
-	migrating map[wire.Slot]bool // after the slot
+	migrating     map[wire.Slot]bool // after the slot
+	earlyOutcomes []wire.Attestation // signed ahead, of slots that are not final yet
 }
 
 // follow takes the next slot, and the bases on which its reports were signed.

@@ -105,7 +105,12 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 	case *wire.SignedRoot:
 		w.agree(sameWord, fact{"root of a slot", chain, uint64(m.Slot)}, m.Root)
 	case *wire.Results:
-		if a := &m.Attestation; len(m.Outcomes) > 0 {
+		if a := &m.Attestation; a.Ahead() {
+			w.agree(sameWord, fact{"attestation of the block " + a.Block.String(), chain, uint64(a.First)}, a.Digest(w.Network))
+			if w.swindler != nil {
+				w.swindler.overhear(m)
+			}
+		} else if len(m.Outcomes) > 0 {
 			w.agree(sameWord, fact{"root of a slot", chain, uint64(a.Slot)}, a.Root)
 			w.agree(sameWord, fact{"attestation of a slot", chain, uint64(a.Slot)}, a.Digest(w.Network))
 		}

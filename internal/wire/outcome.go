@@ -42,20 +42,6 @@ func (list Outcomes) leaves() []sig.Hash {
 	return leaves
 }
 
-// Attestation is what an executor says of its chain after a slot. It covers one page of the slot's outcomes: all of
-// them, unless they are too many for one message.
-type Attestation struct {
-	Chain    ChainID
-	Slot     Slot
-	Root     sig.Hash // the chain's state root
-	Outcomes sig.Hash // Merkle root over the page's outcomes
-	Count    uint32   // of those outcomes
-	First    uint32   // how many of the slot's outcomes come before them
-}
-
-// Digest is what the executor signs.
-func (a *Attestation) Digest(n *Network) sig.Hash { return n.Digest("harborline/attestation/1", a) }
-
 // Absence states that no entry of an id took a place on a chain in any slot with a time from From to Until.
 type Absence struct {
 	Chain       ChainID
@@ -96,17 +82,12 @@ type Reading struct {
 func (r *Reading) Digest(n *Network) sig.Hash { return n.Digest("harborline/reading/2", r) }
 
 // Subject implements Statement.
-func (a *Attestation) Subject() (ChainID, Slot) { return a.Chain, a.Slot }
-
-// Subject implements Statement.
 func (r *Reading) Subject() (ChainID, Slot) { return r.Chain, r.Slot }
 
 // Subject implements Statement. An absence speaks of a time, and of no slot.
 func (a *Absence) Subject() (ChainID, Slot) { return a.Chain, 0 }
 
 type (
-	// SignedAttestation vouches for a slot's root and outcomes.
-	SignedAttestation = Signed[Attestation, *Attestation]
 	// SignedAbsence proves that a submission expired.
 	SignedAbsence = Signed[Absence, *Absence]
 	// SignedReading vouches for a query's answer.
@@ -146,16 +127,6 @@ func (e *Event) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (list *Outcomes) Code(c *codec.Coder) { codec.List(c, (*[]Outcome)(list), MaxList) }
-
-// Code implements codec.Value.
-func (a *Attestation) Code(c *codec.Coder) {
-	codec.Uint(c, &a.Chain)
-	codec.Uint(c, &a.Slot)
-	a.Root.Code(c)
-	a.Outcomes.Code(c)
-	codec.Uint(c, &a.Count)
-	codec.Uint(c, &a.First)
-}
 
 // Code implements codec.Value.
 func (a *Absence) Code(c *codec.Coder) {

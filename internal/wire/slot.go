@@ -53,6 +53,16 @@ type Finality struct {
 
 // Verify checks the proof for a header. n must have learnt the hand-overs before its slot.
 func (f *Finality) Verify(n *Network, header *BlockHeader) error {
+	var batch sig.Batch
+	err := f.Queue(n, header, &batch)
+	if err == nil && !batch.AllValid() {
+		return ErrNoQuorum
+	}
+	return err
+}
+
+// Queue is Verify, but leaves the signatures to a batch.
+func (f *Finality) Queue(n *Network, header *BlockHeader, batch *sig.Batch) error {
 	sequencers, err := n.SequencersOf(header)
 	if err != nil {
 		return err
@@ -65,7 +75,7 @@ func (f *Finality) Verify(n *Network, header *BlockHeader) error {
 		}
 		hash, view = child.Hash(), child.View
 	}
-	return sequencers.Verify(Ballot{Kind: Finalize, View: view, Block: hash}.Digest(n), f.Votes)
+	return sequencers.Queue(batch, Ballot{Kind: Finalize, View: view, Block: hash}.Digest(n), f.Votes)
 }
 
 // Overview is the topic that gateways and storage nodes follow. Every other topic is a chain.

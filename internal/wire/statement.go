@@ -75,18 +75,22 @@ func (s *Signed[T, P]) Subject() (ChainID, Slot) { return P(&s.Statement).Subjec
 
 // Queue adds the signatures to a batch, or fails if they cannot be a quorum.
 func (s *Signed[T, P]) Queue(n *Network, batch *sig.Batch) error {
+	return queueStatement(n, P(&s.Statement), s.Signatures, batch)
+}
+
+func queueStatement(n *Network, s Statement, signatures []TreeSignature, batch *sig.Batch) error {
 	chain, _ := s.Subject()
 	if !n.HasChain(chain) {
 		return ErrUnknownChain
 	}
-	executors, digest := n.Executors(chain), P(&s.Statement).Digest(n)
-	if len(s.Signatures) != executors.Quorum {
+	executors, digest := n.Executors(chain), s.Digest(n)
+	if len(signatures) != executors.Quorum {
 		return ErrNoQuorum
 	}
-	for i := range s.Signatures {
-		t := &s.Signatures[i]
+	for i := range signatures {
+		t := &signatures[i]
 		signed, ok := t.Signed(n, digest)
-		if !ok || int(t.Executor) >= executors.Size() || (i > 0 && t.Executor <= s.Signatures[i-1].Executor) {
+		if !ok || int(t.Executor) >= executors.Size() || (i > 0 && t.Executor <= signatures[i-1].Executor) {
 			return ErrNoQuorum
 		}
 		batch.AddKnown(executors.Key(t.Executor), signed, t.Signature)
@@ -95,9 +99,11 @@ func (s *Signed[T, P]) Queue(n *Network, batch *sig.Batch) error {
 }
 
 // Verify checks the signatures.
-func (s *Signed[T, P]) Verify(n *Network) error {
+func (s *Signed[T, P]) Verify(n *Network) error { return verifyQueued(n, s.Queue) }
+
+func verifyQueued(n *Network, queue func(*Network, *sig.Batch) error) error {
 	var batch sig.Batch
-	if s.Queue(n, &batch) != nil || !batch.AllValid() {
+	if queue(n, &batch) != nil || !batch.AllValid() {
 		return ErrNoQuorum
 	}
 	return nil

@@ -44,9 +44,10 @@ export interface ChainOutcome extends Ending {
 
 export interface Outcome extends Ending {
   /**
-   * Each chain's own word, in order, with its state root after the slot. An abort lacks the chains that never got the
-   * bundle, or for which the log spoke. If they disagree, the outcome's reason is the log's, or that of a chain that
-   * blames itself. Failing both, its cause is disputed, with no culprit.
+   * Each chain's own word, in order, with its state root after the slot. That is all zeros if the outcome was signed
+   * ahead, as across regions. An abort lacks the chains that never got the bundle, or for which the log spoke. If they
+   * disagree, the outcome's reason is the log's, or that of a chain that blames itself. Failing both, its cause is
+   * disputed, with no culprit.
    */
   legs: (ChainOutcome & { root: string })[];
 }

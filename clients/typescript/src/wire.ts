@@ -229,12 +229,14 @@ export const slotOutcomes = struct({ slot: uint, outcomes: list(outcome, maxList
 export const spanDigest = (data: Uint8Array): string => digest("harborline/span-outcomes/1", data);
 export const question = tagged("question/1", struct({ query: name, args: bytes(4 << 10) }));
 
+/** The hash is the chain's state root, or if ahead is set that of the proposed block that gives these outcomes. */
 export const attestation = tagged(
-  "attestation/1",
+  "attestation/2",
   struct({
     chain: uint32,
     slot: uint,
-    root: hex32,
+    ahead: bool,
+    hash: hex32,
     outcomes: hex32,
     count: uint32,
     first: uint32,
@@ -272,14 +274,6 @@ export interface Signed<T> {
 export const signed = <T>(statement: Codec<T>): Codec<Signed<T>> =>
   struct<Signed<T>>({ statement, signatures: list(treeSignature, maxMembers) });
 
-/** Some of the outcomes that one attestation covers, by ascending index, with one Merkle proof for them all. */
-export const group = struct({
-  attestation: signed(attestation),
-  outcomes: list(struct({ index: uint32, outcome }), maxList),
-  proof: list(hex32, maxList),
-});
-export type Group = Decoded<typeof group>;
-
 // The log.
 
 export const blockHeader = tagged(
@@ -303,6 +297,28 @@ export const ballot = tagged("vote/1", struct({ kind: uint, view: uint64, block:
 const finality = struct({ descendants: list(blockHeader, maxList), votes: quorum });
 export type Finality = Decoded<typeof finality>;
 export const finalHeader = struct({ header: blockHeader, finality });
+
+/** One that was signed ahead comes with the final header of its block. */
+export type SignedAttestation = Signed<Decoded<typeof attestation>> & { final?: Decoded<typeof finalHeader> };
+const bareAttestation = signed(attestation);
+export const signedAttestation: Codec<SignedAttestation> = {
+  write(out, value) {
+    bareAttestation.write(out, value);
+    if (value.final) finalHeader.write(out, value.final);
+  },
+  read(input) {
+    const bare = bareAttestation.read(input);
+    return bare.statement.ahead ? { ...bare, final: finalHeader.read(input) } : bare;
+  },
+};
+
+/** Some of the outcomes that one attestation covers, by ascending index, with one Merkle proof for them all. */
+export const group = struct({
+  attestation: signedAttestation,
+  outcomes: list(struct({ index: uint32, outcome }), maxList),
+  proof: list(hex32, maxList),
+});
+export type Group = Decoded<typeof group>;
 
 const batchHeader = struct({
   gateway: uint,

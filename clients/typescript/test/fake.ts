@@ -75,7 +75,15 @@ export function prove(chain: number, slot: number, id: string, fields: Partial<w
   const outcomes = merkleRoot([wire.outcome.digest(outcome)]);
   return {
     provenOutcome: encode(wire.provenOutcome, { outcome, index: 0, proof: [] }),
-    signedAttestation: vouch(wire.attestation, { chain, slot, root: wire.zeroHash, outcomes, count: 1, first: 0 }),
+    signedAttestation: vouch(wire.attestation, {
+      chain,
+      slot,
+      ahead: false,
+      hash: wire.zeroHash,
+      outcomes,
+      count: 1,
+      first: 0,
+    }),
   };
 }
 

@@ -47,6 +47,7 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
   final_time_ms: number;
   commit: Proof[];
   abort: Proof[];
+  ahead: Record<"holds" | "dropped" | "not_final" | "other_slot", Proof>;
   absence: string;
   log_proofs: {
     pages: string[];
@@ -213,6 +214,17 @@ test("one chain's abort", async () => {
   assert.deepEqual(reason, { cause: "failed", code: "sold_out", detail: "none left\ufffd" });
   await assert.rejects(ending(bundle, { outcomes: [abort] }), /one word for each chain/);
   for (const part of [abort.provenOutcome, abort.signedAttestation]) await rejectsEveryChange(part, check);
+});
+
+test("an outcome that was signed ahead counts only with the proof of its own block", async () => {
+  const check = ([proof = assert.fail()]: ReturnType<typeof proofs>) => verifyLeg(judge, bundle.id, proof);
+  const holds = proofs([vectors.ahead.holds]);
+  const { committed, slot, root } = await check(holds);
+  assert.deepEqual([committed, slot, root], [true, 300, wire.zeroHash]);
+  await assert.rejects(check(proofs([vectors.ahead.dropped])), /not shown to be final/);
+  await assert.rejects(check(proofs([vectors.ahead.other_slot])), /not shown to be final/);
+  await assert.rejects(check(proofs([vectors.ahead.not_final])), /quorum/);
+  await rejectsEveryChange(holds[0]?.signedAttestation ?? assert.fail(), () => check(holds));
 });
 
 const absences = () => ({ signedAbsences: [hexToBytes(vectors.absence), hexToBytes(vectors.absence)] });

@@ -1,9 +1,10 @@
 // Package ahead runs blocks as soon as they are proposed, so that a chain's reports need not wait for consensus.
 //
 // It runs them on a fork of the replica, which only reads the replica and can be thrown away. Nothing leaves the fork
-// but reports, and each names its basis: the block of the chain's last non-empty slice, and the amendments so far. A
-// report is thus true on any branch, and the log admits it only on its own. The replica runs each slot again once it
-// is final, so nothing that is stored or told to a gateway ever depends on a proposal.
+// but reports and outcomes. A report names its basis: the block of the chain's last non-empty slice, and the amendments
+// so far. Outcomes name their own block. Both are thus true on any branch. The log admits a report only on its own, and
+// outcomes count only with the proof that their block is final. The replica runs each slot again once it is final, so
+// nothing that is stored or read ever depends on a proposal.
 //
 // A proposal may be forged. Whatever goes wrong with one ends only the fork, and the chain then reports as if it had
 // never been shown.
@@ -19,6 +20,7 @@ import (
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -50,6 +52,11 @@ type Reporter interface {
 	Withdraw(after wire.Slot)
 }
 
+// Results gets outcomes to gateways. A run.Results is one.
+type Results interface {
+	SendAhead(out *resolve.Output, block sig.Hash)
+}
+
 // Runner keeps the proposed slices and the fork.
 //
 // Invariant: when the fork steps, every slot that the replica has stepped since they parted is one that the fork has
@@ -60,6 +67,7 @@ type Runner struct {
 	inbox    *ingest.Inbox
 	final    Final
 	reporter Reporter
+	results  Results
 	guard    *Guard
 
 	hints      []*hint // by ascending slot; those that have been delivered stay until the replica has run them
@@ -79,11 +87,12 @@ type hint struct {
 
 // New returns a runner that has been shown nothing.
 func New(
-	cfg node.Config, program replica.Program, inbox *ingest.Inbox, final Final, reporter Reporter, guard *Guard,
+	cfg node.Config, program replica.Program, inbox *ingest.Inbox, final Final, reporter Reporter, results Results,
+	guard *Guard,
 ) *Runner {
 	family := metric.Of(cfg.Metrics, "executor")
 	return &Runner{
-		cfg: cfg, program: program, inbox: inbox, final: final, reporter: reporter, guard: guard,
+		cfg: cfg, program: program, inbox: inbox, final: final, reporter: reporter, results: results, guard: guard,
 		slots:    family.Counter("ahead_slots", "Slots that ran before they were final."),
 		reports:  family.Counter("ahead_reports", "Reports that were made before their slot was final."),
 		forks:    family.Counter("ahead_forks", "Copies of the unresolved work, made to run ahead on."),
@@ -115,6 +124,7 @@ func (r *Runner) Drop(after wire.Slot) {
 
 // Delivered takes a final slice. The proposed ones that it contradicts have been dropped.
 func (r *Runner) Delivered(p *wire.ProvenSlice) {
+	r.guard.signed.delivered(&p.Header)
 	if r.fork == nil || p.Slice.Empty() {
 		return
 	}

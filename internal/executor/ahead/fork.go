@@ -49,9 +49,12 @@ func (r *Runner) runThrough(h *hint, by time.Time) error {
 		switch {
 		case slot == h.Slot && h.block != sig.Hash{}:
 			f.block = h.block
-			err = r.step(r.inbox.Lend(&h.Proposed, rules.App), by)
-		case slot == timer:
-			err = r.step(resolve.Input{Slot: slot}, by)
+			var out *resolve.Output
+			if out, err = r.step(r.inbox.Lend(&h.Proposed, rules.App), by); err == nil {
+				err = r.sendOutcomes(out, h.block)
+			}
+		case slot == timer: // a gateway may get no header of this slot, so its outcomes wait for the replica
+			_, err = r.step(resolve.Input{Slot: slot}, by)
 		}
 		if err != nil {
 			return err
@@ -61,15 +64,14 @@ func (r *Runner) runThrough(h *hint, by time.Time) error {
 	return nil
 }
 
-func (r *Runner) step(in resolve.Input, by time.Time) error {
+func (r *Runner) step(in resolve.Input, by time.Time) (out *resolve.Output, err error) {
 	f := r.fork
-	var out *resolve.Output
-	err := r.guard.run(in.Slot, func() (err error) {
+	err = r.guard.run(in.Slot, func() (err error) {
 		out, err = f.chain.Try(&f.state, in, func() bool { return r.cfg.Now().After(by) })
 		return err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	f.stepped = in.Slot
 	f.state.apply(in.Slot, out.Writes)
@@ -78,7 +80,15 @@ func (r *Runner) step(in resolve.Input, by time.Time) error {
 		r.reports.Inc()
 		r.reporter.SendAhead(out.Report, f.block)
 	}
-	return nil
+	return out, nil
+}
+
+func (r *Runner) sendOutcomes(out *resolve.Output, block sig.Hash) error {
+	noted, err := r.guard.signed.note(out, block)
+	if noted && err == nil {
+		r.results.SendAhead(out, block)
+	}
+	return err
 }
 
 // overlay is the replica's state with the writes of later slots on top.

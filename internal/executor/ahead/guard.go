@@ -28,6 +28,7 @@ type Guard struct {
 	watchdog node.Watchdog
 	until    wire.Slot // no slot runs ahead before this one is final
 	mark     [markBytes]byte
+	signed   *signedBlocks
 }
 
 // OpenGuard reads the disk, so it belongs in a Work.
@@ -37,6 +38,9 @@ func OpenGuard(cfg node.Config) (*Guard, error) {
 		return nil, err
 	}
 	g := &Guard{slate: slate, watchdog: cfg.Watchdog}
+	if g.signed, err = openSignedBlocks(cfg); err != nil {
+		return nil, errors.Join(err, slate.Close())
+	}
 	if g.watchdog == nil {
 		g.watchdog = func(step func()) { step() }
 	}
@@ -64,5 +68,5 @@ func (g *Guard) write(slot, check uint64) error {
 	return g.slate.Write(g.mark[:])
 }
 
-// Close closes the file.
-func (g *Guard) Close() error { return g.slate.Close() }
+// Close closes the files.
+func (g *Guard) Close() error { return errors.Join(g.slate.Close(), g.signed.slate.Close()) }

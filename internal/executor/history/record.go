@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -62,10 +63,7 @@ func NewRecord(before Mark, slot wire.Slot, content sig.Hash, outcomes wire.Outc
 	r := &Record{Content: content, Before: before}
 	r.keys = appendKeys(nil, outcomes)
 	for first := 0; first < len(outcomes); {
-		count, bytes := 0, 0
-		for ; first+count < len(outcomes) && count < pageOutcomes && bytes < pageBytes; count++ {
-			bytes += sizeOf(&outcomes[first+count])
-		}
+		count, bytes := firstPage(outcomes[first:])
 		list := outcomes[first : first+count]
 		r.Pages = append(r.Pages, Page{codec.Append(make([]byte, 0, bytes), &list), uint32(count)})
 		first += count
@@ -73,6 +71,14 @@ func NewRecord(before Mark, slot wire.Slot, content sig.Hash, outcomes wire.Outc
 	r.Slot = slot
 	r.seal()
 	return r
+}
+
+// firstPage returns how many of some outcomes make a page, and about its size.
+func firstPage(outcomes wire.Outcomes) (count, bytes int) {
+	for ; count < len(outcomes) && count < pageOutcomes && bytes < pageBytes; count++ {
+		bytes += sizeOf(&outcomes[count])
+	}
+	return count, bytes
 }
 
 func appendKeys(keys []key, outcomes wire.Outcomes) []key {
@@ -116,13 +122,17 @@ type Found struct {
 	Tree             merkle.Tree
 }
 
-// Page returns a page, given the outcomes from its first on.
-func (r *Record) Page(index int, from wire.Outcomes) Found {
-	first := uint32(0)
-	for _, earlier := range r.Pages[:index] {
-		first += earlier.Count
+// Pages cuts a slot's outcomes as its record does. It takes the tree of them all, or nil.
+func Pages(root wire.SlotRoot, outcomes wire.Outcomes, all merkle.Tree) iter.Seq[Found] {
+	return func(yield func(Found) bool) {
+		for first := 0; first < len(outcomes); {
+			count, _ := firstPage(outcomes[first:])
+			if !yield(pageOf(root, uint32(first), outcomes[first:][:count], all)) {
+				return
+			}
+			first += count
+		}
 	}
-	return pageOf(r.SlotRoot, first, from[:r.Pages[index].Count], r.Tree)
 }
 
 // pageOf takes the tree of all the slot's outcomes, or nil.

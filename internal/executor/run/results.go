@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -81,29 +84,49 @@ func (r *Results) sendOutcomes(s *Slot, unasked bool) {
 	if s.Record == nil || (!unasked && s.Watchers == nil) {
 		return
 	}
-	rest := s.Outcomes
-	for index := range s.Record.Pages {
-		page := s.Record.Page(index, rest)
-		rest = rest[page.Count:]
-		var gateways wire.MemberSet
-		for i := range page.Count {
-			to := s.Watchers[page.First+i]
+	for page := range history.Pages(s.Record.SlotRoot, s.Outcomes, s.Record.Tree) {
+		r.sendPage(&page, func(outcome uint32) wire.MemberSet {
+			to := s.Watchers[outcome]
 			if unasked {
-				to.Add(s.Gateways[page.First+i])
+				to.Add(s.Gateways[outcome])
 			}
-			for index := range to.All() {
-				gateways.Add(index)
-				r.owed[index] = append(r.owed[index], i)
+			return to
+		})
+	}
+}
+
+// SendAhead gives the outcomes of a proposed block to the gateways that brought them. They are there by the time that
+// the block is final, and count only if it is. Those of the final slot follow all the same, since a peer may not have
+// run ahead.
+func (r *Results) SendAhead(out *resolve.Output, block sig.Hash) {
+	for page := range history.Pages(wire.SlotRoot{Slot: out.Slot}, out.Outcomes, out.Tree) {
+		page.Block = block
+		r.sendPage(&page, func(outcome uint32) (to wire.MemberSet) {
+			if index := out.Gateways[outcome]; int(index) < r.cfg.Network.Gateways().Size() { // a forged block names any
+				to.Add(index)
 			}
+			return to
+		})
+	}
+}
+
+// sendPage takes the recipients of each outcome, by its position in the slot.
+func (r *Results) sendPage(page *history.Found, recipients func(outcome uint32) wire.MemberSet) {
+	var gateways wire.MemberSet
+	for i := range page.Count {
+		to := recipients(page.First + i)
+		for index := range to.All() {
+			gateways.Add(index)
+			r.owed[index] = append(r.owed[index], i)
 		}
-		page.Chain = r.cfg.Self.Chain
-		digest := page.Digest(r.cfg.Network)
-		for index := range gateways.All() {
-			m := &wire.Results{Attestation: page.Attestation, Excerpt: page.List.Excerpt(page.Tree, r.owed[index])}
-			r.owed[index] = nil
-			r.outbox.Sign(digest, &m.Signature)
-			r.outbox.Send(m, gateway(index))
-		}
+	}
+	page.Chain = r.cfg.Self.Chain
+	digest := page.Digest(r.cfg.Network)
+	for index := range gateways.All() {
+		m := &wire.Results{Attestation: page.Attestation, Excerpt: page.List.Excerpt(page.Tree, r.owed[index])}
+		r.owed[index] = nil
+		r.outbox.Sign(digest, &m.Signature)
+		r.outbox.Send(m, gateway(index))
 	}
 }
 

@@ -27,6 +27,7 @@ type outcomes struct {
 	byAge       []*attested
 	waiting     []*attested // for their primaries, oldest first
 	early       []*attested // signed, but of slots that we have not reached
+	blocks      finalBlocks
 	chains      map[wire.ChainID]*replicas
 	gap         timing.Estimate // from an attestation's first signature to its quorum
 }
@@ -49,6 +50,8 @@ type attested struct {
 	collector *quorum.StatementCollector
 	signed    *wire.SignedAttestation // once a quorum has signed
 	heard     wire.MemberSet
+	// followedUp are the executors that have sent the same outcomes once they were final, if these were signed ahead.
+	followedUp wire.MemberSet
 
 	// Excerpts may differ, since each executor adds what it was asked for, and a liar may leave outcomes out.
 	offers    []offer // not delivered yet
@@ -110,6 +113,9 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 	if o.cfg.Network.Executors(from.Chain).Standby(from.Index) {
 		chain.standbyHeard = o.view.Arrived
 	}
+	if o.repeatsAhead(from.Index, r) {
+		return
+	}
 	held := &chain.held[from.Index]
 	// An excerpt keeps its whole message in memory, so provisional results must come in one of their own.
 	if (a == nil && held.attestations >= maxAttested) || (a != nil && a.offersOf(from.Index) >= maxOffers) ||
@@ -120,7 +126,9 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 	if a == nil {
 		a = &attested{statement: r.Attestation, replicas: chain, opener: from.Index, since: o.cfg.Now()}
 		o.byStatement[a.statement] = a
-		o.byAge, o.waiting = append(o.byAge, a), append(o.waiting, a)
+		if o.byAge = append(o.byAge, a); !a.statement.Ahead() { // nobody owes a signature ahead
+			o.waiting = append(o.waiting, a)
+		}
 		held.attestations++
 	}
 	if a.collector == nil || a.collector.Committee() != o.cfg.Network.Executors(from.Chain) {
@@ -154,6 +162,7 @@ func (o *outcomes) collect(a *attested) {
 
 // release delivers what waited for the newest slot. A chain that lies may attest one that never comes.
 func (o *outcomes) release() {
+	o.blocks.add(o.view.Final)
 	for _, a := range o.early {
 		o.advance(a)
 	}
@@ -170,7 +179,7 @@ func (o *outcomes) advance(a *attested) {
 			o.open(a)
 			continue
 		}
-		if a.signed == nil || a.statement.Slot > o.view.Header.Slot {
+		if a.signed == nil || !o.confirm(a.signed) {
 			return
 		}
 		list := make([]update.ChainOutcome, len(a.proven))
@@ -222,7 +231,7 @@ func (o *outcomes) endTurn(now time.Time) {
 		delete(o.byStatement, a.statement)
 	}
 	for ; len(o.waiting) > 0; o.waiting = o.waiting[1:] {
-		if a := o.waiting[0]; a.signed == nil {
+		if a := o.waiting[0]; a.signed == nil && o.provenAhead(a.statement) == nil {
 			if now.Before(o.deadline()) {
 				return
 			}

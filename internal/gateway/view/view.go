@@ -14,6 +14,8 @@ type View struct {
 	// Header is that of the newest final slot, and Arrived is when that came.
 	Header  wire.BlockHeader
 	Arrived time.Time
+	// Final is Header with its proof. What it points to never changes.
+	Final *wire.FinalHeader
 	// Interval is the time between slots under load, which busy sequencers stretch.
 	Interval time.Duration
 	// RoundTrip is the time to the nearest quorum of sequencers and back.

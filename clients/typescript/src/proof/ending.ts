@@ -89,12 +89,13 @@ export async function verifyLeg(judge: Judge, id: string, proof: OutcomeProof): 
   const found = group.outcomes[position];
   must(found?.outcome.id === id, "the outcome is of another submission");
   await judge.checkGroup(group);
-  const { chain, slot, root, first } = group.attestation.statement;
+  const { chain, slot, ahead, hash, first } = group.attestation.statement;
+  const root = ahead ? wire.zeroHash : hash;
   return Object.assign(showOutcome(judge.network, found.outcome, chain, slot), { index: first + found.index, root });
 }
 
 export function groupOfOne(given: Exclude<OutcomeProof, Grouped>): Grouped {
-  const attestation = decode(wire.signed(wire.attestation), given.signedAttestation);
+  const attestation = decode(wire.signedAttestation, given.signedAttestation);
   const { outcome, index, proof } = decode(wire.provenOutcome, given.provenOutcome);
   return { group: { attestation, outcomes: [{ index, outcome }], proof }, position: 0 };
 }

@@ -7,7 +7,7 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 
-import { decode } from "../codec.js";
+import { decode, encode } from "../codec.js";
 import { digest, merkleClimb, merkleClimbAll, verifyFast } from "../crypto.js";
 import { must } from "../errors.js";
 import type { Network } from "../network.js";
@@ -37,6 +37,13 @@ class Memo<T> {
   }
 }
 
+function checkFinalOnce(memo: Memo<void>, network: Network, finalHeader: Uint8Array): Promise<void> {
+  return memo.once(`${network.changes} ${digest("", finalHeader)}`, () => {
+    const { header, finality } = decode(wire.finalHeader, finalHeader);
+    return network.checkFinal(header, finality);
+  });
+}
+
 /** Remembers what a client has verified. The caller keeps the network's registry up to date. */
 export class Verifier {
   readonly #signatures = new Memo<boolean>();
@@ -59,18 +66,17 @@ export class Verifier {
       this.#last = { finalHeader, changes, taken: this.#take(finalHeader) };
     }
     await this.#last.taken;
-    const judge = new Judge(this.network, this.newest, this.#newest.time, nowMs, this.#signatures);
+    const judge = new Judge(this.network, this.newest, this.#newest.time, nowMs, this.#signatures, this.#headers);
     judge.checkRecent(judge.time);
     return judge;
   }
 
   async #take(finalHeader: Uint8Array): Promise<void> {
     const { network } = this;
-    const { header, finality } = decode(wire.finalHeader, finalHeader);
+    const { header } = decode(wire.finalHeader, finalHeader);
     if (header.slot > this.newest) {
       if (header.registry.changes > network.changes) throw new RegistryBehind();
-      const key = `${network.changes} ${digest("", finalHeader)}`;
-      await this.#headers.once(key, () => network.checkFinal(header, finality));
+      await checkFinalOnce(this.#headers, network, finalHeader);
       if (header.slot > this.newest) this.#newest = { slot: header.slot, time: header.time };
     }
   }
@@ -88,6 +94,7 @@ export class Judge {
     readonly time: bigint,
     private readonly nowMs: number,
     private readonly signatures: Memo<boolean>,
+    private readonly headers: Memo<void>,
   ) {}
 
   checkRecent(time: bigint): void {
@@ -111,10 +118,17 @@ export class Judge {
   }
 
   async #checkGroup({ attestation, outcomes, proof }: wire.Group): Promise<void> {
-    const { statement } = attestation;
+    const { statement, final } = attestation;
     const leaves = outcomes.map(({ index, outcome }) => ({ index, hash: wire.outcome.digest(outcome) }));
     must(merkleClimbAll(leaves, statement.count, proof) === statement.outcomes, "the attestation lacks the outcome");
     await this.check(wire.attestation, attestation, statement.slot);
+    if (!statement.ahead) return;
+    // Executors sign the outcomes of a proposed block, which may then be dropped.
+    must(
+      final?.header.slot === statement.slot && wire.blockHeader.digest(final.header) === statement.hash,
+      "the outcomes are of a block that is not shown to be final",
+    );
+    await checkFinalOnce(this.headers, this.network, encode(wire.finalHeader, final));
   }
 
   /** Throws unless a majority of its chain's current executors signed a statement, which speaks of slots up to last. */

@@ -1,0 +1,68 @@
+package executor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func (w *shownWorld) signedAhead() (list []wire.Attestation) {
+	for _, h := range w.heard {
+		if r, ok := h.m.(*wire.Results); ok && h.from == w.n.ID && r.Attestation.Ahead() {
+			list = append(list, r.Attestation)
+		}
+	}
+	return list
+}
+
+// The executor dies after it has signed ahead, and before it hears that the block is final.
+func TestChangedCodeCannotTakeBackAnOutcomeThatWasSignedAhead(t *testing.T) {
+	t.Parallel()
+	w := newShownWorld(t, node.AlwaysAhead)
+	onlyKnownHere := w.sign("slow", payment{}, 1)
+	w.submit(0, onlyKnownHere)
+	w.Run(10 * time.Millisecond)
+	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if _, final := m.(*wire.ProvenSlice); final && to == w.n {
+			return nil
+		}
+		return m
+	}
+	w.log.cut()
+	proposed := w.log.slots[w.log.head()-1][1]
+	w.show(proposed)
+	require.Len(t, w.signedAhead(), 1)
+	require.Equal(t, proposed.Header.Hash(), w.signedAhead()[0].Block)
+
+	w.n.Kill()
+	w.Filter, w.log.halted, w.apps[w.n.ID] = nil, false, coins(0)
+	require.NoError(t, w.n.Start())
+	w.Run(time.Second)
+	require.ErrorIs(t, w.n.Err, executor.ErrUnfaithful)
+	require.ErrorContains(t, w.n.Err, "ahead")
+}
+
+func TestOutcomesOfADroppedBlockBindNoLaterProcess(t *testing.T) {
+	t.Parallel()
+	w := newShownWorld(t, node.AlwaysAhead)
+	w.forge(w.head(), w.slice(w.pay(1)), w.Now())
+	require.Len(t, w.signedAhead(), 1)
+	w.submit(0, w.pay(1), w.pay(1))
+	w.restart()
+}
+
+func TestAForgedBlockMayNameAnyGateway(t *testing.T) {
+	t.Parallel()
+	w := newShownWorld(t, node.AlwaysAhead)
+	slice := w.slice(w.pay(1))
+	slice.Batches[0].Header.Lane.Gateway = wire.MaxMembers - 1
+	w.forge(w.head(), slice, w.Now())
+	require.Empty(t, w.signedAhead())
+	w.follow()
+}
