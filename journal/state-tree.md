@@ -20,3 +20,20 @@ walk in groups. About half of what remains is SHA-256.
 
 **Not tried.** Keeping both children's hashes in their parent saves a cache miss a level, for 32 more bytes a key. A wider
 fan-out has fewer levels but hashes more for each lone write.
+
+## Free space
+
+A record's space served only its own size class, so a user who cycled through value sizes could fill the table's 32 GB of
+addresses with a state far below its limit, and every replica would panic.
+
+| option | why not (reasoned; only the choice was built) |
+|---|---|
+| give each page one class, and free empty pages | one record in each page pins them all |
+| count free space toward the limit on state | it differs after a restart, so replicas would disagree |
+| copy the table at once | a pause of seconds, and twice the memory |
+| **sweep the pages, oldest first, eight bytes for each one written** | chosen |
+
+Records move only to the newest page, so a checkpoint's walk cannot miss one. In the first draft it could fail to end,
+since each sweep put the whole table ahead of it again. A walk now also goes as far as the pages have grown. Records of over
+64 KiB have memory of their own, which is freed at once. With 16 MiB of values through 40 sizes, the table stays under
+twice its state and 4 MiB.

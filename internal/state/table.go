@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"iter"
+	"math"
 	"runtime"
 	"slices"
 	"unsafe"
@@ -130,9 +131,14 @@ func (t *Table) All() iter.Seq2[[]byte, []byte] {
 }
 
 // Walk copies about limit bytes of the table from the cursor on, and reports whether it reached the end. The table
-// may change between calls: a whole walk still meets every key that was not written meanwhile.
+// may change between calls: a whole walk still meets every key that was not written meanwhile, perhaps twice. It goes
+// further by as much as the pages have grown since the last call, so that writes and sweeps cannot keep it from its end.
 func (t *Table) Walk(cursor *Cursor, limit int) (part Changes, done bool) {
 	const usualLengthBytes, usualChangeBytes = 4, 1 << 10
+	if *cursor != (Cursor{}) {
+		limit += min(t.records.extended-cursor.extended, math.MaxInt-limit)
+	}
+	cursor.extended = t.records.extended
 	part = make(Changes, 0, min(limit, t.bytes+usualLengthBytes*t.count)+usualChangeBytes)
 	for len(part) < limit {
 		r := t.records.next(cursor)
@@ -166,6 +172,12 @@ func (t *Table) find(hash uint64, key []byte) (int, record) {
 
 // put writes where find pointed.
 func (t *Table) put(hash uint64, at int, old record, key, value []byte) {
+	if t.write(hash, at, old, key, value); t.records.sweeping() || t.records.wasteful() {
+		t.sweep(min(headerBytes+len(key)+len(value), largeBytes))
+	}
+}
+
+func (t *Table) write(hash uint64, at int, old record, key, value []byte) {
 	if len(key) > MaxKeyBytes || len(value) > MaxValueBytes {
 		panic("state: a key or value is over the limit")
 	}

@@ -10,8 +10,8 @@ import (
 const (
 	StateBytesPerKey  = 64
 	DefaultStateLimit = 2 << 30
-	// MaxStateLimit fits an executor's table of 32 GiB even if its records fill only 40% of their pages, the least that
-	// they can.
+	// MaxStateLimit fits an executor's table of 32 GiB even at its emptiest: keys and values fill 60% of a page or more,
+	// and free space adds 41% at most.
 	MaxStateLimit = 12 << 30
 	// StateWarningShare of the limit is where executors and the status begin to warn.
 	StateWarningShare = 0.8
