@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},
 	{
 		"proto", "internal/api", "internal/explorer", "client", "internal/transport", "internal/host",
-		"internal/archive", "internal/audit", "internal/sim", "internal/sequencer/pool/pooltest",
+		"internal/agent", "internal/archive", "internal/audit", "internal/sim", "internal/sequencer/pool/pooltest",
 	},
 	{"internal/layout", "internal/daemon", "internal/roles", "internal/localnet", "internal/scaffold", "executor"},
 	{

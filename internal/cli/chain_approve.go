@@ -13,7 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/sig"
@@ -27,7 +26,7 @@ const sentChangeLife, writtenChangeLife = time.Minute, 7 * 24 * time.Hour
 type approval struct {
 	names []string
 	out   string
-	keys  []*client.Key
+	keys  []signer
 }
 
 func (a *approval) addKeyFlag(cmd *cobra.Command) {
@@ -49,7 +48,11 @@ func (a *approval) unlock(in *Invocation) error {
 		return badInput("name a key to sign with: --key NAME")
 	}
 	for _, name := range names {
-		key, err := in.Key(name)
+		account, err := in.keys.account(name)
+		if err != nil {
+			return err
+		}
+		key, err := in.keys.signer(in.ctx, account)
 		if err != nil {
 			return err
 		}
@@ -58,10 +61,16 @@ func (a *approval) unlock(in *Invocation) error {
 	return nil
 }
 
-func (a *approval) sign(n *wire.Network, change *wire.SignedChange) {
+func (a *approval) sign(n *wire.Network, change *wire.SignedChange) error {
 	for _, key := range a.keys {
-		change.Approve(n, key)
+		signature, err := key.sign(change.Change.Digest(n))
+		if err != nil {
+			return err
+		}
+		change.Approvals = append(slices.DeleteFunc(change.Approvals, func(a wire.Approval) bool { return a.Key == key.account }),
+			wire.Approval{Key: key.account, Signature: signature})
 	}
+	return nil
 }
 
 // carryOut signs a change, and then sends it or writes it.
@@ -71,7 +80,10 @@ func (a *approval) carryOut(in *Invocation, change wire.Change) error {
 	if a.out != "" {
 		signed.Change.Expiry = wire.TimeOf(time.Now().Add(writtenChangeLife))
 	}
-	if a.sign(n, signed); a.out != "" {
+	if err := a.sign(n, signed); err != nil {
+		return err
+	}
+	if a.out != "" {
 		return writeChange(in, a.out, signed)
 	}
 	return sendChange(in, signed)
@@ -106,8 +118,7 @@ func sendChange(in *Invocation, change *wire.SignedChange) error {
 			fmt.Fprintf(w, "Slot %d admitted revision %d of %s.\n", slot, change.Change.Revision, chain.Name)
 		}
 		for _, u := range chain.Upgrades[len(chain.UpgradesUpTo(slot)):] {
-			fmt.Fprintf(w, "It runs version %d from slot %d. An executor without that version stops there.\n",
-				u.Version, u.Slot)
+			fmt.Fprintf(w, "It runs version %d from slot %d.\n", u.Version, u.Slot)
 		}
 	})
 }
@@ -192,10 +203,12 @@ func signChangeCommand(parent, subject string) *cobra.Command {
 		if err == nil {
 			err = a.unlock(in)
 		}
+		if err == nil {
+			err = a.sign(in.client.Network(), change)
+		}
 		if err != nil {
 			return err
 		}
-		a.sign(in.client.Network(), change)
 		return writeChange(in, args[0], change)
 	})
 	a.addKeyFlag(cmd)

@@ -95,7 +95,7 @@ func (r *registration) register(in *Invocation, name, program string) error {
 	}
 	chain := wire.Chain{
 		Name: name, App: first.Name, AppVersion: first.Version, Genesis: wire.ChainGenesisDigest(data),
-		Quota: wire.DefaultChainQuota, Owner: r.keys[0].Public(),
+		Quota: wire.DefaultChainQuota, Owner: r.keys[0].account,
 	}
 	if err := r.apply(in, &chain); err != nil {
 		return err

@@ -152,11 +152,11 @@ func signCommand() *cobra.Command {
 		if err := in.confirm(s, signer, yes); err != nil {
 			return err
 		}
-		key, err := in.keys.unlock(in.ctx, signer)
+		key, err := in.keys.signer(in.ctx, signer)
 		if err != nil {
 			return err
 		}
-		if err := s.Sign(key); err != nil {
+		if err := s.SignWith(signer, key.sign); err != nil {
 			return err
 		}
 		return in.save(s, cmp.Or(out, args[0]))

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"filippo.io/age"
 
@@ -39,6 +40,8 @@ type keyEntry struct {
 	Name    string           `json:"name"`
 	Account client.PublicKey `json:"account"`
 	Kind    string           `json:"kind"`
+	// UnlockedUntil is filled in only for a listing.
+	UnlockedUntil time.Time `json:"unlocked_until,omitzero"`
 
 	key *client.Key // once unlocked
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,6 +35,7 @@ func keysCommand() *cobra.Command {
 	add("show NAME", "Print a name's account", "show dana", 1, showKey)
 	add("list", "List the names", "list", 0, listKeys)
 	add("remove NAME", "Forget the name of somebody else's account", "remove erin", 1, removeContact)
+	cmd.AddCommand(unlockCommand(), lockCommand(), agentCommand())
 	return cmd
 }
 
@@ -87,12 +89,18 @@ func showKey(in *Invocation, args []string) error { return in.printEntry(in.keys
 func listKeys(in *Invocation, _ []string) error {
 	entries := []*keyEntry{}
 	for _, name := range in.keys.names() {
-		entries = append(entries, in.keys.byName[name])
+		e := in.keys.byName[name]
+		e.UnlockedUntil = e.unlockedUntil()
+		entries = append(entries, e)
 	}
 	return in.Print(entries, func(w io.Writer) {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		for _, e := range entries {
-			fmt.Fprintf(table, "%s\t%s\t%s\n", e.Name, e.Kind, e.Account)
+			var note string
+			if !e.UnlockedUntil.IsZero() {
+				note = "  unlocked until " + e.UnlockedUntil.Format(time.DateTime)
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s%s\n", e.Name, e.Kind, e.Account, note)
 		}
 		_ = table.Flush()
 	})
