@@ -82,7 +82,7 @@ func (i *invocation[A, R]) run(ctx *Context) ([]byte, error) {
 	if _, silent := any((*R)(nil)).(*None); err != nil || silent {
 		return nil, err
 	}
-	return ctx.encodeJSON(result)
+	return ctx.announce(result)
 }
 
 // New starts an application. Its version must change whenever its behaviour does.

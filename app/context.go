@@ -40,6 +40,7 @@ type View struct {
 
 	readTime bool
 	memory   *memory
+	open     *openRun // nil unless the call's bundle has open amounts
 }
 
 // memory is what one run passes on to the next, so that its keys and small values take no allocation each.
@@ -87,7 +88,9 @@ func (v *View) Count(key string) uint64 {
 }
 
 func (v *View) get(key string) []byte {
-	v.access(key)
+	if v.access(key); v.open.spread(key) > 0 {
+		v.stop(ErrUnknownAmount)
+	}
 	value := v.host.Get(key)
 	v.burn(len(value))
 	return value
@@ -151,7 +154,9 @@ func (c *Context) set(key string, value []byte) {
 	}
 	c.accessToWrite(key)
 	c.burn(FuelPerByteSaved * len(value))
-	c.host.Set(key, value)
+	if c.host.Set(key, value); c.open != nil {
+		delete(c.open.counters, key)
+	}
 }
 
 func (c *Context) accessToWrite(key string) {
@@ -176,7 +181,7 @@ func (c *Context) change(key string, amount uint64, sign int64, outOfRange *Erro
 	if err := c.host.Change(key, sign*int64(amount)); err != nil {
 		return c.fail(err)
 	}
-	return nil
+	return c.reserveMost(key)
 }
 
 // Send emits the next message that the bundle's header lists from this chain to another. It fails with

@@ -50,6 +50,8 @@ func schemaOf(t reflect.Type, within []reflect.Type) *Schema {
 	switch pointer := reflect.PointerTo(t); {
 	case t == reflect.TypeFor[Account]():
 		return &Schema{Type: "string", Format: "account"}
+	case t == reflect.TypeFor[Amount]():
+		return &Schema{Type: "integer", Format: "uint64"}
 	case t == reflect.TypeFor[ChainID]():
 		return &Schema{Type: "integer", Format: "chain"}
 	case pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]()):

@@ -11,7 +11,7 @@ const legacyEvents = 16
 //
 // The call's outcome appears in the history of its signer, and of each Account that stands anywhere in an event.
 func (c *Context) Emit(name string, value any) {
-	data, err := c.encodeJSON(value)
+	data, err := c.announce(value)
 	if err != nil {
 		c.stop(refusal(err))
 	}

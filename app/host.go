@@ -26,8 +26,10 @@ type Invocation struct {
 	Chain    ChainID
 	Time     wire.Time
 	Signer   Account
-	Messages []Message // all of the header's
-	Scratch  *Context  // if not nil, it is overwritten and used in place of a new one
+	Messages []Message    // all of the header's
+	Amounts  []OpenAmount // all of the header's
+	Values   []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
+	Scratch  *Context     // if not nil, it is overwritten and used in place of a new one
 }
 
 // Decoded is a call or a query with its arguments decoded. It may be run once, since it can change them.
@@ -47,6 +49,11 @@ type Result struct {
 	Panic  string // the value and stack of a panic. It differs between replicas, so it is only for logs.
 
 	ReadTime bool // the run asked for View.Time
+
+	Values []uint64 // of the open amounts that it set, in the header's order
+	// Partial says that the run used an open amount without knowing its value. It has shown that it succeeds with any,
+	// and which keys it uses, but it has to run again with the value to have an effect.
+	Partial bool
 }
 
 // Under returns the application as it runs under a version of the network's rules. New gives the newest. The same
@@ -122,6 +129,9 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 		View:   View{host: host, chain: in.Chain, time: in.Time, fuel: fuel, memory: kept},
 		signer: in.Signer, messages: in.Messages,
 	}
+	if len(in.Amounts) > 0 {
+		ctx.open = newOpenRun(ctx, in.Amounts, in.Values, in.Values != nil)
+	}
 	return ctx
 }
 
@@ -155,5 +165,8 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 	if err != nil {
 		return Result{Err: refusal(err)}
 	}
-	return Result{Value: value, Events: ctx.events}
+	if result = (Result{Value: value, Events: ctx.events}); ctx.open != nil {
+		return ctx.open.finish(result)
+	}
+	return result
 }

@@ -19,6 +19,17 @@ type Trial struct {
 	Args     []byte         `json:"args" doc:"the call's JSON, byte for byte"`
 	Messages []TrialMessage `json:"messages,omitempty" doc:"as the bundle's header would list them"`
 	Discover bool           `json:"discover,omitempty" doc:"let the call send anything, and return what it sends"`
+	Amounts  []TrialAmount  `json:"amounts,omitempty" doc:"the bundle's open amounts"`
+	Decides  bool           `json:"decides,omitempty" doc:"run it as the deciding leg, which can read the amounts' values"`
+}
+
+// TrialAmount is an OpenAmount in JSON, with a value to suppose for it.
+type TrialAmount struct {
+	Name   string  `json:"name"`
+	Setter ChainID `json:"setter"`
+	Min    uint64  `json:"min"`
+	Max    uint64  `json:"max"`
+	Value  uint64  `json:"value,omitempty" doc:"is brought within the bounds; ignored for one that the call sets"`
 }
 
 // TrialMessage is a Message in JSON.
@@ -35,6 +46,7 @@ type Tried struct {
 	Result json.RawMessage `json:"result,omitempty"`
 	Events []TrialEvent    `json:"events,omitempty"`
 	Sent   []TrialMessage  `json:"sent,omitempty" doc:"with discover: what it sent, even if it then failed"`
+	Set    []AmountValue   `json:"set,omitempty" doc:"the open amounts that it set, even if it then failed"`
 	Holds  []string        `json:"holds,omitempty" doc:"tables that it used other than as counters or constants"`
 	Fuel   int64           `json:"fuel"`
 }
@@ -60,6 +72,9 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 			ctx.messages = append(ctx.messages, Message(m))
 		}
 	}
+	if err := t.suppose(ctx); err != nil {
+		return Tried{}, ErrBadArguments.Withf("%v", err)
+	}
 	var tried Tried
 	if t.Discover {
 		ctx.discovered = &tried.Sent
@@ -72,7 +87,28 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 	for _, event := range result.Events {
 		tried.Events = append(tried.Events, TrialEvent{event.Name, event.Data})
 	}
+	for i, a := range t.Amounts {
+		if set := ctx.open.values[i]; a.Setter == view.chain && set != nil {
+			tried.Set = append(tried.Set, AmountValue{a.Name, set.value})
+		}
+	}
 	return tried, nil
+}
+
+// suppose gives a run the trial's amounts. Unless it decides, it needs room for the worst case as a real leg would, and
+// has the supposed values only in its events and result.
+func (t *Trial) suppose(ctx *Context) error {
+	var declared wire.OpenAmounts
+	var values []uint64
+	for _, a := range t.Amounts {
+		declared = append(declared, OpenAmount{Name: a.Name, Setter: a.Setter, Min: a.Min, Max: a.Max})
+		values = append(values, min(max(a.Value, a.Min), a.Max))
+	}
+	err := declared.Check()
+	if err == nil && len(declared) > 0 {
+		ctx.open = newOpenRun(ctx, declared, values, t.Decides)
+	}
+	return err
 }
 
 // discover is Send in a trial that has no header to compare with.

@@ -91,7 +91,7 @@ func (h *replies) verifyEndings(judge *proof.Judge, reply *frame.Reply) {
 			header := &s.body.Header
 			ending, v.forgery = judge.Weigh(proof.Subject{
 				ID: s.id, Chains: r.chains, Decider: header.Decider, From: header.ValidFrom(judge.Network.Params),
-				Expiry: header.Expiry,
+				Expiry: header.Expiry, Amounts: header.Amounts,
 			}, legs, e.Absences, e.LogProofs)
 		}
 		timing := Timing(reply.Timings[e.Timing])

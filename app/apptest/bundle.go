@@ -28,11 +28,17 @@ func (c *Chain) Message(to *Chain, value any) app.Message {
 	return app.Message{From: c.ID, To: to.ID, Data: c.net.encode(value)}
 }
 
+// Sets declares an open amount that this chain's leg sets.
+func (c *Chain) Sets(name string, least, most uint64) app.OpenAmount {
+	return app.OpenAmount{Name: name, Setter: c.ID, Min: least, Max: most}
+}
+
 // Bundle is legs on different chains that take effect together or not at all.
 type Bundle struct {
 	Legs     []Leg
 	Decider  *Chain // the chain whose leg runs last and holds nothing, or nil
 	Messages []app.Message
+	Amounts  []app.OpenAmount
 }
 
 // Outcome is how a submission ended.
@@ -43,6 +49,7 @@ type Outcome struct {
 	Culprit *Chain       // the chain that refused, or nil
 	Legs    []LegOutcome // in the order that they were given
 	Panic   string       // with its stack, if a call panicked
+	Slots   int          // from its place to its outcome. Without a wait that is 0 for a transaction, 1 for a bundle, 2 with a deciding leg
 
 	t T
 }
@@ -87,39 +94,62 @@ func (n *Network) Submit(legs ...Leg) *Outcome {
 // Run takes a bundle to its outcome.
 func (n *Network) Run(b Bundle) *Outcome {
 	n.t.Helper()
-	header := n.header(b)
-	id, outcome := header.ID(), &Outcome{Legs: make([]LegOutcome, len(b.Legs)), t: n.t}
-	for first, open := true, len(b.Legs); open > 0; first = false {
+	return n.RunTogether(b)[0]
+}
+
+// RunTogether orders bundles in one slot, and takes them all to their outcomes. They wait for each other's holds, and
+// meet the limits on waiting, as on a network whose reports take one slot.
+func (n *Network) RunTogether(bundles ...Bundle) []*Outcome {
+	n.t.Helper()
+	var outcomes []*Outcome
+	byID, entries, open := map[wire.ID]int{}, map[*Chain][]resolve.Entry{}, 0
+	for i, b := range bundles {
+		header := n.header(b, i)
+		id := header.ID()
+		byID[id], open = i, open+len(b.Legs)
+		outcomes = append(outcomes, &Outcome{Legs: make([]LegOutcome, len(b.Legs)), t: n.t})
+		for _, leg := range b.Legs {
+			entries[leg.chain] = append(entries[leg.chain], resolve.Entry{ID: id, Entry: &wire.Entry{Header: header, Leg: leg.leg}})
+		}
+	}
+	for slots := 0; open > 0; slots++ {
 		n.slot++
 		in := resolve.Input{Slot: n.slot, Time: n.now, Reports: n.reports}
 		n.reports = nil
 		for _, c := range n.chains {
-			leg := header.LegOn(c.ID)
-			if in.Batches = nil; first && leg >= 0 {
-				entry := resolve.Entry{ID: id, Entry: &wire.Entry{Header: header, Leg: b.Legs[leg].leg}}
-				in.Batches = []resolve.Batch{{Entries: []resolve.Entry{entry}}}
+			if in.Batches = nil; slots == 0 && entries[c] != nil {
+				in.Batches = []resolve.Batch{{Entries: entries[c]}}
 			}
 			out := c.step(in)
-			if first && leg >= 0 {
-				outcome.Legs[leg].Holds = c.holds(id, &b.Legs[leg].leg)
+			legOf := func(id wire.ID) (*Outcome, *LegOutcome, *wire.Leg) {
+				outcome, legs := outcomes[byID[id]], bundles[byID[id]].Legs
+				at := slices.IndexFunc(legs, func(leg Leg) bool { return leg.chain == c })
+				return outcome, &outcome.Legs[at], &legs[at].leg
 			}
-			outcome.Panic += out.Panic
+			for _, ran := range out.Provisional {
+				_, leg, call := legOf(ran.ID)
+				leg.Holds = c.holds(ran.ID, call)
+			}
 			for _, final := range out.Outcomes {
 				open--
-				outcome.Legs[leg].Result, outcome.Legs[leg].Events = final.Result, final.Events
+				outcome, leg, _ := legOf(final.ID)
+				outcome.Slots, leg.Result, leg.Events = slots, final.Result, final.Events
 				if outcome.Err = errorOf(final.Reason); outcome.Err != nil {
 					outcome.Culprit = n.chains[final.Culprit-1]
 				}
 			}
+			for _, outcome := range outcomes {
+				outcome.Panic += out.Panic
+			}
 		}
 	}
-	return outcome
+	return outcomes
 }
 
-func (n *Network) header(b Bundle) wire.Header {
+func (n *Network) header(b Bundle, number int) wire.Header {
 	n.t.Helper()
-	h := wire.Header{Expiry: n.now, Messages: b.Messages}
-	binary.BigEndian.PutUint64(h.Salt[:], uint64(n.slot))
+	h := wire.Header{Expiry: n.now, Messages: b.Messages, Amounts: b.Amounts}
+	binary.BigEndian.PutUint64(h.Salt[:], uint64(n.slot)<<32|uint64(number))
 	for _, leg := range b.Legs {
 		if leg.chain.net != n || h.LegOn(leg.chain.ID) >= 0 {
 			n.t.Fatalf("each leg must be on a chain of its own, and of this network")
@@ -138,6 +168,9 @@ func (n *Network) header(b Bundle) wire.Header {
 		return m.From == m.To || h.LegOn(m.From) < 0 || h.LegOn(m.To) < 0 || len(m.Data) > wire.MaxMessageBytes
 	}) {
 		n.t.Fatalf("a message goes from one of the bundle's legs to another, in at most %d bytes", wire.MaxMessageBytes)
+	}
+	if err := h.CheckAmounts(); err != nil {
+		n.t.Fatalf("%v", err)
 	}
 	return h
 }

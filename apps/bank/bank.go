@@ -5,14 +5,13 @@
 // than was sent to it, so it endangers only what it was given. Value can always go back the way that it came, and
 // QueryReturnable tells how much that is.
 //
-// Every call here touches only counters and constants, so it may be a prepared leg even on a contended chain. It
-// waits only if a balance, or what an untrusted chain may return, is too low for all the open legs that take from it.
+// Every call here touches only counters and constants, unless it sends a whole balance, so it may be a prepared leg even
+// on a contended chain. It waits only if a balance, or what an untrusted chain may return, is too low for all the open
+// legs that take from it.
 package bank
 
 import (
 	"bytes"
-	"encoding/hex"
-	"strconv"
 
 	"harborline.example/harborline/app"
 )
@@ -40,7 +39,8 @@ const reserveBase = 1 << 62
 
 // MaxClaim is the most that one leg may receive from trusted chains. A leg credits that before the sending leg has
 // run, so a key without funds can claim it. The claims of all the legs that a chain keeps open stay under 2^61. They
-// therefore cannot empty the reserve, nor fill a balance or any other counter that they are paid into.
+// therefore cannot empty the reserve, nor fill a balance or any other counter that they are paid into. An open amount
+// counts with its upper bound.
 const MaxClaim = 100_000_000_000_000
 
 // Payment is an amount for an account on the same chain.
@@ -53,7 +53,9 @@ type Payment struct {
 type Remittance struct {
 	Chain  app.ChainID `json:"chain" doc:"the chain at the other end"`
 	To     app.Account `json:"to,omitzero" doc:"who is credited on the receiving chain; the signer if missing"`
-	Amount uint64      `json:"amount"`
+	Amount uint64      `json:"amount,omitempty"`
+	Open   string      `json:"open,omitempty" legacy:"-" doc:"in place of amount: the name of one of the bundle's open amounts"`
+	All    bool        `json:"all,omitempty" legacy:"-" doc:"in a send: sets that open amount to the signer's whole balance"`
 }
 
 // Flow is the value that a call takes in from other legs of its bundle, and hands on to them.
@@ -62,24 +64,11 @@ type Flow struct {
 	Send    []Remittance `json:"send,omitempty" doc:"taken from the signer's balance after the call"`
 }
 
-// Message is what a bundle's header must list for a payment between chains.
-func Message(from, to app.ChainID, payment Payment) app.Message {
-	return app.Message{From: from, To: to, Data: payment.encode(new(paymentText))}
-}
-
-// paymentText holds the longest payment in JSON.
-type paymentText [104]byte
-
-func (p Payment) encode(room *paymentText) []byte {
-	text := hex.AppendEncode(append(room[:0], `{"to":"`...), p.To[:])
-	return append(strconv.AppendUint(append(text, `","amount":`...), p.Amount, 10), '}')
-}
-
-func (r Remittance) payment(signer app.Account) Payment {
+func (r Remittance) note(signer app.Account) note {
 	if r.To == (app.Account{}) {
-		return Payment{To: signer, Amount: r.Amount}
+		r.To = signer
 	}
-	return Payment{To: r.To, Amount: r.Amount}
+	return note{To: r.To, Amount: r.Amount, Open: r.Open}
 }
 
 // Flowing is the arguments of a call that embed a Flow.
@@ -102,54 +91,70 @@ func Call[A Flowing, R any](a *app.Application, name, doc string, run func(*app.
 
 func send(ctx *app.Context, list []Remittance) error {
 	for _, r := range list {
-		if err := lock(ctx, r.Chain, r.payment(ctx.Signer())); err != nil {
+		if r.All {
+			if _, err := ctx.SetAmount(r.Open, Balances.Get(ctx, ctx.Signer())); err != nil {
+				return err
+			}
+		}
+		if err := lock(ctx, r.Chain, r.note(ctx.Signer())); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func lock(ctx *app.Context, to app.ChainID, p Payment) error {
-	if err := Spend(ctx, p.Amount); err != nil {
+func lock(ctx *app.Context, to app.ChainID, n note) error {
+	amount, err := n.amount(ctx)
+	if err != nil {
 		return err
 	}
-	if err := reserve.Add(ctx, app.None{}, p.Amount); err != nil {
+	if err := SpendAmount(ctx, amount); err != nil {
+		return err
+	}
+	if err := reserve.AddAmount(ctx, app.None{}, amount); err != nil {
 		return err
 	}
 	if _, ok := trusted.Get(ctx, to); !ok {
-		if err := escrow.Add(ctx, to, p.Amount); err != nil {
+		if err := escrow.AddAmount(ctx, to, amount); err != nil {
 			return err
 		}
 	}
-	Announce(ctx, EventSend, Remittance{Chain: to, To: p.To, Amount: p.Amount})
-	return ctx.Send(to, p.encode(new(paymentText)))
+	announceMove(ctx, EventSend, to, n, amount)
+	return ctx.Send(to, n.encode(new(noteText)))
 }
 
 func receive(ctx *app.Context, list []Remittance) error {
 	claimed := uint64(0)
 	for _, r := range list {
-		p := r.payment(ctx.Signer())
+		if r.All {
+			return app.ErrBadArguments.Withf("all is only for what a leg sends")
+		}
+		n := r.note(ctx.Signer())
 		data, err := ctx.Receive(r.Chain)
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(data, p.encode(new(paymentText))) {
+		amount, err := n.amount(ctx)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(data, n.encode(new(noteText))) {
 			return ErrWrongPayment
 		}
 		switch _, trusts := trusted.Get(ctx, r.Chain); {
 		case !trusts:
-			if escrow.Take(ctx, r.Chain, p.Amount) != nil {
+			if escrow.TakeAmount(ctx, r.Chain, amount) != nil {
 				return untrusted(ctx, r.Chain)
 			}
-		case p.Amount > MaxClaim-claimed && !ctx.Legacy():
+		case amount.Max() > MaxClaim-claimed && !ctx.Legacy():
 			return ErrClaimLimit.Withf("a leg may receive %d from trusted chains; use several bundles", MaxClaim)
 		default:
-			claimed += p.Amount
+			claimed += amount.Max()
 		}
-		if err := issue(ctx, p); err != nil {
+		if err := issue(ctx, n.To, amount); err != nil {
 			return err
 		}
-		Announce(ctx, EventReceive, Remittance{Chain: r.Chain, To: p.To, Amount: p.Amount})
+		announceMove(ctx, EventReceive, r.Chain, n, amount)
 	}
 	return nil
 }
@@ -161,18 +166,21 @@ func untrusted(ctx *app.Context, chain app.ChainID) error {
 	return ErrUntrusted.Withf("chain %d may return only what was sent to it: see the query %s", chain, QueryReturnable)
 }
 
-func issue(ctx *app.Context, p Payment) error {
-	if err := reserve.Take(ctx, app.None{}, p.Amount); err != nil {
+func issue(ctx *app.Context, to app.Account, amount app.Amount) error {
+	if err := reserve.TakeAmount(ctx, app.None{}, amount); err != nil {
 		return err
 	}
-	return Balances.Add(ctx, p.To, p.Amount)
+	return Balances.AddAmount(ctx, to, amount)
 }
 
 var errBalance = app.ErrInsufficient.Withf("the signer's balance is too low")
 
 // Spend takes from the signer's balance.
-func Spend(ctx *app.Context, amount uint64) error {
-	if Balances.Take(ctx, ctx.Signer(), amount) != nil {
+func Spend(ctx *app.Context, amount uint64) error { return SpendAmount(ctx, app.Fixed(amount)) }
+
+// SpendAmount is Spend for an amount that may be open.
+func SpendAmount(ctx *app.Context, amount app.Amount) error {
+	if Balances.TakeAmount(ctx, ctx.Signer(), amount) != nil {
 		return errBalance
 	}
 	return nil

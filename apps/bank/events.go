@@ -15,3 +15,18 @@ func Announce(ctx *app.Context, name string, value any) {
 		ctx.Emit(name, value)
 	}
 }
+
+// move is the data of an EventSend or an EventReceive. It reads as a Remittance of a plain amount.
+type move[A uint64 | app.Amount] struct {
+	Chain  app.ChainID `json:"chain"`
+	To     app.Account `json:"to"`
+	Amount A           `json:"amount"`
+}
+
+func announceMove(ctx *app.Context, name string, other app.ChainID, n note, amount app.Amount) {
+	if n.Open == "" { // a number is quicker to write
+		Announce(ctx, name, move[uint64]{other, n.To, n.Amount})
+	} else {
+		Announce(ctx, name, move[app.Amount]{other, n.To, amount})
+	}
+}

@@ -194,7 +194,7 @@ func ReportBytes(r *wire.Report) int {
 	size := 32 + len(r.Fingerprint)
 	for i := range r.Verdicts {
 		v := &r.Verdicts[i]
-		size += 52 + 5*len(v.Chains) + len(v.Reason.Name) + len(v.Reason.Detail)
+		size += 52 + 5*len(v.Chains) + 10*len(v.Values) + len(v.Reason.Name) + len(v.Reason.Detail)
 	}
 	return size
 }

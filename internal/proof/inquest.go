@@ -20,12 +20,15 @@ type Subject struct {
 	ID           wire.ID
 	Chains       []wire.ChainID
 	Decider      wire.ChainID
+	Amounts      wire.OpenAmounts
 	From, Expiry wire.Time // its period of validity
 }
 
 // SubjectOf describes the submission with this id and header.
 func SubjectOf(n *wire.Network, id wire.ID, h *wire.Header) Subject {
-	return Subject{ID: id, Chains: h.Chains(), Decider: h.Decider, From: h.ValidFrom(n.Params), Expiry: h.Expiry}
+	return Subject{
+		ID: id, Chains: h.Chains(), Decider: h.Decider, Amounts: h.Amounts, From: h.ValidFrom(n.Params), Expiry: h.Expiry,
+	}
 }
 
 // Inquest judges a LogProof. The caller gives it pages for as long as Next asks, and then concludes.
@@ -82,6 +85,7 @@ func (q *Inquest) Read(page *Page) {
 	for _, v := range page.votes[q.subject.ID] {
 		if v.slot > v.Place.Slot && v.slot-v.Place.Slot <= q.n.Params.Deadline &&
 			slices.Equal(v.Chains, q.subject.Chains) && slices.Contains(v.Chains, v.chain) {
+			v.Verdict = &wire.Verdict{Place: v.Place, Reason: q.subject.Amounts.Judge(v.chain, v.Verdict)}
 			q.votes = append(q.votes, v)
 		}
 	}

@@ -20,7 +20,8 @@ func hashReport(r *wire.Report) sig.Hash { return sig.Digest("harborline/own-rep
 func sameReport(a, b *wire.Report) bool {
 	return a.Slot == b.Slot && a.Prev == b.Prev && a.Fingerprint == b.Fingerprint &&
 		slices.EqualFunc(a.Verdicts, b.Verdicts, func(a, b wire.Verdict) bool {
-			return a.ID == b.ID && a.Place == b.Place && a.Reason == b.Reason && slices.Equal(a.Chains, b.Chains)
+			return a.ID == b.ID && a.Place == b.Place && a.Reason == b.Reason && slices.Equal(a.Chains, b.Chains) &&
+				slices.Equal(a.Values, b.Values)
 		})
 }
 
@@ -69,16 +70,18 @@ func (c *Chain) count(r *wire.Report) error {
 	}
 	for i := range r.Verdicts {
 		if it := c.openLeg(&r.Verdicts[i]); it != nil {
-			c.vote(it, r.Chain, r.Verdicts[i].Reason)
+			c.vote(it, r.Chain, &r.Verdicts[i])
 		}
 	}
 	return nil
 }
 
-func (c *Chain) vote(it *item, chain wire.ChainID, reason wire.Reason) {
+func (c *Chain) vote(it *item, chain wire.ChainID, v *wire.Verdict) {
 	leg := slices.Index(it.chains, chain)
-	switch {
-	case leg < 0 || it.votes&(1<<leg) != 0:
+	if leg < 0 || it.votes&(1<<leg) != 0 {
+		return
+	}
+	switch reason := it.amounts.judge(chain, v); {
 	case reason.Cause != wire.Committed || it.missingVotes() == 1:
 		// The words are another chain's, and end up in answers that must be text.
 		reason.Name, reason.Detail = strings.ToValidUTF8(reason.Name, ""), strings.ToValidUTF8(reason.Detail, "")

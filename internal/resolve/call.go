@@ -23,7 +23,8 @@ type effect struct {
 	reason  wire.Reason
 	result  []byte
 	events  []wire.Event
-	touches []touch // of a failed call: none for a leg, and only reads for a transaction
+	touches []touch  // of a failed call: none for a leg, and only reads for a transaction
+	values  []uint64 // of the open amounts that it set; they go into its verdict at once, and are not stored
 }
 
 // touch is a call's use of one key.
@@ -86,6 +87,7 @@ type call struct {
 	touches      []touch
 	passed       *cell // a counter that a transaction read or set ahead of its holders
 	readTime     bool
+	partial      bool // as in app.Result
 	sawHeld      bool // a rehearsal read or set a key whose holders exclude that
 
 	// Either of these ends the try, whatever the application does afterwards.

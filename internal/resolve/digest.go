@@ -121,6 +121,17 @@ func (c *Chain) markDirty(it *item) {
 
 // hash covers all that a snapshot holds of an item. Long arguments and messages are hashed only once.
 func (c *Chain) hash(it *item) sig.Hash {
+	if it.amounts == nil {
+		return c.hashPlain(it)
+	}
+	plain := c.hashPlain(it)
+	return c.hasher.Digest("harborline/item-amounts/1", codec.Func(func(coder *codec.Coder) {
+		plain.Code(coder)
+		it.amounts.Code(coder)
+	}))
+}
+
+func (c *Chain) hashPlain(it *item) sig.Hash {
 	const long = 512
 	if len(it.room.bytes) < long {
 		return c.hasher.Digest("harborline/short-item/1", (*shortItem)(it))

@@ -27,7 +27,7 @@ func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
 	it.place = wire.Place{Slot: c.slot, Batch: batch.Index}
 	it.signer, it.method, it.args, it.call = e.Leg.Signer, e.Leg.Method, e.Leg.Args, e.Call
 	if len(h.Legs) > 1 {
-		it.chains, it.decider, it.messages = h.Chains(), h.Decider, h.Messages
+		it.chains, it.decider, it.messages, it.amounts = h.Chains(), h.Decider, h.Messages, amountsOf(h)
 		for _, chain := range it.chains {
 			if slices.Contains(lagging, chain) {
 				c.record(it, wire.Reason{Cause: wire.Lagging}, chain)
@@ -124,10 +124,8 @@ func (c *Chain) invoke(it *item, in setting, host call) app.Result {
 	c.counts.Runs++
 	host.chain, host.item, host.touches = c, it, c.call.touches[:0]
 	c.call = host
-	result := decoded.Run(&c.call, app.Invocation{
-		Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Scratch: &c.context,
-	})
-	c.call.readTime = result.ReadTime
+	result := decoded.Run(&c.call, c.invocation(it, in, host.sees))
+	c.call.readTime, c.call.partial = result.ReadTime, result.Partial
 	c.guesser.learn(it, c.call.touches)
 	if c.out.Panic == "" {
 		c.out.Panic = result.Panic
@@ -162,7 +160,7 @@ func (c *Chain) run(it *item) {
 		c.refuse(it, c.stateFull())
 	default:
 		c.payFor(host)
-		c.accept(it, effect{result: result.Value, events: result.Events, touches: host.touches})
+		c.accept(it, effect{result: result.Value, events: result.Events, touches: host.touches, values: result.Values})
 	}
 }
 
@@ -214,6 +212,9 @@ func (c *Chain) prepare(it *item, e effect) {
 		c.setTimer(it, c.slot+1)
 		return
 	}
+	if it.shared = c.call.partial; it.shared {
+		e.reduceToHolds()
+	}
 	it.setEffect(e)
 	it.ran = c.setting()
 	it.ran.note(&c.call)
@@ -230,6 +231,8 @@ func (c *Chain) announce(it *item) {
 		Provisional: wire.Provisional{ID: it.id, Reason: e.reason, Result: e.result}, Gateway: it.gateway,
 	})
 	if it.isLeg() {
-		c.verdicts = append(c.verdicts, wire.Verdict{ID: it.id, Place: it.place, Chains: it.chains, Reason: e.reason})
+		c.verdicts = append(c.verdicts, wire.Verdict{
+			ID: it.id, Place: it.place, Chains: it.chains, Reason: e.reason, Values: e.values,
+		})
 	}
 }

@@ -68,7 +68,11 @@ func (c *Chain) overfills(run *call) bool {
 	}
 	var grows int64
 	for i := range run.touches {
-		if t := &run.touches[i]; t.changes() {
+		t := run.touches[i]
+		if run.partial && !t.written {
+			t.delta = t.peak
+		}
+		if t.changes() {
 			before := c.value(t.cell, run.sees)
 			grows += stateBytes(t.key, t.apply(before, &c.slabs.counters)) - stateBytes(t.key, before)
 		}

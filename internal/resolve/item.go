@@ -37,6 +37,7 @@ type item struct {
 	chains   []wire.ChainID // nil for a transaction
 	decider  wire.ChainID
 	messages []wire.LegMessage
+	amounts  *amounts    // nil unless the bundle has open amounts; it gathers their values too
 	refusal  wire.Reason // of a leg that met a limit on arrival, and only has to say so
 
 	// How far it has come.
@@ -50,7 +51,7 @@ type item struct {
 	since     wire.Slot // when such a wait began, or 0
 	stackedAt uint64    // its order among the stacked
 	ran       setting   // in which it took its holds
-	shared    bool      // it is in a group, so its effect only lists its holds
+	shared    bool      // it is in a group, or uses an unknown amount, so its effect only lists its holds
 	effect    effect
 	standing
 

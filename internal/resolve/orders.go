@@ -110,6 +110,9 @@ func (t *trial) attempt(from *scene, m *member) *scene {
 	if t.trialFuel += fuelPerRun + int(result.Fuel) + fuelPerStep*len(t.contested); result.Err != nil || outsize {
 		return nil
 	}
+	if len(result.Values) > 0 || result.Partial { // another order could give other values, or other scenes
+		return nil
+	}
 	if m.setting.note(&t.call); m.setting.outdated(t.setting()) { // it may read the time in some scenes only
 		return nil
 	}

@@ -24,7 +24,9 @@ var errNotAtomic = errors.New("a bundle committed on some of its chains only")
 type schedule struct {
 	*world
 	rng         *rand.Rand
-	mix         []string // of operations; with mostly counters, more bundles get as far as their deciding leg
+	amounts     *rand.Rand // draws all that concerns open amounts
+	openShare   float64    // of the bundles
+	mix         []string   // of operations; with mostly counters, more bundles get as far as their deciding leg
 	mostPerSlot int
 	brisk       bool  // calls are short and nothing is lost, so that many stack up and share keys
 	legs        []int // of a submission
@@ -46,7 +48,8 @@ func newSchedule(seed uint64) *schedule {
 	if brisk {
 		tight, params.ReportAge, params.Deadline = false, 12, 60
 	}
-	s := &schedule{rng: rng, all: map[wire.ID]*submission{}}
+	s := &schedule{rng: rng, amounts: rand.New(rand.NewPCG(seed, 1)), all: map[wire.ID]*submission{}}
+	s.openShare = pick(s.amounts, 0, 0.2, 0.8)
 	s.world = newWorld(params, func(c *resolve.Config) {
 		c.Contended, c.HoldsFor = rng.IntN(4) == 0, []wire.ChainID{1, 2, 3}[:2+rng.IntN(2)]
 		for limit := range c.Limits {
@@ -123,6 +126,9 @@ func (s *schedule) submission() *submission {
 			}
 		}
 	}
+	if len(scripts) > 1 && s.amounts.Float64() < s.openShare {
+		openAmounts(s.amounts, &header, scripts)
+	}
 	sub := s.make(header, byte(s.rng.IntN(12)), scripts)
 	s.all[sub.id], s.recent = sub, append(s.recent, sub)
 	return sub
@@ -160,12 +166,15 @@ func (s *schedule) expect(d delivery, place wire.Place) {
 	}
 }
 
-// lie repeats a report's verdicts, with wrong answers, places and lists of chains.
+// lie repeats a report's verdicts, with wrong answers, values, places and lists of chains.
 func (s *schedule) lie(r wire.Report) wire.Report {
 	r.Prev, r.Verdicts = s.lastReport[r.Chain], slices.Concat(r.Verdicts, r.Verdicts)
 	for i := range r.Verdicts {
 		v := &r.Verdicts[i]
 		v.Reason = wire.Reason{Cause: pick(s.rng, wire.Committed, wire.Committed, wire.Failed)}
+		if len(v.Values) > 0 || s.amounts.IntN(20) == 0 {
+			v.Values = pick(s.amounts, v.Values, nil, []uint64{s.amounts.Uint64N(14)}, []uint64{1, 1 << 63})
+		}
 		switch drop := s.rng.IntN(len(v.Chains)); s.rng.IntN(8) {
 		case 0, 1:
 			v.Chains = slices.Delete(slices.Clone(v.Chains), drop, drop+1)
@@ -314,6 +323,11 @@ func (s *schedule) checkSerial(c *chain) error {
 		}
 		call := sub.scripts[c.config.Chain]
 		serial := oracle{counts: maps.Clone(counts), chain: c.config.Chain, messages: sub.header.Messages}
+		values, err := s.loggedValues(sub, f.Place)
+		if err != nil {
+			return err
+		}
+		serial.amounts, serial.values = sub.header.Amounts, values
 		seen, err := serial.run(call)
 		switch {
 		case refused != (err != nil), refused && !errors.Is(err, &app.Error{Code: f.Reason.Name}):
@@ -321,6 +335,10 @@ func (s *schedule) checkSerial(c *chain) error {
 		case refused && !call.Careless && f.Reason.Detail != fmt.Sprint(seen),
 			!refused && string(f.Result) != fmt.Sprintf(`"%v"`, seen):
 			return fmt.Errorf("%+v saw values that no serial run shows: %+v, not %v", call, f, seen)
+		case !refused && !slices.EqualFunc(f.Events, serial.events, func(e wire.Event, data string) bool {
+			return string(e.Data) == data
+		}):
+			return fmt.Errorf("%+v has the events %s, but serially %v", call, f.Events, serial.events)
 		case !refused:
 			counts = serial.counts
 		}
@@ -393,6 +411,10 @@ func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 			for _, f := range c.history {
 				seen[f.Reason.Cause.String()]++
 				seen[f.Reason.Name]++
+				if h := &s.all[f.ID].header; len(f.Events) > 0 && len(h.Amounts) == 1 && h.Amounts[0].Setter != c.config.Chain &&
+					h.Decider != c.config.Chain {
+					seen["unknown amount added"]++
+				}
 			}
 			stats := c.dense.Stats()
 			seen["rollback"] += stats.Rollbacks
@@ -405,7 +427,8 @@ func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 		}
 	}
 	want := []string{"rollback", "copy", "group", app.ErrOverflow.Code, app.ErrInsufficient.Code, app.ErrMessages.Code}
-	want = append(want, "counted conflict")
+	want = append(want, "counted conflict", "unknown amount added", app.ErrOutOfBounds.Code, app.ErrUnknownAmount.Code,
+		app.ErrAmounts.Code)
 	for cause := range wire.NoHold + 1 {
 		want = append(want, cause.String())
 	}

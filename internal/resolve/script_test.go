@@ -28,6 +28,7 @@ type script struct {
 
 // machine is what a script runs on: an application's context, or the oracle.
 type machine interface {
+	openMachine
 	Count(key string) uint64
 	Set(key string, value []byte)
 	Add(key string, n uint64) error
@@ -53,6 +54,11 @@ func (s script) run(m machine) (seen []uint64, err error) {
 	do := func(o op) (err error) {
 		if s.Careless {
 			defer func() { _, err = recover(), nil }()
+		}
+		if o.usesAmount() {
+			values, err := m.takeStep(o, last)
+			seen = append(seen, values...)
+			return err
 		}
 		switch key := keyName(o.Key); o.Do {
 		case "get":
@@ -89,7 +95,7 @@ func (s script) run(m machine) (seen []uint64, err error) {
 var scripted = func() *app.Application {
 	a := app.New("scripted", 1)
 	app.Call(a, "run", "", func(ctx *app.Context, s script) (string, error) {
-		seen, err := s.run(ctx)
+		seen, err := s.run(contextMachine{ctx, map[uint64]app.Amount{}})
 		clear(s.Ops) // a second run must not see this
 		if err != nil {
 			return "", err.(*app.Error).Withf("%v", seen) //nolint:errorlint // machines return it unwrapped
@@ -106,6 +112,10 @@ type oracle struct {
 	chain    wire.ChainID
 	messages []wire.LegMessage // those not yet handled
 	doom     error
+
+	amounts wire.OpenAmounts
+	values  []uint64 // of the amounts
+	events  []string
 }
 
 func (o *oracle) fail(err error) error {

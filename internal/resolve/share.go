@@ -190,7 +190,7 @@ func (t *trial) holdsOf(m *member) []touch {
 	return slices.Clone(m.touches)
 }
 
-// rerun gives a leg of a group, which commits now, its effect on final state.
+// rerun gives a leg that has only its holds, and commits now, its effect on final state.
 func (c *Chain) rerun(it *item) {
 	if c.application(it.ran) == nil {
 		c.failure = fmt.Errorf("%w: this program lacks version %d of the application", ErrUnrepeatable, it.ran.version)
@@ -200,6 +200,8 @@ func (c *Chain) rerun(it *item) {
 	if result.Err != nil {
 		c.failure = fmt.Errorf("%w: %s is not deterministic, and failed with %w",
 			ErrUnrepeatable, it.method, result.Err)
+	} else if !it.amounts.keepsValues(c.cfg.Chain, result.Values) {
+		c.failure = fmt.Errorf("%w: %s is not deterministic, and set another amount", ErrUnrepeatable, it.method)
 	}
 	it.setEffect(effect{result: result.Value, events: result.Events, touches: c.call.touches})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // snapshotVersion 2 adds to version 1 the bounds on growth, a migration's progress,
-// the rules under which each item ran, whether it read the time, and its standing.
+// the rules under which each item ran, whether it read the time, its standing, and its open amounts.
 const snapshotVersion = 2
 
 type snapshot struct {
@@ -108,6 +108,7 @@ func (s *snapshot) Code(c *codec.Coder) {
 		default:
 			it.ran.codeRules(c)
 			it.standing.Code(c)
+			codec.Optional(c, &it.amounts)
 		}
 	}
 }

@@ -83,8 +83,8 @@ func Query(cfg Config, state State, now wire.Time, q wire.Question) ([]byte, wir
 	return result.Value, reasonOf(result.Err)
 }
 
-// Provisional is final state as it would be if all that has run were to commit, but for the legs in groups, whose
-// effects are not known yet. It is valid until the next Step.
+// Provisional is final state as it would be if all that has run were to commit, but for the legs whose effects are not
+// known yet: those in groups, and those that use an unknown amount. It is valid until the next Step.
 func (c *Chain) Provisional(final State) State {
 	c.restack(final)
 	return provisional{c, final}

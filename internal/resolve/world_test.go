@@ -162,6 +162,7 @@ type world struct {
 	lastReport [chainCount + 1]wire.Slot
 	unreported [chainCount + 1][]wire.Slot
 	made       int
+	verdicts   [chainCount + 1][]wire.Verdict // in the log
 }
 
 func newWorld(params wire.Params, edit func(*resolve.Config)) *world {
@@ -200,7 +201,7 @@ func (w *world) admit(arrived []wire.Report) (taken []wire.Report) {
 			w.unreported[r.Chain] = slices.DeleteFunc(w.unreported[r.Chain], func(s wire.Slot) bool {
 				return s <= r.Slot
 			})
-			taken = append(taken, r)
+			taken, w.verdicts[r.Chain] = append(taken, r), append(w.verdicts[r.Chain], r.Verdicts...)
 		default:
 			w.pool = append(w.pool, r)
 		}

@@ -59,6 +59,7 @@ type Verdict struct {
 	Place  Place
 	Chains []ChainID // all of the bundle's, in its header's order
 	Reason Reason
+	Values []uint64 // in a yes: of the open amounts that the chain sets, in the header's order
 }
 
 // Report carries the verdicts that a chain reached in one slot, and covers all its work up to that slot.
@@ -95,8 +96,31 @@ func (r *Reason) Code(c *codec.Coder) {
 func (v *Verdict) Code(c *codec.Coder) {
 	v.ID.Code(c)
 	v.Place.Code(c)
-	codec.Uints(c, &v.Chains, MaxLegs)
+	// One number counts both lists, so that a verdict without values has the bytes that it had in release 0.1.0.
+	const perValue = 16
+	counts := uint8(len(v.Chains) + perValue*len(v.Values))
+	if codec.Uint(c, &counts); c.Decoding() {
+		if counts%perValue > MaxLegs || counts/perValue > MaxAmounts {
+			c.Fail("a verdict has too many chains or values")
+			return
+		}
+		v.Chains, v.Values = listOf[ChainID](counts%perValue), listOf[uint64](counts/perValue)
+	}
+	for i := range v.Chains {
+		codec.Uint(c, &v.Chains[i])
+	}
 	v.Reason.Code(c)
+	for i := range v.Values {
+		codec.Uint(c, &v.Values[i])
+	}
+}
+
+// listOf makes a list that is nil if it is empty, as decoded lists are.
+func listOf[T any](length uint8) []T {
+	if length == 0 {
+		return nil
+	}
+	return make([]T, length)
 }
 
 // Code implements codec.Value.

@@ -53,9 +53,9 @@ func (n *Network) AllowsSwitch(s *SignedChange) error {
 }
 
 // LegacyCount is how many of a section's entries count under the LegacyRules. Release 0.1.0 could not decode a
-// header of version 2, so the first one ends the section, whether or not it is well formed.
+// header of a later version, so the first one ends the section, whether or not it is well formed.
 func LegacyCount(entries []Entry) int {
-	if at := slices.IndexFunc(entries, func(e Entry) bool { return e.Header.NotBefore != 0 }); at >= 0 {
+	if at := slices.IndexFunc(entries, func(e Entry) bool { return e.Header.version() > 1 }); at >= 0 {
 		return at
 	}
 	return len(entries)

@@ -23,6 +23,7 @@ type Header struct {
 	// Decider is the chain whose leg runs last and holds nothing, or zero. A transaction has none.
 	Decider  ChainID
 	Messages []LegMessage
+	Amounts  OpenAmounts // a header that has any is of version 3
 }
 
 // LegRef commits a header to one leg.
@@ -136,7 +137,7 @@ func (h *Header) checkForm(n *Network) error {
 			return fmt.Errorf("%w: a message must go from one of its legs to another", ErrShape)
 		}
 	}
-	return nil
+	return h.CheckAmounts()
 }
 
 // Digest commits to all of a leg but its signature.
@@ -266,22 +267,34 @@ func cut[T any](list *[]T, n int) []T {
 
 // Code implements codec.Value.
 func (h *Header) Code(c *codec.Coder) {
-	version := uint8(1)
-	if h.NotBefore != 0 {
-		version = 2
-	}
-	c.VersionUpTo(&version, 2)
+	version := h.version()
+	c.VersionUpTo(&version, 3)
 	h.Network.Code(c)
 	codec.Uint(c, &h.Expiry)
-	if version == 2 {
-		if codec.Uint(c, &h.NotBefore); h.NotBefore == 0 {
-			c.Fail("a header of version 2 has no start time")
-		}
+	if version >= 2 {
+		codec.Uint(c, &h.NotBefore)
 	}
 	c.Fixed(h.Salt[:])
 	codec.List(c, &h.Legs, MaxLegs)
 	codec.Uint(c, &h.Decider)
 	codec.List(c, &h.Messages, MaxMessages)
+	if version >= 3 {
+		h.Amounts.Code(c)
+	}
+	if version != h.version() {
+		c.Fail("a header of version %d lacks the start time or the open amounts that this version adds", version)
+	}
+}
+
+// version is the lowest that has all the header's fields.
+func (h *Header) version() uint8 {
+	switch {
+	case len(h.Amounts) > 0:
+		return 3
+	case h.NotBefore != 0:
+		return 2
+	}
+	return 1
 }
 
 // Code implements codec.Value.

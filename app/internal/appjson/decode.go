@@ -338,7 +338,7 @@ func (d *decoder) intoStruct(p *plan, v reflect.Value) error {
 		if f == nil && d.lenient {
 			f = p.namedInAnyCase(name)
 		}
-		if f == nil {
+		if f == nil || (f.newer && d.lenient) {
 			d.finish(token)
 			if err := d.fault(func() error { return d.unknown(p, name) }); err != nil {
 				return err

@@ -50,7 +50,7 @@ func (d *decoder) flatMembers(fields []field, members []flatMember) []flatMember
 		for i < len(fields) && (seen&(1<<i) != 0 || !bytes.HasPrefix(rest, fields[i].label)) {
 			i++
 		}
-		if i == len(fields) {
+		if i == len(fields) || fields[i].newer {
 			return nil
 		}
 		seen |= 1 << i

@@ -16,6 +16,7 @@ type flight struct {
 	batching.Submission
 	validFrom, expiry wire.Time
 	decider           wire.ChainID
+	amounts           wire.OpenAmounts
 	arrived           time.Time
 	legs              []leg
 	claims            []admission.Claim
@@ -80,7 +81,7 @@ func (w watcher) tell(f *flight, u *update.Update) {
 func (f *flight) describe(h *wire.Header, params wire.Params, arrived time.Time) {
 	f.Handle, f.arrived = f, arrived
 	f.validFrom, f.expiry = h.ValidFrom(params), h.Expiry
-	f.decider = h.Decider
+	f.decider, f.amounts = h.Decider, h.Amounts
 	f.legs, f.claims = f.inline.leg[:], f.inline.claim[:0]
 	if len(h.Legs) > 1 {
 		f.legs, f.claims = make([]leg, len(h.Legs)), make([]admission.Claim, 0, len(h.Legs))
@@ -103,7 +104,7 @@ func (f *flight) bundle() bool { return len(f.legs) > 1 }
 func (f *flight) merelyAsked() bool { return f.passive && f.stage < update.Saved }
 
 func (f *flight) subject() proof.Subject {
-	s := proof.Subject{ID: f.ID, Decider: f.decider, From: f.validFrom, Expiry: f.expiry}
+	s := proof.Subject{ID: f.ID, Decider: f.decider, Amounts: f.amounts, From: f.validFrom, Expiry: f.expiry}
 	for i := range f.legs {
 		s.Chains = append(s.Chains, f.legs[i].chain)
 	}

@@ -1,0 +1,70 @@
+package bank
+
+import (
+	"encoding/hex"
+	"strconv"
+
+	"harborline.example/harborline/app"
+)
+
+// Message is what a bundle's header must list for a payment between chains.
+func Message(from, to app.ChainID, payment Payment) app.Message {
+	return app.Message{From: from, To: to, Data: note{To: payment.To, Amount: payment.Amount}.encode(new(noteText))}
+}
+
+// OpenMessage is Message for a payment of the open amount with this name.
+func OpenMessage(from, to app.ChainID, payee app.Account, name string) app.Message {
+	return app.Message{From: from, To: to, Data: note{To: payee, Open: name}.encode(new(noteText))}
+}
+
+// note is the message of a payment. It has either an amount, or the name of an open one.
+type note struct {
+	To     app.Account `json:"to"`
+	Amount uint64      `json:"amount"`
+	Open   string      `json:"open"`
+}
+
+// noteText holds the longest note in JSON.
+type noteText [120]byte
+
+func (n note) encode(room *noteText) []byte {
+	text := hex.AppendEncode(append(room[:0], `{"to":"`...), n.To[:])
+	if n.Open != "" { // a name has nothing to escape
+		return append(append(append(text, `","open":"`...), n.Open...), `"}`...)
+	}
+	return append(strconv.AppendUint(append(text, `","amount":`...), n.Amount, 10), '}')
+}
+
+func (n note) amount(ctx *app.Context) (app.Amount, error) {
+	switch {
+	case n.Open == "":
+		return app.Fixed(n.Amount), nil
+	case n.Amount != 0:
+		return app.Amount{}, app.ErrBadArguments.Withf("a payment has an amount or an open one, and not both")
+	}
+	return ctx.Amount(n.Open)
+}
+
+// ReceivePayment takes the next payment that a chain with a bank has locked for this one. It is for an application
+// that keeps books of its own, and credits nobody. Refuse an amount whose Max is over MaxClaim before you add it to a
+// counter that others use.
+func ReceivePayment(ctx *app.Context, from app.ChainID) (payee app.Account, _ app.Amount, _ error) {
+	var n note
+	if err := ctx.ReceiveJSON(from, &n); err != nil {
+		return payee, app.Amount{}, err
+	}
+	amount, err := n.amount(ctx)
+	return n.To, amount, err
+}
+
+// SendPayment has a chain with a bank issue an amount. Like ReceivePayment it changes no counter. A message cannot name
+// a scaled amount, so for one of those it needs the value.
+func SendPayment(ctx *app.Context, to app.ChainID, payee app.Account, amount app.Amount) (err error) {
+	n := note{To: payee, Open: amount.Name()}
+	if n.Open == "" {
+		if n.Amount, err = amount.Value(); err != nil {
+			return err
+		}
+	}
+	return ctx.Send(to, n.encode(new(noteText)))
+}
