@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/rand"
 	"encoding/json"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -33,12 +34,21 @@ type Message struct {
 	Data     []byte
 }
 
+// Amount is an open amount: one whose bounds are signed, and whose value one leg sets as it runs. Arguments and messages
+// refer to it by its name, of up to 32 lower-case letters, digits and underscores.
+type Amount struct {
+	Name     string
+	Setter   string // the chain of the leg that sets it
+	Min, Max uint64
+}
+
 // Draft describes a transaction (one leg) or a bundle (several, on distinct chains).
 type Draft struct {
 	Legs     []Leg
 	Messages []Message
-	// Decider names the chain whose leg runs last and holds no key. If empty, it is the bundle's first chain
-	// that the registry marks as contended.
+	Amounts  []Amount // up to four
+	// Decider names the chain whose leg runs last and holds no key. If it is empty, Prepare finds one that works, and
+	// Build picks among the chains that the registry marks as contended.
 	Decider string
 	// Expiry is the last time at which it may be ordered. If zero, it is DefaultLifetime from now.
 	Expiry time.Time
@@ -107,7 +117,11 @@ func (s *Submission) fill(d Draft, keys []*Key) (err error) {
 		to, _ := s.network.ChainNamed(m.To)
 		h.Messages = append(h.Messages, wire.LegMessage{From: from, To: to, Data: m.Data})
 	}
-	h.Decider, err = pickDecider(s.network, d.Decider, h.Legs)
+	for _, a := range d.Amounts {
+		setter, _ := s.network.ChainNamed(a.Setter) // likewise
+		h.Amounts = append(h.Amounts, wire.OpenAmount{Name: a.Name, Setter: setter, Min: a.Min, Max: a.Max})
+	}
+	h.Decider, err = pickDecider(s.network, d.Decider, h)
 	return err
 }
 
@@ -151,17 +165,38 @@ func chainNamed(n *Network, name string) (ChainID, error) {
 	return id, nil
 }
 
-func pickDecider(n *Network, name string, legs []wire.LegRef) (ChainID, error) {
+// pickDecider defaults to the contended chain that seems to need it most: one that would hold no key for the others,
+// then one that sets an amount, and then the first.
+func pickDecider(n *Network, name string, h *wire.Header) (decider ChainID, _ error) {
 	switch {
 	case name == NoDecider:
 		return 0, nil
 	case name != "":
 		return chainNamed(n, name)
 	}
-	for _, leg := range legs {
-		if len(legs) > 1 && n.Chain(leg.Chain).Contended {
-			return leg.Chain, nil
+	most := -1
+	for _, leg := range h.Legs {
+		if len(h.Legs) == 1 || !n.Chain(leg.Chain).Contended {
+			continue
+		}
+		need := 0
+		if !grantsHolds(n, leg.Chain, h) {
+			need += 2
+		}
+		if slices.ContainsFunc(h.Amounts, func(a wire.OpenAmount) bool { return a.Setter == leg.Chain }) {
+			need++
+		}
+		if need > most {
+			decider, most = leg.Chain, need
 		}
 	}
-	return 0, nil
+	return decider, nil
+}
+
+// grantsHolds reports whether the registry lets a chain hold any key for a bundle.
+func grantsHolds(n *Network, chain ChainID, h *wire.Header) bool {
+	entry := n.Chain(chain)
+	return !entry.Contended || !slices.ContainsFunc(h.Legs, func(leg wire.LegRef) bool {
+		return leg.Chain != chain && !slices.Contains(entry.HoldsFor, leg.Chain)
+	})
 }

@@ -48,6 +48,7 @@ const (
 const (
 	CodeOutdated   Code = "outdated"    // the network has switched to rules that are newer than this library
 	CodeExpired    Code = "expired"     // it is proven that it did not commit, and no longer can
+	CodeWouldAbort Code = "would_abort" // a leg fails in Prepare's dry run
 	CodePending    Code = "pending"     // the id has a place, but no outcome yet
 	CodeBufferFull Code = "buffer_full" // too much is pending in this client
 	CodeTimeout    Code = "timeout"

@@ -150,5 +150,8 @@ func (s *Submission) Draft() Draft {
 	for _, m := range h.Messages {
 		d.Messages = append(d.Messages, Message{From: name(m.From), To: name(m.To), Data: m.Data})
 	}
+	for _, a := range h.Amounts {
+		d.Amounts = append(d.Amounts, Amount{Name: a.Name, Setter: name(a.Setter), Min: a.Min, Max: a.Max})
+	}
 	return d
 }

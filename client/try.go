@@ -35,11 +35,14 @@ func readAll[T any](ctx context.Context, c *Client, slot Slot, queries []Query) 
 }
 
 // DryRun is what each leg of a submission does when it runs alone on the final state of one slot, by the signed
-// word of its chain's executors. It says nothing of signatures, expiry, holds, lag, or what is ordered meanwhile.
+// word of its chain's executors. It says nothing of signatures, expiry, waits, lag, or what is ordered meanwhile.
+//
+// A leg that would need a hold which its chain does not grant fails with the code no_hold.
 type DryRun struct {
 	Slot     Slot
 	Legs     []app.Tried // in the submission's order
 	Messages []Message   // with which the legs were tried
+	Decider  string      // likewise, or NoDecider
 }
 
 // Failure is the position of the leg that would abort the submission, or -1. A leg that only missed a message is
@@ -55,33 +58,70 @@ func (d *DryRun) Failure() int {
 // Try runs a submission's legs with no effect. It need not be signed. A leg's arguments and messages must fit in
 // a query, which takes about 3 KB of them; otherwise the error has CodeTooLarge.
 func (c *Client) Try(ctx context.Context, s *Submission) (*DryRun, error) {
-	var listed []app.TrialMessage
-	for _, m := range s.body.Header.Messages {
-		listed = append(listed, app.TrialMessage(m))
-	}
-	return c.try(ctx, s, 0, listed, false)
+	return c.dryRun(ctx, s, false)
 }
 
 // Discover is Try for a submission whose messages are not known yet. It hands what each leg sends to the others
 // until nothing changes. Build the submission again with the result's Messages.
 func (c *Client) Discover(ctx context.Context, s *Submission) (*DryRun, error) {
+	return c.dryRun(ctx, s, true)
+}
+
+// dryRun hands on the values of open amounts, and with discover the messages, until they have settled.
+func (c *Client) dryRun(ctx context.Context, s *Submission, discover bool) (*DryRun, error) {
 	var known []app.TrialMessage
-	var slot Slot
-	for range wire.MaxMessages + 1 { // each round but the last settles a message
-		run, err := c.try(ctx, s, slot, known, true)
+	for _, m := range s.body.Header.Messages {
+		if !discover {
+			known = append(known, app.TrialMessage(m))
+		}
+	}
+	amounts, slot := s.amountsIn(nil), Slot(0)
+	for range wire.MaxMessages + wire.MaxAmounts + 1 { // each round but the last settles one
+		run, err := c.try(ctx, s, slot, app.Trial{Messages: known, Amounts: amounts, Discover: discover})
 		if err != nil {
 			return nil, err
 		}
-		sent, err := s.sentIn(run)
-		if err != nil {
-			return nil, err
+		sent, set := known, s.amountsIn(run.Legs)
+		if discover {
+			if sent, err = s.sentIn(run); err != nil {
+				return nil, err
+			}
 		}
-		if slices.EqualFunc(sent, known, sameMessage) {
+		if slices.EqualFunc(sent, known, sameMessage) && slices.Equal(set, amounts) {
+			s.denyHolds(run)
 			return run, nil
 		}
-		known, slot = sent, run.Slot
+		known, amounts, slot = sent, set, run.Slot
 	}
-	return nil, refused(CodeMalformed, "the legs' messages keep changing one another, so they must be listed")
+	return nil, refused(CodeMalformed, "the legs' messages or amounts keep changing one another")
+}
+
+// amountsIn lists the open amounts, with the values that their setters have given them so far.
+func (s *Submission) amountsIn(legs []app.Tried) (amounts []app.TrialAmount) {
+	h := &s.body.Header
+	for _, a := range h.Amounts {
+		amount := app.TrialAmount{Name: a.Name, Setter: a.Setter, Min: a.Min, Max: a.Max}
+		if legs != nil {
+			set := legs[h.LegOn(a.Setter)].Set
+			if at := slices.IndexFunc(set, func(v app.AmountValue) bool { return v.Name == a.Name }); at >= 0 {
+				amount.Value = set[at].Value
+			}
+		}
+		amounts = append(amounts, amount)
+	}
+	return amounts
+}
+
+// denyHolds fails the legs that their chains would refuse a hold.
+func (s *Submission) denyHolds(run *DryRun) {
+	h := &s.body.Header
+	for i, ref := range h.Legs {
+		if leg := &run.Legs[i]; leg.Code == "" && len(leg.Holds) > 0 && len(h.Legs) > 1 && ref.Chain != h.Decider &&
+			!grantsHolds(s.network, ref.Chain, h) {
+			leg.Code = NoHold.String()
+			leg.Detail = "it uses more than counters, which on this contended chain only the deciding leg may"
+		}
+	}
 }
 
 func sameMessage(a, b app.TrialMessage) bool {
@@ -110,16 +150,18 @@ func (s *Submission) sentIn(run *DryRun) (sent []app.TrialMessage, _ error) {
 	return sent, nil
 }
 
-func (c *Client) try(
-	ctx context.Context, s *Submission, slot Slot, messages []app.TrialMessage, discover bool,
-) (run *DryRun, err error) {
+// try runs each leg once, with its part of what the whole bundle is supposed to have.
+func (c *Client) try(ctx context.Context, s *Submission, slot Slot, whole app.Trial) (run *DryRun, err error) {
 	name := func(id ChainID) string { return s.network.Chain(id).Name }
 	queries := make([]Query, len(s.body.Legs))
 	for i, leg := range s.body.Legs {
 		chain := s.body.Header.Legs[i].Chain
-		trial := app.Trial{Signer: leg.Signer, Call: leg.Method, Args: leg.Args, Discover: discover}
-		for _, m := range messages {
-			if m.To == chain || (m.From == chain && !discover) {
+		trial := app.Trial{
+			Signer: leg.Signer, Call: leg.Method, Args: leg.Args, Discover: whole.Discover, Amounts: whole.Amounts,
+			Decides: len(whole.Amounts) > 0 && chain == s.body.Header.Decider,
+		}
+		for _, m := range whole.Messages {
+			if m.To == chain || (m.From == chain && !whole.Discover) {
 				trial.Messages = append(trial.Messages, m)
 			}
 		}
@@ -130,11 +172,11 @@ func (c *Client) try(
 		}
 		queries[i] = Query{Chain: name(chain), Name: app.TryQuery, Args: args}
 	}
-	run = new(DryRun)
+	run = &DryRun{Decider: s.Draft().Decider}
 	if run.Legs, run.Slot, err = readAll[app.Tried](ctx, c, slot, queries); err != nil {
 		return nil, err
 	}
-	for _, m := range messages {
+	for _, m := range whole.Messages {
 		run.Messages = append(run.Messages, Message{From: name(m.From), To: name(m.To), Data: m.Data})
 	}
 	return run, nil

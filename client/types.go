@@ -60,6 +60,7 @@ const (
 const (
 	MaxSubmissionBytes = wire.MaxSubmissionBytes
 	MaxLegs            = wire.MaxLegs
+	MaxAmounts         = wire.MaxAmounts
 )
 
 // GenerateKey returns a random key.

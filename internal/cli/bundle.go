@@ -68,7 +68,8 @@ FILE is TOML or JSON, or - for standard input:
   call = "receive"
   args = { receive = [{ chain = "payments", amount = 50 }] }
 
-Unless the file lists the messages between its legs, a dry run finds them. If a leg fails in it, nothing is sent.`,
+A dry run finds the messages between the legs and a deciding leg that works, unless the file gives them.
+If a leg fails in it, nothing is sent.`,
 		Example: "  harborline bundle deposit.toml\n  harborline bundle swap.toml --from alice --out swap.json",
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
@@ -82,7 +83,7 @@ Unless the file lists the messages between its legs, a dry run finds them. If a 
 		}
 		return b.run(in, file)
 	})
-	cmd.Flags().BoolVar(&b.force, "force", false, "go on even if a leg fails while the messages are being found")
+	cmd.Flags().BoolVar(&b.force, "force", false, "go on even if a leg fails in the dry run")
 	return b.addFlags(cmd)
 }
 
@@ -99,19 +100,23 @@ func (b *building) run(in *Invocation, file *bundleFile) error {
 	if err != nil {
 		return err
 	}
-	if len(file.Legs) > 1 && file.Messages == nil {
-		run, err := in.client.Discover(in.ctx, s)
-		if client.CodeOf(err) == client.CodeTooLarge {
+	if len(file.Legs) == 1 && b.dryRun {
+		return in.dryRun(s)
+	}
+	if len(file.Legs) > 1 && (!b.force || b.dryRun || file.Messages == nil) {
+		mayFail := b.force || (b.out != "" && file.Messages != nil) // an offer may be for a state that is yet to come
+		switch _, run, err := in.client.Prepare(in.ctx, draft); {
+		case run != nil && (b.dryRun || (run.Failure() >= 0 && !mayFail)):
+			return in.printDryRun(s, run)
+		case run != nil:
+			draft.Messages, draft.Decider = run.Messages, run.Decider
+		case client.CodeOf(err) != client.CodeTooLarge:
+			return err
+		case file.Messages == nil:
 			return fmt.Errorf("%w\nList the messages in the file, or write messages = [] if there are none", err)
-		} else if err != nil {
+		case b.dryRun:
 			return err
 		}
-		if b.dryRun || (run.Failure() >= 0 && !b.force) {
-			return in.printDryRun(s, run)
-		}
-		draft.Messages = run.Messages
-	} else if b.dryRun {
-		return in.dryRun(s)
 	}
 	return b.finish(in, draft, s.Unsigned(), file.Signer)
 }

@@ -14,9 +14,10 @@ import (
 
 // bundleFile is a submission as people write it.
 type bundleFile struct {
-	Signer  string    `json:"signer" toml:"signer"`
-	Decider string    `json:"decider" toml:"decider"`
-	Legs    []fileLeg `json:"legs" toml:"legs"`
+	Signer  string       `json:"signer" toml:"signer"`
+	Decider string       `json:"decider" toml:"decider"`
+	Legs    []fileLeg    `json:"legs" toml:"legs"`
+	Amounts []fileAmount `json:"amounts" toml:"amounts"`
 	// Messages are found by a dry run if the key is missing.
 	Messages *[]fileMessage `json:"messages" toml:"messages"`
 }
@@ -27,6 +28,13 @@ type fileLeg struct {
 	Args   any    `json:"args" toml:"args"`
 	Signer string `json:"signer" toml:"signer"`
 	Memo   string `json:"memo" toml:"memo"`
+}
+
+type fileAmount struct {
+	Name   string `json:"name" toml:"name"`
+	Setter string `json:"setter" toml:"setter"`
+	Min    uint64 `json:"min" toml:"min"`
+	Max    uint64 `json:"max" toml:"max"`
 }
 
 type fileMessage struct {
@@ -84,9 +92,13 @@ func (in *Invocation) draft(file *bundleFile) (d client.Draft, err error) {
 			return d, err
 		}
 	}
+	for _, a := range file.Amounts {
+		d.Amounts = append(d.Amounts, client.Amount(a))
+	}
 	if file.Messages == nil {
 		return d, nil
 	}
+	d.Messages = []client.Message{}
 	for i, m := range *file.Messages {
 		data, err := hex.DecodeString(m.Hex)
 		if err != nil || (m.Hex != "" && m.Text != "") {

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"harborline.example/harborline/client"
@@ -27,7 +26,7 @@ type dryRunView struct {
 	Reason    *reasonView   `json:"reason,omitempty"`
 	Legs      []triedView   `json:"legs"`
 	Messages  []fileMessage `json:"messages,omitempty"`
-	Warnings  []string      `json:"warnings,omitempty"`
+	Decider   string        `json:"decider,omitempty"`
 	Limits    string        `json:"limits"`
 }
 
@@ -41,21 +40,22 @@ func (in *Invocation) dryRun(s *client.Submission) error {
 
 func (in *Invocation) viewDryRun(draft client.Draft, run *client.DryRun) dryRunView {
 	v := dryRunView{DryRun: true, Slot: run.Slot, Messages: viewMessages(run.Messages), Limits: dryRunLimits}
+	if run.Decider != client.NoDecider {
+		v.Decider = run.Decider
+	}
 	for i, tried := range run.Legs {
 		chain := draft.Legs[i].Chain
 		leg := triedView{effectView: viewEffect(chain, tried.Result, nil), Fuel: tried.Fuel}
 		for _, event := range tried.Events {
 			leg.Events = append(leg.Events, eventView(event))
 		}
-		if tried.Code != "" {
+		if tried.Code == client.NoHold.String() {
+			leg.Reason = viewReason(chain, client.Reason{Cause: client.NoHold, Detail: tried.Detail})
+		} else if tried.Code != "" {
 			leg.Reason = viewReason(chain, client.Reason{Cause: client.Failed, Name: tried.Code, Detail: tried.Detail})
 		}
-		if len(draft.Legs) > 1 && chain != draft.Decider {
+		if len(draft.Legs) > 1 && chain != run.Decider {
 			leg.Holds = tried.Holds
-		}
-		if len(leg.Holds) > 0 && !in.holdsFor(chain, draft.Legs) {
-			v.Warnings = append(v.Warnings, fmt.Sprintf("The leg on %s needs holds that this contended chain does not "+
-				"grant to these chains. Expect no_hold, unless it is made the decider.", chain))
 		}
 		v.Legs = append(v.Legs, leg)
 	}
@@ -64,16 +64,6 @@ func (in *Invocation) viewDryRun(draft client.Draft, run *client.DryRun) dryRunV
 	}
 	v.Succeeded = v.Reason == nil
 	return v
-}
-
-// holdsFor reports whether the registry lets a chain hold keys for a bundle with these legs.
-func (in *Invocation) holdsFor(chain string, legs []client.Leg) bool {
-	id, _ := in.chainID(chain)
-	entry := in.client.Network().Chain(id)
-	return !entry.Contended || !slices.ContainsFunc(legs, func(leg client.Leg) bool {
-		other, _ := in.chainID(leg.Chain)
-		return other != id && !slices.Contains(entry.HoldsFor, other)
-	})
 }
 
 func (in *Invocation) printDryRun(s *client.Submission, run *client.DryRun) error {
@@ -92,7 +82,10 @@ func (in *Invocation) printDryRun(s *client.Submission, run *client.DryRun) erro
 			}
 		}
 		in.writeMessages(w, v.Messages)
-		fmt.Fprintln(w, strings.Join(append(v.Warnings, strings.Replace(v.Limits, " and the", "\nand the", 1)), "\n"))
+		if v.Decider != "" {
+			fmt.Fprintf(w, "the leg on %s decides\n", v.Decider)
+		}
+		fmt.Fprintln(w, strings.Replace(v.Limits, " and the", "\nand the", 1))
 	})
 	if err == nil && !v.Succeeded {
 		return exitWith(exitAborted)

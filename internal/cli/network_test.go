@@ -94,8 +94,8 @@ func failingSteps(u *user) {
 	u.run(exitAborted, "bundle silent.toml --dry-run", "message_mismatch")
 
 	u.write("held.toml", "decider = \"-\"\n"+string(firstBundle))
-	u.run(0, "bundle held.toml --dry-run", "Expect no_hold")
-	u.run(exitAborted, "bundle held.toml", "no_hold")
+	u.run(exitAborted, "bundle held.toml", "Nothing was sent", "no_hold")
+	u.run(exitAborted, "bundle held.toml --force", "no_hold")
 	u.requireBalance("payments", "alice", localBalance-500)
 }
 

@@ -26,6 +26,7 @@ type submissionView struct {
 	ID        client.ID          `json:"id"`
 	Legs      []legView          `json:"legs"`
 	Messages  []fileMessage      `json:"messages,omitempty"`
+	Amounts   []fileAmount       `json:"amounts,omitempty"`
 	Decider   string             `json:"decider,omitempty"`
 	ValidFrom time.Time          `json:"valid_from"`
 	Expiry    time.Time          `json:"expiry"`
@@ -40,6 +41,9 @@ func (in *Invocation) viewSubmission(s *client.Submission) submissionView {
 	}
 	if d.NotBefore.After(v.ValidFrom) {
 		v.ValidFrom = d.NotBefore.UTC()
+	}
+	for _, a := range d.Amounts {
+		v.Amounts = append(v.Amounts, fileAmount(a))
 	}
 	if d.Decider != client.NoDecider {
 		v.Decider = d.Decider
@@ -69,6 +73,9 @@ func (in *Invocation) writeSubmission(w io.Writer, v submissionView) {
 		}
 	}
 	in.writeMessages(w, v.Messages)
+	for _, a := range v.Amounts {
+		fmt.Fprintf(w, "open amount %s: from %d to %d, set by %s\n", a.Name, a.Min, a.Max, a.Setter)
+	}
 	if time.Now().Before(v.ValidFrom) {
 		fmt.Fprintf(w, "can be sent from %s\n", v.ValidFrom.Format(time.RFC3339))
 	}

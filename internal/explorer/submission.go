@@ -37,6 +37,7 @@ type submission struct {
 	Deadline wire.Slot   `json:"deadline_slot,omitzero"`
 	Legs     []leg       `json:"legs,omitempty"`
 	Messages []message   `json:"messages,omitempty"`
+	Amounts  []amount    `json:"amounts,omitempty"`
 	Timing   []stageTime `json:"timing,omitempty"` // if this gateway lately followed it
 	trace
 }
@@ -68,6 +69,15 @@ type message struct {
 	From string `json:"from"`
 	To   string `json:"to"`
 	Data string `json:"data"`
+}
+
+// amount is an open amount. Its numbers are strings, since they may be past what JavaScript's hold.
+type amount struct {
+	Name   string  `json:"name"`
+	Setter string  `json:"setter"`
+	Min    uint64  `json:"min,string"`
+	Max    uint64  `json:"max,string"`
+	Value  *uint64 `json:"value,string"` // nil without the setter's yes
 }
 
 type stageTime struct {
@@ -140,6 +150,9 @@ func (e *explorer) describe(shown *submission, found *sections.Found, progress m
 	}
 	for _, m := range header.Messages {
 		shown.Messages = append(shown.Messages, message{e.chainName(m.From), e.chainName(m.To), excerpt(m.Data)})
+	}
+	for _, a := range header.Amounts {
+		shown.Amounts = append(shown.Amounts, amount{Name: a.Name, Setter: e.chainName(a.Setter), Min: a.Min, Max: a.Max})
 	}
 	if len(header.Legs) > 1 {
 		shown.Deadline = wire.Slot(shown.Place.GetSlot()) + e.network.Params.Deadline

@@ -60,9 +60,24 @@ func (s *submission) noteVerdicts(proven *wire.ProvenSlice, found *sections.Foun
 		for _, v := range report.Verdicts {
 			if at >= 0 && s.Legs[at].Verdict == nil && v.ID == found.ID && v.Place == place &&
 				slices.Equal(v.Chains, chains) {
-				reason := &pb.Reason{Cause: v.Reason.Cause.String(), Code: v.Reason.Name, Detail: v.Reason.Detail}
-				s.Legs[at].Verdict = &verdict{report.Slot, proven.Header.Slot, reason}
+				reason := found.Header.Amounts.Judge(report.Chain, &v)
+				s.Legs[at].Verdict = &verdict{report.Slot, proven.Header.Slot, &pb.Reason{
+					Cause: reason.Cause.String(), Code: reason.Name, Detail: reason.Detail,
+				}}
+				if reason.Cause == wire.Committed {
+					s.noteValues(found.Header.Amounts, report.Chain, v.Values)
+				}
 			}
+		}
+	}
+}
+
+func (s *submission) noteValues(amounts wire.OpenAmounts, setter wire.ChainID, values []uint64) {
+	all := make([]uint64, len(amounts))
+	amounts.Place(all, setter, values)
+	for i, a := range amounts {
+		if a.Setter == setter {
+			s.Amounts[i].Value = &all[i]
 		}
 	}
 }

@@ -20,7 +20,7 @@ export function submissionPage(id, data) {
     const silent = data.silent ? ` These did not answer: ${data.silent.join(", ")}.` : "";
     return h("div.stack", heading("Submission", id), empty(`No chain has ordered this id.${silent}`));
   }
-  const { legs, place, reason, messages, timing } = data;
+  const { legs, place, reason, messages, amounts, timing } = data;
   const committed = reason?.cause === "committed";
   const status = reason
     ? tag(committed ? "good" : "bad", committed ? "committed" : "aborted")
@@ -29,6 +29,12 @@ export function submissionPage(id, data) {
     h("b", from),
     h("b", to),
     data ? json(data) : h("span.dim", "not text"),
+  ]);
+  const amountRows = amounts?.map(({ name, setter, min, max, value }) => [
+    h("code", name),
+    h("b", setter),
+    `${exact(min)} to ${exact(max)}`,
+    value === null ? h("span.dim", "not set") : exact(value),
   ]);
   return h(
     "div.stack",
@@ -49,9 +55,12 @@ export function submissionPage(id, data) {
       "div.legs",
       legs.map((leg) => legPanel(leg, committed)),
     ),
+    amounts && panel("Open amounts", false, table(["Name", "Set by", "Signed bounds", "Value"], amountRows)),
     messages && panel("Messages between legs", false, table(["From", "To", "Data"], messageRows)),
   );
 }
+
+const exact = (digits) => BigInt(digits).toLocaleString("en-US");
 
 const heading = (title, id) => h("div.heading", h("h1", title), h("p.mono", id));
 
