@@ -69,7 +69,7 @@ func (f *forger) deliver(p *wire.ProvenSlice) {
 			f.tell(wire.NodeID{Role: wire.RoleGateway, Index: batch.Header.Lane.Gateway}, e.Header.ID())
 			f.plan(wire.Verdict{
 				ID: e.Header.ID(), Place: wire.Place{Slot: slot, Batch: batch.Index}, Chains: e.Header.Chains(),
-			})
+			}, e.Header.Amounts)
 		}
 	}
 	if !f.calm() && f.Chance(0.01) {
@@ -91,9 +91,17 @@ func (f *forger) deliver(p *wire.ProvenSlice) {
 }
 
 // plan takes a true yes, and plans up to three verdicts in its place, each for now or for around the deadline.
-func (f *forger) plan(yes wire.Verdict) {
+func (f *forger) plan(yes wire.Verdict, amounts wire.OpenAmounts) {
 	for range pick(f.run, 0, 1, 1, 2, 3) {
 		v := plannedVerdict{yes, yes.Place.Slot}
+		for _, a := range amounts {
+			if a.Setter == f.forged {
+				v.Values = []uint64{a.Min + f.Rand.Uint64N(a.Max-a.Min+1)}
+			}
+			if f.lie("forger gives false values", 0.4) {
+				v.Values = pick(f.run, nil, []uint64{a.Max + 1}, []uint64{a.Min - 1}, []uint64{a.Max, a.Max})
+			}
+		}
 		if f.lie("forger is late", 0.3) {
 			v.from += f.Network.Params.Deadline - wire.Slot(f.Rand.IntN(5))
 		}

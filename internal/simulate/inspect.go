@@ -230,6 +230,21 @@ func (in *inspection) judge(s *submission) {
 	if committed(outcomes[0]) && s.Header.Decider != 0 {
 		in.saw("outcome/committed by a deciding leg")
 	}
+	if committed(outcomes[0]) && len(s.Header.Amounts) > 0 {
+		in.saw("outcome/committed with an open amount")
+		in.noteValue(s, outcomes[0].Outcome.Place)
+	}
+}
+
+// noteValue gives the serial run the value that the log has for a committed bundle. Every honest chain must have moved
+// just that much, whoever set it.
+func (in *inspection) noteValue(s *submission, place wire.Place) {
+	amount := s.Header.Amounts[0]
+	s.plan.Values = in.log.values[ballot{s.id, place, amount.Setter}]
+	sound := len(s.plan.Values) == 1 && amount.Min <= s.plan.Values[0] && s.plan.Values[0] <= amount.Max
+	if in.holds(logRules, sound, "submission %d committed with %v for %+v", s.plan.Number, s.plan.Values, amount); !sound {
+		s.plan.Values = nil
+	}
 }
 
 func (in *inspection) row(rec *record.Record, s *submission) record.Submission {
@@ -269,8 +284,9 @@ func (in *inspection) row(rec *record.Record, s *submission) record.Submission {
 
 // mayFail reports whether an outcome is a failure that any submission may meet.
 func (in *inspection) mayFail(o wire.Outcome) bool {
-	return o.Reason.Cause == wire.Failed &&
-		(o.Culprit == in.forged || o.Reason.Name == app.ErrInsufficient.Code || o.Reason.Name == app.ErrOverflow.Code)
+	return o.Reason.Cause == wire.Failed && (o.Culprit == in.forged || slices.Contains([]string{
+		app.ErrInsufficient.Code, app.ErrOverflow.Code, app.ErrOutOfBounds.Code, app.ErrUnknownAmount.Code,
+	}, o.Reason.Name))
 }
 
 func outcomeRows(rec *record.Record, outcomes []gateway.ChainOutcome) (rows []record.Outcome) {

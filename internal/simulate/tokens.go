@@ -19,6 +19,7 @@ const (
 	brim, calls uint8 = purses, purses + 1
 
 	callDo, queryState = "do", "state"
+	openAmount         = "part"
 )
 
 type op string
@@ -32,6 +33,7 @@ const (
 	opStamp   op = "stamp"
 	opSend    op = "send"
 	opReceive op = "receive"
+	opSet     op = "set" // the open amount, to part of a purse
 	opRefuse  op = "refuse"
 	opPanic   op = "panic"
 	opHang    op = "hang"
@@ -43,6 +45,7 @@ type step struct {
 	Key    uint8       `json:",omitempty"`
 	Amount uint64      `json:",omitempty"`
 	Chain  app.ChainID `json:",omitempty"`
+	Open   bool        `json:",omitempty"` // it adds or takes the open amount
 }
 
 // state is all that a chain holds.
@@ -120,11 +123,20 @@ func migrateTokens(a *app.Application) {
 }
 
 func (s step) take(ctx *app.Context, version uint32, seen *[]uint64) (err error) {
+	amount := app.Fixed(s.Amount)
+	if s.Open {
+		if amount, err = ctx.Amount(openAmount); err != nil {
+			return err
+		}
+		ctx.Emit("moved", amount)
+	}
 	switch s.Op {
 	case opAdd:
-		err = counters.Add(ctx, s.Key, s.Amount)
+		err = counters.AddAmount(ctx, s.Key, amount)
 	case opTake:
-		err = counters.Take(ctx, s.Key, s.Amount)
+		err = counters.TakeAmount(ctx, s.Key, amount)
+	case opSet:
+		_, err = ctx.SetAmount(openAmount, counters.Get(ctx, s.Key)%s.Amount)
 	case opCount:
 		*seen = append(*seen, counters.Get(ctx, s.Key))
 	case opPeek, opStir:

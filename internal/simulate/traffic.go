@@ -36,6 +36,7 @@ type source struct {
 	*run
 	users       []*sig.Key
 	stamped     float64 // the share of calls that read the time in any case
+	open        float64 // the share of bundles whose payments are of an open amount
 	submissions []*submission
 	byID        map[wire.ID]*submission
 }
@@ -43,7 +44,7 @@ type source struct {
 var stateQuestion = wire.Question{Query: queryState}
 
 func newSource(r *run) *source {
-	s := &source{run: r, byID: map[wire.ID]*submission{}, stamped: pick(r, 0, 0, 0, 0.7)}
+	s := &source{run: r, byID: map[wire.ID]*submission{}, stamped: pick(r, 0, 0, 0, 0.7), open: pick(r, 0, 0.2, 0.6)}
 	for user := range pick(r, 2, 5, 12) {
 		s.users = append(s.users, sig.NewKey(sig.Seed{byte(user)}))
 	}
@@ -103,15 +104,21 @@ func (s *source) draw(bundle bool) *submission {
 		}
 	}
 	steps := make([][]step, len(chains))
+	open := bundle && !s.registry.Rules().Legacy() && s.Chance(s.open)
+	if open {
+		setter, most := s.Rand.IntN(len(chains)), 2+s.Rand.Uint64N(firstSum/3)
+		plan.Amounts = wire.OpenAmounts{{Name: openAmount, Setter: chains[setter], Min: s.Rand.Uint64N(2), Max: most}}
+		steps[setter] = []step{{Op: opSet, Key: s.key(purses), Amount: most + 2}}
+	}
 	for i, chain := range chains {
 		amount := 1 + s.Rand.Uint64N(firstSum/2)
-		steps[0] = append(steps[0], step{Op: opTake, Key: s.key(purses), Amount: amount})
+		steps[0] = append(steps[0], step{Op: opTake, Key: s.key(purses), Amount: amount, Open: open})
 		if i > 0 {
 			steps[0] = append(steps[0], step{Op: opSend, Chain: chain, Amount: amount})
 			steps[i] = append(steps[i], step{Op: opReceive, Chain: chains[0]})
 			plan.Messages = append(plan.Messages, wire.LegMessage{From: chains[0], To: chain, Data: remittance(amount)})
 		}
-		steps[i] = append(steps[i], step{Op: opAdd, Key: s.key(purses), Amount: amount})
+		steps[i] = append(steps[i], step{Op: opAdd, Key: s.key(purses), Amount: amount, Open: open})
 		for !s.drops.uncontended && s.Chance(0.4) {
 			steps[i] = append(steps[i], s.drawStep())
 		}
@@ -162,6 +169,7 @@ func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step,
 	plan.Number = uint64(len(s.submissions))
 	body := &wire.Submission{Header: wire.Header{
 		Network: s.Network.ID, Expiry: wire.TimeOf(s.Now().Add(life)), Decider: plan.Decider, Messages: plan.Messages,
+		Amounts: plan.Amounts,
 	}}
 	if s.Chance(0.2) || (!s.registry.Rules().Legacy() && s.Chance(0.7)) { // or else it is valid for the whole lifetime
 		body.Header.NotBefore = wire.TimeOf(s.Now().Add(-pick(s.run, 0, 2*time.Second)))

@@ -27,12 +27,21 @@ type finalLog struct {
 	undecided map[wire.Slot][]sig.Hash         // the proposed blocks past state
 	shards    map[sig.Hash][]wire.IndexedShard // that storage nodes were sent, by their section's root
 	twins     map[wire.ChainID]*twin
+	values    map[ballot][]uint64 // in the first verdict that counts
+}
+
+// ballot is one chain's say on one copy of a bundle.
+type ballot struct {
+	id    wire.ID
+	place wire.Place
+	chain wire.ChainID
 }
 
 func newFinalLog(r *run) *finalLog {
 	return &finalLog{
 		run: r, state: ledger.Genesis(r.Network), proposed: map[sig.Hash]*wire.Proposal{},
 		undecided: map[wire.Slot][]sig.Hash{}, shards: map[sig.Hash][]wire.IndexedShard{}, twins: map[wire.ChainID]*twin{},
+		values: map[ballot][]uint64{},
 	}
 }
 
@@ -74,6 +83,7 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 		return
 	}
 	l.state = next
+	l.noteValues(block)
 	for _, rival := range l.undecided[slot] {
 		if rival != hash {
 			l.drops.count(rival, &l.proposed[rival].Block)
@@ -84,6 +94,18 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 	for _, chain := range l.honestChains {
 		l.twin(chain).follow(entry, proposal.Bases)
 		l.twin(chain).checkEarly()
+	}
+}
+
+func (l *finalLog) noteValues(block *wire.Block) {
+	for _, r := range block.Body.Reports {
+		for _, v := range r.Verdicts {
+			s, key := l.traffic.byID[v.ID], ballot{v.ID, v.Place, r.Chain}
+			if _, voted := l.values[key]; !voted && s != nil && slices.Equal(v.Chains, s.Header.Chains()) &&
+				v.Place.Slot < block.Header.Slot {
+				l.values[key] = v.Values
+			}
+		}
 	}
 }
 

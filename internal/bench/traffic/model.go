@@ -54,7 +54,8 @@ func (m *Model) Try(plan *Plan) Effect { return effectOf(m.serial.Try(m.call(pla
 func (m *Model) call(plan *Plan) (in app.Invocation, method string, args []byte) {
 	for _, leg := range plan.Legs {
 		if leg.Chain == m.chain {
-			return app.Invocation{Chain: m.chain, Signer: leg.Signer, Messages: plan.Messages}, leg.Method, leg.Args
+			in = app.Invocation{Chain: m.chain, Signer: leg.Signer, Messages: plan.Messages, Amounts: plan.Amounts, Values: plan.Values}
+			return in, leg.Method, leg.Args
 		}
 	}
 	panic(fmt.Sprintf("traffic: submission %d has no leg on chain %d", plan.Number, m.chain))

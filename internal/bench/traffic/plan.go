@@ -17,7 +17,9 @@ type Plan struct {
 	Legs     []Leg
 	Messages []wire.LegMessage
 	Decider  wire.ChainID
-	Hot      bool // a bundle with a leg on exchange-0
+	Amounts  wire.OpenAmounts
+	Values   []uint64 // of the amounts, once it has committed
+	Hot      bool     // a bundle with a leg on exchange-0
 	// Culprit is the chain whose leg must fail with FailureCode. It is zero if the submission must commit.
 	Culprit     wire.ChainID
 	FailureCode string
