@@ -45,7 +45,20 @@ type Pool struct {
 // Swap trades the payment that arrives from one chain of the pair.
 type Swap struct {
 	From app.ChainID `json:"from"`
-	Out  uint64      `json:"out" doc:"sent to the other chain; the swap fails if it gains less"`
+	Open string      `json:"open,omitempty" doc:"the open amount to set to all that it gains, which goes to the other chain"`
+	Out  uint64      `json:"out,omitempty" doc:"in place of open: what goes there. It must gain that, and the rest is credit"`
+}
+
+// Appraisal is a message: this much of a chain's value would now fetch an open amount.
+type Appraisal struct {
+	Amount
+	Open string `json:"open" doc:"the open amount to set to what a swap would gain"`
+}
+
+// Inquiry asks for an Appraisal.
+type Inquiry struct {
+	Appraisal
+	For app.ChainID `json:"for" doc:"the chain to tell"`
 }
 
 // Amount is an amount of one chain's value.
@@ -71,6 +84,7 @@ func newPool() *app.Application {
 	app.Call(a, "add", "Takes a payment from each chain of the pair, for at least so many shares.", add)
 	app.Call(a, "remove", "Turns shares into credit.", remove)
 	app.Call(a, "swap", "Trades a payment from one chain for one to the other. Returns all that it gained.", swap)
+	app.Call(a, "appraise", "Tells another leg what a swap would gain now.", appraise)
 	app.Call(a, "withdraw", "Sends credit to its chain.", withdraw)
 	app.Query(a, "pool", "Returns the reserves.", func(view *app.View, _ app.None) (Pool, error) {
 		return poolOf(view), nil
@@ -126,20 +140,20 @@ func (p Pool) gain(side int, amount uint64) uint64 {
 
 // receive takes what a bank's "send" has locked for this chain.
 func receive(ctx *app.Context, from app.ChainID) (uint64, error) {
-	var payment bank.Payment
-	switch err := ctx.ReceiveJSON(from, &payment); {
+	payee, amount, err := bank.ReceivePayment(ctx, from)
+	if err != nil {
+		return 0, err
+	}
+	switch paid, err := amount.Value(); { // the deciding leg knows it, even if it is open
 	case err != nil:
 		return 0, err
-	case payment.To != ctx.Signer() || payment.Amount == 0:
+	case payee != ctx.Signer() || paid == 0:
 		return 0, ErrPayment
-	case payment.Amount > maxAmount:
+	case paid > maxAmount:
 		return 0, ErrFull
+	default:
+		return paid, nil
 	}
-	return payment.Amount, nil
-}
-
-func send(ctx *app.Context, to app.ChainID, amount uint64) error {
-	return ctx.Send(to, bank.Message(ctx.Chain(), to, bank.Payment{To: ctx.Signer(), Amount: amount}).Data)
 }
 
 func swap(ctx *app.Context, s Swap) (gained Amount, err error) {
@@ -156,14 +170,32 @@ func swap(ctx *app.Context, s Swap) (gained Amount, err error) {
 	if gained.Amount < max(s.Out, 1) {
 		return gained, ErrSlippage.Withf("the pool gives %d", gained.Amount)
 	}
+	out, surplus := app.Fixed(s.Out), gained.Amount-s.Out
+	if s.Open != "" {
+		if out, err = ctx.SetAmount(s.Open, gained.Amount); err != nil {
+			return gained, err
+		}
+		surplus = 0
+	}
 	p.Reserves[side] += amount
 	p.Reserves[1-side] -= gained.Amount
 	p.Swaps++
 	return gained, errors.Join(
 		save(ctx, p),
-		credits.Add(ctx, creditKey{ctx.Signer(), gained.Chain}, gained.Amount-s.Out),
-		send(ctx, gained.Chain, s.Out),
+		credits.Add(ctx, creditKey{ctx.Signer(), gained.Chain}, surplus),
+		bank.SendPayment(ctx, gained.Chain, ctx.Signer(), out),
 	)
+}
+
+func appraise(ctx *app.Context, q Inquiry) (Amount, error) {
+	worth, err := quote(&ctx.View, q.Amount)
+	if err != nil {
+		return worth, err
+	}
+	if _, err := ctx.SetAmount(q.Open, worth.Amount); err != nil {
+		return worth, err
+	}
+	return worth, ctx.SendJSON(q.For, q.Appraisal)
 }
 
 // add gives shares for the smaller of its payments, measured against the reserves. The rest is a gift to the pool.
@@ -208,7 +240,7 @@ func withdraw(ctx *app.Context, a Amount) (app.None, error) {
 	if err := credits.Take(ctx, creditKey{ctx.Signer(), a.Chain}, a.Amount); err != nil {
 		return app.None{}, err
 	}
-	return app.None{}, send(ctx, a.Chain, a.Amount)
+	return app.None{}, bank.SendPayment(ctx, a.Chain, ctx.Signer(), app.Fixed(a.Amount))
 }
 
 func quote(view *app.View, in Amount) (Amount, error) {

@@ -57,7 +57,7 @@ func (w world) add(who app.Account, x, y, least uint64) *apptest.Outcome {
 func (w world) swap(who app.Account, side int, amount, least uint64) *apptest.Outcome {
 	var in, out [2]uint64
 	in[side], out[1-side] = amount, least
-	return w.run(who, "swap", Swap{w.banks[side].ID, least}, in, out)
+	return w.run(who, "swap", Swap{From: w.banks[side].ID, Out: least}, in, out)
 }
 
 func (w world) balance(side int, who app.Account) uint64 {
@@ -84,6 +84,29 @@ func TestASwapPaysWhatWasSignedAndKeepsTheRestAsCredit(t *testing.T) {
 	w.Submit(w.pool.Call(alice, "remove", Shares{10_000})).MustCommit()
 	require.Equal(t, Holdings{Credits: [2]uint64{11_000, 9094}}, w.holdings(alice))
 	require.Empty(t, w.HotKeys())
+}
+
+func TestSwapsAtAMovingPriceSendOnAllThatTheyGain(t *testing.T) {
+	w := newWorld(t, apptest.New(t))
+	w.add(alice, 10_000, 10_000, 10_000).MustCommit()
+	x, y := w.banks[0], w.banks[1]
+	swap := apptest.Bundle{
+		Legs: []apptest.Leg{
+			x.Call(bob, bank.CallSend, bank.Flow{Send: []bank.Remittance{{Chain: w.pool.ID, Amount: 1000}}}),
+			w.pool.Call(bob, "swap", Swap{From: x.ID, Open: "gain"}),
+			y.Call(bob, bank.CallReceive, bank.Flow{Receive: []bank.Remittance{{Chain: w.pool.ID, Open: "gain"}}}),
+		},
+		Messages: []app.Message{
+			bank.Message(x.ID, w.pool.ID, bank.Payment{To: bob, Amount: 1000}), bank.OpenMessage(w.pool.ID, y.ID, bob, "gain"),
+		},
+		Amounts: []app.OpenAmount{w.pool.Sets("gain", 700, 1000)}, Decider: w.pool,
+	}
+	outcomes := w.RunTogether(swap, swap, swap)
+	require.Equal(t, Amount{2, 906}, apptest.Result[Amount](outcomes[0], 1))
+	require.Equal(t, Amount{2, 755}, apptest.Result[Amount](outcomes[1], 1))
+	outcomes[2].MustFail(app.ErrOutOfBounds)
+	require.EqualValues(t, funds+906+755, w.balance(1, bob))
+	require.Zero(t, w.holdings(bob))
 }
 
 func TestValueIsConservedAndNoSwapLowersTheProduct(t *testing.T) {

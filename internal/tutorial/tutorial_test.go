@@ -1,7 +1,6 @@
 package tutorial
 
 import (
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -19,7 +18,6 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	t.Parallel()
 	page := readPage(t, "tutorial.md", "node", "npm", "git", "curl")
 	byHand, inGo := section(t, "api.md", "With curl and grpcurl"), section(t, "client.md", "A first program")
-	pool := section(t, "../examples/pool/README.md", "Running it")
 
 	// The repository is made afresh, so that it has the working tree and not the last commit.
 	for way, publish := range map[string]string{
@@ -38,9 +36,21 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 			r.follow(byHand, way)
 			if way == "clone" {
 				r.follow(inGo, way)
-				r.folder = filepath.Join(r.folder, "harborline")
-				r.follow(pool, way)
 			}
 		})
 	}
+}
+
+// The lending market's genesis data needs the pool to be the first chain that is added.
+func TestTheExamplesWorkAsWritten(t *testing.T) {
+	t.Parallel()
+	pool := section(t, "../examples/pool/README.md", "Running it")
+	lend := section(t, "../examples/lend/README.md", "Running it")
+	r := newReader(t)
+	r.run(`go build -C "$ROOT" -o "$SHELF/harborline" ./cmd/harborline
+		export PATH=$SHELF:$PATH
+		cp -R "$ROOT"/{go.mod,go.sum,source.go,app,apps,client,executor,internal,proto,examples} .`)
+	r.start("harborline up")
+	r.follow(pool, "")
+	r.follow(lend, "")
 }

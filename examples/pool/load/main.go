@@ -1,6 +1,7 @@
 // Command load swaps through the pool at a steady rate, and checks that no value was made or lost.
 //
-// The load is open loop: a swap's time runs from when it was due until its outcome is verified on all three chains.
+// At a rate, a swap's time runs from when it was due until its outcome is verified on all its chains. With -in-flight,
+// each swap starts when another has ended. With -supply, its proceeds go on to the lending market of examples/lend.
 // Nothing else may trade with the pool meanwhile.
 package main
 
@@ -24,34 +25,39 @@ import (
 )
 
 const (
-	traders, funds  = 200, 1000
-	paid, demanded  = 20, 18 // in each swap
-	poolName        = "pool"
-	fundingInFlight = 32
+	traders, funds     = 200, 1000
+	paid               = 5 // in each swap
+	poolName, lendName = "pool", "lend"
+	fundingInFlight    = 32
 )
 
 var pair = [2]string{"payments", "points"}
 
 type market struct {
 	*client.Client
-	traders []*client.Key
-	decider string
+	traders                 []*client.Key
+	decider                 string
+	supply                  bool
+	rate, inFlight, seconds int
 }
 
 func main() {
 	dir := flag.String("dir", ".harborline", "a local network's folder")
-	rate := flag.Int("rate", 450, "swaps a second")
-	seconds := flag.Int("seconds", 30, "how long")
-	decider := flag.String("decider", poolName, `the deciding leg's chain, or "-" for none`)
-	if flag.Parse(); *rate < 1 || *seconds < 1 {
-		log.Fatal("-rate and -seconds must be positive")
+	m := new(market)
+	flag.IntVar(&m.rate, "rate", 450, "swaps a second")
+	flag.IntVar(&m.inFlight, "in-flight", 0, "in place of a rate: how many swaps to keep in flight")
+	flag.IntVar(&m.seconds, "seconds", 30, "how long")
+	flag.StringVar(&m.decider, "decider", poolName, `the deciding leg's chain, or "-" for none`)
+	flag.BoolVar(&m.supply, "supply", false, "swap for points, and supply those to the chain "+lendName)
+	if flag.Parse(); m.rate < 1 || m.seconds < 1 || m.inFlight < 0 {
+		log.Fatal("-rate, -in-flight and -seconds must be positive")
 	}
-	if err := run(context.Background(), *dir, *decider, *rate, *seconds); err != nil {
+	if err := m.run(context.Background(), *dir); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(ctx context.Context, dir, decider string, rate, seconds int) error {
+func (m *market) run(ctx context.Context, dir string) error {
 	c, err := client.Open(filepath.Join(dir, "genesis.json"), client.Options{})
 	if err != nil {
 		return err
@@ -60,7 +66,7 @@ func run(ctx context.Context, dir, decider string, rate, seconds int) error {
 	if _, err := c.Refresh(ctx); err != nil {
 		return err
 	}
-	m := &market{Client: c, decider: decider}
+	m.Client = c
 	if err := m.fund(ctx, filepath.Join(dir, "keys", "faucet.key")); err != nil {
 		return err
 	}
@@ -68,7 +74,7 @@ func run(ctx context.Context, dir, decider string, rate, seconds int) error {
 	if err != nil {
 		return err
 	}
-	committed := m.trade(ctx, rate, rate*seconds)
+	committed := m.trade(ctx)
 	after, err := m.audit(ctx)
 	if err != nil {
 		return err
@@ -134,40 +140,60 @@ func (m *market) commit(ctx context.Context, key *client.Key, draft client.Draft
 }
 
 func (m *market) swap(ctx context.Context, key *client.Key, from, to string) error {
+	const proceeds = "proceeds"
 	pool, _ := m.Network().ChainNamed(poolName)
 	source, _ := m.Network().ChainNamed(from)
-	message := func(amount uint64) []byte {
-		return bank.Message(source, pool, bank.Payment{To: key.Public(), Amount: amount}).Data
-	}
-	return m.commit(ctx, key, client.Draft{
+	payment, onward := bank.Message(0, 0, bank.Payment{To: key.Public(), Amount: paid}), bank.OpenMessage(0, 0, key.Public(), proceeds)
+	flow := &bank.Flow{Receive: []bank.Remittance{{Chain: pool, Open: proceeds}}}
+	draft := client.Draft{
 		Legs: []client.Leg{
 			{Chain: from, Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: pool, Amount: paid}}}},
-			{Chain: poolName, Method: "swap", Args: map[string]any{"from": source, "out": demanded}},
-			{Chain: to, Method: bank.CallReceive, Args: bank.Flow{
-				Receive: []bank.Remittance{{Chain: pool, Amount: demanded}},
-			}},
+			{Chain: poolName, Method: "swap", Args: map[string]any{"from": source, "open": proceeds}},
+			{Chain: to, Method: bank.CallReceive, Args: flow},
 		},
-		Messages: []client.Message{
-			{From: from, To: poolName, Data: message(paid)}, {From: poolName, To: to, Data: message(demanded)},
-		},
-		Decider: m.decider,
-	})
+		Messages: []client.Message{{From: from, To: poolName, Data: payment.Data}, {From: poolName, To: to, Data: onward.Data}},
+		Amounts:  []client.Amount{{Name: proceeds, Setter: poolName, Min: 1, Max: 4 * paid}},
+		Decider:  m.decider,
+	}
+	if m.supply {
+		lend, _ := m.Network().ChainNamed(lendName)
+		flow.Send = []bank.Remittance{{Chain: lend, Open: proceeds}}
+		draft.Legs = append(draft.Legs, client.Leg{Chain: lendName, Method: "supply"})
+		draft.Messages = append(draft.Messages, client.Message{From: to, To: lendName, Data: onward.Data})
+	}
+	return m.commit(ctx, key, draft)
 }
 
-// trade has each trader go back and forth, half of them each way, and returns how many swaps committed.
-func (m *market) trade(ctx context.Context, rate, count int) int {
+// trade has each trader go back and forth, half of them each way, unless they supply. It returns how many swaps committed.
+func (m *market) trade(ctx context.Context) int {
 	var (
 		mu       sync.Mutex
 		times    []time.Duration
 		failures = map[string]int{}
-		swaps    sync.WaitGroup
+		swaps    errgroup.Group
+		count    int
 	)
+	if m.inFlight > 0 {
+		swaps.SetLimit(m.inFlight)
+	}
 	start := time.Now()
-	for i := range count {
-		due, side := start.Add(time.Duration(i)*time.Second/time.Duration(rate)), (i+i/traders)%2
-		time.Sleep(time.Until(due))
-		swaps.Go(func() {
-			err := m.swap(ctx, m.traders[i%traders], pair[side], pair[1-side])
+	for ; ; count++ {
+		key, side := m.traders[count%traders], (count+count/traders)%2
+		due := start.Add(time.Duration(count) * time.Second / time.Duration(m.rate))
+		if m.inFlight > 0 {
+			due = time.Now()
+		}
+		if due.Sub(start) >= time.Duration(m.seconds)*time.Second {
+			break
+		}
+		if time.Sleep(time.Until(due)); m.supply {
+			side = 0
+		}
+		swaps.Go(func() error {
+			if m.inFlight > 0 {
+				due = time.Now()
+			}
+			err := m.swap(ctx, key, pair[side], pair[1-side])
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
@@ -175,9 +201,10 @@ func (m *market) trade(ctx context.Context, rate, count int) int {
 			} else {
 				times = append(times, time.Since(due))
 			}
+			return nil
 		})
 	}
-	swaps.Wait()
+	_ = swaps.Wait()
 	fmt.Printf("%d of %d swaps committed, %.0f a second\n",
 		len(times), count, float64(len(times))/time.Since(start).Seconds())
 	if slices.Sort(times); len(times) > 0 {
@@ -195,9 +222,12 @@ type totals struct {
 	swaps uint64
 }
 
-// audit adds up the reserves and the traders' credits and balances, verified and at one slot.
+// audit adds up the reserves, the market's cash, and the traders' credits and balances, verified and at one slot.
 func (m *market) audit(ctx context.Context) (sum totals, _ error) {
 	queries := []client.Query{{Chain: poolName, Name: "pool"}}
+	if m.supply {
+		queries = append(queries, client.Query{Chain: lendName, Name: "market"})
+	}
 	for _, key := range m.traders {
 		holder := bank.Holder{Account: key.Public()}
 		queries = append(queries, client.Query{Chain: poolName, Name: "holdings", Args: holder},
@@ -210,13 +240,14 @@ func (m *market) audit(ctx context.Context) (sum totals, _ error) {
 	}
 	for _, reading := range snapshot.Readings {
 		var answer struct {
-			Reserves, Credits [2]uint64
-			Swaps, Balance    uint64
+			Reserves, Credits    [2]uint64
+			Swaps, Balance, Cash uint64
 		}
 		if err := reading.Decode(&answer); err != nil {
 			return sum, err
 		}
 		sum.swaps += answer.Swaps
+		sum.value[1] += answer.Cash
 		for side, chain := range pair {
 			if sum.value[side] += answer.Reserves[side] + answer.Credits[side]; reading.Chain == chain {
 				sum.value[side] += answer.Balance
