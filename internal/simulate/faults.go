@@ -53,6 +53,9 @@ func (r *run) scheduleFaults() {
 		r.weather.add(&link{name: "dropped push", drops: true, hits: ofKind(new(wire.Push))})
 	}
 	r.favourSnapshots()
+	if r.absences {
+		r.scheduleAbsences()
+	}
 }
 
 // victims draws one node, some or all of a committee, or some of all nodes.
@@ -197,21 +200,4 @@ func (r *run) ambush(time.Duration) func() {
 		},
 		also: func(from, _ *sim.Node, _ wire.Message) { r.After(0, func() { r.reboot(r.byNode[from]) }) },
 	})
-}
-
-// favourSnapshots makes offers to one replica of some chains look as they would after a long history. The other
-// replicas keep the outcomes that it skips.
-func (r *run) favourSnapshots() {
-	for _, chain := range r.honestChains {
-		replicas := r.where(func(m *machine) bool { return m.ID.Chain == chain })
-		if slices.ContainsFunc(replicas, func(m *machine) bool { return m.liar != nil }) {
-			continue
-		}
-		taker, isOffer := pick(r, replicas...), ofKind(new(wire.Snapshot))
-		r.weather.add(&link{
-			name: "tempting snapshot",
-			hits: func(from, to *sim.Node, m wire.Message) bool { return to == taker.Node && isOffer(from, to, m) },
-			also: func(_, _ *sim.Node, m wire.Message) { m.(*wire.Snapshot).Effort += 1 << 30 },
-		})
-	}
 }

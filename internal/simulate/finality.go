@@ -1,7 +1,10 @@
 package simulate
 
 import (
+	"fmt"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/recovery"
@@ -122,20 +125,23 @@ func (r *run) auditCheckpoints() {
 	r.After(200*ms, r.auditCheckpoints)
 	for _, m := range r.honest(wire.RoleExecutor) {
 		dir := m.Disk.FS.PathJoin(sim.Dir, "chain")
-		if _, err := m.Disk.FS.Stat(dir); err != nil {
-			continue
-		}
-		series, err := checkpoint.Open(m.Disk.FS, dir, recovery.OwnerOf(r.Network, m.ID.Chain))
-		if err != nil || series == nil || series.End().SlotRoot == m.audited {
-			continue
-		}
-		m.audited = series.End().SlotRoot
-		if parts, _ := series.Parts(); len(parts) > 0 {
-			t := r.log.twin(m.ID.Chain)
-			t.checkRoot(m, "a checkpoint", m.audited.Slot, m.audited.Root)
-			_, err = t.origin.FromParts(m.audited, len(parts), func(i int) ([]byte, error) { return series.Read(parts[i]) })
-			r.holds(onlyFinal, err == nil, "the checkpoint of %s is not the state of its slot: %v", m, err)
-			r.saw("path/checkpoint")
+		names, _ := m.Disk.FS.List(dir) // there are none before the first start
+		if files := fmt.Sprint(len(m.lives), slices.Sorted(slices.Values(names))); len(names) > 0 && files != m.audited {
+			m.audited = files
+			r.auditCheckpoint(m, dir)
 		}
 	}
+}
+
+// auditCheckpoint reads what a power cut would leave. Opening the disk itself would sync it, and delete files.
+func (r *run) auditCheckpoint(m *machine, dir string) {
+	series, err := checkpoint.Open(m.Disk.FS.CrashClone(vfs.CrashCloneCfg{}), dir, recovery.OwnerOf(r.Network, m.ID.Chain))
+	if series != nil {
+		t, end := r.log.twin(m.ID.Chain), series.End()
+		parts, _ := series.Parts()
+		t.checkRoot(m, "a checkpoint", end.Slot, end.Root)
+		_, err = t.origin.FromParts(end.SlotRoot, len(parts), func(i int) ([]byte, error) { return series.Read(parts[i]) })
+		r.saw("path/checkpoint")
+	}
+	r.holds(onlyFinal, err == nil, "the checkpoint of %s is not the state of its slot: %v", m, err)
 }

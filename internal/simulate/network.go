@@ -25,6 +25,9 @@ const ms = time.Millisecond
 // suffers nothing but dropped blocks.
 const regionsEvery, groupsEvery, legacyEvery, dropsEvery = 11, 7, 3, 10
 
+// Halfway between the seeds of dropsEvery are those in which executors are kept from the log for long.
+const absencesAt = dropsEvery / 2
+
 // maxLives ends a run in which a node restarts without end, before that has taken all memory.
 const maxLives = 2000
 
@@ -40,8 +43,8 @@ type machine struct {
 	wasReady  bool // since then
 	// diskFailed says that an operation has failed since its start, which is a cause to stop.
 	diskFailed bool
-	loss       *loss         // the latest, if its disk was ever wiped, rewound or rotten
-	audited    wire.SlotRoot // of its latest checkpoint
+	loss       *loss  // the latest, if its disk was ever wiped, rewound or rotten
+	audited    string // the files of its latest checkpoint, and the life that had them
 }
 
 func newRun(seed uint64, log io.Writer) *run {
@@ -80,6 +83,9 @@ func newRun(seed uint64, log io.Writer) *run {
 	if r.Chance(0.04) { // long enough for checkpoints, scrubs and slots that have left memory
 		r.calmAt += r.Upto(40 * time.Second)
 	}
+	if r.absences = seed%dropsEvery == absencesAt; r.absences {
+		r.calmAt += longestAbsence
+	}
 	r.WorkTime = pick(r, ms/2, 2*ms, 6*ms)
 	r.Conditions = sim.Conditions{Delay: pick(r, ms/5, ms/5, ms/5, 2*ms, 5*ms, 40*ms), Jitter: pick(r, ms/4, ms, 3*ms)}
 	r.witness, r.traffic, r.registry = newWitness(r), newSource(r), r.Network.Clone()
@@ -98,6 +104,9 @@ func newRun(seed uint64, log io.Writer) *run {
 	if r.drawRunAhead(); r.drops.alone {
 		r.drops.uncontended = r.Chance(0.5)
 		r.result.Setup += ", only dropped blocks"
+	}
+	if r.absences {
+		r.result.Setup += ", long absences"
 	}
 	if regions {
 		r.spreadOut()
@@ -251,15 +260,17 @@ func counted(lives []*prometheus.Registry) map[string]int {
 	return sums
 }
 
+const snapshotsAdopted, slotsRunAhead = "harborline_executor_snapshots_total", "harborline_executor_ahead_slots_total"
+
 // paths names the counters that show a rare path of a core to have run.
 var paths = map[string]string{
 	"harborline_sequencer_fetched_slots_total":  "sequencer caught up",
 	"harborline_storage_repaired_batches_total": "shards repaired",
-	"harborline_executor_snapshots_total":       "snapshot adopted",
-	"harborline_gateway_stuck_lanes_total":      "lane given up",
-	"harborline_executor_ahead_slots_total":     "slot run ahead",
-	"harborline_executor_ahead_undos_total":     "undo",
-	"harborline_executor_ahead_failures_total":  "proposed slot given up",
+	snapshotsAdopted:                           "snapshot adopted",
+	"harborline_gateway_stuck_lanes_total":     "lane given up",
+	slotsRunAhead:                              "slot run ahead",
+	"harborline_executor_ahead_undos_total":    "undo",
+	"harborline_executor_ahead_failures_total": "proposed slot given up",
 }
 
 // tally adds to the result what the world and the cores have counted.
