@@ -97,6 +97,9 @@ func verifySections(n *Network, place Place, chains []ChainID, reply *pb.FetchRe
 	if err := slice.Verify(n); err != nil {
 		return nil, err
 	}
+	if slice.Topic != wire.Overview { // a chain's slice lists only its own sections
+		return nil, errors.New("the slice is not the slot's overview")
+	}
 	at := slices.IndexFunc(slice.Slice.Batches, func(b wire.OrderedBatch) bool { return b.Index == place.Batch })
 	if slice.Header.Slot != place.Slot || at < 0 {
 		return nil, errors.New("the slice does not have the place")

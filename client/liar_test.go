@@ -230,3 +230,27 @@ func TestForgedReceipt(t *testing.T) {
 		requireError(t, err, client.CodeNotFound, false)
 	})
 }
+
+// A chain's slice is final and lists the batch too, but without the other chains' sections.
+func TestAChainsSliceCannotHideTheRestOfABatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := build(t, "chain-1")
+		section := bodyOf(t, s).AppendEntry(nil, 0)
+		p := orderedAt(place, section)
+		tree := merkle.New([]sig.Hash{{}, p.Slice.Digest()})
+		p.Topic, p.Proof = 1, tree.Proof(1)
+		p.Header.Topics, p.Header.Slices = 2, tree.Root()
+		ballot := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}
+		p.Finality.Votes = endorse(network.Sequencers(), ballot.Digest(network))
+		require.NoError(t, p.Verify(network))
+
+		gateways := newFakes(t, commits)
+		c := dial(t, gateways, client.Options{})
+		gateways[0].fetched = &pb.FetchResponse{ProvenSlice: codec.Encode(p), Sections: []*pb.Section{{Data: section}}}
+		_, err := c.FetchBatch(t.Context(), place)
+		require.Equal(t, client.CodeUnverified, client.CodeOf(err))
+		gateways[0].fetched.Sections = nil
+		_, err = c.Fetch(t.Context(), s.ID(), place, "chain-2")
+		require.Equal(t, client.CodeUnverified, client.CodeOf(err), "and not that it was never saved")
+	})
+}

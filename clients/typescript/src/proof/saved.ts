@@ -28,7 +28,8 @@ export async function verifySections(
 ): Promise<Sections> {
   const proven = decode(wire.provenSlice, reply.provenSlice);
   await verifySlice(network, proven);
-  const { header, slice } = proven;
+  const { header, topic, slice } = proven;
+  must(topic === 0, "the slice is not the slot's overview"); // a chain's slice lists only its own sections
   const batch = slice.batches.find(({ index }) => index === place.batch);
   must(batch && header.slot === place.slot, "the slice does not have the place");
   const wanted = batch.header.sections.filter(

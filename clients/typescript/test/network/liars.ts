@@ -175,6 +175,25 @@ export function testLiars(net: LocalNetwork): void {
   }
 
   foundOut(
+    "passes one chain's slice off as the whole batch",
+    (honest) => ({
+      async fetch(request) {
+        const reply = await honest.fetch(request);
+        const [first] = reply.sections;
+        const slot = request.place?.slot ?? 0n;
+        const page = await honest.slices({ chain: first?.chain ?? "", slot });
+        const own = decode(wire.foundSlices, page.provenSlices).find(({ header }) => header.slot === Number(slot));
+        assert.ok(first && own);
+        return Object.assign(reply, { provenSlice: encode(wire.provenSlice, own), sections: [first] });
+      },
+    }),
+    async (client) => {
+      const bundle = client.build(payTwice(alice, 1, 1), alice);
+      assert.ok((await client.fetchBatch(await client.save(bundle))).some(({ id }) => id === bundle.id));
+    },
+  );
+
+  foundOut(
     "skips slots of an event stream",
     (honest) => ({
       watch: (request, { signal }) => honest.watch({ ...request, fromSlot: request.fromSlot + 1n }, { signal }),
