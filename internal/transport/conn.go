@@ -32,6 +32,8 @@ type conn struct {
 	checked time.Time
 	resent  uint32 // packets, as of the last inspection
 
+	readable, ending bool // as its events have said; ending stays set
+
 	unread  []byte // from the socket, and not yet taken by TLS
 	frames  frameReader
 	backlog []byte // records for which the socket has had no room
@@ -96,6 +98,10 @@ func (c *conn) sendRecords() (err error) {
 	}
 	c.backlog = append(c.backlog, rest...)
 	t.records = reusable(t.records)
+	// Messages never fill this much. But TLS answers each request for a new key, also of a peer that reads nothing.
+	if len(c.backlog) > 2*maxQueuedBytes {
+		return errors.New("the peer does not read the answers to its requests")
+	}
 	return err
 }
 

@@ -249,7 +249,7 @@ func (l *link) adopt(c *conn, place **conn) {
 		l.waiting = nil
 		l.write(c, []outgoing{{frame: waiting}})
 	}
-	t.read(c, false) // TLS may have read past the greeting
+	t.read(c) // TLS may have read past the greeting
 }
 
 // drop closes a connection, which may be nil.

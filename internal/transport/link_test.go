@@ -25,3 +25,14 @@ func TestALostConnectionRequestIsNotWaitedFor(t *testing.T) {
 	require.NoError(t, err)
 	require.Same(t, near, socket)
 }
+
+func TestWhatTLSWritesByItselfIsBounded(t *testing.T) {
+	c := &conn{link: &link{transport: new(Transport)}, backlog: make([]byte, maxQueuedBytes)}
+	answer := func() error {
+		_, err := c.Write(make([]byte, maxQueuedBytes*2/3))
+		require.NoError(t, err)
+		return c.sendRecords()
+	}
+	require.NoError(t, answer())
+	require.Error(t, answer())
+}

@@ -99,7 +99,14 @@ func (t *Transport) Poll(now time.Time) {
 		if c != nil && c.sendBacklog() != nil {
 			c.link.drop(c)
 		} else if c != nil && e.readable {
-			t.read(c, e.ending)
+			c.readable, c.ending = true, c.ending || e.ending
+		}
+	}
+	// A busy connection has two events: a new one, and that of what it left unread. It is still read once.
+	for _, e := range r.events {
+		if c := r.conns[e.fd]; c != nil && c.readable {
+			c.readable = false
+			t.read(c)
 		}
 	}
 }
@@ -112,14 +119,14 @@ func (t *Transport) PollBy(now time.Time) time.Time {
 	return timing.Earliest(t.reader.lookBy, t.dealAt)
 }
 
-func (t *Transport) read(c *conn, ending bool) {
+func (t *Transport) read(c *conn) {
 	if c.closed {
 		return
 	}
 	r := &t.reader
 	n, err := socket.Read(c.fd, r.buffer)
-	if n == len(r.buffer) || (n > 0 && ending) {
-		r.unread = append(r.unread, event{fd: c.fd, readable: true, ending: ending})
+	if n == len(r.buffer) || (n > 0 && c.ending) {
+		r.unread = append(r.unread, event{fd: c.fd, readable: true})
 	}
 	c.unread = r.buffer[:n]
 	if errors.Is(err, syscall.EAGAIN) {

@@ -277,6 +277,6 @@ func (l *link) adoptExtra(c *conn) {
 	}
 	if t := l.transport; t.reader.add(l, c) == nil {
 		l.inbound = append(l.inbound, c)
-		t.read(c, false) // TLS may have read past the greeting
+		t.read(c) // TLS may have read past the greeting
 	}
 }
