@@ -92,3 +92,4 @@ At a load average over 100, `dead_chain_delays_no_answer` failed for 4 of 53 bun
 late one: its attempts started in bunches a second apart, and plain commits seemed to take the same 1.7 s through all three
 gateways. Its users hung up and resent twice within the 150 slots that the check allows. The allowance is unchanged, but
 slots that pass while the checker is stalled no longer count towards it, and the chain stays dead for that much longer.
+That first excused any stall, also one in which the client library itself computed. Now the process's own CPU time counts.

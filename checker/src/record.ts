@@ -186,7 +186,7 @@ export interface Fault {
   end: number;
   startSlot: number;
   endSlot: number;
-  /** How many of the slots past a dead chain's deadline went by while the checker itself was stalled. */
+  /** How many of the slots past a dead chain's deadline went by while the machine starved the checker. */
   missedSlots?: number;
   /** Observations which show that it took hold. */
   evidence: Record<string, boolean>;

@@ -8,13 +8,12 @@ import type { LocalNetwork, Node } from "./nodes.js";
 import { askStatus } from "./observers.js";
 import { CHAINS } from "./plan.js";
 import type { Session } from "./session.js";
+import { cpuMs, Starvation } from "./starvation.js";
 
 /** Bytes a second: far less than the load brings, and the default. */
 const [LOW_QUOTA, USUAL_QUOTA] = [1000, 192 * 2 ** 20];
 /** How long a dead chain stays dead past the deadline. */
 const HEARING_SLOTS = 220;
-/** A poll that should take 100 ms shows a stall from here on. */
-const STALL_MS = 250;
 
 type Action = "kill" | "pause" | "wipe" | "old disk";
 interface Outage {
@@ -166,18 +165,16 @@ export class Faults {
   }
 
   /**
-   * Waits until senders can have heard of a deadline. They run in this process, and neither ask nor listen while it is
-   * stalled. So the slots of that time do not count, and are returned.
+   * Waits until senders can have heard of a deadline. They run in this process, and neither ask nor listen while the
+   * machine starves it. So the slots of that time do not count, and are returned.
    */
   async #outlast(deadline: number): Promise<number | undefined> {
     const { session } = this;
     if (!(await eventually(90, () => session.slot > deadline))) return undefined;
-    const began = now();
-    let [last, stalled, missed] = [began, 0, 0];
+    const [starvation, first] = [new Starvation(now(), cpuMs()), session.slot];
+    let missed = 0;
     const outlasted = await eventually(120, () => {
-      stalled += Math.max(0, now() - last - STALL_MS);
-      last = now();
-      missed = stalled && Math.round(((session.slot - deadline) * stalled) / (last - began));
+      missed = Math.round((session.slot - first) * starvation.share(now(), cpuMs()));
       return session.slot - missed > deadline + HEARING_SLOTS;
     });
     return outlasted ? missed : undefined;
