@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
@@ -251,5 +252,17 @@ func TestAfterAProposedCallThatNeverReturnsOnlyFinalBlocksAreFollowed(t *testing
 	}
 	w.follow()
 	w.forge(w.head(), w.slice(w.pay(1, 2)), w.Now())
+	require.Len(t, w.verdicts(), 1)
+}
+
+func TestAProposedSliceThatIsTooLargeIsNotKept(t *testing.T) {
+	t.Parallel()
+	w := newShownWorld(t, node.AlwaysAhead)
+	slice := w.slice(w.pay(1, 2))
+	slice.Reports = []wire.Report{{Chain: 2, Verdicts: make([]wire.Verdict, follower.MaxHintBytes/len(wire.ID{}))}}
+	w.forge(w.head(), slice, w.Now())
+	require.Zero(t, w.metric(w.n, "ahead_forks_total"))
+	slice.Reports = nil
+	w.forge(w.head(), slice, w.Now())
 	require.Len(t, w.verdicts(), 1)
 }

@@ -3,6 +3,7 @@ package follower
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -14,6 +15,9 @@ import (
 const (
 	// MaxShown is how many hints a follower holds past its head.
 	MaxShown = 64
+	// MaxHintBytes bounds each of them, or a liar could make a follower hold that many of the largest messages. It is
+	// some 15,000 verdicts.
+	MaxHintBytes = 1 << 20
 	// Each withdrawal of hints adds dropCost to the source's count, and each hint that becomes final takes one off. A
 	// leader's death makes an honest source withdraw once or twice. Past mostDropCost the source is left.
 	dropCost, mostDropCost = 64, 4 * dropCost
@@ -39,7 +43,8 @@ func (f *Follower) SetAhead(ahead bool) {
 func (f *Follower) ReceiveProposed(from wire.NodeID, m *wire.ProposedSlice) {
 	p := &m.ProvenSlice
 	if !f.ahead || f.paused || from != f.Source() || p.Topic != f.opts.Topic || p.Header.Slot <= f.head ||
-		p.Header.Slot > f.head+MaxShown || p.Header.Registry != f.cfg.Network.Registry() {
+		p.Header.Slot > f.head+MaxShown || p.Header.Registry != f.cfg.Network.Registry() ||
+		len(codec.Encode(p)) > MaxHintBytes {
 		return
 	}
 	at, hash := int(p.Header.Slot-f.head-1), p.Header.Hash()

@@ -21,7 +21,7 @@ type Proposed struct {
 func NewProposed(p *wire.ProvenSlice, chain wire.ChainID) Proposed {
 	var s Proposed
 	s.Input = InputOf(p, chain, func(batch *wire.OrderedBatch, ref wire.SectionRef) {
-		s.Bytes += int(ref.Length)
+		s.Bytes += int(ref.Length) + pushOverhead // a forged one may have no length
 		s.sections = append(s.sections, pushName{ref.Root, ref.Length, batch.Header.Coding, batch.Header.Lane.Gateway})
 	})
 	return s
