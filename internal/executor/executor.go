@@ -84,6 +84,8 @@ type executor struct {
 	through wire.Slot
 	changes uint32 // of the registry when it was last looked at
 	inRow   bool   // the last slice had batches, and followed another within two slots
+	// missesNews says that there is a newer slot to be had: the last one came late, or another node has called since.
+	missesNews bool
 	// withholding says that results and reports are kept back. It follows the duty at the start of EndTurn.
 	withholding bool
 }
@@ -206,6 +208,8 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 		if !e.keeper.TakeSlice(from, &m.ProvenSlice) && !forRead {
 			e.clock.Receive(from, &m.ProvenSlice)
 		}
+	case *wire.Hurry:
+		e.missesNews = e.missesNews || from.Role == wire.RoleSequencer
 	case *wire.Shards:
 		e.fetcher.Receive(from, m)
 	default:
@@ -225,7 +229,7 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 			e.results.AskProvisional(from.Index)
 		}
 	case *wire.TakeOver:
-		e.duty.TakeOver()
+		e.takeOver()
 	case *wire.AskVersions:
 		e.Send(&wire.Versions{Request: m.Request, Versions: e.program.Versions(e.Network.Chain(e.Self.Chain))}, from)
 	default:
@@ -238,16 +242,22 @@ func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 	case *wire.WellFormed:
 		e.duty.Hear(from.Index, m)
 	case *wire.TakeOver:
-		e.duty.TakeOver()
+		e.takeOver()
 	default:
 		e.keeper.Receive(from, m)
 	}
+}
+
+func (e *executor) takeOver() {
+	e.duty.TakeOver()
+	e.missesNews = true
 }
 
 func (e *executor) deliver(p *wire.ProvenSlice) {
 	e.noteRegistry(&p.Header)
 	e.inRow = len(p.Slice.Batches) > 0 && p.Slice.Prev+2 >= p.Header.Slot
 	e.clock.Delivered(p.Header.Time)
+	e.missesNews = e.clock.Late(p.Header.Time)
 	e.inbox.Add(p, e.clock.Local(p.Header.Time))
 	e.reporter.Delivered(p)
 	e.ahead.Delivered(p)
@@ -437,7 +447,7 @@ func (e *executor) steerFollower(now time.Time) {
 	} else {
 		f.Wake(asked)
 	}
-	f.Expect(timer != 0 || asked != 0 || e.inbox.AwaitsOrder(now))
+	f.Expect(timer != 0 || asked != 0 || e.missesNews || e.inbox.AwaitsOrder(now))
 }
 
 // Ready implements node.Core.

@@ -79,6 +79,12 @@ func (s *State) LastSlice(id wire.ChainID) wire.Slot { return s.topics[id].lastS
 // LastReport is the slot of a chain's newest admitted report.
 func (s *State) LastReport(id wire.ChainID) wire.Slot { return s.topics[id].lastReport }
 
+// Owes reports whether a chain has work in a slot up to this one that no admitted report covers.
+func (s *State) Owes(id wire.ChainID, through wire.Slot) bool {
+	unreported := s.topics[id].unreported
+	return len(unreported) > 0 && unreported[0] <= through
+}
+
 // Busy reports whether a chain owes a report on which a bundle may depend, so that slots are needed at full pace.
 func (s *State) Busy(n *wire.Network) bool {
 	return slices.ContainsFunc(s.topics, func(t topic) bool {

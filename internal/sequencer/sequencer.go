@@ -235,6 +235,7 @@ func (s *sequencer) Commit(entry *ledger.Entry, after *ledger.State) {
 	}
 	s.store.append(entry, after)
 	s.feed.publish()
+	remind(s.cfg, after)
 	s.toShow = true
 	s.pool.Advance(after)
 	s.metrics.slot.Set(float64(after.Slot))

@@ -45,6 +45,7 @@ type ProposedSlice struct{ ProvenSlice }
 type Unfollow struct{}
 
 // Hurry says that the sender waits for a slot by its number, as for a deadline, and that slots come at the idle pace.
+// From a sequencer to an executor, it says that the log waits for the chain's report.
 type Hurry struct{}
 
 // Announcement says that a gateway is storing a batch, so that a sequencer can make its certificate from receipts.

@@ -10,6 +10,8 @@ import (
 const (
 	// staleAfter is the age past which a slot is history: nobody is still waiting to hear of it unasked.
 	staleAfter = 5 * time.Second
+	// lateAfter is an age by which even an idle network has made a newer slot.
+	lateAfter = 2 * wire.IdleInterval
 	// A slot that seems older than doubtAfter when it comes leads to a probe, at most every probeEvery.
 	doubtAfter, probeEvery = time.Second, time.Second
 )
@@ -43,6 +45,9 @@ func (c *Clock) Local(t wire.Time) time.Time { return t.Std().Add(c.offset) }
 
 // Stale reports whether a slot with this time is history.
 func (c *Clock) Stale(t wire.Time) bool { return c.cfg.Now().Sub(c.Local(t)) > staleAfter }
+
+// Late reports whether a slot with this time is too old to be the newest, unless the log has paused.
+func (c *Clock) Late(t wire.Time) bool { return c.cfg.Now().Sub(c.Local(t)) > lateAfter }
 
 // beforeStart is asked about ascending times. Once one is not, no later correction of the offset changes that.
 func (c *Clock) beforeStart(t wire.Time) bool {

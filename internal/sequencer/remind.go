@@ -1,0 +1,22 @@
+package sequencer
+
+import (
+	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+// remind hurries the executors of each chain whose report is late, while it can still be in time. An idle executor
+// takes seconds to notice that its source has died or restarted, and the push that would tell it may be lost.
+func remind(cfg node.Config, head *ledger.State) {
+	n := head.Registry()
+	every := max(n.Params.ReportAge/4, 1)
+	if head.Slot%every != 0 {
+		return
+	}
+	for chain := wire.ChainID(1); n.HasChain(chain); chain++ {
+		if head.Owes(chain, head.Slot-every) {
+			cfg.Send(&wire.Hurry{}, n.Executors(chain).Nodes...)
+		}
+	}
+}
