@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// repairBytesPerSecond is the budget, in bytes of sections fetched. It makes up 15 s of 50 MB/s in 6 s.
-	repairBytesPerSecond = 128 << 20
-	repairBurst          = 10 * time.Millisecond
+	// repairBurst is how far repair may run ahead of its pace.
+	repairBurst = 10 * time.Millisecond
 	// Further repairs wait while these limits are reached. The last keeps live batches from queueing behind them.
 	maxRepairs              = 1024
 	maxRepairBytes          = 32 << 20
@@ -33,8 +32,8 @@ type repairs struct {
 	active []*repair // oldest first
 	bytes  uint64
 
-	paidUntil time.Time // the budget is spent up to here
-	waking    bool
+	pace   repairPace
+	waking bool
 }
 
 type repair struct {
@@ -102,7 +101,7 @@ func (r *repairs) crowded() bool { return len(r.active) >= maxRepairs || r.bytes
 func (n *Node) startRepairs() {
 	r, now := &n.repairs, n.cfg.Now()
 	for len(r.queue) > 0 && !r.crowded() && !r.waking && n.roomToCopy() {
-		if wait := r.paidUntil.Sub(now); wait > repairBurst {
+		if wait := r.pace.paidUntil.Sub(now); wait > repairBurst {
 			r.waking = true
 			n.cfg.After(wait, func() {
 				r.waking = false
@@ -130,9 +129,8 @@ func (n *Node) roomToCopy() bool {
 }
 
 func (n *Node) fetch(job *repair) {
-	r, length := &n.repairs, job.header.Length()
-	r.bytes += length
-	r.paidUntil = later(r.paidUntil, n.cfg.Now()).Add(time.Duration(length) * time.Second / repairBytesPerSecond)
+	n.repairs.bytes += job.header.Length()
+	n.repairs.pace.charge(job.header, n.cfg.Now())
 	job.pieces, job.missing = make([]piece, len(job.header.Sections)), len(job.header.Sections)
 	for i, ref := range job.header.Sections {
 		job.wants = append(job.wants,
@@ -143,13 +141,6 @@ func (n *Node) fetch(job *repair) {
 				}
 			}))
 	}
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }
 
 func (n *Node) finishRepair(job *repair) {

@@ -110,7 +110,7 @@ func TestRepairKeepsToItsBudget(t *testing.T) {
 	start := r.Elapsed()
 	require.NoError(t, r.nodes[0].Start())
 	r.awaitReady(time.Second, 0)
-	require.InEpsilon(t, repairBytesPerSecond, batches*size/(r.Elapsed()-start).Seconds(), 0.2)
+	require.InEpsilon(t, mostRepairRate, batches*size/(r.Elapsed()-start).Seconds(), 0.2)
 }
 
 func TestStuckBatchesBlockNeitherOtherRepairsNorARestart(t *testing.T) {

@@ -35,10 +35,11 @@ type read struct {
 	answers  []wire.ShardAnswer
 	bytes    int
 	damages  []damage
-	archived []archivedPiece // answered as busy, until they are recalled
+	archived []askedPiece // answered as busy, until they are recalled
 }
 
-type archivedPiece struct {
+// askedPiece is where the piece for one of a request's sections lies.
+type askedPiece struct {
 	section int
 	pieceAt
 }
@@ -73,9 +74,10 @@ func (n *Node) startReads() {
 	}
 }
 
-// run is a read's Work.
+// run is a read's Work. Pieces that lie side by side take one read of the disk, since repair asks for whole records.
 func (r *read) run(x *index, log *disklog.Log, lacking wire.StorageCause) (err error) {
 	r.answers = make([]wire.ShardAnswer, len(r.ask.Sections))
+	var adjacent []askedPiece
 	for i, name := range r.ask.Sections {
 		if r.bytes >= maxAnswerBytes {
 			r.answers[i].Cause = wire.StorageBusy
@@ -88,30 +90,50 @@ func (r *read) run(x *index, log *disklog.Log, lacking wire.StorageCause) (err e
 				return err
 			}
 		}
-		if offset, size := r.known[i].find(name.Chain); size > 0 {
-			r.answers[i] = r.piece(log, i, r.known[i].At, offset, size)
-		} else {
+		offset, size := r.known[i].find(name.Chain)
+		if size == 0 {
 			r.answers[i].Cause = lacking
+			continue
 		}
+		p := askedPiece{i, pieceAt{archived{name.Batch, r.known[i].At}, offset, size}}
+		if last := len(adjacent) - 1; last >= 0 && adjacent[last].end() != p.start() {
+			r.readAdjacent(log, adjacent)
+			adjacent = adjacent[:0]
+		}
+		adjacent, r.bytes = append(adjacent, p), r.bytes+size
+	}
+	if len(adjacent) > 0 {
+		r.readAdjacent(log, adjacent)
 	}
 	return nil
 }
 
-func (r *read) piece(log *disklog.Log, section int, at disklog.Position, offset, size int) wire.ShardAnswer {
-	root, data := r.ask.Sections[section].Batch, make([]byte, size)
-	r.bytes += size
-	var shards piece
-	err := log.ReadPart(at, offset, data)
-	if err == nil {
-		shards, err = decodePiece(root, data)
+func (r *read) readAdjacent(log *disklog.Log, pieces []askedPiece) {
+	first := pieces[0]
+	data := make([]byte, pieces[len(pieces)-1].end()-first.start())
+	err := log.ReadPart(first.at, first.offset, data)
+	for i, p := range pieces {
+		switch {
+		case err == nil:
+			shards, err := decodePiece(p.root, data[p.start()-first.start():][:p.size])
+			r.answers[p.section] = r.answer(p, shards, err)
+		case len(pieces) > 1 && unreadable(err): // some of them may be whole
+			r.readAdjacent(log, pieces[i:i+1])
+		default:
+			r.answers[p.section] = r.answer(p, nil, err)
+		}
 	}
-	if err == nil {
+}
+
+// answer also notes what a failed read calls for.
+func (r *read) answer(p askedPiece, shards piece, err error) wire.ShardAnswer {
+	switch {
+	case err == nil:
 		return wire.ShardAnswer{Shards: shards}
-	}
-	if errors.Is(err, disklog.ErrArchived) {
-		r.archived = append(r.archived, archivedPiece{section, pieceAt{archived{root, at}, offset, size}})
-	} else if unreadable(err) {
-		r.damages = append(r.damages, damage{from: at, to: at + 1, root: new(root)})
+	case errors.Is(err, disklog.ErrArchived):
+		r.archived = append(r.archived, p)
+	case unreadable(err):
+		r.damages = append(r.damages, damage{from: p.at, to: p.at + 1, root: new(p.root)})
 		return wire.ShardAnswer{Cause: wire.StorageCatchingUp}
 	}
 	return wire.ShardAnswer{Cause: wire.StorageBusy}

@@ -68,6 +68,7 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 	if k.checkpoint.scanning() {
 		return
 	}
+	n.repairs.pace.observe(p, n.cfg.Network.Params.SlotInterval(), k.checkpoint.Lost+k.checkpoint.Missed > 0, n.cfg.Now())
 	for i := range p.Slice.Batches {
 		ordered := &p.Slice.Batches[i]
 		if coding := ordered.Header.Coding; coding.Group != n.group || n.position >= coding.Shards {

@@ -1,0 +1,64 @@
+package storage
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// Repair fetches between these bytes of sections a second. The least makes up 15 s of the peak load in 23 s.
+	leastRepairRate, mostRepairRate = 32 << 20, 128 << 20
+	// Under load it goes from the least to the most in repairRamp.
+	repairRamp = 4 * time.Second
+	// leastSectionBytes is what a smaller section counts for, since much of the cost is for each one.
+	leastSectionBytes = 4 << 10
+	// The network counts as under load for loadMemory after a slot that followed one with batches.
+	loadMemory = time.Second
+)
+
+// repairPace gives repair the room that the network's load leaves. The slot after one with batches is due an interval
+// later, and comes later only if the machines are busy. Repair speeds up while such slots are on time, and falls back to
+// its least rate when they are not.
+type repairPace struct {
+	loaded   wire.Slot // the last with batches
+	loadedAt wire.Time
+	gap      timing.Estimate // after such slots
+	sampled  time.Time
+	slowed   time.Time // when slots were last late, or nothing was being repaired
+
+	paidUntil time.Time
+}
+
+// observe takes each delivered overview.
+func (p *repairPace) observe(s *wire.ProvenSlice, interval time.Duration, repairing bool, now time.Time) {
+	if p.loaded != 0 && s.Header.Slot == p.loaded+1 {
+		p.gap.Observe(min(s.Header.Time.Std().Sub(p.loadedAt.Std()), wire.MaxStretch*interval))
+		p.sampled = now
+	}
+	if len(s.Slice.Batches) > 0 {
+		p.loaded, p.loadedAt = s.Header.Slot, s.Header.Time
+	}
+	if !repairing || p.gap.Mean() > interval+interval/8 {
+		p.slowed = now
+	}
+}
+
+// rate is in bytes a second.
+func (p *repairPace) rate(now time.Time) float64 {
+	if now.Sub(p.sampled).Abs() > loadMemory {
+		return mostRepairRate
+	}
+	ramped := min(now.Sub(p.slowed).Abs().Seconds()/repairRamp.Seconds(), 1)
+	return leastRepairRate + ramped*(mostRepairRate-leastRepairRate)
+}
+
+// charge pays for a batch's repair.
+func (p *repairPace) charge(h *wire.BatchHeader, now time.Time) {
+	bytes := max(h.Length(), uint64(len(h.Sections))*leastSectionBytes)
+	if p.paidUntil.Before(now) {
+		p.paidUntil = now
+	}
+	p.paidUntil = p.paidUntil.Add(time.Duration(float64(bytes) / p.rate(now) * float64(time.Second)))
+}

@@ -1,0 +1,75 @@
+package storage
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestRepairTakesTheRoomThatSlotsLeave(t *testing.T) {
+	const interval = 16 * time.Millisecond
+	var pace repairPace
+	now, slice := sim.Epoch, &wire.ProvenSlice{Slice: wire.Slice{Batches: make([]wire.OrderedBatch, 1)}}
+	run := func(d, gap time.Duration, repairing bool) (rate float64) {
+		for range d / gap {
+			now = now.Add(gap)
+			slice.Header.Slot, slice.Header.Time = slice.Header.Slot+1, wire.TimeOf(now)
+			pace.observe(slice, interval, repairing, now)
+		}
+		return pace.rate(now) / (1 << 20)
+	}
+	require.EqualValues(t, 32, run(time.Minute, interval, false), "it starts slowly")
+	require.InDelta(t, 80, run(2*time.Second, interval, true), 1)
+	require.EqualValues(t, 128, run(3*time.Second, interval, true))
+	require.EqualValues(t, 32, run(250*time.Millisecond, 20*time.Millisecond, true), "slots are stretched")
+	require.EqualValues(t, 32, run(10*time.Second, 200*time.Millisecond, true), "and far more")
+	require.EqualValues(t, 128, run(5*time.Second, interval, true))
+	slice.Slice.Batches = nil
+	require.EqualValues(t, 128, run(2*time.Second, wire.IdleInterval, true), "idle slots are not late")
+}
+
+// The rig's slots take five times their interval.
+func TestRepairSlowsDownWhileSlotsAreLate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	const batches, size = 24, 1 << 20
+	for range batches {
+		r.send(r.seal(size))
+	}
+	r.load(200 * time.Millisecond)
+	r.nodes[0].Wipe()
+	start := r.Elapsed()
+	require.NoError(t, r.nodes[0].Start())
+	for !r.core(0).Ready() && r.Elapsed()-start < 2*time.Second {
+		r.load(slotEvery)
+	}
+	require.InEpsilon(t, leastRepairRate, batches*size/(r.Elapsed()-start).Seconds(), 0.2)
+}
+
+func TestRepairReadsEachRecordOfAPeerOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	const batches = 20
+	for range batches {
+		r.send(r.seal(100, 200, 300, 400, 500, 600, 700, 800))
+	}
+	r.Run(200 * time.Millisecond)
+	reads := 0
+	for _, n := range r.nodes[1:] {
+		n.DiskFault = func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				reads++
+			}
+			return nil
+		}
+	}
+	r.nodes[0].Wipe()
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitReady(time.Second, 0)
+	require.Equal(t, batches*int(network.CodingFor(0).Needed), reads)
+}
