@@ -152,8 +152,12 @@ func (e *Engine) Final() *ledger.State { return e.final.state }
 
 // CaughtUp reports whether the node signs, has on its disk what it lacked at its start, and is not far behind.
 func (e *Engine) CaughtUp() bool {
-	return e.seated && e.join.secured && e.floor <= e.Final().View+viewsAhead
+	return e.seated && e.join.secured && !e.farBehind()
 }
+
+// farBehind reports whether many final slots are still to be fetched. The node could not lead then. It casts no vote
+// either, since the others would take that as a sign that its turn is worth waiting for.
+func (e *Engine) farBehind() bool { return e.floor > e.Final().View+viewsAhead }
 
 // Tip returns a view at or past every one that this key voted to finalize, also on a disk since lost. It is not
 // known before the node signs.

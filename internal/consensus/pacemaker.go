@@ -72,7 +72,9 @@ func (p *pacemaker) replaced(member int) {
 }
 
 func (p *pacemaker) heard(member uint8, b wire.Ballot) {
-	p.leaders.heardFrom(member, b.View, p.cfg.Now())
+	if b.View+viewsAhead >= p.view { // an older vote comes from a member that has just woken, and is far behind
+		p.leaders.heardFrom(member, b.View, p.cfg.Now())
+	}
 	if b.Kind == wire.Notarize {
 		p.terms.backed[member] = max(p.terms.backed[member], b.View)
 	}

@@ -27,7 +27,7 @@ const (
 type terms struct {
 	blame    [wire.MaxMembers]int
 	blamedAt time.Time
-	// backed is the last view in which each voted for a block. One that is catching up casts only other votes.
+	// backed is the last view in which each voted for a block. One that lacks a few slots casts only other votes.
 	backed [wire.MaxMembers]wire.View
 	leader uint8         // of the last view that was notarized
 	behind time.Duration // how much longer than due its run has taken

@@ -33,7 +33,7 @@ func (e *Engine) runView(now time.Time) {
 	if parent == nil {
 		e.fetch.lacking = true
 	}
-	if r := e.attend(e.view, parent, now); e.join.signing && e.votesIn(e.view) && !r.concluded() {
+	if r := e.attend(e.view, parent, now); e.join.signing && e.votesIn(e.view) && !r.concluded() && !e.farBehind() {
 		e.watch(r, now)
 	}
 	e.runAhead(now)

@@ -108,7 +108,7 @@ func (p *poll) has(member uint8) bool {
 
 // cast is the only place that signs. It refuses a second vote of a kind, and nullify together with finalize.
 func (e *Engine) cast(b wire.Ballot) {
-	if !e.join.signing || !e.votesIn(b.View) || b.View <= e.floor ||
+	if !e.join.signing || !e.votesIn(b.View) || b.View <= e.floor || e.farBehind() ||
 		(b.Kind == wire.Notarize && b.View <= e.join.abstains) {
 		return
 	}

@@ -68,7 +68,9 @@ type Follower struct {
 	time   wire.Time
 	gap    time.Duration // between slots, on average since the delivery before
 
+	inRow    bool // the last two deliveries were of consecutive slots
 	rotation rotation
+	voters   wire.MemberSet // who finalized the last slot, and have not been left since
 	repeats  repeats
 
 	wake      wire.Slot // wanted by the caller
@@ -208,12 +210,17 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 		f.cfg.Send(&wire.Hurry{}, f.cfg.Network.Sequencers().Nodes...)
 	}
 	f.settleHints(&p.Header)
+	f.inRow = p.Header.Slot == f.head+1
 	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
 	f.patience = max(f.patience-f.patience/16, minPatience+2*(params.IntervalOf(gap)-params.SlotInterval()))
 	f.gap = gap
 	f.rotation.note(&p.Header, now)
+	f.noteVoters(&p.Finality)
 	f.unacked++
 	f.settleRivalry(from)
+	if from != f.Source() { // it has missed an Unfollow, and its slices would hide that the source is dead
+		f.cfg.Send(&wire.Unfollow{}, from)
+	}
 	age := now.Sub(f.time.Std())
 	f.leastAge = min(f.leastAge, age)
 	if age < behindAfter {
@@ -251,12 +258,33 @@ const unknownAge = time.Duration(1 << 62)
 func (f *Follower) move() {
 	f.repeats.moved(f.cfg.Now())
 	f.leave()
-	// A random step keeps the replicas of a chain from gathering on the one sequencer after a dead one.
-	if n := f.cfg.Network.Sequencers().Size(); n > 1 {
-		f.source = (f.source + 1 + f.cfg.Rand().IntN(n-1)) % n
-	}
+	f.source = f.nextSource()
 	f.patience = min(f.patience+f.patience/2, maxPatience)
 	f.subscribe()
+}
+
+func (f *Follower) noteVoters(proof *wire.Finality) {
+	f.voters = wire.MemberSet{}
+	for _, vote := range proof.Votes {
+		f.voters.Add(vote.Index)
+	}
+}
+
+// nextSource prefers the last slot's voters, which were alive a moment ago. A random choice keeps the replicas of a
+// chain from gathering on one sequencer.
+func (f *Follower) nextSource() int {
+	size, left := f.cfg.Network.Sequencers().Size(), wire.MemberSet{}
+	var choices []int
+	for voter := range f.voters.All() {
+		if int(voter) != f.source && int(voter) < size {
+			choices = append(choices, int(voter))
+			left.Add(voter)
+		}
+	}
+	if f.voters = left; len(choices) > 0 {
+		return choices[f.cfg.Rand().IntN(len(choices))]
+	}
+	return (f.source + 1 + f.cfg.Rand().IntN(max(size-1, 1))) % size
 }
 
 func (f *Follower) subscribe() {
@@ -318,6 +346,9 @@ func (f *Follower) check() {
 	case now.Before(f.due()):
 	case f.probed:
 		f.hedge()
+	case f.expecting && f.inRow && !f.Wide(): // a probe of a dead source would double the wait
+		f.rival = &rival{f.source, f.leastAge}
+		f.move()
 	default:
 		f.heard, f.probed = now, true
 		f.renew(false)

@@ -18,8 +18,8 @@ type nearness struct {
 	reach     time.Duration // the round trip to a quorum of the sequencers, by which slots may be later
 	lookedAt  time.Time
 	lookPause time.Duration
-	// rival is a near source that was left for its silence, and is still subscribed to. Mostly it is the whole log
-	// that has paused, and then the rival has the next slot first.
+	// rival is a source that was left for a short silence, or a near one for any, and is still subscribed to. Mostly it
+	// is the whole log that has paused, and then the rival has the next slot first.
 	rival *rival
 }
 

@@ -168,27 +168,29 @@ func TestDistanceIsNotTakenForAChainsLag(t *testing.T) {
 	w.commits(time.Second, attempts...)
 }
 
-// A sequencer that lacks the last slots can vote to nullify or to finalize, but cannot propose.
+// A sequencer that lacks the last slots cannot propose, and casts no vote that would suggest it could.
 func TestASequencerThatIsCatchingUpGetsNoTerm(t *testing.T) {
 	w := newRegions(t)
 	behind := w.Node(w.Network.Sequencers().Nodes[2])
 	behind.Isolated = true
 	w.bundles(2*time.Second, 0)
 	behind.Isolated = false
-	votes := 0
+	withheld, votes := 0, 0
 	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
-		switch m := m.(type) {
+		switch m.(type) {
 		case *wire.History:
+			withheld++
 			return nil
 		case *wire.Vote:
-			if from == behind && m.Ballot.Kind != wire.Notarize {
+			if from == behind && withheld > 0 {
 				votes++
 			}
 		}
 		return m
 	}
 	require.Less(t, w.slowest(w.bundles(3*time.Second, 0)), 10*hop)
-	require.Positive(t, votes)
+	require.Positive(t, withheld)
+	require.Zero(t, votes)
 }
 
 // A resend that is alone in its section makes the same section twice, and far apart both pushes wait at once.

@@ -23,6 +23,7 @@ type reportWatch struct {
 	slowest time.Duration
 	stretch time.Duration // of slots
 	called  bool          // since the last admission
+	heard   time.Time     // when a slice last came
 }
 
 type sentReport struct {
@@ -45,10 +46,15 @@ func (w *reportWatch) admitted(slot wire.Slot, now time.Time) {
 	}
 }
 
-// due is when to call the standbys, or zero.
+// due is when to call the standbys, or zero. While the log itself stands still they could not help, so that takes a slice
+// in the second half of the wait.
 func (w *reportWatch) due() time.Time {
 	if w.called || len(w.waiting) == 0 {
 		return time.Time{}
 	}
-	return w.waiting[0].at.Add(min(max(w.slowest*5/4, leastReportWait+stretchFactor*w.stretch), mostReportWait))
+	sent, wait := w.waiting[0].at, min(max(w.slowest*5/4, leastReportWait+stretchFactor*w.stretch), mostReportWait)
+	if w.heard.Sub(sent) < wait/2 {
+		return time.Time{}
+	}
+	return sent.Add(wait)
 }

@@ -161,7 +161,7 @@ func (d *Duty) Reported(slot wire.Slot) {
 
 // Delivered takes the reports of a delivered slice, and by how much slots are stretched.
 func (d *Duty) Delivered(reports []wire.Report, stretch time.Duration) {
-	d.reports.stretch = stretch
+	d.reports.stretch, d.reports.heard = stretch, d.cfg.Now()
 	for i := range reports {
 		if reports[i].Chain == d.cfg.Self.Chain {
 			d.reports.admitted(reports[i].Slot, d.cfg.Now())
