@@ -15,7 +15,9 @@ func remind(cfg node.Config, head *ledger.State) {
 		return
 	}
 	for chain := wire.ChainID(1); n.HasChain(chain); chain++ {
-		if head.Owes(chain, head.Slot-every) {
+		// One more sequencer does it than may fail.
+		mine := (int(chain)+int(cfg.Self.Index))%n.Sequencers().Size() <= n.Sequencers().Faults()
+		if mine && head.Owes(chain, head.Slot-every) {
 			cfg.Send(&wire.Hurry{}, n.Executors(chain).Nodes...)
 		}
 	}

@@ -13,8 +13,10 @@ import (
 func TestOnlyAChainThatOwesAnOldReportIsHurried(t *testing.T) {
 	c := loaded(t)
 	hurriedAt := map[wire.NodeID][]wire.Slot{}
+	senders := map[wire.NodeID]bool{}
 	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
-		if _, hurry := m.(*wire.Hurry); hurry && from == c.sequencers[0] {
+		if _, hurry := m.(*wire.Hurry); hurry && from.ID.Role == wire.RoleSequencer {
+			senders[from.ID] = true
 			hurriedAt[to.ID] = append(hurriedAt[to.ID], c.gateway.follower.Head())
 		}
 		return m
@@ -24,5 +26,6 @@ func TestOnlyAChainThatOwesAnOldReportIsHurried(t *testing.T) {
 	require.Len(t, hurriedAt, 1)
 	age := c.Network.Params.ReportAge
 	require.LessOrEqual(t, hurriedAt[mute][0], c.gateway.headers[0].Slot+age*2/3)
-	require.InDelta(t, int(age/4), int(hurriedAt[mute][2]-hurriedAt[mute][1]), 2)
+	require.Len(t, senders, c.Network.Sequencers().Faults()+1)
+	require.InDelta(t, int(age/4), int(hurriedAt[mute][len(senders)]-hurriedAt[mute][0]), 2)
 }
