@@ -1,9 +1,11 @@
-# A review of the protocol changes that were made side by side
+# Reviews of safety
+
+## The protocol changes that were made side by side
 
 Each change was read against the promises and the fault model, and against the others, by looking for a schedule that
 breaks it. Three flaws were found. The rest of this is argument, not test.
 
-## Voting ahead let two liars stop the log
+### Voting ahead let two liars stop the log
 
 Two liars withhold their votes, and one shows a valid block to four of the five others. The four vote for it, and for a
 term's worth of descendants. None gets a fifth vote, so all those views are nullified, and the next fresh view can be
@@ -18,7 +20,7 @@ concerns only sequencers that are further apart than a slot interval.
   one crash of f nodes stays within the allowance. The test then has a slot after 12 views. Liars can still hold a wide
   network to one slot a round trip.
 
-## A replay under changed code could rewrite final outcomes
+### A replay under changed code could rewrite final outcomes
 
 Replicas compare roots only with each other, and a transaction leaves no verdict in the log. So three replicas that
 restarted under changed code agreed on another past, and signed it.
@@ -32,14 +34,14 @@ program finds a sound disk.
 Not covered: calls that ran after the chain's last admitted report, and some 20,000 calls between two reports, at which
 the sealer's backlog forces it on. A query that changes its meaning is not detected either.
 
-## Anyone could stop a chain with a query that loops
+### Anyone could stop a chain with a query that loops
 
 Small rounds of queries ran among the events, and larger ones kept the state still until they ended. All now run in
 Works, behind a lock through which a watchdog cuts one off from the state. Its goroutine cannot be ended, so queries of
 that name are refused while it runs. Ending the process instead would have let any reader keep a chain restarting.
 The cost is one Work for each small round; it was not measured.
 
-## What held
+### What held
 
 - **Voting ahead, safety.** Call a block supported if n-2f honest nodes voted for it. A view has at most one, and a
   supported block's parent is supported, or notarized with the views between nullified.
@@ -54,3 +56,49 @@ The cost is one Work for each small round; it was not measured.
 - **Groups on a key.** Every prefix of every order is tried, and a failed `Take` fails its call, so a rerun cannot take
   a path that the trial did not.
 - **Inferred aborts.** A commit needs every chain's yes, in slices that the inquest reads without a gap.
+
+## Running ahead, disks, links and proofs
+
+Read: the executor (`ahead`, `run`, `ingest`, `standby`, `query`, `recovery`, `checkpoint`, `history`), `follower`, the
+pool, the ledger, the fork in `resolve`, `disklog`, `durable`, `host`, `socket`, `transport`, `stripe`, the stream's
+socket, `proof` and its TypeScript twin, the switch of the rules, outcomes that are signed ahead, and how open amounts
+are counted. Not read: consensus, the storage node, and the rest of `resolve`. What is said of the kernel and of
+`crypto/tls` below comes from knowing their documented behaviour, and was not tried unless a test is named.
+
+| finding | fix | test |
+|---|---|---|
+| Both clients took any topic's slice for a fetch. A chain's slice lists only that chain's section. So a lying gateway could shorten a fetched batch, have saved data denied, and put an empty section in the cache that proofs of aborts read | only the overview counts | `TestAChainsSliceCannotHideTheRestOfABatch`, and a liar in the TypeScript tests |
+| A connection that filled the read buffer got a further event in each turn. One peer's share of a turn grew without bound: 7 MB in a short test, where 1 was meant | one read a turn | `TestAPeerThatFloodsGetsOneReadInATurn` |
+| TLS answers a request for a new key by itself, and those answers passed by the bound on a link's queue | the link is dropped | `TestWhatTLSWritesByItselfIsBounded`, which sends no real request |
+| A lying sequencer could make each follower that runs ahead keep 64 hints of 32 MiB | a hint has at most 1 MiB | `TestAProposedSliceThatIsTooLargeIsNotKept` |
+| An idle executor took 3 s to notice that its source had died or restarted, unless a push came. With two such replicas a report missed the log: 2 seeds in some 3,000 | sequencers hurry a chain whose report is a quarter of its age late | `TestAnIdleExecutorThatIsCalledOnFindsTheLogAtOnce`, `TestOnlyAChainThatOwesAnOldReportIsHurried` |
+| A new source that brought only old slices left an idle executor unready | a slice that comes late makes it expect a newer one | `TestANewSourceThatBringsOnlyOldSlicesLeavesAnExecutorReady` |
+| The simulator's audit opened checkpoints on the live disk, which synced the folder and deleted files | it reads what a power cut would leave | |
+| The checker excused a late answer for any stall of its process, even one in which the client library computed | its own CPU time counts | `starvation.test.ts` |
+
+For the lost source, a gateway's poll was the only call there was. It comes after a second for a chain that lags, and
+says nothing of a copy. A notice from a restarted sequencer would not cover one that stays down. The late slice is
+judged by the executor's corrected clock and not in the follower, where a clock that is ahead would ask for every slot.
+
+### What held
+
+- **The basis is as strong as a running digest.** A follower takes only hints that link by hash to a final header, and
+  whose slices are in their headers. So one block's hash fixes every slice, time and flag before it. The ledger refutes
+  a timer's report if a later slice or an amendment was hidden, since the last block or the count then differs. A fork
+  ends when the node learns of an amendment, when a final slice was not shown to it, and when the replica is replaced.
+- **Outcomes signed ahead** need the final header of their own block, in the gateway and in both clients.
+- **The two cursors.** The fork only reads the replica. It is lent copies of the entries, and calls get copies of messages.
+- **A dropped block.** Shares are kept by slot and basis, and the final basis has room of its own.
+- **Direct writes.** A group is one `RWF_DSYNC` write over synced, prepared blocks. A short or refused write is made
+  again by a thread, any other error fails the log, and the host waits for the kernel before the log is closed.
+- **Checkpoints and history.** Records are synced before the checkpoint that passes them, a loaded state must give its
+  root, and all that is lost becomes a gap in which no id is denied.
+- **Epoll.** A short read ends a turn's reading only while no end of the stream was announced, as epoll(7) allows.
+- **The checker's discount** never excused an answer that waited for the dead chain: it must still come before that is back.
+
+### Left open
+
+- The catalog of archived segments adds an entry to a block that has earlier ones. A power cut that ruins this block
+  makes the node fetch up to 256 segments' records from its peers.
+- A seed once broke `true_answers` on a branch, and its cause is still unknown. Reading found no way to a false belief.
+  The check would fail wrongly if a gateway answered in the first moments of the calm with a header over a minute old.

@@ -196,7 +196,7 @@ votes at the end of its first turn, and was crashed for them without end. A node
 
 With running ahead, the fast build ran 3,355 seeds from 3,050,000 and none failed. They had 5,538 blocks that were shown
 and dropped, 8,088 reports on a dropped or forged basis, and 15,583 undos. At 74a2a0c one of 205 from 3,060,000 failed,
-and is open: seed 3,060,190 breaks `only_a_hint`. An idle executor heard nothing from its source for 3 s, and its probe
+and is [fixed](review.md#running-ahead-disks-links-and-proofs): seed 3,060,190 broke `only_a_hint`. An idle executor heard nothing from its source for 3 s, and its probe
 brought two old slices. Those counted as the answer, so it was not sent the newest slot, and 5 s after the second it
 was no longer ready. Its trace shows no proposal in that time.
 
