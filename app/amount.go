@@ -10,6 +10,14 @@ import (
 
 // OpenAmount is a bundle's declaration of an amount that follows the run: its name, the chain whose leg sets it, and
 // the bounds that all the signers accept.
+//
+// Its definition:
+//
+//	type OpenAmount struct {
+//		Name     string // lower-case letters, digits and underscores
+//		Setter   ChainID
+//		Min, Max uint64
+//	}
 type OpenAmount = wire.OpenAmount
 
 // Amount is a number that a call may not know yet: one of its bundle's open amounts, or a plain number from Fixed. It is

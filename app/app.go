@@ -33,12 +33,42 @@ import (
 
 type (
 	// Account is a signer's public key. In JSON it is 64 hex digits.
+	//
+	// Its definition:
+	//
+	//	type Account [32]byte
+	//
+	//	// MarshalText writes hex.
+	//	func (Account) MarshalText() ([]byte, error)
+	//
+	//	func (Account) String() string
+	//
+	//	// UnmarshalText reads hex.
+	//	func (*Account) UnmarshalText(text []byte) error
 	Account = sig.PublicKey
 	// ChainID is a chain's number in the registry, from 1.
+	//
+	// Its definition:
+	//
+	//	type ChainID uint32
 	ChainID = wire.ChainID
 	// Message is what one leg of a bundle sends to another.
+	//
+	// Its definition:
+	//
+	//	type Message struct {
+	//		From, To ChainID
+	//		Data     []byte
+	//	}
 	Message = wire.LegMessage
 	// Event is something that a committed call announced.
+	//
+	// Its definition:
+	//
+	//	type Event struct {
+	//		Name string
+	//		Data []byte // JSON
+	//	}
 	Event = wire.Event
 )
 

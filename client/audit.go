@@ -10,6 +10,156 @@ import (
 )
 
 // Overview is a slot's header and the batches that it orders, with the proof that it is final.
+//
+// Its definition:
+//
+//	type Overview struct {
+//		Header   BlockHeader
+//		Finality Finality
+//		Topic    ChainID
+//		Slice    Slice
+//		Proof    []Hash
+//		// Amendments are the last of those that the header commits to, if the receiver lacks them.
+//		Amendments []Amendment
+//		// MACs, by ascending sequencer, can stand in for Finality with the one follower that they are meant for.
+//		MACs []VoteMAC
+//	}
+//
+//	// InHeader reports whether the header commits to the slice.
+//	func (*Overview) InHeader() bool
+//
+//	// Teach gives n the registry of the slice's header, unless it has that or a newer one. It comes before Verify,
+//	// which may need it.
+//	func (*Overview) Teach(n *Network) error
+//
+//	// Verify checks that the slice is its topic's in a final block.
+//	func (*Overview) Verify(n *Network) error
+//
+//	// BlockHeader heads a block.
+//	type BlockHeader struct {
+//		Slot    Slot
+//		View    View
+//		Parent  Hash      // the network's id, in slot 1
+//		Time    Time      // never before the parent's
+//		Lagging []ChainID // ascending: those with work older than ReportAge that no admitted report covers
+//		Topics  uint32    // the number of slices: one for each chain, and the overview
+//		Slices  Hash      // Merkle root over the slices, by topic
+//		Body    Hash
+//		// Registry includes this block's own changes, and so is the one in force in the next slot.
+//		Registry RegistryRef
+//	}
+//
+//	// Finality proves that a block is final: a quorum voted to finalize it, or the last of these descendants.
+//	type Finality struct {
+//		Descendants []BlockHeader
+//		Votes       []Endorsement
+//	}
+//
+//	// Slice is what one topic is shown of a slot.
+//	type Slice struct {
+//		Prev    Slot // the last earlier slot in which this topic's slice was not empty, or 0
+//		Batches []OrderedBatch
+//		Reports []Report // in the block's order
+//	}
+//
+//	// Amendment is a change that the log admitted in a slot.
+//	type Amendment struct {
+//		Slot   Slot
+//		Change Change
+//		// Handover proves the slot final, if the change ends an epoch and was learnt. No digest covers it.
+//		Handover *FinalHeader
+//	}
+//
+//	// VoteMAC is a sequencer's MAC of its ballot to finalize a block.
+//	type VoteMAC struct {
+//		Index uint8
+//		MAC   MAC
+//	}
+//
+//	// View numbers the rounds of consensus from 1.
+//	type View uint64
+//
+//	// Time is microseconds since 1970.
+//	type Time uint64
+//
+//	// RegistryRef commits to a registry: the genesis, and so many amendments.
+//	type RegistryRef struct {
+//		Changes uint32
+//		Digest  Hash // chains the amendments
+//	}
+//
+//	// Endorsement is the signature of a committee's member.
+//	type Endorsement struct {
+//		Index     uint8
+//		Signature Signature
+//	}
+//
+//	// OrderedBatch is a batch in a slice.
+//	type OrderedBatch struct {
+//		Index  uint16 // its position in the block
+//		Root   Hash   // of the whole header
+//		Header BatchHeader
+//		// Signers are the storage nodes in its certificate, ascending. Only the overview has them.
+//		Signers []uint8
+//	}
+//
+//	// Report carries the verdicts that a chain reached in one slot, and covers all its work up to that slot.
+//	type Report struct {
+//		Chain ChainID
+//		Slot  Slot
+//		Prev  Slot // of the chain's report that this one builds on, or 0
+//		// Fingerprint depends on all that the chain has done so far, so a replay that goes another way cannot make the
+//		// report that the log has. It is short because it guards against mistakes; against liars there are roots.
+//		Fingerprint [8]byte
+//		Verdicts    []Verdict
+//	}
+//
+//	// FinalHeader is a header with its proof.
+//	type FinalHeader struct {
+//		Header   BlockHeader
+//		Finality Finality
+//	}
+//
+//	// MAC vouches for a digest to one receiver, as a signature does to all, at a hundredth of the cost.
+//	type MAC [macBytes]byte
+//
+//	// BatchHeader describes a batch.
+//	type BatchHeader struct {
+//		Lane     Lane
+//		Sequence uint64 // from 0 in each lane
+//		LastSlot Slot   // no later slot may order it
+//		Coding   Coding
+//		// StorageEpoch names the storage nodes that sign for it. No slot with other ones may order it.
+//		StorageEpoch uint32
+//		Sections     []SectionRef // by ascending chain
+//	}
+//
+//	// Verdict is one chain's answer to one bundle.
+//	type Verdict struct {
+//		ID     ID
+//		Place  Place
+//		Chains []ChainID // all of the bundle's, in its header's order
+//		Reason Reason
+//		Values []uint64 // in a yes: of the open amounts that the chain sets, in the header's order
+//	}
+//
+//	// Lane is a run of consecutively numbered batches from one gateway.
+//	type Lane struct {
+//		Gateway uint8
+//		Nonce   uint64
+//	}
+//
+//	// Coding says that a section has Shards shards, any Needed of which rebuild it, and which storage group holds them.
+//	type Coding struct {
+//		Needed, Shards, Group uint8
+//	}
+//
+//	// SectionRef commits to one chain's part of a batch.
+//	type SectionRef struct {
+//		Chain  ChainID
+//		Length uint32 // of the section before coding
+//		Root   Hash   // over its shards
+//	}
 type Overview = wire.ProvenSlice
 
 // Overview returns that of a slot, verified.

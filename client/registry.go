@@ -13,18 +13,114 @@ import (
 
 type (
 	// Change registers a chain, gives a chain or a seat a new entry, replaces the admins, or suspends a chain.
+	//
+	// Its definition:
+	//
+	//	type Change struct {
+	//		// Revision is 0 for a registration, and then counts the chain's changes. Those of seats, admins and suspensions
+	//		// share one count, from 1. So a change applies at most once, and only to the entry that its signers saw.
+	//		Revision uint32
+	//		// Expiry is the last slot time at which the log may admit it.
+	//		Expiry     Time
+	//		Chain      Chain
+	//		Seat       *SeatChange
+	//		Admins     *Admins
+	//		Suspension *Suspension
+	//		// Rules makes the change a switch to them. Only the sequencers make one, and it has no other field.
+	//		Rules Rules
+	//	}
+	//
+	//	// Digest is what the owner and the admins sign.
+	//	func (*Change) Digest(n *Network) Hash
+	//
+	//	// OfChain reports whether it is a chain's entry that changes.
+	//	func (*Change) OfChain() bool
+	//
+	//	// Time is microseconds since 1970.
+	//	type Time uint64
+	//
+	//	// Rules numbers the versions of all that decides what a slot may hold and what its calls do.
+	//	type Rules uint8
 	Change = wire.Change
 	// SignedChange is a Change with the approvals of its owner and the network's admins.
+	//
+	// Its definition:
+	//
+	//	type SignedChange struct {
+	//		Change    Change
+	//		Approvals []Approval
+	//	}
+	//
+	//	// Approve signs the change, unless that key already has.
+	//	func (*SignedChange) Approve(n *Network, key *Key)
+	//
+	//	// Verify checks every signature. Whether they are the right ones is for Network.Allows to say.
+	//	func (*SignedChange) Verify(n *Network) error
+	//
+	//	// Approval is an owner's or an admin's signature of a change.
+	//	type Approval struct {
+	//		Key       PublicKey
+	//		Signature Signature
+	//	}
 	SignedChange = wire.SignedChange
 	// Upgrade says that a chain runs a version of its application from a slot on.
+	//
+	// Its definition:
+	//
+	//	type Upgrade struct {
+	//		Slot    Slot
+	//		Version uint32
+	//	}
 	Upgrade = wire.Upgrade
 	// SeatChange is a sequencer's, storage node's or gateway's new entry.
+	//
+	// Its definition:
+	//
+	//	type SeatChange struct {
+	//		Role  Role
+	//		Index uint8
+	//		Gateway
+	//	}
+	//
+	//	// Role is a kind of node.
+	//	type Role uint8
+	//
+	//	// Gateway is a node that clients talk to.
+	//	type Gateway struct {
+	//		Member
+	//		URL   string
+	//		Quota uint64
+	//	}
 	SeatChange = wire.SeatChange
 	// Suspension shuts a chain out of the log, or lets it back in.
+	//
+	// Its definition:
+	//
+	//	type Suspension struct {
+	//		Chain     ChainID
+	//		Suspended bool // false resumes the chain
+	//	}
 	Suspension = wire.Suspension
 	// Admins is who approves changes.
+	//
+	// Its definition:
+	//
+	//	type Admins struct {
+	//		Keys      []PublicKey
+	//		Threshold uint8
+	//	}
 	Admins = wire.Admins
 	// Member is a node's entry in the registry.
+	//
+	// Its definition:
+	//
+	//	type Member struct {
+	//		Key     PublicKey
+	//		Address string // host:port, for other nodes
+	//	}
+	//
+	//	// Vacant reports whether nobody holds the seat. Anyone can sign for the zero key, so it stands for none.
+	//	func (Member) Vacant() bool
 	Member = wire.Member
 )
 

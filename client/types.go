@@ -10,50 +10,288 @@ import (
 
 type (
 	// Key is a private key.
+	//
+	// Its definition:
+	//
+	//	type Key [64]byte
+	//
+	//	// Public returns the key's public half.
+	//	func (*Key) Public() PublicKey
+	//
+	//	// Seed returns the key's secret.
+	//	func (*Key) Seed() Seed
+	//
+	//	// Sign signs a digest. The same digest always gives the same signature.
+	//	func (*Key) Sign(digest Hash) Signature
 	Key = sig.Key
 	// Seed is the secret from which a Key is derived.
+	//
+	// Its definition:
+	//
+	//	type Seed [32]byte
+	//
+	//	// MarshalText writes hex.
+	//	func (Seed) MarshalText() ([]byte, error)
+	//
+	//	// UnmarshalText reads hex.
+	//	func (*Seed) UnmarshalText(text []byte) error
 	Seed = sig.Seed
 	// PublicKey names a user or a node.
+	//
+	// Its definition:
+	//
+	//	type PublicKey [32]byte
+	//
+	//	// MarshalText writes hex.
+	//	func (PublicKey) MarshalText() ([]byte, error)
+	//
+	//	func (PublicKey) String() string
+	//
+	//	// UnmarshalText reads hex.
+	//	func (*PublicKey) UnmarshalText(text []byte) error
+	//
+	//	// Verify checks one signature. A Batch is cheaper for several.
+	//	func (PublicKey) Verify(digest Hash, signature Signature) bool
 	PublicKey = sig.PublicKey
 	// Signature is an Ed25519 signature.
+	//
+	// Its definition:
+	//
+	//	type Signature [64]byte
 	Signature = sig.Signature
 	// Hash is a SHA-256 digest.
+	//
+	// Its definition:
+	//
+	//	type Hash [32]byte
+	//
+	//	// MarshalText writes hex.
+	//	func (Hash) MarshalText() ([]byte, error)
+	//
+	//	func (Hash) String() string
+	//
+	//	// UnmarshalText reads hex.
+	//	func (*Hash) UnmarshalText(text []byte) error
 	Hash = sig.Hash
 	// ID names a submission.
+	//
+	// Its definition:
+	//
+	//	type ID [32]byte
+	//
+	//	// MarshalText writes hex.
+	//	func (ID) MarshalText() ([]byte, error)
+	//
+	//	func (ID) String() string
+	//
+	//	// UnmarshalText reads hex.
+	//	func (*ID) UnmarshalText(text []byte) error
 	ID = wire.ID
 	// Slot numbers the final blocks from 1.
+	//
+	// Its definition:
+	//
+	//	type Slot uint64
 	Slot = wire.Slot
 	// ChainID is a chain's position in the registry, from 1.
+	//
+	// Its definition:
+	//
+	//	type ChainID uint32
 	ChainID = wire.ChainID
 	// Place is where a submission was ordered.
+	//
+	// Its definition:
+	//
+	//	type Place struct {
+	//		Slot  Slot
+	//		Batch uint16
+	//	}
 	Place = wire.Place
 	// Cause says how a submission ended.
+	//
+	// Its definition:
+	//
+	//	type Cause uint8
+	//
+	//	// Retryable reports whether the same calls may succeed in a new submission, with nothing else changed.
+	//	func (Cause) Retryable() bool
+	//
+	//	func (Cause) String() string
 	Cause = wire.Cause
 	// Reason is a Cause with the application's error, if there is one.
+	//
+	// Its definition:
+	//
+	//	type Reason struct {
+	//		Cause  Cause
+	//		Name   string // the application's stable error code, if Cause is Failed
+	//		Detail string // for people
+	//	}
+	//
+	//	// Valid returns the reason without any bytes that are not text, which a lying chain may put in its verdict.
+	//	func (Reason) Valid() Reason
 	Reason = wire.Reason
 	// Event is something that a committed call announced.
+	//
+	// Its definition:
+	//
+	//	type Event struct {
+	//		Name string
+	//		Data []byte // JSON
+	//	}
 	Event = wire.Event
 	// SlotRoot is a chain's state root after a slot.
+	//
+	// Its definition:
+	//
+	//	type SlotRoot struct {
+	//		Slot Slot
+	//		Root Hash
+	//	}
 	SlotRoot = wire.SlotRoot
 	// Genesis founds a network, and is all that a client has to trust.
+	//
+	// Its definition:
+	//
+	//	type Genesis struct {
+	//		Version uint8
+	//		Name    string
+	//		Params  Params
+	//		Registry
+	//		Admins Admins
+	//	}
+	//
+	//	// Params are the rules that every node must share.
+	//	type Params struct {
+	//		// Deadline (K): a bundle ordered in slot s is resolved by slot s + Deadline.
+	//		Deadline Slot
+	//		// ReportAge (R): the log admits a report for slot s until slot s + ReportAge.
+	//		ReportAge Slot
+	//		// Patience (P) is how long a call may wait for younger holders.
+	//		Patience Slot
+	//		// Heartbeat (C): a chain with unreported work reports in every slot that is a multiple of this.
+	//		Heartbeat Slot
+	//		// BatchLife is how far ahead of the newest slot a gateway sets a batch's last slot.
+	//		BatchLife Slot
+	//		// SlotMicros is the least time between slots.
+	//		SlotMicros uint32
+	//		// LifetimeSeconds is how far a submission's expiry may lie past the time of the slot that orders it.
+	//		LifetimeSeconds uint32
+	//		// StorageGroups is how many groups of storage nodes share the batches.
+	//		StorageGroups uint8
+	//	}
+	//
+	//	// Registry lists the network's nodes and chains.
+	//	type Registry struct {
+	//		Sequencers []Member
+	//		Storage    []Member
+	//		Gateways   []Gateway
+	//		Chains     []Chain
+	//	}
+	//
+	//	// Gateway is a node that clients talk to.
+	//	type Gateway struct {
+	//		Member
+	//		URL   string
+	//		Quota uint64
+	//	}
 	Genesis = wire.Genesis
 	// Network is a checked Genesis.
+	//
+	// Its definition:
+	//
+	//	type Network struct {
+	//		ID      Hash
+	//		Genesis *Genesis
+	//		Params  Params
+	//	}
+	//
+	//	// Admins returns those who approve changes.
+	//	func (*Network) Admins() Admins
+	//
+	//	// Chain returns a chain's entry in the registry.
+	//	func (*Network) Chain(id ChainID) *Chain
+	//
+	//	// ChainCount is the highest ChainID.
+	//	func (*Network) ChainCount() int
+	//
+	//	// ChainNamed finds a chain.
+	//	func (*Network) ChainNamed(name string) (ChainID, bool)
+	//
+	//	// HasChain reports whether the registry lists a chain. Chain and Executors take only those that it does.
+	//	func (*Network) HasChain(id ChainID) bool
+	//
+	//	// Revision counts a chain's changes since the genesis or its registration.
+	//	func (*Network) Revision(id ChainID) uint32
+	//
+	//	// Suspended reports whether the admins have suspended a chain.
+	//	func (*Network) Suspended(id ChainID) bool
+	//
+	//	// Params are the rules that every node must share.
+	//	type Params struct {
+	//		// Deadline (K): a bundle ordered in slot s is resolved by slot s + Deadline.
+	//		Deadline Slot
+	//		// ReportAge (R): the log admits a report for slot s until slot s + ReportAge.
+	//		ReportAge Slot
+	//		// Patience (P) is how long a call may wait for younger holders.
+	//		Patience Slot
+	//		// Heartbeat (C): a chain with unreported work reports in every slot that is a multiple of this.
+	//		Heartbeat Slot
+	//		// BatchLife is how far ahead of the newest slot a gateway sets a batch's last slot.
+	//		BatchLife Slot
+	//		// SlotMicros is the least time between slots.
+	//		SlotMicros uint32
+	//		// LifetimeSeconds is how far a submission's expiry may lie past the time of the slot that orders it.
+	//		LifetimeSeconds uint32
+	//		// StorageGroups is how many groups of storage nodes share the batches.
+	//		StorageGroups uint8
+	//	}
 	Network = wire.Network
 	// Chain is a chain's entry in the registry.
+	//
+	// Its definition:
+	//
+	//	type Chain struct {
+	//		Name       string
+	//		App        string
+	//		AppVersion uint32 // the first
+	//		Genesis    Hash   // ChainGenesisDigest of the application's genesis data
+	//		Executors  []Member
+	//		Quota      uint64
+	//		// Contended marks a chain with hot keys. Clients make its leg the deciding one.
+	//		Contended bool
+	//		// HoldsFor lists the chains for whose bundles a contended chain holds keys exclusively.
+	//		HoldsFor []ChainID
+	//		// Owner signs the chain's changes. Without one, the admins do.
+	//		Owner    PublicKey
+	//		Upgrades []Upgrade // past and coming, by ascending slot
+	//		// StateLimit is in bytes, or zero for the default. Only a change can state one, and it is the Change that codes it.
+	//		StateLimit uint64
+	//	}
+	//
+	//	// Owned reports whether the chain has an owner. Anyone can sign for the zero key, so it stands for none.
+	//	func (*Chain) Owned() bool
+	//
+	//	// UpgradesUpTo lists the upgrades that have happened by a slot.
+	//	func (*Chain) UpgradesUpTo(slot Slot) []Upgrade
+	//
+	//	// VersionAt is the version of the application that runs a slot.
+	//	func (*Chain) VersionAt(slot Slot) uint32
 	Chain = wire.Chain
 )
 
 // The causes. All but Committed mean that the submission had no effect on any chain.
 const (
 	Committed = wire.Committed
-	Failed    = wire.Failed
-	TimedOut  = wire.TimedOut
-	Lagging   = wire.Lagging
-	Conflict  = wire.Conflict
-	Busy      = wire.Busy
-	NoHold    = wire.NoHold
-	StateFull = wire.StateFull
-	Disputed  = wire.Disputed
+	Failed    = wire.Failed    // the application refused a call
+	TimedOut  = wire.TimedOut  // a verdict was still missing at the deadline
+	Lagging   = wire.Lagging   // one of its chains was too far behind when it was ordered
+	Conflict  = wire.Conflict  // a call waited too long for a held key
+	Busy      = wire.Busy      // a chain reached a limit on open or waiting work
+	NoHold    = wire.NoHold    // a leg needs a hold that its chain does not grant to this bundle's chains
+	StateFull = wire.StateFull // a call would take its chain's state past its limit
+	Disputed  = wire.Disputed  // the bundle's chains give different reasons
 )
 
 // Limits of a submission.

@@ -10,6 +10,10 @@ import (
 )
 
 // Mode is how a leg holds a key.
+//
+// Its definition:
+//
+//	type Mode uint8
 type Mode = resolve.Mode
 
 // The modes of a hold.
@@ -20,6 +24,13 @@ const (
 )
 
 // Hold is a key that a leg held until its bundle resolved.
+//
+// Its definition:
+//
+//	type Hold struct {
+//		Key  string
+//		Mode Mode
+//	}
 type Hold = resolve.Hold
 
 // HotKey is a key on which the bundles of different signers would queue, a few for each round of reports.
