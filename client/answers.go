@@ -34,8 +34,9 @@ func (o *Outcome) Committed() bool { return o.Reason.Cause == Committed }
 type LegOutcome struct {
 	Chain   string
 	Slot    Slot
-	Index   uint32 // its position in the chain's serial history within Slot
-	Root    Hash   // the chain's state root after Slot; zero if the outcome was signed ahead, as across regions
+	Time    time.Time // the chain's, after Slot; zero in the slots of release 0.1.0
+	Index   uint32    // its position in the chain's serial history within Slot
+	Root    Hash      // the chain's state root after Slot; zero if the outcome was signed ahead, as across regions
 	Place   Place
 	Reason  Reason
 	Culprit string // whom this chain blames for an abort

@@ -29,9 +29,14 @@ type Span struct {
 
 // ChainOutcome is how a submission ended on one chain.
 type ChainOutcome struct {
-	ID      ID
-	Place   Place // where it was ordered
-	Slot    Slot  // in which it became final
+	ID    ID
+	Place Place  // where it was ordered
+	Slot  Slot   // in which it became final
+	Index uint32 // its position in the chain's serial history within Slot
+	// Time is the chain's when it became final. Like Signer and Method, it is zero in the slots of release 0.1.0.
+	Time    time.Time
+	Signer  PublicKey // of the leg on this chain
+	Method  string    // that the leg called
 	Reason  Reason
 	Culprit string
 	Result  json.RawMessage
@@ -136,14 +141,12 @@ func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
 	span := cmp.Or(f.gathered, &Span{Chain: n.Chain(chain).Name, From: s.From})
 	span.Until = s.Until
 	for _, slot := range slots {
-		for _, o := range slot.Outcomes {
-			outcome := ChainOutcome{
-				ID: o.ID, Place: o.Place, Slot: slot.Slot, Reason: o.Reason, Result: o.Result, Events: o.Events,
+		for i, o := range slot.Outcomes {
+			listed := wire.Listed{Position: wire.Position{Slot: slot.Slot}, Time: slot.Time, Call: slot.Calls.At(i), Outcome: o}
+			if last := len(span.Outcomes) - 1; last >= 0 && span.Outcomes[last].Slot == slot.Slot {
+				listed.Index = span.Outcomes[last].Index + 1
 			}
-			if n.HasChain(o.Culprit) {
-				outcome.Culprit = n.Chain(o.Culprit).Name
-			}
-			span.Outcomes = append(span.Outcomes, outcome)
+			span.Outcomes = append(span.Outcomes, chainOutcomeOf(n, &listed))
 		}
 	}
 	if f.next, f.page = s.Until+1, s.NextPage; f.page > 0 {

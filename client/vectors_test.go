@@ -54,6 +54,7 @@ func TestVectors(t *testing.T) {
 		"log_proofs":  v.logProofs(),
 		"ahead":       v.ahead(bundle),
 		"stream":      v.stream(bundle),
+		"listing":     v.listing(bundle),
 		"zero_signer": v.zeroSigner(bundle),
 	}, "", " ")
 	require.NoError(t, err)
@@ -127,7 +128,7 @@ func (v vectors) signed(statement wire.Statement) string {
 func (v vectors) proof(chain wire.ChainID, outcome wire.Outcome) object {
 	tree := wire.Outcomes{{}, {}, {}, {}, outcome}.Tree()
 	attestation := wire.Attestation{
-		Chain: chain, Slot: 300, Root: sig.Hash{7}, Outcomes: tree.Root(), Count: 5, First: 10,
+		Chain: chain, Slot: 300, Time: wire.TimeOf(vectorTime), Root: sig.Hash{7}, Outcomes: tree.Root(), Count: 5, First: 10,
 	}
 	return object{
 		"proven_outcome":     hexOf(&wire.ProvenOutcome{Outcome: outcome, Index: 4, Proof: tree.Proof(4)}),
@@ -190,7 +191,10 @@ func (v vectors) reading() string {
 
 func (v vectors) span(s *wire.Submission) object {
 	data := codec.Encode(&wire.SlotOutcomes{Slot: 280, Outcomes: wire.Outcomes{{}}})
-	data = codec.Append(data, &wire.SlotOutcomes{Slot: 300, Outcomes: wire.Outcomes{{}, committed(s)}})
+	data = codec.Append(data, &wire.SlotOutcomes{
+		Slot: 300, Time: wire.TimeOf(vectorTime), Outcomes: wire.Outcomes{{}, committed(s)},
+		Calls: wire.Calls{{}, {Signer: bob.Public(), Method: "tüür"}},
+	})
 	span := wire.Span{Chain: 2, From: 100, Until: 400, Outcomes: wire.SpanDigest(data)}
 	return object{"signed_span": v.signed(&span), "data": hex.EncodeToString(data)}
 }

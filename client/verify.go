@@ -50,7 +50,7 @@ func (v *verifier) settle(ctx context.Context, id ID, e *proof.Ending, timing Ti
 			Chain: n.Chain(a.Chain).Name, Slot: a.Slot, Root: a.Root, Index: a.First + e.Legs[i].Index,
 			Place: o.Place, Reason: o.Reason, Culprit: nameOf(n, o.Culprit), Result: bytes.Clone(o.Result),
 		}
-		outcome.Legs[i].Events = copyEvents(o.Events)
+		outcome.Legs[i].Time, outcome.Legs[i].Events = timeOf(a.Time), copyEvents(o.Events)
 	}
 	if e.Committed {
 		return outcome, nil

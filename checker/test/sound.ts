@@ -55,10 +55,16 @@ function ending(
   }));
 }
 
+const deposit = (name: string, chain: number) => ({ name, data: { chain, to: "ann", amount: 300 } });
+const fill = { name: "fill", data: { market: 0, maker: "operator", side: "sell", price: 1020, size: 2 } };
+
 const endings = [
-  ending("paid", 10, 10, "committed"),
+  ending("paid", 10, 10, "committed", { events: [{ name: "transfer", data: { to: "ben", amount: 30 } }] }),
   ending("overdrawn", 11, 11, "failed", { code: "insufficient", culprit: "payments" }),
-  ending("traded", 20, 22, "committed", { result: { filled: 2, cost: 2040, resting: 0 } }),
+  ending("traded", 20, 22, "committed", { result: { filled: 2, cost: 2040, resting: 0 } }).map((leg) => ({
+    ...leg,
+    events: leg.chain === "payments" ? [deposit("send", 2)] : [deposit("receive", 1), fill],
+  })),
   ending("unfilled", 30, 32, "failed", { code: "not_filled", culprit: "exchange" }),
   ending("unheld", 40, 41, "no_hold", { culprit: "exchange" }),
   ending("stranded", 60, 260, "timeout", { culprit: "exchange" }),

@@ -56,6 +56,7 @@ type core interface {
 	Newest(func(wire.Slot, *refusal.Error)) gateway.Cancel
 	Change(*wire.SignedChange, func(wire.Slot, *refusal.Error)) gateway.Cancel
 	Span(gateway.SpanRequest, func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel
+	Listing(string, wire.ChainID, wire.Selection, func(*gateway.ListingReply, *refusal.Error)) gateway.Cancel
 	Slice(wire.ChainID, wire.Slot, func(*wire.ProvenSlice, *refusal.Error)) gateway.Cancel
 	Pulse() *gateway.Pulse
 	Recent(limit int, matches func(*gateway.Finished) bool) []gateway.Finished

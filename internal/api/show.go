@@ -54,7 +54,7 @@ func (s *service) showOutcome(o *gateway.ChainOutcome) *pb.Outcome {
 		Result:        showJSON(o.Outcome.Result),
 		ProvenOutcome: codec.Encode(&o.ProvenOutcome), SignedAttestation: codec.Encode(o.Attestation),
 	}
-	shown.Events = showEvents(o.Outcome.Events)
+	shown.Events, shown.Time = showEvents(o.Outcome.Events), showTime(o.Attestation.Statement.Time)
 	return shown
 }
 

@@ -84,13 +84,10 @@ func (s *service) showSpan(reply *gateway.SpanReply, canonicalOnly bool) *pb.Wat
 	}
 	slots, _ := wire.SplitSpan(reply.Data) // a quorum signed it; if all of them lie, the client finds out
 	for _, slot := range slots {
-		for _, o := range slot.Outcomes {
-			outcome := &pb.WatchResponse_Outcome{
-				Id: o.ID.String(), Place: &pb.Place{Slot: uint64(o.Place.Slot), Batch: uint32(o.Place.Batch)},
-				Slot: uint64(slot.Slot), Reason: showReason(o.Reason), Culprit: s.chainName(o.Culprit),
-				Result: showJSON(o.Result), Events: showEvents(o.Events),
-			}
-			shown.Outcomes = append(shown.Outcomes, outcome)
+		for i, o := range slot.Outcomes {
+			shown.Outcomes = append(shown.Outcomes, s.showListed(&wire.Listed{
+				Position: wire.Position{Slot: slot.Slot}, Time: slot.Time, Call: slot.Calls.At(i), Outcome: o,
+			}))
 		}
 	}
 	return shown

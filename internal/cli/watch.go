@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,10 +12,13 @@ import (
 )
 
 type watchedView struct {
-	ID        client.ID   `json:"id"`
-	Slot      client.Slot `json:"slot"`
-	Committed bool        `json:"committed"`
-	Reason    *reasonView `json:"reason,omitempty"`
+	ID        client.ID        `json:"id"`
+	Slot      client.Slot      `json:"slot"`
+	Time      time.Time        `json:"time,omitzero"`
+	Signer    client.PublicKey `json:"signer,omitzero"`
+	Call      string           `json:"call,omitempty"`
+	Committed bool             `json:"committed"`
+	Reason    *reasonView      `json:"reason,omitempty"`
 	effectView
 }
 
@@ -49,7 +53,8 @@ func watchCommand() *cobra.Command {
 					continue
 				}
 				shown++
-				if err := in.printWatched(span.Chain, o); err != nil || shown == count {
+				v := viewWatched(span.Chain, o)
+				if err := in.Print(v, func(w io.Writer) { in.writeWatched(w, v) }); err != nil || shown == count {
 					return err
 				}
 			}
@@ -67,18 +72,26 @@ func watchCommand() *cobra.Command {
 	return cmd
 }
 
-func (in *Invocation) printWatched(chain string, o client.ChainOutcome) error {
-	v := watchedView{
-		o.ID, o.Slot, o.Reason.Cause == client.Committed, viewReason(o.Culprit, o.Reason),
+func viewWatched(chain string, o client.ChainOutcome) watchedView {
+	return watchedView{
+		o.ID, o.Slot, o.Time.UTC(), o.Signer, o.Method, o.Reason.Cause == client.Committed, viewReason(o.Culprit, o.Reason),
 		viewEffect(chain, o.Result, o.Events),
 	}
-	return in.Print(v, func(w io.Writer) {
-		if !v.Committed {
-			fmt.Fprintf(w, "slot %d aborted %s\n  %-10s %s\n", v.Slot, v.ID, v.Reason.Chain, v.Reason)
-			return
-		}
-		if fmt.Fprintf(w, "slot %d committed %s\n", v.Slot, v.ID); len(v.Result)+len(v.Events) > 0 {
-			in.writeEffect(w, v.effectView)
-		}
-	})
+}
+
+func (in *Invocation) writeWatched(w io.Writer, v watchedView) {
+	if v.Committed {
+		fmt.Fprintf(w, "slot %d committed %s\n", v.Slot, v.ID)
+	} else {
+		fmt.Fprintf(w, "slot %d aborted %s\n", v.Slot, v.ID)
+	}
+	if !v.Time.IsZero() {
+		fmt.Fprintf(w, "  %s, %s by %s\n",
+			v.Time.Format(time.RFC3339), safe(v.Call), in.listSigners([]client.PublicKey{v.Signer}))
+	}
+	if !v.Committed {
+		fmt.Fprintf(w, "  %-10s %s\n", v.Reason.Chain, v.Reason)
+	} else if len(v.Result)+len(v.Events) > 0 {
+		in.writeEffect(w, v.effectView)
+	}
 }

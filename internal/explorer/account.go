@@ -25,8 +25,8 @@ type account struct {
 	Slot     uint64       `json:"slot"` // of the final readings
 	Readings []readingRow `json:"readings"`
 	// Skipped lists the chains that are behind or down, and would hold up a read of all at one slot.
-	Skipped []string    `json:"skipped,omitempty"`
-	Recent  []recentRow `json:"recent"`
+	Skipped []string `json:"skipped,omitempty"`
+	History history  `json:"history"`
 }
 
 type readingRow struct {
@@ -37,17 +37,20 @@ type readingRow struct {
 	Provisional string `json:"provisional,omitempty"`
 }
 
-// account asks each chain those of its queries that take an account and nothing else.
-func (e *explorer) account(ctx context.Context, key sig.PublicKey) (*account, error) {
+// account asks each chain those of its queries that take an account and nothing else, and for a page of its history.
+func (e *explorer) account(ctx context.Context, key sig.PublicKey, before mark) (*account, error) {
 	status, err := e.source.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return nil, err
 	}
-	shown := &account{
-		Recent: e.recentRows(e.source.Recent(accountRows, func(f *gateway.Finished) bool { return f.SignedBy(&key) })),
-	}
+	shown := new(account)
 	var chains []chainVersion
 	chains, shown.Skipped = e.readable(status)
+	var listing sync.WaitGroup
+	defer listing.Wait()
+	if key != (sig.PublicKey{}) { // which would stand for all accounts
+		listing.Go(func() { shown.History = e.history(ctx, key, chains, before) })
+	}
 	queries, err := e.descriptions.queries(ctx, e.source, chains, key)
 	if err != nil || len(queries) == 0 {
 		return shown, err

@@ -36,6 +36,7 @@ type Source interface {
 	Read(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error)
 	Fetch(context.Context, *pb.FetchRequest) (*pb.FetchResponse, error)
 
+	Listing(context.Context, wire.ChainID, wire.Selection) (*gateway.ListingReply, error)
 	Pulse() *gateway.Pulse
 	Recent(limit int, matches func(*gateway.Finished) bool) []gateway.Finished
 	Slice(ctx context.Context, topic wire.ChainID, slot wire.Slot) (*wire.ProvenSlice, error)
@@ -73,9 +74,16 @@ func Mount(mux *http.ServeMux, network *wire.Network, source Source, limited fun
 	handle("/explorer/submissions/{hex}", e.search("submission", func(ctx context.Context, id sig.Hash) (any, error) {
 		return e.submission(ctx, id)
 	}))
-	handle("/explorer/accounts/{hex}", e.search("account", func(ctx context.Context, key sig.Hash) (any, error) {
-		return e.account(ctx, sig.PublicKey(key))
-	}))
+	handle("/explorer/accounts/{hex}", func(w http.ResponseWriter, r *http.Request) {
+		before, err := parseMark(r.URL.Query().Get("before"))
+		if err != nil {
+			write(w, newAnswer(nil, connect.NewError(connect.CodeInvalidArgument, err)))
+			return
+		}
+		e.search("account "+before.String()+" ", func(ctx context.Context, key sig.Hash) (any, error) {
+			return e.account(ctx, sig.PublicKey(key), before)
+		})(w, r)
+	})
 }
 
 // search serves a page that puts questions to many chains.

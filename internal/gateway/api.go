@@ -43,6 +43,7 @@ type (
 	Section        = query.Section
 	SpanRequest    = query.SpanRequest
 	SpanReply      = query.SpanReply
+	ListingReply   = query.ListingReply
 	Status         = admin.Status
 	Cancel         = ask.Cancel
 	Pulse          = recent.Pulse

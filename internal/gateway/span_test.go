@@ -122,6 +122,7 @@ func TestOldOutcomesAreAnsweredAlsoAfterAllExecutorsLostThem(t *testing.T) {
 	requireAll := func() {
 		ids, _ := w.history(1)
 		require.Equal(t, idsOf(attempts), ids)
+		require.Equal(t, ids[:1], w.listed(first.Legs[0].Signer))
 		require.Nil(t, lookup(ids[0]))
 		require.Equal(t, refusal.NotFound, lookup(wire.ID{1}).Code)
 		w.commits(time.Second, w.submit(1, first))
@@ -138,7 +139,8 @@ func TestOldOutcomesAreAnsweredAlsoAfterAllExecutorsLostThem(t *testing.T) {
 	}
 	w.Run(10 * time.Second)
 	_, no := w.span(0, 1, 1)
-	for _, no := range []*refusal.Error{no, lookup(first.Header.ID()), lookup(wire.ID{1})} {
+	_, unlisted := w.listing(0, wire.Selection{OldestFirst: true, Limit: 1})
+	for _, no := range []*refusal.Error{no, unlisted, lookup(first.Header.ID()), lookup(wire.ID{1})} {
 		require.Equal(t, refusal.Unavailable, no.Code)
 		require.ErrorContains(t, no, "still rebuilding")
 	}

@@ -142,6 +142,7 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 	}
 	c.ended = append(c.ended, outcome)
 	c.endedFor = append(c.endedFor, it.gateway)
+	c.endedBy = append(c.endedBy, wire.Call{Signer: it.signer, Method: it.method})
 	if it.stage = done; it.kept {
 		delete(c.items, it.id)
 		c.backlogBytes -= it.size

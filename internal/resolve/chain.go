@@ -46,6 +46,7 @@ type Chain struct {
 	verdicts  []wire.Verdict
 	ended     []wire.Outcome
 	endedFor  []uint8
+	endedBy   []wire.Call
 	announced []Provisional
 	dirty     []*item
 	call      call
@@ -67,6 +68,7 @@ type Chain struct {
 type slabs struct {
 	counters    slab.Of[byte]
 	outcomes    slab.Of[wire.Outcome]
+	calls       slab.Of[wire.Call]
 	gateways    slab.Of[uint8]
 	provisional slab.Of[Provisional]
 	ids         slab.Of[IDChunk]
@@ -165,7 +167,7 @@ func (c *Chain) begin(final State, in *Input) {
 		c.time = max(c.time, in.Time)
 		c.ids.forget(c.time)
 	}
-	c.out = &Output{Slot: c.slot, Time: c.time, ForgetIDs: secondOf(c.time)}
+	c.out = &Output{Slot: c.slot, Time: c.time, Legacy: c.legacy(), ForgetIDs: secondOf(c.time)}
 }
 
 func (c *Chain) finish() *Output {
@@ -173,6 +175,7 @@ func (c *Chain) finish() *Output {
 	out.Writes = c.keys.flush()
 	out.NewIDs = c.ids.flush(&c.slabs.ids)
 	out.Outcomes = handOver(&c.ended, &c.slabs.outcomes)
+	out.Calls = handOver(&c.endedBy, &c.slabs.calls)
 	out.Gateways = handOver(&c.endedFor, &c.slabs.gateways)
 	out.Provisional = handOver(&c.announced, &c.slabs.provisional)
 	out.Tree = c.treeOf(out.Outcomes)

@@ -152,7 +152,7 @@ func (p *path) step(slot wire.Slot, section []byte) {
 	changes := changesOf(out.Writes)
 	p.state.Apply(uint64(slot), changes)
 	p.tree.Apply(changes)
-	record := history.NewRecord(p.next.End, slot, history.RootOf(p.tree.Root(), out.Digest), out.Outcomes)
+	record := history.NewRecord(p.next.End, history.RootOf(p.tree.Root(), out.Digest), out.SlotOutcomes())
 	p.next.End = history.Mark{SlotRoot: record.SlotRoot, Time: out.Time}
 	p.next.Changes, p.next.IDs = append(p.next.Changes, changes), append(p.next.IDs, out.NewIDs...)
 	p.unsaved.Records = append(p.unsaved.Records, record)

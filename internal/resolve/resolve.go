@@ -94,9 +94,11 @@ type Input struct {
 type Output struct {
 	Slot   wire.Slot
 	Time   wire.Time // the chain's time after the slot
+	Legacy bool      // the slot has the legacy rules
 	Writes []Write   // each key once; to be applied before the next Step
 
 	Outcomes    wire.Outcomes // in serial order
+	Calls       wire.Calls    // for each outcome
 	Gateways    []uint8       // for each outcome, the gateway that brought its entry
 	Tree        merkle.Tree   // Outcomes.Tree()
 	Provisional []Provisional // calls that ran in this slot and are not final
@@ -113,6 +115,14 @@ type Output struct {
 	Digest sig.Hash
 
 	Panic string // the slot's first panic in the application, for the log; not the same on every replica
+}
+
+// SlotOutcomes is what history keeps. Roots commit to it, so a slot under the legacy rules has only its outcomes.
+func (o *Output) SlotOutcomes() wire.SlotOutcomes {
+	if o.Legacy {
+		return wire.SlotOutcomes{Slot: o.Slot, Outcomes: o.Outcomes}
+	}
+	return wire.SlotOutcomes{Slot: o.Slot, Time: o.Time, Outcomes: o.Outcomes, Calls: o.Calls}
 }
 
 // Provisional is a provisional result, and the gateway that brought its entry.

@@ -18,6 +18,7 @@ var ErrOtherBlock = errors.New("the outcomes are of a block that is not shown to
 type Attestation struct {
 	Chain    ChainID
 	Slot     Slot
+	Time     Time     // as in SlotOutcomes
 	Root     sig.Hash // the chain's state root; zero if signed ahead
 	Block    sig.Hash // the proposed block, if signed ahead; otherwise zero
 	Outcomes sig.Hash // Merkle root over the page's outcomes
@@ -38,6 +39,7 @@ func (a *Attestation) Subject() (ChainID, Slot) { return a.Chain, a.Slot }
 func (a *Attestation) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Chain)
 	codec.Uint(c, &a.Slot)
+	codec.Uint(c, &a.Time)
 	ahead := a.Ahead()
 	if c.Bool(&ahead); !ahead {
 		a.Root.Code(c)

@@ -48,6 +48,8 @@ func IsBulk(m Message) bool {
 		return len(m.Blocks) > 4
 	case *SpanShare: // a short one is most likely for a live watcher
 		return len(m.Data) > ShortSpanBytes
+	case *ListingShare:
+		return len(m.Data) > ShortSpanBytes
 	case *Shards: // an empty one answers a ping
 		return len(m.Answers) > 0
 	case *History, *SnapshotPart, *Records, *FoundSlices:

@@ -26,7 +26,8 @@ func FuzzMessages(f *testing.F) {
 func FuzzValues(f *testing.F) {
 	codectest.FuzzValues(f, new(wire.Genesis), new(wire.ProvenRegistry), new(wire.Submission), new(wire.Entry),
 		new(wire.Outcomes), new(wire.ProvenOutcome), new(wire.SignedAttestation), new(wire.SignedAbsence),
-		new(wire.SignedReading), new(wire.SignedSpan), new(wire.SlotOutcomes), new(wire.Provisional))
+		new(wire.SignedReading), new(wire.SignedSpan), new(wire.SlotOutcomes), new(wire.Provisional),
+		new(wire.SignedListing), new(wire.Listed))
 }
 
 func FuzzLists(f *testing.F) {

@@ -5,8 +5,11 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
-// The messages that carry a chain's outcomes to those who watch it. Their kinds are 100 to 109.
-var spanMessages = kinds{100: of[AskSpan], 101: of[SpanShare], 102: of[SpanMissing]}
+// The messages that carry a chain's outcomes to those who watch or list them. Their kinds are 100 to 109.
+var spanMessages = kinds{
+	100: of[AskSpan], 101: of[SpanShare], 102: of[SpanMissing],
+	103: of[AskListing], 104: of[ListingShare], 105: of[ListingMissing],
+}
 
 // A span ends with the slot in which its data reaches SpanBytes, or inside a slot with the page in which it reaches
 // SpanCutBytes. It also ends after SpanRecords slots that changed the root, so that one of a quiet chain does not take
@@ -48,24 +51,36 @@ func (s *Span) Subject() (ChainID, Slot) { return s.Chain, s.Until }
 // SlotOutcomes are outcomes of one slot. A span's data is one of these for each page, in order.
 type SlotOutcomes struct {
 	Slot     Slot
+	Time     Time // the chain's, after the slot; zero under the legacy rules
 	Outcomes Outcomes
+	Calls    Calls
 }
 
 // SpanDigest commits to a span's data.
 func SpanDigest(data []byte) sig.Hash { return sig.DigestBytes("harborline/span-outcomes/1", data) }
 
-// AppendSpanSlot adds a slot's encoded Outcomes to a span's data.
-func AppendSpanSlot(data []byte, slot Slot, outcomes []byte) []byte {
-	return append(codec.Append(data, codec.Func(func(c *codec.Coder) { codec.Uint(c, &slot) })), outcomes...)
+// AppendSpanSlot adds a SlotOutcomes to a span's data, given its encoded lists. Without a time it has no calls.
+func AppendSpanSlot(data []byte, slot Slot, time Time, outcomes, calls []byte) []byte {
+	data = append(codec.Append(data, codec.Func(func(c *codec.Coder) {
+		codec.Uint(c, &slot)
+		codec.Uint(c, &time)
+	})), outcomes...)
+	if time == 0 {
+		return codec.Append(data, new(Calls))
+	}
+	return append(data, calls...)
 }
 
 // SplitSpan decodes a span's data.
-func SplitSpan(data []byte) (slots []SlotOutcomes, err error) {
+func SplitSpan(data []byte) ([]SlotOutcomes, error) { return split[SlotOutcomes](data) }
+
+// split decodes values that lie one after another.
+func split[T any, P codec.Pointer[T]](data []byte) (list []T, err error) {
 	for len(data) > 0 && err == nil {
-		slots = append(slots, SlotOutcomes{})
-		data, err = codec.DecodePrefix(data, &slots[len(slots)-1])
+		list = append(list, *new(T))
+		data, err = codec.DecodePrefix(data, P(&list[len(list)-1]))
 	}
-	return slots, err
+	return list, err
 }
 
 // AskSpan asks for the span of these slots, or for its start if it passes SpanBytes. The executor answers once it
@@ -102,7 +117,9 @@ func (s *Span) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (s *SlotOutcomes) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Slot)
+	codec.Uint(c, &s.Time)
 	s.Outcomes.Code(c)
+	s.Calls.Code(c)
 }
 
 // Code implements codec.Value.

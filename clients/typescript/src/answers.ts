@@ -38,8 +38,17 @@ export interface ChainOutcome extends Ending {
   chain: string;
   /** Its position in the chain's serial history within the slot. */
   index: number;
+  /** The chain's time after the slot. The slots of release 0.1.0 have none. */
+  time: Date | undefined;
   result: unknown;
   events: Event[];
+}
+
+/** An outcome as a chain's history has it. In the slots of release 0.1.0 it has no signer or method. */
+export interface PastOutcome extends ChainOutcome {
+  /** Of the leg on this chain. */
+  signer: string | undefined;
+  method: string | undefined;
 }
 
 export interface Outcome extends Ending {
@@ -115,7 +124,18 @@ export interface Span {
   from: number;
   until: number;
   /** In the order of the chain's serial history. */
-  outcomes: ChainOutcome[];
+  outcomes: PastOutcome[];
+}
+
+/** Every outcome that was asked for, from a cursor to next. */
+export interface Page {
+  outcomes: PastOutcome[];
+  /** The cursor from which to go on. With oldestFirst it also finds what comes after the last page. */
+  next: string;
+  /** The page stops short of the end of history. It may then be short, or even empty. */
+  more: boolean;
+  /** The newest slot that counts. */
+  slot: number;
 }
 
 /** What one executor says of its chain. A slot that is not listed has the root of the last one before it. */

@@ -52,6 +52,17 @@ export interface ReadOptions extends CallOptions {
   exactly?: number;
 }
 
+/** By default a page is the newest 20 outcomes. */
+export interface HistoryOptions extends CallOptions {
+  /** Keeps the outcomes that this account signed, or that have an event which names it. */
+  account?: string;
+  /** The last page's next, or the number of a slot. A page begins just before that slot, or with oldestFirst at it. */
+  cursor?: string;
+  oldestFirst?: boolean;
+  /** At most 100. */
+  limit?: number;
+}
+
 export interface WatchOptions extends CallOptions {
   /** The first slot. To resume, give the last span's until plus one. The default is a gateway's next slot. */
   from?: number;

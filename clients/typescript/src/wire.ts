@@ -219,13 +219,21 @@ export const outcome = tagged(
     reason,
     culprit: uint32,
     result,
-    events: list(struct({ name, data: bytes(1 << 10) }), 16),
+    events: list(struct({ name, data: bytes(1 << 10) }), 128),
   }),
 );
 export type Outcome = Decoded<typeof outcome>;
 
 export const provenOutcome = struct({ outcome, index: uint32, proof });
-export const slotOutcomes = struct({ slot: uint, outcomes: list(outcome, maxList) });
+const caller = { signer: hex32, method: name };
+export const slotOutcomes = struct({
+  slot: uint,
+  time: uint64,
+  outcomes: list(outcome, maxList),
+  calls: list(struct(caller), 4096),
+});
+export const listed = struct({ slot: uint, index: uint32, time: uint64, ...caller, outcome });
+export const listingDigest = (data: Uint8Array): string => digest("harborline/listing-outcomes/1", data);
 export const spanDigest = (data: Uint8Array): string => digest("harborline/span-outcomes/1", data);
 export const question = tagged("question/1", struct({ query: name, args: bytes(4 << 10) }));
 
@@ -235,6 +243,7 @@ export const attestation = tagged(
   struct({
     chain: uint32,
     slot: uint,
+    time: uint64,
     ahead: bool,
     hash: hex32,
     outcomes: hex32,
@@ -260,6 +269,22 @@ export type Reading = Decoded<typeof reading>;
 export const span = tagged(
   "span/2",
   struct({ chain: uint32, from: uint, until: uint, fromPage: uint32, nextPage: uint32, outcomes: hex32 }),
+);
+
+const position = struct({ slot: uint, index: uint32 });
+export const listing = tagged(
+  "listing/1",
+  struct({
+    chain: uint32,
+    account: hex32,
+    oldestFirst: bool,
+    cursor: position,
+    limit: uint32,
+    newest: uint,
+    next: position,
+    more: bool,
+    outcomes: hex32,
+  }),
 );
 
 /** What an executor signs is the Merkle root of all the statements that it makes at once. */

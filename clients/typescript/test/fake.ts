@@ -78,6 +78,7 @@ export function prove(chain: number, slot: number, id: string, fields: Partial<w
     signedAttestation: vouch(wire.attestation, {
       chain,
       slot,
+      time: 1n,
       ahead: false,
       hash: wire.zeroHash,
       outcomes,

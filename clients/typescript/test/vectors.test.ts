@@ -18,6 +18,7 @@ import type { Log } from "../src/proof/inquest.js";
 import { verifyPage } from "../src/proof/page.js";
 import { verifyReadings } from "../src/proof/read.js";
 import { assemble, gather, verifySections } from "../src/proof/saved.js";
+import { verifyListing, wantListing } from "../src/proof/listing.js";
 import { Cursor, verifySpan } from "../src/proof/span.js";
 import { planRead } from "../src/read.js";
 import { claimOf } from "../src/stream/connection.js";
@@ -73,6 +74,7 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
   stream: Record<"request" | "reply" | "end", string>;
   reading: string;
   span: { signed_span: string; data: string };
+  listing: { signed_listing: string; data: string };
   cut_spans: { signed_span: string; data: string }[];
   receipt: { proven_slice: string; sections: Record<string, string> };
   sections: { needed: number; shards: number; length: number; root: string }[];
@@ -301,6 +303,27 @@ test("a slot that takes several spans is handed on whole", async () => {
   const { from, until, outcomes = [] } = cursor.take(third) ?? {};
   assert.deepEqual([from, until, outcomes.map(({ index }) => index)], [100, 400, [0, 1, 2]]);
   assert.throws(() => new Cursor(0).take(second), /does not start/);
+});
+
+test("a listing", async () => {
+  const [signedListing, data] = [hexToBytes(vectors.listing.signed_listing), hexToBytes(vectors.listing.data)];
+  const finalHeader = hexToBytes(vectors.final_header);
+  const asked = { account: bundle.signers[1], cursor: "350.2", limit: 1 };
+  const check = (options = {}, chain = 2, atLeast = 400) =>
+    verifyListing(judge, wantListing(chain, { ...asked, ...options }, atLeast), { signedListing, data, finalHeader });
+  const { outcomes, ...page } = await check();
+  assert.deepEqual(page, { next: "300.14", more: true, slot: 400 });
+  assert.deepEqual(
+    outcomes.map(({ id, index, signer, method, time }) => [id, index, signer, method, Number(time)]),
+    [[bundle.id, 14, asked.account, "tüür", vectors.final_time_ms]],
+  );
+  for (const other of [{ account: undefined }, { cursor: "350" }, { limit: 2 }, { oldestFirst: true }]) {
+    await assert.rejects(check(other), /another question/);
+  }
+  await assert.rejects(check({}, 1), /another question/);
+  await assert.rejects(check({}, 2, 401), /stale/);
+  await rejectsEveryChange(signedListing, check);
+  await rejectsEveryChange(data, check);
 });
 
 test("a receipt", async () => {

@@ -33,7 +33,10 @@ func quickID(n int) (id wire.ID) {
 	return id
 }
 
-// BenchmarkStore saves a chain of 6,000 outcomes a second every three seconds, on a real disk. Run it with -benchtime 1x.
+// anyUser is one of so many that each has about 40 outcomes.
+func anyUser() sig.PublicKey { return sig.PublicKey(quickID(-1 - rand.IntN(*benchIDs/20))) }
+
+// BenchmarkStore saves a chain of 6,000 payments a second every three seconds, on a real disk. Run it with -benchtime 1x.
 func BenchmarkStore(b *testing.B) {
 	const perSlot, perSave, lookups = 96, 187, 2000
 	dir := b.TempDir()
@@ -50,11 +53,16 @@ func BenchmarkStore(b *testing.B) {
 	for count < *benchIDs {
 		run := Run{After: end}
 		for range perSave {
-			outcomes := make(wire.Outcomes, perSlot)
+			outcomes, calls := make(wire.Outcomes, perSlot), make(wire.Calls, perSlot)
 			for i := range outcomes {
 				outcomes[i], count = wire.Outcome{ID: quickID(count), Place: wire.Place{Slot: end.Slot}}, count+1
+				calls[i] = wire.Call{Signer: anyUser(), Method: "transfer"}
+				outcomes[i].Events = []wire.Event{
+					{Name: "transfer", Data: []byte(`{"to":"` + anyUser().String() + `","amount":30}`)},
+				}
 			}
-			r := NewRecord(end, end.Slot+1, quickID(-count), outcomes)
+			r := NewRecord(end, quickID(-count),
+				wire.SlotOutcomes{Slot: end.Slot + 1, Time: end.Time + 1, Outcomes: outcomes, Calls: calls})
 			run.Records, end = append(run.Records, r), Mark{r.SlotRoot, end.Time + 1}
 		}
 		run.Until = end
@@ -82,6 +90,17 @@ func BenchmarkStore(b *testing.B) {
 		}
 		b.ReportMetric(time.Since(began).Seconds()*1e6/lookups, unit)
 	}
+	began = time.Now()
+	for range lookups {
+		v := s.View(Run{}, Disk)
+		_, data, err := v.Listing(wire.AskListing{
+			Selection: wire.Selection{Account: anyUser(), Limit: wire.DefaultListed}, Newest: end.Slot,
+		})
+		v.Close()
+		require.NoError(b, err)
+		require.NotEmpty(b, data)
+	}
+	b.ReportMetric(time.Since(began).Seconds()*1e6/lookups, "listing-µs")
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)

@@ -7,6 +7,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/merkle"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -27,6 +28,7 @@ type piece struct {
 	wire.SlotRoot
 	content      sig.Hash
 	before       Mark
+	time         wire.Time
 	index, pages uint32 // of its page, and of the record
 	first        uint32 // how many outcomes come before its page
 	page         Page
@@ -38,19 +40,20 @@ func (p *piece) Code(c *codec.Coder) {
 	p.before.Code(c)
 	p.SlotRoot.Code(c)
 	p.content.Code(c)
+	codec.Uint(c, &p.time)
 	for _, n := range []*uint32{&p.index, &p.pages, &p.first} {
 		codec.Uint(c, n)
 	}
-	p.page.Code(c)
+	p.page.code(c, p.time)
 }
 
 func (p *piece) key() key { return keyOfPage(p.Slot, p.index) }
 
-func (p *piece) outcomes() (list wire.Outcomes, err error) {
-	if p.pages > 0 {
-		err = codec.Decode(p.page.Outcomes, &list)
+func (p *piece) decode() (wire.Outcomes, wire.Calls, error) {
+	if p.pages == 0 {
+		return nil, nil, nil
 	}
-	return list, err
+	return p.page.decode()
 }
 
 func (r *Record) pieces() []piece { return r.piecesIn(nil) }
@@ -61,7 +64,7 @@ func (r *Record) piecesIn(room []piece) []piece {
 	first := uint32(0)
 	for i := range list {
 		list[i] = piece{
-			SlotRoot: r.SlotRoot, content: r.Content, before: r.Before, tree: r.Tree,
+			SlotRoot: r.SlotRoot, content: r.Content, before: r.Before, time: r.Time, tree: r.Tree,
 			index: uint32(i), pages: uint32(len(r.Pages)), first: first,
 		}
 		if len(r.Pages) > 0 {
@@ -79,23 +82,31 @@ type block struct {
 
 // packer cuts records into blocks.
 type packer struct {
-	blocks []block
-	raw    []byte
-	packed []byte
-	keys   []key
-	last   key
-	pieces []piece // for reuse
+	entries []entry // of the accounts, with room for those of the blocks
+	blocks  []block
+	raw     []byte
+	packed  []byte
+	keys    []key
+	last    key
+	pieces  []piece // for reuse
 }
 
 // newPacker has room for the largest block of these records, unless one page is larger than a block.
 func newPacker(records []*Record) *packer {
-	const pieceBytes = 160 // at most, without its outcomes
-	size := 0
+	const pieceBytes = 176 // at most, without its outcomes
+	size, entries := 0, 0
 	for _, r := range records {
 		size += pieceBytes + r.Bytes()
+		entries += 1 + len(r.keys)
+		for i := range r.Pages {
+			entries += 1 + len(r.Pages[i].accounts)
+		}
 	}
 	size = min(size, 2*blockBytes)
-	return &packer{raw: make([]byte, 0, size), packed: make([]byte, 0, s2.MaxEncodedLen(size))}
+	return &packer{
+		raw: make([]byte, 0, size), packed: make([]byte, 0, s2.MaxEncodedLen(size)),
+		entries: make([]entry, 0, entries),
+	}
 }
 
 // add takes the record that follows the last one in the chain, unless cut came between.
@@ -108,6 +119,7 @@ func (w *packer) add(r *Record) {
 	for i := range w.pieces {
 		p := &w.pieces[i]
 		w.raw, w.last = codec.Append(w.raw, p), p.key()
+		w.entries = appendAccountEntries(w.entries, p.page.accounts, p.key())
 		if w.keys = append(w.keys, r.keys[p.first:][:p.page.Count]...); alone || len(w.raw) >= blockBytes {
 			w.cut()
 		}
@@ -135,21 +147,22 @@ func unpack(data []byte) (pieces []piece, err error) {
 	return pieces, err
 }
 
-// keysIn returns what the index has of a stored block.
-func keysIn(data []byte) ([]key, error) {
+// entriesOf returns what the index has of a stored block.
+func entriesOf(data []byte, at disklog.Position) ([]entry, error) {
 	pieces, err := unpack(data)
 	if err != nil || len(pieces) == 0 {
 		return nil, errBlock
 	}
-	keys := []key{pieces[len(pieces)-1].key()}
+	entries := []entry{{pieces[len(pieces)-1].key(), at}}
 	for i := range pieces {
-		outcomes, err := pieces[i].outcomes()
+		outcomes, calls, err := pieces[i].decode()
 		if err != nil {
 			return nil, err
 		}
-		keys = appendKeys(keys, outcomes)
+		entries = appendEntries(entries, appendKeys(nil, outcomes), at)
+		entries = appendAccountEntries(entries, accountsIn(outcomes, calls), pieces[i].key())
 	}
-	return keys, nil
+	return entries, nil
 }
 
 type commit struct {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/wire"
 )
@@ -61,7 +62,7 @@ func (v *View) candidates(ids []wire.ID) (list []candidate) {
 	for _, c := range v.index.cursors {
 		for _, id := range ids {
 			k := keyOfID(&id)
-			for i := c.search(k); i < c.count && c.at(i).key == k; i++ {
+			for i := c.search(entry{key: k}); i < c.count && c.at(i).key == k; i++ {
 				if e := c.at(i); v.index.counts(e) {
 					list = append(list, candidate{id, e.at})
 				}
@@ -119,8 +120,10 @@ func (s *search) inBlock(v *View, at disklog.Position) (Miss, error) {
 }
 
 func (s *search) examine(p *piece) error {
-	outcomes, err := p.outcomes()
-	if err != nil {
+	var outcomes wire.Outcomes
+	if p.pages == 0 {
+		return nil
+	} else if err := codec.Decode(p.page.Outcomes, &outcomes); err != nil {
 		return err
 	}
 	before := len(s.missing)
@@ -128,7 +131,7 @@ func (s *search) examine(p *piece) error {
 		delete(s.missing, outcomes[i].ID)
 	}
 	if s.bytes += len(p.page.Outcomes); len(s.missing) < before {
-		s.found = append(s.found, pageOf(p.SlotRoot, p.first, outcomes, p.tree))
+		s.found = append(s.found, pageOf(p.SlotRoot, p.time, p.first, outcomes, p.tree))
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ import (
 //
 //	| up to 255 entries, each a key: 8 and a position: 8 | CRC-32C: 4 |
 //
-// Nothing of a file is kept in memory. Ids are digests, so their keys are spread evenly, and interpolation finds one
+// Nothing of a file is kept in memory. Ids and accounts look random, so their keys are spread evenly, and interpolation finds one
 // in about three reads whatever the table's size.
 const (
 	entryBytes    = 16
@@ -32,32 +32,42 @@ const (
 	maxGuesses = 5
 )
 
-// key is a block's last slot and page, or else the start of an id, with the top bit set.
+// key is a block's last slot and page, the start of an account or the start of an id. Its top bits say which.
 type key uint64
 
 const (
-	firstIDKey key = 1 << 63
-	pageBits       = 20 // enough for wire.MaxList
+	firstAccountKey key = 1 << 62
+	firstIDKey      key = 1 << 63
+	pageBits            = 20 // enough for wire.MaxList
 )
 
 func keyOfID(id *wire.ID) key { return key(binary.BigEndian.Uint64(id[:])) | firstIDKey }
 
 func keyOfPage(slot wire.Slot, page uint32) key {
-	return key(min(slot, firstIDKey.slot()-1))<<pageBits + key(min(page, 1<<pageBits-1))
+	return key(min(slot, firstAccountKey.slot()-2))<<pageBits + key(min(page, 1<<pageBits-1))
 }
 
 func (k key) slot() wire.Slot { return wire.Slot(k >> pageBits) }
 
-// entry says which block has a key.
+// entry says which block has a key, or which page names an account.
 type entry struct {
 	key key
 	at  disklog.Position
 }
 
-func byKey(a, b entry) int { return cmp.Compare(a.key, b.key) }
+func (e entry) before(other entry) bool {
+	return e.key < other.key || (e.key == other.key && e.at < other.at)
+}
 
-// sortEntries returns a new list. The keys of ids are spread evenly, so dealing them out by their first bits leaves
-// little to compare.
+func byKey(a, b entry) int {
+	if a.key == b.key {
+		return cmp.Compare(a.at, b.at)
+	}
+	return cmp.Compare(a.key, b.key)
+}
+
+// sortEntries returns a new list without repeats. Most keys are spread evenly, so dealing them out by their first bits
+// leaves little to compare.
 func sortEntries(entries []entry) []entry {
 	shift := 64 - bits.Len(uint(len(entries)))
 	ends := make([]uint32, 1<<(64-shift))
@@ -80,14 +90,14 @@ func sortEntries(entries []entry) []entry {
 		}
 		start = end
 	}
-	return sorted
+	return slices.Compact(sorted)
 }
 
 // mergeEntries returns a new list.
 func mergeEntries(a, b []entry) []entry {
 	all := make([]entry, 0, len(a)+len(b))
 	for len(a) > 0 && len(b) > 0 {
-		if b[0].key < a[0].key {
+		if b[0].before(a[0]) {
 			all, b = append(all, b[0]), b[1:]
 		} else {
 			all, a = append(all, a[0]), a[1:]
@@ -102,6 +112,7 @@ type table struct {
 	count  uint64
 	blocks uint64 // how many of the keys, from the first on, are of pages
 	last   key    // the highest of those
+	ids    uint64 // how many, up to the last, are of ids. Those of accounts lie between
 
 	memory []entry
 	file   vfs.File
@@ -110,9 +121,11 @@ type table struct {
 
 func memoryTable(entries []entry) *table {
 	t := &table{count: uint64(len(entries)), memory: entries}
-	if blocks, _ := slices.BinarySearchFunc(entries, entry{key: firstIDKey}, byKey); blocks > 0 {
+	if blocks, _ := slices.BinarySearchFunc(entries, entry{key: firstAccountKey}, byKey); blocks > 0 {
 		t.blocks, t.last = uint64(blocks), entries[blocks-1].key
 	}
+	others, _ := slices.BinarySearchFunc(entries, entry{key: firstIDKey}, byKey)
+	t.ids = t.count - uint64(others)
 	return t
 }
 
@@ -122,7 +135,7 @@ func (t *table) name() string { return fmt.Sprintf("%016x%s", t.number, tableSuf
 
 // Code implements codec.Value.
 func (t *table) Code(c *codec.Coder) {
-	for _, n := range []*uint64{&t.number, &t.count, &t.blocks} {
+	for _, n := range []*uint64{&t.number, &t.count, &t.blocks, &t.ids} {
 		codec.Uint(c, n)
 	}
 	codec.Uint(c, &t.last)
@@ -144,8 +157,10 @@ type tableWriter struct {
 }
 
 func (w *tableWriter) add(e entry) {
-	if e.key < firstIDKey {
+	if e.key < firstAccountKey {
 		w.blocks, w.last = w.blocks+1, e.key
+	} else if e.key >= firstIDKey {
+		w.ids++
 	}
 	w.buf = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.buf, uint64(e.key)), uint64(e.at))
 	sector, filled := w.written/sectorEntries, int(w.written%sectorEntries)+1
@@ -202,23 +217,33 @@ func (c *cursor) load(sector uint64) error {
 	return nil
 }
 
-// search counts the entries below a key.
-func (c *cursor) search(k key) uint64 {
-	from, to, low, high := c.blocks, c.count, firstIDKey, ^key(0)
-	if k <= c.last {
-		from, to = 0, c.blocks
-	} else if k < firstIDKey {
-		return c.blocks
+// kindOf returns the range of the entries whose keys are of the same kind as one, and the bounds of such keys.
+func (t *table) kindOf(k key) (from, to uint64, low, high key) {
+	switch {
+	case k < firstAccountKey:
+		return 0, t.blocks, 0, t.last
+	case k < firstIDKey:
+		return t.blocks, t.count - t.ids, firstAccountKey, firstIDKey - 1
+	}
+	return t.count - t.ids, t.count, firstIDKey, ^key(0)
+}
+
+// search counts the entries before one.
+func (c *cursor) search(e entry) uint64 {
+	k := e.key
+	from, to, low, high := c.kindOf(k)
+	if k > high {
+		return to
 	}
 	for guesses := 0; from < to; guesses++ {
 		guess := from + (to-from)/2
-		if k >= firstIDKey && guesses < maxGuesses {
+		if k >= firstAccountKey && guesses < maxGuesses {
 			guess = min(from+uint64(float64(k-low)/(float64(high-low)+1)*float64(to-from)), to-1)
 		}
 		if c.at(guess); c.err != nil {
 			break
 		}
-		switch below, _ := slices.BinarySearchFunc(c.entries, entry{key: k}, byKey); below {
+		switch below, _ := slices.BinarySearchFunc(c.entries, e, byKey); below {
 		case 0:
 			to, high = c.first, c.entries[0].key
 		case len(c.entries):

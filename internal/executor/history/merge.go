@@ -97,10 +97,10 @@ func (m *merge) step() error {
 	m.buf = make([]byte, 0, (count/sectorEntries+1)*sectorBytes)
 	defer func() { m.buf = nil }()
 	for range count {
-		least, lowest := 0, m.heads[0].key
+		least, lowest := 0, m.heads[0]
 		for i, head := range m.heads {
-			if head.key < lowest {
-				least, lowest = i, head.key
+			if head.before(lowest) {
+				least, lowest = i, head
 			}
 		}
 		in := m.inputs[least]

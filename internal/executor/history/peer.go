@@ -38,7 +38,7 @@ func (v *View) Export(until wire.Slot) (data []byte, err error) {
 		var records []*Record
 		if err := errors.Join(v.indexError(), v.scan(keyOfPage(after+1, 0), until, func(p *piece) bool {
 			if p.index == 0 {
-				records = append(records, &Record{SlotRoot: p.SlotRoot, Content: p.content, Before: p.before})
+				records = append(records, &Record{SlotRoot: p.SlotRoot, Content: p.content, Before: p.before, Time: p.time})
 			}
 			if r := records[len(records)-1]; p.pages > 0 {
 				r.Pages = append(r.Pages, p.page)

@@ -34,9 +34,10 @@ func (m *Mark) Code(c *codec.Coder) {
 // Record is what is kept of a slot that changed the root. The root commits to all of it, and so to the root before
 // it: one root that a quorum signed vouches for every earlier record.
 type Record struct {
-	wire.SlotRoot          // the root is computed, and never stored
-	Content       sig.Hash // commits to the chain as it is after the slot
-	Before        Mark     // the chain just before the slot
+	wire.SlotRoot           // the root is computed, and never stored
+	Content       sig.Hash  // commits to the chain as it is after the slot
+	Before        Mark      // the chain just before the slot
+	Time          wire.Time // as in wire.SlotOutcomes. A record without one is in the format of release 0.1.0
 	Pages         []Page
 
 	// Tree is that of all the slot's outcomes, or nil. Most questions are about the newest records, which keep it: a
@@ -50,7 +51,19 @@ type Record struct {
 // Page is a run of a slot's outcomes.
 type Page struct {
 	Outcomes []byte // encoded
+	Calls    []byte // encoded, unless the record has no time
 	Count    uint32
+
+	accounts []key // of those that it names
+}
+
+func (p *Page) bytes() int { return len(p.Outcomes) + len(p.Calls) }
+
+func (p *Page) decode() (outcomes wire.Outcomes, calls wire.Calls, err error) {
+	if err = codec.Decode(p.Outcomes, &outcomes); err == nil && p.Calls != nil {
+		err = codec.Decode(p.Calls, &calls)
+	}
+	return outcomes, calls, err
 }
 
 // RootOf is a chain's root. At genesis the link is zero.
@@ -59,16 +72,19 @@ func RootOf(content, link sig.Hash) sig.Hash {
 }
 
 // NewRecord describes a slot.
-func NewRecord(before Mark, slot wire.Slot, content sig.Hash, outcomes wire.Outcomes) *Record {
-	r := &Record{Content: content, Before: before}
+func NewRecord(before Mark, content sig.Hash, slot wire.SlotOutcomes) *Record {
+	r, outcomes := &Record{Content: content, Before: before, Time: slot.Time}, slot.Outcomes
 	r.keys = appendKeys(nil, outcomes)
 	for first := 0; first < len(outcomes); {
 		count, bytes := firstPage(outcomes[first:])
-		list := outcomes[first : first+count]
-		r.Pages = append(r.Pages, Page{codec.Append(make([]byte, 0, bytes), &list), uint32(count)})
+		var calls wire.Calls
+		if slot.Time != 0 {
+			calls = slot.Calls[first : first+count]
+		}
+		r.Pages = append(r.Pages, newPage(outcomes[first:first+count], calls, bytes))
 		first += count
 	}
-	r.Slot = slot
+	r.Slot = slot.Slot
 	r.seal()
 	return r
 }
@@ -79,6 +95,23 @@ func firstPage(outcomes wire.Outcomes) (count, bytes int) {
 		bytes += sizeOf(&outcomes[count])
 	}
 	return count, bytes
+}
+
+// newPage takes about how many bytes the outcomes have.
+func newPage(outcomes wire.Outcomes, calls wire.Calls, bytes int) Page {
+	for i := range calls {
+		bytes += len(calls[i].Signer) + 1 + len(calls[i].Method)
+	}
+	p := Page{Count: uint32(len(outcomes)), accounts: accountsIn(outcomes, calls)}
+	lists := &struct { // one allocation for both
+		wire.Outcomes
+		wire.Calls
+	}{outcomes, calls}
+	data := codec.Append(make([]byte, 0, bytes), &lists.Outcomes)
+	if p.Outcomes = slices.Clip(data); calls != nil {
+		p.Calls = codec.Append(data[len(data):], &lists.Calls)
+	}
+	return p
 }
 
 func appendKeys(keys []key, outcomes wire.Outcomes) []key {
@@ -107,10 +140,10 @@ func (r *Record) seal() {
 	r.Root = RootOf(r.Content, r.Link)
 }
 
-// Bytes is the size of the record's outcomes.
+// Bytes is the size of the record's pages.
 func (r *Record) Bytes() (size int) {
 	for i := range r.Pages {
-		size += len(r.Pages[i].Outcomes)
+		size += r.Pages[i].bytes()
 	}
 	return size
 }
@@ -123,11 +156,11 @@ type Found struct {
 }
 
 // Pages cuts a slot's outcomes as its record does. It takes the tree of them all, or nil.
-func Pages(root wire.SlotRoot, outcomes wire.Outcomes, all merkle.Tree) iter.Seq[Found] {
+func Pages(root wire.SlotRoot, time wire.Time, outcomes wire.Outcomes, all merkle.Tree) iter.Seq[Found] {
 	return func(yield func(Found) bool) {
 		for first := 0; first < len(outcomes); {
 			count, _ := firstPage(outcomes[first:])
-			if !yield(pageOf(root, uint32(first), outcomes[first:][:count], all)) {
+			if !yield(pageOf(root, time, uint32(first), outcomes[first:][:count], all)) {
 				return
 			}
 			first += count
@@ -136,8 +169,8 @@ func Pages(root wire.SlotRoot, outcomes wire.Outcomes, all merkle.Tree) iter.Seq
 }
 
 // pageOf takes the tree of all the slot's outcomes, or nil.
-func pageOf(root wire.SlotRoot, first uint32, list wire.Outcomes, all merkle.Tree) Found {
-	f := Found{wire.Attestation{Slot: root.Slot, Root: root.Root, Count: uint32(len(list)), First: first}, list, all}
+func pageOf(root wire.SlotRoot, time wire.Time, first uint32, list wire.Outcomes, all merkle.Tree) Found {
+	f := Found{wire.Attestation{Slot: root.Slot, Time: time, Root: root.Root, Count: uint32(len(list)), First: first}, list, all}
 	if all == nil {
 		f.Tree = list.Tree()
 	} else if len(all[0]) > len(list) {
@@ -155,15 +188,16 @@ func DecodeRecord(data []byte) (*Record, []byte, error) {
 		return nil, nil, err
 	}
 	r.seal()
-	for _, page := range r.Pages {
-		var outcomes wire.Outcomes
-		if err := codec.Decode(page.Outcomes, &outcomes); err != nil {
+	for i := range r.Pages {
+		page := &r.Pages[i]
+		outcomes, calls, err := page.decode()
+		if err != nil {
 			return nil, nil, err
 		}
 		if len(outcomes) != int(page.Count) {
 			return nil, nil, fmt.Errorf("a page of slot %d does not have its %d outcomes", r.Slot, page.Count)
 		}
-		r.keys = appendKeys(r.keys, outcomes)
+		r.keys, page.accounts = appendKeys(r.keys, outcomes), accountsIn(outcomes, calls)
 	}
 	return r, rest, nil
 }
@@ -176,15 +210,28 @@ func (r *Record) Code(c *codec.Coder) {
 
 type linked Record
 
+// Code begins a record that has a time with a zero, where one without has its slot.
 func (r *linked) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Slot)
+	first := r.Slot
+	if r.Time != 0 {
+		first = 0
+	}
+	if codec.Uint(c, &first); first == 0 {
+		codec.Uint(c, &r.Slot)
+		if codec.Uint(c, &r.Time); r.Time == 0 {
+			c.Fail("a record of the new format has no time")
+		}
+	} else if c.Decoding() {
+		r.Slot = first
+	}
 	r.Before.Root.Code(c)
 	codec.Uint(c, &r.Before.Time)
-	codec.List(c, &r.Pages, wire.MaxList)
+	codec.Each(c, &r.Pages, wire.MaxList, func(c *codec.Coder, p *Page) { p.code(c, r.Time) })
 }
 
-// Code implements codec.Value.
-func (p *Page) Code(c *codec.Coder) {
+func (p *Page) code(c *codec.Coder, recordTime wire.Time) {
 	codec.Uint(c, &p.Count)
-	c.Bytes(&p.Outcomes, math.MaxInt32)
+	if c.Bytes(&p.Outcomes, math.MaxInt32); recordTime != 0 {
+		c.Bytes(&p.Calls, math.MaxInt32)
+	}
 }

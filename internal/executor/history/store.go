@@ -2,7 +2,7 @@
 //
 // Records lie in a disklog.Log, whose old segments may move to the archive. They are added in any order: the newest
 // at each checkpoint, and older ones as they come from a peer or from a replay of the chain. An index on the disk
-// finds them by slot and by id, so memory does not grow with history.
+// finds them by slot, by id and by account, so memory does not grow with history.
 //
 // A store knows exactly which slots it lacks (Coverage). What it finds damaged becomes such a gap, so it never takes
 // a lost outcome for one that did not happen. It believes the records that it is given.
@@ -137,19 +137,19 @@ func (s *Store) load() error {
 			return err
 		}
 	}
-	if next.indexed > s.log.End() || (next.indexed > 0 && !slices.Contains(s.log.Segments(), next.indexed.Segment())) {
+	if next.indexed > 0 && !slices.Contains(s.log.Segments(), next.indexed.Segment()) {
 		return errIndex
+	}
+	if next.indexed > s.log.End() { // the log took damage at its end for a torn tail, and cut it off
+		_, err := s.Lose(next.indexed.Segment())
+		return err
 	}
 	return s.catchUp(*next)
 }
 
 // catchUp indexes what the log has gained since the manifest, up to the first damage.
 func (s *Store) catchUp(next state) error {
-	type found struct {
-		at   disklog.Position
-		keys []key
-	}
-	var blocks []found
+	var blocks [][]entry
 	var damage error
 	segment := next.indexed.Segment()
 	err := s.log.Replay(next.indexed, func(e disklog.Entry) bool {
@@ -160,13 +160,13 @@ func (s *Store) catchUp(next state) error {
 		switch segment = e.At.Segment(); {
 		case damage != nil:
 		case len(e.Data) > 0 && e.Data[0] == tagBlock:
-			blocks = append(blocks, found{at: e.At})
-			blocks[len(blocks)-1].keys, damage = keysIn(e.Data)
+			blocks = append(blocks, nil)
+			blocks[len(blocks)-1], damage = entriesOf(e.Data, e.At)
 		case codec.Decode(e.Data, &m) != nil || int(m.blocks) > len(blocks):
 			damage = errBlock
 		default:
 			for _, b := range blocks[len(blocks)-int(m.blocks):] {
-				next.recent = appendEntries(next.recent, b.keys, b.at)
+				next.recent = append(next.recent, b...)
 			}
 			next.Coverage, blocks = m.Coverage, nil
 		}
@@ -175,7 +175,7 @@ func (s *Store) catchUp(next state) error {
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(next.recent, byKey)
+	next.recent = sortEntries(next.recent)
 	if s.install(&next); damage != nil {
 		return s.save(next) // so that no later start stops there
 	}
@@ -298,18 +298,16 @@ func (s *Store) Add(run Run) (written int, err error) {
 
 func (s *Store) append(next *state, run Run) (written int, err error) {
 	w := newPacker(run.Records)
-	count := 0
 	for _, r := range run.Records {
 		if next.Has(r.Slot-1, r.Slot) {
 			w.cut()
 		} else {
 			w.add(r)
-			count += len(r.keys)
 		}
 	}
 	w.cut()
 	m := commit{uint32(len(w.blocks)), next.with(run.After, run.Until)}
-	added := make([]entry, 0, count+len(w.blocks))
+	added := w.entries
 	for blocks := append(w.blocks, block{data: codec.Encode(&m)}); len(blocks) > 0; {
 		var group [][]byte
 		for size := 0; size < appendBytes && len(group) < len(blocks); size += len(group[len(group)-1]) {

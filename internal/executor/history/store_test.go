@@ -26,7 +26,11 @@ type chain struct {
 	records []*Record
 	marks   []Mark
 	ids     [][]wire.ID
+	slots   []wire.SlotOutcomes
 }
+
+// legacyRecords begin each chain.
+const legacyRecords = 3
 
 // newChain has empty slots, records without outcomes, a few of several pages, and many ids with the same key.
 func newChain(random *rand.Rand, records int) *chain {
@@ -37,15 +41,24 @@ func newChain(random *rand.Rand, records int) *chain {
 			outcomes = make(wire.Outcomes, 2*pageOutcomes+1)
 		}
 		var ids []wire.ID
+		slot := wire.SlotOutcomes{Outcomes: outcomes}
 		for j := range outcomes {
 			count++
 			if outcomes[j].ID = idOf(count); count%500 == 0 || (i%10 == 0 && j == 0) {
 				copy(outcomes[j].ID[:], "same key")
 			}
 			ids = append(ids, outcomes[j].ID)
+			if count%3 == 0 {
+				outcomes[j].Events = []wire.Event{{Name: "paid", Data: []byte(`{"to":"` + someAccount(random).String() + `"}`)}}
+			}
+			slot.Calls = append(slot.Calls, wire.Call{Signer: someAccount(random), Method: "pay"})
 		}
 		before := c.marks[i]
-		r := NewRecord(before, before.Slot+1+wire.Slot(random.IntN(3)), idOf(-i), outcomes)
+		if slot.Slot, slot.Time = before.Slot+1+wire.Slot(random.IntN(3)), wire.Time(i+1); i < legacyRecords {
+			slot.Time, slot.Calls = 0, nil
+		}
+		r := NewRecord(before, idOf(-i), slot)
+		c.slots = append(c.slots, slot)
 		c.records, c.marks, c.ids = append(c.records, r), append(c.marks, Mark{r.SlotRoot, wire.Time(i + 1)}),
 			append(c.ids, ids)
 	}
@@ -100,6 +113,9 @@ func (c *chain) check(t *testing.T, s *Store) error {
 		}
 	}
 	require.Empty(t, want)
+	if err := c.checkListings(t, v); err != nil {
+		return err
+	}
 
 	for _, after := range append([]Gap{{}}, v.Gaps...) {
 		var roots, got []wire.SlotRoot
@@ -212,7 +228,7 @@ func TestDamageBecomesAGapAndIsMended(t *testing.T) {
 			_, err = f.WriteAt([]byte("rot"), 30)
 			require.NoError(t, err)
 			s, err := open(fs)
-			require.Equal(t, name == manifestName, errors.Is(err, ErrDamaged), err)
+			require.Equal(t, name == manifestName, errors.Is(err, ErrDamaged), "%s: %v", name, err)
 			require.NoError(t, add(s, end))
 			if err := c.check(t, s); err != nil {
 				require.ErrorIs(t, err, ErrDamaged)
@@ -276,7 +292,7 @@ func TestEveryChangeToAnExportIsRefused(t *testing.T) {
 }
 
 func FuzzValues(f *testing.F) {
-	codectest.FuzzValues(f, new(Record), new(Page), new(Mark), new(Coverage), new(Gap))
+	codectest.FuzzValues(f, new(Record), new(Mark), new(Coverage), new(Gap))
 }
 
 func FuzzStored(f *testing.F) {

@@ -45,6 +45,17 @@ func (x index) blocksBefore(to key) iter.Seq[entry] { return x.blocks(to, -1) }
 
 func (x index) blocks(from key, step int) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
+		for e := range x.entries(entry{key: from}, step) {
+			if x.counts(e) && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// entries yields those of one kind from an entry on, or with a step of -1 those before it, last first.
+func (x index) entries(from entry, step int) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
 		next := make([]int, len(x.cursors))
 		for i, c := range x.cursors {
 			next[i] = int(c.search(from)) + min(step, 0)
@@ -52,13 +63,13 @@ func (x index) blocks(from key, step int) iter.Seq[entry] {
 		for {
 			chosen, first := -1, entry{}
 			for i, c := range x.cursors {
-				if next[i] >= 0 && next[i] < int(c.blocks) {
+				if start, end, _, _ := c.kindOf(from.key); next[i] >= int(start) && next[i] < int(end) {
 					if e := c.at(uint64(next[i])); chosen < 0 || byKey(e, first) == -step {
 						chosen, first = i, e
 					}
 				}
 			}
-			if _, err := x.failure(); chosen < 0 || err != nil || (x.counts(first) && !yield(first)) {
+			if _, err := x.failure(); chosen < 0 || err != nil || !yield(first) {
 				return
 			}
 			next[chosen] += step
@@ -209,7 +220,7 @@ func (v *View) Span(ask wire.AskSpan) (span wire.Span, data []byte, err error) {
 	}
 	err = v.scan(keyOfPage(ask.From, ask.FromPage), ask.Until, func(p *piece) bool {
 		if p.pages > 0 {
-			data = wire.AppendSpanSlot(data, p.Slot, p.page.Outcomes)
+			data = wire.AppendSpanSlot(data, p.Slot, p.time, p.page.Outcomes, p.page.Calls)
 		}
 		if p.index+1 < p.pages {
 			if len(data) >= wire.SpanCutBytes {

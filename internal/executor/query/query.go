@@ -1,4 +1,4 @@
-// Package query answers gateways' questions to an executor: reads, lookups, spans and roots.
+// Package query answers gateways' questions to an executor: reads, lookups, spans, listings and roots.
 //
 // Anyone can cause these, so none may take the time in which the chain runs. Each kind has a bounded queue, one Work at
 // a time, and at most half of that Work's time. Reads are charged by what they cost, to the caller that made them.
@@ -101,7 +101,9 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.AskRoots:
 		s.lookups.askRoots(from, m)
 	case *wire.AskSpan:
-		s.spans.ask(waitingSpan{*m, from, s.spans.Now(), history.Disk})
+		s.spans.ask(waitingSpan{askedSpan(*m), from, s.spans.Now(), history.Disk})
+	case *wire.AskListing:
+		s.spans.ask(waitingSpan{askedListing(*m), from, s.spans.Now(), history.Disk})
 	}
 }
 
@@ -135,7 +137,8 @@ func (s *Service) Awaited(after wire.Slot) (first wire.Slot) {
 		}
 	}
 	for i := range s.spans.waiting {
-		consider(s.spans.waiting[i].Until)
+		_, until := s.spans.waiting[i].slots()
+		consider(until)
 	}
 	return first
 }

@@ -80,7 +80,7 @@ func (c *Commitment) Add(out *resolve.Output, changes state.Changes) *history.Re
 	if content == c.content {
 		return nil
 	}
-	r := history.NewRecord(c.Mark, out.Slot, content, out.Outcomes)
+	r := history.NewRecord(c.Mark, content, out.SlotOutcomes())
 	r.Tree = out.Tree
 	c.Mark = history.Mark{SlotRoot: r.SlotRoot, Time: out.Time}
 	c.content, c.Link = content, r.Link

@@ -84,7 +84,7 @@ func (r *Results) sendOutcomes(s *Slot, unasked bool) {
 	if s.Record == nil || (!unasked && s.Watchers == nil) {
 		return
 	}
-	for page := range history.Pages(s.Record.SlotRoot, s.Outcomes, s.Record.Tree) {
+	for page := range history.Pages(s.Record.SlotRoot, s.Record.Time, s.Outcomes, s.Record.Tree) {
 		r.sendPage(&page, func(outcome uint32) wire.MemberSet {
 			to := s.Watchers[outcome]
 			if unasked {
@@ -99,7 +99,7 @@ func (r *Results) sendOutcomes(s *Slot, unasked bool) {
 // the block is final, and count only if it is. Those of the final slot follow all the same, since a peer may not have
 // run ahead.
 func (r *Results) SendAhead(out *resolve.Output, block sig.Hash) {
-	for page := range history.Pages(wire.SlotRoot{Slot: out.Slot}, out.Outcomes, out.Tree) {
+	for page := range history.Pages(wire.SlotRoot{Slot: out.Slot}, out.SlotOutcomes().Time, out.Outcomes, out.Tree) {
 		page.Block = block
 		r.sendPage(&page, func(outcome uint32) (to wire.MemberSet) {
 			if index := out.Gateways[outcome]; int(index) < r.cfg.Network.Gateways().Size() { // a forged block names any

@@ -1,7 +1,8 @@
 import { h } from "./dom.js";
-import { empty, json, number, panel, recentTable, table, tag } from "./parts.js";
+import { historyPanel } from "./history.js";
+import { empty, json, number, panel, table, tag } from "./parts.js";
 
-export function accountPage(account, { slot, readings, skipped, recent }) {
+export function accountPage(account, before, { slot, readings, skipped, history }) {
   const rows = (readings ?? []).map(({ chain, query, final, provisional }) => [
     h("b", chain),
     h("code", query),
@@ -13,23 +14,16 @@ export function accountPage(account, { slot, readings, skipped, recent }) {
       "div.heading",
       h("h1", "Account"),
       h("p.mono", account),
-      !recent && h("p.dim", "If you meant a submission: no chain that answers has ordered this id."),
+      !history.rows && !before && h("p.dim", "If you meant a submission: no chain that answers has ordered this id."),
     ),
-    h(
-      "div.columns",
-      panel(
-        "On each chain",
-        rows.length > 0 && `final, all after slot ${number(slot)}`,
-        rows.length > 0
-          ? table(["Chain", "Query", "Answer"], rows)
-          : empty("No chain has a query that takes just an account."),
-        skipped && empty(`Not asked, or too far behind to answer: ${skipped.join(", ")}.`),
-      ),
-      panel(
-        "Signed lately",
-        "through this gateway",
-        recent ? recentTable(recent) : empty("Nothing among its latest submissions."),
-      ),
+    h("div.history", historyPanel(account, before, history)),
+    panel(
+      "On each chain",
+      rows.length > 0 && `final, all after slot ${number(slot)}`,
+      rows.length > 0
+        ? table(["Chain", "Query", "Answer"], rows)
+        : empty("No chain has a query that takes just an account."),
+      skipped && empty(`Not asked, or too far behind to answer: ${skipped.join(", ")}.`),
     ),
   );
 }

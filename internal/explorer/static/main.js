@@ -14,9 +14,13 @@ const [page, connection, network, search] = ["page", "connection", "network", "s
 
 /** Says what to fetch, and what to do with it. Show returns whether the page may still change. */
 function route() {
-  const [, kind, hex] = /^#\/(search|submission|account)\/([0-9a-f]{64})$/.exec(location.hash) ?? [];
+  const [, kind, hex, before] =
+    /^#\/(search|submission|account)\/([0-9a-f]{64})(?:\/([\d.-]+))?$/.exec(location.hash) ?? [];
   if (!kind) return { path: "overview", show: showOverview };
-  if (kind === "account") return { path: `accounts/${hex}`, show: (data) => draw(accountPage(hex, data), false) };
+  if (kind === "account") {
+    const path = `accounts/${hex}${before ? `?before=${before}` : ""}`;
+    return { path, show: (data) => draw(accountPage(hex, before, data), false) };
+  }
   const show = (data) => {
     if (kind === "submission") return draw(submissionPage(hex, data), data.found && !isSettled(data));
     // Ids and accounts look alike, so what no chain knows as an id is taken for an account.

@@ -1,5 +1,5 @@
-// Package query answers a gateway's callers' questions about the log and the chains: reads, lookups, spans, slices and
-// saved batches. It also reads the log for the gateway itself, to prove an abort or to find an earlier copy.
+// Package query answers a gateway's callers' questions about the log and the chains: reads, lookups, spans, listings, slices
+// and saved batches. It also reads the log for the gateway itself, to prove an abort or to find an earlier copy.
 //
 // It trusts no single node: all that it answers is proven, or is the word of a quorum. Each kind of question has a
 // bound of its own, and none depends on how submissions fare.
@@ -57,6 +57,7 @@ type Service struct {
 	reads    *reads
 	lookups  *lookups
 	spans    *spans
+	listings *listings
 	slices   *pastSlices
 	pages    *pages
 	fetches  *fetches
@@ -88,14 +89,18 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, refused func(
 	s.reads = newReads(b, s.barrier, s.slices, newReadings(b, verifier, executors), family)
 	s.lookups = newLookups(b, s.barrier)
 	s.spans = newSpans(b, executors)
+	s.listings = newListings(b, s.barrier, executors)
 	s.pages = newPages(b, family)
 	s.fetches = newFetches(b, s.slices)
 	s.sections = newSections(s.fetches)
-	s.parts = []part{s.barrier.asked, s.reads, s.lookups, s.spans.asked, s.pages.asked, s.fetches.open, s.slices.asked}
+	s.parts = []part{
+		s.barrier.asked, s.reads, s.lookups, s.spans.asked, s.listings.asked, s.pages.asked, s.fetches.open, s.slices.asked,
+	}
 	s.levels = []level{
 		{family.Gauge("questions", "Questions of unfinished reads.").Set, s.reads.budget.total},
 		{family.Gauge("lookups", "Callers waiting for a lookup.").Set, s.lookups.budget.total},
 		{family.Gauge("spans", "Callers waiting for a span.").Set, func() int { return s.spans.callers }},
+		{family.Gauge("listings", "Callers waiting for a page of history.").Set, s.listings.budget.total},
 		{family.Gauge("fetches", "Batches being read back.").Set, s.fetches.open.Len},
 	}
 	return s
@@ -129,6 +134,10 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 			s.spans.receive(from, m)
 		case *wire.SpanMissing:
 			s.spans.missing(from, m)
+		case *wire.ListingShare:
+			s.listings.receive(from, m)
+		case *wire.ListingMissing:
+			s.listings.missing(from, m)
 		}
 	case wire.RoleGateway:
 	}

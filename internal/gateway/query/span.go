@@ -16,8 +16,6 @@ const (
 	spanPace = 50 * time.Millisecond
 	// catchUpSlots is how far behind a caller must be to skip that wait.
 	catchUpSlots = 16
-	// What it costs to check an executor's share of a span.
-	shareCost, shareCostPerByte = 60 * time.Microsecond, time.Nanosecond
 )
 
 // SpanRequest asks for a span of a chain that starts at a page of a slot, or at the next slot if From is zero.
@@ -45,15 +43,9 @@ type span struct {
 	spanKey
 	until          wire.Slot // fixed by the first try, so that the answers to all tries agree
 	callers        ask.Callers[*SpanReply]
-	shares         []spanShare // by executor
+	shares         shares[wire.Span]
 	lacking        wire.MemberSet
 	short, widened bool
-}
-
-type spanShare struct {
-	span      wire.Span
-	signature wire.TreeSignature
-	checking  bool // a newer one; any more are dropped meanwhile
 }
 
 type spans struct {
@@ -86,7 +78,7 @@ func (s *Service) Span(req SpanRequest, done func(*SpanReply, *refusal.Error)) a
 func (s *spans) start(key spanKey, short bool, done func(*SpanReply, *refusal.Error)) ask.Cancel {
 	q := s.asked.Get(key)
 	if q == nil {
-		q = &span{spanKey: key, short: short, shares: make([]spanShare, s.net.Executors(key.chain).Size())}
+		q = &span{spanKey: key, short: short, shares: make(shares[wire.Span], s.net.Executors(key.chain).Size())}
 		at := s.nextPace()
 		if reach := s.reach(key.chain); key.page > 0 || (reach > key.from && reach-key.from >= catchUpSlots) {
 			at = s.cfg.Now()
@@ -121,13 +113,8 @@ func (s *spans) send(key spanKey, q *span, try int) {
 			return
 		}
 	}
-	committee, executors := s.net.Executors(q.chain), s.executors.of(q.chain)
-	if q.widened = try > 0; !q.widened {
-		executors = executors[:committee.Quorum]
-	}
-	for _, executor := range executors {
-		s.cfg.Send(&wire.AskSpan{From: q.from, Until: q.until, FromPage: q.page, Short: q.short}, committee.Nodes[executor])
-	}
+	q.widened = try > 0
+	s.askExecutors(s.executors, q.chain, &wire.AskSpan{From: q.from, Until: q.until, FromPage: q.page, Short: q.short}, q.widened)
 }
 
 func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
@@ -147,17 +134,8 @@ func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
 	})
 }
 
-// count keeps only each executor's latest share, which may follow a late answer to an abandoned question.
 func (s *spans) count(q *span, executor uint8, m *wire.SpanShare) {
-	q.shares[executor] = spanShare{span: m.Span, signature: m.Signature}
-	var signatures []wire.TreeSignature
-	var signers wire.MemberSet
-	for i, share := range q.shares {
-		if share.span == m.Span {
-			signatures = append(signatures, share.signature)
-			signers.Add(uint8(i))
-		}
-	}
+	signatures, signers := q.shares.add(executor, m.Span, m.Signature)
 	if len(signatures) < s.net.Executors(q.chain).Quorum {
 		return
 	}

@@ -390,8 +390,10 @@ type Outcome struct {
 	ProvenOutcome []byte `protobuf:"bytes,7,opt,name=proven_outcome,json=provenOutcome,proto3" json:"proven_outcome,omitempty"`
 	// Canonical: the attestation, signed by a quorum of the chain's executors.
 	SignedAttestation []byte `protobuf:"bytes,8,opt,name=signed_attestation,json=signedAttestation,proto3" json:"signed_attestation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The chain's time when it became final. Slots of release 0.1.0 have none.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -476,6 +478,13 @@ func (x *Outcome) GetProvenOutcome() []byte {
 func (x *Outcome) GetSignedAttestation() []byte {
 	if x != nil {
 		return x.SignedAttestation
+	}
+	return nil
+}
+
+func (x *Outcome) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
 	}
 	return nil
 }
@@ -1584,7 +1593,7 @@ type WatchResponse struct {
 	Outcomes []*WatchResponse_Outcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Canonical: the slots and the digest of the data, signed by a quorum of the chain's executors.
 	SignedSpan []byte `protobuf:"bytes,4,opt,name=signed_span,json=signedSpan,proto3" json:"signed_span,omitempty"`
-	// Canonical: for each page of outcomes, its slot followed by them.
+	// Canonical: for each page of outcomes, its slot and time, the outcomes, and their calls.
 	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// Canonical: the gateway's newest final header, by which to judge the span.
 	FinalHeader []byte `protobuf:"bytes,14,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
@@ -1674,6 +1683,202 @@ func (x *WatchResponse) GetNextPage() uint32 {
 	return 0
 }
 
+type HistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	// If set, only the outcomes that this account signed, or that have an event which names it.
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The last page's next, or a slot to start at. Empty means the newest outcome, or with oldest_first the oldest.
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// At most 100. Zero means 20.
+	Limit       uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	OldestFirst bool   `protobuf:"varint,5,opt,name=oldest_first,json=oldestFirst,proto3" json:"oldest_first,omitempty"`
+	// Give the page's proof too.
+	Sign bool `protobuf:"varint,6,opt,name=sign,proto3" json:"sign,omitempty"`
+	// Give the proof alone.
+	CanonicalOnly bool `protobuf:"varint,7,opt,name=canonical_only,json=canonicalOnly,proto3" json:"canonical_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *HistoryRequest) GetChain() string {
+	if x != nil {
+		return x.Chain
+	}
+	return ""
+}
+
+func (x *HistoryRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *HistoryRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *HistoryRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetOldestFirst() bool {
+	if x != nil {
+		return x.OldestFirst
+	}
+	return false
+}
+
+func (x *HistoryRequest) GetSign() bool {
+	if x != nil {
+		return x.Sign
+	}
+	return false
+}
+
+func (x *HistoryRequest) GetCanonicalOnly() bool {
+	if x != nil {
+		return x.CanonicalOnly
+	}
+	return false
+}
+
+// HistoryResponse has every outcome that was asked for between the cursor and next.
+type HistoryResponse struct {
+	state    protoimpl.MessageState   `protogen:"open.v1"`
+	Outcomes []*WatchResponse_Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The cursor from which to go on.
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The page stops short of the end of history. It may then have fewer outcomes than the limit, or none.
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// The newest slot that counts.
+	Slot uint64 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	// Canonical: the question, next, more and the digest of the data, signed by a quorum of the chain's executors.
+	SignedListing []byte `protobuf:"bytes,5,opt,name=signed_listing,json=signedListing,proto3" json:"signed_listing,omitempty"`
+	// Canonical: each outcome with its position, time and call.
+	Data []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	// Canonical: the final header of slot.
+	FinalHeader   []byte `protobuf:"bytes,14,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryResponse) Reset() {
+	*x = HistoryResponse{}
+	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryResponse) ProtoMessage() {}
+
+func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
+func (*HistoryResponse) Descriptor() ([]byte, []int) {
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *HistoryResponse) GetOutcomes() []*WatchResponse_Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *HistoryResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *HistoryResponse) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *HistoryResponse) GetSignedListing() []byte {
+	if x != nil {
+		return x.SignedListing
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetFinalHeader() []byte {
+	if x != nil {
+		return x.FinalHeader
+	}
+	return nil
+}
+
 type FetchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Place *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
@@ -1689,7 +1894,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1906,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1919,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchRequest) GetPlace() *Place {
@@ -1758,7 +1963,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1975,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1988,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Section) GetChain() string {
@@ -1820,7 +2025,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2037,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2050,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FetchResponse) GetProvenSlice() []byte {
@@ -1879,7 +2084,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2096,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2109,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SlicesRequest) GetChain() string {
@@ -1932,7 +2137,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2149,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2162,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SlicesResponse) GetProvenSlices() []byte {
@@ -1979,7 +2184,7 @@ type RootsRequest struct {
 
 func (x *RootsRequest) Reset() {
 	*x = RootsRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2196,7 @@ func (x *RootsRequest) String() string {
 func (*RootsRequest) ProtoMessage() {}
 
 func (x *RootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2209,7 @@ func (x *RootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootsRequest.ProtoReflect.Descriptor instead.
 func (*RootsRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RootsRequest) GetChain() string {
@@ -2038,7 +2243,7 @@ type SlotRoot struct {
 
 func (x *SlotRoot) Reset() {
 	*x = SlotRoot{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2255,7 @@ func (x *SlotRoot) String() string {
 func (*SlotRoot) ProtoMessage() {}
 
 func (x *SlotRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2268,7 @@ func (x *SlotRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRoot.ProtoReflect.Descriptor instead.
 func (*SlotRoot) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SlotRoot) GetSlot() uint64 {
@@ -2098,7 +2303,7 @@ type ExecutorRoots struct {
 
 func (x *ExecutorRoots) Reset() {
 	*x = ExecutorRoots{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2315,7 @@ func (x *ExecutorRoots) String() string {
 func (*ExecutorRoots) ProtoMessage() {}
 
 func (x *ExecutorRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2328,7 @@ func (x *ExecutorRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorRoots.ProtoReflect.Descriptor instead.
 func (*ExecutorRoots) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExecutorRoots) GetAnswered() bool {
@@ -2185,7 +2390,7 @@ type RootsResponse struct {
 
 func (x *RootsResponse) Reset() {
 	*x = RootsResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2402,7 @@ func (x *RootsResponse) String() string {
 func (*RootsResponse) ProtoMessage() {}
 
 func (x *RootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2415,7 @@ func (x *RootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootsResponse.ProtoReflect.Descriptor instead.
 func (*RootsResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RootsResponse) GetExecutors() []*ExecutorRoots {
@@ -2228,7 +2433,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2445,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2458,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 type ChainStatus struct {
@@ -2274,7 +2479,7 @@ type ChainStatus struct {
 
 func (x *ChainStatus) Reset() {
 	*x = ChainStatus{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2491,7 @@ func (x *ChainStatus) String() string {
 func (*ChainStatus) ProtoMessage() {}
 
 func (x *ChainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2504,7 @@ func (x *ChainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainStatus.ProtoReflect.Descriptor instead.
 func (*ChainStatus) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChainStatus) GetName() string {
@@ -2356,7 +2561,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2573,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2586,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2427,7 +2632,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2644,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2657,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StatusResponse) GetNetworkId() string {
@@ -2540,7 +2745,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2757,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2770,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StreamRequest) GetSubmits() []*StreamRequest_Submit {
@@ -2619,7 +2824,7 @@ type StreamResponse struct {
 
 func (x *StreamResponse) Reset() {
 	*x = StreamResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2836,7 @@ func (x *StreamResponse) String() string {
 func (*StreamResponse) ProtoMessage() {}
 
 func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2849,7 @@ func (x *StreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
 func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamResponse) GetPong() uint64 {
@@ -2725,16 +2930,20 @@ type WatchResponse_Outcome struct {
 	Slot   uint64  `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	Reason *Reason `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The chain that an abort is due to.
-	Culprit       string          `protobuf:"bytes,5,opt,name=culprit,proto3" json:"culprit,omitempty"`
-	Result        *structpb.Value `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
-	Events        []*Event        `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
+	Culprit string          `protobuf:"bytes,5,opt,name=culprit,proto3" json:"culprit,omitempty"`
+	Result  *structpb.Value `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+	Events  []*Event        `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
+	// The chain's time when it became final, who signed its leg, and what that called. Slots of release 0.1.0 have none.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=time,proto3" json:"time,omitempty"`
+	Signer        string                 `protobuf:"bytes,9,opt,name=signer,proto3" json:"signer,omitempty"`
+	Method        string                 `protobuf:"bytes,10,opt,name=method,proto3" json:"method,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchResponse_Outcome) Reset() {
 	*x = WatchResponse_Outcome{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2955,7 @@ func (x *WatchResponse_Outcome) String() string {
 func (*WatchResponse_Outcome) ProtoMessage() {}
 
 func (x *WatchResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,6 +3020,27 @@ func (x *WatchResponse_Outcome) GetEvents() []*Event {
 	return nil
 }
 
+func (x *WatchResponse_Outcome) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *WatchResponse_Outcome) GetSigner() string {
+	if x != nil {
+		return x.Signer
+	}
+	return ""
+}
+
+func (x *WatchResponse_Outcome) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
 type StreamRequest_Submit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -2824,7 +3054,7 @@ type StreamRequest_Submit struct {
 
 func (x *StreamRequest_Submit) Reset() {
 	*x = StreamRequest_Submit{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +3066,7 @@ func (x *StreamRequest_Submit) String() string {
 func (*StreamRequest_Submit) ProtoMessage() {}
 
 func (x *StreamRequest_Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +3079,7 @@ func (x *StreamRequest_Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest_Submit.ProtoReflect.Descriptor instead.
 func (*StreamRequest_Submit) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *StreamRequest_Submit) GetTag() uint64 {
@@ -2883,7 +3113,7 @@ type StreamRequest_Read struct {
 
 func (x *StreamRequest_Read) Reset() {
 	*x = StreamRequest_Read{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3125,7 @@ func (x *StreamRequest_Read) String() string {
 func (*StreamRequest_Read) ProtoMessage() {}
 
 func (x *StreamRequest_Read) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3138,7 @@ func (x *StreamRequest_Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest_Read.ProtoReflect.Descriptor instead.
 func (*StreamRequest_Read) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34, 1}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{36, 1}
 }
 
 func (x *StreamRequest_Read) GetTag() uint64 {
@@ -2936,7 +3166,7 @@ type StreamResponse_Saved struct {
 
 func (x *StreamResponse_Saved) Reset() {
 	*x = StreamResponse_Saved{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3178,7 @@ func (x *StreamResponse_Saved) String() string {
 func (*StreamResponse_Saved) ProtoMessage() {}
 
 func (x *StreamResponse_Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3191,7 @@ func (x *StreamResponse_Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Saved.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Saved) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *StreamResponse_Saved) GetTag() uint64 {
@@ -2998,7 +3228,7 @@ type StreamResponse_Provisional struct {
 
 func (x *StreamResponse_Provisional) Reset() {
 	*x = StreamResponse_Provisional{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3240,7 @@ func (x *StreamResponse_Provisional) String() string {
 func (*StreamResponse_Provisional) ProtoMessage() {}
 
 func (x *StreamResponse_Provisional) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3253,7 @@ func (x *StreamResponse_Provisional) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Provisional.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Provisional) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 1}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 1}
 }
 
 func (x *StreamResponse_Provisional) GetTag() uint64 {
@@ -3064,7 +3294,7 @@ type StreamResponse_Final struct {
 
 func (x *StreamResponse_Final) Reset() {
 	*x = StreamResponse_Final{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3306,7 @@ func (x *StreamResponse_Final) String() string {
 func (*StreamResponse_Final) ProtoMessage() {}
 
 func (x *StreamResponse_Final) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3319,7 @@ func (x *StreamResponse_Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Final.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Final) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 2}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 2}
 }
 
 func (x *StreamResponse_Final) GetTag() uint64 {
@@ -3146,7 +3376,7 @@ type StreamResponse_Expired struct {
 
 func (x *StreamResponse_Expired) Reset() {
 	*x = StreamResponse_Expired{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3388,7 @@ func (x *StreamResponse_Expired) String() string {
 func (*StreamResponse_Expired) ProtoMessage() {}
 
 func (x *StreamResponse_Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3401,7 @@ func (x *StreamResponse_Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Expired.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Expired) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 3}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 3}
 }
 
 func (x *StreamResponse_Expired) GetTag() uint64 {
@@ -3206,7 +3436,7 @@ type StreamResponse_Answered struct {
 
 func (x *StreamResponse_Answered) Reset() {
 	*x = StreamResponse_Answered{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3448,7 @@ func (x *StreamResponse_Answered) String() string {
 func (*StreamResponse_Answered) ProtoMessage() {}
 
 func (x *StreamResponse_Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3461,7 @@ func (x *StreamResponse_Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Answered.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Answered) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 4}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 4}
 }
 
 func (x *StreamResponse_Answered) GetTag() uint64 {
@@ -3258,7 +3488,7 @@ type StreamResponse_Refused struct {
 
 func (x *StreamResponse_Refused) Reset() {
 	*x = StreamResponse_Refused{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3500,7 @@ func (x *StreamResponse_Refused) String() string {
 func (*StreamResponse_Refused) ProtoMessage() {}
 
 func (x *StreamResponse_Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +3513,7 @@ func (x *StreamResponse_Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Refused.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Refused) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35, 5}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 5}
 }
 
 func (x *StreamResponse_Refused) GetTag() uint64 {
@@ -3319,7 +3549,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\"G\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
-	"\x04data\x18\x02 \x01(\v2\x16.google.protobuf.ValueR\x04data\"\xb0\x02\n" +
+	"\x04data\x18\x02 \x01(\v2\x16.google.protobuf.ValueR\x04data\"\xe0\x02\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12-\n" +
@@ -3328,7 +3558,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x06result\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x06result\x12,\n" +
 	"\x06events\x18\x06 \x03(\v2\x14.harborline.v1.EventR\x06events\x12%\n" +
 	"\x0eproven_outcome\x18\a \x01(\fR\rprovenOutcome\x12-\n" +
-	"\x12signed_attestation\x18\b \x01(\fR\x11signedAttestation\"\x85\x01\n" +
+	"\x12signed_attestation\x18\b \x01(\fR\x11signedAttestation\x12.\n" +
+	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x85\x01\n" +
 	"\x0eProvisionalLeg\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12-\n" +
 	"\x06reason\x18\x02 \x01(\v2\x15.harborline.v1.ReasonR\x06reason\x12.\n" +
@@ -3410,7 +3641,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1b\n" +
 	"\tfrom_slot\x18\x02 \x01(\x04R\bfromSlot\x12%\n" +
 	"\x0ecanonical_only\x18\x03 \x01(\bR\rcanonicalOnly\x12\x1b\n" +
-	"\tfrom_page\x18\x04 \x01(\rR\bfromPage\"\x85\x04\n" +
+	"\tfrom_page\x18\x04 \x01(\rR\bfromPage\"\xe5\x04\n" +
 	"\rWatchResponse\x12\x1b\n" +
 	"\tfrom_slot\x18\x01 \x01(\x04R\bfromSlot\x12\x1d\n" +
 	"\n" +
@@ -3420,7 +3651,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"signedSpan\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12!\n" +
 	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\x12\x1b\n" +
-	"\tnext_page\x18\x06 \x01(\rR\bnextPage\x1a\x80\x02\n" +
+	"\tnext_page\x18\x06 \x01(\rR\bnextPage\x1a\xe0\x02\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05place\x18\x02 \x01(\v2\x14.harborline.v1.PlaceR\x05place\x12\x12\n" +
@@ -3428,7 +3659,27 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\v2\x15.harborline.v1.ReasonR\x06reason\x12\x18\n" +
 	"\aculprit\x18\x05 \x01(\tR\aculprit\x12.\n" +
 	"\x06result\x18\x06 \x01(\v2\x16.google.protobuf.ValueR\x06result\x12,\n" +
-	"\x06events\x18\a \x03(\v2\x14.harborline.v1.EventR\x06events\"\x7f\n" +
+	"\x06events\x18\a \x03(\v2\x14.harborline.v1.EventR\x06events\x12.\n" +
+	"\x04time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
+	"\x06signer\x18\t \x01(\tR\x06signer\x12\x16\n" +
+	"\x06method\x18\n" +
+	" \x01(\tR\x06method\"\xcc\x01\n" +
+	"\x0eHistoryRequest\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12!\n" +
+	"\foldest_first\x18\x05 \x01(\bR\voldestFirst\x12\x12\n" +
+	"\x04sign\x18\x06 \x01(\bR\x04sign\x12%\n" +
+	"\x0ecanonical_only\x18\a \x01(\bR\rcanonicalOnly\"\xed\x01\n" +
+	"\x0fHistoryResponse\x12@\n" +
+	"\boutcomes\x18\x01 \x03(\v2$.harborline.v1.WatchResponse.OutcomeR\boutcomes\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x12\n" +
+	"\x04slot\x18\x04 \x01(\x04R\x04slot\x12%\n" +
+	"\x0esigned_listing\x18\x05 \x01(\fR\rsignedListing\x12\x12\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x12!\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\x7f\n" +
 	"\fFetchRequest\x12*\n" +
 	"\x05place\x18\x01 \x01(\v2\x14.harborline.v1.PlaceR\x05place\x12\x16\n" +
 	"\x06chains\x18\x02 \x03(\tR\x06chains\x12\x0e\n" +
@@ -3555,14 +3806,15 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05Label\x12\x15\n" +
 	"\x11LABEL_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vLABEL_FINAL\x10\x01\x12\x15\n" +
-	"\x11LABEL_PROVISIONAL\x10\x022\xf2\x05\n" +
+	"\x11LABEL_PROVISIONAL\x10\x022\xc1\x06\n" +
 	"\x0eGatewayService\x12J\n" +
 	"\x06Submit\x12\x1c.harborline.v1.SubmitRequest\x1a\x1d.harborline.v1.SubmitResponse\"\x03\x90\x02\x02\x12G\n" +
 	"\x06Follow\x12\x1c.harborline.v1.FollowRequest\x1a\x1d.harborline.v1.FollowResponse0\x01\x12I\n" +
 	"\x06Stream\x12\x1c.harborline.v1.StreamRequest\x1a\x1d.harborline.v1.StreamResponse(\x010\x01\x12J\n" +
 	"\x06Lookup\x12\x1c.harborline.v1.LookupRequest\x1a\x1d.harborline.v1.LookupResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\x04Read\x12\x1a.harborline.v1.ReadRequest\x1a\x1b.harborline.v1.ReadResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\x05Watch\x12\x1b.harborline.v1.WatchRequest\x1a\x1c.harborline.v1.WatchResponse0\x01\x12G\n" +
+	"\x05Watch\x12\x1b.harborline.v1.WatchRequest\x1a\x1c.harborline.v1.WatchResponse0\x01\x12M\n" +
+	"\aHistory\x12\x1d.harborline.v1.HistoryRequest\x1a\x1e.harborline.v1.HistoryResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\x05Fetch\x12\x1b.harborline.v1.FetchRequest\x1a\x1c.harborline.v1.FetchResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\x06Slices\x12\x1c.harborline.v1.SlicesRequest\x1a\x1d.harborline.v1.SlicesResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\x05Roots\x12\x1b.harborline.v1.RootsRequest\x1a\x1c.harborline.v1.RootsResponse\"\x03\x90\x02\x01\x12J\n" +
@@ -3581,7 +3833,7 @@ func file_harborline_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_harborline_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_harborline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_harborline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_harborline_v1_gateway_proto_goTypes = []any{
 	(Stage)(0),                         // 0: harborline.v1.Stage
 	(Label)(0),                         // 1: harborline.v1.Label
@@ -3606,111 +3858,118 @@ var file_harborline_v1_gateway_proto_goTypes = []any{
 	(*ReadResponse)(nil),               // 20: harborline.v1.ReadResponse
 	(*WatchRequest)(nil),               // 21: harborline.v1.WatchRequest
 	(*WatchResponse)(nil),              // 22: harborline.v1.WatchResponse
-	(*FetchRequest)(nil),               // 23: harborline.v1.FetchRequest
-	(*Section)(nil),                    // 24: harborline.v1.Section
-	(*FetchResponse)(nil),              // 25: harborline.v1.FetchResponse
-	(*SlicesRequest)(nil),              // 26: harborline.v1.SlicesRequest
-	(*SlicesResponse)(nil),             // 27: harborline.v1.SlicesResponse
-	(*RootsRequest)(nil),               // 28: harborline.v1.RootsRequest
-	(*SlotRoot)(nil),                   // 29: harborline.v1.SlotRoot
-	(*ExecutorRoots)(nil),              // 30: harborline.v1.ExecutorRoots
-	(*RootsResponse)(nil),              // 31: harborline.v1.RootsResponse
-	(*StatusRequest)(nil),              // 32: harborline.v1.StatusRequest
-	(*ChainStatus)(nil),                // 33: harborline.v1.ChainStatus
-	(*NodeStatus)(nil),                 // 34: harborline.v1.NodeStatus
-	(*StatusResponse)(nil),             // 35: harborline.v1.StatusResponse
-	(*StreamRequest)(nil),              // 36: harborline.v1.StreamRequest
-	(*StreamResponse)(nil),             // 37: harborline.v1.StreamResponse
-	(*WatchResponse_Outcome)(nil),      // 38: harborline.v1.WatchResponse.Outcome
-	(*StreamRequest_Submit)(nil),       // 39: harborline.v1.StreamRequest.Submit
-	(*StreamRequest_Read)(nil),         // 40: harborline.v1.StreamRequest.Read
-	(*StreamResponse_Saved)(nil),       // 41: harborline.v1.StreamResponse.Saved
-	(*StreamResponse_Provisional)(nil), // 42: harborline.v1.StreamResponse.Provisional
-	(*StreamResponse_Final)(nil),       // 43: harborline.v1.StreamResponse.Final
-	(*StreamResponse_Expired)(nil),     // 44: harborline.v1.StreamResponse.Expired
-	(*StreamResponse_Answered)(nil),    // 45: harborline.v1.StreamResponse.Answered
-	(*StreamResponse_Refused)(nil),     // 46: harborline.v1.StreamResponse.Refused
-	(*structpb.Value)(nil),             // 47: google.protobuf.Value
-	(*timestamppb.Timestamp)(nil),      // 48: google.protobuf.Timestamp
+	(*HistoryRequest)(nil),             // 23: harborline.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 24: harborline.v1.HistoryResponse
+	(*FetchRequest)(nil),               // 25: harborline.v1.FetchRequest
+	(*Section)(nil),                    // 26: harborline.v1.Section
+	(*FetchResponse)(nil),              // 27: harborline.v1.FetchResponse
+	(*SlicesRequest)(nil),              // 28: harborline.v1.SlicesRequest
+	(*SlicesResponse)(nil),             // 29: harborline.v1.SlicesResponse
+	(*RootsRequest)(nil),               // 30: harborline.v1.RootsRequest
+	(*SlotRoot)(nil),                   // 31: harborline.v1.SlotRoot
+	(*ExecutorRoots)(nil),              // 32: harborline.v1.ExecutorRoots
+	(*RootsResponse)(nil),              // 33: harborline.v1.RootsResponse
+	(*StatusRequest)(nil),              // 34: harborline.v1.StatusRequest
+	(*ChainStatus)(nil),                // 35: harborline.v1.ChainStatus
+	(*NodeStatus)(nil),                 // 36: harborline.v1.NodeStatus
+	(*StatusResponse)(nil),             // 37: harborline.v1.StatusResponse
+	(*StreamRequest)(nil),              // 38: harborline.v1.StreamRequest
+	(*StreamResponse)(nil),             // 39: harborline.v1.StreamResponse
+	(*WatchResponse_Outcome)(nil),      // 40: harborline.v1.WatchResponse.Outcome
+	(*StreamRequest_Submit)(nil),       // 41: harborline.v1.StreamRequest.Submit
+	(*StreamRequest_Read)(nil),         // 42: harborline.v1.StreamRequest.Read
+	(*StreamResponse_Saved)(nil),       // 43: harborline.v1.StreamResponse.Saved
+	(*StreamResponse_Provisional)(nil), // 44: harborline.v1.StreamResponse.Provisional
+	(*StreamResponse_Final)(nil),       // 45: harborline.v1.StreamResponse.Final
+	(*StreamResponse_Expired)(nil),     // 46: harborline.v1.StreamResponse.Expired
+	(*StreamResponse_Answered)(nil),    // 47: harborline.v1.StreamResponse.Answered
+	(*StreamResponse_Refused)(nil),     // 48: harborline.v1.StreamResponse.Refused
+	(*structpb.Value)(nil),             // 49: google.protobuf.Value
+	(*timestamppb.Timestamp)(nil),      // 50: google.protobuf.Timestamp
 }
 var file_harborline_v1_gateway_proto_depIdxs = []int32{
-	47, // 0: harborline.v1.Event.data:type_name -> google.protobuf.Value
+	49, // 0: harborline.v1.Event.data:type_name -> google.protobuf.Value
 	4,  // 1: harborline.v1.Outcome.reason:type_name -> harborline.v1.Reason
-	47, // 2: harborline.v1.Outcome.result:type_name -> google.protobuf.Value
+	49, // 2: harborline.v1.Outcome.result:type_name -> google.protobuf.Value
 	5,  // 3: harborline.v1.Outcome.events:type_name -> harborline.v1.Event
-	4,  // 4: harborline.v1.ProvisionalLeg.reason:type_name -> harborline.v1.Reason
-	47, // 5: harborline.v1.ProvisionalLeg.result:type_name -> google.protobuf.Value
-	3,  // 6: harborline.v1.LogProof.copy:type_name -> harborline.v1.Place
-	0,  // 7: harborline.v1.Progress.stage:type_name -> harborline.v1.Stage
-	3,  // 8: harborline.v1.Progress.place:type_name -> harborline.v1.Place
-	7,  // 9: harborline.v1.Progress.provisional:type_name -> harborline.v1.ProvisionalLeg
-	6,  // 10: harborline.v1.Progress.outcomes:type_name -> harborline.v1.Outcome
-	8,  // 11: harborline.v1.Progress.timing:type_name -> harborline.v1.Timing
-	9,  // 12: harborline.v1.Progress.log_proofs:type_name -> harborline.v1.LogProof
-	4,  // 13: harborline.v1.Progress.reason:type_name -> harborline.v1.Reason
-	0,  // 14: harborline.v1.SubmitRequest.wait_for:type_name -> harborline.v1.Stage
-	10, // 15: harborline.v1.SubmitResponse.progress:type_name -> harborline.v1.Progress
-	10, // 16: harborline.v1.FollowResponse.progress:type_name -> harborline.v1.Progress
-	10, // 17: harborline.v1.LookupResponse.progress:type_name -> harborline.v1.Progress
-	47, // 18: harborline.v1.Query.args:type_name -> google.protobuf.Value
-	17, // 19: harborline.v1.ReadRequest.queries:type_name -> harborline.v1.Query
-	4,  // 20: harborline.v1.Reading.reason:type_name -> harborline.v1.Reason
-	47, // 21: harborline.v1.Reading.result:type_name -> google.protobuf.Value
-	48, // 22: harborline.v1.Reading.time:type_name -> google.protobuf.Timestamp
-	1,  // 23: harborline.v1.ReadResponse.label:type_name -> harborline.v1.Label
-	19, // 24: harborline.v1.ReadResponse.readings:type_name -> harborline.v1.Reading
-	38, // 25: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
-	3,  // 26: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
-	24, // 27: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
-	29, // 28: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
-	30, // 29: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
-	48, // 30: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	33, // 31: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
-	34, // 32: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
-	48, // 33: harborline.v1.StatusResponse.clock:type_name -> google.protobuf.Timestamp
-	2,  // 34: harborline.v1.StatusResponse.closed:type_name -> harborline.v1.Refusal
-	39, // 35: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
-	40, // 36: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
-	41, // 37: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
-	42, // 38: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
-	43, // 39: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
-	44, // 40: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
-	45, // 41: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
-	46, // 42: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
-	3,  // 43: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
-	4,  // 44: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
-	47, // 45: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
-	5,  // 46: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
-	18, // 47: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
-	8,  // 48: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
-	9,  // 49: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
-	9,  // 50: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
-	2,  // 51: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
-	11, // 52: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
-	13, // 53: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
-	36, // 54: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
-	15, // 55: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
-	18, // 56: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
-	21, // 57: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
-	23, // 58: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
-	26, // 59: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
-	28, // 60: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
-	32, // 61: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
-	12, // 62: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
-	14, // 63: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
-	37, // 64: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
-	16, // 65: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
-	20, // 66: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
-	22, // 67: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
-	25, // 68: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
-	27, // 69: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
-	31, // 70: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
-	35, // 71: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
-	62, // [62:72] is the sub-list for method output_type
-	52, // [52:62] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	50, // 4: harborline.v1.Outcome.time:type_name -> google.protobuf.Timestamp
+	4,  // 5: harborline.v1.ProvisionalLeg.reason:type_name -> harborline.v1.Reason
+	49, // 6: harborline.v1.ProvisionalLeg.result:type_name -> google.protobuf.Value
+	3,  // 7: harborline.v1.LogProof.copy:type_name -> harborline.v1.Place
+	0,  // 8: harborline.v1.Progress.stage:type_name -> harborline.v1.Stage
+	3,  // 9: harborline.v1.Progress.place:type_name -> harborline.v1.Place
+	7,  // 10: harborline.v1.Progress.provisional:type_name -> harborline.v1.ProvisionalLeg
+	6,  // 11: harborline.v1.Progress.outcomes:type_name -> harborline.v1.Outcome
+	8,  // 12: harborline.v1.Progress.timing:type_name -> harborline.v1.Timing
+	9,  // 13: harborline.v1.Progress.log_proofs:type_name -> harborline.v1.LogProof
+	4,  // 14: harborline.v1.Progress.reason:type_name -> harborline.v1.Reason
+	0,  // 15: harborline.v1.SubmitRequest.wait_for:type_name -> harborline.v1.Stage
+	10, // 16: harborline.v1.SubmitResponse.progress:type_name -> harborline.v1.Progress
+	10, // 17: harborline.v1.FollowResponse.progress:type_name -> harborline.v1.Progress
+	10, // 18: harborline.v1.LookupResponse.progress:type_name -> harborline.v1.Progress
+	49, // 19: harborline.v1.Query.args:type_name -> google.protobuf.Value
+	17, // 20: harborline.v1.ReadRequest.queries:type_name -> harborline.v1.Query
+	4,  // 21: harborline.v1.Reading.reason:type_name -> harborline.v1.Reason
+	49, // 22: harborline.v1.Reading.result:type_name -> google.protobuf.Value
+	50, // 23: harborline.v1.Reading.time:type_name -> google.protobuf.Timestamp
+	1,  // 24: harborline.v1.ReadResponse.label:type_name -> harborline.v1.Label
+	19, // 25: harborline.v1.ReadResponse.readings:type_name -> harborline.v1.Reading
+	40, // 26: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
+	40, // 27: harborline.v1.HistoryResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
+	3,  // 28: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
+	26, // 29: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
+	31, // 30: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
+	32, // 31: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
+	50, // 32: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	35, // 33: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
+	36, // 34: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
+	50, // 35: harborline.v1.StatusResponse.clock:type_name -> google.protobuf.Timestamp
+	2,  // 36: harborline.v1.StatusResponse.closed:type_name -> harborline.v1.Refusal
+	41, // 37: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
+	42, // 38: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
+	43, // 39: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
+	44, // 40: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
+	45, // 41: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
+	46, // 42: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
+	47, // 43: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
+	48, // 44: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
+	3,  // 45: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
+	4,  // 46: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
+	49, // 47: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
+	5,  // 48: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
+	50, // 49: harborline.v1.WatchResponse.Outcome.time:type_name -> google.protobuf.Timestamp
+	18, // 50: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
+	8,  // 51: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
+	9,  // 52: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
+	9,  // 53: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
+	2,  // 54: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
+	11, // 55: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
+	13, // 56: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
+	38, // 57: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
+	15, // 58: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
+	18, // 59: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
+	21, // 60: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
+	23, // 61: harborline.v1.GatewayService.History:input_type -> harborline.v1.HistoryRequest
+	25, // 62: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
+	28, // 63: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
+	30, // 64: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
+	34, // 65: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
+	12, // 66: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
+	14, // 67: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
+	39, // 68: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
+	16, // 69: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
+	20, // 70: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
+	22, // 71: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
+	24, // 72: harborline.v1.GatewayService.History:output_type -> harborline.v1.HistoryResponse
+	27, // 73: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
+	29, // 74: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
+	33, // 75: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
+	37, // 76: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
+	66, // [66:77] is the sub-list for method output_type
+	55, // [55:66] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_harborline_v1_gateway_proto_init() }
@@ -3733,7 +3992,7 @@ func file_harborline_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harborline_v1_gateway_proto_rawDesc), len(file_harborline_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -89,9 +89,12 @@ export async function verifyLeg(judge: Judge, id: string, proof: OutcomeProof): 
   const found = group.outcomes[position];
   must(found?.outcome.id === id, "the outcome is of another submission");
   await judge.checkGroup(group);
-  const { chain, slot, ahead, hash, first } = group.attestation.statement;
+  const { chain, slot, time, ahead, hash, first } = group.attestation.statement;
   const root = ahead ? wire.zeroHash : hash;
-  return Object.assign(showOutcome(judge.network, found.outcome, chain, slot), { index: first + found.index, root });
+  return Object.assign(showOutcome(judge.network, found.outcome, chain, { slot, time }), {
+    index: first + found.index,
+    root,
+  });
 }
 
 export function groupOfOne(given: Exclude<OutcomeProof, Grouped>): Grouped {

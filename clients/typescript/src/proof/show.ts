@@ -1,6 +1,6 @@
 // Turns what has been verified into what callers are handed.
 
-import type { ChainOutcome, Reason } from "../answers.js";
+import type { ChainOutcome, PastOutcome, Reason } from "../answers.js";
 import { fromUtf8 } from "../codec.js";
 import { fromJsonBytes } from "../json.js";
 import type { Network } from "../network.js";
@@ -12,11 +12,28 @@ export function showReason({ cause, name, detail }: wire.Reason): Reason {
   return { cause: causes[cause] ?? `cause_${cause}`, code: fromUtf8(name), detail: fromUtf8(detail) };
 }
 
+interface When {
+  slot: number;
+  time: bigint;
+}
+
+export function showPastOutcome(
+  network: Network,
+  outcome: wire.Outcome,
+  chain: number,
+  when: When,
+  call?: { signer: string; method: Uint8Array },
+): Omit<PastOutcome, "index"> {
+  const known = when.time === 0n ? undefined : call;
+  const shown = showOutcome(network, outcome, chain, when);
+  return Object.assign(shown, { signer: known?.signer, method: known && fromUtf8(known.method) });
+}
+
 export function showOutcome(
   network: Network,
   outcome: wire.Outcome,
   chain: number,
-  slot: number,
+  { slot, time }: When,
 ): Omit<ChainOutcome, "index"> {
   return {
     id: outcome.id,
@@ -24,6 +41,7 @@ export function showOutcome(
     committed: outcome.reason.cause === 0,
     place: outcome.place,
     slot,
+    time: time === 0n ? undefined : new Date(Number(time / 1000n)),
     reason: showReason(outcome.reason),
     culprit: network.find(outcome.culprit)?.name,
     result: fromJsonBytes(outcome.result),

@@ -1,9 +1,9 @@
-import type { ChainOutcome, Span } from "../answers.js";
+import type { PastOutcome, Span } from "../answers.js";
 import { decode, Reader } from "../codec.js";
 import { must } from "../errors.js";
 import * as wire from "../wire.js";
 import type { Judge } from "./judge.js";
-import { showOutcome } from "./show.js";
+import { showPastOutcome } from "./show.js";
 
 /** Bounds what a chain whose executors all lie can make a follower hold. */
 const maxSlotBytes = 1 << 30;
@@ -19,7 +19,7 @@ export interface Piece {
   /** It adds so many first pages of the slot after until. */
   nextPage: number;
   bytes: number;
-  outcomes: Omit<ChainOutcome, "index">[];
+  outcomes: Omit<PastOutcome, "index">[];
 }
 
 export async function verifySpan(judge: Judge, chain: number, encoded: Uint8Array, data: Uint8Array): Promise<Piece> {
@@ -31,7 +31,9 @@ export async function verifySpan(judge: Judge, chain: number, encoded: Uint8Arra
   const outcomes = [];
   for (const input = new Reader(data); input.left > 0;) {
     const page = wire.slotOutcomes.read(input);
-    for (const outcome of page.outcomes) outcomes.push(showOutcome(judge.network, outcome, chain, page.slot));
+    for (const [i, outcome] of page.outcomes.entries()) {
+      outcomes.push(showPastOutcome(judge.network, outcome, chain, page, page.calls[i]));
+    }
   }
   return { ...got, chain: judge.network.chain(chain).name, bytes: data.length, outcomes };
 }

@@ -165,7 +165,7 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
         if (span.outcomes.length === 0) continue;
         assert.deepEqual(
           span.outcomes.map((outcome) => ({ ...outcome, root: want.legs[0]?.root })),
-          want.legs,
+          want.legs.map((leg) => ({ ...leg, signer: alice.account, method: "send" })),
         );
         break;
       }

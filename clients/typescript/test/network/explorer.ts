@@ -75,6 +75,27 @@ export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
   });
 
+  browse("shows what an account received, in pages", async (page, shows) => {
+    const [shop, markup] = [Key.generate(), "<img src=x onerror=alert(1)>"];
+    await client.submit(client.build({ legs: [{ chain: "cards", method: markup }] }, shop));
+    for (let amount = 1; amount <= 12; amount++)
+      await client.submit(client.build(payTwice(shop, amount, 100 + amount), alice));
+    await search(page, shop.account);
+    const from = `incoming from ${alice.account.slice(0, 10)}`;
+    await shows("tr", new RegExp(`${new Date().getFullYear()}.*points${from}transfer.*this account, "amount": 112`));
+    assert.equal(await page.locator("tr", { hasText: from }).count(), 20);
+    await page.getByRole("link", { name: "Older" }).click();
+    await shows("tr", /cardssigned<img.*aborted unknown_/);
+    assert.equal(await page.locator("tr", { hasText: from }).count(), 4);
+    assert.equal(
+      (await page.locator("main img").count()) + (await page.getByRole("link", { name: "Older" }).count()),
+      0,
+    );
+    await page.setViewportSize({ width: 390, height: 800 });
+    await shows("a", /Newest/);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  });
+
   browse("marks what is provisional while a chain is down", async (page, shows) => {
     const [shop, executors] = [Key.generate(), pidsOf("points")];
     assert.equal(executors.length, 3);

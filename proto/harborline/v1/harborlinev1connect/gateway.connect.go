@@ -47,6 +47,8 @@ const (
 	GatewayServiceReadProcedure = "/harborline.v1.GatewayService/Read"
 	// GatewayServiceWatchProcedure is the fully-qualified name of the GatewayService's Watch RPC.
 	GatewayServiceWatchProcedure = "/harborline.v1.GatewayService/Watch"
+	// GatewayServiceHistoryProcedure is the fully-qualified name of the GatewayService's History RPC.
+	GatewayServiceHistoryProcedure = "/harborline.v1.GatewayService/History"
 	// GatewayServiceFetchProcedure is the fully-qualified name of the GatewayService's Fetch RPC.
 	GatewayServiceFetchProcedure = "/harborline.v1.GatewayService/Fetch"
 	// GatewayServiceSlicesProcedure is the fully-qualified name of the GatewayService's Slices RPC.
@@ -71,6 +73,8 @@ type GatewayServiceClient interface {
 	Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
 	// Watch streams a chain's final outcomes and their events, from a slot on.
 	Watch(context.Context, *v1.WatchRequest) (*connect.ServerStreamForClient[v1.WatchResponse], error)
+	// History gives a page of a chain's final outcomes and their events: all of them, or those of one account.
+	History(context.Context, *v1.HistoryRequest) (*v1.HistoryResponse, error)
 	// Fetch rebuilds saved data from storage alone.
 	Fetch(context.Context, *v1.FetchRequest) (*v1.FetchResponse, error)
 	// Slices gives a page of what the log has shown a chain, by which to verify a LogProof.
@@ -131,6 +135,13 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("Watch")),
 			connect.WithClientOptions(opts...),
 		),
+		history: connect.NewClient[v1.HistoryRequest, v1.HistoryResponse](
+			httpClient,
+			baseURL+GatewayServiceHistoryProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("History")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		fetch: connect.NewClient[v1.FetchRequest, v1.FetchResponse](
 			httpClient,
 			baseURL+GatewayServiceFetchProcedure,
@@ -164,16 +175,17 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // gatewayServiceClient implements GatewayServiceClient.
 type gatewayServiceClient struct {
-	submit *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	follow *connect.Client[v1.FollowRequest, v1.FollowResponse]
-	stream *connect.Client[v1.StreamRequest, v1.StreamResponse]
-	lookup *connect.Client[v1.LookupRequest, v1.LookupResponse]
-	read   *connect.Client[v1.ReadRequest, v1.ReadResponse]
-	watch  *connect.Client[v1.WatchRequest, v1.WatchResponse]
-	fetch  *connect.Client[v1.FetchRequest, v1.FetchResponse]
-	slices *connect.Client[v1.SlicesRequest, v1.SlicesResponse]
-	roots  *connect.Client[v1.RootsRequest, v1.RootsResponse]
-	status *connect.Client[v1.StatusRequest, v1.StatusResponse]
+	submit  *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	follow  *connect.Client[v1.FollowRequest, v1.FollowResponse]
+	stream  *connect.Client[v1.StreamRequest, v1.StreamResponse]
+	lookup  *connect.Client[v1.LookupRequest, v1.LookupResponse]
+	read    *connect.Client[v1.ReadRequest, v1.ReadResponse]
+	watch   *connect.Client[v1.WatchRequest, v1.WatchResponse]
+	history *connect.Client[v1.HistoryRequest, v1.HistoryResponse]
+	fetch   *connect.Client[v1.FetchRequest, v1.FetchResponse]
+	slices  *connect.Client[v1.SlicesRequest, v1.SlicesResponse]
+	roots   *connect.Client[v1.RootsRequest, v1.RootsResponse]
+	status  *connect.Client[v1.StatusRequest, v1.StatusResponse]
 }
 
 // Submit calls harborline.v1.GatewayService.Submit.
@@ -216,6 +228,15 @@ func (c *gatewayServiceClient) Read(ctx context.Context, req *v1.ReadRequest) (*
 // Watch calls harborline.v1.GatewayService.Watch.
 func (c *gatewayServiceClient) Watch(ctx context.Context, req *v1.WatchRequest) (*connect.ServerStreamForClient[v1.WatchResponse], error) {
 	return c.watch.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// History calls harborline.v1.GatewayService.History.
+func (c *gatewayServiceClient) History(ctx context.Context, req *v1.HistoryRequest) (*v1.HistoryResponse, error) {
+	response, err := c.history.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Fetch calls harborline.v1.GatewayService.Fetch.
@@ -268,6 +289,8 @@ type GatewayServiceHandler interface {
 	Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
 	// Watch streams a chain's final outcomes and their events, from a slot on.
 	Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.WatchResponse]) error
+	// History gives a page of a chain's final outcomes and their events: all of them, or those of one account.
+	History(context.Context, *v1.HistoryRequest) (*v1.HistoryResponse, error)
 	// Fetch rebuilds saved data from storage alone.
 	Fetch(context.Context, *v1.FetchRequest) (*v1.FetchResponse, error)
 	// Slices gives a page of what the log has shown a chain, by which to verify a LogProof.
@@ -324,6 +347,13 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceHistoryHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceHistoryProcedure,
+		svc.History,
+		connect.WithSchema(gatewayServiceMethods.ByName("History")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceFetchHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceFetchProcedure,
 		svc.Fetch,
@@ -366,6 +396,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceReadHandler.ServeHTTP(w, r)
 		case GatewayServiceWatchProcedure:
 			gatewayServiceWatchHandler.ServeHTTP(w, r)
+		case GatewayServiceHistoryProcedure:
+			gatewayServiceHistoryHandler.ServeHTTP(w, r)
 		case GatewayServiceFetchProcedure:
 			gatewayServiceFetchHandler.ServeHTTP(w, r)
 		case GatewayServiceSlicesProcedure:
@@ -405,6 +437,10 @@ func (UnimplementedGatewayServiceHandler) Read(context.Context, *v1.ReadRequest)
 
 func (UnimplementedGatewayServiceHandler) Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.WatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("harborline.v1.GatewayService.Watch is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) History(context.Context, *v1.HistoryRequest) (*v1.HistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harborline.v1.GatewayService.History is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) Fetch(context.Context, *v1.FetchRequest) (*v1.FetchResponse, error) {

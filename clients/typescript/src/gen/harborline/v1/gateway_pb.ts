@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file harborline/v1/gateway.proto.
  */
 export const file_harborline_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChtoYXJib3JsaW5lL3YxL2dhdGV3YXkucHJvdG8SDWhhcmJvcmxpbmUudjEiTwoHUmVmdXNhbBIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSDQoFY2hhaW4YAyABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0iJAoFUGxhY2USDAoEc2xvdBgBIAEoBBINCgViYXRjaBgCIAEoDSI1CgZSZWFzb24SDQoFY2F1c2UYASABKAkSDAoEY29kZRgCIAEoCRIOCgZkZXRhaWwYAyABKAkiOwoFRXZlbnQSDAoEbmFtZRgBIAEoCRIkCgRkYXRhGAIgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlIuABCgdPdXRjb21lEg0KBWNoYWluGAEgASgJEgwKBHNsb3QYAiABKAQSJQoGcmVhc29uGAMgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SDwoHY3VscHJpdBgEIAEoCRImCgZyZXN1bHQYBSABKAsyFi5nb29nbGUucHJvdG9idWYuVmFsdWUSJAoGZXZlbnRzGAYgAygLMhQuaGFyYm9ybGluZS52MS5FdmVudBIWCg5wcm92ZW5fb3V0Y29tZRgHIAEoDBIaChJzaWduZWRfYXR0ZXN0YXRpb24YCCABKAwibgoOUHJvdmlzaW9uYWxMZWcSDQoFY2hhaW4YASABKAkSJQoGcmVhc29uGAIgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SJgoGcmVzdWx0GAMgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlIoIBCgZUaW1pbmcSEwoLYWNjZXB0ZWRfdXMYASABKA0SEQoJc2VhbGVkX3VzGAIgASgNEhQKDGNlcnRpZmllZF91cxgDIAEoDRIQCghzYXZlZF91cxgEIAEoDRIWCg5wcm92aXNpb25hbF91cxgFIAEoDRIQCghmaW5hbF91cxgGIAEoDSJUCghMb2dQcm9vZhIQCghjaGFpbl9pZBgBIAEoDRIiCgRjb3B5GAIgASgLMhQuaGFyYm9ybGluZS52MS5QbGFjZRISCgp1bnRpbF9zbG90GAMgASgEIvkCCghQcm9ncmVzcxIKCgJpZBgBIAEoCRIjCgVzdGFnZRgCIAEoDjIULmhhcmJvcmxpbmUudjEuU3RhZ2USIwoFcGxhY2UYAyABKAsyFC5oYXJib3JsaW5lLnYxLlBsYWNlEjIKC3Byb3Zpc2lvbmFsGAQgAygLMh0uaGFyYm9ybGluZS52MS5Qcm92aXNpb25hbExlZxIoCghvdXRjb21lcxgFIAMoCzIWLmhhcmJvcmxpbmUudjEuT3V0Y29tZRIXCg9zaWduZWRfYWJzZW5jZXMYBiADKAwSJQoGdGltaW5nGAcgASgLMhUuaGFyYm9ybGluZS52MS5UaW1pbmcSKwoKbG9nX3Byb29mcxgIIAMoCzIXLmhhcmJvcmxpbmUudjEuTG9nUHJvb2YSJQoGcmVhc29uGAkgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SDwoHY3VscHJpdBgKIAEoCRIUCgxmaW5hbF9oZWFkZXIYDiABKAwiSwoNU3VibWl0UmVxdWVzdBISCgpzdWJtaXNzaW9uGAEgASgMEiYKCHdhaXRfZm9yGAIgASgOMhQuaGFyYm9ybGluZS52MS5TdGFnZSI7Cg5TdWJtaXRSZXNwb25zZRIpCghwcm9ncmVzcxgBIAEoCzIXLmhhcmJvcmxpbmUudjEuUHJvZ3Jlc3MiIwoNRm9sbG93UmVxdWVzdBISCgpzdWJtaXNzaW9uGAEgASgMIjsKDkZvbGxvd1Jlc3BvbnNlEikKCHByb2dyZXNzGAEgASgLMhcuaGFyYm9ybGluZS52MS5Qcm9ncmVzcyI6Cg1Mb29rdXBSZXF1ZXN0EgoKAmlkGAEgASgJEg0KBWNoYWluGAIgASgJEg4KBmhlYWRlchgDIAEoDCI7Cg5Mb29rdXBSZXNwb25zZRIpCghwcm9ncmVzcxgBIAEoCzIXLmhhcmJvcmxpbmUudjEuUHJvZ3Jlc3MibQoFUXVlcnkSDQoFY2hhaW4YASABKAkSDAoEbmFtZRgCIAEoCRImCgRhcmdzGAMgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlSAASEgoIcmF3X2FyZ3MYBCABKAxIAEILCglhcmd1bWVudHMiqwEKC1JlYWRSZXF1ZXN0EiUKB3F1ZXJpZXMYASADKAsyFC5oYXJib3JsaW5lLnYxLlF1ZXJ5EhUKC3Byb3Zpc2lvbmFsGAIgASgISAASFwoNYXRfbGVhc3Rfc2xvdBgDIAEoBEgAEhYKDGV4YWN0bHlfc2xvdBgEIAEoBEgAEgwKBHNpZ24YBSABKAgSFgoOY2Fub25pY2FsX29ubHkYBiABKAhCBwoFc3RhdGUixQEKB1JlYWRpbmcSDQoFY2hhaW4YASABKAkSDAoEc2xvdBgCIAEoBBIMCgRyb290GAMgASgJEiUKBnJlYXNvbhgEIAEoCzIVLmhhcmJvcmxpbmUudjEuUmVhc29uEiYKBnJlc3VsdBgFIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZRIWCg5zaWduZWRfcmVhZGluZxgGIAEoDBIoCgR0aW1lGAcgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCKBAQoMUmVhZFJlc3BvbnNlEiMKBWxhYmVsGAEgASgOMhQuaGFyYm9ybGluZS52MS5MYWJlbBIMCgRzbG90GAIgASgEEigKCHJlYWRpbmdzGAMgAygLMhYuaGFyYm9ybGluZS52MS5SZWFkaW5nEhQKDGZpbmFsX2hlYWRlchgOIAEoDCJbCgxXYXRjaFJlcXVlc3QSDQoFY2hhaW4YASABKAkSEQoJZnJvbV9zbG90GAIgASgEEhYKDmNhbm9uaWNhbF9vbmx5GAMgASgIEhEKCWZyb21fcGFnZRgEIAEoDSKLAwoNV2F0Y2hSZXNwb25zZRIRCglmcm9tX3Nsb3QYASABKAQSEgoKdW50aWxfc2xvdBgCIAEoBBI2CghvdXRjb21lcxgDIAMoCzIkLmhhcmJvcmxpbmUudjEuV2F0Y2hSZXNwb25zZS5PdXRjb21lEhMKC3NpZ25lZF9zcGFuGAQgASgMEgwKBGRhdGEYBSABKAwSFAoMZmluYWxfaGVhZGVyGA4gASgMEhEKCW5leHRfcGFnZRgGIAEoDRrOAQoHT3V0Y29tZRIKCgJpZBgBIAEoCRIjCgVwbGFjZRgCIAEoCzIULmhhcmJvcmxpbmUudjEuUGxhY2USDAoEc2xvdBgDIAEoBBIlCgZyZWFzb24YBCABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhIPCgdjdWxwcml0GAUgASgJEiYKBnJlc3VsdBgGIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZRIkCgZldmVudHMYByADKAsyFC5oYXJib3JsaW5lLnYxLkV2ZW50ImIKDEZldGNoUmVxdWVzdBIjCgVwbGFjZRgBIAEoCzIULmhhcmJvcmxpbmUudjEuUGxhY2USDgoGY2hhaW5zGAIgAygJEgoKAmlkGAMgASgJEhEKCXNsb3Rfb25seRgEIAEoCCI9CgdTZWN0aW9uEg0KBWNoYWluGAEgASgJEgwKBGRhdGEYAiABKAwSFQoNaW52YWxpZF9wcm9vZhgDIAEoDCJjCg1GZXRjaFJlc3BvbnNlEhQKDHByb3Zlbl9zbGljZRgBIAEoDBIoCghzZWN0aW9ucxgCIAMoCzIWLmhhcmJvcmxpbmUudjEuU2VjdGlvbhISCgpzdWJtaXNzaW9uGAMgASgMIiwKDVNsaWNlc1JlcXVlc3QSDQoFY2hhaW4YASABKAkSDAoEc2xvdBgCIAEoBCInCg5TbGljZXNSZXNwb25zZRIVCg1wcm92ZW5fc2xpY2VzGAEgASgMIj8KDFJvb3RzUmVxdWVzdBINCgVjaGFpbhgBIAEoCRIRCglmcm9tX3Nsb3QYAiABKAQSDQoFbGltaXQYAyABKA0iJgoIU2xvdFJvb3QSDAoEc2xvdBgBIAEoBBIMCgRyb290GAIgASgJIq0BCg1FeGVjdXRvclJvb3RzEhAKCGFuc3dlcmVkGAEgASgIEhIKCnNpbmNlX3Nsb3QYAiABKAQSEQoJaGVhZF9zbG90GAMgASgEEhEKCW9wZW5fbGVncxgEIAEoDRIWCg5tb3N0X29wZW5fbGVncxgFIAEoDRImCgVyb290cxgGIAMoCzIXLmhhcmJvcmxpbmUudjEuU2xvdFJvb3QSEAoIb3V0Y29tZXMYByABKAQiQAoNUm9vdHNSZXNwb25zZRIvCglleGVjdXRvcnMYASADKAsyHC5oYXJib3JsaW5lLnYxLkV4ZWN1dG9yUm9vdHMiDwoNU3RhdHVzUmVxdWVzdCJ9CgtDaGFpblN0YXR1cxIMCgRuYW1lGAEgASgJEhEKCWxhZ19zbG90cxgCIAEoBBIPCgdsYWdnaW5nGAMgASgIEgwKBHNoZWQYBCABKAESEwoLc3RhdGVfYnl0ZXMYBSABKAQSGQoRc3RhdGVfbGltaXRfYnl0ZXMYBiABKAQiPwoKTm9kZVN0YXR1cxIMCgRuYW1lGAEgASgJEhEKCWFuc3dlcmluZxgCIAEoCBIQCghvdXRkYXRlZBgDIAEoCCK9AgoOU3RhdHVzUmVzcG9uc2USEgoKbmV0d29ya19pZBgBIAEoCRINCgVyZWFkeRgCIAEoCBIMCgRzbG90GAMgASgEEigKBHRpbWUYBCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhEKCWluX2ZsaWdodBgFIAEoBBIqCgZjaGFpbnMYBiADKAsyGi5oYXJib3JsaW5lLnYxLkNoYWluU3RhdHVzEigKBW5vZGVzGAcgAygLMhkuaGFyYm9ybGluZS52MS5Ob2RlU3RhdHVzEhQKDGxpbmtfdmVyc2lvbhgIIAEoDRIpCgVjbG9jaxgJIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASJgoGY2xvc2VkGAogASgLMhYuaGFyYm9ybGluZS52MS5SZWZ1c2FsIpgCCg1TdHJlYW1SZXF1ZXN0EjQKB3N1Ym1pdHMYASADKAsyIy5oYXJib3JsaW5lLnYxLlN0cmVhbVJlcXVlc3QuU3VibWl0EjAKBXJlYWRzGAIgAygLMiEuaGFyYm9ybGluZS52MS5TdHJlYW1SZXF1ZXN0LlJlYWQSDwoHY2FuY2VscxgDIAMoBBIMCgRwaW5nGAQgASgEGj4KBlN1Ym1pdBILCgN0YWcYASABKAQSEgoKc3VibWlzc2lvbhgCIAEoDBITCgtwcm92aXNpb25hbBgDIAEoCBpACgRSZWFkEgsKA3RhZxgBIAEoBBIrCgdyZXF1ZXN0GAIgASgLMhouaGFyYm9ybGluZS52MS5SZWFkUmVxdWVzdCK3BwoOU3RyZWFtUmVzcG9uc2USDAoEcG9uZxgBIAEoBBIyCgVzYXZlZBgCIAMoCzIjLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVzcG9uc2UuU2F2ZWQSPgoLcHJvdmlzaW9uYWwYAyADKAsyKS5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLlByb3Zpc2lvbmFsEhsKE3NpZ25lZF9hdHRlc3RhdGlvbnMYBCADKAwSMgoFZmluYWwYBSADKAsyIy5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLkZpbmFsEjYKB2V4cGlyZWQYBiADKAsyJS5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLkV4cGlyZWQSOAoIYW5zd2VyZWQYByADKAsyJi5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLkFuc3dlcmVkEjYKB3JlZnVzZWQYCCADKAsyJS5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLlJlZnVzZWQSFAoMZmluYWxfaGVhZGVyGA4gASgMEhgKEHJlZ2lzdHJ5X2NoYW5nZXMYDyABKA0aMQoFU2F2ZWQSCwoDdGFnGAEgASgEEgwKBHNsb3QYAiABKAQSDQoFYmF0Y2gYAyABKA0aQQoLUHJvdmlzaW9uYWwSCwoDdGFnGAEgASgEEhAKCGNoYWluX2lkGAIgASgNEhMKC3Byb3Zpc2lvbmFsGAMgASgMGrABCgVGaW5hbBILCgN0YWcYASABKAQSFwoPcHJvdmVuX291dGNvbWVzGAIgAygMEhQKDGF0dGVzdGF0aW9ucxgDIAMoDRIlCgZ0aW1pbmcYBCABKAsyFS5oYXJib3JsaW5lLnYxLlRpbWluZxIXCg9zaWduZWRfYWJzZW5jZXMYBSADKAwSKwoKbG9nX3Byb29mcxgGIAMoCzIXLmhhcmJvcmxpbmUudjEuTG9nUHJvb2YaXAoHRXhwaXJlZBILCgN0YWcYASABKAQSFwoPc2lnbmVkX2Fic2VuY2VzGAIgAygMEisKCmxvZ19wcm9vZnMYAyADKAsyFy5oYXJib3JsaW5lLnYxLkxvZ1Byb29mGjAKCEFuc3dlcmVkEgsKA3RhZxgBIAEoBBIXCg9zaWduZWRfcmVhZGluZ3MYAiADKAwaPwoHUmVmdXNlZBILCgN0YWcYASABKAQSJwoHcmVmdXNhbBgCIAEoCzIWLmhhcmJvcmxpbmUudjEuUmVmdXNhbCpqCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESFQoRU1RBR0VfUFJPVklTSU9OQUwQAhIPCgtTVEFHRV9GSU5BTBADEhEKDVNUQUdFX0VYUElSRUQQBCpGCgVMYWJlbBIVChFMQUJFTF9VTlNQRUNJRklFRBAAEg8KC0xBQkVMX0ZJTkFMEAESFQoRTEFCRUxfUFJPVklTSU9OQUwQAjLyBQoOR2F0ZXdheVNlcnZpY2USSgoGU3VibWl0EhwuaGFyYm9ybGluZS52MS5TdWJtaXRSZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5TdWJtaXRSZXNwb25zZSIDkAICEkcKBkZvbGxvdxIcLmhhcmJvcmxpbmUudjEuRm9sbG93UmVxdWVzdBodLmhhcmJvcmxpbmUudjEuRm9sbG93UmVzcG9uc2UwARJJCgZTdHJlYW0SHC5oYXJib3JsaW5lLnYxLlN0cmVhbVJlcXVlc3QaHS5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlKAEwARJKCgZMb29rdXASHC5oYXJib3JsaW5lLnYxLkxvb2t1cFJlcXVlc3QaHS5oYXJib3JsaW5lLnYxLkxvb2t1cFJlc3BvbnNlIgOQAgESRAoEUmVhZBIaLmhhcmJvcmxpbmUudjEuUmVhZFJlcXVlc3QaGy5oYXJib3JsaW5lLnYxLlJlYWRSZXNwb25zZSIDkAIBEkQKBVdhdGNoEhsuaGFyYm9ybGluZS52MS5XYXRjaFJlcXVlc3QaHC5oYXJib3JsaW5lLnYxLldhdGNoUmVzcG9uc2UwARJHCgVGZXRjaBIbLmhhcmJvcmxpbmUudjEuRmV0Y2hSZXF1ZXN0GhwuaGFyYm9ybGluZS52MS5GZXRjaFJlc3BvbnNlIgOQAgESSgoGU2xpY2VzEhwuaGFyYm9ybGluZS52MS5TbGljZXNSZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5TbGljZXNSZXNwb25zZSIDkAIBEkcKBVJvb3RzEhsuaGFyYm9ybGluZS52MS5Sb290c1JlcXVlc3QaHC5oYXJib3JsaW5lLnYxLlJvb3RzUmVzcG9uc2UiA5ACARJKCgZTdGF0dXMSHC5oYXJib3JsaW5lLnYxLlN0YXR1c1JlcXVlc3QaHS5oYXJib3JsaW5lLnYxLlN0YXR1c1Jlc3BvbnNlIgOQAgFCQFo+aGFyYm9ybGluZS5leGFtcGxlL2hhcmJvcmxpbmUvcHJvdG8vaGFyYm9ybGluZS92MTtoYXJib3JsaW5ldjFiBnByb3RvMw", [file_google_protobuf_struct, file_google_protobuf_timestamp]);
+  fileDesc("ChtoYXJib3JsaW5lL3YxL2dhdGV3YXkucHJvdG8SDWhhcmJvcmxpbmUudjEiTwoHUmVmdXNhbBIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSDQoFY2hhaW4YAyABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0iJAoFUGxhY2USDAoEc2xvdBgBIAEoBBINCgViYXRjaBgCIAEoDSI1CgZSZWFzb24SDQoFY2F1c2UYASABKAkSDAoEY29kZRgCIAEoCRIOCgZkZXRhaWwYAyABKAkiOwoFRXZlbnQSDAoEbmFtZRgBIAEoCRIkCgRkYXRhGAIgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlIooCCgdPdXRjb21lEg0KBWNoYWluGAEgASgJEgwKBHNsb3QYAiABKAQSJQoGcmVhc29uGAMgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SDwoHY3VscHJpdBgEIAEoCRImCgZyZXN1bHQYBSABKAsyFi5nb29nbGUucHJvdG9idWYuVmFsdWUSJAoGZXZlbnRzGAYgAygLMhQuaGFyYm9ybGluZS52MS5FdmVudBIWCg5wcm92ZW5fb3V0Y29tZRgHIAEoDBIaChJzaWduZWRfYXR0ZXN0YXRpb24YCCABKAwSKAoEdGltZRgMIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXAibgoOUHJvdmlzaW9uYWxMZWcSDQoFY2hhaW4YASABKAkSJQoGcmVhc29uGAIgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SJgoGcmVzdWx0GAMgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlIoIBCgZUaW1pbmcSEwoLYWNjZXB0ZWRfdXMYASABKA0SEQoJc2VhbGVkX3VzGAIgASgNEhQKDGNlcnRpZmllZF91cxgDIAEoDRIQCghzYXZlZF91cxgEIAEoDRIWCg5wcm92aXNpb25hbF91cxgFIAEoDRIQCghmaW5hbF91cxgGIAEoDSJUCghMb2dQcm9vZhIQCghjaGFpbl9pZBgBIAEoDRIiCgRjb3B5GAIgASgLMhQuaGFyYm9ybGluZS52MS5QbGFjZRISCgp1bnRpbF9zbG90GAMgASgEIvkCCghQcm9ncmVzcxIKCgJpZBgBIAEoCRIjCgVzdGFnZRgCIAEoDjIULmhhcmJvcmxpbmUudjEuU3RhZ2USIwoFcGxhY2UYAyABKAsyFC5oYXJib3JsaW5lLnYxLlBsYWNlEjIKC3Byb3Zpc2lvbmFsGAQgAygLMh0uaGFyYm9ybGluZS52MS5Qcm92aXNpb25hbExlZxIoCghvdXRjb21lcxgFIAMoCzIWLmhhcmJvcmxpbmUudjEuT3V0Y29tZRIXCg9zaWduZWRfYWJzZW5jZXMYBiADKAwSJQoGdGltaW5nGAcgASgLMhUuaGFyYm9ybGluZS52MS5UaW1pbmcSKwoKbG9nX3Byb29mcxgIIAMoCzIXLmhhcmJvcmxpbmUudjEuTG9nUHJvb2YSJQoGcmVhc29uGAkgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SDwoHY3VscHJpdBgKIAEoCRIUCgxmaW5hbF9oZWFkZXIYDiABKAwiSwoNU3VibWl0UmVxdWVzdBISCgpzdWJtaXNzaW9uGAEgASgMEiYKCHdhaXRfZm9yGAIgASgOMhQuaGFyYm9ybGluZS52MS5TdGFnZSI7Cg5TdWJtaXRSZXNwb25zZRIpCghwcm9ncmVzcxgBIAEoCzIXLmhhcmJvcmxpbmUudjEuUHJvZ3Jlc3MiIwoNRm9sbG93UmVxdWVzdBISCgpzdWJtaXNzaW9uGAEgASgMIjsKDkZvbGxvd1Jlc3BvbnNlEikKCHByb2dyZXNzGAEgASgLMhcuaGFyYm9ybGluZS52MS5Qcm9ncmVzcyI6Cg1Mb29rdXBSZXF1ZXN0EgoKAmlkGAEgASgJEg0KBWNoYWluGAIgASgJEg4KBmhlYWRlchgDIAEoDCI7Cg5Mb29rdXBSZXNwb25zZRIpCghwcm9ncmVzcxgBIAEoCzIXLmhhcmJvcmxpbmUudjEuUHJvZ3Jlc3MibQoFUXVlcnkSDQoFY2hhaW4YASABKAkSDAoEbmFtZRgCIAEoCRImCgRhcmdzGAMgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlSAASEgoIcmF3X2FyZ3MYBCABKAxIAEILCglhcmd1bWVudHMiqwEKC1JlYWRSZXF1ZXN0EiUKB3F1ZXJpZXMYASADKAsyFC5oYXJib3JsaW5lLnYxLlF1ZXJ5EhUKC3Byb3Zpc2lvbmFsGAIgASgISAASFwoNYXRfbGVhc3Rfc2xvdBgDIAEoBEgAEhYKDGV4YWN0bHlfc2xvdBgEIAEoBEgAEgwKBHNpZ24YBSABKAgSFgoOY2Fub25pY2FsX29ubHkYBiABKAhCBwoFc3RhdGUixQEKB1JlYWRpbmcSDQoFY2hhaW4YASABKAkSDAoEc2xvdBgCIAEoBBIMCgRyb290GAMgASgJEiUKBnJlYXNvbhgEIAEoCzIVLmhhcmJvcmxpbmUudjEuUmVhc29uEiYKBnJlc3VsdBgFIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZRIWCg5zaWduZWRfcmVhZGluZxgGIAEoDBIoCgR0aW1lGAcgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCKBAQoMUmVhZFJlc3BvbnNlEiMKBWxhYmVsGAEgASgOMhQuaGFyYm9ybGluZS52MS5MYWJlbBIMCgRzbG90GAIgASgEEigKCHJlYWRpbmdzGAMgAygLMhYuaGFyYm9ybGluZS52MS5SZWFkaW5nEhQKDGZpbmFsX2hlYWRlchgOIAEoDCJbCgxXYXRjaFJlcXVlc3QSDQoFY2hhaW4YASABKAkSEQoJZnJvbV9zbG90GAIgASgEEhYKDmNhbm9uaWNhbF9vbmx5GAMgASgIEhEKCWZyb21fcGFnZRgEIAEoDSLVAwoNV2F0Y2hSZXNwb25zZRIRCglmcm9tX3Nsb3QYASABKAQSEgoKdW50aWxfc2xvdBgCIAEoBBI2CghvdXRjb21lcxgDIAMoCzIkLmhhcmJvcmxpbmUudjEuV2F0Y2hSZXNwb25zZS5PdXRjb21lEhMKC3NpZ25lZF9zcGFuGAQgASgMEgwKBGRhdGEYBSABKAwSFAoMZmluYWxfaGVhZGVyGA4gASgMEhEKCW5leHRfcGFnZRgGIAEoDRqYAgoHT3V0Y29tZRIKCgJpZBgBIAEoCRIjCgVwbGFjZRgCIAEoCzIULmhhcmJvcmxpbmUudjEuUGxhY2USDAoEc2xvdBgDIAEoBBIlCgZyZWFzb24YBCABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhIPCgdjdWxwcml0GAUgASgJEiYKBnJlc3VsdBgGIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZRIkCgZldmVudHMYByADKAsyFC5oYXJib3JsaW5lLnYxLkV2ZW50EigKBHRpbWUYCCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEg4KBnNpZ25lchgJIAEoCRIOCgZtZXRob2QYCiABKAkiiwEKDkhpc3RvcnlSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEg8KB2FjY291bnQYAiABKAkSDgoGY3Vyc29yGAMgASgJEg0KBWxpbWl0GAQgASgNEhQKDG9sZGVzdF9maXJzdBgFIAEoCBIMCgRzaWduGAYgASgIEhYKDmNhbm9uaWNhbF9vbmx5GAcgASgIIq8BCg9IaXN0b3J5UmVzcG9uc2USNgoIb3V0Y29tZXMYASADKAsyJC5oYXJib3JsaW5lLnYxLldhdGNoUmVzcG9uc2UuT3V0Y29tZRIMCgRuZXh0GAIgASgJEgwKBG1vcmUYAyABKAgSDAoEc2xvdBgEIAEoBBIWCg5zaWduZWRfbGlzdGluZxgFIAEoDBIMCgRkYXRhGAYgASgMEhQKDGZpbmFsX2hlYWRlchgOIAEoDCJiCgxGZXRjaFJlcXVlc3QSIwoFcGxhY2UYASABKAsyFC5oYXJib3JsaW5lLnYxLlBsYWNlEg4KBmNoYWlucxgCIAMoCRIKCgJpZBgDIAEoCRIRCglzbG90X29ubHkYBCABKAgiPQoHU2VjdGlvbhINCgVjaGFpbhgBIAEoCRIMCgRkYXRhGAIgASgMEhUKDWludmFsaWRfcHJvb2YYAyABKAwiYwoNRmV0Y2hSZXNwb25zZRIUCgxwcm92ZW5fc2xpY2UYASABKAwSKAoIc2VjdGlvbnMYAiADKAsyFi5oYXJib3JsaW5lLnYxLlNlY3Rpb24SEgoKc3VibWlzc2lvbhgDIAEoDCIsCg1TbGljZXNSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEgwKBHNsb3QYAiABKAQiJwoOU2xpY2VzUmVzcG9uc2USFQoNcHJvdmVuX3NsaWNlcxgBIAEoDCI/CgxSb290c1JlcXVlc3QSDQoFY2hhaW4YASABKAkSEQoJZnJvbV9zbG90GAIgASgEEg0KBWxpbWl0GAMgASgNIiYKCFNsb3RSb290EgwKBHNsb3QYASABKAQSDAoEcm9vdBgCIAEoCSKtAQoNRXhlY3V0b3JSb290cxIQCghhbnN3ZXJlZBgBIAEoCBISCgpzaW5jZV9zbG90GAIgASgEEhEKCWhlYWRfc2xvdBgDIAEoBBIRCglvcGVuX2xlZ3MYBCABKA0SFgoObW9zdF9vcGVuX2xlZ3MYBSABKA0SJgoFcm9vdHMYBiADKAsyFy5oYXJib3JsaW5lLnYxLlNsb3RSb290EhAKCG91dGNvbWVzGAcgASgEIkAKDVJvb3RzUmVzcG9uc2USLwoJZXhlY3V0b3JzGAEgAygLMhwuaGFyYm9ybGluZS52MS5FeGVjdXRvclJvb3RzIg8KDVN0YXR1c1JlcXVlc3QifQoLQ2hhaW5TdGF0dXMSDAoEbmFtZRgBIAEoCRIRCglsYWdfc2xvdHMYAiABKAQSDwoHbGFnZ2luZxgDIAEoCBIMCgRzaGVkGAQgASgBEhMKC3N0YXRlX2J5dGVzGAUgASgEEhkKEXN0YXRlX2xpbWl0X2J5dGVzGAYgASgEIj8KCk5vZGVTdGF0dXMSDAoEbmFtZRgBIAEoCRIRCglhbnN3ZXJpbmcYAiABKAgSEAoIb3V0ZGF0ZWQYAyABKAgivQIKDlN0YXR1c1Jlc3BvbnNlEhIKCm5ldHdvcmtfaWQYASABKAkSDQoFcmVhZHkYAiABKAgSDAoEc2xvdBgDIAEoBBIoCgR0aW1lGAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIRCglpbl9mbGlnaHQYBSABKAQSKgoGY2hhaW5zGAYgAygLMhouaGFyYm9ybGluZS52MS5DaGFpblN0YXR1cxIoCgVub2RlcxgHIAMoCzIZLmhhcmJvcmxpbmUudjEuTm9kZVN0YXR1cxIUCgxsaW5rX3ZlcnNpb24YCCABKA0SKQoFY2xvY2sYCSABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiYKBmNsb3NlZBgKIAEoCzIWLmhhcmJvcmxpbmUudjEuUmVmdXNhbCKYAgoNU3RyZWFtUmVxdWVzdBI0CgdzdWJtaXRzGAEgAygLMiMuaGFyYm9ybGluZS52MS5TdHJlYW1SZXF1ZXN0LlN1Ym1pdBIwCgVyZWFkcxgCIAMoCzIhLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVxdWVzdC5SZWFkEg8KB2NhbmNlbHMYAyADKAQSDAoEcGluZxgEIAEoBBo+CgZTdWJtaXQSCwoDdGFnGAEgASgEEhIKCnN1Ym1pc3Npb24YAiABKAwSEwoLcHJvdmlzaW9uYWwYAyABKAgaQAoEUmVhZBILCgN0YWcYASABKAQSKwoHcmVxdWVzdBgCIAEoCzIaLmhhcmJvcmxpbmUudjEuUmVhZFJlcXVlc3QitwcKDlN0cmVhbVJlc3BvbnNlEgwKBHBvbmcYASABKAQSMgoFc2F2ZWQYAiADKAsyIy5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLlNhdmVkEj4KC3Byb3Zpc2lvbmFsGAMgAygLMikuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5Qcm92aXNpb25hbBIbChNzaWduZWRfYXR0ZXN0YXRpb25zGAQgAygMEjIKBWZpbmFsGAUgAygLMiMuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5GaW5hbBI2CgdleHBpcmVkGAYgAygLMiUuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5FeHBpcmVkEjgKCGFuc3dlcmVkGAcgAygLMiYuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5BbnN3ZXJlZBI2CgdyZWZ1c2VkGAggAygLMiUuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5SZWZ1c2VkEhQKDGZpbmFsX2hlYWRlchgOIAEoDBIYChByZWdpc3RyeV9jaGFuZ2VzGA8gASgNGjEKBVNhdmVkEgsKA3RhZxgBIAEoBBIMCgRzbG90GAIgASgEEg0KBWJhdGNoGAMgASgNGkEKC1Byb3Zpc2lvbmFsEgsKA3RhZxgBIAEoBBIQCghjaGFpbl9pZBgCIAEoDRITCgtwcm92aXNpb25hbBgDIAEoDBqwAQoFRmluYWwSCwoDdGFnGAEgASgEEhcKD3Byb3Zlbl9vdXRjb21lcxgCIAMoDBIUCgxhdHRlc3RhdGlvbnMYAyADKA0SJQoGdGltaW5nGAQgASgLMhUuaGFyYm9ybGluZS52MS5UaW1pbmcSFwoPc2lnbmVkX2Fic2VuY2VzGAUgAygMEisKCmxvZ19wcm9vZnMYBiADKAsyFy5oYXJib3JsaW5lLnYxLkxvZ1Byb29mGlwKB0V4cGlyZWQSCwoDdGFnGAEgASgEEhcKD3NpZ25lZF9hYnNlbmNlcxgCIAMoDBIrCgpsb2dfcHJvb2ZzGAMgAygLMhcuaGFyYm9ybGluZS52MS5Mb2dQcm9vZhowCghBbnN3ZXJlZBILCgN0YWcYASABKAQSFwoPc2lnbmVkX3JlYWRpbmdzGAIgAygMGj8KB1JlZnVzZWQSCwoDdGFnGAEgASgEEicKB3JlZnVzYWwYAiABKAsyFi5oYXJib3JsaW5lLnYxLlJlZnVzYWwqagoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABIPCgtTVEFHRV9TQVZFRBABEhUKEVNUQUdFX1BST1ZJU0lPTkFMEAISDwoLU1RBR0VfRklOQUwQAxIRCg1TVEFHRV9FWFBJUkVEEAQqRgoFTGFiZWwSFQoRTEFCRUxfVU5TUEVDSUZJRUQQABIPCgtMQUJFTF9GSU5BTBABEhUKEUxBQkVMX1BST1ZJU0lPTkFMEAIywQYKDkdhdGV3YXlTZXJ2aWNlEkoKBlN1Ym1pdBIcLmhhcmJvcmxpbmUudjEuU3VibWl0UmVxdWVzdBodLmhhcmJvcmxpbmUudjEuU3VibWl0UmVzcG9uc2UiA5ACAhJHCgZGb2xsb3cSHC5oYXJib3JsaW5lLnYxLkZvbGxvd1JlcXVlc3QaHS5oYXJib3JsaW5lLnYxLkZvbGxvd1Jlc3BvbnNlMAESSQoGU3RyZWFtEhwuaGFyYm9ybGluZS52MS5TdHJlYW1SZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZSgBMAESSgoGTG9va3VwEhwuaGFyYm9ybGluZS52MS5Mb29rdXBSZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5Mb29rdXBSZXNwb25zZSIDkAIBEkQKBFJlYWQSGi5oYXJib3JsaW5lLnYxLlJlYWRSZXF1ZXN0GhsuaGFyYm9ybGluZS52MS5SZWFkUmVzcG9uc2UiA5ACARJECgVXYXRjaBIbLmhhcmJvcmxpbmUudjEuV2F0Y2hSZXF1ZXN0GhwuaGFyYm9ybGluZS52MS5XYXRjaFJlc3BvbnNlMAESTQoHSGlzdG9yeRIdLmhhcmJvcmxpbmUudjEuSGlzdG9yeVJlcXVlc3QaHi5oYXJib3JsaW5lLnYxLkhpc3RvcnlSZXNwb25zZSIDkAIBEkcKBUZldGNoEhsuaGFyYm9ybGluZS52MS5GZXRjaFJlcXVlc3QaHC5oYXJib3JsaW5lLnYxLkZldGNoUmVzcG9uc2UiA5ACARJKCgZTbGljZXMSHC5oYXJib3JsaW5lLnYxLlNsaWNlc1JlcXVlc3QaHS5oYXJib3JsaW5lLnYxLlNsaWNlc1Jlc3BvbnNlIgOQAgESRwoFUm9vdHMSGy5oYXJib3JsaW5lLnYxLlJvb3RzUmVxdWVzdBocLmhhcmJvcmxpbmUudjEuUm9vdHNSZXNwb25zZSIDkAIBEkoKBlN0YXR1cxIcLmhhcmJvcmxpbmUudjEuU3RhdHVzUmVxdWVzdBodLmhhcmJvcmxpbmUudjEuU3RhdHVzUmVzcG9uc2UiA5ACAUJAWj5oYXJib3JsaW5lLmV4YW1wbGUvaGFyYm9ybGluZS9wcm90by9oYXJib3JsaW5lL3YxO2hhcmJvcmxpbmV2MWIGcHJvdG8z", [file_google_protobuf_struct, file_google_protobuf_timestamp]);
 
 /**
  * Refusal is the detail of every error that a gateway gives.
@@ -190,6 +190,13 @@ export type Outcome = Message<"harborline.v1.Outcome"> & {
    * @generated from field: bytes signed_attestation = 8;
    */
   signedAttestation: Uint8Array;
+
+  /**
+   * The chain's time when it became final. Slots of release 0.1.0 have none.
+   *
+   * @generated from field: google.protobuf.Timestamp time = 12;
+   */
+  time?: Timestamp | undefined;
 };
 
 /**
@@ -770,7 +777,7 @@ export type WatchResponse = Message<"harborline.v1.WatchResponse"> & {
   signedSpan: Uint8Array;
 
   /**
-   * Canonical: for each page of outcomes, its slot followed by them.
+   * Canonical: for each page of outcomes, its slot and time, the outcomes, and their calls.
    *
    * @generated from field: bytes data = 5;
    */
@@ -841,6 +848,23 @@ export type WatchResponse_Outcome = Message<"harborline.v1.WatchResponse.Outcome
    * @generated from field: repeated harborline.v1.Event events = 7;
    */
   events: Event[];
+
+  /**
+   * The chain's time when it became final, who signed its leg, and what that called. Slots of release 0.1.0 have none.
+   *
+   * @generated from field: google.protobuf.Timestamp time = 8;
+   */
+  time?: Timestamp | undefined;
+
+  /**
+   * @generated from field: string signer = 9;
+   */
+  signer: string;
+
+  /**
+   * @generated from field: string method = 10;
+   */
+  method: string;
 };
 
 /**
@@ -849,6 +873,124 @@ export type WatchResponse_Outcome = Message<"harborline.v1.WatchResponse.Outcome
  */
 export const WatchResponse_OutcomeSchema: GenMessage<WatchResponse_Outcome> = /*@__PURE__*/
   messageDesc(file_harborline_v1_gateway, 20, 0);
+
+/**
+ * @generated from message harborline.v1.HistoryRequest
+ */
+export type HistoryRequest = Message<"harborline.v1.HistoryRequest"> & {
+  /**
+   * @generated from field: string chain = 1;
+   */
+  chain: string;
+
+  /**
+   * If set, only the outcomes that this account signed, or that have an event which names it.
+   *
+   * @generated from field: string account = 2;
+   */
+  account: string;
+
+  /**
+   * The last page's next, or a slot to start at. Empty means the newest outcome, or with oldest_first the oldest.
+   *
+   * @generated from field: string cursor = 3;
+   */
+  cursor: string;
+
+  /**
+   * At most 100. Zero means 20.
+   *
+   * @generated from field: uint32 limit = 4;
+   */
+  limit: number;
+
+  /**
+   * @generated from field: bool oldest_first = 5;
+   */
+  oldestFirst: boolean;
+
+  /**
+   * Give the page's proof too.
+   *
+   * @generated from field: bool sign = 6;
+   */
+  sign: boolean;
+
+  /**
+   * Give the proof alone.
+   *
+   * @generated from field: bool canonical_only = 7;
+   */
+  canonicalOnly: boolean;
+};
+
+/**
+ * Describes the message harborline.v1.HistoryRequest.
+ * Use `create(HistoryRequestSchema)` to create a new message.
+ */
+export const HistoryRequestSchema: GenMessage<HistoryRequest> = /*@__PURE__*/
+  messageDesc(file_harborline_v1_gateway, 21);
+
+/**
+ * HistoryResponse has every outcome that was asked for between the cursor and next.
+ *
+ * @generated from message harborline.v1.HistoryResponse
+ */
+export type HistoryResponse = Message<"harborline.v1.HistoryResponse"> & {
+  /**
+   * @generated from field: repeated harborline.v1.WatchResponse.Outcome outcomes = 1;
+   */
+  outcomes: WatchResponse_Outcome[];
+
+  /**
+   * The cursor from which to go on.
+   *
+   * @generated from field: string next = 2;
+   */
+  next: string;
+
+  /**
+   * The page stops short of the end of history. It may then have fewer outcomes than the limit, or none.
+   *
+   * @generated from field: bool more = 3;
+   */
+  more: boolean;
+
+  /**
+   * The newest slot that counts.
+   *
+   * @generated from field: uint64 slot = 4;
+   */
+  slot: bigint;
+
+  /**
+   * Canonical: the question, next, more and the digest of the data, signed by a quorum of the chain's executors.
+   *
+   * @generated from field: bytes signed_listing = 5;
+   */
+  signedListing: Uint8Array;
+
+  /**
+   * Canonical: each outcome with its position, time and call.
+   *
+   * @generated from field: bytes data = 6;
+   */
+  data: Uint8Array;
+
+  /**
+   * Canonical: the final header of slot.
+   *
+   * @generated from field: bytes final_header = 14;
+   */
+  finalHeader: Uint8Array;
+};
+
+/**
+ * Describes the message harborline.v1.HistoryResponse.
+ * Use `create(HistoryResponseSchema)` to create a new message.
+ */
+export const HistoryResponseSchema: GenMessage<HistoryResponse> = /*@__PURE__*/
+  messageDesc(file_harborline_v1_gateway, 22);
 
 /**
  * @generated from message harborline.v1.FetchRequest
@@ -886,7 +1028,7 @@ export type FetchRequest = Message<"harborline.v1.FetchRequest"> & {
  * Use `create(FetchRequestSchema)` to create a new message.
  */
 export const FetchRequestSchema: GenMessage<FetchRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 21);
+  messageDesc(file_harborline_v1_gateway, 23);
 
 /**
  * @generated from message harborline.v1.Section
@@ -917,7 +1059,7 @@ export type Section = Message<"harborline.v1.Section"> & {
  * Use `create(SectionSchema)` to create a new message.
  */
 export const SectionSchema: GenMessage<Section> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 22);
+  messageDesc(file_harborline_v1_gateway, 24);
 
 /**
  * @generated from message harborline.v1.FetchResponse
@@ -948,7 +1090,7 @@ export type FetchResponse = Message<"harborline.v1.FetchResponse"> & {
  * Use `create(FetchResponseSchema)` to create a new message.
  */
 export const FetchResponseSchema: GenMessage<FetchResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 23);
+  messageDesc(file_harborline_v1_gateway, 25);
 
 /**
  * @generated from message harborline.v1.SlicesRequest
@@ -970,7 +1112,7 @@ export type SlicesRequest = Message<"harborline.v1.SlicesRequest"> & {
  * Use `create(SlicesRequestSchema)` to create a new message.
  */
 export const SlicesRequestSchema: GenMessage<SlicesRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 24);
+  messageDesc(file_harborline_v1_gateway, 26);
 
 /**
  * @generated from message harborline.v1.SlicesResponse
@@ -990,7 +1132,7 @@ export type SlicesResponse = Message<"harborline.v1.SlicesResponse"> & {
  * Use `create(SlicesResponseSchema)` to create a new message.
  */
 export const SlicesResponseSchema: GenMessage<SlicesResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 25);
+  messageDesc(file_harborline_v1_gateway, 27);
 
 /**
  * @generated from message harborline.v1.RootsRequest
@@ -1019,7 +1161,7 @@ export type RootsRequest = Message<"harborline.v1.RootsRequest"> & {
  * Use `create(RootsRequestSchema)` to create a new message.
  */
 export const RootsRequestSchema: GenMessage<RootsRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 26);
+  messageDesc(file_harborline_v1_gateway, 28);
 
 /**
  * @generated from message harborline.v1.SlotRoot
@@ -1041,7 +1183,7 @@ export type SlotRoot = Message<"harborline.v1.SlotRoot"> & {
  * Use `create(SlotRootSchema)` to create a new message.
  */
 export const SlotRootSchema: GenMessage<SlotRoot> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 27);
+  messageDesc(file_harborline_v1_gateway, 29);
 
 /**
  * @generated from message harborline.v1.ExecutorRoots
@@ -1094,7 +1236,7 @@ export type ExecutorRoots = Message<"harborline.v1.ExecutorRoots"> & {
  * Use `create(ExecutorRootsSchema)` to create a new message.
  */
 export const ExecutorRootsSchema: GenMessage<ExecutorRoots> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 28);
+  messageDesc(file_harborline_v1_gateway, 30);
 
 /**
  * @generated from message harborline.v1.RootsResponse
@@ -1113,7 +1255,7 @@ export type RootsResponse = Message<"harborline.v1.RootsResponse"> & {
  * Use `create(RootsResponseSchema)` to create a new message.
  */
 export const RootsResponseSchema: GenMessage<RootsResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 29);
+  messageDesc(file_harborline_v1_gateway, 31);
 
 /**
  * @generated from message harborline.v1.StatusRequest
@@ -1126,7 +1268,7 @@ export type StatusRequest = Message<"harborline.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 30);
+  messageDesc(file_harborline_v1_gateway, 32);
 
 /**
  * @generated from message harborline.v1.ChainStatus
@@ -1176,7 +1318,7 @@ export type ChainStatus = Message<"harborline.v1.ChainStatus"> & {
  * Use `create(ChainStatusSchema)` to create a new message.
  */
 export const ChainStatusSchema: GenMessage<ChainStatus> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 31);
+  messageDesc(file_harborline_v1_gateway, 33);
 
 /**
  * @generated from message harborline.v1.NodeStatus
@@ -1205,7 +1347,7 @@ export type NodeStatus = Message<"harborline.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 32);
+  messageDesc(file_harborline_v1_gateway, 34);
 
 /**
  * @generated from message harborline.v1.StatusResponse
@@ -1275,7 +1417,7 @@ export type StatusResponse = Message<"harborline.v1.StatusResponse"> & {
  * Use `create(StatusResponseSchema)` to create a new message.
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 33);
+  messageDesc(file_harborline_v1_gateway, 35);
 
 /**
  * StreamRequest starts submissions and reads, each under a tag that is not in use on the stream.
@@ -1313,7 +1455,7 @@ export type StreamRequest = Message<"harborline.v1.StreamRequest"> & {
  * Use `create(StreamRequestSchema)` to create a new message.
  */
 export const StreamRequestSchema: GenMessage<StreamRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 34);
+  messageDesc(file_harborline_v1_gateway, 36);
 
 /**
  * @generated from message harborline.v1.StreamRequest.Submit
@@ -1344,7 +1486,7 @@ export type StreamRequest_Submit = Message<"harborline.v1.StreamRequest.Submit">
  * Use `create(StreamRequest_SubmitSchema)` to create a new message.
  */
 export const StreamRequest_SubmitSchema: GenMessage<StreamRequest_Submit> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 34, 0);
+  messageDesc(file_harborline_v1_gateway, 36, 0);
 
 /**
  * @generated from message harborline.v1.StreamRequest.Read
@@ -1366,7 +1508,7 @@ export type StreamRequest_Read = Message<"harborline.v1.StreamRequest.Read"> & {
  * Use `create(StreamRequest_ReadSchema)` to create a new message.
  */
 export const StreamRequest_ReadSchema: GenMessage<StreamRequest_Read> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 34, 1);
+  messageDesc(file_harborline_v1_gateway, 36, 1);
 
 /**
  * StreamResponse is all that has happened since the last one, in the order of its fields. A tag ends with one
@@ -1437,7 +1579,7 @@ export type StreamResponse = Message<"harborline.v1.StreamResponse"> & {
  * Use `create(StreamResponseSchema)` to create a new message.
  */
 export const StreamResponseSchema: GenMessage<StreamResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 35);
+  messageDesc(file_harborline_v1_gateway, 37);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Saved
@@ -1464,7 +1606,7 @@ export type StreamResponse_Saved = Message<"harborline.v1.StreamResponse.Saved">
  * Use `create(StreamResponse_SavedSchema)` to create a new message.
  */
 export const StreamResponse_SavedSchema: GenMessage<StreamResponse_Saved> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 35, 0);
+  messageDesc(file_harborline_v1_gateway, 37, 0);
 
 /**
  * One for each leg.
@@ -1495,7 +1637,7 @@ export type StreamResponse_Provisional = Message<"harborline.v1.StreamResponse.P
  * Use `create(StreamResponse_ProvisionalSchema)` to create a new message.
  */
 export const StreamResponse_ProvisionalSchema: GenMessage<StreamResponse_Provisional> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 35, 1);
+  messageDesc(file_harborline_v1_gateway, 37, 1);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Final
@@ -1543,7 +1685,7 @@ export type StreamResponse_Final = Message<"harborline.v1.StreamResponse.Final">
  * Use `create(StreamResponse_FinalSchema)` to create a new message.
  */
 export const StreamResponse_FinalSchema: GenMessage<StreamResponse_Final> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 35, 2);
+  messageDesc(file_harborline_v1_gateway, 37, 2);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Expired
@@ -1572,7 +1714,7 @@ export type StreamResponse_Expired = Message<"harborline.v1.StreamResponse.Expir
  * Use `create(StreamResponse_ExpiredSchema)` to create a new message.
  */
 export const StreamResponse_ExpiredSchema: GenMessage<StreamResponse_Expired> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 35, 3);
+  messageDesc(file_harborline_v1_gateway, 37, 3);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Answered
@@ -1596,7 +1738,7 @@ export type StreamResponse_Answered = Message<"harborline.v1.StreamResponse.Answ
  * Use `create(StreamResponse_AnsweredSchema)` to create a new message.
  */
 export const StreamResponse_AnsweredSchema: GenMessage<StreamResponse_Answered> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 35, 4);
+  messageDesc(file_harborline_v1_gateway, 37, 4);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Refused
@@ -1618,7 +1760,7 @@ export type StreamResponse_Refused = Message<"harborline.v1.StreamResponse.Refus
  * Use `create(StreamResponse_RefusedSchema)` to create a new message.
  */
 export const StreamResponse_RefusedSchema: GenMessage<StreamResponse_Refused> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 35, 5);
+  messageDesc(file_harborline_v1_gateway, 37, 5);
 
 /**
  * @generated from enum harborline.v1.Stage
@@ -1753,6 +1895,16 @@ export const GatewayService: GenService<{
     methodKind: "server_streaming";
     input: typeof WatchRequestSchema;
     output: typeof WatchResponseSchema;
+  },
+  /**
+   * History gives a page of a chain's final outcomes and their events: all of them, or those of one account.
+   *
+   * @generated from rpc harborline.v1.GatewayService.History
+   */
+  history: {
+    methodKind: "unary";
+    input: typeof HistoryRequestSchema;
+    output: typeof HistoryResponseSchema;
   },
   /**
    * Fetch rebuilds saved data from storage alone.

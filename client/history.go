@@ -1,0 +1,100 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// HistoryOptions choose a page of a chain's outcomes. The zero value is the newest 20.
+type HistoryOptions struct {
+	// Account, unless it is zero, keeps the outcomes that it signed, or that have an event which names it.
+	Account PublicKey
+	// Cursor is the last page's Next, or the number of a slot. A page begins just before that slot, or with OldestFirst at it.
+	Cursor      string
+	OldestFirst bool
+	Limit       int // at most 100
+}
+
+// Page is every outcome that was asked for, from a cursor to Next.
+type Page struct {
+	Outcomes []ChainOutcome
+	// Next is the cursor from which to go on. With OldestFirst it also finds what comes after the last page.
+	Next string
+	// More says that the page stops short of the end of history. It may then be short, or even empty.
+	More bool
+	Slot Slot // the newest that counts
+}
+
+// History returns a page of a chain's final outcomes. It is verified, also that none is left out, and is as fresh as a
+// default Read.
+func (c *Client) History(ctx context.Context, chain string, options HistoryOptions) (*Page, error) {
+	id, err := chainNamed(c.network, chain)
+	if err != nil {
+		return nil, err
+	}
+	cursor, err := wire.ParsePosition(options.Cursor)
+	switch {
+	case err != nil:
+		return nil, refused(CodeMalformed, "%v", err)
+	case options.Limit < 0 || options.Limit > wire.MaxListed:
+		return nil, refused(CodeTooLarge, "a page has 1 to %d outcomes, not %d", wire.MaxListed, options.Limit)
+	}
+	want := proof.WantedListing{Chain: id, AtLeast: c.verifier.Newest(), Selection: wire.Selection{
+		Account: options.Account, OldestFirst: options.OldestFirst, Cursor: cursor,
+		Limit: uint32(cmp.Or(options.Limit, wire.DefaultListed)),
+	}}
+	req := &pb.HistoryRequest{
+		Chain: chain, Cursor: options.Cursor, Limit: want.Limit, OldestFirst: want.OldestFirst, CanonicalOnly: true,
+	}
+	if options.Account != (PublicKey{}) {
+		req.Account = options.Account.String()
+	}
+	return call(ctx, c.caller, c.routeTo(id), func(ctx context.Context, l *link) (*Page, error) {
+		reply, err := l.unary.History(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		page, err := c.verifier.verifyPage(want, reply)
+		if err != nil {
+			return nil, unverified(l, err)
+		}
+		return page, nil
+	})
+}
+
+func (v *verifier) verifyPage(want proof.WantedListing, reply *pb.HistoryResponse) (*Page, error) {
+	judge, err := v.judge(reply.GetFinalHeader())
+	if err != nil {
+		return nil, err
+	}
+	listing, outcomes, err := judge.Listing(want, reply.GetSignedListing(), reply.GetData(), reply.GetFinalHeader())
+	if err != nil {
+		return nil, err
+	}
+	page := &Page{Next: listing.Next.String(), More: listing.More, Slot: listing.Newest}
+	for i := range outcomes {
+		page.Outcomes = append(page.Outcomes, chainOutcomeOf(v.network, &outcomes[i]))
+	}
+	return page, nil
+}
+
+func chainOutcomeOf(n *Network, l *wire.Listed) ChainOutcome {
+	o := &l.Outcome
+	return ChainOutcome{
+		ID: o.ID, Place: o.Place, Slot: l.Slot, Index: l.Index, Time: timeOf(l.Time), Signer: l.Signer, Method: l.Method,
+		Reason: o.Reason, Culprit: nameOf(n, o.Culprit), Result: o.Result, Events: o.Events,
+	}
+}
+
+// timeOf keeps zero as zero.
+func timeOf(t wire.Time) time.Time {
+	if t == 0 {
+		return time.Time{}
+	}
+	return t.Std()
+}

@@ -1,0 +1,65 @@
+import type { Page } from "../answers.js";
+import { decode, Reader } from "../codec.js";
+import { must } from "../errors.js";
+import type { HistoryOptions } from "../options.js";
+import * as wire from "../wire.js";
+import type { Judge } from "./judge.js";
+import { showPastOutcome } from "./show.js";
+
+const maxListed = 100;
+
+/** What a client asked, and so what a listing is held to. */
+export interface WantedListing {
+  chain: number;
+  account: string;
+  oldestFirst: boolean;
+  cursor: { slot: number; index: number };
+  limit: number;
+  /** The newest slot that the client knew to be final when it asked. */
+  atLeast: number;
+}
+
+/** Throws if the options are malformed. */
+export function wantListing(chain: number, options: HistoryOptions, atLeast: number): WantedListing {
+  const { account, oldestFirst = false, cursor = "", limit = 20 } = options;
+  const [text, slot = "0", index = "0"] = /^([1-9]\d{0,14})(?:\.(\d{1,9}))?$/.exec(cursor) ?? [""];
+  must(text === cursor, "a cursor is SLOT.INDEX or SLOT, with a slot from 1 on");
+  must(account === undefined || /^(?!0+$)[\da-f]{64}$/i.test(account), "an account is 64 hex digits, not all zeros");
+  must(Number.isInteger(limit) && limit >= 1 && limit <= maxListed, `a page has 1 to ${maxListed} outcomes`);
+  const position = { slot: Number(slot), index: Number(index) };
+  return { chain, account: account?.toLowerCase() ?? wire.zeroHash, oldestFirst, cursor: position, limit, atLeast };
+}
+
+/**
+ * The final header must be that of the listing's newest slot, and recent, so that a gateway cannot hide the latest
+ * outcomes behind an old listing.
+ */
+export async function verifyListing(
+  judge: Judge,
+  want: WantedListing,
+  { signedListing, data, finalHeader }: { signedListing: Uint8Array; data: Uint8Array; finalHeader: Uint8Array },
+): Promise<Page> {
+  const signed = decode(wire.signed(wire.listing), signedListing);
+  const { header, finality } = decode(wire.finalHeader, finalHeader);
+  const got = signed.statement;
+  const question = (of: Omit<WantedListing, "atLeast">) =>
+    [of.chain, of.account, of.oldestFirst, of.cursor.slot, of.cursor.index, of.limit].join();
+  must(question(got) === question(want), "the page answers another question");
+  must(got.newest >= want.atLeast && got.newest === header.slot, "the page is stale");
+  must(got.outcomes === wire.listingDigest(data), "the outcomes are not those of the page");
+  if (got.newest < judge.slot) {
+    // The judge has not gone by this header.
+    judge.checkRecent(header.time);
+    await judge.network.checkFinal(header, finality);
+  }
+  await judge.check(wire.listing, signed, got.newest);
+  const outcomes = [];
+  for (const input = new Reader(data); input.left > 0;) {
+    const listed = wire.listed.read(input);
+    outcomes.push({
+      ...showPastOutcome(judge.network, listed.outcome, got.chain, listed, listed),
+      index: listed.index,
+    });
+  }
+  return { outcomes, next: `${got.next.slot}.${got.next.index}`, more: got.more, slot: got.newest };
+}

@@ -1,0 +1,106 @@
+package api
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// History is charged to the watchBudget, as a span of the same size is.
+func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+	chain, no := parseChain(s.network, req.GetChain())
+	wanted, malformed := parseSelection(req)
+	if no = cmp.Or(no, malformed); no != nil {
+		return nil, connectError(no)
+	}
+	lease := meterOf(ctx).lease
+	if no := lease.Take(wire.ListingBytes); no != nil {
+		return nil, connectError(no)
+	}
+	defer lease.Free(wire.ListingBytes) // the reply is charged next
+	reply, err := s.listing(ctx, lease.Caller(), chain, wanted)
+	if err == nil {
+		err = s.watchers.wait(ctx, callerOf(ctx), len(reply.Data), !req.GetCanonicalOnly(), func() error { return nil })
+	}
+	if err != nil {
+		return nil, err
+	}
+	shown, listing := new(pb.HistoryResponse), &reply.Listing.Statement
+	if req.GetSign() || req.GetCanonicalOnly() {
+		shown.SignedListing, shown.Data = codec.Encode(&reply.Listing), reply.Data
+		shown.FinalHeader = codec.Encode(reply.FinalHeader)
+	}
+	if req.GetCanonicalOnly() {
+		return shown, nil
+	}
+	shown.Next, shown.More, shown.Slot = listing.Next.String(), listing.More, uint64(listing.Newest)
+	outcomes, _ := wire.SplitListing(reply.Data) // a quorum signed it; if all of them lie, the client finds out
+	for i := range outcomes {
+		shown.Outcomes = append(shown.Outcomes, s.showListed(&outcomes[i]))
+	}
+	return shown, nil
+}
+
+func (s *service) listing(
+	ctx context.Context, caller string, chain wire.ChainID, wanted wire.Selection,
+) (*gateway.ListingReply, error) {
+	return await(ctx, s, func(done func(*gateway.ListingReply, *refusal.Error)) gateway.Cancel {
+		return s.core.Listing(caller, chain, wanted, done)
+	})
+}
+
+// Listing implements explorer.Source.
+func (e explorerSource) Listing(ctx context.Context, chain wire.ChainID, wanted wire.Selection) (*gateway.ListingReply, error) {
+	lease := e.caller.Lease()
+	defer lease.Close()
+	return e.listing(ctx, lease.Caller(), chain, wanted)
+}
+
+func parseSelection(req *pb.HistoryRequest) (wanted wire.Selection, _ *refusal.Error) {
+	wanted = wire.Selection{OldestFirst: req.GetOldestFirst(), Limit: cmp.Or(req.GetLimit(), wire.DefaultListed)}
+	if wanted.Limit > wire.MaxListed {
+		return wanted, refusal.New(refusal.TooLarge, "a page has at most %d outcomes, not %d", wire.MaxListed, wanted.Limit)
+	}
+	var err error
+	if wanted.Cursor, err = wire.ParsePosition(req.GetCursor()); err != nil {
+		return wanted, refusal.New(refusal.Malformed, "%v", err)
+	}
+	if req.GetAccount() == "" {
+		return wanted, nil
+	}
+	if err := wanted.Account.UnmarshalText([]byte(req.GetAccount())); err != nil {
+		return wanted, refusal.New(refusal.Malformed, "account: %v", err)
+	}
+	if wanted.Account == (wire.Selection{}).Account {
+		return wanted, refusal.New(refusal.Malformed, "account: it is all zeros")
+	}
+	return wanted, nil
+}
+
+func (s *service) showListed(l *wire.Listed) *pb.WatchResponse_Outcome {
+	o := &l.Outcome
+	shown := &pb.WatchResponse_Outcome{
+		Id: o.ID.String(), Place: &pb.Place{Slot: uint64(o.Place.Slot), Batch: uint32(o.Place.Batch)},
+		Slot: uint64(l.Slot), Reason: showReason(o.Reason), Culprit: s.chainName(o.Culprit),
+		Result: showJSON(o.Result), Events: showEvents(o.Events), Time: showTime(l.Time), Method: text(l.Method),
+	}
+	if l.Call != (wire.Call{}) {
+		shown.Signer = l.Signer.String()
+	}
+	return shown
+}
+
+// showTime returns nil for zero.
+func showTime(t wire.Time) *timestamppb.Timestamp {
+	if t == 0 {
+		return nil
+	}
+	return timestamppb.New(t.Std())
+}

@@ -1,0 +1,83 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"iter"
+	"slices"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// The index has an entry for each account and each page that names it. The entry holds the page's key in place of a
+// position in the log. So an account's entries are in the chain's order, and are the same on every executor.
+
+// quotedAccountBytes is the length of an account as a JSON string.
+const quotedAccountBytes = 2*len(sig.PublicKey{}) + len(`""`)
+
+// keyOfAccount needs only the account's first eight bytes.
+func keyOfAccount(start []byte) key { return key(binary.BigEndian.Uint64(start)>>2) | firstAccountKey }
+
+// accountsIn returns the keys of a page's signers, and of all that looks like an account in its events.
+func accountsIn(outcomes wire.Outcomes, calls wire.Calls) (keys []key) {
+	count := len(calls)
+	for i := range outcomes {
+		count += len(outcomes[i].Events) // most name one account
+	}
+	keys = slices.Grow(keys, count)
+	for i := range calls {
+		keys = append(keys, keyOfAccount(calls[i].Signer[:]))
+	}
+	for i := range outcomes {
+		for _, event := range outcomes[i].Events {
+			keys = appendAccounts(keys, event.Data)
+		}
+	}
+	return keys
+}
+
+func appendAccounts(keys []key, data []byte) []key {
+	var start [8]byte
+	for i := 0; i+quotedAccountBytes <= len(data); i++ {
+		if data[i] != '"' || data[i+quotedAccountBytes-1] != '"' {
+			continue
+		}
+		if _, err := hex.Decode(start[:], data[i+1:][:2*len(start)]); err == nil {
+			keys = append(keys, keyOfAccount(start[:]))
+		}
+	}
+	return keys
+}
+
+func appendAccountEntries(entries []entry, accounts []key, page key) []entry {
+	for _, k := range accounts {
+		entries = append(entries, entry{k, disklog.Position(page)})
+	}
+	return entries
+}
+
+// matcher returns a function that reports whether an account signed an outcome, or stands in one of its events.
+func matcher(account sig.PublicKey) func(*wire.Listed) bool {
+	quoted := []byte(`"` + account.String() + `"`)
+	return func(l *wire.Listed) bool {
+		return account == sig.PublicKey{} || l.Signer == account ||
+			slices.ContainsFunc(l.Outcome.Events, func(e wire.Event) bool { return bytes.Contains(e.Data, quoted) })
+	}
+}
+
+// pagesOf yields the keys of the saved pages that have an account's key, from a page on. The step is 1 or -1.
+func (x index) pagesOf(account, from key, step int) iter.Seq[key] {
+	return func(yield func(key) bool) {
+		var last key // a page has two entries if it was stored twice
+		for e := range x.entries(entry{account, disklog.Position(from - key(min(step, 0)))}, step) {
+			page := key(e.at)
+			if e.key != account || (page != last && !yield(page)) {
+				return
+			}
+			last = page
+		}
+	}
+}

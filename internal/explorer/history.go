@@ -1,0 +1,146 @@
+package explorer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// historyWait is how long a chain may take before the page goes without it.
+	historyWait = 3 * time.Second
+	// maxShownEvents are shown of one outcome.
+	maxShownEvents = 8
+)
+
+// history is a page of an account's outcomes on all chains, newest first.
+type history struct {
+	Rows []historyRow `json:"rows"`
+	// Older is the mark from which the next page goes on, if there may be one.
+	Older string `json:"older,omitempty"`
+	// Silent lists the chains that did not answer.
+	Silent []string `json:"silent,omitempty"`
+}
+
+type historyRow struct {
+	mark       mark
+	ID         wire.ID       `json:"id"`
+	Chain      string        `json:"chain"`
+	Slot       wire.Slot     `json:"slot"`
+	Millis     int64         `json:"time_ms,omitzero"` // since 1970
+	Signer     sig.PublicKey `json:"signer,omitzero"`
+	Method     string        `json:"method"`
+	Abort      string        `json:"abort,omitempty"`
+	Events     []eventRow    `json:"events"`
+	MoreEvents int           `json:"more_events,omitzero"`
+}
+
+type eventRow struct {
+	Name string `json:"name"`
+	Data string `json:"data"`
+}
+
+// mark orders the outcomes of all chains: by slot, chain and index. The zero mark is past them all.
+type mark struct {
+	wire.Position
+	chain wire.ChainID
+}
+
+func (m mark) compare(other mark) int {
+	return cmp.Or(cmp.Compare(m.Slot, other.Slot), cmp.Compare(m.chain, other.chain), cmp.Compare(m.Index, other.Index))
+}
+
+func (m mark) String() string { return fmt.Sprintf("%s-%d", m.Position, m.chain) }
+
+func parseMark(text string) (m mark, err error) {
+	if text == "" {
+		return m, nil
+	}
+	position, chain, _ := strings.Cut(text, "-")
+	number, err := strconv.ParseUint(chain, 10, 32)
+	if m.chain = wire.ChainID(number); err == nil {
+		m.Position, err = wire.ParsePosition(position)
+	}
+	return m, err
+}
+
+// cursorOn gives a chain's outcomes that come before the mark.
+func (m mark) cursorOn(chain wire.ChainID) wire.Position {
+	switch {
+	case m.Slot == 0 || chain == m.chain:
+		return m.Position
+	case chain < m.chain:
+		return wire.Position{Slot: m.Slot + 1}
+	}
+	return wire.Position{Slot: m.Slot}
+}
+
+// history merges a page of each chain. It ends where the first of those does, so that it leaves nothing out.
+func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []chainVersion, before mark) history {
+	ctx, cancel := context.WithTimeout(ctx, historyWait)
+	defer cancel()
+	var shown history
+	var end mark
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, c := range chains {
+		chain, _ := e.network.ChainNamed(c.name)
+		asking.Go(func() {
+			reply, err := e.source.Listing(ctx, chain,
+				wire.Selection{Account: account, Cursor: before.cursorOn(chain), Limit: accountRows})
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				shown.Silent = append(shown.Silent, c.name)
+				return
+			}
+			if l := &reply.Listing.Statement; l.More && (mark{l.Next, chain}).compare(end) > 0 {
+				end = mark{l.Next, chain}
+			}
+			outcomes, _ := wire.SplitListing(reply.Data) // a quorum signed it
+			for i := range outcomes {
+				shown.Rows = append(shown.Rows, e.historyRow(account, chain, &outcomes[i]))
+			}
+		})
+	}
+	asking.Wait()
+	slices.Sort(shown.Silent)
+	slices.SortFunc(shown.Rows, func(a, b historyRow) int { return b.mark.compare(a.mark) })
+	shown.Rows = slices.DeleteFunc(shown.Rows, func(r historyRow) bool { return r.mark.compare(end) < 0 })
+	if len(shown.Rows) > accountRows {
+		shown.Rows, end = shown.Rows[:accountRows], shown.Rows[accountRows-1].mark
+	}
+	if end != (mark{}) {
+		shown.Older = end.String()
+	}
+	return shown
+}
+
+// historyRow has all the events of a call that the account signed, and otherwise those that name it.
+func (e *explorer) historyRow(account sig.PublicKey, chain wire.ChainID, l *wire.Listed) historyRow {
+	row := historyRow{
+		mark: mark{l.Position, chain}, ID: l.Outcome.ID, Chain: e.chainName(chain), Slot: l.Slot,
+		Millis: l.Time.Std().UnixMilli(), Signer: l.Signer, Method: l.Method,
+	}
+	if reason := l.Outcome.Reason; reason.Cause != wire.Committed {
+		row.Abort = cmp.Or(reason.Name, reason.Cause.String())
+	}
+	for _, event := range l.Outcome.Events {
+		switch {
+		case l.Signer != account && !strings.Contains(string(event.Data), account.String()):
+		case len(row.Events) == maxShownEvents:
+			row.MoreEvents++
+		default:
+			row.Events = append(row.Events, eventRow{event.Name, excerpt(event.Data)})
+		}
+	}
+	return row
+}

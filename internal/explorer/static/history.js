@@ -1,0 +1,53 @@
+import { h } from "./dom.js";
+import { empty, hexLink, json, number, panel, plural, table, tag } from "./parts.js";
+
+const dates = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
+
+/** Shows an event's JSON with each account in it cut short, as a link. */
+function data(account, text) {
+  return text.split(/"([0-9a-f]{64})"/).map((part, i) => {
+    if (i % 2 === 0) return json(part);
+    return part === account ? h("b", "this account") : hexLink("search", part);
+  });
+}
+
+function row(account, { id, chain, slot, time_ms, signer, method, abort, events, more_events }) {
+  const when = time_ms && new Date(time_ms);
+  return [
+    h("time", { title: `slot ${number(slot)}` }, when ? dates.format(when) : `slot ${number(slot)}`),
+    h("b", chain),
+    signer === account
+      ? tag("plain", "signed")
+      : [tag("good", "incoming"), signer && [" from ", hexLink("account", signer)]],
+    h("code.clip", { title: method }, method),
+    h(
+      "div.events",
+      abort && h("div", tag("bad", "aborted"), " ", h("code", abort)),
+      (events ?? []).map((event) => h("div", h("code.name", event.name), " ", data(account, event.data))),
+      more_events && h("div.dim", `and ${plural(more_events, "more event")}`),
+    ),
+    hexLink("submission", id),
+  ];
+}
+
+/** Before is the mark at which this page starts, unless it is the newest. */
+export function historyPanel(account, before, { rows, older, silent }) {
+  const path = `#/account/${account}`;
+  return panel(
+    "History",
+    "final, newest first",
+    rows?.length > 0
+      ? table(
+          ["When", "Chain", "Who", "Call", "Events", "Id"],
+          rows.map((outcome) => row(account, outcome)),
+        )
+      : empty(before || older ? "Nothing in this stretch." : "It has signed nothing, and no event names it."),
+    silent && empty(`Left out, since they did not answer: ${silent.join(", ")}.`),
+    (before || older) &&
+      h(
+        "nav.pages",
+        before ? h("a", { href: path }, "← Newest") : h("span"),
+        older && h("a", { href: `${path}/${older}` }, "Older →"),
+      ),
+  );
+}
