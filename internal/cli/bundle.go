@@ -133,17 +133,20 @@ func (b *building) finish(in *Invocation, draft client.Draft, signers []client.P
 				in.keys.nameOf(signer))
 		}
 	}
-	keys := make([]*client.Key, len(signers))
-	for i, signer := range signers {
+	keys := make([]signer, len(signers))
+	for i, account := range signers {
 		var err error
-		if keys[i], err = in.keys.unlock(in.ctx, signer); err != nil {
+		if keys[i], err = in.keys.signer(in.ctx, account); err != nil {
 			return err
 		}
 	}
 	if lifetime != 0 {
 		draft.Expiry = time.Now().Add(lifetime)
 	}
-	s, err := client.Build(in.client.Network(), draft, keys...)
+	s, err := client.Build(in.client.Network(), draft)
+	for i := 0; i < len(keys) && err == nil; i++ {
+		err = s.SignWith(keys[i].account, keys[i].sign)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -112,8 +112,8 @@ func lockCommand() *cobra.Command {
 }
 
 func agentCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "agent", Hidden: true, Short: "Hold a key for unlock", Example: "  harborline keys unlock dana",
-		Args: cobra.NoArgs, RunE: func(*cobra.Command, []string) error { return agent.Serve() },
-	}
+	return plain(&cobra.Command{
+		Use: "agent", Hidden: true, Short: "Hold a key for unlock", Example: "  harborline keys agent  # as unlock runs it",
+		Args: cobra.NoArgs,
+	}, func(*Invocation, []string) error { return agent.Serve() })
 }
