@@ -18,6 +18,8 @@ import (
 	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
+
+	"harborline.example/harborline/internal/textfile"
 )
 
 // bucket is an archive on an S3-compatible server.
@@ -34,7 +36,7 @@ func readCredentials(path string) (key aws.Credentials, err error) {
 	if info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
 		return key, fmt.Errorf("others can read %s; run: chmod 600 %[1]s", path)
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	key.AccessKeyID, key.SecretAccessKey, _ = strings.Cut(strings.TrimSpace(string(text)), ":")
 	if err == nil && !key.HasKeys() {
 		err = fmt.Errorf("%s must hold ACCESS_KEY_ID:SECRET_ACCESS_KEY", path)

@@ -10,8 +10,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"harborline.example/harborline/internal/textfile"
 )
 
 // maxFileBytes leaves room for the largest submission, escaped, in UTF-16.
@@ -28,7 +27,7 @@ func (in *Invocation) readText(path string) ([]byte, error) {
 		defer file.Close()
 		r = file
 	}
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxFileBytes+1))
+	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(r), maxFileBytes+1))
 	switch {
 	case err != nil:
 		return nil, badInput("%w", err)

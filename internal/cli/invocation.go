@@ -16,6 +16,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/textfile"
 )
 
 // LocalDir is where a local network lives, unless a flag says otherwise.
@@ -127,7 +128,7 @@ func (in *Invocation) connect() (err error) {
 	options := client.Options{Timeout: in.timeout, RetryFor: min(in.timeout, time.Second), APIKey: os.Getenv(envAPIKey)}
 	if path := os.Getenv(envCA); path != "" {
 		options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if pem, err := os.ReadFile(path); err != nil {
+		if pem, err := textfile.Read(path); err != nil {
 			return badInput("$%s: %w", envCA, err)
 		} else if !options.TLS.RootCAs.AppendCertsFromPEM(pem) {
 			return badInput("$%s: %s holds no certificate in PEM", envCA, path)

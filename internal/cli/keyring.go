@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/textfile"
 )
 
 // The kinds of names.
@@ -63,7 +64,7 @@ func openKeyring(localDir string) (*keyring, error) {
 	}
 	for _, name := range namesIn(k.dir, accountSuffix) {
 		e := &keyEntry{Name: name, Kind: kindContact}
-		text, err := os.ReadFile(k.path(name, accountSuffix))
+		text, err := textfile.Read(k.path(name, accountSuffix))
 		if err == nil {
 			err = e.Account.UnmarshalText(bytes.TrimSpace(text))
 		}
@@ -179,7 +180,7 @@ func (k *keyring) unlock(ctx context.Context, account client.PublicKey) (*client
 		return e.key, nil
 	}
 	path := k.path(e.Name, secretSuffix)
-	sealed, err := os.ReadFile(path)
+	sealed, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

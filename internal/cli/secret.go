@@ -8,10 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
 	"golang.org/x/term"
+	"golang.org/x/text/unicode/norm"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/durable"
@@ -29,8 +32,14 @@ func createFile(path string, data []byte) error {
 	return err
 }
 
+// normalized gives a passphrase the same bytes however it was typed or saved. Systems compose accents differently, and
+// one that is read from a file may bring a byte order mark and the end of a line.
+func normalized(passphrase string) string {
+	return norm.NFC.String(strings.TrimRight(strings.TrimPrefix(passphrase, "\ufeff"), "\r\n"))
+}
+
 func seal(key *client.Key, passphrase string) ([]byte, error) {
-	recipient, err := age.NewScryptRecipient(passphrase)
+	recipient, err := age.NewScryptRecipient(normalized(passphrase))
 	if err != nil {
 		return nil, err
 	}
@@ -47,15 +56,32 @@ func seal(key *client.Key, passphrase string) ([]byte, error) {
 }
 
 func unseal(sealed []byte, passphrase string) (*client.Key, error) {
-	identity, err := age.NewScryptIdentity(passphrase)
-	if err != nil {
-		return nil, err
+	var identities []age.Identity
+	for _, form := range slices.Compact([]string{normalized(passphrase), passphrase}) { // other programs take it as given
+		identity, err := age.NewScryptIdentity(form)
+		if err != nil {
+			return nil, err
+		}
+		identities = append(identities, identity)
 	}
-	plain, err := age.Decrypt(armor.NewReader(bytes.NewReader(sealed)), identity)
+	plain, err := age.Decrypt(unarmored(sealed), identities...)
 	if err != nil {
 		return nil, err
 	}
 	return readSeed(plain)
+}
+
+// unarmored takes a binary age file as it is, and an armored one also with the spaces that pasting leaves around lines.
+func unarmored(sealed []byte) io.Reader {
+	if !bytes.Contains(sealed, []byte(armor.Header)) {
+		return bytes.NewReader(sealed)
+	}
+	var tidy bytes.Buffer
+	for line := range bytes.Lines(sealed) {
+		tidy.Write(bytes.TrimSpace(line))
+		tidy.WriteByte('\n')
+	}
+	return armor.NewReader(&tidy)
 }
 
 func readSeed(r io.Reader) (*client.Key, error) {
@@ -71,13 +97,13 @@ func readSeed(r io.Reader) (*client.Key, error) {
 }
 
 func (k *keyring) passphrase(ctx context.Context, prompt string) (string, error) {
-	if passphrase := os.Getenv(envPassphrase); passphrase != "" {
+	if passphrase := os.Getenv(envPassphrase); normalized(passphrase) != "" {
 		return passphrase, nil
 	}
 	passphrase, err := ask(ctx, prompt+": ", false)
 	if errors.Is(err, errNoTerminal) {
 		return "", badInput("a passphrase is needed, and there is no terminal to ask on: set %s", envPassphrase)
-	} else if err == nil && passphrase == "" {
+	} else if err == nil && normalized(passphrase) == "" {
 		return "", badInput("the passphrase is empty")
 	}
 	return passphrase, err

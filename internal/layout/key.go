@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/textfile"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func ReadKey(path string) (*sig.Key, error) {
 	if err := checkPrivate(path, 0o600); err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

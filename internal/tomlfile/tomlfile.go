@@ -8,19 +8,18 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"harborline.example/harborline/internal/textfile"
 )
 
 // Read decodes a file over v. A key that v lacks is an error.
 func Read(path string, v any) error {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}
@@ -29,7 +28,7 @@ func Read(path string, v any) error {
 
 // Decode is Read for a file that is already in memory.
 func Decode(path string, data []byte, v any) error {
-	text := transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
+	text := textfile.NewReader(bytes.NewReader(data))
 	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(v)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := unknown.Errors[0]
