@@ -80,6 +80,14 @@ func newReader(t *testing.T) *reader {
 	return r
 }
 
+// elsewhere is another reader, who starts with what this one has exported.
+func (r *reader) elsewhere() *reader {
+	other := newReader(r.t)
+	other.run(fmt.Sprintf("eval \"$(grep -E ' (ARCHIVE|REPOSITORY)=' %q)\"",
+		filepath.Join(r.shelf, "exported")))
+	return other
+}
+
 func (r *reader) follow(page, way string) {
 	blocks := 0
 	for rest := page; ; blocks++ {

@@ -17,6 +17,7 @@ func section(t *testing.T, page, heading string) string {
 func TestTheTutorialWorksAsWritten(t *testing.T) {
 	t.Parallel()
 	page := readPage(t, "tutorial.md", "node", "npm", "git", "curl")
+	install, migration := readPage(t, "installing.md"), section(t, "recipes.md", "A migration")
 	byHand, inGo := section(t, "api.md", "With curl and grpcurl"), section(t, "client.md", "A first program")
 
 	// The repository is made afresh, so that it has the working tree and not the last commit.
@@ -32,9 +33,14 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 			t.Parallel()
 			r := newReader(t)
 			r.run(publish)
+			installer := r.elsewhere()
+			installer.follow(install, way)
+			installer.terminals[""]()
 			r.follow(page, way)
 			r.follow(byHand, way)
-			if way == "clone" {
+			if way == "archive" {
+				r.follow(migration, way)
+			} else {
 				r.follow(inGo, way)
 			}
 		})
