@@ -210,7 +210,7 @@ func (g *Gateway) observe(p *wire.ProvenSlice) {
 	v := &g.view
 	v.Arrived, v.Interval = g.cfg.Now(), g.batcher.Interval()
 	v.RoundTrip, v.Wide = g.follower.Reach(), g.follower.Wide()
-	v.Nearest = g.follower.Source().Index
+	v.Nearest, v.LinesFull = g.follower.Source().Index, g.batcher.LinesFull()
 	g.admission.Observe(p, v.Arrived)
 	v.Overloaded = g.admission.Overloaded()
 	for id := 1; id < len(v.Chains); id++ {

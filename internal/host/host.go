@@ -170,6 +170,9 @@ func (h *Host) send(class transport.Class, m wire.Message, to []wire.NodeID) {
 // RoundTrip implements node.Env.
 func (h *Host) RoundTrip(peer wire.NodeID) time.Duration { return h.links.RoundTrip(peer) }
 
+// Congested implements node.Env.
+func (h *Host) Congested(peer wire.NodeID) bool { return h.links.Congested(peer, time.Now()) }
+
 // Stop implements node.Env.
 func (h *Host) Stop(err error) {
 	if !h.stopped {

@@ -73,6 +73,9 @@ type Env interface {
 	// RoundTrip is the least time that the way to a peer and back has lately taken, so it has no queue in it. It is
 	// zero while there is no link. A peer can make it longer, so only speed may depend on it.
 	RoundTrip(peer wire.NodeID) time.Duration
+	// Congested reports whether the way to a far peer has lately lost so many packets that its line must be full. A peer
+	// can make it seem so.
+	Congested(peer wire.NodeID) bool
 	// After schedules an event.
 	After(d time.Duration, event func()) Timer
 	// Work runs work beside the events, for what may block, and then done as an event. Works
@@ -175,4 +178,16 @@ func (cfg *Config) Reach(c *wire.Committee) time.Duration {
 	}
 	slices.Sort(trips)
 	return trips[c.Quorum-1]
+}
+
+// LinesFull reports whether every quorum of a committee has a member that is Congested. The members that may lie or fail
+// cannot bring that about.
+func (cfg *Config) LinesFull(c *wire.Committee) bool {
+	open := c.Size()
+	for _, id := range c.Nodes {
+		if cfg.Congested(id) {
+			open--
+		}
+	}
+	return open < c.Quorum
 }

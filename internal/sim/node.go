@@ -39,6 +39,8 @@ type Node struct {
 	Isolated bool          // no message leaves or reaches it
 	// Bandwidth limits the bytes a second that reach it, unless it is zero. Received counts them.
 	Bandwidth, Received int
+	// Congested, if set, answers for node.Env. The simulated links lose no more for it.
+	Congested func(peer wire.NodeID) bool
 	// Archiving is given to the core when it starts.
 	Archiving node.Archiving
 	// DiskFault can fail any file operation.
@@ -232,6 +234,10 @@ func (l *life) RoundTrip(peer wire.NodeID) time.Duration {
 		return 0
 	}
 	return 2 * w.delay(l.node.ID, peer)
+}
+
+func (l *life) Congested(peer wire.NodeID) bool {
+	return l.node.Congested != nil && l.node.Congested(peer)
 }
 
 func (l *life) Send(m wire.Message, to ...wire.NodeID) {

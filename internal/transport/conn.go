@@ -30,7 +30,8 @@ type conn struct {
 	fd      int
 	closed  bool
 	checked time.Time
-	resent  uint32 // packets, as of the last inspection
+	packets uint32 // as of the last inspection
+	resent  uint32 // of those
 
 	readable, ending bool // as its events have said; ending stays set
 

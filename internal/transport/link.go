@@ -45,6 +45,7 @@ type link struct {
 
 	far          bool // by TCP's own measure
 	queueing     time.Duration
+	loss         loss
 	stripedUntil time.Time
 	striping     *striping // nil unless the link is far, and has a connection
 	inbound      []*conn   // the extra connections of the peer's striping
@@ -137,10 +138,10 @@ func (l *link) check(c *conn, now time.Time) bool {
 
 // socketState is what TCP knows of a connection. It is zero on systems that do not tell.
 type socketState struct {
-	roundTrip    time.Duration // the least of the last minutes, or zero
-	queueing     time.Duration // how much longer it has lately taken
-	resent       uint32        // packets, in all
-	window, room int           // bytes: the congestion window, and what it would let out now
+	roundTrip       time.Duration // the least of the last minutes, or zero
+	queueing        time.Duration // how much longer it has lately taken
+	packets, resent uint32        // with data, in all
+	window, room    int           // bytes: the congestion window, and what it would let out now
 	// vanished says that the peer's machine has left a second of retries unanswered. TCP would back off for as long as
 	// such an outage has lasted, so a new connection gets through sooner. A peer that is only slow to read still answers.
 	vanished bool
@@ -155,7 +156,8 @@ func (l *link) inspect(c *conn, now time.Time) socketState {
 			s.sender.Lost(int(state.resent - c.resent))
 		}
 	}
-	c.resent = state.resent
+	l.loss.add(state.packets-c.packets, state.resent-c.resent, now)
+	c.packets, c.resent = state.packets, state.resent
 	return state
 }
 

@@ -42,7 +42,7 @@ func inspect(fd int) (state socketState) {
 		state.room = (int(info.Snd_cwnd) - inFlight) * int(info.Snd_mss)
 		state.window = int(info.Snd_cwnd) * int(info.Snd_mss)
 	}
-	state.resent = info.Total_retrans
+	state.packets, state.resent = info.Data_segs_out, info.Total_retrans
 	state.vanished = max(info.Retransmits, info.Probes) >= 2 && info.Last_ack_recv >= 1000
 	return state
 }

@@ -50,6 +50,8 @@ func isUrgent(class Class, m wire.Message, bytes int) bool {
 	switch m.(type) {
 	case *wire.Store: // a gateway takes those that a later one has passed in the queue for lost
 		return false
+	case *wire.Proposal: // however large, or else a backlog would fail every view in which it is proposed
+		return true
 	case *wire.Push:
 		return bytes <= urgentPushBytes
 	}

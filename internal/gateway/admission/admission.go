@@ -7,7 +7,8 @@
 //  3. The registry's quotas limit the bytes of each chain, and of the gateway.
 //
 // Beside them, a chain that stands still or is suspended gets nothing. A window is wide until its work is late, and then
-// narrows to what leaves it within a target delay (window.go). Callers share each window equally (shares.go).
+// narrows to what leaves it within a target delay (window.go). The gateway's also narrows while its lines are full
+// (lines.go). Callers share each window equally (shares.go).
 package admission
 
 import (
@@ -119,7 +120,7 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	// Saving takes about three round trips and two slots, and so does the way from there to final.
 	base := 3*c.view.RoundTrip + 2*c.view.Interval
 	c.window.base = base
-	c.window.adjust(now)
+	c.window.adjust(now, c.view.LinesFull)
 	bounds := lagBoundsOf(params, c.view.RoundTrip)
 	for i, chain := range c.chains[1:] {
 		_, flagged := slices.BinarySearch(p.Header.Lagging, wire.ChainID(i+1))

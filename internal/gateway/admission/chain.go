@@ -108,7 +108,7 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 	if c.stuck { // its window empties only because it gets nothing
 		c.window.full = now
 	} else {
-		c.window.adjust(now)
+		c.window.adjust(now, false)
 	}
 	if now.Sub(c.counted).Abs() >= sampleSpan {
 		c.shed = float64(c.refused) / float64(c.admitted+c.refused+1)

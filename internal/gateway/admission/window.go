@@ -22,6 +22,8 @@ type window struct {
 	rate   float64 // the cost that leaves in a second
 	sample sample
 
+	lines ceiling // only the gateway's window has one
+
 	narrowed float64   // the limit, or zero if the window is open
 	queued   bool      // it is narrowed, and all work of the last sample waited in a queue
 	adjusted time.Time // when adjust last ran
@@ -40,9 +42,9 @@ func newWindow(params windowParams) window { return window{windowParams: params,
 
 func (w *window) limit() int {
 	if w.narrowed > 0 {
-		return int(w.narrowed)
+		return w.lines.bound(int(w.narrowed))
 	}
-	return w.openLimit()
+	return w.lines.bound(w.openLimit())
 }
 
 func (w *window) openLimit() int {
@@ -121,9 +123,14 @@ func (w *window) narrow(rate float64, delay time.Duration, now time.Time) {
 }
 
 // adjust is called for each slot.
-func (w *window) adjust(now time.Time) {
+func (w *window) adjust(now time.Time, linesFull bool) {
 	elapsed := min(max(now.Sub(w.adjusted), 0), doublesIn)
 	w.adjusted = now
+	if linesFull {
+		w.lines.lower(w.held, now)
+	} else if w.lines.cost > 0 {
+		w.lines.raise(elapsed, w.openLimit(), now)
+	}
 	w.queued = w.queued && w.crowded(now)
 	switch {
 	case w.narrowed == 0:

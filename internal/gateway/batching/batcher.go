@@ -169,6 +169,9 @@ func (b *Batcher) EndTurn(now time.Time) (deadline time.Time) {
 	return timing.Earliest(deadline, b.nextResend)
 }
 
+// LinesFull reports whether the lines to storage carry all that they can.
+func (b *Batcher) LinesFull() bool { return b.cfg.LinesFull(b.storage()) }
+
 // Interval is the time between slots under load.
 func (b *Batcher) Interval() time.Duration { return b.schedule.interval }
 

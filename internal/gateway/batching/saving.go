@@ -129,9 +129,12 @@ func (b *Batcher) certify(batch *batch, receipts []wire.Endorsement) {
 		return
 	}
 	batch.certified = b.cfg.Now()
-	batch.certificate = &wire.Certificate{Header: batch.header, Receipts: receipts, MACs: make([]sig.MACs, len(receipts))}
-	for i, receipt := range receipts {
-		batch.certificate.MACs[i] = batch.macs[receipt.Index]
+	batch.certificate = &wire.Certificate{Header: batch.header, Receipts: receipts}
+	if !b.view.Wide { // far apart, the sequencers have had the MACs with the relayed receipts
+		batch.certificate.MACs = make([]sig.MACs, len(receipts))
+		for i, receipt := range receipts {
+			batch.certificate.MACs[i] = batch.macs[receipt.Index]
+		}
 	}
 	took := batch.certified.Sub(batch.sealed)
 	observeUnlessOutage(&b.toCertify, took)
@@ -196,6 +199,9 @@ func (b *Batcher) resendStores(node uint8, now time.Time) {
 	pause, reached := b.toCertify.Timeout(backoff, 0), link.reached
 	if b.view.Wide { // a far link lets shards overtake one of which TCP is sending a packet again
 		reached = reached.Add(-2 * b.view.RoundTrip)
+	}
+	if b.cfg.Congested(b.storage().Nodes[node]) { // by any time, and a copy would only add to the cause
+		reached = time.Time{}
 	}
 	for _, l := range b.lanes {
 		for _, batch := range l.pending {

@@ -22,6 +22,8 @@ type View struct {
 	RoundTrip time.Duration
 	// Wide is set if the sequencers are far apart.
 	Wide bool
+	// LinesFull is set while the lines to far storage nodes lose packets for lack of room.
+	LinesFull bool
 	// Nearest is the sequencer from which slots come.
 	Nearest uint8
 	// Overloaded is set while submissions queue in the gateway's window.

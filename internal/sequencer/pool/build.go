@@ -15,6 +15,10 @@ const unforeseenChecks = 4
 // they were not sent.
 const maxReceiptMACBytes = 1 << 20
 
+// maxLaneBatches of one lane go in a block, where one is usual. After a pause of the log the backlog so takes a few
+// blocks. In one it might not cross a thin line before its view ends, and each further leader would have more to send.
+const maxLaneBatches = 4
+
 // Build makes the block that follows parent. The time must lie at least one interval past the parent's, and the
 // nonces must be in order.
 func (p *Pool) Build(
@@ -139,7 +143,7 @@ func laneSources(d *ledger.Draft, proposal *wire.Proposal, batches []*pendingBat
 		if head.Header.Sequence != d.NextSequence(head.Header.Lane) {
 			continue
 		}
-		rest := batches[i:]
+		rest := batches[i:min(i+maxLaneBatches, len(batches))]
 		lanes = append(lanes, func() bool {
 			if len(rest) == 0 || rest[0].Header.Lane != head.Header.Lane || !rest[0].usable() {
 				return false

@@ -1,8 +1,13 @@
 package stripe
 
-// A path is taken to be full if mostLost of samplePackets are lost. A smaller sample would mistake the packets
-// that one timeout sends again for that.
-const samplePackets, mostLost = 1000, 50
+// FullAt is the part of its packets that a path must lose to be taken for full.
+const FullAt = 0.05
+
+// The share goes by samplePackets. A smaller sample would mistake the packets that one timeout sends again for that.
+const (
+	samplePackets = 1000
+	mostLost      = FullAt * samplePackets
+)
 
 // share is how many connections may carry messages that are not urgent.
 //

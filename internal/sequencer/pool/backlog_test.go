@@ -1,0 +1,21 @@
+package pool_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sequencer/pool/pooltest"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestALanesBacklogIsSpreadOverBlocks(t *testing.T) {
+	l := pooltest.New(t)
+	for sequence := range uint64(10) {
+		l.Submit(l.Certificate(wire.Lane{}, sequence, 100, 1))
+	}
+	l.Check()
+	for _, batches := range []int{4, 4, 2} {
+		require.Len(t, l.Next().Block.Body.Batches, batches)
+	}
+}
