@@ -37,7 +37,8 @@ type market struct {
 	*client.Client
 	traders                 []*client.Key
 	decider                 string
-	supply                  bool
+	supply, plain           bool
+	swapCall, supplyCall    string
 	rate, inFlight, seconds int
 }
 
@@ -49,6 +50,9 @@ func main() {
 	flag.IntVar(&m.seconds, "seconds", 30, "how long")
 	flag.StringVar(&m.decider, "decider", poolName, `the deciding leg's chain, or "-" for none`)
 	flag.BoolVar(&m.supply, "supply", false, "swap for points, and supply those to the chain "+lendName)
+	flag.StringVar(&m.swapCall, "swap-call", "swap", "or swap_ranged, whose swaps the audit does not find")
+	flag.StringVar(&m.supplyCall, "supply-call", "supply", "or supply_hot")
+	flag.BoolVar(&m.plain, "plain", false, "with -supply: sign a plain amount, and leave the rest on the pool")
 	if flag.Parse(); m.rate < 1 || m.seconds < 1 || m.inFlight < 0 {
 		log.Fatal("-rate, -in-flight and -seconds must be positive")
 	}
@@ -148,7 +152,7 @@ func (m *market) swap(ctx context.Context, key *client.Key, from, to string) err
 	draft := client.Draft{
 		Legs: []client.Leg{
 			{Chain: from, Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: pool, Amount: paid}}}},
-			{Chain: poolName, Method: "swap", Args: map[string]any{"from": source, "open": proceeds}},
+			{Chain: poolName, Method: m.swapCall, Args: map[string]any{"from": source, "open": proceeds}},
 			{Chain: to, Method: bank.CallReceive, Args: flow},
 		},
 		Messages: []client.Message{{From: from, To: poolName, Data: payment.Data}, {From: poolName, To: to, Data: onward.Data}},
@@ -158,8 +162,15 @@ func (m *market) swap(ctx context.Context, key *client.Key, from, to string) err
 	if m.supply {
 		lend, _ := m.Network().ChainNamed(lendName)
 		flow.Send = []bank.Remittance{{Chain: lend, Open: proceeds}}
-		draft.Legs = append(draft.Legs, client.Leg{Chain: lendName, Method: "supply"})
+		draft.Legs = append(draft.Legs, client.Leg{Chain: lendName, Method: m.supplyCall})
 		draft.Messages = append(draft.Messages, client.Message{From: to, To: lendName, Data: onward.Data})
+	}
+	if m.plain {
+		const least = 3
+		draft.Amounts, draft.Legs[1].Args = nil, map[string]any{"from": source, "out": least}
+		flow.Receive[0].Open, flow.Receive[0].Amount, flow.Send[0].Open, flow.Send[0].Amount = "", least, "", least
+		data := bank.Message(0, 0, bank.Payment{To: key.Public(), Amount: least}).Data
+		draft.Messages[1].Data, draft.Messages[2].Data = data, data
 	}
 	return m.commit(ctx, key, draft)
 }
