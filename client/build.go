@@ -180,7 +180,7 @@ func pickDecider(n *Network, name string, h *wire.Header) (decider ChainID, _ er
 			continue
 		}
 		need := 0
-		if !grantsHolds(n, leg.Chain, h) {
+		if !h.MayHold(leg.Chain, n.Chain(leg.Chain)) {
 			need += 2
 		}
 		if slices.ContainsFunc(h.Amounts, func(a wire.OpenAmount) bool { return a.Setter == leg.Chain }) {
@@ -191,12 +191,4 @@ func pickDecider(n *Network, name string, h *wire.Header) (decider ChainID, _ er
 		}
 	}
 	return decider, nil
-}
-
-// grantsHolds reports whether the registry lets a chain hold any key for a bundle.
-func grantsHolds(n *Network, chain ChainID, h *wire.Header) bool {
-	entry := n.Chain(chain)
-	return !entry.Contended || !slices.ContainsFunc(h.Legs, func(leg wire.LegRef) bool {
-		return leg.Chain != chain && !slices.Contains(entry.HoldsFor, leg.Chain)
-	})
 }

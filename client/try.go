@@ -117,7 +117,7 @@ func (s *Submission) denyHolds(run *DryRun) {
 	h := &s.body.Header
 	for i, ref := range h.Legs {
 		if leg := &run.Legs[i]; leg.Code == "" && len(leg.Holds) > 0 && len(h.Legs) > 1 && ref.Chain != h.Decider &&
-			!grantsHolds(s.network, ref.Chain, h) {
+			!h.MayHold(ref.Chain, s.network.Chain(ref.Chain)) {
 			leg.Code = NoHold.String()
 			leg.Detail = "it uses more than counters, which on this contended chain only the deciding leg may"
 		}

@@ -138,6 +138,7 @@ func (g *Gateway) EndTurn() time.Time {
 		g.cfg.Send(&wire.AskSlice{Topic: wire.Overview, Changes: g.net.Registry().Changes}, g.net.Sequencers().Nodes...)
 		g.nextSeek = now.Add(seekEvery)
 	}
+	g.pending.ServeQueued(now)
 	batches := g.batcher.EndTurn(now)
 	g.pending.EndTurn(now)
 	questions := g.queries.EndTurn(now)

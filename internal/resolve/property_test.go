@@ -58,7 +58,8 @@ func newSchedule(seed uint64) *schedule {
 			}
 		}
 		if c.Chain == 1 { // one limit that no other hides
-			c.Limits[seed%uint64(resolve.LimitCount)] = 1
+			limit := resolve.Limit(seed % uint64(resolve.LimitCount))
+			c.Limits[limit], c.Contended = 1, c.Contended && limit != resolve.LegsPerKey // that one is wider if contended
 		}
 		if c.Limits[resolve.BacklogBytes] < 100 {
 			c.Limits[resolve.BacklogBytes] *= 300

@@ -90,9 +90,10 @@ func (c *Chain) holdsAlone(it *item) bool {
 	return len(it.chains) == 2 && it.decider != 0 && it.decider != c.cfg.Chain
 }
 
-// queueFactor widens LegsPerKey for a leg that may wait about so many times as long as others.
+// queueFactor widens LegsPerKey for a leg that may wait about so many times as long as others. It does so too on a
+// contended chain, whose holding legs gateways pace by how long they wait: that must show before the queue is full.
 func (c *Chain) queueFactor(it *item) int {
-	if c.holdsAlone(it) && !c.legacy() {
+	if (c.holdsAlone(it) || c.cfg.Contended) && !c.legacy() {
 		return 4
 	}
 	return 1

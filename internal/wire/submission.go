@@ -84,6 +84,13 @@ func (h *Header) LegOn(chain ChainID) int {
 	return slices.IndexFunc(h.Legs, func(leg LegRef) bool { return leg.Chain == chain })
 }
 
+// MayHold reports whether a chain with this entry in the registry lets the bundle hold keys other than counters.
+func (h *Header) MayHold(chain ChainID, entry *Chain) bool {
+	return !entry.Contended || !slices.ContainsFunc(h.Legs, func(leg LegRef) bool {
+		return leg.Chain != chain && !slices.Contains(entry.HoldsFor, leg.Chain)
+	})
+}
+
 // Live reports whether a slot with this time may order the submission.
 func (h *Header) Live(now Time, p Params) bool {
 	return h.ValidFrom(p) <= now && now <= h.Expiry

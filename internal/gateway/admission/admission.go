@@ -9,6 +9,8 @@
 // Beside them, a chain that stands still or is suspended gets nothing. A window is wide until its work is late, and then
 // narrows to what leaves it within a target delay (window.go). The gateway's also narrows while its lines are full
 // (lines.go). Callers share each window equally (shares.go).
+//
+// Before all that, a bundle that may hold a hot key waits for its turn (holds.go).
 package admission
 
 import (

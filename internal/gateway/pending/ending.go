@@ -150,6 +150,9 @@ func (t *Table) finish(f *flight, u *update.Update, place wire.Place, slot wire.
 		t.cfg.Admission.Finished(f.claims[0], f.orderedAt, now)
 		f.holds = nothing
 	}
+	if f.held != 0 {
+		t.holds.Resolved(f.held, slot-min(slot, place.Slot), cause, t.cfg.View.RoundTrip)
+	}
 	t.metrics.finished.Inc()
 	t.legs = t.legs[:0]
 	for i := range f.legs {

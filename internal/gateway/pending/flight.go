@@ -17,7 +17,9 @@ type flight struct {
 	validFrom, expiry wire.Time
 	decider           wire.ChainID
 	amounts           wire.OpenAmounts
+	held              wire.ChainID // its admission.HeldChain, if it had to queue for that
 	arrived           time.Time
+	queued            time.Duration // for that chain's turn
 	legs              []leg
 	claims            []admission.Claim
 

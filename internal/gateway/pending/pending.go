@@ -59,6 +59,7 @@ type Table struct {
 	watching int
 	told     []*Session // those with updates in this turn
 
+	holds    *admission.Holds[*flight]
 	outcomes *outcomes
 	toFinal  timing.Estimate // from saved
 	polls    polls
@@ -76,6 +77,7 @@ func New(cfg Config) *Table {
 		finished: family.Counter("final", "Submissions followed to their outcomes."),
 		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
 	}}
+	t.holds = admission.NewHolds[*flight](cfg.Network)
 	t.outcomes = newOutcomes(cfg.Config, cfg.View, cfg.Verifier, t.resolved)
 	return t
 }
@@ -106,6 +108,7 @@ func (t *Table) Receive(from wire.NodeID, m wire.Message) {
 func (t *Table) NoteSlot() {
 	t.logTime.Store(uint64(t.cfg.View.Header.Time))
 	t.outcomes.release()
+	t.holds.NoteSlot(t.cfg.View.Header.Slot)
 }
 
 // EndTurn asks for what is late.
@@ -129,6 +132,33 @@ func (t *Table) Deliver() {
 	}
 	clear(t.told)
 	t.told = t.told[:0]
+}
+
+// queue has a bundle that may hold a hot key wait for its turn, and admits any other submission at once.
+func (t *Table) queue(f *flight, now time.Time) {
+	if f.held != 0 && (t.byID[f.ID] != nil || t.stopOf(f) != nil) { // it may be owed an outcome
+		f.held = 0
+	}
+	if f.held == 0 {
+		t.admit(f, now)
+	} else if no := t.holds.Join(f, f.held, f.claims, now); no != nil {
+		t.refuse(f, no)
+	}
+}
+
+// ServeQueued admits the bundles whose turn has come. It comes before the batcher's end of the turn.
+func (t *Table) ServeQueued(now time.Time) {
+	t.holds.Serve(t.cfg.View.Header.Slot, now, func(f *flight, no *refusal.Error) {
+		switch {
+		case f.over:
+			t.holds.Leave(f, f.held)
+		case no != nil:
+			t.refuse(f, no)
+		default:
+			f.queued = now.Sub(f.arrived)
+			t.admit(f, now)
+		}
+	})
 }
 
 // admit takes a watched flight in, or refuses it.
@@ -285,7 +315,7 @@ func (t *Table) Ordered(list []*batching.Submission, o batching.Order) (again []
 		if !t.stillLive(f) { // executors skip this entry, so it is no place to be saved in
 			continue
 		}
-		t.cfg.Admission.Saved(f.claims, f.arrived, o.Saved)
+		t.cfg.Admission.Saved(f.claims, f.arrived.Add(f.queued), o.Saved)
 		f.holds, f.orderedIn = running, o.Place.Slot
 		f.orderedAt = o.Saved
 		if f.bundle() || f.over {
@@ -366,6 +396,9 @@ func (t *Table) dropIfUnwatched(f *flight) {
 func (t *Table) end(f *flight) {
 	if f.over {
 		return
+	}
+	if f.held != 0 {
+		t.holds.Leave(f, f.held)
 	}
 	if f.listed {
 		delete(t.byID, f.ID)

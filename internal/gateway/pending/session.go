@@ -94,6 +94,7 @@ func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submissi
 		return nil, f.ID, no
 	}
 	f.describe(&splitter.Header, n.Params, arrived)
+	f.held = admission.HeldChain(n, &splitter.Header)
 	for i, leg := range f.Legs {
 		f.Size += f.EntryBytes(i)
 		f.claims = append(f.claims, admission.NewClaim(s.caller, leg.Signer(), leg.Chain, f.EntryBytes(i)))
@@ -106,7 +107,7 @@ func checkTimes(n *wire.Network, h *wire.Header, now wire.Time) *refusal.Error {
 	switch lifetime := n.Params.Lifetime(); {
 	case h.Expiry > now.Add(lifetime+clockSlack):
 		return refusal.New(refusal.ExpiryTooFar, "the expiry may be at most %v ahead", lifetime)
-	case h.NotBefore != 0 && n.Rules().Legacy(): // under those rules it would end its section
+	case (h.NotBefore != 0 || len(h.Amounts) > 0) && n.Rules().Legacy(): // under those rules it would end its section
 		return errOldRules
 	}
 	if early := h.NotBefore.Std().Sub(now.Std()); early > 0 {
@@ -128,7 +129,7 @@ func (s *Session) submit(arrived time.Time, list []tagged) {
 			continue
 		}
 		t.watch(one.flight, watcher{s, one.tag, one.flight.Provisional})
-		t.admit(one.flight, now)
+		t.queue(one.flight, now)
 	}
 }
 

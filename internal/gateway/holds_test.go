@@ -1,0 +1,56 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+func newHoldingWorld(t *testing.T) *world {
+	w := newWorld(t, func(g *wire.Genesis) { g.Chains[0].Contended, g.Chains[0].HoldsFor = true, []wire.ChainID{2} })
+	w.sender = sig.NewKey(sig.Seed{1})
+	return w
+}
+
+// holding sends a bundle whose leg on the contended chain does not decide.
+func (w *world) holding(method string) *attempt {
+	return w.submit(0, w.decidedBy(2, call{chain: 1, method: method}, add(2)))
+}
+
+func TestBundlesThatOverfillAHotKeyAreRefusedAndDoNotAbort(t *testing.T) {
+	w := newHoldingWorld(t)
+	var flood []*attempt
+	for range 3000 {
+		flood = append(flood, w.holding("trade"))
+		w.Run(time.Millisecond)
+	}
+	w.caller = "another"
+	w.commits(500*time.Millisecond, w.holding("add"))
+	committed := 0
+	for _, a := range flood {
+		if u := w.await(2*time.Second, a); u.Stage == gateway.Refused {
+			require.Equal(t, refusal.Overloaded, u.Refusal.Code)
+		} else {
+			w.commits(0, a)
+			committed++
+		}
+	}
+	require.Greater(t, committed, 1000)
+	require.Less(t, committed, len(flood))
+}
+
+func TestBundlesThatHoldOnlyCountersAreNotPacedForLong(t *testing.T) {
+	w := newHoldingWorld(t)
+	var attempts []*attempt
+	for range 2000 {
+		attempts = append(attempts, w.holding("add"))
+		w.Run(time.Millisecond)
+	}
+	w.commits(100*time.Millisecond, attempts...)
+}
