@@ -81,7 +81,6 @@ type Position struct {
 func newMarket() *app.Application {
 	a := app.New("lend", 1)
 	a.Genesis(genesis)
-	app.Call(a, "supply_hot", "Is supply, on one key.", supplyHot)
 	app.Call(a, "supply", "Takes a payment of the asset, for shares.", supply)
 	app.Call(a, "withdraw", "Pays out all of the signer's shares.", withdraw)
 	app.Call(a, "borrow", "Takes a payment of collateral, and lends what the pool says that up to half of it is worth.", borrow)

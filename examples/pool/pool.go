@@ -81,7 +81,6 @@ type Holdings struct {
 func newPool() *app.Application {
 	a := app.New("pool", 1)
 	a.Genesis(genesis)
-	app.Call(a, "swap_ranged", "Is swap, priced on the worst case of the open ones.", swapRanged)
 	app.Call(a, "add", "Takes a payment from each chain of the pair, for at least so many shares.", add)
 	app.Call(a, "remove", "Turns shares into credit.", remove)
 	app.Call(a, "swap", "Trades a payment from one chain for one to the other. Returns all that it gained.", swap)

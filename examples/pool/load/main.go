@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	traders, funds     = 200, 1000
-	paid               = 5 // in each swap
+	traders, funds = 200, 1000
+
 	poolName, lendName = "pool", "lend"
 	fundingInFlight    = 32
 )
@@ -37,8 +37,8 @@ type market struct {
 	*client.Client
 	traders                 []*client.Key
 	decider                 string
-	supply, plain           bool
-	swapCall, supplyCall    string
+	paid                    uint64
+	supply                  bool
 	rate, inFlight, seconds int
 }
 
@@ -49,10 +49,8 @@ func main() {
 	flag.IntVar(&m.inFlight, "in-flight", 0, "in place of a rate: how many swaps to keep in flight")
 	flag.IntVar(&m.seconds, "seconds", 30, "how long")
 	flag.StringVar(&m.decider, "decider", poolName, `the deciding leg's chain, or "-" for none`)
+	flag.Uint64Var(&m.paid, "paid", 5, "in each swap")
 	flag.BoolVar(&m.supply, "supply", false, "swap for points, and supply those to the chain "+lendName)
-	flag.StringVar(&m.swapCall, "swap-call", "swap", "or swap_ranged, whose swaps the audit does not find")
-	flag.StringVar(&m.supplyCall, "supply-call", "supply", "or supply_hot")
-	flag.BoolVar(&m.plain, "plain", false, "with -supply: sign a plain amount, and leave the rest on the pool")
 	if flag.Parse(); m.rate < 1 || m.seconds < 1 || m.inFlight < 0 {
 		log.Fatal("-rate, -in-flight and -seconds must be positive")
 	}
@@ -147,30 +145,23 @@ func (m *market) swap(ctx context.Context, key *client.Key, from, to string) err
 	const proceeds = "proceeds"
 	pool, _ := m.Network().ChainNamed(poolName)
 	source, _ := m.Network().ChainNamed(from)
-	payment, onward := bank.Message(0, 0, bank.Payment{To: key.Public(), Amount: paid}), bank.OpenMessage(0, 0, key.Public(), proceeds)
+	payment, onward := bank.Message(0, 0, bank.Payment{To: key.Public(), Amount: m.paid}), bank.OpenMessage(0, 0, key.Public(), proceeds)
 	flow := &bank.Flow{Receive: []bank.Remittance{{Chain: pool, Open: proceeds}}}
 	draft := client.Draft{
 		Legs: []client.Leg{
-			{Chain: from, Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: pool, Amount: paid}}}},
-			{Chain: poolName, Method: m.swapCall, Args: map[string]any{"from": source, "open": proceeds}},
+			{Chain: from, Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: pool, Amount: m.paid}}}},
+			{Chain: poolName, Method: "swap", Args: map[string]any{"from": source, "open": proceeds}},
 			{Chain: to, Method: bank.CallReceive, Args: flow},
 		},
 		Messages: []client.Message{{From: from, To: poolName, Data: payment.Data}, {From: poolName, To: to, Data: onward.Data}},
-		Amounts:  []client.Amount{{Name: proceeds, Setter: poolName, Min: 1, Max: 4 * paid}},
+		Amounts:  []client.Amount{{Name: proceeds, Setter: poolName, Min: 1, Max: 4 * m.paid}},
 		Decider:  m.decider,
 	}
 	if m.supply {
 		lend, _ := m.Network().ChainNamed(lendName)
 		flow.Send = []bank.Remittance{{Chain: lend, Open: proceeds}}
-		draft.Legs = append(draft.Legs, client.Leg{Chain: lendName, Method: m.supplyCall})
+		draft.Legs = append(draft.Legs, client.Leg{Chain: lendName, Method: "supply"})
 		draft.Messages = append(draft.Messages, client.Message{From: to, To: lendName, Data: onward.Data})
-	}
-	if m.plain {
-		const least = 3
-		draft.Amounts, draft.Legs[1].Args = nil, map[string]any{"from": source, "out": least}
-		flow.Receive[0].Open, flow.Receive[0].Amount, flow.Send[0].Open, flow.Send[0].Amount = "", least, "", least
-		data := bank.Message(0, 0, bank.Payment{To: key.Public(), Amount: least}).Data
-		draft.Messages[1].Data, draft.Messages[2].Data = data, data
 	}
 	return m.commit(ctx, key, draft)
 }
