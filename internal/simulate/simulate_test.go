@@ -27,10 +27,12 @@ func expected() []string {
 		"storage replaced", "chain suspended")
 	add("lie/", "twins propose two blocks", "censor", "post-dater", "misinformer", "dawdler", "discarder", "garbler",
 		"perjurer", "perjurer approves a section", "forger is late", "forger says no", "forger misnames a bundle",
-		"forger equivocates", "forger floods", "crook miscodes", "crook splits", "crook garbles", "crook replays",
+		"forger equivocates", "forger floods", "forger gives false values",
+		"crook miscodes", "crook splits", "crook garbles", "crook replays",
 		"crook smuggles", "forger signs an abort", "forger signs an absence", "forger names a future slot", "swindler",
 		"swindler signs with retired keys")
-	add("outcome/", "committed", "committed by a deciding leg", "failed", "timeout", "lagging", "conflict", "no_hold",
+	add("outcome/", "committed", "committed by a deciding leg", "committed with an open amount",
+		"failed", "timeout", "lagging", "conflict", "no_hold",
 		"expired", "proven by the log")
 	add("path/", "checkpoint", "missed report", "lag flag", "leader skipped", "sequencer caught up",
 		"shards repaired", "lane given up", "swindler was believed", "snapshot adopted", "snapshot adopted while running ahead")
