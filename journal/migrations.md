@@ -2,7 +2,7 @@
 
 **Problem.** An author who built a lending chain from the manual could change a table only because version 1 happened to
 index every loan, could not give a new constant a value, and could not test an upgrade. `chain upgrade` to a version that
-no executor had was admitted, and stopped the chain. The options below were reasoned, and only the last of each was built.
+no executor had was admitted, and stopped the chain. The options below were reasoned, and only the chosen ones were built.
 
 ## When the steps run
 
@@ -26,6 +26,22 @@ We stop the calls. Those of the first 20 slots wait, so a constant or a few thou
 State is a hash table with a random seed, under a trie of hashed keys. An ordered index would slow every write, and a
 list kept by the table would be a hot key. So a walk lists its table's keys once, and takes them from a heap. That list is
 no part of the state: a visit cannot add to its own table, so a restarted executor makes the same list from the last key.
+
+## How much a slot does
+
+Measured on a machine with two to four times as many busy threads as cores, so the times are on the long side.
+`go test ./internal/executor/replica -bench Migration -benchtime 1x -entries N` gives a row.
+
+| fuel a slot | entries | first slot, with the listing | median slot, with its root | slots |
+|---|---|---|---|---|
+| 512 KiB | 1 million | 366 ms | 8.2 ms | 1,722 |
+| 512 KiB | 5 million | 1,027 ms | 12.3 ms | 8,621 |
+| 256 KiB | 1 million | 408 ms | 5.0 ms | 3,437 |
+
+The first guess was 512 KiB. On a running network it moved a million entries in 39 s, through a `kill -9` of one executor, but
+on that busy machine the executors fell seconds behind after the listing, and reads with them. So it was halved. Four
+clients sent bundles throughout: all 102 committed across an upgrade that only set a constant, and during the long
+one they aborted as `busy`. The chain's balance matched the commits.
 
 ## A step that fails
 

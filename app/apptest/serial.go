@@ -43,5 +43,6 @@ func (s *Serial) Query(in app.Invocation, query string, args []byte) app.Result 
 	return s.application.DecodeQuery(query, args).Run(resolve.NewOverlay(s.state), in)
 }
 
-// Upgrade keeps the state, and runs later calls and queries with another version of the application.
+// Upgrade keeps the state, and runs later calls and queries with another version of the application. It runs
+// no migration.
 func (s *Serial) Upgrade(application *app.Application) { s.application = application }

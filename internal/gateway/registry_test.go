@@ -292,7 +292,7 @@ func TestAnUpgradeIsRefusedUnlessTheExecutorsCanRunIt(t *testing.T) {
 }
 
 func TestAQuietChainMigratesThroughRestartsAndReplays(t *testing.T) {
-	const entries = 30_000
+	const entries = 15_000
 	old, first, next := app.NewCounters[uint32]("old"), stepping(1), stepping(2)
 	first.Genesis(func(ctx *app.Context, _ []byte) (err error) {
 		for key := range uint32(entries) {

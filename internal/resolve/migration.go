@@ -16,8 +16,9 @@ import (
 // under the old version. Then each slot runs the migration's steps for a bounded amount of fuel, straight on final state.
 // So a migration meets no hold, and no call sees a state that is partly migrated.
 
-// migrationFuel is how much a slot's steps may have burnt before another starts: some 2,000 small accesses.
-const migrationFuel = app.MaxFuel / 8
+// migrationFuel is how much a slot's steps may have burnt before another starts: some 1,000 small accesses. With
+// their root they take about a third of a slot.
+const migrationFuel = app.MaxFuel / 16
 
 // migrationKey has a value while a migration lasts, so that a query can tell from the state of any slot. No application
 // can use a key so long.
