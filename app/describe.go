@@ -15,10 +15,11 @@ const DescribeQuery = "_describe"
 
 // Description lets one tool serve every chain.
 type Description struct {
-	Name    string   `json:"name"`
-	Version uint32   `json:"version"`
-	Calls   []Method `json:"calls"`
-	Queries []Method `json:"queries"`
+	Name    string         `json:"name"`
+	Version uint32         `json:"version"`
+	Calls   []Method       `json:"calls"`
+	Queries []Method       `json:"queries"`
+	Events  []Announcement `json:"events,omitempty"`
 }
 
 // Method is a call or a query.
@@ -27,6 +28,9 @@ type Method struct {
 	Doc    string  `json:"doc"`
 	Args   *Schema `json:"args"`
 	Result *Schema `json:"result"`
+	// Receives and Sends are the messages of a call, as far as its author has listed them.
+	Receives []Announcement `json:"receives,omitempty"`
+	Sends    []Announcement `json:"sends,omitempty"`
 }
 
 // Schema is the part of JSON Schema that describes a Go type. A field's description is its `doc` tag, and it

@@ -270,5 +270,6 @@ func New(name string, version uint32, extension Extension) *app.Application {
 	})
 	app.Query(a, QueryReturnable, "Returns how much another chain can send to this one.", returnable)
 	app.Query(a, QueryAudit, "Adds up one page of the value on this chain.", extension.audit)
+	describeEvents(a)
 	return a
 }

@@ -30,3 +30,9 @@ func announceMove(ctx *app.Context, name string, other app.ChainID, n note, amou
 		Announce(ctx, name, move[app.Amount]{other, n.To, amount})
 	}
 }
+
+func describeEvents(a *app.Application) {
+	app.Emits[Payment](a, EventTransfer, "The signer paid an account on this chain.")
+	app.Emits[move[uint64]](a, EventSend, "A payment left for another chain.")
+	app.Emits[move[uint64]](a, EventReceive, "A payment arrived from another chain.")
+}

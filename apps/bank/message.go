@@ -68,3 +68,10 @@ func SendPayment(ctx *app.Context, to app.ChainID, payee app.Account, amount app
 	}
 	return ctx.Send(to, n.encode(new(noteText)))
 }
+
+// PaymentMessage is how a payment reads, for app.Receives and app.Sends. It has either Amount or Open.
+type PaymentMessage struct {
+	To     app.Account `json:"to"`
+	Amount uint64      `json:"amount,omitempty"`
+	Open   string      `json:"open,omitempty"`
+}

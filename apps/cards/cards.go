@@ -60,6 +60,13 @@ func New() *app.Application {
 	app.Call(a, CallSettle, "Ends a round whose deadline has passed.", settle)
 	app.Query(a, QueryTable, "Returns the state of a table's game.", showTable)
 	app.Query(a, QueryRound, "Returns the turns and the deadline of a round that is not over.", showRound)
+	app.Emits[Handover](a, EventHandover, "A card was sold or bought.")
+	app.Emits[BuyIn](a, EventBuyIn, "The signer bought chips.")
+	app.Emits[BuyIn](a, EventCashOut, "The signer turned chips into balance.")
+	app.Emits[RoundID](a, EventRoundFull, "A round's last turn was taken, so its secrets are due.")
+	app.Emits[bank.Payment](a, EventBond, "A turn whose secret was revealed got its bond back.")
+	app.Emits[Deal](a, EventDeal, "A round's cards were dealt.")
+	app.Emits[bank.Payment](a, EventPayout, "A round paid a player.")
 	a.ReplayLegacyWith(newLegacy())
 	return a
 }

@@ -67,6 +67,11 @@ func New() *app.Application {
 	a := newTrading()
 	app.Call(a, CallCollect, "Moves what a close-out left of the signer's position to its balance.", collect)
 	app.Query(a, QueryLimits, "Returns the marks past which a market would be closed out.", showLimits)
+	app.Emits[Met](a, EventFill, "Lots of a resting order traded with the signer's.")
+	app.Emits[Met](a, EventDrop, "A resting order was refunded without a cancel.")
+	app.Emits[TakenOver](a, EventLiquidation, "The signer took over a position.")
+	app.Emits[CloseOut](a, EventCloseOut, "A mark ended all positions of a market.")
+	app.Emits[bank.Payment](a, EventPayout, "What a close-out left of a position was paid out.")
 	a.ReplayLegacyWith(newTrading())
 	return a
 }

@@ -15,8 +15,8 @@ import (
 
 func describeCommand() *cobra.Command {
 	return Online(&cobra.Command{
-		Use:     "describe CHAIN [CALL | QUERY]",
-		Short:   "List a chain's calls and queries, or explain one",
+		Use:     "describe CHAIN [CALL | QUERY | EVENT]",
+		Short:   "List a chain's calls, queries and events, or explain one",
 		Example: "  harborline describe exchange\n  harborline describe exchange order",
 		Args:    cobra.RangeArgs(1, 2),
 	}, func(in *Invocation, args []string) error {
@@ -30,7 +30,8 @@ func describeCommand() *cobra.Command {
 		}
 		all := methodNames(slices.Concat(d.Calls, d.Queries))
 		d.Calls, d.Queries = slices.DeleteFunc(d.Calls, drop), slices.DeleteFunc(d.Queries, drop)
-		if len(args) == 2 && len(d.Calls)+len(d.Queries) == 0 {
+		d.Events = slices.DeleteFunc(d.Events, func(e app.Announcement) bool { return len(args) == 2 && e.Name != args[1] })
+		if len(args) == 2 && len(d.Calls)+len(d.Queries)+len(d.Events) == 0 {
 			return badInput("%s has no %q; it has %s", args[0], args[1], someOf(all))
 		}
 		return in.Print(d, func(w io.Writer) {
@@ -41,13 +42,29 @@ func describeCommand() *cobra.Command {
 			for _, m := range d.Queries {
 				write(w, "query", m)
 			}
+			for _, e := range d.Events {
+				writeSummary(w, "event", app.Method{Name: e.Name, Doc: e.Doc, Args: e.Data})
+				if len(args) == 2 {
+					writeFields(w, "has", "", e.Data)
+				}
+			}
 		})
 	})
 }
 
 func writeSummary(w io.Writer, kind string, m app.Method) {
-	line := []string{kind, m.Name}
-	if schema := cmp.Or(m.Args, &app.Schema{}); schema.Type != "object" {
+	fmt.Fprintf(w, "\n%s\n    %s\n", signature(m.Args, kind, m.Name), safe(m.Doc))
+	for _, message := range m.Receives {
+		fmt.Fprintf(w, "    %s: %s\n", signature(message.Data, "receives"), safe(message.Doc))
+	}
+	for _, message := range m.Sends {
+		fmt.Fprintf(w, "    %s: %s\n", signature(message.Data, "sends"), safe(message.Doc))
+	}
+}
+
+// signature is some words, and then a schema's fields.
+func signature(schema *app.Schema, line ...string) string {
+	if schema = cmp.Or(schema, &app.Schema{}); schema.Type != "object" {
 		line = append(line, strings.ToUpper(typeName(schema)))
 	} else {
 		for _, name := range slices.Sorted(maps.Keys(schema.Properties)) {
@@ -58,7 +75,7 @@ func writeSummary(w io.Writer, kind string, m app.Method) {
 			line = append(line, field)
 		}
 	}
-	fmt.Fprintf(w, "\n%s\n    %s\n", safe(strings.Join(line, " ")), safe(m.Doc))
+	return safe(strings.Join(line, " "))
 }
 
 func writeDetails(w io.Writer, kind string, m app.Method) {
