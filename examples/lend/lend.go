@@ -86,6 +86,13 @@ func newMarket() *app.Application {
 	app.Call(a, "borrow", "Takes a payment of collateral, and lends what the pool says that up to half of it is worth.", borrow)
 	app.Call(a, "repay", "Takes a payment of the signer's whole debt, and returns the collateral.", repay)
 	app.Call(a, "accrue", "Raises the price of a share by the fees so far.", accrue)
+	app.Receives[bank.PaymentMessage](a, "supply", "from the asset's chain")
+	app.Sends[bank.PaymentMessage](a, "withdraw", "to the asset's chain")
+	app.Receives[bank.PaymentMessage](a, "borrow", "from the collateral's chain")
+	app.Receives[Appraisal](a, "borrow", "from the pool")
+	app.Sends[bank.PaymentMessage](a, "borrow", "the loan, to the asset's chain")
+	app.Receives[bank.PaymentMessage](a, "repay", "from the asset's chain")
+	app.Sends[bank.PaymentMessage](a, "repay", "to the collateral's chain")
 	app.Query(a, "market", "Returns the totals.", func(view *app.View, _ app.None) (Market, error) {
 		return marketOf(view), nil
 	})

@@ -86,6 +86,11 @@ func newPool() *app.Application {
 	app.Call(a, "swap", "Trades a payment from one chain for one to the other. Returns all that it gained.", swap)
 	app.Call(a, "appraise", "Tells another leg what a swap would gain now.", appraise)
 	app.Call(a, "withdraw", "Sends credit to its chain.", withdraw)
+	app.Receives[bank.PaymentMessage](a, "add", "one from each chain of the pair")
+	app.Receives[bank.PaymentMessage](a, "swap", "what to trade")
+	app.Sends[bank.PaymentMessage](a, "swap", "the proceeds, to the pair's other chain")
+	app.Sends[Appraisal](a, "appraise", "to the chain that is to be told")
+	app.Sends[bank.PaymentMessage](a, "withdraw", "the credit")
 	app.Query(a, "pool", "Returns the reserves.", func(view *app.View, _ app.None) (Pool, error) {
 		return poolOf(view), nil
 	})

@@ -35,7 +35,7 @@ func expected() []string {
 		"failed", "timeout", "lagging", "conflict", "no_hold",
 		"expired", "proven by the log")
 	add("path/", "checkpoint", "missed report", "lag flag", "leader skipped", "sequencer caught up",
-		"shards repaired", "lane given up", "swindler was believed", "snapshot adopted", "snapshot adopted while running ahead")
+		"shards repaired", "lane given up", "swindler was believed", "migration", "snapshot adopted", "snapshot adopted while running ahead")
 	add("drop/", "shown, and its votes are lost", "shown, and its leader withholds it", "shown, and its leader dies",
 		"amendment", "upgrade", "report")
 	add("path/", "slot run ahead", "report made ahead", "undo", "proposed slot given up", "restart for a stuck call")
