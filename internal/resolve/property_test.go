@@ -59,7 +59,9 @@ func newSchedule(seed uint64) *schedule {
 		}
 		if c.Chain == 1 { // one limit that no other hides
 			limit := resolve.Limit(seed % uint64(resolve.LimitCount))
-			c.Limits[limit], c.Contended = 1, c.Contended && limit != resolve.LegsPerKey // that one is wider if contended
+			if c.Limits[limit] = 1; limit == resolve.LegsPerKey { // groups hide it, and on a contended chain it is wider
+				c.Limits[resolve.LegsPerGroup], c.Contended = 1, false
+			}
 		}
 		if c.Limits[resolve.BacklogBytes] < 100 {
 			c.Limits[resolve.BacklogBytes] *= 300
