@@ -296,7 +296,9 @@ func (r *run) perjurer(seat wire.NodeID) {
 		case *wire.Snapshot:
 			m.Effort += 1 << 30
 		case *wire.SnapshotPart:
-			m.Data[r.Rand.IntN(len(m.Data))]++
+			if len(m.Data) > 0 { // the answer to a marker has none
+				m.Data[r.Rand.IntN(len(m.Data))]++
+			}
 		}
 		return m
 	}})
