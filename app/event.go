@@ -1,7 +1,6 @@
 package app
 
 import (
-	"harborline.example/harborline/app/internal/appjson"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -16,19 +15,6 @@ func (c *Context) Emit(name string, value any) {
 	if err != nil {
 		c.stop(refusal(err))
 	}
-	c.emit(name, data)
-}
-
-// EmitJSON is Emit for a value that is written already, which spares a busy call the reflection. It copies the data.
-func (c *Context) EmitJSON(name string, data []byte) {
-	kept := c.memory.values.Clone(data)
-	if !appjson.Valid(kept) {
-		c.stop(ErrFailed.Withf("an event is not JSON"))
-	}
-	c.emit(name, kept)
-}
-
-func (c *Context) emit(name string, data []byte) {
 	c.emitted += len(data)
 	switch large := len(name) > wire.MaxNameBytes || len(data) > wire.MaxEventBytes; {
 	case c.Legacy() && (large || len(c.events) == legacyEvents):

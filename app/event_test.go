@@ -11,23 +11,6 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-func TestEmitJSONCopiesJSONAndRefusesAllElse(t *testing.T) {
-	a := app.New("raw", 1)
-	app.Call(a, "emit", "", func(ctx *app.Context, args struct{ Text string }) (app.None, error) {
-		data := []byte(args.Text)
-		ctx.EmitJSON("said", data)
-		clear(data)
-		return app.None{}, nil
-	})
-	emit := func(text string) app.Result {
-		return a.DecodeCall("emit", fmt.Appendf(nil, `{"Text":%q}`, text)).Run(nil, app.Invocation{})
-	}
-	require.Equal(t, []app.Event{{Name: "said", Data: []byte(`{"a":[1]}`)}}, emit(`{"a":[1]}`).Events)
-	for _, text := range []string{"", "{", "1 2"} {
-		require.ErrorIs(t, emit(text).Err, app.ErrFailed, text)
-	}
-}
-
 func TestEventsAreLimitedInNumberAndBytes(t *testing.T) {
 	a := app.New("loud", 1)
 	app.Call(a, "emit", "", func(ctx *app.Context, args struct{ Count, Bytes int }) (app.None, error) {

@@ -1,10 +1,8 @@
 package exchange
 
 import (
-	"encoding/hex"
-	"strconv"
-
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
 )
 
 // The events, besides those of package bank, with the types of their data.
@@ -20,7 +18,7 @@ const (
 type Met struct {
 	Market uint8       `json:"market"`
 	Maker  app.Account `json:"maker"`
-	Side   Side        `json:"side"` // the maker's
+	Side   string      `json:"side"` // the maker's: "buy" or "sell"
 	Price  int64       `json:"price"`
 	Size   int64       `json:"size"`
 	ID     uint64      `json:"id,omitempty"`
@@ -32,20 +30,8 @@ type TakenOver struct {
 	Liquidated
 }
 
-// announce writes a Met by hand, since it is on the path of every trade.
 func (m *market) announce(ctx *app.Context, name string, side Side, o resting, lots int64) {
-	if ctx.Legacy() {
-		return
-	}
-	text := strconv.AppendUint(append(make([]byte, 0, 192), `{"market":`...), uint64(m.ID), 10)
-	text = hex.AppendEncode(append(text, `,"maker":"`...), o.owner[:])
-	text = append(append(text, `","side":"`...), sideNames[side]...)
-	text = strconv.AppendInt(append(text, `","price":`...), o.price, 10)
-	text = strconv.AppendInt(append(text, `,"size":`...), lots, 10)
-	if o.id != 0 {
-		text = strconv.AppendUint(append(text, `,"id":`...), o.id, 10)
-	}
-	ctx.EmitJSON(name, append(text, '}'))
+	bank.Announce(ctx, name, Met{Market: m.ID, Maker: o.owner, Side: sideNames[side], Price: o.price, Size: lots, ID: o.id})
 }
 
 // drop refunds an order that its owner has not cancelled.

@@ -297,9 +297,6 @@ func numberLength(data []byte) (n int) {
 	return n
 }
 
-// Valid reports whether data is one JSON value, whose strings are Unicode.
-func Valid(data []byte) bool { return isValue(data, false) }
-
 func isNumber(text []byte) bool { return len(text) > 0 && numberLength(text) == len(text) }
 
 // isValue reports whether the data is one value that a scanner takes, with nothing but white space around it.
