@@ -43,14 +43,21 @@ func (e *explorer) account(ctx context.Context, key sig.PublicKey, before mark) 
 	if err != nil {
 		return nil, err
 	}
-	shown := new(account)
-	var chains []chainVersion
-	chains, shown.Skipped = e.readable(status)
-	var listing sync.WaitGroup
-	defer listing.Wait()
-	if key != (sig.PublicKey{}) { // which would stand for all accounts
-		listing.Go(func() { shown.History = e.history(ctx, key, chains, before) })
+	chains, skipped := e.readable(status)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listed := make(chan history, 1)
+	go func() { listed <- e.history(ctx, key, chains, before) }()
+	shown, err := e.readings(ctx, key, chains)
+	if err != nil {
+		return nil, err
 	}
+	shown.Skipped, shown.History = skipped, <-listed
+	return shown, nil
+}
+
+func (e *explorer) readings(ctx context.Context, key sig.PublicKey, chains []chainVersion) (*account, error) {
+	shown := new(account)
 	queries, err := e.descriptions.queries(ctx, e.source, chains, key)
 	if err != nil || len(queries) == 0 {
 		return shown, err

@@ -85,6 +85,9 @@ func (m mark) cursorOn(chain wire.ChainID) wire.Position {
 
 // history merges a page of each chain. It ends where the first of those does, so that it leaves nothing out.
 func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []chainVersion, before mark) history {
+	if account == (sig.PublicKey{}) { // which would select all outcomes
+		return history{}
+	}
 	ctx, cancel := context.WithTimeout(ctx, historyWait)
 	defer cancel()
 	var shown history

@@ -16,9 +16,7 @@ function row(account, { id, chain, slot, time_ms, signer, method, abort, events,
   return [
     h("time", { title: `slot ${number(slot)}` }, when ? dates.format(when) : `slot ${number(slot)}`),
     h("b", chain),
-    signer === account
-      ? tag("plain", "signed")
-      : [tag("good", "incoming"), signer && [" from ", hexLink("account", signer)]],
+    h("span.signer", signer && ["by ", signer === account ? h("b", "this account") : hexLink("account", signer)]),
     h("code.clip", { title: method }, method),
     h(
       "div.events",
@@ -38,7 +36,7 @@ export function historyPanel(account, before, { rows, older, silent }) {
     "final, newest first",
     rows?.length > 0
       ? table(
-          ["When", "Chain", "Who", "Call", "Events", "Id"],
+          ["When", "Chain", "Signed", "Call", "Events", "Id"],
           rows.map((outcome) => row(account, outcome)),
         )
       : empty(before || older ? "Nothing in this stretch." : "It has signed nothing, and no event names it."),

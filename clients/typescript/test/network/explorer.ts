@@ -81,11 +81,11 @@ export function testExplorer({ client, url, alice, pidsOf }: LocalNetwork): void
     for (let amount = 1; amount <= 12; amount++)
       await client.submit(client.build(payTwice(shop, amount, 100 + amount), alice));
     await search(page, shop.account);
-    const from = `incoming from ${alice.account.slice(0, 10)}`;
+    const from = `by ${alice.account.slice(0, 10)}`;
     await shows("tr", new RegExp(`${new Date().getFullYear()}.*points${from}transfer.*this account, "amount": 112`));
     assert.equal(await page.locator("tr", { hasText: from }).count(), 20);
     await page.getByRole("link", { name: "Older" }).click();
-    await shows("tr", /cardssigned<img.*aborted unknown_/);
+    await shows("tr", /cardsby this account<img.*aborted unknown_/);
     assert.equal(await page.locator("tr", { hasText: from }).count(), 4);
     assert.equal(
       (await page.locator("main img").count()) + (await page.getByRole("link", { name: "Older" }).count()),
