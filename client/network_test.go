@@ -97,6 +97,7 @@ func TestOnARealNetwork(t *testing.T) {
 	t.Run("bad input", l.badInput)
 	t.Run("status and roots", l.statusAndRoots)
 	t.Run("events", l.events)
+	t.Run("history", l.history)
 	t.Run("failover", l.failover)
 }
 

@@ -184,9 +184,15 @@ func TestOldHistoryMovesToTheArchiveAndIsMendedThere(t *testing.T) {
 	require.GreaterOrEqual(t, len(archive.Files), 3)
 	whole := &wire.AskSpan{From: 1, Until: w.log.head()}
 	span := ask[*wire.SpanShare](w, w.executor(1, 1), whole).Span
+	oldest := &wire.AskListing{
+		Selection: wire.Selection{Account: all[0].Legs[0].Signer, OldestFirst: true, Limit: 3}, Newest: w.log.head(),
+	}
+	listing := ask[*wire.ListingShare](w, w.executor(1, 1), oldest)
+	require.NotEmpty(t, listing.Data)
 	requireAll := func() {
 		w.requireTold(n, all[0])
 		require.Equal(t, span, ask[*wire.SpanShare](w, n, whole).Span)
+		require.Equal(t, listing.Listing, ask[*wire.ListingShare](w, n, oldest).Listing)
 	}
 	requireAll()
 
