@@ -7,14 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
 func TestThePulseShowsTheLastMinute(t *testing.T) {
 	w := newWorld(t)
 	w.commits(time.Second, w.send(add(1)))
-	w.sender = sig.NewKey(sig.Seed{99})
 	bundle := w.send(add(2), add(1))
 	w.commits(time.Second, bundle)
 	sum := func() (bundles gateway.Latencies, bytes uint64) {
@@ -32,7 +30,7 @@ func TestThePulseShowsTheLastMinute(t *testing.T) {
 
 	w.on(0, func(g *gateway.Gateway) {
 		require.Len(t, g.Recent(9, func(*gateway.Finished) bool { return true }), 2)
-		found := g.Recent(9, func(f *gateway.Finished) bool { return f.SignedBy(new(w.sender.Public())) })
+		found := g.Recent(9, func(f *gateway.Finished) bool { return len(f.Chains()) > 1 })
 		require.Len(t, found, 1)
 		require.Equal(t, bundle.last().ID, found[0].ID)
 		require.Equal(t, []wire.ChainID{2, 1}, found[0].Chains())

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/gateway/recent"
 	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
@@ -156,7 +155,7 @@ func (t *Table) finish(f *flight, u *update.Update, place wire.Place, slot wire.
 	t.metrics.finished.Inc()
 	t.legs = t.legs[:0]
 	for i := range f.legs {
-		t.legs = append(t.legs, recent.Leg{Chain: f.legs[i].chain, Signer: f.legs[i].signer})
+		t.legs = append(t.legs, f.legs[i].chain)
 	}
 	t.cfg.Recent.Finished(f.ID, slot, cause, f.timing, t.legs, now)
 	t.tell(f, u)

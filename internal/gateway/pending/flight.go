@@ -5,7 +5,6 @@ import (
 
 	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/gateway/batching"
-	"harborline.example/harborline/internal/gateway/recent"
 	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
@@ -58,7 +57,6 @@ const (
 // leg is what is known of one chain's part. Each pointer is nil until there is such word.
 type leg struct {
 	chain       wire.ChainID
-	signer      recent.Print
 	provisional *update.ProvisionalLeg
 	outcome     *update.ChainOutcome
 	signers     *wire.Committee // of the outcome

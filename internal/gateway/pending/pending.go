@@ -64,7 +64,7 @@ type Table struct {
 	toFinal  timing.Estimate // from saved
 	polls    polls
 	inquests inquests
-	legs     []recent.Leg // scratch
+	legs     []wire.ChainID // scratch
 }
 
 type metrics struct{ saved, finished, polls prometheus.Counter }

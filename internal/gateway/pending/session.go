@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/admission"
-	"harborline.example/harborline/internal/gateway/recent"
 	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
@@ -98,7 +97,6 @@ func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submissi
 	for i, leg := range f.Legs {
 		f.Size += f.EntryBytes(i)
 		f.claims = append(f.claims, admission.NewClaim(s.caller, leg.Signer(), leg.Chain, f.EntryBytes(i)))
-		f.legs[i].signer = recent.PrintOf(leg.Signer())
 	}
 	return f, f.ID, nil
 }

@@ -2,14 +2,12 @@
 package recent
 
 import (
-	"encoding/binary"
 	"iter"
 	"math/bits"
 	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/gateway/update"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -50,24 +48,12 @@ type Finished struct {
 	Cause  wire.Cause
 	Timing update.Timing
 
-	legs    int
-	chains  [wire.MaxLegs]wire.ChainID
-	signers [wire.MaxLegs]Print
+	legs   int
+	chains [wire.MaxLegs]wire.ChainID
 }
-
-// Print is the start of a key: enough to find an account's submissions, at a quarter of the size.
-type Print uint64
-
-// PrintOf shortens a key.
-func PrintOf(key *sig.PublicKey) Print { return Print(binary.LittleEndian.Uint64(key[:])) }
 
 // Chains lists the legs' chains.
 func (f *Finished) Chains() []wire.ChainID { return f.chains[:f.legs] }
-
-// SignedBy reports whether a key signed one of the legs.
-func (f *Finished) SignedBy(key *sig.PublicKey) bool {
-	return slices.Contains(f.signers[:f.legs], PrintOf(key))
-}
 
 // Latencies is a histogram with eight buckets to each doubling, from 64 µs to two minutes.
 type Latencies [152]uint32
@@ -127,12 +113,6 @@ func (r *ring[T]) backward() iter.Seq[*T] {
 	}
 }
 
-// Leg is what is kept of a finished submission's leg.
-type Leg struct {
-	Chain  wire.ChainID
-	Signer Print
-}
-
 // Log costs a few stores for each slot and submission, and holds no pointer for the collector to follow.
 type Log struct {
 	now      func() time.Time
@@ -169,13 +149,11 @@ func (p *Log) Ordered(overview *wire.ProvenSlice, now time.Time) {
 }
 
 // Finished takes a submission that has its outcome.
-func (p *Log) Finished(id wire.ID, slot wire.Slot, cause wire.Cause, timing update.Timing, legs []Leg, now time.Time) {
+func (p *Log) Finished(id wire.ID, slot wire.Slot, cause wire.Cause, timing update.Timing, chains []wire.ChainID, now time.Time) {
 	done := p.finished.next()
-	*done = Finished{ID: id, Slot: slot, Cause: cause, Timing: timing, legs: len(legs)}
-	for i, leg := range legs {
-		done.chains[i], done.signers[i] = leg.Chain, leg.Signer
-	}
-	if second := p.second(now); len(legs) > 1 {
+	*done = Finished{ID: id, Slot: slot, Cause: cause, Timing: timing, legs: len(chains)}
+	copy(done.chains[:], chains)
+	if second := p.second(now); len(chains) > 1 {
 		second.Bundles.observe(timing.Final)
 	} else {
 		second.Transactions.observe(timing.Final)
