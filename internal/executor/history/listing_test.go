@@ -172,3 +172,25 @@ func TestPagesThatOnlySeemToNameAnAccountEndAListing(t *testing.T) {
 	require.Len(t, got, 1)
 	require.Len(t, listings, 3)
 }
+
+// A lying gateway may ask anything, also of a chain that has done nothing.
+func TestAnyQuestionGetsAListingWithinItsLimits(t *testing.T) {
+	c, saved := newChain(rand.New(rand.NewPCG(1, 2)), 30), mustOpen(t, vfs.NewMem())
+	require.NoError(t, add(saved, c.run(0, 20)))
+	slots := []wire.Slot{0, 1, 9, 1 << 42, 1<<64 - 1}
+	for _, v := range []*View{mustOpen(t, vfs.NewMem()).View(Run{}, Disk), saved.View(c.run(20, 30), Disk)} {
+		for i := range 8 * len(slots) * len(slots) {
+			ask := wire.AskListing{Newest: slots[i/8%len(slots)]}
+			ask.Cursor = wire.Position{Slot: slots[i/8/len(slots)], Index: uint32(-(i & 1))}
+			if ask.OldestFirst, ask.Limit = i&2 != 0, uint32(-(i & 1)); i&4 != 0 {
+				ask.Account = account(0)
+			}
+			_, data, err := v.Listing(ask)
+			require.NoError(t, err)
+			page, err := wire.SplitListing(data)
+			require.NoError(t, err)
+			require.LessOrEqual(t, len(page), wire.MaxListed)
+			require.False(t, slices.ContainsFunc(page, func(l wire.Listed) bool { return l.Slot > ask.Newest }), "%+v", ask)
+		}
+	}
+}
