@@ -24,6 +24,7 @@ type (
 	//		Expiry     Time
 	//		Chain      Chain
 	//		Seat       *SeatChange
+	//		Groups     *GroupChange
 	//		Admins     *Admins
 	//		Suspension *Suspension
 	//		// Rules makes the change a switch to them. Only the sequencers make one, and it has no other field.
@@ -92,6 +93,17 @@ type (
 	//		Quota uint64
 	//	}
 	SeatChange = wire.SeatChange
+	// GroupChange adds a storage group, or names those that take new batches.
+	//
+	// Its definition:
+	//
+	//	type GroupChange struct {
+	//		// Add makes a new group of so many new seats.
+	//		Add []Member
+	//		// Use lists, in ascending order, the groups that take new batches. The others go on serving what they have.
+	//		Use []uint32
+	//	}
+	GroupChange = wire.GroupChange
 	// Suspension shuts a chain out of the log, or lets it back in.
 	//
 	// Its definition:

@@ -178,7 +178,7 @@ type (
 	//		SlotMicros uint32
 	//		// LifetimeSeconds is how far a submission's expiry may lie past the time of the slot that orders it.
 	//		LifetimeSeconds uint32
-	//		// StorageGroups is how many groups of storage nodes share the batches.
+	//		// StorageGroups is how many groups the genesis's storage nodes form.
 	//		StorageGroups uint8
 	//	}
 	//
@@ -244,7 +244,7 @@ type (
 	//		SlotMicros uint32
 	//		// LifetimeSeconds is how far a submission's expiry may lie past the time of the slot that orders it.
 	//		LifetimeSeconds uint32
-	//		// StorageGroups is how many groups of storage nodes share the batches.
+	//		// StorageGroups is how many groups the genesis's storage nodes form.
 	//		StorageGroups uint8
 	//	}
 	Network = wire.Network

@@ -254,6 +254,8 @@ func (v vectors) members() object {
 		{Slot: 33, Change: wire.Change{Revision: 4, Admins: &wire.Admins{Keys: []sig.PublicKey{{7}}, Threshold: 1}}},
 		{Slot: 34, Change: wire.Change{Rules: wire.NewestRules}},
 		{Slot: 35, Change: wire.Change{Revision: 5, Suspension: &wire.Suspension{Chain: 3, Suspended: true}}},
+		{Slot: 36, Change: wire.Change{Revision: 6, Groups: &wire.GroupChange{Add: []wire.Member{{Key: sig.PublicKey{6}}}}}},
+		{Slot: 37, Change: wire.Change{Revision: 7, Groups: &wire.GroupChange{Use: []uint32{0, 1}}}},
 	}}
 	last := wire.BlockHeader{Slot: 30, View: 31, Registry: v.n.Amended(p.Amendments[0]).Registry()}
 	p.Amendments[0].Handover = &wire.FinalHeader{Header: last, Finality: v.finality(&last)}

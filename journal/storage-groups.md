@@ -15,10 +15,29 @@ Nothing else changes: one log, one overview, one path for repair.
 | a random sample of all nodes for each batch | 9 of 12 bears 3 liars only if no sample can hold more |
 
 **What it costs.** The fault bound holds for each group: 3 of its 12 may lie, not a quarter of all. A group without a
-quorum stops its own gateways, and clients then move to the others. A chain reads from every group. The number of groups
-is fixed at genesis; seats that are added later join the groups in turn.
+quorum stops its own gateways, and clients then move to the others. A chain reads from every group.
 
 One seed in seven of the simulator has two groups, each with its own liars and lost disks, if it has two gateways.
 
 With disks as the limit, 1, 2 and 4 groups served 6,200, 10,800 and 23,800 a second
 ([the method](../docs/scaling.md#storage-groups)).
+
+## Adding a group to a running network
+
+"Seat i is in group i mod G" cannot survive a new G, since every seat would change its group. So the registry keeps each
+seat's place in a table. The genesis fills it as before, and a new group takes new seats. A seat that is added alone joins
+the smallest group in use, which on a network of 0.1.0 is the same as in turn. Batch headers already named their group and
+a storage epoch, so no stored format changed, and the move of a gateway is the path that a new storage key already took.
+
+| option | why not (reasoned; only the choice was built) |
+|---|---|
+| one change that adds the group and moves gateways to it | a node starts only once it has a seat, so those gateways would save nothing until the operator had started nine nodes |
+| gateways move by themselves when the group answers | executors must know a gateway's coding before its batch, and the log's rule needs one answer for each slot |
+| a group in each gateway's entry | one change, and one round of signatures, for each gateway; and that entry's encoding is pinned |
+| spread old batches over the groups | section roots commit to every shard |
+| **add the group, and then name the groups in use** | chosen: it also lets a full or broken group be left out |
+
+A new seat follows the overview from the slot that added it, so its start does not grow with history.
+
+The test on real processes found that `status` had always panicked with two groups: a group's committee looked its members
+up by seat. Of 200 seeds of the simulator none failed, with 42 added groups and 57 moves of the gateways.

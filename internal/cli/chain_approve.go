@@ -173,9 +173,9 @@ func readChange(in *Invocation, path string) (*wire.SignedChange, error) {
 		return nil, badInput("%s is for another network, %s", path, file.Network)
 	}
 	c := &file.Change
-	parts := []bool{!reflect.ValueOf(c.Chain).IsZero(), c.Seat != nil, c.Admins != nil, c.Suspension != nil}
+	parts := []bool{!reflect.ValueOf(c.Chain).IsZero(), c.Seat != nil, c.Groups != nil, c.Admins != nil, c.Suspension != nil}
 	if len(slices.DeleteFunc(parts, func(has bool) bool { return !has })) > 1 || c.Rules != 0 { // only one would be signed
-		return nil, badInput("%s: a change has just one of chain, seat, admins and suspension", path)
+		return nil, badInput("%s: a change has just one of chain, seat, storage_groups, admins and suspension", path)
 	}
 	change := &wire.SignedChange{Change: file.Change}
 	for key, text := range file.Approvals {

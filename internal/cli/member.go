@@ -26,7 +26,7 @@ func memberCommand() *cobra.Command {
 	}
 	cmd.AddCommand(
 		memberListCommand(), memberReplaceCommand(), memberAddCommand(), memberRemoveCommand(), memberSetCommand(),
-		memberNewKeyCommand(), memberAdminsCommand(),
+		memberAddGroupCommand(), memberUseGroupsCommand(), memberNewKeyCommand(), memberAdminsCommand(),
 		signChangeCommand("member", "storage"), submitChangeCommand("member", "storage"),
 	)
 	return cmd
@@ -38,6 +38,7 @@ type listedMember struct {
 	wire.Member
 	URL   string `json:"url,omitempty"`
 	Quota uint64 `json:"quota_bytes_per_second,omitempty"`
+	Group *uint8 `json:"storage_group,omitempty"`
 }
 
 func heldSeats(n *wire.Network) []wire.NodeID {
@@ -63,14 +64,18 @@ func memberListCommand() *cobra.Command {
 		var members []listedMember
 		for _, id := range heldSeats(n) {
 			entry := n.Entry(id)
-			members = append(members, listedMember{n.Name(id), entry.Member, entry.URL, entry.Quota})
+			members = append(members, listedMember{n.Name(id), entry.Member, entry.URL, entry.Quota, groupOf(n, id)})
 		}
 		result := map[string]any{"slot": slot, "revision": n.LineupRevision(), "members": members, "admins": n.Admins()}
 		return in.Print(result, func(w io.Writer) {
 			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "SEAT\tKEY\tADDRESS\tURL")
+			fmt.Fprintln(table, "SEAT\tKEY\tADDRESS\tURL\tSTORAGE GROUP")
 			for _, m := range members {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", m.Seat, m.Key, m.Address, cmp.Or(m.URL, "-"))
+				group := "-"
+				if m.Group != nil {
+					group = fmt.Sprint(*m.Group)
+				}
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", m.Seat, m.Key, m.Address, cmp.Or(m.URL, "-"), group)
 			}
 			_ = table.Flush() // w is a buffer
 			fmt.Fprintf(w, "At revision %d, %s.\n", n.LineupRevision(), describeAdmins(n.Admins()))
@@ -84,9 +89,11 @@ func describeAdmins(a wire.Admins) string {
 	return fmt.Sprintf("changes need %d of the admins %v", a.Threshold, a.Keys)
 }
 
-// describeLineupChange says what a change of a seat, the admins or a suspension leads to.
+// describeLineupChange says what a change of a seat, the storage groups, the admins or a suspension leads to.
 func describeLineupChange(n *wire.Network, c *wire.Change) string {
 	switch seat := c.Seat; {
+	case c.Groups != nil:
+		return describeGroupChange(c.Groups)
 	case c.Suspension != nil:
 		return describeSuspension(n, c.Suspension)
 	case c.Admins != nil:

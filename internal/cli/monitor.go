@@ -87,7 +87,7 @@ func (v *statusView) examine(n *client.Network, ids []wire.NodeID, all []nodeMet
 			v.warn(symptom.words, someOf(names))
 		}
 	}
-	for group := range n.Params.StorageGroups {
+	for group := range n.GroupCount() {
 		members, shards, told := n.Group(group), 0.0, false
 		for i, m := range all {
 			if figure, ok := m["storage_least_redundancy"]; ok && slices.Contains(members.Nodes, ids[i]) {

@@ -160,12 +160,15 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 		return g
 	}
 	v.Roles = []groupView{count("sequencers", n.Sequencers(), n.Sequencers().Quorum, "nothing can be ordered")}
-	for group := range n.Params.StorageGroups {
-		name, otherwise := "storage", "nothing new can be saved"
-		if n.Params.StorageGroups > 1 {
-			name, otherwise = fmt.Sprintf("storage group %d", group), "that group's gateways can save nothing"
+	for group := range n.GroupCount() {
+		name := "storage"
+		if n.GroupCount() > 1 {
+			name = fmt.Sprintf("storage group %d", group)
 		}
-		v.Roles = append(v.Roles, count(name, n.Group(group), n.Group(group).Quorum, otherwise))
+		needed, otherwise := storageNeeds(n, group)
+		if v.Roles = append(v.Roles, count(name, n.Group(group), needed, otherwise)); !n.EverUsed(group) {
+			v.warn(`Storage group %d takes no batches yet. Once its nodes run, use "harborline member use-groups".`, group)
+		}
 	}
 	v.Roles = append(v.Roles, count("gateways", n.Gateways(), 1, "nothing can be sent"))
 	for _, c := range best.Chains {

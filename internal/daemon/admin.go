@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/wire"
 )
 
 // maxScrapes bounds the requests for metrics that are answered at once. More get a 503.
@@ -60,7 +61,10 @@ func observeNode(metrics prometheus.Registerer, folder *layout.Folder, ready fun
 		}
 		return 0
 	})
-	group, _ := folder.Network.Params.Position(folder.Self.Index)
+	var group uint8
+	if folder.Self.Role == wire.RoleStorage {
+		group, _ = folder.Network.Position(folder.Self.Index)
+	}
 	gauge("storage_nodes", "Storage nodes in the registry; with several groups, those of one.", func() float64 {
 		return float64(folder.Network.Group(group).Size())
 	})

@@ -37,8 +37,8 @@ var restPause = timing.Backoff{Least: 10 * time.Millisecond, Most: 500 * time.Mi
 // that cannot be served does not hold up others. The caller bounds how many wants it has open.
 type Fetcher struct {
 	cfg      node.Config
-	seats    int       // of storage that sources covers
-	sources  []sources // by storage group
+	seats    int               // of storage that sources covers
+	sources  map[uint8]sources // by storage group
 	requests map[uint64]*request
 	next     uint64 // numbers the requests
 	turn     int
@@ -87,7 +87,7 @@ type attempt struct {
 func NewFetcher(cfg node.Config) *Fetcher {
 	family := metric.Of(cfg.Metrics, cfg.Self.Role.String()+"_fetch")
 	f := &Fetcher{
-		cfg: cfg, sources: make([]sources, cfg.Network.Params.StorageGroups), requests: map[uint64]*request{},
+		cfg: cfg, sources: map[uint8]sources{}, requests: map[uint64]*request{},
 		next: cfg.Rand().Uint64() >> 32, turn: cfg.Rand().IntN(wire.MaxMembers),
 		flightBytes:  family.Gauge("flight_bytes", "Bytes of the sections being fetched."),
 		waitingWants: family.Gauge("waiting", "Sections that wait for their turn to be fetched."),
@@ -101,7 +101,7 @@ func NewFetcher(cfg node.Config) *Fetcher {
 func (f *Fetcher) noteSources() {
 	for nodes := f.cfg.Network.Storage().Nodes; f.seats < len(nodes); f.seats++ {
 		if id := nodes[f.seats]; id != f.cfg.Self {
-			group, index := f.cfg.Network.Params.Position(id.Index)
+			group, index := f.cfg.Network.Position(id.Index)
 			f.sources[group] = append(f.sources[group], &source{id: id, index: index})
 		}
 	}
@@ -309,7 +309,7 @@ func (f *Fetcher) rebuild(wants []*Want) {
 		w.attempt.rebuilding = true
 		jobs[i] = rebuildJob{want: w, shards: slices.Clip(w.attempt.shards)}
 	}
-	_, own := f.cfg.Network.Params.Position(f.cfg.Self.Index)
+	_, own := f.cfg.Network.Position(f.cfg.Self.Index)
 	f.cfg.Work(func() {
 		for i := range jobs {
 			if job := &jobs[i]; f.cfg.Self.Role == wire.RoleStorage {

@@ -2,7 +2,6 @@ package retrieval
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/dispersal"
@@ -144,7 +143,8 @@ func (f *Fetcher) ping(r *request, now time.Time) {
 
 func (f *Fetcher) takePong(from wire.NodeID, sent time.Time) {
 	now := f.cfg.Now()
-	for _, s := range slices.Concat(f.sources...) {
+	group, _ := f.cfg.Network.Position(from.Index)
+	for _, s := range f.sources[group] {
 		if took := now.Sub(sent); s.id == from && took >= 0 && took < forgetAfter {
 			s.heardAt, s.roundTrip = now, max(s.roundTrip, took)
 		}

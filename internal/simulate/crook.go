@@ -167,7 +167,7 @@ func (c *crook) receive(from wire.NodeID, m wire.Message) {
 	if !ok || c.calm() {
 		return
 	}
-	group, index := c.Network.Params.Position(from.Index)
+	group, index := c.registry.Position(from.Index)
 	cert, storage := c.storing[receipt.Root], c.registry.Group(group)
 	if len(cert.Receipts) == storage.Quorum {
 		return

@@ -14,14 +14,15 @@ import (
 
 // This file changes the sequencers, storage nodes and gateways in the midst of the storm.
 
-// changeMembers tries one change after another while the fault lasts. Half of them pass by the gateways' check of who
-// is fit, as with a gateway that lies: that may cost time, and nothing else.
-func (r *run) changeMembers(time.Duration) func() {
+func (r *run) changeMembers(time.Duration) func() { return r.keepChanging(r.changeSeat) }
+
+// keepChanging tries one change after another, until it is ended.
+func (r *run) keepChanging(change func()) (end func()) {
 	over := false
 	var again func()
 	again = func() {
 		if !over {
-			r.changeSeat()
+			change()
 			r.After(20*ms+r.Upto(pick(r, 100*ms, time.Second)), again)
 		}
 	}
@@ -48,9 +49,16 @@ func (r *run) changeSeat() {
 	default:
 		seat.Key = key.Public()
 	}
-	change := &wire.SignedChange{Change: wire.Change{Revision: revision, Expiry: r.stormEnds(), Seat: &seat}}
-	change.Approve(r.Network, operator)
 	r.note("  %+v", seat)
+	r.changeLineup(wire.Change{Seat: &seat})
+}
+
+// changeLineup sends the next change of members. Half of them pass by the gateways' check of who is fit, as with a
+// gateway that lies: that may cost time, and nothing else.
+func (r *run) changeLineup(c wire.Change) {
+	c.Revision, c.Expiry = r.registry.LineupRevision()+1, r.stormEnds()
+	change := &wire.SignedChange{Change: c}
+	change.Approve(r.Network, operator)
 	r.onGateway(func(m *machine, g *gateway.Gateway) {
 		if r.Chance(0.5) {
 			m.Send(change, r.registry.Sequencers().Nodes...)
@@ -64,12 +72,12 @@ func (r *run) changeSeat() {
 func (r *run) storageMayGrow() bool {
 	next := wire.NodeID{Role: wire.RoleStorage, Index: uint8(r.registry.Storage().Size())}
 	faulty := r.where(func(m *machine) bool { return r.fellows(m.ID, next) && r.faulty(m) })
-	return len(faulty) <= r.Network.Group(r.groupOf(next)).Faults()
+	return len(faulty) <= (r.registry.FirstSize(r.groupOf(next))-1)/3
 }
 
 func (r *run) groupOf(id wire.NodeID) (group uint8) {
 	if id.Role == wire.RoleStorage {
-		group, _ = r.Network.Params.Position(id.Index)
+		group, _ = r.registry.Position(id.Index)
 	}
 	return group
 }
@@ -82,7 +90,7 @@ func (r *run) fellows(a, b wire.NodeID) bool {
 // bearableStorageLosses is the least that any coding so far bears.
 func (r *run) bearableStorageLosses(group uint8) int {
 	bearable := wire.MaxMembers
-	for size := r.Network.Group(group).Size(); size <= r.registry.Group(group).Size(); size++ {
+	for size := r.registry.FirstSize(group); size <= r.registry.Group(group).Size(); size++ {
 		bearable = min(bearable, 2*wire.QuorumOf(size)-size-1)
 	}
 	return bearable

@@ -96,6 +96,7 @@ func (r *run) learn(p *wire.ProvenSlice) {
 	}
 	r.saw("fault/registry change")
 	for _, a := range r.registry.Prove(known.Changes).Amendments {
+		r.sawGroups(a.Change.Groups)
 		if s := a.Change.Suspension; s != nil && s.Suspended {
 			r.saw("fault/chain suspended")
 			r.everSuspended[s.Chain] = true

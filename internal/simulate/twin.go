@@ -48,7 +48,7 @@ func newFinalLog(r *run) *finalLog {
 // overhear takes a message as its receiver would get it.
 func (l *finalLog) overhear(to wire.NodeID, m wire.Message) {
 	if store, ok := m.(*wire.Store); ok && len(store.Shards) == len(store.Header.Sections) {
-		_, index := l.Network.Params.Position(to.Index)
+		_, index := l.registry.Position(to.Index)
 		for i, section := range store.Header.Sections {
 			l.shards[section.Root] = append(l.shards[section.Root], wire.IndexedShard{Index: index, Shard: store.Shards[i]})
 		}

@@ -37,18 +37,21 @@ const changeOfChain, changeOfSeat, changeOfAdmins, changeOfRules, changeOfSuspen
 // changeOfLimitedChain is a changeOfChain that is followed by a limit on state.
 const changeOfLimitedChain uint8 = 6
 
-// Change has one of Chain, Seat, Admins, Suspension and Rules. The first gives a chain a new entry in the registry, or
-// registers it under the next ChainID if its name is new.
+const changeOfGroups uint8 = 7
+
+// Change has one of Chain, Seat, Groups, Admins, Suspension and Rules. The first gives a chain a new entry in the registry,
+// or registers it under the next ChainID if its name is new.
 type Change struct {
 	// Revision is 0 for a registration, and then counts the chain's changes. Those of seats, admins and suspensions
 	// share one count, from 1. So a change applies at most once, and only to the entry that its signers saw.
 	Revision uint32 `json:"revision"`
 	// Expiry is the last slot time at which the log may admit it.
-	Expiry     Time        `json:"expiry"`
-	Chain      Chain       `json:"chain,omitzero"`
-	Seat       *SeatChange `json:"seat,omitempty"`
-	Admins     *Admins     `json:"admins,omitempty"`
-	Suspension *Suspension `json:"suspension,omitempty"`
+	Expiry     Time         `json:"expiry"`
+	Chain      Chain        `json:"chain,omitzero"`
+	Seat       *SeatChange  `json:"seat,omitempty"`
+	Groups     *GroupChange `json:"storage_groups,omitempty"`
+	Admins     *Admins      `json:"admins,omitempty"`
+	Suspension *Suspension  `json:"suspension,omitempty"`
 	// Rules makes the change a switch to them. Only the sequencers make one, and it has no other field.
 	Rules Rules `json:"rules,omitempty"`
 }
@@ -60,6 +63,8 @@ func (c *Change) kind() uint8 {
 	switch {
 	case c.Rules != 0:
 		return changeOfRules
+	case c.Groups != nil:
+		return changeOfGroups
 	case c.Suspension != nil:
 		return changeOfSuspension
 	case c.Admins != nil:
@@ -274,6 +279,11 @@ func (c *Change) Code(coder *codec.Coder) {
 			c.Seat = new(SeatChange)
 		}
 		c.Seat.Code(coder)
+	case changeOfGroups:
+		if coder.Decoding() {
+			c.Groups = new(GroupChange)
+		}
+		c.Groups.Code(coder)
 	case changeOfAdmins:
 		if coder.Decoding() {
 			c.Admins = new(Admins)

@@ -98,7 +98,13 @@ func (c *Committee) Size() int { return len(c.Nodes) }
 
 // Held lists the seats that are not vacant.
 func (c *Committee) Held() []NodeID {
-	return slices.DeleteFunc(slices.Clone(c.Nodes), func(id NodeID) bool { return c.Members[id.Index].Vacant() })
+	held := make([]NodeID, 0, c.Size())
+	for i, id := range c.Nodes {
+		if !c.Members[i].Vacant() {
+			held = append(held, id)
+		}
+	}
+	return held
 }
 
 // Faults is how many members may lie.

@@ -34,12 +34,12 @@ func (m Member) Vacant() bool { return m.Key == sig.PublicKey{} }
 // lineup is one revision of the part of the registry that no chain's owner has a say in.
 type lineup struct {
 	committees [RoleExecutor]*Committee // by role
-	groups     []*Committee             // of storage
-	gateways   []Gateway
-	admins     Admins
-	rules      Rules
-	suspended  []ChainID
-	// epoch counts the changes of a sequencer's key, and storageEpoch those of the storage nodes' keys or number.
+	grouping
+	gateways  []Gateway
+	admins    Admins
+	rules     Rules
+	suspended []ChainID
+	// epoch counts the changes of a sequencer's key, and storageEpoch those that Network.StorageEpoch does.
 	epoch        Epoch
 	storageEpoch uint32
 	version
@@ -57,7 +57,7 @@ func firstLineup(g *Genesis) *lineup {
 	} {
 		l.committees[role] = newCommittee(role, 0, members)
 	}
-	l.groups = groupsOf(l.committees[RoleStorage], g.Params.StorageGroups)
+	l.grouping = firstGrouping(l.committees[RoleStorage], g.Params.StorageGroups)
 	return l
 }
 
@@ -109,6 +109,8 @@ func (l *lineup) changed(c *Change, v version) *lineup {
 		next.suspended = c.Suspension.applyTo(l.suspended)
 	case changeOfAdmins:
 		next.admins = *c.Admins
+	case changeOfGroups:
+		next.regroup(c.Groups)
 	default:
 		next.seat(c.Seat)
 	}
@@ -126,20 +128,26 @@ func (l *lineup) seat(s *SeatChange) {
 	case newKey:
 		l.storageEpoch++
 	}
-	l.groups = groupsOf(l.committees[RoleStorage], uint8(len(l.groups)))
+	if s.Role == RoleStorage {
+		l.seated(l.committees[RoleStorage], s.Index)
+	}
 }
 
 func withItem[T any](list []T, index uint8, item T) []T {
 	return slices.Concat(list[:index], []T{item}, list[min(int(index)+1, len(list)):])
 }
 
-// checkLineup holds a change of a seat, the admins or a suspension to every rule but the approvals.
+// checkLineup holds a change of a seat, the storage groups, the admins or a suspension to every rule but the approvals.
 func (r *roster) checkLineup(c *Change) error {
 	switch l := r.lineup; {
 	case c.Revision != l.revision+1:
 		return fmt.Errorf("it is revision %d of the members, who are at revision %d", c.Revision, l.revision)
 	case c.Revision > MaxLineupChanges:
 		return fmt.Errorf("the members have changed %d times, which is the limit", MaxLineupChanges)
+	case len(codec.Encode(c)) > MaxChangeBytes:
+		return fmt.Errorf("it has over %d bytes, which is the limit", MaxChangeBytes)
+	case c.Groups != nil:
+		return r.checkGroups(c.Groups)
 	case c.Suspension != nil:
 		return r.checkSuspension(c.Suspension)
 	case c.Admins == nil:
@@ -163,25 +171,42 @@ func (r *roster) checkSeat(s *SeatChange) error {
 		return checkRemoval(committee, s)
 	case s.Role == RoleGateway && !validURL(s.URL):
 		return fmt.Errorf("a gateway needs a URL such as https://gateway.example:7400, not %q", s.URL)
-	case !hostAndPort.MatchString(s.Address):
-		return fmt.Errorf("a node needs an address with a host and a port, not %q", s.Address)
-	}
-	if other, taken := r.seatAt(s.Address); taken && other != s.ID() && s.Address != old.Address {
-		return fmt.Errorf("another %s has the address %s", other.Role, s.Address)
+	case !hostAndPort.MatchString(s.Address) || s.Address != old.Address:
+		if err := r.checkAddress(s.ID(), s.Address); err != nil {
+			return err
+		}
 	}
 	if s.Key == old.Key {
 		return nil
 	}
-	if _, taken := r.seats[s.Key]; taken || r.lineup.everListed(s.Key) {
-		return errors.New("the key is or was another node's; a key is seated only once")
+	if err := r.checkNewKey(s.Key); err != nil {
+		return err
 	}
 	// A new holder starts with nothing, so the others have to be a quorum without it.
 	size := max(committee.Size(), int(s.Index)+1)
-	if groups := r.lineup.groups; s.Role == RoleStorage {
-		size = max(groups[int(s.Index)%len(groups)].Size(), int(s.Index)/len(groups)+1)
+	if s.Role == RoleStorage {
+		p := r.lineup.position(s.Index)
+		size = max(r.lineup.groups[p.group].Size(), int(p.index)+1)
 	}
 	if s.Role != RoleGateway && size-1 < QuorumOf(size) {
 		return fmt.Errorf("%w: all %d %s seats would be needed while the new node catches up", ErrQuorum, size, s.Role)
+	}
+	return nil
+}
+
+// checkAddress refuses one that is malformed, or that another seat has.
+func (r *roster) checkAddress(seat NodeID, address string) error {
+	if !hostAndPort.MatchString(address) {
+		return fmt.Errorf("a node needs an address with a host and a port, not %q", address)
+	} else if other, taken := r.seatAt(address); taken && other != seat {
+		return fmt.Errorf("another %s has the address %s", other.Role, address)
+	}
+	return nil
+}
+
+func (r *roster) checkNewKey(key sig.PublicKey) error {
+	if _, taken := r.seats[key]; taken || r.lineup.everListed(key) {
+		return errors.New("the key is or was another node's; a key is seated only once")
 	}
 	return nil
 }
@@ -230,7 +255,7 @@ func (n *Network) Admins() Admins { return n.lineup().admins }
 // Epoch counts the changes of a sequencer's key.
 func (n *Network) Epoch() Epoch { return n.lineup().epoch }
 
-// StorageEpoch counts the changes of the storage nodes' keys or number.
+// StorageEpoch counts the changes of who signs for new batches: of a group's keys or size, and of the groups in use.
 func (n *Network) StorageEpoch() uint32 { return n.lineup().storageEpoch }
 
 // SequencersOf returns those whose votes make a header final. It fails if the header's view is not of the epoch

@@ -43,7 +43,7 @@ type Params struct {
 	SlotMicros uint32 `json:"slot_micros"`
 	// LifetimeSeconds is how far a submission's expiry may lie past the time of the slot that orders it.
 	LifetimeSeconds uint32 `json:"lifetime_seconds"`
-	// StorageGroups is how many groups of storage nodes share the batches.
+	// StorageGroups is how many groups the genesis's storage nodes form.
 	StorageGroups uint8 `json:"storage_groups"`
 }
 

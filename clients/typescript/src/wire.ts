@@ -105,6 +105,7 @@ export const zeroHash = "00".repeat(32);
 export const roles = { sequencer: 1, storage: 2, gateway: 3 };
 const seat = struct({ role: uintUpTo(roles.gateway), index: uint, entry: gateway });
 const suspension = struct({ chain: uint32, suspended: bool });
+const groups = struct({ add: members, use: list(uint32, maxMembers) });
 
 /** A change has one of these, and its kind says which. */
 interface Change {
@@ -114,17 +115,22 @@ interface Change {
   /** The limit on that chain's state, in bytes, unless it has the default. */
   stateLimit?: bigint;
   seat?: Decoded<typeof seat>;
+  /** A new storage group, or those that take new batches. */
+  groups?: Decoded<typeof groups>;
   admins?: Decoded<typeof admins>;
   /** The version that the sequencers switch to. */
   rules?: number;
   suspension?: Decoded<typeof suspension>;
 }
+function kindOf(c: Change): number {
+  return c.groups ? 7 : c.suspension ? 5 : c.rules ? 4 : c.admins ? 3 : c.seat ? 2 : c.stateLimit ? 6 : 1;
+}
 const changeHead = struct({ kind: uint, revision: uint32, expiry: uint64 });
 export const change = tagged<Change>("change/1", {
   write(out, value) {
-    const kind = value.suspension ? 5 : value.rules ? 4 : value.admins ? 3 : value.seat ? 2 : value.stateLimit ? 6 : 1;
-    changeHead.write(out, { ...value, kind });
-    if (value.suspension) suspension.write(out, value.suspension);
+    changeHead.write(out, { ...value, kind: kindOf(value) });
+    if (value.groups) groups.write(out, value.groups);
+    else if (value.suspension) suspension.write(out, value.suspension);
     else if (value.rules) uint.write(out, value.rules);
     else if (value.admins) admins.write(out, value.admins);
     else if (value.seat) seat.write(out, value.seat);
@@ -139,6 +145,7 @@ export const change = tagged<Change>("change/1", {
     if (kind === 4) return { ...head, rules: version(255).read(input) };
     if (kind === 5) return { ...head, suspension: suspension.read(input) };
     if (kind === 6) return { ...head, chain: chain.read(input), stateLimit: uint64.read(input) };
+    if (kind === 7) return { ...head, groups: groups.read(input) };
     throw new Error("unknown kind of change");
   },
 });

@@ -372,7 +372,7 @@ test("changes of members", async () => {
 
   const amended = newNetwork();
   await Promise.all([amended.learn(proof), amended.learn(proof)]);
-  assert.deepEqual([amended.changes, amended.gateways], [6, ["https://added.example"]]);
+  assert.deepEqual([amended.changes, amended.gateways], [8, ["https://added.example"]]);
   // The first committee still speaks for its own slots.
   const { header, finality } = decode(wire.provenSlice, hexToBytes(vectors.receipt.proven_slice));
   await amended.checkFinal(header, finality);

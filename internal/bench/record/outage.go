@@ -33,7 +33,7 @@ func Blackouts(n *wire.Network, outages []Outage) (list []Blackout) {
 	}
 	slices.Sort(moments)
 	committees := []*wire.Committee{n.Sequencers()}
-	for group := range n.Params.StorageGroups {
+	for group := range n.GroupCount() {
 		committees = append(committees, n.Group(group))
 	}
 	for chain := range n.ChainCount() {

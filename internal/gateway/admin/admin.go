@@ -46,8 +46,18 @@ type Service struct {
 type change struct {
 	*wire.SignedChange
 	done     func(wire.Slot, *refusal.Error)
-	fitness  *fitness      // if it is of a seat
+	fitness  fitness       // or nil
 	versions *versionCheck // if it is an upgrade
+}
+
+// fitness holds a change back until the nodes that it relies on have answered. The log's rules cannot know who is up, or
+// who has rebuilt its shards. It guards admins against their mistakes, and is no defence against them. Changes of members
+// are numbered, so the answers for one never serve another.
+type fitness interface {
+	hear(from wire.NodeID)
+	// check asks those that have not answered. It reports whether the change may go to the sequencers, or else why it
+	// never will.
+	check() (bool, error)
 }
 
 // New returns a service. inFlight counts the gateway's open submissions, and refused is told of each refusal.
@@ -113,9 +123,11 @@ func (s *Service) Change(signed *wire.SignedChange, done func(wire.Slot, *refusa
 		done(0, errOverloaded)
 	default:
 		request, c := s.cfg.Rand().Uint64(), &change{SignedChange: signed, done: done}
+		question := wire.AskFitness{Request: request, Slot: s.view.Header.Slot}
 		if seat := signed.Change.Seat; seat != nil {
-			question := wire.AskFitness{Request: request, Slot: s.view.Header.Slot}
-			c.fitness = &fitness{cfg: s.cfg, seat: seat, ask: question, began: s.cfg.Now()}
+			c.fitness = &seatFitness{cfg: s.cfg, seat: seat, ask: question, began: s.cfg.Now()}
+		} else if groups := signed.Change.Groups; groups != nil {
+			c.fitness = &groupFitness{cfg: s.cfg, use: groups.Use, ask: question, began: s.cfg.Now()}
 		}
 		c.versions = newVersionCheck(s.cfg, request, &signed.Change)
 		s.changes.Open(request, c, s.cfg.Now())

@@ -12,10 +12,8 @@ import (
 // fitnessPatience lets a storage node hear of the newest slot, and repair what it has just missed.
 const fitnessPatience = 4 * time.Second
 
-// fitness holds a change of a seat back until the rest of its committee has shown that it can do without that seat.
-// The log's rules cannot know who is up, or who has rebuilt its shards. It guards admins against their mistakes, and
-// is no defence against them. Changes of members are numbered, so the answers for one never serve another.
-type fitness struct {
+// seatFitness holds a change of a seat back until the rest of its committee has shown that it can do without that seat.
+type seatFitness struct {
 	cfg   node.Config
 	seat  *wire.SeatChange
 	ask   wire.AskFitness
@@ -24,16 +22,14 @@ type fitness struct {
 }
 
 // hear needs no check of the sender's key: an answer from before a change is for a revision that has passed.
-func (m *fitness) hear(from wire.NodeID) {
+func (m *seatFitness) hear(from wire.NodeID) {
 	wanted, _ := m.position(m.seat.ID())
 	if group, index := m.position(from); from.Role == m.seat.Role && group == wanted {
 		m.fit.Add(wire.Endorsement{Index: index})
 	}
 }
 
-// check asks those that have not answered. It reports whether the change may go to the sequencers, or else why it
-// never will.
-func (m *fitness) check() (bool, error) {
+func (m *seatFitness) check() (bool, error) {
 	seat, n := m.seat, m.cfg.Network
 	if seat.Role == wire.RoleGateway {
 		if own := n.Entry(m.cfg.Self); seat.ID() == m.cfg.Self && (seat.Member != own.Member || seat.URL != own.URL) {
@@ -44,7 +40,10 @@ func (m *fitness) check() (bool, error) {
 	group, index := m.position(seat.ID())
 	committee, firstSize := n.Sequencers(), n.Sequencers().Size()
 	if seat.Role == wire.RoleStorage {
-		committee, firstSize = n.Group(group), n.GroupAt(group, 0).Size()
+		if !n.EverUsed(group) {
+			return true, nil
+		}
+		committee, firstSize = n.Group(group), n.FirstSize(group)
 	}
 	var unfit []string
 	for i, id := range committee.Nodes {
@@ -76,7 +75,7 @@ func (m *fitness) check() (bool, error) {
 }
 
 // others counts the fit among the first seats, but for one.
-func (m *fitness) others(size int, but uint8) (count int) {
+func (m *seatFitness) others(size int, but uint8) (count int) {
 	for _, e := range m.fit {
 		if int(e.Index) < size && e.Index != but {
 			count++
@@ -86,9 +85,9 @@ func (m *fitness) others(size int, but uint8) (count int) {
 }
 
 // position returns a node's storage group, if it has one, and its index in its committee.
-func (m *fitness) position(id wire.NodeID) (group, index uint8) {
+func (m *seatFitness) position(id wire.NodeID) (group, index uint8) {
 	if id.Role == wire.RoleStorage {
-		return m.cfg.Network.Params.Position(id.Index)
+		return m.cfg.Network.Position(id.Index)
 	}
 	return 0, id.Index
 }

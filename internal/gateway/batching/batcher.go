@@ -75,7 +75,6 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, owner Owner, 
 	family := metric.Of(cfg.Metrics, "gateway")
 	b := &Batcher{
 		cfg: cfg, view: v, verifier: verifier, owner: owner, leaders: leaders, storing: map[sig.Hash]*batch{},
-		group: cfg.Network.CodingFor(cfg.Self.Index).Group,
 		schedule: schedule{
 			every: wire.Slot(max(cfg.BatchSlots, 1)), interval: cfg.Network.Params.SlotInterval(),
 			offsets: map[uint8]time.Duration{},
@@ -98,6 +97,9 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, owner Owner, 
 
 // NoteRegistry must follow each change of the registry.
 func (b *Batcher) NoteRegistry() {
+	if group := b.cfg.Network.CodingFor(b.cfg.Self.Index).Group; group != b.group {
+		b.group, b.links = group, nil
+	}
 	b.links = append(b.links, make([]storageLink, b.storage().Size()-len(b.links))...)
 }
 

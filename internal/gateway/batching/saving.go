@@ -75,13 +75,13 @@ func (b *Batcher) sendPush(push *wire.Push, wake bool, to ...wire.NodeID) {
 }
 
 func (b *Batcher) receipt(seat uint8, r *wire.Receipt) {
-	group, from := b.cfg.Network.Params.Position(seat)
-	if group != b.group {
+	group, from := b.cfg.Network.Position(seat)
+	if group != b.group || int(from) >= len(b.links) {
 		return
 	}
 	link := &b.links[from]
 	*link = storageLink{reached: link.reached, active: b.cfg.Now()}
-	if batch := b.storing[r.Root]; batch != nil && int(from) < len(batch.storedAt) {
+	if batch := b.storing[r.Root]; batch != nil && b.storesAt(batch, from) {
 		if batch.storedAt[from].After(link.reached) {
 			link.reached = batch.storedAt[from]
 		}
@@ -90,12 +90,18 @@ func (b *Batcher) receipt(seat uint8, r *wire.Receipt) {
 	}
 }
 
+// storesAt reports whether a dispersed batch has a shard for a node of the gateway's group. One from before a change of
+// the registry may not.
+func (b *Batcher) storesAt(batch *batch, node uint8) bool {
+	return batch.header.Coding.Group == b.group && node < batch.header.Coding.Shards
+}
+
 // refused notes a full disk. Whatever the cause, a storage node is then probed like a silent one.
 func (b *Batcher) refused(from wire.NodeID, r *wire.StoreRefused) {
 	if from.Role == wire.RoleSequencer {
 		b.sequencerFull[from.Index] = b.cfg.Now()
 	} else if from.Role == wire.RoleStorage && r.Cause == wire.StorageDiskFull {
-		if group, position := b.cfg.Network.Params.Position(from.Index); group == b.group {
+		if group, position := b.cfg.Network.Position(from.Index); group == b.group && int(position) < len(b.links) {
 			b.links[position].full = b.cfg.Now()
 		}
 	}
@@ -205,7 +211,7 @@ func (b *Batcher) resendStores(node uint8, now time.Time) {
 	}
 	for _, l := range b.lanes {
 		for _, batch := range l.pending {
-			if batch.coded == nil || int(node) >= len(batch.storedAt) || batch.receipts.Has(node) ||
+			if batch.coded == nil || !b.storesAt(batch, node) || batch.receipts.Has(node) ||
 				now.Sub(batch.storedAt[node]) < pause {
 				continue
 			}

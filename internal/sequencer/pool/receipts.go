@@ -42,7 +42,7 @@ func (p *Pool) Announce(from wire.NodeID, h *wire.BatchHeader) error {
 // AddReceipt takes a receipt that came by any way, and reports whether it is its signer's first for an announced batch.
 func (p *Pool) AddReceipt(r *wire.SeatReceipt) bool {
 	a := p.byRoot[r.Root]
-	group, index := p.n.Params.Position(r.Seat)
+	group, index := p.n.Position(r.Seat)
 	if a == nil || group != a.header.Coding.Group {
 		return false
 	}
