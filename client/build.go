@@ -50,7 +50,7 @@ type Draft struct {
 	// Decider names the chain whose leg runs last and holds no key. If it is empty, Prepare finds one that works, and
 	// Build picks among the chains that the registry marks as contended.
 	Decider string
-	// Expiry is the last time at which it may be ordered. If zero, it is DefaultLifetime from now.
+	// Expiry is the last time at which it may be ordered. If zero, it is DefaultLifetime from Now.
 	Expiry time.Time
 	// NotBefore is the first time at which it may be ordered. The later it is, the sooner the log can prove an abort
 	// while a chain is down. If zero, it is two seconds ago, unless both Expiry and Salt are set: such a Draft always
@@ -91,7 +91,7 @@ func (s *Submission) fill(d Draft, keys []*Key) (err error) {
 	repeatable := d.Salt != [8]byte{} && !d.Expiry.IsZero()
 	s.abroad.Store(repeatable) // an earlier Build may have given this id
 	if d.Expiry.IsZero() {
-		d.Expiry = time.Now().Add(min(DefaultLifetime, s.network.Params.Lifetime()/2))
+		d.Expiry = Now(s.network).Add(min(DefaultLifetime, s.network.Params.Lifetime()/2))
 	}
 	h.Expiry = wire.TimeOf(d.Expiry)
 	if !d.NotBefore.IsZero() {

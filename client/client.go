@@ -60,13 +60,24 @@ type Client struct {
 	running sync.WaitGroup
 }
 
-// Open makes a client from a genesis file.
+// openPatience is all that Open waits for a gateway.
+const openPatience = time.Second
+
+// Open makes a client from a genesis file. It also tries a Refresh, so that the first Build knows the chains and the
+// log's time. It does not fail for want of a gateway.
 func Open(genesisPath string, options Options) (*Client, error) {
 	n, err := LoadNetwork(genesisPath)
 	if err != nil {
 		return nil, err
 	}
-	return New(n, options)
+	c, err := New(n, options)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, openPatience)
+	defer cancel()
+	_, _ = c.Refresh(ctx)
+	return c, nil
 }
 
 // New makes a client. It connects in the background.
@@ -86,6 +97,7 @@ func New(n *Network, options Options) (*Client, error) {
 	c.registry = &registry{network: n, allowFor: c.dispatcher.allowFor, learnt: c.followGateways}
 	c.caller = &caller{ctx: c.ctx, dispatcher: c.dispatcher, registry: c.registry}
 	c.verifier = &verifier{Verifier: proof.NewVerifier(n), network: n, log: newLogCache(n, c.caller)}
+	c.registry.verifier = c.verifier
 	c.followGateways()
 	c.running.Go(c.keepTime)
 	return c, nil

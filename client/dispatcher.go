@@ -210,6 +210,9 @@ func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 		d.schedule(r, now+min(e.RetryAfter, maxBackoff))
 		return
 	}
+	if e.Code == CodeExpiryTooFar {
+		logsAhead.Delete(d.network.ID) // the log may have lost more time than Now supposes
+	}
 	if e.Code == CodeOutcomeUnknown {
 		r.expose()
 	}

@@ -8,7 +8,9 @@ import (
 	"connectrpc.com/connect"
 
 	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
@@ -69,6 +71,8 @@ type Error struct {
 	// Retryable says that the same request may succeed later, best after RetryAfter.
 	Retryable  bool
 	RetryAfter time.Duration
+
+	staleFor time.Duration // how long to ask again, if the answer was only too old
 	// Chain is the chain that the error is due to, if any.
 	Chain string
 }
@@ -142,7 +146,11 @@ func unreachable(cause error) *Error {
 }
 
 func unverified(l *link, cause error) *Error {
-	return newError(CodeUnverified, "the answer of gateway %d does not hold: %v", l.index, cause)
+	e := newError(CodeUnverified, "the answer of gateway %d does not hold: %v", l.index, cause)
+	if stale, ok := errors.AsType[*proof.StaleError](cause); ok { // all clocks may have been set, and slots follow soon
+		e.staleFor = wire.StepDoubt(stale.Age) + maxBackoff
+	}
+	return e
 }
 
 func fromRefusal(r *pb.Refusal) *Error {

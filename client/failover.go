@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
 	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
 )
 
 const (
@@ -32,6 +34,7 @@ type failover struct {
 	faults   int           // answers after which asking that gateway again is useless
 	retries  int           // waits
 	retryEnd time.Duration // zero before the first wait
+	staleEnd time.Duration // zero until every gateway has given an answer that is too old
 }
 
 // prospects is what a failover must know of the gateways.
@@ -49,7 +52,11 @@ func (f *failover) next(e *Error, p prospects, now time.Duration) (wait time.Dur
 	}
 	if !e.Retryable || e.Code == CodeOutcomeUnknown {
 		f.faults++
-		return 0, elsewhere && f.faults < p.gateways
+		if e.staleFor == 0 || f.faults < p.gateways || p.retryFor < 0 {
+			return 0, elsewhere && f.faults < p.gateways
+		}
+		f.staleEnd = cmp.Or(f.staleEnd, now+e.staleFor)
+		return wire.IdleInterval, now < f.staleEnd
 	}
 	if f.distrustful {
 		f.faults = 0 // this gateway may yet answer

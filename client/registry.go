@@ -142,13 +142,14 @@ const registryPatience = 2 * time.Second
 // registry keeps the client's Network up to the gateways'.
 type registry struct {
 	network  *Network
+	verifier *verifier
 	allowFor func(*link, time.Duration) time.Duration
 	learnt   func() // is called whenever the network may have changed
 }
 
 // Refresh brings the client's Network up to a gateway's registry, verified, and returns that gateway's newest slot.
 // The client also does so by itself soon after each change, so this is needed only before naming a chain that is
-// not in the genesis file, right after Open.
+// not in the genesis file, right after New, or after an Open that reached no gateway.
 func (c *Client) Refresh(ctx context.Context) (Slot, error) {
 	return call(ctx, c.caller, c.routeTo(0), c.registry.refresh)
 }
@@ -163,6 +164,9 @@ func (r *registry) refresh(ctx context.Context, l *link) (Slot, error) {
 		return 0, &Error{Code: CodeOutdated, Message: err.Error()}
 	case errors.Is(err, amend.ErrUnproven):
 		return 0, unverified(l, err)
+	}
+	if inFuture(wire.Time(reply.GetTimeUs())) {
+		_, _ = r.verifier.judge(reply.GetFinalHeader()) // it notes the time, if that is proven
 	}
 	r.learnt()
 	return Slot(reply.GetSlot()), err

@@ -22,7 +22,7 @@ type verifier struct {
 func (v *verifier) judge(finalHeader []byte) (*proof.Judge, error) {
 	judge, err := v.Judge(finalHeader, time.Now())
 	if err == nil {
-		noteLogTime(v.network, judge.Time)
+		noteFinalTime(v.network, judge.Time)
 	}
 	return judge, err
 }

@@ -3,16 +3,13 @@
 **Problem.** On real processes, all clocks were set 8 h ahead for 3 s. Slots took that time, and since a slot's time never
 goes back, nothing committed until 8 h had passed. `status` said healthy, since it looked only for a slot that was too old.
 
-**A cost.** A test that fakes the passing of time by stepping only the wall clock now meets this doubt: after a step of two
-minutes, clients on that clock refuse every answer as stale for two minutes. Such a test must step the uptime too.
-
 ## Options
 
 Only the last was built.
 
 | option | why not |
 |---|---|
-| let the log go on from its future time | every submission has expired by that time, and clients would need a second notion of now |
+| only let the log go on from its future time | all that was signed would expire for a jump of a moment. It is the second line of defence, below |
 | limit how fast the log's time may advance | after a true outage the log would be in the past, so what had expired would run |
 | order nothing while the clocks are in doubt | it stops the network for as long as the jump lasts, also when clients and gateways are right |
 | steady the clock of every node, in the host | the host cannot see that the log agrees with a correction, so a node that booted wrong would stay wrong |
@@ -23,16 +20,36 @@ slots in the past after a laptop woke. The uptime also outlives the process, so 
 carries the clock across a restart during a jump.
 
 **When a step is followed.** At once if it brings the clock nearer to the last slot, which covers a node that is put
-right. Otherwise once it has lasted as long as it is large, so a wrong step cannot cost more than it has lasted. That rule
-needs a cap: a paused virtual machine loses uptime and is then stepped, and would be unusable for as long as it was
-paused. The cap is 5 minutes, as in ntpd. Until then the log is as far behind as the clocks were before the step.
-
-**What remains.** A quorum that boots with clocks ahead cannot be told from a long outage, and a jump of over 5 minutes is
-followed. The log then stops as before, but `status` and an alert say why.
+right. Otherwise once it has lasted for 5 s, or a hundredth of its size, and a minute at most. The first rule was as long as
+the step is large, up to 5 minutes. That made a true correction of two minutes an outage of two minutes, since clients
+refuse a slot that is over a minute old. The doubt could shrink once following a wrong step no longer stopped the log. Go
+clients now ask again for as long as the doubt would last.
 
 **Result.** With all nodes 8 h ahead for 3 s, a check of five payments, which takes 0.8 s, passed 0.9 s after the
 correction. Payments also committed during jumps of 8 h either way, and after a restart within them.
 `sequencer/clock_test.go` asserts this in simulated time, and that the first slot after an outage has the present time.
+
+## A log that is ahead
+
+A quorum that boots with clocks ahead cannot be told from a long outage. Once the clocks were corrected, the log stopped.
+
+| option | why not (reasoned; only the choice was built) |
+|---|---|
+| let the log's time go back | a header from the future proves to any client that its submission has expired, and executors have forgotten the ids that expired. Both would need eras, in two clients too |
+| wait for another witness after a boot | on one host, or with one time source, all are wrong together; and a new network would not be ready before its first client |
+| keep the lead for good | a signed expiry, and the minute within which a header must lie, would be off for ever |
+| **go on from the log's time, at 7/8 of the speed** | chosen: the log is never behind the true time, so nothing expired runs, and it heals by itself |
+
+A sequencer's clock has a floor, within 100 ms below the newest block that a correct sequencer has voted for. A floor at
+that block's own time would let a lying leader push the log on by 100 ms in each of its views.
+
+Two drafts failed in simulated time. With leaders at full pace, every vote was held back, the interval stretched to follow
+the slow votes, and 100 slots a second became 29. Leaders now wait a quarter longer. And floors that ran on through an outage
+left their sequencers ahead of the others for good, so each newer block also caps the floor. Under load the log then runs at
+0.78 of the true speed.
+
+Clients take the log's time only from a proven header. Otherwise a gateway could have a submission signed for a time of its
+choosing.
 
 ## Other mistakes that were tried
 

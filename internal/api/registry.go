@@ -15,8 +15,8 @@ func (s *service) Registry(ctx context.Context, req *pb.RegistryRequest) (*pb.Re
 	if err != nil {
 		return nil, err
 	}
-	reply := &pb.RegistryResponse{Slot: uint64(slot)}
-	if final := new(wire.FinalHeader); codec.Decode(s.core.FinalHeader(), final) == nil {
+	reply := &pb.RegistryResponse{Slot: uint64(slot), FinalHeader: s.core.FinalHeader()}
+	if final := new(wire.FinalHeader); codec.Decode(reply.FinalHeader, final) == nil {
 		reply.TimeUs = uint64(final.Header.Time)
 	}
 	if proven := s.network.Prove(req.GetKnownChanges()); proven != nil {

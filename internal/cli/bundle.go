@@ -141,7 +141,7 @@ func (b *building) finish(in *Invocation, draft client.Draft, signers []client.P
 		}
 	}
 	if lifetime != 0 {
-		draft.Expiry = time.Now().Add(lifetime)
+		draft.Expiry = client.Now(in.client.Network()).Add(lifetime)
 	}
 	s, err := client.Build(in.client.Network(), draft)
 	for i := 0; i < len(keys) && err == nil; i++ {

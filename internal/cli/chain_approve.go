@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/sig"
@@ -76,9 +77,9 @@ func (a *approval) sign(n *wire.Network, change *wire.SignedChange) error {
 // carryOut signs a change, and then sends it or writes it.
 func (a *approval) carryOut(in *Invocation, change wire.Change) error {
 	n, signed := in.client.Network(), &wire.SignedChange{Change: change}
-	signed.Change.Expiry = wire.TimeOf(time.Now().Add(sentChangeLife))
+	signed.Change.Expiry = wire.TimeOf(client.Now(n).Add(sentChangeLife))
 	if a.out != "" {
-		signed.Change.Expiry = wire.TimeOf(time.Now().Add(writtenChangeLife))
+		signed.Change.Expiry = wire.TimeOf(client.Now(n).Add(writtenChangeLife))
 	}
 	if err := a.sign(n, signed); err != nil {
 		return err

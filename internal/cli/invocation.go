@@ -134,7 +134,10 @@ func (in *Invocation) connect() (err error) {
 			return badInput("$%s: %s holds no certificate in PEM", envCA, path)
 		}
 	}
-	in.client, err = client.Open(in.genesis, options)
+	network, err := client.LoadNetwork(in.genesis)
+	if err == nil {
+		in.client, err = client.New(network, options)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return badInput("there is no network at %s\nStart a local one with \"harborline up\", or name one with "+
 			"--dir or --genesis", in.genesis)

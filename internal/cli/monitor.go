@@ -58,13 +58,15 @@ var symptoms = []struct {
 		func(m nodeMetrics) bool { return m["sequencer_clock_jump_seconds"] != 0 },
 		"The clock of %s has jumped. Put it right: slots will follow a jump that lasts.",
 	},
-	{nodeMetrics.wrongClock, "The clock of %s is seconds or more from the other sequencers'. Put it right."},
+	{nodeMetrics.wrongClock, wrongClockWords},
 	{func(m nodeMetrics) bool { return m["storage_lost_batches"] > 0 }, "Lost shards are being rebuilt by %s."},
 	{
 		func(m nodeMetrics) bool { return m["executor_dissents_total"] > 0 },
 		"A peer has signed another state root than %s, whose log names it.",
 	},
 }
+
+const wrongClockWords = "The clock of %s is seconds or more from the other sequencers'. Put it right."
 
 func (m nodeMetrics) diskFull() bool { return m["storage_disk_full"]+m["sequencer_disk_full"] > 0 }
 
@@ -83,7 +85,7 @@ func (v *statusView) examine(n *client.Network, ids []wire.NodeID, all []nodeMet
 				names = append(names, n.Name(id))
 			}
 		}
-		if len(names) > 0 {
+		if len(names) > 0 && (symptom.words != wrongClockWords || !v.logAhead) { // then the right clocks differ from it
 			v.warn(symptom.words, someOf(names))
 		}
 	}

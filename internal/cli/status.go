@@ -45,6 +45,7 @@ type statusView struct {
 	Chains   []chainView `json:"chains"`
 
 	faults []string // those problems that stop something
+	logAhead bool // of the gateways' clocks and this machine's
 }
 
 func statusCommand() *cobra.Command {

@@ -19,15 +19,21 @@ func (v *statusView) checkClocks(n *client.Network, statuses []*client.Status, b
 	gatewayAgrees := slices.ContainsFunc(statuses, func(s *client.Status) bool { return s != nil && agrees(leadOf(s)) })
 	switch {
 	case agrees(ownLead):
-	case gatewayAgrees:
+	case gatewayAgrees && ownLead > 0:
 		v.fault("This machine's clock is %s the network's, so calls from here may fail. Put it right.", showLead(ownLead))
+	case ownLead < 0 && !best.Ready:
+		v.fault("Nothing is being ordered, and the newest slot is dated %s in the future.", -ownLead.Round(time.Second))
+		return
+	case gatewayAgrees:
+		v.warn("This machine's clock is %s the network's. Put right the one that is wrong.", showLead(ownLead))
 	case ownLead > 0:
 		v.fault("The newest slot is %s old: nothing is being ordered, or the sequencers' clocks are behind.",
 			ownLead.Round(time.Second))
 		return
 	default:
-		v.fault("The newest slot is dated %s in the future: the sequencers' clocks are ahead, or have been. "+
-			"See \"WrongClock\" in the runbooks.", -ownLead.Round(time.Second))
+		v.logAhead = true
+		v.warn("The newest slot is dated %s in the future: the sequencers' clocks are ahead, or have been. Once they are "+
+			"right, the log loses an hour in eight. Until then, an expiry must be counted from its time. See \"WrongClock\" in the runbooks.", -ownLead.Round(time.Second))
 		return
 	}
 	say := v.warn

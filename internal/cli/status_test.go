@@ -24,10 +24,11 @@ func TestStatusNamesTheCause(t *testing.T) {
 		says    string
 	}{
 		{func(statuses) {}, true, ""},
-		{each(func(s *client.Status) { s.Time = s.Time.Add(8 * time.Hour) }), false, "dated 8h0m0s in the future"},
+		{each(func(s *client.Status) { s.Time = s.Time.Add(8 * time.Hour) }), true, "dated 8h0m0s in the future"},
+		{each(func(s *client.Status) { s.Time, s.Ready = s.Time.Add(8*time.Hour), false }), false, "Nothing is being ordered"},
 		{each(func(s *client.Status) { s.Time = s.Time.Add(-time.Minute) }), false, "1m0s old: nothing is being ordered"},
 		{each(func(s *client.Status) { s.Received = s.Received.Add(time.Hour) }), false, "machine's clock is 1h0m0s ahead"},
-		{each(func(s *client.Status) { s.Received = s.Received.Add(-time.Hour) }), false, "machine's clock is 1h0m0s behind"},
+		{each(func(s *client.Status) { s.Received = s.Received.Add(-time.Hour) }), true, "machine's clock is 1h0m0s behind"},
 		{func(all statuses) { all[1].Clock = all[1].Clock.Add(-time.Hour) }, true, "clock of gateway:1 is 1h0m0s behind"},
 		{each(func(s *client.Status) { s.Clock = s.Clock.Add(time.Hour) }), false, "clock of gateway:0 is 1h0m0s ahead"},
 		{func(all statuses) { all[0].Closed = full }, true, "refused by gateway:0: the disks are full"},

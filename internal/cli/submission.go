@@ -76,7 +76,7 @@ func (in *Invocation) writeSubmission(w io.Writer, v submissionView) {
 	for _, a := range v.Amounts {
 		fmt.Fprintf(w, "open amount %s: from %d to %d, set by %s\n", a.Name, a.Min, a.Max, a.Setter)
 	}
-	if time.Now().Before(v.ValidFrom) {
+	if client.Now(in.client.Network()).Before(v.ValidFrom) {
 		fmt.Fprintf(w, "can be sent from %s\n", v.ValidFrom.Format(time.RFC3339))
 	}
 	fmt.Fprintf(w, "expiry %s\nid %s\n", v.Expiry.Format(time.RFC3339), v.ID)

@@ -42,6 +42,7 @@ func (p *pacemaker) interval() time.Duration {
 // schedule works out when a view's block is due, and returns its time. owed says that the engine needs a block, whatever
 // the pool holds.
 func (p *pacemaker) schedule(r *round, parent *candidate, owed bool, now time.Time) wire.Time {
+	p.clock.accepted(parent.state.Time)
 	pause, lead := p.interval(), p.lead.at(now)
 	at := parent.state.Time.Add(pause)
 	// A block that is a little late keeps the time at which it was due, so that delays do not add up.
@@ -62,7 +63,7 @@ func (p *pacemaker) schedule(r *round, parent *candidate, owed bool, now time.Ti
 		p.urgentSince, pause = time.Time{}, max(wire.IdleInterval, pause)
 	}
 	// Counting from when the parent was seen makes the pace independent of how far the clocks disagree.
-	r.due, r.pause = latest(parent.seen.Add(pause), p.entered, p.urgentSince), pause
+	r.due, r.pause = latest(parent.seen.Add(p.clock.span(pause)), p.entered, p.urgentSince), pause
 	return at
 }
 

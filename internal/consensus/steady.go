@@ -15,20 +15,20 @@ import (
 const (
 	// smallStep is the largest step of the wall clock that is followed at once.
 	smallStep = ClockMargin / 2
-	// longestDoubt is how long any step must last to be followed. ntpd waits as long before it steps a clock.
-	longestDoubt = 5 * time.Minute
 	// clockFile, in the data folder, keeps a steadyClock for as long as the machine stays up. So it is never synced.
 	clockFile = "clock"
 )
 
 // steadyClock is the time by which a sequencer dates blocks and judges their dates. A slot's time never goes back, so a
-// wall clock that jumps ahead and returns would stop the log for as long as the jump was large. This clock therefore
-// runs with the machine's uptime, and follows a step of the wall clock only if
+// wall clock that jumps ahead and returns would leave the log in the future. This clock therefore runs with the machine's
+// uptime, and follows a step of the wall clock only if
 //
 //   - the step brings it nearer to the last slot's time, which a quorum has accepted, or
-//   - the step has lasted for as long as it is large, or for longestDoubt.
+//   - the step has lasted for wire.StepDoubt.
 //
-// After the machine has booted there is only the wall clock to go by.
+// After the machine has booted there is only the wall clock to go by, so the log can get ahead all the same. The clock then
+// reads its floor, which goes on from the log's time more slowly than the machine's clock, until that has caught up. The
+// floor is only ever raised to a time that some correct sequencer's clock has read, so no liar can push it on.
 type steadyClock struct {
 	cfg     node.Config
 	metrics *metrics
@@ -39,7 +39,12 @@ type steadyClock struct {
 	step      time.Duration // of the wall clock, while it is not followed
 	steppedAt time.Duration // the uptime then
 
+	newest  wire.Time // of the accepted blocks
+	floor   time.Time
+	floorAt time.Time // when the floor was that, by Env.Now
+
 	at, reading time.Time // the last tick, by Env.Now and by this clock
+	own         time.Time // the reading without the floor
 	last        wire.Time // of the last slot then
 }
 
@@ -66,24 +71,49 @@ func (c *steadyClock) tick(now time.Time, last wire.Time) {
 		}
 	}
 	nearer := m.Wall.Sub(last.Std()).Abs() < steady.Sub(last.Std()).Abs()
-	if step.Abs() <= smallStep || nearer || m.Uptime-c.steppedAt >= min(step.Abs(), longestDoubt) {
+	if step.Abs() <= smallStep || nearer || m.Uptime-c.steppedAt >= wire.StepDoubt(step) {
 		if step.Abs() > smallStep {
 			c.cfg.Log.Warn("following the jump of this machine's clock", "by", step)
 		}
 		c.booted, c.step = c.booted.Add(step), 0
 	}
-	c.at, c.reading = now, c.booted.Add(m.Uptime)
+	c.own = c.booted.Add(m.Uptime)
+	c.at, c.reading = now, c.own
 	c.metrics.clockJump.Set(c.step.Seconds())
 	if last != c.last {
 		c.last = last
 		c.metrics.clockLead.Set(c.reading.Sub(last.Std()).Seconds())
 	}
+	c.accepted(last)
 	if c.booted.Sub(c.saved).Abs() > smallStep {
 		c.saved = c.booted
 		if err := c.save(m.Boot); err != nil {
 			c.cfg.Log.Warn("cannot keep the clock, so the next start will trust the machine's", "error", err)
 		}
 	}
+}
+
+// accepted takes the time of a block that a correct sequencer has voted for, and so was within ClockMargin of. Each newer
+// one also keeps the floor from being ahead of it, so floors that drifted apart in an outage agree again.
+func (c *steadyClock) accepted(t wire.Time) {
+	var floor time.Time
+	if c.newest != 0 {
+		floor = c.floor.Add(wire.Slewed(c.at.Sub(c.floorAt)))
+	}
+	if t > c.newest {
+		floor = earliest(latest(floor, t.Std().Add(-ClockMargin)), t.Std())
+		c.newest, c.floor, c.floorAt = t, floor, c.at
+	}
+	c.reading = latest(c.reading, floor)
+}
+
+// span is at least how long this clock takes to advance by d. A sequencer whose clock alone is behind waits that much
+// longer for a leader, which does no harm.
+func (c *steadyClock) span(d time.Duration) time.Duration {
+	if c.reading.After(c.own) {
+		return d + d/4
+	}
+	return d
 }
 
 // restore goes on with the clock of an earlier run, if the machine has been up since.

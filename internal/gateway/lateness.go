@@ -29,7 +29,11 @@ func (l *lateness) behind() bool { return l.late > mostLateness }
 // observe takes each slot, and reports whether to ask for a barrier. Passing that shows that no slot is missing.
 func (l *lateness) observe(slot wire.Time, now time.Time) (doubt bool) {
 	if !l.arrived.IsZero() {
-		l.late = max(l.late+now.Sub(l.arrived)-slot.Std().Sub(l.slot.Std()), 0)
+		passed := now.Sub(l.arrived)
+		if slot.Std().Sub(now) > mostLateness { // the log may be losing time on purpose, and then it loses under half
+			passed /= 2
+		}
+		l.late = max(l.late+passed-slot.Std().Sub(l.slot.Std()), 0)
 	}
 	l.slot, l.arrived = slot, now
 	if !l.behind() || now.Sub(l.doubted).Abs() < doubtEvery {

@@ -23,6 +23,14 @@ const MaxAge = time.Minute
 // ErrNotFinal says that a statement speaks of a slot that is not known to be final.
 var ErrNotFinal = errors.New("it speaks of a slot that is not final")
 
+// StaleError says that a slot is older than MaxAge.
+type StaleError struct{ Age time.Duration }
+
+func (e *StaleError) Error() string {
+	return fmt.Sprintf("its slot is %v old by this computer's clock, and the limit is %v: the clock is ahead, "+
+		"the gateway is behind, or the network has stopped", e.Age.Round(time.Second), MaxAge)
+}
+
 // Verifier remembers what a client has verified. It is safe for concurrent use.
 type Verifier struct {
 	network *wire.Network
@@ -83,8 +91,7 @@ type Judge struct {
 
 func (j *Judge) recent(t wire.Time) error {
 	if age := j.now.Sub(t.Std()); age > MaxAge {
-		return fmt.Errorf("its slot is %v old by this computer's clock, and the limit is %v: the clock is ahead, "+
-			"the gateway is behind, or the network has stopped", age.Round(time.Second), MaxAge)
+		return &StaleError{age}
 	}
 	return nil
 }

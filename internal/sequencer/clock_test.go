@@ -64,15 +64,18 @@ func TestAJumpThatLastsIsFollowed(t *testing.T) {
 	c.requireTime(t, 0)
 	c.Run(2 * time.Second)
 	c.requireTime(t, 4*time.Second)
+
+	c.jump(4*time.Second + 2*time.Minute)
+	c.Run(3500 * ms)
+	c.requireTime(t, 4*time.Second)
+	c.Run(time.Second)
+	c.requireTime(t, 4*time.Second+2*time.Minute)
 }
 
-func TestALargeJumpIsFollowedAfterFiveMinutes(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs for five simulated minutes")
-	}
+func TestALargeJumpIsFollowedAfterAMinute(t *testing.T) {
 	c := loaded(t)
 	c.jump(8 * time.Hour)
-	c.restartAll((*sim.Node).Kill, 4*time.Minute+50*time.Second)
+	c.restartAll((*sim.Node).Kill, 50*time.Second)
 	c.requireTime(t, 0)
 	c.Run(10 * time.Second)
 	c.requireTime(t, 8*time.Hour)
@@ -115,4 +118,69 @@ func TestAClockThatIsPutRightIsFollowedAtOnce(t *testing.T) {
 			c.requireTime(t, 0)
 		})
 	}
+}
+
+// requireSlewing runs for a while, in which slots must keep coming, and stay ahead of the true time by less and less.
+func (c *cluster) requireSlewing(t *testing.T) {
+	t.Helper()
+	ahead := func() time.Duration { return c.gateway.follower.Time().Std().Sub(c.Now()) }
+	before := ahead()
+	for range 4 {
+		require.Greater(t, c.slotsIn(time.Second), 70)
+	}
+	require.InDelta(t, 0.75, (before - ahead()).Seconds(), 0.27, "it loses between an eighth and a quarter")
+	require.Positive(t, ahead())
+}
+
+func (c *cluster) bootWith(jump time.Duration) {
+	c.restartAll(func(n *sim.Node) { n.Crash(); n.Jump = jump }, time.Second)
+}
+
+func TestTheLogGoesOnAfterAQuorumBootedAhead(t *testing.T) {
+	for name, correct := range map[string]func(*testing.T, *cluster){
+		"by a step": func(t *testing.T, c *cluster) {
+			c.jump(0)
+			for range 8 {
+				require.Greater(t, c.slotsIn(time.Second), 70)
+			}
+		},
+		"by a boot": func(_ *testing.T, c *cluster) { c.bootWith(0) },
+		"by boots one after another": func(_ *testing.T, c *cluster) {
+			for _, n := range c.sequencers {
+				n.Crash()
+				n.Jump = 0
+				c.start(n)
+				c.Run(5 * time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := loaded(t)
+			c.bootWith(10 * time.Minute)
+			c.requireTime(t, 10*time.Minute)
+			correct(t, c)
+			c.requireSlewing(t)
+
+			// The others' floors run on through this outage.
+			down := c.sequencers[:c.Network.Sequencers().Faults()+1]
+			for _, n := range down {
+				n.Kill()
+			}
+			c.Run(20 * time.Second)
+			c.start(down...)
+			c.Run(3 * time.Second)
+			c.requireSlewing(t)
+		})
+	}
+}
+
+func TestALogThatIsAheadComesBackToTheTrueTime(t *testing.T) {
+	c := loaded(t)
+	c.bootWith(4 * time.Second)
+	c.bootWith(0)
+	for range 300 {
+		c.Run(100 * ms)
+		require.True(t, c.gateway.follower.Time().Std().After(c.Now().Add(-100*ms)), "what has expired would run")
+	}
+	c.requireTime(t, 0)
 }

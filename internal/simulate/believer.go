@@ -49,7 +49,8 @@ func (b *believer) expects(err error, chains []wire.ChainID, what string) {
 	replaced := errors.Is(err, wire.ErrNoQuorum) && slices.ContainsFunc(chains, func(chain wire.ChainID) bool {
 		return !slices.Equal(b.network.Chain(chain).Executors, b.Network.Chain(chain).Executors)
 	})
-	if replaced || (err != nil && b.Elapsed() > proof.MaxAge && !b.calm()) {
+	_, stale := errors.AsType[*proof.StaleError](err)
+	if replaced || (err != nil && b.Elapsed() > proof.MaxAge && !b.calm()) || (stale && b.clocksSetBack) {
 		b.saw("path/outdated answer")
 		return
 	}

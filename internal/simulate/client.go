@@ -118,7 +118,9 @@ func (r *run) hear(from account, s *submission, c *call, u gateway.Update) {
 		r.saw("refusal/" + string(u.Refusal.Code))
 		suspended := u.Refusal.Code == refusal.ChainSuspended &&
 			slices.ContainsFunc(s.Header.Chains(), func(chain wire.ChainID) bool { return r.everSuspended[chain] })
-		r.holds(trueAnswers, u.Refusal.Retryable() || suspended, "submission %d is valid, but got %v",
+		// The client may have seen the log's time jump before this gateway has.
+		early := u.Refusal.Code == refusal.ExpiryTooFar && s.Header.Expiry > wire.TimeOf(r.Now().Add(r.Network.Params.Lifetime()))
+		r.holds(trueAnswers, u.Refusal.Retryable() || suspended || early, "submission %d is valid, but got %v",
 			s.plan.Number, u.Refusal)
 		c.shed = r.forged != 0 && u.Refusal.Code == refusal.ChainLagging &&
 			u.Refusal.Chain == r.Network.Chain(r.forged).Name

@@ -200,7 +200,7 @@ func (r *run) addNodes() {
 
 func (r *run) setClock(m *machine, skew time.Duration) {
 	if m.Skew = skew; m.ID.Role == wire.RoleSequencer {
-		r.witness.fastestClock = max(r.witness.fastestClock, skew)
+		r.witness.fastestClock = max(r.witness.fastestClock, skew+m.Jump)
 	}
 }
 

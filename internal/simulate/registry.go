@@ -30,7 +30,7 @@ func (r *run) submit(change wire.Change) {
 	r.onGateway(func(_ *machine, g *gateway.Gateway) { g.Change(signed, func(wire.Slot, *refusal.Error) {}) })
 }
 
-func (r *run) stormEnds() wire.Time { return wire.TimeOf(r.Now().Add(r.calmAt - r.Elapsed())) }
+func (r *run) stormEnds() wire.Time { return wire.TimeOf(r.clientTime().Add(r.calmAt - r.Elapsed())) }
 
 func (r *run) changeHolds(_ wire.ChainID, c *wire.Change) {
 	c.Chain.Contended, c.Chain.HoldsFor = !c.Chain.Contended, nil
@@ -80,7 +80,7 @@ func (r *run) suspend(time.Duration) func() {
 	var resume func() // for good, since the suspension may be admitted late
 	resume = func() {
 		if r.After(100*ms, resume); id != r.forged && r.registry.Suspended(id) {
-			ask(false, wire.TimeOf(r.Now().Add(time.Minute)))
+			ask(false, wire.TimeOf(r.clientTime().Add(time.Minute)))
 		}
 	}
 	return resume

@@ -87,6 +87,7 @@ type run struct {
 	drops         *drops
 	runAhead      []node.RunAhead            // the settings that executors may start with
 	absences      bool                       // executors are kept from the log for long
+	clocksSetBack bool // so slots may be dated long ago
 	invented      int                        // submissions, for forged proposals
 	registry      *wire.Network              // as the log has amended it
 	successors    map[sig.PublicKey]*sig.Key // the keys that may be given a seat

@@ -31,6 +31,7 @@ const (
 	opPeek    op = "peek"
 	opStir    op = "stir"
 	opStamp   op = "stamp"
+	opHoard   op = "hoard" // so many bytes, which no query shows
 	opSend    op = "send"
 	opReceive op = "receive"
 	opSet     op = "set" // the open amount, to part of a purse
@@ -148,6 +149,8 @@ func (s step) take(ctx *app.Context, version uint32, seen *[]uint64) (err error)
 		if stampGoesBack(ctx, version) {
 			*seen = append(*seen, math.MaxUint64)
 		}
+	case opHoard:
+		ctx.Set(fmt.Sprint("hoard", s.Key), make([]byte, s.Amount))
 	case opSend:
 		err = ctx.Send(s.Chain, remittance(s.Amount))
 	case opReceive:

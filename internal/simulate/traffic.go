@@ -162,13 +162,14 @@ func (s *source) drawStep() step {
 	return pick(s.run,
 		step{Op: opStir, Key: s.key(registers), Amount: amount}, step{Op: opStir, Amount: amount},
 		step{Op: opPeek, Key: s.key(registers)}, step{Op: opCount, Key: s.key(purses)},
-		step{Op: pick(s.run, opAdd, opTake), Key: brim, Amount: amount}, step{Op: opStamp})
+		step{Op: pick(s.run, opAdd, opTake), Key: brim, Amount: amount}, step{Op: opStamp},
+		step{Op: opHoard, Key: s.key(registers), Amount: pick(s.run, 0, 10*amount)})
 }
 
 func (s *source) sign(plan *traffic.Plan, chains []wire.ChainID, steps [][]step, life time.Duration) *submission {
 	plan.Number = uint64(len(s.submissions))
 	body := &wire.Submission{Header: wire.Header{
-		Network: s.Network.ID, Expiry: wire.TimeOf(s.Now().Add(life)), Decider: plan.Decider, Messages: plan.Messages,
+		Network: s.Network.ID, Expiry: wire.TimeOf(s.clientTime().Add(life)), Decider: plan.Decider, Messages: plan.Messages,
 		Amounts: plan.Amounts,
 	}}
 	if s.Chance(0.2) || (!s.registry.Rules().Legacy() && s.Chance(0.7)) { // or else it is valid for the whole lifetime

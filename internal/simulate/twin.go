@@ -198,6 +198,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 		return
 	}
 	t.replica.State.Table().Apply(changes)
+	t.checkStateSize(slot)
 	if record := t.replica.Commitment.Add(out, changes); record != nil {
 		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record
 	}

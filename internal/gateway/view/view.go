@@ -35,9 +35,9 @@ type View struct {
 // readyWithin is how old the newest slot may be for the gateway to count as caught up.
 const readyWithin = 3 * time.Second
 
-// Ready reports whether the gateway has caught up with the log.
+// Ready reports whether the gateway has caught up with the log, and that goes on.
 func (v *View) Ready(now time.Time) bool {
-	return v.Joined && now.Sub(v.Header.Time.Std()) < readyWithin
+	return v.Joined && now.Sub(v.Arrived) < readyWithin && now.Sub(v.Header.Time.Std()) < readyWithin
 }
 
 // Chain is how well a chain keeps up.

@@ -74,7 +74,10 @@ type RegistryResponse struct {
 	Slot   uint64             `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	Chains []*RegisteredChain `protobuf:"bytes,3,rep,name=chains,proto3" json:"chains,omitempty"`
 	// That slot's time in microseconds since 1970, by which a client can correct its clock.
-	TimeUs        uint64 `protobuf:"varint,4,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	TimeUs uint64 `protobuf:"varint,4,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// Canonical: that slot's header and its proof. A client checks it before it counts an expiry from a time that is ahead
+	// of its own clock.
+	FinalHeader   []byte `protobuf:"bytes,5,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +138,13 @@ func (x *RegistryResponse) GetTimeUs() uint64 {
 		return x.TimeUs
 	}
 	return 0
+}
+
+func (x *RegistryResponse) GetFinalHeader() []byte {
+	if x != nil {
+		return x.FinalHeader
+	}
+	return nil
 }
 
 type RegisteredChain struct {
@@ -310,12 +320,13 @@ const file_harborline_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"\x1charborline/v1/registry.proto\x12\rharborline.v1\"6\n" +
 	"\x0fRegistryRequest\x12#\n" +
-	"\rknown_changes\x18\x01 \x01(\rR\fknownChanges\"\xa0\x01\n" +
+	"\rknown_changes\x18\x01 \x01(\rR\fknownChanges\"\xc3\x01\n" +
 	"\x10RegistryResponse\x12'\n" +
 	"\x0fproven_registry\x18\x01 \x01(\fR\x0eprovenRegistry\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x126\n" +
 	"\x06chains\x18\x03 \x03(\v2\x1e.harborline.v1.RegisteredChainR\x06chains\x12\x17\n" +
-	"\atime_us\x18\x04 \x01(\x04R\x06timeUs\"\x86\x01\n" +
+	"\atime_us\x18\x04 \x01(\x04R\x06timeUs\x12!\n" +
+	"\ffinal_header\x18\x05 \x01(\fR\vfinalHeader\"\x86\x01\n" +
 	"\x0fRegisteredChain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +

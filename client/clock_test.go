@@ -1,0 +1,69 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/wire"
+)
+
+// commitsAt answers beside a final header whose time is so far from the client's.
+func commitsAt(lead func() time.Duration, edit func(*wire.FinalHeader)) behaviour {
+	slot := wire.Slot(finalSlot)
+	return func(m *frame.Reply, tag uint64, s *wire.Submission) {
+		slot++
+		header := finalHeader(network, slot, time.Now().Add(lead()))
+		edit(header)
+		m.FinalHeader = codec.Encode(header)
+		commits(m, tag, s)
+	}
+}
+
+func TestAnExpiryCountsFromALogThatIsProvenToBeAhead(t *testing.T) {
+	lead := func() time.Duration { return 8 * time.Hour }
+	submit := func(t *testing.T, b behaviour) error {
+		_, err := dial(t, newFakes(t, b), client.Options{}).Submit(t.Context(), build(t, "chain-1"))
+		return err
+	}
+	requireLife := func(t *testing.T, want time.Duration) {
+		require.WithinDuration(t, time.Now().Add(want), build(t, "chain-1").Draft().Expiry, time.Second)
+	}
+	run(t, "proven", func(t *testing.T) {
+		require.NoError(t, submit(t, commitsAt(lead, func(*wire.FinalHeader) {})))
+		requireLife(t, 8*time.Hour+client.DefaultLifetime)
+		time.Sleep(8 * time.Hour)
+		requireLife(t, 7*time.Hour+client.DefaultLifetime)
+		require.NoError(t, submit(t, commits))
+		requireLife(t, client.DefaultLifetime)
+	})
+	run(t, "forged", func(t *testing.T) {
+		requireError(t, submit(t, commitsAt(lead, func(h *wire.FinalHeader) { h.Header.Time++ })), client.CodeUnverified, false)
+		requireLife(t, client.DefaultLifetime)
+	})
+}
+
+func TestAClientWaitsForTheLogToFollowAStepOfAllClocks(t *testing.T) {
+	const step = 2 * time.Minute
+	for name, followed := range map[string]time.Duration{"followed": wire.StepDoubt(step), "never": time.Hour} {
+		run(t, name, func(t *testing.T) {
+			began := time.Now()
+			gateway := newFakes(t, commitsAt(func() time.Duration {
+				if time.Since(began) < followed {
+					return -step
+				}
+				return 0
+			}, func(*wire.FinalHeader) {}))
+			_, err := dial(t, gateway, client.Options{}).Submit(t.Context(), build(t, "chain-1"))
+			if require.Less(t, time.Since(began), 7*time.Second); name == "followed" {
+				require.NoError(t, err)
+			} else {
+				requireError(t, err, client.CodeUnverified, false)
+			}
+		})
+	}
+}
