@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,9 @@ func lookupCommand() *cobra.Command {
 		outcome, err := in.lookup(id, args[1:])
 		if err != nil {
 			return err
+		}
+		if when := viewOutcome(outcome).Time; !when.IsZero() {
+			return in.printOutcome(outcome, ", at "+when.Format(time.RFC3339))
 		}
 		return in.printOutcome(outcome, "")
 	})

@@ -38,6 +38,7 @@ func firstBundleSteps(u *user) {
 	found := runJSON[outcomeView](u, 0, "lookup "+sent.ID.String())
 	require.ElementsMatch(u, sent.Legs, found.Legs)
 	require.Equal(u, sent.Slot, found.Slot)
+	u.run(0, "lookup "+sent.ID.String(), ", at "+sent.Time.Format(time.RFC3339))
 	u.run(exitNotFound, "lookup "+sent.ID.String()+" cards")
 	u.run(exitNotFound, "fetch "+strings.Repeat("0", 64))
 

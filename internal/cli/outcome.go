@@ -81,6 +81,7 @@ type outcomeView struct {
 	Committed bool         `json:"committed"`
 	Place     placeView    `json:"place"`
 	Slot      client.Slot  `json:"slot"`
+	Time      time.Time    `json:"time,omitzero"` // the first leg's
 	Reason    *reasonView  `json:"reason,omitempty"`
 	Legs      []effectView `json:"legs,omitempty"`
 }
@@ -89,6 +90,9 @@ func viewOutcome(o *client.Outcome) outcomeView {
 	v := outcomeView{
 		ID: o.ID, Committed: o.Committed(), Place: placeView(o.Place), Slot: o.Slot,
 		Reason: viewReason(o.Culprit, o.Reason),
+	}
+	if len(o.Legs) > 0 {
+		v.Time = o.Legs[0].Time.UTC()
 	}
 	for _, leg := range o.Legs {
 		if v.Committed {

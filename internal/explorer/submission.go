@@ -30,8 +30,9 @@ type submission struct {
 	Silent []string `json:"silent,omitempty"`
 
 	Place *pb.Place `json:"place,omitempty"`
-	// Slot, Reason and Culprit are set once it is final.
+	// Slot, Millis, Reason and Culprit are set once it is final.
 	Slot     uint64      `json:"slot,omitzero"`
+	Millis   int64       `json:"time_ms,omitzero"` // since 1970
 	Reason   *pb.Reason  `json:"reason,omitempty"`
 	Culprit  string      `json:"culprit,omitempty"`
 	Deadline wire.Slot   `json:"deadline_slot,omitzero"`
@@ -144,6 +145,7 @@ func (e *explorer) describe(shown *submission, found *sections.Found, progress m
 			l.Outcome = &legOutcome{o.GetSlot(), o.GetResult().AsInterface(), o.GetEvents()}
 			if shown.Slot == 0 || o.GetSlot() < shown.Slot {
 				shown.Slot, shown.Reason, shown.Culprit = o.GetSlot(), o.GetReason(), o.GetCulprit()
+				shown.Millis = o.GetTime().AsTime().UnixMilli()
 			}
 		}
 		shown.Legs = append(shown.Legs, l)

@@ -1,7 +1,5 @@
 import { h } from "./dom.js";
-import { empty, hexLink, json, number, panel, plural, table, tag } from "./parts.js";
-
-const dates = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
+import { date, empty, hexLink, json, number, panel, plural, table, tag } from "./parts.js";
 
 /** Shows an event's JSON with each account in it cut short, as a link. */
 function data(account, text) {
@@ -12,9 +10,8 @@ function data(account, text) {
 }
 
 function row(account, { id, chain, slot, time_ms, signer, method, abort, events, more_events }) {
-  const when = time_ms && new Date(time_ms);
   return [
-    h("time", { title: `slot ${number(slot)}` }, when ? dates.format(when) : `slot ${number(slot)}`),
+    h("time", { title: `slot ${number(slot)}` }, time_ms ? date(time_ms) : `slot ${number(slot)}`),
     h("b", chain),
     h("span.signer", signer && ["by ", signer === account ? h("b", "this account") : hexLink("account", signer)]),
     h("code.clip", { title: method }, method),

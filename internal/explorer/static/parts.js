@@ -19,6 +19,10 @@ export function duration(ms) {
   return ms < 1000 ? `${number(ms)} ms` : `${number(ms / 1000)} s`;
 }
 
+const dates = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
+
+export const date = (ms) => dates.format(new Date(ms));
+
 export const plural = (count, one, many = `${one}s`) => `${number(count)} ${count === 1 ? one : many}`;
 
 export const tag = (tone, text) => h(`span.tag.${tone}`, text);

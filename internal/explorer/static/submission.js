@@ -1,5 +1,5 @@
 import { h } from "./dom.js";
-import { bytes, duration, empty, hexLink, json, number, panel, plural, table, tag } from "./parts.js";
+import { bytes, date, duration, empty, hexLink, json, number, panel, plural, table, tag } from "./parts.js";
 import { timeline } from "./timeline.js";
 
 const causes = {
@@ -64,7 +64,8 @@ const exact = (digits) => BigInt(digits).toLocaleString("en-US");
 
 const heading = (title, id) => h("div.heading", h("h1", title), h("p.mono", id));
 
-function summary({ legs, slot, reason, culprit, deadline_slot }) {
+function summary({ legs, slot, time_ms, reason, culprit, deadline_slot }) {
+  const when = `slot ${number(slot)}${time_ms ? `, on ${date(time_ms)}` : ""}`;
   if (!reason) {
     const deadline = deadline_slot ? ` It commits or aborts by slot ${number(deadline_slot)}.` : "";
     return h(
@@ -75,14 +76,14 @@ function summary({ legs, slot, reason, culprit, deadline_slot }) {
   }
   if (reason.cause === "committed") {
     const where = legs.length > 1 ? `all ${legs.length} chains` : legs[0].chain;
-    return h("p.banner.good", h("b", `It took effect on ${where}`), ` in slot ${number(slot)}.`);
+    return h("p.banner.good", h("b", `It took effect on ${where}`), ` in ${when}.`);
   }
   return h(
     "p.banner.bad",
     h("b", `${culprit || legs[0].chain} ${causes[reason.cause] ?? reason.cause}`),
     reason.code && [" with ", h("code", reason.code)],
     reason.detail && [": ", h("q", reason.detail)],
-    `. It aborted in slot ${number(slot)}, with no effect on any chain.`,
+    `. It aborted in ${when}, with no effect on any chain.`,
   );
 }
 
