@@ -108,6 +108,17 @@ func (s *service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadRespon
 	if err != nil {
 		return nil, err
 	}
+	bytes := 0
+	for i := range reply.Readings {
+		bytes += len(reply.Readings[i].Statement.Result)
+	}
+	cost := time.Duration(bytes) * jsonByteCost
+	if req.GetCanonicalOnly() {
+		cost = time.Duration(bytes) * sentByteCost
+	}
+	if err := s.heavyCalls.waitIfHeavy(ctx, cost); err != nil {
+		return nil, err
+	}
 	shown := &pb.ReadResponse{Label: pb.Label_LABEL_FINAL, Slot: uint64(reply.Slot)}
 	if req.GetSign() || req.GetCanonicalOnly() {
 		shown.FinalHeader = s.core.FinalHeader()

@@ -27,7 +27,7 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 	defer lease.Free(wire.ListingBytes) // the reply is charged next
 	reply, err := s.listing(ctx, lease.Caller(), chain, wanted)
 	if err == nil {
-		err = s.watchers.wait(ctx, callerOf(ctx), len(reply.Data), !req.GetCanonicalOnly(), func() error { return nil })
+		err = s.watchers.wait(ctx, callerOf(ctx), costOfSpan(len(reply.Data), !req.GetCanonicalOnly()), noHeartbeat)
 	}
 	if err != nil {
 		return nil, err

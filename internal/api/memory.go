@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -28,7 +30,8 @@ var errRequestTooLarge = refusal.New(refusal.TooLarge, "a request message has at
 // meter charges a call's requests to its lease. As the call's body it does so as their bytes arrive.
 type meter struct {
 	io.ReadCloser
-	lease *access.Lease
+	lease  *access.Lease
+	budget *budget
 	// Of the present message. A call that is not a stream has only one.
 	received, charged int
 }
@@ -39,13 +42,13 @@ type meterKey struct{}
 func meterOf(ctx context.Context) *meter { return ctx.Value(meterKey{}).(*meter) }
 
 // limitMemory gives each call a lease on its caller's share of memory.
-func limitMemory(next http.Handler) http.Handler {
+func (s *service) limitMemory(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ContentLength > maxRequestBytes+envelopeBytes {
 			refuse(w, r, errRequestTooLarge)
 			return
 		}
-		m := &meter{ReadCloser: r.Body, lease: callerOf(r.Context()).Lease()}
+		m := &meter{ReadCloser: r.Body, lease: callerOf(r.Context()).Lease(), budget: s.heavyCalls}
 		defer m.lease.Close()
 		r = r.WithContext(context.WithValue(r.Context(), meterKey{}, m))
 		r.Body = m
@@ -79,9 +82,19 @@ func (m *meter) nextMessage() {
 	m.received, m.charged = 0, 0
 }
 
-func (m *meter) decode(request any) error {
-	if no := message.Decode(request, m.charge); no != nil {
-		return connectError(no)
+// decode waits for the processor time of each step: counting a request's items, and making them.
+func (m *meter) decode(ctx context.Context, request any) error {
+	if err := m.budget.waitIfHeavy(ctx, time.Duration(message.Undecoded(request))*jsonByteCost); err != nil {
+		return err
+	}
+	no := message.Decode(request, func(bytes int) *refusal.Error {
+		if m.budget.waitIfHeavy(ctx, time.Duration(bytes/message.ItemBytes)*itemCost) != nil {
+			return refusal.New(refusal.Unavailable, "the call has ended")
+		}
+		return m.charge(bytes)
+	})
+	if no != nil {
+		return cmp.Or(ctx.Err(), connectError(no))
 	}
 	return nil
 }
@@ -110,7 +123,7 @@ type metering struct{}
 func (metering) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		m := meterOf(ctx)
-		if err := m.decode(req.Any()); err != nil {
+		if err := m.decode(ctx, req.Any()); err != nil {
 			return nil, err
 		}
 		reply, err := next(ctx, req)
@@ -127,12 +140,13 @@ func (metering) WrapStreamingClient(next connect.StreamingClientFunc) connect.St
 
 func (metering) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return next(ctx, meteredConn{conn, meterOf(ctx)})
+		return next(ctx, meteredConn{conn, ctx, meterOf(ctx)})
 	}
 }
 
 type meteredConn struct {
 	connect.StreamingHandlerConn
+	ctx   context.Context
 	meter *meter
 }
 
@@ -143,7 +157,7 @@ func (c meteredConn) Receive(request any) error {
 	if err := c.StreamingHandlerConn.Receive(request); err != nil {
 		return err
 	}
-	return c.meter.decode(request)
+	return c.meter.decode(c.ctx, request)
 }
 
 func (c meteredConn) Send(reply any) error {

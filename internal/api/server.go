@@ -70,8 +70,9 @@ type service struct {
 	log      *slog.Logger
 	metrics  *metrics
 
-	streams  streams
-	watchers *watchBudget
+	streams streams
+	// heavyCalls is for decoding large requests, and showing large answers.
+	watchers, heavyCalls *budget
 	// approving keeps the signatures of changes, which anyone may send, to one processor.
 	approving sync.Mutex
 }
@@ -120,7 +121,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 	s := &service{
 		network: n, core: c, do: cfg.Do, post: cfg.Post, outdated: cfg.Outdated, log: log, metrics: newMetrics(cfg.Metrics),
 	}
-	s.watchers = newWatchBudget()
+	s.watchers, s.heavyCalls = newBudget(watchCores), newBudget(callCores)
 	s.streams = streams{metrics: s.metrics, held: map[*access.Caller][]*place{}}
 	guard := access.New(cfg.Clients, cfg.Metrics, s.metrics.limited)
 	secure, err := cfg.Clients.TLS(log, cfg.Metrics)
@@ -142,7 +143,7 @@ func newServer(c core, cfg Config) (*Server, error) {
 
 	ctx, stop := context.WithCancel(context.Background())
 	server := &http.Server{
-		Handler:           limitTransfers(allowBrowsers(limitCallers(guard, s.limitCalls(limitMemory(mux))))),
+		Handler:           limitTransfers(allowBrowsers(limitCallers(guard, s.limitCalls(s.limitMemory(mux))))),
 		TLSConfig:         secure,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),

@@ -18,7 +18,7 @@ import (
 const watchHeartbeat = time.Second
 
 // Watch asks for a span only once the last one is written, so a slow reader holds one span and falls behind alone.
-// All watchers together are held to the watchBudget.
+// All watchers together are held to a budget.
 func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.ServerStream[pb.WatchResponse]) error {
 	chain, r := parseChain(s.network, req.GetChain())
 	if r != nil {
@@ -35,7 +35,7 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.
 	for {
 		reply, err := s.nextSpan(ctx, next, heartbeat)
 		if err == nil {
-			err = s.watchers.wait(ctx, callerOf(ctx), len(reply.Data), shown, heartbeat)
+			err = s.watchers.wait(ctx, callerOf(ctx), costOfSpan(len(reply.Data), shown), heartbeat)
 		}
 		if err == nil {
 			err = out.Send(s.showSpan(reply, req.GetCanonicalOnly()))

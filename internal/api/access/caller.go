@@ -19,8 +19,8 @@ const retryAfter = 100 * time.Millisecond
 type Caller struct {
 	// Calls and Streams count those in progress.
 	Calls, Streams Places
-	// WatchTurn holds a token while none of its watchers waits to send a large span.
-	WatchTurn chan struct{}
+	// Turn holds a token while none of its calls waits for processor time.
+	Turn chan struct{}
 
 	id      string // no other caller has had it
 	name    string
@@ -40,8 +40,8 @@ func (g *Guard) newCaller(name string, q Quota, served prometheus.Counter) *Call
 		bytes:    rate.NewLimiter(rate.Limit(q.BytesPerSecond), max(q.BytesPerSecond, wire.MaxSubmissionBytes)),
 	}
 	c.id = strconv.FormatUint(g.callers.Add(1), 10)
-	c.WatchTurn = make(chan struct{}, 1)
-	c.WatchTurn <- struct{}{}
+	c.Turn = make(chan struct{}, 1)
+	c.Turn <- struct{}{}
 	c.Calls = Places{c, "calls", make(chan struct{}, q.Calls)}
 	c.Streams = Places{c, "streams", make(chan struct{}, q.Streams)}
 	return c

@@ -21,8 +21,8 @@ const (
 	MaxDepth = 64
 	// protobufLevels is how many messages one level of JSON takes: a Value, a Struct and a map's entry.
 	protobufLevels = 3
-	// itemBytes is about what an item takes once it is decoded.
-	itemBytes = 192
+	// ItemBytes is about what an item takes once it is decoded.
+	ItemBytes = 192
 )
 
 // Unmarshal decodes a protobuf request whose objects are no larger than its bytes, as with a stream's submissions.
@@ -34,7 +34,7 @@ func (c codec) Unmarshal(data []byte, v any) error {
 		return err
 	}
 	if c.format == binaryFormat {
-		if s := shapeOf(c.format, data, m); s.depth <= MaxDepth && s.items*itemBytes <= len(data) {
+		if s := shapeOf(c.format, data, m); s.depth <= MaxDepth && s.items*ItemBytes <= len(data) {
 			if unmarshalBinary(data, m) == nil {
 				return nil
 			}
@@ -45,10 +45,18 @@ func (c codec) Unmarshal(data []byte, v any) error {
 	return nil
 }
 
+// Undecoded is the bytes of a request that Decode has yet to go through.
+func Undecoded(v any) int {
+	if m, ok := v.(proto.Message); ok {
+		return len(m.ProtoReflect().GetUnknown())
+	}
+	return 0
+}
+
 // Decode finishes the decoding of a request. It first calls take with the bytes that the objects will need.
 func Decode(v any, take func(bytes int) *refusal.Error) *refusal.Error {
 	m, ok := v.(proto.Message)
-	if !ok || len(m.ProtoReflect().GetUnknown()) == 0 {
+	if !ok || Undecoded(m) == 0 {
 		return nil
 	}
 	waiting := m.ProtoReflect().GetUnknown()
@@ -57,7 +65,7 @@ func Decode(v any, take func(bytes int) *refusal.Error) *refusal.Error {
 	if s.items > MaxItems || s.depth > MaxDepth {
 		return refusal.New(refusal.TooLarge, "a request has at most %d items, nested %d deep", MaxItems, MaxDepth)
 	}
-	if no := take(s.items * itemBytes); no != nil {
+	if no := take(s.items * ItemBytes); no != nil {
 		return no
 	}
 	unmarshal := unmarshalBinary
@@ -104,7 +112,7 @@ func (s *shape) addBinary(data []byte, fields protoreflect.FieldDescriptors, lev
 			s.addBinary(inner, field.Message().Fields(), level+1)
 		case kind == protowire.BytesType && field.IsPacked():
 			const numberBytes = 8 // each byte may be a number
-			s.items += size * numberBytes / itemBytes
+			s.items += size * numberBytes / ItemBytes
 		case field.IsList():
 			s.items++
 		}

@@ -13,13 +13,13 @@ import (
 
 func TestWatchersShareTheirBudgetByCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, began := &watchBudget{cores: 0.5}, time.Now()
+		b, began := &budget{cores: 0.5}, time.Now()
 		watch := func(watchers int) <-chan time.Duration {
-			caller, sent := &access.Caller{WatchTurn: make(chan struct{}, 1)}, make(chan time.Duration, watchers)
-			caller.WatchTurn <- struct{}{}
+			caller, sent := &access.Caller{Turn: make(chan struct{}, 1)}, make(chan time.Duration, watchers)
+			caller.Turn <- struct{}{}
 			for range watchers {
 				go func() {
-					if b.wait(t.Context(), caller, wire.SpanBytes, true, func() error { return nil }) == nil {
+					if b.wait(t.Context(), caller, costOfSpan(wire.SpanBytes, true), noHeartbeat) == nil {
 						sent <- time.Since(began)
 					}
 				}()
