@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +21,7 @@ import (
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/sig"
 )
 
@@ -36,9 +39,10 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "node" {
+	if len(os.Args) > 1 && os.Args[1] == "node" && strings.HasPrefix(filepath.Base(os.Args[len(os.Args)-1]), "executor") {
 		executor.Main(application())
 	}
+	roles.RunIfChild()
 	os.Exit(m.Run())
 }
 
@@ -59,6 +63,22 @@ func application() *app.Application {
 		signer := ctx.Signer()
 		ctx.Set("hot", signer[:])
 		return none, nil
+	})
+	app.Call(a, "fill", "Writes so many keys.", func(ctx *app.Context, keys int) (none app.None, _ error) {
+		value := strconv.AppendInt(nil, ctx.Time().UnixMicro(), 36)
+		for i := range keys {
+			ctx.Set(strconv.Itoa(i), value)
+		}
+		return none, nil
+	})
+	app.Query(a, "scan", "Reads so many keys.", func(view *app.View, keys int) (bytes int, _ error) {
+		for i := range keys {
+			bytes += len(view.Get(strconv.Itoa(i)))
+		}
+		return bytes, nil
+	})
+	app.Query(a, "text", "Returns so many letters.", func(_ *app.View, size int) (string, error) {
+		return strings.Repeat("a", size), nil
 	})
 	app.Call(a, "loop", "Never returns, unless it is mended.", func(*app.Context, app.None) (none app.None, _ error) {
 		for os.Getenv(mended) == "" {
@@ -109,6 +129,7 @@ type stream struct {
 	ends      map[string]int  // by cause or error code
 	refusal   *client.Error   // the last
 	waits     []time.Duration // of what was due in the second half and committed, once shedding has settled
+	allWaits  []time.Duration // of all that committed
 	committed []time.Duration // when each was due
 	shedFrom  time.Duration
 	bySecond  []int // commits
@@ -222,6 +243,7 @@ func (s *stream) end(due, now time.Duration, outcome *client.Outcome, err error)
 	if s.ends[outcome.Reason.Cause.String()]++; !outcome.Committed() {
 		return
 	}
+	s.allWaits = append(s.allWaits, now-due)
 	if s.committed = append(s.committed, due); due >= *length/2 {
 		s.waits = append(s.waits, now-due)
 	}
