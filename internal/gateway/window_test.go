@@ -11,16 +11,16 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-func TestAFloodedChainLeavesOthersRoomInTheWindow(t *testing.T) {
-	w := newWorld(t)
+// floodSlowStorage sends 4,000 a second to chain 1 and 100 to chain 2, while saving takes so much longer.
+func floodSlowStorage(t *testing.T, delay time.Duration) (w *world, flood, others []*attempt) {
+	w = newWorld(t)
 	w.commits(time.Second, w.send(add(1)))
 	w.Distance = func(from, to *sim.Node) time.Duration {
 		if from.ID.Role == wire.RoleGateway && to.ID.Role == wire.RoleStorage {
-			return 850 * time.Millisecond
+			return delay
 		}
 		return 0
 	}
-	var flood, others []*attempt
 	for range 320 {
 		for range 40 {
 			flood = append(flood, w.send(add(1)))
@@ -28,6 +28,17 @@ func TestAFloodedChainLeavesOthersRoomInTheWindow(t *testing.T) {
 		others = append(others, w.send(add(2)))
 		w.Run(10 * time.Millisecond)
 	}
+	return w, flood, others
+}
+
+// All that is sent is saved at the rate at which it comes, so a refusal would shorten no wait.
+func TestADelayThatIsNoLongerThanABurstsRefusesNothing(t *testing.T) {
+	w, flood, others := floodSlowStorage(t, 550*time.Millisecond)
+	w.commits(2*time.Second, append(flood, others...)...)
+}
+
+func TestAFloodedChainLeavesOthersRoomInTheWindow(t *testing.T) {
+	w, flood, others := floodSlowStorage(t, 850*time.Millisecond)
 	// At the moment when the window narrows, it is overfull for all.
 	_, refused := split(flood[len(flood)*3/4:])
 	require.NotEmpty(t, refused)

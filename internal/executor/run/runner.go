@@ -16,8 +16,9 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// turnEffort is how much may run before other events get a turn.
-const turnEffort = 50_000
+// turnEffort is how much may run before other events get a turn, and answers leave. A call can be slow without effort, so
+// turnTime bounds that too.
+const turnEffort, turnTime = 50_000, 20 * time.Millisecond
 
 const migrationAdvice = "make that step succeed, with no change to what the migration has done so far, " +
 	"and start the executors with the new program under the same version"
@@ -135,7 +136,7 @@ func (r *Runner) OwesWitness() bool { return r.run < r.witness.slot }
 func (r *Runner) Run(now time.Time) (deadline time.Time, err error) {
 	from, effort := r.run, r.replica.Effort
 	for more := true; more && r.queue.Next() != nil && r.roots.backlog < maxBacklog; {
-		if r.replica.Effort-effort > turnEffort {
+		if r.replica.Effort-effort > turnEffort || (r.run != from && r.cfg.Now().Sub(now) > turnTime) {
 			deadline = now
 			break
 		}

@@ -134,12 +134,16 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 // Closed returns the refusal of all submissions that arrived at a time, if there is one.
 func (c *Control) Closed(arrived, now time.Time) *refusal.Error {
 	switch {
-	case c.window.held > 0 && now.Sub(c.moved) >= stalledAfter+c.window.base:
+	case c.stalled(now):
 		return errStalled
 	case now.Sub(arrived) > c.window.wait():
 		return ErrOverloaded
 	}
 	return nil
+}
+
+func (c *Control) stalled(now time.Time) bool {
+	return c.window.held > 0 && now.Sub(c.moved) >= stalledAfter+c.window.base
 }
 
 // Stop returns the refusal of a chain that gets nothing, or nil.
@@ -225,6 +229,12 @@ func (c *Control) Withdraw(claims []Claim) {
 
 // Saved ends a submission's time in the gateway's window.
 func (c *Control) Saved(claims []Claim, arrived, now time.Time) {
+	if c.stalled(now) {
+		c.window.resume(now)
+		for _, chain := range c.chains[1:] {
+			chain.window.resume(now)
+		}
+	}
 	cost := 0
 	for _, claim := range claims {
 		c.leaveGateway(claim)

@@ -148,7 +148,7 @@ func TestOverloadKeepsGoodputAndShortWaits(t *testing.T) {
 		m.saves, m.latency = 400, latency
 		flood := &source{count: 1000}
 		m.run(4*time.Second, flood)
-		require.Less(t, flood.longest, 1200*time.Millisecond, "before the window has narrowed")
+		require.Less(t, flood.longest, 900*time.Millisecond, "before the window has narrowed, since a flood begins as a burst")
 		m.run(16*time.Second, flood)
 		require.Equal(t, 400*1000, flood.served)
 		require.Less(t, flood.longest, 300*time.Millisecond+slot, "to be saved, and a slot to run")
@@ -196,6 +196,60 @@ func TestHiccupRefusesNothingButAnOutageDoes(t *testing.T) {
 	m.run(time.Second, s)
 	m.run(time.Second, s)
 	require.Empty(t, s.refused)
+}
+
+func TestWhatPiledUpInAnOutageGetsNothingRefusedAfterIt(t *testing.T) {
+	m, s := newModel(1), &source{count: 100}
+	m.saves, m.runs = 250, 200
+	m.run(time.Second, s)
+	m.saves = 0
+	m.run(5*time.Second, s)
+	m.saves = 250
+	m.run(slot, s)
+	m.run(slot, &source{count: 2000}) // the clients' retries
+	m.run(3*time.Second, s)
+	require.Empty(t, s.refused)
+	m.run(time.Second, s)
+	require.Less(t, s.longest, 3*slot)
+}
+
+func TestAFloodsFirstWaitsAreUnderASecondWhateverTheCapacity(t *testing.T) {
+	for slow, capacities := range map[string][]int{"log": {100, 400}, "chain": {4, 20, 100, 400}} {
+		for _, capacity := range capacities {
+			m, flood := newModel(1), &source{count: 3 * capacity}
+			if slow == "log" {
+				m.saves = capacity
+			} else {
+				m.runs = capacity
+			}
+			m.run(time.Second, &source{count: capacity / 2})
+			m.run(5*time.Second, flood)
+			require.NotEmpty(t, flood.refused)
+			require.Less(t, flood.longest, time.Second, "a %s with %d a slot", slow, capacity)
+		}
+	}
+}
+
+func TestTheWorkOfAGatewayThatFailsIsAbsorbed(t *testing.T) {
+	m, s := newModel(1), &source{count: 100}
+	m.saves, m.latency = 250, 200*time.Millisecond // as on a machine with no core to spare
+	m.run(2*time.Second, s)
+	moved := &source{count: 5000}
+	m.run(slot, moved)
+	m.run(3*time.Second, s)
+	require.Empty(t, moved.refused)
+	require.Empty(t, s.refused)
+}
+
+func TestTheStartOfAFloodGetsNoOtherCallerRefused(t *testing.T) {
+	for _, capacity := range []int{10, 100} {
+		m, neighbour := newModel(1), &source{count: capacity / 3, caller: 1}
+		m.runs = capacity
+		m.run(time.Second, neighbour)
+		m.run(5*time.Second, &source{count: 3 * capacity}, neighbour)
+		require.Empty(t, neighbour.refused, "%d a slot", capacity)
+		require.Less(t, neighbour.longest, time.Second)
+	}
 }
 
 func TestASlowChainCarriesWhatItCanAndStarvesNoGateway(t *testing.T) {

@@ -17,8 +17,10 @@ type chain struct {
 
 	work  []wire.Slot // that gave it sections which no admitted report covers, ascending
 	ran   wire.Slot   // reports cover all up to here
-	moved wire.Slot   // when a report last covered work, or work appeared
+	moved wire.Slot   // when a report last covered work, an outcome came, or work appeared
 	lag   wire.Slot
+	// answered says that work has left since the last slot. A slow chain's reports are far apart, and it is not stuck.
+	answered bool
 
 	flagged, suspended bool
 	stuck              bool // it is flagged, or has stood still for too long
@@ -92,6 +94,7 @@ func (c *chain) reported(slot, covered wire.Slot, now time.Time) {
 
 func (c *chain) finish(claim Claim, saved, now time.Time) {
 	charge := claim.atChain()
+	c.answered = true
 	c.window.remove(charge)
 	c.window.passed(charge.cost, now.Sub(saved), now)
 }
@@ -102,7 +105,10 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 	if len(c.work) > 0 {
 		c.lag = slot - c.work[0]
 	}
-	c.flagged = flagged
+	if c.answered {
+		c.moved = slot
+	}
+	c.flagged, c.answered = flagged, false
 	c.stuck = flagged || (len(c.work) > 0 && slot-c.moved > bounds.still)
 	c.lagged = c.lag > bounds.healthy || (c.lagged && c.window.narrowed > 0)
 	if c.stuck { // its window empties only because it gets nothing

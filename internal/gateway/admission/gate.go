@@ -29,9 +29,9 @@ func (c *Control) MayEnter(caller Caller, bytes int) bool {
 func (c *Control) EndTurn(now time.Time) {
 	c.gate.intake.Store(MaxUnsaved)
 	if rooms := c.gate.rooms.Load(); rooms != nil {
-		for _, room := range *rooms {
+		for caller, room := range *rooms {
 			if room.Load() < 0 {
-				c.window.full = now
+				c.window.refuse(caller, now)
 			}
 		}
 	}
@@ -44,7 +44,7 @@ func (c *Control) EndTurn(now time.Time) {
 	for caller, held := range c.window.callers {
 		if held >= limit/gatedDivisor {
 			rooms[caller] = new(atomic.Int64)
-			rooms[caller].Store(int64(max(c.window.room(held, limit), 0)))
+			rooms[caller].Store(int64(max(c.window.room(caller, limit), 0)))
 		}
 	}
 	c.gate.rooms.Store(&rooms)

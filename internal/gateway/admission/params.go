@@ -35,6 +35,8 @@ const (
 	queueTarget = 250 * time.Millisecond
 	// A rate is measured over sampleSpan. All work of one such span must be late, so a hiccup narrows nothing.
 	sampleSpan = 200 * time.Millisecond
+	// leastQueue is the growth of the delay that shows a queue.
+	leastQueue = 50 * time.Millisecond
 	// calmAfter is how long a narrowed window must refuse nothing before it widens, whatever the delay.
 	calmAfter = time.Second
 	// doublesIn is how fast a narrowed window widens while it has no queue.

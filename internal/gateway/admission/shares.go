@@ -15,9 +15,13 @@ type charge struct {
 // the caller has left, so one that floods always leaves room for the others.
 type shares struct {
 	held int
+	// backlog is what the stage gets done in the time that work now takes.
+	backlog int
 	// Invariant: each map's values are positive, and sum to held.
 	callers map[Caller]int
 	members map[uint64]int
+	// refused has those callers that were refused since they last held nothing, or the window last opened.
+	refused map[Caller]bool
 }
 
 type verdict uint8
@@ -28,7 +32,9 @@ const (
 	memberFull // the member is at its bound, and has a large part of its caller's work
 )
 
-func newShares() shares { return shares{callers: map[Caller]int{}, members: map[uint64]int{}} }
+func newShares() shares {
+	return shares{callers: map[Caller]int{}, members: map[uint64]int{}, refused: map[Caller]bool{}}
+}
 
 // judge lets a member's first leg pass the limit by its own cost, so no size is shut out.
 func (s *shares) judge(c charge, limit int) verdict {
@@ -36,7 +42,7 @@ func (s *shares) judge(c charge, limit int) verdict {
 		return fits
 	}
 	caller, member := s.callers[c.caller], s.members[c.member]
-	switch room := s.room(caller, limit); {
+	switch room := s.room(c.caller, limit); {
 	case room > 0 && (member == 0 || member+c.cost <= memberFactor*room):
 		return fits
 	case member > 1 && member*memberFactor > caller:
@@ -45,13 +51,18 @@ func (s *shares) judge(c charge, limit int) verdict {
 	return callerFull
 }
 
-// room is what is left for a caller that holds so much.
-func (s *shares) room(held, limit int) int {
-	callers := len(s.callers)
+// room is what is left for a caller.
+func (s *shares) room(caller Caller, limit int) int {
+	callers, held := len(s.callers), s.callers[caller]
 	if held == 0 {
 		callers++
 	}
-	return max(limit-s.held, limit/callers-held)
+	shared := limit
+	// While a flood's first backlog drains, even a caller with a modest rate holds more than its share of the limit.
+	if callers > 1 && !s.refused[caller] {
+		shared = max(limit, s.backlog)
+	}
+	return max(limit-s.held, shared/callers-held)
 }
 
 func (s *shares) add(c charge) {
@@ -64,6 +75,9 @@ func (s *shares) remove(c charge) {
 	s.held -= c.cost
 	subtract(s.callers, c.caller, c.cost)
 	subtract(s.members, c.member, c.cost)
+	if len(s.refused) > 0 && s.callers[c.caller] == 0 {
+		delete(s.refused, c.caller)
+	}
 }
 
 func subtract[K comparable](held map[K]int, key K, cost int) {

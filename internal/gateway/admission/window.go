@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -21,14 +22,18 @@ type window struct {
 	delay  timing.Estimate
 	rate   float64 // the cost that leaves in a second
 	sample sample
+	floor  time.Duration // the least delay of the sample before
+	busy   sample        // since the delay has been growing; zero while it is not
 
 	lines ceiling // only the gateway's window has one
 
+	foreseen int       // bounds an open window that has a queue, or is zero
 	narrowed float64   // the limit, or zero if the window is open
 	queued   bool      // it is narrowed, and all work of the last sample waited in a queue
 	adjusted time.Time // when adjust last ran
 	cut      time.Time // when late work last narrowed it
 	full     time.Time // when it last refused something
+	resumed  time.Time // when an outage last ended
 }
 
 // sample is the work that has left since a moment.
@@ -44,7 +49,7 @@ func (w *window) limit() int {
 	if w.narrowed > 0 {
 		return w.lines.bound(int(w.narrowed))
 	}
-	return w.lines.bound(w.openLimit())
+	return w.lines.bound(min(w.openLimit(), cmp.Or(w.foreseen, w.mostOpen)))
 }
 
 func (w *window) openLimit() int {
@@ -73,14 +78,25 @@ func (w *window) crowded(now time.Time) bool {
 func (w *window) judge(c charge, now time.Time) verdict {
 	v := w.shares.judge(c, w.limit())
 	if v != fits {
-		w.full = now
+		w.refuse(c.caller, now)
 	}
 	return v
+}
+
+func (w *window) refuse(caller Caller, now time.Time) {
+	if w.full = now; w.callers[caller] > 0 {
+		w.refused[caller] = true
+	}
 }
 
 // passed notes that work has left the stage, after a delay.
 func (w *window) passed(cost int, delay time.Duration, now time.Time) {
 	w.delay.Observe(delay)
+	if now.Sub(w.resumed).Abs() < openWait {
+		return
+	}
+	w.foresee(cost, delay, now)
+	w.backlog = int(w.rate * (w.before + delay).Seconds())
 	s, late := &w.sample, w.base+w.lateBy
 	if w.queued { // that much is meant
 		late += queueTarget
@@ -94,13 +110,42 @@ func (w *window) passed(cost int, delay time.Duration, now time.Time) {
 	if span < sampleSpan {
 		return
 	}
-	if rate := float64(s.cost) / span.Seconds(); s.least > late {
+	switch rate := float64(s.cost) / span.Seconds(); {
+	case s.least > late:
 		w.narrow(rate, s.least, now)
-	} else {
+	case w.queued:
+		// Work leaves in clumps, which would give each gateway another rate by chance. The delay is the same for all.
+		w.rate += (float64(w.held+cost)/(w.before+w.delay.Mean()).Seconds() - w.rate) / 2
+	default:
 		w.rate += max((rate-w.rate)/2, (rate-w.rate)/4) // a window that follows every dip causes the next one
 	}
 	w.queued = w.narrowed > 0 && s.least > w.base+queueTarget/2 && w.crowded(now)
-	*s = sample{since: now, least: delay}
+	w.floor, *s = s.least, sample{since: now, least: delay}
+}
+
+// resume notes the end of an outage. What piled up in it is late without any overload, and gets openWait to drain.
+func (w *window) resume(now time.Time) {
+	w.resumed, w.sample, w.busy, w.foreseen = now, sample{}, sample{}, 0
+}
+
+// foresee bounds an open window by what the stage can do. By the time that work leaves late, a flood has queued several
+// times as much. While the delay grows the stage works at its capacity, so that gives the wait of new work.
+//
+// It narrows nothing: the work of a gateway that has failed comes in one lump too, and should lose only its excess.
+func (w *window) foresee(cost int, delay time.Duration, now time.Time) {
+	b := &w.busy
+	if w.narrowed > 0 || delay <= max(w.base, w.floor)+leastQueue {
+		*b, w.foreseen = sample{}, 0
+		return
+	}
+	if b.since.IsZero() || now.Before(b.since) {
+		*b = sample{since: now}
+	}
+	b.cost += cost
+	if span := now.Sub(b.since); span >= sampleSpan/2 {
+		rate := max(float64(b.cost)/span.Seconds(), w.rate) // a stage that has only paused can do what it did before
+		w.foreseen = max(int(rate*(w.before+w.base+w.lateBy+queueTarget).Seconds()), w.least)
+	}
 }
 
 // narrow takes a sample in which all work was late.
@@ -140,5 +185,6 @@ func (w *window) adjust(now time.Time, linesFull bool) {
 		w.narrowed *= math.Exp2(float64(elapsed) / float64(doublesIn))
 	default:
 		w.narrowed = 0
+		clear(w.refused)
 	}
 }
