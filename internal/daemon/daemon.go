@@ -52,7 +52,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 		return err
 	}
 	h.Govern()
-	host.PreferShortTurns(role.Turn)
+	host.PreferTurns(startingTurn)
 	ctx, stop := context.WithCancel(ctx)
 	watch, retired := &seatWatch{folder: folder, host: h, log: log}, make(chan error, 1)
 	go func() {
@@ -67,7 +67,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	}
 	announcing, stopAnnouncing := context.WithCancel(ctx)
 	defer stopAnnouncing()
-	go announce(announcing, h, log)
+	go announce(announcing, h, role, log)
 	err = h.Wait(ctx)
 	stop()
 	if err = cmp.Or(err, <-retired); !errors.Is(err, wire.ErrRetired) {
@@ -80,8 +80,11 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	return errNextKey
 }
 
-// announce logs the one line of a node's life in which nothing goes wrong.
-func announce(ctx context.Context, h *host.Host, log *slog.Logger) {
+// startingTurn is longer than any other process's, so that a node that is catching up delays none that wakes.
+const startingTurn = 20 * time.Millisecond
+
+// announce waits until the node is ready. It logs the one line of a node's life in which nothing goes wrong.
+func announce(ctx context.Context, h *host.Host, role Role, log *slog.Logger) {
 	for tick := time.Tick(200 * time.Millisecond); !h.Ready(); {
 		select {
 		case <-ctx.Done():
@@ -89,5 +92,6 @@ func announce(ctx context.Context, h *host.Host, log *slog.Logger) {
 		case <-tick:
 		}
 	}
+	host.PreferTurns(role.Turn)
 	log.Info("the node is ready")
 }

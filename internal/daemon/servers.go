@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -27,6 +28,15 @@ func listen(folder *layout.Folder, key, address string) (net.Listener, error) {
 			layout.SettingsPath(folder.Dir), key, err)
 	}
 	return listener, nil
+}
+
+// awaitLinks keeps a gateway's clients waiting, and so with the other gateways, until its hundreds of handshakes are over.
+// It does not wait long for a peer that is frozen or cut off.
+func awaitLinks(h *host.Host) {
+	const patience, lookEvery = time.Second, 20 * time.Millisecond
+	for began := time.Now(); !h.Connected() && time.Since(began) < patience; {
+		time.Sleep(lookEvery)
+	}
 }
 
 // startServers starts a gateway's API and then the admin server, so that a node that says it is ready takes calls.
@@ -57,6 +67,7 @@ func startServers(
 		if err != nil {
 			return stop, err
 		}
+		awaitLinks(h)
 		serve(public, listener)
 	}
 	listener, err := listen(folder, "admin", folder.Settings.Admin)

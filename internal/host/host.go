@@ -113,6 +113,12 @@ func (h *Host) Ready() (ready bool) {
 	return ready
 }
 
+// Connected reports whether each link has been dialled once.
+func (h *Host) Connected() (connected bool) {
+	h.Do(func() { connected = h.links.Connected() })
+	return connected
+}
+
 // Outdated reports whether a peer runs an older release. It may be called outside events.
 func (h *Host) Outdated(peer wire.NodeID) bool { return h.links.Outdated(peer) }
 

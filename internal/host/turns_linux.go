@@ -8,12 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// PreferShortTurns asks the system to run this process soon after it wakes, for a short time. Its share of the
-// processors stays the same. Linux heeds this from 6.12 on, without privileges, and new threads inherit it.
-func PreferShortTurns(turn time.Duration) {
-	if turn == 0 {
-		return
-	}
+// PreferTurns asks the system to run this process for so long at a time, or for its default if that is zero. A process
+// that wakes goes ahead of those with longer turns, and its share of the processors stays the same. Linux heeds this from
+// 6.12 on, without privileges, and new threads inherit it.
+func PreferTurns(turn time.Duration) {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())

@@ -4,5 +4,5 @@ package host
 
 import "time"
 
-// PreferShortTurns does nothing on this system.
-func PreferShortTurns(time.Duration) {}
+// PreferTurns does nothing on this system.
+func PreferTurns(time.Duration) {}

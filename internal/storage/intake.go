@@ -72,6 +72,7 @@ func (n *Node) store(from wire.NodeID, m *wire.Store) {
 	if from != gatewayID(m.Header.Lane.Gateway) {
 		return
 	}
+	n.repairs.pace.stored = n.cfg.Now()
 	root := m.Header.Root()
 	if n.answerAgain(root) {
 		return

@@ -14,7 +14,7 @@ const (
 	repairRamp = 4 * time.Second
 	// leastSectionBytes is what a smaller section counts for, since much of the cost is for each one.
 	leastSectionBytes = 4 << 10
-	// The network counts as under load for loadMemory after a slot that followed one with batches.
+	// The network counts as under load for loadMemory after a gateway has sent a batch.
 	loadMemory = time.Second
 )
 
@@ -25,8 +25,8 @@ type repairPace struct {
 	loaded   wire.Slot // the last with batches
 	loadedAt wire.Time
 	gap      timing.Estimate // after such slots
-	sampled  time.Time
-	slowed   time.Time // when slots were last late, or nothing was being repaired
+	stored   time.Time       // when a gateway last sent a batch
+	slowed   time.Time       // when slots were last late, or nothing was being repaired
 
 	paidUntil time.Time
 }
@@ -35,7 +35,6 @@ type repairPace struct {
 func (p *repairPace) observe(s *wire.ProvenSlice, interval time.Duration, repairing bool, now time.Time) {
 	if p.loaded != 0 && s.Header.Slot == p.loaded+1 {
 		p.gap.Observe(min(s.Header.Time.Std().Sub(p.loadedAt.Std()), wire.MaxStretch*interval))
-		p.sampled = now
 	}
 	if len(s.Slice.Batches) > 0 {
 		p.loaded, p.loadedAt = s.Header.Slot, s.Header.Time
@@ -47,7 +46,7 @@ func (p *repairPace) observe(s *wire.ProvenSlice, interval time.Duration, repair
 
 // rate is in bytes a second.
 func (p *repairPace) rate(now time.Time) float64 {
-	if now.Sub(p.sampled).Abs() > loadMemory {
+	if now.Sub(p.stored).Abs() > loadMemory {
 		return mostRepairRate
 	}
 	ramped := min(now.Sub(p.slowed).Abs().Seconds()/repairRamp.Seconds(), 1)

@@ -19,6 +19,9 @@ func TestRepairTakesTheRoomThatSlotsLeave(t *testing.T) {
 		for range d / gap {
 			now = now.Add(gap)
 			slice.Header.Slot, slice.Header.Time = slice.Header.Slot+1, wire.TimeOf(now)
+			if len(slice.Slice.Batches) > 0 {
+				pace.stored = now
+			}
 			pace.observe(slice, interval, repairing, now)
 		}
 		return pace.rate(now) / (1 << 20)

@@ -31,6 +31,17 @@ type peer struct {
 	heard    time.Time
 }
 
+// seekPause is shorter than a tick, since sequencers that start at the same moment do not answer at once.
+const seekPause = 60 * time.Millisecond
+
+// seekPlace asks for the newest slot often, for about the first second after a start.
+func (n *Node) seekPlace(tries int) {
+	const mostTries = 16
+	if n.askNewest(); !n.standing.placed && tries < mostTries {
+		n.cfg.After(seekPause, func() { n.seekPlace(tries + 1) })
+	}
+}
+
 // askNewest goes on until the follower has caught up, so that live batches are stored meanwhile.
 func (n *Node) askNewest() {
 	if s := &n.standing; !s.placed || n.follower.Head() < s.target {

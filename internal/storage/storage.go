@@ -99,7 +99,8 @@ func Start(cfg node.Config) (node.Core, error) {
 		Topic: wire.Overview, After: n.books.checkpoint.Head, Deliver: n.deliver,
 	})
 	n.pace()
-	n.askNewest()
+	n.seekPlace(0)
+	cfg.Send(&wire.StoreRefused{Cause: wire.StorageCatchingUp}, cfg.Network.Gateways().Nodes...)
 	n.tickAt = cfg.Now().Add(tickEvery)
 	return n, nil
 }
