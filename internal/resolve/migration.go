@@ -92,6 +92,9 @@ func (c *Chain) migrate() error {
 			m.since = c.slot
 		}
 		m.versions = append(m.versions, c.cfg.App.Version())
+		// The chain may have had no slice yet, and history takes one without a time to have run nothing.
+		c.time = max(c.time, 1)
+		c.out.Time = c.time
 	}
 	if !m.active() {
 		return nil

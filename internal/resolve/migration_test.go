@@ -187,3 +187,13 @@ func TestAFailedStepStopsTheChainAndSaysWhere(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 }
+
+// History takes a chain without a time for one whose root has never changed.
+func TestAMigrationBeforeAnySliceGivesTheChainATime(t *testing.T) {
+	l := newNotebook(t, 3)
+	l.upgrade(notes(2))
+	before := l.replica.Digest()
+	l.step(resolve.Input{})
+	require.NotEqual(t, before, l.replica.Digest())
+	require.NotZero(t, l.replica.Time())
+}
