@@ -135,6 +135,8 @@ func (h *Holds[B]) Resolved(chain wire.ChainID, slots wire.Slot, cause wire.Caus
 		q.limit = max(q.limit-0.5, 1)
 	case cause == wire.Committed && len(q.callers) > 0:
 		q.limit++
+	case cause != wire.Committed && q.limit < firstHolds: // it says nothing of the keys, so what was learnt fades
+		q.limit = min(q.limit+0.5, firstHolds)
 	case len(q.flying) < int(q.limit)/4: // an unused limit says nothing of the next burst
 		q.limit = max(q.limit-0.5, firstHolds)
 	}
