@@ -44,6 +44,7 @@ func (p *pacemaker) depth() wire.View {
 // had the wrong parent.
 func (p *pacemaker) nullified(view wire.View, r *round, misbuilt bool) {
 	now := p.cfg.Now()
+	p.lastNullified = max(p.lastNullified, view)
 	if !p.wide() || view <= p.spentUntil {
 		return
 	}

@@ -39,6 +39,7 @@ type leaders struct {
 type standing struct {
 	heard   wire.View // the highest that it voted in
 	heardAt time.Time
+	spokeAt time.Time // its last vote, in any view
 	wasLate bool
 	penalty time.Duration
 	until   time.Time

@@ -32,11 +32,12 @@ type pacemaker struct {
 	lead    lead
 	grace   grace
 
-	measuredAt time.Time // the distance between the sequencers
-	spoils     int       // views that were spoilt, since all terms last came round without one
-	waryUntil  wire.View // the last in which this node casts no votes ahead
-	waryFor    wire.View // the length of that pause
-	spentUntil wire.View // the last in which votes may have been cast ahead of a nullified view
+	measuredAt    time.Time // the distance between the sequencers
+	spoils        int       // views that were spoilt, since all terms last came round without one
+	waryUntil     wire.View // the last in which this node casts no votes ahead
+	waryFor       wire.View // the length of that pause
+	lastNullified wire.View
+	spentUntil    wire.View // the last in which votes may have been cast ahead of a nullified view
 }
 
 // alarm is the first moment that a step of the engine waits for.
@@ -73,7 +74,9 @@ func (p *pacemaker) replaced(member int) {
 
 func (p *pacemaker) heard(member uint8, b wire.Ballot) {
 	if b.View+viewsAhead >= p.view { // an older vote comes from a member that has just woken, and is far behind
-		p.leaders.heardFrom(member, b.View, p.cfg.Now())
+		now := p.cfg.Now()
+		p.leaders.heardFrom(member, b.View, now)
+		p.leaders.members[member].spokeAt = now
 	}
 	if b.Kind == wire.Notarize {
 		p.terms.backed[member] = max(p.terms.backed[member], b.View)
@@ -90,7 +93,7 @@ func (p *pacemaker) givesUp(r *round, orphaned bool, now time.Time) (reason stri
 	switch {
 	case r.verdict == rejected:
 		reason, blamed = "invalid", true
-	case r.proposal == nil && p.skips(r.leader, now):
+	case r.proposal == nil && (p.skips(r.leader, now) || p.skipsAbsent(r.leader, now)):
 		reason = "skipped"
 	case orphaned:
 		reason = "orphaned"

@@ -100,7 +100,7 @@ func (p *pacemaker) succession(view wire.View) wire.Succession {
 		switch {
 		case member == p.cfg.Self.Index:
 			return 0
-		case p.leaders.silent(member, p.view, now) || p.terms.backed[member]+2*p.term() < p.view:
+		case p.leaders.silent(member, p.view, now) || p.absent(member, now) || p.terms.backed[member]+2*p.term() < p.view:
 			return 8 * fullBlame // more than incidents add up to
 		}
 		return p.terms.blame[member]

@@ -262,3 +262,34 @@ func TestOutcomesComeWhenOnlyOneReplicaSignsAhead(t *testing.T) {
 	}
 	require.Less(t, w.slowest(w.bundles(time.Second, 0)), 11*hop)
 }
+
+// Sequencers 2 and 3 are in the region. Whenever it is lost, only one of them may cost a timeout.
+func TestALostRegionCostsOneTimeout(t *testing.T) {
+	t.Parallel()
+	for views := range time.Duration(7) {
+		t.Run(fmt.Sprint(int(views)), func(t *testing.T) {
+			w := newRegions(t)
+			attempts := w.bundles(500*time.Millisecond, 1)
+			var nullified []time.Time
+			w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+				if v, ok := m.(*wire.Vote); ok && v.Ballot.Kind == wire.Nullify && !from.Isolated {
+					nullified = append(nullified, w.Now())
+				}
+				return m
+			}
+			w.Watch = func(from *sim.Node, m wire.Message) {
+				if p, ok := m.(*wire.Proposal); ok && from.ID.Index == 2 && p.Block.Header.View%10 == 0 {
+					w.Watch = nil
+					w.After(hop+views*w.Network.Params.SlotInterval(), func() {
+						for _, n := range w.Nodes() {
+							n.Isolated = region(n.ID) == 1
+						}
+					})
+				}
+			}
+			attempts = append(attempts, w.bundles(2*time.Second, 1)...)
+			require.Less(t, w.slowest(attempts), 20*hop)
+			require.Less(t, nullified[len(nullified)-1].Sub(nullified[0]), 3*hop, "a view that is skipped takes one")
+		})
+	}
+}

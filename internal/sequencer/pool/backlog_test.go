@@ -11,11 +11,11 @@ import (
 
 func TestALanesBacklogIsSpreadOverBlocks(t *testing.T) {
 	l := pooltest.New(t)
-	for sequence := range uint64(10) {
+	for sequence := range uint64(40) {
 		l.Submit(l.Certificate(wire.Lane{}, sequence, 100, 1))
 	}
 	l.Check()
-	for _, batches := range []int{4, 4, 2} {
+	for _, batches := range []int{16, 16, 8} {
 		require.Len(t, l.Next().Block.Body.Batches, batches)
 	}
 }

@@ -15,9 +15,10 @@ const unforeseenChecks = 4
 // they were not sent.
 const maxReceiptMACBytes = 1 << 20
 
-// maxLaneBatches of one lane go in a block, where one is usual. After a pause of the log the backlog so takes a few
+// maxLaneBatches of one lane go in a block, where one is usual. After a long pause of the log the backlog so takes a few
 // blocks. In one it might not cross a thin line before its view ends, and each further leader would have more to send.
-const maxLaneBatches = 4
+// A lane still keeps up while each view takes a round trip of 250 ms.
+const maxLaneBatches = 16
 
 // Build makes the block that follows parent. The time must lie at least one interval past the parent's, and the
 // nonces must be in order.
