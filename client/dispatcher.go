@@ -323,7 +323,7 @@ func (d *dispatcher) checkHealth(now time.Duration) {
 		l.judgeSilence()
 		l.judgeProgress(d.patience(l), progressed, now)
 		// A gateway that seems far may only have been busy.
-		if now >= l.nextPing && (l.expected() || l.leastTrip > farBy) {
+		if now >= l.nextPing && (l.expected() || l.far()) {
 			wake(l.woken)
 		}
 	}
@@ -335,5 +335,8 @@ func (d *dispatcher) checkHealth(now time.Duration) {
 		if l.expected() {
 			d.nextCheck = now + checkEvery
 		}
+	}
+	for _, l := range f.links {
+		l.putBundlesFirst()
 	}
 }

@@ -56,7 +56,11 @@ func (e *endpoint) dial(ctx context.Context, network, address string) (net.Conn,
 	if e.options.dial != nil {
 		return e.options.dial(ctx, network, address)
 	}
+	began := time.Now()
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if time.Since(began) > farBy { // a backlog stays here, where it can still be ordered
+		socket.LimitUnsent(conn, farFrameBytes)
+	}
 	return socket.Quiet(conn), err
 }
 

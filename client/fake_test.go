@@ -135,10 +135,12 @@ type fakeGateway struct {
 	server    *pipeServer
 	behaviour atomic.Pointer[behaviour]
 	received  atomic.Int64 // submissions
+	resent    atomic.Int64 // those that said so
 	frames    atomic.Int64
 	frozen    atomic.Bool
 
 	// These are set before a client connects.
+	roundTrip   time.Duration
 	header      func() []byte
 	editReading func(i int, r *wire.SignedReading)
 	lookup      *signedOutcome
@@ -169,6 +171,7 @@ func (g *fakeGateway) serveStream(w http.ResponseWriter, r *http.Request) {
 			err = socket.Receive(frame.MaxRequestBytes, nil, func(message []byte) error {
 				var req frame.Request
 				err := errors.Join(g.thawed(ctx), codec.Decode(bytes.Clone(message), &req))
+				time.Sleep(g.roundTrip)
 				replies <- g.answer(&req)
 				return err
 			})
@@ -190,7 +193,9 @@ func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
 	for _, submit := range req.Submits {
 		var s wire.Submission
 		if codec.Decode(submit.Submission, &s) == nil {
-			g.received.Add(1)
+			if g.received.Add(1); submit.Resent {
+				g.resent.Add(1)
+			}
 			(*g.behaviour.Load())(m, submit.Tag, &s)
 		}
 	}

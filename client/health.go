@@ -11,8 +11,8 @@ import (
 const (
 	// checkEvery is how often the gateways' health is judged, while any has work.
 	checkEvery = 25 * time.Millisecond
-	// leastSilence is how long a gateway with work may say nothing: over three of its heartbeats.
-	leastSilence = 150 * time.Millisecond
+	// leastSilence is how long a gateway with work may say nothing: three of its heartbeats.
+	leastSilence = 120 * time.Millisecond
 	// reconnectAfter is the further silence after which a connection is replaced, since TCP's own retries grow slow.
 	reconnectAfter = 3 * time.Second
 	pingEvery      = 200 * time.Millisecond

@@ -27,8 +27,11 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 	if now >= l.nextPing {
 		f.Ping, l.nextPing = uint64(now), now+pingEvery
 	}
-	taken := 0
-	for size := 0; taken < min(len(l.unsent), frame.MaxItems) && size < frameBytes; taken++ {
+	taken, full := 0, frameBytes
+	if l.far() {
+		full = farFrameBytes
+	}
+	for size := 0; taken < min(len(l.unsent), frame.MaxItems) && size < full; taken++ {
 		r := l.attempts[l.unsent[taken]]
 		if r == nil {
 			continue
@@ -45,8 +48,9 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 		}
 		r.submission.abroad.Store(true)
 		r.submission.sent.Store(true)
-		f.Submits = append(f.Submits,
-			frame.Submit{Tag: r.tag, Submission: r.submission.encoded, Provisional: r.watch.Provisional != nil})
+		f.Submits = append(f.Submits, frame.Submit{
+			Tag: r.tag, Submission: r.submission.encoded, Provisional: r.watch.Provisional != nil, Resent: r.exposed(),
+		})
 	}
 	l.unsent = l.unsent[:copy(l.unsent, l.unsent[taken:])]
 	cancels := min(len(l.cancels), frame.MaxItems)

@@ -19,7 +19,7 @@ import (
 func (v vectors) stream(s *wire.Submission) object {
 	request := &frame.Request{
 		Ping: 77, Cancels: []uint64{9, 1 << 40},
-		Submits: []frame.Submit{{Tag: 1, Provisional: true, Submission: codec.Encode(s)}},
+		Submits: []frame.Submit{{Tag: 1, Provisional: true, Resent: true, Submission: codec.Encode(s)}},
 		Reads: []frame.Read{{Tag: 5, Mode: frame.AtLeast, Slot: 300, Questions: []frame.Question{
 			{Chain: 1, Question: wire.Question{Query: "balance", Args: []byte(`{"of":1}`)}},
 		}}},

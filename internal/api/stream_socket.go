@@ -99,7 +99,9 @@ func (c *socketCarrier) adopt(f *frame.Request) *request {
 		submits: make([]gateway.Submission, len(f.Submits)), reads: make([]taggedRead, len(f.Reads)),
 	}
 	for i, s := range f.Submits {
-		req.submits[i] = gateway.Submission{Tag: s.Tag, Bytes: bytes.Clone(s.Submission), Provisional: s.Provisional}
+		req.submits[i] = gateway.Submission{
+			Tag: s.Tag, Bytes: bytes.Clone(s.Submission), Provisional: s.Provisional, Resent: s.Resent,
+		}
 	}
 	for i, r := range f.Reads {
 		read := gateway.ReadRequest{

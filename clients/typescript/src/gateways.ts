@@ -7,21 +7,23 @@ import { RegistryService } from "./gen/harborline/v1/registry_pb.js";
 import type { Network } from "./network.js";
 import type { ClientOptions } from "./options.js";
 import { Pauses } from "./overload.js";
+import { leastSilenceMs } from "./stream/connection.js";
 import { Stream } from "./stream/stream.js";
 import { defaultTransport } from "./transport.js";
 
 // How long a gateway is avoided after it broke or was outrun, and after a forgery.
 const failurePenaltyMs = 5_000;
 const forgeryPenaltyMs = 60_000;
-/** How long a gateway with work may say nothing: over three of its heartbeats. */
-const silenceMs = 150;
 
 export class Gateway {
   readonly rpc: Client<typeof GatewayService>;
   readonly registry: Client<typeof RegistryService>;
   readonly carrier: Carrier;
   readonly pauses = new Pauses();
+  /** Each is called once, if the gateway falls silent. */
+  readonly awaitingSilence = new Set<() => void>();
   #avoidUntil = 0;
+  #silentUntil = 0;
   #heardAt = -Infinity;
 
   constructor(
@@ -34,20 +36,28 @@ export class Gateway {
     this.registry = createClient(RegistryService, transport);
     this.carrier = options.transport
       ? new Calls(network, this.rpc)
-      : new Stream(url, options.apiKey, () => this.hear());
+      : new Stream(url, options.apiKey, { heard: () => this.hear(), silent: () => this.#fallSilent() });
   }
 
   hear(): void {
     this.#heardAt = performance.now();
+    this.#silentUntil = 0;
+  }
+
+  #fallSilent(): void {
+    this.#silentUntil = performance.now() + failurePenaltyMs;
+    const waiting = [...this.awaitingSilence];
+    this.awaitingSilence.clear();
+    for (const tell of waiting) tell();
   }
 
   isSilent(now: number): boolean {
-    return now - this.#heardAt > silenceMs;
+    return now - this.#heardAt > leastSilenceMs;
   }
 
   /** How much longer it is avoided. */
   penalty(now: number): number {
-    return Math.max(this.#avoidUntil - now, 0);
+    return Math.max(this.#avoidUntil - now, this.#silentUntil - now, 0);
   }
 
   avoid(ms = failurePenaltyMs): void {

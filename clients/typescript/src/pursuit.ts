@@ -1,5 +1,5 @@
-// One request's way to its answer. An attempt that is overdue stays open while the next gateway is tried, and the
-// first verified answer wins. So a frozen gateway costs one wait, and a slow one loses no work.
+// One request's way to its answer. An attempt that is overdue, or whose gateway falls silent, stays open while the next
+// gateway is tried. The first verified answer wins. So a frozen gateway costs one wait, and a slow one loses no work.
 
 import type { Life } from "./carrier.js";
 import { fromAttempt, HarborlineError, turnedAway } from "./errors.js";
@@ -24,7 +24,10 @@ export class Attempt implements Life {
     /** Notes news of a submission: it may be ordered, and this gateway has earned some more time. */
     readonly heard: () => void,
     private readonly giveUp: (error: unknown) => void,
-  ) {}
+    private readonly silent: () => void,
+  ) {
+    gateway.awaitingSilence.add(silent);
+  }
 
   get isOver(): boolean {
     return this.#over;
@@ -55,6 +58,7 @@ export class Attempt implements Life {
   end(): void {
     if (this.#over) return;
     this.#over = true;
+    this.gateway.awaitingSilence.delete(this.silent);
     this.#control?.abort();
     this.#cancel?.();
   }
@@ -168,7 +172,10 @@ class Pursuit<T> {
       if (this.#open.includes(attempt) && !told) this.#schedule(2 * patienceMs, true);
       this.#exposed = told = true;
     };
-    const attempt = new Attempt(gateway, network.changes, heard, this.#giveUp);
+    const silent = () => {
+      if (traffic && this.#open.at(-1) === attempt && this.#idle.length > 0) this.#schedule(0, true);
+    };
+    const attempt = new Attempt(gateway, network.changes, heard, this.#giveUp, silent);
     this.#open.push(attempt);
     this.#schedule(Math.min(patienceMs * 2 ** (this.#open.length - 1), maxPatienceMs), true);
     const paused = this.#pauseFor(attempt);

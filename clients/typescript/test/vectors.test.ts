@@ -418,7 +418,7 @@ test("both platforms hash and sign alike", async () => {
 test("the stream's frames", async () => {
   const [request, options] = [hexToBytes(vectors.stream.request), { atLeast: 300 }];
   const [read, expected] = planRead(network, [{ chain: "chain-1", name: "balance", args: { of: 1 } }], options, 0);
-  const submits = [{ tag: 1, provisional: true, submission: bundle.toBytes() }];
+  const submits = [{ tag: 1, provisional: true, resent: true, submission: bundle.toBytes() }];
   assert.deepEqual(
     encode(frames.request, { ping: 77, submits, reads: [{ tag: 5, ...read }], cancels: [9, 2 ** 40] }),
     request,

@@ -28,6 +28,7 @@ type Request struct {
 type Submit struct {
 	Tag         uint64
 	Provisional bool // its provisional results are wanted
+	Resent      bool // it may have been ordered through another gateway
 	Submission  []byte
 }
 
@@ -63,6 +64,7 @@ func (r *Request) Code(c *codec.Coder) {
 	codec.Each(c, &r.Submits, MaxItems, func(c *codec.Coder, s *Submit) {
 		codec.Uint(c, &s.Tag)
 		c.Bool(&s.Provisional)
+		c.Bool(&s.Resent)
 		c.Bytes(&s.Submission, MaxRequestBytes)
 	})
 	questionsLeft := MaxQuestions

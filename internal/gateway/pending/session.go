@@ -24,6 +24,7 @@ type Submission struct {
 	Tag         uint64
 	Bytes       []byte // the gateway keeps them, so they must not change
 	Provisional bool   // its provisional results are wanted
+	Resent      bool   // it may have been ordered through another gateway
 }
 
 // Session implements gateway.Session.
@@ -50,6 +51,7 @@ func (t *Table) Open(caller any, deliver func([]update.Update)) *Session {
 type tagged struct {
 	tag    uint64
 	flight *flight
+	resent bool
 }
 
 var splitters = sync.Pool{New: func() any { return new(wire.Splitter) }}
@@ -64,7 +66,7 @@ func (s *Session) Check(arrived time.Time, list []Submission) (submit func(), re
 			s.table.cfg.Refused(no)
 			refused = append(refused, update.Update{Tag: one.Tag, ID: id, Stage: update.Refused, Refusal: no})
 		} else {
-			passed = append(passed, tagged{one.Tag, f})
+			passed = append(passed, tagged{one.Tag, f, one.Resent})
 		}
 	}
 	splitters.Put(splitter)
@@ -128,6 +130,10 @@ func (s *Session) submit(arrived time.Time, list []tagged) {
 		}
 		t.watch(one.flight, watcher{s, one.tag, one.flight.Provisional})
 		t.queue(one.flight, now)
+		// Far apart, the chains tell an earlier copy's outcome in two hops, where ordering another takes six.
+		if one.resent && one.flight.batched && t.cfg.View.Wide {
+			t.askAbout(one.flight)
+		}
 	}
 }
 

@@ -22,8 +22,11 @@ const maxCancels = frames.maxItems;
 const checkEveryMs = 1_000;
 const idleChecks = 10;
 const silentChecks = 10;
+/** A gateway with work is reported silent after three of its heartbeats, and two round trips more. */
+export const leastSilenceMs = 120;
+const listenEveryMs = 25;
 
-export type Ask = { submission: Uint8Array; provisional: boolean } | frames.Read;
+export type Ask = { submission: Uint8Array; provisional: boolean; resent: boolean } | frames.Read;
 
 /** A request ends with any of these but the first two. */
 export type News =
@@ -36,6 +39,8 @@ export type News =
 
 export interface ConnectionEvents {
   heard(): void;
+  /** It has work, and has said nothing for longer than it may. */
+  silent(): void;
   /** Without a refusal, the client had no more use for it. */
   closed(refusal?: frames.Refusal): void;
 }
@@ -55,6 +60,10 @@ export class Connection {
   #finalHeader: Uint8Array = new Uint8Array();
   #idle = 0;
   #silent = 0;
+  #stopListening: (() => void) | undefined;
+  #pingedAt = 0;
+  #quietMs = 0;
+  #mostQuietMs = leastSilenceMs;
 
   constructor(
     private readonly url: string,
@@ -63,7 +72,10 @@ export class Connection {
   ) {
     const protocols = apiKey ? [frames.protocol, `key.${bytesToHex(toUtf8(apiKey))}`] : [frames.protocol];
     this.#socket = platform.connect(streamUrl(url), protocols, {
-      opened: () => this.#socket.send(encode(frames.request, { ping: 1, submits: [], reads: [], cancels: [] })),
+      opened: () => {
+        this.#pingedAt = performance.now();
+        this.#socket.send(encode(frames.request, { ping: 1, submits: [], reads: [], cancels: [] }));
+      },
       received: (message) => this.#receive(message),
       closed: (why) => this.#break(why),
     });
@@ -77,6 +89,7 @@ export class Connection {
     this.#unsent.set(tag, ask);
     this.#unsentBytes += sizeOf(ask);
     this.#idle = 0;
+    this.#stopListening ??= platform.every(listenEveryMs, () => this.#listen());
     if (this.#listeners.size === 1 || this.#unsent.size >= frameItems || this.#unsentBytes >= frameBytes) this.#flush();
     else this.#flushSoon();
     return tag;
@@ -120,7 +133,7 @@ export class Connection {
     for (const [tag, ask] of this.#unsent) {
       const items = frame.submits.length + frame.reads.length;
       if (items === frameItems || (items > 0 && this.#unsentBytes - sizeOf(ask) < rest)) break;
-      if ("submission" in ask) frame.submits.push({ tag, provisional: ask.provisional, submission: ask.submission });
+      if ("submission" in ask) frame.submits.push({ tag, ...ask });
       else frame.reads.push({ tag, mode: ask.mode, slot: ask.slot, questions: ask.questions });
       this.#unsent.delete(tag);
       this.#unsentBytes -= sizeOf(ask);
@@ -142,8 +155,11 @@ export class Connection {
       this.#close({ code: "unverified", message, chain: "", retryAfterMs: 0 });
       return;
     }
+    if (this.#state === "greeting") this.#mostQuietMs += 2 * (performance.now() - this.#pingedAt);
+    // A silence that proves false, as on a slow link, raises the limit for this connection.
+    this.#mostQuietMs = Math.max(this.#mostQuietMs, Math.min(this.#quietMs, checkEveryMs));
     this.#state = "open";
-    this.#silent = 0;
+    this.#silent = this.#quietMs = 0;
     this.events.heard();
     this.#flush();
   }
@@ -170,7 +186,16 @@ export class Connection {
     this.#listeners.delete(tag);
   }
 
-  /** It counts checks, not time, so that a pause of this process is not taken for the gateway's. */
+  /** Both this and #check count calls, not time, so that a pause of this process is not taken for the gateway's. */
+  #listen(): void {
+    if (this.#listeners.size === 0) {
+      this.#stopListening?.();
+      [this.#stopListening, this.#quietMs] = [undefined, 0];
+    } else if (this.#state === "open" && (this.#quietMs += listenEveryMs) > this.#mostQuietMs + listenEveryMs) {
+      this.events.silent();
+    }
+  }
+
   #check(): void {
     if (this.#listeners.size > 0) this.#silent++;
     else this.#idle++;
@@ -186,6 +211,7 @@ export class Connection {
     if (this.#state === "closed") return;
     this.#state = "closed";
     this.#stopChecks();
+    this.#stopListening?.();
     this.#socket.close();
     this.events.closed(refusal);
     if (!refusal) return;

@@ -13,7 +13,7 @@ const maxReplyItems = 1 << 16;
 export const modes = { final: 0, atLeast: 1, exactly: 2, provisional: 3 };
 
 const question = struct({ chain: uint32, query: text(maxRequestBytes), args: bytes(maxRequestBytes) });
-const submit = struct({ tag: uint, provisional: bool, submission: bytes(maxRequestBytes) });
+const submit = struct({ tag: uint, provisional: bool, resent: bool, submission: bytes(maxRequestBytes) });
 const read = struct({ tag: uint, mode: uint, slot: uint, questions: list(question, maxQuestions) });
 export const request = struct({
   ping: uint,

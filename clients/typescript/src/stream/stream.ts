@@ -8,7 +8,7 @@ import { backoffMs } from "../overload.js";
 import { showReason } from "../proof/show.js";
 import type { Submission } from "../submission.js";
 import { isPrivate, keyInTheClear } from "../transport.js";
-import { type Ask, Connection, type News, unreachable } from "./connection.js";
+import { type Ask, Connection, type ConnectionEvents, type News, unreachable } from "./connection.js";
 import { modes, type Read, type Refusal } from "./frames.js";
 
 export class Stream implements Carrier {
@@ -20,7 +20,7 @@ export class Stream implements Carrier {
   constructor(
     private readonly url: string,
     private readonly apiKey: string | undefined,
-    private readonly heard: () => void,
+    private readonly events: Omit<ConnectionEvents, "closed">,
   ) {}
 
   follow(submission: Submission, provisional: boolean, life: Life): () => Promise<Report> {
@@ -28,7 +28,8 @@ export class Stream implements Carrier {
     // Each stage is passed on once, so that a gateway cannot fill the inbox.
     let saved = false;
     let legs = provisional ? new Map<number, ProvisionalLeg>() : undefined;
-    this.#ask({ submission: submission.encoded, provisional }, life, inbox, (news) => {
+    const resent = submission.copies > 1;
+    this.#ask({ submission: submission.encoded, provisional, resent }, life, inbox, (news) => {
       if (news.kind === "ending") inbox.put(news);
       else if (news.kind === "saved") {
         if (!saved) inbox.put({ kind: "saved", place: { ...news.place } });
@@ -88,7 +89,7 @@ export class Stream implements Carrier {
     };
     try {
       if (this.apiKey && !isPrivate(this.url)) return { ...keyInTheClear(this.url), chain: "", retryAfterMs: 0 };
-      return (this.#connection = new Connection(this.url, this.apiKey?.trim(), { heard: this.heard, closed }));
+      return (this.#connection = new Connection(this.url, this.apiKey?.trim(), { ...this.events, closed }));
     } catch (error) {
       return unreachable(this.url, messageOf(error)); // a bad URL, or one that the page may not use
     }
