@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -13,30 +14,57 @@ import (
 const (
 	// copyTimeout is all that a start can lose by looking for a running copy. An unused address refuses at once.
 	copyTimeout = time.Second
-	// addressCheckAfter keeps the check of a node's own address out of a crowded start.
-	addressCheckAfter = 10 * time.Second
+	// A node looks for itself at its address every addressCheckEvery until it is found, and warns after addressWarnAfter.
+	addressCheckEvery, addressWarnAfter = 2 * time.Second, 10 * time.Second
 )
 
-// refuseCopy fails if the node runs already, from a copy of its folder. Two processes with one key would take each
-// other's links, and sign what the other contradicts. It must be called before the node listens.
-func refuseCopy(ctx context.Context, f *layout.Folder) error {
+// refuseMisplaced fails if the node would take another's address, or runs already from a copy of its folder.
+func refuseMisplaced(ctx context.Context, f *layout.Folder) error {
+	for _, id := range f.Network.Nodes() {
+		if f.Network.Member(id).Address == f.Settings.Listen && f.Settings.Listen != f.Network.Member(f.Self).Address {
+			return fmt.Errorf("%s: listen is %s, which is the address of %s, but this is %s, which its peers look for at %s",
+				layout.SettingsPath(f.Dir), f.Settings.Listen, f.Network.Name(id), f.Network.Name(f.Self),
+				f.Network.Member(f.Self).Address)
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	if transport.DialSelf(ctx, f.Network, f.Self, f.Key) == nil {
-		return fmt.Errorf("%s is running already at %s, from a copy of this folder: stop that one first",
-			f.Network.Name(f.Self), f.Network.Member(f.Self).Address)
+	if errors.Is(transport.DialSelf(ctx, f.Network, f.Self, f.Key), transport.ErrCopy) {
+		return errCopy(f)
 	}
 	return nil
 }
 
-// checkAddress warns if the node is not found where its peers look for it. It would seem to work, on the links that it
-// dials itself. This is no error, since some routers do not let a host reach its own public address.
-func checkAddress(ctx context.Context, f *layout.Folder, log *slog.Logger) {
-	limited, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	if err := transport.DialSelf(limited, f.Network, f.Self, f.Key); err != nil && ctx.Err() == nil {
-		log.Warn("this node cannot reach itself at its address in the registry, so its peers may not either: "+
-			"check listen in node.toml, and the firewall",
-			"address", f.Network.Member(f.Self).Address, "listen", f.Settings.Listen, "error", err)
+// errCopy ends one of two processes with one key. They would take each other's links, and sign what the other contradicts.
+func errCopy(f *layout.Folder) error {
+	return fmt.Errorf("%s is running already at %s, from a copy of this folder: run only one of them",
+		f.Network.Name(f.Self), f.Network.Member(f.Self).Address)
+}
+
+// watchAddress returns nil once the node has found itself where its peers look for it, and an error if it finds a copy
+// there that has started since. To find nothing is no error, since some routers do not let a host reach its own public
+// address. But the node would seem to work, on the links that it dials itself, so it warns.
+func watchAddress(ctx context.Context, f *layout.Folder, log *slog.Logger) error {
+	began, warned := time.Now(), false
+	for tick := time.Tick(addressCheckEvery); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick:
+		}
+		limited, cancel := context.WithTimeout(ctx, askTimeout)
+		err := transport.DialSelf(limited, f.Network, f.Self, f.Key)
+		cancel()
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return nil
+		case errors.Is(err, transport.ErrCopy):
+			return errCopy(f)
+		case !warned && time.Since(began) >= addressWarnAfter:
+			warned = true
+			log.Warn("this node cannot reach itself at its address in the registry, so its peers may not either: "+
+				"check listen in node.toml, and the firewall",
+				"address", f.Network.Member(f.Self).Address, "listen", f.Settings.Listen, "error", err)
+		}
 	}
 }

@@ -40,7 +40,7 @@ func open(ctx context.Context, dir string) (*layout.Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := refuseCopy(ctx, folder); err != nil {
+	if err := refuseMisplaced(ctx, folder); err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
 	return folder, nil
@@ -108,16 +108,23 @@ type seatWatch struct {
 	lost   time.Time // when the seat was first seen to be another key's
 }
 
-// run returns when ctx ends, or with wire.ErrRetired or wire.ErrNewerRules.
+// run returns when ctx ends, with wire.ErrRetired or wire.ErrNewerRules, or if a copy of the node runs.
 func (w *seatWatch) run(ctx context.Context) error {
 	w.known, w.asked = w.folder.Network.Clone(), time.Now()
 	w.saved, w.turn = w.known.Registry().Changes, rand.IntN(wire.MaxMembers)
 	defer w.save()
-	defer time.AfterFunc(addressCheckAfter, func() { checkAddress(ctx, w.folder, w.log) }).Stop()
+	copied := make(chan error, 1)
+	go func() {
+		if err := watchAddress(ctx, w.folder, w.log); err != nil {
+			copied <- err
+		}
+	}()
 	for tick := time.Tick(watchEvery); ; {
 		select {
 		case <-ctx.Done():
 			return nil
+		case err := <-copied:
+			return err
 		case <-tick:
 		}
 		if time.Since(w.asked) >= w.pause() {

@@ -41,7 +41,11 @@ func (t *Transport) warnOfMistake(peer wire.NodeID, err error) {
 	}
 }
 
-// DialSelf returns nil if a process proves a node's key at the address that the registry has for the node.
+// ErrCopy says that another process has a node's key and its address.
+var ErrCopy = errors.New("another process with this node's key answers at its address")
+
+// DialSelf returns nil if this process proves a node's key at the address that the registry has for the node, and ErrCopy
+// if another does.
 func DialSelf(ctx context.Context, network *wire.Network, self wire.NodeID, key *sig.Key) error {
 	identity, err := newIdentity(key)
 	if err != nil {
@@ -55,8 +59,12 @@ func DialSelf(ctx context.Context, network *wire.Network, self wire.NodeID, key 
 		return nil
 	})}
 	socket, err := dialer.DialContext(ctx, "tcp", network.Member(self).Address)
-	if err == nil {
-		socket.Close()
+	if err != nil {
+		return err
 	}
-	return err
+	defer socket.Close()
+	if socket.(*tls.Conn).ConnectionState().PeerCertificates[0].SerialNumber.Cmp(processSerial) != 0 {
+		return ErrCopy
+	}
+	return nil
 }

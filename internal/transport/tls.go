@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"math"
 	"math/big"
 	"slices"
 
@@ -13,10 +14,13 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
+// processSerial tells this process's certificates from those of another with the same key.
+var processSerial, _ = rand.Int(rand.Reader, big.NewInt(math.MaxInt64)) // crypto/rand does not fail
+
 // newIdentity wraps a node's key in a certificate, of which peers read nothing but the key.
 func newIdentity(key *sig.Key) (tls.Certificate, error) {
 	private := ed25519.PrivateKey(key[:])
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	template := &x509.Certificate{SerialNumber: processSerial}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}, err
 }
