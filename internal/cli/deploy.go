@@ -34,6 +34,9 @@ func initCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("creating the network of %s: %w", args[0], err)
 		}
+		if len(topology.Admins) == 0 {
+			in.note("The topology names no admins, so this network can never add or replace a node, or add a chain.")
+		}
 		nodes := len(network.Nodes())
 		return in.Print(map[string]any{"network": network.ID, "nodes": nodes, "folder": args[1]}, func(w io.Writer) {
 			fmt.Fprintf(w, "Created network %s with %d nodes in %s.\n", network.ID, nodes, args[1])

@@ -22,7 +22,7 @@ var faults = []fault{
 	{"power cut", (*run).powerCut}, {"wipe", (*run).wipe}, {"rewind", (*run).rewind}, {"rot", (*run).rot},
 	{"ambush", (*run).ambush}, {"failed sync", (*run).failSync}, {"full disk", (*run).fillDisk},
 	{"registry change", (*run).amend}, {"member changes", (*run).changeMembers}, {"suspension", (*run).suspend},
-	{"clock jump", (*run).jumpClocks}, {"limit on state", (*run).limitState},
+	{"storage groups", (*run).changeGroups}, {"clock jump", (*run).jumpClocks}, {"limit on state", (*run).limitState},
 }
 
 var dropFaults = []fault{

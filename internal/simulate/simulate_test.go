@@ -24,7 +24,7 @@ func expected() []string {
 	add("fault/", "loss", "duplication", "reordering", "partition", "delay", "dropped kind", "echo", "pause", "slow",
 		"clock", "crash", "ambush", "power cut", "dropped write", "torn write", "wipe", "rewind", "rot", "failed sync",
 		"full disk", "registry change", "executor replaced", "sequencer replaced", "sequencer has a new key",
-		"storage replaced", "chain suspended")
+		"storage replaced", "chain suspended", "storage group added", "gateways change storage groups", "clock jump")
 	add("lie/", "twins propose two blocks", "censor", "post-dater", "misinformer", "dawdler", "discarder", "garbler",
 		"perjurer", "perjurer approves a section", "forger is late", "forger says no", "forger misnames a bundle",
 		"forger equivocates", "forger floods", "forger gives false values",
@@ -33,9 +33,9 @@ func expected() []string {
 		"swindler signs with retired keys")
 	add("outcome/", "committed", "committed by a deciding leg", "committed with an open amount",
 		"failed", "timeout", "lagging", "conflict", "no_hold",
-		"expired", "proven by the log")
+		"expired", "state_full", "proven by the log")
 	add("path/", "checkpoint", "missed report", "lag flag", "leader skipped", "sequencer caught up",
-		"shards repaired", "lane given up", "swindler was believed", "migration", "snapshot adopted", "snapshot adopted while running ahead")
+		"shards repaired", "lane given up", "log ahead of the clocks", "swindler was believed", "migration", "snapshot adopted", "snapshot adopted while running ahead")
 	add("drop/", "shown, and its votes are lost", "shown, and its leader withholds it", "shown, and its leader dies",
 		"amendment", "upgrade", "report")
 	add("path/", "slot run ahead", "report made ahead", "undo", "proposed slot given up", "restart for a stuck call")

@@ -111,7 +111,7 @@ func (n *Node) replaceIndex() {
 // rereadOverview starts the overview again for a new index. The follower stays paused while the log is scanned.
 func (n *Node) rereadOverview() {
 	n.standing.placed, n.standing.answered = false, nil
-	n.follower.Skip(0)
+	n.follower.Skip(n.seatAdded())
 	n.pace()
 	n.settle()
 }

@@ -122,7 +122,7 @@ func (n *Node) tellHoldings() {
 }
 
 func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
-	if group, index := n.cfg.Network.Params.Position(from.Index); from.Role == wire.RoleStorage && group == n.group {
+	if group, index := n.cfg.Network.Position(from.Index); from.Role == wire.RoleStorage && group == n.group {
 		n.standing.peers[index] = peer{m.Complete, n.cfg.Now()}
 	}
 }
@@ -132,7 +132,7 @@ func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
 // since they have no shards of the batches before them.
 func (n *Node) redundancy() (shards int) {
 	due := max(n.heads[len(n.heads)-1], n.standing.target)
-	for _, p := range n.standing.peers[:len(n.cfg.Network.Genesis.Storage)] {
+	for _, p := range n.standing.peers[:n.cfg.Network.FirstSize(n.group)] {
 		if p.complete >= due && n.cfg.Now().Sub(p.heard) < peerSilence {
 			shards++
 		}

@@ -75,7 +75,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	n := &Node{
 		cfg: cfg, pairs: sig.NewPairs(cfg.Key), metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg),
 	}
-	n.group, n.position = cfg.Network.Params.Position(cfg.Self.Index)
+	n.group, n.position = cfg.Network.Position(cfg.Self.Index)
 	n.intake = newIntake()
 	n.server.queued = map[wire.NodeID]int{}
 	n.recalls = recalls{pieces: map[pieceAt]*recalled{}, waiting: map[wire.NodeID]int{}}
@@ -96,7 +96,7 @@ func Start(cfg node.Config) (node.Core, error) {
 		n.foundLoss(n.books.checkpoint.Head)
 	}
 	n.follower = follower.New(cfg, follower.Options{
-		Topic: wire.Overview, After: n.books.checkpoint.Head, Deliver: n.deliver,
+		Topic: wire.Overview, After: max(n.books.checkpoint.Head, n.seatAdded()), Deliver: n.deliver,
 	})
 	n.pace()
 	n.seekPlace(0)
@@ -104,6 +104,9 @@ func Start(cfg node.Config) (node.Core, error) {
 	n.tickAt = cfg.Now().Add(tickEvery)
 	return n, nil
 }
+
+// seatAdded is the slot after which the overview concerns this seat.
+func (n *Node) seatAdded() wire.Slot { return n.cfg.Network.SeatAdded(n.cfg.Self.Index) }
 
 // claimNewDisk lets a node of a new network begin at once. One that takes a seat later has to catch up first.
 func (n *Node) claimNewDisk() error {

@@ -150,11 +150,6 @@ func (n *Network) Position(seat uint8) (group, index uint8) {
 	return p.group, p.index
 }
 
-// Position is that of a seat in a network that has added no group.
-func (p Params) Position(seat uint8) (group, index uint8) {
-	return seat % p.StorageGroups, seat / p.StorageGroups
-}
-
 // GroupCount is the number of storage groups, in use or not.
 func (n *Network) GroupCount() uint8 { return uint8(len(n.lineup().groups)) }
 
