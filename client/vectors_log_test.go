@@ -47,14 +47,19 @@ func (v vectors) slice(topic wire.ChainID, h wire.BlockHeader, s wire.Slice) wir
 }
 
 // logProofs has bundles on chains 3 and 2 that are valid from slot 100, and the cases of a proof for chain 2. Each
-// bundle but the last is in its section at slot 150, batch 1, which "overview" proves.
+// bundle but "unsent" is in its section at slot 150, batch 1, which "overview" proves.
 func (v vectors) logProofs() object {
 	copied, log := wire.Place{Slot: 150, Batch: 1}, &vectorLog{n: v.n}
 	bundles := map[string]*wire.Submission{}
-	for i, name := range []string{"silent", "refused", "committed", "late", "unsent"} {
+	values := map[string][]uint64{"in_bounds": {300}, "out_of_bounds": {301}} // in chain 3's yes
+	for i, name := range []string{"silent", "refused", "committed", "late", "unsent", "in_bounds", "out_of_bounds"} {
+		var amounts []client.Amount
+		if values[name] != nil {
+			amounts = []client.Amount{{Name: "price", Setter: "chain-3", Min: 5, Max: 300}}
+		}
 		s, err := client.Build(v.n, client.Draft{
 			Legs:      []client.Leg{{Chain: "chain-3", Method: "ping"}, {Chain: "chain-2", Method: "ping"}},
-			NotBefore: slotTime(100), Expiry: slotTime(360), Salt: [8]byte{byte(i + 1)},
+			NotBefore: slotTime(100), Expiry: slotTime(360), Salt: [8]byte{byte(i + 1)}, Amounts: amounts,
 		}, alice)
 		require.NoError(v.t, err)
 		if bundles[name] = bodyOf(v.t, s); name != "unsent" {
@@ -66,6 +71,9 @@ func (v vectors) logProofs() object {
 		for _, name := range names {
 			h := &bundles[name].Header
 			r.Verdicts = append(r.Verdicts, wire.Verdict{ID: h.ID(), Place: copied, Chains: h.Chains(), Reason: reason})
+			if chain == 3 {
+				r.Verdicts[len(r.Verdicts)-1].Values = values[name]
+			}
 		}
 		return r
 	}
@@ -76,7 +84,8 @@ func (v vectors) logProofs() object {
 	before := v.slice(2, wire.BlockHeader{Slot: 90}, wire.Slice{Prev: 80, Batches: batches})
 	ordered := v.slice(2, wire.BlockHeader{Slot: 150}, wire.Slice{Prev: 90, Batches: batches})
 	voted := v.slice(2, wire.BlockHeader{Slot: 151, Parent: ordered.Header.Hash()}, wire.Slice{Prev: 150, Reports: []wire.Report{
-		says(3, yes, "committed", "late"), says(3, wire.Reason{Cause: wire.Failed, Name: "sold_out"}, "refused"),
+		says(3, yes, "committed", "late", "in_bounds", "out_of_bounds"), says(2, yes, "in_bounds", "out_of_bounds"),
+		says(3, wire.Reason{Cause: wire.Failed, Name: "sold_out"}, "refused"),
 	}})
 	ordered.Finality = wire.Finality{} // it is final as the parent of a final block
 	decided := v.slice(2, wire.BlockHeader{Slot: 350}, wire.Slice{Prev: 151, Reports: []wire.Report{says(2, yes, "committed")}})
@@ -95,6 +104,7 @@ func (v vectors) logProofs() object {
 		{"silent", "timeout", copied, 350}, {"refused", "failed", copied, 350}, {"late", "timeout", copied, 350},
 		{"unsent", "expired", wire.Place{}, 400}, {"committed", "invalid", copied, 350},
 		{"committed", "invalid", wire.Place{}, 400}, {"unsent", "invalid", copied, 350}, {"silent", "invalid", copied, 349},
+		{"in_bounds", "invalid", copied, 350}, {"out_of_bounds", "failed", copied, 350},
 	} {
 		s, p := bundles[c.bundle], wire.LogProof{Chain: 2, Copy: c.copy, Until: c.until}
 		absence := v.signed(new(wire.AbsenceOf(v.n, 3, s.Header.ID(), s.Header.Expiry)))

@@ -79,6 +79,9 @@ func (v vectors) submissions() (all []object, last *wire.Submission) {
 		{Legs: []client.Leg{two}},
 		{Legs: []client.Leg{one, two}, Decider: client.NoDecider},
 		{Legs: []client.Leg{one, two}, Decider: "chain-1"},
+		{Legs: []client.Leg{one, two}, Amounts: []client.Amount{
+			{Name: "proceeds", Setter: "chain-2", Min: 990, Max: math.MaxInt64}, {Name: "fee_2", Setter: "chain-1"},
+		}},
 		{
 			Legs: []client.Leg{
 				{Chain: "chain-3", Method: "send", Args: object{"amount": uint64(math.MaxUint64)}, Memo: make([]byte,
@@ -101,8 +104,12 @@ func (v vectors) submissions() (all []object, last *wire.Submission) {
 		for _, m := range d.Messages {
 			messages = append(messages, object{"from": m.From, "to": m.To, "data": hex.EncodeToString(m.Data)})
 		}
+		amounts := []object{}
+		for _, a := range d.Amounts {
+			amounts = append(amounts, object{"name": a.Name, "setter": a.Setter, "min": a.Min, "max": a.Max})
+		}
 		all, last = append(all, object{
-			"legs": legs, "messages": messages, "decider": d.Decider, "expiry_ms": d.Expiry.UnixMilli(),
+			"legs": legs, "messages": messages, "amounts": amounts, "decider": d.Decider, "expiry_ms": d.Expiry.UnixMilli(),
 			"salt": hex.EncodeToString(d.Salt[:]), "id": s.ID(), "bytes": hex.EncodeToString(s.Bytes()),
 		}), new(wire.Submission)
 		require.NoError(v.t, codec.Decode(s.Bytes(), last))

@@ -98,7 +98,7 @@ export interface Snapshot {
 /** What a leg does when it runs alone. */
 export interface TriedLeg {
   chain: string;
-  /** The application's refusal, or empty. */
+  /** The application's refusal, no_hold if its chain would deny it a hold, or empty. */
   code: string;
   detail: string;
   result: unknown;
@@ -108,7 +108,7 @@ export interface TriedLeg {
   fuel: number;
 }
 
-/** A submission's legs on the final state of one slot. It says nothing of holds, lag, or what is ordered meanwhile. */
+/** A submission's legs on the final state of one slot. It says nothing of waits, lag, or what is ordered meanwhile. */
 export interface DryRun {
   slot: number;
   legs: TriedLeg[];
@@ -116,6 +116,7 @@ export interface DryRun {
   failure: TriedLeg | undefined;
   /** With which the legs were tried. */
   messages: { from: string; to: string; data: Uint8Array }[];
+  decider: string | null;
 }
 
 /** Every outcome that became final on a chain in the slots from..until, which may be none. */

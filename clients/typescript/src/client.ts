@@ -21,6 +21,7 @@ import { assemble, gather } from "./proof/saved.js";
 import { Cursor, verifySpan } from "./proof/span.js";
 import { planRead, slotOf } from "./read.js";
 import { maxAskBytes, sizeOf } from "./stream/connection.js";
+import { prepare } from "./prepare.js";
 import { type Draft, Submission } from "./submission.js";
 import { dryRun, type Read } from "./try.js";
 import { rootsOf, statusOf } from "./unverified.js";
@@ -114,6 +115,17 @@ export class Client {
   /** Is try for a submission whose messages are not known yet. Build it again with the result's messages. */
   async discover(submission: Submission, options: CallOptions = {}): Promise<DryRun> {
     return dryRun(this.network, this.#reader(options), submission, true);
+  }
+
+  /**
+   * Is build after a dry run, which finds the messages and a deciding leg that works, unless the draft has them. If a leg
+   * fails all the same it throws would_abort, whose cause is the DryRun. It takes a few reads, so to send many bundles of
+   * one kind, prepare the first and build the others.
+   */
+  async prepare(draft: Draft, ...keys: Key[]): Promise<Submission> {
+    const chains = draft.legs.map(({ chain }) => chain);
+    await this.#know(chains, {});
+    return prepare(this.network, this.#reader({}), draft, keys);
   }
 
   /**

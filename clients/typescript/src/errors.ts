@@ -27,7 +27,7 @@ export class HarborlineError extends Error {
   declined = false;
 
   constructor(
-    /** A gateway's stable code, or expired, aborted, pending, unverified, outdated, timeout or buffer_full. */
+    /** A gateway's stable code, or expired, aborted, would_abort, pending, unverified, outdated, timeout or buffer_full. */
     readonly code: string,
     message: string,
     facts: Facts = {},

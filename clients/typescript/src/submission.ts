@@ -28,11 +28,26 @@ export interface Message {
   data: unknown;
 }
 
+/** An open amount: its bounds are signed, and one leg sets its value as it runs. */
+export interface Amount {
+  /** Up to 32 lower-case letters, digits and underscores. Arguments and messages refer to it by this. */
+  name: string;
+  /** The chain of the leg that sets it. */
+  setter: string;
+  min: number | bigint;
+  max: number | bigint;
+}
+
 /** A transaction (one leg) or a bundle (two to eight, on distinct chains). */
 export interface Draft {
   legs: Leg[];
   messages?: Message[];
-  /** The chain whose leg runs last and holds no key, or null. The default is the bundle's first contended chain. */
+  /** Up to four. */
+  amounts?: Amount[];
+  /**
+   * The chain whose leg runs last and holds no key, or null. If it is missing, prepare finds one that works, and build
+   * picks among the contended chains.
+   */
   decider?: string | null;
   /** The last time at which it may be ordered. The default is a minute from now. */
   expiry?: Date;
@@ -176,6 +191,7 @@ export class Submission {
         signer,
       })),
       messages: header.messages.map(({ from, to, data }) => ({ from: name(from), to: name(to), data })),
+      amounts: header.amounts.map((amount) => ({ ...amount, setter: name(amount.setter) })),
       decider: header.decider === 0 ? null : name(header.decider),
       expiry: new Date(Number(header.expiry / 1000n)),
       notBefore: new Date(Number(header.notBefore / 1000n)),
@@ -236,8 +252,13 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
     checkSize("a message between legs", message.data.length, wire.maxMessageBytes);
     return message;
   });
-  const contended = draft.legs.find((leg) => legs.length > 1 && network.chain(leg.chain).contended);
-  const { decider = contended?.chain ?? null, salt = newSalt() } = draft;
+  const amounts = (draft.amounts ?? []).map(({ name, setter, min, max }) => {
+    if ([min, max].some((bound) => typeof bound !== "bigint" && !Number.isSafeInteger(bound))) {
+      throw new Error(`the bounds of ${name} must be integers, and past 2^53 bigints`);
+    }
+    return { name, setter: id(setter), min: BigInt(min), max: BigInt(max) };
+  });
+  const { decider = pickDecider(network, draft), salt = newSalt() } = draft;
   const lifetimeMs = Math.min(defaultLifetimeMs, network.genesis.params.lifetime_seconds * 500);
   const expiryMs = draft.expiry?.getTime() ?? Date.now() + lifetimeMs;
   const repeatable = draft.expiry && draft.salt;
@@ -251,9 +272,25 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
       legs,
       decider: decider === null ? 0 : id(decider),
       messages,
+      amounts,
     },
     legs: legs.map(({ leg }) => leg),
   };
+}
+
+/** The contended chain that seems to need it most: one that would hold no key, one that sets an amount, or the first. */
+function pickDecider(network: Network, { legs, amounts = [] }: Draft): string | null {
+  if (legs.length === 1) return null;
+  const chains = legs.map(({ chain }) => chain);
+  const need = (chain: string) =>
+    (grantsHolds(network, chain, chains) ? 0 : 2) + (amounts.some(({ setter }) => setter === chain) ? 1 : 0);
+  return chains.filter((chain) => network.chain(chain).contended).sort((a, b) => need(b) - need(a))[0] ?? null;
+}
+
+/** Reports whether the registry lets a chain hold any key for a bundle on these chains. */
+export function grantsHolds(network: Network, chain: string, chains: string[]): boolean {
+  const { contended, holds_for } = network.chain(chain);
+  return !contended || chains.every((other) => other === chain || holds_for.includes(network.chain(other).id));
 }
 
 /** Refuses the key of zeros. Anyone can sign for it, and an application finds it in an account that was never set. */
@@ -274,4 +311,15 @@ export function checkHeader(network: Network, header: wire.Header): void {
   if (header.messages.some(({ from, to }) => from === to || !chains.includes(from) || !chains.includes(to))) {
     throw refused("malformed", "a message must go from one of its legs to another");
   }
+  header.amounts.forEach(({ name, setter, min, max }, i) => {
+    if (chains.length === 1 || !chains.includes(setter)) {
+      throw refused("malformed", "an open amount must be set by one of several legs");
+    }
+    if (!/^[a-z0-9_]+$/.test(name) || header.amounts.findIndex((other) => other.name === name) < i) {
+      throw refused("malformed", "each open amount needs its own name, of lower-case letters, digits and underscores");
+    }
+    if (min > max || max >= 2n ** 63n) {
+      throw refused("malformed", `the open amount ${name} needs a max from its min to 2^63 - 1`);
+    }
+  });
 }

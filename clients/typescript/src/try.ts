@@ -7,41 +7,58 @@ import { fromUtf8 } from "./codec.js";
 import { refused } from "./errors.js";
 import { stringifyJson } from "./json.js";
 import type { Network } from "./network.js";
-import type { Submission } from "./submission.js";
+import { grantsHolds, type Submission } from "./submission.js";
 import * as wire from "./wire.js";
 
 /** Makes a verified read, of exactly a slot if one is given. */
 export type Read = (queries: Query[], exactly?: number) => Promise<Snapshot>;
 
 type Messages = wire.Header["messages"];
-type Tried = Partial<TriedLeg> & { sent?: { to: number; data: string | null }[] };
+type Amounts = (wire.Header["amounts"][number] & { value: number | bigint })[];
+type Tried = Partial<TriedLeg> & {
+  sent?: { to: number; data: string | null }[];
+  set?: { name: string; value: number | bigint }[];
+};
 
 /**
- * Runs each leg alone. With discover, it ignores the listed messages, and hands what each leg sends to the others until
- * nothing changes.
+ * Runs each leg alone, and hands the values of open amounts to the others until nothing changes. With discover, it
+ * ignores the listed messages, and hands on what each leg sends too.
  */
 export async function dryRun(network: Network, read: Read, submission: Submission, discover: boolean): Promise<DryRun> {
   const { body } = submission;
   let messages = discover ? [] : body.header.messages;
+  let amounts = amountsIn(body.header, []);
   let slot: number | undefined;
-  for (let round = 0; round <= wire.maxMessages; round++) {
-    const snapshot = await read(trials(network, body, messages, discover), slot);
+  for (let round = 0; round <= wire.maxMessages + wire.maxAmounts; round++) {
+    const snapshot = await read(trials(network, body, messages, amounts, discover), slot);
     const tried = snapshot.readings.map(({ chain, reason, result }) => {
       if (reason) throw refused("malformed", `${chain} refused the dry run: ${reason.detail}`);
       return result as Tried;
     });
     const sent = discover ? sentBy(body.header, tried) : messages;
-    if (stringifyJson(sent) === stringifyJson(messages)) return show(network, snapshot, tried, messages);
-    [messages, slot] = [sent, snapshot.slot];
+    const set = amountsIn(body.header, tried);
+    if (stringifyJson([sent, set]) === stringifyJson([messages, amounts])) {
+      return show(network, body.header, snapshot, tried, messages);
+    }
+    [messages, amounts, slot] = [sent, set, snapshot.slot];
   }
-  throw refused("malformed", "the legs' messages keep changing one another, so they must be listed");
+  throw refused("malformed", "the legs' messages or amounts keep changing one another");
 }
 
-function trials(network: Network, { header, legs }: wire.Body, all: Messages, discover: boolean): Query[] {
-  return legs.map(({ signer, method, args }, i) => {
-    const { id, name } = network.chain(header.legs[i]?.chain ?? 0);
+function trials(network: Network, body: wire.Body, all: Messages, amounts: Amounts, discover: boolean): Query[] {
+  return body.legs.map(({ signer, method, args }, i) => {
+    const { id, name } = network.chain(body.header.legs[i]?.chain ?? 0);
     const messages = all.filter(({ from, to }) => to === id || (from === id && !discover));
-    return { chain: name, name: "_try", args: { signer, call: fromUtf8(method), args, messages, discover } };
+    const open = amounts.length > 0 && { amounts, decides: id === body.header.decider };
+    return { chain: name, name: "_try", args: { signer, call: fromUtf8(method), args, messages, discover, ...open } };
+  });
+}
+
+/** Lists the open amounts, with the values that their setters have given them so far. */
+function amountsIn({ legs, amounts }: wire.Header, tried: Tried[]): Amounts {
+  return amounts.map((amount) => {
+    const set = tried[legs.findIndex(({ chain }) => chain === amount.setter)]?.set;
+    return { ...amount, value: set?.find(({ name }) => name === amount.name)?.value ?? 0 };
   });
 }
 
@@ -56,18 +73,28 @@ function sentBy(header: wire.Header, tried: Tried[]): Messages {
   return sent;
 }
 
-function show(network: Network, { slot, readings }: Snapshot, tried: Tried[], messages: Messages): DryRun {
-  const legs = readings.map(({ chain }, i): TriedLeg => {
+const denied = {
+  code: "no_hold",
+  detail: "it uses more than counters, which on this contended chain only the deciding leg may",
+};
+
+function show(network: Network, header: wire.Header, snapshot: Snapshot, tried: Tried[], messages: Messages): DryRun {
+  const name = (chain: number) => network.chain(chain).name;
+  const [{ slot }, chains] = [snapshot, header.legs.map(({ chain }) => name(chain))];
+  const decider = header.decider === 0 ? null : name(header.decider);
+  const legs = chains.map((chain, i): TriedLeg => {
     const { code = "", detail = "", result, events = [], holds = [], fuel = 0 } = tried[i] ?? {};
-    return { chain, code, detail, result, events, holds, fuel };
+    const needsHolds = code === "" && holds.length > 0 && chains.length > 1 && chain !== decider;
+    const refusal = needsHolds && !grantsHolds(network, chain, chains) ? denied : { code, detail };
+    return { chain, ...refusal, result, events, holds, fuel };
   });
   const failed = legs.filter(({ code }) => code !== "");
-  const name = (chain: number) => network.chain(chain).name;
   return {
     slot,
     legs,
     // A leg that only missed a message is blamed last, since the leg that should have sent it may have failed first.
     failure: failed.find(({ code }) => code !== "message_mismatch") ?? failed[0],
     messages: messages.map(({ from, to, data }) => ({ from: name(from), to: name(to), data })),
+    decider,
   };
 }

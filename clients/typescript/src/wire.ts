@@ -165,7 +165,7 @@ const registryRef: Codec<{ changes: number; digest: string }> = {
 
 // Submissions.
 
-const headerStart = struct({ version: version(2), network: hex32, expiry: uint64 });
+const headerStart = struct({ version: version(3), network: hex32, expiry: uint64 });
 const headerRest = struct({
   salt: fixed(8),
   legs: list(struct({ chain: uint32, digest: hex32 }), maxLegs),
@@ -173,20 +173,35 @@ const headerRest = struct({
   messages: list(struct({ from: uint32, to: uint32, data: bytes(maxMessageBytes) }), maxMessages),
 });
 
-/** A header is of version 2 if it has a notBefore, and of version 1 if that is zero. */
-export type Header = { network: string; expiry: bigint; notBefore: bigint } & Decoded<typeof headerRest>;
+export const maxAmounts = 4;
+const amounts = list(struct({ name: text(32), setter: uint32, min: uint64, max: uint64 }), maxAmounts);
+
+export type Header = {
+  network: string;
+  expiry: bigint;
+  notBefore: bigint;
+  amounts: Decoded<typeof amounts>;
+} & Decoded<typeof headerRest>;
+
+/** The lowest version that has all a header's fields. */
+export const versionOf = ({ amounts, notBefore }: Header): number => (amounts.length > 0 ? 3 : notBefore > 0n ? 2 : 1);
+
 export const header = tagged<Header>("submission/1", {
   write(out, value) {
-    headerStart.write(out, { version: value.notBefore === 0n ? 1 : 2, network: value.network, expiry: value.expiry });
-    if (value.notBefore !== 0n) uint64.write(out, value.notBefore);
+    const version = versionOf(value);
+    headerStart.write(out, { version, network: value.network, expiry: value.expiry });
+    if (version >= 2) uint64.write(out, value.notBefore);
     headerRest.write(out, value);
+    if (version >= 3) amounts.write(out, value.amounts);
   },
   read(input) {
     const { version, network, expiry } = headerStart.read(input);
-    const notBefore = version === 2 ? uint64.read(input) : 0n;
-    if (version === 2 && notBefore === 0n) throw new Error("a header of version 2 has no start time");
+    const notBefore = version >= 2 ? uint64.read(input) : 0n;
     const { salt, legs, decider, messages } = headerRest.read(input);
-    return { network, expiry, notBefore, salt, legs, decider, messages };
+    const open = version >= 3 ? amounts.read(input) : [];
+    const value = { network, expiry, notBefore, salt, legs, decider, messages, amounts: open };
+    if (version !== versionOf(value)) throw new Error(`a header of version ${version} lacks what that version adds`);
+    return value;
   },
 });
 
@@ -369,8 +384,31 @@ export const shardAnswer = struct({
   shards: list(struct({ index: uintUpTo(255), data: bytes(4 << 20), proof }), maxMembers),
 });
 
-const verdict = struct({ id: hex32, slot: uint64, batch: uint, chains: list(uint32, maxLegs), reason });
-export type Verdict = Decoded<typeof verdict>;
+const verdictStart = struct({ id: hex32, slot: uint64, batch: uint });
+export type Verdict = Decoded<typeof verdictStart> & { chains: number[]; reason: Reason; values: bigint[] };
+
+/** One number counts the chains and the values of open amounts. */
+const perValue = 16;
+const verdict: Codec<Verdict> = {
+  write(out, value) {
+    verdictStart.write(out, value);
+    uint.write(out, value.chains.length + perValue * value.values.length);
+    for (const chain of value.chains) uint32.write(out, chain);
+    reason.write(out, value.reason);
+    for (const amount of value.values) uint64.write(out, amount);
+  },
+  read(input) {
+    const [start, counts] = [verdictStart.read(input), uint.read(input)];
+    const [chains, values] = [counts % perValue, Math.floor(counts / perValue)];
+    if (chains > maxLegs || values > maxAmounts) throw new Error("a verdict has too many chains or values");
+    return {
+      ...start,
+      chains: Array.from({ length: chains }, () => uint32.read(input)),
+      reason: reason.read(input),
+      values: Array.from({ length: values }, () => uint64.read(input)),
+    };
+  },
+};
 const report = struct({
   chain: uint32,
   slot: uint64,

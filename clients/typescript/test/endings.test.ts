@@ -69,7 +69,14 @@ function logOf({ id, encoded }: Submission, slots: Record<number, Slot>, hidden?
       reports: votes.map(([chain, cause, at]) => ({
         ...{ chain, slot: 0n, prev: 0n, fingerprint: new Uint8Array(8) },
         verdicts: [
-          { id, slot: BigInt(at), batch: 0, chains: [1, 3], reason: { ...fake.reason(cause), name: toUtf8("no") } },
+          {
+            id,
+            slot: BigInt(at),
+            batch: 0,
+            chains: [1, 3],
+            reason: { ...fake.reason(cause), name: toUtf8("no") },
+            values: [],
+          },
         ],
       })),
     };

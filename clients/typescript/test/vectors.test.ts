@@ -37,6 +37,7 @@ const vectors = parseJson(readFileSync(new URL("../../../vectors.json", import.m
   submissions: {
     legs: { chain: string; method: string; args: unknown; memo: string; signer: string }[];
     messages: { from: string; to: string; data: string }[];
+    amounts: { name: string; setter: string; min: number; max: number | bigint }[];
     decider: string;
     expiry_ms: number;
     salt: string;
@@ -124,10 +125,11 @@ async function rejectsEveryChange(proof: Uint8Array, check: () => Promise<unknow
 test("the network's id", () => assert.equal(network.id, vectors.network_id));
 
 test("submissions", () => {
-  for (const { legs, messages, decider, expiry_ms, salt, id, bytes } of vectors.submissions) {
+  for (const { legs, messages, amounts, decider, expiry_ms, salt, id, bytes } of vectors.submissions) {
     const draft = {
       legs: legs.map((leg) => ({ ...leg, memo: hexToBytes(leg.memo) })),
       messages: messages.map((message) => ({ ...message, data: hexToBytes(message.data) })),
+      amounts,
       decider: decider === "-" ? null : decider || undefined,
       expiry: new Date(expiry_ms),
       salt: hexToBytes(salt),

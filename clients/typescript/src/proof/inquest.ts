@@ -8,6 +8,7 @@
 // The copy must be in that chain's own section. One in another's shows nothing, since that chain may vote again.
 
 import type { Ending, Place } from "../answers.js";
+import { toUtf8 } from "../codec.js";
 import { must } from "../errors.js";
 import type { Network } from "../network.js";
 import * as wire from "../wire.js";
@@ -78,7 +79,9 @@ export async function inquest(
     for (const vote of page.votes.get(id) ?? []) {
       const age = BigInt(vote.slot) - vote.verdict.slot;
       const inTime = age > 0 && age <= deadline;
-      if (inTime && vote.verdict.chains.join() === chains.join() && chains.includes(vote.chain)) seen.push(vote);
+      if (inTime && vote.verdict.chains.join() === chains.join() && chains.includes(vote.chain)) {
+        seen.push(judged(header, vote));
+      }
     }
   }
 
@@ -121,6 +124,16 @@ export async function inquest(
   // The deciding leg is awaited only once all the others have said yes.
   const silent = chains.find((chain) => chain !== header.decider && !yeses.get(keyOf(copy))?.has(chain));
   return abort(proof.until, { cause: "timeout", code: "", detail: "" }, silent ?? header.decider);
+}
+
+/** A yes counts as a no unless it has a value within bounds for just the amounts that its chain sets. */
+function judged(header: wire.Header, vote: Vote): Vote {
+  const { reason, values } = vote.verdict;
+  const own = header.amounts.filter(({ setter }) => setter === vote.chain);
+  const within = (value: bigint, i: number) => own[i] !== undefined && own[i].min <= value && value <= own[i].max;
+  if (reason.cause !== 0 || (values.length === own.length && values.every(within))) return vote;
+  const [name, detail] = [toUtf8("out_of_bounds"), toUtf8("its yes lacks values within the signed bounds")];
+  return { ...vote, verdict: { ...vote.verdict, reason: { cause: 1, name, detail } } };
 }
 
 const keyOf = ({ slot, batch }: { slot: number | bigint; batch: number }) => `${slot} ${batch}`;

@@ -97,7 +97,7 @@ function entriesOf(section: Uint8Array, legacy: boolean): Entry[] {
     // Nothing counts from the first entry on that does not decode.
   }
   // Release 0.1.0 could not decode a header that has a start time.
-  const unreadable = legacy ? entries.findIndex(({ header }) => header.notBefore !== 0n) : -1;
+  const unreadable = legacy ? entries.findIndex(({ header }) => wire.versionOf(header) > 1) : -1;
   return unreadable < 0 ? entries : entries.slice(0, unreadable);
 }
 

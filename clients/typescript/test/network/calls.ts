@@ -92,6 +92,39 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
     await rejectsWith(client.discover(client.build({ legs: deposit(9).legs.slice(1) }, alice)), "malformed");
   });
 
+  test("prepare lets the leg decide that must, and a whole balance moves as an open amount", async () => {
+    const [id, owner] = [(chain: string) => client.network.chain(chain).id, Key.generate()];
+    assert.ok((await client.submit(client.build(payTwice(owner, 40, 7), alice))).committed);
+    const gather = (max: number): Draft => ({
+      legs: [
+        { chain: "exchange", method: "receive", args: { receive: [{ chain: id("points"), open: "both" }] } },
+        { chain: "payments", method: "send", args: { send: [{ chain: id("points"), open: "one", all: true }] } },
+        {
+          chain: "points",
+          method: "send",
+          args: {
+            receive: [{ chain: id("payments"), open: "one" }],
+            send: [{ chain: id("exchange"), open: "both", all: true }],
+          },
+        },
+      ],
+      amounts: [
+        { name: "one", setter: "payments", min: 1, max: 100 },
+        { name: "both", setter: "points", min: 1, max },
+      ],
+    });
+    await assert.rejects(client.prepare(gather(46), owner), /would_abort.*out_of_bounds/);
+    await assert.rejects(client.prepare({ ...gather(47), decider: "exchange" }, owner), /would_abort.*unknown_amount/);
+    const bundle = await client.prepare(gather(47), owner);
+    assert.equal(bundle.toDraft().decider, "points");
+    const { committed, legs } = await client.submit(bundle);
+    assert.deepEqual(
+      [committed, legs[0]?.events[0]?.data],
+      [true, { chain: id("points"), to: owner.account, amount: 47 }],
+    );
+    assert.deepEqual(await amounts(owner), [0, 0]);
+  });
+
   test("the largest submission is saved", async () => {
     const large = client.build(
       { legs: [{ chain: "points", method: "send", memo: new Uint8Array(255 << 10).fill(7) }] },
