@@ -34,7 +34,8 @@ export interface Leg {
 }
 export interface Draft {
   legs: Leg[];
-  messages: { from: string; to: string; data: { to: string; amount: number } }[];
+  messages: { from: string; to: string; data: { to: string; amount?: number; open?: string } }[];
+  amounts?: { name: string; setter: string; min: number; max: number }[];
   decider: string | null;
 }
 export interface Sent extends Draft {

@@ -115,6 +115,13 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
     (r) => (outcome(r, "payments", "overdrawn").cause = "committed"),
     (r) => r.sent.map(({ messages }) => messages.pop()),
   ],
+  open_amounts_have_one_value: [
+    (r) =>
+      (outcome(r, "exchange", "swept").events = [
+        { name: "receive", data: { chain: 1, to: "operator", amount: 2000 } },
+      ]),
+    (r) => (must(r.sent.at(-1)?.amounts?.[0]).max = 999),
+  ],
   failed_transactions_fit_the_run: [
     (r) => Object.assign(outcome(r, "payments", "paid"), { cause: "failed", code: "insufficient" }),
   ],

@@ -29,6 +29,17 @@ const trade = (price: number, decider: string | null = "exchange"): Draft => {
   };
 };
 
+/** Moves all of the operator's balance. */
+const sweep: Draft = {
+  legs: [
+    { chain: "payments", method: "send", signer: "operator", args: { send: [{ chain: 2, open: "all", all: true }] } },
+    { chain: "exchange", method: "receive", signer: "operator", args: { receive: [{ chain: 1, open: "all" }] } },
+  ],
+  messages: [{ from: "payments", to: "exchange", data: { to: "operator", open: "all" } }],
+  amounts: [{ name: "all", setter: "payments", min: 1, max: 2000 }],
+  decider: null,
+};
+
 const drafts = {
   paid: pay(30),
   overdrawn: pay(5000),
@@ -38,6 +49,7 @@ const drafts = {
   stranded: trade(1020),
   refused: pay(1),
   expired: pay(2),
+  swept: sweep,
 };
 
 function ending(
@@ -57,6 +69,8 @@ function ending(
 
 const deposit = (name: string, chain: number) => ({ name, data: { chain, to: "ann", amount: 300 } });
 const fill = { name: "fill", data: { market: 0, maker: "operator", side: "sell", price: 1020, size: 2 } };
+const valued = { name: "amount", data: { name: "all", value: BALANCE } };
+const swept = (name: string, chain: number) => ({ name, data: { chain, to: "operator", amount: BALANCE } });
 
 const endings = [
   ending("paid", 10, 10, "committed", { events: [{ name: "transfer", data: { to: "ben", amount: 30 } }] }),
@@ -64,6 +78,10 @@ const endings = [
   ending("traded", 20, 22, "committed", { result: { filled: 2, cost: 2040, resting: 0 } }).map((leg) => ({
     ...leg,
     events: leg.chain === "payments" ? [deposit("send", 2)] : [deposit("receive", 1), fill],
+  })),
+  ending("swept", 27, 28, "committed").map((leg) => ({
+    ...leg,
+    events: leg.chain === "payments" ? [valued, swept("send", 2)] : [swept("receive", 1)],
   })),
   ending("unfilled", 30, 32, "failed", { code: "not_filled", culprit: "exchange" }),
   ending("unheld", 40, 41, "no_hold", { culprit: "exchange" }),

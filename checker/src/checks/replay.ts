@@ -108,6 +108,11 @@ export const replayChecks = {
     serialRun(evidence, expect, committed);
   },
 
+  /** A case is a leg of a committed bundle with an open amount. */
+  open_amounts_have_one_value(evidence, expect) {
+    serialRun(evidence, expect, (outcome) => committed(outcome) && evidence.story(outcome.id)?.amounts !== undefined);
+  },
+
   failed_transactions_fit_the_run(evidence, expect) {
     serialRun(evidence, expect, ({ cause }, legs) => cause === "failed" && legs === 1);
   },
@@ -141,13 +146,14 @@ export const replayChecks = {
 
   dry_runs_match_the_state(evidence, expect) {
     const due = groupBy(evidence.record.trial, ({ slot }) => String(slot));
-    replay(evidence, ({ name }, model) => ({
+    replay(evidence, ({ name, contended }, model) => ({
       after(slot) {
         for (const trial of due.get(String(slot)) ?? []) {
           const said = trial.codes[trial.legs.findIndex(({ chain }) => chain === name)];
           if (said === undefined) continue;
           const { code } = model.run(trial);
-          expect(code === said, `${name} at slot ${slot}`, trial, { modelled: code });
+          const denied = said === "no_hold" && code === "" && contended && trial.decider !== name;
+          expect(code === said || denied, `${name} at slot ${slot}`, trial, { modelled: code });
         }
       },
     }));

@@ -1,11 +1,14 @@
 // Balances and flows, from "What all four share" in docs/applications.md.
 import type { Chain, Draft } from "../record.js";
+import { must } from "../util.js";
 import { type Application, type Context, Refusal } from "./state.js";
 
 interface Payment {
   chain: number;
   to?: string;
-  amount: number;
+  amount?: number;
+  open?: string;
+  all?: boolean;
 }
 export interface Flow {
   receive?: Payment[];
@@ -29,26 +32,49 @@ export const bank: Application = {
   },
 };
 
-/** Credits what a leg receives, does its work, and takes what it sends. It must use exactly the header's messages. */
-export function withFlow(context: Context, chains: Chain[], header: Draft, flow: Flow, work: () => unknown): unknown {
+const MOST_CLAIMED = 10 ** 14;
+
+/**
+ * Credits what a leg receives, does its work, and takes what it sends. It must use exactly the header's messages. An open
+ * amount that another leg sets has the value that was announced for it, or without one its upper bound.
+ */
+export function withFlow(
+  context: Context,
+  chains: Chain[],
+  header: Draft,
+  announced: Map<string, number>,
+  flow: Flow,
+  work: () => unknown,
+): unknown {
   const { state, signer, chain, events } = context;
   const unused = header.messages.filter(({ from, to }) => from === chain.name || to === chain.name);
+  const values = new Map(announced);
+  const declared = (name?: string) => must(header.amounts?.find((amount) => amount.name === name));
+  const amountOf = ({ amount = 0, open }: Payment) => (open ? (values.get(open) ?? declared(open).max) : amount);
   const use = (end: "from" | "to", payment: Payment, ifOther: string) => {
     const at = unused.findIndex((message) => message[end] === chains.find(({ id }) => id === payment.chain)?.name);
     const [message] = at < 0 ? [] : unused.splice(at, 1);
     if (!message) throw new Refusal("message_mismatch");
-    if (message.data.to !== (payment.to ?? signer) || message.data.amount !== payment.amount)
-      throw new Refusal(ifOther);
-    events.push({ name: end === "from" ? "receive" : "send", data: { chain: payment.chain, ...message.data } });
+    const { to, amount, open } = message.data;
+    if (to !== (payment.to ?? signer) || amount !== payment.amount || open !== payment.open) throw new Refusal(ifOther);
+    const data = { chain: payment.chain, to, amount: amountOf(payment) };
+    events.push({ name: end === "from" ? "receive" : "send", data });
   };
 
   for (const payment of flow.receive ?? []) {
     use("from", payment, "wrong_payment");
-    state.add(balance(payment.to ?? signer), payment.amount);
+    if (payment.open && declared(payment.open).max > MOST_CLAIMED) throw new Refusal("claim_limit");
+    state.add(balance(payment.to ?? signer), amountOf(payment));
   }
   const result = work();
   for (const payment of flow.send ?? []) {
-    state.take(balance(signer), payment.amount);
+    if (payment.all) {
+      const [{ name, min, max }, value] = [declared(payment.open), state.get<number>(balance(signer), 0)];
+      if (value < min || value > max) throw new Refusal("out_of_bounds");
+      values.set(name, value);
+      events.push({ name: "amount", data: { name, value } });
+    }
+    state.take(balance(signer), amountOf(payment));
     use("to", payment, "message_mismatch");
   }
   if (unused.length > 0) throw new Refusal("message_mismatch");

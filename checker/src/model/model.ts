@@ -1,5 +1,5 @@
 // One chain as the manual describes it: calls run one after another, and a call that fails leaves nothing.
-import type { App, Chain, Draft, Query, Setup } from "../record.js";
+import type { App, Chain, Draft, Outcome, Query, Setup } from "../record.js";
 import { must } from "../util.js";
 import { balance, bank, withFlow } from "./bank.js";
 import { cards } from "./cards.js";
@@ -14,6 +14,14 @@ export interface Effect {
   result?: unknown;
   events: unknown[];
   apply: () => void;
+}
+
+/** The values of a bundle's open amounts, by its setters' word. The run of each setter's own chain checks that. */
+function announced(outcomes: Outcome[] = []): Map<string, number> {
+  const events = outcomes.flatMap(
+    ({ events = [] }) => events as { name: string; data: { name: string; value: number } }[],
+  );
+  return new Map(events.filter(({ name }) => name === "amount").map(({ data }) => [data.name, data.value]));
 }
 
 export class Model {
@@ -36,13 +44,15 @@ export class Model {
   }
 
   /** Runs this chain's leg, and changes nothing until its effect is applied. */
-  run(draft: Draft): Effect {
+  run(draft: Draft & { outcomes?: Outcome[] }): Effect {
     const { chain } = this;
     const { signer, method, args } = must(draft.legs.find((leg) => leg.chain === chain.name));
     const context = { state: new State(this.#state), chain, signer, events: [] };
     const call = must(applications[chain.app].calls[method]);
     try {
-      const result = withFlow(context, this.setup.chains, draft, args, () => call(context, args as never));
+      const result = withFlow(context, this.setup.chains, draft, announced(draft.outcomes), args, () =>
+        call(context, args as never),
+      );
       return { code: "", result, events: context.events, apply: () => context.state.merge() };
     } catch (error) {
       if (error instanceof Refusal) return { code: error.code, events: [], apply: () => undefined };

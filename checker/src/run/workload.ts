@@ -47,6 +47,7 @@ export class Workload {
       [3, () => alone(this.#play())],
       [2, () => this.#ring()],
       [1, () => this.#transfers()],
+      [1, () => this.#sweep()],
       [3, () => this.#funded(this.#order(true))],
       [2, () => this.#funded(this.#cardDeal())],
       [1, () => this.#funded(this.#chips())],
@@ -211,6 +212,25 @@ export class Workload {
     const legs = this.#width().map((chain) => leg(chain, who(), "send", {}));
     const draft = this.#bundle(legs);
     legs.forEach((from, i) => this.#pay(draft, from, must(legs[(i + 1) % legs.length]), amount()));
+    return draft;
+  }
+
+  /** A whole balance goes from leg to leg as an open amount. Its bounds are often too narrow, and at times too wide. */
+  #sweep(): Draft {
+    const { random } = this;
+    const signer = random.pick(this.#whales);
+    const legs = this.#width()
+      .slice(0, 4)
+      .map((chain) => leg(chain, signer, "send", {}));
+    const [open, draft] = ["everything", this.#bundle(legs)];
+    const max = random.skewed([FORTUNE, BALANCE, 10 ** 14 + 1]);
+    draft.amounts = [{ name: open, setter: must(legs[0]).chain, min: random.pick([0, 1, BALANCE / 2]), max }];
+    legs.slice(1).forEach((to, i) => {
+      const from = must(legs[i]);
+      from.args = { ...from.args, send: [{ chain: this.idOf(to.chain), open, ...(i === 0 && { all: true }) }] };
+      to.args = { receive: [{ chain: this.idOf(from.chain), open }] };
+      draft.messages.push({ from: from.chain, to: to.chain, data: { to: signer, open } });
+    });
     return draft;
   }
 
