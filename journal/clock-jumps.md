@@ -22,8 +22,8 @@ carries the clock across a restart during a jump.
 **When a step is followed.** At once if it brings the clock nearer to the last slot, which covers a node that is put
 right. Otherwise once it has lasted for 5 s, or a hundredth of its size, and a minute at most. The first rule was as long as
 the step is large, up to 5 minutes. That made a true correction of two minutes an outage of two minutes, since clients
-refuse a slot that is over a minute old. The doubt could shrink once following a wrong step no longer stopped the log. Go
-clients now ask again for as long as the doubt would last.
+refuse a slot that is over a minute old. The doubt could shrink once following a wrong step no longer stopped the log. 
+Clients now ask again for as long as the doubt would last.
 
 **Result.** With all nodes 8 h ahead for 3 s, a check of five payments, which takes 0.8 s, passed 0.9 s after the
 correction. Payments also committed during jumps of 8 h either way, and after a restart within them.

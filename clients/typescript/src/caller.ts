@@ -1,6 +1,6 @@
 // Takes one request to the gateways, and holds its answer to the registry as it is now.
 
-import { noteLogTime } from "./clock.js";
+import { noteFinalTime } from "./clock.js";
 import { fromAttempt, HarborlineError, turnedAway, unverified } from "./errors.js";
 import { byPreference, Gateway, type Route } from "./gateways.js";
 import type { Network } from "./network.js";
@@ -37,7 +37,7 @@ export class Caller {
     private readonly options: ClientOptions,
   ) {
     this.#verifier = new Verifier(network);
-    this.registry = new Registry(network);
+    this.registry = new Registry(network, this.#verifier);
   }
 
   /** The newest slot that has been proven final. */
@@ -107,7 +107,7 @@ export class Caller {
   judged<T>(source: Source, finalHeader: Uint8Array, check: (judge: Judge) => Promise<T>): Promise<T> {
     return this.verified(source, async () => {
       const judge = await this.#verifier.judge(finalHeader, Date.now());
-      noteLogTime(this.network, judge.time);
+      noteFinalTime(this.network, judge.time);
       return check(judge);
     });
   }

@@ -1,6 +1,6 @@
 import type { DryRun, Outcome, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
 import { type Attempt, Caller } from "./caller.js";
-import { noteLogTime } from "./clock.js";
+import { forgetFinalTime, noteLogTime } from "./clock.js";
 import type { Key } from "./crypto.js";
 import { Endings, expired } from "./endings.js";
 import {
@@ -221,6 +221,7 @@ export class Client {
       } catch (cause) {
         if (neverSent(cause)) submission.copies--;
         const { code, retryAfterMs } = fromAttempt(cause);
+        if (code === "expiry_too_far") forgetFinalTime(this.network);
         if (code === "not_yet_valid") noteLogTime(this.network, header.notBefore - BigInt(retryAfterMs) * 1000n);
         throw cause;
       }

@@ -1,4 +1,5 @@
-// Allows for a clock that is ahead of the log's, which would delay every submission by the difference.
+// Allows for a clock that is ahead of the log's, which would delay every submission by the difference, and for one that is
+// behind, by which every submission would have expired.
 
 import type { Network } from "./network.js";
 
@@ -15,3 +16,31 @@ export function noteLogTime(network: Network, micros: bigint): void {
 }
 
 export const defaultNotBeforeMs = (network: Network): number => Date.now() - (leadsMs.get(network) ?? 0) - marginMs;
+
+/** A final slot's time and when it was seen, if that was ahead of this machine's clock. */
+const sightings = new WeakMap<Network, { slotMs: number; seenMs: number }>();
+
+/** The rate of a log's clock while it is ahead of its sequencers'. */
+const slewedRate = 7 / 8;
+
+export const inFuture = (micros: bigint): boolean => Number(micros / 1000n) - Date.now() > marginMs;
+
+/** Takes the time of a slot that is proven final. Unproven, it could get a gateway a submission that is valid later. */
+export function noteFinalTime(network: Network, micros: bigint): void {
+  noteLogTime(network, micros);
+  if (inFuture(micros)) sightings.set(network, { slotMs: Number(micros / 1000n), seenMs: Date.now() });
+  else forgetFinalTime(network);
+}
+
+export function forgetFinalTime(network: Network): void {
+  sightings.delete(network);
+}
+
+/** The time from which to count an expiry: this machine's, or the log's if that was seen to be later. */
+export function nowMs(network: Network): number {
+  const { slotMs, seenMs } = sightings.get(network) ?? { slotMs: 0, seenMs: Date.now() };
+  return Math.max(Date.now(), Math.floor(slotMs + slewedRate * (Date.now() - seenMs)));
+}
+
+/** How long a step of the sequencers' clocks must last before slots follow it. */
+export const stepDoubtMs = (stepMs: number): number => Math.min(stepMs, Math.max(5_000, stepMs / 100), 60_000);

@@ -2,13 +2,17 @@
 // gateway is tried. The first verified answer wins. So a frozen gateway costs one wait, and a slow one loses no work.
 
 import type { Life } from "./carrier.js";
+import { stepDoubtMs } from "./clock.js";
 import { fromAttempt, HarborlineError, turnedAway } from "./errors.js";
 import type { Gateway } from "./gateways.js";
 import { accountOf, backoffMs, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
+import { Stale } from "./proof/judge.js";
 
 /** Ends an attempt whose connection may hang for good, so that a new one is made. */
 const attemptLifeMs = 15_000;
 const maxPatienceMs = 10_000;
+/** The time between slots of an idle network. */
+const idleSlotMs = 250;
 
 /** A request's time at one gateway. */
 export class Attempt implements Life {
@@ -97,6 +101,7 @@ class Pursuit<T> {
   #impatient = false;
   readonly #endsAt: number;
   #retryEnd?: number;
+  #staleEnd?: number;
   #inOutage = false;
   #failures = 0;
   #lastError?: HarborlineError;
@@ -242,9 +247,18 @@ class Pursuit<T> {
       (persists || (now + error.retryAfterMs < this.#retryEnd && this.#takeRetry(error, now)))
     ) {
       this.#schedule(backoffMs(this.#failures++, error.retryAfterMs));
+    } else if (error.cause instanceof Stale && this.#awaitsStep(error.cause, now)) {
+      this.#idle.push(gateway);
+      this.#schedule(idleSlotMs);
     } else {
       this.#fail(error);
     }
+  }
+
+  /** If every gateway's slot is too old, all clocks may just have been set, and slots follow soon. */
+  #awaitsStep({ ageMs }: Stale, now: number): boolean {
+    this.#staleEnd ??= now + stepDoubtMs(ageMs) + maxBackoffMs;
+    return this.plan.retryForMs > 0 && now < this.#staleEnd;
   }
 
   /** A request pays for each retry of shed load, which adds to that load, but only once for waiting out an outage. */

@@ -1,10 +1,11 @@
 // Keeps a client's registry current. A gateway could hide a change, and go on with answers that retired keys have
 // signed. So an answer is judged only after two gateways, taken in turn, have lately been asked for news.
 
-import { noteLogTime } from "./clock.js";
+import { inFuture, noteFinalTime, noteLogTime } from "./clock.js";
 import { HarborlineError, unverified } from "./errors.js";
 import type { Gateway } from "./gateways.js";
 import type { Network } from "./network.js";
+import type { Verifier } from "./proof/judge.js";
 
 /** How long ago they may have been asked. */
 const freshForMs = 1_000;
@@ -18,11 +19,14 @@ export class Registry {
   #turn = 0;
   readonly #late = new WeakSet<Gateway>();
 
-  constructor(private readonly network: Network) {}
+  constructor(
+    private readonly network: Network,
+    private readonly verifier: Verifier,
+  ) {}
 
   /** Brings the network up to a gateway's registry, verified, and returns that gateway's newest slot. */
   async learn(gateway: Gateway, signal: AbortSignal): Promise<number> {
-    const { provenRegistry, slot, timeUs } = await gateway.registry.registry(
+    const { provenRegistry, slot, timeUs, finalHeader } = await gateway.registry.registry(
       { knownChanges: this.network.changes },
       { signal },
     );
@@ -31,6 +35,10 @@ export class Registry {
       await this.network.learn(provenRegistry).catch((cause: unknown) => {
         throw cause instanceof HarborlineError ? cause : unverified(gateway.url, cause);
       });
+    }
+    if (inFuture(timeUs)) {
+      const judge = await this.verifier.judge(finalHeader, Date.now()).catch(() => undefined);
+      if (judge) noteFinalTime(this.network, judge.time);
     }
     return Number(slot);
   }

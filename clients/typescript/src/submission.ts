@@ -1,6 +1,6 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 
-import { defaultNotBeforeMs } from "./clock.js";
+import { defaultNotBeforeMs, nowMs } from "./clock.js";
 import { decode, encode, fromUtf8, Reader, toUtf8 } from "./codec.js";
 import { type Key, verify } from "./crypto.js";
 import { checkingInput, checkingReceived, HarborlineError, refused } from "./errors.js";
@@ -260,7 +260,7 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
   });
   const { decider = pickDecider(network, draft), salt = newSalt() } = draft;
   const lifetimeMs = Math.min(defaultLifetimeMs, network.genesis.params.lifetime_seconds * 500);
-  const expiryMs = draft.expiry?.getTime() ?? Date.now() + lifetimeMs;
+  const expiryMs = draft.expiry?.getTime() ?? nowMs(network) + lifetimeMs;
   const repeatable = draft.expiry && draft.salt;
   const notBeforeMs = draft.notBefore?.getTime() ?? (repeatable ? 0 : Math.min(defaultNotBeforeMs(network), expiryMs));
   return {

@@ -17,6 +17,16 @@ import * as wire from "../wire.js";
 export const maxAgeMs = 60_000;
 const maxRemembered = 4096;
 
+/** A slot is older than maxAgeMs. */
+export class Stale extends Error {
+  constructor(readonly ageMs: number) {
+    super(
+      `its slot is ${Math.round(ageMs / 1000)} s old by this computer's clock, and the limit is ${maxAgeMs / 1000} s: ` +
+        "the clock is ahead, the gateway is behind, or the network has stopped",
+    );
+  }
+}
+
 /** An answer cannot be judged until the caller has learnt more of the registry. */
 export class RegistryBehind extends Error {
   override readonly message = "it has not proven the registry of its header";
@@ -99,11 +109,7 @@ export class Judge {
 
   checkRecent(time: bigint): void {
     const ageMs = this.nowMs - Number(time / 1000n);
-    must(
-      ageMs <= maxAgeMs,
-      `its slot is ${Math.round(ageMs / 1000)} s old by this computer's clock, and the limit is ${maxAgeMs / 1000} s: ` +
-        "the clock is ahead, the gateway is behind, or the network has stopped",
-    );
+    if (ageMs > maxAgeMs) throw new Stale(ageMs);
   }
 
   /** Throws unless a group's attestation holds, and covers its outcomes. */
