@@ -1,4 +1,4 @@
-import type { DryRun, Outcome, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
+import type { DryRun, Outcome, Page, Place, ProvisionalLeg, Query, Roots, Snapshot, Span, Status } from "./answers.js";
 import { type Attempt, Caller } from "./caller.js";
 import { forgetFinalTime, noteLogTime } from "./clock.js";
 import type { Key } from "./crypto.js";
@@ -15,7 +15,16 @@ import {
 } from "./errors.js";
 import { fetchSections } from "./log.js";
 import { Network } from "./network.js";
-import type { CallOptions, ClientOptions, ReadOptions, SaveOptions, SubmitOptions, WatchOptions } from "./options.js";
+import type {
+  CallOptions,
+  ClientOptions,
+  HistoryOptions,
+  ReadOptions,
+  SaveOptions,
+  SubmitOptions,
+  WatchOptions,
+} from "./options.js";
+import { verifyListing, wantListing } from "./proof/listing.js";
 import { provisionalReadings, verifyReadings } from "./proof/read.js";
 import { assemble, gather } from "./proof/saved.js";
 import { Cursor, verifySpan } from "./proof/span.js";
@@ -175,6 +184,18 @@ export class Client {
             cursor.take(await verifySpan(judge, id, signedSpan, data)),
           );
       },
+    });
+  }
+
+  /** Gives a page of a chain's final outcomes, verified, also that none is left out. It is as fresh as a default read. */
+  async history(chain: string, options: HistoryOptions = {}): Promise<Page> {
+    await this.#know([chain], options);
+    const want = checkingInput(() => wantListing(this.network.chain(chain).id, options, this.#caller.newestSlot));
+    const { account, cursor, limit, oldestFirst } = options;
+    const request = { chain, account, cursor, limit, oldestFirst, canonicalOnly: true };
+    return this.#caller.call(chain, options, async (attempt) => {
+      const reply = await attempt.gateway.rpc.history(request, { signal: attempt.signal });
+      return this.#caller.judged(attempt, reply.finalHeader, (judge) => verifyListing(judge, want, reply));
     });
   }
 

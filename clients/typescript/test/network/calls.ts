@@ -204,4 +204,36 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
       }
     }
   });
+
+  test("an account's history comes in pages, in either direction", async () => {
+    const { account } = Key.generate();
+    const pay = async (amount: number) =>
+      (
+        await client.submit(
+          client.build({ legs: [{ chain: "points", method: "transfer", args: { to: account, amount } }] }, alice),
+        )
+      ).id;
+    const ids = [await pay(1), await pay(2), await pay(3)];
+    const first = await client.history("points", { account, limit: 2 });
+    const second = await client.history("points", { account, limit: 2, cursor: first.next });
+    assert.deepEqual([first.more, second.more], [true, false]);
+    assert.deepEqual([...first.outcomes, ...second.outcomes].map(({ id }) => id).reverse(), ids);
+    const { signer, method, events, time } = first.outcomes[0] ?? {};
+    assert.deepEqual(
+      [signer, method, events],
+      [alice.account, "transfer", [{ name: "transfer", data: { to: account, amount: 3 } }]],
+    );
+    assert.ok(Math.abs(Number(time) - Date.now()) < 60_000);
+
+    const { next: cursor } = await client.history("points", { account, oldestFirst: true });
+    const id = await pay(4);
+    const news = await client.history("points", { account, oldestFirst: true, cursor });
+    assert.deepEqual(
+      news.outcomes.map((outcome) => outcome.id),
+      [id],
+    );
+    for (const bad of [{ account: "bob" }, { cursor: "0" }, { limit: 101 }]) {
+      await assert.rejects(client.history("points", bad), { code: "malformed" });
+    }
+  });
 }
