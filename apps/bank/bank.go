@@ -12,6 +12,7 @@ package bank
 
 import (
 	"bytes"
+	"fmt"
 
 	"harborline.example/harborline/app"
 )
@@ -144,7 +145,7 @@ func receive(ctx *app.Context, list []Remittance) error {
 		switch _, trusts := trusted.Get(ctx, r.Chain); {
 		case !trusts:
 			if escrow.TakeAmount(ctx, r.Chain, amount) != nil {
-				return untrusted(ctx, r.Chain)
+				return untrusted(ctx, r.Chain, amount)
 			}
 		case amount.Max() > MaxClaim-claimed && !ctx.Legacy():
 			return ErrClaimLimit.Withf("a leg may receive %d from trusted chains; use several bundles", MaxClaim)
@@ -159,11 +160,19 @@ func receive(ctx *app.Context, list []Remittance) error {
 	return nil
 }
 
-func untrusted(ctx *app.Context, chain app.ChainID) error {
+func untrusted(ctx *app.Context, chain app.ChainID, amount app.Amount) error {
 	if ctx.Legacy() {
 		return ErrUntrusted.Withf("chain %d may return only what was sent to it", chain)
 	}
-	return ErrUntrusted.Withf("chain %d may return only what was sent to it: see the query %s", chain, QueryReturnable)
+	return ErrUntrusted.Withf("chain %d may return only what was sent to it: see the query %s%s", chain, QueryReturnable, boundNote(amount))
+}
+
+// boundNote ends a refusal for lack of funds, which an open amount's upper bound may have caused.
+func boundNote(amount app.Amount) string {
+	if amount.Min() == amount.Max() {
+		return ""
+	}
+	return fmt.Sprintf(". A leg that does not know an open amount needs its max, %d", amount.Max())
 }
 
 func issue(ctx *app.Context, to app.Account, amount app.Amount) error {
@@ -173,15 +182,13 @@ func issue(ctx *app.Context, to app.Account, amount app.Amount) error {
 	return Balances.AddAmount(ctx, to, amount)
 }
 
-var errBalance = app.ErrInsufficient.Withf("the signer's balance is too low")
-
 // Spend takes from the signer's balance.
 func Spend(ctx *app.Context, amount uint64) error { return SpendAmount(ctx, app.Fixed(amount)) }
 
 // SpendAmount is Spend for an amount that may be open.
 func SpendAmount(ctx *app.Context, amount app.Amount) error {
 	if Balances.TakeAmount(ctx, ctx.Signer(), amount) != nil {
-		return errBalance
+		return app.ErrInsufficient.Withf("the signer's balance is too low%s", boundNote(amount))
 	}
 	return nil
 }
