@@ -45,8 +45,8 @@ func takeCensus(nodes []*localnet.Node) census {
 func (c census) since(earlier census) map[string]proc.Counts {
 	roles := map[string]proc.Counts{}
 	for p, counts := range c {
-		counts.Add(earlier[p], -1)
-		counts.Add(roles[p.role], +1)
+		counts.Subtract(earlier[p])
+		counts.Join(roles[p.role])
 		roles[p.role] = counts
 	}
 	return roles

@@ -121,7 +121,7 @@ func (m *meter) addCounts(roles map[string]proc.Counts) {
 		usage := m.roles[role]
 		usage.Counts = counts
 		if m.roles[role] = usage; role != result.Generator {
-			m.all.Add(counts, +1)
+			m.all.Join(counts)
 		}
 	}
 }

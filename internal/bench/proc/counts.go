@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"time"
 )
 
 // Counts are how often a process has done what costs processor time. On a busy machine they are steadier than that time.
@@ -15,11 +16,23 @@ type Counts struct {
 	WriteCalls     int64
 	Allocations    int64
 	AllocatedBytes int64
-	Messages       int64 // sent on links
+	Messages       int64         // sent on links
+	Busy           time.Duration // in the turns of its loop; of several processes, the most
 }
 
-// Add adds times the other counts, so -1 subtracts them.
-func (c *Counts) Add(other Counts, times int64) {
+// Join takes in another process's counts.
+func (c *Counts) Join(other Counts) {
+	c.add(other, +1)
+	c.Busy = max(c.Busy, other.Busy)
+}
+
+// Subtract takes off the same process's earlier counts.
+func (c *Counts) Subtract(earlier Counts) {
+	c.add(earlier, -1)
+	c.Busy -= earlier.Busy
+}
+
+func (c *Counts) add(other Counts, times int64) {
 	c.Wakeups += times * other.Wakeups
 	c.Preemptions += times * other.Preemptions
 	c.ReadCalls += times * other.ReadCalls
@@ -33,9 +46,11 @@ func (c *Counts) Add(other Counts, times int64) {
 func NodeCounts(ctx context.Context, pid int, admin string) (Counts, error) {
 	c, unread := kernelCounts(pid)
 	values, err := metrics(ctx, admin,
-		"go_memstats_mallocs_total", "go_memstats_alloc_bytes_total", "harborline_link_sent_messages_total")
+		"go_memstats_mallocs_total", "go_memstats_alloc_bytes_total", "harborline_link_sent_messages_total",
+		"harborline_host_busy_seconds_total")
 	if err == nil {
 		c.Allocations, c.AllocatedBytes, c.Messages = int64(values[0]), int64(values[1]), int64(values[2])
+		c.Busy = time.Duration(values[3] * float64(time.Second))
 	}
 	return c, errors.Join(unread, err)
 }

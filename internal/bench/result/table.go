@@ -78,10 +78,10 @@ func (c *Cost) writeCost(w io.Writer) {
 	last := []string{AllNodes, Generator}
 	roles := slices.DeleteFunc(slices.Sorted(maps.Keys(c.Roles)), func(r string) bool { return slices.Contains(last, r) })
 	roles = append(roles, last...)
-	fmt.Fprint(w, "\ncost\tcores\tMB\tstored per byte\n")
+	fmt.Fprint(w, "\ncost\tcores\tMB\tstored per byte\tbusiest loop\n")
 	for _, role := range roles {
 		f := c.Roles[role]
-		fmt.Fprintf(w, "  %s\t%.2f\t%.0f\t%.2f\n", role, f.CPUCores, f.RSSMB, f.StoredBytesPerByte)
+		fmt.Fprintf(w, "  %s\t%.2f\t%.0f\t%.2f\t%.2f\n", role, f.CPUCores, f.RSSMB, f.StoredBytesPerByte, f.BusiestLoop)
 	}
 	fmt.Fprint(w, "\nfor each submission\tµs\twakeups\tpreemptions\tread calls\twrite calls\tallocations\tKB allocated"+
 		"\tlink messages\n")
