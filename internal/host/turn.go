@@ -141,7 +141,7 @@ func (h *Host) turn() time.Time {
 	if !h.stopped {
 		deadline = h.core.EndTurn()
 	}
-	h.links.Flush(began)
+	h.links.Flush(began, h.queue.pending())
 	now := time.Now()
 	if !h.queue.pending() { // or else the next turn follows at once, and may have another deadline
 		h.wakeAt(timing.Earliest(deadline, h.timers.next(), h.links.PollBy(now)), now)

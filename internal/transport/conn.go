@@ -26,7 +26,8 @@ type conn struct {
 	extra    bool          // it only carries pieces for a striped link
 	release  func() bool   // stops the Transport's end from closing Go's socket
 
-	link    *link // nil until the loop has adopted it
+	link    *link    // nil until the loop has adopted it
+	scratch *scratch // of whoever may write
 	fd      int
 	closed  bool
 	checked time.Time
@@ -39,6 +40,12 @@ type conn struct {
 	frames  frameReader
 	backlog []byte // records for which the socket has had no room
 	sent    uint64
+}
+
+// scratch is the memory in which one goroutine prepares its writes.
+type scratch struct {
+	joined  []byte // one link's small frames, on their way into TLS
+	records []byte // what TLS has made of one link's frames
 }
 
 // Read gives TLS what has come. Running dry looks like a passed deadline, after which crypto/tls can read on.
@@ -59,23 +66,22 @@ func (c *conn) Write(p []byte) (int, error) {
 	if c.link == nil {
 		return c.Conn.Write(p)
 	}
-	t := c.link.transport
-	t.records = append(t.records, p...)
+	c.scratch.records = append(c.scratch.records, p...)
 	return len(p), nil
 }
 
 // write encrypts frames, and sends them as far as the socket takes them.
 func (c *conn) write(frames []outgoing) (err error) {
-	t := c.link.transport
+	t, s := c.link.transport, c.scratch
 	encrypt := func(data []byte) {
 		if len(data) > 0 && err == nil {
 			_, err = c.tls.Write(data)
 		}
 	}
-	joined := t.joined[:0]
+	joined := s.joined[:0]
 	for _, f := range frames {
 		switch frame := f.frame; {
-		case !t.fits(len(c.backlog)+len(t.records)+len(joined), frame):
+		case !t.fits(len(c.backlog)+len(s.records)+len(joined), frame):
 		case len(frames) > 1 && len(frame) < recordBytes:
 			joined = append(joined, frame...)
 		default:
@@ -85,25 +91,31 @@ func (c *conn) write(frames []outgoing) (err error) {
 		}
 	}
 	encrypt(joined)
-	t.joined = reusable(joined)
+	s.joined = reusable(joined)
 	return errors.Join(err, c.sendRecords())
 }
 
 // sendRecords sends what TLS has written, behind the backlog.
 func (c *conn) sendRecords() (err error) {
-	t := c.link.transport
-	rest := t.records
+	rest := c.scratch.records
 	c.sent += uint64(len(rest))
 	if len(c.backlog) == 0 {
 		rest, err = c.send(rest)
 	}
 	c.backlog = append(c.backlog, rest...)
-	t.records = reusable(t.records)
+	c.scratch.records = reusable(c.scratch.records)
 	// Messages never fill this much. But TLS answers each request for a new key, also of a peer that reads nothing.
 	if len(c.backlog) > 2*maxQueuedBytes {
 		return errors.New("the peer does not read the answers to its requests")
 	}
 	return err
+}
+
+// close ends the socket, and what waited for it.
+func (c *conn) close() {
+	c.link.transport.droppedBytes.Add(float64(len(c.backlog)))
+	c.backlog = nil
+	_ = syscall.Close(c.fd) // the descriptor is gone whatever it returns
 }
 
 // sendBacklog is called when the socket may have room.

@@ -70,11 +70,14 @@ func (t *Transport) link(peer wire.NodeID, class Class) *link {
 	return l
 }
 
-func (l *link) flush(now time.Time) {
+// flush reports whether it has dealt with the frames. They wait for a connection that is lent.
+func (l *link) flush(now time.Time) bool {
 	for l.newest != nil && !l.check(l.newest, now) {
 		l.drop(l.newest)
 	}
-	if c := l.newest; c != nil {
+	if c := l.newest; c != nil && c.lent() {
+		return false
+	} else if c != nil {
 		l.send(now)
 		if c.sent > keyBytes {
 			l.dial()
@@ -89,6 +92,7 @@ func (l *link) flush(now time.Time) {
 	}
 	clear(l.unwritten)
 	l.unwritten = l.unwritten[:0]
+	return true
 }
 
 // send needs a connection.
@@ -259,7 +263,6 @@ func (l *link) drop(c *conn) {
 	if c == nil || c.closed {
 		return
 	}
-	l.transport.droppedBytes.Add(float64(len(c.backlog)))
 	l.transport.reader.remove(c)
 	same := func(other *conn) bool { return other == c }
 	switch c {

@@ -27,7 +27,7 @@ func TestALostConnectionRequestIsNotWaitedFor(t *testing.T) {
 }
 
 func TestWhatTLSWritesByItselfIsBounded(t *testing.T) {
-	c := &conn{link: &link{transport: new(Transport)}, backlog: make([]byte, maxQueuedBytes)}
+	c := &conn{link: &link{transport: new(Transport)}, scratch: new(scratch), backlog: make([]byte, maxQueuedBytes)}
 	answer := func() error {
 		_, err := c.Write(make([]byte, maxQueuedBytes*2/3))
 		require.NoError(t, err)

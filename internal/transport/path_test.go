@@ -86,7 +86,7 @@ func (p *testPath) runUntil(done func() bool) {
 				(<-e.events)()
 			}
 			e.Poll(p.now)
-			e.Flush(p.now)
+			e.Flush(p.now, false)
 		}
 	}
 }
@@ -200,9 +200,9 @@ func TestAFullLinkAddsConnectionsUpToItsLimitAndDropsWhatIsStale(t *testing.T) {
 		return len(p.link.striping.extras) == maxExtras && len(p.inbound()) == maxExtras
 	})
 	require.False(t, p.from.PollBy(p.now).IsZero())
-	p.from.Flush(p.now)
+	p.from.Flush(p.now, false)
 	p.now = p.now.Add(10 * time.Second)
-	p.from.Flush(p.now)
+	p.from.Flush(p.now, false)
 	require.Zero(t, p.link.striping.sender.Queued())
 	p.state.room = 20_000
 	require.Equal(t, []wire.Message{&wire.Unfollow{}}, p.exchange(&wire.Unfollow{}))

@@ -68,15 +68,18 @@ func (r *reader) add(l *link, c *conn) error {
 	if err := r.poller.add(c.fd, lazy); err != nil {
 		return errors.Join(err, syscall.Close(c.fd))
 	}
-	c.link, r.conns[c.fd] = l, c
+	c.link, c.scratch = l, &l.transport.scratch
+	r.conns[c.fd] = c
 	return nil
 }
 
 func (r *reader) remove(c *conn) {
 	r.poller.remove(c.fd)
 	delete(r.conns, c.fd)
-	c.closed, c.backlog = true, nil
-	_ = syscall.Close(c.fd) // the descriptor is gone whatever it returns
+	c.closed = true
+	if !c.lent() {
+		c.close()
+	}
 }
 
 // Poll hands the loop the messages that have come, those of lazy connections first.
@@ -95,10 +98,13 @@ func (t *Transport) Poll(now time.Time) {
 	}
 	r.events, r.unread = append(events, prompt...), prompt[:0]
 	for _, e := range r.events {
-		c := r.conns[e.fd]
-		if c != nil && c.sendBacklog() != nil {
+		switch c := r.conns[e.fd]; {
+		case c == nil:
+		case c.lent():
+			t.handover.missed = append(t.handover.missed, e)
+		case c.sendBacklog() != nil:
 			c.link.drop(c)
-		} else if c != nil && e.readable {
+		case e.readable:
 			c.readable, c.ending = true, c.ending || e.ending
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -78,10 +79,10 @@ type Transport struct {
 	untried int // links that have yet to end their first attempt to connect
 	reader  reader
 
-	frames  frameStore // of this turn, each encoded once however many peers get it
-	dirty   []*link    // with some of those to write
-	joined  []byte     // one link's small frames, on their way into TLS
-	records []byte     // what TLS has made of one link's frames
+	frames   frameStore // of this turn, each encoded once however many peers get it
+	dirty    []*link    // with some of those to write
+	scratch  scratch
+	handover handover
 
 	full   []*link   // striped, with messages that wait for room
 	dealAt time.Time // when those look again, or zero
@@ -176,17 +177,23 @@ func (t *Transport) Send(class Class, m wire.Message, to ...wire.NodeID) {
 	t.sentBytes.Add(float64(sent * len(frame)))
 }
 
-// Flush writes what has been sent, with one system call for each link, and waits for none.
-func (t *Transport) Flush(now time.Time) {
+// Flush writes what has been sent, with one system call for each link, and waits for none. If the loop has more to
+// do, a long series of writes may go on after it returns.
+func (t *Transport) Flush(now time.Time, moreToDo bool) {
 	if timing.Due(t.dealAt, now) {
 		t.dirty = append(t.dirty, t.full...)
 		t.full, t.dealAt = t.full[:0], time.Time{}
 	}
-	for _, l := range t.dirty {
-		l.flush(now)
+	lending := moreToDo && !t.handover.underWay()
+	if lending {
+		t.lend(now)
 	}
-	t.dirty = t.dirty[:0]
-	t.frames.reset()
+	t.dirty = slices.DeleteFunc(t.dirty, func(l *link) bool { return l.flush(now) })
+	if lending && t.handover.underWay() {
+		t.handOver()
+	} else if len(t.dirty) == 0 {
+		t.frames.reset()
+	}
 }
 
 // RoundTrip is that of node.Env. Only a failure to connect shows that there is no link.
@@ -203,6 +210,7 @@ func (t *Transport) Connected() bool { return t.untried == 0 }
 // Close ends every connection. No other call may overlap or follow it.
 func (t *Transport) Close() error {
 	t.cancel()
+	t.takeBack()
 	for _, l := range t.links {
 		l.drop(l.dialled)
 		l.drop(l.accepted)
