@@ -44,7 +44,7 @@ func (h *Host) Govern() {
 	h.Do(func() {
 		now := time.Now()
 		h.governor = &governor{
-			procs: procsGovernor{cores: peakRate{at: now, total: cpuSeconds() + h.computeDelay().Seconds()}},
+			procs: procsGovernor{cores: peakRate{at: now}, used: cpuTime(), delayed: h.computeDelay()},
 			gc: gcGovernor{
 				setPercent: os.Getenv("GOGC") == "", percent: 100, allocation: peakRate{at: now}, memory: newMemoryGovernor(),
 			},
@@ -60,7 +60,7 @@ func (g *governor) adjust(now time.Time, delayed time.Duration) {
 		return
 	}
 	if g.setProcs && now.Sub(g.procs.cores.at) > reactEvery {
-		g.procs.adjust(cpuSeconds() + delayed.Seconds())
+		g.procs.adjust(cpuTime(), delayed)
 	}
 	if now.Sub(g.gc.allocation.at) > gcEvery {
 		g.gc.adjust()
@@ -87,13 +87,18 @@ type procsGovernor struct {
 	most   int // what Go would use by itself
 	mostAt time.Time
 	cores  peakRate
+
+	used, delayed time.Duration // at the last adjustment
 }
 
-// adjust takes the seconds of processors that the node has wanted so far: those that it used, and those for which its
-// work waited. Use alone would hide a need. On a busy machine the system gives a thread only part of a core, so a node
-// whose queue is growing would seem to have processors to spare.
-func (g *procsGovernor) adjust(wanted float64) {
-	procs, load := float64(runtime.GOMAXPROCS(0)), g.cores.update(wanted)
+// adjust takes how long the node has used processors so far, and how long its work has waited for them. Use alone would
+// hide a need. On a busy machine the system gives a thread only part of a core, so a node whose queue is growing would
+// seem to have processors to spare. But there more threads also take time from the loop, so waiting counts for at most
+// half of the use.
+func (g *procsGovernor) adjust(used, delayed time.Duration) {
+	wanted := used - g.used + min(delayed-g.delayed, (used-g.used)/2)
+	g.used, g.delayed = used, delayed
+	procs, load := float64(runtime.GOMAXPROCS(0)), g.cores.update(g.cores.total+wanted.Seconds())
 	if want := load / targetLoad; load > fullLoad*procs || want < min(procs-1, 0.8*procs) {
 		if g.most == 0 || (want > procs && time.Since(g.mostAt) > limitEvery) {
 			// Once GOMAXPROCS has been set, only this makes Go read the machine's or the container's limit again.
@@ -104,10 +109,10 @@ func (g *procsGovernor) adjust(wanted float64) {
 	}
 }
 
-func cpuSeconds() float64 {
+func cpuTime() time.Duration {
 	var own syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // it cannot fail with these arguments
-	return time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds()
+	return time.Duration(own.Utime.Nano() + own.Stime.Nano())
 }
 
 type gcGovernor struct {

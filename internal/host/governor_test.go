@@ -21,9 +21,12 @@ func TestWorkThatWaitsForACoreCountsAsLoad(t *testing.T) {
 	runtime.SetDefaultGOMAXPROCS()
 	limit := runtime.GOMAXPROCS(1)
 	t.Cleanup(runtime.SetDefaultGOMAXPROCS)
-	now := time.Now()
-	g := governor{setProcs: true, procs: procsGovernor{cores: peakRate{at: now.Add(-time.Second), total: cpuSeconds()}}}
-	g.gc.allocation.at = now
-	g.adjust(now, 1000*time.Hour)
-	require.Equal(t, limit, runtime.GOMAXPROCS(0))
+	procsAfter := func(used, delayed time.Duration) int {
+		g := procsGovernor{cores: peakRate{at: time.Now().Add(-time.Hour)}}
+		g.adjust(used, delayed)
+		return runtime.GOMAXPROCS(0)
+	}
+	require.Equal(t, 1, procsAfter(48*time.Minute, 0))
+	require.Equal(t, min(limit, 2), procsAfter(48*time.Minute, 20*time.Minute))
+	require.Equal(t, min(limit, 2), procsAfter(48*time.Minute, 1000*time.Hour), "threads would crowd out the loop")
 }

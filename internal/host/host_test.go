@@ -102,7 +102,7 @@ func TestTheGovernorDoesNotTakeAnEarlierSettingForTheLimit(t *testing.T) {
 	limit := runtime.GOMAXPROCS(1) // as an earlier host of the process may leave it
 	t.Cleanup(runtime.SetDefaultGOMAXPROCS)
 	busy := procsGovernor{cores: peakRate{at: time.Now(), peak: 1e6}}
-	busy.adjust(0)
+	busy.adjust(0, 0)
 	require.Equal(t, limit, runtime.GOMAXPROCS(0))
 }
 
