@@ -7,31 +7,61 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Much of every node's work is paid once a slot, whatever the slot holds. So slots come only as often as is useful.
+// Much of every node's work is paid once a slot, whatever the slot holds. So slots come only as often as is useful, which
+// is as long as a report can be in the slot after its own. Once machines are so busy that it cannot, a longer interval
+// costs a bundle little, and relieves them.
 const (
-	// A report can be in the slot after its own only if the interval covers two rounds of votes and a chain's run,
-	// which is about votesPerInterval rounds. Once machines are so busy that it does not, a longer interval costs a
-	// bundle little, and relieves them.
+	// That takes two rounds of votes and a chain's run, which is about votesPerInterval rounds.
 	votesPerInterval = 3
-	// The interval moves by the least one in so many views, so that gateways can follow it.
+	// Sequencers may have room while executors have none. A report is late if it missed a block that came reportTime or
+	// more after its own.
+	reportTime = 16 * time.Millisecond
+	// The machines are busy once one chain in busyDivisor is late, and at least leastLateChains, so that a few slow chains
+	// cannot slow the others. They have room to spare while under one in calmDivisor is.
+	busyDivisor, leastLateChains, calmDivisor = 8, 8, 32
+	// The interval moves by a step, which is the least interval divided by this, so that gateways can follow it.
 	stepsPerInterval = 32
-	// Once votes alone take a whole interval it grows urgentSteps at a time, since a queue builds up meanwhile.
-	urgentSteps = 6
+	// It grows by several steps at a time while a queue builds up. Without room to spare it shrinks by a fraction of one,
+	// since near their limit the machines take much longer for the same work.
+	lateSteps, urgentSteps, slowStepDivisor = 3, 6, 16
 )
 
-// adaptInterval follows the median time that votes take beyond the network's own delay.
-func (p *pacemaker) adaptInterval() {
+// adaptInterval judges a block by its reports, and by the time that its votes took beyond the network's own delay.
+func (p *pacemaker) adaptInterval(block *wire.Block) {
 	least := p.cfg.Network.Params.SlotInterval()
 	step, voting := least/stepsPerInterval, p.leaders.voting-p.leaders.reach
+	late, chains := p.lateChains(block)
 	switch {
-	case p.wide() || votesPerInterval*voting < p.needed:
+	case p.wide():
 		step = -step
-	case voting > p.needed:
+	case voting > p.needed || late >= max(leastLateChains, chains/2):
 		step *= urgentSteps
+	case late >= max(leastLateChains, chains/busyDivisor):
+		step *= lateSteps
+	case votesPerInterval*voting >= p.needed:
+	case late > max(chains/calmDivisor, 1) && p.needed > least:
+		step /= -slowStepDivisor
+	default:
+		step = -step
 	}
 	// The room below the least interval keeps a few slow views from showing.
 	p.needed = min(max(p.needed+step, least*3/4), wire.MaxStretch*least)
 	p.metrics.interval.Set(p.interval().Seconds())
+}
+
+// lateChains counts the chains that have a report in a block, and those that have a late one.
+func (p *pacemaker) lateChains(block *wire.Block) (late, chains int) {
+	reports := block.Body.Reports // by chain, and then by slot
+	for i := range reports {
+		if i > 0 && reports[i].Chain == reports[i-1].Chain {
+			continue
+		}
+		chains++
+		if missed := block.Header.Slot - reports[i].Slot - 1; time.Duration(missed)*p.interval() >= reportTime {
+			late++
+		}
+	}
+	return late, chains
 }
 
 // interval is the time between slots under load.

@@ -125,7 +125,7 @@ func (p *pacemaker) notarized(r *round, now time.Time) {
 	late := max(r.proposedAt.Sub(r.due), 0)
 	p.leaders.voting = now.Sub(latest(r.proposedAt, p.entered))
 	p.leaders.measured(p.leaders.voting + late)
-	p.adaptInterval()
+	p.adaptInterval(&r.proposal.Block)
 	if r.polls[wire.Nullify].decision == nil {
 		p.leaders.led(r.leader, late, now)
 	}

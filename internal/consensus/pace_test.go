@@ -1,0 +1,41 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// pace shows a pacemaker with quick votes blocks in which some of the chains report late, and returns its interval.
+func pace(p *pacemaker, blocks, late, chains int) time.Duration {
+	block := &wire.Block{Header: wire.BlockHeader{Slot: 100}}
+	for chain := range chains {
+		report := wire.Report{Chain: wire.ChainID(chain + 1), Slot: 99}
+		if chain < late {
+			report.Slot = 97
+		}
+		block.Body.Reports = append(block.Body.Reports, report)
+	}
+	for range blocks {
+		p.adaptInterval(block)
+	}
+	return p.interval()
+}
+
+func TestSlotsStretchWhileManyChainsReportLate(t *testing.T) {
+	const least = 16 * time.Millisecond
+	n := sim.NewNetwork(sim.SmallShape, func(g *wire.Genesis) { g.Params.SlotMicros = 16_000 })
+	p := &pacemaker{cfg: node.Config{Network: n}, metrics: &metrics{interval: prometheus.NewGauge(prometheus.GaugeOpts{})}}
+
+	require.Equal(t, least, pace(p, 100, 7, 7), "a few slow chains do not slow the others")
+	require.Equal(t, least, pace(p, 100, 40, 400))
+	require.Equal(t, wire.MaxStretch*least, pace(p, 12, 20, 40))
+	require.InDelta(t, 45*time.Millisecond, pace(p, 100, 4, 40), float64(time.Millisecond), "no room to spare")
+	require.Equal(t, least, pace(p, 60, 1, 40))
+}
