@@ -229,7 +229,7 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 			e.results.AskProvisional(from.Index)
 		}
 	case *wire.TakeOver:
-		e.takeOver()
+		e.takeOver(from)
 	case *wire.AskVersions:
 		e.Send(&wire.Versions{Request: m.Request, Versions: e.program.Versions(e.Network.Chain(e.Self.Chain))}, from)
 	default:
@@ -242,14 +242,14 @@ func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 	case *wire.WellFormed:
 		e.duty.Hear(from.Index, m)
 	case *wire.TakeOver:
-		e.takeOver()
+		e.takeOver(from)
 	default:
 		e.keeper.Receive(from, m)
 	}
 }
 
-func (e *executor) takeOver() {
-	e.duty.TakeOver()
+func (e *executor) takeOver(from wire.NodeID) {
+	e.duty.TakeOver(from.Role.String())
 	e.missesNews = true
 }
 
@@ -397,7 +397,7 @@ func (e *executor) checkMode() ingest.Mode {
 	switch {
 	case e.unhurried():
 		return ingest.Vouched
-	case e.withholding || e.runner.Behind():
+	case e.withholding || e.runner.Behind() || e.duty.PeersVouch():
 		return ingest.Ordered
 	case e.stretch.Get() > e.Network.Params.SlotInterval()/4:
 		return ingest.Thrifty

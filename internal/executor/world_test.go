@@ -343,7 +343,11 @@ func (w *world) metric(n *sim.Node, name string) float64 {
 	require.NoError(w.t, err)
 	for _, f := range families {
 		if f.GetName() == "harborline_executor_"+name {
-			return f.GetMetric()[0].GetCounter().GetValue() + f.GetMetric()[0].GetGauge().GetValue()
+			var sum float64
+			for _, m := range f.GetMetric() {
+				sum += m.GetCounter().GetValue() + m.GetGauge().GetValue()
+			}
+			return sum
 		}
 	}
 	panic(fmt.Sprintf("no metric %s", name))

@@ -93,6 +93,9 @@ func (c *Collector) Has(member uint8) bool {
 	return c.valid.Has(member) || c.checking.Has(member) || c.offered.Has(member)
 }
 
+// Checking reports whether it has enough signatures, should those that wait for their check hold.
+func (c *Collector) Checking() bool { return len(c.checking) > 0 }
+
 // Offer takes a member's signature.
 func (c *Collector) Offer(e wire.Endorsement) {
 	if int(e.Index) < c.committee.Size() && !c.Has(e.Index) {

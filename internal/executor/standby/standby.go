@@ -52,7 +52,7 @@ type Duty struct {
 	watched watched
 
 	atRest    prometheus.Gauge
-	takeovers prometheus.Counter
+	takeovers *prometheus.CounterVec
 }
 
 type watched struct {
@@ -71,11 +71,13 @@ func watch(root sig.Hash, now time.Time) watched {
 // New returns the duty of a replica that has just started. A standby serves until it has seen the primaries at work.
 func New(cfg node.Config) *Duty {
 	family := metric.Of(cfg.Metrics, "executor")
-	return &Duty{
+	d := &Duty{
 		cfg: cfg, words: words{cfg: cfg},
 		atRest:    family.Gauge("resting", "1 while this replica is a standby that leaves the answers to its peers."),
-		takeovers: family.Counter("takeovers", "Times that this standby stopped resting, since a primary was late."),
+		takeovers: family.CounterBy("caller", "takeovers", "Times that this standby stopped resting, since a primary was late."),
 	}
+	d.takeovers.WithLabelValues("self")
+	return d
 }
 
 // Resting reports whether the replica leaves checks, results and reports to its peers.
@@ -90,8 +92,8 @@ func (d *Duty) Checked(root sig.Hash, entries int) {
 	}
 }
 
-// TakeOver ends the rest.
-func (d *Duty) TakeOver() {
+// TakeOver ends the rest. The caller is a role, or "self".
+func (d *Duty) TakeOver(caller string) {
 	if !d.resting {
 		return
 	}
@@ -104,13 +106,13 @@ func (d *Duty) TakeOver() {
 	d.resting, d.serveUntil = false, now.Add(service.Pause(d.relapses))
 	d.watched = watched{}
 	d.atRest.Set(0)
-	d.takeovers.Inc()
+	d.takeovers.WithLabelValues(caller).Inc()
 }
 
 // Review decides whether to rest in this turn.
 func (d *Duty) Review(now time.Time) {
 	if !d.peers().Standby(d.cfg.Self.Index) { // the committee may have changed
-		d.TakeOver()
+		d.TakeOver("self")
 		return
 	}
 	w := &d.watched
@@ -123,7 +125,7 @@ func (d *Duty) Review(now time.Time) {
 	switch skew := now.Sub(w.unheard); {
 	case d.resting:
 		if !d.Vouched(w.root) && skew >= wordTimeout {
-			d.TakeOver()
+			d.TakeOver("self")
 		}
 	case skew > wordInTime:
 		*w = watched{}

@@ -34,7 +34,10 @@ type words struct {
 	toldAt        time.Time
 }
 
-type recentRoots struct{ newer, older map[sig.Hash]bool }
+type recentRoots struct {
+	newer, older map[sig.Hash]bool
+	at           time.Time // of the newest
+}
 
 func (r *recentRoots) add(root sig.Hash) {
 	if r.newer == nil || len(r.newer) >= keptRoots {
@@ -61,10 +64,23 @@ func (w *words) peers() *wire.Committee {
 // Hear takes a peer's word.
 func (w *words) Hear(seat uint8, m *wire.WellFormed) {
 	if int(seat) < w.peers().Size() {
+		w.heard[seat].at = w.cfg.Now()
 		for _, root := range m.Roots {
 			w.heard[seat].add(root)
 		}
 	}
+}
+
+// PeersVouch reports whether a quorum of peers has lately vouched for sections. A standby that has taken over for their
+// answers then still gets their word for most large ones before the slot, and need not check those ahead.
+func (w *words) PeersVouch() bool {
+	quorum, now := w.peers().Quorum, w.cfg.Now()
+	for i := range w.heard {
+		if now.Sub(w.heard[i].at).Abs() < wordInTime {
+			quorum--
+		}
+	}
+	return quorum <= 0
 }
 
 // Vouched reports whether a quorum of peers has found every entry of a section well formed.

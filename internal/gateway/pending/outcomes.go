@@ -28,6 +28,7 @@ type outcomes struct {
 	waiting     []*attested // for their primaries, oldest first
 	early       []*attested // signed, but of slots that we have not reached
 	blocks      finalBlocks
+	lastTurn    time.Time
 	chains      map[wire.ChainID]*replicas
 	gap         timing.Estimate // from an attestation's first signature to its quorum
 }
@@ -47,6 +48,7 @@ type attested struct {
 	replicas  *replicas
 	opener    uint8
 	since     time.Time
+	awaited   time.Time // when the present wait for its quorum began
 	collector *quorum.StatementCollector
 	signed    *wire.SignedAttestation // once a quorum has signed
 	heard     wire.MemberSet
@@ -125,7 +127,7 @@ func (o *outcomes) receive(from wire.NodeID, r *wire.Results) {
 	}
 	if a == nil {
 		a = &attested{statement: r.Attestation, replicas: chain, opener: from.Index, since: o.cfg.Now()}
-		o.byStatement[a.statement] = a
+		a.awaited, o.byStatement[a.statement] = a.since, a
 		if o.byAge = append(o.byAge, a); !a.statement.Ahead() { // nobody owes a signature ahead
 			o.waiting = append(o.waiting, a)
 		}
@@ -230,14 +232,28 @@ func (o *outcomes) endTurn(now time.Time) {
 		a.replicas.held[a.opener].attestations--
 		delete(o.byStatement, a.statement)
 	}
-	for ; len(o.waiting) > 0; o.waiting = o.waiting[1:] {
-		if a := o.waiting[0]; a.signed == nil && o.provenAhead(a.statement) == nil {
-			if now.Before(o.deadline()) {
-				return
-			}
+	o.watchPrimaries(now)
+}
+
+// watchPrimaries must not take this gateway's own delays for a primary's, since the work of standbys would add to a load
+// that is already too high. So it goes by the end of the last turn, after which the links have been read again, and
+// waits on for signatures that are being checked.
+func (o *outcomes) watchPrimaries(now time.Time) {
+	read := o.lastTurn
+	o.lastTurn = now
+	for len(o.waiting) > 0 {
+		a := o.waiting[0]
+		switch {
+		case a.signed != nil || o.provenAhead(a.statement) != nil:
+		case read.Before(o.deadline()):
+			return
+		case a.collector.Checking():
+			a.awaited = now
+			o.waiting = append(o.waiting, a)
+		default:
 			o.callStandbys(a, now)
 		}
-		o.waiting[0] = nil
+		o.waiting[0], o.waiting = nil, o.waiting[1:]
 	}
 }
 
@@ -245,7 +261,7 @@ func (o *outcomes) deadline() time.Time {
 	if len(o.waiting) == 0 {
 		return time.Time{}
 	}
-	return o.waiting[0].since.Add(o.takeOverAfter())
+	return o.waiting[0].awaited.Add(o.takeOverAfter())
 }
 
 func (o *outcomes) callStandbys(a *attested, now time.Time) {
