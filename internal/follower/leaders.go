@@ -35,11 +35,8 @@ func (r *rotation) note(h *wire.BlockHeader, now time.Time) {
 func (f *Follower) inTurn() bool {
 	r, size := &f.rotation, wire.View(f.cfg.Network.Sequencers().Size())
 	return !f.Wide() && r.view > r.skippedBy+2*size &&
-		f.cfg.Now().Sub(r.arrived) < freshSlots*f.interval()
+		f.cfg.Now().Sub(r.arrived) < freshSlots*f.cfg.Network.Params.IntervalOf(f.gap)
 }
-
-// interval is that of slots under load, as far as the last gap shows it.
-func (f *Follower) interval() time.Duration { return f.cfg.Network.Params.IntervalOf(f.gap) }
 
 func (f *Follower) leaderIn(views int) wire.NodeID {
 	return f.sequencer(int((f.rotation.view + wire.View(views)) % wire.View(f.cfg.Network.Sequencers().Size())))
@@ -58,7 +55,7 @@ func (f *Follower) Leader() wire.NodeID {
 // to all sequencers, since those that know of no work give a leader more time. Resends go to all.
 func (f *Follower) Leaders() []wire.NodeID {
 	all := f.cfg.Network.Sequencers().Nodes
-	if len(all) <= nextLeaders || !f.inTurn() || f.gap >= freshSlots*f.interval() {
+	if len(all) <= nextLeaders || !f.inTurn() || f.gap >= freshSlots*f.cfg.Network.Params.SlotInterval() {
 		return all
 	}
 	leaders := make([]wire.NodeID, nextLeaders)
