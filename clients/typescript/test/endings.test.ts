@@ -80,7 +80,7 @@ function logOf({ id, encoded }: Submission, slots: Record<number, Slot>, hidden?
         ],
       })),
     };
-    const proof = [wire.zeroHash, wire.zeroHash];
+    const proof = [wire.slice.digest(slice), wire.zeroHash]; // the overview beside it is the same
     const slices = merkleClimb(wire.slice.digest(slice), 1, 4, proof);
     const final = fake.finalize({ slot, time: fake.micros(timeOf(slot).getTime()), topics: 4, slices, lagging });
     return { ...final, topic: 1, slice, proof, amendments: [], macs: [] };
@@ -88,7 +88,7 @@ function logOf({ id, encoded }: Submission, slots: Record<number, Slot>, hidden?
   const asked: number[] = [];
   const methods: fake.Methods = {
     fetch: ({ place }) => ({
-      provenSlice: encode(wire.provenSlice, sliceOf(Number(place?.slot))),
+      provenSlice: encode(wire.provenSlice, { ...sliceOf(Number(place?.slot)), topic: 0 }),
       sections: [{ data: sectionOf(Number(place?.slot)) }],
     }),
     slices({ slot }) {
