@@ -285,3 +285,16 @@ func TestAResendWhileAllChainsAreDeadHearsTheFirstCopysReason(t *testing.T) {
 	w.requireAbort(s, again, wire.Failed, 1)
 	require.Equal(t, first.Place, again.Place)
 }
+
+// The log's time may also leap over a whole lifetime, when it follows the sequencers' clocks.
+func TestTheLogProvesAnExpiryThatIsLongAgoButFewSlicesBack(t *testing.T) {
+	w := newWorld(t, func(g *wire.Genesis) { g.Params.LifetimeSeconds = 10 })
+	w.isolate(w.Network.Executors(2), true)
+	s := w.fresh(time.Second, add(1), add(2))
+	w.Run(12 * time.Second)
+	u := w.await(2*time.Second, w.submit(0, s))
+	require.Equal(t, gateway.Expired, u.Stage)
+	abort, err := w.settle(s, u)
+	require.NoError(t, err)
+	require.Nil(t, abort)
+}

@@ -141,8 +141,8 @@ func (f *suspect) proofFor(
 			offerCopy(l.outcome.Outcome.Place)
 		}
 	}
-	// This kind is read from the present backwards, so it is only for what has expired lately.
-	if !ok && f.lapsed != 0 && newest.Time < f.expiry.Add(params.Lifetime()) {
+	// This kind is read from the present backwards, so it fails if the chain has had too many slices since the expiry.
+	if !ok && f.lapsed != 0 {
 		offer(wire.LogProof{Chain: chain, Until: f.lapsed})
 		offer(wire.LogProof{Chain: chain, Until: f.lapsed + params.Deadline})
 	}

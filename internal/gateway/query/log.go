@@ -21,6 +21,8 @@ const (
 // ErrLater says that the log or storage could not be read now.
 var ErrLater = errors.New("too few sequencers or storage nodes answer")
 
+var errTooFarBack = errors.New("the chain has had too many slices since the bundle was valid")
+
 // Proven is what the log says in place of a chain.
 type Proven struct {
 	Word proof.Word
@@ -62,6 +64,12 @@ type trial struct {
 	proof    wire.LogProof
 	done     func(Proven, error)
 	passed   []wire.Place // the sections that a proof without a copy covers, newest first
+	slices   int          // read so far
+}
+
+// mostSlices is enough for a bundle that expired up to a lifetime ago, however busy its chain is.
+func mostSlices(p wire.Params) int {
+	return int(2*p.Lifetime()/p.SlotInterval()) + int(p.Deadline) + 2*wire.MaxFoundSlices
 }
 
 func (t *trial) read(data []byte) {
@@ -73,11 +81,16 @@ func (t *trial) read(data []byte) {
 		}
 		return
 	}
+	if t.proof.Copy.Slot == 0 && t.slices > mostSlices(t.pages.net.Params) {
+		t.done(Proven{}, errTooFarBack)
+		return
+	}
 	t.pages.get(t.proof.Chain, t.Next(), func(page *proof.Page) {
 		if page == nil {
 			t.done(Proven{}, ErrLater)
 			return
 		}
+		t.slices += len(page.Found.Slices)
 		if t.Read(page); t.proof.Copy.Slot == 0 {
 			t.passed = appendPlaces(t.passed, page, t.subject)
 		}
