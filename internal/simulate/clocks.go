@@ -1,8 +1,11 @@
 package simulate
 
 import (
+	"math"
+	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/consensus"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 )
@@ -22,7 +25,37 @@ func (r *run) jumpClocks(time.Duration) func() {
 		}
 	}
 	boots := r.Chance(0.5)
+	r.After(r.calmAt-r.Elapsed(), r.watchClocks)
 	return r.strike("clock jump", r.victims(wire.RoleSequencer), move(by, boots), move(-by, boots && r.Chance(0.5)))
+}
+
+// watchClocks notes for how long a jump outlasts the storm. A sequencer doubts the step back too, and while some do and
+// others do not, those whose time is ahead lose their views. No step may be doubted for longer than its bound.
+func (r *run) watchClocks() {
+	const every = 250 * ms
+	var doubted []float64
+	for _, m := range r.honest(wire.RoleSequencer) {
+		doubted = append(doubted, gauged(m, "harborline_sequencer_clock_jump_seconds"))
+	}
+	apart := slices.Max(doubted)-slices.Min(doubted) > consensus.ClockMargin.Seconds()
+	if apart {
+		r.clocksApart = r.Elapsed()
+	}
+	// One that has just started has yet to read its clock.
+	if left := r.calmAt + wire.StepDoubt(math.MaxInt64) - r.Elapsed(); left > 0 && (apart || r.Elapsed() < r.calmAt+time.Second) {
+		r.After(every, r.watchClocks)
+	}
+}
+
+// gauged reads a gauge of a node's latest life.
+func gauged(m *machine, name string) float64 {
+	families, _ := m.Metrics.Gather() // it returns all that it could gather
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.GetMetric()[0].GetGauge().GetValue()
+		}
+	}
+	return 0
 }
 
 // clientTime is that from which a client counts an expiry: the log's, if that is ahead.
