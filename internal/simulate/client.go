@@ -8,6 +8,7 @@ import (
 	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
@@ -22,7 +23,8 @@ type call struct {
 	tries, refusals int
 	over            bool
 	shed            bool // its last try was refused because the lying chain lags
-	// excused is the last time when no answer could exist: it was shed, had no place, and had not expired.
+	// excused is the last time when no answer could exist: it was shed, had no place, and had not expired. Or it is
+	// when another bundle last left the queue for a hot key, for which this one was then refused.
 	excused time.Duration
 }
 
@@ -124,6 +126,9 @@ func (r *run) hear(from account, s *submission, c *call, u gateway.Update) {
 			s.plan.Number, u.Refusal)
 		c.shed = r.forged != 0 && u.Refusal.Code == refusal.ChainLagging &&
 			u.Refusal.Chain == r.Network.Chain(r.forged).Name
+		if u.Refusal.Code == refusal.Overloaded && r.queuesForAKey(s) {
+			c.excused = max(c.excused, r.queueMoved)
+		}
 		if c.refusals++; c.refusals == c.tries && (c.tries >= maxRefusals || suspended) {
 			r.end(c, record.Refused)
 		} else if suspended {
@@ -132,8 +137,15 @@ func (r *run) hear(from account, s *submission, c *call, u gateway.Update) {
 	}
 }
 
+func (r *run) queuesForAKey(s *submission) bool {
+	return admission.HeldChain(r.registry, &s.Header) != 0
+}
+
 // conclude ends a call with an update that the client has believed.
 func (r *run) conclude(s *submission, c *call, u *gateway.Update) {
+	if !c.over && r.queuesForAKey(s) {
+		r.queueMoved = r.Elapsed()
+	}
 	if len(u.LogProofs) > 0 {
 		r.saw("outcome/proven by the log")
 	}

@@ -89,6 +89,7 @@ type run struct {
 	absences      bool                       // executors are kept from the log for long
 	clocksSetBack bool                       // so slots may be dated long ago
 	clocksApart   time.Duration              // the last time in the calm that sequencers doubted different jumps
+	queueMoved    time.Duration              // when a bundle that had to queue for a hot key last ended
 	invented      int                        // submissions, for forged proposals
 	registry      *wire.Network              // as the log has amended it
 	successors    map[sig.PublicKey]*sig.Key // the keys that may be given a seat
