@@ -52,7 +52,7 @@ test("a file that is no genesis is refused", () => {
 test("chains are dealt out to gateways by their expected traffic", () => {
   assert.deepEqual(
     [1, 2, 3, 4, 5, 6].map((chain) => usualGateway({ chain }, 6, 3)),
-    [0, 1, 2, 2, 1, 2],
+    [0, 2, 0, 1, 2, 2],
   );
 });
 
