@@ -96,14 +96,21 @@ func (b *Batcher) storesAt(batch *batch, node uint8) bool {
 	return batch.header.Coding.Group == b.group && node < batch.header.Coding.Shards
 }
 
-// refused notes a full disk. Whatever the cause, a storage node is then probed like a silent one.
+// refused notes a full disk, or a node that has just started. Whatever the cause, a storage node is then probed like a
+// silent one.
 func (b *Batcher) refused(from wire.NodeID, r *wire.StoreRefused) {
 	if from.Role == wire.RoleSequencer {
 		b.sequencerFull[from.Index] = b.cfg.Now()
-	} else if from.Role == wire.RoleStorage && r.Cause == wire.StorageDiskFull {
-		if group, position := b.cfg.Network.Position(from.Index); group == b.group && int(position) < len(b.links) {
-			b.links[position].full = b.cfg.Now()
-		}
+	}
+	if from.Role != wire.RoleStorage {
+		return
+	}
+	switch group, position := b.cfg.Network.Position(from.Index); {
+	case group != b.group || int(position) >= len(b.links):
+	case r.Cause == wire.StorageDiskFull:
+		b.links[position].full = b.cfg.Now()
+	case r.Cause == wire.StorageCatchingUp && r.Root == (sig.Hash{}): // all that it was sent so far is lost
+		b.links[position].reached = b.cfg.Now()
 	}
 }
 
