@@ -87,6 +87,7 @@ func (w *Workload) check() error {
 			"a time above 0, up to a day")
 		p.within(key+"rate", phase.Rate, 0, maxOperations)
 		p.within(key+"p99_under_ms", phase.P99Under, 0, 1000*maxSeconds)
+		p.within(key+"p99_times_first", phase.P99TimesFirst, 0, 1000)
 	}
 	if err := errors.Join(p...); err != nil {
 		return err

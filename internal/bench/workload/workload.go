@@ -63,6 +63,8 @@ type Phase struct {
 	Ramp    bool    `toml:"ramp"` // move to Rate linearly from the last phase's, or from zero
 	// P99Under bounds the p99 of valid transactions and of valid bundles, in milliseconds. Zero is no bound.
 	P99Under float64 `toml:"p99_under_ms"`
+	// P99TimesFirst bounds them by a multiple of their p99 in the first phase. Zero is no bound.
+	P99TimesFirst float64 `toml:"p99_times_first"`
 }
 
 // Seconds is a time as the files write it.
