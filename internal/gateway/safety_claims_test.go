@@ -97,3 +97,31 @@ func TestSafetyOneUnfundedClaimDoesNotFailExchangeDeposits(t *testing.T) {
 		})
 	}
 }
+
+// The receiving leg holds the claim until the untrusted chain, which decides, has said no. Here that chain is the
+// exchange, with a bank that does not trust it.
+func TestSafetyUnfundedClaimsOnAnEscrowLetSmallerPaymentsThrough(t *testing.T) {
+	t.Parallel()
+	const escrow = 100_000
+	for _, claim := range []uint64{escrow, escrow - 1000, escrow / 10} {
+		t.Run(fmt.Sprint("claims of ", claim), func(t *testing.T) {
+			w, pauper := newWorldOfBanks(t, []app.ChainID{paymentsID, pointsID}), sig.NewKey(sig.Seed{0xbb})
+			w.commits(time.Second, w.submit(0, w.move(userKey(0), userKey(0).Public(), paymentsID, exchangeID, 0, escrow)))
+			var honest []*attempt
+			for tick := range 250 { // 4 s
+				for n := range 3 {
+					key := sig.NewKey(sig.Seed{0xbb, byte(tick), byte(n)})
+					w.submit(1, w.move(key, pauper.Public(), exchangeID, paymentsID, exchangeID, claim-uint64(5*len(honest))))
+				}
+				if tick >= 50 && tick%4 == 0 {
+					key := userKey(1 + len(honest))
+					honest = append(honest, w.submit(0, w.move(key, key.Public(), exchangeID, paymentsID, exchangeID, 5)))
+				}
+				w.Run(16 * time.Millisecond)
+			}
+			ends, median := w.tally(honest)
+			require.Equal(t, map[string]int{"committed": len(honest)}, ends)
+			require.Less(t, median, 100*time.Millisecond)
+		})
+	}
+}

@@ -32,6 +32,12 @@ const fundedUsers, firstBalance = 400, 1_000_000
 // newBankWorld runs payments, points, an exchange and a third party's chain, on the production cores of all roles.
 func newBankWorld(t *testing.T, edits ...func(*wire.Genesis)) *world {
 	t.Helper()
+	return newWorldOfBanks(t, []app.ChainID{paymentsID, pointsID, exchangeID}, edits...)
+}
+
+// newWorldOfBanks is newBankWorld with the chains that the banks trust.
+func newWorldOfBanks(t *testing.T, trusted []app.ChainID, edits ...func(*wire.Genesis)) *world {
+	t.Helper()
 	var accounts []app.Account
 	for n := range fundedUsers {
 		accounts = append(accounts, userKey(n).Public())
@@ -41,7 +47,7 @@ func newBankWorld(t *testing.T, edits ...func(*wire.Genesis)) *world {
 		var err error
 		programs[id], err = apps.Named(name)
 		require.NoError(t, err)
-		data[id], err = apps.Genesis(name, []app.ChainID{paymentsID, pointsID, exchangeID}, accounts, firstBalance)
+		data[id], err = apps.Genesis(name, trusted, accounts, firstBalance)
 		require.NoError(t, err)
 	}
 	shape := sim.SmallShape

@@ -123,7 +123,7 @@ func (c *Chain) Step(final State, in Input) (*Output, error) {
 	if err := c.migrate(); err != nil {
 		return nil, err
 	}
-	c.tryReady(turnHolding)
+	c.tryReady(lastTurnHolding)
 	for i := range in.Batches {
 		c.lastWork = c.slot
 		c.boundGrowth()
@@ -147,9 +147,12 @@ const (
 	// Deciding legs that waited for a key run after the transactions that did, which then need not wait for a report too.
 	turnUnblocked
 	// Legs that waited for a key take it after the calls that hold nothing, so those wait for one round only.
+	// Those that take from it have a turn for each number of bits in the amount, the smallest first. Anyone can claim all of
+	// a counter for a round, in a bundle that will fail, and a queue of such claims would otherwise keep all others out.
 	turnHolding
+	lastTurnHolding = turnHolding + 64
 	// Deciding legs run after the slot's new entries, which then need not wait for this slot's report.
-	turnDeciding
+	turnDeciding = lastTurnHolding + 1
 )
 
 func (c *Chain) tryReady(until turn) {

@@ -1,6 +1,10 @@
 package resolve
 
-import "harborline.example/harborline/internal/wire"
+import (
+	"math/bits"
+
+	"harborline.example/harborline/internal/wire"
+)
 
 var (
 	outOfPatience = wire.Reason{Cause: wire.Conflict, Detail: "it waited too long for a key that another bundle holds"}
@@ -168,7 +172,7 @@ func (c *Chain) wake(it *item) {
 	case it.stage == blocked && it.decider == c.cfg.Chain:
 		it.turn = turnUnblocked
 	case it.stage != voted && c.takesHolds(it):
-		it.turn = turnHolding
+		it.turn = turnHolding + turn(bits.Len64(it.awaitedAmount()))
 	default:
 		it.turn = turnFirst
 	}
@@ -176,6 +180,17 @@ func (c *Chain) wake(it *item) {
 	c.keep(it, ready)
 	c.ready.addAt(it.turn, it)
 	c.wakeYielders(k)
+}
+
+// awaitedAmount is what an item is known to take from the counter that it waits for, or zero. Under the legacy rules
+// nothing is known.
+func (it *item) awaitedAmount() uint64 {
+	for _, t := range it.effect.touches {
+		if t.key == it.key && t.mode == Count {
+			return uint64(-t.dip)
+		}
+	}
+	return 0
 }
 
 // stopWaiting ends an item's timer and its wait for a key, and returns that key's cell, if any.
