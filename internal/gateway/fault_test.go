@@ -69,6 +69,24 @@ func TestBlackoutEndsWithoutAStorm(t *testing.T) {
 	}
 }
 
+func TestLittlePilesUpWhileALayerIsDownAndItIsSavedAsSoonAsThatIsBack(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	w.commits(time.Second, w.send(add(1)))
+	layers := slices.Concat(w.Network.Sequencers().Nodes, w.Network.Storage().Nodes)
+	for _, down := range [][]wire.NodeID{layers, w.Network.Sequencers().Nodes, w.Network.Storage().Nodes} {
+		for _, id := range down {
+			w.Node(id).Kill()
+		}
+		accepted, refused := split(w.stream(5*time.Second, 10*time.Millisecond, add(1)))
+		require.Less(t, len(accepted), 15)
+		require.Equal(t, refusal.Unavailable, refused[0].Code)
+		for _, id := range down {
+			require.NoError(t, w.Node(id).Start())
+		}
+		w.commits(300*time.Millisecond, accepted...)
+	}
+}
+
 func TestSlowStorageIsNotReadAsWell(t *testing.T) {
 	w := newWorld(t)
 	w.commits(time.Second, w.send(add(1)))

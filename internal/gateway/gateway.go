@@ -43,6 +43,7 @@ const seekEvery = 100 * time.Millisecond
 
 var (
 	errStarting    = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(2 * seekEvery)
+	errCutOff      = refusal.New(refusal.Unavailable, "too many storage nodes or sequencers are down").After(4 * seekEvery)
 	errStorageFull = refusal.New(refusal.StorageFull, "too many storage nodes have full disks").After(time.Second)
 	errLogFull     = refusal.New(refusal.StorageFull, "too many sequencers have full disks").After(time.Second)
 )
@@ -125,6 +126,9 @@ func (g *Gateway) Receive(from wire.NodeID, m wire.Message) {
 		g.follower.Receive(from, p)
 		g.NoteRegistry() // a forged slice may come with true amendments
 		return
+	}
+	if _, ok := m.(*wire.Unfollow); ok {
+		g.follower.Restarted(from)
 	}
 	g.batcher.Receive(from, m)
 	g.pending.Receive(from, m)
@@ -232,6 +236,8 @@ func (g *Gateway) closed(now time.Time) *refusal.Error {
 		return errStorageFull
 	case g.batcher.SequencersFull(now):
 		return errLogFull
+	case g.batcher.CutOff(now): // what it took now would only delay the recovery
+		return errCutOff
 	}
 	return nil
 }

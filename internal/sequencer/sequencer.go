@@ -11,6 +11,7 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/consensus"
@@ -87,6 +88,10 @@ func Start(cfg node.Config) (node.Core, error) {
 	}
 	s.metrics.slot.Set(float64(s.store.state.Slot))
 	s.engine.Start(newDisk)
+	if !newDisk {
+		isPeer := func(id wire.NodeID) bool { return id.Role == wire.RoleSequencer }
+		cfg.Send(&wire.Unfollow{}, slices.DeleteFunc(slices.Clone(cfg.Network.Nodes()), isPeer)...)
+	}
 	return s, nil
 }
 

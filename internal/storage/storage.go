@@ -135,6 +135,8 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 		n.fetcher.Receive(from, m)
 	case *wire.ProvenSlice:
 		n.follower.Receive(from, m)
+	case *wire.Unfollow:
+		n.follower.Restarted(from)
 	case *wire.FoundSlice:
 		n.foundSlice(from, &m.ProvenSlice)
 	case *wire.AskFitness:

@@ -41,7 +41,7 @@ type Follow struct {
 // ProposedSlice is the slice of a block that may yet be dropped. It has no Finality.
 type ProposedSlice struct{ ProvenSlice }
 
-// Unfollow ends the sender's subscription.
+// Unfollow ends the sender's subscription. A sequencer sends it when it starts, to end any from before.
 type Unfollow struct{}
 
 // Hurry says that the sender waits for a slot by its number, as for a deadline, and that slots come at the idle pace.

@@ -124,6 +124,10 @@ func (b *Batcher) Receive(from wire.NodeID, m wire.Message) {
 		}
 	case *wire.StoreRefused:
 		b.refused(from, m)
+	case *wire.Unfollow:
+		if from.Role == wire.RoleSequencer {
+			b.offerFirst(from)
+		}
 	case *wire.Clock:
 		if from.Role == wire.RoleSequencer {
 			b.clocked(from, m.Time)

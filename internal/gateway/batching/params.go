@@ -51,6 +51,8 @@ const (
 	resendCertificates = 32
 	// mostResendPause sets how soon the end of an outage is noticed. A longer delay is no measure of a link.
 	mostResendPause = 400 * time.Millisecond
+	// cutOffAfter is how long a batch must have waited before missing links are taken for an outage.
+	cutOffAfter = 100 * time.Millisecond
 	// fullLasts is how long a node's word that its disk is full counts. The node renews it each second.
 	fullLasts = 2 * time.Second
 )

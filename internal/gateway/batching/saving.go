@@ -114,6 +114,18 @@ func (b *Batcher) refused(from wire.NodeID, r *wire.StoreRefused) {
 	}
 }
 
+// CutOff reports whether a batch waits, and too few storage nodes or sequencers have a link for any to be saved.
+func (b *Batcher) CutOff(now time.Time) bool {
+	for _, l := range b.lanes {
+		if len(l.pending) > 0 && now.Sub(l.pending[0].sealed) > cutOffAfter {
+			return !b.linked(b.storage()) || !b.linked(b.cfg.Network.Sequencers())
+		}
+	}
+	return false
+}
+
+func (b *Batcher) linked(c *wire.Committee) bool { return b.cfg.Reach(c) > 0 }
+
 // StorageFull reports whether too many disks are full for any batch to be certified.
 func (b *Batcher) StorageFull(now time.Time) bool {
 	room := len(b.links)
@@ -175,6 +187,15 @@ func (b *Batcher) endStoring(batch *batch) {
 func (b *Batcher) offer(batch *batch, to []wire.NodeID) {
 	b.cfg.Send(batch.certificate, to...)
 	batch.offeredAt, batch.offers = b.cfg.Now(), batch.offers+1
+}
+
+// offerFirst gives a sequencer that has just started each lane's next certificate. The rest follow once slots come.
+func (b *Batcher) offerFirst(sequencer wire.NodeID) {
+	for _, l := range b.lanes {
+		if len(l.pending) > 0 && l.pending[0].certificate != nil {
+			b.cfg.Send(l.pending[0].certificate, sequencer)
+		}
+	}
 }
 
 // widenOffers gives all sequencers the certificates that have only one of their leaders left. While one is missing, its
