@@ -13,9 +13,19 @@ from untrusted chains need none, since their escrow bounds them.
 | a reserve for each account | payees' balances and pots could still be filled |
 | a cap on `Add` for every application | it cannot tell a claim from a funded amount, so it would break programs with large units. Nor would it help a `Take` from a small stock. `bank.Call` gives the cap to any author, and the manual tells the others |
 
-**Left.** An untrusted chain's escrow has no room to spare. A false claim on all of it makes that chain's other payments
-wait until the claim's bundle aborts, or [they do](waiting.md). Only running the receiving leg after the sender's yes would stop that, and a
-contended sender, such as a pool, has to run last itself.
+**An untrusted chain's escrow** has no room to spare. Three unfunded claims a slot on all of it, each with that chain
+deciding, took the median of its other payments to 1.6 s in the simulator: each claim held it for a round, in log order.
+When a hold ends, smaller claims now go first, and that median is under 100 ms. To keep a payment out, a claimant then
+needs claims as small as it, in a number that fills the escrow.
+
+| rejected, by argument | why |
+|---|---|
+| run the receiving leg after the sender's yes | a pool has to run last itself, and the claimant chooses the deciding leg. Two chains that pay each other would deadlock |
+| keep half of the escrow from claims without that yes | a pool's honest payments have none either, and would share the other half with false ones |
+| have the claimant put up funds | an honest receiver often has none on that chain |
+
+**Left.** That flood of small claims, and one claim whose bundle has a third chain that stays silent: it holds the escrow
+until the deadline. A yes cannot be taken back, and before the sender has run nothing tells a false claim from a true one.
 
 **One-way trust.** A user could not withdraw 50 from the tutorial's chain to `payments`, since 10 had come from `points`.
 The value was not lost, but nothing showed the way out. The query `returnable` does, and the tutorial takes it.

@@ -74,6 +74,4 @@ If a bundle has two legs and the other decides, a waiting leg prolongs no hold. 
 With 64 such bundles in flight none aborts, in `TestBundlesThroughTwoContendedChainsWaitTheirTurn`. The rate through one key
 is no higher. With a third leg the queue is still 24, and what does not fit aborts after it is saved.
 
-**Left.** [A false claim on an escrow](claims.md) still blocks that chain's other payments, which now abort after 30 slots.
-A yes cannot be taken back, so the receiving leg would have to wait for the sender's. But the claimant chooses the deciding
-leg, and can make that the sender.
+**Left.** [A false claim on an escrow](claims.md) can still block that chain's other payments, in two ways.

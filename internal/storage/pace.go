@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// Repair fetches between these bytes of sections a second. The least makes up 15 s of the peak load in 23 s.
-	leastRepairRate, mostRepairRate = 32 << 20, 128 << 20
+	// Repair fetches between these bytes of sections a second. The least makes up 15 s of the peak load in 18 s.
+	leastRepairRate, mostRepairRate = 40 << 20, 128 << 20
 	// Under load it goes from the least to the most in repairRamp.
 	repairRamp = 4 * time.Second
 	// leastSectionBytes is what a smaller section counts for, since much of the cost is for each one.

@@ -26,11 +26,11 @@ func TestRepairTakesTheRoomThatSlotsLeave(t *testing.T) {
 		}
 		return pace.rate(now) / (1 << 20)
 	}
-	require.EqualValues(t, 32, run(time.Minute, interval, false), "it starts slowly")
-	require.InDelta(t, 80, run(2*time.Second, interval, true), 1)
+	require.EqualValues(t, 40, run(time.Minute, interval, false), "it starts slowly")
+	require.InDelta(t, 84, run(2*time.Second, interval, true), 1)
 	require.EqualValues(t, 128, run(3*time.Second, interval, true))
-	require.EqualValues(t, 32, run(250*time.Millisecond, 20*time.Millisecond, true), "slots are stretched")
-	require.EqualValues(t, 32, run(10*time.Second, 200*time.Millisecond, true), "and far more")
+	require.EqualValues(t, 40, run(250*time.Millisecond, 20*time.Millisecond, true), "slots are stretched")
+	require.EqualValues(t, 40, run(10*time.Second, 200*time.Millisecond, true), "and far more")
 	require.EqualValues(t, 128, run(5*time.Second, interval, true))
 	slice.Slice.Batches = nil
 	require.EqualValues(t, 128, run(2*time.Second, wire.IdleInterval, true), "idle slots are not late")
