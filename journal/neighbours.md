@@ -11,7 +11,7 @@ of transactions on the heavy user's chain, from one run each on 18 cores. It is 
 | 20,000 forged signatures a second; 100 of 255 KB | 44; 44 | |
 | 400 calls of 14,000 writes a second; 10,000 of 40 | 64; 32 | |
 | reads with 256 MB of answers; with 1,024 descriptions; with 2 MB of arguments | 86; 156; 209 | 41; 43; 28 |
-| slow calls, at three times what the chain can run | 2,475, and 16 to 38% refused | 820, and none |
+| slow calls, at three times what the chain can run | 2,475, and 11 to 38% refused | 820, and none |
 
 **Large requests** were bounded in memory and not in time. Decoding 1,024 queries takes some milliseconds, also if the read is then
 refused, and 64 calls in a loop took the gateway's cores. They now have a budget like that of watchers.
