@@ -121,6 +121,7 @@ type Status struct {
 type NodeStatus struct {
 	Name      string
 	Answering bool
+	Unready   bool // it answers, but does not do its job: it is catching up, or its disk is full
 	Outdated  bool // it runs an older release than the gateway, so the two have no link
 }
 

@@ -124,8 +124,9 @@ func (c *Client) status(ctx context.Context, l *link) (*Status, error) {
 		})
 	}
 	for _, node := range reply.GetNodes() {
-		s.Nodes = append(s.Nodes,
-			NodeStatus{Name: node.GetName(), Answering: node.GetAnswering(), Outdated: node.GetOutdated()})
+		s.Nodes = append(s.Nodes, NodeStatus{
+			Name: node.GetName(), Answering: node.GetAnswering(), Unready: node.GetUnready(), Outdated: node.GetOutdated(),
+		})
 	}
 	return s, nil
 }

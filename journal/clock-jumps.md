@@ -63,5 +63,19 @@ choosing.
 | a node of another network at a peer's address | nothing in any log | its peers warn |
 | a port in use, a folder in use, wrong names, a chain without executors | clear | a timeout also names the missing executors |
 
+A second round, which is now `scripts/mistakes`, found these.
+
+| mistake | before | now |
+|---|---|---|
+| a copy on another address starts first, or while the original is down | both ran for good, with no warning | it looks at its registered address every 2 s until it finds itself, and stops if it finds another process with its key |
+| two executors' `node.toml` swapped | no commit, and `status` said healthy | a node refuses to listen on another's address |
+| executors that peers cannot dial, or three of four storage disks emptied | no commit, and `status` said healthy | the gateway asks nodes whether they are ready, and `status` counts only those |
+| all sequencers' disks emptied | "nothing is being ordered" | it also names them, since they lack the gateway's slot |
+| a user's clock behind | every call had expired | the expiry counts from the log's time |
+| a quota of 100, meant as MB | healthy, with nearly all refused | `status` warns |
+
+The fault behind the middle rows was one: `status` took a node that answers for one that works. A copy is still not found
+if it runs while nothing answers at the registered address.
+
 `status` tells clocks apart by three witnesses: the newest slot, the gateways and its own machine. It used to read its
 own clock after the slowest gateway had answered, so one silent gateway could make the log seem stopped.

@@ -232,7 +232,8 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	}
 	for _, node := range status.Nodes {
 		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{
-			Name: s.network.Name(node.Node), Answering: node.Answering, Outdated: s.outdated(node.Node),
+			Name: s.network.Name(node.Node), Answering: node.Answering, Unready: node.Unready,
+			Outdated: s.outdated(node.Node),
 		})
 	}
 	return reply, nil

@@ -44,8 +44,8 @@ type statusView struct {
 	Roles    []groupView `json:"roles"`
 	Chains   []chainView `json:"chains"`
 
-	faults []string // those problems that stop something
-	logAhead bool // of the gateways' clocks and this machine's
+	faults   []string // those problems that stop something
+	logAhead bool     // of the gateways' clocks and this machine's
 }
 
 func statusCommand() *cobra.Command {
@@ -115,10 +115,12 @@ var symptomCodes = []client.Code{
 	client.CodeExpiryTooFar,
 }
 
+const unreadyWords = "Not ready: %s. If that lasts, their logs say why: an emptied or full disk, or peers that cannot reach them."
+
 // diagnose goes by the gateway that is furthest on. A silent one has a nil status; if all have, so is the result.
 func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 	var best *client.Status
-	answering := map[string]bool{}
+	answering, ready := map[string]bool{}, map[string]bool{}
 	for _, s := range statuses {
 		if s != nil && (best == nil || s.Slot > best.Slot) {
 			best = s
@@ -129,8 +131,10 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 	}
 	for i, s := range statuses {
 		if answering[n.Name(n.Gateways().Nodes[i])] = s != nil; s != nil {
+			ready[n.Name(n.Gateways().Nodes[i])] = true // checkGateways goes into that
 			for _, node := range s.Nodes {
 				answering[node.Name] = answering[node.Name] || node.Answering
+				ready[node.Name] = ready[node.Name] || (node.Answering && !node.Unready)
 			}
 		}
 	}
@@ -145,18 +149,25 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 		v.checkClocks(n, statuses, best)
 	}
 	count := func(name string, c *wire.Committee, needed int, otherwise string) groupView {
-		var silent []string
+		var silent, unready, causes []string
 		for _, node := range c.Held() {
-			if !answering[n.Name(node)] {
-				silent = append(silent, n.Name(node))
+			if name := n.Name(node); !answering[name] {
+				silent = append(silent, name)
+			} else if !ready[name] {
+				unready = append(unready, name)
 			}
 		}
+		if len(silent) > 0 {
+			causes = append(causes, fmt.Sprintf("No answer from %s.", someOf(silent)))
+		}
+		if len(unready) > 0 {
+			causes = append(causes, fmt.Sprintf(unreadyWords, someOf(unready)))
+		}
 		g := groupView{name, len(c.Held()) - len(silent), len(c.Held()), needed}
-		if g.Answering < needed {
-			v.fault("No answer from %s. That leaves %d of the %d needed, so %s.",
-				someOf(silent), g.Answering, needed, otherwise)
-		} else if len(silent) > 0 {
-			v.warn("No answer from %s. Work goes on, and %d more may fail.", someOf(silent), g.Answering-needed)
+		if left := g.Answering - len(unready); left < needed {
+			v.fault("%s That leaves %d of the %d needed, so %s.", strings.Join(causes, " "), left, needed, otherwise)
+		} else if len(causes) > 0 {
+			v.warn("%s Work goes on, and %d more may fail.", strings.Join(causes, " "), left-needed)
 		}
 		return g
 	}
@@ -183,6 +194,7 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 		}
 	}
 	v.checkGateways(n, statuses)
+	v.checkQuotas(n)
 	v.checkLinks(n, statuses, answering)
 	return v
 }
@@ -199,6 +211,22 @@ func (v *statusView) checkGateways(n *client.Network, statuses []*client.Status)
 	}
 	for _, why := range slices.Sorted(maps.Keys(closed)) {
 		say("All submissions are refused by %s: %s.", someOf(closed[why]), why)
+	}
+}
+
+// checkQuotas names those that are so low that their unit was probably mistaken.
+func (v *statusView) checkQuotas(n *client.Network) {
+	const least = 16 << 10
+	check := func(name string, quota uint64) {
+		if quota > 0 && quota < least {
+			v.warn("The quota of %s is only %d bytes a second, so nearly all its submissions are refused.", name, quota)
+		}
+	}
+	for _, id := range n.Gateways().Held() {
+		check(n.Name(id), n.Gateway(id.Index).Quota)
+	}
+	for id := client.ChainID(1); n.HasChain(id); id++ {
+		check(n.Chain(id).Name, n.Chain(id).Quota)
 	}
 }
 

@@ -34,6 +34,11 @@ func TestStatusNamesTheCause(t *testing.T) {
 		{func(all statuses) { all[0].Closed = full }, true, "refused by gateway:0: the disks are full"},
 		{each(func(s *client.Status) { s.Closed = full }), false, "refused by gateway:0, gateway:1: the disks are full"},
 		{func(all statuses) { all[0].Nodes[0].Answering = false }, true, "gateway:0 does not hear from"},
+		{each(func(s *client.Status) { s.Nodes[0].Unready = true }), true, "Not ready: sequencer:0."},
+		{
+			each(func(s *client.Status) { s.Nodes[4].Unready, s.Nodes[5].Answering = true, false }), false,
+			"No answer from storage:1. Not ready: storage:0.",
+		},
 		{ // an answer that is slow says nothing of the clocks
 			func(all statuses) {
 				all[1].Clock, all[1].Received = sim.Epoch.Add(time.Minute), sim.Epoch.Add(time.Minute)

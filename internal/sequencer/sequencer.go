@@ -163,9 +163,7 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.AskSlices:
 		s.feed.findSlices(from, m)
 	case *wire.AskFitness:
-		if s.Ready() {
-			s.cfg.Send(&wire.Fitness{Request: m.Request}, from)
-		}
+		s.cfg.Send(&wire.Fitness{Request: m.Request, Fit: s.Ready() && s.engine.Final().Slot >= m.Slot}, from)
 	case *wire.AskTip:
 		if view, known := s.engine.Tip(); known {
 			s.cfg.Send(&wire.Tip{Request: m.Request, View: view}, from)

@@ -140,11 +140,8 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.FoundSlice:
 		n.foundSlice(from, &m.ProvenSlice)
 	case *wire.AskFitness:
-		if n.Ready() && n.books.complete >= m.Slot {
-			n.cfg.Send(&wire.Fitness{Request: m.Request}, from)
-		} else {
-			n.books.awaited = true
-		}
+		n.books.awaited = n.books.awaited || n.books.complete < m.Slot
+		n.cfg.Send(&wire.Fitness{Request: m.Request, Fit: n.Ready() && n.books.complete >= m.Slot}, from)
 	case *wire.Holdings:
 		n.hearHoldings(from, m)
 	}

@@ -101,15 +101,18 @@ type ShardAnswer struct {
 // Holdings tells the other storage nodes that the sender has its shards of every batch up to a slot.
 type Holdings struct{ Complete Slot }
 
-// AskFitness asks a sequencer or a storage node whether a change of members may rely on it. It may if the node signs
-// and, if it stores, has its shards of every batch up to Slot.
+// AskFitness asks a node whether it can be relied on. An executor can if it keeps up. A sequencer or storage node can if it
+// is ready, and has all that it should up to Slot.
 type AskFitness struct {
 	Request uint64
 	Slot    Slot
 }
 
-// Fitness answers AskFitness with yes. Silence is no.
-type Fitness struct{ Request uint64 }
+// Fitness answers AskFitness.
+type Fitness struct {
+	Request uint64
+	Fit     bool
+}
 
 // Code implements codec.Value.
 func (a *AskFitness) Code(c *codec.Coder) {
@@ -118,7 +121,10 @@ func (a *AskFitness) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (f *Fitness) Code(c *codec.Coder) { codec.Uint(c, &f.Request) }
+func (f *Fitness) Code(c *codec.Coder) {
+	codec.Uint(c, &f.Request)
+	c.Bool(&f.Fit)
+}
 
 // Code implements codec.Value.
 func (s *Shard) Code(c *codec.Coder) {

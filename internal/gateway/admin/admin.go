@@ -66,6 +66,7 @@ func New(cfg node.Config, v *view.View, inFlight func() int, refused func(*refus
 	s.waiting = metric.Of(cfg.Metrics, "gateway").Gauge("probes", "Callers waiting for roots or the status.").Set
 	s.probe = probe{
 		cfg: cfg, view: v, inFlight: inFlight, heard: map[wire.NodeID]time.Time{}, usages: map[wire.NodeID]usage{},
+		unready: map[wire.NodeID]bool{},
 	}
 	s.changes = ask.NewTable(ask.Policy[uint64, *change]{
 		Send: s.tryChange, Pause: func(int) time.Duration { return changePause },
@@ -82,7 +83,9 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	s.probe.hear(from)
 	switch m := m.(type) {
 	case *wire.Fitness:
-		if c := s.changes.Get(m.Request); c != nil && c.fitness != nil {
+		if m.Request == probeRequest {
+			s.probe.hearFitness(from, m.Fit)
+		} else if c := s.changes.Get(m.Request); c != nil && c.fitness != nil && m.Fit {
 			c.fitness.hear(from)
 		}
 	case *wire.Versions:

@@ -24,6 +24,8 @@ const (
 	probeWait    = 300 * time.Millisecond
 	// An executor is asked for the size of its state at most once in usageEvery.
 	usageEvery = 10 * time.Second
+	// probeRequest numbers a probe's AskFitness. A sequencer may lack the newest probeSlack slots, and still be ready.
+	probeRequest, probeSlack = 0, 32
 )
 
 // Status is the network as this gateway sees it.
@@ -50,6 +52,7 @@ type ChainStatus struct {
 type NodeStatus struct {
 	Node      wire.NodeID
 	Answering bool
+	Unready   bool // it answers, but says that it does not do its job
 }
 
 // rootsQuery is a call of Roots.
@@ -108,6 +111,7 @@ type probe struct {
 	inFlight func() int
 
 	heard       map[wire.NodeID]time.Time
+	unready     map[wire.NodeID]bool
 	usages      map[wire.NodeID]usage
 	began, ends time.Time            // of the last probe; ends is zero once it has
 	silent      map[wire.NodeID]bool // those that it waits for
@@ -120,7 +124,7 @@ type usage struct {
 	at time.Time
 }
 
-// Status answers at once if every node was heard or probed lately, and otherwise after a probe, within half a second.
+// Status answers at once if the nodes were probed lately, and otherwise after a probe, within half a second.
 func (s *Service) Status(done func(*Status)) ask.Cancel {
 	p := &s.probe
 	if now := s.cfg.Now(); now.Sub(p.began) >= probeEvery {
@@ -137,24 +141,29 @@ func (p *probe) watched() []wire.NodeID {
 	return slices.DeleteFunc(p.cfg.Network.Nodes(), func(id wire.NodeID) bool { return id.Role == wire.RoleGateway })
 }
 
-// begin asks each node that has been silent for the least that it will answer.
+// begin asks nodes whether they are ready. Executors are many, so it spares those that are ready and at work.
 func (p *probe) begin(now time.Time) {
 	p.began, p.ends = now, now.Add(probeWait)
 	p.silent = map[wire.NodeID]bool{}
-	questions := map[wire.Role]wire.Message{
-		wire.RoleSequencer: &wire.AskTip{}, wire.RoleStorage: &wire.AskShards{}, wire.RoleExecutor: &wire.AskRoots{},
-	}
 	for _, id := range p.watched() {
-		if now.Sub(p.heard[id]) >= probeEvery/2 || p.lacksUsage(id) {
-			p.silent[id] = true
-			p.cfg.Send(questions[id.Role], id)
+		ask := &wire.AskFitness{Request: probeRequest}
+		switch newest := p.view.Header.Slot; {
+		case id.Role == wire.RoleSequencer:
+			ask.Slot = newest - min(newest, probeSlack)
+		case id.Role == wire.RoleExecutor && !p.lacksUsage(id) && now.Sub(p.heard[id]) < probeEvery/2 && !p.unready[id]:
+			continue
+		}
+		p.silent[id] = true
+		if p.cfg.Send(ask, id); p.lacksUsage(id) {
+			p.cfg.Send(&wire.AskRoots{}, id)
 		}
 	}
 }
 
-func (p *probe) hear(from wire.NodeID) {
-	p.heard[from] = p.cfg.Now()
-	if len(p.silent) > 0 && !p.lacksUsage(from) {
+func (p *probe) hear(from wire.NodeID) { p.heard[from] = p.cfg.Now() }
+
+func (p *probe) hearFitness(from wire.NodeID, fit bool) {
+	if p.unready[from] = !fit; !p.lacksUsage(from) {
 		delete(p.silent, from)
 	}
 }
@@ -199,7 +208,8 @@ func (p *probe) status() *Status {
 			ChainStatus{wire.ChainID(id), c.Lag, c.Flagged, c.Shed, p.usageOf(wire.ChainID(id))})
 	}
 	for _, id := range p.watched() {
-		status.Nodes = append(status.Nodes, NodeStatus{Node: id, Answering: now.Sub(p.heard[id]) < answeringFor})
+		answering := now.Sub(p.heard[id]) < answeringFor
+		status.Nodes = append(status.Nodes, NodeStatus{id, answering, answering && p.unready[id]})
 	}
 	return status
 }
