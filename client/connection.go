@@ -12,10 +12,6 @@ import (
 	"harborline.example/harborline/internal/timing"
 )
 
-// pace is the least time between frames while several requests are open, so that they share each frame's cost, here
-// and at the gateway. A lone request does not wait.
-const pace = 2 * time.Millisecond
-
 // greetingPatience bounds the wait for a new connection's first reply. It doubles for a gateway that has missed it.
 var greetingPatience = timing.Backoff{Least: 2 * time.Second, Most: 16 * time.Second}
 
@@ -116,7 +112,7 @@ func (c *connection) send(ctx context.Context, socket *frame.Socket) error {
 			continue
 		}
 		if busy && requests > 0 {
-			time.Sleep(pace - time.Since(began))
+			time.Sleep(frame.Pace(len(c.dispatcher.fleet().usual())) - time.Since(began))
 		}
 		select {
 		case <-c.link.woken:

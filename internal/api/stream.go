@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
 )
@@ -18,8 +19,6 @@ const (
 	// maxPostedBytes bounds the reads and cancels that wait for the core. Past it, reads are refused. The session bounds
 	// the submissions.
 	maxPostedBytes = 4 << 20
-	// pace is the least time between replies while several requests are open, so that they share each reply's cost.
-	pace = 2 * time.Millisecond
 	// heartbeat is the longest silence on a stream that has open tags, or that was used within the last linger.
 	heartbeat, linger = 40 * time.Millisecond, time.Second
 	// idleCheck is how soon an idle stream is told of a change to the registry. A client must not depend for that on
@@ -109,7 +108,7 @@ func (st *stream) read(ctx context.Context) error {
 		items := len(req.submits) + len(req.reads)
 		st.outbox.expect(items, req.ping)
 		if items == 0 && !st.caller.Spend(1, 0) {
-			time.Sleep(pace) // pings and cancels cannot be refused, so they are slowed
+			time.Sleep(frame.LeastPace) // pings and cancels cannot be refused, so they are slowed
 		}
 		st.enter(req)
 	}
@@ -290,7 +289,7 @@ func (st *stream) write(ctx context.Context) error {
 			timer.Reset(heartbeat)
 		}
 		if batch.open > 1 {
-			time.Sleep(pace - time.Since(sent))
+			time.Sleep(frame.Pace(st.network.Gateways().Size()) - time.Since(sent))
 		}
 	}
 }
