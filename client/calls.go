@@ -78,20 +78,27 @@ func rootsOf(shown *pb.ExecutorRoots) (*Roots, error) {
 // Status asks a working gateway, or exactly the one named by Via. It fails for a gateway whose stream does not
 // get through, since nothing can be submitted there.
 func (c *Client) Status(ctx context.Context, options ...SendOption) (*Status, error) {
+	return callVia(ctx, c, options, c.status)
+}
+
+// callVia asks the gateway that options name, once, or else any.
+func callVia[T any](
+	ctx context.Context, c *Client, options []SendOption, ask func(context.Context, *link) (T, error),
+) (none T, _ error) {
 	chosen, err := c.via(options)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	if chosen == nil {
-		return call(ctx, c.caller, c.routeTo(0), c.status)
+		return call(ctx, c.caller, c.routeTo(0), ask)
 	}
 	limited, cancel := context.WithTimeout(ctx, min(callPatience, c.options.Timeout))
 	defer cancel()
-	s, err := c.status(limited, chosen)
+	answer, err := ask(limited, chosen)
 	if err != nil {
-		return nil, cmp.Or(ctx.Err(), error(fromCall(err)))
+		return none, cmp.Or(ctx.Err(), error(fromCall(err)))
 	}
-	return s, nil
+	return answer, nil
 }
 
 func (c *Client) status(ctx context.Context, l *link) (*Status, error) {

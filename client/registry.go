@@ -150,8 +150,8 @@ type registry struct {
 // Refresh brings the client's Network up to a gateway's registry, verified, and returns that gateway's newest slot.
 // The client also does so by itself soon after each change, so this is needed only before naming a chain that is
 // not in the genesis file, right after New, or after an Open that reached no gateway.
-func (c *Client) Refresh(ctx context.Context) (Slot, error) {
-	return call(ctx, c.caller, c.routeTo(0), c.registry.refresh)
+func (c *Client) Refresh(ctx context.Context, options ...SendOption) (Slot, error) {
+	return callVia(ctx, c, options, c.registry.refresh)
 }
 
 func (r *registry) refresh(ctx context.Context, l *link) (Slot, error) {

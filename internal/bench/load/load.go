@@ -252,8 +252,9 @@ func (l *Load) watchSlots(ctx context.Context) {
 		l.pending.Go(func() {
 			ask, cancel := context.WithTimeout(ctx, time.Second)
 			defer cancel()
-			if status, err := l.writers[0].Status(ask, client.Via(turn%gateways)); err == nil {
-				l.sawSlot(status.Slot)
+			// Status would have each gateway probe every node.
+			if slot, err := l.writers[0].Refresh(ask, client.Via(turn%gateways)); err == nil {
+				l.sawSlot(slot)
 			}
 		})
 	}
