@@ -261,9 +261,9 @@ func (e *executor) deliver(p *wire.ProvenSlice) {
 	e.clock.Delivered(p.Header.Time)
 	e.missesNews = e.clock.Late(p.Header.Time)
 	e.inbox.Add(p, e.clock.Local(p.Header.Time))
-	e.reporter.Delivered(p)
+	e.stretch.Delivered(p, e.Network.Params)
+	e.reporter.Delivered(p, e.stretch.Get())
 	e.ahead.Delivered(p)
-	e.stretch.Delivered(&p.Header, e.Network.Params)
 	e.duty.Delivered(p.Slice.Reports, e.stretch.Get())
 	if e.clock.Stale(p.Header.Time) {
 		e.keeper.SeekSnapshot()

@@ -69,6 +69,7 @@ type Follower struct {
 	gap    time.Duration // between slots, on average since the delivery before
 
 	inRow    bool // the last two deliveries were of consecutive slots
+	batched  bool // the last delivery had batches
 	rotation rotation
 	voters   wire.MemberSet // who finalized the last slot, and have not been left since
 	repeats  repeats
@@ -212,8 +213,8 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	f.settleHints(&p.Header)
 	f.inRow = p.Header.Slot == f.head+1
 	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
-	f.patience = max(f.patience-f.patience/16, minPatience+2*(params.IntervalOf(gap)-params.SlotInterval()))
-	f.gap = gap
+	f.patience = max(f.patience-f.patience/16, minPatience+2*params.StretchOf(params.IntervalOf(gap, f.batched && f.inRow)))
+	f.gap, f.batched = gap, len(p.Slice.Batches) > 0
 	f.rotation.note(&p.Header, now)
 	f.noteVoters(&p.Finality)
 	f.unacked++

@@ -35,7 +35,7 @@ func (r *rotation) note(h *wire.BlockHeader, now time.Time) {
 func (f *Follower) inTurn() bool {
 	r, size := &f.rotation, wire.View(f.cfg.Network.Sequencers().Size())
 	return !f.Wide() && r.view > r.skippedBy+2*size &&
-		f.cfg.Now().Sub(r.arrived) < freshSlots*f.cfg.Network.Params.IntervalOf(f.gap)
+		f.cfg.Now().Sub(r.arrived) < freshSlots*f.cfg.Network.Params.IntervalOf(f.gap, false)
 }
 
 func (f *Follower) leaderIn(views int) wire.NodeID {

@@ -154,7 +154,7 @@ func (n *Node) EndTurn() time.Time {
 		n.tickAt = now.Add(tickEvery + max(min(wait, 0), -2*tickSlack))
 		n.tick()
 	}
-	gatherUntil := n.gathering.endTurn(now, n.cfg.Network.Params.IntervalOf(n.repairs.pace.gap.Mean()))
+	gatherUntil := n.gathering.endTurn(now, n.cfg.Network.Params.IntervalOf(n.repairs.pace.gap.Mean(), false))
 	n.writer.Pause(!gatherUntil.IsZero())
 	n.signAhead()
 	return timing.Earliest(gatherUntil, n.tickAt.Add(tickSlack))

@@ -81,19 +81,18 @@ const MaxStretch = 3
 func (p Params) SlotInterval() time.Duration { return time.Duration(p.SlotMicros) * time.Microsecond }
 
 // IntervalOf is the interval that a gap between slots shows. One that is longer than sequencers stretch it to is a
-// pause or a fault, and counts as the least.
-func (p Params) IntervalOf(gap time.Duration) time.Duration {
-	if least := p.SlotInterval(); gap < least || gap > MaxStretch*least+least/2 {
+// pause, and counts as the least. But no pause follows a slot with batches, so such a gap then counts as the longest.
+func (p Params) IntervalOf(gap time.Duration, afterBatches bool) time.Duration {
+	least := p.SlotInterval()
+	longest := MaxStretch*least + least/2
+	if gap > longest && !afterBatches {
 		return least
 	}
-	return gap
+	return min(max(gap, least), longest)
 }
 
-// StretchOf is by how much the interval that a gap shows is longer than the least. It tells every node that machines
-// are short of CPU time.
-func (p Params) StretchOf(gap time.Duration) time.Duration {
-	return p.IntervalOf(gap) - p.SlotInterval()
-}
+// StretchOf is by how much an interval is longer than the least. It tells every node that machines are short of CPU time.
+func (p Params) StretchOf(interval time.Duration) time.Duration { return interval - p.SlotInterval() }
 
 // Lifetime is LifetimeSeconds as a duration.
 func (p Params) Lifetime() time.Duration { return time.Duration(p.LifetimeSeconds) * time.Second }

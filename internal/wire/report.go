@@ -82,6 +82,7 @@ type ReportShare struct {
 	Basis       Basis
 	Endorsement Endorsement
 	MACs        sig.MACs // of the same digest, for the sequencers
+	NoRelay     bool     // every sequencer is being sent it, and another relays it
 }
 
 // Code implements codec.Value.
@@ -138,4 +139,5 @@ func (s *ReportShare) Code(c *codec.Coder) {
 	s.Basis.Code(c)
 	s.Endorsement.Code(c)
 	s.MACs.Code(c)
+	c.Bool(&s.NoRelay)
 }

@@ -24,6 +24,9 @@ const (
 	// firstUsual stands in until a report has been admitted, and errs on the long side. In a large network every
 	// executor would otherwise send its first reports to all sequencers, just as load begins.
 	firstUsual = 64 * time.Millisecond
+	// While slots are stretched, reports are late rather than lost, and resending them would slow the sequencers further.
+	// So each wait grows by resendStretches times the stretch.
+	resendStretches = 6
 )
 
 // Log is what a reporter knows of the sequencers. A follower is one.
@@ -44,6 +47,7 @@ type Reporter struct {
 	sent     []sentShare
 	blocks   []block         // delivered with a slice, as far back as an admissible report may rest on them
 	usual    timing.Estimate // from sending to admission
+	stretch  time.Duration   // of slots
 	failures int             // resends since the last admission
 	due      time.Time       // of the next resend
 
@@ -132,10 +136,19 @@ func (r *Reporter) sendOnce(report *wire.Report, basis wire.Basis) {
 	switch share, isNew := r.shareOf(report, basis); {
 	case !isNew:
 	case r.usual.Mean() > r.timeout(): // its age leaves no time for a relay
-		r.cfg.Send(share, r.cfg.Network.Sequencers().Nodes...)
+		r.sendToAll(share)
 	default:
 		r.cfg.Send(share, r.log.Leader())
 	}
+}
+
+// sendToAll asks only one sequencer to relay the share. If all did, each leader would get it from every one of them.
+func (r *Reporter) sendToAll(share *wire.ReportShare) {
+	relay, kept := r.log.Leader(), *share
+	kept.NoRelay = true
+	r.cfg.Send(share, relay)
+	r.cfg.Send(&kept, slices.DeleteFunc(slices.Clone(r.cfg.Network.Sequencers().Nodes),
+		func(id wire.NodeID) bool { return id == relay })...)
 }
 
 func (r *Reporter) timeout() time.Duration {
@@ -143,7 +156,7 @@ func (r *Reporter) timeout() time.Duration {
 	most := min(max(time.Duration(p.ReportAge)*p.SlotInterval(), minResend)/4, maxResend)
 	// Admission takes two round trips, also before usual has learnt that.
 	least := max(2*cmp.Or(r.usual.Mean(), firstUsual), 4*r.log.Reach(), minResend)
-	return timing.Backoff{Least: least, Most: most}.Pause(r.failures)
+	return timing.Backoff{Least: least, Most: most}.Pause(r.failures) + resendStretches*r.stretch
 }
 
 func (r *Reporter) shareOf(report *wire.Report, basis wire.Basis) (share *wire.ReportShare, isNew bool) {
@@ -161,8 +174,9 @@ func (r *Reporter) shareOf(report *wire.Report, basis wire.Basis) (share *wire.R
 	return share, true
 }
 
-// Delivered takes each final slice.
-func (r *Reporter) Delivered(p *wire.ProvenSlice) {
+// Delivered takes each final slice, and by how much slots are stretched.
+func (r *Reporter) Delivered(p *wire.ProvenSlice, stretch time.Duration) {
+	r.stretch = stretch
 	r.noteBlock(p)
 	before, reports := r.admitted, p.Slice.Reports
 	for i := range reports {
@@ -211,7 +225,7 @@ func (r *Reporter) Resend(unconfirmed []*wire.Report) {
 	}
 	for _, report := range waiting {
 		share, _ := r.shareOf(report, wire.Basis{})
-		r.cfg.Send(share, r.cfg.Network.Sequencers().Nodes...)
+		r.sendToAll(share)
 		r.resends.Inc()
 	}
 	r.failures++

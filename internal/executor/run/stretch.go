@@ -14,17 +14,20 @@ const nearSlots = 4
 type Stretch struct {
 	slot    wire.Slot
 	time    wire.Time
+	batched bool
 	samples [3]time.Duration // a single late block does not move their median
 	median  time.Duration
 }
 
-// Delivered takes the header of each slice.
-func (s *Stretch) Delivered(h *wire.BlockHeader, params wire.Params) {
+// Delivered takes each slice.
+func (s *Stretch) Delivered(p *wire.ProvenSlice, params wire.Params) {
+	h := &p.Header
 	var sample time.Duration
 	if slots := h.Slot - s.slot; slots > 0 && slots <= nearSlots {
-		sample = params.StretchOf(h.Time.Std().Sub(s.time.Std()) / time.Duration(slots))
+		gap := h.Time.Std().Sub(s.time.Std()) / time.Duration(slots)
+		sample = params.StretchOf(params.IntervalOf(gap, s.batched && slots == 1))
 	}
-	s.slot, s.time = h.Slot, h.Time
+	s.slot, s.time, s.batched = h.Slot, h.Time, len(p.Slice.Batches) > 0
 	s.samples = [...]time.Duration{s.samples[1], s.samples[2], sample}
 	sorted := s.samples
 	slices.Sort(sorted[:])

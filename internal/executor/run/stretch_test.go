@@ -12,10 +12,11 @@ import (
 func TestOnlyLastingLongIntervalsAreAStretch(t *testing.T) {
 	const least = 16 * time.Millisecond
 	var s Stretch
-	var h wire.BlockHeader
+	var p wire.ProvenSlice
+	h := &p.Header
 	after := func(slots wire.Slot, gap time.Duration) time.Duration {
 		h.Slot, h.Time = h.Slot+slots, h.Time.Add(gap)
-		s.Delivered(&h, wire.Params{SlotMicros: 16_000})
+		s.Delivered(&p, wire.Params{SlotMicros: 16_000})
 		return s.Get()
 	}
 	for range 3 {
@@ -29,4 +30,9 @@ func TestOnlyLastingLongIntervalsAreAStretch(t *testing.T) {
 	for slots := wire.Slot(1); slots < 30; slots++ {
 		require.Zero(t, after(slots, wire.IdleInterval+time.Duration(slots-1)*least), "an idle slot among %d", slots)
 	}
+	p.Slice.Batches = make([]wire.OrderedBatch, 1)
+	for range 3 {
+		after(1, 10*least)
+	}
+	require.GreaterOrEqual(t, s.Get(), (wire.MaxStretch-1)*least, "sequencers that cannot keep even the longest interval")
 }

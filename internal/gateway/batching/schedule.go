@@ -16,6 +16,7 @@ import (
 type schedule struct {
 	every     wire.Slot // batches are for the slots that are multiples of this
 	newest    wire.Time
+	batched   bool             // the newest slot has batches
 	past      wire.Slot        // how far the newest slot is past such a one
 	interval  time.Duration    // the median of intervals, since busy sequencers stretch it
 	intervals [5]time.Duration // before the latest slots
@@ -26,10 +27,12 @@ type schedule struct {
 	offset  time.Duration
 }
 
-func (s *schedule) slotAt(slot wire.Slot, t wire.Time, params wire.Params) {
-	s.past = slot % s.every
+func (s *schedule) observe(p *wire.ProvenSlice, params wire.Params) {
+	t := p.Header.Time
+	s.past = p.Header.Slot % s.every
 	copy(s.intervals[:], s.intervals[1:])
-	s.intervals[len(s.intervals)-1] = params.IntervalOf(t.Std().Sub(s.newest.Std()))
+	s.intervals[len(s.intervals)-1] = params.IntervalOf(t.Std().Sub(s.newest.Std()), s.batched)
+	s.batched = len(p.Slice.Batches) > 0
 	sorted := s.intervals
 	slices.Sort(sorted[:])
 	s.newest, s.interval = t, cmp.Or(sorted[len(sorted)/2], s.interval)

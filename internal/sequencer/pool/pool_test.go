@@ -130,6 +130,19 @@ func TestSharesAreRelayedOncePerViewAndCheckedUpToAQuorum(t *testing.T) {
 	require.Empty(t, l.Pool.Relay(l.State, rotation+1))
 }
 
+func TestAShareThatWentToAllIsUsedAndNotRelayed(t *testing.T) {
+	l := pooltest.New(t)
+	l.Next()
+	for index := range uint8(2) {
+		from, share := l.Share(wire.Report{Chain: 1, Slot: 1}, index)
+		share.NoRelay = true
+		require.NoError(t, l.Pool.AddShare(from, share))
+	}
+	require.Equal(t, 2, l.Check())
+	require.True(t, l.Pool.HasWork(l.State, l.NextTime()))
+	require.Empty(t, l.Pool.Relay(l.State, 1))
+}
+
 func TestAVoterThatWasSentNoCertificateTakesItsMACsFromTheProposal(t *testing.T) {
 	l := pooltest.New(t)
 	cert := vouchedCertificate(l)

@@ -37,11 +37,10 @@ type share struct {
 	macs       sig.MACs
 	account    account
 	forged     bool
+	relayable  bool
 	relays     int
 	relayedFor wire.View
 }
-
-func (s *share) direct() bool { return s.account.sender == s.account.signer }
 
 func (p *Pool) reportsAt(chain wire.ChainID, slot wire.Slot) (first, end int) {
 	all := p.chains[chain]
@@ -128,7 +127,10 @@ func (p *Pool) AddShare(from wire.NodeID, in *wire.ReportShare) error {
 		p.chains[r.Chain] = slices.Insert(p.chains[r.Chain], end, version)
 	}
 	macs := in.MACs.Trim(p.n.Sequencers().Size())
-	version.shares = append(version.shares, &share{Endorsement: in.Endorsement, macs: macs, account: a})
+	version.shares = append(version.shares, &share{
+		Endorsement: in.Endorsement, macs: macs, account: a,
+		relayable: from == a.signer && !in.NoRelay,
+	})
 	p.charge(a, bytes)
 	p.queueReport(version)
 	return nil
@@ -188,7 +190,7 @@ func (p *Pool) dropReports(chain int) {
 	})
 }
 
-// Relay returns the shares that came straight from executors, that a block after tip could use, and that it has
+// Relay returns the shares that executors gave this node to relay, that a block after tip could use, and that it has
 // not returned for this view before.
 //
 // A share is passed to a whole rotation of leaders, and after that its executor's resending has to do. With fewer, a chain
@@ -201,7 +203,7 @@ func (p *Pool) Relay(tip *ledger.State, view wire.View) (shares []wire.ReportSha
 				continue
 			}
 			for _, s := range r.shares {
-				if s.direct() && !s.forged && s.relayedFor != view && s.relays < maxRelays && bytes < ledger.MaxReportsBytes {
+				if s.relayable && !s.forged && s.relayedFor != view && s.relays < maxRelays && bytes < ledger.MaxReportsBytes {
 					s.relayedFor, s.relays, bytes = view, s.relays+1, bytes+r.bytes
 					shares = append(shares,
 						wire.ReportShare{Report: *r.report, Basis: r.basis, Endorsement: s.Endorsement, MACs: s.macs})
