@@ -12,7 +12,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const rootsInterval = 2 * time.Second
+// Each replica is asked once in rootsInterval, or less often if questions would come closer than rootsSpacing.
+const rootsInterval, rootsSpacing = 2 * time.Second, 10 * time.Millisecond
 
 // RootWatch collects every replica's roots.
 type RootWatch struct {
@@ -46,10 +47,11 @@ func (in Inspector) WatchRoots(start time.Time, healthy func(wire.NodeID) bool) 
 // Follow collects in the background, since a replica keeps only recent roots, and may be killed or lose its disk.
 func (w *RootWatch) Follow(ctx context.Context) {
 	ctx, w.stop = context.WithCancel(ctx)
+	interval := max(rootsInterval, time.Duration(len(w.replicas))*rootsSpacing)
 	for i, r := range w.replicas {
 		w.watchers.Go(func() {
 			// The questions are spread over the interval, so that they make no burst.
-			for wait := rootsInterval * time.Duration(i) / time.Duration(len(w.replicas)); ; wait = rootsInterval {
+			for wait := interval * time.Duration(i) / time.Duration(len(w.replicas)); ; wait = interval {
 				select {
 				case <-ctx.Done():
 					return
