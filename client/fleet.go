@@ -50,8 +50,8 @@ func (d *dispatcher) follow(connect func(index int, url string) *link) {
 
 // route orders the gateways for a request.
 type route struct {
-	home  *link
-	chain ChainID // spreads the chains of a lost gateway over the others
+	home *link
+	step int // spreads the traffic of a lost gateway over the others
 }
 
 // A gateway is far if the round trip to it is over twice that to the nearest, and farBy more. That takes
@@ -105,11 +105,18 @@ func (d *dispatcher) rehome() {
 
 // routeFor keeps each sender at one of a chain's usual gateways, so that its calls stay in order. It deals the chains
 // that were registered later out in turn.
+//
+// One of the first chains can be all of a gateway's load. So if that is lost, its senders do not all move to the same one.
 func (f *fleet) routeFor(chain ChainID, sender uint16) route {
 	if int(chain) >= len(f.homes) {
-		return route{home: f.usual()[int(chain)%len(f.usual())], chain: chain}
+		return route{home: f.usual()[int(chain)%len(f.usual())], step: int(chain)}
 	}
-	return route{home: f.homes[chain][int(sender)%len(f.homes[chain])], chain: chain}
+	homes := f.homes[chain]
+	r := route{home: homes[int(sender)%len(homes)], step: int(chain)}
+	if int(chain) <= len(f.usual()) {
+		r.step += int(sender) / len(homes)
+	}
+	return r
 }
 
 // choice returns a route's gateways by preference, from rank 0. Its home may have left the registry.
@@ -117,12 +124,12 @@ func (f *fleet) choice(r route, rank int) *link {
 	links := f.links
 	n, home := len(links), slices.Index(links, r.home)
 	if home < 0 {
-		home = int(r.chain) % n
+		home = r.step % n
 	}
 	if rank %= n; rank == 0 {
 		return links[home]
 	}
-	return links[(home+1+(int(r.chain)+rank)%(n-1))%n]
+	return links[(home+1+(r.step+rank)%(n-1))%n]
 }
 
 // choose returns the route's first gateway in the best condition, counting from a rank. It returns nil if none is

@@ -32,6 +32,24 @@ func TestOnlyABusyChainHasSeveralUsualGateways(t *testing.T) {
 		[]int{homes[2][0].index, homes[2][1].index, homes[2][2].index, homes[400][0].index})
 }
 
+func TestALostGatewaysLoadIsSharedAmongTheOthers(t *testing.T) {
+	const chains, gateways, senders = 400, 16, 900
+	f := fleet{links: linksAt(make([]time.Duration, gateways)...)}
+	f.homes = spread(chains, f.links)
+	var own [gateways]float64
+	var moved [gateways][gateways]float64
+	for chain := ChainID(1); chain <= chains; chain++ {
+		for sender := range uint16(senders) {
+			r := f.routeFor(chain, sender)
+			own[r.home.index] += 1 / float64(chain)
+			moved[r.home.index][f.choice(r, 1).index] += 1 / float64(chain)
+		}
+	}
+	for lost := range gateways {
+		require.Less(t, slices.Max(moved[lost][:]), own[lost]/3, "gateway %d", lost)
+	}
+}
+
 func TestGatewaysOfOtherRegionsAreNotUsual(t *testing.T) {
 	const ms = time.Millisecond
 	links := linksAt(80*ms, ms, 15*ms, 0)
