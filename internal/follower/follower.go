@@ -22,6 +22,9 @@ const (
 	// move, and shrinks again while slices arrive, so it settles above the link's round trip.
 	minPatience = 40 * time.Millisecond
 	maxPatience = 500 * time.Millisecond
+	// It also grows by patientStretches times the slots' stretch. Busy sequencers deliver unevenly, and each follower that
+	// moves for that reason gives them more to send.
+	patientStretches = 4
 	// probeEvery is how long a follower stays without news before it asks for the newest slot.
 	// A chain has many followers, most of them idle, and they have other signs of what is due.
 	probeEvery, probeChainEvery = time.Second, 3 * time.Second
@@ -93,12 +96,24 @@ type Follower struct {
 	timerAt  time.Time
 }
 
-// New starts following. The replicas of a chain begin with different sequencers.
+// New starts following.
 func New(cfg node.Config, opts Options) *Follower {
 	f := &Follower{cfg: cfg, opts: opts, pairs: sig.NewPairs(cfg.Key), head: opts.After, patience: minPatience}
-	f.source = (3*int(cfg.Self.Chain) + int(cfg.Self.Index)) % cfg.Network.Sequencers().Size()
+	f.source = firstSource(cfg.Network, cfg.Self)
 	f.subscribe()
 	return f
+}
+
+// firstSource gives a chain's primaries the same sequencer. The chain waits for the slower of them, so with two a slow
+// sequencer would hold up twice as many chains.
+func firstSource(n *wire.Network, self wire.NodeID) int {
+	turn := int(self.Chain)
+	if self.Role != wire.RoleExecutor {
+		turn = int(self.Index)
+	} else if n.Executors(self.Chain).Standby(self.Index) {
+		turn++
+	}
+	return turn % n.Sequencers().Size()
 }
 
 // Head is the last slot delivered.
@@ -213,7 +228,7 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	f.settleHints(&p.Header)
 	f.inRow = p.Header.Slot == f.head+1
 	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
-	f.patience = max(f.patience-f.patience/16, minPatience+2*params.StretchOf(params.IntervalOf(gap, f.batched && f.inRow)))
+	f.patience = max(f.patience-f.patience/16, minPatience+patientStretches*params.StretchOf(params.IntervalOf(gap, f.batched && f.inRow)))
 	f.gap, f.batched = gap, len(p.Slice.Batches) > 0
 	f.rotation.note(&p.Header, now)
 	f.noteVoters(&p.Finality)
