@@ -122,7 +122,7 @@ func (t *Transport) PollBy(now time.Time) time.Time {
 	if len(t.reader.unread) > 0 {
 		return now
 	}
-	return timing.Earliest(t.reader.lookBy, t.dealAt)
+	return timing.Earliest(t.reader.lookBy, t.dealAt, t.opening.nextWave)
 }
 
 func (t *Transport) read(c *conn) {

@@ -77,6 +77,7 @@ type Transport struct {
 	links   map[linkID]*link
 	inspect func(fd int) socketState
 	untried int // links that have yet to end their first attempt to connect
+	opening opening
 	reader  reader
 
 	frames   frameStore // of this turn, each encoded once however many peers get it
@@ -132,18 +133,8 @@ func (t *Transport) Start() {
 	if t.Self.Role == wire.RoleSequencer {
 		go t.keepIntroducing()
 	}
-	for _, peer := range t.Network.Nodes() {
-		between := func(a, b wire.Role) bool {
-			return (t.Self.Role == a && peer.Role == b) || (t.Self.Role == b && peer.Role == a)
-		}
-		// An executor turns to storage only for a section that was not pushed to it.
-		if arePeers(t.Self, peer) && !between(wire.RoleExecutor, wire.RoleStorage) {
-			t.link(peer, Prompt).connect()
-		}
-		if between(wire.RoleGateway, wire.RoleExecutor) {
-			t.link(peer, Lazy).connect()
-		}
-	}
+	t.opening.waiting = t.mainPath()
+	t.opening.advance(time.Now())
 }
 
 // arePeers reports whether two nodes have any business with each other.
@@ -194,6 +185,7 @@ func (t *Transport) Flush(now time.Time, moreToDo bool) {
 	} else if len(t.dirty) == 0 {
 		t.frames.reset()
 	}
+	t.opening.advance(now)
 }
 
 // RoundTrip is that of node.Env. Only a failure to connect shows that there is no link.

@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A wave of so many links follows when the last has been tried, or after waveLasts, so that dead peers hold up nothing.
+const waveLinks, waveLasts = 48, 400 * time.Millisecond
+
+// opening dials the links of the main path in waves. A node can have thousands. All at once, their handshakes would share
+// its processors with the few that a message waits for, and none would end until all did.
+type opening struct {
+	waiting, wave []*link
+	nextWave      time.Time // zero if none waits
+}
+
+func (o *opening) advance(now time.Time) {
+	if len(o.waiting) == 0 {
+		return
+	}
+	if !timing.Due(o.nextWave, now) && slices.ContainsFunc(o.wave, func(l *link) bool { return !l.tried }) {
+		return
+	}
+	o.waiting = slices.DeleteFunc(o.waiting, func(l *link) bool { return l.tried })
+	count := min(waveLinks, len(o.waiting))
+	o.wave, o.waiting, o.nextWave = o.waiting[:count], o.waiting[count:], time.Time{}
+	for _, l := range o.wave {
+		l.connect()
+	}
+	if len(o.waiting) > 0 {
+		o.nextWave = now.Add(waveLasts)
+	}
+}
+
+// mainPath returns the links that are dialled at the start, those of executors last.
+func (t *Transport) mainPath() (links []*link) {
+	for _, peer := range t.Network.Nodes() {
+		between := func(a, b wire.Role) bool {
+			return (t.Self.Role == a && peer.Role == b) || (t.Self.Role == b && peer.Role == a)
+		}
+		// An executor turns to storage only for a section that was not pushed to it.
+		if arePeers(t.Self, peer) && !between(wire.RoleExecutor, wire.RoleStorage) {
+			links = append(links, t.link(peer, Prompt))
+		}
+		if between(wire.RoleGateway, wire.RoleExecutor) {
+			links = append(links, t.link(peer, Lazy))
+		}
+	}
+	return links
+}
