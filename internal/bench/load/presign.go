@@ -14,8 +14,9 @@ const (
 	// presignRate is the rate of all parts together past which signing during the load would take over two cores,
 	// which on one machine are the nodes'.
 	presignRate = 50_000
-	// presignBytesPerCore bounds the memory for submissions that wait for the load to start.
-	presignBytesPerCore = 256 << 20
+	// presignBytesPerCore bounds the memory for submissions that wait for the load to start. A generator that is one of
+	// several has a machine of its own, and may take ownMachineFactor times as much.
+	presignBytesPerCore, ownMachineFactor = 256 << 20, 4
 )
 
 // presigned is chunkRows submissions, which are encoded one after another so that the collector need not read them.
@@ -37,6 +38,9 @@ func (l *Load) Presign(ctx context.Context, startAt time.Time) {
 	l.presigned = make([]*presigned, len(l.Record.Submissions)/chunkRows)
 	var next, room atomic.Int64
 	room.Store(int64(runtime.GOMAXPROCS(0)) * presignBytesPerCore)
+	if l.part.Of > 1 {
+		room.Store(room.Load() * ownMachineFactor)
+	}
 	pause := time.Duration(l.part.Of) * time.Second / presignRate // between this part's rows
 	var signers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
