@@ -201,6 +201,8 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.ProvenSlice:
 		e.follower.Receive(from, m)
+	case *wire.Unfollow:
+		e.follower.Restarted(from)
 	case *wire.ProposedSlice:
 		e.follower.ReceiveProposed(from, m)
 	case *wire.FoundSlice:
