@@ -15,6 +15,8 @@ import (
 const (
 	// smallStep is the largest step of the wall clock that is followed at once.
 	smallStep = ClockMargin / 2
+	// A block that is dated droppedLead past a new slot has most likely been dropped, and no longer holds the floor up.
+	droppedLead = time.Second
 	// clockFile, in the data folder, keeps a steadyClock for as long as the machine stays up. So it is never synced.
 	clockFile = "clock"
 )
@@ -82,6 +84,9 @@ func (c *steadyClock) tick(now time.Time, last wire.Time) {
 	c.metrics.clockJump.Set(c.step.Seconds())
 	if last != c.last {
 		c.last = last
+		if c.newest > last.Add(droppedLead) { // if that block still stands, its child's view raises the floor again
+			c.newest = 0
+		}
 		c.metrics.clockLead.Set(c.reading.Sub(last.Std()).Seconds())
 	}
 	c.accepted(last)
