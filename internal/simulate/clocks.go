@@ -30,14 +30,15 @@ func (r *run) jumpClocks(time.Duration) func() {
 }
 
 // watchClocks notes for how long a jump outlasts the storm. A sequencer doubts the step back too, and while some do and
-// others do not, those whose time is ahead lose their views. No step may be doubted for longer than its bound.
+// others do not, those whose time is ahead lose their views. While all are behind, gateways refuse their slots.
+// No step may be doubted for longer than its bound.
 func (r *run) watchClocks() {
 	const every = 250 * ms
 	var doubted []float64
 	for _, m := range r.honest(wire.RoleSequencer) {
 		doubted = append(doubted, gauged(m, "harborline_sequencer_clock_jump_seconds"))
 	}
-	apart := slices.Max(doubted)-slices.Min(doubted) > consensus.ClockMargin.Seconds()
+	apart := slices.Max(doubted)-min(slices.Min(doubted), 0) > consensus.ClockMargin.Seconds()
 	if apart {
 		r.clocksApart = r.Elapsed()
 	}

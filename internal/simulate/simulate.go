@@ -88,7 +88,7 @@ type run struct {
 	runAhead      []node.RunAhead            // the settings that executors may start with
 	absences      bool                       // executors are kept from the log for long
 	clocksSetBack bool                       // so slots may be dated long ago
-	clocksApart   time.Duration              // the last time in the calm that sequencers doubted different jumps
+	clocksApart   time.Duration              // the last time in the calm that sequencers doubted different jumps, or were behind
 	queueMoved    time.Duration              // when a bundle that had to queue for a hot key last ended
 	invented      int                        // submissions, for forged proposals
 	registry      *wire.Network              // as the log has amended it
