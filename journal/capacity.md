@@ -1,5 +1,46 @@
 # What limits capacity
 
+## Where the queue was
+
+**Problem.** The rebuilt path was full at 104,000 small submissions a second, but its p99 passed a second at 85,000, with
+cores idle. A lone exchange had become slower than in 0.1.0. The profile showed neither, since it has only CPU time. Two
+new figures did: the part of the time that each node's loop is busy, and a transaction's wait by stage.
+
+All figures are single runs of 6 to 12 s on 32 vCPUs with nothing else on them. Runs in one row were on one machine, in turn.
+Machines differed by 6% in speed, and two runs of one build by up to a factor of two in p99, so trust the counts more.
+"Small" is `small-and-many.toml` at a lower rate. Times are p50 and p99 in ms.
+
+| cause | how we knew | change | by itself |
+|---|---|---|---|
+| Clients took no chain to have over a quarter of the traffic, so a lone exchange's all went through one gateway | it had saved 554,887 of 555,269 | its senders are dealt out to all gateways | 50,000 a second: 40 and 117, against 494 for the p99 before (another machine) |
+| Gateways' loops were full. A quarter of their time was in encrypting and writing, and each write could lose them their core | busy for 0.93 to 0.98 of the time | a loop with a queue hands a turn's writes to another goroutine | loop 0.93 to 0.73; small at 85,000 from 267 and 632 to 160 and 443. Nothing at 2 KB, where the machine was full. No cost at peak: 12.2 cores both ways |
+| Gateways took their own queues for late primaries, and called standbys, which then checked signatures too | standbys checked 46 to 59% of them once the loops were quicker | a gateway reads its links again first, and waits for signatures that it is checking | calls by gateways from 118 to 36 a run |
+| | | a standby that serves checks nothing ahead while both primaries vouch | from 27% checked to 17% |
+| The governor answered a full machine with more threads, which took the loop's time | ignoring waits was better in three pairs of three | waits count for at most half of the use | ignoring them: gateways from 5.7 to 5.3 cores. The half was not measured alone, and keeps the cure for bursts below |
+| Slots hardly stretched, since sequencers' votes stay quick while executors are behind | small at 85,000 with fixed slots of 32 ms: 57 and 146 on 19.5 cores, against 226 and 811 on 23.4 | [the interval follows late reports](slot-pace.md#following-late-reports) | see there |
+
+**Wrong guesses.** We had blamed the exchange on the governor. We then expected priorities to cure the gateways: with
+executors at `nice 5` their loops stayed full, and checks on threads of their own at `nice 5` gained no more than eight
+fixed processors did. Both would help only a shared machine, and were not kept.
+
+**No gain that we could tell from noise:** huge pages for all memory (12.4 and 12.5 cores at peak, against 11.8 to 13.7), the
+collector's governor every 30 ms, a least headroom of 64 MB, two processors at least, and checking small pushes ahead while slots are
+stretched. Those were switches in builds that were not committed.
+
+### The roofline
+
+Small submissions at 104,000 a second took 234 µs each, on vCPUs that are two to a physical core.
+
+| µs | what | could it go? |
+|---|---|---|
+| 90 | three checks of the signature, at 26 to 28 each with both threads of a core busy; 14 on an idle core | only with [another kernel](signature-checks.md). Two replicas must check, and a gateway that did not would call forgeries saved |
+| 23 | three runs of the call | not without a passive replica |
+| 27 | hashing and coding, half of it three state trees | a root every few slots would save about 10, and needs new rules |
+| 39 | moving messages | falls with longer slots, to about 25 at 48 ms |
+| 55 | memory, logic and disks | perhaps a third, in many small pieces |
+
+The nodes get about 24 vCPUs beside the generator. The first three rows alone allow 170,000 a second, so 160,000 is out of reach here.
+
 ## After the rebuild of the main path
 
 **Problem.** A burst of 62,500 a second at 2 KB for 2 s was partly refused, and during it the network finalized less than

@@ -53,6 +53,40 @@ without the mechanism.
 The evidence is thin, and the noise is as large as the differences. With room the interval stays at 16 ms, so the two are
 the same. We kept the adaptive one for the third row, and for slow disks, where a fixed interval makes every report miss.
 
+## Following late reports
+
+Votes proved a weak sign of load: sequencers ask the kernel for short turns, and on machines of their own they see nothing
+of the executors'. What the interval is for is that a report makes the next slot, and every block shows whether they do.
+Single runs of 6 or 7 s with small submissions; transactions' p50 and p99 in ms. Rows between rules were on one machine.
+
+| rule | rate | result |
+|---|---|---|
+| votes' median, as before | 85,000 | 226, 811 |
+| fixed at 32 ms | 85,000 | 57, 146 |
+| | | |
+| votes' 80th percentile; their 90th | 90,000 | 307, 702; 124, 321 |
+| fixed at 48 ms | 110,000 | 101, 211 |
+| | | |
+| late reports: up 3 steps, down 1 | 90,000 | 95, 329 |
+| and down a sixteenth while any chain is late | 90,000 | 86, 247 |
+| | | |
+| that, but down slowly only from two late chains on | 95,000 | 209, 494 (busy host); 93, 228 |
+| up 8 steps | 95,000 | 115, 282 |
+| no step down from two late chains on | 95,000 | 120, 414; 82, 208 |
+| both, and down slowly from one on | 95,000 | 94, 233; 76, 157 |
+
+We took 8 steps up, and a thirty-second of one down from two late chains on. The last row is better, but there two slow
+chains could hold the stretch for good, and one could for half a minute. It takes eight late chains to start it, for the same
+reason. Peak stays at 16 ms.
+
+**A fixed long interval still beats the rule** near the limit, by a tenth of the CPU time. The machine has two states. With
+room, gateways and executors take turns and seldom share a physical core. Without, all overlap, and the same work takes
+longer. A rule that probes downwards keeps finding the second. An operator who expects such load should set `slot_micros`.
+
+Stretching also switched off two short cuts that counted in least intervals: reports went through a relay, and storage nodes
+stopped sharing syncs. Both now go by the present interval. Sending certificates only to the next leaders then too made views time out
+under lying voters, and was taken back.
+
 ## Idle
 
 The log cannot show that a bundle is open, so at first slots kept their full pace for K + R slots after any batch with two

@@ -21,9 +21,9 @@ const (
 	busyDivisor, leastLateChains, calmDivisor = 8, 8, 32
 	// The interval moves by a step, which is the least interval divided by this, so that gateways can follow it.
 	stepsPerInterval = 32
-	// It grows by several steps at a time while a queue builds up. Without room to spare it shrinks by a fraction of one,
+	// It grows by urgentSteps at a time while a queue builds up. Without room to spare it shrinks by a fraction of one,
 	// since near their limit the machines take much longer for the same work.
-	lateSteps, urgentSteps, slowStepDivisor = 3, 6, 16
+	urgentSteps, slowStepDivisor = 8, 32
 )
 
 // adaptInterval judges a block by its reports, and by the time that its votes took beyond the network's own delay.
@@ -34,10 +34,8 @@ func (p *pacemaker) adaptInterval(block *wire.Block) {
 	switch {
 	case p.wide():
 		step = -step
-	case voting > p.needed || late >= max(leastLateChains, chains/2):
+	case voting > p.needed || late >= max(leastLateChains, chains/busyDivisor):
 		step *= urgentSteps
-	case late >= max(leastLateChains, chains/busyDivisor):
-		step *= lateSteps
 	case votesPerInterval*voting >= p.needed:
 	case late > max(chains/calmDivisor, 1) && p.needed > least:
 		step /= -slowStepDivisor

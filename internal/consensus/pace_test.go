@@ -35,7 +35,7 @@ func TestSlotsStretchWhileManyChainsReportLate(t *testing.T) {
 
 	require.Equal(t, least, pace(p, 100, 7, 7), "a few slow chains do not slow the others")
 	require.Equal(t, least, pace(p, 100, 40, 400))
-	require.Equal(t, wire.MaxStretch*least, pace(p, 12, 20, 40))
-	require.InDelta(t, 45*time.Millisecond, pace(p, 100, 4, 40), float64(time.Millisecond), "no room to spare")
-	require.Equal(t, least, pace(p, 60, 1, 40))
+	require.Equal(t, wire.MaxStretch*least, pace(p, 9, 8, 40))
+	require.InDelta(t, 46*time.Millisecond, pace(p, 100, 4, 40), float64(time.Millisecond), "no room to spare")
+	require.Equal(t, least, pace(p, 64, 1, 40))
 }
