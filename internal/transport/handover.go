@@ -33,7 +33,7 @@ type handedWrite struct {
 
 func (h *handover) underWay() bool { return len(h.writes) > 0 }
 
-// lend takes the frames of the links that need only a plain write, if they are enough work.
+// lend takes the frames of the links that need only a plain write, if they are enough work. A link may be dirty twice.
 func (t *Transport) lend(now time.Time) {
 	var cost time.Duration
 	for _, l := range t.dirty {
@@ -48,7 +48,7 @@ func (t *Transport) lend(now time.Time) {
 	h := &t.handover
 	t.dirty = slices.DeleteFunc(t.dirty, func(l *link) bool {
 		c := l.newest
-		if c == nil || !l.check(c, now) || l.far || l.striping != nil || c.sent > keyBytes {
+		if c == nil || c.lent() || !l.check(c, now) || l.far || l.striping != nil || c.sent > keyBytes {
 			return false
 		}
 		next := len(h.writes)

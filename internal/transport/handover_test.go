@@ -63,3 +63,15 @@ func TestALoopWithoutAQueueWritesByItself(t *testing.T) {
 	p.from.Flush(p.now, false)
 	require.False(t, p.from.handover.underWay())
 }
+
+// A link that was striped a moment ago is flushed both for its new frames and for those that once lacked room. Were it
+// lent twice, a connection that ends meanwhile would have its descriptor closed twice.
+func TestAConnectionIsLentOnlyOnce(t *testing.T) {
+	p, large := handedOver(t)
+	p.runUntil(func() bool { return !p.from.handover.underWay() && len(p.to.inbox) == 1 })
+	p.from.awaitRoom(p.link, p.now.Add(-dealEvery))
+	p.from.Send(Prompt, large, p.to.Self)
+	p.from.Flush(p.now, true)
+	require.Equal(t, 1, len(p.from.handover.writes))
+	p.runUntil(func() bool { return len(p.to.inbox) == 2 && len(p.from.dirty) == 0 })
+}
