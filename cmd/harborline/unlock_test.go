@@ -34,4 +34,10 @@ func TestAnUnlockedKeySignsWithoutItsPassphrase(t *testing.T) {
 	a.run(0, "keys lock dana")
 	require.NotContains(t, a.run(0, "keys list"), "unlocked")
 	require.Contains(t, a.run(2, "call payments transfer to=bob amount=1 --from dana"), "not the passphrase")
+
+	// An agent outlives its key's file, and the command may be run with another folder of keys.
+	t.Setenv("HARBORLINE_PASSPHRASE", "correct horse")
+	a.run(0, "keys unlock dana")
+	author{t, t.TempDir()}.run(0, "keys lock")
+	require.NotContains(t, a.run(0, "keys list"), "unlocked")
 }

@@ -42,12 +42,15 @@ type Agent struct {
 
 // Of returns the agent of an account, for this user.
 func Of(account sig.PublicKey) Agent {
+	return Agent{account, filepath.Join(userFolder(), account.String()[:24])} // a socket's path has only about 100 bytes
+}
+
+func userFolder() string {
 	base := os.Getenv("XDG_RUNTIME_DIR")
 	if !filepath.IsAbs(base) {
 		base = os.TempDir()
 	}
-	// A socket's path has only about 100 bytes.
-	return Agent{account, filepath.Join(base, fmt.Sprintf("harborline-%d", os.Getuid()), account.String()[:24])}
+	return filepath.Join(base, fmt.Sprintf("harborline-%d", os.Getuid()))
 }
 
 // checkFolder refuses one that another user could enter, or has put in its place.
@@ -157,4 +160,19 @@ func (a Agent) Lock() error {
 	}
 	_ = os.Remove(a.socket) // there may be none
 	return nil
+}
+
+// LockAll ends all of this user's agents, also those whose key files are in another folder or have been deleted.
+func LockAll() error {
+	folder := userFolder()
+	entries, err := os.ReadDir(folder)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, e := range entries {
+		if e.Type() == fs.ModeSocket {
+			err = errors.Join(err, Agent{socket: filepath.Join(folder, e.Name())}.Lock())
+		}
+	}
+	return err
 }

@@ -93,10 +93,10 @@ func lockCommand() *cobra.Command {
 	return Local(&cobra.Command{
 		Use: "lock [NAME...]", Short: "Undo unlock, for these keys or for all", Example: "  harborline keys lock",
 	}, func(in *Invocation, names []string) error {
-		if len(names) == 0 {
-			names = in.keys.names()
-		}
 		var failures []error
+		if len(names) == 0 {
+			failures = append(failures, agent.LockAll())
+		}
 		for _, name := range names {
 			e, err := in.keys.named(name)
 			if err == nil {
