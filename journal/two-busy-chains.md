@@ -39,7 +39,8 @@ abort all that follow. Running the hot part of a leg after its commit would let 
 
 A chain cannot refuse what is saved, and a longer wait there [prolongs other holds](waiting.md). So the gateway paces the bundles
 that may hold a contended chain's key, which it can tell from the header and the registry. It lets more go while they commit
-promptly, and fewer while they are late. The others wait for up to a second, callers in turn, and are then refused.
+promptly, and fewer while they are late. The others wait for up to a second, and are then refused. The pace is
+[each caller's own](review.md#one-pace-for-all-callers-let-a-hot-key-slow-its-neighbours). The table is from a single caller.
 
 | | 64 in flight: commits a second; aborted | 256 in flight |
 |---|---|---|
@@ -52,5 +53,5 @@ The first try failed because a queue of 24 is full before any leg in it is late.
 
 `cross-trades.toml` at 12,000 a second, on 18 shared cores, had no refusal and no abort but the planned ones.
 
-**Left.** The pace is for a chain, since a gateway cannot tell a bundle's keys. One overfull key among many free ones can still abort
+**Left.** A gateway cannot tell a bundle's keys, so one overfull key among a caller's many free ones can still abort
 bundles. So can a hot key on a chain that is not registered as contended.

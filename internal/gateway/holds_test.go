@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -53,4 +54,26 @@ func TestBundlesThatHoldOnlyCountersAreNotPacedForLong(t *testing.T) {
 		w.Run(time.Millisecond)
 	}
 	w.commits(100*time.Millisecond, attempts...)
+}
+
+// The flood is of a key that the neighbour does not use, so nothing but the pace could make that one wait.
+func TestCallersThatOverfillAHotKeyDoNotSlowAnothersBundles(t *testing.T) {
+	w := newHoldingWorld(t)
+	flooder, neighbour := w.sender, sig.NewKey(sig.Seed{2})
+	var flood, attempts []*attempt
+	for i := range 3000 {
+		w.caller, w.sender = fmt.Sprint("flooder ", i%8), flooder
+		flood = append(flood, w.holding("trade"))
+		if i >= 1000 {
+			w.caller, w.sender = "neighbour", neighbour
+			attempts = append(attempts, w.holding("add"))
+		}
+		w.Run(time.Millisecond)
+	}
+	w.commits(100*time.Millisecond, attempts...)
+	for _, a := range flood {
+		if w.await(2*time.Second, a).Stage != gateway.Refused {
+			w.commits(0, a)
+		}
+	}
 }

@@ -148,10 +148,10 @@ func (t *Table) queue(f *flight, now time.Time) {
 
 // ServeQueued admits the bundles whose turn has come. It comes before the batcher's end of the turn.
 func (t *Table) ServeQueued(now time.Time) {
-	t.holds.Serve(t.cfg.View.Header.Slot, now, func(f *flight, no *refusal.Error) {
+	t.holds.Serve(now, func(f *flight, no *refusal.Error) {
 		switch {
 		case f.over:
-			t.holds.Leave(f, f.held)
+			t.holds.Leave(f, f.held, f.claims)
 		case no != nil:
 			t.refuse(f, no)
 		default:
@@ -398,7 +398,7 @@ func (t *Table) end(f *flight) {
 		return
 	}
 	if f.held != 0 {
-		t.holds.Leave(f, f.held)
+		t.holds.Leave(f, f.held, f.claims)
 	}
 	if f.listed {
 		delete(t.byID, f.ID)
