@@ -102,3 +102,65 @@ judged by the executor's corrected clock and not in the follower, where a clock 
   makes the node fetch up to 256 segments' records from its peers.
 - A seed once broke `true_answers` on a branch, and its cause is still unknown. Reading found no way to a false belief.
   The check would fail wrongly if a gateway answered in the first moments of the calm with a header over a minute old.
+
+## Outcomes signed ahead, open amounts, migrations and history
+
+Read: attestations from the fork to both clients, the follower's hints, open amounts in `wire`, `app`, `resolve`, `bank` and
+both examples, migrations, the key agent, the pace of holds, listings from the index to both clients, storage groups in the
+registry and the pool, the sequencers' and clients' clocks, and the transport's handover. Not read: the storage node's side
+of an added group, the index's merges, `apptest` and the explorer. No flaw was found that breaks a final outcome or loses value.
+
+| finding | fix | test |
+|---|---|---|
+| Callers of one hot key had the gateway refuse other callers' bundles on that chain | a pace for each caller | `TestCallersThatOverfillAHotKeyDoNotSlowAnothersBundles` |
+| A few callers could fill the queue for holds to its hard bound, which then refused everyone | the bound is only for those that wait | `TestOthersFullQueuesRefuseNoBundleThatNeedNotWait` |
+| A link whose striping had just ended could be lent twice. If it closed meanwhile, so did its descriptor twice, which another file may have taken | a lent connection is passed over | `TestAConnectionIsLentOnlyOnce` |
+| `keys lock` said "Locked." and left running the agents of keys that were deleted, or in another folder | it goes by the sockets | `TestAnUnlockedKeySignsWithoutItsPassphrase` |
+
+### One pace for all callers let a hot key slow its neighbours
+
+A chain had one limit on bundles in flight. Each late commit took a half from it, and each prompt one added one. Callers took
+turns, so three on a hot key outvoted one that used only a counter. In simulated time, 1,000 bundles a second went to the hot
+key, and as many came from the neighbour.
+
+| callers on the hot key | the neighbour's 2,000, with one pace | with a pace each | the hot key's 3,000, with a pace each |
+|---|---|---|---|
+| 1 | all commit | all commit within 42 ms | 603 refused, none aborts |
+| 3 | 1,354 refused | the same | 715 refused, none aborts |
+| 8 | 1,768 refused | the same | 650 refused, none aborts |
+| 32 | 1,945 refused | the same | 608 refused, none aborts |
+| 200 | not run | the same | 1,105 abort as `busy` |
+
+A gateway cannot tell a bundle's keys, so any shared limit has this fault. A pace for each caller needs no turns either. Its
+price is the last row: more callers than a key's queue has places abort there, as they did with no pace. Those do share a key.
+The shared pace is in the commit "Have bundles that may hold a hot key wait before they are saved".
+
+### What held
+
+This is argument, not test.
+
+- **Signed ahead.** A hint is taken only with the registry that the executor knows, and linked by hash to a final header. So
+  what an honest executor signs for a block is true if that block is final. Gateway and clients compare the final header's slot
+  and hash, check it by that slot's sequencers, and count only current executors. Nothing is delivered, or taken for saved, before.
+- **Open amounts.** Every chain takes a setter's first verdict, and judges it by the signed header, as both clients' proofs from
+  the log do. A counter's true path lies between the two extremes that were reserved, since `Scale` is monotonic even where it
+  saturates. A first run that could have seen the value has failed, so the run at the commit takes the same path. Neither a
+  setter nor such a leg gets into a group. The values are in snapshots and the digest.
+- **Migrations** start their steps only when nothing that has run can commit, and no call starts until they end. The list of
+  keys can be rebuilt, since adding to it fails alike on a restored replica. A fork that would need the list ends.
+- **Listings** are bound to the question, to a recent final header and to the newest slot that the client knew. Only a page in the
+  cursor's own slot is passed at no cost, and a cursor's slot is clamped before it becomes a key.
+- **Storage groups.** A batch's coding must be its gateway's before anything is looked up by its group.
+- **A log that is ahead.** A sequencer's reading is never below its own clock, so nothing that has expired runs. Clients take a
+  later time only from a proven header.
+- **The handover.** The loop neither reads, writes nor closes a lent connection, and its descriptor stays open until it is back.
+
+### Left open
+
+- An outcome that was signed ahead rests on its slot's sequencers too, as a proof from the log does. Five keys of one epoch, even
+  retired ones, could pass a dropped block for final.
+- The note of what was signed ahead has one entry a slot. A lying source can have it overwritten by another block's. That matters
+  only if the executor then dies, and restarts under changed code, before it has run the slot.
+- A leg that sends a whole balance reads it, so anyone's open payment to that account can make it wait, or abort.
+- `lend` cannot cap a loan's upper bound, so a false appraisal holds that much of its cash for a round, as a plain one would.
+- A migration lists its table on the loop, for about a second at 5 million keys (not measured here).
