@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -34,6 +35,7 @@ type path struct {
 	tree  *state.Tree
 	key   []byte
 	frame []byte
+	spent map[string]time.Duration // by stage
 
 	series  *checkpoint.Series
 	store   *history.Store
@@ -58,7 +60,7 @@ func newPath(tb testing.TB, source *traffic.Generator, id wire.ChainID) *path {
 			Limits: resolve.DefaultLimits(),
 		},
 	}
-	p.chain = resolve.New(p.config)
+	p.chain, p.spent = resolve.New(p.config), map[string]time.Duration{}
 	dir := tb.TempDir()
 	p.series, err = checkpoint.New(vfs.Default, dir+"/chain", sig.Hash{}, history.Mark{})
 	require.NoError(tb, err)
@@ -139,20 +141,31 @@ func (p *path) check(section []byte) []resolve.Entry {
 	return entries
 }
 
+// lap adds the time since the last lap to a stage.
+func (p *path) lap(stage string, since time.Time) time.Time {
+	now := time.Now()
+	p.spent[stage] += now.Sub(since)
+	return now
+}
+
 func (p *path) step(slot wire.Slot, section []byte) {
-	out, err := p.chain.Step(p, resolve.Input{
-		Slot: slot, Time: trafficTime(slot), Reports: p.mail[slot], Batches: []resolve.Batch{{Entries: p.check(section)}},
-	})
+	batches := []resolve.Batch{{Entries: p.check(section)}}
+	at := time.Now()
+	out, err := p.chain.Step(p, resolve.Input{Slot: slot, Time: trafficTime(slot), Reports: p.mail[slot], Batches: batches})
 	if err != nil {
 		p.tb.Fatal(err)
 	}
 	if out.Report != nil {
 		p.mail[slot+reportDelay] = append(p.mail[slot+reportDelay], *out.Report)
 	}
+	at = p.lap("step", at)
 	changes := changesOf(out.Writes)
 	p.state.Apply(uint64(slot), changes)
+	at = p.lap("apply", at)
 	p.tree.Apply(changes)
+	at = p.lap("tree", at)
 	record := history.NewRecord(p.next.End, history.RootOf(p.tree.Root(), out.Digest), out.SlotOutcomes())
+	p.lap("record", at)
 	p.next.End = history.Mark{SlotRoot: record.SlotRoot, Time: out.Time}
 	p.next.Changes, p.next.IDs = append(p.next.Changes, changes), append(p.next.IDs, out.NewIDs...)
 	p.unsaved.Records = append(p.unsaved.Records, record)
@@ -173,20 +186,27 @@ func cpuTime(tb testing.TB) int64 {
 	return own.Utime.Nano() + own.Stime.Nano()
 }
 
-// BenchmarkPath times a call from its section to its checkpoint, with half a million users on four chains. Give it
-// a count, such as -benchtime 100000x, since making the traffic takes longer than running it.
+// BenchmarkPath times a call from its section to its checkpoint, with half a million users on four chains, or for
+// "orders" with two million on one exchange. Give it a count, such as -benchtime 100000x, since making the traffic takes
+// longer than running it. It also gives the time by the clock of each stage that follows the order of the slots.
 func BenchmarkPath(b *testing.B) {
-	config := peakTraffic()
-	config.Users, config.Cards, config.Payments, config.Points = 500_000, 1, 1, 1
-	config.SizeMedian, config.SizeP99 = 1550, 8200
-	source, err := traffic.New(config)
-	require.NoError(b, err)
+	mixed, orders := peakTraffic(), peakTraffic()
+	mixed.Users, mixed.Cards, mixed.Payments, mixed.Points = 500_000, 1, 1, 1
+	mixed.SizeMedian, mixed.SizeP99 = 1550, 8200
+	orders.Users, orders.Cards, orders.Payments, orders.Points = 2_000_000, 0, 0, 0
+	orders.BundleShare, orders.SizeMedian, orders.SizeP99 = 0, 280, 700
 	for _, c := range []struct {
 		name              string
+		traffic           traffic.Config
 		chain             wire.ChainID
 		perSlot, saveEach int
-	}{{"quiet", 4, 3, 600}, {"busy", 2, 100, 100}, {"cards", 3, 100, 100}, {"exchange", 1, 2000, 25}} {
+	}{
+		{"quiet", mixed, 4, 3, 600}, {"busy", mixed, 2, 100, 100}, {"cards", mixed, 3, 100, 100},
+		{"exchange", mixed, 1, 2000, 25}, {"orders", orders, 1, 2000, 25},
+	} {
 		b.Run(c.name, func(b *testing.B) {
+			source, err := traffic.New(c.traffic)
+			require.NoError(b, err)
 			p, sections := newPath(b, source, c.chain), make([][]byte, (b.N+c.perSlot-1)/c.perSlot)
 			for i := range sections {
 				sections[i] = p.section(wire.Slot(i+1), c.perSlot)
@@ -201,6 +221,9 @@ func BenchmarkPath(b *testing.B) {
 				}
 			}
 			b.ReportMetric(float64(cpuTime(b)-start)/float64(b.N), "cpu-ns/op")
+			for stage, spent := range p.spent {
+				b.ReportMetric(float64(spent)/float64(b.N), stage+"-ns/op")
+			}
 			b.StopTimer()
 			b.Log("root", p.next.End.Root)
 		})
