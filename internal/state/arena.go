@@ -84,7 +84,8 @@ func (r record) fill(class uint8, key, value []byte) {
 // ref locates a record by page, counted from 1, and offset. Zero is none.
 type ref uint32
 
-func (r ref) page() int { return int(r>>offsetBits) - 1 }
+func (r ref) page() int   { return int(r>>offsetBits) - 1 }
+func (r ref) offset() int { return int(r&(1<<offsetBits-1)) * unitBytes }
 
 // arena hands out records. A record's space is only ever reused whole, and only a sweep moves it.
 //
@@ -114,7 +115,7 @@ func (a *arena) at(r ref) record {
 	if r >= firstLarge {
 		return a.large[r-firstLarge]
 	}
-	return a.pages[r.page()][int(r&(1<<offsetBits-1))*unitBytes:]
+	return a.pages[r.page()][r.offset():]
 }
 
 func (a *arena) allocate(class uint8) ref {

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
+	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/sig"
 )
 
@@ -109,11 +109,9 @@ type subtree struct {
 // bits. It takes about 75 bytes a key, and the zero value is empty.
 type Tree struct {
 	root     subtree
-	nodes    arena
-	removals int
-	touched  byte // keeps the compiler from dropping prefetch's reads
-
-	changed, merged []leaf // for reuse
+	nodes    nodeStore
+	updaters [fanOut]updater // one for each child of the root; the first also serves the whole tree
+	changed  []leaf          // for reuse
 }
 
 // Build returns the tree of a table.
@@ -123,15 +121,19 @@ func Build(table *Table) *Tree {
 		leaves = append(leaves, leafOf(key, value))
 	}
 	t := new(Tree)
-	t.root = t.build(leaves, 0)
+	t.root = t.updater(0).build(leaves, 0)
 	return t
 }
 
 // Root commits to every key and value.
 func (t *Tree) Root() sig.Hash { return t.root.hash }
 
-// applyLeaves is how many changes share one pass. Their nodes fit in a core's own cache.
-const applyLeaves = 1024
+const (
+	// applyLeaves is the most changes that share one pass.
+	applyLeaves = 1 << 14
+	// parallelLeaves is how many changes take long enough, about 2 ms, to be worth other threads.
+	parallelLeaves = 1024
+)
 
 // Apply makes changes, which must not give a key two values. It hashes each node above them once.
 func (t *Tree) Apply(changes Changes) {
@@ -146,141 +148,34 @@ func (t *Tree) Apply(changes Changes) {
 }
 
 func (t *Tree) flush() {
-	for group := range slices.Chunk(t.changed, prefetchLeaves) {
-		t.prefetch(group)
-	}
-	t.root, t.changed = t.update(t.root.at, t.changed, 0), t.changed[:0]
-}
-
-const (
-	prefetchLeaves = 16
-	lineBytes      = 64
-)
-
-// prefetch reads the nodes on the paths of a group, a level at a time. Most of a large tree is out of the cache,
-// and this way the processor waits for many of its nodes at once.
-func (t *Tree) prefetch(group []leaf) {
-	var at [prefetchLeaves]ref
-	for i := range group {
-		at[i] = t.root.at
-	}
-	for depth, moved := 0, t.root.at != 0; moved; depth++ {
-		moved = false
-		for _, r := range at[:len(group)] {
-			if r != 0 { // its length is not known yet, so this takes that of a middling bucket
-				space := t.nodes.at(r)
-				t.touch(space[:min(len(space), 5*lineBytes)])
-			}
-		}
-		for i := range group {
-			n := t.node(at[i])
-			if at[i] = 0; n.isFork() {
-				at[i], moved = n.child(group[i].digit(depth)), true
-			}
-		}
-	}
-}
-
-func (t *Tree) touch(data []byte) {
-	var sum byte
-	for i := 0; i < len(data); i += lineBytes {
-		sum += data[i]
-	}
-	t.touched += sum
-}
-
-func (t *Tree) node(at ref) node {
-	if at == 0 {
-		return nil
-	}
-	return t.nodes.at(at).value()
-}
-
-func (t *Tree) update(at ref, changed []leaf, depth int) subtree {
-	n, removals := t.node(at), t.removals
-	if !n.isFork() {
-		return t.updateBucket(at, changed, depth)
-	}
-	if len(changed) == 1 {
-		digit := changed[0].digit(depth)
-		n.setChild(digit, t.update(n.child(digit), changed, depth+1))
+	if u := t.updater(0); len(t.changed) >= parallelLeaves && u.node(t.root.at).isFork() {
+		t.root = t.updateInParallel()
 	} else {
-		for digit, part := range split(changed, depth) {
-			if len(part) > 0 {
-				n.setChild(digit, t.update(n.child(digit), part, depth+1))
-			}
-		}
+		t.root = u.update(t.root.at, t.changed, 0, false)
 	}
-	if t.removals != removals && t.fitsInBucket(n) {
-		return t.collapse(at, depth)
-	}
-	return subtree{at, n.hash()}
+	t.changed = t.changed[:0]
 }
 
-// updateBucket overwrites leaves in place, and builds the subtree anew only if some come or go.
-func (t *Tree) updateBucket(at ref, changed []leaf, depth int) subtree {
-	n, removals := t.node(at), t.removals
-	t.merged = t.merged[:0]
-	for i := range changed {
-		switch l := &changed[i]; {
-		case n.find(l) != nil:
-			if *n.find(l) = *l; l.deletes() {
-				t.removals++
-			}
-		case !l.deletes():
-			t.merged = append(t.merged, *l)
+func (t *Tree) updateInParallel() subtree {
+	root, parts := t.updater(0).node(t.root.at), split(t.changed, 0)
+	var updaters [fanOut]*updater
+	for digit := range updaters {
+		updaters[digit] = t.updater(digit)
+	}
+	parallel.For(fanOut, func(digit int) {
+		if len(parts[digit]) > 0 {
+			root.setChild(digit, updaters[digit].update(root.child(digit), parts[digit], 1, false))
 		}
+	})
+	if u := t.updater(0); u.fitsInBucket(root) {
+		return u.collapse(t.root.at, 0)
 	}
-	if at != 0 && len(t.merged) == 0 && t.removals == removals {
-		return subtree{at, n.hash()}
-	}
-	t.merged = slices.DeleteFunc(n.appendLeaves(t.merged), func(l leaf) bool { return l.deletes() })
-	if slices.SortFunc(t.merged, byPath); at != 0 {
-		t.nodes.release(at)
-	}
-	return t.build(slices.Compact(t.merged), depth)
+	return subtree{t.root.at, root.hash()}
 }
 
-func (t *Tree) fitsInBucket(fork node) bool {
-	size := 0
-	for digit := range fanOut {
-		child := t.node(fork.child(digit))
-		if size += len(child); child.isFork() || size > bucketLeaves*leafBytes {
-			return false
-		}
-	}
-	return true
-}
-
-func (t *Tree) collapse(at ref, depth int) subtree {
-	t.merged = t.merged[:0]
-	for digit := range fanOut {
-		if child := t.node(at).child(digit); child != 0 {
-			t.merged = t.node(child).appendLeaves(t.merged)
-			t.nodes.release(child)
-		}
-	}
-	t.nodes.release(at)
-	return t.build(t.merged, depth)
-}
-
-// build makes the subtree of leaves with distinct paths.
-func (t *Tree) build(leaves []leaf, depth int) subtree {
-	if len(leaves) == 0 {
-		return subtree{}
-	}
-	if len(leaves) > bucketLeaves {
-		at := t.nodes.add(nil, make([]byte, forkBytes))
-		n := t.node(at)
-		for digit, part := range split(leaves, depth) {
-			n.setChild(digit, t.build(part, depth+1))
-		}
-		return subtree{at, n.hash()}
-	}
-	slices.SortFunc(leaves, byPath)
-	bucket := make(node, 0, bucketLeaves*leafBytes)
-	for i := range leaves {
-		bucket = append(bucket, leaves[i][:]...)
-	}
-	return subtree{t.nodes.add(nil, bucket), bucket.hash()}
+// updater returns one that sees all the nodes so far. No updater may be running.
+func (t *Tree) updater(i int) *updater {
+	u := &t.updaters[i]
+	u.store, u.pages = &t.nodes, t.nodes.pages
+	return u
 }

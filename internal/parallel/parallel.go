@@ -1,0 +1,37 @@
+// Package parallel spreads one computation over the processors that are free.
+//
+// A core may use it although it has no goroutines of its own: all pieces have ended when the call returns, so if they
+// are independent, nothing but the time tells it from a loop.
+package parallel
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// For runs pieces 0 to count-1, and returns when all have ended. The caller takes piece 0, and then each that no other
+// goroutine has begun, so it never waits for a processor to become free. Waking another thread costs about 100 µs.
+func For(count int, piece func(i int)) {
+	if count == 0 {
+		return
+	}
+	var taken atomic.Int64 // the last piece that was
+	var unfinished sync.WaitGroup
+	unfinished.Add(count - 1)
+	takeRest := func() {
+		for i := int(taken.Add(1)); i < count; i = int(taken.Add(1)) {
+			piece(i)
+			unfinished.Done()
+		}
+	}
+	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
+		go takeRest()
+	}
+	piece(0)
+	takeRest()
+	unfinished.Wait()
+}
+
+// Do is For with a function for each piece.
+func Do(pieces ...func()) { For(len(pieces), func(i int) { pieces[i]() }) }
