@@ -20,6 +20,7 @@ type answerable struct {
 func (a answerable) CatchingUp() bool      { return a.e.inbox.Len() > 0 && a.Behind() }
 func (a answerable) Readable() bool        { return a.Ran() <= a.e.through }
 func (a answerable) Chain() *resolve.Chain { return a.Replica().Chain }
+func (a answerable) Unresolved() bool      { return a.Summary().Unresolved }
 func (a answerable) Doubt()                { a.e.follower.Doubt() }
 func (a answerable) Backfilling() bool     { return a.keeper.Backfilling() }
 
@@ -28,13 +29,21 @@ func (a answerable) rulesAt(slot wire.Slot) resolve.Config {
 	return rules
 }
 
-func (a answerable) FinalState(slot wire.Slot) (query.State, bool) {
-	view, kept := a.Replica().State.At(uint64(slot))
-	_, known := a.MarkAt(slot)
-	return query.State{Rules: a.rulesAt(slot), State: replica.Reader(view)}, kept && known
+func (a answerable) FinalState(slot wire.Slot) query.State {
+	view, _ := a.ViewAt(slot)
+	return query.State{Rules: a.rulesAt(slot), State: replica.Reader(view)}
+}
+
+func (a answerable) Keeps(slot wire.Slot) bool {
+	_, kept := a.ViewAt(slot)
+	_, known := a.MarkAt(min(slot, a.Final()))
+	return kept && known
 }
 
 func (a answerable) ProvisionalState() query.State {
+	if !a.Unresolved() {
+		return a.FinalState(a.Ran())
+	}
 	state := a.Chain().Provisional(replica.Reader(a.Replica().State))
 	return query.State{Rules: a.rulesAt(a.Ran()), State: state}
 }

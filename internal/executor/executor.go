@@ -7,8 +7,8 @@
 //	slices                   calls, reports and outcomes
 //
 // Handlers record, and EndTurn moves every part as far as it can go. Each part's queue is bounded, and a full one holds
-// up the part before it, down to pausing the follower. Only the calls must run among the events. Package standby says
-// when a replica may leave checks and answers to its peers.
+// up the part before it, down to pausing the follower. A small slot runs among the events, and a large one beside
+// them. Package standby says when a replica may leave checks and answers to its peers.
 //
 // An executor has two cursors. The replica follows only final slots, and all that is stored or read comes from it.
 // Package ahead runs proposed slots on a fork, from which come only reports and outcomes that name their basis.
@@ -184,8 +184,10 @@ func (e *executor) install(r *replica.Replica) {
 }
 
 func (e *executor) chores() {
-	e.keeper.Chores()
-	e.room.Review(e.runner.Replica().Chain.StateUsage())
+	e.runner.WhenFree(func() {
+		e.keeper.Chores()
+		e.room.Review(e.runner.Replica().Chain.StateUsage())
+	})
 	if !e.clock.Known() || e.runner.Behind() {
 		e.clock.Probe()
 	}
@@ -350,7 +352,7 @@ func (e *executor) EndTurn() time.Time {
 	}
 	e.keeper.EndTurn(now)
 	e.steerFollower(now)
-	return timing.Earliest(more, aheadAt, fetchAt, answerAt, e.reporter.Due(), e.duty.EndTurn(now, e.inbox.Unvouched()))
+	return timing.Earliest(more, aheadAt, fetchAt, answerAt, e.resendAt(), e.duty.EndTurn(now, e.inbox.Unvouched()))
 }
 
 // followDuty catches up on what was kept back, when a standby takes over.
@@ -363,7 +365,7 @@ func (e *executor) followDuty() {
 }
 
 func (e *executor) runSlots(now time.Time) (deadline time.Time, err error) {
-	if e.queries.HoldsState() {
+	if e.runner.Busy() || e.queries.HoldsState() {
 		return time.Time{}, nil
 	}
 	if snapshot := e.keeper.Snapshot(); snapshot != nil {
@@ -387,6 +389,9 @@ func (e *executor) mayRunAhead() bool { return e.wantsProposals() && e.inbox.Len
 
 // runAhead comes after the final slots have had their turn.
 func (e *executor) runAhead() (deadline time.Time) {
+	if e.runner.Busy() {
+		return time.Time{}
+	}
 	e.ahead.Settle()
 	if !e.mayRunAhead() {
 		return time.Time{}
@@ -410,9 +415,17 @@ func (e *executor) checkMode() ingest.Mode {
 	}
 }
 
+// resendAt is zero while a slot runs, since that decides which reports are unconfirmed.
+func (e *executor) resendAt() time.Time {
+	if e.runner.Busy() {
+		return time.Time{}
+	}
+	return e.reporter.Due()
+}
+
 func (e *executor) resendReports(now time.Time) {
 	switch {
-	case !timing.Due(e.reporter.Due(), now):
+	case !timing.Due(e.resendAt(), now):
 	case e.withholding:
 		e.reporter.Resend(nil)
 	case e.runner.OwesWitness() || (e.inbox.Len() > 0 && e.runner.Behind()):
@@ -439,6 +452,9 @@ func (e *executor) steerFollower(now time.Time) {
 	}
 	f.SetAhead(e.wantsProposals())
 	f.SetLazy(e.unhurried() && !e.inbox.Unheard(now))
+	if e.runner.Busy() {
+		return // its timers are not known until the slot has run
+	}
 	// Only a newer slot can show that there is nothing more to run.
 	if queued == 0 && (e.runner.Behind() || (e.runner.Replaying() && !e.runner.Idle())) {
 		f.Wake(f.Head() + 1)

@@ -146,6 +146,9 @@ func (w *world) start(cfg node.Config) (node.Core, error) {
 	case wire.RoleGateway:
 		return scripted(func(from wire.NodeID, m wire.Message) { w.hear(cfg.Self.Index, from, m) }), nil
 	}
+	if cfg.Self.Index == 1 { // so that every test has both ways of running a slot
+		cfg.LargeSlot = 1
+	}
 	if w.configure != nil {
 		w.configure(&cfg)
 	}

@@ -146,6 +146,9 @@ type Config struct {
 	// RunAhead and Watchdog are for executors. Watchdog may be nil.
 	RunAhead RunAhead
 	Watchdog Watchdog
+	// LargeSlot is from how many entries on an executor runs a slot beside its events. Zero stands for the usual number.
+	// Only tests set it, since their slots are small.
+	LargeSlot int
 	// Memory is the bytes that the process may use, or zero if that is not known.
 	Memory uint64
 	// BatchSlots is once in how many slots a busy gateway seals a batch. Zero stands for 1.

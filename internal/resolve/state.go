@@ -90,6 +90,9 @@ func (c *Chain) Provisional(final State) State {
 	return provisional{c, final}
 }
 
+// Unresolved reports whether any entry is without an outcome. If none is, provisional state is final state.
+func (c *Chain) Unresolved() bool { return len(c.items) > 0 }
+
 type provisional struct {
 	chain *Chain
 	final State

@@ -22,6 +22,7 @@ func (r *run) drawRunAhead() {
 
 func (r *run) startExecutor(cfg node.Config) (node.Core, error) {
 	cfg.RunAhead = pick(r, r.runAhead...)
+	cfg.LargeSlot = pick(r, 0, 1, 3)
 	cfg.Watchdog = func(step func()) {
 		if r.invented == 0 { // only a made-up call can be stuck
 			step()

@@ -5,12 +5,14 @@
 // values alone, never on how it came about. Both keep their bulk in pointer-free pages, which the garbage collector
 // need not scan, and reuse the space of what is deleted.
 //
-// An empty value and an absent key are the same thing. Nothing may be used while it is being written.
+// An empty value and an absent key are the same thing. Only views may be used while a State is being written.
 package state
 
 import (
 	"bytes"
 	"sort"
+	"sync"
+	"sync/atomic"
 
 	"harborline.example/harborline/internal/slab"
 )
@@ -24,13 +26,14 @@ const (
 
 // State is a Table that remembers what recent slots overwrote.
 type State struct {
+	writing   sync.RWMutex // keeps views out during Apply
 	table     *Table
 	scratch   Changes
 	befores   slab.Of[byte]
 	cells     slab.Of[cell]
 	undos     []undo // by ascending slot
 	undoBytes int
-	oldest    uint64 // the first slot that can be viewed
+	oldest    atomic.Uint64 // the first slot that can be viewed
 }
 
 // undo holds the values that keys had before a slot. If a key is listed twice, the first counts.
@@ -56,7 +59,11 @@ func (u *undo) find(hash uint32, key []byte) ([]byte, bool) {
 }
 
 // New takes over a table that holds the state after a slot.
-func New(table *Table, slot uint64) *State { return &State{table: table, oldest: slot} }
+func New(table *Table, slot uint64) *State {
+	s := &State{table: table}
+	s.oldest.Store(slot)
+	return s
+}
 
 // Table gives access to the newest state, for reading only.
 func (s *State) Table() *Table { return s.table }
@@ -66,6 +73,8 @@ func (s *State) Get(key []byte) []byte { return s.table.Get(key) }
 
 // Apply makes a slot's changes.
 func (s *State) Apply(slot uint64, changes Changes) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
 	if count := changes.count(); count > 0 {
 		u, before := undo{slot: slot, cells: s.cells.Make(cellsFor(count))}, s.scratch[:0]
 		for key, value := range changes.All() {
@@ -79,32 +88,35 @@ func (s *State) Apply(slot uint64, changes Changes) {
 		s.undos, s.undoBytes = append(s.undos, u), s.undoBytes+u.size()
 	}
 	for len(s.undos) > 0 && (s.undos[0].slot+ViewSlots <= slot || s.undoBytes > maxUndoBytes) {
-		s.oldest, s.undoBytes = s.undos[0].slot, s.undoBytes-s.undos[0].size()
+		s.oldest.Store(s.undos[0].slot)
+		s.undoBytes -= s.undos[0].size()
 		s.undos[0] = undo{}
 		s.undos = s.undos[1:]
 	}
 }
 
-// View is the state after one slot. It is valid until the next Apply, and any goroutines may read it till then.
+// View is the state after one slot. Any goroutines may read it, also while later slots are applied. What they read is
+// right if At still gives that slot afterwards.
 type View struct {
-	table *Table
-	later []undo
+	state *State
+	slot  uint64
 }
 
-// At returns the state after a slot, or false if that is no longer kept.
-func (s *State) At(slot uint64) (View, bool) {
-	first := sort.Search(len(s.undos), func(i int) bool { return s.undos[i].slot > slot })
-	return View{s.table, s.undos[first:]}, slot >= s.oldest
-}
+// At returns the state after a slot that has been applied, or false if that is no longer kept. It never waits.
+func (s *State) At(slot uint64) (View, bool) { return View{s, slot}, slot >= s.oldest.Load() }
 
-// Get returns a key's value, or nil. It costs one probe for each later slot that wrote anything.
+// Get returns a key's value, or nil. The bytes never change. It costs one probe for each later slot that wrote anything.
 func (v View) Get(key []byte) []byte {
-	hash := v.table.hash(key)
-	for i := range v.later {
-		if value, ok := v.later[i].find(uint32(hash), key); ok {
+	s := v.state
+	s.writing.RLock()
+	defer s.writing.RUnlock()
+	hash := s.table.hash(key)
+	first := sort.Search(len(s.undos), func(i int) bool { return s.undos[i].slot > v.slot })
+	for i := first; i < len(s.undos); i++ {
+		if value, ok := s.undos[i].find(uint32(hash), key); ok {
 			return value
 		}
 	}
-	_, r := v.table.find(hash, key)
-	return r.value()
+	_, r := s.table.find(hash, key)
+	return bytes.Clone(r.value())
 }

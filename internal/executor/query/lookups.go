@@ -37,6 +37,7 @@ type lookups struct {
 	watchers map[wire.ID]wire.MemberSet
 	queues   [queues]lookupQueue
 	roots    int // running lookups of roots
+	deferred int // questions that wait for a slot to end, and their ids
 }
 
 type lookupQueue struct {
@@ -108,6 +109,20 @@ func (s *Service) TakeWatchers(out *resolve.Output) (owed map[uint32]wire.Member
 
 // ForgetWatchers is for a replica that leaps over slots.
 func (s *Service) ForgetWatchers() { clear(s.lookups.watchers) }
+
+// whenFree has a question about so many ids wait while a slot runs.
+func (s *lookups) whenFree(ids int, ask func()) {
+	weight := 1 + ids
+	if s.deferred > maxOwedIDs {
+		s.dropped.Add(float64(weight))
+		return
+	}
+	s.deferred += weight
+	s.replica.WhenFree(func() {
+		s.deferred -= weight
+		ask()
+	})
+}
 
 func (s *lookups) ask(from uint8, ids []wire.Wanted, asked bool) {
 	chain, like := s.replica.Chain(), lookup{gateway: from, asked: asked, slot: s.replica.Ran(), time: s.replica.Time()}

@@ -1,10 +1,12 @@
 // Package query answers gateways' questions to an executor: reads, lookups, spans, listings and roots.
 //
 // Anyone can cause these, so none may take the time in which the chain runs. Each kind has a bounded queue, one Work at
-// a time, and at most half of that Work's time. Reads are charged by what they cost, to the caller that made them.
+// a time (reads have two), and at most half of that Work's time.
+// Reads are charged by what they cost, to the caller that made them.
 package query
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,11 +43,19 @@ type Replica interface {
 	CatchingUp() bool
 	// Readable reports whether the rules of all slots that have run are known.
 	Readable() bool
-	// FinalState is the state after a final slot.
-	FinalState(wire.Slot) (_ State, kept bool)
+	// Keeps reports whether the state and the root after a slot that has run are still kept.
+	Keeps(wire.Slot) bool
+	// FinalState is the state after a slot that has run. It is valid for as long as that is kept.
+	FinalState(wire.Slot) State
+	// ProvisionalState is FinalState after Ran, unless anything is Unresolved. Then it needs a replica that is not Busy,
+	// and is valid only until the next slot runs.
 	ProvisionalState() State
+	Unresolved() bool
 
-	// Chain is the bundles' state after Ran.
+	// Busy reports whether the slot after Ran is running. WhenFree runs an event as soon as none is.
+	Busy() bool
+	WhenFree(event func())
+	// Chain is the bundles' state after Ran. Like Progress, it needs a replica that is not Busy.
 	Chain() *resolve.Chain
 	// Doubt says that a gateway expects a slot that has not come.
 	Doubt()
@@ -57,7 +67,7 @@ type Replica interface {
 	Progress() wire.Roots
 }
 
-// State is what a query runs on. It is valid until the next slot runs.
+// State is what a query runs on.
 type State struct {
 	Rules resolve.Config // without an application if the program lacks it
 	resolve.State
@@ -97,9 +107,9 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.AskReads:
 		s.reads.ask(from.Index, m.Reads)
 	case *wire.AskOutcomes:
-		s.lookups.ask(from.Index, m.IDs, true)
+		s.lookups.whenFree(len(m.IDs), func() { s.lookups.ask(from.Index, m.IDs, true) })
 	case *wire.AskRoots:
-		s.lookups.askRoots(from, m)
+		s.lookups.whenFree(0, func() { s.lookups.askRoots(from, m) })
 	case *wire.AskSpan:
 		s.spans.ask(waitingSpan{askedSpan(*m), from, s.spans.Now(), history.Disk})
 	case *wire.AskListing:
@@ -117,11 +127,13 @@ func (s *Service) EndTurn(now time.Time) time.Time {
 	return timing.Earliest(s.reads.endTurn(now), s.lookups.endTurn(now), s.spans.endTurn(now))
 }
 
-// HoldsState reports whether queries are running, so that no slot may.
-func (s *Service) HoldsState() bool { return s.reads.round != nil }
+// HoldsState reports whether queries are running on unresolved work, so that no slot may.
+func (s *Service) HoldsState() bool { return s.reads.rounds[holding] != nil }
 
 // AnswersSoon reports whether a few light queries are running. The turn's signature should wait for their readings.
-func (s *Service) AnswersSoon() bool { return s.reads.round != nil && s.reads.round.brief }
+func (s *Service) AnswersSoon() bool {
+	return slices.ContainsFunc(s.reads.rounds[:], func(r *round) bool { return r != nil && r.brief })
+}
 
 // Awaited is the first slot past this one that a question waits for, or 0. A read that was asked ahead waits only if
 // its slot comes anyway.

@@ -26,8 +26,9 @@ type readKey struct {
 // caller is one of a gateway's callers. It is forgotten once it has no reads and its whole allowance.
 type caller struct {
 	allowance
-	key readKey // with Caller in place of the request
-	due []*read // whose slots are final, oldest first
+	key     readKey // with Caller in place of the request
+	due     []*read // whose slots are final, oldest first
+	running int     // reads in rounds
 }
 
 // reads queues each caller's reads, and serves the callers that have used least first.
@@ -41,7 +42,7 @@ type reads struct {
 	byKey     map[readKey]*caller
 	sweep     time.Time // when old reads are next looked for
 
-	round   *round
+	rounds  [kinds]*round  // or nil
 	overdue map[string]int // rounds that were cut off, by the name of their query
 
 	waitingGauge, overdueGauge prometheus.Gauge
@@ -86,15 +87,17 @@ func (s *reads) close(r *read) {
 }
 
 func (s *reads) endTurn(now time.Time) (deadline time.Time) {
-	if s.round != nil {
-		deadline = s.watchRound(now)
+	for _, r := range s.rounds {
+		if r != nil {
+			deadline = timing.Earliest(deadline, s.watchRound(r, now))
+		}
 	}
 	if timing.Due(s.sweep, now) {
 		s.refuseOld(now)
 	}
-	if s.round == nil && len(s.open) > 0 && s.replica.Readable() {
+	if len(s.open) > 0 && s.replica.Readable() && (s.rounds[viewing] == nil || s.mayHold()) {
 		again := s.queueDue(now)
-		deadline = timing.Earliest(again, s.startRound(now))
+		deadline = timing.Earliest(deadline, again, s.startRounds(now))
 	}
 	if s.waitingGauge.Set(float64(len(s.open))); len(s.open) == 0 {
 		s.sweep = time.Time{}
@@ -141,11 +144,7 @@ func (s *reads) queueDue(now time.Time) (deadline time.Time) {
 // inDoubt reports whether the gateway's word for a slot's time cannot be taken. It can if the state held at that time,
 // since the reading is then true even if the gateway lies.
 func (s *reads) inDoubt(r *read) bool {
-	if r.Provisional || s.replica.HeldAt(r.Slot, r.Time) {
-		return false
-	}
-	_, kept := s.replica.FinalState(r.Slot)
-	return kept
+	return !r.Provisional && !s.replica.HeldAt(r.Slot, r.Time) && s.replica.Keeps(r.Slot)
 }
 
 func (s *reads) refuseOld(now time.Time) {
@@ -165,51 +164,74 @@ func (s *reads) refuseOld(now time.Time) {
 	s.send(refused)
 }
 
-// startRound takes the reads of callers that are not in debt. If there are none, it returns when there will be.
-func (s *reads) startRound(now time.Time) (deadline time.Time) {
+// mayHold reports whether a holding round could start, and would be of use to a provisional read.
+func (s *reads) mayHold() bool {
+	return s.rounds[holding] == nil && !s.replica.Busy() && s.replica.Unresolved()
+}
+
+// startRounds takes the reads of callers that are not in debt. If there are none, it returns when there will be.
+func (s *reads) startRounds(now time.Time) (deadline time.Time) {
 	s.callers = slices.DeleteFunc(s.callers, func(c *caller) bool {
-		idle := len(c.due) == 0 && now.Sub(c.until) >= burst
+		idle := len(c.due)+c.running == 0 && now.Sub(c.until) >= burst
 		if idle {
 			delete(s.byKey, c.key)
 		}
 		return idle
 	})
 	slices.SortStableFunc(s.callers, func(a, b *caller) int { return a.until.Compare(b.until) })
+	unresolved := s.replica.Unresolved()
+	holds := func(r *read) bool { return r.Provisional && unresolved }
+	if s.mayHold() && slices.ContainsFunc(s.callers, func(c *caller) bool { return slices.ContainsFunc(c.due, holds) }) {
+		few := len(s.open) <= briefReads // and not worth a second Work
+		deadline = s.startRound(holding, now, func(r *read) bool { return few || holds(r) })
+	}
+	if s.rounds[viewing] == nil {
+		deadline = timing.Earliest(deadline, s.startRound(viewing, now, func(r *read) bool { return !holds(r) }))
+	}
+	return deadline
+}
+
+func (s *reads) startRound(k kind, now time.Time, takes func(*read) bool) (deadline time.Time) {
 	var queries []query
-	light := true
+	light := !s.replica.Busy()
 	for _, c := range s.callers {
-		count := min(len(c.due), roundReads-len(queries))
 		switch {
-		case count == 0:
+		case len(queries) == roundReads || !slices.ContainsFunc(c.due, takes):
 		case c.inDebt(now):
 			deadline = timing.Earliest(deadline, c.until)
 		default:
 			light = light && now.Sub(c.until) >= burst/2
-			for _, r := range c.due[:count] {
+			c.due = slices.DeleteFunc(c.due, func(r *read) bool {
+				if len(queries) == roundReads || !takes(r) {
+					return false
+				}
 				queries = append(queries, s.prepare(c, r))
-			}
-			c.due = slices.Delete(c.due, 0, count)
+				c.running++
+				return true
+			})
 		}
 	}
 	if len(queries) == 0 {
 		return deadline
 	}
-	r := &round{queries: queries, began: now, checkAt: now.Add(roundTime), brief: light && len(queries) <= briefReads}
-	s.round = r
+	r := &round{
+		kind: k, queries: queries, began: now, checkAt: now.Add(roundTime), brief: light && len(queries) <= briefReads,
+	}
+	s.rounds[k] = r
 	s.Work(r.run, func() { s.endRound(r) })
 	return r.checkAt
 }
 
 func (s *reads) prepare(c *caller, r *read) query {
 	q := query{caller: c, asked: r, answer: r.refusal(wire.ReadServed)}
-	slot, time, kept := r.Slot, r.Time, true
+	slot, time := r.Slot, r.Time
 	if r.Provisional {
 		slot, time, q.state = s.replica.Ran(), s.replica.Time(), s.replica.ProvisionalState()
 	} else {
-		q.state, kept = s.replica.FinalState(slot)
+		q.state = s.replica.FinalState(slot)
 	}
 	switch {
-	case !kept:
+	case !s.replica.Keeps(slot):
 		q.Status = wire.ReadTooOld
 	case q.state.Rules.App == nil || s.overdue[r.Question.Query] > 0:
 		q.Status = wire.ReadBusy
@@ -221,8 +243,7 @@ func (s *reads) prepare(c *caller, r *read) query {
 
 // watchRound first tells a round that has had its time to start no more queries. If one query then goes on for
 // stuckAfter, it cuts the round off.
-func (s *reads) watchRound(now time.Time) (deadline time.Time) {
-	r := s.round
+func (s *reads) watchRound(r *round, now time.Time) (deadline time.Time) {
 	if now.Before(r.checkAt) {
 		return r.checkAt
 	}
@@ -239,18 +260,25 @@ func (s *reads) watchRound(now time.Time) (deadline time.Time) {
 		refused[i] = r.queries[i].asked.refusal(wire.ReadBusy)
 	}
 	s.send(refused)
-	s.round = nil
+	s.release(r)
 	return now // slots have waited
+}
+
+func (s *reads) release(r *round) {
+	s.rounds[r.kind] = nil
+	for i := range r.queries {
+		r.queries[i].caller.running--
+	}
 }
 
 // endRound charges for the queries that ran, answers them, and puts the others back.
 func (s *reads) endRound(r *round) {
-	if r.cutOff {
+	if r.cutOff.Load() {
 		s.overdue[r.culprit]--
 		s.overdueGauge.Dec()
 		return
 	}
-	s.round = nil
+	s.release(r)
 	s.charge(r)
 	for left := r.queries[r.ran:]; len(left) > 0; {
 		c, back := left[0].caller, make([]*read, 0, len(left))
@@ -262,6 +290,9 @@ func (s *reads) endRound(r *round) {
 	var now, later []answer // a provisional reading's slot may not have its root yet
 	for i := range r.queries[:r.ran] {
 		q := &r.queries[i]
+		if q.Status == wire.ReadServed && !s.replica.Keeps(q.Reading.Slot) { // slots have run meanwhile
+			q.answer = q.asked.refusal(wire.ReadTooOld)
+		}
 		if s.close(q.asked); q.Reading.Slot <= s.replica.Final() {
 			now = append(now, q.answer)
 		} else {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/app"
@@ -31,13 +32,25 @@ type query struct {
 	cost   time.Duration
 }
 
-// round is a Work that runs queries while the state stands still. Slots go first between rounds, so a slot waits for
-// at most roundTime and one query.
+// kind is how a round gets along with slots. One round of each kind can run at a time.
+type kind uint8
+
+const (
+	// A holding round reads unresolved work, so no slot may run meanwhile. Slots go first between such rounds, so a slot
+	// waits for at most roundTime and one query.
+	holding kind = iota
+	// A viewing round reads only views, and slots run beside it.
+	viewing
+	kinds
+)
+
+// round is a Work that runs queries.
 //
 // Fuel does not end a loop that leaves the state alone, and Go cannot end a goroutine. So a round whose query does not
 // return is cut off from the state and left to itself. Until it returns, queries of that name are refused, which
 // bounds how many such Works there can be.
 type round struct {
+	kind           kind
 	queries        []query
 	began, checkAt time.Time
 	brief          bool
@@ -47,18 +60,20 @@ type round struct {
 	ran  int
 	cost time.Duration
 
-	mu      sync.Mutex // the only lock of a core: an event can wait for it for one Get
+	mu      sync.Mutex // an event can wait for it for one Get
 	running *query
 	watched *query // running, at the last call of stop
 	stopped bool
-	cutOff  bool
+	cutOff  atomic.Bool
 }
 
 // Get implements resolve.State for the running query.
 func (r *round) Get(key string) []byte {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.cutOff {
+	if r.kind == holding { // a view needs no protection, and may have to wait for a slot's writes
+		r.mu.Lock()
+		defer r.mu.Unlock()
+	}
+	if r.cutOff.Load() {
 		return nil
 	}
 	value := r.running.state.Get(key)
@@ -70,11 +85,12 @@ func (r *round) Get(key string) []byte {
 func (r *round) stop() (cutOff bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.cutOff = r.running != nil && r.running == r.watched; r.cutOff {
+	if r.running != nil && r.running == r.watched {
+		r.cutOff.Store(true)
 		r.culprit = r.running.asked.Question.Query
 	}
 	r.stopped, r.watched = true, r.running
-	return r.cutOff
+	return r.cutOff.Load()
 }
 
 // next returns the query to run, or nil. The first always runs.

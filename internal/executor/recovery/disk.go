@@ -247,7 +247,7 @@ func (d *disk) complete(c *checkpoint.Checkpoint) {
 
 // saveLast saves what has run at a clean stop, unless that fell into the middle of a stage.
 func (d *disk) saveLast() error {
-	if d.saving || !d.chain.Idle() || d.chain.Replica().Last.Slot <= d.series.End().Slot {
+	if d.saving || d.chain.Busy() || !d.chain.Idle() || d.chain.Replica().Last.Slot <= d.series.End().Slot {
 		return nil
 	}
 	c := d.capture()

@@ -36,7 +36,7 @@ func (o *offer) offerSnapshot() {
 	o.series, o.parts = d.series, parts
 	d.cfg.Send(&wire.Snapshot{
 		Slot: o.series.End().Slot, Parts: uint32(len(parts)), Bytes: bytes, Effort: o.series.Effort(),
-		LoadEffort: replica.LoadEffort(d.chain.Replica().State.Table().Len(), bytes),
+		LoadEffort: replica.LoadEffort(d.chain.Summary().Keys, bytes),
 	}, o.to)
 }
 

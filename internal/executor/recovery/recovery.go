@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
@@ -27,6 +28,8 @@ const ChoresEvery = 3 * time.Second
 // Chain is the running chain. A run.Runner is one, and explains these.
 type Chain interface {
 	Replica() *replica.Replica
+	Busy() bool
+	Summary() run.Summary
 	Ran() wire.Slot
 	Final() wire.Slot
 	Idle() bool
@@ -123,7 +126,7 @@ func (k *Keeper) Keep(changes state.Changes, ids []resolve.IDChunk, record *hist
 // Holds reports whether no slot may run for now: too much is unsaved, or a snapshot waits for the stages to drain.
 func (k *Keeper) Holds() bool { return k.disk.full() || k.transfer.loaded != nil }
 
-// Snapshot returns a verified snapshot that the caller must go on from, or nil. Nothing may be reading the state.
+// Snapshot returns a verified snapshot that the caller must go on from, or nil. Nothing may be using the replica.
 func (k *Keeper) Snapshot() *replica.Replica {
 	r, chain := k.transfer.loaded, k.disk.chain
 	if r == nil || !chain.Idle() || k.disk.saving {
@@ -142,7 +145,7 @@ func (k *Keeper) Snapshot() *replica.Replica {
 // SeekSnapshot asks the peers for one, if the chain is behind.
 func (k *Keeper) SeekSnapshot() { k.transfer.look() }
 
-// Chores is called every ChoresEvery.
+// Chores is called every ChoresEvery, when the chain is not Busy.
 func (k *Keeper) Chores() {
 	k.disk.review()
 	k.transfer.look()
@@ -159,7 +162,7 @@ func (k *Keeper) tendHistory() {
 
 // EndTurn starts a checkpoint and compares roots, if either is due.
 func (k *Keeper) EndTurn(now time.Time) {
-	if k.transfer.loaded == nil {
+	if k.transfer.loaded == nil && !k.disk.chain.Busy() {
 		k.disk.saveIfDue(k.tendHistory)
 	}
 	k.transfer.fetcher.Pause(k.transfer.needsLink())

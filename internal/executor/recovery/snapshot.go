@@ -119,7 +119,7 @@ func (t *transfer) quicker(m *wire.Snapshot) bool {
 	if t.bytesPerMicro > 0 {
 		cost = max(cost, float64(m.Bytes)/t.bytesPerMicro)
 	}
-	return m.Slot > t.chain.Ran() && float64(m.Effort) > float64(t.chain.Replica().Effort)+minSaving+cost
+	return m.Slot > t.chain.Ran() && float64(m.Effort) > float64(t.chain.Summary().Effort)+minSaving+cost
 }
 
 // needsLink reports whether the log's sections should wait.

@@ -60,6 +60,15 @@ func (r *Replica) Step(in resolve.Input, bytes int) (_ *resolve.Output, _ state.
 	return out, changes, effort, nil
 }
 
+// Advance is Step, and applies the changes.
+func (r *Replica) Advance(in resolve.Input, bytes int) (_ *resolve.Output, _ state.Changes, effort int, _ error) {
+	out, changes, effort, err := r.Step(in, bytes)
+	if err == nil {
+		r.State.Apply(uint64(in.Slot), changes)
+	}
+	return out, changes, effort, err
+}
+
 // Commitment computes a chain's roots.
 type Commitment struct {
 	Mark    history.Mark // the last change of the root

@@ -122,7 +122,7 @@ func (r *Runner) trusted(stalled bool) int {
 	if !r.Replaying() && !r.OwesWitness() {
 		return len(slots)
 	}
-	count := sort.Search(len(slots), func(i int) bool { return slots[i].Slot > r.replica.Chain.Confirmed() })
+	count := sort.Search(len(slots), func(i int) bool { return slots[i].Slot > r.summary.Confirmed })
 	if count == 0 && (stalled || r.roots.backlog >= maxBacklog) {
 		return len(slots)
 	}

@@ -75,6 +75,8 @@ type Runner struct {
 	run     wire.Slot
 	time    wire.Time // of the last delivered slot that has run; no later slot has an earlier one
 	roots   roots
+	summary Summary
+	aside   aside
 }
 
 // NewRunner returns a runner that has no replica yet.
@@ -101,17 +103,26 @@ func (r *Runner) Install(loaded *replica.Replica) {
 	r.replica, r.run = loaded, loaded.Last.Slot
 	r.roots.marks, r.roots.link = []timedMark{{Mark: loaded.Last}}, loaded.Commitment.Link
 	r.metrics.counted = resolve.Stats{}
+	r.summarize()
 	r.metrics.observe(loaded, r.run)
 }
 
-// Replica is the state after the slot Ran.
-func (r *Runner) Replica() *replica.Replica { return r.replica }
+// Replica is the state after the slot Ran. The runner must not be Busy.
+func (r *Runner) Replica() *replica.Replica {
+	if r.Busy() {
+		panic("a replica was used while a slot was running on it")
+	}
+	return r.replica
+}
+
+// ViewAt is the state after a slot that has run, if that is still kept. It can be read while later slots run.
+func (r *Runner) ViewAt(slot wire.Slot) (state.View, bool) { return r.replica.State.At(uint64(slot)) }
 
 // Ran is the run cursor.
 func (r *Runner) Ran() wire.Slot { return r.run }
 
 // Time is the newest time that the state is known to hold for.
-func (r *Runner) Time() wire.Time { return max(r.time, r.replica.Chain.Time()) }
+func (r *Runner) Time() wire.Time { return max(r.time, r.summary.Time) }
 
 // Totals returns the most legs that have been open at once, and the number of outcomes, since the start.
 func (r *Runner) Totals() (mostOpenLegs int, outcomes uint64) {
@@ -132,8 +143,13 @@ func (r *Runner) Replaying() bool { return r.clock.beforeStart(r.time) }
 // OwesWitness reports whether the replay has yet to reach what an earlier process had answered for.
 func (r *Runner) OwesWitness() bool { return r.run < r.witness.slot }
 
-// Run runs the slots that are ready. If it stops only to let other events in, it asks for a turn at once.
+// Run runs the slots that are ready. If it stops only to let other events in, it asks for a turn at once. It leaves the
+// runner Busy if it has come to a large slot.
 func (r *Runner) Run(now time.Time) (deadline time.Time, err error) {
+	if r.aside.justEnded {
+		r.aside.justEnded = false
+		return now, nil
+	}
 	from, effort := r.run, r.replica.Effort
 	for more := true; more && r.queue.Next() != nil && r.roots.backlog < maxBacklog; {
 		if r.replica.Effort-effort > turnEffort || (r.run != from && r.cfg.Now().Sub(now) > turnTime) {
@@ -142,13 +158,13 @@ func (r *Runner) Run(now time.Time) (deadline time.Time, err error) {
 		}
 		more, err = r.runNext()
 	}
-	if r.run != from {
+	if r.run != from && !r.Busy() {
 		r.metrics.observe(r.replica, r.run)
 	}
 	return deadline, err
 }
 
-// runNext steps the next timer or else the oldest queued slot. It returns false if that lacks a section.
+// runNext steps the next timer or else the oldest queued slot. It returns false if that lacks a section, or runs aside.
 func (r *Runner) runNext() (ran bool, err error) {
 	chain, next := r.replica.Chain, r.queue.Next()
 	timer := chain.NextStep(r.cfg.Network.Chain(r.cfg.Self.Chain).Upgrades)
@@ -172,14 +188,22 @@ func (r *Runner) runNext() (ran bool, err error) {
 	switch {
 	case !ready:
 		return false, nil
+	case r.isLarge(next):
+		r.stepAside(next, bytes)
+		return false, nil
 	case len(next.Batches) > 0 || len(next.Reports) > 0 || timer == slot:
 		err = r.step(*next, bytes, bounds{next.Time, next.Time})
 	default:
 		err = r.moveTo(slot)
 	}
-	r.time = next.Time
-	r.queue.Pop()
+	r.pop()
 	return err == nil, err
+}
+
+// pop removes the oldest queued slot, which has run.
+func (r *Runner) pop() {
+	r.time = r.queue.Next().Time
+	r.queue.Pop()
 }
 
 // moveTo advances the run cursor to a slot up to which the chain has run.
@@ -193,20 +217,30 @@ func (r *Runner) moveTo(slot wire.Slot) error {
 
 // step runs a slot.
 func (r *Runner) step(in resolve.Input, bytes int, when bounds) error {
-	out, changes, effort, err := r.replica.Step(in, bytes)
+	s := &Slot{bounds: when}
+	return r.stepped(in.Slot, s, s.run(r.replica, in, bytes))
+}
+
+func (s *Slot) run(on *replica.Replica, in resolve.Input, bytes int) (err error) {
+	s.Output, s.Changes, s.effort, err = on.Advance(in, bytes)
+	return err
+}
+
+// stepped moves the run cursor over a slot, unless running it gave an error.
+func (r *Runner) stepped(slot wire.Slot, s *Slot, err error) error {
 	if errors.Is(err, resolve.ErrMigration) {
 		return fmt.Errorf("%w; %s", err, migrationAdvice)
 	} else if err != nil {
 		return fmt.Errorf("%w; %s", err, replica.DivergedAdvice)
 	}
-	if err := r.moveTo(in.Slot); err != nil {
+	if err := r.moveTo(slot); err != nil {
 		return err
 	}
-	r.replica.State.Apply(uint64(in.Slot), changes)
-	s := &Slot{Output: out, Changes: changes, Fresh: !r.clock.Stale(when.latest), bounds: when, effort: effort}
+	r.summarize()
+	s.Fresh = !r.clock.Stale(s.latest)
 	r.roots.slots = append(r.roots.slots, s)
-	r.roots.backlog += effort
-	r.metrics.count(r.cfg, out)
+	r.roots.backlog += s.effort
+	r.metrics.count(r.cfg, s.Output)
 	r.observer.SlotRan(s)
 	return nil
 }

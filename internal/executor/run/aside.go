@@ -1,0 +1,87 @@
+package run
+
+import (
+	"cmp"
+	"time"
+
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// largeSlot is how many entries take about 2 ms, against which two further turns and a wakeup count for little.
+	largeSlot = 320
+	entryCost = 6 * time.Microsecond
+)
+
+// aside is a large slot that runs beside the events. Links, checks, roots and reads then go on meanwhile, and only the
+// calls themselves limit the chain. The slot stays in the queue until it has run.
+type aside struct {
+	running bool
+	// justEnded keeps the next slot back for one turn, in which all that needs the replica gets it.
+	justEnded bool
+	waiting   []func()
+}
+
+// Summary is what can be known of the replica after the slot Ran, even while the runner is Busy.
+type Summary struct {
+	Time      wire.Time
+	Confirmed wire.Slot
+	// Unresolved says that provisional state may differ from final state.
+	Unresolved bool
+	Keys       int
+	Effort     uint64
+}
+
+// Summary describes the replica.
+func (r *Runner) Summary() Summary { return r.summary }
+
+func (r *Runner) summarize() {
+	chain := r.replica.Chain
+	r.summary = Summary{
+		Time: chain.Time(), Confirmed: chain.Confirmed(), Unresolved: chain.Unresolved(),
+		Keys: r.replica.State.Table().Len(), Effort: r.replica.Effort,
+	}
+}
+
+// Busy reports whether a slot is running beside the events. Nothing else may use the replica then.
+func (r *Runner) Busy() bool { return r.aside.running }
+
+// WhenFree runs an event as soon as the runner is not Busy.
+func (r *Runner) WhenFree(event func()) {
+	if r.Busy() {
+		r.aside.waiting = append(r.aside.waiting, event)
+	} else {
+		event()
+	}
+}
+
+func entriesOf(in *resolve.Input) (count int) {
+	for i := range in.Batches {
+		count += len(in.Batches[i].Entries)
+	}
+	return count
+}
+
+func (r *Runner) isLarge(in *resolve.Input) bool {
+	return entriesOf(in) >= cmp.Or(r.cfg.LargeSlot, largeSlot)
+}
+
+func (r *Runner) stepAside(next *resolve.Input, bytes int) {
+	in, on, s := *next, r.replica, &Slot{bounds: bounds{next.Time, next.Time}}
+	var err error
+	r.aside.running = true
+	r.cfg.Compute(time.Duration(entriesOf(next))*entryCost, func() { err = s.run(on, in, bytes) }, func() {
+		waiting := r.aside.waiting
+		r.aside = aside{justEnded: true}
+		if err := r.stepped(in.Slot, s, err); err != nil {
+			r.cfg.Stop(err)
+			return
+		}
+		r.pop()
+		r.metrics.observe(on, r.run)
+		for _, event := range waiting {
+			event()
+		}
+	})
+}
