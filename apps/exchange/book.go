@@ -103,7 +103,7 @@ func (m *market) load(state *app.View, side Side, index int, room *pageRoom) pag
 func (m *market) store(ctx *app.Context, side Side, index int, p page) {
 	ctx.Set(m.pageKey(m.Pages[side].id(index)), p)
 	if len(p) == 0 {
-		m.Pages[side] = slices.Delete(m.Pages[side], index*entryBytes, (index+1)*entryBytes)
+		m.Pages[side] = slices.Concat(m.Pages[side][:index*entryBytes], m.Pages[side][(index+1)*entryBytes:])
 		m.save(ctx)
 	}
 }
@@ -113,7 +113,7 @@ func (m *market) addPage(ctx *app.Context, side Side, index int, p page) {
 	m.NextPage++
 	bound := side.rank(p.price(p.count() - 1))
 	entry := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, m.NextPage), uint32(bound))
-	m.Pages[side] = slices.Insert(m.Pages[side], index*entryBytes, entry...)
+	m.Pages[side] = slices.Concat(m.Pages[side][:index*entryBytes], entry, m.Pages[side][index*entryBytes:])
 	m.store(ctx, side, index, p)
 	m.save(ctx)
 }

@@ -29,8 +29,14 @@ var marketKeys = func() (keys [1 << 8]string) {
 }()
 
 func loadMarket(state *app.View, id uint8) (market, error) {
-	b := state.Get(marketKeys[id])
-	if b == nil {
+	return decodeMarket(id, state.Get(marketKeys[id]))
+}
+
+// marketRoom holds a market of up to 160 pages, so that an order need not allocate its copy.
+type marketRoom [2 << 10]byte
+
+func decodeMarket(id uint8, b []byte) (market, error) {
+	if len(b) == 0 {
 		return market{}, ErrNoMarket
 	}
 	pages, bids := b[56:], binary.BigEndian.Uint32(b[52:])

@@ -74,18 +74,18 @@ type Cancelled struct {
 	Gone bool  `json:"gone" doc:"the order was not in the book"`
 }
 
-func (t Ticket) open(ctx *app.Context) (market, error) {
+func (t Ticket) open(ctx *app.Context, room *marketRoom) (market, error) {
 	if t.Side == 0 {
 		return market{}, app.ErrBadArguments.Withf("the side is missing")
 	}
 	if err := checkPrice(t.Price); err != nil {
 		return market{}, err
 	}
-	return loadMarket(&ctx.View, t.Market)
+	return decodeMarket(t.Market, ctx.AppendValue(room[:0], marketKeys[t.Market]))
 }
 
 func cancel(ctx *app.Context, t Ticket) (Cancelled, error) {
-	m, err := t.open(ctx)
+	m, err := t.open(ctx, new(marketRoom))
 	if err != nil {
 		return Cancelled{}, err
 	}
@@ -97,7 +97,7 @@ func order(ctx *app.Context, o Order) (Placed, error) {
 	if o.Size < 1 || o.Size > MaxSize {
 		return Placed{}, app.ErrBadArguments.Withf("the size must be from 1 to %d", MaxSize)
 	}
-	m, err := o.open(ctx)
+	m, err := o.open(ctx, new(marketRoom))
 	if err != nil {
 		return Placed{}, err
 	}

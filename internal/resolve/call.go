@@ -205,7 +205,7 @@ func (c *call) Change(key string, delta int64) *app.Error {
 		count = app.MaxCounter + t.delta - t.peak
 	case c.sees == rehearsedState: // and the least
 		count = t.delta - t.dip
-	case c.sees == tentativeState:
+	case c.sees == tentativeState && t.cell.held:
 		others = t.cell.reserve
 		if !t.cell.holders.hasOlder(c.item) && !c.chain.legacy() {
 			others.gains = 0 // or a stream of later bundles could keep a Take waiting

@@ -105,6 +105,15 @@ func (c *Chain) Begin(root sig.Hash) {
 // Step runs one slot on the final state as the last Step left it. It must be called for each slot with a non-empty
 // slice and each that NextStep names, in order. After an error the chain is of no further use.
 func (c *Chain) Step(final State, in Input) (*Output, error) {
+	out, err := c.Run(final, in)
+	if err == nil {
+		c.Seal()
+	}
+	return out, err
+}
+
+// Run is Step without its hashing. The output lacks its Tree, Report and Digest until Seal, which must come next.
+func (c *Chain) Run(final State, in Input) (*Output, error) {
 	timer := c.NextTimer()
 	if in.Slot <= c.slot || (timer != 0 && timer < in.Slot) {
 		return nil, fmt.Errorf("cannot step slot %d after slot %d with the next timer in slot %d",
@@ -130,7 +139,7 @@ func (c *Chain) Step(final State, in Input) (*Output, error) {
 		batch := &in.Batches[i]
 		for j := range batch.Entries {
 			if j%prefetchEntries == 0 {
-				c.guesser.prefetch(final, batch.Entries[j:min(j+prefetchEntries, len(batch.Entries))])
+				c.prefetch(final, batch.Entries[j:min(j+prefetchEntries, len(batch.Entries))])
 			}
 			c.admit(&batch.Entries[j], batch, in.Lagging)
 		}
@@ -181,6 +190,12 @@ func (c *Chain) finish() *Output {
 	out.Calls = handOver(&c.endedBy, &c.slabs.calls)
 	out.Gateways = handOver(&c.endedFor, &c.slabs.gateways)
 	out.Provisional = handOver(&c.announced, &c.slabs.provisional)
+	return out
+}
+
+// Seal completes the output of Run. It does not read final state, so the writes may be applied meanwhile.
+func (c *Chain) Seal() {
+	out := c.out
 	out.Tree = c.treeOf(out.Outcomes)
 	if len(out.Outcomes) > 0 || len(out.Writes) > 0 {
 		c.outcomes = c.hasher.Digest("harborline/outcomes/1", (*slotOutcomes)(c))
@@ -190,7 +205,6 @@ func (c *Chain) finish() *Output {
 	out.Digest = c.digest
 	c.out = nil
 	clear(c.trials)
-	return out
 }
 
 // treeOf is Outcomes.Tree in the chain's slabs.

@@ -12,8 +12,8 @@ type hold struct {
 }
 
 // excludes reports whether the key's holders keep others from a use.
-func (h *hold) excludes(mode Mode) bool {
-	return len(h.holders) > 0 && (mode == Exclusive || mode != h.mode)
+func (k *cell) excludes(mode Mode) bool {
+	return k.held && len(k.holders) > 0 && (mode == Exclusive || mode != k.mode)
 }
 
 // reserve sums up what a counter's holders may do to it. Its value plus any of these is in a counter's range.

@@ -13,23 +13,26 @@ const (
 
 // cell is all that the chain knows of one key, so that a use of the key takes a single look-up. It lasts until the
 // slot ends, and for as long as the key has a holder, a waiter or a stacked user.
+//
+// A large slot's cells do not fit in the cache, so all that an undisputed use reads comes first, in two of its lines.
 type cell struct {
 	key  string
 	hash uint64
 	next *cell // in its bucket, or among the spare
 
-	final   []byte // the key's final value, if loaded
-	loaded  bool
-	written bool // in this slot
-	loose   bool // it is in keyTable.loose
-	held    bool // it is counted in Chain.heldKeys
+	final    []byte // the key's final value, if loaded
+	loaded   bool
+	written  bool // in this slot
+	loose    bool // it is in keyTable.loose
+	held     bool // it has a holder or a waiter, and is counted in Chain.heldKeys
+	supposed bool // a trial has given it a value
 
 	run uint64 // the last that touched it
 	at  int    // where in that run's touches
 
 	stacking
 	hold
-	supposition
+	value []byte // if supposed: the key's in the scene that a leg is running in
 }
 
 // keyTable holds the cells, and with them the slot's writes to final state.

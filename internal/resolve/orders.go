@@ -89,23 +89,17 @@ func (t *trial) step(from *scene, leg int) *scene {
 	return from.next[leg]
 }
 
-// supposition is a contested key's value in the scene that a leg is running in.
-type supposition struct {
-	supposed bool
-	value    []byte
-}
-
 func (t *trial) attempt(from *scene, m *member) *scene {
 	values := []byte(from.values)
 	valueAt := func(i int) []byte { return t.values[binary.BigEndian.Uint32(values[4*i:])] }
 	for i, k := range t.contested {
-		k.supposition = supposition{true, valueAt(i)}
+		k.supposed, k.value = true, valueAt(i)
 	}
 	result := t.invoke(m.item, m.setting, call{sees: supposedState})
 	// A leg that writes much, or too much, waits for a run of its own.
 	outsize := m.item == t.newcomer && t.growth.inForce() && (t.call.weight > lightWeight || t.overfills(&t.call))
 	for _, k := range t.contested {
-		k.supposition = supposition{}
+		k.supposed, k.value = false, nil
 	}
 	if t.trialFuel += fuelPerRun + int(result.Fuel) + fuelPerStep*len(t.contested); result.Err != nil || outsize {
 		return nil

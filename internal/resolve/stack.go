@@ -7,10 +7,10 @@ import (
 
 // stacking is what the stacked items have done with one key.
 type stacking struct {
-	users, readers, counters int
-	room                     reserve // of the counters
-	changers                 int
-	top                      []byte // the value after all of them, if any changed it
+	users, changers   int
+	readers, counters int
+	room              reserve // of the counters
+	top               []byte  // the value after all of them, if any changed it
 }
 
 // maxCommuting keeps the sums in stacking.room from overflowing. A stacked item that moves a counter further counts

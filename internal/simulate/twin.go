@@ -197,7 +197,6 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 		t.fail(sameAsTwin, "the twin of chain %d stops: %v", t.chain, err)
 		return
 	}
-	t.replica.State.Table().Apply(changes)
 	t.checkStateSize(slot)
 	if record := t.replica.Commitment.Add(out, changes); record != nil {
 		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record

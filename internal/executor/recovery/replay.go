@@ -227,7 +227,6 @@ func (r *rerun) step(s oldSlot) error {
 	if err != nil {
 		return err
 	}
-	r.State.Table().Apply(changes) // nothing reads its earlier states
 	if record := r.Commitment.Add(out, changes); record != nil {
 		record.Tree = nil
 		r.unconfirmed.Records, r.bytes = append(r.unconfirmed.Records, record), r.bytes+recordOverhead+record.Bytes()

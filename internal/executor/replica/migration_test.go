@@ -42,7 +42,6 @@ func BenchmarkMigration(b *testing.B) {
 			began := time.Now()
 			out, changes, _, err := r.Step(resolve.Input{Slot: slot}, 0)
 			require.NoError(b, err)
-			r.State.Apply(uint64(slot), changes)
 			r.Commitment.Add(out, changes)
 			took = append(took, time.Since(began))
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
@@ -42,14 +43,17 @@ func LoadEffort(keys int, bytes uint64) uint64 {
 	return effortPerKey*uint64(keys) + bytes/bytesPerEffort
 }
 
-// Step runs a slot whose sections have so many bytes. The caller applies the changes to State before the next.
+// parallelWrites is from how many writes on a slot's hashing and its writing take long enough for a thread each.
+const parallelWrites = 1024
+
+// Step runs a slot whose sections have so many bytes, and applies its changes.
 func (r *Replica) Step(in resolve.Input, bytes int) (_ *resolve.Output, _ state.Changes, effort int, _ error) {
 	r.final.source = r.State
-	out, err := r.Chain.Step(&r.final, in)
+	out, err := r.Chain.Run(&r.final, in)
 	if err != nil {
 		return nil, nil, 0, fmt.Errorf("slot %d: %w", in.Slot, err)
 	}
-	changes := changesOf(out.Writes)
+	changes := r.sealAndApply(out)
 	effort = effortPerSlot + effortPerWrite*len(out.Writes) + (bytes+len(changes))/bytesPerEffort
 	for i := range in.Batches {
 		effort += effortPerEntry * len(in.Batches[i].Entries)
@@ -60,13 +64,20 @@ func (r *Replica) Step(in resolve.Input, bytes int) (_ *resolve.Output, _ state.
 	return out, changes, effort, nil
 }
 
-// Advance is Step, and applies the changes.
-func (r *Replica) Advance(in resolve.Input, bytes int) (_ *resolve.Output, _ state.Changes, effort int, _ error) {
-	out, changes, effort, err := r.Step(in, bytes)
-	if err == nil {
-		r.State.Apply(uint64(in.Slot), changes)
+func (r *Replica) sealAndApply(out *resolve.Output) state.Changes {
+	if len(out.Writes) < parallelWrites {
+		r.Chain.Seal()
+		return r.apply(out)
 	}
-	return out, changes, effort, err
+	var changes state.Changes
+	parallel.Do(func() { changes = r.apply(out) }, r.Chain.Seal)
+	return changes
+}
+
+func (r *Replica) apply(out *resolve.Output) state.Changes {
+	changes := changesOf(out.Writes)
+	r.State.Apply(uint64(out.Slot), changes)
+	return changes
 }
 
 // Commitment computes a chain's roots.

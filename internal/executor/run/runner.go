@@ -222,7 +222,7 @@ func (r *Runner) step(in resolve.Input, bytes int, when bounds) error {
 }
 
 func (s *Slot) run(on *replica.Replica, in resolve.Input, bytes int) (err error) {
-	s.Output, s.Changes, s.effort, err = on.Advance(in, bytes)
+	s.Output, s.Changes, s.effort, err = on.Step(in, bytes)
 	return err
 }
 
