@@ -10,6 +10,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	ViewSlots = 1024
 	// maxUndoBytes shortens that reach on a chain that rewrites large values.
 	maxUndoBytes = 64 << 20
+	// coldChanges is from how many on a slot's calls have pushed the keys that they read out of the cache again.
+	coldChanges = 512
 )
 
 // State is a Table that remembers what recent slots overwrote.
@@ -58,6 +61,16 @@ func (u *undo) find(hash uint32, key []byte) ([]byte, bool) {
 	return nil, false
 }
 
+// prefetchUndos returns a sum of what it read, or the compiler would drop the reads.
+//
+//go:noinline
+func prefetchUndos(undos []undo, hash uint32) (read ref) {
+	for i := range undos {
+		read += undos[i].cells[int(hash)&(len(undos[i].cells)-1)].ref
+	}
+	return read
+}
+
 // New takes over a table that holds the state after a slot.
 func New(table *Table, slot uint64) *State {
 	s := &State{table: table}
@@ -77,7 +90,12 @@ func (s *State) Apply(slot uint64, changes Changes) {
 	defer s.writing.Unlock()
 	if count := changes.count(); count > 0 {
 		u, before := undo{slot: slot, cells: s.cells.Make(cellsFor(count))}, s.scratch[:0]
+		ahead, prefetched := changes, 0
 		for key, value := range changes.All() {
+			if prefetched == 0 && count >= coldChanges {
+				ahead, prefetched = s.table.prefetchChanges(ahead), prefetchKeys
+			}
+			prefetched--
 			hash := s.table.hash(key)
 			at, old := s.table.find(hash, key)
 			place(u.cells, cell{uint32(hash), ref(len(before) + 1)})
@@ -112,9 +130,12 @@ func (v View) Get(key []byte) []byte {
 	defer s.writing.RUnlock()
 	hash := s.table.hash(key)
 	first := sort.Search(len(s.undos), func(i int) bool { return s.undos[i].slot > v.slot })
-	for i := first; i < len(s.undos); i++ {
-		if value, ok := s.undos[i].find(uint32(hash), key); ok {
-			return value
+	for group := range slices.Chunk(s.undos[first:], prefetchKeys) {
+		prefetchUndos(group, uint32(hash))
+		for i := range group {
+			if value, ok := group[i].find(uint32(hash), key); ok {
+				return value
+			}
 		}
 	}
 	_, r := s.table.find(hash, key)

@@ -74,6 +74,17 @@ func (t *Table) Prefetch(keys [][]byte) {
 	}
 }
 
+// prefetchChanges prefetches the keys of the first prefetchKeys changes, and returns the other changes.
+func (t *Table) prefetchChanges(changes Changes) Changes {
+	var keys [prefetchKeys][]byte
+	count := 0
+	for ; count < len(keys) && len(changes) > 0; count++ {
+		keys[count], _, changes, _ = changes.next()
+	}
+	t.prefetch(keys[:count])
+	return changes
+}
+
 // prefetch returns a sum of what it read, or the compiler would drop the reads.
 //
 //go:noinline

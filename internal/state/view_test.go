@@ -1,0 +1,60 @@
+package state
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAViewStaysTheSameWhileSlotsAreApplied(t *testing.T) {
+	const keys, slots = 2 * coldChanges, 60
+	s := New(NewTable(), 0)
+	var applied atomic.Uint64
+	apply := func(slot uint64) {
+		var changes Changes
+		for key := range uint64(keys) {
+			if key%2 == 0 || slot%2 == 1 {
+				changes = changes.Add(numbered(key), numbered(slot))
+			}
+		}
+		s.Apply(slot, changes)
+		applied.Store(slot)
+	}
+	apply(1)
+	var readers sync.WaitGroup
+	for range 2 {
+		readers.Go(func() {
+			for slot := uint64(0); slot < slots; {
+				slot = applied.Load()
+				view, _ := s.At(slot)
+				even, odd := view.Get(numbered(0)), view.Get(numbered(keys-1))
+				assert.Equal(t, numbered(slot), even)
+				assert.Equal(t, numbered(slot-1+slot%2), odd)
+			}
+		})
+	}
+	for slot := uint64(2); slot <= slots; slot++ {
+		apply(slot)
+	}
+	readers.Wait()
+}
+
+// BenchmarkOldView reads a busy chain's state of 64 slots ago.
+func BenchmarkOldView(b *testing.B) {
+	const keys, perSlot, slots = 1 << 20, 5000, 64
+	s := New(NewTable(), 0)
+	for slot := range uint64(slots) {
+		var changes Changes
+		for range perSlot {
+			changes = changes.Add(numbered(rand.Uint64N(keys)), numbered(slot))
+		}
+		s.Apply(slot+1, changes)
+	}
+	view, _ := s.At(0)
+	for b.Loop() {
+		view.Get(numbered(rand.Uint64N(keys)))
+	}
+}
