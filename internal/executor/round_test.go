@@ -54,3 +54,33 @@ func TestAQueryThatDoesNotReturnIsLeftBehind(t *testing.T) {
 	require.Zero(t, seen, "it no longer sees the state, which has moved on")
 	require.Equal(t, wire.ReadServed, read("spin").Status, "it has returned")
 }
+
+func TestSlotsRunBesideAQueryWhichSeesNoneOfThem(t *testing.T) {
+	t.Parallel()
+	for _, provisional := range []bool{false, true} {
+		w, watching := newWorld(t, 4, 1), coins(0)
+		n := w.executor(1, 1)
+		// As above, the query runs the events itself.
+		app.Query(watching, "watch", "", func(v *app.View, _ app.None) ([2]uint64, error) {
+			before, tx := balances.Get(v, 1), w.sign("pay", payment{0, 1, 5}, 1)
+			w.submit(0, tx)
+			w.outcome(0, tx)
+			return [2]uint64{before, balances.Get(v, 1)}, nil
+		})
+		n.Kill()
+		w.apps[n.ID] = watching
+		require.NoError(t, n.Start())
+		w.executor(1, 0).Kill() // so that no outcome comes without n
+		w.Run(time.Second)
+		first := w.sign("pay", payment{0, 1, 5}, 1)
+		w.submit(0, first)
+		slot := w.outcome(0, first).attestation
+
+		answer := ask[*wire.Answers](w, n, &wire.AskReads{Reads: []wire.Read{{
+			Slot: slot.Slot, Time: slot.Time, Provisional: provisional, Question: wire.Question{Query: "watch", Args: []byte(`{}`)},
+		}}}).Answers[0]
+		require.Equal(t, wire.ReadServed, answer.Status)
+		require.JSONEq(t, `[1005,1005]`, string(answer.Reading.Result))
+		require.Equal(t, slot.Root, answer.Reading.Root)
+	}
+}

@@ -151,14 +151,16 @@ func (p *path) lap(stage string, since time.Time) time.Time {
 func (p *path) step(slot wire.Slot, section []byte) {
 	batches := []resolve.Batch{{Entries: p.check(section)}}
 	at := time.Now()
-	out, err := p.chain.Step(p, resolve.Input{Slot: slot, Time: trafficTime(slot), Reports: p.mail[slot], Batches: batches})
+	out, err := p.chain.Run(p, resolve.Input{Slot: slot, Time: trafficTime(slot), Reports: p.mail[slot], Batches: batches})
 	if err != nil {
 		p.tb.Fatal(err)
 	}
+	at = p.lap("calls", at)
+	p.chain.Seal()
 	if out.Report != nil {
 		p.mail[slot+reportDelay] = append(p.mail[slot+reportDelay], *out.Report)
 	}
-	at = p.lap("step", at)
+	at = p.lap("seal", at)
 	changes := changesOf(out.Writes)
 	p.state.Apply(uint64(slot), changes)
 	at = p.lap("apply", at)

@@ -81,7 +81,7 @@ func (t *Table) prefetchChanges(changes Changes) Changes {
 	for ; count < len(keys) && len(changes) > 0; count++ {
 		keys[count], _, changes, _ = changes.next()
 	}
-	t.prefetch(keys[:count])
+	t.Prefetch(keys[:count])
 	return changes
 }
 

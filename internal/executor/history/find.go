@@ -95,7 +95,7 @@ func (s *search) inMemory(ids []wire.ID, records []*Record) error {
 		}
 		for _, p := range r.pieces() {
 			if slices.ContainsFunc(r.keys[p.first:][:p.page.Count], isWanted) {
-				if err := s.examine(&p); err != nil {
+				if err := s.examine(&p, r.decoded.Value()); err != nil {
 					return err
 				}
 			}
@@ -114,15 +114,18 @@ func (s *search) inBlock(v *View, at disklog.Position) (Miss, error) {
 		return Archived, nil
 	}
 	for i := 0; i < len(pieces) && err == nil; i++ {
-		err = s.examine(&pieces[i])
+		err = s.examine(&pieces[i], nil)
 	}
 	return Absent, err
 }
 
-func (s *search) examine(p *piece) error {
+// examine takes all the outcomes of the piece's slot, or nil.
+func (s *search) examine(p *piece, all *wire.Outcomes) error {
 	var outcomes wire.Outcomes
 	if p.pages == 0 {
 		return nil
+	} else if all != nil {
+		outcomes = (*all)[p.first:][:p.page.Count]
 	} else if err := codec.Decode(p.page.Outcomes, &outcomes); err != nil {
 		return err
 	}

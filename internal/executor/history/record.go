@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"weak"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/merkle"
@@ -46,7 +47,13 @@ type Record struct {
 
 	Link sig.Hash // commits to all but Content
 	keys []key    // of the outcomes' ids, in order
+	// decoded is a large slot's outcomes, until the next garbage collection. Most copies come within a few slots, and
+	// each would otherwise have a whole page decoded. Keeping them longer would take memory that no limit counts.
+	decoded weak.Pointer[wire.Outcomes]
 }
+
+// manyOutcomes take a hundred times longer to decode than a weak pointer takes to make.
+const manyOutcomes = 256
 
 // Page is a run of a slot's outcomes.
 type Page struct {
@@ -83,6 +90,10 @@ func NewRecord(before Mark, content sig.Hash, slot wire.SlotOutcomes) *Record {
 		}
 		r.Pages = append(r.Pages, newPage(outcomes[first:first+count], calls, bytes))
 		first += count
+	}
+	if len(outcomes) >= manyOutcomes {
+		kept := outcomes
+		r.decoded = weak.Make(&kept)
 	}
 	r.Slot = slot.Slot
 	r.seal()
