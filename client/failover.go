@@ -47,7 +47,8 @@ type prospects struct {
 // next returns how long to wait before the next attempt, or false if the error is the last word.
 func (f *failover) next(e *Error, p prospects, now time.Duration) (wait time.Duration, again bool) {
 	elsewhere := f.distrustful || e.ofGateway() || e.Code == CodeUnverified || e.Code == CodeOutcomeUnknown
-	if elsewhere {
+	// Another gateway may have room. But all may be full, so that try waits like any other retry.
+	if elsewhere || (e.Code == CodeOverloaded && e.Chain == "") {
 		f.rank++
 	}
 	if !e.Retryable || e.Code == CodeOutcomeUnknown {

@@ -50,6 +50,18 @@ func TestAnOverloadedGatewayIsLeftAloneForAMoment(t *testing.T) {
 	})
 }
 
+func TestWhatOneGatewayHasNoRoomForGoesToAnotherAfterItsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := newFakes(t, commits, commits)
+		c, s := dial(t, gateways, client.Options{}), build(t, "chain-1")
+		gateways[c.UsualGateway(s)].set(crowded(client.CodeOverloaded, "", overloadPause))
+		began := time.Now()
+		_, err := c.Submit(t.Context(), s)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(began), overloadPause)
+	})
+}
+
 func TestAPauseThatNamesAChainHoldsForItAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := dial(t, newFakes(t, crowded(client.CodeOverloaded, "chain-1", overloadPause)), client.Options{RetryFor: -1})
