@@ -229,15 +229,6 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Push:
 		e.inbox.Push(from.Index, m)
-		if m.Relay > 0 {
-			m.Relay = 1 + uint16(from.Index)
-			peers := e.Network.Executors(e.Self.Chain)
-			for _, id := range peers.Nodes {
-				if peers.Standby(id.Index) {
-					e.SendLazy(m, id)
-				}
-			}
-		}
 		if m.Provisional {
 			e.results.AskProvisional(from.Index)
 		}
@@ -254,10 +245,6 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 
 func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
-	case *wire.Push:
-		if m.Relay > 0 && int(m.Relay) <= e.Network.Gateways().Size() {
-			e.inbox.Push(uint8(m.Relay-1), m)
-		}
 	case *wire.WellFormed:
 		e.duty.Hear(from.Index, m)
 	case *wire.TakeOver:

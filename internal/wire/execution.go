@@ -20,9 +20,7 @@ type Push struct {
 	Root        sig.Hash
 	Entries     uint32 // tells how long checking takes
 	Provisional bool   // asks this executor for provisional results
-	// Relay is not zero if a primary is to pass the push on to the standbys. It then gives the index of the gateway, plus one.
-	Relay   uint16
-	Section []byte
+	Section     []byte
 }
 
 // NewPush returns the push of a section with so many entries.
@@ -164,7 +162,6 @@ func (p *Push) Code(c *codec.Coder) {
 	p.Root.Code(c)
 	codec.Uint(c, &p.Entries)
 	c.Bool(&p.Provisional)
-	codec.Uint(c, &p.Relay)
 	c.Bytes(&p.Section, MaxBatchBytes)
 }
 

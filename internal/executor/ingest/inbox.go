@@ -231,10 +231,7 @@ func (in *Inbox) EndTurn(now time.Time, mode Mode) (deadline time.Time) {
 			continue
 		}
 		open = append(open, s)
-		deadline = timing.Earliest(deadline, in.find(s, now, mode == Vouched && !in.peers.Vouched(s.ref.Root)))
-		if s.body == nil && mode == Vouched && in.unvouched == (sig.Hash{}) {
-			in.unvouched = s.ref.Root
-		}
+		deadline = timing.Earliest(deadline, in.find(s, now))
 		if s.body != nil && !s.body.started {
 			in.start(s, mode)
 		}
@@ -279,7 +276,7 @@ func (in *Inbox) widen() {
 }
 
 // find gives a section its push, or fetches it. If it is too early for that, it returns when to look again.
-func (in *Inbox) find(s *section, now time.Time, patient bool) (deadline time.Time) {
+func (in *Inbox) find(s *section, now time.Time) (deadline time.Time) {
 	if s.body == nil && !s.misled {
 		s.body = in.pushes.take(s.gateway, s.coding, s.ref)
 	}
@@ -289,7 +286,7 @@ func (in *Inbox) find(s *section, now time.Time, patient bool) (deadline time.Ti
 	switch {
 	case s.body != nil:
 		s.cancelFetch()
-	case s.fetch != nil || patient:
+	case s.fetch != nil:
 	case !s.misled && now.Before(s.fetchAt):
 		return s.fetchAt
 	default:

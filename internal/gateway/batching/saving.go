@@ -45,15 +45,9 @@ func (b *Batcher) push(batch *batch) {
 		part, executors := batch.coded.parts[section.Chain], b.cfg.Network.Executors(section.Chain)
 		push := wire.NewPush(batch.header.Sections[i], part.entries, section.Data)
 		quickest, standbys := b.owner.Answering(section.Chain)
-		relay := !b.view.Wide && !executors.Standby(quickest)
 		prompt, lazy := b.recipients[0][:0], b.recipients[1][:0]
 		for _, to := range executors.Nodes {
 			switch wake := push.Large() && (standbys || !executors.Standby(to.Index)); {
-			case relay && executors.Standby(to.Index):
-			case relay && to.Index == quickest:
-				asking := *push
-				asking.Provisional, asking.Relay = part.provisional, 1+uint16(b.cfg.Self.Index)
-				b.sendPush(&asking, wake, to)
 			case part.provisional && to.Index == quickest:
 				asking := *push
 				asking.Provisional = true
