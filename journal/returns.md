@@ -45,6 +45,13 @@ A bundle takes up to 75 ms in the simulator. With one of seven dead already:
 
 The gap is one timeout: an interval, 36 ms and two views. We left that, since a shorter one would fire on busy machines.
 
+## Executors
+
+A primary that woke from 10 s of freeze held its own chain's bundles for 300 to 400 ms, for most of a second. By our reading it checked
+the newest sections, and vouched for them, while it was still running old slots. The standby then went to rest, and had to be called
+back. A primary now keeps its word back while the log has its peers' reports of slots well past its own. In two runs at 15,000 a second
+that chain no longer stood out.
+
 ## A whole layer
 
 | cause | change |
@@ -58,3 +65,6 @@ The gap is one timeout: an interval, 36 ms and two views. We left that, since a 
 A gateway now takes clients only once its links are up, and a node that is not ready asks the kernel for long turns, so that others
 go first. With both, the worst window of a cut of `every-layer` went from 354 ms to 295, which is within the noise. An executor's replay
 still takes one to two cores for some seconds, and has no pace of its own: it has to outrun its chain.
+
+On 20 starved cores at the full peak, `storage-loss` and `every-layer` each committed everything in one run, where a cut of the second had
+refused 3% before. Their worst windows were 941 and 850 ms, but the slowest bundles of seconds without a fault took 200 to 600.

@@ -20,6 +20,7 @@ const (
 type reportWatch struct {
 	waiting []sentReport // oldest first
 	newest  wire.Slot    // admitted
+	own     wire.Slot    // the last that this replica has made
 	slowest time.Duration
 	stretch time.Duration // of slots
 	called  bool          // since the last admission
@@ -32,11 +33,15 @@ type sentReport struct {
 }
 
 func (w *reportWatch) sent(slot wire.Slot, now time.Time) {
+	w.own = slot
 	// After a call the list would otherwise grow for as long as the chain's reports are missed.
 	if !w.called && slot > w.newest {
 		w.waiting = append(w.waiting, sentReport{slot, now})
 	}
 }
+
+// overtaken reports whether the log has the peers' report of a slot that is well past this replica's last.
+func (w *reportWatch) overtaken(heartbeat wire.Slot) bool { return w.newest > w.own+heartbeat }
 
 func (w *reportWatch) admitted(slot wire.Slot, now time.Time) {
 	w.newest, w.called = slot, false

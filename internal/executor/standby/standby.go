@@ -84,9 +84,14 @@ func New(cfg node.Config) *Duty {
 func (d *Duty) Resting() bool { return d.resting }
 
 // Checked is told of each section in which this replica has itself found every entry well formed.
+//
+// A primary that is catching up checks the newest sections long before it can answer for them. It keeps its word back,
+// or the standby would go to rest too soon.
 func (d *Duty) Checked(root sig.Hash, entries int) {
 	if !d.peers().Standby(d.cfg.Self.Index) {
-		d.note(root, entries)
+		if !d.reports.overtaken(d.cfg.Network.Params.Heartbeat) {
+			d.note(root, entries)
+		}
 	} else if d.watched.since.IsZero() && !d.resting {
 		d.watched = watch(root, d.cfg.Now())
 	}
