@@ -70,8 +70,10 @@ func (r *Runner) isLarge(in *resolve.Input) bool {
 func (r *Runner) stepAside(next *resolve.Input, bytes int) {
 	in, on, s := *next, r.replica, &Slot{bounds: bounds{next.Time, next.Time}}
 	var err error
+	began := r.cfg.Now()
 	r.aside.running = true
 	r.cfg.Compute(time.Duration(entriesOf(next))*entryCost, func() { err = s.run(on, in, bytes) }, func() {
+		r.metrics.asideSeconds.Add(max(r.cfg.Now().Sub(began), 0).Seconds())
 		waiting := r.aside.waiting
 		r.aside = aside{justEnded: true}
 		if err := r.stepped(in.Slot, s, err); err != nil {

@@ -15,6 +15,7 @@ import (
 type metrics struct {
 	slot, openLegs, waitingCalls, provisionalCalls, backlogBytes, keys, ids prometheus.Gauge
 	outcomes, runs, rollbacks, conflicts, panics                            prometheus.Counter
+	asideSeconds                                                            prometheus.Counter
 	refusals                                                                *prometheus.CounterVec
 
 	counted      resolve.Stats // what the counters have been told
@@ -38,6 +39,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		rollbacks:        family.Counter("rollbacks", "Missed reports, after which unconfirmed work ran again."),
 		conflicts:        family.Counter("conflicts", "Calls that failed since they waited too long for a key."),
 		panics:           family.Counter("panics", "Slots in which the application panicked."),
+		asideSeconds:     family.Counter("large_slot_seconds", "Time in which large slots ran. A chain is full when that is all its time."),
 		refusals:         family.CounterBy("limit", "refusals", "Calls that met a limit."),
 	}
 }
