@@ -40,7 +40,8 @@ type machine struct {
 	// lives has the metrics of each start.
 	lives     []*prometheus.Registry
 	startedAt time.Duration
-	wasReady  bool // since then
+	mostJump  time.Duration // of its clock; it may still doubt the step back when its skew changes
+	wasReady  bool          // since then
 	// diskFailed says that an operation has failed since its start, which is a cause to stop.
 	diskFailed bool
 	loss       *loss  // the latest, if its disk was ever wiped, rewound or rotten
@@ -200,7 +201,8 @@ func (r *run) addNodes() {
 
 func (r *run) setClock(m *machine, skew time.Duration) {
 	if m.Skew = skew; m.ID.Role == wire.RoleSequencer {
-		r.witness.fastestClock = max(r.witness.fastestClock, skew+m.Jump)
+		m.mostJump = max(m.mostJump, m.Jump)
+		r.witness.fastestClock = max(r.witness.fastestClock, skew+m.mostJump)
 	}
 }
 
