@@ -80,6 +80,27 @@ For the lost source, a gateway's poll was the only call there was. It comes afte
 says nothing of a copy. A notice from a restarted sequencer would not cover one that stays down. The late slice is
 judged by the executor's corrected clock and not in the follower, where a clock that is ahead would ask for every slot.
 
+### What the sweeps found
+
+Executors adopted almost no snapshot in the simulator, and now adopt one in about every fifth seed. Rare failures of
+progress were sought with a patience of 12 or 14 s in place of 20, and with builds that draw more liars or clock jumps.
+
+| seed | what went wrong | test |
+|---|---|---|
+| 7,400,905 | A migration before a chain's first slice changed its root while it had no time. History takes that for a chain that has run nothing, so after a snapshot it listed wrong roots | `TestAMigrationBeforeAnySliceGivesTheChainATime` |
+| 7,400,892 | Only a prompt commit raised a gateway's pace of holds from one, so bundles that failed by themselves drained in single file | `TestBundlesThatFailByThemselvesDoNotStayInSingleFile` |
+| 7,502,052 | The log's time leapt by over a lifetime, and gateways then tried no proof of expiry. The bound is now on the slices read | `TestTheLogProvesAnExpiryThatIsLongAgoButFewSlicesBack` |
+| 9,100,975 | Sequencers that had built on a dropped block dated hours ahead kept that time, and lost their views | `TestADroppedBlockFromTheFutureDoesNotKeepTheClockThere` |
+| 9,001,965 | The lying executor panicked on a snapshot's empty marker | |
+
+Three checks were wrong, and allow more than before in just these cases:
+
+- `progress_returns` counted from the storm's end, while sequencers rightly doubt a clock's step back for up to a minute
+  (7,501,307 and 9,101,437). It now counts from when they agree and are not behind, and never waits past that minute.
+- It also failed a queue for a hot key that was long but moving (7,501,542). A refused bundle's time now runs from when
+  another last left that queue.
+- `log_rules` did not add a new skew to a jump that a sequencer still doubted (9,200,239).
+
 ### What held
 
 - **The basis is as strong as a running digest.** A follower takes only hints that link by hash to a final header, and
