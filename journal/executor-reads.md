@@ -18,8 +18,8 @@ average near 100, so only the direction is certain):
 **Wrong guesses.** That reads are cheap: a book's query costs several times an order. And that running a call costs the
 8 µs seen in the simulator: with 2 million users and a busy machine it was about 13.
 
-**Open.** Running calls and read rounds exclude each other, which [shows on a slow machine](executor-cpu.md). Views that
-stay valid while slots run would lift that, at the price of a versioned table.
+**Later.** Running calls and read rounds excluded each other, which [showed on a slow machine](executor-cpu.md). Most
+rounds now [run beside the slots](one-chain.md).
 
 ## Budgets
 
