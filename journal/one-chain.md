@@ -52,6 +52,9 @@ These were measured only together with the steps above. One run each of `one-exc
 At 80,000 and 90,000 that machine ran out of cores: about 50,000 were final, and a slot took 16 µs an order by the clock for
 10 of CPU time. So it says nothing about 150,000.
 
+At peak, in two pairs of 8 s runs on that machine, executors took 6.90 and 7.11 cores before, and 6.61 and 6.92 after. The
+p99 was worse in one pair and better in the other, as was that of saving, in which executors have no part.
+
 ## Calls in parallel: not built
 
 This is reasoned from the profile. Orders in different markets seldom conflict, so lanes by market could run on overlays, with a
