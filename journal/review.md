@@ -91,6 +91,7 @@ progress were sought with a patience of 12 or 14 s in place of 20, and with buil
 | 7,400,892 | Only a prompt commit raised a gateway's pace of holds from one, so bundles that failed by themselves drained in single file | `TestBundlesThatFailByThemselvesDoNotStayInSingleFile` |
 | 7,502,052 | The log's time leapt by over a lifetime, and gateways then tried no proof of expiry. The bound is now on the slices read | `TestTheLogProvesAnExpiryThatIsLongAgoButFewSlicesBack` |
 | 9,100,975 | Sequencers that had built on a dropped block dated hours ahead kept that time, and lost their views | `TestADroppedBlockFromTheFutureDoesNotKeepTheClockThere` |
+| 33, with signatures | A gateway panicked: it cleared the leg of a transaction that had ended, while an abandoned batch was still being coded from it | `TestCodingKeepsTheLegsThatTheirOwnerClears` |
 | 9,001,965 | The lying executor panicked on a snapshot's empty marker | |
 
 Three checks were wrong, and allow more than before in just these cases:

@@ -133,13 +133,11 @@ func (b *Batcher) seal(l *lane, due time.Time) {
 	b.metrics.batchBytes.Observe(float64(l.openBytes))
 	l.next, l.pending = l.next+1, append(l.pending, sealed)
 
-	// The work may outlast the batch, whose submissions are then no longer ours. So it gets its own list.
-	list := make([]wire.RawSubmission, len(l.open))
+	list := detach(l.open)
 	c := codedPool.Get().(*coded)
 	c.parts = append(c.parts[:0], make([]part, n.ChainCount()+1)...)
 	cost := time.Duration(l.openBytes) * byteCost
-	for i, s := range l.open {
-		list[i] = s.RawSubmission
+	for _, s := range l.open {
 		for j, leg := range s.Legs {
 			p := &c.parts[leg.Chain]
 			if p.entries == 0 {
@@ -156,6 +154,16 @@ func (b *Batcher) seal(l *lane, due time.Time) {
 			b.disperse(sealed)
 		}
 	})
+}
+
+// detach copies submissions for the work of coding. That may outlast their batch, and their owner then clears their legs.
+func detach(open []*Submission) []wire.RawSubmission {
+	list, legs := make([]wire.RawSubmission, len(open)), make([]wire.RawLeg, 0, len(open)+len(open)/2)
+	for i, s := range open {
+		list[i], legs = s.RawSubmission, append(legs, s.Legs...)
+		list[i].Legs = legs[len(legs)-len(s.Legs):]
+	}
+	return list
 }
 
 // code copies each entry into its chain's section, keeping their order, and fills in the header's sections.
