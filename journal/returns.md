@@ -41,6 +41,8 @@ A bundle takes up to 75 ms in the simulator. With one of seven dead already:
   then arrived only as resends, 100 ms late, for seconds. Stray senders are now told again.
 - A follower probed a silent source before it left. If slots came in a row it now asks another at once, and keeps both until one
   answers. That took the worst loss from 154 ms to 135.
+- Reports that had gone to a lost leader waited for their timeout. They are now sent again once a slot shows a failed view. With all seven
+  up, a loss that causes no gap then costs bundles 87 ms in place of 115.
 - Each lost leader made the primaries call their standbys. They now wait for a slice that shows the log moving.
 
 The gap is one timeout: an interval, 36 ms and two views. We left that, since a shorter one would fire on busy machines.

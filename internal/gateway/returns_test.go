@@ -101,3 +101,19 @@ func TestNoStandbyIsCalledWhileTheLogStandsStill(t *testing.T) {
 	c.load(300 * time.Millisecond)
 	require.Zero(t, calls)
 }
+
+// While all lead in turn, reports go straight to the next leader.
+func TestReportsThatALostLeaderTookAreSentAgainAtOnce(t *testing.T) {
+	c := newCentre(t)
+	var skipped waits
+	for _, id := range c.Network.Sequencers().Nodes {
+		wait, gap := c.cost(300*time.Millisecond, c.Node(id).Pause)
+		assert.Less(t, wait, 150*time.Millisecond)
+		if gap < 30*time.Millisecond { // it was found silent before its turn came
+			skipped = append(skipped, wait)
+		}
+		c.Node(id).Resume()
+		c.load(700 * time.Millisecond)
+	}
+	require.Less(t, skipped.at(50), 100*time.Millisecond)
+}

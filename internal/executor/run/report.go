@@ -33,6 +33,7 @@ const (
 type Log interface {
 	Head() wire.Slot
 	Leader() wire.NodeID
+	Source() wire.NodeID
 	Reach() time.Duration
 }
 
@@ -42,14 +43,16 @@ type Reporter struct {
 	log   Log
 	pairs *sig.Pairs
 
-	admitted wire.Slot // of the chain's newest report in a delivered slice, which may not have run yet
-	newest   wire.Slot // no report of this replica is later
-	sent     []sentShare
-	blocks   []block         // delivered with a slice, as far back as an admissible report may rest on them
-	usual    timing.Estimate // from sending to admission
-	stretch  time.Duration   // of slots
-	failures int             // resends since the last admission
-	due      time.Time       // of the next resend
+	admitted  wire.Slot // of the chain's newest report in a delivered slice, which may not have run yet
+	newest    wire.Slot // no report of this replica is later
+	sent      []sentShare
+	blocks    []block         // delivered with a slice, as far back as an admissible report may rest on them
+	usual     timing.Estimate // from sending to admission
+	stretch   time.Duration   // of slots
+	failures  int             // resends since the last admission
+	due       time.Time       // of the next resend
+	entrusted wire.Slot       // of the newest report whose share went straight to a leader
+	skipped   wire.View       // the views that made no slot, up to the last delivered
 
 	resends prometheus.Counter
 }
@@ -138,7 +141,10 @@ func (r *Reporter) sendOnce(report *wire.Report, basis wire.Basis) {
 	case r.usual.Mean() > r.timeout(): // its age leaves no time for a relay
 		r.sendToAll(share)
 	default:
-		r.cfg.Send(share, r.log.Leader())
+		leader := r.log.Leader()
+		if r.cfg.Send(share, leader); leader != r.log.Source() {
+			r.entrusted = report.Slot
+		}
 	}
 }
 
@@ -194,6 +200,13 @@ func (r *Reporter) Delivered(p *wire.ProvenSlice, stretch time.Duration) {
 		r.due = time.Time{}
 	} else if r.admitted > before && len(r.sent) > 0 {
 		r.due = r.sent[0].at.Add(r.timeout())
+	}
+	// A view has failed, and its leader has most likely taken the share with it.
+	if skipped := p.Header.View - wire.View(p.Header.Slot); skipped != r.skipped {
+		if r.entrusted > r.admitted {
+			r.due = r.cfg.Now()
+		}
+		r.skipped, r.entrusted = skipped, 0
 	}
 }
 
