@@ -96,24 +96,12 @@ type Follower struct {
 	timerAt  time.Time
 }
 
-// New starts following.
+// New starts following. The replicas of a chain begin with different sequencers.
 func New(cfg node.Config, opts Options) *Follower {
 	f := &Follower{cfg: cfg, opts: opts, pairs: sig.NewPairs(cfg.Key), head: opts.After, patience: minPatience}
-	f.source = firstSource(cfg.Network, cfg.Self)
+	f.source = (3*int(cfg.Self.Chain) + int(cfg.Self.Index)) % cfg.Network.Sequencers().Size()
 	f.subscribe()
 	return f
-}
-
-// firstSource gives a chain's primaries the same sequencer. The chain waits for the slower of them, so with two a slow
-// sequencer would hold up twice as many chains.
-func firstSource(n *wire.Network, self wire.NodeID) int {
-	turn := int(self.Chain)
-	if self.Role != wire.RoleExecutor {
-		turn = int(self.Index)
-	} else if n.Executors(self.Chain).Standby(self.Index) {
-		turn++
-	}
-	return turn % n.Sequencers().Size()
 }
 
 // Head is the last slot delivered.
@@ -228,7 +216,11 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	f.settleHints(&p.Header)
 	f.inRow = p.Header.Slot == f.head+1
 	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
-	f.patience = max(f.patience-f.patience/16, minPatience+patientStretches*params.StretchOf(params.IntervalOf(gap, f.batched && f.inRow)))
+	least := minPatience
+	if !f.Wide() { // far apart, slots are never stretched
+		least += patientStretches * params.StretchOf(params.IntervalOf(gap, f.batched && f.inRow))
+	}
+	f.patience = max(f.patience-f.patience/16, least)
 	f.gap, f.batched = gap, len(p.Slice.Batches) > 0
 	f.rotation.note(&p.Header, now)
 	f.noteVoters(&p.Finality)
