@@ -1,20 +1,28 @@
 import { randomBytes } from "node:crypto";
 import { mkdirSync, mkdtempSync, rmSync } from "node:fs";
-import { join } from "node:path";
+import { join, resolve } from "node:path";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { judge, passes, report, tally } from "./checks/judge.js";
 import { load, Recorder } from "./record.js";
 import { Crowd } from "./run/crowd.js";
+import { ALL_FAULTS, type Kind, USUAL_FAULTS } from "./run/faults.js";
+import { THIS_HOST } from "./run/nodes.js";
 import { topology } from "./run/plan.js";
 import { run } from "./run/run.js";
 
 const USAGE = `checker/check [flags]
 
   --seed TEXT         of the accounts, the load and the faults (default: a fresh one)
-  --rounds N          how often to do every kind of fault, from 1 to 20 (default 3)
+  --rounds N          how often to do each fault, from 1 to 20 (default 3)
+  --faults NAMES      "all", or some of these, separated by commas (default: all but the last five):
+                      ${ALL_FAULTS.join(" ")}
   --rate N            submissions a second, on average (default 300)
   --crowd N           also send N a second, and at times 8 N, to four more chains (default: none)
+  --crowd peak        also send the benchmark's peak load, to 40 more chains
+  --run-ahead         have executors run proposed blocks, and sign outcomes ahead
+  --upgrade-from DIR  start on the programs of release 0.1.0 in this folder, and upgrade under load
+  --host ADDRESS=CMD  run a share of the nodes at this address, through this command; repeatable
   --topology HOSTS    print this seed's topology for these hosts, separated by commas, and do nothing else
   --genesis FILE      check a network that was made from that topology and runs elsewhere
   --seconds N         how long to load such a network (default 180)
@@ -27,6 +35,10 @@ const { values: flags } = parseArgs({
     rounds: text,
     rate: text,
     crowd: text,
+    faults: text,
+    "run-ahead": { type: "boolean", default: false },
+    "upgrade-from": text,
+    host: { ...text, multiple: true },
     topology: text,
     genesis: text,
     seconds: text,
@@ -39,6 +51,25 @@ function count(name: "rounds" | "rate" | "crowd" | "seconds", otherwise: number,
   const value = Number(flags[name] ?? otherwise);
   if (!Number.isInteger(value) || value < 1 || value > most) throw new Error(`--${name} must be from 1 to ${most}`);
   return value;
+}
+
+function chosenFaults(): readonly Kind[] {
+  if (flags.faults === undefined) return USUAL_FAULTS;
+  if (flags.faults === "all") return ALL_FAULTS;
+  return flags.faults.split(",").map((name) => {
+    const kind = ALL_FAULTS.find((known) => known === name);
+    if (!kind) throw new Error(`--faults: there is no fault "${name}"`);
+    return kind;
+  });
+}
+
+function chosenHosts(): Map<string, string[]> {
+  const hosts = flags.host?.map((host) => {
+    const [, address, command = ""] = /^([\d.]+)=(.*)$/.exec(host) ?? [];
+    if (!address) throw new Error("--host must be ADDRESS=COMMAND");
+    return [address, command.split(" ").filter(Boolean)] as const;
+  });
+  return hosts ? new Map(hosts) : THIS_HOST;
 }
 
 async function judgeFile(path: string): Promise<boolean> {
@@ -55,14 +86,20 @@ async function main(): Promise<boolean> {
     throw new Error("--topology and --genesis need the same --seed, since it makes the accounts");
   }
   const seed = flags.seed ?? randomBytes(6).toString("hex");
-  const crowd = flags.crowd === undefined ? 0 : count("crowd", 0, 100_000);
+  const runAhead = flags["run-ahead"];
+  if (runAhead && flags["upgrade-from"]) throw new Error("release 0.1.0 cannot make a network with --run-ahead");
+  const crowd = flags.crowd === undefined ? 0 : flags.crowd === "peak" ? ("peak" as const) : count("crowd", 0, 100_000);
   if (flags.help || flags.topology !== undefined) {
     const hosts = flags.topology?.split(",");
-    const crowded = hosts && crowd > 0 ? new Crowd("crowd", seed, crowd, 1).chains(hosts) : "";
-    console.log(hosts ? topology(seed, hosts, 7400, crowded) : USAGE);
+    const crowded = hosts && crowd !== 0 ? new Crowd("crowd", seed, crowd, 1).chains(hosts) : "";
+    console.log(hosts ? topology(seed, hosts, 7400, { crowd: crowded, runAhead }) : USAGE);
     return true;
   }
-  const sizes = {
+  const chosen = {
+    runAhead,
+    faults: chosenFaults(),
+    hosts: chosenHosts(),
+    release: flags["upgrade-from"] && resolve(flags["upgrade-from"]),
     crowd,
     rounds: count("rounds", 3, 20),
     rate: count("rate", 300, 10_000),
@@ -76,7 +113,7 @@ async function main(): Promise<boolean> {
   console.error(`seed ${seed}, record ${path}`);
   const recorder = new Recorder(path);
   try {
-    await run({ seed, folder, genesis: flags.genesis, ...sizes }, recorder);
+    await run({ seed, folder, genesis: flags.genesis, ...chosen }, recorder);
   } finally {
     await recorder.close();
   }

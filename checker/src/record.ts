@@ -4,9 +4,9 @@ import { createReadStream, createWriteStream, type WriteStream } from "node:fs";
 import { createInterface } from "node:readline";
 import { finished } from "node:stream/promises";
 
-export const VERSION = 2;
+export const VERSION = 3;
 
-export type App = "payments" | "points" | "exchange" | "cards";
+export type App = "payments" | "points" | "exchange" | "cards" | "guest";
 export interface Chain {
   id: number;
   name: string;
@@ -24,6 +24,8 @@ export interface Setup {
   patience: number;
   /** The checker started the nodes itself. */
   local: boolean;
+  /** The faults and settings that were asked for. */
+  asked: string[];
 }
 
 export interface Leg {
@@ -49,6 +51,8 @@ export interface Sent extends Draft {
   expiry: number;
   /** It was sent after the last fault, through this gateway alone, and nothing stands in its way. */
   probe?: number;
+  /** It was sent beside a chain that misbehaves, and has nothing to do with that. */
+  bystander?: boolean;
 }
 
 export interface Place {
@@ -65,6 +69,8 @@ export interface Outcome {
   culprit?: string;
   result?: unknown;
   events?: unknown[];
+  /** Only in a history, and not in the slots of release 0.1.0. */
+  call?: { signer: string; method: string };
 }
 export interface Stage {
   at: number;
@@ -78,6 +84,8 @@ export interface Stage {
   /** Of the chains that signed no outcome, how many signed an absence, and the ids of those for which the log spoke. */
   absences?: number;
   byLog?: number[];
+  /** One of its outcomes was signed before its slot was final. */
+  ahead?: boolean;
 }
 
 /** Without a code it is no refusal but a lost connection, which says nothing. */
@@ -173,6 +181,38 @@ export interface Proof {
   of: string;
   rejected?: string;
 }
+/** Pages of a history, each from the cursor of the last. */
+export interface Walk {
+  chain: string;
+  account?: string;
+  from?: number;
+  oldestFirst: boolean;
+  limit: number;
+  pages: { slot: number; more: boolean; ids: string[] }[];
+}
+/** What one call of the client library returned. */
+export interface Belief {
+  call: "submit" | "resend" | "lookup" | "read" | "history" | "watch";
+  id?: string;
+  chain?: string;
+  /** Its only gateway was the liar, in this mood, and whether that gave a false answer. */
+  lie?: string;
+  lied?: boolean;
+  /** The liar had retired keys for all the chain's seats. */
+  retired?: boolean;
+  /** The slot of an outcome that this client had verified before. */
+  knew?: number;
+  ending?: {
+    id: string;
+    as: "committed" | "aborted" | "expired";
+    slot?: number;
+    results?: { chain: string; result?: unknown }[];
+  };
+  readings?: { query: Query; slot: number; result: unknown }[];
+  span?: { chain: string; from: number; until: number; ids: string[] };
+  walk?: Walk;
+  error?: Failure;
+}
 
 export interface Fault {
   name: string;
@@ -183,6 +223,12 @@ export interface Fault {
   chains?: string[];
   /** The chains' bytes a second. */
   quota?: number;
+  /** By how many bytes the guest's state could grow. */
+  room?: number;
+  /** The first slot of the guest's version 2. */
+  versionSlot?: number;
+  /** What the manual says of the operator's commands, and whether it was so. */
+  claims?: Record<string, boolean>;
   start: number;
   end: number;
   startSlot: number;
@@ -221,6 +267,7 @@ export interface Entries {
   roots: Roots;
   status: Status;
   proof: Proof;
+  belief: Belief;
   fault: Fault;
   exit: Exit;
   audit: Audit;
@@ -251,7 +298,7 @@ export async function load(path: string): Promise<Recording> {
   // prettier-ignore
   const recording: Recording = {
     setup: [], sent: [], attempt: [], tags: [], lookup: [], fetch: [], read: [], books: [], trial: [],
-    span: [], roots: [], status: [], proof: [], fault: [], exit: [], audit: [], end: [],
+    span: [], roots: [], status: [], proof: [], belief: [], fault: [], exit: [], audit: [], end: [],
   };
   for await (const line of createInterface({ input: createReadStream(path) })) {
     const [kind, entry] = JSON.parse(line) as [keyof Entries, unknown];

@@ -16,6 +16,9 @@ const fetched = (r: Recording, when: string) => must(r.fetch.find((fetch) => fet
 const answer = (r: Recording, read: number) => must(r.read[read]?.answer);
 const ran = (r: Recording, id: string) =>
   history(r, "payments").outcomes.push({ ...outcome(r, "payments", "paid"), id, slot: 299 });
+const belief = (r: Recording, index: number) => must(r.belief[index]);
+const faultNamed = (r: Recording, name: string) => must(r.fault.find((fault) => fault.name === name));
+const pages = (r: Recording) => must(belief(r, 6).walk).pages;
 const notFound = { code: "not_found", status: "not_found", message: "not_found", retryAfter: false };
 
 /** For each check, ways in which a network could break its promise. */
@@ -146,6 +149,50 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
   work_goes_on_within_the_limits: [(r) => (must(r.fault[1]).end = 9.5)],
   nodes_recover_by_themselves: [(r) => r.fault[0]?.unready.push("storage:4"), (r) => (must(r.exit[0]).retired = false)],
   retired_nodes_exit: [(r) => (must(r.exit[0]).status = "still running")],
+  outcomes_signed_ahead_are_true: [(r) => must(final(r, "traded").outcomes[0]).slot++],
+  histories_name_each_call: [
+    (r) => (must(outcome(r, "payments", "traded").call).signer = "ben"),
+    (r) => delete outcome(r, "payments", "traded").call,
+  ],
+  empty_accounts_are_not_overdrawn: [(r) => (outcome(r, "payments", "overdrawn").cause = "committed")],
+  untrusted_chain_returns_no_more: [(r) => (outcome(r, "payments", "deposited").cause = "timeout")],
+  history_pages_are_whole: [
+    (r) => pages(r)[1]?.ids.pop(),
+    (r) => pages(r)[0]?.ids.reverse(),
+    (r) => pages(r)[1]?.ids.unshift("overdrawn"),
+    (r) => (must(belief(r, 6).walk).limit = 1),
+  ],
+  lying_gateway_fools_no_client: [
+    (r) => (must(belief(r, 0).ending).id = "overdrawn"),
+    (r) => (must(belief(r, 0).ending).as = "expired"),
+    (r) => (belief(r, 3).knew = 26),
+    (r) => (must(belief(r, 3).readings?.[0]).slot = 1000),
+    (r) => belief(r, 4).span?.ids.pop(),
+  ],
+  lying_chain_fools_no_client: [(r) => (belief(r, 1).ending = { id: "minted", as: "aborted" })],
+  retired_keys_prove_nothing: [
+    (r) => (belief(r, 2).readings = [{ ...must(belief(r, 3).readings?.[0]), result: { balance: 1 } }]),
+  ],
+  old_endings_are_proven: [(r) => delete belief(r, 5).ending, (r) => (must(belief(r, 5).ending).id = "traded")],
+  liar_is_convincing: [(r) => (belief(r, 1).lie = "none"), (r) => (belief(r, 2).chain = "guest")],
+  upgrades_need_their_program: [(r) => (faultNamed(r, "migration").claims = { refused: false })],
+  new_storage_group_takes_over: [(r) => (faultNamed(r, "growth").claims = { commits: false })],
+  versions_change_at_their_slot: [
+    (r) => (faultNamed(r, "migration").versionSlot = 51),
+    (r) => (outcome(r, "guest", "stored").result = { size: 0, version: 1 }),
+    (r) => (must(answer(r, 0).readings[0]).code = "migrating"),
+  ],
+  state_keeps_its_limit: [
+    (r) => (faultNamed(r, "state-limit").room = 30_000),
+    (r) => (faultNamed(r, "state-limit").room = 200_000),
+    (r) => (outcome(r, "payments", "overdrawn").cause = "state_full"),
+  ],
+  neighbours_are_spared: [
+    (r) => (outcome(r, "payments", "traded").cause = "conflict"),
+    (r) => (outcome(r, "payments", "traded").slot += 100),
+    (r) => (attempt(r, "traded").error = { code: "chain_lagging", message: "", chain: "guest" }),
+  ],
+  upgrade_keeps_what_was_told: [(r) => history(r, "payments", "late").outcomes.shift()],
   faults_took_hold: [(r) => (must(r.fault[0]).evidence.died = false)],
 };
 
@@ -219,12 +266,23 @@ test("a promise without a case fails the run", () => {
   assert.ok(!passes(judge(record)));
 });
 
-test("faults from outside count only if a gateway saw them", () => {
-  const record = { ...soundRecord(), fault: [], exit: [] };
-  must(record.setup[0]).local = false;
-  assert.equal(statusOf(record, "faults_took_hold"), "NOT CHECKED");
-  record.status.push({ at: 2, slot: 2, silent: ["storage:4"] });
+test("a promise needs no case if its fault was not asked for", () => {
+  const record = soundRecord();
+  record.fault = record.fault.filter(({ name }) => name !== "growth");
+  assert.ok(!passes(judge(record)));
+  must(record.setup[0]).asked = [];
   assert.ok(passes(judge(record)));
+});
+
+test("faults from outside count only if a gateway saw them", () => {
+  const record = { ...soundRecord(), exit: [] };
+  // The sound record's abort as state_full needs its limit.
+  record.fault = [{ ...faultNamed(record, "state-limit"), evidence: {} }];
+  Object.assign(must(record.setup[0]), { local: false, asked: [] });
+
+  assert.equal(statusOf({ ...record, fault: [] }, "faults_took_hold"), "NOT CHECKED");
+  record.status.push({ at: 2, slot: 2, silent: ["storage:4"] });
+  assert.ok(passes(judge(record)), report(judge(record)));
 });
 
 test("the README lists every check", () => {

@@ -2,11 +2,13 @@
 import { OPERATOR_BONUS } from "../src/model/exchange.js";
 import type { Attempt, Chain, Draft, Fault, Outcome, Read, Recording, Span, Stage } from "../src/record.js";
 import { VERSION } from "../src/record.js";
+import { ALL_FAULTS } from "../src/run/faults.js";
 import { must } from "../src/util.js";
 
 const chains: Chain[] = [
   { id: 1, name: "payments", app: "payments", contended: false },
   { id: 2, name: "exchange", app: "exchange", contended: true },
+  { id: 3, name: "guest", app: "guest", contended: false },
 ];
 const BALANCE = 1000;
 
@@ -40,7 +42,31 @@ const sweep: Draft = {
   decider: null,
 };
 
+const put = (key: number): Draft => ({
+  legs: [{ chain: "guest", method: "put", signer: "ann", args: { key, count: 1, size: 60_000 } }],
+  messages: [],
+  decider: null,
+});
+
+/** Ben moves 5 to the guest, or has it mint 5 and pay them out. */
+const withGuest = (out: boolean): Draft => {
+  const [toGuest, toPayments] = [[{ chain: 3, amount: 5 }], [{ chain: 1, amount: 5 }]];
+  const [from, to] = out ? ["guest", "payments"] : ["payments", "guest"];
+  return {
+    legs: [
+      { chain: "payments", method: "send", signer: "ben", args: out ? { receive: toGuest } : { send: toGuest } },
+      { chain: "guest", method: "mint", signer: "ben", args: { amount: 5, [out ? "send" : "receive"]: toPayments } },
+    ],
+    messages: [{ from, to, data: { to: "ben", amount: 5 } }],
+    decider: null,
+  };
+};
+
 const drafts = {
+  deposited: withGuest(false),
+  minted: withGuest(true),
+  stored: put(1),
+  overfull: put(2),
   paid: pay(30),
   overdrawn: pay(5000),
   traded: trade(1020),
@@ -60,10 +86,11 @@ function ending(
   more: Partial<Outcome> = {},
 ): Outcome[] {
   const outcome = { id, place: { slot: placed, batch: 0 }, slot, cause, ...more };
-  return drafts[id].legs.map(({ chain }) => ({
+  return drafts[id].legs.map(({ chain, signer, method }) => ({
     ...outcome,
     chain,
-    result: chain === "exchange" ? more.result : undefined,
+    call: { signer, method },
+    result: chain !== "payments" ? more.result : undefined,
   }));
 }
 
@@ -71,6 +98,14 @@ const deposit = (name: string, chain: number) => ({ name, data: { chain, to: "an
 const fill = { name: "fill", data: { market: 0, maker: "operator", side: "sell", price: 1020, size: 2 } };
 const valued = { name: "amount", data: { name: "all", value: BALANCE } };
 const swept = (name: string, chain: number) => ({ name, data: { chain, to: "operator", amount: BALANCE } });
+
+const ofBen = (out: boolean) => (leg: Outcome) => {
+  const here = leg.chain === "payments";
+  return {
+    ...leg,
+    events: [{ name: here === out ? "receive" : "send", data: { chain: here ? 3 : 1, to: "ben", amount: 5 } }],
+  };
+};
 
 const endings = [
   ending("paid", 10, 10, "committed", { events: [{ name: "transfer", data: { to: "ben", amount: 30 } }] }),
@@ -85,6 +120,10 @@ const endings = [
   })),
   ending("unfilled", 30, 32, "failed", { code: "not_filled", culprit: "exchange" }),
   ending("unheld", 40, 41, "no_hold", { culprit: "exchange" }),
+  ending("deposited", 42, 44, "committed").map(ofBen(false)),
+  ending("minted", 45, 47, "committed").map(ofBen(true)),
+  ending("stored", 50, 50, "committed", { result: { size: 0, version: 2 } }),
+  ending("overfull", 51, 51, "state_full", { culprit: "guest" }),
   ending("stranded", 60, 260, "timeout", { culprit: "exchange" }),
 ];
 
@@ -96,7 +135,7 @@ function attemptOf(outcomes: Outcome[], gateway: number): Attempt {
     id,
     gateway,
     start: place.slot - 1,
-    stages: [saved, { at: slot, id, stage: "final", place, outcomes, cause, culprit }],
+    stages: [saved, { at: slot, id, stage: "final", place, outcomes, cause, culprit, ahead: id === "traded" }],
   };
 }
 
@@ -141,7 +180,7 @@ export function soundRecord(): Recording {
     detailAgrees: true,
   };
   const expiry: Stage = {
-    at: 6,
+    at: 13,
     id: "expired",
     stage: "expired",
     place: { slot: 0, batch: 0 },
@@ -165,8 +204,15 @@ export function soundRecord(): Recording {
     { chain: "payments", value: 3 * BALANCE - 300, locked: 300 },
     { chain: "exchange", value: 3 * BALANCE + OPERATOR_BONUS + 300, locked: -300, net: [0] },
   ];
+  const unverified = { code: "unverified", message: "" };
+  const bens = [
+    { slot: 300, more: true, ids: ["minted", "deposited"] },
+    { slot: 300, more: false, ids: ["paid"] },
+  ];
   const record: Recording = {
-    setup: [{ version: VERSION, seed: "", local: true, ...genesis }],
+    setup: [
+      { version: VERSION, seed: "", local: true, asked: ["guest", "run-ahead", "upgrade", ...ALL_FAULTS], ...genesis },
+    ],
     sent: Object.entries(drafts).map(([id, draft]) => ({
       ...draft,
       id,
@@ -174,6 +220,7 @@ export function soundRecord(): Recording {
       size: 100,
       expiry: 5,
       ...(id === "paid" && { probe: 0 }),
+      ...(id === "traded" && { bystander: true }),
     })),
     attempt: [
       ...attempts,
@@ -195,12 +242,30 @@ export function soundRecord(): Recording {
     span: [...spans("live"), ...spans("late")],
     roots: [0, 1].map((executor) => ({ chain: "payments", executor, from: 0, until: 30, roots })),
     status: [{ at: 1, slot: 1, silent: [] }],
+    belief: [
+      { call: "submit", lie: "none", ending: { id: "paid", as: "committed", slot: 10, results: [] } },
+      { call: "submit", lie: "guest-denies", lied: true, error: unverified },
+      { call: "read", lie: "forge", lied: true, retired: true, error: unverified },
+      {
+        call: "read",
+        lie: "stale",
+        knew: 22,
+        readings: [{ query: must(read({}).queries[0]), slot: 25, result: { balance: 670 } }],
+      },
+      { call: "watch", lie: "omit", span: { chain: "payments", from: 10, until: 21, ids: ["paid", "overdrawn"] } },
+      { call: "resend", id: "unfilled", ending: { id: "unfilled", as: "aborted" } },
+      { call: "history", walk: { chain: "payments", account: "ben", oldestFirst: false, limit: 2, pages: bens } },
+    ],
     proof: [{ of: "paid" }],
     fault: [
       fault("no saves", 1, 3),
       fault("progress", 8, 15),
       { ...fault("nothing", 1, 15), chains: ["payments"], quota: 200 },
       { ...fault("dead chains", 8, 450), chains: ["exchange"], startSlot: 50 },
+      { ...fault("nothing", 11, 12), name: "upgrade" },
+      { ...fault("nothing", 40, 60), name: "migration", versionSlot: 49, claims: { refused: true } },
+      { ...fault("nothing", 40, 60), name: "growth", claims: { commits: true } },
+      { ...fault("nothing", 40, 60), name: "state-limit", room: 100_000 },
     ],
     exit: [{ node: "storage-4", retired: true, status: "3", keptKey: false }],
     audit: [{ exit: 0, batches: 6, output: "" }],

@@ -42,6 +42,13 @@ export const historyChecks = {
     }
   },
 
+  histories_name_each_call(evidence, expect) {
+    for (const outcome of evidence.outcomes.filter((outcome) => !evidence.isLegacy(outcome))) {
+      const leg = evidence.story(outcome.id)?.legs.find(({ chain }) => chain === outcome.chain);
+      expect(outcome.call?.signer === leg?.signer && outcome.call?.method === leg?.method, outcome.id, outcome, leg);
+    }
+  },
+
   final_within_the_deadline({ stories, setup }, expect) {
     for (const { id, legs, outcomes } of stories.filter(({ outcomes }) => outcomes.length > 0)) {
       const limit = setup.deadline + (legs.length === 1 ? setup.reportAge : 0);
@@ -107,6 +114,7 @@ export const historyChecks = {
           failed: true,
           busy: true,
           lagging: true,
+          state_full: true,
           no_hold: chains.length > 1 && contended.includes(culprit) && culprit !== decider,
           conflict: slot - place.slot >= setup.patience,
           timeout: slot - place.slot >= setup.deadline,

@@ -1,5 +1,7 @@
 import type { Failure, Recording } from "../record.js";
 import { groupBy } from "../util.js";
+import { beliefChecks } from "./beliefs.js";
+import { changeChecks } from "./changes.js";
 import { type Check, Evidence } from "./evidence.js";
 import { faults_took_hold, processChecks } from "./faults.js";
 import { historyChecks } from "./histories.js";
@@ -14,17 +16,44 @@ export const checks = {
   ...historyChecks,
   ...replayChecks,
   ...readChecks,
+  ...beliefChecks,
+  ...changeChecks,
   ...processChecks,
   faults_took_hold,
 } satisfies Record<string, Check>;
 
 /** These rest on knowing just when which nodes were down. */
 const LOCAL_ONLY = [...Object.keys(processChecks), "saved_outlasts_storage_nodes", "dead_chain_delays_no_answer"];
+/** A check that has no case without one of these faults or settings. */
+const NEEDS: Partial<Record<string, string[]>> = {
+  saved_outlasts_storage_nodes: ["storage"],
+  nothing_is_saved_without_a_quorum: ["sequencers", "storage"],
+  dead_chain_delays_no_answer: ["dead-chains"],
+  quotas_bind: ["quota"],
+  work_goes_on_within_the_limits: ["kill", "pause", "wipe", "old-disk", "dead-chains"],
+  retired_nodes_exit: ["members", "succession"],
+  retired_nodes_erase_their_keys: ["members", "succession"],
+  retired_keys_prove_nothing: ["succession"],
+  lying_chain_fools_no_client: ["guest"],
+  untrusted_chain_returns_no_more: ["guest"],
+  outcomes_signed_ahead_are_true: ["run-ahead"],
+  upgrades_need_their_program: ["migration"],
+  versions_change_at_their_slot: ["migration"],
+  new_storage_group_takes_over: ["growth"],
+  state_keeps_its_limit: ["state-limit"],
+  neighbours_are_spared: ["neighbour"],
+  upgrade_keeps_what_was_told: ["upgrade"],
+} satisfies Partial<Record<keyof typeof checks, string[]>>;
+/** From outside, the user is asked to bring these about. */
+const LOCAL_NEEDS: typeof NEEDS = {
+  dead_chain_aborts_its_bundles: ["dead-chains"],
+  shedding_spares_other_chains: ["dead-chains", "quota"],
+};
 const EXAMPLES = 3;
 
 export interface Verdict {
   check: string;
-  status: "holds" | "VIOLATED" | "NOT CHECKED" | "needs process control";
+  status: "holds" | "VIOLATED" | "NOT CHECKED" | "not asked for" | "needs process control";
   cases: number;
   violations: number;
   examples: string[];
@@ -40,7 +69,9 @@ export function judge(record: Recording): Verdict[] {
       if (holds || verdict.violations++ >= EXAMPLES) return;
       verdict.examples.push([what, ...details.map((detail) => JSON.stringify(detail))].join(" "));
     });
-    if (verdict.cases === 0) verdict.status = "NOT CHECKED";
+    const needs = NEEDS[check] ?? (evidence.setup.local ? LOCAL_NEEDS[check] : undefined);
+    const asked = needs?.some((need) => evidence.setup.asked.includes(need)) ?? true;
+    if (verdict.cases === 0) verdict.status = asked ? "NOT CHECKED" : "not asked for";
     if (verdict.violations > 0) verdict.status = "VIOLATED";
     return verdict;
   });

@@ -25,7 +25,9 @@ export const readChecks = {
 
   /** A quiet chain must keep up with the others. */
   reads_see_their_slots_time(evidence, expect) {
-    const readings = answered(evidence).flatMap(({ want, answer }) => (want.provisional ? [] : answer.readings));
+    const readings = answered(evidence).flatMap(({ want, answer }) =>
+      want.provisional || answer.slot <= evidence.upgraded.slot ? [] : answer.readings,
+    );
     for (const [i, reading] of readings.sort((a, b) => a.slot - b.slot).entries()) {
       const before = readings[i - 1] ?? reading;
       const follows = reading.slot === before.slot ? reading.time === before.time : reading.time >= before.time;
@@ -51,6 +53,7 @@ export const readChecks = {
   value_is_conserved({ record, setup }, expect) {
     for (const { slot, pages } of record.books) {
       const balanced = setup.chains.every(({ name, app }) => {
+        if (app === "guest") return true; // it mints
         const own = pages.filter(({ chain }) => chain === name);
         const atGenesis = setup.accounts.length * setup.balance + (app === "exchange" ? OPERATOR_BONUS : 0);
         const nets = own.map(({ net = [] }) => net);

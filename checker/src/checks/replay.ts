@@ -12,7 +12,7 @@ interface Visitor {
   after?: (slot: number) => void;
 }
 
-function replay(evidence: Evidence, visit: (chain: Chain, model: Model) => Visitor): void {
+export function replay(evidence: Evidence, visit: (chain: Chain, model: Model) => Visitor): void {
   for (const chain of evidence.setup.chains) {
     const { outcomes = [], until = 0 } = evidence.histories.get(chain.name) ?? {};
     const model = new Model(evidence.setup, chain);
@@ -30,17 +30,22 @@ function replay(evidence: Evidence, visit: (chain: Chain, model: Model) => Visit
   }
 }
 
-/** No result, null and an empty object all mean none. */
-const resultOf = (value: unknown) => value ?? {};
+/** No result, null and an empty object all mean none. The guest's version has a check of its own. */
+const resultOf = (value: unknown) =>
+  Object.fromEntries(Object.entries(value ?? {}).filter(([name]) => name !== "version"));
 
-function serialRun(evidence: Evidence, expect: Expect, chosen: (outcome: Outcome, legs: number) => boolean): void {
+function serialRun(
+  evidence: Evidence,
+  expect: Expect,
+  chosen: (outcome: Outcome, legs: number, model: Model) => boolean,
+): void {
   replay(evidence, (_, model) => ({
     before(outcome) {
       const story = evidence.story(outcome.id);
-      if (!story || !chosen(outcome, story.legs.length)) return;
+      if (!story || !chosen(outcome, story.legs.length, model)) return;
       const { code, result, events } = model.run(story);
       const said = committed(outcome) ? ["", resultOf(outcome.result), outcome.events ?? []] : [outcome.code, {}, []];
-      const modelled = [code, resultOf(result), events];
+      const modelled = [code, resultOf(result), evidence.isLegacy(outcome) ? [] : events];
       expect(isDeepStrictEqual(said, modelled), outcome.id, outcome, { modelled }, story.legs);
     },
   }));
@@ -113,6 +118,22 @@ export const replayChecks = {
     serialRun(evidence, expect, (outcome) => committed(outcome) && evidence.story(outcome.id)?.amounts !== undefined);
   },
 
+  /** A case is a commit, or a failed transaction, whose signer had next to nothing on that chain. */
+  empty_accounts_are_not_overdrawn(evidence, expect) {
+    serialRun(evidence, expect, (outcome, legs, model) => {
+      const { id, chain, cause } = outcome;
+      const account = evidence.story(id)?.legs.find((leg) => leg.chain === chain)?.signer;
+      const { balance } = model.ask({ chain, name: "balance", args: { account } }) as { balance: number };
+      return chain !== "guest" && balance < 1000 && (committed(outcome) || (cause === "failed" && legs === 1));
+    });
+  },
+
+  /** A case is an honest chain's part in a committed bundle in which the guest minted. */
+  untrusted_chain_returns_no_more(evidence, expect) {
+    const mints = ({ id }: Outcome) => evidence.story(id)?.legs.some(({ method }) => method === "mint") ?? false;
+    serialRun(evidence, expect, (outcome) => committed(outcome) && outcome.chain !== "guest" && mints(outcome));
+  },
+
   failed_transactions_fit_the_run(evidence, expect) {
     serialRun(evidence, expect, ({ cause }, legs) => cause === "failed" && legs === 1);
   },
@@ -136,8 +157,8 @@ export const replayChecks = {
       after(slot) {
         for (const { query, reading } of due.get(`${name} ${slot}`) ?? []) {
           const modelled = model.ask(query);
-          if (modelled === undefined) continue;
-          const said = reading?.result;
+          if (modelled === undefined || (name === "guest" && reading?.code === "migrating")) continue;
+          const said = resultOf(reading?.result);
           expect(isDeepStrictEqual(said, modelled), `${name} at slot ${slot}`, query, { said, modelled });
         }
       },
@@ -152,6 +173,7 @@ export const replayChecks = {
           const said = trial.codes[trial.legs.findIndex(({ chain }) => chain === name)];
           if (said === undefined) continue;
           const { code } = model.run(trial);
+          if (name === "guest" && said === "migrating") continue;
           const denied = said === "no_hold" && code === "" && contended && trial.decider !== name;
           expect(code === said || denied, `${name} at slot ${slot}`, trial, { modelled: code });
         }

@@ -2,7 +2,7 @@
 import { isDeepStrictEqual } from "node:util";
 import type { Fetch, Outcome, Stage } from "../record.js";
 import { groupBy } from "../util.js";
-import { type Check, committed, type Evidence, placeKey, type Story, turnedAway } from "./evidence.js";
+import { type Check, committed, type Evidence, type Expect, placeKey, type Story, turnedAway } from "./evidence.js";
 
 const isSaved = ({ stage }: Stage) => stage !== "expired";
 const told = (story: Story, stage: Stage["stage"]) => story.stages.some((s) => s.stage === stage);
@@ -20,8 +20,26 @@ const rebuilt = (story: Story | undefined, tries: Fetch[]) =>
   tries.some(({ error }) => !error) && tries.every((fetch) => truthful(story, fetch));
 
 function agrees(story: Story | undefined, outcome: Outcome): boolean {
-  const plain = (value: unknown): unknown => JSON.parse(JSON.stringify(value ?? null));
+  const plain = (value?: Outcome): unknown => JSON.parse(JSON.stringify({ ...value, call: undefined }));
   return isDeepStrictEqual(plain(outcome), plain(story?.outcomes.find(({ chain }) => chain === outcome.chain)));
+}
+
+function toldTruly({ stories }: Evidence, expect: Expect, chosen: (stage: Stage) => boolean): void {
+  for (const story of stories) {
+    for (const stage of story.stages.filter(chosen)) {
+      const { id, outcomes, cause, culprit, byLog } = stage;
+      const same = id === story.id && outcomes.every((outcome) => agrees(story, outcome));
+      // While chains are down, the log knows no more than that the bundle met a flag or its deadline.
+      const founded =
+        story.outcomes.some((outcome) => outcome.cause === cause && outcome.culprit === culprit) ||
+        (byLog !== undefined && (cause === "timeout" || cause === "lagging"));
+      const whole =
+        cause === "committed"
+          ? story.chains.every((chain) => outcomes.some((outcome) => outcome.chain === chain && committed(outcome)))
+          : story.chains.includes(culprit ?? "") && !story.outcomes.some(committed);
+      expect(same && founded && whole, story.id, stage, story.outcomes);
+    }
+  }
 }
 
 export const submissionChecks = {
@@ -61,27 +79,19 @@ export const submissionChecks = {
     }
   },
 
-  outcomes_told_are_true({ stories }, expect) {
-    for (const story of stories) {
-      for (const stage of story.stages.filter(({ stage }) => stage === "final")) {
-        const { id, outcomes, cause, culprit, byLog } = stage;
-        const same = id === story.id && outcomes.every((outcome) => agrees(story, outcome));
-        // While chains are down, the log knows no more than that the bundle met a flag or its deadline.
-        const founded =
-          story.outcomes.some((outcome) => outcome.cause === cause && outcome.culprit === culprit) ||
-          (byLog !== undefined && (cause === "timeout" || cause === "lagging"));
-        const whole =
-          cause === "committed"
-            ? story.chains.every((chain) => outcomes.some((outcome) => outcome.chain === chain && committed(outcome)))
-            : story.chains.includes(culprit ?? "") && !story.outcomes.some(committed);
-        expect(same && founded && whole, story.id, stage, story.outcomes);
-      }
-    }
+  outcomes_told_are_true(evidence, expect) {
+    toldTruly(evidence, expect, ({ stage }) => stage === "final");
   },
 
-  every_chain_has_its_say({ stories, setup }, expect) {
+  outcomes_signed_ahead_are_true(evidence, expect) {
+    toldTruly(evidence, expect, ({ ahead }) => ahead === true);
+  },
+
+  every_chain_has_its_say({ stories, setup, upgraded }, expect) {
     for (const { id, chains, stages } of stories) {
-      for (const ending of stages.filter(({ stage }) => stage === "final" || stage === "expired")) {
+      for (const ending of stages.filter(
+        ({ stage, at }) => (stage === "final" || stage === "expired") && at > upgraded.at,
+      )) {
         const { outcomes, absences = 0, byLog = [] } = ending;
         const named = [
           ...outcomes.map(({ chain }) => chain),

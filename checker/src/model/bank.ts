@@ -61,8 +61,12 @@ export function withFlow(
     events.push({ name: end === "from" ? "receive" : "send", data });
   };
 
+  // The guest trusts every chain, and none trusts it.
+  const untrusted = (payment: Payment) => chains.some(({ id, app }) => id === payment.chain && app === "guest");
+
   for (const payment of flow.receive ?? []) {
     use("from", payment, "wrong_payment");
+    if (untrusted(payment)) state.take("returnable", amountOf(payment), "untrusted_chain");
     if (payment.open && declared(payment.open).max > MOST_CLAIMED) throw new Refusal("claim_limit");
     state.add(balance(payment.to ?? signer), amountOf(payment));
   }
@@ -76,6 +80,7 @@ export function withFlow(
     }
     state.take(balance(signer), amountOf(payment));
     use("to", payment, "message_mismatch");
+    if (untrusted(payment)) state.add("returnable", amountOf(payment));
   }
   if (unused.length > 0) throw new Refusal("message_mismatch");
   return result;

@@ -4,9 +4,10 @@ import { must } from "../util.js";
 import { balance, bank, withFlow } from "./bank.js";
 import { cards } from "./cards.js";
 import { exchange, openExchange } from "./exchange.js";
+import { guest } from "./guest.js";
 import { type Application, Refusal, State } from "./state.js";
 
-const applications: Record<App, Application> = { payments: bank, points: bank, exchange, cards };
+const applications: Record<App, Application> = { payments: bank, points: bank, exchange, cards, guest };
 
 export interface Effect {
   /** The refusal, or empty. */
@@ -33,7 +34,7 @@ export class Model {
     parent?: State,
   ) {
     this.#state = new State(parent);
-    if (parent) return;
+    if (parent || chain.app === "guest") return;
     for (const account of setup.accounts) this.#state.add(balance(account), setup.balance);
     if (chain.app === "exchange") openExchange(this.#state, must(setup.accounts[0]));
   }

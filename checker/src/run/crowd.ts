@@ -1,4 +1,4 @@
-// Other people's load: the benchmark's, on four chains of its own. Nothing of it is recorded or judged. It makes the
+// Other people's load: the benchmark's, on chains of its own. Nothing of it is recorded or judged. It makes the
 // layers that all chains share busy, and at times floods them.
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { mkdirSync, openSync, readFileSync, writeFileSync } from "node:fs";
@@ -9,34 +9,40 @@ import { Random } from "../util.js";
 import type { Session } from "./session.js";
 
 const PROGRAM = fileURLToPath(new URL("../../../../bin/harborline-bench", import.meta.url));
+const PEAK = fileURLToPath(new URL("../../../../workloads/peak.toml", import.meta.url));
 const FLOOD = 8;
+
+function floods(seed: string, rate: number, seconds: number): string {
+  const random = new Random(`${seed}/crowd`);
+  const lines = [
+    `name = "crowd"\nusers = 20000`,
+    "[chains]\nexchange = 1\ncards = 1\npayments = 1\npoints = 1",
+    "[traffic]\nsize_median = 280\nsize_p99 = 700",
+  ];
+  for (let left = seconds; left > 0;) {
+    const [steady, flood] = [random.between(8, 20), random.between(2, 8)];
+    lines.push(`[[phase]]\nseconds = ${steady}\nrate = ${rate}`);
+    lines.push(`[[phase]]\nseconds = ${flood}\nrate = ${rate * FLOOD}`);
+    left -= steady + flood;
+  }
+  return lines.join("\n") + "\n";
+}
 
 export class Crowd {
   readonly #workload: string;
   #process: ChildProcess | undefined;
 
-  /** For so many seconds it offers the rate, and about a quarter of the time a flood. */
+  /** For so many seconds it offers the rate, and about a quarter of the time a flood. Or it offers the peak load. */
   constructor(
     private readonly folder: string,
     seed: string,
-    rate: number,
+    rate: number | "peak",
     seconds: number,
   ) {
-    const random = new Random(`${seed}/crowd`);
-    const lines = [
-      `name = "crowd"\nusers = 20000`,
-      "[chains]\nexchange = 1\ncards = 1\npayments = 1\npoints = 1",
-      "[traffic]\nsize_median = 280\nsize_p99 = 700",
-    ];
-    for (let left = seconds; left > 0;) {
-      const [steady, flood] = [random.between(8, 20), random.between(2, 8)];
-      lines.push(`[[phase]]\nseconds = ${steady}\nrate = ${rate}`);
-      lines.push(`[[phase]]\nseconds = ${flood}\nrate = ${rate * FLOOD}`);
-      left -= steady + flood;
-    }
     mkdirSync(folder, { recursive: true });
     this.#workload = join(folder, "workload.toml");
-    writeFileSync(this.#workload, lines.join("\n") + "\n");
+    const peak = () => readFileSync(PEAK, "utf8").replace(/^seconds = .*/m, `seconds = ${seconds}`);
+    writeFileSync(this.#workload, rate === "peak" ? peak() : floods(seed, rate, seconds));
   }
 
   /** Writes its chains' genesis data, and returns their part of a topology. */

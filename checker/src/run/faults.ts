@@ -4,9 +4,11 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Fault, now } from "../record.js";
 import { eventually, inParallel, must, Random } from "../util.js";
+import { Changes, during } from "./changes.js";
+import type { Users } from "./users.js";
 import type { LocalNetwork, Node } from "./nodes.js";
 import { askStatus } from "./observers.js";
-import { CHAINS } from "./plan.js";
+import { CHAINS, GUEST } from "./plan.js";
 import type { Session } from "./session.js";
 import { cpuMs, Starvation } from "./starvation.js";
 
@@ -14,6 +16,14 @@ import { cpuMs, Starvation } from "./starvation.js";
 const [LOW_QUOTA, USUAL_QUOTA] = [1000, 192 * 2 ** 20];
 /** How long a dead chain stays dead past the deadline. */
 const HEARING_SLOTS = 220;
+
+// prettier-ignore
+export const USUAL_FAULTS = [
+  "kill", "pause", "wipe", "old-disk", "blackout", "sequencers", "storage", "dead-chains", "stall", "storm", "members",
+  "slow-chain", "quota",
+] as const;
+export const ALL_FAULTS = [...USUAL_FAULTS, "succession", "growth", "migration", "state-limit", "neighbour"] as const;
+export type Kind = (typeof ALL_FAULTS)[number];
 
 type Action = "kill" | "pause" | "wipe" | "old disk";
 interface Outage {
@@ -43,47 +53,67 @@ const all = async (nodes: Node[], step: (node: Node) => Promise<boolean> | boole
 
 export class Faults {
   readonly #random: Random;
+  readonly #changes: Changes;
 
   constructor(
     private readonly session: Session,
     private readonly network: LocalNetwork,
+    users: Users,
   ) {
     this.#random = new Random(`${session.seed}/faults`);
+    this.#changes = new Changes(session, network, users, this.#random);
   }
 
-  /** Does every kind of fault once, in a random order. It stops early, with false, if the network does not recover. */
-  async round(): Promise<boolean> {
+  /** Moves the network from an older release to this one, and reports whether it recovered. */
+  async upgrade(): Promise<boolean> {
+    await sleep(this.#random.between(5000, 10_000));
+    return this.#close(await this.#changes.upgrade());
+  }
+
+  async #close(fault: Fault): Promise<boolean> {
+    fault.unready = await this.network.unready();
+    this.session.recorder.add("fault", fault);
+    console.error(`slot ${fault.startSlot}: ${fault.name}, ${fault.action}: ${fault.nodes.join(" ")}`);
+    return fault.unready.length === 0;
+  }
+
+  /** Does each of the faults once, in a random order. It stops early, with false, if the network does not recover. */
+  async round(chosen: readonly Kind[]): Promise<boolean> {
     const random = this.#random;
     const { network } = this;
     const halt = () => random.pick<Action>(["kill", "pause"]);
     const tolerated = (action: Action) => () =>
       this.#outage({ name: "every layer", action, nodes: this.#tolerated(action), expect: "progress" });
-    const kinds = [
-      ...(["kill", "pause", "wipe", "old disk"] as const).map(tolerated),
-      () => this.#outage({ name: "all at once", action: "kill", nodes: [...network.nodes], expect: "nothing" }),
-      () => {
+    const kinds: Record<Kind, () => Promise<Fault>> = {
+      kill: tolerated("kill"),
+      pause: tolerated("pause"),
+      wipe: tolerated("wipe"),
+      "old-disk": tolerated("old disk"),
+      blackout: () =>
+        this.#outage({ name: "all at once", action: "kill", nodes: [...network.nodes], expect: "nothing" }),
+      sequencers: () => {
         const nodes = random.some(network.role("sequencer"), random.pick([3, 3, 5, 7]));
         return this.#outage({ name: "no sequencer quorum", action: halt(), nodes, expect: "no saves" });
       },
-      () => {
+      storage: () => {
         // Of a batch's 9 signers, 4 are left even if 5 nodes are down.
         const nodes = random.some(network.role("storage"), random.between(4, 5));
         const meanwhile = () => this.#fetchSome();
         return this.#outage({ name: "no storage quorum", action: halt(), nodes, expect: "no saves", meanwhile });
       },
-      () => {
+      "dead-chains": () => {
         const hot = random.pick(CHAINS.slice(0, 4));
         const chains = [...new Set([hot, random.pick([hot, ...CHAINS])])].map(({ name }) => name);
         const action = random.pick<Action>(["kill", "pause", "wipe"]);
         const nodes = chains.flatMap((chain) => network.role(`executor:${chain}`));
         return this.#outage({ name: "whole chains", action, nodes, expect: "dead chains", chains });
       },
-      () => {
+      stall: () => {
         // For about the report age, so that the hot chain's unconfirmed work may have to run again.
         const nodes = random.some(network.role("executor:exchange"), random.between(2, 3));
         return this.#outage({ name: "stalled exchange", action: "pause", nodes, expect: "nothing" });
       },
-      async () => {
+      storm: async () => {
         // Any nodes at all, and again before the last ones have recovered.
         const strike = () => {
           const nodes = random.some(network.nodes, random.between(5, 35));
@@ -92,17 +122,18 @@ export class Faults {
         for (let i = 0; i < 2; i++) this.session.recorder.add("fault", await strike());
         return strike();
       },
-      () => this.#replace(),
-      () => this.#slowChain(),
-      () => this.#lowQuota(),
-    ];
-    for (const kind of random.some(kinds)) {
+      members: () => this.#replace(),
+      "slow-chain": () => this.#slowChain(),
+      quota: () => this.#lowQuota(),
+      succession: () => this.#changes.succession(),
+      growth: () => this.#changes.growth(),
+      migration: () => this.#changes.migration(),
+      "state-limit": () => this.#changes.stateLimit(),
+      neighbour: () => this.#changes.neighbour(),
+    };
+    for (const kind of random.some(chosen)) {
       await sleep(random.between(500, 2500));
-      const fault = await kind();
-      fault.unready = await network.unready();
-      this.session.recorder.add("fault", fault);
-      console.error(`slot ${fault.startSlot}: ${fault.name}, ${fault.action}: ${fault.nodes.join(" ")}`);
-      if (fault.unready.length > 0) return false;
+      if (!(await this.#close(await kinds[kind]()))) return false;
     }
     return true;
   }
@@ -208,10 +239,9 @@ export class Faults {
     const nodes = this.network.role(`executor:${random.pick(CHAINS.slice(0, 4)).name}`);
     const stoppedMs = random.between(700, 3000);
     const snatches = Math.ceil(8000 / stoppedMs);
-    return this.#during(
-      "slow chain",
-      "stutter",
-      nodes.map(({ seat }) => seat),
+    return during(
+      this.session,
+      { name: "slow chain", action: "stutter", nodes: nodes.map(({ seat }) => seat) },
       async (evidence) => {
         for (let i = 0; i < snatches; i++) {
           evidence[`they were stopped, ${i + 1}`] = await all(nodes, (node) => node.signal("SIGSTOP"));
@@ -226,31 +256,18 @@ export class Faults {
   async #lowQuota(): Promise<Fault> {
     const { name } = must(CHAINS[0]);
     const lasts = this.#random.between(4000, 7000);
-    await this.network.setQuota(name, LOW_QUOTA);
-    const fault = await this.#during("low quota", "set", [name], () => sleep(lasts));
-    await this.network.setQuota(name, USUAL_QUOTA);
+    await this.network.change("chain", "set", name, "--quota", String(LOW_QUOTA));
+    const fault = await during(this.session, { name: "low quota", action: "set", nodes: [name] }, () => sleep(lasts));
+    await this.network.change("chain", "set", name, "--quota", String(USUAL_QUOTA));
     return { ...fault, chains: [name], quota: LOW_QUOTA };
-  }
-
-  async #during(
-    name: string,
-    action: string,
-    nodes: string[],
-    work: (evidence: Fault["evidence"]) => Promise<unknown>,
-  ): Promise<Fault> {
-    const [start, startSlot] = [now(), this.session.slot];
-    const evidence: Fault["evidence"] = {};
-    await work(evidence);
-    const times = { start, startSlot, end: now(), endSlot: this.session.slot };
-    return { name, action, nodes, expect: "nothing", ...times, evidence, unready: [] };
   }
 
   #replace(): Promise<Fault> {
     const { session } = this;
     const nodes: string[] = [];
-    return this.#during("members", "replace", nodes, async (evidence) => {
+    return during(session, { name: "members", action: "replace", nodes }, async (evidence) => {
       for (const role of this.#random.some(["sequencer", "storage", "executor", "gateway"], 2)) {
-        const old = this.#random.pick(this.network.role(role));
+        const old = this.#random.pick(this.network.role(role).filter(({ seat }) => !seat.includes(GUEST.name)));
         const { url, listed } = await this.network.replace(old);
         if (role === "gateway") must(session.gateways[Number(old.seat.split(":")[1])]).url = url;
         evidence[`the registry has the new key of ${old.seat}`] = listed;

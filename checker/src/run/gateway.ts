@@ -1,6 +1,7 @@
 // The API as Connect JSON, with no retry, failover or verification between the network and the record.
 import http from "node:http";
 import https from "node:https";
+import { attestationOf } from "../liar/canonical.js";
 import type { Failure, Outcome, Place, Stage } from "../record.js";
 import { now } from "../record.js";
 
@@ -60,6 +61,9 @@ export interface RawOutcome {
   culprit?: string;
   result?: unknown;
   events?: unknown[];
+  signer?: string;
+  method?: string;
+  signedAttestation?: string;
 }
 export interface RawWords {
   signedAbsences?: string[];
@@ -67,7 +71,12 @@ export interface RawWords {
 }
 export interface RawProgress {
   progress: RawWords &
-    Pick<RawOutcome, "place" | "reason" | "culprit"> & { id: string; stage: string; outcomes?: RawOutcome[] };
+    Pick<RawOutcome, "place" | "reason" | "culprit"> & {
+      id: string;
+      stage: string;
+      finalHeader?: string;
+      outcomes?: RawOutcome[];
+    };
 }
 
 export const wordsOf = ({ signedAbsences, logProofs }: RawWords): Pick<Stage, "absences" | "byLog"> => ({
@@ -77,13 +86,29 @@ export const wordsOf = ({ signedAbsences, logProofs }: RawWords): Pick<Stage, "a
 
 const placeOf = (place?: RawPlace): Place => ({ slot: slotOf(place?.slot), batch: place?.batch ?? 0 });
 
-export function outcomeOf({ id = "", chain = "", place, slot, reason, culprit, result, events }: RawOutcome): Outcome {
+export function outcomeOf(raw: RawOutcome): Outcome {
+  const { id = "", chain = "", place, slot, reason, culprit, result, events, signer, method = "" } = raw;
+  const call = signer ? { signer, method } : undefined;
   const cause = reason?.cause ?? "";
-  return { id, chain, place: placeOf(place), slot: slotOf(slot), cause, code: reason?.code, culprit, result, events };
+  return {
+    id,
+    chain,
+    place: placeOf(place),
+    slot: slotOf(slot),
+    cause,
+    code: reason?.code,
+    culprit,
+    result,
+    events,
+    call,
+  };
 }
 
 export function stageOf({ progress }: RawProgress): Stage {
-  const { id, stage, place, outcomes = [], reason, culprit } = progress;
+  const { id, stage, place, outcomes = [] } = progress;
+  // Release 0.1.0 sent no final header, had other attestations, and told the ending only in the outcomes.
+  const { reason, culprit } = progress.finalHeader ? progress : (outcomes[0] ?? {});
+  const ahead = ({ signedAttestation = "" }) => attestationOf(Buffer.from(signedAttestation, "base64")).ahead;
   return {
     at: now(),
     id,
@@ -92,6 +117,7 @@ export function stageOf({ progress }: RawProgress): Stage {
     outcomes: outcomes.map((outcome) => outcomeOf({ ...outcome, id, place })),
     cause: reason?.cause,
     culprit,
+    ahead: (progress.finalHeader !== undefined && outcomes.some(ahead)) || undefined,
     ...wordsOf(progress),
   };
 }

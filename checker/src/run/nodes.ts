@@ -9,17 +9,31 @@ import { fileURLToPath } from "node:url";
 import type { Exit } from "../record.js";
 import { eventually, must, range } from "../util.js";
 import type { Crowd } from "./crowd.js";
-import { topology } from "./plan.js";
+import type { Signer } from "../liar/canonical.js";
+import { GUEST, topology } from "./plan.js";
 
-const PROGRAM = fileURLToPath(new URL("../../../../bin/harborline", import.meta.url));
+const BIN = fileURLToPath(new URL("../../../../bin", import.meta.url));
 const HOST = "127.0.0.1";
-/** The first half is for the genesis, and the rest for successors. */
-const PORTS = 280;
+/** Those of the genesis come first, and the last 200 are for new nodes. */
+const [PORTS, LATER_PORTS] = [560, 200];
+
+export interface Site {
+  /** Each host's address, and the command that runs a program there. They share this machine's files and processes. */
+  hosts: Map<string, string[]>;
+  /** The folder with the programs of the release that the network starts on, if that is an older one. */
+  release?: string;
+  runAhead: boolean;
+}
+export const THIS_HOST: Site["hosts"] = new Map([[HOST, []]]);
 
 /** Runs one command to its end. */
-export function harborline(args: string[], env = {}): Promise<{ exit: number; output: string; errors: string }> {
+export function harborline(
+  args: string[],
+  env = {},
+  bin = BIN,
+): Promise<{ exit: number; output: string; errors: string }> {
   return new Promise((resolve) => {
-    execFile(PROGRAM, args, { env: { ...process.env, ...env } }, (error, output, errors) => {
+    execFile(join(bin, "harborline"), args, { env: { ...process.env, ...env } }, (error, output, errors) => {
       resolve({ exit: error ? Number(error.code) || 1 : 0, output, errors });
     });
   });
@@ -45,26 +59,34 @@ async function freePorts(): Promise<number> {
   }
 }
 
+const isGuest = (seat: string) => seat.startsWith(`executor:${GUEST.name}:`);
+
 export class Node {
   #process: ChildProcess | undefined;
   readonly #admin: string;
-  readonly #key: string;
+  readonly key: string;
   retired = false;
+  /** A slot by which its key had surely retired. */
+  retiredBy = Infinity;
+  env: Record<string, string> = {};
 
   constructor(
     /** Such as storage:4 or executor:cards:1. */
     readonly seat: string,
     readonly folder: string,
+    readonly host: string,
+    private readonly command: () => string[],
     private readonly onExit: (exit: Exit) => void,
   ) {
-    this.#admin = must(/^admin = '(.*)'/m.exec(readFileSync(join(folder, "node.toml"), "utf8"))?.[1]);
-    this.#key = readFileSync(join(folder, "node.key"), "utf8").trim();
+    const port = must(/^admin = '.*:(\d+)'/m.exec(readFileSync(join(folder, "node.toml"), "utf8"))?.[1]);
+    this.#admin = `${host}:${port}`;
+    this.key = readFileSync(join(folder, "node.key"), "utf8").trim();
   }
 
   /** Under any name, and in its log too. */
   #hasKey(): boolean {
     const files = readdirSync(this.folder, { withFileTypes: true }).filter((entry) => entry.isFile());
-    return files.some(({ name }) => readFileSync(join(this.folder, name)).includes(this.#key));
+    return files.some(({ name }) => readFileSync(join(this.folder, name)).includes(this.key));
   }
 
   get data(): string {
@@ -78,7 +100,8 @@ export class Node {
   start(): void {
     const log = openSync(join(this.folder, "node.log"), "a");
     // A supervised node ends with the checker, however that ends.
-    const child = spawn(PROGRAM, ["node", "--supervised", this.folder], { stdio: ["pipe", log, log] });
+    const [program, ...args] = [...this.command(), "node", "--supervised", this.folder];
+    const child = spawn(program, args, { stdio: ["pipe", log, log], env: { ...process.env, ...this.env } });
     closeSync(log);
     this.#process = child.on("exit", (code, signal) => {
       if (this.#process !== child) return;
@@ -122,30 +145,97 @@ export class LocalNetwork {
   readonly nodes: Node[] = [];
   readonly retired: Node[] = [];
   readonly genesis: string;
+  /** The nodes of later storage groups. The usual faults leave them alone. */
+  readonly #added: Node[] = [];
+  release: string | undefined;
   #nextPort = 0;
 
   constructor(
     private readonly folder: string,
+    private readonly site: Site,
     private readonly onExit: (exit: Exit) => void,
   ) {
     this.genesis = join(folder, "net", "genesis.json");
+    this.release = site.release;
   }
 
   async start(seed: string, crowd?: Crowd): Promise<void> {
     await this.#run("keys", "new", "admin");
     const admin = await this.#run("keys", "show", "admin");
     const firstPort = await freePorts();
-    this.#nextPort = firstPort + PORTS / 2;
-    writeFileSync(join(this.folder, "topology.toml"), topology(seed, [HOST], firstPort, crowd?.chains([HOST]), admin));
+    this.#nextPort = firstPort + PORTS - LATER_PORTS;
+    const [hosts, guest] = [[...this.site.hosts.keys()], join(this.folder, "guest.json")];
+    const extras = { crowd: crowd?.chains(hosts), admin, guest, runAhead: this.site.runAhead };
+    const plan = topology(seed, hosts, firstPort, extras);
+    const trusted = range(plan.split("[[chain]]").length - 2).map((i) => i + 1);
+    writeFileSync(guest, JSON.stringify({ version: 1, trusted, balance: 0 }));
+    writeFileSync(join(this.folder, "topology.toml"), plan);
     await this.#run("init", join(this.folder, "topology.toml"), join(this.folder, "net"));
-    const folders = join(this.folder, "net", "nodes");
-    for (const name of readdirSync(folders).sort()) {
-      const seat = name.replace("-", ":").replace(/-(\d+)$/, ":$1");
-      this.nodes.push(new Node(seat, join(folders, name), this.onExit));
+
+    type Members = { address: string }[];
+    type Genesis = Record<"sequencers" | "storage" | "gateways", Members> & {
+      chains: { name: string; executors: Members }[];
+    };
+    const { sequencers, storage, gateways, chains } = JSON.parse(readFileSync(this.genesis, "utf8")) as Genesis;
+    const executors = chains.map(({ name, executors }) => [`executor:${name}`, executors] as const);
+    for (const [role, members] of [
+      ...executors,
+      ...Object.entries({ gateway: gateways, sequencer: sequencers, storage }),
+    ]) {
+      for (const [index, { address }] of members.entries()) {
+        const folder = join(this.folder, "net", "nodes", `${role.replace(":", "-")}-${index}`);
+        this.nodes.push(this.#node(`${role}:${index}`, folder, must(address.split(":")[0])));
+      }
     }
-    for (const node of this.nodes) node.start();
+    for (const node of this.role(`executor:${GUEST.name}`)) node.env = { GUEST_LACKS_VERSION_2: "1" };
+    for (const node of this.nodes) if (!this.#lacksProgram(node)) node.start();
     const unready = await this.unready();
     if (unready.length > 0) throw new Error(`the network did not start: ${unready.join(", ")}`);
+  }
+
+  #node(seat: string, folder: string, host: string): Node {
+    const program = () => (isGuest(seat) ? join(BIN, "checker-guest") : join(this.release ?? BIN, "harborline"));
+    return new Node(seat, folder, host, () => [...must(this.site.hosts.get(host)), program()], this.onExit);
+  }
+
+  #lacksProgram({ seat }: Node): boolean {
+    return isGuest(seat) && this.release !== undefined;
+  }
+
+  /** Takes three ports, of which the first is for a gateway's API. */
+  #keygen(folder: string, host: string, ...flags: string[]): Promise<string> {
+    const address = `${host}:${this.#nextPort + 1}`;
+    this.#nextPort += 3;
+    if (this.site.hosts.size > 1) flags.push("--remote-metrics");
+    return this.#run("keygen", folder, "--address", address, "--genesis", this.genesis, ...flags);
+  }
+
+  /** Of the guest, every key. Of another chain, those that had retired by a slot, or else the first seat's. */
+  stolenKeys(chain: string, slot: number): Signer[] {
+    const seats = this.role(`executor:${chain}`);
+    const keys = seats.flatMap((node, index) => {
+      const gone = this.retired.find(({ seat, retiredBy }) => seat === node.seat && retiredBy < slot);
+      const owner = chain === GUEST.name ? node : (gone ?? (index === 0 ? node : undefined));
+      return owner ? [{ index, secret: Buffer.from(owner.key, "hex") }] : [];
+    });
+    // A statement has just a quorum's signatures.
+    return keys.slice(0, Math.floor(seats.length / 2) + 1);
+  }
+
+  /** Adds a storage group of the first one's size, and starts it. */
+  async addGroup(): Promise<{ group: number; nodes: Node[] }> {
+    const first = this.role("storage");
+    const [nodes, keys]: [Node[], string[]] = [[], []];
+    await this.#run("member", "list", "--save", "--genesis", this.genesis);
+    for (const [i, { host }] of first.entries()) {
+      const index = first.length + this.#added.length + i;
+      const folder = join(this.folder, "net", "nodes", `storage-${index}`);
+      keys.push(await this.#keygen(folder, host));
+      nodes.push(this.#node(`storage:${index}`, folder, host));
+    }
+    await this.change("member", "add-group", ...keys);
+    for (const node of nodes) node.start();
+    return { group: this.#added.push(...nodes) / first.length, nodes };
   }
 
   /** Those whose seat starts so, such as "storage" or "executor:cards". */
@@ -155,7 +245,7 @@ export class LocalNetwork {
 
   /** Waits for every node to be ready, and returns the seats that are not after two minutes. */
   async unready(): Promise<string[]> {
-    let waiting = this.nodes;
+    let waiting = [...this.nodes, ...this.#added].filter((node) => !this.#lacksProgram(node));
     await eventually(120, async () => {
       const ready = await Promise.all(waiting.map((node) => node.answers("readyz")));
       waiting = waiting.filter((_, i) => !ready[i]);
@@ -171,15 +261,13 @@ export class LocalNetwork {
   async replace(old: Node): Promise<{ url: string; listed: boolean }> {
     const [role, chain = "", index = ""] = old.seat.split(":");
     const folder = join(this.folder, "net", "nodes", `${old.seat.replaceAll(":", "-")}.${this.retired.length + 1}`);
-    const port = this.#nextPort;
-    this.#nextPort += 3;
-    const url = `http://${HOST}:${port}`;
+    const url = `http://${old.host}:${this.#nextPort}`;
     const network = ["--genesis", this.genesis];
     const served = role === "gateway" ? ["--url", url] : [];
     const data = role === "executor" ? ["--chain-genesis", join(old.folder, "chain-genesis")] : [];
     // The genesis's gateways may all be gone one day, so keep the way in that the manual describes up to date.
     await this.#run("member", "list", "--save", ...network);
-    const key = await this.#run("keygen", folder, "--address", `${HOST}:${port + 1}`, ...network, ...served, ...data);
+    const key = await this.#keygen(folder, old.host, ...served, ...data);
     const change =
       role === "executor"
         ? ["chain", "replace-executor", chain, index, "--executor", key]
@@ -187,7 +275,7 @@ export class LocalNetwork {
     old.retired = true;
     this.retired.push(old);
     await this.#run(...change, "--key", "admin", ...network);
-    const successor = new Node(old.seat, folder, this.onExit);
+    const successor = this.#node(old.seat, folder, old.host);
     this.nodes[this.nodes.indexOf(old)] = successor;
     successor.start();
     // A gateway that is behind, such as the one just retired, still lists the old key.
@@ -195,28 +283,31 @@ export class LocalNetwork {
     return { url, listed: await eventually(60, async () => (await list()).includes(must(key.split("@")[0]))) };
   }
 
-  async setQuota(chain: string, bytesPerSecond: number): Promise<void> {
+  /** Runs a command that changes the registry, as the admin. */
+  async change(...args: string[]): Promise<void> {
+    const { exit, errors } = await this.tryChange(...args);
+    if (exit !== 0) throw new Error(`harborline ${args.join(" ")}: exit ${exit}: ${errors}`);
+  }
+
+  async tryChange(...args: string[]): ReturnType<typeof harborline> {
     await this.#run("member", "list", "--save", "--genesis", this.genesis);
-    await this.#run(
-      "chain",
-      "set",
-      chain,
-      "--quota",
-      String(bytesPerSecond),
-      "--key",
-      "admin",
-      "--genesis",
-      this.genesis,
-    );
+    return this.#try([...args, "--key", "admin", "--genesis", this.genesis]);
   }
 
   async stop(): Promise<void> {
-    await Promise.all([...this.nodes, ...this.retired].map((node) => node.kill()));
+    await Promise.all([...this.nodes, ...this.#added, ...this.retired].map((node) => node.kill()));
+  }
+
+  #try(args: string[]): ReturnType<typeof harborline> {
+    return harborline(
+      args,
+      { HARBORLINE_KEYS: join(this.folder, "keys"), HARBORLINE_PASSPHRASE: "throwaway" },
+      this.release,
+    );
   }
 
   async #run(...args: string[]): Promise<string> {
-    const env = { HARBORLINE_KEYS: join(this.folder, "keys"), HARBORLINE_PASSPHRASE: "throwaway" };
-    const { exit, output, errors } = await harborline(args, env);
+    const { exit, output, errors } = await this.#try(args);
     if (exit !== 0) throw new Error(`harborline ${args.join(" ")}: exit ${exit}: ${errors}${output}`);
     return output.trim();
   }

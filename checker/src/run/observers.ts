@@ -3,7 +3,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Books, Span } from "../record.js";
 import { now } from "../record.js";
 import { outcomeOf, type RawOutcome, type Slot, slotOf } from "./gateway.js";
-import { CHAINS } from "./plan.js";
 import type { Session } from "./session.js";
 
 const ROOTS_PER_PAGE = 4096;
@@ -56,10 +55,11 @@ export async function askRoots(session: Session, chain: string, fromSlot: number
 export async function askBooks(session: Session): Promise<boolean> {
   const pages: Books["pages"] = [];
   let slot: number | undefined;
-  let queries = CHAINS.map(({ name }) => ({ chain: name, name: "audit", args: { from: 0 } }));
+  let queries = session.served.map(({ name }) => ({ chain: name, name: "audit", args: { from: 0 } }));
   while (queries.length > 0) {
     const { answer } = await session.read(queries, slot === undefined ? {} : { exactlySlot: slot });
     if (!answer) return false;
+    if (answer.readings.some(({ code }) => code === "migrating")) return false;
     slot = answer.slot;
     queries = answer.readings.flatMap(({ chain, result }) => {
       const page = { ...(result as Books["pages"][number] & { next: number }), chain };

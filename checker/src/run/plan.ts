@@ -1,5 +1,5 @@
 // The network that the load and the model are made for.
-import { createPrivateKey, sign } from "node:crypto";
+import { createPrivateKey, type KeyObject, sign } from "node:crypto";
 import { Key } from "@harborline/client";
 import type { App, Setup } from "../record.js";
 import { must, range, sha256 } from "../util.js";
@@ -18,19 +18,35 @@ export const CHAINS: Chain[] = [...apps, ...apps].map((app, i) => ({
   contended: i === apps.indexOf("exchange"),
 }));
 
+/** A third party's chain, which only a local network has. */
+export const GUEST: Chain = { name: "guest", app: "guest", contended: false };
+
 const PKCS8_ED25519 = Buffer.from("302e020100300506032b657004220420", "hex");
+
+export const nativeKey = (secret: Buffer): KeyObject =>
+  createPrivateKey({ key: Buffer.concat([PKCS8_ED25519, secret]), format: "der", type: "pkcs8" });
 
 /** Node's Ed25519 gives the same signatures as the client's portable one, in a fraction of the time. */
 function quickKey(secret: Buffer): Key {
-  const native = createPrivateKey({ key: Buffer.concat([PKCS8_ED25519, secret]), format: "der", type: "pkcs8" });
+  const native = nativeKey(secret);
   return Object.assign(Key.fromSeed(secret), { sign: (id: string) => sign(null, Buffer.from(id, "hex"), native) });
 }
 
 /** The genesis accounts. The first is the exchanges' operator. */
 export const keysOf = (seed: string): Key[] => range(64).map((i) => quickKey(sha256(`${seed}/account/${i}`)));
 
+export interface Extras {
+  /** The crowd's part of the topology. */
+  crowd?: string;
+  admin?: string;
+  /** The file with the guest's genesis data. */
+  guest?: string;
+  runAhead?: boolean;
+}
+
 /** Deals each role's nodes out over the hosts. The crowd's chains must be the first. */
-export function topology(seed: string, hosts: string[], firstPort: number, crowd = "", admin?: string): string {
+export function topology(seed: string, hosts: string[], firstPort: number, extras: Extras): string {
+  const { crowd = "", admin, guest, runAhead } = extras;
   let next = 0;
   const nodes = (count: number) => JSON.stringify(range(count).map(() => must(hosts[next++ % hosts.length])));
   const accounts = JSON.stringify(keysOf(seed).map((key) => key.account));
@@ -38,6 +54,8 @@ export function topology(seed: string, hosts: string[], firstPort: number, crowd
     `name = "checked"`,
     `first_port = ${firstPort}`,
     ...(admin ? [`admins = ["${admin}"]`] : []),
+    ...(runAhead ? [`run_ahead = "always"`] : []),
+    ...(admin && hosts.length > 1 ? ["remote_metrics = true"] : []),
     `gateways = ${nodes(3)}`,
     `sequencers = ${nodes(7)}`,
     `storage = ${nodes(12)}`,
@@ -51,6 +69,11 @@ export function topology(seed: string, hosts: string[], firstPort: number, crowd
       `accounts = ${accounts}`,
       `executors = ${nodes(3)}`,
     ]),
+    ...(guest
+      ? [
+          `\n[[chain]]\nname = "guest"\napp = "guest"\napp_version = 1\ngenesis = ${JSON.stringify(guest)}\nexecutors = ${nodes(3)}`,
+        ]
+      : []),
     "",
   ].join("\n");
 }

@@ -5,22 +5,25 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { HarborlineError } from "@harborline/client";
 import { now, type Recorder, VERSION } from "../record.js";
 import { eventually, groupBy, inParallel, must, range } from "../util.js";
+import { Liar, type StolenKeys } from "../liar/liar.js";
+import { askHistory, askOldEnding, visitLiar } from "./believers.js";
 import { Crowd } from "./crowd.js";
-import { Faults } from "./faults.js";
+import { Faults, type Kind } from "./faults.js";
 import { type RawProgress, stageOf } from "./gateway.js";
-import { harborline, LocalNetwork } from "./nodes.js";
+import { harborline, LocalNetwork, type Site } from "./nodes.js";
 import { askBooks, askRoots, askStatus, watch } from "./observers.js";
 import { BALANCE, CHAINS, keysOf } from "./plan.js";
 import { Session } from "./session.js";
 import { Users } from "./users.js";
 
-export interface Options {
+export interface Options extends Site {
   seed: string;
   folder: string;
   rate: number;
   rounds: number;
+  faults: readonly Kind[];
   /** The submissions a second of other people's load, or 0. */
-  crowd: number;
+  crowd: number | "peak";
   /** A network that runs elsewhere, and how long to load it. */
   genesis: string | undefined;
   seconds: number;
@@ -28,22 +31,40 @@ export interface Options {
 
 /** The longest wait for anything once the faults are over. */
 const PATIENCE_SECONDS = 120;
-const LONGEST_ROUND_SECONDS = 400;
+const LONGEST_FAULT_SECONDS = 40;
 
 export async function run(options: Options, recorder: Recorder): Promise<void> {
-  const seconds = options.genesis === undefined ? options.rounds * LONGEST_ROUND_SECONDS : options.seconds + 60;
+  const seconds =
+    options.genesis === undefined
+      ? (options.rounds * options.faults.length + 2) * LONGEST_FAULT_SECONDS
+      : options.seconds + 60;
   const crowd =
-    options.crowd > 0 ? new Crowd(join(options.folder, "crowd"), options.seed, options.crowd, seconds) : undefined;
+    options.crowd !== 0 ? new Crowd(join(options.folder, "crowd"), options.seed, options.crowd, seconds) : undefined;
   if (options.genesis !== undefined) {
-    return exercise(options, options.genesis, recorder, crowd, () => sleep(options.seconds * 1000));
+    return exercise(
+      options,
+      options.genesis,
+      recorder,
+      crowd,
+      () => [],
+      () => sleep(options.seconds * 1000),
+    );
   }
-  const network = new LocalNetwork(options.folder, (exit) => recorder.add("exit", exit));
+  const network = new LocalNetwork(options.folder, options, (exit) => recorder.add("exit", exit));
   try {
     await network.start(options.seed, crowd);
-    await exercise(options, network.genesis, recorder, crowd, async (session) => {
-      const faults = new Faults(session, network);
-      for (let round = 0; round < options.rounds && (await faults.round()); round++);
-    });
+    await exercise(
+      options,
+      network.genesis,
+      recorder,
+      crowd,
+      network.stolenKeys.bind(network),
+      async (session, users) => {
+        const faults = new Faults(session, network, users);
+        if (options.release !== undefined && !(await faults.upgrade())) return;
+        for (let round = 0; round < options.rounds && (await faults.round(options.faults)); round++);
+      },
+    );
     await eventually(60, () => !network.retired.some((node) => node.running));
     for (const { folder } of network.retired.filter((node) => node.running)) {
       recorder.add("exit", { node: basename(folder), retired: true, status: "still running", keptKey: true });
@@ -54,27 +75,34 @@ export async function run(options: Options, recorder: Recorder): Promise<void> {
 }
 
 async function exercise(
-  { seed, rate, genesis: outside }: Options,
+  options: Options,
   genesis: string,
   recorder: Recorder,
   crowd: Crowd | undefined,
-  faults: (session: Session) => Promise<unknown>,
+  stolenKeys: StolenKeys,
+  faults: (session: Session, users: Users) => Promise<unknown>,
 ): Promise<void> {
-  const session = new Session(seed, readFileSync(genesis, "utf8"), recorder);
+  const { seed, rate, genesis: outside, release, runAhead } = options;
+  const session = new Session(seed, readFileSync(genesis, "utf8"), recorder, release !== undefined);
+  const { chains, accounts } = session;
   const keys = keysOf(seed);
-  const accounts = keys.map(({ account }) => account);
   const { deadline_slots: deadline, report_age_slots: reportAge, patience_slots: patience } = session.params;
   const local = outside === undefined;
   recorder.add("setup", {
     version: VERSION,
     seed,
-    chains: CHAINS.map((chain) => ({ ...chain, id: session.idOf(chain.name) })),
+    chains: chains.map((chain) => ({ ...chain, id: session.idOf(chain.name) })),
     accounts,
     balance: BALANCE,
     deadline,
     reportAge,
     patience,
     local,
+    asked: [
+      ...(local ? ["guest", ...options.faults] : []),
+      ...(release ? ["upgrade"] : []),
+      ...(runAhead ? ["run-ahead"] : []),
+    ],
   });
   await requireUnused(session, must(accounts[1]));
 
@@ -89,22 +117,35 @@ async function exercise(
     while (lastSlot === Infinity) await Promise.all([look(), sleep(ms)]);
   };
   const users = new Users(session, keys);
+  const liar = new Liar(session, stolenKeys);
+  const liarUrl = await liar.listen();
+  let visits = 0;
+  // The client library speaks only to this release.
+  const withLibrary = async (ms: number, use: () => Promise<unknown>) => {
+    while (users.running) await Promise.all([session.legacy ? undefined : use(), sleep(ms)]);
+  };
+  const believers = Promise.all([
+    withLibrary(250, () => verifyOne(session)),
+    withLibrary(400, () => askHistory(session)),
+    ...range(4).map(() => withLibrary(600, () => visitLiar(session, users, liar, liarUrl, visits++))),
+  ]);
   const background = [
     users.run(rate),
     repeat(250, () => askStatus(session)),
     repeat(3000, () => askBooks(session)),
-    repeat(250, () => verifyOne(session)),
-    ...CHAINS.map(({ name }) => repeat(2000, () => askRoots(session, name, Math.max(0, session.slot - 250)))),
-    ...CHAINS.map(({ name }) => watch(session, "live", name, done)),
+    ...chains.map(({ name }) => repeat(2000, () => askRoots(session, name, Math.max(0, session.slot - 250)))),
+    ...chains.map(({ name }) => watch(session, "live", name, done)),
   ];
   console.error("the load has begun");
   await sleep(2000);
-  await faults(session);
+  await faults(session, users);
   await sleep(2000);
 
   if (crowd && !crowd.stop()) throw new Error("the crowd left early: see crowd/bench.log beside the record");
   console.error("the faults are over; asking for everything again");
   users.finish();
+  await believers;
+  liar.close();
   await eventually(PATIENCE_SECONDS, () => users.tasks === 0);
   const probes = Promise.all(session.gateways.map((gateway) => eventually(60, () => users.probe(gateway))));
   await Promise.race([probes, sleep(PATIENCE_SECONDS * 1000)]);
@@ -115,8 +156,8 @@ async function exercise(
   // Beyond any slot that a read may have seen.
   [lastSlot, giveUpAt] = [session.slot + 2, now() + PATIENCE_SECONDS * 1000];
   recorder.add("end", { slot: lastSlot });
-  await Promise.all([...background, ...CHAINS.map(({ name }) => watch(session, "late", name, done))]);
-  await Promise.all(CHAINS.map(({ name }) => askRoots(session, name, 0)));
+  await Promise.all([...background, ...chains.map(({ name }) => watch(session, "late", name, done))]);
+  await Promise.all(chains.map(({ name }) => askRoots(session, name, 0)));
 
   const { exit, output, errors } = await harborline(["audit", "--json", "--genesis", genesis]);
   const { batches = 0 } = JSON.parse(output || "{}") as { batches?: number };
@@ -151,7 +192,11 @@ async function askAgain(session: Session, users: Users): Promise<void> {
       return !error || (error.code !== undefined && !error.retryAfter);
     }),
   );
-  for (const chain of CHAINS) await insist(async () => !(await session.read(users.workload.everything(chain))).error);
+  const ended = session.random.some(users.ended, Math.min(200, users.ended.length));
+  await inParallel(8, ended, (bytes) => insist(() => askOldEnding(session, bytes)));
+  await inParallel(4, range(12), () => insist(() => askHistory(session, true)));
+  for (const chain of session.chains)
+    await insist(async () => !(await session.read(users.workload.everything(chain))).error);
   await insist(() => askBooks(session));
 }
 

@@ -3,6 +3,7 @@ import { Client, Network } from "@harborline/client";
 import type { Fetch, Place, Query, Read, Recorder } from "../record.js";
 import { now } from "../record.js";
 import { Random, sha256 } from "../util.js";
+import { type Chain, CHAINS, GUEST, keysOf } from "./plan.js";
 import { Gateway, type Slot, slotOf } from "./gateway.js";
 
 interface RawRead {
@@ -13,7 +14,14 @@ interface RawRead {
 
 export class Session {
   readonly network: Network;
-  readonly params: { deadline_slots: number; report_age_slots: number; patience_slots: number };
+  readonly params: {
+    deadline_slots: number;
+    report_age_slots: number;
+    patience_slots: number;
+    lifetime_seconds: number;
+  };
+  readonly chains: Chain[];
+  readonly accounts: string[];
   readonly #chains: { name: string }[];
   readonly gateways: Gateway[];
   /** For choices that depend on timing anyway, such as the gateway of a retry. */
@@ -24,21 +32,36 @@ export class Session {
   slot = 0;
   /** When the newest submission that is known to have committed was first sent. */
   lastCommitted = 0;
+  /** A chain whose executors have all been replaced. */
+  succeeded: string | undefined;
 
   constructor(
     readonly seed: string,
     readonly genesis: string,
     readonly recorder: Recorder,
+    /** Nodes of release 0.1.0 may be running, so only what both releases do alike is asked for. */
+    public legacy: boolean,
   ) {
     this.network = Network.parse(genesis);
     this.params = (JSON.parse(genesis) as Pick<Session, "params">).params;
     this.#chains = (JSON.parse(genesis) as { chains: { name: string }[] }).chains;
+    this.chains = [...CHAINS, GUEST].filter((chain) => this.has(chain));
+    this.accounts = keysOf(seed).map(({ account }) => account);
     this.gateways = this.network.gateways.map((url, index) => new Gateway(index, url));
     this.random = new Random(`${seed}/session`);
   }
 
   idOf(chain: string): number {
     return this.#chains.findIndex(({ name }) => name === chain) + 1;
+  }
+
+  has({ name }: Chain): boolean {
+    return this.idOf(name) > 0;
+  }
+
+  /** The chains that have executors now. The guest's program is of this release. */
+  get served(): Chain[] {
+    return this.legacy ? CHAINS : this.chains;
   }
 
   anyGateway(): Gateway {

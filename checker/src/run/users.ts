@@ -1,4 +1,5 @@
 // The load: users who submit, resend, send rubbish and read.
+import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { HarborlineError, type Key, Network, Submission } from "@harborline/client";
 import type { Attempt, Draft, Sent } from "../record.js";
@@ -21,6 +22,8 @@ export class Users {
   readonly #streams = new Map<Gateway, TagStream>();
   #state: "running" | "finishing" | "ended" = "running";
   tasks = 0;
+  /** A sample of the submissions that have had an ending. */
+  readonly ended: Buffer[] = [];
 
   constructor(
     private readonly session: Session,
@@ -28,7 +31,12 @@ export class Users {
   ) {
     this.#random = new Random(`${session.seed}/load`);
     this.#keys = new Map(keys.map((key) => [key.account, key]));
-    this.workload = new Workload(this.#random, [...this.#keys.keys()], (chain) => session.idOf(chain));
+    this.workload = new Workload(
+      this.#random,
+      [...this.#keys.keys()],
+      (chain) => session.idOf(chain),
+      () => session.legacy,
+    );
     this.#otherNetwork = Network.parse(JSON.stringify({ ...(JSON.parse(session.genesis) as object), name: "other" }));
   }
 
@@ -57,16 +65,48 @@ export class Users {
   /** Reports whether a new bundle on every chain commits through this gateway. */
   async probe(gateway: Gateway): Promise<boolean> {
     const { id, bytes } = this.#sign(this.workload.probe(), 60_000, { probe: gateway.index });
-    return (await this.#pursue(id, must(CHAINS[0]).name, bytes, gateway, this.#random, true)) === "committed";
+    return (
+      (await this.#pursue(id, must(CHAINS[0]).name, bytes, gateway, this.#random, { loyal: true })) === "committed"
+    );
+  }
+
+  /** Sends a draft until it has an ending, and returns that. */
+  send(draft: Draft, marks: Partial<Sent> = {}): Promise<string | undefined> {
+    const { id, bytes } = this.#sign(draft, 60_000, marks);
+    return this.#start(
+      this.#pursue(id, must(draft.legs[0]).chain, bytes, this.session.anyGateway(), this.session.random),
+    );
+  }
+
+  /** Hands a submission to someone who may or may not pass it on, and then finds out its ending. */
+  async sendElsewhere<T>(draft: Draft, lifeMs: number, send: (submission: Submission) => Promise<T>) {
+    const { session } = this;
+    const { id, bytes } = this.#sign(draft, lifeMs, {});
+    session.recorder.add("attempt", {
+      id,
+      gateway: -1,
+      start: now(),
+      stages: [],
+      error: { message: "sent elsewhere" },
+    });
+    const content = await this.#start(send(Submission.parse(session.network, bytes)));
+    void this.#start(
+      this.#pursue(id, must(draft.legs[0]).chain, bytes, session.anyGateway(), session.random, { mayBeOrdered: true }),
+    );
+    return { id, content };
+  }
+
+  get running(): boolean {
+    return this.#state === "running";
   }
 
   #wantsMore(): boolean {
     return this.#state === "running" && this.tasks < MOST_TASKS;
   }
 
-  #start(task: Promise<unknown>): void {
+  #start<T>(task: Promise<T>): Promise<T> {
     this.tasks++;
-    void task.finally(() => this.tasks--);
+    return task.finally(() => this.tasks--);
   }
 
   #act(): void {
@@ -74,17 +114,19 @@ export class Users {
     const draft = this.workload.draft();
     // Each task has choices of its own, so that timing does not change what later ones send.
     const own = new Random(String(random.fraction()));
-    this.#start(random.chance(0.02) ? this.#sendRubbish(draft, own) : this.#submit(draft, own));
-    if (random.chance(0.01)) this.#start(this.#try(draft));
+    void this.#start(random.chance(0.02) ? this.#sendRubbish(draft, own) : this.#submit(draft, own));
+    if (random.chance(0.01) && !this.session.legacy) void this.#start(this.#try(draft));
     if (!random.chance(0.3)) return;
     const near = Math.max(1, this.session.slot + random.between(-20, 20));
     const want = random.pick([{}, {}, { provisional: true }, { atLeastSlot: near }, { exactlySlot: near }]);
-    this.#start(this.session.read(this.workload.queries(), want));
+    void this.#start(this.session.read(this.workload.queries(), want));
   }
 
   #build(draft: Draft, lifeMs: number, network = this.session.network): Submission {
     const keys = [...new Set(draft.legs.map(({ signer }) => must(this.#keys.get(signer))))];
-    return Submission.build(network, { ...draft, expiry: new Date(Date.now() + lifeMs) }, ...keys);
+    // With a salt it has no start time, which release 0.1.0 did not know.
+    const salt = this.session.legacy ? randomBytes(8) : undefined;
+    return Submission.build(network, { ...draft, salt, expiry: new Date(Date.now() + lifeMs) }, ...keys);
   }
 
   #sign(draft: Draft, lifeMs: number, marks: Partial<Sent>, memo?: Uint8Array): { id: string; bytes: Buffer } {
@@ -130,17 +172,16 @@ export class Users {
     bytes: Buffer,
     gateway: Gateway,
     random: Random,
-    loyal = false,
+    { loyal = false, mayBeOrdered = false } = {},
   ): Promise<string | undefined> {
     const { session } = this;
     const first = now();
-    let mayBeOrdered = false;
     for (let tries = 1; this.#state !== "ended"; tries++, gateway = loyal ? gateway : random.pick(session.gateways)) {
       const { stages, error } = await this.#attempt(
         id,
         bytes,
         gateway,
-        random.pick(["Follow", "Follow", "Submit", "Stream"]),
+        random.pick(["Follow", "Follow", "Submit", session.legacy ? "Submit" : "Stream"]),
       );
       // A later copy is saved at its own place, and then gets the outcome and place of the first.
       const placed = stages.filter(({ stage }) => stage !== "expired");
@@ -153,7 +194,11 @@ export class Users {
         if (random.chance(0.1)) await session.read([{ chain, name: "balance", args: { account: "0".repeat(64) } }]);
       }
       if (last?.byLog && last.stage === "final") await this.#verifyEnding(bytes);
-      if (last?.stage === "final" || last?.stage === "expired") return last.outcomes[0]?.cause;
+      if (last?.stage === "final" || last?.stage === "expired") {
+        if (session.random.chance(last.cause === "committed" || last.cause === "failed" ? 0.02 : 0.2))
+          this.ended.push(bytes);
+        return last.outcomes[0]?.cause;
+      }
       mayBeOrdered ||= saved !== undefined || !error?.retryAfter || error.code === "outcome_unknown";
       if (!mayBeOrdered && random.chance(0.5)) break;
       await sleep(random.between(50, Math.min(tries * 200, 1500)));
@@ -182,7 +227,7 @@ export class Users {
       const stage = stageOf(body);
       attempt.stages.push(stage);
       if (stage.stage === "saved" && this.session.random.chance(0.05)) {
-        this.#start(this.session.fetch(id, stage.place, "at once", gateway));
+        void this.#start(this.session.fetch(id, stage.place, "at once", gateway));
       }
     }
     this.session.recorder.add("attempt", attempt);

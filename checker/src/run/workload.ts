@@ -2,8 +2,9 @@
 import type { App, Draft, Leg, Query } from "../record.js";
 import { hash, TURN_COST } from "../model/cards.js";
 import { firstMark } from "../model/exchange.js";
+import type { Entries } from "../model/guest.js";
 import { must, type Random, range } from "../util.js";
-import { BALANCE, type Chain, CHAINS } from "./plan.js";
+import { BALANCE, type Chain, CHAINS, GUEST } from "./plan.js";
 
 /** More than any account has. */
 const FORTUNE = BALANCE * 1000;
@@ -13,6 +14,13 @@ const WILD_MARKET = 1;
 const TABLES = [0, 1, 2, 9999];
 /** Players share these, so that most rounds are dealt though nobody looks at outcomes. */
 const SECRETS = ["01", "02"].map((byte) => byte.repeat(32));
+
+/** The guest's entries that the load uses. Migrating so many takes longer than a call waits for. */
+export const GUEST_KEYS = 20_000;
+/** What a pauper keeps on each chain. */
+const POCKET = 100;
+/** Release 0.1.0 lacked these calls and queries, or gave them another meaning. */
+const CHANGED = ["move", "reveal", "set_mark", "liquidate", "collect", "table", "limits"];
 
 const running = (...apps: App[]) => CHAINS.filter((chain) => apps.includes(chain.app));
 const leg = (chain: Chain, signer: string, method: string, args: object): Leg => ({
@@ -26,6 +34,9 @@ const alone = (only: Leg): Draft => ({ legs: [only], messages: [], decider: null
 export class Workload {
   /** These move most of what they have, so their balances are contended and often run out. */
   readonly #whales: string[];
+  /** These give nearly all away at the start, and then live on what is left. */
+  readonly #paupers: string[];
+  readonly #givingAway: Draft[];
   readonly #users: string[];
   readonly #collectors: string[];
   readonly #resting: Leg[] = [];
@@ -34,13 +45,32 @@ export class Workload {
     private readonly random: Random,
     private readonly accounts: string[],
     private readonly idOf: (chain: string) => number,
+    private readonly isLegacy: () => boolean,
   ) {
     this.#whales = accounts.slice(1, 6);
-    this.#users = accounts.slice(6);
+    this.#paupers = accounts.slice(6, 10);
+    this.#givingAway = CHAINS.flatMap((chain) =>
+      this.#paupers.map((pauper) =>
+        alone(leg(chain, pauper, "transfer", { to: accounts[0], amount: BALANCE - POCKET })),
+      ),
+    );
+    this.#users = accounts.slice(10);
     this.#collectors = this.#users.slice(0, 3);
   }
 
   draft(): Draft {
+    for (;;) {
+      const draft = this.#givingAway.pop() ?? this.#anyDraft();
+      const changed = draft.amounts ?? draft.legs.some(({ method }) => CHANGED.includes(method));
+      if (!changed || !this.isLegacy()) return draft;
+    }
+  }
+
+  get #hasGuest(): boolean {
+    return this.idOf(GUEST.name) > 0 && !this.isLegacy();
+  }
+
+  #anyDraft(): Draft {
     const mix: [weight: number, make: () => Draft][] = [
       [5, () => alone(this.#transfer(this.random.skewed(CHAINS)))],
       [3, () => alone(this.#trade())],
@@ -52,6 +82,7 @@ export class Workload {
       [2, () => this.#funded(this.#cardDeal())],
       [1, () => this.#funded(this.#chips())],
       [1, () => this.#spoilt()],
+      [this.#hasGuest ? 2 : 0, () => this.guestDraft()],
     ];
     return this.random.pick(mix.flatMap(([weight, make]) => range(weight).map(() => make)))();
   }
@@ -63,10 +94,62 @@ export class Workload {
     return { legs, messages: [], decider: null };
   }
 
+  put(entries: Entries): Draft {
+    return alone(leg(GUEST, this.#user(), "put", entries));
+  }
+
+  /** The guest's entries change, or value goes there, or it mints value and tries to pay that out. */
+  guestDraft(): Draft {
+    const { random } = this;
+    const [signer, other] = [this.#user(), random.skewed(running("payments", "points"))];
+    const kind = random.pick(["put", "put in a bundle", "deposit", "mint"]);
+    if (kind.startsWith("put")) {
+      const put = this.put({ key: random.between(0, 19) * 1000, count: 1, size: random.between(1, 8) });
+      return kind === "put" ? put : this.#bundle([...put.legs, this.#transfer(other)]);
+    }
+    const amount = random.between(1, kind === "mint" ? 900 : 300);
+    const [from, to] =
+      kind === "mint"
+        ? [leg(GUEST, signer, "mint", { amount }), leg(other, signer, "receive", {})]
+        : [leg(other, signer, "send", {}), leg(GUEST, signer, "receive", {})];
+    return this.#pay(this.#bundle([from, to]), from, to, amount);
+  }
+
+  guestQuery(): Query {
+    return { chain: GUEST.name, name: "entries", args: { key: this.random.between(0, 19) * 1000, count: 20 } };
+  }
+
+  /** A pauper claims the most that a leg may, for an account that bystanders pay, in a bundle that waits for the guest. */
+  falseClaim(): Draft {
+    const signer = this.random.pick(this.#paupers);
+    const [source, target] = this.random.some(CHAINS.slice(0, 2));
+    const [from, to] = [leg(must(source), signer, "send", {}), leg(must(target), signer, "receive", {})];
+    const legs = [from, to, leg(GUEST, signer, "mint", { amount: 1 })];
+    // A deciding leg runs only after the others' yes, so the claim is not refuted while the guest is silent.
+    return this.#pay({ legs, messages: [], decider: from.chain }, from, to, 10 ** 14, this.#user());
+  }
+
+  /** The operator, who has plenty, pays a user from one chain to another. */
+  bystander(): Draft {
+    const operator = must(this.accounts[0]);
+    const [source, target] = this.random.some(CHAINS.slice(0, 2));
+    const [from, to] = [leg(must(source), operator, "send", {}), leg(must(target), operator, "receive", {})];
+    return this.#pay({ legs: [from, to], messages: [], decider: null }, from, to, 1, this.#user());
+  }
+
+  /** A bundle that is worth lying about. Some commit, and some do not. */
+  forLiar(withGuest: boolean): Draft {
+    for (;;) {
+      const draft = withGuest && this.#hasGuest ? this.guestDraft() : this.#funded(this.#order(true));
+      if (draft.legs.length > 1) return draft;
+    }
+  }
+
   /** Questions for one to eight chains. */
   queries(): Query[] {
     const { random } = this;
-    const account = random.chance(0.5) ? random.pick(this.#whales) : random.skewed(this.#users);
+    const account = random.chance(0.5) ? random.pick([...this.#whales, ...this.#paupers]) : random.skewed(this.#users);
+    if (this.#hasGuest && random.chance(0.05)) return [this.guestQuery()];
     return random.some(CHAINS, random.skewed([1, 2, 3, 4, 8])).map(({ name: chain, app }) => {
       const table = random.skewed(TABLES);
       const choices: Record<string, object> =
@@ -79,7 +162,9 @@ export class Workload {
           : app === "cards"
             ? { balance: { account }, card: this.#card(), table: { table }, seat: { table, player: account } }
             : { balance: { account } };
-      const [name, args] = random.pick(Object.entries(choices));
+      const [name, args] = random.pick(
+        Object.entries(choices).filter(([name]) => !this.isLegacy() || !CHANGED.includes(name)),
+      );
       return { chain, name, args };
     });
   }
@@ -89,6 +174,11 @@ export class Workload {
     const ask = (name: string, all: object[]) => all.map((args) => ({ chain, name, args }));
     const accounts = this.accounts.map((account) => ({ account }));
     const books = MARKETS.map((market) => ({ market, levels: 50 }));
+    if (app === "guest")
+      return ask(
+        "entries",
+        range(GUEST_KEYS / 1000).map((i) => ({ key: i * 1000, count: 1000 })),
+      );
     if (app === "exchange") return [...ask("positions", accounts), ...ask("book", books)];
     if (app !== "cards") return ask("balance", accounts);
     const cards = this.#collectors.flatMap((edition) => [0, 1].map((number) => ({ edition, number })));
@@ -116,6 +206,7 @@ export class Workload {
 
   #crowd(): { who: () => string; amount: () => number } {
     const { random } = this;
+    if (random.chance(0.25)) return { who: () => random.pick(this.#paupers), amount: () => random.between(1, POCKET) };
     return random.chance(0.4)
       ? { who: () => random.pick(this.#whales), amount: () => random.between(1, BALANCE * 0.5) }
       : { who: () => this.#user(), amount: () => random.between(1, 500) };
@@ -128,7 +219,8 @@ export class Workload {
 
   #order(immediate: boolean): Leg {
     const { random } = this;
-    const market = random.skewed(MARKETS);
+    // Positions from release 0.1.0 are closed out by a rule of their own, which only the wild market would meet.
+    const market = random.skewed(MARKETS.filter((market) => market !== WILD_MARKET || !this.isLegacy()));
     const side = random.pick(["buy", "sell"]);
     const eager = immediate ? random.pick([20, 20, 20, 2]) : random.between(-6, 3);
     const args = { market, side, price: firstMark(market) + (side === "buy" ? eager : -eager) };

@@ -1,0 +1,26 @@
+// The third-party chain, whose program is scripts/checker-guest. Both its versions behave alike.
+import { range, sum } from "../util.js";
+import { balance, bank } from "./bank.js";
+import type { Application, State } from "./state.js";
+
+export interface Entries {
+  key: number;
+  count: number;
+  size: number;
+}
+
+const keysOf = ({ key, count }: Entries) => range(count).map((i) => `entry ${key + i}`);
+const entries = (state: State, run: Entries) => ({ size: sum(keysOf(run).map((key) => state.get<number>(key, 0))) });
+
+export const guest: Application = {
+  calls: {
+    ...bank.calls,
+    put({ state }, run: Entries) {
+      const before = entries(state, run);
+      for (const key of keysOf(run)) state.set(key, run.size);
+      return before;
+    },
+    mint: ({ state, signer }, { amount }: { amount: number }) => state.add(balance(signer), amount),
+  },
+  queries: { ...bank.queries, entries },
+};
