@@ -21,6 +21,7 @@ const USAGE = `checker/check [flags]
   --crowd N           also send N a second, and at times 8 N, to four more chains (default: none)
   --crowd peak        also send the benchmark's peak load, to 40 more chains
   --run-ahead         have executors run proposed blocks, and sign outcomes ahead
+  --archive           have the nodes archive their data within seconds
   --upgrade-from DIR  start on the programs of release 0.1.0 in this folder, and upgrade under load
   --host ADDRESS=CMD  run a share of the nodes at this address, through this command; repeatable
   --topology HOSTS    print this seed's topology for these hosts, separated by commas, and do nothing else
@@ -37,6 +38,7 @@ const { values: flags } = parseArgs({
     crowd: text,
     faults: text,
     "run-ahead": { type: "boolean", default: false },
+    archive: { type: "boolean", default: false },
     "upgrade-from": text,
     host: { ...text, multiple: true },
     topology: text,
@@ -97,6 +99,7 @@ async function main(): Promise<boolean> {
   }
   const chosen = {
     runAhead,
+    archive: flags.archive,
     faults: chosenFaults(),
     hosts: chosenHosts(),
     release: flags["upgrade-from"] && resolve(flags["upgrade-from"]),

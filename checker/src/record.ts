@@ -108,6 +108,8 @@ export interface Attempt extends Call {
   /** The bytes were spoilt on purpose, and this is the refusal that they deserve. */
   flaw?: string;
   stages: Stage[];
+  /** When a Stream gave a final outcome, which is no stage here because it is not readable. */
+  finalAt?: number;
 }
 /** One use of the method Stream. */
 export interface Tags {
@@ -198,6 +200,8 @@ export interface Belief {
   /** Its only gateway was the liar, in this mood, and whether that gave a false answer. */
   lie?: string;
   lied?: boolean;
+  /** The library was Go's. */
+  go?: boolean;
   /** The liar had retired keys for all the chain's seats. */
   retired?: boolean;
   /** The slot of an outcome that this client had verified before. */

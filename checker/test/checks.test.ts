@@ -83,7 +83,10 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
   ],
   nothing_expires_early: [(r) => r.sent.map((sent) => (sent.expiry = 200))],
   retired_nodes_erase_their_keys: [(r) => (must(r.exit[0]).keptKey = true)],
-  proofs_verify: [(r) => (must(r.proof[0]).rejected = "too few signatures")],
+  proofs_verify: [
+    (r) => (must(r.proof[0]).rejected = "too few signatures"),
+    (r) => (belief(r, 6).error = belief(r, 1).error),
+  ],
   log_passes_the_audit: [(r) => (must(r.audit[0]).exit = 6)],
   all_or_none: [
     (r) => (outcome(r, "payments", "unfilled").cause = "committed"),

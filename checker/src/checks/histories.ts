@@ -80,12 +80,13 @@ export const historyChecks = {
   /** A case is a bundle that timed out while one of its chains was dead, and well before that came back. */
   dead_chain_delays_no_answer({ bundles, record }, expect) {
     for (const fault of record.fault.filter((fault) => fault.expect === "dead chains")) {
-      for (const { id, chains, stages, outcomes } of bundles) {
+      for (const { id, chains, attempts, stages, outcomes } of bundles) {
         const slot = outcomes.find(({ cause }) => cause === "timeout")?.slot ?? 0;
         if (slot <= fault.startSlot || slot + ANSWER_SLOTS + (fault.missedSlots ?? 0) > fault.endSlot) continue;
         if (!fault.chains?.some((chain) => chains.includes(chain))) continue;
         expect(
-          stages.some(({ stage, at }) => stage === "final" && at < fault.end),
+          stages.some(({ stage, at }) => stage === "final" && at < fault.end) ||
+            attempts.some(({ finalAt = Infinity }) => finalAt < fault.end),
           id,
           stages,
           fault,

@@ -142,6 +142,10 @@ export const submissionChecks = {
 
   proofs_verify({ record }, expect) {
     for (const { of, rejected } of record.proof) expect(rejected === undefined, of, rejected);
+    for (const { call, error } of record.belief.filter(
+      ({ lie, error }) => !lie && (!error || error.code === "unverified"),
+    ))
+      expect(!error, call, error);
   },
 
   log_passes_the_audit({ record }, expect) {

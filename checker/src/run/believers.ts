@@ -3,6 +3,7 @@ import { Client, HarborlineError, Network, type Outcome, Submission } from "@har
 import { type Liar, type Lie, LIES } from "../liar/liar.js";
 import type { Belief, Walk } from "../record.js";
 import { must, range } from "../util.js";
+import { GoClient } from "./go-client.js";
 import { GUEST } from "./plan.js";
 import type { Session } from "./session.js";
 import type { Users } from "./users.js";
@@ -71,15 +72,20 @@ export async function askOldEnding(session: Session, bytes: Buffer): Promise<boo
   return !(await believe(session, { call: "resend", id: submission.id }, call)).error;
 }
 
-/** A new client, whose only gateway is the liar, makes one call of each kind. */
+/** A new client, whose only gateway is the liar, makes one call of each kind. Go's takes turns with TypeScript's. */
 export async function visitLiar(session: Session, users: Users, liar: Liar, url: string, turn: number): Promise<void> {
   const { random } = session;
   const lies = Object.keys(LIES) as Lie[];
   const lie = must(lies[turn % lies.length]);
   const timeoutMs = ["false-log", "guest-absent", "old-header"].includes(lie) ? 8000 : 2000;
-  const client = new Client(Network.parse(session.genesis), { gateways: [`${url}/${lie}/${turn}`], timeoutMs });
+  const gateway = `${url}/${lie}/${turn}`;
+  const client = new Client(Network.parse(session.genesis), { gateways: [gateway], timeoutMs });
+  const go = Math.floor(turn / lies.length) % 2 === 1 ? new GoClient(session.genesisFile, gateway) : undefined;
+  const submit = (submission: Submission) =>
+    go?.call<Content>({ submission: Buffer.from(submission.toBytes()).toString("base64"), timeoutMs }) ??
+    ending(submission.id, client.submit(submission));
   const ask = (call: Belief["call"], run: () => Promise<Content>, more = {}) =>
-    believe(session, { call, lie, ...more }, run, () => liar.told.get(String(turn)) ?? 0);
+    believe(session, { call, lie, go: go && true, ...more }, run, () => liar.told.get(String(turn)) ?? 0);
 
   const draft = users.workload.forLiar(lie.includes("guest") || lie === "false-log");
   // A client that is to be shown an old header must not have seen a newer one.
@@ -87,7 +93,7 @@ export async function visitLiar(session: Session, users: Users, liar: Liar, url:
     lie === "old-header"
       ? { id: "", content: {} }
       : await users.sendElsewhere(draft, lie === "guest-absent" ? 1500 : 60_000, (submission) =>
-          ask("submit", () => ending(submission.id, client.submit(submission))),
+          ask("submit", () => submit(submission)),
         );
   const chains = draft.legs.map(({ chain }) => chain);
   // The guest's forged reading is sound, so that a client which believes it shows the forgeries to be well made.
@@ -99,6 +105,7 @@ export async function visitLiar(session: Session, users: Users, liar: Liar, url:
     args: { account: random.skewed(session.accounts) },
   }));
   const read = async (): Promise<Content> => {
+    if (go) return go.call({ queries, timeoutMs });
     const { readings } = await client.read(queries);
     return { readings: readings.map(({ slot, result }, i) => ({ query: must(queries[i]), slot, result })) };
   };
@@ -108,7 +115,8 @@ export async function visitLiar(session: Session, users: Users, liar: Liar, url:
     retired,
     chain: asked,
   });
-  if (!["none", "flip", "replay", "omit"].includes(lie)) return;
+  go?.close();
+  if (go || !["none", "flip", "replay", "omit"].includes(lie)) return;
 
   await ask("lookup", () => ending(id, client.lookup(id, chains)));
   await ask("history", () => walk(session, client, false));

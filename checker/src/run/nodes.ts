@@ -2,7 +2,7 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { closeSync, openSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { appendFileSync, closeSync, mkdirSync, openSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { basename, join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -12,7 +12,7 @@ import type { Crowd } from "./crowd.js";
 import type { Signer } from "../liar/canonical.js";
 import { GUEST, topology } from "./plan.js";
 
-const BIN = fileURLToPath(new URL("../../../../bin", import.meta.url));
+export const BIN = fileURLToPath(new URL("../../../../bin", import.meta.url));
 const HOST = "127.0.0.1";
 /** Those of the genesis come first, and the last 200 are for new nodes. */
 const [PORTS, LATER_PORTS] = [560, 200];
@@ -23,6 +23,8 @@ export interface Site {
   /** The folder with the programs of the release that the network starts on, if that is an older one. */
   release?: string;
   runAhead: boolean;
+  /** Nodes move their data to an archive within seconds. */
+  archive: boolean;
 }
 export const THIS_HOST: Site["hosts"] = new Map([[HOST, []]]);
 
@@ -194,6 +196,15 @@ export class LocalNetwork {
   }
 
   #node(seat: string, folder: string, host: string): Node {
+    if (this.site.archive && !seat.startsWith("gateway")) {
+      // A successor takes over its seat's archive.
+      const archive = join(this.folder, "net", "archive");
+      mkdirSync(archive, { recursive: true });
+      appendFileSync(
+        join(folder, "node.toml"),
+        `\n[archive]\nfolder = ${JSON.stringify(archive)}\nkeep = "0"\nsegment = "64KiB"\n`,
+      );
+    }
     const program = () => (isGuest(seat) ? join(BIN, "checker-guest") : join(this.release ?? BIN, "harborline"));
     return new Node(seat, folder, host, () => [...must(this.site.hosts.get(host)), program()], this.onExit);
   }

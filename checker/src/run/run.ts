@@ -1,5 +1,4 @@
 // One run: load and faults, then a calm in which everything is asked for again.
-import { readFileSync } from "node:fs";
 import { basename, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { HarborlineError } from "@harborline/client";
@@ -83,7 +82,7 @@ async function exercise(
   faults: (session: Session, users: Users) => Promise<unknown>,
 ): Promise<void> {
   const { seed, rate, genesis: outside, release, runAhead } = options;
-  const session = new Session(seed, readFileSync(genesis, "utf8"), recorder, release !== undefined);
+  const session = new Session(seed, genesis, recorder, release !== undefined);
   const { chains, accounts } = session;
   const keys = keysOf(seed);
   const { deadline_slots: deadline, report_age_slots: reportAge, patience_slots: patience } = session.params;
@@ -127,7 +126,7 @@ async function exercise(
   const believers = Promise.all([
     withLibrary(250, () => verifyOne(session)),
     withLibrary(400, () => askHistory(session)),
-    ...range(4).map(() => withLibrary(600, () => visitLiar(session, users, liar, liarUrl, visits++))),
+    ...range(6).map(() => withLibrary(600, () => visitLiar(session, users, liar, liarUrl, visits++))),
   ]);
   const background = [
     users.run(rate),

@@ -1,4 +1,5 @@
 // What the users and the observers of one run share.
+import { readFileSync } from "node:fs";
 import { Client, Network } from "@harborline/client";
 import type { Fetch, Place, Query, Read, Recorder } from "../record.js";
 import { now } from "../record.js";
@@ -13,6 +14,7 @@ interface RawRead {
 }
 
 export class Session {
+  readonly genesis: string;
   readonly network: Network;
   readonly params: {
     deadline_slots: number;
@@ -37,11 +39,12 @@ export class Session {
 
   constructor(
     readonly seed: string,
-    readonly genesis: string,
+    readonly genesisFile: string,
     readonly recorder: Recorder,
     /** Nodes of release 0.1.0 may be running, so only what both releases do alike is asked for. */
     public legacy: boolean,
   ) {
+    const genesis = (this.genesis = readFileSync(genesisFile, "utf8"));
     this.network = Network.parse(genesis);
     this.params = (JSON.parse(genesis) as Pick<Session, "params">).params;
     this.#chains = (JSON.parse(genesis) as { chains: { name: string }[] }).chains;

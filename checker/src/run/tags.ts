@@ -82,7 +82,7 @@ export class TagStream {
       const place = { slot: slotOf(slot), batch };
       note(tag, "saved", ({ id, stages }) => stages.push({ at: now(), id, stage: "saved", place, outcomes: [] }));
     }
-    for (const { tag } of final) note(tag, "final");
+    for (const { tag } of final) note(tag, "final", (attempt) => (attempt.finalAt = now()));
     for (const { tag, ...words } of expired) {
       const nowhere = { place: { slot: 0, batch: 0 }, outcomes: [], ...wordsOf(words) };
       note(tag, "expired", ({ id, stages }) => stages.push({ at: now(), id, stage: "expired", ...nowhere }));

@@ -219,8 +219,7 @@ export class Workload {
 
   #order(immediate: boolean): Leg {
     const { random } = this;
-    // Positions from release 0.1.0 are closed out by a rule of their own, which only the wild market would meet.
-    const market = random.skewed(MARKETS.filter((market) => market !== WILD_MARKET || !this.isLegacy()));
+    const market = random.skewed(MARKETS);
     const side = random.pick(["buy", "sell"]);
     const eager = immediate ? random.pick([20, 20, 20, 2]) : random.between(-6, 3);
     const args = { market, side, price: firstMark(market) + (side === "buy" ? eager : -eager) };
