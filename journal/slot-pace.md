@@ -57,7 +57,7 @@ the same. We kept the adaptive one for the third row, and for slow disks, where 
 
 Votes proved a weak sign of load: sequencers ask the kernel for short turns, and on machines of their own they see nothing
 of the executors'. What the interval is for is that a report makes the next slot, and every block shows whether they do.
-Single runs of 6 or 7 s with small submissions; transactions' p50 and p99 in ms. Rows between rules were on one machine.
+Single runs of 6 or 7 s with small submissions; transactions' p50 and p99 in ms. Rows between blank ones were on one machine.
 
 | rule | rate | result |
 |---|---|---|
