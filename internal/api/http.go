@@ -29,6 +29,18 @@ func allowBrowsers(next http.Handler) http.Handler {
 	})
 }
 
+// explainEncoding answers the requests that curl makes by default. Connect would give them a status and no words.
+func explainEncoding(path string, next http.Handler) (string, http.Handler) {
+	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Content-Type") == "application/x-www-form-urlencoded" ||
+			(r.Method == http.MethodGet && !r.URL.Query().Has("encoding")) {
+			refuse(w, r, refusal.New(refusal.Malformed, "POST the request with Content-Type: application/json, as curl --json does"))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // refuse answers a call that will not be served, in its own protocol.
 func refuse(w http.ResponseWriter, r *http.Request, no *refusal.Error) {
 	if offered, _ := frame.Offer(r); !offered {

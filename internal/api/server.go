@@ -133,8 +133,8 @@ func newServer(c core, cfg Config) (*Server, error) {
 	reflector := grpcreflect.NewStaticReflector(
 		harborlinev1connect.GatewayServiceName, harborlinev1connect.RegistryServiceName)
 	mux := http.NewServeMux()
-	mux.Handle(harborlinev1connect.NewGatewayServiceHandler(s, options))
-	mux.Handle(harborlinev1connect.NewRegistryServiceHandler(s, options))
+	mux.Handle(explainEncoding(harborlinev1connect.NewGatewayServiceHandler(s, options)))
+	mux.Handle(explainEncoding(harborlinev1connect.NewRegistryServiceHandler(s, options)))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	mux.HandleFunc("GET "+frame.Path, s.serveSocket)

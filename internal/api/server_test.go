@@ -93,6 +93,8 @@ func TestBadRequests(t *testing.T) {
 		{"Fetch", `{"place": {"slot": 1, "batch": 65536}}`, "malformed"},
 		{"Fetch", `{"place": {"slot": 1}, "chains": ["nope"]}`, "unknown_chain"},
 		{"Roots", `{"chain": "nope"}`, "unknown_chain"},
+		{"History", `{"chain": "chain-1", "acount": "` + id + `"}`, "malformed"},
+		{"Read", `{"exactly": 5, "queries": [{"chain": "chain-1"}]}`, "malformed"},
 	} {
 		resp, reply := f.post(t, c[0], c[1])
 		require.Equal(t, http.StatusBadRequest, resp.StatusCode, reply)
@@ -100,6 +102,20 @@ func TestBadRequests(t *testing.T) {
 	}
 	_, err := f.grpc(t).Submit(t.Context(), &pb.SubmitRequest{Submission: make([]byte, maxRequestBytes)})
 	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+}
+
+func TestARequestThatIsNotMarkedAsJSONIsToldSo(t *testing.T) {
+	url := serve(t).url + harborlinev1connect.GatewayServiceHistoryProcedure
+	told := func(resp *http.Response, err error) {
+		require.NoError(t, err)
+		defer resp.Body.Close()
+		reply, err := io.ReadAll(resp.Body)
+		require.NoError(t, err)
+		require.Equal(t, "malformed", resp.Header.Get(codeHeader))
+		require.Contains(t, string(reply), "Content-Type: application/json")
+	}
+	told(http.Get(url + "?chain=chain-1"))                                             //nolint:bodyclose // told closes it
+	told(http.Post(url, "application/x-www-form-urlencoded", strings.NewReader("{}"))) //nolint:bodyclose // likewise
 }
 
 func TestBrowsers(t *testing.T) {

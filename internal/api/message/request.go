@@ -132,7 +132,14 @@ type readText struct {
 }
 
 func unmarshalJSON(data []byte, m proto.Message) error {
-	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, m); err != nil {
+	// A misspelt field is refused, since a History without its account would list everyone's outcomes. But the file that
+	// the command line writes for a submission is a request as it stands, and has a field of its own.
+	var lenient bool
+	switch m.(type) {
+	case *pb.SubmitRequest, *pb.FollowRequest:
+		lenient = true
+	}
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: lenient}).Unmarshal(data, m); err != nil {
 		return err
 	}
 	switch m := m.(type) {
