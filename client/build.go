@@ -3,10 +3,10 @@ package client
 import (
 	"crypto/rand"
 	"encoding/json"
-	"slices"
 	"time"
 	"unicode/utf8"
 
+	"harborline.example/harborline/internal/dryrun"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -165,30 +165,12 @@ func chainNamed(n *Network, name string) (ChainID, error) {
 	return id, nil
 }
 
-// pickDecider defaults to the contended chain that seems to need it most: one that would hold no key for the others,
-// then one that sets an amount, and then the first.
-func pickDecider(n *Network, name string, h *wire.Header) (decider ChainID, _ error) {
-	switch {
-	case name == NoDecider:
+func pickDecider(n *Network, name string, h *wire.Header) (ChainID, error) {
+	switch name {
+	case NoDecider:
 		return 0, nil
-	case name != "":
-		return chainNamed(n, name)
+	case "":
+		return dryrun.DefaultDecider(h, n.Chain), nil
 	}
-	most := -1
-	for _, leg := range h.Legs {
-		if len(h.Legs) == 1 || !n.Chain(leg.Chain).Contended {
-			continue
-		}
-		need := 0
-		if !h.MayHold(leg.Chain, n.Chain(leg.Chain)) {
-			need += 2
-		}
-		if slices.ContainsFunc(h.Amounts, func(a wire.OpenAmount) bool { return a.Setter == leg.Chain }) {
-			need++
-		}
-		if need > most {
-			decider, most = leg.Chain, need
-		}
-	}
-	return decider, nil
+	return chainNamed(n, name)
 }

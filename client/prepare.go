@@ -2,9 +2,9 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/dryrun"
 )
 
 // Prepare is Build after a dry run, which completes the draft. It finds the messages if Messages is nil, and a deciding
@@ -13,26 +13,9 @@ import (
 //
 // It takes a few reads. To send many bundles of one kind, prepare the first, and Build the others with its Decider.
 func (c *Client) Prepare(ctx context.Context, d Draft, keys ...*Key) (*Submission, *DryRun, error) {
-	var best *DryRun
-	var tried []string
-	for attempt := d; ; {
-		s, err := Build(c.Network(), attempt, keys...)
-		if err != nil {
-			return nil, nil, err
-		}
-		run, err := c.dryRun(ctx, s, d.Messages == nil && len(d.Legs) > 1)
-		if err != nil {
-			return nil, nil, err
-		}
-		if best == nil || run.Failure() < 0 || (best.lacksTurn() && !run.lacksTurn()) {
-			best = run
-		}
-		tried = append(tried, run.Decider)
-		next := s.betterDecider(run)
-		if d.Decider != "" || next < 0 || slices.Contains(tried, d.Legs[next].Chain) {
-			break
-		}
-		attempt.Decider = d.Legs[next].Chain
+	best, err := c.bestRun(ctx, d, keys)
+	if err != nil {
+		return nil, nil, err
 	}
 	if at := best.Failure(); at >= 0 {
 		leg := best.Legs[at]
@@ -44,28 +27,26 @@ func (c *Client) Prepare(ctx context.Context, d Draft, keys ...*Key) (*Submissio
 	return s, best, err
 }
 
-// lacksTurn reports whether the run failed only because a leg was not the deciding one.
-func (d *DryRun) lacksTurn() bool {
-	at := d.Failure()
-	return at >= 0 && (d.Legs[at].Code == NoHold.String() || d.Legs[at].Code == app.ErrUnknownAmount.Code)
-}
-
-// betterDecider returns the position of a leg that might do better as the deciding one, or -1.
-func (s *Submission) betterDecider(run *DryRun) int {
-	h := &s.body.Header
-	if at := run.Failure(); at >= 0 {
-		if run.lacksTurn() || len(h.Amounts) > 0 { // a deciding leg needs no room for an amount's worst case
-			return at
+// bestRun tries a draft with its own deciding leg, or else with the one that works best.
+func (c *Client) bestRun(ctx context.Context, d Draft, keys []*Key) (*DryRun, error) {
+	n, discover := c.Network(), d.Messages == nil && len(d.Legs) > 1
+	s, err := Build(n, d, keys...)
+	if err != nil {
+		return nil, err
+	}
+	if d.Decider != "" {
+		return c.dryRun(ctx, s, discover)
+	}
+	runs := map[ChainID]*DryRun{}
+	best, err := dryrun.ChooseDecider(&s.body.Header, n.Chain, func(decider ChainID) ([]app.Tried, error) {
+		attempt := &Submission{network: n, body: s.body} // a dry run needs no id or signatures
+		attempt.body.Header.Decider = decider
+		run, err := c.dryRun(ctx, attempt, discover)
+		if err != nil {
+			return nil, err
 		}
-		return -1
-	}
-	if at := h.LegOn(h.Decider); at < 0 || len(run.Legs[at].Holds) > 0 {
-		return -1
-	}
-	for i, leg := range run.Legs { // the deciding leg has no hot key, and this one may
-		if len(leg.Holds) > 0 && s.network.Chain(h.Legs[i].Chain).Contended {
-			return i
-		}
-	}
-	return -1
+		runs[decider] = run
+		return run.Legs, nil
+	})
+	return runs[best], err
 }

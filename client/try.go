@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/dryrun"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -47,13 +48,7 @@ type DryRun struct {
 
 // Failure is the position of the leg that would abort the submission, or -1. A leg that only missed a message is
 // blamed last, since the leg that should have sent it may have failed first.
-func (d *DryRun) Failure() int {
-	own := func(leg app.Tried) bool { return leg.Code != "" && leg.Code != app.ErrMessages.Code }
-	if at := slices.IndexFunc(d.Legs, own); at >= 0 {
-		return at
-	}
-	return slices.IndexFunc(d.Legs, func(leg app.Tried) bool { return leg.Code != "" })
-}
+func (d *DryRun) Failure() int { return dryrun.Failure(d.Legs) }
 
 // Try runs a submission's legs with no effect. It need not be signed. A leg's arguments and messages must fit in
 // a query, which takes about 3 KB of them; otherwise the error has CodeTooLarge.
@@ -88,7 +83,7 @@ func (c *Client) dryRun(ctx context.Context, s *Submission, discover bool) (*Dry
 			}
 		}
 		if slices.EqualFunc(sent, known, sameMessage) && slices.Equal(set, amounts) {
-			s.denyHolds(run)
+			dryrun.DenyHolds(&s.body.Header, s.network.Chain, run.Legs)
 			return run, nil
 		}
 		known, amounts, slot = sent, set, run.Slot
@@ -110,18 +105,6 @@ func (s *Submission) amountsIn(legs []app.Tried) (amounts []app.TrialAmount) {
 		amounts = append(amounts, amount)
 	}
 	return amounts
-}
-
-// denyHolds fails the legs that their chains would refuse a hold.
-func (s *Submission) denyHolds(run *DryRun) {
-	h := &s.body.Header
-	for i, ref := range h.Legs {
-		if leg := &run.Legs[i]; leg.Code == "" && len(leg.Holds) > 0 && len(h.Legs) > 1 && ref.Chain != h.Decider &&
-			!h.MayHold(ref.Chain, s.network.Chain(ref.Chain)) {
-			leg.Code = NoHold.String()
-			leg.Detail = "it uses more than counters, which on this contended chain only the deciding leg may"
-		}
-	}
 }
 
 func sameMessage(a, b app.TrialMessage) bool {

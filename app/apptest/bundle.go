@@ -36,7 +36,7 @@ func (c *Chain) Sets(name string, least, most uint64) app.OpenAmount {
 // Bundle is legs on different chains that take effect together or not at all.
 type Bundle struct {
 	Legs     []Leg
-	Decider  *Chain // the chain whose leg runs last and holds nothing, or nil
+	Decider  *Chain // the chain whose leg runs last and holds nothing, or nil for none; Prepare chooses one
 	Messages []app.Message
 	Amounts  []app.OpenAmount
 }

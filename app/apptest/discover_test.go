@@ -11,6 +11,30 @@ import (
 	"harborline.example/harborline/apps/payments"
 )
 
+func TestPrepareChoosesTheDecidingLeg(t *testing.T) {
+	counting, writing := app.New("counting", 1), app.New("writing", 1)
+	app.Call(counting, "go", "", func(ctx *app.Context, _ app.None) (app.None, error) {
+		return app.None{}, bank.Balances.Add(ctx, ctx.Signer(), 1)
+	})
+	last := app.NewTable[app.None, app.Account]("last_caller")
+	app.Call(writing, "go", "", func(ctx *app.Context, _ app.None) (app.None, error) {
+		last.Set(ctx, app.None{}, ctx.Signer())
+		return app.None{}, nil
+	})
+	net, ann := apptest.New(t), apptest.Account("ann")
+	first := net.Add("first", counting, nil, apptest.Contended())
+	second := net.Add("second", writing, nil, apptest.Contended())
+	b := apptest.Bundle{Legs: []apptest.Leg{first.Call(ann, "go", nil), second.Call(ann, "go", nil)}}
+	require.Same(t, second, net.Prepare(b).Decider, "the first only counts")
+	net.Run(net.Prepare(b)).MustCommit()
+
+	b.Decider = first
+	net.Run(net.Prepare(b)).MustFail(&app.Error{Code: "no_hold"})
+
+	calm := []apptest.Leg{net.Add("third", counting, nil).Call(ann, "go", nil), net.Add("fourth", writing, nil).Call(ann, "go", nil)}
+	require.Nil(t, net.Prepare(apptest.Bundle{Legs: calm}).Decider, "without one it ends a slot sooner")
+}
+
 func TestDiscoverFollowsValueThroughThreeChains(t *testing.T) {
 	net, ann := apptest.New(t), apptest.Account("ann")
 	genesis, err := (&bank.Genesis{Trusted: []app.ChainID{1, 2, 3}, Accounts: []app.Account{ann}, Balance: 10}).Encode()
