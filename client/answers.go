@@ -32,7 +32,10 @@ func (o *Outcome) Committed() bool { return o.Reason.Cause == Committed }
 
 // LegOutcome is what one chain's executors signed of an outcome.
 type LegOutcome struct {
-	Chain   string
+	Chain string
+	// Signer and Method are those of the leg that was sent. Lookup has only an id, so it leaves them zero.
+	Signer  PublicKey
+	Method  string
 	Slot    Slot
 	Time    time.Time // the chain's, after Slot; zero in the slots of release 0.1.0
 	Index   uint32    // its position in the chain's serial history within Slot

@@ -13,7 +13,8 @@ import (
 
 // Lookup returns the verified outcome of an id. The chains named must be among the submission's. A commit is their word
 // alone, so name all that matter. An abort is proven for all the submission's chains, which are read from storage.
-// Without an outcome, the error has CodePending if the id has a place, and otherwise CodeNotFound.
+// Without an outcome, the error has CodePending if the id has a place, and otherwise CodeNotFound. The legs have no
+// Signer or Method, which Fetch gives.
 func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome, error) {
 	ids, err := c.chainsNamed(chains)
 	if err != nil {

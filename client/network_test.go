@@ -120,6 +120,10 @@ func (l live) commit(t *testing.T) {
 	require.Equal(t, outcome.Legs, mustCommit(t, l.c, s, client.Via(1)).Legs, "a copy gets the first one's outcome")
 	found, err := l.c.Lookup(t.Context(), s.ID(), "pay-0", "pay-1")
 	require.NoError(t, err)
+	for i, leg := range s.Draft().Legs { // which a lookup cannot know
+		require.Zero(t, found.Legs[i].Signer)
+		found.Legs[i].Signer, found.Legs[i].Method = leg.Signer, leg.Method
+	}
 	require.Equal(t, outcome.Legs, found.Legs)
 
 	for _, options := range []client.ReadOptions{{}, {Verify: true}, {AtLeast: outcome.Slot}, {Provisional: true}} {

@@ -46,6 +46,8 @@ func TestAnAbortIsProvenWhileAChainAndAGatewayAreDead(t *testing.T) {
 	require.NoError(t, err)
 	looked, err := other.Lookup(t.Context(), s.ID(), "pay-0")
 	require.NoError(t, err)
+	sent := s.Draft().Legs[0] // which a lookup cannot know
+	looked.Legs[0].Signer, looked.Legs[0].Method = sent.Signer, sent.Method
 	outcome.Timing, again.Timing, looked.Timing = client.Timing{}, client.Timing{}, client.Timing{}
 	require.Equal(t, []*client.Outcome{outcome, outcome}, []*client.Outcome{again, looked})
 	_, err = other.Submit(t.Context(), l.build(t, draft))

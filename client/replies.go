@@ -101,7 +101,7 @@ func (h *replies) verifyEndings(judge *proof.Judge, reply *frame.Reply) {
 			continue
 		}
 		if v.forgery == nil {
-			v.outcome, v.forgery = h.verifier.settle(h.link.ctx, s.id, &ending, timing)
+			v.outcome, v.forgery = h.verifier.settleSent(h.link.ctx, s, &ending, timing)
 		}
 		h.verdicts = append(h.verdicts, v)
 	}
@@ -115,7 +115,7 @@ func (h *replies) readLog(r *request, ending proof.Ending, timing Timing) {
 		return
 	}
 	h.running.Go(func() {
-		outcome, err := h.verifier.settle(ctx, r.submission.id, &ending, timing)
+		outcome, err := h.verifier.settleSent(ctx, r.submission, &ending, timing)
 		if _, unread := errors.AsType[*Error](err); unread || ctx.Err() != nil {
 			h.dispatcher.logUnread(ctx, r)
 		} else {

@@ -64,6 +64,16 @@ func (v *verifier) settle(ctx context.Context, id ID, e *proof.Ending, timing Ti
 	return outcome, nil
 }
 
+// settleSent is settle for a submission that is at hand, and so can say who called what.
+func (v *verifier) settleSent(ctx context.Context, s *Submission, e *proof.Ending, timing Timing) (*Outcome, error) {
+	outcome, err := v.settle(ctx, s.id, e, timing)
+	for i := 0; outcome != nil && i < len(e.Legs); i++ {
+		leg := &s.body.Legs[s.body.Header.LegOn(e.Legs[i].Attestation.Chain)]
+		outcome.Legs[i].Signer, outcome.Legs[i].Method = leg.Signer, leg.Method
+	}
+	return outcome, err
+}
+
 // copyEvents, like the other copies here, keeps an answer that the caller holds on to from holding its whole frame.
 func copyEvents(events []Event) []Event {
 	events = slices.Clone(events)

@@ -18,6 +18,13 @@ Only the last was built. The root commits to that list, since a peer's records a
 0.1.0 can never have one. The time is one number in a record and in an attestation. It is the chain's time, since a slot in
 which only a timer fires has no time that all executors know.
 
+The clients copy the signer and method into an outcome from the submission that they sent, which costs nothing on the wire.
+`Lookup` could fetch them, but that would read storage for every commit, so it leaves that to the caller.
+
+A walk through the manual with curl misspelt `account`, and got everyone's outcomes with no error: JSON requests dropped unknown
+fields. A shop that trusted the filter would have credited other people's payments. They are refused now, except by `Submit` and
+`Follow`, which take the command line's files as they stand.
+
 ## Which accounts an outcome concerns
 
 Its signer, and every string of 64 hex digits in its events. The alternative was a list of accounts in each event. That is

@@ -31,10 +31,10 @@ type fileLeg struct {
 }
 
 type fileAmount struct {
-	Name   string `json:"name" toml:"name"`
-	Setter string `json:"setter" toml:"setter"`
-	Min    uint64 `json:"min" toml:"min"`
-	Max    uint64 `json:"max" toml:"max"`
+	Name   string  `json:"name" toml:"name"`
+	Setter string  `json:"setter" toml:"setter"`
+	Min    *uint64 `json:"min" toml:"min"`
+	Max    *uint64 `json:"max" toml:"max"`
 }
 
 type fileMessage struct {
@@ -93,7 +93,10 @@ func (in *Invocation) draft(file *bundleFile) (d client.Draft, err error) {
 		}
 	}
 	for _, a := range file.Amounts {
-		d.Amounts = append(d.Amounts, client.Amount(a))
+		if a.Min == nil || a.Max == nil {
+			return d, badInput("the open amount %q needs a min and a max: they are all that its signers agree to", a.Name)
+		}
+		d.Amounts = append(d.Amounts, client.Amount{Name: a.Name, Setter: a.Setter, Min: *a.Min, Max: *a.Max})
 	}
 	if file.Messages == nil {
 		return d, nil

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
 )
 
@@ -66,6 +67,9 @@ func (in *Invocation) viewDryRun(draft client.Draft, run *client.DryRun) dryRunV
 	return v
 }
 
+// missed reports whether a leg failed for the bundle's messages.
+func missed(r *reasonView) bool { return r != nil && r.Code == app.ErrMessages.Code }
+
 func (in *Invocation) printDryRun(s *client.Submission, run *client.DryRun) error {
 	v := in.viewDryRun(s.Draft(), run)
 	err := in.Print(v, func(w io.Writer) {
@@ -75,7 +79,9 @@ func (in *Invocation) printDryRun(s *client.Submission, run *client.DryRun) erro
 			fmt.Fprintf(w, "Dry run at slot %d: the leg on %s fails. Nothing was sent.\n", v.Slot, v.Reason.Chain)
 		}
 		for _, leg := range v.Legs {
-			if leg.Reason != nil {
+			if missed(leg.Reason) && !missed(v.Reason) {
+				fmt.Fprintf(w, "  %-10s lacks a message, which may be because the leg on %s fails\n", leg.Chain, v.Reason.Chain)
+			} else if leg.Reason != nil {
 				fmt.Fprintf(w, "  %-10s %s\n", leg.Chain, leg.Reason)
 			} else if in.writeEffect(w, leg.effectView); len(leg.Holds) > 0 {
 				fmt.Fprintf(w, "  %-10s holds keys in %s\n", "", someOf(leg.Holds))

@@ -102,14 +102,16 @@ func (in *Invocation) search(
 func (in *Invocation) confirmCommit(said *client.Outcome, among []string) (*client.Outcome, error) {
 	s, err := in.client.Fetch(in.ctx, said.ID, said.Place, said.Legs[0].Chain)
 	if err == nil {
+		legs := slices.DeleteFunc(s.Draft().Legs, func(leg client.Leg) bool { return !slices.Contains(among, leg.Chain) })
 		var chains []string
-		for _, leg := range s.Draft().Legs {
-			if slices.Contains(among, leg.Chain) {
-				chains = append(chains, leg.Chain)
-			}
+		for _, leg := range legs {
+			chains = append(chains, leg.Chain)
 		}
 		var outcome *client.Outcome
 		if outcome, err = in.client.Lookup(in.ctx, said.ID, chains...); err == nil {
+			for i := 0; outcome.Committed() && i < len(legs); i++ {
+				outcome.Legs[i].Signer, outcome.Legs[i].Method = legs[i].Signer, legs[i].Method
+			}
 			return outcome, nil
 		}
 	}

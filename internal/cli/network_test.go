@@ -37,6 +37,8 @@ func firstBundleSteps(u *user) {
 
 	found := runJSON[outcomeView](u, 0, "lookup "+sent.ID.String())
 	require.ElementsMatch(u, sent.Legs, found.Legs)
+	require.Equal(u, "send", found.Legs[0].Call)
+	require.NotZero(u, found.Legs[0].Signer)
 	require.Equal(u, sent.Slot, found.Slot)
 	u.run(0, "lookup "+sent.ID.String(), ", at "+sent.Time.Format(time.RFC3339))
 	u.run(exitNotFound, "lookup "+sent.ID.String()+" cards")
@@ -48,7 +50,7 @@ func firstBundleSteps(u *user) {
 	u.requireBalance("payments", "alice", localBalance-500)
 
 	watched := runJSON[watchedView](u, 0, "watch exchange --from-slot 1 --count 1")
-	require.Equal(u, []any{sent.ID, sent.Slot, sent.Legs[1]}, []any{watched.ID, watched.Slot, watched.effectView})
+	require.Equal(u, []any{sent.ID, sent.Slot, sent.Legs[1].effectView}, []any{watched.ID, watched.Slot, watched.effectView})
 	require.Empty(u, u.run(0, fmt.Sprintf("watch exchange --from-slot 1 --until-slot %d", sent.Slot-1)))
 	require.Empty(u, u.run(0, fmt.Sprintf("watch exchange --from-slot 1 --until-slot %d --event none", sent.Slot)))
 }
@@ -93,7 +95,12 @@ func failingSteps(u *user) {
 	u.run(exitAborted, "lookup "+forced.ID.String(), "not_filled")
 
 	u.write("poor.toml", strings.ReplaceAll(string(firstBundle), "amount = 500", "amount = 5_000_000"))
-	u.run(exitAborted, "bundle poor.toml", "the leg on payments fails")
+	u.run(exitAborted, "bundle poor.toml", "the leg on payments fails.", "exchange   lacks a message")
+	u.write("unbounded.toml", `amounts = [{ name = "cost", setter = "exchange", max = 5 }]`+"\n"+string(firstBundle))
+	u.run(exitBadInput, "bundle unbounded.toml", "needs a min and a max")
+	u.write("open.toml", `amounts = [{ name = "cost", setter = "exchange", min = 2, max = 5 }]`+"\n"+string(firstBundle))
+	u.run(0, "bundle open.toml --force --out open.json")
+	u.run(0, "show open.json", "open amount cost: from 2 to 5, set by exchange")
 	u.write("astray.toml",
 		strings.Replace(string(firstBundle), `chain = "exchange", amount`, `chain = "cards", amount`, 1))
 	u.run(exitBadInput, "bundle astray.toml", "sends a message to cards, which has no leg")

@@ -76,14 +76,21 @@ type placeView struct {
 	Batch uint16      `json:"batch"`
 }
 
+// committedLeg is a committed leg. A lookup that asks one chain does not learn its signer and call.
+type committedLeg struct {
+	effectView
+	Signer client.PublicKey `json:"signer,omitzero"`
+	Call   string           `json:"call,omitempty"`
+}
+
 type outcomeView struct {
-	ID        client.ID    `json:"id"`
-	Committed bool         `json:"committed"`
-	Place     placeView    `json:"place"`
-	Slot      client.Slot  `json:"slot"`
-	Time      time.Time    `json:"time,omitzero"` // the first leg's
-	Reason    *reasonView  `json:"reason,omitempty"`
-	Legs      []effectView `json:"legs,omitempty"`
+	ID        client.ID      `json:"id"`
+	Committed bool           `json:"committed"`
+	Place     placeView      `json:"place"`
+	Slot      client.Slot    `json:"slot"`
+	Time      time.Time      `json:"time,omitzero"` // the first leg's
+	Reason    *reasonView    `json:"reason,omitempty"`
+	Legs      []committedLeg `json:"legs,omitempty"`
 }
 
 func viewOutcome(o *client.Outcome) outcomeView {
@@ -96,7 +103,7 @@ func viewOutcome(o *client.Outcome) outcomeView {
 	}
 	for _, leg := range o.Legs {
 		if v.Committed {
-			v.Legs = append(v.Legs, viewEffect(leg.Chain, leg.Result, leg.Events))
+			v.Legs = append(v.Legs, committedLeg{viewEffect(leg.Chain, leg.Result, leg.Events), leg.Signer, leg.Method})
 		}
 	}
 	return v
@@ -124,7 +131,7 @@ func (in *Invocation) printOutcome(o *client.Outcome, took string) error {
 			}
 		}
 		for _, leg := range v.Legs {
-			in.writeEffect(w, leg)
+			in.writeEffect(w, leg.effectView)
 		}
 		fmt.Fprintf(w, "id %s\n", v.ID)
 	})

@@ -102,7 +102,8 @@ func (k *keyring) passphrase(ctx context.Context, prompt string) (string, error)
 	}
 	passphrase, err := ask(ctx, prompt+": ", false)
 	if errors.Is(err, errNoTerminal) {
-		return "", badInput("a passphrase is needed, and there is no terminal to ask on: set %s", envPassphrase)
+		return "", badInput("a passphrase is needed, and there is no terminal to ask on: set %s. To sign, "+
+			`"harborline keys unlock" in a terminal will also do`, envPassphrase)
 	} else if err == nil && normalized(passphrase) == "" {
 		return "", badInput("the passphrase is empty")
 	}

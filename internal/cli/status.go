@@ -166,6 +166,8 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 		g := groupView{name, len(c.Held()) - len(silent), len(c.Held()), needed}
 		if left := g.Answering - len(unready); left < needed {
 			v.fault("%s That leaves %d of the %d needed, so %s.", strings.Join(causes, " "), left, needed, otherwise)
+		} else if len(causes) > 0 && needed == 0 {
+			v.warn("%s Nothing needs them yet.", strings.Join(causes, " "))
 		} else if len(causes) > 0 {
 			v.warn("%s Work goes on, and %d more may fail.", strings.Join(causes, " "), left-needed)
 		}

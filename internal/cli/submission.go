@@ -43,7 +43,7 @@ func (in *Invocation) viewSubmission(s *client.Submission) submissionView {
 		v.ValidFrom = d.NotBefore.UTC()
 	}
 	for _, a := range d.Amounts {
-		v.Amounts = append(v.Amounts, fileAmount(a))
+		v.Amounts = append(v.Amounts, fileAmount{a.Name, a.Setter, &a.Min, &a.Max})
 	}
 	if d.Decider != client.NoDecider {
 		v.Decider = d.Decider
@@ -74,7 +74,7 @@ func (in *Invocation) writeSubmission(w io.Writer, v submissionView) {
 	}
 	in.writeMessages(w, v.Messages)
 	for _, a := range v.Amounts {
-		fmt.Fprintf(w, "open amount %s: from %d to %d, set by %s\n", a.Name, a.Min, a.Max, a.Setter)
+		fmt.Fprintf(w, "open amount %s: from %d to %d, set by %s\n", a.Name, *a.Min, *a.Max, a.Setter)
 	}
 	if client.Now(in.client.Network()).Before(v.ValidFrom) {
 		fmt.Fprintf(w, "can be sent from %s\n", v.ValidFrom.Format(time.RFC3339))

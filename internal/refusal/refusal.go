@@ -7,6 +7,7 @@ package refusal
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
@@ -69,7 +70,7 @@ func OfSubmission(err error) *Error {
 	case errors.Is(err, wire.ErrDuplicateChain):
 		code = DuplicateChain
 	}
-	return New(code, "%v", err)
+	return New(code, "%s", strings.TrimPrefix(err.Error(), wire.ErrShape.Error()+": ")) // which the code says
 }
 
 // On returns a copy that names a chain.

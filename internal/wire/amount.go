@@ -92,7 +92,7 @@ func (list OpenAmounts) Check() error {
 func (h *Header) CheckAmounts() error {
 	for _, a := range h.Amounts {
 		if len(h.Legs) == 1 || h.LegOn(a.Setter) < 0 {
-			return fmt.Errorf("%w: an open amount must be set by one of several legs", ErrShape)
+			return fmt.Errorf("%w: the setter of the open amount %q must be the chain of one of several legs", ErrShape, a.Name)
 		}
 	}
 	return h.Amounts.Check()

@@ -56,9 +56,9 @@ export interface Outcome extends Ending {
    * Each chain's own word, in order, with its state root after the slot. That is all zeros if the outcome was signed
    * ahead, as across regions. An abort lacks the chains that never got the bundle, or for which the log spoke. If they
    * disagree, the outcome's reason is the log's, or that of a chain that blames itself. Failing both, its cause is
-   * disputed, with no culprit.
+   * disputed, with no culprit. The signer and method are those of the leg that was sent, so a lookup has none.
    */
-  legs: (ChainOutcome & { root: string })[];
+  legs: (ChainOutcome & { root: string; signer?: string; method?: string })[];
 }
 
 /** A leg that has run. Nobody vouches for it, and it may yet be rolled back. An integer past 2^53 is a string here. */

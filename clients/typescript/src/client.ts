@@ -81,7 +81,7 @@ export class Client {
   /** Sends a submission and returns its verified outcome. Submitting it again is always safe. */
   async submit(submission: Submission, options: SubmitOptions = {}): Promise<Outcome> {
     let { onSaved, onProvisional } = options;
-    return this.#send(submission, options, ({ place, legs, outcome }) => {
+    const outcome = await this.#send(submission, options, ({ place, legs, outcome }) => {
       if (place) onSaved?.(place);
       onSaved = undefined;
       if (legs) {
@@ -90,6 +90,12 @@ export class Client {
       }
       return outcome;
     });
+    const { chains, signers, methods } = submission;
+    for (const leg of outcome.legs) {
+      const at = chains.indexOf(leg.chain);
+      Object.assign(leg, { signer: signers[at], method: methods[at] });
+    }
+    return outcome;
   }
 
   /** Sends a submission and returns once it is saved. If only an abort is proven first, it throws aborted. */

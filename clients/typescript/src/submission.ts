@@ -164,6 +164,11 @@ export class Submission {
     return this.#body.legs.map((leg) => leg.signer);
   }
 
+  /** The legs' methods, in order. */
+  get methods(): string[] {
+    return this.#body.legs.map((leg) => fromUtf8(leg.method));
+  }
+
   /** In microseconds since 1970. */
   get expiryMicros(): bigint {
     return this.#body.header.expiry;
@@ -313,7 +318,7 @@ export function checkHeader(network: Network, header: wire.Header): void {
   }
   header.amounts.forEach(({ name, setter, min, max }, i) => {
     if (chains.length === 1 || !chains.includes(setter)) {
-      throw refused("malformed", "an open amount must be set by one of several legs");
+      throw refused("malformed", `the setter of the open amount "${name}" must be the chain of one of several legs`);
     }
     if (!/^[a-z0-9_]+$/.test(name) || header.amounts.findIndex((other) => other.name === name) < i) {
       throw refused("malformed", "each open amount needs its own name, of lower-case letters, digits and underscores");

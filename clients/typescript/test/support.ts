@@ -12,7 +12,7 @@ import { connectNodeAdapter } from "@connectrpc/connect-node";
 import { createConnectTransport } from "@connectrpc/connect-web";
 
 import { GatewayService } from "../src/gen/harborline/v1/gateway_pb.js";
-import { Client, type Draft, HarborlineError, Key, type Network } from "../src/index.js";
+import { Client, type Draft, type Outcome, HarborlineError, Key, type Network } from "../src/index.js";
 import { bridge, serve } from "./bridge.js";
 
 export { serve };
@@ -72,6 +72,11 @@ export function payTwice(to: Key, money: number | bigint, points: number | bigin
       { chain: "points", method: "transfer", args: { to: to.account, amount: points } },
     ],
   };
+}
+
+/** Adds to a lookup's outcome what only the sender knows: who signed each leg, and what it called. */
+export function asSent(outcome: Outcome, signer: Key, method: string): Outcome {
+  return { ...outcome, legs: outcome.legs.map((leg) => ({ ...leg, signer: signer.account, method })) };
 }
 
 export const balances = (of: Key) =>

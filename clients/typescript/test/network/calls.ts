@@ -3,7 +3,7 @@ import { test } from "node:test";
 
 import { noteLogTime } from "../../src/clock.js";
 import { Client, type Draft, Key, type Place, Submission } from "../../src/index.js";
-import { balances, type LocalNetwork, payTwice, rejectsWith } from "../support.js";
+import { asSent, balances, type LocalNetwork, payTwice, rejectsWith } from "../support.js";
 
 export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
   const amounts = async (of: Key, options = {}) =>
@@ -17,7 +17,7 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
     const outcome = await client.submit(bundle, { verifySaved: true, onSaved: (place) => saved.push(place) });
     assert.deepEqual([outcome.committed, saved], [true, [outcome.place]]);
     assert.deepEqual(await client.submit(bundle), outcome);
-    assert.deepEqual(await client.lookup(bundle.id, bundle.chains), outcome);
+    assert.deepEqual(asSent(await client.lookup(bundle.id, bundle.chains), alice, "transfer"), outcome);
 
     for (const options of [{}, { atLeast: outcome.slot }, { provisional: true }]) {
       assert.deepEqual(await amounts(shop, options), [30, 5]);
@@ -39,7 +39,7 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
     const outcome = await client.submit(client.build(payTwice(shop, 1, 2n ** 60n), alice));
     const { id, committed, culprit, reason, legs } = outcome;
     assert.deepEqual([committed, culprit, reason.cause, legs.length], [false, "points", "failed", 2]);
-    assert.deepEqual(await client.lookup(id, ["payments"]), outcome);
+    assert.deepEqual(asSent(await client.lookup(id, ["payments"]), alice, "transfer"), outcome);
     assert.deepEqual(await amounts(shop), [0, 0]);
   });
 

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { Client, type Draft, HarborlineError, Key, type Outcome } from "../../src/index.js";
-import { type LocalNetwork, rejectsWith } from "../support.js";
+import { asSent, type LocalNetwork, rejectsWith } from "../support.js";
 
 export function testDeadChains({ genesis, alice, pidsOf }: LocalNetwork): void {
   test("the log proves an abort and an expiry, as the chain does once it is back", async (t) => {
@@ -24,7 +24,7 @@ export function testDeadChains({ genesis, alice, pidsOf }: LocalNetwork): void {
     );
     const other = await Client.connect(genesis);
     assert.deepEqual(await other.submit(bundle), outcome);
-    assert.deepEqual(await other.lookup(bundle.id, ["payments"]), outcome);
+    assert.deepEqual(asSent(await other.lookup(bundle.id, ["payments"]), alice, "transfer"), outcome);
     const late = client.build({ ...draft, expiry: new Date(Date.now() - 1_000) }, alice);
     await rejectsWith(client.submit(late), "expired", "refused");
 
