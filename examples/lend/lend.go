@@ -31,6 +31,7 @@ var (
 var (
 	ErrPayment    = app.NewError("wrong_payment", "a payment must be to the signer, and within the claim limit")
 	ErrCollateral = app.NewError("too_little_collateral", "the pool must appraise at most half of the collateral")
+	ErrNoCash     = app.NewError("no_cash", "the market has too little that is not lent out")
 )
 
 // Chains is the genesis data.
@@ -63,6 +64,12 @@ type Supplied struct {
 	Shares app.Amount `json:"shares"`
 }
 
+// Move is the data of each call's event. The call says which way the amounts go.
+type Move struct {
+	Asset      app.Amount `json:"asset"`
+	Collateral app.Amount `json:"collateral"`
+}
+
 // Market is the totals.
 type Market struct {
 	Cash   uint64 `json:"cash"`
@@ -93,6 +100,7 @@ func newMarket() *app.Application {
 	app.Sends[bank.PaymentMessage](a, "borrow", "the loan, to the asset's chain")
 	app.Receives[bank.PaymentMessage](a, "repay", "from the asset's chain")
 	app.Sends[bank.PaymentMessage](a, "repay", "to the collateral's chain")
+	app.Emits[Move](a, "moved", "The signer supplied, withdrew, borrowed or repaid.")
 	app.Query(a, "market", "Returns the totals.", func(view *app.View, _ app.None) (Market, error) {
 		return marketOf(view), nil
 	})
@@ -135,12 +143,21 @@ func receive(ctx *app.Context, from app.ChainID) (app.Amount, error) {
 	return amount, err
 }
 
+// payOut sends the signer some of the market's cash.
+func payOut(ctx *app.Context, amount app.Amount) error {
+	if cash.TakeAmount(ctx, app.None{}, amount) != nil {
+		return ErrNoCash.Withf("the market cannot pay out %d", amount.Max())
+	}
+	return bank.SendPayment(ctx, chainsOf(ctx).Asset, ctx.Signer(), amount)
+}
+
 func supply(ctx *app.Context, _ app.None) (Supplied, error) {
 	paid, err := receive(ctx, chainsOf(ctx).Asset)
 	if err != nil {
 		return Supplied{}, err
 	}
 	gained := paid.Scale(priceUnit, priceOf(ctx))
+	ctx.Emit("moved", Move{Asset: paid})
 	return Supplied{gained}, errors.Join(
 		cash.AddAmount(ctx, app.None{}, paid),
 		allShares.AddAmount(ctx, app.None{}, gained),
@@ -155,11 +172,11 @@ func withdraw(ctx *app.Context, w Withdrawal) (app.None, error) {
 	if err != nil {
 		return app.None{}, err
 	}
+	ctx.Emit("moved", Move{Asset: worth})
 	return app.None{}, errors.Join(
 		shares.Take(ctx, ctx.Signer(), own),
 		allShares.Take(ctx, app.None{}, own),
-		cash.TakeAmount(ctx, app.None{}, worth),
-		bank.SendPayment(ctx, chainsOf(ctx).Asset, ctx.Signer(), worth),
+		payOut(ctx, worth),
 	)
 }
 
@@ -181,12 +198,12 @@ func borrow(ctx *app.Context, _ app.None) (app.None, error) {
 		return app.None{}, err
 	}
 	owed := loan.ScaleUp(100+feePercent, 100)
+	ctx.Emit("moved", Move{loan, pledged})
 	return app.None{}, errors.Join(
-		cash.TakeAmount(ctx, app.None{}, loan),
 		allDebt.AddAmount(ctx, app.None{}, owed),
 		debt.AddAmount(ctx, ctx.Signer(), owed),
 		collateral.AddAmount(ctx, ctx.Signer(), pledged),
-		bank.SendPayment(ctx, c.Asset, ctx.Signer(), loan),
+		payOut(ctx, loan),
 	)
 }
 
@@ -206,6 +223,7 @@ func repay(ctx *app.Context, r Repayment) (app.None, error) {
 	case paid.Name() != r.Debt:
 		return app.None{}, ErrPayment.Withf("the payment must be of the open amount %s", r.Debt)
 	}
+	ctx.Emit("moved", Move{owed, pledged})
 	return app.None{}, errors.Join(
 		cash.AddAmount(ctx, app.None{}, owed),
 		allDebt.TakeAmount(ctx, app.None{}, owed),

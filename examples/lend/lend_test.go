@@ -110,14 +110,16 @@ func TestALoanFollowsThePriceAndItsFeeGoesToTheSupplier(t *testing.T) {
 	require.JSONEq(t, `{"shares": 1000000}`, string(supplied.Legs[0].Result))
 	w.Run(w.borrow(bob, 1999, 1100)).MustFail(ErrCollateral)
 	w.Run(w.borrow(bob, 2000, 999)).MustFail(app.ErrOutOfBounds)
-	w.Run(w.borrow(bob, 2000, 1100)).MustCommit()
+	lent := w.Run(w.borrow(bob, 2000, 1100)).MustCommit()
+	require.JSONEq(t, `{"asset": 1000, "collateral": 2000}`, string(lent.Legs[0].Events[0].Data))
 	require.Equal(t, Position{Debt: 1010, Collateral: 2000},
 		apptest.Query[Position](w.lend, "position", bank.Holder{Account: bob}))
 
+	w.Run(w.withdraw(carol, w.points)).MustFail(ErrNoCash)
 	w.Run(w.repay(bob)).MustCommit()
 	w.Submit(w.lend.Call(bob, "accrue", nil)).MustCommit()
 	w.Run(w.withdraw(carol, nil)).MustFail(bank.ErrUntrusted) // the market could not pay the upper bound
-	w.Run(w.withdraw(carol, w.points)).MustCommit()
+	w.Run(w.Prepare(w.withdraw(carol, nil))).MustCommit()     // the leg on points decides, and so needs only the value
 	require.Equal(t, []uint64{funds + 10, funds - 10, funds},
 		[]uint64{balance(w.points, carol), balance(w.points, bob), balance(w.payments, bob)})
 	require.Equal(t, Market{Price: 1_000_010}, apptest.Query[Market](w.lend, "market", nil))

@@ -19,6 +19,7 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	page := readPage(t, "tutorial.md", "node", "npm", "git", "curl")
 	install, migration := readPage(t, "installing.md"), section(t, "recipes.md", "A migration")
 	byHand, inGo := section(t, "api.md", "With curl and grpcurl"), section(t, "client.md", "A first program")
+	deadline := section(t, "recipes.md", "A deadline")
 
 	// The repository is made afresh, so that it has the working tree and not the last commit.
 	for way, publish := range map[string]string{
@@ -38,10 +39,12 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 			installer.terminals[""]()
 			r.follow(page, way)
 			r.follow(byHand, way)
+			r.follow(inGo, way)
 			if way == "archive" {
 				r.follow(migration, way)
+				r.run("go build -C harborline ./examples/...")
 			} else {
-				r.follow(inGo, way)
+				r.follow(deadline, way)
 			}
 		})
 	}
