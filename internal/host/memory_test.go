@@ -4,6 +4,7 @@ import (
 	"math"
 	"runtime"
 	"runtime/debug"
+	"strconv"
 	"testing"
 	"time"
 
@@ -25,8 +26,8 @@ func TestTheHeapGetsWhatTheStateLeavesOfTheLimit(t *testing.T) {
 	require.EqualValues(t, 512*mib, limitWith(0))
 
 	table := state.NewTable()
-	for key := range byte(255) {
-		table.Set([]byte{key}, make([]byte, 120<<10))
+	for key := range 960 { // each takes 32 KiB of a page; a large value would be on the heap
+		table.Set([]byte(strconv.Itoa(key)), make([]byte, 30<<10))
 	}
 	if runtime.GOOS == "linux" {
 		require.InDelta(t, 30*mib, state.MappedBytes(), 4*mib)
