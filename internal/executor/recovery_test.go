@@ -292,8 +292,12 @@ func TestRandomFaultsChangeNoRoot(t *testing.T) {
 			}
 			w.Conditions = healthy
 			w.Run(10 * time.Second)
-			w.requireSameRoots(1)
-			w.requireSameRoots(2)
+			for _, chain := range []wire.ChainID{1, 2} {
+				// Replica 1 runs every slot as a Work. If those are slow, it needs one for each slot that waits.
+				n := w.executor(chain, 1)
+				require.True(t, w.RunUntil(time.Duration(w.metric(n, "queued_slots"))*n.WorkTime, n.Core.Ready))
+				w.requireSameRoots(chain)
+			}
 			last := w.sign("pay", payment{}, 1)
 			w.submit(0, last)
 			require.Equal(t, wire.Committed, w.outcome(0, last).Reason.Cause)
