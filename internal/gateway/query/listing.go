@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -105,16 +106,14 @@ func (s *listings) send(key listingKey, q *listing, try int) {
 
 func (s *listings) receive(from wire.NodeID, m *wire.ListingShare) {
 	q := s.asked.Get(listingKey{from.Chain, m.Listing.AskListing})
-	if q == nil || m.Listing.Chain != q.chain || q.shares[from.Index].checking {
+	if q == nil || m.Listing.Chain != q.chain {
 		return
 	}
-	q.shares[from.Index].checking = true
 	m.Signature.Executor = from.Index
-	key, valid := s.net.Executors(q.chain).Key(from.Index), false
-	s.cfg.Compute(shareCost+time.Duration(len(m.Data))*shareCostPerByte, func() {
-		valid = wire.ListingDigest(m.Data) == m.Listing.Outcomes && m.Signature.Holds(s.net, key, &m.Listing)
+	q.shares.check(s.base, from, len(m.Data), func(key sig.KnownKey) bool {
+		return wire.ListingDigest(m.Data) == m.Listing.Outcomes && m.Signature.Holds(s.net, key, &m.Listing)
 	}, func() {
-		if q.shares[from.Index].checking = false; valid && s.asked.Get(q.listingKey) == q {
+		if s.asked.Get(q.listingKey) == q {
 			s.count(q, from.Index, m)
 		}
 	})

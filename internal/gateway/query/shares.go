@@ -3,6 +3,7 @@ package query
 import (
 	"time"
 
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -14,6 +15,21 @@ type shares[T comparable] []struct {
 	statement T
 	signature wire.TreeSignature
 	checking  bool // a newer one; any more are dropped meanwhile
+}
+
+// check tests a share of some size off the loop, against its executor's key, and then takes it if it holds.
+func (s shares[T]) check(b *base, from wire.NodeID, size int, holds func(sig.KnownKey) bool, take func()) {
+	share := &s[from.Index]
+	if share.checking {
+		return
+	}
+	share.checking = true
+	key, valid := b.net.Executors(from.Chain).Key(from.Index), false
+	b.cfg.Compute(shareCost+time.Duration(size)*shareCostPerByte, func() { valid = holds(key) }, func() {
+		if share.checking = false; valid {
+			take()
+		}
+	})
 }
 
 // add takes a signature that holds, and returns all of the same statement.

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -119,16 +120,14 @@ func (s *spans) send(key spanKey, q *span, try int) {
 
 func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
 	q := s.asked.Get(spanKey{from.Chain, m.Span.From, m.Span.FromPage})
-	if q == nil || m.Span.Chain != q.chain || m.Span.Until > s.newest() || q.shares[from.Index].checking {
+	if q == nil || m.Span.Chain != q.chain || m.Span.Until > s.newest() {
 		return
 	}
-	q.shares[from.Index].checking = true
 	m.Signature.Executor = from.Index
-	key, valid := s.net.Executors(q.chain).Key(from.Index), false
-	s.cfg.Compute(shareCost+time.Duration(len(m.Data))*shareCostPerByte, func() {
-		valid = wire.SpanDigest(m.Data) == m.Span.Outcomes && m.Signature.Holds(s.net, key, &m.Span)
+	q.shares.check(s.base, from, len(m.Data), func(key sig.KnownKey) bool {
+		return wire.SpanDigest(m.Data) == m.Span.Outcomes && m.Signature.Holds(s.net, key, &m.Span)
 	}, func() {
-		if q.shares[from.Index].checking = false; valid && s.asked.Get(q.spanKey) == q {
+		if s.asked.Get(q.spanKey) == q {
 			s.count(q, from.Index, m)
 		}
 	})
