@@ -193,6 +193,32 @@ func TestASequencerThatIsCatchingUpGetsNoTerm(t *testing.T) {
 	require.Zero(t, votes)
 }
 
+// It gets slots only once they are final, so it cannot propose. Its other votes must not pass for a sign that it can.
+func TestASequencerThatMissesProposalsGetsNoTerm(t *testing.T) {
+	w := newRegions(t)
+	behind := w.Node(w.Network.Sequencers().Nodes[2])
+	votes := 0
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Proposal:
+			if to == behind {
+				return nil
+			}
+		case *wire.Views:
+			if to == behind {
+				m.Blocks = nil
+			}
+		case *wire.Vote:
+			if from == behind && m.Ballot.Kind != wire.Notarize {
+				votes++
+			}
+		}
+		return m
+	}
+	require.Less(t, w.slowest(w.bundles(3*time.Second, 0)), 10*hop)
+	require.Positive(t, votes)
+}
+
 // A resend that is alone in its section makes the same section twice, and far apart both pushes wait at once.
 func TestASectionThatIsOrderedTwiceNeedsNoFetch(t *testing.T) {
 	w := newRegions(t)
