@@ -106,14 +106,14 @@ func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.T
 	if len(wanted) > 0 { // What was given up a moment ago may still be on its way.
 		time.Sleep(time.Duration(rec.Network.Params.Deadline) * rec.Network.Params.SlotInterval())
 	}
-	deadline := time.Now().Add(in.Patience)
+	deadline := func() time.Time { return time.Now().Add(in.Patience) } // for each: across regions all take minutes
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelLookups)
 	for _, s := range append(wanted, sample(refused)...) {
-		group.Go(func() error { return in.lookUp(ctx, rec, s, start, deadline) })
+		group.Go(func() error { return in.lookUp(ctx, rec, s, start, deadline()) })
 	}
 	for _, s := range sample(aborted) {
-		group.Go(func() error { return in.askEachChain(ctx, rec, s, start, deadline) })
+		group.Go(func() error { return in.askEachChain(ctx, rec, s, start, deadline()) })
 	}
 	return group.Wait()
 }
