@@ -112,6 +112,7 @@ func (l *link) send(now time.Time) {
 func (l *link) prepare(now time.Time) {
 	if l.striping == nil && l.far {
 		l.striping = newStriping(l, now)
+		l.transport.reachStorage(l.peer)
 	}
 }
 

@@ -137,6 +137,17 @@ func (t *Transport) Start() {
 	t.opening.advance(time.Now())
 }
 
+// reachStorage follows the finding that a peer is far. An executor with a far sequencer then dials storage, since the
+// three round trips of a handshake would hold up its chain just when a region is lost.
+func (t *Transport) reachStorage(far wire.NodeID) {
+	if t.Self.Role == wire.RoleExecutor && far.Role == wire.RoleSequencer {
+		for _, peer := range t.Network.Storage().Nodes {
+			t.link(peer, Prompt).connect()
+			t.link(peer, Bulk).connect() // for the answers
+		}
+	}
+}
+
 // arePeers reports whether two nodes have any business with each other.
 func arePeers(a, b wire.NodeID) bool {
 	if a.Role != b.Role {
