@@ -21,3 +21,7 @@ a later refusal says nothing of the id, so the client pursues it past the retry 
 **Seen.** At 3,000 submissions a second, with one of four gateways in turn killed, paused and cut off, all 59,935
 valid submissions committed. The time outside the gateway that answered, for bundles, was 243 ms at p99 and 514 ms at
 most, on a machine with about twice as much work as cores.
+
+**Across regions** the move itself is slow, since the connection to a far gateway is idle. [regions.md](regions.md#the-last-runs) has
+what the client does about that. Several connections to each far gateway would start faster, and were not built: a signer's calls
+must keep their order.

@@ -64,9 +64,30 @@ We did not find out whether the links or the machine were the limit.
 These runs had 18 cores or more. With 9 cores at 1%, striping gave 1,620 and 6,132 ms and some refusals, and BBR 1,039
 and 2,798. Copies and their acknowledgements double the packets, which a starved machine cannot afford.
 
-**A full line is not solved.** With each region's line held to 80 Mbit/s, a little less than 3,000 a second need, 16% of
-the load was served, with one connection and with striping alike. Gateways refused the rest, but had by then admitted
-seconds of work, which they kept sending again, and the log stood still for seconds at a time. We did not isolate the cause.
+## A line that is too thin
+
+`MBIT=80 scripts/regions network 0 3000` gives each region 80 of the 99 Mbit/s that it needs. The log stood still for 9 to 14 s.
+We counted the bytes between regions by kind of message, second by second, and had expected to find shards being sent again.
+
+**It was proposals.** After a first timeout the backlog made a proposal larger than 64 KB. It then no longer counted as urgent,
+and got one connection on a path with 10% loss. It missed its view, and the next leader had the same backlog or more. Dead
+views' proposals took 50 to 90 Mbit/s. Gateways noticed nothing for a second, since a router drops and does not queue.
+
+| one run each, 10 to 15 s | offered | served a second | median of those (ms) | longest slot gap (ms) |
+|---|---|---|---|---|
+| before | 3,000 | 531; 629 | 20,298; 15,569 | 14,172; 9,019 |
+| **proposals always urgent, with few batches of a lane; a ceiling on the gateway's window that follows loss** | 3,000 | 1,103 | 649 | 293 |
+| the same | 12,000 | 1,205 | 4,699 | 504 |
+| and no second copies on congested links, except between sequencers (not committed) | 3,000 | 1,155 | 504 | 227 |
+| the second, on 43 machines with 27 Mbit/s between each two regions | 3,000 | 791 | 1,163 | 1,019 |
+
+- The ceiling falls only if every quorum of storage has a congested member, so liars and a lost region cannot lower it.
+- Giving up copies gained too little to keep. About 200 of the 320 Mbit/s go to what each slot costs whatever its load, to copies and
+  to acknowledgements. Sealing less often on a full line might win some back, and was not tried.
+- A sudden fourfold load is let in for about half a second before the loss shows, and then takes 6 s to drain.
+- A machine so starved that it drops packets looks like a full line, and its gateway refuses work too.
+- **Wrong guess.** Four batches of a lane for each block were too few. While nobody votes ahead a view takes a round trip, in which five
+  are sealed. It is 16 now; the table's runs had four.
 
 ## Wrong guesses
 

@@ -133,10 +133,72 @@ A leader was killed as soon as its metrics said that it led.
   it stayed slow for half a minute. With eight that did not happen.
 - **What is left when a region is lost** is the clients': their part had a p99 of 609 ms, and no stage in the nodes had over 213.
 
+## The last runs
+
+The same machines with 8 gateways, in two sittings. Builds:
+
+- E has outcomes [signed ahead](running-ahead.md#releasing-outcomes), the cure for [thin lines](lossy-links.md#a-line-that-is-too-thin), and a client that reorders once, as it moves.
+- F is "Move sooner and more cheaply to a far gateway".
+- G is F with "Have far executors dial storage before they need it".
+
+| build | load | condition | bundles | hot | transactions | worst 5 s |
+|---|---|---|---|---|---|---|
+| 0.1.0 | peak, 15 s | | 503, 990 | 683, 1,143 | 300, 731 | 1,139 |
+| E | peak, 15 s | | 371, 509 | 457, 530 | 259, 377 | 523 |
+| E | peak, 12 s | | 367, 523 | 449, 569 | 255, 375 | 552 |
+| E | peak, 16 s | a region lost, and back after 8 s | 433, 1,043 | 492, 1,192 | 297, 859 | 1,175 |
+| E | peak, 15 s | 0.1% loss | 396, 565 | 482, 596 | 272, 398 | 591 |
+| 0.1.0 | 3,000 | 0.1% loss: 71% committed, and the log stood for 6 s | | | | |
+| E | 3,000 | 1% loss | 375, 540 | 464, 579 | 253, 375 | 564 |
+| F ‡ | peak, 14 s | a region lost; 1.1% refused | 455 | 529 | 320 | |
+| F ‡ | peak, 60 s* | 0.4% refused | 377, 654 | 463, 722 | 263, 545 | |
+| F | peak, 15 s | | 372, 527 | 463, 560 | 261, 387 | 543 |
+| F | peak, 60 s* | | 357, 496 | 448, 513 | 251, 362 | 614 |
+| G | peak, 60 s* | | 363, 508 | 451, 531 | 253, 376 | 528 |
+| G | peak, 60 s* | | 352, 488 | 441, 502 | 247, 360 | 498 |
+| 0.1.0 | peak, 20 s | | 484, 731 | 656, 829 | 292, 515 | 838 |
+| F | peak, 13 s | a region lost | 403, 1,677 | 480, 1,871 | 275, 1,283 | 1,887 |
+| F | peak, 12 s | the same | 376, 819 | 458, 804 | 260, 759 | 1,005 |
+| G | peak, 11 s | the same | 413, 818 | 493, 900 | 285, 753 | 883 |
+| G | peak, 11 s | the same | 385, 1,081 | 463, 1,252 | 263, 866 | 1,203 |
+| G | peak, 11 s | the same | 408, 805 | 488, 862 | 280, 776 | 858 |
+| 0.1.0 | peak, 11 s | the same | 552, 1,260 | 909, 1,513 | 322, 1,069 | 1,432 |
+| G | peak, 15 s | five leaders killed | 375, 679 | 459, 722 | 255, 500 | 714 |
+| G | 3,000 | 0.1% loss | 357, 495; 352, 487; 343, 477 | 515; 506; 490 | 347; 340; 331 | 502; 493; 482 |
+| G | 3,000 | 1% loss | 370, 548; 379, 775; 377, 630 | 570; 802; 715 | 368; 514; 424 | 553; 852; 691 |
+| 0.1.0 | 3,000 | 1% loss: 25% committed, and the log stood for 9 s | | | | |
+
+‡ The hosts took up to a third of the CPU time of some machines, of which we then replaced three. This minute's checks ran out of
+patience while looking up its 1,852 aborted bundles, at about 30 a second. So did our own limit in the next, which gave no result.
+From F's run of 60 s on, the checks looked up 100 of them. With that, all later runs of F and G passed. Except for E, a lost region stayed away
+until the load had ended.
+
+**A lost region**, traced bundle by bundle with `FREEZE=4 scripts/regions network 0 3000`, had five causes. The first three, with
+larger blocks, took that run's p99 from 829 to 646 ms.
+
+| cause | change |
+|---|---|
+| the region's second sequencer had voted ahead, so it did not count as silent, and cost a second timeout | one that is not heard after a nullified view is skipped, and gets no term |
+| the client sent its backlog in frames of 512 KB, and a gateway acts only on whole ones | 12 KB for a far gateway |
+| bundles waited in the socket behind transactions | the backlog stays in the client, which sends bundles first |
+| a resend that had been ordered was ordered again to learn its outcome | it is marked, and the gateway asks the chains at once |
+| chains that moved to another gateway got their pushes late, over idle links, and then had to dial storage | far executors dial it at the start |
+
+What is left is idle connections' windows: one run in three still had chains that stood for half a second. Keeping them warm would
+take padding as large as the load.
+
+**What is not hops.** The median transaction takes 250 ms for 5 hops. 9 go to the seal, 7 to storing, 7 to the sequencers' two syncs
+and 8 to the way to the client and back. We take the other 19 to be the tunnel and the seal's margin. A deciding leg adds 200 for 4 hops. The
+tail is a move of the lead, and the p99 of transactions is those that wait for a deciding leg.
+
 ## Not built
 
 Executors have since come to [run ahead](running-ahead.md), and proposing a batch before it is certified was [tried](basis.md).
 
+- **A leader that stays until a voter objects** would take the move of the lead out of the tail, about 25 ms. Voters would have to tell
+  a censor from a leader that a lying gateway has left out, and a wrong judgement costs a timeout.
+- **Votes that do not wait for the disk.** A vote to finalize that is lost in a power cut may be followed by one to nullify. A vote to
+  notarize shares its sync with the block, which must survive once others build on it. Blocks are already shown before that sync.
 - **Finality after one round of seven votes** would save three. A node that has voted for a block could then no longer
   nullify on a timeout, and would sometimes need a second vote, on which the argument for voting ahead fails. It would
   also stop helping whenever one sequencer is down.

@@ -10,7 +10,7 @@ report at once, it waits once. But a proposed block can be dropped or forged, an
 | design | cost in every slot | cost of an undo | what a proposal can reach |
 |---|---|---|---|
 | one chain, with a copy of its unresolved work for each slot and before-images of the state | the copy | restore the copy and the before-images | everything: reads, lookups, checkpoints and roots all need a second view, as of the final slot |
-| **a fork** that only makes reports, while the replica runs each slot again when it is final | the calls, a second time | a new fork, and the slots that still stand | reports |
+| **a fork** that only makes reports, while the replica runs each slot again when it is final | the calls, a second time | a new fork, and the slots that still stand | reports, and later outcomes that name their block |
 
 We built the fork first, since it leaves the final path as it was, and then measured the parts of both. `BenchmarkFork` runs
 payments, with legs that stay open for ten slots. One run on a busy machine, in ms:
@@ -73,7 +73,7 @@ In the simulator (`TestHopsOfABundleAcrossRegions` and the same for a transactio
 | design | transaction | plain bundle | with a deciding leg |
 |---|---|---|---|
 | not running ahead ([earlier figures](regions.md)) | | 435, 465 | 610, 640 |
-| **running ahead, outcomes once final** | 262, 299 | 357, 396 | 448, 485 |
+| running ahead, outcomes once final | 262, 299 | 357, 396 | 448, 485 |
 | and outcomes signed ahead ("Prototype outcomes that are signed ahead, to measure them") | 218, 258 | 314, 356 | 408, 444 |
 
 On real processes (`scripts/regions network 0 3000 8`: one busy machine, 8 chains, 3,000 a second, no loss), one run
@@ -82,19 +82,31 @@ each, in turn; p50 and p99 in ms:
 | design | transactions | bundles | those on the hot chain |
 |---|---|---|---|
 | `run_ahead = "never"` | 281, 447 | 455, 660 | 626, 680 |
-| **running ahead, outcomes once final** | 277, 374 | 380, 503 | 467, 531 |
+| running ahead, outcomes once final | 277, 374 | 380, 503 | 467, 531 |
 | and outcomes signed ahead | 236, 333 | 340, 464 | 426, 487 |
 
 An earlier run of the second, while the machine was busier, had a p99 of 622 for bundles. In it, each of the six executors
 that we looked at made one fork, and undid nothing.
 
-Signing ahead saves its hop, 40 ms, and still misses the goal of 450. The prototype is not safe: it names the basis, but
-nobody checks it. To be safe, a client must hold the final header of that very slot, with five signatures, for each
-outcome. That is a new proof for the gateway, the API, both clients and the checker, and such an outcome has no state
-root, since the fork computes none. It was removed. The hot chain's limit of 530 ms has no margin without it, so it is the
-next hop to take.
+Signing ahead saves its hop, 40 ms. The prototype was not safe, since nobody checked the basis that it named, and was removed.
+The hot chain's limit of 530 ms had no margin without it, so the safe form was built next.
 
-The root is not computed ahead either. The tree would need an undo of its own, to save the calls, the root and one
+| how a client learns that the block is final | why, or why not |
+|---|---|
+| the gateway withholds the signatures until then | gateways may lie |
+| each reply lists the headers back to its oldest outcome | smaller, but the calls, lookups and both streams would each need it |
+| **the signed attestation ends with its block's final header** | about 550 bytes for each chain and slot. Whatever passes attestations on is unchanged, and a client checks each header's signatures once |
+
+- The attestation names the block of its own slot, so a timer's outcomes are not signed ahead. It has no state root.
+- Executors still send the final form, since a peer may not have run ahead. A gateway drops that unchecked if the first has been delivered.
+- The restart witness covered only final slots. An executor that died after signing ahead could have come back with changed code,
+  and contradicted a believed outcome. We found that by reading the witness's test. It now notes the digest of each block that it signs.
+- The simulator's swindler shows clients the outcomes of dropped blocks. Four planted bugs were caught within 83 seeds.
+
+It gave the prototype's figures in the simulator (219, 314 and 408 ms at the median), and 343, 474 and 489 at the p99 with
+`scripts/regions network 0 3000 12`. On [separate machines](regions.md#the-last-runs) the p99 fell by about 30 ms.
+
+The root is not computed ahead. The tree would need an undo of its own, to save the calls, the root and one
 signature after finality: under a millisecond on a quiet chain and a few on the busiest, by the runner's cost estimates.
 
 Two ways to save the hop without a new proof were only thought through:

@@ -1,11 +1,14 @@
 package transport
 
 import (
+	"net"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -40,4 +43,25 @@ func TestOnlyAFarLinkIsCongested(t *testing.T) {
 
 func TestAProposalOfAnySizeIsUrgent(t *testing.T) {
 	require.True(t, isUrgent(Prompt, new(wire.Proposal), 100*urgentBytes))
+}
+
+func TestAnExecutorDialsStorageOnlyOnceASequencerIsFar(t *testing.T) {
+	n := sim.NewNetwork(sim.SmallShape)
+	self := n.Executors(1).Nodes[0]
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	links, err := New(Config{
+		Network: n, Self: self, Key: sim.Key(self), Listener: listener, Metrics: prometheus.NewRegistry(),
+	}, &testEnd{events: make(chan func(), 1024)})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, links.Close()) })
+	links.cancel() // so that its attempts reach no address
+	for _, far := range []bool{false, true} {
+		l := links.link(n.Sequencers().Nodes[0], Prompt)
+		l.far = far
+		l.prepare(time.Now())
+		for _, class := range []Class{Prompt, Bulk} {
+			require.Equal(t, far, links.link(n.Storage().Nodes[0], class).stopDialling != nil)
+		}
+	}
 }
