@@ -6,10 +6,10 @@ import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type WebSocket, WebSocketServer } from "ws";
-import { keyFor, type Slot, slotOf } from "../run/gateway.js";
+import { type Gateway, keyFor, type Slot, slotOf } from "../run/gateway.js";
 import { GUEST } from "../run/plan.js";
 import type { Session } from "../run/session.js";
-import { eventually, must } from "../util.js";
+import { eventually, must, Random } from "../util.js";
 import { attestationOf, blockOf, bytes, encode, expiryOf, Forger, list, Reader, wordOf } from "./canonical.js";
 import type { Signer, Value, Word } from "./canonical.js";
 
@@ -46,6 +46,7 @@ interface Ending {
 interface Question {
   tag: number;
   queries: object[];
+  want: object;
 }
 interface RawEnding {
   finalHeader?: string;
@@ -97,6 +98,11 @@ export class Liar {
     this.#server.close().closeAllConnections();
   }
 
+  /** One for a whole visit, so that a gateway that is behind cannot spoil a true answer. */
+  #behind(visit: string): Gateway {
+    return new Random(visit).pick(this.session.gateways);
+  }
+
   #count(visit: string): void {
     this.told.set(visit, (this.told.get(visit) ?? 0) + 1);
   }
@@ -119,7 +125,7 @@ export class Liar {
     const type = request.headers["content-type"] ?? "";
     if (lie === "old-header" && method === "Registry")
       return void response.writeHead(200, { "content-type": type }).end();
-    const [{ url }, hangUp] = [this.session.anyGateway(), new AbortController()];
+    const [{ url }, hangUp] = [this.#behind(visit), new AbortController()];
     response.on("close", () => hangUp.abort());
     const options = { method: "POST", headers: { "content-type": type, ...keyFor(url) }, signal: hangUp.signal };
     const real = await fetch(`${url}/${service}/${method}`, { ...options, body: await buffer(request) });
@@ -152,17 +158,17 @@ export class Liar {
   /** Answers one frame of the stream, from what a real gateway says in JSON. */
   async #serve(socket: WebSocket, url: string, frame: Buffer): Promise<void> {
     const [, lie, visit] = url.split("/") as [string, Lie, string];
-    const r = new Reader(frame);
+    const [r, gateway] = [new Reader(frame), this.#behind(visit)];
     const pong = r.number();
     const submits = r.list(() => ({ tag: r.number(), flags: [r.number(), r.number()], submission: r.bytes() }));
     const reads = r.list((): Question => {
-      const [tag] = [r.number(), r.number(), r.number()];
+      const [tag, mode, slot] = [r.number(), r.number(), r.number()];
       const queries = r.list(() => ({
         chain: this.session.network.chain(r.number()).name,
         name: r.bytes().toString(),
         rawArgs: r.bytes().toString("base64"),
       }));
-      return { tag, queries };
+      return { tag, queries, want: mode === 1 ? { atLeastSlot: slot } : {} };
     });
     if (pong) socket.send(reply(Buffer.alloc(0), { pong }));
     const send = (truth: Buffer, answer: Buffer) => {
@@ -177,18 +183,18 @@ export class Liar {
           const ending = [tag, 0, list(words.map((_, i) => [i, 0])), list(absences.map(bytes)), list(logProofs)];
           return reply(header, { groups, ending });
         };
-        const truth = await this.#submit(submission);
-        const told = await this.#distort(lie, truth, expiryOf(submission));
+        const truth = await this.#submit(gateway, submission);
+        const told = await this.#distort(gateway, lie, truth, expiryOf(submission));
         this.#lastEnding = truth;
         send(frameOf(truth), frameOf(told));
       }),
-      ...reads.map(async (question) => send(...(await this.#answer(lie, question)))),
+      ...reads.map(async (question) => send(...(await this.#answer(gateway, lie, question)))),
     ]);
   }
 
-  async #submit(submission: Buffer): Promise<Ending> {
+  async #submit(gateway: Gateway, submission: Buffer): Promise<Ending> {
     const request = { submission: submission.toString("base64") };
-    const { body } = await this.session.anyGateway().call<{ progress: RawEnding }>("Submit", request);
+    const { body } = await gateway.call<{ progress: RawEnding }>("Submit", request);
     const { finalHeader, outcomes = [], signedAbsences = [], logProofs = [] } = must(body).progress;
     return {
       header: unbase(finalHeader),
@@ -200,21 +206,21 @@ export class Liar {
     };
   }
 
-  async #read(queries: object[], want = {}): Promise<{ header: Buffer; readings: Buffer[] }> {
+  async #read(gateway: Gateway, queries: object[], want = {}): Promise<{ header: Buffer; readings: Buffer[] }> {
     type Raw = { finalHeader?: string; readings: { signedReading: string }[] };
     const request = { queries, canonicalOnly: true, sign: !("provisional" in want), ...want };
-    const { finalHeader, readings } = must((await this.session.anyGateway().call<Raw>("Read", request)).body);
+    const { finalHeader, readings } = must((await gateway.call<Raw>("Read", request)).body);
     return { header: unbase(finalHeader), readings: readings.map(({ signedReading }) => unbase(signedReading)) };
   }
 
-  async #distort(lie: Lie, truth: Ending, expiry: number): Promise<Ending> {
+  async #distort(gateway: Gateway, lie: Lie, truth: Ending, expiry: number): Promise<Ending> {
     const { session } = this;
     const forger = this.#forger(truth.header);
     const chainOf = ({ attestation }: Word) => attestationOf(attestation).chain;
     const isGuest = (word: Word) => chainOf(word) === session.idOf(GUEST.name);
     const [guests, others] = [truth.words.filter(isGuest), truth.words.filter((word) => !isGuest(word))];
     const denials = guests.map((word) => forger.opposite(word));
-    const freshHeader = async () => (await this.#read([{ chain: "payments", name: "_describe" }])).header;
+    const freshHeader = async () => (await this.#read(gateway, [{ chain: "payments", name: "_describe" }])).header;
     switch (lie) {
       case "replay":
         return { ...(this.#lastEnding ?? truth), header: truth.header };
@@ -244,14 +250,15 @@ export class Liar {
   }
 
   /** Returns the true frame, and the one to send. */
-  async #answer(lie: Lie, { tag, queries }: Question): Promise<[Buffer, Buffer]> {
-    const truth = await this.#read(queries);
+  async #answer(gateway: Gateway, lie: Lie, { tag, queries, want }: Question): Promise<[Buffer, Buffer]> {
+    const truth = await this.#read(gateway, queries, want);
     let { header, readings } = truth;
     const first = (this.#firstHeader ??= header);
     if (lie === "replay") readings = this.#lastReadings;
     if (lie === "omit") readings = readings.slice(1);
-    if (lie === "stale") ({ readings } = await this.#read(queries, { exactlySlot: blockOf(header).slot - 60 }));
-    if (lie === "provisional") ({ readings } = await this.#read(queries, { provisional: true }));
+    if (lie === "stale")
+      ({ readings } = await this.#read(gateway, queries, { exactlySlot: blockOf(header).slot - 60 }));
+    if (lie === "provisional") ({ readings } = await this.#read(gateway, queries, { provisional: true }));
     if (lie === "forge") readings = readings.map((signed) => this.#forger(header).reading(signed, FORGED));
     if (lie === "old-header" && Date.now() - blockOf(first).timeMs > TOO_OLD_MS) {
       // The reading's own time is the forger's to choose, so only the header's age gives it away.
