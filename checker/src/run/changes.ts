@@ -44,7 +44,7 @@ export class Changes {
       const old = random.some(network.nodes.filter(({ running }) => running));
       evidence["the old release committed work"] = session.lastCommitted > 0;
       if (action === "at once") await Promise.all(old.map((node) => node.kill()));
-      network.release = undefined;
+      network.leaveRelease();
       for (const node of old) {
         await node.kill();
         node.start();

@@ -149,7 +149,7 @@ export class LocalNetwork {
   readonly genesis: string;
   /** The nodes of later storage groups. The usual faults leave them alone. */
   readonly #added: Node[] = [];
-  release: string | undefined;
+  #release: string | undefined;
   #nextPort = 0;
 
   constructor(
@@ -158,7 +158,7 @@ export class LocalNetwork {
     private readonly onExit: (exit: Exit) => void,
   ) {
     this.genesis = join(folder, "net", "genesis.json");
-    this.release = site.release;
+    this.#release = site.release;
   }
 
   async start(seed: string, crowd?: Crowd): Promise<void> {
@@ -195,7 +195,13 @@ export class LocalNetwork {
     if (unready.length > 0) throw new Error(`the network did not start: ${unready.join(", ")}`);
   }
 
-  #node(seat: string, folder: string, host: string): Node {
+  /** Nodes that start from now on run this release. */
+  leaveRelease(): void {
+    this.#release = undefined;
+    for (const { seat, folder } of this.role("executor")) this.#setArchive(seat, folder);
+  }
+
+  #setArchive(seat: string, folder: string): void {
     if (this.site.archive && !seat.startsWith("gateway")) {
       // A successor takes over its seat's archive.
       const archive = join(this.folder, "net", "archive");
@@ -205,12 +211,17 @@ export class LocalNetwork {
         `\n[archive]\nfolder = ${JSON.stringify(archive)}\nkeep = "0"\nsegment = "64KiB"\n`,
       );
     }
-    const program = () => (isGuest(seat) ? join(BIN, "checker-guest") : join(this.release ?? BIN, "harborline"));
+  }
+
+  #node(seat: string, folder: string, host: string): Node {
+    // The executors of release 0.1.0 had no archive.
+    if (!this.#release || !seat.startsWith("executor")) this.#setArchive(seat, folder);
+    const program = () => (isGuest(seat) ? join(BIN, "checker-guest") : join(this.#release ?? BIN, "harborline"));
     return new Node(seat, folder, host, () => [...must(this.site.hosts.get(host)), program()], this.onExit);
   }
 
   #lacksProgram({ seat }: Node): boolean {
-    return isGuest(seat) && this.release !== undefined;
+    return isGuest(seat) && this.#release !== undefined;
   }
 
   /** Takes three ports, of which the first is for a gateway's API. */
@@ -313,7 +324,7 @@ export class LocalNetwork {
     return harborline(
       args,
       { HARBORLINE_KEYS: join(this.folder, "keys"), HARBORLINE_PASSPHRASE: "throwaway" },
-      this.release,
+      this.#release,
     );
   }
 
