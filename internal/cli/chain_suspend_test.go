@@ -18,7 +18,7 @@ func TestAdminsSuspendAndResumeAChain(t *testing.T) {
 	o.run(0, "chain sign right.change --key ben")
 	o.run(0, "chain submit right.change", "right is suspended")
 	o.run(0, "chain list", "The admins have suspended right.")
-	o.run(0, "status", "The admins have suspended right")
+	o.awaitStatus(0, "The admins have suspended right")
 	refused := func() bool {
 		_, _, problem := o.try(call)
 		return strings.Contains(problem, "chain_suspended")

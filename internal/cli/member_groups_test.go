@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,7 +41,7 @@ func TestANetworkGrowsUnderLoad(t *testing.T) {
 	o.run(0, "member add-group"+group+o.keygen(false)+" --key ann --out next.change", "a new storage group of")
 	o.run(0, "member sign next.change --key ben")
 	o.run(0, "member submit next.change")
-	o.run(0, "status", "Storage group 1 takes no batches yet")
+	o.awaitStatus(0, "Storage group 1 takes no batches yet")
 	o.run(exitRefused, "member use-groups"+byTwoAdmins, "3 nodes of storage group 1 must be up")
 	o.run(exitBadInput, "member use-groups 2"+byTwoAdmins, "a number from 0 to 1")
 	for seat := 6; seat < 10; seat++ {
@@ -66,14 +65,10 @@ func TestANetworkGrowsUnderLoad(t *testing.T) {
 	require.NoError(t, snapshot.Readings[0].Decode(&answer))
 	require.EqualValues(t, startingFunds+len(outcomes), answer.Balance)
 	o.run(0, "audit")
-	o.run(0, "status", "is healthy", "storage group 1")
+	o.awaitStatus(0, "is healthy", "storage group 1")
 
 	for seat := range 5 {
 		o.nodes[fmt.Sprint("storage:", seat)].Kill()
 	}
-	require.Eventually(t, func() bool {
-		code, _, _ := o.try("status")
-		return code == exitUnavailable
-	}, time.Minute, 200*time.Millisecond)
-	o.run(exitUnavailable, "status", "that group's batches cannot be read")
+	o.awaitStatus(exitUnavailable, "that group's batches cannot be read")
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
@@ -173,28 +174,36 @@ func genesisSteps(u *user) {
 	u.run(exitUnverified, "read points balance account=dana --genesis other.json", "is not this network's")
 	require.NoError(u, os.Mkdir("below", 0o700))
 	u.Chdir("below")
-	u.run(0, "status", "is healthy")
+	u.awaitStatus(0, "is healthy")
+}
+
+// awaitStatus asks until status has an exit code and some texts. On a crowded machine a node may miss any one question.
+func (u *user) awaitStatus(want int, texts ...string) {
+	u.Helper()
+	require.EventuallyWithT(u, func(t *assert.CollectT) {
+		code, stdout, stderr := u.try("status")
+		require.Equal(t, want, code, "%s%s", stdout, stderr)
+		for _, text := range texts {
+			require.Contains(t, stdout, text)
+		}
+	}, time.Minute, 100*time.Millisecond)
 }
 
 func outageSteps(u *user, net *localnet.Net) {
-	eventually := func(code int, text string) {
-		require.Eventually(u, func() bool {
-			got, stdout, _ := u.try("status")
-			return got == code && strings.Contains(stdout, text)
-		}, time.Minute, 100*time.Millisecond, text)
-	}
 	net.Node("storage:4").Kill()
-	eventually(0, "No answer from storage:4. Work goes on, and 2 more may fail.")
+	u.awaitStatus(0, "No answer from storage:4. Work goes on, and 2 more may fail.")
 	u.write("both.toml", "signer = 'alice'\n"+fmt.Sprintf(
 		"[[legs]]\nchain = 'points'\n%s[[legs]]\nchain = 'cards'\n%[1]s", "call = 'transfer'\nargs = {to = 'bob', amount = 1}\n"))
 	both := runJSON[outcomeView](u, 0, "bundle both.toml").ID.String()
 	require.Len(u, runJSON[outcomeView](u, 0, "lookup "+both+" payments points cards").Legs, 2)
 	net.Node("executor:cards:0").Kill()
 	net.Node("executor:cards:1").Kill()
-	eventually(exitUnavailable, "That leaves 1 of the 2 needed, so cards is stopped")
-	code, _, stderr := u.try("describe cards --timeout 3s")
-	require.NotZero(u, code)
-	require.Contains(u, stderr, "Status reports: No answer from executor:cards:0, executor:cards:1.")
+	u.awaitStatus(exitUnavailable, "That leaves 1 of the 2 needed, so cards is stopped")
+	require.EventuallyWithT(u, func(t *assert.CollectT) {
+		code, _, stderr := u.try("describe cards --timeout 3s")
+		assert.NotZero(u, code)
+		require.Contains(t, stderr, "Status reports: No answer from executor:cards:0, executor:cards:1.")
+	}, time.Minute, 100*time.Millisecond)
 	u.run(0, "lookup "+both+" points", "Committed")
 	code, stdout, _ := u.try("lookup " + both + " points cards --timeout 1s")
 	require.NotZero(u, code, "one chain's word is not that of both: %s", stdout)
@@ -206,7 +215,7 @@ func outageSteps(u *user, net *localnet.Net) {
 	code, stdout, _ = u.try("send late.json --timeout 1s --json")
 	require.Contains(u, []int{exitUnknown, exitDeclined}, code, stdout) // by whether the gateway has noticed
 	require.Contains(u, stdout, `"id":`)
-	eventually(exitUnavailable, "nothing can be ordered")
+	u.awaitStatus(exitUnavailable, "nothing can be ordered")
 
 	net.Kill()
 	u.run(exitUnavailable, "status --timeout 200ms", "harborline up")
