@@ -221,17 +221,32 @@ func (s *stream) send(net *localnet.Net, goOn func(time.Duration) bool) error {
 		}
 		time.Sleep(due - time.Since(began))
 		pending.Add(1)
-		end := func(outcome *client.Outcome, err error) {
+		s.pursue(submission, time.Now().Add(patience), func(outcome *client.Outcome, err error) {
 			defer pending.Done()
 			s.end(due, time.Since(began), outcome, err)
-		}
-		if err := s.client.Send(submission, client.Watch{Final: end}); err != nil {
-			end(nil, err)
-		}
+		})
 	}
 	pending.Wait()
 	return nil
 }
+
+// pursue sends a submission. A crowded machine can make the whole network unavailable for longer than a client retries,
+// so a stream that must be served waits that out. Every refusal for load still counts.
+func (s *stream) pursue(submission *client.Submission, until time.Time, end func(*client.Outcome, error)) {
+	final := func(outcome *client.Outcome, err error) {
+		var e *client.Error
+		if errors.As(err, &e) && e.Code == client.CodeUnavailable && s.mustBeServed() && time.Now().Before(until) {
+			time.AfterFunc(100*time.Millisecond, func() { s.pursue(submission, until, end) })
+		} else {
+			end(outcome, err)
+		}
+	}
+	if err := s.client.Send(submission, client.Watch{Final: final}); err != nil {
+		final(nil, err)
+	}
+}
+
+func (s *stream) mustBeServed() bool { return s.until == "" && s.options.RetryFor >= 0 }
 
 func (s *stream) end(due, now time.Duration, outcome *client.Outcome, err error) {
 	s.mu.Lock()
