@@ -88,6 +88,9 @@ views' proposals took 50 to 90 Mbit/s. Gateways noticed nothing for a second, si
 - A machine so starved that it drops packets looks like a full line, and its gateway refuses work too.
 - **Wrong guess.** Four batches of a lane for each block were too few. While nobody votes ahead a view takes a round trip, in which five
   are sealed. It is 16 now; the table's runs had four.
+- **Not settled.** Later, while other work overloaded the machine, the longest slot gap was 890, 1,271 and 1,601 ms with 16, and 846 and 2,302
+  with four and fewer copies. A limit that follows the time since the parent gave 729, 2,938 and 3,544, and was not committed. So on a full line
+  a starved machine still pauses the log for seconds. Votes have links of their own, but share the router's queue with data.
 
 ## Wrong guesses
 
