@@ -229,7 +229,7 @@ export interface Fault {
   quota?: number;
   /** By how many bytes the guest's state could grow. */
   room?: number;
-  /** The first slot of the guest's version 2. */
+  /** The first slot of version 2: the guest's, or that of the rules. */
   versionSlot?: number;
   /** What the manual says of the operator's commands, and whether it was so. */
   claims?: Record<string, boolean>;

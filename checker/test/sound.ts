@@ -262,7 +262,7 @@ export function soundRecord(): Recording {
       fault("progress", 8, 15),
       { ...fault("nothing", 1, 15), chains: ["payments"], quota: 200 },
       { ...fault("dead chains", 8, 450), chains: ["exchange"], startSlot: 50 },
-      { ...fault("nothing", 11, 12), name: "upgrade" },
+      { ...fault("nothing", 11, 12), name: "upgrade", versionSlot: 5 },
       { ...fault("nothing", 40, 60), name: "migration", versionSlot: 49, claims: { refused: true } },
       { ...fault("nothing", 40, 60), name: "growth", claims: { commits: true } },
       { ...fault("nothing", 40, 60), name: "state-limit", room: 100_000 },

@@ -28,14 +28,14 @@ export class Evidence {
   /** Each chain's outcomes in its own order, as the live observer saw them, and the last slot that it saw. */
   readonly histories: Map<string, { outcomes: Outcome[]; until: number }>;
   readonly stories: Story[];
-  /** When the network had left release 0.1.0 behind, or 0 if it never ran that. */
+  /** When the last node had left release 0.1.0, and the first slot of the new rules. Zeros if it never ran that. */
   readonly upgraded: { at: number; slot: number };
   readonly #byId: Map<string, Story>;
 
   constructor(readonly record: Recording) {
     this.setup = must(record.setup[0]);
     const upgrade = record.fault.find(({ name }) => name === "upgrade");
-    this.upgraded = { at: upgrade?.end ?? 0, slot: upgrade?.endSlot ?? 0 };
+    this.upgraded = { at: upgrade?.end ?? 0, slot: upgrade?.versionSlot ?? 0 };
     this.histories = new Map(
       this.setup.chains.map(({ name }) => {
         const spans = record.span.filter(({ observer, chain }) => observer === "live" && chain === name);
@@ -65,11 +65,6 @@ export class Evidence {
 
   get bundles(): Story[] {
     return this.stories.filter(({ legs }) => legs.length > 1);
-  }
-
-  /** Its slot had the rules of release 0.1.0, which kept no call and emitted no events for what the load does. */
-  isLegacy({ slot, call }: Outcome): boolean {
-    return call === undefined && slot <= this.upgraded.slot;
   }
 
   story(id: string): Story | undefined {

@@ -43,7 +43,7 @@ export const historyChecks = {
   },
 
   histories_name_each_call(evidence, expect) {
-    for (const outcome of evidence.outcomes.filter((outcome) => !evidence.isLegacy(outcome))) {
+    for (const outcome of evidence.outcomes.filter(({ slot }) => slot >= evidence.upgraded.slot)) {
       const leg = evidence.story(outcome.id)?.legs.find(({ chain }) => chain === outcome.chain);
       expect(outcome.call?.signer === leg?.signer && outcome.call?.method === leg?.method, outcome.id, outcome, leg);
     }

@@ -45,7 +45,10 @@ function serialRun(
       if (!story || !chosen(outcome, story.legs.length, model)) return;
       const { code, result, events } = model.run(story);
       const said = committed(outcome) ? ["", resultOf(outcome.result), outcome.events ?? []] : [outcome.code, {}, []];
-      const modelled = [code, resultOf(result), evidence.isLegacy(outcome) ? [] : events];
+      // Under the rules of release 0.1.0 these calls emitted nothing, also if their bundle committed after the switch.
+      const { slot: switched } = evidence.upgraded;
+      const silent = outcome.slot < switched || (outcome.place.slot < switched && !outcome.events);
+      const modelled = [code, resultOf(result), silent ? [] : events];
       expect(isDeepStrictEqual(said, modelled), outcome.id, outcome, { modelled }, story.legs);
     },
   }));

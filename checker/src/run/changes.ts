@@ -40,7 +40,7 @@ export class Changes {
   upgrade(): Promise<Fault> {
     const { session, network, random } = this;
     const action = random.pick(["at once", "rolling"]);
-    return during(session, { name: "upgrade", action, nodes: [] }, async (evidence) => {
+    return during(session, { name: "upgrade", action, nodes: [] }, async (evidence, fault) => {
       const old = random.some(network.nodes.filter(({ running }) => running));
       evidence["the old release committed work"] = session.lastCommitted > 0;
       if (action === "at once") await Promise.all(old.map((node) => node.kill()));
@@ -54,6 +54,12 @@ export class Changes {
       await network.unready();
       const ready = now();
       evidence["the new release committed work"] = await eventually(60, () => session.lastCommitted > ready);
+      evidence["the rules have switched"] = await eventually(60, async () => {
+        const client = session.library();
+        const newest = await client.refresh().catch(() => 0);
+        fault.versionSlot = range(newest).find((slot) => slot > 0 && !client.network.isLegacy(slot));
+        return fault.versionSlot !== undefined;
+      });
       session.legacy = false;
     });
   }
