@@ -32,6 +32,7 @@ func (m *memory) Take(bytes int) *refusal.Error {
 func (m *memory) Free(bytes int) { m.held -= bytes }
 
 func TestAReadsAnswersAreBoundedAsTheyAreMade(t *testing.T) {
+	skipIfShort(t)
 	w := newWorld(t)
 	made, largestMessage := map[wire.NodeID]int{}, 0
 	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {

@@ -38,6 +38,7 @@ func (w *world) deny(lie string, current func() *wire.Submission) {
 // The third party's executors vote yes in the log, and tell the gateway something else. If Alice were told that her
 // bundle had no effect, she would sign it anew and pay twice. A commit cannot be proven either, so she hears no end.
 func TestSafetyAThirdPartyChainCannotDenyAPaymentOnHonestChains(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, lie := range []string{"aborted", "expired"} {
 		t.Run(lie, func(t *testing.T) {

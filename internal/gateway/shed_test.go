@@ -113,6 +113,7 @@ func TestOneSenderCannotCrowdOutItsChain(t *testing.T) {
 }
 
 func TestALargeSenderThatTheChainCanCarryIsFreedAfterTrouble(t *testing.T) {
+	skipIfShort(t)
 	c, sender := newSlowChain(t, 1), sig.NewKey(sig.Seed{1, 1})
 	for range 300 {
 		c.offer(2*capacity, sender)

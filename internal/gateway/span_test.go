@@ -105,6 +105,7 @@ func TestWatchersShareASpanAndOutlastAnOutageAndALiar(t *testing.T) {
 }
 
 func TestOldOutcomesAreAnsweredAlsoAfterAllExecutorsLostThem(t *testing.T) {
+	skipIfShort(t)
 	w := newWorld(t, func(g *wire.Genesis) { g.Params.LifetimeSeconds = 4 })
 	var attempts []*attempt
 	first := w.sign(2*time.Second, add(1))

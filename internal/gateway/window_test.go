@@ -38,6 +38,7 @@ func TestADelayThatIsNoLongerThanABurstsRefusesNothing(t *testing.T) {
 }
 
 func TestAFloodedChainLeavesOthersRoomInTheWindow(t *testing.T) {
+	skipIfShort(t)
 	w, flood, others := floodSlowStorage(t, 850*time.Millisecond)
 	// At the moment when the window narrows, it is overfull for all.
 	_, refused := split(flood[len(flood)*3/4:])
@@ -49,6 +50,7 @@ func TestAFloodedChainLeavesOthersRoomInTheWindow(t *testing.T) {
 
 // The chain's reports are on time, so the log shows no lag.
 func TestAChainWhoseOutcomesQueueIsHeldToWhatItFinishes(t *testing.T) {
+	skipIfShort(t)
 	w := newWorld(t)
 	w.commits(time.Second, w.send(add(1)))
 	var queue time.Duration

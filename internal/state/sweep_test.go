@@ -47,6 +47,9 @@ func TestMemoryFollowsTheStateWhenValuesChangeSize(t *testing.T) {
 }
 
 func TestAWalkMeetsTheKeysThatASweepMoves(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
 	for name, first := range map[string]int{"from the start": 0, "as page numbers wrap around": ringPages - 100} {
 		t.Run(name, func(t *testing.T) {
 			table, model, random := NewTable(), map[string][]byte{}, rand.New(rand.NewPCG(1, 2))

@@ -38,6 +38,9 @@ func TestRepairTakesTheRoomThatSlotsLeave(t *testing.T) {
 
 // The rig's slots take five times their interval.
 func TestRepairSlowsDownWhileSlotsAreLate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
 	t.Parallel()
 	r := newRig(t, 1)
 	const batches, size = 24, 1 << 20

@@ -92,6 +92,9 @@ func requireAllAlike(t *testing.T, data []byte) {
 }
 
 func TestLegacyModeIsTheLibrary(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
 	r := rand.New(rand.NewPCG(1, 2))
 	for range 30_000 {
 		requireAllAlike(t, []byte(sample(r)))

@@ -81,6 +81,9 @@ func (c *chain) checkListings(t *testing.T, v *View) error {
 
 // Executors must sign the same listing, wherever each has its records.
 func TestListingsAreWholeAndDoNotDependOnWhatIsSaved(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
 	random := rand.New(rand.NewPCG(1, 2))
 	c := newChain(random, 120)
 	var views []*View
