@@ -27,7 +27,9 @@ func commitsAt(lead func() time.Duration, edit func(*wire.FinalHeader)) behaviou
 func TestAnExpiryCountsFromALogThatIsProvenToBeAhead(t *testing.T) {
 	lead := func() time.Duration { return 8 * time.Hour }
 	submit := func(t *testing.T, b behaviour) error {
-		_, err := dial(t, newFakes(t, b), client.Options{}).Submit(t.Context(), build(t, "chain-1"))
+		c := dial(t, newFakes(t, b), client.Options{})
+		defer c.Close() // or it would ping through the hours of sleep
+		_, err := c.Submit(t.Context(), build(t, "chain-1"))
 		return err
 	}
 	requireLife := func(t *testing.T, want time.Duration) {
