@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -62,13 +63,14 @@ func runCommand() *cobra.Command {
 func sweepCommand() *cobra.Command {
 	var first, seeds uint64
 	var until []string
+	var limit time.Duration
 	cmd := &cobra.Command{
 		Use: "sweep", Short: "Run a range of seeds on all cores", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, stop := context.WithCancel(cmd.Context())
 			defer stop()
 			out := cmd.OutOrStdout()
-			summary := simulate.Sweep(ctx, first, seeds, func(result *simulate.Result) {
+			summary := simulate.Sweep(ctx, first, seeds, limit, func(result *simulate.Result) {
 				fmt.Fprint(out, result)
 				if slices.ContainsFunc(result.Violations, func(v simulate.Violation) bool {
 					return slices.Contains(until, v.Check)
@@ -86,6 +88,7 @@ func sweepCommand() *cobra.Command {
 	}
 	cmd.Flags().Uint64Var(&first, "first", 1, "the first seed")
 	cmd.Flags().Uint64Var(&seeds, "seeds", 100, "how many seeds to run")
+	cmd.Flags().DurationVar(&limit, "limit", 2*time.Minute, "fail a seed that takes longer than this in real time")
 	cmd.Flags().StringSliceVar(&until, "until", nil, "start no seed after one has broken any of these `checks`")
 	return cmd
 }

@@ -16,6 +16,7 @@ import (
 	"io"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/harborline/internal/node"
@@ -41,6 +42,7 @@ const (
 	noNeedlessStop     = "no_needless_stop"     // an honest node stops only for its disk, and never panics
 	progressReturns    = "progress_returns"     // once the faults have ended
 	sameTrace          = "same_trace"           // from the same seed
+	runEnds            = "run_ends"             // within a sweep's limit of real time
 )
 
 // patience is how long each step of the calm may take.
@@ -78,6 +80,7 @@ func (r *Result) String() string {
 type run struct {
 	*sim.World
 	result        *Result
+	givenUp       *atomic.Bool // by the sweep, from another goroutine
 	machines      []*machine
 	byNode        map[*sim.Node]*machine
 	calmAt        time.Duration
@@ -107,8 +110,11 @@ type run struct {
 }
 
 // Run simulates one seed. log, unless it is nil, takes the faults and the nodes' logs.
-func Run(seed uint64, log io.Writer) *Result {
+func Run(seed uint64, log io.Writer) *Result { return runUnless(new(atomic.Bool), seed, log) }
+
+func runUnless(givenUp *atomic.Bool, seed uint64, log io.Writer) *Result {
 	r := newRun(seed, log)
+	r.givenUp = givenUp
 	if err := contain(r.play); err != nil {
 		r.fail(noNeedlessStop, "%v", err)
 	}
@@ -175,8 +181,10 @@ func (r *run) awaitSince(start *time.Duration, lacking func() string) bool {
 	return false
 }
 
-func (r *run) broken() bool { return len(r.result.Violations) > 0 }
-func (r *run) calm() bool   { return r.Elapsed() >= r.calmAt }
+func (r *run) broken() bool {
+	return len(r.result.Violations) > 0 || (r.givenUp != nil && r.givenUp.Load())
+}
+func (r *run) calm() bool { return r.Elapsed() >= r.calmAt }
 
 func (r *run) fail(check, format string, args ...any) {
 	detail := fmt.Sprintf("at %v, ", r.Elapsed()) + fmt.Sprintf(format, args...)

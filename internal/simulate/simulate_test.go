@@ -59,11 +59,18 @@ func TestSweep(t *testing.T) {
 		seeds, unseen = 4, nil
 	}
 	for first := uint64(1); first == 1 || (len(unseen) > 0 && first < 5*seeds); first += seeds {
-		summary := Sweep(t.Context(), first, seeds, func(r *Result) { t.Error(r) })
+		summary := Sweep(t.Context(), first, seeds, time.Hour, func(r *Result) { t.Error(r) })
 		require.EqualValues(t, seeds, summary.Seeds)
 		unseen = slices.DeleteFunc(unseen, func(what string) bool { return summary.Seen[what] > 0 })
 	}
 	require.Empty(t, unseen)
+}
+
+func TestASweepReportsASeedThatTakesTooLong(t *testing.T) {
+	var report string
+	summary := Sweep(t.Context(), 5, 1, 0, func(r *Result) { report = r.String() })
+	require.Equal(t, 1, summary.Failed)
+	require.Contains(t, report, "seed 5: given up\n  broke run_ends")
 }
 
 func TestNoDelayOutlastsTheStorm(t *testing.T) {

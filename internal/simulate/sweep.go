@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // replayEvery is how many seeds share one that is run twice, to see that it gives the same trace.
@@ -17,13 +19,14 @@ type Summary struct {
 }
 
 // Sweep runs count seeds from first on, on all cores, until ctx ends. failed gets one result at a time.
-func Sweep(ctx context.Context, first, count uint64, failed func(*Result)) Summary {
+// A seed fails if it takes longer than limit in real time.
+func Sweep(ctx context.Context, first, count uint64, limit time.Duration, failed func(*Result)) Summary {
 	seeds, results := make(chan uint64), make(chan *Result)
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for seed := range seeds {
-				results <- runChecked(seed)
+				results <- runWithin(seed, limit)
 			}
 		})
 	}
@@ -48,13 +51,28 @@ func Sweep(ctx context.Context, first, count uint64, failed func(*Result)) Summa
 	return summary
 }
 
-func runChecked(seed uint64) *Result {
-	result := Run(seed, nil)
+// runWithin gives up on a run without waiting for it, since a core that loops would never return.
+func runWithin(seed uint64, limit time.Duration) *Result {
+	var givenUp atomic.Bool
+	ended := make(chan *Result, 1)
+	go func() { ended <- runChecked(seed, &givenUp) }()
+	select {
+	case result := <-ended:
+		return result
+	case <-time.After(limit):
+		givenUp.Store(true)
+		detail := fmt.Sprintf("it had not ended after %v of real time", limit)
+		return &Result{Seed: seed, Setup: "given up", Violations: []Violation{{runEnds, detail}}}
+	}
+}
+
+func runChecked(seed uint64, givenUp *atomic.Bool) *Result {
+	result := runUnless(givenUp, seed, nil)
 	if seed%replayEvery != 0 {
 		return result
 	}
 	result.Seen["checked/"+sameTrace]++
-	if again := Run(seed, nil); again.Trace != result.Trace {
+	if again := runUnless(givenUp, seed, nil); again.Trace != result.Trace {
 		detail := fmt.Sprintf("one run has the trace %016x, and the next %016x", result.Trace, again.Trace)
 		result.Violations = append(result.Violations, Violation{sameTrace, detail})
 	}
