@@ -15,7 +15,7 @@ type drops struct {
 	*run
 	// alone says that the run has no other harm, and the usual deadlines. Then no report may miss the log.
 	alone bool
-	// uncontended says that its calls also use only counters. No queue for a key then lasts until a bundle's deadline.
+	// uncontended says that its calls also use only counters with room for them all, so that none waits for a key.
 	uncontended bool
 	shown       map[sig.Hash]bool // the blocks that an honest sequencer has shown to an executor
 	fates       map[wire.View]*fate
@@ -116,7 +116,8 @@ func (d *drops) judge(chain wire.ChainID, out *resolve.Output, missedReports uin
 	}
 	d.holds(dropsAbortNothing, missedReports == 0, "a report of chain %d has missed the log by slot %d", chain, out.Slot)
 	late := slices.IndexFunc(out.Outcomes, func(o wire.Outcome) bool {
-		return (o.Reason.Cause == wire.TimedOut && d.uncontended) || o.Reason.Cause == wire.Lagging
+		cause := o.Reason.Cause
+		return cause == wire.Lagging || (d.uncontended && (cause == wire.TimedOut || cause == wire.Conflict))
 	})
 	if late >= 0 {
 		d.fail(dropsAbortNothing, "slot %d of chain %d has the outcome %+v", out.Slot, chain, out.Outcomes[late])

@@ -194,6 +194,9 @@ func (in *inspection) conserved() *record.Audit {
 		for _, purse := range s.Counters[:purses] {
 			sum += int(purse)
 		}
+		if in.drops.uncontended { // every payment came from brim
+			sum -= int(app.MaxCounter - firstSum - s.Counters[brim])
+		}
 	}
 	if sum != audit.Accounts*firstSum {
 		audit.Flaw = fmt.Errorf("the purses hold %d, and not %d", sum, audit.Accounts*firstSum)

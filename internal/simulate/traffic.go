@@ -104,7 +104,7 @@ func (s *source) draw(bundle bool) *submission {
 		}
 	}
 	steps := make([][]step, len(chains))
-	open := bundle && !s.registry.Rules().Legacy() && s.Chance(s.open)
+	open := bundle && !s.drops.uncontended && !s.registry.Rules().Legacy() && s.Chance(s.open)
 	if open {
 		setter, most := s.Rand.IntN(len(chains)), 2+s.Rand.Uint64N(firstSum/3)
 		plan.Amounts = wire.OpenAmounts{{Name: openAmount, Setter: chains[setter], Min: s.Rand.Uint64N(2), Max: most}}
@@ -112,7 +112,7 @@ func (s *source) draw(bundle bool) *submission {
 	}
 	for i, chain := range chains {
 		amount := 1 + s.Rand.Uint64N(firstSum/2)
-		steps[0] = append(steps[0], step{Op: opTake, Key: s.key(purses), Amount: amount, Open: open})
+		steps[0] = append(steps[0], step{Op: opTake, Key: s.payer(), Amount: amount, Open: open})
 		if i > 0 {
 			steps[0] = append(steps[0], step{Op: opSend, Chain: chain, Amount: amount})
 			steps[i] = append(steps[i], step{Op: opReceive, Chain: chains[0]})
@@ -156,6 +156,14 @@ func (s *source) chains() (all []wire.ChainID) {
 }
 
 func (s *source) key(count int) uint8 { return uint8(s.Rand.IntN(count)) }
+
+// payer draws the counter that a payment comes from. Calls queue for a purse that has run dry, and brim never does.
+func (s *source) payer() uint8 {
+	if s.drops.uncontended {
+		return brim
+	}
+	return s.key(purses)
+}
 
 func (s *source) drawStep() step {
 	amount := 1 + s.Rand.Uint64N(firstSum)
