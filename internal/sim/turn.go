@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"harborline.example/harborline/internal/node"
@@ -14,10 +15,16 @@ const (
 	longestTurn    = 200 * time.Microsecond
 )
 
+// A core whose deadline has already passed at the end of so many turns in a row would keep a real processor busy.
+const mostOverdueTurns = 1000
+
+var errSpins = errors.New("it spins: every turn asks for another at once")
+
 // turn is the state of a node's loop.
 type turn struct {
 	open     bool
 	deadline time.Duration // of the core, in the world's elapsed time; zero for none
+	overdue  int           // the turns in a row whose deadline had passed
 	lazy     []func()      // the messages that wait for the next turn
 }
 
@@ -65,6 +72,12 @@ func (l *life) endTurn() {
 		return
 	}
 	w, deadline := l.node.world, l.node.Core.EndTurn()
+	if deadline.IsZero() || deadline.After(l.Now()) {
+		l.overdue = 0
+	} else if l.overdue++; l.overdue > mostOverdueTurns {
+		l.Stop(errSpins)
+		return
+	}
 	if deadline.IsZero() {
 		l.deadline = 0
 		return
