@@ -192,3 +192,47 @@ func TestAStandbyRestsWhileBothPrimariesLagAlike(t *testing.T) {
 	require.EqualValues(t, 1, w.metric(standby, "takeovers_total"))
 	require.EqualValues(t, 1, w.metric(standby, "resting"))
 }
+
+// muteShares keeps a primary vouching and answering, so that only its peer can notice that reports lack a quorum.
+func muteShares(primary *sim.Node, from *sim.Node, m wire.Message) wire.Message {
+	if _, share := m.(*wire.ReportShare); share && from == primary {
+		return nil
+	}
+	return m
+}
+
+func TestAPrimaryRepeatsItsCallForTheStandby(t *testing.T) {
+	t.Parallel()
+	w, mute, _, _ := restingWorld(t, 10, 2)
+	began := w.Now()
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if _, call := m.(*wire.TakeOver); call && w.Now().Sub(began) < 200*time.Millisecond {
+			return nil
+		}
+		return muteShares(mute, from, m)
+	}
+	bundle := w.sign("pay", payment{0, 1, 0}, 1, 2)
+	w.submit(0, bundle)
+	w.load(400*time.Millisecond, 2)
+	require.Equal(t, wire.Committed, w.outcome(0, bundle).Reason.Cause)
+	require.Less(t, w.Now().Sub(began), 500*time.Millisecond)
+}
+
+func TestTheStandbyIsCalledWithinAShortReportAge(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 11, 2, func(g *wire.Genesis) {
+		g.Params.ReportAge, g.Params.Deadline, g.Params.Patience, g.Params.Heartbeat = 12, 20, 4, 4
+	})
+	w.load(500*time.Millisecond, 2)
+	// A stall teaches the primaries that reports can take long.
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message { return muteShares(from, from, m) }
+	w.load(700*time.Millisecond, 2)
+	w.Filter = nil
+	w.load(time.Second, 2)
+	require.EqualValues(t, 1, w.metric(w.executor(1, 1), "resting"))
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message { return muteShares(w.executor(1, 0), from, m) }
+	bundle := w.sign("pay", payment{0, 1, 0}, 1, 2)
+	w.submit(0, bundle)
+	w.load(400*time.Millisecond, 2)
+	require.Equal(t, wire.Committed, w.outcome(0, bundle).Reason.Cause)
+}

@@ -72,7 +72,7 @@ func watch(root sig.Hash, now time.Time) watched {
 func New(cfg node.Config) *Duty {
 	family := metric.Of(cfg.Metrics, "executor")
 	d := &Duty{
-		cfg: cfg, words: words{cfg: cfg},
+		cfg: cfg, words: words{cfg: cfg}, reports: reportWatch{params: cfg.Network.Params},
 		atRest:    family.Gauge("resting", "1 while this replica is a standby that leaves the answers to its peers."),
 		takeovers: family.CounterBy("caller", "takeovers", "Times that this standby stopped resting, since a primary was late."),
 	}
@@ -153,7 +153,7 @@ func (d *Duty) EndTurn(now time.Time, unvouched sig.Hash) (deadline time.Time) {
 		deadline = d.watched.unheard.Add(wordTimeout)
 	}
 	if timing.Due(d.reports.due(), now) {
-		d.reports.called = true
+		d.reports.called = now
 		d.cfg.Send(&wire.TakeOver{}, d.standbys...)
 	}
 	return timing.Earliest(d.tell(now), d.reports.due(), deadline)
