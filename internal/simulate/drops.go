@@ -105,6 +105,12 @@ func (d *drops) checkReady(m *machine) {
 		return
 	}
 	ready := m.ready()
+	if ready != m.wasReady {
+		// A snapshot that it sought while it was behind may come later, and it then has history to fetch.
+		before := m.snapshots
+		m.snapshots = counted(m.lives)[snapshotsAdopted]
+		m.wasReady = m.wasReady && m.snapshots == before
+	}
 	d.holds(onlyAHint, ready || !m.wasReady, "%s is no longer ready", m)
 	m.wasReady = ready
 }

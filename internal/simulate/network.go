@@ -42,6 +42,7 @@ type machine struct {
 	startedAt time.Duration
 	mostJump  time.Duration // of its clock; it may still doubt the step back when its skew changes
 	wasReady  bool          // since then
+	snapshots int           // that it had adopted when it last became ready or unready
 	// diskFailed says that an operation has failed since its start, which is a cause to stop.
 	diskFailed bool
 	loss       *loss  // the latest, if its disk was ever wiped, rewound or rotten
