@@ -31,6 +31,9 @@ const absencesAt = dropsEvery / 2
 // maxLives ends a run in which a node restarts without end, before that has taken all memory.
 const maxLives = 2000
 
+// segmentBytes is small so that logs roll over in a storm. Also, each sync of a simulated file copies all of it.
+const segmentBytes = 128 << 10
+
 // machine is a node, and what the simulation has done to it.
 type machine struct {
 	*sim.Node
@@ -178,6 +181,7 @@ func (r *run) add(id wire.NodeID, l *liar) *machine {
 		r.holds(progressReturns, len(m.lives) <= maxLives, "%s has started %d times", m, len(m.lives))
 		return start(cfg)
 	})
+	m.Archiving.SegmentBytes = segmentBytes
 	r.machines, r.byNode[m.Node] = append(r.machines, m), m
 	if l == nil {
 		r.After(time.Second, func() { r.keepRegistry(m) })
