@@ -89,10 +89,10 @@ export class Changes {
     const { session, network } = this;
     const first = network.role("storage");
     return during(session, { name: "growth", action: "add-group", nodes: [] }, async (evidence, fault) => {
-      const { group, nodes } = await network.addGroup();
+      const nodes = await network.secondGroup();
       fault.nodes = nodes.map(({ seat }) => seat);
       await network.unready();
-      await network.change("member", "use-groups", String(group));
+      await network.change("member", "use-groups", "1");
       await sleep(2000);
       // Four leave the first group without a quorum, and still able to serve its batches.
       const paused = this.random.some(first, 4);
@@ -103,7 +103,7 @@ export class Changes {
         "work commits on the new group alone": await eventually(30, () => session.lastCommitted > start),
       };
       for (const node of paused) node.signal("SIGCONT");
-      evidence["the group was added"] = group > 0;
+      evidence["the group runs"] = nodes.every(({ running }) => running);
       await network.unready();
       await network.change("member", "use-groups");
       await sleep(2000);

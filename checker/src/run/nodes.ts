@@ -14,8 +14,8 @@ import { GUEST, topology } from "./plan.js";
 
 export const BIN = fileURLToPath(new URL("../../../../bin", import.meta.url));
 const HOST = "127.0.0.1";
-/** Those of the genesis come first, and the last 200 are for new nodes. */
-const [PORTS, LATER_PORTS] = [560, 200];
+/** Those of the genesis come first, and the last ones are for new nodes. */
+const [PORTS, LATER_PORTS] = [700, 340];
 
 export interface Site {
   /** Each host's address, and the command that runs a program there. They share this machine's files and processes. */
@@ -147,7 +147,7 @@ export class LocalNetwork {
   readonly nodes: Node[] = [];
   readonly retired: Node[] = [];
   readonly genesis: string;
-  /** The nodes of later storage groups. The usual faults leave them alone. */
+  /** The nodes of the second storage group. The usual faults leave them alone. */
   readonly #added: Node[] = [];
   #release: string | undefined;
   #nextPort = 0;
@@ -244,20 +244,22 @@ export class LocalNetwork {
     return keys.slice(0, Math.floor(seats.length / 2) + 1);
   }
 
-  /** Adds a storage group of the first one's size, and starts it. */
-  async addGroup(): Promise<{ group: number; nodes: Node[] }> {
+  /** Adds a storage group of the first one's size and starts it, unless that is done. */
+  async secondGroup(): Promise<Node[]> {
+    if (this.#added.length > 0) return this.#added;
     const first = this.role("storage");
     const [nodes, keys]: [Node[], string[]] = [[], []];
     await this.#run("member", "list", "--save", "--genesis", this.genesis);
     for (const [i, { host }] of first.entries()) {
-      const index = first.length + this.#added.length + i;
+      const index = first.length + i;
       const folder = join(this.folder, "net", "nodes", `storage-${index}`);
       keys.push(await this.#keygen(folder, host));
       nodes.push(this.#node(`storage:${index}`, folder, host));
     }
     await this.change("member", "add-group", ...keys);
     for (const node of nodes) node.start();
-    return { group: this.#added.push(...nodes) / first.length, nodes };
+    this.#added.push(...nodes);
+    return nodes;
   }
 
   /** Those whose seat starts so, such as "storage" or "executor:cards". */
