@@ -25,6 +25,7 @@ func (w *world) holding(method string) *attempt {
 }
 
 func TestBundlesThatOverfillAHotKeyAreRefusedAndDoNotAbort(t *testing.T) {
+	skipIfShort(t)
 	w := newHoldingWorld(t)
 	var flood []*attempt
 	for range 3000 {
@@ -58,6 +59,7 @@ func TestBundlesThatHoldOnlyCountersAreNotPacedForLong(t *testing.T) {
 
 // The flood is of a key that the neighbour does not use, so nothing but the pace could make that one wait.
 func TestCallersThatOverfillAHotKeyDoNotSlowAnothersBundles(t *testing.T) {
+	skipIfShort(t)
 	w := newHoldingWorld(t)
 	flooder, neighbour := w.sender, sig.NewKey(sig.Seed{2})
 	var flood, attempts []*attempt

@@ -233,6 +233,7 @@ func TestAPageWithAGapOrAChangeIsRefused(t *testing.T) {
 }
 
 func TestAnInquestReadsNoFurtherBackThanThePeriodOfValidity(t *testing.T) {
+	skipIfShort(t)
 	w := newWorld(t)
 	w.commits(time.Second, w.stream(20*time.Second, 20*time.Millisecond, add(1), add(2))...)
 	w.isolate(w.Network.Executors(2), true)

@@ -16,6 +16,7 @@ import (
 
 // Nobody lies. One slot has more outcomes than a message can hold, within every documented limit.
 func TestSafetyEventsGetPastALargeSlot(t *testing.T) {
+	skipIfShort(t)
 	loud := app.New("loud", 1)
 	app.Call(loud, "add", "", func(ctx *app.Context, _ app.None) (app.None, error) {
 		for range 16 {

@@ -128,6 +128,7 @@ func TestHeavyReadsDelayNoOtherCaller(t *testing.T) {
 }
 
 func TestHeavyReadsThatWaitTheirTurnAreAnswered(t *testing.T) {
+	skipIfShort(t)
 	w := newWorld(t, shippedSlots)
 	const callers = 8
 	answered, began := 0, w.Elapsed()

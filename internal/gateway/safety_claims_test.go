@@ -48,6 +48,7 @@ func (w *world) tally(attempts []*attempt) (ends map[string]int, median time.Dur
 // A key that owns nothing claims to receive half of the bank's reserve, or the most that a leg may. The sending leg
 // decides, so its no comes late.
 func TestSafetyUnfundedClaimsDoNotStopOtherUsersBundles(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const half = 1<<61 + 1<<40
 	for _, c := range []struct {
@@ -101,6 +102,7 @@ func TestSafetyOneUnfundedClaimDoesNotFailExchangeDeposits(t *testing.T) {
 // The receiving leg holds the claim until the untrusted chain, which decides, has said no. Here that chain is the
 // exchange, with a bank that does not trust it.
 func TestSafetyUnfundedClaimsOnAnEscrowLetSmallerPaymentsThrough(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const escrow = 100_000
 	for _, claim := range []uint64{escrow, escrow - 1000, escrow / 10} {

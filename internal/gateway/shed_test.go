@@ -137,6 +137,7 @@ func TestALargeSenderThatTheChainCanCarryIsFreedAfterTrouble(t *testing.T) {
 
 // Cancelling withdraws no submission, so it must not give the room back.
 func TestACallerThatHangsUpStillPaysForItsWork(t *testing.T) {
+	skipIfShort(t)
 	c := newSlowChain(t, 1)
 	var flood, neighbours []*attempt
 	for i := range 900 {

@@ -33,6 +33,7 @@ func floodSlowStorage(t *testing.T, delay time.Duration) (w *world, flood, other
 
 // All that is sent is saved at the rate at which it comes, so a refusal would shorten no wait.
 func TestADelayThatIsNoLongerThanABurstsRefusesNothing(t *testing.T) {
+	skipIfShort(t)
 	w, flood, others := floodSlowStorage(t, 550*time.Millisecond)
 	w.commits(2*time.Second, append(flood, others...)...)
 }

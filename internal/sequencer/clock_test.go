@@ -33,6 +33,7 @@ func (c *cluster) restartAll(end func(*sim.Node), after time.Duration) {
 }
 
 func TestClocksThatJumpAndReturnLeaveTheLogAlone(t *testing.T) {
+	t.Parallel()
 	for _, by := range []time.Duration{8 * time.Hour, 10 * time.Second, -10 * time.Second, -8 * time.Hour} {
 		t.Run(by.String(), func(t *testing.T) {
 			c := loaded(t)
@@ -83,6 +84,7 @@ func TestALargeJumpIsFollowedAfterAMinute(t *testing.T) {
 
 // Otherwise what expired during the outage would run.
 func TestTheFirstSlotAfterAnOutageHasThePresentTime(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(*sim.Node){"kill": (*sim.Node).Kill, "power cut": (*sim.Node).Crash} {
 		t.Run(name, func(t *testing.T) {
 			c := loaded(t)
@@ -104,6 +106,7 @@ func TestTheFirstSlotAfterAnOutageHasThePresentTime(t *testing.T) {
 }
 
 func TestAClockThatIsPutRightIsFollowedAtOnce(t *testing.T) {
+	t.Parallel()
 	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
 		t.Run(wrong.String(), func(t *testing.T) {
 			c := loaded(t)
@@ -137,6 +140,10 @@ func (c *cluster) bootWith(jump time.Duration) {
 }
 
 func TestTheLogGoesOnAfterAQuorumBootedAhead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
+	t.Parallel()
 	for name, correct := range map[string]func(*testing.T, *cluster){
 		"by a step": func(t *testing.T, c *cluster) {
 			c.jump(0)
@@ -175,6 +182,9 @@ func TestTheLogGoesOnAfterAQuorumBootedAhead(t *testing.T) {
 }
 
 func TestALogThatIsAheadComesBackToTheTrueTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
 	c := loaded(t)
 	c.bootWith(4 * time.Second)
 	c.bootWith(0)
