@@ -40,3 +40,11 @@ Once narrowed, the bound is 300 ms and a slot. At the first bound, 150 ms, [a fi
 
 The test of a flooded chain delays storage by 850 ms, and once did by 600. That delay is its way to make the window narrow, and
 not a bound. A delay that does not grow and is under 600 ms must now refuse nothing, which has a test of its own.
+
+## Large answers in front of outcomes
+
+On two cores, the neighbour that reads large answers gave its chain's other users a p99 of 5.7 to 6.1 s, against 0.6 to 2.1 s on
+other chains, and one run in three had refusals. It looked like a crowded machine, but only that chain suffered: answers shared
+a link with its outcomes. With large answers on the bulk link the p99 was 0.9 to 1.2 s in three runs, the same as on other
+chains. Those runs had a threshold of 16 KiB. We chose 64 KiB, which sends this neighbour's answers the same way and leaves
+busy rounds of small reads where they were.

@@ -40,8 +40,11 @@ func AppendMessage(buf []byte, m Message) []byte {
 	return codec.Append(append(buf, kind), m)
 }
 
-// IsBulk reports whether a message carries history or repairs. Those have links of their own, so that nothing that a
-// slot waits for queues behind them.
+// bulkAnswerBytes is half of what an executor's round of reads can produce, so a flood of large results is over it.
+const bulkAnswerBytes = 64 << 10
+
+// IsBulk reports whether a message carries history, repairs or large results. Those have links of their own, so that
+// nothing that a slot waits for queues behind them.
 func IsBulk(m Message) bool {
 	switch m := m.(type) {
 	case *Views: // a few blocks fill a gap that a vote waits for
@@ -50,6 +53,12 @@ func IsBulk(m Message) bool {
 		return len(m.Data) > ShortSpanBytes
 	case *ListingShare:
 		return len(m.Data) > ShortSpanBytes
+	case *Answers: // large results would hold up the chain's outcomes
+		size := 0
+		for i := range m.Answers {
+			size += len(m.Answers[i].Reading.Result)
+		}
+		return size > bulkAnswerBytes
 	case *Shards: // an empty one answers a ping
 		return len(m.Answers) > 0
 	case *History, *SnapshotPart, *Records, *FoundSlices:
