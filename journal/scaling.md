@@ -1,6 +1,6 @@
-# What broke at each size
+# Release 0.1.0 on separate machines
 
-The figures and fleets are in [docs/scaling.md](../docs/scaling.md), and [regions.md](regions.md) has more on distance.
+[The figures and fleets](#the-figures) are below. [ten-times-peak.md](ten-times-peak.md) has later runs, and [regions.md](regions.md) more on distance.
 The most that we could get was 61 machines with 362 cores, or 269 of 300 machines with one core each. Requests for 632 and 672 further cores were refused.
 
 | where | what broke, and how we knew | what changed |
@@ -123,3 +123,93 @@ The four variants above came before the last. "Unchecked" runs had their network
 audit was over, so their checks failed on the wrong network's answers, and two more such runs gave no result. Every other
 run passed all checks. All of them came before `53faa41`, `38588cb` and `d56bbf9`, and before nodes avoided BBR
 in one data centre.
+
+## The figures
+
+Networks came from `harborline-bench prepare`, `harborline init` and `harborline start --host`, with default settings.
+The load was [`harborline-bench run --genesis --part --meet`](../docs/benchmark.md#a-running-network). Each row is one run, and
+no run broke a promise check. Saved data was read back for 5 s, which covers at least 3% of it.
+
+The machines were virtual, on shared hosts, with 4 GiB a core, round trips of about 2 ms and, but for four regions, packets of up to 60 KB.
+Their traffic went through a tunnel that took about as much CPU as the nodes did, and their processors may differ by a
+factor of two. Cores below are those of the node processes alone.
+
+| fleet | sequencers | storage | gateways | executors | generators | in all |
+|---|---|---|---|---|---|---|
+| small | 7 x 2 cores | 12 x 2 | 4 x 4 | 11 x 4 | 4 x 4 | 38 machines, 114 cores |
+| large | 7 x 8 | 12 to 21 x 2 | 10 x 8 | 17 x 8 | 5 or 6 x 8 | 61 machines, 362 cores |
+
+A chain's replicas were on different machines. Times are in milliseconds, from send to final.
+
+### One data centre
+
+`peak.toml` on the small fleet, in which one storage machine had 4 cores. Every valid submission committed in both runs.
+
+| run | bundle median | p99 | `worst_window_ms` | longest slot gap |
+|---|---|---|---|---|
+| 60 s without faults | 76 | 117 | 135 | 46 |
+| 120 s with 27 faults | 77 | 175 | 477 | 144 |
+
+Each fault hit one machine for 2 or 3 s. Every role met every kind, in random order and on a random machine: a power cut,
+a return with an empty disk, a partition in both directions and in one, 5% of packets lost, a clock 2 s off, and (but for
+gateways) a disk held to 100 operations a second.
+
+### More chains and more load
+
+`ten-times-peak.toml` and fractions of it, for 15 s from an idle network, with 50,000 users and 625 submissions a second
+for each chain. Small submissions have `size_median = 280` and `size_p99 = 700`. The runs with 200 and 400 chains had the
+large fleet; those with 40 had 4 of its gateways and 6 of its executor machines, and those with 100 had 6 and 10.
+
+![Cores and bundle latency against load](scaling.svg)
+
+| chains | offered a second | mean size | served | bundle median | p99 | cores: sequencers | storage | gateways | executors |
+|---|---|---|---|---|---|---|---|---|---|
+| 40 | 25,000 | 356 B | all | 63 | 93 | 2.7 | 1.4 | 5.3 | 7.8 |
+| 40 | 25,000 | 2 KB | all | 65 | 96 | 2.7 | 1.8 | 6.3 | 8.3 |
+| 100 | 62,500 | 356 B | all | 72 | 112 | 4.3 | 2.1 | 10.8 | 20.0 |
+| 100 | 62,500 | 2 KB | all | 78 | 130 | 4.3 | 3.2 | 11.7 | 21.5 |
+| 200 | 125,000 | 356 B | all | 106 | 208 | 7.1 | 5.2 | 19.7 | 38.0 |
+| 200 | 125,000 | 2 KB | all | 127 | 396 | 6.9 | 7.9 | 22.9 | 43.1 |
+| 400, 2 million users | 125,000 | 356 B | all | 152 | 278 | 9.7 | 5.7 | 23.0 | 50.5 |
+| 400 | 250,000 | 356 B | 245,100 | 360 | | 10.3 | 4.1 | 29.1 | 70.4 |
+| 400 | 250,000 | 2 KB | 207,500 | 1,150 | | 9.9 | 15.6 | 33.7 | 72.4 |
+
+There were two storage groups from 200 chains on, except in the run at 250,000 a second and 356 B. Where more than 1% of
+bundles went unserved there is no p99. Runs vary: [the journal](#every-run-at-200-and-400-chains)
+lists them all. The first second is mostly the slowest, and sets the p99 of so short a run. The machines' TCP used BBR in
+these runs, which nodes now avoid. With 40 chains, one sequencer's cores are taken as the mean of the other six.
+
+- **An executor follows its own chain.** One with 1,000 calls a second took 0.08 to 0.09 cores and sent 134 to 144 KB a
+  second, in networks of 40, 100, 200 and 400 chains and at both sizes. The exchange's replicas sent 1 MB a second at
+  25,000 submissions, and 2, 4 and 6 to 12 in the larger networks.
+- **Sequencers do not follow bytes.** Their CPU and traffic are the same at both sizes. They follow the number of chains
+  with work in a slot, and at 400 chains their machines were a third busy.
+
+#### What limits ten times the peak
+
+| limit | measured |
+|---|---|
+| executor machines | 68% busy at the median at 356 B, and 82% at 2 KB. Chains whose replicas shared the busiest machines fell behind, and gateways refused their traffic |
+| the busiest chain | its 43,000 calls a second took 60% of the one core that runs calls. It fell behind on shared machines, and kept up on machines of its own |
+| gateways' links, at 2 KB | each of the 10 sent 300 MB a second, and storing a batch took 117 ms instead of 16 |
+| generators | 73 to 80% busy. They left 1.5% of the small submissions and 4% of the large ones unsent |
+
+### On machines of one core
+
+400 chains, two storage groups and 8 gateways make 1,239 nodes. They ran on 269 machines of one core each: one for each
+sequencer, storage node and gateway, and 230 for the executors. In each run those 39 nodes were killed at once and started
+2 s later, and then all 1,200 executors. Times are in seconds from the start of the processes.
+
+| | 250 submissions a second | 2,500 a second |
+|---|---|---|
+| first start: every node ready | 11 | 11 |
+| median bundle before the restarts, in each interval of 2 to 3 s | 0.09 to 0.5 | 2.5 to 6.4 |
+| sequencers, storage and gateways restarted: ready, median and last | 7 and 15 | 8 and 22 |
+| executors restarted: ready, median and last | 15 and 19 | 39 and over 60 |
+| no outcome after the executors' restart | about 18 | over 58, past the end of the load |
+| sequencers' and gateways' machines busy, over the run | 80% | 95% |
+
+**One core is too little for a sequencer or a gateway of so many nodes.** Each holds about 2,500 connections and makes them
+all again after such a restart, and nothing puts the log before that work. Restart executors a few at a time.
+
+From these runs we extrapolated that `ten-times-peak.toml` would need about 750 cores.

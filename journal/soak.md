@@ -3,7 +3,7 @@
 **Question.** Does anything grow with time alone? The goal is no growth in latency or backlog, and memory that follows
 only the state's size.
 
-There were three runs of `workloads/soak.toml`. The third meets the goal, and [Scaling](../docs/scaling.md#half-an-hour)
+There were three runs of `workloads/soak.toml`. The third meets the goal, and [the last section](#half-an-hour)
 has its figures and method. All ran on virtual machines whose hosts were shared. The first had 27 machines and 102 cores,
 and the other two the same 8 machines of 8 cores.
 
@@ -85,3 +85,27 @@ submission, 16 GB in all, and the checks raise that to 24 or 25 GB. That was not
 A storage node's index is still [not archived](archive.md#left-open). It needs the slot in each request for shards, and
 pages that repair can change after they have moved. That is a second archive with its own repair, for a quarter of a
 percent of the bytes.
+
+## Half an hour
+
+One run of `soak.toml`, 25,000 small submissions a second, on 8 machines of 8 cores. Three had the sequencers, the
+storage nodes and a gateway each, four the executors, and one the generator and a gateway. All 45 million submissions got
+the right outcome, no check failed, and 1.5% of the saved data was read back. The bundle p99 was 107 ms.
+
+Times and backlog are of one minute. Memory is resident MB at its end, summed over the group, so the program's 28 MB count
+once for each process.
+
+| minute | 1 | 3 | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|---|---|
+| bundle median | 68 | 71 | 70 | 69 | 66 | 67 | 62 | 58 |
+| bundle p99 | 107 | 114 | 114 | 108 | 105 | 106 | 100 | 87 |
+| submissions under way | 1,095 | 1,159 | 1,145 | 1,126 | 1,077 | 1,100 | 1,033 | 969 |
+| 7 sequencers | 678 | 681 | 705 | 706 | 675 | 680 | 691 | 683 |
+| 4 gateways | 591 | 613 | 597 | 608 | 616 | 615 | 618 | 620 |
+| 12 storage nodes | 686 | 697 | 704 | 721 | 724 | 733 | 737 | 732 |
+| 90 executors with 6.6 million keys throughout | 6,001 | 6,137 | 6,158 | 6,182 | 6,314 | 6,251 | 6,284 | 6,271 |
+| 30 executors of the exchange and cards | 3,058 | 3,331 | 3,520 | 3,852 | 4,181 | 4,448 | 4,873 | 5,063 |
+| their keys, in millions | 6.5 | 7.8 | 8.9 | 11.2 | 13.2 | 15.0 | 16.6 | 18.1 |
+
+From minute 3 on, a new key adds about 170 bytes. Beyond that an executor grew by 1.5 MB and a storage node by 3, most of
+it by minute 20.

@@ -19,8 +19,14 @@ quorum stops its own gateways, and clients then move to the others. A chain read
 
 One seed in seven of the simulator has two groups, each with its own liars and lost disks, if it has two gateways.
 
-With disks as the limit, 1, 2 and 4 groups served 6,200, 10,800 and 23,800 a second
-([the method](../docs/scaling.md#storage-groups)).
+**Measured** on release 0.1.0. In these runs storage was the limit: groups of 4 nodes, each of which takes half of its group's bytes, on disks held to
+6 MiB a second. 40 chains and 4 gateways were offered 30,000 submissions of 2 KB a second.
+
+| groups | final a second | MB a second saved | the disks allow |
+|---|---|---|---|
+| 1 | 6,200 | 12.5 | 12.6 |
+| 2 | 10,800 | 21.9 | 25.2 |
+| 4 | 23,800 | 47.7 | 50.3 |
 
 ## Adding a group to a running network
 
