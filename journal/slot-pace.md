@@ -77,7 +77,12 @@ Single runs of 6 or 7 s with small submissions; transactions' p50 and p99 in ms.
 
 We took 8 steps up, and a thirty-second of one down from two late chains on. The last row is better, but there two slow
 chains could hold the stretch for good, and one could for half a minute. It takes eight late chains to start it, for the same
-reason. Peak stays at 16 ms.
+reason. Peak stayed at 16 ms.
+
+**That was tuned to one machine, and wrong on many.** At peak on machines that were a quarter busy, single blocks had 11 to 35
+late chains even with slots of 34 ms, and two or more were always late. So the interval ratcheted up to 32 to 43 ms, and bundles
+took 120 and 190 ms on 10.0 cores. Now it grows only after two such blocks in a row, and falls freely with up to four late
+chains. There it then stayed at 16 ms, with 84 and 136 on 13.2 cores (12 s each, in turn).
 
 **A fixed long interval still beats the rule** near the limit, by a tenth of the CPU time. The machine has two states. With
 room, gateways and executors take turns and seldom share a physical core. Without, all overlap, and the same work takes

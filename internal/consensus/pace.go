@@ -16,8 +16,9 @@ const (
 	// Sequencers may have room while executors have none. A report is late if it missed a block that came reportTime or
 	// more after its own.
 	reportTime = 16 * time.Millisecond
-	// The machines are busy once one chain in busyDivisor is late, and at least leastLateChains, so that a few slow chains
-	// cannot slow the others. They have room to spare while under one in calmDivisor is.
+	// The machines are busy once one chain in busyDivisor is late in two blocks in a row, and at least leastLateChains, so
+	// that neither a hiccup nor a few slow chains slow the others. They have room to spare while no more than one in
+	// calmDivisor is, or half that least number.
 	busyDivisor, leastLateChains, calmDivisor = 8, 8, 32
 	// The interval moves by a step, which is the least interval divided by this, so that gateways can follow it.
 	stepsPerInterval = 32
@@ -31,13 +32,15 @@ func (p *pacemaker) adaptInterval(block *wire.Block) {
 	least := p.cfg.Network.Params.SlotInterval()
 	step, voting := least/stepsPerInterval, p.leaders.voting-p.leaders.reach
 	late, chains := p.lateChains(block)
+	wasBusy := p.busy
+	p.busy = late >= max(leastLateChains, chains/busyDivisor)
 	switch {
 	case p.wide():
 		step = -step
-	case voting > p.needed || late >= max(leastLateChains, chains/busyDivisor):
+	case voting > p.needed || (wasBusy && p.busy):
 		step *= urgentSteps
 	case votesPerInterval*voting >= p.needed:
-	case late > max(chains/calmDivisor, 1) && p.needed > least:
+	case late > max(chains/calmDivisor, leastLateChains/2) && p.needed > least:
 		step /= -slowStepDivisor
 	default:
 		step = -step

@@ -35,7 +35,11 @@ func TestSlotsStretchWhileManyChainsReportLate(t *testing.T) {
 
 	require.Equal(t, least, pace(p, 100, 7, 7), "a few slow chains do not slow the others")
 	require.Equal(t, least, pace(p, 100, 40, 400))
-	require.Equal(t, wire.MaxStretch*least, pace(p, 9, 8, 40))
-	require.InDelta(t, 46*time.Millisecond, pace(p, 100, 4, 40), float64(time.Millisecond), "no room to spare")
-	require.Equal(t, least, pace(p, 64, 1, 40))
+	for range 20 {
+		require.Equal(t, least, pace(p, 1, 40, 40), "nor do hiccups")
+		pace(p, 1, 0, 40)
+	}
+	require.Equal(t, wire.MaxStretch*least, pace(p, 10, 8, 40))
+	require.InDelta(t, 46*time.Millisecond, pace(p, 100, 5, 40), float64(time.Millisecond), "no room to spare")
+	require.Equal(t, least, pace(p, 64, 4, 40))
 }

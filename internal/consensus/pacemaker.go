@@ -23,6 +23,7 @@ type pacemaker struct {
 	entered time.Time
 
 	needed       time.Duration // the interval that the machines need, which may be under the least
+	busy         bool          // many chains were late in the last block
 	hurriedUntil wire.Slot
 	urgentSince  time.Time // zero while nothing calls for a block
 
