@@ -157,10 +157,11 @@ func (c *Control) Stop(id wire.ChainID) *refusal.Error {
 	return nil
 }
 
-// Admit takes all of a submission's claims, or none. One that goes in no batch is not held to the quotas.
+// Admit takes all of a submission's claims, or none. One that goes in no batch is not held to the quotas, nor to its
+// chains' windows: a dead chain's stays full, and an expired bundle is owed its answer all the same.
 func (c *Control) Admit(claims []Claim, batched bool, now time.Time) *refusal.Error {
 	for _, claim := range claims {
-		if no := c.judge(claim, now); no != nil {
+		if no := c.judge(claim, batched, now); no != nil {
 			return no
 		}
 		if no := c.overQuota(claim.chain); no != nil && batched {
@@ -181,9 +182,12 @@ func (c *Control) Admit(claims []Claim, batched bool, now time.Time) *refusal.Er
 	return nil
 }
 
-func (c *Control) judge(claim Claim, now time.Time) *refusal.Error {
-	chain := c.chains[claim.chain]
-	switch chain.window.judge(claim.atChain(), now) {
+func (c *Control) judge(claim Claim, batched bool, now time.Time) *refusal.Error {
+	chain, atChain := c.chains[claim.chain], fits
+	if batched {
+		atChain = chain.window.judge(claim.atChain(), now)
+	}
+	switch atChain {
 	case memberFull:
 		chain.refused++
 		return errSender
