@@ -64,7 +64,7 @@ func (r *run) try(s *submission, c *call) {
 			r.holds(trueAnswers, inTurn, "%s said stage %d of submission %d after stage %d (%v)",
 				m, u.Stage, s.plan.Number, stage, u.Refusal)
 			stage = u.Stage
-			r.hear(accountOf(m, g), s, c, u)
+			r.hear(accountOf(m, g), m.Skew, s, c, u)
 		}
 		session := g.Open("", func(updates []gateway.Update) {
 			for _, u := range updates {
@@ -97,7 +97,7 @@ func (r *run) try(s *submission, c *call) {
 	r.After(wait, func() { r.try(s, c) })
 }
 
-func (r *run) hear(from account, s *submission, c *call, u gateway.Update) {
+func (r *run) hear(from account, skew time.Duration, s *submission, c *call, u gateway.Update) {
 	switch u.Stage {
 	case gateway.Saved:
 		r.holds(savedWhenFinal, u.Place.Slot > 0 && u.Place.Slot <= r.witness.head,
@@ -120,8 +120,9 @@ func (r *run) hear(from account, s *submission, c *call, u gateway.Update) {
 		r.saw("refusal/" + string(u.Refusal.Code))
 		suspended := u.Refusal.Code == refusal.ChainSuspended &&
 			slices.ContainsFunc(s.Header.Chains(), func(chain wire.ChainID) bool { return r.everSuspended[chain] })
-		// The client may have seen the log's time jump before this gateway has.
-		early := u.Refusal.Code == refusal.ExpiryTooFar && s.Header.Expiry > wire.TimeOf(r.Now().Add(r.Network.Params.Lifetime()))
+		// The client may have seen the log's time jump before this gateway has, which then goes by its own clock.
+		early := u.Refusal.Code == refusal.ExpiryTooFar &&
+			s.Header.Expiry > wire.TimeOf(r.Now().Add(skew+r.Network.Params.Lifetime()))
 		r.holds(trueAnswers, u.Refusal.Retryable() || suspended || early, "submission %d is valid, but got %v",
 			s.plan.Number, u.Refusal)
 		c.shed = r.forged != 0 && u.Refusal.Code == refusal.ChainLagging &&

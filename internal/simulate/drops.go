@@ -99,9 +99,13 @@ func (d *drops) count(hash sig.Hash, b *wire.Block) {
 
 // checkReady sees that no proposal has moved an executor's clock. Only a long pause of the log can put it behind.
 func (d *drops) checkReady(m *machine) {
-	const shortPause = time.Second
+	const shortPause, replayTime = time.Second, time.Second
 	w := d.witness
 	if !d.alone || m.Core == nil || max(w.longestPause, d.Now().Sub(w.headers[w.head].Time.Std())) > shortPause {
+		return
+	}
+	// As a restarted executor replays, the slots that it has yet to run can truly grow too old.
+	if len(m.lives) > 1 && d.Elapsed()-m.startedAt < replayTime {
 		return
 	}
 	ready := m.ready()
