@@ -203,6 +203,42 @@ was no longer ready. Its trace shows no proposal in that time.
 A seed of the fast build costs 0.4 core-seconds on a busy host. Its profile is flat, with allocation at 21%, the checks
 of messages at 10% and their delivery at 10%, so we left it.
 
+## 100,000 seeds with running ahead
+
+All ran with hashes. Sweeps on virtual machines ran for a fixed time, each machine from its own multiple of 10,000.
+
+| commit | seeds | failed |
+|---|---|---|
+| Record what limits a single chain (not measured here) | 7,500, from 41,030,000, 41,040,000 and 41,050,000 | 0; three other sweeps did not end, and one of them reported I |
+| Lie to the Go client too, and read old history from archives | 7,500, from 41,000,000, 41,010,000 and 41,020,000 | 4: I, J, K, and one given up for L |
+| Stop a simulated core that spins | 1,086 from 43,000,000 | 1 given up for L |
+| Roll the simulator's logs over in short segments | 4,989 from 44,000,000 | 2 given up for L; both pass when left to end |
+| Give a seed five minutes, since a doubted clock jump can take one | 7,182 from 45,000,000 | 0 |
+| Describe the simulator's limits on time and spinning, changed to R of 8 to 11 and half the patience | 7,131 from 46,000,000 | 1, not read: 46,005,005 had no answer after 10 s |
+| Send large answers on the bulk link | 69,061 on 32 machines, from 50,000,000. Four more were cut off before they gave a count | 3: M, N and O |
+| Correct two of the simulator's checks | 95,791 on 35 machines from 51,000,000, and 26 ranges of 200 from 52,000,000: **100,991**, with 16.0 million slots | **0** |
+| the same | 4,300 from 51,250,000 and 200 from 52,003,200 | three given up for L, and then run alone |
+
+The last row repeats the two ranges that had not ended when the machines were given back. Of its slow seeds, 51,250,446
+and 52,003,319 pass in 75 and 141 s. So does 51,251,825, in about three minutes.
+
+| | seed | what went wrong | test |
+|---|---|---|---|
+| I | 41,012,130 | The check's premise was false. Traffic on counters did queue, for purses that had run dry, and a leg waited 130 slots, past its deciding leg's turn. That traffic now pays from a counter that cannot run dry, has no open amounts, and may not end in a conflict either | |
+| J | 41,020,659 | One primary lied, and the other called the standby only after 500 ms, with an R of 90 ms. It also called only once until a report was admitted. The call now comes within half of R, and is repeated | `TestTheStandbyIsCalledWithinAShortReportAge`, `TestAPrimaryRepeatsItsCallForTheStandby` |
+| K | 41,021,740 | `only_a_hint` blamed an executor that had just adopted a snapshot. It now starts afresh then, as at a restart | |
+| L | 41,021,579 and others | Slow, not stuck: see below | `TestASweepReportsASeedThatTakesTooLong` |
+| M | 50,160,965 | A sender's share of a dead chain's window stayed full, so the resend of its expired bundle was refused for ever | `TestWhatGoesInNoBatchNeedsNoRoomAtADeadChain` |
+| N | 50,001,836 | `true_answers` judged a refused expiry by the true time, and not by the gateway's clock | |
+| O | 50,191,370 | `only_a_hint` blamed an executor whose next slot truly grew old while it replayed. It now skips the first second after a restart | |
+
+**Slow seeds.** We first suspected a core that spins on a deadline in the past. The simulator now stops such a core, and
+none has been. In each slow seed that we read, sequencers had their clocks set back by hours before the first slots, and
+doubted the step forward for its full minute. Each sync of a simulated file copies all of it, which was 42% of one such
+run, so segments are now short. That did not end the matter: the slowest seeds still take minutes and over 20 GB.
+In 52,003,319 gateways sent 257 batches in under 3 s of the calm. Most likely they batch a submission again in every slot
+while the log's time is before its start time. That is not confirmed, and not fixed.
+
 ## Faults that others shipped
 
 | report | our test |
