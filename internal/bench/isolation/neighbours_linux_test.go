@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -24,8 +23,6 @@ import (
 	pb "harborline.example/harborline/proto/harborline/v1"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
-
-var timed = flag.Bool("timed", false, "require that a heavy neighbour at most doubles the p99 of others")
 
 // neighbour is a heavy user of the first gateway, without the Go client's manners. Its addresses are loopback ones of its
 // own, so it is another caller than the bystanders.
