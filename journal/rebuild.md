@@ -13,8 +13,11 @@
 | "Give a node another processor only when it nearly fills its own" | 20 | 12.5, 12.5, 12.1 | 20.7, 19.6, 20.1 | 0.62 |
 | the same, at 2,500 a second | 6 | 5.1, 5.0, 5.0 | 8.8, 8.7, 8.9 | 0.57 |
 | raw calls on clients' sockets, and the work on capacity | 60 | 11.9, 11.7, 12.2 | 20.6, 19.7, 20.2 | 0.59 |
+| "Stretch slots only for chains that stay late", with events, history and open amounts | 60 | 12.6, 12.2, 12.1 | 19.9, 20.1, 19.2 | 0.61 |
+| the same, at 2,500 a second | 8 | 4.8, 4.8, 4.9 | 8.8, 9.2, 8.5 | 0.55 |
 
-The ratio depends on the host. On another, calmer machine, single runs hours apart gave 16.1 and 10.8 cores, which is 0.67.
+The new features did not show in three pairs of 12 s on one machine: 13.0, 12.2 and 12.5 cores with them, and 13.3, 12.3 and 13.0
+without. The ratio depends on the host. On another, calmer machine, single runs hours apart gave 16.1 and 10.8 cores, which is 0.67.
 
 ## The runtime's settings
 
@@ -48,10 +51,15 @@ socket wakes. With raw calls there too (package `socket`), 33 are left.
   the next series, at "Keep the Go client's Slack, which the manual of 0.1.0 offers".
 - **One exchange got slower.** In that series a whole `one-exchange` had a p99 of 599 ms, and refused 0.4% of its orders and
   17,000 reads. With the final code it had 494 on a calm host, where 0.1.0 had 121. Three runs of 10 s in turn gave 137 to 153
-  against 118 to 127, and about 65 against 90 after their first second. So the loss comes later in the run. On another machine,
+  against 118 to 127, and about 65 against 90 after their first second. So the loss seemed to come later in the run; [the cause](capacity.md#where-the-queue-was) was one gateway. On another machine,
   whose host was busy, a whole run refused 19%, and 14 s with 12 processors for every node had waits of 260 to 640 ms. That does
   not settle whether the governor gives the exchange too few.
 - Before the work on capacity, runs of 7 s were full at 98,000 to 101,000 small submissions a second and at 70,000 of 2 KB,
   and `wide` had a p99 of 601 ms. 75,000 a second, as the first load on a new machine, finalized only 23,000.
 - The final `overload` lost 450 CPU-seconds to its host. Whether the work on capacity helped or hurt it is not known:
   a whole run before it, on another machine, finalized 90,600 a second.
+- `overload` has not been run since. Its last run finalized 52,000 and then 34,000 a second, with a last p99 of 616 ms against 228.
+- Two series lost 100 to 540 CPU-seconds a run to their host. Peak then had a bundle p99 of 139 to 480 ms (0.1.0: 317 and 571), and
+  with slots of 8 ms up to 7% was refused. The manual's table of slots has the repeats of five such runs.
+- In the `leader-changes` with a gap of 177 ms, waits rose from the 38th second on, two before its last faults began. We do not know why.
+  The `every-layer` with a window of 209 ms had its worst seconds as three paused nodes came back.

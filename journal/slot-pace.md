@@ -92,6 +92,25 @@ Stretching also switched off two short cuts that counted in least intervals: rep
 stopped sharing syncs. Both now go by the present interval. Sending certificates only to the next leaders then too made views time out
 under lying voters, and was taken back.
 
+## Short slots on separate machines
+
+`peak.toml`'s traffic for 11 s, with 200,000 users, one run each. These ran on 24 virtual machines 3 ms apart, whose tunnel
+and busy hosts make every figure worse than on one machine. The noise is as large as most differences in time: the first
+row's p99 is worse than that with slow syncs. Deadlines last as long in seconds with any slot. Each cell has the bundles' median and p99, and the nodes' cores.
+
+| `slot_micros` | `batch_slots` | `run_ahead = "never"` | `run_ahead = "always"` |
+|---|---|---|---|
+| **16,000** | **1** | **108, 240; 16.9** | 90, 175; 19.6 |
+| 12,000 | 1 | 86, 144; 18.5 | 89, 153; 20.8 |
+| 8,000 | 1 | 100, 214; 19.6 | 82, 171; 21.9 |
+| 8,000 | 2 | 80, 134; 17.7 | 73, 134; 20.2 |
+| 4,000 | 4 | 86, 158; 18.7 | 85, 162; 20.7 |
+| 4,000 | 1 | | 86, 181; 22.5 |
+| 16,000, and syncs of 5 ms | 1 | 118, 185; 16.0 | 104, 174; 17.8 |
+| 8,000, and syncs of 5 ms | 2 | | 120, 343; 17.4 |
+
+For the last two rows, a build held each write of the sequencers' and storage nodes' logs until 5 ms had passed.
+
 ## Idle
 
 The log cannot show that a bundle is open, so at first slots kept their full pace for K + R slots after any batch with two

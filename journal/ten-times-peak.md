@@ -97,11 +97,10 @@ it had fallen behind, and 24,118 submissions were refused. The target of 500 ms 
 With executors on 8 cores each, the serial calls took about 65% of their thread at 95,000 orders a second, and over 90% at 125,000. Refusals then make it worse:
 offered 150,000, the chain served 104,000 a second at first, and 52,000 after 18 s. Orders whose cancels are refused stay in the book, which is the likely cause.
 
-## Open: the interval is too eager on separate machines
+## The interval was too eager on separate machines
 
-At 40 chains the machines were a quarter busy, yet the interval grew to 39 ms. Release 0.1.0 had a bundle p99 of 93 ms there, on other machines, and now it is 219.
-Single blocks have many late reports, and each adds eight steps. In a trial the interval grew only after two such blocks in a row, and shrank while up to four chains were late.
-It then stayed at 16 ms, and the p99 was 136 ms against 190, for a third more CPU time. That has not been tried on a full machine, which the rule was made for.
+At 40 chains the machines were a quarter busy, yet the interval grew to 39 ms. Release 0.1.0 had a bundle p99 of 93 ms there, on other machines, and these runs 219.
+[The rule has since changed](slot-pace.md#following-late-reports), and the sizes have not been run again.
 
 ## The generators
 
