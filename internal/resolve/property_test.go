@@ -28,6 +28,7 @@ type schedule struct {
 	openShare   float64    // of the bundles
 	mix         []string   // of operations; with mostly counters, more bundles get as far as their deciding leg
 	mostPerSlot int
+	senders     int
 	brisk       bool  // calls are short and nothing is lost, so that many stack up and share keys
 	legs        []int // of a submission
 	all         map[wire.ID]*submission
@@ -48,7 +49,7 @@ func newSchedule(seed uint64) *schedule {
 	if brisk {
 		tight, params.ReportAge, params.Deadline = false, 12, 60
 	}
-	s := &schedule{rng: rng, amounts: rand.New(rand.NewPCG(seed, 1)), all: map[wire.ID]*submission{}}
+	s := &schedule{rng: rng, amounts: rand.New(rand.NewPCG(seed, 1)), all: map[wire.ID]*submission{}, senders: 12}
 	s.openShare = pick(s.amounts, 0, 0.2, 0.8)
 	s.world = newWorld(params, func(c *resolve.Config) {
 		c.Contended, c.HoldsFor = rng.IntN(4) == 0, []wire.ChainID{1, 2, 3}[:2+rng.IntN(2)]
@@ -132,7 +133,7 @@ func (s *schedule) submission() *submission {
 	if len(scripts) > 1 && s.amounts.Float64() < s.openShare {
 		openAmounts(s.amounts, &header, scripts)
 	}
-	sub := s.make(header, byte(s.rng.IntN(12)), scripts)
+	sub := s.make(header, byte(s.rng.IntN(s.senders)), scripts)
 	s.all[sub.id], s.recent = sub, append(s.recent, sub)
 	return sub
 }
@@ -193,6 +194,13 @@ func (s *schedule) lie(r wire.Report) wire.Report {
 }
 
 func (s *schedule) run() error {
+	if err := s.play(); err != nil {
+		return err
+	}
+	return s.check()
+}
+
+func (s *schedule) play() error {
 	const busySlots = 120
 	late, loss := pick(s.rng, 0, 0.1, 0.4), pick(s.rng, 0, 0.05)
 	mail, outUntil := map[wire.Slot][]wire.Report{}, map[wire.ChainID]wire.Slot{}
@@ -230,7 +238,7 @@ func (s *schedule) run() error {
 			}
 		}
 	}
-	return s.check()
+	return nil
 }
 
 func (s *schedule) honest() []*chain {

@@ -84,7 +84,7 @@ func (w *richWorld) checkSerial(c *chain) error {
 		leg, ran := s.legs[c.config.Chain], w.settingOf(c, f)
 		host := &recorder{resolve.NewOverlay(serial), map[string]resolve.Mode{}}
 		run := func(legacy bool) app.Result {
-			program, rules := c.config.App, wire.NewestRules
+			program, rules := c.config.App, w.modern
 			if w.wild {
 				program = wilds[ran.Version-1]
 			}

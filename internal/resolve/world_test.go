@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash"
 	"maps"
 	"reflect"
 	"slices"
@@ -99,8 +100,21 @@ func (c *chain) restore(slot wire.Slot) error {
 	if restored.Digest() != c.dense.Digest() || !bytes.Equal(restored.Snapshot(), c.dense.Snapshot()) {
 		return errors.New("a restored chain differs")
 	}
-	c.sparse.Chain = restored
+	c.adopt(restored)
 	return nil
+}
+
+// adopt goes on with a restored chain in the place of the sparse one.
+func (c *chain) adopt(restored *resolve.Chain) {
+	restored.SetStateSize(0, int(c.sparse.StateUsage().Bytes))
+	c.sparse.Chain = restored
+}
+
+// configure changes what is in force from the next step on.
+func (c *chain) configure(edit func(*resolve.Config)) {
+	edit(&c.config)
+	c.dense.Configure(c.config)
+	c.sparse.Configure(c.config)
 }
 
 func (c *chain) stepFork(in resolve.Input) (_ *resolve.Output, err error) {
@@ -124,7 +138,7 @@ func (c *chain) step(in resolve.Input) (*wire.Report, error) {
 		return nil, errors.Join(aheadErr, fmt.Errorf("slot %d: a fork differs from its chain", in.Slot))
 	}
 	want := &resolve.Output{Digest: c.sparse.Digest()}
-	if len(in.Reports)+len(in.Batches) > 0 || c.sparse.NextTimer() == in.Slot {
+	if len(in.Reports)+len(in.Batches) > 0 || c.sparse.NextTimer() == in.Slot || c.config.Upgraded == in.Slot {
 		if want, err = c.sparse.step(in); err != nil {
 			return nil, err
 		}
@@ -155,6 +169,8 @@ type world struct {
 	unchained bool // the log admits a report whatever its predecessor
 	lagFlag   bool
 	liar      wire.ChainID // it is shown no report
+	before    func()       // if not nil, it is called once a slot has its number, and before any chain steps it
+	digests   hash.Hash    // if not nil, it takes each chain's digest after each slot
 
 	slot       wire.Slot
 	chains     [chainCount + 1]*chain
@@ -181,6 +197,13 @@ func newWorld(params wire.Params, edit func(*resolve.Config)) *world {
 		}
 	}
 	return w
+}
+
+// under puts all chains under a version of the rules.
+func (w *world) under(rules wire.Rules) {
+	for _, c := range w.chains[1:] {
+		c.configure(func(config *resolve.Config) { config.App = config.App.Under(rules) })
+	}
 }
 
 func (w *world) make(header wire.Header, sender byte, scripts map[wire.ChainID]script) *submission {
@@ -235,7 +258,9 @@ func (w *world) slice(id wire.ChainID, reports []wire.Report, deliveries []deliv
 
 // step makes one slot, and returns the reports that the chains made in it.
 func (w *world) step(arrived []wire.Report, deliveries []delivery) (made []wire.Report, err error) {
-	w.slot++
+	if w.slot++; w.before != nil {
+		w.before()
+	}
 	reports := w.admit(arrived)
 	var lagging []wire.ChainID
 	for id, slots := range w.unreported {
@@ -251,6 +276,9 @@ func (w *world) step(arrived []wire.Report, deliveries []delivery) (made []wire.
 		report, err := c.step(in)
 		if err != nil {
 			return nil, err
+		}
+		if digest := c.dense.Digest(); w.digests != nil {
+			w.digests.Write(digest[:])
 		}
 		if report != nil {
 			made = append(made, *report)
