@@ -112,10 +112,7 @@ func (l *Log) check(segment Segment) (damage []Stretch, err error) {
 		}
 		return true
 	})
-	switch {
-	case errors.Is(err, ErrCorrupt):
-		return []Stretch{segment.whole()}, nil
-	case errors.Is(err, ErrGone):
+	if errors.Is(err, ErrGone) {
 		return nil, nil
 	}
 	return damage, err

@@ -9,8 +9,8 @@
 // A power cut can ruin the whole of a block that is being written, so no block with a synced record is written again:
 // each sync pads its records to the end of a block.
 //
-// After a failed write or sync nobody knows what the disk holds, so the log stays failed. A full disk is the
-// exception: the append does not happen, and may be tried again.
+// After a failed write or sync nobody knows what the disk holds, so the log stays failed. A shortage, such as
+// a full disk, is the exception: the append does not happen, and may be tried again.
 //
 // Sealed segments may move to an archive (archiver.go), and keep their positions there. The log's own methods never
 // wait for it: only the Reader of WithArchive does.
@@ -19,9 +19,9 @@ package disklog
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -31,19 +31,6 @@ const MaxRecordBytes = 64 << 20
 
 // DefaultSegmentBytes bounds the work of Open, which reads the last segment.
 const DefaultSegmentBytes = 64 << 20
-
-var (
-	// ErrCorrupt says that bytes on disk are not those that were written.
-	ErrCorrupt = errors.New("damaged log record")
-	// ErrGone says that a position lies in no segment of the log.
-	ErrGone = errors.New("no such log segment")
-	// ErrArchived says that a position lies in a segment that has moved to the archive.
-	ErrArchived = errors.New("the log segment is archived")
-	// ErrUnreachable says that the archive gave no answer, which says nothing of what it holds.
-	ErrUnreachable = errors.New("the archive cannot be read")
-	// ErrFull says that nothing was appended, because the disk has no room.
-	ErrFull = errors.New("the disk is full")
-)
 
 // Segment numbers a log's files from 1.
 type Segment uint32
@@ -59,6 +46,9 @@ func (p Position) Segment() Segment { return Segment(p >> 32) }
 
 // Next is the position just past a record of this length at p.
 func (p Position) Next(length int) Position { return p + Position(headerBytes+length) }
+
+// end is the position past all that the segment can hold.
+func (s Segment) end() Position { return s.Start() + math.MaxUint32 }
 
 func (p Position) offset() int64 { return int64(uint32(p)) }
 
@@ -138,21 +128,20 @@ func (l *Log) Sparse(segment Segment, bytes uint64) bool {
 	return err == nil && size >= int64(l.opts.SegmentBytes)
 }
 
-// IsFull reports whether an error says that the disk has no room.
-func IsFull(err error) bool {
-	return errors.Is(err, ErrFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
+// refuseOrFail is for errors of steps that can be tried again after a shortage.
 func (l *Log) refuseOrFail(err error) error {
-	if IsFull(err) {
+	switch {
+	case IsFull(err):
 		return fmt.Errorf("%w: appending to %s", ErrFull, l.segments.dir)
+	case IsShortage(err):
+		return fmt.Errorf("appending to %s: %w", l.segments.dir, err)
 	}
 	return l.fail(err)
 }
 
 func (l *Log) fail(err error) error {
 	// The cause is flattened, so that a sync that failed for lack of room is never taken for ErrFull.
-	l.failed = fmt.Errorf("the log %s has failed; check the disk, then restart: %s", l.segments.dir, err.Error())
+	l.failed = fmt.Errorf("the log %s %w: %s", l.segments.dir, ErrFailed, err.Error())
 	return l.failed
 }
 
@@ -187,7 +176,7 @@ func (l *Log) Close() error {
 	if l.tail != nil && err != nil {
 		err = errors.Join(err, l.tail.Close())
 	} else if l.tail != nil {
-		if err = l.seal(); errors.Is(err, ErrFull) {
+		if err = l.seal(); IsShortage(err) {
 			err = nil
 		}
 	}

@@ -17,7 +17,7 @@ type Reader struct {
 	fromArchive bool
 }
 
-// Read returns the record at a position. The error wraps ErrCorrupt or ErrGone if the record is lost.
+// Read returns the record at a position. IsDamage tells whether an error calls for another copy.
 func (l Reader) Read(at Position) ([]byte, error) {
 	r, err := l.log.segments.acquire(at.Segment(), l.fromArchive)
 	if err != nil {
@@ -58,7 +58,7 @@ func (l Reader) ReadGroup(at Position, count int) ([][]byte, error) {
 			records[i] = bytes.Clone(w.bytes(at.offset()+headerBytes, int64(h.length)))
 		}
 		if !ok || len(records[i]) != int(h.length) || !h.matches(records[i]) {
-			return nil, cmp.Or(w.err, l.corrupt(at))
+			return nil, cmp.Or(w.err, w.refusal(at, at.Next(len(records[i]))), l.corrupt(at))
 		}
 		at = at.Next(len(records[i]))
 	}
@@ -100,12 +100,12 @@ func scrubRate(segments, segmentBytes, least int) int {
 type Entry struct {
 	At, Next Position
 	Data     []byte // valid only during the visit
-	Damage   error  // if not nil, it wraps ErrCorrupt, and the records from At up to Next are lost
+	Damage   error  // if not nil, it wraps ErrCorrupt or ErrUnreadable, for the records from At up to Next
 }
 
 // Replay visits the entries from a position on, in order, until visit returns false or it reaches what was the
 // end when it began. from is zero, a segment's start, or the At or Next of an entry. Segments that were dropped, or
-// that this reader does not read, are passed over. The error is that of a failed read.
+// that this reader does not read, are passed over. Any error is a *ReadError.
 func (l Reader) Replay(from Position, visit func(Entry) bool) error {
 	end, more := l.log.End(), true
 	for segment := range l.between(from.Segment(), end.Segment()) {
@@ -152,28 +152,39 @@ func (l Reader) between(first, last Segment) iter.Seq[Segment] {
 	}
 }
 
-// scan visits one segment's entries, its marks too, from a position up to an offset.
+// scan visits one segment's entries, its marks too, from a position up to an offset. A file that cannot be had at all
+// is one stretch of damage.
 func (l Reader) scan(at Position, limit, step int64, visit func(Entry, header) bool) error {
+	end := at.Segment().Start() + Position(limit)
+	failed := func(err error) error {
+		if !isAny(err, ErrCorrupt, ErrUnreadable) {
+			return &ReadError{Stretch{at, (at.Segment() + 1).Start()}, err}
+		}
+		if at < end {
+			visit(Entry{At: at, Next: end, Damage: err}, header{})
+		}
+		return nil
+	}
 	r, err := l.log.segments.acquire(at.Segment(), l.fromArchive)
 	if err != nil {
-		return err
+		return failed(err)
 	}
 	defer l.log.segments.release(r)
 	size, err := r.size()
 	if err != nil {
-		return err
+		return failed(err)
 	}
 	w := window{reader: r, size: min(size, limit), step: step}
 	for at.offset() < limit {
 		e, h := w.entry(at)
 		if w.err != nil {
-			return w.err
+			return failed(w.err)
 		}
 		if e.Next.offset() >= w.size && e.Damage != nil {
-			e.Next = at.Segment().Start() + Position(limit)
+			e.Next = end
 		}
 		if e.Damage != nil {
-			e.Damage = l.corrupt(at)
+			e.Damage = cmp.Or(w.refusal(at, e.Next), l.corrupt(at))
 		}
 		if !visit(e, h) || h.length == endMark {
 			break
@@ -181,66 +192,4 @@ func (l Reader) scan(at Position, limit, step int64, visit func(Entry, header) b
 		at = e.Next
 	}
 	return nil
-}
-
-// window reads a segment in large steps.
-type window struct {
-	*reader
-	size  int64
-	step  int64
-	start int64
-	buf   []byte
-	err   error
-}
-
-const windowBytes = 256 << 10
-
-// bytes returns n bytes from an offset, or nil if the file is shorter or a read has failed.
-func (w *window) bytes(offset, n int64) []byte {
-	if offset+n > w.size || w.err != nil {
-		return nil
-	}
-	if offset < w.start || offset+n > w.start+int64(len(w.buf)) {
-		length := min(max(n, w.step), w.size-offset)
-		if int64(cap(w.buf)) < length {
-			w.buf = make([]byte, length)
-		}
-		w.start, w.buf = offset, w.buf[:length]
-		if w.err = w.readFull(w.buf, offset); w.err != nil {
-			return nil
-		}
-	}
-	return w.buf[offset-w.start:][:n:n]
-}
-
-func (w *window) header(at Position) (header, bool) {
-	return parseHeader(w.bytes(at.offset(), headerBytes), w.salt, at)
-}
-
-func (w *window) entry(at Position) (Entry, header) {
-	h, ok := w.header(at)
-	if !ok {
-		next := at + 1
-		for ; next.offset() < w.size && w.err == nil; next++ {
-			if _, ok := w.header(next); ok {
-				break
-			}
-		}
-		return Entry{At: at, Next: next, Damage: ErrCorrupt}, header{}
-	}
-	if h.length == endMark {
-		return Entry{At: at, Next: at}, h
-	}
-	if h.length == padMark {
-		e := Entry{At: at, Next: at.Next(int(h.checksum))}
-		if e.Next.offset() > w.size {
-			return Entry{At: at, Next: e.Next, Damage: ErrCorrupt}, header{}
-		}
-		return e, h
-	}
-	e := Entry{At: at, Next: at.Next(int(h.length)), Data: w.bytes(at.offset()+headerBytes, int64(h.length))}
-	if len(e.Data) != int(h.length) || !h.matches(e.Data) {
-		e.Data, e.Damage = nil, ErrCorrupt
-	}
-	return e, h
 }

@@ -13,7 +13,9 @@ import (
 // counts them as clean. So the cache is emptied before the scan. Where it cannot be, the last records are written again.
 func (l *Log) recover(last Segment) (err error) {
 	file, err := l.segments.openForWriting(last)
-	if err != nil {
+	if errors.Is(unreadableIfBad(err), ErrUnreadable) {
+		return l.leave(last)
+	} else if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
@@ -22,19 +24,35 @@ func (l *Log) recover(last Segment) (err error) {
 	}
 	uncached := uncache(file, math.MaxUint32)
 	synced, err := l.findEnd(last)
-	if err != nil || uncached {
+	if errors.Is(err, ErrUnreadable) {
+		return l.leave(last)
+	} else if err != nil || uncached {
 		return err
 	}
 	return rewrite(file, synced, l.End().offset())
 }
 
+// leave starts a new segment after one whose end cannot be read. Sealing that one could cut off synced records. It stays
+// as it is, and so ends in damage.
+func (l *Log) leave(last Segment) error {
+	l.sealed = true
+	l.end.Store(uint64(last.end()))
+	if err := l.roll(); !IsShortage(err) {
+		return err
+	}
+	return nil
+}
+
 // findEnd cuts the torn tail: the first damage that no later record shows to have been durable, and all after it.
 // The other records of that sync go too, so that the end mark gets a block of its own. It returns how much of the
-// segment its records show to have been durable.
+// segment its records show to have been durable, or ErrUnreadable if the disk refuses a part of what would be cut.
 func (l *Log) findEnd(last Segment) (synced int64, err error) {
 	id := l.segments.onDisk[last]
 	l.salt, l.sealed = id.salt, false
-	type suspect struct{ at, lastSync Position }
+	type suspect struct {
+		at, lastSync Position
+		damage       error
+	}
 	var suspects []suspect
 	lastSync := last.Start()
 	err = l.scan(last.Start(), math.MaxUint32, windowBytes, func(e Entry, h header) bool {
@@ -45,16 +63,21 @@ func (l *Log) findEnd(last Segment) (synced int64, err error) {
 		lastSync = max(lastSync, last.Start()+Position(synced))
 		switch {
 		case e.Damage != nil:
-			suspects = append(suspects, suspect{e.At, lastSync})
+			suspects = append(suspects, suspect{e.At, lastSync, e.Damage})
 		case h.length == padMark:
 			lastSync = e.Next
 		case h.length == endMark:
-			l.sealed, suspects = true, []suspect{{e.At, e.At}}
+			l.sealed, suspects = true, []suspect{{e.At, e.At, nil}}
 		}
 		return true
 	})
 	if err != nil {
 		return 0, err
+	}
+	for _, s := range suspects {
+		if errors.Is(s.damage, ErrUnreadable) {
+			return 0, s.damage
+		}
 	}
 	torn := suspects[0]  // a scan ends with the end mark or with damage
 	if id.version == 1 { // it has no padding
@@ -69,7 +92,9 @@ func rewrite(file vfs.File, from, to int64) error {
 	buf := make([]byte, min(max(to-from, 0), windowBytes))
 	for ; from < to; from += int64(len(buf)) {
 		buf = buf[:min(int64(len(buf)), to-from)]
-		if _, err := file.ReadAt(buf, from); err != nil {
+		if _, err := file.ReadAt(buf, from); errors.Is(unreadableIfBad(err), ErrUnreadable) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		if _, err := file.WriteAt(buf, from); err != nil && !IsFull(err) {

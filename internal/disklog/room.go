@@ -1,6 +1,7 @@
 package disklog
 
 import (
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +19,8 @@ const (
 	// than one in lowShare, or lowReserves times the reserve, the node warns.
 	tightShare, lowShare = 5, 10
 	lowReserves          = 2
+	// The disk counts as full while it can make fewer files than reserveFiles, which are left as the reserve's bytes are.
+	reserveFiles = 32
 )
 
 // Room is the part of a core that watches the disk's free space.
@@ -30,14 +33,14 @@ type Room struct {
 }
 
 // WatchRoom starts watching. The disk counts as full while it has less than reserve bytes free, which are left
-// for the writes that cannot be refused.
+// for the writes that cannot be refused, or next to no inodes.
 func WatchRoom(cfg node.Config, reserve uint64) *Room { return WatchRoomEvery(cfg, reserve, lookEvery) }
 
 // WatchRoomEvery is WatchRoom at a pace of the caller's.
 func WatchRoomEvery(cfg node.Config, reserve uint64, every time.Duration) *Room {
 	low := metric.Of(cfg.Metrics, "disk").Gauge("low", "1 while the disk is running out of room.")
 	r := &Room{cfg: cfg, reserve: reserve, every: every, lowGauge: low}
-	r.note(cfg.FS.GetDiskUsage(cfg.Dir))
+	r.note(measure(cfg.FS, cfg.Dir))
 	return r
 }
 
@@ -50,18 +53,29 @@ func (r *Room) Spent() bool { return r.free < r.reserve/2 }
 // Free is the bytes that were free at the last look.
 func (r *Room) Free() uint64 { return r.free }
 
-func (r *Room) look() {
-	var usage vfs.DiskUsage
-	var err error
-	r.cfg.Work(func() { usage, err = r.cfg.FS.GetDiskUsage(r.cfg.Dir) }, func() { r.note(usage, err) })
+// space is what a disk has left.
+type space struct {
+	vfs.DiskUsage
+	files uint64
+	known bool
 }
 
-func (r *Room) note(usage vfs.DiskUsage, err error) {
+func measure(fs vfs.FS, dir string) space {
+	usage, err := fs.GetDiskUsage(dir)
 	if err != nil { // a file system that cannot say still refuses the log's writes when it is full
-		usage = vfs.DiskUsage{AvailBytes: 1 << 62}
+		return space{vfs.DiskUsage{AvailBytes: 1 << 62}, math.MaxUint64, false}
 	}
+	return space{usage, freeFiles(fs, dir), true}
+}
+
+func (r *Room) look() {
+	var usage space
+	r.cfg.Work(func() { usage = measure(r.cfg.FS, r.cfg.Dir) }, func() { r.note(usage) })
+}
+
+func (r *Room) note(usage space) {
 	r.free = usage.AvailBytes
-	if err == nil && r.free > r.reserve+roomyBytes {
+	if usage.known && r.free > r.reserve+roomyBytes {
 		r.cfg.After(roomyPause*r.every, r.look)
 	} else {
 		r.cfg.After(r.every, r.look)
@@ -69,8 +83,11 @@ func (r *Room) note(usage vfs.DiskUsage, err error) {
 	free, lowAt := usage.AvailBytes, max(usage.TotalBytes/lowShare, lowReserves*r.reserve)
 	// Each state ends a little later than it began, so that a disk at the edge does not fill the node's log.
 	under := func(limit uint64, was bool) bool { return free < limit || (was && free < limit+limit/8) }
-	low, full := under(lowAt, r.low), under(r.reserve, r.full)
+	noFiles := usage.files < reserveFiles || (r.full && usage.files < reserveFiles+reserveFiles/8)
+	low, full := noFiles || under(lowAt, r.low), noFiles || under(r.reserve, r.full)
 	switch {
+	case noFiles && !r.full:
+		r.cfg.Log.Warn("the disk is out of inodes; taking no new data until there are some", "free_inodes", usage.files)
 	case full && !r.full:
 		r.cfg.Log.Warn("the disk is full; taking no new data until there is room", "free_bytes", free)
 	case r.full && !full:
@@ -79,7 +96,7 @@ func (r *Room) note(usage vfs.DiskUsage, err error) {
 		r.cfg.Log.Warn("the disk is filling up; add room, or see that [archive] in node.toml is set and works",
 			"free_bytes", free, "full_at_bytes", r.reserve)
 	}
-	r.tight = free < max(usage.TotalBytes/tightShare, 2*lowAt)
+	r.tight = noFiles || free < max(usage.TotalBytes/tightShare, 2*lowAt)
 	r.low, r.full = low, full
 	if low {
 		r.lowGauge.Set(1)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -156,7 +157,7 @@ func (s *segments) acquireFile(segment Segment) (*reader, error) {
 	}
 	file, err := s.fs.Open(s.path(segment, id))
 	if err != nil {
-		return nil, err
+		return nil, unreadableIfBad(err)
 	}
 	disableReadAhead(file)
 	if len(s.readers) == maxOpenSegments {
@@ -185,7 +186,7 @@ func (r *reader) size() (int64, error) {
 	}
 	info, err := r.file.Stat()
 	if err != nil {
-		return 0, err
+		return 0, r.explain(err)
 	}
 	return info.Size(), nil
 }
@@ -204,8 +205,16 @@ func (r *reader) readFull(buf []byte, offset int64) error {
 	case errors.Is(err, io.EOF):
 		return fmt.Errorf("%w: segment %d ends before byte %d", ErrCorrupt, r.segment, offset+int64(len(buf)))
 	default:
+		return r.explain(err)
+	}
+}
+
+// explain says what a failed read means. The archive's errors say that themselves.
+func (r *reader) explain(err error) error {
+	if r.file == nil {
 		return err
 	}
+	return unreadableIfBad(err)
 }
 
 // remove deletes a segment's file, once the catalog says where it went.
@@ -227,7 +236,10 @@ func (s *segments) remove(segment Segment, went listing) error {
 		s.unlist(i)
 	}
 	s.mu.Unlock()
-	return errors.Join(s.fs.Remove(s.path(segment, id)), durable.SyncDir(s.fs, s.dir))
+	if err := s.fs.Remove(s.path(segment, id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(s.fs, s.dir)
 }
 
 func (s *segments) close() {

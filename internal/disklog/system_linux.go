@@ -1,9 +1,23 @@
 package disklog
 
 import (
+	"math"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
+
+// errBadStructure is how ext4 and XFS refuse a file whose metadata is damaged.
+const errBadStructure = unix.EUCLEAN
+
+// freeFiles is how many more files a folder's disk can make, or the most if it has no such limit or cannot say.
+func freeFiles(fs vfs.FS, dir string) uint64 {
+	var stat unix.Statfs_t
+	if vfs.Root(fs) != vfs.Default || unix.Statfs(dir, &stat) != nil || stat.Files == 0 {
+		return math.MaxUint64
+	}
+	return stat.Ffree
+}
 
 // uncache frees the memory that holds a file's first bytes, which are synced. It reports whether it could.
 func uncache(file vfs.File, bytes int64) bool {

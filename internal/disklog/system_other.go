@@ -4,10 +4,15 @@ package disklog
 
 import (
 	"errors"
+	"math"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+const errBadStructure = syscall.EIO
+
+func freeFiles(vfs.FS, string) uint64       { return math.MaxUint64 }
 func uncache(vfs.File, int64) bool          { return false }
 func disableReadAhead(vfs.File)             {}
 func suitsDirect(vfs.File) bool             { return false }

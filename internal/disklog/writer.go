@@ -10,6 +10,8 @@ import (
 const (
 	// RetryFullEvery is how often a full disk is tried again.
 	RetryFullEvery = 250 * time.Millisecond
+	// StallAfter is how long a write may take before the disk counts as hung.
+	StallAfter = 5 * time.Second
 	// maxGroupBytes ends a group, and so bounds how long one sync keeps the next waiting.
 	maxGroupBytes = 8 << 20
 )
@@ -18,7 +20,7 @@ const (
 // written and synced, the next gathers. Callbacks are events, run in the order of the calls, and each is released by
 // the sync that backs it. Most groups need no thread; one that starts a segment or prepares more room takes a Work.
 //
-// On a full disk the records wait, and go on when there is room. Any other failure stops the node. The caller
+// In a shortage, such as a full disk, the records wait until it is over. Any other failure stops the node. The caller
 // bounds what waits, by way of PendingBytes.
 type Writer struct {
 	env     node.Env
@@ -30,6 +32,7 @@ type Writer struct {
 	full    bool
 	paused  bool
 	syncs   int
+	stall   Stall
 }
 
 type waiter struct {
@@ -65,6 +68,9 @@ func (w *Writer) PendingBytes() int { return w.bytes }
 // Full reports whether the last write found the disk full.
 func (w *Writer) Full() bool { return w.full }
 
+// Stalled reports whether a group has been on its way for StallAfter, for whatever reason.
+func (w *Writer) Stalled() bool { return w.stall.Stalled(w.env) }
+
 // Syncs counts the groups that have been written.
 func (w *Writer) Syncs() int { return w.syncs }
 
@@ -79,6 +85,7 @@ func (w *Writer) start() {
 		return
 	}
 	w.busy = true
+	w.stall.Begin(w.env)
 	count := 0
 	for size := 0; count < len(w.records) && size < maxGroupBytes; count++ {
 		size += len(w.records[count])
@@ -105,12 +112,13 @@ func (w *Writer) commitInWork(group [][]byte) {
 func (w *Writer) finish(first Position, count int, err error) {
 	w.full = errors.Is(err, ErrFull)
 	switch {
-	case w.full:
+	case IsShortage(err):
 		w.env.After(RetryFullEvery, w.resume)
 	case err != nil:
 		w.env.Stop(err)
 	default:
 		w.syncs++
+		w.stall.End()
 		w.release(first, count)
 		w.resume()
 	}
@@ -138,4 +146,22 @@ func (w *Writer) release(at Position, count int) {
 		}
 		at, count = at.Next(length), count-1
 	}
+}
+
+// Stall times a write from its first try until it succeeds. The zero value has none under way.
+type Stall struct{ since time.Time }
+
+// Begin notes a try.
+func (s *Stall) Begin(env node.Env) {
+	if s.since.IsZero() {
+		s.since = env.Now()
+	}
+}
+
+// End notes that the write has succeeded.
+func (s *Stall) End() { s.since = time.Time{} }
+
+// Stalled reports whether the write has taken StallAfter.
+func (s *Stall) Stalled(env node.Env) bool {
+	return !s.since.IsZero() && env.Now().Sub(s.since) >= StallAfter
 }
