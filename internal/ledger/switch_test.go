@@ -35,7 +35,7 @@ func TestApplyRefusesEachFalseSwitch(t *testing.T) {
 		want  error
 		spoil func(*pooltest.Log, *wire.Body)
 	}{
-		"the same rules": {wire.ErrChange, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Rules-- }},
+		"the same rules": {wire.ErrChange, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Rules = wire.LegacyRules }},
 		"unknown rules":  {wire.ErrNewerRules, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Rules++ }},
 		"a revision":     {wire.ErrChange, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Revision++ }},
 		"twice":          {ledger.ErrSwitch, func(_ *pooltest.Log, b *wire.Body) { b.Changes = append(b.Changes, b.Changes...) }},

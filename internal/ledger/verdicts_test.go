@@ -51,7 +51,7 @@ func TestVerdictsNeedEntriesThatWereOrderedLately(t *testing.T) {
 // Each entry's verdict comes at any time that the rules of resolution allow, or never. Those of legacy slots count.
 func TestAnHonestChainNeverLacksCredit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		l := pooltest.New(t, func(g *wire.Genesis) { g.Version = rapid.Uint8Range(1, 2).Draw(t, "rules") })
+		l := pooltest.New(t, func(g *wire.Genesis) { g.Version = rapid.Uint8Range(1, wire.GenesisVersion).Draw(t, "rules") })
 		latest := int(l.Network.Params.Deadline + l.Network.Params.ReportAge)
 		due := map[wire.Slot]int{}
 		order := func(slot wire.Slot) int {
@@ -63,8 +63,8 @@ func TestAnHonestChainNeverLacksCredit(t *testing.T) {
 		}
 		if l.Next(); l.Network.RulesAt(0).Legacy() {
 			order(1)
-			l.Network = l.State.Registry()
 		}
+		l.Network = l.State.Registry()
 		for range 4 * latest {
 			slot := l.State.Slot + 1
 			if entries := order(slot); entries > 0 {

@@ -14,14 +14,18 @@ const (
 	// LegacyRules are those of release 0.1.0. They are kept only to replay its slots.
 	LegacyRules Rules = 1
 	// NewestRules are those of a new network.
-	NewestRules Rules = 2
+	NewestRules Rules = 3
 )
 
 // LinkVersion is that of the messages between nodes. It goes up with the rules, and may do so without them.
-const LinkVersion = 2
+const LinkVersion = 3
 
 // Legacy reports whether these are the LegacyRules. The zero value is not.
 func (r Rules) Legacy() bool { return r == LegacyRules }
+
+// Since3 reports whether these are version 3 or later. Version 2 is that of release 450da15, and is kept only to replay
+// its slots.
+func (r Rules) Since3() bool { return r >= 3 }
 
 // ErrNewerRules stops a program that is older than its network. Starting it again does not help.
 var ErrNewerRules = errors.New("this program is too old for the network: install a newer release")
