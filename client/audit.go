@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
@@ -167,7 +166,7 @@ func (c *Client) Overview(ctx context.Context, slot Slot) (*Overview, error) {
 	req := &pb.FetchRequest{Place: &pb.Place{Slot: uint64(slot)}, SlotOnly: true}
 	return fetchVerified(ctx, c, req, func(reply *pb.FetchResponse) (*Overview, error) {
 		p := new(Overview)
-		if err := codec.Decode(reply.GetProvenSlice(), p); err != nil {
+		if err := wire.DecodeUntrusted(reply.GetProvenSlice(), p); err != nil {
 			return nil, err
 		}
 		if p.Topic != wire.Overview || p.Header.Slot != slot {

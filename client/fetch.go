@@ -91,7 +91,7 @@ func fetchVerified[T any](
 // verifySections returns the reply's sections, if a final slot lists each one's root at the place.
 func verifySections(n *Network, place Place, chains []ChainID, reply *pb.FetchResponse) (sections.Sections, error) {
 	var slice wire.ProvenSlice
-	if err := codec.Decode(reply.GetProvenSlice(), &slice); err != nil {
+	if err := wire.DecodeUntrusted(reply.GetProvenSlice(), &slice); err != nil {
 		return nil, err
 	}
 	if err := slice.Verify(n); err != nil {

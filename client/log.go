@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -65,7 +64,7 @@ func (r logReader) Page(chain ChainID, slot Slot) (*proof.Page, error) {
 				return nil, err
 			}
 			found := new(wire.FoundSlices)
-			if err = codec.Decode(reply.GetProvenSlices(), found); err == nil {
+			if err = wire.DecodeUntrusted(reply.GetProvenSlices(), found); err == nil {
 				page, err = proof.VerifyPage(n, chain, slot, found)
 			}
 			if err != nil {

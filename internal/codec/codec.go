@@ -11,7 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"math"
+	"slices"
 	"sync"
+	"unsafe"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -27,6 +30,7 @@ type Coder struct {
 	err      error
 	sink     hash.Hash // if set, it takes the buffer from time to time, and long byte strings without a copy
 	names    *names
+	room     int // bytes of memory that decoded lists may still take
 }
 
 // names holds short strings that were decoded lately. Most are the few names of calls, events and refusals.
@@ -47,19 +51,19 @@ func (n *names) of(text []byte) string {
 
 var coders = sync.Pool{New: func() any { return &Coder{names: new(names)} }}
 
-func run(buf []byte, decoding bool, v Value) ([]byte, error) {
+func run(buf []byte, decoding bool, room int, v Value) (_ []byte, used int, _ error) {
 	c := coders.Get().(*Coder)
-	c.buf, c.decoding = buf, decoding
+	c.buf, c.decoding, c.room = buf, decoding, room
 	v.Code(c)
-	buf, err := c.buf, c.err
+	buf, used, err := c.buf, room-c.room, c.err
 	c.buf, c.err = nil, nil
 	coders.Put(c)
-	return buf, err
+	return buf, used, err
 }
 
 // Append adds v's encoding to buf.
 func Append(buf []byte, v Value) []byte {
-	buf, _ = run(buf, false, v) // only decoding fails
+	buf, _, _ = run(buf, false, 0, v) // only decoding fails
 	return buf
 }
 
@@ -83,15 +87,25 @@ func (s *Stream) Write(sink hash.Hash, prefix string, values ...Value) {
 func Encode(v Value) []byte { return Append(nil, v) }
 
 // DecodePrefix fills the zero value v from the start of data, and returns the rest.
-func DecodePrefix(data []byte, v Value) ([]byte, error) { return run(data, true, v) }
+func DecodePrefix(data []byte, v Value) ([]byte, error) {
+	rest, _, err := run(data, true, math.MaxInt, v)
+	return rest, err
+}
 
 // Decode fills the zero value v from all of data.
 func Decode(data []byte, v Value) error {
-	rest, err := DecodePrefix(data, v)
-	if len(rest) > 0 {
-		return fmt.Errorf("%w: %d bytes after the end", ErrMalformed, len(rest))
-	}
+	_, err := DecodeWithin(data, v, math.MaxInt)
 	return err
+}
+
+// DecodeWithin is Decode, but refuses a value whose lists and optional parts take more than room bytes of memory. A list
+// is refused by its length, before its items are read. It returns how much they take.
+func DecodeWithin(data []byte, v Value, room int) (used int, err error) {
+	rest, used, err := run(data, true, room, v)
+	if len(rest) > 0 {
+		err = fmt.Errorf("%w: %d bytes after the end", ErrMalformed, len(rest))
+	}
+	return used, err
 }
 
 // Func makes a Value of a function, for an ad hoc tuple of fields.
@@ -121,6 +135,17 @@ func (c *Coder) take(n int) []byte {
 	taken := c.buf[:n:n]
 	c.buf = c.buf[n:]
 	return taken
+}
+
+// reserve reports whether there is room for so many values of a type, and takes it.
+func reserve[T any](c *Coder, count int) bool {
+	size := int(unsafe.Sizeof(*new(T)))
+	if size > 0 && count > c.room/size {
+		c.Fail("%d items would take too much memory", count)
+		return false
+	}
+	c.room -= count * size
+	return true
 }
 
 // Unsigned is any integer type that Uint takes.
@@ -226,7 +251,7 @@ func Each[T any](c *Coder, list *[]T, limit int, code func(*Coder, *T)) {
 		}
 		return
 	}
-	if n == 0 {
+	if n == 0 || !reserve[T](c, n) {
 		return
 	}
 	const upFront = 256 // further room has to be earned by items that decode
@@ -235,6 +260,9 @@ func Each[T any](c *Coder, list *[]T, limit int, code func(*Coder, *T)) {
 		items = make([]T, 0, min(n, upFront, len(c.buf)))
 	}
 	for i := 0; i < n && c.err == nil; i++ {
+		if i == cap(items) { // append would grow a long list by quarters, and so copy it five times over
+			items = slices.Grow(items, min(i, n-i))
+		}
 		var zero T
 		items = append(items, zero)
 		code(c, &items[i])
@@ -263,6 +291,9 @@ func Optional[T any, P Pointer[T]](c *Coder, v **T) {
 		return
 	}
 	if c.decoding {
+		if !reserve[T](c, 1) {
+			return
+		}
 		*v = new(T)
 	}
 	P(*v).Code(c)

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"syscall"
@@ -21,6 +22,7 @@ const recordBytes = 16 << 10
 type conn struct {
 	net.Conn
 	tls      *tls.Conn
+	stranger io.Reader // stands in for the socket during the handshake of an accepted connection
 	listed   listing
 	greeting time.Duration // about a round trip
 	extra    bool          // it only carries pieces for a striped link
@@ -35,6 +37,8 @@ type conn struct {
 	resent  uint32 // of those
 
 	readable, ending bool // as its events have said; ending stays set
+	postponed        bool // it is among the reader's
+	interrupted      bool // what was last read from the socket has not all been delivered
 
 	unread  []byte // from the socket, and not yet taken by TLS
 	frames  frameReader
@@ -50,6 +54,9 @@ type scratch struct {
 
 // Read gives TLS what has come. Running dry looks like a passed deadline, after which crypto/tls can read on.
 func (c *conn) Read(p []byte) (int, error) {
+	if c.stranger != nil {
+		return c.stranger.Read(p)
+	}
 	if c.link == nil {
 		return c.Conn.Read(p)
 	}

@@ -28,6 +28,8 @@ const (
 	// maxStrangers bounds the connections whose key is not proven yet. Past it the oldest is closed, so that silent
 	// ones cannot keep a peer out.
 	maxStrangers = 4096
+	// maxHandshakeBytes is what each of those may send. A node sends under 1 KiB, and crypto/tls would hold 256.
+	maxHandshakeBytes = 8 << 10
 )
 
 // connect returns the outcome of the first of its attempts that has one.
@@ -150,8 +152,9 @@ func (t *Transport) greet(handshake context.Context, c *conn) {
 	config.NextProtos = append(config.NextProtos, t.introduction())
 	c.tls = tls.Server(c, config)
 	began := time.Now()
+	c.stranger = io.LimitReader(c.Conn, maxHandshakeBytes)
 	err := c.tls.HandshakeContext(handshake)
-	c.greeting = time.Since(began)
+	c.stranger, c.greeting = nil, time.Since(began)
 	if err == nil && c.tls.ConnectionState().NegotiatedProtocol == t.introduction() {
 		err = t.hearIntroduction(c)
 	} else if err == nil {

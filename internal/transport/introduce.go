@@ -1,10 +1,10 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
-	"net"
 	"sync"
 	"time"
 
@@ -74,13 +74,14 @@ func (t *Transport) introduce(peer wire.NodeID) error {
 
 // hearIntroduction teaches the loop what it has learnt, and then opens the link whose lack brought it about.
 func (t *Transport) hearIntroduction(c *conn) error {
-	t.introductions.admit(c.Conn)
+	place := t.introductions.admit(t.ctx)
+	defer context.AfterFunc(place, func() { c.Close() })()
 	conn := c.tls
 	learnt := t.Network.Clone()
 	if err := binary.Write(conn, binary.BigEndian, learnt.Registry().Changes); err != nil {
 		return err
 	}
-	if err := learnFrom(conn, learnt); err != nil {
+	if err := t.introductions.learn(place, conn, learnt); err != nil {
 		return err
 	}
 	t.loop.Teach(learnt)
@@ -90,30 +91,40 @@ func (t *Transport) hearIntroduction(c *conn) error {
 	return nil
 }
 
-func learnFrom(r io.Reader, n *wire.Network) error {
+// introductions bounds what strangers can cost: the frames of maxIntroductions, and the decoding of one.
+type introductions struct {
+	decoding chan struct{} // holds a token while one is decoded
+
+	mu     sync.Mutex
+	places [maxIntroductions]context.CancelFunc // of the latest, oldest first
+}
+
+// admit returns a context that ends when later introductions have taken the place.
+func (in *introductions) admit(ctx context.Context) context.Context {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if oldest := in.places[0]; oldest != nil {
+		oldest()
+	}
+	copy(in.places[:], in.places[1:])
+	ctx, in.places[maxIntroductions-1] = context.WithCancel(ctx)
+	return ctx
+}
+
+func (in *introductions) learn(place context.Context, r io.Reader, n *wire.Network) error {
 	frame, err := new(frameReader).next(r)
 	if err != nil || len(frame) == 0 {
 		return err
 	}
+	select {
+	case in.decoding <- struct{}{}:
+		defer func() { <-in.decoding }()
+	case <-place.Done():
+		return place.Err()
+	}
 	var registry wire.ProvenRegistry
-	if err := codec.Decode(frame, &registry); err != nil {
+	if err := wire.DecodeUntrusted(frame, &registry); err != nil {
 		return err
 	}
 	return n.Learn(&registry)
-}
-
-// introductions are the latest connections that brought one, oldest first.
-type introductions struct {
-	mu      sync.Mutex
-	sockets [maxIntroductions]net.Conn
-}
-
-func (in *introductions) admit(socket net.Conn) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if oldest := in.sockets[0]; oldest != nil {
-		oldest.Close()
-	}
-	copy(in.sockets[:], in.sockets[1:])
-	in.sockets[maxIntroductions-1] = socket
 }

@@ -40,6 +40,10 @@ type link struct {
 	newest            *conn // one of those, or nil if there is neither
 	roundTrip         time.Duration
 
+	account *account // the peer's
+	share   share
+	due     [][]byte // messages that have been read, and wait for the next share
+
 	unwritten []outgoing // frames of this turn
 	waiting   []byte     // frames that wait for a connection
 
@@ -61,7 +65,11 @@ func (t *Transport) link(peer wire.NodeID, class Class) *link {
 	id := linkID{peer, class}
 	l := t.links[id]
 	if l == nil {
-		l = &link{linkID: id, transport: t}
+		if t.accounts[peer] == nil {
+			t.accounts[peer] = new(account)
+		}
+		l = &link{linkID: id, transport: t, account: t.accounts[peer]}
+		l.pieces.MaxBytes = maxMessageBytes(peer, t.Self)
 		// Sequencers write so often that a loss on both copies' connections would often hold up their votes.
 		l.pieces.AnyOrder = t.Self.Role == wire.RoleSequencer && peer.Role == wire.RoleSequencer
 		t.links[id] = l

@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -39,6 +41,9 @@ type reader struct {
 	buffer []byte
 	events []event
 	unread []event // of connections that filled the buffer
+	// postponed connections may have more, which has to wait for their link's next share or their peer's account.
+	postponed []*conn
+	polled    time.Time
 
 	lazyDelay time.Duration
 	lookBy    time.Time // zero while lazy connections can wake the loop
@@ -69,6 +74,9 @@ func (r *reader) add(l *link, c *conn) error {
 		return errors.Join(err, syscall.Close(c.fd))
 	}
 	c.link, c.scratch = l, &l.transport.scratch
+	if !c.extra {
+		c.frames.limit = uint(maxMessageBytes(l.peer, l.transport.Self))
+	}
 	r.conns[c.fd] = c
 	return nil
 }
@@ -85,11 +93,13 @@ func (r *reader) remove(c *conn) {
 // Poll hands the loop the messages that have come, those of lazy connections first.
 func (t *Transport) Poll(now time.Time) {
 	r := &t.reader
+	r.polled = now
 	prompt, lazyWoke := r.poller.prompt(r.unread)
-	events := r.events[:0]
+	events := r.resume(r.events[:0])
+	resumed := len(events)
 	if lazyWoke || !r.lookBy.IsZero() {
 		events = r.poller.lazy(events)
-		if lazyWoke || len(events) > 0 {
+		if lazyWoke || len(events) > resumed {
 			r.lookBy = now.Add(r.lazyDelay)
 		} else if !now.Before(r.lookBy) {
 			r.lookBy = time.Time{}
@@ -122,7 +132,28 @@ func (t *Transport) PollBy(now time.Time) time.Time {
 	if len(t.reader.unread) > 0 {
 		return now
 	}
-	return timing.Earliest(t.reader.lookBy, t.dealAt, t.opening.nextWave)
+	by := timing.Earliest(t.reader.lookBy, t.dealAt, t.opening.nextWave)
+	for _, c := range t.reader.postponed {
+		by = timing.Earliest(by, now.Add(c.link.account.wait(now)))
+	}
+	return by
+}
+
+func (r *reader) postpone(c *conn) {
+	if !c.postponed {
+		c.postponed, r.postponed = true, append(r.postponed, c)
+	}
+}
+
+// resume appends an event for each postponed connection that may be read again.
+func (r *reader) resume(events []event) []event {
+	r.postponed = slices.DeleteFunc(r.postponed, func(c *conn) bool {
+		if c.postponed = !c.closed && c.link.account.wait(r.polled) > 0; !c.postponed && !c.closed {
+			events = append(events, event{fd: c.fd, readable: true})
+		}
+		return !c.postponed
+	})
+	return events
 }
 
 func (t *Transport) read(c *conn) {
@@ -130,18 +161,19 @@ func (t *Transport) read(c *conn) {
 		return
 	}
 	r := &t.reader
-	n, err := socket.Read(c.fd, r.buffer)
-	if n == len(r.buffer) || (n > 0 && c.ending) {
-		r.unread = append(r.unread, event{fd: c.fd, readable: true})
-	}
-	c.unread = r.buffer[:n]
-	if errors.Is(err, syscall.EAGAIN) {
-		err = nil
-	} else if n == 0 && err == nil {
-		err = io.EOF
+	var err error
+	wasInterrupted := c.interrupted
+	if !wasInterrupted {
+		err = r.fill(c)
 	}
 	// TLS may have written an answer of its own.
 	err = errors.Join(err, t.deliver(c), c.sendRecords())
+	if c.interrupted && !wasInterrupted {
+		c.unread = bytes.Clone(c.unread) // the buffer serves the next connection
+	}
+	if c.interrupted || wasInterrupted { // the socket's events have been passed over meanwhile
+		r.postpone(c)
+	}
 	if errors.Is(err, codec.ErrMalformed) {
 		t.Log.Warn("a peer sent a malformed message", "peer", t.Network.Name(c.link.peer), "error", err)
 	}
@@ -150,30 +182,59 @@ func (t *Transport) read(c *conn) {
 	}
 }
 
-// deliver returns nil once TLS has run dry.
+// fill reads a connection's socket once.
+func (r *reader) fill(c *conn) error {
+	n, err := socket.Read(c.fd, r.buffer)
+	if n == len(r.buffer) || (n > 0 && c.ending) {
+		r.unread = append(r.unread, event{fd: c.fd, readable: true})
+	}
+	c.unread = r.buffer[:n]
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil
+	} else if n == 0 && err == nil {
+		return io.EOF
+	}
+	return err
+}
+
+// deliver returns nil once TLS has run dry, or the connection is interrupted.
 func (t *Transport) deliver(c *conn) error {
+	l, polled := c.link, t.reader.polled
+	l.share.resume(polled)
 	for {
-		frame, err := c.frames.next(c.tls)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
+		if c.interrupted = l.share.spent() || l.account.wait(polled) > 0; c.interrupted {
+			l.chargeOverrun()
 			return nil
-		} else if err != nil {
-			return err
 		}
-		if !c.listed.stands(c.link.peer) {
+		if !c.listed.stands(l.peer) {
+			l.due = nil
 			return wire.ErrRetired
 		}
-		messages := [][]byte{frame}
-		if len(frame) > 0 && frame[0] == stripe.Kind {
-			if messages, err = c.link.pieces.Take(frame, time.Now()); err != nil {
-				return err
-			}
+		var frame []byte
+		var err error
+		if len(l.due) > 0 {
+			frame, l.due[0], l.due = l.due[0], nil, l.due[1:]
+			err = t.receive(l, frame)
+		} else if frame, err = c.frames.next(c.tls); errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil
+		} else if err == nil && len(frame) > 0 && frame[0] == stripe.Kind {
+			l.due, err = l.pieces.Take(frame, time.Now())
+		} else if err == nil {
+			err = t.receive(l, frame)
 		}
-		for _, message := range messages {
-			m, err := wire.DecodeMessage(message)
-			if err != nil {
-				return err
-			}
-			t.loop.Receive(c.link.peer, m)
+		if err != nil {
+			return err
 		}
 	}
+}
+
+func (t *Transport) receive(l *link, message []byte) error {
+	m, memory, err := wire.WeighMessage(message)
+	l.account.charge(messageCost+memory, t.reader.polled)
+	if err == nil {
+		t.serving = l.account
+		t.loop.Receive(l.peer, m)
+		t.serving = nil
+	}
+	return err
 }

@@ -4,7 +4,7 @@
 // which either end dials when it has something to send. The links of the main path are dialled at the start, so that
 // neither the first traffic nor a failover waits for a crowd of handshakes. Sending never blocks: a message that
 // cannot be delivered soon is dropped, and cores send again. A far link that loses packets adds connections (package
-// stripe).
+// stripe). A peer that costs too much is read later (account.go).
 //
 // A Transport belongs to its host's loop: its methods are called during turns, unless they say otherwise. Only
 // dialling and accepting have goroutines, which hand each connection to the loop once its peer is proven.
@@ -74,11 +74,13 @@ type Transport struct {
 	ctx      context.Context // ends with Close
 	cancel   context.CancelFunc
 
-	links   map[linkID]*link
-	inspect func(fd int) socketState
-	untried int // links that have yet to end their first attempt to connect
-	opening opening
-	reader  reader
+	links    map[linkID]*link
+	accounts map[wire.NodeID]*account
+	serving  *account // of the peer whose message is being handled
+	inspect  func(fd int) socketState
+	untried  int // links that have yet to end their first attempt to connect
+	opening  opening
+	reader   reader
 
 	frames   frameStore // of this turn, each encoded once however many peers get it
 	dirty    []*link    // with some of those to write
@@ -105,6 +107,7 @@ func New(cfg Config, loop Loop) (*Transport, error) {
 	family := metric.Of(cfg.Metrics, "link")
 	t := &Transport{
 		Config: cfg, loop: loop, identity: identity, links: map[linkID]*link{}, inspect: inspect,
+		accounts: map[wire.NodeID]*account{}, introductions: introductions{decoding: make(chan struct{}, 1)},
 		sentMessages: family.Counter("sent_messages", "Messages queued for other nodes."),
 		sentBytes:    family.Counter("sent_bytes", "Bytes queued for other nodes."),
 		refused:      family.Counter("refused", "Connections that proved no key with business here."),
@@ -173,6 +176,9 @@ func (t *Transport) Send(class Class, m wire.Message, to ...wire.NodeID) {
 			t.dirty = append(t.dirty, l)
 		}
 		l.unwritten = append(l.unwritten, out)
+		if l.account == t.serving || onlyAsks(peer, t.Self) {
+			l.account.charge(len(frame), t.reader.polled)
+		}
 		sent++
 	}
 	t.sentMessages.Add(float64(sent))

@@ -29,7 +29,8 @@ func (list Outcomes) Excerpt(tree merkle.Tree, indexes []uint32) Excerpt {
 // Open gives each outcome a proof of its own. It returns nil unless the attestation covers them all.
 func (e *Excerpt) Open(a *Attestation) []ProvenOutcome {
 	var list Outcomes
-	if a.Count > MaxPageOutcomes || codec.Decode(e.Outcomes, &list) != nil {
+	indexed := codec.Func(func(c *codec.Coder) { codec.List(c, (*[]Outcome)(&list), len(e.Indexes)) })
+	if a.Count > MaxPageOutcomes || codec.Decode(e.Outcomes, indexed) != nil {
 		return nil
 	}
 	proofs := merkle.Proofs(a.Outcomes, a.Count, e.Indexes, list.leaves(), e.Siblings)

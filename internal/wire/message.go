@@ -16,7 +16,8 @@ type kinds map[uint8]func() Message
 func of[T any, P codec.Pointer[T]]() Message { return P(new(T)) }
 
 var constructors, kindOf = index(
-	feedMessages, storageMessages, executionMessages, consensusMessages, replicaMessages, spanMessages)
+	feedMessages, storageMessages, executionMessages, consensusMessages, replicaMessages, spanMessages,
+	foundingMessages)
 
 func index(groups ...kinds) (all [256]func() Message, byType map[reflect.Type]uint8) {
 	byType = map[reflect.Type]uint8{}
@@ -69,9 +70,30 @@ func IsBulk(m Message) bool {
 
 // DecodeMessage reads a message, which aliases data.
 func DecodeMessage(data []byte) (Message, error) {
+	m, _, err := WeighMessage(data)
+	return m, err
+}
+
+// WeighMessage is DecodeMessage, and also returns how much memory the message takes beside data.
+func WeighMessage(data []byte) (m Message, memory int, err error) {
 	if len(data) == 0 || constructors[data[0]] == nil {
-		return nil, fmt.Errorf("%w: unknown kind of message", codec.ErrMalformed)
+		return nil, 0, fmt.Errorf("%w: unknown kind of message", codec.ErrMalformed)
 	}
-	m := constructors[data[0]]()
-	return m, codec.Decode(data[1:], m)
+	m = constructors[data[0]]()
+	memory, err = codec.DecodeWithin(data[1:], m, roomFor(data))
+	return m, memory, err
+}
+
+// DecodeUntrusted is codec.Decode for what another party has sent, with the bound on memory that messages have.
+func DecodeUntrusted(data []byte, v codec.Value) error {
+	_, err := codec.DecodeWithin(data, v, roomFor(data))
+	return err
+}
+
+// roomFor is how much memory another party's bytes may take once they are decoded. Long lists of true items take up to
+// six times their bytes, and a full registry up to 100 MiB. The few lists of tiny items, such as a chain's MaxOpenReads
+// refusals or MaxLineupChanges suspensions, fit in the least.
+func roomFor(data []byte) int {
+	const least, perByte, most = 8 << 20, 8, 128 << 20
+	return min(least+perByte*len(data), most)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
@@ -25,7 +24,7 @@ func From(
 		return reply, err
 	}
 	var proven wire.ProvenRegistry
-	if err = codec.Decode(reply.GetProvenRegistry(), &proven); err == nil {
+	if err = wire.DecodeUntrusted(reply.GetProvenRegistry(), &proven); err == nil {
 		err = n.Learn(&proven)
 	}
 	if err != nil && !errors.Is(err, wire.ErrNewerRules) {

@@ -1,9 +1,12 @@
 package stripe
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
+
+	"harborline.example/harborline/internal/wire"
 )
 
 const (
@@ -22,6 +25,8 @@ const (
 type Receiver struct {
 	// AnyOrder lets urgent messages overtake each other too.
 	AnyOrder bool
+	// MaxBytes bounds a message, if it is less than wire.MaxFrameBytes. The pieces held shrink in proportion.
+	MaxBytes int
 
 	stream  uint32
 	next    uint64 // the first urgent message that is neither delivered nor given up
@@ -46,9 +51,13 @@ func (r *Receiver) Take(piece []byte, now time.Time) (ready [][]byte, err error)
 	if err != nil {
 		return ready, err
 	}
+	maxBytes := cmp.Or(r.MaxBytes, wire.MaxFrameBytes)
+	if int(h.size) > maxBytes {
+		return ready, errPiece
+	}
 	if r.held == nil || h.stream != r.stream {
-		*r = Receiver{AnyOrder: r.AnyOrder, stream: h.stream, held: map[key]*partial{}}
-	} else if r.pieces == maxHeldPieces {
+		*r = Receiver{AnyOrder: r.AnyOrder, MaxBytes: r.MaxBytes, stream: h.stream, held: map[key]*partial{}}
+	} else if r.pieces == maxBytes/(wire.MaxFrameBytes/maxHeldPieces) {
 		r.held, r.pieces = map[key]*partial{}, 0
 	}
 	if h.urgent && h.number < r.next {

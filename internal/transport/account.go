@@ -1,0 +1,89 @@
+package transport
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Any peer may lie, and an executor runs anybody's program. So what one peer can cost a node is bounded, whatever it
+// sends: the size of a message, the time of one turn, and a rate of work. A peer past the last two is only read later,
+// so an honest one loses nothing.
+
+// onlyAsks reports whether a peer has no business with a node but its own requests and reports.
+func onlyAsks(peer, self wire.NodeID) bool {
+	return peer.Role == wire.RoleExecutor && (self.Role == wire.RoleSequencer || self.Role == wire.RoleStorage)
+}
+
+// maxMessageBytes bounds a peer's messages. The largest report has under 2 MiB.
+func maxMessageBytes(peer, self wire.NodeID) int {
+	if onlyAsks(peer, self) {
+		return 2 << 20
+	}
+	return wire.MaxFrameBytes
+}
+
+// shareOfTurn is how long a turn handles one link's messages. It ends after the message that passes it.
+const shareOfTurn = 2 * time.Millisecond
+
+// share is a link's part of one Poll.
+type share struct {
+	poll    time.Time
+	used    time.Duration
+	resumed time.Time
+}
+
+func (s *share) resume(poll time.Time) {
+	if !poll.Equal(s.poll) {
+		*s = share{poll: poll}
+	}
+	s.resumed = time.Time{}
+}
+
+// spent is asked before each message. The time counts from the first call, so a thread that is held up still handles one.
+func (s *share) spent() bool {
+	now := time.Now()
+	if !s.resumed.IsZero() {
+		s.used += now.Sub(s.resumed)
+	}
+	s.resumed = now
+	return s.used >= shareOfTurn
+}
+
+// Work is counted in bytes: the memory of a decoded message, messageCost for handling it, and the answers to it. Unlike
+// time, those are the same on a crowded machine.
+const (
+	messageCost   = 2 << 10
+	workPerSecond = 128 << 20
+	// credit is how far ahead of that rate a peer may be.
+	credit = 250 * time.Millisecond
+)
+
+// account is the work that one peer has caused, on all its links.
+type account struct {
+	paidAt time.Time // when the rate will have covered it all
+}
+
+func (a *account) charge(bytes int, now time.Time) {
+	a.owe(time.Duration(bytes)*time.Second/workPerSecond, now)
+}
+
+func (a *account) owe(d time.Duration, now time.Time) {
+	if a.paidAt.Before(now) {
+		a.paidAt = now
+	}
+	a.paidAt = a.paidAt.Add(d)
+}
+
+// chargeOverrun covers what bytes do not show, such as a message that is slow to check. An executor pays other roles
+// for the time past its share several times over. A process that was paused meanwhile charges no more than the most.
+func (l *link) chargeOverrun() {
+	const times, most = 8, time.Second
+	if l.peer.Role == wire.RoleExecutor && l.transport.Self.Role != wire.RoleExecutor && l.share.used > shareOfTurn {
+		l.account.owe(min(times*(l.share.used-shareOfTurn), most), l.share.poll)
+		l.share.used = shareOfTurn
+	}
+}
+
+// wait is how long the peer is not read.
+func (a *account) wait(now time.Time) time.Duration { return max(a.paidAt.Sub(now.Add(credit)), 0) }
