@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -22,6 +23,20 @@ func (Receiver) Ready() bool { return true }
 
 // Close implements node.Core.
 func (Receiver) Close() error { return nil }
+
+// AddEmptyStorage starts a stand-in on each storage seat that only says that it knows no slot. Sequencers wait for that
+// before their first, so a world without storage nodes needs it.
+func (w *World) AddEmptyStorage() {
+	for _, id := range w.Network.Storage().Nodes {
+		_ = w.Add(id, func(cfg node.Config) (node.Core, error) { // which cannot fail
+			return Receiver(func(from wire.NodeID, m wire.Message) {
+				if _, asked := m.(*wire.AskHead); asked {
+					cfg.Send(&wire.Head{}, from)
+				}
+			}), nil
+		}).Start()
+	}
+}
 
 // Failing is a DiskFault that fails every operation of one kind.
 func Failing(kind errorfs.OpKind, err error) func(errorfs.Op) error {
