@@ -72,7 +72,8 @@ func flood(t *testing.T, peer wire.NodeID, requests uint64, answer func(node.Env
 
 func TestSlowRequestsTakeOnlyAShareOfEachTurn(t *testing.T) {
 	for _, peer := range []wire.NodeID{sender, executor} {
-		require.LessOrEqual(t, flood(t, peer, 50, func(node.Env, wire.NodeID) { time.Sleep(time.Millisecond) }), 2)
+		most := flood(t, peer, 50, func(node.Env, wire.NodeID) { time.Sleep(time.Millisecond) })
+		require.LessOrEqual(t, most, 4, "two fill a share, and the turn that adopts the connection has two shares")
 	}
 }
 
