@@ -165,7 +165,8 @@ func declare[A, R any](table map[string]binder, list *[]Method, name, doc string
 		panic(fmt.Sprintf("app: %q is declared twice", name))
 	}
 	*list = append(*list, Method{
-		Name: name, Doc: doc, Args: schemaOf(reflect.TypeFor[A](), nil), Result: schemaOf(reflect.TypeFor[R](), nil),
+		Name: name, Doc: doc,
+		Args: read.schemaOf(reflect.TypeFor[A](), nil), Result: written.schemaOf(reflect.TypeFor[R](), nil),
 	})
 	table[name] = func(mode appjson.Mode, data []byte) (*Decoded, error) {
 		i := &invocation[A, R]{method: run}

@@ -64,6 +64,9 @@ func (v *View) Chain() ChainID { return v.chain }
 // such slots, and has changed without a new version of its application, has to ask.
 func (v *View) Legacy() bool { return v.rules.Legacy() }
 
+// Since3 is like Legacy, and reports whether the call's slot has version 3 of the network's rules or a later one.
+func (v *View) Since3() bool { return v.rules.Since3() }
+
 // Time is, for a call, that of the latest slot that had anything for this chain. A leg commits with the time at
 // which it said yes. Until then, calls with a later time wait for its keys, unless both only read a key or both only
 // Add and Take. So no call sees what was stored at a later time than its own.

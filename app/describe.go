@@ -5,9 +5,11 @@ import (
 	"encoding"
 	"encoding/json"
 	"maps"
+	"math/big"
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 )
 
 // DescribeQuery is the query, which every chain has, that returns its Description.
@@ -38,7 +40,7 @@ type Method struct {
 // a missing field for zero.
 type Schema struct {
 	Type        string             `json:"type,omitempty"`   // empty if it may be anything
-	Format      string             `json:"format,omitempty"` // "account", "chain", "base64", or an integer's Go type
+	Format      string             `json:"format,omitempty"` // "account", "chain", "base64", "bigint", or an integer's Go type
 	Description string             `json:"description,omitempty"`
 	Properties  map[string]*Schema `json:"properties,omitempty"`
 	Required    []string           `json:"required,omitempty"`
@@ -49,8 +51,16 @@ type Schema struct {
 // Describe lists the calls and queries in the order that they were declared. The caller must not change them.
 func (a *Application) Describe() Description { return a.description }
 
+// direction is whether a chain reads a type or writes it, which go by different methods.
+type direction struct{ json, text reflect.Type }
+
+var (
+	read    = direction{reflect.TypeFor[json.Unmarshaler](), reflect.TypeFor[encoding.TextUnmarshaler]()}
+	written = direction{reflect.TypeFor[json.Marshaler](), reflect.TypeFor[encoding.TextMarshaler]()}
+)
+
 // schemaOf follows the rules of encoding/json. within lists the types that enclose t.
-func schemaOf(t reflect.Type, within []reflect.Type) *Schema {
+func (d direction) schemaOf(t reflect.Type, within []reflect.Type) *Schema {
 	switch pointer := reflect.PointerTo(t); {
 	case t == reflect.TypeFor[Account]():
 		return &Schema{Type: "string", Format: "account"}
@@ -58,10 +68,16 @@ func schemaOf(t reflect.Type, within []reflect.Type) *Schema {
 		return &Schema{Type: "integer", Format: "uint64"}
 	case t == reflect.TypeFor[ChainID]():
 		return &Schema{Type: "integer", Format: "chain"}
-	case pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
+	case t == reflect.TypeFor[time.Time]():
 		return &Schema{Type: "string"}
-	case pointer.Implements(reflect.TypeFor[json.Marshaler]()), slices.Contains(within, t):
+	case t == reflect.TypeFor[big.Int]():
+		return &Schema{Type: "integer", Format: "bigint"}
+	case t == reflect.TypeFor[json.Number]():
+		return &Schema{Type: "number"}
+	case pointer.Implements(d.json), slices.Contains(within, t):
 		return &Schema{}
+	case pointer.Implements(d.text):
+		return &Schema{Type: "string"}
 	}
 	within = append(within, t)
 	switch zero, kind := reflect.Zero(t), t.Kind(); {
@@ -74,20 +90,20 @@ func schemaOf(t reflect.Type, within []reflect.Type) *Schema {
 	case kind == reflect.String:
 		return &Schema{Type: "string"}
 	case kind == reflect.Pointer:
-		return schemaOf(t.Elem(), within)
-	case kind == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
+		return d.schemaOf(t.Elem(), within)
+	case kind == reflect.Slice && t.Elem().Kind() == reflect.Uint8 && d.schemaOf(t.Elem(), within).Format == "uint8":
 		return &Schema{Type: "string", Format: "base64"}
 	case kind == reflect.Slice, kind == reflect.Array:
-		return &Schema{Type: "array", Items: schemaOf(t.Elem(), within)}
+		return &Schema{Type: "array", Items: d.schemaOf(t.Elem(), within)}
 	case kind == reflect.Map:
-		return &Schema{Type: "object", Values: schemaOf(t.Elem(), within)}
+		return &Schema{Type: "object", Values: d.schemaOf(t.Elem(), within)}
 	case kind == reflect.Struct:
-		return objectOf(t, within)
+		return d.objectOf(t, within)
 	}
 	return &Schema{}
 }
 
-func objectOf(t reflect.Type, within []reflect.Type) *Schema {
+func (d direction) objectOf(t reflect.Type, within []reflect.Type) *Schema {
 	properties, optional := map[string]*Schema{}, map[string]bool{}
 	for field := range t.Fields() {
 		tag := field.Tag.Get("json")
@@ -95,7 +111,7 @@ func objectOf(t reflect.Type, within []reflect.Type) *Schema {
 			continue
 		}
 		options := strings.Split(tag, ",")
-		schema := schemaOf(field.Type, within)
+		schema := d.schemaOf(field.Type, within)
 		canBeNil := slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface},
 			field.Type.Kind())
 		if field.Anonymous && options[0] == "" && schema.Properties != nil {

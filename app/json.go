@@ -18,7 +18,10 @@ func (v *View) DecodeJSONPrefix(data []byte, into any) (rest []byte, err error) 
 }
 
 func jsonMode(rules wire.Rules) appjson.Mode {
-	if rules.Legacy() {
+	switch {
+	case rules.Since3():
+		return appjson.Exact
+	case rules.Legacy():
 		return appjson.Legacy
 	}
 	return appjson.Strict

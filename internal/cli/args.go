@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math/big"
 	"slices"
 	"strconv"
 	"strings"
@@ -144,6 +145,9 @@ func (n names) conformScalar(schema *app.Schema, value any) (any, error) {
 func fitInteger(format, text string) json.Number {
 	if format == "chain" {
 		format = "uint32"
+	}
+	if x, ok := new(big.Int).SetString(text, 10); ok && format == "bigint" {
+		return json.Number(x.String())
 	}
 	sign, size, ok := strings.Cut(format, "int")
 	bits, _ := strconv.Atoi(size)

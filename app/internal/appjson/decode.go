@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"strconv"
 	"strings"
@@ -14,14 +15,17 @@ import (
 )
 
 // Mode is a way to decode.
-type Mode bool
+type Mode uint8
 
 const (
+	// Exact is Strict, but rounds no integer that it reads into an interface, and takes null only for what can be nil,
+	// also if the type reads itself.
+	Exact Mode = iota
 	// Strict takes only what JavaScript's JSON.parse reads as the same value, and stops at the first fault. Its
 	// errors name fields as the JSON does.
-	Strict Mode = false
+	Strict
 	// Legacy takes and refuses exactly what release 0.1.0 did, in the same words.
-	Legacy Mode = true
+	Legacy
 )
 
 var errMore = errors.New("there is more after the JSON value")
@@ -41,8 +45,8 @@ func (m Mode) Decode(data []byte, into any) error {
 // DecodePrefix is Decode for a value that other bytes follow, which it returns.
 func (m Mode) DecodePrefix(data []byte, into any) (rest []byte, err error) {
 	d := decoders.Get().(*decoder)
-	d.scanner = scanner{data: data, lenient: bool(m), names: d.names[:0]}
-	d.path, d.first = d.path[:0], nil
+	d.scanner = scanner{data: data, lenient: m == Legacy, names: d.names[:0]}
+	d.path, d.first, d.exact = d.path[:0], nil, m == Exact
 	if err = d.decode(reflect.ValueOf(into)); err == nil {
 		rest = data[d.at:]
 	}
@@ -61,6 +65,7 @@ type decoder struct {
 	scanner
 	path  []*field // that leads to the current value
 	first error    // the first fault that a lenient decoder went on after
+	exact bool
 }
 
 func (d *decoder) decode(pointer reflect.Value) error {
@@ -121,10 +126,13 @@ func isString(token []byte) bool { return len(token) > 0 && token[0] == '"' }
 
 // value reads into an addressable value.
 func (d *decoder) value(p *plan, v reflect.Value, token []byte) error {
-	if p.kind != reflect.Pointer && readsItself(p, v, token) {
-		return d.byMethod(p, v.Addr(), token)
+	switch {
+	case p.kind == reflect.Pointer || !readsItself(p, v, token):
+		return d.byKind(p, v, token)
+	case d.exact && isNull(token) && p.kind != reflect.Slice && p.kind != reflect.Map:
+		return d.mismatch(token)
 	}
-	return d.byKind(p, v, token)
+	return d.byMethod(p, v.Addr(), token)
 }
 
 // through reads into what a pointer points at.
@@ -283,7 +291,8 @@ func (d *decoder) intoInterface(v reflect.Value, token []byte) error {
 	case token[0] == 't' || token[0] == 'f':
 		made = reflect.ValueOf(new(bool)).Elem()
 	default:
-		if made = reflect.ValueOf(new(float64)).Elem(); !setNumber(made, token) {
+		if made = reflect.ValueOf(new(float64)).Elem(); !setNumber(made, token) ||
+			(d.exact && math.Abs(made.Float()) >= 1<<53 && !bytes.ContainsAny(token, ".eE")) {
 			return d.mismatch(token)
 		}
 	}

@@ -95,8 +95,10 @@ func TestNestingIsLimitedInBothFormats(t *testing.T) {
 }
 
 func TestAStreamsArgumentsStayExact(t *testing.T) {
-	var m pb.StreamRequest
-	require.Nil(t, decode(jsonFormat, []byte(`{"reads": [{"request": {"queries": [{"args": [9007199254740993]}]}}]}`),
-		&m, func(int) *refusal.Error { return nil }))
-	require.Equal(t, "[9007199254740993]", string(m.GetReads()[0].GetRequest().GetQueries()[0].GetRawArgs()))
+	for _, args := range []string{"[9007199254740993]", "[1e-400]", "[1.0]"} {
+		var m pb.StreamRequest
+		require.Nil(t, decode(jsonFormat, []byte(`{"reads": [{"request": {"queries": [{"args": `+args+`}]}}]}`),
+			&m, func(int) *refusal.Error { return nil }))
+		require.Equal(t, args, string(m.GetReads()[0].GetRequest().GetQueries()[0].GetRawArgs()))
+	}
 }

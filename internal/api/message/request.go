@@ -3,7 +3,6 @@ package message
 import (
 	"bytes"
 	"encoding/json"
-	"regexp"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -123,9 +122,6 @@ func unmarshalBinary(data []byte, m proto.Message) error {
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, m)
 }
 
-// manyDigits matches every number that has more digits than a float keeps.
-var manyDigits = regexp.MustCompile(`[0-9.]{16}`)
-
 // readText is the text of the arguments in a ReadRequest.
 type readText struct {
 	Queries []struct{ Args json.RawMessage }
@@ -159,7 +155,7 @@ func unmarshalJSON(data []byte, m proto.Message) error {
 	return nil
 }
 
-// keepExact passes on as text those arguments whose numbers may have been rounded.
+// keepExact passes the arguments on as text, since their numbers have been read as floats.
 func (text readText) keepExact(read *pb.ReadRequest) {
 	if len(text.Queries) != len(read.GetQueries()) {
 		return
@@ -167,7 +163,7 @@ func (text readText) keepExact(read *pb.ReadRequest) {
 	for i, query := range read.GetQueries() {
 		var compact bytes.Buffer
 		args := text.Queries[i].Args
-		if query.GetArgs() != nil && manyDigits.Match(args) && json.Compact(&compact, args) == nil {
+		if query.GetArgs() != nil && json.Compact(&compact, args) == nil {
 			query.Arguments = &pb.Query_RawArgs{RawArgs: compact.Bytes()}
 		}
 	}
