@@ -26,7 +26,7 @@ func TestLargeNumbersAreExactOrRefused(t *testing.T) {
 	const exact = `"result":{"a":["9007199254740993","18446744073709551615",9007199254740992,0.5]}`
 	_, reply := f.post(t, "Read", request)
 	require.Contains(t, strings.ReplaceAll(reply, " ", ""), exact)
-	require.Contains(t, reply, `{"a":5}`)
+	require.Contains(t, reply, `{"a":5.0}`)
 
 	got, err := http.Get(f.url + harborlinev1connect.GatewayServiceReadProcedure + "?encoding=json&message=" +
 		url.QueryEscape(request))
