@@ -9,13 +9,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/url"
-	"path"
 	"path/filepath"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborline.example/harborline/internal/node"
 )
@@ -23,11 +18,6 @@ import (
 const (
 	defaultKeep            = 16 << 30
 	minSegment, maxSegment = 4 << 10, 1 << 30
-	// A call may take patience, and a second more for each slowestRate bytes.
-	patience    = 10 * time.Second
-	slowestRate = 1 << 20
-	// maxCalls bounds the calls that a hung file system can leave behind. Further ones fail at once.
-	maxCalls = 64
 )
 
 // Settings are the [archive] table of a node's settings.
@@ -81,7 +71,7 @@ func (s *Settings) Open(ctx context.Context, dir, prefix string) (node.Archiving
 		return node.Archiving{}, err
 	}
 	a, _ := s.sizes()
-	var inner place = uncancelled{Folder{vfs.Default, s.Folder}}
+	var inner place = folder(s.Folder)
 	if s.Folder == "" {
 		file := s.Credentials
 		if !filepath.IsAbs(file) {
@@ -95,55 +85,4 @@ func (s *Settings) Open(ctx context.Context, dir, prefix string) (node.Archiving
 	}
 	a.Archive = &bounded{ctx, inner, prefix, make(chan struct{}, maxCalls)}
 	return a, nil
-}
-
-// place is node.Archive with deadlines.
-type place interface {
-	put(ctx context.Context, name string, data *io.SectionReader) error
-	get(ctx context.Context, name string, offset int64, length int) ([]byte, error)
-}
-
-// bounded ends each call in time, even one that is stuck in a file system.
-type bounded struct {
-	ctx    context.Context
-	place  place
-	prefix string
-	calls  chan struct{}
-}
-
-func (b *bounded) Put(name string, data *io.SectionReader) error {
-	_, err := b.call(data.Size(), func(ctx context.Context) ([]byte, error) {
-		return nil, b.place.put(ctx, path.Join(b.prefix, name), data)
-	})
-	return err
-}
-
-func (b *bounded) Get(name string, offset int64, length int) ([]byte, error) {
-	return b.call(int64(length), func(ctx context.Context) ([]byte, error) {
-		return b.place.get(ctx, path.Join(b.prefix, name), offset, length)
-	})
-}
-
-func (b *bounded) call(bytes int64, do func(context.Context) ([]byte, error)) ([]byte, error) {
-	select {
-	case b.calls <- struct{}{}:
-	default:
-		return nil, errors.New("too many calls to the archive are stuck")
-	}
-	ctx, cancel := context.WithTimeout(b.ctx, patience+time.Duration(bytes/slowestRate)*time.Second)
-	defer cancel()
-	var data []byte
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		data, err = do(ctx)
-		<-b.calls
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return data, err
-	case <-ctx.Done():
-		return nil, fmt.Errorf("the archive does not answer: %w", ctx.Err())
-	}
 }

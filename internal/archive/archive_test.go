@@ -41,6 +41,17 @@ func keepsItsContract(t *testing.T, a node.Archive) {
 	}
 	_, err := a.Get("log/2", 0, 1)
 	require.ErrorIs(t, err, fs.ErrNotExist)
+
+	require.NoError(t, a.Put("log/20", section([]byte("x"))))
+	for prefix, want := range map[string]int{"log/1": 1, "log/3": 0, "other/1": 0} {
+		files, err := a.List(prefix)
+		require.NoError(t, err)
+		require.Len(t, files, want)
+		for _, file := range files {
+			require.Equal(t, node.ArchivedFile{Name: "1", Size: int64(len(data)), Stored: file.Stored}, file)
+			require.False(t, file.Stored.IsZero())
+		}
+	}
 }
 
 // isOutOfReach requires that an archive fails without saying that a file is missing.
@@ -49,6 +60,8 @@ func isOutOfReach(t *testing.T, a node.Archive) {
 	require.Error(t, err)
 	require.NotErrorIs(t, err, fs.ErrNotExist)
 	require.Error(t, a.Put("log/3", section([]byte("x"))))
+	_, err = a.List("log/1")
+	require.Error(t, err)
 }
 
 func TestFolder(t *testing.T) {

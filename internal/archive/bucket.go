@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"path"
 	"runtime"
 	"strings"
 	"time"
@@ -19,37 +20,42 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/textfile"
 )
 
 // bucket is an archive on an S3-compatible server.
 type bucket struct {
-	client *s3.Client
-	name   string
+	client    *s3.Client
+	name      string
+	transport *http.Transport
 }
 
-func readCredentials(path string) (key aws.Credentials, err error) {
-	info, err := os.Stat(path)
+func readCredentials(file string) (key aws.Credentials, err error) {
+	info, err := os.Stat(file)
 	if err != nil {
 		return key, err
 	}
 	if info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
-		return key, fmt.Errorf("others can read %s; run: chmod 600 %[1]s", path)
+		return key, fmt.Errorf("others can read %s; run: chmod 600 %[1]s", file)
 	}
-	text, err := textfile.Read(path)
+	text, err := textfile.Read(file)
 	key.AccessKeyID, key.SecretAccessKey, _ = strings.Cut(strings.TrimSpace(string(text)), ":")
 	if err == nil && !key.HasKeys() {
-		err = fmt.Errorf("%s must hold ACCESS_KEY_ID:SECRET_ACCESS_KEY", path)
+		err = fmt.Errorf("%s must hold ACCESS_KEY_ID:SECRET_ACCESS_KEY", file)
 	}
 	return key, err
 }
 
 func newBucket(endpoint, region, name string, key aws.Credentials) *bucket {
-	return &bucket{name: name, client: s3.New(s3.Options{
+	// Over HTTP/1.1 a call that is given up closes its connection. HTTP/2 would keep a dead one for all later calls.
+	transport := &http.Transport{MaxIdleConnsPerHost: maxCalls, IdleConnTimeout: time.Minute, Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP1(true)
+	return &bucket{transport: transport, name: name, client: s3.New(s3.Options{
 		BaseEndpoint: &endpoint, Region: region, UsePathStyle: true,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return key, nil }),
 		HTTPClient: &http.Client{
-			Transport:     &http.Transport{MaxIdleConnsPerHost: maxCalls, IdleConnTimeout: time.Minute},
+			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		Retryer: aws.NopRetryer{}, // each caller has its own way to try again
@@ -59,8 +65,16 @@ func newBucket(endpoint, region, name string, key aws.Credentials) *bucket {
 	})}
 }
 
+// hangUpIfStuck closes the idle connections after a call that got no answer, since they have likely died with its own.
+func (b *bucket) hangUpIfStuck(ctx context.Context) {
+	if errors.Is(context.Cause(ctx), errStuck) {
+		b.transport.CloseIdleConnections()
+	}
+}
+
 // put sends a checksum, without which a bucket under Object Lock refuses an upload.
 func (b *bucket) put(ctx context.Context, name string, data *io.SectionReader) error {
+	defer b.hangUpIfStuck(ctx)
 	sum := md5.New()
 	if _, err := io.Copy(sum, io.NewSectionReader(data, 0, data.Size())); err != nil {
 		return err
@@ -73,6 +87,7 @@ func (b *bucket) put(ctx context.Context, name string, data *io.SectionReader) e
 }
 
 func (b *bucket) get(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	defer b.hangUpIfStuck(ctx)
 	span := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(length)-1)
 	reply, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &name, Range: &span})
 	if refusal, ok := errors.AsType[smithy.APIError](err); ok {
@@ -95,8 +110,28 @@ func (b *bucket) get(ctx context.Context, name string, offset int64, length int)
 		length = int(min(int64(length), *reply.ContentLength))
 	}
 	data := make([]byte, length)
-	if _, err := io.ReadFull(reply.Body, data); err != nil {
+	if _, err := io.ReadFull(watchedStream{ctx, reply.Body}, data); err != nil {
 		return nil, err
 	}
 	return data, nil
+}
+
+func (b *bucket) list(ctx context.Context, prefix string) (files []node.ArchivedFile, err error) {
+	defer b.hangUpIfStuck(ctx)
+	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix})
+	for ; pages.HasMorePages(); noteProgress(ctx) {
+		page, err := pages.NextPage(ctx)
+		if refusal, ok := errors.AsType[smithy.APIError](err); ok &&
+			(refusal.ErrorCode() == "AccessDenied" || refusal.ErrorCode() == "NotImplemented") {
+			return nil, fmt.Errorf("%w: %w", errors.ErrUnsupported, err)
+		} else if err != nil {
+			return nil, err
+		}
+		for _, object := range page.Contents {
+			files = append(files, node.ArchivedFile{
+				Name: path.Base(aws.ToString(object.Key)), Size: aws.ToInt64(object.Size), Stored: aws.ToTime(object.LastModified),
+			})
+		}
+	}
+	return files, nil
 }

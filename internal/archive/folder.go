@@ -2,73 +2,148 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/node"
 )
 
-// bytesPerSync spreads a copy's writes, so that they do not hold up a log on the same device.
-const bytesPerSync = 512 << 10
+const (
+	// stepBytes are written and synced, or read, at a time. So a copy does not hold up a log on the same device, shows
+	// its progress, and ends soon after it is given up.
+	stepBytes = 1 << 20
+	// listStep names are read from a folder at a time.
+	listStep = 4096
+)
 
-// Folder is an archive in a folder. It never creates that folder, whose absence may mean that it is not mounted.
-type Folder struct {
-	FS   vfs.FS
-	Root string
-}
+// folder is an archive in a folder. It never creates that folder, whose absence may mean that it is not mounted. Each
+// call opens it once and works beneath that handle, so none goes on under a bare mount point.
+type folder string
 
-// reach flattens its error, since a missing root does not say that a file is missing.
-func (f Folder) reach() error {
-	if _, err := f.FS.Stat(f.Root); err != nil {
-		return fmt.Errorf("the archive's folder: %s", err.Error())
-	}
-	return nil
-}
-
-// Put implements node.Archive.
-func (f Folder) Put(name string, data *io.SectionReader) error {
-	if err := f.reach(); err != nil {
-		return err
-	}
-	path := f.FS.PathJoin(f.Root, name)
-	if err := durable.MkdirAll(f.FS, f.FS.PathDir(path), 0o700); err != nil {
-		return err
-	}
-	return durable.Replace(f.FS, path, func(file vfs.File) error {
-		spread := vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-		_, err := io.CopyBuffer(spread, data, make([]byte, bytesPerSync))
-		return err
-	})
-}
-
-// Get implements node.Archive.
-func (f Folder) Get(name string, offset int64, length int) ([]byte, error) {
-	file, err := f.FS.Open(f.FS.PathJoin(f.Root, name))
+// open flattens its error, since a missing root does not say that a file is missing.
+func (f folder) open() (*os.Root, error) {
+	root, err := os.OpenRoot(string(f))
 	if err != nil {
-		if unreached := f.reach(); unreached != nil {
-			return nil, unreached
+		return nil, fmt.Errorf("the archive's folder: %s", err.Error())
+	}
+	return root, nil
+}
+
+// put writes its draft in a folder of its own, since a try that was given up may still be running. A try can thus
+// rename only what it has itself written whole. The one that succeeds removes what the others have left.
+func (f folder) put(ctx context.Context, name string, data *io.SectionReader) error {
+	root, err := f.open()
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	dir, base := path.Split(name)
+	drafts := path.Join(dir, "."+base+".drafts")
+	own := path.Join(drafts, rand.Text())
+	if err := root.MkdirAll(own, 0o700); err != nil {
+		return err
+	}
+	draft := path.Join(own, base+".draft")
+	if err = writeDraft(ctx, root, draft, data); err == nil {
+		err = root.Rename(draft, name)
+	}
+	if err != nil {
+		_ = root.RemoveAll(own) // or else the try that succeeds does
+		return err
+	}
+	_ = root.RemoveAll(drafts) // if it fails, only room is lost
+	for dir := name; dir != "." && err == nil; {
+		dir = path.Dir(dir)
+		err = syncDir(root, dir)
+	}
+	return err
+}
+
+func writeDraft(ctx context.Context, root *os.Root, name string, data *io.SectionReader) error {
+	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	buf := make([]byte, min(data.Size(), stepBytes))
+	for offset := int64(0); offset < data.Size() && err == nil; offset += stepBytes {
+		step := buf[:min(data.Size()-offset, stepBytes)]
+		if _, err = io.ReadFull(data, step); err == nil {
+			_, err = file.Write(step)
+			err = errors.Join(err, file.Sync(), ctx.Err())
 		}
+	}
+	return errors.Join(err, file.Close())
+}
+
+func syncDir(root *os.Root, name string) error {
+	dir, err := root.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (f folder) get(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	root, err := f.open()
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	file, err := root.Open(name)
+	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	data := make([]byte, length)
-	n, err := file.ReadAt(data, offset)
-	if errors.Is(err, io.EOF) {
-		err = nil
+	for done := 0; done < length; noteProgress(ctx) {
+		n, err := file.ReadAt(data[done:min(done+stepBytes, length)], offset+int64(done))
+		if done += n; errors.Is(err, io.EOF) {
+			return data[:done], nil
+		} else if err = errors.Join(err, ctx.Err()); err != nil {
+			return nil, err
+		}
 	}
-	return data[:n], err
+	return data, nil
 }
 
-// uncancelled is a Folder as a place. A call to a file system cannot be taken back.
-type uncancelled struct{ Folder }
-
-func (u uncancelled) put(_ context.Context, name string, data *io.SectionReader) error {
-	return u.Put(name, data)
-}
-
-func (u uncancelled) get(_ context.Context, name string, offset int64, length int) ([]byte, error) {
-	return u.Get(name, offset, length)
+func (f folder) list(ctx context.Context, prefix string) (files []node.ArchivedFile, err error) {
+	root, err := f.open()
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	parent, start := path.Split(prefix)
+	dir, err := root.Open(path.Clean(parent))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	for ; ctx.Err() == nil; noteProgress(ctx) {
+		names, err := dir.Readdirnames(listStep)
+		if errors.Is(err, io.EOF) {
+			return files, nil
+		} else if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if !strings.HasPrefix(name, start) {
+				continue
+			}
+			info, err := root.Stat(parent + name)
+			if err != nil {
+				return nil, err
+			}
+			files = append(files, node.ArchivedFile{Name: name, Size: info.Size(), Stored: info.ModTime()})
+			noteProgress(ctx)
+		}
+	}
+	return nil, ctx.Err()
 }

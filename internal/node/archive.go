@@ -1,15 +1,29 @@
 package node
 
-import "io"
+import (
+	"io"
+	"time"
+)
 
-// Archive is a place outside the node's disk for files that never change. Its methods block for a bounded time, so
-// they belong in a Work. It may fail, and may return wrong bytes.
+// Archive is a place outside the node's disk for files that never change. Its methods block until they stop making
+// progress, so they belong in a Work. It may fail, and may return wrong bytes.
 type Archive interface {
-	// Put stores a file durably, or replaces it. Names are paths with slashes.
+	// Put stores a file durably, or replaces it. Names are paths with slashes. A call that has failed may still
+	// take effect later, so a name must only ever be given the same bytes.
 	Put(name string, data *io.SectionReader) error
 	// Get reads part of a file, and less if the file ends sooner. The error wraps fs.ErrNotExist only if the
 	// archive works and has no such file.
 	Get(name string, offset int64, length int) ([]byte, error)
+	// List returns the files of one folder whose paths start with a prefix. The error wraps errors.ErrUnsupported if the
+	// archive does not allow that.
+	List(prefix string) ([]ArchivedFile, error)
+}
+
+// ArchivedFile is a file as List finds it.
+type ArchivedFile struct {
+	Name   string // without its folder
+	Size   int64
+	Stored time.Time
 }
 
 // Archiving says where a node's old segments go, and when. The zero value keeps all on its disk.

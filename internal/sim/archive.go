@@ -4,6 +4,13 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/harborline/internal/node"
 )
 
 // Archive is a node.Archive in memory. Its exported fields may be changed at any time.
@@ -12,6 +19,8 @@ type Archive struct {
 	Down  bool // every call fails
 	Lying bool // every byte read is wrong
 	Gets  int
+
+	order []string // of the files that were put
 }
 
 // NewArchive returns an empty one, for one node.
@@ -26,7 +35,7 @@ func (a *Archive) Put(name string, data *io.SectionReader) error {
 	}
 	file, err := io.ReadAll(data)
 	if err == nil {
-		a.Files[name] = file
+		a.Files[name], a.order = file, append(a.order, name)
 	}
 	return err
 }
@@ -47,4 +56,18 @@ func (a *Archive) Get(name string, offset int64, length int) ([]byte, error) {
 		}
 	}
 	return data, nil
+}
+
+// List implements node.Archive.
+func (a *Archive) List(prefix string) (files []node.ArchivedFile, err error) {
+	if a.Down {
+		return nil, errArchiveDown
+	}
+	for _, name := range slices.Sorted(maps.Keys(a.Files)) {
+		if strings.HasPrefix(name, prefix) {
+			stored := Epoch.Add(time.Duration(slices.Index(a.order, name)) * time.Second)
+			files = append(files, node.ArchivedFile{Name: path.Base(name), Size: int64(len(a.Files[name])), Stored: stored})
+		}
+	}
+	return files, nil
 }
