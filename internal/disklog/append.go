@@ -214,11 +214,12 @@ func (l *Log) seal() (err error) {
 		return l.refuseOrFail(err)
 	}
 	defer file.Close()
-	mark := appendHeader(nil, l.salt, end, header{length: endMark, synced: uint32(end.offset())})
-	if _, err := file.WriteAt(mark, end.offset()); err != nil {
+	at := markAfter(end, l.segments.identityOf(end.Segment()).version)
+	mark := appendHeader(nil, l.salt, at, header{length: endMark, synced: uint32(end.offset())})
+	if _, err := file.WriteAt(mark, at.offset()); err != nil {
 		return l.refuseOrFail(err)
 	}
-	trim(file, end.Next(0).offset())
+	trim(file, at.Next(0).offset())
 	if err := file.SyncData(); err != nil {
 		return l.fail(err)
 	}

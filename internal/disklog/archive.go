@@ -1,11 +1,11 @@
 package disklog
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"math"
 	"path"
 
@@ -21,25 +21,72 @@ type Stretch struct{ From, To Position }
 // Covers reports whether a record at this position starts within the stretch.
 func (s Stretch) Covers(at Position) bool { return s.From <= at && at < s.To }
 
+// Overlaps reports whether two stretches share a position.
+func (s Stretch) Overlaps(other Stretch) bool { return max(s.From, other.From) < min(s.To, other.To) }
+
+// Segments yields those that the stretch touches.
+func (s Stretch) Segments() iter.Seq[Segment] {
+	return func(yield func(Segment) bool) {
+		for segment := s.From.Segment(); segment.Start() < s.To; segment++ {
+			if !yield(segment) {
+				return
+			}
+		}
+	}
+}
+
+// appendStretch joins a stretch with the last, if they touch.
+func appendStretch(list []Stretch, s Stretch) []Stretch {
+	if last := len(list) - 1; last >= 0 && list[last].To == s.From {
+		list[last].To = s.To
+		return list
+	}
+	return append(list, s)
+}
+
 // WithArchive returns a reader that also reads archived segments, and so may be slow. Its errors wrap ErrUnreachable
 // if the archive fails. An ErrCorrupt from an archive may pass too, so it is no reason to forget a record.
 func (l *Log) WithArchive() Reader { return Reader{l, true} }
 
-// Archived reports whether a segment is in the archive, and not on the disk.
-func (l *Log) Archived(segment Segment) bool {
-	_, err := l.segments.listing(segment)
-	return !l.segments.has(segment) && (err == nil || errors.Is(err, ErrUnreachable))
+// Archived reports whether a segment is not on the disk, and is or may be in the archive.
+func (l *Log) Archived(segment Segment) bool { return l.segments.archived(segment) }
+
+func (s *segments) archived(segment Segment) bool {
+	if s.archive == nil || segment == 0 || uint32(segment) > s.newest.Load() || s.has(segment) {
+		return false
+	}
+	l, err := s.catalog.get(segment)
+	return err != nil || l.size > 0
 }
 
+// listing says which file of the archive is a segment that has left the disk.
 func (s *segments) listing(segment Segment) (listing, error) {
 	l, err := s.catalog.get(segment)
+	if errors.Is(err, errUnlisted) && s.unlisted(segment) {
+		var found map[Segment]match
+		found, err = s.search(segment)
+		l = found[segment].listing
+	}
 	if errors.Is(err, errUnlisted) || (err == nil && l.size == 0) {
 		err = fmt.Errorf("%w: %d in %s", ErrGone, segment, s.dir)
 	}
 	return l, err
 }
 
-// copied is a segment's copy in the archive, which is the same bytes under the same name.
+// probe asks the archive for a segment's last byte. The error wraps ErrCorrupt if the file is missing or too short, and
+// ErrGone if the catalog names none.
+func (s *segments) probe(segment Segment) error {
+	l, err := s.catalog.get(segment)
+	if errors.Is(err, errUnlisted) || (err == nil && (l.size == 0 || s.has(segment))) {
+		return ErrGone
+	} else if err != nil {
+		return err
+	}
+	r := reader{ReaderAt: s.copyOf(segment, l.identity), segment: segment}
+	return r.readFull(make([]byte, 1), l.size-1)
+}
+
+// copied is a segment's copy in the archive, which is the same bytes.
 type copied struct {
 	archive node.Archive
 	name    string
@@ -63,49 +110,11 @@ func (c copied) ReadAt(buf []byte, offset int64) (int, error) {
 	return len(buf), nil
 }
 
-// move puts a sealed segment in the archive, and deletes it from the disk once it has read the same bytes back.
-// It returns the segment's size, and the damage that it had before.
-func (l *Log) move(segment Segment) (size int64, damage []Stretch, err error) {
-	s := l.segments
-	r, err := s.acquire(segment, false)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer s.release(r)
-	if size, err = r.size(); err != nil {
-		return 0, nil, err
-	}
-	if damage, err = l.check(segment); err != nil {
-		return 0, nil, err
-	}
-	copied := s.copyOf(segment, r.identity)
-	if err := s.archive.Put(copied.name, io.NewSectionReader(r, 0, size)); err != nil {
-		return 0, nil, err
-	}
-	own := make([]byte, min(size, archiveStepBytes))
-	for offset := int64(0); offset < size; offset += archiveStepBytes {
-		own = own[:min(size-offset, archiveStepBytes)]
-		theirs, err := s.archive.Get(copied.name, offset, len(own))
-		if err = errors.Join(err, r.readFull(own, offset)); err != nil {
-			return 0, nil, err
-		}
-		if !bytes.Equal(own, theirs) {
-			return 0, nil, fmt.Errorf("the archive returns other bytes for %s than it was given", copied.name)
-		}
-	}
-	if size == 0 {
-		damage = []Stretch{segment.whole()}
-	}
-	return size, damage, s.remove(segment, listing{r.identity, size})
-}
-
-func (s Segment) whole() Stretch { return Stretch{s.Start(), (s + 1).Start()} }
+// Whole is all of the segment.
+func (s Segment) Whole() Stretch { return Stretch{s.Start(), (s + 1).Start()} }
 
 // check reads a sealed segment, wherever it is, and returns its damage.
 func (l *Log) check(segment Segment) (damage []Stretch, err error) {
-	if _, err := l.segments.catalog.get(segment); errors.Is(err, errUnlisted) && !l.segments.has(segment) {
-		return []Stretch{segment.whole()}, nil
-	}
 	err = l.WithArchive().scan(segment.Start(), math.MaxUint32, archiveStepBytes, func(e Entry, _ header) bool {
 		if e.Damage != nil {
 			damage = append(damage, Stretch{e.At, e.Next})

@@ -16,15 +16,14 @@ const (
 	maxMoves = 2
 	// After a failure the archiver rests, for twice as long each time.
 	maxMoveRest = 8 * time.Second
-	// patrolEvery is how often one archived segment is read again.
-	patrolEvery = time.Minute
 )
 
 // Owner is the part of a core that keeps a log.
 type Owner interface {
 	// Movable reports whether a sealed segment may leave the disk: no start needs it, and nothing is dropping it.
 	Movable(Segment) bool
-	// Suspect names archived records that could not be read, and should be got again from other nodes.
+	// Suspect names archived records that may be lost. The owner should get those that it needs from other nodes, and
+	// keep their positions until it has them. A stretch may span many segments.
 	Suspect([]Stretch)
 }
 
@@ -40,10 +39,10 @@ type Archiver struct {
 	failed    Segment // the last that did; the next try takes a later one, so that one bad file stops no others
 	rest      time.Duration
 	restUntil time.Time
-	patrolled Segment
+	patrol    *patrol // nil without an archive
 
-	moved, movedBytes, damaged prometheus.Counter
-	backlog                    prometheus.Gauge
+	moved, movedBytes prometheus.Counter
+	backlog           prometheus.Gauge
 }
 
 // OpenArchived is Open for the one log of a core that may go to its archive.
@@ -63,14 +62,16 @@ func NewArchiver(cfg node.Config, log *Log, room *Room, owner Owner) *Archiver {
 	family := metric.Of(cfg.Metrics, "archive")
 	a.moved = family.Counter("moved_segments", "Segments that were copied, verified and deleted from the disk.")
 	a.movedBytes = family.Counter("moved_bytes", "Bytes of those segments.")
-	a.damaged = family.Counter("damaged_segments", "Times that an archived segment was found damaged or missing.")
+	damaged := family.Counter("damaged_segments", "Archived segments that were found damaged or missing.")
 	a.backlog = family.Gauge("backlog_bytes", "At most so much is due for the archive and still on the disk.")
-	// Starting anywhere, a node that often restarts still comes to every segment.
-	a.patrolled = Segment(cfg.Rand().Uint32N(log.segments.catalog.last.Load() + 1))
 	node.Every(cfg, moveEvery, a.startMoves)
-	cfg.After(patrolEvery, a.patrol)
+	a.patrol = startPatrol(cfg, log, owner, damaged)
 	return a
 }
+
+// Vouches reports whether the archive can be taken to hold all that the owner has not been told to suspect. It cannot
+// until it has been checked after a start or after a loss, nor while it does not answer.
+func (a *Archiver) Vouches() bool { return a.patrol == nil || a.patrol.vouches() }
 
 // Moving reports whether a segment is on its way to the archive.
 func (a *Archiver) Moving(segment Segment) bool { return slices.Contains(a.moving, segment) }
@@ -115,37 +116,9 @@ func (a *Archiver) move(segment Segment) {
 		a.rest, a.failed = 0, 0
 		a.moved.Inc()
 		a.movedBytes.Add(float64(size))
-		a.report(segment, damage)
+		a.patrol.report(damage)
 		a.startMoves()
 	})
-}
-
-func (a *Archiver) patrol() {
-	last := Segment(a.log.segments.catalog.last.Load())
-	if last == 0 {
-		a.cfg.After(patrolEvery, a.patrol)
-		return
-	}
-	a.patrolled = a.patrolled%last + 1
-	segment := a.patrolled
-	var damage []Stretch
-	a.cfg.Work(func() {
-		if !a.log.segments.has(segment) {
-			damage, _ = a.log.check(segment) // an archive that is down shows in the failures
-		}
-	}, func() {
-		a.report(segment, damage)
-		a.cfg.After(patrolEvery, a.patrol)
-	})
-}
-
-func (a *Archiver) report(segment Segment, damage []Stretch) {
-	if len(damage) > 0 {
-		a.cfg.Log.Warn("an archived segment is damaged or missing; getting its records from other nodes",
-			"segment", segment)
-		a.damaged.Inc()
-		a.owner.Suspect(damage)
-	}
 }
 
 // metered counts what is read from an archive.

@@ -1,31 +1,47 @@
 package disklog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/durable"
 )
 
 // The catalog lists the segments that have left the disk. Each has an entry at a place that follows from its
 // number, so neither opening nor memory depends on how many there are. An entry is
 //
-//	salt: 4 | size: 8 | CRC-32C of those and the segment's number: 4
+//	salt: 4 | size: 4 | digest: 4 | CRC-32C of those and the segment's number: 4
 //
 // The checksum starts from the segment's version, and so tells that too.
+//
+// A power cut can ruin the block that an entry is going into. So there are two copies, and a block is written in one
+// only while the other has its entries. What both lack is found again in the archive (search.go).
 const (
-	catalogName = "archived.v1"
-	entryBytes  = 16
+	entryBytes   = 16
+	blockEntries = diskBlockBytes / entryBytes
+	// spareBytes are kept allocated past the last entry, so that a full disk can still be emptied.
+	spareBytes = 2 * diskBlockBytes
 )
 
+var catalogNames = [...]string{"archived.v1", "archived-copy.v1"}
+
 type catalog struct {
-	file vfs.File      // nil if the log has no archive
-	last atomic.Uint32 // the highest segment with an entry
+	fs   vfs.FS
+	dir  string
+	last atomic.Uint32 // the highest segment with a place, which is zero if the log has no archive
+
+	writing sync.Mutex
+	opening sync.Mutex
+	files   [len(catalogNames)]vfs.File // each is nil until it has been opened
 }
 
 // listing is an entry. A segment that was dropped has no size.
@@ -37,53 +53,168 @@ type listing struct {
 var errUnlisted = errors.New("the catalog has no sound entry")
 
 func (c *catalog) open(files vfs.FS, dir string, hasArchive bool) error {
-	path := files.PathJoin(dir, catalogName)
-	info, err := files.Stat(path)
-	if err == nil {
-		c.last.Store(uint32(info.Size() / entryBytes))
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
+	c.fs, c.dir = files, dir
+	for _, name := range catalogNames {
+		if info, err := files.Stat(files.PathJoin(dir, name)); err == nil {
+			c.last.Store(max(c.last.Load(), uint32(info.Size()/entryBytes)))
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	if !hasArchive {
-		if c.last.Load() > 0 {
-			return errors.New("part of it is in an archive, so node.toml needs its [archive] table back")
+	if hasArchive {
+		for i := range c.files {
+			_, _ = c.file(i) // each use tries again
 		}
 		return nil
 	}
-	c.file, err = files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	return err
+	for segment := Segment(c.last.Load()); segment > 0; segment-- {
+		if l, err := c.get(segment); l.size > 0 {
+			return errors.New("part of it is in an archive, so node.toml needs its [archive] table back")
+		} else if err != nil && !errors.Is(err, errUnlisted) {
+			return err
+		}
+	}
+	c.last.Store(0)
+	return nil
+}
+
+func (c *catalog) file(i int) (vfs.File, error) {
+	c.opening.Lock()
+	defer c.opening.Unlock()
+	if c.files[i] == nil {
+		file, err := c.fs.OpenReadWrite(c.fs.PathJoin(c.dir, catalogNames[i]), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, err
+		}
+		if err := durable.SyncDir(c.fs, c.dir); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		c.files[i] = file
+		keepSpare(file, Segment(c.last.Load()))
+	}
+	return c.files[i], nil
+}
+
+func keepSpare(file vfs.File, last Segment) {
+	_ = file.Preallocate(entryOffset(last+1), spareBytes) // without it, only a full disk is harder to empty
+}
+
+func (c *catalog) close() {
+	c.opening.Lock()
+	defer c.opening.Unlock()
+	for _, file := range c.files {
+		if file != nil {
+			_ = file.Close() // each write was synced
+		}
+	}
 }
 
 func entryOffset(segment Segment) int64 { return int64(segment-1) * entryBytes }
 
-func (c *catalog) get(segment Segment) (listing, error) {
-	if segment == 0 || uint32(segment) > c.last.Load() {
-		return listing{}, errUnlisted
+func (l listing) encode(segment Segment) []byte {
+	entry := make([]byte, 0, entryBytes)
+	for _, word := range [...]uint32{l.salt, uint32(l.size), l.digest} {
+		entry = binary.LittleEndian.AppendUint32(entry, word)
 	}
-	entry := make([]byte, entryBytes)
-	if _, err := c.file.ReadAt(entry, entryOffset(segment)); err != nil && !errors.Is(err, io.EOF) &&
-		!errors.Is(err, syscall.EIO) {
-		return listing{}, fmt.Errorf("%w: reading the catalog: %s", ErrUnreachable, err.Error())
-	}
+	return binary.LittleEndian.AppendUint32(entry, guard(max(l.version, 1), Position(segment), entry))
+}
+
+func decodeListing(segment Segment, entry []byte) (listing, bool) {
 	word := binary.LittleEndian.Uint32
 	for version := uint32(1); version <= formatVersion; version++ {
 		if word(entry[12:]) == guard(version, Position(segment), entry[:12]) {
-			return listing{identity{word(entry), version}, int64(binary.LittleEndian.Uint64(entry[4:]))}, nil
+			return listing{identity{word(entry), version, word(entry[8:])}, int64(word(entry[4:]))}, true
 		}
 	}
-	return listing{}, errUnlisted
+	return listing{}, false
 }
 
-// set is durable when it returns. Calls must not overlap.
+// read returns entries of one copy. Those past its end, or that the disk refuses, are zeros.
+func (c *catalog) read(i int, first Segment, count int) ([]byte, error) {
+	entries := make([]byte, count*entryBytes)
+	file, err := c.file(i)
+	if err == nil {
+		_, err = file.ReadAt(entries, entryOffset(first))
+	}
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(Explain(err), ErrUnreadable) {
+		return nil, fmt.Errorf("%w: reading the catalog: %s", ErrUnreachable, err.Error())
+	}
+	return entries, nil
+}
+
+func (c *catalog) get(segment Segment) (listing, error) {
+	failure := errUnlisted
+	for i := 0; i < len(c.files) && segment > 0 && uint32(segment) <= c.last.Load(); i++ {
+		if entry, err := c.read(i, segment, 1); err != nil {
+			failure = err
+		} else if l, sound := decodeListing(segment, entry); sound {
+			return l, nil
+		}
+	}
+	return listing{}, failure
+}
+
+// blockOf is the first segment whose entry shares a block with this one's.
+func blockOf(segment Segment) Segment { return (segment-1)/blockEntries*blockEntries + 1 }
+
+// set is durable when it returns.
 func (c *catalog) set(segment Segment, l listing) error {
-	entry := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, l.salt), uint64(l.size))
-	entry = binary.LittleEndian.AppendUint32(entry, guard(max(l.version, 1), Position(segment), entry))
-	if _, err := c.file.WriteAt(entry, entryOffset(segment)); err != nil {
+	_, err := c.mend(blockOf(segment), map[Segment]listing{segment: l})
+	return err
+}
+
+// mend gives both copies of a block every sound entry that either has, and those of added that belong in it. It
+// returns the entries, also if they could not be written.
+func (c *catalog) mend(first Segment, added map[Segment]listing) (merged []byte, err error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	var copies [len(catalogNames)][]byte
+	for i := range copies {
+		if copies[i], err = c.read(i, first, blockEntries); err != nil {
+			return nil, err
+		}
+	}
+	merged = make([]byte, diskBlockBytes)
+	var sound [len(catalogNames)]int
+	length := 0
+	for at, segment := 0, first; at < len(merged); at, segment = at+entryBytes, segment+1 {
+		for i, entries := range slices.Backward(copies[:]) {
+			if _, ok := decodeListing(segment, entries[at:]); ok {
+				sound[i]++
+				length = at + copy(merged[at:], entries[at:][:entryBytes])
+			}
+		}
+		if l, ok := added[segment]; ok {
+			length = at + copy(merged[at:], l.encode(segment))
+		}
+	}
+	order := []int{0, 1} // the copy with less to lose goes first
+	if sound[1] < sound[0] {
+		slices.Reverse(order)
+	}
+	last := first + Segment(length/entryBytes) - 1
+	for _, i := range order {
+		// An added entry that a copy seems to have may be left from a sync that failed.
+		if len(added) > 0 || !bytes.Equal(copies[i][:length], merged[:length]) {
+			if err := c.write(i, first, merged[:length], last); err != nil {
+				return merged, err
+			}
+		}
+	}
+	if length > 0 {
+		c.last.Store(max(c.last.Load(), uint32(last)))
+	}
+	return merged, nil
+}
+
+func (c *catalog) write(i int, first Segment, entries []byte, last Segment) error {
+	file, err := c.file(i)
+	if err != nil {
 		return err
 	}
-	if err := c.file.Sync(); err != nil {
+	if _, err := file.WriteAt(bytes.Clone(entries), entryOffset(first)); err != nil {
 		return err
 	}
-	c.last.Store(max(c.last.Load(), uint32(segment)))
-	return nil
+	keepSpare(file, last)
+	return file.Sync()
 }

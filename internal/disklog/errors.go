@@ -52,8 +52,8 @@ func IsShortage(err error) bool {
 	return IsFull(err) || isAny(err, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM)
 }
 
-// unreadableIfBad marks the errors with which a file system refuses a file, or a part of one.
-func unreadableIfBad(err error) error {
+// Explain adds ErrUnreadable to the errors with which a file system refuses a file, or a part of one.
+func Explain(err error) error {
 	if isAny(err, syscall.EIO, syscall.EBADMSG, errBadStructure, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}

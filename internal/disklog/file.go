@@ -19,16 +19,17 @@ func WriteFile(fs vfs.FS, path string, data []byte) error {
 	})
 }
 
-// ReadFile returns what WriteFile wrote. The error wraps fs.ErrNotExist or ErrCorrupt if that is lost.
+// ReadFile returns what WriteFile wrote. IsDamage tells whether an error says that it is lost or was never
+// written. For a missing file it also wraps fs.ErrNotExist.
 func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 	file, err := fs.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, Explain(err)
 	}
 	defer file.Close()
 	raw, err := io.ReadAll(file)
 	if err != nil {
-		return nil, err
+		return nil, Explain(err)
 	}
 	h, ok := parseHeader(raw, fileVersion, 0)
 	if !ok || int(h.length) != len(raw)-headerBytes || !h.matches(raw[headerBytes:]) {

@@ -62,6 +62,10 @@ type Options struct {
 	// change no metadata, which makes them quicker, but those bytes are written twice. So an append of
 	// over an eighth of this size, which would gain little, writes none.
 	ZeroAhead int
+	// Renumbering is called by Open before it gives new numbers to files whose numbers other files have. Positions that
+	// the owner has stored may be of either file, so it must durably give them up, and find its records again. Without
+	// it, such files are left alone and not read.
+	Renumbering func() error
 
 	archive *metered
 }
@@ -73,6 +77,7 @@ type Log struct {
 	opts     Options
 	segments *segments
 	end      atomic.Uint64 // the Position past the last record
+	firstOwn Segment       // this run has made it, and all later ones
 
 	mu sync.Mutex
 	// writing is set while the host writes a group for the Writer. Nothing else may be written meanwhile.
@@ -89,7 +94,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
 	if opts.SegmentBytes == 0 {
 		opts.SegmentBytes = DefaultSegmentBytes
 	}
-	found, err := openSegments(fs, dir, opts.archive)
+	found, twins, err := openSegments(fs, dir, opts.archive)
 	if err != nil {
 		return nil, fmt.Errorf("opening the log %s: %w", dir, err)
 	}
@@ -99,11 +104,16 @@ func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
 	if archived > 0 && (len(all) == 0 || all[len(all)-1] < archived) {
 		l.end.Store(uint64((archived + 1).Start())) // the newest files are lost, and no number is used twice
 	} else if len(all) > 0 {
-		if err := l.recover(all[len(all)-1]); err != nil {
-			found.close()
-			return nil, fmt.Errorf("opening the log %s: %w", dir, err)
-		}
+		err = l.recover(all[len(all)-1])
 	}
+	if err == nil && len(twins) > 0 && opts.Renumbering != nil {
+		err = l.renumber(twins)
+	}
+	if err != nil {
+		found.close()
+		return nil, fmt.Errorf("opening the log %s: %w", dir, err)
+	}
+	l.firstOwn = l.End().Segment() + 1
 	return l, nil
 }
 

@@ -137,12 +137,15 @@ func (s *segments) uncache(segment Segment, bytes int64) {
 // between yields the segments from one up to another that the reader may have.
 func (l Reader) between(first, last Segment) iter.Seq[Segment] {
 	return func(yield func(Segment) bool) {
-		onDisk := l.log.Segments() // before the catalog, since a segment may be on its way there
-		for ; l.fromArchive && first <= Segment(l.log.segments.catalog.last.Load()); first++ {
-			if first > last || !yield(first) {
-				return
+		if l.fromArchive && l.log.segments.archive != nil {
+			for segment := max(first, 1); segment <= last; segment++ {
+				if !yield(segment) {
+					return
+				}
 			}
+			return
 		}
+		onDisk := l.log.Segments()
 		at, _ := slices.BinarySearch(onDisk, first)
 		for _, segment := range onDisk[at:] {
 			if segment > last || !yield(segment) {

@@ -63,3 +63,12 @@ func parseHeader(data []byte, salt uint32, at Position) (header, bool) {
 	plausible := check != 0 && shaped && int64(h.synced) <= at.offset()
 	return h, plausible && check == guard(salt, at, data[:12])
 }
+
+// markAfter is where the end mark goes in a segment whose records end here. Version 1 has no padding, so there the mark
+// is moved to a block without synced records. Its second word says where they end.
+func markAfter(end Position, version uint32) Position {
+	if version == 1 {
+		return Position(roundUp(int64(end), diskBlockBytes))
+	}
+	return end
+}

@@ -13,7 +13,7 @@ import (
 // counts them as clean. So the cache is emptied before the scan. Where it cannot be, the last records are written again.
 func (l *Log) recover(last Segment) (err error) {
 	file, err := l.segments.openForWriting(last)
-	if errors.Is(unreadableIfBad(err), ErrUnreadable) {
+	if errors.Is(Explain(err), ErrUnreadable) {
 		return l.leave(last)
 	} else if err != nil {
 		return err
@@ -47,7 +47,7 @@ func (l *Log) leave(last Segment) error {
 // The other records of that sync go too, so that the end mark gets a block of its own. It returns how much of the
 // segment its records show to have been durable, or ErrUnreadable if the disk refuses a part of what would be cut.
 func (l *Log) findEnd(last Segment) (synced int64, err error) {
-	id := l.segments.onDisk[last]
+	id := l.segments.identityOf(last)
 	l.salt, l.sealed = id.salt, false
 	type suspect struct {
 		at, lastSync Position
@@ -92,7 +92,7 @@ func rewrite(file vfs.File, from, to int64) error {
 	buf := make([]byte, min(max(to-from, 0), windowBytes))
 	for ; from < to; from += int64(len(buf)) {
 		buf = buf[:min(int64(len(buf)), to-from)]
-		if _, err := file.ReadAt(buf, from); errors.Is(unreadableIfBad(err), ErrUnreadable) {
+		if _, err := file.ReadAt(buf, from); errors.Is(Explain(err), ErrUnreadable) {
 			continue
 		} else if err != nil {
 			return err

@@ -8,26 +8,16 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborline.example/harborline/internal/durable"
 )
 
-const (
-	// A segment's name holds its number, its salt and the format's version, so that rot in a file's first
-	// bytes costs no more than rot elsewhere.
-	nameFormat    = "%010d-%08x.v%d" + nameSuffix
-	nameSuffix    = ".log"
-	formatVersion = 2
-	// maxOpenSegments bounds the files kept open for reading. Past it, the one opened first is closed.
-	maxOpenSegments = 64
-)
-
-// identity is what a segment's name holds beside its number.
-type identity struct{ salt, version uint32 }
+// maxOpenSegments bounds the files kept open for reading. Past it, the one opened first is closed.
+const maxOpenSegments = 64
 
 // segments is the files of a log.
 type segments struct {
@@ -36,7 +26,9 @@ type segments struct {
 
 	archive  *metered // or nil
 	catalog  catalog
-	removing sync.Mutex // held while a segment leaves the disk
+	searches searches
+	newest   atomic.Uint32 // the highest segment, wherever it is
+	removing sync.Mutex    // held while a segment leaves the disk
 
 	mu      sync.Mutex
 	onDisk  map[Segment]identity
@@ -53,36 +45,21 @@ type reader struct {
 	users int
 }
 
-func openSegments(fs vfs.FS, dir string, archive *metered) (*segments, error) {
+// openSegments also returns the twins of findFiles.
+func openSegments(fs vfs.FS, dir string, archive *metered) (s *segments, twins []segmentName, err error) {
 	if err := durable.MkdirAll(fs, dir, 0o700); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	names, err := fs.List(dir)
-	if err != nil {
-		return nil, err
+	s = &segments{fs: fs, dir: dir, archive: archive, onDisk: map[Segment]identity{}}
+	if err = s.catalog.open(fs, dir, archive != nil); err == nil {
+		twins, err = s.findFiles()
 	}
-	s := &segments{fs: fs, dir: dir, archive: archive, onDisk: map[Segment]identity{}}
-	for _, name := range names {
-		if !strings.HasSuffix(name, nameSuffix) {
-			continue
-		}
-		var segment, salt, version uint32
-		_, err := fmt.Sscanf(name, nameFormat, &segment, &salt, &version)
-		if err != nil || version == 0 || version > formatVersion {
-			return nil, fmt.Errorf("%s is not a segment of version 1 to %d, which this program reads", name, formatVersion)
-		}
-		s.onDisk[Segment(segment)] = identity{salt, version}
-	}
-	err = s.catalog.open(fs, dir, archive != nil)
 	if err = errors.Join(err, durable.SyncDir(fs, dir)); err != nil {
 		s.close()
-		return nil, err
+		return nil, nil, err
 	}
-	return s, nil
-}
-
-func fileName(segment Segment, id identity) string {
-	return fmt.Sprintf(nameFormat, uint32(segment), id.salt, id.version)
+	s.newest.Store(uint32(slices.Max(append(s.list(), Segment(s.catalog.last.Load())))))
+	return s, twins, nil
 }
 
 func (s *segments) path(segment Segment, id identity) string {
@@ -104,7 +81,7 @@ func (s *segments) list() []Segment {
 
 func (s *segments) create(segment Segment) (vfs.File, uint32, error) {
 	// Nothing but checksums and names depend on the salt, so a seeded run still replays.
-	id := identity{rand.Uint32(), formatVersion}
+	id := identity{salt: rand.Uint32(), version: formatVersion}
 	file, err := s.fs.Create(s.path(segment, id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, 0, err
@@ -112,17 +89,26 @@ func (s *segments) create(segment Segment) (vfs.File, uint32, error) {
 	if err := durable.SyncDir(s.fs, s.dir); err != nil {
 		return nil, 0, errors.Join(err, file.Close(), s.fs.Remove(s.path(segment, id)))
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.onDisk[segment] = id
+	s.add(segment, id)
 	return file, id.salt, nil
 }
 
-func (s *segments) openForWriting(segment Segment) (vfs.File, error) {
+// add takes a file for the newest segment.
+func (s *segments) add(segment Segment, id identity) {
 	s.mu.Lock()
-	id := s.onDisk[segment]
-	s.mu.Unlock()
-	return s.fs.OpenReadWrite(s.path(segment, id), vfs.WriteCategoryUnspecified)
+	defer s.mu.Unlock()
+	s.onDisk[segment] = id
+	s.newest.Store(uint32(segment))
+}
+
+func (s *segments) identityOf(segment Segment) identity {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.onDisk[segment]
+}
+
+func (s *segments) openForWriting(segment Segment) (vfs.File, error) {
+	return s.fs.OpenReadWrite(s.path(segment, s.identityOf(segment)), vfs.WriteCategoryUnspecified)
 }
 
 // acquire opens a segment for reading. The caller must release it.
@@ -130,10 +116,10 @@ func (s *segments) acquire(segment Segment, fromArchive bool) (*reader, error) {
 	if r, err := s.acquireFile(segment); r != nil || err != nil {
 		return r, err
 	}
-	l, err := s.listing(segment)
-	if !fromArchive && !errors.Is(err, ErrGone) {
-		err = ErrArchived
+	if !fromArchive && s.archived(segment) {
+		return nil, ErrArchived
 	}
+	l, err := s.listing(segment)
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +143,7 @@ func (s *segments) acquireFile(segment Segment) (*reader, error) {
 	}
 	file, err := s.fs.Open(s.path(segment, id))
 	if err != nil {
-		return nil, unreadableIfBad(err)
+		return nil, Explain(err)
 	}
 	disableReadAhead(file)
 	if len(s.readers) == maxOpenSegments {
@@ -214,7 +200,7 @@ func (r *reader) explain(err error) error {
 	if r.file == nil {
 		return err
 	}
-	return unreadableIfBad(err)
+	return Explain(err)
 }
 
 // remove deletes a segment's file, once the catalog says where it went.
@@ -224,7 +210,7 @@ func (s *segments) remove(segment Segment, went listing) error {
 	if !s.has(segment) {
 		return nil
 	}
-	if went.size > 0 || s.catalog.last.Load() > 0 {
+	if s.archive != nil {
 		if err := s.catalog.set(segment, went); err != nil {
 			return err
 		}
@@ -248,7 +234,6 @@ func (s *segments) close() {
 	for len(s.readers) > 0 {
 		s.unlist(0)
 	}
-	if clear(s.onDisk); s.catalog.file != nil {
-		_ = s.catalog.file.Close() // each write was synced
-	}
+	clear(s.onDisk)
+	s.catalog.close()
 }

@@ -90,6 +90,16 @@ func (w *window) header(at Position) (header, bool) {
 }
 
 func (w *window) entry(at Position) (Entry, header) {
+	e, h := w.parse(at)
+	if markAt := markAfter(at, w.version); e.Damage != nil && markAt != at {
+		if mark, ok := w.header(markAt); ok && mark.length == endMark && int64(mark.synced) == at.offset() {
+			return Entry{At: at, Next: at}, mark
+		}
+	}
+	return e, h
+}
+
+func (w *window) parse(at Position) (Entry, header) {
 	h, ok := w.header(at)
 	if !ok {
 		next := at + 1

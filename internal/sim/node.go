@@ -103,9 +103,12 @@ func (n *Node) Crash() {
 func (n *Node) end(survivor *Disk) { n.life, n.Core, n.Disk = nil, nil, survivor }
 
 // CrashAtSync cuts the power when the node next syncs a file, just before the sync takes effect.
-func (n *Node) CrashAtSync() {
+func (n *Node) CrashAtSync() { n.CrashAtLaterSync(0) }
+
+// CrashAtLaterSync is CrashAtSync once so many more syncs have passed.
+func (n *Node) CrashAtLaterSync(passing int) {
 	if n.Up() {
-		n.life.crashAtSync = true
+		n.life.crashAtSync = passing + 1
 	}
 }
 
@@ -184,7 +187,7 @@ type life struct {
 	rand        *rand.Rand
 	paused      bool
 	waiting     []func()
-	crashAtSync bool
+	crashAtSync int // counts the syncs down to that one, unless it is zero
 	turn
 }
 
@@ -213,9 +216,13 @@ func (l *life) beforeDiskOp(op errorfs.Op) error {
 	if l.over() {
 		return nil
 	}
-	if l.crashAtSync && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
-		l.node.Crash()
-	} else if l.node.DiskFault != nil {
+	if l.crashAtSync > 0 && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+		if l.crashAtSync--; l.crashAtSync == 0 {
+			l.node.Crash()
+			return nil
+		}
+	}
+	if l.node.DiskFault != nil {
 		return l.node.DiskFault(op)
 	}
 	return nil

@@ -104,7 +104,9 @@ func TestWhatTheArchiveLosesIsRebuilt(t *testing.T) {
 	delete(all[0].Files, names[1])
 	all[0].Files[names[2]][100] ^= 1
 	catalog := r.nodes[1].Disk.ReadFile("data/shards/archived.v1")
-	r.nodes[1].Disk.WriteFile("data/shards/archived.v1", []byte{^catalog[0]})
+	for _, name := range []string{"archived.v1", "archived-copy.v1"} {
+		r.nodes[1].Disk.WriteFile("data/shards/"+name, []byte{^catalog[0]})
+	}
 	r.Run(time.Duration(len(names)+1) * time.Minute)
 	require.Positive(t, r.metric(0, "repaired_batches_total"))
 	require.Positive(t, r.metric(1, "repaired_batches_total"))

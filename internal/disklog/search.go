@@ -1,0 +1,125 @@
+package disklog
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+
+	"harborline.example/harborline/internal/node"
+)
+
+// A segment that is neither on the disk nor in the catalog is unlisted. It may have been dropped before there was a
+// catalog, or have lost its entry or its file. Only the log's owner knows whether it has records there, so the log
+// takes it for archived, looks for its file in the archive, and tells the owner to check those records.
+
+const (
+	// One search takes the segments whose numbers differ only in the last searchDigits.
+	searchDigits, searchSegments = 3, 1000
+	// maxSearches are remembered.
+	maxSearches = 16
+)
+
+type searches struct {
+	mu      sync.Mutex
+	results map[Segment]map[Segment]match // by the first segment of the search
+}
+
+// match is the file that is taken for a segment. Each disk that a seat has had numbers its segments from 1, so an
+// archive may have several. The one that came last is then the likeliest. Of one segment's copies, the longest has all
+// that the others have.
+type match struct {
+	listing
+	ambiguous bool
+}
+
+func searchOf(segment Segment) Segment { return segment / searchSegments * searchSegments }
+
+// search returns the archive's files for the numbers around one.
+func (s *segments) search(around Segment) (map[Segment]match, error) {
+	first := searchOf(around)
+	s.searches.mu.Lock()
+	found, known := s.searches.results[first]
+	s.searches.mu.Unlock()
+	if known {
+		return found, nil
+	}
+	number := fmt.Sprintf("%010d", uint32(first))
+	files, err := s.archive.List(path.Join(s.fs.PathBase(s.dir), number[:len(number)-searchDigits]))
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
+	}
+	found = map[Segment]match{}
+	slices.SortStableFunc(files, func(a, b node.ArchivedFile) int { return a.Stored.Compare(b.Stored) })
+	for _, file := range files {
+		n, ok := parseName(file.Name)
+		earlier, several := found[n.segment]
+		if ok && file.Size > 0 && (!several || earlier.salt != n.salt || earlier.size < file.Size) {
+			found[n.segment] = match{listing{n.identity, file.Size}, earlier.ambiguous || (several && earlier.salt != n.salt)}
+		}
+	}
+	s.searches.mu.Lock()
+	defer s.searches.mu.Unlock()
+	if s.searches.results == nil || len(s.searches.results) == maxSearches {
+		s.searches.results = map[Segment]map[Segment]match{}
+	}
+	s.searches.results[first] = found
+	return found, nil
+}
+
+// forgetSearches has the next ones ask the archive again, which may have been the wrong one.
+func (s *segments) forgetSearches() {
+	s.searches.mu.Lock()
+	defer s.searches.mu.Unlock()
+	s.searches.results = nil
+}
+
+func (s *segments) unlisted(segment Segment) bool {
+	if s.archive == nil || segment == 0 || uint32(segment) > s.newest.Load() || s.has(segment) {
+		return false
+	}
+	_, err := s.catalog.get(segment) // after the disk, since a segment may be on its way here
+	return errors.Is(err, errUnlisted)
+}
+
+// survey mends each copy of the catalog from the other, in the blocks that have the entries from one segment up to
+// another. It returns the unlisted segments there.
+func (s *segments) survey(from, to Segment) (unlisted []Stretch, err error) {
+	newest, onDisk := Segment(s.newest.Load()), s.list()
+	for first := blockOf(from); first <= min(to, newest); first += blockEntries {
+		entries, err := s.catalog.mend(first, nil)
+		if entries == nil { // a write that has failed is left to the next one
+			return nil, err
+		}
+		for segment := first; segment < min(first+blockEntries, newest+1); segment++ {
+			_, listed := decodeListing(segment, entries[entryOffset(segment)-entryOffset(first):])
+			if _, found := slices.BinarySearch(onDisk, segment); !listed && !found {
+				unlisted = appendStretch(unlisted, segment.Whole())
+			}
+		}
+	}
+	return unlisted, nil
+}
+
+// relist enters the unlisted segments around one in the catalog, where the archive has just one file that fits.
+func (s *segments) relist(around Segment) error {
+	found, err := s.search(around)
+	blocks := map[Segment]map[Segment]listing{}
+	for segment, m := range found {
+		if m.ambiguous || !s.unlisted(segment) {
+			continue
+		}
+		if blocks[blockOf(segment)] == nil {
+			blocks[blockOf(segment)] = map[Segment]listing{}
+		}
+		blocks[blockOf(segment)][segment] = m.listing
+	}
+	for _, first := range slices.Sorted(maps.Keys(blocks)) {
+		if _, err := s.catalog.mend(first, blocks[first]); err != nil {
+			return err
+		}
+	}
+	return err
+}
