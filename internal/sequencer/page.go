@@ -1,10 +1,8 @@
 package sequencer
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,12 +15,10 @@ import (
 )
 
 const (
-	slotsDir  = "slots"
-	indexName = "index.v1"
+	slotsDir = "slots"
 	// pageSlots is how many slots share a checkpoint. It is part of the stored format.
-	pageSlots       = 64
-	slotVersion     = 1
-	indexEntryBytes = 8
+	pageSlots   = 64
+	slotVersion = 1
 )
 
 var errPageDamaged = errors.New("a page of slots is damaged")
@@ -62,7 +58,6 @@ func (p *page) replay(n *wire.Network, f *wire.FinalBlock) error {
 // pageFile is the pages on disk, and is safe for one writer beside many readers.
 //
 // A page is a record with its base state, then one for each slot. Slices and proofs are derived again on reading.
-// The index file holds each page's position. It needs no checksum, since a wrong position finds no such page.
 type pageFile struct {
 	n        *wire.Network
 	log      *disklog.Log
@@ -80,20 +75,23 @@ func storedSlot(f *wire.FinalBlock) codec.Func {
 // openPageFile also returns how many pages the index lists.
 func openPageFile(cfg node.Config) (*pageFile, pageNumber, error) {
 	dir := cfg.FS.PathJoin(cfg.Dir, slotsDir)
-	log, err := disklog.OpenArchived(cfg, slotsDir, disklog.Options{})
+	indexPath := cfg.FS.PathJoin(dir, indexName)
+	log, err := disklog.OpenArchived(cfg, slotsDir, disklog.Options{Renumbering: func() error {
+		return errors.Join(cfg.FS.RemoveAll(indexPath), durable.SyncDir(cfg.FS, dir))
+	}})
 	if err != nil {
 		return nil, 0, err
 	}
-	index, err := cfg.FS.OpenReadWrite(cfg.FS.PathJoin(dir, indexName), vfs.WriteCategoryUnspecified)
+	index, err := cfg.FS.OpenReadWrite(indexPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, 0, errors.Join(err, log.Close())
 	}
 	f := &pageFile{n: cfg.Network, log: log, index: index, registry: newRegistryFile(cfg)}
-	info, err := index.Stat()
+	pages, err := f.reindexEnd()
 	if err = errors.Join(err, f.registry.load(cfg.Network), index.Sync(), durable.SyncDir(cfg.FS, dir)); err != nil {
 		return nil, 0, errors.Join(err, f.close())
 	}
-	return f, pageNumber(info.Size() / indexEntryBytes), nil
+	return f, pages, nil
 }
 
 func (f *pageFile) close() error { return errors.Join(f.log.Close(), f.index.Close()) }
@@ -117,8 +115,7 @@ func (f *pageFile) write(pages []*page) (positions []disklog.Position, err error
 		return nil, err
 	}
 	for i, p := range pages {
-		entry := binary.LittleEndian.AppendUint64(nil, uint64(positions[i]))
-		if _, err := f.index.WriteAt(entry, int64(p.number())*indexEntryBytes); err != nil {
+		if err := f.enter(p.number(), positions[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -148,12 +145,12 @@ func (f *pageFile) read(from disklog.Reader, number pageNumber) (*page, error) {
 
 // records returns a page's base state and its first records. Its errors are as those of read.
 func (f *pageFile) records(from disklog.Reader, number pageNumber, count int) (*ledger.State, [][]byte, error) {
-	at, err := f.positions(number, 1)
+	at, err := f.position(number)
 	if err != nil {
 		return nil, nil, err
 	}
-	records, err := from.ReadGroup(at[0], count)
-	if errors.Is(err, disklog.ErrCorrupt) || errors.Is(err, disklog.ErrGone) {
+	records, err := from.ReadGroup(at, count)
+	if disklog.IsDamage(err) {
 		err = fmt.Errorf("%w: %w", errPageDamaged, err)
 	}
 	if err != nil {
@@ -164,16 +161,4 @@ func (f *pageFile) records(from disklog.Reader, number pageNumber, count int) (*
 		return nil, nil, fmt.Errorf("%w: the index misplaces page %d", errPageDamaged, number)
 	}
 	return base, records, nil
-}
-
-// positions reads the index. Past its end they are zero, where no page is.
-func (f *pageFile) positions(first pageNumber, count int) ([]disklog.Position, error) {
-	entries, positions := make([]byte, count*indexEntryBytes), make([]disklog.Position, count)
-	if _, err := f.index.ReadAt(entries, int64(first)*indexEntryBytes); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	for i := range positions {
-		positions[i] = disklog.Position(binary.LittleEndian.Uint64(entries[i*indexEntryBytes:]))
-	}
-	return positions, nil
 }

@@ -1,9 +1,7 @@
 package sequencer
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,7 +12,7 @@ import (
 )
 
 // registryFile holds the amendments, which a page's base state only commits to. It is written before any page that
-// needs it. Without it those pages count as damaged, so the node goes back to the first amendment and on from there.
+// needs it. Without it a start goes back to the last page that it can read, and learns the amendments from there on.
 type registryFile struct {
 	fs    vfs.FS
 	path  string
@@ -44,7 +42,7 @@ func learn(n *wire.Network, entry *ledger.Entry, state *ledger.State) error {
 // load teaches n the stored amendments.
 func (f *registryFile) load(n *wire.Network) error {
 	data, err := disklog.ReadFile(f.fs, f.path)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disklog.ErrCorrupt) {
+	if disklog.IsDamage(err) {
 		return nil
 	} else if err != nil {
 		return err
@@ -60,6 +58,9 @@ func (f *registryFile) save(n *wire.Network) error {
 	if n = n.Clone(); n.Registry().Changes <= f.saved {
 		return nil
 	}
-	f.saved = n.Registry().Changes // a failure stops the node
-	return disklog.WriteFile(f.fs, f.path, n.Saved())
+	if err := disklog.WriteFile(f.fs, f.path, n.Saved()); err != nil {
+		return err
+	}
+	f.saved = n.Registry().Changes
+	return nil
 }

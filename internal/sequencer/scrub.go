@@ -14,7 +14,7 @@ const (
 	// A step reads leastScrubBytes of pages, or more in a long log, and looks at scrubEntries of the index.
 	leastScrubBytes = 1 << 20
 	scrubEntries    = 1 << 16
-	// maxSuspects bounds the archived segments that wait for a pass. The rest is found again.
+	// maxSuspects bounds the stretches that wait for a pass. Past it, the pass takes the whole log.
 	maxSuspects = 1024
 )
 
@@ -27,7 +27,7 @@ type scrubber struct {
 
 	disk, archive      pass
 	restUntil          time.Time
-	suspects, checking []disklog.Segment
+	suspects, checking []disklog.Stretch
 }
 
 type pass struct {
@@ -40,12 +40,17 @@ func (s *scrubber) Movable(segment disklog.Segment) bool { return segment < s.st
 
 // Suspect implements disklog.Owner.
 func (s *scrubber) Suspect(damage []disklog.Stretch) {
-	if len(s.suspects) < maxSuspects {
-		s.suspects = append(s.suspects, damage[0].From.Segment())
+	if s.suspects = append(s.suspects, damage...); len(s.suspects) > maxSuspects {
+		s.suspects = []disklog.Stretch{{To: s.store.file.log.End()}}
 	}
 }
 
 func (s *scrubber) tick() {
+	// No peer may have the page that is being asked for. If it is still damaged, its next reader asks again.
+	if s.store.search.found && s.history.mended != nil {
+		s.history.repairing, s.history.mended = false, nil
+	}
+	s.store.search.found = false
 	log := s.store.file.log
 	if !s.cfg.Now().Before(s.restUntil) {
 		s.step(&s.disk, log.Reader, func(segment disklog.Segment) bool { return !log.Archived(segment) }, func() {
@@ -59,7 +64,7 @@ func (s *scrubber) tick() {
 	if checking := s.checking; checking != nil {
 		s.step(&s.archive, log.WithArchive(),
 			func(segment disklog.Segment) bool {
-				return slices.Contains(checking, segment)
+				return slices.ContainsFunc(checking, segment.Whole().Overlaps)
 			}, func() { s.checking = nil })
 	}
 }
@@ -74,7 +79,7 @@ func (s *scrubber) step(p *pass, from disklog.Reader, wanted func(disklog.Segmen
 	s.cfg.Work(func() { next, err = file.scrub(from, next, min(end, next+scrubEntries), wanted) }, func() {
 		switch p.busy, p.next = false, next; {
 		case errors.Is(err, errPageDamaged):
-			s.history.repair(next) // the next step looks again
+			s.store.damaged(next) // the next step looks again
 		case err == nil && next >= end:
 			p.next = 0
 			ended()

@@ -40,12 +40,14 @@ type store struct {
 	open      *page
 	unwritten []*page // full, in the order of writing
 	writing   bool
+	stall     disklog.Stall
 	full      bool             // the last write found no room
 	pages     pageNumber       // how many are written
 	newest    disklog.Position // of the last of those, which a start reads
 	cache     []*page          // the most recently used last
 
 	disk, archive queue
+	search        search
 	failure       error // of the read whose waiters are being called
 }
 
@@ -76,27 +78,55 @@ func openStore(cfg node.Config, m *metrics) (*store, error) {
 		return nil, err
 	}
 	s := &store{cfg: cfg, metrics: m, file: file, state: ledger.Genesis(cfg.Network)}
+	s.search.store = s
 	s.disk = queue{from: file.log.Reader, limit: maxReads, waits: map[wire.NodeID]int{}}
 	s.archive = queue{from: file.log.WithArchive(), limit: maxArchiveReads, waits: map[wire.NodeID]int{}}
-	for ; pages > 0 && s.last == nil; pages-- {
-		switch p, err := file.read(s.archive.from, pages-1); {
-		case err == nil:
-			s.last, s.state, s.cache = p.entries[pageSlots-1], p.state, []*page{p}
-			if at, err := file.positions(p.number(), 1); err == nil {
-				s.newest = at[0]
-			}
-			s.pages = pages
-		case !errors.Is(err, errPageDamaged):
-			return nil, errors.Join(err, file.close())
-		}
-	}
-	for i := 0; s.last != nil && i < pageSlots; i++ { // in case the registry's file was lost
-		if err := learn(cfg.Network, s.cache[0].entries[i], s.state); err != nil {
-			return nil, errors.Join(err, file.close())
-		}
+	if err := s.resume(pages); err != nil {
+		return nil, errors.Join(err, file.close())
 	}
 	s.open = newPage(s.state)
 	return s, nil
+}
+
+// resume goes back to the last page that can be read. If the registry's file is behind, that page has an amendment
+// which the later ones need, so it then goes forward again.
+func (s *store) resume(pages pageNumber) error {
+	number, unlearnt := pages, false
+	for ; number > 0 && s.last == nil; number-- {
+		if err := s.resumeAfter(number - 1); errors.Is(err, errPageDamaged) {
+			unlearnt = unlearnt || errors.Is(err, ledger.ErrRegistry)
+		} else if err != nil {
+			return err
+		}
+	}
+	for number = s.pages; unlearnt && number < pages; number++ {
+		if err := s.resumeAfter(number); err != nil && !errors.Is(err, errPageDamaged) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *store) resumeAfter(number pageNumber) error {
+	p, err := s.file.read(s.archive.from, number)
+	for i := 0; err == nil && i < pageSlots; i++ {
+		err = learn(s.cfg.Network, p.entries[i], p.state)
+	}
+	if err != nil {
+		return err
+	}
+	s.last, s.state, s.cache, s.pages = p.entries[pageSlots-1], p.state, []*page{p}, number+1
+	s.newest, err = s.file.position(number)
+	return err
+}
+
+// stalled reports whether a page has been waiting for the disk for too long.
+func (s *store) stalled() bool { return s.stall.Stalled(s.cfg) }
+
+// damaged has a page that cannot be read got again, from peers or from the node's own segments.
+func (s *store) damaged(number pageNumber) {
+	s.search.start(number)
+	s.onDamage(number)
 }
 
 func (s *store) close() error { return s.file.close() }
@@ -124,11 +154,12 @@ func (s *store) write() {
 		return
 	}
 	s.writing = true
+	s.stall.Begin(s.cfg)
 	pages := slices.Clone(s.unwritten)
 	var positions []disklog.Position
 	var err error
 	s.cfg.Work(func() { positions, err = s.file.write(pages) }, func() {
-		if s.full = disklog.IsFull(err); s.full {
+		if s.full = disklog.IsFull(err); disklog.IsShortage(err) {
 			s.cfg.After(disklog.RetryFullEvery, func() {
 				s.writing = false
 				s.write()
@@ -138,6 +169,7 @@ func (s *store) write() {
 			s.cfg.Stop(fmt.Errorf("writing slots: %w", err))
 			return
 		}
+		s.stall.End()
 		s.writing, s.unwritten = false, slices.Delete(s.unwritten, 0, len(pages))
 		for i, p := range pages {
 			if p.number()+1 >= s.pages {
@@ -176,7 +208,7 @@ func (s *store) held(slot wire.Slot) *page {
 }
 
 // with calls use with the page of a slot up to the last, now or once it is read. The page is nil if it is damaged,
-// if the archive fails, or if too many of the asker's requests wait.
+// if the archive or the read fails for now, or if too many of the asker's requests wait.
 func (s *store) with(asker wire.NodeID, slot wire.Slot, use func(*page)) {
 	s.get(slot, waiter{asker: asker, use: use})
 }
@@ -237,8 +269,8 @@ func (s *store) finishRead(q *queue, r *read, p *page, err error) {
 		s.metrics.pageReads.Inc()
 		s.remember(p)
 	case errors.Is(err, errPageDamaged):
-		s.onDamage(r.number)
-	case !archived && q == &s.disk: // nothing that an archive does stops the node
+		s.damaged(r.number)
+	case !archived && q == &s.disk && !disklog.IsShortage(err): // nothing that an archive does stops the node
 		s.cfg.Stop(fmt.Errorf("reading slots: %w", err))
 		return
 	}

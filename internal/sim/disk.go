@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -128,21 +127,21 @@ func (d *Disk) afterCrash(r *rand.Rand, harm *Harm) *Disk {
 			harm.Dropped++
 		default:
 			harm.Torn++
-			next.WriteFile(path, tear(r, synced, written, strings.HasSuffix(path, ".log")))
+			next.WriteFile(path, tear(r, synced, written))
 		}
 	}
 	return next
 }
 
-// tear mixes the sectors of two versions of a file, and cuts it at a length between theirs. With ruin, a sector that was
-// being written may also lose what it held before, which logs must bear.
-func tear(r *rand.Rand, synced, written []byte, ruin bool) []byte {
+// tear mixes the sectors of two versions of a file, and cuts it at a length between theirs. A sector that was
+// being written may also lose what it held before.
+func tear(r *rand.Rand, synced, written []byte) []byte {
 	torn := make([]byte, len(synced)+r.IntN(len(written)-len(synced)+1))
 	copy(torn, synced)
 	for at := 0; at < len(torn); at += sectorBytes {
 		sector := torn[at:min(at+sectorBytes, len(torn))]
 		switch fate := r.IntN(8); {
-		case fate == 0 && ruin && !bytes.HasPrefix(written[at:], sector):
+		case fate == 0 && !bytes.HasPrefix(written[at:], sector):
 			for i := range sector {
 				sector[i] = byte(r.Uint32())
 			}

@@ -1,0 +1,140 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/ledger"
+)
+
+// The index file holds each page's position. It needs no checksum, since a wrong position finds no such page. It is
+// written in place, so a power cut can ruin the entries beside a new one. They are then made again from the segments,
+// in which each page starts with a record that names its slot.
+const (
+	indexName       = "index.v1"
+	indexEntryBytes = 8
+	// noPage is the number of none.
+	noPage = ^pageNumber(0)
+)
+
+// indexed is how many entries the index has.
+func (f *pageFile) indexed() (pageNumber, error) {
+	info, err := f.index.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return pageNumber(info.Size() / indexEntryBytes), nil
+}
+
+// positions reads the index. Past its end, and where the disk refuses it, they are zero, where no page is.
+func (f *pageFile) positions(first pageNumber, count int) ([]disklog.Position, error) {
+	entries, positions := make([]byte, count*indexEntryBytes), make([]disklog.Position, count)
+	_, err := f.index.ReadAt(entries, int64(first)*indexEntryBytes)
+	if err != nil && !errors.Is(err, io.EOF) && !disklog.IsDamage(disklog.Explain(err)) {
+		return nil, err
+	}
+	for i := range positions {
+		positions[i] = disklog.Position(binary.LittleEndian.Uint64(entries[i*indexEntryBytes:]))
+	}
+	return positions, nil
+}
+
+func (f *pageFile) position(number pageNumber) (disklog.Position, error) {
+	at, err := f.positions(number, 1)
+	if err != nil {
+		return 0, err
+	}
+	return at[0], nil
+}
+
+// enter is durable after the index's next sync.
+func (f *pageFile) enter(number pageNumber, at disklog.Position) error {
+	_, err := f.index.WriteAt(binary.LittleEndian.AppendUint64(nil, uint64(at)), int64(number)*indexEntryBytes)
+	return err
+}
+
+// inLog reports whether a position can be that of a page. One from a ruined sector hardly ever can.
+func (f *pageFile) inLog(at disklog.Position) bool { return at.Segment() > 0 && at < f.log.End() }
+
+// reindex reads a stretch of the log, and enters each whole page whose entry does not lead to a copy of it. The entry
+// of the damaged page is known not to. It reports whether it has changed any.
+func (f *pageFile) reindex(from disklog.Reader, s disklog.Stretch, damaged pageNumber) (changed bool, err error) {
+	var number pageNumber
+	var start, next disklog.Position
+	missing := 0 // of the slots of the page at start
+	readErr := from.Replay(s.From, func(e disklog.Entry) bool {
+		base := new(ledger.State)
+		switch {
+		case e.At >= s.To:
+			return false
+		case e.Damage != nil:
+			missing = 0
+		case missing > 0 && e.At == next:
+			if missing--; missing == 0 && f.misplaces(number, start, damaged) {
+				changed, err = true, f.enter(number, start)
+			}
+		case codec.Decode(e.Data, base) == nil && base.Slot%pageSlots == 0:
+			number, start, missing = pageOf(base.Slot+1), e.At, pageSlots
+		default:
+			missing = 0
+		}
+		next = e.Next
+		return err == nil
+	})
+	if changed && err == nil {
+		err = f.index.SyncData()
+	}
+	return changed, errors.Join(readErr, err)
+}
+
+// misplaces reports whether a page's entry should give way to a sound copy. It does not wait for the archive.
+func (f *pageFile) misplaces(number pageNumber, sound disklog.Position, damaged pageNumber) bool {
+	if at, err := f.position(number); err != nil || at == sound {
+		return false
+	}
+	_, _, err := f.records(f.log.Reader, number, 1+pageSlots)
+	return number == damaged || errors.Is(err, errPageDamaged)
+}
+
+// reindexEnd enters the pages on the disk that the end of the index lacks, and returns how many entries it then has. The
+// newest page is always on the disk. So if the last entry does not lead to its page there, the whole disk is read.
+func (f *pageFile) reindexEnd() (pageNumber, error) {
+	pages, err := f.indexed()
+	if err != nil {
+		return 0, err
+	}
+	rest := disklog.Stretch{To: f.log.End()}
+	if pages > 0 {
+		if _, _, err := f.records(f.log.Reader, pages-1, 1); err == nil {
+			rest.From, _ = f.position(pages - 1) // zero only makes it read more
+		}
+	}
+	if _, err := f.reindex(f.log.Reader, rest, noPage); err != nil {
+		return 0, err
+	}
+	return f.indexed()
+}
+
+// searchFor says where a damaged page may have another copy: in so many segments from one on, going round. A page
+// follows the one before it, unless it has been repaired. If its entry is sound, the fault is likely in the page itself.
+func (f *pageFile) searchFor(number pageNumber) (first disklog.Segment, count int, err error) {
+	const lookBack, nearSegments = 1024, 2
+	from := number - min(number, lookBack)
+	positions, err := f.positions(from, int(number-from)+1)
+	if err != nil {
+		return 0, 0, err
+	}
+	first, count = 1, nearSegments
+	for _, at := range positions[:len(positions)-1] {
+		if f.inLog(at) {
+			first = at.Segment()
+		}
+	}
+	if !f.inLog(positions[len(positions)-1]) {
+		count = int(f.log.End().Segment())
+	}
+	return first, count, nil
+}
