@@ -90,6 +90,8 @@ type program struct {
 	calls       map[string]binder
 	legacyCalls map[string]binder // nil if they are the same
 	queries     map[string]binder
+	runs        map[string]bool        // the packages that declare its calls, its queries or its genesis
+	reserved    func(data []byte) bool // the messages that only SendReserved sends
 }
 
 // binder decodes the arguments of a call or a query.
@@ -103,11 +105,13 @@ type body interface {
 // invocation is a Decoded and its body, in one piece of memory.
 type invocation[A, R any] struct {
 	Decoded
-	method func(*Context, A) (R, error)
-	args   A
+	method  func(*Context, A) (R, error)
+	args    A
+	program *program // nil in a migration
 }
 
 func (i *invocation[A, R]) run(ctx *Context) ([]byte, error) {
+	ctx.program = i.program
 	result, err := i.method(ctx, i.args)
 	if _, silent := any((*R)(nil)).(*None); err != nil || silent {
 		return nil, err
@@ -121,6 +125,7 @@ func New(name string, version uint32) *Application {
 		description: Description{Name: checkName(name), Version: version},
 		calls:       map[string]binder{},
 		queries:     map[string]binder{},
+		runs:        map[string]bool{},
 	}
 	for i := range p.under {
 		p.under[i] = Application{p, wire.Rules(i + 1)}
@@ -141,7 +146,17 @@ func (a *Application) Version() uint32 { return a.description.Version }
 
 // Genesis declares how the first state is built from a chain's genesis data. It is not metered, and its Context
 // has no signer, time or messages.
-func (a *Application) Genesis(build func(ctx *Context, data []byte) error) { a.genesis = build }
+func (a *Application) Genesis(build func(ctx *Context, data []byte) error) {
+	a.noteRunning(build)
+	a.genesis = func(ctx *Context, data []byte) error {
+		ctx.program = a.program
+		return build(ctx, data)
+	}
+}
+
+// ReserveMessages has Context.Send refuse the messages that match. A message does not tell which call sent it, so a
+// library whose messages other chains believe, as package bank's are, keeps them to itself in this way.
+func (a *Application) ReserveMessages(matches func(data []byte) bool) { a.reserved = matches }
 
 // ReplayLegacyWith has the slots that release 0.1.0 ordered run the calls of old instead. Like View.Legacy, it is only
 // for code that has changed without a new version of its application: here by gaining a call, or other arguments.
@@ -150,17 +165,21 @@ func (a *Application) ReplayLegacyWith(old *Application) { a.legacyCalls = old.c
 // Call declares a call with arguments A and result R, both JSON. The arguments must name known fields, each once
 // and in its exact case. It panics if the name is taken.
 func Call[A, R any](a *Application, name, doc string, run func(*Context, A) (R, error)) {
-	declare(a.calls, &a.description.Calls, name, doc, run)
+	a.noteRunning(run)
+	declare(a.program, a.calls, &a.description.Calls, name, doc, run)
 }
 
 // Query declares a question that can be asked of the state, in the manner of Call.
 func Query[A, R any](a *Application, name, doc string, run func(*View, A) (R, error)) {
-	declare(a.queries, &a.description.Queries, name, doc, func(ctx *Context, args A) (R, error) {
+	a.noteRunning(run)
+	declare(a.program, a.queries, &a.description.Queries, name, doc, func(ctx *Context, args A) (R, error) {
 		return run(&ctx.View, args)
 	})
 }
 
-func declare[A, R any](table map[string]binder, list *[]Method, name, doc string, run func(*Context, A) (R, error)) {
+func declare[A, R any](
+	p *program, table map[string]binder, list *[]Method, name, doc string, run func(*Context, A) (R, error),
+) {
 	if table[checkName(name)] != nil {
 		panic(fmt.Sprintf("app: %q is declared twice", name))
 	}
@@ -169,7 +188,7 @@ func declare[A, R any](table map[string]binder, list *[]Method, name, doc string
 		Args: read.schemaOf(reflect.TypeFor[A](), nil), Result: written.schemaOf(reflect.TypeFor[R](), nil),
 	})
 	table[name] = func(mode appjson.Mode, data []byte) (*Decoded, error) {
-		i := &invocation[A, R]{method: run}
+		i := &invocation[A, R]{method: run, program: p}
 		if err := mode.Decode(data, &i.args); err != nil {
 			return nil, ErrBadArguments.Withf("%v", err)
 		}

@@ -13,7 +13,7 @@ import (
 
 // Limits of one call or query. Passing one fails it.
 const (
-	MaxKeyBytes   = 256
+	MaxKeyBytes   = 256 // besides a table's name and its slash, so that every key fits every table
 	MaxValueBytes = 1 << 20
 	MaxCounter    = math.MaxInt64
 
@@ -23,7 +23,10 @@ const (
 	FuelPerByteSaved = 2
 )
 
-// ConstantPrefix starts the keys that only genesis may write. Reading one takes no hold.
+// MaxStoredKeyBytes bounds a key with its table's name.
+const MaxStoredKeyBytes = wire.MaxNameBytes + len("/") + MaxKeyBytes
+
+// ConstantPrefix starts the keys that only genesis and migrations may write. Reading one takes no hold.
 const ConstantPrefix = "="
 
 // IsConstant reports whether a key starts with ConstantPrefix.
@@ -38,6 +41,7 @@ type View struct {
 	fuel  int64  // what is left
 	doom  *Error // once set, the call has failed whatever it goes on to do
 
+	program  *program
 	readTime bool
 	memory   *memory
 	open     *openRun // nil unless the call's bundle has open amounts
@@ -100,10 +104,15 @@ func (v *View) get(key string) []byte {
 }
 
 func (v *View) access(key string) {
-	if len(key) == 0 || len(key) > MaxKeyBytes {
+	if len(key) == 0 || (len(key) > MaxKeyBytes && !v.fitsItsTable(key)) {
 		v.stop(ErrTooLarge.Withf("a key must have 1 to %d bytes", MaxKeyBytes))
 	}
 	v.burn(FuelPerAccess + len(key))
+}
+
+func (v *View) fitsItsTable(key string) bool {
+	name, own, _ := strings.Cut(key, "/")
+	return v.Since3() && len(name) <= wire.MaxNameBytes && len(own) <= MaxKeyBytes
 }
 
 func (v *View) burn(fuel int) {
@@ -189,7 +198,17 @@ func (c *Context) change(key string, amount uint64, sign int64, outOfRange *Erro
 
 // Send emits the next message that the bundle's header lists from this chain to another. It fails with
 // ErrMessages unless the bytes are the same. A leg must send and receive all that the header lists for it.
+//
+// On a chain with a bank it refuses a message that reads as a payment, which the other chain would take for locked value.
 func (c *Context) Send(to ChainID, data []byte) error {
+	if p := c.program; p != nil && p.reserved != nil && c.Since3() && p.reserved(data) {
+		return c.fail(ErrMessages.Withf("the message to chain %d would pass for a payment: give its fields other names", to))
+	}
+	return c.SendReserved(to, data)
+}
+
+// SendReserved is Send for the library that called Application.ReserveMessages.
+func (c *Context) SendReserved(to ChainID, data []byte) error {
 	if c.discovered != nil {
 		return c.discover(to, data)
 	}

@@ -3,12 +3,9 @@ package app
 import (
 	"cmp"
 	"fmt"
-	"path"
 	"reflect"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
 )
 
 // Layout says how a table, or a family of counters, is stored. Executors compare layouts; an application never
@@ -17,41 +14,28 @@ type Layout struct {
 	Table  string
 	Fields string // the names, order and kinds of the fields of its keys and values
 	Source string // the file and line that declare it
+	// TakenBy is the package of Harborline's own that runs in the same application, and has a table of this name.
+	TakenBy string
 }
 
-// declared collects the program's layouts. Tables are variables of a package, and belong to no one Application.
-var declared struct {
-	sync.Mutex
-	layouts []Layout
-	closed  bool
-}
-
-// Layouts lists those that the program had declared by the first call. It leaves out the tables of Harborline's own
-// applications, which a program may import only for their argument types.
-func Layouts() []Layout {
-	declared.Lock()
-	defer declared.Unlock()
-	declared.closed = true
-	return slices.Clone(declared.layouts)
-}
-
-func noteLayout(table, fields string) {
-	declared.Lock()
-	defer declared.Unlock()
-	if declared.closed {
-		return
+// Layouts lists those of a program's versions, as they were declared by the first call. It leaves out the tables of
+// Harborline's own applications, and those that the versions cannot use, since one of their own has the name.
+func Layouts(versions ...*Application) (layouts []Layout) {
+	for _, d := range closeDeclarations() {
+		l, usable := d.Layout, false
+		for _, a := range versions {
+			switch owner := d.yieldsTo(a.program, func(*declaration) bool { return true }); {
+			case owner == nil:
+				usable = true
+			case a.runs[d.pkg]:
+				usable, l.TakenBy = true, owner.pkg
+			}
+		}
+		if usable && !d.bundled {
+			layouts = append(layouts, l)
+		}
 	}
-	self := reflect.TypeFor[Layout]().PkgPath()
-	var callers [8]uintptr
-	frames := runtime.CallersFrames(callers[:runtime.Callers(1, callers[:])])
-	frame, more := frames.Next()
-	for more && strings.HasPrefix(frame.Function, self+".") {
-		frame, more = frames.Next()
-	}
-	layout := Layout{table, fields, fmt.Sprintf("%s:%d", frame.File, frame.Line)}
-	if !strings.HasPrefix(frame.Function, path.Dir(self)+"/apps/") && !slices.Contains(declared.layouts, layout) {
-		declared.layouts = append(declared.layouts, layout)
-	}
+	return layouts
 }
 
 // fieldsOf describes a type that coderOf takes. Stored values carry a hash of the text, so it must never change.

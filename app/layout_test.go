@@ -50,7 +50,7 @@ func TestAnEntryIsNeverReadWithAnotherLayout(t *testing.T) {
 }
 
 func TestLayoutsListTheProgramsOwnTables(t *testing.T) {
-	layouts := app.Layouts()
+	layouts := app.Layouts(app.New("test", 1))
 	for table, fields := range map[string]string{
 		"loan":    "entries {Principal uint64, Collateral uint64} by [32]uint8",
 		"=limits": "entries []{Principal uint64, Collateral uint64} by {}",

@@ -13,6 +13,7 @@ import (
 type keyspace[K any] struct {
 	prefix string
 	code   typeCoder[K]
+	name   *declaration
 }
 
 func newKeyspace[K any](name string) keyspace[K] {
@@ -22,6 +23,16 @@ func newKeyspace[K any](name string) keyspace[K] {
 	return keyspace[K]{prefix: name + "/", code: newTypeCoder[K]()}
 }
 
+// declare gives the keyspace its layout. kind is that of its values.
+func (s *keyspace[K]) declare(name, kind string) (fields string) {
+	fields, code := kind+" by "+fieldsOf(reflect.TypeFor[K]()), s.code
+	s.name = declareName(name, fields, func(key []byte) bool {
+		_, err := code.decode(key)
+		return err == nil
+	})
+	return fields
+}
+
 // Key is where an entry is stored.
 func (s keyspace[K]) Key(key K) string { return string(s.appendKey(nil, key)) }
 
@@ -29,6 +40,7 @@ func (s keyspace[K]) Key(key K) string { return string(s.appendKey(nil, key)) }
 func (s keyspace[K]) keyIn(v *View, key K) string {
 	m := v.memory
 	m.buf = s.appendKey(m.buf[:0], key)
+	s.name.guard(v, m.buf[len(s.prefix):])
 	return m.keys.Of(m.buf)
 }
 
@@ -55,7 +67,7 @@ type Counters[K any] struct{ keyspace[K] }
 // NewCounters declares counters. No other counters or table of the application may have the name.
 func NewCounters[K any](name string) Counters[K] {
 	c := Counters[K]{newKeyspace[K](name)}
-	noteLayout(name, "counters by "+fieldsOf(reflect.TypeFor[K]()))
+	c.declare(name, "counters")
 	return c
 }
 
@@ -100,10 +112,9 @@ var legacyHeader = []byte{1}
 // V cannot be stored.
 func NewTable[K, V any](name string) Table[K, V] {
 	t := Table[K, V]{keyspace: newKeyspace[K](name), value: newTypeCoder[V]()}
-	fields := "entries " + fieldsOf(reflect.TypeFor[V]()) + " by " + fieldsOf(reflect.TypeFor[K]())
+	fields := t.declare(name, "entries "+fieldsOf(reflect.TypeFor[V]()))
 	hash := sha256.Sum256([]byte(fields))
 	t.header = append([]byte{tableFormat}, hash[:layoutHashBytes]...)
-	noteLayout(name, fields)
 	return t
 }
 

@@ -270,3 +270,17 @@ func TestBadGenesisIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 }
+
+// A payment to a full balance fails, and with it the call of whoever trades with its owner.
+func TestNoNewChainHasEnoughValueToFillABalance(t *testing.T) {
+	start := func(balance uint64) error {
+		genesis, err := apps.Genesis("exchange", nil, []app.Account{operator, alice}, balance)
+		require.NoError(t, err)
+		_, err = apptest.NewSerial(exchange.New(), 1, genesis)
+		return err
+	}
+	require.NoError(t, start(bank.MaxGenesisValue/2))
+	require.ErrorContains(t, start(bank.MaxGenesisValue/2+1), "in all")
+	const issuable = 1 << 62
+	require.Less(t, uint64(bank.MaxGenesisValue+exchange.OperatorFunds+issuable), uint64(app.MaxCounter))
+}

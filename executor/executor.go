@@ -3,6 +3,8 @@
 //	func main() { executor.Main(tickets.New()) }
 //
 // Each executor is a process of its own, so an application that loops or crashes stops only its own chain.
+//
+// Importing this package makes UTC the program's local time zone, so that no result depends on the host's.
 package executor
 
 import (
@@ -11,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +21,9 @@ import (
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/resolve"
 )
+
+// This runs before any package that imports this one, whose variables may hold times.
+func init() { time.Local = time.UTC }
 
 // Main is the whole of a chain's program, and does not return. Its command "node FOLDER" runs the executor in a folder
 // that "harborline chain" made, "versions" describes the applications as JSON, and "check CHAIN-ID" builds the first
@@ -39,11 +45,11 @@ func Main(first *app.Application, later ...*app.Application) {
 			}
 			return json.NewEncoder(os.Stdout).Encode(all)
 		},
-	}, checkCommand(first))
+	}, checkCommand(versions))
 	os.Exit(daemon.ExitStatus(root.Execute()))
 }
 
-func checkCommand(first *app.Application) *cobra.Command {
+func checkCommand(versions []*app.Application) *cobra.Command {
 	return &cobra.Command{
 		Use: "check CHAIN-ID < DATA", Short: "Say whether a chain could start from some genesis data",
 		Args: cobra.ExactArgs(1), SilenceUsage: true,
@@ -52,12 +58,12 @@ func checkCommand(first *app.Application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := daemon.CheckLayouts(app.Layouts()); err != nil {
+			if err := daemon.CheckTables(versions...); err != nil {
 				return err
 			}
 			data, err := io.ReadAll(cmd.InOrStdin())
 			if err == nil {
-				_, err = resolve.Genesis(first, app.ChainID(id), data)
+				_, err = resolve.Genesis(versions[0], app.ChainID(id), data)
 			}
 			return err
 		},

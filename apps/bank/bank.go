@@ -121,7 +121,7 @@ func lock(ctx *app.Context, to app.ChainID, n note) error {
 		}
 	}
 	announceMove(ctx, EventSend, to, n, amount)
-	return ctx.Send(to, n.encode(new(noteText)))
+	return ctx.SendReserved(to, n.encode(new(noteText)))
 }
 
 func receive(ctx *app.Context, list []Remittance) error {
@@ -266,6 +266,7 @@ type Extension struct {
 func New(name string, version uint32, extension Extension) *app.Application {
 	a := app.New(name, version)
 	a.Genesis(extension.load)
+	a.ReserveMessages(isPayment)
 	app.Call(a, CallTransfer, "Pays an account on this chain.", func(ctx *app.Context, p Payment) (app.None, error) {
 		return app.None{}, Pay(ctx, p)
 	})

@@ -106,7 +106,14 @@ func (e Extension) load(ctx *app.Context, data []byte) error {
 	return e.Genesis(ctx, g)
 }
 
+// MaxGenesisValue bounds the sum of a new chain's balances. With all that the chain can issue, and room for what an
+// application adds at genesis, its value then fits one counter. So nobody can fill a balance to make payments to it fail.
+const MaxGenesisValue = 4_000_000_000_000_000_000
+
 func (g *Genesis) fund(ctx *app.Context) error {
+	if n := uint64(len(g.Accounts)); ctx.Since3() && n > 0 && g.Balance > MaxGenesisValue/n {
+		return fmt.Errorf("%d accounts with %d each have more than %d in all", n, g.Balance, MaxGenesisValue)
+	}
 	for _, account := range g.Accounts {
 		key := Balances.Key(account)
 		if ctx.Count(key) != 0 {

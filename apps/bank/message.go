@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"bytes"
 	"encoding/hex"
 	"strconv"
 
@@ -35,6 +36,26 @@ func (n note) encode(room *noteText) []byte {
 	return append(strconv.AppendUint(append(text, `","amount":`...), n.Amount, 10), '}')
 }
 
+// decodeNote takes only the bytes that encode writes.
+func decodeNote(data []byte) (n note, ok bool) {
+	const digits = 2 * len(app.Account{})
+	rest, ok := bytes.CutPrefix(data, []byte(`{"to":"`))
+	if !ok || len(rest) < digits || n.To.UnmarshalText(rest[:digits]) != nil {
+		return n, false
+	}
+	if name, open := bytes.CutPrefix(rest[digits:], []byte(`","open":"`)); open {
+		n.Open = string(bytes.TrimSuffix(name, []byte(`"}`)))
+	} else if number, fixed := bytes.CutPrefix(rest[digits:], []byte(`","amount":`)); fixed {
+		n.Amount, _ = strconv.ParseUint(string(bytes.TrimSuffix(number, []byte("}"))), 10, 64) // or else the bytes differ
+	}
+	return n, bytes.Equal(data, n.encode(new(noteText)))
+}
+
+func isPayment(data []byte) bool {
+	_, ok := decodeNote(data)
+	return ok
+}
+
 func (n note) amount(ctx *app.Context) (app.Amount, error) {
 	switch {
 	case n.Open == "":
@@ -49,12 +70,28 @@ func (n note) amount(ctx *app.Context) (app.Amount, error) {
 // that keeps books of its own, and credits nobody. Refuse an amount whose Max is over MaxClaim before you add it to a
 // counter that others use.
 func ReceivePayment(ctx *app.Context, from app.ChainID) (payee app.Account, _ app.Amount, _ error) {
-	var n note
-	if err := ctx.ReceiveJSON(from, &n); err != nil {
+	n, err := receiveNote(ctx, from)
+	if err != nil {
 		return payee, app.Amount{}, err
 	}
 	amount, err := n.amount(ctx)
 	return n.To, amount, err
+}
+
+func receiveNote(ctx *app.Context, from app.ChainID) (n note, _ error) {
+	if !ctx.Since3() {
+		err := ctx.ReceiveJSON(from, &n)
+		return n, err
+	}
+	data, err := ctx.Receive(from)
+	if err != nil {
+		return n, err
+	}
+	n, ok := decodeNote(data)
+	if !ok {
+		return n, app.ErrMessages.Withf("the message from chain %d is not a payment", from)
+	}
+	return n, nil
 }
 
 // SendPayment has a chain with a bank issue an amount. Like ReceivePayment it changes no counter. A message cannot name
@@ -66,7 +103,7 @@ func SendPayment(ctx *app.Context, to app.ChainID, payee app.Account, amount app
 			return err
 		}
 	}
-	return ctx.Send(to, n.encode(new(noteText)))
+	return ctx.SendReserved(to, n.encode(new(noteText)))
 }
 
 // PaymentMessage is how a payment reads, for app.Receives and app.Sends. It has either Amount or Open.

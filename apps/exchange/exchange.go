@@ -62,6 +62,12 @@ var (
 // ErrNoOperator refuses genesis data without accounts.
 var ErrNoOperator = errors.New("an exchange needs at least one account, as its operator")
 
+func init() {
+	for _, name := range []string{"market", "page", "position"} {
+		app.Reserve(name)
+	}
+}
+
 // New returns the application.
 func New() *app.Application {
 	a := newTrading()

@@ -271,7 +271,8 @@ func TestValueIsConservedAtTheLimits(t *testing.T) {
 	size := rapid.OneOf(rapid.Int64Range(1, MaxSize), rapid.SampledFrom([]int64{1, MaxSize / 2, MaxSize}))
 	account := rapid.SampledFrom(everyone)
 	rapid.Check(t, func(t *rapid.T) {
-		d := newDesk(t, 2e18)
+		d := newDeskUnder(t, 2, 2e18) // a new chain cannot start with so much
+		d.serial.Upgrade(application)
 		t.Repeat(map[string]func(*rapid.T){
 			"order": func(t *rapid.T) {
 				side := rapid.SampledFrom([]Side{Buy, Sell}).Draw(t, "side")

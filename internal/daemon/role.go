@@ -43,7 +43,11 @@ func Chain(versions ...*app.Application) Roles {
 			return Role{}, fmt.Errorf(`%s is the folder of %s, and this program runs only executors: use "harborline node"`,
 				folder.Dir, folder.Network.Name(folder.Self))
 		}
-		err := guardTables(folder.Dir, app.Layouts(), upgradedUnchecked(folder.Network, folder.Self.Chain), log)
+		layouts, network, chain := app.Layouts(versions...), folder.Network, folder.Self.Chain
+		if err := guardNames(layouts, network.RulesAt(network.Registered(chain)), log); err != nil {
+			return Role{}, err
+		}
+		err := guardTables(folder.Dir, layouts, upgradedUnchecked(network, chain), log)
 		return Executor(folder, versions...), err
 	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // ErrLayout refuses a program that would read a table's entries as another type than they were stored as.
-var ErrLayout = errors.New("a table's layout must never change")
+var ErrLayout = errors.New("a table's name must keep one layout and one meaning")
 
 const (
 	// tablesFile lies beside an executor's data, not in it: a snapshot brings back entries that were stored before.
@@ -33,8 +33,34 @@ type tableRecord struct {
 	Tables  map[string][]string `json:"tables"` // the fields of each layout; only release 0.1.0 allowed several
 }
 
-// CheckLayouts refuses a program that gives one table two layouts.
-func CheckLayouts(layouts []app.Layout) error {
+// CheckTables refuses a program with which no new chain may start.
+func CheckTables(versions ...*app.Application) error {
+	layouts := app.Layouts(versions...)
+	return errors.Join(checkNames(layouts), checkLayouts(layouts))
+}
+
+// guardNames lets a chain that was registered before version 3 of the rules go on with a name that is taken, since it
+// has to replay, and to migrate. Its calls fail where they would use the other table's keys.
+func guardNames(layouts []app.Layout, registered wire.Rules, log *slog.Logger) error {
+	err := checkNames(layouts)
+	if err != nil && !registered.Since3() {
+		log.Warn("calls that would use the other table's keys fail: migrate to a new name", "problem", err)
+		return nil
+	}
+	return err
+}
+
+func checkNames(layouts []app.Layout) error {
+	for _, l := range layouts {
+		if l.TakenBy != "" {
+			return fmt.Errorf("%w: %s has a table %q, so the one at %s needs another name", ErrLayout, l.TakenBy, l.Table, l.Source)
+		}
+	}
+	return nil
+}
+
+// checkLayouts refuses a program that gives one table two layouts.
+func checkLayouts(layouts []app.Layout) error {
 	for i, later := range layouts {
 		for _, first := range layouts[:i] {
 			if first.Table == later.Table && first.Fields != later.Fields {
@@ -64,7 +90,7 @@ func guardTables(dir string, layouts []app.Layout, upgradedUnchecked bool, log *
 				l.Table, l.Fields, l.Source, known[len(known)-1], layoutAdvice)
 		}
 	}
-	if err := CheckLayouts(added); err != nil {
+	if err := checkLayouts(added); err != nil {
 		if found || !upgradedUnchecked {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/wire"
 )
 
 var (
@@ -47,4 +48,10 @@ func TestAChainThatChangedALayoutUnderTheLegacyRulesStillStarts(t *testing.T) {
 	require.NoError(t, start(loans, swapped))
 	require.ErrorIs(t, start(loans, swapped, app.Layout{Table: "loan", Fields: "{Debt}"}), ErrLayout)
 	require.ErrorIs(t, start(loans, swapped, moved, app.Layout{Table: "loan2", Fields: "{Debt}"}), ErrLayout)
+}
+
+func TestOnlyAnOlderChainStartsWithANameThatIsTaken(t *testing.T) {
+	taken, log := []app.Layout{{Table: "escrow", TakenBy: "bank"}}, slog.New(slog.DiscardHandler)
+	require.ErrorIs(t, guardNames(taken, wire.NewestRules, log), ErrLayout)
+	require.NoError(t, guardNames(taken, 2, log))
 }

@@ -1,0 +1,138 @@
+package app
+
+import (
+	"path"
+	"reflect"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+// Tables are variables of a package, and belong to no one Application. A program also has those of the packages that it
+// imports only for their types. So where two packages declare one name, the name's keys belong to the package that runs
+// in the application: one that declares some of its calls. If both do, they belong to Harborline's own, whose
+// tables never yield.
+
+// ErrNameTaken fails a call that uses a key of another package's table through a table of the same name.
+var ErrNameTaken = NewError("name_taken", "another package's table has this name")
+
+// ownPackage is this one's import path.
+var ownPackage = reflect.TypeFor[Layout]().PkgPath()
+
+// declaration is one call of NewTable, NewCounters or Reserve.
+type declaration struct {
+	Layout
+	pkg     string
+	bundled bool                  // its package is one of Harborline's own applications
+	holds   func(key []byte) bool // whether what follows the name and slash can be one of its keys
+	rivals  atomic.Pointer[[]*declaration]
+}
+
+var declared struct {
+	sync.Mutex
+	all    []*declaration
+	closed bool
+}
+
+// Reserve declares that the caller's package uses the raw keys that start with the name and a slash, so that no other
+// package's table gets them.
+func Reserve(name string) {
+	declareName(checkName(name), "raw keys", func([]byte) bool { return true })
+}
+
+// declareName returns nil once an executor has started: what one query declares must not change what calls do.
+func declareName(name, fields string, holds func([]byte) bool) *declaration {
+	declared.Lock()
+	defer declared.Unlock()
+	if declared.closed {
+		return nil
+	}
+	at := callers()[0]
+	d := &declaration{
+		Layout: Layout{Table: name, Fields: fields, Source: at.File + ":" + strconv.Itoa(at.Line)},
+		pkg:    packageOf(at.Function), holds: holds,
+	}
+	d.bundled = strings.HasPrefix(d.pkg, path.Dir(ownPackage)+"/apps/")
+	if i := slices.IndexFunc(declared.all, func(old *declaration) bool { return old.Layout == d.Layout }); i >= 0 {
+		return declared.all[i]
+	}
+	for _, old := range declared.all {
+		// An author's packages may share a table by declaring it alike.
+		if old.Table == name && old.pkg != d.pkg && (old.Fields != fields || old.bundled != d.bundled) {
+			old.addRival(d)
+			d.addRival(old)
+		}
+	}
+	declared.all = append(declared.all, d)
+	return d
+}
+
+func closeDeclarations() []*declaration {
+	declared.Lock()
+	defer declared.Unlock()
+	declared.closed = true
+	return declared.all
+}
+
+func (d *declaration) addRival(rival *declaration) {
+	rivals := append(slices.Clone(d.allRivals()), rival)
+	d.rivals.Store(&rivals)
+}
+
+func (d *declaration) allRivals() []*declaration {
+	if rivals := d.rivals.Load(); rivals != nil {
+		return *rivals
+	}
+	return nil
+}
+
+// yieldsTo returns the first matching rival that has the better right to the name in a program, or nil.
+func (d *declaration) yieldsTo(p *program, matches func(*declaration) bool) *declaration {
+	for _, rival := range d.allRivals() {
+		if !d.bundled && p.runs[rival.pkg] && (rival.bundled || !p.runs[d.pkg]) && matches(rival) {
+			return rival
+		}
+	}
+	return nil
+}
+
+// guard stops a call or a genesis that uses a key which is another package's. A migration may, to move the entries.
+func (d *declaration) guard(v *View, key []byte) {
+	if d == nil || d.rivals.Load() == nil || v.program == nil || !v.Since3() {
+		return
+	}
+	if d.yieldsTo(v.program, func(rival *declaration) bool { return rival.holds(key) }) != nil {
+		v.stop(ErrNameTaken.Withf("another package's table is named %q too, and has this key: rename yours", d.Table))
+	}
+}
+
+// noteRunning notes the packages that are declaring a part of the program, and the one that has its function.
+func (p *program) noteRunning(function any) {
+	p.runs[packageOf(runtime.FuncForPC(reflect.ValueOf(function).Pointer()).Name())] = true
+	for _, frame := range callers() {
+		p.runs[packageOf(frame.Function)] = true
+	}
+}
+
+// callers lists the nearest frames outside this package.
+func callers() (outside []runtime.Frame) {
+	var counters [32]uintptr
+	frames := runtime.CallersFrames(counters[:runtime.Callers(1, counters[:])])
+	for more := true; more; {
+		var frame runtime.Frame
+		if frame, more = frames.Next(); packageOf(frame.Function) != ownPackage {
+			outside = append(outside, frame)
+		}
+	}
+	return outside
+}
+
+// packageOf cuts a function's full name down to its import path, in whose last element the linker escapes any dot.
+func packageOf(function string) string {
+	folder, last := path.Split(function)
+	last, _, _ = strings.Cut(last, ".")
+	return folder + last
+}

@@ -1,0 +1,82 @@
+package app_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/app/apptest"
+	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/apps/exchange"
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+var (
+	deals    = app.NewCounters[uint64]("escrow")
+	deposits = app.NewCounters[app.Account]("reserve")
+	markets  = app.NewCounters[uint8]("market")
+)
+
+func callOn(a *app.Application, rules wire.Rules, body func(*app.Context) error) *app.Error {
+	app.Call(a, "run", "", func(ctx *app.Context, _ app.None) (app.None, error) { return app.None{}, body(ctx) })
+	return a.Under(rules).DecodeCall("run", nil).Run(resolve.NewOverlay(resolve.Map{}), app.Invocation{Chain: 1}).Err
+}
+
+func TestAnAuthorsTableCannotReachTheBanksKeys(t *testing.T) {
+	withBank := func() *app.Application { return bank.New("bazaar", 1, bank.Extension{}) }
+	deal := func(ctx *app.Context) error { return deals.Add(ctx, 4, 500) }
+	require.ErrorIs(t, callOn(withBank(), wire.NewestRules, deal), app.ErrNameTaken)
+	require.Nil(t, callOn(withBank(), 2, deal))
+	require.Nil(t, callOn(app.New("plain", 1), wire.NewestRules, deal), "the bank is only imported")
+	require.Nil(t, callOn(withBank(), wire.NewestRules, func(ctx *app.Context) error { return deposits.Add(ctx, alice, 1) }),
+		"no key of the bank's is so long")
+
+	list := func(ctx *app.Context) error { return markets.Add(ctx, 1, 1) }
+	require.ErrorIs(t, callOn(exchange.New(), wire.NewestRules, list), app.ErrNameTaken)
+	require.Nil(t, callOn(withBank(), wire.NewestRules, list))
+}
+
+func TestAKeyThatFitsOneTableFitsAll(t *testing.T) {
+	longest := app.NewCounters[string](strings.Repeat("n", wire.MaxNameBytes))
+	add := func(rules wire.Rules, bytes int) *app.Error {
+		const lengthBytes = 2
+		return runUnder(rules, nil, nil, func(ctx *app.Context) error {
+			return longest.Add(ctx, strings.Repeat("k", bytes-lengthBytes), 1)
+		}).Err
+	}
+	require.Nil(t, add(wire.NewestRules, app.MaxKeyBytes))
+	require.ErrorIs(t, add(wire.NewestRules, app.MaxKeyBytes+1), app.ErrTooLarge)
+	require.ErrorIs(t, add(2, app.MaxKeyBytes), app.ErrTooLarge)
+}
+
+func TestOnlyTheBankSendsWhatPassesForAPayment(t *testing.T) {
+	payment := bank.Payment{To: apptest.Account("bob"), Amount: 100}
+	call := func(rules wire.Rules, m app.Message, body func(*app.Context) error) *app.Error {
+		a := bank.New("tips", 1, bank.Extension{})
+		app.Call(a, "run", "", func(ctx *app.Context, _ app.None) (app.None, error) { return app.None{}, body(ctx) })
+		in := app.Invocation{Chain: 1, Messages: []app.Message{m}}
+		return a.Under(rules).DecodeCall("run", nil).Run(resolve.NewOverlay(resolve.Map{}), in).Err
+	}
+	for _, m := range []app.Message{bank.Message(1, 2, payment), bank.OpenMessage(1, 2, payment.To, "proceeds")} {
+		send := func(ctx *app.Context) error { return ctx.Send(2, m.Data) }
+		require.ErrorIs(t, call(wire.NewestRules, m, send), app.ErrMessages)
+		require.Nil(t, call(2, m, send))
+	}
+	require.Nil(t, call(wire.NewestRules, bank.Message(1, 2, payment), func(ctx *app.Context) error {
+		return bank.SendPayment(ctx, 2, payment.To, app.Fixed(payment.Amount))
+	}))
+
+	receipt := []byte(`{"amount":100,"to":"` + payment.To.String() + `"}`)
+	require.Nil(t, call(wire.NewestRules, app.Message{From: 1, To: 2, Data: receipt}, func(ctx *app.Context) error {
+		return ctx.Send(2, receipt)
+	}))
+	receive := func(ctx *app.Context) error {
+		_, _, err := bank.ReceivePayment(ctx, 2)
+		return err
+	}
+	require.ErrorIs(t, call(wire.NewestRules, app.Message{From: 2, To: 1, Data: receipt}, receive), app.ErrMessages)
+	require.Nil(t, call(2, app.Message{From: 2, To: 1, Data: receipt}, receive))
+}

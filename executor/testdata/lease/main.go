@@ -1,0 +1,23 @@
+// Command lease has a genesis that fails with what it makes of a time.
+package main
+
+import (
+	"fmt"
+	"time"
+	_ "time/tzdata" // for a host without zones
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/executor"
+)
+
+func main() {
+	a := app.New("lease", 1)
+	a.Genesis(func(ctx *app.Context, data []byte) error {
+		var start time.Time
+		if err := ctx.DecodeJSON(data, &start); err != nil {
+			return err
+		}
+		return fmt.Errorf("due %s", time.Unix(start.AddDate(0, 6, 0).Unix(), 0))
+	})
+	executor.Main(a)
+}

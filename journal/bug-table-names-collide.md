@@ -1,0 +1,34 @@
+# An author's table shared keys with the bank's, and an imported one stopped a start
+
+**Found by** a test of a chain author's work, and one of compatibility with 0.1.0.
+
+**How it showed.** A chain built on `bank.New` declared counters named `escrow` and `reserve`. They were the bank's own, so
+one user withdrew another's deposit, and a bonus was paid from 2^62 that nobody had funded. The other way round, a chain
+that imported another's package for a type did not start, since both had a table `credit`.
+
+**Cause.** One flaw: tables are package variables, and nothing said which of them an application uses. The check of
+layouts guessed "all but the bundled applications'". That is too few for a bank that runs, and too many for an import.
+
+**Fix.** An application notes the packages that declare its calls, queries and genesis. Where two packages declare one
+name, it belongs to the one that runs, and to Harborline's own if both do.
+
+- A new chain whose running package takes such a name is refused at `check` and at its start.
+- A package that does not run may be an import or the author's helper, and nothing at the start tells which. So its table
+  is left out of the check, and under version 3 a call that uses it fails with `name_taken`.
+- That failure also guards chains that already run, and `apptest`. It needs a key that the other table could have, so a
+  chain whose `escrow` is by account, and never met the bank's, goes on. Migrations are exempt, to move the entries.
+
+| rejected | why |
+|---|---|
+| refuse old chains at their start too | they could neither replay nor migrate |
+| move the bank's keys out of reach | every access would have to ask under which rules the chain began |
+| refuse in `apptest.Add` | one test package often has a toy `balance` for one chain and a bank for another |
+
+**A wrong guess.** At first any table of a package that does not run gave way. A test that uses `bank.Balances` without
+`bank.New`, beside a toy `balance`, then failed. Harborline's own tables never give way.
+
+**Left as it was.** Two packages of which neither runs, with one name and two layouts, are still refused, with both places
+named. They could be two versions of a helper.
+
+**Tests.** `TestAnAuthorsTableCannotReachTheBanksKeys`, `TestANewChainIsRefusedATableWithTheNameOfOneOfItsBanks`,
+`TestAPackageThatIsImportedForItsTypesTakesNoName`, `TestOnlyAnOlderChainStartsWithANameThatIsTaken`.
