@@ -40,7 +40,7 @@ func (a *amounts) judge(chain wire.ChainID, v *wire.Verdict) wire.Reason {
 func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 	run := app.Invocation{Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Scratch: &c.context}
 	if a := it.amounts; a != nil {
-		if run.Amounts = a.declared; it.decider == c.cfg.Chain || sees == finalState {
+		if run.Amounts = a.declared; (it.decider == c.cfg.Chain && !c.awaitsTurn(it)) || sees == finalState {
 			run.Values = a.values[:]
 		}
 	}

@@ -132,6 +132,7 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 	outcome := wire.Outcome{ID: it.id, Place: it.place, Reason: reason, Culprit: culprit}
 	if reason.Cause == wire.Committed {
 		outcome.Culprit, outcome.Result, outcome.Events = 0, e.result, e.events
+		c.overtake(it, e)
 		for i := range e.touches {
 			if t := &e.touches[i]; t.written {
 				c.keys.write(t.cell, t.value)
@@ -154,7 +155,7 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 // it can never be admitted, so none of their verdicts will ever count.
 func (c *Chain) rollBack() {
 	c.counts.Rollbacks++
-	again := c.stack
+	again, stackLost := c.stack, len(c.stack) > 0
 	for _, it := range again {
 		c.uncover(it)
 	}
@@ -169,7 +170,11 @@ func (c *Chain) rollBack() {
 	c.stack, c.unconfirmed = nil, nil
 	slices.SortFunc(again, byPosition)
 	for _, it := range again {
-		it.effect, it.stackedAt, it.ran, it.shared = effect{}, 0, setting{}, false
+		var no wire.Reason
+		if it.stage == voted {
+			no = c.verdictAgain(it, stackLost)
+		}
+		it.effect, it.stackedAt, it.ran, it.shared, it.overtaken = effect{reason: no}, 0, setting{}, false, false
 		c.wake(it)
 	}
 }

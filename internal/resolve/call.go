@@ -85,7 +85,7 @@ type call struct {
 	weight       int  // of its writes
 	item         *item
 	touches      []touch
-	passed       *cell // a counter that a transaction read or set ahead of its holders
+	passed       *cell // a counter that the call read, set or found short ahead of its holders
 	readTime     bool
 	partial      bool // as in app.Result
 	sawHeld      bool // a rehearsal read or set a key whose holders exclude that
@@ -136,13 +136,11 @@ func (c *call) touch(key string, mode Mode) *touch {
 // value, so they can, unless one is outdated. It takes a transaction that is final at once, and that would not
 // overtake its own sender.
 func (c *call) mayPass(k *cell) bool {
-	if k.mode != Count || c.item.isLeg() {
+	if k.mode != Count || c.item.isLeg() || k.sharesSigner(c.item) {
 		return false
 	}
 	now := c.chain.setting()
-	return !slices.ContainsFunc(k.holders, func(e lineEntry) bool {
-		return e.item.signer == c.item.signer || e.item.ran.outdated(now)
-	})
+	return !slices.ContainsFunc(k.holders, func(e lineEntry) bool { return e.item.ran.outdated(now) })
 }
 
 // unfit returns a held counter that the call has set to a value that its holders' changes might not fit, or nil.
@@ -213,6 +211,9 @@ func (c *call) Change(key string, delta int64) *app.Error {
 	}
 	switch {
 	case -delta > count+others.gains:
+		if c.sees == tentativeState && -delta <= count+t.cell.gains && c.chain.failsAheadOfGains() {
+			c.passed = t.cell
+		}
 		return app.ErrInsufficient
 	case delta > app.MaxCounter-(count+others.losses):
 		return app.ErrOverflow
@@ -223,6 +224,10 @@ func (c *call) Change(key string, delta int64) *app.Error {
 	t.dip, t.peak = min(t.dip, t.delta), max(t.peak, t.delta)
 	return nil
 }
+
+// failsAheadOfGains reports whether a Take that fails only for lack of what later holders add counts as passing them, so
+// that its failure cannot become final after their commit.
+func (c *Chain) failsAheadOfGains() bool { return c.cfg.App.Rules().Since3() }
 
 // changeCounter changes a value that nobody else has a claim on. With an error it returns the value as it was.
 func changeCounter(value []byte, delta int64) ([]byte, *app.Error) {

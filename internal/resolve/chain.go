@@ -28,6 +28,7 @@ type Chain struct {
 	refusedLegs  int
 	counterparts []line             // by chain: the legs that wait for it
 	senders      lines[app.Account] // the waiting calls of each
+	straying     lines[app.Account] // the holders of each that may stray, and are not overtaken
 	waiting      int
 	heldUp       line // the transactions that a hold blocks, unless it is on a counter
 	keys         keyTable
@@ -55,6 +56,7 @@ type Chain struct {
 	trialFuel int
 	spare     []*item
 	hasher    sig.Hasher
+	extended  extended // room for one
 	slabs     slabs
 	guesser   guesser
 
@@ -90,7 +92,8 @@ type progress struct {
 func New(cfg Config) *Chain {
 	c := &Chain{
 		cfg: cfg, items: map[wire.ID]*item{}, ids: newIDSet(), keys: newKeyTable(),
-		senders: lines[app.Account]{}, stackedBy: map[app.Account]int{}, trials: map[*item]*trial{},
+		senders: lines[app.Account]{}, straying: lines[app.Account]{}, stackedBy: map[app.Account]int{},
+		trials: map[*item]*trial{},
 	}
 	c.updateDigest()
 	return c

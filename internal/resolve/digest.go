@@ -121,14 +121,30 @@ func (c *Chain) markDirty(it *item) {
 
 // hash covers all that a snapshot holds of an item. Long arguments and messages are hashed only once.
 func (c *Chain) hash(it *item) sig.Hash {
-	if it.amounts == nil {
-		return c.hashPlain(it)
+	sum := c.hashPlain(it)
+	if it.amounts != nil {
+		sum = c.hashWith("harborline/item-amounts/1", sum, it.amounts)
 	}
-	plain := c.hashPlain(it)
-	return c.hasher.Digest("harborline/item-amounts/1", codec.Func(func(coder *codec.Coder) {
-		plain.Code(coder)
-		it.amounts.Code(coder)
-	}))
+	if it.marks != (marks{}) {
+		sum = c.hashWith("harborline/item-marks/1", sum, &it.marks)
+	}
+	return sum
+}
+
+func (c *Chain) hashWith(tag string, sum sig.Hash, more codec.Value) sig.Hash {
+	c.extended = extended{sum, more}
+	return c.hasher.Digest(tag, &c.extended)
+}
+
+// extended is a hash, and a part that only some items have.
+type extended struct {
+	sum  sig.Hash
+	more codec.Value
+}
+
+func (e *extended) Code(c *codec.Coder) {
+	e.sum.Code(c)
+	e.more.Code(c)
 }
 
 func (c *Chain) hashPlain(it *item) sig.Hash {

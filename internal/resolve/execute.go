@@ -66,9 +66,10 @@ func (c *Chain) try(it *item) {
 	switch {
 	case it.refused():
 		c.refuse(it, it.refusal)
-	case it.decider == c.cfg.Chain && !c.mayDecide(it):
-		c.leaveLine(it) // so that a silent counterpart delays nothing else of this sender's
-		c.keep(it, parked)
+	case it.effect.reason.Cause != wire.Committed:
+		c.refuse(it, it.effect.reason)
+	case c.awaitsTurn(it):
+		c.park(it)
 	default:
 		c.start(it)
 	}
@@ -95,6 +96,8 @@ func (c *Chain) start(it *item) {
 
 // mayDecide holds once all other legs said yes, while any report that the log still admits lands by the deadline.
 func (c *Chain) mayDecide(it *item) bool { return it.missingVotes() == 1 && c.slot < c.endOfWait(it) }
+
+func (c *Chain) awaitsTurn(it *item) bool { return it.decider == c.cfg.Chain && !c.mayDecide(it) }
 
 func (c *Chain) takesHolds(it *item) bool { return it.isLeg() && it.decider != c.cfg.Chain }
 
@@ -172,6 +175,9 @@ func (c *Chain) refuse(it *item, reason wire.Reason) {
 	case !it.isLeg():
 		c.record(it, reason, c.cfg.Chain)
 	case c.reportFull():
+		if c.keepsLegsInOrder() {
+			it.effect.reason = reason
+		}
 		c.deferLeg(it)
 	default:
 		it.setEffect(effect{reason: reason})
@@ -207,7 +213,7 @@ func (c *Chain) prepare(it *item, e effect) {
 			return
 		}
 	}
-	if c.draining() && slices.ContainsFunc(e.touches, func(t touch) bool { return t.mode != Count }) {
+	if c.draining() && !countsOnly(e.touches) {
 		c.standAside(it, deferred)
 		c.setTimer(it, c.slot+1)
 		return

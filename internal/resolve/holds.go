@@ -45,6 +45,9 @@ func (c *Chain) tidy(k *cell) {
 }
 
 func (c *Chain) takeHolds(it *item) {
+	if it.mayStray() && !it.overtaken {
+		c.straying.add(it.signer, it)
+	}
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]
 		k := t.cell
@@ -56,6 +59,7 @@ func (c *Chain) takeHolds(it *item) {
 }
 
 func (c *Chain) dropHolds(it *item) {
+	c.straying.remove(it.signer, it)
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]
 		t.cell.holders.remove(it)

@@ -52,8 +52,9 @@ type item struct {
 	stackedAt uint64    // its order among the stacked
 	ran       setting   // in which it took its holds
 	shared    bool      // it is in a group, or uses an unknown amount, so its effect only lists its holds
-	effect    effect
+	effect    effect    // one that is not voted or stacked has a reason only if it has yet to report that no
 	standing
+	marks
 
 	// Nothing below is part of the chain's state.
 	call    *app.Decoded
@@ -63,6 +64,11 @@ type item struct {
 	dirty   bool
 	size    int      // its part of Chain.backlogBytes
 	logHash sig.Hash // of what the log said, once it is needed
+}
+
+// marks is what version 3 of the rules adds to an item. It is zero under the earlier ones.
+type marks struct {
+	overtaken bool // it holds keys, and a later call of its sender has taken effect
 }
 
 func (it *item) isLeg() bool { return it.chains != nil }

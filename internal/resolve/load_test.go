@@ -23,6 +23,7 @@ func user(i uint64) (account app.Account) {
 // load drives chain 1 with payments. It plays the log and chain 2, which says yes to everything.
 type load struct {
 	replica
+	config      resolve.Config
 	application *app.Application
 	senders     *rand.Zipf
 	slot, delay wire.Slot // delay is that of every report
@@ -54,7 +55,8 @@ func newLoad(tb testing.TB, params wire.Params, delay wire.Slot) *load {
 		application: a, delay: delay, mail: map[wire.Slot][]wire.Report{},
 		senders: rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 3, loadUsers-1),
 	}
-	l.Chain = resolve.New(resolve.Config{Chain: 1, App: a, Params: params, Limits: resolve.DefaultLimits()})
+	l.config = resolve.Config{Chain: 1, App: a, Params: params, Limits: resolve.DefaultLimits()}
+	l.Chain = resolve.New(l.config)
 	l.state = resolve.Map{}
 	l.state.Apply(writes)
 	return l
@@ -96,8 +98,13 @@ func (l *load) take(tb testing.TB, out *resolve.Output, err error) {
 // At 160,000 submissions a second with a quarter of them bundles, the busiest chain has about 16,000 legs.
 func TestHealthyLoadMeetsNoLimit(t *testing.T) {
 	t.Parallel()
-	for _, decider := range []wire.ChainID{0, 1} {
-		l := newLoad(t, wire.DefaultParams(), 12)
+	for _, c := range []struct {
+		decider   wire.ChainID
+		contended bool
+	}{{0, false}, {1, true}, {1, false}} {
+		l, decider := newLoad(t, wire.DefaultParams(), 12), c.decider
+		l.config.Contended = c.contended
+		l.Configure(l.config)
 		for range 50 {
 			out, err := l.Step(l.state, l.input("pay", 600, 160, decider))
 			l.take(t, out, err)
@@ -109,7 +116,11 @@ func TestHealthyLoadMeetsNoLimit(t *testing.T) {
 		}
 		require.Zero(t, l.Stats().Refusals)
 		require.Greater(t, l.Stats().OpenLegs, 1000)
-		require.LessOrEqual(t, l.Stats().Runs, l.made, "no call ran twice")
+		if decider == 0 || c.contended {
+			require.LessOrEqual(t, l.Stats().Runs, l.made, "no call ran twice")
+		} else { // its deciding legs wait in their senders' lines
+			require.LessOrEqual(t, l.Stats().Runs, 2*l.made)
+		}
 	}
 }
 

@@ -116,6 +116,9 @@ func (t *trial) attempt(from *scene, m *member) *scene {
 			t.other = k
 			return nil
 		}
+		if m.strays(use) {
+			return nil
+		}
 		t.widen(m, use)
 	}
 	if t.stale {

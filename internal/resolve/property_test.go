@@ -248,7 +248,8 @@ func (s *schedule) honest() []*chain {
 func (s *schedule) check() error {
 	errs := []error{s.checkAgreement()}
 	for _, c := range s.honest() {
-		if err := errors.Join(c.stopped, s.checkOutcomes(c), s.checkSerial(c), s.checkSenderOrder(c)); err != nil {
+		used := map[wire.ID]map[int]resolve.Mode{}
+		if err := errors.Join(c.stopped, s.checkOutcomes(c), s.checkSerial(c, used), s.checkSenderOrder(c, used)); err != nil {
 			errs = append(errs, fmt.Errorf("chain %d: %w", c.config.Chain, err))
 		}
 	}
@@ -323,8 +324,8 @@ func firstCounts() map[string]uint64 {
 	return counts
 }
 
-// checkSerial replays the committed calls and the refused transactions, one at a time.
-func (s *schedule) checkSerial(c *chain) error {
+// checkSerial replays the committed calls and the refused transactions, one at a time, and notes the keys that each used.
+func (s *schedule) checkSerial(c *chain, used map[wire.ID]map[int]resolve.Mode) error {
 	counts := firstCounts()
 	for _, f := range c.history {
 		sub := s.all[f.ID]
@@ -340,6 +341,7 @@ func (s *schedule) checkSerial(c *chain) error {
 		}
 		serial.amounts, serial.values = sub.header.Amounts, values
 		seen, err := serial.run(call)
+		used[f.ID] = serial.used
 		switch {
 		case refused != (err != nil), refused && !errors.Is(err, &app.Error{Code: f.Reason.Name}):
 			return fmt.Errorf("%+v ended as %+v, but serially as %w", call, f, err)
@@ -366,40 +368,57 @@ func (s *schedule) checkSerial(c *chain) error {
 func (s script) uses() (modes map[int]resolve.Mode, onlyCounters bool) {
 	modes, onlyCounters = map[int]resolve.Mode{}, true
 	for _, o := range s.Ops {
-		mode := map[string]resolve.Mode{"get": resolve.Read, "add": resolve.Count, "take": resolve.Count}[o.Do]
+		mode, usesKey := map[string]resolve.Mode{
+			"get": resolve.Read, "set": resolve.Exclusive,
+			"add": resolve.Count, "take": resolve.Count, addAmount: resolve.Count, takeAmount: resolve.Count,
+		}[o.Do]
 		if o.Do == "hop" {
 			return nil, false
 		}
-		onlyCounters = onlyCounters && mode == resolve.Count
-		if before, used := modes[o.Key]; mode == 0 || (used && before != mode) {
-			mode = resolve.Exclusive
+		if usesKey {
+			onlyCounters = onlyCounters && mode == resolve.Count
+			noteUse(modes, o.Key, mode)
 		}
-		modes[o.Key] = mode
 	}
 	return modes, onlyCounters
 }
 
-// checkSenderOrder requires that a sender's transactions commit in log order if both read or set keys, or if they
-// conflict on one.
-func (s *schedule) checkSenderOrder(c *chain) error {
+func noteUse(modes map[int]resolve.Mode, key int, mode resolve.Mode) {
+	if before, used := modes[key]; used && before != mode {
+		mode = resolve.Exclusive
+	}
+	modes[key] = mode
+}
+
+func conflict(a, b map[int]resolve.Mode) bool {
+	for key, mode := range a {
+		if b[key] != 0 && (b[key] != mode || mode == resolve.Exclusive) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkSenderOrder requires that a sender's calls commit in log order if they conflict on a key, and its transactions
+// also if both read or set keys. Only a leg on a contended chain may be overtaken. used has the keys of each commit.
+func (s *schedule) checkSenderOrder(c *chain, used map[wire.ID]map[int]resolve.Mode) error {
 	commits := map[byte][]final{}
 	for _, f := range c.history {
 		sub := s.all[f.ID]
-		if f.Reason.Cause != wire.Committed || len(sub.scripts) > 1 {
+		if f.Reason.Cause != wire.Committed {
 			continue
 		}
+		isLeg := len(sub.scripts) > 1
 		modes, onlyCounters := sub.scripts[c.config.Chain].uses()
 		for _, ahead := range commits[sub.sender] {
-			if cmp.Or(cmp.Compare(ahead.Place.Slot, f.Place.Slot), cmp.Compare(ahead.Place.Batch, f.Place.Batch)) < 0 {
+			if cmp.Or(cmp.Compare(ahead.Place.Slot, f.Place.Slot), cmp.Compare(ahead.Place.Batch, f.Place.Batch)) < 0 ||
+				(isLeg && c.config.Contended) {
 				continue
 			}
-			others, othersCount := s.all[ahead.ID].scripts[c.config.Chain].uses()
-			depends := !onlyCounters && !othersCount
-			for key, mode := range modes {
-				depends = depends || (others[key] != 0 && (others[key] != mode || mode == resolve.Exclusive))
-			}
-			if depends {
-				return fmt.Errorf("%+v overtook %+v", s.all[ahead.ID].scripts, sub.scripts)
+			later := s.all[ahead.ID]
+			others, othersCount := later.scripts[c.config.Chain].uses()
+			if conflict(modes, others) || (!onlyCounters && !othersCount && (!isLeg || conflict(used[f.ID], used[ahead.ID]))) {
+				return fmt.Errorf("%+v overtook %+v: %+v and %+v", later.scripts, sub.scripts, ahead, f)
 			}
 		}
 		commits[sub.sender] = append(commits[sub.sender], f)
@@ -412,10 +431,23 @@ func TestRandomSchedulesKeepThePromises(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) { require.NoError(t, newSchedule(rapid.Uint64().Draw(t, "seed")).run()) })
 }
 
+func TestFewSendersKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(100)
+	if testing.Short() {
+		seeds /= 10
+	}
+	for seed := range seeds {
+		s := newSchedule(seed)
+		s.senders = 3
+		require.NoError(t, s.run(), "seed %d", seed)
+	}
+}
+
 func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 	t.Parallel()
 	seen := map[string]uint64{}
-	for seed := range uint64(80) {
+	for seed := range uint64(120) {
 		s := newSchedule(seed)
 		require.NoError(t, s.run(), "seed %d", seed)
 		for _, c := range s.honest() {

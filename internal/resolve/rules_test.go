@@ -158,8 +158,8 @@ func TestALegStopsYieldingWhenTheWaiterGivesUp(t *testing.T) {
 	s.expect(yielder, wire.Committed, 2+s.params.Patience+1)
 }
 
-func TestOnlyABlockedCallStallsItsSender(t *testing.T) {
-	s := newStory(t)
+func TestOnAContendedChainOnlyABlockedCallStallsItsSender(t *testing.T) {
+	s := newStory(t, func(c *resolve.Config) { c.Contended, c.HoldsFor = true, []wire.ChainID{2} })
 	s.cutOff = 2
 	s.bundle(1, 2, set(0, 1))
 	s.send(1, 1, legs{1: {set(1, 1)}, 2: nil})

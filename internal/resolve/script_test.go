@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -112,6 +113,7 @@ type oracle struct {
 	chain    wire.ChainID
 	messages []wire.LegMessage // those not yet handled
 	doom     error
+	used     map[int]resolve.Mode
 
 	amounts wire.OpenAmounts
 	values  []uint64 // of the amounts
@@ -125,11 +127,26 @@ func (o *oracle) fail(err error) error {
 	return err
 }
 
-func (o *oracle) Count(key string) uint64      { return o.counts[key] }
-func (o *oracle) Set(key string, value []byte) { o.counts[key], _ = app.DecodeCounter(value) }
+func (o *oracle) use(key string, mode resolve.Mode) {
+	if o.used == nil {
+		o.used = map[int]resolve.Mode{}
+	}
+	number, _ := strconv.Atoi(key[1:])
+	noteUse(o.used, number, mode)
+}
+
+func (o *oracle) Count(key string) uint64 {
+	o.use(key, resolve.Read)
+	return o.counts[key]
+}
+
+func (o *oracle) Set(key string, value []byte) {
+	o.use(key, resolve.Exclusive)
+	o.counts[key], _ = app.DecodeCounter(value)
+}
 
 func (o *oracle) Add(key string, n uint64) error {
-	if o.counts[key]+n > app.MaxCounter {
+	if o.use(key, resolve.Count); o.counts[key]+n > app.MaxCounter {
 		return o.fail(app.ErrOverflow)
 	}
 	o.counts[key] += n
@@ -137,7 +154,7 @@ func (o *oracle) Add(key string, n uint64) error {
 }
 
 func (o *oracle) Take(key string, n uint64) error {
-	if o.counts[key] < n {
+	if o.use(key, resolve.Count); o.counts[key] < n {
 		return o.fail(app.ErrInsufficient)
 	}
 	o.counts[key] -= n

@@ -53,6 +53,8 @@ func (c *Chain) rehearse(it *item) {
 	switch run := &c.call; {
 	case len(run.touches) > maxClaims, run.blockedOn != nil:
 		return
+	case result.Err != nil && it.amounts != nil && c.awaitsTurn(it): // with the amounts' values it may get further
+		return
 	case run.usedOnlyCounters():
 		it.scope = claimsCounters
 	case result.Err != nil: // in another state it may get further
@@ -69,13 +71,18 @@ func (it *item) dropClaims() {
 	it.standing, it.effect.touches = standing{}, it.effect.touches[:0]
 }
 
+// claimsNothing reports whether a waiting item uses no key in any state, so that no call can depend on it.
+func (it *item) claimsNothing() bool {
+	return it.scope == claimsCounters && len(it.effect.touches) == 0
+}
+
 // countsOn reports whether a waiting item is known to use a key only as a counter.
 func (it *item) countsOn(key string) bool {
 	return slices.ContainsFunc(it.effect.touches, func(t touch) bool { return t.key == key && t.mode == Count })
 }
 
 func (c *call) usedOnlyCounters() bool {
-	return !c.readTime && !slices.ContainsFunc(c.touches, func(t touch) bool { return t.mode != Count })
+	return !c.readTime && countsOnly(c.touches)
 }
 
 // waitForSender sets an item aside if it depends on an earlier waiting call of its sender, and reports whether it does.
@@ -110,7 +117,7 @@ func (c *call) dependency(earlier line) *item {
 	if len(earlier) > maxOvertaken || c.sawHeld {
 		return earlier[len(earlier)-1].item
 	}
-	onlyCounters := c.usedOnlyCounters()
+	counts := c.usedOnlyCounters()
 	margins := make([]margin, len(c.touches))
 	for i := range c.touches {
 		margins[i] = c.marginOf(&c.touches[i])
@@ -118,7 +125,7 @@ func (c *call) dependency(earlier line) *item {
 	mayFail := slices.ContainsFunc(margins, margin.exhausted)
 	for _, e := range slices.Backward(earlier) {
 		other := e.item
-		if other.scope == claimsAll || (other.scope == claimsState && (!onlyCounters || mayFail)) {
+		if other.scope == claimsAll || (other.scope == claimsState && (!counts || mayFail)) {
 			return other
 		}
 		for i := range other.effect.touches {

@@ -26,6 +26,11 @@ type member struct {
 	index   map[*cell]int
 }
 
+func (m *member) uses(k *cell) bool {
+	_, uses := m.index[k]
+	return uses
+}
+
 // usage is how a trial's legs use one key.
 type usage struct {
 	mode      Mode // Exclusive if they differ
@@ -65,6 +70,9 @@ func (c *Chain) share(it *item, k *cell) bool {
 	if c.reached(BacklogBytes, c.backlogBytes-it.size) || !k.open(it) || c.draining() {
 		return false
 	}
+	if c.keepsLegsInOrder() && k.sharesSigner(it) { // which spares the trial
+		return false
+	}
 	t := c.trialFor(k)
 	if c.reached(LegsPerGroup, len(t.legs)) {
 		c.counts.Refusals[LegsPerGroup]++
@@ -78,7 +86,7 @@ func (c *Chain) share(it *item, k *cell) bool {
 			return false
 		}
 	}
-	if !t.fits() {
+	if !t.fits() || (c.keepsLegsInOrder() && t.mixesOrder()) {
 		return false
 	}
 	for _, m := range t.legs {

@@ -15,7 +15,8 @@ import (
 
 // snapshotVersion 2 adds to version 1 the bounds on growth, a migration's progress,
 // the rules under which each item ran, whether it read the time, its standing, and its open amounts.
-const snapshotVersion = 2
+// Version 3 adds each item's marks.
+const snapshotVersion = 3
 
 type snapshot struct {
 	progress
@@ -110,6 +111,9 @@ func (s *snapshot) Code(c *codec.Coder) {
 			it.standing.Code(c)
 			codec.Optional(c, &it.amounts)
 		}
+		if version > 2 {
+			it.marks.Code(c)
+		}
 	}
 }
 
@@ -131,7 +135,7 @@ func (p *progress) Code(c *codec.Coder) {
 	p.outcomes.Code(c)
 }
 
-// Code leaves out what version 2 adds.
+// Code leaves out what later versions add.
 func (it *item) Code(c *codec.Coder) {
 	(*itemEntry)(it).Code(c)
 	it.codeProgress(c)
@@ -171,6 +175,10 @@ func (it *item) codeProgress(c *codec.Coder) {
 	c.Bytes(&it.effect.result, wire.MaxResultBytes)
 	codec.List(c, &it.effect.events, wire.MaxEvents)
 	codec.List(c, &it.effect.touches, maxStored)
+}
+
+func (m *marks) Code(c *codec.Coder) {
+	c.Bool(&m.overtaken)
 }
 
 func (t *touch) Code(c *codec.Coder) {

@@ -77,6 +77,7 @@ func (c *Chain) push(it *item, e effect) {
 	c.keep(it, stacked)
 	c.stack = append(c.stack, it)
 	c.cover(it)
+	c.overtake(it, &it.effect)
 	c.announce(it)
 }
 

@@ -122,8 +122,8 @@ func (c *Chain) yields(it *item, t *touch) bool {
 	return c.legacy() || t.mode != Count || t.dip < 0 || !t.cell.waiters[0].item.countsOn(t.key)
 }
 
-// standAside sets a leg aside outside its sender's line, as a deciding leg is until its turn. Otherwise a busy
-// sender's transactions would wait several rounds for each of its bundles.
+// standAside sets a leg aside outside its sender's line. On a contended chain, a busy sender's calls would otherwise
+// wait several rounds for each of its bundles, and a silent counterpart would stop them all.
 func (c *Chain) standAside(it *item, s stage) {
 	c.leaveLine(it)
 	c.keep(it, s)

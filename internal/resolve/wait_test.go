@@ -108,7 +108,7 @@ func TestBundlesThroughTwoContendedChainsWaitTheirTurn(t *testing.T) {
 	const inFlight = 64
 	for range 300 {
 		for s.made < len(s.chains[1].history)+inFlight {
-			s.send(1, 2, legs{1: {set(0, 1)}, 2: {set(0, 1)}})
+			s.send(byte(s.made), 2, legs{1: {set(0, 1)}, 2: {set(0, 1)}})
 		}
 		s.run(1)
 	}

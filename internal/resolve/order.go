@@ -1,0 +1,104 @@
+package resolve
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// A call may overtake an earlier one of its sender only if neither depends on the other. How that is kept goes by where
+// the earlier call stands:
+//
+//	it waits, also for its turn to decide   its claims hold the later call back (sender.go)
+//	it holds keys                           the later call may neither pass its holds nor share a contested key with it
+//	it is stacked                           the later call is stacked on it
+//	it has said no                          it never runs again
+//
+// The one exception is a leg that waits for its turn or for a book on a contended chain (standAside).
+
+// keepsLegsInOrder reports whether all that holds for legs. Before version 3, a deciding leg left its sender's line
+// until its turn, a group took no account of signers, and a leg that had said no could run again.
+func (c *Chain) keepsLegsInOrder() bool { return c.cfg.App.Rules().Since3() }
+
+var reportMissed = wire.Reason{
+	Cause: wire.Conflict, Detail: "its verdict missed the log, and running it again could undo later calls of its sender",
+}
+
+// sharesSigner reports whether a key has a holder, other than the item, with the item's signer.
+func (k *cell) sharesSigner(it *item) bool {
+	return slices.ContainsFunc(k.holders, func(e lineEntry) bool { return e.item != it && e.item.signer == it.signer })
+}
+
+// mixesOrder reports whether two legs of one signer use a contested key. A group commits in the order of its verdicts,
+// so the later of them could go first.
+func (t *trial) mixesOrder() bool {
+	for i, m := range t.legs {
+		for _, other := range t.legs[:i] {
+			if m.signer == other.signer && slices.ContainsFunc(t.contested, func(k *cell) bool {
+				return m.uses(k) && other.uses(k)
+			}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// park sets a deciding leg aside until its turn. Once that has passed, it only waits for the deadline.
+func (c *Chain) park(it *item) {
+	if !c.keepsLegsInOrder() || c.cfg.Contended || c.slot >= c.endOfWait(it) {
+		c.standAside(it, parked)
+		return
+	}
+	if c.rehearse(it); it.claimsNothing() {
+		c.standAside(it, parked)
+	} else if c.wait(it, parked) {
+		c.setTimer(it, c.endOfWait(it))
+	}
+}
+
+// mayStray reports whether a holder could use other keys if it ran again.
+func (it *item) mayStray() bool { return it.ran.readTime || !countsOnly(it.effect.touches) }
+
+func countsOnly(touches []touch) bool {
+	return !slices.ContainsFunc(touches, func(t touch) bool { return t.mode != Count })
+}
+
+// overtake notes that a call takes effect ahead of its sender's earlier holders. Their holds show that it does not depend
+// on them, but only for as long as they keep to those keys.
+func (c *Chain) overtake(it *item, e *effect) {
+	if len(c.straying) == 0 || !c.keepsLegsInOrder() || countsOnly(e.touches) {
+		return
+	}
+	for c.straying[it.signer].hasOlder(it) {
+		earlier := c.straying[it.signer][0].item
+		c.straying.remove(it.signer, earlier)
+		earlier.overtaken = true
+		c.markDirty(earlier)
+	}
+}
+
+// strays reports whether a use by an overtaken leg goes beyond its holds.
+func (m *member) strays(use *touch) bool {
+	if !m.overtaken {
+		return false
+	}
+	at, held := m.index[use.cell]
+	return !held || (m.touches[at].mode != use.mode && m.touches[at].mode != Exclusive)
+}
+
+// verdictAgain is the no that a leg whose verdict missed the log has to give, or zero if it may run again.
+func (c *Chain) verdictAgain(it *item, stackLost bool) wire.Reason {
+	switch said := it.effect.reason; {
+	case !c.keepsLegsInOrder():
+		return wire.Reason{}
+	case it.overtaken:
+		return reportMissed
+	case said.Cause == wire.Committed || said.Cause.Retryable():
+		return said
+	case stackLost, len(said.Detail) > wire.MaxDetailBytes: // it may rest on what is undone, or no report can carry it
+		return reportMissed
+	default:
+		return said
+	}
+}

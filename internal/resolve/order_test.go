@@ -1,0 +1,109 @@
+package resolve_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestASendersLaterLegJoinsNoGroupWithItsEarlierOne(t *testing.T) {
+	for _, contended := range []bool{false, true} {
+		s := newStory(t, func(c *resolve.Config) { c.Contended, c.HoldsFor = contended, []wire.ChainID{1, 2, 3} })
+		subs := twoLegsOnOneKey(s)
+		s.expect(subs[0], wire.Committed, 5)
+		s.expect(subs[1], wire.Committed, 6)
+		require.EqualValues(t, 2, s.count(0))
+	}
+}
+
+func TestTwoLegsOfASenderDoNotMeetThroughAGroupsOtherKey(t *testing.T) {
+	s := newStory(t)
+	s.bundle(2, 3, set(1, 1))
+	first, second := s.bundle(1, 2, set(0, 1)), s.bundle(1, 3, set(1, 2), set(0, 2))
+	s.late(2, 4)
+	s.run(4)
+	s.expect(first, wire.Committed, 5)
+	s.expect(second, wire.Committed, 6)
+}
+
+func TestADecidingLegKeepsItsPlaceInItsSendersLine(t *testing.T) {
+	s := newStory(t)
+	subs := aDecidingLegAndATransaction(s)
+	s.expect(subs[0], wire.Committed, 3)
+	s.expect(subs[1], wire.Failed, 3)
+}
+
+func TestADecidingLegHoldsUpOnlyWhatDependsOnItAndOnlyUntilItsLastTurn(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 2
+	s.send(1, 1, legs{1: {take(0, 8)}, 2: nil})
+	free, dependent := s.tx(1, take(1, 5)), s.tx(1, take(0, 5))
+	s.run(130)
+	s.expect(free, wire.Committed, 1)
+	s.expect(dependent, wire.Committed, 2+s.params.Deadline-s.params.ReportAge)
+}
+
+func TestADecidingLegClaimsTheMostOfAnAmountThatItDoesNotKnowYet(t *testing.T) {
+	for _, ops := range [][]op{{{takeAmount, 0, 0}}, {{readAmount, 0, 0}, take(0, 9)}} {
+		s := newStory(t)
+		bundle, later := s.sendOpen(1, 1, 0, 9, ops...), s.tx(1, take(0, 5))
+		s.run(3)
+		s.expect(bundle, wire.Committed, 3)
+		s.expect(later, wire.Failed, 3)
+	}
+}
+
+func TestANoThatMissesTheLogStaysANo(t *testing.T) {
+	s := newStory(t)
+	subs := aNoThatMissesTheLog(s)
+	require.Equal(t, "insufficient", s.expect(subs[0], wire.Failed, 2+s.params.ReportAge).Reason.Name)
+	require.EqualValues(t, 2, s.count(0))
+}
+
+func TestANoThatRestedOnUndoneWorkIsWorthRetrying(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 1
+	s.send(1, 1, legs{1: {take(0, 8)}, 2: nil})
+	s.run(2)
+	short := s.bundle(2, 3, take(0, 5))
+	s.run(int(s.params.ReportAge) - 1)
+	s.cutOff = 0
+	s.run(3)
+	s.expect(short, wire.Conflict, 3+s.params.ReportAge)
+}
+
+// The leg reads 9 from key 0, and so sets key 1. With 10 or 2 there it would set key 2.
+func TestAnOvertakenLegKeepsToItsKeys(t *testing.T) {
+	overtaken := func() (*story, *submission) {
+		s := newStory(t)
+		leg := s.bundle(1, 2, op{"hop", 0, 4})
+		s.tx(1, set(2, 7))
+		return s, leg
+	}
+	t.Run("in a group", func(t *testing.T) {
+		s, leg := overtaken()
+		s.bundle(2, 3, set(0, 2))
+		s.late(2, 4)
+		s.run(4)
+		s.expect(leg, wire.Committed, 5)
+		require.EqualValues(t, 7, s.count(2))
+	})
+	t.Run("after a missed report", func(t *testing.T) {
+		s, leg := overtaken()
+		s.cutOff = 1
+		s.run(int(s.params.ReportAge))
+		s.cutOff = 0
+		s.run(2)
+		s.expect(leg, wire.Conflict, 2+s.params.ReportAge)
+	})
+}
+
+func TestATakeDoesNotFailAfterTheCreditThatCoversIt(t *testing.T) {
+	s := newStory(t)
+	subs := aTakeAndALaterCredit(s)
+	s.expect(subs[2], wire.Committed, 4)
+	s.expect(subs[1], wire.Committed, 4)
+}

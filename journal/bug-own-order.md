@@ -1,0 +1,32 @@
+# A sender's earlier bundle overwrote her later calls
+
+**Found by** a test of the clients' record, and one of execution. Alice offered a card for 10 in one bundle, and for 5,000
+in the next. The second committed first, and the card stayed at 10. The first test saw it in 14 of 1,332 such pairs under load.
+
+**Cause.** Only a call that waited was in its sender's line, and a leg left the line by three routes while it could still
+take effect. The property test judged only transactions.
+
+| route | fix, under version 3 of the rules |
+|---|---|
+| a later leg joined the earlier in a group, which commits in the order of its verdicts | no group has two legs of one signer on a contested key |
+| a deciding leg left the line until its turn, on any chain | it stays, with the claims of a rehearsal, until its last turn. A contended chain keeps its documented exception |
+| a leg that said no ran again after a missed report, or a full one, and then succeeded | it repeats its no. If stacked work was undone, the no may rest on that, and becomes `conflict` |
+
+Reading for more gave a fourth. A later call may pass a holder because their keys differ, but the holder's keys can change
+when it runs again: in a wider group, or after a missed report. Such a holder is marked as overtaken. It then keeps to its
+keys in any trial, and says `conflict` if its report is missed. `order.go` has the whole rule.
+
+**What lost.**
+
+- Keeping deciding legs in line on contended chains too. A dead counterpart would then stop all of its users' orders, which
+  `TestADeadChainDelaysNoBundleWithoutALegOnIt` forbids.
+- Leaving a parked leg without claims: it would hold up every call of its sender for up to 120 slots.
+- Rehearsing it with its open amounts at zero, as the first draft would have. It claims the upper bounds, or else everything.
+
+**Cost.** One sender gets one leg a round through a held key, where it got twelve. With groups of two, 64 callers that shared a
+signer ended 175 bundles in 300 slots, and over 290 with a signer each. A deciding leg on a chain that is not contended runs
+twice, and its sender's later calls are rehearsed: 46,162 runs for 30,000 calls in `TestHealthyLoadMeetsNoLimit`. After an
+outage longer than the report age, some bundles abort as `conflict` that would have committed.
+
+**Tests.** `internal/resolve/order_test.go` has each route. `checkSenderOrder` judges legs in all random schedules, by the keys
+that a serial run uses. All of these fail with the rule turned off.
