@@ -60,10 +60,21 @@ func hash(first, second [32]byte) Bytes32 {
 type turn struct {
 	Player     app.Account
 	Commitment Bytes32
-	Secret     []byte // empty until it is revealed
+	Secret     []byte // until it is revealed: empty, or revealRoom bytes of padding
 }
 
-func (t turn) revealed() bool { return len(t.Secret) > 0 }
+func (t turn) revealed() bool { return len(t.Secret) == len(Bytes32{}) }
+
+// revealRoom is more than a reveal adds to the state: the secret, and a new key for the bond that is paid back.
+const revealRoom = 176
+
+// keepRoom has a round that fills take up the state that its reveals need. A chain whose state is full refuses all growth,
+// and a player who cannot reveal in time loses the bond. Before version 3 of the rules no room was kept.
+func (r *round) keepRoom(ctx *app.Context) {
+	for i := 0; i < len(r.Turns) && ctx.Since3(); i++ {
+		r.Turns[i].Secret = make([]byte, revealRoom)
+	}
+}
 
 // RoundID names a round. Each table counts its own from 1.
 type RoundID struct {

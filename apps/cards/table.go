@@ -78,6 +78,7 @@ func move(ctx *app.Context, m Move) (Moved, error) {
 	if t.Open.full() {
 		id := RoundID{m.Table, t.Number}
 		t.Open.Deadline = ctx.Time().Add(RevealTime).UnixMilli()
+		t.Open.keepRoom(ctx)
 		rounds.Set(ctx, id, t.Open)
 		ctx.Emit(EventRoundFull, id)
 		t.nextRound()
