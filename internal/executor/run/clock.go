@@ -51,6 +51,9 @@ func (c *Clock) Late(t wire.Time) bool { return c.cfg.Now().Sub(c.Local(t)) > la
 
 // beforeStart is asked about ascending times. Once one is not, no later correction of the offset changes that.
 func (c *Clock) beforeStart(t wire.Time) bool {
+	if now := c.cfg.Now(); now.Before(c.started) { // the local clock was set back
+		c.started = now
+	}
 	if !c.started.IsZero() && !c.Local(t).Before(c.started) {
 		c.started = time.Time{}
 	}
