@@ -98,7 +98,7 @@ func (n *Network) Run(b Bundle) *Outcome {
 }
 
 // RunTogether orders bundles in one slot, and takes them all to their outcomes. They wait for each other's holds, and
-// meet the limits on waiting, as on a network whose reports take one slot.
+// meet the limits on waiting, as on a network whose reports take one slot, and that has been idle until then.
 func (n *Network) RunTogether(bundles ...Bundle) []*Outcome {
 	n.t.Helper()
 	var outcomes []*Outcome
@@ -110,6 +110,11 @@ func (n *Network) RunTogether(bundles ...Bundle) []*Outcome {
 		outcomes = append(outcomes, &Outcome{Legs: make([]LegOutcome, len(b.Legs)), t: n.t})
 		for _, leg := range b.Legs {
 			entries[leg.chain] = append(entries[leg.chain], resolve.Entry{ID: id, Entry: &wire.Entry{Header: header, Leg: leg.leg}})
+		}
+	}
+	for _, c := range n.chains {
+		for _, r := range c.replicas {
+			r.core.Rest()
 		}
 	}
 	for slots := 0; open > 0; slots++ {

@@ -89,6 +89,9 @@ func (c *Chain) stateFull() wire.Reason {
 // onlyLight reports whether heavy calls have had their share for now.
 func (c *Chain) onlyLight() bool { return c.growth.heavyUntil > c.time+maxHeavyBurst }
 
+// Rest lets a chain whose time stands still, as in the test kit, take heavy calls again. No executor may call it.
+func (c *Chain) Rest() { c.growth.heavyUntil = 0 }
+
 // weigh counts a write, and ends a call that may not be heavy as soon as it is.
 func (c *call) weigh(bytes int) {
 	c.weight += weightPerWrite + bytes/bytesPerWeight
