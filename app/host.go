@@ -147,7 +147,7 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 			if _, halted := cause.(Halt); !halted {
 				result.Panic = fmt.Sprintf("%v\n%s", cause, debug.Stack())
 			} else if ctx.doom != nil {
-				result.Err = ctx.doom
+				result.Err = ctx.haltedBy()
 			}
 		}
 		result.Fuel, result.ReadTime, ctx.host = fuel-ctx.fuel, ctx.readTime, nil
@@ -169,4 +169,12 @@ func (d *Decoded) run(ctx *Context) (result Result) {
 		return ctx.open.finish(result)
 	}
 	return result
+}
+
+// haltedBy is the error of a run that was unwound. Before version 3 it could be too long for a report.
+func (c *Context) haltedBy() *Error {
+	if c.rules.Since3() {
+		return refusal(c.doom)
+	}
+	return c.doom
 }

@@ -54,6 +54,7 @@ type Chain struct {
 	net      *Network
 	config   resolve.Config
 	replicas [2]replica
+	highest  uint32 // of its earlier versions
 }
 
 type replica struct {

@@ -53,3 +53,17 @@ func TestAnUpgradeRunsItsMigration(t *testing.T) {
 	require.EqualValues(t, 2, apptest.Query[app.Description](shop, app.DescribeQuery, nil).Version)
 	net.Submit(shop.Call(ann, "earn", 3), other.Call(ann, "earn", 1)).MustCommit()
 }
+
+func TestGoingBackAndOnAgainMigratesNothingTwice(t *testing.T) {
+	second := till(2)
+	app.MigrateCounters(second, dollars, func(ctx *app.Context, of app.Account, count uint64) error {
+		return cents.Add(ctx, seat{"front", of}, 100*count)
+	})
+	net, ann := apptest.New(t), apptest.Account("ann")
+	shop := net.Add("shop", till(1), nil)
+	net.Submit(shop.Call(ann, "earn", 7)).MustCommit()
+	for _, next := range []*app.Application{second, till(3), second, till(1), second} {
+		shop.Upgrade(next)
+		require.EqualValues(t, 700, apptest.Query[uint64](shop, "cents", ann))
+	}
+}

@@ -237,7 +237,7 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 	case *wire.AskFitness:
 		e.Send(&wire.Fitness{Request: m.Request, Fit: !e.runner.Behind()}, from) // it works even if its disk does not
 	case *wire.AskVersions:
-		e.Send(&wire.Versions{Request: m.Request, Versions: e.program.Versions(e.Network.Chain(e.Self.Chain))}, from)
+		e.Send(e.program.Versions(m.Request, e.Network.Chain(e.Self.Chain)), from)
 	default:
 		e.queries.Receive(from, m)
 	}

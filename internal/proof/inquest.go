@@ -193,11 +193,23 @@ func (q *Inquest) abort(yeses []wire.ChainID) *Abort {
 			return &Abort{Place: place, Slot: v.slot, Reason: v.Reason.Valid(), Culprit: v.chain}
 		}
 	}
-	abort := &Abort{Place: place, Slot: q.proof.Until, Reason: wire.Reason{Cause: wire.TimedOut}}
-	// The deciding leg is awaited only once all the others have said yes.
-	at := slices.IndexFunc(chains, func(c wire.ChainID) bool { return c != q.subject.Decider && !slices.Contains(yeses, c) })
-	if abort.Culprit = q.subject.Decider; at >= 0 {
-		abort.Culprit = chains[at]
+	return &Abort{Place: place, Slot: q.proof.Until, Reason: wire.Reason{Cause: wire.TimedOut}, Culprit: q.culprit(yeses)}
+}
+
+// culprit is the chain that the copy's timeout is due to. The deciding one is that only if all others said yes in time.
+func (q *Inquest) culprit(yeses []wire.ChainID) wire.ChainID {
+	place := q.proof.Copy
+	for _, chain := range q.subject.Chains {
+		if chain != q.subject.Decider && !slices.Contains(yeses, chain) {
+			return chain
+		}
 	}
-	return abort
+	for _, chain := range q.subject.Chains {
+		if slices.ContainsFunc(q.votes, func(v vote) bool {
+			return v.chain == chain && v.Place == place && wire.LateYes(q.n.RulesAt(v.slot), q.n.Params, place, v.slot)
+		}) {
+			return chain
+		}
+	}
+	return q.subject.Decider
 }

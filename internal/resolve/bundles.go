@@ -89,6 +89,9 @@ func (c *Chain) vote(it *item, chain wire.ChainID, v *wire.Verdict) {
 	default:
 		before := it.awaited()
 		it.votes |= 1 << leg
+		if it.decider != 0 && wire.LateYes(c.cfg.App.Rules(), c.cfg.Params, it.place, c.slot) {
+			it.late |= 1 << leg
+		}
 		c.charge(it, before&^it.awaited(), (*line).remove)
 		c.charge(it, it.awaited()&^before, (*line).add)
 		c.markDirty(it)
@@ -185,7 +188,7 @@ func (c *Chain) fireTimers() {
 	}
 	for len(c.legs) > 0 && c.deadline(c.legs[0].item) <= c.slot {
 		it := c.legs[0].item
-		c.resolve(it, wire.Reason{Cause: wire.TimedOut}, it.chains[it.awaited().first()])
+		c.resolve(it, wire.Reason{Cause: wire.TimedOut}, it.culprit())
 	}
 	for len(c.timers) > 0 && c.timers[0].due <= c.slot {
 		c.wake(c.timers[0].item)

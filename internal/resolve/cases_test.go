@@ -157,9 +157,10 @@ func openAmountsAtTheStatesLimit(s *story) (subs []*submission) {
 // versions takes chain 1 through some versions of its application, with a call under each.
 func versions(list ...int) func(*story) []*submission {
 	return func(s *story) (subs []*submission) {
-		for _, version := range list {
+		for i, version := range list {
 			s.chains[1].configure(func(c *resolve.Config) {
 				c.App, c.Upgraded = harshApps[version-1].Under(c.App.Rules()), s.slot+1
+				c.Returned = i > 0 && version <= slices.Max(list[:i])
 			})
 			subs = append(subs, s.tx(1))
 			s.run(2)

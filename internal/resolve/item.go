@@ -68,7 +68,8 @@ type item struct {
 
 // marks is what version 3 of the rules adds to an item. It is zero under the earlier ones.
 type marks struct {
-	overtaken bool // it holds keys, and a later call of its sender has taken effect
+	late      legSet // those whose yes left the deciding leg no turn
+	overtaken bool   // it holds keys, and a later call of its sender has taken effect
 }
 
 func (it *item) isLeg() bool { return it.chains != nil }
@@ -89,6 +90,15 @@ func (it *item) awaited() legSet {
 		missing &^= 1 << decider
 	}
 	return missing
+}
+
+// culprit is the chain that a bundle's timeout is due to.
+func (it *item) culprit() wire.ChainID {
+	awaited := it.chains[it.awaited().first()]
+	if awaited == it.decider && it.late != 0 {
+		return it.chains[it.late.first()]
+	}
+	return awaited
 }
 
 // setEffect keeps an effect whose touches are borrowed.

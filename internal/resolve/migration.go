@@ -87,7 +87,7 @@ func migrationRefusal(cfg Config, state State, query string) *app.Error {
 // migrate does a slot's part of a migration. It comes after the slot's verdicts, and before its calls.
 func (c *Chain) migrate() error {
 	m := &c.migration
-	if c.slot == c.cfg.Upgraded && len(c.cfg.App.Migration()) > 0 {
+	if c.slot == c.cfg.Upgraded && len(c.cfg.App.Migration()) > 0 && !c.migratedAlready() {
 		if !m.active() {
 			m.since = c.slot
 		}
@@ -118,6 +118,10 @@ func (c *Chain) migrate() error {
 	}
 	return nil
 }
+
+// migratedAlready reports whether the state is past the migration of the version that the chain changes to. Before
+// version 3 of the rules, that ran at every change.
+func (c *Chain) migratedAlready() bool { return c.cfg.Returned && c.cfg.App.Rules().Since3() }
 
 // mayStillCommit reports whether any call has run and may yet take effect.
 func (c *Chain) mayStillCommit() bool {

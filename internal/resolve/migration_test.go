@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -196,4 +197,19 @@ func TestAMigrationBeforeAnySliceGivesTheChainATime(t *testing.T) {
 	l.step(resolve.Input{})
 	require.NotEqual(t, before, l.replica.Digest())
 	require.NotZero(t, l.replica.Time())
+}
+
+func TestOnlyAChangeToAHigherVersionThanEverMigrates(t *testing.T) {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 1, Storage: 1, Gateways: 1, Chains: 1, Executors: 1}, func(g *wire.Genesis) {
+		g.Chains[0].AppVersion = 1
+		for i, version := range []uint32{2, 3, 2, 1, 2, 3} {
+			g.Chains[0].Upgrades = append(g.Chains[0].Upgrades, wire.Upgrade{Slot: wire.Slot(1 + i), Version: version})
+		}
+	})
+	l := newLone(t, harshApps[0], resolve.Map{})
+	for _, u := range n.Chain(1).Upgrades {
+		l.replica.Configure(resolve.ConfigFor(n, 1, u.Slot, harshApps[u.Version-1]))
+		l.step(resolve.Input{})
+	}
+	require.Equal(t, []uint64{1, 1}, []uint64{l.count("migrated to 2"), l.count("migrated to 3")})
 }

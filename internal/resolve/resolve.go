@@ -30,6 +30,7 @@ type Config struct {
 	App        *app.Application   // under the slot's rules
 	Versions   []*app.Application // all that the program has; a leg in a group commits under the one that it ran in
 	Upgraded   wire.Slot          // in which the chain changed to App's version, or 0 if it started with it
+	Returned   bool               // that change was to a version no higher than one that the chain had run before
 	Params     wire.Params
 	Contended  bool           // as in wire.Chain
 	HoldsFor   []wire.ChainID // as in wire.Chain
@@ -44,11 +45,12 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 		application = application.Under(n.RulesAt(slot))
 	}
 	var upgraded wire.Slot
-	if past := entry.UpgradesUpTo(slot); len(past) > 0 {
-		upgraded = past[len(past)-1].Slot
+	highest, returned := entry.AppVersion, false
+	for _, u := range entry.UpgradesUpTo(slot) {
+		upgraded, returned, highest = u.Slot, u.Version <= highest, max(highest, u.Version)
 	}
 	return Config{
-		Chain: chain, App: application, Upgraded: upgraded, Params: n.Params,
+		Chain: chain, App: application, Upgraded: upgraded, Returned: returned, Params: n.Params,
 		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: DefaultLimits(),
 	}
 }

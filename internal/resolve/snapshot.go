@@ -98,8 +98,8 @@ func (s *snapshot) Code(c *codec.Coder) {
 		s.growth.Code(c)
 		s.migration.Code(c)
 	}
-	codePointers(c, &s.unconfirmed)
-	codePointers(c, &s.items)
+	codePointers(c, &s.unconfirmed, wire.CodeOwnReport)
+	codePointers(c, &s.items, func(c *codec.Coder, it *item) { it.Code(c) })
 	for _, it := range s.items {
 		switch {
 		case c.Failed():
@@ -117,12 +117,12 @@ func (s *snapshot) Code(c *codec.Coder) {
 	}
 }
 
-func codePointers[T any, P codec.Pointer[T]](c *codec.Coder, list *[]*T) {
+func codePointers[T any](c *codec.Coder, list *[]*T, code func(*codec.Coder, *T)) {
 	codec.Each(c, list, maxStored, func(c *codec.Coder, v **T) {
 		if c.Decoding() {
 			*v = new(T)
 		}
-		P(*v).Code(c)
+		code(c, *v)
 	})
 }
 
@@ -171,13 +171,14 @@ func (it *item) codeProgress(c *codec.Coder) {
 	codec.Uint(c, &it.ran.time)
 	codec.Uint(c, &it.ran.version)
 	c.Bool(&it.shared)
-	it.effect.reason.Code(c)
+	wire.CodeOwnReason(c, &it.effect.reason)
 	c.Bytes(&it.effect.result, wire.MaxResultBytes)
 	codec.List(c, &it.effect.events, wire.MaxEvents)
 	codec.List(c, &it.effect.touches, maxStored)
 }
 
 func (m *marks) Code(c *codec.Coder) {
+	codec.Uint(c, &m.late)
 	c.Bool(&m.overtaken)
 }
 

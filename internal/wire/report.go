@@ -86,15 +86,19 @@ type ReportShare struct {
 }
 
 // Code implements codec.Value.
-func (r *Reason) Code(c *codec.Coder) {
+func (r *Reason) Code(c *codec.Coder) { r.code(c, MaxDetailBytes) }
+
+func (r *Reason) code(c *codec.Coder, maxDetail int) {
 	if codec.Uint(c, &r.Cause); r.Cause != Committed {
 		c.String(&r.Name, MaxNameBytes)
-		c.String(&r.Detail, MaxDetailBytes)
+		c.String(&r.Detail, maxDetail)
 	}
 }
 
 // Code implements codec.Value.
-func (v *Verdict) Code(c *codec.Coder) {
+func (v *Verdict) Code(c *codec.Coder) { v.code(c, MaxDetailBytes) }
+
+func (v *Verdict) code(c *codec.Coder, maxDetail int) {
 	v.ID.Code(c)
 	v.Place.Code(c)
 	// One number counts both lists, so that a verdict without values has the bytes that it had in release 0.1.0.
@@ -110,7 +114,7 @@ func (v *Verdict) Code(c *codec.Coder) {
 	for i := range v.Chains {
 		codec.Uint(c, &v.Chains[i])
 	}
-	v.Reason.Code(c)
+	v.Reason.code(c, maxDetail)
 	for i := range v.Values {
 		codec.Uint(c, &v.Values[i])
 	}
@@ -125,13 +129,22 @@ func listOf[T any](length uint8) []T {
 }
 
 // Code implements codec.Value.
-func (r *Report) Code(c *codec.Coder) {
+func (r *Report) Code(c *codec.Coder) { r.code(c, MaxDetailBytes) }
+
+func (r *Report) code(c *codec.Coder, maxDetail int) {
 	codec.Uint(c, &r.Chain)
 	codec.Uint(c, &r.Slot)
 	codec.Uint(c, &r.Prev)
 	c.Fixed(r.Fingerprint[:])
-	codec.List(c, &r.Verdicts, MaxVerdicts)
+	codec.Each(c, &r.Verdicts, MaxVerdicts, func(c *codec.Coder, v *Verdict) { v.code(c, maxDetail) })
 }
+
+// CodeOwnReason codes a reason that a chain has stored for itself. Before version 3 of the rules, its text could be too
+// long for any other node.
+func CodeOwnReason(c *codec.Coder, r *Reason) { r.code(c, MaxSubmissionBytes) }
+
+// CodeOwnReport is CodeOwnReason for a report.
+func CodeOwnReport(c *codec.Coder, r *Report) { r.code(c, MaxSubmissionBytes) }
 
 // Code implements codec.Value.
 func (s *ReportShare) Code(c *codec.Coder) {

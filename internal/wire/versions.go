@@ -7,8 +7,9 @@ type AskVersions struct{ Request uint64 }
 
 // Versions answers AskVersions.
 type Versions struct {
-	Request  uint64
-	Versions []uint32
+	Request   uint64
+	Versions  []uint32
+	Migrating []uint32 // those among them that have a migration
 }
 
 // MaxVersions is the most that a chain can ever run.
@@ -21,4 +22,5 @@ func (a *AskVersions) Code(c *codec.Coder) { codec.Uint(c, &a.Request) }
 func (v *Versions) Code(c *codec.Coder) {
 	codec.Uint(c, &v.Request)
 	codec.Uints(c, &v.Versions, MaxVersions)
+	codec.Uints(c, &v.Migrating, MaxVersions)
 }

@@ -21,14 +21,14 @@ export class Network {
   readonly #epochs: { after: number; sequencers: Members }[];
   /** By seat. A vacant one has no URL. */
   readonly #gateways: string[];
-  /** The last slot that has the rules of release 0.1.0. */
-  #legacyUntil: number;
+  /** Each version of the rules, with the last slot of the one before. */
+  readonly #rules: { after: number; version: number }[];
   #registry = { changes: 0, digest: wire.zeroHash };
 
   private constructor(readonly genesis: Genesis) {
     this.id = wire.genesis.digest(genesis);
     this.#epochs = [{ after: 0, sequencers: genesis.sequencers }];
-    this.#legacyUntil = genesis.version === 1 ? Infinity : -1;
+    this.#rules = [{ after: -1, version: genesis.version }];
     this.#gateways = genesis.gateways.map(({ url }) => url);
     for (const chain of genesis.chains) this.#put(chain, 0);
   }
@@ -81,9 +81,14 @@ export class Network {
     return start > 0n ? start : 0n;
   }
 
-  /** Reports whether a slot has the rules of release 0.1.0, as far as the changes have been learnt. */
+  /** The version of the rules that a slot has, as far as the changes have been learnt. */
+  rulesAt(slot: number): number {
+    return Math.max(...this.#rules.filter(({ after }) => after < slot).map(({ version }) => version));
+  }
+
+  /** Reports whether a slot has the rules of release 0.1.0. */
   isLegacy(slot: number): boolean {
-    return slot <= this.#legacyUntil;
+    return this.rulesAt(slot) === 1;
   }
 
   /** Takes on the registry of a final block, unless this one is as new. It throws if that is not proven. */
@@ -110,7 +115,7 @@ export class Network {
       }
       for (const { slot, change } of news) {
         if (change.chain) this.#put(change.chain, slot);
-        if (change.rules) this.#legacyUntil = Math.min(this.#legacyUntil, slot);
+        if (change.rules) this.#rules.push({ after: slot, version: change.rules });
         if (change.seat) this.#seat(change.seat, slot);
       }
       this.#registry = registry;

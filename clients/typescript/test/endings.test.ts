@@ -22,9 +22,13 @@ const began = Date.now() - present * 100;
 const timeOf = (slot: number) => new Date(began + slot * 100);
 
 /** A bundle on chains 1 and 3 that is valid from slot 50, and by default has yet to expire. */
-function bundle(expirySlot = 2 * present): Submission {
+function bundle(expirySlot = 2 * present, decider: string | null = null): Submission {
   const legs = [1, 3].map((id) => ({ chain: `chain-${id}`, method: "pay" }));
-  return Submission.build(fake.network, { legs, notBefore: timeOf(50), expiry: timeOf(expirySlot) }, Key.generate());
+  return Submission.build(
+    fake.network,
+    { legs, decider, notBefore: timeOf(50), expiry: timeOf(expirySlot) },
+    Key.generate(),
+  );
 }
 
 const abortOn = (chain: number, { id }: Submission, cause: number, culprit: number, slot = 100) =>
@@ -207,6 +211,19 @@ test("the log speaks for a silent chain", async () => {
     "expired",
     "refused",
   );
+});
+
+test("a timeout is due to the chain whose yes left the deciding leg no turn", async () => {
+  const s = bundle(undefined, "chain-3");
+  for (const [slot, want] of [
+    [112, "chain-3"],
+    [113, "chain-1"],
+  ] as const) {
+    const log = logOf(s, { 40: {}, 100: { copy: "true" }, [slot]: { votes: [[1, yes, 100]] } });
+    const client = fake.dial({ ...log, ...saying({ outcomes: [abortOn(3, s, busy, 1)], logProofs: [byCopy(100)] }) });
+    const { reason, culprit } = await client.submit(s);
+    assert.deepEqual([reason.cause, culprit], ["timeout", want]);
+  }
 });
 
 test("the log cannot be made to deny a bundle that committed, or that still may", async () => {

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/resolve"
@@ -25,14 +26,16 @@ func (p Program) Find(chain *wire.Chain, version uint32) *app.Application {
 	return nil
 }
 
-// Versions lists those of a chain's application, as far as a message can.
-func (p Program) Versions(chain *wire.Chain) (versions []uint32) {
-	for _, a := range p {
-		if a.Name() == chain.App {
-			versions = append(versions, a.Version())
+// Versions answers a request with those of a chain's application, as far as a message can.
+func (p Program) Versions(request uint64, chain *wire.Chain) *wire.Versions {
+	own := slices.DeleteFunc(slices.Clone(p), func(a *app.Application) bool { return a.Name() != chain.App })
+	answer := &wire.Versions{Request: request}
+	for _, a := range own[max(len(own)-wire.MaxVersions, 0):] {
+		if answer.Versions = append(answer.Versions, a.Version()); len(a.Migration()) > 0 {
+			answer.Migrating = append(answer.Migrating, a.Version())
 		}
 	}
-	return versions[max(len(versions)-wire.MaxVersions, 0):]
+	return answer
 }
 
 // Lacks is the error for a version that Find does not find.

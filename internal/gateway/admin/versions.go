@@ -14,15 +14,20 @@ import (
 const versionsPatience = time.Second
 
 // versionCheck holds an upgrade back until the chain's executors have said that they can run it. Like fitness, it guards
-// against a mistake: an executor stops at the first slot whose version it lacks.
+// against a mistake: an executor stops at the first slot whose version it lacks, and a migration that an upgrade
+// passes over never runs.
 type versionCheck struct {
 	cfg     node.Config
 	chain   wire.ChainID
 	wanted  []uint32
+	rises   []rise
 	ask     wire.AskVersions
 	began   time.Time
-	answers map[wire.NodeID][]uint32
+	answers map[wire.NodeID]*wire.Versions
 }
+
+// rise is a new upgrade, and the highest version that the chain has run before it.
+type rise struct{ from, to uint32 }
 
 // newVersionCheck returns nil unless the change adds an upgrade to a chain that the registry has.
 func newVersionCheck(cfg node.Config, request uint64, change *wire.Change) *versionCheck {
@@ -31,23 +36,26 @@ func newVersionCheck(cfg node.Config, request uint64, change *wire.Change) *vers
 		return nil
 	}
 	var wanted []uint32
+	var rises []rise
+	highest := change.Chain.AppVersion
 	for _, upgrade := range change.Chain.Upgrades {
 		if !slices.Contains(cfg.Network.Chain(chain).Upgrades, upgrade) {
-			wanted = append(wanted, upgrade.Version)
+			wanted, rises = append(wanted, upgrade.Version), append(rises, rise{highest, upgrade.Version})
 		}
+		highest = max(highest, upgrade.Version)
 	}
 	if len(wanted) == 0 {
 		return nil
 	}
 	return &versionCheck{
-		cfg: cfg, chain: chain, wanted: wanted, ask: wire.AskVersions{Request: request}, began: cfg.Now(),
-		answers: map[wire.NodeID][]uint32{},
+		cfg: cfg, chain: chain, wanted: wanted, rises: rises, ask: wire.AskVersions{Request: request},
+		began: cfg.Now(), answers: map[wire.NodeID]*wire.Versions{},
 	}
 }
 
 func (v *versionCheck) hear(from wire.NodeID, m *wire.Versions) {
 	if from.Role == wire.RoleExecutor && from.Chain == v.chain {
-		v.answers[from] = m.Versions
+		v.answers[from] = m
 	}
 }
 
@@ -65,10 +73,13 @@ func (v *versionCheck) check() (bool, error) {
 			continue
 		}
 		for _, version := range v.wanted {
-			if !slices.Contains(has, version) {
+			if !slices.Contains(has.Versions, version) {
 				return false, fmt.Errorf("the program of %s lacks version %d, and has only %v: "+
-					"first restart every executor with a program that has it", n.Name(id), version, has)
+					"first restart every executor with a program that has it", n.Name(id), version, has.Versions)
 			}
+		}
+		if err := v.checkMigrations(has); err != nil {
+			return false, err
 		}
 	}
 	late := v.cfg.Now().Sub(v.began) >= versionsPatience
@@ -77,4 +88,16 @@ func (v *versionCheck) check() (bool, error) {
 			executors.Quorum, v.wanted[0], strings.Join(silent, ", "))
 	}
 	return late || len(silent) == 0, nil
+}
+
+func (v *versionCheck) checkMigrations(has *wire.Versions) error {
+	for _, version := range slices.Sorted(slices.Values(has.Migrating)) {
+		for _, r := range v.rises {
+			if r.from < version && version < r.to {
+				return fmt.Errorf("going from version %d to %d would leave out the migration of version %d: "+
+					"upgrade to that first, and go on once its slot has passed", r.from, r.to, version)
+			}
+		}
+	}
+	return nil
 }

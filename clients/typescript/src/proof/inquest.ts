@@ -121,9 +121,14 @@ export async function inquest(
   if (flagged) return abort(copy.slot, { cause: "lagging", code: "", detail: "" }, flagged);
   const no = votes.find(({ verdict }) => keyOf(verdict) === keyOf(copy) && verdict.reason.cause !== 0);
   if (no) return abort(no.slot, showReason(no.verdict.reason), no.chain);
-  // The deciding leg is awaited only once all the others have said yes.
+  // The deciding leg is to blame only if all the others said yes by its last turn. Before version 3, any yes counted.
   const silent = chains.find((chain) => chain !== header.decider && !yeses.get(keyOf(copy))?.has(chain));
-  return abort(proof.until, { cause: "timeout", code: "", detail: "" }, silent ?? header.decider);
+  const lastTurn = proof.until - network.genesis.params.report_age_slots;
+  const lateYeses = votes.filter(
+    ({ verdict, slot }) => keyOf(verdict) === keyOf(copy) && slot > lastTurn && network.rulesAt(slot) >= 3,
+  );
+  const late = chains.find((chain) => lateYeses.some((vote) => vote.chain === chain));
+  return abort(proof.until, { cause: "timeout", code: "", detail: "" }, silent ?? late ?? header.decider);
 }
 
 /** A yes counts as a no unless it has a value within bounds for just the amounts that its chain sets. */

@@ -1,0 +1,29 @@
+package proof
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestATimeoutIsDueToTheChainWhoseYesLeftTheDeciderNoTurn(t *testing.T) {
+	lastTurn := testPlace.Slot + wire.DefaultParams().Deadline - wire.DefaultParams().ReportAge
+	for _, c := range []struct {
+		rules   uint8
+		yes     wire.Slot
+		culprit wire.ChainID
+	}{{3, lastTurn, 1}, {3, lastTurn + 1, 2}, {2, lastTurn + 1, 1}} {
+		shape := sim.Shape{Sequencers: 1, Storage: 1, Gateways: 1, Chains: 2, Executors: 1}
+		q := &Inquest{
+			n:       sim.NewNetwork(shape, func(g *wire.Genesis) { g.Version, g.Params = c.rules, wire.DefaultParams() }),
+			subject: Subject{Chains: []wire.ChainID{1, 2}, Decider: 1},
+			proof:   wire.LogProof{Copy: testPlace},
+			atCopy:  new(wire.BlockHeader),
+			votes:   []vote{{Verdict: &wire.Verdict{Place: testPlace}, chain: 2, slot: c.yes}},
+		}
+		require.Equal(t, c.culprit, q.abort([]wire.ChainID{2}).Culprit, c)
+	}
+}
