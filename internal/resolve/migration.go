@@ -65,7 +65,7 @@ func (m *migration) Code(c *codec.Coder) {
 	if codec.Uints(c, &m.versions, wire.MaxUpgrades); m.active() {
 		codec.Uint(c, &m.since)
 		codec.Uint(c, &m.step)
-		c.String(&m.after, app.MaxKeyBytes)
+		c.String(&m.after, app.MaxStoredKeyBytes)
 		codec.Uint(c, &m.visits)
 	}
 }

@@ -3,6 +3,7 @@ package resolve_test
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -212,4 +213,17 @@ func TestOnlyAChangeToAHigherVersionThanEverMigrates(t *testing.T) {
 		l.step(resolve.Input{})
 	}
 	require.Equal(t, []uint64{1, 1}, []uint64{l.count("migrated to 2"), l.count("migrated to 3")})
+}
+
+func TestASnapshotTakesATablesLongestKey(t *testing.T) {
+	a, table := app.New("long", 1), app.NewTable[string, uint64](strings.Repeat("t", 50))
+	app.Call(a, "set", "", func(ctx *app.Context, _ app.None) (app.None, error) {
+		table.Set(ctx, strings.Repeat("k", 250), 1)
+		return app.None{}, nil
+	})
+	l := newLone(t, a, resolve.Map{})
+	l.order(true, 1, "set", app.None{})
+	l.order(false, 2, "set", app.None{})
+	require.Equal(t, 1, l.replica.Stats().Waiting)
+	l.restore()
 }

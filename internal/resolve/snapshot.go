@@ -162,7 +162,7 @@ func (it *item) codeProgress(c *codec.Coder) {
 	codec.Uint(c, &it.stage)
 	codec.Uint(c, &it.votes)
 	c.Bool(&it.inLine)
-	c.String(&it.key, app.MaxKeyBytes)
+	c.String(&it.key, app.MaxStoredKeyBytes)
 	c.Bool(&it.rival)
 	codec.Uint(c, &it.due)
 	codec.Uint(c, &it.waited)
@@ -183,7 +183,7 @@ func (m *marks) Code(c *codec.Coder) {
 }
 
 func (t *touch) Code(c *codec.Coder) {
-	c.String(&t.key, app.MaxKeyBytes)
+	c.String(&t.key, app.MaxStoredKeyBytes)
 	codec.Uint(c, &t.mode)
 	c.Bool(&t.written)
 	c.Bytes(&t.value, app.MaxValueBytes)
