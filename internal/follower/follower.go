@@ -76,6 +76,7 @@ type Follower struct {
 	rotation rotation
 	voters   wire.MemberSet // who finalized the last slot, and have not been left since
 	repeats  repeats
+	currency currency
 
 	wake      wire.Slot // wanted by the caller
 	expecting bool
@@ -169,7 +170,7 @@ func (f *Follower) Pause(paused bool) {
 // Skip continues after a later slot, for a caller that got its state from elsewhere.
 func (f *Follower) Skip(after wire.Slot) {
 	f.withdraw(0)
-	f.head, f.time, f.headHash = after, 0, sig.Hash{}
+	f.head, f.time, f.headHash, f.currency = after, 0, sig.Hash{}, currency{}
 	f.subscribe()
 }
 
@@ -231,6 +232,7 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	}
 	age := now.Sub(f.time.Std())
 	f.leastAge = min(f.leastAge, age)
+	f.currency.note(now, age, Lately(params))
 	if age < behindAfter {
 		f.repeats = repeats{}
 	}
@@ -327,11 +329,16 @@ func (f *Follower) due() time.Time {
 		return f.heard.Add(f.patience*3/4 + f.reach/2)
 	case f.probed:
 		return f.heard.Add(idlePatience + f.reach + f.repeats.stay()/4)
-	case f.opts.Topic != wire.Overview && !f.lazy:
-		return f.heard.Add(probeChainEvery)
 	default:
-		return f.heard.Add(probeEvery)
+		return f.heard.Add(f.probePause())
 	}
+}
+
+func (f *Follower) probePause() time.Duration {
+	if f.opts.Topic != wire.Overview && !f.lazy {
+		return probeChainEvery
+	}
+	return probeEvery
 }
 
 // arm keeps one timer that fires no later than due. It is moved before it fires in vain, which would cost a wakeup.
