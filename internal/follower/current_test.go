@@ -18,6 +18,7 @@ func runningLog(t *testing.T) *sim.World {
 	for _, id := range w.Network.Sequencers().Nodes {
 		require.NoError(t, w.Add(id, sequencer.Start).Start())
 	}
+	w.AddEmptyStorage()
 	return w
 }
 

@@ -19,6 +19,7 @@ func TestASliceNeedsAQuorumOfMACsOrOfSignatures(t *testing.T) {
 	for _, id := range w.Network.Sequencers().Nodes {
 		require.NoError(t, w.Add(id, sequencer.Start).Start())
 	}
+	w.AddEmptyStorage()
 	follow := func(id wire.NodeID, deliver func(*wire.ProvenSlice)) (r reader) {
 		require.NoError(t, w.Add(id, func(cfg node.Config) (node.Core, error) {
 			r.Follower = follower.New(cfg, follower.Options{EverySlot: true, Deliver: deliver})
