@@ -8,7 +8,7 @@ package kv
 // MinRoomBytes of the disk must be free for a store to begin writing.
 const MinRoomBytes = 8 << 20
 
-// Store is safe for concurrent use.
+// Store is safe for concurrent use. While its work in the background fails, Flush and Commit return that error.
 type Store interface {
 	// Get returns a copy of a key's value, or nil if there is none.
 	Get(key []byte) ([]byte, error)
@@ -19,6 +19,8 @@ type Store interface {
 	NewBatch() Batch
 	// Flush makes every committed batch durable.
 	Flush() error
+	// Full reports whether a write is waiting for room. It never blocks.
+	Full() bool
 	// Close flushes and closes.
 	Close() error
 }

@@ -44,6 +44,7 @@ func (s *store) Flush() error {
 	return nil
 }
 
+func (s *store) Full() bool         { return false }
 func (s *store) Close() error       { return s.Flush() }
 func (s *store) NewBatch() kv.Batch { return &batch{store: s} }
 

@@ -2,9 +2,11 @@
 package pebblekv
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -36,7 +38,7 @@ const (
 //
 // Opening for writes needs room. So on a full disk a store is opened for reading, and again at its first write.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (kv.Store, error) {
-	s := &pebbleStore{fs: waitingFS{fs, log}, dir: dir}
+	s := &pebbleStore{fs: waitingFS{fs, log, new(atomic.Int32)}, dir: dir}
 	if err := s.open(!s.fs.hasRoom(dir)); err != nil {
 		return nil, err
 	}
@@ -50,6 +52,9 @@ type pebbleStore struct {
 	mu       sync.RWMutex // held for writing while db is replaced
 	db       *pebble.DB   // nil after that has failed
 	readOnly atomic.Bool
+
+	corruption atomic.Pointer[error]
+	failure    atomic.Pointer[failure] // the last in the background
 }
 
 var errClosed = errors.New("the store could not be opened for writing")
@@ -61,11 +66,14 @@ func (s *pebbleStore) open(readOnly bool) (err error) {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize:       memTableBytes, MemTableStopWritesThreshold: 4, CacheSize: cacheBytes,
 		MaxOpenFiles: maxOpenFiles, LBaseMaxBytes: baseLevelBytes,
-		L0CompactionThreshold: 2 * flushesPerMerge, L0StopWritesThreshold: 4 * flushesPerMerge, // it merges at half
-		// By default corruption is fatal. Here the read's error lets the caller rebuild the store.
+		L0CompactionThreshold: 2 * flushesPerMerge, // it merges at half
+		L0StopWritesThreshold: math.MaxInt32,       // a write that waited for a merge that fails would never end
+		// By default corruption is fatal. Here the errors of reads and writes let the caller rebuild the store.
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			log.Error("a store is corrupt", "file", info.Path, "error", info.Details)
-		}, BackgroundError: backOff(log)},
+			if s.corruption.CompareAndSwap(nil, &info.Details) {
+				log.Error("a store is corrupt", "file", info.Path, "error", info.Details)
+			}
+		}, BackgroundError: s.backOff()},
 	}
 	// The default scheduler wakes ten times a second to see if more compactions may run at once. Here that number is
 	// fixed, and the end of one compaction starts the next.
@@ -105,16 +113,35 @@ func (s *pebbleStore) needRoom() error {
 	return fmt.Errorf("writing the store %s: %w", s.dir, syscall.ENOSPC)
 }
 
-// backOff slows down the retries of a failed flush, which Pebble would make without a pause.
-func backOff(log *slog.Logger) func(error) {
-	const pause, logEvery = 100 * time.Millisecond, 600
+// retryPause slows down the retries of a failed flush or merge, which Pebble would make at once and without end.
+const retryPause = 100 * time.Millisecond
+
+type failure struct {
+	err error
+	at  time.Time
+}
+
+func (s *pebbleStore) backOff() func(error) {
+	const logEvery = 600
 	var failures atomic.Uint64
 	return func(err error) {
 		if failures.Add(1)%logEvery == 1 {
-			log.Error("a store cannot write, and keeps trying; check the disk", "error", err)
+			s.fs.log.Error("a store cannot write, and keeps trying; check the disk", "error", err)
 		}
-		time.Sleep(pause)
+		s.failure.Store(&failure{err, time.Now()})
+		time.Sleep(retryPause)
 	}
+}
+
+// failing returns any corruption that was found, or else an error that Pebble's retries still meet.
+func (s *pebbleStore) failing() error {
+	if err := s.corruption.Load(); err != nil {
+		return fmt.Errorf("the store %s is corrupt: %w", s.dir, *err)
+	}
+	if f := s.failure.Load(); f != nil && time.Since(f.at) < 10*retryPause {
+		return fmt.Errorf("writing the store %s: %w", s.dir, f.err)
+	}
+	return nil
 }
 
 func (s *pebbleStore) Get(key []byte) ([]byte, error) {
@@ -157,8 +184,21 @@ func (s *pebbleStore) Flush() error {
 	if s.readOnly.Load() {
 		return nil
 	}
-	return s.db.Flush()
+	if err := s.failing(); err != nil {
+		return err
+	}
+	flushed, err := s.db.AsyncFlush()
+	for ; err == nil; err = s.failing() {
+		select {
+		case <-flushed:
+			return nil
+		case <-time.After(retryPause):
+		}
+	}
+	return err
 }
+
+func (s *pebbleStore) Full() bool { return s.fs.waiting.Load() > 0 }
 
 // Close does not wait for room. On a full disk it fails, and leaves the store as a crash would.
 func (s *pebbleStore) Close() error {
@@ -167,6 +207,9 @@ func (s *pebbleStore) Close() error {
 	}
 	if err := s.needRoom(); err != nil && !s.readOnly.Load() {
 		return err
+	}
+	if s.Full() {
+		return fmt.Errorf("writing the store %s: %w", s.dir, syscall.ENOSPC)
 	}
 	return errors.Join(s.Flush(), s.db.Close())
 }
@@ -181,7 +224,7 @@ func (b pebbleBatch) Set(key, value []byte)        { _ = b.batch.Set(key, value,
 func (b pebbleBatch) Delete(key []byte)            { _ = b.batch.Delete(key, nil) }
 func (b pebbleBatch) DeleteRange(low, high []byte) { _ = b.batch.DeleteRange(low, high, nil) }
 func (b pebbleBatch) Commit() error {
-	if err := b.store.makeWritable(); err != nil {
+	if err := cmp.Or(b.store.makeWritable(), b.store.failing()); err != nil {
 		return err
 	}
 	return b.store.db.Apply(b.batch, pebble.NoSync)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,7 +19,8 @@ const retryFullEvery = 250 * time.Millisecond
 // waitingFS has writes to a full disk wait for room. Pebble panics if some of its writes fail.
 type waitingFS struct {
 	vfs.FS
-	log *slog.Logger
+	log     *slog.Logger
+	waiting *atomic.Int32 // operations
 }
 
 func (fs waitingFS) hasRoom(dir string) bool {
@@ -34,6 +36,8 @@ func (fs waitingFS) retry(operation func() error) error {
 			return err
 		}
 		if tries == 0 {
+			fs.waiting.Add(1)
+			defer fs.waiting.Add(-1)
 			fs.log.Warn("a store waits for room on the disk", "error", err)
 		}
 		time.Sleep(retryFullEvery)
