@@ -11,7 +11,7 @@ import (
 // may share an archive, so one that returns wrong bytes for a while must neither stop them all from signing, nor
 // make them all forget where the right bytes are.
 
-// maxSuspects bounds the stretches that wait for a pass over the index. The rest is found again.
+// maxSuspects bounds the stretches that wait for a pass over the index. A sweep finds the rest.
 const maxSuspects = 4096
 
 // archived is a batch at a position in the archive.
@@ -20,17 +20,19 @@ type archived struct {
 	at   disklog.Position
 }
 
-// Movable implements disklog.Owner.
+// Movable implements disklog.Owner. A new index reads a segment before it leaves, unless the room is needed.
 func (n *Node) Movable(segment disklog.Segment) bool {
-	u := &n.upkeep
+	u, p := &n.upkeep, &n.books.checkpoint
 	return segment < u.settled && segment != u.compactAt.Segment() && segment != u.emptied &&
-		!n.books.broken && !n.books.checkpoint.reindexing()
+		(!p.scanning() || segment < p.ScanAt.Segment() || n.room.Spent())
 }
 
 // Suspect implements disklog.Owner.
 func (n *Node) Suspect(stretches []disklog.Stretch) {
 	u := &n.upkeep
-	u.suspects = append(u.suspects, stretches[:min(len(stretches), maxSuspects-len(u.suspects))]...)
+	if u.suspects = append(u.suspects, stretches...); len(u.suspects) > maxSuspects {
+		u.suspects, n.sweep.due, n.sweep.doubted = u.suspects[:maxSuspects], true, true
+	}
 }
 
 // traceSuspects finds the batches in suspect stretches. Its pass over the index is no part of a round, so live
@@ -40,29 +42,43 @@ func (n *Node) traceSuspects() {
 	if u.busy || n.books.broken || len(u.suspects) == 0 {
 		return
 	}
-	suspects, x := u.suspects, n.index
-	u.busy, u.suspects = true, nil
+	suspects := u.suspects
+	u.busy, u.tracing, u.suspects = true, true, nil
 	var found []archived
-	var err error
-	n.cfg.Work(func() {
-		err = scan(x, []byte{batchKeys}, batchKeys, func(key []byte, l location) bool {
-			if slices.ContainsFunc(suspects, func(s disklog.Stretch) bool { return s.Covers(l.At) }) {
-				found = append(found, archived{sig.Hash(key[1:]), l.At})
-			}
-			return true
+	n.readIndex(func(x *index) (err error) {
+		found, err = x.within(func(at disklog.Position) bool {
+			return slices.ContainsFunc(suspects, func(s disklog.Stretch) bool { return s.Covers(at) })
 		})
-	}, func() {
-		if u.busy = false; err != nil {
-			n.indexFailed(err)
+		return err
+	}, func(err error) {
+		if u.busy, u.tracing = false, false; err != nil {
+			n.Suspect(suspects)
 		} else {
 			n.books.unread = append(n.books.unread, found...)
 		}
 	})
 }
 
-// replace makes a debt of an archived batch, unless it has a newer record.
-func (u *update) replace(a archived) {
-	if l := new(location); u.read(batchKey(a.root), l) && l.At == a.at && l.Slot != 0 {
-		u.owe(debt{slot: l.Slot, root: a.root})
+// within lists the batches at the positions that a function picks.
+func (x *index) within(picks func(disklog.Position) bool) (found []archived, err error) {
+	err = scan(x, []byte{batchKeys}, batchKeys, func(key []byte, l location) bool {
+		if picks(l.At) {
+			found = append(found, archived{sig.Hash(key[1:]), l.At})
+		}
+		return true
+	})
+	return found, err
+}
+
+// replace makes a debt of a batch that could not be read, unless it has a newer record. It reports whether that is new.
+func (u *update) replace(a archived) bool {
+	l := new(location)
+	if !u.read(batchKey(a.root), l) || l.At != a.at {
+		return false
 	}
+	if l.Slot == 0 { // it must not pay for what the overview will tell of
+		u.writes.Delete(batchKey(a.root))
+		return false
+	}
+	return u.owe(debt{slot: l.Slot, root: a.root})
 }

@@ -126,7 +126,7 @@ func TestAnIndexIsMadeAgainFromTheArchive(t *testing.T) {
 	r.Run(3 * time.Second)
 	require.Less(t, all[0].Gets, 100, "it waits for the archive, and does not spin")
 	all[0].Down = false
-	r.awaitReady(3*time.Second, 0)
+	r.awaitSigning(3*time.Second, 0)
 	r.readBack(0, 1, 2, 3)
 	require.Zero(t, r.metric(0, "repaired_batches_total"))
 }
@@ -147,7 +147,7 @@ func TestAnEmptyNodeIsRestoredFromCopiesOfItsSegments(t *testing.T) {
 		n.Disk.WriteFile("data/"+name, data)
 	}
 	require.NoError(t, n.Start())
-	r.awaitReady(3*time.Second, 0)
+	r.awaitSigning(3*time.Second, 0)
 	r.readBack(0, 1, 2, 3)
 	require.Less(t, r.metric(0, "repaired_batches_total"), len(r.sent)/3, "only the segment that was not sealed")
 }

@@ -3,7 +3,6 @@ package storage
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
@@ -13,7 +12,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const indexVersion = 1
+const indexVersion = 2
 
 // The first byte of each key. Lost debts sort before missed ones, and so are repaired first.
 const (
@@ -40,6 +39,17 @@ type checkpoint struct {
 
 	ScanAt, ScanEnd disklog.Position // the part of the log that a new index has yet to enter
 	Unclaimed       wire.Slot        // the last that could order a record which it entered
+
+	Archived disklog.Segment // one of the last to leave for the archive, which the catalog must list
+	marks
+}
+
+// marks is what the node has found out about itself, and must still know after a restart.
+type marks struct {
+	Rebuilding bool // it needs every batch up to the newest slot before it signs
+	Emptied    bool // it has lost batches that it signed for, and some may yet be ordered
+	Unswept    bool // a sweep is due
+	Doubted    bool // since a record was not where the index says
 }
 
 // location is unclaimed while its slot is zero.
@@ -48,12 +58,12 @@ type location struct {
 	contents
 }
 
-// debt is an ordered batch that the node lacks.
+// debt is an ordered batch that the node lacks, or cannot read. It keeps any location that it has until it is paid.
 type debt struct {
 	slot   wire.Slot
 	root   sig.Hash
 	lost   bool
-	header *wire.BatchHeader // nil if the debt comes from damage
+	header *wire.BatchHeader // nil if repair has to ask for it
 }
 
 // usage decides when a segment is compacted. A crash can make it count a record twice.
@@ -63,7 +73,8 @@ type usage struct {
 }
 
 func (p *checkpoint) Code(c *codec.Coder) {
-	c.Version(indexVersion)
+	version := uint8(indexVersion)
+	c.VersionUpTo(&version, indexVersion)
 	codec.Uint(c, &p.Head)
 	for _, position := range []*disklog.Position{&p.From, &p.End, &p.ScrubAt, &p.ScanAt, &p.ScanEnd} {
 		codec.Uint(c, position)
@@ -71,6 +82,14 @@ func (p *checkpoint) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Unclaimed)
 	codec.Uint(c, &p.Lost)
 	codec.Uint(c, &p.Missed)
+	if version == 1 { // nothing has compared such an index with the files
+		p.Unswept = true
+		return
+	}
+	codec.Uint(c, &p.Archived)
+	for _, mark := range []*bool{&p.Rebuilding, &p.Emptied, &p.Unswept, &p.Doubted} {
+		c.Bool(mark)
+	}
 }
 
 func (l *location) Code(c *codec.Coder) {
@@ -108,47 +127,60 @@ func (p *checkpoint) debts(lost bool) *uint64 {
 	return &p.Missed
 }
 
-// openIndex opens the index. One that turns out to be new has yet to scan the log up to end.
-func openIndex(cfg node.Config, end disklog.Position) (*index, error) {
+func (p *checkpoint) owed() uint64 { return p.Lost + p.Missed }
+
+var errNewerIndex = errors.New("the storage index was written by a newer release; run that one")
+
+// openIndex opens the index. One that turns out to be new gets these marks, and has yet to scan the log up to end.
+func openIndex(cfg node.Config, end disklog.Position, m marks) (*index, error) {
 	store, err := cfg.OpenStore(indexName)
 	if err != nil {
-		return nil, err
+		return nil, ofIndex(err)
 	}
 	x := &index{store: store}
-	found, err := x.get([]byte{checkpointKey}, &x.checkpoint)
-	if err == nil && !found {
-		x.checkpoint = checkpoint{From: end, ScanEnd: end}
-		err = errors.Join(x.begin().commit(), store.Flush())
+	switch value, getErr := store.Get([]byte{checkpointKey}); {
+	case getErr != nil:
+		err = ofIndex(getErr)
+	case value == nil:
+		x.checkpoint = checkpoint{From: end, ScanEnd: end, marks: m}
+		err = errors.Join(x.begin().commit(), x.flush())
+	case len(value) > 0 && value[0] > indexVersion:
+		err = errNewerIndex
+	default:
+		err = ofIndex(codec.Decode(value, &x.checkpoint))
 	}
 	if err != nil {
-		return nil, errors.Join(err, store.Close())
+		_ = store.Close() // the first error is the cause
+		return nil, err
 	}
 	return x, nil
 }
 
+func (x *index) flush() error { return ofIndex(x.store.Flush()) }
+
 func (x *index) get(key []byte, v codec.Value) (found bool, err error) {
 	value, err := x.store.Get(key)
 	if value == nil || err != nil {
-		return false, err
+		return false, ofIndex(err)
 	}
-	return true, codec.Decode(value, v)
+	return true, ofIndex(codec.Decode(value, v))
+}
+
+// owes reports whether a batch with a location has a debt too.
+func (x *index) owes(root sig.Hash, l location) (owed bool, err error) {
+	for _, lost := range []bool{true, false} {
+		d := debt{slot: l.Slot, root: root, lost: lost}
+		if owed, err = x.get(d.key(), &d); owed || err != nil {
+			break
+		}
+	}
+	return owed, err
 }
 
 // locate returns a zero location if the batch has none.
 func (x *index) locate(root sig.Hash) (l location, err error) {
 	_, err = x.get(batchKey(root), &l)
 	return l, err
-}
-
-// locateRecord returns a record's label, and where the index has its batch.
-func (x *index) locateRecord(record []byte) (l label, held location, err error) {
-	if l, err = decodeLabel(record); err != nil {
-		return l, held, err
-	}
-	if held, err = x.locate(l.Root); err != nil {
-		err = fmt.Errorf("%w: %w", errIndex, err)
-	}
-	return l, held, err
 }
 
 // scan decodes the values from low up to the end of the keys that start with last.
@@ -158,7 +190,7 @@ func scan[T any, P codec.Pointer[T]](x *index, low []byte, last byte, visit func
 		err = codec.Decode(value, P(&v))
 		return err == nil && visit(key, v)
 	})
-	return errors.Join(scanErr, err)
+	return ofIndex(errors.Join(scanErr, err))
 }
 
 // scanDebts visits the debts from a key on: the lost by slot, then the missed.

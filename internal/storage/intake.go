@@ -1,9 +1,7 @@
 package storage
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
+	"math"
 
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/dispersal"
@@ -211,19 +209,19 @@ func (n *Node) refuse(gateway wire.NodeID, root sig.Hash, cause wire.StorageCaus
 	n.metrics.refusals.WithLabelValues(cause.String()).Inc()
 }
 
-func (n *Node) diskFull() bool { return n.writer.Full() || n.room.Full() }
-
-// restore opens the index, and takes back into the intake the records that it has not settled.
-func (n *Node) restore() (err error) {
+// restore opens the index, and takes back into the intake the records that it has not settled. A new index gets these
+// marks.
+func (n *Node) restore(m marks) (err error) {
 	n.books.written = n.log.End()
-	if n.index, err = openIndex(n.cfg, n.log.End()); err == nil {
-		if err = n.replay(); !errors.Is(err, errIndex) {
-			return err
-		}
+	if n.index, err = openIndex(n.cfg, n.log.End(), m); err == nil {
+		err = n.replay()
+	}
+	if !indexDamaged(err) {
+		return err
 	}
 	n.warnOfIndex(err)
 	n.intake, n.books.damages = newIntake(), nil
-	if n.index, err = newIndex(n.cfg, n.index, n.log.End()); err != nil {
+	if n.index, err = newIndex(n.cfg, n.index, n.log.End(), m); err != nil {
 		return indexError(err)
 	}
 	return nil
@@ -232,20 +230,17 @@ func (n *Node) restore() (err error) {
 func (n *Node) replay() error {
 	lost, err := n.index.reconcile(n.log)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errIndex, err)
+		return err
 	}
 	n.noteDamaged(lost)
-	replayErr := n.log.Replay(n.index.checkpoint.From, func(e disklog.Entry) bool {
-		if e.Damage != nil {
-			n.books.damages = append(n.books.damages, damage{from: e.At, to: e.Next})
-			return true
+	s := n.newStep(n.index.checkpoint.From, n.log.End(), math.MaxInt)
+	err = s.read(n.log.Reader, func(e disklog.Entry, l label) error {
+		held, err := n.index.locate(l.Root)
+		if err == nil && (held.At < e.At || held.Slot == 0) {
+			n.intake.add(&batch{label: l, at: e.At})
 		}
-		b := &batch{at: e.At}
-		var held location
-		if b.label, held, err = n.index.locateRecord(e.Data); err == nil && (held.At < e.At || held.Slot == 0) {
-			n.intake.add(b)
-		}
-		return err == nil
+		return err
 	})
-	return cmp.Or(replayErr, err)
+	n.books.damages = s.damages
+	return err
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/harborline/internal/metric"
 )
@@ -10,18 +11,27 @@ type metrics struct {
 	receipts, repaired, dropped, damaged, shedReads prometheus.Counter
 	storedBytes, servedBytes, scrubbedBytes         prometheus.Counter
 	reindexes, scrubPasses, freedSegments           prometheus.Counter
-	syncs, unreadPieces                             prometheus.Counter
+	syncs, unreadPieces, lostSegments               prometheus.Counter
 	refusals                                        *prometheus.CounterVec
 
-	slot, signing, diskFull, redundancy, lost, missed prometheus.Gauge
-	unsettled, unwrittenBytes, queuedReads, repairs   prometheus.Gauge
+	slot, signing, diskFull, diskHung, lost, missed prometheus.Gauge
+	unsettled, unwrittenBytes, queuedReads, repairs prometheus.Gauge
+	// These have no value while the node is not current.
+	redundancy, lacking, critical *prometheus.GaugeVec
 
 	syncsCounted int
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
 	family := metric.Of(registry, "storage")
+	optional := func(name, help string) *prometheus.GaugeVec {
+		return promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{Name: "harborline_storage_" + name, Help: help}, nil)
+	}
 	return &metrics{
+		redundancy: optional("least_redundancy", "Shards on live nodes that every saved batch has at least."),
+		lacking:    optional("lacking_nodes", "Nodes of the group that are not known to hold all their shards."),
+		critical:   optional("redundancy_critical", "1 if f more lost disks could lose a batch."),
+
 		receipts:      family.Counter("receipts", "Receipts signed."),
 		repaired:      family.Counter("repaired_batches", "Batches rebuilt from other nodes."),
 		dropped:       family.Counter("dropped_batches", "Records dropped because no slot can order them any more."),
@@ -35,13 +45,14 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			"Segments deleted to free the room of dropped or damaged records."),
 		reindexes:    family.Counter("reindexes", "Times that the index was found damaged, and made again."),
 		unreadPieces: family.Counter("unread_pieces", "Sections' shards that the archive lacked, or returned wrong."),
+		lostSegments: family.Counter("lost_segments", "Segments that a sweep found missing, short or replaced."),
 		syncs:        family.Counter("syncs", "Syncs of the shard log, each for a group of records."),
 		refusals:     family.CounterBy("cause", "refusals", "Stores answered without a receipt."),
 
 		slot:           family.Gauge("slot", "The last slot read from the overview."),
 		signing:        family.Gauge("signing", "1 unless the node is catching up."),
 		diskFull:       family.Gauge("disk_full", "1 while batches are refused for lack of room."),
-		redundancy:     family.Gauge("least_redundancy", "Shards on live nodes that every saved batch has at least."),
+		diskHung:       family.Gauge("disk_hung", "1 while writes to the shards or the index do not end."),
 		lost:           family.Gauge("lost_batches", "Ordered batches that the node signed for and lacks."),
 		missed:         family.Gauge("missed_batches", "Ordered batches that the node lacks and did not sign for."),
 		unsettled:      family.Gauge("unsettled_batches", "Batches that are not yet in the index, nor dropped."),
@@ -64,7 +75,16 @@ func (n *Node) observe() {
 	m.slot.Set(float64(n.follower.Head()))
 	m.signing.Set(flag(n.standing.signing))
 	m.diskFull.Set(flag(n.diskFull()))
-	m.redundancy.Set(float64(n.redundancy()))
+	m.diskHung.Set(flag(n.diskHung()))
+	if r, known := n.redundancy(); known {
+		m.redundancy.WithLabelValues().Set(float64(r.least))
+		m.lacking.WithLabelValues().Set(float64(r.lacking))
+		m.critical.WithLabelValues().Set(flag(r.critical))
+	} else {
+		m.redundancy.Reset()
+		m.lacking.Reset()
+		m.critical.Reset()
+	}
 	m.lost.Set(float64(n.books.checkpoint.Lost))
 	m.missed.Set(float64(n.books.checkpoint.Missed))
 	m.unsettled.Set(float64(len(n.intake.inLog)))

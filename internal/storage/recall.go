@@ -2,7 +2,6 @@ package storage
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"harborline.example/harborline/internal/disklog"
@@ -20,7 +19,9 @@ const (
 	maxRecallingPerSender = 256
 	// maxQueuedPieces does the same, and bounds the work of choosing a range.
 	maxQueuedPieces = 8192
-	// recalledBytes of pieces are kept. A reader gives up on a slow answer and asks again, and then finds them.
+	// recalledBytes of pieces are kept for recalledTicks. A reader gives up on a slow answer and asks again, and then
+	// finds them. Any later answer has to show that the archive still has them.
+	recalledTicks    = 2 * ticksPerSecond
 	recalledBytes    = 16 << 20
 	recalledOverhead = 256
 )
@@ -50,6 +51,7 @@ type recalled struct {
 	pieceAt
 	taken   bool  // from the queue
 	shards  piece // nil until it is read
+	age     int   // in ticks since then
 	waiters []func(piece)
 }
 
@@ -145,7 +147,7 @@ func readRange(log disklog.Reader, group []*recalled) ([]piece, error) {
 
 func (n *Node) finishRecall(group []*recalled, found []piece, err error) {
 	c, k := &n.recalls, &n.books
-	down := errors.Is(err, disklog.ErrUnreachable)
+	down := err != nil && !disklog.IsDamage(err)
 	for i, p := range group {
 		if found[i] == nil && !down && len(k.unread) < maxDamages {
 			k.unread = append(k.unread, p.archived)
@@ -170,7 +172,18 @@ func (c *recalls) settle(p *recalled, shards piece) {
 		return
 	}
 	c.kept, c.bytes = append(c.kept, p), c.bytes+p.size+recalledOverhead
-	for c.bytes > recalledBytes {
+	c.trim()
+}
+
+func (c *recalls) tick() {
+	for _, p := range c.kept {
+		p.age++
+	}
+	c.trim()
+}
+
+func (c *recalls) trim() {
+	for len(c.kept) > 0 && (c.bytes > recalledBytes || c.kept[0].age > recalledTicks) {
 		oldest := c.kept[0]
 		c.kept[0], c.kept, c.bytes = nil, c.kept[1:], c.bytes-oldest.size-recalledOverhead
 		delete(c.pieces, oldest.pieceAt)

@@ -1,11 +1,15 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"syscall"
+	"time"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/node"
 )
 
@@ -14,7 +18,11 @@ import (
 // start, which claims the records that were ordered and makes debts of what is missing. Both stages are in the
 // checkpoint, so they take bounded memory and go on after a crash.
 
-const indexName = "index"
+const (
+	indexName = "index"
+	// scanPatience is how long the scan waits for an archive that is down.
+	scanPatience = 10 * time.Second
+)
 
 // scanning reports whether part of the log has yet to be entered in a new index.
 func (p *checkpoint) scanning() bool { return p.ScanAt < p.ScanEnd }
@@ -23,35 +31,59 @@ func (p *checkpoint) scanning() bool { return p.ScanAt < p.ScanEnd }
 func (p *checkpoint) reindexing() bool { return p.scanning() || p.Head < p.Unclaimed }
 
 // newIndex replaces the index, which may be nil, with one that has yet to scan the log up to end.
-func newIndex(cfg node.Config, old *index, end disklog.Position) (*index, error) {
+func newIndex(cfg node.Config, old *index, end disklog.Position, m marks) (*index, error) {
 	if old != nil {
 		_ = old.store.Close() // it is known to be damaged
 	}
-	if err := cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, indexName)); err != nil {
+	if err := removeIndex(cfg); err != nil {
 		return nil, err
 	}
-	return openIndex(cfg, end)
+	return openIndex(cfg, end, m)
 }
 
-// scanLog enters the next stretch of the log, or as much as an archive that is down lets it.
-func (u *update) scanLog(log *disklog.Log) (stalled bool, err error) {
+func removeIndex(cfg node.Config) error {
+	return cmp.Or(cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, indexName)), durable.SyncDir(cfg.FS, cfg.Dir))
+}
+
+// scanLog enters the next stretch of the log, or as much as can be read for now. Once it is impatient, it passes over
+// an archive that is down. The overview makes debts of what it leaves out, and salvage comes back to that.
+func (n *Node) scanLog(u *update, impatient bool) (stalled error) {
 	p := &u.checkpoint
-	s := &step{at: p.ScanAt, end: p.ScanEnd, budget: upkeepStepBytes}
-	err = s.read(log.WithArchive(), func(e disklog.Entry) error {
-		l, err := decodeLabel(e.Data)
-		if err != nil {
-			return err
-		}
+	s := n.newStep(p.ScanAt, p.ScanEnd, upkeepStepBytes)
+	stalled = s.read(n.log.WithArchive(), func(e disklog.Entry, l label) error {
 		u.writes.Set(batchKey(l.Root), codec.Encode(&location{e.At, contents{Extents: l.Extents}}))
 		u.usage(e.At).Dead += uint64(l.bytes())
 		p.End, p.Unclaimed = max(p.End, e.At+1), max(p.Unclaimed, l.LastSlot, l.Slot)
 		return nil
 	})
 	u.markDamaged(s.damages)
-	if p.ScanAt = s.at; errors.Is(err, disklog.ErrUnreachable) {
-		return true, nil
+	if p.ScanAt = s.at; impatient && errors.Is(stalled, disklog.ErrUnreachable) {
+		p.ScanAt = nextOnDisk(n.log, s.at, s.end)
+		return nil
 	}
-	return false, err
+	return stalled
+}
+
+// nextOnDisk is the start of the first segment on the disk past a position, or end if that is sooner.
+func nextOnDisk(log *disklog.Log, past, end disklog.Position) disklog.Position {
+	for _, segment := range log.Segments() {
+		if segment.Start() > past {
+			return min(segment.Start(), end)
+		}
+	}
+	return end
+}
+
+// noteScan takes what kept a round's scan from going on, or nil.
+func (n *Node) noteScan(stalled error) {
+	switch k := &n.books; {
+	case stalled != nil && k.stalledAt.IsZero():
+		k.stalledAt = n.cfg.Now()
+		n.cfg.Log.Warn("the new index waits for shards that cannot be read; if the archive stays away, "+
+			"its batches are rebuilt from the other nodes", "error", stalled)
+	case stalled == nil:
+		k.stalledAt = time.Time{}
+	}
 }
 
 // claim makes an unclaimed record that of an ordered batch.
@@ -62,11 +94,17 @@ func (u *update) claim(d debt, l location) {
 	u.hold(d.root, l)
 }
 
-// indexFailed replaces the index. If a new one fails too, the disk is at fault, and the node stops.
+// indexFailed replaces an index that is damaged. If a new one is too, the disk is at fault, and the node stops. After
+// any other error the index stays, and the caller's work is tried again.
 func (n *Node) indexFailed(err error) {
 	k := &n.books
 	switch {
 	case k.broken:
+	case !indexDamaged(err):
+		if now := n.cfg.Now(); now.Sub(k.warnedAt).Abs() > time.Minute {
+			k.warnedAt = now
+			n.cfg.Log.Warn("the index cannot be used for now; trying again", "error", err)
+		}
 	case k.checkpoint.reindexing() && k.replaced:
 		n.cfg.Stop(indexError(err))
 	default:
@@ -74,6 +112,20 @@ func (n *Node) indexFailed(err error) {
 		k.broken = true
 		n.judge()
 	}
+}
+
+// readIndex runs a Work that reads the index beside the rounds, and deals with the index's errors. It must not be
+// called while the index is broken.
+func (n *Node) readIndex(work func(*index) error, done func(error)) {
+	x := n.index
+	n.books.readers++
+	var err error
+	n.cfg.Work(func() { err = work(x) }, func() {
+		if n.books.readers--; errors.Is(err, errIndex) {
+			n.indexFailed(err)
+		}
+		done(err)
+	})
 }
 
 func (n *Node) warnOfIndex(err error) {
@@ -85,13 +137,13 @@ func (n *Node) warnOfIndex(err error) {
 // replaceIndex waits until no Work uses the broken index. It is a round of its own, so no other starts meanwhile.
 func (n *Node) replaceIndex() {
 	k := &n.books
-	if n.server.reading > 0 || n.upkeep.busy {
+	if k.readers > 0 || n.upkeep.busy {
 		return
 	}
 	k.running = new(round)
-	fresh, end := n.index, k.written
+	fresh, end, m := n.index, k.written, marks{Rebuilding: true, Emptied: n.standing.emptied}
 	var err error
-	n.cfg.Work(func() { fresh, err = newIndex(n.cfg, fresh, end) }, func() {
+	n.cfg.Work(func() { fresh, err = newIndex(n.cfg, fresh, end, m) }, func() {
 		if n.index = fresh; err != nil {
 			n.cfg.Stop(indexError(err))
 			return
@@ -100,7 +152,9 @@ func (n *Node) replaceIndex() {
 			n.repairs.end(n.repairs.active[0])
 		}
 		clear(n.repairs.byRoot)
-		n.repairs.cursor, n.repairs.queue, n.upkeep = nil, nil, upkeep{}
+		n.repairs.cursor, n.repairs.queue, n.upkeep = nil, nil, upkeep{settled: n.upkeep.settled}
+		n.sweep, n.salvage = sweep{}, salvage{}
+		n.standing.rebuildTo = max(n.standing.rebuildTo, 1)
 		n.standing.newest = max(n.standing.newest, n.follower.Head())
 		*k = books{written: k.written, checkpoint: fresh.checkpoint, replaced: true}
 		n.rereadOverview()
@@ -116,9 +170,22 @@ func (n *Node) rereadOverview() {
 	n.settle()
 }
 
-// errIndex marks the errors of upkeep that come from the index.
+// errIndex marks the errors that come from the index.
 var errIndex = errors.New("the storage index failed")
 
+func ofIndex(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errIndex, err)
+}
+
+// indexDamaged tells wrong or missing bytes from a refusal by the system, such as too many open files.
+func indexDamaged(err error) bool {
+	_, refused := errors.AsType[syscall.Errno](err)
+	return errors.Is(err, errIndex) && (!refused || disklog.IsDamage(disklog.Explain(err)))
+}
+
 func indexError(err error) error {
-	return fmt.Errorf("%w, and so did making it again; check the disk: %w", errIndex, err)
+	return fmt.Errorf("the storage index is damaged, and making it again failed; check the disk: %w", err)
 }

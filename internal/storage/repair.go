@@ -22,6 +22,8 @@ const (
 	graceTicks = 3
 	// A repair that is stuck for stuckAfter makes way for queued ones. Its debt comes round again.
 	stuckAfter = 3 * time.Second
+	// A node whose rebuild has been stuck for giveUpAfter signs again, and goes on trying.
+	giveUpAfter = 5 * time.Second
 )
 
 // repairs pays debts. It goes round and round the index, and holds only a window of them in memory.
@@ -32,16 +34,27 @@ type repairs struct {
 	active []*repair // oldest first
 	bytes  uint64
 
+	headers headerAsks
+	// gained is when a debt that keeps the node from signing was last paid, or on its way to that.
+	gained time.Time
+
 	pace   repairPace
 	waking bool
 }
 
 type repair struct {
 	debt
-	started time.Time
-	wants   []*retrieval.Want
-	pieces  []piece
-	missing int
+	started  time.Time
+	wants    []*retrieval.Want
+	pieces   []piece
+	missing  int
+	salvaged time.Time // when the node last looked for a copy of its own
+}
+
+// unserved reports whether a repair has no header, or no node could serve one of its sections. A slow link alone
+// does not bring that about.
+func (job *repair) unserved() bool {
+	return job.header == nil || slices.ContainsFunc(job.wants, (*retrieval.Want).Unserved)
 }
 
 // debtLoad is a round's read of the next debts.
@@ -53,7 +66,7 @@ type debtLoad struct {
 }
 
 func (r *repairs) nextLoad(p checkpoint, ripe wire.Slot) *debtLoad {
-	if p.Lost+p.Missed == 0 || len(r.queue) >= loadDebts {
+	if p.owed() == 0 || len(r.queue) >= loadDebts {
 		return nil
 	}
 	if r.cursor == nil {
@@ -66,6 +79,7 @@ func (l *debtLoad) run(x *index) error {
 	if l == nil {
 		return nil
 	}
+	l.debts, l.next = nil, nil
 	return x.scanDebts(l.from, func(d debt) bool {
 		if !d.lost && d.slot > l.ripe {
 			return false
@@ -117,8 +131,11 @@ func (n *Node) startRepairs() {
 		job.started, r.active = now, append(r.active, job)
 		if job.header != nil {
 			n.fetch(job)
+		} else {
+			r.headers.wanted = append(r.headers.wanted, job.slot)
 		}
 	}
+	n.askHeaders()
 	if r.cursor != nil && len(r.queue) < loadDebts && n.books.running == nil {
 		n.settle()
 	}
@@ -144,20 +161,32 @@ func (n *Node) fetch(job *repair) {
 }
 
 func (n *Node) finishRepair(job *repair) {
-	r := &n.repairs
-	r.end(job)
-	if n.adopt(job.debt) == nil {
-		b := &batch{label: label{Root: job.root, contents: contents{Slot: job.slot, Signed: job.lost}}}
-		n.keep(b, encodeRecord(&b.label, job.header.Sections, job.pieces), func() {
-			n.metrics.repaired.Inc()
-			n.startRepairs()
-			if !n.standing.signing && len(r.byRoot) == 0 && n.intake.inLog[len(n.intake.inLog)-1] == b {
-				n.settle() // this may have been all that kept the node from signing
-			}
-		})
-	}
+	n.repairs.end(job)
+	n.pay(job.debt, func(l *label) []byte { return encodeRecord(l, job.header.Sections, job.pieces) })
 	n.startRepairs()
 }
+
+// pay keeps a new record for a debt, unless the intake has one. encode fills in the label's extents.
+func (n *Node) pay(d debt, encode func(*label) []byte) {
+	if n.adopt(d) != nil {
+		return
+	}
+	r := &n.repairs
+	if n.needs(d) {
+		r.gained = n.cfg.Now()
+	}
+	b := &batch{label: label{Root: d.root, contents: contents{Slot: d.slot, Signed: d.lost}}}
+	n.keep(b, encode(&b.label), func() {
+		n.metrics.repaired.Inc()
+		n.startRepairs()
+		if !n.standing.signing && len(r.byRoot) == 0 && n.intake.inLog[len(n.intake.inLog)-1] == b {
+			n.settle() // this may have been all that kept the node from signing
+		}
+	})
+}
+
+// needs reports whether a debt keeps the node from signing.
+func (n *Node) needs(d debt) bool { return d.lost || d.slot <= n.standing.rebuildTo }
 
 func (r *repairs) end(job *repair) {
 	for _, want := range job.wants {
@@ -171,37 +200,24 @@ func (r *repairs) end(job *repair) {
 	delete(r.byRoot, job.root)
 }
 
-// reviewRepairs ends the repairs that are needless or in the way, and asks for the headers that others lack. An
-// old repair is stuck, and not just on a slow link, if it has no header or no node could serve one of its sections.
+// reviewRepairs ends the repairs that are needless or in the way, and notices a rebuild that cannot go on.
 func (n *Node) reviewRepairs() {
 	r, now := &n.repairs, n.cfg.Now()
 	blocked := r.crowded() && len(r.queue) > 0
-	var slots []wire.Slot
+	needed, served := false, false
 	for _, job := range slices.Clone(r.active) {
-		stuck := now.Sub(job.started) > stuckAfter &&
-			(job.header == nil || slices.ContainsFunc(job.wants, (*retrieval.Want).Unserved))
-		if n.adopt(job.debt) != nil || (blocked && stuck) {
+		if n.needs(job.debt) {
+			needed, served = true, served || (!job.unserved() && now.Sub(job.started) > stuckAfter)
+		}
+		if n.adopt(job.debt) != nil || (blocked && job.unserved() && now.Sub(job.started) > stuckAfter) {
 			r.end(job)
-		} else if job.header == nil && n.standing.placed {
-			slots = append(slots, job.slot)
 		}
 	}
-	slices.Sort(slots)
-	sequencers := n.cfg.Network.Sequencers().Nodes
-	for _, slot := range slices.Compact(slots) {
-		n.cfg.Send(&wire.AskSlice{Topic: wire.Overview, Slot: slot}, sequencers[n.cfg.Rand().IntN(len(sequencers))])
+	if served || (!needed && !blocked) || !n.hearsQuorum() {
+		r.gained = now
+	} else if needed && now.Sub(r.gained).Abs() > giveUpAfter {
+		n.giveUp()
 	}
+	n.reviewHeaders()
 	n.startRepairs()
-}
-
-// learnHeaders takes a verified overview.
-func (n *Node) learnHeaders(p *wire.ProvenSlice) {
-	for i := range p.Slice.Batches {
-		ordered := &p.Slice.Batches[i]
-		if job := n.repairs.byRoot[ordered.Root]; job != nil && job.header == nil {
-			if job.header = &ordered.Header; !job.started.IsZero() {
-				n.fetch(job)
-			}
-		}
-	}
 }

@@ -53,7 +53,7 @@ func TestALostDiskIsRebuiltBeforeSigning(t *testing.T) {
 			require.Equal(t, 11, r.metric(5, "least_redundancy"))
 
 			r.Filter = nil
-			r.awaitReady(1500*time.Millisecond, 0)
+			r.awaitSigning(1500*time.Millisecond, 0)
 			require.Zero(t, r.core(0).books.checkpoint.Missed, "certificates leave out some receipts")
 			r.load(2 * time.Second)
 			require.Len(t, r.sent[len(r.sent)-1].receipts, 12)
@@ -72,7 +72,7 @@ func TestANodeThatWasOnlyDownSignsWhileItRepairs(t *testing.T) {
 	r.load(5 * time.Second)
 	r.cutRepair(0)
 	require.NoError(t, r.nodes[0].Start())
-	r.awaitReady(100*time.Millisecond, 0)
+	r.awaitSigning(100*time.Millisecond, 0)
 	r.load(time.Second)
 	require.Equal(t, 100, r.metric(0, "missed_batches"))
 	r.Filter = nil
@@ -109,7 +109,7 @@ func TestRepairKeepsToItsBudget(t *testing.T) {
 	}
 	start := r.Elapsed()
 	require.NoError(t, r.nodes[0].Start())
-	r.awaitReady(time.Second, 0)
+	r.awaitSigning(time.Second, 0)
 	require.InEpsilon(t, mostRepairRate, batches*size/(r.Elapsed()-start).Seconds(), 0.2)
 }
 
@@ -139,7 +139,7 @@ func TestStuckBatchesBlockNeitherOtherRepairsNorARestart(t *testing.T) {
 	require.Equal(t, len(stuck), r.metric(0, "missed_batches"))
 	r.nodes[0].Crash()
 	require.NoError(t, r.nodes[0].Start())
-	r.awaitReady(100*time.Millisecond, 0)
+	r.awaitSigning(100*time.Millisecond, 0)
 	r.Filter = nil
 	r.Run(2 * time.Second)
 	require.Zero(t, r.metric(0, "missed_batches"))
@@ -173,7 +173,7 @@ func TestAnInvalidSectionStaysInvalidWhenEveryDiskIsReplaced(t *testing.T) {
 	for i, n := range r.nodes {
 		n.Wipe()
 		require.NoError(t, n.Start())
-		r.awaitReady(time.Second, i)
+		r.awaitSigning(time.Second, i)
 	}
 	r.Run(5 * time.Second)
 	for i := range r.nodes {
@@ -239,6 +239,6 @@ func TestRepairOverANarrowLinkFetchesLittleTwice(t *testing.T) {
 	n.Wipe()
 	n.Bandwidth, n.Received = bandwidth, 0
 	require.NoError(t, n.Start())
-	r.awaitReady(time.Second*batches*size/bandwidth*3/2, 0)
+	r.awaitSigning(time.Second*batches*size/bandwidth*3/2, 0)
 	require.Less(t, n.Received, batches*size*5/4)
 }

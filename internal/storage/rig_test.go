@@ -40,6 +40,8 @@ type rig struct {
 	slots     []*wire.ProvenSlice
 	lastFull  wire.Slot
 	feeds     map[wire.NodeID]*feed
+	stalled   bool // no slots are made
+	fitness   *wire.Fitness
 }
 
 // sent is a batch as its gateway sees it.
@@ -95,7 +97,9 @@ func newRigWith(t *testing.T, seed uint64, start node.Start) *rig {
 func (r *rig) core(i int) *Node { return r.nodes[i].Core.(*Node) }
 
 func (r *rig) order() {
-	r.After(slotEvery, r.order)
+	if r.After(slotEvery, r.order); r.stalled {
+		return
+	}
 	p := &wire.ProvenSlice{Slice: wire.Slice{Prev: r.lastFull}}
 	slot := wire.Slot(len(r.slots) + 1)
 	for i, b := range r.certified {
@@ -156,6 +160,8 @@ func (r *rig) collect(from wire.NodeID, m wire.Message) {
 		if m.Root != (sig.Hash{}) {
 			r.byRoot[m.Root].refusals[from.Index] = m.Cause
 		}
+	case *wire.Fitness:
+		r.fitness = m
 	case *wire.Receipt:
 		b := r.byRoot[m.Root]
 		if b.receipts.Add(wire.Endorsement{Index: from.Index, Signature: m.Signature}) &&
@@ -247,25 +253,36 @@ func (r *rig) readBack(from ...int) {
 	}
 }
 
-func (r *rig) awaitReady(limit time.Duration, nodes ...int) {
+func (r *rig) awaitReady(limit time.Duration, nodes ...int) { r.await(limit, nodes, (*Node).Ready) }
+
+func (r *rig) awaitSigning(limit time.Duration, nodes ...int) {
+	r.await(limit, nodes, func(n *Node) bool { return n.standing.signing && !n.diskFull() })
+}
+
+func (r *rig) await(limit time.Duration, nodes []int, holds func(*Node) bool) {
 	for _, i := range nodes {
 		start := r.Elapsed()
-		require.True(r.t, r.RunUntil(limit, r.core(i).Ready), "node %d is not ready", i)
+		require.True(r.t, r.RunUntil(limit, func() bool { return holds(r.core(i)) }), "node %d is not there in time", i)
 		limit -= r.Elapsed() - start
 	}
 }
 
 // metric reads a counter or gauge without labels.
 func (r *rig) metric(i int, name string) int {
+	value, found := r.findMetric(i, name)
+	require.True(r.t, found, "no metric %s", name)
+	return value
+}
+
+func (r *rig) findMetric(i int, name string) (value int, found bool) {
 	families, err := r.nodes[i].Metrics.Gather()
 	require.NoError(r.t, err)
 	for _, family := range families {
 		if family.GetName() == "harborline_storage_"+name {
-			return int(family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue())
+			return int(family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue()), true
 		}
 	}
-	require.Fail(r.t, "no such metric", name)
-	return 0
+	return 0, false
 }
 
 func (r *rig) diskBytes(i int) (total int) {

@@ -1,10 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
-	"io/fs"
 	"slices"
-	"syscall"
 
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/wire"
@@ -47,14 +46,18 @@ type askedPiece struct {
 func (n *Node) serve(from wire.NodeID, m *wire.AskShards) {
 	s := &n.server
 	if n.books.broken || len(s.queue) >= maxQueued || s.queued[from] >= maxQueuedPerSender {
-		busy := slices.Repeat([]wire.ShardAnswer{{Cause: wire.StorageBusy}}, len(m.Sections))
-		n.cfg.Send(&wire.Shards{Request: m.Request, Answers: busy}, from)
-		n.metrics.shedReads.Inc()
+		n.shed(from, m)
 		return
 	}
 	s.queue = append(s.queue, &read{from: from, ask: m})
 	s.queued[from]++
 	n.startReads()
+}
+
+func (n *Node) shed(from wire.NodeID, m *wire.AskShards) {
+	busy := slices.Repeat([]wire.ShardAnswer{{Cause: wire.StorageBusy}}, len(m.Sections))
+	n.cfg.Send(&wire.Shards{Request: m.Request, Answers: busy}, from)
+	n.metrics.shedReads.Inc()
 }
 
 func (n *Node) startReads() {
@@ -69,8 +72,7 @@ func (n *Node) startReads() {
 			}
 		}
 		lacking := n.lacking()
-		var err error
-		n.cfg.Work(func() { err = r.run(n.index, n.log, lacking) }, func() { n.finishRead(r, err) })
+		n.readIndex(func(x *index) error { return r.run(x, n.log, lacking) }, func(err error) { n.finishRead(r, err) })
 	}
 }
 
@@ -105,7 +107,18 @@ func (r *read) run(x *index, log *disklog.Log, lacking wire.StorageCause) (err e
 	if len(adjacent) > 0 {
 		r.readAdjacent(log, adjacent)
 	}
-	return nil
+	return r.dropKnownDamages(x)
+}
+
+// dropKnownDamages leaves out the batches that are debts already, since each report keeps the node from signing.
+func (r *read) dropKnownDamages(x *index) (err error) {
+	r.damages = slices.DeleteFunc(r.damages, func(d damage) bool {
+		l, locateErr := x.locate(*d.root)
+		owed, owesErr := x.owes(*d.root, l)
+		err = cmp.Or(err, locateErr, owesErr)
+		return owed
+	})
+	return err
 }
 
 func (r *read) readAdjacent(log *disklog.Log, pieces []askedPiece) {
@@ -117,7 +130,7 @@ func (r *read) readAdjacent(log *disklog.Log, pieces []askedPiece) {
 		case err == nil:
 			shards, err := decodePiece(p.root, data[p.start()-first.start():][:p.size])
 			r.answers[p.section] = r.answer(p, shards, err)
-		case len(pieces) > 1 && unreadable(err): // some of them may be whole
+		case len(pieces) > 1 && disklog.IsDamage(err): // some of them may be whole
 			r.readAdjacent(log, pieces[i:i+1])
 		default:
 			r.answers[p.section] = r.answer(p, nil, err)
@@ -132,26 +145,20 @@ func (r *read) answer(p askedPiece, shards piece, err error) wire.ShardAnswer {
 		return wire.ShardAnswer{Shards: shards}
 	case errors.Is(err, disklog.ErrArchived):
 		r.archived = append(r.archived, p)
-	case unreadable(err):
+	case disklog.IsDamage(err):
 		r.damages = append(r.damages, damage{from: p.at, to: p.at + 1, root: new(p.root)})
 		return wire.ShardAnswer{Cause: wire.StorageCatchingUp}
 	}
 	return wire.ShardAnswer{Cause: wire.StorageBusy}
 }
 
-// unreadable tells lost bytes from a passing failure, such as too many open files.
-func unreadable(err error) bool {
-	return errors.Is(err, disklog.ErrCorrupt) || errors.Is(err, disklog.ErrGone) || errors.Is(err, syscall.EIO) ||
-		errors.Is(err, fs.ErrNotExist)
-}
-
 func (n *Node) finishRead(r *read, err error) {
 	if n.server.reading--; err != nil {
-		n.indexFailed(err)
-		return
+		n.shed(r.from, r.ask)
+	} else {
+		n.report(r.damages)
+		n.recall(r)
 	}
-	n.report(r.damages)
-	n.recall(r)
 	n.startReads()
 }
 

@@ -26,10 +26,14 @@ type books struct {
 	ordered []debt // since the last round, whether or not the node has them
 	doubts  int    // of those and of the running round's: the signed ones that were not in the intake
 	damages []damage
-	unread  []archived       // that the archive did not return
+	unread  []archived       // that the archive did not return, or a sweep did not find
+	found   []located        // by salvage
 	written disklog.Position // past the last durable record
 
 	running   *round
+	failed    bool // the running round, which is tried again at the next tick
+	waited    int  // ticks, for the running round
+	readers   int  // Works that use the index beside it
 	again     bool
 	awaited   bool // a gateway has asked about a slot that is not settled
 	flushed   time.Time
@@ -38,8 +42,10 @@ type books struct {
 	checkpoint checkpoint
 	complete   wire.Slot
 
-	broken   bool // the index has failed, and is about to be replaced
-	replaced bool // since the start
+	broken    bool      // the index has failed, and is about to be replaced
+	replaced  bool      // since the start
+	warnedAt  time.Time // of an error that is no damage
+	stalledAt time.Time // since when the scan of the log has not moved, or zero
 }
 
 // round is one change of the index, and the reads that must see it.
@@ -49,6 +55,10 @@ type round struct {
 	doubts        int
 	damages       []damage
 	unread        []archived
+	found         []located
+	marks         marks
+	sure          bool // no batch that was signed before the start can still be ordered
+	impatient     bool // the scan of the log has waited long enough
 	head          wire.Slot
 	from, scrubAt disklog.Position
 	emptied       disklog.Segment // to be deleted, if not zero
@@ -56,7 +66,10 @@ type round struct {
 	load          *debtLoad
 
 	damaged   int
-	stalled   bool // the scan of the log waits for the archive
+	doubted   bool  // one of unread has become a debt
+	stalled   error // what the scan of the log waits for
+	dropErr   error
+	freed     bool // the emptied segment
 	complete  wire.Slot
 	wasteful  disklog.Segment
 	sealed    bool     // the last segment, so that it can be compacted
@@ -68,18 +81,20 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 	if k.checkpoint.scanning() {
 		return
 	}
-	n.repairs.pace.observe(p, n.cfg.Network.Params.SlotInterval(), k.checkpoint.Lost+k.checkpoint.Missed > 0, n.cfg.Now())
+	n.repairs.pace.observe(p, n.cfg.Network.Params.SlotInterval(), k.checkpoint.owed() > 0, n.cfg.Now())
 	for i := range p.Slice.Batches {
 		ordered := &p.Slice.Batches[i]
 		if coding := ordered.Header.Coding; coding.Group != n.group || n.position >= coding.Shards {
 			continue // it is another group's, or was coded before this seat was added
 		}
+		n.peers.loaded = max(n.peers.loaded, p.Header.Slot)
 		signed := slices.Contains(ordered.Signers, n.position)
 		d := debt{slot: p.Header.Slot, root: ordered.Root, lost: signed, header: &ordered.Header}
 		k.ordered = append(k.ordered, d)
 		if b := n.intake.recent[ordered.Root]; signed && (b == nil || b.at == 0) {
 			k.doubts++
 			n.foundLoss(d.slot)
+			n.standing.emptied = n.standing.emptied || (!k.checkpoint.reindexing() && n.heldSeatAt(d.slot))
 		}
 	}
 	n.judge()
@@ -107,7 +122,7 @@ func (n *Node) adopt(d debt) *batch {
 func (n *Node) calm() bool {
 	k := &n.books
 	return n.standing.signing && k.checkpoint.Missed == 0 && len(k.unread) == 0 && n.upkeep.emptied == 0 &&
-		!k.awaited
+		!k.awaited && n.standing.rebuildTo == 0
 }
 
 // settle starts a round, or has one follow the one that is running.
@@ -125,27 +140,49 @@ func (n *Node) settle() {
 	}
 	k.awaited = false
 	r := n.plan()
-	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+len(r.unread)+r.doubts > 0 || r.emptied != 0 ||
-		k.checkpoint.scanning()
+	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+len(r.unread)+len(r.found)+r.doubts > 0 ||
+		r.emptied != 0 || k.checkpoint.scanning() || r.marks != k.checkpoint.marks
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
-	r.flush = r.emptied != 0 || (!n.writer.Full() && (since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second)))
+	due := since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second) || r.marks != k.checkpoint.marks
+	r.flush = r.emptied != 0 || (due && !n.writer.Full())
 	if !changes && !r.flush && r.load == nil && r.head == k.checkpoint.Head && r.from == k.checkpoint.From {
 		return
 	}
-	k.running = r
+	k.running, k.waited = r, 0
+	n.startRound()
+}
+
+// startRound runs the round, or runs it again: entering it twice does no harm.
+func (n *Node) startRound() {
+	k, r := &n.books, n.books.running
+	k.failed = false
 	var err error
 	n.cfg.Work(func() { err = n.run(r) }, func() {
+		if err != nil {
+			if n.indexFailed(err); !k.broken {
+				k.failed = true
+				return
+			}
+		}
 		for _, b := range r.settlings {
 			n.intake.remove(b)
 		}
-		if err != nil {
-			n.indexFailed(err)
-			k.running = nil
-			return
+		if k.running = nil; err == nil {
+			n.conclude(r)
 		}
-		n.conclude(r)
 	})
+}
+
+// watchRound is a tick's look at the running round.
+func (n *Node) watchRound() {
+	k := &n.books
+	if k.running != nil {
+		k.waited++
+	}
+	if k.failed {
+		n.startRound()
+	}
 }
 
 func (n *Node) plan() *round {
@@ -156,7 +193,8 @@ func (n *Node) plan() *round {
 	ripe := max(n.heads[graceTicks], n.standing.rebuildTo)
 	r := &round{
 		doubts: k.doubts, damages: k.damages, head: n.follower.Head(), from: k.written, scrubAt: n.upkeep.scrubAt,
-		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe),
+		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe), marks: n.marks(), sure: n.sure(),
+		impatient: !k.stalledAt.IsZero() && n.cfg.Now().Sub(k.stalledAt).Abs() > scanPatience,
 	}
 	if k.checkpoint.scanning() {
 		r.head = 0
@@ -166,7 +204,7 @@ func (n *Node) plan() *round {
 			r.debts = append(r.debts, d)
 		}
 	}
-	r.unread, k.unread = k.unread, nil
+	r.unread, r.found, k.unread, k.found = k.unread, k.found, nil, nil
 	k.ordered, k.damages = nil, nil
 	n.intake.inLog = slices.DeleteFunc(n.intake.inLog, func(b *batch) bool {
 		switch {
@@ -191,36 +229,36 @@ func (n *Node) run(r *round) (err error) {
 	x := n.index
 	if len(r.damages) > 0 {
 		u := x.begin()
-		r.damaged = u.lose(r.damages)
+		damaged := u.lose(r.damages, n.log.End())
 		u.markDamaged(r.damages)
 		if err := u.commit(); err != nil {
 			return err
 		}
+		r.damaged += damaged
 	}
 	u := x.begin()
 	if x.checkpoint.scanning() {
-		r.stalled, u.err = u.scanLog(n.log)
+		r.stalled = n.scanLog(u, r.impatient)
 	}
 	if err := r.enter(u); err != nil {
 		return err
 	}
 	if r.flush {
-		if err := x.store.Flush(); err != nil {
+		if err := x.flush(); err != nil {
 			return err
 		}
-		if r.wasteful, err = x.wasteful(n.log); err != nil {
+		if r.wasteful, err = x.wasteful(n.log, r.sure); err != nil {
 			return err
 		}
 		if r.wasteful != 0 && r.wasteful == n.log.End().Segment() {
 			r.wasteful, r.sealed = 0, n.log.Roll() == nil // a failure comes up again at the next append
 		}
 	}
-	if r.emptied != 0 {
-		err = n.log.Drop(r.emptied)
+	if r.freed {
+		r.dropErr = n.log.Drop(r.emptied) // if it stays, it is found wasteful again
 	}
-	var completeErr error
-	r.complete, completeErr = x.complete()
-	return errors.Join(err, completeErr, r.load.run(x))
+	r.complete, err = x.complete()
+	return errors.Join(err, r.load.run(x))
 }
 
 func (r *round) enter(u *update) error {
@@ -232,7 +270,10 @@ func (r *round) enter(u *update) error {
 		}
 	}
 	for _, a := range r.unread {
-		u.replace(a)
+		r.doubted = u.replace(a) || r.doubted
+	}
+	for _, f := range r.found {
+		u.recover(f)
 	}
 	for i := range r.held {
 		u.hold(r.held[i].Root, r.held[i].location())
@@ -240,8 +281,11 @@ func (r *round) enter(u *update) error {
 	for i := range r.dropped {
 		u.usage(r.dropped[i].at).Dead += uint64(r.dropped[i].bytes())
 	}
-	if r.emptied != 0 {
+	if r.freed = r.emptied != 0 && u.checkpoint.spares(*u.usage(r.emptied.Start()), r.sure); r.freed {
 		u.forget(r.emptied)
+	}
+	if u.checkpoint.marks = r.marks; r.doubted {
+		u.checkpoint.Unswept, u.checkpoint.Doubted = true, true
 	}
 	u.checkpoint.Head, u.checkpoint.From, u.checkpoint.ScrubAt = r.head, r.from, r.scrubAt
 	return u.commit()
@@ -253,12 +297,21 @@ func (n *Node) conclude(r *round) {
 		k.flushed, k.unflushed = n.cfg.Now(), r.sealed
 		n.flushed(r)
 	}
-	if r.emptied != 0 {
+	if r.dropErr != nil {
+		n.cfg.Log.Warn("deleting a rewritten segment failed; trying again later", "error", r.dropErr)
+	} else if r.freed {
 		n.metrics.freedSegments.Inc()
 	}
+	if len(r.damages)+len(r.unread) > 0 {
+		n.salvage.complete = false
+	}
+	if r.doubted {
+		n.sweep.due, n.sweep.doubted = true, true
+	}
+	n.noteScan(r.stalled)
 	scanned := k.checkpoint.scanning() && !n.index.checkpoint.scanning()
 	moreLost := n.index.checkpoint.Lost > k.checkpoint.Lost
-	k.running, k.checkpoint, k.complete = nil, n.index.checkpoint, r.complete
+	k.checkpoint, k.complete = n.index.checkpoint, r.complete
 	k.doubts -= r.doubts
 	n.metrics.dropped.Add(float64(len(r.dropped)))
 	n.noteDamaged(r.damaged)
@@ -266,7 +319,7 @@ func (n *Node) conclude(r *round) {
 	n.judge()
 	if n.pace(); scanned {
 		n.rereadOverview()
-	} else if k.again || (k.checkpoint.scanning() && !r.stalled) || (moreLost && r.load == nil) {
+	} else if k.again || (k.checkpoint.scanning() && r.stalled == nil) || (moreLost && r.load == nil) {
 		n.settle()
 	}
 }

@@ -7,10 +7,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// peerSilence is how long a silent node's shards still count toward the redundancy.
-const peerSilence = 3 * time.Second
-
-// standing is whether the node may sign, and how the others stand.
+// standing is whether the node may sign.
 type standing struct {
 	// placed says that target is known: the newest slot that a quorum of sequencers named after the start.
 	placed   bool
@@ -22,14 +19,41 @@ type standing struct {
 	// rebuildTo is set once the disk turns out to be empty or old. Certificates leave out some receipts, so the
 	// node may have signed for any batch up to this slot, and needs them all before it signs.
 	rebuildTo wire.Slot
-	signing   bool
-	peers     [wire.MaxMembers]peer
+	// emptied says that the node may have signed for batches that it lacks, and that are ordered up to sure.
+	emptied bool
+	// founding lets a new disk sign before it is placed, while all that it has seen says that the network is new too.
+	founding bool
+	// gaveUp says that the other nodes cannot supply what it lacks for now.
+	gaveUp  bool
+	warned  bool // of the rebuild
+	signing bool
 }
 
-type peer struct {
-	complete wire.Slot
-	heard    time.Time
+// recallMarks takes up what the node knew of itself before the start.
+func (n *Node) recallMarks() {
+	s, p := &n.standing, &n.books.checkpoint
+	if p.Rebuilding || s.founding {
+		s.rebuildTo = 1 // and so up to the newest slot, once that is known
+	}
+	if p.Lost > 0 {
+		n.foundLoss(p.Head)
+	}
+	s.emptied, n.sweep.due, n.sweep.doubted = p.Emptied, p.Unswept, p.Doubted
+	if p.Archived != 0 && !n.log.Archived(p.Archived) && !slices.Contains(n.log.Segments(), p.Archived) {
+		n.sweep.due, n.sweep.doubted = true, true
+	}
 }
+
+func (n *Node) marks() marks {
+	s := &n.standing
+	return marks{
+		Rebuilding: s.rebuildTo != 0 && !s.founding, Emptied: s.emptied,
+		Unswept: n.sweep.due || n.sweep.pass != nil, Doubted: n.sweep.doubted,
+	}
+}
+
+// sure reports whether every batch that the node signed for before its start has been ordered, or has expired.
+func (n *Node) sure() bool { return n.standing.placed && n.follower.Head() >= n.standing.sure }
 
 // seekPause is shorter than a tick, since sequencers that start at the same moment do not answer at once.
 const seekPause = 60 * time.Millisecond
@@ -76,30 +100,57 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 
 // foundLoss notes that a batch which the node signed for is not on its disk.
 func (n *Node) foundLoss(slot wire.Slot) {
-	if n.standing.rebuildTo == 0 && !n.books.checkpoint.reindexing() {
+	s := &n.standing
+	if !s.warned && !n.books.checkpoint.reindexing() {
 		n.cfg.Log.Warn("the disk is empty or old; rebuilding its shards before signing again", "slot", slot)
 	}
-	n.standing.rebuildTo = max(n.standing.rebuildTo, slot)
+	s.rebuildTo, s.founding, s.warned = max(s.rebuildTo, slot), false, true
+}
+
+// giveUp lets the node sign though it lacks batches. Its receipts are as true as any, and without them one lost batch
+// would stop every chain.
+func (n *Node) giveUp() {
+	if !n.standing.gaveUp {
+		n.standing.gaveUp = true
+		n.cfg.Log.Error("the other nodes cannot supply some shards; signing again, and still trying",
+			"batches", n.books.checkpoint.owed())
+		n.judge()
+	}
+}
+
+// rebuilt reports whether the node has every ordered batch that it may have signed for, as far as it has read the log.
+func (n *Node) rebuilt() bool {
+	k := &n.books
+	return !n.damaged() && k.doubts == 0 && k.checkpoint.Lost == 0 && k.complete >= n.standing.rebuildTo
+}
+
+// damaged reports whether the index has yet to show what some damage has cost.
+func (n *Node) damaged() bool {
+	k := &n.books
+	return k.broken || k.checkpoint.scanning() || len(k.damages) > 0 || (k.running != nil && len(k.running.damages) > 0)
 }
 
 // judge decides whether the node signs. When it begins to, it gives the receipts that it held back.
 func (n *Node) judge() {
-	s, k := &n.standing, &n.books
-	behind := n.follower.Head() < s.target
-	damaged := k.broken || k.checkpoint.scanning() || len(k.damages) > 0 ||
-		(k.running != nil && len(k.running.damages) > 0)
+	s, head := &n.standing, n.follower.Head()
+	behind := head < s.target
 	if s.rebuildTo != 0 {
 		s.rebuildTo = max(s.rebuildTo, s.target)
 	}
+	s.founding = s.founding && max(s.newest, head) <= n.cfg.Network.Params.BatchLife
+	caughtUp := s.placed && !behind
+	if caughtUp && n.rebuilt() {
+		if s.warned {
+			n.cfg.Log.Info("the lost shards are rebuilt", "slot", s.rebuildTo)
+		}
+		s.rebuildTo, s.founding, s.gaveUp, s.warned = 0, false, false, false
+	}
+	s.emptied = s.emptied && !n.sure()
 	was := s.signing
-	s.signing = s.placed && !behind && !damaged && k.doubts == 0 && k.checkpoint.Lost == 0 && k.complete >= s.rebuildTo
+	s.signing = (caughtUp && (n.rebuilt() || (s.gaveUp && !n.books.broken))) || (s.founding && !n.damaged())
 	n.follower.SetLazy(s.signing) // a node that signs needs no slot promptly
 	n.follower.Expect(behind)
 	if s.signing && !was {
-		if s.rebuildTo != 0 {
-			n.cfg.Log.Info("the lost shards are rebuilt; signing again", "slot", s.rebuildTo)
-		}
-		s.rebuildTo = 0
 		for _, b := range n.intake.inLog {
 			if b.Slot == 0 {
 				n.answer(b)
@@ -110,32 +161,8 @@ func (n *Node) judge() {
 
 // lacking is the answer for a section that the node does not have.
 func (n *Node) lacking() wire.StorageCause {
-	if n.standing.signing && n.follower.Head() >= n.standing.sure && n.books.checkpoint.Missed == 0 {
+	if n.rebuilt() && n.accounted() && n.books.checkpoint.Missed == 0 {
 		return wire.StorageNotFound
 	}
 	return wire.StorageCatchingUp
-}
-
-func (n *Node) tellHoldings() {
-	n.standing.peers[n.position] = peer{n.books.complete, n.cfg.Now()}
-	n.cfg.SendLazy(&wire.Holdings{Complete: n.books.complete}, n.cfg.Network.Group(n.group).Nodes...)
-}
-
-func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
-	if group, index := n.cfg.Network.Position(from.Index); from.Role == wire.RoleStorage && group == n.group {
-		n.standing.peers[index] = peer{m.Complete, n.cfg.Now()}
-	}
-}
-
-// redundancy counts the live nodes that say they hold every batch saved up to a few seconds ago. Each such batch
-// has at least that many shards. Younger batches have their certificates. Seats that were added later do not count,
-// since they have no shards of the batches before them.
-func (n *Node) redundancy() (shards int) {
-	due := max(n.heads[len(n.heads)-1], n.standing.target)
-	for _, p := range n.standing.peers[:n.cfg.Network.FirstSize(n.group)] {
-		if p.complete >= due && n.cfg.Now().Sub(p.heard) < peerSilence {
-			shards++
-		}
-	}
-	return shards
 }

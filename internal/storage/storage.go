@@ -12,7 +12,12 @@
 // while it has a lost debt. No node can tell an old disk from a current one, so after each start it first reads
 // the overview up to the newest slot. If that shows a loss, it rebuilds everything up to there before it signs. A
 // node that was merely down finds nothing lost, and signs while it repairs what it missed. Serving never waits for
-// any of this, so all nodes can restart at once.
+// any of this, so all nodes can restart at once. If the others cannot supply what it lacks, it signs all the same,
+// so that a lost batch stops only its own chains.
+//
+// Signing needs no running log. Being ready, and counting toward the redundancy, take more: see ready.go and peers.go.
+//
+// A record that cannot be read becomes a debt, but its location and its file stay until a new copy is durable.
 //
 // Settled segments may move to an archive. The index stays on the disk, and its positions hold there too.
 package storage
@@ -55,6 +60,7 @@ type Node struct {
 	pairs    *sig.Pairs
 
 	group, position uint8 // its storage group, and its index there
+	anyShard        bool  // one shard rebuilds a batch, so another node's is as good as its own
 
 	intake    intake
 	gathering gathering
@@ -64,6 +70,9 @@ type Node struct {
 	recalls   recalls
 	repairs   repairs
 	upkeep    upkeep
+	sweep     sweep
+	salvage   salvage
+	peers     peers
 
 	ticks  int
 	tickAt time.Time
@@ -76,30 +85,34 @@ func Start(cfg node.Config) (node.Core, error) {
 		cfg: cfg, pairs: sig.NewPairs(cfg.Key), metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg),
 	}
 	n.group, n.position = cfg.Network.Position(cfg.Self.Index)
+	n.anyShard = wire.QuorumOf(cfg.Network.FirstSize(n.group)) == cfg.Network.FirstSize(n.group)
 	n.intake = newIntake()
 	n.server.queued = map[wire.NodeID]int{}
 	n.recalls = recalls{pieces: map[pieceAt]*recalled{}, waiting: map[wire.NodeID]int{}}
-	n.repairs.byRoot = map[sig.Hash]*repair{}
+	n.repairs.byRoot, n.repairs.headers.open = map[sig.Hash]*repair{}, map[wire.Slot]headerAsk{}
 
 	var err error
-	n.log, err = disklog.OpenArchived(cfg, "shards", disklog.Options{ZeroAhead: zeroAhead})
+	n.log, err = disklog.OpenArchived(cfg, "shards", disklog.Options{
+		ZeroAhead: zeroAhead, Renumbering: func() error { return removeIndex(cfg) },
+	})
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(n.restore(), n.claimNewDisk()); err != nil {
+	if err := n.open(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.writer, n.room = disklog.NewWriter(cfg.Env, n.log), disklog.WatchRoom(cfg, reserveBytes)
 	n.archiver, n.upkeep.settled = disklog.NewArchiver(cfg, n.log, n.room, n), n.index.checkpoint.From.Segment()
 	n.books.checkpoint, n.upkeep.scrubAt = n.index.checkpoint, n.index.checkpoint.ScrubAt
-	if n.books.checkpoint.Lost > 0 {
-		n.foundLoss(n.books.checkpoint.Head)
-	}
+	n.peers.loaded = max(n.books.checkpoint.Head, n.seatAdded())
+	n.recallMarks()
 	n.follower = follower.New(cfg, follower.Options{
 		Topic: wire.Overview, After: max(n.books.checkpoint.Head, n.seatAdded()), Deliver: n.deliver,
 	})
 	n.pace()
+	n.judge()
 	n.seekPlace(0)
+	n.tellHoldings()
 	cfg.Send(&wire.StoreRefused{Cause: wire.StorageCatchingUp}, cfg.Network.Gateways().Nodes...)
 	n.tickAt = cfg.Now().Add(tickEvery)
 	return n, nil
@@ -108,19 +121,27 @@ func Start(cfg node.Config) (node.Core, error) {
 // seatAdded is the slot after which the overview concerns this seat.
 func (n *Node) seatAdded() wire.Slot { return n.cfg.Network.SeatAdded(n.cfg.Self.Index) }
 
-// claimNewDisk lets a node of a new network begin at once. One that takes a seat later has to catch up first.
-func (n *Node) claimNewDisk() error {
+// heldSeatAt reports whether the seat had this node's key in a slot.
+func (n *Node) heldSeatAt(slot wire.Slot) bool {
+	then := n.cfg.Network.After(slot)
+	return int(n.cfg.Self.Index) < then.Storage().Size() && then.Member(n.cfg.Self).Key == n.cfg.Key.Public()
+}
+
+// open restores the node, and removes the mark of a new disk once the index has what follows from it. Such a disk may
+// be a copy from before the node's first start, so the mark only spares it the wait of an emptied one, and lets a new
+// network begin at once.
+func (n *Node) open() error {
 	mark := n.cfg.FS.PathJoin(n.cfg.Dir, node.NewDiskMark)
 	if _, err := n.cfg.FS.Stat(mark); errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return n.restore(marks{Rebuilding: true, Emptied: true})
 	} else if err != nil {
 		return err
 	}
-	if n.cfg.Network.After(0).Member(n.cfg.Self).Key == n.cfg.Key.Public() {
-		n.standing.placed, n.standing.signing = true, true
-	} else {
-		n.standing.rebuildTo = 1 // and so up to the newest slot, once that is known
+	founder := n.heldSeatAt(0)
+	if err := n.restore(marks{Rebuilding: !founder}); err != nil {
+		return err
 	}
+	n.standing.founding = founder && n.index.checkpoint.Head == 0 && n.log.End() == 0
 	return errors.Join(n.cfg.FS.Remove(mark), durable.SyncDir(n.cfg.FS, n.cfg.Dir))
 }
 
@@ -141,7 +162,9 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 		n.foundSlice(from, &m.ProvenSlice)
 	case *wire.AskFitness:
 		n.books.awaited = n.books.awaited || n.books.complete < m.Slot
-		n.cfg.Send(&wire.Fitness{Request: m.Request, Fit: n.Ready() && n.books.complete >= m.Slot}, from)
+		n.cfg.Send(&wire.Fitness{Request: m.Request, Fit: n.fit(m.Slot)}, from)
+	case *wire.AskHead:
+		n.cfg.Send(&wire.Head{Slot: max(n.follower.Head(), n.standing.newest)}, from)
 	case *wire.Holdings:
 		n.hearHoldings(from, m)
 	}
@@ -160,9 +183,6 @@ func (n *Node) EndTurn() time.Time {
 	return timing.Earliest(gatherUntil, n.tickAt.Add(tickSlack))
 }
 
-// Ready reports whether the node gives receipts.
-func (n *Node) Ready() bool { return n.standing.signing && !n.diskFull() }
-
 // Close implements node.Core.
 func (n *Node) Close() error {
 	if n.index == nil { // it could not be opened
@@ -177,6 +197,8 @@ func (n *Node) tick() {
 	n.heads[0] = n.follower.Head()
 	n.askNewest()
 	n.pace()
+	n.watchRound()
+	n.reviewStanding()
 	n.reviewRepairs()
 	// A round takes a thread, so a calm node has one a second, just before it tells its holdings.
 	if !n.calm() || (n.ticks+1)%ticksPerSecond == 0 {
@@ -189,7 +211,10 @@ func (n *Node) tick() {
 		}
 		n.scrub()
 	}
+	n.recalls.tick()
 	n.traceSuspects()
+	n.sweepOn()
+	n.salvageStep()
 	n.compact()
 	n.observe()
 }

@@ -71,7 +71,7 @@ func TestWhatWasSignedSurvivesAPowerCutOfAllNodes(t *testing.T) {
 		for _, n := range r.nodes {
 			require.NoError(t, n.Start())
 		}
-		r.awaitReady(100*time.Millisecond, span(0, 12)...)
+		r.awaitSigning(100*time.Millisecond, span(0, 12)...)
 		for _, e := range last.receipts {
 			require.Len(t, r.ask(int(e.Index), last).Shards, 1)
 		}

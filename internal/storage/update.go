@@ -12,13 +12,18 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
-// update is one atomic change of the index. It keeps its first error for commit.
+// headedSections bounds the sections in the headers that debts keep. A header is ten times a location, so those of a
+// long history would not fit on a disk that is planned for its index.
+const headedSections = 8192
+
+// update is one atomic change of the index, which stays as it was unless commit succeeds. It keeps its first error.
 type update struct {
 	*index
-	writes kv.Batch
-	usages map[disklog.Segment]*usage
-	owed   map[string]bool // by key: the debts that this update has made or paid
-	err    error
+	checkpoint checkpoint
+	writes     kv.Batch
+	usages     map[disklog.Segment]*usage
+	owed       map[string]bool // by key: the debts that this update has made or paid
+	err        error
 }
 
 // damage is a stretch of the log that cannot be read.
@@ -30,7 +35,10 @@ type damage struct {
 func (d damage) covers(at disklog.Position) bool { return d.from <= at && at < d.to }
 
 func (x *index) begin() *update {
-	return &update{index: x, writes: x.store.NewBatch(), usages: map[disklog.Segment]*usage{}, owed: map[string]bool{}}
+	return &update{
+		index: x, checkpoint: x.checkpoint, writes: x.store.NewBatch(), usages: map[disklog.Segment]*usage{},
+		owed: map[string]bool{},
+	}
 }
 
 func (u *update) read(key []byte, v codec.Value) bool {
@@ -48,18 +56,34 @@ func (u *update) usage(at disklog.Position) *usage {
 	return u.usages[segment]
 }
 
-func (u *update) owes(d debt) bool {
+func (u *update) has(d debt) bool {
 	if owed, changed := u.owed[string(d.key())]; changed {
 		return owed
 	}
 	return *u.checkpoint.debts(d.lost) > 0 && u.read(d.key(), new(debt))
 }
 
-func (u *update) owe(d debt) {
-	if !u.owes(d) {
-		u.owed[string(d.key())] = true
-		*u.checkpoint.debts(d.lost)++
-		u.writes.Set(d.key(), codec.Encode(&d))
+// owe reports whether the debt is new. A lost debt takes the place of a missed one.
+func (u *update) owe(d debt) bool {
+	lost, missed := debt{slot: d.slot, root: d.root, lost: true}, debt{slot: d.slot, root: d.root}
+	if u.has(lost) || u.has(d) {
+		return false
+	}
+	u.pay(missed)
+	if d.header != nil && u.checkpoint.owed()*uint64(len(d.header.Sections)) > headedSections {
+		d.header = nil
+	}
+	u.owed[string(d.key())] = true
+	*u.checkpoint.debts(d.lost)++
+	u.writes.Set(d.key(), codec.Encode(&d))
+	return true
+}
+
+func (u *update) pay(d debt) {
+	if u.has(d) {
+		u.owed[string(d.key())] = false
+		*u.checkpoint.debts(d.lost)--
+		u.writes.Delete(d.key())
 	}
 }
 
@@ -68,24 +92,25 @@ func (u *update) hold(root sig.Hash, l location) {
 	u.writes.Set(batchKey(root), codec.Encode(&l))
 	u.usage(l.At).Live += uint64(l.bytes())
 	u.checkpoint.End = max(u.checkpoint.End, l.At+1)
-	if d := (debt{slot: l.Slot, root: root, lost: l.Signed}); u.owes(d) {
-		u.owed[string(d.key())] = false
-		*u.checkpoint.debts(d.lost)--
-		u.writes.Delete(d.key())
-	}
+	u.pay(debt{slot: l.Slot, root: root, lost: true})
+	u.pay(debt{slot: l.Slot, root: root})
 }
 
-// lose turns the batches in damaged stretches into debts, and returns their number. Damage of unknown content
-// costs a pass over the whole index, which spares every batch a second entry by position.
-func (u *update) lose(damages []damage) (count int) {
+// lose turns the batches in damaged stretches into debts, and returns the number of new ones. They keep their
+// locations, since the bytes may be readable later, unless those are past the log's end, where other records will go.
+//
+// Damage of unknown content costs a pass over the whole index, which spares every batch a second entry by position.
+func (u *update) lose(damages []damage, end disklog.Position) (count int) {
 	check := func(root sig.Hash, l location) {
-		if slices.ContainsFunc(damages, func(d damage) bool { return d.covers(l.At) }) {
+		if !slices.ContainsFunc(damages, func(d damage) bool { return d.covers(l.At) }) {
+			return
+		}
+		if l.At >= end || l.Slot == 0 { // an unclaimed record must not pay for what the overview will tell of
 			u.writes.Delete(batchKey(root))
-			u.usage(l.At).Damaged = true
-			if l.Slot != 0 { // otherwise the overview will tell
-				u.owe(debt{slot: l.Slot, root: root, lost: l.Signed})
-				count++
-			}
+		}
+		u.usage(l.At).Damaged = true
+		if l.Slot != 0 && u.owe(debt{slot: l.Slot, root: root, lost: l.Signed}) {
+			count++
 		}
 	}
 	if slices.ContainsFunc(damages, func(d damage) bool { return d.root == nil }) {
@@ -127,7 +152,11 @@ func (u *update) commit() error {
 		u.writes.Set(segmentKey(segment), codec.Encode(u.usages[segment]))
 	}
 	u.writes.Set([]byte{checkpointKey}, codec.Encode(&u.checkpoint))
-	return u.writes.Commit()
+	if err := u.writes.Commit(); err != nil {
+		return ofIndex(err)
+	}
+	u.index.checkpoint = u.checkpoint
+	return nil
 }
 
 // reconcile turns what the index places in missing parts of the log into debts. It must be durable before the
@@ -150,12 +179,12 @@ func (x *index) reconcile(log *disklog.Log) (lost int, err error) {
 		return 0, err
 	}
 	u := x.begin()
-	lost = u.lose(missing)
+	lost = u.lose(missing, log.End())
 	for _, segment := range gone {
 		u.forget(segment)
 	}
-	p := &x.checkpoint
+	p := &u.checkpoint
 	p.From, p.End, p.ScrubAt = min(p.From, log.End()), min(p.End, log.End()), 0
 	p.ScanEnd = min(p.ScanEnd, log.End())
-	return lost, errors.Join(u.commit(), x.store.Flush())
+	return lost, errors.Join(u.commit(), x.flush())
 }

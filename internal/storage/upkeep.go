@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -27,6 +26,7 @@ type upkeep struct {
 	busy     bool
 	settled  disklog.Segment   // no start reads the segments before this
 	suspects []disklog.Stretch // of the archive
+	tracing  bool              // some of them
 
 	scrubAt, scrubEnd disklog.Position
 	scrubRate         int
@@ -38,7 +38,7 @@ type upkeep struct {
 
 // wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
 // before its deletion leaves. It also forgets the usage of archived segments, so that this pass stays short.
-func (x *index) wasteful(log *disklog.Log) (disklog.Segment, error) {
+func (x *index) wasteful(log *disklog.Log, sure bool) (disklog.Segment, error) {
 	if x.checkpoint.reindexing() {
 		return 0, nil
 	}
@@ -51,18 +51,28 @@ func (x *index) wasteful(log *disklog.Log) (disklog.Segment, error) {
 			usages[segment] = u
 		} else if log.Archived(segment) {
 			forget.forget(segment)
+			forget.checkpoint.Archived = max(forget.checkpoint.Archived, segment)
 		}
 		return true
 	})
+	if len(onDisk) > 0 && log.Archived(onDisk[0]-1) {
+		forget.checkpoint.Archived = max(forget.checkpoint.Archived, onDisk[0]-1)
+	}
 	err = errors.Join(err, forget.commit())
 	for _, segment := range onDisk {
 		u := usages[segment]
 		due := segment < settled || (segment == last && u.Dead >= minWasteBytes)
-		if due && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live)) {
+		if due && x.checkpoint.spares(u, sure) && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live)) {
 			return segment, err
 		}
 	}
 	return 0, err
+}
+
+// spares reports whether a segment may go once what the index holds in it is copied. One that is damaged or unknown may
+// have the last copy of any batch that is owed, or that is yet to be ordered unless the node is sure, so it stays.
+func (p *checkpoint) spares(u usage, sure bool) bool {
+	return (!u.Damaged && u != usage{}) || (sure && p.owed() == 0)
 }
 
 func (n *Node) flushed(r *round) {
@@ -70,61 +80,21 @@ func (n *Node) flushed(r *round) {
 	if u.settled = r.from.Segment(); r.emptied != 0 {
 		u.emptied = 0
 	}
-	// Compacting reads only the disk, and would take an archived segment for an empty one.
-	if u.compactAt == 0 && u.emptied == 0 && !n.archiver.Moving(r.wasteful) &&
+	// Compacting copies only what is settled. It reads only the disk, and would take an archived segment for an empty one.
+	if u.compactAt == 0 && u.emptied == 0 && r.wasteful < u.settled && !n.archiver.Moving(r.wasteful) &&
 		slices.Contains(n.log.Segments(), r.wasteful) {
 		u.compactAt = r.wasteful.Start()
 	}
 }
 
-// step is one stretch of the log that upkeep reads.
-type step struct {
-	at, end disklog.Position // at reaches end when nothing is left
-	budget  int              // of bytes to read
-	damages []damage
-	copies  []*batch
-	records [][]byte
-}
-
-// read visits the sound records of the next stretch. If the disk cannot be read there, the rest of the segment
-// counts as damaged.
-func (s *step) read(log disklog.Reader, visit func(disklog.Entry) error) (err error) {
-	paused := false
-	readErr := log.Replay(s.at, func(e disklog.Entry) bool {
-		if paused = s.budget <= 0 && e.At < s.end; paused || e.At >= s.end {
-			return false
-		}
-		if s.budget -= len(e.Data); e.Damage != nil {
-			s.damages = append(s.damages, damage{from: e.At, to: e.Next})
-		} else {
-			err = visit(e)
-		}
-		s.at = e.Next
-		return err == nil
-	})
-	switch {
-	case readErr != nil && unreadable(readErr):
-		next := (s.at.Segment() + 1).Start()
-		s.damages, s.at = append(s.damages, damage{from: s.at, to: min(next, s.end)}), next
-		return nil
-	case readErr == nil && !paused:
-		s.at = s.end
-	}
-	return cmp.Or(err, readErr)
-}
-
-func (n *Node) takeStep(s *step, visit func(disklog.Entry) error, done func()) {
+func (n *Node) takeStep(s *step, visit func(disklog.Entry, label) error, done func()) {
 	n.upkeep.busy = true
-	var err error
-	n.cfg.Work(func() { err = s.read(n.log.Reader, visit) }, func() {
-		switch n.upkeep.busy = false; {
-		case errors.Is(err, errIndex):
-			n.indexFailed(err)
-		case err != nil:
-			n.cfg.Log.Warn("reading the shard log failed; trying again", "error", err)
-		default:
+	n.readIndex(func(*index) error { return s.read(n.log.Reader, visit) }, func(err error) {
+		if n.upkeep.busy = false; err == nil {
 			n.report(s.damages)
 			done()
+		} else if !errors.Is(err, errIndex) {
+			n.cfg.Log.Warn("reading the shard log failed; trying again", "error", err)
 		}
 	})
 }
@@ -138,10 +108,10 @@ func (n *Node) scrub() {
 	if u.scrubEnd == 0 {
 		u.scrubEnd, u.scrubRate = n.books.checkpoint.From, n.log.ScrubRate(leastScrubBytes)
 	}
-	s := &step{at: u.scrubAt, end: u.scrubEnd, budget: u.scrubRate}
-	n.takeStep(s, func(e disklog.Entry) error {
+	s := n.newStep(u.scrubAt, u.scrubEnd, u.scrubRate)
+	n.takeStep(s, func(e disklog.Entry, l label) error {
 		n.metrics.scrubbedBytes.Add(float64(len(e.Data)))
-		_, _, err := n.index.locateRecord(e.Data)
+		_, err := n.index.locate(l.Root)
 		return err
 	}, func() {
 		if u.scrubAt = s.at; s.at >= s.end {
@@ -160,19 +130,21 @@ func (n *Node) compact() {
 		return
 	}
 	segment := u.compactAt.Segment()
-	s := &step{at: u.compactAt, end: (segment + 1).Start(), budget: upkeepStepBytes}
-	n.takeStep(s, func(e disklog.Entry) error {
-		old, held, err := n.index.locateRecord(e.Data)
+	s := n.newStep(u.compactAt, (segment + 1).Start(), upkeepStepBytes)
+	var copies []*batch
+	var records [][]byte
+	n.takeStep(s, func(e disklog.Entry, old label) error {
+		held, err := n.index.locate(old.Root)
 		if held.At != e.At || held.Slot == 0 {
 			s.budget += len(e.Data)
 			return err
 		}
 		b := &batch{label: label{Root: old.Root, contents: held.contents}}
-		s.copies, s.records = append(s.copies, b), append(s.records, relabel(e.Data, &b.label))
+		copies, records = append(copies, b), append(records, relabel(e.Data, &b.label))
 		return nil
 	}, func() {
-		for i, b := range s.copies {
-			n.keep(b, s.records[i], func() {})
+		for i, b := range copies {
+			n.keep(b, records[i], func() {})
 		}
 		u.busy = true
 		n.writer.Barrier(func() {

@@ -98,11 +98,22 @@ type ShardAnswer struct {
 	Shards []IndexedShard
 }
 
-// Holdings tells the other storage nodes that the sender has its shards of every batch up to a slot.
-type Holdings struct{ Complete Slot }
+// Holdings is what a storage node tells the others of its group each second.
+type Holdings struct {
+	// Vouches says that the sender has its shards of every batch up to the slot Complete, and can read them.
+	Vouches  bool
+	Complete Slot
+	// Witness says that the sender knows of all the batches that it has taken. Taken grows with each of them, and
+	// those that it took before that count reached Decided were ordered or had expired by the slot Head.
+	Witness        bool
+	Taken, Decided uint64
+	Head           Slot
+	// Asks is set by a node that has just started, and wants the receiver's Holdings at once.
+	Asks bool
+}
 
 // AskFitness asks a node whether it can be relied on. An executor can if it keeps up. A sequencer or storage node can if it
-// is ready, and has all that it should up to Slot.
+// is ready, and has all that it should up to Slot. With a Slot of zero, a storage node says only whether it takes batches.
 type AskFitness struct {
 	Request uint64
 	Slot    Slot
@@ -188,4 +199,12 @@ func (a *ShardAnswer) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (h *Holdings) Code(c *codec.Coder) { codec.Uint(c, &h.Complete) }
+func (h *Holdings) Code(c *codec.Coder) {
+	c.Bool(&h.Vouches)
+	codec.Uint(c, &h.Complete)
+	c.Bool(&h.Witness)
+	codec.Uint(c, &h.Taken)
+	codec.Uint(c, &h.Decided)
+	codec.Uint(c, &h.Head)
+	c.Bool(&h.Asks)
+}

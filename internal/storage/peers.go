@@ -1,0 +1,168 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// A node on an old disk may lack batches that it signed for and that are not ordered yet, so no certificate shows it.
+// After each start it is therefore unaccounted until their fate is known. That is so once the log has passed
+// standing.sure. It is so much sooner if the batches that a quorum's worth of the others held at that time are decided,
+// since a quorum holds any batch with a certificate. A node that knows of a loss does not rely on that.
+
+// peerSilence is how long a silent node's shards still count toward the redundancy.
+const peerSilence = 3 * time.Second
+
+// peers is how the nodes of the group stand.
+type peers struct {
+	all [wire.MaxMembers]peer
+
+	loaded wire.Slot // no later slot that was delivered has a batch for this seat
+	// due is loaded at the latest ticks, newest first, but never from before the node last became current.
+	due     [4 * ticksPerSecond]wire.Slot
+	current time.Time // the last tick, if the node was current at it
+	hung    bool      // the disk, at the last tick
+}
+
+type peer struct {
+	vouches    bool
+	complete   wire.Slot
+	heard      time.Time
+	answeredAt int // one past the tick in which it last had an answer
+
+	// What it had taken when it was first heard is decided, by the slot decidedBy.
+	witness, decided bool
+	taken            uint64
+	decidedBy        wire.Slot
+}
+
+// accounted reports whether the node has read the slot of any batch that it signed for before its start.
+func (n *Node) accounted() bool {
+	if s := &n.standing; n.sure() || s.emptied || !s.placed || n.follower.Head() < s.target {
+		return n.sure()
+	}
+	return n.quorumWith(func(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() })
+}
+
+func (n *Node) hearsQuorum() bool { return n.quorumWith(n.alive) }
+
+func (n *Node) alive(p *peer) bool { return n.cfg.Now().Sub(p.heard).Abs() < peerSilence }
+
+// quorumWith reports whether this node and the others that a function picks make a quorum.
+func (n *Node) quorumWith(picks func(*peer) bool) bool {
+	group, count := n.cfg.Network.Group(n.group), 1
+	for i := range group.Size() {
+		if i != int(n.position) && picks(&n.peers.all[i]) {
+			count++
+		}
+	}
+	return count >= group.Quorum
+}
+
+// reviewStanding is a tick's work toward being accounted, and its note of what the others should hold.
+func (n *Node) reviewStanding() {
+	p, s, now := &n.peers, &n.standing, n.cfg.Now()
+	if !n.accounted() {
+		if !s.emptied {
+			n.tellHoldings()
+		}
+		if s.placed && n.follower.Head() >= s.target {
+			n.follower.Wake(n.follower.Head() + 1)
+			if s.emptied || n.ticks > 2*ticksPerSecond { // at the idle pace it could take minutes
+				n.cfg.Send(&wire.Hurry{}, n.cfg.Network.Sequencers().Nodes...)
+			}
+		}
+	}
+	if hung := n.diskHung(); hung != p.hung {
+		if p.hung = hung; hung {
+			n.cfg.Log.Warn("writes to the disk do not end; the node is not ready until they do")
+		}
+	}
+	copy(p.due[1:], p.due[:])
+	if p.due[0] = p.loaded; now.Sub(p.current).Abs() > peerSilence {
+		copy(p.due[:], slices.Repeat(p.due[:1], len(p.due)))
+	}
+	if p.current = now; !n.follower.Current() {
+		p.current = time.Time{}
+	}
+}
+
+func (n *Node) holdings() *wire.Holdings {
+	k := &n.books
+	for _, d := range k.ordered {
+		n.adopt(d)
+	}
+	h := &wire.Holdings{
+		Vouches: n.vouches(), Complete: k.complete,
+		Witness: !n.standing.emptied && !k.broken && !k.checkpoint.reindexing(),
+		Taken:   uint64(k.written), Decided: uint64(k.written), Head: n.follower.Head(),
+	}
+	if i := slices.IndexFunc(n.intake.inLog, func(b *batch) bool {
+		return b.at != 0 && b.Slot == 0 && b.LastSlot > h.Head
+	}); i >= 0 {
+		h.Decided = uint64(n.intake.inLog[i].at)
+	}
+	return h
+}
+
+func (n *Node) tellHoldings() {
+	h, nodes := n.holdings(), n.cfg.Network.Group(n.group).Nodes
+	n.peers.all[n.position] = peer{vouches: h.Vouches, complete: h.Complete, heard: n.cfg.Now()}
+	if h.Asks = !n.accounted() && !n.standing.emptied; h.Asks {
+		n.cfg.Send(h, nodes...)
+	} else {
+		n.cfg.SendLazy(h, nodes...)
+	}
+}
+
+func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
+	if from.Role != wire.RoleStorage {
+		return
+	}
+	group, index := n.cfg.Network.Position(from.Index)
+	if group != n.group {
+		return
+	}
+	p := &n.peers.all[index]
+	p.vouches, p.complete, p.heard = m.Vouches, m.Complete, n.cfg.Now()
+	if m.Witness && !p.decided {
+		if !p.witness {
+			p.witness, p.taken = true, m.Taken
+		}
+		p.decided, p.decidedBy = m.Decided >= p.taken, m.Head
+	}
+	if m.Asks && p.answeredAt != n.ticks+1 { // once a tick, since it takes a pass over the intake
+		p.answeredAt = n.ticks + 1
+		n.cfg.Send(n.holdings(), from)
+	}
+}
+
+// redundancy is what a node knows of the batches saved up to a few seconds ago. Younger ones have their certificates.
+type redundancy struct {
+	least    int  // shards that each has on live nodes
+	lacking  int  // nodes that are not known to hold all theirs
+	critical bool // some batch may not outlast f more lost disks
+}
+
+// redundancy is not known to a node that is not current, since it cannot tell which batches there are.
+func (n *Node) redundancy() (r redundancy, known bool) {
+	if n.peers.current.IsZero() || !n.standing.placed {
+		return r, false
+	}
+	due, first := n.peers.due[len(n.peers.due)-1], n.cfg.Network.FirstSize(n.group)
+	// A batch lies on the seats that there were at its time, and needs more of them the more there were.
+	for i := range n.cfg.Network.Group(n.group).Size() {
+		if p := &n.peers.all[i]; !p.vouches || p.complete < due || !n.alive(p) {
+			r.lacking++
+		}
+		if size := i + 1; size >= first {
+			r.critical = r.critical || size-r.lacking < 2*(size-wire.QuorumOf(size))+1
+			if size == first {
+				r.least = size - r.lacking
+			}
+		}
+	}
+	return r, true
+}

@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"harborline.example/harborline/internal/wire"
+)
+
+// This file has what the node says of itself. None of it decides whether the node serves or signs, so a network whose
+// log stands can recover though no node is ready.
+
+// roundHangsAfter is the ticks that a change of the index may take.
+const roundHangsAfter = 10 * ticksPerSecond
+
+func (n *Node) diskFull() bool {
+	return n.writer.Full() || n.room.Full() || (!n.books.broken && n.index.store.Full())
+}
+
+// diskHung leaves out the rounds that read all of the index or a part of the archive, in which the node does not sign.
+func (n *Node) diskHung() bool {
+	k := &n.books
+	return !n.diskFull() && (n.writer.Stalled() || (k.running != nil && k.waited > roundHangsAfter && !n.damaged()))
+}
+
+// working reports whether the node takes new batches, and will go on doing so.
+func (n *Node) working() bool {
+	return n.standing.signing && n.follower.Current() && !n.diskFull() && !n.diskHung()
+}
+
+// Ready reports whether the node works, and has every batch that it has signed for.
+func (n *Node) Ready() bool { return n.working() && n.accounted() && n.rebuilt() }
+
+// vouches reports whether the node can read all that its index says, and has any batch that it signed for and that is
+// yet to be ordered.
+func (n *Node) vouches() bool {
+	return n.accounted() && !n.damaged() && !n.diskHung() && n.books.doubts == 0 && !n.doubtsLocations()
+}
+
+// fit answers AskFitness.
+func (n *Node) fit(slot wire.Slot) bool {
+	if slot == 0 {
+		return n.working()
+	}
+	return n.Ready() && n.vouches() && n.books.complete >= slot
+}

@@ -1,0 +1,142 @@
+package storage
+
+import (
+	"maps"
+	"slices"
+
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/sig"
+)
+
+// The archiver finds files that are lost. Only the index can show that a sound file is not the one that it points into,
+// or that the catalog has forgotten one. So once any record is not where the index says, the node sweeps: it reads the
+// last record of every segment, and makes debts of the segments that fail. It does not vouch meanwhile.
+
+const (
+	// One pass over the index finds the last records of sweepSegments. A Work reads sweepStep of them.
+	sweepSegments, sweepStep = 1 << 16, 64
+	// sweepRest is the ticks after a step that has failed.
+	sweepRest = 2 * ticksPerSecond
+)
+
+type sweep struct {
+	busy      bool
+	restUntil int  // a tick
+	due       bool // another sweep
+	doubted   bool // until the last has ended
+	pass      *sweepPass
+}
+
+// sweepPass covers some segments. It belongs to the Work that is running, if there is one.
+type sweepPass struct {
+	first  disklog.Segment
+	listed bool
+	more   bool      // segments follow these
+	left   []located // one for each segment
+	failed map[disklog.Segment]bool
+	unread []archived // the batches of those, once none is left
+}
+
+// located is a batch and its record.
+type located struct {
+	root sig.Hash
+	location
+}
+
+// doubtsLocations reports whether the index may point to records that cannot be read, and does not owe them.
+func (n *Node) doubtsLocations() bool {
+	k, u := &n.books, &n.upkeep
+	return n.sweep.doubted || !n.archiver.Vouches() || len(u.suspects) > 0 || u.tracing || len(k.unread) > 0 ||
+		(k.running != nil && len(k.running.unread) > 0)
+}
+
+// finds reads the last piece of a record. The error is one that says nothing of the record.
+func (n *Node) finds(f located) (bool, error) {
+	if len(f.Extents) == 0 {
+		return true, nil
+	}
+	data := make([]byte, f.Extents[len(f.Extents)-1].Bytes)
+	if err := n.log.WithArchive().ReadPart(f.At, f.bytes()-len(data), data); disklog.IsDamage(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	p, err := decodePiece(f.root, data)
+	return err == nil && n.owns(p), nil
+}
+
+// sweepOn takes the next step, if there is one.
+func (n *Node) sweepOn() {
+	w := &n.sweep
+	if w.busy || n.books.broken || n.ticks < w.restUntil || (w.pass == nil && !w.due) {
+		return
+	}
+	if w.busy = true; w.pass == nil {
+		w.due, w.pass = false, new(sweepPass)
+	}
+	pass := w.pass
+	n.readIndex(func(x *index) error { return pass.step(x, n.finds) }, func(err error) {
+		if w.busy, w.doubted = false, w.doubted || len(pass.failed) > 0; err != nil {
+			w.restUntil = n.ticks + sweepRest
+			return
+		}
+		if len(pass.left) > 0 {
+			n.sweepOn()
+			return
+		}
+		if len(pass.unread) > 0 {
+			n.cfg.Log.Warn("segments are missing, or are not those that the index names; getting their records from other nodes",
+				"segments", len(pass.failed))
+			n.metrics.lostSegments.Add(float64(len(pass.failed)))
+			n.books.unread = append(n.books.unread, pass.unread...)
+		}
+		if w.pass = nil; pass.more {
+			w.pass = &sweepPass{first: pass.first + sweepSegments}
+		}
+		w.doubted = w.doubted && (w.due || pass.more)
+	})
+}
+
+func (p *sweepPass) step(x *index, finds func(located) (bool, error)) (err error) {
+	if !p.listed {
+		if err := p.list(x); err != nil {
+			return err
+		}
+	}
+	for range min(len(p.left), sweepStep) {
+		found, err := finds(p.left[0])
+		if err != nil {
+			return err
+		}
+		if !found {
+			p.failed[p.left[0].At.Segment()] = true
+		}
+		p.left = p.left[1:]
+	}
+	if len(p.left) == 0 && len(p.failed) > 0 {
+		p.unread, err = x.within(func(at disklog.Position) bool { return p.failed[at.Segment()] })
+	}
+	return err
+}
+
+func (p *sweepPass) list(x *index) error {
+	last := map[disklog.Segment]located{}
+	err := scan(x, []byte{batchKeys}, batchKeys, func(key []byte, l location) bool {
+		switch segment := l.At.Segment(); {
+		case l.Slot == 0 || segment < p.first:
+		case segment-p.first >= sweepSegments:
+			p.more = true
+		case l.At > last[segment].At:
+			last[segment] = located{sig.Hash(key[1:]), l}
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for _, segment := range slices.Sorted(maps.Keys(last)) {
+		p.left = append(p.left, last[segment])
+	}
+	p.listed, p.failed = true, map[disklog.Segment]bool{}
+	return nil
+}
