@@ -13,13 +13,13 @@ groups:
 
       - alert: QuorumLost
         expr: >
-          avg by (role) (up{job="harborline",role=~"sequencer|storage"}) < 0.667
+          avg by (role, group) (up{job="harborline",role=~"sequencer|storage"}) < 0.667
           or avg by (role, chain) (up{job="harborline",role="executor"}) <= 0.5
           or max by (role) (up{job="harborline",role="gateway"}) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Too few {{ $labels.role }} nodes answer{{ with $labels.chain }} for {{ . }}{{ end }}."
+          summary: "Too few {{ $labels.role }} nodes answer{{ with $labels.chain }} for {{ . }}{{ end }}{{ with $labels.group }} in group {{ . }}{{ end }}."
           runbook: docs/runbooks.md#quorumlost
 
       - alert: NodeNotReady
@@ -89,26 +89,28 @@ groups:
           summary: "A peer of {{ $labels.instance }} has signed another state root."
           runbook: docs/runbooks.md#rootsdiverged
 
-      # Each storage node's figure is a lower bound, so the highest counts.
+      # Each storage node may know less than there is, so the best figure of each group counts.
       - alert: RedundancyReduced
-        expr: max(harborline_storage_least_redundancy) < max(harborline_storage_nodes)
+        expr: min by (group) (harborline_storage_lacking_nodes) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Only {{ $value }} storage nodes are known to hold every batch."
+          summary: "{{ $value }} storage nodes{{ with $labels.group }} of group {{ . }}{{ end }} are not known to hold every batch."
           runbook: docs/runbooks.md#redundancyreduced
 
       - alert: RedundancyCritical
-        expr: max(harborline_storage_least_redundancy) < 2 * max(harborline_storage_shards_needed) - 1
+        expr: max by (group) (harborline_storage_least_redundancy) and min by (group) (harborline_storage_redundancy_critical) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Only {{ $value }} storage nodes are known to hold every batch."
+          summary: "Only {{ $value }} storage nodes{{ with $labels.group }} of group {{ . }}{{ end }} are known to hold every batch."
           runbook: docs/runbooks.md#redundancycritical
 
       - alert: DataDamaged
         expr: >
           increase(harborline_storage_damaged_batches_total[1h]) > 0
+          or increase(harborline_storage_lost_segments_total[1h]) > 0
+          or increase(harborline_storage_reindexes_total[1h]) > 0
           or increase(harborline_sequencer_repaired_pages_total[1h]) > 0
           or increase(harborline_executor_rebuilds_total[1h]) > 0
           or increase(harborline_archive_damaged_segments_total[1h]) > 0

@@ -19,6 +19,15 @@ tests:
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="QuorumLost",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'up{job="harborline",role="storage",group="0",instance="storage:0"}', values: 1x20 0x20}
+      - {series: 'up{job="harborline",role="storage",group="0",instance="storage:2"}', values: 1x41}
+      - {series: 'up{job="harborline",role="storage",group="1",instance="storage:1"}', values: 1x41}
+      - {series: 'up{job="harborline",role="storage",group="1",instance="storage:3"}', values: 1x41}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="QuorumLost"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="QuorumLost",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'harborline_ready{instance="storage:0"}', values: 1x20 0x20}
     promql_expr_test:
       - {eval_time: 20m, expr: 'ALERTS{alertname="NodeNotReady"}'}
@@ -71,15 +80,18 @@ tests:
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="RootsDiverged",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
-      - {series: 'harborline_storage_least_redundancy{instance="storage:0"}', values: 12x20 11x20}
-      - {series: 'harborline_storage_nodes{instance="storage:0"}', values: 12x41}
+      - {series: 'harborline_storage_lacking_nodes{instance="storage:0",group="0"}', values: 0x20 1x20}
+      - {series: 'harborline_storage_lacking_nodes{instance="storage:2",group="0"}', values: 3x41}
+      - {series: 'harborline_storage_lacking_nodes{instance="storage:1",group="1"}', values: 0x41}
     promql_expr_test:
       - {eval_time: 20m, expr: 'ALERTS{alertname="RedundancyReduced"}'}
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="RedundancyReduced",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
-      - {series: 'harborline_storage_least_redundancy{instance="storage:0"}', values: 7x20 6x20}
-      - {series: 'harborline_storage_shards_needed{instance="storage:0"}', values: 4x41}
+      - {series: 'harborline_storage_least_redundancy{instance="storage:0",group="0"}', values: 7x20 6x20}
+      - {series: 'harborline_storage_redundancy_critical{instance="storage:0",group="0"}', values: 0x20 1x20}
+      - {series: 'harborline_storage_least_redundancy{instance="storage:1",group="1"}', values: 12x41}
+      - {series: 'harborline_storage_redundancy_critical{instance="storage:1",group="1"}', values: 0x41}
     promql_expr_test:
       - {eval_time: 20m, expr: 'ALERTS{alertname="RedundancyCritical"}'}
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="RedundancyCritical",alertstate="firing"})', exp_samples: [{value: 1}]}

@@ -34,6 +34,9 @@ func targetsCommand() *cobra.Command {
 			labels := map[string]string{"instance": n.Name(id), "role": id.Role.String()}
 			if id.Role == wire.RoleExecutor {
 				labels["chain"] = n.Chain(id.Chain).Name
+			} else if id.Role == wire.RoleStorage {
+				group, _ := n.Position(id.Index)
+				labels["group"] = strconv.Itoa(int(group))
 			}
 			groups = append(groups,
 				map[string]any{"targets": []string{layout.AdminAddress(n.Member(id))}, "labels": labels})
@@ -53,7 +56,8 @@ var symptoms = []struct {
 	{func(m nodeMetrics) bool { return m == nil }, "The metrics of %s cannot be read from here."},
 	{func(m nodeMetrics) bool { return m.diskFull() }, "No new data is taken by %s: the disk is full."},
 	{func(m nodeMetrics) bool { return m["disk_low"] > 0 && !m.diskFull() }, "The disk of %s is running out of room."},
-	{func(m nodeMetrics) bool { return m != nil && m["ready"] == 0 && !m.diskFull() }, "Still catching up: %s."},
+	{func(m nodeMetrics) bool { return m.diskHung() }, "The disk of %s does not finish its writes."},
+	{func(m nodeMetrics) bool { return m != nil && m["ready"] == 0 && !m.diskFull() && !m.diskHung() }, behindWords},
 	{
 		func(m nodeMetrics) bool { return m["sequencer_clock_jump_seconds"] != 0 },
 		"The clock of %s has jumped. Put it right: slots will follow a jump that lasts.",
@@ -66,7 +70,12 @@ var symptoms = []struct {
 	},
 }
 
-const wrongClockWords = "The clock of %s is seconds or more from the other sequencers'. Put it right."
+const (
+	wrongClockWords = "The clock of %s is seconds or more from the other sequencers'. Put it right."
+	behindWords     = "Still catching up, or cut off from the log: %s."
+)
+
+func (m nodeMetrics) diskHung() bool { return m["storage_disk_hung"] > 0 }
 
 func (m nodeMetrics) diskFull() bool { return m["storage_disk_full"]+m["sequencer_disk_full"] > 0 }
 
@@ -85,20 +94,35 @@ func (v *statusView) examine(n *client.Network, ids []wire.NodeID, all []nodeMet
 				names = append(names, n.Name(id))
 			}
 		}
-		if len(names) > 0 && (symptom.words != wrongClockWords || !v.logAhead) { // then the right clocks differ from it
+		switch {
+		case len(names) == 0:
+		case symptom.words == wrongClockWords && v.logAhead: // the right clocks differ from it
+		case symptom.words == behindWords && v.logStands: // no node is ready then
+		default:
 			v.warn(symptom.words, someOf(names))
 		}
 	}
 	for group := range n.GroupCount() {
-		members, shards, told := n.Group(group), 0.0, false
+		members := n.Group(group)
+		lacking, asked, told := members.Size(), false, false
 		for i, m := range all {
-			if figure, ok := m["storage_least_redundancy"]; ok && slices.Contains(members.Nodes, ids[i]) {
-				shards, told = max(shards, figure), true // each is a lower bound
+			if m == nil || !slices.Contains(members.Nodes, ids[i]) {
+				continue
+			}
+			asked = true
+			if figure, ok := m["storage_lacking_nodes"]; ok {
+				lacking, told = min(lacking, int(figure)), true // each is an upper bound
 			}
 		}
-		if told && int(shards) < members.Size() {
-			v.warn("Only %.0f of the %d storage nodes are known to hold every batch, and a batch needs %d.",
-				shards, members.Size(), members.Faults()+1)
+		which := "storage nodes"
+		if n.GroupCount() > 1 {
+			which = fmt.Sprintf("storage nodes of group %d", group)
+		}
+		if told && lacking > 0 {
+			v.warn("Only %d of the %d %s are known to hold every batch, and a batch needs %d.",
+				members.Size()-lacking, members.Size(), which, members.Faults()+1)
+		} else if asked && !told {
+			v.warn("None of the %s can tell how many hold every batch, since none has the newest slots.", which)
 		}
 	}
 }

@@ -44,8 +44,9 @@ type statusView struct {
 	Roles    []groupView `json:"roles"`
 	Chains   []chainView `json:"chains"`
 
-	faults   []string // those problems that stop something
-	logAhead bool     // of the gateways' clocks and this machine's
+	faults    []string // those problems that stop something
+	logStands bool     // or seems to
+	logAhead  bool     // of the gateways' clocks and this machine's
 }
 
 func statusCommand() *cobra.Command {
@@ -115,7 +116,7 @@ var symptomCodes = []client.Code{
 	client.CodeExpiryTooFar,
 }
 
-const unreadyWords = "Not ready: %s. If that lasts, their logs say why: an emptied or full disk, or peers that cannot reach them."
+const unreadyWords = "Not ready: %s. If that lasts, their logs say why: an emptied, full or hung disk, or peers that cannot reach them."
 
 // diagnose goes by the gateway that is furthest on. A silent one has a nil status; if all have, so is the result.
 func diagnose(n *client.Network, statuses []*client.Status) *statusView {
@@ -143,7 +144,7 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 		v.warn("An older release runs on %s. Nodes of different releases have no link, so restart all of them with "+
 			"the new one, without waiting for any to be ready.", someOf(names))
 	}
-	if best.Slot == 0 {
+	if v.logStands = best.Slot == 0; v.logStands {
 		v.fault("The gateway has seen no slot yet.")
 	} else {
 		v.checkClocks(n, statuses, best)
@@ -153,7 +154,7 @@ func diagnose(n *client.Network, statuses []*client.Status) *statusView {
 		for _, node := range c.Held() {
 			if name := n.Name(node); !answering[name] {
 				silent = append(silent, name)
-			} else if !ready[name] {
+			} else if !ready[name] && (node.Role != wire.RoleStorage || !v.logStands) { // none is ready then
 				unready = append(unready, name)
 			}
 		}

@@ -22,11 +22,13 @@ func (v *statusView) checkClocks(n *client.Network, statuses []*client.Status, b
 	case gatewayAgrees && ownLead > 0:
 		v.fault("This machine's clock is %s the network's, so calls from here may fail. Put it right.", showLead(ownLead))
 	case ownLead < 0 && !best.Ready:
+		v.logStands = true
 		v.fault("Nothing is being ordered, and the newest slot is dated %s in the future.", -ownLead.Round(time.Second))
 		return
 	case gatewayAgrees:
 		v.warn("This machine's clock is %s the network's. Put right the one that is wrong.", showLead(ownLead))
 	case ownLead > 0:
+		v.logStands = true
 		v.fault("The newest slot is %s old: nothing is being ordered, or the sequencers' clocks are behind.",
 			ownLead.Round(time.Second))
 		return

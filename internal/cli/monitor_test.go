@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+)
+
+func TestStatusJudgesRedundancyByTheNodesThatKnow(t *testing.T) {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 5, Gateways: 1, Chains: 1, Executors: 1})
+	lacking := func(nodes float64) nodeMetrics {
+		// as in a group that began with four
+		return nodeMetrics{"ready": 1, "storage_lacking_nodes": nodes, "storage_least_redundancy": 4 - nodes}
+	}
+	for says, all := range map[string][]nodeMetrics{
+		"":                        {lacking(0), lacking(1)},
+		"Only 4 of the 5 storage": {lacking(1), {"ready": 1}},
+		"None of the storage":     {{"ready": 1}, {"ready": 1}},
+		"does not finish its":     {lacking(0), {"ready": 0, "storage_disk_hung": 1}},
+	} {
+		v := new(statusView)
+		v.examine(n, n.Storage().Nodes[:2], all)
+		require.Len(t, v.Problems, min(len(says), 1))
+		require.Contains(t, strings.Join(v.Problems, "\n"), says)
+	}
+}
