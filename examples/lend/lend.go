@@ -11,6 +11,8 @@ const (
 	feePercent = 1
 	// priceUnit is the number of shares that a price is given for. They cost as much at first.
 	priceUnit = 1_000_000
+	// Shares are whole, so a supply can lose the price of one. Once that is 2 or more, it must buy leastShares.
+	leastShares = 1000
 )
 
 var (
@@ -21,6 +23,8 @@ var (
 	cash      = app.NewCounters[app.None]("cash")
 	allDebt   = app.NewCounters[app.None]("all-debt")
 	allShares = app.NewCounters[app.None]("all-shares")
+	// unposted counts the loans whose fees are not in the price yet.
+	unposted = app.NewCounters[app.None]("unposted")
 
 	shares     = app.NewCounters[app.Account]("shares")
 	debt       = app.NewCounters[app.Account]("debt")
@@ -32,6 +36,7 @@ var (
 	ErrPayment    = app.NewError("wrong_payment", "a payment must be to the signer, and within the claim limit")
 	ErrCollateral = app.NewError("too_little_collateral", "the pool must appraise at most half of the collateral")
 	ErrNoCash     = app.NewError("no_cash", "the market has too little that is not lent out")
+	ErrFewShares  = app.NewError("too_few_shares", "the supply would lose too much to rounding")
 )
 
 // Chains is the genesis data.
@@ -156,7 +161,11 @@ func supply(ctx *app.Context, _ app.None) (Supplied, error) {
 	if err != nil {
 		return Supplied{}, err
 	}
-	gained := paid.Scale(priceUnit, priceOf(ctx))
+	price := currentPrice(ctx)
+	gained := paid.Scale(priceUnit, price)
+	if ctx.Since3() && price >= 2*priceUnit && gained.Min() < leastShares {
+		return Supplied{}, ErrFewShares.Withf("it must be sure to buy %d shares, and a million cost %d", leastShares, price)
+	}
 	ctx.Emit("moved", Move{Asset: paid})
 	return Supplied{gained}, errors.Join(
 		cash.AddAmount(ctx, app.None{}, paid),
@@ -167,7 +176,7 @@ func supply(ctx *app.Context, _ app.None) (Supplied, error) {
 
 func withdraw(ctx *app.Context, w Withdrawal) (app.None, error) {
 	own := shares.Get(ctx, ctx.Signer())
-	value, _ := app.Fixed(own).Scale(priceOf(ctx), priceUnit).Value()
+	value, _ := app.Fixed(own).Scale(currentPrice(ctx), priceUnit).Value()
 	worth, err := ctx.SetAmount(w.Open, value)
 	if err != nil {
 		return app.None{}, err
@@ -199,6 +208,9 @@ func borrow(ctx *app.Context, _ app.None) (app.None, error) {
 	}
 	owed := loan.ScaleUp(100+feePercent, 100)
 	ctx.Emit("moved", Move{loan, pledged})
+	if ctx.Since3() {
+		_ = unposted.Add(ctx, app.None{}, 1) // an error fails the call by itself
+	}
 	return app.None{}, errors.Join(
 		allDebt.AddAmount(ctx, app.None{}, owed),
 		debt.AddAmount(ctx, ctx.Signer(), owed),
@@ -233,8 +245,22 @@ func repay(ctx *app.Context, r Repayment) (app.None, error) {
 	)
 }
 
-// accrue is the only call that reads the totals. As a transaction it need not wait for the legs that are changing them.
+// currentPrice includes every fee so far. Whoever bought at an older price would take a part of others' fees.
+//
+// Slots under older rules of the network replay as they ran, at the posted price.
+func currentPrice(ctx *app.Context) uint64 {
+	if ctx.Since3() && unposted.Get(ctx, app.None{}) > 0 {
+		m, _ := accrue(ctx, app.None{})
+		return m.Price
+	}
+	return priceOf(ctx)
+}
+
+// accrue alone reads the totals. As a transaction it need not wait for the legs that are changing them.
 func accrue(ctx *app.Context, _ app.None) (Market, error) {
+	if ctx.Since3() {
+		ctx.Delete(unposted.Key(app.None{}))
+	}
 	m := marketOf(ctx)
 	if m.Shares > 0 {
 		m.Price, _ = app.Fixed(m.Cash+m.Debt).Scale(priceUnit, m.Shares).Value()

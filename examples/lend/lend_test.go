@@ -68,6 +68,12 @@ func (w world) supplyAll(who app.Account) apptest.Bundle {
 	return b
 }
 
+func (w world) supply(who app.Account, amount uint64) apptest.Bundle {
+	b := apptest.Bundle{Legs: []apptest.Leg{w.lend.Call(who, "supply", nil)}}
+	w.pay(&b, who, w.points, bank.CallSend, bank.Remittance{Amount: amount})
+	return b
+}
+
 func (w world) borrow(who app.Account, pledged, most uint64) apptest.Bundle {
 	appraisal := Appraisal{w.payments.ID, 1000, "loan"}
 	b := apptest.Bundle{
@@ -125,6 +131,35 @@ func TestALoanFollowsThePriceAndItsFeeGoesToTheSupplier(t *testing.T) {
 	require.Equal(t, Market{Price: 1_000_010}, apptest.Query[Market](w.lend, "market", nil))
 }
 
+func TestWhoeverSuppliesAfterALoanGetsNoneOfItsFee(t *testing.T) {
+	w := newWorld(t)
+	carol, alice, bob := w.users[0], w.users[1], w.users[2]
+	w.Run(w.supply(carol, 1000)).MustCommit()
+	w.Run(w.borrow(alice, 2000, 1000)).MustCommit()
+	w.Run(w.repay(alice)).MustCommit()
+	w.Run(w.supply(bob, 909_000)).MustCommit()
+	w.Submit(w.lend.Call(bob, "accrue", nil)).MustCommit()
+	w.Run(w.Prepare(w.withdraw(bob, nil))).MustCommit()
+	w.Run(w.Prepare(w.withdraw(carol, nil))).MustCommit()
+	require.Equal(t, []uint64{funds + 10, funds}, []uint64{balance(w.points, carol), balance(w.points, bob)})
+}
+
+func TestADearShareTakesNobodysSupply(t *testing.T) {
+	w := newWorld(t)
+	carol, bob := w.users[0], w.users[1]
+	w.Run(w.supply(bob, 1)).MustCommit()
+	small := w.borrow(bob, 2000, 1)
+	small.Legs[1], small.Messages[0] = w.pool.Call(bob, "appraise", Appraisal{w.payments.ID, 1, "loan"}),
+		w.pool.Message(w.lend, Appraisal{w.payments.ID, 1, "loan"})
+	small.Amounts[0].Min = 1
+	w.Run(small).MustCommit()
+	w.Submit(w.lend.Call(bob, "accrue", nil)).MustCommit()
+	require.EqualValues(t, 2*priceUnit, apptest.Query[Market](w.lend, "market", nil).Price)
+
+	w.Run(w.supply(bob, 1)).MustFail(ErrFewShares) // it would buy nothing, and raise the price
+	require.JSONEq(t, `{"shares": 2500}`, string(w.Run(w.supply(carol, 5000)).MustCommit().Legs[0].Result))
+}
+
 func TestLoansAtAMovingPriceDoNotWaitForEachOther(t *testing.T) {
 	w := newWorld(t)
 	w.Run(w.supplyAll(w.users[0])).MustCommit()
@@ -136,5 +171,7 @@ func TestLoansAtAMovingPriceDoNotWaitForEachOther(t *testing.T) {
 		require.Equal(t, 2, outcome.MustCommit().Slots)
 		require.EqualValues(t, funds+1000+i, balance(w.points, w.users[1+i]))
 	}
-	require.Empty(t, w.HotKeys())
+	hot := w.HotKeys()
+	require.Len(t, hot, 1)
+	require.Equal(t, unposted.Key(app.None{}), hot[0].Key, "only the supply reads what loans count")
 }
