@@ -89,7 +89,7 @@ func (u *user) drafts() []client.Draft {
 	transfer := func(chain string, args any) client.Leg {
 		return client.Leg{Chain: chain, Method: bank.CallTransfer, Args: args}
 	}
-	// The old rules take these names, and the new ones refuse them.
+	// Version 1 of the rules takes these names, and later ones refuse them.
 	sloppy := map[string]any{"To": payee, "AMOUNT": 1}
 	from, _ := u.Network().ChainNamed("payments")
 	into, _ := u.Network().ChainNamed("exchange")

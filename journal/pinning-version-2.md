@@ -1,0 +1,16 @@
+# Version 2 was pinned before any fix
+
+Nothing held version 2 of the rules. Tests that say `NewestRules` move on without a word, so a fix gated only by `Legacy`
+would have changed the roots of 450da15 and passed them all. With that release's code unchanged we recorded:
+
+| what | holds |
+|---|---|
+| a stopped network, `internal/fixture/testdata/450da15.tar.zst` | the stored formats, the outcomes, and a replay by emptied executors |
+| digests and snapshots in `internal/resolve` | scheduling, limits and reasons |
+| `TestReleasedRulesKeepTheirDigests` in `apps` | every result, event, write and fuel figure of random calls, also at full balances and with odd JSON |
+
+The fixture has no archived segment of an executor's history. One moves only after 65,536 entries, which would make the
+file several times larger.
+
+All fixes share one version 3, so that users upgrade once. The links' version went up with it. Otherwise three or four
+upgraded sequencers of seven would stop the log while every node said that it was ready.
