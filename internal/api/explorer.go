@@ -25,7 +25,8 @@ func callWithin[Request any, Reply proto.Message](
 ) (Reply, error) {
 	m := &meter{lease: caller.Lease()}
 	defer m.lease.Close()
-	reply, err := method(context.WithValue(ctx, meterKey{}, m), req)
+	ctx = context.WithValue(context.WithValue(ctx, callerKey{}, caller), meterKey{}, m)
+	reply, err := method(ctx, req)
 	if err == nil {
 		message.Expand(reply)
 	}
