@@ -275,13 +275,8 @@ func (s *stream) requireAllCommitted(t *testing.T) {
 }
 
 // requireServedWhileShed requires that over a share committed of what was due after the awaited errors had come.
-// What a chain can run depends on the machine, so without -timed a tenth of that share will do. Package gateway holds
-// the whole of it in simulated time.
 func (s *stream) requireServedWhileShed(t *testing.T, share float64) {
 	t.Helper()
-	if !*timed {
-		share /= 10
-	}
 	sent := float64(s.sent) - s.shedFrom.Seconds()*float64(s.rate)
 	committed := slices.DeleteFunc(s.committed, func(due time.Duration) bool { return due < s.shedFrom })
 	require.Greater(t, float64(len(committed))/sent, share, s.name)

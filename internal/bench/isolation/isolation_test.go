@@ -23,7 +23,11 @@ func TestASlowChainShedsOnlyItsExcess(t *testing.T) {
 			other := bystander()
 			run(t, start(t), slow, other)
 			other.requireAllCommitted(t)
-			slow.requireServedWhileShed(t, 1.0/3) // of which it can run six tenths
+			share := 1.0 / 3 // of which it can run six tenths
+			if !*timed {     // if it has a core. Package gateway holds the whole share in simulated time
+				share /= 10
+			}
+			slow.requireServedWhileShed(t, share)
 			require.True(t, (slow.refusal.Refused || slow.refusal.Declined) &&
 				slow.refusal.Retryable && slow.refusal.RetryAfter > 0, slow.refusal)
 		})

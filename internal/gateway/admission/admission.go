@@ -10,7 +10,8 @@
 // narrows to what leaves it within a target delay (window.go). The gateway's also narrows while its lines are full
 // (lines.go). Callers share each window equally (shares.go).
 //
-// Before all that, a bundle that may hold a hot key waits for its turn (holds.go).
+// Before all that, a bundle that may hold a hot key waits for its turn (holds.go), and a sender's burst waits until its
+// chain has shown that it can run so much (ramps.go).
 package admission
 
 import (
@@ -46,6 +47,13 @@ func CallerOf(name any) Caller { return Caller(maphash.Comparable(seed, name)) }
 // costOf is what so many bytes of a submission count for in a window.
 func costOf(bytes int) int { return 1 + bytes/costBytes }
 
+func costOfAll(claims []Claim) (cost int) {
+	for _, claim := range claims {
+		cost += costOf(int(claim.bytes))
+	}
+	return cost
+}
+
 // Claim is what one leg takes of the gateway's window and of its chain's.
 type Claim struct {
 	caller Caller
@@ -78,6 +86,8 @@ type Control struct {
 	unsavedBytes int
 	moved        time.Time // when something was last saved, or nothing was unsaved
 	chains       []*chain  // by wire.ChainID, so the first is nil
+	ramps        []*ramp   // of all chains, oldest first
+	ramped       shares    // what waits in them
 	quotas       ledger.Quotas
 	quoted       *wire.Network // the registry that quotas last followed
 }
@@ -86,7 +96,7 @@ type Control struct {
 func New(n *wire.Network, gateway uint8, v *view.View) *Control {
 	c := &Control{
 		net: n, self: gateway, view: v, window: newWindow(gatewayWindow), chains: []*chain{nil},
-		quotas: ledger.NewQuotas(n), quoted: n.Clone(),
+		ramped: newShares(), quotas: ledger.NewQuotas(n), quoted: n.Clone(),
 	}
 	c.gate.intake.Store(MaxUnsaved)
 	c.NoteRegistry()
@@ -129,6 +139,7 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 		chain.window.base, chain.window.before = base, c.window.delay.Mean()
 		chain.advance(slot, now, flagged, bounds)
 	}
+	c.forgetRamps(now)
 }
 
 // Closed returns the refusal of all submissions that arrived at a time, if there is one.
@@ -239,12 +250,10 @@ func (c *Control) Saved(claims []Claim, arrived, now time.Time) {
 			chain.window.resume(now)
 		}
 	}
-	cost := 0
 	for _, claim := range claims {
 		c.leaveGateway(claim)
-		cost += claim.atGateway().cost
 	}
-	c.window.passed(cost, now.Sub(arrived), now)
+	c.window.passed(costOfAll(claims), now.Sub(arrived), now)
 	c.moved = now
 }
 

@@ -98,14 +98,25 @@ func (m *model) offer(s *source) {
 	if no == nil {
 		no = c.Stop(1)
 	}
+	j, waits := job{from: s, claims: claims}, false
 	if no == nil {
-		no = c.Admit(claims, true, m.now)
+		waits, no = c.Wait(j, claims, m.now)
 	}
 	if no != nil {
 		s.refused[no.Code]++
+	} else if !waits {
+		m.admit(j)
+	}
+}
+
+func (m *model) admit(submission any) {
+	j := submission.(job)
+	if no := m.gateways[j.from.gateway].Admit(j.claims, true, m.now); no != nil {
+		j.from.refused[no.Code]++
 		return
 	}
-	m.unsaved = append(m.unsaved, job{from: s, claims: claims, arrived: m.now})
+	j.arrived = m.now
+	m.unsaved = append(m.unsaved, j)
 }
 
 func (m *model) nextSlot() {
@@ -138,6 +149,7 @@ func (m *model) nextSlot() {
 	m.view.Header = p.Header
 	for _, c := range m.gateways {
 		c.Observe(p, m.now)
+		c.Release(m.now, m.admit)
 		c.EndTurn(m.now)
 	}
 }

@@ -14,6 +14,7 @@ type chain struct {
 	window       window
 	unsavedBytes int
 	unrun        []unrun
+	ramps        map[uint64]*ramp // by sender
 
 	work  []wire.Slot // that gave it sections which no admitted report covers, ascending
 	ran   wire.Slot   // reports cover all up to here
@@ -44,7 +45,8 @@ func newChain(name string) *chain {
 	full := refusal.New(refusal.Overloaded, "the chain has all the work that it can take")
 	lagging := refusal.New(refusal.ChainLagging, "the chain is behind, so its traffic is being shed").On(name)
 	return &chain{
-		window: newWindow(chainWindow), errFull: full.On(name).After(retryAfter), errQuota: errQuota.On(name),
+		window: newWindow(chainWindow), ramps: map[uint64]*ramp{},
+		errFull: full.On(name).After(retryAfter), errQuota: errQuota.On(name),
 		errLagging: lagging.After(retryAfter), errStuck: lagging.After(2 * retryAfter),
 		errSuspended: refusal.New(refusal.ChainSuspended, "the admins of the network have suspended the chain").On(name),
 	}
@@ -97,6 +99,9 @@ func (c *chain) finish(claim Claim, saved, now time.Time) {
 	c.answered = true
 	c.window.remove(charge)
 	c.window.passed(charge.cost, now.Sub(saved), now)
+	if r := c.ramps[claim.sender]; r != nil {
+		r.finished(now.Sub(saved), now)
+	}
 }
 
 // advance ends a slot, after its calls of ordered and reported.

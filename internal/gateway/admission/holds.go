@@ -85,10 +85,7 @@ func (h *Holds[B]) use(chain wire.ChainID, claims []Claim) *holdQueue[B] {
 
 // Join queues a bundle for its HeldChain, or refuses it. One that goes in this turn is taken however many others wait.
 func (h *Holds[B]) Join(bundle B, chain wire.ChainID, claims []Claim, now time.Time) *refusal.Error {
-	w := waiter[B]{bundle, charge{caller: claims[0].caller, member: uint64(claims[0].caller) + uint64(chain)}, now}
-	for _, claim := range claims {
-		w.charge.cost += costOf(int(claim.bytes))
-	}
+	w := waiter[B]{bundle, charge{claims[0].caller, uint64(claims[0].caller) + uint64(chain), costOfAll(claims)}, now}
 	q := h.use(chain, claims)
 	waits := len(q.flying)+len(q.waiters) >= int(q.limit)
 	if waits && (h.queued.judge(w.charge, maxHoldsQueued) != fits || h.queued.held >= 2*maxHoldsQueued) {

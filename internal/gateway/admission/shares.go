@@ -12,17 +12,22 @@ type charge struct {
 //
 // A caller may fill what the others leave free, and may always have an equal share. So a caller with any number of
 // keys takes nothing from a caller that wants less. Within a caller, a member may hold memberFactor times the room that
-// the caller has left, so one that floods always leaves room for the others.
+// the caller has left, so one that floods always leaves room for the others. A limit can fall below what that
+// member holds, so the others together may always hold as much as it does.
 type shares struct {
 	held int
 	// backlog is what the stage gets done in the time that work now takes.
 	backlog int
-	// Invariant: each map's values are positive, and sum to held.
+	// Invariant: each map's costs are positive, and sum to held.
 	callers map[Caller]int
-	members map[uint64]int
+	members map[uint64]holding
 	// refused has those callers that were refused since they last held nothing, or the window last opened.
 	refused map[Caller]bool
+	// heaviest has, of a caller's members that have come to a bound, the one that held most.
+	heaviest map[Caller]uint64
 }
+
+type holding struct{ cost, legs int }
 
 type verdict uint8
 
@@ -33,7 +38,9 @@ const (
 )
 
 func newShares() shares {
-	return shares{callers: map[Caller]int{}, members: map[uint64]int{}, refused: map[Caller]bool{}}
+	return shares{
+		callers: map[Caller]int{}, members: map[uint64]holding{}, refused: map[Caller]bool{}, heaviest: map[Caller]uint64{},
+	}
 }
 
 // judge lets a member's first leg pass the limit by its own cost, so no size is shut out.
@@ -41,14 +48,30 @@ func (s *shares) judge(c charge, limit int) verdict {
 	if s.held+c.cost <= limit/2 {
 		return fits
 	}
-	caller, member := s.callers[c.caller], s.members[c.member]
+	caller, member := s.callers[c.caller], s.members[c.member].cost
 	switch room := s.room(c.caller, limit); {
 	case room > 0 && (member == 0 || member+c.cost <= memberFactor*room):
 		return fits
+	case s.outweighed(c):
+		return fits
 	case member > 1 && member*memberFactor > caller:
+		s.noteHeavy(c)
 		return memberFull
 	}
 	return callerFull
+}
+
+// outweighed reports whether another member holds at least half of what the caller would.
+func (s *shares) outweighed(c charge) bool {
+	heaviest, known := s.heaviest[c.caller]
+	return known && heaviest != c.member && s.callers[c.caller]+c.cost <= 2*s.members[heaviest].cost
+}
+
+// noteHeavy takes a member that holds something.
+func (s *shares) noteHeavy(c charge) {
+	if other, known := s.heaviest[c.caller]; !known || s.members[other].cost < s.members[c.member].cost {
+		s.heaviest[c.caller] = c.member
+	}
 }
 
 // room is what is left for a caller.
@@ -68,25 +91,23 @@ func (s *shares) room(caller Caller, limit int) int {
 func (s *shares) add(c charge) {
 	s.held += c.cost
 	s.callers[c.caller] += c.cost
-	s.members[c.member] += c.cost
+	member := s.members[c.member]
+	s.members[c.member] = holding{member.cost + c.cost, member.legs + 1}
 }
 
 func (s *shares) remove(c charge) {
-	s.held -= c.cost
-	subtract(s.callers, c.caller, c.cost)
-	subtract(s.members, c.member, c.cost)
-	if len(s.refused) > 0 && s.callers[c.caller] == 0 {
-		delete(s.refused, c.caller)
-	}
-}
-
-func subtract[K comparable](held map[K]int, key K, cost int) {
-	switch left := held[key] - cost; {
-	case left > 0:
-		held[key] = left
-	case left == 0:
-		delete(held, key)
-	default:
+	switch member := s.members[c.member]; {
+	case member.cost < c.cost:
 		panic("admission: a claim was given back twice")
+	case member.legs == 1:
+		delete(s.members, c.member)
+	default:
+		s.members[c.member] = holding{member.cost - c.cost, member.legs - 1}
+	}
+	s.held -= c.cost
+	if s.callers[c.caller] -= c.cost; s.callers[c.caller] == 0 {
+		delete(s.callers, c.caller)
+		delete(s.refused, c.caller)
+		delete(s.heaviest, c.caller)
 	}
 }

@@ -176,6 +176,9 @@ func (w *window) adjust(now time.Time, linesFull bool) {
 	} else if w.lines.cost > 0 {
 		w.lines.raise(elapsed, w.openLimit(), now)
 	}
+	if w.held == 0 { // whatever queue there was has gone
+		w.busy, w.foreseen = sample{}, 0
+	}
 	w.queued = w.queued && w.crowded(now)
 	switch {
 	case w.narrowed == 0:

@@ -18,10 +18,11 @@ type flight struct {
 	amounts           wire.OpenAmounts
 	held              wire.ChainID // its admission.HeldChain, if it had to queue for that
 	arrived           time.Time
-	queued            time.Duration // for that chain's turn
+	queued            time.Duration // for that chain's turn, or for its sender's earlier submissions
 	legs              []leg
 	claims            []admission.Claim
 
+	ramped    bool // it waits for its sender's earlier submissions
 	batched   bool // the batcher has it
 	passive   bool // it is never to be batched, and has only a header's facts
 	listed    bool // in the table, by its id

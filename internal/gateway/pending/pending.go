@@ -134,20 +134,33 @@ func (t *Table) Deliver() {
 	t.told = t.told[:0]
 }
 
-// queue has a bundle that may hold a hot key wait for its turn, and admits any other submission at once.
+// queue has a submission wait if it may hold a hot key, or if its sender has much in flight. It admits any other at once.
 func (t *Table) queue(f *flight, now time.Time) {
-	if f.held != 0 && (t.byID[f.ID] != nil || t.stopOf(f) != nil) { // it may be owed an outcome
+	var no *refusal.Error
+	switch {
+	case t.underWay(f.ID) != nil || t.expired(f) || t.stopOf(f) != nil: // it goes in no batch, and may be owed an outcome
 		f.held = 0
-	}
-	if f.held == 0 {
 		t.admit(f, now)
-	} else if no := t.holds.Join(f, f.held, f.claims, now); no != nil {
+	case f.held != 0:
+		no = t.holds.Join(f, f.held, f.claims, now)
+	default:
+		if f.ramped, no = t.cfg.Admission.Wait(f, f.claims, now); !f.ramped {
+			t.admit(f, now)
+		}
+	}
+	if no != nil {
 		t.refuse(f, no)
 	}
 }
 
-// ServeQueued admits the bundles whose turn has come. It comes before the batcher's end of the turn.
+// ServeQueued admits the submissions whose turn has come. It comes before the batcher's end of the turn.
 func (t *Table) ServeQueued(now time.Time) {
+	t.cfg.Admission.Release(now, func(submission any) {
+		f := submission.(*flight)
+		f.ramped, f.queued = false, now.Sub(f.arrived)
+		t.admit(f, now)
+		t.dropIfUnwatched(f)
+	})
 	t.holds.Serve(now, func(f *flight, no *refusal.Error) {
 		switch {
 		case f.over:
@@ -161,10 +174,10 @@ func (t *Table) ServeQueued(now time.Time) {
 	})
 }
 
-// admit takes a watched flight in, or refuses it.
+// admit takes a flight in, or refuses it.
 func (t *Table) admit(f *flight, now time.Time) {
 	f.timing.Accepted = now.Sub(f.arrived)
-	expired := f.expiry < t.cfg.View.Header.Time
+	expired := t.expired(f)
 	stop := t.stopOf(f)
 	if expired && f.bundle() { // it goes in no batch, and the log can speak for its chains
 		stop = nil
@@ -173,11 +186,11 @@ func (t *Table) admit(f *flight, now time.Time) {
 	if no == nil {
 		no = t.cfg.Admission.Admit(f.claims, !expired, now)
 	}
-	switch first := t.resent(f, no); {
+	switch first := t.underWay(f.ID); {
 	case no == nil:
 		f.holds, f.batched = unsaved, true
 		t.cfg.Batch(&f.Submission)
-	case first != nil:
+	case first != nil: // following that costs nothing
 		t.join(first, f)
 	case stop != nil && f.bundle():
 		t.recall(f, stop)
@@ -186,12 +199,11 @@ func (t *Table) admit(f *flight, now time.Time) {
 	}
 }
 
-// resent returns the flight that a refused submission may join, since following that costs nothing.
-func (t *Table) resent(f *flight, no *refusal.Error) *flight {
-	if no == nil {
-		return nil
-	}
-	if first := t.byID[f.ID]; first != nil && !first.merelyAsked() {
+func (t *Table) expired(f *flight) bool { return f.expiry < t.cfg.View.Header.Time }
+
+// underWay returns the flight of an id that has been ordered or is on its way to be, or nil.
+func (t *Table) underWay(id wire.ID) *flight {
+	if first := t.byID[id]; first != nil && !first.merelyAsked() {
 		return first
 	}
 	return nil
@@ -272,7 +284,7 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 
 // stillLive takes a flight that has expired out of batching. An earlier copy of it may have been ordered.
 func (t *Table) stillLive(f *flight) bool {
-	if f.expiry >= t.cfg.View.Header.Time {
+	if !t.expired(f) {
 		return true
 	}
 	t.unbatch(f)
@@ -387,7 +399,7 @@ func (t *Table) unwatch(w watch) {
 // dropIfUnwatched keeps a flight that is in a batch or on its way to one, so that a resend joins it and does not become
 // a copy.
 func (t *Table) dropIfUnwatched(f *flight) {
-	if len(f.watchers) == 0 && !f.batched {
+	if len(f.watchers) == 0 && !f.batched && !f.ramped {
 		t.end(f)
 	}
 }

@@ -1,0 +1,144 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/refusal"
+)
+
+// What is in the log runs in order, so all that one sender has put there is in front of its chain's other senders. A
+// window learns what is too much only when work leaves it, and by then a flood can have filled it for many seconds.
+// So a sender starts small, as TCP does, and the rest of its burst waits here, in front of nobody.
+const (
+	// firstFlight is how many legs a sender may have in a chain's window until the chain has shown that it can run more.
+	firstFlight = 128
+	// maxRamped is the cost that may wait, for all senders together.
+	maxRamped = MaxUnsaved
+)
+
+// ramp limits a sender that has reached firstFlight. The limit doubles in a round trip while its work is prompt, and
+// settles where that waits for queueTarget. That is not late, so no window narrows because of one sender.
+type ramp struct {
+	chain   *chain
+	sender  uint64
+	limit   float64   // of legs
+	most    int       // that the sender has held. A limit far above that would be untried
+	needed  time.Time // when it last held firstFlight
+	slowed  time.Time // when its work last waited longer than that
+	waiters []ramped  // oldest first
+	waiting int       // their cost
+}
+
+type ramped struct {
+	submission any
+	charge     charge // in the ramp's chain
+	cost       int    // of all its legs
+	since      time.Time
+}
+
+func (w ramped) whole() charge { return charge{w.charge.caller, w.charge.member, w.cost} }
+
+func (r *ramp) held() int { return r.chain.window.members[r.sender].legs }
+
+// full never holds for a caller that has less than the others. The queue is then theirs, and the window shares it out.
+func (r *ramp) full(caller Caller) bool {
+	w := &r.chain.window
+	return r.held() >= int(r.limit) && w.callers[caller]*len(w.callers) >= w.held
+}
+
+// finished takes a leg that has left the chain's window.
+func (r *ramp) finished(delay time.Duration, now time.Time) {
+	switch queue := delay - r.chain.window.base; {
+	case queue <= queueTarget/2:
+		r.limit++
+	case queue <= queueTarget: // twice as much would be far too much
+		r.limit += 0.25
+	default:
+		r.limit, r.slowed = r.limit-0.25, now
+	}
+	r.limit = max(min(r.limit, float64(2*r.most)), firstFlight)
+}
+
+// Wait reports whether a submission has to wait for its sender's earlier ones. If so it is either refused, or kept
+// until Release.
+func (c *Control) Wait(submission any, claims []Claim, now time.Time) (waits bool, _ *refusal.Error) {
+	for _, claim := range claims {
+		if r := c.rampOf(claim, now); r != nil && (len(r.waiters) > 0 || r.full(claim.caller)) {
+			w := ramped{submission, claim.atChain(), costOfAll(claims), now}
+			if !c.hasRoom(r, w, now) {
+				r.chain.window.refuse(claim.caller, now)
+				r.chain.refused++
+				return true, errSender
+			}
+			r.waiters, r.waiting = append(r.waiters, w), r.waiting+w.charge.cost
+			c.ramped.add(w.whole())
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// rampOf returns nil for a sender that has little in flight.
+func (c *Control) rampOf(claim Claim, now time.Time) *ramp {
+	chain := c.chains[claim.chain]
+	r, held := chain.ramps[claim.sender], chain.window.members[claim.sender].legs
+	if held < firstFlight {
+		return r
+	}
+	if r == nil {
+		r = &ramp{chain: chain, sender: claim.sender, limit: firstFlight}
+		chain.ramps[claim.sender], c.ramps = r, append(c.ramps, r)
+	}
+	r.most, r.needed = max(r.most, held), now
+	chain.window.noteHeavy(claim.atChain())
+	return r
+}
+
+// hasRoom lets a sender have as much waiting as it could have in the window, unless it goes on sending though the wait
+// is long: its oldest waiter is overdue, or the chain is at its capacity and a whole flight waits.
+func (c *Control) hasRoom(r *ramp, w ramped, now time.Time) bool {
+	window := &r.chain.window
+	if len(r.waiters) > 0 && now.Sub(r.waiters[0].since) > window.before+window.base+openWait ||
+		len(r.waiters) >= int(r.limit) && now.Sub(r.slowed).Abs() < calmAfter {
+		return false
+	}
+	return window.members[r.sender].cost+r.waiting+w.charge.cost <= window.limit()*memberFactor/(memberFactor+1) &&
+		c.ramped.judge(w.whole(), maxRamped) == fits && c.ramped.held < 2*maxRamped
+}
+
+// Release hands back the submissions whose wait is over. The function must offer each to Admit, or refuse it.
+func (c *Control) Release(now time.Time, release func(submission any)) {
+	for _, r := range c.ramps {
+		for len(r.waiters) > 0 && r.opensFor(r.waiters[0].charge) {
+			w := r.waiters[0]
+			r.waiters[0], r.waiters, r.waiting = ramped{}, r.waiters[1:], r.waiting-w.charge.cost
+			c.ramped.remove(w.whole())
+			release(w.submission)
+			r.most, r.needed = max(r.most, r.held()), now
+		}
+	}
+}
+
+// opensFor also holds if waiting has no use: the chain is down, or none of the sender's work is left to make room.
+func (r *ramp) opensFor(next charge) bool {
+	chain := r.chain
+	switch {
+	case chain.flagged || chain.suspended:
+		return true
+	case chain.stuck:
+		return false
+	}
+	return r.held() == 0 || (!r.full(next.caller) && chain.window.shares.judge(next, chain.window.limit()) == fits)
+}
+
+// forgetRamps has the senders that have been calm start small again.
+func (c *Control) forgetRamps(now time.Time) {
+	c.ramps = slices.DeleteFunc(c.ramps, func(r *ramp) bool {
+		calm := len(r.waiters) == 0 && now.Sub(r.needed).Abs() > calmAfter && r.held() < firstFlight
+		if calm {
+			delete(r.chain.ramps, r.sender)
+		}
+		return calm
+	})
+}

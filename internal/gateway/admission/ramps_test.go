@@ -1,0 +1,95 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sig"
+)
+
+// A starved machine saves nothing for seconds, and then all at once. So a flood comes as one lump, before any of it has
+// been late. Half of the neighbours use a gateway that knows nothing of it.
+func TestOneSendersLumpDoesNotShutItsNeighboursOut(t *testing.T) {
+	m, lump := newModel(2), &source{count: 6000, key: 1}
+	m.runs = 10
+	neighbours := []*source{{count: 1}, {count: 1, gateway: 1}}
+	m.run(slot, lump)
+	m.run(15*time.Second, neighbours...)
+	require.Empty(t, neighbours[0].refused)
+	for _, s := range neighbours {
+		require.Greater(t, s.served, 15*perSecond*99/100)
+		require.Less(t, s.longest, time.Second)
+	}
+	require.Equal(t, lump.count, lump.served, "a burst waits, and is not refused")
+}
+
+func TestANarrowedWindowHasRoomBesideASenderThatOverfillsIt(t *testing.T) {
+	const limit = 100
+	s, heavy := newShares(), charge{member: 0, cost: 1}
+	for range 5 * limit {
+		s.add(heavy)
+	}
+	require.Equal(t, memberFull, s.judge(heavy, limit))
+	other := charge{member: 1, cost: 1}
+	for ; s.judge(other, limit) == fits; other.member++ {
+		s.add(other)
+	}
+	require.Equal(t, 2*5*limit, s.held, "the others have as much together, and free keys get no more")
+}
+
+func TestWhatWaitsForItsSenderIsBoundedAndGivenBack(t *testing.T) {
+	m := newModel(1)
+	c, flying, waiting := m.gateways[0], [][]Claim(nil), 0
+	offer := func(caller Caller) bool {
+		claims := []Claim{NewClaim(caller, new(sig.PublicKey), 1, 100)}
+		switch waits, no := c.Wait(claims, claims, m.now); {
+		case no != nil:
+			require.Equal(t, errSender, no)
+			return false
+		case waits:
+			waiting++
+		default:
+			require.Nil(t, c.Admit(claims, true, m.now))
+			flying = append(flying, claims)
+		}
+		return true
+	}
+	for offer(1) {
+	}
+	require.Len(t, flying, firstFlight)
+	require.Equal(t, chainWindow.leastOpen*memberFactor/(memberFactor+1), firstFlight+waiting)
+	require.True(t, offer(2))
+
+	for len(flying) > 0 {
+		for _, claims := range flying {
+			c.Withdraw(claims)
+		}
+		flying = nil
+		c.Release(m.now, func(claims any) {
+			require.Nil(t, c.Admit(claims.([]Claim), true, m.now))
+			flying, waiting = append(flying, claims.([]Claim)), waiting-1
+		})
+		require.LessOrEqual(t, len(flying), firstFlight, "only work that the chain has run widens the limit")
+	}
+	require.Zero(t, waiting)
+	require.Zero(t, c.ramped.held)
+	m.run(2 * calmAfter)
+	require.Empty(t, c.ramps)
+	require.Empty(t, c.chains[1].ramps)
+}
+
+func TestLateWorkFarApartIsNoQueue(t *testing.T) {
+	m := newModel(1)
+	for range 2 {
+		m.runs = 0
+		m.run(slot, &source{count: 1})
+		m.run(150 * time.Millisecond)
+		m.runs = plenty
+		m.run(time.Second)
+	}
+	burst := &source{count: 1000}
+	m.run(slot, burst)
+	require.Empty(t, burst.refused)
+}
