@@ -38,6 +38,13 @@ func (r *roster) checkSuspension(s *Suspension) error {
 // Suspended reports whether the admins have suspended a chain.
 func (n *Network) Suspended(id ChainID) bool { return slices.Contains(n.lineup().suspended, id) }
 
+// AbortsCallsOf reports whether a slot ends every call that it orders for a chain, because that is suspended. Gateways
+// refuse such calls, but some may have been on their way. Before version 3 only bundles were aborted.
+func (n *Network) AbortsCallsOf(id ChainID, slot Slot) bool {
+	l := n.lineup().at(slot)
+	return l.rules.Since3() && slices.Contains(l.suspended, id)
+}
+
 // Code implements codec.Value.
 func (s *Suspension) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Chain)
