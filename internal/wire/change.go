@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"regexp"
 	"slices"
 
@@ -18,8 +19,12 @@ const (
 	MaxBlockChanges = 4       // their signatures are checked among a sequencer's events
 	// MaxOwnerChanges is how often an owner may change a chain unaided, so that none can fill the history.
 	MaxOwnerChanges = 100
+	// MaxOwnerBytes is how large a chain's changes may grow together unaided, so that none takes the others' room.
+	MaxOwnerBytes = 128 << 10
 	// MaxHistoryBytes bounds all changes together, so that one message carries them: some 50,000 of the usual size.
 	MaxHistoryBytes = 16 << 20
+	// AdminReserveBytes past that take only changes that the admins approve, whatever owners have done.
+	AdminReserveBytes = 4 << 20
 )
 
 // Why a change is refused.
@@ -134,6 +139,9 @@ func (n *Network) Allows(s *SignedChange, slot Slot, now Time) error {
 	}
 	old := r.named(c.Chain.Name)
 	err := r.checkRoom(old, c)
+	if err == nil && r.lineup.rules.guardsRegistry() {
+		err = r.checkNewExecutors(old, &c.Chain)
+	}
 	if err == nil {
 		err = r.checkEntry(old, &c.Chain)
 	}
@@ -146,7 +154,14 @@ func (n *Network) Allows(s *SignedChange, slot Slot, now Time) error {
 	return n.checkApprovals(old, s)
 }
 
+// guardsRegistry reports whether owners are kept from other nodes' keys and addresses, and from the last of the room.
+func (r Rules) guardsRegistry() bool { return r.Since3() }
+
 func (r *roster) checkRoom(old *entry, c *Change) error {
+	room := MaxHistoryBytes
+	if r.lineup.rules.guardsRegistry() {
+		room += AdminReserveBytes
+	}
 	switch size := len(codec.Encode(c)); {
 	case old == nil && c.Revision != 0:
 		return fmt.Errorf("there is no chain named %q", c.Chain.Name)
@@ -156,10 +171,46 @@ func (r *roster) checkRoom(old *entry, c *Change) error {
 		return fmt.Errorf("it is revision %d of %s, which is at revision %d", c.Revision, old.Name, old.revision)
 	case size > MaxChangeBytes:
 		return fmt.Errorf("it has %d bytes, and the limit is %d", size, MaxChangeBytes)
-	case r.bytes+size > MaxHistoryBytes || (old == nil && len(r.chains) == MaxChains):
+	case r.bytes+size > room || (old == nil && len(r.chains) == MaxChains):
 		return errors.New("the registry is full")
 	}
 	return nil
+}
+
+// checkNewExecutors keeps a chain's new keys and addresses off those of the nodes that all chains share.
+func (r *roster) checkNewExecutors(old *entry, chain *Chain) error {
+	for i, member := range chain.Executors {
+		var before Member
+		replaces := old != nil && i < len(old.Executors)
+		if replaces {
+			before = old.Executors[i]
+		}
+		if (!replaces || member.Key != before.Key) && (member.Vacant() || r.lineup.everListed(member.Key)) {
+			return fmt.Errorf("the key of executor %d is zero, or is or was another node's", i)
+		}
+		if member.Address == before.Address {
+			continue
+		}
+		if other, taken := r.seatAt(member.Address); taken {
+			return fmt.Errorf("a %s has the address %s", other.Role, member.Address)
+		}
+		if address, err := netip.ParseAddrPort(member.Address); err == nil && address.Addr().Unmap().IsUnspecified() {
+			return fmt.Errorf("executor %d needs the address of a machine, not %s", i, member.Address)
+		}
+	}
+	return nil
+}
+
+// lacksRoomUnaided reports whether a chain's change is past the bytes that its owner may use alone.
+func (r *roster) lacksRoomUnaided(old *entry, c *Change) bool {
+	own := len(codec.Encode(c))
+	if r.bytes+own > MaxHistoryBytes {
+		return true
+	}
+	for e := old; e != nil && e.admitted != 0; e = e.before {
+		own += len(codec.Encode(&r.amendments[e.ref.Changes-1].Change))
+	}
+	return own > MaxOwnerBytes
 }
 
 // checkEntry holds a chain's entry to the rules that bind the genesis too. old is the entry that it replaces.
@@ -231,6 +282,8 @@ func (n *Network) checkApprovals(old *entry, s *SignedChange) error {
 			admins = "another quota"
 		case s.Change.Revision > MaxOwnerChanges:
 			admins = "a chain that has changed this often"
+		case n.Rules().guardsRegistry() && n.roster.Load().lacksRoomUnaided(old, &s.Change):
+			admins = "a chain that has used up its room in the registry"
 		default:
 			admins = ""
 		}

@@ -246,6 +246,9 @@ func (n *Network) EverListed(key sig.PublicKey) bool {
 	return r.lineup.everListed(key) || slices.ContainsFunc(r.chains, func(e *entry) bool { return e.everListed(key) })
 }
 
+// EverInLineup reports whether a key has, or once had, the seat of a sequencer, a storage node or a gateway.
+func (n *Network) EverInLineup(key sig.PublicKey) bool { return n.lineup().everListed(key) }
+
 // LineupRevision counts the changes of seats, admins and suspensions.
 func (n *Network) LineupRevision() uint32 { return n.lineup().revision }
 

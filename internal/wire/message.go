@@ -91,7 +91,7 @@ func DecodeUntrusted(data []byte, v codec.Value) error {
 }
 
 // roomFor is how much memory another party's bytes may take once they are decoded. Long lists of true items take up to
-// six times their bytes, and a full registry up to 100 MiB. The few lists of tiny items, such as a chain's MaxOpenReads
+// six times their bytes, and a full registry up to 120 MiB. The few lists of tiny items, such as a chain's MaxOpenReads
 // refusals or MaxLineupChanges suspensions, fit in the least.
 func roomFor(data []byte) int {
 	const least, perByte, most = 8 << 20, 8, 128 << 20

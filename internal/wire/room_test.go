@@ -42,8 +42,9 @@ func TestTheDensestTrueValuesFitTheirRoom(t *testing.T) {
 		{Executors: executors, HoldsFor: make([]wire.ChainID, wire.MaxChains)},
 	} {
 		change := wire.Change{Chain: chain}
+		count := (wire.MaxHistoryBytes + wire.AdminReserveBytes) / len(codec.Encode(&change))
 		full := wire.ProvenRegistry{Amendments: slices.Concat(
-			slices.Repeat([]wire.Amendment{{Change: change}}, wire.MaxHistoryBytes/len(codec.Encode(&change))),
+			slices.Repeat([]wire.Amendment{{Change: change}}, count),
 			slices.Repeat([]wire.Amendment{{Change: wire.Change{Admins: new(wire.Admins)}}}, wire.MaxLineupChanges))}
 		require.NoError(t, wire.DecodeUntrusted(codec.Encode(&full), new(wire.ProvenRegistry)))
 	}
