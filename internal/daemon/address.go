@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/transport"
+	"harborline.example/harborline/internal/wire"
 )
 
 const (
@@ -18,15 +19,27 @@ const (
 	addressCheckEvery, addressWarnAfter = 2 * time.Second, 10 * time.Second
 )
 
-// refuseMisplaced fails if the node would take another's address, or runs already from a copy of its folder.
-func refuseMisplaced(ctx context.Context, f *layout.Folder) error {
+// misplacedError says that a node would take another's address, as far as its folder's registry tells.
+type misplacedError struct{ error }
+
+// refuseMisplaced passes over the executors of other chains, since their owners can give them any address.
+func refuseMisplaced(f *layout.Folder) error {
+	listen, own := f.Settings.Listen, f.Network.Member(f.Self).Address
+	if listen == own || layout.CheckAddress(listen) != nil { // one such as 0.0.0.0:7400 names no machine
+		return nil
+	}
 	for _, id := range f.Network.Nodes() {
-		if f.Network.Member(id).Address == f.Settings.Listen && f.Settings.Listen != f.Network.Member(f.Self).Address {
-			return fmt.Errorf("%s: listen is %s, which is the address of %s, but this is %s, which its peers look for at %s",
-				layout.SettingsPath(f.Dir), f.Settings.Listen, f.Network.Name(id), f.Network.Name(f.Self),
-				f.Network.Member(f.Self).Address)
+		if (id.Role != wire.RoleExecutor || id.Chain == f.Self.Chain) && f.Network.Member(id).Address == listen {
+			return misplacedError{fmt.Errorf(
+				"%s: listen is %s, which is the address of %s, but this is %s, which its peers look for at %s",
+				layout.SettingsPath(f.Dir), listen, f.Network.Name(id), f.Network.Name(f.Self), own)}
 		}
 	}
+	return nil
+}
+
+// refuseCopy fails if the node runs already from a copy of its folder.
+func refuseCopy(ctx context.Context, f *layout.Folder) error {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	if errors.Is(transport.DialSelf(ctx, f.Network, f.Self, f.Key), transport.ErrCopy) {

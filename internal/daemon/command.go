@@ -27,6 +27,7 @@ func Command(roles Roles) *cobra.Command {
 			cmd.SilenceUsage = true
 			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 			defer stop()
+			signal.Ignore(syscall.SIGPIPE) // or Go would end the node at its next line of log once their reader has gone
 			if supervised {
 				go func() {
 					_, _ = io.Copy(io.Discard, os.Stdin)

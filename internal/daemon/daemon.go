@@ -24,12 +24,17 @@ var errNextKey = errors.New("the node has a next key")
 
 // Run runs the node in a folder until ctx ends, the node has to stop, or its key is replaced.
 func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.Registry, roles Roles) error {
-	folder, err := open(ctx, dir)
-	if err != nil {
+	folder, err := open(ctx, dir, log)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer folder.Close()
 	log = log.With("node", folder.Network.Name(folder.Self))
+	if folder.Warning != nil {
+		log.Warn("the node's old key may still be on its disk", "error", folder.Warning)
+	}
 
 	role, err := roles(folder, log)
 	if err != nil {
@@ -45,6 +50,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	if err != nil {
 		return err
 	}
+	watch := newSeatWatch(folder, log)
 	h, err := host.Start(transport.Config{
 		Network: folder.Network, Self: folder.Self, Key: folder.Key, Listener: listener, Log: log, Metrics: metrics,
 	}, layout.DataDir(dir), role.Start)
@@ -54,10 +60,10 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	h.Govern()
 	host.PreferTurns(startingTurn)
 	ctx, stop := context.WithCancel(ctx)
-	watch, retired := &seatWatch{folder: folder, host: h, log: log}, make(chan error, 1)
+	retired := make(chan error, 1)
 	go func() {
 		defer stop()
-		retired <- watch.run(ctx)
+		retired <- watch.run(ctx, h)
 	}()
 	observeNode(metrics, folder, h.Ready)
 	stopServers, err := startServers(folder, role, h, log, metrics)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -34,55 +33,18 @@ const (
 // stays there while it awaits a new key, and is otherwise the most.
 var askPause = timing.Backoff{Least: 2 * time.Second, Most: 30 * time.Second}
 
-// open opens the folder of a node that is not running.
-func open(ctx context.Context, dir string) (*layout.Folder, error) {
-	folder, err := openSeated(ctx, dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := refuseMisplaced(ctx, folder); err != nil {
-		return nil, errors.Join(err, folder.Close())
-	}
-	return folder, nil
-}
-
-// openSeated opens a node's folder. A node that the genesis does not list needs the registry to know its seat, before it can
-// have any link, so at its first start it asks the gateways as a client does.
-func openSeated(ctx context.Context, dir string) (*layout.Folder, error) {
-	folder, err := layout.Open(dir)
-	if !errors.Is(err, layout.ErrUnseated) {
-		return folder, err
-	}
-	network, err := layout.LoadNetwork(dir)
-	if err != nil {
-		return nil, err
-	}
-	var failures []error
-	for _, gateway := range network.Gateways().Held() { // one that is behind, or lies, may show too little
-		_, failure := refresh(ctx, network, gateway)
-		failures = append(failures, failure)
-		if err := layout.SaveRegistry(dir, network); err != nil {
-			return nil, err
-		}
-		if folder, err = layout.Open(dir); !errors.Is(err, layout.ErrUnseated) {
-			return folder, err
-		}
-	}
-	err = fmt.Errorf("%w (has it been admitted, and is %s this network's?)", err, layout.GenesisFile)
-	if failure := errors.Join(failures...); failure != nil {
-		return nil, fmt.Errorf("%w, as far as it could be fetched: %w", err, failure)
-	}
-	return nil, err
-}
-
-// refresh teaches network a gateway's registry, and returns the newest slot that the gateway claims.
+// refresh teaches network a gateway's registry, and returns the newest slot that the gateway proves, or zero.
 func refresh(ctx context.Context, network *wire.Network, gateway wire.NodeID) (wire.Slot, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	service := harborlinev1connect.NewRegistryServiceClient(registryClient, network.Gateway(gateway.Index).URL,
 		connect.WithReadMaxBytes(maxRegistryBytes))
 	reply, err := amend.From(ctx, service, network)
-	return wire.Slot(reply.GetSlot()), err
+	var newest wire.FinalHeader
+	if wire.DecodeUntrusted(reply.GetFinalHeader(), &newest) != nil || newest.Finality.Verify(network, &newest.Header) != nil {
+		return 0, err
+	}
+	return newest.Header.Slot, err
 }
 
 // registryClient keeps no connection and follows no redirect. A gateway's certificate may come from a private
@@ -99,19 +61,28 @@ type seatWatch struct {
 	host   *host.Host
 	log    *slog.Logger
 
-	known  *wire.Network // what the core and the gateways have taught
-	saved  uint32
-	slot   wire.Slot // that a gateway last claimed
-	asked  time.Time
-	turn   int       // of the gateways
-	inVain int       // requests since the node was last ready
-	lost   time.Time // when the seat was first seen to be another key's
+	known   *wire.Network // what the core and the gateways have taught
+	saved   uint32        // the amendments in the folder's file
+	unsaved bool          // the last write of that file failed
+	slot    wire.Slot     // the newest that a gateway has proven
+	asked   time.Time
+	turn    int       // of the gateways
+	inVain  int       // requests since the node was last ready
+	lost    time.Time // when the seat was first seen to be another key's
+}
+
+// newSeatWatch must be called before the node's core starts, since that may teach the folder's Network more than the
+// folder's file has.
+func newSeatWatch(folder *layout.Folder, log *slog.Logger) *seatWatch {
+	known := folder.Network.Clone()
+	return &seatWatch{
+		folder: folder, log: log, known: known, saved: known.Registry().Changes, turn: rand.IntN(wire.MaxMembers),
+	}
 }
 
 // run returns when ctx ends, with wire.ErrRetired or wire.ErrNewerRules, or if a copy of the node runs.
-func (w *seatWatch) run(ctx context.Context) error {
-	w.known, w.asked = w.folder.Network.Clone(), time.Now()
-	w.saved, w.turn = w.known.Registry().Changes, rand.IntN(wire.MaxMembers)
+func (w *seatWatch) run(ctx context.Context, h *host.Host) error {
+	w.host, w.asked = h, time.Now()
 	defer w.save()
 	copied := make(chan error, 1)
 	go func() {
@@ -149,10 +120,11 @@ func (w *seatWatch) pause() time.Duration {
 	return askPause.Pause(w.inVain)
 }
 
-func (w *seatWatch) ask(ctx context.Context) (err error) {
+func (w *seatWatch) ask(ctx context.Context) error {
 	w.asked = time.Now()
 	w.inVain++
-	w.slot, err = refresh(ctx, w.known, w.nextGateway())
+	slot, err := refresh(ctx, w.known, w.nextGateway())
+	w.slot = max(w.slot, slot)
 	w.host.Teach(w.known)
 	return err
 }
@@ -169,10 +141,13 @@ func (w *seatWatch) nextGateway() wire.NodeID {
 func (w *seatWatch) save() {
 	w.known.Adopt(w.folder.Network)
 	if changes := w.known.Registry().Changes; changes > w.saved {
-		if err := layout.SaveRegistry(w.folder.Dir, w.known); err != nil {
-			w.log.Warn("cannot keep the registry, so the next start will fetch it again", "error", err)
+		err := layout.SaveRegistry(w.folder.Dir, w.known)
+		if err == nil {
+			w.saved = changes
+		} else if !w.unsaved {
+			w.log.Warn("cannot write the registry to the node's folder, and will keep trying", "error", err)
 		}
-		w.saved = changes
+		w.unsaved = err != nil
 	}
 }
 
@@ -182,6 +157,9 @@ func (w *seatWatch) retired() bool {
 	}
 	if w.lost.IsZero() {
 		w.lost = time.Now()
+	}
+	if w.unsaved && w.folder.HasNextKey() { // the next start finds that key's seat in the file
+		return false
 	}
 	movedOn := w.slot > w.known.Prove(0).Header.Slot || time.Since(w.lost) > handoverPatience
 	return movedOn || w.folder.Self.Role != wire.RoleSequencer

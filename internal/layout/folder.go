@@ -55,7 +55,9 @@ type Folder struct {
 	Self     wire.NodeID
 	Key      *sig.Key
 	Settings Settings
-	lock     *flock.Flock
+	// Warning is what the operator must be told of the opening, or nil.
+	Warning error
+	lock    *flock.Flock
 }
 
 // Open locks a node's folder. It refuses one that is in use, or whose data is another node's, another
@@ -84,8 +86,10 @@ func Open(dir string) (f *Folder, err error) {
 		return nil, fmt.Errorf("%s is in use by another process: stop that one first", dir)
 	}
 	if err = f.claimData(); err == nil && next { // if a crash undoes this, the next start does it again
-		err = errors.Join(EraseKey(dir),
-			durable.Rename(durable.OS, filepath.Join(dir, nextKeyFile), filepath.Join(dir, keyFile)))
+		if err = EraseKey(dir); errors.Is(err, ErrKeyMayRemain) {
+			f.Warning, err = err, nil
+		}
+		err = errors.Join(err, durable.Rename(durable.OS, filepath.Join(dir, nextKeyFile), filepath.Join(dir, keyFile)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())

@@ -17,6 +17,10 @@ import (
 // erasedKey is what a key file holds once its key has retired. It is longer than a key, so that it covers one.
 const erasedKey = "This node's key lost its seat in the registry, and has been erased.\n"
 
+// ErrKeyMayRemain says that a key's file has been written over, on a file system that puts new bytes in new blocks.
+var ErrKeyMayRemain = errors.New("the retired key is out of its file, but this file system keeps old blocks, " +
+	"so destroy it yourself: wipe the disk's free space and its snapshots")
+
 // WriteKey stores a key where only its owner can read it.
 func WriteKey(path string, key *sig.Key) error {
 	if err := durable.MkdirAll(durable.OS, filepath.Dir(path), 0o700); err != nil {
@@ -47,6 +51,7 @@ func ReadKey(path string) (*sig.Key, error) {
 
 // EraseKey destroys the key in the folder of a node that has retired. Clients start from the genesis, so enough old
 // keys could show them a false history. It writes over the file, since removing it would only free its blocks.
+// Where that leaves the old blocks too, the error is an ErrKeyMayRemain.
 func EraseKey(dir string) error {
 	path := filepath.Join(dir, keyFile)
 	_ = os.Chmod(path, 0o600) // it may be read-only; if this fails, so does what follows
@@ -57,6 +62,9 @@ func EraseKey(dir string) error {
 	}
 	if err != nil {
 		return fmt.Errorf("cannot erase the retired key, so destroy it yourself: %w", err)
+	}
+	if name := copiesOnWrite(path); name != "" {
+		return fmt.Errorf("%s is on %s: %w", dir, name, ErrKeyMayRemain)
 	}
 	return nil
 }

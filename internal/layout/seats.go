@@ -14,7 +14,8 @@ import (
 // nextKeyFile holds the key that a node goes on with, on the same data, once the registry lists it.
 const nextKeyFile = "next.key"
 
-// NextKey returns a node's seat and the entry that it will change to. It makes that key if there is none.
+// NextKey returns a node's seat and the entry that it will change to. It makes that key if there is none, or if a
+// chain's owner has given the one that it made to an executor.
 func NextKey(dir string) (seat string, next wire.Member, err error) {
 	f := &Folder{Dir: dir}
 	if f.Network, err = LoadNetwork(dir); err == nil {
@@ -27,7 +28,7 @@ func NextKey(dir string) (seat string, next wire.Member, err error) {
 	}
 	path := filepath.Join(dir, nextKeyFile)
 	key, err := ReadKey(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && f.Network.EverListed(key.Public()) && !f.Network.EverInLineup(key.Public())) {
 		key = sig.GenerateKey()
 		err = WriteKey(path, key)
 	}
@@ -49,13 +50,14 @@ func (f *Folder) HasNextKey() bool {
 	return err == nil
 }
 
-// findSeat reads the node's key: the next one, if that has a seat.
+// findSeat reads the node's key: the next one, if the admins have given that a seat. An owner can list any public key
+// as an executor's, which must not change what the key's own node does.
 func (f *Folder) findSeat() (next bool, err error) {
 	if f.HasNextKey() {
 		if f.Key, err = ReadKey(filepath.Join(f.Dir, nextKeyFile)); err != nil {
 			return false, err
 		}
-		if f.Self, next = f.Network.Seat(f.Key.Public()); next {
+		if f.Self, next = f.Network.Seat(f.Key.Public()); next && f.Self.Role != wire.RoleExecutor {
 			return true, nil
 		}
 	}
@@ -64,7 +66,7 @@ func (f *Folder) findSeat() (next bool, err error) {
 	}
 	var seated bool
 	switch f.Self, seated = f.Network.Seat(f.Key.Public()); {
-	case seated:
+	case seated && (f.Self.Role != wire.RoleExecutor || !f.Network.EverInLineup(f.Key.Public())):
 		return false, nil
 	case f.Network.EverListed(f.Key.Public()):
 		return false, fmt.Errorf("%s: %w", f.Dir, wire.ErrRetired)

@@ -1,0 +1,78 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/wire"
+)
+
+// open opens the folder of a node that is not running.
+//
+// The folder's registry may be too old to list the node, or to show that its address is free. The node has no link yet,
+// so before it refuses to start it asks the gateways, as a client does. Without a seat it waits until one answers, since
+// they may be starting too.
+func open(ctx context.Context, dir string, log *slog.Logger) (*layout.Folder, error) {
+	folder, err := openAsKnown(ctx, dir)
+	for round := 0; mayBeOutdated(err); round++ {
+		network, failure := layout.LoadNetwork(dir)
+		if failure != nil {
+			return nil, failure
+		}
+		var failures []error
+		for _, gateway := range network.Gateways().Held() { // one that is behind, or lies, may show too little
+			if _, failure = refresh(ctx, network, gateway); errors.Is(failure, wire.ErrNewerRules) {
+				return nil, failure
+			}
+			failures = append(failures, failure)
+			if err := layout.SaveRegistry(dir, network); err != nil {
+				return nil, err
+			}
+			if folder, err = openAsKnown(ctx, dir); !mayBeOutdated(err) {
+				return folder, err
+			}
+		}
+		if errors.Is(err, layout.ErrUnseated) {
+			err = fmt.Errorf("%w (has it been admitted, and is %s this network's?)", err, layout.GenesisFile)
+		}
+		if failure = errors.Join(failures...); failure != nil {
+			err = fmt.Errorf("%w, as far as the registry could be fetched: %w", err, failure)
+		}
+		if !errors.Is(err, layout.ErrUnseated) || slices.Contains(failures, nil) {
+			return nil, err
+		}
+		if round == 0 {
+			log.Warn("this node waits for a gateway to tell it its seat", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(askPause.Least):
+		}
+	}
+	return folder, err
+}
+
+func mayBeOutdated(err error) bool {
+	_, misplaced := errors.AsType[misplacedError](err)
+	return misplaced || errors.Is(err, layout.ErrUnseated)
+}
+
+func openAsKnown(ctx context.Context, dir string) (*layout.Folder, error) {
+	folder, err := layout.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err = refuseMisplaced(folder); err == nil {
+		err = refuseCopy(ctx, folder)
+	}
+	if err != nil {
+		return nil, errors.Join(err, folder.Close())
+	}
+	return folder, nil
+}
