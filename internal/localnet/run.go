@@ -11,35 +11,43 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/layout"
 )
 
 const (
 	// restartEvery paces the restarts of a node that keeps ending.
 	restartEvery = 2 * time.Second
-	// probation is how long after the start a node's end is taken for a wrong setting.
-	probation = 10 * time.Second
+	// For probation after the start, nodes that are not ready yet are looked at every lookEvery.
+	probation, lookEvery = 10 * time.Second, 20 * time.Millisecond
 )
 
-// Run starts the nodes, calls ready once they all are, and stops them when ctx ends. A node that fails at once fails
-// the run. Any other end is reported to warnings, and the node is started again if that may help.
+// Run starts the nodes, calls ready once they all are, and stops them when ctx ends. A node's end is reported to
+// warnings, and the node is started again if that may help. The others run on. The run fails only if no node starts at all.
 func (n *Net) Run(ctx context.Context, warnings io.Writer, ready func()) error {
 	if len(n.Elsewhere) > 0 {
 		fmt.Fprintf(warnings, "Not starting %s, for lack of a folder here.\n", strings.Join(n.Elsewhere, ", "))
 	}
+	n.shareRegistry(warnings)
 	err := n.Start()
-	waiting, pause := slices.Clone(n.Nodes), 20*time.Millisecond
-	for began := time.Now(); err == nil && ctx.Err() == nil; {
-		starting := len(waiting) > 0 && time.Since(began) < probation
-		for _, node := range n.Nodes {
-			err = cmp.Or(err, node.revive(warnings, starting))
+	waiting, began := slices.Clone(n.Nodes), time.Now()
+	for revived := began; err == nil && ctx.Err() == nil; {
+		pause := restartEvery
+		if len(waiting) > 0 && time.Since(began) < probation {
+			if pause = lookEvery; !slices.ContainsFunc(n.Nodes, (*Node).mayStart) {
+				err = n.firstExit()
+				break
+			}
+		}
+		if time.Since(revived) >= restartEvery {
+			revived = time.Now()
+			for _, node := range n.Nodes {
+				node.revive(warnings)
+			}
 		}
 		for len(waiting) > 0 && (waiting[0].endedForGood() || waiting[0].Ready(ctx)) {
 			if waiting = waiting[1:]; len(waiting) == 0 {
 				ready()
 			}
-		}
-		if !starting {
-			pause = restartEvery
 		}
 		select {
 		case <-ctx.Done():
@@ -53,19 +61,33 @@ func (n *Net) Run(ctx context.Context, warnings io.Writer, ready func()) error {
 	return cmp.Or(err, stopping)
 }
 
+// shareRegistry gives the network's registry to the folders whose own lacks their node's entry. A new node would
+// otherwise have to ask a gateway for its seat, and may be the only gateway.
+func (n *Net) shareRegistry(warnings io.Writer) {
+	for _, node := range n.Nodes {
+		known, err := layout.LoadNetwork(node.Dir)
+		if err == nil && known.ID == n.Network.ID && known.Member(node.ID) != n.Network.Member(node.ID) &&
+			known.Registry().Changes < n.Network.Registry().Changes {
+			if err := layout.SaveRegistry(node.Dir, n.Network); err != nil {
+				fmt.Fprintf(warnings, "Cannot give %s the registry: %v\n", node.Name, err)
+			}
+		}
+	}
+}
+
 func (n *Node) endedForGood() bool { return n.ExitStatus() == daemon.ExitForGood }
 
-// revive deals with a node that has ended unasked. It returns the failure of one that was only starting.
-func (n *Node) revive(warnings io.Writer, starting bool) error {
+// mayStart is false for a node that has exited with an error of its own. One that has crashed may start.
+func (n *Node) mayStart() bool { return n.ExitStatus() != 1 }
+
+// revive deals with a node that has ended unasked.
+func (n *Node) revive(warnings io.Writer) {
 	switch failure := n.Failure(); {
 	case failure == nil:
 	case n.endedForGood():
 		n.latest().asked.Store(true) // so that it is reported once
 		fmt.Fprintln(warnings, failure)
-	case starting:
-		return failure
 	default:
 		fmt.Fprintf(warnings, "%v\nStarting it again.\n", errors.Join(failure, n.Start()))
 	}
-	return nil
 }

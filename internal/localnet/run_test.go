@@ -1,0 +1,55 @@
+package localnet_test
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/localnet"
+)
+
+// scripted returns nodes that note each start in their logs, and then run a line of shell.
+func scripted(t *testing.T, lines ...string) *localnet.Net {
+	net := new(localnet.Net)
+	for _, line := range lines {
+		node := &localnet.Node{Name: line, Dir: t.TempDir()}
+		node.Program = filepath.Join(node.Dir, "program")
+		require.NoError(t, os.WriteFile(node.Program, []byte("#!/bin/sh\necho started\n"+line+"\n"), 0o700))
+		net.Nodes = append(net.Nodes, node)
+	}
+	return net
+}
+
+func starts(node *localnet.Node) int {
+	log, _ := os.ReadFile(node.LogPath())
+	return strings.Count(string(log), "started")
+}
+
+func TestANodeThatEndsEarlyIsStartedAgainBesideTheOthers(t *testing.T) {
+	net := scripted(t, "exec cat", "kill -9 $$", "exit 1")
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	ended := make(chan error, 1)
+	go func() { ended <- net.Run(ctx, io.Discard, func() {}) }()
+	for starts(net.Nodes[0]) < 1 || starts(net.Nodes[1]) < 2 || starts(net.Nodes[2]) < 2 {
+		select {
+		case err := <-ended:
+			require.FailNow(t, "the run has ended", "%v", err)
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	require.Equal(t, 1, starts(net.Nodes[0]))
+	stop()
+	require.NoError(t, <-ended)
+}
+
+func TestARunFailsIfNoNodeStarts(t *testing.T) {
+	net := scripted(t, "echo in use; exit 1", "echo in use; exit 1")
+	require.ErrorContains(t, net.Run(t.Context(), io.Discard, func() {}), "in use")
+}
