@@ -190,8 +190,9 @@ func (e *Engine) Adopt(slots []wire.FinalBlock) {
 			return
 		}
 		entry.Finality, e.adopted = f.Finality, append(e.adopted, entry)
-		e.commit(&candidate{block: &entry.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state},
-			finalizationOf(entry))
+		d := finalizationOf(entry)
+		e.audit(d)
+		e.commit(&candidate{block: &entry.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}, d)
 	}
 	e.prune(e.Final().View)
 	// The last proof may reach past the last slot, and is then what makes the blocks in between final.
@@ -225,10 +226,13 @@ func (e *Engine) journalAdopted() {
 }
 
 func finalizationOf(entry *ledger.Entry) *wire.Decision {
-	h := &entry.Block.Header
-	if later := entry.Finality.Descendants; len(later) > 0 {
+	return finalizationBy(&entry.Block.Header, &entry.Finality)
+}
+
+func finalizationBy(h *wire.BlockHeader, proof *wire.Finality) *wire.Decision {
+	if later := proof.Descendants; len(later) > 0 {
 		h = &later[len(later)-1]
 	}
 	ballot := wire.Ballot{Kind: wire.Finalize, View: h.View, Block: h.Hash()}
-	return &wire.Decision{Ballot: ballot, Votes: entry.Finality.Votes}
+	return &wire.Decision{Ballot: ballot, Votes: proof.Votes}
 }

@@ -82,9 +82,12 @@ type Engine struct {
 	// adopted are slots that came as history, and are neither in the journal nor stored yet.
 	adopted []*ledger.Entry
 
-	view   wire.View // one past the highest decided
-	pace   pacemaker
-	join   joining
+	view     wire.View // one past the highest decided
+	pace     pacemaker
+	join     joining
+	founding founding
+	// proven is the number of epochs whose hand-over has been taken from the registry, or was not needed.
+	proven wire.Epoch
 	nonces []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
 	fetch  fetching
 
@@ -137,6 +140,7 @@ func (e *Engine) EndTurn() (deadline time.Time) {
 		now := e.cfg.Now()
 		e.again, e.deadline = false, time.Time{}
 		e.fetch.lacking = false
+		e.takeHandover()
 		e.commitFinalized()
 		e.pace.clock.tick(now, e.Final().Time)
 		e.tryFallback(now)
@@ -154,6 +158,9 @@ func (e *Engine) Final() *ledger.State { return e.final.state }
 func (e *Engine) CaughtUp() bool {
 	return e.seated && e.join.secured && !e.farBehind()
 }
+
+// Progressed is when the node last heard of a new final slot, or began to sign.
+func (e *Engine) Progressed() time.Time { return latest(e.join.progressed, e.join.joined) }
 
 // farBehind reports whether many final slots are still to be fetched. The node could not lead then. It casts no vote
 // either, since the others would take that as a sign that its turn is worth waiting for.

@@ -73,8 +73,10 @@ func (e *Engine) fetchMissing(now time.Time) {
 	}
 	r := e.round(e.view)
 	// Whoever votes to finalize holds the notarization, which may never form here if liars have kept their votes from
-	// us.
-	if p := &r.polls[wire.Finalize]; len(p.votes) > r.prompts && e.reached(now, p.grew.Add(pause/4)) {
+	// us. Those votes have been sent, so they are given the time of the way and no more. The timeout would not do: this
+	// wait lengthens views, and so the timeout itself.
+	way := min(pause/4, minTimeout/4+e.pace.leaders.reach)
+	if p := &r.polls[wire.Finalize]; len(p.votes) > r.prompts && e.reached(now, p.grew.Add(way)) {
 		for ; r.prompts < len(p.votes); r.prompts++ {
 			e.askViews(e.view, e.committee.Nodes[p.votes[r.prompts].Endorsement.Index])
 		}
@@ -87,11 +89,18 @@ func (e *Engine) fetchMissing(now time.Time) {
 			}
 		}
 		e.askViews(0, e.committee.Nodes...)
+		e.askHeads()
 	}
 }
 
 func (e *Engine) askViews(from wire.View, peers ...wire.NodeID) {
-	have := slices.SortedFunc(maps.Keys(e.blocks), func(a, b sig.Hash) int { return bytes.Compare(a[:], b[:]) })
+	var have []sig.Hash
+	for hash, c := range e.blocks {
+		if c.block.Header.View+viewsAhead >= e.floor { // a peer that keeps up offers no older one
+			have = append(have, hash)
+		}
+	}
+	slices.SortFunc(have, func(a, b sig.Hash) int { return bytes.Compare(a[:], b[:]) })
 	e.metrics.fetches.Inc()
 	e.cfg.Send(&wire.AskViews{
 		Nonce: e.join.nonce, Joining: !e.join.signing, View: e.view, From: max(from, e.Final().View+1),
@@ -106,7 +115,7 @@ func (e *Engine) onAskViews(from wire.NodeID, ask *wire.AskViews) {
 	if ask.View > e.view {
 		e.askSoon(from)
 	}
-	reply := &wire.Views{Nonce: ask.Nonce, Signing: e.join.signing, Epoch: e.epoch(), Slot: e.Final().Slot}
+	reply := &wire.Views{Nonce: ask.Nonce, Signing: e.join.signing, Blank: e.blank(), Epoch: e.epoch(), Slot: e.Final().Slot}
 	if e.finalized != nil && e.finalized.Ballot.View >= ask.From {
 		reply.Decisions = append(reply.Decisions, *e.finalized)
 	}
@@ -177,6 +186,8 @@ func (e *Engine) onViews(from wire.NodeID, m *wire.Views) {
 		e.askViews(m.Next, from)
 	case m.Signing:
 		e.join.answers[from.Index] = answeredSigning
+	case m.Blank:
+		e.join.answers[from.Index] = answeredBlank
 	default:
 		e.join.answers[from.Index] = answeredJoining
 	}

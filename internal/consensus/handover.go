@@ -51,6 +51,27 @@ func (e *Engine) seat() {
 	e.seated = e.committee.Members[e.cfg.Self.Index].Key == e.cfg.Key.Public()
 }
 
+// takeHandover finalizes the epoch's hand-over by the proof in the registry, if the node has learnt that from outside
+// consensus. The committee may be unable to finalize it again: a retired key signs no more, and nobody hears it.
+func (e *Engine) takeHandover() {
+	if e.cfg.Network.Epoch() <= e.epoch() || e.proven > e.epoch() {
+		return
+	}
+	e.proven = e.epoch() + 1
+	later := e.cfg.Network.Amendments()[e.Final().Registry().Registry().Changes:]
+	at := slices.IndexFunc(later, func(a wire.Amendment) bool { return a.Handover != nil })
+	if at < 0 {
+		return
+	}
+	proof := later[at].Handover
+	for _, header := range proof.Finality.Descendants { // fillers, whose bodies are empty
+		e.hold(&wire.Block{Header: header})
+	}
+	if d := finalizationBy(&proof.Header, &proof.Finality); e.isNews(d) {
+		e.decide(d)
+	}
+}
+
 // handOver enters the epoch that follows the last slot.
 func (e *Engine) handOver() {
 	old, entry := e.committee, e.final.entry

@@ -1,13 +1,16 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/wire"
 )
 
-// minStall is the shortest time without a finalization from which a joining node concludes that too few sign.
-const minStall = 2 * wire.IdleInterval
+// stall is the time without a finalization from which a joining node concludes that too few sign.
+func (e *Engine) stall() time.Duration {
+	return max(2*wire.IdleInterval, 2*wire.MaxStretch*e.cfg.Network.Params.SlotInterval(), 4*e.Timeout())
+}
 
 // joining is the rule for every start. A node cannot tell an old disk from a current one, so it signs nothing until
 // a block with its fresh nonce is final. The view that finalized that block was decided after the start, so every
@@ -15,7 +18,7 @@ const minStall = 2 * wire.IdleInterval
 //
 // If too few sign for that to happen, it falls back on what its disk and its peers know of its votes: all but f of
 // the committee must have answered, or all if the disk is not trusted. An old disk that goes unnoticed then counts
-// as one of the f faults.
+// as one of the f faults. A log that has no slot yet asks for more (founding.go).
 type joining struct {
 	signing bool
 	// securing and secured say that all that was missing has been written, and that it is on disk.
@@ -24,12 +27,14 @@ type joining struct {
 	trusted           bool // the journal is neither empty, damaged nor shown to be old
 	damaged           bool
 	answers           []answer
+	// remembers is the floor at the start. Past it, the journal of a current disk has every vote of this key.
+	remembers wire.View
 	// abstains is the last view in which an earlier life may have voted ahead of the floor. No block that it voted
 	// for there can be notarized, since each passes over the one with the nonce. So when a view times out, which
 	// may be for want of this vote, the node can give up abstaining.
 	abstains wire.View
 
-	started, progressed time.Time
+	started, progressed, joined time.Time
 }
 
 type answer uint8
@@ -38,6 +43,7 @@ const (
 	unanswered answer = iota
 	answeredSigning
 	answeredJoining
+	answeredBlank // which is joining too
 )
 
 // Restore takes the journal's records in order, and nil for a stretch of damage.
@@ -74,7 +80,7 @@ func (e *Engine) Start(newDisk bool) {
 	e.join.trusted = e.join.trusted || newDisk
 	e.join.nonce, e.join.answers = max(e.cfg.Rand().Uint64(), 1), make([]answer, e.committee.Size())
 	e.join.answers[e.cfg.Self.Index] = answeredJoining
-	e.join.started, e.join.progressed = now, now
+	e.join.started, e.join.progressed, e.join.remembers = now, now, e.floor
 	e.pace.entered = now
 	e.nonces[e.cfg.Self.Index] = e.join.nonce
 	e.persist(func() {})
@@ -87,11 +93,25 @@ func (e *Engine) recall(v *wire.Vote) {
 	if e.join.signing || !e.forgot(v.Ballot) {
 		return
 	}
+	e.distrust(v.Ballot.View)
+	e.gate(v)
+}
+
+// audit takes the finalization of a fetched slot, before that is committed. No peer keeps the votes of a final view
+// apart from it, so nothing else can show that the disk lacks one.
+func (e *Engine) audit(d *wire.Decision) {
+	signed := slices.ContainsFunc(d.Votes, func(v wire.Endorsement) bool { return v.Index == e.cfg.Self.Index })
+	if signed && !e.join.signing && e.join.trusted && d.Ballot.View > e.join.remembers && e.forgot(d.Ballot) {
+		e.distrust(d.Ballot.View)
+		e.persist(func() {})
+	}
+}
+
+func (e *Engine) distrust(forgotten wire.View) {
 	if e.join.trusted {
-		e.cfg.Log.Warn("a peer holds a vote that this disk lacks, so the disk is old", "view", v.Ballot.View)
+		e.cfg.Log.Warn("a peer holds a vote that this disk lacks, so the disk is old", "view", forgotten)
 	}
 	e.join.trusted = false
-	e.gate(v)
 }
 
 func (e *Engine) forgot(b wire.Ballot) bool {
@@ -103,18 +123,23 @@ func (e *Engine) tryFallback(now time.Time) {
 	if e.join.signing || !e.seated {
 		return
 	}
-	var counts [answeredJoining + 1]int
+	var counts [answeredBlank + 1]int
 	for _, a := range e.join.answers {
 		counts[a]++
 	}
 	if missing := counts[unanswered]; missing > 0 {
-		// Even if the answers so far would do, the others get a moment: any of them may show the disk to be old.
-		if !e.join.trusted || missing > e.committee.Faults() || !e.reached(now, e.join.started.Add(e.Timeout())) {
+		// Even if the answers so far would do, the others get a moment, and the slots that are known to be final are
+		// fetched first: any of those may show the disk to be old.
+		if !e.join.trusted || missing > e.committee.Faults() || e.floor > e.Final().View ||
+			!e.reached(now, e.join.started.Add(e.Timeout())) {
 			return
 		}
 	}
-	stalled := e.join.progressed.Add(max(minStall, 4*e.Timeout()))
-	if counts[answeredJoining] > e.committee.Faults() || e.reached(now, stalled) {
+	if !e.mayFound(counts[answeredBlank]) {
+		return
+	}
+	joining := counts[answeredJoining] + counts[answeredBlank]
+	if joining > e.committee.Faults() || e.reached(now, e.join.progressed.Add(e.stall())) {
 		e.metrics.fallbacks.Inc()
 		e.startSigning()
 	}
@@ -123,6 +148,7 @@ func (e *Engine) tryFallback(now time.Time) {
 func (e *Engine) startSigning() {
 	e.join.signing, e.join.trusted, e.record.Joined = true, true, true
 	e.nonces[e.cfg.Self.Index], e.again = 0, true
+	e.join.joined = e.cfg.Now()
 	e.pace.joined()
 	e.metrics.signing.Set(1)
 	e.persist(func() {})

@@ -61,6 +61,7 @@ func layOutCluster(t *testing.T, seed uint64, sequencers int, change ...func(*wi
 	for _, id := range n.Sequencers().Nodes {
 		c.sequencers = append(c.sequencers, c.Add(id, sequencer.Start))
 	}
+	c.AddEmptyStorage()
 	c.Add(n.Gateways().Nodes[0], func(cfg node.Config) (node.Core, error) {
 		c.gateway = newGateway(c, cfg)
 		return c.gateway, nil

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,11 +14,9 @@ import (
 )
 
 const (
-	// maxHistoryBytes ends an answer.
-	maxHistoryBytes = 4 << 20
-	// catchUpPages is how many pages may wait for the disk before catching up pauses.
+	// catchUpPages is how many pages may wait for the disk before catching up and repairs pause.
 	catchUpPages = 16
-	// repairRetry is how long a repair waits for one peer.
+	// repairRetry is the least that a repair waits for one peer.
 	repairRetry = 250 * time.Millisecond
 )
 
@@ -28,9 +27,11 @@ type history struct {
 	store   *store
 	engine  *consensus.Engine
 
-	asked     wire.NodeID // for new slots, unless it has answered
-	askedAt   time.Time   // zero unless such a request is out, or its answer is being verified
-	verifying [wire.MaxMembers]bool
+	ahead, repairs portions // the requests for new slots, and for those of a damaged page
+	verifying      [wire.MaxMembers]bool
+	// adopting is when the check of new slots began, or zero. It holds the next request back, but no longer than a
+	// peer's silence would, since the slots may be forged.
+	adopting time.Time
 
 	// One page is repaired at a time. Others are noticed again when they are next read.
 	repairing bool
@@ -43,10 +44,11 @@ func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
 		h.cfg.Send(reply, to)
 		return
 	}
+	limit := min(cmp.Or(int(ask.Bytes), maxHistoryBytes), maxHistoryBytes)
 	h.store.onward(to, ask.From, func(p *page) {
 		for slot, bytes := ask.From, 0; p != nil && slot <= reply.Last; p = h.store.held(slot) {
 			for _, entry := range p.from(slot) {
-				if bytes > maxHistoryBytes || len(reply.Slots) == wire.MaxHistoryAtOnce {
+				if bytes > limit || len(reply.Slots) == wire.MaxHistoryAtOnce {
 					h.cfg.Send(reply, to)
 					return
 				}
@@ -59,11 +61,13 @@ func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
 
 // catchUp asks a peer for the next slots. Consensus calls again for as long as some are missing.
 func (h *history) catchUp(peer wire.NodeID) {
-	if now := h.cfg.Now(); now.Sub(h.askedAt) >= h.engine.Timeout() && len(h.store.unwritten) < catchUpPages {
-		h.asked, h.askedAt = peer, now
-		h.cfg.Send(&wire.AskHistory{From: h.store.state.Slot + 1}, peer)
+	now, least := h.cfg.Now(), h.engine.Timeout()
+	if h.ahead.due(now, least) && now.Sub(h.adopting) >= least && h.diskKeepsUp() {
+		h.ahead.ask(&h.cfg, h.store.state.Slot+1, peer)
 	}
 }
+
+func (h *history) diskKeepsUp() bool { return len(h.store.unwritten) < catchUpPages }
 
 func (h *history) receive(from wire.NodeID, m *wire.History) {
 	if h.verifying[from.Index] {
@@ -73,23 +77,25 @@ func (h *history) receive(from wire.NodeID, m *wire.History) {
 	epoch := h.cfg.Network.Epoch()
 	m.Slots = slices.DeleteFunc(m.Slots, func(f wire.FinalBlock) bool { return f.Block.Header.View.Epoch() > epoch })
 	slots := slotsAfter(h.store.state, m.Slots)
-	if from == h.asked {
-		if h.asked, h.askedAt = (wire.NodeID{}), (time.Time{}); len(slots) > 0 {
-			h.askedAt = h.cfg.Now()
+	if len(m.Slots) == 0 {
+		h.ahead.lacked(from)
+	} else if len(slots) > 0 {
+		if h.ahead.answered(&h.cfg, from) {
+			h.adopting = h.cfg.Now()
 		}
-	}
-	if len(slots) > 0 {
 		h.verify(from, slots, func() {
 			h.metrics.fetchedSlots.Add(float64(len(slots)))
 			h.engine.Adopt(slots)
-			if h.askedAt = (time.Time{}); m.Last > h.store.state.Slot {
+			if h.adopting = (time.Time{}); m.Last > h.store.state.Slot {
 				h.catchUp(h.engine.Peer())
 			}
 		})
-	} else if p := h.mended; p != nil && len(m.Slots) > 0 {
+	} else if p := h.mended; p != nil {
 		slots = slotsAfter(p.state, m.Slots)
-		slots = slots[:min(len(slots), pageSlots-len(p.entries))]
-		h.verify(from, slots, func() { h.mend(slots) })
+		if slots = slots[:min(len(slots), pageSlots-len(p.entries))]; len(slots) > 0 {
+			h.repairs.answered(&h.cfg, from)
+			h.verify(from, slots, func() { h.mend(slots) })
+		}
 	}
 }
 
@@ -128,7 +134,7 @@ func (h *history) repair(number pageNumber) {
 	begin := func(base *ledger.State) {
 		h.cfg.Log.Warn("stored slots are damaged, and will be fetched from peers", "from", base.Slot+1)
 		h.repairing, h.mended = true, newPage(base)
-		h.askForRepair(h.mended)
+		h.keepRepairing(h.mended)
 	}
 	if number == 0 {
 		begin(ledger.Genesis(h.cfg.Network))
@@ -144,10 +150,16 @@ func (h *history) repair(number pageNumber) {
 	})
 }
 
-func (h *history) askForRepair(p *page) {
+func (h *history) keepRepairing(p *page) {
 	if h.mended == p {
-		h.cfg.Send(&wire.AskHistory{From: p.state.Slot + 1}, h.engine.Peer())
-		h.cfg.After(repairRetry, func() { h.askForRepair(p) })
+		h.askForRepair()
+		h.cfg.After(repairRetry, func() { h.keepRepairing(p) })
+	}
+}
+
+func (h *history) askForRepair() {
+	if h.mended != nil && h.repairs.due(h.cfg.Now(), repairRetry) && h.diskKeepsUp() {
+		h.repairs.ask(&h.cfg, h.mended.state.Slot+1, h.engine.Peer())
 	}
 }
 
@@ -169,6 +181,7 @@ func (h *history) mend(slots []wire.FinalBlock) {
 			return
 		}
 	}
+	h.askForRepair()
 }
 
 // checkNext reads the page after a repaired one, since damage often spans several.

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/harborline/internal/consensus"
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sequencer/pool"
@@ -106,7 +107,15 @@ func (s *sequencer) EndTurn() time.Time {
 	return timing.Earliest(deadline, s.feed.endTurn(now), s.relay.endTurn(now))
 }
 
-func (s *sequencer) Ready() bool { return s.engine.CaughtUp() && s.store.last != nil && !s.diskFull() }
+// Ready reports whether the log can count on the node: it serves, slots reach it, and its disk answers.
+func (s *sequencer) Ready() bool {
+	current := s.cfg.Now().Sub(s.engine.Progressed()) < follower.Lately(s.cfg.Network.Params)
+	return s.serves() && current && !s.journal.writer.Stalled() && !s.store.stalled()
+}
+
+// serves reports whether the node may call its last slot the newest. It does so while the log stands too, since nodes
+// start from that slot.
+func (s *sequencer) serves() bool { return s.engine.CaughtUp() && s.store.last != nil && !s.diskFull() }
 
 func (s *sequencer) diskFull() bool { return s.room.Full() || s.store.full || s.journal.writer.Full() }
 
@@ -116,7 +125,7 @@ func (s *sequencer) refuseIfFull(from wire.NodeID, m wire.Message) bool {
 		return false
 	}
 	switch m := m.(type) {
-	case *wire.Follow, *wire.Unfollow, *wire.AskSlice, *wire.AskSlices, *wire.AskTip, *wire.AskHistory:
+	case *wire.Follow, *wire.Unfollow, *wire.AskSlice, *wire.AskSlices, *wire.AskTip, *wire.AskHistory, *wire.AskFitness:
 		return false
 	case *wire.Certificate:
 		s.cfg.Send(&wire.StoreRefused{Root: m.Header.Root(), Cause: wire.StorageDiskFull}, from)
@@ -152,12 +161,14 @@ func (s *sequencer) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.Follow:
 		s.feed.follow(from, m)
 		s.toShow = s.toShow || m.Ahead
+	case *wire.Head:
+		s.engine.HearHead(from, m)
 	case *wire.Hurry:
 		s.engine.Hurry()
 	case *wire.Unfollow:
 		s.feed.unfollow(from)
 	case *wire.AskSlice:
-		if m.Slot != 0 || s.Ready() {
+		if m.Slot != 0 || s.serves() {
 			s.feed.findSlice(from, m)
 		}
 	case *wire.AskSlices:

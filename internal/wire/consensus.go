@@ -104,6 +104,7 @@ type AskViews struct {
 type Views struct {
 	Nonce     uint64 // the asker's
 	Signing   bool
+	Blank     bool  // the sender's disk has no trace of this network, not even the mark of a new one
 	Epoch     Epoch // in which the sender votes
 	Slot      Slot  // the sender's last
 	Next      View  // if not zero, the answer stopped short of this view
@@ -119,7 +120,11 @@ type FinalBlock struct {
 }
 
 // AskHistory asks for the slots from this one on.
-type AskHistory struct{ From Slot }
+type AskHistory struct {
+	From Slot
+	// Bytes ends the answer after the slot that passes it. Zero leaves that to the answerer.
+	Bytes uint32
+}
 
 // History answers AskHistory with consecutive slots, or with none if the sender lacks the first.
 type History struct {
@@ -210,6 +215,7 @@ func (a *AskViews) Code(c *codec.Coder) {
 func (v *Views) Code(c *codec.Coder) {
 	codec.Uint(c, &v.Nonce)
 	c.Bool(&v.Signing)
+	c.Bool(&v.Blank)
 	codec.Uint(c, &v.Epoch)
 	codec.Uint(c, &v.Slot)
 	codec.Uint(c, &v.Next)
@@ -225,7 +231,10 @@ func (f *FinalBlock) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (a *AskHistory) Code(c *codec.Coder) { codec.Uint(c, &a.From) }
+func (a *AskHistory) Code(c *codec.Coder) {
+	codec.Uint(c, &a.From)
+	codec.Uint(c, &a.Bytes)
+}
 
 // Code implements codec.Value.
 func (h *History) Code(c *codec.Coder) {

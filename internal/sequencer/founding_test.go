@@ -1,0 +1,87 @@
+package sequencer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// storageFollows has the storage stand-in tell the gateway's head as its own.
+func (c *cluster) storageFollows() {
+	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Head); ok {
+			return &wire.Head{Slot: c.gateway.follower.Head()}
+		}
+		return m
+	}
+}
+
+func (c *cluster) signers(nodes ...*sim.Node) (count int) {
+	for _, n := range nodes {
+		count += int(c.metric(n, "signing"))
+	}
+	return count
+}
+
+func TestSequencersThatAreAllEmptyWaitForARealDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.gateway.sending = true
+	c.Run(time.Second)
+	kept := c.sequencers[3].Backup()
+	for _, n := range c.sequencers {
+		n.Wipe()
+	}
+	for range 2 { // storage has lost its disks too, and so knows of no slot
+		c.restart(c.sequencers...)
+		c.Run(3 * time.Second)
+		require.Zero(t, c.signers(c.sequencers...))
+	}
+	c.sequencers[3].Rewind(kept)
+	c.start(c.sequencers[3])
+	c.awaitReady()
+}
+
+func TestSequencersFromTheirFirstFoldersBeginNoSecondLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.storageFollows()
+	c.gateway.sending = true
+	c.Run(time.Second)
+	c.sequencers[3].Kill()
+	for _, n := range c.sequencers[:3] {
+		n.Rewind(sim.NewDisk())
+	}
+	c.start(c.sequencers[:3]...)
+	c.Run(5 * time.Second)
+	require.Zero(t, c.signers(c.sequencers[:3]...))
+	c.start(c.sequencers[3])
+	c.awaitReady()
+	c.awaitProgress(2 * time.Second)
+}
+
+func TestAPowerCutJustAfterTheFirstSlotIsNotTakenForLostDisks(t *testing.T) {
+	t.Parallel()
+	c := layOutCluster(t, 1, 4)
+	c.storageFollows()
+	c.start(c.Nodes()...)
+	c.await(5*time.Second, "the first slot", func() bool { return c.gateway.follower.Head() > 0 })
+	c.restart(c.sequencers...)
+	c.gateway.sending = true
+	c.awaitProgress(3 * time.Second)
+}
+
+func TestWithSlowSlotsARestartedSequencerStillWaitsForItsNonce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4, func(g *wire.Genesis) { g.Params = g.Params.WithInterval(1_000_000) })
+	for _, n := range c.sequencers {
+		c.Run(2100 * ms)
+		c.restart(n)
+		c.awaitReady()
+		require.Zero(t, c.metric(n, "fallback_joins_total"))
+	}
+}

@@ -1,0 +1,118 @@
+package sequencer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+var admin, successorKey = sig.NewKey(sig.Seed{0xad}), sig.NewKey(sig.Seed{0x5c})
+
+func governedCluster(t *testing.T, seed uint64) *cluster {
+	c := newCluster(t, seed, 4, func(g *wire.Genesis) {
+		g.Admins = wire.Admins{Keys: []sig.PublicKey{admin.Public()}, Threshold: 1}
+	})
+	c.gateway.sending = true
+	c.Run(300 * ms)
+	return c
+}
+
+// handOver gives the last seat to successorKey, and returns the registry as soon as the first sequencer has that final.
+// The successor takes the old node's place in the cluster, and is not started.
+func (c *cluster) handOver() *wire.Network {
+	first, last := c.sequencers[0], c.sequencers[3]
+	seat := c.Network.Entry(last.ID)
+	seat.Member = wire.Member{Key: successorKey.Public(), Address: "successor:7400"}
+	change := &wire.SignedChange{Change: wire.Change{Revision: 1, Expiry: wire.TimeOf(c.Now().Add(time.Hour)), Seat: &seat}}
+	change.Approve(c.Network, admin)
+	c.gateway.cfg.Send(change, c.Network.Sequencers().Nodes...)
+	c.await(5*time.Second, "the hand-over", func() bool { return first.Learnt().Epoch() == 1 })
+	last.Kill()
+	c.sequencers[3] = c.Add(last.ID, sequencer.Start)
+	c.sequencers[3].Key, c.sequencers[3].Network = successorKey, first.Learnt().Clone()
+	return c.sequencers[3].Network
+}
+
+func TestAHandoverThatOneSequencerSawFinalOutlivesIt(t *testing.T) {
+	for name, fillers := range map[string]wire.View{"finalized itself": 0, "finalized by a filler": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := governedCluster(t, 1)
+			witness := c.sequencers[0]
+			var proposed wire.View
+			c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+				switch m := m.(type) {
+				case *wire.Proposal:
+					if proposed == 0 && len(m.Block.Body.Changes) > 0 {
+						proposed = m.Block.Header.View
+					}
+				case *wire.Vote:
+					if b := m.Ballot; proposed != 0 && b.Kind == wire.Finalize && b.View >= proposed &&
+						(to != witness || b.View < proposed+fillers) {
+						return nil
+					}
+				case *wire.Views, *wire.History:
+					if from == witness {
+						return nil
+					}
+				}
+				return m
+			}
+			known := c.handOver()
+			require.Len(t, known.Prove(0).Finality.Descendants, int(fillers))
+			witness.Kill()
+			c.Run(time.Second)
+			c.tamper = nil
+			for _, n := range c.sequencers[1:3] {
+				require.Zero(t, c.metric(n, "epoch"))
+				n.Do(func() { node.Teach(n.Core, n.Learnt(), known) })
+			}
+			c.start(c.sequencers[3])
+			c.awaitProgress(5 * time.Second)
+		})
+	}
+}
+
+// Two old disks of four are past the bound on faults. But the third sequencer's slots hold their forgotten votes.
+func TestDisksFromBeforeAHandoverAreShownToBeOldByTheSlotsThatTheyFetch(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		c := governedCluster(t, seed)
+		old, behind := c.sequencers[:2], c.sequencers[2]
+		backups := []*sim.Disk{old[0].Backup(), old[1].Backup()}
+		c.Run(100 * ms)
+		c.handOver()
+		c.start(c.sequencers[3])
+		c.awaitReady()
+		c.Run(300 * ms)
+		behind.Kill()
+		c.awaitProgress(2 * time.Second)
+		c.sequencers[3].Kill()
+		c.start(behind)
+		for i, n := range old {
+			n.Rewind(backups[i])
+		}
+		c.tamper = func(_, to *sim.Node, m wire.Message) wire.Message { // slots overtake the news of their views
+			if views, ok := m.(*wire.Views); ok && to != behind && c.metric(to, "slot") < c.metric(behind, "slot") {
+				views.Decisions, views.Votes = nil, nil
+			}
+			if views, ok := m.(*wire.Views); ok { // and the peer holds no vote past its last slot
+				views.Votes = nil
+			}
+			return m
+		}
+		c.start(old...)
+		c.Run(3 * time.Second)
+		require.Less(t, c.signers(c.sequencers[:3]...), 3, "seed %d: a quorum signs without the newest slots", seed)
+		c.tamper = nil
+		c.start(c.sequencers[3])
+		c.awaitProgress(5 * time.Second)
+	}
+}
