@@ -11,18 +11,25 @@ import (
 // state otherwise misses the TLB as well as the cache. They lie outside Go's heap, so the collector leaves no
 // headroom for them, and they are valid while their owner is reachable.
 func hugePage[T any](owner *T) []byte {
-	region, err := unix.Mmap(-1, 0, 2*hugeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	// Twice the size has an aligned page in it. The rest is given back, since limits on memory count all that is mapped.
+	region, err := unix.MmapPtr(-1, 0, nil, 2*hugeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return make([]byte, hugeBytes)
 	}
-	_ = unix.Madvise(region, unix.MADV_HUGEPAGE) // only a hint
+	skip := -uintptr(region) % hugeBytes
+	start := unsafe.Add(region, skip)
+	if skip > 0 {
+		_ = unix.MunmapPtr(region, skip) // if it fails, that part is never touched
+	}
+	_ = unix.MunmapPtr(unsafe.Add(start, hugeBytes), hugeBytes-skip)
+	page := unsafe.Slice((*byte)(start), hugeBytes)
+	_ = unix.Madvise(page, unix.MADV_HUGEPAGE) // only a hint
 	mapped.Add(hugeBytes)
-	runtime.AddCleanup(owner, unmap, region)
-	skip := -uintptr(unsafe.Pointer(&region[0])) % hugeBytes // the rest is never touched, and so costs nothing
-	return region[skip:][:hugeBytes:hugeBytes]
+	runtime.AddCleanup(owner, unmap, start)
+	return page
 }
 
-func unmap(region []byte) {
-	_ = unix.Munmap(region) // it cannot fail for a whole mapping
+func unmap(page unsafe.Pointer) {
+	_ = unix.MunmapPtr(page, hugeBytes) // if it fails, only memory is lost
 	mapped.Add(-hugeBytes)
 }
