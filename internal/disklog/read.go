@@ -107,8 +107,17 @@ type Entry struct {
 // end when it began. from is zero, a segment's start, or the At or Next of an entry. Segments that were dropped, or
 // that this reader does not read, are passed over. Any error is a *ReadError.
 func (l Reader) Replay(from Position, visit func(Entry) bool) error {
+	return l.replay(from, math.MaxUint32, visit)
+}
+
+// ReplaySegment is Replay for one segment.
+func (l Reader) ReplaySegment(segment Segment, visit func(Entry) bool) error {
+	return l.replay(segment.Start(), segment, visit)
+}
+
+func (l Reader) replay(from Position, last Segment, visit func(Entry) bool) error {
 	end, more := l.log.End(), true
-	for segment := range l.between(from.Segment(), end.Segment()) {
+	for segment := range l.between(from.Segment(), min(last, end.Segment())) {
 		limit, reached := int64(math.MaxUint32), int64(0)
 		if segment == end.Segment() {
 			limit = end.offset()

@@ -84,7 +84,15 @@ type Series struct {
 
 // New clears a folder, and starts a series at genesis. The owner names the network and the chain.
 func New(fs vfs.FS, dir string, owner sig.Hash, genesis history.Mark) (*Series, error) {
-	if err := errors.Join(fs.RemoveAll(dir), durable.MkdirAll(fs, dir, 0o700)); err != nil {
+	if err := durable.MkdirAll(fs, dir, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(dir) // the folder itself stays, since a full disk could not make it again
+	slices.Sort(names)
+	for _, name := range names {
+		err = errors.Join(err, fs.RemoveAll(fs.PathJoin(dir, name)))
+	}
+	if err = errors.Join(err, durable.SyncDir(fs, dir)); err != nil {
 		return nil, err
 	}
 	first := manifest{owner: owner, stateFrom: 1, historyFrom: 1, onGenesis: true, since: genesis}

@@ -21,6 +21,8 @@ const (
 	tagCommit = 2
 	// blockBytes ends a block. A lookup reads one.
 	blockBytes = 64 << 10
+	// pieceBytes is the most that a piece takes without its outcomes.
+	pieceBytes = 176
 )
 
 // piece is one page of a record, or a record that has none.
@@ -93,7 +95,6 @@ type packer struct {
 
 // newPacker has room for the largest block of these records, unless one page is larger than a block.
 func newPacker(records []*Record) *packer {
-	const pieceBytes = 176 // at most, without its outcomes
 	size, entries := 0, 0
 	for _, r := range records {
 		size += pieceBytes + r.Bytes()

@@ -8,24 +8,37 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Lose gives up a damaged segment of the log, whose slots become gaps. It reports whether that is news.
-func (s *Store) Lose(segment disklog.Segment) (bool, error) {
+// Lose stops using the segments that some stretches of the log touch, so their slots become gaps. It reports whether
+// any did. The files stay until history is whole again, since a Salvage may yet read them.
+func (s *Store) Lose(damage ...disklog.Stretch) (bool, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	next := *s.state
-	at, known := slices.BinarySearch(next.lost, segment)
-	if known {
+	var lost []disklog.Segment
+	for _, stretch := range damage {
+		for segment := range stretch.Segments() {
+			if next.counts(entry{at: segment.Start()}) {
+				lost = append(lost, segment)
+			}
+		}
+	}
+	if len(lost) == 0 {
 		return false, nil
 	}
+	slices.Sort(lost)
 	// A block has all the records since the block before it, unless a gap lies between.
 	var after, slot wire.Slot
+	var used []disklog.Segment
 	index := newIndex(&next)
 	for e := range index.blocksFrom(0) {
 		if e.key.slot() > slot {
 			after, slot = slot, e.key.slot()
 		}
-		if e.at.Segment() == segment {
+		if _, found := slices.BinarySearch(lost, e.at.Segment()); found {
 			next.Coverage = next.without(Gap{after, slot, next.End.Time})
+			if len(used) == 0 || used[len(used)-1] != e.at.Segment() {
+				used = append(used, e.at.Segment())
+			}
 		}
 	}
 	if _, err := index.failure(); errors.Is(err, errIndex) {
@@ -33,19 +46,24 @@ func (s *Store) Lose(segment disklog.Segment) (bool, error) {
 	} else if err != nil {
 		return false, err
 	}
-	if segment == s.log.End().Segment() {
+	news := len(used) > 0
+	if last := s.log.End().Segment(); slices.Contains(lost, last) {
 		if err := s.log.Roll(); err != nil {
 			return false, err
 		}
+		used = append(used, last)
 	}
-	next.lost = slices.Insert(slices.Clone(next.lost), at, segment)
+	if len(used) == 0 {
+		return false, nil
+	}
+	next.lost = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.lost, used))))
 	if err := s.save(next); err != nil {
 		return false, err
 	}
-	return true, s.log.Drop(segment)
+	return news, nil
 }
 
-// loseTable gives up everything, since nobody knows what a damaged table had.
+// loseTable gives up the whole index, since nobody knows what a damaged table had.
 func (s *Store) loseTable(t *table) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -55,14 +73,24 @@ func (s *Store) loseTable(t *table) error {
 	return s.forget(s.state.End)
 }
 
-// forget empties the store. All up to end is then a gap.
+// forget empties the index. All up to end is then a gap, and all segments so far are lost.
 func (s *Store) forget(end Mark) error {
 	s.abandonMerges()
+	lost := s.log.Segments()
 	if err := s.log.Roll(); err != nil {
 		return err
 	}
-	if err := s.save(state{owner: s.state.owner, Coverage: Coverage{}.with(end, end)}); err != nil {
-		return err
+	return s.save(state{owner: s.state.owner, Coverage: Coverage{}.with(end, end), lost: lost})
+}
+
+// dropLost deletes the lost segments that are on the disk.
+func (s *Store) dropLost() error {
+	for _, segment := range s.log.Segments() {
+		if !s.state.counts(entry{at: segment.Start()}) {
+			if err := s.log.Drop(segment); err != nil {
+				return err
+			}
+		}
 	}
-	return s.log.DropBefore(s.log.End())
+	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"math/bits"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -204,7 +203,7 @@ func (c *cursor) load(sector uint64) error {
 	size := int(min(c.count-c.first, sectorEntries)) * entryBytes
 	c.raw, c.entries = slices.Grow(c.raw[:0], sectorBytes)[:size+crc32.Size], slices.Grow(c.entries[:0], sectorEntries)
 	n, err := c.file.ReadAt(c.raw, int64(sector)*sectorBytes)
-	if n < len(c.raw) && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+	if n < len(c.raw) && !errors.Is(err, io.EOF) && !disklog.IsDamage(disklog.Explain(err)) {
 		return err
 	}
 	if n < len(c.raw) || binary.BigEndian.Uint32(c.raw[size:]) != c.checksum(sector, c.raw[:size]) {

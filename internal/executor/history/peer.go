@@ -37,12 +37,7 @@ func (v *View) Export(until wire.Slot) (data []byte, err error) {
 		}
 		var records []*Record
 		if err := errors.Join(v.indexError(), v.scan(keyOfPage(after+1, 0), until, func(p *piece) bool {
-			if p.index == 0 {
-				records = append(records, &Record{SlotRoot: p.SlotRoot, Content: p.content, Before: p.before, Time: p.time})
-			}
-			if r := records[len(records)-1]; p.pages > 0 {
-				r.Pages = append(r.Pages, p.page)
-			}
+			records = appendPiece(records, p)
 			return true
 		})); err != nil {
 			return nil, err
@@ -53,6 +48,17 @@ func (v *View) Export(until wire.Slot) (data []byte, err error) {
 		until, steps, count = after, steps+1, count+len(records)
 	}
 	return data, nil
+}
+
+// appendPiece joins pieces to records again. The first must begin one.
+func appendPiece(records []*Record, p *piece) []*Record {
+	if p.index == 0 {
+		records = append(records, &Record{SlotRoot: p.SlotRoot, Content: p.content, Before: p.before, Time: p.time})
+	}
+	if r := records[len(records)-1]; p.pages > 0 {
+		r.Pages = append(r.Pages, p.page)
+	}
+	return records
 }
 
 // CheckExport decodes a peer's Export, and refuses it unless it leads up to a mark. It reads no more than an honest

@@ -5,7 +5,8 @@
 // finds them by slot, by id and by account, so memory does not grow with history.
 //
 // A store knows exactly which slots it lacks (Coverage). What it finds damaged becomes such a gap, so it never takes
-// a lost outcome for one that did not happen. It believes the records that it is given.
+// a lost outcome for one that did not happen. It deletes no records while it has gaps, and a Salvage finds them again. It
+// believes the records that it is given.
 //
 // A store is safe for concurrent use. Its methods block, unless they say otherwise.
 package history
@@ -89,6 +90,11 @@ type Store struct {
 	merges   map[int]*merge // by level
 }
 
+// DropIndex deletes the index of a store that is not open, durably. The next Open counts it as damaged.
+func DropIndex(files vfs.FS, dir string) error {
+	return errors.Join(files.RemoveAll(dir), durable.SyncDir(files, files.PathDir(dir)))
+}
+
 // Open takes over a log, and keeps its index in dir. The owner names the network and the chain. If the index is
 // damaged, the store starts empty, and Open returns it with an error that wraps ErrDamaged.
 func Open(files vfs.FS, dir string, log *disklog.Log, owner sig.Hash) (*Store, error) {
@@ -116,7 +122,7 @@ func (s *Store) load() error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && s.log.End() == 0:
 		return s.save(*s.state)
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, disklog.ErrCorrupt):
+	case disklog.IsDamage(err):
 		return errIndex
 	case err != nil:
 		return err
@@ -131,7 +137,7 @@ func (s *Store) load() error {
 	s.install(next)
 	for _, t := range next.tables {
 		s.numbered = max(s.numbered, t.number)
-		if err := s.openTable(t); errors.Is(err, fs.ErrNotExist) {
+		if err := s.openTable(t); disklog.IsDamage(disklog.Explain(err)) {
 			return errIndex
 		} else if err != nil {
 			return err
@@ -141,7 +147,7 @@ func (s *Store) load() error {
 		return errIndex
 	}
 	if next.indexed > s.log.End() { // the log took damage at its end for a torn tail, and cut it off
-		_, err := s.Lose(next.indexed.Segment())
+		_, err := s.Lose(next.indexed.Segment().Whole())
 		return err
 	}
 	return s.catchUp(*next)
@@ -177,9 +183,12 @@ func (s *Store) catchUp(next state) error {
 	}
 	next.recent = sortEntries(next.recent)
 	if s.install(&next); damage != nil {
-		return s.save(next) // so that no later start stops there
+		// That leaves the records behind the damage to a Salvage, and no later start stops there.
+		if _, err = s.Lose(segment.Whole()); err == nil {
+			err = s.save(*s.state)
+		}
 	}
-	return nil
+	return err
 }
 
 func appendEntries(entries []entry, keys []key, at disklog.Position) []entry {
@@ -282,8 +291,12 @@ func (s *Store) Add(run Run) (written int, err error) {
 		if err := s.forget(Mark{}); err != nil {
 			return 0, err
 		}
+		if err := s.dropLost(); err != nil {
+			return 0, err
+		}
 	}
 	next := *s.state
+	hadGaps := len(next.Gaps) > 0
 	if !next.Has(run.After.Slot, run.Until.Slot) {
 		if written, err = s.append(&next, run); err != nil {
 			return 0, err
@@ -292,6 +305,9 @@ func (s *Store) Add(run Run) (written int, err error) {
 	}
 	if len(next.recent) >= flushEntries || s.log.End().Segment() > max(next.indexed.Segment(), 1) {
 		err = s.save(next)
+	}
+	if err == nil && hadGaps && len(next.Gaps) == 0 {
+		err = s.dropLost()
 	}
 	return written, err
 }

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 	"sort"
-	"syscall"
 
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/wire"
@@ -138,8 +137,7 @@ func (v *View) read(at disklog.Position) ([]piece, error) {
 	if data == nil {
 		data, err = log.Read(at)
 	}
-	if err != nil && !errors.Is(err, disklog.ErrCorrupt) && !errors.Is(err, disklog.ErrGone) &&
-		!errors.Is(err, syscall.EIO) {
+	if err != nil && !disklog.IsDamage(err) {
 		return nil, err
 	}
 	var pieces []piece
@@ -147,7 +145,7 @@ func (v *View) read(at disklog.Position) ([]piece, error) {
 		pieces, err = unpack(data)
 	}
 	if err != nil {
-		_, failed := v.store.Lose(at.Segment())
+		_, failed := v.store.Lose(at.Segment().Whole())
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrDamaged, err), failed)
 	}
 	return pieces, nil

@@ -22,12 +22,15 @@ const (
 	backfillRest              = time.Minute
 	// It also moves on from a peer whose export has taken firstAllowance, which then doubles in case the link is slow.
 	firstAllowance, maxAllowance = 30 * time.Second, time.Hour
+	// A salvage that leaves a gap rests for backfillRest, and twice as long each time, up to maxSalvageRest.
+	maxSalvageRest = time.Hour
 	// replayRest follows a replay that failed.
 	replayRest = 10 * time.Minute
 )
 
 // backfill fills the gaps in history, which a snapshot or damage leaves. It asks the peers, from the newest record
-// to the oldest, and checks each against the root after it. While they cannot help, it replays the chain.
+// to the oldest, and checks each against the root after it. While they cannot help, it looks in the segments that
+// its own index has lost, and then replays the chain.
 type backfill struct {
 	cfg     node.Config
 	chain   Chain
@@ -50,6 +53,10 @@ type backfill struct {
 	asked   *wire.AskRecords // and not answered yet
 	export  []byte
 	working bool
+
+	salvage     *history.Salvage // nil until it is needed
+	salvageRest time.Duration
+	salvagedAt  time.Time
 
 	replay         *replay
 	replayedTo     wire.Slot // no replay has asked for a later slot
@@ -77,6 +84,7 @@ func (b *backfill) fill() {
 	b.metrics.missingSlots.Set(float64(missing))
 	if missing == 0 {
 		b.upTo, b.failures = (history.Mark{}), 0
+		b.salvage, b.salvageRest = nil, 0
 		if b.replay != nil {
 			b.replay.stop()
 		}
@@ -90,6 +98,8 @@ func (b *backfill) fill() {
 		b.findGapsEnd()
 	case b.peersMayHelp() || (committee(b.cfg).Size() > 1 && b.cfg.Now().Sub(b.restedAt) >= backfillRest):
 		b.askRecords()
+	case b.cfg.Now().Sub(b.salvagedAt) >= b.salvageRest:
+		b.stepSalvage()
 	default:
 		b.startReplay()
 	}
@@ -113,7 +123,7 @@ func (b *backfill) findGapsEnd() {
 		b.working = false
 		if err == nil {
 			if end.Slot > b.upTo.Slot { // a new gap
-				b.failures = 0
+				b.failures, b.salvageRest = 0, 0
 			}
 			b.upTo, b.export = end, nil
 			b.fill()
@@ -215,6 +225,25 @@ func (b *backfill) takeRecords(from wire.NodeID, m *wire.Records) {
 			b.failures = 0
 			b.fill()
 		}
+	})
+}
+
+func (b *backfill) stepSalvage() {
+	if b.salvage == nil {
+		b.salvage = b.past.store.NewSalvage()
+	}
+	salvage, upTo := b.salvage, b.upTo
+	var more bool
+	var err error
+	b.working = true
+	b.cfg.Work(func() { more, err = salvage.Step(upTo) }, func() {
+		b.working = false
+		b.past.note(err)
+		b.past.merge()
+		if !more {
+			b.salvagedAt, b.salvageRest = b.cfg.Now(), min(max(2*b.salvageRest, backfillRest), maxSalvageRest)
+		}
+		b.fill()
 	})
 }
 

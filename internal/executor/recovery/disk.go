@@ -1,26 +1,20 @@
 package recovery
 
 import (
-	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/wire"
 )
 
 const (
-	storeName = "chain"
 	// A checkpoint is taken at the next chores once a crash would cost saveEffort, or after saveLatest.
 	saveEffort = 50_000
 	saveLatest = 12 * time.Second
@@ -34,6 +28,8 @@ const (
 	walkBytes = 2 << 20
 
 	retryWriteAfter = time.Second
+	// A checkpoint that has taken stuckAfter counts as stuck. One of a whole state can take many seconds on a sound disk.
+	stuckAfter = time.Minute
 )
 
 // disk is what has yet to be saved, and how.
@@ -53,6 +49,7 @@ type disk struct {
 	unsavedBytes int
 	savedAt      time.Time
 	complainedAt time.Time
+	writingSince time.Time // zero unless a checkpoint is being written
 
 	saving bool
 	due    bool // a checkpoint is wanted as soon as none is being saved
@@ -88,50 +85,19 @@ func (d *disk) restart(after history.Mark) {
 
 func (d *disk) full() bool { return d.unsavedBytes > maxUnsavedBytes }
 
+// stuck reports whether the disk hangs or refuses a checkpoint, or holds up the chain.
+func (d *disk) stuck() bool {
+	return d.full() || (!d.writingSince.IsZero() && d.cfg.Now().Sub(d.writingSince) >= stuckAfter)
+}
+
 // unsaved is the final records that history may lack.
 func (d *disk) unsaved() history.Run {
 	return history.Run{After: d.after, Records: slices.Clip(d.records)}
 }
 
-// OwnerOf marks the files of a chain, so that no other takes them for its own.
-func OwnerOf(network *wire.Network, chain wire.ChainID) sig.Hash {
-	return sig.Digest("harborline/executor-store/1", &network.ID,
-		codec.Func(func(c *codec.Coder) { codec.Uint(c, &chain) }))
-}
-
-// load reads the disk, in the first Work. A store that does not give its own root is thrown away.
-func load(cfg node.Config, o replica.Origin, m *metrics) (*replica.Replica, *checkpoint.Series, error) {
-	owner, dir := OwnerOf(cfg.Network, cfg.Self.Chain), cfg.FS.PathJoin(cfg.Dir, storeName)
-	r, saved, err := restore(o, cfg.FS, dir, owner)
-	if r != nil || errors.As(err, new(replica.GenesisError)) || errors.Is(err, checkpoint.ErrForeign) {
-		return r, saved, err
-	}
-	if err != nil {
-		cfg.Log.Warn("the chain's store is damaged, so its state is being rebuilt", "error", err)
-		m.rebuilds.Inc()
-	}
-	if r, err = o.FromGenesis(); err != nil {
-		return nil, nil, err
-	}
-	saved, err = checkpoint.New(cfg.FS, dir, owner, r.Last)
-	return r, saved, err
-}
-
-// restore returns nothing at all if the store is empty.
-func restore(o replica.Origin, fs vfs.FS, dir string, owner sig.Hash) (*replica.Replica, *checkpoint.Series, error) {
-	saved, err := checkpoint.Open(fs, dir, owner)
-	if saved == nil {
-		return nil, nil, err
-	}
-	parts, _ := saved.Parts()
-	read := func(i int) ([]byte, error) { return saved.Read(parts[i]) }
-	r, err := o.FromParts(saved.End().SlotRoot, len(parts), read)
-	return r, saved, err
-}
-
 // afterRead judges the error of a read from a series, which may have been pruned meanwhile.
 func (d *disk) afterRead(from *checkpoint.Series, err error) {
-	if err == nil || d.broken || from != d.series || d.saving {
+	if err == nil || refused(err) || d.broken || from != d.series || d.saving {
 		return
 	}
 	d.cfg.Log.Warn("the chain's store is damaged, so it is being written anew", "error", err)
@@ -160,14 +126,20 @@ func (d *disk) saveIfDue(saved func()) {
 		d.complete(c)
 		series, records := d.series, d.unsaved()
 		inUse, bytes := d.cfg.Now().Before(d.keepUntil), d.unsavedBytes
+		caughtUp := !d.chain.Behind()
 		var written int
+		d.writingSince = d.cfg.Now()
 		d.write(func() (next *checkpoint.Series, err error) {
 			next, written, err = d.save(series, c, records, inUse)
+			if err == nil && caughtUp {
+				_ = d.cfg.FS.RemoveAll(d.cfg.FS.PathJoin(d.cfg.Dir, asideName)) // or else the next one does
+			}
 			return next, err
 		}, func() {
 			d.broken, d.after = d.broken && !c.Replaces, c.End
 			d.records = slices.Clone(d.records[len(records.Records):])
 			d.unsavedBytes -= bytes
+			d.writingSince = time.Time{}
 			d.metrics.savedBytes.Add(float64(written))
 			d.metrics.unsavedBytes.Set(float64(d.unsavedBytes))
 			saved()
@@ -187,7 +159,8 @@ func (d *disk) save(
 	return next, added + written, err
 }
 
-// write changes the series in a Work. It tries until the disk takes it, and the chain goes on from memory meanwhile.
+// write changes the series in a Work. It waits out a shortage, such as a full disk, and the chain goes on from memory
+// meanwhile. Any other failure stops the node.
 func (d *disk) write(change func() (*checkpoint.Series, error), done func()) {
 	var saved *checkpoint.Series
 	var err error
@@ -198,10 +171,14 @@ func (d *disk) write(change func() (*checkpoint.Series, error), done func()) {
 			done()
 			return
 		}
-		d.metrics.writesFailed.Inc()
+		if d.metrics.writesFailed.Inc(); !disklog.IsShortage(err) {
+			d.cfg.Stop(fmt.Errorf("writing the chain's store: %w", err))
+			return
+		}
 		if d.cfg.Now().Sub(d.complainedAt) >= time.Minute {
 			d.complainedAt = d.cfg.Now()
-			d.cfg.Log.Error("the chain's store cannot be written, and is tried again; check the disk's room", "error", err)
+			d.cfg.Log.Error("the chain's store cannot be written, and is tried again; check the disk's room and the limit on open files",
+				"error", err)
 		}
 		d.cfg.After(retryWriteAfter, func() { d.write(change, done) })
 	})

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,7 @@ type past struct {
 	room     *disklog.Room
 	rebuilds prometheus.Counter
 	merging  bool
+	failure  atomic.Pointer[error] // of the log, which then takes nothing more
 }
 
 // openPast belongs in a Work. It takes over the records of a series that has any.
@@ -36,15 +38,20 @@ func openPast(
 	cfg node.Config, owner sig.Hash, saved *checkpoint.Series, loaded history.Mark, rebuilds prometheus.Counter,
 ) (p *past, err error) {
 	p = &past{cfg: cfg, rebuilds: rebuilds}
-	if p.log, err = disklog.OpenArchived(cfg, historyName, disklog.Options{}); err != nil {
+	index := cfg.FS.PathJoin(cfg.Dir, historyIndexName)
+	opts := disklog.Options{Renumbering: func() error { return history.DropIndex(cfg.FS, index) }}
+	if p.log, err = disklog.OpenArchived(cfg, historyName, opts); err != nil {
 		return nil, err
 	}
-	if p.store, err = history.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, historyIndexName), p.log, owner); p.store == nil {
+	if p.store, err = history.Open(cfg.FS, index, p.log, owner); p.store == nil {
 		return nil, err
 	}
 	p.note(err)
-	// What fails here is a gap, and is filled like any other.
-	p.note(saved.MoveRecords(p.store))
+	// The next checkpoint deletes those records. Damaged ones are a gap, and are filled like any other.
+	if err = saved.MoveRecords(p.store); refused(err) || disklog.IsShortage(err) || errors.Is(err, disklog.ErrFailed) {
+		return nil, errors.Join(err, p.store.Close())
+	}
+	p.note(err)
 	_, err = p.store.Add(history.Run{After: loaded, Until: loaded})
 	p.note(err)
 	if len(p.store.Coverage().Gaps) == 0 {
@@ -61,6 +68,8 @@ func (p *past) start() {
 // note takes the error of anything that was done with the store. It is safe in a Work.
 func (p *past) note(err error) {
 	switch {
+	case errors.Is(err, disklog.ErrFailed):
+		p.failure.Store(&err)
 	case errors.Is(err, history.ErrDamaged):
 		p.rebuilds.Inc()
 		p.cfg.Log.Warn("part of the chain's history is lost, and is being got again", "error", err)
@@ -101,10 +110,10 @@ func (p *past) merge() {
 // Movable implements disklog.Owner.
 func (p *past) Movable(segment disklog.Segment) bool { return p.store.Movable(segment) }
 
-// Suspect implements disklog.Owner. The stretches are all of one segment.
+// Suspect implements disklog.Owner.
 func (p *past) Suspect(damage []disklog.Stretch) {
 	p.cfg.Work(func() {
-		news, err := p.store.Lose(damage[0].From.Segment())
+		news, err := p.store.Lose(damage...)
 		p.note(err)
 		if news {
 			p.note(history.ErrDamaged)

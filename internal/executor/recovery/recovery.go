@@ -6,6 +6,7 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -147,6 +148,10 @@ func (k *Keeper) SeekSnapshot() { k.transfer.look() }
 
 // Chores is called every ChoresEvery, when the chain is not Busy.
 func (k *Keeper) Chores() {
+	if err := k.disk.past.failure.Load(); err != nil {
+		k.cfg.Stop(fmt.Errorf("writing the chain's history: %w", *err))
+		return
+	}
 	k.disk.review()
 	k.transfer.look()
 	k.tendHistory()
@@ -169,8 +174,8 @@ func (k *Keeper) EndTurn(now time.Time) {
 	k.comparer.endTurn(now)
 }
 
-// Whole reports whether the disk leads to the replica, and has the recent history that peers can supply.
-func (k *Keeper) Whole() bool { return !k.disk.broken && !k.Backfilling() }
+// Whole reports whether the disk leads to the replica, takes checkpoints, and has the recent history that peers can supply.
+func (k *Keeper) Whole() bool { return !k.disk.broken && !k.disk.stuck() && !k.Backfilling() }
 
 // Backfilling reports whether recent history is missing, and a peer may yet supply it.
 func (k *Keeper) Backfilling() bool { return k.backfill.backfilling() }

@@ -1,0 +1,93 @@
+package recovery
+
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/executor/checkpoint"
+	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// A store that cannot be loaded is set aside, since its fault may pass, or be the program's. Each start tries it again,
+// until the chain has been saved while it was caught up.
+const storeName, asideName = "chain", "chain-aside"
+
+// OwnerOf marks the files of a chain, so that no other takes them for its own.
+func OwnerOf(network *wire.Network, chain wire.ChainID) sig.Hash {
+	return sig.Digest("harborline/executor-store/1", &network.ID,
+		codec.Func(func(c *codec.Coder) { codec.Uint(c, &chain) }))
+}
+
+// refused reports whether the system has refused a call for a reason that says nothing of the file's content, such as
+// its permissions or a lack of descriptors.
+func refused(err error) bool {
+	_, system := errors.AsType[syscall.Errno](err)
+	return system && !disklog.IsDamage(disklog.Explain(err))
+}
+
+// load reads the disk, in the first Work.
+func load(cfg node.Config, o replica.Origin, m *metrics) (*replica.Replica, *checkpoint.Series, error) {
+	owner := OwnerOf(cfg.Network, cfg.Self.Chain)
+	dir, aside := cfg.FS.PathJoin(cfg.Dir, storeName), cfg.FS.PathJoin(cfg.Dir, asideName)
+	if err := takeBack(o, cfg.FS, dir, aside, owner); err != nil {
+		return nil, nil, err
+	}
+	r, saved, err := restore(o, cfg.FS, dir, owner)
+	if r != nil || refused(err) || errors.As(err, new(replica.GenesisError)) || errors.Is(err, checkpoint.ErrForeign) {
+		return r, saved, err
+	}
+	if err != nil {
+		cfg.Log.Warn("the chain's store is damaged, so its state is being rebuilt", "error", err)
+		m.rebuilds.Inc()
+		// One that is aside already has come further.
+		if _, err = cfg.FS.Stat(aside); errors.Is(err, fs.ErrNotExist) {
+			err = durable.Rename(cfg.FS, dir, aside)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	if r, err = o.FromGenesis(); err != nil {
+		return nil, nil, err
+	}
+	saved, err = checkpoint.New(cfg.FS, dir, owner, r.Last)
+	return r, saved, err
+}
+
+// takeBack makes the store that is aside the chain's own again, if it can be loaded and is the later one.
+func takeBack(o replica.Origin, files vfs.FS, dir, aside string, owner sig.Hash) error {
+	r, _, _ := restore(o, files, aside, owner)
+	if r == nil {
+		return nil
+	}
+	if own, err := checkpoint.Open(files, dir, owner); err != nil && refused(err) {
+		return err
+	} else if own != nil && own.End().Slot >= r.Last.Slot {
+		return nil
+	}
+	if err := files.RemoveAll(dir); err != nil {
+		return err
+	}
+	return durable.Rename(files, aside, dir)
+}
+
+// restore returns nothing at all if the store is empty.
+func restore(o replica.Origin, files vfs.FS, dir string, owner sig.Hash) (*replica.Replica, *checkpoint.Series, error) {
+	saved, err := checkpoint.Open(files, dir, owner)
+	if saved == nil || err != nil {
+		return nil, nil, err
+	}
+	parts, _ := saved.Parts()
+	read := func(i int) ([]byte, error) { return saved.Read(parts[i]) }
+	r, err := o.FromParts(saved.End().SlotRoot, len(parts), read)
+	return r, saved, err
+}
