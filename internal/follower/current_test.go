@@ -13,8 +13,9 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-func runningLog(t *testing.T) *sim.World {
+func runningLog(t *testing.T, after time.Duration) *sim.World {
 	w := sim.NewWorld(1, sim.NewNetwork(sim.SmallShape))
+	w.Run(after)
 	for _, id := range w.Network.Sequencers().Nodes {
 		require.NoError(t, w.Add(id, sequencer.Start).Start())
 	}
@@ -35,7 +36,7 @@ func addReader(t *testing.T, w *sim.World, skew time.Duration, opts follower.Opt
 func TestAFollowerIsCurrentOnlyWhileSlotsCome(t *testing.T) {
 	for _, topic := range []wire.ChainID{wire.Overview, 1} {
 		for _, skew := range []time.Duration{0, time.Minute, -time.Minute} {
-			w := runningLog(t)
+			w := runningLog(t, 0)
 			n, r := addReader(t, w, skew, follower.Options{Topic: topic, Deliver: func(*wire.ProvenSlice) {}})
 			stale := func() bool { return !r.Current() }
 			require.False(t, r.Current())
@@ -50,7 +51,7 @@ func TestAFollowerIsCurrentOnlyWhileSlotsCome(t *testing.T) {
 }
 
 func TestAFollowerThatGetsOldSlotsIsNotCurrent(t *testing.T) {
-	w := runningLog(t)
+	w := runningLog(t, 0)
 	var old []*wire.ProvenSlice
 	n, _ := addReader(t, w, 0, follower.Options{EverySlot: true, Deliver: func(p *wire.ProvenSlice) { old = append(old, p) }})
 	w.Run(time.Minute)

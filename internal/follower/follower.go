@@ -180,6 +180,8 @@ func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 		return
 	}
 	switch {
+	case f.contradicts(&p.Header) && f.proven(p):
+		f.cfg.Stop(ErrSecondLog)
 	case p.Header.Slot <= f.head:
 		if f.cfg.Now().Sub(f.time.Std()) > farBehind {
 			f.repeats.note()

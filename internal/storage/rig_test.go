@@ -111,6 +111,9 @@ func (r *rig) order() {
 	}
 	root := merkle.New([]sig.Hash{p.Slice.Digest()}).Root()
 	p.Header = wire.BlockHeader{Slot: slot, View: wire.View(slot), Time: wire.TimeOf(r.Now()), Topics: 1, Slices: root}
+	if slot > 1 {
+		p.Header.Parent = r.slots[slot-2].Header.Hash()
+	}
 	digest := wire.Ballot{Kind: wire.Finalize, View: p.Header.View, Block: p.Header.Hash()}.Digest(network)
 	for _, id := range network.Sequencers().Nodes[:network.Sequencers().Quorum] {
 		vote := wire.Endorsement{Index: id.Index, Signature: sim.Key(id).Sign(digest)}
