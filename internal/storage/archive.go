@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/sig"
@@ -11,8 +13,19 @@ import (
 // may share an archive, so one that returns wrong bytes for a while must neither stop them all from signing, nor
 // make them all forget where the right bytes are.
 
-// maxSuspects bounds the stretches that wait for a pass over the index. A sweep finds the rest.
-const maxSuspects = 4096
+// traceBatches bounds what one step of a trace finds, and so what one round makes debts of.
+const traceBatches = 8192
+
+// tracing finds the batches in suspect stretches. Its pass over the index is no part of a round, so live batches do not
+// wait for it.
+type tracing struct {
+	busy     bool
+	waiting  []disklog.Stretch // for the next pass
+	suspects []disklog.Stretch // of this one: in order, and apart
+	cursor   []byte
+}
+
+func (t *tracing) open() bool { return len(t.waiting)+len(t.suspects) > 0 }
 
 // archived is a batch at a position in the archive.
 type archived struct {
@@ -29,45 +42,54 @@ func (n *Node) Movable(segment disklog.Segment) bool {
 
 // Suspect implements disklog.Owner.
 func (n *Node) Suspect(stretches []disklog.Stretch) {
-	u := &n.upkeep
-	if u.suspects = append(u.suspects, stretches...); len(u.suspects) > maxSuspects {
-		u.suspects, n.sweep.due, n.sweep.doubted = u.suspects[:maxSuspects], true, true
-	}
+	n.tracing.waiting = append(n.tracing.waiting, stretches...)
 }
 
-// traceSuspects finds the batches in suspect stretches. Its pass over the index is no part of a round, so live
-// batches do not wait for it.
+// merge sorts stretches, and joins those that touch.
+func merge(stretches []disklog.Stretch) (merged []disklog.Stretch) {
+	slices.SortFunc(stretches, func(a, b disklog.Stretch) int { return cmp.Compare(a.From, b.From) })
+	for _, s := range stretches {
+		if last := len(merged) - 1; last >= 0 && s.From <= merged[last].To {
+			merged[last].To = max(merged[last].To, s.To)
+		} else {
+			merged = append(merged, s)
+		}
+	}
+	return merged
+}
+
+// traceSuspects takes a tick's step, once a round has taken what the last one found.
 func (n *Node) traceSuspects() {
-	u := &n.upkeep
-	if u.busy || n.books.broken || len(u.suspects) == 0 {
+	t := &n.tracing
+	if t.busy || n.books.broken || !t.open() || len(n.books.unread) >= traceBatches {
 		return
 	}
-	suspects := u.suspects
-	u.busy, u.tracing, u.suspects = true, true, nil
+	if t.busy = true; len(t.suspects) == 0 {
+		t.suspects, t.waiting, t.cursor = merge(t.waiting), nil, []byte{batchKeys}
+	}
+	suspects, from := t.suspects, t.cursor
 	var found []archived
-	n.readIndex(func(x *index) (err error) {
-		found, err = x.within(func(at disklog.Position) bool {
-			return slices.ContainsFunc(suspects, func(s disklog.Stretch) bool { return s.Covers(at) })
+	var next []byte
+	n.readIndex(func(x *index) error {
+		return scan(x, from, batchKeys, func(key []byte, l location) bool {
+			if len(found) == traceBatches {
+				next = slices.Clone(key)
+				return false
+			}
+			i := sort.Search(len(suspects), func(i int) bool { return suspects[i].To > l.At })
+			if i < len(suspects) && suspects[i].Covers(l.At) {
+				found = append(found, archived{sig.Hash(key[1:]), l.At})
+			}
+			return true
 		})
-		return err
 	}, func(err error) {
-		if u.busy, u.tracing = false, false; err != nil {
-			n.Suspect(suspects)
-		} else {
-			n.books.unread = append(n.books.unread, found...)
+		if t.busy = false; err != nil {
+			return
+		}
+		if n.books.unread, t.cursor = append(n.books.unread, found...), next; next == nil {
+			t.suspects = nil
 		}
 	})
-}
-
-// within lists the batches at the positions that a function picks.
-func (x *index) within(picks func(disklog.Position) bool) (found []archived, err error) {
-	err = scan(x, []byte{batchKeys}, batchKeys, func(key []byte, l location) bool {
-		if picks(l.At) {
-			found = append(found, archived{sig.Hash(key[1:]), l.At})
-		}
-		return true
-	})
-	return found, err
 }
 
 // replace makes a debt of a batch that could not be read, unless it has a newer record. It reports whether that is new.

@@ -90,13 +90,13 @@ func (n *Node) reviewStanding() {
 }
 
 func (n *Node) holdings() *wire.Holdings {
-	k := &n.books
+	k, s := &n.books, &n.standing
 	for _, d := range k.ordered {
 		n.adopt(d)
 	}
 	h := &wire.Holdings{
 		Vouches: n.vouches(), Complete: k.complete,
-		Witness: !n.standing.emptied && !k.broken && !k.checkpoint.reindexing(),
+		Witness: s.placed && !s.emptied && (s.rebuildTo == 0 || s.founding) && !k.broken && !k.checkpoint.reindexing(),
 		Taken:   uint64(k.written), Decided: uint64(k.written), Head: n.follower.Head(),
 	}
 	if i := slices.IndexFunc(n.intake.inLog, func(b *batch) bool {

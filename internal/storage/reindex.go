@@ -153,7 +153,7 @@ func (n *Node) replaceIndex() {
 		}
 		clear(n.repairs.byRoot)
 		n.repairs.cursor, n.repairs.queue, n.upkeep = nil, nil, upkeep{settled: n.upkeep.settled}
-		n.sweep, n.salvage = sweep{}, salvage{}
+		n.tracing, n.sweep, n.salvage = tracing{}, sweep{}, salvage{}
 		n.standing.rebuildTo = max(n.standing.rebuildTo, 1)
 		n.standing.newest = max(n.standing.newest, n.follower.Head())
 		*k = books{written: k.written, checkpoint: fresh.checkpoint, replaced: true}

@@ -48,7 +48,7 @@ func (n *Node) marks() marks {
 	s := &n.standing
 	return marks{
 		Rebuilding: s.rebuildTo != 0 && !s.founding, Emptied: s.emptied,
-		Unswept: n.sweep.due || n.sweep.pass != nil, Doubted: n.sweep.doubted,
+		Unswept: n.sweep.due || n.sweep.pass != nil || n.tracing.open(), Doubted: n.sweep.doubted,
 	}
 }
 
@@ -161,7 +161,7 @@ func (n *Node) judge() {
 
 // lacking is the answer for a section that the node does not have.
 func (n *Node) lacking() wire.StorageCause {
-	if n.rebuilt() && n.accounted() && n.books.checkpoint.Missed == 0 {
+	if n.rebuilt() && n.sure() && n.books.checkpoint.Missed == 0 {
 		return wire.StorageNotFound
 	}
 	return wire.StorageCatchingUp

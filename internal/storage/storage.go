@@ -70,6 +70,7 @@ type Node struct {
 	recalls   recalls
 	repairs   repairs
 	upkeep    upkeep
+	tracing   tracing
 	sweep     sweep
 	salvage   salvage
 	peers     peers

@@ -33,8 +33,7 @@ type sweepPass struct {
 	listed bool
 	more   bool      // segments follow these
 	left   []located // one for each segment
-	failed map[disklog.Segment]bool
-	unread []archived // the batches of those, once none is left
+	failed []disklog.Stretch
 }
 
 // located is a batch and its record.
@@ -45,8 +44,8 @@ type located struct {
 
 // doubtsLocations reports whether the index may point to records that cannot be read, and does not owe them.
 func (n *Node) doubtsLocations() bool {
-	k, u := &n.books, &n.upkeep
-	return n.sweep.doubted || !n.archiver.Vouches() || len(u.suspects) > 0 || u.tracing || len(k.unread) > 0 ||
+	k := &n.books
+	return n.sweep.doubted || !n.archiver.Vouches() || n.tracing.open() || len(k.unread) > 0 ||
 		(k.running != nil && len(k.running.unread) > 0)
 }
 
@@ -68,7 +67,7 @@ func (n *Node) finds(f located) (bool, error) {
 // sweepOn takes the next step, if there is one.
 func (n *Node) sweepOn() {
 	w := &n.sweep
-	if w.busy || n.books.broken || n.ticks < w.restUntil || (w.pass == nil && !w.due) {
+	if w.busy || n.books.broken || n.ticks < w.restUntil || (w.pass == nil && (!w.due || n.tracing.open())) {
 		return
 	}
 	if w.busy = true; w.pass == nil {
@@ -84,11 +83,11 @@ func (n *Node) sweepOn() {
 			n.sweepOn()
 			return
 		}
-		if len(pass.unread) > 0 {
+		if len(pass.failed) > 0 {
 			n.cfg.Log.Warn("segments are missing, or are not those that the index names; getting their records from other nodes",
 				"segments", len(pass.failed))
 			n.metrics.lostSegments.Add(float64(len(pass.failed)))
-			n.books.unread = append(n.books.unread, pass.unread...)
+			n.Suspect(pass.failed)
 		}
 		if w.pass = nil; pass.more {
 			w.pass = &sweepPass{first: pass.first + sweepSegments}
@@ -97,7 +96,7 @@ func (n *Node) sweepOn() {
 	})
 }
 
-func (p *sweepPass) step(x *index, finds func(located) (bool, error)) (err error) {
+func (p *sweepPass) step(x *index, finds func(located) (bool, error)) error {
 	if !p.listed {
 		if err := p.list(x); err != nil {
 			return err
@@ -109,14 +108,11 @@ func (p *sweepPass) step(x *index, finds func(located) (bool, error)) (err error
 			return err
 		}
 		if !found {
-			p.failed[p.left[0].At.Segment()] = true
+			p.failed = append(p.failed, p.left[0].At.Segment().Whole())
 		}
 		p.left = p.left[1:]
 	}
-	if len(p.left) == 0 && len(p.failed) > 0 {
-		p.unread, err = x.within(func(at disklog.Position) bool { return p.failed[at.Segment()] })
-	}
-	return err
+	return nil
 }
 
 func (p *sweepPass) list(x *index) error {
@@ -137,6 +133,6 @@ func (p *sweepPass) list(x *index) error {
 	for _, segment := range slices.Sorted(maps.Keys(last)) {
 		p.left = append(p.left, last[segment])
 	}
-	p.listed, p.failed = true, map[disklog.Segment]bool{}
+	p.listed = true
 	return nil
 }

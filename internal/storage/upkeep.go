@@ -23,10 +23,8 @@ const (
 // entry. Compacting copies what is held in a segment to the log's end, and deletes the segment once the index is
 // durable.
 type upkeep struct {
-	busy     bool
-	settled  disklog.Segment   // no start reads the segments before this
-	suspects []disklog.Stretch // of the archive
-	tracing  bool              // some of them
+	busy    bool
+	settled disklog.Segment // no start reads the segments before this
 
 	scrubAt, scrubEnd disklog.Position
 	scrubRate         int

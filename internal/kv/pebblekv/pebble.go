@@ -50,14 +50,13 @@ type pebbleStore struct {
 	dir string
 
 	mu       sync.RWMutex // held for writing while db is replaced
-	db       *pebble.DB   // nil after that has failed
+	db       *pebble.DB   // nil after that has failed, until the next write
+	openErr  error        // why it did
 	readOnly atomic.Bool
 
 	corruption atomic.Pointer[error]
 	failure    atomic.Pointer[failure] // the last in the background
 }
-
-var errClosed = errors.New("the store could not be opened for writing")
 
 func (s *pebbleStore) open(readOnly bool) (err error) {
 	log := s.fs.log
@@ -83,7 +82,8 @@ func (s *pebbleStore) open(readOnly bool) (err error) {
 		options.TargetFileSizes[level] = firstFileBytes << (level / 2)
 	}
 	if s.db, err = pebble.Open(s.dir, options); err != nil {
-		return fmt.Errorf("opening the store %s: %w", s.dir, err)
+		s.openErr = fmt.Errorf("opening the store %s: %w", s.dir, err)
+		return s.openErr
 	}
 	s.readOnly.Store(readOnly)
 	return nil
@@ -99,7 +99,7 @@ func (s *pebbleStore) makeWritable() error {
 	defer s.mu.Unlock()
 	switch {
 	case s.db == nil:
-		return errClosed
+		return s.open(false)
 	case s.readOnly.Load():
 		return errors.Join(s.db.Close(), s.open(false))
 	}
@@ -148,7 +148,7 @@ func (s *pebbleStore) Get(key []byte) ([]byte, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.db == nil {
-		return nil, errClosed
+		return nil, s.openErr
 	}
 	value, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -163,7 +163,7 @@ func (s *pebbleStore) Scan(low, high []byte, visit func(key, value []byte) bool)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.db == nil {
-		return errClosed
+		return s.openErr
 	}
 	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high})
 	if err != nil {
