@@ -20,13 +20,10 @@ func (n *Node) diskHung() bool {
 	return !n.diskFull() && (n.writer.Stalled() || (k.running != nil && k.waited > roundHangsAfter && !n.damaged()))
 }
 
-// working reports whether the node takes new batches, and will go on doing so.
-func (n *Node) working() bool {
-	return n.standing.signing && n.follower.Current() && !n.diskFull() && !n.diskHung()
+// Ready reports whether the node takes new batches, and has every batch that it has signed for.
+func (n *Node) Ready() bool {
+	return n.standing.signing && n.follower.Current() && !n.diskFull() && !n.diskHung() && n.accounted() && n.rebuilt()
 }
-
-// Ready reports whether the node works, and has every batch that it has signed for.
-func (n *Node) Ready() bool { return n.working() && n.accounted() && n.rebuilt() }
 
 // vouches reports whether the node can read all that its index says, and has any batch that it signed for and that is
 // yet to be ordered.
@@ -36,8 +33,5 @@ func (n *Node) vouches() bool {
 
 // fit answers AskFitness.
 func (n *Node) fit(slot wire.Slot) bool {
-	if slot == 0 {
-		return n.working()
-	}
-	return n.Ready() && n.vouches() && n.books.complete >= slot
+	return n.Ready() && (slot == 0 || (n.vouches() && n.books.complete >= slot))
 }

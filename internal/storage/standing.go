@@ -93,6 +93,9 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 	}
 	if len(s.answered) >= n.cfg.Network.Sequencers().Quorum {
 		s.placed, s.target, s.sure = true, s.newest, s.newest+windowLives*n.cfg.Network.Params.BatchLife
+		if !n.cfg.Network.EverUsed(n.group) { // so it has signed nothing
+			s.sure = s.newest
+		}
 		n.follower.Wake(s.target)
 		n.judge()
 	}

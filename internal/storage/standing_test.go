@@ -172,3 +172,29 @@ func TestANodeThatIsCutOffFromTheLogIsNotReadyAndGivesNoFigure(t *testing.T) {
 	require.True(t, r.core(0).Ready())
 	require.Equal(t, 12, r.redundancy())
 }
+
+func TestAnAddedSeatIsJudgedByItsOwnBatches(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(2 * time.Second)
+	n := r.core(0)
+	grown := network.Clone()
+	for seat := uint8(12); seat < 21; seat++ {
+		added := wire.SeatChange{Role: wire.RoleStorage, Index: seat}
+		added.Key = sim.Key(added.ID()).Public()
+		grown = grown.Amended(wire.Amendment{Slot: wire.Slot(seat), Change: wire.Change{Seat: &added}})
+		n.peers.all[seat] = n.peers.all[1]
+	}
+	n.cfg.Network = grown
+	figures := func(down int) redundancy {
+		for i := range down {
+			n.peers.all[20-i].vouches = false
+		}
+		figures, known := n.redundancy()
+		require.True(t, known)
+		return figures
+	}
+	require.Equal(t, redundancy{least: 12}, figures(0))
+	require.Equal(t, redundancy{least: 12, lacking: 1}, figures(1))
+	require.Equal(t, redundancy{least: 12, lacking: 9, critical: true}, figures(9), "a batch of 21 shards needs 7")
+}

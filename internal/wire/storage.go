@@ -113,7 +113,7 @@ type Holdings struct {
 }
 
 // AskFitness asks a node whether it can be relied on. An executor can if it keeps up. A sequencer or storage node can if it
-// is ready, and has all that it should up to Slot. With a Slot of zero, a storage node says only whether it takes batches.
+// is ready, and has all that it should up to Slot.
 type AskFitness struct {
 	Request uint64
 	Slot    Slot
