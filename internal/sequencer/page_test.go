@@ -41,12 +41,18 @@ func (c *cluster) requireResumeAfter(harm func(*sim.Node)) {
 	head := c.gateway.follower.Head()
 	for _, n := range c.sequencers {
 		n.Kill()
-		harm(n)
 	}
 	for _, n := range c.sequencers {
+		// A log this short is still in the journal too, so the first try is without that.
+		whole := n.Backup()
+		harm(n)
+		require.NoError(c.t, n.Disk.FS.RemoveAll(sim.Dir+"/journal"))
 		c.start(n)
 		require.Greater(c.t, c.metric(n, "slot"), float64(head-64))
+		n.Rewind(whole)
+		harm(n)
 	}
+	c.start(c.sequencers...)
 	c.awaitReady()
 	for _, n := range c.sequencers {
 		require.Equal(c.t, c.gateway.sent, c.readAll(n, 2, head))
