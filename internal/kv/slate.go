@@ -2,7 +2,6 @@ package kv
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"runtime/debug"
 	"syscall"
@@ -36,20 +35,20 @@ func OpenSlate(fs vfs.FS, path string, size int) (_ *Slate, content []byte, _ er
 	return s, content, nil
 }
 
-// Write replaces the content with as many bytes.
-func (s *Slate) Write(content []byte) (err error) {
-	if s.mapped == nil {
-		_, err = s.file.WriteAt(content, 0)
-		return err
+// Write replaces the content with as many bytes. On a file system that copies on write, even that needs room.
+func (s *Slate) Write(content []byte) error {
+	if s.mapped != nil && s.copyIn(content) {
+		return nil
 	}
+	_, err := s.file.WriteAt(content, 0) // unlike a fault, it names its cause
+	return err
+}
+
+func (s *Slate) copyIn(content []byte) (ok bool) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if fault := recover(); fault != nil {
-			err = fmt.Errorf("the disk is full or failing: %v", fault)
-		}
-	}()
+	defer func() { ok = recover() == nil }()
 	copy(s.mapped, content)
-	return nil
+	return true
 }
 
 // Close must not run beside a Write.

@@ -11,7 +11,7 @@ import (
 	"harborline.example/harborline/internal/kv"
 )
 
-func TestASlateNeedsNoCloseAndReportsALostFile(t *testing.T) {
+func TestASlateNeedsNoCloseAndOutlivesAFault(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "slate")
 	first, content, err := kv.OpenSlate(vfs.Default, path, 3)
 	require.NoError(t, err)
@@ -23,6 +23,9 @@ func TestASlateNeedsNoCloseAndReportsALostFile(t *testing.T) {
 	require.NoError(t, second.Close())
 
 	require.NoError(t, os.Truncate(path, 0))
-	require.Error(t, first.Write([]byte("def")))
+	require.NoError(t, first.Write([]byte("def")))
+	content, err = os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "def", string(content))
 	require.NoError(t, first.Close())
 }
