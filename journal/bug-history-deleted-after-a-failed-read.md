@@ -1,0 +1,22 @@
+# An executor deleted history that it could not read just then
+
+**Found by** reading the code.
+
+**How it showed.** One EIO deleted a segment, and a lost manifest deleted all of them. An archive that was wrong for a
+while cost a gap for good, unless a peer or a replay could fill it.
+
+**Cause.** Damage was made a gap, and the files were dropped at once.
+
+**Fix.** Lost segments stay until history has no gap. When no peer can help, a `Salvage` reads the segments that the
+index does not use, and offers their records as a peer would, checked against the root at the gap's end. So the index
+can be made again from the segments.
+
+**What lost.** Indexing old segments in place would believe those of a replica that had gone wrong, and overlapping
+blocks would make later gaps too small. A gap can begin with empty slots whose record lies in a segment that is in use;
+the first version left that open.
+
+**Cost.** Salvaged records are written again. An executor without peers reads its unused segments before it starts a
+replay.
+
+**Test.** `TestALostIndexIsMadeAgainFromTheSegments`, `TestASegmentThatCouldNotBeReadForAWhileIsNotLost`,
+`TestAnotherHistoryIsNotSalvaged`, `TestHistoryComesBackFromAnExecutorsOwnSegments`.
