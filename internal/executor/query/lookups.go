@@ -143,6 +143,9 @@ func (s *lookups) ask(from uint8, ids []wire.Wanted, asked bool) {
 			s.replica.Doubt()
 		} else {
 			past[queue] = append(past[queue], wanted{w, used})
+			if !used && w.Expiry == 0 { // "not found" needs a slot that an idle replica may not have heard of
+				s.replica.Doubt()
+			}
 		}
 	}
 	if asked && len(known) > 0 {
