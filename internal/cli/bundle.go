@@ -91,7 +91,7 @@ func (b *building) run(in *Invocation, file *bundleFile) error {
 	if b.expires < 0 {
 		return badInput("--expires must be positive")
 	}
-	file.Signer = cmp.Or(b.from, file.Signer, os.Getenv(envFrom))
+	file.Signer.name = cmp.Or(b.from, file.Signer.name, os.Getenv(envFrom))
 	draft, err := in.draft(file)
 	if err != nil {
 		return err
@@ -118,7 +118,7 @@ func (b *building) run(in *Invocation, file *bundleFile) error {
 			return err
 		}
 	}
-	return b.finish(in, draft, s.Unsigned(), file.Signer)
+	return b.finish(in, draft, s.Unsigned(), file.Signer.name)
 }
 
 // finish sets the expiry only once the keys are unlocked, since a prompt may take any time.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -14,7 +16,7 @@ import (
 
 // bundleFile is a submission as people write it.
 type bundleFile struct {
-	Signer  string       `json:"signer" toml:"signer"`
+	Signer  signerName   `json:"signer" toml:"signer"`
 	Decider string       `json:"decider" toml:"decider"`
 	Legs    []fileLeg    `json:"legs" toml:"legs"`
 	Amounts []fileAmount `json:"amounts" toml:"amounts"`
@@ -23,11 +25,29 @@ type bundleFile struct {
 }
 
 type fileLeg struct {
-	Chain  string `json:"chain" toml:"chain"`
-	Call   string `json:"call" toml:"call"`
-	Args   any    `json:"args" toml:"args"`
-	Signer string `json:"signer" toml:"signer"`
-	Memo   string `json:"memo" toml:"memo"`
+	Chain  string     `json:"chain" toml:"chain"`
+	Call   string     `json:"call" toml:"call"`
+	Args   any        `json:"args" toml:"args"`
+	Signer signerName `json:"signer" toml:"signer"`
+	Memo   string     `json:"memo" toml:"memo"`
+}
+
+// signerName may be missing, but not empty or null: another key would then sign in that one's place.
+type signerName struct{ name string }
+
+func (n *signerName) UnmarshalText(text []byte) error {
+	if n.name = string(text); n.name == "" {
+		return errors.New("a signer is empty: name one, or leave the key out")
+	}
+	return nil
+}
+
+func (n *signerName) UnmarshalJSON(data []byte) error {
+	var text string
+	if err := json.Unmarshal(data, &text); err != nil {
+		return err
+	}
+	return n.UnmarshalText([]byte(text))
 }
 
 type fileAmount struct {
@@ -79,7 +99,7 @@ func (in *Invocation) draft(file *bundleFile) (d client.Draft, err error) {
 	}
 	d.Decider, d.Legs = file.Decider, make([]client.Leg, len(file.Legs))
 	for i, leg := range file.Legs {
-		signer := cmp.Or(leg.Signer, file.Signer)
+		signer := cmp.Or(leg.Signer.name, file.Signer.name)
 		if signer == "" {
 			return d, badInput("nobody signs the call on %s: give --from with one of %s",
 				leg.Chain, someOf(in.keys.names()))

@@ -91,14 +91,19 @@ func (a *approval) carryOut(in *Invocation, change wire.Change) error {
 }
 
 func sendChange(in *Invocation, change *wire.SignedChange) error {
+	defer in.outlastHangUp()()
 	slot, err := in.client.ChangeRegistry(in.ctx, change)
-	if err != nil {
+	if client.CodeOf(err) == client.CodeChangeRefused {
+		refused := failureOf(err)
+		refused.exit = exitRefused
+		return refused
+	} else if err != nil {
 		return err
 	}
 	n, chain := in.client.Network(), &change.Change.Chain
 	if in.Dir != "" { // "up" then knows which nodes were replaced
 		if err := layout.SaveRegistry(in.Dir, n); err != nil {
-			return err
+			in.note("The change is made, but the local folder does not know it yet: %v", err)
 		}
 	}
 	if c := &change.Change; !c.OfChain() {
@@ -106,13 +111,14 @@ func sendChange(in *Invocation, change *wire.SignedChange) error {
 		if c.Seat != nil {
 			result["seat"] = n.Name(c.Seat.ID())
 		}
-		return in.Print(result, func(w io.Writer) {
+		in.printDone(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Slot %d admitted %s.\n", slot, describeChange(n, c))
 		})
+		return nil
 	}
 	id, _ := n.ChainNamed(chain.Name)
 	result := map[string]any{"chain": chain.Name, "id": id, "revision": change.Change.Revision, "slot": slot}
-	return in.Print(result, func(w io.Writer) {
+	in.printDone(result, func(w io.Writer) {
 		if change.Change.Revision == 0 {
 			fmt.Fprintf(w, "Slot %d registered %s as chain %d.\n", slot, chain.Name, id)
 		} else {
@@ -122,6 +128,7 @@ func sendChange(in *Invocation, change *wire.SignedChange) error {
 			fmt.Fprintf(w, "It runs version %d from slot %d.\n", u.Version, u.Slot)
 		}
 	})
+	return nil
 }
 
 func describeChange(n *wire.Network, c *wire.Change) string {
@@ -148,7 +155,7 @@ func writeChange(in *Invocation, path string, change *wire.SignedChange) error {
 	}
 	text, err := json.MarshalIndent(file, "", "  ")
 	if err == nil {
-		err = os.WriteFile(path, append(text, '\n'), 0o644)
+		err = writeOut[changeFile](in, path, append(text, '\n'), 0o644)
 	}
 	if err != nil {
 		return err

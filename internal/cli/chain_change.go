@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -53,7 +54,8 @@ func (s *settings) apply(in *Invocation, chain *wire.Chain) (err error) {
 	}
 	if s.flags.Changed("state-limit") {
 		chain.StateLimit, err = humanize.ParseBytes(s.stateLimit)
-		if err != nil || chain.StateLimit == 0 || chain.StateLimit > wire.MaxStateLimit {
+		comma := strings.Contains(s.stateLimit, ",") // which that drops, though it may be a decimal one
+		if err != nil || comma || chain.StateLimit == 0 || chain.StateLimit > wire.MaxStateLimit {
 			return badInput("--state-limit needs a size such as 500MiB or 8GiB, of at most %s, and not %q",
 				humanize.IBytes(wire.MaxStateLimit), s.stateLimit)
 		}

@@ -27,7 +27,7 @@ func Commands() []*cobra.Command {
 // Execute runs a command line, reports its error, and returns the exit code.
 func Execute(ctx context.Context, root *cobra.Command, args []string) int {
 	ran := false
-	noteRuns(root, &ran)
+	prepare(root, &ran)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
@@ -38,20 +38,23 @@ func Execute(ctx context.Context, root *cobra.Command, args []string) int {
 		err = badInput("%w\nSee: %s --help", err, cmd.CommandPath())
 	}
 	f := failureOf(err)
-	switch asJSON, _ := cmd.Flags().GetBool("json"); {
+	asJSON, _ := cmd.Flags().GetBool("json")
+	switch asJSON = asJSON || slices.Contains(args, "--json"); { // a wrong flag ends the parsing early
 	case f.told:
-	case asJSON || slices.Contains(args, "--json"): // a wrong flag ends the parsing early
-		_ = writeJSON(root.OutOrStdout(), map[string]*failure{"error": f})
-	default:
+	case !asJSON || writeJSON(root.OutOrStdout(), map[string]*failure{"error": f}) != nil:
 		fmt.Fprintln(root.ErrOrStderr(), "Error:", escape(f.Message, "\n"))
 	}
 	return f.exit
 }
 
-// noteRuns tells an error of a command from one of its command line, which cobra finds before it runs.
-func noteRuns(cmd *cobra.Command, ran *bool) {
+// prepare holds every command's flags to the same rules. ran tells an error of a command from one of its command line.
+func prepare(cmd *cobra.Command, ran *bool) {
+	readDecimals(cmd.Flags())
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			if err := refuseEmpty(cmd.Flags()); err != nil {
+				return err
+			}
 			*ran = true
 			return run(cmd, args)
 		}
@@ -59,6 +62,6 @@ func noteRuns(cmd *cobra.Command, ran *bool) {
 		cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 	}
 	for _, child := range cmd.Commands() {
-		noteRuns(child, ran)
+		prepare(child, ran)
 	}
 }

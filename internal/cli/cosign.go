@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -83,19 +83,18 @@ func (in *Invocation) merge(paths []string) (*client.Submission, error) {
 	return s, nil
 }
 
-func writeSigned(s *client.Submission, path string) error {
-	if path == "-" {
-		return badInput("give --out with the name of a file")
-	}
-	var text bytes.Buffer
-	if err := writeJSON(&text, signedFile{signedFileVersion, s.Bytes()}); err != nil {
-		return err
-	}
-	return os.WriteFile(path, text.Bytes(), 0o600) // once fully signed, whoever reads it can send it
+// signedText is one line, with nothing that a shell's single quotes would change.
+func signedText(s *client.Submission) []byte {
+	text, _ := json.Marshal(signedFile{signedFileVersion, s.Bytes()}) // a number and bytes cannot fail
+	return append(text, '\n')
+}
+
+func (in *Invocation) writeSigned(s *client.Submission, path string) error {
+	return writeOut[signedFile](in, path, signedText(s), 0o600) // once fully signed, whoever reads it can send it
 }
 
 func (in *Invocation) save(s *client.Submission, path string) error {
-	if err := writeSigned(s, path); err != nil {
+	if err := in.writeSigned(s, path); err != nil {
 		return err
 	}
 	v := in.viewSubmission(s)

@@ -1,15 +1,22 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/durable"
 )
 
 // Exit codes.
@@ -33,12 +40,13 @@ const (
 
 // failure is an error with its exit code, as --json shows it.
 type failure struct {
-	Code      string     `json:"code"`
-	Message   string     `json:"message"`
-	Chain     string     `json:"chain,omitempty"`
-	ID        *client.ID `json:"id,omitempty"`
-	File      string     `json:"file,omitempty"` // has the signed submission, to send again
-	Retryable bool       `json:"retryable"`
+	Code      string          `json:"code"`
+	Message   string          `json:"message"`
+	Chain     string          `json:"chain,omitempty"`
+	ID        *client.ID      `json:"id,omitempty"`
+	File      string          `json:"file,omitempty"`   // has the signed submission, to send again
+	Signed    json.RawMessage `json:"signed,omitempty"` // that file's content, if it could not be written
+	Retryable bool            `json:"retryable"`
 
 	exit int
 	told bool // the command's own output has said it all
@@ -76,6 +84,7 @@ func failureOf(err error) *failure {
 	return f
 }
 
+// exitOf goes by a gateway's word, so it never gives exitRefused.
 func exitOf(code client.Code) int {
 	switch code {
 	case client.CodeMalformed, client.CodeTooLarge, client.CodeWrongNetwork, client.CodeUnknownChain,
@@ -85,12 +94,10 @@ func exitOf(code client.Code) int {
 		return exitNotFound
 	case client.CodePending, client.CodeOutcomeUnknown:
 		return exitUnknown
-	case client.CodeChangeRefused, client.CodeChainSuspended:
-		return exitRefused
 	case client.CodeUnverified:
 		return exitUnverified
 	case client.CodeUnavailable, client.CodeTimeout, client.CodeSlotNotReached, client.CodeOverloaded,
-		client.CodeChainLagging, client.CodeOverQuota, client.CodeSenderOverload:
+		client.CodeChainLagging, client.CodeOverQuota, client.CodeSenderOverload, client.CodeChainSuspended:
 		return exitUnavailable
 	}
 	return exitFailed
@@ -112,18 +119,39 @@ func sendFailure(s *client.Submission, err error) error {
 		f.exit, f.Retryable = exitUnknown, false
 		f.Message += "\nIt may still commit, so do not build it again."
 	}
-	if f.File = keepSigned(s); f.File != "" {
-		f.Message += "\nSending the same bytes is safe, and gives a proven answer: harborline send " + f.File
+	f.Message += "\nSending the same bytes is safe, and gives a proven answer: "
+	if f.File, err = keepSigned(s); err == nil {
+		f.Message += "harborline send " + f.File
+	} else {
+		f.Signed = bytes.TrimSpace(signedText(s))
+		f.Message += fmt.Sprintf("echo '%s' | harborline send -\nNo file holds them: %v", f.Signed, err)
 	}
 	f.Message += "\nTo only ask what became of it: harborline lookup " + f.ID.String()
 	return f
 }
 
-// keepSigned writes a submission to a temporary file, and returns its name or "".
-func keepSigned(s *client.Submission) string {
-	file, err := os.CreateTemp("", "harborline-*.json")
-	if err != nil || errors.Join(file.Close(), writeSigned(s, file.Name())) != nil {
-		return ""
+// keepSigned writes a submission to a temporary file, and returns its name.
+func keepSigned(s *client.Submission) (string, error) {
+	path := filepath.Join(os.TempDir(), "harborline-"+rand.Text()+".json")
+	if err := durable.CreateFile(path, signedText(s), 0o600); err != nil {
+		return "", err
 	}
-	return file.Name()
+	return path, nil
+}
+
+// outlastHangUp comes before something is sent. From then on the command must live to tell what became of it, so a
+// terminal that hangs up only interrupts the wait, and an output whose reader has gone only fails. It returns
+// what ends that.
+func (in *Invocation) outlastHangUp() func() {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	if signal.Ignored(syscall.SIGHUP) { // as under nohup
+		return func() {}
+	}
+	before := in.ctx
+	ctx, stop := signal.NotifyContext(before, syscall.SIGHUP)
+	in.ctx = ctx
+	return func() {
+		stop()
+		in.ctx = before
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -39,6 +41,9 @@ func (in *Invocation) readText(path string) ([]byte, error) {
 	return text, nil
 }
 
+// escapes matches each one in JSON. Its group is a surrogate without its pair, which encoding/json would replace.
+var escapes = regexp.MustCompile(`\\(?:u[dD][89abAB]..\\u[dD][c-fC-F]..|(u[dD][89a-fA-F]..)|.)`)
+
 // decodeJSON is strict. It keeps numbers exact, and refuses unknown and repeated keys.
 func decodeJSON(source string, text []byte, into any) error {
 	at := func(offset int64, format string, args ...any) error {
@@ -47,6 +52,11 @@ func decodeJSON(source string, text []byte, into any) error {
 	}
 	if syntax, ok := errors.AsType[*json.SyntaxError](json.Unmarshal(text, new(json.RawMessage))); ok {
 		return at(syntax.Offset, "not valid JSON: %v", syntax)
+	}
+	for _, match := range escapes.FindAllSubmatchIndex(text, -1) {
+		if half := match[2]; half >= 0 {
+			return at(int64(half), "%s is half of a character", text[match[0]:match[1]])
+		}
 	}
 	tokens := json.NewDecoder(bytes.NewReader(text))
 	if tokens.UseNumber(); repeatsKey(tokens) {
@@ -93,7 +103,14 @@ type word string
 
 // parseArgs reads FIELD=VALUE words, or one word that is JSON or @FILE.
 func (in *Invocation) parseArgs(words []string) (args any, err error) {
+	if i := slices.IndexFunc(words, func(w string) bool { return !utf8.ValidString(w) }); i >= 0 {
+		return nil, badInput("%+q is not UTF-8 text", words[i])
+	}
 	if len(words) == 1 {
+		if strings.HasPrefix(words[0], `"`) {
+			err := decodeJSON("the argument", []byte(words[0]), &args)
+			return args, err
+		}
 		if path, ok := strings.CutPrefix(words[0], "@"); ok {
 			text, err := in.readText(path)
 			if err == nil {
@@ -101,7 +118,7 @@ func (in *Invocation) parseArgs(words []string) (args any, err error) {
 			}
 			return args, err
 		}
-		if !strings.Contains(words[0], "=") || strings.IndexAny(words[0], `{["`) == 0 {
+		if !strings.Contains(words[0], "=") || strings.IndexAny(words[0], "{[") == 0 {
 			return word(words[0]), nil
 		}
 	}

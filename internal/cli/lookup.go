@@ -53,12 +53,31 @@ func (in *Invocation) lookup(id client.ID, named []string) (*client.Outcome, err
 			return nil, err
 		}
 	}
-	if len(named) == 1 {
+	confirm := func(said *client.Outcome) (*client.Outcome, error) { return in.confirmCommit(said, named) }
+	switch len(named) {
+	case 0:
+		return in.searchAll(id, confirm)
+	case 1:
 		return in.search(id, named, anyWord)
-	} else if len(named) == 0 {
-		named = in.chainNames()
 	}
-	return in.search(id, named, func(said *client.Outcome) (*client.Outcome, error) { return in.confirmCommit(said, named) })
+	return in.search(id, named, confirm)
+}
+
+// searchAll says that no chain knows an id only by a registry that is as new as their denials.
+func (in *Invocation) searchAll(id client.ID, confirm func(*client.Outcome) (*client.Outcome, error)) (*client.Outcome, error) {
+	for asked := 0; ; {
+		chains := in.chainNames()
+		outcome, err := in.search(id, chains[asked:], confirm)
+		if asked = len(chains); client.CodeOf(err) != client.CodeNotFound {
+			return outcome, err
+		}
+		if _, err := in.client.Refresh(in.ctx); err != nil {
+			return nil, err
+		}
+		if in.client.Network().ChainCount() == asked {
+			return nil, err
+		}
+	}
 }
 
 func anyWord(said *client.Outcome) (*client.Outcome, error) { return said, nil }
@@ -98,11 +117,14 @@ func (in *Invocation) search(
 		"knows this id. It has not been ordered so far"}))
 }
 
-// confirmCommit reads a submission where one chain says that it committed, and asks those of some chains that it has.
+// confirmCommit reads a submission where one chain says that it committed, and asks its chains: all of them, or
+// those among some.
 func (in *Invocation) confirmCommit(said *client.Outcome, among []string) (*client.Outcome, error) {
 	s, err := in.client.Fetch(in.ctx, said.ID, said.Place, said.Legs[0].Chain)
 	if err == nil {
-		legs := slices.DeleteFunc(s.Draft().Legs, func(leg client.Leg) bool { return !slices.Contains(among, leg.Chain) })
+		legs := slices.DeleteFunc(s.Draft().Legs, func(leg client.Leg) bool {
+			return len(among) > 0 && !slices.Contains(among, leg.Chain)
+		})
 		var chains []string
 		for _, leg := range legs {
 			chains = append(chains, leg.Chain)
@@ -114,6 +136,9 @@ func (in *Invocation) confirmCommit(said *client.Outcome, among []string) (*clie
 			}
 			return outcome, nil
 		}
+	}
+	if client.CodeOf(err) == client.CodeNotFound { // which must not pass for "never ordered"
+		err = &client.Error{Code: client.CodeOutcomeUnknown, Message: "the chains and storage do not agree on it: " + err.Error()}
 	}
 	return nil, fmt.Errorf("%w\n%s says that it committed. To take that chain's word: harborline lookup %s %[2]s",
 		err, said.Legs[0].Chain, said.ID)
@@ -132,7 +157,7 @@ func fetchCommand() *cobra.Command {
 	}, func(in *Invocation, args []string) error {
 		s, err := in.fetch(args[0], &place)
 		if err == nil && out != "" {
-			err = writeSigned(s, out)
+			err = in.writeSigned(s, out)
 		}
 		if err != nil {
 			return err
@@ -161,7 +186,7 @@ func (in *Invocation) fetch(text string, place *client.Place) (*client.Submissio
 		return nil, err
 	}
 	if place.Slot == 0 {
-		outcome, err := in.search(id, in.chainNames(), anyWord) // which will do, since the place is verified
+		outcome, err := in.searchAll(id, anyWord) // which will do, since the place is verified
 		if err != nil {
 			return nil, err
 		}

@@ -110,6 +110,7 @@ func viewOutcome(o *client.Outcome) outcomeView {
 }
 
 func (in *Invocation) submit(s *client.Submission) error {
+	defer in.outlastHangUp()()
 	sent := time.Now()
 	outcome, err := in.client.Submit(in.ctx, s)
 	if err != nil {
@@ -120,7 +121,7 @@ func (in *Invocation) submit(s *client.Submission) error {
 
 func (in *Invocation) printOutcome(o *client.Outcome, took string) error {
 	v := viewOutcome(o)
-	err := in.Print(v, func(w io.Writer) {
+	in.printDone(v, func(w io.Writer) {
 		if v.Committed {
 			fmt.Fprintf(w, "Committed in slot %d%s.\n", v.Slot, took)
 		} else {
@@ -135,8 +136,8 @@ func (in *Invocation) printOutcome(o *client.Outcome, took string) error {
 		}
 		fmt.Fprintf(w, "id %s\n", v.ID)
 	})
-	if err == nil && !v.Committed {
+	if !v.Committed {
 		return exitWith(exitAborted)
 	}
-	return err
+	return nil
 }

@@ -23,6 +23,15 @@ func (in *Invocation) Print(value any, words func(w io.Writer)) error {
 	return err
 }
 
+// printDone is Print for what has happened and cannot be undone. That alone sets the exit code, so if the output fails,
+// the words go to standard error.
+func (in *Invocation) printDone(value any, words func(w io.Writer)) {
+	if err := in.Print(value, words); err != nil {
+		in.note("The output failed: %v", err)
+		words(in.cmd.ErrOrStderr())
+	}
+}
+
 // writeJSON writes a line of JSON in which whatever a terminal would act on or hide is escaped. In compact JSON
 // that can only be within a string, so the value stays the same.
 func writeJSON(w io.Writer, value any) error {

@@ -37,6 +37,9 @@ func readCommand() *cobra.Command {
 			"  harborline read payments balance account=alice + exchange positions account=alice",
 		Args: cobra.MinimumNArgs(2),
 	}, func(in *Invocation, words []string) error {
+		if in.cmd.Flags().Changed("slot") && options.Exactly == 0 {
+			return badInput("--slot must be 1 or more")
+		}
 		queries, err := in.parseQueries(words)
 		if err != nil {
 			return err

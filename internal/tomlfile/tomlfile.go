@@ -50,8 +50,34 @@ func Decode(path string, data []byte, v any) error {
 		return fmt.Errorf("%s:%d: %s\n    %s", path, line, problem,
 			strings.TrimSpace(lines[min(max(line, 1), len(lines))-1]))
 	}
+	if err == nil {
+		var tree any
+		if err = toml.NewDecoder(textfile.NewReader(bytes.NewReader(data))).Decode(&tree); err == nil {
+			err = checkSpellings(tree)
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// checkSpellings refuses a table with two keys that differ only in case. The decoder matches a field in any case, so the
+// later would replace the earlier.
+func checkSpellings(value any) error {
+	items, _ := value.([]any)
+	table, _ := value.(map[string]any)
+	seen := map[string]string{}
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		if other, twice := seen[strings.ToLower(key)]; twice {
+			return fmt.Errorf("%q and %q are one key: write it in one way", other, key)
+		}
+		seen[strings.ToLower(key)], items = key, append(items, table[key])
+	}
+	for _, item := range items {
+		if err := checkSpellings(item); err != nil {
+			return err
+		}
 	}
 	return nil
 }
