@@ -113,8 +113,8 @@ func (in *Invocation) search(
 			err = cmp.Or(err, errs[i])
 		}
 	}
-	return nil, cmp.Or(err, error(&client.Error{Code: client.CodeNotFound, Message: "no chain that was asked " +
-		"knows this id. It has not been ordered so far"}))
+	return nil, cmp.Or(err, error(&client.Error{Code: client.CodeNotFound, Message: "the gateways say that " +
+		"no chain that was asked knows this id. It may still be ordered until it expires"}))
 }
 
 // confirmCommit reads a submission where one chain says that it committed, and asks its chains: all of them, or

@@ -11,6 +11,8 @@ import (
 	"harborline.example/harborline/client"
 )
 
+const resumeHint = "To go on from here, add: --from-slot %d"
+
 type watchedView struct {
 	ID        client.ID        `json:"id"`
 	Slot      client.Slot      `json:"slot"`
@@ -39,10 +41,17 @@ func watchCommand() *cobra.Command {
 		if _, err := in.chainID(args[0]); err != nil {
 			return err
 		}
+		if from == 0 { // so that there is always a slot to go on from
+			newest, err := in.client.Refresh(in.ctx)
+			if err != nil {
+				return err
+			}
+			from = uint64(newest) + 1
+		}
 		shown := uint(0)
 		for span, err := range in.client.Events(in.ctx, args[0], client.Slot(from)) {
 			if err != nil && in.ctx.Err() == nil {
-				return err
+				return fmt.Errorf("%w\n"+resumeHint, err, from)
 			} else if err != nil {
 				break
 			}
@@ -62,7 +71,7 @@ func watchCommand() *cobra.Command {
 				return nil
 			}
 		}
-		in.note("To go on from here, add: --from-slot %d", from)
+		in.note(resumeHint, from)
 		return nil
 	})
 	cmd.Flags().Uint64Var(&from, "from-slot", 0, "start at this slot (default: the next)")
