@@ -7,10 +7,11 @@ segments there, and lost sight of them when the mount came back.
 
 **Cause.** `Put` checked the folder by its path, and later created every missing parent by its path.
 
-**Fix.** Each call opens the folder once with `os.OpenRoot`, and works beneath that handle.
+**Fix.** Folders and files are created only beneath a handle from `os.OpenRoot`, which cannot be had without the folder.
 
-**What lost.** Checking again after the creation leaves the same race.
+**What lost.** Checking again after the creation leaves the same race. Doing everything beneath the root's handle would
+refuse an archive in which an operator has linked a node's folder elsewhere.
 
-**Cost.** A symbolic link inside the archive's folder may not lead out of it. The folder itself may be one.
+**Cost.** None.
 
-**Test.** `TestAFolderThatGoesAwayDuringAPutIsNotMadeAgain`.
+**Test.** `TestAFolderThatGoesAwayDuringAPutIsNotMadeAgain`, `TestAFolderOfTheArchiveMayBeALink`.

@@ -9,8 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/node"
 )
 
@@ -22,12 +24,12 @@ const (
 	listStep = 4096
 )
 
-// folder is an archive in a folder. It never creates that folder, whose absence may mean that it is not mounted. Each
-// call opens it once and works beneath that handle, so none goes on under a bare mount point.
+// folder is an archive in a folder. It never creates that folder, whose absence may mean that it is not mounted. All
+// is created beneath open handles, so no call goes on under a bare mount point.
 type folder string
 
-// open flattens its error, since a missing root does not say that a file is missing.
-func (f folder) open() (*os.Root, error) {
+// reach flattens its error, since a missing root does not say that a file is missing.
+func (f folder) reach() (*os.Root, error) {
 	root, err := os.OpenRoot(string(f))
 	if err != nil {
 		return nil, fmt.Errorf("the archive's folder: %s", err.Error())
@@ -35,32 +37,62 @@ func (f folder) open() (*os.Root, error) {
 	return root, nil
 }
 
+func (f folder) path(name string) string { return filepath.Join(string(f), name) }
+
+// open opens a file or a folder for reading.
+func (f folder) open(name string) (*os.File, error) {
+	file, err := os.Open(f.path(name))
+	if err == nil {
+		return file, nil
+	}
+	root, unreached := f.reach()
+	if unreached != nil {
+		return nil, unreached
+	}
+	return nil, errors.Join(err, root.Close())
+}
+
+// enter opens a folder of the archive, which may be a link to elsewhere, and creates it if need be.
+func (f folder) enter(dir string) (*os.Root, error) {
+	root, err := f.reach()
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	if _, err = root.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		if err := root.MkdirAll(dir, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	return os.OpenRoot(f.path(dir))
+}
+
 // put writes its draft in a folder of its own, since a try that was given up may still be running. A try can thus
 // rename only what it has itself written whole. The one that succeeds removes what the others have left.
 func (f folder) put(ctx context.Context, name string, data *io.SectionReader) error {
-	root, err := f.open()
+	base := path.Base(name)
+	dir, err := f.enter(path.Dir(name))
 	if err != nil {
 		return err
 	}
-	defer root.Close()
-	dir, base := path.Split(name)
-	drafts := path.Join(dir, "."+base+".drafts")
+	defer dir.Close()
+	drafts := "." + base + ".drafts"
 	own := path.Join(drafts, rand.Text())
-	if err := root.MkdirAll(own, 0o700); err != nil {
+	if err := dir.MkdirAll(own, 0o700); err != nil {
 		return err
 	}
 	draft := path.Join(own, base+".draft")
-	if err = writeDraft(ctx, root, draft, data); err == nil {
-		err = root.Rename(draft, name)
+	if err = writeDraft(ctx, dir, draft, data); err == nil {
+		err = dir.Rename(draft, base)
 	}
 	if err != nil {
-		_ = root.RemoveAll(own) // or else the try that succeeds does
+		_ = dir.RemoveAll(own) // or else the try that succeeds does
 		return err
 	}
-	_ = root.RemoveAll(drafts) // if it fails, only room is lost
-	for dir := name; dir != "." && err == nil; {
-		dir = path.Dir(dir)
-		err = syncDir(root, dir)
+	_ = dir.RemoveAll(drafts) // if it fails, only room is lost
+	for name != "." && err == nil {
+		name = path.Dir(name)
+		err = durable.SyncDir(durable.OS, f.path(name))
 	}
 	return err
 }
@@ -81,21 +113,8 @@ func writeDraft(ctx context.Context, root *os.Root, name string, data *io.Sectio
 	return errors.Join(err, file.Close())
 }
 
-func syncDir(root *os.Root, name string) error {
-	dir, err := root.Open(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
 func (f folder) get(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	root, err := f.open()
-	if err != nil {
-		return nil, err
-	}
-	defer root.Close()
-	file, err := root.Open(name)
+	file, err := f.open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -113,13 +132,8 @@ func (f folder) get(ctx context.Context, name string, offset int64, length int) 
 }
 
 func (f folder) list(ctx context.Context, prefix string) (files []node.ArchivedFile, err error) {
-	root, err := f.open()
-	if err != nil {
-		return nil, err
-	}
-	defer root.Close()
 	parent, start := path.Split(prefix)
-	dir, err := root.Open(path.Clean(parent))
+	dir, err := f.open(parent)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -137,7 +151,7 @@ func (f folder) list(ctx context.Context, prefix string) (files []node.ArchivedF
 			if !strings.HasPrefix(name, start) {
 				continue
 			}
-			info, err := root.Stat(parent + name)
+			info, err := os.Stat(f.path(parent + name))
 			if err != nil {
 				return nil, err
 			}

@@ -95,7 +95,7 @@ func TestATryPublishesOnlyItsOwnDraft(t *testing.T) {
 	}))
 	during, err := f.get(t.Context(), "log/1", 0, 10)
 	close(resume)
-	<-ended
+	require.Error(t, <-ended, "its draft is gone")
 	require.NoError(t, err)
 	require.Equal(t, "whole", string(during))
 	left, err := os.ReadDir(filepath.Join(string(f), "log"))
@@ -107,8 +107,16 @@ func TestAFolderThatGoesAwayDuringAPutIsNotMadeAgain(t *testing.T) {
 	mount := t.TempDir()
 	f := folder(filepath.Join(mount, "archive"))
 	require.NoError(t, os.Mkdir(string(f), 0o700))
-	require.NoError(t, putAfter(f, func() { require.NoError(t, os.Rename(string(f), filepath.Join(mount, "detached"))) }))
-	require.NoDirExists(t, string(f))
-	require.FileExists(t, filepath.Join(mount, "detached", "log", "1"))
+	require.Error(t, putAfter(f, func() { require.NoError(t, os.Rename(string(f), filepath.Join(mount, "detached"))) }))
 	require.Error(t, putAfter(f, func() {}))
+	require.NoDirExists(t, string(f))
+}
+
+func TestAFolderOfTheArchiveMayBeALink(t *testing.T) {
+	f, elsewhere := folder(t.TempDir()), t.TempDir()
+	require.NoError(t, os.Symlink(elsewhere, f.path("log")))
+	require.NoError(t, putAfter(f, func() {}))
+	data, err := f.get(t.Context(), "log/1", 0, 10)
+	require.NoError(t, err)
+	require.Equal(t, "whole", string(data))
 }

@@ -58,7 +58,7 @@ func (k *keeper) Suspect(stretches []disklog.Stretch) {
 // write also gives the archiver time to move what is sealed.
 func (k *keeper) write(letters string) {
 	put(k.t, k.owner.Log, blockRecords(letters)...)
-	k.World.Run(3 * time.Second)
+	k.Run(3 * time.Second)
 }
 
 func (k *keeper) all() string { return outline(k.t, k.WithArchive()) }
@@ -120,10 +120,10 @@ func TestNoCrashDuringAMoveLosesAnEarlierEntry(t *testing.T) {
 			k.write("abcd")
 			want, k.pinned = want+"abcd", false
 			k.node.CrashAtLaterSync(k.Rand.IntN(3))
-			k.World.Run(3 * time.Second)
+			k.Run(3 * time.Second)
 			k.node.Crash()
 			k.start()
-			k.World.Run(3 * time.Second)
+			k.Run(3 * time.Second)
 			require.Empty(t, k.suspects, "seed %d", seed)
 		}
 		require.Equal(t, want, k.all(), "seed %d", seed)
@@ -163,7 +163,7 @@ func TestALostCatalogIsMadeAgainFromTheArchive(t *testing.T) {
 			require.ErrorIs(t, err, disklog.ErrUnreachable)
 			k.archive.Down = false
 			require.Equal(t, "abcdefg", k.all())
-			k.World.Run(2 * time.Minute)
+			k.Run(2 * time.Minute)
 			require.Equal(t, []disklog.Segment{1, 2}, k.suspects, "only the owner can tell that they are the right files")
 
 			k.suspects = nil
@@ -201,7 +201,7 @@ func TestADroppedSegmentRaisesNoAlarm(t *testing.T) {
 		k.node.Kill()
 		k.node.Archiving.Archive, k.pinned = k.archive, false
 		k.start()
-		k.World.Run(10 * time.Minute)
+		k.Run(10 * time.Minute)
 		require.Len(t, k.archive.Files, 1)
 		require.Zero(t, k.alarms())
 		require.True(t, k.archiver.Vouches())
@@ -216,15 +216,15 @@ func TestALostArchiveIsReportedWholeAndSoon(t *testing.T) {
 	require.Len(t, k.archive.Files, 150)
 	clear(k.archive.Files)
 	for len(k.suspects) == 0 {
-		k.World.Run(10 * time.Microsecond)
+		k.Run(10 * time.Microsecond)
 		require.Less(t, k.Elapsed(), 10*time.Second)
 	}
 	for len(k.suspects) < 150 {
 		require.False(t, k.archiver.Vouches())
-		k.World.Run(10 * time.Microsecond)
+		k.Run(10 * time.Microsecond)
 		require.Less(t, k.Elapsed(), 10*time.Second)
 	}
-	k.World.Run(10 * time.Minute)
+	k.Run(10 * time.Minute)
 	require.True(t, k.archiver.Vouches())
 	require.EqualValues(t, 150, k.alarms(), "one for each")
 }
@@ -233,10 +233,10 @@ func TestASilentArchiveIsNotVouchedFor(t *testing.T) {
 	k := newKeeper(t, 1)
 	k.write("abcd")
 	k.archive.Down = true
-	k.World.Run(30 * time.Second)
+	k.Run(30 * time.Second)
 	require.False(t, k.archiver.Vouches())
 	k.archive.Down = false
-	k.World.Run(6 * time.Second)
+	k.Run(6 * time.Second)
 	require.True(t, k.archiver.Vouches())
 	require.Empty(t, k.suspects)
 }
@@ -278,4 +278,26 @@ func TestAFileDoesNotTakeTheNumberOfAnArchivedOne(t *testing.T) {
 	k.write("z")
 	require.Equal(t, "efghabcz", k.all())
 	require.Equal(t, 1, k.renumbered)
+}
+
+func TestOnlyALogWithNothingArchivedOpensWithoutItsArchive(t *testing.T) {
+	k := newKeeper(t, 1)
+	opensWithout := func() bool {
+		k.node.Kill()
+		k.node.Archiving.Archive = nil
+		err := k.node.Start()
+		k.node.Kill()
+		k.node.Archiving.Archive = k.archive
+		k.start()
+		return err == nil
+	}
+	k.pinned = true
+	k.write("abcdefg")
+	require.NoError(t, k.Drop(1))
+	require.True(t, opensWithout())
+	k.pinned = false
+	k.write("")
+	require.False(t, opensWithout())
+	k.zero(catalogs...)
+	require.False(t, opensWithout())
 }

@@ -68,7 +68,9 @@ func (c *catalog) open(files vfs.FS, dir string, hasArchive bool) error {
 		return nil
 	}
 	for segment := Segment(c.last.Load()); segment > 0; segment-- {
-		if l, err := c.get(segment); l.size > 0 {
+		// An entry was written at the last place. Earlier ones may be of segments that were dropped without one.
+		l, err := c.get(segment)
+		if l.size > 0 || (errors.Is(err, errUnlisted) && uint32(segment) == c.last.Load()) {
 			return errors.New("part of it is in an archive, so node.toml needs its [archive] table back")
 		} else if err != nil && !errors.Is(err, errUnlisted) {
 			return err

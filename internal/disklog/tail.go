@@ -15,6 +15,8 @@ const (
 	// A write that passes the file's end prepares room for those to come. A small one writes zeros, if
 	// Options.ZeroAhead is zeroRatio times its size. A larger direct one allocates blocks for allocateRatio more.
 	zeroRatio, allocateRatio = 8, 32
+	// maxAllocateBytes leaves most of a storage node's reserve, however large its segments are.
+	maxAllocateBytes = DefaultSegmentBytes
 	// A log is written once and seldom read. So only its last cachedBytes stay in the system's cache, and appends reuse
 	// that memory in place of taking ever more.
 	cachedBytes, uncacheEvery = 4 << 20, 1 << 20
@@ -69,7 +71,7 @@ func (t *tail) zerosAfter(from, to int64, zeroAhead int) int64 {
 
 // allocateAfter prepares room for more direct writes like this one, up to a limit. Only speed depends on it.
 func (t *tail) allocateAfter(from, to, limit int64) {
-	length := min((to-from)*allocateRatio, limit-to)
+	length := min((to-from)*allocateRatio, limit-to, maxAllocateBytes)
 	if t.direct && !inMemory(t) && to >= t.filled && length > 0 && allocate(t, to, length) == nil {
 		t.filled = to + length
 	}

@@ -125,3 +125,26 @@ func TestHistoryComesBackFromAnExecutorsOwnSegments(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplayThatFoundNoRoomIsSoonTriedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 22, 1)
+	first := w.load(300*time.Millisecond, 2)[0]
+	w.Run(time.Minute)
+	n := w.executor(1, 0)
+	w.executor(1, 1).Kill()
+	w.executor(1, 2).Kill()
+	failed := false
+	n.DiskFault = func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpMkdirAll || !strings.HasSuffix(op.Path, "/replay") {
+			return nil
+		}
+		failed = true
+		return syscall.ENOSPC
+	}
+	w.loseHistory(n)
+	require.True(t, w.RunUntil(2*time.Minute, func() bool { return failed }))
+	n.DiskFault = nil
+	w.awaitHistory(n)
+	w.requireTold(n, first)
+}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"time"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/node"
@@ -24,8 +25,8 @@ const (
 	firstAllowance, maxAllowance = 30 * time.Second, time.Hour
 	// A salvage that leaves a gap rests for backfillRest, and twice as long each time, up to maxSalvageRest.
 	maxSalvageRest = time.Hour
-	// replayRest follows a replay that failed.
-	replayRest = 10 * time.Minute
+	// replayRest follows a replay that failed, and shortageRest one that lacked room or descriptors.
+	replayRest, shortageRest = 10 * time.Minute, 10 * time.Second
 )
 
 // backfill fills the gaps in history, which a snapshot or damage leaves. It asks the peers, from the newest record
@@ -58,9 +59,9 @@ type backfill struct {
 	salvageRest time.Duration
 	salvagedAt  time.Time
 
-	replay         *replay
-	replayedTo     wire.Slot // no replay has asked for a later slot
-	replayFailedAt time.Time
+	replay      *replay
+	replayedTo  wire.Slot // no replay has asked for a later slot
+	replayAfter time.Time
 }
 
 // lacksRecent reports whether a gap may hide the outcome of a submission that someone is still waiting for.
@@ -249,7 +250,7 @@ func (b *backfill) stepSalvage() {
 
 // startReplay waits until the executor has caught up, which comes first, and so knows the registry of all those slots.
 func (b *backfill) startReplay() {
-	if b.replay != nil || b.chain.Behind() || b.chain.Final() <= b.upTo.Slot || b.cfg.Now().Sub(b.replayFailedAt) < replayRest {
+	if b.replay != nil || b.chain.Behind() || b.chain.Final() <= b.upTo.Slot || b.cfg.Now().Before(b.replayAfter) {
 		return
 	}
 	b.cfg.Log.Info("no peer has the missing history, so the chain is being replayed beside its work", "until", b.upTo.Slot)
@@ -257,7 +258,9 @@ func (b *backfill) startReplay() {
 	b.replay = startReplay(b.past, b.origin, b.program, b.fetcher, b.upTo, func(err error) {
 		b.replay = nil
 		if err != nil {
-			b.replayFailedAt = b.cfg.Now()
+			if b.replayAfter = b.cfg.Now().Add(replayRest); disklog.IsShortage(err) {
+				b.replayAfter = b.cfg.Now().Add(shortageRest)
+			}
 			b.cfg.Log.Error("the missing history could not be replayed; that and the peers are tried again", "error", err)
 		}
 		b.fill()
