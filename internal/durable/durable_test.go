@@ -53,3 +53,19 @@ func TestOnlyWriteFileReplaces(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 0o600, info.Mode().Perm())
 }
+
+// A process that is killed leaves what a watcher could see at that moment.
+func TestANewFileHasItsNameOnlyOnceItIsWhole(t *testing.T) {
+	dir, data := t.TempDir(), make([]byte, 8<<20)
+	path, ended := filepath.Join(dir, "key"), make(chan error, 1)
+	go func() { ended <- CreateFile(path, data, 0o600) }()
+	for len(ended) == 0 {
+		if info, err := os.Stat(path); err == nil {
+			require.EqualValues(t, len(data), info.Size())
+		}
+	}
+	require.NoError(t, <-ended)
+	left, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Len(t, left, 1)
+}

@@ -2,6 +2,7 @@ package durable
 
 import (
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
 
@@ -11,18 +12,31 @@ import (
 // OS is the real file system. The functions of this file use it directly, since a vfs.FS cannot give a file a mode.
 var OS = vfs.Default
 
-// CreateFile creates a file durably. If the path is taken, the error wraps fs.ErrExist.
+// CreateFile creates a file durably. If the path is taken, the error wraps fs.ErrExist. A crash leaves the whole file or
+// none, unless the file system has no hard links.
 func CreateFile(path string, data []byte, mode os.FileMode) error {
-	if err := writeNew(path, data, mode); err != nil {
+	draft := draftOf(path)
+	if err := writeNew(draft, data, mode); err != nil {
+		return err
+	}
+	err := os.Link(draft, path)
+	if removal := os.Remove(draft); errors.Is(err, os.ErrPermission) || errors.Is(err, errors.ErrUnsupported) {
+		err = errors.Join(writeNew(path, data, mode), removal)
+	} else if err == nil {
+		err = removal
+	}
+	if err != nil {
 		return err
 	}
 	return SyncDir(OS, filepath.Dir(path))
 }
 
+func draftOf(path string) string { return path + "." + rand.Text() + ".draft" }
+
 // WriteFile creates or replaces a file durably. A crash leaves the old content or the new, and so do several
 // processes that write it at once.
 func WriteFile(path string, data []byte, mode os.FileMode) error {
-	draft := path + "." + rand.Text() + ".draft"
+	draft := draftOf(path)
 	if err := writeNew(draft, data, mode); err != nil {
 		return err
 	}
