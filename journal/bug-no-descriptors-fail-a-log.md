@@ -14,4 +14,4 @@
 **Cost.** None.
 
 **Test.** `TestWriterWaitsOutALackOfDescriptorsAndSaysThatItStalls`, `TestWriterSaysThatItsDiskHangs`,
-`TestALackOfDescriptorsStopsNoReaderOfPages`, `TestADiskWithoutInodesIsFull`.
+`TestALackOfDescriptorsStopsNoReaderOfPages`, `TestADiskWithoutInodesIsFull`, `TestADropNeedsNoDescriptor`.

@@ -157,3 +157,10 @@ func TestWriterSaysThatItsDiskHangs(t *testing.T) {
 	w.Run(disklog.StallAfter + time.Second)
 	require.True(t, o.writer.Stalled())
 }
+
+func TestADropNeedsNoDescriptor(t *testing.T) {
+	_, n, o := startOwner(t, 1, disklog.Options{SegmentBytes: 1})
+	at := put(t, o.Log, "a", "b")
+	n.DiskFault = sim.Failing(errorfs.OpOpenDir, syscall.EMFILE)
+	require.NoError(t, o.DropBefore(at[1]))
+}

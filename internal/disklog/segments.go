@@ -225,7 +225,10 @@ func (s *segments) remove(segment Segment, went listing) error {
 	if err := s.fs.Remove(s.path(segment, id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return durable.SyncDir(s.fs, s.dir)
+	if err := durable.SyncDir(s.fs, s.dir); !IsShortage(err) {
+		return err
+	}
+	return nil // a file that a crash brings back is only removed again
 }
 
 func (s *segments) close() {
