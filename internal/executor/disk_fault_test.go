@@ -148,3 +148,24 @@ func TestAReplayThatFoundNoRoomIsSoonTriedAgain(t *testing.T) {
 	w.awaitHistory(n)
 	w.requireTold(n, first)
 }
+
+// A file system that copies on write needs room even to write over a file.
+func TestAnExecutorGoesOnWhileItsWitnessFindsNoRoom(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 1)
+	n := w.executor(1, 2)
+	w.load(200*time.Millisecond, 5)
+	n.DiskFault = sim.Failing(errorfs.OpFileWriteAt, syscall.ENOSPC)
+	for range 2 {
+		w.load(200*time.Millisecond, 5)
+		w.requireSameRoots(1)
+		require.Contains(t, n.Disk.Files(), sim.Dir+"/answered.lapsed")
+		require.NoError(t, n.Err)
+		n.Kill()
+		require.NoError(t, n.Start())
+	}
+	n.DiskFault = nil
+	w.load(200*time.Millisecond, 5)
+	w.requireSameRoots(1)
+	require.Contains(t, n.Disk.Files(), sim.Dir+"/answered")
+}

@@ -4,9 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
@@ -18,7 +21,9 @@ var ErrUnfaithful = errors.New("this program's results differ from those that th
 
 // The witness is its version, a slot, the digest after that slot, and a checksum.
 const (
-	witnessName    = "answered"
+	witnessName = "answered"
+	// The file has lapsedName while it is behind what has been answered, since the disk had no room to write it.
+	lapsedName     = witnessName + ".lapsed"
 	witnessVersion = 1
 	witnessBytes   = 1 + 8 + len(sig.Hash{}) + 8
 )
@@ -28,7 +33,10 @@ const (
 // The log vouches for a chain only up to its last report, and a checkpoint is older still. A program that was changed
 // under its version, as it must be to mend a call that loops, could otherwise give the calls since then other outcomes.
 type Witness struct {
-	slate *kv.Slate // written along with the roots
+	slate            *kv.Slate // written along with the roots
+	fs               vfs.FS
+	path, lapsedPath string
+	lapsed           bool
 	// What an earlier process had come to. Until the replay is there too, no report is sent.
 	slot   wire.Slot
 	digest sig.Hash
@@ -36,11 +44,15 @@ type Witness struct {
 
 // OpenWitness reads the disk, so it belongs in a Work.
 func OpenWitness(cfg node.Config) (*Witness, error) {
-	slate, b, err := kv.OpenSlate(cfg.FS, cfg.FS.PathJoin(cfg.Dir, witnessName), witnessBytes)
-	if err != nil {
+	w := &Witness{fs: cfg.FS, path: cfg.FS.PathJoin(cfg.Dir, witnessName), lapsedPath: cfg.FS.PathJoin(cfg.Dir, lapsedName)}
+	_, err := cfg.FS.Stat(w.lapsedPath)
+	if w.lapsed = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	w := &Witness{slate: slate}
+	var b []byte
+	if w.slate, b, err = kv.OpenSlate(cfg.FS, w.pathWhile(w.lapsed), witnessBytes); err != nil {
+		return nil, err
+	}
 	body, sum := b[:witnessBytes-8], binary.BigEndian.Uint64(b[witnessBytes-8:])
 	if body[0] == witnessVersion && sum == xxhash.Sum64(body) {
 		w.slot, w.digest = wire.Slot(binary.BigEndian.Uint64(body[1:])), sig.Hash(body[9:])
@@ -55,7 +67,25 @@ func (w *Witness) note(slot wire.Slot, digest sig.Hash) error {
 	}
 	b := append(make([]byte, 0, witnessBytes), witnessVersion)
 	b = append(binary.BigEndian.AppendUint64(b, uint64(slot)), digest[:]...)
-	return w.slate.Write(binary.BigEndian.AppendUint64(b, xxhash.Sum64(b)))
+	err := w.slate.Write(binary.BigEndian.AppendUint64(b, xxhash.Sum64(b)))
+	full := disklog.IsFull(err)
+	if err != nil && !full {
+		return err
+	}
+	if full != w.lapsed { // renaming takes no room for data
+		if err := w.fs.Rename(w.pathWhile(w.lapsed), w.pathWhile(full)); err != nil {
+			return err
+		}
+		w.lapsed = full
+	}
+	return nil
+}
+
+func (w *Witness) pathWhile(lapsed bool) string {
+	if lapsed {
+		return w.lapsedPath
+	}
+	return w.path
 }
 
 func (w *Witness) mismatch() error {
