@@ -94,8 +94,8 @@ type program struct {
 	reserved    func(data []byte) bool // the messages that only SendReserved sends
 }
 
-// binder decodes the arguments of a call or a query.
-type binder func(mode appjson.Mode, args []byte) (*Decoded, error)
+// binder decodes the arguments of a call or a query, as appjson's DecodeWithin does.
+type binder func(mode appjson.Mode, args []byte, limit int) (_ *Decoded, size int, _ error)
 
 // body is a call or a query with its arguments bound.
 type body interface {
@@ -187,13 +187,11 @@ func declare[A, R any](
 		Name: name, Doc: doc,
 		Args: read.schemaOf(reflect.TypeFor[A](), nil), Result: written.schemaOf(reflect.TypeFor[R](), nil),
 	})
-	table[name] = func(mode appjson.Mode, data []byte) (*Decoded, error) {
+	table[name] = func(mode appjson.Mode, data []byte, limit int) (*Decoded, int, error) {
 		i := &invocation[A, R]{method: run, program: p}
-		if err := mode.Decode(data, &i.args); err != nil {
-			return nil, ErrBadArguments.Withf("%v", err)
-		}
+		size, err := mode.DecodeWithin(data, &i.args, limit)
 		i.body = i
-		return &i.Decoded, nil
+		return &i.Decoded, size, err
 	}
 }
 

@@ -1,10 +1,12 @@
 package app
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"runtime/debug"
 
+	"harborline.example/harborline/app/internal/appjson"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -37,6 +39,7 @@ type Decoded struct {
 	body      body
 	err       *Error
 	maxResult int
+	bytes     int
 	rules     wire.Rules
 }
 
@@ -63,21 +66,29 @@ func (a *Application) Under(rules wire.Rules) *Application { return &a.under[rul
 // Rules are those under which it runs.
 func (a *Application) Rules() wire.Rules { return a.rules }
 
+// MaxDecodedBytes bounds the memory of a call's or a query's decoded arguments, without their text.
+const MaxDecodedBytes = 16 << 20
+
 // DecodeCall does the part of a call that needs no state. If that fails, so does the run.
 func (a *Application) DecodeCall(name string, args []byte) *Decoded {
+	return a.DecodeCallWithin(name, args, math.MaxInt)
+}
+
+// DecodeCallWithin is DecodeCall, but gives up and returns nil where the Bytes of its result would pass a limit.
+func (a *Application) DecodeCallWithin(name string, args []byte, limit int) *Decoded {
 	calls := a.calls
 	if a.rules.Legacy() && a.legacyCalls != nil {
 		calls = a.legacyCalls
 	}
-	return a.decode(calls[name], args, wire.MaxResultBytes)
+	return a.decode(calls[name], args, wire.MaxResultBytes, limit)
 }
 
 // DecodeQuery is DecodeCall for a query.
 func (a *Application) DecodeQuery(name string, args []byte) *Decoded {
-	return a.decode(a.queries[name], args, wire.MaxAnswerBytes)
+	return a.decode(a.queries[name], args, wire.MaxAnswerBytes, math.MaxInt)
 }
 
-func (a *Application) decode(bind binder, args []byte, maxResult int) (d *Decoded) {
+func (a *Application) decode(bind binder, args []byte, maxResult, limit int) (d *Decoded) {
 	if bind == nil {
 		return &Decoded{err: ErrUnknownMethod}
 	}
@@ -86,13 +97,25 @@ func (a *Application) decode(bind binder, args []byte, maxResult int) (d *Decode
 			d = &Decoded{err: ErrPanic}
 		}
 	}()
-	d, err := bind(jsonMode(a.rules), args)
-	if err != nil {
-		return &Decoded{err: refusal(err)}
+	most := math.MaxInt
+	if a.rules.Since3() {
+		most = MaxDecodedBytes
 	}
-	d.maxResult, d.rules = maxResult, a.rules
+	d, size, err := bind(jsonMode(a.rules), args, min(limit, most))
+	switch tooLarge := errors.Is(err, appjson.ErrTooLarge); {
+	case tooLarge && limit < most:
+		return nil
+	case tooLarge:
+		return &Decoded{err: ErrTooLarge.Withf("decoded arguments may take %d bytes of memory", most), bytes: most}
+	case err != nil:
+		return &Decoded{err: refusal(ErrBadArguments.Withf("%v", err)), bytes: size}
+	}
+	d.maxResult, d.rules, d.bytes = maxResult, a.rules, size
 	return d
 }
+
+// Bytes is about how much memory decoding has taken, without text. It is the same on every machine.
+func (d *Decoded) Bytes() int { return d.bytes }
 
 // Run runs the call or query. The host must discard the writes of a query, and those of a call that fails.
 func (d *Decoded) Run(host Host, in Invocation) Result { return d.run(newContext(host, in, MaxFuel)) }

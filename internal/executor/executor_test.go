@@ -316,7 +316,7 @@ func TestFloodOfPushesIsBoundedForEachGateway(t *testing.T) {
 
 func TestSlotWithMoreOutcomesThanAFrame(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 12, 1)
+	w := newWorld(t, 12, 1, func(g *wire.Genesis) { g.Version = 2 }) // later rules let only bundles end so much at once
 	w.executor(1, 2).Kill()
 	var all []*wire.Submission
 	for range wire.MaxFrameBytes/(noisyEvents*wire.MaxEventBytes) + 1 {

@@ -28,7 +28,8 @@ func TestBundlesThatOverfillAHotKeyAreRefusedAndDoNotAbort(t *testing.T) {
 	skipIfShort(t)
 	w := newHoldingWorld(t)
 	var flood []*attempt
-	for range 3000 {
+	for i := range 3000 {
+		w.sender = sig.NewKey(sig.Seed{1, byte(i)}) // one signer's legs would form no groups
 		flood = append(flood, w.holding("trade"))
 		w.Run(time.Millisecond)
 	}

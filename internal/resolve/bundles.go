@@ -150,6 +150,7 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 	if it.stage = done; it.kept {
 		delete(c.items, it.id)
 		c.backlogBytes -= it.size
+		c.largeBytes -= it.large
 		c.markDirty(it)
 	}
 }
@@ -177,7 +178,8 @@ func (c *Chain) rollBack() {
 		if it.stage == voted {
 			no = c.verdictAgain(it, stackLost)
 		}
-		it.effect, it.stackedAt, it.ran, it.shared, it.overtaken = effect{reason: no}, 0, setting{}, false, false
+		it.effect, it.stackedAt, it.ran, it.shared = effect{reason: no}, 0, setting{}, false
+		it.overtaken, it.output = false, 0
 		c.wake(it)
 	}
 }

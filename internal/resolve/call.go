@@ -78,17 +78,18 @@ func (c *Chain) value(k *cell, in basis) []byte {
 
 // call is the app.Host of one run of one item.
 type call struct {
-	chain        *Chain
-	sees         basis
-	onlyCounters bool // the chain grants this leg no other hold
-	onlyLight    bool // it ends once it has written much
-	weight       int  // of its writes
-	item         *item
-	touches      []touch
-	passed       *cell // a counter that the call read, set or found short ahead of its holders
-	readTime     bool
-	partial      bool // as in app.Result
-	sawHeld      bool // a rehearsal read or set a key whose holders exclude that
+	chain         *Chain
+	sees          basis
+	onlyCounters  bool // the chain grants this leg no other hold
+	onlyLight     bool // it ends once it has written much
+	weight        int  // of its writes
+	fuel, maxFuel int  // what it has burnt, and may
+	item          *item
+	touches       []touch
+	passed        *cell // a counter that the call read, set or found short ahead of its holders
+	readTime      bool
+	partial       bool // as in app.Result
+	sawHeld       bool // a rehearsal read or set a key whose holders exclude that
 
 	// Either of these ends the try, whatever the application does afterwards.
 	blockedOn *cell
@@ -108,7 +109,7 @@ func (c *call) touch(key string, mode Mode) *touch {
 	if c.blockedOn != nil || c.denied || c.tooHeavy() {
 		c.halt()
 	}
-	if c.onlyCounters && mode != Count {
+	if c.burn(app.FuelPerAccess + len(key)); c.onlyCounters && mode != Count {
 		c.denied = true
 		c.halt()
 	}
@@ -158,7 +159,14 @@ func (c *call) unfit() *cell {
 
 // Get implements app.Host.
 func (c *call) Get(key string) []byte {
+	value := c.get(key)
+	c.burn(len(value))
+	return value
+}
+
+func (c *call) get(key string) []byte {
 	if app.IsConstant(key) {
+		c.burn(app.FuelPerAccess + len(key))
 		return c.chain.keys.base.Get(key)
 	}
 	t := c.touch(key, Read)
@@ -180,6 +188,7 @@ func (c *call) Get(key string) []byte {
 func (c *call) Set(key string, value []byte) {
 	t := c.touch(key, Exclusive)
 	c.weigh(len(value))
+	c.burn(app.FuelPerByteSaved * len(value))
 	*t = touch{key: t.key, cell: t.cell, mode: Exclusive, written: true, value: value}
 }
 

@@ -38,27 +38,29 @@ type Chain struct {
 	stackedBy    map[app.Account]int
 	uncovered    bool // after Restore: the cells do not show the stack yet
 	backlogBytes int
+	largeBytes   int
 	itemHashes   hashTrie
 	digest       sig.Hash
 
 	// For the slot being stepped.
-	out       *Output
-	ready     line
-	verdicts  []wire.Verdict
-	ended     []wire.Outcome
-	endedFor  []uint8
-	endedBy   []wire.Call
-	announced []Provisional
-	dirty     []*item
-	call      call
-	context   app.Context
-	trials    map[*item]*trial // by leg: the last that it passed
-	trialFuel int
-	spare     []*item
-	hasher    sig.Hasher
-	extended  extended // room for one
-	slabs     slabs
-	guesser   guesser
+	out          *Output
+	ready        line
+	verdicts     []wire.Verdict
+	ended        []wire.Outcome
+	endedFor     []uint8
+	endedBy      []wire.Call
+	announced    []Provisional
+	dirty        []*item
+	call         call
+	context      app.Context
+	trials       map[*item]*trial // by leg: the last that it passed
+	trialFuel    int
+	outcomeBytes int
+	spare        []*item
+	hasher       sig.Hasher
+	extended     extended // room for one
+	slabs        slabs
+	guesser      guesser
 
 	counts  Stats
 	failure error
@@ -177,7 +179,7 @@ func (c *Chain) tryReady(until turn) {
 
 func (c *Chain) begin(final State, in *Input) {
 	c.restack(final)
-	c.slot, c.keys.base, c.trialFuel = in.Slot, final, 0
+	c.slot, c.keys.base, c.trialFuel, c.outcomeBytes = in.Slot, final, 0, 0
 	if len(in.Reports) > 0 || len(in.Batches) > 0 {
 		c.time = max(c.time, in.Time)
 		c.ids.forget(c.time)
@@ -234,9 +236,13 @@ func (c *Chain) keep(it *item, s stage) {
 		it.detach()
 		c.items[it.id] = it
 	}
-	size := it.measure()
+	if s != ready && len(it.args) > lightBytes { // no limit counts its decoded form
+		it.call = nil
+	}
+	size, large := it.measure(), it.largeWith(int(it.output))
 	c.backlogBytes += size - it.size
-	it.stage, it.size = s, size
+	c.largeBytes += large - it.large
+	it.stage, it.size, it.large = s, size, large
 	c.markDirty(it)
 }
 
@@ -300,5 +306,6 @@ func (c *Chain) Stats() Stats {
 	s := c.counts
 	s.OpenLegs, s.RefusedLegs, s.Waiting = len(c.legs)-c.refusedLegs, c.refusedLegs, c.waiting
 	s.Provisional, s.BacklogBytes, s.HeldKeys, s.IDs = len(c.stack), c.backlogBytes, c.heldKeys, c.ids.count
+	s.LargeCallBytes = c.largeBytes
 	return s
 }

@@ -3,7 +3,6 @@ package resolve
 import (
 	"slices"
 
-	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -26,6 +25,10 @@ func (c *Chain) admit(e *Entry, batch *Batch, lagging []wire.ChainID) {
 	it.position, it.id, it.gateway = c.position, e.ID, batch.Gateway
 	it.place = wire.Place{Slot: c.slot, Batch: batch.Index}
 	it.signer, it.method, it.args, it.call = e.Leg.Signer, e.Leg.Method, e.Leg.Args, e.Call
+	if len(h.Legs) == 1 && c.cfg.Suspended {
+		c.record(it, wire.Reason{Cause: wire.Lagging}, c.cfg.Chain)
+		return
+	}
 	if len(h.Legs) > 1 {
 		it.chains, it.decider, it.messages, it.amounts = h.Chains(), h.Decider, h.Messages, amountsOf(h)
 		for _, chain := range it.chains {
@@ -115,27 +118,6 @@ func (c *Chain) deferLeg(it *item) {
 	c.setTimer(it, c.slot+1)
 }
 
-// invoke runs an item's call. What it did to its host is left in c.call.
-func (c *Chain) invoke(it *item, in setting, host call) app.Result {
-	if c.giveUp != nil && c.giveUp() {
-		panic(errGivenUp)
-	}
-	decoded := it.call
-	if it.call = nil; decoded == nil { // the last run may have changed its arguments
-		decoded = c.application(in).DecodeCall(it.method, it.args)
-	}
-	c.counts.Runs++
-	host.chain, host.item, host.touches = c, it, c.call.touches[:0]
-	c.call = host
-	result := decoded.Run(&c.call, c.invocation(it, in, host.sees))
-	c.call.readTime, c.call.partial = result.ReadTime, result.Partial
-	c.guesser.learn(it, c.call.touches)
-	if c.out.Panic == "" {
-		c.out.Panic = result.Panic
-	}
-	return result
-}
-
 func (c *Chain) run(it *item) {
 	onlyCounters := c.takesHolds(it) && !c.holdsAnyKeyFor(it)
 	result, host := c.invoke(it, c.setting(), call{onlyLight: c.onlyLight(), onlyCounters: onlyCounters}), &c.call
@@ -145,6 +127,8 @@ func (c *Chain) run(it *item) {
 	case host.tooHeavy():
 		c.counts.TooHeavy++
 		c.refuse(it, tooHeavy)
+	case host.overspent():
+		c.refuse(it, c.busy(HeavyCalls))
 	case host.blockedOn != nil:
 		k, wanted := host.blockedOn, host.wanted
 		if !c.takesHolds(it) || onlyCounters || !k.excludes(wanted) || !c.share(it, k) {
@@ -162,8 +146,11 @@ func (c *Chain) run(it *item) {
 	case c.overfills(host):
 		c.refuse(it, c.stateFull())
 	default:
-		c.payFor(host)
+		weight := host.weight
 		c.accept(it, effect{result: result.Value, events: result.Events, touches: host.touches, values: result.Values})
+		if !c.metersRuns() || it.stage >= voted { // one that has to wait writes nothing yet
+			c.occupy(weight - lightWeight)
+		}
 	}
 }
 
@@ -188,25 +175,43 @@ func (c *Chain) refuse(it *item, reason wire.Reason) {
 
 // accept takes the effect of a run. Its touches are borrowed from the call.
 func (c *Chain) accept(it *item, e effect) {
-	switch {
-	case !it.isLeg() && c.independent(it, &e):
-		c.leaveLine(it)
-		c.slideUnder(&e)
-		c.conclude(it, &e, e.reason, c.cfg.Chain)
+	if !it.isLeg() && c.independent(it, &e) {
+		c.finalize(it, &e)
+		return
+	}
+	next := stacked
+	if c.takesHolds(it) {
+		next = voted
+	}
+	switch output := c.outputOf(&e, next); {
 	case c.call.passed != nil: // on the stack, it could become final after a holder
 		c.waitForKey(it, blocked, c.call.passed, Read)
 	case c.reached(BacklogBytes, c.backlogBytes-it.size):
 		c.refuse(it, c.busy(BacklogBytes))
-	case c.takesHolds(it):
-		c.prepare(it, e)
+	case c.tooLarge(it, output):
+		c.refuse(it, c.busy(LargeCallBytes))
+	case next == voted:
+		c.prepare(it, e, output)
 	case c.reached(ProvisionalCalls, len(c.stack)):
 		c.refuse(it, c.busy(ProvisionalCalls))
 	default:
+		it.output = uint64(output)
 		c.push(it, e)
 	}
 }
 
-func (c *Chain) prepare(it *item, e effect) {
+// finalize gives a transaction its outcome at once.
+func (c *Chain) finalize(it *item, e *effect) {
+	if !c.fitsSlot(e) {
+		c.refuse(it, c.busy(OutcomeBytes))
+		return
+	}
+	c.leaveLine(it)
+	c.slideUnder(e)
+	c.conclude(it, e, e.reason, c.cfg.Chain)
+}
+
+func (c *Chain) prepare(it *item, e effect, output int) {
 	for i := range e.touches {
 		if t := &e.touches[i]; c.yields(it, t) {
 			c.waitForKey(it, yielding, t.cell, t.mode)
@@ -218,7 +223,11 @@ func (c *Chain) prepare(it *item, e effect) {
 		c.setTimer(it, c.slot+1)
 		return
 	}
-	if it.shared = c.call.partial; it.shared {
+	if c.call.partial && !c.prepay(it) {
+		c.refuse(it, c.busy(HeavyCalls))
+		return
+	}
+	if it.output, it.shared = uint64(output), c.call.partial; it.shared {
 		e.reduceToHolds()
 	}
 	it.setEffect(e)

@@ -60,7 +60,7 @@ func stateBytes(key string, value []byte) int64 {
 }
 
 // overfills reports whether a run would grow the state past its limit. Effects that are not final yet are not counted,
-// and commit all the same, so the state can pass its limit by what BacklogBytes lets wait.
+// and commit all the same, so the state can pass its limit by what the limits on unresolved work let wait.
 func (c *Chain) overfills(run *call) bool {
 	usage := c.StateUsage()
 	if !c.growth.inForce() || usage.Bytes+app.MaxFuel <= usage.Limit { // a byte of growth takes more than one of fuel
@@ -102,9 +102,9 @@ func (c *call) weigh(bytes int) {
 
 func (c *call) tooHeavy() bool { return c.onlyLight && c.weight > lightWeight }
 
-// payFor charges a run that succeeded.
-func (c *Chain) payFor(run *call) {
-	if g := &c.growth; g.inForce() && run.weight > lightWeight {
-		g.heavyUntil = max(g.heavyUntil, c.time) + wire.Time(run.weight-lightWeight)
+// occupy has heavy calls use so much more of the chain's time, if that is positive.
+func (c *Chain) occupy(weight int) {
+	if g := &c.growth; g.inForce() && weight > 0 {
+		g.heavyUntil = max(g.heavyUntil, c.time) + wire.Time(weight)
 	}
 }

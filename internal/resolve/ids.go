@@ -19,6 +19,9 @@ import (
 // idBytes is how much of an id is remembered. Matching another sender's id in that much takes 2^128 tries.
 const idBytes = 16
 
+// maxChunkBytes keeps a chunk small enough for a part of a snapshot, however many ids expire in one second.
+const maxChunkBytes = 1 << 20
+
 // idSet remembers used ids until they expire. An id's header fixes its expiry, so each second of expiry has a
 // bucket of its own, which is hashed as it grows and dropped whole. It costs about 25 bytes an id, with no pointers.
 type idSet struct {
@@ -165,9 +168,13 @@ func (s *idSet) restore(chunks []IDChunk) error {
 
 // IDs returns all remembered ids without copying them. Later steps do not change the chunks.
 func (c *Chain) IDs() []IDChunk {
-	chunks := make([]IDChunk, len(c.ids.buckets))
-	for i, b := range c.ids.buckets {
-		chunks[i] = b.chunkFrom(0)
+	chunks := make([]IDChunk, 0, len(c.ids.buckets))
+	for _, b := range c.ids.buckets {
+		for offset := 0; offset < len(b.ids); offset += maxChunkBytes {
+			chunk := b.chunkFrom(offset)
+			chunk.IDs = slices.Clip(chunk.IDs[:min(len(chunk.IDs), maxChunkBytes)])
+			chunks = append(chunks, chunk)
+		}
 	}
 	return chunks
 }

@@ -63,11 +63,14 @@ type item struct {
 	kept    bool // it has outlived its first try, and is in Chain.items
 	dirty   bool
 	size    int      // its part of Chain.backlogBytes
+	large   int      // and of Chain.largeBytes
 	logHash sig.Hash // of what the log said, once it is needed
 }
 
 // marks is what version 3 of the rules adds to an item. It is zero under the earlier ones.
 type marks struct {
+	spent     uint64 // the fuel of its own runs
+	output    uint64 // as outputOf counts it; in a group, the most of any order
 	late      legSet // those whose yes left the deciding leg no turn
 	overtaken bool   // it holds keys, and a later call of its sender has taken effect
 }
@@ -148,10 +151,7 @@ func (c *Chain) recycle(it *item) {
 }
 
 func (it *item) measure() int {
-	size := len(it.args) + len(it.effect.result)
-	for _, m := range it.messages {
-		size += len(m.Data)
-	}
+	size := it.inputBytes() + len(it.effect.result)
 	for _, event := range it.effect.events {
 		size += len(event.Data)
 	}

@@ -23,13 +23,16 @@ const (
 	ProvisionalCalls                // deciding legs not yet confirmed, and the transactions that depend on them
 	BacklogBytes                    // arguments and effects of all unresolved work
 	VerdictsPerReport               // further legs run in the next slot
+	HeavyCalls                      // the fuel of all of a call's runs, past which it is refused while heavy calls are ahead of their pace
+	OutcomeBytes                    // results, events and writes of the transactions that are final at once in one slot; see lightBytes
+	LargeCallBytes                  // those of all unresolved work, and its arguments; likewise
 	LimitCount
 )
 
 var limitNames = [LimitCount]string{
 	"open_legs", "legs_per_counterpart", "overdue_legs", "refused_legs", "waiting_calls", "calls_per_sender",
 	"calls_per_key", "legs_per_key", "legs_per_group", "trial_fuel", "provisional_calls", "backlog_bytes",
-	"verdicts_per_report",
+	"verdicts_per_report", "heavy_calls", "outcome_bytes", "large_call_bytes",
 }
 
 func (l Limit) String() string { return limitNames[l] }
@@ -53,6 +56,10 @@ func DefaultLimits() Limits {
 		ProvisionalCalls:   65536,           // 650 ms without a report
 		BacklogBytes:       256 << 20,
 		VerdictsPerReport:  wire.MaxVerdicts,
+		HeavyCalls:         app.MaxFuel / 16, // some 1,000 small accesses, or 40 tries of a transfer
+		// An executor holds a slot's outcomes and writes about seven times over, and has 1 GiB beside its state.
+		OutcomeBytes:   16 << 20,
+		LargeCallBytes: 48 << 20,
 	}
 }
 
@@ -71,6 +78,8 @@ func (c *Chain) admissionRefusal(it *item) wire.Reason {
 		return c.busy(OpenLegs)
 	case c.reached(BacklogBytes, c.backlogBytes):
 		return c.busy(BacklogBytes)
+	case c.tooLarge(it, 0):
+		return c.busy(LargeCallBytes)
 	}
 	overdue := c.cfg.Limits[OverdueLegs]
 	for _, chain := range it.chains {

@@ -50,9 +50,11 @@ func (c *Chain) park(it *item) {
 		c.standAside(it, parked)
 		return
 	}
-	if c.rehearse(it); it.claimsNothing() {
+	switch {
+	case !c.rehearse(it):
+	case it.claimsNothing():
 		c.standAside(it, parked)
-	} else if c.wait(it, parked) {
+	case c.wait(it, parked):
 		c.setTimer(it, c.endOfWait(it))
 	}
 }

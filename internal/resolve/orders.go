@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// What a trial is charged besides its runs' own fuel: for decoding a call, and for following a step that it knows.
-const fuelPerRun, fuelPerStep = 2048, 32
+// fuelPerStep is what a trial is charged, besides its runs, for following a step that it knows.
+const fuelPerStep = 32
 
 // orders follows a trial's legs through every order in which they could commit, without making n! runs.
 //
@@ -101,9 +101,14 @@ func (t *trial) attempt(from *scene, m *member) *scene {
 	for _, k := range t.contested {
 		k.supposed, k.value = false, nil
 	}
-	if t.trialFuel += fuelPerRun + int(result.Fuel) + fuelPerStep*len(t.contested); result.Err != nil || outsize {
+	fuel := t.call.fuel
+	if !t.metersRuns() {
+		fuel = fuelPerRun + int(result.Fuel)
+	}
+	if t.trialFuel += fuel + fuelPerStep*len(t.contested); result.Err != nil || outsize {
 		return nil
 	}
+	m.most = max(m.most, t.outputOf(&effect{result: result.Value, events: result.Events, touches: t.call.touches}, voted))
 	if len(result.Values) > 0 || result.Partial { // another order could give other values, or other scenes
 		return nil
 	}

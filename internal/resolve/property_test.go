@@ -37,6 +37,9 @@ type schedule struct {
 	copies      [chainCount + 1][]resolve.Copy
 }
 
+// drawnLimits are those that plain scripts can reach. Harsh schedules have the others.
+const drawnLimits = resolve.HeavyCalls
+
 func pick[T any](rng *rand.Rand, options ...T) T { return options[rng.IntN(len(options))] }
 
 func newSchedule(seed uint64) *schedule {
@@ -53,13 +56,13 @@ func newSchedule(seed uint64) *schedule {
 	s.openShare = pick(s.amounts, 0, 0.2, 0.8)
 	s.world = newWorld(params, func(c *resolve.Config) {
 		c.Contended, c.HoldsFor = rng.IntN(4) == 0, []wire.ChainID{1, 2, 3}[:2+rng.IntN(2)]
-		for limit := range c.Limits {
+		for limit := range drawnLimits {
 			if tight && rng.IntN(3) == 0 {
 				c.Limits[limit] = 1 + rng.IntN(4)
 			}
 		}
 		if c.Chain == 1 { // one limit that no other hides
-			limit := resolve.Limit(seed % uint64(resolve.LimitCount))
+			limit := resolve.Limit(seed % uint64(drawnLimits))
 			if c.Limits[limit] = 1; limit == resolve.LegsPerKey { // groups hide it, and on a contended chain it is wider
 				c.Limits[resolve.LegsPerGroup], c.Contended = 1, false
 			}
@@ -306,7 +309,8 @@ func (s *schedule) checkOutcomes(c *chain) error {
 		}
 	}
 	stats := c.dense.Stats()
-	left := stats.OpenLegs | stats.RefusedLegs | stats.Waiting | stats.Provisional | stats.BacklogBytes | stats.HeldKeys
+	left := stats.OpenLegs | stats.RefusedLegs | stats.Waiting | stats.Provisional | stats.BacklogBytes | stats.HeldKeys |
+		stats.LargeCallBytes
 	if len(owed) > 0 || left != 0 {
 		return fmt.Errorf("something hangs: %d outcomes are missing, %+v", len(owed), stats)
 	}
@@ -475,7 +479,7 @@ func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 	for cause := range wire.NoHold + 1 {
 		want = append(want, cause.String())
 	}
-	for limit := range resolve.LimitCount {
+	for limit := range drawnLimits {
 		want = append(want, limit.String())
 	}
 	for _, name := range want {

@@ -35,6 +35,7 @@ type Config struct {
 	Contended  bool           // as in wire.Chain
 	HoldsFor   []wire.ChainID // as in wire.Chain
 	StateLimit uint64         // as in wire.Chain
+	Suspended  bool           // every call that the slot orders aborts
 	Limits     Limits
 }
 
@@ -52,6 +53,7 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 	return Config{
 		Chain: chain, App: application, Upgraded: upgraded, Returned: returned, Params: n.Params,
 		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: DefaultLimits(),
+		Suspended: n.AbortsCallsOf(chain, slot),
 	}
 }
 
@@ -71,7 +73,7 @@ type Write struct {
 type Entry struct {
 	ID wire.ID
 	*wire.Entry
-	// Call is App.DecodeCall of the leg, if that was done ahead of time. It serves for one Step only.
+	// Call is nil, or DecodeAhead of the leg. It serves for one Step only.
 	Call *app.Decoded
 }
 
@@ -116,6 +118,7 @@ type Output struct {
 	// so far. It stays the same through a slot in which nothing happens.
 	Digest sig.Hash
 
+	Fuel  int    // of all the slot's runs
 	Panic string // the slot's first panic in the application, for the log; not the same on every replica
 }
 
@@ -160,13 +163,14 @@ const maxStored = 1<<31 - 1
 
 // Stats are a chain's gauges and, since New or Restore, its counts.
 type Stats struct {
-	OpenLegs     int // unresolved legs, without those refused at a limit
-	RefusedLegs  int // refused at a limit, and waiting for that verdict to reach the log
-	Waiting      int // calls waiting for a key, their sender or room in a report
-	Provisional  int // deciding legs not yet confirmed, and the transactions that depend on them
-	BacklogBytes int // arguments and effects of all unresolved work
-	HeldKeys     int
-	IDs          int
+	OpenLegs       int // unresolved legs, without those refused at a limit
+	RefusedLegs    int // refused at a limit, and waiting for that verdict to reach the log
+	Waiting        int // calls waiting for a key, their sender or room in a report
+	Provisional    int // deciding legs not yet confirmed, and the transactions that depend on them
+	BacklogBytes   int // arguments and effects of all unresolved work
+	LargeCallBytes int
+	HeldKeys       int
+	IDs            int
 
 	Runs                uint64 // of calls, repeats included
 	Rollbacks           uint64

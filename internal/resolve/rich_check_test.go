@@ -51,7 +51,8 @@ func (w *richWorld) check(seen map[string]uint64) error {
 // checkEnds requires that all work has ended, once and in time.
 func (w *richWorld) checkEnds(c *chain, seen map[string]uint64) error {
 	stats := c.dense.Stats()
-	if stats.OpenLegs|stats.RefusedLegs|stats.Waiting|stats.Provisional|stats.BacklogBytes|stats.HeldKeys != 0 {
+	if stats.OpenLegs|stats.RefusedLegs|stats.Waiting|stats.Provisional|stats.BacklogBytes|stats.HeldKeys|
+		stats.LargeCallBytes != 0 {
 		return fmt.Errorf("it hangs: %+v", stats)
 	}
 	seen["group legs"] += stats.SharedLegs
@@ -83,13 +84,10 @@ func (w *richWorld) checkSerial(c *chain) error {
 		}
 		leg, ran := s.legs[c.config.Chain], w.settingOf(c, f)
 		host := &recorder{resolve.NewOverlay(serial), map[string]resolve.Mode{}}
-		run := func(legacy bool) app.Result {
-			program, rules := c.config.App, w.modern
+		run := func(rules wire.Rules) app.Result {
+			program := c.config.App
 			if w.wild {
 				program = wilds[ran.Version-1]
-			}
-			if host.Overlay = resolve.NewOverlay(serial); legacy {
-				rules = wire.LegacyRules
 			}
 			return program.Under(rules).DecodeCall(leg.Method, leg.Args).Run(host, app.Invocation{
 				Chain: c.config.Chain, Time: ran.Time, Signer: leg.Signer, Messages: s.header.Messages,
@@ -99,7 +97,7 @@ func (w *richWorld) checkSerial(c *chain) error {
 			return refused == (r.Err != nil) && (!refused || r.Err.Code == f.Reason.Name) &&
 				bytes.Equal(r.Value, f.Result) && reflect.DeepEqual(r.Events, f.Events)
 		}
-		result := run(ran.Legacy)
+		result := run(ran.Rules)
 		if !matches(result) {
 			return fmt.Errorf("%s %s ended as %+v %s, but serially as %w %s",
 				leg.Method, leg.Args, f.Reason, f.Result, result.Err, result.Value)
@@ -124,7 +122,7 @@ func (w *richWorld) settingOf(c *chain, f final) wildResult {
 	if len(w.all[f.ID].legs) > 1 || w.confirmed(c, f.ID) {
 		return c.lastRun[f.ID]
 	}
-	ran := wildResult{Legacy: f.slot < w.switchAt}
+	ran := wildResult{Legacy: f.slot < w.switchAt, Rules: w.rulesAt(f.slot)}
 	if w.wild {
 		_ = json.Unmarshal(f.Result, &ran)
 	}

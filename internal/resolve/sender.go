@@ -46,25 +46,30 @@ func (s *standing) hashStanding(c *codec.Coder) {
 	}
 }
 
-// rehearse gives an item its claims. The run is left in c.call.
-func (c *Chain) rehearse(it *item) {
+// rehearse gives an item its claims. The run is left in c.call. If it is overspent, the item is refused, and this
+// returns false.
+func (c *Chain) rehearse(it *item) bool {
 	result := c.invoke(it, c.setting(), call{sees: rehearsedState})
 	it.dropClaims()
 	switch run := &c.call; {
+	case run.overspent():
+		c.refuse(it, c.busy(HeavyCalls))
+		return false
 	case len(run.touches) > maxClaims, run.blockedOn != nil:
-		return
+		return true
 	case result.Err != nil && it.amounts != nil && c.awaitsTurn(it): // with the amounts' values it may get further
-		return
+		return true
 	case run.usedOnlyCounters():
 		it.scope = claimsCounters
 	case result.Err != nil: // in another state it may get further
-		return
+		return true
 	default:
 		it.scope = claimsState
 	}
 	for _, t := range c.call.touches {
 		it.effect.touches = append(it.effect.touches, touch{key: t.key, mode: t.mode, dip: t.dip, peak: t.peak})
 	}
+	return true
 }
 
 func (it *item) dropClaims() {
@@ -85,7 +90,8 @@ func (c *call) usedOnlyCounters() bool {
 	return !c.readTime && countsOnly(c.touches)
 }
 
-// waitForSender sets an item aside if it depends on an earlier waiting call of its sender, and reports whether it does.
+// waitForSender sets an item aside if it depends on an earlier waiting call of its sender, or refuses it. It reports
+// whether it did either.
 func (c *Chain) waitForSender(it *item) bool {
 	waiting := c.senders[it.signer]
 	if !waiting.hasOlder(it) {
@@ -95,7 +101,9 @@ func (c *Chain) waitForSender(it *item) bool {
 		c.wait(it, behind)
 		return true
 	}
-	c.rehearse(it)
+	if !c.rehearse(it) {
+		return true
+	}
 	at, _ := waiting.find(0, it)
 	earlier := c.call.dependency(waiting[:at])
 	switch {

@@ -24,6 +24,7 @@ type member struct {
 	setting setting
 	touches []touch // without values
 	index   map[*cell]int
+	most    int // output, in any order
 }
 
 func (m *member) uses(k *cell) bool {
@@ -67,7 +68,7 @@ func (t *trial) widen(m *member, use *touch) {
 
 // share prepares a leg next to the holders that block it on a key, or returns false and changes nothing.
 func (c *Chain) share(it *item, k *cell) bool {
-	if c.reached(BacklogBytes, c.backlogBytes-it.size) || !k.open(it) || c.draining() {
+	if c.reached(BacklogBytes, c.backlogBytes-it.size) || !k.open(it) || c.draining() || c.tooLongToTry(it) {
 		return false
 	}
 	if c.keepsLegsInOrder() && k.sharesSigner(it) { // which spares the trial
@@ -89,6 +90,9 @@ func (c *Chain) share(it *item, k *cell) bool {
 	if !t.fits() || (c.keepsLegsInOrder() && t.mixesOrder()) {
 		return false
 	}
+	if slices.ContainsFunc(t.legs, func(m *member) bool { return c.tooLarge(m.item, m.most) }) {
+		return false
+	}
 	for _, m := range t.legs {
 		if m.item != it {
 			c.dropHolds(m.item)
@@ -97,6 +101,7 @@ func (c *Chain) share(it *item, k *cell) bool {
 	c.leaveLine(it)
 	for _, m := range t.legs {
 		m.shared, m.ran, m.effect, c.trials[m.item] = true, m.setting, effect{touches: t.holdsOf(m)}, t
+		m.output = uint64(m.most)
 		c.keep(m.item, voted)
 		c.takeHolds(m.item)
 	}
@@ -127,7 +132,7 @@ func (t *trial) enlist(it *item, in setting) {
 	if earlier := t.trials[it]; earlier != nil { // its holds are about to change
 		t.forgetTrial(earlier)
 	}
-	m := &member{item: it, setting: in, index: map[*cell]int{}}
+	m := &member{item: it, setting: in, index: map[*cell]int{}, most: int(it.output)}
 	for i := range it.effect.touches {
 		t.widen(m, &it.effect.touches[i])
 	}
@@ -146,6 +151,8 @@ func (t *trial) enlistHolders() bool {
 			t.counts.Refusals[LegsPerGroup]++
 			return false
 		case !t.holdsAnyKeyFor(holder.item): // its hold on a counter must not grow into more
+			return false
+		case t.tooLongToTry(holder.item):
 			return false
 		case holder.item.ran.version != t.cfg.App.Version(), holder.item.ran.outdated(t.setting()):
 			return false

@@ -178,6 +178,8 @@ func (it *item) codeProgress(c *codec.Coder) {
 }
 
 func (m *marks) Code(c *codec.Coder) {
+	codec.Uint(c, &m.spent)
+	codec.Uint(c, &m.output)
 	codec.Uint(c, &m.late)
 	c.Bool(&m.overtaken)
 }

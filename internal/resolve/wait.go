@@ -29,6 +29,9 @@ func (c *Chain) wait(it *item, s stage) bool {
 	case !it.kept && c.reached(BacklogBytes, c.backlogBytes):
 		c.refuse(it, c.busy(BacklogBytes))
 		return false
+	case c.tooLarge(it, 0):
+		c.refuse(it, c.busy(LargeCallBytes))
+		return false
 	default:
 		c.joinLine(it)
 	}
@@ -56,13 +59,8 @@ func (c *Chain) waitForKey(it *item, s stage, k *cell, wanted Mode) {
 	default:
 		if rival && c.cfg.Contended {
 			c.standAside(it, s)
-		} else {
-			if !c.legacy() {
-				c.rehearse(it)
-			}
-			if !c.wait(it, s) {
-				return
-			}
+		} else if (!c.legacy() && !c.rehearse(it)) || !c.wait(it, s) {
+			return
 		}
 		it.key, it.rival = k.key, rival
 		c.joinWaiters(it)

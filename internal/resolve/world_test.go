@@ -157,7 +157,9 @@ func (c *chain) step(in resolve.Input) (*wire.Report, error) {
 	}
 	c.announced = append(c.announced, out.Provisional...)
 	for _, p := range out.Provisional {
-		c.lastRun[p.ID] = wildResult{Version: c.config.App.Version(), Legacy: c.config.App.Rules().Legacy(), Time: out.Time}
+		c.lastRun[p.ID] = wildResult{
+			Version: c.config.App.Version(), Legacy: out.Legacy, Rules: c.config.App.Rules(), Time: out.Time,
+		}
 	}
 	c.copies = append(c.copies, out.Copies...)
 	return out.Report, nil

@@ -32,27 +32,44 @@ var errMore = errors.New("there is more after the JSON value")
 
 // Decode reads one value into what into points at, and refuses unknown fields. No bytes leave it as it is.
 func (m Mode) Decode(data []byte, into any) error {
-	if len(data) == 0 {
-		return nil
-	}
-	rest, err := m.DecodePrefix(data, into)
-	if err == nil && len(rest) > 0 && len(bytes.TrimLeft(rest, " \t\r\n")) > 0 {
-		return errMore
-	}
+	_, err := m.DecodeWithin(data, into, math.MaxInt)
 	return err
+}
+
+// DecodeWithin is Decode that fails with ErrTooLarge before the value takes more memory than a limit. It returns how much
+// it has taken, also with an error.
+func (m Mode) DecodeWithin(data []byte, into any, limit int) (size int, err error) {
+	if t := reflect.TypeOf(into); t != nil && t.Kind() == reflect.Pointer {
+		size = planOf(t).elem.size
+	}
+	if size > limit {
+		return size, ErrTooLarge
+	} else if len(data) == 0 {
+		return size, nil
+	}
+	rest, made, err := m.decodePrefix(data, into, limit-size)
+	if err == nil && len(rest) > 0 && len(bytes.TrimLeft(rest, " \t\r\n")) > 0 {
+		err = errMore
+	}
+	return size + made, err
 }
 
 // DecodePrefix is Decode for a value that other bytes follow, which it returns.
 func (m Mode) DecodePrefix(data []byte, into any) (rest []byte, err error) {
+	rest, _, err = m.decodePrefix(data, into, math.MaxInt)
+	return rest, err
+}
+
+func (m Mode) decodePrefix(data []byte, into any, limit int) (rest []byte, size int, err error) {
 	d := decoders.Get().(*decoder)
 	d.scanner = scanner{data: data, lenient: m == Legacy, names: d.names[:0]}
-	d.path, d.first, d.exact = d.path[:0], nil, m == Exact
+	d.path, d.first, d.exact, d.size, d.limit = d.path[:0], nil, m == Exact, 0, limit
 	if err = d.decode(reflect.ValueOf(into)); err == nil {
 		rest = data[d.at:]
 	}
-	d.data = nil
+	d.data, size = nil, d.size
 	decoders.Put(d)
-	return rest, err
+	return rest, size, err
 }
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
@@ -65,7 +82,9 @@ type decoder struct {
 	scanner
 	path  []*field // that leads to the current value
 	first error    // the first fault that a lenient decoder went on after
-	exact bool
+
+	size, limit int // of the memory that it has made
+	exact       bool
 }
 
 func (d *decoder) decode(pointer reflect.Value) error {
@@ -178,6 +197,9 @@ func (d *decoder) byKind(p *plan, v reflect.Value, token []byte) error {
 			return nil
 		}
 		if v.IsNil() {
+			if err := d.reserve(p.elem.size); err != nil {
+				return err
+			}
 			v.Set(reflect.New(p.elem.typ))
 		}
 		return d.through(p, v, token)
@@ -275,6 +297,9 @@ func (d *decoder) intoInterface(v reflect.Value, token []byte) error {
 		(!isNull(token) || held.Elem().Kind() == reflect.Pointer) {
 		return d.through(planOf(held.Type()), held, token)
 	}
+	if err := d.reserve(boxBytes); err != nil {
+		return err
+	}
 	var made reflect.Value
 	switch {
 	case isNull(token):
@@ -309,6 +334,9 @@ func (d *decoder) list(p *plan, v reflect.Value) error {
 	n := 0
 	for ; d.more(']'); n++ {
 		if p.kind == reflect.Slice && n == v.Len() {
+			if err := d.reserve(p.elem.size); err != nil {
+				return err
+			}
 			v.Grow(1)
 			v.SetLen(n + 1)
 		}
@@ -370,6 +398,9 @@ func (d *decoder) intoField(f *field, v reflect.Value, token []byte) error {
 				d.finish(token)
 				return d.fault(d.malformed)
 			} else if v.IsNil() {
+				if err := d.reserve(planOf(v.Type()).elem.size); err != nil {
+					return err
+				}
 				v.Set(reflect.New(v.Type().Elem()))
 			}
 			v = v.Elem()
@@ -396,12 +427,19 @@ func hasTextKeys(p *plan) bool {
 }
 
 func (d *decoder) intoMap(p *plan, v reflect.Value) error {
+	entrySize := boxBytes + p.key.elem.size + p.elem.size
+	if err := d.reserve(entrySize); err != nil {
+		return err
+	}
 	if v.IsNil() {
 		v.Set(reflect.MakeMap(p.typ))
 	}
 	textKeys, seen := hasTextKeys(p), map[any]bool{}
 	key, item := reflect.New(p.key.elem.typ).Elem(), reflect.New(p.elem.typ).Elem()
 	for d.more('}') {
+		if err := d.reserve(entrySize); err != nil {
+			return err
+		}
 		name, token := d.member()
 		key.SetZero()
 		item.SetZero()

@@ -25,6 +25,7 @@ const (
 type plan struct {
 	typ    reflect.Type
 	kind   reflect.Kind
+	size   int  // as sizeOf counts it
 	number bool // it is json.Number
 
 	reads             form // by the methods of its address, or of itself if it is a pointer
@@ -51,16 +52,11 @@ func newPlan(t reflect.Type, begun map[reflect.Type]*plan) *plan {
 		return p
 	}
 	p := &plan{
-		typ: t, kind: t.Kind(), number: t == reflect.TypeFor[json.Number](),
+		typ: t, kind: t.Kind(), size: sizeOf(t), reads: readsOf(t), number: t == reflect.TypeFor[json.Number](),
 		writes:    formOf[json.Marshaler, encoding.TextMarshaler](t),
 		addrWrite: formOf[json.Marshaler, encoding.TextMarshaler](reflect.PointerTo(t)),
 	}
 	begun[t] = p
-	if p.kind == reflect.Pointer {
-		p.reads = formOf[json.Unmarshaler, encoding.TextUnmarshaler](t)
-	} else if t.Name() != "" {
-		p.reads = formOf[json.Unmarshaler, encoding.TextUnmarshaler](reflect.PointerTo(t))
-	}
 	switch p.kind {
 	case reflect.Map:
 		p.key, p.elem = newPlan(reflect.PointerTo(t.Key()), begun), newPlan(t.Elem(), begun)
@@ -73,6 +69,16 @@ func newPlan(t reflect.Type, begun map[reflect.Type]*plan) *plan {
 		}
 	}
 	return p
+}
+
+func readsOf(t reflect.Type) form {
+	switch {
+	case t.Kind() == reflect.Pointer:
+		return formOf[json.Unmarshaler, encoding.TextUnmarshaler](t)
+	case t.Name() != "":
+		return formOf[json.Unmarshaler, encoding.TextUnmarshaler](reflect.PointerTo(t))
+	}
+	return byKind
 }
 
 func formOf[JSON, Text any](t reflect.Type) form {

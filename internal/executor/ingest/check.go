@@ -172,7 +172,7 @@ func (b *body) open(version *app.Application) (unchecked bool) {
 	if b.vouched {
 		for i := range b.entries {
 			e := &b.entries[i]
-			e.ID, e.Call = e.Header.ID(), version.DecodeCall(e.Leg.Method, e.Leg.Args)
+			e.ID, e.Call = e.Header.ID(), resolve.DecodeAhead(version, &e.Leg)
 		}
 	}
 	return !b.vouched
@@ -227,7 +227,7 @@ func split(section []byte, version *app.Application) contents {
 	return contents{entries, wire.LegacyCount(decoded), version}
 }
 
-// check gives each well-formed entry its id and decoded call, and clears the others.
+// check gives each well-formed entry its id and, if that is small, its decoded call, and clears the others.
 func check(n *wire.Network, chain wire.ChainID, version *app.Application, lists ...[]resolve.Entry) {
 	count := 0
 	for _, entries := range lists {
@@ -253,7 +253,7 @@ func check(n *wire.Network, chain wire.ChainID, version *app.Application, lists 
 	}
 	for i, valid := range batch.Verify() {
 		if e := signed[i]; valid {
-			e.Call = version.DecodeCall(e.Leg.Method, e.Leg.Args)
+			e.Call = resolve.DecodeAhead(version, &e.Leg)
 		} else {
 			e.Entry = nil
 		}

@@ -35,7 +35,8 @@ const (
 	effortPerEntry = 40
 	effortPerWrite = 6
 	effortPerKey   = 2   // loaded
-	bytesPerEffort = 200 // fetched or written, and hashed
+	bytesPerEffort = 200 // fetched, written or emitted, and hashed
+	fuelPerEffort  = 2048
 )
 
 // LoadEffort estimates what it takes to save or load a state.
@@ -54,7 +55,12 @@ func (r *Replica) Step(in resolve.Input, bytes int) (_ *resolve.Output, _ state.
 		return nil, nil, 0, fmt.Errorf("slot %d: %w", in.Slot, err)
 	}
 	changes := r.sealAndApply(out)
-	effort = effortPerSlot + effortPerWrite*len(out.Writes) + (bytes+len(changes))/bytesPerEffort
+	for i := range out.Outcomes {
+		for _, event := range out.Outcomes[i].Events {
+			bytes += len(event.Data)
+		}
+	}
+	effort = effortPerSlot + effortPerWrite*len(out.Writes) + (bytes+len(changes))/bytesPerEffort + out.Fuel/fuelPerEffort
 	for i := range in.Batches {
 		effort += effortPerEntry * len(in.Batches[i].Entries)
 	}
