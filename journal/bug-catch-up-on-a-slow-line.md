@@ -1,6 +1,6 @@
 # A sequencer behind a slow line never caught up
 
-**Found by** a test of ordering. The figures are that test's.
+**Found by** a test of ordering. The figures of the fault are that test's.
 
 **How it showed.** It had missed 6 MB, behind 10 Mbit/s. After 90 s it had received 110 MB, and was falling further behind.
 
@@ -10,6 +10,8 @@ behind the copies. Repairs did the same every 250 ms. Each question about views 
 **Fix.** The asker says how many bytes it wants. One request is out, and is given three times as long as the last answer took. A
 repeat asks for half, so all copies together are no larger than the first answer. Prompt answers double the amount, and a late one counts
 from anyone who was asked. Questions about views list only the blocks that a peer could offer.
+
+On real processes behind the same line it was then ready within 15 s.
 
 **Rejected.** Only doubling the wait. It has to grow to many seconds for 4 MiB, which a mute peer or a healed partition then costs too.
 

@@ -8,6 +8,9 @@
 
 **Fix.** The `node` command ignores the signal. The lines are lost, and the node goes on.
 
-**Left.** A reader that stays and does not read blocks the node at a line of log once the pipe is full.
+A reader that stays and does not read would block the node's loop once the pipe is full (found by reading). So a line is waited for
+for 100 ms. After that up to 1,024 queue without a wait, and further ones are lost.
 
-**Test.** `TestANodeIsNotKilledByALogThatNobodyReads`.
+**Rejected.** Never waiting: the last lines before an exit would be lost even with a sound reader.
+
+**Tests.** `TestANodeIsNotKilledByALogThatNobodyReads`, `TestALogThatIsNotReadHoldsNobodyUpAndGoesOnLater`.

@@ -38,7 +38,7 @@ func Command(roles Roles) *cobra.Command {
 			if verbose {
 				options.Level = slog.LevelDebug
 			}
-			log := slog.New(slog.NewTextHandler(os.Stderr, options))
+			log := slog.New(slog.NewTextHandler(newLossyWriter(os.Stderr), options))
 			for {
 				if err := Run(ctx, args[0], log, prometheus.NewRegistry(), roles); !errors.Is(err, errNextKey) {
 					return err

@@ -203,7 +203,9 @@ func (t *Transport) deliver(c *conn) error {
 	l.share.resume(polled)
 	for {
 		if c.interrupted = l.share.spent() || l.account.wait(polled) > 0; c.interrupted {
-			l.chargeOverrun()
+			if l.chargeOverrun(); !c.postponed && l.account.wait(polled) > 0 {
+				t.heldBack.Inc()
+			}
 			return nil
 		}
 		if !c.listed.stands(l.peer) {

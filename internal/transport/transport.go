@@ -94,8 +94,8 @@ type Transport struct {
 	outdated      outdatedPeers
 	warned        time.Time // of a mistake
 
-	sentMessages, sentBytes, droppedBytes, refused prometheus.Counter
-	striped                                        prometheus.Gauge
+	sentMessages, sentBytes, droppedBytes, refused, heldBack prometheus.Counter
+	striped                                                  prometheus.Gauge
 }
 
 // New returns a Transport that does nothing before Start.
@@ -112,6 +112,7 @@ func New(cfg Config, loop Loop) (*Transport, error) {
 		sentBytes:    family.Counter("sent_bytes", "Bytes queued for other nodes."),
 		refused:      family.Counter("refused", "Connections that proved no key with business here."),
 		droppedBytes: family.Counter("dropped_bytes", "Bytes dropped because a link was full or down."),
+		heldBack:     family.Counter("held_back", "Times that a peer was read later because it had caused too much work."),
 		striped:      family.Gauge("striped", "Far links that lose packets, and so use several connections."),
 		outdated: outdatedPeers{
 			count: family.Gauge("outdated_peers", "Peers that run an older release."), seats: map[wire.NodeID]bool{},
