@@ -6,7 +6,7 @@ executors ended, again at each restart. And 7,000 legs with an open amount took 
 **Cause.** Nothing bounded what one slot makes, which an executor holds about seven times over. Events had no weight, and each call could write
 64 KiB without one. `backlog_bytes` counted a leg's effect, but a leg in a group or with an unknown amount keeps only its holds.
 
-**Fix.** Under version 3 of the rules, each call's output is measured: result, events and writes. A leg keeps that figure, or in a group
+**Fix.** Under version 3 of the rules, each call's output is measured: result, events, writes, and the keys that it holds. A leg keeps that figure, or in a group
 the most of any order. What passes 1 KiB counts toward one of two limits.
 
 | limit | bounds |

@@ -186,7 +186,8 @@ func (e *executor) install(r *replica.Replica) {
 func (e *executor) chores() {
 	e.runner.WhenFree(func() {
 		e.keeper.Chores()
-		e.room.Review(e.runner.Replica().Chain.StateUsage())
+		chain := e.runner.Replica().Chain
+		e.room.Review(chain.StateUsage(), chain.Stats().IDs)
 	})
 	if !e.clock.Known() || e.runner.Behind() {
 		e.clock.Probe()

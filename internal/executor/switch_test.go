@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -62,6 +63,27 @@ func TestALegThatIsOpenAtTheSwitchKeepsItsRules(t *testing.T) {
 	w.requireRanLegacy("true", open)
 	w.requireRanLegacy("false", after)
 	w.requireReplay(1)
+}
+
+func TestLegsStayOpenThroughEveryVersionOfTheRules(t *testing.T) {
+	w := newLegacyWorld(t, 2)
+	w.log.censored = 2
+	var open []*wire.Submission
+	for rules := wire.LegacyRules; rules <= wire.NewestRules; rules++ {
+		if !rules.Legacy() {
+			w.log.switchRules(rules)
+		}
+		open = append(open, w.askRules(uint32(rules), 1, 2))
+		w.submit(0, open[len(open)-1])
+		w.Run(50 * time.Millisecond)
+	}
+	require.Empty(t, w.outcomes)
+	w.log.censored = 0
+	for i, s := range open {
+		w.requireRanLegacy(strconv.FormatBool(i == 0), s)
+	}
+	w.requireReplay(1)
+	w.requireReplay(2)
 }
 
 func TestATimerBeforeTheSwitchRunsUnderTheOldRulesWhenItIsHeardOfAfter(t *testing.T) {

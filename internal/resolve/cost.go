@@ -152,7 +152,8 @@ func (c *Chain) prepay(it *item) bool {
 }
 
 // outputOf is what an effect that enters a stage adds to the outcomes and writes of the slot in which it is final. A write
-// that replaces one of that slot's counts only for what it is larger.
+// that replaces one of that slot's counts only for what it is larger. A key that it only reads counts if its cell
+// must be kept for that.
 func (c *Chain) outputOf(e *effect, s stage) int {
 	if !c.metersRuns() {
 		return 0
@@ -163,7 +164,7 @@ func (c *Chain) outputOf(e *effect, s stage) int {
 	}
 	for i := range e.touches {
 		switch t, k := &e.touches[i], e.touches[i].cell; {
-		case !t.changes():
+		case !t.changes() && (s == done || k.held || k.users > 0):
 		case s == done && k.written:
 			size += max(len(t.value)-len(k.final), 0)
 		case s == stacked && k.changers > 0:

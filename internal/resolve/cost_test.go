@@ -129,7 +129,8 @@ func TestASlotsOutcomesAreBoundedAndLightOnesGoOn(t *testing.T) {
 func TestLargeCallsAreBoundedHoweverTheyStayUnresolved(t *testing.T) {
 	store := op{"store", 0, 8}
 	for name, send := range map[string]func(*story, byte) *submission{
-		"prepared": func(s *story, i byte) *submission { return s.bundle(i, 2, store) },
+		"prepared":           func(s *story, i byte) *submission { return s.bundle(i, 2, store) },
+		"holding many reads": func(s *story, i byte) *submission { return s.bundle(i, 2, op{Do: "survey"}) },
 		"with an unknown amount": func(s *story, i byte) *submission {
 			return s.sendOpen(i, 0, 0, 12, op{addAmount, 1, 0}, store)
 		},

@@ -65,6 +65,9 @@ func (c *Chain) dismiss(it *item) {
 
 // try takes a ready item as far as it can go in this slot.
 func (c *Chain) try(it *item) {
+	if len(c.keys.loose) > maxLooseCells {
+		c.keys.sweep()
+	}
 	it.dropClaims()
 	switch {
 	case it.refused():
@@ -80,9 +83,6 @@ func (c *Chain) try(it *item) {
 
 // start runs an item, unless it must wait for a migration, for its sender or for room in a report.
 func (c *Chain) start(it *item) {
-	if len(c.keys.loose) > maxLooseCells {
-		c.keys.sweep()
-	}
 	if c.migration.active() {
 		c.awaitMigration(it)
 		return

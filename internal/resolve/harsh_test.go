@@ -49,6 +49,10 @@ func harshStep(ctx *app.Context, o op) error {
 		for range o.N * 2100 { // the longest runs out of fuel
 			ctx.Get(key)
 		}
+	case "survey":
+		for i := range 40 {
+			ctx.Get(fmt.Sprint(ctx.Signer()[0], "/", 1000+i))
+		}
 	case "emit":
 		for range o.N * 5 { // the longest emit too much
 			ctx.Emit("noise", strings.Repeat("x", 1000))

@@ -19,11 +19,14 @@ import (
 // idBytes is how much of an id is remembered. Matching another sender's id in that much takes 2^128 tries.
 const idBytes = 16
 
+// MemoryPerID is about what a remembered id takes.
+const MemoryPerID = 25
+
 // maxChunkBytes keeps a chunk small enough for a part of a snapshot, however many ids expire in one second.
 const maxChunkBytes = 1 << 20
 
 // idSet remembers used ids until they expire. An id's header fixes its expiry, so each second of expiry has a
-// bucket of its own, which is hashed as it grows and dropped whole. It costs about 25 bytes an id, with no pointers.
+// bucket of its own, which is hashed as it grows and dropped whole. It has no pointers.
 type idSet struct {
 	buckets []*idBucket // by ascending second
 	grown   []*idBucket // since the last flush

@@ -51,7 +51,7 @@ func (c *Chain) park(it *item) {
 		return
 	}
 	switch {
-	case !c.rehearse(it):
+	case !c.migration.active() && !c.rehearse(it): // no run may see a state that is partly migrated
 	case it.claimsNothing():
 		c.standAside(it, parked)
 	case c.wait(it, parked):

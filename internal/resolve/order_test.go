@@ -77,14 +77,14 @@ func TestANoThatRestedOnUndoneWorkIsWorthRetrying(t *testing.T) {
 
 // The leg reads 9 from key 0, and so sets key 1. With 10 or 2 there it would set key 2.
 func TestAnOvertakenLegKeepsToItsKeys(t *testing.T) {
-	overtaken := func() (*story, *submission) {
+	overtaken := func(t *testing.T) (*story, *submission) {
 		s := newStory(t)
 		leg := s.bundle(1, 2, op{"hop", 0, 4})
 		s.tx(1, set(2, 7))
 		return s, leg
 	}
 	t.Run("in a group", func(t *testing.T) {
-		s, leg := overtaken()
+		s, leg := overtaken(t)
 		s.bundle(2, 3, set(0, 2))
 		s.late(2, 4)
 		s.run(4)
@@ -92,7 +92,7 @@ func TestAnOvertakenLegKeepsToItsKeys(t *testing.T) {
 		require.EqualValues(t, 7, s.count(2))
 	})
 	t.Run("after a missed report", func(t *testing.T) {
-		s, leg := overtaken()
+		s, leg := overtaken(t)
 		s.cutOff = 1
 		s.run(int(s.params.ReportAge))
 		s.cutOff = 0
@@ -106,4 +106,17 @@ func TestATakeDoesNotFailAfterTheCreditThatCoversIt(t *testing.T) {
 	subs := aTakeAndALaterCredit(s)
 	s.expect(subs[2], wire.Committed, 4)
 	s.expect(subs[1], wire.Committed, 4)
+}
+
+func TestADecidingLegIsNotRehearsedDuringAMigration(t *testing.T) {
+	s := newHarshStory(t, wire.NewestRules)
+	s.cutOff = 2
+	s.bundle(1, 2, add(0, 1)) // which keeps the migration from ending
+	s.run(1)
+	versions(2)(s)
+	runs := s.first().Stats().Runs
+	s.send(2, 1, legs{1: {get(1)}, 3: nil})
+	s.run(1)
+	require.True(t, s.first().Migrating())
+	require.Equal(t, runs, s.first().Stats().Runs)
 }

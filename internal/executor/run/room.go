@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -15,7 +16,9 @@ const (
 	// An executor needs memoryPerState times its state, since it holds it twice while it loads or copies all of it, and
 	// memoryBeside for its queues and unresolved work.
 	memoryPerState, memoryBeside = 2, 1 << 30
-	warnEvery                    = 10 * time.Minute
+	// Of that, idRoom is for remembered ids. Further ones need memory of their own.
+	idRoom    = 256 << 20
+	warnEvery = 10 * time.Minute
 )
 
 // Room warns of a state that nears its limit, and of a limit that the machine's memory would not hold.
@@ -38,11 +41,15 @@ func NewRoom(cfg node.Config) *Room {
 	}
 }
 
+func neededMemory(stateLimit uint64, ids int) uint64 {
+	return memoryPerState*stateLimit + memoryBeside + uint64(max(ids*resolve.MemoryPerID-idRoom, 0))
+}
+
 // Review is called every few seconds.
-func (r *Room) Review(told wire.StateUsage) {
+func (r *Room) Review(told wire.StateUsage, ids int) {
 	usage := r.cfg.Network.StateUsageOf(r.cfg.Self.Chain, told)
 	usage.Limit = cmp.Or(usage.Limit, wire.DefaultStateLimitFor(usage.Bytes)) // what the first call will set
-	needed := memoryPerState*usage.Limit + memoryBeside
+	needed := neededMemory(usage.Limit, ids)
 	r.bytes.Set(float64(usage.Bytes))
 	r.limit.Set(float64(usage.Limit))
 	r.needed.Set(float64(needed))
