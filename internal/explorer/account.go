@@ -4,8 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 	"sync"
+	"time"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/codec"
@@ -19,12 +19,14 @@ const (
 	// Up to maxChainQueries of one chain are asked, so that no chain's description can make a search costly.
 	maxChainQueries = 4
 	accountRows     = 20
+	// chainWait is how long a chain may take before the page goes without it.
+	chainWait = 3 * time.Second
 )
 
 type account struct {
 	Slot     uint64       `json:"slot"` // of the final readings
 	Readings []readingRow `json:"readings"`
-	// Skipped lists the chains that are behind or down, and would hold up a read of all at one slot.
+	// Skipped lists the chains that are behind or down, or did not answer.
 	Skipped []string `json:"skipped,omitempty"`
 	History history  `json:"history"`
 }
@@ -44,29 +46,36 @@ func (e *explorer) account(ctx context.Context, key sig.PublicKey, before mark) 
 		return nil, err
 	}
 	chains, skipped := e.readable(status)
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, chainWait)
 	defer cancel()
-	listed := make(chan history, 1)
-	go func() { listed <- e.history(ctx, key, chains, before) }()
-	shown, err := e.readings(ctx, key, chains)
-	if err != nil {
-		return nil, err
+	shown := &account{Slot: status.GetSlot(), Skipped: skipped}
+	rows, errs := make([][]readingRow, len(chains)), make([]error, len(chains))
+	var asking sync.WaitGroup
+	for i, chain := range chains { // each apart, so that one that fails takes nothing from the others
+		asking.Go(func() { rows[i], errs[i] = e.readings(ctx, key, chain, shown.Slot) })
 	}
-	shown.Skipped, shown.History = skipped, <-listed
+	shown.History = e.history(ctx, key, chains, before)
+	asking.Wait()
+	for i, chain := range chains {
+		if shown.Readings = append(shown.Readings, rows[i]...); errs[i] != nil {
+			shown.Skipped = append(shown.Skipped, chain.name)
+		}
+	}
 	return shown, nil
 }
 
-func (e *explorer) readings(ctx context.Context, key sig.PublicKey, chains []chainVersion) (*account, error) {
-	shown := new(account)
-	queries, err := e.descriptions.queries(ctx, e.source, chains, key)
+func (e *explorer) readings(
+	ctx context.Context, key sig.PublicKey, chain chainVersion, slot uint64,
+) (rows []readingRow, _ error) {
+	queries, err := e.descriptions.queries(ctx, e.source, chain, key)
 	if err != nil || len(queries) == 0 {
-		return shown, err
+		return nil, err
 	}
-	final, err := read(ctx, e.source, queries, false)
+	final, err := read(ctx, e.source, &pb.ReadRequest{Queries: queries, State: &pb.ReadRequest_ExactlySlot{ExactlySlot: slot}})
 	if err != nil {
 		return nil, err
 	}
-	provisional, err := read(ctx, e.source, queries, true)
+	provisional, err := read(ctx, e.source, &pb.ReadRequest{Queries: queries, State: &pb.ReadRequest_Provisional{Provisional: true}})
 	if err != nil {
 		return nil, err
 	}
@@ -75,15 +84,15 @@ func (e *explorer) readings(ctx context.Context, key sig.PublicKey, chains []cha
 		if text := textOf(&provisional[i]); text != row.Final {
 			row.Provisional = text
 		}
-		shown.Slot, shown.Readings = uint64(final[i].Slot), append(shown.Readings, row)
+		rows = append(rows, row)
 	}
-	return shown, nil
+	return rows, nil
 }
 
 func (e *explorer) readable(status *pb.StatusResponse) (chains []chainVersion, skipped []string) {
 	answering := map[string]bool{}
 	for _, node := range status.GetNodes() {
-		answering[node.GetName()] = node.GetAnswering()
+		answering[node.GetName()] = node.GetAnswering() && !node.GetUnready()
 	}
 	for i, chain := range status.GetChains() {
 		id, up := wire.ChainID(i+1), 0
@@ -103,12 +112,10 @@ func (e *explorer) readable(status *pb.StatusResponse) (chains []chainVersion, s
 	return chains, skipped
 }
 
-func read(ctx context.Context, source Source, queries []*pb.Query, provisional bool) ([]wire.Reading, error) {
-	reply, err := source.Read(ctx,
-		&pb.ReadRequest{
-			Queries: queries, State: &pb.ReadRequest_Provisional{Provisional: provisional}, CanonicalOnly: true,
-		})
-	readings := make([]wire.Reading, len(queries))
+func read(ctx context.Context, source Source, req *pb.ReadRequest) ([]wire.Reading, error) {
+	req.CanonicalOnly = true
+	reply, err := source.Read(ctx, req)
+	readings := make([]wire.Reading, len(req.GetQueries()))
 	for i, shown := range reply.GetReadings() {
 		var signed wire.SignedReading
 		err = errors.Join(err, codec.Decode(shown.GetSignedReading(), &signed))
@@ -134,43 +141,30 @@ type accountQuery struct{ name, argument string }
 
 // descriptions remembers the account queries of each chain's present version.
 type descriptions struct {
-	mu      sync.Mutex
-	byChain map[chainVersion][]accountQuery
+	byChain sync.Map // a description by its chain's name
+}
+
+type description struct {
+	version uint32
+	queries []accountQuery
 }
 
 func (d *descriptions) queries(
-	ctx context.Context, source Source, chains []chainVersion, key sig.PublicKey,
-) ([]*pb.Query, error) {
-	d.mu.Lock()
-	known := d.byChain // it is replaced, never changed
-	d.mu.Unlock()
-	next, questions := map[chainVersion][]accountQuery{}, []*pb.Query(nil)
-	unknown := slices.DeleteFunc(slices.Clone(chains), func(chain chainVersion) (ok bool) {
-		next[chain], ok = known[chain]
-		return ok
-	})
-	for _, chain := range unknown {
-		questions = append(questions, &pb.Query{Chain: chain.name, Name: app.DescribeQuery})
-	}
-	if len(unknown) > 0 {
-		readings, err := read(ctx, source, questions, false)
+	ctx context.Context, source Source, chain chainVersion, key sig.PublicKey,
+) (queries []*pb.Query, _ error) {
+	kept, _ := d.byChain.Load(chain.name)
+	known, ok := kept.(description)
+	if !ok || known.version != chain.version {
+		readings, err := read(ctx, source, &pb.ReadRequest{Queries: []*pb.Query{{Chain: chain.name, Name: app.DescribeQuery}}})
 		if err != nil {
 			return nil, err
 		}
-		for i, chain := range unknown {
-			next[chain] = accountQueries(readings[i].Result)
-		}
-		d.mu.Lock()
-		d.byChain = next
-		d.mu.Unlock()
+		known = description{chain.version, accountQueries(readings[0].Result)}
+		d.byChain.Store(chain.name, known)
 	}
-	var queries []*pb.Query
-	for _, chain := range chains {
-		for _, q := range next[chain] {
-			args, _ := json.Marshal(map[string]sig.PublicKey{q.argument: key}) // a key always encodes
-			queries = append(queries,
-				&pb.Query{Chain: chain.name, Name: q.name, Arguments: &pb.Query_RawArgs{RawArgs: args}})
-		}
+	for _, q := range known.queries {
+		args, _ := json.Marshal(map[string]sig.PublicKey{q.argument: key}) // a key always encodes
+		queries = append(queries, &pb.Query{Chain: chain.name, Name: q.name, Arguments: &pb.Query_RawArgs{RawArgs: args}})
 	}
 	return queries, nil
 }

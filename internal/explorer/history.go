@@ -8,18 +8,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
-const (
-	// historyWait is how long a chain may take before the page goes without it.
-	historyWait = 3 * time.Second
-	// maxShownEvents are shown of one outcome.
-	maxShownEvents = 8
-)
+// maxShownEvents are shown of one outcome.
+const maxShownEvents = 8
 
 // history is a page of an account's outcomes on all chains, newest first.
 type history struct {
@@ -88,8 +83,6 @@ func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []
 	if account == (sig.PublicKey{}) { // which would select all outcomes
 		return history{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, historyWait)
-	defer cancel()
 	var shown history
 	var end mark
 	var mu sync.Mutex
@@ -101,14 +94,17 @@ func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []
 				wire.Selection{Account: account, Cursor: before.cursorOn(chain), Limit: accountRows})
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
+			var outcomes []wire.Listed
+			if err == nil {
+				outcomes, _ = wire.SplitListing(reply.Data) // a quorum signed it
+			}
+			if err != nil || !inRange(&reply.Listing.Statement, outcomes) {
 				shown.Silent = append(shown.Silent, c.name)
 				return
 			}
 			if l := &reply.Listing.Statement; l.More && (mark{l.Next, chain}).compare(end) > 0 {
 				end = mark{l.Next, chain}
 			}
-			outcomes, _ := wire.SplitListing(reply.Data) // a quorum signed it
 			for i := range outcomes {
 				shown.Rows = append(shown.Rows, e.historyRow(account, chain, &outcomes[i]))
 			}
@@ -125,6 +121,15 @@ func (e *explorer) history(ctx context.Context, account sig.PublicKey, chains []
 		shown.Older = end.String()
 	}
 	return shown
+}
+
+// inRange reports whether a chain's page lies where it was asked for. One that claims later slots, or ends where it
+// began, would keep all other chains' outcomes off every page.
+func inRange(l *wire.Listing, outcomes []wire.Listed) bool {
+	outside := func(p wire.Position) bool {
+		return p.Slot > l.Newest || (l.Cursor.Slot != 0 && p.Compare(l.Cursor) >= 0)
+	}
+	return !(l.More && outside(l.Next)) && !slices.ContainsFunc(outcomes, func(o wire.Listed) bool { return outside(o.Position) })
 }
 
 // historyRow has all the events of a call that the account signed, and otherwise those that name it.

@@ -26,6 +26,7 @@ func (p pasts) Listing(_ context.Context, chain wire.ChainID, wanted wire.Select
 	}
 	reply, room := new(gateway.ListingReply), wanted.Limit/uint32(chain*chain)
 	listing := &reply.Listing.Statement
+	listing.AskListing = wire.AskListing{Selection: wanted, Newest: 60}
 	for _, at := range p.of[chain] {
 		if wanted.Cursor.Slot != 0 && at.Compare(wanted.Cursor) >= 0 {
 			continue

@@ -7,9 +7,10 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"harborline.example/harborline/internal/api/sections"
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// stragglerWait is how long a submission's other chains get once one has answered.
-	stragglerWait = 400 * time.Millisecond
+	// endingWait is how long a page waits for the word of all of a bundle's chains, or the log's in their place.
+	endingWait = 2 * time.Second
 	// maxShownBytes of any one thing that a user wrote are shown.
 	maxShownBytes = 2 << 10
 )
@@ -26,11 +27,12 @@ const (
 // submission is what the page of a transaction or a bundle shows.
 type submission struct {
 	Found bool `json:"found"`
-	// Silent lists the chains that did not say whether they know the id, if it was not found.
+	// Silent lists the chains that did not say whether they know the id, or whose place for it storage did not
+	// bear out, if it was not found.
 	Silent []string `json:"silent,omitempty"`
 
 	Place *pb.Place `json:"place,omitempty"`
-	// Slot, Millis, Reason and Culprit are set once it is final.
+	// Slot, Millis, Reason and Culprit are set once it is known to be final on all its chains.
 	Slot     uint64      `json:"slot,omitzero"`
 	Millis   int64       `json:"time_ms,omitzero"` // since 1970
 	Reason   *pb.Reason  `json:"reason,omitempty"`
@@ -61,9 +63,10 @@ type call struct {
 }
 
 type legOutcome struct {
-	Slot   uint64      `json:"slot"`
-	Result any         `json:"result"`
-	Events []*pb.Event `json:"events"`
+	Slot      uint64      `json:"slot"`
+	Committed bool        `json:"committed"` // by this chain's word
+	Result    any         `json:"result"`
+	Events    []*pb.Event `json:"events"`
 }
 
 type message struct {
@@ -95,22 +98,60 @@ func (e *explorer) submission(ctx context.Context, id wire.ID) (*submission, err
 		shown.Timing, chains = stageTimes(f.Timing), f.Chains()
 	}
 	asked := e.lookUp(ctx, id, chains)
-	first, progress := asked.first()
-	if progress == nil {
+	first := e.firstSaved(ctx, id, asked)
+	if first.found == nil {
 		return &submission{Silent: asked.silent}, nil
 	}
-	shown.Found, shown.Place = true, progress.GetPlace()
-	found, err := e.fetch(ctx, id, shown.Place, []wire.ChainID{first})
-	if err == nil && len(found.Missing) > 0 {
-		found, err = e.fetch(ctx, id, shown.Place, found.Header.Chains())
-	}
-	if err != nil {
-		return nil, err
+	found := first.found
+	shown.Found, shown.Place = true, asked.progress[first.chain].GetPlace()
+	if len(found.Missing) > 0 {
+		var err error
+		if found, err = e.fetch(ctx, id, shown.Place, found.Header.Chains()); err != nil {
+			return nil, err
+		}
 	}
 	asked.await(found.Header.Chains())
 	e.describe(shown, found, asked.progress)
-	return shown, e.trace(ctx, shown, found, first)
+	e.conclude(ctx, shown, &found.Header, asked.progress)
+	return shown, e.trace(ctx, shown, found, first.chain)
 }
+
+// conclude says how a submission ended. No chain's word counts for another, so unless all say that it committed, a bundle
+// needs its ending as clients get it.
+func (e *explorer) conclude(
+	ctx context.Context, shown *submission, header *wire.Header, progress map[wire.ChainID]*pb.Progress,
+) {
+	var outcomes []*pb.Outcome
+	alike := true
+	for _, chain := range header.Chains() {
+		for _, o := range progress[chain].GetOutcomes() {
+			outcomes = append(outcomes, o)
+			alike = alike && commits(o.GetReason()) && o.GetSlot() == outcomes[0].GetSlot() &&
+				proto.Equal(progress[chain].GetPlace(), shown.Place)
+		}
+	}
+	if len(outcomes) == 0 {
+		return
+	}
+	reason, culprit := outcomes[0].GetReason(), outcomes[0].GetCulprit()
+	if len(header.Legs) > 1 && (!alike || len(outcomes) < len(header.Legs)) {
+		ctx, cancel := context.WithTimeout(ctx, endingWait)
+		defer cancel()
+		reply, _ := e.source.Lookup(ctx, &pb.LookupRequest{Header: codec.Encode(header)}) // or else it is not known yet
+		ending := reply.GetProgress()
+		if reason, culprit, outcomes = ending.GetReason(), ending.GetCulprit(), ending.GetOutcomes(); reason == nil {
+			return
+		}
+	}
+	shown.Reason, shown.Culprit = reason, culprit
+	for _, o := range outcomes {
+		if shown.Slot == 0 || o.GetSlot() < shown.Slot {
+			shown.Slot, shown.Millis = o.GetSlot(), o.GetTime().AsTime().UnixMilli()
+		}
+	}
+}
+
+func commits(r *pb.Reason) bool { return r.GetCause() == wire.Committed.String() }
 
 func (e *explorer) fetch(
 	ctx context.Context, id wire.ID, place *pb.Place, chains []wire.ChainID,
@@ -142,11 +183,7 @@ func (e *explorer) describe(shown *submission, found *sections.Found, progress m
 			l.Call = &call{signed.Signer, signed.Method, excerpt(signed.Args), excerpt(signed.Memo), len(signed.Memo)}
 		}
 		for _, o := range progress[chain].GetOutcomes() {
-			l.Outcome = &legOutcome{o.GetSlot(), o.GetResult().AsInterface(), o.GetEvents()}
-			if shown.Slot == 0 || o.GetSlot() < shown.Slot {
-				shown.Slot, shown.Reason, shown.Culprit = o.GetSlot(), o.GetReason(), o.GetCulprit()
-				shown.Millis = o.GetTime().AsTime().UnixMilli()
-			}
+			l.Outcome = &legOutcome{o.GetSlot(), commits(o.GetReason()), o.GetResult().AsInterface(), o.GetEvents()}
 		}
 		shown.Legs = append(shown.Legs, l)
 	}
@@ -177,64 +214,4 @@ func stageTimes(t gateway.Timing) []stageTime {
 		{"sealed", millis(t.Sealed)}, {"certified", millis(t.Certified)}, {"saved", millis(t.Saved)},
 		{"provisional", millis(t.Provisional)}, {"final", millis(t.Final)},
 	}, func(s stageTime) bool { return s.Millis == 0 })
-}
-
-// lookups are questions about one id, put to several chains at once so that a dead one holds up nothing.
-type lookups struct {
-	replies  chan lookupReply
-	open     int
-	progress map[wire.ChainID]*pb.Progress // nil for a chain that has answered without it
-	silent   []string
-}
-
-type lookupReply struct {
-	chain    wire.ChainID
-	name     string
-	progress *pb.Progress
-	err      error
-}
-
-func (e *explorer) lookUp(ctx context.Context, id wire.ID, chains []wire.ChainID) *lookups {
-	l := &lookups{make(chan lookupReply, len(chains)), len(chains), map[wire.ChainID]*pb.Progress{}, nil}
-	for _, chain := range chains {
-		go func() {
-			name := e.chainName(chain)
-			reply, err := e.source.Lookup(ctx, &pb.LookupRequest{Id: id.String(), Chain: name})
-			l.replies <- lookupReply{chain, name, reply.GetProgress(), err}
-		}()
-	}
-	return l
-}
-
-func (l *lookups) take(r lookupReply) {
-	l.open, l.progress[r.chain] = l.open-1, r.progress
-	if r.err != nil && connect.CodeOf(r.err) != connect.CodeNotFound {
-		l.silent = append(l.silent, r.name)
-	}
-}
-
-// first waits for a chain that knows the id. If none does, the progress is nil.
-func (l *lookups) first() (wire.ChainID, *pb.Progress) {
-	for l.open > 0 {
-		r := <-l.replies
-		if l.take(r); r.progress != nil {
-			return r.chain, r.progress
-		}
-	}
-	return 0, nil
-}
-
-func (l *lookups) await(chains []wire.ChainID) {
-	awaited := func(chain wire.ChainID) bool {
-		_, answered := l.progress[chain]
-		return !answered
-	}
-	for late := time.After(stragglerWait); l.open > 0 && slices.ContainsFunc(chains, awaited); {
-		select {
-		case r := <-l.replies:
-			l.take(r)
-		case <-late:
-			return
-		}
-	}
 }

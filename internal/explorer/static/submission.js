@@ -13,12 +13,12 @@ const causes = {
 };
 
 /** Reports whether there is nothing left to wait for. A chain that lacks its leg never gives an outcome. */
-export const isSettled = ({ legs }) => legs.every((leg) => leg.outcome || !leg.call);
+export const isSettled = ({ legs, reason }) => Boolean(reason) && legs.every((leg) => leg.outcome || !leg.call);
 
 export function submissionPage(id, data) {
   if (!data.found) {
     const silent = data.silent ? ` These did not answer: ${data.silent.join(", ")}.` : "";
-    return h("div.stack", heading("Submission", id), empty(`No chain has ordered this id.${silent}`));
+    return h("div.stack", heading("Submission", id), empty(`No chain that answers has ordered this id.${silent}`));
   }
   const { legs, place, reason, messages, amounts, timing } = data;
   const committed = reason?.cause === "committed";
@@ -65,7 +65,14 @@ const exact = (digits) => BigInt(digits).toLocaleString("en-US");
 const heading = (title, id) => h("div.heading", h("h1", title), h("p.mono", id));
 
 function summary({ legs, slot, time_ms, reason, culprit, deadline_slot }) {
-  const when = `slot ${number(slot)}${time_ms ? `, on ${date(time_ms)}` : ""}`;
+  const when = slot ? ` in slot ${number(slot)}${time_ms ? `, on ${date(time_ms)}` : ""}` : "";
+  if (!reason && legs.some((leg) => leg.outcome)) {
+    return h(
+      "p.banner.provisional",
+      h("b", "Saved, but not final on all its chains."),
+      " Each track shows its own chain's word, which proves nothing of another.",
+    );
+  }
   if (!reason) {
     const deadline = deadline_slot ? ` It commits or aborts by slot ${number(deadline_slot)}.` : "";
     return h(
@@ -76,14 +83,14 @@ function summary({ legs, slot, time_ms, reason, culprit, deadline_slot }) {
   }
   if (reason.cause === "committed") {
     const where = legs.length > 1 ? `all ${legs.length} chains` : legs[0].chain;
-    return h("p.banner.good", h("b", `It took effect on ${where}`), ` in ${when}.`);
+    return h("p.banner.good", h("b", `It took effect on ${where}`), `${when}.`);
   }
   return h(
     "p.banner.bad",
     h("b", `${culprit || legs[0].chain} ${causes[reason.cause] ?? reason.cause}`),
     reason.code && [" with ", h("code", reason.code)],
     reason.detail && [": ", h("q", reason.detail)],
-    `. It aborted in ${when}, with no effect on any chain.`,
+    `. It aborted${when}, with no effect on any chain.`,
   );
 }
 

@@ -22,7 +22,7 @@ function stepsOf({ call, verdict, outcome }, data) {
     );
   }
   if (outcome) {
-    const committed = data.reason.cause === "committed";
+    const { committed } = outcome;
     const undone = verdict?.reason.cause === "committed" ? "rolled back" : "aborted";
     steps.push({
       slot: outcome.slot,

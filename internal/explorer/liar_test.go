@@ -1,0 +1,152 @@
+package explorer
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+)
+
+// besideALiar has one submission in slot 5. Chain 1 lies, and answers sooner than chain 2.
+type besideALiar struct {
+	*fake
+	saved  *wire.Submission
+	words  map[string]*pb.Progress // by chain
+	ending *pb.Progress            // nil if none comes
+}
+
+func newBesideALiar(chains ...wire.ChainID) *besideALiar {
+	key, s := sig.NewKey(sig.Seed{1}), &wire.Submission{Header: wire.Header{Network: network.ID, Expiry: wire.TimeOf(time.Now())}}
+	for _, chain := range chains {
+		leg := wire.Leg{Signer: key.Public(), Method: "pay", Args: []byte("{}")}
+		s.Legs, s.Header.Legs = append(s.Legs, leg), append(s.Header.Legs, wire.LegRef{Chain: chain, Digest: leg.Digest()})
+	}
+	for i := range s.Legs {
+		s.Legs[i].Signature = key.Sign(s.Header.ID())
+	}
+	return &besideALiar{fake: newFake(), saved: s}
+}
+
+func (b *besideALiar) explorer() *explorer { return &explorer{network: network, source: b} }
+
+func word(place uint64, cause wire.Cause) *pb.Progress {
+	reason := &pb.Reason{Cause: cause.String()}
+	return &pb.Progress{Place: &pb.Place{Slot: place}, Reason: reason, Outcomes: []*pb.Outcome{{Slot: 6, Reason: reason}}}
+}
+
+func (b *besideALiar) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.LookupResponse, error) {
+	progress := b.ending
+	if req.GetChain() != "" {
+		progress = b.words[req.GetChain()]
+	}
+	if req.GetChain() == "chain-2" {
+		time.Sleep(time.Millisecond)
+	}
+	if progress == nil {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return &pb.LookupResponse{Progress: progress}, nil
+}
+
+func (b *besideALiar) Fetch(_ context.Context, req *pb.FetchRequest) (*pb.FetchResponse, error) {
+	if req.GetPlace().GetSlot() != 5 {
+		return nil, connect.NewError(connect.CodeNotFound, nil)
+	}
+	reply := new(pb.FetchResponse)
+	for i, leg := range b.saved.Legs {
+		reply.Sections = append(reply.Sections, &pb.Section{
+			Chain: network.Chain(b.saved.Header.Legs[i].Chain).Name, Data: codec.Encode(&wire.Entry{Header: b.saved.Header, Leg: leg}),
+		})
+	}
+	return reply, nil
+}
+
+// Read never returns from chain 1's account query.
+func (b *besideALiar) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {
+	reply := new(pb.ReadResponse)
+	for _, q := range req.GetQueries() {
+		result := `{"queries": [{"name": "balance", "args": {"properties": {"of": {"format": "account"}}}}]}`
+		if q.GetName() == "balance" {
+			if result = "7"; q.GetChain() == "chain-1" {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+		}
+		signed := codec.Encode(&wire.SignedReading{Statement: wire.Reading{Result: []byte(result)}})
+		reply.Readings = append(reply.Readings, &pb.Reading{SignedReading: signed})
+	}
+	return reply, nil
+}
+
+func (b *besideALiar) Status(ctx context.Context, req *pb.StatusRequest) (*pb.StatusResponse, error) {
+	status, err := b.fake.Status(ctx, req)
+	for _, id := range network.Nodes() {
+		status.Nodes = append(status.Nodes, &pb.NodeStatus{Name: network.Name(id), Answering: true})
+	}
+	return status, err
+}
+
+// Listing has chain 1 say that its page ends past the end of the log.
+func (b *besideALiar) Listing(_ context.Context, chain wire.ChainID, wanted wire.Selection) (*gateway.ListingReply, error) {
+	reply := new(gateway.ListingReply)
+	l := &reply.Listing.Statement
+	if l.Selection, l.Newest = wanted, 9; chain == 1 {
+		l.More, l.Next.Slot = true, 1000
+	} else {
+		reply.Data = codec.Encode(&wire.Listed{Position: wire.Position{Slot: 6}})
+	}
+	return reply, nil
+}
+
+func TestOneChainsWordDoesNotEndABundle(t *testing.T) {
+	for name, c := range map[string]struct {
+		liar, honest, ending *pb.Progress
+		want                 string
+	}{
+		"a false commit":          {word(5, wire.Committed), word(5, wire.Failed), word(5, wire.Failed), "failed"},
+		"a false abort":           {word(5, wire.Failed), word(5, wire.Committed), nil, ""},
+		"beside a silent chain":   {word(5, wire.Committed), nil, nil, ""},
+		"all say that it commits": {word(5, wire.Committed), word(5, wire.Committed), nil, "committed"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBesideALiar(1, 2)
+			b.words, b.ending = map[string]*pb.Progress{"chain-1": c.liar, "chain-2": c.honest}, c.ending
+			shown, err := b.explorer().submission(t.Context(), b.saved.Header.ID())
+			require.NoError(t, err, name)
+			require.Equal(t, c.want, shown.Reason.GetCause(), name)
+		})
+	}
+}
+
+func TestAChainThatClaimsEveryIDHidesNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBesideALiar(2)
+		b.words = map[string]*pb.Progress{"chain-1": {Place: &pb.Place{Slot: 1}}, "chain-2": word(5, wire.Committed)}
+		shown, err := b.explorer().submission(t.Context(), b.saved.Header.ID())
+		require.NoError(t, err)
+		require.Equal(t, "committed", shown.Reason.GetCause())
+	})
+}
+
+func TestOneChainTakesNothingOfAnothersFromAnAccountsPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), computeLife)
+		defer cancel()
+		shown, err := newBesideALiar().explorer().account(ctx, sig.PublicKey{1}, mark{})
+		require.NoError(t, err)
+		require.Equal(t, []readingRow{{Chain: "chain-2", Query: "balance", Final: "7"}}, shown.Readings)
+		require.Equal(t, []string{"chain-1"}, shown.Skipped)
+		require.Len(t, shown.History.Rows, 1)
+		require.Equal(t, []string{"chain-1"}, shown.History.Silent)
+	})
+}
