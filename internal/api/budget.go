@@ -1,6 +1,7 @@
 package api
 
 import (
+	"container/list"
 	"context"
 	"runtime"
 	"sync"
@@ -26,29 +27,64 @@ const (
 
 // budget is the processor time for one kind of work that callers can cause in any amount, and that would otherwise delay
 // the core's turns. Each caller has one place in its queue, so callers take turns however many calls they have.
+// Work is charged when it is let through, so a call that ends while it waits costs the others nothing.
 type budget struct {
 	cores float64
 
-	mu   sync.Mutex
-	next time.Time // when the work so far is paid for
+	mu    sync.Mutex
+	next  time.Time   // when the work so far is paid for
+	queue list.List   // of *work, oldest first
+	timer *time.Timer // lets the first of those through
+}
+
+type work struct {
+	cost time.Duration
+	let  chan struct{} // closed when it may be done
 }
 
 func newBudget(mostCores float64) *budget {
 	return &budget{cores: min(float64(runtime.NumCPU())*budgetShare, mostCores)}
 }
 
-// reserve charges for some work, and returns how long it has to wait.
-func (b *budget) reserve(cost time.Duration) time.Duration {
+func (b *budget) join(w *work) *list.Element {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now := time.Now()
-	wait := max(b.next.Sub(now), 0)
-	b.next = now.Add(wait + time.Duration(float64(cost)/b.cores))
-	return wait - budgetBurst
+	defer b.advance()
+	return b.queue.PushBack(w)
+}
+
+// leave takes work out of the queue, if it is still there.
+func (b *budget) leave(place *list.Element) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.queue.Remove(place)
+}
+
+// advance lets through the work whose time has come. It is called with mu held.
+func (b *budget) advance() {
+	for b.queue.Len() > 0 && b.timer == nil {
+		ahead := max(time.Until(b.next), 0)
+		if ahead > budgetBurst {
+			b.timer = time.AfterFunc(ahead-budgetBurst, func() {
+				b.mu.Lock()
+				defer b.mu.Unlock()
+				b.timer = nil
+				b.advance()
+			})
+			return
+		}
+		w := b.queue.Remove(b.queue.Front()).(*work)
+		b.next = time.Now().Add(ahead + time.Duration(float64(w.cost)/b.cores))
+		close(w.let)
+	}
 }
 
 // busy reports whether work would have to wait.
-func (b *budget) busy() bool { return b.reserve(0) > 0 }
+func (b *budget) busy() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.queue.Len() > 0 || time.Until(b.next) > budgetBurst
+}
 
 func costOfSpan(bytes int, shown bool) time.Duration {
 	cost := spanCost + time.Duration(bytes)*sentByteCost
@@ -76,11 +112,10 @@ func (b *budget) wait(ctx context.Context, caller *access.Caller, cost time.Dura
 		}
 		defer func() { caller.Turn <- struct{}{} }()
 	}
-	if delay := b.reserve(cost); delay > 0 {
-		_, err := receive(ctx, time.After(delay), heartbeat)
-		return err
-	}
-	return nil
+	w := &work{cost, make(chan struct{})}
+	defer b.leave(b.join(w))
+	_, err := receive(ctx, w.let, heartbeat)
+	return err
 }
 
 // receive waits for a value, and calls heartbeat after each watchHeartbeat without one.

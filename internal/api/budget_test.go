@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,5 +37,21 @@ func TestWatchersShareTheirBudgetByCaller(t *testing.T) {
 			last = max(last, <-crowd)
 		}
 		require.InEpsilon(t, 100*each, last, 0.05, "they take half a core, and no less")
+	})
+}
+
+func TestWorkThatIsGivenUpLeavesNoDebt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost = 100 * time.Millisecond
+		b, caller := &budget{cores: 1}, &access.Caller{Turn: make(chan struct{}, 1)}
+		caller.Turn <- struct{}{}
+		for range 1000 {
+			ctx, cancel := context.WithTimeout(t.Context(), cost/10)
+			_ = b.wait(ctx, caller, cost, noHeartbeat)
+			cancel()
+		}
+		began := time.Now()
+		require.NoError(t, b.wait(t.Context(), nil, lightWork, noHeartbeat))
+		require.LessOrEqual(t, time.Since(began), cost)
 	})
 }
