@@ -78,12 +78,12 @@ func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lookup
 	if r != nil {
 		return nil, connectError(r)
 	}
-	chain, r := parseChain(s.network, req.GetChain())
+	chain, r := s.parseChain(req.GetChain())
 	if r != nil {
 		return nil, connectError(r)
 	}
 	reply, err := await(ctx, s, func(done func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel {
-		return s.core.Lookup(meterOf(ctx).lease.Caller(), id, chain, done)
+		return s.core.Lookup(nameOf(ctx), id, chain, done)
 	})
 	if err != nil {
 		return nil, err
@@ -98,7 +98,7 @@ func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lookup
 }
 
 func (s *service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {
-	read, r := parseRead(s.network, req, meterOf(ctx).lease)
+	read, r := s.parseRead(req, meterOf(ctx).lease)
 	if r != nil {
 		return nil, connectError(r)
 	}
@@ -144,7 +144,7 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	}
 	chains := make([]wire.ChainID, len(req.GetChains()))
 	for i := 0; r == nil && i < len(chains); i++ {
-		chains[i], r = parseChain(s.network, req.GetChains()[i])
+		chains[i], r = s.parseChain(req.GetChains()[i])
 	}
 	if lease := meterOf(ctx).lease; r == nil && !req.GetSlotOnly() {
 		if r = lease.Take(wire.MaxBatchBytes); r == nil {
@@ -156,9 +156,9 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	}
 	reply, err := await(ctx, s, func(done func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel {
 		if req.GetSlotOnly() {
-			return s.core.FetchSlot(place.Slot, done)
+			return s.core.FetchSlot(nameOf(ctx), place.Slot, done)
 		}
-		return s.core.Fetch(place, chains, done)
+		return s.core.Fetch(nameOf(ctx), place, chains, done)
 	})
 	if err != nil {
 		return nil, err
@@ -182,12 +182,12 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 }
 
 func (s *service) Roots(ctx context.Context, req *pb.RootsRequest) (*pb.RootsResponse, error) {
-	chain, r := parseChain(s.network, req.GetChain())
+	chain, r := s.parseChain(req.GetChain())
 	if r != nil {
 		return nil, connectError(r)
 	}
 	all, err := await(ctx, s, func(done func([]*wire.Roots, *refusal.Error)) gateway.Cancel {
-		return s.core.Roots(chain, wire.Slot(req.GetFromSlot()), min(req.GetLimit(), wire.MaxRoots), done)
+		return s.core.Roots(nameOf(ctx), chain, wire.Slot(req.GetFromSlot()), min(req.GetLimit(), wire.MaxRoots), done)
 	})
 	if err != nil {
 		return nil, err

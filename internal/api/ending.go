@@ -16,7 +16,7 @@ func (s *service) lookUpEnding(ctx context.Context, encoded []byte) (*pb.LookupR
 		return nil, connectError(refusal.OfSubmission(err))
 	}
 	u, err := await(ctx, s, func(done func(*gateway.Update, *refusal.Error)) gateway.Cancel {
-		return s.core.Ending(&header, done)
+		return s.core.Ending(callerOf(ctx), &header, done)
 	})
 	if err != nil {
 		return nil, err
@@ -25,12 +25,12 @@ func (s *service) lookUpEnding(ctx context.Context, encoded []byte) (*pb.LookupR
 }
 
 func (s *service) Slices(ctx context.Context, req *pb.SlicesRequest) (*pb.SlicesResponse, error) {
-	chain, r := parseChain(s.network, req.GetChain())
+	chain, r := s.parseChain(req.GetChain())
 	if r != nil {
 		return nil, connectError(r)
 	}
 	found, err := await(ctx, s, func(done func(*wire.FoundSlices, *refusal.Error)) gateway.Cancel {
-		return s.core.Slices(chain, wire.Slot(req.GetSlot()), done)
+		return s.core.Slices(nameOf(ctx), chain, wire.Slot(req.GetSlot()), done)
 	})
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/harborline/internal/refusal"
 	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
 // codeHeader repeats a refusal's code, for callers that do not decode an error's details.
@@ -55,7 +56,7 @@ type coding struct{}
 func (coding) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		reply, err := next(ctx, req)
-		return reply, withCode(ctx, err)
+		return reply, withCode(ctx, req.Spec(), err)
 	}
 }
 
@@ -65,11 +66,11 @@ func (coding) WrapStreamingClient(next connect.StreamingClientFunc) connect.Stre
 
 func (coding) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return withCode(ctx, next(ctx, conn))
+		return withCode(ctx, conn.Spec(), next(ctx, conn))
 	}
 }
 
-func withCode(ctx context.Context, err error) error {
+func withCode(ctx context.Context, spec connect.Spec, err error) error {
 	if _, coded := errors.AsType[*refusal.Error](err); coded || err == nil || ctx.Err() == nil {
 		return err
 	}
@@ -78,8 +79,18 @@ func withCode(ctx context.Context, err error) error {
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		status = connect.CodeDeadlineExceeded
 	}
-	no := refusal.New(refusal.Unavailable, "the call ended before its answer came; a submission may still commit")
+	no := refusal.New(refusal.Unavailable, "the call ended before its answer came")
+	if submits(spec) { // any other code would say that this attempt is never ordered
+		no = refusal.New(refusal.OutcomeUnknown, "the call ended before its answer came, and what it sent may still commit")
+	}
 	return errorWith(status, no.After(100*time.Millisecond))
+}
+
+// submits reports whether a method takes submissions.
+func submits(spec connect.Spec) bool {
+	return spec.Procedure == harborlinev1connect.GatewayServiceSubmitProcedure ||
+		spec.Procedure == harborlinev1connect.GatewayServiceFollowProcedure ||
+		spec.Procedure == harborlinev1connect.GatewayServiceStreamProcedure
 }
 
 func showRefusal(r *refusal.Error) *pb.Refusal {

@@ -48,5 +48,15 @@ func TestACallThatTimesOutHasACode(t *testing.T) {
 	require.NoError(t, err)
 	defer reply.Body.Close()
 	require.Equal(t, http.StatusGatewayTimeout, reply.StatusCode)
-	require.Equal(t, "unavailable", reply.Header.Get(codeHeader))
+	require.Equal(t, "outcome_unknown", reply.Header.Get(codeHeader), "any other code says that it is never ordered")
+}
+
+func TestAGatewayThatIsBehindDeniesNoChain(t *testing.T) {
+	f := serve(t)
+	service, req := f.grpc(t), &pb.ReadRequest{Queries: []*pb.Query{{Chain: "late", Name: "total"}}}
+	_, err := service.Read(t.Context(), req)
+	require.ErrorContains(t, err, "unknown_chain")
+	f.behind.Store(true)
+	_, err = service.Read(t.Context(), req)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,13 +33,14 @@ type fakeCore struct {
 	open map[fakeTag]fakeSubmission
 	slot wire.Slot
 
+	behind atomic.Bool
 	header []byte
 	url    string
 	server *Server
 }
 
 func serve(t testing.TB) *fakeCore {
-	return serveTo(t, access.Settings{Quota: access.Quota{Calls: 2 * maxCalls, Streams: 2 * maxStreams}})
+	return serveTo(t, access.Settings{Quota: access.Quota{Calls: 2 * access.MaxCalls, Streams: 2 * maxStreams}})
 }
 
 func serveTo(t testing.TB, clients access.Settings) *fakeCore {
@@ -179,6 +181,8 @@ func (f *fakeCore) finish() {
 		})
 	}
 }
+
+func (f *fakeCore) Current(time.Time) gateway.Current { return gateway.Current(!f.behind.Load()) }
 
 func (f *fakeCore) FinalHeader() []byte { return f.header }
 

@@ -15,7 +15,7 @@ import (
 
 // History is charged to the watchBudget, as a span of the same size is.
 func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
-	chain, no := parseChain(s.network, req.GetChain())
+	chain, no := s.parseChain(req.GetChain())
 	wanted, malformed := parseSelection(req)
 	if no = cmp.Or(no, malformed); no != nil {
 		return nil, connectError(no)

@@ -53,16 +53,15 @@ func refuse(w http.ResponseWriter, r *http.Request, no *refusal.Error) {
 var errorWriter = connect.NewErrorWriter()
 
 func (s *service) limitCalls(next http.Handler) http.Handler {
-	calls := make(chan struct{}, maxCalls)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		select {
-		case calls <- struct{}{}:
-			s.metrics.calls.Inc()
-			defer func() { <-calls; s.metrics.calls.Dec() }()
-			next.ServeHTTP(w, r)
-		default:
+		caller := callerOf(r.Context())
+		if !caller.StartCall() {
 			refuse(w, r, s.metrics.full("calls"))
+			return
 		}
+		s.metrics.calls.Inc()
+		defer func() { caller.EndCall(); s.metrics.calls.Dec() }()
+		next.ServeHTTP(w, r)
 	})
 }
 

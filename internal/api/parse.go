@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
@@ -12,10 +13,11 @@ import (
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
-func parseChain(n *wire.Network, name string) (wire.ChainID, *refusal.Error) {
-	chain, ok := n.ChainNamed(name)
+func (s *service) parseChain(name string) (wire.ChainID, *refusal.Error) {
+	current := s.core.Current(time.Now())
+	chain, ok := s.network.ChainNamed(name)
 	if !ok {
-		return 0, refusal.New(refusal.UnknownChain, "the network has no chain named %.64q", name)
+		return 0, current.Vouch(refusal.New(refusal.UnknownChain, "the network has no chain named %.64q", name))
 	}
 	return chain, nil
 }
@@ -34,7 +36,7 @@ func parsePlace(p *pb.Place) (wire.Place, *refusal.Error) {
 	return wire.Place{Slot: wire.Slot(p.GetSlot()), Batch: uint16(p.GetBatch())}, nil
 }
 
-func parseRead(n *wire.Network, req *pb.ReadRequest, memory gateway.Memory) (gateway.ReadRequest, *refusal.Error) {
+func (s *service) parseRead(req *pb.ReadRequest, memory gateway.Memory) (gateway.ReadRequest, *refusal.Error) {
 	read := gateway.ReadRequest{Memory: memory}
 	switch state := req.GetState().(type) {
 	case *pb.ReadRequest_AtLeastSlot:
@@ -50,7 +52,7 @@ func parseRead(n *wire.Network, req *pb.ReadRequest, memory gateway.Memory) (gat
 		return read, refusal.New(refusal.Malformed, "a read has 1 to %d queries, not %d", gateway.MaxQuestions, count)
 	}
 	for _, query := range req.GetQueries() {
-		question, r := parseQuery(n, query)
+		question, r := s.parseQuery(query)
 		if r != nil {
 			return read, r
 		}
@@ -59,8 +61,8 @@ func parseRead(n *wire.Network, req *pb.ReadRequest, memory gateway.Memory) (gat
 	return read, nil
 }
 
-func parseQuery(n *wire.Network, query *pb.Query) (q gateway.Question, r *refusal.Error) {
-	if q.Chain, r = parseChain(n, query.GetChain()); r != nil {
+func (s *service) parseQuery(query *pb.Query) (q gateway.Question, r *refusal.Error) {
+	if q.Chain, r = s.parseChain(query.GetChain()); r != nil {
 		return q, r
 	}
 	q.Query, q.Args = query.GetName(), []byte("{}")

@@ -16,6 +16,9 @@ type callerKey struct{}
 // callerOf returns the caller that limitCallers found.
 func callerOf(ctx context.Context) *access.Caller { return ctx.Value(callerKey{}).(*access.Caller) }
 
+// nameOf is the name under which the core's budgets count a call.
+func nameOf(ctx context.Context) string { return meterOf(ctx).lease.Caller() }
+
 // limitCallers holds each call to its caller's quota, before its body is read.
 func limitCallers(guard *access.Guard, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -46,7 +46,7 @@ func (s *service) ChangeRegistry(
 		return nil, connectError(refusal.New(refusal.BadSignature, "%v", err))
 	}
 	slot, err := await(ctx, s, func(done func(wire.Slot, *refusal.Error)) gateway.Cancel {
-		return s.core.Change(change, done)
+		return s.core.Change(nameOf(ctx), change, done)
 	})
 	return &pb.ChangeRegistryResponse{Slot: uint64(slot)}, err
 }

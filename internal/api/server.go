@@ -31,8 +31,7 @@ import (
 const (
 	// maxRequestBytes is the largest message. A larger one ends its call.
 	maxRequestBytes = frame.MaxRequestBytes
-	// maxCalls and maxStreams bound the calls in progress, and those of them that are streams or Watches.
-	maxCalls   = 16_384
+	// maxStreams bounds the calls in progress that are streams or Watches.
 	maxStreams = 1024
 	// transferTimeout is how long a client may take to send a single request, or to take one reply.
 	transferTimeout = 10 * time.Second
@@ -46,15 +45,16 @@ type core interface {
 	Open(caller any, deliver func([]gateway.Update)) gateway.Session
 	FinalHeader() []byte
 	Lookup(string, wire.ID, wire.ChainID, func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel
-	Ending(*wire.Header, func(*gateway.Update, *refusal.Error)) gateway.Cancel
-	Slices(wire.ChainID, wire.Slot, func(*wire.FoundSlices, *refusal.Error)) gateway.Cancel
+	Current(now time.Time) gateway.Current
+	Ending(any, *wire.Header, func(*gateway.Update, *refusal.Error)) gateway.Cancel
+	Slices(string, wire.ChainID, wire.Slot, func(*wire.FoundSlices, *refusal.Error)) gateway.Cancel
 	Read(gateway.ReadRequest, func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel
-	FetchSlot(wire.Slot, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
-	Fetch(wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
-	Roots(wire.ChainID, wire.Slot, uint32, func([]*wire.Roots, *refusal.Error)) gateway.Cancel
+	FetchSlot(string, wire.Slot, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
+	Fetch(string, wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
+	Roots(string, wire.ChainID, wire.Slot, uint32, func([]*wire.Roots, *refusal.Error)) gateway.Cancel
 	Status(func(*gateway.Status)) gateway.Cancel
 	Newest(func(wire.Slot, *refusal.Error)) gateway.Cancel
-	Change(*wire.SignedChange, func(wire.Slot, *refusal.Error)) gateway.Cancel
+	Change(string, *wire.SignedChange, func(wire.Slot, *refusal.Error)) gateway.Cancel
 	Span(gateway.SpanRequest, func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel
 	Listing(string, wire.ChainID, wire.Selection, func(*gateway.ListingReply, *refusal.Error)) gateway.Cancel
 	Slice(wire.ChainID, wire.Slot, func(*wire.ProvenSlice, *refusal.Error)) gateway.Cancel

@@ -17,7 +17,7 @@ import (
 const eventItems = 2048
 
 func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]) error {
-	err := s.serveStream(ctx, &connectCarrier{conn: conn, network: s.network, memory: meterOf(ctx).lease})
+	err := s.serveStream(ctx, &connectCarrier{conn: conn, service: s, memory: meterOf(ctx).lease})
 	if no, refused := errors.AsType[*refusal.Error](err); refused {
 		return connectError(no)
 	}
@@ -27,7 +27,7 @@ func (s *service) Stream(ctx context.Context, conn *connect.BidiStream[pb.Stream
 // connectCarrier is the carrier of the Stream method.
 type connectCarrier struct {
 	conn    *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]
-	network *wire.Network
+	service *service
 	memory  gateway.Memory
 	rest    *pb.StreamRequest // what is left of the last message, or nil
 }
@@ -47,7 +47,7 @@ func (c *connectCarrier) receive() (_ *request, err error) {
 			gateway.Submission{Tag: s.GetTag(), Bytes: s.GetSubmission(), Provisional: s.GetProvisional()})
 	}
 	for _, r := range reads {
-		read, fault := parseRead(c.network, r.GetRequest(), c.memory)
+		read, fault := c.service.parseRead(r.GetRequest(), c.memory)
 		req.reads = append(req.reads, taggedRead{r.GetTag(), read, fault})
 	}
 	if len(m.Submits)+len(m.Reads) == 0 {

@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/gateway/recent"
 	"harborline.example/harborline/internal/gateway/update"
+	"harborline.example/harborline/internal/gateway/view"
 )
 
 // Session is one stream's or call's submissions. Each gets exactly one last update, unless it is cancelled first.
@@ -46,6 +47,7 @@ type (
 	ListingReply   = query.ListingReply
 	Status         = admin.Status
 	Cancel         = ask.Cancel
+	Current        = view.Current
 	Pulse          = recent.Pulse
 	Finished       = recent.Finished
 	Latencies      = recent.Latencies

@@ -12,7 +12,7 @@
 //	admin      changes the registry, and asks the nodes how they are
 //	recent     keeps the recent past for the explorer
 //
-// Open, Session.Check and FinalHeader may be called from any goroutine. Every other method is an event, and answers
+// Open, Session.Check, Current and FinalHeader may be called from any goroutine. Every other method is an event, and answers
 // through a callback, which may run before the method returns, must not block, and must not call the gateway.
 package gateway
 
@@ -42,7 +42,6 @@ import (
 const seekEvery = 100 * time.Millisecond
 
 var (
-	errStarting    = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(2 * seekEvery)
 	errCutOff      = refusal.New(refusal.Unavailable, "too many storage nodes or sequencers are down").After(4 * seekEvery)
 	errStorageFull = refusal.New(refusal.StorageFull, "too many storage nodes have full disks").After(time.Second)
 	errLogFull     = refusal.New(refusal.StorageFull, "too many sequencers have full disks").After(time.Second)
@@ -70,8 +69,9 @@ type Gateway struct {
 	view    view.View
 	metrics *metrics
 
-	follower    *follower.Follower     // nil until the gateway has joined
-	joiners     wire.MemberSet         // the sequencers that have told us their newest slot
+	follower    *follower.Follower // nil until the gateway has joined
+	joiners     wire.MemberSet     // the sequencers that have told us their newest slot
+	joinedAt    wire.Slot
 	nextSeek    time.Time              // zero once it has joined
 	finalHeader atomic.Pointer[[]byte] // the view's header with its proof, encoded
 	lateness    lateness
@@ -94,7 +94,7 @@ func New(cfg node.Config) (*Gateway, error) {
 		Batch: func(s *batching.Submission) { g.batcher.Add(s) }, Closed: g.closed, Refused: g.metrics.refused,
 	})
 	g.batcher = batching.New(cfg, &g.view, g.verifier, g.pending, func() []wire.NodeID { return g.follower.Leaders() })
-	g.admins = admin.New(cfg, &g.view, func() int { return g.pending.Counts().Submissions }, g.metrics.refused)
+	g.admins = admin.New(cfg, &g.view, func() int { return g.pending.Counts().Submissions }, g.Barrier, g.metrics.refused)
 	g.NoteRegistry()
 	return g, nil
 }
@@ -142,6 +142,7 @@ func (g *Gateway) EndTurn() time.Time {
 		g.cfg.Send(&wire.AskSlice{Topic: wire.Overview, Changes: g.net.Registry().Changes}, g.net.Sequencers().Nodes...)
 		g.nextSeek = now.Add(seekEvery)
 	}
+	g.noteCurrency(now)
 	g.pending.ServeQueued(now)
 	batches := g.batcher.EndTurn(now)
 	g.pending.EndTurn(now)
@@ -155,6 +156,18 @@ func (g *Gateway) EndTurn() time.Time {
 	}
 	return timing.Earliest(g.nextSeek, batches, questions, changes, g.pending.Deadline())
 }
+
+// noteCurrency counts the slot at which the gateway has just joined, of which its follower knows nothing.
+func (g *Gateway) noteCurrency(now time.Time) {
+	var until time.Time
+	if v := &g.view; v.Joined && (g.follower.Current() || (v.Header.Slot == g.joinedAt && v.Ready(now))) {
+		until = v.Arrived.Add(follower.Lately(g.net.Params))
+	}
+	g.view.Currency.Set(until)
+}
+
+// Current says whether the gateway's registry is about the newest. It may be called from any goroutine.
+func (g *Gateway) Current(now time.Time) Current { return g.view.Currency.At(now) }
 
 // Status says how the gateway and the nodes that it asks are.
 func (g *Gateway) Status(done func(*Status)) Cancel {
@@ -190,7 +203,7 @@ func (g *Gateway) join(sequencer uint8, p *wire.ProvenSlice) {
 	g.follower = follower.New(g.cfg, follower.Options{
 		Topic: wire.Overview, After: g.view.Header.Slot, EverySlot: true, Signed: true, Deliver: g.deliver,
 	})
-	g.view.Joined, g.nextSeek = true, time.Time{}
+	g.view.Joined, g.joinedAt, g.nextSeek = true, g.view.Header.Slot, time.Time{}
 	g.observe(&wire.ProvenSlice{Header: g.view.Header})
 }
 
@@ -200,7 +213,11 @@ func (g *Gateway) deliver(p *wire.ProvenSlice) {
 	g.observe(p)
 	g.Ordered(p, g.view.Arrived)
 	if g.lateness.observe(p.Header.Time, g.view.Arrived) {
-		g.Barrier(g.lateness.reset)
+		g.Barrier(func(passed bool) {
+			if passed {
+				g.lateness.reset()
+			}
+		})
 	}
 }
 
@@ -224,6 +241,7 @@ func (g *Gateway) observe(p *wire.ProvenSlice) {
 	g.batcher.Observe(p)
 	g.pending.NoteSlot()
 	g.Slot(p)
+	g.admins.Observe(p)
 	g.metrics.observe(v, g.admission, g.pending.Counts(), g.verifier.Queued())
 }
 
@@ -231,7 +249,7 @@ func (g *Gateway) observe(p *wire.ProvenSlice) {
 func (g *Gateway) closed(now time.Time) *refusal.Error {
 	switch {
 	case !g.view.Joined || g.lateness.behind():
-		return errStarting
+		return view.ErrBehind
 	case g.batcher.StorageFull(now):
 		return errStorageFull
 	case g.batcher.SequencersFull(now):
@@ -260,14 +278,14 @@ func (g *Gateway) Open(caller any, deliver func([]Update)) Session {
 
 // Ending waits for the last update of the submission with this header, and does not send it. Unlike Lookup, it gives
 // the word of all its chains.
-func (g *Gateway) Ending(h *wire.Header, done func(*Update, *refusal.Error)) Cancel {
+func (g *Gateway) Ending(caller any, h *wire.Header, done func(*Update, *refusal.Error)) Cancel {
 	switch err := h.Check(g.net); {
 	case err != nil:
-		done(nil, refusal.OfSubmission(err))
+		done(nil, g.Current(g.cfg.Now()).Vouch(refusal.OfSubmission(err)))
 	case !g.view.Joined:
-		done(nil, errStarting)
+		done(nil, view.ErrBehind)
 	default:
-		return g.pending.Ending(h, done)
+		return g.pending.Ending(caller, h, done)
 	}
 	return ask.NothingToCancel
 }

@@ -33,7 +33,7 @@ func (w *world) fresh(life time.Duration, calls ...call) *wire.Submission {
 // Page implements proof.Log, through the second gateway.
 func (w *world) Page(chain wire.ChainID, slot wire.Slot) (*proof.Page, error) {
 	found, no := ask(w, 1, func(g *gateway.Gateway, done func(*wire.FoundSlices, *refusal.Error)) {
-		g.Slices(chain, slot, done)
+		g.Slices("", chain, slot, done)
 	})
 	if no != nil {
 		return nil, no
@@ -44,7 +44,7 @@ func (w *world) Page(chain wire.ChainID, slot wire.Slot) (*proof.Page, error) {
 // Section implements proof.Log.
 func (w *world) Section(chain wire.ChainID, place wire.Place) ([]byte, error) {
 	reply, no := ask(w, 1, func(g *gateway.Gateway, done func(*gateway.FetchReply, *refusal.Error)) {
-		g.Fetch(place, []wire.ChainID{chain}, done)
+		g.Fetch("", place, []wire.ChainID{chain}, done)
 	})
 	if no != nil {
 		return nil, no
@@ -251,7 +251,7 @@ func TestAnInquestReadsNoFurtherBackThanThePeriodOfValidity(t *testing.T) {
 func TestAnEndingIsGivenWithoutSendingAndDoesNotHoldUpTheSubmission(t *testing.T) {
 	w := newWorld(t)
 	s := w.fresh(time.Minute, add(1), add(2))
-	ending := func(g *gateway.Gateway, done func(*gateway.Update, *refusal.Error)) { g.Ending(&s.Header, done) }
+	ending := func(g *gateway.Gateway, done func(*gateway.Update, *refusal.Error)) { g.Ending("", &s.Header, done) }
 	_, no := ask(w, 0, ending)
 	require.Equal(t, refusal.Unavailable, no.Code)
 	w.requireTotal(0, 1, 0)

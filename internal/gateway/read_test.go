@@ -135,7 +135,7 @@ func TestLookupFetchAndRoots(t *testing.T) {
 
 	w.Node(w.Network.Executors(2).Nodes[0]).Crash()
 	roots, _ := ask(w, 1, func(g *gateway.Gateway, done func([]*wire.Roots, *refusal.Error)) {
-		g.Roots(2, 0, 100, done)
+		g.Roots("", 2, 0, 100, done)
 	})
 	require.Nil(t, roots[0])
 	require.Equal(t, roots[1].Roots, roots[2].Roots)
@@ -145,7 +145,7 @@ func TestLookupFetchAndRoots(t *testing.T) {
 	w.Node(w.Network.Storage().Nodes[0]).Crash()
 	fetch := func(place wire.Place, chains ...wire.ChainID) (*gateway.FetchReply, *refusal.Error) {
 		return ask(w, 1, func(g *gateway.Gateway, done func(*gateway.FetchReply, *refusal.Error)) {
-			g.Fetch(place, chains, done)
+			g.Fetch("", place, chains, done)
 		})
 	}
 	sections := []gateway.Section{{Chain: 1, Data: s.AppendEntry(nil, 0)}, {Chain: 2, Data: s.AppendEntry(nil, 1)}}

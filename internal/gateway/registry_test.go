@@ -70,7 +70,7 @@ func (w *changing) propose(change wire.Change, keys ...*sig.Key) (wire.Slot, *re
 	for _, key := range keys {
 		signed.Approve(w.Network, key)
 	}
-	return ask(w.world, 0, func(g *gateway.Gateway, done func(wire.Slot, *refusal.Error)) { g.Change(signed, done) })
+	return ask(w.world, 0, func(g *gateway.Gateway, done func(wire.Slot, *refusal.Error)) { g.Change("", signed, done) })
 }
 
 func (w *changing) revise(edit func(*wire.Chain)) wire.Slot {
@@ -132,7 +132,7 @@ func (w *changing) ready(nodes ...*sim.Node) {
 
 func (w *changing) roots(chain wire.ChainID, executor int) []wire.SlotRoot {
 	all, no := ask(w.world, 0, func(g *gateway.Gateway, done func([]*wire.Roots, *refusal.Error)) {
-		g.Roots(chain, 0, wire.MaxRoots, done)
+		g.Roots("", chain, 0, wire.MaxRoots, done)
 	})
 	require.Nil(w.t, no)
 	require.NotNil(w.t, all[executor])

@@ -79,12 +79,22 @@ func (q Quotas) Allow(n *wire.Network, now wire.Time, h *wire.BatchHeader) bool 
 		})
 }
 
-// Charge pays for an ordered batch.
-func (q Quotas) Charge(n *wire.Network, now wire.Time, h *wire.BatchHeader) {
+// acceptedSince is the first slot whose quotas count for a batch that this one orders. Gateways go by a lowered quota
+// as soon as they see it, but what they accepted before would hold up their lanes for as long as the new rate takes.
+// Before version 3 of the rules only the slot's own quotas count.
+func acceptedSince(n *wire.Network, slot wire.Slot) wire.Slot {
+	if !n.Rules().Since3() {
+		return slot
+	}
+	return slot - min(slot, n.Params.BatchLife)
+}
+
+// Charge pays for an ordered batch, at the highest rates that have been in force from a slot on.
+func (q Quotas) Charge(n *wire.Network, now wire.Time, h *wire.BatchHeader, since wire.Slot) {
 	gateway := h.Lane.Gateway
-	q.gateways[gateway] = q.Gateway(gateway).Charge(now, h.Length(), n.Gateway(gateway).Quota)
+	q.gateways[gateway] = q.Gateway(gateway).Charge(now, h.Length(), n.HighestGatewayQuota(gateway, since))
 	for _, s := range h.Sections {
-		q.chains[s.Chain-1] = q.Chain(s.Chain).Charge(now, uint64(s.Length), n.Chain(s.Chain).Quota)
+		q.chains[s.Chain-1] = q.Chain(s.Chain).Charge(now, uint64(s.Length), n.HighestChainQuota(s.Chain, since))
 	}
 }
 

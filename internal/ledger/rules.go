@@ -164,7 +164,7 @@ func (d *Draft) AddBatch(batch wire.CertifiedBatch) error {
 		s.lanes = slices.Insert(s.lanes, at, lane{id: h.Lane})
 	}
 	s.lanes[at].next, s.lanes[at].until = h.Sequence+1, max(s.lanes[at].until, h.LastSlot)
-	s.quotas.Charge(d.n, s.Time, h)
+	s.quotas.Charge(d.n, s.Time, h, acceptedSince(d.n, s.Slot))
 	for _, section := range h.Sections {
 		t := &s.topics[section.Chain]
 		if t.noteWork(s.Slot, params.ReportAge); !d.n.Rules().Legacy() {

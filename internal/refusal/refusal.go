@@ -30,7 +30,8 @@ const (
 	SlotTooOld     Code = "slot_too_old"    // the executors no longer keep that slot's state
 	ChangeRefused  Code = "change_refused"  // the registry does not allow the change
 	ChainSuspended Code = "chain_suspended" // by the admins
-	// OutcomeUnknown says that a submission has expired, and that executors lack the history that says whether it ran.
+	// OutcomeUnknown says that a submission's call ended before its answer came, or that it has expired and executors
+	// lack the history that says whether it ran.
 	OutcomeUnknown Code = "outcome_unknown"
 )
 

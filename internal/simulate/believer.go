@@ -174,7 +174,7 @@ func (l *logReader) Page(chain wire.ChainID, slot wire.Slot) (*proof.Page, error
 		return page, nil
 	}
 	return nil, l.ask(sectionPlace{chain, wire.Place{Slot: slot}, true}, func(m *machine, g *gateway.Gateway) {
-		g.Slices(chain, slot, func(found *wire.FoundSlices, no *refusal.Error) {
+		g.Slices("", chain, slot, func(found *wire.FoundSlices, no *refusal.Error) {
 			if no != nil {
 				return
 			}
@@ -193,7 +193,7 @@ func (l *logReader) Section(chain wire.ChainID, place wire.Place) ([]byte, error
 		return data, nil
 	}
 	return nil, l.ask(at, func(_ *machine, g *gateway.Gateway) {
-		g.Fetch(place, []wire.ChainID{chain}, func(reply *gateway.FetchReply, no *refusal.Error) {
+		g.Fetch("", place, []wire.ChainID{chain}, func(reply *gateway.FetchReply, no *refusal.Error) {
 			if no == nil && len(reply.Sections) > 0 {
 				l.sections[at] = reply.Sections[0].Data
 			} else if no == nil || !no.Retryable() {

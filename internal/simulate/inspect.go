@@ -87,7 +87,7 @@ func (in *inspection) askRoots() {
 	for _, m := range in.honest(wire.RoleExecutor) {
 		in.insist(fmt.Sprintf("the roots of %s up to slot %d", m, slot), func(answered func() bool) {
 			in.onGateway(func(_ *machine, g *gateway.Gateway) {
-				g.Roots(m.ID.Chain, 0, wire.MaxRoots, func(all []*wire.Roots, no *refusal.Error) {
+				g.Roots("", m.ID.Chain, 0, wire.MaxRoots, func(all []*wire.Roots, no *refusal.Error) {
 					if no != nil {
 						return
 					}
@@ -129,7 +129,7 @@ func (in *inspection) askBatches() {
 			asked[c.Place] = true
 			in.insist(fmt.Sprintf("the saved batch at %v", c.Place), func(answered func() bool) {
 				in.onGateway(func(_ *machine, g *gateway.Gateway) {
-					g.Fetch(c.Place, nil, func(reply *gateway.FetchReply, no *refusal.Error) {
+					g.Fetch("", c.Place, nil, func(reply *gateway.FetchReply, no *refusal.Error) {
 						if (no == nil || !no.Retryable()) && answered() {
 							in.batches[c.Place] = reply
 						}

@@ -63,7 +63,7 @@ func (r *run) changeLineup(c wire.Change) {
 		if r.Chance(0.5) {
 			m.Send(change, r.registry.Sequencers().Nodes...)
 		} else {
-			g.Change(change, func(wire.Slot, *refusal.Error) {})
+			g.Change("", change, func(wire.Slot, *refusal.Error) {})
 		}
 	})
 }

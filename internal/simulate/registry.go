@@ -27,7 +27,7 @@ func (r *run) submit(change wire.Change) {
 	signed := &wire.SignedChange{Change: change}
 	signed.Approve(r.Network, operator)
 	r.note("  %+v", change)
-	r.onGateway(func(_ *machine, g *gateway.Gateway) { g.Change(signed, func(wire.Slot, *refusal.Error) {}) })
+	r.onGateway(func(_ *machine, g *gateway.Gateway) { g.Change("", signed, func(wire.Slot, *refusal.Error) {}) })
 }
 
 func (r *run) stormEnds() wire.Time { return wire.TimeOf(r.clientTime().Add(r.calmAt - r.Elapsed())) }

@@ -34,13 +34,14 @@ const (
 
 // Guard holds every caller to its quota. It is safe for concurrent use.
 type Guard struct {
-	settings Settings
-	keys     map[sig.Hash]*Caller
-	limited  *prometheus.CounterVec
-	gauge    prometheus.Gauge
-	keyless  prometheus.Counter
-	memory   memory
-	callers  atomic.Uint64 // ever made
+	settings            Settings
+	keys                map[sig.Hash]*Caller
+	limited             *prometheus.CounterVec
+	gauge               prometheus.Gauge
+	keyless             prometheus.Counter
+	memory              memory
+	calls, keylessCalls pool
+	callers             atomic.Uint64 // ever made
 
 	mu          sync.Mutex
 	connections int
@@ -63,6 +64,7 @@ func New(s Settings, registry prometheus.Registerer, limited *prometheus.Counter
 	requests := family.CounterBy("key", "requests", "Requests within their quota, by API key.")
 	g := &Guard{
 		settings: s, keys: map[sig.Hash]*Caller{}, addresses: map[netip.Addr]*address{},
+		calls: pool{limit: MaxCalls}, keylessCalls: pool{limit: maxKeylessCalls},
 		limited: limited, keyless: requests.WithLabelValues(""),
 		gauge:  family.Gauge("connections", "Clients' open connections."),
 		memory: memory{gauge: family.Gauge("memory_bytes", "Memory that calls hold for their requests and replies.")},
@@ -153,6 +155,9 @@ func (g *Guard) entry(ip netip.Addr) *address {
 	}
 	if g.addresses[ip] == nil && len(g.addresses) < g.connections+maxIdleAddresses {
 		g.addresses[ip] = &address{Caller: g.newCaller("this address", g.settings.Quota, g.keyless)}
+		if g.settings.RequireKey {
+			g.addresses[ip].pool = &g.keylessCalls
+		}
 	}
 	return g.addresses[ip]
 }
@@ -167,7 +172,7 @@ func (g *Guard) connect(remote string) *address {
 		a = g.entry(ip)
 	}
 	switch {
-	case a == nil:
+	case a == nil || !(hasRoom(a.connections, g.connections, g.settings.Connections) || g.trusts(ip)):
 		g.limited.WithLabelValues("connections").Inc()
 		return nil
 	case a.connections >= g.settings.ConnectionsPerAddress && !g.trusts(ip):

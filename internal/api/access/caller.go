@@ -28,6 +28,8 @@ type Caller struct {
 	limited *prometheus.CounterVec
 	memory  *memory
 	held    int // of memory, under its lock
+	pool    *pool
+	pooled  int // its calls there, under its lock
 
 	mu              sync.Mutex // so that a request takes from both or from neither
 	requests, bytes *rate.Limiter
@@ -35,7 +37,7 @@ type Caller struct {
 
 func (g *Guard) newCaller(name string, q Quota, served prometheus.Counter) *Caller {
 	c := &Caller{
-		name: name, served: served, limited: g.limited, memory: &g.memory,
+		name: name, served: served, limited: g.limited, memory: &g.memory, pool: &g.calls,
 		requests: rate.NewLimiter(rate.Limit(q.RequestsPerSecond), q.RequestsPerSecond),
 		bytes:    rate.NewLimiter(rate.Limit(q.BytesPerSecond), max(q.BytesPerSecond, wire.MaxSubmissionBytes)),
 	}

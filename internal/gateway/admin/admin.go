@@ -16,23 +16,14 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const (
-	// maxChanges bounds the callers waiting for a change of the registry.
-	maxChanges = 64
-	// changePause is how often such a change is looked for in the registry, and sent again.
-	changePause = 100 * time.Millisecond
-	retrySoon   = 200 * time.Millisecond
-)
-
-var (
-	errStarting   = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(retrySoon)
-	errOverloaded = refusal.New(refusal.Overloaded, "the gateway has all the work that it can take").After(retrySoon)
-)
+var errOverloaded = refusal.New(refusal.Overloaded, "the gateway has all the work that it can take").
+	After(200 * time.Millisecond)
 
 // Service is the part of a gateway that serves admins.
 type Service struct {
 	cfg     node.Config
 	view    *view.View
+	barrier func(done func(passed bool))
 	refused func(*refusal.Error)
 	waiting func(callers float64)
 
@@ -40,29 +31,22 @@ type Service struct {
 	changes *ask.Table[uint64, *change]
 	roots   *ask.Table[uint64, *rootsQuery]
 	probe   probe
+	signed  map[uint8]wire.Slot // the last that ordered a batch with each storage seat's receipt
+
+	changers, rootsCallers *ask.Budget[string]
+	rootsLines             map[rootsCaller][]*rootsQuery // oldest first
 }
 
-// change is a call of Change.
-type change struct {
-	*wire.SignedChange
-	done     func(wire.Slot, *refusal.Error)
-	fitness  fitness       // or nil
-	versions *versionCheck // if it is an upgrade
-}
-
-// fitness holds a change back until the nodes that it relies on have answered. The log's rules cannot know who is up, or
-// who has rebuilt its shards. It guards admins against their mistakes, and is no defence against them. Changes of members
-// are numbered, so the answers for one never serve another.
-type fitness interface {
-	hear(from wire.NodeID)
-	// check asks those that have not answered. It reports whether the change may go to the sequencers, or else why it
-	// never will.
-	check() (bool, error)
-}
-
-// New returns a service. inFlight counts the gateway's open submissions, and refused is told of each refusal.
-func New(cfg node.Config, v *view.View, inFlight func() int, refused func(*refusal.Error)) *Service {
-	s := &Service{cfg: cfg, view: v, refused: refused, request: cfg.Rand().Uint64() >> 1}
+// New returns a service. inFlight counts the gateway's open submissions, barrier is that of package query, and refused is
+// told of each refusal.
+func New(
+	cfg node.Config, v *view.View, inFlight func() int, barrier func(func(passed bool)), refused func(*refusal.Error),
+) *Service {
+	s := &Service{
+		cfg: cfg, view: v, barrier: barrier, refused: refused, request: cfg.Rand().Uint64() >> 1, signed: map[uint8]wire.Slot{},
+		changers: ask.NewBudget[string](maxChanges), rootsCallers: ask.NewBudget[string](maxRootsCallers),
+		rootsLines: map[rootsCaller][]*rootsQuery{},
+	}
 	s.waiting = metric.Of(cfg.Metrics, "gateway").Gauge("probes", "Callers waiting for roots or the status.").Set
 	s.probe = probe{
 		cfg: cfg, view: v, inFlight: inFlight, heard: map[wire.NodeID]time.Time{}, usages: map[wire.NodeID]usage{},
@@ -73,7 +57,7 @@ func New(cfg node.Config, v *view.View, inFlight func() int, refused func(*refus
 	})
 	s.roots = ask.NewTable(ask.Policy[uint64, *rootsQuery]{
 		Send: s.askRoots, Pause: func(int) time.Duration { return rootsPause },
-		GiveUp: func(_ uint64, q *rootsQuery) { q.done(q.answers, nil) }, Life: rootsLife,
+		GiveUp: func(_ uint64, q *rootsQuery) { s.endRoots(q) }, Life: rootsLife,
 	})
 	return s
 }
@@ -97,12 +81,23 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 	}
 }
 
+// Observe takes each slot's overview.
+func (s *Service) Observe(p *wire.ProvenSlice) {
+	for i := range p.Slice.Batches {
+		batch := &p.Slice.Batches[i]
+		nodes := s.cfg.Network.Group(batch.Header.Coding.Group).Nodes
+		for _, position := range batch.Signers {
+			s.signed[nodes[position].Index] = p.Header.Slot
+		}
+	}
+}
+
 // EndTurn sends what is due, and returns when it must be called again.
 func (s *Service) EndTurn(now time.Time) time.Time {
 	s.changes.EndTurn(now)
 	s.roots.EndTurn(now)
 	s.probe.endTurn(now)
-	s.waiting(float64(s.roots.Len() + s.probe.callers.Len()))
+	s.waiting(float64(s.rootsCallers.Total() + s.probe.callers.Len()))
 	return timing.Earliest(s.changes.Deadline(), s.roots.Deadline(), s.probe.ends)
 }
 
@@ -111,51 +106,7 @@ func (s *Service) Newest(done func(wire.Slot, *refusal.Error)) ask.Cancel {
 	if s.view.Joined {
 		done(s.view.Header.Slot, nil)
 	} else {
-		done(0, errStarting)
+		done(0, view.ErrBehind)
 	}
 	return ask.NothingToCancel
-}
-
-// Change takes a change that has passed Verify to the log, and answers with the slot that admitted it. A refusal
-// says that no later slot can admit it with these approvals, or else that this call has not sent it on.
-func (s *Service) Change(signed *wire.SignedChange, done func(wire.Slot, *refusal.Error)) ask.Cancel {
-	switch {
-	case !s.view.Joined:
-		done(0, errStarting)
-	case s.changes.Len() == maxChanges:
-		done(0, errOverloaded)
-	default:
-		request, c := s.cfg.Rand().Uint64(), &change{SignedChange: signed, done: done}
-		question := wire.AskFitness{Request: request, Slot: s.view.Header.Slot}
-		if seat := signed.Change.Seat; seat != nil {
-			c.fitness = &seatFitness{cfg: s.cfg, seat: seat, ask: question, began: s.cfg.Now()}
-		} else if groups := signed.Change.Groups; groups != nil {
-			c.fitness = &groupFitness{cfg: s.cfg, use: groups.Use, ask: question, began: s.cfg.Now()}
-		}
-		c.versions = newVersionCheck(s.cfg, request, &signed.Change)
-		s.changes.Open(request, c, s.cfg.Now())
-		return func() { s.changes.Close(request) }
-	}
-	return ask.NothingToCancel
-}
-
-func (s *Service) tryChange(request uint64, c *change, _ int) {
-	n, newest := s.cfg.Network, &s.view.Header
-	if slot := n.Admitted(&c.Change); slot != 0 {
-		s.changes.Close(request)
-		c.done(slot, nil)
-		return
-	}
-	ready, err := true, n.Allows(c.SignedChange, newest.Slot+1, newest.Time)
-	if err == nil && c.fitness != nil {
-		ready, err = c.fitness.check()
-	} else if err == nil && c.versions != nil {
-		ready, err = c.versions.check()
-	}
-	if err != nil {
-		s.changes.Close(request)
-		c.done(0, refusal.New(refusal.ChangeRefused, "%v", err))
-	} else if ready {
-		s.cfg.Send(c.SignedChange, n.Sequencers().Nodes...)
-	}
 }

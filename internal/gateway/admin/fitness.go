@@ -14,11 +14,12 @@ const fitnessPatience = 4 * time.Second
 
 // seatFitness holds a change of a seat back until the rest of its committee has shown that it can do without that seat.
 type seatFitness struct {
-	cfg   node.Config
-	seat  *wire.SeatChange
-	ask   wire.AskFitness
-	began time.Time
-	fit   wire.Tally
+	cfg    node.Config
+	seat   *wire.SeatChange
+	ask    wire.AskFitness
+	began  time.Time
+	fit    wire.Tally
+	signed map[uint8]wire.Slot // as in Service
 }
 
 // hear needs no check of the sender's key: an answer from before a change is for a revision that has passed.
@@ -53,8 +54,10 @@ func (m *seatFitness) check() (bool, error) {
 		}
 	}
 	late := m.cfg.Now().Sub(m.began) >= fitnessPatience
-	// Storage that has lost its quorum gets it back by replacing the nodes that are gone.
-	gone := late && seat.Role == wire.RoleStorage && int(index) < committee.Size() && !m.fit.Has(index)
+	// Storage that has lost its quorum gets it back by replacing the nodes that are gone. One whose receipts reach the
+	// log is not, though this gateway may not hear it.
+	gone := late && seat.Role == wire.RoleStorage && int(index) < committee.Size() && !m.fit.Has(index) &&
+		m.signed[seat.Index] <= m.ask.Slot
 	// A batch lies on the seats that there were at its time, so each earlier size must be able to spare this one too.
 	for size := max(firstSize, int(index)+1); size <= max(committee.Size(), int(index)+1); size++ {
 		needed := min(wire.QuorumOf(size), size-1)

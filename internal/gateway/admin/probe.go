@@ -14,10 +14,8 @@ import (
 )
 
 const (
-	// maxProbes bounds the callers waiting for roots, and those waiting for the status.
+	// maxProbes bounds the callers waiting for the status. Others get it as it stands.
 	maxProbes = 1024
-	// Executors are asked for their roots three times.
-	rootsPause, rootsLife = 500 * time.Millisecond, 3 * rootsPause
 	// A node is answering if it was heard within answeringFor. Silent ones are probed at most once in probeEvery.
 	answeringFor = 2 * time.Second
 	probeEvery   = answeringFor / 2
@@ -53,55 +51,6 @@ type NodeStatus struct {
 	Node      wire.NodeID
 	Answering bool
 	Unready   bool // it answers, but says that it does not do its job
-}
-
-// rootsQuery is a call of Roots.
-type rootsQuery struct {
-	chain   wire.ChainID
-	ask     wire.AskRoots
-	answers []*wire.Roots
-	done    func([]*wire.Roots, *refusal.Error)
-}
-
-// Roots asks each of a chain's executors for up to limit roots from a slot on. A silent one's entry is nil.
-func (s *Service) Roots(
-	chain wire.ChainID, from wire.Slot, limit uint32, done func([]*wire.Roots, *refusal.Error),
-) ask.Cancel {
-	no := errOverloaded
-	if !s.cfg.Network.HasChain(chain) {
-		no = refusal.New(refusal.UnknownChain, "there is no chain %d", chain)
-	} else if s.roots.Len() < maxProbes {
-		s.request++
-		q := &rootsQuery{
-			chain: chain, ask: wire.AskRoots{Request: s.request, From: from, Limit: min(limit, wire.MaxRoots)},
-			answers: make([]*wire.Roots, s.cfg.Network.Executors(chain).Size()), done: done,
-		}
-		s.roots.Open(s.request, q, s.cfg.Now())
-		return func() { s.roots.Close(q.ask.Request) }
-	}
-	s.refused(no)
-	done(nil, no)
-	return ask.NothingToCancel
-}
-
-func (s *Service) askRoots(_ uint64, q *rootsQuery, _ int) {
-	for i, to := range s.cfg.Network.Executors(q.chain).Nodes {
-		if q.answers[i] == nil {
-			s.cfg.Send(&q.ask, to)
-		}
-	}
-}
-
-func (s *Service) hearRoots(from wire.NodeID, m *wire.Roots) {
-	s.probe.hearUsage(from, m.State)
-	q := s.roots.Get(m.Request)
-	if q == nil || from.Role != wire.RoleExecutor || q.chain != from.Chain {
-		return
-	}
-	if q.answers[from.Index] = m; !slices.Contains(q.answers, nil) {
-		s.roots.Close(m.Request)
-		q.done(q.answers, nil)
-	}
 }
 
 // probe knows which nodes answer.

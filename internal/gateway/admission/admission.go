@@ -17,6 +17,7 @@ package admission
 import (
 	"hash/maphash"
 	"slices"
+	"strconv"
 	"time"
 
 	"harborline.example/harborline/internal/gateway/view"
@@ -44,6 +45,9 @@ type Caller uint64
 // CallerOf gives equal names the same Caller.
 func CallerOf(name any) Caller { return Caller(maphash.Comparable(seed, name)) }
 
+// String is a name that no other caller has.
+func (c Caller) String() string { return "#" + strconv.FormatUint(uint64(c), 36) }
+
 // costOf is what so many bytes of a submission count for in a window.
 func costOf(bytes int) int { return 1 + bytes/costBytes }
 
@@ -67,6 +71,9 @@ type Claim struct {
 func NewClaim(caller Caller, signer *sig.PublicKey, chain wire.ChainID, bytes int) Claim {
 	return Claim{caller, maphash.Bytes(seed, signer[:]) + uint64(caller), chain, int32(bytes)}
 }
+
+// Caller is whoever handed the leg in.
+func (c Claim) Caller() Caller { return c.caller }
 
 func (c Claim) atGateway() charge {
 	return charge{c.caller, uint64(c.caller) + uint64(c.chain), costOf(int(c.bytes))}
@@ -121,7 +128,8 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	slot, params := p.Header.Slot, c.net.Params
 	for i := range p.Slice.Batches {
 		header := &p.Slice.Batches[i].Header
-		c.quotas.Charge(c.net, p.Header.Time, header)
+		sealed := header.LastSlot - min(header.LastSlot, params.BatchLife)
+		c.quotas.Charge(c.net, p.Header.Time, header, sealed) // never less than the sequencers do
 		for _, section := range header.Sections {
 			c.chains[section.Chain].ordered(slot, params)
 		}
@@ -179,15 +187,10 @@ func (c *Control) Admit(claims []Claim, batched bool, now time.Time) *refusal.Er
 			return no
 		}
 	}
-	if c.window.held == 0 {
-		c.moved = now
-	}
+	c.enterGateway(claims, now)
 	for _, claim := range claims {
 		chain := c.chains[claim.chain]
-		c.window.add(claim.atGateway())
 		chain.window.add(claim.atChain())
-		c.unsavedBytes += int(claim.bytes)
-		chain.unsavedBytes += int(claim.bytes)
 		chain.admitted++
 	}
 	return nil
@@ -234,10 +237,36 @@ func (c *Control) overQuota(id wire.ChainID) *refusal.Error {
 	return nil
 }
 
+// OverQuota reports whether one of the quotas that these claims count against is used up.
+func (c *Control) OverQuota(claims []Claim) bool {
+	return slices.ContainsFunc(claims, func(claim Claim) bool { return c.overQuota(claim.chain) != nil })
+}
+
 // Withdraw gives back the claims of a submission that will not be saved.
 func (c *Control) Withdraw(claims []Claim) {
+	c.Park(claims)
+	c.WithdrawParked(claims)
+}
+
+// Park has an unsaved submission count in its chains' windows alone, until Unpark or WithdrawParked.
+func (c *Control) Park(claims []Claim) {
 	for _, claim := range claims {
 		c.leaveGateway(claim)
+	}
+}
+
+// Unpark undoes Park, unless a quota is used up.
+func (c *Control) Unpark(claims []Claim, now time.Time) bool {
+	if c.OverQuota(claims) {
+		return false
+	}
+	c.enterGateway(claims, now)
+	return true
+}
+
+// WithdrawParked is Withdraw after Park.
+func (c *Control) WithdrawParked(claims []Claim) {
+	for _, claim := range claims {
 		c.chains[claim.chain].window.remove(claim.atChain())
 	}
 }
@@ -255,6 +284,17 @@ func (c *Control) Saved(claims []Claim, arrived, now time.Time) {
 	}
 	c.window.passed(costOfAll(claims), now.Sub(arrived), now)
 	c.moved = now
+}
+
+func (c *Control) enterGateway(claims []Claim, now time.Time) {
+	if c.window.held == 0 {
+		c.moved = now
+	}
+	for _, claim := range claims {
+		c.window.add(claim.atGateway())
+		c.unsavedBytes += int(claim.bytes)
+		c.chains[claim.chain].unsavedBytes += int(claim.bytes)
+	}
 }
 
 func (c *Control) leaveGateway(claim Claim) {

@@ -28,8 +28,8 @@ type Submission struct {
 type Owner interface {
 	// Checked gives the first leg whose signature does not hold, or -1. It reports whether to batch the submission.
 	Checked(s *Submission, badLeg int) bool
-	// Ordered hands back a batch of the newest slot. It returns those to batch again.
-	Ordered(list []*Submission, o Order) (again []*Submission)
+	// Ordered hands back a batch of the newest slot.
+	Ordered(list []*Submission, o Order)
 	// Abandoned hands back a submission whose batch can no longer be ordered. It reports whether to batch it again.
 	Abandoned(s *Submission) bool
 	// Answering returns a chain's executor that was last the quickest, and whether its standbys answer too.

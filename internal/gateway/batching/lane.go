@@ -212,9 +212,7 @@ func (b *Batcher) ordered(l *lane, ordered *wire.OrderedBatch) {
 		l.storing.observe(first.certified.Sub(first.due), b.schedule.interval, b.view.Wide)
 	}
 	place := wire.Place{Slot: b.view.Header.Slot, Batch: ordered.Index}
-	for _, s := range b.owner.Ordered(first.list, Order{place, first.sealed, first.certified, now}) {
-		b.enter(l, s)
-	}
+	b.owner.Ordered(first.list, Order{place, first.sealed, first.certified, now})
 }
 
 func (b *Batcher) retire(gone *batch) {

@@ -23,7 +23,7 @@ type flight struct {
 	claims            []admission.Claim
 
 	ramped    bool // it waits for its sender's earlier submissions
-	batched   bool // the batcher has it
+	batched   bool // the batcher has it, or it is parked
 	passive   bool // it is never to be batched, and has only a header's facts
 	listed    bool // in the table, by its id
 	over      bool // it has had its last update, or nobody is left to tell
@@ -52,6 +52,7 @@ type holding uint8
 const (
 	nothing holding = iota
 	unsaved         // the gateway's and its chains'
+	parked          // its chains' alone, though it is not saved
 	running         // its chain's. Only a transaction that is not over has this
 )
 

@@ -14,7 +14,7 @@ import (
 // inquests look for the log's proof of an abort, in place of the word of a chain that gives none. proof.Inquest has the
 // rule. Clients read the same slices, and judge them again.
 type inquests struct {
-	suspects []*suspect // each flight at most once, so maxFlights bounds them
+	suspects []*suspect // each flight at most once, so maxWatchers bounds them
 	next     time.Time  // the next review, if there are any
 	hurried  time.Time
 }

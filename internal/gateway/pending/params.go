@@ -9,10 +9,9 @@ import (
 
 // Bounds.
 const (
-	// maxFlights bounds the submissions being followed, and maxWatchers the callers waiting for them: two seconds at
-	// 160,000 a second, in about 200 MB.
-	maxFlights  = 320_000
-	maxWatchers = 2 * maxFlights
+	// maxWatchers bounds the open tags, and so the submissions that are followed outside the windows. One caller gets
+	// half: two seconds at 160,000 a second, in about 200 MB.
+	maxWatchers = 640_000
 	// maxOpenTags bounds one session's unanswered submissions: six seconds of 40,000 a second.
 	maxOpenTags = 1 << 18
 	// maxSpareUpdates is the longest list of a turn's updates whose memory a session keeps for the next.

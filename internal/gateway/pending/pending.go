@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/gateway/batching"
 	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/gateway/recent"
@@ -29,7 +30,7 @@ import (
 // Log reads the past. Package query describes the methods.
 type Log interface {
 	Prove(s proof.Subject, p wire.LogProof, done func(query.Proven, error))
-	FindSaved(s proof.Subject, lagging wire.ChainID, ask []wire.ChainID, searchLog bool, done func(wire.Place)) bool
+	FindSaved(caller string, s proof.Subject, lagging wire.ChainID, ask []wire.ChainID, done func(wire.Place, error)) bool
 	Outcome(update.ChainOutcome)
 }
 
@@ -55,9 +56,10 @@ type Table struct {
 	metrics metrics
 	logTime atomic.Uint64 // of the newest slot, for Check
 
-	byID     map[wire.ID]*flight // those whose signatures hold, or that are only asked about
-	watching int
-	told     []*Session // those with updates in this turn
+	byID   map[wire.ID]*flight           // those whose signatures hold, or that are only asked about
+	tags   *ask.Budget[admission.Caller] // the open ones of all sessions
+	parked []*flight                     // oldest first
+	told   []*Session                    // those with updates in this turn
 
 	holds    *admission.Holds[*flight]
 	outcomes *outcomes
@@ -77,6 +79,7 @@ func New(cfg Config) *Table {
 		finished: family.Counter("final", "Submissions followed to their outcomes."),
 		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
 	}}
+	t.tags = ask.NewBudget[admission.Caller](maxWatchers)
 	t.holds = admission.NewHolds[*flight](cfg.Network)
 	t.outcomes = newOutcomes(cfg.Config, cfg.View, cfg.Verifier, t.resolved)
 	return t
@@ -86,7 +89,7 @@ func New(cfg Config) *Table {
 type Counts struct{ Submissions, Watchers, Attestations int }
 
 // Counts returns them.
-func (t *Table) Counts() Counts { return Counts{len(t.byID), t.watching, len(t.outcomes.byAge)} }
+func (t *Table) Counts() Counts { return Counts{len(t.byID), t.tags.Total(), len(t.outcomes.byAge)} }
 
 // Receive takes executors' messages about submissions.
 func (t *Table) Receive(from wire.NodeID, m wire.Message) {
@@ -109,6 +112,7 @@ func (t *Table) NoteSlot() {
 	t.logTime.Store(uint64(t.cfg.View.Header.Time))
 	t.outcomes.release()
 	t.holds.NoteSlot(t.cfg.View.Header.Slot)
+	t.unpark(t.cfg.Now())
 }
 
 // EndTurn asks for what is late.
@@ -179,7 +183,9 @@ func (t *Table) admit(f *flight, now time.Time) {
 	f.timing.Accepted = now.Sub(f.arrived)
 	expired := t.expired(f)
 	stop := t.stopOf(f)
-	if expired && f.bundle() { // it goes in no batch, and the log can speak for its chains
+	// A suspended chain's executors still answer. For a bundle the log can speak in place of any chain.
+	answerable := f.bundle() || (stop != nil && stop.Code == refusal.ChainSuspended)
+	if expired && answerable { // it goes in no batch
 		stop = nil
 	}
 	no := stop
@@ -192,7 +198,7 @@ func (t *Table) admit(f *flight, now time.Time) {
 		t.cfg.Batch(&f.Submission)
 	case first != nil: // following that costs nothing
 		t.join(first, f)
-	case stop != nil && f.bundle():
+	case stop != nil && answerable:
 		t.recall(f, stop)
 	default:
 		t.refuse(f, no)
@@ -218,20 +224,26 @@ func (t *Table) stopOf(f *flight) *refusal.Error {
 	return nil
 }
 
-// recall finds out whether a bundle for a stopped chain was saved before, perhaps by another gateway. If so it needs no
-// batch, and its sender is owed the outcome.
+// recall finds out whether a submission for a stopped chain was saved before, perhaps by another gateway. If so it needs
+// no batch, and its sender is owed the outcome.
 func (t *Table) recall(f *flight, no *refusal.Error) {
 	f.dropBytes()
 	f.passive = true
 	subject := f.subject()
 	stopped := func(chain wire.ChainID) bool { return t.cfg.Admission.Stop(chain) != nil }
 	lagging := subject.Chains[slices.IndexFunc(subject.Chains, stopped)]
-	ask := slices.DeleteFunc(slices.Clone(subject.Chains), stopped)
-	started := t.cfg.Log.FindSaved(subject, lagging, ask, true, func(place wire.Place) {
-		if place.Slot == 0 {
-			t.refuse(f, no)
-		} else {
+	asked := slices.Clone(subject.Chains)
+	if f.bundle() {
+		asked = slices.DeleteFunc(asked, stopped)
+	}
+	started := t.cfg.Log.FindSaved(f.claims[0].Caller().String(), subject, lagging, asked, func(place wire.Place, err error) {
+		switch {
+		case place.Slot != 0:
 			t.adopt(f, place)
+		case err != nil && !no.Retryable():
+			t.refuse(f, errUnread)
+		default:
+			t.refuse(f, no)
 		}
 	})
 	if !started {
@@ -247,9 +259,6 @@ func (t *Table) adopt(f *flight, place wire.Place) {
 	case first != nil:
 		t.join(first, f)
 		f = first
-	case len(t.byID) >= maxFlights:
-		t.refuse(f, admission.ErrOverloaded)
-		return
 	default:
 		t.list(f)
 		t.askAbout(f)
@@ -265,6 +274,8 @@ func (t *Table) list(f *flight) { t.byID[f.ID], f.listed = f, true }
 func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 	f, first := s.Handle.(*flight), t.byID[s.ID]
 	switch {
+	case f.listed || f.over: // it was parked
+		return t.stillWanted(f)
 	case badLeg >= 0:
 		name := t.cfg.Network.Chain(f.legs[badLeg].chain).Name
 		t.refuse(f, refusal.New(refusal.BadSignature, "the signature of leg %d does not hold", badLeg).On(name))
@@ -272,13 +283,14 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 	case first != nil && !first.merelyAsked():
 		t.join(first, f)
 		return false
-	case len(t.byID) >= maxFlights:
-		t.refuse(f, admission.ErrOverloaded)
-		return false
 	case first != nil:
 		t.join(f, first)
 	}
 	t.list(f)
+	if t.early(f, t.cfg.Now()) {
+		t.park(f)
+		return false
+	}
 	return t.stillLive(f)
 }
 
@@ -295,9 +307,14 @@ func (t *Table) stillLive(f *flight) bool {
 
 // unbatch is for a flight that the batcher has given back for good.
 func (t *Table) unbatch(f *flight) {
-	if f.holds == unsaved {
+	switch f.holds {
+	case unsaved:
 		t.cfg.Admission.Withdraw(f.claims)
 		f.holds = nothing
+	case parked:
+		t.cfg.Admission.WithdrawParked(f.claims)
+		f.holds = nothing
+	case nothing, running:
 	}
 	f.dropBytes()
 }
@@ -305,6 +322,16 @@ func (t *Table) unbatch(f *flight) {
 // Abandoned implements batching.Owner.
 func (t *Table) Abandoned(s *batching.Submission) bool {
 	f := s.Handle.(*flight)
+	again := t.stillWanted(f)
+	if again && t.cfg.Admission.OverQuota(f.claims) { // the quota has fallen since it was taken
+		t.park(f)
+		return false
+	}
+	return again
+}
+
+// stillWanted is stillLive for a flight that is in no batch, and ends one that nobody watches.
+func (t *Table) stillWanted(f *flight) bool {
 	if len(f.watchers) > 0 {
 		return t.stillLive(f)
 	}
@@ -314,13 +341,13 @@ func (t *Table) Abandoned(s *batching.Submission) bool {
 }
 
 // Ordered implements batching.Owner.
-func (t *Table) Ordered(list []*batching.Submission, o batching.Order) (again []*batching.Submission) {
+func (t *Table) Ordered(list []*batching.Submission, o batching.Order) {
 	t.metrics.saved.Add(float64(len(list)))
 	waiting := make([]*flight, 0, len(list))
 	for _, s := range list {
 		f := s.Handle.(*flight)
-		if f.validFrom > t.cfg.View.Header.Time && len(f.watchers) > 0 {
-			again = append(again, s) // its sender's clock is ahead of the slot's, so executors skip this entry
+		if f.validFrom > t.cfg.View.Header.Time { // executors skip this entry
+			t.park(f)
 			continue
 		}
 		f.timing.Sealed, f.timing.Certified = o.Sealed.Sub(f.arrived), o.Certified.Sub(f.arrived)
@@ -339,7 +366,6 @@ func (t *Table) Ordered(list []*batching.Submission, o batching.Order) (again []
 		waiting = append(waiting, f)
 	}
 	t.pollLater(waiting, 0, o.Saved)
-	return again
 }
 
 func (t *Table) releaseWhenRun(f *flight, now time.Time) {
@@ -357,6 +383,7 @@ func (t *Table) Answering(chain wire.ChainID) (quickest uint8, standbys bool) {
 
 // refuse ends a flight that is in no batch.
 func (t *Table) refuse(f *flight, no *refusal.Error) {
+	no = t.cfg.View.Currency.At(t.cfg.Now()).Vouch(no)
 	t.cfg.Refused(no)
 	t.unbatch(f)
 	t.tell(f, &update.Update{Stage: update.Refused, Refusal: no})
@@ -373,7 +400,6 @@ func (t *Table) join(f, from *flight) {
 			w.tell(f, &update.Update{Stage: update.Provisional, Legs: f.provisionalLegs()})
 		}
 	}
-	t.watching -= len(from.watchers)
 	from.watchers = nil
 	t.unbatch(from)
 	t.end(from)
@@ -382,7 +408,6 @@ func (t *Table) join(f, from *flight) {
 func (t *Table) watch(f *flight, w watcher) {
 	w.session.open[w.tag] = watch{f, len(f.watchers)}
 	f.watchers = append(f.watchers, w)
-	t.watching++
 }
 
 // unwatch fills the gap with the last watcher, so it takes no longer when there are many.
@@ -391,8 +416,7 @@ func (t *Table) unwatch(w watch) {
 	gone, last := f.watchers[w.index], f.watchers[len(f.watchers)-1]
 	f.watchers[w.index], last.session.open[last.tag] = last, w
 	f.watchers = f.watchers[:len(f.watchers)-1]
-	delete(gone.session.open, gone.tag)
-	t.watching--
+	gone.session.endTag(gone.tag)
 	t.dropIfUnwatched(f)
 }
 
@@ -419,9 +443,8 @@ func (t *Table) end(f *flight) {
 		t.releaseWhenRun(f, t.cfg.Now())
 	}
 	for _, w := range f.watchers {
-		delete(w.session.open, w.tag)
+		w.session.endTag(w.tag)
 	}
-	t.watching -= len(f.watchers)
 	f.over, f.watchers = true, nil
 	f.inline.watcher[0] = watcher{}
 	for i := range f.legs {

@@ -17,6 +17,9 @@ var (
 	errOldRules = refusal.New(refusal.Unavailable, "the log has not switched to this release's rules").
 			After(200 * time.Millisecond)
 	errSilent = refusal.New(refusal.Unavailable, "too few of the chain's executors answer").After(400 * time.Millisecond)
+	errUnread = refusal.New(refusal.Unavailable, "the log cannot be read, to see whether it was saved before").After(time.Second)
+	// To executors an expiry of zero is one that the asker does not know, so they would never say that it has passed.
+	errNoExpiry = refusal.New(refusal.Malformed, "it has no expiry")
 )
 
 // Submission is an encoded submission, under a tag that no open submission of its session has.
@@ -59,10 +62,10 @@ var splitters = sync.Pool{New: func() any { return new(wire.Splitter) }}
 // Check does all the work on submissions that needs no state, so that it stays out of the turns.
 func (s *Session) Check(arrived time.Time, list []Submission) (submit func(), refused []update.Update) {
 	splitter := splitters.Get().(*wire.Splitter)
-	passed := make([]tagged, 0, len(list))
+	passed, current := make([]tagged, 0, len(list)), s.table.cfg.View.Currency.At(arrived)
 	for _, one := range list {
 		f, id, no := s.check(splitter, arrived, one)
-		if no != nil {
+		if no = current.Vouch(no); no != nil {
 			s.table.cfg.Refused(no)
 			refused = append(refused, update.Update{Tag: one.Tag, ID: id, Stage: update.Refused, Refusal: no})
 		} else {
@@ -105,6 +108,8 @@ func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submissi
 
 func checkTimes(n *wire.Network, h *wire.Header, now wire.Time) *refusal.Error {
 	switch lifetime := n.Params.Lifetime(); {
+	case h.Expiry == 0:
+		return errNoExpiry
 	case h.Expiry > now.Add(lifetime+clockSlack):
 		return refusal.New(refusal.ExpiryTooFar, "the expiry may be at most %v ahead", lifetime)
 	case (h.NotBefore != 0 || len(h.Amounts) > 0) && n.Rules().Legacy(): // under those rules it would end its section
@@ -123,7 +128,7 @@ func (s *Session) submit(arrived time.Time, list []tagged) {
 	t, now := s.table, s.table.cfg.Now()
 	closed := cmp.Or(t.cfg.Closed(now), t.cfg.Admission.Closed(arrived, now))
 	for _, one := range list {
-		if no := cmp.Or(s.checkTag(one.tag), closed); no != nil {
+		if no := s.openTag(one.tag, closed); no != nil {
 			t.cfg.Refused(no)
 			s.put(&update.Update{Tag: one.tag, ID: one.flight.ID, Stage: update.Refused, Refusal: no})
 			continue
@@ -137,14 +142,20 @@ func (s *Session) submit(arrived time.Time, list []tagged) {
 	}
 }
 
-func (s *Session) checkTag(tag uint64) *refusal.Error {
+// openTag takes the room for a tag that is about to be watched, unless the gateway is closed.
+func (s *Session) openTag(tag uint64, closed *refusal.Error) *refusal.Error {
 	if _, taken := s.open[tag]; taken {
 		return refusal.New(refusal.Malformed, "tag %d is in use", tag)
 	}
-	if len(s.open) >= maxOpenTags || s.table.watching >= maxWatchers {
+	if closed == nil && (len(s.open) >= maxOpenTags || !s.table.tags.Take(0, s.caller)) {
 		return admission.ErrOverloaded
 	}
-	return nil
+	return closed
+}
+
+func (s *Session) endTag(tag uint64) {
+	delete(s.open, tag)
+	s.table.tags.Free(0, s.caller)
 }
 
 // Cancel ends the interest in those of some tags that are open, and returns their number.
@@ -183,15 +194,19 @@ func (s *Session) flush() {
 
 // Ending waits for the last update of the submission with a well-formed header, and does not send it. It returns the
 // event that ends the wait.
-func (t *Table) Ending(h *wire.Header, done func(*update.Update, *refusal.Error)) (cancel func()) {
+func (t *Table) Ending(caller any, h *wire.Header, done func(*update.Update, *refusal.Error)) (cancel func()) {
+	if h.Expiry == 0 {
+		done(nil, errNoExpiry)
+		return func() {}
+	}
 	var deadline interface{ Cancel() }
-	s := t.Open(nil, func(updates []update.Update) {
+	s := t.Open(caller, func(updates []update.Update) {
 		if u := updates[len(updates)-1]; u.Stage.Last() {
 			deadline.Cancel()
 			done(&u, u.Refusal)
 		}
 	})
-	if no := s.checkTag(0); no != nil {
+	if no := s.openTag(0, nil); no != nil {
 		done(nil, no)
 		return func() {}
 	}
@@ -199,7 +214,7 @@ func (t *Table) Ending(h *wire.Header, done func(*update.Update, *refusal.Error)
 		if w, open := s.open[0]; open { // or else its last update comes at the end of this turn
 			silent := w.flight.legs[max(slices.IndexFunc(w.flight.legs, leg.silent), 0)].chain
 			s.Close()
-			done(nil, errSilent.On(t.cfg.Network.Chain(silent).Name))
+			done(nil, t.cfg.View.Currency.At(t.cfg.Now()).Vouch(errSilent.On(t.cfg.Network.Chain(silent).Name)))
 		}
 	})
 	f := &flight{passive: true}

@@ -13,7 +13,9 @@ import (
 const (
 	// maxFetches bounds the memory that callers take, at so many batches.
 	maxFetches = 112
-	fetchLife  = 10 * time.Second
+	// maxSlotFetches bounds those that want only a slot's overview, and may wait for that slot.
+	maxSlotFetches = 256
+	fetchLife      = 10 * time.Second
 )
 
 // FetchReply is a saved batch as storage gives it back.
@@ -39,6 +41,7 @@ type fetch struct {
 
 	reply   FetchReply
 	unask   ask.Cancel // the slice
+	free    func()     // gives back a caller's room; nil if it has none
 	wants   []*retrieval.Want
 	missing int
 }
@@ -48,10 +51,13 @@ type fetches struct {
 	slices  *pastSlices
 	fetcher *retrieval.Fetcher
 	open    *ask.Table[*fetch, struct{}]
+
+	batches, slots *ask.Budget[string]
 }
 
 func newFetches(b *base, past *pastSlices) *fetches {
 	s := &fetches{base: b, slices: past, fetcher: retrieval.NewFetcher(b.cfg)}
+	s.batches, s.slots = ask.NewBudget[string](maxFetches), ask.NewBudget[string](maxSlotFetches)
 	s.open = ask.NewTable(ask.Policy[*fetch, struct{}]{
 		GiveUp: func(f *fetch, _ struct{}) { s.finish(f, errNoData) }, Life: fetchLife,
 	})
@@ -59,31 +65,43 @@ func newFetches(b *base, past *pastSlices) *fetches {
 }
 
 // Fetch rebuilds the batch at a place from storage alone: the sections of these chains, or all if there are none.
-func (s *Service) Fetch(place wire.Place, chains []wire.ChainID, done func(*FetchReply, *refusal.Error)) ask.Cancel {
-	return s.fetches.admit(&fetch{place: place, chains: chains, done: done})
+func (s *Service) Fetch(
+	caller string, place wire.Place, chains []wire.ChainID, done func(*FetchReply, *refusal.Error),
+) ask.Cancel {
+	return s.fetches.admit(s.fetches.batches, caller, &fetch{place: place, chains: chains, done: done})
 }
 
 // FetchSlot is Fetch for a slot's overview alone.
-func (s *Service) FetchSlot(slot wire.Slot, done func(*FetchReply, *refusal.Error)) ask.Cancel {
-	return s.fetches.admit(&fetch{place: wire.Place{Slot: slot}, slotOnly: true, done: done})
+func (s *Service) FetchSlot(caller string, slot wire.Slot, done func(*FetchReply, *refusal.Error)) ask.Cancel {
+	return s.fetches.admit(s.fetches.slots, caller, &fetch{place: wire.Place{Slot: slot}, slotOnly: true, done: done})
 }
 
 // admit bounds callers' fetches. The gateway's own have a bound of their own, so callers cannot keep them out.
-func (s *fetches) admit(f *fetch) ask.Cancel {
-	if s.open.Len() >= maxFetches {
+func (s *fetches) admit(budget *ask.Budget[string], caller string, f *fetch) ask.Cancel {
+	if !budget.Take(0, caller) {
 		return refuse(s.base, f.done, errOverloaded)
 	}
+	f.free = func() { budget.Free(0, caller) }
 	return s.start(f)
 }
 
-func (s *fetches) start(f *fetch) ask.Cancel {
+func (s *fetches) judge(f *fetch) *refusal.Error {
 	switch no := s.check(f.chains...); {
 	case no != nil:
-		return refuse(s.base, f.done, no)
+		return no
 	case f.place.Slot == 0:
-		return refuse(s.base, f.done, refusal.New(refusal.NotFound, "slots are numbered from 1"))
+		return refusal.New(refusal.NotFound, "slots are numbered from 1")
 	case f.place.Slot > s.newest()+s.net.Params.Deadline: // a nearer one may be known to another gateway
-		return refuse(s.base, f.done, s.notReached(f.place.Slot))
+		return s.notReached(f.place.Slot)
+	}
+	return nil
+}
+
+func (s *fetches) start(f *fetch) ask.Cancel {
+	if no := s.judge(f); no != nil {
+		f.unask = ask.NothingToCancel
+		s.finish(f, no)
+		return ask.NothingToCancel
 	}
 	s.open.Open(f, struct{}{}, s.cfg.Now())
 	f.unask = s.slices.get(wire.Overview, f.place.Slot, func(p *wire.ProvenSlice, _ *refusal.Error) {
@@ -135,6 +153,10 @@ func (s *fetches) finish(f *fetch, no *refusal.Error) {
 func (s *fetches) close(f *fetch) {
 	s.open.Close(f)
 	f.unask()
+	if f.free != nil {
+		f.free()
+		f.free = nil
+	}
 	for _, want := range f.wants {
 		want.Cancel()
 	}

@@ -43,12 +43,12 @@ type listings struct {
 	*base
 	barrier   *barrier
 	executors *preference
-	budget    *budget
+	budget    *ask.Budget[string]
 	asked     *ask.Table[listingKey, *listing]
 }
 
 func newListings(b *base, barrier *barrier, executors *preference) *listings {
-	s := &listings{base: b, barrier: barrier, executors: executors, budget: newBudget(maxListings)}
+	s := &listings{base: b, barrier: barrier, executors: executors, budget: ask.NewBudget[string](maxListings)}
 	s.asked = ask.NewTable(ask.Policy[listingKey, *listing]{
 		Send: s.send, Pause: b.pause(historyPause), Life: listingLife,
 		GiveUp: func(_ listingKey, q *listing) { s.fail(q, errNoExecutors) },
@@ -64,13 +64,13 @@ func (s *Service) Listing(
 	if no := s.check(chain); no != nil {
 		return refuse(s.base, done, no)
 	}
-	l, h := s.listings, holder{chain, caller}
-	if !l.budget.take(h) {
+	l := s.listings
+	if !l.budget.Take(chain, caller) {
 		return refuse(s.base, done, s.on(chain, errOverloaded))
 	}
 	// A caller that has gone keeps its room until the answer, since the executors do the work all the same.
 	answer := func(reply *ListingReply, no *refusal.Error) {
-		if l.budget.free(h); no != nil {
+		if l.budget.Free(chain, caller); no != nil {
 			s.refused(no)
 		}
 		if done != nil {

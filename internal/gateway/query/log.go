@@ -10,12 +10,10 @@ import (
 )
 
 const (
-	// maxSearches bounds the calls of FindSaved that are open. Each takes about a slot.
+	// maxSearches bounds the calls of FindSaved that are open for one chain. Each takes about a slot.
 	maxSearches = 8192
 	// maxSearched bounds the sections that are read to find a copy of one bundle.
 	maxSearched = 256
-	// searcher is the caller under whose name FindSaved looks ids up. No client can have it.
-	searcher = "\x00gateway"
 )
 
 // ErrLater says that the log or storage could not be read now.
@@ -131,27 +129,27 @@ func appendPlaces(places []wire.Place, page *proof.Page, subject proof.Subject) 
 	return places
 }
 
-// FindSaved finds a place at which all of a bundle's chains were given it, and calls done with that or with zero. It
-// asks some of the chains. If none of them can say, and searchLog is set, it reads the lagging chain's last sections.
-// It returns false, and does not call done, if too many searches are open.
+// FindSaved finds a place at which all of a submission's chains were given it, and calls done with that or with zero.
+// Zero comes with ErrLater if something that might have shown a place could not be read. It asks some of the chains.
+// If none of them can say, it reads the lagging chain's last sections. It returns false, and does not call done, if
+// the caller has too many searches open.
 func (s *Service) FindSaved(
-	subject proof.Subject, lagging wire.ChainID, askChains []wire.ChainID, searchLog bool, done func(wire.Place),
+	caller string, subject proof.Subject, lagging wire.ChainID, askChains []wire.ChainID, done func(wire.Place, error),
 ) bool {
-	if s.searches >= maxSearches {
+	if !s.searches.Take(lagging, caller) {
 		return false
 	}
-	s.searches++
 	others := slices.DeleteFunc(slices.Clone(subject.Chains), func(chain wire.ChainID) bool { return chain == lagging })
 	f := &search{
 		pages: s.pages, sections: s.sections, subject: subject, chains: append([]wire.ChainID{lagging}, others...),
-		searchLog: searchLog, pending: 1 + len(askChains),
-		done: func(place wire.Place) {
-			s.searches--
-			done(place)
+		searchLog: true, pending: 1 + len(askChains),
+		done: func(place wire.Place, err error) {
+			s.searches.Free(lagging, caller)
+			done(place, err)
 		},
 	}
 	for _, chain := range askChains {
-		s.lookups.start(searcher, wire.Wanted{ID: subject.ID, Expiry: subject.Expiry}, chain, f.hear)
+		s.lookups.start(caller, wire.Wanted{ID: subject.ID, Expiry: subject.Expiry}, chain, f.hear)
 	}
 	f.step()
 	return true
@@ -164,8 +162,9 @@ type search struct {
 	subject   proof.Subject
 	chains    []wire.ChainID // the lagging one first
 	searchLog bool
-	pending   int              // steps that have not ended
-	done      func(wire.Place) // nil once it has been called
+	pending   int                     // steps that have not ended
+	unread    error                   // ErrLater once a page or a section could not be had
+	done      func(wire.Place, error) // nil once it has been called
 }
 
 func (f *search) hear(reply *LookupReply, no *refusal.Error) {
@@ -188,12 +187,15 @@ func (f *search) check(place wire.Place, chains []wire.ChainID) {
 	}
 	f.sections.get(chains[0], place, func(found *section) {
 		switch {
-		case found == nil || !found.has(f.pages.net, chains[0], f.subject):
+		case found == nil:
+			f.unread = ErrLater
+			f.step()
+		case !found.has(f.pages.net, chains[0], f.subject):
 			f.step()
 		case len(chains) > 1:
 			f.check(place, chains[1:])
 		default:
-			f.end(place)
+			f.end(place, nil)
 		}
 	})
 }
@@ -206,7 +208,7 @@ func (f *search) step() {
 		f.searchLog, f.pending = false, 1
 		f.gather(f.pages.newest(), nil)
 	default:
-		f.end(wire.Place{})
+		f.end(wire.Place{}, f.unread)
 	}
 }
 
@@ -223,7 +225,9 @@ func (f *search) gather(slot wire.Slot, places []wire.Place) {
 	}
 	f.pages.get(f.chains[0], slot, func(page *proof.Page) {
 		var next wire.Slot
-		if page != nil {
+		if page == nil {
+			f.unread = ErrLater
+		} else {
 			places = appendPlaces(places, page, f.subject)
 			if last := &page.Found.Slices[len(page.Found.Slices)-1]; last.Header.Time >= f.subject.From {
 				next = last.Slice.Prev
@@ -233,9 +237,9 @@ func (f *search) gather(slot wire.Slot, places []wire.Place) {
 	})
 }
 
-func (f *search) end(place wire.Place) {
+func (f *search) end(place wire.Place, err error) {
 	if done := f.done; done != nil {
 		f.done = nil
-		done(place)
+		done(place, err)
 	}
 }

@@ -47,13 +47,13 @@ type lookupCaller struct {
 type lookups struct {
 	*base
 	barrier *barrier
-	budget  *budget
+	budget  *ask.Budget[string]
 	asked   *ask.Table[lookupKey, *lookup]
 	outbox  map[wire.ChainID][]wire.Wanted
 }
 
 func newLookups(b *base, barrier *barrier) *lookups {
-	s := &lookups{base: b, barrier: barrier, budget: newBudget(maxLookups), outbox: map[wire.ChainID][]wire.Wanted{}}
+	s := &lookups{base: b, barrier: barrier, budget: ask.NewBudget[string](maxLookups), outbox: map[wire.ChainID][]wire.Wanted{}}
 	s.asked = ask.NewTable(ask.Policy[lookupKey, *lookup]{
 		Send: s.send, Pause: b.pause(historyPause), GiveUp: s.giveUp, Life: questionLife,
 	})
@@ -81,7 +81,7 @@ func (s *lookups) start(
 	if no := s.check(chain); no != nil {
 		return refuse(s.base, done, no)
 	}
-	if !s.budget.take(holder{chain, caller}) {
+	if !s.budget.Take(chain, caller) {
 		return refuse(s.base, done, s.on(chain, errOverloaded))
 	}
 	key := lookupKey{w.ID, chain}
@@ -184,7 +184,7 @@ func (s *lookups) answer(l *lookup, reply *LookupReply, no *refusal.Error, due f
 		s.asked.Close(l.lookupKey)
 	}
 	for _, c := range answered {
-		if s.budget.free(holder{l.chain, c.name}); c.done != nil {
+		if s.budget.Free(l.chain, c.name); c.done != nil {
 			c.done(reply, no)
 		}
 	}

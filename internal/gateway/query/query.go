@@ -39,7 +39,6 @@ var (
 )
 
 var (
-	errStarting     = refusal.New(refusal.Unavailable, "the gateway has not caught up with the log").After(retrySoon)
 	errOverloaded   = refusal.New(refusal.Overloaded, "the gateway has all the work that it can take").After(retrySoon)
 	errNoExecutors  = refusal.New(refusal.Unavailable, "too few of the chain's executors answer").After(2 * retrySoon)
 	errNoData       = refusal.New(refusal.Unavailable, "too few sequencers or storage nodes answer").After(time.Second)
@@ -62,7 +61,7 @@ type Service struct {
 	pages    *pages
 	fetches  *fetches
 	sections *sections
-	searches int // calls of FindSaved that have not ended
+	searches *ask.Budget[string] // calls of FindSaved that have not ended
 
 	parts  []part
 	levels []level
@@ -85,6 +84,7 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, refused func(
 	family := metric.Of(cfg.Metrics, "gateway")
 	b := &base{cfg: cfg, net: cfg.Network, view: v, refused: refused, lastWork: map[wire.ChainID]wire.Slot{}}
 	s := &Service{base: b, pace: &pace{view: v}, barrier: newBarrier(b), slices: newPastSlices(b)}
+	s.searches = ask.NewBudget[string](maxSearches)
 	executors := newPreference(b)
 	s.reads = newReads(b, s.barrier, s.slices, newReadings(b, verifier, executors), family)
 	s.lookups = newLookups(b, s.barrier)
@@ -97,10 +97,10 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, refused func(
 		s.barrier.asked, s.reads, s.lookups, s.spans.asked, s.listings.asked, s.pages.asked, s.fetches.open, s.slices.asked,
 	}
 	s.levels = []level{
-		{family.Gauge("questions", "Questions of unfinished reads.").Set, s.reads.budget.total},
-		{family.Gauge("lookups", "Callers waiting for a lookup.").Set, s.lookups.budget.total},
+		{family.Gauge("questions", "Questions of unfinished reads.").Set, s.reads.budget.Total},
+		{family.Gauge("lookups", "Callers waiting for a lookup.").Set, s.lookups.budget.Total},
 		{family.Gauge("spans", "Callers waiting for a span.").Set, func() int { return s.spans.callers }},
-		{family.Gauge("listings", "Callers waiting for a page of history.").Set, s.listings.budget.total},
+		{family.Gauge("listings", "Callers waiting for a page of history.").Set, s.listings.budget.Total},
 		{family.Gauge("fetches", "Batches being read back.").Set, s.fetches.open.Len},
 	}
 	return s
@@ -161,13 +161,9 @@ func (s *Service) Slot(overview *wire.ProvenSlice) {
 	}
 }
 
-// Barrier calls passed once the view has every slot that is final now. It is not called if too few sequencers answer.
-func (s *Service) Barrier(passed func()) {
-	s.barrier.hold(func(_ wire.View, ok bool) {
-		if ok {
-			passed()
-		}
-	})
+// Barrier calls done once the view has every slot that is final now, or with false if too few sequencers answer.
+func (s *Service) Barrier(done func(passed bool)) {
+	s.barrier.hold(func(_ wire.View, ok bool) { done(ok) })
 }
 
 // AwaitsSlot reports whether the sequencers have shown that a slot is on its way.
@@ -218,18 +214,22 @@ func (b *base) newest() wire.Slot { return b.view.Header.Slot }
 func (b *base) check(chains ...wire.ChainID) *refusal.Error {
 	for _, chain := range chains {
 		if !b.net.HasChain(chain) {
-			return refusal.New(refusal.UnknownChain, "there is no chain %d", chain)
+			return b.vouch(refusal.New(refusal.UnknownChain, "there is no chain %d", chain))
 		}
 	}
 	if !b.view.Joined {
-		return errStarting
+		return view.ErrBehind
 	}
 	return nil
 }
 
 // on names a chain in a refusal.
 func (b *base) on(chain wire.ChainID, no *refusal.Error) *refusal.Error {
-	return no.On(b.net.Chain(chain).Name)
+	return b.vouch(no.On(b.net.Chain(chain).Name))
+}
+
+func (b *base) vouch(no *refusal.Error) *refusal.Error {
+	return b.view.Currency.At(b.cfg.Now()).Vouch(no)
 }
 
 func (b *base) notReached(slot wire.Slot) *refusal.Error {

@@ -147,7 +147,7 @@ type reads struct {
 	barrier  *barrier
 	slices   *pastSlices
 	readings *readings
-	budget   *budget
+	budget   *ask.Budget[string]
 	salt     []byte // keeps a caller from choosing a name that executors take for another's
 	served   prometheus.Counter
 
@@ -159,7 +159,7 @@ type reads struct {
 
 func newReads(b *base, barrier *barrier, past *pastSlices, readings *readings, family metric.Family) *reads {
 	s := &reads{
-		base: b, barrier: barrier, slices: past, readings: readings, budget: newBudget(wire.MaxOpenReads),
+		base: b, barrier: barrier, slices: past, readings: readings, budget: ask.NewBudget[string](wire.MaxOpenReads),
 		salt:   binary.BigEndian.AppendUint64(nil, b.cfg.Rand().Uint64()),
 		served: family.Counter("reads", "Reads served."),
 	}
@@ -201,8 +201,8 @@ func (s *reads) begin(r *read) ask.Cancel {
 }
 
 func (s *reads) admit(r *read) *refusal.Error {
-	if s.view.Overloaded && s.budget.total() >= overloadedQuestions && slices.ContainsFunc(r.Questions, func(q Question) bool {
-		return s.budget.held[holder{q.Chain, r.caller}] > 0
+	if s.view.Overloaded && s.budget.Total() >= overloadedQuestions && slices.ContainsFunc(r.Questions, func(q Question) bool {
+		return s.budget.Held(q.Chain, r.caller) > 0
 	}) {
 		return errOverloaded
 	}
@@ -218,7 +218,7 @@ func (s *reads) admit(r *read) *refusal.Error {
 		if no := s.stuck(r, q.Chain); no != nil {
 			return no
 		}
-		if !s.budget.take(holder{q.Chain, r.caller}) {
+		if !s.budget.Take(q.Chain, r.caller) {
 			return s.on(q.Chain, errTooManyReads)
 		}
 		r.admitted++
@@ -388,7 +388,7 @@ func (s *reads) close(r *read) {
 	s.held.Close(r)
 	s.readings.closeAll(r)
 	for i := range r.admitted {
-		s.budget.free(holder{r.Questions[i].Chain, r.caller})
+		s.budget.Free(r.Questions[i].Chain, r.caller)
 	}
 	r.free(r.held)
 	r.Questions = nil // lists may keep the read for a while, and its memory is no longer paid for

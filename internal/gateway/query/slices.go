@@ -72,18 +72,20 @@ type pages struct {
 	// Pages that have not been asked for yet. Those that the gateway itself needs go first.
 	own, others []wire.AskSlices
 	asked       *ask.Table[wire.AskSlices, map[uint8]bool] // with the sequencers that owe an answer
-	outside     int                                        // callers of Slices
+	outside     *ask.Budget[string]                        // callers of Slices
 }
 
 func newPages(b *base, family metric.Family) *pages {
-	s := &pages{base: b, callers: map[wire.AskSlices][]func(*proof.Page){}}
+	s := &pages{base: b, callers: map[wire.AskSlices][]func(*proof.Page){}, outside: ask.NewBudget[string](maxPageCallers)}
 	s.read = family.Counter("inquest_slices", "Slices read to prove the abort of bundles with a chain that gives no word.")
 	s.asked = ask.NewTable(ask.Policy[wire.AskSlices, map[uint8]bool]{Send: s.send, Pause: b.pause(sequencerPause)})
 	return s
 }
 
 // Slices returns a page of a chain's slices that covers a final slot.
-func (s *Service) Slices(chain wire.ChainID, slot wire.Slot, done func(*wire.FoundSlices, *refusal.Error)) ask.Cancel {
+func (s *Service) Slices(
+	caller string, chain wire.ChainID, slot wire.Slot, done func(*wire.FoundSlices, *refusal.Error),
+) ask.Cancel {
 	switch no := s.check(chain); {
 	case no != nil:
 		return refuse(s.base, done, no)
@@ -91,12 +93,11 @@ func (s *Service) Slices(chain wire.ChainID, slot wire.Slot, done func(*wire.Fou
 		return refuse(s.base, done, refusal.New(refusal.NotFound, "the chain has no slice of slot %d", slot))
 	case slot > s.newest():
 		return refuse(s.base, done, s.notReached(slot))
-	case s.pages.outside >= maxPageCallers:
+	case !s.pages.outside.Take(0, caller):
 		return refuse(s.base, done, errOverloaded)
 	}
-	s.pages.outside++
 	s.pages.await(&s.pages.others, chain, slot, func(page *proof.Page) {
-		switch s.pages.outside--; {
+		switch s.pages.outside.Free(0, caller); {
 		case done == nil:
 		case page == nil:
 			refuse(s.base, done, errNoData)

@@ -7,10 +7,12 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// View is written by the gateway's wiring, before any part hears of a slot. The parts only read it, during events.
+// View is written by the gateway's wiring, before any part hears of a slot. The parts only read it, and all but
+// Currency during events.
 type View struct {
 	// Joined is set once the gateway has found the end of the log. Nothing else means anything before.
-	Joined bool
+	Joined   bool
+	Currency Currency
 	// Header is that of the newest final slot, and Arrived is when that came.
 	Header  wire.BlockHeader
 	Arrived time.Time

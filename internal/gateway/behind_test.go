@@ -1,0 +1,118 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func (w *world) gatewayNode(index int) *sim.Node { return w.Node(w.Network.Gateways().Nodes[index]) }
+
+func (w *changing) change(via int, caller string, c wire.Change) (wire.Slot, *refusal.Error) {
+	signed := &wire.SignedChange{Change: c}
+	signed.Change.Expiry = wire.TimeOf(sim.Epoch.Add(time.Hour))
+	signed.Approve(w.Network, admin)
+	return ask(w.world, via, func(g *gateway.Gateway, done func(wire.Slot, *refusal.Error)) { g.Change(caller, signed, done) })
+}
+
+func requireOwnFault(t *testing.T, no *refusal.Error, what string) {
+	t.Helper()
+	require.NotNil(t, no, what)
+	require.Equal(t, []any{refusal.Unavailable, ""}, []any{no.Code, no.Chain}, "%s: %v", what, no)
+}
+
+func TestAGatewayThatIsCutOffGivesNoFinalRefusal(t *testing.T) {
+	w := newChanging(t)
+	suspend := func(suspended bool) {
+		c := w.suspension(suspended)
+		c.Suspension.Chain = 2
+		_, no := w.propose(c, admin)
+		require.Nil(t, no)
+	}
+	suspend(true)
+	w.Run(time.Second)
+	w.gatewayNode(1).Isolated = true
+	suspend(false)
+	w.register(stepping(1))
+	w.Run(5 * time.Second)
+
+	tooFar := w.sign(time.Hour, add(1))
+	for what, s := range map[string]*wire.Submission{"a new chain": w.sign(time.Minute, add(late)), "the time": tooFar} {
+		requireOwnFault(t, w.await(0, w.submit(1, s)).Refusal, what)
+	}
+	_, no := w.read(1, gateway.ReadRequest{}, late)
+	requireOwnFault(t, no, "a read")
+	_, no = ask(w.world, 1, func(g *gateway.Gateway, done func(*gateway.LookupReply, *refusal.Error)) {
+		g.Lookup("", wire.ID{1}, 1, done)
+	})
+	requireOwnFault(t, no, "a lookup")
+	_, no = ask(w.world, 1, func(g *gateway.Gateway, done func([]*wire.Roots, *refusal.Error)) { g.Roots("", late, 0, 1, done) })
+	requireOwnFault(t, no, "roots")
+	_, no = w.change(1, "", w.suspension(true))
+	requireOwnFault(t, no, "a change")
+	requireOwnFault(t, w.await(time.Minute, w.submit(1, w.sign(time.Minute, add(2)))).Refusal, "a resumed chain")
+
+	w.gatewayNode(1).Isolated = false
+	w.Run(5 * time.Second)
+	require.Equal(t, refusal.ExpiryTooFar, w.await(0, w.submit(1, tooFar)).Refusal.Code)
+	w.commits(time.Second, w.submit(1, w.sign(time.Minute, add(2), add(late))))
+}
+
+func (w *changing) newStorageKey(index uint8) wire.Change {
+	seat := w.Network.Entry(seatOf(wire.RoleStorage, index))
+	seat.Member = wire.Member{Key: owner.Public(), Address: "host:99"}
+	return wire.Change{Revision: w.Network.LineupRevision() + 1, Seat: &seat}
+}
+
+func TestAGatewayThatGoesDeafDoesNotCallTheNodesUnfit(t *testing.T) {
+	w := newChanging(t)
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if ask, ok := m.(*wire.AskFitness); ok && ask.Request != 0 {
+			w.gatewayNode(1).Isolated = true
+		}
+		return m
+	}
+	_, no := w.change(1, "", w.newStorageKey(0))
+	requireOwnFault(t, no, "a change of a seat")
+}
+
+// Storage has just its quorum, so replacing a node that signs would stop it.
+func TestAStorageNodeThatOnlyOneGatewayCannotHearIsNotGone(t *testing.T) {
+	w := newChanging(t)
+	w.Node(seatOf(wire.RoleStorage, 1)).Kill()
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if from.ID == seatOf(wire.RoleStorage, 0) && to == w.gatewayNode(1) {
+			return nil
+		}
+		return m
+	}
+	w.After(time.Second, func() { w.send(add(1)) })
+	_, no := w.change(1, "", w.newStorageKey(0))
+	require.ErrorContains(t, no, "break a quorum")
+}
+
+func TestNoChangeLeavesAStorageGroupInUseWithoutAGateway(t *testing.T) {
+	w := newChanging(t)
+	w.ready(w.addGroup(4)...)
+	removal := func() wire.Change {
+		return wire.Change{Revision: w.Network.LineupRevision() + 1, Seat: &wire.SeatChange{Role: wire.RoleGateway, Index: 1}}
+	}
+	require.Nil(t, w.regroup(wire.GroupChange{Use: []uint32{0, 1}}))
+	_, no := w.propose(removal(), admin)
+	require.ErrorContains(t, no, "the last gateway that stores with group 1")
+
+	require.Nil(t, w.regroup(wire.GroupChange{Use: []uint32{0}}))
+	third := removal()
+	third.Seat.Index, third.Seat.Key, third.Seat.Address, third.Seat.URL = 2, owner.Public(), "host:99", "http://host"
+	_, no = w.propose(third, admin)
+	require.Nil(t, no)
+	_, no = w.propose(removal(), admin)
+	require.Nil(t, no)
+	require.ErrorContains(t, w.regroup(wire.GroupChange{Use: []uint32{0, 1}}), "no gateway would store with group 1")
+}
