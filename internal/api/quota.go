@@ -39,7 +39,9 @@ func limitCallers(guard *access.Guard, next http.Handler) http.Handler {
 			return
 		}
 		defer caller.Calls.Free()
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+		ctx, ended := caller.Bind(r.Context())
+		defer ended()
+		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callerKey{}, caller)))
 	})
 }
 

@@ -87,6 +87,8 @@ type Config struct {
 	// Outdated reports whether a peer runs an older release. It is called outside events.
 	Outdated func(peer wire.NodeID) bool
 	Clients  access.Settings
+	// ReadKeys, if it is set, gives the present API keys, which replace those of Clients.
+	ReadKeys func() ([]access.Key, error)
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
 }
@@ -142,6 +144,12 @@ func newServer(c core, cfg Config) (*Server, error) {
 		s.metrics.limited.WithLabelValues("searches").Inc)
 
 	ctx, stop := context.WithCancel(context.Background())
+	if cfg.Clients.RequireKey && len(cfg.Clients.Keys) == 0 {
+		log.Warn(`require_key is set and there is no key, so nobody can call: add one with "harborline api-key"`)
+	}
+	if cfg.ReadKeys != nil {
+		go guard.FollowKeys(ctx, cfg.ReadKeys, log)
+	}
 	server := &http.Server{
 		Handler:           limitTransfers(allowBrowsers(limitCallers(guard, s.limitCalls(s.limitMemory(mux))))),
 		TLSConfig:         secure,

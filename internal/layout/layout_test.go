@@ -176,7 +176,6 @@ func TestAWrongSettingIsExplained(t *testing.T) {
 		gateway + "call = 1": `node.toml:5: unknown key "clients.call": ` +
 			`its table takes bytes_per_second, calls, `,
 		gateway + "calls = -1":              "node.toml: [clients] calls: give a positive number",
-		gateway + "require_key = true":      "node.toml: [clients] require_key: nobody could call",
 		gateway + "tls_key = 'api.key'":     "node.toml: [clients] tls_certificate, tls_key: set both",
 		gateway + "key = [{name = 'shop'}]": `node.toml: [clients] key "shop": sha256: give the digest`,
 

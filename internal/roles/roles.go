@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/internal/api"
+	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/host"
@@ -60,6 +61,13 @@ func gatewayRole(folder *layout.Folder) daemon.Role {
 			cfg := api.Config{Network: folder.Network, Do: h.Do, Post: h.Post, Outdated: h.Outdated, Log: log, Metrics: metrics}
 			if folder.Settings.Clients != nil {
 				cfg.Clients = *folder.Settings.Clients
+			}
+			cfg.ReadKeys = func() ([]access.Key, error) {
+				settings, err := layout.ReadSettings(folder.Dir)
+				if err != nil || settings.Clients == nil {
+					return nil, err
+				}
+				return settings.Clients.Keys, nil
 			}
 			return api.NewServer(core, cfg)
 		},

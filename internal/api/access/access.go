@@ -21,7 +21,6 @@ import (
 
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sig"
 )
 
 const (
@@ -35,7 +34,8 @@ const (
 // Guard holds every caller to its quota. It is safe for concurrent use.
 type Guard struct {
 	settings            Settings
-	keys                map[sig.Hash]*Caller
+	keys                atomic.Pointer[keyring]
+	requests            *prometheus.CounterVec
 	limited             *prometheus.CounterVec
 	gauge               prometheus.Gauge
 	keyless             prometheus.Counter
@@ -63,15 +63,14 @@ func New(s Settings, registry prometheus.Registerer, limited *prometheus.Counter
 	family := metric.Of(registry, "api")
 	requests := family.CounterBy("key", "requests", "Requests within their quota, by API key.")
 	g := &Guard{
-		settings: s, keys: map[sig.Hash]*Caller{}, addresses: map[netip.Addr]*address{},
+		settings: s, requests: requests, addresses: map[netip.Addr]*address{},
 		calls: pool{limit: MaxCalls}, keylessCalls: pool{limit: maxKeylessCalls},
 		limited: limited, keyless: requests.WithLabelValues(""),
 		gauge:  family.Gauge("connections", "Clients' open connections."),
 		memory: memory{gauge: family.Gauge("memory_bytes", "Memory that calls hold for their requests and replies.")},
 	}
-	for _, key := range s.Keys {
-		g.keys[key.SHA256] = g.newCaller("this API key", key.or(s.Quota), requests.WithLabelValues(key.Name))
-	}
+	g.keys.Store(new(keyring))
+	g.setKeys(s.Keys)
 	return g
 }
 
@@ -82,8 +81,8 @@ func (g *Guard) Internal(name string) *Caller { return g.newCaller(name, g.setti
 // A key that is given has to be right, also where none is required. A public request needs none.
 func (g *Guard) Identify(r *http.Request, public bool) (_ *Caller, done func(), _ *refusal.Error) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if strings.EqualFold(scheme, "Bearer") && len(g.keys) > 0 {
-		if caller := g.keys[sha256.Sum256([]byte(strings.TrimSpace(secret)))]; caller != nil {
+	if keys := *g.keys.Load(); strings.EqualFold(scheme, "Bearer") && len(keys) > 0 {
+		if caller := keys[sha256.Sum256([]byte(strings.TrimSpace(secret)))]; caller != nil {
 			return caller, func() {}, nil
 		}
 		return nil, nil, g.unauthorized("this gateway does not know the API key")

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"context"
 	"strconv"
 	"sync"
 	"time"
@@ -24,6 +25,8 @@ type Caller struct {
 
 	id      string // no other caller has had it
 	name    string
+	valid   context.Context // until its key is revoked; nil for an address
+	revoke  context.CancelFunc
 	served  prometheus.Counter
 	limited *prometheus.CounterVec
 	memory  *memory

@@ -71,11 +71,8 @@ var keyName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // Check returns an error that starts with the wrong setting's name.
 func (s *Settings) Check() error {
-	switch {
-	case (s.TLSCertificate == "") != (s.TLSKey == ""):
+	if (s.TLSCertificate == "") != (s.TLSKey == "") {
 		return errors.New("tls_certificate, tls_key: set both or neither")
-	case s.RequireKey && len(s.Keys) == 0:
-		return errors.New(`require_key: nobody could call: add a key with "harborline api-key"`)
 	}
 	err := errors.Join(s.check(), positive("connections", s.Connections),
 		positive("connections_per_address", s.ConnectionsPerAddress))

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// rereadEvery is how soon a renewed certificate is served, without a restart.
+// rereadEvery is how soon a renewed certificate is served, or a change of the API keys counts, without a restart.
 const rereadEvery = time.Second
 
 // TLS returns the configuration that serves the settings' certificate, or nil if they have none.

@@ -1,0 +1,17 @@
+# A revoked API key went on working
+
+**Found by** a test of the clients, which followed the manual: "remove them to revoke it".
+
+**How it showed.** 20 s later the key's open `watch` still got payments, and a new connection paid. By reading, removing the last key under `require_key` also kept the
+gateway from starting.
+
+**Cause.** The keys were read once, at the start.
+
+**Fix.** A gateway reads the keys in its `node.toml` every second. A removed key's calls and streams end, and an added key works. While the file cannot be read, the
+previous keys stay, with a warning. With `require_key` and no key the gateway runs, and refuses everybody.
+
+**Options that lost.** Asking for a restart in the manual, which ends every other caller's streams. Reading on demand, as for certificates, since an open stream asks nothing.
+
+**Cost.** One small file is read each second. Other settings, and the quota of a key that stays, still take a restart.
+
+**Test.** `TestKeysFollowTheSettings` in `internal/api/access`.
