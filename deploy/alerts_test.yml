@@ -25,7 +25,7 @@ tests:
       - {series: 'up{job="harborline",role="storage",group="1",instance="storage:3"}', values: 1x41}
     promql_expr_test:
       - {eval_time: 20m, expr: 'ALERTS{alertname="QuorumLost"}'}
-      - {eval_time: 40m, expr: 'count(ALERTS{alertname="QuorumLost",alertstate="firing"})', exp_samples: [{value: 1}]}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="QuorumLost",group="0",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
       - {series: 'harborline_ready{instance="storage:0"}', values: 1x20 0x20}

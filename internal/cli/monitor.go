@@ -32,9 +32,10 @@ func targetsCommand() *cobra.Command {
 		n := in.client.Network()
 		for _, id := range n.Nodes() {
 			labels := map[string]string{"instance": n.Name(id), "role": id.Role.String()}
-			if id.Role == wire.RoleExecutor {
+			switch id.Role {
+			case wire.RoleExecutor:
 				labels["chain"] = n.Chain(id.Chain).Name
-			} else if id.Role == wire.RoleStorage {
+			case wire.RoleStorage:
 				group, _ := n.Position(id.Index)
 				labels["group"] = strconv.Itoa(int(group))
 			}
