@@ -13,6 +13,9 @@ current reports no figure. `status` does not blame storage while the log stands.
 **What lost.** Comparing the slot's time with the clock alone: a wrong clock would make a sound node unready for good. So a slot also counts as new once its age has
 been steady for a while, which it is not in a node that catches up. A figure of 0 in place of none: every pause of the log would raise `RedundancyCritical`.
 
+**A wrong guess.** That the age of new slots is always steady. A log that is dated in the future runs slow on purpose, and the simulator's seeds 405 and 785
+had storage unready for as long as that lasted. So a slot from the future may grow older at any pace.
+
 **Cost.** No storage node is ready, and there is no figure, from 4 s after the log stops.
 
 **Tests.** `TestANodeThatIsCutOffFromTheLogIsNotReadyAndGivesNoFigure` in `internal/storage`, and `current_test.go` in `internal/follower`.

@@ -22,6 +22,9 @@ type currency struct {
 }
 
 func (c *currency) note(now time.Time, age, lately time.Duration) {
+	if age < 0 { // a log that is dated in the future runs slow, until the clocks have caught up with it
+		c.steadyAge = max(c.steadyAge, age)
+	}
 	if c.arrived.IsZero() || (age-c.steadyAge).Abs() > lately/4 {
 		c.steadySince, c.steadyAge = now, age
 	}
