@@ -2,6 +2,7 @@ package app
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -82,7 +83,7 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 	result := a.Under(view.rules).DecodeCall(t.Call, t.Args).run(ctx)
 	tried.Result, tried.Holds, tried.Fuel = result.Value, host.tables, result.Fuel
 	if result.Err != nil {
-		tried.Code, tried.Detail = result.Err.Code, result.Err.Detail
+		tried.Code, tried.Detail = cmp.Or(result.Err.Code, ErrFailed.Code), result.Err.Detail // an empty code means success
 	}
 	for _, event := range result.Events {
 		tried.Events = append(tried.Events, TrialEvent{event.Name, event.Data})

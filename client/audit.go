@@ -161,10 +161,10 @@ import (
 //	}
 type Overview = wire.ProvenSlice
 
-// Overview returns that of a slot, verified.
+// Overview returns that of a slot, verified. Like ProveBatch it is made in bulk, so it waits for a quota until Timeout.
 func (c *Client) Overview(ctx context.Context, slot Slot) (*Overview, error) {
 	req := &pb.FetchRequest{Place: &pb.Place{Slot: uint64(slot)}, SlotOnly: true}
-	return fetchVerified(ctx, c, req, func(reply *pb.FetchResponse) (*Overview, error) {
+	return fetchVerified(ctx, c, req, &failover{patient: true}, func(reply *pb.FetchResponse) (*Overview, error) {
 		p := new(Overview)
 		if err := wire.DecodeUntrusted(reply.GetProvenSlice(), p); err != nil {
 			return nil, err
@@ -181,7 +181,7 @@ func (c *Client) Overview(ctx context.Context, slot Slot) (*Overview, error) {
 func (c *Client) ProveBatch(ctx context.Context, o *Overview, batch int) (invalid int, _ error) {
 	b := &o.Slice.Batches[batch]
 	req := &pb.FetchRequest{Place: &pb.Place{Slot: uint64(o.Header.Slot), Batch: uint32(b.Index)}}
-	return fetchVerified(ctx, c, req, func(reply *pb.FetchResponse) (int, error) {
+	return fetchVerified(ctx, c, req, &failover{patient: true}, func(reply *pb.FetchResponse) (int, error) {
 		valid, err := proveSections(&b.Header, nil, reply.GetSections())
 		return len(b.Header.Sections) - len(valid), err
 	})

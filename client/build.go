@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"time"
@@ -12,6 +14,8 @@ import (
 
 // DefaultLifetime is how long a submission may be ordered after it is built, unless its Draft says otherwise.
 const DefaultLifetime = time.Minute
+
+func defaultLifetime(n *Network) time.Duration { return min(DefaultLifetime, n.Params.Lifetime()/2) }
 
 // NoDecider is the Draft.Decider of a bundle without a deciding leg.
 const NoDecider = "-"
@@ -48,7 +52,8 @@ type Draft struct {
 	Messages []Message
 	Amounts  []Amount // up to four
 	// Decider names the chain whose leg runs last and holds no key. If it is empty, Prepare finds one that works, and
-	// Build picks among the chains that the registry marks as contended.
+	// Build picks among the chains that the registry marks as contended. Set it with Expiry and Salt: such a Draft is
+	// refused if the pick is not the one that its chains were registered with.
 	Decider string
 	// Expiry is the last time at which it may be ordered. If zero, it is DefaultLifetime from Now.
 	Expiry time.Time
@@ -62,14 +67,23 @@ type Draft struct {
 
 // Build makes a submission, and signs the legs whose signers are among keys. Other signers add theirs with Sign.
 func Build(n *Network, d Draft, keys ...*Key) (*Submission, error) {
+	s, err := build(n, d, keys)
+	if err == nil && d.repeatable() && d.Decider == "" {
+		err = s.checkDeciderNeverMoves()
+	}
+	if err != nil {
+		return nil, d.unbuilt(err)
+	}
+	return s, nil
+}
+
+func build(n *Network, d Draft, keys []*Key) (*Submission, error) {
 	s := &Submission{network: n}
 	if err := s.fill(d, keys); err != nil {
 		return nil, err
 	}
 	if err := s.body.Header.Check(n); err != nil {
-		e := badSubmission(err)
-		e.Refused = true
-		return nil, e
+		return nil, badSubmission(err)
 	}
 	s.id = s.body.Header.ID()
 	s.signLegs(keys)
@@ -81,17 +95,17 @@ func Build(n *Network, d Draft, keys ...*Key) (*Submission, error) {
 
 func (s *Submission) fill(d Draft, keys []*Key) (err error) {
 	if len(d.Legs) > wire.MaxLegs || len(d.Messages) > wire.MaxMessages {
-		return refused(CodeMalformed, "a bundle has at most %d legs and %d messages", wire.MaxLegs, wire.MaxMessages)
+		return newError(CodeMalformed, "a bundle has at most %d legs and %d messages", wire.MaxLegs, wire.MaxMessages)
 	}
 	h := &s.body.Header
 	*h = wire.Header{Network: s.network.ID, Salt: d.Salt, Legs: make([]wire.LegRef, len(d.Legs))}
 	if d.Salt == [8]byte{} {
 		rand.Read(h.Salt[:])
 	}
-	repeatable := d.Salt != [8]byte{} && !d.Expiry.IsZero()
+	repeatable := d.repeatable()
 	s.abroad.Store(repeatable) // an earlier Build may have given this id
 	if d.Expiry.IsZero() {
-		d.Expiry = Now(s.network).Add(min(DefaultLifetime, s.network.Params.Lifetime()/2))
+		d.Expiry = Now(s.network).Add(defaultLifetime(s.network))
 	}
 	h.Expiry = wire.TimeOf(d.Expiry)
 	if !d.NotBefore.IsZero() {
@@ -111,7 +125,7 @@ func (s *Submission) fill(d Draft, keys []*Key) (err error) {
 	}
 	for _, m := range d.Messages {
 		if len(m.Data) > wire.MaxMessageBytes {
-			return refused(CodeTooLarge, "a message between legs has at most %d bytes", wire.MaxMessageBytes)
+			return newError(CodeTooLarge, "a message between legs has at most %d bytes", wire.MaxMessageBytes)
 		}
 		from, _ := s.network.ChainNamed(m.From) // Header.Check refuses an end that is not a leg
 		to, _ := s.network.ChainNamed(m.To)
@@ -128,18 +142,20 @@ func (s *Submission) fill(d Draft, keys []*Key) (err error) {
 func (l Leg) unsigned(keys []*Key) (wire.Leg, error) {
 	if l.Signer == (PublicKey{}) {
 		if len(keys) == 0 {
-			return wire.Leg{}, refused(CodeMalformed, "the leg on %s has no signer", l.Chain)
+			return wire.Leg{}, newError(CodeMalformed, "the leg on %s has no signer", l.Chain)
 		}
 		l.Signer = keys[0].Public()
 	}
 	if !validName(l.Method) {
-		return wire.Leg{}, refused(CodeMalformed, "a method's name is text of at most %d bytes", wire.MaxNameBytes)
+		return wire.Leg{}, newError(CodeMalformed, "a method's name is text of at most %d bytes", wire.MaxNameBytes)
 	}
 	args, err := marshalArgs(l.Args)
 	return wire.Leg{Signer: l.Signer, Method: l.Method, Args: args, Memo: l.Memo}, err
 }
 
 func validName(name string) bool { return len(name) <= wire.MaxNameBytes && utf8.ValidString(name) }
+
+var replacement = []byte(`\ufffd`)
 
 func marshalArgs(args any) ([]byte, error) {
 	switch args := args.(type) {
@@ -152,7 +168,11 @@ func marshalArgs(args any) ([]byte, error) {
 	}
 	data, err := json.Marshal(args)
 	if err != nil {
-		return nil, refused(CodeMalformed, "arguments: %v", err)
+		return nil, newError(CodeMalformed, "arguments: %v", err)
+	}
+	// The encoder writes this escape only in place of bytes that are not UTF-8.
+	if bytes.Contains(data, replacement) && bytes.Contains(bytes.ReplaceAll(data, []byte(`\\`), nil), replacement) {
+		return nil, newError(CodeMalformed, "arguments: a string is not UTF-8")
 	}
 	return data, nil
 }
@@ -160,7 +180,7 @@ func marshalArgs(args any) ([]byte, error) {
 func chainNamed(n *Network, name string) (ChainID, error) {
 	id, ok := n.ChainNamed(name)
 	if !ok {
-		return 0, refused(CodeUnknownChain, "the network has no chain named %q", name)
+		return 0, newError(CodeUnknownChain, "the network has no chain named %q", name)
 	}
 	return id, nil
 }
@@ -173,4 +193,17 @@ func pickDecider(n *Network, name string, h *wire.Header) (ChainID, error) {
 		return dryrun.DefaultDecider(h, n.Chain), nil
 	}
 	return chainNamed(n, name)
+}
+
+// checkDeciderNeverMoves holds a default decider to the one that the chains' first entries give. The decider is part of
+// the id, and those entries are the same for every client at any time.
+func (s *Submission) checkDeciderNeverMoves() error {
+	n, h := s.network, &s.body.Header
+	first := dryrun.DefaultDecider(h, func(id ChainID) *Chain { return n.ChainAt(id, 0) })
+	if first == h.Decider {
+		return nil
+	}
+	return newError(CodeMalformed, "a draft with a salt and an expiry must name its decider here: a change of the registry "+
+		"has moved the default from %q to %q. Each gives another id, so keep to the one that it may have been sent with",
+		cmp.Or(nameOf(n, first), NoDecider), s.decider())
 }

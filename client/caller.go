@@ -41,7 +41,7 @@ func callWithin[T any](
 	deadline := time.Now().Add(d.options.Timeout)
 	err := c.pursue(ctx, r, f, func(ctx context.Context, l *link) (e *Error) {
 		limit := time.Until(deadline)
-		if f.hops+f.faults < len(d.fleet().links)-1 || f.distrustful { // the last resort may be on a slow link
+		if !f.lastResort(len(d.fleet().links)) || f.distrustful { // the last resort may be on a slow link
 			limit = min(limit, d.allowFor(l, patience)<<min(f.retries, maxDoublings))
 		}
 		ctx, cancel := context.WithTimeout(ctx, limit)
@@ -74,9 +74,9 @@ func (c *caller) pursue(ctx context.Context, r route, f *failover, try func(cont
 		case e.Code == CodeUnverified && c.registry.grows(limited, l, had):
 			continue // the answer may have been signed by keys that were not known yet
 		}
-		wait, again := c.dispatcher.afterCall(l, f, e)
-		if !again {
-			return e
+		wait, last := c.dispatcher.afterCall(l, r, f, e)
+		if last != nil {
+			return last
 		}
 		select {
 		case <-time.After(wait):
@@ -90,7 +90,7 @@ func (d *dispatcher) chooseForCall(r route, f *failover) *link {
 	now := d.lock()
 	defer d.unlock()
 	l, rank := d.fleet().choose(r, f.rank, now)
-	if l == nil || f.faults > 0 { // a fault counts for one gateway only, so each must have its turn
+	if f.hop = nil; l == nil || len(f.words) > 0 { // a word counts for one gateway only, so each must have its turn
 		return d.fleet().choice(r, f.rank)
 	}
 	f.rank = rank
@@ -112,11 +112,11 @@ func (d *dispatcher) beginCall(l *link, cancel context.CancelFunc) (end func() (
 	}
 }
 
-func (d *dispatcher) afterCall(l *link, f *failover, e *Error) (wait time.Duration, again bool) {
+func (d *dispatcher) afterCall(l *link, r route, f *failover, e *Error) (wait time.Duration, last *Error) {
 	now := d.lock()
 	defer d.unlock()
 	l.blame(e, now)
-	return d.afterFailure(f, e, now)
+	return d.afterFailure(l, f, d.prospects(r, false), e, now)
 }
 
 // allowFor lengthens a wait by what a gateway's distance adds to it.

@@ -26,7 +26,7 @@ func (c *Client) Roots(ctx context.Context, chain string, executor int, from Slo
 		return nil, err
 	}
 	if executor < 0 || executor >= len(all) {
-		return nil, refused(CodeMalformed, "%s has no executor %d", chain, executor)
+		return nil, newError(CodeMalformed, "%s has no executor %d", chain, executor)
 	}
 	if all[executor] == nil {
 		e := newError(CodeUnavailable, "executor %d does not answer", executor).after(maxBackoff)

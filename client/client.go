@@ -13,7 +13,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,7 +30,7 @@ type Options struct {
 	Gateways []int
 	// URLs replaces the registry's URLs of some gateways, for instance with those of a proxy.
 	URLs map[int]string
-	// APIKey goes to every gateway that is used, but only over TLS or loopback.
+	// APIKey goes to every gateway that is used, but only over TLS or loopback. Space around it is dropped.
 	APIKey string
 	// TLS replaces the system's settings for https URLs, for instance to trust a private authority.
 	TLS *tls.Config
@@ -86,6 +88,9 @@ func New(n *Network, options Options) (*Client, error) {
 	options.Timeout = cmp.Or(options.Timeout, 90*time.Second)
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<19)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 1<<30)
+	if options.APIKey = strings.TrimSpace(options.APIKey); strings.ContainsFunc(options.APIKey, notInHeader) {
+		return nil, errors.New("the API key has a line break, or another character that is not printable ASCII")
+	}
 	for _, index := range options.Gateways {
 		if index < 0 || index >= n.Gateways().Size() || n.Gateway(uint8(index)).Vacant() {
 			return nil, fmt.Errorf("the network has no gateway %d", index)
@@ -100,8 +105,11 @@ func New(n *Network, options Options) (*Client, error) {
 	c.registry.verifier = c.verifier
 	c.followGateways()
 	c.running.Go(c.keepTime)
+	c.running.Go(c.followLogTime)
 	return c, nil
 }
+
+func notInHeader(r rune) bool { return r < ' ' || r > '~' }
 
 // Network returns the network that the client was made for. The client keeps its registry up to date: see Refresh.
 func (c *Client) Network() *Network { return c.network }
@@ -117,7 +125,7 @@ func (c *Client) Close() error {
 	return nil
 }
 
-func errClosed() *Error { return refused(CodeClosed, "the client is closed") }
+func errClosed() *Error { return newError(CodeClosed, "the client is closed") }
 
 // keepTime runs the dispatcher's steps. It has no timer while nothing is pending.
 func (c *Client) keepTime() {

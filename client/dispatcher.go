@@ -2,6 +2,7 @@ package client
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,17 +78,17 @@ func (d *dispatcher) admit(r *request) *Error {
 		return errClosed()
 	}
 	if len(d.pending) >= d.options.MaxPending || d.pendingBytes+r.size > d.options.MaxPendingBytes {
-		return refused(CodeBufferFull, "too many submissions and reads are pending").after(firstBackoff)
+		return newError(CodeBufferFull, "too many submissions and reads are pending").after(firstBackoff)
 	}
-	r.deadline = now + d.options.Timeout
+	r.deadline = now + min(d.options.Timeout, math.MaxInt64-now)
 	if l, rank := d.fleet().choose(r.route, 0, now); l == nil {
 		d.schedule(r, now)
 	} else if e := l.pauses.stopping(r, now); e == nil {
 		d.attach(r, l, rank, now)
-	} else if wait, again := d.afterFailure(&r.failover, e, now); again {
+	} else if wait, last := d.afterFailure(l, &r.failover, d.prospects(r.route, true), e, now); last == nil {
 		d.schedule(r, now+wait)
 	} else {
-		return new(*e)
+		return new(*last)
 	}
 	d.pendingBytes += r.size
 	return nil
@@ -105,9 +106,7 @@ func (d *dispatcher) wouldRefuse(r route, chains []ChainID) *Error {
 	if e == nil || (e.RetryAfter <= d.options.RetryFor && d.budget.balance(d.causeOf(e), now) >= 1) {
 		return nil
 	}
-	own := *e
-	own.Refused = true
-	return &own
+	return new(*e)
 }
 
 // cancel ends a request with an error, unless it has ended.
@@ -170,12 +169,15 @@ func (d *dispatcher) patienceFor(r *request) time.Duration {
 	return (d.patience(r.link) + time.Duration(r.size)*time.Second/slowBytesPerSecond) << min(r.overdue, maxDoublings)
 }
 
-// dispatch begins a new attempt at the best gateway from r.rank on.
+// dispatch begins a new attempt where the failover has turned, or else at the best gateway from r.rank on.
 func (d *dispatcher) dispatch(r *request, now time.Duration) {
-	if l, rank := d.fleet().choose(r.route, r.rank, now); l != nil {
+	if l := r.hop; l != nil {
+		r.hop = nil
+		d.attach(r, l, r.rank, now)
+	} else if l, rank := d.fleet().choose(r.route, r.rank, now); l != nil {
 		d.attach(r, l, rank, now)
 	} else {
-		d.retry(r, unreachable(r.home.failure), now)
+		d.retry(r, nil, d.fleet().choice(r.route, 0).absence, now)
 	}
 }
 
@@ -217,14 +219,14 @@ func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 		r.expose()
 	}
 	l.blame(e, now)
-	d.retry(r, e, now)
+	d.retry(r, l, e, now)
 }
 
-// retry follows a failed attempt with another, at once or later, or ends the request with its error.
-func (d *dispatcher) retry(r *request, e *Error, now time.Duration) {
-	switch wait, again := d.afterFailure(&r.failover, e, now); {
-	case !again:
-		d.fail(r, e)
+// retry follows a failed attempt at l with another, at once or later, or ends the request with an error.
+func (d *dispatcher) retry(r *request, l *link, e *Error, now time.Duration) {
+	switch wait, last := d.afterFailure(l, &r.failover, d.prospects(r.route, true), e, now); {
+	case last != nil:
+		d.fail(r, last)
 	case wait == 0:
 		d.dispatch(r, now)
 	default:
@@ -232,18 +234,23 @@ func (d *dispatcher) retry(r *request, e *Error, now time.Duration) {
 	}
 }
 
+func (d *dispatcher) prospects(r route, streamed bool) prospects {
+	return prospects{
+		fleet: d.fleet(), route: r, streamed: streamed,
+		retryFor: min(d.options.RetryFor, d.options.Timeout), timeout: d.options.Timeout,
+	}
+}
+
 // afterFailure is failover.next within the retry budget. A request pays for each retry of shed load, which adds to
 // that load, but only once for waiting out an outage.
-func (d *dispatcher) afterFailure(f *failover, e *Error, now time.Duration) (wait time.Duration, again bool) {
-	links := d.fleet().links
-	wait, again = f.next(e, prospects{
-		gateways: len(links), retryFor: min(d.options.RetryFor, d.options.Timeout),
-		willing: slices.ContainsFunc(links, func(l *link) bool { return l.connected && now >= l.refusingUntil }),
-	}, now)
-	if again && wait > 0 && !f.persistent && (e.shed() || (e.ofGateway() && f.retries == 1)) {
-		again = d.budget.spend(d.causeOf(e), now)
+func (d *dispatcher) afterFailure(
+	l *link, f *failover, p prospects, e *Error, now time.Duration,
+) (wait time.Duration, last *Error) {
+	wait, last = f.next(l, e, p, now)
+	if wait > 0 && !f.persistent && (e.shed() || (e.ofGateway() && f.retries == 1)) && !d.budget.spend(d.causeOf(e), now) {
+		return 0, e
 	}
-	return wait, again
+	return wait, last
 }
 
 func (d *dispatcher) causeOf(e *Error) cause {
@@ -258,7 +265,7 @@ func (d *dispatcher) causeOf(e *Error) cause {
 func (d *dispatcher) fail(r *request, e *Error) {
 	r.abandon()
 	own := *e
-	if own.Refused, own.Declined = false, false; r.submission != nil && !r.exposed() {
+	if r.submission != nil && !r.exposed() {
 		r.submission.markTurnedAway(&own)
 	}
 	d.finish(r, &own)
@@ -329,8 +336,9 @@ func (d *dispatcher) checkHealth(now time.Duration) {
 	}
 	for _, l := range f.links {
 		if best, _ := f.choose(route{home: l}, 0, now); best != nil && best != l {
-			d.leave(l, now)
-			l.cancelCalls()
+			if d.leave(l, now); !l.connected || l.isSilent { // one that speaks may be the only one with a call's answer
+				l.cancelCalls()
+			}
 		}
 		if l.expected() {
 			d.nextCheck = now + checkEvery

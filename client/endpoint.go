@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -82,7 +83,7 @@ func (e *endpoint) checkSecrecy() error {
 		return err
 	}
 	if ip, _ := netip.ParseAddr(u.Hostname()); u.Scheme != "https" && u.Hostname() != "localhost" && !ip.IsLoopback() {
-		return refused(CodeUnauthorized, "%s has no TLS, so the API key is not sent to it", u.Host)
+		return newError(CodeUnauthorized, "%s has no TLS, so the API key is not sent to it", u.Host)
 	}
 	return nil
 }
@@ -107,5 +108,9 @@ func (t keyedTransport) Do(r *http.Request) (*http.Response, error) {
 	if key := t.endpoint.options.APIKey; key != "" {
 		r.Header.Set("Authorization", "Bearer "+key)
 	}
-	return t.transport.RoundTrip(r)
+	reply, err := t.transport.RoundTrip(r)
+	if arriving, ok := r.Context().Value(arrivingKey{}).(*atomic.Bool); ok && err == nil {
+		reply.Body = notingBody{reply.Body, arriving}
+	}
+	return reply, err
 }

@@ -108,12 +108,6 @@ func newError(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
-func refused(code Code, format string, args ...any) *Error {
-	e := newError(code, format, args...)
-	e.Refused = true
-	return e
-}
-
 // after marks e as retryable.
 func (e *Error) after(d time.Duration) *Error {
 	e.Retryable, e.RetryAfter = d > 0, d
@@ -139,8 +133,8 @@ func badSubmission(err error) *Error {
 func unreachable(cause error) *Error {
 	if e := refusalIn(cause); e != nil && e.Code == CodeUnauthorized {
 		return e
-	} else if e != nil && e.Code == CodeUnverified { // its registry does not hold
-		return e.after(firstBackoff)
+	} else if e != nil && (e.Code == CodeUnverified || e.shed()) { // its registry does not hold, or it has no room
+		return e.after(max(e.RetryAfter, firstBackoff))
 	}
 	return newError(CodeUnavailable, "no gateway answers: %v", cause).after(firstBackoff)
 }
@@ -160,12 +154,14 @@ func fromRefusal(r *pb.Refusal) *Error {
 	})
 }
 
-// fromFrame converts a gateway's refusal, which cannot have a code that stands for a proof.
+// fromFrame converts a gateway's refusal, which cannot have the code of one of the client's own findings.
 func fromFrame(r *frame.Refusal) *Error {
-	if Code(r.Code) == CodeExpired {
-		return newError(CodeUnverified, "a gateway says that the submission has expired, and gives no proof")
+	switch Code(r.Code) {
+	case CodeExpired, CodeOutdated, CodeWouldAbort, CodeBufferFull, CodeTimeout, CodeClosed:
+		return newError(CodeUnverified, "a gateway says %q, and gives no proof", r.Code)
+	default:
+		return (&Error{Code: Code(r.Code), Message: r.Message, Chain: r.Chain}).after(r.RetryAfter)
 	}
-	return (&Error{Code: Code(r.Code), Message: r.Message, Chain: r.Chain}).after(r.RetryAfter)
 }
 
 // fromCall converts the error of a unary call.

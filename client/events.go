@@ -9,13 +9,20 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
-// spanPatience is how long a gateway may go without a span before the next one is tried. Even an idle network makes
-// several slots a second.
-const spanPatience = 3 * time.Second
+const (
+	// spanPatience is how long a gateway may go without a span before the next one is tried. Even an idle network makes
+	// several slots a second.
+	spanPatience = 3 * time.Second
+	// downloadPatience is how long one span may take to arrive. It doubles each time that it was too short.
+	downloadPatience = 24 * time.Second
+	// catchUpPatience is how long a follower waits on one gateway in all, to reach a slot that it knows to be final.
+	catchUpPatience = 10 * time.Second
+)
 
 // maxSlotBytes bounds what a chain whose executors all lie can make a follower hold.
 const maxSlotBytes = 1 << 30
@@ -43,18 +50,23 @@ type ChainOutcome struct {
 	Events  []Event
 }
 
-// Events follows a chain from a slot on, or from a gateway's next slot if that is zero. Each span is verified and
-// starts where the last one ended, so no outcome is forged, left out or repeated. To resume later, pass the last
-// span's Until plus one.
+// Events follows a chain from a slot on. Each span is verified and starts where the last one ended, so no outcome is
+// forged, left out or repeated. To resume later, pass the last span's Until plus one.
+//
+// Zero stands for the slot after the one that Refresh gives as the loop begins. If that takes over a second, it starts
+// earlier by as many slots as may have passed.
 //
 // It moves between gateways by itself and outlasts any outage. It ends with one error: that of ctx, CodeClosed, or
 // what every gateway said, such as CodeUnverified. Nothing piles up behind a slow loop.
 func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[*Span, error] {
 	return func(yield func(*Span, error) bool) {
 		id, err := chainNamed(c.Network(), chain)
+		f := &follower{verifier: c.verifier, dispatcher: c.dispatcher, chain: id, next: from, yield: yield}
+		f.failover = failover{distrustful: true, persistent: true}
+		if err == nil && from == 0 {
+			f.next, err = c.findStart(ctx)
+		}
 		if err == nil {
-			f := &follower{verifier: c.verifier, allowFor: c.dispatcher.allowFor, chain: id, next: from, yield: yield}
-			f.failover = failover{distrustful: true, persistent: true}
 			err = c.caller.pursue(ctx, c.routeTo(id), &f.failover, f.follow)
 		}
 		if err != nil {
@@ -65,12 +77,13 @@ func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[
 
 // follower is one run of Events.
 type follower struct {
-	verifier *verifier
-	allowFor func(*link, time.Duration) time.Duration
-	failover failover
-	stalls   int // gateways in a row that gave no span in time, perhaps because it was large and the link slow
-	chain    ChainID
-	yield    func(*Span, error) bool
+	verifier   *verifier
+	dispatcher *dispatcher
+	failover   failover
+	stalls     int // gateways in a row that gave no span in time
+	cuts       int // spans that were given up while they were arriving
+	chain      ChainID
+	yield      func(*Span, error) bool
 
 	// The next span begins at this page of this slot.
 	next Slot
@@ -84,9 +97,9 @@ type follower struct {
 func (f *follower) follow(ctx context.Context, l *link) *Error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	limit := f.allowFor(l, spanPatience) << min(f.stalls, maxDoublings/2)
-	patience := time.AfterFunc(limit, cancel)
-	defer patience.Stop()
+	limit := f.dispatcher.allowFor(l, spanPatience) << min(f.stalls, maxDoublings/2)
+	ctx, wait := newSpanWait(ctx, cancel, limit, downloadPatience<<min(f.cuts, 2*maxDoublings))
+	defer wait.timer.Stop()
 	stream, err := l.watcher.Watch(ctx, &pb.WatchRequest{
 		Chain: f.verifier.network.Chain(f.chain).Name, FromSlot: uint64(f.next), FromPage: f.page, CanonicalOnly: true,
 	})
@@ -94,13 +107,18 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 		return fromCall(err)
 	}
 	defer func() { cancel(); stream.Close() }()
+	var goal Slot           // was the newest when the follower had last caught up
+	var spent time.Duration // on waiting for this gateway since then
 	for stream.Receive() {
-		if len(stream.Msg().GetSignedSpan()) == 0 {
+		if wait.arriving.Store(false); len(stream.Msg().GetSignedSpan()) == 0 {
 			continue
 		}
-		patience.Stop()
+		wait.timer.Stop()
+		spent += wait.waited()
 		span, err := f.take(stream.Msg())
-		if err != nil {
+		if _, stale := errors.AsType[*proof.StaleError](err); stale {
+			return unreachable(err) // the span has waited for a slow loop, or the log stands
+		} else if err != nil {
 			return unverified(l, err)
 		}
 		f.failover.progress()
@@ -108,9 +126,16 @@ func (f *follower) follow(ctx context.Context, l *link) *Error {
 		if span != nil && !f.yield(span, nil) {
 			return nil
 		}
-		patience.Reset(limit)
+		if f.next > goal {
+			goal, spent = f.verifier.Newest(), 0
+		} else if spent > catchUpPatience && len(f.dispatcher.fleet().links) > 1 {
+			return unreachable(errors.New("its spans do not catch up"))
+		}
+		wait.start()
 	}
-	if ctx.Err() != nil {
+	if wait.cutShort.Load() {
+		f.cuts++
+	} else if ctx.Err() != nil {
 		f.stalls++
 	}
 	return fromCall(errors.Join(errors.New("the stream ended"), stream.Err()))
@@ -125,7 +150,7 @@ func (f *follower) take(reply *pb.WatchResponse) (*Span, error) {
 		return nil, err
 	}
 	s := &signed.Statement
-	if s.Chain != chain || (f.next != 0 && s.From != f.next) || s.FromPage != f.page || !s.Advances() {
+	if s.Chain != chain || s.From != f.next || s.FromPage != f.page || !s.Advances() {
 		return nil, errors.New("the span is of another chain, or does not start where the last one ended")
 	}
 	if s.Outcomes != wire.SpanDigest(reply.GetData()) {

@@ -145,6 +145,8 @@ type fakeGateway struct {
 	editReading func(i int, r *wire.SignedReading)
 	lookup      *signedOutcome
 	fetched     *pb.FetchResponse
+	// refusal is asked at each Lookup and Fetch for an error to give.
+	refusal func() error
 }
 
 func (g *fakeGateway) set(b behaviour) { g.behaviour.Store(&b) }
@@ -217,13 +219,16 @@ func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
 }
 
 func (g *fakeGateway) Lookup(ctx context.Context, _ *pb.LookupRequest) (*pb.LookupResponse, error) {
+	if err := g.refusal(); err != nil {
+		return nil, err
+	}
 	return &pb.LookupResponse{Progress: &pb.Progress{FinalHeader: present(), Outcomes: []*pb.Outcome{{
 		ProvenOutcome: codec.Encode(&g.lookup.ProvenOutcome), SignedAttestation: codec.Encode(&g.lookup.attestation),
 	}}}}, g.thawed(ctx)
 }
 
 func (g *fakeGateway) Fetch(context.Context, *pb.FetchRequest) (*pb.FetchResponse, error) {
-	return g.fetched, nil
+	return g.fetched, g.refusal()
 }
 
 func (g *fakeGateway) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
@@ -233,7 +238,7 @@ func (g *fakeGateway) Status(context.Context, *pb.StatusRequest) (*pb.StatusResp
 // newFakes must be called within synctest.Test.
 func newFakes(t *testing.T, behaviours ...behaviour) (gateways []*fakeGateway) {
 	for _, b := range behaviours {
-		g := &fakeGateway{header: present}
+		g := &fakeGateway{header: present, refusal: func() error { return nil }}
 		g.set(b)
 		mux := http.NewServeMux()
 		mux.Handle(harborlinev1connect.NewGatewayServiceHandler(g))

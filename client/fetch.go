@@ -15,7 +15,8 @@ import (
 )
 
 // Fetch rebuilds a saved submission from storage, byte for byte. It needs the place and any one of the
-// submission's chains, and verifies that the place's slot is final and that its sections hold the submission.
+// submission's chains, and verifies that the place's slot is final, and that its sections hold the submission within its
+// period of validity.
 func (c *Client) Fetch(ctx context.Context, id ID, place Place, chain string) (*Submission, error) {
 	first, err := chainNamed(c.network, chain)
 	if err != nil {
@@ -65,18 +66,18 @@ func (c *Client) fetch(ctx context.Context, place Place, chains []ChainID) (sect
 	for _, chain := range chains {
 		req.Chains = append(req.Chains, c.network.Chain(chain).Name)
 	}
-	return fetchVerified(ctx, c, req, func(reply *pb.FetchResponse) (sections.Sections, error) {
+	return fetchVerified(ctx, c, req, new(failover), func(reply *pb.FetchResponse) (sections.Sections, error) {
 		return verifySections(c.network, place, chains, reply)
 	})
 }
 
 // fetchVerified spreads places over the gateways.
 func fetchVerified[T any](
-	ctx context.Context, c *Client, req *pb.FetchRequest, verify func(*pb.FetchResponse) (T, error),
+	ctx context.Context, c *Client, req *pb.FetchRequest, f *failover, verify func(*pb.FetchResponse) (T, error),
 ) (T, error) {
 	links := c.dispatcher.fleet().links
 	home := links[(req.GetPlace().GetSlot()+uint64(req.GetPlace().GetBatch()))%uint64(len(links))]
-	return call(ctx, c.caller, route{home: home}, func(ctx context.Context, l *link) (found T, _ error) {
+	try := func(ctx context.Context, l *link) (found T, _ error) {
 		reply, err := l.unary.Fetch(ctx, req)
 		if err != nil {
 			return found, err
@@ -85,7 +86,8 @@ func fetchVerified[T any](
 			return found, unverified(l, err)
 		}
 		return found, nil
-	})
+	}
+	return callWithin(ctx, c.caller, route{home: home}, f, callPatience, try)
 }
 
 // verifySections returns the reply's sections, if a final slot lists each one's root at the place.
@@ -104,11 +106,11 @@ func verifySections(n *Network, place Place, chains []ChainID, reply *pb.FetchRe
 	if slice.Header.Slot != place.Slot || at < 0 {
 		return nil, errors.New("the slice does not have the place")
 	}
-	if n.Rules().Legacy() && slice.Header.Registry.Changes > n.Registry().Changes { // it may lack the switch
+	if slice.Header.Registry.Changes > n.Registry().Changes { // it may lack a chain, or a switch of the rules
 		return nil, errors.New("the slot has a newer registry than the gateway proves")
 	}
 	valid, err := proveSections(&slice.Slice.Batches[at].Header, chains, reply.GetSections())
-	return valid.Under(n.RulesAt(place.Slot)), err
+	return valid.In(n, &slice.Header), err
 }
 
 // proveSections returns the valid sections of these chains, or of all if there are none. Each of the others must be

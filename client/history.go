@@ -40,9 +40,9 @@ func (c *Client) History(ctx context.Context, chain string, options HistoryOptio
 	cursor, err := wire.ParsePosition(options.Cursor)
 	switch {
 	case err != nil:
-		return nil, refused(CodeMalformed, "%v", err)
+		return nil, newError(CodeMalformed, "%v", err)
 	case options.Limit < 0 || options.Limit > wire.MaxListed:
-		return nil, refused(CodeTooLarge, "a page has 1 to %d outcomes, not %d", wire.MaxListed, options.Limit)
+		return nil, newError(CodeTooLarge, "a page has 1 to %d outcomes, not %d", wire.MaxListed, options.Limit)
 	}
 	want := proof.WantedListing{Chain: id, AtLeast: c.verifier.Newest(), Selection: wire.Selection{
 		Account: options.Account, OldestFirst: options.OldestFirst, Cursor: cursor,

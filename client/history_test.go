@@ -41,7 +41,7 @@ func (l live) history(t *testing.T) {
 		break
 	}
 	_, err := l.c.History(t.Context(), "pay-0", client.HistoryOptions{Cursor: "last"})
-	requireError(t, err, client.CodeMalformed, true)
+	requireError(t, err, client.CodeMalformed, false)
 	_, err = l.c.History(t.Context(), "pay-0", client.HistoryOptions{Limit: 101})
 	requireError(t, err, client.CodeTooLarge, true)
 }

@@ -183,6 +183,11 @@ func TestForgedLookup(t *testing.T) {
 
 // orderedAt makes up a final slot whose batch has one section, for the first chain.
 func orderedAt(at client.Place, section []byte) *wire.ProvenSlice {
+	return orderedUnder(wire.BlockHeader{Time: wire.TimeOf(time.Now())}, at, section)
+}
+
+// orderedUnder takes the time and the registry from a header.
+func orderedUnder(like wire.BlockHeader, at client.Place, section []byte) *wire.ProvenSlice {
 	ref := wire.SectionRef{
 		Chain: 1, Length: uint32(len(section)), Root: dispersal.SectionRoot(network.CodingFor(0), section),
 	}
@@ -191,6 +196,7 @@ func orderedAt(at client.Place, section []byte) *wire.ProvenSlice {
 	}}}
 	p.Header = wire.BlockHeader{
 		Slot: at.Slot, View: 8, Topics: 1, Slices: merkle.New([]sig.Hash{p.Slice.Digest()}).Root(),
+		Time: like.Time, Registry: like.Registry,
 	}
 	ballot := wire.Ballot{Kind: wire.Finalize, View: 8, Block: p.Header.Hash()}
 	p.Finality.Votes = endorse(network.Sequencers(), ballot.Digest(network))

@@ -21,7 +21,7 @@ func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome,
 		return nil, err
 	}
 	if len(ids) == 0 {
-		return nil, refused(CodeMalformed, "a lookup needs one of the submission's chains")
+		return nil, newError(CodeMalformed, "a lookup needs one of the submission's chains")
 	}
 	outcome, err := call(ctx, c.caller, c.routeTo(ids[0]), func(ctx context.Context, l *link) (*Outcome, error) {
 		return c.verifier.lookup(ctx, l, id, ids)

@@ -29,7 +29,7 @@ func (c *Client) Overloaded(chains ...string) error {
 	}
 	route := c.dispatcher.fleet().routeFor(slices.Max(ids), uint16(rand.Uint32()))
 	if e := c.dispatcher.wouldRefuse(route, ids); e != nil {
-		return e
+		return new(Draft).unbuilt(e)
 	}
 	return nil
 }

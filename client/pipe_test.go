@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -96,3 +97,8 @@ func run(t *testing.T, name string, test func(*testing.T)) {
 
 // settle lets all happen that does not wait for a timeout.
 func settle() { time.Sleep(10 * time.Millisecond) }
+
+// dial reaches this server, whatever the address.
+func (s *pipeServer) dial(ctx context.Context, network, _ string) (net.Conn, error) {
+	return dialPipe(ctx, network, strings.TrimPrefix(s.url, "http://"))
+}

@@ -39,7 +39,7 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 		return nil, err
 	}
 	if len(queries) == 0 || len(queries) > maxQueries {
-		return nil, refused(CodeMalformed, "a read has 1 to %d queries, not %d", maxQueries, len(queries))
+		return nil, newError(CodeMalformed, "a read has 1 to %d queries, not %d", maxQueries, len(queries))
 	}
 	r := &request{read: &read{frame: frame.Read{Mode: mode, Slot: slot}, done: done}}
 	r.chains = r.chainRoom[:0]
@@ -57,7 +57,7 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 			return nil, err
 		}
 		if !validName(query.Name) {
-			return nil, refused(CodeMalformed, "a query's name is text of at most %d bytes", wire.MaxNameBytes)
+			return nil, newError(CodeMalformed, "a query's name is text of at most %d bytes", wire.MaxNameBytes)
 		}
 		asked := wire.Question{Query: query.Name, Args: slices.Clone(args)}
 		r.read.Questions = append(r.read.Questions, proof.Question{Chain: chain, Digest: asked.Digest()})
@@ -68,7 +68,7 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 		}
 	}
 	if r.size > maxReadBytes {
-		return nil, refused(CodeTooLarge, "a read's queries have at most %d bytes in all", maxReadBytes)
+		return nil, newError(CodeTooLarge, "a read's queries have at most %d bytes in all", maxReadBytes)
 	}
 	r.route = c.dispatcher.fleet().routeFor(r.chains[0], uint16(rand.Uint32()))
 	if e := c.dispatcher.admit(r); e != nil {
@@ -80,9 +80,9 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 func (o ReadOptions) mode() (frame.Mode, Slot, error) {
 	switch {
 	case o.Provisional && o != ReadOptions{Provisional: true}:
-		return 0, 0, refused(CodeMalformed, "a provisional read has no chosen slot, and cannot be verified")
+		return 0, 0, newError(CodeMalformed, "a provisional read has no chosen slot, and cannot be verified")
 	case o.AtLeast != 0 && o.Exactly != 0:
-		return 0, 0, refused(CodeMalformed, "a read is of at least a slot or of exactly one, not both")
+		return 0, 0, newError(CodeMalformed, "a read is of at least a slot or of exactly one, not both")
 	case o.Provisional:
 		return frame.Newest, 0, nil
 	case o.AtLeast != 0:

@@ -147,29 +147,42 @@ type registry struct {
 	learnt   func() // is called whenever the network may have changed
 }
 
-// Refresh brings the client's Network up to a gateway's registry, verified, and returns that gateway's newest slot.
-// The client also does so by itself soon after each change, so this is needed only before naming a chain that is
-// not in the genesis file, right after New, or after an Open that reached no gateway.
-func (c *Client) Refresh(ctx context.Context, options ...SendOption) (Slot, error) {
-	return callVia(ctx, c, options, c.registry.refresh)
+// refresh learns a gateway's registry, and returns what it says is its newest slot.
+func (r *registry) refresh(ctx context.Context, l *link) (Slot, error) {
+	reply, err := r.learn(ctx, l)
+	if inFuture(wire.Time(reply.GetTimeUs())) {
+		_, _ = r.verifier.judge(reply.GetFinalHeader()) // it notes the time, if that is proven
+	}
+	return Slot(reply.GetSlot()), err
 }
 
-func (r *registry) refresh(ctx context.Context, l *link) (Slot, error) {
+// head learns a gateway's registry, and returns its newest final header, or zero if it proves none.
+func (r *registry) head(ctx context.Context, l *link) (none wire.BlockHeader, _ error) {
+	reply, err := r.learn(ctx, l)
+	var final wire.FinalHeader
+	if err != nil || codec.Decode(reply.GetFinalHeader(), &final) != nil ||
+		final.Header.Registry.Changes > r.network.Registry().Changes || final.Finality.Verify(r.network, &final.Header) != nil {
+		return none, err
+	}
+	if inFuture(final.Header.Time) {
+		_, _ = r.verifier.judge(reply.GetFinalHeader()) // it notes the time
+	}
+	return final.Header, nil
+}
+
+func (r *registry) learn(ctx context.Context, l *link) (*pb.RegistryResponse, error) {
 	reply, err := amend.From(ctx, l.registry, r.network)
 	if reply.GetTimeUs() != 0 {
 		noteLogTime(r.network, wire.Time(reply.GetTimeUs()))
 	}
 	switch {
 	case errors.Is(err, wire.ErrNewerRules):
-		return 0, &Error{Code: CodeOutdated, Message: err.Error()}
+		return nil, &Error{Code: CodeOutdated, Message: err.Error()}
 	case errors.Is(err, amend.ErrUnproven):
-		return 0, unverified(l, err)
-	}
-	if inFuture(wire.Time(reply.GetTimeUs())) {
-		_, _ = r.verifier.judge(reply.GetFinalHeader()) // it notes the time, if that is proven
+		return nil, unverified(l, err)
 	}
 	r.learnt()
-	return Slot(reply.GetSlot()), err
+	return reply, err
 }
 
 func (r *registry) refreshSoon(ctx context.Context, l *link) error {

@@ -24,12 +24,6 @@ type Submission struct {
 	sent atomic.Bool
 }
 
-// markTurnedAway ends a call none of whose attempts was taken, as far as gateways say, and completes its error.
-func (s *Submission) markTurnedAway(e *Error) {
-	e.Declined = s.calls.Add(-1) > 0 || s.abroad.Load()
-	e.Refused = !e.Declined
-}
-
 // ParseSubmission reads what Submission.Bytes returned, for instance to co-sign it. It keeps data.
 func ParseSubmission(n *Network, data []byte) (*Submission, error) {
 	if err := checkSize(data); err != nil {
@@ -65,7 +59,6 @@ func (s *Submission) encode() error {
 	}
 	s.encoded = codec.Append(make([]byte, 0, size), &s.body)
 	if err := checkSize(s.encoded); err != nil {
-		err.Refused = true
 		return err
 	}
 	// Decoding again makes the body alias the encoding, so that the caller may reuse the Draft's buffers.
@@ -130,16 +123,15 @@ func (s *Submission) Bytes() []byte {
 	return s.encoded
 }
 
-// Draft shows all that a signature agrees to. Each leg's Args is a json.RawMessage.
+// Draft shows all that a signature agrees to. Each leg's Args is a json.RawMessage. Building it gives the same id, so the
+// submission then counts as having left this process.
 func (s *Submission) Draft() Draft {
+	s.abroad.Store(true)
 	h := &s.body.Header
 	name := func(id ChainID) string { return s.network.Chain(id).Name }
-	d := Draft{Decider: NoDecider, Expiry: h.Expiry.Std(), Salt: h.Salt}
+	d := Draft{Decider: s.decider(), Expiry: h.Expiry.Std(), Salt: h.Salt}
 	if h.NotBefore != 0 {
 		d.NotBefore = h.NotBefore.Std()
-	}
-	if h.Decider != 0 {
-		d.Decider = name(h.Decider)
 	}
 	for i, leg := range s.body.Legs {
 		d.Legs = append(d.Legs, Leg{
@@ -154,4 +146,11 @@ func (s *Submission) Draft() Draft {
 		d.Amounts = append(d.Amounts, Amount{Name: a.Name, Setter: name(a.Setter), Min: a.Min, Max: a.Max})
 	}
 	return d
+}
+
+func (s *Submission) decider() string {
+	if s.body.Header.Decider == 0 {
+		return NoDecider
+	}
+	return s.network.Chain(s.body.Header.Decider).Name
 }

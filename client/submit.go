@@ -49,7 +49,7 @@ func (c *Client) via(options []SendOption) (*link, error) {
 	links := c.dispatcher.fleet().links
 	at := slices.IndexFunc(links, func(l *link) bool { return l.index == index })
 	if at < 0 {
-		return nil, refused(CodeMalformed, "gateway %d is not one of this client's", index)
+		return nil, newError(CodeMalformed, "gateway %d is not one of this client's", index)
 	}
 	return links[at], nil
 }

@@ -170,7 +170,7 @@ func (d *dispatcher) reject(l *link, r *request, forgery error, now time.Duratio
 	e := unverified(l, forgery)
 	if l.blame(e, now); r.link == l {
 		r.abandon()
-		d.retry(r, e, now)
+		d.retry(r, l, e, now)
 	}
 }
 
@@ -210,7 +210,7 @@ func (d *dispatcher) connecting(l *link, hangUp context.CancelCauseFunc) (ping u
 func (d *dispatcher) disconnected(l *link, why error, answersCalls bool) {
 	now := d.lock()
 	defer d.unlock()
-	l.connected, l.failure = false, why
+	l.connected, l.failure, l.absence = false, why, unreachable(why)
 	d.leave(l, now)
 	if l.unsent, l.cancels = nil, nil; !answersCalls {
 		l.cancelCalls()

@@ -88,7 +88,7 @@ func (c *Client) dryRun(ctx context.Context, s *Submission, discover bool) (*Dry
 		}
 		known, amounts, slot = sent, set, run.Slot
 	}
-	return nil, refused(CodeMalformed, "the legs' messages or amounts keep changing one another")
+	return nil, newError(CodeMalformed, "the legs' messages or amounts keep changing one another")
 }
 
 // amountsIn lists the open amounts, with the values that their setters have given them so far.
@@ -121,14 +121,14 @@ func (s *Submission) sentIn(run *DryRun) (sent []app.TrialMessage, _ error) {
 				if s.network.HasChain(m.To) {
 					to = s.network.Chain(m.To).Name
 				}
-				return nil, refused(CodeMalformed, "the leg on %s sends a message to %s, which has no leg here",
+				return nil, newError(CodeMalformed, "the leg on %s sends a message to %s, which has no leg here",
 					from, to)
 			}
 			sent = append(sent, m)
 		}
 	}
 	if len(sent) > wire.MaxMessages {
-		return nil, refused(CodeMalformed, "the legs send more than %d messages", wire.MaxMessages)
+		return nil, newError(CodeMalformed, "the legs send more than %d messages", wire.MaxMessages)
 	}
 	return sent, nil
 }
@@ -150,12 +150,12 @@ func (c *Client) try(ctx context.Context, s *Submission, slot Slot, whole app.Tr
 		}
 		args, _ := json.Marshal(trial)
 		if len(args) > wire.MaxQueryBytes {
-			return nil, refused(CodeTooLarge, "the leg on %s is too large to try: with its messages it makes a "+
+			return nil, newError(CodeTooLarge, "the leg on %s is too large to try: with its messages it makes a "+
 				"query of %d bytes, and the limit is %d", name(chain), len(args), wire.MaxQueryBytes)
 		}
 		queries[i] = Query{Chain: name(chain), Name: app.TryQuery, Args: args}
 	}
-	run = &DryRun{Decider: s.Draft().Decider}
+	run = &DryRun{Decider: s.decider()}
 	if run.Legs, run.Slot, err = readAll[app.Tried](ctx, c, slot, queries); err != nil {
 		return nil, err
 	}

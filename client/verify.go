@@ -90,10 +90,6 @@ func nameOf(n *Network, chain ChainID) string {
 	return n.Chain(chain).Name
 }
 
-func errExpired() *Error {
-	return refused(CodeExpired, "the submission has expired without taking effect")
-}
-
 // snapshotOf shows readings that have been verified.
 func snapshotOf(n *Network, readings []wire.SignedReading, provisional bool) *Snapshot {
 	snapshot := &Snapshot{

@@ -28,6 +28,20 @@ func (s Sections) Under(rules wire.Rules) Sections {
 	return cut
 }
 
+// In returns the entries that can take a place in a block: those that its rules can read, that are valid at its time,
+// and whose chains it has. The network must have the block's registry.
+func (s Sections) In(n *wire.Network, block *wire.BlockHeader) Sections {
+	kept, chains := Sections{}, n.ChainCountAt(block.Slot)
+	for chain, data := range s {
+		for _, entry := range wire.EntriesUnder(n.RulesAt(block.Slot), data) {
+			if entry.Header.Live(block.Time, n.Params) && int(entry.Header.LastChain()) <= chains {
+				kept[chain] = codec.Append(kept[chain], &entry)
+			}
+		}
+	}
+	return kept
+}
+
 // Found is a submission of which at least one leg was found.
 type Found struct {
 	wire.Submission

@@ -1,0 +1,28 @@
+package client
+
+import "errors"
+
+// Only this file sets Error.Refused and Error.Declined. A caller who is told Refused signs the calls anew, so that is
+// said only of an id that exists nowhere else, or whose expiry is proven.
+
+// markTurnedAway ends a call none of whose attempts was taken, as far as gateways say, and completes its error.
+func (s *Submission) markTurnedAway(e *Error) {
+	e.Declined = s.calls.Add(-1) > 0 || s.abroad.Load()
+	e.Refused = !e.Declined
+}
+
+// repeatable reports whether the draft fixes its id, which an earlier Build may therefore have given.
+func (d *Draft) repeatable() bool { return d.Salt != [8]byte{} && !d.Expiry.IsZero() }
+
+// unbuilt completes the error of a draft that has not become a submission.
+func (d *Draft) unbuilt(err error) error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		e.Refused = !d.repeatable()
+	}
+	return err
+}
+
+// errExpired is for an expiry that has been verified.
+func errExpired() *Error {
+	return &Error{Code: CodeExpired, Message: "the submission has expired without taking effect", Refused: true}
+}

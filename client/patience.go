@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+)
+
+// spanWait ends a Watch whose gateway gives no span in time. A span that is still arriving gets longer.
+type spanWait struct {
+	limit, longest time.Duration // the second is for a span that is arriving
+	timer          *time.Timer
+	began          atomic.Pointer[time.Time]
+	arriving       atomic.Bool // bytes have come since the last whole message, and since the last look
+	cutShort       atomic.Bool // it ended a span that was arriving
+}
+
+type arrivingKey struct{}
+
+// newSpanWait returns the context for the call, which it ends with hangUp.
+func newSpanWait(ctx context.Context, hangUp func(), limit, longest time.Duration) (context.Context, *spanWait) {
+	w := &spanWait{limit: limit, longest: longest}
+	w.timer = time.AfterFunc(time.Hour, func() {
+		if w.arriving.Swap(false) {
+			if w.waited() < w.longest {
+				w.timer.Reset(w.limit)
+				return
+			}
+			w.cutShort.Store(true)
+		}
+		hangUp()
+	})
+	w.start()
+	return context.WithValue(ctx, arrivingKey{}, &w.arriving), w
+}
+
+func (w *spanWait) start() {
+	w.began.Store(new(time.Now()))
+	w.timer.Reset(w.limit)
+}
+
+func (w *spanWait) waited() time.Duration { return time.Since(*w.began.Load()) }
+
+// notingBody tells a spanWait of a reply's bytes.
+type notingBody struct {
+	io.ReadCloser
+	arriving *atomic.Bool
+}
+
+func (b notingBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if n > 0 {
+		b.arriving.Store(true)
+	}
+	return n, err
+}

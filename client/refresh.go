@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// currentWithin is how near to this machine's time a gateway's newest slot must be, for it to speak for all.
+	currentWithin = time.Second
+	// othersPatience is how long the other gateways are waited for, if it is not.
+	othersPatience = time.Second
+)
+
+// Refresh brings the client's Network up to the newest registry that its gateways prove, and returns the newest slot
+// that they prove. With Via it asks one gateway, and the slot is that gateway's word.
+//
+// The client also follows the registry by itself soon after each change, so this is needed only before naming a chain
+// that is not in the genesis file, right after New, or after an Open that reached no gateway.
+func (c *Client) Refresh(ctx context.Context, options ...SendOption) (Slot, error) {
+	if len(options) > 0 {
+		return callVia(ctx, c, options, c.registry.refresh)
+	}
+	slot, _, err := c.Newest(ctx)
+	return slot, err
+}
+
+// Newest is Refresh that also returns the slot's time. If that is old, then the log stands or every gateway that answers
+// is cut off, and the registry may have changed since.
+func (c *Client) Newest(ctx context.Context) (Slot, time.Time, error) {
+	head, err := c.findHead(ctx)
+	return head.Slot, timeOf(head.Time), err
+}
+
+// findHead returns the newest final header that the gateways prove. It is zero if they prove none.
+func (c *Client) findHead(ctx context.Context) (wire.BlockHeader, error) {
+	var first *link
+	head, err := call(ctx, c.caller, c.routeTo(0), func(ctx context.Context, l *link) (wire.BlockHeader, error) {
+		first = l
+		return c.registry.head(ctx, l)
+	})
+	if err != nil || time.Since(head.Time.Std()).Abs() < currentWithin {
+		return head, err
+	}
+	links := c.dispatcher.fleet().links
+	heads, errs := make([]wire.BlockHeader, len(links)), make([]error, len(links))
+	var asking sync.WaitGroup
+	for i, l := range links {
+		if l != first {
+			asking.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, c.dispatcher.allowFor(l, othersPatience))
+				defer cancel()
+				heads[i], errs[i] = c.registry.head(ctx, l)
+			})
+		}
+	}
+	asking.Wait()
+	if at := slices.IndexFunc(errs, func(err error) bool { return CodeOf(err) == CodeOutdated }); at >= 0 {
+		return wire.BlockHeader{}, errs[at]
+	}
+	for _, other := range heads {
+		if other.Slot > head.Slot {
+			head = other
+		}
+	}
+	return head, nil
+}
+
+// findStart returns a slot no later than the first after the present, for a follower. It waits out any outage.
+func (c *Client) findStart(ctx context.Context) (Slot, error) {
+	began, start := time.Now(), Slot(1)
+	for retries := 0; ; retries++ {
+		head, err := c.findHead(ctx)
+		if e := refusalIn(err); err != nil && (e == nil || e.final()) {
+			return 0, err
+		}
+		var passed Slot // at most, while the gateways were asked
+		if took := time.Since(began); took > currentWithin {
+			passed = Slot(took / c.network.Params.SlotInterval())
+		}
+		start = max(start, head.Slot+1-min(passed, head.Slot))
+		if time.Since(head.Time.Std()) <= proof.MaxAge {
+			return start, nil
+		}
+		select {
+		case <-time.After(backoff(retries, 0)):
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// followLogTime looks at a log that is ahead of this machine's clock, often enough that Now loses no more than a
+// quarter of a submission's default life to it.
+func (c *Client) followLogTime() {
+	ticker := time.NewTicker(2 * defaultLifetime(c.network))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			if _, ahead := logsAhead.Load(c.network.ID); ahead {
+				_, _ = c.findHead(c.ctx) // there is always a next time
+			}
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
