@@ -43,5 +43,5 @@ func (l live) history(t *testing.T) {
 	_, err := l.c.History(t.Context(), "pay-0", client.HistoryOptions{Cursor: "last"})
 	requireError(t, err, client.CodeMalformed, false)
 	_, err = l.c.History(t.Context(), "pay-0", client.HistoryOptions{Limit: 101})
-	requireError(t, err, client.CodeTooLarge, true)
+	requireError(t, err, client.CodeTooLarge, false)
 }

@@ -305,7 +305,7 @@ func (v vectors) receipt(s *wire.Submission) object {
 	tree := merkle.New([]sig.Hash{p.Slice.Digest(), {1}, {2}, {3}})
 	p.Proof = tree.Proof(0)
 	p.Header = wire.BlockHeader{
-		Slot: place.Slot, View: 9, Time: 1, Lagging: []wire.ChainID{1}, Topics: 4, Slices: tree.Root(),
+		Slot: place.Slot, View: 9, Time: s.Header.Expiry, Lagging: []wire.ChainID{1}, Topics: 4, Slices: tree.Root(),
 	}
 	p.Finality = v.finality(&p.Header)
 	require.NoError(v.t, p.Verify(v.n))

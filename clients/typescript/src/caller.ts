@@ -1,14 +1,17 @@
 // Takes one request to the gateways, and holds its answer to the registry as it is now.
 
-import { noteFinalTime } from "./clock.js";
-import { fromAttempt, HarborlineError, turnedAway, unverified } from "./errors.js";
+import { platform } from "#platform";
+
+import { defaultLifetimeMs, isLogAhead, noteFinalTime } from "./clock.js";
+import { fromAttempt, HarborlineError, unverified } from "./errors.js";
+import { turnedAway } from "./fate.js";
 import { byPreference, Gateway, type Route } from "./gateways.js";
 import type { Network } from "./network.js";
 import type { CallOptions, ClientOptions } from "./options.js";
 import { RetryBudget, type Traffic } from "./overload.js";
 import { type Judge, RegistryBehind, Verifier } from "./proof/judge.js";
 import { type Attempt, pursue } from "./pursuit.js";
-import { Registry, registryPatienceMs } from "./registry.js";
+import { currentWithinMs, type Head, othersPatienceMs, Registry, registryPatienceMs } from "./registry.js";
 import type { Submission } from "./submission.js";
 
 const leastPatienceMs = 400;
@@ -38,6 +41,7 @@ export class Caller {
   ) {
     this.#verifier = new Verifier(network);
     this.registry = new Registry(network, this.#verifier);
+    followLogTime(new WeakRef(this), 2 * defaultLifetimeMs(network));
   }
 
   /** The newest slot that has been proven final. */
@@ -58,6 +62,28 @@ export class Caller {
 
   gatewaysFor(route: Route): Gateway[] {
     return byPreference(this.#gateways, route, this.network.genesis.chains.length);
+  }
+
+  /** Asks for the registry's news, if that is due. */
+  async keepUp(): Promise<void> {
+    await this.registry.current(this.#gateways);
+  }
+
+  /** Learns the newest registry that the gateways prove, and returns their newest final header. */
+  async findHead(options: CallOptions): Promise<Head> {
+    const [first, head] = await this.call(
+      undefined,
+      options,
+      async ({ gateway, signal }) => [gateway, await this.registry.head(gateway, signal)] as const,
+    );
+    if (Math.abs(Date.now() - head.timeMs) < currentWithinMs) return head;
+    const ask = (gateway: Gateway) =>
+      this.registry.head(gateway, AbortSignal.timeout(othersPatienceMs)).catch((error: unknown) => {
+        if (error instanceof HarborlineError && error.code === "outdated") throw error;
+        return head;
+      });
+    const others = await Promise.all(this.#gateways.filter((gateway) => gateway !== first).map(ask));
+    return others.reduce((newest, other) => (other.slot > newest.slot ? other : newest), head);
   }
 
   /** Asks gateways until one gives an answer. The chain picks the first, together with the sender of a submission. */
@@ -114,7 +140,7 @@ export class Caller {
 
   /** An answer that does not hold gets a second look if the registry has changed, since new keys may have signed it. */
   async verified<T>(source: Source, check: () => T | Promise<T>): Promise<T> {
-    await this.registry.current(this.#gateways);
+    await this.keepUp();
     const { gateway } = source;
     const known = this.network.changes;
     try {
@@ -131,4 +157,16 @@ export class Caller {
       throw new HarborlineError("unavailable", "the registry changed during the call", { retryAfterMs: 1, cause });
     }
   }
+}
+
+/**
+ * Looks at a log that is ahead of this machine's clock, often enough that a submission loses no more than a quarter of
+ * its default life to it. This keeps neither the client nor the process alive.
+ */
+function followLogTime(held: WeakRef<Caller>, everyMs: number): void {
+  const stop = platform.every(everyMs, () => {
+    const caller = held.deref();
+    if (!caller) stop();
+    else if (isLogAhead(caller.network)) void caller.keepUp();
+  });
 }

@@ -2,17 +2,9 @@ import type { DryRun, Outcome, Page, Place, ProvisionalLeg, Query, Roots, Snapsh
 import { type Attempt, Caller } from "./caller.js";
 import { forgetFinalTime, noteLogTime } from "./clock.js";
 import type { Key } from "./crypto.js";
-import { Endings, expired } from "./endings.js";
-import {
-  checkingInput,
-  fromAttempt,
-  HarborlineError,
-  neverSent,
-  refused,
-  turnedAway,
-  Unsent,
-  unverified,
-} from "./errors.js";
+import { Endings } from "./endings.js";
+import { checkingInput, fromAttempt, HarborlineError, neverSent, Unsent, unverified } from "./errors.js";
+import { aborted, expired, turnedAway, unbuilt } from "./fate.js";
 import { fetchSections } from "./log.js";
 import { Network } from "./network.js";
 import type {
@@ -27,14 +19,13 @@ import type {
 import { verifyListing, wantListing } from "./proof/listing.js";
 import { provisionalReadings, verifyReadings } from "./proof/read.js";
 import { assemble, gather } from "./proof/saved.js";
-import { Cursor, verifySpan } from "./proof/span.js";
 import { planRead, slotOf } from "./read.js";
 import { maxAskBytes, sizeOf } from "./stream/connection.js";
 import { prepare } from "./prepare.js";
 import { type Draft, Submission } from "./submission.js";
 import { dryRun, type Read } from "./try.js";
 import { rootsOf, statusOf } from "./unverified.js";
-import { watch } from "./watch.js";
+import { findStart, Follower } from "./watch.js";
 
 /** A stage of a submission. The place is verified only on request, and the legs never. */
 type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outcome };
@@ -53,7 +44,13 @@ export class Client {
     readonly network: Network,
     options: ClientOptions = {},
   ) {
-    if (options.gateways?.length === 0) throw refused("malformed", "a client needs a gateway");
+    if (options.gateways?.length === 0) throw new HarborlineError("malformed", "a client needs a gateway");
+    if (/[^ -~]/.test(options.apiKey?.trim() ?? "")) {
+      throw new HarborlineError(
+        "malformed",
+        "the API key has a line break, or another character that is not printable ASCII",
+      );
+    }
     this.#caller = new Caller(network, options);
     this.#endings = new Endings(this.#caller);
   }
@@ -66,11 +63,11 @@ export class Client {
   }
 
   /**
-   * Brings the network up to a gateway's registry, verified, and returns that gateway's newest slot. Calls do so by
-   * themselves, but build cannot.
+   * Brings the network up to the newest registry that the gateways prove, and returns the newest slot that they prove.
+   * Calls follow the registry by themselves, but build cannot.
    */
   async refresh(options: CallOptions = {}): Promise<number> {
-    return this.#caller.call(undefined, options, ({ gateway, signal }) => this.#caller.registry.learn(gateway, signal));
+    return (await this.#caller.findHead(options)).slot;
   }
 
   /** Makes a submission, and signs the legs whose signers are among the keys. */
@@ -101,7 +98,7 @@ export class Client {
   /** Sends a submission and returns once it is saved. If only an abort is proven first, it throws aborted. */
   async save(submission: Submission, options: SaveOptions = {}): Promise<Place> {
     return this.#send(submission, options, ({ place }) => {
-      if (!place) throw refused("aborted", "the submission has aborted, and its chains do not all name one place");
+      if (!place) throw aborted();
       return place;
     });
   }
@@ -112,7 +109,8 @@ export class Client {
     await this.#know(chains, options);
     const [request, expected] = checkingInput(() => planRead(this.network, queries, options, this.#caller.newestSlot));
     const bytes = sizeOf(request);
-    if (bytes > maxAskBytes) throw refused("too_large", `the read has ${bytes} bytes, and the limit is ${maxAskBytes}`);
+    if (bytes > maxAskBytes)
+      throw new HarborlineError("too_large", `the read has ${bytes} bytes, and the limit is ${maxAskBytes}`);
     const ask = async (attempt: Attempt) => {
       const { readings, finalHeader } = await attempt.gateway.carrier.read(request, attempt);
       return options.provisional
@@ -135,12 +133,17 @@ export class Client {
   /**
    * Is build after a dry run, which finds the messages and a deciding leg that works, unless the draft has them. If a leg
    * fails all the same it throws would_abort, whose cause is the DryRun. It takes a few reads, so to send many bundles of
-   * one kind, prepare the first and build the others.
+   * one kind, prepare the first and build the others. A draft with both expiry and salt is not completed, since its id
+   * must not depend on the state: if it lacks something this throws malformed, with the same cause.
    */
   async prepare(draft: Draft, ...keys: Key[]): Promise<Submission> {
     const chains = draft.legs.map(({ chain }) => chain);
-    await this.#know(chains, {});
-    return prepare(this.network, this.#reader({}), draft, keys);
+    try {
+      await this.#know(chains, {});
+      return await prepare(this.network, this.#reader({}), draft, keys);
+    } catch (error) {
+      throw unbuilt(error, draft);
+    }
   }
 
   /**
@@ -148,7 +151,7 @@ export class Client {
    * so name all that matter. An abort is proven for all the submission's chains.
    */
   async lookup(id: string, chains: string[], options: CallOptions = {}): Promise<Outcome> {
-    if (chains.length === 0) throw refused("malformed", "a lookup needs one of the submission's chains");
+    if (chains.length === 0) throw new HarborlineError("malformed", "a lookup needs one of the submission's chains");
     await this.#know(chains, options);
     return this.#endings.lookup(id.toLowerCase(), chains, options);
   }
@@ -172,25 +175,15 @@ export class Client {
   /**
    * Follows a chain. Each span is verified and starts where the last one ended, so no outcome is forged, left out or
    * repeated. It outlasts any outage, and ends only with the signal, or with an error that every gateway gave.
+   *
+   * By default it starts after the slot that refresh gives as the loop begins. If that takes over a second, it starts
+   * earlier by as many slots as may have passed.
    */
   async *watch(chain: string, { from = 0, signal }: WatchOptions = {}): AsyncGenerator<Span, void> {
     checkingInput(() => slotOf(from));
+    const start = from === 0 ? await findStart(this.#caller, signal) : from;
     await this.#know([chain], { signal });
-    const { id } = this.network.chain(chain);
-    const cursor = new Cursor(from);
-    yield* watch({
-      gateways: this.#caller.gatewaysFor({ chain: id }),
-      chain,
-      cursor,
-      signal,
-      taker: (gateway) => {
-        const source = { gateway, known: this.network.changes };
-        return ({ finalHeader, signedSpan, data }) =>
-          this.#caller.judged(source, finalHeader, async (judge) =>
-            cursor.take(await verifySpan(judge, id, signedSpan, data)),
-          );
-      },
-    });
+    yield* new Follower(this.#caller, this.network.chain(chain), start, signal).spans();
   }
 
   /** Gives a page of a chain's final outcomes, verified, also that none is left out. It is as fresh as a default read. */
@@ -257,6 +250,7 @@ export class Client {
     const traffic = { kind: "submissions", chains } as const;
     submission.calls++;
     try {
+      if (!this.network.find(lastRegistered)) await this.refresh(options); // another client may have built it
       const answer = await this.#caller.call(lastRegistered, options, follow, { submission, traffic, bytes });
       if (answer === "expired") throw expired();
       return answer;

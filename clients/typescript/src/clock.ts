@@ -6,6 +6,9 @@ import type { Network } from "./network.js";
 /** How far this machine's clock may be ahead of the log, unnoticed, without delaying a submission. */
 const marginMs = 2_000;
 
+export const defaultLifetimeMs = (network: Network): number =>
+  Math.min(60_000, network.genesis.params.lifetime_seconds * 500);
+
 /** How far it was last seen ahead. This belongs to no Client, since Submission.build takes none. */
 const leadsMs = new WeakMap<Network, number>();
 
@@ -31,6 +34,8 @@ export function noteFinalTime(network: Network, micros: bigint): void {
   if (inFuture(micros)) sightings.set(network, { slotMs: Number(micros / 1000n), seenMs: Date.now() });
   else forgetFinalTime(network);
 }
+
+export const isLogAhead = (network: Network): boolean => sightings.has(network);
 
 export function forgetFinalTime(network: Network): void {
   sightings.delete(network);

@@ -22,6 +22,11 @@ export class Reader {
     return byte;
   }
 
+  /** The bytes that are left, which stay unread. */
+  get rest(): Uint8Array {
+    return this.data.subarray(this.#at);
+  }
+
   take(length: number): Uint8Array {
     if (length > this.left) throw new Error("the encoding is cut short");
     return this.data.subarray(this.#at, (this.#at += length));
@@ -160,9 +165,19 @@ export function version(newest: number): Codec<number> {
   return map(uint, checked, checked);
 }
 
+/** Also takes the bytes of another realm, such as a frame or a test runner's sandbox. */
+export const isBytes = (value: unknown): value is Uint8Array =>
+  value instanceof Uint8Array || Object.prototype.toString.call(value) === "[object Uint8Array]";
+
+/** Anything else that has a length would be written as other bytes than were meant. */
+function checkBytes(value: unknown): void {
+  if (!isBytes(value)) throw new Error(`want a Uint8Array, and not this ${typeof value}`);
+}
+
 export function fixed(length: number): Codec<Uint8Array> {
   return {
     write(out, value) {
+      checkBytes(value);
       if (value.length !== length) throw new Error(`want ${length} bytes, got ${value.length}`);
       out.put(value);
     },
@@ -190,6 +205,7 @@ export function bytes(limit: number, least = 0): Codec<Uint8Array> {
   const length = uintUpTo(limit);
   return {
     write(out, value) {
+      checkBytes(value);
       length.write(out, value.length);
       out.put(value);
     },
@@ -209,6 +225,24 @@ export const fromUtf8 = (data: Uint8Array): string => decoder.decode(data);
 
 /** Text that is known to be UTF-8. What a user or an application wrote may not be, and is kept as bytes. */
 export const text = (limit: number): Codec<string> => map(bytes(limit), fromUtf8, toUtf8);
+
+/** Writes a value that it has read as the bytes that it came in, since text that is not UTF-8 would come out changed. */
+export function verbatim<T extends object>(codec: Codec<T>): Codec<T> {
+  const sources = new WeakMap<T, Uint8Array>();
+  return {
+    write(out, value) {
+      const source = sources.get(value);
+      if (source) out.put(source);
+      else codec.write(out, value);
+    },
+    read(input) {
+      const { rest } = input;
+      const value = codec.read(input);
+      sources.set(value, rest.subarray(0, rest.length - input.left));
+      return Object.freeze(value);
+    },
+  };
+}
 
 export function list<T>(item: Codec<T>, limit: number): Codec<T[]> {
   const length = uintUpTo(limit);

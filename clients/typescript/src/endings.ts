@@ -4,7 +4,8 @@ import type { Outcome } from "./answers.js";
 import type { Attempt, Caller } from "./caller.js";
 import { type Ending, endingOf } from "./carrier.js";
 import { encode } from "./codec.js";
-import { HarborlineError, must, refused, unverified } from "./errors.js";
+import { HarborlineError, must, unverified } from "./errors.js";
+import { expired } from "./fate.js";
 import { LogReader } from "./log.js";
 import type { CallOptions } from "./options.js";
 import { commitOf, type Subject, verifyEnding, verifyLeg } from "./proof/ending.js";
@@ -12,8 +13,6 @@ import { gather } from "./proof/saved.js";
 import * as wire from "./wire.js";
 
 type Leg = Outcome["legs"][number];
-
-export const expired = (): HarborlineError => refused("expired", "the submission has expired without taking effect");
 
 export class Endings {
   readonly #log: LogReader;

@@ -25,6 +25,8 @@ export class HarborlineError extends Error {
    * else who has the bytes, can have it ordered until it expires. It is never set with refused.
    */
   declined = false;
+  /** @internal It ended a whole stream, so it says nothing of the other gateways. */
+  ofStream = false;
 
   constructor(
     /** A gateway's stable code, or expired, aborted, would_abort, pending, unverified, outdated, timeout or buffer_full. */
@@ -47,10 +49,6 @@ export class Unsent extends HarborlineError {
   override declined = true;
 }
 
-export function refused(code: string, message: string, facts?: Facts): HarborlineError {
-  return Object.assign(new HarborlineError(code, message, facts), { refused: true });
-}
-
 export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
 
 export const unverified = (url: string, cause: unknown): HarborlineError =>
@@ -61,29 +59,18 @@ export function checkingInput<T>(step: () => T): T {
   try {
     return step();
   } catch (error) {
-    throw error instanceof HarborlineError ? error : refused("malformed", messageOf(error), { cause: error });
+    throw error instanceof HarborlineError
+      ? error
+      : new HarborlineError("malformed", messageOf(error), { cause: error });
   }
 }
 
-/** Runs a step whose failure says nothing of what became of a submission, which others may have. */
-export function checkingReceived<T>(step: () => T): T {
-  try {
-    return checkingInput(step);
-  } catch (error) {
-    throw Object.assign(error as HarborlineError, { refused: false });
-  }
-}
+const ownFindings = ["expired", "aborted", "outdated", "would_abort", "buffer_full", "timeout", "closed"];
 
-/** Completes the error of a call none of whose attempts was taken, as far as gateways say. */
-export function turnedAway(error: HarborlineError, submission?: { copies: number; calls?: number }): HarborlineError {
-  const abroad = submission !== undefined && (submission.copies > 0 || (submission.calls ?? 0) > 1);
-  return Object.assign(error, { refused: submission !== undefined && !abroad, declined: abroad });
-}
-
-/** Converts a gateway's refusal, which cannot have a code that stands for a proof. */
+/** Converts a gateway's refusal, which cannot have the code of one of the client's own findings. */
 export function fromRefusal(code: string, message: string, facts: Facts): HarborlineError {
-  return code === "expired" || code === "aborted"
-    ? new HarborlineError("unverified", `a gateway says that the submission has ${code}, and gives no proof`)
+  return ownFindings.includes(code)
+    ? new HarborlineError("unverified", `a gateway says "${code}", and gives no proof`)
     : new HarborlineError(code, message, facts);
 }
 

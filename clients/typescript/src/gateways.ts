@@ -64,12 +64,10 @@ export class Gateway {
     this.#avoidUntil = Math.max(this.#avoidUntil, performance.now() + ms);
   }
 
-  /** Reports whether an error is this gateway's own, so that another may do better, and if so avoids it. */
-  blame(error: HarborlineError): boolean {
-    if (error.code === "unverified") this.avoid(forgeryPenaltyMs);
-    else if (error.code === "unavailable" && error.chain === undefined) this.avoid();
-    else return false;
-    return true;
+  /** Avoids this gateway if an error is its own. */
+  blame({ code, chain }: HarborlineError): void {
+    if (code === "unverified") this.avoid(forgeryPenaltyMs);
+    else if (code === "unauthorized" || (code === "unavailable" && chain === undefined)) this.avoid();
   }
 }
 

@@ -3,7 +3,7 @@
 import { base64Encode } from "@bufbuild/protobuf/wire";
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 
-import { fromUtf8, toUtf8 } from "./codec.js";
+import { fromUtf8, isBytes, toUtf8 } from "./codec.js";
 
 // A large integer passes through the built-in functions as a string that starts with this. Nobody can guess it.
 const marker = bytesToHex(randomBytes(16));
@@ -60,16 +60,29 @@ export function parseArguments(data: Uint8Array): unknown {
 
 /**
  * Like JSON.stringify, but a bigint is written as a number, and a Uint8Array in base64. It throws at a number that
- * would be written as another: NaN, an infinity, or an integer past 2^53, which needs a bigint.
+ * would be written as another: NaN, an infinity, or an integer past 2^53, which needs a bigint. It also throws at a
+ * value that would lose its contents, such as a Map or a Set.
  */
 export function stringifyJson(value: unknown): string {
   const json = JSON.stringify(value, function (this: Record<string, unknown>, name, item: unknown) {
     const original = this[name]; // a Buffer has been through its toJSON already
-    if (original instanceof Uint8Array) return base64Encode(original);
+    if (isBytes(original)) return base64Encode(original);
+    const lost = lostInJson(original, item, Array.isArray(this));
+    if (lost) throw new Error(`JSON cannot hold ${lost}`);
     if (typeof item === "number" && !isExact(item)) throw new Error(`${item} is not exact: use a bigint past 2^53`);
     return typeof item === "bigint" ? `${marker}${item}` : item;
   });
   return json.replace(marked, "$1");
+}
+
+/** Names a value that JSON.stringify would write as {} or null, or leave out. The item is what its toJSON gave. */
+function lostInJson(original: unknown, item: unknown, inArray: boolean): string | undefined {
+  if (typeof item === "function" || typeof item === "symbol") return `a ${typeof item}`;
+  if (item === undefined) return inArray ? "undefined in an array" : undefined;
+  if (item === null) return original instanceof Date ? "an invalid Date" : undefined;
+  if (typeof item !== "object") return undefined;
+  const kind = Object.prototype.toString.call(item).slice("[object ".length, -1);
+  return kind === "Object" || kind === "Array" ? undefined : `a value of the type ${kind}`;
 }
 
 // From 10^21 on a number is written with an exponent, which no integer field takes.
@@ -77,7 +90,7 @@ const isExact = (n: number) => Number.isFinite(n) && (Math.abs(n) <= Number.MAX_
 
 /** Encodes arguments or a message. A Uint8Array is taken to be encoded already. */
 export function toJsonBytes(value: unknown): Uint8Array {
-  return value instanceof Uint8Array ? value : toUtf8(stringifyJson(value ?? {}));
+  return isBytes(value) ? value : toUtf8(stringifyJson(value ?? {}));
 }
 
 /** Decodes what an application wrote. Nothing gives undefined, and what parseJson refuses stays bytes. */

@@ -1,6 +1,6 @@
 import { decode, type Decoded, encode } from "./codec.js";
 import { verifyFast } from "./crypto.js";
-import { checkingInput, HarborlineError, refused } from "./errors.js";
+import { checkingInput, HarborlineError } from "./errors.js";
 import { parseJson } from "./json.js";
 import * as wire from "./wire.js";
 
@@ -17,6 +17,8 @@ export class Network {
   readonly #chains: Chain[] = [];
   /** The slot that registered each chain. */
   readonly #registered: number[] = [];
+  /** The entry that each chain was registered with. */
+  readonly #firstEntries: Chain[] = [];
   /** Each committee of sequencers, with the last slot of the one before. */
   readonly #epochs: { after: number; sequencers: Members }[];
   /** By seat. A vacant one has no URL. */
@@ -56,8 +58,14 @@ export class Network {
   /** Like find, but throws unknown_chain. */
   chain(chain: string | number): Chain {
     const found = this.find(chain);
-    if (!found) throw refused("unknown_chain", `the network has no chain ${JSON.stringify(chain)}`);
+    if (!found) throw new HarborlineError("unknown_chain", `the network has no chain ${JSON.stringify(chain)}`);
     return found;
+  }
+
+  /** @internal Like chain, but gives the entry that it was registered with. */
+  firstEntry(chain: string): Chain {
+    const now = this.chain(chain);
+    return this.#firstEntries[now.id - 1] ?? now;
   }
 
   /** The gateways' URLs, in the registry's order. */
@@ -135,6 +143,7 @@ export class Network {
     const id = this.find(chain.name)?.id ?? this.#chains.length + 1;
     this.#chains[id - 1] = { ...chain, id };
     this.#registered[id - 1] ??= slot;
+    this.#firstEntries[id - 1] ??= { ...chain, id };
   }
 
   /** Throws unless a quorum of its slot's sequencers voted to finalize the block, or the last of these descendants. */

@@ -64,6 +64,6 @@ export interface HistoryOptions extends CallOptions {
 }
 
 export interface WatchOptions extends CallOptions {
-  /** The first slot. To resume, give the last span's until plus one. The default is a gateway's next slot. */
+  /** The first slot. To resume, give the last span's until plus one. The default is the next slot. */
   from?: number;
 }

@@ -75,6 +75,9 @@ const shedding = (chain = ""): Account => ({ name: `shedding ${chain}`, most: 40
 
 const shedCodes = ["overloaded", "chain_lagging", "over_quota", "sender_overload"];
 
+/** Reports whether an error says that there is too much load, as against an outage. */
+export const isShed = ({ code }: HarborlineError): boolean => shedCodes.includes(code);
+
 /** Returns the account that pays for the retry of an error, unless it is free. */
 export function accountOf({ code, chain }: HarborlineError): Account | undefined {
   if (code === "unavailable" && chain === undefined) return outage;

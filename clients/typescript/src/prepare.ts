@@ -2,7 +2,8 @@
 
 import type { DryRun } from "./answers.js";
 import type { Key } from "./crypto.js";
-import { refused } from "./errors.js";
+import { HarborlineError } from "./errors.js";
+import { isRepeatable } from "./fate.js";
 import type { Network } from "./network.js";
 import { type Draft, Submission } from "./submission.js";
 import { dryRun, type Read } from "./try.js";
@@ -20,12 +21,19 @@ export async function prepare(network: Network, read: Read, draft: Draft, keys: 
   }
   if (best.failure) {
     const { chain, code, detail } = best.failure;
-    throw refused("would_abort", `in a dry run the leg on ${chain} fails with ${code}: ${detail}`, {
+    throw new HarborlineError("would_abort", `in a dry run the leg on ${chain} fails with ${code}: ${detail}`, {
       chain,
       cause: best,
     });
   }
-  return Submission.build(network, { ...draft, messages: best.messages, decider: best.decider }, ...keys);
+  const prepared = Submission.build(network, { ...draft, messages: best.messages, decider: best.decider }, ...keys);
+  if (isRepeatable(draft) && prepared.id !== Submission.build(network, draft, ...keys).id) {
+    const message =
+      "a draft with a salt and an expiry must have its own messages and decider, so that its id never changes: " +
+      `a dry run gives ${best.messages.length} messages and the decider ${JSON.stringify(best.decider)}`;
+    throw new HarborlineError("malformed", message, { cause: best });
+  }
+  return prepared;
 }
 
 /** Reports whether a run failed only because a leg was not the deciding one. */

@@ -2,21 +2,24 @@
 // gateway is tried. The first verified answer wins. So a frozen gateway costs one wait, and a slow one loses no work.
 
 import type { Life } from "./carrier.js";
-import { stepDoubtMs } from "./clock.js";
-import { fromAttempt, HarborlineError, turnedAway } from "./errors.js";
+import { fromAttempt, HarborlineError } from "./errors.js";
+import { Failover, isFinal } from "./failover.js";
+import { turnedAway } from "./fate.js";
 import type { Gateway } from "./gateways.js";
-import { accountOf, backoffMs, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
-import { Stale } from "./proof/judge.js";
+import { accountOf, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
+import { onBytes } from "./transport.js";
 
-/** Ends an attempt whose connection may hang for good, so that a new one is made. */
+/** Ends an attempt that has had no byte for so long. Its connection may hang for good, so a new one is made. */
 const attemptLifeMs = 15_000;
+/** The same, for a call that another gateway has refused for good. */
+const secondOpinionMs = 5_000;
 const maxPatienceMs = 10_000;
-/** The time between slots of an idle network. */
-const idleSlotMs = 250;
 
 /** A request's time at one gateway. */
 export class Attempt implements Life {
   readonly began = performance.now();
+  /** When a piece of a call's reply last came. */
+  activeAt = this.began;
   #control: AbortController | undefined;
   #cancel: (() => void) | undefined;
   #over = false;
@@ -38,7 +41,10 @@ export class Attempt implements Life {
   }
 
   get signal(): AbortSignal {
-    this.#control ??= new AbortController();
+    if (!this.#control) {
+      this.#control = new AbortController();
+      onBytes(this.#control.signal, () => (this.activeAt = performance.now()));
+    }
     if (this.#over) this.#control.abort();
     return this.#control.signal;
   }
@@ -89,7 +95,7 @@ export function pursue<T>(plan: Plan<T>): Promise<T> {
 }
 
 class Pursuit<T> {
-  /** The gateways that have no open attempt and may still help, in the order in which they are to be tried. */
+  /** The gateways that have no open attempt, in the order in which they are to be tried. */
   readonly #idle: Gateway[];
   /** Oldest first. */
   readonly #open: Attempt[] = [];
@@ -100,10 +106,9 @@ class Pursuit<T> {
   /** The next attempt is due to nothing but the time that the last one has taken. */
   #impatient = false;
   readonly #endsAt: number;
-  #retryEnd?: number;
-  #staleEnd?: number;
+  /** Most requests never need one. */
+  #failover?: Failover;
   #inOutage = false;
-  #failures = 0;
   #lastError?: HarborlineError;
   /** An attempt that has ended may be ordered. */
   #exposed = false;
@@ -134,23 +139,26 @@ class Pursuit<T> {
   }
 
   #arm(now: number): void {
-    const oldest = this.#open[0]?.began ?? Infinity;
-    const at = Math.min(this.#launchAt, this.#endsAt, oldest + attemptLifeMs);
+    const at = Math.min(this.#launchAt, this.#endsAt, ...this.#open.map((attempt) => this.#endOf(attempt)));
     if (at >= this.#timerAt) return;
     clearTimeout(this.#timer);
     this.#timerAt = at;
     this.#timer = setTimeout(() => this.#wake(), Math.ceil(at - now));
   }
 
+  #endOf({ activeAt }: Attempt): number {
+    return activeAt + (!this.plan.submission && this.#failover?.hasAnswer ? secondOpinionMs : attemptLifeMs);
+  }
+
   #wake(): void {
     const now = performance.now();
-    const [oldest] = this.#open;
+    const hung = this.#open.find((attempt) => now >= this.#endOf(attempt));
     this.#timerAt = Infinity;
     if (now >= this.#endsAt) {
       const facts = { retryAfterMs: 1, cause: this.#lastError };
       this.#fail(new HarborlineError("timeout", `no answer within ${this.plan.timeoutMs} ms`, facts));
-    } else if (oldest && now >= oldest.began + attemptLifeMs) {
-      this.#retry(oldest, fromAttempt(new Error(`${oldest.gateway.url} took too long`)));
+    } else if (hung) {
+      this.#retry(hung, fromAttempt(new Error(`${hung.gateway.url} took too long`)));
     } else if (now < this.#launchAt) {
       this.#arm(now);
     } else if (this.#idle.length === 0 || (this.#impatient && !this.#takeSecondAttempt(now))) {
@@ -229,36 +237,21 @@ class Pursuit<T> {
       this.#schedule(Math.min(error.retryAfterMs, maxBackoffMs));
       return;
     }
-    if (error.code === "outcome_unknown") {
-      // Another gateway may have a proof, so each is asked once.
-      if (this.#idle.length + this.#open.length > 0) this.#schedule(0);
-      else this.#fail(error);
-      return;
-    }
-    const [blamed, lied] = [gateway.blame(error), error.code === "unverified"];
-    if (!lied) this.#idle.splice(blamed ? this.#idle.length : 0, 0, gateway);
-    const now = performance.now();
-    this.#retryEnd ??= now + this.plan.retryForMs;
-    const persists = (this.plan.submission !== undefined && this.#exposed) || this.#open.length > 0;
-    if (lied ? this.#idle.length + this.#open.length > 0 : blamed && ++this.#failures < this.plan.gateways.length) {
-      this.#schedule(0);
-    } else if (
-      error.retryable &&
-      (persists || (now + error.retryAfterMs < this.#retryEnd && this.#takeRetry(error, now)))
-    ) {
-      this.#schedule(backoffMs(this.#failures++, error.retryAfterMs));
-    } else if (error.cause instanceof Stale && this.#awaitsStep(error.cause, now)) {
-      this.#idle.push(gateway);
-      this.#schedule(idleSlotMs);
-    } else {
+    gateway.blame(error);
+    const { gateways, submission, retryForMs } = this.plan;
+    const [busy, persistent] = [this.#open.map(({ gateway }) => gateway), submission !== undefined && this.#exposed];
+    const move = (this.#failover ??= new Failover()).next(gateway, error, { gateways, busy, persistent, retryForMs });
+    this.#idle.push(gateway);
+    if ("last" in move) {
+      this.#fail(move.last);
+    } else if (move.waitMs > 0 && busy.length > 0 && isFinal(error)) {
+      this.#schedule(this.plan.patienceMs, true); // only the attempts that are open can do better
+    } else if (move.waitMs > 0 && !persistent && busy.length === 0 && !this.#takeRetry(error, performance.now())) {
       this.#fail(error);
+    } else {
+      if (move.to) this.#idle.unshift(...this.#idle.splice(this.#idle.indexOf(move.to), 1));
+      this.#schedule(move.waitMs);
     }
-  }
-
-  /** If every gateway's slot is too old, all clocks may just have been set, and slots follow soon. */
-  #awaitsStep({ ageMs }: Stale, now: number): boolean {
-    this.#staleEnd ??= now + stepDoubtMs(ageMs) + maxBackoffMs;
-    return this.plan.retryForMs > 0 && now < this.#staleEnd;
   }
 
   /** A request pays for each retry of shed load, which adds to that load, but only once for waiting out an outage. */

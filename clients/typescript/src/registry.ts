@@ -2,16 +2,27 @@
 // signed. So an answer is judged only after two gateways, taken in turn, have lately been asked for news.
 
 import { inFuture, noteFinalTime, noteLogTime } from "./clock.js";
-import { HarborlineError, unverified } from "./errors.js";
+import { decode } from "./codec.js";
+import { HarborlineError, must, unverified } from "./errors.js";
 import type { Gateway } from "./gateways.js";
 import type { Network } from "./network.js";
 import type { Verifier } from "./proof/judge.js";
+import * as wire from "./wire.js";
 
 /** How long ago they may have been asked. */
 const freshForMs = 1_000;
 /** How long an answer waits for them. One that was late last time is not waited for. */
 const waitMs = 400;
 export const registryPatienceMs = 2_000;
+/** How near to this machine's time a gateway's newest slot must be, for it to speak for all. */
+export const currentWithinMs = 1_000;
+/** How long the other gateways are waited for, if it is not. */
+export const othersPatienceMs = 1_500;
+
+export interface Head {
+  slot: number;
+  timeMs: number;
+}
 
 export class Registry {
   #askedAt = -Infinity;
@@ -24,9 +35,22 @@ export class Registry {
     private readonly verifier: Verifier,
   ) {}
 
-  /** Brings the network up to a gateway's registry, verified, and returns that gateway's newest slot. */
-  async learn(gateway: Gateway, signal: AbortSignal): Promise<number> {
-    const { provenRegistry, slot, timeUs, finalHeader } = await gateway.registry.registry(
+  /** Learns a gateway's registry, and returns the slot and time of its newest final header, or zeros if it proves none. */
+  async head(gateway: Gateway, signal: AbortSignal): Promise<Head> {
+    const finalHeader = await this.learn(gateway, signal);
+    try {
+      const { header, finality } = decode(wire.finalHeader, finalHeader);
+      must(header.registry.changes <= this.network.changes, "it has not proven the registry of its header");
+      await this.network.checkFinal(header, finality);
+      return { slot: header.slot, timeMs: Number(header.time / 1000n) };
+    } catch {
+      return { slot: 0, timeMs: 0 };
+    }
+  }
+
+  /** Brings the network up to a gateway's registry, verified, and returns that gateway's final header, which is not. */
+  async learn(gateway: Gateway, signal: AbortSignal): Promise<Uint8Array> {
+    const { provenRegistry, timeUs, finalHeader } = await gateway.registry.registry(
       { knownChanges: this.network.changes },
       { signal },
     );
@@ -40,7 +64,7 @@ export class Registry {
       const judge = await this.verifier.judge(finalHeader, Date.now()).catch(() => undefined);
       if (judge) noteFinalTime(this.network, judge.time);
     }
-    return Number(slot);
+    return finalHeader;
   }
 
   /** Asks for news if that is due. It never fails. */

@@ -1,11 +1,12 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 
-import { defaultNotBeforeMs, nowMs } from "./clock.js";
+import { defaultLifetimeMs, defaultNotBeforeMs, nowMs } from "./clock.js";
 import { decode, encode, fromUtf8, Reader, toUtf8 } from "./codec.js";
 import { type Key, verify } from "./crypto.js";
-import { checkingInput, checkingReceived, HarborlineError, refused } from "./errors.js";
+import { checkingInput, HarborlineError } from "./errors.js";
+import { isRepeatable, unbuilt } from "./fate.js";
 import { parseArguments, toJsonBytes } from "./json.js";
-import type { Network } from "./network.js";
+import type { Chain, Network } from "./network.js";
 import * as wire from "./wire.js";
 
 /** One call on one chain. */
@@ -46,7 +47,8 @@ export interface Draft {
   amounts?: Amount[];
   /**
    * The chain whose leg runs last and holds no key, or null. If it is missing, prepare finds one that works, and build
-   * picks among the contended chains.
+   * picks among the contended chains. Give it with expiry and salt: such a draft is refused if the pick is not the one
+   * that its chains were registered with.
    */
   decider?: string | null;
   /** The last time at which it may be ordered. The default is a minute from now. */
@@ -60,7 +62,6 @@ export interface Draft {
   salt?: Uint8Array;
 }
 
-const defaultLifetimeMs = 60_000;
 const noMemo = new Uint8Array();
 const blank = new Uint8Array(64);
 const isBlank = (signature: Uint8Array) => signature.every((byte) => byte === 0);
@@ -96,17 +97,21 @@ export class Submission {
 
   /** Makes a submission, and signs the legs whose signers are among the keys. Other signers add theirs with sign. */
   static build(network: Network, draft: Draft, ...keys: Key[]): Submission {
-    return checkingInput(() => {
-      const submission = new Submission(network, encode(wire.submission, bodyOf(network, draft, keys[0])));
-      submission.#sign(keys);
-      if (draft.expiry && draft.salt) submission.copies++; // an earlier build may have given this id
-      return submission;
-    });
+    try {
+      return checkingInput(() => {
+        const submission = new Submission(network, encode(wire.submission, bodyOf(network, draft, keys[0])));
+        submission.#sign(keys);
+        if (isRepeatable(draft)) submission.copies++; // an earlier build may have given this id
+        return submission;
+      });
+    } catch (error) {
+      throw unbuilt(error, draft);
+    }
   }
 
   /** Reads what toBytes returned, for instance to co-sign it. */
   static parse(network: Network, data: Uint8Array): Submission {
-    return checkingReceived(() => {
+    return checkingInput(() => {
       checkSize("the submission", data.length, wire.maxSubmissionBytes);
       const submission = new Submission(network, new Uint8Array(data));
       const body = submission.#body;
@@ -182,9 +187,11 @@ export class Submission {
 
   /**
    * Shows all that a signature agrees to. Messages stay bytes. Arguments are decoded, and it throws malformed if the
-   * chain might read them otherwise. With rawArgs they stay bytes too, and it never throws.
+   * chain might read them otherwise. With rawArgs they stay bytes too, and it never throws. Building the result gives
+   * the same id, so the submission then counts as having left this process.
    */
   toDraft({ rawArgs = false } = {}): Required<Draft> {
+    this.copies++;
     const { header, legs } = structuredClone(this.#body);
     const name = (chain = 0) => this.network.chain(chain).name;
     return {
@@ -240,7 +247,7 @@ function newSalt(): Uint8Array {
 }
 
 function checkSize(what: string, length: number, limit: number): void {
-  if (length > limit) throw refused("too_large", `${what} has ${length} bytes, and the limit is ${limit}`);
+  if (length > limit) throw new HarborlineError("too_large", `${what} has ${length} bytes, and the limit is ${limit}`);
 }
 
 function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
@@ -248,6 +255,7 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
   const id = (chain: string) => network.chain(chain).id;
   const legs = draft.legs.map(({ chain, method, args, memo = noMemo, signer = firstKey?.account }) => {
     if (signer === undefined) throw new Error(`the leg on ${chain} has no signer`);
+    if (typeof method !== "string" || /\p{Surrogate}/u.test(method)) throw new Error("a method's name must be text");
     const leg = { signer, method: toUtf8(method), args: toJsonBytes(args), memo, signature: blank };
     checkSize(`the leg on ${chain}`, leg.args.length + memo.length, wire.maxSubmissionBytes);
     return { leg, chain: id(chain), digest: wire.unsignedLeg.digest(leg) };
@@ -263,10 +271,9 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
     }
     return { name, setter: id(setter), min: BigInt(min), max: BigInt(max) };
   });
-  const { decider = pickDecider(network, draft), salt = newSalt() } = draft;
-  const lifetimeMs = Math.min(defaultLifetimeMs, network.genesis.params.lifetime_seconds * 500);
-  const expiryMs = draft.expiry?.getTime() ?? nowMs(network) + lifetimeMs;
-  const repeatable = draft.expiry && draft.salt;
+  const { decider = defaultDecider(network, draft), salt = newSalt() } = draft;
+  const expiryMs = draft.expiry?.getTime() ?? nowMs(network) + defaultLifetimeMs(network);
+  const repeatable = isRepeatable(draft);
   const notBeforeMs = draft.notBefore?.getTime() ?? (repeatable ? 0 : Math.min(defaultNotBeforeMs(network), expiryMs));
   return {
     header: {
@@ -283,48 +290,69 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
   };
 }
 
+/** The decider is part of the id, and only the chains' first entries are the same for every client at any time. */
+function defaultDecider(network: Network, draft: Draft): string | null {
+  const decider = pickDecider((chain) => network.chain(chain), draft);
+  const first = isRepeatable(draft) ? pickDecider((chain) => network.firstEntry(chain), draft) : decider;
+  if (first === decider) return decider;
+  throw new Error(
+    "a draft with a salt and an expiry must name its decider here: a change of the registry has moved the default " +
+      `from ${JSON.stringify(first)} to ${JSON.stringify(decider)}. Each gives another id, so keep to the one that ` +
+      "it may have been sent with",
+  );
+}
+
+type Entries = (chain: string) => Chain;
+
 /** The contended chain that seems to need it most: one that would hold no key, one that sets an amount, or the first. */
-function pickDecider(network: Network, { legs, amounts = [] }: Draft): string | null {
+function pickDecider(entry: Entries, { legs, amounts = [] }: Draft): string | null {
   if (legs.length === 1) return null;
   const chains = legs.map(({ chain }) => chain);
   const need = (chain: string) =>
-    (grantsHolds(network, chain, chains) ? 0 : 2) + (amounts.some(({ setter }) => setter === chain) ? 1 : 0);
-  return chains.filter((chain) => network.chain(chain).contended).sort((a, b) => need(b) - need(a))[0] ?? null;
+    (grantsHolds(entry, chain, chains) ? 0 : 2) + (amounts.some(({ setter }) => setter === chain) ? 1 : 0);
+  return chains.filter((chain) => entry(chain).contended).sort((a, b) => need(b) - need(a))[0] ?? null;
 }
 
 /** Reports whether the registry lets a chain hold any key for a bundle on these chains. */
-export function grantsHolds(network: Network, chain: string, chains: string[]): boolean {
-  const { contended, holds_for } = network.chain(chain);
-  return !contended || chains.every((other) => other === chain || holds_for.includes(network.chain(other).id));
+export function grantsHolds(entry: Entries, chain: string, chains: string[]): boolean {
+  const { contended, holds_for } = entry(chain);
+  return !contended || chains.every((other) => other === chain || holds_for.includes(entry(other).id));
 }
 
 /** Refuses the key of zeros. Anyone can sign for it, and an application finds it in an account that was never set. */
 export function checkSigner({ signer }: wire.Leg): void {
-  if (signer === wire.zeroHash) throw refused("malformed", "a leg's signer is all zeros");
+  if (signer === wire.zeroHash) throw new HarborlineError("malformed", "a leg's signer is all zeros");
 }
 
 /** Holds a header to the rules that need no leg. */
 export function checkHeader(network: Network, header: wire.Header): void {
-  if (header.network !== network.id) throw refused("wrong_network", "the submission was signed for another network");
+  if (header.network !== network.id)
+    throw new HarborlineError("wrong_network", "the submission was signed for another network");
   const chains = header.legs.map((leg) => network.chain(leg.chain).id);
-  if (chains.length === 0) throw refused("malformed", "the submission has no leg");
-  if (header.notBefore > header.expiry) throw refused("malformed", "it expires before it becomes valid");
-  if (new Set(chains).size < chains.length) throw refused("duplicate_chain", "two legs are on one chain");
+  if (chains.length === 0) throw new HarborlineError("malformed", "the submission has no leg");
+  if (header.notBefore > header.expiry) throw new HarborlineError("malformed", "it expires before it becomes valid");
+  if (new Set(chains).size < chains.length) throw new HarborlineError("duplicate_chain", "two legs are on one chain");
   if (header.decider !== 0 && (chains.length === 1 || !chains.includes(header.decider))) {
-    throw refused("malformed", "the deciding leg must be one of several legs");
+    throw new HarborlineError("malformed", "the deciding leg must be one of several legs");
   }
   if (header.messages.some(({ from, to }) => from === to || !chains.includes(from) || !chains.includes(to))) {
-    throw refused("malformed", "a message must go from one of its legs to another");
+    throw new HarborlineError("malformed", "a message must go from one of its legs to another");
   }
   header.amounts.forEach(({ name, setter, min, max }, i) => {
     if (chains.length === 1 || !chains.includes(setter)) {
-      throw refused("malformed", `the setter of the open amount "${name}" must be the chain of one of several legs`);
+      throw new HarborlineError(
+        "malformed",
+        `the setter of the open amount "${name}" must be the chain of one of several legs`,
+      );
     }
     if (!/^[a-z0-9_]+$/.test(name) || header.amounts.findIndex((other) => other.name === name) < i) {
-      throw refused("malformed", "each open amount needs its own name, of lower-case letters, digits and underscores");
+      throw new HarborlineError(
+        "malformed",
+        "each open amount needs its own name, of lower-case letters, digits and underscores",
+      );
     }
     if (min > max || max >= 2n ** 63n) {
-      throw refused("malformed", `the open amount ${name} needs a max from its min to 2^63 - 1`);
+      throw new HarborlineError("malformed", `the open amount ${name} needs a max from its min to 2^63 - 1`);
     }
   });
 }

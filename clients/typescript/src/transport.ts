@@ -2,6 +2,7 @@ import { Code, ConnectError, type Interceptor, type Transport } from "@connectrp
 import { createConnectTransport } from "@connectrpc/connect-web";
 
 import { RefusalSchema } from "./gen/harborline/v1/gateway_pb.js";
+import { maxReplyBytes } from "./platform/platform.js";
 
 /** Reports whether what is sent to a URL is safe from others on the way. */
 export function isPrivate(url: string): boolean {
@@ -14,6 +15,13 @@ export const keyInTheClear = (url: string) => ({
   message: `${url} has no TLS, so the API key is not sent to it`,
 });
 
+const listeners = new WeakMap<AbortSignal, () => void>();
+
+/** Has the default transport tell of each piece of a reply, for the calls that take this signal. */
+export function onBytes(signal: AbortSignal, listener: () => void): void {
+  listeners.set(signal, listener);
+}
+
 /** Connect over fetch. It follows no redirect, so that a gateway cannot send the client, or its key, elsewhere. */
 export function defaultTransport(baseUrl: string, apiKey?: string): Transport {
   const authorize: Interceptor = (next) => (request) => {
@@ -24,10 +32,57 @@ export function defaultTransport(baseUrl: string, apiKey?: string): Transport {
     request.header.set("Authorization", `Bearer ${apiKey?.trim() ?? ""}`);
     return next(request);
   };
-  return createConnectTransport({
-    baseUrl,
-    useBinaryFormat: true,
-    interceptors: apiKey ? [authorize] : [],
-    fetch: (input, init) => fetch(input, { ...init, redirect: "error" }),
-  });
+  const through = (reply: Reply) =>
+    createConnectTransport({
+      baseUrl,
+      useBinaryFormat: true,
+      interceptors: apiKey ? [authorize] : [],
+      fetch: (input, init) => reply.fetch(input, init),
+    });
+  return {
+    unary: (method, signal, ...rest) => through(new Reply(signal)).unary(method, signal, ...rest),
+    async stream(method, signal, ...rest) {
+      const reply = new Reply(signal);
+      const response = await through(reply).stream(method, signal, ...rest);
+      return { ...response, message: reply.eachOf(response.message) };
+    },
+  };
+}
+
+/** One call's reply. It bounds the unpacked size of each message, and ends with the call's signal. */
+class Reply {
+  /** Since the last whole message. */
+  #bytes = 0;
+
+  constructor(private readonly caller: AbortSignal | undefined) {}
+
+  async fetch(input: Parameters<typeof fetch>[0], init?: RequestInit): Promise<Response> {
+    // With redirect: "error", Node 20 lets the garbage collector take what passes an abort on to the connection.
+    const response = await fetch(input, { ...init, redirect: "manual" });
+    const reader = (response.body as ReadableStream<Uint8Array> | null)?.getReader();
+    if (!reader) return response;
+    const hangUp = () => void reader.cancel().catch(() => undefined);
+    init?.signal?.addEventListener("abort", hangUp, { once: true });
+    const pull = async (out: ReadableStreamDefaultController<Uint8Array>) => {
+      const { done, value } = await reader.read();
+      init?.signal?.throwIfAborted();
+      if (done) {
+        out.close();
+      } else if ((this.#bytes += value.length) > maxReplyBytes) {
+        hangUp();
+        throw new Error(`the reply has over ${maxReplyBytes} bytes`);
+      } else {
+        if (this.caller) listeners.get(this.caller)?.();
+        out.enqueue(value);
+      }
+    };
+    return new Response(new ReadableStream({ pull, cancel: hangUp }, { highWaterMark: 0 }), response);
+  }
+
+  async *eachOf<T>(messages: AsyncIterable<T>): AsyncGenerator<T> {
+    for await (const message of messages) {
+      this.#bytes = 0;
+      yield message;
+    }
+  }
 }

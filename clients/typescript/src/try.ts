@@ -4,7 +4,7 @@ import { base64Decode } from "@bufbuild/protobuf/wire";
 
 import type { DryRun, Query, Snapshot, TriedLeg } from "./answers.js";
 import { fromUtf8 } from "./codec.js";
-import { refused } from "./errors.js";
+import { HarborlineError } from "./errors.js";
 import { stringifyJson } from "./json.js";
 import type { Network } from "./network.js";
 import { grantsHolds, type Submission } from "./submission.js";
@@ -32,7 +32,7 @@ export async function dryRun(network: Network, read: Read, submission: Submissio
   for (let round = 0; round <= wire.maxMessages + wire.maxAmounts; round++) {
     const snapshot = await read(trials(network, body, messages, amounts, discover), slot);
     const tried = snapshot.readings.map(({ chain, reason, result }) => {
-      if (reason) throw refused("malformed", `${chain} refused the dry run: ${reason.detail}`);
+      if (reason) throw new HarborlineError("malformed", `${chain} refused the dry run: ${reason.detail}`);
       return result as Tried;
     });
     const sent = discover ? sentBy(body.header, tried) : messages;
@@ -42,7 +42,7 @@ export async function dryRun(network: Network, read: Read, submission: Submissio
     }
     [messages, amounts, slot] = [sent, set, snapshot.slot];
   }
-  throw refused("malformed", "the legs' messages or amounts keep changing one another");
+  throw new HarborlineError("malformed", "the legs' messages or amounts keep changing one another");
 }
 
 function trials(network: Network, body: wire.Body, all: Messages, amounts: Amounts, discover: boolean): Query[] {
@@ -68,8 +68,10 @@ function sentBy(header: wire.Header, tried: Tried[]): Messages {
     (tried[i]?.sent ?? []).map(({ to, data }) => ({ from, to, data: base64Decode(data ?? "") })),
   );
   const stray = sent.find(({ to }) => !header.legs.some(({ chain }) => chain === to));
-  if (stray) throw refused("malformed", `a leg sends a message to chain ${stray.to}, which has no leg here`);
-  if (sent.length > wire.maxMessages) throw refused("malformed", `the legs send over ${wire.maxMessages} messages`);
+  if (stray)
+    throw new HarborlineError("malformed", `a leg sends a message to chain ${stray.to}, which has no leg here`);
+  if (sent.length > wire.maxMessages)
+    throw new HarborlineError("malformed", `the legs send over ${wire.maxMessages} messages`);
   return sent;
 }
 
@@ -85,7 +87,8 @@ function show(network: Network, header: wire.Header, snapshot: Snapshot, tried: 
   const legs = chains.map((chain, i): TriedLeg => {
     const { code = "", detail = "", result, events = [], holds = [], fuel = 0 } = tried[i] ?? {};
     const needsHolds = code === "" && holds.length > 0 && chains.length > 1 && chain !== decider;
-    const refusal = needsHolds && !grantsHolds(network, chain, chains) ? denied : { code, detail };
+    const refusal =
+      needsHolds && !grantsHolds((other) => network.chain(other), chain, chains) ? denied : { code, detail };
     return { chain, ...refusal, result, events, holds, fuel };
   });
   const failed = legs.filter(({ code }) => code !== "");

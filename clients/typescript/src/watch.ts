@@ -1,66 +1,165 @@
 import type { Span } from "./answers.js";
-import { fromAttempt } from "./errors.js";
+import type { Caller } from "./caller.js";
+import { fromAttempt, HarborlineError } from "./errors.js";
+import { Failover } from "./failover.js";
 import type { Gateway } from "./gateways.js";
-import type { WatchResponse } from "./gen/harborline/v1/gateway_pb.js";
 import { backoffMs } from "./overload.js";
-import type { Cursor } from "./proof/span.js";
+import { maxAgeMs, Stale } from "./proof/judge.js";
+import { Cursor, verifySpan } from "./proof/span.js";
+import { currentWithinMs } from "./registry.js";
+import { onBytes } from "./transport.js";
 
 /** How long a gateway may go without a span before the next is tried. An idle network makes several slots a second. */
 const spanPatienceMs = 3_000;
+/** How long one span may take to arrive. It doubles each time that it was too short. */
+const downloadPatienceMs = 24_000;
+/** How long a follower waits on one gateway in all, to reach a slot that it knows to be final. */
+const catchUpPatienceMs = 10_000;
 
-export interface Subscription {
-  /** By preference. */
-  gateways: Gateway[];
-  chain: string;
-  cursor: Cursor;
-  /** Returns what moves the cursor past each reply of a new stream, and gives the span that the reply completes. */
-  taker: (gateway: Gateway) => (reply: WatchResponse) => Promise<Span | undefined>;
-  signal: AbortSignal | undefined;
+/** Returns a slot no later than the first after the present. It waits out any outage. */
+export async function findStart(caller: Caller, signal: AbortSignal | undefined): Promise<number> {
+  const began = performance.now();
+  for (let start = 1, retries = 0; ; retries++) {
+    try {
+      const { slot, timeMs } = await caller.findHead({ signal });
+      const tookMs = performance.now() - began;
+      // At most so many slots have passed while the gateways were asked.
+      const passed = tookMs > currentWithinMs ? (tookMs * 1000) / caller.network.genesis.params.slot_micros : 0;
+      start = Math.max(start, slot + 1 - Math.floor(passed));
+      if (Date.now() - timeMs <= maxAgeMs) return start;
+    } catch (error) {
+      if (!(error instanceof HarborlineError && error.retryable)) throw error;
+    }
+    await sleep(backoffMs(retries, 0), signal);
+  }
 }
 
-/** Takes spans from one gateway after another, until each in turn has given an error that is not worth a retry. */
-export async function* watch(subscription: Subscription): AsyncGenerator<Span, never> {
-  const { gateways, cursor, signal } = subscription;
-  let [failures, refusals] = [0, 0];
-  for (;;) {
-    for (const gateway of gateways) {
+/** One run of watch. */
+export class Follower {
+  readonly #cursor: Cursor;
+  readonly #failover = new Failover();
+  /** Gateways in a row that gave no span in time. */
+  #stalls = 0;
+  /** Spans that were given up while they were arriving. */
+  #cuts = 0;
+
+  constructor(
+    private readonly caller: Caller,
+    private readonly chain: { id: number; name: string },
+    from: number,
+    private readonly signal: AbortSignal | undefined,
+  ) {
+    this.#cursor = new Cursor(from);
+  }
+
+  /** Takes spans from one gateway after another, until each has given an error that is not worth a retry. */
+  async *spans(): AsyncGenerator<Span, never> {
+    const { caller, signal } = this;
+    const listed = () => caller.gatewaysFor({ chain: this.chain.id });
+    /** The gateways that have failed, with the one that did so longest ago first. */
+    const left = new Set<Gateway>();
+    const inTurn = (all: Gateway[]) => [
+      ...all.filter((g) => !left.has(g)),
+      ...[...left].filter((g) => all.includes(g)),
+    ];
+    for (let next: Gateway | undefined; ;) {
       signal?.throwIfAborted();
-      const { slot, page } = cursor;
-      const error = fromAttempt(yield* spansOf(gateway, subscription));
+      const gateway = next ?? inTurn(listed())[0];
+      if (!gateway) throw new HarborlineError("unavailable", "the registry has no gateway");
+      const error = fromAttempt(yield* this.#spansOf(gateway));
       signal?.throwIfAborted();
       gateway.blame(error);
-      if (cursor.slot !== slot || cursor.page !== page) [failures, refusals] = [0, 0];
-      refusals = error.retryable ? 0 : refusals + 1;
-      if (refusals >= gateways.length) throw error;
-      if (++failures >= gateways.length) await sleep(backoffMs(failures - gateways.length, error.retryAfterMs), signal);
+      left.delete(gateway);
+      left.add(gateway);
+      await caller.keepUp(); // gateways may have come and gone
+      const prospects = { gateways: inTurn(listed()), distrustful: true, persistent: true, retryForMs: 0 };
+      const move = this.#failover.next(gateway, error, prospects);
+      if ("last" in move) throw Object.assign(move.last, { declined: false });
+      next = move.to;
+      if (move.waitMs > 0) await sleep(move.waitMs, signal);
+    }
+  }
+
+  /** Returns why the stream ended. It reads no further while the caller is busy, so nothing piles up. */
+  async *#spansOf(gateway: Gateway): AsyncGenerator<Span, unknown> {
+    const [{ caller, chain, signal }, cursor] = [this, this.#cursor];
+    const wait = new SpanWait(spanPatienceMs * 2 ** Math.min(this.#stalls, 3), downloadPatienceMs * 2 ** this.#cuts);
+    signal?.addEventListener("abort", wait.hangUp);
+    try {
+      const source = { gateway, known: caller.network.changes };
+      const request = { chain: chain.name, fromSlot: BigInt(cursor.slot), fromPage: cursor.page, canonicalOnly: true };
+      // The newest slot when the follower had last caught up, and its wait for this gateway since.
+      let [goal, spentMs] = [0, 0];
+      for await (const { finalHeader, signedSpan, data } of gateway.rpc.watch(request, { signal: wait.signal })) {
+        wait.arriving = false;
+        if (signedSpan.length === 0) continue;
+        spentMs += wait.stop();
+        const span = await caller.judged(source, finalHeader, async (judge) =>
+          cursor.take(await verifySpan(judge, chain.id, signedSpan, data)),
+        );
+        this.#failover.progress();
+        this.#stalls = 0;
+        if (span) yield span;
+        if (wait.signal.aborted) break;
+        if (cursor.slot > goal) [goal, spentMs] = [caller.newestSlot, 0];
+        else if (spentMs > catchUpPatienceMs && caller.gatewaysFor({ chain: 0 }).length > 1) {
+          return new Error("its spans do not catch up");
+        }
+        wait.start();
+      }
+      return new Error("the stream ended");
+    } catch (error) {
+      // A span is too old if it has waited for a slow loop, or if the log stands. Neither is a forgery.
+      return error instanceof HarborlineError && error.cause instanceof Stale ? new Error(error.cause.message) : error;
+    } finally {
+      if (wait.cutShort) this.#cuts++;
+      else if (wait.signal.aborted) this.#stalls++;
+      signal?.removeEventListener("abort", wait.hangUp);
+      wait.stop();
+      wait.hangUp();
     }
   }
 }
 
-/** Returns why the stream ended. It reads no further while the caller is busy, so nothing piles up. */
-async function* spansOf(gateway: Gateway, subscription: Subscription): AsyncGenerator<Span, unknown> {
-  const control = new AbortController();
-  const hangUp = () => control.abort();
-  let patience = setTimeout(hangUp, spanPatienceMs);
-  subscription.signal?.addEventListener("abort", hangUp);
-  try {
-    const { chain, cursor } = subscription;
-    const take = subscription.taker(gateway);
-    const request = { chain, fromSlot: BigInt(cursor.slot), fromPage: cursor.page, canonicalOnly: true };
-    for await (const reply of gateway.rpc.watch(request, { signal: control.signal })) {
-      if (reply.signedSpan.length === 0) continue;
-      clearTimeout(patience);
-      const span = await take(reply);
-      if (span) yield span;
-      patience = setTimeout(hangUp, spanPatienceMs);
+/** Ends a stream whose gateway gives no span in time. A span that is still arriving gets longer. */
+class SpanWait {
+  readonly #control = new AbortController();
+  readonly signal = this.#control.signal;
+  readonly hangUp = () => this.#control.abort();
+  /** Bytes have come since the last whole message, and since the last look. */
+  arriving = false;
+  /** It ended a span that was arriving. */
+  cutShort = false;
+  #began = 0;
+  #timer?: ReturnType<typeof setTimeout>;
+
+  constructor(
+    private readonly limitMs: number,
+    private readonly longestMs: number,
+  ) {
+    onBytes(this.signal, () => (this.arriving = true));
+    this.start();
+  }
+
+  start(): void {
+    this.#began = performance.now();
+    this.#timer = setTimeout(() => this.#look(), this.limitMs);
+  }
+
+  /** Returns how long it has waited. */
+  stop(): number {
+    clearTimeout(this.#timer);
+    return performance.now() - this.#began;
+  }
+
+  #look(): void {
+    if (this.arriving && performance.now() - this.#began < this.longestMs) {
+      this.#timer = setTimeout(() => this.#look(), this.limitMs);
+    } else {
+      this.cutShort = this.arriving;
+      this.hangUp();
     }
-    return new Error("the stream ended");
-  } catch (error) {
-    return error;
-  } finally {
-    clearTimeout(patience);
-    subscription.signal?.removeEventListener("abort", hangUp);
-    hangUp();
+    this.arriving = false;
   }
 }
 

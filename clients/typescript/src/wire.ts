@@ -11,6 +11,7 @@ import {
   fixed,
   hex32,
   list,
+  map,
   scratch,
   struct,
   text,
@@ -19,6 +20,7 @@ import {
   uint32,
   uint64,
   uintUpTo,
+  verbatim,
   version,
 } from "./codec.js";
 import { digest } from "./crypto.js";
@@ -126,7 +128,7 @@ function kindOf(c: Change): number {
   return c.groups ? 7 : c.suspension ? 5 : c.rules ? 4 : c.admins ? 3 : c.seat ? 2 : c.stateLimit ? 6 : 1;
 }
 const changeHead = struct({ kind: uint, revision: uint32, expiry: uint64 });
-export const change = tagged<Change>("change/1", {
+const changeFields: Codec<Change> = {
   write(out, value) {
     changeHead.write(out, { ...value, kind: kindOf(value) });
     if (value.groups) groups.write(out, value.groups);
@@ -148,7 +150,8 @@ export const change = tagged<Change>("change/1", {
     if (kind === 7) return { ...head, groups: groups.read(input) };
     throw new Error("unknown kind of change");
   },
-});
+};
+export const change = tagged("change/1", verbatim(changeFields));
 const admitted = { slot: uint, change };
 export const registryLink = tagged("registry/1", struct({ before: hex32, amendment: struct(admitted) }));
 
@@ -216,7 +219,13 @@ export type Body = Decoded<typeof submission>;
 
 // What executors sign.
 
-export const place = struct({ slot: uint, batch: uintUpTo(0xffff) });
+/** A place is a chain's word. One past 2^53 must decode too, or it would fail all the other answers in its frame. */
+const claimedSlot = map<bigint, number | bigint>(
+  uint64,
+  (slot) => (slot > Number.MAX_SAFE_INTEGER ? slot : Number(slot)),
+  BigInt,
+);
+export const place = struct({ slot: claimedSlot, batch: uintUpTo(0xffff) });
 const explanation = struct({ name, detail: bytes(256) });
 const nothing = new Uint8Array();
 

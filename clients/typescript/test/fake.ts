@@ -6,7 +6,7 @@ import { decode, encode, toUtf8 } from "../src/codec.js";
 import { merkleRoot } from "../src/crypto.js";
 import { GatewayService } from "../src/gen/harborline/v1/gateway_pb.js";
 import { RegistryService } from "../src/gen/harborline/v1/registry_pb.js";
-import { Client, Key, Network, stringifyJson, Submission } from "../src/index.js";
+import { Client, type ClientOptions, Key, Network, stringifyJson, Submission } from "../src/index.js";
 import * as wire from "../src/wire.js";
 
 const generate = (count: number) => Array.from({ length: count }, () => Key.generate());
@@ -16,7 +16,7 @@ const sequencers = generate(4);
 const executors = [generate(3), generate(3), generate(3)];
 const nothing = new Uint8Array();
 
-const genesis = stringifyJson({
+export const genesis = stringifyJson({
   version: 3,
   name: "fake",
   params: {
@@ -122,6 +122,18 @@ export function dial(methods: Methods, provenRegistry: () => Uint8Array = () => 
       router.service(RegistryService, { registry: () => ({ provenRegistry: provenRegistry() }) });
     });
   return new Client(Network.parse(genesis), { gateways: ["fake"], transport, timeoutMs: 20_000 });
+}
+
+export type RegistryMethods = Partial<ServiceImpl<typeof RegistryService>>;
+
+/** Returns a new client of several gateways. The first is the usual one of chain 1, for some senders. */
+export function dialAll(gateways: (Methods & RegistryMethods)[], options: ClientOptions = {}): Client {
+  const transport = (url: string) =>
+    createRouterTransport((router) => {
+      router.service(GatewayService, gateways[Number(url)] ?? {});
+      router.service(RegistryService, { registry: () => ({}), ...gateways[Number(url)] });
+    });
+  return new Client(Network.parse(genesis), { gateways: gateways.map((_, i) => String(i)), transport, ...options });
 }
 
 export type Progress = NonNullable<Awaited<ReturnType<NonNullable<Methods["submit"]>>>["progress"]>;

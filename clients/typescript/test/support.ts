@@ -7,11 +7,18 @@ import { join } from "node:path";
 import type { TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 
-import { createClient, createRouterTransport, type ConnectRouter, type ServiceImpl } from "@connectrpc/connect";
+import {
+  Code,
+  ConnectError,
+  createClient,
+  createRouterTransport,
+  type ConnectRouter,
+  type ServiceImpl,
+} from "@connectrpc/connect";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
 import { createConnectTransport } from "@connectrpc/connect-web";
 
-import { GatewayService } from "../src/gen/harborline/v1/gateway_pb.js";
+import { GatewayService, RefusalSchema } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, type Draft, type Outcome, HarborlineError, Key, type Network } from "../src/index.js";
 import { bridge, serve } from "./bridge.js";
 
@@ -94,6 +101,13 @@ export async function rejectsWith(
     if (fate) assert.deepEqual([error.refused, error.declined], [fate === "refused", fate === "declined"]);
     return true;
   });
+}
+
+/** Makes a gateway's refusal from "CODE [RETRY_AFTER_MS [CHAIN]]". */
+export function refusing(text: string): ConnectError {
+  const [code, ms = 0, chain] = text.split(" ");
+  const value = { code, retryAfterMs: Number(ms), chain };
+  return new ConnectError(text, Code.Unavailable, {}, [{ desc: RefusalSchema, value }]);
 }
 
 type Methods = ServiceImpl<typeof GatewayService>;

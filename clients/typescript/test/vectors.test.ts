@@ -146,7 +146,8 @@ test("the signer of all zeros, for whom anyone can sign", async () => {
   assert.throws(() => Submission.parse(network, hexToBytes(bytes)), /malformed.*all zeros/);
   const legs = [{ chain: "chain-1", method: "ping", signer: wire.zeroHash }];
   assert.throws(() => Submission.build(network, { legs }), /malformed.*all zeros/);
-  assert.equal((await gather(network, { slot: 7, byChain: new Map([[1, hexToBytes(section)]]) })).size, 0);
+  const time = decode(wire.submission, hexToBytes(bytes)).header.expiry;
+  assert.equal((await gather(network, { slot: 7, time, byChain: new Map([[1, hexToBytes(section)]]) })).size, 0);
 });
 
 test("under the rules of 0.1.0 a section ends at the first header with a start time", async () => {
@@ -157,7 +158,13 @@ test("under the rules of 0.1.0 a section ends at the first header with a start t
       const { header, legs } = decode(wire.submission, Submission.build(network, draft, Key.generate()).toBytes());
       return encode(wire.entry, { header, leg: legs[0] ?? assert.fail() });
     });
-    return (await gather(network, { slot: 7, byChain: new Map([[1, Buffer.concat(entries)]]) })).size;
+    return (
+      await gather(network, {
+        slot: 7,
+        time: BigInt(Date.now()) * 1000n,
+        byChain: new Map([[1, Buffer.concat(entries)]]),
+      })
+    ).size;
   };
   assert.deepEqual([await found(1), await found(2)], [1, 3]);
 });

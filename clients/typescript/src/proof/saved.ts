@@ -13,6 +13,8 @@ import * as wire from "../wire.js";
 /** The sections of one batch. */
 export interface Sections {
   slot: number;
+  /** That slot's. */
+  time: bigint;
   byChain: Map<number, Uint8Array>;
 }
 
@@ -35,7 +37,7 @@ export async function verifySections(
   const wanted = batch.header.sections.filter(
     ({ chain }) => chains.length === 0 || chains.includes(network.chain(chain).name),
   );
-  const sections: Sections = { slot: place.slot, byChain: new Map() };
+  const sections: Sections = { slot: place.slot, time: header.time, byChain: new Map() };
   for (const [i, ordered] of wanted.entries()) {
     const [given, { name }] = [reply.sections[i], network.chain(ordered.chain)];
     must(given, `the section of ${name} is withheld`);
@@ -59,7 +61,7 @@ export interface Pieces {
   legs: (wire.Leg | undefined)[];
 }
 
-/** Gathers the entries of one id, or of all. Like executors it counts only those that are well formed. */
+/** Gathers the entries of one id, or of all. Like executors it counts only those that are well formed, and valid there. */
 export async function gather(network: Network, sections: Sections, wanted?: string): Promise<Map<string, Pieces>> {
   const candidates = [...sections.byChain]
     .sort(([a], [b]) => a - b)
@@ -70,7 +72,7 @@ export async function gather(network: Network, sections: Sections, wanted?: stri
         id: wire.header.digest(entry.header),
       })),
     )
-    .filter(({ id }) => wanted === undefined || id === wanted);
+    .filter(({ id, header }) => (wanted === undefined || id === wanted) && takesAPlace(network, header, sections));
   const valid = await Promise.all(candidates.map((candidate) => wellFormed(network, candidate)));
   const found = new Map<string, Pieces>();
   for (const { id, chain, header, leg } of candidates.filter((_, i) => valid[i])) {
@@ -99,6 +101,13 @@ function entriesOf(section: Uint8Array, legacy: boolean): Entry[] {
   // Release 0.1.0 could not decode a header that has a start time.
   const unreadable = legacy ? entries.findIndex(({ header }) => wire.versionOf(header) > 1) : -1;
   return unreadable < 0 ? entries : entries.slice(0, unreadable);
+}
+
+/** Reports whether a slot is within a header's period of validity, and has its chains. */
+function takesAPlace(network: Network, { notBefore, expiry, legs }: wire.Header, { slot, time }: Sections): boolean {
+  const chains = network.chainCountAt(slot);
+  const live = notBefore <= time && network.lifetimeBefore(expiry) <= time && time <= expiry;
+  return live && legs.every(({ chain }) => chain <= chains);
 }
 
 async function wellFormed(network: Network, { id, chain, header, leg }: Entry & { id: string; chain: number }) {

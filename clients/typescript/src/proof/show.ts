@@ -1,6 +1,6 @@
 // Turns what has been verified into what callers are handed.
 
-import type { ChainOutcome, PastOutcome, Reason } from "../answers.js";
+import type { ChainOutcome, PastOutcome, Place, Reason } from "../answers.js";
 import { fromUtf8 } from "../codec.js";
 import { fromJsonBytes } from "../json.js";
 import type { Network } from "../network.js";
@@ -11,6 +11,8 @@ const causes = ["committed", "failed", "timeout", "lagging", "conflict", "busy",
 export function showReason({ cause, name, detail }: wire.Reason): Reason {
   return { cause: causes[cause] ?? `cause_${cause}`, code: fromUtf8(name), detail: fromUtf8(detail) };
 }
+
+export const showPlace = ({ slot, batch }: wire.Outcome["place"]): Place => ({ slot: Number(slot), batch });
 
 interface When {
   slot: number;
@@ -39,7 +41,7 @@ export function showOutcome(
     id: outcome.id,
     chain: network.chain(chain).name,
     committed: outcome.reason.cause === 0,
-    place: outcome.place,
+    place: showPlace(outcome.place),
     slot,
     time: time === 0n ? undefined : new Date(Number(time / 1000n)),
     reason: showReason(outcome.reason),

@@ -45,17 +45,13 @@ export class Cursor {
   #gathered: Span | undefined;
   #bytes = 0;
 
-  /** Slot zero lets the first piece begin at any slot. */
   constructor(public slot: number) {}
 
   /** Moves past a piece, or throws and stays. It gives nothing while a slot is incomplete, since callers resume by slot. */
   take(piece: Piece): Span | undefined {
     const { chain, from, until, fromPage, nextPage } = piece;
     const advances = until >= from || (until + 1 === from && nextPage > fromPage);
-    must(
-      (this.slot === 0 || from === this.slot) && fromPage === this.page && advances,
-      "the span does not start where the last one ended",
-    );
+    must(from === this.slot && fromPage === this.page && advances, "the span does not start where the last one ended");
     must(this.#bytes + piece.bytes <= maxSlotBytes, "one slot has over 1 GiB of outcomes");
     [this.slot, this.page] = [until + 1, nextPage];
     const span = this.#gathered ?? { chain, from, until, outcomes: [] };

@@ -7,6 +7,7 @@ import { decode, encode, toUtf8 } from "../codec.js";
 import { messageOf, must } from "../errors.js";
 import type { Socket } from "../platform/platform.js";
 import type { Claim } from "../proof/ending.js";
+import { showPlace } from "../proof/show.js";
 import * as frames from "./frames.js";
 
 /** A frame leaves once it has this much, so that the gateway works on a burst while the rest is being signed. */
@@ -232,7 +233,11 @@ export function claimOf({ groups }: frames.Reply, ending: frames.Reply["endings"
       return { group, position };
     }),
     signedAbsences: ending.absences,
-    logProofs: ending.logProofs.map(({ chain, copy, until }) => ({ chain, copy: copy.slot ? copy : undefined, until })),
+    logProofs: ending.logProofs.map(({ chain, copy, until }) => ({
+      chain,
+      copy: copy.slot ? showPlace(copy) : undefined,
+      until,
+    })),
   };
 }
 

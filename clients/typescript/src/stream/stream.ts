@@ -5,7 +5,7 @@ import type { Answer, Carrier, Life, Report } from "../carrier.js";
 import { fromRefusal, type HarborlineError, messageOf, Unsent, unverified } from "../errors.js";
 import { fromJsonBytes } from "../json.js";
 import { backoffMs } from "../overload.js";
-import { showReason } from "../proof/show.js";
+import { showPlace, showReason } from "../proof/show.js";
 import type { Submission } from "../submission.js";
 import { isPrivate, keyInTheClear } from "../transport.js";
 import { type Ask, Connection, type ConnectionEvents, type News, unreachable } from "./connection.js";
@@ -32,7 +32,7 @@ export class Stream implements Carrier {
     this.#ask({ submission: submission.encoded, provisional, resent }, life, inbox, (news) => {
       if (news.kind === "ending") inbox.put(news);
       else if (news.kind === "saved") {
-        if (!saved) inbox.put({ kind: "saved", place: { ...news.place } });
+        if (!saved) inbox.put({ kind: "saved", place: showPlace(news.place) });
         saved = true;
       } else if (news.kind === "provisional") {
         const at = submission.header.legs.findIndex(({ chain }) => chain === news.leg.chain);
@@ -99,9 +99,8 @@ export class Stream implements Carrier {
     if (news.kind !== "refused" && news.kind !== "lost") return unverified(this.url, "it is of the wrong kind");
     const { code, message, ...facts } = news.refusal;
     const error = fromRefusal(code, message, facts);
-    if (news.kind === "lost" && !news.sent) return new Unsent(error.code, error.message, facts);
-    const declined = news.kind === "refused" && code !== "outcome_unknown";
-    return Object.assign(error, { declined });
+    if (news.kind === "refused") return Object.assign(error, { declined: code !== "outcome_unknown" });
+    return Object.assign(news.sent ? error : new Unsent(error.code, error.message, facts), { ofStream: true });
   }
 }
 

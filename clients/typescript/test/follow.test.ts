@@ -1,0 +1,191 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+
+import { create, toBinary } from "@bufbuild/protobuf";
+import { createRouterTransport } from "@connectrpc/connect";
+import { encodeEnvelope } from "@connectrpc/connect/protocol";
+
+import { GatewayService, WatchResponseSchema } from "../src/gen/harborline/v1/gateway_pb.js";
+import { RegistryService } from "../src/gen/harborline/v1/registry_pb.js";
+import { Client, Key, Network } from "../src/index.js";
+import * as wire from "../src/wire.js";
+import * as fake from "./fake.js";
+import { refusing, rejectsWith } from "./support.js";
+import { simulateTime, sleep } from "./time.js";
+
+function spanAt(slot: number, finalHeader: Uint8Array) {
+  const span = { chain: 1, from: slot, until: slot, fromPage: 0, nextPage: 0 };
+  return { finalHeader, signedSpan: fake.vouch(wire.span, { ...span, outcomes: wire.spanDigest(new Uint8Array()) }) };
+}
+
+/**
+ * A gateway of a log that has slot 1,000 now, and gains one each second. It may have heard nothing since cutOff before
+ * now, refuse all calls for away, have no span for mute, or wait for drip before each. The log's clock is lead ahead.
+ */
+function following({ cutOff = 0, away = 0, mute = 0, drip = 0, lead = 0 } = {}): fake.Methods & fake.RegistryMethods {
+  const born = Date.now();
+  const head = () => {
+    if (Date.now() - born < away) throw refusing("unavailable 100");
+    const at = cutOff > 0 ? born - cutOff : Date.now();
+    const [slot, timeUs] = [1000 + Math.floor((at - born) / 1000), fake.micros(at + lead)];
+    return { slot: BigInt(slot), timeUs, finalHeader: fake.finalHeader(slot, { time: timeUs }) };
+  };
+  return {
+    registry: head,
+    async *watch({ fromSlot }, { signal }) {
+      for (let next = fromSlot || head().slot + 1n; ;) {
+        await sleep(drip);
+        signal.throwIfAborted();
+        const { slot, finalHeader } = head();
+        if (next <= slot && Date.now() - born >= mute) yield spanAt(Number(next++), finalHeader);
+        else yield await sleep(500).then(() => ({}));
+      }
+    },
+  };
+}
+
+/** Returns the first slot that a follower is given, once it has reached the last. */
+async function follow(client: Client, from: number, last: number, pauseMs = 0): Promise<number> {
+  let first = 0;
+  for await (const span of client.watch("chain-1", { from })) {
+    first ||= span.from;
+    if (span.until >= last) break;
+    if (pauseMs > 0) await sleep(pauseMs);
+  }
+  return first;
+}
+
+test("a follower from the next slot misses nothing", async (t) => {
+  const within = simulateTime(t);
+  const first = (...gateways: fake.Methods[]) => within(follow(fake.dialAll(gateways), 0, 1001), 60_000);
+  assert.equal(await first(following({ mute: 8_000 })), 1001);
+  assert.equal(await first(following({ cutOff: 5_000 }), following()), 1001);
+  const spans = fake.dialAll([following({ away: 5_000 })]).watch("chain-1");
+  assert.ok(((await within(spans.next(), 60_000)).value?.from ?? Infinity) <= 1001);
+  await spans.return();
+});
+
+test("refresh passes over a gateway that is cut off", async (t) => {
+  const within = simulateTime(t);
+  assert.equal(await within(fake.dialAll([following({ cutOff: 5_000 }), following()]).refresh(), 5_000), 1000);
+});
+
+test("a follower goes on behind a slow loop", async (t) => {
+  await simulateTime(t)(follow(fake.dialAll([following()]), 990, 994, 70_000), 400_000);
+});
+
+test("a follower waits while the log stands", async (t) => {
+  const within = simulateTime(t);
+  const stop = new AbortController();
+  const spans = fake.dialAll([following({ cutOff: 120_000 })]).watch("chain-1", { from: 5, signal: stop.signal });
+  setTimeout(() => stop.abort(new Error("stopped")), 10_000);
+  await assert.rejects(within(spans.next(), 11_000), /^Error: stopped/);
+});
+
+test("a follower goes on beside a gateway that asks for a day's wait", async (t) => {
+  const within = simulateTime(t);
+  const watch = () => {
+    throw refusing("overloaded 86400000");
+  };
+  await within(follow(fake.dialAll([following({ away: 2_000 }), { watch }]), 990, 995), 10_000);
+});
+
+test("a follower leaves a gateway that drips spans", async (t) => {
+  const within = simulateTime(t);
+  await within(follow(fake.dialAll([following({ drip: 2_500 }), following()]), 990, 1020), 30_000);
+});
+
+test("a follower turns to a gateway that was added since it began", async (t) => {
+  const within = simulateTime(t);
+  const entry = (url: string) => ({ key: wire.zeroHash, address: "", url, quota_bytes_per_second: 1n });
+  const seat = { role: wire.roles.gateway, index: 0, entry: entry("new") };
+  const { provenRegistry } = fake.amending({ slot: 100, change: { revision: 1, expiry: 0n, seat } });
+  // The fake's signatures are for its own id, which has no gateways.
+  const network = Network.parse(fake.genesis);
+  t.mock.getter(network, "gateways", () => (network.changes === 0 ? ["old"] : ["new"]));
+  const transport = (url: string) =>
+    createRouterTransport((router) => {
+      router.service(GatewayService, following({ away: url === "old" ? Infinity : 0 }));
+      router.service(RegistryService, { registry: () => ({ provenRegistry }) });
+    });
+  await within(follow(new Client(network, { transport }), 990, 995), 10_000);
+});
+
+test("an idle client keeps up with a log that is ahead", async (t) => {
+  const within = simulateTime(t);
+  const client = fake.dialAll([following({ lead: 300_000 })]);
+  await within(client.refresh(), 1_000);
+  await within(sleep(540_000), 541_000);
+  const { expiryMicros } = client.build({ legs: [{ chain: "chain-1", method: "pay" }] }, Key.generate());
+  assert.ok(Number(expiryMicros / 1000n) >= Date.now() + 300_000 + 45_000);
+});
+
+/** Makes a client whose fetch gives a body in pieces, for one method. Like a runtime that has lost it, it ignores aborts. */
+function overFetch(t: TestContext, method: string, pieces: () => AsyncGenerator<Uint8Array>) {
+  const seen = { calls: 0, cancels: 0 };
+  t.mock.method(globalThis, "fetch", (url: string) => {
+    if (!url.endsWith(`/${method}`)) return Promise.resolve(new Response(null, { status: 404 }));
+    seen.calls++;
+    const source = pieces();
+    const body = new ReadableStream<Uint8Array>({
+      async pull(out) {
+        const next = await source.next();
+        if (next.done) out.close();
+        else out.enqueue(next.value);
+      },
+      cancel: () => void seen.cancels++,
+    });
+    const type = method === "Watch" ? "application/connect+proto" : "application/proto";
+    return Promise.resolve(new Response(body, { headers: { "content-type": type } }));
+  });
+  return {
+    seen,
+    client: new Client(Network.parse(fake.genesis), { gateways: ["http://gateway.test"], retryForMs: 0 }),
+  };
+}
+
+async function* over40Seconds(data: Uint8Array) {
+  for (let i = 0; i < 40; i++) {
+    await sleep(1_000);
+    yield data.subarray(Math.floor((data.length * i) / 40), Math.floor((data.length * (i + 1)) / 40));
+  }
+}
+
+const envelopeOf = (slot: number) =>
+  encodeEnvelope(0, toBinary(WatchResponseSchema, create(WatchResponseSchema, spanAt(slot, fake.finalHeader(1000)))));
+
+test("a follower crosses a link that takes 40 s for a span", async (t) => {
+  const within = simulateTime(t);
+  await within(follow(overFetch(t, "Watch", () => over40Seconds(envelopeOf(990))).client, 990, 990), 90_000);
+});
+
+test("a call crosses a link that takes 40 s for its reply", async (t) => {
+  const within = simulateTime(t);
+  const unknownField = Uint8Array.of(0x7a, 100, ...new Uint8Array(100));
+  const { client, seen } = overFetch(t, "Roots", () => over40Seconds(unknownField));
+  assert.deepEqual(await within(client.roots("chain-1", 1, 1), 45_000), []);
+  assert.equal(seen.calls, 1);
+});
+
+test("a follower hangs up, whatever the runtime does with an abort", async (t) => {
+  const within = simulateTime(t);
+  const { client, seen } = overFetch(t, "Watch", async function* () {
+    yield envelopeOf(990);
+    await new Promise(() => undefined);
+  });
+  const stop = new AbortController();
+  const spans = client.watch("chain-1", { from: 990, signal: stop.signal });
+  await within(spans.next(), 1_000);
+  setTimeout(() => stop.abort(new Error("stopped")), 100);
+  await assert.rejects(within(spans.next(), 1_000), /^Error: stopped/);
+  assert.equal(seen.cancels, 1);
+});
+
+test("no more than 32 MiB of a reply are read", async (t) => {
+  let mebibytes = 0;
+  const { client } = overFetch(t, "Roots", async function* () {
+    while (mebibytes++ < 100) yield await Promise.resolve(new Uint8Array(1 << 20));
+  });
+  await rejectsWith(client.roots("chain-1", 1, 1), "unavailable");
+  assert.ok(mebibytes <= 36, `it read ${mebibytes} MiB`);
+});
