@@ -133,7 +133,9 @@ function overFetch(t: TestContext, method: string, pieces: () => AsyncGenerator<
         if (next.done) out.close();
         else out.enqueue(next.value);
       },
-      cancel: () => void seen.cancels++,
+      cancel() {
+        seen.cancels++;
+      },
     });
     const type = method === "Watch" ? "application/connect+proto" : "application/proto";
     return Promise.resolve(new Response(body, { headers: { "content-type": type } }));

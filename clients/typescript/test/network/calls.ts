@@ -60,8 +60,8 @@ export function testCalls({ client, genesis, alice, bob }: LocalNetwork): void {
       },
       alice,
     );
-    assert.deepEqual([offer.unsigned, offer.toDraft().decider], [[bob.account], "exchange"]);
     await rejectsWith(client.submit(offer), "bad_signature", "refused");
+    assert.deepEqual([offer.unsigned, offer.toDraft().decider], [[bob.account], "exchange"]);
     assert.throws(() => offer.sign(Key.generate()), /bad_signature/);
     assert.throws(() => offer.addSignature(bob.account, alice.sign(offer.id)), /bad_signature/);
 
