@@ -116,3 +116,30 @@ func TestNoChangeLeavesAStorageGroupInUseWithoutAGateway(t *testing.T) {
 	require.Nil(t, no)
 	require.ErrorContains(t, w.regroup(wire.GroupChange{Use: []uint32{0, 1}}), "no gateway would store with group 1")
 }
+
+// The executor that lacks the version answers only once the change has gone to the sequencers.
+func TestAChangeThatHasBeenSentOnIsNotRefusedForALateAnswer(t *testing.T) {
+	w := newChanging(t)
+	executors := w.register(stepping(1), stepping(2))
+	learn, sent := w.Filter, 0
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Versions:
+			if from == executors[2] && sent == 0 {
+				return nil
+			} else if from == executors[2] {
+				return &wire.Versions{Request: m.Request, Versions: []uint32{1}}
+			}
+		case *wire.SignedChange:
+			if sent++; sent == 1 {
+				w.After(time.Second, func() { to.Do(func() { to.Core.Receive(from.ID, m) }) })
+			}
+			return nil
+		}
+		return learn(from, to, m)
+	}
+	chain := *w.Network.Chain(late)
+	chain.Upgrades = []wire.Upgrade{{Slot: 100_000, Version: 2}}
+	_, no := w.propose(wire.Change{Revision: w.Network.Revision(late) + 1, Chain: chain}, owner)
+	require.Nil(t, no)
+}

@@ -22,6 +22,7 @@ type change struct {
 	*wire.SignedChange
 	done     func(wire.Slot, *refusal.Error)
 	free     func()        // gives back its caller's room
+	sent     bool          // to the sequencers, so only the log's rules can still refuse it
 	barred   bool          // it waits for a barrier
 	fitness  fitness       // or nil
 	versions *versionCheck // if it is an upgrade
@@ -105,14 +106,17 @@ func (s *Service) tryChange(request uint64, c *change, _ int) {
 		return
 	}
 	ready := true
-	if c.fitness != nil {
+	switch {
+	case c.sent:
+	case c.fitness != nil:
 		ready, err = c.fitness.check()
-	} else if c.versions != nil {
+	case c.versions != nil:
 		ready, err = c.versions.check()
 	}
 	if err != nil { // the nodes' silence may be this gateway's deafness
 		s.whenCurrent(request, c, func() { refuse(err) })
 	} else if ready {
+		c.sent = true
 		s.cfg.Send(c.SignedChange, n.Sequencers().Nodes...)
 	}
 }
