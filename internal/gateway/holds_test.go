@@ -13,8 +13,9 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-func newHoldingWorld(t *testing.T) *world {
-	w := newWorld(t, func(g *wire.Genesis) { g.Chains[0].Contended, g.Chains[0].HoldsFor = true, []wire.ChainID{2} })
+func newHoldingWorld(t *testing.T, edits ...func(*wire.Genesis)) *world {
+	contend := func(g *wire.Genesis) { g.Chains[0].Contended, g.Chains[0].HoldsFor = true, []wire.ChainID{2} }
+	w := newWorld(t, append(edits, contend)...)
 	w.sender = sig.NewKey(sig.Seed{1})
 	return w
 }

@@ -1,7 +1,7 @@
 package admission
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +26,10 @@ func HeldChain(n *wire.Network, h *wire.Header) wire.ChainID {
 const (
 	// firstHolds bundles of a caller may be in flight to a chain while nothing is known of them.
 	firstHolds = 4
+	// A chain's pool has room for firstPool bundles at first, which leaves room at a key for several gateways.
+	firstPool = 24
+	// A caller leaves the pool with so many prompt commits in a row.
+	provenAfter = firstHolds
 	// maxHoldsQueued is the cost that may wait, for all chains together.
 	maxHoldsQueued = 8192
 )
@@ -39,9 +43,14 @@ var errHolds = refusal.New(refusal.Overloaded,
 // For each caller and chain it lets so many be in flight. That limit doubles in a round trip while they end promptly and
 // others wait, and halves in one while they end late. A gateway cannot tell a bundle's keys, so a limit that callers shared
 // would let those of one hot key slow down all the others.
+//
+// But enough callers overfill a key with one bundle each. So those that are new, or have been slowed to firstHolds, also
+// share the chain's pool, whose limit moves in the same way. They take turns there, and the new ones go first.
 type Holds[B comparable] struct {
 	net     *wire.Network
 	queues  map[holdKey]*holdQueue[B]
+	pools   map[wire.ChainID]*holdPool
+	turns   uint64          // bundles let go so far
 	waiting []*holdQueue[B] // those with waiters
 	queued  shares          // of maxHoldsQueued
 	slot    wire.Slot
@@ -55,9 +64,37 @@ type holdKey struct {
 type holdQueue[B comparable] struct {
 	chain   wire.ChainID
 	limit   float64
-	flying  map[B]wire.Slot // when each was let go
-	waiters []waiter[B]     // oldest first
+	flying  map[B]holdFlight
+	waiters []waiter[B] // oldest first
 	used    wire.Slot
+
+	pool   *holdPool // its chain's
+	pooled bool      // its bundles need room in the pool
+	prompt int       // its commits in a row that were not late
+	turn   uint64    // when it last had one in the pool, if it has been late; else zero
+}
+
+type holdFlight struct {
+	since  wire.Slot
+	pooled bool
+}
+
+type holdPool struct {
+	limit  float64
+	flying int
+	needed bool // a bundle waits for nothing but room here
+}
+
+func (p *holdPool) full() bool { return p.flying >= int(p.limit) }
+
+// ready reports whether a bundle waits, and its caller's own limit has room for it.
+func (q *holdQueue[B]) ready() bool { return len(q.waiters) > 0 && len(q.flying) < int(q.limit) }
+
+func (q *holdQueue[B]) land(bundle B) {
+	if q.flying[bundle].pooled {
+		q.pool.flying--
+	}
+	delete(q.flying, bundle)
 }
 
 type waiter[B comparable] struct {
@@ -68,7 +105,7 @@ type waiter[B comparable] struct {
 
 // NewHolds returns empty queues.
 func NewHolds[B comparable](n *wire.Network) *Holds[B] {
-	return &Holds[B]{net: n, queues: map[holdKey]*holdQueue[B]{}, queued: newShares()}
+	return &Holds[B]{net: n, queues: map[holdKey]*holdQueue[B]{}, pools: map[wire.ChainID]*holdPool{}, queued: newShares()}
 }
 
 // use returns the queue of a bundle with these claims, and keeps it for a while longer.
@@ -76,7 +113,10 @@ func (h *Holds[B]) use(chain wire.ChainID, claims []Claim) *holdQueue[B] {
 	key := holdKey{chain, claims[0].caller}
 	q := h.queues[key]
 	if q == nil {
-		q = &holdQueue[B]{chain: chain, limit: firstHolds, flying: map[B]wire.Slot{}}
+		if h.pools[chain] == nil {
+			h.pools[chain] = &holdPool{limit: firstPool}
+		}
+		q = &holdQueue[B]{chain: chain, limit: firstHolds, flying: map[B]holdFlight{}, pool: h.pools[chain], pooled: true}
 		h.queues[key] = q
 	}
 	q.used = h.slot
@@ -87,7 +127,7 @@ func (h *Holds[B]) use(chain wire.ChainID, claims []Claim) *holdQueue[B] {
 func (h *Holds[B]) Join(bundle B, chain wire.ChainID, claims []Claim, now time.Time) *refusal.Error {
 	w := waiter[B]{bundle, charge{claims[0].caller, uint64(claims[0].caller) + uint64(chain), costOfAll(claims)}, now}
 	q := h.use(chain, claims)
-	waits := len(q.flying)+len(q.waiters) >= int(q.limit)
+	waits := len(q.flying)+len(q.waiters) >= int(q.limit) || (q.pooled && q.pool.full())
 	if waits && (h.queued.judge(w.charge, maxHoldsQueued) != fits || h.queued.held >= 2*maxHoldsQueued) {
 		return errHolds.On(h.net.Chain(chain).Name)
 	}
@@ -101,17 +141,46 @@ func (h *Holds[B]) Join(bundle B, chain wire.ChainID, claims []Claim, now time.T
 // Serve takes from the queues the bundles whose turn has come, and with a refusal those that have waited too long.
 // Each of the former is in flight until Leave.
 func (h *Holds[B]) Serve(now time.Time, serve func(B, *refusal.Error)) {
+	var pooled []*holdQueue[B]
 	for _, q := range h.waiting {
-		for len(q.waiters) > 0 && len(q.flying) < int(q.limit) {
-			bundle := h.take(q)
-			q.flying[bundle] = h.slot
-			serve(bundle, nil)
+		for !q.pooled && q.ready() {
+			serve(h.letGo(q), nil)
 		}
+		if q.ready() && !q.pool.full() {
+			pooled = append(pooled, q)
+		}
+	}
+	slices.SortStableFunc(pooled, func(a, b *holdQueue[B]) int { return cmp.Compare(a.turn, b.turn) })
+	for len(pooled) > 0 {
+		pooled = slices.DeleteFunc(pooled, func(q *holdQueue[B]) bool {
+			if !q.ready() || q.pool.full() {
+				return true
+			}
+			serve(h.letGo(q), nil)
+			return false
+		})
+	}
+	for _, pool := range h.pools {
+		pool.needed = false
+	}
+	for _, q := range h.waiting {
+		q.pool.needed = q.pool.needed || q.ready()
 		for len(q.waiters) > 0 && now.Sub(q.waiters[0].since).Abs() >= openWait {
 			serve(h.take(q), errHolds.On(h.net.Chain(q.chain).Name))
 		}
 	}
 	h.waiting = slices.DeleteFunc(h.waiting, func(q *holdQueue[B]) bool { return len(q.waiters) == 0 })
+}
+
+func (h *Holds[B]) letGo(q *holdQueue[B]) B {
+	bundle := h.take(q)
+	if q.flying[bundle] = (holdFlight{h.slot, q.pooled}); q.pooled {
+		q.pool.flying++
+	}
+	if h.turns++; q.turn != 0 {
+		q.turn = h.turns
+	}
+	return bundle
 }
 
 func (h *Holds[B]) take(q *holdQueue[B]) B {
@@ -127,7 +196,11 @@ func (h *Holds[B]) NoteSlot(slot wire.Slot) {
 	h.slot = slot
 	old := func(since wire.Slot) bool { return slot > since+2*h.net.Params.Patience }
 	for key, q := range h.queues {
-		maps.DeleteFunc(q.flying, func(_ B, since wire.Slot) bool { return old(since) })
+		for bundle, flight := range q.flying {
+			if old(flight.since) {
+				q.land(bundle)
+			}
+		}
 		if len(q.flying)+len(q.waiters) == 0 && old(q.used) {
 			delete(h.queues, key)
 		}
@@ -137,10 +210,21 @@ func (h *Holds[B]) NoteSlot(slot wire.Slot) {
 // Resolved takes the number of slots from a bundle's place to its outcome, and its cause. Only a commit shows room.
 func (h *Holds[B]) Resolved(chain wire.ChainID, claims []Claim, slots wire.Slot, cause wire.Cause, roundTrip time.Duration) {
 	q, p := h.use(chain, claims), h.net.Params
-	switch late := slots > p.Patience/3+wire.Slot(2*roundTrip/p.SlotInterval()); {
-	case cause == wire.Busy || cause == wire.Conflict || (late && cause == wire.Committed):
+	late := slots > p.Patience/3+wire.Slot(2*roundTrip/p.SlotInterval())
+	crowded := cause == wire.Busy || cause == wire.Conflict || (late && cause == wire.Committed)
+	if q.pooled {
+		q.pool.learn(crowded, cause)
+	}
+	if cause == wire.Committed && !crowded {
+		if q.prompt++; q.prompt >= provenAfter {
+			q.pooled, q.turn = false, 0
+		}
+	}
+	switch {
+	case crowded:
 		q.limit = max(q.limit-0.5, 1)
-	case cause == wire.Committed && len(q.waiters) > 0:
+		q.pooled, q.prompt, q.turn = q.pooled || q.limit <= firstHolds, 0, max(q.turn, h.turns)
+	case cause == wire.Committed && len(q.waiters) > 0 && !q.pooled:
 		q.limit++
 	case cause != wire.Committed && q.limit < firstHolds: // it says nothing of the keys, so what was learnt fades
 		q.limit = min(q.limit+0.5, firstHolds)
@@ -149,7 +233,21 @@ func (h *Holds[B]) Resolved(chain wire.ChainID, claims []Claim, slots wire.Slot,
 	}
 }
 
+// learn takes the outcome of a bundle whose caller is in the pool.
+func (p *holdPool) learn(crowded bool, cause wire.Cause) {
+	switch {
+	case crowded:
+		p.limit = max(p.limit-0.5, firstHolds)
+	case cause == wire.Committed && p.needed:
+		p.limit++
+	case p.limit < firstPool:
+		p.limit = min(p.limit+0.5, firstPool)
+	case p.flying < int(p.limit)/4:
+		p.limit = max(p.limit-0.5, firstPool)
+	}
+}
+
 // Leave ends a bundle's flight, if it is in one.
 func (h *Holds[B]) Leave(bundle B, chain wire.ChainID, claims []Claim) {
-	delete(h.use(chain, claims).flying, bundle)
+	h.use(chain, claims).land(bundle)
 }
