@@ -11,8 +11,8 @@ the most of any order. What passes 1 KiB counts toward one of two limits.
 
 | limit | bounds |
 |---|---|
-| `outcome_bytes`, 16 MiB | the transactions that are final at once in one slot |
-| `large_call_bytes`, 48 MiB | all unresolved work, with its arguments. That can all commit in one slot too |
+| `outcome_bytes`, 16 MiB | the transactions that are final at once in one slot. Further ones wait for the next, and do not run until there is room |
+| `large_call_bytes`, 48 MiB | all unresolved work, with its arguments. That can all commit in one slot too. Further calls abort as `busy` |
 
 A write that replaces another of the same slot counts only for what it is larger, so a hot book costs its size once.
 
@@ -20,11 +20,11 @@ A write that replaces another of the same slot counts only for what it is larger
 
 - Weighing events as writes. The free weight leaves each call 26 KB, and lowering it would let anyone with a few heavy calls
   have ordinary orders refused.
-- Putting the calls off to the next slot, where they would all run again.
+- Aborting what a slot has no room for. That came first, and `TestSafetyEventsGetPastALargeSlot` showed it to fail a valid burst after it was saved.
 - Changing what `backlog_bytes` counts. A restored chain computes that again, under whatever rules it has then.
 
 **Cost.** About 800 legs that store 60 KB each can be open at once, where 4,400 could. Calls of up to 1 KiB are bounded only by their
-number. In the first case the live heap now peaks at 165 MiB, and in the second the state ends at 49 MiB. A slot of the older rules is
+number. In the first case the live heap now peaks at 216 MiB (360 MiB without the bundle), and in the second the state ends at 49 MiB. A slot of the older rules is
 as large in a replay as it was.
 
 **Tests.** `TestASlotsOutcomesAreBoundedAndLightOnesGoOn` and `TestLargeCallsAreBoundedHoweverTheyStayUnresolved` in `internal/resolve`.

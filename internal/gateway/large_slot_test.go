@@ -14,7 +14,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Nobody lies. One slot has more outcomes than a message can hold, within every documented limit.
+// Nobody lies. A burst has more outcomes than a message can hold, and its slots more than a span, within every documented limit.
 func TestSafetyEventsGetPastALargeSlot(t *testing.T) {
 	skipIfShort(t)
 	loud := app.New("loud", 1)

@@ -186,6 +186,14 @@ func (c *Chain) fitsSlot(e *effect) bool {
 	return true
 }
 
+// postpone has a transaction that the slot has no room for run in the next.
+func (c *Chain) postpone(it *item) {
+	c.counts.Refusals[OutcomeBytes]++
+	if it.postponed = true; c.wait(it, deferred) {
+		c.setTimer(it, c.slot+1)
+	}
+}
+
 // largeWith is an item's part of LargeCallBytes if it has this output.
 func (it *item) largeWith(output int) int { return max(it.inputBytes()+output-lightBytes, 0) }
 

@@ -114,16 +114,27 @@ func TestALegWithAnUnknownAmountPaysForItsCommitWithItsYes(t *testing.T) {
 
 func TestASlotsOutcomesAreBoundedAndLightOnesGoOn(t *testing.T) {
 	s := newHarshStory(t, wire.NewestRules)
-	s.limit(resolve.OutcomeBytes, 1<<20)
-	require.Equal(t, map[string]int{"committed": 34, "outcome_bytes": 366}, s.endings(manyEventsAtOnce(s)))
+	s.limit(resolve.OutcomeBytes, 2<<20)
+	require.Equal(t, map[string]int{"committed": 400}, s.endings(manyEventsAtOnce(s)))
+	perSlot := map[wire.Slot]int{}
+	for _, f := range s.chains[1].history {
+		for _, event := range f.Events {
+			perSlot[f.slot] += len(event.Data)
+		}
+		require.LessOrEqual(t, perSlot[f.slot], 2<<20)
+	}
+	require.Less(t, s.first().Stats().Runs, uint64(5*400), "a call that is put off does not run in every slot")
 
 	s.limit(resolve.OutcomeBytes, 10_000)
 	var subs []*submission
 	for i := range 20 {
-		subs = append(subs, s.tx(byte(i), op{"store", 0, 8}), s.tx(byte(i), add(0, 1)))
+		subs = append(subs, s.tx(byte(i), op{"store", 0, 8}), s.tx(byte(100+i), add(0, 1)))
 	}
 	s.run(1)
-	require.Equal(t, map[string]int{"committed": 26, "outcome_bytes": 14}, s.endings(subs))
+	require.NoError(t, s.chains[1].restore(s.slot))
+	require.Equal(t, map[string]int{"committed": 26, "open": 14}, s.endings(subs))
+	s.run(3)
+	require.Equal(t, map[string]int{"committed": 40}, s.endings(subs))
 }
 
 func TestLargeCallsAreBoundedHoweverTheyStayUnresolved(t *testing.T) {
@@ -226,8 +237,9 @@ func TestHarshSchedulesKeepThePromises(t *testing.T) {
 		})
 		for _, c := range s.chains[1:] {
 			c.configure(func(config *resolve.Config) {
-				config.Limits[resolve.OutcomeBytes], config.Limits[resolve.LargeCallBytes] = 1000, 5000
-				config.Limits[resolve.HeavyCalls] = 10_000
+				if config.Limits[resolve.HeavyCalls] = 10_000; seed%4 != 0 {
+					config.Limits[resolve.OutcomeBytes], config.Limits[resolve.LargeCallBytes] = 1000, 5000
+				}
 			})
 		}
 		configure, mix, most := s.before, s.mix, s.mostPerSlot

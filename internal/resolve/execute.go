@@ -81,13 +81,17 @@ func (c *Chain) try(it *item) {
 	}
 }
 
-// start runs an item, unless it must wait for a migration, for its sender or for room in a report.
+// start runs an item, unless it must wait for a migration, for its sender, or for room in the slot or its report.
 func (c *Chain) start(it *item) {
 	if c.migration.active() {
 		c.awaitMigration(it)
 		return
 	}
-	if c.waitForSender(it) {
+	if it.postponed && c.reached(OutcomeBytes, c.outcomeBytes) { // which spares it a run
+		c.postpone(it)
+		return
+	}
+	if it.postponed = false; c.waitForSender(it) {
 		return
 	}
 	if !it.isLeg() || !c.reportFull() {
@@ -200,10 +204,10 @@ func (c *Chain) accept(it *item, e effect) {
 	}
 }
 
-// finalize gives a transaction its outcome at once.
+// finalize gives a transaction its outcome at once, if the slot has room for that.
 func (c *Chain) finalize(it *item, e *effect) {
 	if !c.fitsSlot(e) {
-		c.refuse(it, c.busy(OutcomeBytes))
+		c.postpone(it)
 		return
 	}
 	c.leaveLine(it)

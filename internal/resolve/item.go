@@ -18,7 +18,7 @@ const (
 	behind                // it depends on a waiting call of its sender
 	blocked               // it waits for the holders of a key
 	yielding              // it would hold a key that an older call waits for
-	deferred              // the slot's report was full, or the state is being migrated
+	deferred              // the slot or its report was full, or the state is being migrated
 	voted                 // a leg that has run and holds its keys, or has said no
 	stacked               // a deciding leg that said yes, or a transaction that depends on the stack
 	done
@@ -72,6 +72,7 @@ type marks struct {
 	spent     uint64 // the fuel of its own runs
 	output    uint64 // as outputOf counts it; in a group, the most of any order
 	late      legSet // those whose yes left the deciding leg no turn
+	postponed bool   // its last run was too large for what was left of a slot
 	overtaken bool   // it holds keys, and a later call of its sender has taken effect
 }
 

@@ -24,8 +24,8 @@ const (
 	BacklogBytes                    // arguments and effects of all unresolved work
 	VerdictsPerReport               // further legs run in the next slot
 	HeavyCalls                      // the fuel of all of a call's runs, past which it is refused while heavy calls are ahead of their pace
-	OutcomeBytes                    // results, events and writes of the transactions that are final at once in one slot; see lightBytes
-	LargeCallBytes                  // those of all unresolved work, and its arguments; likewise
+	OutcomeBytes                    // the output of large transactions that are final at once in a slot; further ones run in the next
+	LargeCallBytes                  // the arguments and output of large calls that are unresolved
 	LimitCount
 )
 

@@ -181,6 +181,7 @@ func (m *marks) Code(c *codec.Coder) {
 	codec.Uint(c, &m.spent)
 	codec.Uint(c, &m.output)
 	codec.Uint(c, &m.late)
+	c.Bool(&m.postponed)
 	c.Bool(&m.overtaken)
 }
 
