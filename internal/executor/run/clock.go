@@ -51,10 +51,16 @@ func (c *Clock) Late(t wire.Time) bool { return c.cfg.Now().Sub(c.Local(t)) > la
 
 // beforeStart is asked about ascending times. Once one is not, no later correction of the offset changes that.
 func (c *Clock) beforeStart(t wire.Time) bool {
-	if now := c.cfg.Now(); now.Before(c.started) { // the local clock was set back
+	if c.started.IsZero() {
+		return false
+	}
+	// The local clock may have been set since the start. Counting back from the present gives the start as that clock
+	// would show it now, if times have a monotonic reading. If they have none, the start is at least not in the future.
+	now := c.cfg.Now()
+	if now.Before(c.started) {
 		c.started = now
 	}
-	if !c.started.IsZero() && !c.Local(t).Before(c.started) {
+	if !c.Local(t).Before(now.Add(-now.Sub(c.started))) {
 		c.started = time.Time{}
 	}
 	return !c.started.IsZero()
