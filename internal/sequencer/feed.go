@@ -172,7 +172,11 @@ func (f *feed) serve(s *subscription) {
 func (f *feed) read(s *subscription) {
 	s.reading = true
 	f.store.onward(s.node, s.scanned+1, func(p *page) {
-		if s.reading = false; p == nil || s.ended {
+		if s.reading = false; s.ended {
+			return
+		}
+		if p == nil { // the topic may have nothing in the pages that cannot be read
+			f.search(s.Topic, s.scanned)
 			return
 		}
 		// Going through an old page without a word would look like silence, so its last slot is always sent.

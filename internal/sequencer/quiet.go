@@ -48,7 +48,8 @@ func (f *feed) search(topic wire.ChainID, after wire.Slot) {
 }
 
 // nextTouched returns a page before which a topic has no slice past a slot: the last such page below end, unless
-// one cannot be read. Its steps double, so that a short silence costs little.
+// one cannot be read. Its steps double, so that a short silence costs little. It tries the disk first, so a
+// silence that reaches the disk needs nothing of the archive.
 func (f *pageFile) nextTouched(topic wire.ChainID, after wire.Slot, end pageNumber) pageNumber {
 	silentBefore := func(number pageNumber) bool {
 		if number >= end {
@@ -58,6 +59,7 @@ func (f *pageFile) nextTouched(topic wire.ChainID, after wire.Slot, end pageNumb
 		return err == nil && base.LastSlice(topic) <= after
 	}
 	known, step := pageOf(after+1), pageNumber(1)
+	known = max(known, f.silentOnDisk(topic, after, end))
 	for ; silentBefore(known + step); step *= 2 {
 		known += step
 	}
@@ -71,4 +73,19 @@ func (f *pageFile) nextTouched(topic wire.ChainID, after wire.Slot, end pageNumb
 		return false
 	})
 	return known
+}
+
+// silentOnDisk returns a page on the disk before which a topic has no slice past a slot, or zero if it finds none.
+func (f *pageFile) silentOnDisk(topic wire.ChainID, after wire.Slot, end pageNumber) (silent pageNumber) {
+	// Pages go from archived over silent to touched, so a bisection meets a silent one if there is any.
+	first := pageOf(after+1) + 1
+	sort.Search(int(end-min(first, end)), func(i int) bool {
+		number := first + pageNumber(i)
+		base, _, err := f.records(f.log.Reader, number, 1)
+		if err == nil && base.LastSlice(topic) <= after {
+			silent = number
+		}
+		return err == nil && silent != number
+	})
+	return silent
 }
