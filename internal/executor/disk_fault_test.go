@@ -101,7 +101,6 @@ func TestHistoryComesBackFromAnExecutorsOwnSegments(t *testing.T) {
 			w.Run(30 * time.Second)
 			require.Positive(w.t, w.metric(n, "history_missing_slots"))
 			maps.Copy(archive.Files, files)
-			w.Run(time.Minute)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -11,8 +11,9 @@ import (
 const (
 	// pageSlots are asked for at once, which is fewer than a sequencer lets one node wait for.
 	pageSlots = 48
-	// pagePatience covers a sequencer's read from its archive.
-	pagePatience = 2 * time.Second
+	// The next sequencer is asked too after leastPagePatience, which doubles until the page has come: its read from the
+	// archive may take any time.
+	leastPagePatience, maxPagePatience = 2 * time.Second, 16 * time.Second
 )
 
 // Pager is the part of a core that reads old slots of one topic beside its Follower, as fast as its caller asks. It
@@ -26,17 +27,19 @@ type Pager struct {
 	// leap is how far ahead a single slot is asked for, whose Prev may show that all before it are empty.
 	leap wire.Slot
 
-	first   wire.Slot
-	asked   []*wire.ProvenSlice // from first on; nil while no answer is awaited
-	timer   node.Timer
-	deliver func([]*wire.ProvenSlice)
+	first    wire.Slot
+	asked    []*wire.ProvenSlice // from first on; nil while no answer is awaited
+	sources  []wire.NodeID       // that have been asked for those
+	patience time.Duration
+	timer    node.Timer
+	deliver  func([]*wire.ProvenSlice)
 }
 
 // NewPager reads the slots past after, up to until.
 func NewPager(cfg node.Config, topic wire.ChainID, after, until wire.Slot) *Pager {
 	return &Pager{
 		cfg: cfg, topic: topic, head: max(after, cfg.Network.Registered(topic)), until: until,
-		source: cfg.Rand().IntN(cfg.Network.Sequencers().Size()),
+		source: cfg.Rand().IntN(cfg.Network.Sequencers().Size()), patience: leastPagePatience,
 	}
 }
 
@@ -50,6 +53,7 @@ func (p *Pager) Next(deliver func([]*wire.ProvenSlice)) {
 	if p.asked = make([]*wire.ProvenSlice, min(pageSlots, p.until-p.first+1)); p.leap > 0 {
 		p.asked = p.asked[:1]
 	}
+	p.sources = nil
 	p.ask()
 }
 
@@ -64,13 +68,17 @@ func (p *Pager) Cancel() bool {
 }
 
 func (p *Pager) ask() {
+	source := p.cfg.Network.Sequencers().Nodes[p.source]
+	if !slices.Contains(p.sources, source) {
+		p.sources = append(p.sources, source)
+	}
 	for i, got := range p.asked {
 		if got == nil {
-			p.cfg.Send(&wire.AskSlice{Topic: p.topic, Slot: p.first + wire.Slot(i), Changes: wire.NoAmendments},
-				p.cfg.Network.Sequencers().Nodes[p.source])
+			p.cfg.Send(&wire.AskSlice{Topic: p.topic, Slot: p.first + wire.Slot(i), Changes: wire.NoAmendments}, source)
 		}
 	}
-	p.timer = p.cfg.After(pagePatience, func() {
+	p.timer = p.cfg.After(p.patience, func() {
+		p.patience = min(2*p.patience, maxPagePatience)
 		p.move()
 		p.ask()
 	})
@@ -81,7 +89,7 @@ func (p *Pager) move() { p.source = (p.source + 1) % p.cfg.Network.Sequencers().
 // Receive takes a slice from any node.
 func (p *Pager) Receive(from wire.NodeID, s *wire.ProvenSlice) {
 	at := s.Header.Slot - p.first
-	if from != p.cfg.Network.Sequencers().Nodes[p.source] || s.Topic != p.topic || at >= wire.Slot(len(p.asked)) {
+	if !slices.Contains(p.sources, from) || s.Topic != p.topic || at >= wire.Slot(len(p.asked)) {
 		return
 	}
 	if p.asked[at] = s; slices.Contains(p.asked, nil) {
@@ -100,6 +108,7 @@ func (p *Pager) Receive(from wire.NodeID, s *wire.ProvenSlice) {
 			}
 			p.Next(p.deliver)
 		default:
+			p.source, p.patience = int(from.Index), leastPagePatience // it has the neighbouring slots in memory
 			p.head = page[len(page)-1].Header.Slot
 			if page = slices.DeleteFunc(page, func(s *wire.ProvenSlice) bool { return s.Slice.Empty() }); len(page) == 0 {
 				p.leap = min(2*max(p.leap, pageSlots), p.until-p.head)

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -142,4 +143,63 @@ func TestALackOfDescriptorsStopsNoReaderOfPages(t *testing.T) {
 	only.DiskFault = failingOn(errorfs.OpOpen, "slots/", syscall.EMFILE)
 	c.After(time.Second, func() { only.DiskFault = nil })
 	require.Equal(t, c.gateway.sent, c.readAll(only, 2, c.gateway.follower.Head()))
+}
+
+func TestAQuietChainIsFollowedWhileTheArchiveIsDown(t *testing.T) {
+	c, archives := archiving(t)
+	quietSince := c.gateway.follower.Head()
+	c.Run(2 * time.Minute) // idle slots, whose pages go to the archive
+	for _, a := range archives {
+		a.Down = true
+	}
+	c.gateway.lane.Nonce, c.gateway.sent = c.gateway.lane.Nonce+1, 0 // the old lane is forgotten
+	c.gateway.send()
+	c.Run(time.Second)
+	for _, n := range c.sequencers { // so that no old page is in memory
+		n.Kill()
+		c.start(n)
+	}
+
+	batches, reader := 0, new(standIn)
+	c.start(c.Add(c.Network.Gateways().Nodes[1], func(cfg node.Config) (node.Core, error) {
+		reader.follower = follower.New(cfg, follower.Options{Topic: 2, After: quietSince, Deliver: func(p *wire.ProvenSlice) {
+			batches += len(p.Slice.Batches)
+		}})
+		reader.follower.Expect(true)
+		return reader, nil
+	}))
+	c.await(10*time.Second, "the new batch", func() bool { return batches == 1 })
+}
+
+func TestAPagerTakesAnswersThatComeLate(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.order(time.Second)
+	var pager *follower.Pager
+	reader := c.Add(c.Network.Gateways().Nodes[1], func(cfg node.Config) (node.Core, error) {
+		pager = follower.NewPager(cfg, 2, 0, 40)
+		pager.Next(func([]*wire.ProvenSlice) {})
+		return pagerCore{new(standIn), pager}, nil
+	})
+	c.Distance = func(_, to *sim.Node) time.Duration {
+		if to == reader {
+			return 5 * time.Second
+		}
+		return 0
+	}
+	c.start(reader)
+	c.await(6*time.Second, "the page", func() bool { return pager.Head() == 40 })
+}
+
+type pagerCore struct {
+	node.Core
+	pager *follower.Pager
+}
+
+func (pagerCore) EndTurn() time.Time { return time.Time{} }
+
+func (p pagerCore) Receive(from wire.NodeID, m wire.Message) {
+	if found, ok := m.(*wire.FoundSlice); ok {
+		p.pager.Receive(from, &found.ProvenSlice)
+	}
 }

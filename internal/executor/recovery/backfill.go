@@ -23,8 +23,8 @@ const (
 	backfillRest              = time.Minute
 	// It also moves on from a peer whose export has taken firstAllowance, which then doubles in case the link is slow.
 	firstAllowance, maxAllowance = 30 * time.Second, time.Hour
-	// A salvage that leaves a gap rests for backfillRest, and twice as long each time, up to maxSalvageRest.
-	maxSalvageRest = time.Hour
+	// A salvage that leaves a gap rests for leastSalvageRest, and twice as long each time.
+	leastSalvageRest, maxSalvageRest = 2 * time.Second, 5 * time.Minute
 	// replayRest follows a replay that failed, and shortageRest one that lacked room or descriptors.
 	replayRest, shortageRest = 10 * time.Minute, 10 * time.Second
 )
@@ -242,7 +242,7 @@ func (b *backfill) stepSalvage() {
 		b.past.note(err)
 		b.past.merge()
 		if !more {
-			b.salvagedAt, b.salvageRest = b.cfg.Now(), min(max(2*b.salvageRest, backfillRest), maxSalvageRest)
+			b.salvagedAt, b.salvageRest = b.cfg.Now(), min(max(2*b.salvageRest, leastSalvageRest), maxSalvageRest)
 		}
 		b.fill()
 	})
