@@ -56,9 +56,17 @@ func Find(dir string, network *wire.Network, id wire.NodeID) (path string, found
 		path = findKey(dir, key)
 	default:
 		path = ExecutorDir(dir, network.Chain(id.Chain).Name, key)
+		// An owner can list any key, so a folder among the nodes' must also be an executor's.
+		if other := findKey(dir, key); !has(path, keyFile) && has(other, chainGenesisFile) {
+			path = other
+		}
 	}
-	_, err := os.Stat(filepath.Join(path, keyFile))
-	return path, err == nil
+	return path, has(path, keyFile)
+}
+
+func has(dir, file string) bool {
+	_, err := os.Stat(filepath.Join(dir, file))
+	return err == nil
 }
 
 // InGenesis reports whether the genesis lists a node's key.

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -32,10 +34,25 @@ func NextKey(dir string) (seat string, next wire.Member, err error) {
 		key = sig.GenerateKey()
 		err = WriteKey(path, key)
 	}
+	if err == nil {
+		err = ownLike(path, filepath.Join(dir, keyFile))
+	}
 	if err != nil {
 		return "", next, err
 	}
 	return f.Network.Name(f.Self), wire.Member{Key: key.Public(), Address: f.Network.Member(f.Self).Address}, nil
+}
+
+// ownLike gives a file the owner of another, so that a node can read what root has made for it.
+func ownLike(path, model string) error {
+	var have, want unix.Stat_t
+	if err := errors.Join(unix.Lstat(path, &have), unix.Stat(model, &want)); err != nil || have.Uid == want.Uid {
+		return err
+	}
+	if err := os.Lchown(path, int(want.Uid), int(want.Gid)); err != nil {
+		return fmt.Errorf("the node could not read its next key, so run this as the owner of %s: %w", model, err)
+	}
+	return nil
 }
 
 // CheckAddress refuses what is not a node's HOST:PORT.
