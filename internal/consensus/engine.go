@@ -87,9 +87,10 @@ type Engine struct {
 	join     joining
 	founding founding
 	// proven is the number of epochs whose hand-over has been taken from the registry, or was not needed.
-	proven wire.Epoch
-	nonces []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
-	fetch  fetching
+	proven    wire.Epoch
+	nonces    []uint64 // of the sequencers that wait for theirs to be in a slot, or zero
+	fetch     fetching
+	witnesses witnesses
 
 	again bool // the step has made another possible
 	alarm
@@ -131,6 +132,10 @@ func (e *Engine) Receive(from wire.NodeID, m wire.Message) {
 		e.onAskViews(from, m)
 	case *wire.Views:
 		e.onViews(from, m)
+	case *wire.AskClock:
+		e.onAskClock(from)
+	case *wire.Clock:
+		e.onClock(from, m)
 	}
 }
 
@@ -143,6 +148,7 @@ func (e *Engine) EndTurn() (deadline time.Time) {
 		e.takeHandover()
 		e.commitFinalized()
 		e.pace.clock.tick(now, e.Final().Time)
+		e.askClocks(now)
 		e.tryFallback(now)
 		e.runView(now)
 		e.fetchMissing(now)

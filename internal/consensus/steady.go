@@ -112,10 +112,18 @@ func (c *steadyClock) accepted(t wire.Time) {
 	c.reading = latest(c.reading, floor)
 }
 
+// onFloor reports whether the log's time is ahead of the machine's.
+func (c *steadyClock) onFloor() bool { return c.reading.After(c.own) }
+
+// raiseFloor takes a time that a correct sequencer's clock has read.
+func (c *steadyClock) raiseFloor(t wire.Time, now time.Time) {
+	c.floor, c.floorAt = latest(c.floor.Add(wire.Slewed(now.Sub(c.floorAt))), t.Std()), now
+}
+
 // span is at least how long this clock takes to advance by d. A sequencer whose clock alone is behind waits that much
 // longer for a leader, which does no harm.
 func (c *steadyClock) span(d time.Duration) time.Duration {
-	if c.reading.After(c.own) {
+	if c.onFloor() {
 		return d + d/4
 	}
 	return d

@@ -8,7 +8,7 @@ import (
 // The messages between sequencers. Their kinds are 60 to 79.
 var consensusMessages = kinds{
 	60: of[Proposal], 61: of[Vote], 62: of[AskViews], 63: of[Views], 64: of[AskHistory], 65: of[History],
-	66: of[RelayedShares], 70: of[VoteMACs], 71: of[RelayedReceipts], 72: of[HeldBack],
+	66: of[RelayedShares], 70: of[VoteMACs], 71: of[RelayedReceipts], 72: of[HeldBack], 75: of[AskClock],
 }
 
 // Limits of the messages between sequencers.
@@ -78,6 +78,9 @@ type Vote struct {
 
 // HeldBack tells a leader that a vote waits for its block's time.
 type HeldBack struct{ View View }
+
+// AskClock asks a peer for a Clock with its own machine's time.
+type AskClock struct{}
 
 // VoteMACs goes ahead of a vote to finalize. It has the ballot's MAC for each node, in the order of Network.Nodes.
 type VoteMACs struct {
@@ -189,6 +192,9 @@ func (v *Vote) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (h *HeldBack) Code(c *codec.Coder) { codec.Uint(c, &h.View) }
+
+// Code implements codec.Value.
+func (*AskClock) Code(*codec.Coder) {}
 
 // Code implements codec.Value.
 func (v *VoteMACs) Code(c *codec.Coder) {
