@@ -76,19 +76,19 @@ func (f *failover) next(l *link, e *Error, p prospects, now time.Duration) (wait
 	if f.retries == 0 {
 		f.firstWait = now
 	}
-	retryEnd := f.firstWait + p.retryFor
+	left := p.retryFor - (now - f.firstWait)
 	if f.patient && shed {
-		retryEnd = f.firstWait + p.timeout
+		left = p.timeout - (now - f.firstWait)
 	}
 	// After "overloaded" another gateway may have room. But all may be full, so that try waits like any other retry.
-	if !shed || (e.Code == CodeOverloaded && e.Chain == "") || (f.persistent && now+e.RetryAfter > retryEnd) {
+	if !shed || (e.Code == CodeOverloaded && e.Chain == "") || (f.persistent && e.RetryAfter > left) {
 		f.rank++
 	}
 	f.retries++
 	switch {
 	case hope && f.persistent:
 		return backoff(f.retries-1, min(retryAfter, maxRetryAfter)), nil
-	case hope && !weightiest.settles() && now+retryAfter <= retryEnd:
+	case hope && !weightiest.settles() && retryAfter <= left:
 		return backoff(f.retries-1, retryAfter), nil
 	case weightiest.staleFor > 0 && p.retryFor >= 0:
 		if f.staleEnd = cmp.Or(f.staleEnd, now+weightiest.staleFor); now < f.staleEnd {

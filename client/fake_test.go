@@ -132,6 +132,7 @@ func signReading(r wire.Reading) *wire.SignedReading {
 // fakeGateway speaks the public API, and does what a test tells it. It holds every node's key.
 type fakeGateway struct {
 	harborlinev1connect.UnimplementedGatewayServiceHandler
+	harborlinev1connect.UnimplementedRegistryServiceHandler
 	server    *pipeServer
 	behaviour atomic.Pointer[behaviour]
 	received  atomic.Int64 // submissions
@@ -141,6 +142,8 @@ type fakeGateway struct {
 
 	// These are set before a client connects.
 	roundTrip   time.Duration
+	changes     uint32 // that its stream says the registry has had
+	registry    func() *pb.RegistryResponse
 	header      func() []byte
 	editReading func(i int, r *wire.SignedReading)
 	lookup      *signedOutcome
@@ -191,7 +194,7 @@ func (g *fakeGateway) serveStream(w http.ResponseWriter, r *http.Request) {
 
 func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
 	g.frames.Add(1)
-	m := &frame.Reply{Pong: req.Ping, FinalHeader: g.header()}
+	m := &frame.Reply{Pong: req.Ping, FinalHeader: g.header(), Changes: g.changes}
 	for _, submit := range req.Submits {
 		var s wire.Submission
 		if codec.Decode(submit.Submission, &s) == nil {
@@ -231,6 +234,13 @@ func (g *fakeGateway) Fetch(context.Context, *pb.FetchRequest) (*pb.FetchRespons
 	return g.fetched, g.refusal()
 }
 
+func (g *fakeGateway) Registry(ctx context.Context, req *pb.RegistryRequest) (*pb.RegistryResponse, error) {
+	if g.registry == nil {
+		return g.UnimplementedRegistryServiceHandler.Registry(ctx, req)
+	}
+	return g.registry(), nil
+}
+
 func (g *fakeGateway) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
 	return &pb.StatusResponse{NetworkId: network.ID.String(), Ready: true, LinkVersion: wire.LinkVersion}, nil
 }
@@ -242,6 +252,7 @@ func newFakes(t *testing.T, behaviours ...behaviour) (gateways []*fakeGateway) {
 		g.set(b)
 		mux := http.NewServeMux()
 		mux.Handle(harborlinev1connect.NewGatewayServiceHandler(g))
+		mux.Handle(harborlinev1connect.NewRegistryServiceHandler(g))
 		mux.HandleFunc(frame.Path, g.serveStream)
 		g.server = servePipes(t, mux)
 		gateways = append(gateways, g)

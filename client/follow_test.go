@@ -170,3 +170,24 @@ func TestAnIdleClientKeepsUpWithALogThatIsAhead(t *testing.T) {
 		mustCommit(t, dial(t, newFakes(t, commits), client.Options{}), build(t, "chain-1")) // the other tests share the log's clock
 	})
 }
+
+func TestARegistryThatIsSlowToArriveIsLearnt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		amendment := wire.Amendment{Slot: 5, Change: wire.Change{Revision: 1, Chain: *network.Chain(3)}}
+		proven := wire.ProvenRegistry{Amendments: []wire.Amendment{amendment}}
+		proven.Header = wire.BlockHeader{Slot: 5, View: 5, Registry: network.Amended(amendment).Registry()}
+		ballot := wire.Ballot{Kind: wire.Finalize, View: 5, Block: proven.Header.Hash()}
+		proven.Finality.Votes = endorse(network.Sequencers(), ballot.Digest(network))
+
+		g := newFakes(t, commits)[0]
+		g.changes, g.registry = 1, func() *pb.RegistryResponse {
+			time.Sleep(5 * time.Second)
+			return &pb.RegistryResponse{ProvenRegistry: codec.Encode(&proven)}
+		}
+		options := client.Options{Gateways: []int{0}, URLs: map[int]string{0: g.server.url}, RetryFor: time.Minute}
+		c, err := client.New(network.Clone(), options.Dialling(dialPipe))
+		require.NoError(t, err)
+		defer c.Close()
+		mustCommit(t, c, build(t, "chain-1"))
+	})
+}

@@ -24,6 +24,8 @@ type link struct {
 	tried    chan struct{}                // closed once a stream has opened, or has failed to
 	socket   atomic.Pointer[frame.Socket] // once the gateway has answered on it
 	handling atomic.Bool                  // it is busy with a reply, so it cannot hear the next
+	// slowRegistry counts the times that its registry did not arrive in time. Only the connection uses it.
+	slowRegistry int
 
 	// The dispatcher's mutex guards the rest.
 	health

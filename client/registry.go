@@ -136,7 +136,8 @@ type (
 	Member = wire.Member
 )
 
-// registryPatience bounds how long a near gateway's replies wait for the registry that they need.
+// registryPatience bounds how long a near gateway's replies wait for the registry that they need. It doubles for
+// one that has missed it, since many amendments take a while on a slow link.
 const registryPatience = 2 * time.Second
 
 // registry keeps the client's Network up to the gateways'.
@@ -185,8 +186,8 @@ func (r *registry) learn(ctx context.Context, l *link) (*pb.RegistryResponse, er
 	return reply, err
 }
 
-func (r *registry) refreshSoon(ctx context.Context, l *link) error {
-	ctx, cancel := context.WithTimeout(ctx, r.allowFor(l, registryPatience))
+func (r *registry) refreshWithin(ctx context.Context, l *link, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, r.allowFor(l, patience))
 	defer cancel()
 	_, err := r.refresh(ctx, l)
 	return err
@@ -198,7 +199,10 @@ func (r *registry) keepUp(ctx context.Context, l *link, changes uint32) error {
 		r.learnt() // another client of the same Network may have
 		return nil
 	}
-	err := r.refreshSoon(ctx, l)
+	err := r.refreshWithin(ctx, l, registryPatience<<min(l.slowRegistry, maxDoublings))
+	if errors.Is(err, context.DeadlineExceeded) {
+		l.slowRegistry++
+	}
 	if err == nil && changes > r.network.Registry().Changes {
 		err = unverified(l, errors.New("it cannot prove the registry that it claims"))
 	}
@@ -207,7 +211,7 @@ func (r *registry) keepUp(ctx context.Context, l *link, changes uint32) error {
 
 // grows asks a gateway, and reports whether the registry then has more amendments than it had.
 func (r *registry) grows(ctx context.Context, l *link, had uint32) bool {
-	_ = r.refreshSoon(ctx, l) // the gateway is in doubt already
+	_ = r.refreshWithin(ctx, l, registryPatience) // the gateway is in doubt already
 	return r.network.Registry().Changes > had
 }
 

@@ -33,10 +33,11 @@ function following({ cutOff = 0, away = 0, mute = 0, drip = 0, lead = 0 } = {}):
   return {
     registry: head,
     async *watch({ fromSlot }, { signal }) {
+      const sent = head(); // what it has at first waits in buffers, with this header
       for (let next = fromSlot || head().slot + 1n; ;) {
         await sleep(drip);
         signal.throwIfAborted();
-        const { slot, finalHeader } = head();
+        const { slot, finalHeader } = next <= sent.slot && drip === 0 ? sent : head();
         if (next <= slot && Date.now() - born >= mute) yield spanAt(Number(next++), finalHeader);
         else yield await sleep(500).then(() => ({}));
       }
@@ -120,16 +121,17 @@ test("an idle client keeps up with a log that is ahead", async (t) => {
   assert.ok(Number(expiryMicros / 1000n) >= Date.now() + 300_000 + 45_000);
 });
 
-/** Makes a client whose fetch gives a body in pieces, for one method. Like a runtime that has lost it, it ignores aborts. */
-function overFetch(t: TestContext, method: string, pieces: () => AsyncGenerator<Uint8Array>) {
+/** Makes a client whose fetch gives a body in pieces, for one method. A deaf one ignores aborts. */
+function overFetch(t: TestContext, method: string, pieces: () => AsyncGenerator<Uint8Array>, deaf = false) {
   const seen = { calls: 0, cancels: 0 };
-  t.mock.method(globalThis, "fetch", (url: string) => {
+  t.mock.method(globalThis, "fetch", (url: string, { signal }: RequestInit) => {
     if (!url.endsWith(`/${method}`)) return Promise.resolve(new Response(null, { status: 404 }));
     seen.calls++;
     const source = pieces();
     const body = new ReadableStream<Uint8Array>({
       async pull(out) {
         const next = await source.next();
+        if (!deaf) signal?.throwIfAborted();
         if (next.done) out.close();
         else out.enqueue(next.value);
       },
@@ -171,10 +173,11 @@ test("a call crosses a link that takes 40 s for its reply", async (t) => {
 
 test("a follower hangs up, whatever the runtime does with an abort", async (t) => {
   const within = simulateTime(t);
-  const { client, seen } = overFetch(t, "Watch", async function* () {
+  async function* oneSpan() {
     yield envelopeOf(990);
     await new Promise(() => undefined);
-  });
+  }
+  const { client, seen } = overFetch(t, "Watch", oneSpan, true);
   const stop = new AbortController();
   const spans = client.watch("chain-1", { from: 990, signal: stop.signal });
   await within(spans.next(), 1_000);
