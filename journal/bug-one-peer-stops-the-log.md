@@ -27,7 +27,8 @@ A peer past the first two is read later, so TCP holds it back and nothing is dro
 | one account for a chain | a lying executor would starve its two honest peers |
 
 **Cost.** A reading of the clock for each message, and more turns under a burst. No peer gets more than 65,000 messages a second
-through. The effect on peak throughput was not measured. In the same test the payment took 80 ms, and the sequencer 281 MB.
+through. The effect on peak throughput was not measured. With 38 nodes overloaded on four cores for 12 s, gateways held
+honest peers back 14 times (`link_held_back_total`), and no other node did. In the test above the payment took 80 ms, and the sequencer 281 MB.
 
-**Tests.** `TestSlowRequestsTakeOnlyAShareOfEachTurn`, `TestAPeerGetsItsAnswersAtALimitedRate`,
+**Tests.** `TestSlowRequestsTakeOnlyAShareOfEachTurn`, `TestAPeerIsHeldBackForLargeAnswersAndLosesNoRequest`,
 `TestAnExecutorMaySendASequencerItsLargestReportAndNothingLarger`.

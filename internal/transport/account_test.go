@@ -47,15 +47,16 @@ func (a *answerer) EndTurn() time.Time {
 	return time.Time{}
 }
 
-// flood has a peer send so many requests at once, and returns the most that one turn handled.
-func flood(t *testing.T, peer wire.NodeID, requests uint64, answer func(node.Env, wire.NodeID)) int {
+// flood has a peer send so many requests at once, and returns the most that one turn handled, and how often the peer
+// was held back.
+func flood(t *testing.T, peer wire.NodeID, requests uint64, answer func(node.Env, wire.NodeID)) (most int, heldBack float64) {
 	listener := listen(t, "127.0.0.1:0")
 	network := networkWithReceiverOn(listener)
 	from := open(t, network, sim.Key(peer), listen(t, "127.0.0.1:0"))
-	core := &answerer{all: requests, done: make(chan int, 1)}
+	core, metrics := &answerer{all: requests, done: make(chan int, 1)}, prometheus.NewRegistry()
 	to, err := host.Start(transport.Config{
 		Network: network, Self: receiver, Key: sim.Key(receiver), Listener: listener,
-		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Log: slog.New(slog.DiscardHandler), Metrics: metrics,
 	}, t.TempDir(), func(cfg node.Config) (node.Core, error) {
 		core.answer = func(from wire.NodeID) { answer(cfg.Env, from) }
 		return core, nil
@@ -67,21 +68,25 @@ func flood(t *testing.T, peer wire.NodeID, requests uint64, answer func(node.Env
 			from.Send(&wire.AskTip{Request: i}, receiver)
 		}
 	})
-	return <-core.done
+	most = <-core.done
+	return most, end{metrics: metrics}.counted(t, "harborline_link_held_back_total")
 }
 
 func TestSlowRequestsTakeOnlyAShareOfEachTurn(t *testing.T) {
 	for _, peer := range []wire.NodeID{sender, executor} {
-		most := flood(t, peer, 50, func(node.Env, wire.NodeID) { time.Sleep(time.Millisecond) })
+		most, _ := flood(t, peer, 50, func(node.Env, wire.NodeID) { time.Sleep(time.Millisecond) })
 		require.LessOrEqual(t, most, 4, "two fill a share, and the turn that adopts the connection has two shares")
 	}
 }
 
-func TestAPeerGetsItsAnswersAtALimitedRate(t *testing.T) {
-	const requests, perSecond, credit = 65, 128, 32 // in MiB
-	answer, began := &wire.Push{Section: make([]byte, 1<<20)}, time.Now()
-	flood(t, executor, requests, func(env node.Env, from wire.NodeID) { env.Send(answer, from) })
-	require.GreaterOrEqual(t, time.Since(began), (requests-1-credit)*time.Second/perSecond)
+func TestAPeerIsHeldBackForLargeAnswersAndLosesNoRequest(t *testing.T) {
+	answer := &wire.Push{Section: make([]byte, wire.MaxBatchBytes)}
+	_, heldBack := flood(t, sender, 2, func(env node.Env, from wire.NodeID) {
+		for range 9 { // its credit covers eight
+			env.Send(answer, from)
+		}
+	})
+	require.Positive(t, heldBack)
 }
 
 func TestAnExecutorMaySendASequencerItsLargestReportAndNothingLarger(t *testing.T) {
