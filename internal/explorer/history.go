@@ -129,7 +129,10 @@ func inRange(l *wire.Listing, outcomes []wire.Listed) bool {
 	outside := func(p wire.Position) bool {
 		return p.Slot > l.Newest || (l.Cursor.Slot != 0 && p.Compare(l.Cursor) >= 0)
 	}
-	return !(l.More && outside(l.Next)) && !slices.ContainsFunc(outcomes, func(o wire.Listed) bool { return outside(o.Position) })
+	if l.More && outside(l.Next) {
+		return false
+	}
+	return !slices.ContainsFunc(outcomes, func(o wire.Listed) bool { return outside(o.Position) })
 }
 
 // historyRow has all the events of a call that the account signed, and otherwise those that name it.

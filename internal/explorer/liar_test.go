@@ -38,9 +38,9 @@ func newBesideALiar(chains ...wire.ChainID) *besideALiar {
 
 func (b *besideALiar) explorer() *explorer { return &explorer{network: network, source: b} }
 
-func word(place uint64, cause wire.Cause) *pb.Progress {
+func word(cause wire.Cause) *pb.Progress {
 	reason := &pb.Reason{Cause: cause.String()}
-	return &pb.Progress{Place: &pb.Place{Slot: place}, Reason: reason, Outcomes: []*pb.Outcome{{Slot: 6, Reason: reason}}}
+	return &pb.Progress{Place: &pb.Place{Slot: 5}, Reason: reason, Outcomes: []*pb.Outcome{{Slot: 6, Reason: reason}}}
 }
 
 func (b *besideALiar) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.LookupResponse, error) {
@@ -113,10 +113,10 @@ func TestOneChainsWordDoesNotEndABundle(t *testing.T) {
 		liar, honest, ending *pb.Progress
 		want                 string
 	}{
-		"a false commit":          {word(5, wire.Committed), word(5, wire.Failed), word(5, wire.Failed), "failed"},
-		"a false abort":           {word(5, wire.Failed), word(5, wire.Committed), nil, ""},
-		"beside a silent chain":   {word(5, wire.Committed), nil, nil, ""},
-		"all say that it commits": {word(5, wire.Committed), word(5, wire.Committed), nil, "committed"},
+		"a false commit":          {word(wire.Committed), word(wire.Failed), word(wire.Failed), "failed"},
+		"a false abort":           {word(wire.Failed), word(wire.Committed), nil, ""},
+		"beside a silent chain":   {word(wire.Committed), nil, nil, ""},
+		"all say that it commits": {word(wire.Committed), word(wire.Committed), nil, "committed"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBesideALiar(1, 2)
@@ -131,7 +131,7 @@ func TestOneChainsWordDoesNotEndABundle(t *testing.T) {
 func TestAChainThatClaimsEveryIDHidesNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBesideALiar(2)
-		b.words = map[string]*pb.Progress{"chain-1": {Place: &pb.Place{Slot: 1}}, "chain-2": word(5, wire.Committed)}
+		b.words = map[string]*pb.Progress{"chain-1": {Place: &pb.Place{Slot: 1}}, "chain-2": word(wire.Committed)}
 		shown, err := b.explorer().submission(t.Context(), b.saved.Header.ID())
 		require.NoError(t, err)
 		require.Equal(t, "committed", shown.Reason.GetCause())

@@ -12,7 +12,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-func (w *world) gatewayNode(index int) *sim.Node { return w.Node(w.Network.Gateways().Nodes[index]) }
+func (w *world) secondGateway() *sim.Node { return w.Node(w.Network.Gateways().Nodes[1]) }
 
 func (w *changing) change(via int, caller string, c wire.Change) (wire.Slot, *refusal.Error) {
 	signed := &wire.SignedChange{Change: c}
@@ -37,7 +37,7 @@ func TestAGatewayThatIsCutOffGivesNoFinalRefusal(t *testing.T) {
 	}
 	suspend(true)
 	w.Run(time.Second)
-	w.gatewayNode(1).Isolated = true
+	w.secondGateway().Isolated = true
 	suspend(false)
 	w.register(stepping(1))
 	w.Run(5 * time.Second)
@@ -58,7 +58,7 @@ func TestAGatewayThatIsCutOffGivesNoFinalRefusal(t *testing.T) {
 	requireOwnFault(t, no, "a change")
 	requireOwnFault(t, w.await(time.Minute, w.submit(1, w.sign(time.Minute, add(2)))).Refusal, "a resumed chain")
 
-	w.gatewayNode(1).Isolated = false
+	w.secondGateway().Isolated = false
 	w.Run(5 * time.Second)
 	require.Equal(t, refusal.ExpiryTooFar, w.await(0, w.submit(1, tooFar)).Refusal.Code)
 	w.commits(time.Second, w.submit(1, w.sign(time.Minute, add(2), add(late))))
@@ -74,7 +74,7 @@ func TestAGatewayThatGoesDeafDoesNotCallTheNodesUnfit(t *testing.T) {
 	w := newChanging(t)
 	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
 		if ask, ok := m.(*wire.AskFitness); ok && ask.Request != 0 {
-			w.gatewayNode(1).Isolated = true
+			w.secondGateway().Isolated = true
 		}
 		return m
 	}
@@ -87,7 +87,7 @@ func TestAStorageNodeThatOnlyOneGatewayCannotHearIsNotGone(t *testing.T) {
 	w := newChanging(t)
 	w.Node(seatOf(wire.RoleStorage, 1)).Kill()
 	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
-		if from.ID == seatOf(wire.RoleStorage, 0) && to == w.gatewayNode(1) {
+		if from.ID == seatOf(wire.RoleStorage, 0) && to == w.secondGateway() {
 			return nil
 		}
 		return m

@@ -42,7 +42,7 @@ func TestLoweringAQuotaHoldsUpNoOtherChain(t *testing.T) {
 			w := newChanging(t)
 			learn, held := w.Filter, true
 			w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
-				if _, ok := m.(*wire.Store); ok && held && from == w.gatewayNode(1) {
+				if _, ok := m.(*wire.Store); ok && held && from == w.secondGateway() {
 					return nil
 				}
 				return learn(from, to, m)

@@ -171,7 +171,7 @@ func (g *Guard) connect(remote string) *address {
 		a = g.entry(ip)
 	}
 	switch {
-	case a == nil || !(hasRoom(a.connections, g.connections, g.settings.Connections) || g.trusts(ip)):
+	case a == nil || (!hasRoom(a.connections, g.connections, g.settings.Connections) && !g.trusts(ip)):
 		g.limited.WithLabelValues("connections").Inc()
 		return nil
 	case a.connections >= g.settings.ConnectionsPerAddress && !g.trusts(ip):

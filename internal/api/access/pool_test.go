@@ -29,9 +29,11 @@ func TestAHundredAddressesLeaveANewcomerCallsAndConnections(t *testing.T) {
 	g := newGuard(Settings{})
 	for address := range 100 {
 		require.GreaterOrEqual(t, fillCalls(t, g, address), lightHolder)
-		require.NotNil(t, g.connect(remote(address)))
+		connections := 0
 		for g.connect(remote(address)) != nil {
+			connections++
 		}
+		require.GreaterOrEqual(t, connections, lightHolder)
 	}
 }
 
