@@ -16,6 +16,9 @@ its first batch. Any other is stored at most twice.
 | wait within the gateway's window | a second without a save closes the gateway |
 | wait outside all windows | nothing would bound the bytes. It stays in its chains' windows |
 
+**It was also the cause of the simulator's slow seeds.** In the fast build of 450da15, seeds 52,003,319, 51,250,446 and 51,251,825 each had over 3 GB when they
+were stopped after 15 s. With nothing but the parking added, each passes within 2 s and 130 MB.
+
 **Cost.** It waits for one more slot, which is 250 ms on an idle network.
 
 **Tests.** `TestASubmissionThatIsNotValidYetIsStoredOnce`, which had 89 copies, and `TestASubmissionWaitsForTheLogsTimeAndClosesNoGateway`, in `internal/gateway`.

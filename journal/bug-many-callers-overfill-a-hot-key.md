@@ -15,6 +15,8 @@ wait, and shrinks while they end late. They take turns in it, those that have ne
 | a fixed shared limit | many callers with one bundle each, on free keys, would be held to a few hundred a second |
 | free a caller after one prompt commit | at the right limit about a third of a hot key's bundles are prompt, so its callers would keep escaping |
 
+**On processes** the same traffic now has no abort. It has one signer, whose legs go one at a time, so 124 committed and the rest were refused before they were saved.
+
 **Cost.** While others overfill a hot key, a new caller's first four bundles wait for a place, though they go first. So do those of a caller that has been idle for 40 slots.
 
 **Left open.** Gateways do not share the limit, so with more than four the first bundles can still overfill a key. So can callers that have just proven themselves on free keys.

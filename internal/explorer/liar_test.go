@@ -2,6 +2,7 @@ package explorer
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -19,9 +21,10 @@ import (
 // besideALiar has one submission in slot 5. Chain 1 lies, and answers sooner than chain 2.
 type besideALiar struct {
 	*fake
-	saved  *wire.Submission
-	words  map[string]*pb.Progress // by chain
-	ending *pb.Progress            // nil if none comes
+	saved      *wire.Submission
+	words      map[string]*pb.Progress // by chain
+	ending     *pb.Progress            // nil if none comes
+	stretchEnd wire.Slot               // where chain 1's pages of history end; the log ends at 9
 }
 
 func newBesideALiar(chains ...wire.ChainID) *besideALiar {
@@ -33,7 +36,7 @@ func newBesideALiar(chains ...wire.ChainID) *besideALiar {
 	for i := range s.Legs {
 		s.Legs[i].Signature = key.Sign(s.Header.ID())
 	}
-	return &besideALiar{fake: newFake(), saved: s}
+	return &besideALiar{fake: newFake(), saved: s, stretchEnd: 1000}
 }
 
 func (b *besideALiar) explorer() *explorer { return &explorer{network: network, source: b} }
@@ -96,12 +99,12 @@ func (b *besideALiar) Status(ctx context.Context, req *pb.StatusRequest) (*pb.St
 	return status, err
 }
 
-// Listing has chain 1 say that its page ends past the end of the log.
+// Listing has chain 1 give a page without outcomes.
 func (b *besideALiar) Listing(_ context.Context, chain wire.ChainID, wanted wire.Selection) (*gateway.ListingReply, error) {
 	reply := new(gateway.ListingReply)
 	l := &reply.Listing.Statement
 	if l.Selection, l.Newest = wanted, 9; chain == 1 {
-		l.More, l.Next.Slot = true, 1000
+		l.More, l.Next.Slot = true, b.stretchEnd
 	} else {
 		reply.Data = codec.Encode(&wire.Listed{Position: wire.Position{Slot: 6}})
 	}
@@ -149,4 +152,16 @@ func TestOneChainTakesNothingOfAnothersFromAnAccountsPage(t *testing.T) {
 		require.Len(t, shown.History.Rows, 1)
 		require.Equal(t, []string{"chain-1"}, shown.History.Silent)
 	})
+}
+
+// An honest chain too may find nothing in a stretch, and a page ends where the first chain's does.
+func TestAChainsEmptyStretchesHideNoOthersOutcomes(t *testing.T) {
+	b := newBesideALiar()
+	b.stretchEnd = 9
+	page := b.explorer().history(t.Context(), sig.PublicKey{1}, []chainVersion{{name: "chain-1"}, {name: "chain-2"}}, mark{})
+	var broken error
+	if len(page.Rows) == 0 {
+		broken = errors.New("the page is empty, and chain 1 can do the same to each older one")
+	}
+	knownbug.Shows(t, broken)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -142,4 +143,17 @@ func TestAChangeThatHasBeenSentOnIsNotRefusedForALateAnswer(t *testing.T) {
 	chain.Upgrades = []wire.Upgrade{{Slot: 100_000, Version: 2}}
 	_, no := w.propose(wire.Change{Revision: w.Network.Revision(late) + 1, Chain: chain}, owner)
 	require.Nil(t, no)
+}
+
+// A gateway counts as current until it has had no slot for some seconds.
+func TestAGatewayThatHasJustBeenCutOffDeniesNoChain(t *testing.T) {
+	w := newChanging(t)
+	w.secondGateway().Isolated = true
+	_, no := w.propose(registration(), owner, admin)
+	require.Nil(t, no)
+	var broken error
+	if no := w.await(10*time.Second, w.submit(1, w.sign(time.Minute, add(late)))).Refusal; !no.Retryable() {
+		broken = no
+	}
+	knownbug.Shows(t, broken)
 }

@@ -64,7 +64,7 @@ func New(s Settings, registry prometheus.Registerer, limited *prometheus.Counter
 	requests := family.CounterBy("key", "requests", "Requests within their quota, by API key.")
 	g := &Guard{
 		settings: s, requests: requests, addresses: map[netip.Addr]*address{},
-		calls: pool{limit: MaxCalls}, keylessCalls: pool{limit: maxKeylessCalls},
+		calls: pool{limit: MaxCalls}, keylessCalls: pool{limit: MaxCalls},
 		limited: limited, keyless: requests.WithLabelValues(""),
 		gauge:  family.Gauge("connections", "Clients' open connections."),
 		memory: memory{gauge: family.Gauge("memory_bytes", "Memory that calls hold for their requests and replies.")},

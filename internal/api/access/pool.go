@@ -7,10 +7,8 @@ const (
 	// takes hundreds of addresses to keep a newcomer out, and not the few whose quotas add up to the limit.
 	reserveDivisor, lightHolder = 8, 8
 
-	// MaxCalls bounds the calls in progress.
+	// MaxCalls bounds the calls in progress. Where a key is required, those without one have as many places of their own.
 	MaxCalls = 16_384
-	// maxKeylessCalls bounds those without a key where one is required. They have this room of their own.
-	maxKeylessCalls = 1024
 )
 
 // hasRoom reports whether a caller who holds so many of the places in use may have another.

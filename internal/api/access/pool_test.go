@@ -42,6 +42,6 @@ func TestCallersWithoutARequiredKeyTakeNoCallFromThoseWithOne(t *testing.T) {
 	for address := range 250 {
 		fillCalls(t, g, address)
 	}
-	require.Equal(t, maxKeylessCalls, g.keylessCalls.used)
+	require.Greater(t, g.keylessCalls.used, MaxCalls-MaxCalls/reserveDivisor)
 	require.Zero(t, g.calls.used)
 }

@@ -1,11 +1,13 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
 )
 
@@ -92,4 +94,17 @@ func TestLateWorkFarApartIsNoQueue(t *testing.T) {
 	burst := &source{count: 1000}
 	m.run(slot, burst)
 	require.Empty(t, burst.refused)
+}
+
+// Only a sender starts small, and keys are free.
+func TestALumpWithManyKeysDoesNotShutAnotherCallerOut(t *testing.T) {
+	m, neighbour := newModel(1), &source{count: 1, caller: 1}
+	m.runs = 10
+	m.run(slot, &source{count: 6000})
+	m.run(15*time.Second, neighbour)
+	var broken error
+	if len(neighbour.refused) > 0 {
+		broken = fmt.Errorf("another caller got %v, and waited up to %v", neighbour.refused, neighbour.longest)
+	}
+	knownbug.Shows(t, broken)
 }
