@@ -21,3 +21,4 @@ Paying a debt in place when its old location reads again: that trusts a sector w
 
 **Tests.** `TestAnUnreadableFileCostsOnlyItsOwnBatches`, `TestShardsThatNoNodeCouldReadForAWhileAreNotLost`,
 `TestRecordsThatAnIndexHasForgottenAreFoundAgain` and `TestNewIndexesOverArchivesThatLookEmptyLoseNothing` in `internal/storage`.
+`TestFaultsThatPassLoseNothing` mixes such faults at random on up to all nodes. It keeps 4 seeds, of 24 that were run.
