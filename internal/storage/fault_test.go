@@ -156,7 +156,7 @@ func TestANodeWhoseDiskHangsIsNeitherReadyNorCounted(t *testing.T) {
 	disk.hung = true
 	r.load(disklog.StallAfter + 2*time.Second)
 	require.False(t, r.core(0).Ready())
-	require.False(t, r.fit(0, 0))
+	require.False(t, r.fit(0))
 	require.Equal(t, 11, r.redundancy())
 	disk.hung = false
 	for _, resume := range disk.held {

@@ -136,11 +136,11 @@ func TestALostArchiveDoesNotCountUntilAllOfItIsRebuilt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, all := newArchivingRig(t, 0)
-			r.cutRepair(0)
+			r.cutRepair()
 			lose(r, all[0])
 			r.Run(30 * time.Second)
 			require.Equal(t, 11, r.redundancy())
-			require.False(t, r.fit(0, r.sent[len(r.sent)-1].slot))
+			require.False(t, r.fit(r.sent[len(r.sent)-1].slot))
 			r.requireAllSign()
 
 			r.Filter, all[0].Down = nil, false
@@ -229,7 +229,7 @@ func TestTheDebtsOfALongHistoryTakeLittleRoom(t *testing.T) {
 	}
 	r.Run(time.Second)
 	r.nodes[0].Wipe()
-	r.cutRepair(0)
+	r.cutRepair()
 	require.NoError(t, r.nodes[0].Start())
 	r.Run(time.Second)
 	require.Equal(t, batches, r.metric(0, "missed_batches"))

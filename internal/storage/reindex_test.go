@@ -114,7 +114,7 @@ func TestANewIndexStillKnowsWhatIsOwed(t *testing.T) {
 	disk := r.nodes[0].Disk
 	disk.WriteFile(disk.Files()[0], make([]byte, 100))
 	index.unopenable = true
-	r.cutRepair(0)
+	r.cutRepair()
 	require.NoError(t, r.nodes[0].Start())
 	r.load(2 * time.Second)
 	require.Zero(t, r.metric(0, "receipts_total"))

@@ -16,10 +16,10 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// cutRepair keeps a node from hearing the other storage nodes.
-func (r *rig) cutRepair(i int) {
+// cutRepair keeps the first node from hearing the other storage nodes.
+func (r *rig) cutRepair() {
 	r.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
-		if to == r.nodes[i] && from.ID.Role == wire.RoleStorage {
+		if to == r.nodes[0] && from.ID.Role == wire.RoleStorage {
 			return nil
 		}
 		return m
@@ -44,7 +44,7 @@ func TestALostDiskIsRebuiltBeforeSigning(t *testing.T) {
 			r.load(time.Second)
 			signed := r.sent[15]
 			lose(r.nodes[0], old)
-			r.cutRepair(0)
+			r.cutRepair()
 			require.NoError(t, r.nodes[0].Start())
 			require.Equal(t, wire.StorageCatchingUp, r.ask(0, signed).Cause)
 			r.load(5 * time.Second)
@@ -70,7 +70,7 @@ func TestANodeThatWasOnlyDownSignsWhileItRepairs(t *testing.T) {
 	r.load(500 * time.Millisecond)
 	r.nodes[0].Crash()
 	r.load(5 * time.Second)
-	r.cutRepair(0)
+	r.cutRepair()
 	require.NoError(t, r.nodes[0].Start())
 	r.awaitSigning(100*time.Millisecond, 0)
 	r.load(time.Second)

@@ -34,10 +34,10 @@ func (r *rig) redundancy() (highest int) {
 	return highest
 }
 
-// fit is a node's answer to a gateway that asks about a slot.
-func (r *rig) fit(i int, slot wire.Slot) bool {
+// fit is the first node's answer to a gateway that asks about a slot.
+func (r *rig) fit(slot wire.Slot) bool {
 	r.fitness = nil
-	r.gateway.Send(&wire.AskFitness{Slot: slot}, r.nodes[i].ID)
+	r.gateway.Send(&wire.AskFitness{Slot: slot}, r.nodes[0].ID)
 	require.True(r.t, r.RunUntil(time.Second, func() bool { return r.fitness != nil }))
 	return r.fitness.Fit
 }
@@ -62,7 +62,7 @@ func TestANodeThatLostAnUnorderedBatchDoesNotCountUntilItsFateIsKnown(t *testing
 			r.awaitSigning(time.Second, 0)
 			r.stalled = false
 			require.False(t, r.RunUntil((batchLife-4)*slotEvery, r.core(0).Ready))
-			require.False(t, r.fit(0, 1))
+			require.False(t, r.fit(1))
 
 			r.certified = append(r.certified, b)
 			r.awaitReady(2*windowLives*batchLife*slotEvery, 0)
@@ -126,7 +126,7 @@ func TestARestartDoesNotEndARebuild(t *testing.T) {
 	r.nodes[0].Kill() // so that no certificate names it
 	r.load(3 * time.Second)
 	r.nodes[0].Wipe()
-	r.cutRepair(0)
+	r.cutRepair()
 	for range 3 {
 		require.NoError(t, r.nodes[0].Start())
 		r.load(flushEvery + time.Second)
@@ -161,11 +161,11 @@ func TestANodeThatIsCutOffFromTheLogIsNotReadyAndGivesNoFigure(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	r.load(2 * time.Second)
-	require.True(t, r.fit(0, 0))
+	require.True(t, r.fit(0))
 	r.cutOff(0, wire.RoleSequencer)
 	r.load(follower.Lately(network.Params) + 2*time.Second)
 	require.False(t, r.core(0).Ready())
-	require.False(t, r.fit(0, 0))
+	require.False(t, r.fit(0))
 	require.Equal(t, 11, r.redundancy())
 	r.Filter = nil
 	r.load(3 * time.Second)
