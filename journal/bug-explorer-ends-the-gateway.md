@@ -10,9 +10,12 @@ Only a read with a large answer asks for the caller, to wait for processor time,
 
 **Fix.** `callWithin` puts the explorer's caller in the context, as `limitCallers` does for any other call.
 
+**It came back once.** `Roots` and `Status` reached the service without `callWithin`, and `Roots` was then given a budget for each caller. The tests in a browser
+found that the overview ended the gateway. Every method of the API that the explorer uses now goes through `callWithin`.
+
 **Option that lost.** Recovering from panics in the explorer's goroutines. They call into the core, and a core that has
 panicked must not go on.
 
 **Cost.** None.
 
-**Test.** `TestTheExplorerMayReadAnswersThatWaitForProcessorTime` in `internal/api`, through the real service.
+**Test.** `TestTheExplorersCallsHaveACaller` in `internal/api`, through the real service.

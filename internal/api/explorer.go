@@ -33,6 +33,14 @@ func callWithin[Request any, Reply proto.Message](
 	return reply, err
 }
 
+func (e explorerSource) Status(ctx context.Context, req *pb.StatusRequest) (*pb.StatusResponse, error) {
+	return callWithin(ctx, e.caller, e.service.Status, req)
+}
+
+func (e explorerSource) Roots(ctx context.Context, req *pb.RootsRequest) (*pb.RootsResponse, error) {
+	return callWithin(ctx, e.caller, e.service.Roots, req)
+}
+
 func (e explorerSource) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {
 	return callWithin(ctx, e.caller, e.service.Read, req)
 }
