@@ -15,8 +15,8 @@ type Outcome struct {
 	// Culprit is the chain that an abort is due to. No chain is believed about another: if they disagree, the reason
 	// is the log's, or that of a chain that blames itself. Failing both, the cause is Disputed, with no culprit.
 	Culprit string
-	// Legs has each chain's own word, in the submission's order. An abort lacks those of the chains that never got
-	// the bundle, or for which the log spoke.
+	// Legs has each chain's word, in the submission's order. A commit has them all, though some may be FromLog. An abort
+	// lacks those of the chains that never got the bundle, or for which the log spoke.
 	Legs []LegOutcome
 	// Timing is the gateway's word, and zero in the answer to a Lookup.
 	Timing Timing
@@ -33,6 +33,9 @@ func (o *Outcome) Committed() bool { return o.Reason.Cause == Committed }
 // LegOutcome is what one chain's executors signed of an outcome.
 type LegOutcome struct {
 	Chain string
+	// FromLog says that the chain gave no word, and the log proves that it committed. The leg then has no Time, Index,
+	// Root, Result or Events. A Lookup gives those once the chain is back.
+	FromLog bool
 	// Signer and Method are those of the leg that was sent. Lookup has only an id, so it leaves them zero.
 	Signer  PublicKey
 	Method  string

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"harborline.example/harborline/internal/api/sections"
 	"harborline.example/harborline/internal/codec"
@@ -12,7 +13,8 @@ import (
 )
 
 // Lookup returns the verified outcome of an id. The chains named must be among the submission's. A commit is their word
-// alone, so name all that matter. An abort is proven for all the submission's chains, which are read from storage.
+// alone, so name all that matter. If some of them are down, the log speaks for those, and their legs are FromLog. An
+// abort is proven for all the submission's chains, which are read from storage.
 // Without an outcome, the error has CodePending if the id has a place, and otherwise CodeNotFound. The legs have no
 // Signer or Method, which Fetch gives.
 func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome, error) {
@@ -26,29 +28,46 @@ func (c *Client) Lookup(ctx context.Context, id ID, chains ...string) (*Outcome,
 	outcome, err := call(ctx, c.caller, c.routeTo(ids[0]), func(ctx context.Context, l *link) (*Outcome, error) {
 		return c.verifier.lookup(ctx, l, id, ids)
 	})
-	if err != nil || outcome.Committed() {
+	if err != nil || (outcome.Committed() && len(outcome.Legs) == len(ids)) {
 		return outcome, err
 	}
-	return c.confirmAbort(ctx, id, outcome)
+	if outcome, err = c.confirm(ctx, id, outcome); err != nil || !outcome.Committed() {
+		return outcome, err
+	}
+	all := outcome.Legs
+	outcome.Legs = nil
+	for _, chain := range chains {
+		at := slices.IndexFunc(all, func(leg LegOutcome) bool { return leg.Chain == chain })
+		if at < 0 {
+			return nil, newError(CodeNotFound, "the submission has no leg on %s", chain)
+		}
+		outcome.Legs = append(outcome.Legs, all[at])
+	}
+	return outcome, nil
 }
 
 // lookup asks each chain in turn. It returns their commit, or the first abort, which is only that chain's word.
-func (v *verifier) lookup(ctx context.Context, l *link, id ID, chains []ChainID) (outcome *Outcome, _ error) {
+// If some chains are down, so is the commit that it returns.
+func (v *verifier) lookup(ctx context.Context, l *link, id ID, chains []ChainID) (outcome *Outcome, down error) {
 	var shown []*pb.Outcome
 	for i, chain := range chains {
 		reply, err := l.unary.Lookup(ctx, &pb.LookupRequest{Id: id.String(), Chain: v.network.Chain(chain).Name})
 		if err != nil {
-			return nil, err
+			if e := fromCall(err); e.Code != CodeUnavailable || e.Chain == "" {
+				return nil, err
+			}
+			down = err
+			continue
 		}
 		p := reply.GetProgress()
-		if len(p.GetOutcomes()) == 0 && i > 0 {
+		if len(p.GetOutcomes()) == 0 && outcome != nil {
 			return nil, newError(CodePending, "a chain has yet to reach the slot of the commit").after(firstBackoff)
 		} else if len(p.GetOutcomes()) == 0 {
 			return nil, newError(CodePending, "the id has a place, but no outcome yet")
 		}
 		own := &pb.Progress{FinalHeader: p.GetFinalHeader(), Outcomes: p.GetOutcomes()}
 		outcome, err = v.verifyProgress(ctx, l, proof.Subject{ID: id, Chains: chains[i : i+1]}, own)
-		if err != nil || !outcome.Committed() {
+		if err != nil || !outcome.Committed() || down != nil {
 			return outcome, err
 		}
 		if shown = append(shown, own.GetOutcomes()...); i > 0 && i == len(chains)-1 {
@@ -56,11 +75,14 @@ func (v *verifier) lookup(ctx context.Context, l *link, id ID, chains []ChainID)
 			return v.verifyProgress(ctx, l, proof.Subject{ID: id, Chains: chains}, own)
 		}
 	}
+	if outcome == nil {
+		return nil, down
+	}
 	return outcome, nil
 }
 
-// confirmAbort finds the header where one chain says that the id aborted, and gets the word of its other chains.
-func (c *Client) confirmAbort(ctx context.Context, id ID, said *Outcome) (*Outcome, error) {
+// confirm finds the header where one chain says that the id ended, and gets the word of its other chains.
+func (c *Client) confirm(ctx context.Context, id ID, said *Outcome) (*Outcome, error) {
 	own := said.Legs[0]
 	chain, _ := c.network.ChainNamed(own.Chain)
 	section, err := logReader{ctx, c.verifier.log}.Section(chain, own.Place)
@@ -69,7 +91,7 @@ func (c *Client) confirmAbort(ctx context.Context, id ID, said *Outcome) (*Outco
 	}
 	found := sections.Sections{chain: section}.Find(c.network, id)
 	if found == nil {
-		e := newError(CodeUnverified, "the chain says that it aborted, but was not given it at the place that it names")
+		e := newError(CodeUnverified, "the chain says that it ended, but was not given it at the place that it names")
 		e.Chain = own.Chain
 		return nil, e
 	}

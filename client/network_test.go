@@ -24,6 +24,8 @@ import (
 	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/roles"
 	"harborline.example/harborline/internal/wire"
+	pb "harborline.example/harborline/proto/harborline/v1"
+	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 
 func TestMain(m *testing.M) {
@@ -98,6 +100,7 @@ func TestOnARealNetwork(t *testing.T) {
 	t.Run("status and roots", l.statusAndRoots)
 	t.Run("events", l.events)
 	t.Run("history", l.history)
+	t.Run("a commit beside a silent chain", l.silentChain)
 	t.Run("failover", l.failover)
 }
 
@@ -139,6 +142,29 @@ func (l live) abort(t *testing.T) {
 	require.Equal(t, client.Failed, outcome.Reason.Cause)
 	require.Equal(t, "pay-1", outcome.Culprit)
 	require.Equal(t, before, l.balances(t, client.ReadOptions{}))
+
+	api := harborlinev1connect.NewGatewayServiceClient(http.DefaultClient, l.c.Network().Genesis.Gateways[0].URL)
+	found, err := api.Lookup(t.Context(), &pb.LookupRequest{Id: outcome.ID.String(), Chain: "pay-1"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"failed", "pay-1"}, []string{found.GetProgress().GetReason().GetCause(), found.GetProgress().GetCulprit()})
+}
+
+func (l live) silentChain(t *testing.T) {
+	s := l.build(t, draftOf(transfer(6, 1), transfer(7, 1)))
+	first := mustCommit(t, l.c, s)
+	for _, name := range []string{"executor:pay-6:0", "executor:pay-6:1"} {
+		l.Node(name).Kill()
+	}
+	again := mustCommit(t, l.c, s)
+	silent := first.Legs[0]
+	require.Equal(t, client.LegOutcome{
+		Chain: "pay-6", FromLog: true, Signer: silent.Signer, Method: silent.Method, Slot: first.Slot, Place: first.Place,
+	}, again.Legs[0])
+	require.Equal(t, []any{"pay-7", first.Legs[1].Index, false}, []any{again.Legs[1].Chain, again.Legs[1].Index, again.Legs[1].FromLog})
+
+	found, err := l.c.Lookup(t.Context(), s.ID(), "pay-7", "pay-6")
+	require.NoError(t, err)
+	require.Equal(t, []any{true, first.Slot, false, true}, []any{found.Committed(), found.Slot, found.Legs[0].FromLog, found.Legs[1].FromLog})
 }
 
 func (l live) largest(t *testing.T) {

@@ -52,10 +52,19 @@ func (v *verifier) settle(ctx context.Context, id ID, e *proof.Ending, timing Ti
 		}
 		outcome.Legs[i].Time, outcome.Legs[i].Events = timeOf(a.Time), copyEvents(o.Events)
 	}
-	if e.Committed {
+	if e.Committed && !e.NeedsLog() {
 		return outcome, nil
 	}
 	abort, err := e.Settle(logReader{ctx, v.log})
+	if e.Committed && err == nil {
+		for i, chain := range e.Chains() {
+			if name := n.Chain(chain).Name; i == len(outcome.Legs) || outcome.Legs[i].Chain != name {
+				outcome.Legs = slices.Insert(outcome.Legs, i,
+					LegOutcome{Chain: name, FromLog: true, Slot: outcome.Slot, Place: outcome.Place})
+			}
+		}
+		return outcome, nil
+	}
 	if abort == nil {
 		return nil, err
 	}
@@ -67,8 +76,11 @@ func (v *verifier) settle(ctx context.Context, id ID, e *proof.Ending, timing Ti
 // settleSent is settle for a submission that is at hand, and so can say who called what.
 func (v *verifier) settleSent(ctx context.Context, s *Submission, e *proof.Ending, timing Timing) (*Outcome, error) {
 	outcome, err := v.settle(ctx, s.id, e, timing)
-	for i := 0; outcome != nil && i < len(e.Legs); i++ {
-		leg := &s.body.Legs[s.body.Header.LegOn(e.Legs[i].Attestation.Chain)]
+	for i := 0; outcome != nil && i < len(outcome.Legs); i++ {
+		leg := &s.body.Legs[i] // a commit has them all
+		if !e.Committed {
+			leg = &s.body.Legs[s.body.Header.LegOn(e.Legs[i].Attestation.Chain)]
+		}
 		outcome.Legs[i].Signer, outcome.Legs[i].Method = leg.Signer, leg.Method
 	}
 	return outcome, err

@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/api/sections"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -91,6 +92,9 @@ func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lookup
 	u := gateway.Update{ID: id, Stage: gateway.Saved, Place: reply.Place}
 	if o := reply.Outcome; o != nil {
 		u.Stage, u.Place, u.Outcomes = gateway.Final, o.Outcome.Place, []gateway.ChainOutcome{*o}
+		if o.Outcome.Reason.Cause != wire.Committed {
+			u.Abort = proof.WordOf(&o.Attestation.Statement, &o.Outcome).Abort
+		}
 	} else if !reply.Open {
 		return nil, connectError(refusal.New(refusal.NotFound, "the id has no place up to slot %d", reply.Slot))
 	}
@@ -172,7 +176,7 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 		}
 	}
 	if req.GetId() != "" {
-		found := byChain.Under(s.network.RulesAt(place.Slot)).Find(s.network, id)
+		found := byChain.In(s.network, &reply.Slice.Header).Find(s.network, id)
 		if found == nil || len(found.Missing) > 0 {
 			return nil, connectError(refusal.New(refusal.NotFound, "these sections do not hold all legs of that id"))
 		}

@@ -32,6 +32,9 @@ func historyCommand() *cobra.Command {
 			if options.Account, err = in.keys.account(args[1]); err != nil {
 				return err
 			}
+			if options.Account == (client.PublicKey{}) { // to the client it stands for all accounts
+				return badInput("the account is all zeros, which is nobody's: leave it out to list all outcomes")
+			}
 		}
 		page, err := in.client.History(in.ctx, args[0], options)
 		if err != nil {

@@ -50,6 +50,8 @@ type effectView struct {
 	Chain  string          `json:"chain"`
 	Result json.RawMessage `json:"result,omitempty"`
 	Events []eventView     `json:"events,omitempty"`
+	// FromLog says that the chain is silent, so that its result and events are not known.
+	FromLog bool `json:"from_log,omitempty"`
 }
 
 func viewEffect(chain string, result []byte, events []client.Event) effectView {
@@ -62,7 +64,9 @@ func viewEffect(chain string, result []byte, events []client.Event) effectView {
 
 func (in *Invocation) writeEffect(w io.Writer, v effectView) {
 	result := "ok"
-	if len(v.Result) > 0 {
+	if v.FromLog {
+		result = "committed, as the log proves. The chain gives no result yet"
+	} else if len(v.Result) > 0 {
 		result = in.readable(v.Result)
 	}
 	fmt.Fprintf(w, "  %-10s %s\n", v.Chain, result)
@@ -88,7 +92,7 @@ type outcomeView struct {
 	Committed bool           `json:"committed"`
 	Place     placeView      `json:"place"`
 	Slot      client.Slot    `json:"slot"`
-	Time      time.Time      `json:"time,omitzero"` // the first leg's
+	Time      time.Time      `json:"time,omitzero"` // the first leg's that has one
 	Reason    *reasonView    `json:"reason,omitempty"`
 	Legs      []committedLeg `json:"legs,omitempty"`
 }
@@ -98,12 +102,14 @@ func viewOutcome(o *client.Outcome) outcomeView {
 		ID: o.ID, Committed: o.Committed(), Place: placeView(o.Place), Slot: o.Slot,
 		Reason: viewReason(o.Culprit, o.Reason),
 	}
-	if len(o.Legs) > 0 {
-		v.Time = o.Legs[0].Time.UTC()
-	}
 	for _, leg := range o.Legs {
+		if v.Time.IsZero() {
+			v.Time = leg.Time.UTC()
+		}
 		if v.Committed {
-			v.Legs = append(v.Legs, committedLeg{viewEffect(leg.Chain, leg.Result, leg.Events), leg.Signer, leg.Method})
+			effect := viewEffect(leg.Chain, leg.Result, leg.Events)
+			effect.FromLog = leg.FromLog
+			v.Legs = append(v.Legs, committedLeg{effect, leg.Signer, leg.Method})
 		}
 	}
 	return v

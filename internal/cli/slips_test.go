@@ -52,6 +52,7 @@ func numberSteps(u *user) {
 	require.Equal(u, slot, runJSON[snapshotView](u, 0, fmt.Sprintf("read points balance account=bob --slot 00%d", slot)).Slot)
 	u.run(exitBadInput, "read points balance account=bob --slot 0x10", "decimal")
 	u.run(exitBadInput, "read points balance account=bob --slot 0", "1 or more")
+	u.run(exitBadInput, "history points "+client.PublicKey{}.String(), "all zeros")
 	u.run(exitBadInput, "chain set cards --state-limit 1,2GiB --out limit.change", "needs a size")
 }
 

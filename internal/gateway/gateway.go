@@ -241,7 +241,7 @@ func (g *Gateway) observe(p *wire.ProvenSlice) {
 	g.batcher.Observe(p)
 	g.pending.NoteSlot()
 	g.Slot(p)
-	g.admins.Observe(p)
+	g.Observe(p)
 	g.metrics.observe(v, g.admission, g.pending.Counts(), g.verifier.Queued())
 }
 

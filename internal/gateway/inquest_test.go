@@ -52,15 +52,20 @@ func (w *world) Section(chain wire.ChainID, place wire.Place) ([]byte, error) {
 	return reply.Sections[0].Data, nil
 }
 
-// settle verifies that a submission did not commit, as a client does.
-func (w *world) settle(s *wire.Submission, u gateway.Update) (*proof.Abort, error) {
+func (w *world) judge() *proof.Judge {
 	w.t.Helper()
 	w.Run(wire.IdleInterval)
 	var header []byte
 	w.on(1, func(g *gateway.Gateway) { header = g.FinalHeader() })
 	judge, err := proof.NewVerifier(w.Network).Judge(header, w.Now())
 	require.NoError(w.t, err)
-	claim := proof.Claim{LogProofs: u.LogProofs}
+	return judge
+}
+
+// ending checks the signatures of a last update, as a client does.
+func (w *world) ending(s *wire.Submission, u gateway.Update) (*proof.Ending, error) {
+	w.t.Helper()
+	judge, claim := w.judge(), proof.Claim{LogProofs: u.LogProofs}
 	for i, o := range u.Outcomes {
 		claim.Outcomes, claim.Positions = append(claim.Outcomes, codec.Encode(&o.ProvenOutcome)),
 			append(claim.Positions, uint32(i))
@@ -69,7 +74,13 @@ func (w *world) settle(s *wire.Submission, u gateway.Update) (*proof.Abort, erro
 	for _, a := range u.Absences {
 		claim.Absences = append(claim.Absences, codec.Encode(a))
 	}
-	ending, err := judge.Ending(proof.SubjectOf(w.Network, s.Header.ID(), &s.Header), claim)
+	return judge.Ending(proof.SubjectOf(w.Network, s.Header.ID(), &s.Header), claim)
+}
+
+// settle verifies that a submission did not commit, as a client does.
+func (w *world) settle(s *wire.Submission, u gateway.Update) (*proof.Abort, error) {
+	w.t.Helper()
+	ending, err := w.ending(s, u)
 	if err != nil {
 		return nil, err
 	}
@@ -253,7 +264,7 @@ func TestAnEndingIsGivenWithoutSendingAndDoesNotHoldUpTheSubmission(t *testing.T
 	s := w.fresh(time.Minute, add(1), add(2))
 	ending := func(g *gateway.Gateway, done func(*gateway.Update, *refusal.Error)) { g.Ending("", &s.Header, done) }
 	_, no := ask(w, 0, ending)
-	require.Equal(t, refusal.Unavailable, no.Code)
+	require.Equal(t, refusal.NotFound, no.Code)
 	w.requireTotal(0, 1, 0)
 
 	var early *gateway.Update

@@ -45,6 +45,7 @@ type Inquest struct {
 	proof   wire.LogProof
 
 	next     wire.Slot
+	floor    wire.Slot         // the slices up to this slot are not needed
 	last     *wire.BlockHeader // the newest that was read
 	lastWork wire.Slot         // the last slot up to the expiry with a section for the chain
 	atCopy   *wire.BlockHeader
@@ -89,7 +90,7 @@ func (q *Inquest) Read(page *Page) {
 			q.votes = append(q.votes, v)
 		}
 	}
-	if q.next = page.oldest().Slice.Prev; page.oldest().Header.Time <= q.subject.From {
+	if q.next = page.oldest().Slice.Prev; q.next <= q.floor || page.oldest().Header.Time <= q.subject.From {
 		q.next = 0
 	}
 }
@@ -124,16 +125,20 @@ func (q *Inquest) Conclude(section []byte) (Word, error) {
 	return word, nil
 }
 
-// EarlierCopy returns the first place before the proof's copy that a verdict names, or zero. The chains know the bundle
-// by its first copy, so a proof of that one gives their reason. Only a proof shows that the place is true.
-func (q *Inquest) EarlierCopy() (first wire.Place) {
+// FirstNamed returns the earliest place that a verdict names, or zero. The chains know the bundle by its first copy, so
+// a proof of that one gives their reason. Only a proof shows that the place is true.
+func (q *Inquest) FirstNamed() (first wire.Place) {
 	for _, v := range q.votes {
-		if limit := cmp.Or(first, q.proof.Copy); cmp.Or(
-			cmp.Compare(v.Place.Slot, limit.Slot), cmp.Compare(v.Place.Batch, limit.Batch)) < 0 {
+		if first.Slot == 0 || ComparePlaces(v.Place, first) < 0 {
 			first = v.Place
 		}
 	}
 	return first
+}
+
+// ComparePlaces gives the log's order.
+func ComparePlaces(a, b wire.Place) int {
+	return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Batch, b.Batch))
 }
 
 // keepFirstVotes puts the votes in the log's order. Like the chains, it ignores all but a chain's first for a place.
@@ -159,14 +164,21 @@ func (q *Inquest) run(log Log) (_ Word, err error) {
 			return Word{}, err
 		}
 	}
+	if err := q.readAll(log); err != nil {
+		return Word{}, err
+	}
+	return q.Conclude(section)
+}
+
+func (q *Inquest) readAll(log Log) error {
 	for q.next != 0 {
 		page, err := log.Page(q.proof.Chain, q.next)
 		if err != nil {
-			return Word{}, err
+			return err
 		}
 		q.Read(page)
 	}
-	return q.Conclude(section)
+	return nil
 }
 
 // HasCopy reports whether a chain's section in a slot gives it a submission. It makes the checks by which executors let

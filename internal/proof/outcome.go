@@ -43,7 +43,7 @@ type Leg struct {
 	Attestation *wire.Attestation
 }
 
-// Ending is a claim whose signatures hold. Unless it is a commit, it proves nothing until Settle has succeeded.
+// Ending is a claim whose signatures hold. It proves nothing until Settle has succeeded.
 type Ending struct {
 	Legs      []Leg // the chains that signed an outcome
 	Committed bool
@@ -53,8 +53,9 @@ type Ending struct {
 	inquests []*Inquest
 }
 
-// Ending holds a claim to a submission. A commit needs the outcomes of all its chains, in order, in one slot and place.
-// Anything else needs one word for each chain: an abort, an absence or a proof from the log.
+// Ending holds a claim to a submission. It needs one word for each chain. For a commit that is an outcome or a proof
+// from the log, all of one slot and place, and at least one is an outcome. For anything else it is an abort, an absence
+// or a proof from the log.
 func (j *Judge) Ending(s Subject, c Claim) (*Ending, error) {
 	if len(c.Outcomes) > len(s.Chains) || len(c.Outcomes) != len(c.Positions) {
 		return nil, errWords
@@ -72,7 +73,10 @@ func (j *Judge) Ending(s Subject, c Claim) (*Ending, error) {
 	return &e, nil
 }
 
-var errWords = errors.New("it does not have one word for each chain")
+var (
+	errWords = errors.New("it does not have one word for each chain")
+	errApart = errors.New("the chains committed in different slots or places")
+)
 
 // Weigh is Ending for outcomes that are proven already. It keeps legs.
 func (j *Judge) Weigh(s Subject, legs []Leg, absences [][]byte, proofs []wire.LogProof) (Ending, error) {
@@ -81,7 +85,9 @@ func (j *Judge) Weigh(s Subject, legs []Leg, absences [][]byte, proofs []wire.Lo
 		return e, errWords
 	}
 	err := e.takeLegs(s)
-	if err == nil && !e.Committed {
+	if err == nil && e.Committed {
+		err = j.takeCommit(s, proofs, &e)
+	} else if err == nil {
 		err = j.otherWords(s, Claim{Absences: absences, LogProofs: proofs}, &e)
 	}
 	return e, err
@@ -97,10 +103,8 @@ func (e *Ending) takeLegs(s Subject) error {
 			return errors.New("it has both a commit and an abort")
 		case !e.Committed:
 			e.words = append(e.words, WordOf(l.Attestation, &l.Outcome))
-		case len(e.Legs) != len(s.Chains) || l.Attestation.Chain != s.Chains[i]:
-			return errors.New("a commit lacks the outcome of one of its chains")
 		case l.Attestation.Slot != first.Attestation.Slot || l.Outcome.Place != first.Outcome.Place:
-			return errors.New("the chains committed in different slots or places")
+			return errApart
 		}
 	}
 	return nil
@@ -144,11 +148,17 @@ type Log interface {
 	Section(wire.ChainID, wire.Place) ([]byte, error)
 }
 
+// Chains returns those of the subject.
+func (e *Ending) Chains() []wire.ChainID { return e.chains }
+
 // NeedsLog reports whether Settle will read the log.
 func (e *Ending) NeedsLog() bool { return len(e.inquests) > 0 }
 
 // Settle judges the proofs from the log, and sums up an ending that is no commit, as AbortOf does.
 func (e *Ending) Settle(log Log) (*Abort, error) {
+	if e.Committed {
+		return nil, e.settleCommit(log)
+	}
 	for _, q := range e.inquests {
 		word, err := q.run(log)
 		if err != nil {

@@ -46,11 +46,12 @@ func (b *believer) judge(from account) (*proof.Judge, error) {
 // expects fails the run if an honest gateway's answer did not hold, unless it may just have been too old. The client
 // then asks again.
 func (b *believer) expects(err error, chains []wire.ChainID, what string) {
+	handedOver := errors.Is(err, wire.ErrRetiredBlock) && b.network.Epoch() > 0
 	replaced := errors.Is(err, wire.ErrNoQuorum) && slices.ContainsFunc(chains, func(chain wire.ChainID) bool {
 		return !slices.Equal(b.network.Chain(chain).Executors, b.Network.Chain(chain).Executors)
 	})
 	_, stale := errors.AsType[*proof.StaleError](err)
-	if replaced || (err != nil && b.Elapsed() > proof.MaxAge && !b.calm()) || (stale && b.clocksSetBack) {
+	if replaced || handedOver || (err != nil && b.Elapsed() > proof.MaxAge && !b.calm()) || (stale && b.clocksSetBack) {
 		b.saw("path/outdated answer")
 		return
 	}
@@ -104,11 +105,9 @@ func (b *believer) hear(from account, s *submission, u *gateway.Update, done fun
 	}
 	var settle func()
 	settle = func() {
-		if !e.Committed {
-			if _, err = e.Settle(b.logReader); errors.Is(err, errNotFetched) {
-				b.After(100*ms, settle)
-				return
-			}
+		if _, err = e.Settle(b.logReader); errors.Is(err, errNotFetched) {
+			b.After(100*ms, settle)
+			return
 		}
 		if err == nil {
 			s.beliefs = append(s.beliefs, e.Committed)

@@ -158,7 +158,8 @@ func (r *run) conclude(s *submission, c *call, u *gateway.Update) {
 	case u.Stage == gateway.Expired && (len(u.LogProofs) == 0 || len(r.honestLegs(s)) > 1):
 		r.saw("outcome/expired")
 		r.end(c, record.Expired)
-	case len(honest) == 0: // the benchmark's record has no row for that, so only the belief is checked
+	// The benchmark's record has no row for the log's word, so only the belief is checked.
+	case len(honest) == 0 || (committed(honest[0]) && len(honest) < len(r.honestLegs(s))):
 		r.end(c, record.Unknown)
 	default:
 		if o := &honest[0].Outcome; !c.over {

@@ -10,6 +10,9 @@ import (
 // ErrOtherBlock says that outcomes were signed ahead, and come without the proof that their block is final.
 var ErrOtherBlock = errors.New("the outcomes are of a block that is not shown to be final")
 
+// ErrRetiredBlock says that outcomes were signed ahead, and rest on the word of sequencers that have been replaced.
+var ErrRetiredBlock = errors.New("the outcomes were signed ahead of a block that is not of the newest epoch")
+
 // Attestation is what an executor says of its chain after a slot. It covers one page of the slot's outcomes: all of
 // them, unless they are too many for one message.
 //
@@ -61,11 +64,20 @@ type SignedAttestation struct {
 // Subject is that of the statement.
 func (s *SignedAttestation) Subject() (ChainID, Slot) { return s.Statement.Subject() }
 
+// Retired reports whether the outcomes were signed ahead, and sequencers have been replaced since their block. Retired
+// keys could pass a dropped block for final, so only the attestation of the final slot counts from then on.
+func (s *SignedAttestation) Retired(n *Network) bool {
+	return s.Statement.Ahead() && s.Final != nil && s.Final.Header.View.Epoch() != n.Epoch()
+}
+
 // Queue adds all the signatures that the outcomes rest on to a batch, or fails if they cannot be enough.
 func (s *SignedAttestation) Queue(n *Network, batch *sig.Batch) error {
 	if a := &s.Statement; a.Ahead() {
 		if s.Final == nil || s.Final.Header.Slot != a.Slot || s.Final.Header.Hash() != a.Block {
 			return ErrOtherBlock
+		}
+		if s.Retired(n) {
+			return ErrRetiredBlock
 		}
 		if err := s.Final.Finality.Queue(n, &s.Final.Header, batch); err != nil {
 			return err

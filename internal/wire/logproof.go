@@ -2,8 +2,9 @@ package wire
 
 import "harborline.example/harborline/internal/codec"
 
-// LogProof says where the log shows that a bundle did not commit on a chain, and no longer can. It stands in for the
-// word of that chain's executors. It is only a pointer: whoever gets one reads the slices, and judges them.
+// LogProof says where the log shows how a bundle ended on a chain: that it committed, if it stands beside another
+// chain's commit, and otherwise that it did not and no longer can. It stands in for the word of that chain's executors.
+// It is only a pointer: whoever gets one reads the slices, and judges them.
 type LogProof struct {
 	Chain ChainID
 	// Copy is a place at which the chain was given the bundle. It is zero if the proof rests on the expiry.

@@ -35,7 +35,10 @@ function toldTruly({ stories }: Evidence, expect: Expect, chosen: (stage: Stage)
         (byLog !== undefined && (cause === "timeout" || cause === "lagging"));
       const whole =
         cause === "committed"
-          ? story.chains.every((chain) => outcomes.some((outcome) => outcome.chain === chain && committed(outcome)))
+          ? outcomes.length > 0 &&
+            outcomes.every(committed) &&
+            new Set(outcomes.map(({ chain }) => chain)).size + (byLog?.length ?? 0) === story.chains.length &&
+            story.chains.every((chain) => story.outcomes.some((own) => own.chain === chain && committed(own)))
           : story.chains.includes(culprit ?? "") && !story.outcomes.some(committed);
       expect(same && founded && whole, story.id, stage, story.outcomes);
     }

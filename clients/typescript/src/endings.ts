@@ -4,7 +4,7 @@ import type { Outcome } from "./answers.js";
 import type { Attempt, Caller } from "./caller.js";
 import { type Ending, endingOf } from "./carrier.js";
 import { encode } from "./codec.js";
-import { HarborlineError, must, unverified } from "./errors.js";
+import { fromAttempt, HarborlineError, must, unverified } from "./errors.js";
 import { expired } from "./fate.js";
 import { LogReader } from "./log.js";
 import type { CallOptions } from "./options.js";
@@ -32,7 +32,10 @@ export class Endings {
     });
   }
 
-  /** A commit is the word of the chains that are named. An abort is proven for all the submission's chains. */
+  /**
+   * A commit is the word of the chains that are named, or the log's for those that are down. An abort is proven for all
+   * the submission's chains.
+   */
   async lookup(id: string, chains: string[], options: CallOptions): Promise<Outcome> {
     const said = await this.caller.call(chains[0], options, (attempt) => this.#ask(attempt, id, chains));
     if ("legs" in said) return said;
@@ -41,12 +44,12 @@ export class Endings {
     const section = await untilAborted(this.#log.section(network.chain(said.chain).id, said.place), options);
     const header = (await gather(network, section, id)).get(id)?.header;
     if (!header) {
-      const message = "the chain says that it aborted, but was not given it at the place that it names";
+      const message = "the chain says that it ended, but was not given it at the place that it names";
       throw new HarborlineError("unverified", message, { chain: said.chain });
     }
     if (header.legs.length === 1) {
-      const { place, slot, reason, culprit } = said;
-      return { id, committed: false, place, slot, reason, culprit, legs: [said] };
+      const { committed, place, slot, reason, culprit } = said;
+      return namedLegs({ id, committed, place, slot, reason, culprit, legs: [said] }, chains);
     }
     const outcome = await this.caller.call(said.chain, options, async (attempt) => {
       const { progress } = await attempt.gateway.rpc.lookup(
@@ -57,14 +60,22 @@ export class Endings {
       return this.verify(attempt, { id, header }, endingOf(progress));
     });
     if (!outcome) throw expired();
-    return outcome;
+    return namedLegs(outcome, chains);
   }
 
-  /** Asks each chain in turn. It returns their commit, or the first abort, which is only that chain's word. */
+  /** Asks each chain in turn. It returns their commit, or else one chain's word: an abort, or any if others are down. */
   async #ask(attempt: Attempt, id: string, chains: string[]): Promise<Outcome | Leg> {
     const legs: Leg[] = [];
+    let down: HarborlineError | undefined;
     for (const chain of chains) {
-      const { progress } = await attempt.gateway.rpc.lookup({ id, chain }, { signal: attempt.signal });
+      const reply = await attempt.gateway.rpc
+        .lookup({ id, chain }, { signal: attempt.signal })
+        .catch((cause: unknown) => {
+          down = fromAttempt(cause);
+          if (down.code !== "unavailable" || !down.chain) throw cause;
+        });
+      if (!reply) continue;
+      const { progress } = reply;
       const proof = progress?.outcomes[0];
       // After one chain's commit, the next has only to reach that slot.
       if (!proof)
@@ -77,8 +88,21 @@ export class Endings {
       if (!leg.committed) return leg;
       legs.push(leg);
     }
-    return this.caller.verified(attempt, () => commitOf(chains, legs));
+    if (!down) return this.caller.verified(attempt, () => commitOf(chains, legs));
+    if (legs[0]) return legs[0];
+    throw down;
   }
+}
+
+/** Leaves a commit the legs of these chains, in their order. */
+function namedLegs(outcome: Outcome, chains: string[]): Outcome {
+  if (!outcome.committed) return outcome;
+  const legs = chains.map((chain) => {
+    const leg = outcome.legs.find((leg) => leg.chain === chain);
+    if (!leg) throw new HarborlineError("not_found", `the submission has no leg on ${chain}`);
+    return leg;
+  });
+  return { ...outcome, legs };
 }
 
 /** Stops waiting for work that others may share. */

@@ -146,6 +146,11 @@ export class Network {
     this.#firstEntries[id - 1] ??= { ...chain, id };
   }
 
+  /** Reports whether no sequencer has been replaced since a block. */
+  isOfNewestEpoch({ view }: wire.BlockHeader): boolean {
+    return epochOf(view) === this.#epochs.length - 1;
+  }
+
   /** Throws unless a quorum of its slot's sequencers voted to finalize the block, or the last of these descendants. */
   async checkFinal(header: wire.BlockHeader, finality: wire.Finality): Promise<void> {
     const epoch = this.#epochs.findLastIndex(({ after }) => after < header.slot);

@@ -48,7 +48,7 @@ interface Slot {
 }
 
 /** Serves chain 1's part of a log, two slices to a page. */
-function logOf({ id, encoded }: Submission, slots: Record<number, Slot>, hidden?: number) {
+function logOf({ id, encoded }: Submission, slots: Record<number, Slot>, hidden?: number, topic = 1) {
   const body = decode(wire.submission, encoded);
   const sectionOf = (slot: number) => {
     const [leg = assert.fail()] = body.legs;
@@ -84,10 +84,11 @@ function logOf({ id, encoded }: Submission, slots: Record<number, Slot>, hidden?
         ],
       })),
     };
-    const proof = [wire.slice.digest(slice), wire.zeroHash]; // the overview beside it is the same
+    const leaf = wire.slice.digest(slice); // all four topics have the same
+    const proof = [leaf, merkleClimb(leaf, 0, 2, [leaf]) ?? assert.fail()];
     const slices = merkleClimb(wire.slice.digest(slice), 1, 4, proof);
     const final = fake.finalize({ slot, time: fake.micros(timeOf(slot).getTime()), topics: 4, slices, lagging });
-    return { ...final, topic: 1, slice, proof, amendments: [], macs: [] };
+    return { ...final, topic, slice, proof, amendments: [], macs: [] };
   };
   const asked: number[] = [];
   const methods: fake.Methods = {
@@ -165,6 +166,64 @@ test("an abort says that a bundle was saved only at a place that all its chains 
       else await rejectsWith(client.save(s), "aborted", "refused");
     }
   }
+});
+
+test("the log proves a silent chain's commit, beside another chain's word", async () => {
+  const s = bundle();
+  const place = { slot: 100, batch: 0 };
+  const commit = (slot: number) => fake.prove(3, slot, s.id, { place });
+  const slots = (cause: number): Record<number, Slot> => ({
+    ...{ 60: {}, 70: {}, 100: { copy: "true" } },
+    ...{ 101: { votes: [[1, cause, 100]] }, 102: { votes: [[1, yes, 100]] }, 103: { votes: [[3, yes, 100]] } },
+  });
+  const log = logOf(s, slots(yes));
+  const told = saying({ outcomes: [commit(103)], logProofs: [byCopy(100)] });
+  const { committed, slot, legs } = await fake.dial({ ...log, ...told }).submit(s);
+  assert.deepEqual([committed, slot], [true, 103]);
+  assert.deepEqual(
+    legs.map(({ chain, fromLog, method }) => [chain, fromLog, method]),
+    [
+      ["chain-1", true, "pay"],
+      ["chain-3", undefined, "pay"],
+    ],
+  );
+  assert.ok(Math.min(...log.asked) > 100, "nothing is read from before the place");
+
+  const lies: [number, fake.Progress, RegExp][] = [
+    [busy, { outcomes: [commit(103)], logProofs: [byCopy(100)] }, /lacks a yes/],
+    [yes, { outcomes: [commit(104)], logProofs: [byCopy(100)] }, /different slots/],
+    [yes, { outcomes: [commit(103)], logProofs: [byCopy(101)] }, /different slots or places/],
+    [yes, { outcomes: [commit(103)], logProofs: [byExpiry(120)] }, /names no place/],
+    [yes, { outcomes: [commit(103)], logProofs: [{ ...byCopy(100), chainId: 3 }] }, /lacks the outcome/],
+  ];
+  for (const [cause, progress, why] of lies) {
+    await assert.rejects(fake.dial({ ...logOf(s, slots(cause)), ...saying(progress) }).submit(s), why);
+  }
+});
+
+test("a lookup turns to the log for a named chain that is down", async () => {
+  const s = bundle();
+  const votes: Slot["votes"] = [1, 3].map((chain) => [chain, yes, 100]);
+  const outcomes = [fake.prove(1, 103, s.id, { place: { slot: 100, batch: 0 } })];
+  const final = { stage: Stage.FINAL, finalHeader: fake.finalHeader(present), outcomes };
+  const down = new ConnectError("down", Code.Unavailable, undefined, [
+    { desc: RefusalSchema, value: { code: "unavailable", chain: "chain-3", retryAfterMs: 400 } },
+  ]);
+  const client = fake.dial({
+    ...logOf(s, { 100: { copy: "true" }, 103: { votes } }, undefined, 3),
+    lookup({ chain }) {
+      if (chain === "chain-3") throw down;
+      return { progress: chain ? final : { ...final, logProofs: [{ ...byCopy(100), chainId: 3 }] } };
+    },
+  });
+  const { legs } = await client.lookup(s.id, ["chain-3", "chain-1"]);
+  assert.deepEqual(
+    legs.map(({ chain, fromLog }) => [chain, fromLog]),
+    [
+      ["chain-3", true],
+      ["chain-1", undefined],
+    ],
+  );
 });
 
 test("the log speaks for a silent chain", async () => {

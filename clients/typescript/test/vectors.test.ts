@@ -385,6 +385,13 @@ test("changes of members", async () => {
   // The first committee still speaks for its own slots.
   const { header, finality } = decode(wire.provenSlice, hexToBytes(vectors.receipt.proven_slice));
   await amended.checkFinal(header, finality);
+  // But not for outcomes that were signed ahead, whose block it could pass for final though it was dropped.
+  const [ahead = assert.fail()] = proofs([vectors.ahead.holds]);
+  const known = newNetwork();
+  const earlier = await judgeOf(known);
+  await verifyLeg(earlier, bundle.id, ahead);
+  await known.learn(proof);
+  await assert.rejects(verifyLeg(earlier, bundle.id, ahead), /not of the newest epoch/);
 });
 
 test("section roots", () => {

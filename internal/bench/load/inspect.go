@@ -163,7 +163,9 @@ func (in Inspector) lookUp(
 	a := rec.Begin(s, record.Lookup, time.Since(start))
 	err := insist(ctx, deadline, func(ctx context.Context) error {
 		outcome, err := in.Client.Lookup(ctx, s.ID, chains...)
-		a.Fate = record.Unknown
+		if a.Fate = record.Unknown; err == nil && lacksAWord(outcome) {
+			return &client.Error{Code: client.CodeUnavailable, Message: "one of its chains gives no word", Retryable: true}
+		}
 		if conclude(rec, a, time.Since(start), outcome, err); a.Fate == record.Absent && !mustResolve {
 			return nil
 		}

@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/client"
@@ -135,6 +136,8 @@ func (l *Load) send(
 func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *client.Outcome, err error) {
 	if a.Ended = now; err == nil && len(outcome.Legs) == 0 { // the checks need the chains' own word, which is asked later
 		err = &client.Error{Code: "aborted_by_log"}
+	} else if err == nil && lacksAWord(outcome) {
+		err = &client.Error{Code: "committed_by_log"}
 	}
 	if err != nil {
 		a.Error = errorCode(rec, err)
@@ -156,6 +159,11 @@ func conclude(rec *record.Record, a *record.Attempt, now record.Time, outcome *c
 	}
 	a.Fate, a.Outcomes = record.Final,
 		rec.Outcomes.Add(appendRows(make([]record.Outcome, 0, wire.MaxLegs), rec, outcome)...)
+}
+
+// lacksAWord reports whether the log has spoken for a chain of a commit.
+func lacksAWord(outcome *client.Outcome) bool {
+	return slices.ContainsFunc(outcome.Legs, func(leg client.LegOutcome) bool { return leg.FromLog })
 }
 
 func appendRows(rows []record.Outcome, rec *record.Record, outcome *client.Outcome) []record.Outcome {

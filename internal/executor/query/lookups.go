@@ -138,6 +138,9 @@ func (s *lookups) ask(from uint8, ids []wire.Wanted, asked bool) {
 			watchers.Add(from)
 			s.watchers[w.ID] = watchers
 			known = append(known, wire.Standing{ID: w.ID, State: wire.IDOpen, Place: place})
+			if w.Expiry == 0 { // a lookup takes "open" only as of the newest slot
+				s.replica.Doubt()
+			}
 		} else if !used && w.Expiry != 0 && like.time <= w.Expiry { // most questions to a replica that lags
 			known = append(known, wire.Standing{ID: w.ID, State: wire.IDUnseen})
 			s.replica.Doubt()

@@ -42,14 +42,15 @@ func (o *outcomes) confirm(signed *wire.SignedAttestation) bool {
 	if final := o.blocks.of(a.Slot); signed.Final == nil && final.hash == a.Block {
 		signed.Final = final.proof
 	}
-	return signed.Final != nil
+	return signed.Final != nil && !signed.Retired(o.cfg.Network)
 }
 
 // provenAhead returns the attestation that has proven the same outcomes as one of a final slot, or nil.
 func (o *outcomes) provenAhead(final wire.Attestation) *attested {
 	ahead := final
 	ahead.Root, ahead.Block = sig.Hash{}, o.blocks.of(final.Slot).hash
-	if a := o.byStatement[ahead]; ahead.Ahead() && !final.Ahead() && a != nil && a.signed != nil {
+	if a := o.byStatement[ahead]; ahead.Ahead() && !final.Ahead() && a != nil && a.signed != nil &&
+		!a.signed.Retired(o.cfg.Network) {
 		return a
 	}
 	return nil

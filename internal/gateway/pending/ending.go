@@ -38,8 +38,9 @@ func (l leg) shows(place wire.Place) bool {
 }
 
 // forgetRetired drops a word whose signers were replaced while it waited for the other chains. A poll gets it again.
-func (l *leg) forgetRetired(current *wire.Committee) {
-	if l.signers != current {
+func (l *leg) forgetRetired(n *wire.Network) {
+	current := n.Executors(l.chain)
+	if l.signers != current || (l.outcome != nil && l.outcome.Attestation.Retired(n)) {
 		l.outcome = nil
 	}
 	if l.absence != nil && l.absence.Committee() != current {
@@ -74,7 +75,7 @@ func (t *Table) resolved(list []update.ChainOutcome) {
 // conclude ends a flight once all its chains agree whether it committed. No chain's word counts for another.
 func (t *Table) conclude(f *flight, now time.Time) {
 	for i := range f.legs {
-		f.legs[i].forgetRetired(t.cfg.Network.Executors(f.legs[i].chain))
+		f.legs[i].forgetRetired(t.cfg.Network)
 	}
 	switch {
 	case f.committed():
@@ -83,7 +84,7 @@ func (t *Table) conclude(f *flight, now time.Time) {
 			outcomes[i] = *f.legs[i].outcome
 		}
 		t.commit(f, outcomes, now)
-	case !slices.ContainsFunc(f.legs, leg.denies):
+	case !slices.ContainsFunc(f.legs, leg.denies): // a poll makes it a suspect if it stays so
 	case slices.ContainsFunc(f.legs, func(l leg) bool { return !l.denies() }):
 		t.suspect(f)
 	default:
@@ -110,6 +111,26 @@ func (f *flight) committed() bool {
 func (t *Table) commit(f *flight, outcomes []update.ChainOutcome, now time.Time) {
 	u := update.Update{Stage: update.Final, Outcomes: outcomes}
 	t.finish(f, &u, outcomes[0].Outcome.Place, outcomes[0].Attestation.Statement.Slot, now)
+}
+
+// commitByLog ends a flight whose commit the log has proven, once at least one chain has signed the same. The log speaks
+// for each chain that is silent, or that says anything else.
+func (t *Table) commitByLog(f *flight, c logCommit, now time.Time) {
+	u := update.Update{Stage: update.Final}
+	for i := range f.legs {
+		l := &f.legs[i]
+		l.forgetRetired(t.cfg.Network)
+		if l.commits() && l.outcome.Outcome.Place == c.place && l.outcome.Attestation.Statement.Slot == c.slot {
+			u.Outcomes = append(u.Outcomes, *l.outcome)
+		} else {
+			until := c.place.Slot + t.cfg.Network.Params.Deadline
+			u.LogProofs = append(u.LogProofs, wire.LogProof{Chain: l.chain, Copy: c.place, Until: until})
+		}
+	}
+	if len(u.Outcomes) > 0 {
+		t.saved(f, c.place, now)
+		t.finish(f, &u, c.place, c.slot, now)
+	}
 }
 
 // denial gathers one word for each chain.

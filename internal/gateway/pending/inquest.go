@@ -11,8 +11,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// inquests look for the log's proof of an abort, in place of the word of a chain that gives none. proof.Inquest has the
-// rule. Clients read the same slices, and judge them again.
+// inquests look for the log's proof of an ending, in place of the word of a chain that gives none. proof.Inquest has the
+// rules. Clients read the same slices, and judge them again.
 type inquests struct {
 	suspects []*suspect // each flight at most once, so maxWatchers bounds them
 	next     time.Time  // the next review, if there are any
@@ -22,12 +22,20 @@ type inquests struct {
 // suspect is a bundle that is late, or of which only some chains have said that it did not commit.
 type suspect struct {
 	*flight
-	tried   []wire.LogProof // and found not to hold
+	tried   []wire.LogProof // and found not to show an abort
+	doubted []wire.Place    // where a chain says that it committed, and the log does not
+	commit  *logCommit      // once the log has proven it
 	found   wire.Place      // a copy that reading the log turned up
 	lapsed  wire.Slot       // the first that was seen past the expiry
 	dueAt   time.Time       // when the next proof may be tried; zero until there is one
 	reading bool
-	allYes  bool // so only its chains can end it
+	allYes  bool // so it has not aborted
+}
+
+// logCommit is where and when the log shows that a bundle committed.
+type logCommit struct {
+	place wire.Place
+	slot  wire.Slot
 }
 
 // suspect watches a flight from now on. A transaction has no verdicts, so the log cannot speak for it.
@@ -43,7 +51,7 @@ func (t *Table) review(now time.Time, asked *questions) {
 	if !timing.Due(in.next, now) {
 		return
 	}
-	in.suspects = slices.DeleteFunc(in.suspects, func(f *suspect) bool { return f.over || f.allYes })
+	in.suspects = slices.DeleteFunc(in.suspects, func(f *suspect) bool { return f.over })
 	in.next = time.Time{}
 	if len(in.suspects) > 0 {
 		in.next = now.Add(reviewEvery)
@@ -52,9 +60,13 @@ func (t *Table) review(now time.Time, asked *questions) {
 		if f.lapsed == 0 && newest.Time > f.expiry {
 			f.lapsed = newest.Slot
 		}
-		switch p, ok := f.nextProof(newest, t.cfg.Network.Params); {
+		switch c, ok := f.nextCase(newest, t.cfg.Network.Params); {
+		case f.commit != nil:
+			if !now.Before(f.dueAt) {
+				t.commitByLog(f.flight, *f.commit, now)
+			}
 		case !ok || f.reading:
-		case p.Until > newest.Slot:
+		case c.Proof.Until > newest.Slot:
 			t.hurry(now)
 		case f.dueAt.IsZero(): // its chains have a last moment in which to give their own word
 			f.dueAt = now.Add(2 * max(reviewEvery, t.cfg.View.RoundTrip))
@@ -65,7 +77,8 @@ func (t *Table) review(now time.Time, asked *questions) {
 			}
 		case !now.Before(f.dueAt):
 			f.reading = true
-			t.cfg.Log.Prove(f.subject(), p, func(proven query.Proven, err error) { t.judged(f, p, proven, err) })
+			c.Subject, c.Wanted = f.subject(), func() bool { return !f.over }
+			t.cfg.Log.Prove(c, func(proven query.Proven, err error) { t.judged(f, &c, proven, err) })
 		}
 	}
 }
@@ -78,23 +91,51 @@ func (t *Table) hurry(now time.Time) {
 	}
 }
 
-func (t *Table) judged(f *suspect, p wire.LogProof, proven query.Proven, err error) {
-	f.reading, f.allYes = false, errors.Is(err, proof.ErrAllYes)
+func (t *Table) judged(f *suspect, c *query.Case, proven query.Proven, err error) {
+	p := c.Proof
+	f.reading, f.allYes = false, f.allYes || errors.Is(err, proof.ErrAllYes)
 	switch {
 	case f.over:
 	case errors.Is(err, query.ErrLater):
 		f.dueAt = t.cfg.Now().Add(logRetry)
+	case c.Commit && err != nil:
+		f.doubted = append(f.doubted, p.Copy)
+	case c.Commit:
+		f.commit, f.dueAt = &logCommit{p.Copy, proven.Slot}, t.cfg.Now().Add(resultWait)
 	case err != nil:
 		f.tried = append(f.tried, p)
 	case proven.Copy.Slot != 0 && f.found.Slot == 0: // that copy gives the true ending, so it is tried first
 		f.found = proven.Copy
 	default:
-		f.legOn(p.Chain).fromLog = &logWord{p, proven.Word}
+		f.legOn(p.Chain).fromLog = &logWord{proven.Proof, proven.Word}
 		t.conclude(f.flight, t.cfg.Now())
 	}
 }
 
-// nextProof returns the earliest proof that is worth a try. A chain's word that the bundle committed is doubted only
+// nextCase returns what is to be tried next. One chain's word that the bundle committed is tried first.
+func (f *suspect) nextCase(newest *wire.BlockHeader, params wire.Params) (c query.Case, ok bool) {
+	for _, l := range f.legs {
+		if !l.commits() {
+			continue
+		}
+		if place := l.outcome.Outcome.Place; place.Slot <= newest.Slot && len(f.doubted) < maxTried &&
+			!slices.Contains(f.doubted, place) {
+			p := wire.LogProof{Chain: l.chain, Copy: place, Until: place.Slot + params.Deadline}
+			return query.Case{Proof: p, Commit: true}, true
+		}
+	}
+	if f.allYes {
+		return c, false
+	}
+	c.Proof, ok = f.nextProof(newest, params)
+	// A gateway orders all legs together, so one chain's first copy is the others', and one that got none speaks for all.
+	c.First = f.found.Slot != 0 || slices.ContainsFunc(f.legs, func(l leg) bool {
+		return l.shows(c.Proof.Copy) || (c.Proof.Copy.Slot == 0 && l.absent())
+	})
+	return c, ok
+}
+
+// nextProof returns the earliest proof of an abort that is worth a try. A chain's word that the bundle committed is doubted only
 // once another chain's word, or the log's, is that it did not.
 func (f *suspect) nextProof(newest *wire.BlockHeader, params wire.Params) (best wire.LogProof, ok bool) {
 	denied := slices.ContainsFunc(f.legs, leg.denies)
@@ -141,7 +182,6 @@ func (f *suspect) proofFor(
 			offerCopy(l.outcome.Outcome.Place)
 		}
 	}
-	// This kind is read from the present backwards, so it fails if the chain has had too many slices since the expiry.
 	if !ok && f.lapsed != 0 {
 		offer(wire.LogProof{Chain: chain, Until: f.lapsed})
 		offer(wire.LogProof{Chain: chain, Until: f.lapsed + params.Deadline})

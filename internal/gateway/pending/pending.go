@@ -29,8 +29,9 @@ import (
 
 // Log reads the past. Package query describes the methods.
 type Log interface {
-	Prove(s proof.Subject, p wire.LogProof, done func(query.Proven, error))
-	FindSaved(caller string, s proof.Subject, lagging wire.ChainID, ask []wire.ChainID, done func(wire.Place, error)) bool
+	Prove(c query.Case, done func(query.Proven, error))
+	FindSaved(caller string, s proof.Subject, lagging wire.ChainID, asked []wire.ChainID, done func(wire.Place, error)) bool
+	Lookup(caller string, id wire.ID, chain wire.ChainID, done func(*query.LookupReply, *refusal.Error)) ask.Cancel
 	Outcome(update.ChainOutcome)
 }
 

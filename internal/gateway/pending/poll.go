@@ -112,7 +112,8 @@ func (t *Table) pollOne(f *flight, tries int, asked *questions) {
 func (t *Table) overdue(chain wire.ChainID, slot wire.Slot) bool {
 	v := t.cfg.View
 	lag := v.Chains[chain].Lag
-	return (lag == 0 || v.Header.Slot-lag > slot) && !v.Overloaded && !t.cfg.Admission.Queued(chain)
+	run := lag == 0 || v.Header.Slot-lag > slot || t.cfg.Network.Suspended(chain) // whose reports are kept out
+	return run && !v.Overloaded && !t.cfg.Admission.Queued(chain)
 }
 
 // absence is what a chain's executors have said of an id that is past its expiry.

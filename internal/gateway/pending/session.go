@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
@@ -16,8 +17,10 @@ import (
 var (
 	errOldRules = refusal.New(refusal.Unavailable, "the log has not switched to this release's rules").
 			After(200 * time.Millisecond)
-	errSilent = refusal.New(refusal.Unavailable, "too few of the chain's executors answer").After(400 * time.Millisecond)
-	errUnread = refusal.New(refusal.Unavailable, "the log cannot be read, to see whether it was saved before").After(time.Second)
+	errSilent    = refusal.New(refusal.Unavailable, "too few of the chain's executors answer").After(400 * time.Millisecond)
+	errUnordered = refusal.New(refusal.NotFound, "none of its chains has ordered it")
+	errUnended   = refusal.New(refusal.Unavailable, "its chains have not all ended it yet").After(time.Second)
+	errUnread    = refusal.New(refusal.Unavailable, "the log cannot be read, to see whether it was saved before").After(time.Second)
 	// To executors an expiry of zero is one that the asker does not know, so they would never say that it has passed.
 	errNoExpiry = refusal.New(refusal.Malformed, "it has no expiry")
 )
@@ -200,6 +203,7 @@ func (t *Table) Ending(caller any, h *wire.Header, done func(*update.Update, *re
 		return func() {}
 	}
 	var deadline interface{ Cancel() }
+	unseen := make([]bool, len(h.Legs)) // the leg's chain had not been given it, at some time during the wait
 	s := t.Open(caller, func(updates []update.Update) {
 		if u := updates[len(updates)-1]; u.Stage.Last() {
 			deadline.Cancel()
@@ -212,9 +216,16 @@ func (t *Table) Ending(caller any, h *wire.Header, done func(*update.Update, *re
 	}
 	deadline = t.cfg.After(endingLife, func() {
 		if w, open := s.open[0]; open { // or else its last update comes at the end of this turn
-			silent := w.flight.legs[max(slices.IndexFunc(w.flight.legs, leg.silent), 0)].chain
+			no := t.whyNoEnding(w.flight, unseen)
 			s.Close()
-			done(nil, t.cfg.View.Currency.At(t.cfg.Now()).Vouch(errSilent.On(t.cfg.Network.Chain(silent).Name)))
+			done(nil, t.cfg.View.Currency.At(t.cfg.Now()).Vouch(no))
+		}
+	})
+	halfway := t.cfg.After(endingLife/2, func() {
+		for i := 0; i < len(h.Legs) && len(s.open) > 0; i++ {
+			t.cfg.Log.Lookup(s.caller.String(), h.ID(), h.Legs[i].Chain, func(_ *query.LookupReply, no *refusal.Error) {
+				unseen[i] = no != nil && no.Code == refusal.NotFound
+			})
 		}
 	})
 	f := &flight{passive: true}
@@ -223,7 +234,21 @@ func (t *Table) Ending(caller any, h *wire.Header, done func(*update.Update, *re
 	t.watch(f, watcher{session: s})
 	t.adopt(f, wire.Place{})
 	return func() {
+		halfway.Cancel()
 		deadline.Cancel()
 		s.Close()
 	}
+}
+
+// whyNoEnding blames no chain that has answered.
+func (t *Table) whyNoEnding(f *flight, unseen []bool) *refusal.Error {
+	if !slices.Contains(unseen, false) {
+		return errUnordered
+	}
+	for i, l := range f.legs {
+		if l.silent() && !unseen[i] {
+			return errSilent.On(t.cfg.Network.Chain(l.chain).Name)
+		}
+	}
+	return errUnended
 }

@@ -58,10 +58,16 @@ type fetches struct {
 func newFetches(b *base, past *pastSlices) *fetches {
 	s := &fetches{base: b, slices: past, fetcher: retrieval.NewFetcher(b.cfg)}
 	s.batches, s.slots = ask.NewBudget[string](maxFetches), ask.NewBudget[string](maxSlotFetches)
-	s.open = ask.NewTable(ask.Policy[*fetch, struct{}]{
-		GiveUp: func(f *fetch, _ struct{}) { s.finish(f, errNoData) }, Life: fetchLife,
-	})
+	s.open = ask.NewTable(ask.Policy[*fetch, struct{}]{GiveUp: s.giveUp, Life: fetchLife})
 	return s
+}
+
+func (s *fetches) giveUp(f *fetch, _ struct{}) {
+	if f.reply.Slice == nil && f.place.Slot > s.newest() && bool(s.view.Currency.At(s.cfg.Now())) {
+		s.finish(f, s.notReached(f.place.Slot))
+	} else {
+		s.finish(f, errNoData)
+	}
 }
 
 // Fetch rebuilds the batch at a place from storage alone: the sections of these chains, or all if there are none.

@@ -36,7 +36,7 @@ type listing struct {
 	callers     ask.Callers[*ListingReply]
 	shares      shares[wire.Listing]
 	lacking     wire.MemberSet
-	widened     bool
+	asking
 }
 
 type listings struct {
@@ -50,7 +50,7 @@ type listings struct {
 func newListings(b *base, barrier *barrier, executors *preference) *listings {
 	s := &listings{base: b, barrier: barrier, executors: executors, budget: ask.NewBudget[string](maxListings)}
 	s.asked = ask.NewTable(ask.Policy[listingKey, *listing]{
-		Send: s.send, Pause: b.pause(historyPause), Life: listingLife,
+		Send: s.send, Pause: b.pause(bulkPause), Life: listingLife,
 		GiveUp: func(_ listingKey, q *listing) { s.fail(q, errNoExecutors) },
 	})
 	return s
@@ -99,9 +99,8 @@ func (s *listings) open(key listingKey) *listing {
 	return q
 }
 
-func (s *listings) send(key listingKey, q *listing, try int) {
-	q.widened = try > 0
-	s.askExecutors(s.executors, key.chain, &key.AskListing, q.widened)
+func (s *listings) send(key listingKey, q *listing, _ int) {
+	s.asked.Restart(key, q.ask(s.executors, key.chain, &key.AskListing))
 }
 
 func (s *listings) receive(from wire.NodeID, m *wire.ListingShare) {
@@ -120,13 +119,12 @@ func (s *listings) receive(from wire.NodeID, m *wire.ListingShare) {
 }
 
 func (s *listings) count(q *listing, executor uint8, m *wire.ListingShare) {
+	q.heard.Add(executor)
 	signatures, signers := q.shares.add(executor, m.Listing, m.Signature)
 	if len(signatures) < s.net.Executors(q.chain).Quorum {
 		return
 	}
-	if q.widened {
-		s.executors.helped(q.chain, signers)
-	}
+	q.answered(s.executors, q.chain, signers)
 	s.asked.Close(q.listingKey)
 	q.callers.Answer(&ListingReply{wire.SignedListing{Statement: m.Listing, Signatures: signatures}, m.Data, q.finalHeader}, nil)
 }

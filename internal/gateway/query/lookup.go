@@ -39,9 +39,14 @@ type lookup struct {
 type lookupCaller struct {
 	name string
 	done func(*LookupReply, *refusal.Error) // nil once it has cancelled
-	// floor is the last slot that may have given the id a place before the call. It is known once passed.
-	floor  wire.Slot
-	passed bool
+	// since is when it asked. Each has a whole questionLife.
+	since time.Time
+	// placeOnly takes a place from any slot, though the id may have ended since.
+	placeOnly bool
+	// Once the barrier has passed, these are the last slots that may have given the id a place, or an outcome, before the
+	// call. A bundle can end in a slot that has no section for its chain.
+	placedBy, endedBy wire.Slot
+	passed            bool
 }
 
 type lookups struct {
@@ -60,12 +65,12 @@ func newLookups(b *base, barrier *barrier) *lookups {
 	return s
 }
 
-// Lookup asks a chain about an id. It does not wait for an outcome. NotFound is as fresh as a final read: it
-// is never said of an id that had a place on the chain when the call was made.
+// Lookup asks a chain about an id. It does not wait for an outcome. It is as fresh as a final read: NotFound
+// is never said of an id that had a place on the chain when the call was made, nor Open of one that had ended.
 func (s *Service) Lookup(
 	caller string, id wire.ID, chain wire.ChainID, done func(*LookupReply, *refusal.Error),
 ) ask.Cancel {
-	return s.lookups.start(caller, wire.Wanted{ID: id}, chain, done)
+	return s.lookups.start(wire.Wanted{ID: id}, chain, &lookupCaller{name: caller, done: done})
 }
 
 // Outcome takes each proven outcome that the gateway gets, since that is how executors answer a lookup.
@@ -75,26 +80,25 @@ func (s *Service) Outcome(o update.ChainOutcome) {
 	}
 }
 
-func (s *lookups) start(
-	caller string, w wire.Wanted, chain wire.ChainID, done func(*LookupReply, *refusal.Error),
-) ask.Cancel {
+func (s *lookups) start(w wire.Wanted, chain wire.ChainID, c *lookupCaller) ask.Cancel {
 	if no := s.check(chain); no != nil {
-		return refuse(s.base, done, no)
+		return refuse(s.base, c.done, no)
 	}
-	if !s.budget.Take(chain, caller) {
-		return refuse(s.base, done, s.on(chain, errOverloaded))
+	if !s.budget.Take(chain, c.name) {
+		return refuse(s.base, c.done, s.on(chain, errOverloaded))
 	}
 	key := lookupKey{w.ID, chain}
 	l := s.asked.Get(key)
-	if l == nil {
+	if c.since = s.cfg.Now(); l == nil {
 		l = &lookup{lookupKey: key, expiry: w.Expiry, standings: map[uint8]LookupReply{}}
-		s.asked.Open(key, l, s.cfg.Now())
+		s.asked.Open(key, l, c.since)
 	}
-	c := &lookupCaller{name: caller, done: done}
 	l.callers = append(l.callers, c)
 	s.barrier.hold(func(_ wire.View, ok bool) {
-		c.floor, c.passed = max(s.joined, s.lastWork[chain]), ok
-		s.deny(l)
+		c.placedBy, c.endedBy, c.passed = max(s.joined, s.lastWork[chain]), s.newest(), ok
+		if s.settle(l); len(l.standings) > 0 && slices.Contains(l.callers, c) { // the answers so far are too old
+			s.asked.Restart(key, s.cfg.Now())
+		}
 	})
 	return func() { c.done = nil }
 }
@@ -117,12 +121,22 @@ func (s *lookups) EndTurn(now time.Time) {
 // Deadline implements part.
 func (s *lookups) Deadline() time.Time { return s.asked.Deadline() }
 
-func (s *lookups) giveUp(_ lookupKey, l *lookup) {
-	if l.lacking.Count() > 0 {
-		s.finish(l, nil, s.on(l.chain, errHistoryMissing))
-	} else {
-		s.finish(l, nil, s.on(l.chain, errNoExecutors))
+// giveUp ends the calls whose time is over, and asks on for the others.
+func (s *lookups) giveUp(key lookupKey, l *lookup) {
+	over := func(c *lookupCaller) bool { return s.cfg.Now().Sub(c.since) >= questionLife }
+	no := s.on(l.chain, errNoExecutors)
+	switch heard := len(l.standings) >= s.net.Executors(l.chain).Quorum; {
+	case l.lacking.Count() > 0:
+		no = s.on(l.chain, errHistoryMissing)
+	case heard && !l.callers[0].passed:
+		no = errNoSequencers
+	case heard:
+		no = s.on(l.chain, errExecutorsBehind)
 	}
+	if next := slices.IndexFunc(l.callers, func(c *lookupCaller) bool { return !over(c) }); next >= 0 {
+		s.asked.Open(key, l, l.callers[next].since)
+	}
+	s.answer(l, nil, no, over)
 }
 
 func (s *lookups) receive(from wire.NodeID, m *wire.Unresolved) {
@@ -133,44 +147,48 @@ func (s *lookups) receive(from wire.NodeID, m *wire.Unresolved) {
 	}
 }
 
-// count ends a lookup once a quorum agree that the id is open at one place, or that it has none.
 func (s *lookups) count(l *lookup, executor uint8, slot wire.Slot, standing *wire.Standing) {
-	if standing.State == wire.IDForgotten {
-		if l.lacking.Add(executor); l.lacking.Count() > s.net.Executors(l.chain).Faults() {
-			s.finish(l, nil, s.on(l.chain, errHistoryMissing))
+	if standing.State != wire.IDForgotten {
+		word := LookupReply{Slot: slot}
+		if standing.State == wire.IDOpen {
+			word.Open, word.Place = true, standing.Place
 		}
-		return
-	}
-	reply := LookupReply{Open: standing.State == wire.IDOpen, Place: standing.Place, Slot: slot}
-	l.standings[executor] = reply
-	agree := 0
-	for _, other := range l.standings {
-		if other.Open == reply.Open && other.Place == reply.Place {
-			agree, reply.Slot = agree+1, min(reply.Slot, other.Slot)
-		}
-	}
-	if !reply.Open {
-		s.deny(l)
-	} else if agree >= s.net.Executors(l.chain).Quorum {
-		s.finish(l, &reply, nil)
+		l.standings[executor] = word
+		s.settle(l)
+	} else if l.lacking.Add(executor); l.lacking.Count() > s.net.Executors(l.chain).Faults() {
+		s.finish(l, nil, s.on(l.chain, errHistoryMissing))
 	}
 }
 
-// deny answers each caller for whom a quorum have come far enough without seeing the id.
-func (s *lookups) deny(l *lookup) {
-	var slots []wire.Slot
-	for _, standing := range l.standings {
-		if !standing.Open {
-			slots = append(slots, standing.Slot)
+// settle answers each caller for whom a quorum have come far enough, and agree that the id is open at one place or that
+// it has none.
+func (s *lookups) settle(l *lookup) {
+	switch reply, agreed := l.agreed(s.net.Executors(l.chain).Quorum); {
+	case !agreed || len(l.callers) == 0:
+	case reply.Open:
+		s.answer(l, &reply, nil, func(c *lookupCaller) bool { return c.placeOnly || (c.passed && c.endedBy <= reply.Slot) })
+	default:
+		no := s.on(l.chain, refusal.New(refusal.NotFound, "the chain has ordered no such id up to slot %d", reply.Slot))
+		s.answer(l, nil, no, func(c *lookupCaller) bool { return c.passed && c.placedBy <= reply.Slot })
+	}
+}
+
+// agreed returns what a quorum say, with the newest slot that so many have reached. A quorum is a majority, so there is
+// at most one such word.
+func (l *lookup) agreed(quorum int) (LookupReply, bool) {
+	for _, word := range l.standings {
+		var slots []wire.Slot
+		for _, other := range l.standings {
+			if other.Open == word.Open && other.Place == word.Place {
+				slots = append(slots, other.Slot)
+			}
+		}
+		if slices.Sort(slots); len(slots) >= quorum {
+			word.Slot = slots[len(slots)-quorum]
+			return word, true
 		}
 	}
-	spare := len(slots) - s.net.Executors(l.chain).Quorum
-	if spare < 0 || len(l.callers) == 0 {
-		return
-	}
-	slices.Sort(slots)
-	no := s.on(l.chain, refusal.New(refusal.NotFound, "the chain has ordered no such id up to slot %d", slots[spare]))
-	s.answer(l, nil, no, func(c *lookupCaller) bool { return c.passed && c.floor <= slots[spare] })
+	return LookupReply{}, false
 }
 
 func (s *lookups) finish(l *lookup, reply *LookupReply, no *refusal.Error) {

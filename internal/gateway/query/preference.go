@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -15,6 +16,7 @@ const demotedFor = 3 * time.Second
 type preference struct {
 	*base
 	orders map[wire.ChainID]*order
+	took   map[wire.ChainID]timing.Estimate // by spans and listings
 }
 
 type order struct {
@@ -22,7 +24,9 @@ type order struct {
 	until     time.Time
 }
 
-func newPreference(b *base) *preference { return &preference{b, map[wire.ChainID]*order{}} }
+func newPreference(b *base) *preference {
+	return &preference{b, map[wire.ChainID]*order{}, map[wire.ChainID]timing.Estimate{}}
+}
 
 func (p *preference) of(chain wire.ChainID) []uint8 {
 	o, now := p.orders[chain], p.cfg.Now()

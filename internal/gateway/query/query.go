@@ -1,5 +1,5 @@
 // Package query answers a gateway's callers' questions about the log and the chains: reads, lookups, spans, listings, slices
-// and saved batches. It also reads the log for the gateway itself, to prove an abort or to find an earlier copy.
+// and saved batches. It also reads the log for the gateway itself, to prove an ending or to find an earlier copy.
 //
 // It trusts no single node: all that it answers is proven, or is the word of a quorum. Each kind of question has a
 // bound of its own, and none depends on how submissions fare.
@@ -34,7 +34,11 @@ var (
 	sequencerPause = timing.Backoff{Least: 40 * time.Millisecond, Most: 400 * time.Millisecond}
 	// A read goes to the rest of a chain's executors after the first pause.
 	readPause = timing.Backoff{Least: 15 * time.Millisecond, Most: 400 * time.Millisecond}
-	// Lookups and spans take an executor's disk.
+	// Spans and listings take an executor's disk, and their answers may be large.
+	bulkPause = timing.Backoff{Least: 150 * time.Millisecond, Most: 4 * time.Second}
+	// So may pages of slices, each try of which goes to another sequencer.
+	pagePause = timing.Backoff{Least: 40 * time.Millisecond, Most: 4 * time.Second}
+	// Lookups take an executor's disk.
 	historyPause = timing.Backoff{Least: 150 * time.Millisecond, Most: time.Second}
 )
 
@@ -44,6 +48,8 @@ var (
 	errNoData       = refusal.New(refusal.Unavailable, "too few sequencers or storage nodes answer").After(time.Second)
 	errNoSequencers = refusal.New(refusal.Unavailable, "too few sequencers answer to show which slot is the newest").
 			After(2 * retrySoon)
+	errExecutorsBehind = refusal.New(refusal.Unavailable, "the chain's executors have not reached the newest slot").
+				After(2 * retrySoon)
 	errHistoryMissing = refusal.New(refusal.Unavailable, "the chain's executors are still rebuilding its older history").
 				After(time.Second)
 )

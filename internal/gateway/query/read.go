@@ -215,6 +215,9 @@ func (s *reads) admit(r *read) *refusal.Error {
 		if no := cmp.Or(q.Check(), s.check(q.Chain)); no != nil {
 			return no
 		}
+		if first := s.net.Registered(q.Chain); r.Mode == ReadExactly && first != 0 && r.Slot <= first {
+			return s.on(q.Chain, refusal.New(refusal.NotFound, "the chain's first slot is %d", first+1))
+		}
 		if no := s.stuck(r, q.Chain); no != nil {
 			return no
 		}

@@ -44,13 +44,39 @@ func (s shares[T]) add(executor uint8, statement T, signature wire.TreeSignature
 	return all, by
 }
 
-// askExecutors sends a question to the preferred quorum of a chain's executors, or to all of them.
-func (b *base) askExecutors(preferred *preference, chain wire.ChainID, question wire.Message, all bool) {
-	committee, executors := b.net.Executors(chain), preferred.of(chain)
-	if !all {
-		executors = executors[:committee.Quorum]
+// asking is how a span or a listing has been asked for. Each try can put whole answers on the line. So it goes only to
+// executors that owe one, and the next waits as long as the chain's answers have taken, and twice as long each time.
+type asking struct {
+	tries int
+	since time.Time
+	heard wire.MemberSet // executors whose shares are in hand
+}
+
+// ask sends a question to the preferred quorum of a chain's executors, and later to all. It returns when to ask again.
+func (a *asking) ask(p *preference, chain wire.ChainID, question wire.Message) time.Time {
+	committee, executors, now := p.net.Executors(chain), p.of(chain), p.cfg.Now()
+	if a.tries++; a.tries == 1 {
+		a.since, executors = now, executors[:committee.Quorum]
+	}
+	if a.heard.Count() >= committee.Quorum { // and yet they do not agree
+		a.heard = wire.MemberSet{}
 	}
 	for _, executor := range executors {
-		b.cfg.Send(question, committee.Nodes[executor])
+		if !a.heard.Has(executor) {
+			p.cfg.Send(question, committee.Nodes[executor])
+		}
+	}
+	return now.Add(p.took[chain].Timeout(bulkPause.Above(2*p.view.RoundTrip), a.tries-1))
+}
+
+// answered is told who signed the answer.
+func (a *asking) answered(p *preference, chain wire.ChainID, signers wire.MemberSet) {
+	if a.tries > 1 {
+		p.helped(chain, signers)
+	}
+	if a.tries > 0 {
+		took := p.took[chain]
+		took.Observe(min(p.cfg.Now().Sub(a.since), bulkPause.Most))
+		p.took[chain] = took
 	}
 }

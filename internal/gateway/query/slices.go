@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -9,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -17,6 +19,8 @@ const (
 	pagesAtOnce = 8
 	// maxPageCallers bounds the callers of Slices that wait.
 	maxPageCallers = 1024
+	// pageLife allows for a slow line that carries all those pages at once.
+	pageLife = 15 * time.Second
 )
 
 // pastSlices reads single slices from the sequencers. Its callers limit how many they want, and for how long.
@@ -71,14 +75,21 @@ type pages struct {
 	callers map[wire.AskSlices][]func(*proof.Page)
 	// Pages that have not been asked for yet. Those that the gateway itself needs go first.
 	own, others []wire.AskSlices
-	asked       *ask.Table[wire.AskSlices, map[uint8]bool] // with the sequencers that owe an answer
-	outside     *ask.Budget[string]                        // callers of Slices
+	asked       *ask.Table[wire.AskSlices, owing]
+	took        timing.Estimate     // by a sequencer
+	outside     *ask.Budget[string] // callers of Slices
 }
+
+// owing has the sequencers that owe an answer, and when each was first asked.
+type owing map[uint8]time.Time
 
 func newPages(b *base, family metric.Family) *pages {
 	s := &pages{base: b, callers: map[wire.AskSlices][]func(*proof.Page){}, outside: ask.NewBudget[string](maxPageCallers)}
-	s.read = family.Counter("inquest_slices", "Slices read to prove the abort of bundles with a chain that gives no word.")
-	s.asked = ask.NewTable(ask.Policy[wire.AskSlices, map[uint8]bool]{Send: s.send, Pause: b.pause(sequencerPause)})
+	s.read = family.Counter("inquest_slices", "Slices read to prove the ending of bundles with a chain that gives no word.")
+	s.asked = ask.NewTable(ask.Policy[wire.AskSlices, owing]{
+		Send: s.send, GiveUp: s.giveUp, Life: pageLife,
+		Pause: func(try int) time.Duration { return s.took.Timeout(pagePause.Above(2*b.view.RoundTrip), try) },
+	})
 	return s
 }
 
@@ -137,21 +148,22 @@ func (s *pages) advance() {
 		if page := s.kept.Find(key.Topic, key.Slot); page != nil {
 			s.finish(key, page)
 		} else if s.asked.Get(key) == nil && len(s.callers[key]) > 0 { // it may have been in both queues
-			s.asked.Open(key, map[uint8]bool{}, s.cfg.Now())
+			s.asked.Open(key, owing{}, s.cfg.Now())
 		}
 	}
 }
 
-// send tries each sequencer twice.
-func (s *pages) send(key wire.AskSlices, owing map[uint8]bool, try int) {
-	if try == 2*s.net.Sequencers().Size() {
-		s.finish(key, nil)
-		s.advance()
-		return
-	}
+func (s *pages) send(key wire.AskSlices, asked owing, try int) {
 	to := s.sequencer(try)
-	owing[to.Index] = true
+	if _, owes := asked[to.Index]; !owes {
+		asked[to.Index] = s.cfg.Now()
+	}
 	s.cfg.Send(&key, to)
+}
+
+func (s *pages) giveUp(key wire.AskSlices, _ owing) {
+	s.finish(key, nil)
+	s.advance()
 }
 
 func (s *pages) receive(from uint8, found *wire.FoundSlices) {
@@ -159,15 +171,17 @@ func (s *pages) receive(from uint8, found *wire.FoundSlices) {
 		return
 	}
 	key := wire.AskSlices{Topic: found.Slices[0].Topic, Slot: found.Slices[0].Header.Slot}
-	owing := s.asked.Get(key)
-	if !owing[from] {
+	asked := s.asked.Get(key)
+	since, owes := asked[from]
+	if !owes {
 		return
 	}
-	delete(owing, from)
+	delete(asked, from)
 	var page *proof.Page
 	s.cfg.Work(func() { page, _ = proof.VerifyPage(s.net, key.Topic, key.Slot, found) }, func() {
 		if page != nil && s.asked.Get(key) != nil {
 			s.read.Add(float64(len(found.Slices)))
+			s.took.Observe(min(s.cfg.Now().Sub(since), pagePause.Most))
 			s.kept.Add(page)
 			s.finish(key, page)
 			s.advance()

@@ -42,11 +42,12 @@ type spanKey struct {
 // span is a chain's span from one slot on, shared by all who want it meanwhile.
 type span struct {
 	spanKey
-	until          wire.Slot // fixed by the first try, so that the answers to all tries agree
-	callers        ask.Callers[*SpanReply]
-	shares         shares[wire.Span]
-	lacking        wire.MemberSet
-	short, widened bool
+	until   wire.Slot // fixed by the first try, so that the answers to all tries agree
+	callers ask.Callers[*SpanReply]
+	shares  shares[wire.Span]
+	lacking wire.MemberSet
+	short   bool
+	asking
 }
 
 type spans struct {
@@ -58,7 +59,7 @@ type spans struct {
 
 func newSpans(b *base, executors *preference) *spans {
 	s := &spans{base: b, executors: executors}
-	s.asked = ask.NewTable(ask.Policy[spanKey, *span]{Send: s.send, Pause: b.pause(historyPause)})
+	s.asked = ask.NewTable(ask.Policy[spanKey, *span]{Send: s.send, Pause: b.pause(bulkPause)})
 	return s
 }
 
@@ -99,23 +100,23 @@ func (s *spans) nextPace() time.Time {
 	return now.Add(spanPace - time.Duration(now.UnixNano())%spanPace)
 }
 
-// reach is the newest slot that a chain can be asked about without waiting for its backlog.
+// reach is the newest slot that a chain can be asked about without waiting for its backlog. A suspended chain only
+// seems to have one, since its reports are kept out.
 func (s *spans) reach(chain wire.ChainID) wire.Slot {
-	if lag := s.view.Chains[chain].Lag; lag > 0 {
+	if lag := s.view.Chains[chain].Lag; lag > 0 && !s.net.Suspended(chain) {
 		return s.newest() - min(lag+1, s.newest())
 	}
 	return s.newest()
 }
 
-func (s *spans) send(key spanKey, q *span, try int) {
-	if try == 0 {
+func (s *spans) send(key spanKey, q *span, _ int) {
+	if q.tries == 0 {
 		if q.until = s.reach(q.chain); q.until < q.from {
 			s.asked.Restart(key, s.nextPace())
 			return
 		}
 	}
-	q.widened = try > 0
-	s.askExecutors(s.executors, q.chain, &wire.AskSpan{From: q.from, Until: q.until, FromPage: q.page, Short: q.short}, q.widened)
+	s.asked.Restart(key, q.ask(s.executors, q.chain, &wire.AskSpan{From: q.from, Until: q.until, FromPage: q.page, Short: q.short}))
 }
 
 func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
@@ -134,13 +135,12 @@ func (s *spans) receive(from wire.NodeID, m *wire.SpanShare) {
 }
 
 func (s *spans) count(q *span, executor uint8, m *wire.SpanShare) {
+	q.heard.Add(executor)
 	signatures, signers := q.shares.add(executor, m.Span, m.Signature)
 	if len(signatures) < s.net.Executors(q.chain).Quorum {
 		return
 	}
-	if q.widened {
-		s.executors.helped(q.chain, signers)
-	}
+	q.answered(s.executors, q.chain, signers)
 	s.finish(q, &SpanReply{Span: wire.SignedSpan{Statement: m.Span, Signatures: signatures}, Data: m.Data}, nil)
 }
 

@@ -38,7 +38,7 @@ type Update struct {
 	// word for each.
 	Legs []ProvisionalLeg
 	// If Final or Expired, each chain is in exactly one of these three lists, which are in the header's order. A commit
-	// has only Outcomes, and an expiry has none.
+	// has at least one of Outcomes and no Absences, and an expiry has no Outcomes.
 	Outcomes  []ChainOutcome
 	Absences  []*wire.SignedAbsence
 	LogProofs []wire.LogProof

@@ -634,7 +634,8 @@ func (x *Timing) GetFinalUs() uint32 {
 	return 0
 }
 
-// LogProof stands in for a chain that gives no word. It says where the log shows that a bundle did not commit there.
+// LogProof stands in for a chain that gives no word. It says where the log shows how a bundle ended there: that it
+// committed, if it stands beside another chain's commit, and otherwise that it did not.
 type LogProof struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ChainId uint32                 `protobuf:"varint,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
@@ -704,13 +705,14 @@ type Progress struct {
 	Stage       Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=harborline.v1.Stage" json:"stage,omitempty"`
 	Place       *Place                 `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
 	Provisional []*ProvisionalLeg      `protobuf:"bytes,4,rep,name=provisional,proto3" json:"provisional,omitempty"`
-	// If final or expired, each chain is in one of outcomes, signed_absences and log_proofs. A commit has only outcomes.
+	// If final or expired, each chain is in one of outcomes, signed_absences and log_proofs. A commit has at least one
+	// outcome and no absence. A chain of it that is in log_proofs has no result or events yet.
 	Outcomes []*Outcome `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Canonical: an absence, signed by a quorum of a chain's executors.
 	SignedAbsences [][]byte    `protobuf:"bytes,6,rep,name=signed_absences,json=signedAbsences,proto3" json:"signed_absences,omitempty"`
 	Timing         *Timing     `protobuf:"bytes,7,opt,name=timing,proto3" json:"timing,omitempty"`
 	LogProofs      []*LogProof `protobuf:"bytes,8,rep,name=log_proofs,json=logProofs,proto3" json:"log_proofs,omitempty"`
-	// If final: how it ended. An outcome's own reason is only its chain's word.
+	// If final: how it ended. An outcome's own reason is only its chain's word, and so is this in a Lookup by id.
 	Reason *Reason `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The chain that an abort is due to, unless its reason is disputed.
 	Culprit string `protobuf:"bytes,10,opt,name=culprit,proto3" json:"culprit,omitempty"`

@@ -4,7 +4,7 @@ import type { Outcome } from "../answers.js";
 import { decode } from "../codec.js";
 import { must } from "../errors.js";
 import * as wire from "../wire.js";
-import { type Abort, checkLogProof, inquest, type Log, type LogProof } from "./inquest.js";
+import { type Abort, checkLogProof, commitSlot, inquest, type Log, type LogProof } from "./inquest.js";
 import type { Judge } from "./judge.js";
 import { showOutcome } from "./show.js";
 
@@ -43,8 +43,9 @@ interface Word {
 export type Settle = (log: Log) => Promise<Outcome | undefined>;
 
 /**
- * Checks all that executors have signed of a claim, and returns the step that checks the rest. A commit needs the
- * outcomes of all the chains. Anything else needs one word for each: an abort, an absence or a proof from the log.
+ * Checks all that executors have signed of a claim, and returns the step that checks the rest. It needs one word
+ * for each chain. For a commit that is an outcome or a proof from the log, and at least one is an outcome. For anything
+ * else it is an abort, an absence or a proof from the log.
  */
 export async function verifyEnding(judge: Judge, { id, header }: Subject, claim: Claim): Promise<Settle> {
   const { network } = judge;
@@ -55,10 +56,7 @@ export async function verifyEnding(judge: Judge, { id, header }: Subject, claim:
     "it does not have one word for each chain",
   );
   const legs = await Promise.all(outcomes.map((proof) => verifyLeg(judge, id, proof)));
-  if (legs.some(({ committed }) => committed)) {
-    const commit = commitOf(chains, legs);
-    return () => Promise.resolve(commit);
-  }
+  if (legs.some(({ committed }) => committed)) return verifyCommit(judge, header, legs, logProofs);
 
   const absent = await Promise.all(signedAbsences.map((encoded) => verifyAbsence(judge, id, header.expiry, encoded)));
   const signed: Word[] = [...legs.map((leg) => ({ chain: leg.chain, abort: leg })), ...absent];
@@ -80,6 +78,34 @@ export async function verifyEnding(judge: Judge, { id, header }: Subject, claim:
     if (!abort) return undefined;
     const { place, slot, reason, culprit } = abort;
     return { id, committed: false, place, slot, reason, culprit, legs: legs.sort(inOrder) };
+  };
+}
+
+/** Holds the signed legs to the header's order, and has the log speak for the other chains. */
+function verifyCommit(judge: Judge, header: wire.Header, signed: Leg[], logProofs: LogProof[]): Settle {
+  const { network } = judge;
+  const chains = header.legs.map(({ chain }) => network.chain(chain).name);
+  const [own, proofs] = [[...signed], [...logProofs]];
+  const legs = chains.map((chain): Leg => {
+    const [first, next] = [signed[0], own[0]?.chain === chain && own.shift()];
+    if (next) return next;
+    const proof = proofs.shift();
+    must(
+      first && proof && network.find(proof.chain)?.name === chain,
+      "a commit lacks the outcome of one of its chains",
+    );
+    must(proof.copy, "the proof of a commit names no place");
+    checkLogProof(judge, header, proof);
+    const unknown = { time: undefined, index: 0, root: wire.zeroHash, result: undefined, events: [] };
+    return { ...first, ...unknown, chain, place: proof.copy, fromLog: true };
+  });
+  const commit = commitOf(chains, legs);
+  return async (log) => {
+    for (const proof of logProofs) {
+      const slot = await commitSlot(network, header, proof, log);
+      must(slot === commit.slot, "the chains committed in different slots or places");
+    }
+    return commit;
   };
 }
 

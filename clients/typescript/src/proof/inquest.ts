@@ -17,7 +17,7 @@ import type { Page, Vote } from "./page.js";
 import { gather, type Sections } from "./saved.js";
 import { showReason } from "./show.js";
 
-/** Says where the log shows that a bundle did not commit on a chain. It is only a pointer. */
+/** Says where the log shows how a bundle ended on a chain. It is only a pointer. */
 export interface LogProof {
   chain: number;
   /** A place at which the chain was given the bundle. Without one, the proof rests on the expiry. */
@@ -49,24 +49,21 @@ export function checkLogProof(judge: Judge, header: wire.Header, { chain, copy, 
   must(copy ?? judge.time > expiry, early);
 }
 
-/** Throws unless the log bears a checked proof out. It returns how the copy ended, if the proof has one. */
-export async function inquest(
-  network: Network,
-  header: wire.Header,
-  proof: LogProof,
-  log: Log,
-): Promise<Abort | undefined> {
+/**
+ * Reads a chain's slices from a proof's end back to the bundle's start, or to a floor. Like the chains, it counts only a
+ * chain's first verdict for a place.
+ */
+async function readBack(network: Network, header: wire.Header, { chain, copy, until }: LogProof, log: Log, floor = 0) {
   const [id, chains] = [wire.header.digest(header), header.legs.map(({ chain }) => chain)];
   const deadline = network.genesis.params.deadline_slots;
-  const floor = network.lifetimeBefore(header.expiry);
-  const from = header.notBefore > floor ? header.notBefore : floor;
-  const { chain, copy } = proof;
+  const earliest = network.lifetimeBefore(header.expiry);
+  const from = header.notBefore > earliest ? header.notBefore : earliest;
 
   const seen: Vote[] = [];
   let newest: wire.BlockHeader | undefined;
   let atCopy: wire.BlockHeader | undefined;
   let lastWork = 0; // the last slot in the period of validity with a section for the chain
-  for (let next = proof.until; next > 0;) {
+  for (let next = until; next > floor;) {
     const page = await log.page(chain, next);
     next = page.after;
     for (const { header: block, hasWork } of page.slots) {
@@ -85,13 +82,39 @@ export async function inquest(
     }
   }
 
-  // Like the chains, count only a chain's first verdict for a place.
   const first = new Map<string, Vote>();
   for (const vote of seen.sort((a, b) => a.slot - b.slot)) {
     const voter = `${keyOf(vote.verdict)} ${vote.chain}`;
     if (!first.has(voter)) first.set(voter, vote);
   }
-  const votes = [...first.values()];
+  return { votes: [...first.values()], newest, atCopy, lastWork };
+}
+
+/**
+ * Returns the slot in which the log has all the chains say yes to a checked proof's copy, or throws. An honest chain says
+ * yes only for the place that it gave the id, and commits in the slot that brings the last yes for that place.
+ */
+export async function commitSlot(network: Network, header: wire.Header, proof: LogProof, log: Log): Promise<number> {
+  const { copy } = proof;
+  must(copy, "the proof of a commit names no place");
+  const { votes } = await readBack(network, header, proof, log, copy.slot);
+  const yeses = votes.filter(({ verdict }) => keyOf(verdict) === keyOf(copy) && verdict.reason.cause === 0);
+  const last = yeses[header.legs.length - 1];
+  must(last, "the log lacks a yes from one of the bundle's chains");
+  return last.slot;
+}
+
+/** Throws unless the log bears out a checked proof that there was no commit. It returns how the copy ended, if any. */
+export async function inquest(
+  network: Network,
+  header: wire.Header,
+  proof: LogProof,
+  log: Log,
+): Promise<Abort | undefined> {
+  const [id, chains] = [wire.header.digest(header), header.legs.map(({ chain }) => chain)];
+  const deadline = network.genesis.params.deadline_slots;
+  const { chain, copy } = proof;
+  const { votes, newest, atCopy, lastWork } = await readBack(network, header, proof, log);
   const yeses = new Map<string, Set<number>>();
   for (const { verdict, chain } of votes.filter(({ verdict }) => verdict.reason.cause === 0)) {
     const agreed = (yeses.get(keyOf(verdict)) ?? new Set()).add(chain);

@@ -134,6 +134,11 @@ export class Judge {
       final?.header.slot === statement.slot && wire.blockHeader.digest(final.header) === statement.hash,
       "the outcomes are of a block that is not shown to be final",
     );
+    // Retired keys could pass a dropped block for final.
+    must(
+      this.network.isOfNewestEpoch(final.header),
+      "the outcomes were signed ahead of a block that is not of the newest epoch",
+    );
     await checkFinalOnce(this.headers, this.network, encode(wire.finalHeader, final));
   }
 

@@ -278,7 +278,8 @@ export const TimingSchema: GenMessage<Timing> = /*@__PURE__*/
   messageDesc(file_harborline_v1_gateway, 6);
 
 /**
- * LogProof stands in for a chain that gives no word. It says where the log shows that a bundle did not commit there.
+ * LogProof stands in for a chain that gives no word. It says where the log shows how a bundle ended there: that it
+ * committed, if it stands beside another chain's commit, and otherwise that it did not.
  *
  * @generated from message harborline.v1.LogProof
  */
@@ -337,7 +338,8 @@ export type Progress = Message<"harborline.v1.Progress"> & {
   provisional: ProvisionalLeg[];
 
   /**
-   * If final or expired, each chain is in one of outcomes, signed_absences and log_proofs. A commit has only outcomes.
+   * If final or expired, each chain is in one of outcomes, signed_absences and log_proofs. A commit has at least one
+   * outcome and no absence. A chain of it that is in log_proofs has no result or events yet.
    *
    * @generated from field: repeated harborline.v1.Outcome outcomes = 5;
    */
@@ -361,7 +363,7 @@ export type Progress = Message<"harborline.v1.Progress"> & {
   logProofs: LogProof[];
 
   /**
-   * If final: how it ended. An outcome's own reason is only its chain's word.
+   * If final: how it ended. An outcome's own reason is only its chain's word, and so is this in a Lookup by id.
    *
    * @generated from field: harborline.v1.Reason reason = 9;
    */

@@ -1,0 +1,195 @@
+package query
+
+import (
+	"errors"
+	"math/bits"
+	"time"
+
+	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
+)
+
+// ErrLater says that the log or storage could not be read now.
+var ErrLater = errors.New("too few sequencers or storage nodes answer")
+
+// Case is a proof from the log that is to be tried. proof.Inquest has the rules.
+type Case struct {
+	Subject proof.Subject
+	Proof   wire.LogProof
+	// Commit is set if the proof is to show a commit at its copy, and otherwise it is to show that there is none.
+	Commit bool
+	// First says that the chain had no copy before the proof's, or none at all if the proof has none. Without it, and
+	// without a verdict that tells, all the chain's earlier sections in the period of validity are read.
+	First bool
+	// Wanted is asked before each step. Once it is false, the trial ends with ErrLater.
+	Wanted func() bool
+}
+
+// Proven is what the log says in place of a chain.
+type Proven struct {
+	Proof wire.LogProof // the case's, or a shorter one if that rests on an expiry of long ago
+	Slot  wire.Slot     // of a commit
+	Word  proof.Word    // otherwise
+	// Copy is set if the log shows a copy that the proof passes over. The bundle has aborted there, and must not be
+	// called expired, or timed out at a later place.
+	Copy wire.Place
+}
+
+// Prove reads the log to find out whether a proof holds.
+func (s *Service) Prove(c Case, done func(Proven, error)) {
+	t := &trial{Service: s, Case: c, done: done}
+	params := s.net.Params
+	if c.Proof.Copy.Slot == 0 && s.view.Header.Time > c.Subject.Expiry.Add(2*params.SlotInterval()*time.Duration(params.Deadline)) {
+		t.shorten(0, 1<<(bits.Len64(uint64(c.Proof.Until))-1))
+	} else {
+		t.begin()
+	}
+}
+
+// trial is a call of Prove.
+type trial struct {
+	*Service
+	Case
+	inquest *proof.Inquest
+	done    func(Proven, error)
+}
+
+// shorten ends a proof that rests on the expiry about a deadline after it, so that the time since then costs its readers
+// nothing. It is a binary search: live is a slot up to the expiry, and live + 2*step is past it. All searches ask for
+// the same round numbers, and so share their questions.
+func (t *trial) shorten(live, step wire.Slot) {
+	deadline := t.net.Params.Deadline
+	for step > 1 && live+step >= t.Proof.Until {
+		step /= 2
+	}
+	if 2*step <= max(deadline, 2) {
+		t.Proof.Until = min(t.Proof.Until, max(live+2*step+deadline, t.net.Registered(t.Proof.Chain)+1))
+		t.begin()
+		return
+	}
+	t.fetches.start(&fetch{place: wire.Place{Slot: live + step}, slotOnly: true, done: func(r *FetchReply, no *refusal.Error) {
+		switch {
+		case no != nil || !t.Wanted():
+			t.done(Proven{}, ErrLater)
+		case r.Slice.Header.Time <= t.Subject.Expiry:
+			t.shorten(live+step, step/2)
+		default:
+			t.shorten(live, step/2)
+		}
+	}})
+}
+
+func (t *trial) begin() {
+	open := proof.NewInquest
+	if t.Commit {
+		open = proof.NewCommitInquest
+	}
+	var err error
+	switch t.inquest, err = open(t.net, t.Subject, t.Proof); {
+	case err != nil:
+		t.done(Proven{}, err)
+	case t.Commit || t.Proof.Copy.Slot == 0:
+		t.read(nil)
+	default:
+		t.sections.get(t.Proof.Chain, t.Proof.Copy, func(found *section) {
+			switch {
+			case found == nil:
+				t.done(Proven{}, ErrLater)
+			case !found.ids[t.Subject.ID]:
+				t.done(Proven{}, proof.ErrNoCopy)
+			default:
+				t.read(found.data)
+			}
+		})
+	}
+}
+
+// page gets one of the proof's chain, or ends the trial.
+func (t *trial) page(slot wire.Slot, use func(*proof.Page)) {
+	t.pages.get(t.Proof.Chain, slot, func(page *proof.Page) {
+		if page == nil || !t.Wanted() {
+			t.done(Proven{}, ErrLater)
+		} else {
+			use(page)
+		}
+	})
+}
+
+// read gives the inquest its pages, and concludes. data is the section of the proof's copy.
+func (t *trial) read(data []byte) {
+	if next := t.inquest.Next(); next != 0 {
+		t.page(next, func(page *proof.Page) {
+			t.inquest.Read(page)
+			t.read(data)
+		})
+		return
+	}
+	proven := Proven{Proof: t.Proof}
+	var err error
+	if t.Commit {
+		proven.Slot, err = t.inquest.CommitSlot()
+		t.done(proven, err)
+		return
+	}
+	proven.Word, err = t.inquest.Conclude(data)
+	named := t.inquest.FirstNamed()
+	if named.Slot != 0 && t.precedes(named) {
+		proven.Copy = named
+	}
+	if err != nil || t.First || proven.Copy.Slot != 0 || (named.Slot != 0 && named == t.Proof.Copy) {
+		t.done(proven, err)
+	} else if t.Proof.Copy.Slot != 0 {
+		t.seek(t.Proof.Copy.Slot, nil, proven)
+	} else {
+		t.seek(t.Proof.Until, nil, proven)
+	}
+}
+
+// precedes reports whether a copy at a place would be one that the proof passes over.
+func (t *trial) precedes(place wire.Place) bool {
+	return t.Proof.Copy.Slot == 0 || proof.ComparePlaces(place, t.Proof.Copy) < 0
+}
+
+// seek looks for the chain's first copy: at some places, and then in its slices from a slot back. It goes from the
+// newest to the oldest, so that it holds only one page's places at a time.
+func (t *trial) seek(slot wire.Slot, places []wire.Place, proven Proven) {
+	switch {
+	case len(places) > 0:
+		count := min(len(places), sectionsAtOnce)
+		t.lookAt(places[:count], &proven, func() { t.seek(slot, places[count:], proven) })
+	case slot == 0:
+		t.done(proven, nil)
+	default:
+		t.page(slot, func(page *proof.Page) {
+			for place := range placesOf(page, t.Subject) {
+				if t.precedes(place) {
+					places = append(places, place)
+				}
+			}
+			t.seek(slotBefore(page, t.Subject), places, proven)
+		})
+	}
+}
+
+// lookAt reads some sections at once, and notes the earliest copy in them. It goes on with next, or ends the trial.
+func (t *trial) lookAt(places []wire.Place, proven *Proven, next func()) {
+	missing, unread := len(places), false
+	for _, place := range places {
+		t.sections.get(t.Proof.Chain, place, func(found *section) {
+			if found == nil {
+				unread = true
+			} else if found.has(t.net, t.Proof.Chain, t.Subject) &&
+				(proven.Copy.Slot == 0 || proof.ComparePlaces(place, proven.Copy) < 0) {
+				proven.Copy = place
+			}
+			switch missing--; {
+			case missing > 0:
+			case unread || !t.Wanted():
+				t.done(Proven{}, ErrLater)
+			default:
+				next()
+			}
+		})
+	}
+}
