@@ -14,8 +14,9 @@
 // Package ahead runs proposed slots on a fork, from which come only reports and outcomes that name their basis.
 //
 // So what an executor signs is a function of the final log, or of a basis that the statement names. Pushes, proposals,
-// timing, restarts and snapshots decide only when it signs, and which slots with empty slices it hears of. It therefore
-// signs without waiting for its disk, and after a crash at worst signs the same statements again. It trusts the
+// timing, restarts and snapshots decide only when it signs, and which slots with empty slices it hears of. So after
+// a crash it at worst signs the same statements again, unless its program was changed. Against that, outcomes wait for
+// a note on its disk; reports do not. It trusts the
 // sequencers' and the storage nodes' quorums, and a quorum of its own chain's executors for a snapshot or for a
 // section's signatures. It trusts no gateway, no proposal and no single peer, and checks its own disk.
 package executor

@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +69,15 @@ func TestReplayUnderChangedCodeStopsBeforeItAnswers(t *testing.T) {
 // The executors die between an answer and the report that would vouch for it, as they do when a call loops.
 func TestChangedCodeCannotTakeBackAnUnreportedOutcome(t *testing.T) {
 	t.Parallel()
+	requireOutcomeOutlasts(t, (*sim.Node).Kill)
+}
+
+func TestNorCanItAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	requireOutcomeOutlasts(t, (*sim.Node).Crash)
+}
+
+func requireOutcomeOutlasts(t *testing.T, end func(*sim.Node)) {
 	w := newWorld(t, 4, 1)
 	tx, replicas := w.sign("pay", payment{0, 1, 5}, 1), w.Network.Executors(1).Nodes
 	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
@@ -80,7 +90,7 @@ func TestChangedCodeCannotTakeBackAnUnreportedOutcome(t *testing.T) {
 	final := w.outcome(0, tx).attestation
 	restart := func(application *app.Application) {
 		for _, id := range replicas {
-			w.Node(id).Kill()
+			end(w.Node(id))
 			w.apps[id] = application
 			require.NoError(t, w.Node(id).Start())
 		}
@@ -105,4 +115,32 @@ func TestChangedCodeCannotTakeBackAnUnreportedOutcome(t *testing.T) {
 	w.Run(time.Second)
 	answers := ask[*wire.Answers](w, w.executor(1, 0), &wire.AskReads{Reads: []wire.Read{read}})
 	require.Equal(t, final.Root, answers.Answers[0].Reading.Root)
+}
+
+func TestNoOutcomeIsToldBeforeItsNoteIsSynced(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		w := newWorld(t, seed, 1)
+		n := w.executor(1, 0)
+		w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.ReportShare); ok {
+				return nil
+			}
+			return m
+		}
+		first := w.sign("pay", payment{0, 1, 5}, 1)
+		w.submit(0, first)
+		w.requireTold(n, first)
+		w.Run(50 * time.Millisecond)
+		n.CrashAtSync() // which may tear the note, but not the one before
+		late := w.pay(1)
+		w.submit(0, late)
+		require.False(t, slices.ContainsFunc(w.outcome(0, late).by, func(e wire.Endorsement) bool { return e.Index == 0 }))
+		w.Run(20 * time.Millisecond)
+		require.False(t, n.Up())
+		w.apps[n.ID] = coins(1)
+		require.NoError(t, n.Start())
+		w.Run(time.Second)
+		require.ErrorIs(t, n.Err, executor.ErrUnfaithful, "seed %d", seed)
+	}
 }

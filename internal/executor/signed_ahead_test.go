@@ -24,6 +24,14 @@ func (w *shownWorld) signedAhead() (list []wire.Attestation) {
 // The executor dies after it has signed ahead, and before it hears that the block is final.
 func TestChangedCodeCannotTakeBackAnOutcomeThatWasSignedAhead(t *testing.T) {
 	t.Parallel()
+	requireSignedAheadOutlasts(t, (*sim.Node).Kill)
+	requireSignedAheadOutlasts(t, func(n *sim.Node) {
+		require.True(t, n.Disk.Durable(n.Disk.ReadFile(sim.Dir+"/signed-ahead")))
+		n.Crash()
+	})
+}
+
+func requireSignedAheadOutlasts(t *testing.T, end func(*sim.Node)) {
 	w := newShownWorld(t, node.AlwaysAhead)
 	onlyKnownHere := w.sign("slow", payment{}, 1)
 	w.submit(0, onlyKnownHere)
@@ -40,7 +48,7 @@ func TestChangedCodeCannotTakeBackAnOutcomeThatWasSignedAhead(t *testing.T) {
 	require.Len(t, w.signedAhead(), 1)
 	require.Equal(t, proposed.Header.Hash(), w.signedAhead()[0].Block)
 
-	w.n.Kill()
+	end(w.n)
 	w.Filter, w.log.halted, w.apps[w.n.ID] = nil, false, coins(0)
 	require.NoError(t, w.n.Start())
 	w.Run(time.Second)

@@ -318,7 +318,13 @@ func ask[T wire.Message](w *world, n *sim.Node, m wire.Message) (answer T) {
 }
 
 func (w *world) roots(n *sim.Node) *wire.Roots {
-	return ask[*wire.Roots](w, n, &wire.AskRoots{Limit: wire.MaxRoots})
+	all := ask[*wire.Roots](w, n, &wire.AskRoots{Limit: wire.MaxRoots})
+	for page := all.Roots; len(page) == wire.MaxRoots; {
+		last := page[len(page)-1].Slot
+		page = ask[*wire.Roots](w, n, &wire.AskRoots{From: last, Limit: wire.MaxRoots}).Roots
+		all.Roots = append(all.Roots, page[1:]...)
+	}
+	return all
 }
 
 // requireSameRoots waits for quiet, and compares every slot that two replicas both keep.

@@ -51,7 +51,7 @@ func (r *Runner) runThrough(h *hint, by time.Time) error {
 			f.block = h.block
 			var out *resolve.Output
 			if out, err = r.step(r.inbox.Lend(&h.Proposed, rules.App), by); err == nil {
-				err = r.sendOutcomes(out, h.block)
+				r.sendOutcomes(out, h.block)
 			}
 		case slot == timer: // a gateway may get no header of this slot, so its outcomes wait for the replica
 			_, err = r.step(resolve.Input{Slot: slot}, by)
@@ -81,14 +81,6 @@ func (r *Runner) step(in resolve.Input, by time.Time) (out *resolve.Output, err 
 		r.reporter.SendAhead(out.Report, f.block)
 	}
 	return out, nil
-}
-
-func (r *Runner) sendOutcomes(out *resolve.Output, block sig.Hash) error {
-	noted, err := r.guard.signed.note(out, block)
-	if noted && err == nil {
-		r.results.SendAhead(out, block)
-	}
-	return err
 }
 
 // overlay is the replica's state with the writes of later slots on top.

@@ -69,4 +69,4 @@ func (g *Guard) write(slot, check uint64) error {
 }
 
 // Close closes the files.
-func (g *Guard) Close() error { return errors.Join(g.slate.Close(), g.signed.slate.Close()) }
+func (g *Guard) Close() error { return errors.Join(g.slate.Close(), g.signed.notes.Close()) }

@@ -2,30 +2,42 @@ package ahead
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
-	"github.com/cespare/xxhash/v2"
-
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
 
-// The file has an entry for each slot that a fork can be ahead: the slot, its block, the digest after it, and a checksum.
+// The file has an entry for each slot that a fork can be ahead: the slot, its block, and the digest after it. Each lies in
+// a block of its own, from firstBlock on. Before that are any entries of the last release, which lay side by side.
 const (
-	signedName = "signed-ahead"
-	entryBytes = 8 + 2*len(sig.Hash{}) + 8
+	signedName  = "signed-ahead"
+	entryBytes  = 8 + 2*len(sig.Hash{})
+	packedBytes = entryBytes + 8
+	firstBlock  = 2
 )
+
+// maxWaitingNotes is about how many slots a block takes to be final. Outcomes that wait longer gain nothing.
+const maxWaitingNotes = 8
+
+func placeOf(slot wire.Slot) int { return (firstBlock + int(slot%maxSlots)) * run.NoteBlock }
 
 // signedBlocks does for outcomes that were signed ahead what run.Witness does for final ones. A client may believe them
 // before the replica has run their slot, so a process that ends in between must not be followed by one that gives others.
 type signedBlocks struct {
-	slate   *kv.Slate
-	entries []byte
+	notes   *run.Notes
+	waiting []proposedOutcomes // for their note
+	noting  bool
 	earlier map[wire.Slot]signedBlock // those of earlier processes
+}
+
+type proposedOutcomes struct {
+	*resolve.Output
+	block sig.Hash
 }
 
 type signedBlock struct {
@@ -34,31 +46,60 @@ type signedBlock struct {
 }
 
 func openSignedBlocks(cfg node.Config) (*signedBlocks, error) {
-	slate, entries, err := kv.OpenSlate(cfg.FS, cfg.FS.PathJoin(cfg.Dir, signedName), maxSlots*entryBytes)
+	notes, err := run.OpenNotes(cfg.FS, cfg.FS.PathJoin(cfg.Dir, signedName))
 	if err != nil {
 		return nil, err
 	}
-	s := &signedBlocks{slate: slate, entries: entries, earlier: map[wire.Slot]signedBlock{}}
-	for ; len(entries) > 0; entries = entries[entryBytes:] {
-		if e := entries[:entryBytes-8]; xxhash.Sum64(e) == binary.BigEndian.Uint64(entries[len(e):]) {
-			s.earlier[wire.Slot(binary.BigEndian.Uint64(e))] = signedBlock{
-				block: sig.Hash(e[8:]), digest: sig.Hash(e[8+len(sig.Hash{}):]),
+	s := &signedBlocks{notes: notes, earlier: map[wire.Slot]signedBlock{}}
+	for i := range maxSlots {
+		for _, offset := range [...]int{i * packedBytes, placeOf(wire.Slot(i))} {
+			if e, err := notes.Read(offset, entryBytes); err != nil {
+				return nil, errors.Join(err, notes.Close())
+			} else if e != nil {
+				s.earlier[wire.Slot(binary.BigEndian.Uint64(e))] = signedBlock{
+					block: sig.Hash(e[8:]), digest: sig.Hash(e[8+len(sig.Hash{}):]),
+				}
 			}
 		}
 	}
 	return s, nil
 }
 
-// note comes before a block's outcomes are sent. It reports whether they may be: a slot with an entry of an earlier
-// process is left to the replica, which checks that.
-func (s *signedBlocks) note(out *resolve.Output, block sig.Hash) (bool, error) {
-	if _, unchecked := s.earlier[out.Slot]; unchecked || len(out.Outcomes) == 0 {
-		return false, nil
+// sendOutcomes sends a proposed block's outcomes once they are noted. Any that it leaves out come from the replica: those
+// of a slot with an entry of an earlier process, which the replica checks, and those that a slow or failing disk keeps back.
+func (r *Runner) sendOutcomes(out *resolve.Output, block sig.Hash) {
+	s := r.guard.signed
+	if _, unchecked := s.earlier[out.Slot]; !unchecked && len(out.Outcomes) > 0 && len(s.waiting) < maxWaitingNotes {
+		s.waiting = append(s.waiting, proposedOutcomes{out, block})
+		r.startNotes()
 	}
-	e := binary.BigEndian.AppendUint64(s.entries[int(out.Slot%maxSlots)*entryBytes:][:0], uint64(out.Slot))
-	e = append(append(e, block[:]...), out.Digest[:]...)
-	binary.BigEndian.AppendUint64(e, xxhash.Sum64(e))
-	return true, s.slate.Write(s.entries)
+}
+
+func (r *Runner) startNotes() {
+	s := r.guard.signed
+	if s.noting || len(s.waiting) == 0 {
+		return
+	}
+	var err error
+	group := s.waiting
+	s.waiting, s.noting = nil, true
+	r.cfg.Work(func() { err = s.note(group) }, func() {
+		for i := 0; i < len(group) && err == nil; i++ {
+			r.results.SendAhead(group[i].Output, group[i].block)
+		}
+		s.noting = false
+		r.startNotes()
+	})
+}
+
+func (s *signedBlocks) note(group []proposedOutcomes) error {
+	for _, p := range group {
+		e := binary.BigEndian.AppendUint64(make([]byte, 0, packedBytes), uint64(p.Slot))
+		if err := s.notes.Write(placeOf(p.Slot), append(append(e, p.block[:]...), p.Digest[:]...)); err != nil {
+			return err
+		}
+	}
+	return s.notes.Sync()
 }
 
 // delivered marks an entry whose block has become final.

@@ -23,10 +23,14 @@ const (
 	maxMarks = 8192
 )
 
-// roots are computed beside the events, one piece at a time and in the order of the slots.
+// roots are computed beside the events, one piece at a time and in the order of the slots. The witness is synced
+// meanwhile, for all slots that wait. A slot is final once both are done.
 type roots struct {
 	slots   []*Slot // between the two cursors
+	rooted  int     // how many of them have their roots
 	working bool
+	noted   wire.Slot // the newest that this process has had the witness keep
+	noting  bool
 	backlog int         // the effort of slots
 	marks   []timedMark // the final slots that changed the root, oldest first; never empty
 	link    sig.Hash    // of the newest mark
@@ -122,46 +126,73 @@ func (r *Runner) trusted(stalled bool) int {
 	if !r.Replaying() && !r.OwesWitness() {
 		return len(slots)
 	}
-	count := sort.Search(len(slots), func(i int) bool { return slots[i].Slot > r.summary.Confirmed })
+	count := r.roots.slotsUpTo(r.summary.Confirmed)
 	if count == 0 && (stalled || r.roots.backlog >= maxBacklog) {
 		return len(slots)
 	}
 	return count
 }
 
-// Finalize starts on the next roots. stalled says that no more slots will run until these are final.
+// Finalize starts on the next roots and the next note. stalled says that no more slots will run until these are final.
 func (r *Runner) Finalize(stalled bool) {
-	if r.roots.working || r.Idle() {
+	if r.Idle() {
 		return
 	}
-	var count int
-	var cost time.Duration
-	for most := r.trusted(stalled); count < most && cost < pieceCost; count++ {
-		s := r.roots.slots[count]
-		cost += slotCost + time.Duration(len(s.Writes))*writeCost + time.Duration(len(s.Outcomes))*outcomeCost +
-			time.Duration(len(s.Changes)) // a nanosecond a byte
+	// A slot that was trusted stays so, or its root or its note could wait for the other for ever.
+	count := max(r.trusted(stalled), r.roots.rooted, r.roots.slotsUpTo(r.roots.noted))
+	if count > 0 && !r.roots.noting && !r.isNoted(r.roots.slots[count-1]) {
+		r.startNote(r.roots.slots[count-1])
 	}
-	if count == 0 {
-		return
+	if count > r.roots.rooted && !r.roots.working {
+		r.startRoots(r.roots.slots[r.roots.rooted:count])
 	}
-	r.roots.working = true
-	piece, commitment := slices.Clone(r.roots.slots[:count]), r.replica.Commitment
+}
+
+func (r *roots) slotsUpTo(slot wire.Slot) int {
+	return sort.Search(len(r.slots), func(i int) bool { return r.slots[i].Slot > slot })
+}
+
+func (r *Runner) isNoted(s *Slot) bool { return s.Slot <= max(r.roots.noted, r.witness.slot) }
+
+func (r *Runner) startNote(s *Slot) {
 	var err error
-	r.cfg.Compute(cost, func() {
-		for _, s := range piece {
-			s.Record = commitment.Add(s.Output, s.Changes)
-		}
-		err = r.witness.note(piece[count-1].Slot, piece[count-1].Digest)
-	}, func() {
+	slot, digest := s.Slot, s.Digest
+	r.roots.noting = true
+	r.cfg.Work(func() { err = r.witness.note(slot, digest) }, func() {
 		if err != nil {
 			r.cfg.Stop(fmt.Errorf("writing the chain's store: %w", err))
 			return
 		}
-		for _, s := range piece {
-			r.finish(s)
-		}
-		r.roots.working = false
+		r.roots.noted, r.roots.noting = slot, false
+		r.finishReady()
 	})
+}
+
+func (r *Runner) startRoots(slots []*Slot) {
+	var count int
+	var cost time.Duration
+	for ; count < len(slots) && cost < pieceCost; count++ {
+		s := slots[count]
+		cost += slotCost + time.Duration(len(s.Writes))*writeCost + time.Duration(len(s.Outcomes))*outcomeCost +
+			time.Duration(len(s.Changes)) // a nanosecond a byte
+	}
+	r.roots.working = true
+	piece, commitment := slices.Clone(slots[:count]), r.replica.Commitment
+	r.cfg.Compute(cost, func() {
+		for _, s := range piece {
+			s.Record = commitment.Add(s.Output, s.Changes)
+		}
+	}, func() {
+		r.roots.rooted, r.roots.working = r.roots.rooted+count, false
+		r.finishReady()
+	})
+}
+
+func (r *Runner) finishReady() {
+	for r.roots.rooted > 0 && r.isNoted(r.roots.slots[0]) {
+		r.roots.rooted--
+		r.finish(r.roots.slots[0])
+	}
 }
 
 // finish moves the final cursor over the oldest slot.

@@ -57,10 +57,11 @@ type Observer interface {
 // Runner keeps a replica and two cursors, with final <= run.
 //
 //   - run is the newest slot whose state is known. Only reports and provisional answers may depend on it.
-//   - final is the newest slot that the log has made final and whose root is known. All else that is told or stored
+//   - final is the newest slot that the log has made final, whose root is known, and that the witness keeps.
+//     All else that is told or stored
 //     depends on this one.
 //
-// Only final slots are queued, so the two differ only while roots are being computed. Both also pass the slots in which
+// Only final slots are queued, so the two differ only while roots and notes are being made. Both also pass the slots in which
 // nothing happened.
 type Runner struct {
 	cfg      node.Config

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/kv"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -19,21 +17,23 @@ import (
 // ErrUnfaithful is why an executor stops when its replay does not come to what it had answered before a restart.
 var ErrUnfaithful = errors.New("this program's results differ from those that this executor has given")
 
-// The witness is its version, a slot, the digest after that slot, and a checksum.
+// The witness is its version, a slot, and the digest after that slot. It is written to two places in turn, so that a torn
+// write leaves the one before.
 const (
 	witnessName = "answered"
 	// The file has lapsedName while it is behind what has been answered, since the disk had no room to write it.
 	lapsedName     = witnessName + ".lapsed"
 	witnessVersion = 1
-	witnessBytes   = 1 + 8 + len(sig.Hash{}) + 8
+	witnessBytes   = 1 + 8 + len(sig.Hash{})
 )
 
-// Witness keeps the digest of the newest slot that has been answered for, through a crash of the process.
+// Witness keeps the digest of the newest slot that has been answered for, through a crash or a power cut.
 //
 // The log vouches for a chain only up to its last report, and a checkpoint is older still. A program that was changed
 // under its version, as it must be to mend a call that loops, could otherwise give the calls since then other outcomes.
 type Witness struct {
-	slate            *kv.Slate // written along with the roots
+	notes            *Notes
+	next             int // the place to write
 	fs               vfs.FS
 	path, lapsedPath string
 	lapsed           bool
@@ -49,25 +49,36 @@ func OpenWitness(cfg node.Config) (*Witness, error) {
 	if w.lapsed = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var b []byte
-	if w.slate, b, err = kv.OpenSlate(cfg.FS, w.pathWhile(w.lapsed), witnessBytes); err != nil {
+	if w.notes, err = OpenNotes(cfg.FS, w.pathWhile(w.lapsed)); err != nil {
 		return nil, err
 	}
-	body, sum := b[:witnessBytes-8], binary.BigEndian.Uint64(b[witnessBytes-8:])
-	if body[0] == witnessVersion && sum == xxhash.Sum64(body) {
-		w.slot, w.digest = wire.Slot(binary.BigEndian.Uint64(body[1:])), sig.Hash(body[9:])
+	for place := range 2 {
+		b, err := w.notes.Read(place*NoteBlock, witnessBytes)
+		if err != nil {
+			return nil, errors.Join(err, w.Close())
+		}
+		if b != nil && b[0] == witnessVersion && wire.Slot(binary.BigEndian.Uint64(b[1:])) > w.slot {
+			w.slot, w.digest, w.next = wire.Slot(binary.BigEndian.Uint64(b[1:])), sig.Hash(b[9:]), 1-place
+		}
+	}
+	if w.slot != 0 { // the last process may have ended before its sync, and this one tells of that slot with no further note
+		if err := w.notes.Sync(); err != nil && !disklog.IsFull(err) {
+			return nil, errors.Join(err, w.Close())
+		}
 	}
 	return w, nil
 }
 
-// note comes before anything of the slot is told.
+// note must have returned before anything of a slot, or of those before it, is told. It belongs in a Work.
 func (w *Witness) note(slot wire.Slot, digest sig.Hash) error {
-	if slot <= w.slot {
-		return nil
+	b := append(make([]byte, 0, witnessBytes+checksumBytes), witnessVersion)
+	err := w.notes.Write(w.next*NoteBlock, append(binary.BigEndian.AppendUint64(b, uint64(slot)), digest[:]...))
+	if err == nil {
+		err = w.notes.Sync()
 	}
-	b := append(make([]byte, 0, witnessBytes), witnessVersion)
-	b = append(binary.BigEndian.AppendUint64(b, uint64(slot)), digest[:]...)
-	err := w.slate.Write(binary.BigEndian.AppendUint64(b, xxhash.Sum64(b)))
+	if err == nil {
+		w.next = 1 - w.next
+	}
 	full := disklog.IsFull(err)
 	if err != nil && !full {
 		return err
@@ -97,4 +108,4 @@ func (w *Witness) mismatch() error {
 func (w *Witness) Slot() wire.Slot { return w.slot }
 
 // Close closes the file.
-func (w *Witness) Close() error { return w.slate.Close() }
+func (w *Witness) Close() error { return w.notes.Close() }

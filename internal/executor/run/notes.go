@@ -1,0 +1,61 @@
+package run
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/disklog"
+)
+
+// NoteBlock is how far apart notes must lie, so that a power cut during the write of one cannot harm another.
+const NoteBlock = 4096
+
+const checksumBytes = 8
+
+// Notes is a file of short records at fixed places, each followed by its checksum. Its methods use the disk, so they
+// belong in a Work.
+type Notes struct{ file vfs.File }
+
+// OpenNotes opens or creates a file.
+func OpenNotes(fs vfs.FS, path string) (*Notes, error) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := fs.OpenDir(fs.PathDir(path))
+	if err == nil {
+		err = errors.Join(dir.Sync(), dir.Close())
+	}
+	if err != nil && !disklog.IsFull(err) {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Notes{file}, nil
+}
+
+// Read returns the note of a size at an offset, or nil if none was written there whole.
+func (n *Notes) Read(offset, size int) ([]byte, error) {
+	b := make([]byte, size+checksumBytes)
+	if _, err := n.file.ReadAt(b, int64(offset)); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if xxhash.Sum64(b[:size]) != binary.BigEndian.Uint64(b[size:]) {
+		return nil, nil
+	}
+	return b[:size], nil
+}
+
+// Write may append to the note. On a file system that copies on write, even replacing one needs room.
+func (n *Notes) Write(offset int, note []byte) error {
+	_, err := n.file.WriteAt(binary.BigEndian.AppendUint64(note, xxhash.Sum64(note)), int64(offset))
+	return err
+}
+
+// Sync makes what was written outlast a power cut.
+func (n *Notes) Sync() error { return n.file.SyncData() }
+
+// Close closes the file.
+func (n *Notes) Close() error { return n.file.Close() }
