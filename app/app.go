@@ -87,6 +87,7 @@ type program struct {
 	description Description
 	genesis     func(*Context, []byte) error
 	migration   []MigrationStep
+	repair      []MigrationStep
 	calls       map[string]binder
 	legacyCalls map[string]binder // nil if they are the same
 	queries     map[string]binder

@@ -76,7 +76,7 @@ func moveStop(ctx *app.Context, from, to stop) error {
 }
 
 // reach returns how far the mark can move towards a price with no position's equity below zero.
-func (m *market) reach(r app.Reader, price int64) int64 {
+func (m *market) reach(r *app.View, price int64) int64 {
 	losers := Sell
 	if price < m.Mark {
 		losers = Buy
@@ -101,7 +101,7 @@ type CloseOut struct {
 // closeOutBefore ends the session if its positions cannot all bear the new mark.
 func (m *market) closeOutBefore(ctx *app.Context, mark int64) {
 	m.noteLegacyMark(ctx)
-	if price := m.reach(ctx, mark); price != mark {
+	if price := m.reach(&ctx.View, mark); price != mark {
 		closing.Set(ctx, session{m.ID, m.Session}, price)
 		ctx.Emit(EventCloseOut, CloseOut{m.ID, price})
 		m.Session++

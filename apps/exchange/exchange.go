@@ -79,6 +79,7 @@ func New() *app.Application {
 	app.Emits[CloseOut](a, EventCloseOut, "A mark ended all positions of a market.")
 	app.Emits[bank.Payment](a, EventPayout, "What a close-out left of a position was paid out.")
 	a.ReplayLegacyWith(newTrading())
+	a.RepairLegacyWith(newRepair())
 	return a
 }
 

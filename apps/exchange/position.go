@@ -28,6 +28,7 @@ type holding struct {
 	owner     app.Account
 	key       string
 	stored    bool
+	legacy    bool // release 0.1.0 stored it, with no session, and counted no stop
 	closedOut bool // its session has ended, so its lots have turned into cash
 	stop      stop // at which it is counted
 }
@@ -41,7 +42,7 @@ func (m *market) holding(state *app.View, account app.Account) holding {
 	}
 	h.position = position{Size: int64(binary.BigEndian.Uint64(b)), Cash: int64(binary.BigEndian.Uint64(b[8:]))}
 	number := uint32(0)
-	if len(b) > 16 { // release 0.1.0 stored no session, and counted no stop
+	if h.legacy = len(b) == 16; !h.legacy {
 		number = binary.BigEndian.Uint32(b[16:])
 		h.stop = m.stopOf(h.position, number)
 	}
@@ -68,6 +69,9 @@ func (m *market) healthy(p position) bool { return m.equity(p) >= p.lots()*m.mai
 func (m *market) replace(ctx *app.Context, before holding, after position) error {
 	key, value := before.key, after.encode()
 	if !ctx.Legacy() {
+		if err := m.uncountLegacy(ctx, before); err != nil {
+			return err
+		}
 		if err := moveStop(ctx, before.stop, m.stopOf(after, m.Session)); err != nil {
 			return err
 		}

@@ -440,8 +440,7 @@ func (e *executor) resendReports(now time.Time) {
 // nextStep is the slot of the next timer or upgrade, or 0. Waiting for a slot keeps the network at full pace, so an
 // upgrade counts only once it is as near as a timer can be.
 func (e *executor) nextStep() wire.Slot {
-	near := e.Network.Chain(e.Self.Chain).UpgradesUpTo(e.follower.Head() + e.Network.Params.Deadline)
-	return e.runner.Replica().Chain.NextStep(near)
+	return e.runner.Replica().Chain.NextStepUpTo(e.Network, e.follower.Head()+e.Network.Params.Deadline)
 }
 
 // steerFollower asks for the slots that a timer or a question needs, and says whether one is due.

@@ -130,8 +130,13 @@ func TestNoOutcomeIsToldBeforeItsNoteIsSynced(t *testing.T) {
 		}
 		first := w.sign("pay", payment{0, 1, 5}, 1)
 		w.submit(0, first)
+		w.outcome(0, first)
+		w.Run(100 * time.Millisecond)
 		w.requireTold(n, first)
 		w.Run(50 * time.Millisecond)
+		if w.metric(n, "saved_slot") > 0 {
+			continue // a checkpoint has the first call, so no changed code runs it
+		}
 		n.CrashAtSync() // which may tear the note, but not the one before
 		late := w.pay(1)
 		w.submit(0, late)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -84,6 +85,32 @@ func TestLegsStayOpenThroughEveryVersionOfTheRules(t *testing.T) {
 	}
 	w.requireReplay(1)
 	w.requireReplay(2)
+}
+
+func TestAQuietChainIsRepairedOnceAtTheSwitchToVersion3(t *testing.T) {
+	t.Parallel()
+	for first, want := range map[wire.Rules]string{1: "1", 2: "0"} {
+		w := newWorld(t, 1, 1, func(g *wire.Genesis) { g.Version = uint8(first) })
+		repairing, steps := coins(0), app.New("coins", 1)
+		app.Migrate(steps, func(ctx *app.Context) error { return ctx.Add("repairs", 1) })
+		app.Query(repairing, "repairs", "", func(v *app.View, _ app.None) (uint64, error) { return v.Count("repairs"), nil })
+		repairing.RepairLegacyWith(steps)
+		for _, id := range w.Network.Executors(1).Nodes {
+			w.Node(id).Kill()
+			w.apps[id] = repairing
+			require.NoError(t, w.Node(id).Start())
+		}
+		for rules := first + 1; rules <= 3; rules++ {
+			w.outcome(0, w.load(20*time.Millisecond, 1)[0])
+			w.log.switchRules(rules)
+		}
+		w.Run(time.Second)
+		read := wire.Read{Slot: w.log.head(), Question: wire.Question{Query: "repairs"}}
+		answers := ask[*wire.Answers](w, w.executor(1, 0), &wire.AskReads{Reads: []wire.Read{read}})
+		require.Equal(t, want, string(answers.Answers[0].Reading.Result))
+		w.outcome(0, w.load(20*time.Millisecond, 1)[0])
+		w.requireReplay(1)
+	}
 }
 
 func TestATimerBeforeTheSwitchRunsUnderTheOldRulesWhenItIsHeardOfAfter(t *testing.T) {

@@ -1,6 +1,8 @@
 package resolve
 
 import (
+	"math"
+
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/wire"
 )
@@ -17,15 +19,30 @@ func (c *Chain) Configure(cfg Config) {
 	c.cfg = cfg
 }
 
-// NextStep is NextTimer, or the slot of one of the chain's upgrades if that comes first. A migration may begin there.
-func (c *Chain) NextStep(upgrades []wire.Upgrade) wire.Slot {
+// NextStep is NextTimer, or a slot in which a migration may begin if that comes first.
+func (c *Chain) NextStep(n *wire.Network) wire.Slot { return c.NextStepUpTo(n, math.MaxUint64) }
+
+// NextStepUpTo is NextStep, but leaves out the migrations after a slot.
+func (c *Chain) NextStepUpTo(n *wire.Network, last wire.Slot) wire.Slot {
 	next := c.NextTimer()
-	for _, u := range upgrades {
-		if u.Slot > c.slot && (next == 0 || u.Slot < next) {
-			next = u.Slot
+	consider := func(slot wire.Slot) {
+		if slot > c.slot && slot <= last && (next == 0 || slot < next) {
+			next = slot
 		}
 	}
+	consider(repairSlot(n, c.cfg.Chain))
+	for _, u := range n.Chain(c.cfg.Chain).Upgrades {
+		consider(u.Slot)
+	}
 	return next
+}
+
+// repairSlot is the first slot under version 3 of the rules for a chain that began under the legacy ones, or else 0.
+func repairSlot(n *wire.Network, chain wire.ChainID) wire.Slot {
+	if !n.RulesAt(n.Registered(chain)).Legacy() {
+		return 0
+	}
+	return wire.FirstSlotUnder(n, 3)
 }
 
 // application returns the chain's application in a setting's version and under its rules, or nil.

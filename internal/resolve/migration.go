@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -12,13 +13,16 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// A migration begins in the slot of an upgrade, and from then on no call starts. The legs that have said yes resolve
+// A migration begins in the slot of an upgrade or a repair, and from then on no call starts. The legs that have said yes resolve
 // under the old version. Then each slot runs the migration's steps for a bounded amount of fuel, straight on final state.
 // So a migration meets no hold, and no call sees a state that is partly migrated.
 
 // migrationFuel is how much a slot's steps may have burnt before another starts: some 1,000 small accesses. With
 // their root they take about a third of a slot.
 const migrationFuel = app.MaxFuel / 16
+
+// repairVersion stands for App.Repair among the versions that have yet to be migrated to.
+const repairVersion = math.MaxUint32
 
 // migrationKey has a value while a migration lasts, so that a query can tell from the state of any slot. No application
 // can use a key so long.
@@ -62,7 +66,7 @@ type migration struct {
 func (m *migration) active() bool { return len(m.versions) > 0 }
 
 func (m *migration) Code(c *codec.Coder) {
-	if codec.Uints(c, &m.versions, wire.MaxUpgrades); m.active() {
+	if codec.Uints(c, &m.versions, wire.MaxUpgrades+1); m.active() {
 		codec.Uint(c, &m.since)
 		codec.Uint(c, &m.step)
 		c.String(&m.after, app.MaxStoredKeyBytes)
@@ -75,7 +79,7 @@ func (c *Chain) Migrating() bool { return c.migration.active() }
 
 // migrationRefusal is why a query cannot be answered from a state, or nil.
 func migrationRefusal(cfg Config, state State, query string) *app.Error {
-	if cfg.Upgraded == 0 || query == app.DescribeQuery {
+	if (cfg.Upgraded == 0 && cfg.Repaired == 0) || query == app.DescribeQuery {
 		return nil
 	}
 	if progress := state.Get(migrationKey); progress != nil {
@@ -87,14 +91,11 @@ func migrationRefusal(cfg Config, state State, query string) *app.Error {
 // migrate does a slot's part of a migration. It comes after the slot's verdicts, and before its calls.
 func (c *Chain) migrate() error {
 	m := &c.migration
+	if c.slot == c.cfg.Repaired && len(c.cfg.App.Repair()) > 0 {
+		c.queueMigration(repairVersion)
+	}
 	if c.slot == c.cfg.Upgraded && len(c.cfg.App.Migration()) > 0 && !c.migratedAlready() {
-		if !m.active() {
-			m.since = c.slot
-		}
-		m.versions = append(m.versions, c.cfg.App.Version())
-		// The chain may have had no slice yet, and history takes one without a time to have run nothing.
-		c.time = max(c.time, 1)
-		c.out.Time = c.time
+		c.queueMigration(c.cfg.App.Version())
 	}
 	if !m.active() {
 		return nil
@@ -106,7 +107,7 @@ func (c *Chain) migrate() error {
 	}
 	if m.active() {
 		c.keys.write(c.keys.get(migrationKey), fmt.Appendf(nil,
-			"the chain is migrating its state to version %d: step %d has visited %d entries", m.versions[0], m.step+1, m.visits))
+			"the chain is migrating its state to %s: step %d has visited %d entries", c.migrationGoal(), m.step+1, m.visits))
 		return nil
 	}
 	c.keys.write(c.keys.get(migrationKey), nil)
@@ -117,6 +118,40 @@ func (c *Chain) migrate() error {
 		}
 	}
 	return nil
+}
+
+func (c *Chain) queueMigration(version uint32) {
+	m := &c.migration
+	if !m.active() {
+		m.since = c.slot
+	}
+	m.versions = append(m.versions, version)
+	// The chain may have had no slice yet, and history takes one without a time to have run nothing.
+	c.time = max(c.time, 1)
+	c.out.Time = c.time
+}
+
+func (c *Chain) repairing() bool {
+	return c.migration.versions[0] == repairVersion && len(c.cfg.App.Repair()) > 0
+}
+
+func (c *Chain) migrationGoal() string {
+	if c.repairing() {
+		return "the new rules"
+	}
+	return fmt.Sprint("version ", c.migration.versions[0])
+}
+
+// migrationSteps returns those of the running migration, and their application.
+func (c *Chain) migrationSteps() (*app.Application, []app.MigrationStep, error) {
+	if c.repairing() {
+		return c.cfg.App, c.cfg.App.Repair(), nil
+	}
+	version := c.application(setting{version: c.migration.versions[0], rules: c.cfg.App.Rules()})
+	if version == nil {
+		return nil, nil, fmt.Errorf("%w: this program lacks %s", ErrMigration, c.migrationGoal())
+	}
+	return version, version.Migration(), nil
 }
 
 // migratedAlready reports whether the state is past the migration of the version that the chain changes to. Before
@@ -144,11 +179,10 @@ func (c *Chain) runMigration() error {
 	m, host := &c.migration, &migrationHost{keys: &c.keys, final: c.keys.base, constants: NewOverlay(c.keys.base)}
 	c.keys.base = host.constants // calls read constants from there, and not from cells
 	for fuel := int64(0); m.active() && fuel < migrationFuel; {
-		version := c.application(setting{version: m.versions[0], rules: c.cfg.App.Rules()})
-		if version == nil {
-			return fmt.Errorf("%w: this program lacks version %d", ErrMigration, m.versions[0])
+		version, steps, err := c.migrationSteps()
+		if err != nil {
+			return err
 		}
-		steps := version.Migration()
 		if int(m.step) >= len(steps) {
 			m.versions, m.step = m.versions[1:], 0
 			continue
@@ -165,7 +199,7 @@ func (c *Chain) runMigration() error {
 		host.prefix, host.visited = step.Prefix, key
 		result := version.RunMigration(host, app.Invocation{Chain: c.cfg.Chain, Time: c.time, Scratch: &c.context}, step, key)
 		if err := host.failure(result); err != nil {
-			return fmt.Errorf("%w: version %d, step %d%s: %w", ErrMigration, m.versions[0], m.step+1, atKey(key), err)
+			return fmt.Errorf("%w: %s, step %d%s: %w", ErrMigration, c.migrationGoal(), m.step+1, atKey(key), err)
 		}
 		m.after, m.visits, fuel = key, m.visits+1, fuel+result.Fuel
 	}

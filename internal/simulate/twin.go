@@ -177,7 +177,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 				"slot %d admits chain %d's report on %v, but the log gives %v", slot, t.chain, signedOn[i], t.bases[admitted.Slot])
 		}
 	}
-	if t.broken() || (!entry.Touches(t.chain) && t.replica.Chain.NextStep(registry.Chain(t.chain).Upgrades) != slot) {
+	if t.broken() || (!entry.Touches(t.chain) && t.replica.Chain.NextStep(registry) != slot) {
 		return
 	}
 	rules, _ := program.Require(registry, t.chain, slot) // it has every version

@@ -160,7 +160,7 @@ export const replayChecks = {
       after(slot) {
         for (const { query, reading } of due.get(`${name} ${slot}`) ?? []) {
           const modelled = model.ask(query);
-          if (modelled === undefined || (name === "guest" && reading?.code === "migrating")) continue;
+          if (modelled === undefined || (mayMigrate(evidence, name) && reading?.code === "migrating")) continue;
           const said = resultOf(reading?.result);
           expect(isDeepStrictEqual(said, modelled), `${name} at slot ${slot}`, query, { said, modelled });
         }
@@ -176,7 +176,7 @@ export const replayChecks = {
           const said = trial.codes[trial.legs.findIndex(({ chain }) => chain === name)];
           if (said === undefined) continue;
           const { code } = model.run(trial);
-          if (name === "guest" && said === "migrating") continue;
+          if (mayMigrate(evidence, name) && said === "migrating") continue;
           const denied = said === "no_hold" && code === "" && contended && trial.decider !== name;
           expect(code === said || denied, `${name} at slot ${slot}`, trial, { modelled: code });
         }
@@ -184,3 +184,9 @@ export const replayChecks = {
     }));
   },
 } satisfies Record<string, Check>;
+
+/** The guest changes its version, and an exchange migrates once when its network leaves release 0.1.0. */
+function mayMigrate({ setup }: Evidence, name: string): boolean {
+  const app = setup.chains.find((chain) => chain.name === name)?.app;
+  return app === "guest" || (app === "exchange" && setup.asked.includes("upgrade"));
+}

@@ -215,8 +215,7 @@ const openPositions = (state: State, market: number) =>
 function limits(state: State, { market }: { market: number }) {
   const stops = (side: Side) =>
     openPositions(state, market).flatMap(({ size, stop }) => (sign(side) * size > 0 ? [stop] : []));
-  const [low, high] = state.get<[number, number]>(`band ${market}`, [1, HIGHEST_PRICE]);
-  return { low: Math.max(low, ...stops("buy")), high: Math.min(high, ...stops("sell")) };
+  return { low: Math.max(1, ...stops("buy")), high: Math.min(HIGHEST_PRICE, ...stops("sell")) };
 }
 
 function setMark({ state, signer, events }: Context, { market, price: mark }: { market: number; price: number }) {
@@ -225,7 +224,6 @@ function setMark({ state, signer, events }: Context, { market, price: mark }: { 
   const price = Math.min(Math.max(mark, low), high);
   if (price !== mark) {
     for (const position of openPositions(state, market)) position.closeOut(price);
-    state.set(`band ${market}`, [1, HIGHEST_PRICE]);
     events.push({ name: "close_out", data: { market, price } });
   }
   state.set(`mark ${market}`, mark);
@@ -246,14 +244,6 @@ export function openExchange(state: State, operator: string): void {
       const price = firstMark(market) - sign(side) * OPERATOR_SPREAD;
       rest(state, { market, side, price, size: LARGEST_SIZE, fromGenesis: true }, operator);
     }
-  }
-}
-
-/** From the changelog: after an upgrade from release 0.1.0, a market's first close-out comes at 5% at the latest. */
-export function upgradeExchange(state: State): void {
-  for (const market of range(MARKETS)) {
-    const [mark, margin] = [firstMark(market), Math.ceil(firstMark(market) / 20)];
-    state.set(`band ${market}`, [mark - margin, mark + margin]);
   }
 }
 

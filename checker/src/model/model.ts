@@ -3,7 +3,7 @@ import type { App, Chain, Draft, Outcome, Query, Setup } from "../record.js";
 import { must } from "../util.js";
 import { balance, bank, withFlow } from "./bank.js";
 import { cards } from "./cards.js";
-import { exchange, openExchange, upgradeExchange } from "./exchange.js";
+import { exchange, openExchange } from "./exchange.js";
 import { guest } from "./guest.js";
 import { type Application, Refusal, State } from "./state.js";
 
@@ -37,7 +37,6 @@ export class Model {
     if (parent || chain.app === "guest") return;
     for (const account of setup.accounts) this.#state.add(balance(account), setup.balance);
     if (chain.app === "exchange") openExchange(this.#state, must(setup.accounts[0]));
-    if (chain.app === "exchange" && setup.asked.includes("upgrade")) upgradeExchange(this.#state);
   }
 
   /** A model that goes on from here, and leaves this one as it is. */

@@ -37,7 +37,7 @@ func (r *Runner) newFork() (*fork, error) {
 // runThrough steps the timers before a hint's slot, and then that slot if there is anything in it.
 func (r *Runner) runThrough(h *hint, by time.Time) error {
 	for f := r.fork; f.run < h.Slot; {
-		slot, timer := h.Slot, f.chain.NextStep(r.cfg.Network.Chain(r.cfg.Self.Chain).Upgrades)
+		slot, timer := h.Slot, f.chain.NextStep(r.cfg.Network)
 		if timer != 0 {
 			slot = min(slot, timer)
 		}

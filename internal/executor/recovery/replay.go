@@ -207,8 +207,8 @@ func (r *rerun) run(slots []oldSlot) error {
 }
 
 func (r *rerun) runTimers(through wire.Slot) (err error) {
-	upgrades := r.cfg.Network.Chain(r.cfg.Self.Chain).Upgrades
-	for timer := r.Chain.NextStep(upgrades); timer != 0 && timer <= through && err == nil; timer = r.Chain.NextStep(upgrades) {
+	n := r.cfg.Network
+	for timer := r.Chain.NextStep(n); timer != 0 && timer <= through && err == nil; timer = r.Chain.NextStep(n) {
 		err = r.step(oldSlot{Input: resolve.Input{Slot: timer}})
 	}
 	return err

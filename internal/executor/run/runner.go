@@ -168,7 +168,7 @@ func (r *Runner) Run(now time.Time) (deadline time.Time, err error) {
 // runNext steps the next timer or else the oldest queued slot. It returns false if that lacks a section, or runs aside.
 func (r *Runner) runNext() (ran bool, err error) {
 	chain, next := r.replica.Chain, r.queue.Next()
-	timer := chain.NextStep(r.cfg.Network.Chain(r.cfg.Self.Chain).Upgrades)
+	timer := chain.NextStep(r.cfg.Network)
 	slot := min(next.Slot, cmp.Or(timer, next.Slot))
 	if err := r.moveTo(slot - 1); err != nil {
 		return false, err
