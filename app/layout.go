@@ -14,7 +14,8 @@ type Layout struct {
 	Table  string
 	Fields string // the names, order and kinds of the fields of its keys and values
 	Source string // the file and line that declare it
-	// TakenBy is the package of Harborline's own that runs in the same application, and has a table of this name.
+	// TakenBy is the package of Harborline's own that runs in the first version, and has a table of this name. A later
+	// version does not count, since the table may be an earlier one's, and then cannot be renamed.
 	TakenBy string
 }
 
@@ -22,16 +23,13 @@ type Layout struct {
 // Harborline's own applications, and those that the versions cannot use, since one of their own has the name.
 func Layouts(versions ...*Application) (layouts []Layout) {
 	for _, d := range closeDeclarations() {
-		l, usable := d.Layout, false
-		for _, a := range versions {
-			switch owner := d.yieldsTo(a.program, func(*declaration) bool { return true }); {
-			case owner == nil:
-				usable = true
-			case a.runs[d.pkg]:
-				usable, l.TakenBy = true, owner.pkg
-			}
+		l := d.Layout
+		if owner := d.yieldsTo(versions[0].program, func(rival *declaration) bool { return rival.bundled }); owner != nil {
+			l.TakenBy = owner.pkg
 		}
-		if usable && !d.bundled {
+		if !d.bundled && slices.ContainsFunc(versions, func(a *Application) bool {
+			return d.yieldsTo(a.program, func(rival *declaration) bool { return !rival.bundled }) == nil
+		}) {
 			layouts = append(layouts, l)
 		}
 	}

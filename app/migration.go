@@ -7,7 +7,8 @@ import (
 // ErrMigrating is what queries and dry runs get while the chain's state is being migrated.
 var ErrMigrating = NewError("migrating", "the chain is migrating its state")
 
-// Migrate adds a step to the migration that runs whenever a chain changes to this version of the application.
+// Migrate adds a step to the migration that runs when a chain changes to this version of the application, unless it has
+// run this or a higher one before.
 //
 // The steps run in the order that they were added, once the legs that said yes to the earlier version have resolved,
 // and before any call of this one. A step is like a call with no signer or messages, but it may write constants, and
@@ -33,8 +34,11 @@ func MigrateCounters[K any](a *Application, counters Counters[K], visit func(ctx
 
 func (s keyspace[K]) walk(a *Application, visit func(*Context, K) error) {
 	a.migration = append(a.migration, MigrationStep{Prefix: s.prefix, run: func(ctx *Context, stored string) error {
-		key, err := s.code.decode([]byte(strings.TrimPrefix(stored, s.prefix)))
-		if err != nil {
+		own := []byte(strings.TrimPrefix(stored, s.prefix))
+		key, err := s.code.decode(own)
+		if err != nil && s.name.rivalHolds(own) {
+			return nil
+		} else if err != nil {
 			return ErrWrongType.Withf("the key is not of the table's type")
 		}
 		return visit(ctx, key)

@@ -99,6 +99,11 @@ func (d *declaration) yieldsTo(p *program, matches func(*declaration) bool) *dec
 	return nil
 }
 
+// rivalHolds reports whether a key could be that of another package's table of the name.
+func (d *declaration) rivalHolds(key []byte) bool {
+	return d != nil && slices.ContainsFunc(d.allRivals(), func(rival *declaration) bool { return rival.holds(key) })
+}
+
 // guard stops a call or a genesis that uses a key which is another package's. A migration may, to move the entries.
 func (d *declaration) guard(v *View, key []byte) {
 	if d == nil || d.rivals.Load() == nil || v.program == nil || !v.Since3() {

@@ -3,6 +3,7 @@ package app_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -79,4 +80,28 @@ func TestOnlyTheBankSendsWhatPassesForAPayment(t *testing.T) {
 	}
 	require.ErrorIs(t, call(wire.NewestRules, app.Message{From: 2, To: 1, Data: receipt}, receive), app.ErrMessages)
 	require.Nil(t, call(2, app.Message{From: 2, To: 1, Data: receipt}, receive))
+}
+
+func TestAMigrationPassesOverTheBanksKeys(t *testing.T) {
+	first, second := bank.New("saver", 1, bank.Extension{}), bank.New("saver", 2, bank.Extension{})
+	app.Call(first, "save", "", func(ctx *app.Context, n uint64) (app.None, error) {
+		return app.None{}, deposits.Add(ctx, ctx.Signer(), n)
+	})
+	app.MigrateCounters(second, deposits, func(ctx *app.Context, owner app.Account, count uint64) error {
+		return bank.Balances.Add(ctx, owner, count)
+	})
+	net := apptest.New(t)
+	chain := net.Add("saver", first, []byte(`{"version":1}`))
+	net.Submit(chain.Call(alice, "save", 70)).MustCommit()
+	chain.Upgrade(second)
+	require.EqualValues(t, 70, apptest.Query[bank.Balance](chain, bank.QueryBalance, bank.Holder{Account: alice}).Balance)
+}
+
+func TestATimeInArgumentsIsNeverInTheHostsZone(t *testing.T) {
+	a := app.New("lease", 1)
+	app.Call(a, "local", "", func(_ *app.Context, times []time.Time) (bool, error) { return times[0].Location() == time.Local, nil })
+	args := []byte(`["` + time.Unix(1894708800, 0).Format("2006-01-02T15:04:05-07:00") + `"]`)
+	for rules, want := range map[wire.Rules]string{2: "true", wire.NewestRules: "false"} {
+		require.Equal(t, want, string(a.Under(rules).DecodeCall("local", args).Run(nil, app.Invocation{}).Value))
+	}
 }

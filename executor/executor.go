@@ -3,8 +3,6 @@
 //	func main() { executor.Main(tickets.New()) }
 //
 // Each executor is a process of its own, so an application that loops or crashes stops only its own chain.
-//
-// Importing this package makes UTC the program's local time zone, so that no result depends on the host's.
 package executor
 
 import (
@@ -13,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,9 +18,6 @@ import (
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/resolve"
 )
-
-// This runs before any package that imports this one, whose variables may hold times.
-func init() { time.Local = time.UTC }
 
 // Main is the whole of a chain's program, and does not return. Its command "node FOLDER" runs the executor in a folder
 // that "harborline chain" made, "versions" describes the applications as JSON, and "check CHAIN-ID" builds the first
@@ -36,7 +30,7 @@ func Main(first *app.Application, later ...*app.Application) {
 	versions := append([]*app.Application{first}, later...)
 	root := &cobra.Command{Use: filepath.Base(os.Args[0]), Short: "The executor of " + first.Name() + " chains"}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(daemon.Command(daemon.Chain(versions...)), &cobra.Command{
+	root.AddCommand(daemon.Command(inUTC(daemon.Chain(versions...))), &cobra.Command{
 		Use: "versions", Short: "Describe the versions that this program carries, as JSON", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			var all []app.Description
@@ -54,6 +48,9 @@ func checkCommand(versions []*app.Application) *cobra.Command {
 		Use: "check CHAIN-ID < DATA", Short: "Say whether a chain could start from some genesis data",
 		Args: cobra.ExactArgs(1), SilenceUsage: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := enterUTC(); err != nil {
+				return err
+			}
 			id, err := strconv.ParseUint(args[0], 10, 32)
 			if err != nil {
 				return err

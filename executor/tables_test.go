@@ -8,9 +8,16 @@ import (
 )
 
 func TestANewChainIsRefusedATableWithTheNameOfOneOfItsBanks(t *testing.T) {
-	out, err := exec.Command("go", "run", "./testdata/bazaar", "check", "1").CombinedOutput()
-	require.Error(t, err)
-	require.Contains(t, string(out), `apps/bank has a table "escrow"`)
+	for _, program := range []string{"bazaar", "helped"} {
+		out, err := exec.Command("go", "run", "./testdata/"+program, "check", "1").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(out), `apps/bank has a table "escrow"`, program)
+	}
+}
+
+func TestALaterVersionMayGainABank(t *testing.T) {
+	out, err := exec.Command("go", "run", "./testdata/grower", "check", "1").CombinedOutput()
+	require.NoError(t, err, "%s", out)
 }
 
 func TestAPackageThatIsImportedForItsTypesTakesNoName(t *testing.T) {

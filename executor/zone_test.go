@@ -14,6 +14,6 @@ func TestNoResultDependsOnTheHostsTimeZone(t *testing.T) {
 		check := exec.Command("go", "run", "./testdata/lease", "check", "1")
 		check.Env, check.Stdin = append(os.Environ(), "TZ="+zone), strings.NewReader(`"2030-01-15T12:00:00+01:00"`)
 		out, _ := check.CombinedOutput()
-		require.Contains(t, string(out), "due 2030-07-15 11:00:00 +0000 UTC", zone)
+		require.Contains(t, string(out), "due 2030-07-15 11:00:00 +0000 UTC, launch 2030-07-15 12:00:00 +0000 UTC", zone)
 	}
 }

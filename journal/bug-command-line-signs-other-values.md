@@ -18,7 +18,8 @@
 **Fix.** Each is refused before anything is signed, or read as it was meant. The rules for flags are applied to every
 command in one place, so that a new flag cannot forget them.
 
-**A wrong guess.** A signer's type with `UnmarshalText` was not enough while its kind was string: go-toml then sets it directly.
+**Wrong guesses.** Refusing floats of 2^53 or more was too little: a test of the fix had `1.0000000000000000001` rounded for a
+decimal type. The file's text is now checked for floats that lose digits. And a signer's type with `UnmarshalText` was not enough while its kind was string: go-toml then sets it directly.
 
 **Tests.** `TestWordsTakeTheirTypesFromTheSchema`, `TestBundleFilesMeanOneThingOrAreRefused`, `TestAJSONStringIsSignedWithoutItsQuotes`,
 and the first two steps of `TestNoSlipOrFaultOfTheUsersMachineHidesOrChangesAPayment`.

@@ -9,8 +9,8 @@ fee of 445 that Carol alone had earned.
 **Causes.** `supply` rounded down without a bound on the loss, and sold at a price that lacked the fees since the last
 `accrue`. The recipe on prices taught both.
 
-**Fix.** A loan counts itself in `unposted`, and a supply or withdrawal that finds any posts the price first. Once a share
-costs 2 or more, a supply must be sure to buy 1,000, so it loses at most a thousandth. Both go by version 3 of the rules:
+**Fix.** A loan counts itself in `unposted`, and a supply or withdrawal that finds any posts the price first. A supply that
+could lose more than 1 and more than a thousandth is refused, and an empty market's price starts afresh. These go by version 3 of the rules:
 `chain run` registers a program's first version, so a second version would have left every new market with the bugs.
 
 | rejected | why |
@@ -19,7 +19,10 @@ costs 2 or more, a supply must be sure to buy 1,000, so it loses at most a thous
 | count the fee at the repayment | Bob would supply just before that |
 | every supply reads the totals | supplies would wait for each other too |
 
+**A wrong guess.** At first a supply had to buy 1,000 shares once they were dear. A test of the fix made one share dear at no
+cost, and so shut out all small suppliers. A supply of a whole number of shares loses nothing, and is always taken.
+
 **Cost.** A supply or a withdrawal waits for open loans, and the first after a loan holds the totals. `HotKeys` says so, and
 `TestLoansAtAMovingPriceDoNotWaitForEachOther` expects that one key. Its loans still all end in two slots.
 
-**Tests.** `TestWhoeverSuppliesAfterALoanGetsNoneOfItsFee`, `TestADearShareTakesNobodysSupply`.
+**Tests.** `TestWhoeverSuppliesAfterALoanGetsNoneOfItsFee`, `TestADearShareTakesNobodysSupplyAndShutsNobodyOut`.

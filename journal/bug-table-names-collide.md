@@ -12,9 +12,9 @@ layouts guessed "all but the bundled applications'". That is too few for a bank 
 **Fix.** An application notes the packages that declare its calls, queries and genesis. Where two packages declare one
 name, it belongs to the one that runs, and to Harborline's own if both do.
 
-- A new chain whose running package takes such a name is refused at `check` and at its start.
-- A package that does not run may be an import or the author's helper, and nothing at the start tells which. So its table
-  is left out of the check, and under version 3 a call that uses it fails with `name_taken`.
+- A new chain is refused, at `check` and at its start, if any package takes a name of a bundled one that its first version runs.
+- A package that does not run may be an import or one with the author's tables, and nothing at the start tells which. Where
+  it meets an author's package that runs, it is left out of the check, and under version 3 using it fails with `name_taken`.
 - That failure also guards chains that already run, and `apptest`. It needs a key that the other table could have, so a
   chain whose `escrow` is by account, and never met the bank's, goes on. Migrations are exempt, to move the entries.
 
@@ -27,8 +27,16 @@ name, it belongs to the one that runs, and to Harborline's own if both do.
 **A wrong guess.** At first any table of a package that does not run gave way. A test that uses `bank.Balances` without
 `bank.New`, beside a toy `balance`, then failed. Harborline's own tables never give way.
 
+A test of the fix found three more. A table in a package of its own, used through `Key`, passed both guards, so such packages
+count against the bank's names. A first version with `reserve` could never gain a bank, so only the first version is judged
+at the start. And the advised migration met the bank's own key and stopped the chain, so a walk passes over a rival's keys.
+
+**Cost.** On an older chain, a key that the bank could have but never had, such as deal 5000 in `escrow`, is out of reach until
+its owner migrates it. Nothing in a call tells it from one that a chain registered tomorrow will have. Funds that wait can be
+got back, and stolen ones cannot.
+
 **Left as it was.** Two packages of which neither runs, with one name and two layouts, are still refused, with both places
-named. They could be two versions of a helper.
+named. They could be two versions of the author's tables.
 
 **Tests.** `TestAnAuthorsTableCannotReachTheBanksKeys`, `TestANewChainIsRefusedATableWithTheNameOfOneOfItsBanks`,
 `TestAPackageThatIsImportedForItsTypesTakesNoName`, `TestOnlyAnOlderChainStartsWithANameThatIsTaken`.

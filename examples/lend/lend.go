@@ -11,8 +11,8 @@ const (
 	feePercent = 1
 	// priceUnit is the number of shares that a price is given for. They cost as much at first.
 	priceUnit = 1_000_000
-	// Shares are whole, so a supply can lose the price of one. Once that is 2 or more, it must buy leastShares.
-	leastShares = 1000
+	// Shares are whole, so a supply can lose up to the price of one. That may be 1, or one part in lossParts.
+	lossParts = 1000
 )
 
 var (
@@ -163,8 +163,12 @@ func supply(ctx *app.Context, _ app.None) (Supplied, error) {
 	}
 	price := currentPrice(ctx)
 	gained := paid.Scale(priceUnit, price)
-	if ctx.Since3() && price >= 2*priceUnit && gained.Min() < leastShares {
-		return Supplied{}, ErrFewShares.Withf("it must be sure to buy %d shares, and a million cost %d", leastShares, price)
+	loss := price / priceUnit
+	if paid.Min() == paid.Max() {
+		loss = paid.Max() - gained.Scale(price, priceUnit).Max()
+	}
+	if ctx.Since3() && loss > max(1, paid.Min()/lossParts) {
+		return Supplied{}, ErrFewShares.Withf("supply the price of a whole number of shares: a million cost %d", price)
 	}
 	ctx.Emit("moved", Move{Asset: paid})
 	return Supplied{gained}, errors.Join(
@@ -264,6 +268,9 @@ func accrue(ctx *app.Context, _ app.None) (Market, error) {
 	m := marketOf(ctx)
 	if m.Shares > 0 {
 		m.Price, _ = app.Fixed(m.Cash+m.Debt).Scale(priceUnit, m.Shares).Value()
+		sharePrice.Set(ctx, app.None{}, m.Price)
+	} else if ctx.Since3() { // an empty market starts afresh
+		m.Price = priceUnit
 		sharePrice.Set(ctx, app.None{}, m.Price)
 	}
 	return m, nil

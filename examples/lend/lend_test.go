@@ -144,20 +144,24 @@ func TestWhoeverSuppliesAfterALoanGetsNoneOfItsFee(t *testing.T) {
 	require.Equal(t, []uint64{funds + 10, funds}, []uint64{balance(w.points, carol), balance(w.points, bob)})
 }
 
-func TestADearShareTakesNobodysSupply(t *testing.T) {
+func TestADearShareTakesNobodysSupplyAndShutsNobodyOut(t *testing.T) {
 	w := newWorld(t)
 	carol, bob := w.users[0], w.users[1]
 	w.Run(w.supply(bob, 1)).MustCommit()
-	small := w.borrow(bob, 2000, 1)
-	small.Legs[1], small.Messages[0] = w.pool.Call(bob, "appraise", Appraisal{w.payments.ID, 1, "loan"}),
-		w.pool.Message(w.lend, Appraisal{w.payments.ID, 1, "loan"})
-	small.Amounts[0].Min = 1
-	w.Run(small).MustCommit()
-	w.Submit(w.lend.Call(bob, "accrue", nil)).MustCommit()
-	require.EqualValues(t, 2*priceUnit, apptest.Query[Market](w.lend, "market", nil).Price)
+	for i := range uint64(3) { // each fee of 1 goes to Bob's one share
+		appraisal := Appraisal{w.payments.ID, 1, "loan"}
+		loan := w.borrow(bob, 2000, 1+i)
+		loan.Legs[1], loan.Messages[0], loan.Amounts[0].Min = w.pool.Call(bob, "appraise", appraisal), w.pool.Message(w.lend, appraisal), 1
+		w.Run(loan).MustCommit()
+		w.Run(w.Prepare(w.repay(bob))).MustCommit()
+	}
+	w.Run(w.supply(carol, 3)).MustFail(ErrFewShares) // it would buy nothing, and raise the price
+	require.JSONEq(t, `{"shares": 2}`, string(w.Run(w.supply(carol, 8)).MustCommit().Legs[0].Result))
 
-	w.Run(w.supply(bob, 1)).MustFail(ErrFewShares) // it would buy nothing, and raise the price
-	require.JSONEq(t, `{"shares": 2500}`, string(w.Run(w.supply(carol, 5000)).MustCommit().Legs[0].Result))
+	w.Run(w.Prepare(w.withdraw(carol, nil))).MustCommit()
+	w.Run(w.Prepare(w.withdraw(bob, nil))).MustCommit()
+	w.Submit(w.lend.Call(bob, "accrue", nil)).MustCommit()
+	require.Equal(t, Market{Price: priceUnit}, apptest.Query[Market](w.lend, "market", nil))
 }
 
 func TestLoansAtAMovingPriceDoNotWaitForEachOther(t *testing.T) {

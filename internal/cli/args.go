@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math"
 	"math/big"
 	"slices"
 	"strconv"
@@ -109,13 +108,10 @@ func (n names) conformList(path string, schema *app.Schema, items []any) (_ any,
 // which TOML needs past 63 bits. Nothing else is converted: 1.0 is no integer, and 12 is no text.
 func (n names) conformScalar(schema *app.Schema, value any) (any, error) {
 	text, isText := value.(string)
-	switch typed := value.(type) {
+	switch value.(type) {
 	case json.Number, int64, bool:
 		text = fmt.Sprint(value)
 	case float64:
-		if schema.Type == "" && math.Abs(typed) >= 1<<53 {
-			return nil, badInput("a number of 2^53 or more with a point or an exponent loses digits: write it as an integer")
-		}
 		if schema.Type == "number" {
 			return value, nil
 		}

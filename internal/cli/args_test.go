@@ -113,6 +113,7 @@ func TestBundleFilesMeanOneThingOrAreRefused(t *testing.T) {
 	const leg = "[[legs]]\nchain = 'a'\ncall = 'c'\n"
 	for _, good := range [][2]string{
 		{"b.toml", leg + "args.big = 1_000"},
+		{"b.toml", leg + "args.big = 1000 # 0.12345678901234567890"},
 		{"b.toml", "\ufeff" + strings.ReplaceAll(leg, "\n", "\r\n") + "args = { big = '1000' }"},
 		{"b.txt", "\xff\xfe" + strings.Join(strings.Split(leg+"args.big = 1000", ""), "\x00") + "\x00"},
 		{"b", ` {"legs": [{"chain": "a", "call": "c", "args": {"big": 1000}}]}`},
@@ -125,6 +126,8 @@ func TestBundleFilesMeanOneThingOrAreRefused(t *testing.T) {
 		{"b.toml", leg + strings.Replace(leg, "legs", "Legs", 1), `"Legs" and "legs" are one key`},
 		{"b.toml", leg + "args.big = 1\nArgs.big = 5000", `"Args" and "args" are one key`},
 		{"b.toml", leg + "args.free = 9007199254740993.0", "loses digits"},
+		{"b.toml", leg + "args = { free = [{ a = 1.000_000_000_000_000_000_1 }] }", "b.toml:4: 1.000_000_000_000_000_000_1 loses digits"},
+		{"b.toml", leg + "args.share = 1e-400", "loses digits"},
 		{"b.toml", leg + "signer = ''", "a signer is empty"},
 		{"b.json", `{"legs": [{"chain": "a", "call": "c", "signer": null}]}`, "a signer is empty"},
 		{"b.toml", strings.Repeat(leg, 9), "has 9 legs"},

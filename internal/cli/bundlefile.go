@@ -74,7 +74,7 @@ func parseBundleFile(path string, text []byte) (*bundleFile, error) {
 		if err := decodeJSON(path, text, file); err != nil {
 			return nil, err
 		}
-	} else if err := tomlfile.Decode(path, text, file); err != nil {
+	} else if err := cmp.Or(tomlfile.Decode(path, text, file), tomlfile.CheckFloats(path, text)); err != nil {
 		return nil, badInput("%w", err)
 	}
 	if len(file.Legs) == 0 || len(file.Legs) > client.MaxLegs {

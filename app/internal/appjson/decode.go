@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 )
 
 // Mode is a way to decode.
@@ -176,6 +177,10 @@ func (d *decoder) byMethod(p *plan, pointer reflect.Value, token []byte) (err er
 			}
 		}
 		err = pointer.Interface().(json.Unmarshaler).UnmarshalJSON(d.finish(token))
+		if t, ok := pointer.Interface().(*time.Time); ok && d.exact && t.Location() == time.Local { // which is the host's
+			_, offset := t.Zone()
+			*t = t.In(time.FixedZone("", offset))
+		}
 	case isString(token):
 		err = pointer.Interface().(encoding.TextUnmarshaler).UnmarshalText(unquote(token))
 	default:

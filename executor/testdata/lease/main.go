@@ -10,6 +10,8 @@ import (
 	"harborline.example/harborline/executor"
 )
 
+var launch = time.Unix(1894708800, 0).AddDate(0, 6, 0)
+
 func main() {
 	a := app.New("lease", 1)
 	a.Genesis(func(ctx *app.Context, data []byte) error {
@@ -17,7 +19,7 @@ func main() {
 		if err := ctx.DecodeJSON(data, &start); err != nil {
 			return err
 		}
-		return fmt.Errorf("due %s", time.Unix(start.AddDate(0, 6, 0).Unix(), 0))
+		return fmt.Errorf("due %s, launch %s", time.Unix(start.AddDate(0, 6, 0).Unix(), 0), launch)
 	})
 	executor.Main(a)
 }

@@ -3,8 +3,8 @@ package main
 
 import (
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/executor/testdata/shop/pool"
 	"harborline.example/harborline/executor"
+	"harborline.example/harborline/executor/testdata/shop/pool"
 )
 
 var credits = app.NewCounters[app.Account]("credit")
