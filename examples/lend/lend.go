@@ -263,7 +263,7 @@ func currentPrice(ctx *app.Context) uint64 {
 // accrue alone reads the totals. As a transaction it need not wait for the legs that are changing them.
 func accrue(ctx *app.Context, _ app.None) (Market, error) {
 	if ctx.Since3() {
-		ctx.Delete(unposted.Key(app.None{}))
+		_ = unposted.Take(ctx, app.None{}, unposted.Get(ctx, app.None{})) // it holds that much
 	}
 	m := marketOf(ctx)
 	if m.Shares > 0 {
