@@ -13,9 +13,14 @@ and says nothing of the records. A last segment whose end cannot be read is left
 
 **What lost.** Taking EIO for damage at a start would cut synced records off as a torn tail.
 
+Taking it for plain damage in the journal was wrong too: in a simulated storm, a passing fault during a
+blackout let a sequencer fall back on its peers' memory and vote twice. With an unreadable journal it joins only by its
+nonce. Where it would fall back it stops, so that the next start reads again.
+
 **Cost.** A segment that was left so ends in damage for good, so a sequencer asks its peers for its votes. One with a
 lasting bad sector stays on the disk.
 
 **Test.** `TestABadSectorCostsOnlyItsRecords`, `TestAMissingFileIsDamageOfItsOwnSegment`,
 `TestAReplayNamesWhereAPassingFaultStoppedIt`, `TestALastSegmentWhoseEndCannotBeReadIsNotCut`,
-`TestPagesThatTheDiskRefusesAreFetchedFromPeers`.
+`TestPagesThatTheDiskRefusesAreFetchedFromPeers`,
+`TestAnUnreadableJournalIsDoneWithoutOnlyWhileAQuorumSigns`.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ type joining struct {
 	nonce             uint64
 	trusted           bool // the journal is neither empty, damaged nor shown to be old
 	damaged           bool
+	unread            bool // some of the damage is bytes that the disk has refused, and may yet give
 	answers           []answer
 	// remembers is the floor at the start. Past it, the journal of a current disk has every vote of this key.
 	remembers wire.View
@@ -46,13 +48,22 @@ const (
 	answeredBlank // which is joining too
 )
 
-// Restore takes the journal's records in order, and nil for a stretch of damage.
+// Unreadable stands for a stretch of the journal that the disk refuses to read.
+var Unreadable = new(Record)
+
+// One fault can keep many nodes from reading their journals for a while, so those must not count as lost.
+var errUnread = errors.New("the journal cannot be read, and too few sequencers sign to do without it; " +
+	"check the disk, then restart, or empty the data folder if the disk is lost")
+
+// Restore takes the journal's records in order, and nil or Unreadable for a stretch of damage.
 func (e *Engine) Restore(r *Record) {
-	if r == nil {
+	if r == nil || r == Unreadable {
 		e.join.trusted, e.join.damaged = false, true
+		e.join.unread = e.join.unread || r == Unreadable
 		return
 	}
 	e.join.damaged = e.join.damaged && !r.Joined
+	e.join.unread = e.join.unread && e.join.damaged
 	e.join.trusted = r.Trusted && !e.join.damaged
 	e.raiseFloor(r.Floor)
 	for i := range r.Blocks {
@@ -140,6 +151,10 @@ func (e *Engine) tryFallback(now time.Time) {
 	}
 	joining := counts[answeredJoining] + counts[answeredBlank]
 	if joining > e.committee.Faults() || e.reached(now, e.join.progressed.Add(e.stall())) {
+		if e.join.unread {
+			e.cfg.Stop(errUnread)
+			return
+		}
 		e.metrics.fallbacks.Inc()
 		e.startSigning()
 	}

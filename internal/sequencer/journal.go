@@ -52,7 +52,11 @@ func openJournal(cfg node.Config, m *metrics, restore func(*consensus.Record)) (
 	err = log.Replay(0, func(e disklog.Entry) bool {
 		if e.Damage != nil {
 			cfg.Log.Warn("the journal is damaged, so this node's votes will be asked of its peers", "error", e.Damage)
-			restore(nil)
+			if errors.Is(e.Damage, disklog.ErrUnreadable) {
+				restore(consensus.Unreadable)
+			} else {
+				restore(nil)
+			}
 			return true
 		}
 		record := new(consensus.Record) // holds no byte string, so nothing aliases e.Data

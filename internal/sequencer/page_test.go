@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -202,4 +203,25 @@ func (p pagerCore) Receive(from wire.NodeID, m wire.Message) {
 	if found, ok := m.(*wire.FoundSlice); ok {
 		p.pager.Receive(from, &found.ProvenSlice)
 	}
+}
+
+func TestAnUnreadableJournalIsDoneWithoutOnlyWhileAQuorumSigns(t *testing.T) {
+	c := loaded(t)
+	victim := c.sequencers[0]
+	victim.DiskFault = failingOn(errorfs.OpFileReadAt, "journal/", syscall.EIO)
+	c.restart(victim)
+	c.awaitReady()
+
+	for _, n := range c.sequencers {
+		n.DiskFault = victim.DiskFault
+	}
+	c.restart(c.sequencers...)
+	c.Run(3 * time.Second)
+	for _, n := range c.sequencers {
+		require.Zero(t, c.metric(n, "signing"))
+		n.DiskFault = nil
+	}
+	require.True(t, slices.ContainsFunc(c.sequencers, func(n *sim.Node) bool { return n.Err != nil }))
+	c.restart(c.sequencers...)
+	c.awaitProgress(5 * time.Second)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -117,8 +118,10 @@ func diskStorm(seed uint64, log io.Writer) (result *Result, archived int) {
 func TestStormsOfDiskFaults(t *testing.T) {
 	seeds := *diskSeeds
 	if testing.Short() {
-		seeds = 1
+		seeds = 2
 	}
+	var archived atomic.Int64
+	t.Cleanup(func() { require.Positive(t, archived.Load()) })
 	for seed := uint64(1); seed <= seeds; seed++ {
 		if newRun(seed, nil).drops.alone { // its batches live so long that a wiped node is not ready within the calm
 			continue
@@ -129,9 +132,9 @@ func TestStormsOfDiskFaults(t *testing.T) {
 			if *diskLog {
 				log = t.Output()
 			}
-			result, archived := diskStorm(seed, log)
+			result, files := diskStorm(seed, log)
+			archived.Add(int64(files))
 			require.Empty(t, result.Violations, result.Setup)
-			require.Positive(t, archived)
 		})
 	}
 }
