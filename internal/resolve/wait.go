@@ -169,6 +169,8 @@ func (c *Chain) wake(it *item) {
 		it.turn = turnDeciding
 	case it.stage == blocked && it.decider == c.cfg.Chain:
 		it.turn = turnUnblocked
+	case it.stage != voted && c.takesHolds(it) && c.isLastToVote(it):
+		it.turn = turnHolding
 	case it.stage != voted && c.takesHolds(it):
 		it.turn = turnHolding + turn(bits.Len64(it.awaitedAmount()))
 	default:
@@ -178,6 +180,12 @@ func (c *Chain) wake(it *item) {
 	c.keep(it, ready)
 	c.ready.addAt(it.turn, it)
 	c.wakeYielders(k)
+}
+
+// isLastToVote reports whether all of a bundle's other legs have said yes. Its claim on a counter is then no false one, since
+// the bundle commits if this leg succeeds. From version 3 on, it goes ahead of claims that anyone can make.
+func (c *Chain) isLastToVote(it *item) bool {
+	return it.missingVotes() == 1 && c.cfg.App.Rules().Since3()
 }
 
 // awaitedAmount is what an item is known to take from the counter that it waits for, or zero. Under the legacy rules

@@ -1,12 +1,14 @@
 package resolve_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -130,4 +132,34 @@ func TestAnOverfullQueueGrantsNoHoldTooLateToBeDecided(t *testing.T) {
 	}
 	require.Zero(t, causes[wire.TimedOut])
 	require.Greater(t, causes[wire.Committed], 190, "one in each round of two slots")
+}
+
+// The false claims name their other chain as the deciding one, where they fail.
+func TestAFloodOfSmallFalseClaimsKeepsNoFundedBundleOut(t *testing.T) {
+	s := newStory(t)
+	var funded *submission
+	for s.slot < 100 {
+		for range 8 {
+			s.send(byte(1+s.made%200), 2, legs{1: {take(0, 1)}, 2: {take(0, 100)}})
+		}
+		if s.slot == 20 {
+			funded = s.bundle(0, 2, take(0, 2))
+		}
+		s.run(1)
+	}
+	s.expect(funded, wire.Committed, 24)
+}
+
+func TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 3
+	s.send(1, 2, legs{1: {take(0, firstCount)}, 2: {take(0, 100)}, 3: nil})
+	funded := s.bundle(2, 2, take(0, 1))
+	s.run(int(s.params.Deadline) + 5)
+	var broken error
+	if s.endings([]*submission{funded})["committed"] == 0 {
+		s.expect(funded, wire.Conflict, 2+longestWait)
+		broken = errors.New("a claim without funds held the whole counter until the funded bundle gave up")
+	}
+	knownbug.Shows(t, broken)
 }

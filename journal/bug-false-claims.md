@@ -1,0 +1,22 @@
+# A key without funds made an untrusted chain's payments abort
+
+**Found by** a test that followed up leads. With 2,500 in a chain's escrow, 1,000 false claims of 99 a second made 14 to 18 of the owner's 20
+payments abort (the tester's figures). So did one claim on all of it, in a bundle with a third chain that was down.
+
+**Cause.** A receiving leg takes from the escrow before the sending leg has run, and holds that until its bundle ends. [Claims](claims.md) has
+what was tried before.
+
+**Fixed in part.** Until the sender has run, nothing tells a false claim from a true one. But a true one that has to wait soon has the sender's yes
+in the log, and a false one never does. Under version 3 of the rules, a waiting leg whose bundle lacks only its yes goes first when a hold ends. Under the
+same flood all 20 payments commit.
+
+**Still open.**
+
+- The claim beside a silent chain. It holds the escrow until the deadline, and a yes cannot be taken back. Making it wait for the third chain's yes would
+  deadlock two chains that each take from a counter.
+- A payment whose sender is the deciding leg, as a pool's is. It has no yes to show, and queues with the false claims.
+- A payment that needs more than the flood frees in one slot, since claims refill the rest.
+
+**Cost.** A small leg that is not yet confirmed elsewhere can wait behind a large one that is.
+
+**Tests.** `TestAFloodOfSmallFalseClaimsKeepsNoFundedBundleOut` in `internal/resolve`. `TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut` is expected to fail.
