@@ -9,7 +9,7 @@
 **Fix.** Such a node asks like any other, and is ready only once it has everything up to there. The file only lets it sign early, and only
 until it sees a slot past `batch_life_slots` or a loss. Before it has seen any slot it takes only batches that expire that early.
 
-**What lost.** Ignoring the file: every new network would wait 1,000 slots for its storage, as an emptied node does.
+**What lost.** Ignoring the file: every new network would report reduced redundancy for 1,000 slots, as an emptied node does.
 
 **Cost.** A new network's storage is ready a moment after its first slot, and not before it.
 

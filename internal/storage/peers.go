@@ -10,7 +10,8 @@ import (
 // A node on an old disk may lack batches that it signed for and that are not ordered yet, so no certificate shows it.
 // After each start it is therefore unaccounted until their fate is known. That is so once the log has passed
 // standing.sure. It is so much sooner if the batches that a quorum's worth of the others held at that time are decided,
-// since a quorum holds any batch with a certificate. A node that knows of a loss does not rely on that.
+// since a quorum holds any batch with a certificate. That leaves out a receipt for a batch which is still on its
+// way to the others, so a node that knows of a loss is ready by then, but does not vouch before standing.sure.
 
 // peerSilence is how long a silent node's shards still count toward the redundancy.
 const peerSilence = 3 * time.Second
@@ -40,7 +41,7 @@ type peer struct {
 
 // accounted reports whether the node has read the slot of any batch that it signed for before its start.
 func (n *Node) accounted() bool {
-	if s := &n.standing; n.sure() || s.emptied || !s.placed || n.follower.Head() < s.target {
+	if s := &n.standing; n.sure() || !s.placed || n.follower.Head() < s.target {
 		return n.sure()
 	}
 	return n.quorumWith(func(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() })
@@ -64,8 +65,8 @@ func (n *Node) quorumWith(picks func(*peer) bool) bool {
 // reviewStanding is a tick's work toward being accounted, and its note of what the others should hold.
 func (n *Node) reviewStanding() {
 	p, s, now := &n.peers, &n.standing, n.cfg.Now()
-	if !n.accounted() {
-		if !s.emptied {
+	if accounted := n.accounted(); !accounted || s.emptied {
+		if !accounted {
 			n.tellHoldings()
 		}
 		if s.placed && n.follower.Head() >= s.target {
@@ -96,8 +97,9 @@ func (n *Node) holdings() *wire.Holdings {
 	}
 	h := &wire.Holdings{
 		Vouches: n.vouches(), Complete: k.complete,
-		Witness: s.placed && !s.emptied && (s.rebuildTo == 0 || s.founding) && !k.broken && !k.checkpoint.reindexing(),
-		Taken:   uint64(k.written), Decided: uint64(k.written), Head: n.follower.Head(),
+		Witness: s.placed && (!s.emptied || n.accounted()) && (s.rebuildTo == 0 || s.founding) && !k.broken &&
+			!k.checkpoint.reindexing(),
+		Taken: uint64(k.written), Decided: uint64(k.written), Head: n.follower.Head(),
 	}
 	if i := slices.IndexFunc(n.intake.inLog, func(b *batch) bool {
 		return b.at != 0 && b.Slot == 0 && b.LastSlot > h.Head
@@ -110,7 +112,7 @@ func (n *Node) holdings() *wire.Holdings {
 func (n *Node) tellHoldings() {
 	h, nodes := n.holdings(), n.cfg.Network.Group(n.group).Nodes
 	n.peers.all[n.position] = peer{vouches: h.Vouches, complete: h.Complete, heard: n.cfg.Now()}
-	if h.Asks = !n.accounted() && !n.standing.emptied; h.Asks {
+	if h.Asks = !n.accounted(); h.Asks {
 		n.cfg.Send(h, nodes...)
 	} else {
 		n.cfg.SendLazy(h, nodes...)

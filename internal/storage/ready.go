@@ -28,7 +28,8 @@ func (n *Node) Ready() bool {
 // vouches reports whether the node can read all that its index says, and has any batch that it signed for and that is
 // yet to be ordered.
 func (n *Node) vouches() bool {
-	return n.accounted() && !n.damaged() && !n.diskHung() && n.books.doubts == 0 && !n.doubtsLocations()
+	return n.accounted() && !n.standing.emptied && !n.damaged() && !n.diskHung() && n.books.doubts == 0 &&
+		!n.doubtsLocations()
 }
 
 // fit answers AskFitness.

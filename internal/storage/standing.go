@@ -164,7 +164,7 @@ func (n *Node) judge() {
 
 // lacking is the answer for a section that the node does not have.
 func (n *Node) lacking() wire.StorageCause {
-	if n.rebuilt() && n.accounted() && n.books.checkpoint.Missed == 0 {
+	if n.rebuilt() && n.accounted() && !n.standing.emptied && n.books.checkpoint.Missed == 0 {
 		return wire.StorageNotFound
 	}
 	return wire.StorageCatchingUp

@@ -77,6 +77,8 @@ func TestAnEmptiedNodeDoesNotCountWhileTheLogStandsButSigns(t *testing.T) {
 	r.load(500 * time.Millisecond)
 	r.Run(time.Second)
 	r.stalled = true
+	r.send(r.seal(100))
+	r.Run(100 * time.Millisecond)
 	r.nodes[0].Wipe()
 	require.NoError(t, r.nodes[0].Start())
 	require.False(t, r.RunUntil(time.Minute, r.core(0).Ready))
@@ -197,4 +199,19 @@ func TestAnAddedSeatIsJudgedByItsOwnBatches(t *testing.T) {
 	require.Equal(t, redundancy{least: 12}, figures(0))
 	require.Equal(t, redundancy{least: 12, lacking: 1}, figures(1))
 	require.Equal(t, redundancy{least: 12, lacking: 9, critical: true}, figures(9), "a batch of 21 shards needs 7")
+}
+
+// Its peers cannot tell of a batch that only it has signed for so far.
+func TestAnEmptiedNodeIsReadySoonButCountsOnlyOnceItsOldReceiptsHaveExpired(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(2 * time.Second)
+	r.nodes[0].Wipe()
+	require.NoError(t, r.nodes[0].Start())
+	sure := len(r.slots) + windowLives*batchLife
+	r.awaitReady(time.Second, 0)
+	r.Run(time.Second)
+	require.False(t, r.fit(1))
+	require.True(t, r.RunUntil(10*time.Second, func() bool { return r.redundancy() == 12 }))
+	require.GreaterOrEqual(t, len(r.slots), sure)
 }
