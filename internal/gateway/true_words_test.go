@@ -170,3 +170,17 @@ func TestSlowPagesAreWaitedFor(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1, *sent, "once it is known how long they take")
 }
+
+// Replicas that are short of time answer few questions, and not the same ones.
+func TestAnswersOfReplicasMeetHoweverFarApartTheyCome(t *testing.T) {
+	w := newWorld(t)
+	executors, start := w.Network.Executors(1).Nodes, w.Elapsed()
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		turn := int((w.Elapsed() - start) / (4 * time.Second))
+		if _, results := m.(*wire.Results); results && (turn%2 == 1 || from.ID != executors[turn/2%2]) {
+			return nil
+		}
+		return m
+	}
+	w.commits(12*time.Second, w.send(add(1)))
+}

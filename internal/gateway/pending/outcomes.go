@@ -48,6 +48,7 @@ type attested struct {
 	replicas  *replicas
 	opener    uint8
 	since     time.Time
+	renewals  int       // of its life
 	awaited   time.Time // when the present wait for its quorum began
 	collector *quorum.StatementCollector
 	signed    *wire.SignedAttestation // once a quorum has signed
@@ -154,7 +155,9 @@ func (o *outcomes) collect(a *attested) {
 	a.collector = o.verifier.CollectStatement(o.cfg.Network, &a.statement, func(signatures []wire.TreeSignature) {
 		a.signed = &wire.SignedAttestation{Statement: a.statement, Signatures: signatures}
 		a.replicas.quickest = a.opener
-		o.gap.Observe(min(o.cfg.Now().Sub(a.since), o.takeOverAfter()/2))
+		if a.renewals == 0 {
+			o.gap.Observe(min(o.cfg.Now().Sub(a.since), o.takeOverAfter()/2))
+		}
 		if a.statement.Slot > o.view.Header.Slot {
 			o.early = append(o.early, a)
 		}
@@ -229,7 +232,15 @@ func (o *outcomes) endTurn(now time.Time) {
 		a := o.byAge[0]
 		o.byAge[0], o.byAge = nil, o.byAge[1:]
 		a.dropOffers(func(offer) bool { return true })
-		a.replicas.held[a.opener].attestations--
+		// Replicas that are far behind answer far apart. A signature is small, and the last to come brings the outcomes.
+		held := &a.replicas.held[a.opener]
+		if a.signed == nil && !a.statement.Ahead() && o.provenAhead(a.statement) == nil && a.renewals < maxRenewals &&
+			held.attestations <= maxAttested/2 {
+			a.since, a.renewals, a.proven = now, a.renewals+1, nil
+			o.byAge = append(o.byAge, a)
+			continue
+		}
+		held.attestations--
 		delete(o.byStatement, a.statement)
 	}
 	o.watchPrimaries(now)
