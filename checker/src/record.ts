@@ -210,7 +210,8 @@ export interface Belief {
     id: string;
     as: "committed" | "aborted" | "expired";
     slot?: number;
-    results?: { chain: string; result?: unknown }[];
+    /** A leg for which the log spoke claims no result. */
+    results?: { chain: string; result?: unknown; fromLog?: boolean }[];
   };
   readings?: { query: Query; slot: number; result: unknown }[];
   span?: { chain: string; from: number; until: number; ids: string[] };

@@ -36,7 +36,7 @@ func (w *world) deny(lie string, current func() *wire.Submission) {
 }
 
 // The third party's executors vote yes in the log, and tell the gateway something else. If Alice were told that her
-// bundle had no effect, she would sign it anew and pay twice. A commit cannot be proven either, so she hears no end.
+// bundle had no effect, she would sign it anew and pay twice. The log proves the commit in that chain's place.
 func TestSafetyAThirdPartyChainCannotDenyAPaymentOnHonestChains(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
@@ -50,8 +50,15 @@ func TestSafetyAThirdPartyChainCannotDenyAPaymentOnHonestChains(t *testing.T) {
 			late := w.submit(1, s)
 			w.Run(10 * time.Second)
 			require.EqualValues(t, firstBalance-100, w.balance(paymentsID, alice.Public()))
-			require.False(t, first.last().Stage.Last(), "%+v", first.last())
-			require.False(t, late.last().Stage.Last(), "%+v", late.last())
+			w.commits(0, first, late)
+			for _, u := range []gateway.Update{first.last(), late.last()} {
+				require.Len(t, u.Outcomes, 2)
+				ending, err := w.ending(s, u)
+				require.NoError(t, err)
+				require.True(t, ending.Committed)
+				_, err = ending.Settle(w)
+				require.NoError(t, err)
+			}
 
 			w.Filter = nil
 			w.commits(5*time.Second, w.submit(0, w.move(alice, shop, paymentsID, pointsID, 0, 1)))

@@ -40,7 +40,9 @@ func submit(ctx context.Context, c *client.Client, signed []byte) (object, error
 	}
 	var results []object
 	for _, leg := range outcome.Legs {
-		if len(leg.Result) > 0 {
+		if leg.FromLog {
+			results = append(results, object{"chain": leg.Chain, "fromLog": true})
+		} else if len(leg.Result) > 0 {
 			results = append(results, object{"chain": leg.Chain, "result": leg.Result})
 		}
 	}

@@ -25,8 +25,8 @@ function endingIsTrue(evidence: Evidence, { id, as, slot, results = [] }: NonNul
   const { outcomes = [], chains = [] } = evidence.story(id) ?? {};
   if (as !== "committed") return !outcomes.some(committed) && (as === "expired" || outcomes.length > 0);
   return chains.every((chain) => {
-    const [real, told] = [outcomes, results].map((all) => all.find((one) => one.chain === chain));
-    const same = isDeepStrictEqual(real?.result ?? {}, told?.result ?? {});
+    const [real, told] = [outcomes.find((one) => one.chain === chain), results.find((one) => one.chain === chain)];
+    const same = told?.fromLog === true || isDeepStrictEqual(real?.result ?? {}, told?.result ?? {});
     return same && outcomes.some((outcome) => outcome.chain === chain && committed(outcome) && outcome.slot === slot);
   });
 }

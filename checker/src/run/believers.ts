@@ -30,7 +30,7 @@ async function believe(
 async function ending(id: string, call: Promise<Outcome>): Promise<Content> {
   try {
     const { committed, legs, slot } = await call;
-    const results = legs.map(({ chain, result }) => ({ chain, result }));
+    const results = legs.map(({ chain, result, fromLog }) => ({ chain, result, ...(fromLog && { fromLog }) }));
     return { ending: { id, as: committed ? "committed" : "aborted", slot, results } };
   } catch (error) {
     // Such an error tells the user that signing the calls anew is safe.
