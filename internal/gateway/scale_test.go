@@ -39,7 +39,6 @@ func TestAStorageGroupKeepsItsGatewaysBatchesAlone(t *testing.T) {
 	wiped := w.Node(w.Network.Group(1).Nodes[2])
 	wiped.Wipe()
 	require.NoError(t, wiped.Start())
-	w.Run(2 * time.Duration(w.Network.Params.BatchLife) * w.Network.Params.SlotInterval()) // its old receipts expire
 	w.awaitReady()
 
 	w.isolate(w.Network.Group(0), true)

@@ -127,7 +127,7 @@ type stream struct {
 	sent      int
 	mu        sync.Mutex
 	ends      map[string]int  // by cause or error code
-	refusal   *client.Error   // the last
+	refusal   *client.Error   // the last of those that it must get, or else of any
 	waits     []time.Duration // of what was due in the second half and committed, once shedding has settled
 	allWaits  []time.Duration // of all that committed
 	committed []time.Duration // when each was due
@@ -253,8 +253,10 @@ func (s *stream) mustBeServed() bool { return s.until == "" && s.options.RetryFo
 func (s *stream) end(due, now time.Duration, outcome *client.Outcome, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if errors.As(err, &s.refusal) {
-		s.ends[string(s.refusal.Code)]++
+	if e, failed := errors.AsType[*client.Error](err); failed {
+		if s.ends[string(e.Code)]++; s.until == "" || e.Code == s.until {
+			s.refusal = e
+		}
 		return
 	}
 	if s.ends[outcome.Reason.Cause.String()]++; !outcome.Committed() {
