@@ -157,7 +157,10 @@ func (a *Application) Genesis(build func(ctx *Context, data []byte) error) {
 
 // ReserveMessages has Context.Send refuse the messages that match. A message does not tell which call sent it, so a
 // library whose messages other chains believe, as package bank's are, keeps them to itself in this way.
-func (a *Application) ReserveMessages(matches func(data []byte) bool) { a.reserved = matches }
+func (a *Application) ReserveMessages(matches func(data []byte) bool) {
+	before := a.reserved
+	a.reserved = func(data []byte) bool { return matches(data) || (before != nil && before(data)) }
+}
 
 // ReplayLegacyWith has the slots that release 0.1.0 ordered run the calls of old instead. Like View.Legacy, it is only
 // for code that has changed without a new version of its application: here by gaining a call, or other arguments.

@@ -57,6 +57,7 @@ func TestOnlyTheBankSendsWhatPassesForAPayment(t *testing.T) {
 	payment := bank.Payment{To: apptest.Account("bob"), Amount: 100}
 	call := func(rules wire.Rules, m app.Message, body func(*app.Context) error) *app.Error {
 		a := bank.New("tips", 1, bank.Extension{})
+		a.ReserveMessages(func([]byte) bool { return false }) // as another library might
 		app.Call(a, "run", "", func(ctx *app.Context, _ app.None) (app.None, error) { return app.None{}, body(ctx) })
 		in := app.Invocation{Chain: 1, Messages: []app.Message{m}}
 		return a.Under(rules).DecodeCall("run", nil).Run(resolve.NewOverlay(resolve.Map{}), in).Err

@@ -16,6 +16,9 @@ again under the rules of the chain's registration, so older chains start as befo
 | keep what does not fit as a claim | a call cannot learn that an `Add` will not fit without reading the balance, which makes every trade wait for its maker's open bundles |
 | leave headroom in transfers | an account can fill the headroom by trading with itself |
 
+**Cost.** The benchmark itself was over the limit, with 936,161 accounts of 10^13 on its exchange. No test runs that size, so
+only the timed run showed it. Its largest chains now give each account less, which is still enough for 10^8 submissions.
+
 **Left.** A chain that was registered earlier with more than that is as it was.
 
 **Test.** `TestNoNewChainHasEnoughValueToFillABalance`. `TestValueIsConservedAtTheLimits` keeps its amounts, by a genesis under

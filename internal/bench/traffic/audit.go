@@ -102,7 +102,7 @@ func tallyStretch(chain wire.ChainID, next bank.Page, ask Ask) (*bank.Tally, err
 
 func (g *Generator) checkTally(chain Chain, t *bank.Tally) error {
 	want := big.NewInt(int64(g.accountCount(chain.ID)))
-	want.Mul(want, big.NewInt(funds)).Sub(want, big.NewInt(t.Locked))
+	want.Mul(want, big.NewInt(int64(g.funds(chain.ID)))).Sub(want, big.NewInt(t.Locked))
 	if chain.App == exchange.Name {
 		want.Add(want, big.NewInt(exchange.OperatorFunds))
 	}

@@ -20,6 +20,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/apps"
+	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/apps/exchange"
 	"harborline.example/harborline/apps/payments"
@@ -28,9 +29,9 @@ import (
 )
 
 const (
-	// funds is each account's balance. A submission costs its signer under 2,000, so this lasts for 5e9 of them.
-	funds  = 10_000_000_000_000
-	payees = 10_000 // per chain
+	// mostFunds is an account's balance. A submission costs its signer under 2,000, so this lasts for 5e9 of them.
+	mostFunds = 10_000_000_000_000
+	payees    = 10_000 // per chain
 )
 
 // Config is the part of a workload that shapes its traffic. Each field means what the file's key of that name does.
@@ -168,7 +169,12 @@ func (g *Generator) Genesis(chain wire.ChainID) ([]byte, error) {
 	if name == exchange.Name {
 		accounts = slices.Insert(accounts, 0, g.keys.operator())
 	}
-	return apps.Genesis(name, others(g.chains, chain), accounts, funds)
+	return apps.Genesis(name, others(g.chains, chain), accounts, g.funds(chain))
+}
+
+// funds is each account's balance on a chain, which is less where a bank could not hold them all.
+func (g *Generator) funds(chain wire.ChainID) uint64 {
+	return min(mostFunds, bank.MaxGenesisValue/uint64(max(g.accountCount(chain), 1)))
 }
 
 func (g *Generator) accountCount(chain wire.ChainID) (count int) {
