@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -242,4 +243,18 @@ func TestTheDebtsOfALongHistoryTakeLittleRoom(t *testing.T) {
 	r.Filter = nil
 	r.awaitReady(10*time.Second, 0)
 	require.Equal(t, wire.StorageCause(0), r.ask(0, r.sent[batches-1]).Cause)
+}
+
+func TestARewriteThatWouldSaveNothingIsNotRepeatedForEver(t *testing.T) {
+	t.Parallel()
+	r := newRigWith(t, 1, func(cfg node.Config) (node.Core, error) {
+		cfg.Archiving.SegmentBytes = 512 // which each sync fills
+		return Start(cfg)
+	})
+	for range 3 {
+		r.send(r.seal(40))
+		r.Run(slotEvery)
+	}
+	r.Run(4 * flushEvery)
+	require.Zero(t, r.metric(0, "freed_segments_total"))
 }

@@ -17,6 +17,8 @@ const (
 	// padding. The last one is sealed for that if such batches have minWasteBytes.
 	wasteShare    = 16
 	minWasteBytes = 128 << 10
+	// The copy is padded too. Where that alone fills a segment, it would be rewritten for ever.
+	copyPaddingBytes = 4 << 10
 )
 
 // upkeep reads the settled part of the log on the disk in the background. Scrubbing checks each record, and its index
@@ -60,7 +62,7 @@ func (x *index) wasteful(log *disklog.Log, sure bool) (disklog.Segment, error) {
 	for _, segment := range onDisk {
 		u := usages[segment]
 		due := segment < settled || (segment == last && u.Dead >= minWasteBytes)
-		if due && x.checkpoint.spares(u, sure) && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live)) {
+		if due && x.checkpoint.spares(u, sure) && (u.Damaged || u.Dead*wasteShare >= u.Live+u.Dead || log.Sparse(segment, u.Live+copyPaddingBytes)) {
 			return segment, err
 		}
 	}
