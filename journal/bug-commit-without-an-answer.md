@@ -16,6 +16,9 @@ which indexes them stays right, and mark the silent one `FromLog`. `Lookup` turn
 **Rejected.** Answering as soon as the last yes is in the log: a chain that is only slow would often lose its result.
 The log's word alone: a last update with no outcome would not say whether it is a commit, and no chain could give the time.
 
+**A slip.** We first tried any signed commit before any proof of an abort. A lying chain could then put an abort off for ever, by
+signing commits at ever newer places. The earliest proof is tried first (`TestAChainCannotPutAnAbortOffBySigningCommits`).
+
 **Cost.** The answer comes one second after the deadline, about 4.3 s after the place with the defaults. The silent leg has no
 result or events, and so has a live chain that is that far behind. The benchmark's record needs each chain's own word, so it
 notes such an attempt as `committed_by_log` and looks it up later. While all its chains are down a commit still has no answer.

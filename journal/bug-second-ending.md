@@ -20,6 +20,7 @@ established, which would take both from every abort that a dead chain causes.
 
 **What remains.** Clients verify that the bundle aborted at the copy that they are shown, and not that it is the first, which
 would have each of them read those sections. So a lying gateway can show a later copy's timeout, or an expiry, and a lying
-chain can keep an honest gateway from looking. Whether the bundle committed is never affected.
+chain can keep an honest gateway from looking. Whether the bundle committed is never affected. `TestALyingGatewayCannotShowALaterCopysEnding`
+shows it, and is expected to fail.
 
 **Tests.** `TestTwoCopiesForDeadChainsHaveTheFirstOnesEnding`, `TestAnAbortIsNotCalledExpiredAfterMuchOtherWork`.

@@ -1,12 +1,14 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -152,4 +154,48 @@ func TestOutcomesSignedAheadDoNotOutlastAHandover(t *testing.T) {
 	mute = false
 	require.ErrorIs(t, ahead.Queue(w.Network, new(sig.Batch)), wire.ErrRetiredBlock)
 	w.commits(5*time.Second, held...)
+}
+
+func TestAChainCannotPutAnAbortOffBySigningCommits(t *testing.T) {
+	w := newWorld(t)
+	s := w.fresh(time.Minute, call{chain: 1, method: "fail"}, add(2))
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if r, ok := m.(*wire.Results); ok && from.ID.Chain == 2 && r.Attestation.Time != 0 { // its true word
+			return nil
+		}
+		return m
+	}
+	a := w.submit(0, s)
+	for start := w.Elapsed(); w.Elapsed() < start+5*time.Second && !a.last().Stage.Last(); w.Run(20 * time.Millisecond) {
+		slot := w.status().Slot
+		list := wire.Outcomes{{ID: s.Header.ID(), Place: wire.Place{Slot: slot}}}
+		statement := wire.Attestation{Chain: 2, Slot: slot, Outcomes: list.Tree().Root(), Count: 1}
+		for _, id := range w.Network.Executors(2).Nodes {
+			w.Node(id).Send(&wire.Results{
+				Attestation: statement, Signature: w.Network.Sign(id.Index, w.Node(id).Key, &statement),
+				Excerpt: list.Excerpt(list.Tree(), []uint32{0}),
+			}, w.Network.Gateways().Nodes[0])
+		}
+	}
+	w.requireAbort(s, a.last(), wire.Failed, 1)
+}
+
+// A client verifies that a bundle did not commit, and how the copy that it is shown ended, but not that this is the first.
+func TestALyingGatewayCannotShowALaterCopysEnding(t *testing.T) {
+	w := newWorld(t, defaultParams)
+	w.isolateChains(true)
+	s := w.fresh(time.Minute, add(1), add(2))
+	first := w.savedAt(w.submit(0, s))
+	w.Run(100 * time.Millisecond)
+	later := w.savedAt(w.submit(1, s))
+	until := later.Slot + w.Network.Params.Deadline
+	w.runToSlot(until)
+	abort, err := w.settle(s, gateway.Update{LogProofs: []wire.LogProof{
+		{Chain: 1, Copy: later, Until: until}, {Chain: 2, Copy: later, Until: until},
+	}})
+	var broken error
+	if err == nil && abort.Place != first {
+		broken = fmt.Errorf("a client believes a timeout at %v, and the chains will give %v", abort.Place, first)
+	}
+	knownbug.Shows(t, broken)
 }

@@ -23,7 +23,7 @@ type inquests struct {
 type suspect struct {
 	*flight
 	tried   []wire.LogProof // and found not to show an abort
-	doubted []wire.Place    // where a chain says that it committed, and the log does not
+	doubted []wire.LogProof // of commits that a chain has signed, and that the log does not show
 	commit  *logCommit      // once the log has proven it
 	found   wire.Place      // a copy that reading the log turned up
 	lapsed  wire.Slot       // the first that was seen past the expiry
@@ -60,7 +60,7 @@ func (t *Table) review(now time.Time, asked *questions) {
 		if f.lapsed == 0 && newest.Time > f.expiry {
 			f.lapsed = newest.Slot
 		}
-		switch c, ok := f.nextCase(newest, t.cfg.Network.Params); {
+		switch c, ok := f.nextCase(newest, t.cfg.Network); {
 		case f.commit != nil:
 			if !now.Before(f.dueAt) {
 				t.commitByLog(f.flight, *f.commit, now)
@@ -99,7 +99,7 @@ func (t *Table) judged(f *suspect, c *query.Case, proven query.Proven, err error
 	case errors.Is(err, query.ErrLater):
 		f.dueAt = t.cfg.Now().Add(logRetry)
 	case c.Commit && err != nil:
-		f.doubted = append(f.doubted, p.Copy)
+		f.doubted = append(f.doubted, p)
 	case c.Commit:
 		f.commit, f.dueAt = &logCommit{p.Copy, proven.Slot}, t.cfg.Now().Add(resultWait)
 	case err != nil:
@@ -112,26 +112,27 @@ func (t *Table) judged(f *suspect, c *query.Case, proven query.Proven, err error
 	}
 }
 
-// nextCase returns what is to be tried next. One chain's word that the bundle committed is tried first.
-func (f *suspect) nextCase(newest *wire.BlockHeader, params wire.Params) (c query.Case, ok bool) {
+// nextCase returns the earliest proof that is worth a try, so that no chain can put an ending off by naming ever later
+// places. Of two that end together, that of a commit comes first.
+func (f *suspect) nextCase(newest *wire.BlockHeader, n *wire.Network) (c query.Case, ok bool) {
+	if !f.allYes {
+		c.Proof, ok = f.nextProof(newest, n.Params)
+		// A gateway orders all legs together, so one chain's first copy is the others', and one that got none speaks for all.
+		c.First = f.found.Slot != 0 || slices.ContainsFunc(f.legs, func(l leg) bool {
+			return l.shows(c.Proof.Copy) || (c.Proof.Copy.Slot == 0 && l.absent())
+		})
+	}
 	for _, l := range f.legs {
-		if !l.commits() {
+		if !l.commits() || countOn(f.doubted, l.chain) >= maxTried {
 			continue
 		}
-		if place := l.outcome.Outcome.Place; place.Slot <= newest.Slot && len(f.doubted) < maxTried &&
-			!slices.Contains(f.doubted, place) {
-			p := wire.LogProof{Chain: l.chain, Copy: place, Until: place.Slot + params.Deadline}
-			return query.Case{Proof: p, Commit: true}, true
+		place := l.outcome.Outcome.Place
+		p := wire.LogProof{Chain: l.chain, Copy: place, Until: place.Slot + n.Params.Deadline}
+		if place.Slot > n.Registered(l.chain) && place.Slot <= newest.Slot && !slices.Contains(f.doubted, p) &&
+			(!ok || p.Until <= c.Proof.Until) {
+			c, ok = query.Case{Proof: p, Commit: true}, true
 		}
 	}
-	if f.allYes {
-		return c, false
-	}
-	c.Proof, ok = f.nextProof(newest, params)
-	// A gateway orders all legs together, so one chain's first copy is the others', and one that got none speaks for all.
-	c.First = f.found.Slot != 0 || slices.ContainsFunc(f.legs, func(l leg) bool {
-		return l.shows(c.Proof.Copy) || (c.Proof.Copy.Slot == 0 && l.absent())
-	})
 	return c, ok
 }
 
@@ -140,7 +141,7 @@ func (f *suspect) nextCase(newest *wire.BlockHeader, params wire.Params) (c quer
 func (f *suspect) nextProof(newest *wire.BlockHeader, params wire.Params) (best wire.LogProof, ok bool) {
 	denied := slices.ContainsFunc(f.legs, leg.denies)
 	for _, l := range f.legs {
-		if l.denies() || (l.commits() && !denied) || f.triedOn(l.chain) >= maxTried {
+		if l.denies() || (l.commits() && !denied) || countOn(f.tried, l.chain) >= maxTried {
 			continue
 		}
 		if p, found := f.proofFor(l.chain, newest, params); found && (!ok || p.Until < best.Until) {
@@ -150,8 +151,8 @@ func (f *suspect) nextProof(newest *wire.BlockHeader, params wire.Params) (best 
 	return best, ok
 }
 
-func (f *suspect) triedOn(chain wire.ChainID) (count int) {
-	for _, p := range f.tried {
+func countOn(proofs []wire.LogProof, chain wire.ChainID) (count int) {
+	for _, p := range proofs {
 		if p.Chain == chain {
 			count++
 		}
