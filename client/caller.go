@@ -41,12 +41,15 @@ func callWithin[T any](
 	deadline := time.Now().Add(d.options.Timeout)
 	err := c.pursue(ctx, r, f, func(ctx context.Context, l *link) (e *Error) {
 		limit := time.Until(deadline)
+		if f.persistent { // it outlasts Timeout
+			limit = d.options.Timeout
+		}
 		if !f.lastResort(len(d.fleet().links)) || f.distrustful { // the last resort may be on a slow link
 			limit = min(limit, d.allowFor(l, patience)<<min(f.retries, maxDoublings))
 		}
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
-		end := d.beginCall(l, cancel)
+		end := d.beginCall(l, openCall{cancel, f})
 		value, e = try.at(ctx, l)
 		if lost := end(); lost != nil && e != nil && e.ofGateway() && ctx.Err() != nil {
 			return unreachable(lost) // the call was cut short for that reason
@@ -98,11 +101,11 @@ func (d *dispatcher) chooseForCall(r route, f *failover) *link {
 }
 
 // beginCall has a call cancelled if the client leaves its gateway. At its end it tells why the stream is lost, if it is.
-func (d *dispatcher) beginCall(l *link, cancel context.CancelFunc) (end func() (lost error)) {
+func (d *dispatcher) beginCall(l *link, call openCall) (end func() (lost error)) {
 	now := d.lock()
 	defer d.unlock()
 	tag := d.newTag()
-	l.calls[tag] = cancel
+	l.calls[tag] = call
 	d.expectSpeech(now)
 	return func() error {
 		d.lock()

@@ -188,10 +188,13 @@ func (d *dispatcher) move(r *request, now time.Duration) {
 	d.dispatch(r, now)
 }
 
-// leave moves a gateway's requests to others, in the order in which they were sent.
+// leave moves a gateway's requests to others, in the order in which they were sent. While it is connected, it keeps
+// those that no other would serve better.
 func (d *dispatcher) leave(l *link, now time.Duration) {
 	for _, tag := range slices.Sorted(maps.Keys(l.attempts)) {
-		d.move(l.attempts[tag], now)
+		if r := l.attempts[tag]; !l.connected || r.betterOff(l, d.fleet().links, now) {
+			d.move(r, now)
+		}
 	}
 	l.starvedSince, l.suspected = 0, 0
 }
@@ -310,6 +313,10 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 		d.schedule(r, r.began+d.patienceFor(r))
 	case r.link.downloading && now < r.began+maxPatience<<min(r.overdue, maxDoublings):
 		d.schedule(r, now+d.patience(r.link))
+	case r.denialStands(now):
+		l := r.link
+		r.abandon()
+		d.retry(r, l, unreachable(errSilent), now)
 	case d.budget.spend(overdue, now):
 		r.overdue++
 		d.move(r, now)
@@ -337,7 +344,7 @@ func (d *dispatcher) checkHealth(now time.Duration) {
 	for _, l := range f.links {
 		if best, _ := f.choose(route{home: l}, 0, now); best != nil && best != l {
 			if d.leave(l, now); !l.connected || l.isSilent { // one that speaks may be the only one with a call's answer
-				l.cancelCalls()
+				l.leaveCalls(f.links, now)
 			}
 		}
 		if l.expected() {

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -77,11 +78,13 @@ type Error struct {
 	Chain string
 }
 
+// Error is one line, so that a gateway's text cannot pass for a line of the program's own.
 func (e *Error) Error() string {
+	text := fmt.Sprintf("%s: %s", e.Code, e.Message)
 	if e.Chain != "" {
-		return fmt.Sprintf("%s (%s): %s", e.Code, e.Chain, e.Message)
+		text = fmt.Sprintf("%s (%s): %s", e.Code, e.Chain, e.Message)
 	}
-	return fmt.Sprintf("%s: %s", e.Code, e.Message)
+	return strings.ReplaceAll(text, "\n", "; ")
 }
 
 // CodeOf returns an error's code, or "" if it has none.

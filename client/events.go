@@ -62,7 +62,7 @@ func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[
 	return func(yield func(*Span, error) bool) {
 		id, err := chainNamed(c.Network(), chain)
 		f := &follower{verifier: c.verifier, dispatcher: c.dispatcher, chain: id, next: from, yield: yield}
-		f.failover = failover{distrustful: true, persistent: true}
+		f.failover = following()
 		if err == nil && from == 0 {
 			f.next, err = c.findStart(ctx)
 		}
@@ -74,6 +74,9 @@ func (c *Client) Events(ctx context.Context, chain string, from Slot) iter.Seq2[
 		}
 	}
 }
+
+// following is the failover of a follower, which ends only if every gateway refuses for good.
+func following() failover { return failover{distrustful: true, persistent: true} }
 
 // follower is one run of Events.
 type follower struct {

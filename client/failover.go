@@ -15,6 +15,8 @@ const (
 	maxBackoff   = time.Second
 	// maxRetryAfter bounds how long one gateway's word can keep a persistent request from the others.
 	maxRetryAfter = 2 * time.Second
+	// secondOpinion is how long a denial waits for gateways that are out, or that say nothing of the request.
+	secondOpinion = 5 * time.Second
 	// maxDoublings bounds how far a request's patience grows.
 	maxDoublings = 6
 )
@@ -33,8 +35,11 @@ func backoff(retries int, retryAfter time.Duration) time.Duration {
 type failover struct {
 	// distrustful takes even shed load for the fault of the gateway that says so.
 	distrustful bool
-	// persistent goes on after RetryFor, and outside the retry budget, until every gateway has refused for good.
+	// persistent goes on after RetryFor, and outside the retry budget, until every gateway has refused for good, or
+	// a denial stands.
 	persistent bool
+	// taken is set once a gateway has said that the submission is saved.
+	taken bool
 	// patient retries shed load until Timeout.
 	patient bool
 
@@ -43,6 +48,7 @@ type failover struct {
 	words     []word // the last error of each gateway that has given one
 	retries   int    // waits
 	firstWait time.Duration
+	deniedAt  time.Duration // zero until a gateway has refused the request for good
 	staleEnd  time.Duration // zero until the weightiest word is an answer that is too old
 }
 
@@ -69,6 +75,9 @@ func (f *failover) next(l *link, e *Error, p prospects, now time.Duration) (wait
 	if l != nil && (!shed || len(f.words) > 0) {
 		f.note(l, e)
 	}
+	if e.weight() == weightDenial {
+		f.deniedAt = cmp.Or(f.deniedAt, now)
+	}
 	if !shed && f.hopOn(e, p, now) {
 		return 0, nil
 	}
@@ -86,7 +95,7 @@ func (f *failover) next(l *link, e *Error, p prospects, now time.Duration) (wait
 	}
 	f.retries++
 	switch {
-	case hope && f.persistent:
+	case hope && f.persistent && (weightiest.weight() != weightDenial || !f.denialStands(now)):
 		return backoff(f.retries-1, min(retryAfter, maxRetryAfter)), nil
 	case hope && !weightiest.settles() && retryAfter <= left:
 		return backoff(f.retries-1, retryAfter), nil
@@ -96,6 +105,27 @@ func (f *failover) next(l *link, e *Error, p prospects, now time.Duration) (wait
 		}
 	}
 	return 0, weightiest
+}
+
+// denialStands reports whether the other gateways have had their time to contradict a denial. None stands against
+// "saved", or for a follower.
+func (f *failover) denialStands(now time.Duration) bool {
+	return f.deniedAt != 0 && now >= f.deniedAt+secondOpinion && !f.taken && !f.distrustful
+}
+
+// refusedForGood reports whether some gateway's last word is final.
+func (f *failover) refusedForGood() bool {
+	return slices.ContainsFunc(f.words, func(w word) bool { return w.err.final() })
+}
+
+// betterOff reports whether an attempt at l should give way to one at a gateway in a better condition. It never goes
+// back to one that has refused for good, nor to any that has had its turn while l has yet to give its word.
+func (f *failover) betterOff(l *link, links []*link, now time.Duration) bool {
+	own := f.wordOf(l, prospects{})
+	return slices.ContainsFunc(links, func(other *link) bool {
+		w := f.wordOf(other, prospects{})
+		return other.condition(now) > l.condition(now) && (w == nil || (own != nil && !w.final()))
+	})
 }
 
 func (f *failover) note(l *link, e *Error) {
@@ -161,7 +191,7 @@ func (f *failover) lastResort(gateways int) bool {
 }
 
 // progress forgets the failures so far.
-func (f *failover) progress() { f.words, f.retries = nil, 0 }
+func (f *failover) progress() { f.words, f.retries, f.deniedAt = nil, 0, 0 }
 
 // The weights of errors. Where gateways differ, the one that denies least is believed.
 const (

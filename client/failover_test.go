@@ -210,7 +210,7 @@ func TestRefusedOrUnknown(t *testing.T) {
 		requireError(t, submit(newFakes(t, refuses(client.CodeOutcomeUnknown, 0))), client.CodeOutcomeUnknown, false)
 		options.Timeout = time.Minute
 		// The first gateway may yet have its copy ordered, whatever the second says.
-		requireError(t, submit(newFakes(t, swallows, refuses(client.CodeMalformed, 0))), client.CodeTimeout, false)
+		requireError(t, submit(newFakes(t, swallows, refuses(client.CodeMalformed, 0))), client.CodeMalformed, false)
 
 		dead := newFakes(t, commits)
 		dead[0].server.kill()

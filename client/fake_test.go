@@ -147,6 +147,7 @@ type fakeGateway struct {
 	header      func() []byte
 	editReading func(i int, r *wire.SignedReading)
 	lookup      *signedOutcome
+	openAt      *pb.Place // is what Lookup says instead
 	fetched     *pb.FetchResponse
 	// refusal is asked at each Lookup and Fetch for an error to give.
 	refusal func() error
@@ -224,6 +225,8 @@ func (g *fakeGateway) answer(req *frame.Request) *frame.Reply {
 func (g *fakeGateway) Lookup(ctx context.Context, _ *pb.LookupRequest) (*pb.LookupResponse, error) {
 	if err := g.refusal(); err != nil {
 		return nil, err
+	} else if g.openAt != nil {
+		return &pb.LookupResponse{Progress: &pb.Progress{Place: g.openAt}}, nil
 	}
 	return &pb.LookupResponse{Progress: &pb.Progress{FinalHeader: present(), Outcomes: []*pb.Outcome{{
 		ProvenOutcome: codec.Encode(&g.lookup.ProvenOutcome), SignedAttestation: codec.Encode(&g.lookup.attestation),

@@ -25,15 +25,16 @@ type logGateway struct {
 	harborlinev1connect.UnimplementedRegistryServiceHandler
 	born time.Time
 
-	cutOff   time.Duration // if not zero, it has heard nothing since so long before the test
-	lead     time.Duration // of the log's clock
-	away     time.Duration // it refuses all calls for so long
-	mute     time.Duration // it has no span for so long
-	drip     time.Duration // it waits so long before each span
-	padding  int           // bytes that are added to each span
-	byteTime time.Duration // of its link
-	refusal  func() error
-	watches  atomic.Int64
+	cutOff     time.Duration // if not zero, it has heard nothing since so long before the test
+	lead       time.Duration // of the log's clock
+	away       time.Duration // it refuses all calls for so long
+	mute       time.Duration // it has no span for so long
+	drip       time.Duration // it waits so long before each span
+	padding    int           // bytes that are added to each span
+	byteTime   time.Duration // of its link
+	refusal    func() error
+	refusesAll bool // and not only Watch
+	watches    atomic.Int64
 }
 
 func (g *logGateway) head() (wire.Slot, []byte) {
@@ -46,7 +47,9 @@ func (g *logGateway) head() (wire.Slot, []byte) {
 }
 
 func (g *logGateway) Registry(context.Context, *pb.RegistryRequest) (*pb.RegistryResponse, error) {
-	if time.Since(g.born) < g.away {
+	if g.refusesAll {
+		return nil, g.refusal()
+	} else if time.Since(g.born) < g.away {
 		return nil, (&script{answers: []string{"unavailable 100"}}).call()
 	}
 	slot, header := g.head()
@@ -118,6 +121,11 @@ func TestAFollowerFromTheNextSlotMissesNothing(t *testing.T) {
 	})
 	run(t, "beside a gateway that is cut off", func(t *testing.T) {
 		require.EqualValues(t, 1001, first(t, &logGateway{cutOff: 5 * time.Second}, &logGateway{}))
+	})
+	run(t, "beside a gateway that refuses, while the other is out for longer than Timeout", func(t *testing.T) {
+		liar := &logGateway{refusal: (&script{answers: []string{"malformed"}}).call, refusesAll: true}
+		c := dialLogs(t, liar, &logGateway{away: 100 * time.Second})
+		require.LessOrEqual(t, followUntil(t, c, 0, 1, 2*time.Minute, func() {}), wire.Slot(1001))
 	})
 	run(t, "while no gateway answers", func(t *testing.T) {
 		require.LessOrEqual(t, first(t, &logGateway{away: 5 * time.Second}), wire.Slot(1001))

@@ -29,21 +29,29 @@ type link struct {
 
 	// The dispatcher's mutex guards the rest.
 	health
-	pauses      pauses
-	received    uint64 // by the socket, at the last check
-	downloading bool   // a reply has been arriving since then, which may be the answer to any attempt
-	hangUp      context.CancelCauseFunc
-	attempts    map[uint64]*request // by tag
-	submissions int                 // among attempts
-	unsent      []uint64            // tags, some of which may have ended
-	cancels     []uint64
-	calls       map[uint64]context.CancelFunc // unary calls that could go elsewhere
+	pauses       pauses
+	received     uint64 // by the socket, at the last check
+	downloading  bool   // a reply has been arriving since then, which may be the answer to any attempt
+	hangUp       context.CancelCauseFunc
+	attempts     map[uint64]*request // by tag
+	submissions  int                 // among attempts
+	unsent       []uint64            // tags, some of which may have ended
+	held         []uint64            // tags that join unsent when the gateway next speaks
+	cancels      []uint64
+	calls        map[uint64]openCall
+	answersCalls bool // though its last stream has ended
+}
+
+// openCall is an attempt at a unary call that could go elsewhere.
+type openCall struct {
+	cancel   context.CancelFunc
+	failover *failover
 }
 
 func newLink(ctx context.Context, index int, e *endpoint) *link {
 	l := &link{
 		index: index, endpoint: e, woken: make(chan struct{}, 1), tried: make(chan struct{}),
-		attempts: map[uint64]*request{}, calls: map[uint64]context.CancelFunc{},
+		attempts: map[uint64]*request{}, calls: map[uint64]openCall{},
 	}
 	l.ctx, l.retire = context.WithCancel(ctx)
 	l.connected = true // until the first connection fails, so that the first requests go to their usual gateways
@@ -57,12 +65,25 @@ func (l *link) add(r *request) {
 	if len(l.unsent) == 0 {
 		wake(l.woken)
 	}
-	l.attempts[r.tag], l.unsent = r, append(l.unsent, r.tag)
+	if l.attempts[r.tag] = r; r.submission != nil && !r.exposed() && r.refusedForGood() {
+		// A copy in the socket of a frozen gateway would leave the fate of a refused submission open.
+		l.held, l.nextPing = append(l.held, r.tag), 0
+	} else {
+		l.unsent = append(l.unsent, r.tag)
+	}
 	if r.submission != nil {
 		l.submissions++
 		if l.starvedSince == 0 {
 			l.starvedSince = r.began
 		}
+	}
+}
+
+// sendHeld is called when the gateway has spoken.
+func (l *link) sendHeld() {
+	if len(l.held) > 0 {
+		l.unsent, l.held = append(l.unsent, l.held...), nil
+		wake(l.woken)
 	}
 }
 
@@ -129,8 +150,17 @@ func (l *link) lost() error {
 }
 
 func (l *link) cancelCalls() {
-	for _, cancel := range l.calls {
-		cancel()
+	for _, call := range l.calls {
+		call.cancel()
+	}
+}
+
+// leaveCalls cancels the calls that another gateway would serve better, and all if this one is known to be out.
+func (l *link) leaveCalls(links []*link, now time.Duration) {
+	for _, call := range l.calls {
+		if (!l.connected && !l.answersCalls) || call.failover.betterOff(l, links, now) {
+			call.cancel()
+		}
 	}
 }
 

@@ -63,7 +63,7 @@ func (v *verifier) lookup(ctx context.Context, l *link, id ID, chains []ChainID)
 		if len(p.GetOutcomes()) == 0 && outcome != nil {
 			return nil, newError(CodePending, "a chain has yet to reach the slot of the commit").after(firstBackoff)
 		} else if len(p.GetOutcomes()) == 0 {
-			return nil, newError(CodePending, "the id has a place, but no outcome yet")
+			return nil, v.checkOpen(ctx, l, id, chain, p.GetPlace())
 		}
 		own := &pb.Progress{FinalHeader: p.GetFinalHeader(), Outcomes: p.GetOutcomes()}
 		outcome, err = v.verifyProgress(ctx, l, proof.Subject{ID: id, Chains: chains[i : i+1]}, own)
@@ -79,6 +79,26 @@ func (v *verifier) lookup(ctx context.Context, l *link, id ID, chains []ChainID)
 		return nil, down
 	}
 	return outcome, nil
+}
+
+// checkOpen returns CodePending if storage bears out a chain's word, which is not signed, that an id is open at a place.
+func (v *verifier) checkOpen(ctx context.Context, l *link, id ID, chain ChainID, at *pb.Place) error {
+	name := v.network.Chain(chain).Name
+	absent := newError(CodeNotFound, "%s says that the id is open at a place that does not hold it", name)
+	reply, err := l.unary.Fetch(ctx, &pb.FetchRequest{Place: at, Chains: []string{name}})
+	if e := refusalIn(err); e != nil && (e.Code == CodeNotFound || e.Code == CodeMalformed) {
+		return absent
+	} else if err != nil {
+		return err
+	}
+	place := Place{Slot: Slot(at.GetSlot()), Batch: uint16(at.GetBatch())}
+	valid, err := verifySections(v.network, place, []ChainID{chain}, reply)
+	if err != nil {
+		return unverified(l, err)
+	} else if valid.Find(v.network, id) == nil {
+		return absent
+	}
+	return newError(CodePending, "the id has a place, but no outcome yet")
 }
 
 // confirm finds the header where one chain says that the id ended, and gets the word of its other chains.

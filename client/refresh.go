@@ -33,17 +33,18 @@ func (c *Client) Refresh(ctx context.Context, options ...SendOption) (Slot, erro
 // Newest is Refresh that also returns the slot's time. If that is old, then the log stands or every gateway that answers
 // is cut off, and the registry may have changed since.
 func (c *Client) Newest(ctx context.Context) (Slot, time.Time, error) {
-	head, err := c.findHead(ctx)
+	head, err := c.findHead(ctx, new(failover))
 	return head.Slot, timeOf(head.Time), err
 }
 
 // findHead returns the newest final header that the gateways prove. It is zero if they prove none.
-func (c *Client) findHead(ctx context.Context) (wire.BlockHeader, error) {
+func (c *Client) findHead(ctx context.Context, f *failover) (wire.BlockHeader, error) {
 	var first *link
-	head, err := call(ctx, c.caller, c.routeTo(0), func(ctx context.Context, l *link) (wire.BlockHeader, error) {
+	try := func(ctx context.Context, l *link) (wire.BlockHeader, error) {
 		first = l
 		return c.registry.head(ctx, l)
-	})
+	}
+	head, err := callWithin(ctx, c.caller, c.routeTo(0), f, callPatience, try)
 	if err != nil || time.Since(head.Time.Std()).Abs() < currentWithin {
 		return head, err
 	}
@@ -75,8 +76,8 @@ func (c *Client) findHead(ctx context.Context) (wire.BlockHeader, error) {
 func (c *Client) findStart(ctx context.Context) (Slot, error) {
 	began, start := time.Now(), Slot(1)
 	for retries := 0; ; retries++ {
-		head, err := c.findHead(ctx)
-		if e := refusalIn(err); err != nil && (e == nil || e.final()) {
+		head, err := c.findHead(ctx, new(following()))
+		if err != nil {
 			return 0, err
 		}
 		var passed Slot // at most, while the gateways were asked
@@ -104,7 +105,7 @@ func (c *Client) followLogTime() {
 		select {
 		case <-ticker.C:
 			if _, ahead := logsAhead.Load(c.network.ID); ahead {
-				_, _ = c.findHead(c.ctx) // there is always a next time
+				_, _ = c.findHead(c.ctx, new(failover)) // there is always a next time
 			}
 		case <-c.ctx.Done():
 			return

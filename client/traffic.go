@@ -79,11 +79,12 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 	}
 	l.hear()
 	l.connected = true
+	l.sendHeld()
 	for _, saved := range reply.Saved {
 		for _, tag := range saved.Tags {
 			r := l.find(tag, false)
 			if to.saved = append(to.saved, r); r != nil {
-				r.saved = true
+				r.saved, r.taken = true, true
 				r.expose()
 			}
 		}
@@ -210,9 +211,9 @@ func (d *dispatcher) connecting(l *link, hangUp context.CancelCauseFunc) (ping u
 func (d *dispatcher) disconnected(l *link, why error, answersCalls bool) {
 	now := d.lock()
 	defer d.unlock()
-	l.connected, l.failure, l.absence = false, why, unreachable(why)
+	l.connected, l.failure, l.absence, l.answersCalls = false, why, unreachable(why), answersCalls
 	d.leave(l, now)
-	if l.unsent, l.cancels = nil, nil; !answersCalls {
+	if l.unsent, l.held, l.cancels = nil, nil, nil; !answersCalls {
 		l.cancelCalls()
 	}
 }

@@ -22,8 +22,7 @@ registry most while the log stands.
 
 **Cost.** A true refusal, and a lookup of an unknown id, take a round trip to each gateway. While a chain is down, a call
 waits for each gateway to give up on it. In TypeScript a gateway that takes connections and says nothing delays a refused
-lookup by 5 s, and a refused submission by 11 s. A submission that may be ordered ends as `timeout`, and not with one
-gateway's refusal, while another is silent.
+lookup by 5 s. What a silent gateway does to a refused submission is in [its own entry](bug-refusal-beside-a-frozen-gateway.md).
 
 **Tests.** `clients/failover.json`, which `TestWhatFollowsEachRefusal` and `failover.test.ts` both run;
 `TestRefreshPassesOverAGatewayThatIsCutOff`; `TestAFollowerGoesOn`; `follow.test.ts`.

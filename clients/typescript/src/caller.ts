@@ -11,7 +11,7 @@ import type { CallOptions, ClientOptions } from "./options.js";
 import { RetryBudget, type Traffic } from "./overload.js";
 import { type Judge, RegistryBehind, Verifier } from "./proof/judge.js";
 import { type Attempt, pursue } from "./pursuit.js";
-import { currentWithinMs, type Head, othersPatienceMs, Registry, registryPatienceMs } from "./registry.js";
+import { currentWithinMs, type Head, othersPatienceMs, Registry } from "./registry.js";
 import type { Submission } from "./submission.js";
 
 const leastPatienceMs = 400;
@@ -22,6 +22,13 @@ export interface Source {
   known: number;
 }
 export type { Attempt };
+
+interface Particulars {
+  submission?: Submission;
+  traffic?: Traffic;
+  bytes?: number;
+  following?: boolean;
+}
 
 export class Caller {
   readonly registry: Registry;
@@ -70,11 +77,12 @@ export class Caller {
   }
 
   /** Learns the newest registry that the gateways prove, and returns their newest final header. */
-  async findHead(options: CallOptions): Promise<Head> {
+  async findHead(options: CallOptions, following = false): Promise<Head> {
     const [first, head] = await this.call(
       undefined,
       options,
       async ({ gateway, signal }) => [gateway, await this.registry.head(gateway, signal)] as const,
+      { following },
     );
     if (Math.abs(Date.now() - head.timeMs) < currentWithinMs) return head;
     const ask = (gateway: Gateway) =>
@@ -91,7 +99,7 @@ export class Caller {
     chain: string | number | undefined,
     { signal }: CallOptions,
     ask: (attempt: Attempt) => Promise<T>,
-    { submission, traffic, bytes = 0 }: { submission?: Submission; traffic?: Traffic; bytes?: number } = {},
+    { submission, traffic, bytes = 0, following }: Particulars = {},
   ): Promise<T> {
     const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384, maxPendingBytes = 1 << 30 } = this.options;
     const { id = 0, name = "" } = chain === undefined ? {} : this.network.chain(chain);
@@ -113,6 +121,7 @@ export class Caller {
         attempt: ask,
         submission,
         traffic,
+        following,
         network: this.network,
         budget: this.#budget,
         patienceMs,
@@ -146,7 +155,7 @@ export class Caller {
     try {
       return await check();
     } catch (cause) {
-      await this.registry.learn(gateway, AbortSignal.timeout(registryPatienceMs)).catch((error: unknown) => {
+      await this.registry.learnInTime(gateway).catch((error: unknown) => {
         // A gateway that broke before it could show its registry has not lied.
         const failure = Object.assign(fromAttempt(error), { declined: false });
         if (cause instanceof RegistryBehind || failure.code === "outdated") throw failure;

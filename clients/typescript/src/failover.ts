@@ -12,6 +12,8 @@ import { Stale } from "./proof/judge.js";
 
 /** Bounds how long one gateway's word can keep a persistent request from the others. */
 const maxRetryAfterMs = 2_000;
+/** How long a denial waits for gateways that are out, or that say nothing of the request. */
+export const secondOpinionMs = 5_000;
 /** The time between slots of an idle network. */
 const idleSlotMs = 250;
 
@@ -22,8 +24,10 @@ export interface Prospects {
   busy?: Gateway[];
   /** Takes even shed load for the fault of the gateway that says so. */
   distrustful?: boolean;
-  /** Goes on after retryForMs, until every gateway has refused for good. */
+  /** Goes on after retryForMs, until every gateway has refused for good, or a denial stands. */
   persistent: boolean;
+  /** A gateway has said that the submission is saved. */
+  taken?: boolean;
   retryForMs: number;
 }
 
@@ -36,17 +40,25 @@ export class Failover {
   #retries = 0;
   #retryEnd?: number;
   #staleEnd?: number;
+  /** When a gateway first refused the request for good. */
+  deniedAt: number | undefined;
 
   /** Some gateway has refused the request itself for good. */
   get hasAnswer(): boolean {
     return [...this.#words.values()].some(settles);
   }
 
+  /** Some gateway's last word is final. */
+  get refusedForGood(): boolean {
+    return [...this.#words.values()].some(isFinal);
+  }
+
   next(gateway: Gateway, error: HarborlineError, prospects: Prospects): Move {
-    const { gateways, busy = [], distrustful = false, persistent, retryForMs } = prospects;
+    const { gateways, busy = [], distrustful = false, persistent, taken = false, retryForMs } = prospects;
     if (error.code === "outdated") return { last: error }; // which is proven
     const shed = isShed(error) && !isFinal(error) && !error.ofStream && !distrustful;
     if (!shed || this.#words.size > 0) this.#words.set(gateway, error);
+    if (weightOf(error) === weights.denial) this.deniedAt ??= performance.now();
     const unasked = gateways.filter((other) => !this.#words.has(other));
     const to = shed ? undefined : unasked.find((other) => !busy.includes(other));
     if (to) return { waitMs: 0, to };
@@ -60,7 +72,10 @@ export class Failover {
     // After "overloaded" another gateway may have room. But all may be full, so that try waits like any other retry.
     const full = error.code === "overloaded" && error.chain === undefined;
     const stay = shed && !full && !(persistent && now + error.retryAfterMs > this.#retryEnd) && { to: gateway };
-    if (hope && (persistent || busy.length > 0)) {
+    // No denial stands against "saved", or for a follower.
+    const standsAt = taken || distrustful ? Infinity : (this.deniedAt ?? Infinity) + secondOpinionMs;
+    const stands = weightOf(last) === weights.denial && now >= standsAt;
+    if (hope && ((persistent && !stands) || busy.length > 0)) {
       return { waitMs: backoffMs(this.#retries++, Math.min(retryAfterMs, maxRetryAfterMs)), ...stay };
     }
     if (hope && !settles(last) && now + retryAfterMs < this.#retryEnd) {
@@ -78,6 +93,7 @@ export class Failover {
   progress(): void {
     this.#words.clear();
     this.#retries = 0;
+    this.deniedAt = undefined;
   }
 }
 

@@ -3,7 +3,7 @@
 
 import type { Life } from "./carrier.js";
 import { fromAttempt, HarborlineError } from "./errors.js";
-import { Failover, isFinal } from "./failover.js";
+import { Failover, isFinal, secondOpinionMs } from "./failover.js";
 import { turnedAway } from "./fate.js";
 import type { Gateway } from "./gateways.js";
 import { accountOf, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
@@ -11,8 +11,6 @@ import { onBytes } from "./transport.js";
 
 /** Ends an attempt that has had no byte for so long. Its connection may hang for good, so a new one is made. */
 const attemptLifeMs = 15_000;
-/** The same, for a call that another gateway has refused for good. */
-const secondOpinionMs = 5_000;
 const maxPatienceMs = 10_000;
 
 /** A request's time at one gateway. */
@@ -20,6 +18,8 @@ export class Attempt implements Life {
   readonly began = performance.now();
   /** When a piece of a call's reply last came. */
   activeAt = this.began;
+  /** Its submission is not sent until the gateway has spoken. */
+  held = false;
   #control: AbortController | undefined;
   #cancel: (() => void) | undefined;
   #over = false;
@@ -82,6 +82,8 @@ export interface Plan<T> {
   submission?: { copies: number } | undefined;
   /** Set for a submission or a read. */
   traffic?: Traffic | undefined;
+  /** Set for a follower's call, which only a refusal by every gateway ends before the timeout. */
+  following?: boolean;
   network: { changes: number };
   budget: RetryBudget;
   patienceMs: number;
@@ -112,6 +114,8 @@ class Pursuit<T> {
   #lastError?: HarborlineError;
   /** An attempt that has ended may be ordered. */
   #exposed = false;
+  /** A gateway has said that the submission is saved. */
+  #taken = false;
   readonly #isResend: boolean;
 
   constructor(
@@ -147,7 +151,9 @@ class Pursuit<T> {
   }
 
   #endOf({ activeAt }: Attempt): number {
-    return activeAt + (!this.plan.submission && this.#failover?.hasAnswer ? secondOpinionMs : attemptLifeMs);
+    if (!this.plan.submission) return activeAt + (this.#failover?.hasAnswer ? secondOpinionMs : attemptLifeMs);
+    const deniedAt = this.#taken ? undefined : this.#failover?.deniedAt;
+    return Math.min(activeAt + attemptLifeMs, Math.max(activeAt, deniedAt ?? Infinity) + secondOpinionMs);
   }
 
   #wake(): void {
@@ -183,7 +189,7 @@ class Pursuit<T> {
     let told = false;
     const heard = () => {
       if (this.#open.includes(attempt) && !told) this.#schedule(2 * patienceMs, true);
-      this.#exposed = told = true;
+      this.#exposed = this.#taken = told = true;
     };
     const silent = () => {
       if (traffic && this.#open.at(-1) === attempt && this.#idle.length > 0) this.#schedule(0, true);
@@ -196,7 +202,7 @@ class Pursuit<T> {
       this.#retry(attempt, paused);
       return;
     }
-    this.plan.attempt(attempt).then(
+    this.#begin(attempt).then(
       (value) => this.#succeed(attempt, value),
       (cause: unknown) => {
         if (!this.#open.includes(attempt)) return;
@@ -206,6 +212,17 @@ class Pursuit<T> {
         this.#retry(attempt, error);
       },
     );
+  }
+
+  /** A copy in the socket of a frozen gateway would leave the fate of a refused submission open, so that is probed. */
+  #begin(attempt: Attempt): Promise<T> {
+    if (!this.plan.submission || this.#exposed || !this.#failover?.refusedForGood) return this.plan.attempt(attempt);
+    attempt.held = true;
+    return attempt.gateway.carrier.probe(attempt).then(() => {
+      if (attempt.isOver) throw new Error("the attempt is over");
+      attempt.held = false;
+      return this.plan.attempt(attempt);
+    });
   }
 
   /** No pause stops a submission that may be ordered. Nor does lag stop a resend, whose outcome the gateway may have. */
@@ -230,7 +247,7 @@ class Pursuit<T> {
     const { gateway } = attempt;
     this.#open.splice(this.#open.indexOf(attempt), 1);
     attempt.end();
-    this.#exposed ||= !error.declined;
+    this.#exposed ||= !error.declined && !attempt.held;
     this.#lastError = error;
     if (error.code === "not_yet_valid" && error.retryable && performance.now() + error.retryAfterMs < this.#endsAt) {
       this.#idle.push(gateway); // last, since its clock may be the wrong one
@@ -238,9 +255,11 @@ class Pursuit<T> {
       return;
     }
     gateway.blame(error);
-    const { gateways, submission, retryForMs } = this.plan;
-    const [busy, persistent] = [this.#open.map(({ gateway }) => gateway), submission !== undefined && this.#exposed];
-    const move = (this.#failover ??= new Failover()).next(gateway, error, { gateways, busy, persistent, retryForMs });
+    const { gateways, submission, following = false, retryForMs } = this.plan;
+    const busy = this.#open.map(({ gateway }) => gateway);
+    const persistent = following || (submission !== undefined && this.#exposed);
+    const prospects = { gateways, busy, distrustful: following, persistent, taken: this.#taken, retryForMs };
+    const move = (this.#failover ??= new Failover()).next(gateway, error, prospects);
     this.#idle.push(gateway);
     if ("last" in move) {
       this.#fail(move.last);
@@ -263,7 +282,7 @@ class Pursuit<T> {
   }
 
   #fail(error: HarborlineError): void {
-    turnedAway(error, this.#exposed || this.#open.length > 0 ? undefined : this.plan.submission);
+    turnedAway(error, this.#exposed || this.#open.some(({ held }) => !held) ? undefined : this.plan.submission);
     this.#giveUp(error);
   }
 

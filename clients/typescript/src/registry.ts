@@ -6,6 +6,7 @@ import { decode } from "./codec.js";
 import { HarborlineError, must, unverified } from "./errors.js";
 import type { Gateway } from "./gateways.js";
 import type { Network } from "./network.js";
+import { ReplyWait } from "./patience.js";
 import type { Verifier } from "./proof/judge.js";
 import * as wire from "./wire.js";
 
@@ -13,7 +14,9 @@ import * as wire from "./wire.js";
 const freshForMs = 1_000;
 /** How long an answer waits for them. One that was late last time is not waited for. */
 const waitMs = 400;
-export const registryPatienceMs = 2_000;
+/** How long a gateway may take over its registry: without a byte, and in all. */
+const registryPatienceMs = 2_000;
+const downloadPatienceMs = 60_000;
 /** How near to this machine's time a gateway's newest slot must be, for it to speak for all. */
 export const currentWithinMs = 1_000;
 /** How long the other gateways are waited for, if it is not. */
@@ -29,6 +32,8 @@ export class Registry {
   #asked: Promise<unknown> = Promise.resolve();
   #turn = 0;
   readonly #late = new WeakSet<Gateway>();
+  /** Those whose news is on its way. Asking again would only share a slow link among copies of it. */
+  readonly #asking = new WeakSet<Gateway>();
 
   constructor(
     private readonly network: Network,
@@ -67,6 +72,12 @@ export class Registry {
     return finalHeader;
   }
 
+  /** Is learn with a patience of its own. */
+  async learnInTime(gateway: Gateway): Promise<void> {
+    const wait = new ReplyWait(registryPatienceMs, downloadPatienceMs);
+    await this.learn(gateway, wait.signal).finally(() => wait.stop());
+  }
+
   /** Asks for news if that is due. It never fails. */
   current(gateways: Gateway[]): Promise<unknown> {
     if (performance.now() - this.#askedAt > freshForMs) {
@@ -79,6 +90,8 @@ export class Registry {
   }
 
   #ask(gateway: Gateway): Promise<void> {
+    if (this.#asking.has(gateway)) return Promise.resolve();
+    this.#asking.add(gateway);
     return new Promise((resolve) => {
       if (this.#late.has(gateway)) resolve();
       const timer = setTimeout(() => {
@@ -88,9 +101,10 @@ export class Registry {
       this.#late.delete(gateway);
       const done = () => {
         clearTimeout(timer);
+        this.#asking.delete(gateway);
         resolve();
       };
-      this.learn(gateway, AbortSignal.timeout(registryPatienceMs)).then(done, done);
+      this.learnInTime(gateway).then(done, done);
     });
   }
 }

@@ -4,10 +4,10 @@ import { fromAttempt, HarborlineError } from "./errors.js";
 import { Failover } from "./failover.js";
 import type { Gateway } from "./gateways.js";
 import { backoffMs } from "./overload.js";
+import { ReplyWait } from "./patience.js";
 import { maxAgeMs, Stale } from "./proof/judge.js";
 import { Cursor, verifySpan } from "./proof/span.js";
 import { currentWithinMs } from "./registry.js";
-import { onBytes } from "./transport.js";
 
 /** How long a gateway may go without a span before the next is tried. An idle network makes several slots a second. */
 const spanPatienceMs = 3_000;
@@ -21,7 +21,7 @@ export async function findStart(caller: Caller, signal: AbortSignal | undefined)
   const began = performance.now();
   for (let start = 1, retries = 0; ; retries++) {
     try {
-      const { slot, timeMs } = await caller.findHead({ signal });
+      const { slot, timeMs } = await caller.findHead({ signal }, true);
       const tookMs = performance.now() - began;
       // At most so many slots have passed while the gateways were asked.
       const passed = tookMs > currentWithinMs ? (tookMs * 1000) / caller.network.genesis.params.slot_micros : 0;
@@ -83,7 +83,7 @@ export class Follower {
   /** Returns why the stream ended. It reads no further while the caller is busy, so nothing piles up. */
   async *#spansOf(gateway: Gateway): AsyncGenerator<Span, unknown> {
     const [{ caller, chain, signal }, cursor] = [this, this.#cursor];
-    const wait = new SpanWait(spanPatienceMs * 2 ** Math.min(this.#stalls, 3), downloadPatienceMs * 2 ** this.#cuts);
+    const wait = new ReplyWait(spanPatienceMs * 2 ** Math.min(this.#stalls, 3), downloadPatienceMs * 2 ** this.#cuts);
     signal?.addEventListener("abort", wait.hangUp);
     try {
       const source = { gateway, known: caller.network.changes };
@@ -118,48 +118,6 @@ export class Follower {
       wait.stop();
       wait.hangUp();
     }
-  }
-}
-
-/** Ends a stream whose gateway gives no span in time. A span that is still arriving gets longer. */
-class SpanWait {
-  readonly #control = new AbortController();
-  readonly signal = this.#control.signal;
-  readonly hangUp = () => this.#control.abort();
-  /** Bytes have come since the last whole message, and since the last look. */
-  arriving = false;
-  /** It ended a span that was arriving. */
-  cutShort = false;
-  #began = 0;
-  #timer?: ReturnType<typeof setTimeout>;
-
-  constructor(
-    private readonly limitMs: number,
-    private readonly longestMs: number,
-  ) {
-    onBytes(this.signal, () => (this.arriving = true));
-    this.start();
-  }
-
-  start(): void {
-    this.#began = performance.now();
-    this.#timer = setTimeout(() => this.#look(), this.limitMs);
-  }
-
-  /** Returns how long it has waited. */
-  stop(): number {
-    clearTimeout(this.#timer);
-    return performance.now() - this.#began;
-  }
-
-  #look(): void {
-    if (this.arriving && performance.now() - this.#began < this.longestMs) {
-      this.#timer = setTimeout(() => this.#look(), this.limitMs);
-    } else {
-      this.cutShort = this.arriving;
-      this.hangUp();
-    }
-    this.arriving = false;
   }
 }
 

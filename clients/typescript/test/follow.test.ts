@@ -5,8 +5,9 @@ import { create, toBinary } from "@bufbuild/protobuf";
 import { createRouterTransport } from "@connectrpc/connect";
 import { encodeEnvelope } from "@connectrpc/connect/protocol";
 
+import { Caller } from "../src/caller.js";
 import { GatewayService, WatchResponseSchema } from "../src/gen/harborline/v1/gateway_pb.js";
-import { RegistryService } from "../src/gen/harborline/v1/registry_pb.js";
+import { RegistryResponseSchema, RegistryService } from "../src/gen/harborline/v1/registry_pb.js";
 import { Client, Key, Network } from "../src/index.js";
 import * as wire from "../src/wire.js";
 import * as fake from "./fake.js";
@@ -64,6 +65,17 @@ test("a follower from the next slot misses nothing", async (t) => {
   const spans = fake.dialAll([following({ away: 5_000 })]).watch("chain-1");
   assert.ok(((await within(spans.next(), 60_000)).value?.from ?? Infinity) <= 1001);
   await spans.return();
+});
+
+test("a follower from the next slot outlasts an outage beside a gateway that refuses", async (t) => {
+  const within = simulateTime(t);
+  const refuse = () => {
+    throw refusing("malformed");
+  };
+  const spans = fake.dialAll([{ registry: refuse, watch: refuse }, following({ away: 100_000 })]).watch("chain-1");
+  assert.ok(((await within(spans.next(), 120_000)).value?.from ?? Infinity) <= 1001);
+  await spans.return();
+  await rejectsWith(within(follow(fake.dialAll([{ registry: refuse }]), 0, 1), 1_000), "malformed");
 });
 
 test("refresh passes over a gateway that is cut off", async (t) => {
@@ -169,6 +181,22 @@ test("a call crosses a link that takes 40 s for its reply", async (t) => {
   const { client, seen } = overFetch(t, "Roots", () => over40Seconds(unknownField));
   assert.deepEqual(await within(client.roots("chain-1", 1, 1), 45_000), []);
   assert.equal(seen.calls, 1);
+});
+
+test("a registry that takes 40 s to arrive is learnt, and asked for once", async (t) => {
+  const within = simulateTime(t);
+  const { provenRegistry } = fake.amending({
+    slot: 100,
+    change: { revision: 1, expiry: 0n, chain: fake.network.chain(3) },
+  });
+  const reply = toBinary(RegistryResponseSchema, create(RegistryResponseSchema, { provenRegistry }));
+  const { seen } = overFetch(t, "Registry", () => over40Seconds(reply));
+  const network = Network.parse(fake.genesis);
+  const caller = new Caller(network, { gateways: ["http://gateway.test"] });
+  for (let second = 0; second < 45 && network.changes === 0; second++) {
+    await within(Promise.all([caller.keepUp(), sleep(1_100)]), 2_000);
+  }
+  assert.deepEqual([network.changes, seen.calls], [1, 1]);
 });
 
 test("a follower hangs up, whatever the runtime does with an abort", async (t) => {

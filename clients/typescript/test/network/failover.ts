@@ -118,7 +118,7 @@ export function testFailover(net: LocalNetwork): void {
         throw refusal("malformed", 0);
       },
     }));
-    await rejectsWith(through([frozen, refusing], { timeoutMs: 1_000 }).submit(payment()), "timeout", "unknown");
+    await rejectsWith(through([frozen, refusing]).submit(payment()), "malformed", "unknown");
 
     // A gateway that refuses has the bytes, and so may whoever is given them.
     const [turnedAway, handedOver] = [payment(), payment()];

@@ -1,0 +1,43 @@
+import { onBytes } from "./transport.js";
+
+/** Ends a call whose gateway gives no message in time. A message that is still arriving gets longer. */
+export class ReplyWait {
+  readonly #control = new AbortController();
+  readonly signal = this.#control.signal;
+  readonly hangUp = () => this.#control.abort();
+  /** Bytes have come since the last whole message, and since the last look. */
+  arriving = false;
+  /** It ended a message that was arriving. */
+  cutShort = false;
+  #began = 0;
+  #timer?: ReturnType<typeof setTimeout>;
+
+  constructor(
+    private readonly limitMs: number,
+    private readonly longestMs: number,
+  ) {
+    onBytes(this.signal, () => (this.arriving = true));
+    this.start();
+  }
+
+  start(): void {
+    this.#began = performance.now();
+    this.#timer = setTimeout(() => this.#look(), this.limitMs);
+  }
+
+  /** Returns how long it has waited. */
+  stop(): number {
+    clearTimeout(this.#timer);
+    return performance.now() - this.#began;
+  }
+
+  #look(): void {
+    if (this.arriving && performance.now() - this.#began < this.longestMs) {
+      this.#timer = setTimeout(() => this.#look(), this.limitMs);
+    } else {
+      this.cutShort = this.arriving;
+      this.hangUp();
+    }
+    this.arriving = false;
+  }
+}

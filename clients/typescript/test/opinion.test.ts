@@ -1,0 +1,48 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { HarborlineError } from "../src/errors.js";
+import { Gateway } from "../src/gateways.js";
+import { RetryBudget } from "../src/overload.js";
+import { type Attempt, pursue } from "../src/pursuit.js";
+import * as fake from "./fake.js";
+import { rejectsWith } from "./support.js";
+import { simulateTime, sleep } from "./time.js";
+
+const never = () => new Promise<never>(() => undefined);
+const refusal = (code: string, retryAfterMs = 0) =>
+  Promise.reject(Object.assign(new HarborlineError(code, "no", { retryAfterMs }), { declined: true }));
+
+/** Submits through a gateway that refuses for good, and then another. */
+function besideARefusal(probe: () => Promise<void>, second: (attempt: Attempt) => Promise<string>): Promise<string> {
+  const [first, other] = [new Gateway("first", fake.network, {}), new Gateway("second", fake.network, {})];
+  [first.carrier.probe, other.carrier.probe] = [() => Promise.resolve(), probe];
+  return pursue({
+    gateways: [first, other],
+    attempt: (attempt) => (attempt.gateway === first ? refusal("chain_suspended") : second(attempt)),
+    ...{ submission: { copies: 1 }, network: fake.network, budget: new RetryBudget() },
+    ...{ patienceMs: 400, retryForMs: 3_000, timeoutMs: 90_000, signal: undefined },
+  });
+}
+
+test("a frozen gateway is sent no copy of what another has refused", async (t) => {
+  const sent = t.mock.fn(never);
+  await rejectsWith(simulateTime(t)(besideARefusal(never, sent), 6_000), "chain_suspended", "declined");
+  assert.equal(sent.mock.callCount(), 0);
+});
+
+test("a refusal stands beside a gateway that swallows its copy", async (t) => {
+  const within = simulateTime(t);
+  const ending = besideARefusal(() => Promise.resolve(), never);
+  await rejectsWith(within(ending, 6_000), "chain_suspended", "unknown");
+});
+
+test("no refusal stands against saved", async (t) => {
+  const [within, began] = [simulateTime(t), Date.now()];
+  const savesAndIsOut = (attempt: Attempt) => {
+    if (Date.now() - began < 100) attempt.heard();
+    return Date.now() - began < 30_000 ? refusal("unavailable", 10) : sleep(10).then(() => "commit");
+  };
+  const ending = besideARefusal(() => Promise.resolve(), savesAndIsOut);
+  assert.equal(await within(ending, 40_000), "commit");
+});
