@@ -82,7 +82,20 @@ function lostInJson(original: unknown, item: unknown, inArray: boolean): string 
   if (item === null) return original instanceof Date ? "an invalid Date" : undefined;
   if (typeof item !== "object") return undefined;
   const kind = Object.prototype.toString.call(item).slice("[object ".length, -1);
-  return kind === "Object" || kind === "Array" ? undefined : `a value of the type ${kind}`;
+  if (kind !== "Object") return kind === "Array" ? undefined : `a value of the type ${kind}`;
+  const field = inheritedField(item);
+  return field === undefined ? undefined : `the inherited field ${field}: give a plain object, or define toJSON`;
+}
+
+/** Names a field that an object has only from its class or prototype, such as a getter. */
+function inheritedField(object: object): string | undefined {
+  const parentOf = (child: object) => Object.getPrototypeOf(child) as object | null;
+  for (let from = parentOf(object); from && parentOf(from); from = parentOf(from)) {
+    for (const [name, { value }] of Object.entries<{ value?: unknown }>(Object.getOwnPropertyDescriptors(from))) {
+      if (typeof value !== "function" && !Object.hasOwn(object, name)) return name;
+    }
+  }
+  return undefined;
 }
 
 // From 10^21 on a number is written with an exponent, which no integer field takes.

@@ -84,6 +84,34 @@ test("no other value is signed than was given", () => {
   assert.throws(() => Submission.build(fake.network, { legs, salt }, key), { code: "malformed" });
 });
 
+test("a field that JSON would leave out is refused", () => {
+  class Payment {
+    to = "bob";
+    pay = undefined;
+    describe() {
+      return this.to;
+    }
+  }
+  class WithGetter extends Payment {
+    #amount = 5;
+    get amount() {
+      return this.#amount;
+    }
+  }
+  class Explicit extends WithGetter {
+    toJSON() {
+      return { to: this.to, amount: this.amount };
+    }
+  }
+  const build = (args: unknown) =>
+    Submission.build(fake.network, { ...repeatable, legs: [{ chain: "chain-1", method: "pay", args }] }, key).id;
+  for (const args of [new WithGetter(), { inner: new (class extends WithGetter {})() }, Object.create({ amount: 5 })]) {
+    assert.throws(() => build(args), { code: "malformed", message: /amount/ });
+  }
+  assert.equal(build(new Payment()), build({ to: "bob" }));
+  assert.equal(build(new Explicit()), build({ to: "bob", amount: 5 }));
+});
+
 test("a place that no slot can be does not fail its frame", () => {
   const place = { slot: 2n ** 60n + 1n, batch: 0 };
   const { group } = groupOfOne(fake.prove(1, 9, wire.zeroHash, { place }));
