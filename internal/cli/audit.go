@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -26,8 +27,8 @@ func auditCommand() *cobra.Command {
 		Short: "Check the stored log against its certificates, and rebuild every saved batch",
 		Long: "Check the stored log against its certificates, and rebuild every saved batch, from disks " +
 			"and archives.\n" +
-			"It trusts only the genesis file. Exit code 0: all is sound. 6: something could not be read or rebuilt.\n" +
-			"8: something does not match its certificate.",
+			"It trusts only the genesis file. Exit code 0: all is sound. 6: something could not be read or rebuilt,\n" +
+			"or without --to the newest slot is over a minute old. 8: something does not match its certificate.",
 		Example: "  harborline audit\n  harborline audit --genesis net/genesis.json --from 120000 --json",
 		Args:    cobra.NoArgs,
 	}, func(in *Invocation, _ []string) error {
@@ -36,13 +37,13 @@ func auditCommand() *cobra.Command {
 		} else if parallel < 1 || parallel > maxAuditParallel {
 			return badInput("--parallel must be from 1 to %d", maxAuditParallel)
 		}
-		newest, err := in.client.Refresh(in.ctx)
+		newest, err := in.refresh()
 		if err != nil {
 			return err
 		} else if max(from, to) > newest {
-			return badInput("the newest slot is %d", newest)
+			return cmp.Or(in.old, badInput("the newest slot is %d", newest))
 		} else if to == 0 {
-			to = newest
+			return in.failIfOld(in.audit(audit.New(in.client, from, newest), parallel))
 		}
 		return in.audit(audit.New(in.client, from, to), parallel)
 	})

@@ -128,7 +128,7 @@ func chainListCommand() *cobra.Command {
 		Example: "  harborline chain list --json",
 		Args:    cobra.NoArgs,
 	}, func(in *Invocation, _ []string) error {
-		slot, err := in.client.Refresh(in.ctx)
+		slot, err := in.refresh()
 		if err != nil {
 			return err
 		}
@@ -137,9 +137,9 @@ func chainListCommand() *cobra.Command {
 			chains = append(chains,
 				listedChain{id, n.Revision(id), n.Chain(id).VersionAt(slot), n.Suspended(id), *n.Chain(id)})
 		}
-		return in.Print(map[string]any{"slot": slot, "chains": chains}, func(w io.Writer) {
+		return in.failIfOld(in.Print(map[string]any{"slot": slot, "chains": chains}, func(w io.Writer) {
 			showChains(w, slot, chains)
-		})
+		}))
 	})
 }
 

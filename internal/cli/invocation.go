@@ -48,6 +48,7 @@ type Invocation struct {
 	keys      *keyring
 	client    *client.Client
 	stale     error // why the registry could not be brought up to date
+	old       error // why the registry that the gateways prove may not be the present one
 	described map[string]*app.Description
 }
 
@@ -144,7 +145,7 @@ func (in *Invocation) connect() (err error) {
 	} else if err != nil {
 		return badInput("%s: %w", in.genesis, err)
 	}
-	_, in.stale = in.client.Refresh(in.ctx) // a file can be shown and signed without a network
+	_, in.stale = in.refresh() // a file can be shown and signed without a network
 	return nil
 }
 
@@ -169,6 +170,8 @@ func (in *Invocation) chainID(name string) (client.ChainID, error) {
 	id, ok := in.client.Network().ChainNamed(name)
 	if !ok && in.stale != nil {
 		return 0, in.stale
+	} else if !ok && in.old != nil {
+		return 0, in.old
 	} else if !ok {
 		return 0, badInput("the network has no chain %q; it has %s", name, someOf(in.chainNames()))
 	}

@@ -71,11 +71,11 @@ func (in *Invocation) searchAll(id client.ID, confirm func(*client.Outcome) (*cl
 		if asked = len(chains); client.CodeOf(err) != client.CodeNotFound {
 			return outcome, err
 		}
-		if _, err := in.client.Refresh(in.ctx); err != nil {
+		if _, err := in.refresh(); err != nil {
 			return nil, err
 		}
 		if in.client.Network().ChainCount() == asked {
-			return nil, err
+			return nil, cmp.Or(in.old, err)
 		}
 	}
 }
@@ -104,8 +104,11 @@ func (in *Invocation) search(
 	for i, outcome := range outcomes {
 		switch code := client.CodeOf(errs[i]); {
 		case outcome != nil:
-			if outcome, err = confirm(outcome); err == nil {
-				return outcome, nil
+			confirmed, doubt := confirm(outcome)
+			if doubt == nil {
+				return confirmed, nil
+			} else if client.CodeOf(doubt) != client.CodeNotFound {
+				err = doubt
 			}
 		case code == client.CodePending:
 			err = errs[i]
@@ -186,13 +189,20 @@ func (in *Invocation) fetch(text string, place *client.Place) (*client.Submissio
 		return nil, err
 	}
 	if place.Slot == 0 {
-		outcome, err := in.searchAll(id, anyWord) // which will do, since the place is verified
+		var s *client.Submission
+		held := func(said *client.Outcome) (_ *client.Outcome, err error) { // one chain's word will do, if storage agrees
+			s, err = in.client.Fetch(in.ctx, id, said.Legs[0].Place, said.Legs[0].Chain)
+			return said, err
+		}
+		outcome, err := in.searchAll(id, held)
 		if err != nil {
 			return nil, err
 		}
 		if *place = outcome.Place; len(outcome.Legs) > 0 {
-			*place = outcome.Legs[0].Place
-			return in.client.Fetch(in.ctx, id, *place, outcome.Legs[0].Chain)
+			if *place = outcome.Legs[0].Place; !outcome.Committed() {
+				_, err = held(outcome)
+			}
+			return s, err
 		}
 	}
 	batch, err := in.client.FetchBatch(in.ctx, *place)

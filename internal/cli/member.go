@@ -53,7 +53,7 @@ func memberListCommand() *cobra.Command {
 		Example: "  harborline member list --json",
 		Args:    cobra.NoArgs,
 	}, func(in *Invocation, _ []string) error {
-		slot, err := in.client.Refresh(in.ctx)
+		slot, err := in.refresh()
 		n := in.client.Network().Clone()
 		if err == nil && save {
 			err = layout.SaveRegistry(filepath.Dir(in.genesis), n)
@@ -67,7 +67,7 @@ func memberListCommand() *cobra.Command {
 			members = append(members, listedMember{n.Name(id), entry.Member, entry.URL, entry.Quota, groupOf(n, id)})
 		}
 		result := map[string]any{"slot": slot, "revision": n.LineupRevision(), "members": members, "admins": n.Admins()}
-		return in.Print(result, func(w io.Writer) {
+		return in.failIfOld(in.Print(result, func(w io.Writer) {
 			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "SEAT\tKEY\tADDRESS\tURL\tSTORAGE GROUP")
 			for _, m := range members {
@@ -79,7 +79,7 @@ func memberListCommand() *cobra.Command {
 			}
 			_ = table.Flush() // w is a buffer
 			fmt.Fprintf(w, "At revision %d, %s.\n", n.LineupRevision(), describeAdmins(n.Admins()))
-		})
+		}))
 	})
 	cmd.Flags().BoolVar(&save, "save", false, `keep the proven changes beside the genesis, in a file named "registry"`)
 	return cmd

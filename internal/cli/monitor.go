@@ -42,7 +42,7 @@ func targetsCommand() *cobra.Command {
 			groups = append(groups,
 				map[string]any{"targets": []string{layout.AdminAddress(n.Member(id))}, "labels": labels})
 		}
-		return writeJSON(in.cmd.OutOrStdout(), groups)
+		return in.failIfOld(writeJSON(in.cmd.OutOrStdout(), groups))
 	})
 }
 

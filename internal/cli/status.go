@@ -216,7 +216,7 @@ func (v *statusView) checkGateways(n *client.Network, statuses []*client.Status)
 		}
 	}
 	for _, why := range slices.Sorted(maps.Keys(closed)) {
-		say("All submissions are refused by %s: %s.", someOf(closed[why]), why)
+		say("All submissions are refused by %s: %s.", someOf(closed[why]), safe(why))
 	}
 }
 
