@@ -16,7 +16,8 @@ const refusal = (code: string, retryAfterMs = 0) =>
 /** Submits through a gateway that refuses for good, and then another. */
 function besideARefusal(probe: () => Promise<void>, second: (attempt: Attempt) => Promise<string>): Promise<string> {
   const [first, other] = [new Gateway("first", fake.network, {}), new Gateway("second", fake.network, {})];
-  [first.carrier.probe, other.carrier.probe] = [() => Promise.resolve(), probe];
+  first.carrier.probe = () => Promise.resolve();
+  other.carrier.probe = probe;
   return pursue({
     gateways: [first, other],
     attempt: (attempt) => (attempt.gateway === first ? refusal("chain_suspended") : second(attempt)),
