@@ -37,14 +37,25 @@ func (a *amounts) judge(chain wire.ChainID, v *wire.Verdict) wire.Reason {
 }
 
 // invocation is the setting of an item's run. It has the amounts' values once all other legs must have said yes.
+// A forecast is made with their upper bounds.
 func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 	run := app.Invocation{Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Scratch: &c.context}
 	if a := it.amounts; a != nil {
-		if run.Amounts = a.declared; (it.decider == c.cfg.Chain && !c.awaitsTurn(it)) || sees == finalState {
+		if run.Amounts = a.declared; c.awaitsTurn(it) && sees == rehearsedState {
+			run.Values = a.most()
+		} else if it.decider == c.cfg.Chain || sees == finalState {
 			run.Values = a.values[:]
 		}
 	}
 	return run
+}
+
+func (a *amounts) most() []uint64 {
+	values := make([]uint64, len(a.declared))
+	for i, declared := range a.declared {
+		values[i] = declared.Max
+	}
+	return values
 }
 
 // keepsValues reports whether a leg's run at its commit set what its yes said.

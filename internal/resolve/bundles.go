@@ -107,6 +107,7 @@ func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 		c.refusedLegs--
 	}
 	c.charge(it, it.awaited(), (*line).remove)
+	c.endForecast(it)
 	switch it.stage {
 	case stacked:
 		c.promote(it, reason)

@@ -87,6 +87,7 @@ type call struct {
 	item          *item
 	touches       []touch
 	passed        *cell // a counter that the call read, set or found short ahead of its holders
+	short, full   *cell // a counter that it could not take from, or add to
 	readTime      bool
 	partial       bool // as in app.Result
 	sawHeld       bool // a rehearsal read or set a key whose holders exclude that
@@ -223,8 +224,10 @@ func (c *call) Change(key string, delta int64) *app.Error {
 		if c.sees == tentativeState && -delta <= count+t.cell.gains && c.chain.failsAheadOfGains() {
 			c.passed = t.cell
 		}
+		c.short = t.cell
 		return app.ErrInsufficient
 	case delta > app.MaxCounter-(count+others.losses):
+		c.full = t.cell
 		return app.ErrOverflow
 	case -delta > count+others.dips, delta > app.MaxCounter-(count+others.peaks):
 		c.block(t.cell, Count)

@@ -29,6 +29,8 @@ type Chain struct {
 	counterparts []line             // by chain: the legs that wait for it
 	senders      lines[app.Account] // the waiting calls of each
 	straying     lines[app.Account] // the holders of each that may stray, and are not overtaken
+	uncertain    lines[app.Account] // the deciding legs of each whose forecast is so
+	forecasts    map[forecastKey]*forecasts
 	waiting      int
 	heldUp       line // the transactions that a hold blocks, unless it is on a counter
 	keys         keyTable
@@ -95,7 +97,7 @@ func New(cfg Config) *Chain {
 	c := &Chain{
 		cfg: cfg, items: map[wire.ID]*item{}, ids: newIDSet(), keys: newKeyTable(),
 		senders: lines[app.Account]{}, straying: lines[app.Account]{}, stackedBy: map[app.Account]int{},
-		trials: map[*item]*trial{},
+		uncertain: lines[app.Account]{}, forecasts: map[forecastKey]*forecasts{}, trials: map[*item]*trial{},
 	}
 	c.updateDigest()
 	return c

@@ -195,7 +195,9 @@ func (c *Chain) postpone(it *item) {
 }
 
 // largeWith is an item's part of LargeCallBytes if it has this output.
-func (it *item) largeWith(output int) int { return max(it.inputBytes()+output-lightBytes, 0) }
+func (it *item) largeWith(output int) int {
+	return max(it.inputBytes()+forecastBytes(it.forecast)+output-lightBytes, 0)
+}
 
 // tooLarge reports whether an item would add to LargeCallBytes when that is reached.
 func (c *Chain) tooLarge(it *item, output int) bool {

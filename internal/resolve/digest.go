@@ -126,7 +126,7 @@ func (c *Chain) hash(it *item) sig.Hash {
 		sum = c.hashWith("harborline/item-amounts/1", sum, it.amounts)
 	}
 	if it.marks != (marks{}) {
-		sum = c.hashWith("harborline/item-marks/1", sum, &it.marks)
+		sum = c.hashWith("harborline/item-marks/1", sum, (*itemMarks)(it))
 	}
 	return sum
 }

@@ -69,6 +69,7 @@ func (c *Chain) try(it *item) {
 		c.keys.sweep()
 	}
 	it.dropClaims()
+	c.unpark(it)
 	switch {
 	case it.refused():
 		c.refuse(it, it.refusal)
@@ -125,7 +126,7 @@ func (c *Chain) deferLeg(it *item) {
 func (c *Chain) run(it *item) {
 	onlyCounters := c.takesHolds(it) && !c.holdsAnyKeyFor(it)
 	result, host := c.invoke(it, c.setting(), call{onlyLight: c.onlyLight(), onlyCounters: onlyCounters}), &c.call
-	switch {
+	switch earlier := host.parkedBefore(result.Err != nil); {
 	case host.denied:
 		c.refuse(it, holdDenied)
 	case host.tooHeavy():
@@ -133,6 +134,12 @@ func (c *Chain) run(it *item) {
 		c.refuse(it, tooHeavy)
 	case host.overspent():
 		c.refuse(it, c.busy(HeavyCalls))
+	case earlier != nil:
+		if c.rehearse(it) {
+			c.waitBehind(it, earlier)
+		}
+	case host.meetsLaterCall():
+		c.refuse(it, strayed)
 	case host.blockedOn != nil:
 		k, wanted := host.blockedOn, host.wanted
 		if !c.takesHolds(it) || onlyCounters || !k.excludes(wanted) || !c.share(it, k) {
@@ -161,6 +168,7 @@ func (c *Chain) run(it *item) {
 // refuse fails a call in a way that needs no place in the serial order.
 func (c *Chain) refuse(it *item, reason wire.Reason) {
 	c.leaveLine(it)
+	c.endForecast(it)
 	it.dropClaims()
 	switch {
 	case !it.isLeg():

@@ -53,6 +53,8 @@ type item struct {
 	ran       setting   // in which it took its holds
 	shared    bool      // it is in a group, or uses an unknown amount, so its effect only lists its holds
 	effect    effect    // one that is not voted or stacked has a reason only if it has yet to report that no
+	forecast  []touch   // of a deciding leg, without values or cells
+	passed    []use     // of later calls, ascending
 	standing
 	marks
 
@@ -61,6 +63,7 @@ type item struct {
 	turn    turn // while it is ready
 	room    room
 	kept    bool // it has outlived its first try, and is in Chain.items
+	listed  bool // its forecast is in Chain.forecasts
 	dirty   bool
 	size    int      // its part of Chain.backlogBytes
 	large   int      // and of Chain.largeBytes
@@ -69,11 +72,12 @@ type item struct {
 
 // marks is what version 3 of the rules adds to an item. It is zero under the earlier ones.
 type marks struct {
-	spent     uint64 // the fuel of its own runs
-	output    uint64 // as outputOf counts it; in a group, the most of any order
-	late      legSet // those whose yes left the deciding leg no turn
-	postponed bool   // its last run was too large for what was left of a slot
-	overtaken bool   // it holds keys, and a later call of its sender has taken effect
+	spent       uint64 // the fuel of its own runs
+	output      uint64 // as outputOf counts it; in a group, the most of any order
+	late        legSet // those whose yes left the deciding leg no turn
+	postponed   bool   // its last run was too large for what was left of a slot
+	overtaken   bool   // it holds keys, and a later call of its sender has taken effect
+	forecasting certainty
 }
 
 func (it *item) isLeg() bool { return it.chains != nil }

@@ -118,7 +118,7 @@ func TestHealthyLoadMeetsNoLimit(t *testing.T) {
 		require.Greater(t, l.Stats().OpenLegs, 1000)
 		if decider == 0 || c.contended {
 			require.LessOrEqual(t, l.Stats().Runs, l.made, "no call ran twice")
-		} else { // its deciding legs wait in their senders' lines
+		} else { // its deciding legs are rehearsed
 			require.LessOrEqual(t, l.Stats().Runs, 2*l.made)
 		}
 	}

@@ -9,7 +9,8 @@ import (
 // A call may overtake an earlier one of its sender only if neither depends on the other. How that is kept goes by where
 // the earlier call stands:
 //
-//	it waits, also for its turn to decide   its claims hold the later call back (sender.go)
+//	it waits                                its claims hold the later call back (sender.go)
+//	it is parked until its turn to decide   its forecast does (park.go)
 //	it holds keys                           the later call may neither pass its holds nor share a contested key with it
 //	it is stacked                           the later call is stacked on it
 //	it has said no                          it never runs again
@@ -44,21 +45,6 @@ func (t *trial) mixesOrder() bool {
 	return false
 }
 
-// park sets a deciding leg aside until its turn. Once that has passed, it only waits for the deadline.
-func (c *Chain) park(it *item) {
-	if !c.keepsLegsInOrder() || c.cfg.Contended || c.slot >= c.endOfWait(it) {
-		c.standAside(it, parked)
-		return
-	}
-	switch {
-	case !c.migration.active() && !c.rehearse(it): // no run may see a state that is partly migrated
-	case it.claimsNothing():
-		c.standAside(it, parked)
-	case c.wait(it, parked):
-		c.setTimer(it, c.endOfWait(it))
-	}
-}
-
 // mayStray reports whether a holder could use other keys if it ran again.
 func (it *item) mayStray() bool { return it.ran.readTime || !countsOnly(it.effect.touches) }
 
@@ -66,9 +52,12 @@ func countsOnly(touches []touch) bool {
 	return !slices.ContainsFunc(touches, func(t touch) bool { return t.mode != Count })
 }
 
-// overtake notes that a call takes effect ahead of its sender's earlier holders. Their holds show that it does not depend
-// on them, but only for as long as they keep to those keys.
+// overtake notes that a call takes effect ahead of its sender's earlier holders and deciding legs. Their holds and forecasts
+// show that it does not depend on them, but only for as long as they keep to those keys.
 func (c *Chain) overtake(it *item, e *effect) {
+	if len(c.uncertain) > 0 {
+		c.passDeciders(it, e)
+	}
 	if len(c.straying) == 0 || !c.keepsLegsInOrder() || countsOnly(e.touches) {
 		return
 	}

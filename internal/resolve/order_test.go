@@ -120,3 +120,50 @@ func TestADecidingLegIsNotRehearsedDuringAMigration(t *testing.T) {
 	require.True(t, s.first().Migrating())
 	require.Equal(t, runs, s.first().Stats().Runs)
 }
+
+func TestThousandsOfASendersDecidingLegsHoldUpNoneOfItsOtherBundles(t *testing.T) {
+	s := newStory(t)
+	var subs []*submission
+	for i := range 3000 {
+		subs = append(subs, s.send(1, wire.ChainID(1+i%2), legs{1: {add(0, 1)}, 2: {add(0, 1)}}))
+	}
+	s.run(3)
+	require.Equal(t, map[string]int{"committed": 3000}, s.endings(subs))
+}
+
+func TestADeadChainHoldsUpNoCallOfItsSendersOnOtherKeys(t *testing.T) {
+	s := newStory(t)
+	s.cutOff = 2
+	s.send(1, 1, legs{1: {set(0, 1), take(3, 1)}, 2: nil})
+	s.send(1, 1, legs{1: {set(0, 1), {"send", 2, 0}}, 2: nil}) // whose rehearsal fails
+	deciding, holding := s.send(1, 1, legs{1: {set(1, 1)}, 3: nil}), s.bundle(1, 3, get(4), add(3, 1))
+	plain := s.tx(1, set(2, 1))
+	s.run(3)
+	s.expect(plain, wire.Committed, 1)
+	s.expect(holding, wire.Committed, 2)
+	s.expect(deciding, wire.Committed, 3)
+}
+
+func TestATakeWaitsForWhatItsSendersDecidingLegAdds(t *testing.T) {
+	s := newStory(t)
+	s.send(1, 1, legs{1: {add(0, 5)}, 2: nil})
+	later := s.tx(1, take(0, firstCount+5))
+	s.run(3)
+	s.expect(later, wire.Committed, 3)
+}
+
+// The leg reads 9 from key 0, and so would set key 1, as it does with 1 there. With 2 it sets key 2, and with 3 key 3.
+func TestADecidingLegTakesNoKeyThatALaterCallHasUsed(t *testing.T) {
+	for changed, want := range map[uint64]wire.Cause{1: wire.Committed, 2: wire.Conflict, 3: wire.Committed} {
+		s := newStory(t)
+		leg := s.send(1, 1, legs{1: {{"hop", 0, 4}}, 2: nil})
+		s.send(1, 1, legs{1: {get(5)}, 2: {take(0, 100)}}) // which keeps the later call's keys at first, and then aborts
+		s.tx(1, set(2, 7))
+		s.tx(2, set(0, changed))
+		s.run(1)
+		require.NoError(t, s.chains[1].restore(s.slot))
+		s.run(2)
+		s.expect(leg, want, 3)
+		require.EqualValues(t, 7, s.count(2))
+	}
+}

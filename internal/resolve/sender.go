@@ -57,8 +57,6 @@ func (c *Chain) rehearse(it *item) bool {
 		return false
 	case len(run.touches) > maxClaims, run.blockedOn != nil:
 		return true
-	case result.Err != nil && it.amounts != nil && c.awaitsTurn(it): // with the amounts' values it may get further
-		return true
 	case run.usedOnlyCounters():
 		it.scope = claimsCounters
 	case result.Err != nil: // in another state it may get further
@@ -74,11 +72,6 @@ func (c *Chain) rehearse(it *item) bool {
 
 func (it *item) dropClaims() {
 	it.standing, it.effect.touches = standing{}, it.effect.touches[:0]
-}
-
-// claimsNothing reports whether a waiting item uses no key in any state, so that no call can depend on it.
-func (it *item) claimsNothing() bool {
-	return it.scope == claimsCounters && len(it.effect.touches) == 0
 }
 
 // countsOn reports whether a waiting item is known to use a key only as a counter.
@@ -106,18 +99,23 @@ func (c *Chain) waitForSender(it *item) bool {
 	}
 	at, _ := waiting.find(0, it)
 	earlier := c.call.dependency(waiting[:at])
-	switch {
-	case earlier == nil:
+	if earlier == nil {
 		it.dropClaims()
 		return false
-	case it.waited >= c.longestWait(it):
+	}
+	c.waitBehind(it, earlier)
+	return true
+}
+
+// waitBehind sets aside an item that has just been rehearsed, unless it has waited too long.
+func (c *Chain) waitBehind(it, earlier *item) {
+	if it.waited >= c.longestWait(it) {
 		c.counts.Conflicts++
 		c.refuse(it, behindTooLong)
-	case c.wait(it, behind):
+	} else if c.wait(it, behind) {
 		it.after = earlier.position
 		c.limitWait(it, c.longestWait(it))
 	}
-	return true
 }
 
 // dependency returns the latest of some waiting calls that the call just rehearsed must not overtake, or nil.
@@ -190,7 +188,7 @@ func (c *Chain) joinLine(it *item) {
 	c.senders.add(it.signer, it)
 }
 
-// leaveLine wakes the sender's calls that are behind this one. Its oldest waiting call is behind none.
+// leaveLine wakes the sender's calls that are behind this one. Its oldest waiting call is behind no other.
 func (c *Chain) leaveLine(it *item) {
 	if !it.inLine {
 		return

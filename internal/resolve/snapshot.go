@@ -15,7 +15,7 @@ import (
 
 // snapshotVersion 2 adds to version 1 the bounds on growth, a migration's progress,
 // the rules under which each item ran, whether it read the time, its standing, and its open amounts.
-// Version 3 adds each item's marks.
+// Version 3 adds each item's marks and forecast.
 const snapshotVersion = 3
 
 type snapshot struct {
@@ -76,6 +76,7 @@ func (c *Chain) index(it *item) {
 	if it.isLeg() {
 		c.open(it)
 	}
+	c.indexForecast(it)
 	if it.inLine {
 		c.joinLine(it)
 	}
@@ -112,7 +113,7 @@ func (s *snapshot) Code(c *codec.Coder) {
 			codec.Optional(c, &it.amounts)
 		}
 		if version > 2 {
-			it.marks.Code(c)
+			(*itemMarks)(it).Code(c)
 		}
 	}
 }
@@ -177,12 +178,21 @@ func (it *item) codeProgress(c *codec.Coder) {
 	codec.List(c, &it.effect.touches, maxStored)
 }
 
-func (m *marks) Code(c *codec.Coder) {
+type itemMarks item
+
+func (m *itemMarks) Code(c *codec.Coder) {
 	codec.Uint(c, &m.spent)
 	codec.Uint(c, &m.output)
 	codec.Uint(c, &m.late)
 	c.Bool(&m.postponed)
 	c.Bool(&m.overtaken)
+	if codec.Uint(c, &m.forecasting); m.forecasting != noForecast {
+		codec.List(c, &m.forecast, maxStored)
+		codec.Uints(c, &m.passed, maxPassed+1)
+	}
+	if slices.ContainsFunc(m.forecast, func(t touch) bool { return t.mode > Exclusive }) {
+		c.Fail("a forecast has an unknown mode")
+	}
 }
 
 func (t *touch) Code(c *codec.Coder) {

@@ -1,0 +1,87 @@
+package resolve
+
+import (
+	"hash/crc32"
+	"slices"
+)
+
+// A deciding leg may need other keys at its turn than it forecast. That is harmless unless a later call of its sender has
+// used one of them meanwhile. So each call that takes effect leaves its uses with the latest of its sender's earlier
+// deciding legs whose forecast is uncertain. A leg has been passed by its own list, and by those of all later ones.
+
+// maxPassed bounds a leg's list, and what a run is compared with. Past it, any key outside the forecast counts as used.
+const maxPassed = 1024
+
+// use stands for a key and a mode. Two keys that share one can only abort a bundle of their own sender.
+type use uint32
+
+func useOf(key string, mode Mode) use { return use(crc32.ChecksumIEEE([]byte(key))<<2) | use(mode) }
+
+func (it *item) notePassed(u use) {
+	if at, found := slices.BinarySearch(it.passed, u); !found && len(it.passed) <= maxPassed {
+		it.passed = slices.Insert(it.passed, at, u)
+	}
+}
+
+// uncertainBefore returns the leg that keeps an item's uses, marked as changed, or nil.
+func (c *Chain) uncertainBefore(it *item) *item {
+	legs := c.uncertain[it.signer]
+	if !legs.hasOlder(it) {
+		return nil
+	}
+	at, _ := legs.find(0, it)
+	c.markDirty(legs[at-1].item)
+	return legs[at-1].item
+}
+
+// passDeciders follows an effect that is stacked or committed.
+func (c *Chain) passDeciders(it *item, e *effect) {
+	if earlier := c.uncertainBefore(it); earlier != nil {
+		for i := range e.touches {
+			earlier.notePassed(useOf(e.touches[i].key, e.touches[i].mode))
+		}
+	}
+}
+
+// handOnPassed takes a leg out of the uncertain ones.
+func (c *Chain) handOnPassed(it *item) {
+	if earlier := c.uncertainBefore(it); earlier != nil {
+		for _, u := range it.passed {
+			earlier.notePassed(u)
+		}
+	}
+	it.passed = nil
+	c.uncertain.remove(it.signer, it)
+}
+
+// meetsLaterCall reports whether a deciding leg's run has left its forecast for a key that a later call has used.
+func (c *call) meetsLaterCall() bool {
+	it := c.item
+	if it.forecasting != uncertain {
+		return false
+	}
+	forecast := make(map[string]Mode, len(it.forecast))
+	for _, t := range it.forecast {
+		forecast[t.key] = t.mode
+	}
+	conflicts := map[use]bool{}
+	for _, t := range c.touches {
+		for mode := Read; mode <= Exclusive && forecast[t.key] != t.mode && forecast[t.key] != Exclusive; mode++ {
+			if mode != t.mode || mode == Exclusive {
+				conflicts[useOf(t.key, mode)] = true
+			}
+		}
+	}
+	if len(conflicts) == 0 {
+		return false
+	}
+	legs, compared := c.chain.uncertain[it.signer], 0
+	at, _ := legs.find(0, it)
+	for _, e := range legs[at:] {
+		if compared += len(e.item.passed); compared > maxPassed ||
+			slices.ContainsFunc(e.item.passed, func(u use) bool { return conflicts[u] }) {
+			return true
+		}
+	}
+	return false
+}
