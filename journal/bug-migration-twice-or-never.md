@@ -9,6 +9,10 @@
 that, so it also holds for upgrades that are older than the fix. And a gateway refuses an upgrade that passes over a version
 with a migration, and says which to go to first. It learns those from the executors, whom it asks for their versions anyway.
 
+A review found what that left: a chain that goes 1, 2, 1 and 2 again strands what version 1 stored the second time. Running the steps again is right
+for a migration that moves entries, and wrong for one that changes them in place, and no chain can tell which. So a gateway refuses that last step, and the owner
+goes on to a new version that says what to do.
+
 **What lost.**
 
 - Running the steps of every version in between. Which those are depends on the program, so a later program without one of them would

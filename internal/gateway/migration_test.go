@@ -25,5 +25,7 @@ func TestAnUpgradeThatPassesOverAMigrationIsRefused(t *testing.T) {
 	}
 	require.ErrorContains(t, refusalOf(4), "from version 1 to 4 would leave out the migration of version 3")
 	require.ErrorContains(t, refusalOf(2, 4), "from version 2 to 4")
+	require.ErrorContains(t, refusalOf(3, 1, 3), "what version 1 has stored since")
+	require.Nil(t, refusalOf(2, 1, 2, 3, 4, 3, 1, 2), "no migration is crossed a second time")
 	require.Nil(t, refusalOf(3, 1, 4))
 }

@@ -1,10 +1,12 @@
 package resolve_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -166,4 +168,17 @@ func TestADecidingLegTakesNoKeyThatALaterCallHasUsed(t *testing.T) {
 		s.expect(leg, want, 3)
 		require.EqualValues(t, 7, s.count(2))
 	}
+}
+
+func TestOnAContendedChainALaterBundleOvertakesNoEarlierOne(t *testing.T) {
+	s := newStory(t, func(c *resolve.Config) { c.Contended = true })
+	subs := []*submission{s.send(1, 1, legs{1: {set(0, 1)}, 2: nil}), s.send(1, 1, legs{1: {set(0, 2)}, 3: nil})}
+	s.late(2, 4)
+	s.run(4)
+	require.Equal(t, map[string]int{"committed": 2}, s.endings(subs))
+	var broken error
+	if s.count(0) != 2 {
+		broken = errors.New("the sender's earlier bundle overwrote the later one")
+	}
+	knownbug.Shows(t, broken)
 }

@@ -26,8 +26,8 @@ type versionCheck struct {
 	answers map[wire.NodeID]*wire.Versions
 }
 
-// rise is a new upgrade, and the highest version that the chain has run before it.
-type rise struct{ from, to uint32 }
+// rise is a new upgrade, with the version before it and the highest that the chain has run by then.
+type rise struct{ last, from, to uint32 }
 
 // newVersionCheck returns nil unless the change adds an upgrade to a chain that the registry has.
 func newVersionCheck(cfg node.Config, request uint64, change *wire.Change) *versionCheck {
@@ -37,12 +37,12 @@ func newVersionCheck(cfg node.Config, request uint64, change *wire.Change) *vers
 	}
 	var wanted []uint32
 	var rises []rise
-	highest := change.Chain.AppVersion
+	last, highest := change.Chain.AppVersion, change.Chain.AppVersion
 	for _, upgrade := range change.Chain.Upgrades {
 		if !slices.Contains(cfg.Network.Chain(chain).Upgrades, upgrade) {
-			wanted, rises = append(wanted, upgrade.Version), append(rises, rise{highest, upgrade.Version})
+			wanted, rises = append(wanted, upgrade.Version), append(rises, rise{last, highest, upgrade.Version})
 		}
-		highest = max(highest, upgrade.Version)
+		last, highest = upgrade.Version, max(highest, upgrade.Version)
 	}
 	if len(wanted) == 0 {
 		return nil
@@ -93,6 +93,10 @@ func (v *versionCheck) check() (bool, error) {
 func (v *versionCheck) checkMigrations(has *wire.Versions) error {
 	for _, version := range slices.Sorted(slices.Values(has.Migrating)) {
 		for _, r := range v.rises {
+			if r.last < version && version <= r.to && r.to <= r.from {
+				return fmt.Errorf("the migration of version %d runs only once, so what version %d has stored since would be left as "+
+					"it is: go on to a version above %d, with a migration for that", version, r.last, r.from)
+			}
 			if r.from < version && version < r.to {
 				return fmt.Errorf("going from version %d to %d would leave out the migration of version %d: "+
 					"upgrade to that first, and go on once its slot has passed", r.from, r.to, version)
