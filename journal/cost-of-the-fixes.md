@@ -1,0 +1,20 @@
+# What the fixes for version 3 cost at peak
+
+`peak.toml`, 60 s, in turn with 450da15, on a 32-core virtual machine with nothing else on it. The code was that of "Give the
+changelog the next release, and fit the benchmark's funds to a bank". Every valid submission committed in all six runs, and no
+check was broken.
+
+| | 450da15 | with the fixes |
+|---|---|---|
+| bundle p99, ms | 86.6, 78.7, 75.3 | 83.6, 83.0, 83.6 |
+| bundle p50 | 55.8, 53.7, 51.6 | 56.4, 56.3, 56.5 |
+| transaction p99 | 55.8, 47.2, 44.5 | 51.7, 51.0, 52.4 |
+| cores of all nodes | 13.6, 12.4, 11.6 | 15.7, 15.5, 15.7 |
+| of those, executors | 7.5, 6.9, 6.6 | 9.9, 9.8, 9.9 |
+
+The median p99 is 6% higher, which is inside the old code's range. An earlier set of the old code alone gave 87.1, 80.3 and 86.3.
+Executors take about 3 more cores, and the other roles what they did. No fix was timed alone. The likely cause is the sync of each
+slot's note, which is the one new step for every executor in every slot. It stays: without it a power cut lets changed code change
+a final outcome. On a disk with slow syncs, outcomes wait for one more of them.
+
+The first attempt at this run did not start at all: see [the full balance](bug-full-balance-blocks-a-market.md).
