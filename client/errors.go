@@ -32,11 +32,11 @@ const (
 	CodeChangeRefused  = Code(refusal.ChangeRefused)
 	CodeChainSuspended = Code(refusal.ChainSuspended)
 	CodeSlotTooOld     = Code(refusal.SlotTooOld)
-	CodeOutcomeUnknown = Code(refusal.OutcomeUnknown)
 )
 
 // States of the network, which outlasted the client's retries.
 const (
+	CodeOutcomeUnknown = Code(refusal.OutcomeUnknown)
 	CodeChainLagging   = Code(refusal.ChainLagging)
 	CodeOverQuota      = Code(refusal.OverQuota)
 	CodeSenderOverload = Code(refusal.SenderOverload)
