@@ -11,7 +11,7 @@ with a migration, and says which to go to first. It learns those from the execut
 
 A review found what that left: a chain that goes 1, 2, 1 and 2 again strands what version 1 stored the second time. Running the steps again is right
 for a migration that moves entries, and wrong for one that changes them in place, and no chain can tell which. So a gateway refuses that last step, and the owner
-goes on to a new version that says what to do.
+goes on to a new version that says what to do. It also refuses going back past a migration to a version with steps of its own, which may or may not be meant to undo it.
 
 **What lost.**
 

@@ -20,7 +20,7 @@ keys in any trial, and says `conflict` if its report is missed. `order.go` has t
 
 - Forecasts on contended chains too, for later legs only. In the model of `cross-trades`, 0.4% of valid bundles then aborted, and the p99 of cross trades went
   from 14 slots to 54. By argument, a dead counterpart would also abort its senders' other orders on that book. **So there a later bundle still overtakes an
-  earlier one that waits for its turn.** The manual said so only of transactions, and now says it of all calls. `TestOnAContendedChainALaterBundleOvertakesNoEarlierOne` is expected to fail.
+  earlier one that waits for its turn.** The manual allows that only of transactions. `TestOnAContendedChainALaterBundleOvertakesNoEarlierOne` is expected to fail.
 - Keeping a parked leg in its sender's line, which was the first fix. A review showed what the line's broad rules then did: past 128 waiting calls
   every later one waits, so 736 of one signer's 2,000 independent bundles aborted (the reviewer's figure). And any two calls that use more than counters wait for each
   other, so a dead chain aborted its senders' bundles on other keys. Forecasts are indexed by sender and key.

@@ -17,4 +17,5 @@ for that, so an executor whose disk hangs stops answering, and one whose sync fa
 answers without it, and marks the file as lapsed. An emptied folder has no note either.
 
 **Tests.** `TestNorCanItAfterAPowerCut`, `TestNoOutcomeIsToldBeforeItsNoteIsSynced` and `TestChangedCodeCannotTakeBackAnOutcomeThatWasSignedAhead`
-in `internal/executor`.
+in `internal/executor`. `TestChangedCodeCannotTakeBackAnOutcomeThatFoundNoRoomForItsNote` is expected to fail: waiting for room instead would let a
+full disk stop a chain.

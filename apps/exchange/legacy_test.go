@@ -45,7 +45,7 @@ func (c *oldChain) step(entries ...resolve.Entry) *resolve.Output {
 
 func (c *oldChain) switchRules() {
 	if c.config.App.Rules().Legacy() {
-		c.config.Repaired = c.slot + 1
+		c.config.Repaired, c.config.Repairer = c.slot+1, application.Version()
 	}
 	c.config.App = application
 	c.chain.Configure(c.config)

@@ -1,14 +1,18 @@
 package executor_test
 
 import (
+	"errors"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -148,4 +152,34 @@ func TestNoOutcomeIsToldBeforeItsNoteIsSynced(t *testing.T) {
 		w.Run(time.Second)
 		require.ErrorIs(t, n.Err, executor.ErrUnfaithful, "seed %d", seed)
 	}
+}
+
+func TestChangedCodeCannotTakeBackAnOutcomeThatFoundNoRoomForItsNote(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 1)
+	tx, replicas := w.sign("pay", payment{0, 1, 5}, 1), w.Network.Executors(1).Nodes
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.ReportShare); ok {
+			return nil
+		}
+		return m
+	}
+	for _, id := range replicas {
+		w.Node(id).DiskFault = sim.Failing(errorfs.OpFileWriteAt, syscall.ENOSPC)
+	}
+	w.submit(0, tx)
+	told := w.outcome(0, tx).attestation
+	for _, id := range replicas {
+		w.Node(id).Kill()
+		w.Node(id).DiskFault, w.apps[id] = nil, coins(1)
+		require.NoError(t, w.Node(id).Start())
+	}
+	w.Run(time.Second)
+	var broken error
+	if n := w.executor(1, 0); n.Err == nil {
+		again := ask[*wire.Results](w, n, &wire.AskOutcomes{IDs: []wire.Wanted{{ID: tx.Header.ID()}}})
+		require.NotEqual(t, told.Root, again.Attestation.Root)
+		broken = errors.New("the changed program signed another root for a slot that was answered for")
+	}
+	knownbug.Shows(t, broken)
 }

@@ -29,3 +29,16 @@ func TestAnUpgradeThatPassesOverAMigrationIsRefused(t *testing.T) {
 	require.Nil(t, refusalOf(2, 1, 2, 3, 4, 3, 1, 2), "no migration is crossed a second time")
 	require.Nil(t, refusalOf(3, 1, 4))
 }
+
+// Those steps may be meant to undo the later ones, or to come before them.
+func TestGoingBackPastAMigrationToAVersionWithItsOwnIsRefused(t *testing.T) {
+	w, first, second := newChanging(t), stepping(1), stepping(2)
+	for _, a := range []*app.Application{first, second} {
+		app.Migrate(a, func(*app.Context) error { return nil })
+	}
+	w.register(first, second)
+	chain, slot := *w.Network.Chain(late), w.status().Slot+1000
+	chain.Upgrades = []wire.Upgrade{{Slot: slot, Version: 2}, {Slot: slot + 1, Version: 1}}
+	_, no := w.propose(wire.Change{Revision: w.Network.Revision(late) + 1, Chain: chain}, owner)
+	require.ErrorContains(t, no, "would neither undo the migration of version 2 nor run its own")
+}

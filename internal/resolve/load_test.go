@@ -118,8 +118,8 @@ func TestHealthyLoadMeetsNoLimit(t *testing.T) {
 		require.Greater(t, l.Stats().OpenLegs, 1000)
 		if decider == 0 || c.contended {
 			require.LessOrEqual(t, l.Stats().Runs, l.made, "no call ran twice")
-		} else { // its deciding legs are rehearsed
-			require.LessOrEqual(t, l.Stats().Runs, 2*l.made)
+		} else { // each deciding leg is rehearsed once
+			require.LessOrEqual(t, l.Stats().Runs, l.made+50*160)
 		}
 	}
 }

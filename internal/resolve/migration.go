@@ -131,12 +131,19 @@ func (c *Chain) queueMigration(version uint32) {
 	c.out.Time = c.time
 }
 
-func (c *Chain) repairing() bool {
-	return c.migration.versions[0] == repairVersion && len(c.cfg.App.Repair()) > 0
+// repairer returns the version whose repair is running, or nil. The chain may have changed to another since it began.
+func (c *Chain) repairer() *app.Application {
+	if c.migration.versions[0] != repairVersion || c.cfg.Repaired == 0 {
+		return nil
+	}
+	if a := c.application(setting{version: c.cfg.Repairer, rules: c.cfg.App.Rules()}); a != nil && len(a.Repair()) > 0 {
+		return a
+	}
+	return nil
 }
 
 func (c *Chain) migrationGoal() string {
-	if c.repairing() {
+	if c.repairer() != nil {
 		return "the new rules"
 	}
 	return fmt.Sprint("version ", c.migration.versions[0])
@@ -144,8 +151,8 @@ func (c *Chain) migrationGoal() string {
 
 // migrationSteps returns those of the running migration, and their application.
 func (c *Chain) migrationSteps() (*app.Application, []app.MigrationStep, error) {
-	if c.repairing() {
-		return c.cfg.App, c.cfg.App.Repair(), nil
+	if a := c.repairer(); a != nil {
+		return a, a.Repair(), nil
 	}
 	version := c.application(setting{version: c.migration.versions[0], rules: c.cfg.App.Rules()})
 	if version == nil {

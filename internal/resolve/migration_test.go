@@ -227,3 +227,19 @@ func TestASnapshotTakesATablesLongestKey(t *testing.T) {
 	require.Equal(t, 1, l.replica.Stats().Waiting)
 	l.restore()
 }
+
+func TestAnUpgradeDuringARepairWaitsForIt(t *testing.T) {
+	l, steps := newNotebook(t, 3000), app.New("notes", 1)
+	app.MigrateTable(steps, oldNotes, func(ctx *app.Context, key uint32, value uint64) error {
+		oldNotes.Set(ctx, key, value+1)
+		return nil
+	})
+	l.config.App.RepairLegacyWith(steps)
+	l.config.Repaired, l.config.Repairer = 1, 1
+	l.replica.Configure(l.config)
+	l.step(resolve.Input{})
+	require.True(t, l.replica.Migrating())
+	l.upgrade(notes(2))
+	l.finishMigration()
+	l.requireNote(2999, "3000kg")
+}

@@ -31,7 +31,8 @@ type Config struct {
 	Versions   []*app.Application // all that the program has; a leg in a group commits under the one that it ran in
 	Upgraded   wire.Slot          // in which the chain changed to App's version, or 0 if it started with it
 	Returned   bool               // that change was to a version no higher than one that the chain had run before
-	Repaired   wire.Slot          // in which App.Repair begins, or 0
+	Repaired   wire.Slot          // in which a repair begins, or 0
+	Repairer   uint32             // the version that the chain runs in that slot, whose steps those are
 	Params     wire.Params
 	Contended  bool           // as in wire.Chain
 	HoldsFor   []wire.ChainID // as in wire.Chain
@@ -51,10 +52,11 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 	for _, u := range entry.UpgradesUpTo(slot) {
 		upgraded, returned, highest = u.Slot, u.Version <= highest, max(highest, u.Version)
 	}
+	repaired := repairSlot(n, chain)
 	return Config{
 		Chain: chain, App: application, Upgraded: upgraded, Returned: returned, Params: n.Params,
 		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: DefaultLimits(),
-		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repairSlot(n, chain),
+		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repaired, Repairer: entry.VersionAt(repaired),
 	}
 }
 

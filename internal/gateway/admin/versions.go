@@ -97,6 +97,10 @@ func (v *versionCheck) checkMigrations(has *wire.Versions) error {
 				return fmt.Errorf("the migration of version %d runs only once, so what version %d has stored since would be left as "+
 					"it is: go on to a version above %d, with a migration for that", version, r.last, r.from)
 			}
+			if r.to < version && version <= r.last && slices.Contains(has.Migrating, r.to) {
+				return fmt.Errorf("going back to version %d would neither undo the migration of version %d nor run its own: "+
+					"go on to a version above %d, with the earlier code and a migration for it", r.to, version, r.from)
+			}
 			if r.from < version && version < r.to {
 				return fmt.Errorf("going from version %d to %d would leave out the migration of version %d: "+
 					"upgrade to that first, and go on once its slot has passed", r.from, r.to, version)
