@@ -52,15 +52,18 @@ func (f folder) open(name string) (*os.File, error) {
 	return nil, errors.Join(err, root.Close())
 }
 
-// enter opens a folder of the archive, which may be a link to elsewhere, and creates it if need be.
+// enter opens a folder of the archive, and creates it if need be. Any folder on the way may be a link to elsewhere.
 func (f folder) enter(dir string) (*os.Root, error) {
-	root, err := f.reach()
+	if dir == "." {
+		return f.reach()
+	}
+	parent, err := f.enter(path.Dir(dir))
 	if err != nil {
 		return nil, err
 	}
-	defer root.Close()
-	if _, err = root.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		if err := root.MkdirAll(dir, 0o700); err != nil {
+	defer parent.Close()
+	if _, err = parent.Lstat(path.Base(dir)); errors.Is(err, fs.ErrNotExist) {
+		if err := parent.MkdirAll(path.Base(dir), 0o700); err != nil {
 			return nil, err
 		}
 	}

@@ -113,10 +113,19 @@ func TestAFolderThatGoesAwayDuringAPutIsNotMadeAgain(t *testing.T) {
 }
 
 func TestAFolderOfTheArchiveMayBeALink(t *testing.T) {
-	f, elsewhere := folder(t.TempDir()), t.TempDir()
-	require.NoError(t, os.Symlink(elsewhere, f.path("log")))
-	require.NoError(t, putAfter(f, func() {}))
-	data, err := f.get(t.Context(), "log/1", 0, 10)
-	require.NoError(t, err)
-	require.Equal(t, "whole", string(data))
+	const name = "network/node/log/1"
+	for _, link := range []string{"network", "network/node", "network/node/log"} {
+		f, elsewhere := folder(t.TempDir()), filepath.Join(t.TempDir(), "mounted")
+		put := func() error { return f.put(t.Context(), name, io.NewSectionReader(strings.NewReader("whole"), 0, 5)) }
+		require.NoError(t, os.MkdirAll(filepath.Dir(f.path(link)), 0o700))
+		require.NoError(t, os.Symlink(elsewhere, f.path(link)))
+		require.Error(t, put())
+		require.NoDirExists(t, elsewhere, "what a link leads to may not be mounted")
+
+		require.NoError(t, os.Mkdir(elsewhere, 0o700))
+		require.NoError(t, put(), link)
+		data, err := f.get(t.Context(), name, 0, 10)
+		require.NoError(t, err)
+		require.Equal(t, "whole", string(data))
+	}
 }
