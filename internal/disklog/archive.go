@@ -66,6 +66,10 @@ func (s *segments) listing(segment Segment) (listing, error) {
 		var found map[Segment]match
 		found, err = s.search(segment)
 		l = found[segment].listing
+	} else if isAny(err, errHalfRead, errRefused) {
+		if found, _ := s.search(segment); found[segment].size > 0 && !found[segment].ambiguous {
+			return found[segment].listing, nil
+		}
 	}
 	if errors.Is(err, errUnlisted) || (err == nil && l.size == 0) {
 		err = fmt.Errorf("%w: %d in %s", ErrGone, segment, s.dir)
@@ -73,11 +77,11 @@ func (s *segments) listing(segment Segment) (listing, error) {
 	return l, err
 }
 
-// probe asks the archive for a segment's last byte. The error wraps ErrCorrupt if the file is missing or too short, and
-// ErrGone if the catalog names none.
+// probe asks the archive for a segment's last byte. The error wraps ErrCorrupt if the file is missing or too short,
+// ErrUnreadable if it is a bad file, and ErrGone if the catalog names none.
 func (s *segments) probe(segment Segment) error {
 	l, err := s.catalog.get(segment)
-	if errors.Is(err, errUnlisted) || (err == nil && (l.size == 0 || s.has(segment))) {
+	if isAny(err, errUnlisted, errHalfRead) || (err == nil && (l.size == 0 || s.has(segment))) {
 		return ErrGone
 	} else if err != nil {
 		return err
@@ -90,16 +94,20 @@ func (s *segments) probe(segment Segment) error {
 type copied struct {
 	archive node.Archive
 	name    string
+	bad     bool // it keeps failing while the archive answers other reads
 }
 
 func (s *segments) copyOf(segment Segment, id identity) copied {
-	return copied{s.archive, path.Join(s.fs.PathBase(s.dir), fileName(segment, id))}
+	_, bad := s.badFiles.Load(segment)
+	return copied{s.archive, path.Join(s.fs.PathBase(s.dir), fileName(segment, id)), bad}
 }
 
 func (c copied) ReadAt(buf []byte, offset int64) (int, error) {
 	data, err := c.archive.Get(c.name, offset, len(buf))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, fmt.Errorf("%w: the archive lacks %s", ErrCorrupt, c.name)
+	} else if err != nil && c.bad {
+		return 0, fmt.Errorf("%w: in the archive: %s", ErrUnreadable, err.Error())
 	} else if err != nil {
 		// The cause is flattened, so that it is never taken for a fault of the node's disk.
 		return 0, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())

@@ -2,6 +2,7 @@ package disklog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,7 +25,8 @@ import (
 // The checksum starts from the segment's version, and so tells that too.
 //
 // A power cut can ruin the block that an entry is going into. So there are two copies, and a block is written in one
-// only while the other has its entries. What both lack is found again in the archive (search.go).
+// only while the other has its entries. What both lack is found again in the archive (search.go). A copy that cannot be
+// read may have any entry, so nothing but sound entries is written there, and nothing at all while neither can be read.
 const (
 	entryBytes   = 16
 	blockEntries = diskBlockBytes / entryBytes
@@ -50,7 +52,11 @@ type listing struct {
 	size int64
 }
 
-var errUnlisted = errors.New("the catalog has no sound entry")
+var (
+	errUnlisted = errors.New("the catalog has no sound entry")
+	errHalfRead = fmt.Errorf("%w: one copy of the catalog cannot be read, and the other has no entry", ErrUnreadable)
+	errRefused  = fmt.Errorf("%w: the disk refuses both copies of the catalog", ErrUnreachable)
+)
 
 func (c *catalog) open(files vfs.FS, dir string, hasArchive bool) error {
 	c.fs, c.dir = files, dir
@@ -131,29 +137,34 @@ func decodeListing(segment Segment, entry []byte) (listing, bool) {
 	return listing{}, false
 }
 
-// read returns entries of one copy. Those past its end, or that the disk refuses, are zeros.
+// read returns entries of one copy. Those past its end are zeros. It returns nil if the disk refuses them.
 func (c *catalog) read(i int, first Segment, count int) ([]byte, error) {
 	entries := make([]byte, count*entryBytes)
 	file, err := c.file(i)
 	if err == nil {
 		_, err = file.ReadAt(entries, entryOffset(first))
 	}
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(Explain(err), ErrUnreadable) {
+	if errors.Is(Explain(err), ErrUnreadable) {
+		return nil, nil
+	} else if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%w: reading the catalog: %s", ErrUnreachable, err.Error())
 	}
 	return entries, nil
 }
 
 func (c *catalog) get(segment Segment) (listing, error) {
-	failure := errUnlisted
+	var failure error
+	refused := 0
 	for i := 0; i < len(c.files) && segment > 0 && uint32(segment) <= c.last.Load(); i++ {
 		if entry, err := c.read(i, segment, 1); err != nil {
 			failure = err
+		} else if entry == nil {
+			refused++
 		} else if l, sound := decodeListing(segment, entry); sound {
 			return l, nil
 		}
 	}
-	return listing{}, failure
+	return listing{}, cmp.Or(failure, [...]error{errUnlisted, errHalfRead, errRefused}[refused])
 }
 
 // blockOf is the first segment whose entry shares a block with this one's.
@@ -176,11 +187,17 @@ func (c *catalog) mend(first Segment, added map[Segment]listing) (merged []byte,
 			return nil, err
 		}
 	}
+	if copies[0] == nil && copies[1] == nil {
+		return nil, errRefused
+	}
 	merged = make([]byte, diskBlockBytes)
 	var sound [len(catalogNames)]int
 	length := 0
 	for at, segment := 0, first; at < len(merged); at, segment = at+entryBytes, segment+1 {
 		for i, entries := range slices.Backward(copies[:]) {
+			if entries == nil {
+				continue
+			}
 			if _, ok := decodeListing(segment, entries[at:]); ok {
 				sound[i]++
 				length = at + copy(merged[at:], entries[at:][:entryBytes])
@@ -190,23 +207,45 @@ func (c *catalog) mend(first Segment, added map[Segment]listing) (merged []byte,
 			length = at + copy(merged[at:], l.encode(segment))
 		}
 	}
-	order := []int{0, 1} // the copy with less to lose goes first
+	order := []int{0, 1} // the copy that is known to have less goes first
 	if sound[1] < sound[0] {
 		slices.Reverse(order)
 	}
 	last := first + Segment(length/entryBytes) - 1
 	for _, i := range order {
 		// An added entry that a copy seems to have may be left from a sync that failed.
-		if len(added) > 0 || !bytes.Equal(copies[i][:length], merged[:length]) {
-			if err := c.write(i, first, merged[:length], last); err != nil {
-				return merged, err
-			}
+		if copies[i] == nil {
+			err = c.writeSound(i, first, merged[:length], last)
+		} else if len(added) > 0 || !bytes.Equal(copies[i][:length], merged[:length]) {
+			err = c.write(i, first, merged[:length], last)
+		}
+		if err != nil {
+			return merged, err
 		}
 	}
 	if length > 0 {
 		c.last.Store(max(c.last.Load(), uint32(last)))
 	}
 	return merged, nil
+}
+
+// writeSound writes each run of sound entries, and leaves what lies between them.
+func (c *catalog) writeSound(i int, first Segment, entries []byte, last Segment) error {
+	start := 0
+	for at := 0; at <= len(entries); at += entryBytes {
+		if at < len(entries) {
+			if _, sound := decodeListing(first+Segment(at/entryBytes), entries[at:]); sound {
+				continue
+			}
+		}
+		if start < at {
+			if err := c.write(i, first+Segment(start/entryBytes), entries[start:at], last); err != nil {
+				return err
+			}
+		}
+		start = at + entryBytes
+	}
+	return nil
 }
 
 func (c *catalog) write(i int, first Segment, entries []byte, last Segment) error {

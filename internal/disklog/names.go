@@ -1,7 +1,6 @@
 package disklog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -57,16 +56,27 @@ func (s *segments) findFiles() (twins []segmentName, err error) {
 			return nil, fmt.Errorf("%s is not a segment of version 1 to %d, which this program reads", name, formatVersion)
 		}
 		listed, err := s.catalog.get(n.segment)
-		if err != nil && !errors.Is(err, errUnlisted) {
+		if err != nil && !isAny(err, errUnlisted, errHalfRead) {
 			return nil, err
 		}
 		other, taken := s.onDisk[n.segment]
+		if listed.size == 0 && !taken {
+			s.onDisk[n.segment] = n.identity
+			continue
+		}
+		size, err := s.fileSize(n)
+		var otherSize int64
+		if err == nil && taken {
+			otherSize, err = s.fileSize(segmentName{n.segment, other})
+		}
 		switch {
-		case listed.size > 0 && (listed.salt != n.salt || listed.size != s.fileSize(n)):
+		case err != nil:
+			return nil, err
+		case listed.size > 0 && (listed.salt != n.salt || listed.size != size):
 			twins = append(twins, n)
 		case !taken:
 			s.onDisk[n.segment] = n.identity
-		case s.fileSize(n) > s.fileSize(segmentName{n.segment, other}):
+		case size > otherSize:
 			twins, s.onDisk[n.segment] = append(twins, segmentName{n.segment, other}), n.identity
 		default:
 			twins = append(twins, n)
@@ -74,17 +84,17 @@ func (s *segments) findFiles() (twins []segmentName, err error) {
 	}
 	// An empty one is what a roll leaves that could neither finish nor clean up.
 	return slices.DeleteFunc(twins, func(n segmentName) bool {
-		return s.fileSize(n) == 0 && s.fs.Remove(s.path(n.segment, n.identity)) == nil
+		size, err := s.fileSize(n)
+		return err == nil && size == 0 && s.fs.Remove(s.path(n.segment, n.identity)) == nil
 	}), nil
 }
 
-// fileSize is -1 if the disk does not say.
-func (s *segments) fileSize(n segmentName) int64 {
+func (s *segments) fileSize(n segmentName) (int64, error) {
 	info, err := s.fs.Stat(s.path(n.segment, n.identity))
 	if err != nil {
-		return -1
+		return 0, err
 	}
-	return info.Size()
+	return info.Size(), nil
 }
 
 // renumber makes twins the log's last segments. No checksum in a segment depends on its number.

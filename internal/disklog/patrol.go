@@ -21,6 +21,8 @@ const (
 	probeStep = 64
 	// After maxSilence without an answer, the archive's segments do not count as held.
 	maxSilence = 20 * time.Second
+	// A file is bad once it has failed maxStrikes times in a row while the archive answered other reads.
+	maxStrikes = 3
 )
 
 // patrol looks for segments that the archive has lost or damaged. Files are seldom lost alone, so each new loss starts
@@ -39,6 +41,16 @@ type patrol struct {
 	// unlisted is what the survey found, and relistAt the segment from which its entries are looked for next.
 	unlisted []Stretch
 	relistAt Segment
+
+	witness                   Segment // the last that was probed to tell a bad file from an outage
+	probeStrikes, readStrikes strikes
+	warned                    bool // of the present silence
+}
+
+// strikes counts the failures of one segment's file.
+type strikes struct {
+	segment Segment
+	count   int
 }
 
 func startPatrol(cfg node.Config, log *Log, owner Owner, damaged prometheus.Counter) *patrol {
@@ -62,6 +74,7 @@ func (p *patrol) survey() {
 	var err error
 	p.cfg.Work(func() { unlisted, err = p.log.segments.survey(1, math.MaxUint32) }, func() {
 		if err != nil {
+			p.warn(err)
 			p.cfg.After(probeEvery, p.survey)
 			return
 		}
@@ -110,19 +123,24 @@ func (p *patrol) probeNext() {
 	var present, lost []Segment
 	var reached Segment
 	var err error
+	witness, answered := p.witness, false
 	p.cfg.Work(func() {
 		for i := 0; i < len(due) && len(present)+len(lost) < enough && err == nil; i++ {
 			reached = due[i]
 			switch failure := p.log.segments.probe(reached); {
 			case failure == nil:
 				present = append(present, reached)
-			case errors.Is(failure, ErrCorrupt):
+			case isAny(failure, ErrCorrupt, ErrUnreadable):
 				lost = append(lost, reached)
 			case !errors.Is(failure, ErrGone):
 				err = failure
+				witness, answered = p.answers(witness, reached)
 			}
 		}
 	}, func() {
+		if p.witness = witness; answered {
+			p.strike(&p.probeStrikes, reached)
+		}
 		var damage []Stretch
 		for _, segment := range lost {
 			if !p.known[segment] {
@@ -132,9 +150,12 @@ func (p *patrol) probeNext() {
 		p.report(damage)
 		if err == nil {
 			p.silentSince, p.sampled, p.probed = time.Time{}, true, reached
+			p.probeStrikes, p.warned = strikes{}, false
 			if sweeping {
 				p.sweep = (reached + 1) % (p.last() + 1)
 			}
+		} else if p.cfg.Now().Sub(p.silentSince) >= maxSilence {
+			p.warn(err)
 		}
 		if err == nil && p.sweep != 0 {
 			p.probeNext()
@@ -145,12 +166,13 @@ func (p *patrol) probeNext() {
 }
 
 func (p *patrol) readNext() {
-	if last := p.last(); last > 0 {
+	if last := p.last(); last > 0 && p.readStrikes.count == 0 {
 		p.read = p.read%last + 1
 	}
 	s, segment, relistAt := p.log.segments, p.read, p.nextUnlisted()
 	var damage, unlisted []Stretch
 	var err error
+	answered := false
 	p.cfg.Work(func() {
 		if s.forgetSearches(); relistAt != 0 {
 			_ = s.relist(relistAt) // the next round tries again
@@ -158,10 +180,17 @@ func (p *patrol) readNext() {
 		unlisted, _ = s.survey(max(segment, 1), segment) // and so it does here
 		if l, _ := s.catalog.get(segment); l.size > 0 && !s.has(segment) {
 			damage, err = p.log.check(segment) // an archive that is down shows in the failures
+			answered = errors.Is(err, ErrUnreachable) && s.probe(segment) == nil
 		}
 	}, func() {
+		if answered && p.readStrikes.count < maxStrikes {
+			p.strike(&p.readStrikes, segment)
+		} else {
+			p.readStrikes = strikes{}
+		}
 		if p.noteUnlisted(unlisted); err == nil && len(damage) == 0 {
 			delete(p.known, segment)
+			s.badFiles.Delete(segment)
 		}
 		if p.report(damage) {
 			p.readNext()
@@ -169,6 +198,38 @@ func (p *patrol) readNext() {
 			p.cfg.After(readEvery, p.readNext)
 		}
 	})
+}
+
+// strike notes a failure that was the file's own. After enough of them, its errors are damage and no longer an outage.
+func (p *patrol) strike(s *strikes, segment Segment) {
+	if s.segment != segment {
+		*s = strikes{segment: segment}
+	}
+	if s.count++; s.count >= maxStrikes {
+		p.log.segments.badFiles.Store(segment, true)
+	}
+}
+
+// answers probes the first archived segment past one, other than the one that has failed. It belongs in a Work.
+func (p *patrol) answers(past, failed Segment) (asked Segment, answered bool) {
+	asked = past
+	for range min(probeStep, p.last()) {
+		if asked = asked%p.last() + 1; asked == failed {
+			continue
+		}
+		if err := p.log.segments.probe(asked); !errors.Is(err, ErrGone) {
+			return asked, err == nil || errors.Is(err, ErrCorrupt)
+		}
+	}
+	return asked, false
+}
+
+// warn names the cause once for each silence.
+func (p *patrol) warn(err error) {
+	if !p.warned {
+		p.cfg.Log.Warn("the archived segments cannot be checked; trying again", "error", err)
+	}
+	p.warned = true
 }
 
 // nextUnlisted goes round the unlisted segments, one search at a time. It returns zero between two rounds.

@@ -46,9 +46,9 @@ func TestTheCatalogKeepsRoomForItsNextEntries(t *testing.T) {
 	var c catalog
 	require.NoError(t, c.open(vfs.Default, dir, true))
 	defer c.close()
-	for _, entries := range []Segment{0, blockEntries} {
-		for segment := Segment(1); segment <= entries; segment += blockEntries - 1 {
-			require.NoError(t, c.set(segment, listing{size: 1}))
+	for _, entries := range []Segment{0, blockEntries, 2 * blockEntries, 3 * blockEntries} {
+		if entries > 0 {
+			require.NoError(t, c.set(entries, listing{size: 1}))
 		}
 		for _, name := range catalogNames {
 			require.NoError(t, syscall.Stat(filepath.Join(dir, name), &stat))

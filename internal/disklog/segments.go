@@ -27,6 +27,7 @@ type segments struct {
 	archive  *metered // or nil
 	catalog  catalog
 	searches searches
+	badFiles sync.Map      // has the segments whose files in the archive the patrol has found unreadable
 	newest   atomic.Uint32 // the highest segment, wherever it is
 	removing sync.Mutex    // held while a segment leaves the disk
 

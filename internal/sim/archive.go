@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"harborline.example/harborline/internal/node"
@@ -19,6 +20,8 @@ type Archive struct {
 	Down  bool // every call fails
 	Lying bool // every byte read is wrong
 	Gets  int
+	// BadByte is, for some files, an offset at which reads fail.
+	BadByte map[string]int
 
 	order []string // of the files that were put
 }
@@ -47,6 +50,9 @@ func (a *Archive) Get(name string, offset int64, length int) ([]byte, error) {
 		return nil, errArchiveDown
 	} else if !found {
 		return nil, fs.ErrNotExist
+	}
+	if bad, has := a.BadByte[name]; has && int(offset) <= bad && bad < int(offset)+length {
+		return nil, syscall.EIO
 	}
 	file = file[min(int(offset), len(file)):]
 	data := make([]byte, min(length, len(file)))
