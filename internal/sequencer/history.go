@@ -31,7 +31,8 @@ type history struct {
 	verifying      [wire.MaxMembers]bool
 	// adopting is when the check of new slots began, or zero. It holds the next request back, but no longer than a
 	// peer's silence would, since the slots may be forged.
-	adopting time.Time
+	adopting  time.Time
+	rereading bool
 
 	// One page is repaired at a time. Others are noticed again when they are next read.
 	repairing bool
@@ -65,6 +66,29 @@ func (h *history) catchUp(peer wire.NodeID) {
 	if h.ahead.due(now, least) && now.Sub(h.adopting) >= least && h.diskKeepsUp() {
 		h.ahead.ask(&h.cfg, h.store.state.Slot+1, peer)
 	}
+}
+
+// reread takes the next slots from the node's own pages, where its start could not read them. One fault can strike all
+// sequencers at once, and then no peer has them.
+func (h *history) reread() {
+	store, number := h.store, pageOf(h.store.state.Slot+1)
+	if h.rereading || number >= store.listed || !h.diskKeepsUp() {
+		return
+	}
+	h.rereading = true
+	var p *page
+	h.cfg.Work(func() { p, _ = store.file.read(store.archive.from, number) }, func() {
+		if h.rereading = false; p == nil { // the next tick tries again
+			return
+		}
+		slots := make([]wire.FinalBlock, len(p.entries))
+		for i, entry := range p.entries {
+			slots[i] = entry.FinalBlock
+		}
+		if h.engine.Adopt(slots); store.state.Slot >= p.state.Slot {
+			h.reread()
+		}
+	})
 }
 
 func (h *history) diskKeepsUp() bool { return len(h.store.unwritten) < catchUpPages }

@@ -32,6 +32,7 @@ type journal struct {
 	log     *disklog.Log
 	writer  *disklog.Writer
 	spans   []span // one for each segment with a durable record, in order
+	unread  bool   // a stretch could not be read, and may have votes that count until the node signs again
 	encoded []byte // room to encode a record in
 }
 
@@ -53,6 +54,7 @@ func openJournal(cfg node.Config, m *metrics, restore func(*consensus.Record)) (
 		if e.Damage != nil {
 			cfg.Log.Warn("the journal is damaged, so this node's votes will be asked of its peers", "error", e.Damage)
 			if errors.Is(e.Damage, disklog.ErrUnreadable) {
+				j.unread = true
 				restore(consensus.Unreadable)
 			} else {
 				restore(nil)

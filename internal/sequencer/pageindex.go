@@ -3,6 +3,7 @@ package sequencer
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 
 	"harborline.example/harborline/internal/codec"
@@ -108,6 +109,10 @@ func (f *pageFile) reindexEnd() (pageNumber, error) {
 	}
 	rest := disklog.Stretch{To: f.log.End()}
 	if pages > 0 {
+		// An index that the disk refuses would send the node back to its first slot.
+		if _, err := f.index.ReadAt(make([]byte, indexEntryBytes), int64(pages-1)*indexEntryBytes); err != nil {
+			return 0, fmt.Errorf("%w; if this lasts, delete %s, which is then made again", err, indexName)
+		}
 		if _, _, err := f.records(f.log.Reader, pages-1, 1); err == nil {
 			rest.From, _ = f.position(pages - 1) // zero only makes it read more
 		}

@@ -81,11 +81,14 @@ func Start(cfg node.Config) (node.Core, error) {
 			s.metrics.diskFull.Set(0)
 		}
 		scrubber.tick()
+		s.history.reread()
 	})
 	s.store.onDamage = s.history.repair
 	s.store.onWritten = func(view wire.View) {
 		s.engine.Stored(view)
-		s.journal.trim(view)
+		if _, signs := s.engine.Tip(); signs || !s.journal.unread {
+			s.journal.trim(view)
+		}
 	}
 	s.metrics.slot.Set(float64(s.store.state.Slot))
 	s.engine.Start(newDisk)

@@ -43,6 +43,7 @@ type store struct {
 	stall     disklog.Stall
 	full      bool             // the last write found no room
 	pages     pageNumber       // how many are written
+	listed    pageNumber       // how many the index had at the start, which is more if the last could not be read
 	newest    disklog.Position // of the last of those, which a start reads
 	cache     []*page          // the most recently used last
 
@@ -71,13 +72,14 @@ type waiter struct {
 	onward bool // it will want the next pages too
 }
 
-// openStore continues after the last page that can be read. Later ones come back from the journal or from peers.
+// openStore continues after the last page that can be read. Later ones come back from the journal, from peers, or
+// from the disk once that gives them.
 func openStore(cfg node.Config, m *metrics) (*store, error) {
 	file, pages, err := openPageFile(cfg)
 	if err != nil {
 		return nil, err
 	}
-	s := &store{cfg: cfg, metrics: m, file: file, state: ledger.Genesis(cfg.Network)}
+	s := &store{cfg: cfg, metrics: m, file: file, listed: pages, state: ledger.Genesis(cfg.Network)}
 	s.search.store = s
 	s.disk = queue{from: file.log.Reader, limit: maxReads, waits: map[wire.NodeID]int{}}
 	s.archive = queue{from: file.log.WithArchive(), limit: maxArchiveReads, waits: map[wire.NodeID]int{}}
@@ -94,6 +96,9 @@ func (s *store) resume(pages pageNumber) error {
 	number, unlearnt := pages, false
 	for ; number > 0 && s.last == nil; number-- {
 		if err := s.resumeAfter(number - 1); errors.Is(err, errPageDamaged) {
+			if number == pages {
+				s.cfg.Log.Warn("the newest stored slots cannot be read; trying again, and asking peers", "error", err)
+			}
 			unlearnt = unlearnt || errors.Is(err, ledger.ErrRegistry)
 		} else if err != nil {
 			return err
