@@ -9,7 +9,7 @@ import (
 )
 
 // Lose stops using the segments that some stretches of the log touch, so their slots become gaps. It reports whether
-// any did. The files stay until history is whole again, since a Salvage may yet read them.
+// any did. The files stay until their records have been got again, since a Salvage may yet read them.
 func (s *Store) Lose(damage ...disklog.Stretch) (bool, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -85,11 +85,9 @@ func (s *Store) forget(end Mark) error {
 
 // dropLost deletes the lost segments that are on the disk.
 func (s *Store) dropLost() error {
-	for _, segment := range s.log.Segments() {
-		if !s.state.counts(entry{at: segment.Start()}) {
-			if err := s.log.Drop(segment); err != nil {
-				return err
-			}
+	for _, segment := range s.lostOnDisk() {
+		if err := s.log.Drop(segment); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -80,3 +80,38 @@ func TestAnotherHistoryIsNotSalvaged(t *testing.T) {
 	salvage(t, s, s.NewSalvage())
 	require.Equal(t, gaps, s.Coverage().Gaps)
 }
+
+func TestLostSegmentsGoAsTheirRecordsComeAgain(t *testing.T) {
+	failing, c := false, newChain(rand.New(rand.NewPCG(1, 2)), 200)
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".log") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	s := mustOpen(t, fs)
+	for i := 0; i < 200; i += 5 {
+		require.NoError(t, add(s, c.run(i, i+5)))
+	}
+	require.NoError(t, s.Close())
+	require.NoError(t, DropIndex(fs, "index"))
+	s, _ = open(fs)
+	r := s.NewReclaim()
+	left := func() int {
+		for more := true; more; {
+			var err error
+			more, err = r.Step()
+			require.NoError(t, err)
+		}
+		return len(s.lostOnDisk())
+	}
+	all := len(s.lostOnDisk())
+	require.NoError(t, add(s, c.run(100, 200)))
+	failing = true
+	require.Equal(t, all, left(), "what cannot be read stays")
+	failing = false
+	require.InDelta(t, all/2, left(), float64(all)/4)
+	salvage(t, s, s.NewSalvage())
+	require.Empty(t, s.Coverage().Gaps, "the rest is still there")
+	require.NoError(t, c.check(t, s))
+}

@@ -59,6 +59,9 @@ type backfill struct {
 	salvageRest time.Duration
 	salvagedAt  time.Time
 
+	reclaim     *history.Reclaim // nil until it is needed
+	reclaimedAt time.Time
+
 	replay      *replay
 	replayedTo  wire.Slot // no replay has asked for a later slot
 	replayAfter time.Time
@@ -85,7 +88,7 @@ func (b *backfill) fill() {
 	b.metrics.missingSlots.Set(float64(missing))
 	if missing == 0 {
 		b.upTo, b.failures = (history.Mark{}), 0
-		b.salvage, b.salvageRest = nil, 0
+		b.salvage, b.salvageRest, b.reclaim = nil, 0, nil
 		if b.replay != nil {
 			b.replay.stop()
 		}
@@ -93,7 +96,9 @@ func (b *backfill) fill() {
 	}
 	switch {
 	case b.asked != nil || b.working:
-	case b.past.room.Full():
+	case b.past.room.Full() && b.cfg.Now().Sub(b.reclaimedAt) >= shortageRest && b.past.store.Reclaimable():
+		b.stepReclaim()
+	case b.past.lacksRoom():
 		b.failures = 2 * committee(b.cfg).Size() // so that nothing waits for the peers
 	case b.upTo.Slot != gaps[len(gaps)-1].Until:
 		b.findGapsEnd()
@@ -243,6 +248,23 @@ func (b *backfill) stepSalvage() {
 		b.past.merge()
 		if !more {
 			b.salvagedAt, b.salvageRest = b.cfg.Now(), min(max(2*b.salvageRest, leastSalvageRest), maxSalvageRest)
+		}
+		b.fill()
+	})
+}
+
+func (b *backfill) stepReclaim() {
+	if b.reclaim == nil {
+		b.reclaim = b.past.store.NewReclaim()
+	}
+	reclaim := b.reclaim
+	var more bool
+	var err error
+	b.working = true
+	b.cfg.Work(func() { more, err = reclaim.Step() }, func() {
+		b.working = false
+		if b.past.note(err); !more {
+			b.reclaimedAt = b.cfg.Now()
 		}
 		b.fill()
 	})

@@ -65,6 +65,10 @@ func (p *past) start() {
 	disklog.NewArchiver(p.cfg, p.log, p.room, p)
 }
 
+// lacksRoom reports whether filling gaps must wait. Records that replace lost segments may borrow half of the reserve,
+// since they free as much as they take.
+func (p *past) lacksRoom() bool { return p.room.Full() && (p.room.Spent() || !p.store.Reclaimable()) }
+
 // note takes the error of anything that was done with the store. It is safe in a Work.
 func (p *past) note(err error) {
 	switch {

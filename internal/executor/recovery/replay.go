@@ -105,7 +105,7 @@ func (r *replay) next() {
 	switch env := r.past.cfg.Env; {
 	case r.stopped:
 		r.end(nil)
-	case r.past.room.Full():
+	case r.past.lacksRoom():
 		env.After(ChoresEvery, r.next)
 	case len(r.queue) > 0:
 		r.fetch()
