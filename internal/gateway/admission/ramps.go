@@ -26,18 +26,32 @@ type ramp struct {
 	most    int       // that the sender has held. A limit far above that would be untried
 	needed  time.Time // when it last held firstFlight
 	slowed  time.Time // when its work last waited longer than that
-	waiters []ramped  // oldest first
+	waiters []*ramped // oldest first
 	waiting int       // their cost
 }
 
+// ramped is a submission that waits. It stands in the line of each of its legs' senders, so that none of their later calls
+// passes it on any chain. All lines are in the order of arrival, so the oldest submission heads each of its own.
 type ramped struct {
 	submission any
-	charge     charge // in the ramp's chain
-	cost       int    // of all its legs
+	claims     []Claim
+	ramps      []*ramp // by claim
 	since      time.Time
 }
 
-func (w ramped) whole() charge { return charge{w.charge.caller, w.charge.member, w.cost} }
+func (w *ramped) whole() charge {
+	return charge{w.claims[0].caller, w.claims[0].sender, costOfAll(w.claims)}
+}
+
+// due reports whether it heads all its lines, and all are open.
+func (w *ramped) due() bool {
+	for i, r := range w.ramps {
+		if r.waiters[0] != w || !r.opensFor(w.claims[i].atChain()) {
+			return false
+		}
+	}
+	return true
+}
 
 func (r *ramp) held() int { return r.chain.window.members[r.sender].legs }
 
@@ -63,59 +77,82 @@ func (r *ramp) finished(delay time.Duration, now time.Time) {
 // Wait reports whether a submission has to wait for its sender's earlier ones. If so it is either refused, or kept
 // until Release.
 func (c *Control) Wait(submission any, claims []Claim, now time.Time) (waits bool, _ *refusal.Error) {
+	var w *ramped
 	for _, claim := range claims {
 		if r := c.rampOf(claim, now); r != nil && (len(r.waiters) > 0 || r.full(claim.caller)) {
-			w := ramped{submission, claim.atChain(), costOfAll(claims), now}
-			if !c.hasRoom(r, w, now) {
+			if w = (&ramped{submission: submission, claims: claims, since: now}); !c.hasRoom(r, w, claim.atChain(), now) {
 				r.chain.window.refuse(claim.caller, now)
 				r.chain.refused++
 				return true, errSender
 			}
-			r.waiters, r.waiting = append(r.waiters, w), r.waiting+w.charge.cost
-			c.ramped.add(w.whole())
-			return true, nil
 		}
 	}
-	return false, nil
+	if w == nil {
+		return false, nil
+	}
+	for _, claim := range claims {
+		r := c.startRamp(claim)
+		r.waiters, r.waiting, w.ramps = append(r.waiters, w), r.waiting+claim.atChain().cost, append(w.ramps, r)
+	}
+	c.ramped.add(w.whole())
+	return true, nil
 }
 
-// rampOf returns nil for a sender that has little in flight.
+// rampOf returns nil for a sender that has little in flight, and nothing waiting.
 func (c *Control) rampOf(claim Claim, now time.Time) *ramp {
 	chain := c.chains[claim.chain]
-	r, held := chain.ramps[claim.sender], chain.window.members[claim.sender].legs
+	held := chain.window.members[claim.sender].legs
 	if held < firstFlight {
-		return r
+		return chain.ramps[claim.sender]
 	}
-	if r == nil {
-		r = &ramp{chain: chain, sender: claim.sender, limit: firstFlight}
-		chain.ramps[claim.sender], c.ramps = r, append(c.ramps, r)
-	}
+	r := c.startRamp(claim)
 	r.most, r.needed = max(r.most, held), now
 	chain.window.noteHeavy(claim.atChain())
 	return r
 }
 
+// startRamp gives a sender one, unless it has one.
+func (c *Control) startRamp(claim Claim) *ramp {
+	chain := c.chains[claim.chain]
+	r := chain.ramps[claim.sender]
+	if r == nil {
+		r = &ramp{chain: chain, sender: claim.sender, limit: firstFlight}
+		chain.ramps[claim.sender], c.ramps = r, append(c.ramps, r)
+	}
+	return r
+}
+
 // hasRoom lets a sender have as much waiting as it could have in the window, unless it goes on sending though the wait
 // is long: its oldest waiter is overdue, or the chain is at its capacity and a whole flight waits.
-func (c *Control) hasRoom(r *ramp, w ramped, now time.Time) bool {
+func (c *Control) hasRoom(r *ramp, w *ramped, leg charge, now time.Time) bool {
 	window := &r.chain.window
 	if len(r.waiters) > 0 && now.Sub(r.waiters[0].since) > window.before+window.base+openWait ||
 		len(r.waiters) >= int(r.limit) && now.Sub(r.slowed).Abs() < calmAfter {
 		return false
 	}
-	return window.members[r.sender].cost+r.waiting+w.charge.cost <= window.limit()*memberFactor/(memberFactor+1) &&
+	return window.members[r.sender].cost+r.waiting+leg.cost <= window.limit()*memberFactor/(memberFactor+1) &&
 		c.ramped.judge(w.whole(), maxRamped) == fits && c.ramped.held < 2*maxRamped
 }
 
 // Release hands back the submissions whose wait is over. The function must offer each to Admit, or refuse it.
 func (c *Control) Release(now time.Time, release func(submission any)) {
-	for _, r := range c.ramps {
-		for len(r.waiters) > 0 && r.opensFor(r.waiters[0].charge) {
-			w := r.waiters[0]
-			r.waiters[0], r.waiters, r.waiting = ramped{}, r.waiters[1:], r.waiting-w.charge.cost
+	var moved []*ramp // lines that have a new head
+	for _, first := range c.ramps {
+		for moved = append(moved, first); len(moved) > 0; {
+			next := moved[len(moved)-1]
+			if moved = moved[:len(moved)-1]; len(next.waiters) == 0 || !next.waiters[0].due() {
+				continue
+			}
+			w := next.waiters[0]
+			for i, r := range w.ramps {
+				r.waiters[0], r.waiters, r.waiting = nil, r.waiters[1:], r.waiting-w.claims[i].atChain().cost
+			}
 			c.ramped.remove(w.whole())
 			release(w.submission)
-			r.most, r.needed = max(r.most, r.held()), now
+			for _, r := range w.ramps {
+				r.most, r.needed = max(r.most, r.held()), now
+			}
+			moved = append(moved, w.ramps...)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
 )
 
 // A starved machine saves nothing for seconds, and then all at once. So a flood comes as one lump, before any of it has
@@ -107,4 +108,41 @@ func TestALumpWithManyKeysDoesNotShutAnotherCallerOut(t *testing.T) {
 		broken = fmt.Errorf("another caller got %v, and waited up to %v", neighbour.refused, neighbour.longest)
 	}
 	knownbug.Shows(t, broken)
+}
+
+// The bundle waits for its sender's burst on chain 1. Her later call on chain 2 might spend what the bundle needs there.
+func TestNoCallPassesItsSendersWaitingBundleOnAnotherChain(t *testing.T) {
+	m := newModel(1)
+	c, alice, bob := m.gateways[0], sig.PublicKey{1}, sig.PublicKey{2}
+	var admitted []string
+	var flying [][]Claim
+	claims := map[string][]Claim{}
+	admit := func(name any) {
+		require.Nil(t, c.Admit(claims[name.(string)], true, m.now))
+		admitted, flying = append(admitted, name.(string)), append(flying, claims[name.(string)])
+	}
+	offer := func(name string, signer sig.PublicKey, chains ...wire.ChainID) {
+		for _, chain := range chains {
+			claims[name] = append(claims[name], NewClaim(1, &signer, chain, 100))
+		}
+		waits, no := c.Wait(name, claims[name], m.now)
+		if require.Nil(t, no); !waits {
+			admit(name)
+		}
+	}
+	for i := range firstFlight + 10 {
+		offer(fmt.Sprint(i), alice, 1)
+	}
+	offer("bundle", alice, 2, 1)
+	offer("later", alice, 2)
+	offer("bob's", bob, 2)
+	c.Release(m.now, admit)
+	require.Equal(t, []string{"bob's"}, admitted[firstFlight:], "only her own calls wait")
+
+	for _, claims := range flying {
+		c.Withdraw(claims)
+	}
+	c.Release(m.now, admit)
+	require.Equal(t, []string{"bundle", "later"}, admitted[firstFlight+1+10:])
+	require.Zero(t, c.ramped.held)
 }

@@ -139,21 +139,30 @@ func (t *Table) Deliver() {
 	t.told = t.told[:0]
 }
 
-// queue has a submission wait if it may hold a hot key, or if its sender has much in flight. It admits any other at once.
+// queue has a submission wait if its sender has much in flight, and then if it may hold a hot key. It admits any other at once.
 func (t *Table) queue(f *flight, now time.Time) {
 	var no *refusal.Error
-	switch {
-	case t.underWay(f.ID) != nil || t.expired(f) || t.stopOf(f) != nil: // it goes in no batch, and may be owed an outcome
-		f.held = 0
-		t.admit(f, now)
-	case f.held != 0:
-		no = t.holds.Join(f, f.held, f.claims, now)
-	default:
-		if f.ramped, no = t.cfg.Admission.Wait(f, f.claims, now); !f.ramped {
-			t.admit(f, now)
-		}
+	if t.needsBatch(f) {
+		f.ramped, no = t.cfg.Admission.Wait(f, f.claims, now)
 	}
 	if no != nil {
+		t.refuse(f, no)
+	} else if !f.ramped {
+		t.queueForKey(f, now)
+	}
+}
+
+// needsBatch is false for a submission that goes in none, and may be owed an outcome.
+func (t *Table) needsBatch(f *flight) bool {
+	return t.underWay(f.ID) == nil && !t.expired(f) && t.stopOf(f) == nil
+}
+
+// queueForKey is the part of queue that follows the wait for the sender.
+func (t *Table) queueForKey(f *flight, now time.Time) {
+	if f.held == 0 || !t.needsBatch(f) {
+		f.held = 0
+		t.admit(f, now)
+	} else if no := t.holds.Join(f, f.held, f.claims, now); no != nil {
 		t.refuse(f, no)
 	}
 }
@@ -163,7 +172,7 @@ func (t *Table) ServeQueued(now time.Time) {
 	t.cfg.Admission.Release(now, func(submission any) {
 		f := submission.(*flight)
 		f.ramped, f.queued = false, now.Sub(f.arrived)
-		t.admit(f, now)
+		t.queueForKey(f, now)
 		t.dropIfUnwatched(f)
 	})
 	t.holds.Serve(now, func(f *flight, no *refusal.Error) {
