@@ -4,8 +4,8 @@ import "harborline.example/harborline/internal/wire"
 
 // founding is the rule for the log's first slot. Sequencers that have all lost their disks, or have been set up again
 // from their first folders, look like those of a new network, and would begin a second log with valid proofs. So a node
-// that has seen no view end falls back only if some sequencer's disk is not blank, and a quorum of the first storage group
-// knows of no slot. Nothing could be saved without that quorum anyway.
+// that has seen no view end falls back only if some sequencer's disk is not blank, its registry has no hand-over, and a
+// quorum of the first storage group knows of no slot. Nothing could be saved without that quorum anyway.
 type founding struct {
 	none, some wire.MemberSet // the storage nodes that have answered, by whether they know of a slot
 	warned     bool
@@ -48,11 +48,12 @@ func (e *Engine) mayFound(blankPeers int) bool {
 	}
 	f, storage := &e.founding, e.cfg.Network.Group(0)
 	allBlank := e.blank() && blankPeers == e.committee.Size()-1
-	if !f.warned && (allBlank || f.some.Count() > storage.Faults()) {
+	refused := allBlank || e.cfg.Network.Epoch() > 0
+	if !f.warned && (refused || f.some.Count() > storage.Faults()) {
 		f.warned = true
 		e.cfg.Log.Warn("no sequencer that answers has the log, and none will begin a second one: give them their disks back, "+
 			"or for a network that has never run, the folders that init made",
 			"all_disks_empty", allBlank, "storage_nodes_with_slots", f.some.Count())
 	}
-	return !allBlank && f.none.Count() >= storage.Quorum
+	return !refused && f.none.Count() >= storage.Quorum
 }

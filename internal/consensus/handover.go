@@ -53,8 +53,10 @@ func (e *Engine) seat() {
 
 // takeHandover finalizes the epoch's hand-over by the proof in the registry, if the node has learnt that from outside
 // consensus. The committee may be unable to finalize it again: a retired key signs no more, and nobody hears it.
+//
+// A node that knows of no other decision waits for one. The registry outlives a disk, and must not pass for the log.
 func (e *Engine) takeHandover() {
-	if e.cfg.Network.Epoch() <= e.epoch() || e.proven > e.epoch() {
+	if e.unbegun() || e.cfg.Network.Epoch() <= e.epoch() || e.proven > e.epoch() {
 		return
 	}
 	e.proven = e.epoch() + 1

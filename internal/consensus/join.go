@@ -131,7 +131,7 @@ func (e *Engine) forgot(b wire.Ballot) bool {
 }
 
 func (e *Engine) tryFallback(now time.Time) {
-	if e.join.signing || !e.seated {
+	if e.join.signing {
 		return
 	}
 	var counts [answeredBlank + 1]int
@@ -146,7 +146,7 @@ func (e *Engine) tryFallback(now time.Time) {
 			return
 		}
 	}
-	if !e.mayFound(counts[answeredBlank]) {
+	if !e.mayFound(counts[answeredBlank]) || !e.seated { // a key that is seated later also says why the log stands
 		return
 	}
 	joining := counts[answeredJoining] + counts[answeredBlank]

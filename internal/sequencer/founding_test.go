@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -83,5 +84,37 @@ func TestWithSlowSlotsARestartedSequencerStillWaitsForItsNonce(t *testing.T) {
 		c.restart(n)
 		c.awaitReady()
 		require.Zero(t, c.metric(n, "fallback_joins_total"))
+	}
+}
+
+// A node's registry lies outside its data folder, and so outlives the disk.
+func TestEmptySequencersWaitThoughTheirRegistryHasAHandover(t *testing.T) {
+	for name, empty := range map[string]func(*sim.Node){
+		"no data":       (*sim.Node).Wipe,
+		"first folders": func(n *sim.Node) { n.Rewind(sim.NewDisk()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := governedCluster(t, 1)
+			known := c.handOver()
+			c.start(c.sequencers[3])
+			c.awaitReady()
+			c.awaitProgress(2 * time.Second)
+			kept := c.sequencers[0].Backup()
+			for _, n := range c.sequencers {
+				empty(n)
+				n.Network = known.Clone()
+			}
+			var log strings.Builder
+			c.Log = &log
+			c.start(c.sequencers...)
+			c.Run(5 * time.Second) // storage has lost its disks too, and so knows of no slot
+			require.Zero(t, c.signers(c.sequencers...))
+			require.Equal(t, len(c.sequencers), strings.Count(log.String(), "none will begin a second one"))
+			c.sequencers[0].Rewind(kept)
+			c.start(c.sequencers[0])
+			c.awaitReady()
+			c.awaitProgress(5 * time.Second)
+		})
 	}
 }
