@@ -301,14 +301,13 @@ func (d *dispatcher) step() (sleep time.Duration, busy bool) {
 
 // revisit handles a request whose time has come. It leaves the request ended, or due later.
 func (d *dispatcher) revisit(r *request, now time.Duration) {
-	p := d.network.Params
-	switch resolved := r.began + time.Duration(p.Deadline+p.ReportAge)*p.SlotInterval(); {
+	switch {
 	case now >= r.deadline:
 		d.fail(r, newError(CodeTimeout, "no answer within %v", d.options.Timeout).after(firstBackoff))
 	case r.link == nil:
 		d.dispatch(r, now)
-	case r.saved && now < resolved+d.patienceFor(r): // what is saved is final within so many slots
-		d.schedule(r, resolved+d.patienceFor(r))
+	case r.saved && now < d.outcomeDue(r):
+		d.schedule(r, d.outcomeDue(r))
 	case now < r.began+d.patienceFor(r): // the network has grown slower meanwhile
 		d.schedule(r, r.began+d.patienceFor(r))
 	case r.link.downloading && now < r.began+maxPatience<<min(r.overdue, maxDoublings):
@@ -323,6 +322,17 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 	default:
 		d.schedule(r, now+d.patience(r.link))
 	}
+}
+
+// outcomeDue is how long a gateway that has saved a submission may keep it. What is saved is final within so many
+// slots. But the gateway may be unable to hear of that, so the first leaves half of a short timeout to another.
+func (d *dispatcher) outcomeDue(r *request) time.Duration {
+	p := d.network.Params
+	wait := time.Duration(p.Deadline+p.ReportAge)*p.SlotInterval() + d.patienceFor(r)
+	if r.overdue == 0 && len(d.fleet().links) > 1 {
+		wait = min(wait, (r.deadline-r.began)/2+r.link.slack)
+	}
+	return r.began + wait
 }
 
 // checkHealth judges each gateway, and leaves those that are in a worse condition than another.
