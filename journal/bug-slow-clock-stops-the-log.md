@@ -18,5 +18,8 @@ of a quorum have all read. If the log is ahead of them too, that raises nothing.
 | take the word of f + 1 peers, or take it at any time | one fast clock and the liars could then move a sound log ahead |
 
 **Left.** A slow clock that is still ahead of the last slot is not seen to be slow. While the quorum needs it, slots wait for it.
+In the simulator, with one of four down and a clock 1 s behind from the first slot, the log made 1 slot a second in place of 100. With
+an hour, the slots bore the slow clock's time. The only remedy in sight is the third in the table.
+`TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot` is expected to fail.
 
 **Test.** `TestTheLogKeepsItsPaceAndTimeWhenItNeedsTheVoteOfASlowClock`.
