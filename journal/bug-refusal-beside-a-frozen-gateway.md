@@ -23,3 +23,8 @@ before it said "saved"; the fate is then reported as unknown.
 
 **Tests.** `TestARefusalBesideAFrozenGateway`, `opinion.test.ts`; `TestRefusedOrUnknown` and `network/failover.ts`, which expect
 the refusal again. `TestNoRefusalStandsAgainstSaved` guards the exception.
+
+**With several frozen gateways** TypeScript still waited until the expiry, as a test of this fix showed. A request goes on while any
+attempt is open, and each frozen gateway got a new one while another's still was. Once a denial stands, a gateway that has had its turn
+gets no other. The test is "a refusal stands beside several frozen gateways" in `opinion.test.ts`. Two first tries at it passed on the
+old code, since the attempts overlap only at some patiences.

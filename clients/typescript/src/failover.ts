@@ -48,6 +48,11 @@ export class Failover {
     return [...this.#words.values()].some(settles);
   }
 
+  /** A denial has stood for a second opinion's time, and this gateway has had its turn. */
+  isPast(gateway: Gateway, now: number): boolean {
+    return this.#words.has(gateway) && now >= (this.deniedAt ?? Infinity) + secondOpinionMs;
+  }
+
   /** Some gateway's last word is final. */
   get refusedForGood(): boolean {
     return [...this.#words.values()].some(isFinal);

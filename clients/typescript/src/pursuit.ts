@@ -167,11 +167,18 @@ class Pursuit<T> {
       this.#retry(hung, fromAttempt(new Error(`${hung.gateway.url} took too long`)));
     } else if (now < this.#launchAt) {
       this.#arm(now);
-    } else if (this.#idle.length === 0 || (this.#impatient && !this.#takeSecondAttempt(now))) {
+    } else if (!this.#hasNext(now) || (this.#impatient && !this.#takeSecondAttempt(now))) {
       this.#schedule(this.plan.patienceMs, true);
     } else {
       this.#launch();
     }
+  }
+
+  /** Once a denial stands, only the attempts that are open can do better. A new one would keep the request open in turn. */
+  #hasNext(now: number): boolean {
+    const [next] = this.#idle;
+    if (!next) return false;
+    return this.#open.length === 0 || this.#taken || !!this.plan.following || !this.#failover?.isPast(next, now);
   }
 
   /** Leaving gateways that are silent adds no load, so it costs nothing. */

@@ -47,3 +47,16 @@ test("no refusal stands against saved", async (t) => {
   const ending = besideARefusal(() => Promise.resolve(), savesAndIsOut);
   assert.equal(await within(ending, 40_000), "commit");
 });
+
+test("a refusal stands beside several frozen gateways, whose attempts overlap", async (t) => {
+  const gateways = ["sound", "a", "b", "c"].map((name) => new Gateway(name, fake.network, {}));
+  for (const gateway of gateways) gateway.carrier.probe = gateway.url === "sound" ? () => Promise.resolve() : never;
+  const within = simulateTime(t);
+  const ending = pursue({
+    gateways,
+    attempt: () => refusal("chain_suspended"),
+    ...{ submission: { copies: 1 }, network: fake.network, budget: new RetryBudget() },
+    ...{ patienceMs: 1_000, retryForMs: 3_000, timeoutMs: 90_000, signal: undefined },
+  });
+  await rejectsWith(within(ending, 25_000), "chain_suspended", "declined");
+});
