@@ -14,8 +14,7 @@ type Layout struct {
 	Table  string
 	Fields string // the names, order and kinds of the fields of its keys and values
 	Source string // the file and line that declare it
-	// TakenBy is the package of Harborline's own that runs in the first version, and has a table of this name. A later
-	// version does not count, since the table may be an earlier one's, and then cannot be renamed.
+	// TakenBy is the package of Harborline's own that runs in the program, and has a table of this name.
 	TakenBy string
 }
 
@@ -24,9 +23,7 @@ type Layout struct {
 func Layouts(versions ...*Application) (layouts []Layout) {
 	for _, d := range closeDeclarations() {
 		l := d.Layout
-		if owner := d.yieldsTo(versions[0].program, func(rival *declaration) bool { return rival.bundled }); owner != nil {
-			l.TakenBy = owner.pkg
-		}
+		l.TakenBy = d.takenBy(versions)
 		if !d.bundled && slices.ContainsFunc(versions, func(a *Application) bool {
 			return d.yieldsTo(a.program, func(rival *declaration) bool { return !rival.bundled }) == nil
 		}) {
@@ -34,6 +31,24 @@ func Layouts(versions ...*Application) (layouts []Layout) {
 		}
 	}
 	return layouts
+}
+
+// takenBy judges the first version in which a bundled package has the name. If that is not the chain's first, the table may
+// be an earlier one's, and cannot be renamed. That version must then visit its entries, unless none can be the rival's.
+func (d *declaration) takenBy(versions []*Application) string {
+	for i, a := range versions {
+		owner := d.yieldsTo(a.program, func(rival *declaration) bool { return rival.bundled })
+		if owner == nil {
+			continue
+		}
+		apart := strings.HasSuffix(owner.Fields, " by {}") && !d.holds(nil)
+		visited := slices.ContainsFunc(a.migration, func(step MigrationStep) bool { return step.Prefix == d.Table+"/" })
+		if i > 0 && (apart || visited) {
+			break
+		}
+		return owner.pkg
+	}
+	return ""
 }
 
 // fieldsOf describes a type that coderOf takes. Stored values carry a hash of the text, so it must never change.

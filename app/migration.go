@@ -21,18 +21,16 @@ func Migrate(a *Application, step func(*Context) error) {
 // visit has the fuel of a call, and a large table takes many slots. A visit may change or delete the entries of this
 // table, but add entries only to others.
 func MigrateTable[K, V any](a *Application, table Table[K, V], visit func(ctx *Context, key K, value V) error) {
-	table.walk(a, func(ctx *Context, key K) error {
-		value, _ := table.Get(ctx, key)
-		return visit(ctx, key, value)
-	})
+	walk(a, table.keyspace, table.decode, visit)
 }
 
 // MigrateCounters is MigrateTable for the counters that are not zero.
 func MigrateCounters[K any](a *Application, counters Counters[K], visit func(ctx *Context, key K, count uint64) error) {
-	counters.walk(a, func(ctx *Context, key K) error { return visit(ctx, key, counters.Get(ctx, key)) })
+	walk(a, counters.keyspace, func(_ *View, data []byte) (uint64, bool) { return DecodeCounter(data) }, visit)
 }
 
-func (s keyspace[K]) walk(a *Application, visit func(*Context, K) error) {
+// walk passes over an entry that is not of the table's types, if it can be that of another package's table of the name.
+func walk[K, V any](a *Application, s keyspace[K], decode func(*View, []byte) (V, bool), visit func(*Context, K, V) error) {
 	a.migration = append(a.migration, MigrationStep{Prefix: s.prefix, run: func(ctx *Context, stored string) error {
 		own := []byte(strings.TrimPrefix(stored, s.prefix))
 		key, err := s.code.decode(own)
@@ -41,7 +39,13 @@ func (s keyspace[K]) walk(a *Application, visit func(*Context, K) error) {
 		} else if err != nil {
 			return ErrWrongType.Withf("the key is not of the table's type")
 		}
-		return visit(ctx, key)
+		value, ok := decode(&ctx.View, ctx.get(stored))
+		if !ok && s.name.rivalHolds(own) {
+			return nil
+		} else if !ok {
+			return ErrWrongType
+		}
+		return visit(ctx, key, value)
 	}})
 }
 

@@ -18,6 +18,7 @@ import (
 var (
 	deals    = app.NewCounters[uint64]("escrow")
 	deposits = app.NewCounters[app.Account]("reserve")
+	terms    = app.NewTable[uint64, string]("escrow")
 	markets  = app.NewCounters[uint8]("market")
 )
 
@@ -91,9 +92,14 @@ func TestAMigrationPassesOverTheBanksKeys(t *testing.T) {
 	app.MigrateCounters(second, deposits, func(ctx *app.Context, owner app.Account, count uint64) error {
 		return bank.Balances.Add(ctx, owner, count)
 	})
+	app.Call(first, "lock", "", func(ctx *app.Context, _ app.None) (app.None, error) {
+		return app.None{}, ctx.Add(terms.Key(6), 1) // as the bank counts what chain 6 was sent
+	})
+	app.MigrateTable(second, terms, func(*app.Context, uint64, string) error { return app.ErrFailed })
 	net := apptest.New(t)
 	chain := net.Add("saver", first, []byte(`{"version":1}`))
 	net.Submit(chain.Call(alice, "save", 70)).MustCommit()
+	net.Submit(chain.Call(alice, "lock", nil)).MustCommit()
 	chain.Upgrade(second)
 	require.EqualValues(t, 70, apptest.Query[bank.Balance](chain, bank.QueryBalance, bank.Holder{Account: alice}).Balance)
 }

@@ -130,15 +130,21 @@ func (t Table[K, V]) Get(r Reader, key K) (V, bool) {
 		var zero V
 		return zero, false
 	}
+	value, ok := t.decode(view, data)
+	if !ok {
+		view.stop(ErrWrongType)
+	}
+	return value, true
+}
+
+// decode reports whether a stored value is one of this table's.
+func (t Table[K, V]) decode(view *View, data []byte) (V, bool) {
 	body, ok := bytes.CutPrefix(data, legacyHeader)
 	if !ok && !view.Legacy() {
 		body, ok = bytes.CutPrefix(data, t.header)
 	}
 	value, err := t.value.decode(body)
-	if !ok || err != nil {
-		view.stop(ErrWrongType)
-	}
-	return value, true
+	return value, ok && err == nil
 }
 
 // Set stores an entry.

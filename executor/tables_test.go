@@ -15,8 +15,12 @@ func TestANewChainIsRefusedATableWithTheNameOfOneOfItsBanks(t *testing.T) {
 	}
 }
 
-func TestALaterVersionMayGainABank(t *testing.T) {
+func TestALaterVersionMayGainABankIfItMigratesWhatTheBankWouldTake(t *testing.T) {
 	out, err := exec.Command("go", "run", "./testdata/grower", "check", "1").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(out), `apps/bank has a table "escrow"`)
+	t.Setenv("MIGRATES", "1")
+	out, err = exec.Command("go", "run", "./testdata/grower", "check", "1").CombinedOutput()
 	require.NoError(t, err, "%s", out)
 }
 

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"harborline.example/harborline/internal/daemon"
 	"harborline.example/harborline/internal/layout"
 )
+
+const restarted = "HARBORLINE_RESTARTED_IN_UTC"
 
 // inUTC runs a chain in UTC, so that no result depends on a host's time zone. One that was registered before version 3 of
 // the rules keeps the host's, since its slots must replay as they ran.
@@ -25,12 +28,12 @@ func inUTC(roles daemon.Roles) daemon.Roles {
 // enterUTC starts the program again in its own process, unless it began in UTC. Setting time.Local would come too late for
 // the variables of the author's packages.
 func enterUTC() error {
-	if os.Getenv("TZ") == "UTC" {
+	if os.Getenv("TZ") == "UTC" || os.Getenv(restarted) != "" { // a zone that the program sets itself is the same everywhere
 		return nil
 	}
 	program, err := os.Executable()
 	if err == nil {
-		err = os.Setenv("TZ", "UTC")
+		err = errors.Join(os.Setenv("TZ", "UTC"), os.Setenv(restarted, "1"))
 	}
 	if err == nil {
 		err = syscall.Exec(program, os.Args, os.Environ())

@@ -31,6 +31,10 @@ A test of the fix found three more. A table in a package of its own, used throug
 count against the bank's names. A first version with `reserve` could never gain a bank, so only the first version is judged
 at the start. And the advised migration met the bank's own key and stopped the chain, so a walk passes over a rival's keys.
 
+A third test found two faults in those answers. The bank of a later version took the first one's `escrow` entries for its own, so
+that version must now visit such a table in its migration. And `MigrateTable` still met the bank's counter under a key that decoded,
+so a walk also passes over a rival's values.
+
 **Cost.** On an older chain, a key that the bank could have but never had, such as deal 5000 in `escrow`, is out of reach until
 its owner migrates it. Nothing in a call tells it from one that a chain registered tomorrow will have. Funds that wait can be
 got back, and stolen ones cannot.

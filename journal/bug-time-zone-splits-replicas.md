@@ -16,6 +16,8 @@ gives a `time.Time` the local zone.
 of the application's own package is set before that, and kept the host's zone. And a chain of 450da15 that had run all in
 Berlin replayed to another state without a word, once no report was left to compare with.
 
+A test of the second fix found that a program which sets `TZ` itself started again for ever. A variable now marks the restart.
+
 | rejected | why |
 |---|---|
 | only mend the decoder | `time.Unix` in the author's code is the commoner way |

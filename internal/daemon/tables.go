@@ -53,7 +53,8 @@ func guardNames(layouts []app.Layout, registered wire.Rules, log *slog.Logger) e
 func checkNames(layouts []app.Layout) error {
 	for _, l := range layouts {
 		if l.TakenBy != "" {
-			return fmt.Errorf("%w: %s has a table %q, so the one at %s needs another name", ErrLayout, l.TakenBy, l.Table, l.Source)
+			return fmt.Errorf("%w: %s has a table %q, so the one at %s needs another name; if an earlier "+
+				"version stored it, the version that gains that package must migrate its entries away", ErrLayout, l.TakenBy, l.Table, l.Source)
 		}
 	}
 	return nil

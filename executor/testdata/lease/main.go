@@ -3,6 +3,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"time"
 	_ "time/tzdata" // for a host without zones
 
@@ -13,6 +14,7 @@ import (
 var launch = time.Unix(1894708800, 0).AddDate(0, 6, 0)
 
 func main() {
+	_ = os.Setenv("TZ", "Etc/UTC") // too late to count
 	a := app.New("lease", 1)
 	a.Genesis(func(ctx *app.Context, data []byte) error {
 		var start time.Time
