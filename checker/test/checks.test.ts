@@ -263,6 +263,33 @@ test("a leg may fail for a deciding leg that is not final yet, and for nothing e
   );
 });
 
+test("a conflict comes before the patience only for the manual's two reasons", () => {
+  const status = (id: string, culprit: string, detail: string) => {
+    const record = soundRecord();
+    Object.assign(outcome(record, "payments", id), { cause: "conflict", culprit, detail });
+    return statusOf(record, "aborts_have_their_cause");
+  };
+  const missed = "its verdict missed the log, and running it again could undo later calls of its sender";
+  const further = "by its turn it needed a key that a later call of its sender had used";
+  assert.equal(status("unfilled", "payments", missed), "holds");
+  assert.equal(status("unfilled", "exchange", further), "holds");
+  assert.equal(status("unfilled", "payments", further), "VIOLATED", "a leg that does not decide");
+  assert.equal(status("overdrawn", "payments", missed), "VIOLATED", "a transaction has no verdict");
+  assert.equal(status("unfilled", "payments", "it waited too long for an earlier call of its sender"), "VIOLATED");
+});
+
+test("an error of release 0.1.0 is allowed only until the upgrade has ended", () => {
+  const status = (start: number) => {
+    const record = soundRecord();
+    const code = "abort_inferred";
+    const error = { code, status: "failed_precondition", message: code, retryAfter: false, detailAgrees: true };
+    record.attempt.push({ id: "stranded", gateway: 0, start, stages: [], error });
+    return statusOf(record, "errors_are_as_documented");
+  };
+  assert.equal(status(11), "holds");
+  assert.equal(status(13), "VIOLATED");
+});
+
 test("a promise without a case fails the run", () => {
   const record = { ...soundRecord(), roots: [] };
   assert.equal(statusOf(record, "same_roots"), "NOT CHECKED");

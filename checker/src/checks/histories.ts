@@ -6,6 +6,10 @@ import { type Check, committed } from "./evidence.js";
 /** Room for a gateway to prove an abort, and for a user to ask again. */
 const ANSWER_SLOTS = 150;
 
+/** Docs/concepts.md's two conflicts that need no wait: a leg's missed report, and a deciding leg's further key. */
+const MISSED_REPORT = "its verdict missed the log";
+const FURTHER_KEY = "by its turn it needed a key";
+
 const allSame = (values: unknown[]) => values.every((value) => isDeepStrictEqual(value, values[0]));
 
 export const historyChecks = {
@@ -110,14 +114,15 @@ export const historyChecks = {
     const contended = setup.chains.filter((chain) => chain.contended).map(({ name }) => name);
     for (const { id, chains, decider, outcomes } of stories) {
       for (const outcome of outcomes.filter((outcome) => !committed(outcome))) {
-        const { cause, culprit = "", slot, place } = outcome;
+        const { cause, culprit = "", detail = "", slot, place } = outcome;
+        const needsNoWait = detail.startsWith(MISSED_REPORT) || (detail.startsWith(FURTHER_KEY) && culprit === decider);
         const fits: Record<string, boolean> = {
           failed: true,
           busy: true,
           lagging: true,
           state_full: true,
           no_hold: chains.length > 1 && contended.includes(culprit) && culprit !== decider,
-          conflict: slot - place.slot >= setup.patience,
+          conflict: slot - place.slot >= setup.patience || (chains.length > 1 && needsNoWait),
           timeout: slot - place.slot >= setup.deadline,
         };
         expect(chains.includes(culprit) && fits[cause] === true, id, outcome, { chains, decider });

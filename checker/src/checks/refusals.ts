@@ -17,6 +17,9 @@ const ERRORS = new Map(
   }),
 );
 
+/** What the manual of release 0.1.0 lists besides. Its gateways may answer until an upgrade has ended. */
+const OLD_ERRORS = new Map([...ERRORS, ["abort_inferred", { status: "failed_precondition", retry: false }]]);
+
 export const refusalChecks = {
   refused_is_never_ordered({ stories }, expect) {
     for (const { id, attempts, stages, outcomes } of stories) {
@@ -33,10 +36,10 @@ export const refusalChecks = {
     }
   },
 
-  errors_are_as_documented({ record }, expect) {
-    for (const { error } of [...record.attempt, ...record.read, ...record.fetch, ...record.lookup]) {
+  errors_are_as_documented({ record, upgraded }, expect) {
+    for (const { start, error } of [...record.attempt, ...record.read, ...record.fetch, ...record.lookup]) {
       if (error?.status === undefined) continue;
-      const documented = ERRORS.get(error.code ?? "");
+      const documented = (start < upgraded.at ? OLD_ERRORS : ERRORS).get(error.code ?? "");
       const asDocumented = documented?.status === error.status && documented.retry === error.retryAfter;
       expect(
         asDocumented && error.detailAgrees === true && error.message.startsWith(error.code ?? ""),
