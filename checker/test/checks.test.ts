@@ -290,6 +290,24 @@ test("an error of release 0.1.0 is allowed only until the upgrade has ended", ()
   assert.equal(status(13), "VIOLATED");
 });
 
+test("an exchange may say that it migrates only from the switch of the rules until it has answered again", () => {
+  const status = (switched: number, answered: number) => {
+    const record = soundRecord();
+    faultNamed(record, "upgrade").versionSlot = switched;
+    for (const [read, slot] of [answered, 260].entries()) {
+      for (const part of [answer(record, read), ...answer(record, read).readings]) part.slot = slot;
+    }
+    for (const read of record.read) read.queries.shift();
+    for (const read of record.read) read.answer?.readings.shift();
+    Object.assign(must(answer(record, 1).readings[0]), { code: "migrating", result: undefined });
+    return statusOf(record, "final_reads_show_resolved_state");
+  };
+  assert.equal(status(30, 25), "holds");
+  assert.equal(status(261, 25), "VIOLATED", "before the switch");
+  assert.equal(status(60, 250), "holds");
+  assert.equal(status(30, 250), "VIOLATED", "a second time");
+});
+
 test("a promise without a case fails the run", () => {
   const record = { ...soundRecord(), roots: [] };
   assert.equal(statusOf(record, "same_roots"), "NOT CHECKED");

@@ -160,7 +160,7 @@ export const replayChecks = {
       after(slot) {
         for (const { query, reading } of due.get(`${name} ${slot}`) ?? []) {
           const modelled = model.ask(query);
-          if (modelled === undefined || (mayMigrate(evidence, name) && reading?.code === "migrating")) continue;
+          if (modelled === undefined || (reading?.code === "migrating" && mayMigrate(evidence, name, slot))) continue;
           const said = resultOf(reading?.result);
           expect(isDeepStrictEqual(said, modelled), `${name} at slot ${slot}`, query, { said, modelled });
         }
@@ -176,7 +176,7 @@ export const replayChecks = {
           const said = trial.codes[trial.legs.findIndex(({ chain }) => chain === name)];
           if (said === undefined) continue;
           const { code } = model.run(trial);
-          if (mayMigrate(evidence, name) && said === "migrating") continue;
+          if (said === "migrating" && mayMigrate(evidence, name, slot)) continue;
           const denied = said === "no_hold" && code === "" && contended && trial.decider !== name;
           expect(code === said || denied, `${name} at slot ${slot}`, trial, { modelled: code });
         }
@@ -185,8 +185,19 @@ export const replayChecks = {
   },
 } satisfies Record<string, Check>;
 
-/** The guest changes its version, and an exchange migrates once when its network leaves release 0.1.0. */
-function mayMigrate({ setup }: Evidence, name: string): boolean {
+/**
+ * The guest changes its version. An exchange migrates once, from the slot in which its network leaves release 0.1.0.
+ * That is over once it has answered a query more than a deadline later.
+ */
+function mayMigrate({ setup, record, upgraded }: Evidence, name: string, slot: number): boolean {
   const app = setup.chains.find((chain) => chain.name === name)?.app;
-  return app === "guest" || (app === "exchange" && setup.asked.includes("upgrade"));
+  if (app !== "exchange") return app === "guest";
+  const over = record.read.some(
+    ({ queries, answer }) =>
+      answer?.label === "LABEL_FINAL" &&
+      answer.slot > upgraded.slot + setup.deadline &&
+      answer.slot < slot &&
+      queries.some((query, i) => query.chain === name && query.name !== "describe" && !answer.readings[i]?.code),
+  );
+  return upgraded.slot > 0 && slot >= upgraded.slot && !over;
 }
