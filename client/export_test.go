@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
 	"slices"
 
 	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/proof"
+	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
 // Dialling returns the options with another way to make connections.
@@ -31,4 +34,9 @@ func (c *Client) HasTimer() bool {
 	c.dispatcher.lock()
 	defer c.dispatcher.unlock()
 	return c.dispatcher.nextStep != 0
+}
+
+// VerifyProgress judges the answer to a lookup. A caller cannot choose to end its context just as the answer comes.
+func (c *Client) VerifyProgress(ctx context.Context, s proof.Subject, p *pb.Progress) (*Outcome, error) {
+	return c.verifier.verifyProgress(ctx, &link{}, s, p)
 }

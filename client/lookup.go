@@ -151,7 +151,7 @@ func (v *verifier) verifyProgress(ctx context.Context, l *link, s proof.Subject,
 	}
 	outcome, err := v.settle(ctx, s.ID, ending, Timing{})
 	switch _, unread := errors.AsType[*Error](err); {
-	case unread || ctx.Err() != nil:
+	case err != nil && (unread || ctx.Err() != nil):
 		return outcome, err
 	case err != nil:
 		return nil, unverified(l, err)
