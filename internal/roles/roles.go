@@ -2,6 +2,8 @@
 package roles
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -62,16 +64,23 @@ func gatewayRole(folder *layout.Folder) daemon.Role {
 			if folder.Settings.Clients != nil {
 				cfg.Clients = *folder.Settings.Clients
 			}
-			cfg.ReadKeys = func() ([]access.Key, error) {
-				settings, err := layout.ReadSettings(folder.Dir)
-				if err != nil || settings.Clients == nil {
-					return nil, err
-				}
-				return settings.Clients.Keys, nil
-			}
+			cfg.ReadKeys = func() ([]access.Key, error) { return readKeys(folder.Dir, cfg.Clients.RequireKey) }
 			return api.NewServer(core, cfg)
 		},
 	}
+}
+
+// readKeys takes a file that has lost require_key for one that is still being written, which must revoke no key.
+func readKeys(dir string, required bool) ([]access.Key, error) {
+	settings, err := layout.ReadSettings(dir)
+	if err != nil {
+		return nil, err
+	}
+	clients := cmp.Or(settings.Clients, new(access.Settings))
+	if required && !clients.RequireKey {
+		return nil, errors.New("the settings lack require_key, and turning that off takes a restart")
+	}
+	return clients.Keys, nil
 }
 
 // RunIfChild runs a node and exits, if package localnet started this process. A program without daemon.Command, such

@@ -1,0 +1,21 @@
+package roles
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/layout"
+)
+
+func TestSettingsThatAreHalfWrittenRevokeNoKey(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(layout.SettingsPath(dir), []byte("listen = '127.0.0.1:7400'\nadmin = '127.0.0.1:7401'\n"), 0o600))
+	_, err := readKeys(dir, true)
+	require.ErrorContains(t, err, "require_key")
+
+	keys, err := readKeys(dir, false)
+	require.NoError(t, err, "the last key has been removed")
+	require.Empty(t, keys)
+}
