@@ -18,6 +18,7 @@ The log's word alone: a last update with no outcome would not say whether it is 
 
 **A slip.** We first tried any signed commit before any proof of an abort. A lying chain could then put an abort off for ever, by
 signing commits at ever newer places. The earliest proof is tried first (`TestAChainCannotPutAnAbortOffBySigningCommits`).
+That was [not enough](bug-false-places-put-an-ending-off.md).
 
 **Cost.** The answer comes one second after the deadline, about 4.3 s after the place with the defaults. The silent leg has no
 result or events, and so has a live chain that is that far behind. The benchmark's record needs each chain's own word, so it

@@ -22,6 +22,8 @@ type inquests struct {
 // suspect is a bundle that is late, or of which only some chains have said that it did not commit.
 type suspect struct {
 	*flight
+	named   []namedPlace    // for each leg
+	unread  []wire.Place    // where the log could not be read; a named one waits for all else that can be tried
 	tried   []wire.LogProof // and found not to show an abort
 	doubted []wire.LogProof // of commits that a chain has signed, and that the log does not show
 	commit  *logCommit      // once the log has proven it
@@ -30,6 +32,13 @@ type suspect struct {
 	dueAt   time.Time       // when the next proof may be tried; zero until there is one
 	reading bool
 	allYes  bool // so it has not aborted
+}
+
+// namedPlace is the first place that a chain's executors have signed for a bundle. An honest chain gives an id one place, so
+// later ones are not tried. That bounds the work that a lying chain can cause, and takes no try from anybody else.
+type namedPlace struct {
+	place   wire.Place
+	signers *wire.Committee
 }
 
 // logCommit is where and when the log shows that a bundle committed.
@@ -41,7 +50,7 @@ type logCommit struct {
 // suspect watches a flight from now on. A transaction has no verdicts, so the log cannot speak for it.
 func (t *Table) suspect(f *flight) {
 	if in := &t.inquests; !f.suspected && f.bundle() {
-		f.suspected, in.suspects = true, append(in.suspects, &suspect{flight: f})
+		f.suspected, in.suspects = true, append(in.suspects, &suspect{flight: f, named: make([]namedPlace, len(f.legs))})
 		in.next = timing.Earliest(in.next, t.cfg.Now().Add(reviewEvery))
 	}
 }
@@ -60,13 +69,19 @@ func (t *Table) review(now time.Time, asked *questions) {
 		if f.lapsed == 0 && newest.Time > f.expiry {
 			f.lapsed = newest.Slot
 		}
-		switch c, ok := f.nextCase(newest, t.cfg.Network); {
+		f.notePlaces()
+		c, ok := f.nextCase(newest, t.cfg.Network)
+		if len(f.unread) > 0 && (!ok || c.Proof.Until > newest.Slot) {
+			f.unread = nil
+			c, ok = f.nextCase(newest, t.cfg.Network)
+		}
+		switch {
 		case f.commit != nil:
 			if !now.Before(f.dueAt) {
 				t.commitByLog(f.flight, *f.commit, now)
 			}
-		case !ok || f.reading:
-		case c.Proof.Until > newest.Slot:
+		case !ok:
+		case f.reading || c.Proof.Until > newest.Slot: // the next proof's deadline must not wait for a slow read
 			t.hurry(now)
 		case f.dueAt.IsZero(): // its chains have a last moment in which to give their own word
 			f.dueAt = now.Add(2 * max(reviewEvery, t.cfg.View.RoundTrip))
@@ -98,6 +113,9 @@ func (t *Table) judged(f *suspect, c *query.Case, proven query.Proven, err error
 	case f.over:
 	case errors.Is(err, query.ErrLater):
 		f.dueAt = t.cfg.Now().Add(logRetry)
+		if !slices.Contains(f.unread, p.Copy) {
+			f.unread = append(f.unread, p.Copy)
+		}
 	case c.Commit && err != nil:
 		f.doubted = append(f.doubted, p)
 	case c.Commit:
@@ -112,21 +130,29 @@ func (t *Table) judged(f *suspect, c *query.Case, proven query.Proven, err error
 	}
 }
 
-// nextCase returns the earliest proof that is worth a try, so that no chain can put an ending off by naming ever later
-// places. Of two that end together, that of a commit comes first.
+func (f *suspect) notePlaces() {
+	for i := range f.legs {
+		if l := &f.legs[i]; l.outcome != nil && f.named[i].signers != l.signers {
+			f.named[i] = namedPlace{l.outcome.Outcome.Place, l.signers}
+		}
+	}
+}
+
+// nextCase returns the earliest proof that is worth a try, so that no chain can put an ending off by naming a later
+// place. Of two that end together, that of a commit comes first.
 func (f *suspect) nextCase(newest *wire.BlockHeader, n *wire.Network) (c query.Case, ok bool) {
 	if !f.allYes {
-		c.Proof, ok = f.nextProof(newest, n.Params)
+		c.Proof, ok = f.nextProof(newest, n)
 		// A gateway orders all legs together, so one chain's first copy is the others', and one that got none speaks for all.
 		c.First = f.found.Slot != 0 || slices.ContainsFunc(f.legs, func(l leg) bool {
 			return l.shows(c.Proof.Copy) || (c.Proof.Copy.Slot == 0 && l.absent())
 		})
 	}
-	for _, l := range f.legs {
-		if !l.commits() || countOn(f.doubted, l.chain) >= maxTried {
+	for i, l := range f.legs {
+		place := f.named[i].place
+		if !l.commits() || slices.Contains(f.unread, place) {
 			continue
 		}
-		place := l.outcome.Outcome.Place
 		p := wire.LogProof{Chain: l.chain, Copy: place, Until: place.Slot + n.Params.Deadline}
 		if place.Slot > n.Registered(l.chain) && place.Slot <= newest.Slot && !slices.Contains(f.doubted, p) &&
 			(!ok || p.Until <= c.Proof.Until) {
@@ -138,52 +164,44 @@ func (f *suspect) nextCase(newest *wire.BlockHeader, n *wire.Network) (c query.C
 
 // nextProof returns the earliest proof of an abort that is worth a try. A chain's word that the bundle committed is doubted only
 // once another chain's word, or the log's, is that it did not.
-func (f *suspect) nextProof(newest *wire.BlockHeader, params wire.Params) (best wire.LogProof, ok bool) {
+func (f *suspect) nextProof(newest *wire.BlockHeader, n *wire.Network) (best wire.LogProof, ok bool) {
 	denied := slices.ContainsFunc(f.legs, leg.denies)
 	for _, l := range f.legs {
-		if l.denies() || (l.commits() && !denied) || countOn(f.tried, l.chain) >= maxTried {
+		if l.denies() || (l.commits() && !denied) {
 			continue
 		}
-		if p, found := f.proofFor(l.chain, newest, params); found && (!ok || p.Until < best.Until) {
+		if p, found := f.proofFor(l.chain, newest, n); found && (!ok || p.Until < best.Until) {
 			best, ok = p, true
 		}
 	}
 	return best, ok
 }
 
-func countOn(proofs []wire.LogProof, chain wire.ChainID) (count int) {
-	for _, p := range proofs {
-		if p.Chain == chain {
-			count++
-		}
-	}
-	return count
-}
-
-// proofFor prefers a copy, at the earliest place that we or any chain know of, since that also shows the reason.
-func (f *suspect) proofFor(
-	chain wire.ChainID, newest *wire.BlockHeader, params wire.Params,
-) (best wire.LogProof, ok bool) {
+// proofFor prefers a copy, at the earliest place that we or any chain know of, since that also shows the reason. The expiry
+// does not wait for a place that only a chain names. If the copy is there, no proof of the expiry holds before the copy's does.
+func (f *suspect) proofFor(chain wire.ChainID, newest *wire.BlockHeader, n *wire.Network) (best wire.LogProof, ok bool) {
+	params := n.Params
 	offer := func(p wire.LogProof) {
 		// The chains vote on the first copy. A later one of the same slot would show them all as silent.
-		earlier := p.Until < best.Until || (p.Until == best.Until && p.Copy.Batch < best.Copy.Batch)
+		earlier := p.Until < best.Until || (p.Until == best.Until && p.Copy.Slot != 0 && p.Copy.Batch < best.Copy.Batch)
 		if (!ok || earlier) && !slices.Contains(f.tried, p) {
 			best, ok = p, true
 		}
 	}
 	offerCopy := func(place wire.Place) {
-		if place.Slot != 0 && place.Slot <= newest.Slot {
+		if place.Slot > n.Registered(chain) && place.Slot <= newest.Slot {
 			offer(wire.LogProof{Chain: chain, Copy: place, Until: place.Slot + params.Deadline})
 		}
 	}
 	offerCopy(f.found)
 	offerCopy(f.place)
-	for _, l := range f.legs {
-		if l.outcome != nil {
-			offerCopy(l.outcome.Outcome.Place)
+	ordered := ok
+	for _, named := range f.named {
+		if !slices.Contains(f.unread, named.place) {
+			offerCopy(named.place)
 		}
 	}
-	if !ok && f.lapsed != 0 {
+	if !ordered && f.lapsed != 0 {
 		offer(wire.LogProof{Chain: chain, Until: f.lapsed})
 		offer(wire.LogProof{Chain: chain, Until: f.lapsed + params.Deadline})
 	}

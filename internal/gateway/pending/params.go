@@ -22,8 +22,6 @@ const (
 	maxOffers        = 64 // under one attestation
 	// maxRenewals is for how many more of attestedLife the signatures of an attestation are kept, without its outcomes.
 	maxRenewals = 30
-	// maxTried bounds the log's proofs that are tried for one leg, since a lying chain can name any number of places.
-	maxTried = wire.MaxLegs + 4
 )
 
 // Times.
