@@ -55,6 +55,7 @@ func TestAChainCannotCrowdAnAbortOutWithFalseOldPlaces(t *testing.T) {
 }
 
 func TestAnAbortDoesNotWaitForAFalsePlaceThatCannotBeRead(t *testing.T) {
+	skipIfShort(t)
 	w := newWorld(t, defaultParams)
 	w.passDeadline()
 	w.Run(3 * time.Second) // so that the true proof needs none of the lost slots
