@@ -21,7 +21,7 @@ that had no shard (that test's figure).
 unordered batches again at a node that restarts: it rests on the gateway being honest and in reach. Peers listing those batches: the lists are
 unbounded, and a peer that is a little behind lists ordered ones. Two positions in the peer's log say the same.
 
-**What remains.** A node that lacks only a batch which too few peers had taken by its restart is ready, and on an old disk also counted, until that batch is ordered.
+**What remains.** See [the batch with few receipts](bug-ready-before-a-half-signed-batch.md).
 
 **Cost.** An emptied node counts no sooner than 1,000 slots after its start: 16 s by default, and longer with slower slots. `Holdings` has more fields.
 

@@ -7,11 +7,12 @@ import (
 
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
 )
 
 // An archived record that cannot be read becomes a missed debt, and keeps its location until the debt is paid. Nodes
 // may share an archive, so one that returns wrong bytes for a while must neither stop them all from signing, nor
-// make them all forget where the right bytes are.
+// make them all forget where the right bytes are. The node is not ready until the debt is paid.
 
 // traceBatches bounds what one step of a trace finds, and so what one round makes debts of.
 const traceBatches = 8192
@@ -23,6 +24,9 @@ type tracing struct {
 	waiting  []disklog.Stretch // for the next pass
 	suspects []disklog.Stretch // of this one: in order, and apart
 	cursor   []byte
+	// The archiver names a lost segment again each time that it comes by, and only the first time is news.
+	known []disklog.Stretch // in order, and apart
+	news  bool              // some of the open ones are
 }
 
 func (t *tracing) open() bool { return len(t.waiting)+len(t.suspects) > 0 }
@@ -42,7 +46,10 @@ func (n *Node) Movable(segment disklog.Segment) bool {
 
 // Suspect implements disklog.Owner.
 func (n *Node) Suspect(stretches []disklog.Stretch) {
-	n.tracing.waiting = append(n.tracing.waiting, stretches...)
+	t := &n.tracing
+	known := merge(slices.Concat(t.known, stretches))
+	t.news = (t.news && t.open()) || !slices.Equal(known, t.known)
+	t.known, t.waiting = known, append(t.waiting, stretches...)
 }
 
 // merge sorts stretches, and joins those that touch.
@@ -92,15 +99,16 @@ func (n *Node) traceSuspects() {
 	})
 }
 
-// replace makes a debt of a batch that could not be read, unless it has a newer record. It reports whether that is new.
-func (u *update) replace(a archived) bool {
+// replace makes a debt of a batch that could not be read, unless it has a newer record. It returns the debt's slot, or
+// zero, and whether the debt is new.
+func (u *update) replace(a archived) (slot wire.Slot, isNew bool) {
 	l := new(location)
 	if !u.read(batchKey(a.root), l) || l.At != a.at {
-		return false
+		return 0, false
 	}
 	if l.Slot == 0 { // it must not pay for what the overview will tell of
 		u.writes.Delete(batchKey(a.root))
-		return false
+		return 0, false
 	}
-	return u.owe(debt{slot: l.Slot, root: a.root})
+	return l.Slot, u.owe(debt{slot: l.Slot, root: a.root})
 }

@@ -85,12 +85,18 @@ func TestABadArchiveCostsOnlyTime(t *testing.T) {
 			require.Len(t, r.ask(0, r.sent[len(r.sent)-1]).Shards, 1)
 			r.nodes[0].Crash()
 			require.NoError(t, r.nodes[0].Start())
-			r.awaitReady(time.Second, 0)
+			if all[0].Down {
+				r.awaitReady(time.Second, 0)
+			} else {
+				r.awaitSigning(time.Second, 0)
+				require.False(t, r.core(0).Ready(), "its archive does not have what it has signed for")
+			}
 
 			for _, a := range all {
 				set(a, false)
 			}
 			r.Run(20 * time.Second)
+			r.awaitReady(time.Second, span(0, 12)...)
 			require.Len(t, r.core(0).log.Segments(), 1)
 			require.Equal(t, 12, r.metric(0, "least_redundancy"))
 			r.readBack(0, 1, 2, 3)

@@ -49,7 +49,7 @@ type marks struct {
 	Rebuilding bool // it needs every batch up to the newest slot before it signs
 	Emptied    bool // it has lost batches that it signed for, and some may yet be ordered
 	Unswept    bool // a sweep is due
-	Doubted    bool // since a record was not where the index says
+	Doubted    bool // from when a record is not where the index says, until all are swept and rebuilt
 }
 
 // location is unclaimed while its slot is zero.

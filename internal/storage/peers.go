@@ -11,7 +11,8 @@ import (
 // After each start it is therefore unaccounted until their fate is known. That is so once the log has passed
 // standing.sure. It is so much sooner if the batches that a quorum's worth of the others held at that time are decided,
 // since a quorum holds any batch with a certificate. That leaves out a receipt for a batch which is still on its
-// way to the others, so a node that knows of a loss is ready by then, but does not vouch before standing.sure.
+// way to the others. So a node that knows of a loss is ready only once the batches of every live peer are decided, and
+// does not vouch before standing.sure.
 
 // peerSilence is how long a silent node's shards still count toward the redundancy.
 const peerSilence = 3 * time.Second
@@ -44,7 +45,24 @@ func (n *Node) accounted() bool {
 	if s := &n.standing; n.sure() || !s.placed || n.follower.Head() < s.target {
 		return n.sure()
 	}
-	return n.quorumWith(func(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() })
+	return n.quorumWith(n.decided)
+}
+
+func (n *Node) decided(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() }
+
+// cleared reports whether no live peer holds an open batch for which this node may have lost a receipt.
+func (n *Node) cleared() bool {
+	if !n.standing.emptied {
+		return true
+	}
+	heardAll := n.ticks > int(peerSilence/tickEvery) // that are alive
+	for i := range n.cfg.Network.Group(n.group).Size() {
+		p := &n.peers.all[i]
+		if i != int(n.position) && !n.decided(p) && (!heardAll || n.alive(p)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (n *Node) hearsQuorum() bool { return n.quorumWith(n.alive) }
@@ -66,7 +84,7 @@ func (n *Node) quorumWith(picks func(*peer) bool) bool {
 func (n *Node) reviewStanding() {
 	p, s, now := &n.peers, &n.standing, n.cfg.Now()
 	if accounted := n.accounted(); !accounted || s.emptied {
-		if !accounted {
+		if !accounted || !n.cleared() {
 			n.tellHoldings()
 		}
 		if s.placed && n.follower.Head() >= s.target {
@@ -112,7 +130,7 @@ func (n *Node) holdings() *wire.Holdings {
 func (n *Node) tellHoldings() {
 	h, nodes := n.holdings(), n.cfg.Network.Group(n.group).Nodes
 	n.peers.all[n.position] = peer{vouches: h.Vouches, complete: h.Complete, heard: n.cfg.Now()}
-	if h.Asks = !n.accounted(); h.Asks {
+	if h.Asks = !n.accounted() || !n.cleared(); h.Asks {
 		n.cfg.Send(h, nodes...)
 	} else {
 		n.cfg.SendLazy(h, nodes...)

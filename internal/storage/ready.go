@@ -20,16 +20,18 @@ func (n *Node) diskHung() bool {
 	return !n.diskFull() && (n.writer.Stalled() || (k.running != nil && k.waited > roundHangsAfter && !n.damaged()))
 }
 
-// Ready reports whether the node takes new batches, and has every batch that it has signed for.
+// Ready reports whether the node takes new batches, and has every batch that it has signed for. An archive that
+// gives no answer is taken to be down, and to hold what it did.
 func (n *Node) Ready() bool {
-	return n.standing.signing && n.follower.Current() && !n.diskFull() && !n.diskHung() && n.accounted() && n.rebuilt()
+	return n.standing.signing && n.follower.Current() && !n.diskFull() && !n.diskHung() && n.accounted() &&
+		n.rebuilt() && n.cleared() && n.archiver.Tried() && !n.doubtsLocations() && !n.owesUnread()
 }
 
 // vouches reports whether the node can read all that its index says, and has any batch that it signed for and that is
 // yet to be ordered.
 func (n *Node) vouches() bool {
 	return n.accounted() && !n.standing.emptied && !n.damaged() && !n.diskHung() && n.books.doubts == 0 &&
-		!n.doubtsLocations()
+		n.archiver.Vouches() && !n.doubtsLocations()
 }
 
 // fit answers AskFitness.

@@ -37,6 +37,8 @@ type repairs struct {
 	headers headerAsks
 	// gained is when a debt that keeps the node from signing was last paid, or on its way to that.
 	gained time.Time
+	// refused says that since then such a debt was asked of all nodes in vain. Others may only be waiting their turn.
+	refused bool
 
 	pace   repairPace
 	waking bool
@@ -53,9 +55,9 @@ type repair struct {
 
 // unserved reports whether a repair has no header, or no node could serve one of its sections. A slow link alone
 // does not bring that about.
-func (job *repair) unserved() bool {
-	return job.header == nil || slices.ContainsFunc(job.wants, (*retrieval.Want).Unserved)
-}
+func (job *repair) unserved() bool { return job.header == nil || job.refused() }
+
+func (job *repair) refused() bool { return slices.ContainsFunc(job.wants, (*retrieval.Want).Unserved) }
 
 // debtLoad is a round's read of the next debts.
 type debtLoad struct {
@@ -173,7 +175,7 @@ func (n *Node) pay(d debt, encode func(*label) []byte) {
 	}
 	r := &n.repairs
 	if n.needs(d) {
-		r.gained = n.cfg.Now()
+		r.gained, r.refused = n.cfg.Now(), false
 	}
 	b := &batch{label: label{Root: d.root, contents: contents{Slot: d.slot, Signed: d.lost}}}
 	n.keep(b, encode(&b.label), func() {
@@ -208,13 +210,14 @@ func (n *Node) reviewRepairs() {
 	for _, job := range slices.Clone(r.active) {
 		if n.needs(job.debt) {
 			needed, served = true, served || (!job.unserved() && now.Sub(job.started) > stuckAfter)
+			r.refused = r.refused || job.refused()
 		}
 		if n.adopt(job.debt) != nil || (blocked && job.unserved() && now.Sub(job.started) > stuckAfter) {
 			r.end(job)
 		}
 	}
-	if served || (!needed && !blocked) || !n.hearsQuorum() {
-		r.gained = now
+	if (served && !r.refused) || (!needed && !blocked) || !n.hearsQuorum() {
+		r.gained, r.refused = now, false
 	} else if needed && now.Sub(r.gained).Abs() > giveUpAfter {
 		n.giveUp()
 	}

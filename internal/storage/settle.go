@@ -66,8 +66,9 @@ type round struct {
 	load          *debtLoad
 
 	damaged   int
-	doubted   bool  // one of unread has become a debt
-	stalled   error // what the scan of the log waits for
+	doubted   bool      // one of unread has become a debt
+	unreadTo  wire.Slot // the last of their debts
+	stalled   error     // what the scan of the log waits for
 	dropErr   error
 	freed     bool // the emptied segment
 	complete  wire.Slot
@@ -270,7 +271,8 @@ func (r *round) enter(u *update) error {
 		}
 	}
 	for _, a := range r.unread {
-		r.doubted = u.replace(a) || r.doubted
+		slot, isNew := u.replace(a)
+		r.unreadTo, r.doubted = max(r.unreadTo, slot), r.doubted || isNew
 	}
 	for _, f := range r.found {
 		u.recover(f)
@@ -308,6 +310,7 @@ func (n *Node) conclude(r *round) {
 	if r.doubted {
 		n.sweep.due, n.sweep.doubted = true, true
 	}
+	n.standing.unreadTo = max(n.standing.unreadTo, r.unreadTo)
 	n.noteScan(r.stalled)
 	scanned := k.checkpoint.scanning() && !n.index.checkpoint.scanning()
 	moreLost := n.index.checkpoint.Lost > k.checkpoint.Lost

@@ -19,6 +19,8 @@ type standing struct {
 	// rebuildTo is set once the disk turns out to be empty or old. Certificates leave out some receipts, so the
 	// node may have signed for any batch up to this slot, and needs them all before it signs.
 	rebuildTo wire.Slot
+	// unreadTo is the last slot with a batch that the node held and could not read. It needs them all to be ready.
+	unreadTo wire.Slot
 	// emptied says that the node may have signed for batches that it lacks, and that are ordered up to sure.
 	emptied bool
 	// founding lets a new disk sign before it is placed, while all that it has seen says that the network is new too.
@@ -38,7 +40,10 @@ func (n *Node) recallMarks() {
 	if p.Lost > 0 {
 		n.foundLoss(p.Head)
 	}
-	s.emptied, n.sweep.due, n.sweep.doubted = p.Emptied, p.Unswept, p.Doubted
+	s.emptied, n.sweep.due, n.sweep.doubted = p.Emptied, p.Unswept || p.Doubted, p.Doubted
+	if p.Doubted {
+		s.unreadTo = p.Head
+	}
 	if p.Archived != 0 && !n.log.Archived(p.Archived) && !slices.Contains(n.log.Segments(), p.Archived) {
 		n.sweep.due, n.sweep.doubted = true, true
 	}
@@ -48,7 +53,8 @@ func (n *Node) marks() marks {
 	s := &n.standing
 	return marks{
 		Rebuilding: s.rebuildTo != 0 && !s.founding, Emptied: s.emptied,
-		Unswept: n.sweep.due || n.sweep.pass != nil || n.tracing.open(), Doubted: n.sweep.doubted,
+		Unswept: n.sweep.due || n.sweep.pass != nil || n.tracing.open(),
+		Doubted: n.sweep.doubted || n.owesUnread(),
 	}
 }
 
@@ -126,6 +132,9 @@ func (n *Node) rebuilt() bool {
 	k := &n.books
 	return !n.damaged() && k.doubts == 0 && k.checkpoint.Lost == 0 && k.complete >= n.standing.rebuildTo
 }
+
+// owesUnread reports whether a batch that the node held and could not read may still be a debt.
+func (n *Node) owesUnread() bool { return n.books.complete < n.standing.unreadTo }
 
 // damaged reports whether the index has yet to show what some damage has cost.
 func (n *Node) damaged() bool {

@@ -45,7 +45,7 @@ type located struct {
 // doubtsLocations reports whether the index may point to records that cannot be read, and does not owe them.
 func (n *Node) doubtsLocations() bool {
 	k := &n.books
-	return n.sweep.doubted || !n.archiver.Vouches() || n.tracing.open() || len(k.unread) > 0 ||
+	return n.sweep.doubted || (n.tracing.open() && n.tracing.news) || len(k.unread) > 0 ||
 		(k.running != nil && len(k.running.unread) > 0)
 }
 

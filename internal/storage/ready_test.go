@@ -1,0 +1,104 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestANodeWithAnEmptiedArchiveSignsButIsNotReadyUntilItHasRebuilt(t *testing.T) {
+	r, all := newArchivingRig(t, 0)
+	r.cutShards()
+	clear(all[0].Files)
+	for range 2 {
+		r.nodes[0].Crash()
+		require.NoError(t, r.nodes[0].Start())
+		require.False(t, r.RunUntil(2*flushEvery, r.core(0).Ready))
+		r.requireAllSign()
+	}
+	r.Filter = nil
+	r.awaitReady(15*time.Second, 0)
+	require.Zero(t, r.core(0).books.checkpoint.owed())
+	r.readBack(0, 1, 2, 3)
+	require.False(t, r.RunUntil(3*time.Minute, func() bool { return !r.core(0).Ready() }), "the patrol finds nothing new")
+}
+
+func TestANodeWhoseArchiveNeverAnswersAgainIsNotReady(t *testing.T) {
+	r, all := newArchivingRig(t, 0)
+	clear(all[0].Files)
+	all[0].Down = true
+	r.Run(time.Minute)
+	require.Equal(t, 11, r.redundancy())
+	var broken error
+	if r.core(0).Ready() {
+		broken = errors.New("the node is ready, and the shards in its archive are gone")
+	}
+	knownbug.Shows(t, broken)
+}
+
+func TestManyLostBatchesAndSilentNodesDoNotStopTheSigners(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	for i := range maxRepairs + 200 {
+		if r.send(r.seal(slices.Repeat([]int{8}, 3)...), span(0, 9)...); i%5 == 0 {
+			r.Run(slotEvery / 5)
+		}
+	}
+	r.Run(time.Second)
+	for _, n := range r.nodes[9:] {
+		n.Kill()
+	}
+	for _, n := range r.nodes[:6] {
+		n.Wipe()
+		require.NoError(t, n.Start())
+	}
+	r.awaitSigning(2*giveUpAfter, span(0, 9)...)
+	require.False(t, r.core(0).Ready())
+}
+
+func TestAnEmptiedNodeIsNotReadyWhileOnePeerHoldsAnOpenBatch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(time.Second)
+	b := r.send(r.seal(1000), 0, 1)
+	r.Run(100 * time.Millisecond)
+	r.nodes[0].Wipe()
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitSigning(time.Second, 0)
+	r.awaitReady(2*batchLife*slotEvery, 0)
+	require.GreaterOrEqual(t, wire.Slot(len(r.slots)), b.stores[0].Header.LastSlot)
+}
+
+func TestAnEmptiedNodeIsNotReadyWhileAReceiptThatOnlyItGaveCanBeOrdered(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(time.Second)
+	b := r.send(r.seal(1000), 0)
+	r.Run(100 * time.Millisecond)
+	require.Len(t, b.receipts, 1)
+	r.nodes[0].Wipe()
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitReady(2*windowLives*batchLife*slotEvery, 0)
+	var broken error
+	if wire.Slot(len(r.slots)) < b.stores[0].Header.LastSlot {
+		broken = errors.New("the node is ready, and a gateway can still use its receipt for a shard that is gone")
+	}
+	knownbug.Shows(t, broken)
+}
+
+// cutShards keeps the first node from fetching, while it still hears how its peers stand.
+func (r *rig) cutShards() {
+	r.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if _, shards := m.(*wire.Shards); shards && to == r.nodes[0] {
+			return nil
+		}
+		return m
+	}
+}
