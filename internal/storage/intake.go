@@ -241,6 +241,13 @@ func (n *Node) replay() error {
 		}
 		return err
 	})
-	n.books.damages = s.damages
+	if n.books.damages = s.damages; err != nil || len(s.damages) == 0 {
+		return err
+	}
+	// The same fault may have hit the settled records of that file, which the scrub would find only later.
+	from := n.index.checkpoint.From
+	s = n.newStep(from.Segment().Start(), from, math.MaxInt)
+	err = s.read(n.log.Reader, func(disklog.Entry, label) error { return nil })
+	n.books.damages = append(s.damages, n.books.damages...)
 	return err
 }

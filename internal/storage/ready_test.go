@@ -43,6 +43,19 @@ func TestANodeWhoseArchiveNeverAnswersAgainIsNotReady(t *testing.T) {
 	knownbug.Shows(t, broken)
 }
 
+func TestANodeThatCannotReadItsNewestSegmentIsNotReadyUntilItHasRebuilt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(time.Second)
+	r.Run(2 * flushEvery)
+	r.nodes[0].Kill()
+	r.failReads(0, r.segmentFiles(0)[0])
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitReady(10*time.Second, 0)
+	require.Equal(t, len(r.sent), r.metric(0, "repaired_batches_total"))
+	r.readBack(0, 1, 2, 3)
+}
+
 func TestManyLostBatchesAndSilentNodesDoNotStopTheSigners(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
