@@ -34,3 +34,8 @@ lost change of the registry, with no slice of the chain after the backup, is not
 **Tests.** `TestExecutorsThatAreAheadOfARestoredLogStop` and `TestASoundExecutorWaitsForTheProofOfItsLastSlice`. The stand-in
 sequencers of `TestSafetyAnHonestExecutorNeverSignsTheAbsenceOfACommittedID` finalized one slot with several times, which
 the check took for two logs. They give each slot one time, and answer with the slot that is asked for.
+
+**A new bug that this brings.** A test of the fix, on processes, restarted a quiet chain's executors while all the sequencers' archives
+were down. They stayed unready until an archive was back, and without the fix were ready at once. The fix stays: the old bug is a wrong
+answer, and this is a wait that ends by itself. Going on after a timeout lost, since the wrong answer would be back for as long.
+`TestAQuietChainRestartsWhileItsLastSliceCannotBeHad` is expected to fail.

@@ -41,4 +41,5 @@ served 4% of what came in the next 4 s.
 **A slip in the first fix.** A test of it, with no fault, found that a bundle waited only in the line of the chain where its sender
 had a burst. Her later call on the bundle's other chain passed it, and spent its funds. A submission that waits now stands in the
 line of each of its legs, and a bundle for a hot key waits for its sender before it takes its turn.
-`TestNoCallPassesItsSendersWaitingBundleOnAnotherChain` shows it.
+`TestNoCallPassesItsSendersWaitingBundleOnAnotherChain` shows it. A bundle that then waits for its hot key can still be passed, as in
+450da15: `TestATransactionDoesNotPassItsSendersBundleForAHotKey` is expected to fail.

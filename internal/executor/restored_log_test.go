@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -131,4 +133,27 @@ func TestASoundExecutorWaitsForTheProofOfItsLastSlice(t *testing.T) {
 
 	w.Filter = nil
 	w.requireSameRoots(1)
+}
+
+// Sequencers give no answer for a slot that is in their archives while those are down.
+func TestAQuietChainRestartsWhileItsLastSliceCannotBeHad(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 1)
+	w.loadAndSave()
+	n := w.executor(1, 0)
+	n.Kill()
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if found, ok := m.(*wire.FoundSlice); ok && found.Header.Slot <= w.log.lastSlice[1] {
+			return nil
+		}
+		return m
+	}
+	require.NoError(t, n.Start())
+	w.Run(10 * time.Second)
+	require.NoError(t, n.Err)
+	var broken error
+	if !n.Core.Ready() {
+		broken = errors.New("a sound executor is not ready")
+	}
+	knownbug.Shows(t, broken)
 }

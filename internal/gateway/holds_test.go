@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -80,4 +82,20 @@ func TestCallersThatOverfillAHotKeyDoNotSlowAnothersBundles(t *testing.T) {
 			w.commits(0, a)
 		}
 	}
+}
+
+func TestATransactionDoesNotPassItsSendersBundleForAHotKey(t *testing.T) {
+	w := newHoldingWorld(t)
+	var earlier []*attempt
+	for range 50 {
+		earlier = append(earlier, w.holding("add"))
+	}
+	later := w.send(add(2))
+	w.commits(5*time.Second, append(earlier, later)...)
+	slotOf := func(a *attempt) wire.Slot { return w.await(0, a).Outcomes[0].Outcome.Place.Slot }
+	var broken error
+	if slotOf(later) < slotOf(earlier[len(earlier)-1]) {
+		broken = errors.New("the transaction was ordered before its sender's earlier bundle")
+	}
+	knownbug.Shows(t, broken)
 }
