@@ -1,4 +1,4 @@
-# Executors went on from a state that was not of a restored log
+# Executors went on from a state that was not of a restored log (open)
 
 **Found by** a test of deployments, which restored all sequencers and storage nodes from a backup and left the executors
 their newer disks. That is past the fault bound, but it is what a recovery from a disaster looks like.
@@ -8,7 +8,7 @@ the log lacked, and new payments were confirmed on that state. Then the chain la
 
 **Cause.** A checkpoint names its slot but not its block, and the follower goes on after that slot in whatever log it is given.
 
-**Fix.** `run.Lineage`. A chain's state has always held the time of the last slot with a slice for it, and a log that
+**The attempt, which was undone.** It is the commit "Stop an executor whose state is not of the log", with `run.Lineage`. A chain's state has always held the time of the last slot with a slice for it, and a log that
 goes on from a backup gives its slots other times.
 
 - After a start, the first delivery names the log's last slice up to the checkpoint. The executor asks all sequencers for
@@ -31,11 +31,13 @@ last slice, it waits for one of their archives. It goes on by itself in both cas
 misses it if neither does before the new log has passed its slot with a last slice in the same slot as the old one. A
 lost change of the registry, with no slice of the chain after the backup, is not noticed. Storage nodes have no such check.
 
-**Tests.** `TestExecutorsThatAreAheadOfARestoredLogStop` and `TestASoundExecutorWaitsForTheProofOfItsLastSlice`. The stand-in
-sequencers of `TestSafetyAnHonestExecutorNeverSignsTheAbsenceOfACommittedID` finalized one slot with several times, which
-the check took for two logs. They give each slot one time, and answer with the slot that is asked for.
+**Why it was undone.** A test of it, on processes, restarted a quiet chain's executors while all the sequencers' archives were
+down. They stayed unready and silent until an archive was back, and without the change were ready at once. It also read, and did
+not stage, that the answer to the check reaches the clock as a probe's, so that an executor which is behind might count as ready. So
+it broke a promise under an ordinary fault, to mend a case past the fault bound. The first judgement was to keep it, since a wait
+is better than a wrong answer. That weighed the two as if they were equally within the promises.
 
-**A new bug that this brings.** A test of the fix, on processes, restarted a quiet chain's executors while all the sequencers' archives
-were down. They stayed unready until an archive was back, and without the fix were ready at once. The fix stays: the old bug is a wrong
-answer, and this is a wait that ends by itself. Going on after a timeout lost, since the wrong answer would be back for as long.
-`TestAQuietChainRestartsWhileItsLastSliceCannotBeHad` is expected to fail.
+**What to try next.** A proof that needs no archive, such as the chain's last basis, which each sequencer's newest state has.
+
+**Tests.** `TestExecutorsThatAreAheadOfARestoredLogAreNotReady` is expected to fail. `TestAQuietChainRestartsWhileItsLastSliceCannotBeHad`
+holds the next attempt to the promise that this one broke.

@@ -18,8 +18,7 @@
 // a crash it at worst signs the same statements again, unless its program was changed. Against that, outcomes wait for
 // a note on its disk; reports do not. It trusts the
 // sequencers' and the storage nodes' quorums, and a quorum of its own chain's executors for a snapshot or for a
-// section's signatures. It trusts no gateway, no proposal and no single peer, and checks its own disk,
-// also against the log.
+// section's signatures. It trusts no gateway, no proposal and no single peer, and checks its own disk.
 package executor
 
 import (
@@ -49,7 +48,6 @@ var (
 	ErrMigration  = resolve.ErrMigration
 	ErrUnfaithful = run.ErrUnfaithful
 	ErrOutvoted   = recovery.ErrOutvoted
-	ErrOtherLog   = run.ErrOtherLog
 	ErrReplaced   = fmt.Errorf("%w: the chain's owner has replaced this executor", wire.ErrRetired)
 )
 
@@ -58,8 +56,6 @@ const (
 	maxQueuedSlots = 512
 	// backlogSlots is how many final slots must wait for proposed ones to get no time.
 	backlogSlots = 4
-	// maxHeld is how many questions wait until the loaded state is checked. Older ones are dropped, and asked again.
-	maxHeld = 64
 )
 
 type executor struct {
@@ -78,15 +74,12 @@ type executor struct {
 	// These are nil until the disk has been read.
 	keeper   *recovery.Keeper
 	witness  *run.Witness
-	lineage  *run.Lineage
 	runner   *run.Runner
 	guard    *ahead.Guard
 	ahead    *ahead.Runner
 	follower *follower.Follower
 	reporter *run.Reporter
 	queries  *query.Service
-
-	held []func() // questions that wait for the lineage
 
 	// through is the newest slot whose header has been seen. What is in force in later ones is not known.
 	through wire.Slot
@@ -161,7 +154,6 @@ func (e *executor) open(origin replica.Origin) {
 			e.Stop(err)
 			return
 		}
-		e.lineage = run.NewLineage(e.Config, loaded)
 		e.runner = run.NewRunner(e.Config, e.program, e.inbox, e.clock, witness, e)
 		e.follower = follower.New(e.Config, follower.Options{
 			Topic: e.Self.Chain, After: loaded.Last.Slot, Deliver: e.deliver,
@@ -188,7 +180,6 @@ func (e *executor) install(r *replica.Replica) {
 	e.reporter.Resume(r.Last.Slot, false)
 	e.queries.ForgetWatchers()
 	if e.follower.Head() < r.Last.Slot {
-		e.lineage.Skipped()
 		e.follower.Skip(r.Last.Slot)
 	}
 }
@@ -219,10 +210,6 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.ProposedSlice:
 		e.follower.ReceiveProposed(from, m)
 	case *wire.FoundSlice:
-		if err := e.lineage.Found(from, &m.ProvenSlice); err != nil {
-			e.Stop(err)
-			return
-		}
 		forRead := e.queries.TakeSlice(from, &m.ProvenSlice)
 		if !e.keeper.TakeSlice(from, &m.ProvenSlice) && !forRead {
 			e.clock.Receive(from, &m.ProvenSlice)
@@ -250,12 +237,11 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 	case *wire.TakeOver:
 		e.takeOver(from)
 	case *wire.AskFitness:
-		fit := e.lineage.Checked() && !e.runner.Behind() // it works even if its disk does not
-		e.Send(&wire.Fitness{Request: m.Request, Fit: fit}, from)
+		e.Send(&wire.Fitness{Request: m.Request, Fit: !e.runner.Behind()}, from) // it works even if its disk does not
 	case *wire.AskVersions:
 		e.Send(e.program.Versions(m.Request, e.Network.Chain(e.Self.Chain)), from)
 	default:
-		e.whenChecked(func() { e.queries.Receive(from, m) })
+		e.queries.Receive(from, m)
 	}
 }
 
@@ -266,16 +252,7 @@ func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 	case *wire.TakeOver:
 		e.takeOver(from)
 	default:
-		e.whenChecked(func() { e.keeper.Receive(from, m) })
-	}
-}
-
-// whenChecked runs an event that may tell of the state, once that is known to be of the log.
-func (e *executor) whenChecked(event func()) {
-	if e.lineage.Checked() {
-		event()
-	} else {
-		e.held = append(e.held[max(len(e.held)+1-maxHeld, 0):], event)
+		e.keeper.Receive(from, m)
 	}
 }
 
@@ -285,10 +262,6 @@ func (e *executor) takeOver(from wire.NodeID) {
 }
 
 func (e *executor) deliver(p *wire.ProvenSlice) {
-	if err := e.lineage.Delivered(p); err != nil {
-		e.Stop(err)
-		return
-	}
 	e.noteRegistry(&p.Header)
 	e.inRow = len(p.Slice.Batches) > 0 && p.Slice.Prev+2 >= p.Header.Slot
 	e.clock.Delivered(p.Header.Time)
@@ -358,14 +331,6 @@ func (e *executor) EndTurn() time.Time {
 		return time.Time{}
 	}
 	now := e.Now()
-	if !e.lineage.Checked() {
-		e.steerFollower(now)
-		return e.lineage.Ask(now)
-	}
-	for _, event := range e.held {
-		event()
-	}
-	e.held = nil
 	e.duty.Review(now)
 	e.followDuty()
 	if e.mayRunAhead() {
@@ -507,9 +472,7 @@ func (e *executor) steerFollower(now time.Time) {
 }
 
 // Ready implements node.Core.
-func (e *executor) Ready() bool {
-	return e.running() && e.lineage.Checked() && !e.runner.Behind() && e.keeper.Whole()
-}
+func (e *executor) Ready() bool { return e.running() && !e.runner.Behind() && e.keeper.Whole() }
 
 // Close implements node.Core.
 func (e *executor) Close() (err error) {
