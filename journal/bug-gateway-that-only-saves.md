@@ -25,3 +25,7 @@ a chain down and a timeout of 5 s, bundles were still answered as aborted.
 `TestAGatewayThatOnlySavesIsLeftSoon` is expected to fail.
 
 **Tests.** `TestASavedSubmissionTriesAnotherGatewayWithinAShortTimeout`, `TestAShortTimeoutResendsASavedSubmissionOnce`.
+
+**A cost that a test of this found.** With a timeout of 3 or 4 s and a chain that paused until its last second, three submissions
+ended in `timeout` that the first gateway would have answered. By reading, the client had left that gateway, and was backing off from
+another's `chain_lagging`. The fate is then told as unknown, which is true. It has no test, since the tests' gateways cannot answer later.

@@ -19,3 +19,15 @@ When the log renumbers files, the index is made again.
 
 **Tests.** `TestALostArchiveDoesNotCountUntilAllOfItIsRebuilt`, `TestOneMissingFileHasAllOthersChecked`, `TestAnotherNodesSegmentsDoNotCountAsOwnShards`
 and `TestAnIndexOfVersion1IsComparedWithItsFiles` in `internal/storage`.
+
+**The sample at a start missed the oldest files.** A test of this fix gave three of four nodes in turn an archive without its oldest 30
+of 103 files. All were ready with whole redundancy, and saved payments were lost. The stride was rounded down, so the oldest files were
+in no sample. It now runs from the newest to the oldest (`TestAStartChecksTheOldestArchivedFileToo`).
+
+**Open,** each with a test in `sample_test.go` that is expected to fail. No fix has been tried for them.
+
+| what | what to try |
+|---|---|
+| A loss that lies between two samples counts as held until the patrol comes to it | list the archive at a start, and compare names and sizes with the catalog |
+| Readiness waits for 64 reads in a row: 54 and 62 s with a bucket that takes 1 s, by that test's measure | the same listing |
+| With 60% of reads failing at random, three failures beside a witness that answers make a sound file bad | count only errors that are the file's own |

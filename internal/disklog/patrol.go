@@ -17,7 +17,7 @@ const (
 	readEvery = time.Minute
 	// probeEvery is how often the archive is asked for the last byte of one.
 	probeEvery = 5 * time.Second
-	// probeStep segments are probed in one Work. So many, spread over the whole log, are probed after a start.
+	// probeStep segments are probed in one Work. So many, spread from the newest to the oldest, are probed after a start.
 	probeStep = 64
 	// After maxSilence without an answer, the archive's segments do not count as held.
 	maxSilence = 20 * time.Second
@@ -103,7 +103,7 @@ func (p *patrol) due() (due []Segment, enough int) {
 		case p.sweep != 0:
 			due = append(due, min(p.sweep+i, last))
 		case !p.sampled:
-			due = append(due, last-i*max(last/probeStep, 1))
+			due = append(due, last-Segment(uint64(i)*uint64(last-1)/uint64(max(min(probeStep, last)-1, 1))))
 		default:
 			due, enough = append(due, (p.probed+i)%last+1), 1
 		}
