@@ -166,7 +166,8 @@ func TestAPeerThatDoesNotReadCostsMessagesButBlocksNobody(t *testing.T) {
 	for range 40 {
 		from.Do(func() { from.Send(big, receiver) })
 	}
-	require.True(t, from.hasDropped(t))
+	// Do returns before its turn writes.
+	require.Eventually(t, func() bool { return from.hasDropped(t) }, patience, time.Millisecond)
 }
 
 func TestAPeerThatPausesItsReadingLosesNothing(t *testing.T) {
