@@ -6,8 +6,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"syscall"
 	"time"
+
+	"harborline.example/harborline/internal/cputime"
 )
 
 // Go's defaults suit a process that has a machine to itself and keeps it busy. A node mostly sleeps, and wakes for
@@ -44,7 +45,7 @@ func (h *Host) Govern() {
 	h.Do(func() {
 		now := time.Now()
 		h.governor = &governor{
-			procs: procsGovernor{cores: peakRate{at: now}, used: cpuTime(), delayed: h.computeDelay()},
+			procs: procsGovernor{cores: peakRate{at: now}, used: cputime.Used(), delayed: h.computeDelay()},
 			gc: gcGovernor{
 				setPercent: os.Getenv("GOGC") == "", percent: 100, allocation: peakRate{at: now}, memory: newMemoryGovernor(),
 			},
@@ -60,7 +61,7 @@ func (g *governor) adjust(now time.Time, delayed time.Duration) {
 		return
 	}
 	if g.setProcs && now.Sub(g.procs.cores.at) > reactEvery {
-		g.procs.adjust(cpuTime(), delayed)
+		g.procs.adjust(cputime.Used(), delayed)
 	}
 	if now.Sub(g.gc.allocation.at) > gcEvery {
 		g.gc.adjust()
@@ -107,12 +108,6 @@ func (g *procsGovernor) adjust(used, delayed time.Duration) {
 		}
 		runtime.GOMAXPROCS(min(max(int(math.Ceil(want)), 1), g.most))
 	}
-}
-
-func cpuTime() time.Duration {
-	var own syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // it cannot fail with these arguments
-	return time.Duration(own.Utime.Nano() + own.Stime.Nano())
 }
 
 type gcGovernor struct {

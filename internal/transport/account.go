@@ -31,13 +31,17 @@ type share struct {
 	poll    time.Time
 	used    time.Duration
 	resumed time.Time
+	cpu     time.Duration // the process's when the share began, if its peer pays for overruns
 }
 
-func (s *share) resume(poll time.Time) {
-	if !poll.Equal(s.poll) {
-		*s = share{poll: poll}
+// resume goes on with the link's share of a Poll, or begins it.
+func (l *link) resume(poll time.Time) {
+	if !poll.Equal(l.share.poll) {
+		if l.share = (share{poll: poll}); l.paysForOverruns() {
+			l.share.cpu = l.transport.cpuTime()
+		}
 	}
-	s.resumed = time.Time{}
+	l.share.resumed = time.Time{}
 }
 
 // spent is asked before each message. The time counts from the first call, so a thread that is held up still handles one.
@@ -75,12 +79,18 @@ func (a *account) owe(d time.Duration, now time.Time) {
 	a.paidAt = a.paidAt.Add(d)
 }
 
+func (l *link) paysForOverruns() bool {
+	return l.peer.Role == wire.RoleExecutor && l.transport.Self.Role != wire.RoleExecutor
+}
+
 // chargeOverrun covers what bytes do not show, such as a message that is slow to check. An executor pays other roles
-// for the time past its share several times over. A process that was paused meanwhile charges no more than the most.
+// for the time past its share several times over, but not for time in which the process did not compute.
 func (l *link) chargeOverrun() {
 	const times, most = 8, time.Second
-	if l.peer.Role == wire.RoleExecutor && l.transport.Self.Role != wire.RoleExecutor && l.share.used > shareOfTurn {
-		l.account.owe(min(times*(l.share.used-shareOfTurn), most), l.share.poll)
+	if l.paysForOverruns() && l.share.used > shareOfTurn {
+		if over := min(l.share.used, l.transport.cpuTime()-l.share.cpu) - shareOfTurn; over > 0 {
+			l.account.owe(min(times*over, most), l.share.poll)
+		}
 		l.share.used = shareOfTurn
 	}
 }

@@ -1,32 +1,40 @@
 package transport
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"harborline.example/harborline/internal/knownbug"
+	"github.com/stretchr/testify/require"
+
 	"harborline.example/harborline/internal/wire"
 )
 
-func TestANodesOwnPauseIsNotChargedToAnExecutor(t *testing.T) {
-	const pause = 125 * time.Millisecond
-	var wait time.Duration
+// waitAfter is how long a gateway does not read an executor whose message took so long, and so much processor time.
+func waitAfter(t *testing.T, took, computed time.Duration) (wait time.Duration) {
 	synctest.Test(t, func(*testing.T) {
-		l := &link{transport: new(Transport), account: new(account)}
+		cpu := time.Hour
+		l := &link{transport: &Transport{cpuTime: func() time.Duration { return cpu }}, account: new(account)}
 		l.peer = wire.NodeID{Role: wire.RoleExecutor, Chain: 1}
 		l.transport.Self = wire.NodeID{Role: wire.RoleGateway}
-		l.share.resume(time.Now())
+		l.resume(time.Now())
 		l.share.spent()
-		time.Sleep(pause) // the thread does not run, in the middle of a message
+		time.Sleep(took)
+		cpu += computed
 		l.share.spent()
 		l.chargeOverrun()
 		wait = l.account.wait(time.Now())
 	})
-	var broken error
-	if wait > 0 {
-		broken = fmt.Errorf("after a pause of %v the executor is not read for %v more", pause, wait)
-	}
-	knownbug.Shows(t, broken)
+	return wait
+}
+
+func TestANodesOwnPauseIsNotChargedToAnExecutor(t *testing.T) {
+	require.Zero(t, waitAfter(t, 125*time.Millisecond, time.Millisecond))
+}
+
+func TestAnExecutorPaysForAMessageThatIsSlowToHandle(t *testing.T) {
+	const took = 125 * time.Millisecond
+	want := 8*(took-shareOfTurn) - took - credit
+	require.Equal(t, want, waitAfter(t, took, took))
+	require.Equal(t, want, waitAfter(t, took, 4*took), "other threads computed meanwhile")
 }

@@ -200,7 +200,7 @@ func (r *reader) fill(c *conn) error {
 // deliver returns nil once TLS has run dry, or the connection is interrupted.
 func (t *Transport) deliver(c *conn) error {
 	l, polled := c.link, t.reader.polled
-	l.share.resume(polled)
+	l.resume(polled)
 	for {
 		if c.interrupted = l.share.spent() || l.account.wait(polled) > 0; c.interrupted {
 			if l.chargeOverrun(); !c.postponed && l.account.wait(polled) > 0 {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/cputime"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/timing"
@@ -78,6 +79,7 @@ type Transport struct {
 	accounts map[wire.NodeID]*account
 	serving  *account // of the peer whose message is being handled
 	inspect  func(fd int) socketState
+	cpuTime  func() time.Duration
 	untried  int // links that have yet to end their first attempt to connect
 	opening  opening
 	reader   reader
@@ -106,7 +108,7 @@ func New(cfg Config, loop Loop) (*Transport, error) {
 	}
 	family := metric.Of(cfg.Metrics, "link")
 	t := &Transport{
-		Config: cfg, loop: loop, identity: identity, links: map[linkID]*link{}, inspect: inspect,
+		Config: cfg, loop: loop, identity: identity, links: map[linkID]*link{}, inspect: inspect, cpuTime: cputime.Used,
 		accounts: map[wire.NodeID]*account{}, introductions: introductions{decoding: make(chan struct{}, 1)},
 		sentMessages: family.Counter("sent_messages", "Messages queued for other nodes."),
 		sentBytes:    family.Counter("sent_bytes", "Bytes queued for other nodes."),
