@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
 // asProgram makes the test binary act as the program itself.
@@ -39,11 +39,7 @@ func program(t *testing.T, args ...string) *exec.Cmd {
 }
 
 // freePorts gives the first of enough for a local network.
-func freePorts(t *testing.T) string {
-	first, err := localnet.FreePorts("127.0.0.1", 100)
-	require.NoError(t, err)
-	return fmt.Sprint(first)
-}
+func freePorts(t *testing.T) string { return fmt.Sprint(localnettest.Ports(t)) }
 
 func up(t *testing.T, dir string) *exec.Cmd {
 	return awaitReady(t, program(t, "up", "--dir", dir, "--port", freePorts(t)))

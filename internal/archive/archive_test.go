@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/archive"
-	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/node"
 )
@@ -72,7 +71,7 @@ func TestFolder(t *testing.T) {
 
 func TestBucket(t *testing.T) {
 	t.Parallel()
-	s, server := archive.StartServer(t, localnet.FreePorts)
+	s, server := archive.StartServer(t, localnettest.Ports(t))
 	keepsItsContract(t, open(t.Context(), t, s))
 
 	wrongKey := s

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/archive"
-	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
 // changing gives other bytes each time that it is read, as if they were damaged on the way.
@@ -21,7 +21,7 @@ func (c *changing) ReadAt(p []byte, _ int64) (int, error) {
 
 func TestTheServerChecksAnUploadsChecksum(t *testing.T) {
 	t.Parallel()
-	s, _ := archive.StartServer(t, localnet.FreePorts)
+	s, _ := archive.StartServer(t, localnettest.Ports(t))
 	err := open(t.Context(), t, s).Put("log/1", io.NewSectionReader(new(changing), 0, 1000))
 	require.ErrorContains(t, err, "Digest")
 }

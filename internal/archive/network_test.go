@@ -177,7 +177,7 @@ func (n *network) survives(takeAway func() (bringBack func())) {
 
 func TestANetworkOnABucket(t *testing.T) {
 	t.Parallel()
-	s, server := archive.StartServer(t, localnet.FreePorts)
+	s, server := archive.StartServer(t, localnettest.Ports(t))
 	startNetwork(t, s).survives(func() func() { return localnettest.Freeze(t, server.Pid) })
 }
 

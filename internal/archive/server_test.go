@@ -14,19 +14,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// StartServer runs SeaweedFS on loopback, and returns the settings of a bucket in it. It skips the test without that
-// program, unless $WEED names it.
-func StartServer(t *testing.T, freePorts func(host string, count int) (int, error)) (Settings, *os.Process) {
+// StartServer runs SeaweedFS on eight ports of loopback, and returns the settings of a bucket in it. It skips the test
+// without that program, unless $WEED names it.
+func StartServer(t *testing.T, port int) (Settings, *os.Process) {
 	program := os.Getenv("WEED")
 	if program == "" {
 		if program, _ = exec.LookPath("weed"); program == "" {
 			t.Skip("needs SeaweedFS: put weed on the PATH, or set WEED")
 		}
 	}
-	const host, ports = "127.0.0.1", 8
+	const host = "127.0.0.1"
 	dir := t.TempDir()
-	port, err := freePorts(host, ports)
-	require.NoError(t, err)
 	s := Settings{
 		Endpoint: fmt.Sprintf("http://%s:%d", host, port), Bucket: "old", Credentials: filepath.Join(dir, "s3.key"),
 	}

@@ -39,9 +39,7 @@ func newUser(t *testing.T) *user {
 }
 
 func (u *user) startNetwork() *localnet.Net {
-	port, portErr := localnet.FreePorts(loopback, 100)
-	require.NoError(u, portErr)
-	require.NoError(u, createLocal(LocalDir, port))
+	require.NoError(u, createLocal(LocalDir, localnettest.Ports(u.T)))
 	dir, err := filepath.Abs(LocalDir)
 	require.NoError(u, err)
 	net, err := localnet.Open(dir, "")

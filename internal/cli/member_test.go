@@ -69,11 +69,7 @@ func newOperator(t *testing.T) *operator {
 }
 
 // freePort returns one whose neighbours are free too.
-func (o *operator) freePort() int {
-	first, err := localnet.FreePorts("127.0.0.1", 3)
-	require.NoError(o, err)
-	return first + 1
-}
+func (o *operator) freePort() int { return localnettest.Ports(o.T) + 1 }
 
 // keygen makes a node's folder from the genesis alone, and returns what the admins need.
 func (o *operator) keygen(gateway bool) (arguments string) {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
 // patience is for one block, which may have to download and build every dependency.
@@ -69,9 +69,7 @@ type reader struct {
 
 func newReader(t *testing.T) *reader {
 	r := &reader{t: t, folder: t.TempDir(), shelf: t.TempDir(), terminals: map[string]func(){}}
-	port, portErr := localnet.FreePorts("127.0.0.1", 100)
-	require.NoError(t, portErr)
-	r.env = []string{"ROOT=" + root, "SHELF=" + r.shelf, fmt.Sprint("HARBORLINE_PORT=", port)}
+	r.env = []string{"ROOT=" + root, "SHELF=" + r.shelf, fmt.Sprint("HARBORLINE_PORT=", localnettest.Ports(t))}
 	for _, variable := range os.Environ() {
 		if !strings.HasPrefix(variable, "HARBORLINE_") && !strings.HasPrefix(variable, "GIT_") {
 			r.env = append(r.env, variable)
