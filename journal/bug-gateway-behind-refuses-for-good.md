@@ -11,16 +11,22 @@ for its own deafness. By reading, it also said `chain_suspended` after a resumpt
 the follower is current. A change of the registry passes a barrier before it is judged, and again before silence counts against a node. So fitness
 is asked for at a fresh slot. A storage node whose receipts reach the log meanwhile does not count as gone, though this gateway cannot hear it.
 
+That left the first seconds of a cut. So `unknown_chain`, `expiry_too_far` and `chain_suspended` also go through `Confirm` in `gateway/query`. It holds the refusal
+until a barrier has passed, which shows that the gateway has every slot that was final when the request came. If the barrier fails, or the registry, the log's
+time or the suspension has changed meanwhile, the answer is `unavailable`, and the client's next try is judged afresh.
+
 | option | why it lost |
 |---|---|
 | `View.Ready` | it compares with the wall clock, so 3 s of skew would hide every true refusal |
-| a barrier before every such refusal | exact, but submissions and names are judged outside events, and bad input would cost a round trip to the sequencers |
+| `Vouch` alone, which was the first fix | a gateway counts as current for about 4 s after a cut, and denied a new chain for that long |
+| judge a request again after the barrier | it would have to be kept, and its sender's later calls would pass it |
 | refuse `Registry` too | nodes learn of hand-overs there while the log stands. Its reply has a header, whose age clients can judge |
 
 **Cost.** While the log stands, a wrong chain's name gets `unavailable`. A change takes one more round trip, and is `unavailable` after 3 s without a
 quorum of sequencers.
 
-**Left open.** For the first 4 s of a cut a gateway still counts as current. Clients have to ask another gateway for that time.
+A true refusal of those three kinds takes up to a slot and a round trip to the sequencers. All that wait share one round.
 
-**Tests,** in `internal/gateway`: `TestAGatewayThatIsCutOffGivesNoFinalRefusal`, `TestAGatewayThatGoesDeafDoesNotCallTheNodesUnfit` and
+**Tests,** in `internal/gateway`: `TestAGatewayThatIsCutOffGivesNoFinalRefusal`, `TestAGatewayThatHasJustBeenCutOffGivesNoFinalRefusal`,
+`TestAGatewayThatHasMissedAResumptionDoesNotCallTheChainSuspended`, `TestAGatewayThatGoesDeafDoesNotCallTheNodesUnfit` and
 `TestAStorageNodeThatOnlyOneGatewayCannotHearIsNotGone`. In `internal/api`: `TestAGatewayThatIsBehindDeniesNoChain`.

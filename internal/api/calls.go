@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/api/sections"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
@@ -79,9 +80,9 @@ func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lookup
 	if r != nil {
 		return nil, connectError(r)
 	}
-	chain, r := s.parseChain(req.GetChain())
-	if r != nil {
-		return nil, connectError(r)
+	chain, err := s.findChain(ctx, req.GetChain())
+	if err != nil {
+		return nil, err
 	}
 	reply, err := await(ctx, s, func(done func(*gateway.LookupReply, *refusal.Error)) gateway.Cancel {
 		return s.core.Lookup(nameOf(ctx), id, chain, done)
@@ -102,9 +103,10 @@ func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lookup
 }
 
 func (s *service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {
+	same := view.SameRegistry(s.network)
 	read, r := s.parseRead(req, meterOf(ctx).lease)
 	if r != nil {
-		return nil, connectError(r)
+		return nil, s.confirm(ctx, r, same)
 	}
 	reply, err := await(ctx, s, func(done func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel {
 		return s.core.Read(read, done)
@@ -146,7 +148,7 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	if r == nil && req.GetId() != "" {
 		id, r = parseID(req.GetId())
 	}
-	chains := make([]wire.ChainID, len(req.GetChains()))
+	chains, same := make([]wire.ChainID, len(req.GetChains())), view.SameRegistry(s.network)
 	for i := 0; r == nil && i < len(chains); i++ {
 		chains[i], r = s.parseChain(req.GetChains()[i])
 	}
@@ -156,7 +158,7 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 		}
 	}
 	if r != nil {
-		return nil, connectError(r)
+		return nil, s.confirm(ctx, r, same)
 	}
 	reply, err := await(ctx, s, func(done func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel {
 		if req.GetSlotOnly() {
@@ -186,9 +188,9 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 }
 
 func (s *service) Roots(ctx context.Context, req *pb.RootsRequest) (*pb.RootsResponse, error) {
-	chain, r := s.parseChain(req.GetChain())
-	if r != nil {
-		return nil, connectError(r)
+	chain, err := s.findChain(ctx, req.GetChain())
+	if err != nil {
+		return nil, err
 	}
 	all, err := await(ctx, s, func(done func([]*wire.Roots, *refusal.Error)) gateway.Cancel {
 		return s.core.Roots(nameOf(ctx), chain, wire.Slot(req.GetFromSlot()), min(req.GetLimit(), wire.MaxRoots), done)

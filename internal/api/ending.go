@@ -25,9 +25,9 @@ func (s *service) lookUpEnding(ctx context.Context, encoded []byte) (*pb.LookupR
 }
 
 func (s *service) Slices(ctx context.Context, req *pb.SlicesRequest) (*pb.SlicesResponse, error) {
-	chain, r := s.parseChain(req.GetChain())
-	if r != nil {
-		return nil, connectError(r)
+	chain, err := s.findChain(ctx, req.GetChain())
+	if err != nil {
+		return nil, err
 	}
 	found, err := await(ctx, s, func(done func(*wire.FoundSlices, *refusal.Error)) gateway.Cancel {
 		return s.core.Slices(nameOf(ctx), chain, wire.Slot(req.GetSlot()), done)

@@ -17,6 +17,7 @@ import (
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -182,7 +183,13 @@ func (f *fakeCore) finish() {
 	}
 }
 
-func (f *fakeCore) Current(time.Time) gateway.Current { return gateway.Current(!f.behind.Load()) }
+func (f *fakeCore) Confirm(no *refusal.Error, holds func() bool, done func(*refusal.Error)) gateway.Cancel {
+	if f.behind.Load() || !holds() {
+		no = view.ErrBehind
+	}
+	done(no)
+	return func() {}
+}
 
 func (f *fakeCore) FinalHeader() []byte { return f.header }
 

@@ -15,9 +15,12 @@ import (
 
 // History is charged to the watchBudget, as a span of the same size is.
 func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
-	chain, no := s.parseChain(req.GetChain())
-	wanted, malformed := parseSelection(req)
-	if no = cmp.Or(no, malformed); no != nil {
+	chain, err := s.findChain(ctx, req.GetChain())
+	if err != nil {
+		return nil, err
+	}
+	wanted, no := parseSelection(req)
+	if no != nil {
 		return nil, connectError(no)
 	}
 	lease := meterOf(ctx).lease

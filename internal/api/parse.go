@@ -1,23 +1,45 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 
+// findChain is parseChain for a call that can wait until its refusal is confirmed.
+func (s *service) findChain(ctx context.Context, name string) (wire.ChainID, error) {
+	same := view.SameRegistry(s.network)
+	chain, no := s.parseChain(name)
+	if no != nil {
+		return 0, s.confirm(ctx, no, same)
+	}
+	return chain, nil
+}
+
+// confirm returns the error for a refusal, which was judged by the registry for which same holds.
+func (s *service) confirm(ctx context.Context, no *refusal.Error, same func() bool) error {
+	if !view.RestsOnTheLog(no) {
+		return connectError(no)
+	}
+	_, err := await(ctx, s, func(done func(struct{}, *refusal.Error)) gateway.Cancel {
+		return s.core.Confirm(no, same, func(no *refusal.Error) { done(struct{}{}, no) })
+	})
+	return err
+}
+
+// parseChain gives a refusal that has yet to be confirmed.
 func (s *service) parseChain(name string) (wire.ChainID, *refusal.Error) {
-	current := s.core.Current(time.Now())
 	chain, ok := s.network.ChainNamed(name)
 	if !ok {
-		return 0, current.Vouch(refusal.New(refusal.UnknownChain, "the network has no chain named %.64q", name))
+		return 0, refusal.New(refusal.UnknownChain, "the network has no chain named %.64q", name)
 	}
 	return chain, nil
 }

@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/refusal"
 )
 
@@ -50,6 +51,7 @@ type taggedRead struct {
 	tag uint64
 	gateway.ReadRequest
 	fault *refusal.Error // why it is refused unasked
+	same  func() bool    // holds while the registry is the one that fault was judged by
 }
 
 // reply is one message to a client.
@@ -214,7 +216,7 @@ func (st *stream) startRead(r *taggedRead) {
 	tag := r.tag
 	switch _, taken := st.reads[tag]; {
 	case st.reads == nil:
-	case r.fault != nil:
+	case r.fault != nil && !view.RestsOnTheLog(r.fault):
 		st.outbox.putAnswer(tag, nil, r.fault)
 	case taken:
 		st.outbox.putAnswer(tag, nil, refusal.New(refusal.Malformed, "tag %d is in use", tag))
@@ -222,11 +224,17 @@ func (st *stream) startRead(r *taggedRead) {
 		st.outbox.putAnswer(tag, nil, st.metrics.full("requests on one stream"))
 	default:
 		answered := false
-		cancel := st.core.Read(r.ReadRequest, func(reply *gateway.ReadReply, no *refusal.Error) {
+		done := func(reply *gateway.ReadReply, no *refusal.Error) {
 			answered = true
 			delete(st.reads, tag)
 			st.outbox.putAnswer(tag, reply, no)
-		})
+		}
+		var cancel gateway.Cancel
+		if r.fault == nil {
+			cancel = st.core.Read(r.ReadRequest, done)
+		} else {
+			cancel = st.core.Confirm(r.fault, r.same, func(no *refusal.Error) { done(nil, no) })
+		}
 		if !answered {
 			st.reads[tag] = cancel
 		}

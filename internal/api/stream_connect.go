@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -46,9 +47,10 @@ func (c *connectCarrier) receive() (_ *request, err error) {
 		req.submits = append(req.submits,
 			gateway.Submission{Tag: s.GetTag(), Bytes: s.GetSubmission(), Provisional: s.GetProvisional()})
 	}
+	same := view.SameRegistry(c.service.network)
 	for _, r := range reads {
 		read, fault := c.service.parseRead(r.GetRequest(), c.memory)
-		req.reads = append(req.reads, taggedRead{r.GetTag(), read, fault})
+		req.reads = append(req.reads, taggedRead{r.GetTag(), read, fault, same})
 	}
 	if len(m.Submits)+len(m.Reads) == 0 {
 		req.ping, req.cancels = m.GetPing(), m.GetCancels()

@@ -20,9 +20,9 @@ const watchHeartbeat = time.Second
 // Watch asks for a span only once the last one is written, so a slow reader holds one span and falls behind alone.
 // All watchers together are held to a budget.
 func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, out *connect.ServerStream[pb.WatchResponse]) error {
-	chain, r := s.parseChain(req.GetChain())
-	if r != nil {
-		return connectError(r)
+	chain, err := s.findChain(ctx, req.GetChain())
+	if err != nil {
+		return err
 	}
 	ctx, end, no := s.streams.open(ctx, callerOf(ctx))
 	if no != nil {

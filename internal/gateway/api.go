@@ -9,13 +9,12 @@ import (
 	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/gateway/recent"
 	"harborline.example/harborline/internal/gateway/update"
-	"harborline.example/harborline/internal/gateway/view"
 )
 
 // Session is one stream's or call's submissions. Each gets exactly one last update, unless it is cancelled first.
 type Session interface {
 	// Check judges the form of submissions, and may be called from any goroutine. Arrived is when the oldest reached
-	// the server. It returns the refusals, and the event that takes the others in, or nil.
+	// the server. It returns the refusals that are certain, and the event that takes the others in, or nil.
 	Check(arrived time.Time, list []Submission) (submit func(), refused []Update)
 	// Cancel is an event. It ends the interest in those of some tags that are open, and returns their number. It
 	// withdraws no submission.
@@ -47,7 +46,6 @@ type (
 	ListingReply   = query.ListingReply
 	Status         = admin.Status
 	Cancel         = ask.Cancel
-	Current        = view.Current
 	Pulse          = recent.Pulse
 	Finished       = recent.Finished
 	Latencies      = recent.Latencies

@@ -1,13 +1,13 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -61,7 +61,7 @@ func TestAGatewayThatIsCutOffGivesNoFinalRefusal(t *testing.T) {
 
 	w.secondGateway().Isolated = false
 	w.Run(5 * time.Second)
-	require.Equal(t, refusal.ExpiryTooFar, w.await(0, w.submit(1, tooFar)).Refusal.Code)
+	require.Equal(t, refusal.ExpiryTooFar, w.await(time.Second, w.submit(1, tooFar)).Refusal.Code)
 	w.commits(time.Second, w.submit(1, w.sign(time.Minute, add(2), add(late))))
 }
 
@@ -146,14 +146,74 @@ func TestAChangeThatHasBeenSentOnIsNotRefusedForALateAnswer(t *testing.T) {
 }
 
 // A gateway counts as current until it has had no slot for some seconds.
-func TestAGatewayThatHasJustBeenCutOffDeniesNoChain(t *testing.T) {
-	w := newChanging(t)
-	w.secondGateway().Isolated = true
-	_, no := w.propose(registration(), owner, admin)
-	require.Nil(t, no)
-	var broken error
-	if no := w.await(10*time.Second, w.submit(1, w.sign(time.Minute, add(late)))).Refusal; !no.Retryable() {
-		broken = no
+func TestAGatewayThatHasJustBeenCutOffGivesNoFinalRefusal(t *testing.T) {
+	t.Parallel()
+	submits := func(life time.Duration, chain wire.ChainID) func(*changing) *refusal.Error {
+		return func(w *changing) *refusal.Error {
+			return w.await(10*time.Second, w.submit(1, w.sign(life, add(chain)))).Refusal
+		}
 	}
-	knownbug.Shows(t, broken)
+	for what, request := range map[string]func(*changing) *refusal.Error{
+		"a new chain": submits(time.Minute, late), "the time": submits(time.Hour, 1),
+		"a read": func(w *changing) *refusal.Error {
+			_, no := w.read(1, gateway.ReadRequest{}, late)
+			return no
+		},
+		"an ending": func(w *changing) *refusal.Error {
+			_, no := ask(w.world, 1, func(g *gateway.Gateway, done func(*gateway.Update, *refusal.Error)) {
+				g.Ending("", &w.sign(time.Minute, add(late)).Header, done)
+			})
+			return no
+		},
+	} {
+		for _, healed := range []bool{false, true} {
+			if healed && what == "the time" { // that refusal is true
+				continue
+			}
+			t.Run(fmt.Sprint(what, ", healed: ", healed), func(t *testing.T) {
+				w := newChanging(t)
+				w.secondGateway().Isolated = true
+				_, no := w.propose(registration(), owner, admin)
+				require.Nil(t, no)
+				w.After(100*time.Millisecond, func() { w.secondGateway().Isolated = !healed })
+				requireOwnFault(t, request(w), what)
+			})
+		}
+	}
+}
+
+// The gateway still reaches all nodes, and only slots do not come.
+func TestAGatewayThatHasMissedAResumptionDoesNotCallTheChainSuspended(t *testing.T) {
+	w := newChanging(t)
+	suspend := func(suspended bool) {
+		c := w.suspension(suspended)
+		c.Suspension.Chain = 2
+		_, no := w.propose(c, admin)
+		require.Nil(t, no)
+	}
+	suspend(true)
+	w.Run(time.Second)
+	learn := w.Filter
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, slot := m.(*wire.ProvenSlice); slot && to == w.secondGateway() {
+			return nil
+		}
+		return learn(from, to, m)
+	}
+	suspend(false)
+	w.After(500*time.Millisecond, func() { w.Filter = learn })
+	no := w.await(10*time.Second, w.submit(1, w.sign(time.Minute, add(2), add(1)))).Refusal
+	requireOwnFault(t, no, "a resumed chain")
+}
+
+func TestARefusalThatWaitsForItsProofCanBeCancelled(t *testing.T) {
+	w := newWorld(t)
+	a := w.send(add(late))
+	w.on(0, func(g *gateway.Gateway) {
+		a.cancel()
+		read := gateway.ReadRequest{Questions: []gateway.Question{{Chain: late, Question: wire.Question{Query: "total"}}}}
+		g.Read(read, func(*gateway.ReadReply, *refusal.Error) { t.Error("a cancelled read was answered") })()
+	})
+	w.Run(time.Second)
+	require.Empty(t, a.updates)
 }

@@ -14,11 +14,20 @@ import (
 func TestAGatewayWhoseClockIsBehindGoesByTheLog(t *testing.T) {
 	w := newWorld(t)
 	w.Run(time.Second)
-	session := w.Node(w.Network.Gateways().Nodes[0]).Core.(*gateway.Gateway).Open("user", func([]gateway.Update) {})
-	_, refused := session.Check(w.Now().Add(-8*time.Hour), []gateway.Submission{
-		{Tag: 1, Bytes: codec.Encode(w.sign(time.Minute, add(1)))}, {Tag: 2, Bytes: codec.Encode(w.sign(time.Hour, add(1)))},
+	last := map[uint64]gateway.Update{}
+	w.on(0, func(g *gateway.Gateway) {
+		session := g.Open("user", func(updates []gateway.Update) {
+			for _, u := range updates {
+				last[u.Tag] = u
+			}
+		})
+		submit, refused := session.Check(w.Now().Add(-8*time.Hour), []gateway.Submission{
+			{Tag: 1, Bytes: codec.Encode(w.sign(time.Minute, add(1)))}, {Tag: 2, Bytes: codec.Encode(w.sign(time.Hour, add(1)))},
+		})
+		require.Empty(t, refused)
+		submit()
 	})
-	require.Len(t, refused, 1)
-	require.EqualValues(t, 2, refused[0].Tag)
-	require.Equal(t, refusal.ExpiryTooFar, refused[0].Refusal.Code)
+	w.Run(time.Second)
+	require.True(t, last[1].Stage != gateway.Refused || last[1].Refusal.Retryable(), "%v", last[1].Refusal)
+	require.Equal(t, refusal.ExpiryTooFar, last[2].Refusal.Code)
 }

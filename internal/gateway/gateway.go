@@ -12,7 +12,7 @@
 //	admin      changes the registry, and asks the nodes how they are
 //	recent     keeps the recent past for the explorer
 //
-// Open, Session.Check, Current and FinalHeader may be called from any goroutine. Every other method is an event, and answers
+// Open, Session.Check and FinalHeader may be called from any goroutine. Every other method is an event, and answers
 // through a callback, which may run before the method returns, must not block, and must not call the gateway.
 package gateway
 
@@ -91,7 +91,8 @@ func New(cfg node.Config) (*Gateway, error) {
 	g.admission = admission.New(g.net, cfg.Self.Index, &g.view)
 	g.pending = pending.New(pending.Config{
 		Config: cfg, View: &g.view, Verifier: g.verifier, Admission: g.admission, Log: g.queries, Recent: g.history,
-		Batch: func(s *batching.Submission) { g.batcher.Add(s) }, Closed: g.closed, Refused: g.metrics.refused,
+		Batch: func(s *batching.Submission) { g.batcher.Add(s) }, Closed: g.closed, Confirm: g.Confirm,
+		Refused: g.metrics.refused,
 	})
 	g.batcher = batching.New(cfg, &g.view, g.verifier, g.pending, func() []wire.NodeID { return g.follower.Leaders() })
 	g.admins = admin.New(cfg, &g.view, func() int { return g.pending.Counts().Submissions }, g.Barrier, g.metrics.refused)
@@ -165,9 +166,6 @@ func (g *Gateway) noteCurrency(now time.Time) {
 	}
 	g.view.Currency.Set(until)
 }
-
-// Current says whether the gateway's registry is about the newest. It may be called from any goroutine.
-func (g *Gateway) Current(now time.Time) Current { return g.view.Currency.At(now) }
 
 // Status says how the gateway and the nodes that it asks are.
 func (g *Gateway) Status(done func(*Status)) Cancel {
@@ -281,7 +279,7 @@ func (g *Gateway) Open(caller any, deliver func([]Update)) Session {
 func (g *Gateway) Ending(caller any, h *wire.Header, done func(*Update, *refusal.Error)) Cancel {
 	switch err := h.Check(g.net); {
 	case err != nil:
-		done(nil, g.Current(g.cfg.Now()).Vouch(refusal.OfSubmission(err)))
+		return g.Confirm(refusal.OfSubmission(err), view.SameRegistry(g.net), func(no *refusal.Error) { done(nil, no) })
 	case !g.view.Joined:
 		done(nil, view.ErrBehind)
 	default:

@@ -47,6 +47,8 @@ type Config struct {
 	Batch func(*batching.Submission)
 	// Closed returns the refusal of all submissions, if there is one.
 	Closed func(now time.Time) *refusal.Error
+	// Confirm is that of package query.
+	Confirm func(no *refusal.Error, holds func() bool, done func(*refusal.Error)) ask.Cancel
 	// Refused counts a refusal, and is safe for concurrent use.
 	Refused func(*refusal.Error)
 }
@@ -253,7 +255,7 @@ func (t *Table) recall(f *flight, no *refusal.Error) {
 		case err != nil && !no.Retryable():
 			t.refuse(f, errUnread)
 		default:
-			t.refuse(f, no)
+			t.refuseStopped(f, no)
 		}
 	})
 	if !started {

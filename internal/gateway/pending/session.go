@@ -10,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/gateway/update"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
@@ -65,21 +66,24 @@ var splitters = sync.Pool{New: func() any { return new(wire.Splitter) }}
 // Check does all the work on submissions that needs no state, so that it stays out of the turns.
 func (s *Session) Check(arrived time.Time, list []Submission) (submit func(), refused []update.Update) {
 	splitter := splitters.Get().(*wire.Splitter)
-	passed, current := make([]tagged, 0, len(list)), s.table.cfg.View.Currency.At(arrived)
+	passed, changes := make([]tagged, 0, len(list)), s.table.cfg.Network.Registry().Changes
+	var doubts []doubt
 	for _, one := range list {
-		f, id, no := s.check(splitter, arrived, one)
-		if no = current.Vouch(no); no != nil {
+		switch f, id, no := s.check(splitter, arrived, one); {
+		case no == nil:
+			passed = append(passed, tagged{one.Tag, f, one.Resent})
+		case view.RestsOnTheLog(no):
+			doubts = append(doubts, s.table.doubtOf(one.Tag, &splitter.Header, id, no, changes, arrived))
+		default:
 			s.table.cfg.Refused(no)
 			refused = append(refused, update.Update{Tag: one.Tag, ID: id, Stage: update.Refused, Refusal: no})
-		} else {
-			passed = append(passed, tagged{one.Tag, f, one.Resent})
 		}
 	}
 	splitters.Put(splitter)
-	if len(passed) == 0 {
+	if len(passed)+len(doubts) == 0 {
 		return nil, refused
 	}
-	return func() { s.submit(arrived, passed) }, refused
+	return func() { s.submit(arrived, passed, doubts) }, refused
 }
 
 func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submission) (*flight, wire.ID, *refusal.Error) {
@@ -95,9 +99,7 @@ func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submissi
 	if err := splitter.Split(n, one.Bytes, &f.RawSubmission); err != nil {
 		return nil, f.ID, refusal.OfSubmission(err)
 	}
-	// It is at least as late as the log says, so a gateway whose clock is behind still serves.
-	now := max(wire.TimeOf(arrived), wire.Time(s.table.logTime.Load()))
-	if no := checkTimes(n, &splitter.Header, now); no != nil {
+	if no := checkTimes(n, &splitter.Header, s.table.timeAt(arrived)); no != nil {
 		return nil, f.ID, no
 	}
 	f.describe(&splitter.Header, n.Params, arrived)
@@ -109,12 +111,21 @@ func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submissi
 	return f, f.ID, nil
 }
 
+// timeAt is at least as late as the log says, so a gateway whose clock is behind still serves.
+func (t *Table) timeAt(arrived time.Time) wire.Time {
+	return max(wire.TimeOf(arrived), wire.Time(t.logTime.Load()))
+}
+
+func tooFar(n *wire.Network, expiry, now wire.Time) bool {
+	return expiry > now.Add(n.Params.Lifetime()+clockSlack)
+}
+
 func checkTimes(n *wire.Network, h *wire.Header, now wire.Time) *refusal.Error {
-	switch lifetime := n.Params.Lifetime(); {
+	switch {
 	case h.Expiry == 0:
 		return errNoExpiry
-	case h.Expiry > now.Add(lifetime+clockSlack):
-		return refusal.New(refusal.ExpiryTooFar, "the expiry may be at most %v ahead", lifetime)
+	case tooFar(n, h.Expiry, now):
+		return refusal.New(refusal.ExpiryTooFar, "the expiry may be at most %v ahead", n.Params.Lifetime())
 	case (h.NotBefore != 0 || len(h.Amounts) > 0) && n.Rules().Legacy(): // under those rules it would end its section
 		return errOldRules
 	}
@@ -124,9 +135,12 @@ func checkTimes(n *wire.Network, h *wire.Header, now wire.Time) *refusal.Error {
 	return nil
 }
 
-func (s *Session) submit(arrived time.Time, list []tagged) {
+func (s *Session) submit(arrived time.Time, list []tagged, doubts []doubt) {
 	if s.open == nil {
 		return
+	}
+	for _, d := range doubts {
+		s.refuseLater(d)
 	}
 	t, now := s.table, s.table.cfg.Now()
 	closed := cmp.Or(t.cfg.Closed(now), t.cfg.Admission.Closed(arrived, now))

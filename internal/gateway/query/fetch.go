@@ -106,8 +106,8 @@ func (s *fetches) judge(f *fetch) *refusal.Error {
 func (s *fetches) start(f *fetch) ask.Cancel {
 	if no := s.judge(f); no != nil {
 		f.unask = ask.NothingToCancel
-		s.finish(f, no)
-		return ask.NothingToCancel
+		s.close(f)
+		return refuse(s.base, f.done, no)
 	}
 	s.open.Open(f, struct{}{}, s.cfg.Now())
 	f.unask = s.slices.get(wire.Overview, f.place.Slot, func(p *wire.ProvenSlice, _ *refusal.Error) {

@@ -90,6 +90,7 @@ func New(cfg node.Config, v *view.View, verifier *quorum.Verifier, refused func(
 	family := metric.Of(cfg.Metrics, "gateway")
 	b := &base{cfg: cfg, net: cfg.Network, view: v, refused: refused, lastWork: map[wire.ChainID]wire.Slot{}}
 	s := &Service{base: b, pace: &pace{view: v}, barrier: newBarrier(b), slices: newPastSlices(b)}
+	b.afterBarrier = s.Barrier
 	s.searches = ask.NewBudget[string](maxSearches)
 	executors := newPreference(b)
 	s.reads = newReads(b, s.barrier, s.slices, newReadings(b, verifier, executors), family)
@@ -210,17 +211,21 @@ type base struct {
 	view    *view.View
 	refused func(*refusal.Error)
 
+	afterBarrier func(done func(passed bool))
+	unconfirmed  int // calls of Confirm that wait for it
+
 	joined   wire.Slot                  // the gateway has seen nothing up to here
 	lastWork map[wire.ChainID]wire.Slot // the newest slot since then with a section for each chain
 }
 
 func (b *base) newest() wire.Slot { return b.view.Header.Slot }
 
-// check refuses a question about an unknown chain, or one that comes before the gateway has joined.
+// check refuses a question about an unknown chain, or one that comes before the gateway has joined. The refusal is for
+// refuse, which confirms it.
 func (b *base) check(chains ...wire.ChainID) *refusal.Error {
 	for _, chain := range chains {
 		if !b.net.HasChain(chain) {
-			return b.vouch(refusal.New(refusal.UnknownChain, "there is no chain %d", chain))
+			return refusal.New(refusal.UnknownChain, "there is no chain %d", chain)
 		}
 	}
 	if !b.view.Joined {
@@ -251,10 +256,4 @@ func (b *base) pause(backoff timing.Backoff) func(try int) time.Duration {
 func (b *base) sequencer(try int) wire.NodeID {
 	all := b.net.Sequencers().Nodes
 	return all[(int(b.view.Nearest)+try)%len(all)]
-}
-
-func refuse[T any](b *base, done func(*T, *refusal.Error), no *refusal.Error) ask.Cancel {
-	b.refused(no)
-	done(nil, no)
-	return ask.NothingToCancel
 }

@@ -178,8 +178,9 @@ func (s *reads) begin(r *read) ask.Cancel {
 		r.caller = r.Memory.Caller()
 	}
 	if no := s.admit(r); no != nil {
-		s.finish(r, no)
-		return ask.NothingToCancel
+		done := r.done
+		s.close(r)
+		return refuse(s.base, done, no)
 	}
 	name := fnv.New64a()
 	name.Write(s.salt)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
 )
 
 // ErrBehind names no chain, so a client takes it for this gateway's fault and turns to another.
@@ -22,20 +23,26 @@ func (c *Currency) At(now time.Time) Current { return now.UnixMicro() < c.until.
 // Current is a Currency at one moment.
 type Current bool
 
-// Vouch returns a refusal if the gateway can stand by it. One that is behind cannot know that a chain is missing or
+// Vouch returns a refusal unless the gateway is known to be behind. It then cannot know that a chain is missing or
 // suspended, or what time it is, and cannot tell a silent chain from its own deafness.
 func (c Current) Vouch(no *refusal.Error) *refusal.Error {
 	if c || no == nil {
 		return no
 	}
-	switch no.Code {
-	case refusal.UnknownChain, refusal.ExpiryTooFar, refusal.ChainSuspended:
+	if RestsOnTheLog(no) || (no.Chain != "" && (no.Code == refusal.Unavailable || no.Code == refusal.ChainLagging)) {
 		return ErrBehind
-	case refusal.Unavailable, refusal.ChainLagging:
-		if no.Chain != "" {
-			return ErrBehind
-		}
-	default:
 	}
 	return no
+}
+
+// RestsOnTheLog reports whether a refusal is final, and yet a slot that the gateway lacks could undo it. A gateway counts
+// as current for seconds after it is cut off, so such a refusal needs the proof of a barrier.
+func RestsOnTheLog(no *refusal.Error) bool {
+	return no != nil && (no.Code == refusal.UnknownChain || no.Code == refusal.ExpiryTooFar || no.Code == refusal.ChainSuspended)
+}
+
+// SameRegistry returns a test of whether the registry is still as it is now.
+func SameRegistry(n *wire.Network) func() bool {
+	changes := n.Registry().Changes
+	return func() bool { return n.Registry().Changes == changes }
 }
