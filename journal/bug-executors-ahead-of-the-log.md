@@ -1,4 +1,4 @@
-# Executors went on from a state that was not of a restored log (open)
+# Executors went on from a state that was not of a restored log
 
 **Found by** a test of deployments, which restored all sequencers and storage nodes from a backup and left the executors
 their newer disks. That is past the fault bound, but it is what a recovery from a disaster looks like.
@@ -8,36 +8,38 @@ the log lacked, and new payments were confirmed on that state. Then the chain la
 
 **Cause.** A checkpoint names its slot but not its block, and the follower goes on after that slot in whatever log it is given.
 
-**The attempt, which was undone.** It is the commit "Stop an executor whose state is not of the log", with `run.Lineage`. A chain's state has always held the time of the last slot with a slice for it, and a log that
-goes on from a backup gives its slots other times.
+**Fix.** `run.Lineage`. A chain's state has always held the time of its last slice, and a log that goes on from a backup gives its slots
+other times. Until the state is checked the executor runs nothing, is not ready, and tells gateways and peers nothing of it.
 
-- After a start, the first delivery names the log's last slice up to the checkpoint. The executor asks all sequencers for
-  that slot and compares the times. Until they match it runs nothing, is not ready, and tells gateways and peers nothing
-  of its state. So it cannot outvote an emptied peer either, or give it a snapshot.
+- At a start it asks all sequencers for its checkpoint's slot. That is the last slice, or names it. The times must match.
+- The first delivery names that slice's slot too, and needs no archive. If it is not past the state's last confirmed report, the log
+  lacks what the executor ran. A restored log of a quiet chain shows in this way.
+- If the slot fits and no sequencer gives the slice within a second, the executor goes on, and asks again every 10 s. It fits if it is
+  the checkpoint's own, or lies between the checkpoint and the last report of a state with no work open.
+- A peer's snapshot replaces the state, and ends the check.
 - Each later delivery must name the slice before it, which catches executors that ran through the restore.
 - A slot that is dated after a later slot shows a restored log that is still behind. The clock's probes bring those.
 
-It stops with `ErrOtherLog`, and only on a final slot's proof. Silence, old slots and forgeries make it wait.
+It stops with `ErrOtherLog`, and only on a final slot's proof.
 
-**Options that lost.** A block's hash in each checkpoint changes the format, says nothing of released folders, and is not
-covered by the root of a peer's snapshot. Rebuilding unasked would erase the last copy of the lost outcomes, also when
-the sequencers were merely started on the wrong disks.
+**The first attempt was undone.** It always waited for the slice itself, so a quiet chain's restart waited for archives that were down.
+It asked only after the first delivery, which may never come while the log stands, and comes late when most sequencers are down.
+`internal/fixture` asks for roots with one sequencer running, and failed 4 times in 10 (not measured again). The answer also reached the clock as a
+probe's, so an executor that was behind could count as ready. Each of the three has a test.
 
-**Cost.** A start takes one more round trip to a sequencer. An executor that starts while no sequencer answers serves no
-lookups, roots or snapshots until one does. If its chain has been idle for so long that every sequencer has archived its
-last slice, it waits for one of their archives. It goes on by itself in both cases.
+| rejected | why |
+|---|---|
+| a block's hash in each checkpoint | it says nothing of released folders, and is not covered by the root of a peer's snapshot |
+| the chain's last basis, from the sequencers' newest state | it is a block's hash, which no checkpoint has. It moves on with the next call, and no header proves it |
+| rebuilding unasked | it would erase the last copy of the lost outcomes, also when the sequencers were merely started on the wrong disks |
 
-**What it does not see.** An executor that runs through the restore answers until a probe or a delivery shows it, and
-misses it if neither does before the new log has passed its slot with a last slice in the same slot as the old one. A
-lost change of the registry, with no slice of the chain after the backup, is not noticed. Storage nodes have no such check.
+**Cost.** A start takes up to two more round trips, or a second if the last slice is in archives that are down. An executor that starts while no
+sequencer answers serves no lookups, roots or snapshots until one does. One whose checkpoint was made by a timer with work still open, and whose
+last slice is in such archives, waits for an archive or a snapshot.
 
-**Why it was undone.** A test of it, on processes, restarted a quiet chain's executors while all the sequencers' archives were
-down. They stayed unready and silent until an archive was back, and without the change were ready at once. It also read, and did
-not stage, that the answer to the check reaches the clock as a probe's, so that an executor which is behind might count as ready. So
-it broke a promise under an ordinary fault, to mend a case past the fault bound. The first judgement was to keep it, since a wait
-is better than a wrong answer. That weighed the two as if they were equally within the promises.
+**What it does not see.** If the restored log has a slice in the few slots that fit, and no sequencer can give it, the executor answers until
+one can. An executor that runs through the restore answers until a probe or a delivery shows it, and misses it if the new log passes its slot
+with a last slice in the same slot as the old one. A lost change of the registry alone is not noticed. Storage nodes have no such check.
 
-**What to try next.** A proof that needs no archive, such as the chain's last basis, which each sequencer's newest state has.
-
-**Tests.** `TestExecutorsThatAreAheadOfARestoredLogAreNotReady` is expected to fail. `TestAQuietChainRestartsWhileItsLastSliceCannotBeHad`
-holds the next attempt to the promise that this one broke.
+**Tests.** `internal/executor/restored_log_test.go`. The stand-in sequencers of `TestSafetyAnHonestExecutorNeverSignsTheAbsenceOfACommittedID` finalized
+one slot with several times, which the check took for two logs. They give each slot one time, and answer with the slot that is asked for.

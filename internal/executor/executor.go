@@ -18,7 +18,8 @@
 // a crash it at worst signs the same statements again, unless its program was changed. Against that, outcomes wait for
 // a note on its disk; reports do not. It trusts the
 // sequencers' and the storage nodes' quorums, and a quorum of its own chain's executors for a snapshot or for a
-// section's signatures. It trusts no gateway, no proposal and no single peer, and checks its own disk.
+// section's signatures. It trusts no gateway, no proposal and no single peer, and checks its own disk,
+// also against the log.
 package executor
 
 import (
@@ -48,6 +49,7 @@ var (
 	ErrMigration  = resolve.ErrMigration
 	ErrUnfaithful = run.ErrUnfaithful
 	ErrOutvoted   = recovery.ErrOutvoted
+	ErrOtherLog   = run.ErrOtherLog
 	ErrReplaced   = fmt.Errorf("%w: the chain's owner has replaced this executor", wire.ErrRetired)
 )
 
@@ -56,6 +58,8 @@ const (
 	maxQueuedSlots = 512
 	// backlogSlots is how many final slots must wait for proposed ones to get no time.
 	backlogSlots = 4
+	// maxHeld is how many questions wait until the loaded state is checked. Older ones are dropped, and asked again.
+	maxHeld = 64
 )
 
 type executor struct {
@@ -74,12 +78,15 @@ type executor struct {
 	// These are nil until the disk has been read.
 	keeper   *recovery.Keeper
 	witness  *run.Witness
+	lineage  *run.Lineage
 	runner   *run.Runner
 	guard    *ahead.Guard
 	ahead    *ahead.Runner
 	follower *follower.Follower
 	reporter *run.Reporter
 	queries  *query.Service
+
+	held []func() // questions that wait for the lineage
 
 	// through is the newest slot whose header has been seen. What is in force in later ones is not known.
 	through wire.Slot
@@ -154,6 +161,7 @@ func (e *executor) open(origin replica.Origin) {
 			e.Stop(err)
 			return
 		}
+		e.lineage = run.NewLineage(e.Config, loaded)
 		e.runner = run.NewRunner(e.Config, e.program, e.inbox, e.clock, witness, e)
 		e.follower = follower.New(e.Config, follower.Options{
 			Topic: e.Self.Chain, After: loaded.Last.Slot, Deliver: e.deliver,
@@ -210,8 +218,12 @@ func (e *executor) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.ProposedSlice:
 		e.follower.ReceiveProposed(from, m)
 	case *wire.FoundSlice:
+		if err := e.lineage.Found(from, &m.ProvenSlice); err != nil {
+			e.Stop(err)
+			return
+		}
 		forRead := e.queries.TakeSlice(from, &m.ProvenSlice)
-		if !e.keeper.TakeSlice(from, &m.ProvenSlice) && !forRead {
+		if !e.keeper.TakeSlice(from, &m.ProvenSlice) && !forRead && !e.lineage.Asked(&m.ProvenSlice) {
 			e.clock.Receive(from, &m.ProvenSlice)
 		}
 	case *wire.Hurry:
@@ -237,11 +249,12 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 	case *wire.TakeOver:
 		e.takeOver(from)
 	case *wire.AskFitness:
-		e.Send(&wire.Fitness{Request: m.Request, Fit: !e.runner.Behind()}, from) // it works even if its disk does not
+		fit := e.lineage.Checked() && !e.runner.Behind() // it works even if its disk does not
+		e.Send(&wire.Fitness{Request: m.Request, Fit: fit}, from)
 	case *wire.AskVersions:
 		e.Send(e.program.Versions(m.Request, e.Network.Chain(e.Self.Chain)), from)
 	default:
-		e.queries.Receive(from, m)
+		e.whenChecked(func() { e.queries.Receive(from, m) })
 	}
 }
 
@@ -251,8 +264,19 @@ func (e *executor) fromPeer(from wire.NodeID, m wire.Message) {
 		e.duty.Hear(from.Index, m)
 	case *wire.TakeOver:
 		e.takeOver(from)
-	default:
+	case *wire.Snapshot, *wire.SnapshotPart, *wire.SignedRoot: // a snapshot is a way on without the proof
 		e.keeper.Receive(from, m)
+	default:
+		e.whenChecked(func() { e.keeper.Receive(from, m) })
+	}
+}
+
+// whenChecked runs an event that may tell of the state, once that is known to be of the log.
+func (e *executor) whenChecked(event func()) {
+	if e.lineage.Checked() {
+		event()
+	} else {
+		e.held = append(e.held[max(len(e.held)+1-maxHeld, 0):], event)
 	}
 }
 
@@ -262,6 +286,10 @@ func (e *executor) takeOver(from wire.NodeID) {
 }
 
 func (e *executor) deliver(p *wire.ProvenSlice) {
+	if err := e.lineage.Delivered(p); err != nil {
+		e.Stop(err)
+		return
+	}
 	e.noteRegistry(&p.Header)
 	e.inRow = len(p.Slice.Batches) > 0 && p.Slice.Prev+2 >= p.Header.Slot
 	e.clock.Delivered(p.Header.Time)
@@ -331,6 +359,15 @@ func (e *executor) EndTurn() time.Time {
 		return time.Time{}
 	}
 	now := e.Now()
+	proofAt := e.lineage.EndTurn(now)
+	if !e.lineage.Checked() && !e.takeSnapshot() {
+		e.steerFollower(now)
+		return proofAt
+	}
+	for _, event := range e.held {
+		event()
+	}
+	e.held = nil
 	e.duty.Review(now)
 	e.followDuty()
 	if e.mayRunAhead() {
@@ -354,7 +391,7 @@ func (e *executor) EndTurn() time.Time {
 	}
 	e.keeper.EndTurn(now)
 	e.steerFollower(now)
-	return timing.Earliest(more, aheadAt, fetchAt, answerAt, e.resendAt(), e.duty.EndTurn(now, e.inbox.Unvouched()))
+	return timing.Earliest(more, proofAt, aheadAt, fetchAt, answerAt, e.resendAt(), e.duty.EndTurn(now, e.inbox.Unvouched()))
 }
 
 // followDuty catches up on what was kept back, when a standby takes over.
@@ -370,13 +407,21 @@ func (e *executor) runSlots(now time.Time) (deadline time.Time, err error) {
 	if e.runner.Busy() || e.queries.HoldsState() {
 		return time.Time{}, nil
 	}
-	if snapshot := e.keeper.Snapshot(); snapshot != nil {
-		e.install(snapshot)
-	}
+	e.takeSnapshot()
 	if e.keeper.Holds() {
 		return time.Time{}, nil
 	}
 	return e.runner.Run(now)
+}
+
+// takeSnapshot goes on from a peer's snapshot, if one is ready.
+func (e *executor) takeSnapshot() bool {
+	snapshot := e.keeper.Snapshot()
+	if snapshot != nil {
+		e.lineage.Replaced()
+		e.install(snapshot)
+	}
+	return snapshot != nil
 }
 
 // wantsProposals reports whether this replica should be shown proposed slices.
@@ -472,7 +517,9 @@ func (e *executor) steerFollower(now time.Time) {
 }
 
 // Ready implements node.Core.
-func (e *executor) Ready() bool { return e.running() && !e.runner.Behind() && e.keeper.Whole() }
+func (e *executor) Ready() bool {
+	return e.running() && e.lineage.Checked() && !e.runner.Behind() && e.keeper.Whole()
+}
 
 // Close implements node.Core.
 func (e *executor) Close() (err error) {

@@ -1,14 +1,13 @@
 package executor_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -38,44 +37,197 @@ func (l *fakeLog) cutUntil(slot wire.Slot) {
 	}
 }
 
-func TestExecutorsThatAreAheadOfARestoredLogAreNotReady(t *testing.T) {
+// loseArchives leaves questions about the slots up to this one unanswered, as sequencers do while their archives are down.
+func (w *world) loseArchives(through wire.Slot) {
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if found, ok := m.(*wire.FoundSlice); ok && found.Header.Slot <= through {
+			return nil
+		}
+		return m
+	}
+}
+
+func TestExecutorsThatAreAheadOfARestoredLogStop(t *testing.T) {
+	t.Parallel()
+	passes := func(w *world, lost wire.Slot) { w.log.cutUntil(lost + 1) }
+	for name, c := range map[string]struct {
+		slicesBefore, keepRunning, archived bool
+		goOn                                func(w *world, lost wire.Slot)
+	}{
+		"the log has passed them":           {slicesBefore: true, goOn: passes},
+		"the log has no slice of the chain": {goOn: passes},
+		"the log stays behind":              {slicesBefore: true, goOn: func(*world, wire.Slot) {}},
+		"the log has other slices in the same slots": {slicesBefore: true, goOn: func(w *world, lost wire.Slot) {
+			for w.log.head() <= lost {
+				w.submit(0, w.pay(1))
+				w.Run(10 * time.Millisecond)
+			}
+		}},
+		"the log's last slice cannot be had":    {slicesBefore: true, archived: true, goOn: passes},
+		"they run on, and the log passes them":  {slicesBefore: true, keepRunning: true, goOn: passes},
+		"they run on, and the log stays behind": {slicesBefore: true, keepRunning: true, goOn: func(*world, wire.Slot) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 1)
+			if c.slicesBefore {
+				w.loadAndSave()
+			}
+			restore := w.log.backup()
+			w.loadAndSave()
+			lost := w.log.head()
+			for _, n := range w.executors() {
+				if !c.keepRunning {
+					n.Kill()
+				}
+			}
+			restore()
+			c.goOn(w, lost+1)
+
+			if w.heard = nil; c.archived {
+				w.loseArchives(lost)
+			}
+			for _, n := range w.executors() {
+				if !c.keepRunning {
+					require.NoError(t, n.Start())
+				}
+			}
+			for range 100 {
+				if !c.keepRunning {
+					w.gateway(1).Send(&wire.AskRoots{Limit: 1}, w.Network.Executors(1).Nodes...)
+				}
+				w.Run(100 * time.Millisecond)
+			}
+			require.Zero(t, len(w.heard), "they tell nothing")
+			for _, n := range w.executors() {
+				require.ErrorIs(t, n.Err, executor.ErrOtherLog)
+				n.Wipe()
+				require.NoError(t, n.Start())
+			}
+
+			w.Run(3 * time.Second)
+			s := w.pay(1)
+			w.submit(0, s)
+			w.outcome(0, s)
+			w.requireSameRoots(1)
+		})
+	}
+}
+
+func TestAQuietChainRestartsWhileItsLastSliceCannotBeHad(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 1)
+	w.loadAndSave()
+	w.loseArchives(w.log.head())
+	for _, n := range w.executors() {
+		n.Kill()
+		require.NoError(t, n.Start())
+	}
+	w.Run(1500 * time.Millisecond)
+	for _, n := range w.executors() {
+		require.NoError(t, n.Err)
+		require.True(t, n.Core.Ready())
+	}
+	s := w.pay(1)
+	w.submit(0, s)
+	w.outcome(0, s)
+	w.Filter = nil
+	w.Run(15 * time.Second)
+	w.requireSameRoots(1)
+}
+
+func TestAStateThatFitsByChanceIsHeldToTheProofWhenItComes(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	w.loadAndSave()
 	restore := w.log.backup()
 	w.loadAndSave()
-	lost := w.log.head()
+	n, last := w.executor(1, 0), w.log.lastSlice[1]
 	for _, n := range w.executors() {
 		n.Kill()
 	}
 	restore()
-	w.log.cutUntil(lost + 2)
-	for _, n := range w.executors() {
-		require.NoError(t, n.Start())
-	}
+	w.log.halted = true
+	w.log.cutUntil(last - 1)
+	w.submit(0, w.pay(1))
+	w.Run(10 * time.Millisecond)
+	w.log.halted = false
+	w.log.cutUntil(last + 1)
+	require.Equal(t, last, w.log.lastSlice[1])
+	w.loseArchives(last)
+	require.NoError(t, n.Start())
+	w.Run(2 * time.Second)
+	require.NoError(t, n.Err)
+	w.Filter = nil
 	w.Run(10 * time.Second)
-	var broken error
-	if slices.ContainsFunc(w.executors(), func(n *sim.Node) bool { return n.Err == nil && n.Core.Ready() }) {
-		broken = errors.New("an executor serves a state with payments that the log lacks")
-	}
-	knownbug.Shows(t, broken)
+	require.ErrorIs(t, n.Err, executor.ErrOtherLog)
 }
 
-// Sequencers give no answer for a slot that is in their archives while those are down.
-func TestAQuietChainRestartsWhileItsLastSliceCannotBeHad(t *testing.T) {
+func TestNoForgedOrOldSliceStopsASoundExecutor(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2, 1)
 	w.loadAndSave()
 	n := w.executor(1, 0)
 	n.Kill()
-	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
-		if found, ok := m.(*wire.FoundSlice); ok && found.Header.Slot <= w.log.lastSlice[1] {
+
+	// One sequencer forges the time, one is far behind, and two are silent.
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		found, ok := m.(*wire.FoundSlice)
+		switch {
+		case !ok:
+			return m
+		case from.ID.Index == 0:
+			forged := *w.log.slots[w.log.lastSlice[1]-1][1]
+			forged.Header.Time++
+			return &wire.FoundSlice{ProvenSlice: forged}
+		case from.ID.Index == 1:
+			return &wire.FoundSlice{ProvenSlice: *w.log.slots[1][found.Topic]}
+		}
+		return nil
+	}
+	require.NoError(t, n.Start())
+	w.Run(10 * time.Second)
+	require.NoError(t, n.Err)
+	w.Filter = nil
+	w.requireSameRoots(1)
+}
+
+// The answer about its last slice is an old slot, which must not pass for the newest.
+func TestAnExecutorThatIsBehindIsNotReadyForItsProof(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 1)
+	w.loadAndSave()
+	n, last := w.executor(1, 0), w.log.lastSlice[1]
+	n.Kill()
+	w.load(100*time.Millisecond, 2)
+	seen := w.log.head()
+	w.loadAndSave()
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		found, isFound := m.(*wire.FoundSlice)
+		p, isDelivery := m.(*wire.ProvenSlice)
+		if to == n && (from.ID.Role == wire.RoleExecutor || (isFound && found.Header.Slot > last) ||
+			(isDelivery && p.Header.Slot > seen)) {
 			return nil
 		}
 		return m
 	}
 	require.NoError(t, n.Start())
-	w.Run(10 * time.Second)
+	require.False(t, w.RunUntil(4*time.Second, n.Core.Ready))
 	require.NoError(t, n.Err)
-	require.True(t, n.Core.Ready())
+}
+
+// While the log stands, the slot of the checkpoint may be the last, and then nothing is delivered.
+func TestAnExecutorAnswersWhileTheLogStandsAtItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 1)
+	w.loadAndSave()
+	n := w.executor(1, 0)
+	before := w.roots(n).Roots
+	for _, n := range w.executors() {
+		n.Kill()
+	}
+	w.log.halted, w.log.slots, w.log.follows = true, w.log.slots[:w.log.lastSlice[1]], nil
+	require.NoError(t, n.Start())
+	w.Run(100 * time.Millisecond)
+	require.Equal(t, before, w.roots(n).Roots)
 }
