@@ -16,6 +16,6 @@ folder.
 **What lost.** Waiting for room would stop a chain that the manual says goes on from memory. Turning copying off for the
 file does not cover a snapshot or XFS.
 
-**Cost.** While the witness has lapsed, a crash leaves the executor as a power cut does.
+**Cost.** While the witness had lapsed, a crash left the executor as a power cut did. [A later fix](bug-answers-without-a-note.md) keeps it.
 
 **Test.** `TestAnExecutorGoesOnWhileItsWitnessFindsNoRoom`.

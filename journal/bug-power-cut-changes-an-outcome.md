@@ -13,9 +13,7 @@ Reports do not wait for it. Each note lies in a block of its own, and the witnes
 but behaviour can change with the same program, by its environment or its libraries.
 
 **Cost.** Each executor syncs once for each slot that it runs, or less often if its disk is slower than the slots. Final outcomes and reads wait
-for that, so an executor whose disk hangs stops answering, and one whose sync fails stops. An executor whose disk is too full even to replace the note still
-answers without it, and marks the file as lapsed. An emptied folder has no note either.
+for that, so an executor whose disk hangs stops answering, and one whose sync fails stops. An emptied folder has no note.
 
 **Tests.** `TestNorCanItAfterAPowerCut`, `TestNoOutcomeIsToldBeforeItsNoteIsSynced` and `TestChangedCodeCannotTakeBackAnOutcomeThatWasSignedAhead`
-in `internal/executor`. `TestChangedCodeCannotTakeBackAnOutcomeThatFoundNoRoomForItsNote` is expected to fail: waiting for room instead would let a
-full disk stop a chain.
+in `internal/executor`. A full disk has [its own entry](bug-answers-without-a-note.md).

@@ -158,7 +158,7 @@ func TestAnExecutorGoesOnWhileItsWitnessFindsNoRoom(t *testing.T) {
 	for range 2 {
 		w.load(200*time.Millisecond, 5)
 		w.requireSameRoots(1)
-		require.Contains(t, n.Disk.Files(), sim.Dir+"/answered.lapsed")
+		require.NotContains(t, n.Disk.Files(), sim.Dir+"/answered")
 		require.NoError(t, n.Err)
 		n.Kill()
 		require.NoError(t, n.Start())

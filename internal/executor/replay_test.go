@@ -1,7 +1,6 @@
 package executor_test
 
 import (
-	"errors"
 	"slices"
 	"syscall"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -73,16 +71,19 @@ func TestReplayUnderChangedCodeStopsBeforeItAnswers(t *testing.T) {
 // The executors die between an answer and the report that would vouch for it, as they do when a call loops.
 func TestChangedCodeCannotTakeBackAnUnreportedOutcome(t *testing.T) {
 	t.Parallel()
-	requireOutcomeOutlasts(t, (*sim.Node).Kill)
+	requireOutcomeOutlasts(t, (*sim.Node).Kill, nil)
 }
 
 func TestNorCanItAfterAPowerCut(t *testing.T) {
 	t.Parallel()
-	requireOutcomeOutlasts(t, (*sim.Node).Crash)
+	requireOutcomeOutlasts(t, (*sim.Node).Crash, nil)
 }
 
-func requireOutcomeOutlasts(t *testing.T, end func(*sim.Node)) {
+func requireOutcomeOutlasts(t *testing.T, end func(*sim.Node), fault func(errorfs.Op) error) {
 	w := newWorld(t, 4, 1)
+	for _, n := range w.executors() {
+		n.DiskFault = fault
+	}
 	tx, replicas := w.sign("pay", payment{0, 1, 5}, 1), w.Network.Executors(1).Nodes
 	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
 		if _, ok := m.(*wire.ReportShare); ok {
@@ -95,7 +96,7 @@ func requireOutcomeOutlasts(t *testing.T, end func(*sim.Node)) {
 	restart := func(application *app.Application) {
 		for _, id := range replicas {
 			end(w.Node(id))
-			w.apps[id] = application
+			w.Node(id).DiskFault, w.apps[id] = nil, application
 			require.NoError(t, w.Node(id).Start())
 		}
 	}
@@ -156,30 +157,26 @@ func TestNoOutcomeIsToldBeforeItsNoteIsSynced(t *testing.T) {
 
 func TestChangedCodeCannotTakeBackAnOutcomeThatFoundNoRoomForItsNote(t *testing.T) {
 	t.Parallel()
+	requireOutcomeOutlasts(t, (*sim.Node).Crash, sim.Failing(errorfs.OpFileWriteAt, syscall.ENOSPC))
+}
+
+func TestAnExecutorThatCannotEvenRenameItsNoteAnswersOnceItCan(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
-	tx, replicas := w.sign("pay", payment{0, 1, 5}, 1), w.Network.Executors(1).Nodes
-	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
-		if _, ok := m.(*wire.ReportShare); ok {
-			return nil
+	n, tx := w.executor(1, 0), w.pay(1)
+	n.DiskFault = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpRename {
+			return syscall.ENOSPC
 		}
-		return m
-	}
-	for _, id := range replicas {
-		w.Node(id).DiskFault = sim.Failing(errorfs.OpFileWriteAt, syscall.ENOSPC)
+		return nil
 	}
 	w.submit(0, tx)
-	told := w.outcome(0, tx).attestation
-	for _, id := range replicas {
-		w.Node(id).Kill()
-		w.Node(id).DiskFault, w.apps[id] = nil, coins(1)
-		require.NoError(t, w.Node(id).Start())
-	}
+	told := w.outcome(0, tx)
+	w.Run(2500 * time.Millisecond)
+	require.NoError(t, n.Err)
+	require.Len(t, told.by, 2)
+	n.DiskFault = nil
 	w.Run(time.Second)
-	var broken error
-	if n := w.executor(1, 0); n.Err == nil {
-		again := ask[*wire.Results](w, n, &wire.AskOutcomes{IDs: []wire.Wanted{{ID: tx.Header.ID()}}})
-		require.NotEqual(t, told.Root, again.Attestation.Root)
-		broken = errors.New("the changed program signed another root for a slot that was answered for")
-	}
-	knownbug.Shows(t, broken)
+	require.Len(t, told.by, 3)
+	w.requireSameRoots(1)
 }

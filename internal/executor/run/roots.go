@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -21,6 +22,8 @@ const (
 	slotCost, writeCost, outcomeCost = 10 * time.Microsecond, 4 * time.Microsecond, time.Microsecond
 	// maxMarks is how many changes of the root stay in memory, for reads and for peers: over a minute's.
 	maxMarks = 8192
+	// noteAgainAfter is the pause after a note has found no room.
+	noteAgainAfter = time.Second
 )
 
 // roots are computed beside the events, one piece at a time and in the order of the slots. The witness is synced
@@ -159,7 +162,11 @@ func (r *Runner) startNote(s *Slot) {
 	slot, digest := s.Slot, s.Digest
 	r.roots.noting = true
 	r.cfg.Work(func() { err = r.witness.note(slot, digest) }, func() {
-		if err != nil {
+		if disklog.IsShortage(err) {
+			r.cfg.Log.Warn("the disk takes no note of what is answered, so answers wait", "error", err)
+			r.cfg.After(noteAgainAfter, func() { r.roots.noting = false })
+			return
+		} else if err != nil {
 			r.cfg.Stop(fmt.Errorf("writing the chain's store: %w", err))
 			return
 		}

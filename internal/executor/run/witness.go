@@ -2,13 +2,15 @@ package run
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -18,11 +20,10 @@ import (
 var ErrUnfaithful = errors.New("this program's results differ from those that this executor has given")
 
 // The witness is its version, a slot, and the digest after that slot. It is written to two places in turn, so that a torn
-// write leaves the one before.
+// write leaves the one before. A file system that copies on write needs room even for that. While it has none, the note goes
+// into the file's name, after a dot and in hex, since renaming takes no room for data.
 const (
-	witnessName = "answered"
-	// The file has lapsedName while it is behind what has been answered, since the disk had no room to write it.
-	lapsedName     = witnessName + ".lapsed"
+	witnessName    = "answered"
 	witnessVersion = 1
 	witnessBytes   = 1 + 8 + len(sig.Hash{})
 )
@@ -32,11 +33,10 @@ const (
 // The log vouches for a chain only up to its last report, and a checkpoint is older still. A program that was changed
 // under its version, as it must be to mend a call that loops, could otherwise give the calls since then other outcomes.
 type Witness struct {
-	notes            *Notes
-	next             int // the place to write
-	fs               vfs.FS
-	path, lapsedPath string
-	lapsed           bool
+	notes     *Notes
+	next      int // the place to write
+	fs        vfs.FS
+	dir, name string
 	// What an earlier process had come to. Until the replay is there too, no report is sent.
 	slot   wire.Slot
 	digest sig.Hash
@@ -44,12 +44,19 @@ type Witness struct {
 
 // OpenWitness reads the disk, so it belongs in a Work.
 func OpenWitness(cfg node.Config) (*Witness, error) {
-	w := &Witness{fs: cfg.FS, path: cfg.FS.PathJoin(cfg.Dir, witnessName), lapsedPath: cfg.FS.PathJoin(cfg.Dir, lapsedName)}
-	_, err := cfg.FS.Stat(w.lapsedPath)
-	if w.lapsed = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
+	w := &Witness{fs: cfg.FS, dir: cfg.Dir, name: witnessName}
+	names, err := cfg.FS.List(cfg.Dir)
+	if err != nil {
 		return nil, err
 	}
-	if w.notes, err = OpenNotes(cfg.FS, w.pathWhile(w.lapsed)); err != nil {
+	for _, name := range names {
+		if text, ok := strings.CutPrefix(name, witnessName+"."); ok {
+			if b, err := hex.DecodeString(text); err == nil && w.recall(b) {
+				w.name = name
+			}
+		}
+	}
+	if w.notes, err = OpenNotes(cfg.FS, cfg.FS.PathJoin(w.dir, w.name)); err != nil {
 		return nil, err
 	}
 	for place := range 2 {
@@ -57,46 +64,69 @@ func OpenWitness(cfg node.Config) (*Witness, error) {
 		if err != nil {
 			return nil, errors.Join(err, w.Close())
 		}
-		if b != nil && b[0] == witnessVersion && wire.Slot(binary.BigEndian.Uint64(b[1:])) > w.slot {
-			w.slot, w.digest, w.next = wire.Slot(binary.BigEndian.Uint64(b[1:])), sig.Hash(b[9:]), 1-place
+		if w.recall(b) {
+			w.next = 1 - place
 		}
 	}
 	if w.slot != 0 { // the last process may have ended before its sync, and this one tells of that slot with no further note
-		if err := w.notes.Sync(); err != nil && !disklog.IsFull(err) {
+		if err = w.notes.Sync(); disklog.IsFull(err) {
+			err = w.noteInName(noteOf(w.slot, w.digest))
+		}
+		if err != nil {
 			return nil, errors.Join(err, w.Close())
 		}
 	}
 	return w, nil
 }
 
-// note must have returned before anything of a slot, or of those before it, is told. It belongs in a Work.
-func (w *Witness) note(slot wire.Slot, digest sig.Hash) error {
+func noteOf(slot wire.Slot, digest sig.Hash) []byte {
 	b := append(make([]byte, 0, witnessBytes+checksumBytes), witnessVersion)
-	err := w.notes.Write(w.next*NoteBlock, append(binary.BigEndian.AppendUint64(b, uint64(slot)), digest[:]...))
+	return append(binary.BigEndian.AppendUint64(b, uint64(slot)), digest[:]...)
+}
+
+// recall takes a note from the disk, and reports whether it is the newest so far.
+func (w *Witness) recall(b []byte) bool {
+	if len(b) != witnessBytes || b[0] != witnessVersion || wire.Slot(binary.BigEndian.Uint64(b[1:])) <= w.slot {
+		return false
+	}
+	w.slot, w.digest = wire.Slot(binary.BigEndian.Uint64(b[1:])), sig.Hash(b[9:])
+	return true
+}
+
+// note must have succeeded before anything of a slot, or of those before it, is told. It belongs in a Work.
+func (w *Witness) note(slot wire.Slot, digest sig.Hash) error {
+	b := noteOf(slot, digest)
+	err := w.notes.Write(w.next*NoteBlock, b)
 	if err == nil {
 		err = w.notes.Sync()
 	}
-	if err == nil {
-		w.next = 1 - w.next
-	}
-	full := disklog.IsFull(err)
-	if err != nil && !full {
+	if disklog.IsFull(err) {
+		return w.noteInName(b)
+	} else if err != nil {
 		return err
 	}
-	if full != w.lapsed { // renaming takes no room for data
-		if err := w.fs.Rename(w.pathWhile(w.lapsed), w.pathWhile(full)); err != nil {
-			return err
-		}
-		w.lapsed = full
+	w.next = 1 - w.next
+	if err := w.rename(witnessName); !disklog.IsFull(err) { // an older note in the name does no harm
+		return err
 	}
 	return nil
 }
 
-func (w *Witness) pathWhile(lapsed bool) string {
-	if lapsed {
-		return w.lapsedPath
+func (w *Witness) noteInName(note []byte) error {
+	if err := w.rename(witnessName + "." + hex.EncodeToString(note)); err != nil {
+		return err
 	}
-	return w.path
+	return durable.SyncDir(w.fs, w.dir)
+}
+
+func (w *Witness) rename(name string) error {
+	if name != w.name {
+		if err := w.fs.Rename(w.fs.PathJoin(w.dir, w.name), w.fs.PathJoin(w.dir, name)); err != nil {
+			return err
+		}
+		w.name = name
+	}
+	return nil
 }
 
 func (w *Witness) mismatch() error {
