@@ -40,3 +40,9 @@ func (c *Client) HasTimer() bool {
 func (c *Client) VerifyProgress(ctx context.Context, s proof.Subject, p *pb.Progress) (*Outcome, error) {
 	return c.verifier.verifyProgress(ctx, &link{}, s, p)
 }
+
+// ForgetClocks drops what the process has seen of the logs' clocks, which must not outlast a test's own time.
+func ForgetClocks() {
+	clockLeads.Clear()
+	logsAhead.Clear()
+}
