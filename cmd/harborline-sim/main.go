@@ -88,7 +88,7 @@ func sweepCommand() *cobra.Command {
 	}
 	cmd.Flags().Uint64Var(&first, "first", 1, "the first seed")
 	cmd.Flags().Uint64Var(&seeds, "seeds", 100, "how many seeds to run")
-	cmd.Flags().DurationVar(&limit, "limit", 5*time.Minute, "fail a seed that takes longer than this in real time")
+	cmd.Flags().DurationVar(&limit, "limit", 2*time.Minute, "fail a seed that takes longer than this in real time")
 	cmd.Flags().StringSliceVar(&until, "until", nil, "start no seed after one has broken any of these `checks`")
 	return cmd
 }

@@ -8,7 +8,6 @@ import (
 	"harborline.example/harborline/internal/bench/record"
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
@@ -19,16 +18,16 @@ const maxRefusals = 3
 // call is a client's effort to see a submission through, on as many gateways as that takes.
 type call struct {
 	record.Attempt
-	outcomes        []gateway.ChainOutcome // if Final
+	outcomes        []gateway.ChainOutcome // if Final, those that honest chains signed
+	byLog           bool                   // it committed, and the log spoke for the other honest chains
 	tries, refusals int
 	over            bool
 	shed            bool // its last try was refused because the lying chain lags
-	// excused is the last time when no answer could exist: it was shed, had no place, and had not expired. Or it is
-	// when another bundle last left the queue for a hot key, for which this one was then refused.
+	// excused is the last time when no answer could exist: it was shed, had no place, and had not expired.
 	excused time.Duration
 }
 
-func (c *call) committed() bool { return len(c.outcomes) > 0 && committed(c.outcomes[0]) }
+func (c *call) committed() bool { return c.byLog || (len(c.outcomes) > 0 && committed(c.outcomes[0])) }
 
 func committed(o gateway.ChainOutcome) bool { return o.Outcome.Reason.Cause == wire.Committed }
 
@@ -55,6 +54,7 @@ func (r *run) try(s *submission, c *call) {
 	c.tries, c.shed = c.tries+1, false
 	hangUp, wait := r.Chance(0.5), 200*ms+r.Upto(time.Second)
 	r.onGateway(func(m *machine, g *gateway.Gateway) {
+		from := accountOf(m, g)
 		var stage gateway.Stage
 		hear := func(u gateway.Update) {
 			inTurn := u.ID == s.id && u.Stage > stage && !stage.Last()
@@ -64,7 +64,7 @@ func (r *run) try(s *submission, c *call) {
 			r.holds(trueAnswers, inTurn, "%s said stage %d of submission %d after stage %d (%v)",
 				m, u.Stage, s.plan.Number, stage, u.Refusal)
 			stage = u.Stage
-			r.hear(accountOf(m, g), m.Skew, s, c, u)
+			r.hear(from(), s, c, u)
 		}
 		session := g.Open("", func(updates []gateway.Update) {
 			for _, u := range updates {
@@ -97,7 +97,7 @@ func (r *run) try(s *submission, c *call) {
 	r.After(wait, func() { r.try(s, c) })
 }
 
-func (r *run) hear(from account, skew time.Duration, s *submission, c *call, u gateway.Update) {
+func (r *run) hear(from account, s *submission, c *call, u gateway.Update) {
 	switch u.Stage {
 	case gateway.Saved:
 		r.holds(savedWhenFinal, u.Place.Slot > 0 && u.Place.Slot <= r.witness.head,
@@ -112,7 +112,7 @@ func (r *run) hear(from account, skew time.Duration, s *submission, c *call, u g
 		}
 	case gateway.Final, gateway.Expired:
 		r.client.hear(from, s, &u, func(err error) {
-			if r.client.expects(err, s.Header.Chains(), fmt.Sprint("ending of submission ", s.plan.Number)); err == nil {
+			if r.client.expects(from, err, s.Header.Chains(), fmt.Sprint("ending of submission ", s.plan.Number)); err == nil {
 				r.conclude(s, c, &u)
 			}
 		})
@@ -120,16 +120,10 @@ func (r *run) hear(from account, skew time.Duration, s *submission, c *call, u g
 		r.saw("refusal/" + string(u.Refusal.Code))
 		suspended := u.Refusal.Code == refusal.ChainSuspended &&
 			slices.ContainsFunc(s.Header.Chains(), func(chain wire.ChainID) bool { return r.everSuspended[chain] })
-		// The client may have seen the log's time jump before this gateway has, which then goes by its own clock.
-		early := u.Refusal.Code == refusal.ExpiryTooFar &&
-			s.Header.Expiry > wire.TimeOf(r.Now().Add(skew+r.Network.Params.Lifetime()))
-		r.holds(trueAnswers, u.Refusal.Retryable() || suspended || early, "submission %d is valid, but got %v",
+		r.holds(trueAnswers, u.Refusal.Retryable() || suspended, "submission %d is valid, but got %v",
 			s.plan.Number, u.Refusal)
 		c.shed = r.forged != 0 && u.Refusal.Code == refusal.ChainLagging &&
 			u.Refusal.Chain == r.Network.Chain(r.forged).Name
-		if u.Refusal.Code == refusal.Overloaded && r.queuesForAKey(s) {
-			c.excused = max(c.excused, r.queueMoved)
-		}
 		if c.refusals++; c.refusals == c.tries && (c.tries >= maxRefusals || suspended) {
 			r.end(c, record.Refused)
 		} else if suspended {
@@ -138,15 +132,8 @@ func (r *run) hear(from account, skew time.Duration, s *submission, c *call, u g
 	}
 }
 
-func (r *run) queuesForAKey(s *submission) bool {
-	return admission.HeldChain(r.registry, &s.Header) != 0
-}
-
 // conclude ends a call with an update that the client has believed.
 func (r *run) conclude(s *submission, c *call, u *gateway.Update) {
-	if !c.over && r.queuesForAKey(s) {
-		r.queueMoved = r.Elapsed()
-	}
 	if len(u.LogProofs) > 0 {
 		r.saw("outcome/proven by the log")
 	}
@@ -154,12 +141,16 @@ func (r *run) conclude(s *submission, c *call, u *gateway.Update) {
 		return o.Attestation.Statement.Chain == r.forged
 	})
 	switch {
-	// The benchmark's record leaves the lying chain out, and would take a bundle with one other for a transaction.
-	case u.Stage == gateway.Expired && (len(u.LogProofs) == 0 || len(r.honestLegs(s)) > 1):
+	case u.Stage == gateway.Expired:
 		r.saw("outcome/expired")
 		r.end(c, record.Expired)
-	// The benchmark's record has no row for the log's word, so only the belief is checked.
-	case len(honest) == 0 || (committed(honest[0]) && len(honest) < len(r.honestLegs(s))):
+	case len(u.Outcomes) > 0 && committed(u.Outcomes[0]) && len(honest) < len(r.honestLegs(s)):
+		if r.saw("outcome/committed by the log"); !c.over {
+			c.outcomes, c.byLog = honest, true
+		}
+		r.end(c, record.Final)
+	// An abort that no honest chain has signed may have no outcome on any, so only the belief is checked.
+	case len(honest) == 0:
 		r.end(c, record.Unknown)
 	default:
 		if o := &honest[0].Outcome; !c.over {
@@ -182,12 +173,13 @@ func (r *run) end(c *call, fate record.Fate) {
 // lookUp asks one chain about a submission. done runs unless the answer is not believed.
 func (r *run) lookUp(s *submission, chain wire.ChainID, done func(*gateway.LookupReply, *refusal.Error)) {
 	r.onGateway(func(m *machine, g *gateway.Gateway) {
+		from := accountOf(m, g)
 		g.Lookup("", s.id, chain, func(reply *gateway.LookupReply, no *refusal.Error) {
 			var err error
 			if no == nil && reply.Outcome != nil {
 				chains, u := []wire.ChainID{chain}, gateway.Update{Outcomes: []gateway.ChainOutcome{*reply.Outcome}}
-				_, err = r.client.ending(accountOf(m, g), s, chains, &u)
-				r.client.expects(err, chains, fmt.Sprint("outcome of submission ", s.plan.Number))
+				_, err = r.client.ending(from(), s, chains, &u)
+				r.client.expects(from(), err, chains, fmt.Sprint("outcome of submission ", s.plan.Number))
 			}
 			if err == nil {
 				done(reply, no)
@@ -251,6 +243,7 @@ func (r *run) read(req gateway.ReadRequest, chains []wire.ChainID, done func(*ga
 	}
 	sent := r.Elapsed()
 	r.onGateway(func(m *machine, g *gateway.Gateway) {
+		from := accountOf(m, g)
 		g.Read(req, func(reply *gateway.ReadReply, no *refusal.Error) {
 			if no != nil {
 				r.saw("refusal/" + string(no.Code))
@@ -262,8 +255,8 @@ func (r *run) read(req gateway.ReadRequest, chains []wire.ChainID, done func(*ga
 				r.holds(trueAnswers, reply.Provisional || seen == slots,
 					"a read of slot %d, whose time is %d, saw %d", reply.Slot, slots, seen)
 			}
-			err := r.client.hearRead(accountOf(m, g), req, reply, sent)
-			if r.client.expects(err, chains, "read"); err == nil {
+			err := r.client.hearRead(from(), req, reply, sent)
+			if r.client.expects(from(), err, chains, "read"); err == nil {
 				done(reply)
 			}
 		})

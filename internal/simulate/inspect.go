@@ -144,7 +144,9 @@ func (in *inspection) askBatches() {
 func (in *inspection) check() {
 	rec := &record.Record{Network: in.Network, Roots: in.roots, Audit: in.conserved()}
 	for _, s := range in.traffic.submissions {
-		in.judge(s)
+		if in.judge(s); in.broken() {
+			return
+		}
 		rec.Submissions = append(rec.Submissions, in.row(rec, s))
 	}
 	for i, read := range in.reads {
@@ -273,7 +275,7 @@ func (in *inspection) row(rec *record.Record, s *submission) record.Submission {
 		if a.Fate == record.Refused && s.replayed {
 			a.Fate = record.Unknown
 		}
-		if add(record.Purpose(i), a, c.outcomes); c.Saved != record.Never {
+		if add(record.Purpose(i), a, in.wordsOf(s, c)); c.Saved != record.Never {
 			row.Stored = max(row.Stored, stored(s, in.batches[c.Place]))
 		}
 	}
@@ -283,6 +285,20 @@ func (in *inspection) row(rec *record.Record, s *submission) record.Submission {
 	}
 	add(record.Lookup, lookup, in.outcomes[s])
 	return row
+}
+
+// wordsOf returns the outcomes that a call was told. For a chain that the log spoke for, it takes that chain's own at the
+// end, so that such a commit is held to all that another is.
+func (in *inspection) wordsOf(s *submission, c *call) []gateway.ChainOutcome {
+	words := slices.Clone(c.outcomes)
+	for _, own := range in.outcomes[s] {
+		if c.byLog && !slices.ContainsFunc(c.outcomes, func(told gateway.ChainOutcome) bool {
+			return told.Attestation.Statement.Chain == own.Attestation.Statement.Chain
+		}) {
+			words = append(words, own)
+		}
+	}
+	return words
 }
 
 // mayFail reports whether an outcome is a failure that any submission may meet.

@@ -33,6 +33,7 @@ const (
 	logRules           = "log_rules"            // slots link up, are not post-dated, and admit no late report or flood
 	sameWord           = "same_word"            // honest replicas sign the same roots, outcomes and reports
 	sameAsTwin         = "same_as_twin"         // and the same as an executor that never runs ahead
+	sendersOrder       = "senders_order"        // a sender's calls that depend on each other commit in the order of the log
 	onlyFinal          = "only_final"           // what an executor tells or stores, but for reports and provisional answers
 	dropsAbortNothing  = "drops_abort_nothing"  // dropped blocks alone make no report miss the log
 	onlyAHint          = "only_a_hint"          // nor does an executor take itself to be behind for them
@@ -92,7 +93,6 @@ type run struct {
 	absences      bool                       // executors are kept from the log for long
 	clocksSetBack bool                       // so slots may be dated long ago
 	clocksApart   time.Duration              // the last time in the calm that sequencers doubted different jumps, or were behind
-	queueMoved    time.Duration              // when a bundle that had to queue for a hot key last ended
 	invented      int                        // submissions, for forged proposals
 	registry      *wire.Network              // as the log has amended it
 	successors    map[sig.PublicKey]*sig.Key // the keys that may be given a seat

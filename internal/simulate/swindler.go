@@ -56,7 +56,7 @@ func (w *swindler) target(s *submission) {
 func (w *swindler) scene() (keys era, victim *believer, shown account) {
 	present := w.eras[len(w.eras)-1]
 	keys, victim = pick(w.run, w.eras...), pick(w.run, w.client, newBeliever(w.run))
-	shown = account{w.registry, codec.Encode(&present.last)}
+	shown = account{registry: w.registry, finalHeader: codec.Encode(&present.last)}
 	if victim == w.client || keys.registry == present.registry {
 		return keys, victim, shown
 	}
@@ -64,7 +64,7 @@ func (w *swindler) scene() (keys era, victim *believer, shown account) {
 	if present.last.Header.Registry == w.registry.Registry() && w.Chance(0.5) {
 		shown.registry = keys.registry
 	} else if w.Chance(0.5) {
-		shown = account{keys.registry, codec.Encode(&keys.last)}
+		shown = account{registry: keys.registry, finalHeader: codec.Encode(&keys.last)}
 		victim.later = keys.last.Header.Time.Std().Sub(w.Now()) + proof.MaxAge + ms
 	}
 	return keys, victim, shown

@@ -136,6 +136,7 @@ func (l *finalLog) twin(chain wire.ChainID) *twin {
 			finalLog: l, chain: chain, origin: origin, replica: start, roots: []wire.SlotRoot{start.Last.SlotRoot},
 			records: map[wire.Slot]*history.Record{}, reports: map[wire.Slot]*wire.Report{}, places: map[wire.ID][]wire.Place{},
 			bases: make([]wire.Basis, 1), migrating: map[wire.Slot]bool{},
+			senders: senders{ranks: map[turn]ranked{}, commits: map[sig.PublicKey][]ranked{}},
 		}
 	}
 	return l.twins[chain]
@@ -156,6 +157,7 @@ type twin struct {
 	bases   []wire.Basis             // by slot
 	early   []*wire.ReportShare      // of slots that are not final yet
 	missed  uint64                   // reports
+	senders senders
 
 	migrating     map[wire.Slot]bool // after the slot
 	earlyOutcomes []wire.Attestation // signed ahead, of slots that are not final yet
@@ -189,7 +191,9 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 	for i, entries := range ingest.Entries(registry, t.chain, slot, rules.App, sections) {
 		in.Batches[i].Entries = entries
 		for _, e := range entries {
-			t.places[e.ID] = append(t.places[e.ID], wire.Place{Slot: slot, Batch: in.Batches[i].Index})
+			place := wire.Place{Slot: slot, Batch: in.Batches[i].Index}
+			t.places[e.ID] = append(t.places[e.ID], place)
+			t.rank(e.ID, place)
 		}
 	}
 	out, changes, _, err := t.replica.Step(in, 0)
@@ -198,6 +202,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 		return
 	}
 	t.checkStateSize(slot)
+	t.checkOrder(out)
 	if record := t.replica.Commitment.Add(out, changes); record != nil {
 		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record
 	}

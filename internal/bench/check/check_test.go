@@ -184,6 +184,10 @@ var plantedFlaws = []struct {
 		*w.Begin(s, record.Lookup, 0) = *a
 		*a = record.Attempt{Fate: record.Refused, Saved: record.Never, Provisional: record.Never}
 	}},
+	{"an expired bundle aborts", RefusedNoEffect, func(w *world) {
+		s, _ := w.find(true, false, false)
+		w.Begin(s, record.Copy, 0).Fate = record.Expired
+	}},
 	{"an expired one commits", RefusedNoEffect, func(w *world) {
 		s, _ := w.find(false, true, false)
 		w.Begin(s, record.Copy, 0).Fate = record.Expired

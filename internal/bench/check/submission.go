@@ -67,9 +67,7 @@ func (c *checker) stages(s *record.Submission, a, resolved *record.Attempt) {
 }
 
 func (c *checker) refusal(s *record.Submission, resolved *record.Attempt) {
-	// The log may prove the expiry of a bundle that a silent chain got, and which that chain aborts later.
-	if c.ended(s, record.Expired) && c.breaks(RefusedNoEffect,
-		resolved == nil || (s.Chains[1] != 0 && c.Verdict(resolved).Cause != wire.Committed)) {
+	if c.ended(s, record.Expired) && c.breaks(RefusedNoEffect, resolved == nil) {
 		c.blame(RefusedNoEffect, s, "was called expired, yet has an outcome")
 	}
 	if lookup := c.Attempt(s, record.Lookup); lookup != nil && c.AllRefused(s) &&

@@ -1,0 +1,114 @@
+package simulate
+
+import (
+	"encoding/json"
+
+	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// This file holds a chain to "a sender's calls on one chain keep their order if they depend on each other". It goes by
+// what the calls' steps say, and knows nothing of the executor's holds.
+
+// access is how a call uses a key.
+type access uint8
+
+const (
+	readsKey access = 1 << iota
+	countsOnKey
+	writesKey
+)
+
+type stateKey struct {
+	table string
+	key   uint8
+}
+
+// turn is a call's first copy in a batch.
+type turn struct {
+	id    wire.ID
+	place wire.Place
+}
+
+// ranked is a call, and where the log has it among all that its chain got.
+type ranked struct {
+	*submission
+	rank int
+	// inOrder says that the rules promised its order when it got its place, as they do from version 3 on.
+	inOrder bool
+	uses    map[stateKey]access
+}
+
+// senders has what a twin needs to judge the order of commits.
+type senders struct {
+	ranks       map[turn]ranked
+	commits     map[sig.PublicKey][]ranked
+	contendedAt wire.Slot // the last slot in which the chain was contended
+}
+
+func (t *twin) rank(id wire.ID, place wire.Place) {
+	if at := (turn{id, place}); t.senders.ranks[at].submission == nil && t.traffic.byID[id] != nil {
+		t.senders.ranks[at] = ranked{
+			submission: t.traffic.byID[id], rank: len(t.senders.ranks), inOrder: t.state.Registry().Rules().Since3(),
+		}
+	}
+}
+
+// checkOrder holds each commit of a slot against the earlier commits of its signer.
+func (t *twin) checkOrder(out *resolve.Output) {
+	if t.state.Registry().Chain(t.chain).Contended {
+		t.senders.contendedAt = out.Slot
+	}
+	for _, o := range out.Outcomes {
+		call := t.senders.ranks[turn{o.ID, o.Place}]
+		if call.submission == nil || o.Reason.Cause != wire.Committed {
+			continue
+		}
+		leg := call.Legs[call.Header.LegOn(t.chain)]
+		call.uses = usesOf(leg.Args)
+		for _, ahead := range t.senders.commits[leg.Signer] {
+			if !call.inOrder || !dependent(call.uses, ahead.uses) {
+				continue
+			}
+			mayPass := t.senders.contendedAt >= o.Place.Slot && len(call.Legs) > 1
+			t.holds(sendersOrder, ahead.rank < call.rank || mayPass,
+				"on chain %d submission %d committed before %d of the same signer, which was ordered first, at %v",
+				t.chain, ahead.plan.Number, call.plan.Number, o.Place)
+		}
+		t.senders.commits[leg.Signer] = append(t.senders.commits[leg.Signer], call)
+	}
+}
+
+// usesOf lists the keys of a call that has committed, and so has taken all its steps.
+func usesOf(args []byte) map[stateKey]access {
+	var steps []step
+	_ = json.Unmarshal(args, &steps) // the application has decoded them too
+	uses := map[stateKey]access{}
+	for _, s := range steps {
+		switch s.Op {
+		case opAdd, opTake:
+			uses[stateKey{"counter", s.Key}] |= countsOnKey
+		case opCount, opSet:
+			uses[stateKey{"counter", s.Key}] |= readsKey
+		case opPeek:
+			uses[stateKey{"register", s.Key}] |= readsKey
+		case opStir:
+			uses[stateKey{"register", s.Key}] |= writesKey
+		case opStamp, opHoard:
+			uses[stateKey{string(s.Op), s.Key}] |= writesKey
+		default:
+		}
+	}
+	return uses
+}
+
+// dependent reports whether one call writes or counts on a key that the other reads or writes.
+func dependent(a, b map[stateKey]access) bool {
+	for key, use := range a {
+		if both := use | b[key]; b[key] != 0 && both != readsKey && both != countsOnKey {
+			return true
+		}
+	}
+	return false
+}
