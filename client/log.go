@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"harborline.example/harborline/internal/proof"
@@ -15,11 +16,11 @@ import (
 
 const (
 	// logReadsAtOnce bounds the calls for pages and sections.
-	logReadsAtOnce = 8
+	logReadsAtOnce = 16
 	// logPatience is how long one gateway may take over either.
 	logPatience = 2 * time.Second
 	// What is kept of sections.
-	keptSections, keptSectionBytes = 1024, 32 << 20
+	keptSections, keptSectionBytes = 16_384, 32 << 20
 )
 
 // logCache shares what is read of the log among all the bundles that need it.
@@ -72,6 +73,23 @@ func (r logReader) Page(chain ChainID, slot Slot) (*proof.Page, error) {
 			}
 			return page, nil
 		})
+}
+
+func (r logReader) Sections(chain ChainID, places []Place) ([][]byte, error) {
+	sections := make([][]byte, len(places))
+	var reads errgroup.Group
+	for i, place := range places {
+		r.cache.mu.Lock()
+		section, kept := r.cache.sections[sectionKey{chain, place}]
+		r.cache.mu.Unlock()
+		if sections[i] = section; !kept {
+			reads.Go(func() (err error) {
+				sections[i], err = r.Section(chain, place)
+				return err
+			})
+		}
+	}
+	return sections, reads.Wait()
 }
 
 func (r logReader) Section(chain ChainID, place Place) ([]byte, error) {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,7 +28,9 @@ type vectorLog struct {
 	section []byte
 }
 
-func (l *vectorLog) Section(wire.ChainID, wire.Place) ([]byte, error) { return l.section, nil }
+func (l *vectorLog) Sections(_ wire.ChainID, places []wire.Place) ([][]byte, error) {
+	return slices.Repeat([][]byte{l.section}, len(places)), nil
+}
 
 func (l *vectorLog) Page(chain wire.ChainID, slot wire.Slot) (page *judging.Page, err error) {
 	for _, found := range l.pages {

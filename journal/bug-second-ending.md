@@ -18,9 +18,19 @@ established, which would take both from every abort that a dead chain causes.
 **Cost.** Only while all of a bundle's chains are silent and none has voted. With the start time that clients sign, that is about
 2 s of the chain's sections, shared among all bundles. Without one it is up to a lifetime of them.
 
-**What remains.** Clients verify that the bundle aborted at the copy that they are shown, and not that it is the first, which
-would have each of them read those sections. So a lying gateway can show a later copy's timeout, or an expiry, and a lying
-chain can keep an honest gateway from looking. Whether the bundle committed is never affected. `TestALyingGatewayCannotShowALaterCopysEnding`
-shows it, and is expected to fail.
+**Clients believed any copy.** They verified that the bundle aborted at the copy that they were shown, and not that it was the
+first. So a lying gateway could show a later copy's timeout, or an expiry, and a lying chain could keep an honest gateway from
+looking. Both clients therefore read the silent chain's earlier sections themselves, oldest first, and give the ending of the
+first copy that they find. The verdicts on it are among those that the proof has had them read. The log's place also outweighs
+a signed one that has the same reason.
 
-**Tests.** `TestTwoCopiesForDeadChainsHaveTheFirstOnesEnding`, `TestAnAbortIsNotCalledExpiredAfterMuchOtherWork`.
+Refusing a proof that passes over a copy lost: an honest gateway that a chain has misled would never give another. Skipping the
+search when a second chain signs the same place lost too, since that chain may be the liar.
+
+That costs a client about 2 s of the silent chain's sections once in an outage, shared among its bundles. For a bundle that was
+built long before it was sent, or has no start time, it is all the sections since then, and the abort is told that much later.
+The summary that a gateway gives over plain HTTP is still only its word.
+
+**Tests.** `TestTwoCopiesForDeadChainsHaveTheFirstOnesEnding`, `TestAnAbortIsNotCalledExpiredAfterMuchOtherWork`,
+`TestALyingGatewayCannotShowALaterCopysEndingOrAnExpiry`, `TestAChainCannotMoveTheLogsEndingToALaterPlace`, and "the ending is
+the first copy's" in TypeScript.

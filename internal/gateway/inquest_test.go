@@ -41,15 +41,18 @@ func (w *world) Page(chain wire.ChainID, slot wire.Slot) (*proof.Page, error) {
 	return proof.VerifyPage(w.Network, chain, slot, found)
 }
 
-// Section implements proof.Log.
-func (w *world) Section(chain wire.ChainID, place wire.Place) ([]byte, error) {
-	reply, no := ask(w, 1, func(g *gateway.Gateway, done func(*gateway.FetchReply, *refusal.Error)) {
-		g.Fetch("", place, []wire.ChainID{chain}, done)
-	})
-	if no != nil {
-		return nil, no
+// Sections implements proof.Log.
+func (w *world) Sections(chain wire.ChainID, places []wire.Place) (sections [][]byte, _ error) {
+	for _, place := range places {
+		reply, no := ask(w, 1, func(g *gateway.Gateway, done func(*gateway.FetchReply, *refusal.Error)) {
+			g.Fetch("", place, []wire.ChainID{chain}, done)
+		})
+		if no != nil {
+			return nil, no
+		}
+		sections = append(sections, reply.Sections[0].Data)
 	}
-	return reply.Sections[0].Data, nil
+	return sections, nil
 }
 
 func (w *world) judge() *proof.Judge {

@@ -1,14 +1,12 @@
 package gateway_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -180,22 +178,32 @@ func TestAChainCannotPutAnAbortOffBySigningCommits(t *testing.T) {
 	w.requireAbort(s, a.last(), wire.Failed, 1)
 }
 
-// A client verifies that a bundle did not commit, and how the copy that it is shown ended, but not that this is the first.
-func TestALyingGatewayCannotShowALaterCopysEnding(t *testing.T) {
+func TestALyingGatewayCannotShowALaterCopysEndingOrAnExpiry(t *testing.T) {
 	w := newWorld(t, defaultParams)
+	w.commits(time.Second, w.stream(time.Second, 10*time.Millisecond, add(1), add(2))...) // more than is read at once
 	w.isolateChains(true)
-	s := w.fresh(time.Minute, add(1), add(2))
-	first := w.savedAt(w.submit(0, s))
+	s := w.fresh(time.Second, add(1), add(2))
+	honest := w.submit(0, s)
+	first := w.savedAt(honest)
 	w.Run(100 * time.Millisecond)
 	later := w.savedAt(w.submit(1, s))
 	until := later.Slot + w.Network.Params.Deadline
 	w.runToSlot(until)
-	abort, err := w.settle(s, gateway.Update{LogProofs: []wire.LogProof{
-		{Chain: 1, Copy: later, Until: until}, {Chain: 2, Copy: later, Until: until},
-	}})
-	var broken error
-	if err == nil && abort.Place != first {
-		broken = fmt.Errorf("a client believes a timeout at %v, and the chains will give %v", abort.Place, first)
+	want := w.await(time.Second, honest).Abort
+	require.Equal(t, first, want.Place)
+	for _, shown := range []wire.Place{later, {}} {
+		abort, err := w.settle(s, gateway.Update{LogProofs: []wire.LogProof{
+			{Chain: 1, Copy: shown, Until: until}, {Chain: 2, Copy: shown, Until: until},
+		}})
+		require.NoError(t, err)
+		require.Equal(t, want, abort, "shown %v", shown)
 	}
-	knownbug.Shows(t, broken)
+}
+
+func TestAChainCannotMoveTheLogsEndingToALaterPlace(t *testing.T) {
+	timeout := func(slot wire.Slot) *proof.Abort {
+		return &proof.Abort{Place: wire.Place{Slot: slot}, Reason: wire.Reason{Cause: wire.TimedOut}, Culprit: 2}
+	}
+	words := []proof.Word{{Chain: 1, Abort: timeout(9)}, {Chain: 2, Abort: timeout(5), FromLog: true}}
+	require.Equal(t, timeout(5), proof.AbortOf(words))
 }

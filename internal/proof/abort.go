@@ -28,21 +28,25 @@ func WordOf(a *wire.Attestation, o *wire.Outcome) Word {
 
 // AbortOf sums up the words of all a submission's chains, in its header's order. It returns nil if it simply expired.
 //
-// No chain is believed about another. So if they differ, the reason is the log's, or else that of a chain that blames
-// itself, or else it is wire.Disputed.
+// No chain is believed about another. So if they differ, the place and reason are the log's, or else those of a chain
+// that blames itself, or else it is wire.Disputed.
 func AbortOf(words []Word) *Abort {
 	at := slices.IndexFunc(words, func(w Word) bool { return w.Abort != nil })
 	if at < 0 {
 		return nil
 	}
 	first := words[at].Abort
+	byLog := slices.IndexFunc(words, func(w Word) bool { return w.Abort != nil && w.FromLog })
+	if byLog >= 0 && words[byLog].Abort.Place != first.Place {
+		return words[byLog].Abort
+	}
 	if !slices.ContainsFunc(words, func(w Word) bool {
 		return w.Abort == nil || w.Abort.Reason != first.Reason || w.Abort.Culprit != first.Culprit
 	}) {
 		return first
 	}
-	if at = slices.IndexFunc(words, func(w Word) bool { return w.Abort != nil && w.FromLog }); at >= 0 {
-		return words[at].Abort
+	if byLog >= 0 {
+		return words[byLog].Abort
 	}
 	if at = slices.IndexFunc(words, func(w Word) bool { return w.Abort != nil && w.Abort.Culprit == w.Chain }); at >= 0 {
 		return words[at].Abort

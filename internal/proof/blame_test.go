@@ -20,10 +20,8 @@ func TestATimeoutIsDueToTheChainWhoseYesLeftTheDeciderNoTurn(t *testing.T) {
 		q := &Inquest{
 			n:       sim.NewNetwork(shape, func(g *wire.Genesis) { g.Version, g.Params = c.rules, wire.DefaultParams() }),
 			subject: Subject{Chains: []wire.ChainID{1, 2}, Decider: 1},
-			proof:   wire.LogProof{Copy: testPlace},
-			atCopy:  new(wire.BlockHeader),
 			votes:   []vote{{Verdict: &wire.Verdict{Place: testPlace}, chain: 2, slot: c.yes}},
 		}
-		require.Equal(t, c.culprit, q.abort([]wire.ChainID{2}).Culprit, c)
+		require.Equal(t, c.culprit, q.abort(batch{testPlace, new(wire.BlockHeader)}).Culprit, c)
 	}
 }

@@ -1,10 +1,12 @@
 package proof
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -39,6 +41,9 @@ func SubjectOf(n *wire.Network, id wire.ID, h *wire.Header) Subject {
 // given. That is a place where it got a copy or, after the expiry, the last at which it got anything in time.
 //
 // The copy must be in that chain's own section. One in another's shows nothing, since that chain may vote again.
+//
+// That shows that the bundle did not commit. Where and why it aborted is decided at the chain's first copy, which only
+// the chain's earlier sections show.
 type Inquest struct {
 	n       *wire.Network
 	subject Subject
@@ -49,8 +54,18 @@ type Inquest struct {
 	last     *wire.BlockHeader // the newest that was read
 	lastWork wire.Slot         // the last slot up to the expiry with a section for the chain
 	atCopy   *wire.BlockHeader
+	earlier  []batch // the chain's, in the period of validity and before the proof's copy, newest first
 	votes    []vote
 }
+
+// batch is a place at which the chain has a section.
+type batch struct {
+	place wire.Place
+	slot  *wire.BlockHeader
+}
+
+// sectionsAtOnce is how many are asked of a Log in one call.
+const sectionsAtOnce = 32
 
 // NewInquest fails if the proof cannot hold, whatever the log has.
 func NewInquest(n *wire.Network, s Subject, p wire.LogProof) (*Inquest, error) {
@@ -78,6 +93,11 @@ func (q *Inquest) Read(page *Page) {
 		p := &page.Found.Slices[i]
 		if len(p.Slice.Batches) > 0 && p.Header.Time <= q.subject.Expiry && p.Header.Time >= q.subject.From {
 			q.lastWork = max(q.lastWork, p.Header.Slot)
+			for _, b := range slices.Backward(p.Slice.Batches) {
+				if place := (wire.Place{Slot: p.Header.Slot, Batch: b.Index}); q.PassesOver(place) {
+					q.earlier = append(q.earlier, batch{place, &p.Header})
+				}
+			}
 		}
 		if p.Header.Slot == q.proof.Copy.Slot {
 			q.atCopy = new(p.Header)
@@ -95,8 +115,13 @@ func (q *Inquest) Read(page *Page) {
 	}
 }
 
-// Conclude returns the word that the log gives for the chain. If the proof has a copy, section must be the chain's
-// verified section at that place.
+// PassesOver reports whether a copy at a place would be earlier than any that the proof names.
+func (q *Inquest) PassesOver(place wire.Place) bool {
+	return q.proof.Copy.Slot == 0 || ComparePlaces(place, q.proof.Copy) < 0
+}
+
+// Conclude returns the word that the log gives for the chain, unless the proof passes over a copy. If the proof has a copy,
+// section must be the chain's verified section at that place.
 func (q *Inquest) Conclude(section []byte) (Word, error) {
 	word := Word{Chain: q.proof.Chain, FromLog: true}
 	if q.next != 0 {
@@ -120,7 +145,7 @@ func (q *Inquest) Conclude(section []byte) (Word, error) {
 	case q.atCopy == nil || !HasCopy(q.n, q.subject, q.proof.Chain, q.atCopy, section):
 		return word, ErrNoCopy
 	default:
-		word.Abort = q.abort(yeses[q.proof.Copy])
+		word.Abort = q.abort(batch{q.proof.Copy, q.atCopy})
 	}
 	return word, nil
 }
@@ -156,18 +181,51 @@ func (q *Inquest) keepFirstVotes() {
 	})
 }
 
-// run reads all that the proof needs, and concludes.
-func (q *Inquest) run(log Log) (_ Word, err error) {
+// run reads all that the proof needs, and concludes. It gives the ending of the chain's first copy, whichever the proof
+// names. A proof that holds reaches past the deadline of each copy that it passes over, so their verdicts have been read.
+func (q *Inquest) run(log Log) (Word, error) {
 	var section []byte
 	if q.proof.Copy.Slot != 0 {
-		if section, err = log.Section(q.proof.Chain, q.proof.Copy); err != nil {
+		sections, err := log.Sections(q.proof.Chain, []wire.Place{q.proof.Copy})
+		if err != nil {
 			return Word{}, err
 		}
+		section = sections[0]
 	}
 	if err := q.readAll(log); err != nil {
 		return Word{}, err
 	}
-	return q.Conclude(section)
+	word, err := q.Conclude(section)
+	if err != nil {
+		return word, err
+	}
+	first, err := q.earlierCopy(log)
+	if first != nil {
+		word.Abort = q.abort(*first)
+	}
+	return word, err
+}
+
+// earlierCopy returns the first copy that the proof passes over, or nil.
+func (q *Inquest) earlierCopy(log Log) (*batch, error) {
+	for len(q.earlier) > 0 {
+		rest := max(len(q.earlier)-sectionsAtOnce, 0)
+		oldest, places := q.earlier[rest:], []wire.Place(nil)
+		for _, b := range oldest {
+			places = append(places, b.place)
+		}
+		sections, err := log.Sections(q.proof.Chain, places)
+		if err != nil {
+			return nil, err
+		}
+		for i, b := range slices.Backward(oldest) {
+			if HasCopy(q.n, q.subject, q.proof.Chain, b.slot, sections[i]) {
+				return &b, nil
+			}
+		}
+		q.earlier = q.earlier[:rest]
+	}
+	return nil, nil
 }
 
 func (q *Inquest) readAll(log Log) error {
@@ -184,6 +242,10 @@ func (q *Inquest) readAll(log Log) error {
 // HasCopy reports whether a chain's section in a slot gives it a submission. It makes the checks by which executors let
 // an entry use up its id.
 func HasCopy(n *wire.Network, s Subject, chain wire.ChainID, slot *wire.BlockHeader, section []byte) bool {
+	// All the bundles that an outage catches search the same sections, so most are passed over without being decoded.
+	if !bytes.Contains(section, codec.Encode(&expiry{s.Expiry})) {
+		return false
+	}
 	return slices.ContainsFunc(wire.EntriesUnder(n.RulesAt(slot.Slot), section), func(e wire.Entry) bool {
 		h := &e.Header
 		return h.Expiry == s.Expiry && h.ID() == s.ID && h.Live(slot.Time, n.Params) &&
@@ -192,11 +254,16 @@ func HasCopy(n *wire.Network, s Subject, chain wire.ChainID, slot *wire.BlockHea
 	})
 }
 
-// abort says how the copy ended, as its chains would.
-func (q *Inquest) abort(yeses []wire.ChainID) *Abort {
-	place, chains := q.proof.Copy, q.subject.Chains
+// expiry has the bytes that a header gives it.
+type expiry struct{ wire.Time }
+
+func (e *expiry) Code(c *codec.Coder) { codec.Uint(c, &e.Time) }
+
+// abort says how a copy ended, as its chains would.
+func (q *Inquest) abort(at batch) *Abort {
+	place, chains := at.place, q.subject.Chains
 	for _, chain := range chains {
-		if slices.Contains(q.atCopy.Lagging, chain) {
+		if slices.Contains(at.slot.Lagging, chain) {
 			return &Abort{Place: place, Slot: place.Slot, Reason: wire.Reason{Cause: wire.Lagging}, Culprit: chain}
 		}
 	}
@@ -205,14 +272,16 @@ func (q *Inquest) abort(yeses []wire.ChainID) *Abort {
 			return &Abort{Place: place, Slot: v.slot, Reason: v.Reason.Valid(), Culprit: v.chain}
 		}
 	}
-	return &Abort{Place: place, Slot: q.proof.Until, Reason: wire.Reason{Cause: wire.TimedOut}, Culprit: q.culprit(yeses)}
+	deadline := place.Slot + q.n.Params.Deadline
+	return &Abort{Place: place, Slot: deadline, Reason: wire.Reason{Cause: wire.TimedOut}, Culprit: q.culprit(place)}
 }
 
-// culprit is the chain that the copy's timeout is due to. The deciding one is that only if all others said yes in time.
-func (q *Inquest) culprit(yeses []wire.ChainID) wire.ChainID {
-	place := q.proof.Copy
+// culprit is the chain that a copy's timeout is due to, when no chain said no. The deciding one is that only if all
+// others said yes in time.
+func (q *Inquest) culprit(place wire.Place) wire.ChainID {
 	for _, chain := range q.subject.Chains {
-		if chain != q.subject.Decider && !slices.Contains(yeses, chain) {
+		if chain != q.subject.Decider &&
+			!slices.ContainsFunc(q.votes, func(v vote) bool { return v.chain == chain && v.Place == place }) {
 			return chain
 		}
 	}

@@ -144,8 +144,8 @@ func (j *Judge) otherWords(s Subject, c Claim, e *Ending) error {
 type Log interface {
 	// Page returns one that covers a chain's slot.
 	Page(wire.ChainID, wire.Slot) (*Page, error)
-	// Section returns a chain's section at a place, or nil if that is invalid.
-	Section(wire.ChainID, wire.Place) ([]byte, error)
+	// Sections returns a chain's section at each place, or nil for one that is invalid.
+	Sections(wire.ChainID, []wire.Place) ([][]byte, error)
 }
 
 // Chains returns those of the subject.

@@ -7,10 +7,10 @@ import type { Log } from "./proof/inquest.js";
 import { covers, type Page, verifyPage } from "./proof/page.js";
 import { type Sections, verifySections } from "./proof/saved.js";
 
-const readsAtOnce = 4;
+const readsAtOnce = 8;
 /** They hold several deadlines of a few chains. */
 const keptPages = 48;
-const keptSections = 1024;
+const keptSections = 16_384;
 const keptSectionBytes = 32 << 20;
 
 /** Asks one gateway for the sections of these chains at a place, or for all if there are none. */

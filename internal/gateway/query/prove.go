@@ -134,7 +134,7 @@ func (t *trial) read(data []byte) {
 	}
 	proven.Word, err = t.inquest.Conclude(data)
 	named := t.inquest.FirstNamed()
-	if named.Slot != 0 && t.precedes(named) {
+	if named.Slot != 0 && t.inquest.PassesOver(named) {
 		proven.Copy = named
 	}
 	if err != nil || t.First || proven.Copy.Slot != 0 || (named.Slot != 0 && named == t.Proof.Copy) {
@@ -144,11 +144,6 @@ func (t *trial) read(data []byte) {
 	} else {
 		t.seek(t.Proof.Until, nil, proven)
 	}
-}
-
-// precedes reports whether a copy at a place would be one that the proof passes over.
-func (t *trial) precedes(place wire.Place) bool {
-	return t.Proof.Copy.Slot == 0 || proof.ComparePlaces(place, t.Proof.Copy) < 0
 }
 
 // seek looks for the chain's first copy: at some places, and then in its slices from a slot back. It goes from the
@@ -163,7 +158,7 @@ func (t *trial) seek(slot wire.Slot, places []wire.Place, proven Proven) {
 	default:
 		t.page(slot, func(page *proof.Page) {
 			for place := range placesOf(page, t.Subject) {
-				if t.precedes(place) {
+				if t.inquest.PassesOver(place) {
 					places = append(places, place)
 				}
 			}

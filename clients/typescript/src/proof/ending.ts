@@ -160,14 +160,15 @@ async function verifyAbsence(judge: Judge, id: string, expiry: bigint, encoded: 
 
 /**
  * Sums up the words of all a submission's chains. It gives undefined if the submission simply expired. If they differ,
- * the reason is the log's, or else that of a chain that blames itself, or else it is disputed.
+ * the place and reason are the log's, or else those of a chain that blames itself, or else it is disputed.
  */
 function abortOf(words: Word[]): Abort | undefined {
   const first = words.find(({ abort }) => abort)?.abort;
   if (!first) return undefined;
+  const byLog = words.find(({ abort, fromLog }) => abort && fromLog)?.abort;
+  if (byLog && (byLog.place.slot !== first.place.slot || byLog.place.batch !== first.place.batch)) return byLog;
   const gist = (abort?: Abort) => JSON.stringify([abort?.reason, abort?.culprit]);
   if (words.every(({ abort }) => gist(abort) === gist(first))) return first;
-  const believed =
-    words.find(({ abort, fromLog }) => abort && fromLog) ?? words.find(({ abort, chain }) => abort?.culprit === chain);
-  return believed?.abort ?? { ...first, reason: { cause: "disputed", code: "", detail: "" }, culprit: undefined };
+  const believed = byLog ?? words.find(({ abort, chain }) => abort?.culprit === chain)?.abort;
+  return believed ?? { ...first, reason: { cause: "disputed", code: "", detail: "" }, culprit: undefined };
 }

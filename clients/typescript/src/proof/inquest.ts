@@ -6,6 +6,9 @@
 // given. That is a place where it got a copy or, after the expiry, the last at which it got anything in time.
 //
 // The copy must be in that chain's own section. One in another's shows nothing, since that chain may vote again.
+//
+// That shows that the bundle did not commit. Where and why it aborted is decided at the chain's first copy, which only
+// the chain's earlier sections show.
 
 import type { Ending, Place } from "../answers.js";
 import { toUtf8 } from "../codec.js";
@@ -14,7 +17,7 @@ import type { Network } from "../network.js";
 import * as wire from "../wire.js";
 import type { Judge } from "./judge.js";
 import type { Page, Vote } from "./page.js";
-import { gather, type Sections } from "./saved.js";
+import { gives, type Sections } from "./saved.js";
 import { showReason } from "./show.js";
 
 /** Says where the log shows how a bundle ended on a chain. It is only a pointer. */
@@ -34,6 +37,14 @@ export interface Log {
 }
 
 export type Abort = Pick<Ending, "place" | "slot" | "reason" | "culprit">;
+
+/** A place at which the chain has a section, and its slot's header. */
+interface Batch {
+  place: Place;
+  block: wire.BlockHeader;
+}
+
+const sectionsAtOnce = 32;
 
 const early = "the bundle may still commit after the slots of the proof";
 
@@ -62,16 +73,21 @@ async function readBack(network: Network, header: wire.Header, { chain, copy, un
   const seen: Vote[] = [];
   let newest: wire.BlockHeader | undefined;
   let atCopy: wire.BlockHeader | undefined;
+  const earlier: Batch[] = []; // in the period of validity, and before the proof's copy
   let lastWork = 0; // the last slot in the period of validity with a section for the chain
   for (let next = until; next > floor;) {
     const page = await log.page(chain, next);
     next = page.after;
-    for (const { header: block, hasWork } of page.slots) {
+    for (const { header: block, batches } of page.slots) {
       newest ??= block;
       if (block.time <= from) next = 0;
-      if (!hasWork || block.time < from || block.time > header.expiry) continue;
+      if (batches.length === 0 || block.time < from || block.time > header.expiry) continue;
       lastWork = Math.max(lastWork, block.slot);
       if (block.slot === copy?.slot) atCopy = block;
+      for (const batch of batches) {
+        const place = { slot: block.slot, batch };
+        if (!copy || comparePlaces(place, copy) < 0) earlier.push({ place, block });
+      }
     }
     for (const vote of page.votes.get(id) ?? []) {
       const age = BigInt(vote.slot) - vote.verdict.slot;
@@ -87,7 +103,7 @@ async function readBack(network: Network, header: wire.Header, { chain, copy, un
     const voter = `${keyOf(vote.verdict)} ${vote.chain}`;
     if (!first.has(voter)) first.set(voter, vote);
   }
-  return { votes: [...first.values()], newest, atCopy, lastWork };
+  return { votes: [...first.values()], newest, atCopy, lastWork, earlier };
 }
 
 /**
@@ -104,7 +120,10 @@ export async function commitSlot(network: Network, header: wire.Header, proof: L
   return last.slot;
 }
 
-/** Throws unless the log bears out a checked proof that there was no commit. It returns how the copy ended, if any. */
+/**
+ * Throws unless the log bears out a checked proof that there was no commit. It returns how the chain's first copy ended,
+ * whichever the proof names. A proof that holds reaches past the deadline of each copy that it passes over.
+ */
 export async function inquest(
   network: Network,
   header: wire.Header,
@@ -114,44 +133,55 @@ export async function inquest(
   const [id, chains] = [wire.header.digest(header), header.legs.map(({ chain }) => chain)];
   const deadline = network.genesis.params.deadline_slots;
   const { chain, copy } = proof;
-  const { votes, newest, atCopy, lastWork } = await readBack(network, header, proof, log);
+  const { votes, newest, atCopy, lastWork, earlier } = await readBack(network, header, proof, log);
   const yeses = new Map<string, Set<number>>();
   for (const { verdict, chain } of votes.filter(({ verdict }) => verdict.reason.cause === 0)) {
     const agreed = (yeses.get(keyOf(verdict)) ?? new Set()).add(chain);
     must(agreed.size < chains.length, "the log has a yes from each of the bundle's chains");
     yeses.set(keyOf(verdict), agreed);
   }
-  if (!copy) {
+  const hasCopy = async (place: Place) => gives(network, await log.section(chain, place), id);
+  if (copy) {
+    must(atCopy && (await hasCopy(copy)), "the chain was not given the bundle at the place of the proof");
+  } else {
     must(newest && newest.time > header.expiry && (lastWork === 0 || proof.until >= lastWork + deadline), early);
-    return undefined;
   }
-  must(
-    atCopy &&
-      Math.max(...chains) <= network.chainCountAt(copy.slot) &&
-      (await gather(network, await log.section(chain, copy), id)).has(id),
-    "the chain was not given the bundle at the place of the proof",
-  );
+  const first = (await firstOf(earlier, hasCopy)) ?? (copy && atCopy && { place: copy, block: atCopy });
+  return first && abortAt(network, header, first, votes);
+}
 
-  // The copy ended as its chains would say.
+/** Reads batches from the oldest on, until one has a copy. */
+async function firstOf(batches: Batch[], hasCopy: (place: Place) => Promise<boolean>): Promise<Batch | undefined> {
+  batches.sort((a, b) => comparePlaces(a.place, b.place));
+  for (let at = 0; at < batches.length; at += sectionsAtOnce) {
+    const some = batches.slice(at, at + sectionsAtOnce);
+    const found = (await Promise.all(some.map(({ place }) => hasCopy(place)))).indexOf(true);
+    if (found >= 0) return some[found];
+  }
+  return undefined;
+}
+
+/** Says how a copy ended, as its chains would. */
+function abortAt(network: Network, header: wire.Header, { place: copy, block }: Batch, all: Vote[]): Abort {
+  const chains = header.legs.map(({ chain }) => chain);
+  const votes = all.filter(({ verdict }) => keyOf(verdict) === keyOf(copy));
+  const deadline = copy.slot + network.genesis.params.deadline_slots;
   const abort = (slot: number, reason: Abort["reason"], culprit: number) => ({
     place: copy,
     slot,
     reason,
     culprit: network.find(culprit)?.name,
   });
-  const { lagging } = atCopy;
-  const flagged = chains.find((chain) => lagging.includes(chain));
+  const flagged = chains.find((chain) => block.lagging.includes(chain));
   if (flagged) return abort(copy.slot, { cause: "lagging", code: "", detail: "" }, flagged);
-  const no = votes.find(({ verdict }) => keyOf(verdict) === keyOf(copy) && verdict.reason.cause !== 0);
+  const no = votes.find(({ verdict }) => verdict.reason.cause !== 0);
   if (no) return abort(no.slot, showReason(no.verdict.reason), no.chain);
   // The deciding leg is to blame only if all the others said yes by its last turn. Before version 3, any yes counted.
-  const silent = chains.find((chain) => chain !== header.decider && !yeses.get(keyOf(copy))?.has(chain));
-  const lastTurn = proof.until - network.genesis.params.report_age_slots;
-  const lateYeses = votes.filter(
-    ({ verdict, slot }) => keyOf(verdict) === keyOf(copy) && slot > lastTurn && network.rulesAt(slot) >= 3,
-  );
+  const silent = chains.find((chain) => chain !== header.decider && !votes.some((vote) => vote.chain === chain));
+  const lastTurn = deadline - network.genesis.params.report_age_slots;
+  const lateYeses = votes.filter(({ slot }) => slot > lastTurn && network.rulesAt(slot) >= 3);
   const late = chains.find((chain) => lateYeses.some((vote) => vote.chain === chain));
-  return abort(proof.until, { cause: "timeout", code: "", detail: "" }, silent ?? late ?? header.decider);
+  return abort(deadline, { cause: "timeout", code: "", detail: "" }, silent ?? late ?? header.decider);
 }
 
 /** A yes counts as a no unless it has a value within bounds for just the amounts that its chain sets. */
@@ -163,5 +193,7 @@ function judged(header: wire.Header, vote: Vote): Vote {
   const [name, detail] = [toUtf8("out_of_bounds"), toUtf8("its yes lacks values within the signed bounds")];
   return { ...vote, verdict: { ...vote.verdict, reason: { cause: 1, name, detail } } };
 }
+
+const comparePlaces = (a: Place, b: Place) => a.slot - b.slot || a.batch - b.batch;
 
 const keyOf = ({ slot, batch }: { slot: number | bigint; batch: number }) => `${slot} ${batch}`;

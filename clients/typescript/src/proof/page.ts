@@ -19,8 +19,8 @@ export interface Page {
   chain: number;
   after: number;
   until: number;
-  /** Newest first: the slot until, and each earlier one that had anything for the chain. */
-  slots: { header: wire.BlockHeader; hasWork: boolean }[];
+  /** Newest first: the slot until, and each earlier one that had anything for the chain, with its batches. */
+  slots: { header: wire.BlockHeader; batches: number[] }[];
   /** By id. Those of one slot are in the log's order. */
   votes: Map<string, Vote[]>;
 }
@@ -45,7 +45,7 @@ export async function verifyPage(network: Network, chain: number, slot: number, 
   for (const [i, { header, topic, slice }] of slices.entries()) {
     must(topic === chain, "a slice is of another chain");
     must(header.slot === (slices[i - 1]?.slice.prev ?? until), "a slice is left out");
-    page.slots.push({ header, hasWork: slice.batches.length > 0 });
+    page.slots.push({ header, batches: slice.batches.map(({ index }) => index) });
     for (const report of slice.reports) {
       for (const verdict of report.verdicts) {
         const votes = page.votes.get(verdict.id) ?? [];

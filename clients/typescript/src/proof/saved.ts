@@ -83,6 +83,19 @@ export async function gather(network: Network, sections: Sections, wanted?: stri
   return found;
 }
 
+/** The ids of all entries, whether or not they count. All the bundles that an outage catches search the same sections. */
+const listedIds = new WeakMap<Sections, Set<string>>();
+
+/** Reports whether sections have an entry of an id that counts. */
+export async function gives(network: Network, sections: Sections, id: string): Promise<boolean> {
+  let ids = listedIds.get(sections);
+  if (!ids) {
+    const entries = [...sections.byChain.values()].flatMap((data) => entriesOf(data, false));
+    listedIds.set(sections, (ids = new Set(entries.map(({ header }) => wire.header.digest(header)))));
+  }
+  return ids.has(id) && (await gather(network, sections, id)).has(id);
+}
+
 /** Returns undefined if a leg is missing. */
 export function assemble(network: Network, { header, legs }: Pieces): Submission | undefined {
   if (!legs.every((leg) => leg !== undefined)) return undefined;
