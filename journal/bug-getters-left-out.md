@@ -14,3 +14,6 @@ expiry would change between releases.
 **Cost.** A program that passes such an instance must give a plain object, or define `toJSON`.
 
 **Test.** "a field that JSON would leave out is refused" in `once.test.ts`.
+
+**One more kind,** found by reading: an object's own getter that is not enumerable, as `Object.defineProperty` makes by default, was
+left out too. It is refused as well (`json.test.ts`). A hidden field that is no getter is still left out, since libraries mark objects so.

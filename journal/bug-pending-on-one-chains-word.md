@@ -13,9 +13,9 @@ hints need.
 gateway that invents a place cannot outweigh an honest one. `fetch` goes on to the next chain that claims the id. The text of a
 client's `Error` is one line, and `status` escapes what a gateway says.
 
-**Rejected.** Ignoring `pending` in a search of all chains, which would deny an id that is in flight. TypeScript is unchanged:
-its `lookup` asks only chains that the caller names.
+**Rejected.** Ignoring `pending` in a search of all chains, which would deny an id that is in flight. Leaving TypeScript as it
+was, since its `lookup` asks only chains that the caller names: a gateway could still say `pending` for one. It makes the same check.
 
 **Cost.** A lookup of a pending id fetches one section, and says `unavailable` if storage cannot give it.
 
-**Tests.** `TestPendingNeedsAPlaceThatHoldsTheID`, `TestAGatewaysTextStaysOnItsLine`.
+**Tests.** `TestPendingNeedsAPlaceThatHoldsTheID`, `TestAGatewaysTextStaysOnItsLine`, and "pending needs a place that holds the id" in TypeScript.

@@ -6,10 +6,10 @@ import { type Ending, endingOf } from "./carrier.js";
 import { encode } from "./codec.js";
 import { fromAttempt, HarborlineError, must, unverified } from "./errors.js";
 import { expired } from "./fate.js";
-import { LogReader } from "./log.js";
+import { fetchSections, LogReader } from "./log.js";
 import type { CallOptions } from "./options.js";
 import { commitOf, type Subject, verifyEnding, verifyLeg } from "./proof/ending.js";
-import { gather } from "./proof/saved.js";
+import { gather, gives } from "./proof/saved.js";
 import * as wire from "./wire.js";
 
 type Leg = Outcome["legs"][number];
@@ -77,9 +77,11 @@ export class Endings {
       if (!reply) continue;
       const { progress } = reply;
       const proof = progress?.outcomes[0];
-      // After one chain's commit, the next has only to reach that slot.
-      if (!proof)
+      if (!proof) {
+        // After one chain's commit, the next has only to reach that slot.
+        if (legs.length === 0) await this.#checkOpen(attempt, id, chain, progress?.place);
         throw new HarborlineError("pending", "the id has a place, but no outcome yet", { retryAfterMs: legs.length });
+      }
       const leg = await this.caller.judged(attempt, progress.finalHeader, async (judge) => {
         const leg = await verifyLeg(judge, id, proof);
         must(leg.chain === chain, "the outcome is of another chain");
@@ -91,6 +93,17 @@ export class Endings {
     if (!down) return this.caller.verified(attempt, () => commitOf(chains, legs));
     if (legs[0]) return legs[0];
     throw down;
+  }
+
+  /** Throws unless storage bears out a chain's word, which is not signed, that an id is open at a place. */
+  async #checkOpen(attempt: Attempt, id: string, chain: string, at?: { slot: bigint; batch: number }): Promise<void> {
+    const place = { slot: Number(at?.slot ?? 0), batch: at?.batch ?? 0 };
+    const sections = await fetchSections(this.caller, attempt, place, [chain]).catch((cause: unknown) => {
+      if (!["not_found", "malformed"].includes(fromAttempt(cause).code)) throw cause;
+    });
+    if (!sections || !(await gives(this.caller.network, sections, id))) {
+      throw new HarborlineError("not_found", `${chain} says that the id is open at a place that does not hold it`);
+    }
   }
 }
 

@@ -83,8 +83,17 @@ function lostInJson(original: unknown, item: unknown, inArray: boolean): string 
   if (typeof item !== "object") return undefined;
   const kind = Object.prototype.toString.call(item).slice("[object ".length, -1);
   if (kind !== "Object") return kind === "Array" ? undefined : `a value of the type ${kind}`;
+  const getter = hiddenGetter(item);
+  if (getter !== undefined)
+    return `the getter ${getter}, which is not enumerable: give a plain object, or define toJSON`;
   const field = inheritedField(item);
   return field === undefined ? undefined : `the inherited field ${field}: give a plain object, or define toJSON`;
+}
+
+/** Names a getter of an object's own that is not enumerable, which is what Object.defineProperty makes by default. */
+function hiddenGetter(object: object): string | undefined {
+  const fields = Object.entries(Object.getOwnPropertyDescriptors(object));
+  return fields.find(([, field]) => !field.enumerable && "get" in field)?.[0];
 }
 
 /** Names a field that an object has only from its class or prototype, such as a getter. */

@@ -226,6 +226,16 @@ test("a lookup turns to the log for a named chain that is down", async () => {
   );
 });
 
+test("pending needs a place that holds the id", async () => {
+  const s = bundle();
+  const log = logOf(s, { 90: { copy: "badly signed" }, 100: { copy: "true" } });
+  const openAt = (slot: bigint) =>
+    fake.dial({ ...log, lookup: () => ({ progress: { stage: Stage.SAVED, place: { slot } } }) });
+  await assert.rejects(openAt(100n).lookup(s.id, ["chain-1"]), { code: "pending" });
+  await assert.rejects(openAt(90n).lookup(s.id, ["chain-1"]), { code: "not_found" });
+  await assert.rejects(openAt(100n).lookup(bundle().id, ["chain-1"]), { code: "not_found" });
+});
+
 test("the log speaks for a silent chain", async () => {
   const s = bundle();
   const cases: [Record<number, Slot>, unknown[]][] = [
@@ -266,10 +276,23 @@ test("the log speaks for a silent chain", async () => {
   const past = bundle(200);
   const claim = saying({ stage: Stage.EXPIRED, signedAbsences: [absenceOn(3, past)], logProofs: [byExpiry(201)] });
   await rejectsWith(
-    fake.dial({ ...logOf(past, { 100: { copy: "true" } }), ...claim }).submit(past),
+    fake.dial({ ...logOf(past, { 100: { copy: "badly signed" } }), ...claim }).submit(past),
     "expired",
     "refused",
   );
+});
+
+test("the ending is the first copy's, whichever a gateway or a chain shows", async () => {
+  const s = bundle(200);
+  const slots: Record<number, Slot> = { 70: { copy: "badly signed" }, 80: { copy: "true" }, 100: { copy: "true" } };
+  const lies: fake.Progress[] = [
+    { outcomes: [abortOn(3, s, busy, 1)], logProofs: [byCopy(100)] },
+    { stage: Stage.EXPIRED, signedAbsences: [absenceOn(3, s)], logProofs: [byExpiry(201)] },
+  ];
+  for (const lie of lies) {
+    const { place, slot, reason } = await fake.dial({ ...logOf(s, slots), ...saying(lie) }).submit(s);
+    assert.deepEqual([place.slot, slot, reason.cause], [80, 80 + deadline, "timeout"]);
+  }
 });
 
 test("a timeout is due to the chain whose yes left the deciding leg no turn", async () => {
