@@ -19,3 +19,8 @@ previous keys stay, with a warning. With `require_key` and no key the gateway ru
 **A slip in the fix.** A test of it rewrote `node.toml` in place, slowly. The first half was valid and had no `[clients]`, so every key
 was revoked and its followers ended. A file that has lost `require_key` now counts as unreadable
 (`TestSettingsThatAreHalfWrittenRevokeNoKey`). Other halves cannot be told from an edit, so replace the file by a rename.
+
+**A slip in that.** An edit that turned `require_key` off and removed one of several keys revoked nothing until a restart. A file that
+still lists a key is not cut off before `require_key`, so its keys count (`TestAKeyIsRevokedByAnEditThatAlsoTurnsRequireKeyOff`). One
+that loses `require_key` and every key is still passed over, with a warning: it asks for a gateway that anyone may call, and until
+the restart that makes it so, following it would shut everybody out.

@@ -2,6 +2,7 @@ package roles
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,4 +19,13 @@ func TestSettingsThatAreHalfWrittenRevokeNoKey(t *testing.T) {
 	keys, err := readKeys(dir, false)
 	require.NoError(t, err, "the last key has been removed")
 	require.Empty(t, keys)
+}
+
+func TestAKeyIsRevokedByAnEditThatAlsoTurnsRequireKeyOff(t *testing.T) {
+	dir := t.TempDir()
+	text := "listen = '127.0.0.1:7400'\nadmin = '127.0.0.1:7401'\n[[clients.key]]\nname = 'stays'\nsha256 = '" + strings.Repeat("ab", 32) + "'\n"
+	require.NoError(t, os.WriteFile(layout.SettingsPath(dir), []byte(text), 0o600))
+	keys, err := readKeys(dir, true)
+	require.NoError(t, err)
+	require.Len(t, keys, 1)
 }

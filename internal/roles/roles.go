@@ -70,14 +70,15 @@ func gatewayRole(folder *layout.Folder) daemon.Role {
 	}
 }
 
-// readKeys takes a file that has lost require_key for one that is still being written, which must revoke no key.
+// readKeys takes a file that has lost require_key and all keys for one that is still being written, which must revoke
+// no key. In a file that has a key, require_key would have come before it.
 func readKeys(dir string, required bool) ([]access.Key, error) {
 	settings, err := layout.ReadSettings(dir)
 	if err != nil {
 		return nil, err
 	}
 	clients := cmp.Or(settings.Clients, new(access.Settings))
-	if required && !clients.RequireKey {
+	if required && !clients.RequireKey && len(clients.Keys) == 0 {
 		return nil, errors.New("the settings lack require_key, and turning that off takes a restart")
 	}
 	return clients.Keys, nil
