@@ -23,7 +23,8 @@ func TestSettingsThatAreHalfWrittenRevokeNoKey(t *testing.T) {
 
 func TestAKeyIsRevokedByAnEditThatAlsoTurnsRequireKeyOff(t *testing.T) {
 	dir := t.TempDir()
-	text := "listen = '127.0.0.1:7400'\nadmin = '127.0.0.1:7401'\n[[clients.key]]\nname = 'stays'\nsha256 = '" + strings.Repeat("ab", 32) + "'\n"
+	text := "listen = '127.0.0.1:7400'\nadmin = '127.0.0.1:7401'\napi = '127.0.0.1:7402'\n" +
+		"[[clients.key]]\nname = 'stays'\nsha256 = '" + strings.Repeat("ab", 32) + "'\n"
 	require.NoError(t, os.WriteFile(layout.SettingsPath(dir), []byte(text), 0o600))
 	keys, err := readKeys(dir, true)
 	require.NoError(t, err)
