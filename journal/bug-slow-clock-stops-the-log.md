@@ -17,9 +17,14 @@ of a quorum have all read. If the log is ahead of them too, that raises nothing.
 | vote by a floor at full speed | lying leaders could keep a log's lead for ever, and a restart would still leave the floor behind |
 | take the word of f + 1 peers, or take it at any time | one fast clock and the liars could then move a sound log ahead |
 
-**Left.** A slow clock that is still ahead of the last slot is not seen to be slow. While the quorum needs it, slots wait for it.
-In the simulator, with one of four down and a clock 1 s behind from the first slot, the log made 1 slot a second in place of 100. With
-an hour, the slots bore the slow clock's time. The only remedy in sight is the third in the table.
-`TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot` is expected to fail.
+**A clock that was needed from the first slot.** It is never behind the log, which waits for it, so it did not ask. In the simulator, with
+one of four down and a clock 1 s behind, the log made 1 slot a second in place of 100. With an hour, the slots bore the slow clock's time.
 
-**Test.** `TestTheLogKeepsItsPaceAndTimeWhenItNeedsTheVoteOfASlowClock`.
+A node therefore also asks when a block is too early for it. That proves nothing about its own clock, so it waits a quarter of a second for all
+answers, and takes the least, and only if the rest of a quorum have answered. One right clock that answers thus prevents what the table's third row fears.
+
+**Cost.** If all other right clocks are silent, the rest of a quorum with fast clocks move the log ahead, where it took a whole quorum. The node cannot
+tell that from its own clock being slow. Two slow clocks that are both needed side with each other, as does a liar, and then slots still wait.
+
+**Tests.** `TestTheLogKeepsItsPaceAndTimeWhenItNeedsTheVoteOfASlowClock`, `TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot` and
+`TestFastClocksShortOfAQuorumDoNotMoveTheLog`.

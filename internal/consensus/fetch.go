@@ -120,6 +120,9 @@ func (e *Engine) onAskViews(from wire.NodeID, ask *wire.AskViews) {
 		reply.Decisions = append(reply.Decisions, *e.finalized)
 	}
 	offered := e.certified()
+	if e.noteLag(from.Index, ask.From) {
+		clear(offered)
+	}
 	for _, hash := range ask.Have {
 		if c := e.blocks[hash]; c != nil && offered[c.block.Header.View] == c {
 			delete(offered, c.block.Header.View)

@@ -85,7 +85,7 @@ func (c *steadyClock) tick(now time.Time, last wire.Time) {
 	if last != c.last {
 		c.last = last
 		if c.newest > last.Add(droppedLead) { // if that block still stands, its child's view raises the floor again
-			c.newest = 0
+			c.newest, c.floor = 0, time.Time{}
 		}
 		c.metrics.clockLead.Set(c.reading.Sub(last.Std()).Seconds())
 	}
@@ -102,7 +102,7 @@ func (c *steadyClock) tick(now time.Time, last wire.Time) {
 // one also keeps the floor from being ahead of it, so floors that drifted apart in an outage agree again.
 func (c *steadyClock) accepted(t wire.Time) {
 	var floor time.Time
-	if c.newest != 0 {
+	if !c.floor.IsZero() {
 		floor = c.floor.Add(wire.Slewed(c.at.Sub(c.floorAt)))
 	}
 	if t > c.newest {

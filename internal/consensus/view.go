@@ -69,7 +69,7 @@ func (e *Engine) schedule(view wire.View, r *round, parent *candidate, now time.
 
 func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Time) {
 	proposal, entry, state := e.build(view, parent, at)
-	e.cfg.Send(proposal, e.committee.Nodes...)
+	e.cfg.Send(proposal, e.audience()...)
 	e.pace.tellClock(&proposal.Block)
 	c := &candidate{block: &proposal.Block, hash: state.Hash, seen: e.cfg.Now(), entry: entry, state: state}
 	if entry == nil {
@@ -115,8 +115,10 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 		})
 	case r.verdict != accepted:
 	case c.state.Time > e.pace.clock.time(now.Add(ClockMargin+maxTimeout)):
-		r.verdict = rejected
-	case e.pace.timely(view, r, now):
+		r.verdict, e.witnesses.doubts = rejected, true
+	case !e.pace.timely(view, r, now):
+		e.witnesses.doubts = true
+	default:
 		e.cast(wire.Ballot{Kind: wire.Notarize, View: view, Block: c.hash})
 		e.backed = c.hash
 		e.host.Backing()

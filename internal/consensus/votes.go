@@ -127,7 +127,7 @@ func (e *Engine) gate(v *wire.Vote) {
 		if v.Ballot.Kind == wire.Finalize {
 			e.host.Finalizing(v.Ballot)
 		}
-		e.cfg.Send(v, e.committee.Nodes...)
+		e.cfg.Send(v, e.audience()...)
 		e.release(p)
 	})
 }
@@ -167,6 +167,7 @@ func (e *Engine) onVote(from wire.NodeID, v *wire.Vote) {
 	}
 	e.pace.heard(from.Index, v.Ballot)
 	if view > e.Final().View {
+		e.noteLag(from.Index, view)
 		e.count(&e.round(view).polls[v.Ballot.Kind], heardVote{Vote: v})
 	}
 }

@@ -1,0 +1,39 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// A member that is lagViews behind takes all slots as history. Sending it the present too would double what its line
+	// must carry, since it cannot keep that for long.
+	lagViews = 256
+	// lagLife covers a round of its questions to all peers.
+	lagLife = 3 * time.Second
+)
+
+// laggards is until when each member is left out of proposals and votes. That rests on its own word, so a liar leaves out
+// only itself. To the member it is a loss of messages, and it ends with its next question from nearby, or its next vote.
+type laggards [wire.MaxMembers]time.Time
+
+// noteLag takes the first view that a member lacks, and reports whether it is a laggard.
+func (e *Engine) noteLag(member uint8, lacks wire.View) bool {
+	lags := lacks.Epoch() == e.epoch() && lacks+lagViews < e.Final().View
+	if e.laggards[member] = (time.Time{}); lags {
+		e.laggards[member] = e.cfg.Now().Add(lagLife)
+	}
+	return lags
+}
+
+// audience is the members that are sent proposals and votes.
+func (e *Engine) audience() []wire.NodeID {
+	now := e.cfg.Now()
+	lags := func(id wire.NodeID) bool { return now.Before(e.laggards[id.Index]) }
+	if !slices.ContainsFunc(e.committee.Nodes, lags) {
+		return e.committee.Nodes
+	}
+	return slices.DeleteFunc(slices.Clone(e.committee.Nodes), lags)
+}
