@@ -12,9 +12,8 @@ emptied in turn, each after `/readyz`. The gateway then reached a third.
 **What lost.** Waiting out the 1,000 slots: it closes the gap below too, but with slots of 50 ms and a batch life of 300 it takes 30 s, and the simulator
 requires readiness within 20 s. A gateway that forgets a restarted node's receipts: it may be out of reach at that moment.
 
-**What remains.** The node is ready if no live peer holds the batch, and so is one on an old disk that shows no loss. The redundancy figure covers the first case.
+**What remains.** For a batch that no live peer holds, see [the gateways' part](bug-ready-while-a-gateway-holds-an-old-receipt.md).
 
 **Cost.** An emptied node is ready 3 s after its start at the earliest while a peer is down. While a peer rebuilds, it waits for that, for up to 1,000 slots.
 
 **Tests.** `TestAnEmptiedNodeIsNotReadyWhileOnePeerHoldsAnOpenBatch` in `internal/storage`.
-`TestAnEmptiedNodeIsNotReadyWhileAReceiptThatOnlyItGaveCanBeOrdered` shows what remains, and is expected to fail.

@@ -15,10 +15,9 @@ The patrol names a lost segment again whenever it comes by, also after its recor
 **What lost.** Lost debts for such records: nodes that share an archive which returns wrong bytes would all stop signing. Not being ready while the archive gives no answer,
 which was the first attempt: the outage of a shared archive would make every node unready, and `TestANetworkOnAFolder` requires that a node can be restarted during one.
 
-**What remains.** An archive that is gone for good looks like one that is down, so its node stays ready. The redundancy figure does not count it.
+**What remains.** See [the silent archive](bug-ready-with-a-silent-archive.md) and [the sample](bug-archive-was-only-sampled.md).
 
 **Cost.** After a start, readiness waits for up to 64 probes of the archive, or for two of them to fail. It also waits for one pass over the index if a segment was ever dropped.
 
 **Tests.** `TestANodeWithAnEmptiedArchiveSignsButIsNotReadyUntilItHasRebuilt` in `internal/storage`. `TestABadArchiveCostsOnlyTime` had required a node
 to be ready a second after a start with an archive that returns wrong bytes. It requires that it signs by then, that it is not ready, and that all are ready once the archives are well.
-`TestANodeWhoseArchiveNeverAnswersAgainIsNotReady` shows what remains, and is expected to fail.

@@ -168,9 +168,17 @@ func (n *network) survives(takeAway func() (bringBack func())) {
 
 	bringBack := takeAway()
 	n.transfer(transfers / 2)
-	n.restart(n.of(wire.RoleStorage)[0], n.of(wire.RoleSequencer)[0])
+	storage, sequencer := n.of(wire.RoleStorage), n.of(wire.RoleSequencer)[0]
+	for _, node := range []*localnet.Node{storage[0], sequencer} {
+		require.NoError(n.t, node.Stop())
+		require.NoError(n.t, node.Start())
+	}
+	require.Eventually(n.t, func() bool { return sequencer.Ready(n.t.Context()) }, time.Minute, 20*time.Millisecond)
+	require.NoError(n.t, storage[3].Stop()) // so that every batch needs the receipt of the restarted one
 	n.transfer(transfers / 2)
+	require.False(n.t, storage[0].Ready(n.t.Context()), "it cannot tell what its archive has")
 	bringBack()
+	n.start(storage[3])
 	n.awaitArchived()
 	require.GreaterOrEqual(n.t, int(n.audit(0).Batches), 2*transfers)
 }

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"path"
+	"sync/atomic"
 
 	"harborline.example/harborline/internal/node"
 )
@@ -94,12 +95,14 @@ func (s *segments) probe(segment Segment) error {
 type copied struct {
 	archive node.Archive
 	name    string
+	segment Segment
 	bad     bool // it keeps failing while the archive answers other reads
+	failed  *atomic.Pointer[failedRead]
 }
 
 func (s *segments) copyOf(segment Segment, id identity) copied {
 	_, bad := s.badFiles.Load(segment)
-	return copied{s.archive, path.Join(s.fs.PathBase(s.dir), fileName(segment, id)), bad}
+	return copied{s.archive, path.Join(s.fs.PathBase(s.dir), fileName(segment, id)), segment, bad, &s.failed}
 }
 
 func (c copied) ReadAt(buf []byte, offset int64) (int, error) {
@@ -109,6 +112,7 @@ func (c copied) ReadAt(buf []byte, offset int64) (int, error) {
 	} else if err != nil && c.bad {
 		return 0, fmt.Errorf("%w: in the archive: %s", ErrUnreadable, err.Error())
 	} else if err != nil {
+		c.failed.Store(&failedRead{c, offset, len(buf)})
 		// The cause is flattened, so that it is never taken for a fault of the node's disk.
 		return 0, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}

@@ -14,6 +14,7 @@ const (
 	nameFormat       = "%010d-%08x.v%d" + nameSuffix
 	digestNameFormat = "%010d-%08x-%08x.v%d" + nameSuffix
 	nameSuffix       = ".log"
+	numberDigits     = 10
 	formatVersion    = 2
 )
 

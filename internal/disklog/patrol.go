@@ -15,42 +15,32 @@ import (
 const (
 	// readEvery is how often one archived segment is read whole. After new damage the next is read at once.
 	readEvery = time.Minute
-	// probeEvery is how often the archive is asked for the last byte of one.
-	probeEvery = 5 * time.Second
-	// probeStep segments are probed in one Work. So many, spread from the newest to the oldest, are probed after a start.
+	// probeEvery is how often the archive is asked for the last byte of one. A probe that fails is repeated sooner.
+	probeEvery, probeAgain = 5 * time.Second, time.Second
+	// probeStep segments are probed in one Work.
 	probeStep = 64
 	// After maxSilence without an answer, the archive's segments do not count as held.
 	maxSilence = 20 * time.Second
-	// A file is bad once it has failed maxStrikes times in a row while the archive answered other reads.
-	maxStrikes = 3
 )
 
-// patrol looks for segments that the archive has lost or damaged. Files are seldom lost alone, so each new loss starts
-// a sweep that probes them all.
+// patrol looks for segments that the archive has lost or damaged. It compares the archive's list with the catalog
+// (census.go), probes one file after another, and reads each whole in turn.
 type patrol struct {
 	cfg     node.Config
 	log     *Log
 	owner   Owner
 	damaged prometheus.Counter
 
-	sampled      bool      // the check after the start is over
+	census       census
+	trial        trial
 	silentSince  time.Time // zero while the archive answers
-	sweep        Segment   // the next that the sweep probes, or zero
+	answered     bool      // a probe, since the start
+	warned       bool      // of the present silence
 	probed, read Segment   // the last of each round
 	known        map[Segment]bool
 	// unlisted is what the survey found, and relistAt the segment from which its entries are looked for next.
 	unlisted []Stretch
 	relistAt Segment
-
-	witness                   Segment // the last that was probed to tell a bad file from an outage
-	probeStrikes, readStrikes strikes
-	warned                    bool // of the present silence
-}
-
-// strikes counts the failures of one segment's file.
-type strikes struct {
-	segment Segment
-	count   int
 }
 
 func startPatrol(cfg node.Config, log *Log, owner Owner, damaged prometheus.Counter) *patrol {
@@ -58,15 +48,19 @@ func startPatrol(cfg node.Config, log *Log, owner Owner, damaged prometheus.Coun
 	// Starting anywhere, a node that often restarts still comes to every segment.
 	p.read = Segment(cfg.Rand().Uint32N(uint32(p.last()) + 1))
 	p.probed = p.read
+	p.census.demand()
 	p.survey()
 	cfg.After(readEvery, p.readNext)
+	cfg.After(probeEvery, p.tryNext)
 	return p
 }
 
 func (p *patrol) last() Segment { return Segment(p.log.segments.catalog.last.Load()) }
 
-func (p *patrol) vouches() bool {
-	return p.sampled && p.sweep == 0 && (p.silentSince.IsZero() || p.cfg.Now().Sub(p.silentSince) < maxSilence)
+func (p *patrol) vouches() bool { return p.answered && !p.census.needed && !p.silent() }
+
+func (p *patrol) silent() bool {
+	return !p.silentSince.IsZero() && p.cfg.Now().Sub(p.silentSince) >= maxSilence
 }
 
 func (p *patrol) survey() {
@@ -97,49 +91,51 @@ func (p *patrol) noteUnlisted(found []Stretch) {
 
 // due returns the segments to probe next, and how many of them that are archived will do.
 func (p *patrol) due() (due []Segment, enough int) {
-	last := p.last()
-	for i := Segment(0); i < min(probeStep, last); i++ {
-		switch {
-		case p.sweep != 0:
-			due = append(due, min(p.sweep+i, last))
-		case !p.sampled:
-			due = append(due, last-Segment(uint64(i)*uint64(last-1)/uint64(max(min(probeStep, last)-1, 1))))
-		default:
-			due, enough = append(due, (p.probed+i)%last+1), 1
-		}
+	if absent := p.census.absent; len(absent) > 0 {
+		due = slices.Clone(absent[:min(len(absent), probeStep)])
+		return due, len(due)
 	}
-	if due = slices.Compact(due); enough == 0 {
-		enough = len(due)
+	for i, last := Segment(0), p.last(); i < min(probeStep, last); i++ {
+		due = append(due, (p.probed+i)%last+1)
 	}
-	return due, enough
+	return due, 1
 }
 
+// probeNext takes the next step of the census, or else probes the next segment.
 func (p *patrol) probeNext() {
-	due, enough := p.due()
 	if p.silentSince.IsZero() {
 		p.silentSince = p.cfg.Now()
 	}
-	sweeping := p.sweep != 0
-	var present, lost []Segment
-	var reached Segment
+	if c := &p.census; len(c.absent) == 0 && c.next != 0 {
+		p.listNext(p.probeDue)
+	} else {
+		p.probeDue()
+	}
+}
+
+func (p *patrol) probeDue() {
+	due, enough := p.due()
+	var lost []Segment
 	var err error
-	witness, answered := p.witness, false
+	done := 0
 	p.cfg.Work(func() {
-		for i := 0; i < len(due) && len(present)+len(lost) < enough && err == nil; i++ {
-			reached = due[i]
-			switch failure := p.log.segments.probe(reached); {
+		for found := 0; done < len(due) && found < enough; done++ {
+			switch failure := p.log.segments.probe(due[done]); {
 			case failure == nil:
-				present = append(present, reached)
+				found++
 			case isAny(failure, ErrCorrupt, ErrUnreadable):
-				lost = append(lost, reached)
+				found, lost = found+1, append(lost, due[done])
 			case !errors.Is(failure, ErrGone):
 				err = failure
-				witness, answered = p.answers(witness, reached)
+				return
 			}
 		}
 	}, func() {
-		if p.witness = witness; answered {
-			p.strike(&p.probeStrikes, reached)
+		c := &p.census
+		if len(c.absent) > 0 {
+			c.absent = c.absent[done:]
+		} else if done > 0 {
+			p.probed = due[done-1]
 		}
 		var damage []Stretch
 		for _, segment := range lost {
@@ -148,16 +144,16 @@ func (p *patrol) probeNext() {
 			}
 		}
 		p.report(damage)
-		if err == nil {
-			p.silentSince, p.sampled, p.probed = time.Time{}, true, reached
-			p.probeStrikes, p.warned = strikes{}, false
-			if sweeping {
-				p.sweep = (reached + 1) % (p.last() + 1)
+		if err != nil {
+			if p.silent() {
+				p.warn(err)
+				c.demand() // what comes back may not be what went away
 			}
-		} else if p.cfg.Now().Sub(p.silentSince) >= maxSilence {
-			p.warn(err)
+			p.cfg.After(probeAgain, p.probeNext)
+			return
 		}
-		if err == nil && p.sweep != 0 {
+		p.silentSince, p.answered, p.warned = time.Time{}, true, false
+		if c.advance() {
 			p.probeNext()
 		} else {
 			p.cfg.After(probeEvery, p.probeNext)
@@ -166,13 +162,12 @@ func (p *patrol) probeNext() {
 }
 
 func (p *patrol) readNext() {
-	if last := p.last(); last > 0 && p.readStrikes.count == 0 {
+	if last := p.last(); last > 0 {
 		p.read = p.read%last + 1
 	}
 	s, segment, relistAt := p.log.segments, p.read, p.nextUnlisted()
 	var damage, unlisted []Stretch
 	var err error
-	answered := false
 	p.cfg.Work(func() {
 		if s.forgetSearches(); relistAt != 0 {
 			_ = s.relist(relistAt) // the next round tries again
@@ -180,14 +175,8 @@ func (p *patrol) readNext() {
 		unlisted, _ = s.survey(max(segment, 1), segment) // and so it does here
 		if l, _ := s.catalog.get(segment); l.size > 0 && !s.has(segment) {
 			damage, err = p.log.check(segment) // an archive that is down shows in the failures
-			answered = errors.Is(err, ErrUnreachable) && s.probe(segment) == nil
 		}
 	}, func() {
-		if answered && p.readStrikes.count < maxStrikes {
-			p.strike(&p.readStrikes, segment)
-		} else {
-			p.readStrikes = strikes{}
-		}
 		if p.noteUnlisted(unlisted); err == nil && len(damage) == 0 {
 			delete(p.known, segment)
 			s.badFiles.Delete(segment)
@@ -198,30 +187,6 @@ func (p *patrol) readNext() {
 			p.cfg.After(readEvery, p.readNext)
 		}
 	})
-}
-
-// strike notes a failure that was the file's own. After enough of them, its errors are damage and no longer an outage.
-func (p *patrol) strike(s *strikes, segment Segment) {
-	if s.segment != segment {
-		*s = strikes{segment: segment}
-	}
-	if s.count++; s.count >= maxStrikes {
-		p.log.segments.badFiles.Store(segment, true)
-	}
-}
-
-// answers probes the first archived segment past one, other than the one that has failed. It belongs in a Work.
-func (p *patrol) answers(past, failed Segment) (asked Segment, answered bool) {
-	asked = past
-	for range min(probeStep, p.last()) {
-		if asked = asked%p.last() + 1; asked == failed {
-			continue
-		}
-		if err := p.log.segments.probe(asked); !errors.Is(err, ErrGone) {
-			return asked, err == nil || errors.Is(err, ErrCorrupt)
-		}
-	}
-	return asked, false
 }
 
 // warn names the cause once for each silence.
@@ -244,7 +209,8 @@ func (p *patrol) nextUnlisted() Segment {
 	return 0
 }
 
-// report tells the owner of damage. If that is news, it also raises the alarm and starts a sweep.
+// report tells the owner of damage. If that is news, it also raises the alarm and demands a census, since files are seldom lost
+// alone.
 func (p *patrol) report(damage []Stretch) (news bool) {
 	if len(damage) == 0 {
 		return false
@@ -262,7 +228,7 @@ func (p *patrol) report(damage []Stretch) (news bool) {
 		p.cfg.Log.Warn("an archived segment is damaged or missing; getting its records from other nodes",
 			"segment", damage[0].From.Segment(), "segments", count)
 		p.damaged.Add(float64(count))
-		p.sweep = max(p.sweep, 1)
+		p.census.demand()
 	}
 	p.owner.Suspect(damage)
 	return count > 0

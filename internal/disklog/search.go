@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"sync"
 
@@ -46,8 +45,7 @@ func (s *segments) search(around Segment) (map[Segment]match, error) {
 	if known {
 		return found, nil
 	}
-	number := fmt.Sprintf("%010d", uint32(first))
-	files, err := s.archive.List(path.Join(s.fs.PathBase(s.dir), number[:len(number)-searchDigits]))
+	files, err := s.archive.List(s.prefixOf(first, searchDigits))
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}

@@ -85,12 +85,8 @@ func TestABadArchiveCostsOnlyTime(t *testing.T) {
 			require.Len(t, r.ask(0, r.sent[len(r.sent)-1]).Shards, 1)
 			r.nodes[0].Crash()
 			require.NoError(t, r.nodes[0].Start())
-			if all[0].Down {
-				r.awaitReady(time.Second, 0)
-			} else {
-				r.awaitSigning(time.Second, 0)
-				require.False(t, r.core(0).Ready(), "its archive does not have what it has signed for")
-			}
+			r.awaitSigning(time.Second, 0)
+			require.False(t, r.RunUntil(time.Second, r.core(0).Ready), "it cannot read what it has signed for")
 
 			for _, a := range all {
 				set(a, false)
@@ -132,7 +128,7 @@ func TestAnIndexIsMadeAgainFromTheArchive(t *testing.T) {
 	r.Run(3 * time.Second)
 	require.Less(t, all[0].Gets, 100, "it waits for the archive, and does not spin")
 	all[0].Down = false
-	r.awaitSigning(3*time.Second, 0)
+	r.awaitReady(3*time.Second, 0)
 	r.readBack(0, 1, 2, 3)
 	require.Zero(t, r.metric(0, "repaired_batches_total"))
 }
@@ -153,7 +149,7 @@ func TestAnEmptyNodeIsRestoredFromCopiesOfItsSegments(t *testing.T) {
 		n.Disk.WriteFile("data/"+name, data)
 	}
 	require.NoError(t, n.Start())
-	r.awaitSigning(3*time.Second, 0)
+	r.awaitReady(3*time.Second, 0)
 	r.readBack(0, 1, 2, 3)
 	require.Less(t, r.metric(0, "repaired_batches_total"), len(r.sent)/3, "only the segment that was not sealed")
 }

@@ -9,10 +9,10 @@ import (
 
 // A node on an old disk may lack batches that it signed for and that are not ordered yet, so no certificate shows it.
 // After each start it is therefore unaccounted until their fate is known. That is so once the log has passed
-// standing.sure. It is so much sooner if the batches that a quorum's worth of the others held at that time are decided,
+// standing.sure. It is so much sooner if the batches that enough of the others held at that time are decided,
 // since a quorum holds any batch with a certificate. That leaves out a receipt for a batch which is still on its
-// way to the others. So a node that knows of a loss is ready only once the batches of every live peer are decided, and
-// does not vouch before standing.sure.
+// way to the others, and of which only its gateway can tell (gateways.go). A gateway may lie, so a node that knows of a
+// loss is ready only once the batches of every live peer are decided too, and does not vouch before standing.sure.
 
 // peerSilence is how long a silent node's shards still count toward the redundancy.
 const peerSilence = 3 * time.Second
@@ -29,10 +29,11 @@ type peers struct {
 }
 
 type peer struct {
-	vouches    bool
-	complete   wire.Slot
-	heard      time.Time
-	answeredAt int // one past the tick in which it last had an answer
+	vouches      bool
+	complete     wire.Slot
+	heard        time.Time
+	answeredAt   int       // one past the tick in which it last had an answer
+	answeredHead wire.Slot // in that answer
 
 	// What it had taken when it was first heard is decided, by the slot decidedBy.
 	witness, decided bool
@@ -45,7 +46,9 @@ func (n *Node) accounted() bool {
 	if s := &n.standing; n.sure() || !s.placed || n.follower.Head() < s.target {
 		return n.sure()
 	}
-	return n.quorumWith(n.decided)
+	// Of so many, one has any certified batch, though all that did not sign for it are among them, and as many liars.
+	group := n.cfg.Network.Group(n.group)
+	return n.countPeers(n.decided) >= min(group.Quorum-1, 2*(group.Size()-group.Quorum)+1)
 }
 
 func (n *Node) decided(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() }
@@ -65,25 +68,26 @@ func (n *Node) cleared() bool {
 	return true
 }
 
-func (n *Node) hearsQuorum() bool { return n.quorumWith(n.alive) }
+func (n *Node) hearsQuorum() bool {
+	return 1+n.countPeers(n.alive) >= n.cfg.Network.Group(n.group).Quorum
+}
 
 func (n *Node) alive(p *peer) bool { return n.cfg.Now().Sub(p.heard).Abs() < peerSilence }
 
-// quorumWith reports whether this node and the others that a function picks make a quorum.
-func (n *Node) quorumWith(picks func(*peer) bool) bool {
-	group, count := n.cfg.Network.Group(n.group), 1
-	for i := range group.Size() {
+func (n *Node) countPeers(picks func(*peer) bool) (count int) {
+	for i := range n.cfg.Network.Group(n.group).Size() {
 		if i != int(n.position) && picks(&n.peers.all[i]) {
 			count++
 		}
 	}
-	return count >= group.Quorum
+	return count
 }
 
-// reviewStanding is a tick's work toward being accounted, and its note of what the others should hold.
-func (n *Node) reviewStanding() {
-	p, s, now := &n.peers, &n.standing, n.cfg.Now()
-	if accounted := n.accounted(); !accounted || s.emptied {
+// seekAccount asks for all that the node needs in order to know the fate of its old receipts.
+func (n *Node) seekAccount() {
+	s := &n.standing
+	if accounted := n.accounted(); !accounted || s.emptied || !n.released() {
+		n.askGateways()
 		if !accounted || !n.cleared() {
 			n.tellHoldings()
 		}
@@ -94,6 +98,12 @@ func (n *Node) reviewStanding() {
 			}
 		}
 	}
+}
+
+// reviewStanding is a tick's work toward being accounted, and its note of what the others should hold.
+func (n *Node) reviewStanding() {
+	p, now := &n.peers, n.cfg.Now()
+	n.seekAccount()
 	if hung := n.diskHung(); hung != p.hung {
 		if p.hung = hung; hung {
 			n.cfg.Log.Warn("writes to the disk do not end; the node is not ready until they do")
@@ -153,8 +163,9 @@ func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
 		}
 		p.decided, p.decidedBy = m.Decided >= p.taken, m.Head
 	}
-	if m.Asks && p.answeredAt != n.ticks+1 { // once a tick, since it takes a pass over the intake
-		p.answeredAt = n.ticks + 1
+	// It answers once a tick or a slot, since that takes a pass over the intake.
+	if head := n.follower.Head(); m.Asks && (p.answeredAt != n.ticks+1 || p.answeredHead != head) {
+		p.answeredAt, p.answeredHead = n.ticks+1, head
 		n.cfg.Send(n.holdings(), from)
 	}
 }

@@ -21,17 +21,17 @@ func (n *Node) diskHung() bool {
 }
 
 // Ready reports whether the node takes new batches, and has every batch that it has signed for. An archive that
-// gives no answer is taken to be down, and to hold what it did.
+// gives no answer may be gone for good, so what lies there does not count.
 func (n *Node) Ready() bool {
 	return n.standing.signing && n.follower.Current() && !n.diskFull() && !n.diskHung() && n.accounted() &&
-		n.rebuilt() && n.cleared() && n.archiver.Tried() && !n.doubtsLocations() && !n.owesUnread()
+		n.rebuilt() && n.cleared() && n.released() && n.archiveHolds() && !n.doubtsLocations() && !n.owesUnread()
 }
 
 // vouches reports whether the node can read all that its index says, and has any batch that it signed for and that is
 // yet to be ordered.
 func (n *Node) vouches() bool {
 	return n.accounted() && !n.standing.emptied && !n.damaged() && !n.diskHung() && n.books.doubts == 0 &&
-		n.archiver.Vouches() && !n.doubtsLocations()
+		n.released() && n.archiveHolds() && !n.doubtsLocations()
 }
 
 // fit answers AskFitness.

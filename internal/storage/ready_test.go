@@ -36,11 +36,15 @@ func TestANodeWhoseArchiveNeverAnswersAgainIsNotReady(t *testing.T) {
 	all[0].Down = true
 	r.Run(time.Minute)
 	require.Equal(t, 11, r.redundancy())
-	var broken error
-	if r.core(0).Ready() {
-		broken = errors.New("the node is ready, and the shards in its archive are gone")
-	}
-	knownbug.Shows(t, broken)
+	require.False(t, r.core(0).Ready())
+	r.nodes[0].Crash()
+	require.NoError(t, r.nodes[0].Start())
+	require.False(t, r.RunUntil(25*time.Second, r.core(0).Ready))
+	r.requireAllSign()
+
+	all[0].Down = false // as when it is given an empty one
+	r.awaitReady(20*time.Second, 0)
+	r.readBack(0, 1, 2, 3)
 }
 
 func TestANodeThatCannotReadItsNewestSegmentIsNotReadyUntilItHasRebuilt(t *testing.T) {
@@ -89,11 +93,49 @@ func TestAnEmptiedNodeIsNotReadyWhileOnePeerHoldsAnOpenBatch(t *testing.T) {
 	require.GreaterOrEqual(t, wire.Slot(len(r.slots)), b.stores[0].Header.LastSlot)
 }
 
-func TestAnEmptiedNodeIsNotReadyWhileAReceiptThatOnlyItGaveCanBeOrdered(t *testing.T) {
+func TestANodeIsNotReadyWhileAReceiptThatOnlyItGaveCanBeOrdered(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*rig, *sim.Disk){
+		"emptied": func(r *rig, _ *sim.Disk) { r.nodes[0].Wipe() },
+		"old":     func(r *rig, old *sim.Disk) { r.nodes[0].Rewind(old) },
+		"old, and the gateway is out of reach": func(r *rig, old *sim.Disk) {
+			r.nodes[0].Rewind(old)
+			r.gateway.Isolated = true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.load(200 * time.Millisecond)
+			old, b := r.nodes[0].Backup(), r.send(r.seal(1000), 0)
+			r.Run(100 * time.Millisecond)
+			require.Len(t, b.receipts, 1)
+			lose(r, old)
+			require.NoError(t, r.nodes[0].Start())
+			r.awaitSigning(time.Second, 0)
+			require.True(t, r.RunUntil(2*windowLives*batchLife*slotEvery, func() bool { return r.core(0).Ready() || r.core(0).vouches() }))
+			require.GreaterOrEqual(t, wire.Slot(len(r.slots)), b.stores[0].Header.LastSlot)
+		})
+	}
+}
+
+func TestAsManyEmptiedNodesAsTheGroupCanBearAreSoonReady(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(200 * time.Millisecond)
+	for _, n := range r.nodes[:5] {
+		n.Wipe()
+		require.NoError(t, n.Start())
+	}
+	r.awaitReady(batchLife*slotEvery, span(0, 5)...)
+	r.readBack(0, 1, 2, 3)
+}
+
+func TestAnEmptiedNodeIsNotReadyWhileALyingGatewayHidesItsReceipt(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	r.load(time.Second)
 	b := r.send(r.seal(1000), 0)
+	b.withheld = true
 	r.Run(100 * time.Millisecond)
 	require.Len(t, b.receipts, 1)
 	r.nodes[0].Wipe()
@@ -101,7 +143,7 @@ func TestAnEmptiedNodeIsNotReadyWhileAReceiptThatOnlyItGaveCanBeOrdered(t *testi
 	r.awaitReady(2*windowLives*batchLife*slotEvery, 0)
 	var broken error
 	if wire.Slot(len(r.slots)) < b.stores[0].Header.LastSlot {
-		broken = errors.New("the node is ready, and a gateway can still use its receipt for a shard that is gone")
+		broken = errors.New("the node is ready, and a lying gateway can still use its receipt for a shard that is gone")
 	}
 	knownbug.Shows(t, broken)
 }

@@ -119,7 +119,7 @@ func TestANewIndexStillKnowsWhatIsOwed(t *testing.T) {
 	r.load(2 * time.Second)
 	require.Zero(t, r.metric(0, "receipts_total"))
 	r.Filter = nil
-	r.awaitSigning(2*time.Second, 0)
+	r.awaitReady(2*time.Second, 0)
 	r.readBack(0, 1, 2, 3)
 }
 

@@ -53,7 +53,7 @@ func TestALostDiskIsRebuiltBeforeSigning(t *testing.T) {
 			require.Equal(t, 11, r.metric(5, "least_redundancy"))
 
 			r.Filter = nil
-			r.awaitSigning(1500*time.Millisecond, 0)
+			r.awaitReady(1500*time.Millisecond, 0)
 			require.Zero(t, r.core(0).books.checkpoint.Missed, "certificates leave out some receipts")
 			r.load(2 * time.Second)
 			require.Len(t, r.sent[len(r.sent)-1].receipts, 12)
@@ -66,18 +66,26 @@ func TestALostDiskIsRebuiltBeforeSigning(t *testing.T) {
 
 func TestANodeThatWasOnlyDownSignsWhileItRepairs(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
-	r.load(500 * time.Millisecond)
-	r.nodes[0].Crash()
-	r.load(5 * time.Second)
-	r.cutRepair()
-	require.NoError(t, r.nodes[0].Start())
-	r.awaitSigning(100*time.Millisecond, 0)
-	r.load(time.Second)
-	require.Equal(t, 100, r.metric(0, "missed_batches"))
-	r.Filter = nil
-	r.Run(2 * time.Second)
-	r.readBack(0, 1, 2, 3)
+	// To be ready it must hear its peers, and needs none of their shards.
+	for name, c := range map[string]struct {
+		cut   func(*rig)
+		await func(*rig, time.Duration, ...int)
+	}{"no peers": {(*rig).cutRepair, (*rig).awaitSigning}, "no shards": {(*rig).cutShards, (*rig).awaitReady}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.load(500 * time.Millisecond)
+			r.nodes[0].Crash()
+			r.load(5 * time.Second)
+			c.cut(r)
+			require.NoError(t, r.nodes[0].Start())
+			c.await(r, 100*time.Millisecond, 0)
+			r.load(time.Second)
+			require.Equal(t, 100, r.metric(0, "missed_batches"))
+			r.Filter = nil
+			r.Run(2 * time.Second)
+			r.readBack(0, 1, 2, 3)
+		})
+	}
 }
 
 func TestAStoreThatIsALittleLateIsNotFetched(t *testing.T) {
@@ -111,6 +119,8 @@ func TestRepairKeepsToItsBudget(t *testing.T) {
 	require.NoError(t, r.nodes[0].Start())
 	r.awaitSigning(time.Second, 0)
 	require.InEpsilon(t, mostRepairRate, batches*size/(r.Elapsed()-start).Seconds(), 0.2)
+	require.Zero(t, r.core(0).books.checkpoint.owed())
+	r.awaitReady(peerSilence+2*tickEvery-(r.Elapsed()-start), 0) // the three that are down may hold open batches
 }
 
 func TestStuckBatchesBlockNeitherOtherRepairsNorARestart(t *testing.T) {
@@ -139,7 +149,7 @@ func TestStuckBatchesBlockNeitherOtherRepairsNorARestart(t *testing.T) {
 	require.Equal(t, len(stuck), r.metric(0, "missed_batches"))
 	r.nodes[0].Crash()
 	require.NoError(t, r.nodes[0].Start())
-	r.awaitSigning(100*time.Millisecond, 0)
+	r.awaitReady(100*time.Millisecond, 0)
 	r.Filter = nil
 	r.Run(2 * time.Second)
 	require.Zero(t, r.metric(0, "missed_batches"))
@@ -173,7 +183,7 @@ func TestAnInvalidSectionStaysInvalidWhenEveryDiskIsReplaced(t *testing.T) {
 	for i, n := range r.nodes {
 		n.Wipe()
 		require.NoError(t, n.Start())
-		r.awaitSigning(time.Second, i)
+		r.awaitReady(time.Second, i)
 	}
 	r.Run(5 * time.Second)
 	for i := range r.nodes {
@@ -239,6 +249,6 @@ func TestRepairOverANarrowLinkFetchesLittleTwice(t *testing.T) {
 	n.Wipe()
 	n.Bandwidth, n.Received = bandwidth, 0
 	require.NoError(t, n.Start())
-	r.awaitSigning(time.Second*batches*size/bandwidth*3/2, 0)
+	r.awaitReady(time.Second*batches*size/bandwidth*3/2, 0)
 	require.Less(t, n.Received, batches*size*5/4)
 }

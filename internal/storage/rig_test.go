@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -51,7 +52,7 @@ type sent struct {
 	stores   []wire.Store
 	receipts wire.Tally
 	refusals map[uint8]wire.StorageCause
-	withheld bool // from the log
+	withheld bool // from the log, and from a node that asks for the open ones
 	slot     wire.Slot
 }
 
@@ -80,6 +81,13 @@ func newRigWith(t *testing.T, seed uint64, start node.Start) *rig {
 		})
 	}
 	r.gateway = add(gatewayID(0), func(node.Config) (node.Core, error) { return sim.Receiver(r.collect), nil })
+	add(gatewayID(1), func(cfg node.Config) (node.Core, error) {
+		return sim.Receiver(func(from wire.NodeID, m wire.Message) {
+			if ask, ok := m.(*wire.AskOpen); ok {
+				cfg.Send(&wire.OpenBatches{Request: ask.Request}, from)
+			}
+		}), nil
+	})
 	r.reader = add(network.Executors(1).Nodes[0], func(cfg node.Config) (node.Core, error) {
 		r.fetcher = retrieval.NewFetcher(cfg)
 		return sim.Receiver(func(from wire.NodeID, m wire.Message) {
@@ -163,6 +171,14 @@ func (r *rig) collect(from wire.NodeID, m wire.Message) {
 		if m.Root != (sig.Hash{}) {
 			r.byRoot[m.Root].refusals[from.Index] = m.Cause
 		}
+	case *wire.AskOpen:
+		open := &wire.OpenBatches{Request: m.Request, Head: wire.Slot(len(r.slots))}
+		for _, b := range r.sent {
+			if last := b.stores[0].Header.LastSlot; b.refusals != nil && b.slot == 0 && !b.withheld && last > open.Head {
+				open.Earliest, open.Latest = cmp.Or(open.Earliest, last), last
+			}
+		}
+		r.gateway.Send(open, from)
 	case *wire.Fitness:
 		r.fitness = m
 	case *wire.Receipt:

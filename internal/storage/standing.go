@@ -64,10 +64,12 @@ func (n *Node) sure() bool { return n.standing.placed && n.follower.Head() >= n.
 // seekPause is shorter than a tick, since sequencers that start at the same moment do not answer at once.
 const seekPause = 60 * time.Millisecond
 
-// seekPlace asks for the newest slot often, for about the first second after a start.
+// seekPlace asks often for the newest slot and for the open batches, for about the first second after a start.
 func (n *Node) seekPlace(tries int) {
 	const mostTries = 16
-	if n.askNewest(); !n.standing.placed && tries < mostTries {
+	n.askNewest()
+	n.seekAccount()
+	if (!n.accounted() || !n.released()) && tries < mostTries {
 		n.cfg.After(seekPause, func() { n.seekPlace(tries + 1) })
 	}
 }

@@ -15,7 +15,8 @@
 // any of this, so all nodes can restart at once. If the others cannot supply what it lacks, it signs all the same,
 // so that a lost batch stops only its own chains.
 //
-// Signing needs no running log. Being ready, and counting toward the redundancy, take more: see ready.go and peers.go.
+// Signing needs no running log. Being ready, and counting toward the redundancy, take more: see ready.go, peers.go and
+// gateways.go.
 //
 // A record that cannot be read becomes a debt, but its location and its file stay until a new copy is durable.
 //
@@ -74,6 +75,8 @@ type Node struct {
 	sweep     sweep
 	salvage   salvage
 	peers     peers
+	gateways  gateways
+	reliance  reliance
 
 	ticks  int
 	tickAt time.Time
@@ -112,8 +115,8 @@ func Start(cfg node.Config) (node.Core, error) {
 	})
 	n.pace()
 	n.judge()
+	n.gateways.request = cfg.Rand().Uint64()
 	n.seekPlace(0)
-	n.tellHoldings()
 	cfg.Send(&wire.StoreRefused{Cause: wire.StorageCatchingUp}, cfg.Network.Gateways().Nodes...)
 	n.tickAt = cfg.Now().Add(tickEvery)
 	return n, nil
@@ -168,6 +171,8 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 		n.cfg.Send(&wire.Head{Slot: max(n.follower.Head(), n.standing.newest)}, from)
 	case *wire.Holdings:
 		n.hearHoldings(from, m)
+	case *wire.OpenBatches:
+		n.hearGateway(from, m)
 	}
 }
 
@@ -215,6 +220,7 @@ func (n *Node) tick() {
 	n.recalls.tick()
 	n.traceSuspects()
 	n.sweepOn()
+	n.reviewReliance()
 	n.salvageStep()
 	n.compact()
 	n.observe()

@@ -71,12 +71,13 @@ func TestWhatWasSignedSurvivesAPowerCutOfAllNodes(t *testing.T) {
 		for _, n := range r.nodes {
 			require.NoError(t, n.Start())
 		}
-		r.awaitSigning(100*time.Millisecond, span(0, 12)...)
+		r.awaitSigning(100*time.Millisecond, span(0, 12)...) // none is ready while the last batch is open
 		for _, e := range last.receipts {
 			require.Len(t, r.ask(int(e.Index), last).Shards, 1)
 		}
 	}
 	r.Run(2 * time.Second)
+	r.awaitReady(100*time.Millisecond, span(0, 12)...)
 	r.readBack(span(8, 12)...)
 }
 

@@ -105,9 +105,14 @@ func (p *sweepPass) step(x *index, finds func(located) (bool, error)) error {
 	for range min(len(p.left), sweepStep) {
 		found, err := finds(p.left[0])
 		if err != nil {
+			p.left = append(p.left[1:], p.left[0]) // so that one file holds up no others
 			return err
 		}
-		if !found {
+		now, err := x.locate(p.left[0].root)
+		if err != nil {
+			return err
+		}
+		if !found && now.At == p.left[0].At { // or else a compaction has moved it since the list was made
 			p.failed = append(p.failed, p.left[0].At.Segment().Whole())
 		}
 		p.left = p.left[1:]

@@ -8,7 +8,7 @@ import (
 // The messages to and from storage nodes.
 var storageMessages = kinds{
 	20: of[Store], 21: of[Receipt], 22: of[StoreRefused], 23: of[AskShards], 24: of[Shards], 25: of[Holdings],
-	29: of[AskFitness], 30: of[Fitness],
+	26: of[AskOpen], 27: of[OpenBatches], 29: of[AskFitness], 30: of[Fitness],
 }
 
 // Shard is one storage node's part of a section, with its proof under the section's root.
@@ -112,6 +112,16 @@ type Holdings struct {
 	Asks bool
 }
 
+// AskOpen asks a gateway for its OpenBatches. A storage node sends it after a start.
+type AskOpen struct{ Request uint64 }
+
+// OpenBatches answers AskOpen. The gateway's batches that can still be ordered after the slot Head have last slots from
+// Earliest to Latest. Both are zero if it has none.
+type OpenBatches struct {
+	Request                uint64
+	Head, Earliest, Latest Slot
+}
+
 // AskFitness asks a node whether it can be relied on. An executor can if it keeps up. A sequencer or storage node can if it
 // is ready, and has all that it should up to Slot.
 type AskFitness struct {
@@ -123,6 +133,17 @@ type AskFitness struct {
 type Fitness struct {
 	Request uint64
 	Fit     bool
+}
+
+// Code implements codec.Value.
+func (a *AskOpen) Code(c *codec.Coder) { codec.Uint(c, &a.Request) }
+
+// Code implements codec.Value.
+func (o *OpenBatches) Code(c *codec.Coder) {
+	codec.Uint(c, &o.Request)
+	codec.Uint(c, &o.Head)
+	codec.Uint(c, &o.Earliest)
+	codec.Uint(c, &o.Latest)
 }
 
 // Code implements codec.Value.

@@ -124,6 +124,8 @@ func (b *Batcher) Receive(from wire.NodeID, m wire.Message) {
 		}
 	case *wire.StoreRefused:
 		b.refused(from, m)
+	case *wire.AskOpen:
+		b.tellOpen(from, m)
 	case *wire.Unfollow:
 		if from.Role == wire.RoleSequencer {
 			b.offerFirst(from)

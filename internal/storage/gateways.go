@@ -1,0 +1,60 @@
+package storage
+
+import "harborline.example/harborline/internal/wire"
+
+// A gateway may hold a receipt for a batch that no other node has taken yet, and that this one has lost with its disk.
+// An old disk need not show any loss. So after every start the node asks each gateway for its open batches, and waits
+// until those are ordered or expired. For a gateway that does not answer it waits until standing.sure.
+
+type gateways struct {
+	request uint64 // tells the answers of this start from older ones
+	all     [wire.MaxMembers]gateway
+}
+
+type gateway struct {
+	heard, decided bool
+	latest         wire.Slot // the last slot of its newest open batch when it was first heard
+	until          wire.Slot // no later slot orders a batch that it had then
+}
+
+// awaitedGateways returns those that may still have a receipt from before the start ordered.
+func (n *Node) awaitedGateways() (awaited []wire.NodeID) {
+	if n.sure() {
+		return nil
+	}
+	network := n.cfg.Network
+	ids := network.Gateways().Nodes
+	if s := &n.standing; s.placed && n.follower.Head() >= s.target { // one that is added later has none
+		ids = network.After(s.target).Gateways().Nodes
+	}
+	for _, id := range ids {
+		if g := &n.gateways.all[id.Index]; !network.Member(id).Vacant() && (!g.heard || g.until > n.follower.Head()) {
+			awaited = append(awaited, id)
+		}
+	}
+	return awaited
+}
+
+// released reports whether the node has read the slot of any batch that a gateway had open at its start.
+func (n *Node) released() bool { return len(n.awaitedGateways()) == 0 }
+
+func (n *Node) askGateways() {
+	for _, id := range n.awaitedGateways() {
+		if !n.gateways.all[id.Index].decided {
+			n.cfg.Send(&wire.AskOpen{Request: n.gateways.request}, id)
+		}
+	}
+}
+
+func (n *Node) hearGateway(from wire.NodeID, m *wire.OpenBatches) {
+	if from.Role != wire.RoleGateway || m.Request != n.gateways.request {
+		return
+	}
+	g := &n.gateways.all[from.Index]
+	if !g.heard {
+		g.heard, g.latest, g.until = true, m.Latest, max(m.Latest, m.Head)
+	}
+	if m.Earliest == 0 || m.Earliest > g.latest {
+		g.decided, g.until = true, min(g.until, m.Head)
+	}
+}
