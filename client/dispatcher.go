@@ -183,7 +183,7 @@ func (d *dispatcher) dispatch(r *request, now time.Duration) {
 
 // move resends a request through the next gateway.
 func (d *dispatcher) move(r *request, now time.Duration) {
-	r.abandon()
+	r.stepAside()
 	r.rank++
 	d.dispatch(r, now)
 }
@@ -276,6 +276,7 @@ func (d *dispatcher) fail(r *request, e *Error) {
 
 func (d *dispatcher) finish(r *request, err error) {
 	r.abandon()
+	r.dropKept()
 	r.finished, r.err = true, err
 	d.pendingBytes -= r.size
 	d.pending.remove(r)
@@ -306,6 +307,10 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 		d.fail(r, newError(CodeTimeout, "no answer within %v", d.options.Timeout).after(firstBackoff))
 	case r.link == nil:
 		d.dispatch(r, now)
+	case d.probes(r, now):
+		r.link.nextProbe = now + d.patienceFor(r)
+		r.overdue++
+		d.move(r, now)
 	case r.saved && now < d.outcomeDue(r):
 		d.schedule(r, d.outcomeDue(r))
 	case now < r.began+d.patienceFor(r): // the network has grown slower meanwhile
@@ -322,6 +327,14 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 	default:
 		d.schedule(r, now+d.patience(r.link))
 	}
+}
+
+// probes reports whether a saved submission is to try another gateway before its outcome is due. One does so while its
+// gateway gives no outcomes at all. If it is answered there, the first counts as stalled, and the rest follow.
+func (d *dispatcher) probes(r *request, now time.Duration) bool {
+	l := r.link
+	return r.saved && r.overdue == 0 && len(d.fleet().links) > 1 && l.progressed < r.began && now >= l.nextProbe &&
+		now >= r.began+d.patienceFor(r) && d.budget.spend(overdue, now)
 }
 
 // outcomeDue is how long a gateway that has saved a submission may keep it. What is saved is final within so many

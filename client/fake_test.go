@@ -142,7 +142,8 @@ type fakeGateway struct {
 
 	// These are set before a client connects.
 	roundTrip   time.Duration
-	changes     uint32 // that its stream says the registry has had
+	unasked     chan *frame.Reply // are sent on its stream
+	changes     uint32            // that its stream says the registry has had
 	registry    func() *pb.RegistryResponse
 	header      func() []byte
 	editReading func(i int, r *wire.SignedReading)
@@ -187,6 +188,7 @@ func (g *fakeGateway) serveStream(w http.ResponseWriter, r *http.Request) {
 		reply := new(frame.Reply)
 		select {
 		case reply = <-replies:
+		case reply = <-g.unasked:
 		case <-time.After(40 * time.Millisecond):
 		}
 		err = errors.Join(g.thawed(ctx), socket.Send(reply))

@@ -34,6 +34,8 @@ type link struct {
 	downloading  bool   // a reply has been arriving since then, which may be the answer to any attempt
 	hangUp       context.CancelCauseFunc
 	attempts     map[uint64]*request // by tag
+	kept         map[uint64]*request // by the tag of their kept attempts
+	nextProbe    time.Duration       // from when one of its saved submissions may be tried elsewhere early
 	submissions  int                 // among attempts
 	unsent       []uint64            // tags, some of which may have ended
 	held         []uint64            // tags that join unsent when the gateway next speaks
@@ -51,7 +53,7 @@ type openCall struct {
 func newLink(ctx context.Context, index int, e *endpoint) *link {
 	l := &link{
 		index: index, endpoint: e, woken: make(chan struct{}, 1), tried: make(chan struct{}),
-		attempts: map[uint64]*request{}, calls: map[uint64]openCall{},
+		attempts: map[uint64]*request{}, kept: map[uint64]*request{}, calls: map[uint64]openCall{},
 	}
 	l.ctx, l.retire = context.WithCancel(ctx)
 	l.connected = true // until the first connection fails, so that the first requests go to their usual gateways

@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-// request is a submission or a read, from its start to its last callback. It has at most one attempt at a time.
+// request is a submission or a read, from its start to its last callback. It has at most one attempt at a time, and
+// may still listen to an earlier one.
 type request struct {
 	submission *Submission // or else read
 	watch      Watch
@@ -18,6 +19,7 @@ type request struct {
 	route
 
 	attempt
+	kept attempt // one that was left after its gateway had saved the submission, and that may yet bring the ending
 	failover
 	resend   bool // the submission was sent in an earlier call
 	finished bool
@@ -48,7 +50,7 @@ type attempt struct {
 	stopReading context.CancelFunc
 }
 
-// The methods down to abandon are called with the dispatcher's mutex held.
+// The methods down to dropKept are called with the dispatcher's mutex held.
 
 // expose notes that an attempt may be ordered. The submission is then pursued until its timeout.
 func (r *request) expose() { r.persistent = r.submission != nil }
@@ -74,6 +76,34 @@ func (r *request) abandon() {
 		r.link.cancel(r.tag)
 	}
 	r.release()
+}
+
+// stepAside is abandon, but goes on listening to the first gateway that has saved the submission. The next one may be
+// unable to find that copy, and shed the resend.
+func (r *request) stepAside() {
+	if r.saved && r.kept.link == nil && r.stopReading == nil && r.link.connected {
+		r.kept, r.link.kept[r.tag] = r.attempt, r
+		r.release()
+	}
+	r.abandon()
+}
+
+// goBack makes the kept attempt the present one, since its ending has come.
+func (r *request) goBack() {
+	r.abandon()
+	r.attempt, r.kept, r.hop = r.kept, attempt{}, nil
+	delete(r.link.kept, r.tag)
+	r.link.attempts[r.tag] = r
+	r.link.submissions++
+}
+
+// dropKept ends the kept attempt, if there is one.
+func (r *request) dropKept() {
+	if l := r.kept.link; l != nil {
+		delete(l.kept, r.kept.tag)
+		l.cancel(r.kept.tag)
+		r.kept = attempt{}
+	}
 }
 
 // The methods below are called without it.

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -43,16 +41,32 @@ func TestAShortTimeoutResendsASavedSubmissionOnce(t *testing.T) {
 }
 
 func TestAGatewayThatOnlySavesIsLeftSoon(t *testing.T) {
-	var took time.Duration
 	synctest.Test(t, func(t *testing.T) {
 		c := dial(t, newFakes(t, savesAndNoMore, commits), client.Options{})
 		began := time.Now()
 		require.NoError(t, sendAll(t, c, 20, "chain-1")())
-		took = time.Since(began)
+		require.Less(t, time.Since(began), 2*time.Second)
 	})
-	var broken error
-	if took > 2*time.Second {
-		broken = fmt.Errorf("the outcomes took %v beside a sound gateway", took)
-	}
-	knownbug.Shows(t, broken)
+}
+
+// The chain pauses until the timeout's last second. The other gateway cannot find the saved copy, and sheds the resend.
+func TestTheGatewayThatSavedASubmissionIsHeardUntilTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lagging := refuses(client.CodeChainLagging, 2*time.Second)
+		gateways := newFakes(t, swallows, lagging)
+		first := gateways[0]
+		first.unasked = make(chan *frame.Reply, 1)
+		first.set(func(m *frame.Reply, tag uint64, s *wire.Submission) {
+			savesAndNoMore(m, tag, s)
+			first.set(lagging)
+			time.AfterFunc(2900*time.Millisecond, func() {
+				late := &frame.Reply{FinalHeader: present()}
+				addFinal(late, tag, commitOf(s))
+				first.unasked <- late
+			})
+		})
+		c := dial(t, gateways, client.Options{Timeout: 3 * time.Second})
+		require.NoError(t, sendAll(t, c, 1, "chain-1")())
+		require.Positive(t, gateways[1].received.Load())
+	})
 }

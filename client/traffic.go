@@ -93,6 +93,9 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		to.provisional = append(to.provisional, l.find(reply.Provisional[i].Tag, false))
 	}
 	for i := range reply.Endings {
+		if r := l.kept[reply.Endings[i].Tag]; r != nil {
+			r.goBack()
+		}
 		to.endings = append(to.endings, l.find(reply.Endings[i].Tag, false))
 	}
 	for i := range reply.Answers {
@@ -212,6 +215,9 @@ func (d *dispatcher) disconnected(l *link, why error, answersCalls bool) {
 	now := d.lock()
 	defer d.unlock()
 	l.connected, l.failure, l.absence, l.answersCalls = false, why, unreachable(why), answersCalls
+	for _, r := range l.kept {
+		r.dropKept()
+	}
 	d.leave(l, now)
 	if l.unsent, l.held, l.cancels = nil, nil, nil; !answersCalls {
 		l.cancelCalls()
