@@ -25,6 +25,9 @@ var bugsFile []byte
 //go:embed ahead.toml
 var aheadFile []byte
 
+//go:embed losses.toml
+var lossesFile []byte
+
 // maxSeeds is how many seeds the simulator gets to catch a bug.
 const maxSeeds = 500
 
@@ -56,14 +59,18 @@ type Bug struct {
 
 // Bugs lists them all.
 func Bugs() ([]Bug, error) {
-	var file, ahead struct {
+	var file, ahead, losses struct {
 		Bugs []Bug `toml:"bug"`
 	}
-	err := errors.Join(tomlfile.Decode("bugs.toml", bugsFile, &file), tomlfile.Decode("ahead.toml", aheadFile, &ahead))
+	err := errors.Join(tomlfile.Decode("bugs.toml", bugsFile, &file), tomlfile.Decode("ahead.toml", aheadFile, &ahead),
+		tomlfile.Decode("losses.toml", lossesFile, &losses))
 	for i := range ahead.Bugs {
 		ahead.Bugs[i].WhyNoWorkload = "no workload forges a proposal, or drops a chosen block"
 	}
-	return append(file.Bugs, ahead.Bugs...), err
+	for i := range losses.Bugs {
+		losses.Bugs[i].WhyNoWorkload = "no workload waits for one node to be ready before it harms the next"
+	}
+	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs), err
 }
 
 // Edits lists all that the bug changes.
