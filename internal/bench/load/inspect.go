@@ -106,14 +106,15 @@ func (in Inspector) LookUp(ctx context.Context, rec *record.Record, start time.T
 	if len(wanted) > 0 { // What was given up a moment ago may still be on its way.
 		time.Sleep(time.Duration(rec.Network.Params.Deadline) * rec.Network.Params.SlotInterval())
 	}
-	deadline := func() time.Time { return time.Now().Add(in.Patience) } // for each: across regions all take minutes
+	deadline := time.Now().Add(in.Patience)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelLookups)
 	for _, s := range append(wanted, sample(refused)...) {
-		group.Go(func() error { return in.lookUp(ctx, rec, s, start, deadline()) })
+		group.Go(func() error { return in.lookUp(ctx, rec, s, start, deadline) })
 	}
+	// Each of these has its own patience. They read storage, and across regions only some 30 end in a second.
 	for _, s := range sample(aborted) {
-		group.Go(func() error { return in.askEachChain(ctx, rec, s, start, deadline()) })
+		group.Go(func() error { return in.askEachChain(ctx, rec, s, start, time.Now().Add(in.Patience)) })
 	}
 	return group.Wait()
 }
