@@ -1,6 +1,7 @@
 package disklog_test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/knownbug"
 )
 
 // refuse fails one kind of call on the files whose paths have a part.
@@ -107,4 +109,18 @@ func TestALongOutageOfTheArchiveIsNoDamage(t *testing.T) {
 		k.Run(10 * time.Second)
 	}
 	require.Empty(t, k.suspects)
+}
+
+func TestSegmentsMoveOnPastABlockThatIsBadInBothCatalogs(t *testing.T) {
+	k := newKeeper(t, 1)
+	k.write("abcdefg")
+	k.refuse(errorfs.OpFileReadAt, "archived")
+	k.write("hij")
+	k.Run(10 * time.Minute)
+	require.Equal(t, "abcdefghij", k.all())
+	var broken error
+	if len(k.Segments()) > 1 || !k.archiver.Vouches() {
+		broken = errors.New("segments stay on the disk, and the archive is not vouched for, until the disk is replaced")
+	}
+	knownbug.Shows(t, broken)
 }

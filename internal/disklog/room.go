@@ -73,13 +73,29 @@ func (r *Room) look() {
 	r.cfg.Work(func() { usage = measure(r.cfg.FS, r.cfg.Dir) }, func() { r.note(usage) })
 }
 
+// Work runs writes that may fill the disk faster than it is looked at, and looks again before done.
+func (r *Room) Work(write, done func()) {
+	var usage space
+	r.cfg.Work(func() {
+		write()
+		usage = measure(r.cfg.FS, r.cfg.Dir)
+	}, func() {
+		r.judge(usage)
+		done()
+	})
+}
+
 func (r *Room) note(usage space) {
-	r.free = usage.AvailBytes
-	if usage.known && r.free > r.reserve+roomyBytes {
+	if usage.known && usage.AvailBytes > r.reserve+roomyBytes {
 		r.cfg.After(roomyPause*r.every, r.look)
 	} else {
 		r.cfg.After(r.every, r.look)
 	}
+	r.judge(usage)
+}
+
+func (r *Room) judge(usage space) {
+	r.free = usage.AvailBytes
 	free, lowAt := usage.AvailBytes, max(usage.TotalBytes/lowShare, lowReserves*r.reserve)
 	// Each state ends a little later than it began, so that a disk at the edge does not fill the node's log.
 	under := func(limit uint64, was bool) bool { return free < limit || (was && free < limit+limit/8) }

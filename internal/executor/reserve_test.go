@@ -1,13 +1,21 @@
 package executor_test
 
 import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
 )
 
 func TestLostSegmentsAreReplacedOnADiskThatIsDownToItsReserve(t *testing.T) {
@@ -26,4 +34,96 @@ func TestLostSegmentsAreReplacedOnADiskThatIsDownToItsReserve(t *testing.T) {
 	n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 250 << 20, TotalBytes: 1 << 30})
 	w.awaitHistory(n)
 	w.requireTold(n, first)
+}
+
+// longHistory returns an executor whose history takes three exports, since each is cut to one record.
+func (w *world) longHistory() *sim.Node {
+	for range 3 {
+		w.submit(0, w.pay(1))
+		w.Run(100 * time.Millisecond)
+	}
+	w.Run(15 * time.Second)
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if records, ok := m.(*wire.Records); ok && len(records.Data) > 0 {
+			_, rest, err := history.DecodeRecord(records.Data)
+			require.NoError(w.t, err)
+			cut := *records
+			cut.Data = cut.Data[:len(cut.Data)-len(rest)]
+			return &cut
+		}
+		return m
+	}
+	return w.executor(1, 0)
+}
+
+// fillsUp leaves an executor's disk so much room from the moment that a peer first sends it records.
+func (w *world) fillsUp(n *sim.Node, free uint64) {
+	cut := w.Filter
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Records); ok {
+			n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: 1 << 30})
+		}
+		return cut(from, to, m)
+	}
+}
+
+func TestABackfillStopsAtTheReserve(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 22, 1)
+	n := w.longHistory()
+	w.loseHistory(n)
+	w.fillsUp(n, 250<<20)
+	w.Run(10 * time.Second)
+	require.Positive(t, w.metric(n, "history_missing_slots"))
+	w.Filter = nil
+	n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 500 << 20, TotalBytes: 1 << 30})
+	w.awaitHistory(n)
+}
+
+func TestLostSegmentsThatAreLargerThanTheRoomAreReplaced(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 22, 1)
+	n := w.longHistory()
+	require.NoError(t, n.Core.Close())
+	n.Kill()
+	require.NoError(t, n.Disk.FS.RemoveAll(sim.Dir+"/history-index"))
+	files := n.Disk.Files()
+	lost := files[slices.IndexFunc(files, func(path string) bool { return strings.Contains(path, "/history/0") })]
+	require.NoError(t, n.Start())
+	w.fillsUp(n, 127<<20)
+	w.Run(time.Minute)
+	var broken error
+	if _, err := n.Disk.FS.Stat(lost); err == nil && w.metric(n, "history_missing_slots") > 0 {
+		broken = errors.New("the gap waits for room, and the lost segment that takes it waits for the gap")
+	}
+	knownbug.Shows(t, broken)
+}
+
+func TestAStoreThatWasSetAsideMakesRoomForTheNewOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 1)
+	n := w.executor(1, 2)
+	w.load(200*time.Millisecond, 5)
+	w.Run(15 * time.Second)
+	n.Kill()
+	for _, path := range n.Disk.Files() {
+		if strings.Contains(path, "/chain/") {
+			n.Disk.WriteFile(path, []byte("rotten"))
+		}
+	}
+	aside := func() bool { _, err := n.Disk.FS.Stat(sim.Dir + "/chain-aside"); return err == nil }
+	require.NoError(t, n.Start())
+	require.True(t, w.RunUntil(time.Second, aside))
+	noRoom := failingIn("chain", errorfs.OpFileWrite, syscall.ENOSPC)
+	n.DiskFault = func(op errorfs.Op) error {
+		if err := noRoom(op); err != nil && aside() {
+			return err
+		}
+		return nil
+	}
+	w.load(200*time.Millisecond, 5)
+	w.Run(30 * time.Second)
+	require.Positive(t, w.metric(n, "writes_failed_total"))
+	require.Positive(t, w.metric(n, "saved_slot"))
+	w.requireSameRoots(1)
 }

@@ -205,7 +205,7 @@ func (b *backfill) takeRecords(from wire.NodeID, m *wire.Records) {
 	var run history.Run
 	var refused, unwritten error
 	b.export, b.working = nil, true
-	b.cfg.Work(func() {
+	p.room.Work(func() {
 		run, refused = history.CheckExport(export, upTo)
 		if refused == nil {
 			_, unwritten = p.store.Add(run)
@@ -242,7 +242,7 @@ func (b *backfill) stepSalvage() {
 	var more bool
 	var err error
 	b.working = true
-	b.cfg.Work(func() { more, err = salvage.Step(upTo) }, func() {
+	b.past.room.Work(func() { more, err = salvage.Step(upTo) }, func() {
 		b.working = false
 		b.past.note(err)
 		b.past.merge()
@@ -261,7 +261,7 @@ func (b *backfill) stepReclaim() {
 	var more bool
 	var err error
 	b.working = true
-	b.cfg.Work(func() { more, err = reclaim.Step() }, func() {
+	b.past.room.Work(func() { more, err = reclaim.Step() }, func() {
 		b.working = false
 		if b.past.note(err); !more {
 			b.reclaimedAt = b.cfg.Now()

@@ -132,7 +132,7 @@ func (d *disk) saveIfDue(saved func()) {
 		d.write(func() (next *checkpoint.Series, err error) {
 			next, written, err = d.save(series, c, records, inUse)
 			if err == nil && caughtUp {
-				_ = d.cfg.FS.RemoveAll(d.cfg.FS.PathJoin(d.cfg.Dir, asideName)) // or else the next one does
+				d.dropAside()
 			}
 			return next, err
 		}, func() {
@@ -180,8 +180,16 @@ func (d *disk) write(change func() (*checkpoint.Series, error), done func()) {
 			d.cfg.Log.Error("the chain's store cannot be written, and is tried again; check the disk's room and the limit on open files",
 				"error", err)
 		}
+		if disklog.IsFull(err) && (!d.chain.Behind() || d.full()) { // the chain has come as far as it can without room
+			d.cfg.Work(d.dropAside, func() {})
+		}
 		d.cfg.After(retryWriteAfter, func() { d.write(change, done) })
 	})
+}
+
+// dropAside belongs in a Work.
+func (d *disk) dropAside() {
+	_ = d.cfg.FS.RemoveAll(d.cfg.FS.PathJoin(d.cfg.Dir, asideName)) // or else the next one does
 }
 
 // capture copies what a checkpoint needs of the replica, which then moves on.

@@ -91,7 +91,7 @@ func (r *replay) work(work func() error, then func()) {
 	env := r.past.cfg.Env
 	began := env.Now()
 	var err error
-	env.Work(func() { err = work() }, func() {
+	r.past.room.Work(func() { err = work() }, func() {
 		r.past.merge()
 		if err != nil {
 			r.end(err)
