@@ -8,16 +8,18 @@ Repeated from node to node, that gives a certificate for a batch of which too fe
 **Cause.** The node asked only its peers, and only the gateway knows of such a batch.
 
 **Fix.** After every start the node asks each gateway for the last slots of its open batches. It is ready, and counts, only once those are ordered or expired,
-and it has read that far. A gateway that does not answer is waited out: 1,000 slots, after which no old receipt can be ordered. Signing does not wait.
+and it has read that far. A gateway that does not answer is waited out: 531 slots, which is the life of its batches and a sixteenth for its lead over the sequencers that answered. Signing does not wait.
 
 **What lost.** Gateways that forget a restarted node's receipts: certificates may have left already. Peers that refuse to sign older batches: each restart would stall
 a lane until its batch expires. The 1,000 slots for everyone: with slow slots they outlast the 20 s in which a network must recover.
+
+**A wrong guess.** A silent gateway was first waited out for all 1,000 slots. The simulator's lying gateway is mute, and kept nodes unready for too long. Only a liar needs the second half.
 
 **What remains.** A lying gateway can hide a batch that it has given to no other live node. To lose it, more disks than the group can bear must be emptied within 1,000
 slots, each after the gateway has given that node alone the batch. The redundancy figure of an emptied node waits that out. To close it, a receipt would have to name its disk, and
 the log would have to order each change of disk, as it does a change of key.
 
-**Cost.** While a gateway of the registry is down, a storage node is ready 1,000 slots after its start: 16 s by default. Two new messages.
+**Cost.** While a gateway of the registry is down, a storage node is ready 531 slots after its start: 8.5 s by default. With slots of 50 ms, regions and a mute gateway that comes close to the simulator's 20 s. Two new messages.
 
 **Tests.** `TestANodeIsNotReadyWhileAReceiptThatOnlyItGaveCanBeOrdered` in `internal/storage`. `TestAnEmptiedNodeIsNotReadyWhileALyingGatewayHidesItsReceipt` shows what
 remains, and is expected to fail.

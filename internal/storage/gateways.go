@@ -4,7 +4,10 @@ import "harborline.example/harborline/internal/wire"
 
 // A gateway may hold a receipt for a batch that no other node has taken yet, and that this one has lost with its disk.
 // An old disk need not show any loss. So after every start the node asks each gateway for its open batches, and waits
-// until those are ordered or expired. For a gateway that does not answer it waits until standing.sure.
+// until those are ordered or expired. For a gateway that does not answer it waits until they must have expired.
+
+// A gateway may have seen a later slot than the sequencers named at the start, by one part in leadShare of a batch's life.
+const leadShare = 16
 
 type gateways struct {
 	request uint64 // tells the answers of this start from older ones
@@ -19,12 +22,13 @@ type gateway struct {
 
 // awaitedGateways returns those that may still have a receipt from before the start ordered.
 func (n *Node) awaitedGateways() (awaited []wire.NodeID) {
-	if n.sure() {
+	network, s, life := n.cfg.Network, &n.standing, n.cfg.Network.Params.BatchLife
+	// Only a gateway that lies gives its batches a longer life, and that one can as well deny them.
+	if s.placed && n.follower.Head() >= min(s.sure, s.target+life+life/leadShare) {
 		return nil
 	}
-	network := n.cfg.Network
 	ids := network.Gateways().Nodes
-	if s := &n.standing; s.placed && n.follower.Head() >= s.target { // one that is added later has none
+	if s.placed && n.follower.Head() >= s.target { // one that is added later has none
 		ids = network.After(s.target).Gateways().Nodes
 	}
 	for _, id := range ids {

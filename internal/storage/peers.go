@@ -93,7 +93,8 @@ func (n *Node) seekAccount() {
 		}
 		if s.placed && n.follower.Head() >= s.target {
 			n.follower.Wake(n.follower.Head() + 1)
-			if s.emptied || n.ticks > 2*ticksPerSecond { // at the idle pace it could take minutes
+			// At the idle pace it could take minutes.
+			if s.emptied || n.ticks > 2*ticksPerSecond || (n.ticks > 1 && !n.released()) {
 				n.cfg.Send(&wire.Hurry{}, n.cfg.Network.Sequencers().Nodes...)
 			}
 		}
