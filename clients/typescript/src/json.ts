@@ -7,7 +7,7 @@ import { fromUtf8, isBytes, toUtf8 } from "./codec.js";
 
 // A large integer passes through the built-in functions as a string that starts with this. Nobody can guess it.
 const marker = bytesToHex(randomBytes(16));
-const marked = new RegExp(`"${marker}(-?\\d+)"`, "g");
+const marked = new RegExp(`"${marker}([\\d.eE+-]+)"`, "g");
 const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 const stringOrBrace = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]/g;
 const strictUtf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
@@ -30,6 +30,18 @@ function parseWith(json: string, large: (digits: string) => unknown): unknown {
   return JSON.parse(guarded, (_, value: unknown) =>
     typeof value === "string" && value.startsWith(marker) ? large(value.slice(marker.length)) : value,
   );
+}
+
+/** Decodes JSON with each number as a mark, so that any part can be taken out unrounded, with bytesOfPart. */
+export function parseParts(data: Uint8Array): unknown {
+  const json = fromUtf8(data);
+  JSON.parse(json); // only valid JSON splits into these tokens
+  return JSON.parse(json.replace(stringOrNumber, (token) => (token.startsWith('"') ? token : `"${marker}${token}"`)));
+}
+
+/** Encodes a part of what parseParts gave. A missing part is empty. */
+export function bytesOfPart(part: unknown): Uint8Array {
+  return toUtf8(part === undefined ? "" : JSON.stringify(part).replace(marked, "$1"));
 }
 
 /** A number's significant digits. */

@@ -1,3 +1,4 @@
+import { equalBytes } from "@noble/curves/utils.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 
 import { defaultLifetimeMs, defaultNotBeforeMs, nowMs } from "./clock.js";
@@ -5,7 +6,7 @@ import { decode, encode, fromUtf8, Reader, toUtf8 } from "./codec.js";
 import { type Key, verify } from "./crypto.js";
 import { checkingInput, HarborlineError } from "./errors.js";
 import { isRepeatable, unbuilt } from "./fate.js";
-import { parseArguments, toJsonBytes } from "./json.js";
+import { parseArguments, stringifyJson, toJsonBytes } from "./json.js";
 import type { Chain, Network } from "./network.js";
 import * as wire from "./wire.js";
 
@@ -15,6 +16,8 @@ export interface Leg {
   method: string;
   /** Written as JSON, in which a bigint is a number. A Uint8Array is taken to be JSON already. The default is {}. */
   args?: unknown;
+  /** From toDraft: the signed bytes of args, if this client writes them otherwise. It is ignored once args are changed. */
+  signedArgs?: Uint8Array;
   /** Signed and stored, but not shown to the application. */
   memo?: Uint8Array;
   /** The account that makes the call. The default is that of the first key given to build. */
@@ -60,6 +63,8 @@ export interface Draft {
   notBefore?: Date;
   /** Eight bytes that set it apart from other submissions of the same calls. The default is random. */
   salt?: Uint8Array;
+  /** From toDraft: the microseconds, 0 to 999, that the two Dates have no room for. */
+  micros?: { expiry: number; notBefore: number };
 }
 
 const noMemo = new Uint8Array();
@@ -190,15 +195,16 @@ export class Submission {
    * chain might read them otherwise. With rawArgs they stay bytes too, and it never throws. Building the result gives
    * the same id, so the submission then counts as having left this process.
    */
-  toDraft({ rawArgs = false } = {}): Required<Draft> {
+  toDraft({ rawArgs = false } = {}): Required<Omit<Draft, "micros">> & Draft {
     this.copies++;
     const { header, legs } = structuredClone(this.#body);
+    const micros = { expiry: Number(header.expiry % 1000n), notBefore: Number(header.notBefore % 1000n) };
     const name = (chain = 0) => this.network.chain(chain).name;
     return {
       legs: legs.map(({ method, args, memo, signer }, i) => ({
         chain: name(header.legs[i]?.chain),
         method: fromUtf8(method),
-        args: rawArgs ? args : checkingInput(() => parseArguments(args)),
+        ...(rawArgs ? { args } : checkingInput(() => shownArgs(args))),
         memo,
         signer,
       })),
@@ -208,6 +214,7 @@ export class Submission {
       expiry: new Date(Number(header.expiry / 1000n)),
       notBefore: new Date(Number(header.notBefore / 1000n)),
       salt: header.salt,
+      ...(micros.expiry + micros.notBefore > 0 && { micros }),
     };
   }
 
@@ -250,13 +257,35 @@ function checkSize(what: string, length: number, limit: number): void {
   if (length > limit) throw new HarborlineError("too_large", `${what} has ${length} bytes, and the limit is ${limit}`);
 }
 
+/** Decodes arguments, and keeps their bytes if those could not be made again. */
+function shownArgs(signedArgs: Uint8Array): Pick<Leg, "args" | "signedArgs"> {
+  const args = parseArguments(signedArgs);
+  try {
+    if (equalBytes(toJsonBytes(args), signedArgs)) return { args };
+  } catch {
+    // Such as 1e20, which can be shown, but which build refuses.
+  }
+  return { args, signedArgs };
+}
+
+function argsOf({ args, signedArgs }: Leg): Uint8Array {
+  const unchanged = signedArgs && stringifyJson({ args: parseArguments(signedArgs) }) === stringifyJson({ args });
+  return unchanged ? signedArgs : toJsonBytes(args);
+}
+
+function timeOf(ms: number, micros = 0): bigint {
+  if (!(micros >= 0 && micros < 1000)) throw new Error("micros must be from 0 to 999");
+  return BigInt(ms) * 1000n + BigInt(micros);
+}
+
 function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
   if (draft.legs.length > wire.maxLegs) throw new Error(`a bundle has at most ${wire.maxLegs} legs`);
   const id = (chain: string) => network.chain(chain).id;
-  const legs = draft.legs.map(({ chain, method, args, memo = noMemo, signer = firstKey?.account }) => {
+  const legs = draft.legs.map((given) => {
+    const { chain, method, memo = noMemo, signer = firstKey?.account } = given;
     if (signer === undefined) throw new Error(`the leg on ${chain} has no signer`);
     if (typeof method !== "string" || /\p{Surrogate}/u.test(method)) throw new Error("a method's name must be text");
-    const leg = { signer, method: toUtf8(method), args: toJsonBytes(args), memo, signature: blank };
+    const leg = { signer, method: toUtf8(method), args: argsOf(given), memo, signature: blank };
     checkSize(`the leg on ${chain}`, leg.args.length + memo.length, wire.maxSubmissionBytes);
     return { leg, chain: id(chain), digest: wire.unsignedLeg.digest(leg) };
   });
@@ -278,8 +307,8 @@ function bodyOf(network: Network, draft: Draft, firstKey?: Key): wire.Body {
   return {
     header: {
       network: network.id,
-      expiry: BigInt(expiryMs) * 1000n,
-      notBefore: BigInt(notBeforeMs) * 1000n,
+      expiry: timeOf(expiryMs, draft.micros?.expiry),
+      notBefore: timeOf(notBeforeMs, draft.micros?.notBefore),
       salt,
       legs,
       decider: decider === null ? 0 : id(decider),

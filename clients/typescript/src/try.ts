@@ -3,9 +3,9 @@
 import { base64Decode } from "@bufbuild/protobuf/wire";
 
 import type { DryRun, Query, Snapshot, TriedLeg } from "./answers.js";
-import { fromUtf8 } from "./codec.js";
-import { HarborlineError } from "./errors.js";
-import { stringifyJson } from "./json.js";
+import { fromUtf8, isBytes } from "./codec.js";
+import { checkingInput, HarborlineError } from "./errors.js";
+import { bytesOfPart, fromJsonBytes, parseParts, stringifyJson } from "./json.js";
 import type { Network } from "./network.js";
 import { grantsHolds, type Submission } from "./submission.js";
 import * as wire from "./wire.js";
@@ -33,7 +33,7 @@ export async function dryRun(network: Network, read: Read, submission: Submissio
     const snapshot = await read(trials(network, body, messages, amounts, discover), slot);
     const tried = snapshot.readings.map(({ chain, reason, result }) => {
       if (reason) throw new HarborlineError("malformed", `${chain} refused the dry run: ${reason.detail}`);
-      return result as Tried;
+      return triedIn(chain, result);
     });
     const sent = discover ? sentBy(body.header, tried) : messages;
     const set = amountsIn(body.header, tried);
@@ -43,6 +43,24 @@ export async function dryRun(network: Network, read: Read, submission: Submissio
     [messages, amounts, slot] = [sent, set, snapshot.slot];
   }
   throw new HarborlineError("malformed", "the legs' messages or amounts keep changing one another");
+}
+
+/** A leg's result or event that cannot be decoded stays bytes, as in an outcome, and the rest is decoded without it. */
+function triedIn(chain: string, answer: unknown): Tried {
+  const fields = (value: unknown): Tried => {
+    if (typeof value === "object" && value !== null && !Array.isArray(value) && !isBytes(value)) return value;
+    throw new Error(`the answer of ${chain} is no dry run`);
+  };
+  const decoded = (part: unknown) => fromJsonBytes(bytesOfPart(part));
+  return checkingInput(() => {
+    if (!isBytes(answer)) return fields(answer);
+    const { result, events = [], ...rest } = fields(parseParts(answer));
+    return {
+      ...fields(decoded(rest)),
+      result: decoded(result),
+      events: events.map(({ name, data }) => ({ name, data: decoded(data) })),
+    };
+  });
 }
 
 function trials(network: Network, body: wire.Body, all: Messages, amounts: Amounts, discover: boolean): Query[] {

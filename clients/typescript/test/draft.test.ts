@@ -1,0 +1,63 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { encode, toUtf8 } from "../src/codec.js";
+import { Key, Network, Submission } from "../src/index.js";
+import { fromJsonBytes } from "../src/json.js";
+import { dryRun, type Read } from "../src/try.js";
+import * as wire from "../src/wire.js";
+import * as fake from "./fake.js";
+
+const [network, key] = [Network.parse(fake.genesis), Key.generate()];
+const withArgs = (args: string) =>
+  Submission.build(network, { legs: [{ chain: "chain-1", method: "pay", args: toUtf8(args) }] }, key);
+const rebuilt = (s: Submission) => Submission.build(network, structuredClone(s.toDraft()), key);
+
+test("the draft of a submission with microseconds builds to its id", () => {
+  const { header, legs } = withArgs("{}").body;
+  const times = { expiry: header.expiry + 123n, notBefore: header.notBefore + 999n };
+  const other = Submission.parse(network, encode(wire.submission, { header: { ...header, ...times }, legs }));
+  assert.equal(rebuilt(other).id, other.id);
+});
+
+test("the draft of arguments that another client wrote builds to their id", () => {
+  for (const args of ["", "null", '{"to": "\\u003c"}', '{"b":1,"2":1.0}', '{"b":1}']) {
+    const other = withArgs(args);
+    assert.equal(rebuilt(other).id, other.id, args);
+  }
+});
+
+test("arguments that are changed in a draft are signed as changed", () => {
+  const draft = withArgs('{"amount": 1}').toDraft();
+  const legs = draft.legs.map((leg) => ({ ...leg, args: { amount: 2 } }));
+  assert.deepEqual(Submission.build(network, { ...draft, legs }, key).body.legs[0]?.args, toUtf8('{"amount":2}'));
+});
+
+/** Has the chain answer a dry run with this text. */
+function tried(answer: string) {
+  const readings = [{ chain: "chain-1", result: fromJsonBytes(toUtf8(answer)) }];
+  const read = (() => Promise.resolve({ slot: 7, readings })) as unknown as Read;
+  return dryRun(network, read, withArgs("{}"), false);
+}
+
+test("a dry run keeps a leg whose result or event has a number that would be rounded", async () => {
+  const [rate, large] = ['{"rate":1.333333333333333333,"n":9007199254740993}', "9007199254740993"];
+  const events = `[{"name":"a","data":${rate}},{"name":"b","data":${large}}]`;
+  const run = await tried(`{"code":"no","detail":"1.333333333333333333","result":${rate},"events":${events},"fuel":5}`);
+  assert.deepEqual(run.failure, {
+    chain: "chain-1",
+    code: "no",
+    detail: "1.333333333333333333",
+    result: toUtf8(rate),
+    events: [
+      { name: "a", data: toUtf8(rate) },
+      { name: "b", data: BigInt(large) },
+    ],
+    holds: [],
+    fuel: 5,
+  });
+});
+
+test("an answer that is no dry run does not pass for one that succeeded", async () => {
+  for (const answer of ["", "null", "[]", "7", "{"]) await assert.rejects(tried(answer), { code: "malformed" }, answer);
+});
