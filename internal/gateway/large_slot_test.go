@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,8 +16,25 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Nobody lies. A burst has more outcomes than a message can hold, and its slots more than a span, within every documented limit.
+// Nobody lies. One slot has more outcomes than a message can hold, within every documented limit. Only bundles can do
+// that: they gather on the loud chain while their other chain pauses, and its verdicts come at once.
 func TestSafetyEventsGetPastALargeSlot(t *testing.T) {
+	w := newLoud(t)
+	w.isolate(w.Network.Executors(1), true)
+	burst := w.sendMany(2600, add(late), add(1))
+	w.Run(300 * time.Millisecond)
+	w.isolate(w.Network.Executors(1), false)
+	require.Greater(t, w.followAll(burst), wire.MaxFrameBytes)
+}
+
+// Transactions that are too many for a slot wait for the next.
+func TestSafetyEventsGetPastALargeBurst(t *testing.T) {
+	w := newLoud(t)
+	w.followAll(w.sendMany(5000, add(late)))
+}
+
+// newLoud registers a chain whose calls emit 16 KB each.
+func newLoud(t *testing.T) *changing {
 	skipIfShort(t)
 	loud := app.New("loud", 1)
 	app.Call(loud, "add", "", func(ctx *app.Context, _ app.None) (app.None, error) {
@@ -32,12 +51,21 @@ func TestSafetyEventsGetPastALargeSlot(t *testing.T) {
 	for i := range 3 {
 		w.ready(w.join(i, sim.Key(seat(i)), loud))
 	}
-	var burst []*attempt
-	for range 5000 {
-		burst = append(burst, w.send(add(late)))
+	return w
+}
+
+func (w *changing) sendMany(count int, calls ...call) (burst []*attempt) {
+	for range count {
+		burst = append(burst, w.send(calls...))
 	}
+	return burst
+}
+
+// followAll requires that a burst commits, and that spans give each outcome once. It returns the largest slot's bytes of events.
+func (w *changing) followAll(burst []*attempt) int {
+	t := w.t
 	w.commits(10*time.Second, burst...)
-	seen, cuts := map[wire.ID]int{}, 0
+	seen, sizes, cuts := map[wire.ID]int{}, map[wire.Slot]int{}, 0
 	for from, page, last := wire.Slot(1), uint32(0), w.status().Slot; from <= last; {
 		reply, no := ask(w.world, 0, func(g *gateway.Gateway, done func(*gateway.SpanReply, *refusal.Error)) {
 			g.Span(gateway.SpanRequest{Chain: late, From: from, Page: page}, done)
@@ -48,6 +76,9 @@ func TestSafetyEventsGetPastALargeSlot(t *testing.T) {
 		for _, slot := range slots {
 			for _, outcome := range slot.Outcomes {
 				seen[outcome.ID]++
+				for _, event := range outcome.Events {
+					sizes[slot.Slot] += len(event.Data)
+				}
 			}
 		}
 		if from, page = reply.Span.Statement.Until+1, reply.Span.Statement.NextPage; page > 0 {
@@ -58,4 +89,5 @@ func TestSafetyEventsGetPastALargeSlot(t *testing.T) {
 	for _, id := range idsOf(burst) {
 		require.Equal(t, 1, seen[id])
 	}
+	return slices.Max(slices.Collect(maps.Values(sizes)))
 }
