@@ -25,6 +25,9 @@ func (c *Control) MayEnter(caller Caller, bytes int) bool {
 	return c.gate.intake.Add(-cost) >= 0
 }
 
+// TurnedAway gives back the shared room of a submission that MayEnter let in, and that will wait for no turn.
+func (c *Control) TurnedAway(bytes int) { c.gate.intake.Add(int64(costOf(bytes))) }
+
 // EndTurn gives MayEnter the room for the next turn.
 func (c *Control) EndTurn(now time.Time) {
 	c.gate.intake.Store(MaxUnsaved)

@@ -94,6 +94,14 @@ func (s *Session) check(splitter *wire.Splitter, arrived time.Time, one Submissi
 	if !s.table.cfg.Admission.MayEnter(s.caller, len(one.Bytes)) {
 		return nil, wire.ID{}, admission.ErrOverloaded
 	}
+	f, id, no := s.decode(splitter, arrived, one)
+	if no != nil && !view.RestsOnTheLog(no) {
+		s.table.cfg.Admission.TurnedAway(len(one.Bytes))
+	}
+	return f, id, no
+}
+
+func (s *Session) decode(splitter *wire.Splitter, arrived time.Time, one Submission) (*flight, wire.ID, *refusal.Error) {
 	n, f := s.table.cfg.Network, new(flight)
 	f.Legs, f.Provisional = f.inline.raw[:0], one.Provisional
 	if err := splitter.Split(n, one.Bytes, &f.RawSubmission); err != nil {
