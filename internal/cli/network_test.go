@@ -54,6 +54,7 @@ func firstBundleSteps(u *user) {
 	require.Equal(u, []any{sent.ID, sent.Slot, sent.Legs[1].effectView}, []any{watched.ID, watched.Slot, watched.effectView})
 	require.Empty(u, u.run(0, fmt.Sprintf("watch exchange --from-slot 1 --until-slot %d", sent.Slot-1)))
 	require.Empty(u, u.run(0, fmt.Sprintf("watch exchange --from-slot 1 --until-slot %d --event none", sent.Slot)))
+	u.requireWatchResumesAfter("exchange", sent.Slot)
 }
 
 func callSteps(u *user) {

@@ -27,6 +27,7 @@ type oneSlotGateway struct {
 	network *wire.Network
 	age     time.Duration
 	refusal string
+	watch   http.HandlerFunc
 }
 
 func (g *oneSlotGateway) Registry(context.Context, *pb.RegistryRequest) (*pb.RegistryResponse, error) {
@@ -48,6 +49,9 @@ func (g *oneSlotGateway) Registry(context.Context, *pb.RegistryRequest) (*pb.Reg
 func userOf(t *testing.T, g *oneSlotGateway) *user {
 	u, mux := newUser(t), http.NewServeMux()
 	mux.Handle(harborlinev1connect.NewRegistryServiceHandler(g))
+	if g.watch != nil {
+		mux.Handle(harborlinev1connect.GatewayServiceWatchProcedure, g.watch)
+	}
 	server := httptest.NewUnstartedServer(mux)
 	g.network = sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 1, Executors: 3},
 		func(genesis *wire.Genesis) { genesis.Gateways[0].URL = "http://" + server.Listener.Addr().String() })

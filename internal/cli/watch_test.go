@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+)
+
+// interrupter is a user who presses Ctrl-C at the first output.
+type interrupter struct{ interrupt func() }
+
+func (i interrupter) Write(p []byte) (int, error) {
+	i.interrupt()
+	return len(p), nil
+}
+
+// watchUntil runs a watch until its context ends, and returns the slot from which it says to go on.
+func (u *user) watchUntil(ctx context.Context, out io.Writer, args ...string) (from client.Slot) {
+	var notes bytes.Buffer
+	root := &cobra.Command{Use: "harborline"}
+	root.AddCommand(Commands()...)
+	root.SetOut(out)
+	root.SetErr(&notes)
+	require.Zero(u, Execute(ctx, root, append([]string{"watch"}, args...)), notes.String())
+	_, err := fmt.Sscanf(strings.TrimSpace(notes.String()), resumeHint, &from)
+	require.NoError(u, err, notes.String())
+	return from
+}
+
+// requireWatchResumesAfter is given the slot of a chain's only outcome so far.
+func (u *user) requireWatchResumesAfter(chain string, slot client.Slot) {
+	ctx, interrupt := context.WithCancel(u.Context())
+	defer interrupt()
+	require.Greater(u, u.watchUntil(ctx, interrupter{interrupt}, chain, "--from-slot", "1"), slot)
+}
+
+// The gateway proves slot 9.
+func TestAWatchThatHasShownNothingNamesItsFirstSlot(t *testing.T) {
+	for from, want := range map[string]client.Slot{"": 10, "--from-slot 4": 4} {
+		ctx, interrupt := context.WithCancel(t.Context())
+		u := userOf(t, &oneSlotGateway{watch: func(http.ResponseWriter, *http.Request) { interrupt() }})
+		require.Equal(t, want, u.watchUntil(ctx, io.Discard, strings.Fields("chain-1 "+from)...))
+	}
+}
