@@ -29,21 +29,18 @@ func (r *run) jumpClocks(time.Duration) func() {
 	return r.strike("clock jump", r.victims(wire.RoleSequencer), move(by, boots), move(-by, boots && r.Chance(0.5)))
 }
 
-// watchClocks notes for how long a jump outlasts the storm. A sequencer doubts the step back too, and while some do and
-// others do not, those whose time is ahead lose their views. While all are behind, gateways refuse their slots.
-// No step may be doubted for longer than its bound.
+// watchClocks notes for how long a slow clock outlasts the storm, which is a known bug: a sequencer doubts the step
+// that sets it right, and gateways refuse slots with the old time. No step may be doubted for longer than its bound.
 func (r *run) watchClocks() {
 	const every = 250 * ms
-	var doubted []float64
-	for _, m := range r.honest(wire.RoleSequencer) {
-		doubted = append(doubted, gauged(m, "harborline_sequencer_clock_jump_seconds"))
-	}
-	apart := slices.Max(doubted)-min(slices.Min(doubted), 0) > consensus.ClockMargin.Seconds()
-	if apart {
-		r.clocksApart = r.Elapsed()
+	behind := slices.ContainsFunc(r.honest(wire.RoleSequencer), func(m *machine) bool {
+		return gauged(m, "harborline_sequencer_clock_jump_seconds") > consensus.ClockMargin.Seconds()
+	})
+	if behind {
+		r.clocksBehind = r.Elapsed()
 	}
 	// One that has just started has yet to read its clock.
-	if left := r.calmAt + wire.StepDoubt(math.MaxInt64) - r.Elapsed(); left > 0 && (apart || r.Elapsed() < r.calmAt+time.Second) {
+	if left := r.calmAt + wire.StepDoubt(math.MaxInt64) - r.Elapsed(); left > 0 && (behind || r.Elapsed() < r.calmAt+time.Second) {
 		r.After(every, r.watchClocks)
 	}
 }

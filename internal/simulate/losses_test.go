@@ -38,22 +38,27 @@ type turns struct {
 	archives map[*machine]*sim.Archive
 }
 
-func newTurns(seed uint64) *turns {
+// smallRun is a network of four sequencers and four storage nodes, with no liars and no faults as yet.
+func smallRun(seed uint64) *run {
 	for ; ; seed += 1000 {
 		r := newRun(seed, nil)
-		if n := r.Network; n.Storage().Size() > 4 || n.Sequencers().Size() > 4 || r.drops.alone || r.Apart != nil {
-			continue
+		if n := r.Network; n.Storage().Size() == 4 && n.Sequencers().Size() == 4 && !r.drops.alone && r.Apart == nil {
+			r.calmAt, r.honestChains = 3*time.Second, r.traffic.chains()
+			r.addNodes()
+			r.supervise()
+			return r
 		}
-		r.calmAt, r.honestChains = 3*time.Second, r.traffic.chains()
-		r.addNodes()
-		s := &turns{run: r, storage: r.honest(wire.RoleStorage), archives: map[*machine]*sim.Archive{}}
-		for _, m := range s.storage {
-			s.archives[m] = sim.NewArchive()
-			m.Archiving = node.Archiving{Archive: keptArchive{s.archives[m], r}, SegmentBytes: 8 << 10}
-		}
-		r.supervise()
-		return s
 	}
+}
+
+func newTurns(seed uint64) *turns {
+	s := &turns{run: smallRun(seed), archives: map[*machine]*sim.Archive{}}
+	s.storage = s.honest(wire.RoleStorage)
+	for _, m := range s.storage {
+		s.archives[m] = sim.NewArchive()
+		m.Archiving = node.Archiving{Archive: keptArchive{s.archives[m], s.run}, SegmentBytes: 8 << 10}
+	}
+	return s
 }
 
 // fill sends traffic, and runs until it has ended and every node has archived some of it.

@@ -92,7 +92,7 @@ type run struct {
 	runAhead      []node.RunAhead            // the settings that executors may start with
 	absences      bool                       // executors are kept from the log for long
 	clocksSetBack bool                       // so slots may be dated long ago
-	clocksApart   time.Duration              // the last time in the calm that sequencers doubted different jumps, or were behind
+	clocksBehind  time.Duration              // the last time in the calm that a sequencer doubted a step forward
 	invented      int                        // submissions, for forged proposals
 	registry      *wire.Network              // as the log has amended it
 	successors    map[sig.PublicKey]*sig.Key // the keys that may be given a seat
@@ -173,7 +173,7 @@ func (r *run) awaitSince(start *time.Duration, lacking func() string) bool {
 		if what == "" {
 			return true
 		}
-		if r.Elapsed() > max(*start, r.clocksApart)+patience {
+		if r.Elapsed() > max(*start, r.clocksBehind)+patience {
 			r.fail(progressReturns, "%s, %v after the last fault, at slot %d",
 				what, r.Elapsed()-r.calmAt, r.witness.head)
 		}
