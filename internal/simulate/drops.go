@@ -126,8 +126,9 @@ func (d *drops) judge(chain wire.ChainID, out *resolve.Output, missedReports uin
 	}
 	d.holds(dropsAbortNothing, missedReports == 0, "a report of chain %d has missed the log by slot %d", chain, out.Slot)
 	late := slices.IndexFunc(out.Outcomes, func(o wire.Outcome) bool {
-		cause := o.Reason.Cause
-		return cause == wire.Lagging || cause == wire.TimedOut || (d.uncontended && cause == wire.Conflict)
+		// Under the legacy rules a leg may wait for a key until its deadline.
+		cause, waitsLong := o.Reason.Cause, !d.uncontended && d.log.state.Registry().RulesAt(o.Place.Slot).Legacy()
+		return cause == wire.Lagging || (cause == wire.TimedOut && !waitsLong) || (d.uncontended && cause == wire.Conflict)
 	})
 	if late >= 0 {
 		d.fail(dropsAbortNothing, "slot %d of chain %d has the outcome %+v", out.Slot, chain, out.Outcomes[late])
