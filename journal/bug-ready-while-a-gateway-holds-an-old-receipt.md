@@ -21,5 +21,5 @@ the log would have to order each change of disk, as it does a change of key.
 
 **Cost.** While a gateway of the registry is down, a storage node is ready 531 slots after its start: 8.5 s by default. With slots of 50 ms, regions and a mute gateway that comes close to the simulator's 20 s. Two new messages.
 
-**Tests.** `TestANodeIsNotReadyWhileAReceiptThatOnlyItGaveCanBeOrdered` in `internal/storage`. `TestAnEmptiedNodeIsNotReadyWhileALyingGatewayHidesItsReceipt` shows what
+**Tests.** `TestANodeIsNotReadyWhileAReceiptThatOnlyItGaveCanBeOrdered` in `internal/storage`, and `internal/gateway/receipts_test.go`. `TestAnEmptiedNodeIsNotReadyWhileALyingGatewayHidesItsReceipt` shows what
 remains, and is expected to fail.
