@@ -8,7 +8,7 @@ each read, a node was ready only after a minute (both from that review's runs).
 **Cause.** A start probed 64 files, one after another, and took the rest for present. A running node came to one file every 5 s.
 
 **Fix.** A census lists the archive and compares names and sizes with the catalog. The archive counts only once a census has ended: after a start,
-after a loss, and after 20 s of silence. What the list lacks is probed, so a list that is late raises no alarm. Without a list, every file is probed.
+after a loss, and after 20 s of silence. What the list lacks is probed, so a list that is late raises no alarm. Without a list, every file is probed, 16 at a time.
 A running node repeats the census at the pace of one page of 1,000 names in 5 s.
 
 **What lost.** A larger or better spread sample: any sample misses a small loss. The lists of 1,000 numbers that a search uses: a folder is read whole for

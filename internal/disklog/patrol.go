@@ -17,8 +17,8 @@ const (
 	readEvery = time.Minute
 	// probeEvery is how often the archive is asked for the last byte of one. A probe that fails is repeated sooner.
 	probeEvery, probeAgain = 5 * time.Second, time.Second
-	// probeStep segments are probed in one Work.
-	probeStep = 64
+	// A step looks at probeStep segments at most, and has up to maxProbes on their way at once.
+	probeStep, maxProbes = 64, 16
 	// After maxSilence without an answer, the archive's segments do not count as held.
 	maxSilence = 20 * time.Second
 )
@@ -89,23 +89,8 @@ func (p *patrol) noteUnlisted(found []Stretch) {
 	}
 }
 
-// due returns the segments to probe next, and how many of them that are archived will do.
-func (p *patrol) due() (due []Segment, enough int) {
-	if absent := p.census.absent; len(absent) > 0 {
-		due = slices.Clone(absent[:min(len(absent), probeStep)])
-		return due, len(due)
-	}
-	for i, last := Segment(0), p.last(); i < min(probeStep, last); i++ {
-		due = append(due, (p.probed+i)%last+1)
-	}
-	return due, 1
-}
-
 // probeNext takes the next step of the census, or else probes the next segment.
 func (p *patrol) probeNext() {
-	if p.silentSince.IsZero() {
-		p.silentSince = p.cfg.Now()
-	}
 	if c := &p.census; len(c.absent) == 0 && c.next != 0 {
 		p.listNext(p.probeDue)
 	} else {
@@ -114,51 +99,71 @@ func (p *patrol) probeNext() {
 }
 
 func (p *patrol) probeDue() {
-	due, enough := p.due()
-	var lost []Segment
-	var err error
-	done := 0
+	if p.silentSince.IsZero() { // a list is no silence, however long it takes: one that makes no progress is given up
+		p.silentSince = p.cfg.Now()
+	}
+	if c := &p.census; len(c.absent) > 0 {
+		due := c.absent[:min(len(c.absent), maxProbes)]
+		failures, running := make([]error, len(due)), len(due)
+		for i, segment := range due {
+			p.cfg.Work(func() { failures[i] = p.log.segments.probe(segment) }, func() {
+				if running--; running == 0 {
+					c.absent = c.absent[len(due):]
+					open, err := p.noteProbes(due, failures)
+					c.absent = append(c.absent, open...)
+					p.endProbes(err)
+				}
+			})
+		}
+		return
+	}
+	segment, last, failure := p.probed, p.last(), ErrGone
 	p.cfg.Work(func() {
-		for found := 0; done < len(due) && found < enough; done++ {
-			switch failure := p.log.segments.probe(due[done]); {
-			case failure == nil:
-				found++
-			case isAny(failure, ErrCorrupt, ErrUnreadable):
-				found, lost = found+1, append(lost, due[done])
-			case !errors.Is(failure, ErrGone):
-				err = failure
-				return
-			}
+		for i := Segment(0); i < min(probeStep, last) && errors.Is(failure, ErrGone); i++ {
+			segment = segment%last + 1
+			failure = p.log.segments.probe(segment)
 		}
 	}, func() {
-		c := &p.census
-		if len(c.absent) > 0 {
-			c.absent = c.absent[done:]
-		} else if done > 0 {
-			p.probed = due[done-1]
+		_, err := p.noteProbes([]Segment{segment}, []error{failure})
+		if err == nil {
+			p.probed = segment
 		}
-		var damage []Stretch
-		for _, segment := range lost {
+		p.endProbes(err)
+	})
+}
+
+// noteProbes reports the segments that are lost. It returns those that got no answer, and the last one's error.
+func (p *patrol) noteProbes(probed []Segment, failures []error) (open []Segment, err error) {
+	var damage []Stretch
+	for i, segment := range probed {
+		switch failure := failures[i]; {
+		case isAny(failure, ErrCorrupt, ErrUnreadable):
 			if !p.known[segment] {
 				damage = appendStretch(damage, segment.Whole())
 			}
+		case failure != nil && !errors.Is(failure, ErrGone):
+			open, err = append(open, segment), failure
 		}
-		p.report(damage)
-		if err != nil {
-			if p.silent() {
-				p.warn(err)
-				c.demand() // what comes back may not be what went away
-			}
-			p.cfg.After(probeAgain, p.probeNext)
-			return
+	}
+	p.report(damage)
+	return open, err
+}
+
+func (p *patrol) endProbes(err error) {
+	if err != nil {
+		if p.silent() {
+			p.warn(err)
+			p.census.demand() // what comes back may not be what went away
 		}
-		p.silentSince, p.answered, p.warned = time.Time{}, true, false
-		if c.advance() {
-			p.probeNext()
-		} else {
-			p.cfg.After(probeEvery, p.probeNext)
-		}
-	})
+		p.cfg.After(probeAgain, p.probeNext)
+		return
+	}
+	p.silentSince, p.answered, p.warned = time.Time{}, true, false
+	if p.census.advance() {
+		p.probeNext()
+	} else {
+		p.cfg.After(probeEvery, p.probeNext)
+	}
 }
 
 func (p *patrol) readNext() {
