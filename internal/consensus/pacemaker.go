@@ -133,8 +133,8 @@ func (p *pacemaker) notarized(r *round, now time.Time) {
 	p.judgeClock(r, now)
 	if p.wide() {
 		late = now.Sub(latest(p.entered, p.urgentSince)) - r.pause
-		if p.wary() {
-			late -= p.leaders.reach
+		if p.wary() { // liars who keep their votes from some slow these views down, so only a late proposal counts
+			late = min(late-p.leaders.reach, r.proposedAt.Sub(r.due)-p.leaders.reach/2)
 		}
 		p.terms.led(r.leader, late, p.leaders.reach, now)
 	}

@@ -1,0 +1,66 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// splitLiar runs twice. The members in the mask hear its first process, and the others its second.
+type splitLiar struct{ seat, heardBy uint8 }
+
+// slotsBesideTwins counts the slots from 12 to 20 s after the liars began, at a round trip of 160 ms.
+func slotsBesideTwins(t *testing.T, seed uint64, liars ...splitLiar) int {
+	if testing.Short() {
+		t.Skip("it runs for 22 simulated seconds")
+	}
+	c := newCluster(t, seed, 7)
+	c.gateway.sending = true
+	c.Apart = func(a, b wire.NodeID) time.Duration {
+		if a.Index/2 == b.Index/2 {
+			return 0
+		}
+		return 2 * hop
+	}
+	c.Run(2 * time.Second)
+	heardBy := map[*sim.Node]uint8{}
+	for _, liar := range liars {
+		n := c.sequencers[liar.seat]
+		twin := c.Add(n.ID, sequencer.Start)
+		c.liars[n.ID], twin.Skew, heardBy[n], heardBy[twin] = true, 5*ms, liar.heardBy, ^liar.heardBy
+		c.start(twin)
+	}
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if c.liars[from.ID] && !c.liars[to.ID] && to.ID.Role == wire.RoleSequencer && heardBy[from]>>to.ID.Index&1 == 0 {
+			return nil
+		}
+		return m
+	}
+	c.Run(12 * time.Second)
+	return c.slotsIn(8 * time.Second)
+}
+
+// The liars are holder and deputy of one term. Views then take longer under honest leaders too. If those were blamed for
+// it, the liars' blame would fade, and they would lead again.
+func TestSlowVotesAreNotHeldAgainstHonestLeaders(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, slotsBesideTwins(t, 13, splitLiar{0, 0b0110}, splitLiar{3, 0b1111}), 400)
+}
+
+func TestTwoLiarsThatSplitTheOthersAreSoonPassedOver(t *testing.T) {
+	t.Parallel()
+	slots := slotsBesideTwins(t, 219, splitLiar{2, 0b1010000}, splitLiar{5, 0b1010})
+	require.Positive(t, slots)
+	var broken error
+	if slots <= 400 {
+		broken = fmt.Errorf("%d slots in 8 s", slots)
+	}
+	knownbug.Shows(t, broken)
+}
