@@ -249,8 +249,7 @@ func (e *executor) fromGateway(from wire.NodeID, m wire.Message) {
 	case *wire.TakeOver:
 		e.takeOver(from)
 	case *wire.AskFitness:
-		fit := e.lineage.Checked() && !e.runner.Behind() // it works even if its disk does not
-		e.Send(&wire.Fitness{Request: m.Request, Fit: fit}, from)
+		e.Send(&wire.Fitness{Request: m.Request, Fit: e.answers()}, from) // it needs no checkpoints or history for that
 	case *wire.AskVersions:
 		e.Send(e.program.Versions(m.Request, e.Network.Chain(e.Self.Chain)), from)
 	default:
@@ -516,10 +515,13 @@ func (e *executor) steerFollower(now time.Time) {
 	f.Expect(timer != 0 || asked != 0 || e.missesNews || e.inbox.AwaitsOrder(now))
 }
 
-// Ready implements node.Core.
-func (e *executor) Ready() bool {
-	return e.running() && e.lineage.Checked() && !e.runner.Behind() && e.keeper.Whole()
+// answers reports whether new calls get their outcomes from this executor.
+func (e *executor) answers() bool {
+	return e.lineage.Checked() && !e.runner.Behind() && !e.runner.Stalled()
 }
+
+// Ready implements node.Core.
+func (e *executor) Ready() bool { return e.running() && e.answers() && e.keeper.Whole() }
 
 // Close implements node.Core.
 func (e *executor) Close() (err error) {

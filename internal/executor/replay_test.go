@@ -164,12 +164,7 @@ func TestAnExecutorThatCannotEvenRenameItsNoteAnswersOnceItCan(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, tx := w.executor(1, 0), w.pay(1)
-	n.DiskFault = func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpRename {
-			return syscall.ENOSPC
-		}
-		return nil
-	}
+	n.DiskFault = noRoomAtAll
 	w.submit(0, tx)
 	told := w.outcome(0, tx)
 	w.Run(2500 * time.Millisecond)

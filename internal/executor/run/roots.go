@@ -34,9 +34,10 @@ type roots struct {
 	working bool
 	noted   wire.Slot // the newest that this process has had the witness keep
 	noting  bool
-	backlog int         // the effort of slots
-	marks   []timedMark // the final slots that changed the root, oldest first; never empty
-	link    sig.Hash    // of the newest mark
+	stall   disklog.Stall // of the note
+	backlog int           // the effort of slots
+	marks   []timedMark   // the final slots that changed the root, oldest first; never empty
+	link    sig.Hash      // of the newest mark
 }
 
 // bounds are what is known of a slot's time: the times of the delivered slots around it, or twice its own if it was
@@ -157,10 +158,14 @@ func (r *roots) slotsUpTo(slot wire.Slot) int {
 
 func (r *Runner) isNoted(s *Slot) bool { return s.Slot <= max(r.roots.noted, r.witness.slot) }
 
+// Stalled reports whether answers have been waiting for the disk for too long.
+func (r *Runner) Stalled() bool { return r.roots.stall.Stalled(r.cfg) }
+
 func (r *Runner) startNote(s *Slot) {
 	var err error
 	slot, digest := s.Slot, s.Digest
 	r.roots.noting = true
+	r.roots.stall.Begin(r.cfg)
 	r.cfg.Work(func() { err = r.witness.note(slot, digest) }, func() {
 		if disklog.IsShortage(err) {
 			r.cfg.Log.Warn("the disk takes no note of what is answered, so answers wait", "error", err)
@@ -171,6 +176,7 @@ func (r *Runner) startNote(s *Slot) {
 			return
 		}
 		r.roots.noted, r.roots.noting = slot, false
+		r.roots.stall.End()
 		r.finishReady()
 	})
 }
