@@ -13,4 +13,5 @@ with its next key logs that, and runs.
 **Rejected.** Btrfs's flag against copying must be set while a file is empty, is lost when a folder is copied to its host, and
 yields to a snapshot. A key that wraps the key has the same problem.
 
-**Test.** `TestErasingAKeySaysWhereItsBlocksMayRemain`.
+**Test.** `TestErasingAKeySaysWhereItsBlocksMayRemain`. `TestAKeyIsErasedOnAFileSystemThatCopiesOnWrite` is expected to fail. It goes by
+the node's own word, since reading freed blocks takes root.

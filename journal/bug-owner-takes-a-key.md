@@ -12,6 +12,8 @@ owner has listed it since. `new-key` makes another key if an owner has listed th
 
 **Rejected.** A signature by each new executor's key. It would change the signed bytes of every chain's change, and its commands.
 
-**Left.** An owner who learns a key before its change is admitted can still get that change refused. The admins then make another.
+**Left.** An owner who learns a key before its change is admitted can still get that change refused. The admins then make another. Letting the
+admins' change win would give one key two seats, while links and folders find a node's seat by its key. It would also let admins seat a key whose secret an
+owner really has. Neither was built.
 
-**Test.** `TestAnOwnerWhoListsANodesKeysChangesNothingForIt`.
+**Test.** `TestAnOwnerWhoListsANodesKeysChangesNothingForIt`. `TestAnOwnerWhoLearnsANextKeyCannotGetItsChangeRefused` is expected to fail.
