@@ -43,7 +43,8 @@ func (w *witnesses) read(now time.Time) (times []wire.Time) {
 
 func (e *Engine) askClocks(now time.Time) {
 	w, clock := &e.witnesses, &e.pace.clock
-	if !(clock.onFloor() || w.doubts || w.readings != nil) || !e.reached(now, w.askedAt.Add(askClocksEvery)) {
+	asks := clock.onFloor() || w.doubts || w.readings != nil
+	if !asks || !e.reached(now, w.askedAt.Add(askClocksEvery)) {
 		return
 	}
 	if times := w.read(now); len(times) >= max(e.committee.Quorum-1, 1) && times[0] > clock.time(now.Add(ClockMargin)) {

@@ -198,6 +198,9 @@ func (e *executor) chores() {
 		chain := e.runner.Replica().Chain
 		e.room.Review(chain.StateUsage(), chain.Stats().IDs)
 	})
+	if e.runner.Stalled() {
+		e.Log.Warn("the disk has not taken the note of what is answered, so outcomes wait")
+	}
 	if !e.clock.Known() || e.runner.Behind() {
 		e.clock.Probe()
 	}

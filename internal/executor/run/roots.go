@@ -168,7 +168,7 @@ func (r *Runner) startNote(s *Slot) {
 	r.roots.stall.Begin(r.cfg)
 	r.cfg.Work(func() { err = r.witness.note(slot, digest) }, func() {
 		if disklog.IsShortage(err) {
-			r.cfg.Log.Warn("the disk takes no note of what is answered, so answers wait", "error", err)
+			r.cfg.Log.Warn("the note of what is answered cannot be written; trying again", "error", err)
 			r.cfg.After(noteAgainAfter, func() { r.roots.noting = false })
 			return
 		} else if err != nil {
