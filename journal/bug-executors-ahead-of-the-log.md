@@ -41,5 +41,6 @@ last slice is in such archives, waits for an archive or a snapshot.
 one can. An executor that runs through the restore answers until a probe or a delivery shows it, and misses it if the new log passes its slot
 with a last slice in the same slot as the old one. A lost change of the registry alone is not noticed. Storage nodes have no such check.
 
-**Tests.** `internal/executor/restored_log_test.go`. The stand-in sequencers of `TestSafetyAnHonestExecutorNeverSignsTheAbsenceOfACommittedID` finalized
+**Tests.** `internal/executor/restored_log_test.go`, where `TestAnExecutorThatRunsThroughARestoreTellsNothingMore` is expected to fail.
+The stand-in sequencers of `TestSafetyAnHonestExecutorNeverSignsTheAbsenceOfACommittedID` finalized
 one slot with several times, which the check took for two logs. They give each slot one time, and answer with the slot that is asked for.

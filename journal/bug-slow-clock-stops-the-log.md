@@ -27,4 +27,4 @@ answers, and takes the least, and only if the rest of a quorum have answered. On
 tell that from its own clock being slow. Two slow clocks that are both needed side with each other, as does a liar, and then slots still wait.
 
 **Tests.** `TestTheLogKeepsItsPaceAndTimeWhenItNeedsTheVoteOfASlowClock`, `TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot` and
-`TestFastClocksShortOfAQuorumDoNotMoveTheLog`.
+`TestFastClocksShortOfAQuorumDoNotMoveTheLog`. `TestTheLogKeepsItsPaceWhenItNeedsTwoSlowClocks` is expected to fail.

@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -230,4 +232,21 @@ func TestAnExecutorAnswersWhileTheLogStandsAtItsCheckpoint(t *testing.T) {
 	require.NoError(t, n.Start())
 	w.Run(100 * time.Millisecond)
 	require.Equal(t, before, w.roots(n).Roots)
+}
+
+func TestAnExecutorThatRunsThroughARestoreTellsNothingMore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	restore := w.log.backup()
+	w.loadAndSave()
+	restore()
+	w.Run(500 * time.Millisecond)
+	w.heard = nil
+	w.gateway(1).Send(&wire.AskRoots{Limit: 1}, w.Network.Executors(1).Nodes...)
+	w.Run(100 * time.Millisecond)
+	var broken error
+	if len(w.heard) > 0 {
+		broken = errors.New("an executor tells of slots that the log lacks, until a probe shows it that")
+	}
+	knownbug.Shows(t, broken)
 }

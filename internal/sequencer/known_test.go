@@ -46,3 +46,18 @@ func TestOneOfTwoCopiesOfASequencerStops(t *testing.T) {
 	}
 	knownbug.Shows(t, broken)
 }
+
+func TestTheLogKeepsItsPaceWhenItNeedsTwoSlowClocks(t *testing.T) {
+	t.Parallel()
+	c := layOutCluster(t, 1, 7)
+	c.sequencers[0].Skew, c.sequencers[1].Skew = -time.Second, -time.Second
+	c.start(c.Nodes()...)
+	c.sequencers[2].Kill()
+	c.gateway.sending = true
+	c.Run(3 * time.Second)
+	var broken error
+	if slots := c.slotsIn(time.Second); slots <= 80 {
+		broken = fmt.Errorf("%d slots in a second", slots)
+	}
+	knownbug.Shows(t, broken)
+}
