@@ -9,7 +9,7 @@ take effect. The property test judged only transactions.
 | route | fix, under version 3 of the rules |
 |---|---|
 | a later leg joined the earlier in a group, which commits in the order of its verdicts | no group has two legs of one signer on a contested key |
-| a deciding leg left the line until its turn, on any chain | it forecasts its keys by a rehearsal, and later calls that conflict on one wait. A contended chain keeps its exception |
+| a deciding leg left the line until its turn, on any chain | it forecasts its keys by a rehearsal, and later calls that conflict on one wait. On a contended chain transactions do not |
 | a leg that said no ran again after a missed report, or a full one, and then succeeded | it repeats its no. If stacked work was undone, the no may rest on that, and becomes `conflict` |
 
 Reading for more gave a fourth. A later call may pass a holder because their keys differ, but the holder's keys can change
@@ -18,9 +18,7 @@ keys in any trial, and says `conflict` if its report is missed. `order.go` has t
 
 **What lost.**
 
-- Forecasts on contended chains too, for later legs only. In the model of `cross-trades`, 0.4% of valid bundles then aborted, and the p99 of cross trades went
-  from 14 slots to 54. By argument, a dead counterpart would also abort its senders' other orders on that book. **So there a later bundle still overtakes an
-  earlier one that waits for its turn.** The manual allows that only of transactions. `TestOnAContendedChainALaterBundleOvertakesNoEarlierOne` is expected to fail.
+- Forecasts on contended chains too, with no further rule: cross trades then aborted. [A later fix](bug-parked-legs-out-of-order.md) found the rule.
 - Keeping a parked leg in its sender's line, which was the first fix. A review showed what the line's broad rules then did: past 128 waiting calls
   every later one waits, so 736 of one signer's 2,000 independent bundles aborted (the reviewer's figure). And any two calls that use more than counters wait for each
   other, so a dead chain aborted its senders' bundles on other keys. Forecasts are indexed by sender and key.
@@ -29,7 +27,7 @@ keys in any trial, and says `conflict` if its report is missed. `order.go` has t
 - Rehearsing it with its open amounts at zero, as the first draft would have. It is rehearsed with their upper bounds.
 
 **Cost.** One sender gets one leg a round through a held key, where it got twelve. With groups of two, 64 callers that shared a
-signer ended 175 bundles in 300 slots, and over 290 with a signer each. A deciding leg on a chain that is not contended runs
+signer ended 175 bundles in 300 slots, and over 290 with a signer each. A deciding leg that a later call of its sender has to pass runs
 twice, and aborts as `conflict` if it comes to need a key that a later call of its sender has used. After an
 outage longer than the report age, some bundles abort as `conflict` that would have committed.
 

@@ -29,7 +29,10 @@ type Chain struct {
 	counterparts []line             // by chain: the legs that wait for it
 	senders      lines[app.Account] // the waiting calls of each
 	straying     lines[app.Account] // the holders of each that may stray, and are not overtaken
-	uncertain    lines[app.Account] // the deciding legs of each whose forecast is so
+	unforecast   lines[app.Account] // the legs of each that stand aside, and have no forecast
+	uncertain    lines[app.Account] // the legs of each whose forecast is so
+	followers    lines[uint64]      // by position: the calls that wait behind it
+	routes       lines[route]       // the legs on each that stand aside with a forecast, and would take holds
 	forecasts    map[forecastKey]*forecasts
 	waiting      int
 	heldUp       line // the transactions that a hold blocks, unless it is on a counter
@@ -98,6 +101,7 @@ func New(cfg Config) *Chain {
 		cfg: cfg, items: map[wire.ID]*item{}, ids: newIDSet(), keys: newKeyTable(),
 		senders: lines[app.Account]{}, straying: lines[app.Account]{}, stackedBy: map[app.Account]int{},
 		uncertain: lines[app.Account]{}, forecasts: map[forecastKey]*forecasts{}, trials: map[*item]*trial{},
+		unforecast: lines[app.Account]{}, followers: lines[uint64]{}, routes: lines[route]{},
 	}
 	c.updateDigest()
 	return c

@@ -69,7 +69,6 @@ func (c *Chain) try(it *item) {
 		c.keys.sweep()
 	}
 	it.dropClaims()
-	c.unpark(it)
 	switch {
 	case it.refused():
 		c.refuse(it, it.refusal)
@@ -80,6 +79,7 @@ func (c *Chain) try(it *item) {
 	default:
 		c.start(it)
 	}
+	c.relist(it)
 }
 
 // start runs an item, unless it must wait for a migration, for its sender, or for room in the slot or its report.
@@ -124,9 +124,10 @@ func (c *Chain) deferLeg(it *item) {
 }
 
 func (c *Chain) run(it *item) {
+	c.forecastBefore(it)
 	onlyCounters := c.takesHolds(it) && !c.holdsAnyKeyFor(it)
 	result, host := c.invoke(it, c.setting(), call{onlyLight: c.onlyLight(), onlyCounters: onlyCounters}), &c.call
-	switch earlier := host.parkedBefore(result.Err != nil); {
+	switch earlier := host.asideBefore(result.Err != nil); {
 	case host.denied:
 		c.refuse(it, holdDenied)
 	case host.tooHeavy():
@@ -135,10 +136,8 @@ func (c *Chain) run(it *item) {
 	case host.overspent():
 		c.refuse(it, c.busy(HeavyCalls))
 	case earlier != nil:
-		if c.rehearse(it) {
-			c.waitBehind(it, earlier)
-		}
-	case host.meetsLaterCall():
+		c.follow(it, earlier)
+	case host.meetsLaterCall(result.Err != nil):
 		c.refuse(it, strayed)
 	case host.blockedOn != nil:
 		k, wanted := host.blockedOn, host.wanted

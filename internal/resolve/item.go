@@ -15,7 +15,7 @@ type stage uint8
 const (
 	ready    stage = iota // to be tried in this slot; no item is left so between slots
 	parked                // a deciding leg without the others' verdicts, or without the time
-	behind                // it depends on a waiting call of its sender
+	behind                // it depends on an earlier call of its sender that has yet to run
 	blocked               // it waits for the holders of a key
 	yielding              // it would hold a key that an older call waits for
 	deferred              // the slot or its report was full, or the state is being migrated
@@ -53,7 +53,7 @@ type item struct {
 	ran       setting   // in which it took its holds
 	shared    bool      // it is in a group, or uses an unknown amount, so its effect only lists its holds
 	effect    effect    // one that is not voted or stacked has a reason only if it has yet to report that no
-	forecast  []touch   // of a deciding leg, without values or cells
+	forecast  []touch   // of a leg that has stood aside, by key, without values or cells
 	passed    []use     // of later calls, ascending
 	standing
 	marks
@@ -63,7 +63,7 @@ type item struct {
 	turn    turn // while it is ready
 	room    room
 	kept    bool // it has outlived its first try, and is in Chain.items
-	listed  bool // its forecast is in Chain.forecasts
+	listed  bool // it is in Chain.unforecast, or its forecast in Chain.forecasts
 	dirty   bool
 	size    int      // its part of Chain.backlogBytes
 	large   int      // and of Chain.largeBytes
@@ -221,6 +221,12 @@ func (l *line) removeAt(due wire.Slot, it *item) {
 		entries[0] = lineEntry{}
 		*l = entries[1:]
 	}
+}
+
+// before returns the entries that are older than an item.
+func (l line) before(it *item) line {
+	at, _ := l.find(0, it)
+	return l[:at]
 }
 
 func (l line) hasOlder(it *item) bool   { return len(l) > 0 && l[0].position < it.position }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -105,8 +106,18 @@ func TestHealthyLoadMeetsNoLimit(t *testing.T) {
 		l, decider := newLoad(t, wire.DefaultParams(), 12), c.decider
 		l.config.Contended = c.contended
 		l.Configure(l.config)
+		parked, forecasts := map[app.Account][]wire.Slot{}, uint64(0)
 		for range 50 {
-			out, err := l.Step(l.state, l.input("pay", 600, 160, decider))
+			in := l.input("pay", 600, 160, decider)
+			for _, e := range in.Batches[0].Entries {
+				if signer := e.Leg.Signer; e.Header.Decider != 0 && !c.contended {
+					parked[signer] = append(parked[signer], l.slot)
+				} else {
+					forecasts += uint64(len(slices.DeleteFunc(parked[signer], func(s wire.Slot) bool { return s+l.delay < l.slot })))
+					delete(parked, signer)
+				}
+			}
+			out, err := l.Step(l.state, in)
 			l.take(t, out, err)
 			for _, outcome := range out.Outcomes {
 				if outcome.Reason.Cause != wire.Committed {
@@ -116,11 +127,8 @@ func TestHealthyLoadMeetsNoLimit(t *testing.T) {
 		}
 		require.Zero(t, l.Stats().Refusals)
 		require.Greater(t, l.Stats().OpenLegs, 1000)
-		if decider == 0 || c.contended {
-			require.LessOrEqual(t, l.Stats().Runs, l.made, "no call ran twice")
-		} else { // each deciding leg is rehearsed once
-			require.LessOrEqual(t, l.Stats().Runs, l.made+50*160)
-		}
+		require.LessOrEqual(t, l.Stats().Runs, l.made+forecasts,
+			"no call ran twice, but for a parked leg that a transaction of its sender had to pass")
 	}
 }
 

@@ -10,12 +10,12 @@ import (
 // the earlier call stands:
 //
 //	it waits                                its claims hold the later call back (sender.go)
-//	it is parked until its turn to decide   its forecast does (park.go)
+//	it stands aside                         its forecast does (park.go)
 //	it holds keys                           the later call may neither pass its holds nor share a contested key with it
 //	it is stacked                           the later call is stacked on it
 //	it has said no                          it never runs again
 //
-// The one exception is a leg that waits for its turn or for a book on a contended chain (standAside).
+// The one exception is a transaction on a contended chain, which may overtake a leg that stands aside (heedsForecasts).
 
 // keepsLegsInOrder reports whether all that holds for legs. Before version 3, a deciding leg left its sender's line
 // until its turn, a group took no account of signers, and a leg that had said no could run again.
@@ -52,11 +52,11 @@ func countsOnly(touches []touch) bool {
 	return !slices.ContainsFunc(touches, func(t touch) bool { return t.mode != Count })
 }
 
-// overtake notes that a call takes effect ahead of its sender's earlier holders and deciding legs. Their holds and forecasts
+// overtake notes that a call takes effect ahead of its sender's earlier legs. Their holds and forecasts
 // show that it does not depend on them, but only for as long as they keep to those keys.
 func (c *Chain) overtake(it *item, e *effect) {
-	if len(c.uncertain) > 0 {
-		c.passDeciders(it, e)
+	if len(c.uncertain) > 0 && c.heedsForecasts(it) {
+		c.passForecasts(it, e)
 	}
 	if len(c.straying) == 0 || !c.keepsLegsInOrder() || countsOnly(e.touches) {
 		return

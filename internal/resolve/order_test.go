@@ -1,12 +1,10 @@
 package resolve_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -168,49 +166,4 @@ func TestADecidingLegTakesNoKeyThatALaterCallHasUsed(t *testing.T) {
 		s.expect(leg, want, 3)
 		require.EqualValues(t, 7, s.count(2))
 	}
-}
-
-func TestOnAContendedChainALaterBundleOvertakesNoEarlierOne(t *testing.T) {
-	s := newStory(t, func(c *resolve.Config) { c.Contended = true })
-	subs := []*submission{s.send(1, 1, legs{1: {set(0, 1)}, 2: nil}), s.send(1, 1, legs{1: {set(0, 2)}, 3: nil})}
-	s.late(2, 4)
-	s.run(4)
-	require.Equal(t, map[string]int{"committed": 2}, s.endings(subs))
-	var broken error
-	if s.count(0) != 2 {
-		broken = errors.New("the sender's earlier bundle overwrote the later one")
-	}
-	knownbug.Shows(t, broken)
-}
-
-// A leg that was parked under other rules, or another version of the application, has no forecast that holds.
-func TestALegThatIsParkedAcrossASwitchOverwritesNoLaterCall(t *testing.T) {
-	s := newHarshStory(t, 2)
-	earlier := s.send(1, 1, legs{1: {set(0, 1)}, 2: nil})
-	s.cutOff = 2
-	s.run(2)
-	s.under(wire.NewestRules)
-	later := s.tx(1, set(0, 2))
-	s.run(2)
-	s.cutOff = 0
-	s.run(int(s.params.Deadline))
-	var broken error
-	if s.endings([]*submission{earlier, later})["committed"] == 2 && s.count(0) != 2 {
-		broken = errors.New("the sender's earlier bundle overwrote the later transaction")
-	}
-	knownbug.Shows(t, broken)
-}
-
-func TestALaterParkedLegHoldsUpNoEarlierBundle(t *testing.T) {
-	s := newStory(t)
-	s.cutOff = 2
-	s.send(1, 1, legs{1: {get(0)}, 2: nil})
-	second := s.send(1, 1, legs{1: {get(0)}, 3: nil})
-	s.send(1, 1, legs{1: {set(0, 1)}, 2: nil})
-	s.run(int(s.params.Deadline) + 2)
-	var broken error
-	if s.endings([]*submission{second})["committed"] != 1 {
-		broken = errors.New("a bundle aborted that has no leg on the dead chain, and conflicts with no earlier call")
-	}
-	knownbug.Shows(t, broken)
 }

@@ -109,7 +109,7 @@ func (t *trial) attempt(from *scene, m *member) *scene {
 		return nil
 	}
 	m.most = max(m.most, t.outputOf(&effect{result: result.Value, events: result.Events, touches: t.call.touches}, voted))
-	if t.call.parkedBefore(false) != nil {
+	if t.call.asideBefore(false) != nil || t.call.meetsLaterCall(false) {
 		return nil
 	}
 	if len(result.Values) > 0 || result.Partial { // another order could give other values, or other scenes

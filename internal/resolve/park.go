@@ -1,19 +1,18 @@
 package resolve
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/wire"
 )
 
-// A deciding leg may wait long for its turn, and one sender may have thousands that do. So they are not in the sender's
-// line, whose rules are broad. Each is rehearsed once, and forecasts the keys that it used. A later call of its sender
-// waits only if it really conflicts on one of those. passed.go guards the keys that it did not foresee.
-
-var strayed = wire.Reason{
-	Cause: wire.Conflict, Detail: "by its turn it needed a key that a later call of its sender had used",
-}
+// A deciding leg may wait long for its turn, and so may a leg for a contended chain's book. One sender may have thousands
+// that do. So they stand aside, and are not in the sender's line, whose rules are broad. Before a later call of its sender
+// runs, such a leg is rehearsed once, and forecasts the keys that it used. The later call waits only if it really conflicts
+// on one of those. passed.go guards the keys that the leg did not foresee.
 
 // forecastKey is one sender's use of one key.
 type forecastKey struct {
@@ -21,10 +20,15 @@ type forecastKey struct {
 	key    string
 }
 
-// forecasts sums up the parked legs that expect to use a key.
+// route is one sender's use of one deciding chain.
+type route struct {
+	signer  app.Account
+	decider wire.ChainID
+}
+
+// forecasts has the legs that stand aside and expect to use a key.
 type forecasts struct {
-	legs        line
-	byMode      [Exclusive + 1]int
+	byMode      [Exclusive + 1]line
 	takes, adds wideSum
 }
 
@@ -43,50 +47,83 @@ func (s wideSum) exceeds(room int64) bool {
 
 func (s wideSum) any() bool { return s != wideSum{} }
 
-// park sets a deciding leg aside until its turn. Once that has passed, it only waits for the deadline.
-func (c *Chain) park(it *item) {
-	if !c.keepsLegsInOrder() || c.cfg.Contended || c.slot >= c.endOfWait(it) {
-		c.endForecast(it)
-		c.standAside(it, parked)
-		return
-	}
-	it.forecasting = uncertain
-	if !c.migration.active() && !c.makeForecast(it) { // no run may see a state that is partly migrated
-		return
-	}
-	c.standAside(it, parked)
-	c.indexForecast(it)
-	c.setTimer(it, c.endOfWait(it))
+// standAside has a leg wait outside its sender's line.
+func (c *Chain) standAside(it *item, s stage) {
+	c.leaveLine(it)
+	c.keep(it, s)
 }
 
-// certainty is how much of a deciding leg's run its forecast covers.
+// standsAside reports whether an item is a leg that waits outside its sender's line, and has yet to run.
+func (it *item) standsAside() bool {
+	return it.isLeg() && !it.inLine && it.stage > ready && it.stage < voted &&
+		!it.refused() && it.effect.reason.Cause == wire.Committed
+}
+
+// heedsForecasts is false for a transaction on a contended chain. A busy sender's orders would otherwise wait several
+// rounds for each of its bundles, and a silent counterpart would stop them all.
+func (c *Chain) heedsForecasts(it *item) bool {
+	return c.keepsLegsInOrder() && (it.isLeg() || !c.cfg.Contended)
+}
+
+// park sets a deciding leg aside until its turn. Once that has passed, it only waits for the deadline.
+func (c *Chain) park(it *item) {
+	if c.standAside(it, parked); c.missedItsTurn(it) {
+		c.endForecast(it)
+	} else if it.forecasting != noForecast {
+		c.setTimer(it, c.endOfWait(it))
+	}
+}
+
+func (c *Chain) missedItsTurn(it *item) bool { return c.slot >= c.endOfWait(it) }
+
+// certainty is how much of a leg's run its forecast covers.
 type certainty uint8
 
 const (
 	noForecast certainty = iota
 	uncertain            // in another state it may use other keys
-	certain              // it only adds and takes
+	certain              // it only adds and takes, in the version of the application that made the forecast
 )
 
-// makeForecast returns false if it has refused the leg instead.
-func (c *Chain) makeForecast(it *item) bool {
+// forecastBefore gives a forecast to each leg that an item must not overtake.
+func (c *Chain) forecastBefore(it *item) {
+	for len(c.unforecast) > 0 && c.heedsForecasts(it) && c.unforecast[it.signer].hasOlder(it) {
+		leg := c.unforecast[it.signer][0].item
+		if c.unlist(leg); c.missedItsTurn(leg) {
+			continue
+		}
+		if leg.effect.reason = c.makeForecast(leg); leg.effect.reason.Cause != wire.Committed {
+			if leg.stage != ready {
+				c.wake(leg) // to say no
+			}
+			continue
+		}
+		c.keep(leg, leg.stage)
+		c.indexForecast(leg)
+		if c.list(leg); leg.stage == parked {
+			c.setTimer(leg, c.endOfWait(leg))
+		}
+	}
+}
+
+// makeForecast returns the reason why the leg cannot have one, or zero.
+func (c *Chain) makeForecast(it *item) wire.Reason {
 	result, run := c.invoke(it, c.setting(), call{sees: rehearsedState}), &c.call
 	if run.overspent() {
-		c.refuse(it, c.busy(HeavyCalls))
-		return false
+		return c.busy(HeavyCalls)
 	}
 	forecast := make([]touch, len(run.touches))
 	for i, t := range run.touches {
 		forecast[i] = touch{key: t.key, mode: t.mode, dip: t.dip, peak: t.peak}
 	}
 	if c.tooLarge(it, forecastBytes(forecast)) {
-		c.refuse(it, c.busy(LargeCallBytes))
-		return false
+		return c.busy(LargeCallBytes)
 	}
-	if it.forecast = forecast; result.Err == nil && run.usedOnlyCounters() && it.amounts == nil {
+	slices.SortFunc(forecast, func(a, b touch) int { return cmp.Compare(a.key, b.key) })
+	if it.forecast, it.forecasting = forecast, uncertain; result.Err == nil && run.usedOnlyCounters() && it.amounts == nil {
 		it.forecasting = certain
 	}
-	return true
+	return wire.Reason{}
 }
 
 func forecastBytes(forecast []touch) (size int) {
@@ -96,14 +133,53 @@ func forecastBytes(forecast []touch) (size int) {
 	return size
 }
 
-// indexForecast enters a leg that has a forecast and has not decided yet.
+// expects returns a leg's forecast of a key, whose mode is zero if it has none.
+func (it *item) expects(key string) touch {
+	at, found := slices.BinarySearchFunc(it.forecast, key, func(t touch, key string) int { return cmp.Compare(t.key, key) })
+	if !found {
+		return touch{}
+	}
+	return it.forecast[at]
+}
+
 func (c *Chain) indexForecast(it *item) {
 	if it.forecasting == uncertain {
 		c.uncertain.add(it.signer, it)
 	}
-	if it.stage == parked && it.forecasting != noForecast {
-		it.listed = true
-		c.countForecast(it, 1)
+}
+
+// relist follows each try. A leg that is woken stays listed until then, so no call passes it in between.
+func (c *Chain) relist(it *item) {
+	switch aside := it.standsAside(); {
+	case aside && !it.listed:
+		c.list(it)
+	case !aside:
+		c.unlist(it)
+	}
+}
+
+func (c *Chain) list(it *item) {
+	if it.listed = true; it.forecasting == noForecast {
+		c.unforecast.add(it.signer, it)
+	} else if c.takesHolds(it) {
+		c.routes.add(route{it.signer, it.decider}, it)
+	}
+	c.countForecast(it, 1)
+}
+
+// unlist wakes the calls that wait behind a leg that stood aside. If it has to wait any further, it does so in their line.
+func (c *Chain) unlist(it *item) {
+	if !it.listed {
+		return
+	}
+	if it.listed = false; it.forecasting == noForecast {
+		c.unforecast.remove(it.signer, it)
+		return
+	}
+	c.routes.remove(route{it.signer, it.decider}, it)
+	c.countForecast(it, -1)
+	for len(c.followers[it.position]) > 0 {
+		c.wake(c.followers[it.position][0].item)
 	}
 }
 
@@ -116,65 +192,90 @@ func (c *Chain) countForecast(it *item, sign int64) {
 			f = new(forecasts)
 			c.forecasts[key] = f
 		}
-		f.byMode[t.mode] += int(sign)
 		f.takes.add(-t.dip, sign)
 		f.adds.add(t.peak, sign)
 		if sign > 0 {
-			f.legs.add(it)
-		} else if f.legs.remove(it); len(f.legs) == 0 {
+			f.byMode[t.mode].add(it)
+		} else if f.byMode[t.mode].remove(it); len(f.byMode[Read])+len(f.byMode[Count])+len(f.byMode[Exclusive]) == 0 {
 			delete(c.forecasts, key)
-		}
-	}
-}
-
-// unpark wakes the calls that wait behind a parked leg. If it has to wait any further, it does so in their line.
-func (c *Chain) unpark(it *item) {
-	if !it.listed {
-		return
-	}
-	it.listed = false
-	c.countForecast(it, -1)
-	for _, e := range c.senders[it.signer] {
-		if e.item.stage == behind && e.item.after == it.position {
-			c.wake(e.item)
 		}
 	}
 }
 
 // endForecast follows a leg's no, its end, or its last turn.
 func (c *Chain) endForecast(it *item) {
-	if it.forecasting == noForecast {
-		return
-	}
-	c.unpark(it)
+	c.unlist(it)
 	if it.forecasting == uncertain {
 		c.handOnPassed(it)
 	}
 	it.forecast, it.forecasting = nil, noForecast
 }
 
-// parkedBefore returns an earlier parked leg of its sender that a run depends on, or nil.
-func (c *call) parkedBefore(failed bool) *item {
-	if len(c.chain.forecasts) == 0 {
+// asideBefore returns the latest of its sender's earlier legs that stand aside and that a run depends on, or nil.
+func (c *call) asideBefore(failed bool) (latest *item) {
+	if len(c.chain.forecasts) == 0 || !c.chain.heedsForecasts(c.item) {
 		return nil
 	}
+	latest = c.aheadOnRoute()
 	for i := range c.touches {
 		t := &c.touches[i]
 		f := c.chain.forecasts[forecastKey{c.item.signer, t.key}]
-		if f == nil || !f.legs.hasOlder(c.item) {
-			continue
-		}
-		depends := t.mode == Exclusive || f.byMode[t.mode] < len(f.legs)
-		if !depends && t.mode == Count {
-			m := c.marginOf(t)
-			depends = (t.dip < 0 && f.takes.any() && f.takes.exceeds(m.below)) ||
-				(t.peak > 0 && f.adds.any() && f.adds.exceeds(m.above)) ||
-				(failed && ((t.cell == c.short && f.adds.any()) || (t.cell == c.full && f.takes.any())))
-		}
-		if depends {
-			at, _ := f.legs.find(0, c.item)
-			return f.legs[at-1].item
+		for mode := Read; f != nil && mode <= Exclusive; mode++ {
+			earlier := f.byMode[mode].before(c.item)
+			if len(earlier) == 0 || (latest != nil && earlier[len(earlier)-1].position <= latest.position) {
+				continue
+			}
+			if mode != t.mode || mode == Exclusive || (mode == Count && c.mayLackRoom(t, f, failed)) {
+				latest = earlier[len(earlier)-1].item
+			}
 		}
 	}
+	return latest
+}
+
+// aheadOnRoute returns the leg that a run which would hold more than counters has to let go first, or nil. Their deciding
+// chain may have to run them in order, and this one's keys would be held all the while that the other waits here.
+func (c *call) aheadOnRoute() *item {
+	it := c.item
+	if it.decider == 0 || c.sees != tentativeState || (countsOnly(c.touches) && (c.blockedOn == nil || c.wanted == Count)) {
+		return nil
+	}
+	if earlier := c.chain.routes[route{it.signer, it.decider}].before(it); len(earlier) > 0 {
+		return earlier[len(earlier)-1].item
+	}
 	return nil
+}
+
+// mayLackRoom reports whether a run's change of a counter depends on those that earlier legs forecast.
+func (c *call) mayLackRoom(t *touch, f *forecasts, failed bool) bool {
+	m := c.marginOf(t)
+	depends := func(takes, adds wideSum) bool {
+		return (t.dip < 0 && takes.any() && takes.exceeds(m.below)) || (t.peak > 0 && adds.any() && adds.exceeds(m.above)) ||
+			(failed && ((t.cell == c.short && adds.any()) || (t.cell == c.full && takes.any())))
+	}
+	if !depends(f.takes, f.adds) {
+		return false
+	}
+	earlier := f.byMode[Count].before(c.item)
+	if len(earlier) > maxOvertaken {
+		return true
+	}
+	var takes, adds wideSum // the sums above include later legs
+	for _, e := range earlier {
+		use := e.item.expects(t.key)
+		takes.add(-use.dip, 1)
+		adds.add(use.peak, 1)
+	}
+	return depends(takes, adds)
+}
+
+// follow has an item wait for a leg that stands aside. On a contended chain it stands aside too, or its sender's
+// transactions would wait for that leg after all.
+func (c *Chain) follow(it, leg *item) {
+	if c.cfg.Contended && it.waited < c.longestWait(it) {
+		c.standAside(it, behind)
+		c.stayBehind(it, leg)
+	} else if c.rehearse(it) {
+		c.waitBehind(it, leg)
+	}
 }

@@ -3,11 +3,17 @@ package resolve
 import (
 	"hash/crc32"
 	"slices"
+
+	"harborline.example/harborline/internal/wire"
 )
 
-// A deciding leg may need other keys at its turn than it forecast. That is harmless unless a later call of its sender has
+// A leg that stood aside may need other keys at its turn than it forecast. That is harmless unless a later call of its sender has
 // used one of them meanwhile. So each call that takes effect leaves its uses with the latest of its sender's earlier
-// deciding legs whose forecast is uncertain. A leg has been passed by its own list, and by those of all later ones.
+// legs whose forecast is uncertain. A leg has been passed by its own list, and by those of all later ones.
+
+var strayed = wire.Reason{
+	Cause: wire.Conflict, Detail: "by its turn it needed a key that a later call of its sender had used",
+}
 
 // maxPassed bounds a leg's list, and what a run is compared with. Past it, any key outside the forecast counts as used.
 const maxPassed = 1024
@@ -34,8 +40,8 @@ func (c *Chain) uncertainBefore(it *item) *item {
 	return legs[at-1].item
 }
 
-// passDeciders follows an effect that is stacked or committed.
-func (c *Chain) passDeciders(it *item, e *effect) {
+// passForecasts follows an effect that is stacked or committed.
+func (c *Chain) passForecasts(it *item, e *effect) {
 	if earlier := c.uncertainBefore(it); earlier != nil {
 		for i := range e.touches {
 			earlier.notePassed(useOf(e.touches[i].key, e.touches[i].mode))
@@ -54,26 +60,24 @@ func (c *Chain) handOnPassed(it *item) {
 	c.uncertain.remove(it.signer, it)
 }
 
-// meetsLaterCall reports whether a deciding leg's run has left its forecast for a key that a later call has used.
-func (c *call) meetsLaterCall() bool {
+// meetsLaterCall reports whether a leg's run has left its forecast for a key that a later call has used. A certain
+// forecast has no list, and only an upgrade of the application makes a run that succeeds leave it. Any key counts then.
+func (c *call) meetsLaterCall(failed bool) bool {
 	it := c.item
-	if it.forecasting != uncertain {
+	if it.forecasting == noForecast || (it.forecasting == certain && failed) {
 		return false
-	}
-	forecast := make(map[string]Mode, len(it.forecast))
-	for _, t := range it.forecast {
-		forecast[t.key] = t.mode
 	}
 	conflicts := map[use]bool{}
 	for _, t := range c.touches {
-		for mode := Read; mode <= Exclusive && forecast[t.key] != t.mode && forecast[t.key] != Exclusive; mode++ {
+		forecast := it.expects(t.key).mode
+		for mode := Read; mode <= Exclusive && forecast != t.mode && forecast != Exclusive; mode++ {
 			if mode != t.mode || mode == Exclusive {
 				conflicts[useOf(t.key, mode)] = true
 			}
 		}
 	}
-	if len(conflicts) == 0 {
-		return false
+	if len(conflicts) == 0 || it.forecasting == certain {
+		return len(conflicts) > 0
 	}
 	legs, compared := c.chain.uncertain[it.signer], 0
 	at, _ := legs.find(0, it)

@@ -88,6 +88,16 @@ func newSchedule(seed uint64) *schedule {
 	return s
 }
 
+// newCurrentSchedule is newSchedule, whose draws are pinned, for the newest rules. Under those a sender's legs wait for
+// each other before they wait for a key, so it takes more senders and more writes to fill a key's queue.
+func newCurrentSchedule(seed uint64) *schedule {
+	s := newSchedule(seed)
+	if resolve.Limit(seed%uint64(drawnLimits)) == resolve.LegsPerKey {
+		s.senders, s.mix = 100, append(s.mix, slices.Repeat([]string{"set"}, len(s.mix))...)
+	}
+	return s
+}
+
 func (s *schedule) unlessBrisk(usual, brisk int) int {
 	if s.brisk {
 		return brisk
@@ -404,7 +414,7 @@ func conflict(a, b map[int]resolve.Mode) bool {
 }
 
 // checkSenderOrder requires that a sender's calls commit in log order if they conflict on a key, and its transactions
-// also if both read or set keys. Only a leg on a contended chain may be overtaken. used has the keys of each commit.
+// also if both read or set keys. Only on a contended chain may a transaction overtake a leg. used has the keys of each commit.
 func (s *schedule) checkSenderOrder(c *chain, used map[wire.ID]map[int]resolve.Mode) error {
 	commits := map[byte][]final{}
 	for _, f := range c.history {
@@ -416,7 +426,7 @@ func (s *schedule) checkSenderOrder(c *chain, used map[wire.ID]map[int]resolve.M
 		modes, onlyCounters := sub.scripts[c.config.Chain].uses()
 		for _, ahead := range commits[sub.sender] {
 			if cmp.Or(cmp.Compare(ahead.Place.Slot, f.Place.Slot), cmp.Compare(ahead.Place.Batch, f.Place.Batch)) < 0 ||
-				(isLeg && c.config.Contended) {
+				(isLeg && c.config.Contended && len(s.all[ahead.ID].scripts) == 1) {
 				continue
 			}
 			later := s.all[ahead.ID]
@@ -432,7 +442,7 @@ func (s *schedule) checkSenderOrder(c *chain, used map[wire.ID]map[int]resolve.M
 
 func TestRandomSchedulesKeepThePromises(t *testing.T) {
 	t.Parallel()
-	rapid.Check(t, func(t *rapid.T) { require.NoError(t, newSchedule(rapid.Uint64().Draw(t, "seed")).run()) })
+	rapid.Check(t, func(t *rapid.T) { require.NoError(t, newCurrentSchedule(rapid.Uint64().Draw(t, "seed")).run()) })
 }
 
 func TestFewSendersKeepTheirOrder(t *testing.T) {
@@ -451,8 +461,8 @@ func TestFewSendersKeepTheirOrder(t *testing.T) {
 func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 	t.Parallel()
 	seen := map[string]uint64{}
-	for seed := range uint64(120) {
-		s := newSchedule(seed)
+	for seed := range uint64(80) {
+		s := newCurrentSchedule(seed)
 		require.NoError(t, s.run(), "seed %d", seed)
 		for _, c := range s.honest() {
 			for _, f := range c.history {

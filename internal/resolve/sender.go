@@ -113,9 +113,14 @@ func (c *Chain) waitBehind(it, earlier *item) {
 		c.counts.Conflicts++
 		c.refuse(it, behindTooLong)
 	} else if c.wait(it, behind) {
-		it.after = earlier.position
-		c.limitWait(it, c.longestWait(it))
+		c.stayBehind(it, earlier)
 	}
+}
+
+func (c *Chain) stayBehind(it, earlier *item) {
+	it.after = earlier.position
+	c.followers.add(it.after, it)
+	c.limitWait(it, c.longestWait(it))
 }
 
 // dependency returns the latest of some waiting calls that the call just rehearsed must not overtake, or nil.

@@ -77,6 +77,7 @@ func (c *Chain) index(it *item) {
 		c.open(it)
 	}
 	c.indexForecast(it)
+	c.relist(it)
 	if it.inLine {
 		c.joinLine(it)
 	}
@@ -84,6 +85,10 @@ func (c *Chain) index(it *item) {
 		c.setTimer(it, it.due)
 	}
 	switch it.stage {
+	case behind:
+		if it.after != 0 {
+			c.followers.add(it.after, it)
+		}
 	case voted:
 		c.takeHolds(it)
 	case stacked:
@@ -190,7 +195,7 @@ func (m *itemMarks) Code(c *codec.Coder) {
 		codec.List(c, &m.forecast, maxStored)
 		codec.Uints(c, &m.passed, maxPassed+1)
 	}
-	if slices.ContainsFunc(m.forecast, func(t touch) bool { return t.mode > Exclusive }) {
+	if slices.ContainsFunc(m.forecast, func(t touch) bool { return t.mode < Read || t.mode > Exclusive }) {
 		c.Fail("a forecast has an unknown mode")
 	}
 }

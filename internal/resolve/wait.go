@@ -120,13 +120,6 @@ func (c *Chain) yields(it *item, t *touch) bool {
 	return c.legacy() || t.mode != Count || t.dip < 0 || !t.cell.waiters[0].item.countsOn(t.key)
 }
 
-// standAside sets a leg aside outside its sender's line. On a contended chain, a busy sender's calls would otherwise
-// wait several rounds for each of its bundles, and a silent counterpart would stop them all.
-func (c *Chain) standAside(it *item, s stage) {
-	c.leaveLine(it)
-	c.keep(it, s)
-}
-
 // draining holds while a contended chain grants only holds on counters, so that the others end and all waiting
 // transactions get through. A busy sender's line could otherwise go from one held key to the next for ever. After
 // Patience the holder must be stuck, and there is no use in making other bundles wait for it.
@@ -206,6 +199,9 @@ func (c *Chain) stopWaiting(it *item) *cell {
 	}
 	if it.since != 0 {
 		it.waited += c.slot - it.since
+	}
+	if it.stage == behind {
+		c.followers.remove(it.after, it)
 	}
 	var k *cell
 	if it.stage == blocked || it.stage == yielding {

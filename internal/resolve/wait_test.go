@@ -101,22 +101,23 @@ func TestALegsWaitIsBounded(t *testing.T) {
 	s.expect(waiter, wire.Committed, 201)
 }
 
-// Each of 64 callers sends its next bundle when the last has ended. One contended chain decides, and the other holds
-// a key for two bundles at a time.
+// Each caller sends its next bundle when the last has ended. One contended chain decides, and the other holds a key for
+// two bundles at a time, or for one if they have the same signer. Either way the queue is 32 rounds long, and no round is idle.
 func TestBundlesThroughTwoContendedChainsWaitTheirTurn(t *testing.T) {
-	s := newStory(t, limit(resolve.LegsPerGroup, 2), func(c *resolve.Config) {
-		c.Contended, c.HoldsFor = true, []wire.ChainID{1, 2}
-	})
-	const inFlight = 64
-	for range 300 {
-		for s.made < len(s.chains[1].history)+inFlight {
-			s.send(byte(s.made), 2, legs{1: {set(0, 1)}, 2: {set(0, 1)}})
+	for _, c := range []struct{ signers, perRound int }{{256, 2}, {1, 1}} {
+		s := newStory(t, limit(resolve.LegsPerGroup, 2), func(c *resolve.Config) {
+			c.Contended, c.HoldsFor = true, []wire.ChainID{1, 2}
+		})
+		for range 300 {
+			for s.made < len(s.chains[1].history)+32*c.perRound {
+				s.send(byte(s.made%c.signers), 2, legs{1: {set(0, 1)}, 2: {set(0, 1)}})
+			}
+			s.run(1)
 		}
-		s.run(1)
+		history := s.chains[1].history
+		require.Greater(t, len(history), 145*c.perRound)
+		require.False(t, slices.ContainsFunc(history, func(f final) bool { return f.Reason.Cause != wire.Committed }))
 	}
-	history := s.chains[1].history
-	require.Greater(t, len(history), 290)
-	require.False(t, slices.ContainsFunc(history, func(f final) bool { return f.Reason.Cause != wire.Committed }))
 }
 
 func TestAnOverfullQueueGrantsNoHoldTooLateToBeDecided(t *testing.T) {
