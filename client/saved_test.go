@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -69,4 +71,30 @@ func TestTheGatewayThatSavedASubmissionIsHeardUntilTheTimeout(t *testing.T) {
 		require.NoError(t, sendAll(t, c, 1, "chain-1")())
 		require.Positive(t, gateways[1].received.Load())
 	})
+}
+
+func TestAGatewayThatOnlySavesForOneOfItsChainsIsLeftSoon(t *testing.T) {
+	var took time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		deafToChainOne := func(m *frame.Reply, tag uint64, s *wire.Submission) {
+			if s.Header.LastChain() == 1 {
+				savesAndNoMore(m, tag, s)
+			} else {
+				commits(m, tag, s)
+			}
+		}
+		c := dial(t, newFakes(t, deafToChainOne, commits), client.Options{})
+		began, wait := time.Now(), sendAll(t, c, 20, "chain-1")
+		for range 10 {
+			time.Sleep(100 * time.Millisecond)
+			require.NoError(t, sendAll(t, c, 1, "chain-5")()) // which has the same usual gateway
+		}
+		require.NoError(t, wait())
+		took = time.Since(began)
+	})
+	var broken error
+	if took > 2*time.Second {
+		broken = fmt.Errorf("the outcomes took %v beside a sound gateway", took)
+	}
+	knownbug.Shows(t, broken)
 }

@@ -28,6 +28,7 @@ The TypeScript client does not have the fault, by reading: it tries a second gat
 submission that waits for half of it is sent once more, within the budget for resends.
 
 **Left.** A gateway that gives a client other chains' outcomes meanwhile still keeps those of the chain that it cannot hear for up to 5 s.
+`TestAGatewayThatOnlySavesForOneOfItsChainsIsLeftSoon` is expected to fail.
 
 **Tests.** `TestAGatewayThatOnlySavesIsLeftSoon`, `TestTheGatewayThatSavedASubmissionIsHeardUntilTheTimeout`,
 `TestASavedSubmissionTriesAnotherGatewayWithinAShortTimeout`, `TestAShortTimeoutResendsASavedSubmissionOnce`.
