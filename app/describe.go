@@ -74,6 +74,8 @@ func (d direction) schemaOf(t reflect.Type, within []reflect.Type) *Schema {
 		return &Schema{Type: "integer", Format: "bigint"}
 	case t == reflect.TypeFor[json.Number]():
 		return &Schema{Type: "number"}
+	case d == read && pointer.Implements(d.json) && pointer.Implements(d.text) && !writesOtherThanText(t):
+		return &Schema{Type: "string"}
 	case pointer.Implements(d.json), slices.Contains(within, t):
 		return &Schema{}
 	case pointer.Implements(d.text):
@@ -101,6 +103,18 @@ func (d direction) schemaOf(t reflect.Type, within []reflect.Type) *Schema {
 		return d.objectOf(t, within)
 	}
 	return &Schema{}
+}
+
+// writesOtherThanText reports whether a type's own JSON for its zero value shows that it is no text, as that of a
+// struct around a big.Int does.
+func writesOtherThanText(t reflect.Type) (other bool) {
+	defer func() { _ = recover() }() // its zero value need not be a valid one
+	zero, ok := reflect.New(t).Interface().(json.Marshaler)
+	if !ok {
+		return false
+	}
+	data, err := zero.MarshalJSON()
+	return err == nil && json.Unmarshal(data, new(string)) != nil
 }
 
 func (d direction) objectOf(t reflect.Type, within []reflect.Type) *Schema {
