@@ -11,6 +11,7 @@ import (
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -86,16 +87,54 @@ func TestCallersThatOverfillAHotKeyDoNotSlowAnothersBundles(t *testing.T) {
 
 func TestATransactionDoesNotPassItsSendersBundleForAHotKey(t *testing.T) {
 	w := newHoldingWorld(t)
-	var earlier []*attempt
-	for range 50 {
-		earlier = append(earlier, w.holding("add"))
+	var sent []*attempt
+	for range 3 {
+		for range 20 {
+			sent = append(sent, w.holding("add"))
+		}
+		sent = append(sent, w.send(add(2)), w.send(add(1)))
 	}
-	later := w.send(add(2))
-	w.commits(5*time.Second, append(earlier, later)...)
+	w.sender = sig.NewKey(sig.Seed{2})
+	stranger := w.send(add(2))
+	w.commits(5*time.Second, append(sent, stranger)...)
+	slotOf := func(a *attempt) wire.Slot { return w.await(0, a).Outcomes[0].Outcome.Place.Slot }
+	for i, later := range sent[1:] {
+		require.GreaterOrEqual(t, slotOf(later), slotOf(sent[i]), "submission %d", i+1)
+	}
+	require.Less(t, slotOf(stranger), slotOf(sent[19]), "another sender does not wait")
+}
+
+// One signer's legs form no groups, so the key serves one of them in a round.
+func TestOneSignersBundlesThatOverfillAHotKeyAreRefusedAndDoNotAbort(t *testing.T) {
+	skipIfShort(t)
+	w := newHoldingWorld(t)
+	var flood []*attempt
+	for range 3000 {
+		flood = append(flood, w.holding("trade"))
+		w.Run(time.Millisecond)
+	}
+	w.caller = "another"
+	w.commits(500*time.Millisecond, w.holding("add"))
+	w.Run(2 * time.Second)
+	served, refused := split(flood)
+	w.commits(0, served...)
+	require.Greater(t, len(served), 1000/resolve.DefaultLimits()[resolve.LegsPerGroup])
+	require.NotEmpty(t, refused)
+	for _, no := range refused {
+		require.Equal(t, refusal.Overloaded, no.Code)
+	}
+}
+
+func TestALaterCallDoesNotPassItsSendersEarlySubmission(t *testing.T) {
+	w := newWorld(t)
+	w.sender = sig.NewKey(sig.Seed{1})
+	earlier := w.submit(0, w.sign(w.Network.Params.Lifetime()+900*time.Millisecond, add(1)))
+	later := w.send(add(1))
+	w.commits(2*time.Second, earlier, later)
 	slotOf := func(a *attempt) wire.Slot { return w.await(0, a).Outcomes[0].Outcome.Place.Slot }
 	var broken error
-	if slotOf(later) < slotOf(earlier[len(earlier)-1]) {
-		broken = errors.New("the transaction was ordered before its sender's earlier bundle")
+	if slotOf(later) < slotOf(earlier) {
+		broken = errors.New("a call was ordered before its sender's earlier one, which was not valid yet")
 	}
 	knownbug.Shows(t, broken)
 }

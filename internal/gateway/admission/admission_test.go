@@ -100,7 +100,7 @@ func (m *model) offer(s *source) {
 	}
 	j, waits := job{from: s, claims: claims}, false
 	if no == nil {
-		waits, no = c.Wait(j, claims, m.now)
+		waits, no = c.Wait(j, claims, 0, m.now)
 	}
 	if no != nil {
 		s.refused[no.Code]++

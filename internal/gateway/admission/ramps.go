@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/wire"
 )
 
 // What is in the log runs in order, so all that one sender has put there is in front of its chain's other senders. A
@@ -28,6 +29,28 @@ type ramp struct {
 	slowed  time.Time // when its work last waited longer than that
 	waiters []*ramped // oldest first
 	waiting int       // their cost
+
+	atKey    int          // the sender's bundles that have left this line, and wait in Holds
+	keyChain wire.ChainID // their HeldChain
+}
+
+// behindHolds reports whether a submission with this HeldChain would pass a bundle of the sender that waits in Holds.
+// One for the same chain does not, since it joins that queue.
+func (r *ramp) behindHolds(held wire.ChainID) bool { return r.atKey > 0 && r.keyChain != held }
+
+// Detain has a sender's later submissions wait while a bundle waits in Holds, until Discharge.
+func (c *Control) Detain(claims []Claim, held wire.ChainID) {
+	for _, claim := range claims {
+		r := c.startRamp(claim)
+		r.atKey, r.keyChain = r.atKey+1, held
+	}
+}
+
+// Discharge undoes Detain.
+func (c *Control) Discharge(claims []Claim) {
+	for _, claim := range claims {
+		c.chains[claim.chain].ramps[claim.sender].atKey--
+	}
 }
 
 // ramped is a submission that waits. It stands in the line of each of its legs' senders, so that none of their later calls
@@ -35,6 +58,7 @@ type ramp struct {
 type ramped struct {
 	submission any
 	claims     []Claim
+	held       wire.ChainID
 	ramps      []*ramp // by claim
 	since      time.Time
 }
@@ -46,7 +70,7 @@ func (w *ramped) whole() charge {
 // due reports whether it heads all its lines, and all are open.
 func (w *ramped) due() bool {
 	for i, r := range w.ramps {
-		if r.waiters[0] != w || !r.opensFor(w.claims[i].atChain()) {
+		if r.waiters[0] != w || r.behindHolds(w.held) || !r.opensFor(w.claims[i].atChain()) {
 			return false
 		}
 	}
@@ -75,12 +99,12 @@ func (r *ramp) finished(delay time.Duration, now time.Time) {
 }
 
 // Wait reports whether a submission has to wait for its sender's earlier ones. If so it is either refused, or kept
-// until Release.
-func (c *Control) Wait(submission any, claims []Claim, now time.Time) (waits bool, _ *refusal.Error) {
+// until Release. held is its HeldChain.
+func (c *Control) Wait(submission any, claims []Claim, held wire.ChainID, now time.Time) (waits bool, _ *refusal.Error) {
 	var w *ramped
 	for _, claim := range claims {
-		if r := c.rampOf(claim, now); r != nil && (len(r.waiters) > 0 || r.full(claim.caller)) {
-			if w = (&ramped{submission: submission, claims: claims, since: now}); !c.hasRoom(r, w, claim.atChain(), now) {
+		if r := c.rampOf(claim, now); r != nil && (len(r.waiters) > 0 || r.behindHolds(held) || r.full(claim.caller)) {
+			if w = (&ramped{submission: submission, claims: claims, held: held, since: now}); !c.hasRoom(r, w, claim.atChain(), now) {
 				r.chain.window.refuse(claim.caller, now)
 				r.chain.refused++
 				return true, errSender
@@ -172,7 +196,7 @@ func (r *ramp) opensFor(next charge) bool {
 // forgetRamps has the senders that have been calm start small again.
 func (c *Control) forgetRamps(now time.Time) {
 	c.ramps = slices.DeleteFunc(c.ramps, func(r *ramp) bool {
-		calm := len(r.waiters) == 0 && now.Sub(r.needed).Abs() > calmAfter && r.held() < firstFlight
+		calm := len(r.waiters)+r.atKey == 0 && now.Sub(r.needed).Abs() > calmAfter && r.held() < firstFlight
 		if calm {
 			delete(r.chain.ramps, r.sender)
 		}

@@ -47,7 +47,7 @@ func TestWhatWaitsForItsSenderIsBoundedAndGivenBack(t *testing.T) {
 	c, flying, waiting := m.gateways[0], [][]Claim(nil), 0
 	offer := func(caller Caller) bool {
 		claims := []Claim{NewClaim(caller, new(sig.PublicKey), 1, 100)}
-		switch waits, no := c.Wait(claims, claims, m.now); {
+		switch waits, no := c.Wait(claims, claims, 0, m.now); {
 		case no != nil:
 			require.Equal(t, errSender, no)
 			return false
@@ -125,7 +125,7 @@ func TestNoCallPassesItsSendersWaitingBundleOnAnotherChain(t *testing.T) {
 		for _, chain := range chains {
 			claims[name] = append(claims[name], NewClaim(1, &signer, chain, 100))
 		}
-		waits, no := c.Wait(name, claims[name], m.now)
+		waits, no := c.Wait(name, claims[name], 0, m.now)
 		if require.Nil(t, no); !waits {
 			admit(name)
 		}

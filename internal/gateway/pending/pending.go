@@ -145,7 +145,7 @@ func (t *Table) Deliver() {
 func (t *Table) queue(f *flight, now time.Time) {
 	var no *refusal.Error
 	if t.needsBatch(f) {
-		f.ramped, no = t.cfg.Admission.Wait(f, f.claims, now)
+		f.ramped, no = t.cfg.Admission.Wait(f, f.claims, f.held, now)
 	}
 	if no != nil {
 		t.refuse(f, no)
@@ -166,11 +166,20 @@ func (t *Table) queueForKey(f *flight, now time.Time) {
 		t.admit(f, now)
 	} else if no := t.holds.Join(f, f.held, f.claims, now); no != nil {
 		t.refuse(f, no)
+	} else {
+		t.cfg.Admission.Detain(f.claims, f.held)
 	}
 }
 
 // ServeQueued admits the submissions whose turn has come. It comes before the batcher's end of the turn.
 func (t *Table) ServeQueued(now time.Time) {
+	for again := true; again; {
+		again = t.serveQueued(now)
+	}
+}
+
+// serveQueued reports whether a bundle has left the queue for its key, which may end its sender's other waits.
+func (t *Table) serveQueued(now time.Time) (served bool) {
 	t.cfg.Admission.Release(now, func(submission any) {
 		f := submission.(*flight)
 		f.ramped, f.queued = false, now.Sub(f.arrived)
@@ -178,6 +187,8 @@ func (t *Table) ServeQueued(now time.Time) {
 		t.dropIfUnwatched(f)
 	})
 	t.holds.Serve(now, func(f *flight, no *refusal.Error) {
+		served = true
+		t.cfg.Admission.Discharge(f.claims)
 		switch {
 		case f.over:
 			t.holds.Leave(f, f.held, f.claims)
@@ -188,6 +199,7 @@ func (t *Table) ServeQueued(now time.Time) {
 			t.admit(f, now)
 		}
 	})
+	return served
 }
 
 // admit takes a flight in, or refuses it.
