@@ -18,6 +18,9 @@ Berlin replayed to another state without a word, once no report was left to comp
 
 A test of the second fix found that a program which sets `TZ` itself started again for ever. A variable now marks the restart.
 
+`apptest` still ran calls in the host's zone, so a test could pass with results that no executor gives. It sets `time.Local` at its start, but
+only in a test binary, since the benchmark links it into the nodes' program. Variables that are set before that keep the host's zone.
+
 | rejected | why |
 |---|---|
 | only mend the decoder | `time.Unix` in the author's code is the commoner way |
@@ -27,4 +30,4 @@ A test of the second fix found that a program which sets `TZ` itself started aga
 **Cost.** A chain's executors log in UTC. An older chain whose own code uses the local zone needs the same `TZ` on all
 its hosts, as it always did.
 
-**Tests.** `TestNoResultDependsOnTheHostsTimeZone`, `TestATimeInArgumentsIsNeverInTheHostsZone`.
+**Tests.** `TestNoResultDependsOnTheHostsTimeZone`, `TestATimeInArgumentsIsNeverInTheHostsZone`, `TestCallsRunInUTCWhateverTheHostsZone`.
