@@ -19,7 +19,8 @@ again under the rules of the chain's registration, so older chains start as befo
 **Cost.** The benchmark itself was over the limit, with 936,161 accounts of 10^13 on its exchange. No test runs that size, so
 only the timed run showed it. Its largest chains now give each account less, which is still enough for 10^8 submissions.
 
-**Left.** A chain that was registered earlier with more than that is as it was.
+**Left.** A chain that was registered earlier with more than that is as it was. Its value exists and cannot be capped afterwards, and both other options lost above.
+`TestAFullBalanceBlocksNoMarketOfAnOlderChain` is expected to fail.
 
 **Test.** `TestNoNewChainHasEnoughValueToFillABalance`. `TestValueIsConservedAtTheLimits` keeps its amounts, by a genesis under
 version 2.

@@ -19,6 +19,7 @@ wait, and shrinks while they end late. They take turns in it, those that have ne
 
 **Cost.** While others overfill a hot key, a new caller's first four bundles wait for a place, though they go first. So do those of a caller that has been idle for 40 slots.
 
-**Left open.** Gateways do not share the limit, so with more than four the first bundles can still overfill a key. So can callers that have just proven themselves on free keys.
+**Left open.** Gateways do not share the limit, so with more than four the first bundles can still overfill a key. So can callers that have just proven themselves on free keys, as
+`TestCallersThatTurnFromFreeKeysToAHotOneDoNotAbort` shows. A gateway sees no keys, so to stop that it would have to pace all callers together, which lost above.
 
 **Tests.** `TestManyCallersOfAHotKeyAreRefusedAndDoNotAbort` and `TestManyNewCallersOfFreeKeysAreAllServed` in `internal/gateway`.

@@ -42,5 +42,12 @@ got back, and stolen ones cannot.
 **Left as it was.** Two packages of which neither runs, with one name and two layouts, are still refused, with both places
 named. They could be two versions of the author's tables.
 
+**Still open,** each with a test in `app/names_open_test.go` that is expected to fail. No fix was tried.
+
+- A key made by `Key` and used raw passes the guard, on an older chain and in `apptest`. It is a plain string by then, and nothing tells it from the
+  bank's own. A new chain is refused at its start.
+- A chain that goes back to a version without the bank, and then on to a third that has it, gives the bank what was stored meanwhile. The check at the start
+  sees the program's versions, and not the chain's path through them. The third version's migration has to move those entries.
+
 **Tests.** `TestAnAuthorsTableCannotReachTheBanksKeys`, `TestANewChainIsRefusedATableWithTheNameOfOneOfItsBanks`,
 `TestAPackageThatIsImportedForItsTypesTakesNoName`, `TestOnlyAnOlderChainStartsWithANameThatIsTaken`.

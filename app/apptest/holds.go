@@ -20,7 +20,7 @@ type Mode = resolve.Mode
 const (
 	Read      = resolve.Read      // shared with other reads; writes, Add and Take wait
 	Count     = resolve.Count     // shared with other uses of Add and Take; legs' reads and writes wait
-	Exclusive = resolve.Exclusive // every other call waits
+	Exclusive = resolve.Exclusive // transactions wait, and so do legs unless they can join it in a group
 )
 
 // Hold is a key that a leg held until its bundle resolved.

@@ -174,6 +174,11 @@ func TestLoansAtAMovingPriceDoNotWaitForEachOther(t *testing.T) {
 	for i, outcome := range w.RunTogether(bundles...) {
 		require.Equal(t, 2, outcome.MustCommit().Slots)
 		require.EqualValues(t, funds+1000+i, balance(w.points, w.users[1+i]))
+		var holds []apptest.Hold
+		for _, leg := range outcome.Legs {
+			holds = append(holds, leg.Holds...)
+		}
+		require.Contains(t, holds, apptest.Hold{Key: unposted.Key(app.None{}), Mode: apptest.Count}, "no key is hot among loans")
 	}
 	hot := w.HotKeys()
 	require.Len(t, hot, 1)
