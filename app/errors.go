@@ -23,6 +23,7 @@ var (
 	ErrInsufficient  = NewError("insufficient", "the counter holds less than was to be taken")
 	ErrOverflow      = NewError("overflow", "the counter would pass its maximum")
 	ErrWrongType     = NewError("wrong_type", "the key holds a value of another type")
+	// Migrations may write constants too. The text cannot change, since it is in old roots.
 	ErrConstant      = NewError("constant", "only genesis may write a constant")
 	ErrMessages      = NewError("message_mismatch", "the leg's messages differ from those in the bundle's header")
 	ErrAmounts       = NewError("amount_mismatch", "the leg's open amounts differ from those in the bundle's header")
