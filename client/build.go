@@ -63,7 +63,11 @@ type Draft struct {
 	NotBefore time.Time
 	// Salt sets it apart from other submissions of the same calls. If zero, it is random.
 	Salt [8]byte
+	// ZeroSalt makes a Salt of zeros count as set. Submission.Draft sets it where another client has signed such a salt.
+	ZeroSalt bool
 }
+
+func (d *Draft) hasSalt() bool { return d.Salt != [8]byte{} || d.ZeroSalt }
 
 // Build makes a submission, and signs the legs whose signers are among keys. Other signers add theirs with Sign.
 func Build(n *Network, d Draft, keys ...*Key) (*Submission, error) {
@@ -99,7 +103,7 @@ func (s *Submission) fill(d Draft, keys []*Key) (err error) {
 	}
 	h := &s.body.Header
 	*h = wire.Header{Network: s.network.ID, Salt: d.Salt, Legs: make([]wire.LegRef, len(d.Legs))}
-	if d.Salt == [8]byte{} {
+	if !d.hasSalt() {
 		rand.Read(h.Salt[:])
 	}
 	repeatable := d.repeatable()

@@ -12,7 +12,7 @@ func (s *Submission) markTurnedAway(e *Error) {
 }
 
 // repeatable reports whether the draft fixes its id, which an earlier Build may therefore have given.
-func (d *Draft) repeatable() bool { return d.Salt != [8]byte{} && !d.Expiry.IsZero() }
+func (d *Draft) repeatable() bool { return d.hasSalt() && !d.Expiry.IsZero() }
 
 // unbuilt completes the error of a draft that has not become a submission.
 func (d *Draft) unbuilt(err error) error {

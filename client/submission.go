@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/wire"
@@ -129,9 +130,9 @@ func (s *Submission) Draft() Draft {
 	s.abroad.Store(true)
 	h := &s.body.Header
 	name := func(id ChainID) string { return s.network.Chain(id).Name }
-	d := Draft{Decider: s.decider(), Expiry: h.Expiry.Std(), Salt: h.Salt}
+	d := Draft{Decider: s.decider(), Expiry: givenTime(h.Expiry), Salt: h.Salt, ZeroSalt: h.Salt == [8]byte{}}
 	if h.NotBefore != 0 {
-		d.NotBefore = h.NotBefore.Std()
+		d.NotBefore = givenTime(h.NotBefore)
 	}
 	for i, leg := range s.body.Legs {
 		d.Legs = append(d.Legs, Leg{
@@ -146,6 +147,14 @@ func (s *Submission) Draft() Draft {
 		d.Amounts = append(d.Amounts, Amount{Name: a.Name, Setter: name(a.Setter), Min: a.Min, Max: a.Max})
 	}
 	return d
+}
+
+// givenTime never returns the zero time, for which Build would put a default. Build drops the nanosecond.
+func givenTime(t wire.Time) time.Time {
+	if t.Std().IsZero() {
+		return t.Std().Add(time.Nanosecond)
+	}
+	return t.Std()
 }
 
 func (s *Submission) decider() string {
