@@ -130,6 +130,14 @@ func TestBundleFilesMeanOneThingOrAreRefused(t *testing.T) {
 		{"b.toml", leg + "args.share = 1e-400", "loses digits"},
 		{"b.toml", leg + "signer = ''", "a signer is empty"},
 		{"b.json", `{"legs": [{"chain": "a", "call": "c", "signer": null}]}`, "a signer is empty"},
+		{"b.toml", leg + "signer = {}", "b.toml:4: legs.signer: give text in quotes"},
+		{"b.toml", "signer = {}\n" + leg, "b.toml:1: signer: give text in quotes"},
+		{"b.toml", leg + "[legs.signer]", "b.toml:4"},
+		{"b.toml", leg + "signer = 12", "give text in quotes"},
+		{"b.toml", "[legs]\nchain = 'a'\ncall = 'c'\nSigner = ''", "a signer is empty"},
+		{"b.toml", leg + "[signer]", "b.toml:4"},
+		{"b.toml", "decider = ''\n" + leg, "a decider is empty"},
+		{"b.json", `{"decider": null, "legs": [{"chain": "a", "call": "c"}]}`, "a decider is empty"},
 		{"b.toml", strings.Repeat(leg, 9), "has 9 legs"},
 		{"b.toml", leg + "args.big = 1.000", "not 1.0"},
 		{"b.toml", leg + "args.text = 2030-01-01", "must be text"},
@@ -144,6 +152,15 @@ func TestBundleFilesMeanOneThingOrAreRefused(t *testing.T) {
 		_, err := read(bad[0], bad[1])
 		require.ErrorContains(t, err, bad[2])
 		require.Equal(t, exitBadInput, failureOf(err).exit)
+	}
+}
+
+func TestAnEmptyFlagDoesNotStandForItsDefault(t *testing.T) {
+	for _, flag := range []string{"from", "out"} {
+		in := &Invocation{cmd: bundleCommand()}
+		require.NoError(t, in.refuseEmpty("from", "out"))
+		require.NoError(t, in.cmd.Flags().Set(flag, ""))
+		require.ErrorContains(t, new(building).run(in, new(bundleFile)), "--"+flag+" is empty")
 	}
 }
 

@@ -87,11 +87,24 @@ If a leg fails in it, nothing is sent.`,
 	return b.addFlags(cmd)
 }
 
+// refuseEmpty keeps a flag whose shell variable is unset from standing for its default, such as another signer.
+func (in *Invocation) refuseEmpty(flags ...string) error {
+	for _, name := range flags {
+		if flag := in.cmd.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return badInput("--%s is empty: give it a value, or leave it out", name)
+		}
+	}
+	return nil
+}
+
 func (b *building) run(in *Invocation, file *bundleFile) error {
 	if b.expires < 0 {
 		return badInput("--expires must be positive")
 	}
-	file.Signer.name = cmp.Or(b.from, file.Signer.name, os.Getenv(envFrom))
+	if err := in.refuseEmpty("from", "out"); err != nil {
+		return err
+	}
+	file.Signer = cmp.Or(b.from, file.Signer, os.Getenv(envFrom))
 	draft, err := in.draft(file)
 	if err != nil {
 		return err
@@ -118,7 +131,7 @@ func (b *building) run(in *Invocation, file *bundleFile) error {
 			return err
 		}
 	}
-	return b.finish(in, draft, s.Unsigned(), file.Signer.name)
+	return b.finish(in, draft, s.Unsigned(), file.Signer)
 }
 
 // finish sets the expiry only once the keys are unlocked, since a prompt may take any time.

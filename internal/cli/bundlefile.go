@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -16,7 +14,7 @@ import (
 
 // bundleFile is a submission as people write it.
 type bundleFile struct {
-	Signer  signerName   `json:"signer" toml:"signer"`
+	Signer  string       `json:"signer" toml:"signer"`
 	Decider string       `json:"decider" toml:"decider"`
 	Legs    []fileLeg    `json:"legs" toml:"legs"`
 	Amounts []fileAmount `json:"amounts" toml:"amounts"`
@@ -25,29 +23,11 @@ type bundleFile struct {
 }
 
 type fileLeg struct {
-	Chain  string     `json:"chain" toml:"chain"`
-	Call   string     `json:"call" toml:"call"`
-	Args   any        `json:"args" toml:"args"`
-	Signer signerName `json:"signer" toml:"signer"`
-	Memo   string     `json:"memo" toml:"memo"`
-}
-
-// signerName may be missing, but not empty or null: another key would then sign in that one's place.
-type signerName struct{ name string }
-
-func (n *signerName) UnmarshalText(text []byte) error {
-	if n.name = string(text); n.name == "" {
-		return errors.New("a signer is empty: name one, or leave the key out")
-	}
-	return nil
-}
-
-func (n *signerName) UnmarshalJSON(data []byte) error {
-	var text string
-	if err := json.Unmarshal(data, &text); err != nil {
-		return err
-	}
-	return n.UnmarshalText([]byte(text))
+	Chain  string `json:"chain" toml:"chain"`
+	Call   string `json:"call" toml:"call"`
+	Args   any    `json:"args" toml:"args"`
+	Signer string `json:"signer" toml:"signer"`
+	Memo   string `json:"memo" toml:"memo"`
 }
 
 type fileAmount struct {
@@ -66,16 +46,20 @@ type fileMessage struct {
 
 // parseBundleFile goes by the extension, or else by the first character: no TOML starts with a brace.
 func parseBundleFile(path string, text []byte) (*bundleFile, error) {
-	file := new(bundleFile)
+	file, written := new(bundleFile), map[string]any{}
 	if strings.EqualFold(filepath.Ext(path), ".json") || bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
 		if bytes.Contains(text, []byte(`"submission"`)) && decodeJSON(path, text, new(signedFile)) == nil {
 			return nil, badInput("%s is already built: use show, sign or send", path)
 		}
-		if err := decodeJSON(path, text, file); err != nil {
+		if err := cmp.Or(decodeJSON(path, text, file), decodeJSON(path, text, &written)); err != nil {
 			return nil, err
 		}
-	} else if err := cmp.Or(tomlfile.Decode(path, text, file), tomlfile.CheckFloats(path, text)); err != nil {
+	} else if err := cmp.Or(tomlfile.Decode(path, text, file), tomlfile.CheckFloats(path, text),
+		tomlfile.Decode(path, text, &written)); err != nil {
 		return nil, badInput("%w", err)
+	}
+	if key := emptyName(written); key != "" {
+		return nil, badInput("%s: a %s is empty: name one, or leave the key out", path, key)
 	}
 	if len(file.Legs) == 0 || len(file.Legs) > client.MaxLegs {
 		return nil, badInput("%s has %d legs, and must have from 1 to %d", path, len(file.Legs), client.MaxLegs)
@@ -86,6 +70,27 @@ func parseBundleFile(path string, text []byte) (*bundleFile, error) {
 		}
 	}
 	return file, nil
+}
+
+// emptyName returns the key of a signer or decider that is empty or null, in a file or its legs. Decoding cannot tell
+// that from a missing one, so a default would be signed in its place.
+func emptyName(written any) string {
+	inner, _ := written.([]any)
+	table, _ := written.(map[string]any)
+	for key, value := range table {
+		switch key = strings.ToLower(strings.ToUpper(key)); {
+		case key == "legs":
+			inner = append(inner, value)
+		case (key == "signer" || key == "decider") && (value == nil || value == ""):
+			return key
+		}
+	}
+	for _, item := range inner {
+		if key := emptyName(item); key != "" {
+			return key
+		}
+	}
+	return ""
 }
 
 // draft looks up a file's names, and holds its arguments to what each chain says of its calls.
@@ -99,7 +104,7 @@ func (in *Invocation) draft(file *bundleFile) (d client.Draft, err error) {
 	}
 	d.Decider, d.Legs = file.Decider, make([]client.Leg, len(file.Legs))
 	for i, leg := range file.Legs {
-		signer := cmp.Or(leg.Signer.name, file.Signer.name)
+		signer := cmp.Or(leg.Signer, file.Signer)
 		if signer == "" {
 			return d, badInput("nobody signs the call on %s: give --from with one of %s",
 				leg.Chain, someOf(in.keys.names()))

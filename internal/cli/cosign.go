@@ -140,6 +140,9 @@ func signCommand() *cobra.Command {
 		Example: "  harborline sign swap.json --from bob",
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
+		if err := in.refuseEmpty("from", "out"); err != nil {
+			return err
+		}
 		s, err := in.load(args[0])
 		if err != nil {
 			return err
