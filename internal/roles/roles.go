@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,7 @@ import (
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sequencer"
 	"harborline.example/harborline/internal/storage"
+	"harborline.example/harborline/internal/textfile"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -75,6 +77,11 @@ func gatewayRole(folder *layout.Folder) daemon.Role {
 func readKeys(dir string, required bool) ([]access.Key, error) {
 	settings, err := layout.ReadSettings(dir)
 	if err != nil {
+		// Likewise a faulty file that has neither.
+		text, _ := textfile.Read(layout.SettingsPath(dir))
+		if lower := strings.ToLower(string(text)); !required || strings.Contains(lower, "require_key") || strings.Contains(lower, "sha256") {
+			return nil, &access.Faulty{Err: err, Text: string(text)}
+		}
 		return nil, err
 	}
 	clients := cmp.Or(settings.Clients, new(access.Settings))

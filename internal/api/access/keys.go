@@ -2,7 +2,11 @@ package access
 
 import (
 	"context"
+	"encoding/hex"
+	"errors"
 	"log/slog"
+	"regexp"
+	"strings"
 	"time"
 
 	"harborline.example/harborline/internal/refusal"
@@ -34,12 +38,42 @@ func (g *Guard) setKeys(keys []Key) (added, revoked int) {
 	return added, revoked
 }
 
-// FollowKeys reads the keys again and again, until the context ends. It keeps to the last ones while they cannot be
-// read, as in the middle of an edit. Only one call may run.
+// Faulty is the error of settings whose text could be read. Their keys cannot be used, but a removal still counts.
+type Faulty struct {
+	Err  error
+	Text string
+}
+
+func (f *Faulty) Error() string { return f.Err.Error() }
+
+// revokeUnlisted revokes the keys whose digests are nowhere in a TOML text, outside its comments.
+func (g *Guard) revokeUnlisted(text string) (revoked int) {
+	listed := map[string]bool{}
+	for line := range strings.Lines(strings.ToLower(text)) {
+		line, _, _ = strings.Cut(line, "#")
+		for _, digest := range hexDigest.FindAllString(line, -1) {
+			listed[digest] = true
+		}
+	}
+	var keys []Key
+	for digest := range *g.keys.Load() {
+		if listed[hex.EncodeToString(digest[:])] {
+			keys = append(keys, Key{SHA256: digest})
+		}
+	}
+	_, revoked = g.setKeys(keys)
+	return revoked
+}
+
+var hexDigest = regexp.MustCompile(`[0-9a-f]{64}`)
+
+// FollowKeys reads the keys again and again, until the context ends. While that fails it adds none. A Faulty text revokes
+// those that it lacks once it has been read twice, so that it is not the middle of an edit. Only one call may run.
 func (g *Guard) FollowKeys(ctx context.Context, read func() ([]Key, error), log *slog.Logger) {
 	ticker := time.NewTicker(rereadEvery)
 	defer ticker.Stop()
-	for failing := false; ; {
+	var lastProblem, lastText string
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -50,10 +84,22 @@ func (g *Guard) FollowKeys(ctx context.Context, read func() ([]Key, error), log 
 			if added, revoked := g.setKeys(keys); added+revoked > 0 {
 				log.Info("the API keys have changed", "added", added, "revoked", revoked, "keys", len(keys))
 			}
-		} else if !failing {
-			log.Warn("keeping the previous API keys", "error", err)
+			lastProblem, lastText = "", ""
+			continue
 		}
-		failing = err != nil
+		if err.Error() != lastProblem {
+			log.Warn("the settings have an error, so no API key is added", "error", err)
+		}
+		var text string
+		if faulty, ok := errors.AsType[*Faulty](err); ok {
+			text = faulty.Text
+		}
+		if text != "" && text == lastText {
+			if revoked := g.revokeUnlisted(text); revoked > 0 {
+				log.Warn("API keys that the faulty settings lack are revoked", "revoked", revoked)
+			}
+		}
+		lastProblem, lastText = err.Error(), text
 	}
 }
 
