@@ -15,6 +15,8 @@ export interface Life {
   readonly signal: AbortSignal;
   /** Sets the one thing to do when the attempt is over. */
   onEnd(cancel: () => void): void;
+  /** Notes that a piece of a reply has come. */
+  progress?(): void;
 }
 
 export interface Ending {

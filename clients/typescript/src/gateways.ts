@@ -34,9 +34,9 @@ export class Gateway {
     const transport = options.transport?.(url) ?? defaultTransport(url, options.apiKey);
     this.rpc = createClient(GatewayService, transport);
     this.registry = createClient(RegistryService, transport);
-    this.carrier = options.transport
-      ? new Calls(network, this.rpc)
-      : new Stream(url, options.apiKey, { heard: () => this.hear(), silent: () => this.#fallSilent() });
+    const calls = new Calls(network, this.rpc);
+    const events = { heard: () => this.hear(), silent: () => this.#fallSilent() };
+    this.carrier = options.transport ? calls : new Stream(url, options.apiKey, events, calls);
   }
 
   hear(): void {

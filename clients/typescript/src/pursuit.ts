@@ -16,7 +16,7 @@ const maxPatienceMs = 10_000;
 /** A request's time at one gateway. */
 export class Attempt implements Life {
   readonly began = performance.now();
-  /** When a piece of a call's reply last came. */
+  /** When a piece of a reply last came. */
   activeAt = this.began;
   /** Its submission is not sent until the gateway has spoken. */
   held = false;
@@ -43,10 +43,14 @@ export class Attempt implements Life {
   get signal(): AbortSignal {
     if (!this.#control) {
       this.#control = new AbortController();
-      onBytes(this.#control.signal, () => (this.activeAt = performance.now()));
+      onBytes(this.#control.signal, () => this.progress());
     }
     if (this.#over) this.#control.abort();
     return this.#control.signal;
+  }
+
+  progress(): void {
+    this.activeAt = performance.now();
   }
 
   onEnd(cancel: () => void): void {

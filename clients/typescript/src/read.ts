@@ -6,6 +6,7 @@ import type { Network } from "./network.js";
 import type { ReadOptions } from "./options.js";
 import type { Expectation } from "./proof/read.js";
 import { modes, type Read } from "./stream/frames.js";
+import { checkSize } from "./submission.js";
 import * as wire from "./wire.js";
 
 const maxQueries = 1024;
@@ -31,6 +32,7 @@ export function planRead(network: Network, queries: Query[], options: ReadOption
     query: name,
     args: args instanceof Uint8Array ? Uint8Array.from(args) : toJsonBytes(args), // it may be sent later
   }));
+  for (const { query, args } of asked) checkSize(`the query ${query}`, args.length, wire.maxQueryBytes);
   const questions = asked.map(({ chain, query, args }) => ({
     chain,
     digest: wire.question.digest({ query: toUtf8(query), args }),

@@ -253,7 +253,7 @@ function newSalt(): Uint8Array {
   return salts.take(8);
 }
 
-function checkSize(what: string, length: number, limit: number): void {
+export function checkSize(what: string, length: number, limit: number): void {
   if (length > limit) throw new HarborlineError("too_large", `${what} has ${length} bytes, and the limit is ${limit}`);
 }
 

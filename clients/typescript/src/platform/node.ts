@@ -30,7 +30,8 @@ export const platform: Platform = {
 
   connect(url, protocols, events) {
     const socket = new WebSocket(url, protocols, { perMessageDeflate: false, maxPayload: maxReplyBytes });
-    socket.on("upgrade", (response) => response.socket.unref());
+    let line: { bytesRead: number } | undefined;
+    socket.on("upgrade", (response) => (line = response.socket.unref()));
     socket.on("unexpected-response", (_, { statusCode = 0 }) => {
       // A proxy whose gateway is down answers with a server's error.
       events.closed(`${statusCode < 500 ? noUpgrade : "the gateway is down"} (HTTP status ${statusCode})`);
@@ -42,6 +43,7 @@ export const platform: Platform = {
     return {
       send: (message) => socket.send(message),
       backlog: () => socket.bufferedAmount,
+      received: () => line?.bytesRead ?? 0,
       close: () => socket.terminate(),
     };
   },

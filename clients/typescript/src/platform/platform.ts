@@ -31,6 +31,8 @@ export interface Socket {
   send(message: Uint8Array): void;
   /** The bytes that were sent and have not left yet. */
   backlog(): number;
+  /** Counts the bytes that have come, also those of a message that is not whole yet. A browser does not tell. */
+  received?(): number;
   close(): void;
 }
 

@@ -19,7 +19,7 @@ export const maxAskBytes = frames.maxRequestBytes - (64 << 10);
 const maxBacklogBytes = 8 << 20;
 /** Past this, the gateway is left to answer in vain. */
 const maxCancels = frames.maxItems;
-/** A connection is closed after so many checks without a request, or with requests but no reply. */
+/** A connection is closed after so many checks without a request, or with requests but no byte of a reply. */
 const checkEveryMs = 1_000;
 const idleChecks = 10;
 const silentChecks = 10;
@@ -29,14 +29,15 @@ const listenEveryMs = 25;
 
 export type Ask = { submission: Uint8Array; provisional: boolean; resent: boolean } | frames.Read;
 
-/** A request ends with any of these but the first two. */
+/** A request ends with any of these but the first three. */
 export type News =
+  | { kind: "arriving" } // a long reply, which may be this request's or hold it up
   | { kind: "saved"; place: frames.Reply["saved"][number]["place"] }
   | { kind: "provisional"; leg: frames.Reply["provisional"][number] }
   | { kind: "ending"; claim: Claim; finalHeader: Uint8Array }
   | { kind: "answer"; readings: Uint8Array[]; finalHeader: Uint8Array }
   | { kind: "refused"; refusal: frames.Refusal }
-  | { kind: "lost"; refusal: frames.Refusal; sent: boolean };
+  | { kind: "lost"; refusal: frames.Refusal; sent: boolean; unseen?: boolean }; // unseen: a reply may have been arriving
 
 export interface ConnectionEvents {
   heard(): void;
@@ -61,6 +62,8 @@ export class Connection {
   #finalHeader: Uint8Array = new Uint8Array();
   #idle = 0;
   #silent = 0;
+  /** By the socket, at the last whole message or check. */
+  #received: number | undefined;
   #stopListening: (() => void) | undefined;
   #pingedAt = 0;
   #quietMs = 0;
@@ -161,6 +164,7 @@ export class Connection {
     this.#mostQuietMs = Math.max(this.#mostQuietMs, Math.min(this.#quietMs, checkEveryMs));
     this.#state = "open";
     this.#silent = this.#quietMs = 0;
+    this.#received = this.#socket.received?.();
     this.events.heard();
     this.#flush();
   }
@@ -198,6 +202,11 @@ export class Connection {
   }
 
   #check(): void {
+    const received = this.#socket.received?.();
+    if (this.#state === "open" && received !== this.#received) {
+      [this.#received, this.#silent] = [received, 0];
+      for (const listener of this.#listeners.values()) listener({ kind: "arriving" });
+    }
     if (this.#listeners.size > 0) this.#silent++;
     else this.#idle++;
     if (this.#silent > silentChecks) this.#break("it is silent");
@@ -210,13 +219,16 @@ export class Connection {
 
   #close(refusal?: frames.Refusal): void {
     if (this.#state === "closed") return;
+    const unseen = this.#state === "open" && this.#silent > silentChecks && !this.#socket.received;
     this.#state = "closed";
     this.#stopChecks();
     this.#stopListening?.();
     this.#socket.close();
     this.events.closed(refusal);
     if (!refusal) return;
-    for (const [tag, listener] of this.#listeners) listener({ kind: "lost", refusal, sent: !this.#unsent.has(tag) });
+    for (const [tag, listener] of this.#listeners) {
+      listener({ kind: "lost", refusal, sent: !this.#unsent.has(tag), unseen });
+    }
     this.#listeners.clear();
   }
 }

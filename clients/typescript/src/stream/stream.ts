@@ -16,11 +16,14 @@ export class Stream implements Carrier {
   /** Why the last connection ended, which requests are told until it is time to connect again. */
   #down: { refusal: Refusal; until: number } | undefined;
   #failures = 0;
+  /** Reads whose answers may have been too long for a socket that shows no progress. A call shows it. */
+  readonly #cutShort = new WeakSet<Read>();
 
   constructor(
     private readonly url: string,
     private readonly apiKey: string | undefined,
     private readonly events: Omit<ConnectionEvents, "closed">,
+    private readonly calls: Pick<Carrier, "read">,
   ) {}
 
   follow(submission: Submission, provisional: boolean, life: Life): () => Promise<Report> {
@@ -41,15 +44,18 @@ export class Stream implements Carrier {
         if (!saved || legs?.size !== submission.chains.length) return;
         inbox.put({ kind: "provisional", legs: [...legs].sort(([a], [b]) => a - b).map(([, leg]) => leg) });
         legs = undefined;
-      } else inbox.fail(this.#errorOf(news));
+      } else if (news.kind !== "arriving") inbox.fail(this.#errorOf(news));
     });
     return () => inbox.take();
   }
 
   read(read: Read, life: Life): Promise<Answer> {
+    if (this.#cutShort.has(read)) return this.calls.read(read, life);
     const inbox = new Inbox<Answer>();
     this.#ask(read, life, inbox, (news) => {
+      if (news.kind === "lost" && news.unseen) this.#cutShort.add(read);
       if (news.kind === "answer") inbox.put(news);
+      else if (news.kind === "arriving") life.progress?.();
       else inbox.fail(this.#errorOf(news));
     });
     return inbox.take();
@@ -60,7 +66,7 @@ export class Stream implements Carrier {
     const inbox = new Inbox<undefined>();
     this.#ask({ mode: modes.provisional, slot: 0, questions: [] }, life, inbox, (news) => {
       if (news.kind === "lost") inbox.fail(this.#errorOf(news));
-      else inbox.put(undefined);
+      else if (news.kind !== "arriving") inbox.put(undefined);
     });
     return inbox.take();
   }
