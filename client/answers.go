@@ -65,7 +65,7 @@ type Query struct {
 }
 
 // ReadOptions choose the state that a read sees. The zero value is final, and not older than any outcome that any
-// client was told before the read began.
+// client was told before the read began. For other clients' outcomes that is the gateway's word, and is not verified.
 type ReadOptions struct {
 	// Provisional reads each chain's newest state, with unresolved work.
 	Provisional bool
