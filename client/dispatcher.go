@@ -315,7 +315,8 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 		d.schedule(r, d.outcomeDue(r))
 	case now < r.began+d.patienceFor(r): // the network has grown slower meanwhile
 		d.schedule(r, r.began+d.patienceFor(r))
-	case r.link.downloading && now < r.began+maxPatience<<min(r.overdue, maxDoublings):
+	case r.link.downloading && (len(d.fleet().links) == 1 || now < r.began+maxPatience<<min(r.overdue, maxDoublings)):
+		// The answer to a resend at the same gateway could only come behind this reply.
 		d.schedule(r, now+d.patience(r.link))
 	case r.denialStands(now):
 		l := r.link

@@ -31,7 +31,7 @@ type link struct {
 	health
 	pauses       pauses
 	received     uint64 // by the socket, at the last check
-	downloading  bool   // a reply has been arriving since then, which may be the answer to any attempt
+	downloading  bool   // a reply has begun to arrive and is not whole yet. It may be the answer to any attempt
 	hangUp       context.CancelCauseFunc
 	attempts     map[uint64]*request // by tag
 	kept         map[uint64]*request // by the tag of their kept attempts
@@ -119,9 +119,6 @@ func (l *link) expected() bool {
 // judgeSilence is one check of whether the gateway speaks. A reply that is still arriving counts.
 func (l *link) judgeSilence() {
 	socket := l.socket.Load()
-	if l.quiet > leastSilence {
-		l.downloading = false
-	}
 	switch {
 	case !l.expected():
 		l.quiet = 0

@@ -19,7 +19,7 @@ type request struct {
 	route
 
 	attempt
-	kept attempt // one that was left after its gateway had saved the submission, and that may yet bring the ending
+	kept attempt // one that stepAside has left, and that may yet bring the ending or the answer
 	failover
 	resend   bool // the submission was sent in an earlier call
 	finished bool
@@ -79,22 +79,26 @@ func (r *request) abandon() {
 }
 
 // stepAside is abandon, but goes on listening to the first gateway that has saved the submission. The next one may be
-// unable to find that copy, and shed the resend.
+// unable to find that copy, and shed the resend. So it does to the first that was sent a read, whose answer may be on
+// its way: the next one's may take as long.
 func (r *request) stepAside() {
-	if r.saved && r.kept.link == nil && r.stopReading == nil && r.link.connected {
+	promising := r.saved || (r.read != nil && r.sent)
+	if promising && r.kept.link == nil && r.stopReading == nil && r.link.connected {
 		r.kept, r.link.kept[r.tag] = r.attempt, r
 		r.release()
 	}
 	r.abandon()
 }
 
-// goBack makes the kept attempt the present one, since its ending has come.
+// goBack makes the kept attempt the present one, since its ending or answer has come.
 func (r *request) goBack() {
 	r.abandon()
 	r.attempt, r.kept, r.hop = r.kept, attempt{}, nil
 	delete(r.link.kept, r.tag)
 	r.link.attempts[r.tag] = r
-	r.link.submissions++
+	if r.submission != nil {
+		r.link.submissions++
+	}
 }
 
 // dropKept ends the kept attempt, if there is one.

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,6 +55,33 @@ func TestASlowLinkIsNotTakenForADeadOne(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, time.Since(began), 6*time.Second, "it is sent once")
 	})
+}
+
+func TestAnAnswerThatArrivesForLongIsNotLost(t *testing.T) {
+	for name, behaviours := range map[string][]behaviour{"one gateway": {commits}, "two": {commits, commits}} {
+		// The second has gaps between its packets that count as silence.
+		for _, byteTime := range []time.Duration{60 * time.Microsecond, 150 * time.Microsecond} {
+			run(t, name+", "+byteTime.String(), func(t *testing.T) {
+				gateways := newFakes(t, behaviours...)
+				var asked atomic.Int64
+				for _, g := range gateways {
+					g.server.byteTime = byteTime
+					g.editReading = func(_ int, r *wire.SignedReading) {
+						asked.Add(1)
+						r.Statement.Result = make([]byte, wire.MaxAnswerBytes)
+						*r = *signReading(r.Statement)
+					}
+				}
+				c, began := dial(t, gateways, client.Options{}), time.Now()
+				_, err := c.Read(t.Context(), client.ReadOptions{}, client.Query{Chain: "chain-1", Name: "all"})
+				require.NoError(t, err)
+				require.Less(t, time.Since(began), wire.MaxAnswerBytes*byteTime+2*time.Second)
+				if len(gateways) == 1 {
+					require.EqualValues(t, 1, asked.Load())
+				}
+			})
+		}
+	}
 }
 
 func TestThroughAProxy(t *testing.T) {

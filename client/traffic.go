@@ -93,12 +93,15 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		to.provisional = append(to.provisional, l.find(reply.Provisional[i].Tag, false))
 	}
 	for i := range reply.Endings {
-		if r := l.kept[reply.Endings[i].Tag]; r != nil {
+		if r := l.kept[reply.Endings[i].Tag]; r != nil && r.read == nil {
 			r.goBack()
 		}
 		to.endings = append(to.endings, l.find(reply.Endings[i].Tag, false))
 	}
 	for i := range reply.Answers {
+		if r := l.kept[reply.Answers[i].Tag]; r != nil && r.read != nil {
+			r.goBack()
+		}
 		to.answers = append(to.answers, l.find(reply.Answers[i].Tag, true))
 	}
 	// The refusals are acted on here, since they need no verifying.
@@ -215,6 +218,7 @@ func (d *dispatcher) disconnected(l *link, why error, answersCalls bool) {
 	now := d.lock()
 	defer d.unlock()
 	l.connected, l.failure, l.absence, l.answersCalls = false, why, unreachable(why), answersCalls
+	l.downloading = false
 	for _, r := range l.kept {
 		r.dropKept()
 	}
