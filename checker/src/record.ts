@@ -66,8 +66,6 @@ export interface Outcome {
   slot: number;
   cause: string;
   code?: string;
-  /** Only of a conflict. */
-  detail?: string;
   culprit?: string;
   result?: unknown;
   events?: unknown[];
@@ -234,6 +232,8 @@ export interface Fault {
   room?: number;
   /** The first slot of version 2: the guest's, or that of the rules. */
   versionSlot?: number;
+  /** When each seat's process of release 0.1.0 had ended. */
+  endedAt?: Record<string, number>;
   /** What the manual says of the operator's commands, and whether it was so. */
   claims?: Record<string, boolean>;
   start: number;

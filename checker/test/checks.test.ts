@@ -73,6 +73,7 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
     (r) => (outcome(r, "payments", "unheld").culprit = "payments"),
     (r) => (outcome(r, "payments", "overdrawn").culprit = "exchange"),
     (r) => (outcome(r, "payments", "overdrawn").cause = "conflict"),
+    (r) => Object.assign(outcome(r, "payments", "swept"), { cause: "no_hold", culprit: "exchange" }),
     (r) => outcome(r, "payments", "stranded").slot--,
   ],
   quotas_bind: [
@@ -139,7 +140,13 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
     (r) => (must(answer(r, 0).readings[0]).result = { balance: 370 }),
     (r) => (must(answer(r, 0).readings[1]).result = { balance: 1000, positions: [] }),
   ],
-  dry_runs_match_the_state: [(r) => must(r.trial[0]).codes.fill("")],
+  dry_runs_match_the_state: [
+    (r) => must(r.trial[0]).codes.fill(""),
+    (r) => r.trial.push({ ...must(r.sent.find(({ id }) => id === "swept")), slot: 26, codes: ["", "no_hold"] }),
+    (r) => r.trial.push({ ...must(r.sent.find(({ id }) => id === "unheld")), slot: 5, codes: ["", ""] }),
+    (r) => r.trial.push({ ...must(r.sent.find(({ id }) => id === "stored")), slot: 48, codes: ["migrating"] }),
+  ],
+  senders_keep_their_order: [(r) => (outcome(r, "guest", "shrunk").place.slot = 49)],
   provisional_reads_are_labelled: [(r) => (answer(r, 2).label = "LABEL_FINAL")],
   final_reads_are_of_one_slot: [
     (r) => must(answer(r, 0).readings[1]).slot++,
@@ -263,31 +270,51 @@ test("a leg may fail for a deciding leg that is not final yet, and for nothing e
   );
 });
 
-test("a conflict comes before the patience only for the manual's two reasons", () => {
-  const status = (id: string, culprit: string, detail: string) => {
+test("a conflict comes before the patience only if the histories allow one of the manual's two reasons", () => {
+  const status = (id: string, culprit: string, change: (r: Recording) => unknown = () => undefined) => {
     const record = soundRecord();
-    Object.assign(outcome(record, "payments", id), { cause: "conflict", culprit, detail });
+    Object.assign(outcome(record, "payments", id), { cause: "conflict", culprit });
+    change(record);
     return statusOf(record, "aborts_have_their_cause");
   };
-  const missed = "its verdict missed the log, and running it again could undo later calls of its sender";
-  const further = "by its turn it needed a key that a later call of its sender had used";
-  assert.equal(status("unfilled", "payments", missed), "holds");
-  assert.equal(status("unfilled", "exchange", further), "holds");
-  assert.equal(status("unfilled", "payments", further), "VIOLATED", "a leg that does not decide");
-  assert.equal(status("overdrawn", "payments", missed), "VIOLATED", "a transaction has no verdict");
-  assert.equal(status("unfilled", "payments", "it waited too long for an earlier call of its sender"), "VIOLATED");
+  const noRecentReport = (r: Recording) => (must(r.setup[0]).reportAge = 5);
+  const laterCall = (r: Recording) => {
+    for (const chain of ["payments", "exchange"]) outcome(r, chain, "unheld").place = { slot: 31, batch: 0 };
+  };
+  assert.equal(status("unfilled", "payments"), "VIOLATED", "the chain's reports have just been taken");
+  assert.equal(status("unfilled", "payments", noRecentReport), "holds");
+  assert.equal(status("overdrawn", "payments", noRecentReport), "VIOLATED", "a transaction has no verdict");
+  assert.equal(status("unfilled", "exchange"), "VIOLATED", "its sender has no later call");
+  assert.equal(status("unfilled", "exchange", laterCall), "holds");
+  assert.equal(status("unfilled", "payments", laterCall), "VIOLATED", "a leg that does not decide");
 });
 
-test("an error of release 0.1.0 is allowed only until the upgrade has ended", () => {
-  const status = (start: number) => {
+test("only a transaction may overtake its sender's bundle, and only on a contended chain", () => {
+  const status = (contended: boolean, legs: number) => {
+    const record = structuredClone(soundRecord());
+    must(record.setup[0]).chains = must(record.setup[0]).chains.map((chain) => ({ ...chain, contended }));
+    outcome(record, "guest", "shrunk").place.slot = 49;
+    for (const { legs: own } of record.sent.filter(({ id }) => id === "shrunk" || (id === "stored" && legs > 1))) {
+      own.push({ ...must(own[0]), chain: "payments" });
+    }
+    return statusOf(record, "senders_keep_their_order");
+  };
+  assert.notEqual(status(true, 1), "VIOLATED");
+  assert.equal(status(true, 2), "VIOLATED");
+  assert.equal(status(false, 1), "VIOLATED");
+});
+
+test("an error of release 0.1.0 is allowed only of a gateway that still runs it", () => {
+  const status = (gateway: number, start: number) => {
     const record = soundRecord();
+    faultNamed(record, "upgrade").endedAt = { "gateway:0": 11.2, "gateway:1": 11.8 };
     const code = "abort_inferred";
     const error = { code, status: "failed_precondition", message: code, retryAfter: false, detailAgrees: true };
-    record.attempt.push({ id: "stranded", gateway: 0, start, stages: [], error });
+    record.attempt.push({ id: "stranded", gateway, start, stages: [], error });
     return statusOf(record, "errors_are_as_documented");
   };
-  assert.equal(status(11), "holds");
-  assert.equal(status(13), "VIOLATED");
+  assert.equal(status(1, 11.5), "holds");
+  assert.equal(status(0, 11.5), "VIOLATED");
 });
 
 test("an exchange may say that it migrates only from the switch of the rules until it has answered again", () => {
@@ -304,8 +331,7 @@ test("an exchange may say that it migrates only from the switch of the rules unt
   };
   assert.equal(status(30, 25), "holds");
   assert.equal(status(261, 25), "VIOLATED", "before the switch");
-  assert.equal(status(60, 250), "holds");
-  assert.equal(status(30, 250), "VIOLATED", "a second time");
+  assert.equal(status(250, 250), "VIOLATED", "a second time");
 });
 
 test("a promise without a case fails the run", () => {

@@ -42,8 +42,8 @@ const sweep: Draft = {
   decider: null,
 };
 
-const put = (key: number): Draft => ({
-  legs: [{ chain: "guest", method: "put", signer: "ann", args: { key, count: 1, size: 60_000 } }],
+const put = (key: number, size = 60_000): Draft => ({
+  legs: [{ chain: "guest", method: "put", signer: "ann", args: { key, count: 1, size } }],
   messages: [],
   decider: null,
 });
@@ -67,6 +67,7 @@ const drafts = {
   minted: withGuest(true),
   stored: put(1),
   overfull: put(2),
+  shrunk: put(1, 59_999),
   paid: pay(30),
   overdrawn: pay(5000),
   traded: trade(1020),
@@ -124,6 +125,7 @@ const endings = [
   ending("minted", 45, 47, "committed").map(ofBen(true)),
   ending("stored", 50, 50, "committed", { result: { size: 0, version: 2 } }),
   ending("overfull", 51, 51, "state_full", { culprit: "guest" }),
+  ending("shrunk", 52, 52, "committed", { result: { size: 60_000, version: 2 } }),
   ending("stranded", 60, 260, "timeout", { culprit: "exchange" }),
 ];
 

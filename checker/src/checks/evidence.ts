@@ -11,6 +11,8 @@ export const turnedAway = ({ error }: Attempt): boolean =>
   error?.code !== undefined && error.code !== "outcome_unknown";
 export const committed = ({ cause }: Outcome): boolean => cause === "committed";
 export const placeKey = (id: string, { slot, batch }: Place): string => `${id} ${slot} ${batch}`;
+/** Negative if the first is earlier. The record does not show the order within a batch. */
+export const comparePlaces = (a: Place, b: Place): number => a.slot - b.slot || a.batch - b.batch;
 
 export interface Story extends Sent {
   chains: string[];
@@ -61,6 +63,11 @@ export class Evidence {
 
   get outcomes(): Outcome[] {
     return [...this.histories.values()].flatMap(({ outcomes }) => outcomes);
+  }
+
+  /** Whether a call is of release 0.1.0's time: it began before its gateway's old process had ended. */
+  beforeUpgrade({ gateway, start }: { gateway: number; start: number }): boolean {
+    return start < (this.record.fault.find(({ name }) => name === "upgrade")?.endedAt?.[`gateway:${gateway}`] ?? 0);
   }
 
   get bundles(): Story[] {

@@ -1,14 +1,34 @@
 // The chains' histories and roots, against each other.
 import { isDeepStrictEqual } from "node:util";
+import { onlyCounts } from "../model/bank.js";
+import type { Outcome } from "../record.js";
 import { groupBy, must } from "../util.js";
-import { type Check, committed } from "./evidence.js";
+import { type Check, committed, comparePlaces, type Evidence, type Story } from "./evidence.js";
 
 /** Room for a gateway to prove an abort, and for a user to ask again. */
 const ANSWER_SLOTS = 150;
 
-/** Docs/concepts.md's two conflicts that need no wait: a leg's missed report, and a deciding leg's further key. */
-const MISSED_REPORT = "its verdict missed the log";
-const FURTHER_KEY = "by its turn it needed a key";
+/**
+ * Whether the manual has a reason for a bundle's conflict that needs no wait. There are two: a deciding leg needs a key
+ * that a later call of its sender has used, or the chain's report has missed the log.
+ */
+function needsNoWait(evidence: Evidence, story: Story, { culprit = "", place, slot }: Outcome): boolean {
+  const signerOf = (id: string) => evidence.story(id)?.legs.find(({ chain }) => chain === culprit)?.signer;
+  const others = (evidence.histories.get(culprit)?.outcomes ?? []).filter(({ id }) => id !== story.id);
+  const followed = others.some(
+    (other) =>
+      comparePlaces(other.place, place) >= 0 && other.place.slot <= slot && signerOf(other.id) === signerOf(story.id),
+  );
+  // A report is missed when it is as old as the report age, and the log takes no later one of its chain before that.
+  const reporting = others.some(
+    (other) =>
+      other.place.slot > slot - evidence.setup.reportAge &&
+      other.slot < place.slot &&
+      committed(other) &&
+      (evidence.story(other.id)?.legs.length ?? 0) > 1,
+  );
+  return story.legs.length > 1 && ((culprit === story.decider && followed) || !reporting);
+}
 
 const allSame = (values: unknown[]) => values.every((value) => isDeepStrictEqual(value, values[0]));
 
@@ -110,19 +130,22 @@ export const historyChecks = {
   },
 
   /** As far as a client can tell: whether a chain was busy or lagging is not among what it is shown. */
-  aborts_have_their_cause({ stories, setup }, expect) {
+  aborts_have_their_cause(evidence, expect) {
+    const { stories, setup } = evidence;
     const contended = setup.chains.filter((chain) => chain.contended).map(({ name }) => name);
-    for (const { id, chains, decider, outcomes } of stories) {
+    for (const story of stories) {
+      const { id, legs, chains, decider, outcomes } = story;
       for (const outcome of outcomes.filter((outcome) => !committed(outcome))) {
-        const { cause, culprit = "", detail = "", slot, place } = outcome;
-        const needsNoWait = detail.startsWith(MISSED_REPORT) || (detail.startsWith(FURTHER_KEY) && culprit === decider);
+        const { cause, culprit = "", slot, place } = outcome;
+        const holdsAKey = legs.some((leg) => leg.chain === culprit && !onlyCounts(leg));
         const fits: Record<string, boolean> = {
           failed: true,
           busy: true,
           lagging: true,
           state_full: true,
-          no_hold: chains.length > 1 && contended.includes(culprit) && culprit !== decider,
-          conflict: slot - place.slot >= setup.patience || (chains.length > 1 && needsNoWait),
+          no_hold: chains.length > 1 && contended.includes(culprit) && culprit !== decider && holdsAKey,
+          conflict:
+            slot - place.slot >= setup.patience || (cause === "conflict" && needsNoWait(evidence, story, outcome)),
           timeout: slot - place.slot >= setup.deadline,
         };
         expect(chains.includes(culprit) && fits[cause] === true, id, outcome, { chains, decider });

@@ -5,6 +5,7 @@ import { changeChecks } from "./changes.js";
 import { type Check, Evidence } from "./evidence.js";
 import { faults_took_hold, processChecks } from "./faults.js";
 import { historyChecks } from "./histories.js";
+import { orderChecks } from "./order.js";
 import { readChecks } from "./reads.js";
 import { refusalChecks } from "./refusals.js";
 import { replayChecks } from "./replay.js";
@@ -15,6 +16,7 @@ export const checks = {
   ...refusalChecks,
   ...historyChecks,
   ...replayChecks,
+  ...orderChecks,
   ...readChecks,
   ...beliefChecks,
   ...changeChecks,

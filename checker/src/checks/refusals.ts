@@ -17,7 +17,7 @@ const ERRORS = new Map(
   }),
 );
 
-/** What the manual of release 0.1.0 lists besides. Its gateways may answer until an upgrade has ended. */
+/** What the manual of release 0.1.0 lists besides. Only a gateway that still runs it may say that. */
 const OLD_ERRORS = new Map([...ERRORS, ["abort_inferred", { status: "failed_precondition", retry: false }]]);
 
 export const refusalChecks = {
@@ -36,10 +36,12 @@ export const refusalChecks = {
     }
   },
 
-  errors_are_as_documented({ record, upgraded }, expect) {
-    for (const { start, error } of [...record.attempt, ...record.read, ...record.fetch, ...record.lookup]) {
+  errors_are_as_documented(evidence, expect) {
+    const { attempt, read, fetch, lookup } = evidence.record;
+    for (const call of [...attempt, ...read, ...fetch, ...lookup]) {
+      const { error } = call;
       if (error?.status === undefined) continue;
-      const documented = (start < upgraded.at ? OLD_ERRORS : ERRORS).get(error.code ?? "");
+      const documented = (evidence.beforeUpgrade(call) ? OLD_ERRORS : ERRORS).get(error.code ?? "");
       const asDocumented = documented?.status === error.status && documented.retry === error.retryAfter;
       expect(
         asDocumented && error.detailAgrees === true && error.message.startsWith(error.code ?? ""),

@@ -1,8 +1,9 @@
 // Each chain's history, run again in the model.
 import { isDeepStrictEqual } from "node:util";
+import { onlyCounts } from "../model/bank.js";
 import { Model } from "../model/model.js";
 import type { Chain, Outcome } from "../record.js";
-import { groupBy } from "../util.js";
+import { groupBy, must } from "../util.js";
 import { type Check, committed, type Evidence, type Expect } from "./evidence.js";
 
 interface Visitor {
@@ -177,8 +178,11 @@ export const replayChecks = {
           if (said === undefined) continue;
           const { code } = model.run(trial);
           if (said === "migrating" && mayMigrate(evidence, name, slot)) continue;
-          const denied = said === "no_hold" && code === "" && contended && trial.decider !== name;
-          expect(code === said || denied, `${name} at slot ${slot}`, trial, { modelled: code });
+          // No chain of the checker's network lists another that it holds keys for.
+          const prepared = trial.legs.length > 1 && trial.decider !== name;
+          const denied = contended && prepared && !onlyCounts(must(trial.legs.find(({ chain }) => chain === name)));
+          const modelled = code === "" && denied ? "no_hold" : code;
+          expect(said === modelled, `${name} at slot ${slot}`, trial, { modelled });
         }
       },
     }));
@@ -186,18 +190,19 @@ export const replayChecks = {
 } satisfies Record<string, Check>;
 
 /**
- * The guest changes its version. An exchange migrates once, from the slot in which its network leaves release 0.1.0.
- * That is over once it has answered a query more than a deadline later.
+ * The guest migrates from the slot of its second version, and an exchange from that in which its network leaves
+ * release 0.1.0. Each does so once, and that is over when it has answered a query.
  */
 function mayMigrate({ setup, record, upgraded }: Evidence, name: string, slot: number): boolean {
   const app = setup.chains.find((chain) => chain.name === name)?.app;
-  if (app !== "exchange") return app === "guest";
+  const second = record.fault.find((fault) => fault.name === "migration" && fault.versionSlot)?.versionSlot;
+  const from = (app === "exchange" ? upgraded.slot : app === "guest" && second) || Infinity;
   const over = record.read.some(
     ({ queries, answer }) =>
       answer?.label === "LABEL_FINAL" &&
-      answer.slot > upgraded.slot + setup.deadline &&
-      answer.slot < slot &&
+      answer.slot >= from &&
+      answer.slot <= slot &&
       queries.some((query, i) => query.chain === name && query.name !== "describe" && !answer.readings[i]?.code),
   );
-  return upgraded.slot > 0 && slot >= upgraded.slot && !over;
+  return slot >= from && !over;
 }

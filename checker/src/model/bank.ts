@@ -1,5 +1,5 @@
 // Balances and flows, from "What all four share" in docs/applications.md.
-import type { Chain, Draft } from "../record.js";
+import type { Chain, Draft, Leg } from "../record.js";
 import { must } from "../util.js";
 import { type Application, type Context, Refusal } from "./state.js";
 
@@ -16,6 +16,13 @@ export interface Flow {
 }
 
 export const balance = (account: string): string => `balance ${account}`;
+
+/** A leg that sends all of a balance has read it. */
+export const readsItsBalance = ({ args }: Leg): boolean => (args as Flow).send?.some(({ all }) => all) ?? false;
+
+/** From "What each leg holds": these only add to and take from counters. */
+export const onlyCounts = (leg: Leg): boolean =>
+  ["send", "receive", "transfer"].includes(leg.method) && !readsItsBalance(leg);
 
 export const bank: Application = {
   calls: {

@@ -14,6 +14,7 @@ export interface Effect {
   code: string;
   result?: unknown;
   events: unknown[];
+  changed: () => string[];
   apply: () => void;
 }
 
@@ -54,9 +55,10 @@ export class Model {
       const result = withFlow(context, this.setup.chains, draft, announced(draft.outcomes), args, () =>
         call(context, args as never),
       );
-      return { code: "", result, events: context.events, apply: () => context.state.merge() };
+      const { state, events } = context;
+      return { code: "", result, events, changed: () => state.changed, apply: () => state.merge() };
     } catch (error) {
-      if (error instanceof Refusal) return { code: error.code, events: [], apply: () => undefined };
+      if (error instanceof Refusal) return { code: error.code, events: [], changed: () => [], apply: () => undefined };
       throw error;
     }
   }

@@ -1,3 +1,4 @@
+import { isDeepStrictEqual } from "node:util";
 import type { Chain } from "../record.js";
 
 /** An application's refusal. */
@@ -29,6 +30,12 @@ export class State {
   take(key: string, amount: number, refusal = "insufficient"): void {
     if (this.get<number>(key, 0) < amount) throw new Refusal(refusal);
     this.add(key, -amount);
+  }
+
+  /** The keys whose values differ from the parent's. */
+  get changed(): string[] {
+    const differs = ([key, value]: [string, unknown]) => !isDeepStrictEqual(value, this.parent?.get(key, 0));
+    return [...this.#values].filter(differs).map(([key]) => key);
   }
 
   merge(): void {

@@ -45,8 +45,10 @@ export class Changes {
       evidence["the old release committed work"] = session.lastCommitted > 0;
       if (action === "at once") await Promise.all(old.map((node) => node.kill()));
       network.leaveRelease();
+      const endedAt: Record<string, number> = (fault.endedAt = {});
       for (const node of old) {
         await node.kill();
+        endedAt[node.seat] = now();
         node.start();
         if (action === "rolling") await sleep(150);
       }

@@ -57,7 +57,7 @@ export interface RawOutcome {
   chain?: string;
   place?: RawPlace;
   slot?: string;
-  reason?: { cause?: string; code?: string; detail?: string };
+  reason?: { cause?: string; code?: string };
   culprit?: string;
   result?: unknown;
   events?: unknown[];
@@ -97,7 +97,6 @@ export function outcomeOf(raw: RawOutcome): Outcome {
     slot: slotOf(slot),
     cause,
     code: reason?.code,
-    detail: cause === "conflict" ? reason?.detail : undefined,
     culprit,
     result,
     events,

@@ -56,7 +56,7 @@ async function isFree(port: number): Promise<boolean> {
 async function freePorts(): Promise<number> {
   if (process.env.HARBORLINE_TEST_PORT) return Number(process.env.HARBORLINE_TEST_PORT);
   for (;;) {
-    const first = randomInt(10_000, 32_000);
+    const first = randomInt(20_000, 32_000);
     if ((await Promise.all(range(PORTS).map((i) => isFree(first + i)))).every(Boolean)) return first;
   }
 }

@@ -1,0 +1,47 @@
+// A sender's calls on one chain, against their order in the log. From "Waiting" in docs/concepts.md.
+import { balance, readsItsBalance } from "../model/bank.js";
+import type { Leg, Outcome } from "../record.js";
+import { must } from "../util.js";
+import { type Check, committed, comparePlaces } from "./evidence.js";
+import { replay } from "./replay.js";
+
+/** The model's keys that are exclusive by the manual: a card, a table's turns, a position, the guest's entries. */
+const EXCLUSIVE = /^(card|turns|size|entry) /;
+type Use = "writes" | "counts" | "reads";
+const CLASHES: Record<Use, Use> = { writes: "writes", counts: "reads", reads: "counts" };
+
+function usesOf(leg: Leg, changed: string[]): [string, Use][] {
+  const uses = changed.map((key): [string, Use] => [key, EXCLUSIVE.test(key) ? "writes" : "counts"]);
+  return readsItsBalance(leg) ? [...uses, [balance(leg.signer), "reads"]] : uses;
+}
+
+export const orderChecks = {
+  /** A case is a commit, and a key on which it depends on an earlier commit of its signer. */
+  senders_keep_their_order(evidence, expect) {
+    replay(evidence, ({ name, contended }, model) => {
+      /** Of the commits so far that used a key in some way, the last in the log. */
+      const last = new Map<string, Outcome>();
+      return {
+        before(outcome) {
+          if (!committed(outcome) || outcome.place.slot < evidence.upgraded.slot) return;
+          const story = must(evidence.story(outcome.id));
+          const leg = must(story.legs.find(({ chain }) => chain === name));
+          const kind = story.legs.length > 1 ? "bundle" : "transaction";
+          // On a contended chain a transaction may overtake a bundle.
+          const mustWait = contended && kind === "bundle" ? ["bundle"] : ["bundle", "transaction"];
+          const uses = usesOf(leg, model.run(story).changed());
+          for (const [key, use] of uses) {
+            for (const other of mustWait) {
+              const ahead = last.get(`${leg.signer} ${key} ${CLASHES[use]} ${other}`);
+              if (ahead) expect(comparePlaces(ahead.place, outcome.place) <= 0, key, { ahead, overtaken: outcome });
+            }
+          }
+          for (const [key, use] of uses) {
+            const entry = `${leg.signer} ${key} ${use} ${kind}`;
+            if (comparePlaces((last.get(entry) ?? outcome).place, outcome.place) <= 0) last.set(entry, outcome);
+          }
+        },
+      };
+    });
+  },
+} satisfies Record<string, Check>;
