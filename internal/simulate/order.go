@@ -71,7 +71,7 @@ func (t *twin) checkOrder(out *resolve.Output) {
 			if !call.inOrder || !dependent(call.uses, ahead.uses) {
 				continue
 			}
-			mayPass := t.senders.contendedAt >= o.Place.Slot && len(call.Legs) > 1
+			mayPass := t.senders.contendedAt >= o.Place.Slot && len(call.Legs) > 1 && len(ahead.Legs) == 1
 			t.holds(sendersOrder, ahead.rank < call.rank || mayPass,
 				"on chain %d submission %d committed before %d of the same signer, which was ordered first, at %v",
 				t.chain, ahead.plan.Number, call.plan.Number, o.Place)

@@ -9,8 +9,8 @@ import { type Check, committed, comparePlaces, type Evidence, type Story } from 
 const ANSWER_SLOTS = 150;
 
 /**
- * Whether the manual has a reason for a bundle's conflict that needs no wait. There are two: a deciding leg needs a key
- * that a later call of its sender has used, or the chain's report has missed the log.
+ * Whether the manual has a reason for a bundle's conflict that needs no wait. There are two: a leg that decides, or
+ * is a contended chain's, needs a key that a later call of its sender has used; or the chain's report has missed the log.
  */
 function needsNoWait(evidence: Evidence, story: Story, { culprit = "", place, slot }: Outcome): boolean {
   const signerOf = (id: string) => evidence.story(id)?.legs.find(({ chain }) => chain === culprit)?.signer;
@@ -27,7 +27,8 @@ function needsNoWait(evidence: Evidence, story: Story, { culprit = "", place, sl
       committed(other) &&
       (evidence.story(other.id)?.legs.length ?? 0) > 1,
   );
-  return story.legs.length > 1 && ((culprit === story.decider && followed) || !reporting);
+  const aside = culprit === story.decider || evidence.setup.chains.some((c) => c.name === culprit && c.contended);
+  return story.legs.length > 1 && ((aside && followed) || !reporting);
 }
 
 const allSame = (values: unknown[]) => values.every((value) => isDeepStrictEqual(value, values[0]));
