@@ -11,6 +11,7 @@ change to the simulator was not committed.
 | 1,500 seeds from 60,000,000 at 94d3449 | none failed |
 | a sweep from 46,004,500 at 277cd7f, with that age and patience, stopped after some 750 seeds | no false or missing answer. In 3, a storage node was not ready within the halved 10 s |
 | 1,000 seeds from 46,004,700 at 2fc74d4, with that age and the usual 20 s. They include those 3, and 46,005,005 | none failed |
+| 46,005,005 at 29de296 again, with each age from 8 to 11, and with real signatures too | all 8 pass. With hashes they pass even with a patience of 3 s, so none is close to the run that failed |
 
 **What follows.** Neither cause is known. Two ways to a missing answer have been mended since: a
 [commit beside a silent chain](bug-commit-without-an-answer.md), and [replicas' answers that miss each other](bug-answers-of-replicas-miss-each-other.md).

@@ -1,0 +1,75 @@
+# The checks that had been loosened
+
+A review of all changes to tests since 0.1.0 found twelve that hid a fault, and seven that it could not judge. Each was read again
+against the manual, by somebody who wrote none of them. A check follows the manual, and never the code.
+
+## Those that hid a fault
+
+| check, and the commit that loosened it | today |
+|---|---|
+| `run_ends`, 9712355 | 2 minutes again. The slow seeds were [a gateway's loop](bug-early-submission-is-stored-again.md) |
+| `progress_returns` while clocks are doubted, 4a641f5 and 46c270d | the [fault is open](bug-corrected-clocks-are-doubted.md), and so the excuse stays, but only while a sequencer doubts a step forward. Without any, 1 of 800 seeds failed. `TestWorkResumesSoonAfterTheSequencersClocksAreSetRight` is expected to fail for clocks that boot behind |
+| `progress_returns` at a hot key, 48c0249 | no excuse: a refused bundle ends within 20 s of the calm |
+| `drops_abort_nothing`, 526b076 | no timeout in any run whose only fault is dropped blocks, but of a bundle that queues under the rules of 0.1.0. One of some 570 such seeds had that: ordered before the switch, it got its first yes after 103 slots |
+| `true_answers` and `expiry_too_far`, 3c0413c and 08d9999 | no excuse: a valid submission gets no final refusal |
+| `refused_no_effect`, df8382e | an expired submission has no outcome, bundle or not |
+| the benchmark's lookups, c3ac9fa | one patience for all, but for those of aborted bundles. See below |
+| the checker's model of an upgraded exchange, 5d0163c | went with [its fault](bug-upgraded-market-closes-out.md) |
+| isolation, 4852c05 and f15d0fa; a flood's first waits, 079abf8 and 6032c08 | not judged here |
+
+Looking up an aborted bundle reads storage, and ran at about 30 a second across regions ([an earlier figure](regions.md)). We did not
+look for the cause. The manual promises no rate, so each such lookup keeps a minute of its own.
+
+## The unclear ones
+
+| change | verdict |
+|---|---|
+| 55bd0a5, easier traffic for `drops_abort_nothing` | it hid timeouts. They fail a run again, whatever the traffic. Only `conflict` needs traffic without queues, since the manual allows it in one |
+| a83da21, any `no_hold` in a dry run | too loose. It is required of a contended leg that needs more than counters, and forbidden for any other, in aborts too |
+| e6c1626, events and read times across the upgrade | as strict as a client can be. A leg keeps the rules of its yes, and no answer shows that slot. So work that was ordered before the switch and ends after it has either no events or exactly the model's. Until the last node is upgraded, a reading may come from 0.1.0 |
+| 1bb9129, 5d07a4c and 079abf8, narrowed waits | as strict. The manual says about 250 ms of queue, and the test's pipe adds its own latency |
+| 079abf8, gateways' shares of a flooded chain | no promise is behind it. The manual gives equal shares to the callers of one gateway |
+| eefbb0b, `status` right within a minute | stays. `status` reports who answered it, so a missed question is a true report, and the first try would be a timed test. A `status` that flaps is still not caught there |
+| 106bc56, at most 8 takeovers | as strict. Rests that double from 0.1 s allow just 8 in the test's 15 s |
+
+The test of old networks skipped "goes on" if the machine's clock was behind the fixture's. It goes on, as we saw with a clock that was 400 days behind.
+
+## Loosened since that review
+
+| check | it passed | it passes |
+|---|---|---|
+| an early `conflict` | on the executor's own detail text | if the leg decides or is a contended chain's and its signer has a later call there, or no commit shows that the chain's reports were being taken |
+| `abort_inferred` | until the whole upgrade had ended | in a call that began before its own gateway's old process ended |
+| `migrating` | on the guest at any slot, and on an exchange for a deadline past its first answer | from the switch until the chain's first answer |
+| a block of retired sequencers | for ever after any hand-over | while the gateway has yet to learn of the hand-over |
+| signatures of replaced executors | for ever after | if the gateway first got the question or submission before it learnt of the change |
+| any refused answer in a storm of over a minute | always | only a stale header |
+| a commit by the log | as unknown | as a commit, with the silent chains' own outcomes from the end of the run |
+
+A wrong guess: we first excused replaced executors only while the gateway lacked the change. That failed 9 of 800 seeds, since a
+gateway can gather signatures, learn of the change, and then answer. The client asks again.
+
+## A sender's order
+
+Neither checker held legs to [their sender's order](bug-own-order.md). Both do, by the manual's first rule: of two committed calls of a
+signer, where one writes or counts on a key that the other reads or writes, the earlier in the log commits first. They know the keys from the
+calls' steps and from the model, and nothing of holds. The other rules are about what a waiting call might do, which a record does not show.
+
+On real processes the new check found, in its second run, a later order that overtook its signer's bundle on the contended exchange. That route was
+still open then.
+
+## The old losses
+
+The storm of disk faults had failed and hung reads, writes and syncs, and old disks beside archives. But it keeps to the fault model at each
+moment, and the old losses needed several disks to fail in turn while each said that it was ready. `losses_test.go` does that, and
+`plant/losses.toml` puts four mistakes back: an old disk overwrites the archive, a lost archive counts as held, a first folder is ready, and a
+wiped node is ready before its old receipts are decided. Each fails its test. A fifth, a wiped node that calls itself rebuilt, was not caught:
+it rebuilds so little within the wait for its old receipts. The losses in a sequencer's registry file and index, and in the catalog, are not planted.
+
+## What we ran
+
+| what | result |
+|---|---|
+| about 3,600 runs of the fast build, at several commits | beside the failures above, two in which a restarted storage node was not ready within 20 s. Both have a batch life of over 15 s, for which it may have to wait. We did not confirm that cause, and the check has no excuse for it |
+| the checker, on four fresh seeds | the two after the fix of a sender's order pass. The rules for an upgrade from 0.1.0 and for a migration have run only on doctored records |
+| all planted bugs, without the benchmark | each still applies. `value-out-of-bounds` was missed in 500 seeds at one commit, and caught by 1 of 200 at a later one. The rest were caught |
