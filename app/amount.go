@@ -179,19 +179,21 @@ func (c *Context) findAmount(name string) (int, error) {
 }
 
 // AddAmount is Add for an Amount. If its value is unknown, the call may not read the counter afterwards.
-func (c *Context) AddAmount(key string, a Amount) error { return c.changeBy(key, a, 1, ErrOverflow) }
+func (c *Context) AddAmount(key string, a Amount) error {
+	return c.changeBy(c.raw(key), a, 1, ErrOverflow)
+}
 
 // TakeAmount is Take for an Amount, in the manner of AddAmount. Taking what the call has added needs no other funds.
 func (c *Context) TakeAmount(key string, a Amount) error {
-	return c.changeBy(key, a, -1, ErrInsufficient)
+	return c.changeBy(c.raw(key), a, -1, ErrInsufficient)
 }
 
 // AddAmount is Context.AddAmount.
 func (c Counters[K]) AddAmount(ctx *Context, key K, a Amount) error {
-	return ctx.AddAmount(c.keyIn(&ctx.View, key), a)
+	return ctx.changeBy(c.keyIn(&ctx.View, key), a, 1, ErrOverflow)
 }
 
 // TakeAmount is Context.TakeAmount.
 func (c Counters[K]) TakeAmount(ctx *Context, key K, a Amount) error {
-	return ctx.TakeAmount(c.keyIn(&ctx.View, key), a)
+	return ctx.changeBy(c.keyIn(&ctx.View, key), a, -1, ErrInsufficient)
 }

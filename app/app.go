@@ -106,13 +106,13 @@ type body interface {
 // invocation is a Decoded and its body, in one piece of memory.
 type invocation[A, R any] struct {
 	Decoded
-	method  func(*Context, A) (R, error)
-	args    A
-	program *program // nil in a migration
+	method func(*Context, A) (R, error)
+	args   A
+	origin origin
 }
 
 func (i *invocation[A, R]) run(ctx *Context) ([]byte, error) {
-	ctx.program = i.program
+	ctx.origin = i.origin
 	result, err := i.method(ctx, i.args)
 	if _, silent := any((*R)(nil)).(*None); err != nil || silent {
 		return nil, err
@@ -148,9 +148,9 @@ func (a *Application) Version() uint32 { return a.description.Version }
 // Genesis declares how the first state is built from a chain's genesis data. It is not metered, and its Context
 // has no signer, time or messages.
 func (a *Application) Genesis(build func(ctx *Context, data []byte) error) {
-	a.noteRunning(build)
+	from := a.noteRunning(build)
 	a.genesis = func(ctx *Context, data []byte) error {
-		ctx.program = a.program
+		ctx.origin = from
 		return build(ctx, data)
 	}
 }
@@ -169,20 +169,18 @@ func (a *Application) ReplayLegacyWith(old *Application) { a.legacyCalls = old.c
 // Call declares a call with arguments A and result R, both JSON. The arguments must name known fields, each once
 // and in its exact case. It panics if the name is taken.
 func Call[A, R any](a *Application, name, doc string, run func(*Context, A) (R, error)) {
-	a.noteRunning(run)
-	declare(a.program, a.calls, &a.description.Calls, name, doc, run)
+	declare(a.noteRunning(run), a.calls, &a.description.Calls, name, doc, run)
 }
 
 // Query declares a question that can be asked of the state, in the manner of Call.
 func Query[A, R any](a *Application, name, doc string, run func(*View, A) (R, error)) {
-	a.noteRunning(run)
-	declare(a.program, a.queries, &a.description.Queries, name, doc, func(ctx *Context, args A) (R, error) {
+	declare(a.noteRunning(run), a.queries, &a.description.Queries, name, doc, func(ctx *Context, args A) (R, error) {
 		return run(&ctx.View, args)
 	})
 }
 
 func declare[A, R any](
-	p *program, table map[string]binder, list *[]Method, name, doc string, run func(*Context, A) (R, error),
+	from origin, table map[string]binder, list *[]Method, name, doc string, run func(*Context, A) (R, error),
 ) {
 	if table[checkName(name)] != nil {
 		panic(fmt.Sprintf("app: %q is declared twice", name))
@@ -192,7 +190,7 @@ func declare[A, R any](
 		Args: read.schemaOf(reflect.TypeFor[A](), nil), Result: written.schemaOf(reflect.TypeFor[R](), nil),
 	})
 	table[name] = func(mode appjson.Mode, data []byte, limit int) (*Decoded, int, error) {
-		i := &invocation[A, R]{method: run, program: p}
+		i := &invocation[A, R]{method: run, origin: from}
 		size, err := mode.DecodeWithin(data, &i.args, limit)
 		i.body = i
 		return &i.Decoded, size, err

@@ -41,7 +41,8 @@ type View struct {
 	fuel  int64  // what is left
 	doom  *Error // once set, the call has failed whatever it goes on to do
 
-	program  *program
+	origin
+	earlier  []*Application
 	readTime bool
 	memory   *memory
 	open     *openRun // nil unless the call's bundle has open amounts
@@ -80,13 +81,15 @@ func (v *View) Time() time.Time {
 }
 
 // Get returns a copy of a key's value, or nil if it has none.
-func (v *View) Get(key string) []byte { return v.memory.copies.Clone(v.get(key)) }
+func (v *View) Get(key string) []byte { return v.memory.copies.Clone(v.get(v.raw(key))) }
 
 // AppendValue adds a key's value to buf. With a buffer on the stack, it is Get without an allocation.
-func (v *View) AppendValue(buf []byte, key string) []byte { return append(buf, v.get(key)...) }
+func (v *View) AppendValue(buf []byte, key string) []byte { return append(buf, v.get(v.raw(key))...) }
 
 // Count reads a counter. Unlike Add and Take, it may have to wait for the legs that are changing the counter.
-func (v *View) Count(key string) uint64 {
+func (v *View) Count(key string) uint64 { return v.count(v.raw(key)) }
+
+func (v *View) count(key string) uint64 {
 	count, ok := DecodeCounter(v.get(key))
 	if !ok {
 		v.stop(ErrWrongType)
@@ -155,10 +158,10 @@ type Context struct {
 func (c *Context) Signer() Account { return c.signer }
 
 // Set stores a copy of a value. An empty one deletes the key.
-func (c *Context) Set(key string, value []byte) { c.set(key, c.memory.values.Clone(value)) }
+func (c *Context) Set(key string, value []byte) { c.set(c.raw(key), c.memory.values.Clone(value)) }
 
 // Delete removes a key.
-func (c *Context) Delete(key string) { c.set(key, nil) }
+func (c *Context) Delete(key string) { c.set(c.raw(key), nil) }
 
 func (c *Context) set(key string, value []byte) {
 	if len(value) > MaxValueBytes {
@@ -178,11 +181,13 @@ func (c *Context) accessToWrite(key string) {
 }
 
 // Add raises a counter, which starts at zero. It fails with ErrOverflow past MaxCounter.
-func (c *Context) Add(key string, amount uint64) error { return c.change(key, amount, 1, ErrOverflow) }
+func (c *Context) Add(key string, amount uint64) error {
+	return c.change(c.raw(key), amount, 1, ErrOverflow)
+}
 
 // Take lowers a counter. It fails with ErrInsufficient below zero.
 func (c *Context) Take(key string, amount uint64) error {
-	return c.change(key, amount, -1, ErrInsufficient)
+	return c.change(c.raw(key), amount, -1, ErrInsufficient)
 }
 
 func (c *Context) change(key string, amount uint64, sign int64, outOfRange *Error) error {

@@ -28,10 +28,11 @@ type Invocation struct {
 	Chain    ChainID
 	Time     wire.Time
 	Signer   Account
-	Messages []Message    // all of the header's
-	Amounts  []OpenAmount // all of the header's
-	Values   []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
-	Scratch  *Context     // if not nil, it is overwritten and used in place of a new one
+	Messages []Message      // all of the header's
+	Amounts  []OpenAmount   // all of the header's
+	Values   []uint64       // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
+	Earlier  []*Application // the versions that the chain has run before
+	Scratch  *Context       // if not nil, it is overwritten and used in place of a new one
 }
 
 // Decoded is a call or a query with its arguments decoded. It may be run once, since it can change them.
@@ -149,7 +150,7 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 		kept = new(memory)
 	}
 	*ctx = Context{
-		View:   View{host: host, chain: in.Chain, time: in.Time, fuel: fuel, memory: kept},
+		View:   View{host: host, chain: in.Chain, time: in.Time, fuel: fuel, earlier: in.Earlier, memory: kept},
 		signer: in.Signer, messages: in.Messages,
 	}
 	if len(in.Amounts) > 0 {

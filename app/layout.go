@@ -25,7 +25,7 @@ func Layouts(versions ...*Application) (layouts []Layout) {
 		l := d.Layout
 		l.TakenBy = d.takenBy(versions)
 		if !d.bundled && slices.ContainsFunc(versions, func(a *Application) bool {
-			return d.yieldsTo(a.program, func(rival *declaration) bool { return !rival.bundled }) == nil
+			return d.yieldsTo(a.program, nil, func(rival *declaration) bool { return !rival.bundled }) == nil
 		}) {
 			layouts = append(layouts, l)
 		}
@@ -37,7 +37,7 @@ func Layouts(versions ...*Application) (layouts []Layout) {
 // be an earlier one's, and cannot be renamed. That version must then visit its entries, unless none can be the rival's.
 func (d *declaration) takenBy(versions []*Application) string {
 	for i, a := range versions {
-		owner := d.yieldsTo(a.program, func(rival *declaration) bool { return rival.bundled })
+		owner := d.yieldsTo(a.program, nil, func(rival *declaration) bool { return rival.bundled })
 		if owner == nil {
 			continue
 		}

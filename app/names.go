@@ -14,9 +14,9 @@ import (
 // Tables are variables of a package, and belong to no one Application. A program also has those of the packages that it
 // imports only for their types. So where two packages declare one name, the name's keys belong to the package that runs
 // in the application: one that declares some of its calls. If both do, they belong to Harborline's own, whose
-// tables never yield.
+// tables never yield, and keep their keys once the chain has run a version with them.
 
-// ErrNameTaken fails a call that uses a key of another package's table through a table of the same name.
+// ErrNameTaken fails a call that uses a key of another package's table raw or through a table of the same name.
 var ErrNameTaken = NewError("name_taken", "another package's table has this name")
 
 // ownPackage is this one's import path.
@@ -29,6 +29,7 @@ type declaration struct {
 	bundled bool                  // its package is one of Harborline's own applications
 	holds   func(key []byte) bool // whether what follows the name and slash can be one of its keys
 	rivals  atomic.Pointer[[]*declaration]
+	public  bool // other packages may use its keys raw
 }
 
 var declared struct {
@@ -37,10 +38,17 @@ var declared struct {
 	closed bool
 }
 
+// bundledNames has the declarations of Harborline's own applications. Only their packages' initialization adds to it.
+var bundledNames = map[string]*declaration{}
+
+// rawKeys is the layout of a reserved name.
+const rawKeys = "raw keys"
+
 // Reserve declares that the caller's package uses the raw keys that start with the name and a slash, so that no other
-// package's table gets them.
-func Reserve(name string) {
-	declareName(checkName(name), "raw keys", func([]byte) bool { return true })
+// package's table gets them. It is for the declaration of a package's variable.
+func Reserve(name string) (prefix string) {
+	declareName(checkName(name), rawKeys, func([]byte) bool { return true })
+	return name + "/"
 }
 
 // declareName returns nil once an executor has started: what one query declares must not change what calls do.
@@ -66,7 +74,9 @@ func declareName(name, fields string, holds func([]byte) bool) *declaration {
 			d.addRival(old)
 		}
 	}
-	declared.all = append(declared.all, d)
+	if declared.all = append(declared.all, d); d.bundled {
+		bundledNames[name] = d
+	}
 	return d
 }
 
@@ -89,10 +99,15 @@ func (d *declaration) allRivals() []*declaration {
 	return nil
 }
 
-// yieldsTo returns the first matching rival that has the better right to the name in a program, or nil.
-func (d *declaration) yieldsTo(p *program, matches func(*declaration) bool) *declaration {
+// ownsName reports whether a declaration has the better right to its name in a program, after the chain's earlier versions.
+func (d *declaration) ownsName(p *program, earlier []*Application) bool {
+	return p.runs[d.pkg] || (d.bundled && slices.ContainsFunc(earlier, func(a *Application) bool { return a.runs[d.pkg] }))
+}
+
+// yieldsTo returns the first matching rival that has the better right to the name, or nil.
+func (d *declaration) yieldsTo(p *program, earlier []*Application, matches func(*declaration) bool) *declaration {
 	for _, rival := range d.allRivals() {
-		if !d.bundled && p.runs[rival.pkg] && (rival.bundled || !p.runs[d.pkg]) && matches(rival) {
+		if !d.bundled && rival.ownsName(p, earlier) && (rival.bundled || !p.runs[d.pkg]) && matches(rival) {
 			return rival
 		}
 	}
@@ -109,17 +124,51 @@ func (d *declaration) guard(v *View, key []byte) {
 	if d == nil || d.rivals.Load() == nil || v.program == nil || !v.Since3() {
 		return
 	}
-	if d.yieldsTo(v.program, func(rival *declaration) bool { return rival.holds(key) }) != nil {
-		v.stop(ErrNameTaken.Withf("another package's table is named %q too, and has this key: rename yours", d.Table))
+	if d.yieldsTo(v.program, v.earlier, func(rival *declaration) bool { return rival.holds(key) }) != nil {
+		v.stop(d.taken())
 	}
 }
 
-// noteRunning notes the packages that are declaring a part of the program, and the one that has its function.
-func (p *program) noteRunning(function any) {
-	p.runs[packageOf(runtime.FuncForPC(reflect.ValueOf(function).Pointer()).Name())] = true
-	for _, frame := range callers() {
-		p.runs[packageOf(frame.Function)] = true
+func (d *declaration) taken() *Error {
+	return ErrNameTaken.Withf("another package's table is named %q too, and has this key: rename yours", d.Table)
+}
+
+// raw is guard for a key that comes without its table, and returns it. A key of a public table passes, unless it could
+// as well be of a table that a running package has declared.
+func (v *View) raw(key string) string {
+	if v.program == nil || v.reserves || !v.Since3() {
+		return key
 	}
+	name, own, inTable := strings.Cut(key, "/")
+	d := bundledNames[name]
+	if !inTable || d == nil || !d.ownsName(v.program, v.earlier) {
+		return key
+	}
+	mistaken := func(rival *declaration) bool { return v.program.runs[rival.pkg] && rival.holds([]byte(own)) }
+	if (!d.public || slices.ContainsFunc(d.allRivals(), mistaken)) && d.holds([]byte(own)) {
+		v.stop(d.taken())
+	}
+	return key
+}
+
+// origin is who declared a call, a query or a genesis. It is zero in a migration.
+type origin struct {
+	program  *program
+	reserves bool // one of Harborline's own packages that have raw keys
+}
+
+// noteRunning notes the packages that are declaring a part of the program, and the one that has its function.
+func (p *program) noteRunning(function any) origin {
+	p.runs[packageOf(runtime.FuncForPC(reflect.ValueOf(function).Pointer()).Name())] = true
+	o := origin{program: p}
+	for _, frame := range callers() {
+		pkg := packageOf(frame.Function)
+		p.runs[pkg] = true
+		for _, d := range bundledNames {
+			o.reserves = o.reserves || (d.pkg == pkg && d.Fields == rawKeys)
+		}
+	}
+	return o
 }
 
 // callers lists the nearest frames outside this package.

@@ -92,14 +92,13 @@ func TestAMigrationPassesOverTheBanksKeys(t *testing.T) {
 	app.MigrateCounters(second, deposits, func(ctx *app.Context, owner app.Account, count uint64) error {
 		return bank.Balances.Add(ctx, owner, count)
 	})
-	app.Call(first, "lock", "", func(ctx *app.Context, _ app.None) (app.None, error) {
-		return app.None{}, ctx.Add(terms.Key(6), 1) // as the bank counts what chain 6 was sent
+	app.Migrate(second, func(ctx *app.Context) error {
+		return ctx.Add(terms.Key(6), 1) // as the bank counts what chain 6 was sent
 	})
 	app.MigrateTable(second, terms, func(*app.Context, uint64, string) error { return app.ErrFailed })
 	net := apptest.New(t)
 	chain := net.Add("saver", first, []byte(`{"version":1}`))
 	net.Submit(chain.Call(alice, "save", 70)).MustCommit()
-	net.Submit(chain.Call(alice, "lock", nil)).MustCommit()
 	chain.Upgrade(second)
 	require.EqualValues(t, 70, apptest.Query[bank.Balance](chain, bank.QueryBalance, bank.Holder{Account: alice}).Balance)
 }
@@ -111,4 +110,57 @@ func TestATimeInArgumentsIsNeverInTheHostsZone(t *testing.T) {
 	for rules, want := range map[wire.Rules]string{2: "true", wire.NewestRules: "false"} {
 		require.Equal(t, want, string(a.Under(rules).DecodeCall("local", args).Run(nil, app.Invocation{}).Value))
 	}
+}
+
+func TestARawKeyCannotReachTheBanksKeys(t *testing.T) {
+	withBank := func() *app.Application { return bank.New("bazaar", 1, bank.Extension{}) }
+	key := deals.Key(4)
+	for name, use := range map[string]func(*app.Context) error{
+		"Add":         func(ctx *app.Context) error { return ctx.Add(key, 500) },
+		"Take":        func(ctx *app.Context) error { return ctx.Take(key, 0) },
+		"AddAmount":   func(ctx *app.Context) error { return ctx.AddAmount(key, app.Fixed(500)) },
+		"TakeAmount":  func(ctx *app.Context) error { return ctx.TakeAmount(key, app.Fixed(0)) },
+		"Set":         func(ctx *app.Context) error { ctx.Set(key, []byte{1}); return nil },
+		"Delete":      func(ctx *app.Context) error { ctx.Delete(key); return nil },
+		"Get":         func(ctx *app.Context) error { ctx.Get(key); return nil },
+		"AppendValue": func(ctx *app.Context) error { ctx.AppendValue(nil, key); return nil },
+		"Count":       func(ctx *app.Context) error { ctx.Count(key); return nil },
+		"of no table": func(ctx *app.Context) error { return ctx.Add("roster-size/", 1) },
+	} {
+		require.ErrorIs(t, callOn(withBank(), wire.NewestRules, use), app.ErrNameTaken, name)
+		require.Nil(t, callOn(withBank(), 2, use), name)
+		require.Nil(t, callOn(app.New("plain", 1), wire.NewestRules, use), name)
+	}
+	add := func(a *app.Application, key string) *app.Error {
+		return callOn(a, wire.NewestRules, func(ctx *app.Context) error { return ctx.Add(key, 1) })
+	}
+	for _, free := range []string{deposits.Key(alice), "reserve", "escrow/deal-4", markets.Key(1), bank.Balances.Key(alice)} {
+		require.Nil(t, add(withBank(), free), free)
+	}
+	require.ErrorIs(t, add(exchange.New(), markets.Key(1)), app.ErrNameTaken)
+}
+
+// Version 2 gains the bank and moves the deals away. The chain goes back to version 1, and then on to 3.
+func TestTheBankKeepsItsKeysWhenAChainGoesBack(t *testing.T) {
+	first, second, third := app.New("bazaar", 1), bank.New("bazaar", 2, bank.Extension{}), bank.New("bazaar", 3, bank.Extension{})
+	app.Call(first, "deal", "", func(ctx *app.Context, _ app.None) (app.None, error) { return app.None{}, deals.Add(ctx, 4, 500) })
+	app.Call(first, "raw", "", func(ctx *app.Context, _ app.None) (app.None, error) { return app.None{}, ctx.Add(deals.Key(4), 5) })
+	app.Call(first, "save", "", func(ctx *app.Context, _ app.None) (app.None, error) { return app.None{}, deposits.Add(ctx, alice, 1) })
+	app.Query(first, "deals", "", func(v *app.View, _ app.None) (uint64, error) { return deals.Get(v, 4), nil })
+	app.MigrateCounters(second, deals, func(ctx *app.Context, deal, count uint64) error { return deals.Take(ctx, deal, count) })
+	net := apptest.New(t)
+	chain := net.Add("bazaar", first, nil)
+	net.Submit(chain.Call(alice, "deal", nil)).MustCommit()
+	chain.Upgrade(second)
+	chain.Upgrade(first)
+	for _, call := range []string{"deal", "raw"} {
+		require.ErrorIs(t, net.Submit(chain.Call(alice, call, nil)).Err, app.ErrNameTaken)
+		tried := apptest.Query[app.Tried](chain, app.TryQuery, app.Trial{Signer: alice, Call: call})
+		require.Equal(t, app.ErrNameTaken.Code, tried.Code)
+	}
+	_, err := chain.Ask("deals", nil)
+	require.ErrorIs(t, err, app.ErrNameTaken)
+	net.Submit(chain.Call(alice, "save", nil)).MustCommit()
+	chain.Upgrade(third)
+	require.Zero(t, apptest.Query[bank.Returnable](chain, bank.QueryReturnable, bank.Counterpart{Chain: 4}).Amount)
 }

@@ -71,20 +71,29 @@ func NewCounters[K any](name string) Counters[K] {
 	return c
 }
 
+// Public marks counters that one of Harborline's own applications exports, so that others may use their keys raw too.
+// It is for the declaration of a package's variable.
+func (c Counters[K]) Public() Counters[K] {
+	if c.name != nil {
+		c.name.public = true
+	}
+	return c
+}
+
 // Get is View.Count.
 func (c Counters[K]) Get(r Reader, key K) uint64 {
 	view := r.view()
-	return view.Count(c.keyIn(view, key))
+	return view.count(c.keyIn(view, key))
 }
 
 // Add is Context.Add.
 func (c Counters[K]) Add(ctx *Context, key K, amount uint64) error {
-	return ctx.Add(c.keyIn(&ctx.View, key), amount)
+	return ctx.change(c.keyIn(&ctx.View, key), amount, 1, ErrOverflow)
 }
 
 // Take is Context.Take.
 func (c Counters[K]) Take(ctx *Context, key K, amount uint64) error {
-	return ctx.Take(c.keyIn(&ctx.View, key), amount)
+	return ctx.change(c.keyIn(&ctx.View, key), amount, -1, ErrInsufficient)
 }
 
 // Table is a named map in the state, with one key for each entry. K and V are built of booleans, integers,
@@ -155,8 +164,8 @@ func (t Table[K, V]) Set(ctx *Context, key K, value V) {
 	}
 	at, m := t.keyIn(&ctx.View, key), ctx.memory
 	m.buf = t.value.append(append(m.buf[:0], header...), value)
-	ctx.Set(at, m.buf)
+	ctx.set(at, m.values.Clone(m.buf))
 }
 
 // Delete removes an entry.
-func (t Table[K, V]) Delete(ctx *Context, key K) { ctx.Delete(t.keyIn(&ctx.View, key)) }
+func (t Table[K, V]) Delete(ctx *Context, key K) { ctx.set(t.keyIn(&ctx.View, key), nil) }

@@ -42,12 +42,19 @@ got back, and stolen ones cannot.
 **Left as it was.** Two packages of which neither runs, with one name and two layouts, are still refused, with both places
 named. They could be two versions of the author's tables.
 
-**Still open,** each with a test in `app/names_open_test.go` that is expected to fail. No fix was tried.
+**Two more ways in,** found by a fourth test.
 
-- A key made by `Key` and used raw passes the guard, on an older chain and in `apptest`. It is a plain string by then, and nothing tells it from the
-  bank's own. A new chain is refused at its start.
-- A chain that goes back to a version without the bank, and then on to a third that has it, gives the bank what was stored meanwhile. The check at the start
-  sees the program's versions, and not the chain's path through them. The third version's migration has to move those entries.
+| how it showed | cause | fix, under version 3 |
+|---|---|---|
+| `ctx.Add(deals.Key(4), 500)` added to the bank's escrow. So did the same bytes with no table, on a new chain too | only tables were guarded | raw access fails for a key that a running bundled table could have. Tables no longer go through the raw methods, and only the exchange's own calls use its raw keys |
+| a chain went back to a version without the bank and stored deals, which its third version's bank took for escrow | a name was taken only while the bank ran | it is taken once the chain has run a version with the bank, which the registry tells |
+
+`bank.Balances.Key` is public, so a raw balance passes unless a running package has a `balance` of its own. Nothing tells it from the same bytes made by hand.
+Marking the string that `Key` returns lost, since programs store and compare such strings. Having the third version migrate lost too: by then nothing tells the deals
+from the bank's own entries. That still holds for a chain that went back before version 3 of the rules. An executor now stops if its program lacks a version that
+the chain has run, as it could not tell which names that took.
 
 **Tests.** `TestAnAuthorsTableCannotReachTheBanksKeys`, `TestANewChainIsRefusedATableWithTheNameOfOneOfItsBanks`,
-`TestAPackageThatIsImportedForItsTypesTakesNoName`, `TestOnlyAnOlderChainStartsWithANameThatIsTaken`.
+`TestAPackageThatIsImportedForItsTypesTakesNoName`, `TestOnlyAnOlderChainStartsWithANameThatIsTaken`,
+`TestARawKeyCannotReachTheBanksKeys`, `TestARawKeyOfAnAuthorsOwnBalancesMakesNoMoney`, `TestTheBankKeepsItsKeysWhenAChainGoesBack`,
+`TestAProgramNeedsTheVersionsThatItsChainHasRun`.

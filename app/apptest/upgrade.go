@@ -15,6 +15,7 @@ func (c *Chain) Upgrade(next *app.Application) (slots int) {
 		n.t.Fatalf("%s runs %s version %d, so it cannot change to %s version %d",
 			c.Name, old.Name(), old.Version(), next.Name(), next.Version())
 	}
+	c.config.Earlier = append(c.config.Earlier, c.config.App)
 	c.highest = max(c.highest, c.config.App.Version())
 	c.config.App, c.config.Upgraded, c.config.Returned = next, n.slot+1, next.Version() <= c.highest
 	for _, r := range c.replicas {

@@ -25,7 +25,7 @@ var (
 )
 
 // Balances holds what each account is free to spend.
-var Balances = app.NewCounters[app.Account]("balance")
+var Balances = app.NewCounters[app.Account]("balance").Public()
 
 var (
 	// reserve is reserveBase, plus all that the chain has locked, less all that it has issued.

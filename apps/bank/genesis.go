@@ -115,11 +115,10 @@ func (g *Genesis) fund(ctx *app.Context) error {
 		return fmt.Errorf("%d accounts with %d each have more than %d in all", n, g.Balance, MaxGenesisValue)
 	}
 	for _, account := range g.Accounts {
-		key := Balances.Key(account)
-		if ctx.Count(key) != 0 {
+		if Balances.Get(ctx, account) != 0 {
 			return fmt.Errorf("account %s is listed twice", account)
 		}
-		if err := ctx.Add(key, g.Balance); err != nil {
+		if err := Balances.Add(ctx, account, g.Balance); err != nil {
 			return err
 		}
 	}

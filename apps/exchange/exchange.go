@@ -62,11 +62,8 @@ var (
 // ErrNoOperator refuses genesis data without accounts.
 var ErrNoOperator = errors.New("an exchange needs at least one account, as its operator")
 
-func init() {
-	for _, name := range []string{"market", "page", "position"} {
-		app.Reserve(name)
-	}
-}
+// The names of the raw keys. Like tables, they are declared before any variable that calls New.
+var _, _, _ = app.Reserve("market"), app.Reserve("page"), app.Reserve("position")
 
 // New returns the application.
 func New() *app.Application {

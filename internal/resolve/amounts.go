@@ -40,6 +40,9 @@ func (a *amounts) judge(chain wire.ChainID, v *wire.Verdict) wire.Reason {
 // A forecast is made with their upper bounds.
 func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 	run := app.Invocation{Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Scratch: &c.context}
+	if sees != finalState { // a leg that has said yes must not fail for a version that came since
+		run.Earlier = c.cfg.Earlier
+	}
 	if a := it.amounts; a != nil {
 		if run.Amounts = a.declared; c.awaitsTurn(it) && sees == rehearsedState {
 			run.Values = a.most()

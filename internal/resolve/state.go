@@ -79,7 +79,8 @@ func Query(cfg Config, state State, now wire.Time, q wire.Question) ([]byte, wir
 	if refusal := migrationRefusal(cfg, state, q.Query); refusal != nil {
 		return nil, reasonOf(refusal)
 	}
-	result := cfg.App.DecodeQuery(q.Query, q.Args).Run(NewOverlay(state), app.Invocation{Chain: cfg.Chain, Time: now})
+	in := app.Invocation{Chain: cfg.Chain, Time: now, Earlier: cfg.Earlier}
+	result := cfg.App.DecodeQuery(q.Query, q.Args).Run(NewOverlay(state), in)
 	return result.Value, reasonOf(result.Err)
 }
 
