@@ -17,14 +17,11 @@ of a quorum have all read. If the log is ahead of them too, that raises nothing.
 | vote by a floor at full speed | lying leaders could keep a log's lead for ever, and a restart would still leave the floor behind |
 | take the word of f + 1 peers, or take it at any time | one fast clock and the liars could then move a sound log ahead |
 
-**A clock that was needed from the first slot.** It is never behind the log, which waits for it, so it did not ask. In the simulator, with
-one of four down and a clock 1 s behind, the log made 1 slot a second in place of 100. With an hour, the slots bore the slow clock's time.
+**Open: a clock that was needed from the first slot, or from its machine's boot.** In the simulator, with one of four down and a clock 1 s behind,
+the log makes 1 slot a second in place of 100. With an hour, the slots bear the slow clock's time. We let such a node follow its peers, and
+[undid that](bug-fast-clocks-move-the-log.md): it sees just what a right clock sees beside fast ones. The pace returns when the clock is set, or another
+sequencer is back.
 
-A node therefore also asks when a block is too early for it. That proves nothing about its own clock, so it waits a quarter of a second for all
-answers, and takes the least, and only if the rest of a quorum have answered. One right clock that answers thus prevents what the table's third row fears.
-
-**Cost.** If all other right clocks are silent, the rest of a quorum with fast clocks move the log ahead, where it took a whole quorum. The node cannot
-tell that from its own clock being slow. Two slow clocks that are both needed side with each other, as does a liar, and then slots still wait.
-
-**Tests.** `TestTheLogKeepsItsPaceAndTimeWhenItNeedsTheVoteOfASlowClock`, `TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot` and
-`TestFastClocksShortOfAQuorumDoNotMoveTheLog`. `TestTheLogKeepsItsPaceWhenItNeedsTwoSlowClocks` is expected to fail.
+**Tests.** `TestTheLogKeepsItsPaceAndTimeWhenItNeedsTheVoteOfASlowClock` and `TestAClockThatIsOnlyALittleSlowKeepsUpWhileItIsNeeded`. Expected to fail:
+`TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot`, `TestTheLogKeepsItsPaceWhenANeededSequencerBootsWithASlowClock` and
+`TestTheLogKeepsItsPaceWhenItNeedsTwoSlowClocks`.

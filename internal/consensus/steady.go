@@ -30,13 +30,17 @@ const (
 //
 // After the machine has booted there is only the wall clock to go by, so the log can get ahead all the same. The clock then
 // reads its floor, which goes on from the log's time more slowly than the machine's clock, until that has caught up. The
-// floor is only ever raised to a time that some correct sequencer's clock has read, so no liar can push it on.
+// floor is only ever raised by an accepted block, or up to the ceiling, which goes on from such a block's time at full speed.
+// So it takes a quorum to get the log further ahead of this machine's clock than it has been.
 type steadyClock struct {
 	cfg     node.Config
 	metrics *metrics
 
-	booted time.Time // when the uptime was zero, by this clock; zero before the first tick
-	saved  time.Time // booted, as in the file
+	booted time.Time     // when the uptime was zero, by this clock; zero before the first tick
+	uptime time.Duration // at the last tick
+
+	saved     time.Time     // booted, as in the file
+	savedLead time.Duration // of the ceiling, as in the file
 
 	step      time.Duration // of the wall clock, while it is not followed
 	steppedAt time.Duration // the uptime then
@@ -44,6 +48,7 @@ type steadyClock struct {
 	newest  wire.Time // of the accepted blocks
 	floor   time.Time
 	floorAt time.Time // when the floor was that, by Env.Now
+	ceiling time.Time // at an uptime of zero
 
 	at, reading time.Time // the last tick, by Env.Now and by this clock
 	own         time.Time // the reading without the floor
@@ -80,7 +85,7 @@ func (c *steadyClock) tick(now time.Time, last wire.Time) {
 		c.booted, c.step = c.booted.Add(step), 0
 	}
 	c.own = c.booted.Add(m.Uptime)
-	c.at, c.reading = now, c.own
+	c.at, c.reading, c.uptime = now, c.own, m.Uptime
 	c.metrics.clockJump.Set(c.step.Seconds())
 	if last != c.last {
 		c.last = last
@@ -90,8 +95,12 @@ func (c *steadyClock) tick(now time.Time, last wire.Time) {
 		c.metrics.clockLead.Set(c.reading.Sub(last.Std()).Seconds())
 	}
 	c.accepted(last)
-	if c.booted.Sub(c.saved).Abs() > smallStep {
-		c.saved = c.booted
+	if !c.onFloor() {
+		c.lowerCeiling(c.own)
+	}
+	lead := max(c.ceiling.Sub(c.booted), 0)
+	if c.booted.Sub(c.saved).Abs() > smallStep || (lead-c.savedLead).Abs() > smallStep {
+		c.saved, c.savedLead = c.booted, lead
 		if err := c.save(m.Boot); err != nil {
 			c.cfg.Log.Warn("cannot keep the clock, so the next start will trust the machine's", "error", err)
 		}
@@ -108,6 +117,8 @@ func (c *steadyClock) accepted(t wire.Time) {
 	if t > c.newest {
 		floor = earliest(latest(floor, t.Std().Add(-ClockMargin)), t.Std())
 		c.newest, c.floor, c.floorAt = t, floor, c.at
+		// Without the margin, each block could be later than the ceiling, and would raise it for the next.
+		c.ceiling = latest(c.ceiling, t.Std().Add(-ClockMargin-c.uptime))
 	}
 	c.reading = latest(c.reading, floor)
 }
@@ -115,10 +126,14 @@ func (c *steadyClock) accepted(t wire.Time) {
 // onFloor reports whether the log's time is ahead of the machine's.
 func (c *steadyClock) onFloor() bool { return c.reading.After(c.own) }
 
-// raiseFloor takes a time that a correct sequencer's clock has read.
+// raiseFloor takes a time that peers' clocks have read, as far as the ceiling allows.
 func (c *steadyClock) raiseFloor(t wire.Time, now time.Time) {
-	c.floor, c.floorAt = latest(c.floor.Add(wire.Slewed(now.Sub(c.floorAt))), t.Std()), now
+	to := earliest(t.Std(), c.ceiling.Add(c.uptime+now.Sub(c.at)))
+	c.floor, c.floorAt = latest(c.floor.Add(wire.Slewed(now.Sub(c.floorAt))), to), now
 }
+
+// lowerCeiling holds the ceiling to a reading of the last tick.
+func (c *steadyClock) lowerCeiling(to time.Time) { c.ceiling = earliest(c.ceiling, to.Add(-c.uptime)) }
 
 // span is at least how long this clock takes to advance by d. A sequencer whose clock alone is behind waits that much
 // longer for a leader, which does no harm.
@@ -139,9 +154,13 @@ func (c *steadyClock) restore(m node.Clocks, last wire.Time) {
 	defer file.Close()
 	var boot string
 	var booted wire.Time
-	// The boot comes last, so that a file that is cut short does not match.
-	if _, err := fmt.Fscan(io.LimitReader(file, 256), &booted, &boot); err != nil || boot != m.Boot {
+	// A file that is cut short does not match the boot, or has less of a lead.
+	if n, _ := fmt.Fscan(io.LimitReader(file, 256), &booted, &boot, &c.savedLead); n < 2 || boot != m.Boot {
+		c.savedLead = 0
 		return
+	}
+	if c.savedLead > 0 {
+		c.ceiling = booted.Std().Add(c.savedLead)
 	}
 	// A step while the node was down may have come right after the last slot.
 	c.step, c.steppedAt = c.booted.Sub(booted.Std()), min(last.Std().Sub(booted.Std()), m.Uptime)
@@ -156,6 +175,6 @@ func (c *steadyClock) save(boot string) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(file, int64(wire.TimeOf(c.booted)), boot)
+	_, err = fmt.Fprintln(file, int64(wire.TimeOf(c.booted)), boot, int64(c.savedLead))
 	return errors.Join(err, file.Close())
 }

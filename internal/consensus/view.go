@@ -115,10 +115,8 @@ func (e *Engine) consider(view wire.View, r *round, now time.Time) {
 		})
 	case r.verdict != accepted:
 	case c.state.Time > e.pace.clock.time(now.Add(ClockMargin+maxTimeout)):
-		r.verdict, e.witnesses.doubts = rejected, true
-	case !e.pace.timely(view, r, now):
-		e.witnesses.doubts = true
-	default:
+		r.verdict = rejected
+	case e.pace.timely(view, r, now):
 		e.cast(wire.Ballot{Kind: wire.Notarize, View: view, Block: c.hash})
 		e.backed = c.hash
 		e.host.Backing()

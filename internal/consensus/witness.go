@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -15,44 +16,33 @@ const askClocksEvery = 250 * time.Millisecond
 // and a quorum that needs its vote would come to a stop.
 //
 // So while the floor is in use the node asks its peers for their clocks, without their floors. It raises the floor to a
-// time that the rest of a quorum have all read. Those are more than may lie.
-//
-// A slow clock that the quorum has always needed is never behind the log, which waits for it. So the node also asks when a
-// block is too early for it. That is no sign that its own clock is wrong, and so it takes more: the rest of a quorum must
-// answer, and no peer may side with it.
+// time that the rest of a quorum have all read. Those are more than may lie, but their clocks may all be fast, and with this
+// node they would be a quorum. So their word only keeps a lead that a quorum has given the log, and never adds to it.
 type witnesses struct {
 	askedAt  time.Time
-	readings map[uint8]reading // since then
-	doubts   bool              // a block has been too early since then
+	readings map[uint8]wire.Time // since then
 }
 
-// reading is a peer's clock, and when it came by Env.Now.
-type reading struct {
-	time wire.Time
-	at   time.Time
-}
-
-// read returns what the peers' clocks show by now at the least, in ascending order.
-func (w *witnesses) read(now time.Time) (times []wire.Time) {
-	for _, r := range w.readings {
-		times = append(times, r.time.Add(min(now.Sub(r.at), askClocksEvery)))
+// agreed returns the latest time that the rest of a quorum have all read, if so many have answered.
+func (w *witnesses) agreed(committee *wire.Committee) (wire.Time, bool) {
+	rest := max(committee.Quorum-1, 1)
+	if len(w.readings) < rest {
+		return 0, false
 	}
-	slices.Sort(times)
-	return times
+	times := slices.Sorted(maps.Values(w.readings))
+	return times[len(times)-rest], true
 }
 
 func (e *Engine) askClocks(now time.Time) {
 	w, clock := &e.witnesses, &e.pace.clock
-	asks := clock.onFloor() || w.doubts || w.readings != nil
-	if !asks || !e.reached(now, w.askedAt.Add(askClocksEvery)) {
-		return
-	}
-	if times := w.read(now); len(times) >= max(e.committee.Quorum-1, 1) && times[0] > clock.time(now.Add(ClockMargin)) {
-		clock.raiseFloor(times[0], now)
-		w.doubts = true
-	}
-	if w.readings, e.again = nil, true; clock.onFloor() || w.doubts {
-		w.askedAt, w.readings, w.doubts = now, map[uint8]reading{}, false
+	if clock.onFloor() && e.reached(now, w.askedAt.Add(askClocksEvery)) {
+		// If they are nearer to this machine's clock than to the floor, the log is ahead, and the lead that it has lost stays
+		// lost. That is judged once all have had time to answer, so that a liar gains nothing by being first.
+		t, ok := w.agreed(e.committee)
+		if theirs := t.Std().Add(now.Sub(w.askedAt)); ok && theirs.Sub(clock.own) < clock.reading.Sub(theirs) {
+			clock.lowerCeiling(clock.reading)
+		}
+		w.askedAt, w.readings, e.again = now, map[uint8]wire.Time{}, true
 		e.cfg.Send(&wire.AskClock{}, e.committee.Nodes...)
 	}
 }
@@ -64,12 +54,12 @@ func (e *Engine) onAskClock(from wire.NodeID) {
 }
 
 func (e *Engine) onClock(from wire.NodeID, m *wire.Clock) {
-	w, rest, now := &e.witnesses, e.committee.Quorum-1, e.cfg.Now()
-	if w.readings == nil {
+	w := &e.witnesses
+	if w.readings == nil || !e.pace.clock.onFloor() {
 		return
 	}
-	if w.readings[from.Index] = (reading{m.Time, now}); len(w.readings) >= rest && e.pace.clock.onFloor() {
-		times := w.read(now)
-		e.pace.clock.raiseFloor(times[len(times)-rest], now)
+	w.readings[from.Index] = m.Time
+	if t, ok := w.agreed(e.committee); ok {
+		e.pace.clock.raiseFloor(t, e.cfg.Now())
 	}
 }

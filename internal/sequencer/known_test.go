@@ -47,6 +47,39 @@ func TestOneOfTwoCopiesOfASequencerStops(t *testing.T) {
 	knownbug.Shows(t, broken)
 }
 
+// The slow one sees just what a right clock sees beside two fast ones, which it must not follow.
+func TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot(t *testing.T) {
+	t.Parallel()
+	c := layOutCluster(t, 1, 4)
+	c.sequencers[0].Skew = -time.Second
+	c.start(c.Nodes()...)
+	c.sequencers[1].Kill()
+	c.gateway.sending = true
+	c.Run(3 * time.Second)
+	knownbug.Shows(t, c.slowPace())
+}
+
+// It cannot know how long the log has stood, but by the word of too few.
+func TestTheLogKeepsItsPaceWhenANeededSequencerBootsWithASlowClock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.gateway.sending = true
+	c.sequencers[1].Kill()
+	c.Run(time.Second)
+	c.sequencers[0].Crash()
+	c.Run(time.Second)
+	c.bootAs(c.sequencers[0], -time.Hour)
+	c.Run(3 * time.Second)
+	knownbug.Shows(t, c.slowPace())
+}
+
+func (c *cluster) slowPace() error {
+	if slots := c.slotsIn(time.Second); slots <= 80 {
+		return fmt.Errorf("%d slots in a second", slots)
+	}
+	return nil
+}
+
 func TestTheLogKeepsItsPaceWhenItNeedsTwoSlowClocks(t *testing.T) {
 	t.Parallel()
 	c := layOutCluster(t, 1, 7)
@@ -55,9 +88,5 @@ func TestTheLogKeepsItsPaceWhenItNeedsTwoSlowClocks(t *testing.T) {
 	c.sequencers[2].Kill()
 	c.gateway.sending = true
 	c.Run(3 * time.Second)
-	var broken error
-	if slots := c.slotsIn(time.Second); slots <= 80 {
-		broken = fmt.Errorf("%d slots in a second", slots)
-	}
-	knownbug.Shows(t, broken)
+	knownbug.Shows(t, c.slowPace())
 }

@@ -27,27 +27,12 @@ func TestTheLogKeepsItsPaceAndTimeWhenItNeedsTheVoteOfASlowClock(t *testing.T) {
 	}
 }
 
-func TestTheLogKeepsItsPaceWhenItNeedsASlowClockFromTheFirstSlot(t *testing.T) {
+func TestAClockThatIsOnlyALittleSlowKeepsUpWhileItIsNeeded(t *testing.T) {
 	t.Parallel()
-	for _, skew := range []time.Duration{-400 * ms, -time.Second, -time.Hour} {
-		c := layOutCluster(t, 1, 4)
-		c.sequencers[0].Skew = skew
-		c.start(c.Nodes()...)
-		c.sequencers[1].Kill()
-		c.gateway.sending = true
-		c.Run(3 * time.Second)
-		require.Greater(t, c.slotsIn(time.Second), 80, skew)
-		require.WithinDuration(t, c.Now(), c.gateway.follower.Time().Std(), 100*ms, skew)
-	}
-}
-
-// A liar can do no more here than a second fast clock does.
-func TestFastClocksShortOfAQuorumDoNotMoveTheLog(t *testing.T) {
-	t.Parallel()
-	c := layOutCluster(t, 1, 4)
-	c.sequencers[0].Skew, c.sequencers[1].Skew = time.Hour, time.Hour
-	c.start(c.Nodes()...)
+	c := newCluster(t, 1, 4)
+	c.bootAs(c.sequencers[0], -300*ms)
 	c.gateway.sending = true
+	c.sequencers[1].Kill()
 	c.Run(5 * time.Second)
-	require.WithinDuration(t, c.Now(), c.gateway.follower.Time().Std(), time.Second)
+	c.requireTime(t, 0)
 }

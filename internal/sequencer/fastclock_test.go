@@ -1,0 +1,99 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func (c *cluster) logAhead() time.Duration { return c.gateway.follower.Time().Std().Sub(c.Now()) }
+
+// requireNoFurtherAhead runs for a while, in which slots must come, and none be further ahead of the true time than most.
+func (c *cluster) requireNoFurtherAhead(t *testing.T, most time.Duration) {
+	t.Helper()
+	head := c.gateway.follower.Head()
+	for range 30 {
+		c.Run(100 * ms)
+		require.LessOrEqual(t, c.logAhead(), most)
+	}
+	require.Greater(t, c.gateway.follower.Head(), head)
+}
+
+// bootAs boots a sequencer with a wall clock that is off.
+func (c *cluster) bootAs(n *sim.Node, off time.Duration) {
+	n.Crash()
+	n.Jump = off
+	c.start(n)
+	c.Run(2 * time.Second)
+}
+
+func TestFastClocksShortOfAQuorumDoNotMoveTheLog(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{4, 7} {
+		for name, stage := range map[string]func(c *cluster, right []*sim.Node){
+			"all answer": func(*cluster, []*sim.Node) {},
+			"one right clock is left": func(_ *cluster, right []*sim.Node) {
+				for _, n := range right[1:] {
+					n.Kill()
+				}
+			},
+			"right clocks do not answer": func(c *cluster, _ []*sim.Node) {
+				c.tamper = func(from, _ *sim.Node, m wire.Message) wire.Message {
+					if _, tells := m.(*wire.Clock); tells && from.Jump == 0 {
+						return nil
+					}
+					return m
+				}
+			},
+			"one clock is a little behind the log": func(c *cluster, right []*sim.Node) { c.bootAs(right[0], -150*ms) },
+			"one clock is far behind the log":      func(c *cluster, right []*sim.Node) { c.bootAs(right[0], -time.Hour) },
+		} {
+			t.Run(fmt.Sprint(size, "/", name), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t, 1, size)
+				fast := c.Network.Sequencers().Quorum - 1
+				for _, n := range c.sequencers[:fast] {
+					c.bootAs(n, time.Hour)
+				}
+				stage(c, c.sequencers[fast:])
+				c.gateway.sending = true
+				c.requireNoFurtherAhead(t, 100*ms)
+			})
+		}
+	}
+}
+
+// Liars can name any time, so they could push the log on in steps that each look harmless.
+func TestFalseReadingsDoNotPushTheLogOnBitByBit(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.gateway.sending = true
+	c.bootAs(c.sequencers[0], time.Hour)
+	c.bootAs(c.sequencers[1], time.Hour)
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, tells := m.(*wire.Clock); tells && from.Jump > 0 && to.ID.Role == wire.RoleSequencer {
+			return &wire.Clock{Time: wire.TimeOf(c.Now().Add(max(c.logAhead(), 0) + 200*ms))}
+		}
+		return m
+	}
+	c.bootAs(c.sequencers[2], -time.Minute)
+	c.requireNoFurtherAhead(t, 100*ms)
+}
+
+func TestFastClocksShortOfAQuorumDoNotRestoreALeadThatTheLogHasLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.gateway.sending = true
+	c.bootWith(10 * time.Minute)
+	c.bootWith(0)
+	c.Run(8 * time.Second)
+	lead := c.logAhead()
+	c.bootAs(c.sequencers[0], time.Hour)
+	c.bootAs(c.sequencers[1], time.Hour)
+	c.requireNoFurtherAhead(t, lead)
+}
