@@ -73,7 +73,7 @@ type Engine struct {
 	// floor is the highest view known to be finalized. Nothing is signed at or below it.
 	floor   wire.View
 	waiting []*wire.Decision // finalizations past final, by view, whose blocks are missing
-	tip     wire.View        // the highest in which this key voted to finalize
+	tip     wire.View        // the highest in which this key may have voted to finalize
 
 	rounds map[wire.View]*round // all past final
 	blocks map[sig.Hash]*candidate

@@ -156,7 +156,18 @@ func (e *Engine) tryFallback(now time.Time) {
 			return
 		}
 		e.metrics.fallbacks.Inc()
+		e.recallTip()
 		e.startSigning()
+	}
+}
+
+// recallTip covers the votes to finalize that a lost disk held and no peer has kept. If one helped to make a slot final,
+// the other voters' journals hold that view's notarization, and their answers have brought it.
+func (e *Engine) recallTip() {
+	for view := range e.rounds {
+		if _, notarized := e.notarized(view); notarized {
+			e.tip = max(e.tip, view)
+		}
 	}
 }
 

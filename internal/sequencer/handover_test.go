@@ -116,3 +116,21 @@ func TestDisksFromBeforeAHandoverAreShownToBeOldByTheSlotsThatTheyFetch(t *testi
 		c.awaitProgress(5 * time.Second)
 	}
 }
+
+// The gateways have the proof, while no sequencer's disk has more than its vote.
+func TestAHandoverOutlivesAPowerCutAtItsFirstCommit(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		c := governedCluster(t, seed)
+		known := c.handOver()
+		for _, n := range c.sequencers[:3] {
+			n.Crash()
+		}
+		c.start(c.sequencers[1:]...)
+		for _, n := range c.sequencers[1:3] {
+			n.Do(func() { node.Teach(n.Core, n.Learnt(), known) })
+		}
+		c.await(5*time.Second, "the three to sign", func() bool { return c.signers(c.sequencers[1:]...) == 3 })
+		c.awaitProgress(5 * time.Second)
+	}
+}
