@@ -15,8 +15,6 @@ transaction that set 20. The key ended at 10.
 
 **Cost.** A sender's submissions wait behind each such bundle of hers, which waits for up to a second. If she goes on sending through a long wait she is told `sender_overload`.
 
-**Left open.** A submission that is not valid yet, or is over a lowered quota, is parked after its signatures are checked, and a later one passes it.
-No fix was tried. Closing the sender's line is not enough, since later ones may be with the checker already. By reading, a large submission can be passed too, since it has a lane
-of its own. The manual promises order only from the log on.
+Other ways past an earlier submission have [their own file](bug-call-passes-a-parked-or-large-one.md).
 
-**Tests.** `TestATransactionDoesNotPassItsSendersBundleForAHotKey`. `TestALaterCallDoesNotPassItsSendersEarlySubmission` is expected to fail.
+**Tests.** `TestATransactionDoesNotPassItsSendersBundleForAHotKey`.

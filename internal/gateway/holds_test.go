@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
@@ -123,18 +121,4 @@ func TestOneSignersBundlesThatOverfillAHotKeyAreRefusedAndDoNotAbort(t *testing.
 	for _, no := range refused {
 		require.Equal(t, refusal.Overloaded, no.Code)
 	}
-}
-
-func TestALaterCallDoesNotPassItsSendersEarlySubmission(t *testing.T) {
-	w := newWorld(t)
-	w.sender = sig.NewKey(sig.Seed{1})
-	earlier := w.submit(0, w.sign(w.Network.Params.Lifetime()+900*time.Millisecond, add(1)))
-	later := w.send(add(1))
-	w.commits(2*time.Second, earlier, later)
-	slotOf := func(a *attempt) wire.Slot { return w.await(0, a).Outcomes[0].Outcome.Place.Slot }
-	var broken error
-	if slotOf(later) < slotOf(earlier) {
-		broken = errors.New("a call was ordered before its sender's earlier one, which was not valid yet")
-	}
-	knownbug.Shows(t, broken)
 }

@@ -75,6 +75,9 @@ func NewClaim(caller Caller, signer *sig.PublicKey, chain wire.ChainID, bytes in
 // Caller is whoever handed the leg in.
 func (c Claim) Caller() Caller { return c.caller }
 
+// Sender is equal for the legs that one caller hands in for one signer and chain.
+func (c Claim) Sender() uint64 { return c.sender + uint64(c.chain) }
+
 func (c Claim) atGateway() charge {
 	return charge{c.caller, uint64(c.caller) + uint64(c.chain), costOf(int(c.bytes))}
 }
@@ -255,9 +258,10 @@ func (c *Control) Park(claims []Claim) {
 	}
 }
 
-// Unpark undoes Park, unless a quota is used up.
+// Unpark undoes Park, unless a quota is used up or the gateway's window has no room.
 func (c *Control) Unpark(claims []Claim, now time.Time) bool {
-	if c.OverQuota(claims) {
+	full := func(claim Claim) bool { return c.window.judge(claim.atGateway(), now) != fits }
+	if c.OverQuota(claims) || c.window.held >= MaxUnsaved || slices.ContainsFunc(claims, full) {
 		return false
 	}
 	c.enterGateway(claims, now)

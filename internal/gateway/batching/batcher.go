@@ -21,7 +21,11 @@ type Submission struct {
 	wire.RawSubmission
 	Size        int  // of its entries together
 	Provisional bool // a client wants its provisional results
-	Handle      any  // the Owner's
+	// FollowsLarge puts it in the lane of large ones whatever its size. The Owner sets it whenever it has it batched.
+	FollowsLarge bool
+	Handle       any // the Owner's
+
+	checked bool
 }
 
 // Owner is told what becomes of submissions.
@@ -106,13 +110,20 @@ func (b *Batcher) NoteRegistry() {
 // storage is the group that keeps this gateway's batches.
 func (b *Batcher) storage() *wire.Committee { return b.cfg.Network.Group(b.group) }
 
-// Add takes a submission whose signatures are not checked yet.
+// Add takes a submission. One that has been through Owner.Checked before goes straight into the open batch.
 func (b *Batcher) Add(s *Submission) {
-	l := b.lanes[0]
-	if s.Size > largeBytes {
-		l = b.lanes[1]
+	if s.checked {
+		b.enter(s)
+	} else {
+		b.laneOf(s).checks.add(s)
 	}
-	l.checks.add(s)
+}
+
+func (b *Batcher) laneOf(s *Submission) *lane {
+	if s.Size > LargeBytes || s.FollowsLarge {
+		return b.lanes[1]
+	}
+	return b.lanes[0]
 }
 
 // Receive takes the messages of storage nodes and sequencers that concern batches.

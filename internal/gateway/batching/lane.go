@@ -76,7 +76,7 @@ func (b *Batcher) renew(l *lane) {
 // ordered no sooner. An idle one seals at once.
 func (b *Batcher) advance(l *lane, now time.Time) time.Time {
 	for c := l.checks.finished(); c != nil; c = l.checks.finished() {
-		b.takeChecked(l, c)
+		b.takeChecked(c)
 		l.awaited = max(l.awaited-1, 0)
 	}
 	for {
@@ -101,19 +101,20 @@ func (b *Batcher) advance(l *lane, now time.Time) time.Time {
 	}
 }
 
-func (b *Batcher) takeChecked(l *lane, c *check) {
+func (b *Batcher) takeChecked(c *check) {
 	valid := c.valid
 	for _, s := range c.list {
 		badLeg := slices.Index(valid[:len(s.Legs)], false)
 		valid = valid[len(s.Legs):]
-		if b.owner.Checked(s, badLeg) {
-			b.enter(l, s)
+		if s.checked = true; b.owner.Checked(s, badLeg) {
+			b.enter(s)
 		}
 	}
 }
 
-// enter puts a checked submission in the open batch.
-func (b *Batcher) enter(l *lane, s *Submission) {
+// enter puts a checked submission in its lane's open batch.
+func (b *Batcher) enter(s *Submission) {
+	l := b.laneOf(s)
 	l.open, l.openBytes = append(l.open, s), l.openBytes+s.Size
 	if l.openBytes >= fullBatchBytes {
 		b.seal(l, b.cfg.Now())
@@ -247,7 +248,7 @@ func (b *Batcher) startOverIfStuck(l *lane) {
 	b.renew(l)
 	for _, s := range again {
 		if b.owner.Abandoned(s) {
-			b.enter(l, s)
+			b.enter(s)
 		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 
 // Batches.
 const (
-	// largeBytes is the size past which a submission goes in the lane of large ones.
-	largeBytes = 32 << 10
+	// LargeBytes is the size past which a submission goes in the lane of large ones.
+	LargeBytes = 32 << 10
 	// fullBatchBytes take about 3 ms to code and hash. A batch may pass it by one submission.
 	fullBatchBytes = 1 << 20
 	// maxTimedBatches is how many unordered batches a lane may have before it seals only full ones, so that an outage

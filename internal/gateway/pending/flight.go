@@ -19,11 +19,15 @@ type flight struct {
 	held              wire.ChainID // its admission.HeldChain, if it had to queue for that
 	arrived           time.Time
 	queued            time.Duration // for that chain's turn, or for its sender's earlier submissions
+	number            uint64        // in the order of admission
 	legs              []leg
 	claims            []admission.Claim
 
 	ramped    bool // it waits for its sender's earlier submissions
 	batched   bool // the batcher has it, or it is parked
+	inOrder   bool // it is linked to its senders' other unsaved flights
+	entered   bool // it is checked, and in a lane
+	behind    bool // it was parked only for its senders' earlier flights
 	passive   bool // it is never to be batched, and has only a header's facts
 	listed    bool // in the table, by its id
 	over      bool // it has had its last update, or nobody is left to tell
@@ -31,6 +35,7 @@ type flight struct {
 	holds     holding
 	orderedIn wire.Slot // by this gateway
 	orderedAt time.Time
+	lastLarge *flight // itself if it is large, or else a large one that it follows into that lane
 
 	stage    update.Stage // the last one told
 	place    wire.Place
@@ -64,6 +69,8 @@ type leg struct {
 	signers     *wire.Committee // of the outcome
 	absence     *absence
 	fromLog     *logWord
+
+	before, after *flight // in its sender's order
 }
 
 // watcher is a tag of a session.

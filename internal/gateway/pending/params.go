@@ -28,6 +28,8 @@ const (
 const (
 	// clockSlack is how far a client's clock may be ahead of the gateway's.
 	clockSlack = time.Second
+	// mostHoldUp is the longest that a sender's later submissions wait for one to become valid.
+	mostHoldUp = 2 * clockSlack
 	// attestedLife is how long an attestation waits for its quorum. A poll brings it back if it is still wanted.
 	attestedLife = 2 * time.Second
 	// An attestation waits for its primaries for takeOverFactor times their usual gap, and at least leastTakeOver.

@@ -1,17 +1,28 @@
 package pending
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
-// A flight is parked while a batch would do it no good: executors skip an entry that is not valid yet, and sequencers
-// hold back a whole lane for one that is over a quota. Its signatures hold, and it is no longer refused. It counts in
-// its chains' windows, which bound all that is parked, but not in the gateway's.
+// A flight is parked while a batch would do harm or no good: executors skip an entry that is not valid yet, sequencers
+// hold back a whole lane for one that is over a quota, and none may pass its senders' earlier ones (order.go). Its
+// signatures hold, and it is no longer refused. It counts in its chains' windows, which bound all that is parked, but not
+// in the gateway's.
 
 func (t *Table) park(f *flight) {
 	t.cfg.Admission.Park(f.claims)
-	f.holds, t.parked = parked, append(t.parked, f)
+	f.holds, f.entered, t.parked = parked, false, append(t.parked, f)
+}
+
+// enterOrPark reports whether a flight may enter a batch now, as far as its senders' order goes.
+func (t *Table) enterOrPark(f *flight) bool {
+	if f.entered = t.chooseLane(f); !f.entered {
+		t.park(f)
+	}
+	f.behind = !f.entered
+	return f.entered
 }
 
 // early reports whether the next slot may well be before a flight's time of validity.
@@ -21,16 +32,22 @@ func (t *Table) early(f *flight, now time.Time) bool {
 		(f.validFrom.Std().After(now) || f.validFrom > v.Header.Time.Add(now.Sub(v.Arrived)+clockSlack))
 }
 
-// unpark batches the flights whose time has come, as far as the quotas allow.
+// unpark batches the flights whose time has come, as far as the quotas and the gateway's window allow.
 func (t *Table) unpark(now time.Time) {
+	// Each lane checks by itself, so a flight can be parked before the one that it waits for.
+	slices.SortFunc(t.parked, func(a, b *flight) int { return cmp.Compare(a.number, b.number) })
 	t.parked = slices.DeleteFunc(t.parked, func(f *flight) bool {
-		if !t.stillWanted(f) {
+		keep := t.stillWanted
+		if f.behind && !f.over { // its client may count on it without watching, as on any that went straight into a batch
+			keep = t.stillLive
+		}
+		if !keep(f) {
 			return true
 		}
-		if f.validFrom > t.cfg.View.Header.Time || !t.cfg.Admission.Unpark(f.claims, now) {
+		if f.validFrom > t.cfg.View.Header.Time || !t.chooseLane(f) || !t.cfg.Admission.Unpark(f.claims, now) {
 			return false
 		}
-		f.holds, f.queued = unsaved, now.Sub(f.arrived)
+		f.holds, f.queued, f.entered, f.behind = unsaved, now.Sub(f.arrived), true, false
 		t.cfg.Batch(&f.Submission)
 		return true
 	})

@@ -61,8 +61,11 @@ type Table struct {
 
 	byID   map[wire.ID]*flight           // those whose signatures hold, or that are only asked about
 	tags   *ask.Budget[admission.Caller] // the open ones of all sessions
-	parked []*flight                     // oldest first
-	told   []*Session                    // those with updates in this turn
+	order  order
+	parked []*flight
+	told   []*Session // those with updates in this turn
+
+	admitted uint64 // flights so far
 
 	holds    *admission.Holds[*flight]
 	outcomes *outcomes
@@ -77,7 +80,7 @@ type metrics struct{ saved, finished, polls prometheus.Counter }
 // New returns an empty table.
 func New(cfg Config) *Table {
 	family := metric.Of(cfg.Metrics, "gateway")
-	t := &Table{cfg: cfg, byID: map[wire.ID]*flight{}, metrics: metrics{
+	t := &Table{cfg: cfg, byID: map[wire.ID]*flight{}, order: order{}, metrics: metrics{
 		saved:    family.Counter("saved", "Submissions ordered."),
 		finished: family.Counter("final", "Submissions followed to their outcomes."),
 		polls:    family.Counter("polls", "Legs whose outcomes had to be asked for."),
@@ -218,7 +221,11 @@ func (t *Table) admit(f *flight, now time.Time) {
 	}
 	switch first := t.underWay(f.ID); {
 	case no == nil:
-		f.holds, f.batched = unsaved, true
+		t.admitted++
+		f.holds, f.batched, f.number = unsaved, true, t.admitted
+		if !t.datedAhead(f, now) {
+			t.order.add(f)
+		}
 		t.cfg.Batch(&f.Submission)
 	case first != nil: // following that costs nothing
 		t.join(first, f)
@@ -298,7 +305,7 @@ func (t *Table) list(f *flight) { t.byID[f.ID], f.listed = f, true }
 func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 	f, first := s.Handle.(*flight), t.byID[s.ID]
 	switch {
-	case f.listed || f.over: // it was parked
+	case f.over:
 		return t.stillWanted(f)
 	case badLeg >= 0:
 		name := t.cfg.Network.Chain(f.legs[badLeg].chain).Name
@@ -315,7 +322,7 @@ func (t *Table) Checked(s *batching.Submission, badLeg int) bool {
 		t.park(f)
 		return false
 	}
-	return t.stillLive(f)
+	return t.stillLive(f) && t.enterOrPark(f)
 }
 
 // stillLive takes a flight that has expired out of batching. An earlier copy of it may have been ordered.
@@ -340,6 +347,7 @@ func (t *Table) unbatch(f *flight) {
 		f.holds = nothing
 	case nothing, running:
 	}
+	t.order.remove(f)
 	f.dropBytes()
 }
 
@@ -351,7 +359,7 @@ func (t *Table) Abandoned(s *batching.Submission) bool {
 		t.park(f)
 		return false
 	}
-	return again
+	return again && t.enterOrPark(f)
 }
 
 // stillWanted is stillLive for a flight that is in no batch, and ends one that nobody watches.
@@ -384,6 +392,7 @@ func (t *Table) Ordered(list []*batching.Submission, o batching.Order) {
 		if f.bundle() || f.over {
 			t.releaseWhenRun(f, o.Saved)
 		}
+		t.order.remove(f)
 		f.dropBytes()
 		t.saved(f, o.Place, o.Saved)
 		t.dropIfUnwatched(f)
@@ -463,6 +472,7 @@ func (t *Table) end(f *flight) {
 	if f.listed {
 		delete(t.byID, f.ID)
 	}
+	t.order.remove(f)
 	if f.holds == running {
 		t.releaseWhenRun(f, t.cfg.Now())
 	}

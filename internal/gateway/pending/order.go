@@ -1,0 +1,81 @@
+package pending
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/gateway/batching"
+)
+
+// A sender's flights on one chain are saved in the order in which they were admitted. The log keeps the order of a lane
+// and no other. So a flight enters a batch only once its senders' earlier ones are saved, or are in its lane and sure to
+// be valid. Until then it is parked.
+
+// order links each sender's unsaved flights through their legs. It has the newest of each, by admission.Claim.Sender.
+type order map[uint64]*flight
+
+// add puts a flight behind its senders' others.
+func (o order) add(f *flight) {
+	f.inOrder = true
+	for i, claim := range f.claims {
+		l := &f.legs[i]
+		if l.before = o[claim.Sender()]; l.before != nil {
+			l.before.legOn(l.chain).after = f
+		}
+		o[claim.Sender()] = f
+	}
+}
+
+// remove does nothing to a flight that is not in the order.
+func (o order) remove(f *flight) {
+	if !f.inOrder {
+		return
+	}
+	f.inOrder, f.lastLarge = false, nil
+	for i, claim := range f.claims {
+		l := &f.legs[i]
+		if l.before != nil {
+			l.before.legOn(l.chain).after = l.after
+		}
+		switch {
+		case l.after != nil:
+			l.after.legOn(l.chain).before = l.before
+		case l.before != nil:
+			o[claim.Sender()] = l.before
+		default:
+			delete(o, claim.Sender())
+		}
+		l.before, l.after = nil, nil
+	}
+}
+
+// datedAhead reports whether a flight is so far from valid that its senders' later ones are not to wait for it. Only a
+// gateway whose clock is ahead of the log takes such a one.
+func (t *Table) datedAhead(f *flight, now time.Time) bool {
+	v := t.cfg.View
+	return f.validFrom > v.Header.Time.Add(now.Sub(v.Arrived)+mostHoldUp)
+}
+
+// chooseLane gives a flight its lane, and reports whether it would pass none of its senders' earlier ones there. A small
+// one follows an unsaved large one into that lane, so a sender who mixes sizes does not wait for each in turn.
+func (t *Table) chooseLane(f *flight) bool {
+	if !f.inOrder { // it was dated ahead
+		t.order.add(f)
+	}
+	f.lastLarge = nil
+	for i := range f.legs {
+		if before := f.legs[i].before; before != nil && before.lastLarge != nil && before.lastLarge.inOrder {
+			f.lastLarge = before.lastLarge
+		}
+	}
+	if f.Size > batching.LargeBytes {
+		f.lastLarge = f
+	}
+	f.FollowsLarge = f.lastLarge != nil
+	for i := range f.legs {
+		before := f.legs[i].before
+		if before != nil && (!before.entered || before.FollowsLarge != f.FollowsLarge || before.validFrom > t.cfg.View.Header.Time) {
+			return false
+		}
+	}
+	return true
+}
