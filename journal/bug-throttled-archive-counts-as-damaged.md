@@ -14,7 +14,7 @@ The sweep goes on with the other files meanwhile.
 
 **What lost.** Going by the error, such as 503 against 500: a network file system gives EIO for both. Never giving a file up: its records would stay one copy short.
 
-**Cost.** Up to 16 reads in 5 s while reads fail. Bad files are tried one at a time, in 15 s each.
+**Cost.** Up to 16 reads in 5 s for each file whose reads fail. A bad file takes 15 s, and [many are tried at once](bug-unreadable-files-count-as-held.md).
 
 **Tests.** `TestAThrottledArchiveIsNoDamage` and `TestAFileThatFailsItsReaderIsSoonReported` in `internal/disklog`, and
 `TestAnUnreadableFileDoesNotHoldUpASweep` in `internal/storage`.

@@ -18,6 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 
 	"harborline.example/harborline/internal/node"
@@ -130,6 +131,8 @@ func (b *bucket) list(ctx context.Context, prefix string) (files []node.Archived
 		for _, object := range page.Contents {
 			files = append(files, node.ArchivedFile{
 				Name: path.Base(aws.ToString(object.Key)), Size: aws.ToInt64(object.Size), Stored: aws.ToTime(object.LastModified),
+				Locked: object.StorageClass == types.ObjectStorageClassGlacier ||
+					object.StorageClass == types.ObjectStorageClassDeepArchive,
 			})
 		}
 	}

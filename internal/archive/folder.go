@@ -52,6 +52,12 @@ func (f folder) open(name string) (*os.File, error) {
 	return nil, errors.Join(err, root.Close())
 }
 
+// opens reports whether this process may read a file, which its mode alone does not tell.
+func (f folder) opens(name string) bool {
+	file, err := os.Open(f.path(name))
+	return err == nil && file.Close() == nil
+}
+
 // enter opens a folder of the archive, and creates it if need be. Any folder on the way may be a link to elsewhere.
 func (f folder) enter(dir string) (*os.Root, error) {
 	if dir == "." {
@@ -158,7 +164,9 @@ func (f folder) list(ctx context.Context, prefix string) (files []node.ArchivedF
 			if err != nil {
 				return nil, err
 			}
-			files = append(files, node.ArchivedFile{Name: name, Size: info.Size(), Stored: info.ModTime()})
+			files = append(files, node.ArchivedFile{
+				Name: name, Size: info.Size(), Stored: info.ModTime(), Locked: !info.Mode().IsRegular() || !f.opens(parent+name),
+			})
 			noteProgress(ctx)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"iter"
 	"math"
 	"path"
-	"sync/atomic"
 
 	"harborline.example/harborline/internal/node"
 )
@@ -97,12 +96,16 @@ type copied struct {
 	name    string
 	segment Segment
 	bad     bool // it keeps failing while the archive answers other reads
-	failed  *atomic.Pointer[failedRead]
+	failed  *failedReads
 }
 
 func (s *segments) copyOf(segment Segment, id identity) copied {
+	return copied{s.archive, path.Join(s.fs.PathBase(s.dir), fileName(segment, id)), segment, s.isBad(segment), &s.failed}
+}
+
+func (s *segments) isBad(segment Segment) bool {
 	_, bad := s.badFiles.Load(segment)
-	return copied{s.archive, path.Join(s.fs.PathBase(s.dir), fileName(segment, id)), segment, bad, &s.failed}
+	return bad
 }
 
 func (c copied) ReadAt(buf []byte, offset int64) (int, error) {
@@ -112,7 +115,7 @@ func (c copied) ReadAt(buf []byte, offset int64) (int, error) {
 	} else if err != nil && c.bad {
 		return 0, fmt.Errorf("%w: in the archive: %s", ErrUnreadable, err.Error())
 	} else if err != nil {
-		c.failed.Store(&failedRead{c, offset, len(buf)})
+		c.failed.add(&failedRead{c, offset, len(buf)})
 		// The cause is flattened, so that it is never taken for a fault of the node's disk.
 		return 0, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}

@@ -32,7 +32,7 @@ type patrol struct {
 	damaged prometheus.Counter
 
 	census       census
-	trial        trial
+	trials       []*trial
 	silentSince  time.Time // zero while the archive answers
 	answered     bool      // a probe, since the start
 	warned       bool      // of the present silence
@@ -48,6 +48,7 @@ func startPatrol(cfg node.Config, log *Log, owner Owner, damaged prometheus.Coun
 	// Starting anywhere, a node that often restarts still comes to every segment.
 	p.read = Segment(cfg.Rand().Uint32N(uint32(p.last()) + 1))
 	p.probed = p.read
+	p.census.unprobed = true
 	p.census.demand()
 	p.survey()
 	cfg.After(readEvery, p.readNext)
@@ -111,6 +112,9 @@ func (p *patrol) probeDue() {
 					c.absent = c.absent[len(due):]
 					open, err := p.noteProbes(due, failures)
 					c.absent = append(c.absent, open...)
+					if slices.ContainsFunc(failures, isAnswer) {
+						p.silentSince = p.cfg.Now()
+					}
 					p.endProbes(err)
 				}
 			})
@@ -119,9 +123,11 @@ func (p *patrol) probeDue() {
 	}
 	segment, last, failure := p.probed, p.last(), ErrGone
 	p.cfg.Work(func() {
-		for i := Segment(0); i < min(probeStep, last) && errors.Is(failure, ErrGone); i++ {
-			segment = segment%last + 1
-			failure = p.log.segments.probe(segment)
+		for i, probes := Segment(0), 0; i < last && probes < probeStep && errors.Is(failure, ErrGone); i++ {
+			// A bad file fails in the same way whether or not the archive is there.
+			if segment = segment%last + 1; !p.log.segments.isBad(segment) {
+				failure, probes = p.log.segments.probe(segment), probes+1
+			}
 		}
 	}, func() {
 		_, err := p.noteProbes([]Segment{segment}, []error{failure})
@@ -131,6 +137,9 @@ func (p *patrol) probeDue() {
 		p.endProbes(err)
 	})
 }
+
+// isAnswer reports whether a probe's result shows that the archive works.
+func isAnswer(failure error) bool { return failure == nil || errors.Is(failure, ErrCorrupt) }
 
 // noteProbes reports the segments that are lost. It returns those that got no answer, and the last one's error.
 func (p *patrol) noteProbes(probed []Segment, failures []error) (open []Segment, err error) {

@@ -27,10 +27,10 @@ type segments struct {
 	archive  *metered // or nil
 	catalog  catalog
 	searches searches
-	badFiles sync.Map                   // has the segments whose files in the archive the patrol has found unreadable
-	failed   atomic.Pointer[failedRead] // the latest of the archive, until the patrol takes it
-	newest   atomic.Uint32              // the highest segment, wherever it is
-	removing sync.Mutex                 // held while a segment leaves the disk
+	badFiles sync.Map // has the segments whose files in the archive the patrol has found unreadable
+	failed   failedReads
+	newest   atomic.Uint32 // the highest segment, wherever it is
+	removing sync.Mutex    // held while a segment leaves the disk
 
 	mu      sync.Mutex
 	onDisk  map[Segment]identity

@@ -24,6 +24,8 @@ type ArchivedFile struct {
 	Name   string // without its folder
 	Size   int64
 	Stored time.Time
+	// Locked says that a read may well be refused, as for the file's permissions or its storage class.
+	Locked bool
 }
 
 // Archiving says where a node's old segments go, and when. The zero value keeps all on its disk.

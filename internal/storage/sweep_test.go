@@ -53,3 +53,24 @@ func TestASweepTakesNoRewrittenSegmentForLost(t *testing.T) {
 	require.NoError(t, pass.step(n.index, n.finds))
 	require.Empty(t, pass.failed)
 }
+
+func TestARunOfUnreadableArchivedFilesIsRebuiltTogether(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	archive := r.archiveFirst()
+	r.load(2 * time.Second)
+	r.Run(flushEvery + 2*time.Second)
+	names := slices.Sorted(maps.Keys(archive.Files))
+	require.Greater(t, len(names), 8)
+	r.nodes[0].Kill()
+	archive.BadByte = map[string]int{}
+	for _, name := range names[:len(names)-2] {
+		archive.BadByte[name] = len(archive.Files[name]) - 1
+	}
+	require.NoError(t, r.nodes[0].Start())
+	r.awaitReady(40*time.Second, 0)
+	for name := range archive.BadByte {
+		delete(archive.Files, name)
+	}
+	r.readBack(0, 1, 2, 3)
+}
