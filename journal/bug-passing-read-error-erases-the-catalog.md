@@ -19,9 +19,7 @@ was given a new number and its owner dropped an index. That start fails instead.
 **What lost.** Refusing every write while one copy is unreadable would let one bad sector stop the archiving that the
 second copy is there to keep going.
 
-**Cost.** If a block is bad in both copies for good, up to 256 segments stay on the disk, the patrol warns and the node
-does not vouch for its archive. A start fails if a file on the disk has its entry there. Deleting both copies mends that,
-by a search of the archive.
+**Cost.** A block that was bad in both copies for good stopped the archiving, until it got [a stand-in](bug-catalog-bad-in-both-copies.md).
 
 **Tests.** `TestNoEntryIsWrittenOverWhileItCannotBeRead`, `TestAFileOfUnknownSizeKeepsItsNumber`.
 `TestOneUnreadableCopyOfTheCatalogStopsNothing` guards against the option that lost.

@@ -27,6 +27,7 @@ import (
 // A power cut can ruin the block that an entry is going into. So there are two copies, and a block is written in one
 // only while the other has its entries. What both lack is found again in the archive (search.go). A copy that cannot be
 // read may have any entry, so nothing but sound entries is written there, and nothing at all while neither can be read.
+// A block that stays so gets a stand-in (standin.go).
 const (
 	entryBytes   = 16
 	blockEntries = diskBlockBytes / entryBytes
@@ -44,6 +45,8 @@ type catalog struct {
 	writing sync.Mutex
 	opening sync.Mutex
 	files   [len(catalogNames)]vfs.File // each is nil until it has been opened
+
+	standIns sync.Map // blocks, by their first segments
 }
 
 // listing is an entry. A segment that was dropped has no size.
@@ -54,7 +57,8 @@ type listing struct {
 
 var (
 	errUnlisted = errors.New("the catalog has no sound entry")
-	errHalfRead = fmt.Errorf("%w: one copy of the catalog cannot be read, and the other has no entry", ErrUnreadable)
+	errHalfRead = fmt.Errorf("%w: a copy of the catalog cannot be read, and no other has the entry", ErrUnreadable)
+	errStoodIn  = fmt.Errorf("%w, nor has its stand-in", errHalfRead)
 	errRefused  = fmt.Errorf("%w: the disk refuses both copies of the catalog", ErrUnreachable)
 )
 
@@ -66,6 +70,9 @@ func (c *catalog) open(files vfs.FS, dir string, hasArchive bool) error {
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+	}
+	if err := c.loadStandIns(); err != nil {
+		return err
 	}
 	if hasArchive {
 		for i := range c.files {
@@ -154,7 +161,13 @@ func (c *catalog) read(i int, first Segment, count int) ([]byte, error) {
 
 func (c *catalog) get(segment Segment) (listing, error) {
 	var failure error
-	refused := 0
+	refused, lacking := 0, [...]error{errUnlisted, errHalfRead, errRefused}
+	if block := c.standIn(blockOf(segment)); block != nil {
+		if l, sound := decodeListing(segment, block[entryOffset(segment)%diskBlockBytes:]); sound {
+			return l, nil
+		}
+		lacking[len(c.files)] = errStoodIn
+	}
 	for i := 0; i < len(c.files) && segment > 0 && uint32(segment) <= c.last.Load(); i++ {
 		if entry, err := c.read(i, segment, 1); err != nil {
 			failure = err
@@ -164,7 +177,7 @@ func (c *catalog) get(segment Segment) (listing, error) {
 			return l, nil
 		}
 	}
-	return listing{}, cmp.Or(failure, [...]error{errUnlisted, errHalfRead, errRefused}[refused])
+	return listing{}, cmp.Or(failure, lacking[refused])
 }
 
 // blockOf is the first segment whose entry shares a block with this one's.
@@ -172,13 +185,13 @@ func blockOf(segment Segment) Segment { return (segment-1)/blockEntries*blockEnt
 
 // set is durable when it returns.
 func (c *catalog) set(segment Segment, l listing) error {
-	_, err := c.mend(blockOf(segment), map[Segment]listing{segment: l})
+	_, err := c.mend(blockOf(segment), map[Segment]listing{segment: l}, false)
 	return err
 }
 
 // mend gives both copies of a block every sound entry that either has, and those of added that belong in it. It
-// returns the entries, also if they could not be written.
-func (c *catalog) mend(first Segment, added map[Segment]listing) (merged []byte, err error) {
+// returns the entries, also if they could not be written. With giveUp, a block that both copies refuse gets a stand-in.
+func (c *catalog) mend(first Segment, added map[Segment]listing, giveUp bool) (merged []byte, err error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	var copies [len(catalogNames)][]byte
@@ -187,7 +200,8 @@ func (c *catalog) mend(first Segment, added map[Segment]listing) (merged []byte,
 			return nil, err
 		}
 	}
-	if copies[0] == nil && copies[1] == nil {
+	standIn, refused := c.standIn(first), copies[0] == nil && copies[1] == nil
+	if refused && standIn == nil && !giveUp && uint32(first) <= c.last.Load() { // a later block has no entry to wait for
 		return nil, errRefused
 	}
 	merged = make([]byte, diskBlockBytes)
@@ -203,6 +217,11 @@ func (c *catalog) mend(first Segment, added map[Segment]listing) (merged []byte,
 				length = at + copy(merged[at:], entries[at:][:entryBytes])
 			}
 		}
+		if standIn != nil {
+			if _, ok := decodeListing(segment, standIn[at:]); ok {
+				length = at + copy(merged[at:], standIn[at:][:entryBytes])
+			}
+		}
 		if l, ok := added[segment]; ok {
 			length = at + copy(merged[at:], l.encode(segment))
 		}
@@ -212,11 +231,15 @@ func (c *catalog) mend(first Segment, added map[Segment]listing) (merged []byte,
 		slices.Reverse(order)
 	}
 	last := first + Segment(length/entryBytes) - 1
+	whole := copies[0] != nil && copies[1] != nil
 	for _, i := range order {
-		// An added entry that a copy seems to have may be left from a sync that failed.
-		if copies[i] == nil {
-			err = c.writeSound(i, first, merged[:length], last)
-		} else if len(added) > 0 || !bytes.Equal(copies[i][:length], merged[:length]) {
+		// To write a part of a block the system must read it, so that may fail too.
+		if copies[i] == nil && (refused || standIn != nil || c.writeSound(i, first, merged[:length], last) != nil) {
+			err = c.saveStandIn(first, merged)
+		}
+		// An entry that a copy seems to have may be left from a sync that failed.
+		unsure := len(added) > 0 || (whole && standIn != nil)
+		if copies[i] != nil && (unsure || !bytes.Equal(copies[i][:length], merged[:length])) {
 			err = c.write(i, first, merged[:length], last)
 		}
 		if err != nil {
@@ -225,6 +248,9 @@ func (c *catalog) mend(first Segment, added map[Segment]listing) (merged []byte,
 	}
 	if length > 0 {
 		c.last.Store(max(c.last.Load(), uint32(last)))
+	}
+	if whole && standIn != nil {
+		return merged, c.removeStandIn(first)
 	}
 	return merged, nil
 }

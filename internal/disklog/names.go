@@ -57,7 +57,7 @@ func (s *segments) findFiles() (twins []segmentName, err error) {
 			return nil, fmt.Errorf("%s is not a segment of version 1 to %d, which this program reads", name, formatVersion)
 		}
 		listed, err := s.catalog.get(n.segment)
-		if err != nil && !isAny(err, errUnlisted, errHalfRead) {
+		if err != nil && !isAny(err, errUnlisted, errHalfRead, errRefused) {
 			return nil, err
 		}
 		other, taken := s.onDisk[n.segment]

@@ -64,11 +64,17 @@ func (p *patrol) silent() bool {
 	return !p.silentSince.IsZero() && p.cfg.Now().Sub(p.silentSince) >= maxSilence
 }
 
+// survey waits for a catalog that the disk refuses as long as for the archive, since giving it up has the owner get
+// those records again.
 func (p *patrol) survey() {
+	giveUp := p.silent()
 	var unlisted []Stretch
 	var err error
-	p.cfg.Work(func() { unlisted, err = p.log.segments.survey(1, math.MaxUint32) }, func() {
+	p.cfg.Work(func() { unlisted, err = p.log.segments.survey(1, math.MaxUint32, giveUp) }, func() {
 		if err != nil {
+			if p.silentSince.IsZero() {
+				p.silentSince = p.cfg.Now()
+			}
 			p.warn(err)
 			p.cfg.After(probeEvery, p.survey)
 			return
@@ -164,7 +170,11 @@ func (p *patrol) endProbes(err error) {
 			p.warn(err)
 			p.census.demand() // what comes back may not be what went away
 		}
-		p.cfg.After(probeAgain, p.probeNext)
+		if p.silent() && errors.Is(err, errRefused) {
+			p.cfg.After(probeAgain, p.survey)
+		} else {
+			p.cfg.After(probeAgain, p.probeNext)
+		}
 		return
 	}
 	p.silentSince, p.answered, p.warned = time.Time{}, true, false
@@ -186,7 +196,7 @@ func (p *patrol) readNext() {
 		if s.forgetSearches(); relistAt != 0 {
 			_ = s.relist(relistAt) // the next round tries again
 		}
-		unlisted, _ = s.survey(max(segment, 1), segment) // and so it does here
+		unlisted, _ = s.survey(max(segment, 1), segment, false) // and so it does here
 		if l, _ := s.catalog.get(segment); l.size > 0 && !s.has(segment) {
 			damage, err = p.log.check(segment) // an archive that is down shows in the failures
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/knownbug"
 )
 
 // refuse fails one kind of call on the files whose paths have a part.
@@ -118,9 +117,82 @@ func TestSegmentsMoveOnPastABlockThatIsBadInBothCatalogs(t *testing.T) {
 	k.write("hij")
 	k.Run(10 * time.Minute)
 	require.Equal(t, "abcdefghij", k.all())
-	var broken error
-	if len(k.Segments()) > 1 || !k.archiver.Vouches() {
-		broken = errors.New("segments stay on the disk, and the archive is not vouched for, until the disk is replaced")
+	require.Len(t, k.Segments(), 1)
+	require.True(t, k.archiver.Vouches())
+}
+
+// spoil has the disk refuse these copies of the catalog. Writes fail too, as for a part of a bad sector.
+func (k *keeper) spoil(paths ...string) {
+	k.node.DiskFault = func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileWriteAt) && slices.Contains(paths, op.Path) {
+			return syscall.EIO
+		}
+		return nil
 	}
-	knownbug.Shows(t, broken)
+}
+
+func TestABlockThatIsBadInBothCatalogsIsMadeAgain(t *testing.T) {
+	k := newKeeper(t, 1)
+	k.write("abcdefg")
+	k.pinned = true
+	k.write("hijklm")
+	k.pinned = false
+	k.node.Kill()
+	k.spoil(catalogs...)
+	k.start()
+	require.True(t, k.RunUntil(30*time.Second, k.archiver.Vouches))
+	require.Equal(t, []disklog.Segment{1, 2}, k.suspected(), "only the owner can tell that they are the right files")
+	k.Run(2 * time.Minute)
+	require.Len(t, k.Segments(), 1)
+
+	k.suspects, k.node.Archiving.Archive = nil, unlistable{k.archive, errors.ErrUnsupported}
+	for range 2 { // and then with a sound disk
+		k.node.Crash()
+		k.start()
+		require.True(t, k.RunUntil(time.Second, k.archiver.Vouches))
+		require.Equal(t, "abcdefghijklm", k.all())
+		require.Empty(t, k.suspects)
+		k.spoil()
+	}
+	require.NotContains(t, strings.Join(k.node.Disk.Files(), " "), "archived-from")
+}
+
+func TestALongRefusalOfTheCatalogLosesNoEntry(t *testing.T) {
+	for seed := range uint64(20) {
+		k := newKeeper(t, seed)
+		k.node.Kill()
+		k.node.Archiving.Archive = unlistable{k.archive, errors.ErrUnsupported}
+		k.start()
+		k.write("abcdefg")
+		k.refuse(errorfs.OpFileReadAt, "archived")
+		k.write("hijklm")
+		k.Run(time.Minute)
+		require.Len(t, k.Segments(), 1)
+		_, err := k.WithArchive().Read(disklog.Segment(1).Start())
+		require.ErrorIs(t, err, disklog.ErrUnreadable, "which lets nobody forget the record")
+
+		k.node.DiskFault = nil
+		k.node.CrashAtLaterSync(k.Rand.IntN(4))
+		k.Run(5 * time.Minute)
+		k.node.Crash()
+		k.start()
+		k.write("")
+		require.Equal(t, "abcdefghijklm", k.all(), "seed %d", seed)
+	}
+}
+
+func TestSegmentsMoveOnPastABlockThatTakesNoWritesInOneCatalog(t *testing.T) {
+	for _, path := range catalogs {
+		k := newKeeper(t, 1)
+		k.write("abcdefg")
+		k.spoil(path)
+		k.write("hijklm")
+		require.Len(t, k.Segments(), 1)
+		k.node.Crash()
+		k.spoil(catalogs...)
+		k.start()
+		require.True(t, k.RunUntil(time.Second, k.archiver.Vouches))
+		require.Equal(t, "abcdefghijklm", k.all())
+		require.Empty(t, k.suspects)
+	}
 }

@@ -74,20 +74,23 @@ func (s *segments) forgetSearches() {
 	s.searches.results = nil
 }
 
-func (s *segments) unlisted(segment Segment) bool {
+func (s *segments) unlisted(segment Segment) bool { return s.lacks(segment, errUnlisted) }
+
+// lacks reports whether a segment has left the disk, and has no entry for one of these causes.
+func (s *segments) lacks(segment Segment, causes ...error) bool {
 	if s.archive == nil || segment == 0 || uint32(segment) > s.newest.Load() || s.has(segment) {
 		return false
 	}
 	_, err := s.catalog.get(segment) // after the disk, since a segment may be on its way here
-	return errors.Is(err, errUnlisted)
+	return isAny(err, causes...)
 }
 
 // survey mends each copy of the catalog from the other, in the blocks that have the entries from one segment up to
-// another. It returns the unlisted segments there.
-func (s *segments) survey(from, to Segment) (unlisted []Stretch, err error) {
+// another. It returns the unlisted segments there. With giveUp, those of a block that both copies refuse are such.
+func (s *segments) survey(from, to Segment, giveUp bool) (unlisted []Stretch, err error) {
 	newest, onDisk := Segment(s.newest.Load()), s.list()
 	for first := blockOf(from); first <= min(to, newest); first += blockEntries {
-		entries, err := s.catalog.mend(first, nil)
+		entries, err := s.catalog.mend(first, nil, giveUp)
 		if entries == nil { // a write that has failed is left to the next one
 			return nil, err
 		}
@@ -106,7 +109,7 @@ func (s *segments) relist(around Segment) error {
 	found, err := s.search(around)
 	blocks := map[Segment]map[Segment]listing{}
 	for segment, m := range found {
-		if m.ambiguous || !s.unlisted(segment) {
+		if m.ambiguous || !s.lacks(segment, errUnlisted, errStoodIn) {
 			continue
 		}
 		if blocks[blockOf(segment)] == nil {
@@ -115,7 +118,7 @@ func (s *segments) relist(around Segment) error {
 		blocks[blockOf(segment)][segment] = m.listing
 	}
 	for _, first := range slices.Sorted(maps.Keys(blocks)) {
-		if _, err := s.catalog.mend(first, blocks[first]); err != nil {
+		if _, err := s.catalog.mend(first, blocks[first], false); err != nil {
 			return err
 		}
 	}

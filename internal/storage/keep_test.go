@@ -258,3 +258,22 @@ func TestARewriteThatWouldSaveNothingIsNotRepeatedForEver(t *testing.T) {
 	r.Run(4 * flushEvery)
 	require.Zero(t, r.metric(0, "freed_segments_total"))
 }
+
+func TestANodeStartsAndArchivesPastABlockThatIsBadInBothCatalogs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.archiveFirst()
+	r.nodes[0].Kill()
+	r.nodes[0].DiskFault = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "archived") {
+			return syscall.EIO
+		}
+		return nil
+	}
+	require.NoError(t, r.nodes[0].Start())
+	r.requireAllSign()
+	r.awaitReady(30*time.Second, 0)
+	r.Run(flushEvery + 2*time.Second)
+	require.Len(t, r.core(0).log.Segments(), 1)
+	r.readBack(0, 1, 2, 3)
+}
