@@ -13,11 +13,10 @@ import (
 
 // What passes these limits gets no answer, and is asked again.
 const (
-	maxOwedIDs      = 1 << 16
-	maxOtherIDs     = 4096     // in each of the other queues
-	maxLookupIDs    = 4096     // of one message
-	maxLookupBytes  = 16 << 20 // of the results for one gateway in one Work
-	maxRootsLookups = 4        // at once
+	maxOwedIDs     = 1 << 16
+	maxOtherIDs    = 4096     // in each of the other queues
+	maxLookupIDs   = 4096     // of one message
+	maxLookupBytes = 16 << 20 // of the results for one gateway in one Work
 	// searchedAtOnce keeps a Work for searches to some tens of milliseconds.
 	searchedAtOnce = 64
 )
@@ -36,7 +35,7 @@ type lookups struct {
 	// watchers are owed the outcome of an open id. Resolve bounds how many ids are open.
 	watchers map[wire.ID]wire.MemberSet
 	queues   [queues]lookupQueue
-	roots    int // running lookups of roots
+	roots    rootsQueue
 	deferred int // questions that wait for a slot to end, and their ids
 }
 
@@ -289,30 +288,4 @@ func (s *lookups) judge(l *lookup, w wire.Wanted, gap history.Gap) {
 		state, l.absences = wire.IDExpired, append(l.absences, absence)
 	}
 	l.standings = append(l.standings, wire.Standing{ID: w.ID, State: state})
-}
-
-func (s *lookups) askRoots(from wire.NodeID, m *wire.AskRoots) {
-	answer := s.replica.Progress()
-	if answer.Request = m.Request; m.Limit == 0 {
-		s.Send(&answer, from)
-		return
-	}
-	if s.roots >= maxRootsLookups {
-		s.dropped.Inc()
-		return
-	}
-	var err error
-	read := s.replica.History(history.Archive)
-	s.roots++
-	s.Work(func() {
-		err = read(func(v *history.View) (err error) {
-			answer.Since = v.NewestGap().Until
-			answer.Roots, err = v.Roots(m.From, int(min(m.Limit, wire.MaxRoots)))
-			return err
-		})
-	}, func() {
-		if s.roots--; err == nil {
-			s.Send(&answer, from)
-		}
-	})
 }
