@@ -16,7 +16,8 @@ type Slate struct {
 	mapped []byte
 }
 
-// OpenSlate opens or creates a slate, and returns what is on it. A new one has zeros.
+// OpenSlate opens or creates a slate, and returns what is on it. A new one has zeros, and opens even if the disk has no
+// room for them.
 func OpenSlate(fs vfs.FS, path string, size int) (_ *Slate, content []byte, _ error) {
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -24,7 +25,9 @@ func OpenSlate(fs vfs.FS, path string, size int) (_ *Slate, content []byte, _ er
 	}
 	s, content := &Slate{file: file}, make([]byte, size)
 	if _, err = file.ReadAt(content, 0); errors.Is(err, io.EOF) {
-		err = s.Write(content)
+		if err = s.Write(content); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			return s, content, nil // it stays unmapped, and each Write tries again
+		}
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, file.Close())
