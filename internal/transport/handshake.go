@@ -67,7 +67,12 @@ func (t *Transport) dialSocket(ctx context.Context, peer wire.NodeID) (*conn, er
 		dialer.LocalAddr = &net.TCPAddr{IP: own.IP}
 	}
 	socket, err := connect(ctx, func(ctx context.Context) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", t.Network.Member(peer).Address)
+		address := t.Network.Member(peer).Address
+		socket, err := dialer.DialContext(ctx, "tcp", address)
+		if unfit := new(net.AddrError); errors.As(err, &unfit) { // the peer has no address of the listener's IP version
+			return (&net.Dialer{Control: tuneDialler}).DialContext(ctx, "tcp", address)
+		}
+		return socket, err
 	})
 	if err != nil {
 		return nil, err
