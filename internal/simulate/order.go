@@ -57,7 +57,7 @@ func (t *twin) rank(id wire.ID, place wire.Place) {
 
 // checkOrder holds each commit of a slot against the earlier commits of its signer.
 func (t *twin) checkOrder(out *resolve.Output) {
-	if t.state.Registry().Chain(t.chain).Contended {
+	if t.state.Registry().ChainAt(t.chain, out.Slot).Contended {
 		t.senders.contendedAt = out.Slot
 	}
 	for _, o := range out.Outcomes {
