@@ -30,4 +30,5 @@ clock catches up with the log, or when the peers side with the clock. The file `
 log has stood. It also cannot follow a clock of its own that goes on losing time while it is needed. A log that is ahead writes `clock` about three times a second, unsynced.
 
 **Tests.** `TestFastClocksShortOfAQuorumDoNotMoveTheLog`, `TestFalseReadingsDoNotPushTheLogOnBitByBit` and
-`TestFastClocksShortOfAQuorumDoNotRestoreALeadThatTheLogHasLost`. With only the first way undone, all three still failed.
+`TestFastClocksShortOfAQuorumDoNotRestoreALeadThatTheLogHasLost`. With only the first way undone, all three still failed. On real processes,
+`scripts/mistakes fast_clocks_short_of_a_quorum` fails without the fix, and `slow_clock_that_is_needed` shows what is kept.

@@ -21,7 +21,7 @@ func TestTipsCoverAFinalSlotThatAllSequencersHaveForgotten(t *testing.T) {
 	witness, bystander, emptied := c.sequencers[0], c.sequencers[1], c.sequencers[2:]
 	var slot float64
 	withheld := c.gateway.headers[len(c.gateway.headers)-1].View + 8
-	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+	c.tamper = func(_, to *sim.Node, m wire.Message) wire.Message {
 		switch m := m.(type) {
 		case *wire.Vote:
 			b := m.Ballot
