@@ -17,6 +17,8 @@ const (
 	leastPatience, maxPatience = 400 * time.Millisecond, 10 * time.Second
 	patientTrips               = 8
 	slowBytesPerSecond         = 128 << 10
+	// leastBytesPerSecond is the slowest that a request may leave before another gateway is tried.
+	leastBytesPerSecond = 4 << 10
 	// leastSleep keeps the retries of a flood from waking the client one by one.
 	leastSleep = 5 * time.Millisecond
 )
@@ -202,7 +204,7 @@ func (d *dispatcher) leave(l *link, now time.Duration) {
 // refuse handles a gateway's refusal of r's attempt, or that of a pause if it was not sent.
 func (d *dispatcher) refuse(r *request, e *Error, now time.Duration) {
 	l := r.link
-	if r.sent && e.Retryable && (e.Code == CodeOverloaded || (e.Code == CodeChainLagging && r.submission != nil)) {
+	if r.sent() && e.Retryable && (e.Code == CodeOverloaded || (e.Code == CodeChainLagging && r.submission != nil)) {
 		l.pauses.extend(traffic{r.read != nil, d.causeOf(e).chain}, e, now-r.began, now)
 	}
 	if r.release(); l.submissions == 0 {
@@ -318,6 +320,11 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 	case r.link.downloading && (len(d.fleet().links) == 1 || now < r.began+maxPatience<<min(r.overdue, maxDoublings)):
 		// The answer to a resend at the same gateway could only come behind this reply.
 		d.schedule(r, now+d.patience(r.link))
+	case d.awaitsUpload(r, now):
+		r.leavingAt = now
+		d.schedule(r, now+d.patience(r.link))
+	case r.leavingAt != 0 && now < r.leavingAt+2*d.patience(r.link): // its patience runs from when it had left
+		d.schedule(r, r.leavingAt+2*d.patience(r.link))
 	case r.denialStands(now):
 		l := r.link
 		r.abandon()
@@ -328,6 +335,13 @@ func (d *dispatcher) revisit(r *request, now time.Duration) {
 	default:
 		d.schedule(r, now+d.patience(r.link))
 	}
+}
+
+// awaitsUpload reports whether an attempt that its gateway has yet to read is to be left alone. A resend would queue
+// behind it at the same gateway, and at another may share its line.
+func (d *dispatcher) awaitsUpload(r *request, now time.Duration) bool {
+	longest := min(time.Duration(r.size)*time.Second/leastBytesPerSecond, maxPatience) << min(r.overdue, maxDoublings)
+	return r.link.readUpTo < r.sentAt && (len(d.fleet().links) == 1 || now < r.began+longest)
 }
 
 // probes reports whether a saved submission is to try another gateway before its outcome is due. One does so while its

@@ -30,8 +30,9 @@ type link struct {
 	// The dispatcher's mutex guards the rest.
 	health
 	pauses       pauses
-	received     uint64 // by the socket, at the last check
-	downloading  bool   // a reply has begun to arrive and is not whole yet. It may be the answer to any attempt
+	received     uint64        // by the socket, at the last check
+	downloading  bool          // a reply has begun to arrive and is not whole yet. It may be the answer to any attempt
+	readUpTo     time.Duration // the gateway has read all that was sent by then, as its last pong shows
 	hangUp       context.CancelCauseFunc
 	attempts     map[uint64]*request // by tag
 	kept         map[uint64]*request // by the tag of their kept attempts

@@ -44,11 +44,14 @@ type attempt struct {
 	tag   uint64
 	began time.Duration
 	known uint32 // how many amendments the registry had then
-	sent  bool   // its bytes may have left this process
 	saved bool   // says the gateway
+	// sentAt is when its bytes may have begun to leave this process, and leavingAt when they were last waited for.
+	sentAt, leavingAt time.Duration
 	// stopReading is set while the log is read to verify its answer.
 	stopReading context.CancelFunc
 }
+
+func (a *attempt) sent() bool { return a.sentAt != 0 }
 
 // The methods down to dropKept are called with the dispatcher's mutex held.
 
@@ -71,7 +74,7 @@ func (r *request) abandon() {
 	if r.link == nil {
 		return
 	}
-	if r.sent {
+	if r.sent() {
 		r.expose()
 		r.link.cancel(r.tag)
 	}
@@ -80,10 +83,13 @@ func (r *request) abandon() {
 
 // stepAside is abandon, but goes on listening to the first gateway that has saved the submission. The next one may be
 // unable to find that copy, and shed the resend. So it does to the first that was sent a read, whose answer may be on
-// its way: the next one's may take as long.
+// its way, or a request that is slow to leave: the next one may take as long.
 func (r *request) stepAside() {
-	promising := r.saved || (r.read != nil && r.sent)
-	if promising && r.kept.link == nil && r.stopReading == nil && r.link.connected {
+	promising := r.saved || (r.read != nil && r.sent()) || r.leavingAt != 0
+	better := r.kept.link == nil || (r.saved && !r.kept.saved)
+	if promising && better && r.stopReading == nil && r.link.connected {
+		r.dropKept()
+		r.expose()
 		r.kept, r.link.kept[r.tag] = r.attempt, r
 		r.release()
 	}

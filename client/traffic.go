@@ -40,7 +40,7 @@ func (d *dispatcher) fill(l *link, f *frame.Request) (busy, more bool) {
 			d.refuse(r, e, now)
 			continue
 		}
-		r.sent, size = true, size+r.size+itemBytes
+		r.sentAt, size = now, size+r.size+itemBytes
 		if r.read != nil {
 			f.Reads = append(f.Reads, r.read.frame)
 			f.Reads[len(f.Reads)-1].Tag = r.tag
@@ -67,6 +67,7 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 	defer d.unlock()
 	if sent := time.Duration(reply.Pong); sent > 0 && sent <= now {
 		least := l.leastTrip
+		l.readUpTo = sent
 		if l.measure(now - sent); l.leastTrip != least || l.trips == farTrips {
 			d.rehome()
 		}

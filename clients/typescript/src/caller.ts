@@ -122,6 +122,7 @@ export class Caller {
         submission,
         traffic,
         following,
+        bytes,
         network: this.network,
         budget: this.#budget,
         patienceMs,

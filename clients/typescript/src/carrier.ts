@@ -17,6 +17,8 @@ export interface Life {
   onEnd(cancel: () => void): void;
   /** Notes that a piece of a reply has come. */
   progress?(): void;
+  /** The carrier sets this, if it can tell that the request has yet to reach its gateway. */
+  isLeaving?: () => boolean;
 }
 
 export interface Ending {

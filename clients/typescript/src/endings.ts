@@ -9,6 +9,7 @@ import { expired } from "./fate.js";
 import { fetchSections, LogReader } from "./log.js";
 import type { CallOptions } from "./options.js";
 import { commitOf, type Subject, verifyEnding, verifyLeg } from "./proof/ending.js";
+import type { Log } from "./proof/inquest.js";
 import { gather, gives } from "./proof/saved.js";
 import * as wire from "./wire.js";
 
@@ -24,7 +25,16 @@ export class Endings {
   /** Returns the outcome that a gateway's last message proves, or undefined if it proves an expiry. */
   async verify(attempt: Attempt, subject: Subject, { claim, finalHeader }: Ending): Promise<Outcome | undefined> {
     const settle = await this.caller.judged(attempt, finalHeader, (judge) => verifyEnding(judge, subject, claim));
-    return settle(this.#log).catch((cause: unknown) => {
+    const read = <T>(part: () => Promise<T>) => {
+      attempt.signal.throwIfAborted();
+      attempt.readsLog = true;
+      return part();
+    };
+    const log: Log = {
+      page: (chain, slot) => read(() => this.#log.page(chain, slot)),
+      section: (chain, place) => read(() => this.#log.section(chain, place)),
+    };
+    return settle(log).catch((cause: unknown) => {
       if (!(cause instanceof HarborlineError)) throw unverified(attempt.gateway.url, cause);
       if (!cause.retryable) throw new HarborlineError(cause.code, cause.message, { cause });
       // The log could not be read, which says nothing of the claim.

@@ -12,14 +12,19 @@ import { onBytes } from "./transport.js";
 /** Ends an attempt that has had no byte for so long. Its connection may hang for good, so a new one is made. */
 const attemptLifeMs = 15_000;
 const maxPatienceMs = 10_000;
+/** The slowest that a request may leave before another gateway is tried. */
+const leastBytesPerMs = 4;
 
 /** A request's time at one gateway. */
 export class Attempt implements Life {
   readonly began = performance.now();
-  /** When a piece of a reply last came. */
+  /** When a piece of a reply last came, or it was last seen to be leaving. */
   activeAt = this.began;
   /** Its submission is not sent until the gateway has spoken. */
   held = false;
+  isLeaving?: () => boolean;
+  /** Its answer is being verified from the log, which any other attempt would have to read too. */
+  readsLog = false;
   #control: AbortController | undefined;
   #cancel: (() => void) | undefined;
   #over = false;
@@ -88,6 +93,8 @@ export interface Plan<T> {
   traffic?: Traffic | undefined;
   /** Set for a follower's call, which only a refusal by every gateway ends before the timeout. */
   following?: boolean;
+  /** The request's size. */
+  bytes?: number;
   network: { changes: number };
   budget: RetryBudget;
   patienceMs: number;
@@ -162,6 +169,8 @@ class Pursuit<T> {
 
   #wake(): void {
     const now = performance.now();
+    const refused = this.#failover?.refusedForGood;
+    for (const attempt of this.#open) if (attempt.readsLog || (!refused && attempt.isLeaving?.())) attempt.progress();
     const hung = this.#open.find((attempt) => now >= this.#endOf(attempt));
     this.#timerAt = Infinity;
     if (now >= this.#endsAt) {
@@ -171,7 +180,7 @@ class Pursuit<T> {
       this.#retry(hung, fromAttempt(new Error(`${hung.gateway.url} took too long`)));
     } else if (now < this.#launchAt) {
       this.#arm(now);
-    } else if (!this.#hasNext(now) || (this.#impatient && !this.#takeSecondAttempt(now))) {
+    } else if (!this.#hasNext(now) || (this.#impatient && (this.#isAtWork(now) || !this.#takeSecondAttempt(now)))) {
       this.#schedule(this.plan.patienceMs, true);
     } else {
       this.#launch();
@@ -183,6 +192,14 @@ class Pursuit<T> {
     const [next] = this.#idle;
     if (!next) return false;
     return this.#open.length === 0 || this.#taken || !!this.plan.following || !this.#failover?.isPast(next, now);
+  }
+
+  /** Another attempt would share the line with one that reads the log, or whose bytes are still leaving. */
+  #isAtWork(now: number): boolean {
+    const longestMs = Math.min((this.plan.bytes ?? 0) / leastBytesPerMs, maxPatienceMs) * 2 ** (this.#open.length - 1);
+    const last = this.#open.at(-1);
+    if (last?.isLeaving?.() && !last.gateway.isSilent(now) && now < last.began + longestMs) return true;
+    return this.#open.some(({ readsLog }) => readsLog);
   }
 
   /** Leaving gateways that are silent adds no load, so it costs nothing. */

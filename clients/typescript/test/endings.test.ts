@@ -13,6 +13,7 @@ import { sectionRoot } from "../src/proof/erasure.js";
 import * as wire from "../src/wire.js";
 import * as fake from "./fake.js";
 import { rejectsWith, serveMethods } from "./support.js";
+import { simulateTime, sleep } from "./time.js";
 
 const [yes, failed, busy] = [0, 1, 5];
 const deadline = fake.network.genesis.params.deadline_slots;
@@ -293,6 +294,43 @@ test("the ending is the first copy's, whichever a gateway or a chain shows", asy
     const { place, slot, reason } = await fake.dial({ ...logOf(s, slots), ...saying(lie) }).submit(s);
     assert.deepEqual([place.slot, slot, reason.cause], [80, 80 + deadline, "timeout"]);
   }
+});
+
+/** A client whose log has 24 sections before the bundle's copy, and takes 10 s for each. */
+function slowLog(s: Submission, fetched: number[]): Client {
+  const slots = Array.from({ length: 24 }, (_, i) => [60 + i, { copy: "badly signed" }] as const);
+  const { fetch, slices } = logOf(s, { ...Object.fromEntries(slots), 100: { copy: "true" } });
+  const claim = saying({ outcomes: [abortOn(3, s, busy, 1)], logProofs: [byCopy(100)] });
+  const methods: fake.Methods = {
+    slices,
+    async fetch(request, context) {
+      fetched.push(Number(request.place?.slot));
+      await sleep(10_000);
+      return (fetch ?? assert.fail())(request, context);
+    },
+    async *follow(request, context) {
+      fetched.push(0);
+      yield* (claim.follow ?? assert.fail())(request, context);
+    },
+  };
+  return fake.dialAll([methods]);
+}
+
+test("a long reading of the log is waited for, and not begun again", async (t) => {
+  const within = simulateTime(t);
+  const [s, fetched] = [bundle(), [] as number[]];
+  const { reason } = await within(slowLog(s, fetched).submit(s), 45_000);
+  assert.equal(reason.cause, "timeout");
+  assert.equal(new Set(fetched).size, fetched.length);
+});
+
+test("the log is read no further for a request that has ended", async (t) => {
+  const within = simulateTime(t);
+  const [s, fetched, stop] = [bundle(), [] as number[], new AbortController()];
+  setTimeout(() => stop.abort(), 5_000);
+  await assert.rejects(within(slowLog(s, fetched).submit(s, { signal: stop.signal }), 6_000));
+  await within(sleep(20_000), 21_000);
+  assert.deepEqual(fetched, [0, 100]);
 });
 
 test("a timeout is due to the chain whose yes left the deciding leg no turn", async () => {

@@ -13,6 +13,8 @@ import * as frames from "./frames.js";
 /** A frame leaves once it has this much, so that the gateway works on a burst while the rest is being signed. */
 const frameItems = 64;
 const frameBytes = 256 << 10;
+/** A frame with this much has a ping, whose pong shows that it has arrived. */
+const longFrameBytes = 4 << 10;
 /** The largest request, which has a frame to itself but for cancels. */
 export const maxAskBytes = frames.maxRequestBytes - (64 << 10);
 /** Past this, requests wait here, where they can still be cancelled. */
@@ -56,6 +58,9 @@ export class Connection {
   #unsentBytes = 0;
   #cancels: number[] = [];
   #lastTag = 0;
+  /** A ping is the tag after its frame's last. These are the last that was sent, and the last that came back. */
+  #ping = 1;
+  #pong = 1;
   #flushDue = false;
   /** Requests wait for a first reply, so that those meant for a dead gateway are known not to have been sent. */
   #state: "greeting" | "open" | "closed" = "greeting";
@@ -78,7 +83,7 @@ export class Connection {
     this.#socket = platform.connect(streamUrl(url), protocols, {
       opened: () => {
         this.#pingedAt = performance.now();
-        this.#socket.send(encode(frames.request, { ping: 1, submits: [], reads: [], cancels: [] }));
+        this.#socket.send(encode(frames.request, { ping: this.#ping, submits: [], reads: [], cancels: [] }));
       },
       received: (message) => this.#receive(message),
       closed: (why) => this.#break(why),
@@ -114,6 +119,11 @@ export class Connection {
     if (this.#state === "greeting" && this.#listeners.size === 0) this.#close();
   }
 
+  /** Reports whether a request is in or behind a long frame that the gateway has yet to read. */
+  isLeaving(tag: number): boolean {
+    return this.#pong < this.#ping && this.#pong <= tag && this.#listeners.has(tag);
+  }
+
   #flushSoon(): void {
     if (this.#flushDue) return;
     this.#flushDue = true;
@@ -132,7 +142,7 @@ export class Connection {
 
   #takeFrame(): frames.Request {
     const frame: frames.Request = { ping: 0, submits: [], reads: [], cancels: this.#cancels };
-    const rest = this.#unsentBytes - frameBytes;
+    const [rest, restIfLong] = [this.#unsentBytes - frameBytes, this.#unsentBytes - longFrameBytes];
     this.#cancels = [];
     for (const [tag, ask] of this.#unsent) {
       const items = frame.submits.length + frame.reads.length;
@@ -141,6 +151,7 @@ export class Connection {
       else frame.reads.push({ tag, mode: ask.mode, slot: ask.slot, questions: ask.questions });
       this.#unsent.delete(tag);
       this.#unsentBytes -= sizeOf(ask);
+      if (this.#unsentBytes <= restIfLong) frame.ping = this.#ping = tag + 1;
     }
     return frame;
   }
@@ -171,6 +182,7 @@ export class Connection {
 
   #deliver(reply: frames.Reply): void {
     if (reply.finalHeader.length > 0) this.#finalHeader = reply.finalHeader;
+    this.#pong = Math.max(this.#pong, reply.pong);
     const finalHeader = this.#finalHeader;
     for (const { place, tags } of reply.saved) for (const tag of tags) this.#tell(tag, { kind: "saved", place });
     for (const leg of reply.provisional) this.#tell(leg.tag, { kind: "provisional", leg });

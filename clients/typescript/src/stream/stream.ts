@@ -78,6 +78,7 @@ export class Stream implements Carrier {
       return;
     }
     const tag = connection.ask(ask, listener);
+    life.isLeaving = () => connection.isLeaving(tag);
     life.onEnd(() => {
       connection.cancel(tag);
       inbox.fail(over);

@@ -1,0 +1,32 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+)
+
+func TestASubmissionThatIsStillLeavingGetsItsAnswer(t *testing.T) {
+	const memo, byteTime = 200_000, 125 * time.Microsecond
+	for name, behaviours := range map[string][]behaviour{"one gateway": {commits}, "two": {commits, commits}} {
+		run(t, name, func(t *testing.T) {
+			gateways := newFakes(t, behaviours...)
+			for _, g := range gateways {
+				g.server.byteTime = byteTime
+			}
+			draft := client.Draft{Legs: []client.Leg{{Chain: "chain-1", Method: "pay", Memo: make([]byte, memo)}}}
+			c := dial(t, gateways, client.Options{})
+			s, err := client.Build(c.Network(), draft, client.GenerateKey())
+			require.NoError(t, err)
+			began := time.Now()
+			mustCommit(t, c, s)
+			require.Less(t, time.Since(began), memo*byteTime+2*time.Second)
+			if time.Sleep(time.Minute); len(gateways) == 1 {
+				require.EqualValues(t, 1, gateways[0].received.Load())
+			}
+		})
+	}
+}
